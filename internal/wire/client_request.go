@@ -1,0 +1,124 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+)
+
+const (
+	// ClientRequestHeaderSize is the size of a request frame without its events.
+	ClientRequestHeaderSize = ClientHeaderSize + 16
+	// ClientReplyHeaderSize is the size of a reply frame without its results.
+	ClientReplyHeaderSize = ClientHeaderSize + 16
+	// ClientMaxInFlight bounds Sequence - LowestUnanswered + 1 of a request.
+	ClientMaxInFlight = 64
+
+	clientRefusalSize = ClientHeaderSize + 12
+)
+
+// ClientRequest carries one request of the session that the welcome bound to the connection.
+// A client sends requests only after the welcome.
+type ClientRequest struct {
+	// Epoch is a counter that the client increments each time it starts to resend. See ClientRefusal.
+	Epoch uint16
+	// Sequence numbers the requests of a session, from 1.
+	Sequence uint64
+	// LowestUnanswered is the lowest sequence whose reply the client still needs.
+	LowestUnanswered uint64
+	// Events holds 1 to 64 events of 128 bytes.
+	Events []byte
+}
+
+// AppendClientRequest appends the frame of request to buffer. It does not validate request.
+func AppendClientRequest(buffer []byte, request ClientRequest) []byte {
+	buffer = appendClientHeader(buffer, ClientRequestHeaderSize+len(request.Events), ClientFrameRequest, 0, request.Epoch)
+	buffer = binary.LittleEndian.AppendUint64(buffer, request.Sequence)
+	buffer = binary.LittleEndian.AppendUint64(buffer, request.LowestUnanswered)
+	return append(buffer, request.Events...)
+}
+
+// ParseClientRequest decodes a request frame and validates its event count and sequence window.
+func ParseClientRequest(frame ClientFrame) (ClientRequest, error) {
+	eventBytes := len(frame) - ClientRequestHeaderSize
+	if eventBytes <= 0 || eventBytes%clientEventSize != 0 {
+		return ClientRequest{}, fmt.Errorf("%w: request has %d bytes, expected %d plus 1 to %d events of %d bytes",
+			ErrClientFrame, len(frame), ClientRequestHeaderSize, clientMaxEventCount, clientEventSize)
+	}
+	sequence := binary.LittleEndian.Uint64(frame[8:])
+	lowest := binary.LittleEndian.Uint64(frame[16:])
+	if lowest == 0 || lowest > sequence || sequence-lowest >= ClientMaxInFlight {
+		return ClientRequest{}, fmt.Errorf("%w: request has sequence %d and lowest unanswered %d, expected 1 <= lowest <= sequence < lowest + %d",
+			ErrClientFrame, sequence, lowest, ClientMaxInFlight)
+	}
+	return ClientRequest{
+		Epoch: frame.getEpoch(), Sequence: sequence, LowestUnanswered: lowest,
+		Events: frame[ClientRequestHeaderSize:],
+	}, nil
+}
+
+// ClientReply carries the committed outcome of one copy of a request.
+type ClientReply struct {
+	Sequence uint64
+	// Status is a multibatch.Status, forwarded unchanged.
+	Status uint8
+	// Checksum is the executor's reply checksum, forwarded unchanged.
+	Checksum uint64
+	// Results holds one 32-byte result per event if the request was applied, and is empty otherwise.
+	Results []byte
+}
+
+// AppendClientReply appends the frame of reply to buffer.
+func AppendClientReply(buffer []byte, reply ClientReply) []byte {
+	buffer = appendClientHeader(buffer, ClientReplyHeaderSize+len(reply.Results), ClientFrameReply, reply.Status, 0)
+	buffer = binary.LittleEndian.AppendUint64(buffer, reply.Sequence)
+	buffer = binary.LittleEndian.AppendUint64(buffer, reply.Checksum)
+	return append(buffer, reply.Results...)
+}
+
+// ParseClientReply decodes a reply frame.
+func ParseClientReply(frame ClientFrame) (ClientReply, error) {
+	resultBytes := len(frame) - ClientReplyHeaderSize
+	if resultBytes < 0 || resultBytes%clientResultSize != 0 || resultBytes > clientMaxEventCount*clientResultSize {
+		return ClientReply{}, fmt.Errorf("%w: reply has %d bytes, expected %d plus 0 to %d results of %d bytes",
+			ErrClientFrame, len(frame), ClientReplyHeaderSize, clientMaxEventCount, clientResultSize)
+	}
+	return ClientReply{
+		Sequence: binary.LittleEndian.Uint64(frame[8:]),
+		Status:   frame.getCode(),
+		Checksum: binary.LittleEndian.Uint64(frame[16:]),
+		Results:  frame[ClientReplyHeaderSize:],
+	}, nil
+}
+
+// ClientRefusal reports that the gateway dropped a request without packing it.
+//
+// The gateway then silently drops every further request of the connection that has the same Epoch.
+// One refusal therefore covers all requests that followed the refused one, and proves that those
+// copies are never applied. The client resumes under the next epoch.
+type ClientRefusal struct {
+	// Epoch and Sequence are those of the refused request.
+	Epoch    uint16
+	Sequence uint64
+	// RetryDelay is the time that the client waits before it resends. The client adds jitter.
+	RetryDelay time.Duration
+}
+
+// AppendClientRefusal appends the frame of refusal to buffer.
+func AppendClientRefusal(buffer []byte, refusal ClientRefusal) []byte {
+	buffer = appendClientHeader(buffer, clientRefusalSize, ClientFrameRefusal, 0, refusal.Epoch)
+	buffer = binary.LittleEndian.AppendUint64(buffer, refusal.Sequence)
+	return appendClientDuration(buffer, refusal.RetryDelay, time.Microsecond)
+}
+
+// ParseClientRefusal decodes a refusal frame.
+func ParseClientRefusal(frame ClientFrame) (ClientRefusal, error) {
+	if err := frame.checkSize(clientRefusalSize, clientRefusalSize); err != nil {
+		return ClientRefusal{}, err
+	}
+	return ClientRefusal{
+		Epoch:      frame.getEpoch(),
+		Sequence:   binary.LittleEndian.Uint64(frame[8:]),
+		RetryDelay: parseClientDuration(frame[16:], time.Microsecond),
+	}, nil
+}

@@ -1,0 +1,160 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+)
+
+const (
+	// ClientMaxTokenSize is the size limit of a credential token in bytes.
+	ClientMaxTokenSize = 512
+	// ClientMaxHelloSize is the size of the largest hello frame.
+	ClientMaxHelloSize = clientHelloFixedSize + ClientMaxTokenSize
+	// ClientHeartbeatInterval is the longest time between two frames from a gateway that has
+	// paused reading a connection. It cannot see pings then, so it sends unsolicited pongs.
+	ClientHeartbeatInterval = 500 * time.Millisecond
+
+	clientMagic          = "PKLG"
+	clientHelloFixedSize = ClientHeaderSize + 48
+	clientWelcomeSize    = ClientHeaderSize + 28
+	clientPongSize       = ClientHeaderSize + 4
+	clientPingRefresh    = 1
+)
+
+// ErrClientVersion is wrapped by the error for a hello of another format version.
+var ErrClientVersion = errors.New("unsupported client protocol version")
+
+// ClientHello is the first frame of a connection. It registers or resumes a session.
+type ClientHello struct {
+	// ClusterID is the cluster that the client expects. All zero accepts any cluster.
+	ClusterID [16]byte
+	// Session is the session to resume, or 0 to register one. Registration is idempotent by Secret.
+	Session uint64
+	// Secret is drawn at random by the client, once per session.
+	Secret [16]byte
+	// Token is the client's credential. It is empty on a listener without authentication.
+	Token []byte
+}
+
+// AppendClientHello appends the frame of hello to buffer.
+func AppendClientHello(buffer []byte, hello ClientHello) []byte {
+	buffer = appendClientHeader(buffer, clientHelloFixedSize+len(hello.Token), ClientFrameHello, 0, 0)
+	buffer = append(buffer, clientMagic...)
+	buffer = binary.LittleEndian.AppendUint32(buffer, ClientFormatVersion)
+	buffer = append(buffer, hello.ClusterID[:]...)
+	buffer = binary.LittleEndian.AppendUint64(buffer, hello.Session)
+	buffer = append(buffer, hello.Secret[:]...)
+	return append(buffer, hello.Token...)
+}
+
+// ParseClientHello decodes a hello frame. The error wraps ErrClientVersion for another format version.
+func ParseClientHello(frame ClientFrame) (ClientHello, error) {
+	if len(frame) < 16 || string(frame[8:12]) != clientMagic {
+		return ClientHello{}, fmt.Errorf("%w: hello does not start with %q", ErrClientFrame, clientMagic)
+	}
+	if version := binary.LittleEndian.Uint32(frame[12:]); version != ClientFormatVersion {
+		return ClientHello{}, fmt.Errorf("%w %d, expected %d", ErrClientVersion, version, ClientFormatVersion)
+	}
+	if err := frame.checkSize(clientHelloFixedSize, ClientMaxHelloSize); err != nil {
+		return ClientHello{}, err
+	}
+	return ClientHello{
+		ClusterID: [16]byte(frame[16:]),
+		Session:   binary.LittleEndian.Uint64(frame[32:]),
+		Secret:    [16]byte(frame[40:]),
+		Token:     frame[clientHelloFixedSize:],
+	}, nil
+}
+
+// ClientWelcome answers a hello after the cluster has committed the registration or resumption.
+type ClientWelcome struct {
+	ClusterID [16]byte
+	Session   uint64
+	// KeepAliveInterval is the idle time after which the client refreshes its session with a ping,
+	// about a quarter of the session timeout. With 0 the client never refreshes.
+	KeepAliveInterval time.Duration
+}
+
+// AppendClientWelcome appends the frame of welcome to buffer.
+func AppendClientWelcome(buffer []byte, welcome ClientWelcome) []byte {
+	buffer = appendClientHeader(buffer, clientWelcomeSize, ClientFrameWelcome, 0, 0)
+	buffer = append(buffer, welcome.ClusterID[:]...)
+	buffer = binary.LittleEndian.AppendUint64(buffer, welcome.Session)
+	return appendClientDuration(buffer, welcome.KeepAliveInterval, time.Millisecond)
+}
+
+// ParseClientWelcome decodes a welcome frame.
+func ParseClientWelcome(frame ClientFrame) (ClientWelcome, error) {
+	if err := frame.checkSize(clientWelcomeSize, clientWelcomeSize); err != nil {
+		return ClientWelcome{}, err
+	}
+	session := binary.LittleEndian.Uint64(frame[24:])
+	if session == 0 {
+		return ClientWelcome{}, fmt.Errorf("%w: welcome has session 0", ErrClientFrame)
+	}
+	return ClientWelcome{
+		ClusterID: [16]byte(frame[8:]), Session: session,
+		KeepAliveInterval: parseClientDuration(frame[32:], time.Millisecond),
+	}, nil
+}
+
+// ClientPing asks the gateway for an immediate pong. It is valid at any time after the hello.
+type ClientPing struct {
+	// RefreshSession also asks the gateway to log a resumption of the session, which restarts its
+	// idle timeout. The gateway reports only a failure, as ClientErrorSessionExpired.
+	RefreshSession bool
+}
+
+// AppendClientPing appends the frame of ping to buffer.
+func AppendClientPing(buffer []byte, ping ClientPing) []byte {
+	var flags uint8
+	if ping.RefreshSession {
+		flags = clientPingRefresh
+	}
+	return appendClientHeader(buffer, ClientHeaderSize, ClientFramePing, flags, 0)
+}
+
+// ParseClientPing decodes a ping frame.
+func ParseClientPing(frame ClientFrame) (ClientPing, error) {
+	return ClientPing{RefreshSession: frame.getCode()&clientPingRefresh != 0}, frame.checkSize(ClientHeaderSize, ClientHeaderSize)
+}
+
+// ClientPong shows that the gateway is alive.
+type ClientPong struct {
+	// PrimaryOutage is the time for which the gateway has had no contact with a primary, or 0.
+	// A client stays during a view change and moves to another gateway after a long outage.
+	PrimaryOutage time.Duration
+}
+
+// AppendClientPong appends the frame of pong to buffer.
+func AppendClientPong(buffer []byte, pong ClientPong) []byte {
+	buffer = appendClientHeader(buffer, clientPongSize, ClientFramePong, 0, 0)
+	return appendClientDuration(buffer, pong.PrimaryOutage, time.Millisecond)
+}
+
+// ParseClientPong decodes a pong frame.
+func ParseClientPong(frame ClientFrame) (ClientPong, error) {
+	if err := frame.checkSize(clientPongSize, clientPongSize); err != nil {
+		return ClientPong{}, err
+	}
+	return ClientPong{PrimaryOutage: parseClientDuration(frame[8:], time.Millisecond)}, nil
+}
+
+// AppendClientClose appends a close frame, which has no body. From a client it asks to delete the
+// session. The gateway answers with a close frame after the commit and closes the connection.
+func AppendClientClose(buffer []byte) []byte {
+	return appendClientHeader(buffer, ClientHeaderSize, ClientFrameClose, 0, 0)
+}
+
+// appendClientDuration appends duration as a saturating uint32 count of unit, rounded up.
+func appendClientDuration(buffer []byte, duration, unit time.Duration) []byte {
+	duration = min(max(duration, 0), math.MaxUint32*unit)
+	return binary.LittleEndian.AppendUint32(buffer, uint32((duration+unit-1)/unit))
+}
+
+func parseClientDuration(data []byte, unit time.Duration) time.Duration {
+	return time.Duration(binary.LittleEndian.Uint32(data)) * unit
+}
