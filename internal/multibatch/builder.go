@@ -1,0 +1,125 @@
+package multibatch
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+const flagPrivileged = 1
+
+// builder accumulates the body and the trailer of a pack or a result pack.
+type builder struct {
+	elements   []byte
+	trailer    []byte
+	compressed []byte
+}
+
+// IsEmpty reports whether nothing was added since the last Finish or Reset.
+func (b *builder) IsEmpty() bool { return len(b.trailer) == 0 }
+
+// GetRawSize returns the RawSize that Finish would produce now.
+func (b *builder) GetRawSize() int { return PackHeaderSize + len(b.elements) + len(b.trailer) }
+
+// Reset discards everything that was added and keeps the buffers.
+func (b *builder) Reset() { b.elements, b.trailer = b.elements[:0], b.trailer[:0] }
+
+func (b *builder) finish(f *format, id PackID, compress bool) []byte {
+	if b.IsEmpty() {
+		panic("multibatch: Finish called on an empty " + f.name)
+	}
+	body := b.elements
+	if compress {
+		size := getCompressionBufferSize(len(body), f.elementSize)
+		b.compressed = slices.Grow(b.compressed[:0], size)[:size]
+		if size = compressElements(b.compressed, body, f.elementSize); size < len(body) {
+			body = b.compressed[:size]
+		}
+	}
+	// Join allocates without zeroing the memory first.
+	data := bytes.Join([][]byte{zeroElement[:PackHeaderSize], body, b.trailer}, nil)
+	f.writeHeader(data, PackHeader{
+		ID:         id,
+		RawSize:    b.GetRawSize(),
+		BatchCount: len(b.trailer) / f.entrySize,
+		EventCount: len(b.elements) / f.elementSize,
+	})
+	b.Reset()
+	return data
+}
+
+// PackBuilder builds packs. Its buffers grow on demand and are reused.
+type PackBuilder struct {
+	builder
+	maxRawSize int
+}
+
+// NewPackBuilder returns a builder of packs whose RawSize is at most
+// min(maxRawSize, MaxPackSize). Below MinPackSizeLimit, a large batch does not
+// fit even into an empty pack.
+func NewPackBuilder(maxRawSize int) *PackBuilder {
+	return &PackBuilder{maxRawSize: min(maxRawSize, MaxPackSize)}
+}
+
+// GetBatchCount returns the number of batches added since the last Finish or Reset.
+func (b *PackBuilder) GetBatchCount() int { return len(b.trailer) / BatchEntrySize }
+
+// TryAdd copies batch into the pack, or returns false if the size limit would be
+// exceeded. The caller must have checked untrusted input with Batch.Validate:
+// TryAdd panics on an invalid batch, which would fail the whole pack.
+func (b *PackBuilder) TryAdd(batch Batch) bool {
+	if err := batch.Validate(); err != nil {
+		panic("multibatch: TryAdd: " + err.Error())
+	}
+	if b.GetRawSize()+len(batch.Events)+BatchEntrySize > b.maxRawSize {
+		return false
+	}
+	var flags, distance byte
+	if batch.Privileged {
+		flags = flagPrivileged
+	}
+	if batch.Kind == KindRequest {
+		distance = byte(batch.Sequence - batch.LowestUnanswered)
+	}
+	b.elements = append(b.elements, batch.Events...)
+	trailer := binary.LittleEndian.AppendUint64(b.trailer, batch.Session)
+	trailer = binary.LittleEndian.AppendUint64(trailer, batch.Sequence)
+	b.trailer = append(trailer, distance, byte(batch.Kind), flags, byte(batch.GetEventCount()))
+	return true
+}
+
+// Finish returns the pack in a new slice and resets the builder, which must not be
+// empty. With compress, the events are compressed unless that saves nothing.
+func (b *PackBuilder) Finish(id PackID, compress bool) []byte {
+	return b.finish(&packFormat, id, compress)
+}
+
+// ResultBuilder builds result packs. The zero value is ready to use.
+type ResultBuilder struct {
+	builder
+}
+
+// Add copies the reply to the next batch into the result pack.
+func (b *ResultBuilder) Add(reply Reply) {
+	if err := reply.validate(); err != nil {
+		panic("multibatch: Add: " + err.Error())
+	}
+	b.elements = append(b.elements, reply.Results...)
+	trailer := binary.LittleEndian.AppendUint64(b.trailer, reply.Checksum)
+	b.trailer = append(trailer, byte(reply.Status), byte(len(reply.Results)/ResultSize))
+}
+
+// Finish returns the result pack for pack id in a new slice and resets the builder,
+// which must not be empty. With compress, the results are compressed unless that saves nothing.
+func (b *ResultBuilder) Finish(id PackID, compress bool) []byte {
+	return b.finish(&resultFormat, id, compress)
+}
+
+func (r *Reply) validate() error {
+	size := len(r.Results)
+	if !r.Status.IsValid() || size%ResultSize != 0 || size > MaxEventCount*ResultSize || (size > 0 && !r.Status.HasResults()) {
+		return fmt.Errorf("reply with status %v cannot have %d bytes of results", r.Status, size)
+	}
+	return nil
+}
