@@ -1,0 +1,128 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Load reads the cluster file at path, applies overrides (see ApplyOverrides),
+// validates the result and resolves relative paths against the file's directory.
+func Load(path string, overrides ...string) (*Cluster, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster file: %w", err)
+	}
+	cluster, err := Parse(content, overrides...)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	for _, field := range []*string{&cluster.DataDirectory, &cluster.ArchiveDirectory, &cluster.CredentialsDirectory} {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(directory, *field)
+		}
+	}
+	return cluster, nil
+}
+
+// Parse decodes a cluster file over the defaults, applies overrides and
+// validates the result.
+func Parse(content []byte, overrides ...string) (*Cluster, error) {
+	cluster := NewDefault()
+	if err := DecodeStrict(content, cluster); err != nil {
+		return nil, err
+	}
+	if err := cluster.ApplyOverrides(overrides); err != nil {
+		return nil, err
+	}
+	if err := cluster.Validate(); err != nil {
+		return nil, err
+	}
+	return cluster, nil
+}
+
+var overrideKeyPattern = regexp.MustCompile(`^[a-z0-9_]+(\.[a-z0-9_]+)?$`)
+
+// ApplyOverrides sets values from assignments such as "retention_bytes=1GiB"
+// or "limits.max_session_count=1000". Strings need no quotes. It does not
+// validate the result.
+func (c *Cluster) ApplyOverrides(overrides []string) error {
+	for _, override := range overrides {
+		key, value, hasValue := strings.Cut(override, "=")
+		if !hasValue || !overrideKeyPattern.MatchString(key) {
+			return fmt.Errorf("override %q: expected key=value or table.key=value", override)
+		}
+		if !strings.Contains(value, "\n") && DecodeStrict([]byte(key+"="+value), c) == nil {
+			continue
+		}
+		if err := DecodeStrict([]byte(key+"="+strconv.Quote(value)), c); err != nil {
+			return fmt.Errorf("override %q: %w", override, err)
+		}
+	}
+	return nil
+}
+
+// Save writes the configuration to path, with every default spelled out.
+func (c *Cluster) Save(path string) error {
+	content, err := toml.Marshal(c)
+	if err != nil {
+		return fmt.Errorf("encode the cluster file: %w", err)
+	}
+	return WriteFileAtomically(path, content, 0o644)
+}
+
+// DecodeStrict decodes TOML into target. Its errors name the line and the key,
+// and an unknown key is an error.
+func DecodeStrict(content []byte, target any) error {
+	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(target)
+	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
+		problems := make([]error, len(unknown.Errors))
+		for index, problem := range unknown.Errors {
+			line, _ := problem.Position()
+			problems[index] = fmt.Errorf("line %d: unknown key %s", line, strings.Join(problem.Key(), "."))
+		}
+		return errors.Join(problems...)
+	}
+	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
+		line, _ := invalid.Position()
+		message := strings.TrimPrefix(invalid.Error(), "toml: ")
+		if key := strings.Join(invalid.Key(), "."); key != "" {
+			message = key + ": " + message
+		}
+		return fmt.Errorf("line %d: %s", line, message)
+	}
+	return err
+}
+
+// WriteFileAtomically replaces the file at path durably. A concurrent reader
+// sees the old or the new content, and the content is never readable beyond mode.
+func WriteFileAtomically(path string, content []byte, mode os.FileMode) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, writeErr := file.Write(content)
+	if err := errors.Join(writeErr, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,51 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Limits is the [limits] table: the values that affect execution results, so
+// that replicas with different values would diverge.
+type Limits struct {
+	MaxSessionCount    int      `toml:"max_session_count"`
+	SessionIdleTimeout Duration `toml:"session_idle_timeout"`
+	ReplyCacheBytes    ByteSize `toml:"reply_cache_bytes"`
+	MaxSeatCount       int      `toml:"max_seat_count"`
+}
+
+// NewDefaultLimits returns the default [limits] table.
+func NewDefaultLimits() Limits {
+	return Limits{
+		MaxSessionCount:    1_000_000,
+		SessionIdleTimeout: Duration(time.Hour),
+		ReplyCacheBytes:    256 << 20,
+		MaxSeatCount:       32 << 20,
+	}
+}
+
+// ComputeHash returns a hash of every key and value. Data directories and peer
+// handshakes carry it to detect a replica with other limits.
+func (l Limits) ComputeHash() uint64 {
+	var assignments []string
+	for field, value := range reflect.ValueOf(l).Fields() {
+		assignments = append(assignments, fmt.Sprintf("%s=%#v", field.Tag.Get("toml"), value.Interface()))
+	}
+	slices.Sort(assignments)
+	return xxh3.HashString(strings.Join(assignments, "\n"))
+}
+
+func (l Limits) validate() error {
+	return errors.Join(
+		checkRange("limits.max_session_count", l.MaxSessionCount, 1, 1<<24),
+		checkRange("limits.session_idle_timeout", l.SessionIdleTimeout, Duration(time.Second), Duration(365*24*time.Hour)),
+		checkRange("limits.reply_cache_bytes", l.ReplyCacheBytes, 0, 64<<30),
+		checkRange("limits.max_seat_count", l.MaxSeatCount, 1, 1<<30),
+	)
+}

@@ -1,0 +1,161 @@
+package credentials
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/config"
+)
+
+const (
+	// ServerName is in every node certificate. Clients verify it in place of
+	// the host name, so a node's address can change without a new certificate.
+	ServerName = "node.packlog.internal"
+	// AdminClientName is the name of the admin credential that Initialize creates.
+	AdminClientName = "admin"
+	// DefaultCertificateValidity is the lifetime of a node certificate.
+	DefaultCertificateValidity = 2 * 365 * 24 * time.Hour
+
+	authorityValidity = 20 * 365 * 24 * time.Hour
+	// clockSkewAllowance backdates certificates for machines with late clocks.
+	clockSkewAllowance = 24 * time.Hour
+
+	authorityCertificateFileName = "authority.crt"
+	authorityKeyFileName         = "authority.key"
+
+	secretFileMode = 0o600
+	publicFileMode = 0o644
+)
+
+// Initialize fills cluster.CredentialsDirectory with a new authority, a
+// certificate for each node, and one client credential per role, named after
+// the role. It refuses a directory that already has an authority.
+func Initialize(cluster *config.Cluster) error {
+	directory := cluster.CredentialsDirectory
+	if _, err := os.Stat(GetAuthorityCertificatePath(directory)); err == nil {
+		return fmt.Errorf("%s already contains a certificate authority", directory)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	certificate, key, err := createCertificate(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "packlog " + cluster.ClusterID.String()},
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}, authorityValidity, nil)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(
+		config.WriteFileAtomically(filepath.Join(directory, authorityKeyFileName), key, secretFileMode),
+		config.WriteFileAtomically(GetAuthorityCertificatePath(directory), certificate, publicFileMode),
+		(&Registry{}).save(directory),
+	); err != nil {
+		return err
+	}
+	for _, id := range cluster.GetNodeIDs() {
+		if err := IssueNodeCertificate(cluster, id, DefaultCertificateValidity); err != nil {
+			return err
+		}
+	}
+	for role := RoleConsumer; role <= RoleAdmin; role++ {
+		if err := AddClient(directory, role.String(), role); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetAuthorityCertificatePath returns the path of the authority's certificate.
+func GetAuthorityCertificatePath(directory string) string {
+	return filepath.Join(directory, authorityCertificateFileName)
+}
+
+// GetNodePath returns the path of a node's certificate and key. They share one
+// file so that a renewal is one atomic rename.
+func GetNodePath(directory string, id config.NodeID) string {
+	return filepath.Join(directory, id.String()+".pem")
+}
+
+// IssueNodeCertificate writes a new key and certificate for a node. The
+// certificate also lists the node's hosts, for browsers and other HTTP clients.
+func IssueNodeCertificate(cluster *config.Cluster, id config.NodeID, validity time.Duration) error {
+	node, err := cluster.GetNode(id)
+	if err != nil {
+		return err
+	}
+	directory := cluster.CredentialsDirectory
+	authority, err := tls.LoadX509KeyPair(GetAuthorityCertificatePath(directory), filepath.Join(directory, authorityKeyFileName))
+	if err != nil {
+		return fmt.Errorf("load the certificate authority: %w", err)
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: id.String()},
+		DNSNames:    []string{ServerName},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for _, address := range node.GetAddresses() {
+		host, _, _ := net.SplitHostPort(address)
+		if ip := net.ParseIP(host); ip != nil {
+			if !slices.ContainsFunc(template.IPAddresses, ip.Equal) {
+				template.IPAddresses = append(template.IPAddresses, ip)
+			}
+		} else if !slices.Contains(template.DNSNames, host) {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	certificate, key, err := createCertificate(template, validity, &authority)
+	if err != nil {
+		return err
+	}
+	return config.WriteFileAtomically(GetNodePath(directory, id), append(certificate, key...), secretFileMode)
+}
+
+// createCertificate returns a PEM certificate and its new PEM key. With a nil
+// issuer the certificate is self-signed.
+func createCertificate(template *x509.Certificate, validity time.Duration, issuer *tls.Certificate) (certificatePEM, keyPEM []byte, err error) {
+	// P-256 because browsers, which open the status page, reject Ed25519.
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	now := time.Now()
+	template.NotBefore, template.NotAfter = now.Add(-clockSkewAllowance), now.Add(validity)
+	parent, signer := template, any(key)
+	if issuer != nil {
+		parent, signer = issuer.Leaf, issuer.PrivateKey
+	}
+	certificateDER, err := x509.CreateCertificate(rand.Reader, template, parent, &key.PublicKey, signer)
+	if err != nil {
+		return nil, nil, fmt.Errorf("create the certificate of %s: %w", template.Subject.CommonName, err)
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, nil, err
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), nil
+}
+
+func parseAuthorities(certificatesPEM []byte) (*x509.CertPool, error) {
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(certificatesPEM) {
+		return nil, errors.New("no PEM certificate of an authority found")
+	}
+	return pool, nil
+}

@@ -1,0 +1,94 @@
+package credentials
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/palomar-seats/packlog/internal/config"
+)
+
+// MaxTokenSize bounds the token that a client may present, in bytes.
+const MaxTokenSize = 64
+
+// Client is the content of a client credential file, which is JSON. A nil
+// *Client stands for a cluster without TLS.
+type Client struct {
+	Name string `json:"name"`
+	// Role is informational: servers take the role from the registry.
+	Role Role `json:"role"`
+	// Token is the secret that the client presents after the TLS handshake.
+	Token string `json:"token"`
+	// Authority is the PEM certificate that signs the nodes' certificates.
+	Authority string `json:"authority"`
+
+	authorities *x509.CertPool
+}
+
+// GetClientPath returns the path at which AddClient writes a credential.
+func GetClientPath(directory, name string) string {
+	return filepath.Join(directory, "clients", name+".credential")
+}
+
+// LoadClient reads a client credential file.
+func LoadClient(path string) (*Client, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the client credential: %w", err)
+	}
+	client := &Client{}
+	// The decoder's error is dropped because it can quote part of the token.
+	if json.Unmarshal(content, client) != nil || client.Token == "" || len(client.Token) > MaxTokenSize {
+		return nil, fmt.Errorf("%s is not a client credential: expected JSON with name, role, token and authority", path)
+	}
+	if client.authorities, err = parseAuthorities([]byte(client.Authority)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return client, nil
+}
+
+// LoadClientForCluster reads the credential at path or, if path is empty, the
+// cluster's admin credential. It returns nil if the cluster has no TLS.
+func LoadClientForCluster(cluster *config.Cluster, path string) (*Client, error) {
+	if cluster.CredentialsDirectory == "" {
+		return nil, nil
+	}
+	if path == "" {
+		path = GetClientPath(cluster.CredentialsDirectory, AdminClientName)
+	}
+	return LoadClient(path)
+}
+
+// NewTLSConfig returns a configuration that accepts any node of the cluster,
+// or nil if c is nil.
+func (c *Client) NewTLSConfig() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: c.authorities, ServerName: ServerName}
+}
+
+// GetToken returns the token, or "" if c is nil.
+func (c *Client) GetToken() string {
+	if c == nil {
+		return ""
+	}
+	return c.Token
+}
+
+// String omits the token, so that formatting a credential does not leak it.
+func (c *Client) String() string { return fmt.Sprintf("%s (%s)", c.Name, c.Role) }
+
+func (c *Client) save(path string) error {
+	content, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return config.WriteFileAtomically(path, append(content, '\n'), secretFileMode)
+}

@@ -1,0 +1,172 @@
+package credentials
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/config"
+)
+
+// ErrUnknownToken means that a token was never issued or has been revoked.
+var ErrUnknownToken = errors.New("the credential is unknown or revoked")
+
+// Principal is an authenticated client.
+type Principal struct {
+	Name string
+	Role Role
+
+	tokenHash string
+}
+
+// Node holds the credentials of one running replica or gateway. It is safe for
+// concurrent use. A nil *Node stands for a cluster without TLS: it returns nil
+// TLS configurations and authenticates every client as an admin.
+type Node struct {
+	directory string
+	id        config.NodeID
+	state     atomic.Pointer[nodeState]
+
+	reloadMutex sync.Mutex
+	fileInfos   []os.FileInfo
+}
+
+// nodeState is the immutable result of one load.
+type nodeState struct {
+	generation          uint64
+	certificate         tls.Certificate
+	authorities         *x509.CertPool
+	principals          map[string]Principal
+	revokedCertificates []string
+}
+
+// LoadNode reads the credentials of a node. It returns nil if directory is empty.
+func LoadNode(directory string, id config.NodeID) (*Node, error) {
+	if directory == "" {
+		return nil, nil
+	}
+	node := &Node{directory: directory, id: id}
+	if _, err := node.Reload(); err != nil {
+		return nil, err
+	}
+	return node, nil
+}
+
+// Reload reads the files again if any has changed, and reports whether it did.
+// After an error the previous credentials stay in effect.
+func (n *Node) Reload() (hasChanged bool, err error) {
+	n.reloadMutex.Lock()
+	defer n.reloadMutex.Unlock()
+	var fileInfos []os.FileInfo
+	for _, path := range []string{GetNodePath(n.directory, n.id), GetAuthorityCertificatePath(n.directory), GetRegistryPath(n.directory)} {
+		info, err := os.Stat(path)
+		if err != nil {
+			return false, fmt.Errorf("load the credentials of %s: %w", n.id, err)
+		}
+		fileInfos = append(fileInfos, info)
+	}
+	if slices.EqualFunc(fileInfos, n.fileInfos, isSameVersion) {
+		return false, nil
+	}
+	state, err := n.loadState()
+	if err != nil {
+		return false, fmt.Errorf("load the credentials of %s: %w", n.id, err)
+	}
+	if previous := n.state.Load(); previous != nil {
+		state.generation = previous.generation + 1
+	}
+	n.state.Store(state)
+	n.fileInfos = fileInfos
+	return true, nil
+}
+
+func isSameVersion(a, b os.FileInfo) bool {
+	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+}
+
+func (n *Node) loadState() (*nodeState, error) {
+	registry, err := LoadRegistry(n.directory)
+	if err != nil {
+		return nil, err
+	}
+	state := &nodeState{principals: map[string]Principal{}, revokedCertificates: registry.RevokedCertificates}
+	for _, entry := range registry.Clients {
+		state.principals[entry.TokenHash] = Principal{Name: entry.Name, Role: entry.Role, tokenHash: entry.TokenHash}
+	}
+	authorityPath := GetAuthorityCertificatePath(n.directory)
+	authority, err := os.ReadFile(authorityPath)
+	if err != nil {
+		return nil, err
+	}
+	if state.authorities, err = parseAuthorities(authority); err != nil {
+		return nil, fmt.Errorf("%s: %w", authorityPath, err)
+	}
+	path := GetNodePath(n.directory, n.id)
+	if state.certificate, err = tls.LoadX509KeyPair(path, path); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if id, err := state.verifyNode(state.certificate.Leaf); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	} else if id != n.id {
+		return nil, fmt.Errorf("%s is the certificate of %s", path, id)
+	}
+	return state, nil
+}
+
+// verifyNode checks a certificate against the authority and the revocations.
+func (s *nodeState) verifyNode(certificate *x509.Certificate) (config.NodeID, error) {
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: s.authorities, DNSName: ServerName}); err != nil {
+		return config.NodeID{}, err
+	}
+	if slices.Contains(s.revokedCertificates, formatSerialNumber(certificate)) {
+		return config.NodeID{}, fmt.Errorf("the certificate of %s is revoked", certificate.Subject.CommonName)
+	}
+	return config.ParseNodeID(certificate.Subject.CommonName)
+}
+
+// GetGeneration returns a number that increases with each effective Reload. It
+// costs one atomic load. When it changes, the owner of open connections checks
+// them again with IsValid or VerifyPeer.
+func (n *Node) GetGeneration() uint64 {
+	if n == nil {
+		return 0
+	}
+	return n.state.Load().generation
+}
+
+// GetCertificateExpiry returns the end of the validity of the node's certificate.
+func (n *Node) GetCertificateExpiry() time.Time { return n.state.Load().certificate.Leaf.NotAfter }
+
+// Authenticate returns the client that holds token, or ErrUnknownToken.
+func (n *Node) Authenticate(token []byte) (Principal, error) {
+	if n == nil {
+		return Principal{Name: "anonymous", Role: RoleAdmin}, nil
+	}
+	principal, exists := n.state.Load().principals[hashToken(token)]
+	if !exists {
+		return Principal{}, ErrUnknownToken
+	}
+	return principal, nil
+}
+
+// IsValid reports whether a result of Authenticate is still registered with
+// the same role.
+func (n *Node) IsValid(principal Principal) bool {
+	return n == nil || (principal.Role != 0 && n.state.Load().principals[principal.tokenHash] == principal)
+}
+
+// VerifyPeer returns the identity in the certificate of a peer connection. The
+// peer listener accepts every node, so its owner must check that a connection
+// that claims to be replica N has the identity NewReplicaID(N). n must not be nil.
+func (n *Node) VerifyPeer(certificate *x509.Certificate) (config.NodeID, error) {
+	if certificate == nil {
+		return config.NodeID{}, errors.New("the peer presented no certificate")
+	}
+	return n.state.Load().verifyNode(certificate)
+}

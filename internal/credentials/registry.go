@@ -1,0 +1,154 @@
+package credentials
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/palomar-seats/packlog/internal/config"
+)
+
+const registryFileName = "registry.toml"
+
+var clientNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// Registry lists the valid client credentials and the revoked node
+// certificates. It contains no secret.
+type Registry struct {
+	RevokedCertificates []string        `toml:"revoked_certificates" comment:"Serial numbers of revoked node certificates."`
+	Clients             []RegistryEntry `toml:"clients,omitempty"`
+}
+
+// RegistryEntry describes one client credential.
+type RegistryEntry struct {
+	Name      string `toml:"name"`
+	Role      Role   `toml:"role"`
+	TokenHash string `toml:"token_sha256"`
+}
+
+// GetRegistryPath returns the path of the registry.
+func GetRegistryPath(directory string) string { return filepath.Join(directory, registryFileName) }
+
+// LoadRegistry reads the registry of a credentials directory.
+func LoadRegistry(directory string) (*Registry, error) {
+	content, err := os.ReadFile(GetRegistryPath(directory))
+	if err != nil {
+		return nil, err
+	}
+	registry := &Registry{}
+	if err := config.DecodeStrict(content, registry); err != nil {
+		return nil, fmt.Errorf("%s: %w", GetRegistryPath(directory), err)
+	}
+	for _, entry := range registry.Clients {
+		if entry.Role < RoleConsumer || entry.Role > RoleAdmin || len(entry.TokenHash) != 2*sha256.Size {
+			return nil, fmt.Errorf("%s: client %q needs a role and a token_sha256 of 64 hexadecimal digits", GetRegistryPath(directory), entry.Name)
+		}
+	}
+	return registry, nil
+}
+
+func (r *Registry) save(directory string) error {
+	content, err := toml.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return config.WriteFileAtomically(GetRegistryPath(directory), content, publicFileMode)
+}
+
+func (r *Registry) findClient(name string) int {
+	return slices.IndexFunc(r.Clients, func(entry RegistryEntry) bool { return entry.Name == name })
+}
+
+// updateRegistry runs one read-modify-write cycle under a lock file, so that a
+// concurrent addition cannot undo a revocation.
+func updateRegistry(directory string, update func(*Registry) error) error {
+	lockPath := GetRegistryPath(directory) + ".lock"
+	lock, err := os.OpenFile(lockPath, os.O_CREATE|os.O_EXCL, secretFileMode)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("another command is changing the registry; if none is running, delete %s", lockPath)
+	} else if err != nil {
+		return err
+	}
+	defer os.Remove(lockPath)
+	defer lock.Close()
+	registry, err := LoadRegistry(directory)
+	if err != nil {
+		return err
+	}
+	if err := update(registry); err != nil {
+		return err
+	}
+	return registry.save(directory)
+}
+
+// AddClient registers a new client and writes its credential to GetClientPath.
+func AddClient(directory, name string, role Role) error {
+	if !clientNamePattern.MatchString(name) {
+		return fmt.Errorf("client name is %q, expected 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+	}
+	authority, err := os.ReadFile(GetAuthorityCertificatePath(directory))
+	if err != nil {
+		return err
+	}
+	return updateRegistry(directory, func(registry *Registry) error {
+		if registry.findClient(name) >= 0 {
+			return fmt.Errorf("client %q already exists", name)
+		}
+		client := &Client{Name: name, Role: role, Token: rand.Text(), Authority: string(authority)}
+		registry.Clients = append(registry.Clients, RegistryEntry{Name: name, Role: role, TokenHash: hashToken([]byte(client.Token))})
+		return client.save(GetClientPath(directory, name))
+	})
+}
+
+// RevokeClient removes a client from the registry and deletes its credential.
+func RevokeClient(directory, name string) error {
+	err := updateRegistry(directory, func(registry *Registry) error {
+		index := registry.findClient(name)
+		if index < 0 {
+			return fmt.Errorf("client %q is not in %s", name, GetRegistryPath(directory))
+		}
+		registry.Clients = slices.Delete(registry.Clients, index, index+1)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := os.Remove(GetClientPath(directory, name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// RevokeNodeCertificate lists a node's current certificate as revoked.
+func RevokeNodeCertificate(directory string, id config.NodeID) error {
+	path := GetNodePath(directory, id)
+	certificate, err := tls.LoadX509KeyPair(path, path)
+	if err != nil {
+		return fmt.Errorf("load the certificate of %s: %w", id, err)
+	}
+	return updateRegistry(directory, func(registry *Registry) error {
+		registry.RevokedCertificates = append(registry.RevokedCertificates, formatSerialNumber(certificate.Leaf))
+		return nil
+	})
+}
+
+// hashToken needs no salt or stretching, because a token has 128 random bits.
+func hashToken(token []byte) string {
+	hash := sha256.Sum256(token)
+	return hex.EncodeToString(hash[:])
+}
+
+func formatSerialNumber(certificate *x509.Certificate) string {
+	return certificate.SerialNumber.Text(16)
+}

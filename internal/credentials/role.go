@@ -1,0 +1,70 @@
+// Package credentials creates and checks the identities of a cluster.
+//
+// Nodes authenticate each other with mutual TLS: a certificate of the cluster's
+// authority names one replica or gateway. Clients have no certificate, so they
+// cannot open a peer connection. They verify the server's certificate and then
+// present a random token, whose hash and role are listed in the registry.
+//
+// A credentials directory contains:
+//
+//	authority.crt             public; every node needs it
+//	authority.key             secret; needed only to issue node certificates
+//	registry.toml             token hashes and revoked certificates; every node needs it
+//	replica-0.pem, ...        secret; certificate and key of one node
+//	clients/NAME.credential   secret; the token of one client and authority.crt
+package credentials
+
+import "fmt"
+
+// Role is the permission set of a client credential. The zero value permits
+// nothing.
+type Role uint8
+
+// The roles.
+const (
+	// RoleConsumer reads the log, status and metrics, and changes no reservation.
+	RoleConsumer Role = iota + 1
+	// RoleSales sends unprivileged requests: hold, confirm, release, lookup.
+	RoleSales
+	// RoleAdmin may do everything, including privileged events and operator calls.
+	RoleAdmin
+)
+
+var roleNames = [...]string{RoleConsumer: "consumer", RoleSales: "sales", RoleAdmin: "admin"}
+
+// ParseRole is the inverse of Role.String.
+func ParseRole(name string) (Role, error) {
+	for role := RoleConsumer; role <= RoleAdmin; role++ {
+		if roleNames[role] == name {
+			return role, nil
+		}
+	}
+	return 0, fmt.Errorf("role is %q, expected sales, consumer or admin", name)
+}
+
+// String returns the role's name.
+func (r Role) String() string {
+	if r < RoleConsumer || r > RoleAdmin {
+		return fmt.Sprintf("role(%d)", uint8(r))
+	}
+	return roleNames[r]
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (r Role) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *Role) UnmarshalText(text []byte) (err error) {
+	*r, err = ParseRole(string(text))
+	return err
+}
+
+// CanSendRequests reports whether the role may open a session and send requests.
+func (r Role) CanSendRequests() bool { return r == RoleSales || r == RoleAdmin }
+
+// CanReadLog reports whether the role may read the log, status and metrics.
+func (r Role) CanReadLog() bool { return r == RoleConsumer || r == RoleAdmin }
+
+// IsPrivileged reports whether the role may send privileged events and make
+// operator calls.
+func (r Role) IsPrivileged() bool { return r == RoleAdmin }
