@@ -1,0 +1,70 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// PackMessage carries a pack from a gateway to a replica.
+type PackMessage struct {
+	// IsCopy marks a pack that is sent to a backup ahead of the prepare that will refer to it.
+	// Otherwise the gateway asks the receiver, as primary, to log the pack.
+	IsCopy bool
+	// CopyMask has bit i set if the gateway has sent replica i a copy.
+	CopyMask uint8
+	Pack     []byte
+}
+
+const packMessageHeaderSize = 8
+
+// AppendPackMessageHeader appends the frame up to message.Pack, which the caller writes next.
+func AppendPackMessageHeader(buffer []byte, message PackMessage) []byte {
+	buffer = AppendLinkFrameHeader(buffer, LinkFramePack, packMessageHeaderSize+len(message.Pack))
+	return append(buffer, encodeBool(message.IsCopy), message.CopyMask, 0, 0, 0, 0, 0, 0)
+}
+
+// ParsePackMessage parses the payload of a LinkFramePack. It does not inspect the pack.
+func ParsePackMessage(payload []byte) (PackMessage, error) {
+	if len(payload) < packMessageHeaderSize {
+		return PackMessage{}, fmt.Errorf("pack message has %d bytes, expected at least %d", len(payload), packMessageHeaderSize)
+	}
+	return PackMessage{IsCopy: payload[0] != 0, CopyMask: payload[1], Pack: payload[packMessageHeaderSize:]}, nil
+}
+
+// GatewayStatus is a replica's heartbeat to a gateway. The replica sends it when the link opens,
+// whenever it changes, and otherwise every 50 ms.
+type GatewayStatus struct {
+	View uint64
+	// WindowBytes bounds the raw size of the gateway's unanswered packs. One pack is always allowed.
+	WindowBytes uint32
+	// IsPrimary says that the sender is the primary of View, in normal status and in contact with a
+	// majority. Packs that reach a replica at any other time are dropped, so a gateway resends its
+	// unanswered packs whenever a replica starts to claim this or claims it for a new view.
+	IsPrimary bool
+	// FanOut, from the primary, asks the gateway to send a copy of each pack to the backups.
+	FanOut bool
+}
+
+const gatewayStatusSize = 14
+
+// AppendGatewayStatus appends status as a whole frame.
+func AppendGatewayStatus(buffer []byte, status GatewayStatus) []byte {
+	buffer = AppendLinkFrameHeader(buffer, LinkFrameStatus, gatewayStatusSize)
+	buffer = appendUint64s(buffer, status.View)
+	buffer = binary.LittleEndian.AppendUint32(buffer, status.WindowBytes)
+	return append(buffer, encodeBool(status.IsPrimary), encodeBool(status.FanOut))
+}
+
+// ParseGatewayStatus parses the payload of a LinkFrameStatus.
+func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
+	if len(payload) != gatewayStatusSize {
+		return GatewayStatus{}, fmt.Errorf("gateway status has %d bytes, expected %d", len(payload), gatewayStatusSize)
+	}
+	input := cursor(payload)
+	return GatewayStatus{
+		View:        input.readUint64(),
+		WindowBytes: input.readUint32(),
+		IsPrimary:   input.readUint8() != 0,
+		FanOut:      input.readUint8() != 0,
+	}, nil
+}

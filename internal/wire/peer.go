@@ -1,0 +1,197 @@
+package wire
+
+import (
+	"fmt"
+)
+
+// MaxReplicaCount is the size of the largest cluster.
+const MaxReplicaCount = 6
+
+// PeerMessageType says what a replica asks or tells beyond its ReplicaState.
+type PeerMessageType uint8
+
+// The messages between replicas. The comments name the fields that each one uses.
+const (
+	PeerHeartbeat           PeerMessageType = iota + 1
+	PeerPrepareOK                           // Durable is the acknowledgement
+	PeerStartViewChange                     // StateViewFailed is the vote
+	PeerJoinView                            // round one of a view change: Incarnation
+	PeerRequestDoViewChange                 // Nonce
+	PeerDoViewChange                        // round two: Nonce, Durable
+	PeerRecovery                            // Nonce
+	PeerRecoveryResponse                    // Nonce, Durable, Lost
+	PeerRequestPrepares                     // Nonce, ops First to Last
+	PeerRequestManifest                     // Nonce
+	PeerRequestChunks                       // Nonce, checkpoint op in First, chunk indexes in Body
+	PeerPrepare                             // Prepares
+	PeerPrepareOutline                      // Body: a prepare whose packs may be references
+	PeerRepairResponse                      // Nonce, Prepares
+	PeerManifest                            // Nonce, Body
+	PeerChunks                              // Nonce, Body
+)
+
+// IsBulk reports whether messages of this type are large, and so travel on the LinkBulk.
+func (t PeerMessageType) IsBulk() bool { return t >= PeerPrepare }
+
+// ReplicaStatus is the subprotocol that a replica runs.
+type ReplicaStatus uint8
+
+// A replica is verified in every status but StatusRecovering.
+const (
+	StatusRecovering ReplicaStatus = iota + 1
+	StatusViewChange
+	StatusNormal
+)
+
+// String returns the name of the status.
+func (s ReplicaStatus) String() string {
+	switch s {
+	case StatusRecovering:
+		return "recovering"
+	case StatusViewChange:
+		return "view_change"
+	case StatusNormal:
+		return "normal"
+	}
+	return "unknown"
+}
+
+// StateFlags are the boolean parts of a ReplicaState.
+type StateFlags uint8
+
+const (
+	// StateViewFailed is the sender's vote to leave View. From the view's primary it is an abdication.
+	StateViewFailed StateFlags = 1 << iota
+	// StateViewDurable says that the sender's disk records View.
+	StateViewDurable
+	// StateEmpty says that the sender has never been verified with this disk.
+	StateEmpty
+	// StateTrusted says that the operator vouches for the sender's disk.
+	StateTrusted
+)
+
+// CheckpointSummary identifies a replica's latest durable checkpoint.
+type CheckpointSummary struct {
+	Op uint64
+	// Offset is the PrepareHeader.Offset of Op.
+	Offset    uint64
+	StateHash Checksum
+}
+
+// ReplicaState is what a replica says of itself in every message, so any message that arrives
+// replaces the heartbeats, acknowledgements and votes that were lost before it.
+type ReplicaState struct {
+	Status ReplicaStatus
+	Flags  StateFlags
+	// Incarnation is drawn at random when the replica starts.
+	Incarnation uint64
+	// Sequence orders the messages of one incarnation.
+	Sequence uint64
+	View     uint64
+	Commit   uint64
+	// OldestOp is the first op that the sender can serve for repair.
+	OldestOp uint64
+	// ExecutedOffset is the PrepareHeader.Offset of the last executed prepare.
+	ExecutedOffset uint64
+	// Clock is the sender's wall clock in Unix nanoseconds.
+	Clock int64
+	// Head is the end of the sender's log, and Durable the end of its synced part.
+	Head, Durable Position
+	// Lost is the end of a log that the sender once synced and can no longer read, or zero.
+	Lost       Position
+	Checkpoint CheckpointSummary
+}
+
+// HasFlag reports whether flag is set.
+func (s *ReplicaState) HasFlag(flag StateFlags) bool { return s.Flags&flag != 0 }
+
+// PeerMessage is a message between replicas. It has Prepares or a Body, never both.
+type PeerMessage struct {
+	Type   PeerMessageType
+	Sender uint8
+	ReplicaState
+	Nonce       uint64
+	First, Last uint64
+	Prepares    []*Prepare
+	Body        []byte
+}
+
+const peerHeaderSize = 8 + 7*8 + 3*32 + 32 + 3*8
+
+// AppendPeerMessageHeader appends the frame up to the slices of GetPayloads, which the caller
+// writes next.
+func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
+	size := peerHeaderSize + len(m.Body)
+	for _, prepare := range m.Prepares {
+		size += len(prepare.Bytes)
+	}
+	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
+	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), 0, 0, 0, 0)
+	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset, uint64(m.Clock))
+	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
+	buffer = append(appendUint64s(buffer, m.Checkpoint.Op, m.Checkpoint.Offset), m.Checkpoint.StateHash[:]...)
+	return appendUint64s(buffer, m.Nonce, m.First, m.Last)
+}
+
+// GetPayloads iterates over the immutable slices that follow the header.
+func (m *PeerMessage) GetPayloads(yield func([]byte) bool) {
+	if len(m.Body) > 0 && !yield(m.Body) {
+		return
+	}
+	for _, prepare := range m.Prepares {
+		if !yield(prepare.Bytes) {
+			return
+		}
+	}
+}
+
+// ParsePeerMessage parses the payload of a LinkFramePeer and verifies the prepares in it.
+func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
+	if len(payload) < peerHeaderSize {
+		return nil, fmt.Errorf("peer message has %d bytes, expected at least %d", len(payload), peerHeaderSize)
+	}
+	input := cursor(payload)
+	prefix := input.readBytes(8)
+	m := &PeerMessage{
+		Type:   PeerMessageType(prefix[0]),
+		Sender: prefix[1],
+		ReplicaState: ReplicaState{
+			Status:         ReplicaStatus(prefix[2]),
+			Flags:          StateFlags(prefix[3]),
+			Incarnation:    input.readUint64(),
+			Sequence:       input.readUint64(),
+			View:           input.readUint64(),
+			Commit:         input.readUint64(),
+			OldestOp:       input.readUint64(),
+			ExecutedOffset: input.readUint64(),
+			Clock:          int64(input.readUint64()),
+			Head:           input.readPosition(),
+			Durable:        input.readPosition(),
+			Lost:           input.readPosition(),
+			Checkpoint:     CheckpointSummary{Op: input.readUint64(), Offset: input.readUint64(), StateHash: input.readChecksum()},
+		},
+		Nonce: input.readUint64(),
+		First: input.readUint64(),
+		Last:  input.readUint64(),
+	}
+	switch {
+	case m.Type < PeerHeartbeat || m.Type > PeerChunks:
+		return nil, fmt.Errorf("peer message has unknown type %d", m.Type)
+	case m.Status < StatusRecovering || m.Status > StatusNormal:
+		return nil, fmt.Errorf("peer message has unknown status %d", m.Status)
+	case m.Sender >= MaxReplicaCount:
+		return nil, fmt.Errorf("peer message has sender %d, expected less than %d", m.Sender, MaxReplicaCount)
+	case m.Type != PeerPrepare && m.Type != PeerRepairResponse:
+		m.Body = input
+		return m, nil
+	}
+	for len(input) > 0 {
+		prepare, err := ParsePrepare(input)
+		if err != nil {
+			return nil, err
+		}
+		m.Prepares = append(m.Prepares, prepare)
+		input = input[prepare.Size:]
+	}
+	return m, nil
+}
