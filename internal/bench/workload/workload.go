@@ -1,0 +1,247 @@
+// Package workload parses, validates and adjusts the JSON files that describe a benchmark run.
+// The format is documented in docs/benchmark.md.
+package workload
+
+import (
+	"math"
+	"time"
+)
+
+// Workload is a parsed workload file with every profile-dependent number resolved.
+type Workload struct {
+	Name         string      `json:"name"`
+	Authorship   string      `json:"authorship,omitempty"`
+	Seed         uint64      `json:"seed"`
+	Profiles     []string    `json:"profiles,omitempty"`
+	ReplicaCount int         `json:"replica_count"`
+	Inventory    Inventory   `json:"inventory"`
+	Clients      Clients     `json:"clients"`
+	Traffic      Traffic     `json:"traffic"`
+	Phases       []Phase     `json:"phases"`
+	Faults       []Fault     `json:"faults,omitempty"`
+	PassCriteria []Criterion `json:"pass_criteria,omitempty"`
+}
+
+// Inventory is the venue that setup creates.
+type Inventory struct {
+	ShowCount           int     `json:"show_count"`
+	SectionsPerShow     int     `json:"sections_per_show"`
+	SeatsPerSection     int     `json:"seats_per_section"`
+	InitialSoldFraction float64 `json:"initial_sold_fraction"`
+}
+
+// GetSectionCount returns the number of sections in all shows.
+func (inventory Inventory) GetSectionCount() int {
+	return inventory.ShowCount * inventory.SectionsPerShow
+}
+
+// GetSeatCount returns the number of seats in all shows.
+func (inventory Inventory) GetSeatCount() int {
+	return inventory.GetSectionCount() * inventory.SeatsPerSection
+}
+
+// Clients describes the client population. Each client has its own session and connection.
+type Clients struct {
+	Count int `json:"count"`
+	// RetryTimeoutMs is the client library's resend timeout; 0 keeps its default.
+	RetryTimeoutMs float64 `json:"retry_timeout_ms,omitempty"`
+	// QueueTimeoutMs is how long a request may stay unsent before it is dropped.
+	QueueTimeoutMs float64 `json:"queue_timeout_ms"`
+	Groups         []Group `json:"groups"`
+}
+
+// Behavior is how the clients of a group use their connections.
+type Behavior string
+
+// The client behaviors.
+const (
+	BehaviorNormal           Behavior = "normal"
+	BehaviorSlowReader       Behavior = "slow_reader"
+	BehaviorSlowWriter       Behavior = "slow_writer"
+	BehaviorNonReader        Behavior = "non_reader"
+	BehaviorMalformedRequest Behavior = "malformed_request"
+)
+
+// Group is a set of clients with one behavior.
+type Group struct {
+	Name            string   `json:"name"`
+	ClientFraction  float64  `json:"client_fraction"`
+	RequestFraction float64  `json:"request_fraction"`
+	MaxInFlight     int      `json:"max_in_flight"`
+	Behavior        Behavior `json:"behavior"`
+	// InvalidEventFraction overrides Traffic.InvalidEventFraction when it is not nil.
+	InvalidEventFraction *float64 `json:"invalid_event_fraction,omitempty"`
+	// BytesPerS limits each slow_reader or slow_writer client.
+	BytesPerS float64 `json:"bytes_per_s,omitempty"`
+}
+
+// Traffic describes the content of requests and the churn of connections and sessions.
+type Traffic struct {
+	// EventsPerRequest maps an event count, in decimal, to its probability.
+	EventsPerRequest               map[string]float64 `json:"events_per_request"`
+	OperationMix                   OperationMix       `json:"operation_mix"`
+	Skew                           Skew               `json:"skew"`
+	InvalidEventFraction           float64            `json:"invalid_event_fraction"`
+	DuplicateRequestFraction       float64            `json:"duplicate_request_fraction"`
+	ReconnectFractionPerS          float64            `json:"reconnect_fraction_per_s"`
+	SessionReplacementFractionPerS float64            `json:"session_replacement_fraction_per_s"`
+}
+
+// OperationMix is the probability of each operation per request.
+type OperationMix struct {
+	Hold    float64 `json:"hold"`
+	Confirm float64 `json:"confirm"`
+	Release float64 `json:"release"`
+	Lookup  float64 `json:"lookup"`
+}
+
+// Skew describes how requests are distributed over sections.
+type Skew struct {
+	ZipfExponent       float64 `json:"zipf_exponent"`
+	HotSectionFraction float64 `json:"hot_section_fraction"`
+}
+
+// Arrival is the process that spaces a phase's requests in time.
+type Arrival string
+
+// The arrival processes.
+const (
+	ArrivalPoisson Arrival = "poisson"
+	ArrivalUniform Arrival = "uniform"
+	ArrivalBurst   Arrival = "burst"
+)
+
+// Phase is a period of constant offered load.
+type Phase struct {
+	Name          string  `json:"name"`
+	DurationS     float64 `json:"duration_s"`
+	RequestsPerS  float64 `json:"requests_per_s"`
+	Arrival       Arrival `json:"arrival"`
+	BurstPeriodMs float64 `json:"burst_period_ms,omitempty"`
+	// Traffic is the workload's traffic with this phase's overrides applied.
+	Traffic                  Traffic `json:"traffic"`
+	InitialRequestsPerClient int     `json:"initial_requests_per_client,omitempty"`
+	InitialReconnectFraction float64 `json:"initial_reconnect_fraction,omitempty"`
+}
+
+// Action is a kind of fault.
+type Action string
+
+// The fault actions.
+const (
+	ActionAssignLabels   Action = "assign_labels"
+	ActionKill           Action = "kill"
+	ActionRestart        Action = "restart"
+	ActionPause          Action = "pause"
+	ActionResume         Action = "resume"
+	ActionPartition      Action = "partition"
+	ActionHeal           Action = "heal"
+	ActionPowerLoss      Action = "power_loss"
+	ActionCopyDisk       Action = "copy_disk"
+	ActionRestoreDisk    Action = "restore_disk"
+	ActionEraseDisk      Action = "erase_disk"
+	ActionKillGateway    Action = "kill_gateway"
+	ActionRestartGateway Action = "restart_gateway"
+	ActionPauseGateway   Action = "pause_gateway"
+	ActionResumeGateway  Action = "resume_gateway"
+)
+
+// TargetsGateways reports whether the action's targets are gateway labels.
+func (action Action) TargetsGateways() bool {
+	switch action {
+	case ActionKillGateway, ActionRestartGateway, ActionPauseGateway, ActionResumeGateway:
+		return true
+	default:
+		return false
+	}
+}
+
+// Fault is one step of the fault schedule.
+type Fault struct {
+	AtS     float64    `json:"at_s"`
+	Action  Action     `json:"action"`
+	Targets []string   `json:"targets,omitempty"`
+	Sides   [][]string `json:"sides,omitempty"`
+	OneWay  bool       `json:"one_way,omitempty"`
+}
+
+// Criterion bounds one metric over a phase, an interval or the whole run. Bounds are inclusive.
+type Criterion struct {
+	Metric    Metric    `json:"metric"`
+	Min       *float64  `json:"min,omitempty"`
+	Max       *float64  `json:"max,omitempty"`
+	Phase     string    `json:"phase,omitempty"`
+	IntervalS []float64 `json:"interval_s,omitempty"`
+	Group     string    `json:"group,omitempty"`
+	Target    string    `json:"target,omitempty"`
+}
+
+// ConvertSeconds converts a number of seconds to a duration.
+func ConvertSeconds(seconds float64) time.Duration {
+	return time.Duration(math.Round(seconds * float64(time.Second)))
+}
+
+// ConvertMilliseconds converts a number of milliseconds to a duration.
+func ConvertMilliseconds(milliseconds float64) time.Duration {
+	return ConvertSeconds(milliseconds / 1000)
+}
+
+// GetPhaseStart returns the time at which a phase starts. Index len(Phases) gives the end of the run.
+func (workload *Workload) GetPhaseStart(phaseIndex int) time.Duration {
+	var start time.Duration
+	for _, phase := range workload.Phases[:phaseIndex] {
+		start += ConvertSeconds(phase.DurationS)
+	}
+	return start
+}
+
+// GetDuration returns the total duration of all phases.
+func (workload *Workload) GetDuration() time.Duration {
+	return workload.GetPhaseStart(len(workload.Phases))
+}
+
+// GetPeakRate returns the highest requests_per_s of any phase.
+func (workload *Workload) GetPeakRate() float64 {
+	peakRate := 0.0
+	for _, phase := range workload.Phases {
+		peakRate = max(peakRate, phase.RequestsPerS)
+	}
+	return peakRate
+}
+
+// GetGroupBoundaries returns len(Groups)+1 client indexes: group g consists of the clients from
+// boundary g up to boundary g+1. Every group with a positive client_fraction gets at least one client.
+func (clients *Clients) GetGroupBoundaries() []int {
+	totalFraction, remainingGroupCount := 0.0, 0
+	for _, group := range clients.Groups {
+		totalFraction += group.ClientFraction
+		if group.ClientFraction > 0 {
+			remainingGroupCount++
+		}
+	}
+	boundaries := make([]int, 1, len(clients.Groups)+1)
+	cumulativeFraction, boundary := 0.0, 0
+	for _, group := range clients.Groups {
+		if group.ClientFraction > 0 {
+			cumulativeFraction += group.ClientFraction
+			remainingGroupCount--
+			rounded := int(math.Round(cumulativeFraction / totalFraction * float64(clients.Count)))
+			boundary = min(max(rounded, boundary+1), clients.Count-remainingGroupCount)
+		}
+		boundaries = append(boundaries, boundary)
+	}
+	return boundaries
+}
+
+// GetMinimumGatewayCount returns the number of gateways that the fault schedule names.
+func (workload *Workload) GetMinimumGatewayCount() int {
+	gatewayCount := 0
+	for _, fault := range workload.Faults {
+		for _, target := range fault.Targets {
+			if index, err := ParseGatewayLabel(target); err == nil {
+				gatewayCount = max(gatewayCount, index+1)
+			}
+		}
+	}
+	return gatewayCount
+}
