@@ -1,0 +1,145 @@
+package reservation
+
+// Seats addresses Quantity consecutive seats of one section, starting at index Seat. In a
+// pool it addresses tickets of the reservation, numbered by the caller, usually from 0.
+type Seats struct {
+	Show     uint32
+	Section  uint32
+	Seat     uint32
+	Quantity uint16
+}
+
+func newSeatsEvent(operation Operation, seats Seats, reservationID ID) Event {
+	return Event{
+		Operation: operation, Show: seats.Show, Section: seats.Section, Seat: seats.Seat,
+		Quantity: seats.Quantity, ReservationID: reservationID,
+	}
+}
+
+// NewHold holds seats for timeoutSeconds (0 selects DefaultTimeoutSeconds, or the show's hold
+// limit if that is shorter). If the reservation already has the seats, the status is
+// StatusRepeated and nothing changes.
+func NewHold(seats Seats, reservationID, customerID ID, timeoutSeconds uint32) Event {
+	event := newSeatsEvent(OperationHold, seats, reservationID)
+	event.CustomerID = customerID
+	event.TimeoutSeconds = timeoutSeconds
+	return event
+}
+
+// NewHoldBestAvailable holds the quantity adjacent seats with the lowest indexes that leave no
+// single free seat, or, if every choice leaves one, the lowest. Result.Seat is the first seat.
+// A retry returns the same seats with StatusRepeated. To add another group in the same section
+// to the reservation, set Event.Seat to another order line index, up to MaxLineIndex.
+func NewHoldBestAvailable(show, section uint32, quantity uint16, reservationID, customerID ID, timeoutSeconds uint32) Event {
+	event := NewHold(Seats{Show: show, Section: section, Quantity: quantity}, reservationID, customerID, timeoutSeconds)
+	event.Operation = OperationHoldBestAvailable
+	return event
+}
+
+// NewConfirm sells seats that the reservation holds.
+func NewConfirm(seats Seats, reservationID ID) Event {
+	return newSeatsEvent(OperationConfirm, seats, reservationID)
+}
+
+// NewRelease frees seats that the reservation holds.
+func NewRelease(seats Seats, reservationID ID) Event {
+	return newSeatsEvent(OperationRelease, seats, reservationID)
+}
+
+// NewExtend makes held seats expire timeoutSeconds from now, within the show's hold limit.
+// It never shortens a hold.
+func NewExtend(seats Seats, reservationID ID, timeoutSeconds uint32) Event {
+	event := newSeatsEvent(OperationExtend, seats, reservationID)
+	event.TimeoutSeconds = timeoutSeconds
+	return event
+}
+
+// NewRefund frees seats that were sold to the reservation.
+func NewRefund(seats Seats, reservationID ID) Event {
+	return newSeatsEvent(OperationRefund, seats, reservationID)
+}
+
+// NewTransfer moves sold seats to the reservation targetReservationID of targetCustomerID.
+// It needs no free inventory.
+func NewTransfer(seats Seats, reservationID, targetReservationID, targetCustomerID ID) Event {
+	event := newSeatsEvent(OperationTransfer, seats, reservationID)
+	event.TargetReservationID = targetReservationID
+	event.CustomerID = targetCustomerID
+	return event
+}
+
+// NewLookup reads one seat of a seated section: Result.State, and for a held or sold seat
+// Result.ReservationID and Result.ExpiresAt.
+func NewLookup(show, section, seat uint32) Event {
+	return Event{Operation: OperationLookup, Show: show, Section: section, Seat: seat, Quantity: 1}
+}
+
+// NewLookupField is like NewLookup, but Result.ReservationID receives the selected field.
+func NewLookupField(show, section, seat uint32, field SeatField) Event {
+	event := NewLookup(show, section, seat)
+	event.Value = uint32(field)
+	return event
+}
+
+// NewLookupReservation reads the reservation's seat at position index (Event.Value), oldest
+// first. Result.Quantity is the reservation's seat count; see [Result.GetReservedSeat].
+func NewLookupReservation(reservationID ID, index uint32) Event {
+	return Event{Operation: OperationLookupReservation, ReservationID: reservationID, Value: index}
+}
+
+// NewLookupAvailability reads a section's counters; see [Result.GetAvailability].
+func NewLookupAvailability(show, section uint32) Event {
+	return Event{Operation: OperationLookupAvailability, Show: show, Section: section}
+}
+
+// NewLookupShow reads a show's settings; see [Result.GetShow].
+func NewLookupShow(show uint32) Event { return Event{Operation: OperationLookupShow, Show: show} }
+
+// NewScanSeats reads the states of up to MaxQuantity seats; see [Result.GetScannedState].
+func NewScanSeats(seats Seats) Event { return newSeatsEvent(OperationScanSeats, seats, ID{}) }
+
+// NewCreateShow creates a show with an open sale (see FlagPaused). customerLimit (Event.Value)
+// limits the held plus sold seats of one customer; 0 is unlimited. Event.TimeoutSeconds is the
+// initial hold limit. If the show exists, the status is StatusRepeated and nothing changes.
+func NewCreateShow(show, customerLimit uint32) Event {
+	return Event{Operation: OperationCreateShow, Show: show, Value: customerLimit}
+}
+
+// NewCreateSection creates a section of seatCount (Event.Value) free seats in constant time.
+// Event.Quantity may be set to the number of seats per row; 0 makes all seats one row.
+func NewCreateSection(show, section, seatCount uint32) Event {
+	return Event{Operation: OperationCreateSection, Show: show, Section: section, Value: seatCount}
+}
+
+// NewCreatePool creates a general admission section with capacity (Event.Value) tickets.
+func NewCreatePool(show, section, capacity uint32) Event {
+	return Event{Operation: OperationCreatePool, Show: show, Section: section, Value: capacity}
+}
+
+// NewSetCapacity changes a section's capacity (Event.Value). It removes no held or sold seat.
+func NewSetCapacity(show, section, capacity uint32) Event {
+	return Event{Operation: OperationSetCapacity, Show: show, Section: section, Value: capacity}
+}
+
+// NewSetSaleState opens, pauses or closes a show's sale (Event.Value).
+func NewSetSaleState(show uint32, state SaleState) Event {
+	return Event{Operation: OperationSetSaleState, Show: show, Value: uint32(state)}
+}
+
+// NewSetCustomerLimit changes a show's per-customer limit (Event.Value; 0 is unlimited). An
+// unlimited show accepts a limit only while it has no held or sold seat.
+func NewSetCustomerLimit(show, customerLimit uint32) Event {
+	return Event{Operation: OperationSetCustomerLimit, Show: show, Value: customerLimit}
+}
+
+// NewSetHoldLimit changes the longest lifetime of a show's holds, including extensions
+// (Event.TimeoutSeconds; 0 selects MaxTimeoutSeconds).
+func NewSetHoldLimit(show, limitSeconds uint32) Event {
+	return Event{Operation: OperationSetHoldLimit, Show: show, TimeoutSeconds: limitSeconds}
+}
+
+// NewBlock withdraws free seats from sale.
+func NewBlock(seats Seats) Event { return newSeatsEvent(OperationBlock, seats, ID{}) }
+
+// NewUnblock returns blocked seats to sale.
+func NewUnblock(seats Seats) Event { return newSeatsEvent(OperationUnblock, seats, ID{}) }

@@ -1,0 +1,129 @@
+package reservation
+
+// Event is one operation. Its memory layout is its little-endian wire layout. Fields that
+// are usually equal within a request have their own 8-byte words, because packs omit words
+// that equal the previous event's. An operation ignores the fields that it does not use.
+type Event struct {
+	Operation Operation // Offset 0.
+	Flags     Flags     // Offset 1.
+	// Quantity is the number of consecutive seats from Seat, 1 to MaxQuantity. The event
+	// applies to all of them or to none. Offset 2.
+	Quantity uint16
+	// Seat is the index of the first seat. In a pool it is the index of the first ticket
+	// within the reservation. Offset 4.
+	Seat    uint32
+	Show    uint32 // Offset 8.
+	Section uint32 // Offset 12.
+	// TimeoutSeconds is the duration of a hold. The expiry time is rounded up to a whole
+	// second of logged time. Offset 16.
+	TimeoutSeconds uint32
+	// Value is the numeric argument that the operation documents. Offset 20.
+	Value         uint32
+	ReservationID ID // Offset 24.
+	CustomerID    ID // Offset 40.
+	// UserData is opaque. A hold stores it with each seat; a confirmation or a transfer
+	// replaces it unless it is all zero. Offset 56.
+	UserData [32]byte
+	// TargetReservationID is the recipient's reservation in a transfer. Offset 88.
+	TargetReservationID ID
+	// Reserved must be zero. Offset 104.
+	Reserved [24]byte
+}
+
+// Flags modify an event.
+type Flags uint8
+
+// The flags. Any other bit makes the event invalid.
+const (
+	// FlagLinked links the event to the next one of its request. A chain ends at the first
+	// event without the flag, and applies wholly or not at all.
+	FlagLinked Flags = 1 << iota
+	// FlagPaused makes OperationCreateShow create the show with its sale paused.
+	FlagPaused
+	// FlagGapBefore makes OperationSetSeatLabel record that the seat is not adjacent to the
+	// previous index, because it starts a row or follows an aisle.
+	FlagGapBefore
+
+	// KnownFlags is the union of all flags.
+	KnownFlags = FlagLinked | FlagPaused | FlagGapBefore
+)
+
+// LinkEvents makes events one all-or-nothing chain and returns the same slice.
+func LinkEvents(events []Event) []Event {
+	for index := range events {
+		events[index].Flags |= FlagLinked
+	}
+	if len(events) > 0 {
+		events[len(events)-1].Flags &^= FlagLinked
+	}
+	return events
+}
+
+// Operation selects what an event does. The constructor of each operation documents its fields.
+type Operation uint8
+
+// Sales operations. The value 0 is invalid.
+const (
+	OperationHold Operation = iota + 1
+	OperationConfirm
+	OperationRelease
+	OperationExtend
+	OperationRefund
+	OperationTransfer
+	OperationHoldBestAvailable
+)
+
+// Read-only operations.
+const (
+	OperationLookup Operation = iota + firstReadOperation
+	OperationLookupReservation
+	OperationLookupAvailability
+	OperationLookupShow
+	OperationScanSeats
+	OperationLookupSectionLabel
+	OperationLookupSeatLabel
+	OperationResolveSectionLabel
+	OperationResolveSeatLabel
+)
+
+// Operations that need the administrator role.
+const (
+	OperationCreateShow Operation = iota + firstPrivilegedOperation
+	OperationCreateSection
+	OperationCreatePool
+	OperationSetCapacity
+	OperationSetSaleState
+	OperationSetCustomerLimit
+	OperationSetHoldLimit
+	OperationBlock
+	OperationUnblock
+	OperationSetSectionLabel
+	OperationSetSeatLabel
+)
+
+const (
+	firstReadOperation       = 32
+	firstPrivilegedOperation = 64
+)
+
+// IsReadOnly reports whether the operation is a lookup.
+func (operation Operation) IsReadOnly() bool {
+	return operation >= firstReadOperation && operation < firstPrivilegedOperation
+}
+
+// IsPrivileged reports whether the operation needs the administrator role.
+func (operation Operation) IsPrivileged() bool { return operation >= firstPrivilegedOperation }
+
+// IsValid reports whether the operation is defined.
+func (operation Operation) IsValid() bool { return operationNames[operation] != "" }
+
+// SeatField selects what OperationLookup returns in Result.ReservationID.
+type SeatField uint32
+
+// The fields of a held or sold seat.
+const (
+	SeatFieldReservationID SeatField = iota
+	SeatFieldCustomerID
+	SeatFieldUserDataLow  // Bytes 0 to 15 of the user data.
+	SeatFieldUserDataHigh // Bytes 16 to 31 of the user data.
+)

@@ -1,0 +1,112 @@
+package reservation
+
+// Status is the outcome of an event. [Status.GetDescription] explains each value.
+type Status uint8
+
+// Successes. The value 0 is not a status.
+const (
+	StatusOK Status = iota + 1
+	StatusRepeated
+)
+
+// Validation errors: the event is malformed or names inventory that does not exist.
+const (
+	StatusInvalidOperation Status = iota + 16
+	StatusInvalidFlags
+	StatusInvalidReservedBytes
+	StatusInvalidQuantity
+	StatusInvalidReservationID
+	StatusInvalidTimeout
+	StatusInvalidValue
+	StatusInvalidLabel
+	StatusPermissionDenied
+	StatusLinkedChainOpen
+	StatusShowNotFound
+	StatusSectionNotFound
+	StatusSeatNotFound
+	StatusWrongSectionKind
+	StatusLabelNotFound
+)
+
+// Rejections that depend on the state of the sale.
+const (
+	StatusLinkedEventFailed Status = iota + 64
+	StatusSeatHeld
+	StatusSeatSold
+	StatusSeatBlocked
+	StatusSoldOut
+	StatusTemporarilyHeld
+	StatusNoAdjacentSeats
+	StatusSalePaused
+	StatusSaleClosed
+	StatusCustomerLimitExceeded
+	StatusReservationNotFound
+	StatusNotOwner
+	StatusHoldExpired
+	StatusAlreadyConfirmed
+	StatusNotConfirmed
+	StatusExtensionLimitExceeded
+	StatusReservationConflict
+	StatusCustomerMismatch
+	StatusReservationFull
+	StatusCapacityInUse
+	StatusSectionConflict
+	StatusLabelConflict
+	StatusShowInUse
+	StatusStateFull
+)
+
+// IsSuccess reports whether the event's effect is in place: StatusOK or StatusRepeated.
+func (status Status) IsSuccess() bool { return status == StatusOK || status == StatusRepeated }
+
+// IsValidationError reports whether the event is malformed or names inventory that does not exist.
+func (status Status) IsValidationError() bool {
+	return status >= StatusInvalidOperation && status < StatusLinkedEventFailed
+}
+
+// GetDescription returns the meaning of the status as a lower-case clause.
+func (status Status) GetDescription() string { return statusDescriptions[status] }
+
+var statusDescriptions = [256]string{
+	StatusOK:                     "the event was applied",
+	StatusRepeated:               "the event's effect was already in place, and nothing changed",
+	StatusInvalidOperation:       "the operation is not defined",
+	StatusInvalidFlags:           "an undefined flag is set",
+	StatusInvalidReservedBytes:   "a reserved byte is not zero",
+	StatusInvalidQuantity:        "the quantity is not between 1 and 64",
+	StatusInvalidReservationID:   "a reservation ID is zero, or a transfer's target equals its source",
+	StatusInvalidTimeout:         "the timeout exceeds the show's hold limit",
+	StatusInvalidValue:           "a capacity, limit, sale state, index or new section ID is out of range",
+	StatusInvalidLabel:           "the label is empty",
+	StatusPermissionDenied:       "the operation needs the administrator role",
+	StatusLinkedChainOpen:        "the last event of the request has the linked flag",
+	StatusShowNotFound:           "the show does not exist",
+	StatusSectionNotFound:        "the section does not exist",
+	StatusSeatNotFound:           "a seat index is outside the section",
+	StatusWrongSectionKind:       "the operation needs a seated section, and the section is a pool",
+	StatusLabelNotFound:          "the label does not exist",
+	StatusLinkedEventFailed:      "another event of the linked chain was rejected",
+	StatusSeatHeld:               "a seat is held by another reservation",
+	StatusSeatSold:               "a seat is sold to another reservation",
+	StatusSeatBlocked:            "a seat is blocked",
+	StatusSoldOut:                "too few seats are unsold",
+	StatusTemporarilyHeld:        "too few seats are free, but enough are unsold",
+	StatusNoAdjacentSeats:        "enough seats are free, but they are not adjacent",
+	StatusSalePaused:             "the sale is paused",
+	StatusSaleClosed:             "the sale is closed",
+	StatusCustomerLimitExceeded:  "the customer would exceed the show's limit of held plus sold seats",
+	StatusReservationNotFound:    "the reservation does not have the seat",
+	StatusNotOwner:               "a seat belongs to another reservation",
+	StatusHoldExpired:            "the hold has expired",
+	StatusAlreadyConfirmed:       "a seat is sold, and the operation needs a hold",
+	StatusNotConfirmed:           "a seat is only held, and the operation needs a sale",
+	StatusExtensionLimitExceeded: "the hold would last longer than the show's hold limit",
+	StatusReservationConflict:    "the reservation already has some, but not exactly all, of the seats",
+	StatusCustomerMismatch:       "the reservation belongs to another customer",
+	StatusReservationFull:        "the reservation would have more than 256 seats",
+	StatusCapacityInUse:          "the capacity would exclude held or sold seats",
+	StatusSectionConflict:        "the section exists with another kind, capacity or row length",
+	StatusLabelConflict:          "the label names something else, or the section or seat has another label",
+	StatusShowInUse:              "an unlimited show with held or sold seats cannot get a customer limit",
+	StatusStateFull:              "a cluster-wide limit on shows, sections, seats, tickets or labels is reached",
+}
