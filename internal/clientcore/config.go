@@ -1,0 +1,103 @@
+package clientcore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// Config holds the settings of a Group. A zero duration selects the default given in its comment.
+type Config struct {
+	// GatewayCount is the number of gateways. Driver.Connect receives an index below it.
+	GatewayCount int
+	// ClusterID is the expected cluster. If it is all zero, any cluster is accepted.
+	ClusterID [16]byte
+	// Token is the credential that every hello carries.
+	Token []byte
+
+	// ConnectTimeout bounds the dial, and separately the wait for the welcome. It doubles after
+	// consecutive failures, up to four times its value. Default 3 s.
+	ConnectTimeout time.Duration
+	// ReconnectDelay is the upper bound of the random delay before the first reconnection.
+	// It doubles after each failure, up to MaxReconnectDelay. Default 50 ms.
+	ReconnectDelay time.Duration
+	// MaxReconnectDelay defaults to 1 s.
+	MaxReconnectDelay time.Duration
+	// PingDelay is the silence after which a waiting client pings its gateway. Default 500 ms.
+	PingDelay time.Duration
+	// PongTimeout is the silence after a ping that marks the gateway as dead. Default 1.5 s.
+	PongTimeout time.Duration
+	// PrimaryOutageTimeout is how long a waiting client stays with a gateway that has no primary.
+	// It doubles while consecutive gateways report an outage too. Default 1.5 s.
+	PrimaryOutageTimeout time.Duration
+	// RetryTimeout is the time without any reply after which unanswered requests are resent on the
+	// same connection. It doubles up to eight times its value. A gateway keeps the requests that it
+	// accepted through a view change, so this is only a fallback. Default 5 s.
+	RetryTimeout time.Duration
+	// GapDelay is the delay before a resend after a committed "not applied yet" status. Default 2 ms.
+	GapDelay time.Duration
+
+	// IsTransportUnordered must be set if the transport can duplicate or reorder the frames of one
+	// connection. A refusal then no longer counts as proof that a request was not applied.
+	IsTransportUnordered bool
+}
+
+// Group holds what the sessions of one thread share: settings, randomness and a frame buffer.
+// A Group and its sessions are not safe for concurrent use.
+type Group struct {
+	config Config
+	random *rand.Rand
+	frame  []byte
+}
+
+// NewGroup validates config and returns a Group that draws its jitter from seed.
+func NewGroup(config Config, seed uint64) (*Group, error) {
+	if config.GatewayCount < 1 {
+		return nil, errors.New("no gateway address is configured")
+	}
+	if len(config.Token) > wire.ClientMaxTokenSize {
+		return nil, fmt.Errorf("credential token has %d bytes, the limit is %d", len(config.Token), wire.ClientMaxTokenSize)
+	}
+	for _, setting := range []struct {
+		name         string
+		value        *time.Duration
+		defaultValue time.Duration
+	}{
+		{"ConnectTimeout", &config.ConnectTimeout, 3 * time.Second},
+		{"ReconnectDelay", &config.ReconnectDelay, 50 * time.Millisecond},
+		{"MaxReconnectDelay", &config.MaxReconnectDelay, time.Second},
+		{"PingDelay", &config.PingDelay, 500 * time.Millisecond},
+		{"PongTimeout", &config.PongTimeout, 1500 * time.Millisecond},
+		{"PrimaryOutageTimeout", &config.PrimaryOutageTimeout, 1500 * time.Millisecond},
+		{"RetryTimeout", &config.RetryTimeout, 5 * time.Second},
+		{"GapDelay", &config.GapDelay, 2 * time.Millisecond},
+	} {
+		if *setting.value < 0 || *setting.value > maxConfiguredDuration {
+			return nil, fmt.Errorf("%s is %v, expected 0 to %v", setting.name, *setting.value, maxConfiguredDuration)
+		}
+		*setting.value = cmp.Or(*setting.value, setting.defaultValue)
+	}
+	return &Group{config: config, random: rand.New(rand.NewPCG(seed, 0))}, nil
+}
+
+// maxConfiguredDuration keeps every backoff multiple far from overflow.
+const maxConfiguredDuration = 24 * time.Hour
+
+// drawDelay returns a uniform duration from 0 to limit.
+func (g *Group) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(g.random.Int64N(int64(limit) + 1))
+}
+
+// addJitter returns a uniform duration from delay to 1.5 times delay.
+func (g *Group) addJitter(delay time.Duration) time.Duration {
+	return delay + g.drawDelay(delay/2)
+}
+
+// incrementUpTo adds one to a backoff exponent unless it has reached limit.
+func incrementUpTo(exponent *uint8, limit uint8) {
+	*exponent = min(*exponent+1, limit)
+}

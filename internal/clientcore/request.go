@@ -1,0 +1,213 @@
+package clientcore
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	maxRetryExponent = 3
+	maxPauseExponent = 3
+	// maxPause bounds the retry delay that a gateway can impose.
+	maxPause = 5 * time.Second
+)
+
+// CanSubmit reports whether Submit would accept a valid request.
+func (s *Session) CanSubmit() bool {
+	return s.window.next-s.window.lowest < wire.ClientMaxInFlight && !s.isClosing && s.state != StateFinished
+}
+
+// Submit gives the request the next sequence, which it returns, and transmits it if the session is
+// ready. It fails with ErrEventSize, ErrWindowFull or ErrClosed.
+func (s *Session) Submit(now time.Duration, request Request) (uint64, error) {
+	if size := len(request.Events); size == 0 || size%multibatch.EventSize != 0 || size > multibatch.MaxEventCount*multibatch.EventSize {
+		return 0, fmt.Errorf("%w, got %d bytes", ErrEventSize, size)
+	}
+	if s.isClosing || s.state == StateFinished {
+		return 0, ErrClosed
+	}
+	if !s.CanSubmit() {
+		return 0, ErrWindowFull
+	}
+	s.startWaiting(now)
+	sequence := s.window.add(request)
+	s.transmit()
+	return sequence, nil
+}
+
+// Abandon completes a pending request with reason and stops resending it. A transmitted copy may
+// still be applied, but never after a later request of the session. It reports whether the request
+// was pending.
+func (s *Session) Abandon(sequence uint64, reason error) bool {
+	if !s.window.isPending(sequence) {
+		return false
+	}
+	s.failRequest(sequence, reason)
+	s.transmit()
+	return true
+}
+
+// SendDuplicate transmits another copy of a request under its original identity, also after it has
+// completed, to exercise deduplication. events must equal the original events. The second reply
+// goes to Driver.OnExtraReply; it has status stale once the cluster has released the cached one.
+// It reports false, and sends nothing, if the session is not sending or the original is not
+// transmitted yet. Do not duplicate a request that completed with OutcomeNotApplied.
+func (s *Session) SendDuplicate(sequence uint64, events []byte) bool {
+	if !s.canTransmit() || s.isCloseSent || sequence == 0 || sequence >= s.window.cursor {
+		return false
+	}
+	if s.window.isPending(sequence) {
+		s.window.getEntry(sequence).hasEarlierCopy = true
+	}
+	s.hasEpochDuplicate = true
+	s.sendRequest(sequence, events)
+	return true
+}
+
+func (s *Session) canTransmit() bool { return s.state == StateReady && s.resumeTime == 0 }
+
+// transmit sends the requests from the cursor on, and the close frame when it is due.
+func (s *Session) transmit() {
+	if !s.canTransmit() {
+		return
+	}
+	for w := &s.window; w.cursor < w.next; w.cursor++ {
+		switch request := w.getEntry(w.cursor); request.state {
+		case entryPending:
+			s.sendRequest(w.cursor, request.events)
+		case entryAbandoned:
+			// Later requests would be gaps until the earlier ones complete.
+			return
+		case entryAnswered:
+		}
+	}
+	if s.isClosing && !s.isCloseSent && s.window.pendingCount == 0 {
+		s.isCloseSent = true
+		s.send(wire.AppendClientClose(s.getFrameBuffer()))
+	}
+}
+
+// startEpoch moves the cursor back to sequence, so that the next transmission resends from there.
+func (s *Session) startEpoch(sequence uint64, areCopiesDropped bool) {
+	s.window.rewind(sequence, areCopiesDropped)
+	s.epoch++
+	s.hasEpochDuplicate = false
+	s.isCloseSent = false
+}
+
+// pause suspends transmission. The delay grows while the session makes no progress.
+func (s *Session) pause(now, delay time.Duration) {
+	s.resumeTime = max(s.resumeTime, now+s.group.addJitter(min(delay<<s.pauseCount, maxPause)), 1)
+	incrementUpTo(&s.pauseCount, maxPauseExponent)
+}
+
+func (s *Session) getResendDeadline() time.Duration {
+	switch {
+	case s.resumeTime != 0:
+		return s.resumeTime
+	case s.isWaiting():
+		return s.progressTime + s.group.config.RetryTimeout<<s.retryCount
+	default:
+		return NoDeadline
+	}
+}
+
+// resend ends a pause, or resends everything after the retry timeout.
+func (s *Session) resend(now time.Duration) {
+	if s.resumeTime == 0 {
+		s.startEpoch(s.window.lowest, false)
+		incrementUpTo(&s.retryCount, maxRetryExponent)
+	}
+	s.resumeTime, s.progressTime = 0, now
+	s.transmit()
+}
+
+func (s *Session) handleRefusal(now time.Duration, refusal wire.ClientRefusal) {
+	if refusal.Epoch != s.epoch {
+		return // The requests of that epoch are already resent or scheduled.
+	}
+	// Within an epoch the frames are in sequence order, so the gateway has dropped exactly the
+	// copies from the refused sequence on.
+	s.startEpoch(refusal.Sequence, !s.hasEpochDuplicate && !s.group.config.IsTransportUnordered)
+	s.pause(now, max(refusal.RetryDelay, s.group.config.GapDelay))
+}
+
+func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
+	if !s.window.isPending(reply.Sequence) {
+		s.driver.OnExtraReply(reply)
+		return
+	}
+	switch status := multibatch.Status(reply.Status); status {
+	case multibatch.StatusApplied, multibatch.StatusDuplicate:
+		s.progressTime, s.refreshTime, s.outageDeadline = now, now, 0
+		s.failureCount, s.outageCount, s.retryCount, s.pauseCount = 0, 0, 0, 0
+		s.completeRequest(reply)
+	case multibatch.StatusGap, multibatch.StatusBusy, multibatch.StatusMalformed:
+		// One rewind answers all the gaps of a pipeline: the later ones are beyond the cursor.
+		// The status is no proof, because a gateway may get the same pack committed twice.
+		if reply.Sequence < s.window.cursor {
+			s.startEpoch(s.window.lowest, false)
+			s.pause(now, s.group.config.GapDelay)
+		}
+	case multibatch.StatusUnknownSession:
+		s.finish(ErrSessionExpired)
+	default:
+		s.rejectReply(reply.Sequence, fmt.Errorf("%w: unanswered sequence %d has status %v", ErrInvalidReply, reply.Sequence, status))
+	}
+	s.transmit()
+}
+
+// VerifyReply reports whether reply carries the results of the request with these events.
+func VerifyReply(sessionID uint64, events []byte, reply wire.ClientReply) bool {
+	return len(reply.Results) == len(events)/multibatch.EventSize*multibatch.ResultSize &&
+		reply.Checksum == multibatch.ComputeReplyChecksum(sessionID, reply.Sequence, events, reply.Results)
+}
+
+func (s *Session) completeRequest(reply wire.ClientReply) {
+	request := s.window.getEntry(reply.Sequence)
+	if !VerifyReply(s.id, request.events, reply) {
+		s.rejectReply(reply.Sequence, fmt.Errorf("%w: checksum or result count of session %d, sequence %d", ErrInvalidReply, s.id, reply.Sequence))
+		return
+	}
+	completion := Completion{
+		Tag: request.tag, Sequence: reply.Sequence, Events: request.events,
+		Results: reply.Results, Outcome: OutcomeApplied,
+	}
+	s.window.remove(reply.Sequence, entryAnswered)
+	s.driver.OnComplete(completion)
+}
+
+// rejectReply fails a request whose reply is wrong. Such a gateway's refusals prove nothing either.
+func (s *Session) rejectReply(sequence uint64, reason error) {
+	s.window.getEntry(sequence).hasEarlierCopy = true
+	s.failRequest(sequence, reason)
+}
+
+func (s *Session) failRequest(sequence uint64, reason error) {
+	request := s.window.getEntry(sequence)
+	completion := Completion{
+		Tag: request.tag, Sequence: sequence, Events: request.events,
+		Outcome: s.window.getFailureOutcome(sequence), Err: reason,
+	}
+	s.window.remove(sequence, entryAbandoned)
+	s.driver.OnComplete(completion)
+}
+
+func (s *Session) abandonOverdueRequests(now time.Duration) {
+	w := &s.window
+	w.earliestDeadline = NoDeadline
+	for sequence, end := w.lowest, w.next; sequence < end; sequence++ {
+		if !w.isPending(sequence) {
+			continue
+		}
+		if deadline := w.getEntry(sequence).deadline; deadline <= now {
+			s.failRequest(sequence, ErrDeadline)
+		} else {
+			w.earliestDeadline = min(w.earliestDeadline, deadline)
+		}
+	}
+	s.transmit()
+}

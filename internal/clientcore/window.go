@@ -1,0 +1,102 @@
+package clientcore
+
+import "time"
+
+type entryState uint8
+
+const (
+	entryPending entryState = iota
+	entryAnswered
+	// entryAbandoned may be a hole in the session's sequence. The cluster skips the hole only when
+	// the lowest unanswered sequence has passed it.
+	entryAbandoned
+)
+
+type entry struct {
+	events   []byte
+	tag      uint64
+	deadline time.Duration
+	state    entryState
+	// hasEarlierCopy is set once a copy other than the one that the cursor accounts for may exist.
+	hasEarlierCopy bool
+}
+
+// window holds the requests from the lowest unanswered sequence on, in a ring that grows on demand.
+// Invariant: lowest <= cursor <= next, and the entry of lowest is pending unless lowest == next.
+type window struct {
+	entries []entry
+	lowest  uint64
+	// cursor is the next sequence to transmit. Each pending request below it has a copy under way.
+	cursor uint64
+	next   uint64
+	// earliestDeadline is a lower bound of the deadlines of the pending requests.
+	earliestDeadline time.Duration
+	pendingCount     int32
+}
+
+func newWindow() window {
+	return window{lowest: 1, cursor: 1, next: 1, earliestDeadline: NoDeadline}
+}
+
+func (w *window) getEntry(sequence uint64) *entry {
+	return &w.entries[sequence&uint64(len(w.entries)-1)]
+}
+
+func (w *window) isPending(sequence uint64) bool {
+	return sequence >= w.lowest && sequence < w.next && w.getEntry(sequence).state == entryPending
+}
+
+// add appends a request and returns its sequence.
+func (w *window) add(request Request) uint64 {
+	if int(w.next-w.lowest) == len(w.entries) {
+		w.grow()
+	}
+	deadline := request.Deadline
+	if deadline == 0 {
+		deadline = NoDeadline
+	}
+	*w.getEntry(w.next) = entry{events: request.Events, tag: request.Tag, deadline: deadline}
+	w.earliestDeadline = min(w.earliestDeadline, deadline)
+	w.pendingCount++
+	w.next++
+	return w.next - 1
+}
+
+func (w *window) grow() {
+	previous := *w
+	w.entries = make([]entry, max(2, 2*len(w.entries)))
+	for sequence := w.lowest; sequence < w.next; sequence++ {
+		*w.getEntry(sequence) = *previous.getEntry(sequence)
+	}
+}
+
+// remove ends a pending request and advances lowest past every ended request.
+func (w *window) remove(sequence uint64, state entryState) {
+	*w.getEntry(sequence) = entry{state: state}
+	for w.lowest < w.next && w.getEntry(w.lowest).state != entryPending {
+		w.lowest++
+	}
+	w.cursor = max(w.cursor, w.lowest)
+	if w.pendingCount--; w.pendingCount == 0 {
+		w.earliestDeadline = NoDeadline
+	}
+}
+
+// rewind moves the cursor back to sequence. Unless areCopiesDropped, the copies that were
+// transmitted from there on can still be applied.
+func (w *window) rewind(sequence uint64, areCopiesDropped bool) {
+	for w.cursor > max(sequence, w.lowest) {
+		w.cursor--
+		if !areCopiesDropped {
+			w.getEntry(w.cursor).hasEarlierCopy = true
+		}
+	}
+}
+
+// getFailureOutcome returns what is known about a pending request that ends without a reply.
+func (w *window) getFailureOutcome(sequence uint64) Outcome {
+	if sequence < w.cursor || w.getEntry(sequence).hasEarlierCopy {
+		return OutcomeUnknown
+	}
+	return OutcomeNotApplied
+}
