@@ -1,0 +1,96 @@
+package statestore
+
+import (
+	"fmt"
+	"reflect"
+	"unsafe"
+)
+
+// Array is a fixed-capacity array of a Store. Its elements start as zero and use
+// memory only where they were touched. An index out of range panics.
+type Array[T any] struct {
+	elements []T
+	region
+}
+
+// NewArray adds an array of maxLength elements to store. The id is part of the
+// checkpoint format and must be unique in the store: 1 to 99 belong to the state
+// machine, 100 to 199 to the sessions. T must contain neither pointers nor
+// implicit padding. NewArray panics if the address space cannot be reserved.
+func NewArray[T any](store *Store, id uint32, maxLength int) *Array[T] {
+	store.requireNoSnapshot("NewArray")
+	elementType := reflect.TypeFor[T]()
+	if !isFlat(elementType) || elementType.Size() == 0 {
+		panic(fmt.Sprintf("statestore: element type %v is empty, or contains a pointer or implicit padding", elementType))
+	}
+	if _, exists := store.regions[id]; exists || maxLength < 0 {
+		panic(fmt.Sprintf("statestore: array ID %d is in use or maxLength %d is negative", id, maxLength))
+	}
+	array := &Array[T]{region: newRegion(store, id, int(elementType.Size()), maxLength)}
+	array.elements = unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(array.memory))), maxLength)
+	store.regions[id] = &array.region
+	return array
+}
+
+// isFlat reports whether every byte of a value of the type belongs to a number or a boolean.
+func isFlat(valueType reflect.Type) bool {
+	switch valueType.Kind() {
+	case reflect.Array:
+		return isFlat(valueType.Elem())
+	case reflect.Struct:
+		var size uintptr
+		for field := range valueType.Fields() {
+			if !isFlat(field.Type) {
+				return false
+			}
+			size += field.Type.Size()
+		}
+		return size == valueType.Size()
+	default:
+		return valueType.Kind() >= reflect.Bool && valueType.Kind() <= reflect.Float64
+	}
+}
+
+// GetMaxLength returns the number of elements.
+func (a *Array[T]) GetMaxLength() int { return len(a.elements) }
+
+// Get returns an element for reading. Writing through the pointer corrupts snapshots.
+func (a *Array[T]) Get(index int) *T { return &a.elements[index] }
+
+// GetRange returns count elements from firstIndex for reading.
+func (a *Array[T]) GetRange(firstIndex, count int) []T { return a.elements[firstIndex:][:count:count] }
+
+// Mutate returns an element for writing. The pointer may be written through until
+// the next BeginSnapshot or Reset.
+func (a *Array[T]) Mutate(index int) *T {
+	element := &a.elements[index]
+	if !a.isWritable[index>>(a.chunkShift&63)] {
+		a.prepareWrite(index)
+	}
+	return element
+}
+
+// MutateRange returns count elements from firstIndex for writing, like Mutate.
+func (a *Array[T]) MutateRange(firstIndex, count int) []T {
+	elements := a.GetRange(firstIndex, count)
+	for index := range elements {
+		a.Mutate(firstIndex + index)
+	}
+	return elements
+}
+
+// Prefetch starts to load an element into the CPU cache. It ignores an index out of range.
+func (a *Array[T]) Prefetch(index int) {
+	if uint(index) < uint(len(a.elements)) {
+		prefetchBytes(unsafe.Pointer(&a.elements[index]), unsafe.Sizeof(a.elements[0]))
+	}
+}
+
+// Prefault declares that the first length elements will be written soon. A
+// background goroutine makes them resident, so that the writer takes no page
+// faults. It changes no state, is cheap to repeat, and does nothing on small arrays.
+func (a *Array[T]) Prefault(length int) {
+	if size := length * a.elementSize; size > a.prefaultedSize {
+		a.prefault(size)
+	}
+}

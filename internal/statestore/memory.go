@@ -1,0 +1,98 @@
+package statestore
+
+import (
+	"fmt"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	hugePageSize = 2 << 20
+	// minLargeMappingSize is the size from which a mapping uses huge pages and background prefaulting.
+	minLargeMappingSize = 2 * hugePageSize
+)
+
+func roundUp(value, multiple int) int { return (value + multiple - 1) / multiple * multiple }
+
+// mapMemory reserves at least size bytes of zeros that become resident when touched.
+func mapMemory(size int) []byte {
+	isLarge := size >= minLargeMappingSize
+	if isLarge {
+		size = roundUp(size, hugePageSize) // The kernel aligns such a mapping to a huge page.
+	}
+	memory, err := unix.Mmap(-1, 0, max(size, 1), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		panic(fmt.Sprintf("statestore: cannot reserve %d bytes of address space (check vm.overcommit_memory and ulimit -v): %v", size, err))
+	}
+	if isLarge {
+		_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // A kernel without huge pages is only slower.
+	}
+	return memory
+}
+
+func unmapMemory(mapping []byte) {
+	if mapping == nil {
+		return
+	}
+	if err := unix.Munmap(mapping); err != nil {
+		panic(fmt.Sprintf("statestore: cannot unmap %d bytes: %v", len(mapping), err))
+	}
+}
+
+// zeroMemory sets a whole mapping to zero and returns its pages to the kernel.
+func zeroMemory(mapping []byte) {
+	if unix.Madvise(mapping, unix.MADV_DONTNEED) != nil {
+		clear(mapping) // Locked pages cannot be returned.
+	}
+}
+
+// populateMemory makes page-aligned memory resident without changing its content.
+func populateMemory(memory []byte) {
+	// One huge page per call keeps the process's memory map lock available to others.
+	for ; len(memory) > 0; memory = memory[min(len(memory), hugePageSize):] {
+		// On failure (before Linux 5.14) the first write takes the page fault instead.
+		_ = unix.Madvise(memory[:min(len(memory), hugePageSize)], unix.MADV_POPULATE_WRITE)
+	}
+}
+
+// prefaulter populates memory on a goroutine that runs only while there is work.
+type prefaulter struct {
+	mutex     sync.Mutex
+	pages     [][]byte
+	isRunning bool
+	done      sync.WaitGroup
+}
+
+func (p *prefaulter) submit(memory []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for ; len(memory) > 0; memory = memory[min(len(memory), hugePageSize):] {
+		p.pages = append(p.pages, memory[:min(len(memory), hugePageSize)])
+	}
+	if !p.isRunning {
+		p.isRunning = true
+		p.done.Go(func() {
+			for page := p.takePage(); page != nil; page = p.takePage() {
+				populateMemory(page)
+			}
+		})
+	}
+}
+
+func (p *prefaulter) takePage() (page []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isRunning = len(p.pages) > 0; p.isRunning {
+		page, p.pages = p.pages[0], p.pages[1:]
+	}
+	return page
+}
+
+// cancelAll drops the queued pages and waits for the goroutine to end.
+func (p *prefaulter) cancelAll() {
+	p.mutex.Lock()
+	p.pages = nil
+	p.mutex.Unlock()
+	p.done.Wait()
+}

@@ -1,0 +1,8 @@
+//go:build !amd64 && !arm64
+
+package statestore
+
+import "unsafe"
+
+// prefetchBytes does nothing on this architecture.
+func prefetchBytes(unsafe.Pointer, uintptr) {}

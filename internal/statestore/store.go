@@ -1,0 +1,109 @@
+// Package statestore keeps replicated state in flat, pointer-free, off-heap arrays,
+// and takes incremental snapshots of them without stopping the writer.
+//
+// One goroutine, the writer, calls every method of Store and Array. Another one
+// may read a Snapshot concurrently. All-zero memory is the empty state.
+package statestore
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+)
+
+const (
+	// DefaultChunkSize is the default of Options.ChunkSize.
+	DefaultChunkSize = 64 << 10
+	// DefaultUndoLogLimit is the default of Options.UndoLogLimit.
+	DefaultUndoLogLimit = 512 << 20
+)
+
+// Options configures a Store. A zero field selects its default.
+type Options struct {
+	// ChunkSize bounds the size of a chunk in bytes. A chunk holds the largest power
+	// of two of elements that fits, and at least one element, so its size depends on
+	// its array. All replicas of a cluster need the same value.
+	ChunkSize int
+	// UndoLogLimit bounds the memory, in bytes, that holds the old values of elements
+	// modified during a snapshot. At the limit the writer waits for a running
+	// ForEachDirtyChunk to return. If none is running the log grows beyond the
+	// limit, by at most one entry per element.
+	UndoLogLimit int
+}
+
+// Store owns a set of arrays and their snapshots.
+type Store struct {
+	options     Options
+	regions     map[uint32]*region
+	dirtyChunks []chunkReference // Modified since the last BeginSnapshot.
+	snapshot    *Snapshot        // The latest one, possibly finished.
+	undoLog     undoLog
+	prefaulter  prefaulter
+
+	undoLogWaitCount atomic.Uint64
+}
+
+// Statistics describes the memory use of snapshots.
+type Statistics struct {
+	// UndoLogPeakBytes is the largest size that the undo log had when a snapshot finished.
+	UndoLogPeakBytes uint64 `json:"undo_log_peak_bytes"`
+	// UndoLogWaitCount counts the times that the writer waited at Options.UndoLogLimit.
+	UndoLogWaitCount uint64 `json:"undo_log_wait_count"`
+}
+
+// New returns a store without arrays. The caller must Close it: the garbage
+// collector does not release its memory.
+func New(options Options) *Store {
+	options.ChunkSize = cmp.Or(options.ChunkSize, DefaultChunkSize)
+	options.UndoLogLimit = cmp.Or(options.UndoLogLimit, DefaultUndoLogLimit)
+	return &Store{options: options, regions: map[uint32]*region{}}
+}
+
+// GetStatistics may be called from any goroutine.
+func (s *Store) GetStatistics() Statistics {
+	return Statistics{UndoLogPeakBytes: s.undoLog.peakSize.Load(), UndoLogWaitCount: s.undoLogWaitCount.Load()}
+}
+
+// Reset sets every array to zero and clean, as before LoadChunk calls. No snapshot may be active.
+func (s *Store) Reset() {
+	s.requireNoSnapshot("Reset")
+	s.snapshot, s.dirtyChunks = nil, nil
+	s.prefaulter.cancelAll()
+	for _, region := range s.regions {
+		region.reset()
+	}
+}
+
+// LoadChunk copies a chunk of a checkpoint into its array without marking it dirty.
+// It is called after New or Reset and before any Mutate. Calls for different
+// chunks may run concurrently.
+func (s *Store) LoadChunk(id uint64, data []byte) error {
+	arrayID, index := uint32(id>>32), int(uint32(id))
+	region, exists := s.regions[arrayID]
+	if !exists {
+		return fmt.Errorf("chunk %#x belongs to unknown array %d", id, arrayID)
+	}
+	if index >= len(region.isWritable) || len(data) != region.chunkSize {
+		return fmt.Errorf("chunk %d of array %d has %d bytes, but the configured limits give %d chunks of %d bytes",
+			index, arrayID, len(data), len(region.isWritable), region.chunkSize)
+	}
+	copy(region.getChunk(index), data)
+	return nil
+}
+
+// Close releases all memory. No array and no snapshot may be in use, then or later.
+func (s *Store) Close() {
+	s.prefaulter.cancelAll()
+	for _, region := range s.regions {
+		unmapMemory(region.mapping)
+	}
+	clear(s.regions)
+	unmapMemory(s.undoLog.memory)
+	s.undoLog.memory = nil
+}
+
+func (s *Store) requireNoSnapshot(operation string) {
+	if s.IsSnapshotActive() {
+		panic("statestore: " + operation + " called before Finish of the previous snapshot")
+	}
+}

@@ -1,0 +1,76 @@
+package statestore
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+)
+
+const (
+	// An entry is the offset of the chunk's previous entry in units of undoAlignment
+	// (4 bytes), the element's offset in its chunk (4 bytes), and its old value.
+	undoHeaderSize = 8
+	undoAlignment  = 8
+	// firstUndoOffset keeps entry offsets distinct from chunkReleased and chunkUnmodified.
+	firstUndoOffset = undoAlignment
+	// maxUndoLogSize is the largest offset that an entry can refer to.
+	maxUndoLogSize = undoAlignment << 32
+	// undoPrefaultDistance is how far the reader keeps the log resident ahead of the writer.
+	undoPrefaultDistance = 4 * hugePageSize
+)
+
+// undoLog holds the old values of the elements modified during the active snapshot,
+// linked per chunk. Its pages stay resident between snapshots, so that the writer
+// takes no page faults after the first one.
+type undoLog struct {
+	memory []byte
+	size   int // Only the writer accesses it.
+
+	_ [64]byte // Keeps the reader's fields out of the writer's cache line.
+
+	highestOffset  uint64 // Of the entries that the reader has seen in this snapshot.
+	prefaultedSize int
+	peakSize       atomic.Uint64
+}
+
+func getUndoEntrySize(elementSize int) int {
+	return undoHeaderSize + roundUp(elementSize, undoAlignment)
+}
+
+// reset empties the log and reserves address space for capacity bytes of entries.
+func (l *undoLog) reset(capacity int) {
+	if capacity = min(firstUndoOffset+capacity, maxUndoLogSize); capacity > len(l.memory) {
+		unmapMemory(l.memory)
+		l.memory, l.prefaultedSize = mapMemory(capacity), 0
+	}
+	l.size, l.highestOffset = firstUndoOffset, 0
+}
+
+// appendEntry adds an entry that links to previous and returns its offset.
+func (l *undoLog) appendEntry(previous uint64, offsetInChunk int, element []byte) uint64 {
+	offset := l.size
+	l.size += getUndoEntrySize(len(element))
+	entry := l.memory[offset:l.size]
+	binary.LittleEndian.PutUint64(entry, previous/undoAlignment|uint64(offsetInChunk)<<32)
+	copy(entry[undoHeaderSize:], element)
+	return uint64(offset)
+}
+
+// applyEntries writes the old values in the list that starts at head into chunk.
+func (l *undoLog) applyEntries(head uint64, chunk []byte, elementSize int) {
+	l.highestOffset = max(l.highestOffset, head)
+	for head >= firstUndoOffset {
+		entry := l.memory[head:]
+		header := binary.LittleEndian.Uint64(entry)
+		copy(chunk[header>>32:][:elementSize], entry[undoHeaderSize:])
+		head = uint64(uint32(header)) * undoAlignment
+	}
+}
+
+// prefaultAhead makes the pages that the writer reaches next resident. The reader calls it.
+func (l *undoLog) prefaultAhead() {
+	end := min(len(l.memory), roundUp(int(l.highestOffset)+undoPrefaultDistance, hugePageSize))
+	if l.highestOffset >= firstUndoOffset && len(l.memory) >= minLargeMappingSize && end > l.prefaultedSize {
+		populateMemory(l.memory[l.prefaultedSize:end])
+		l.prefaultedSize = end
+	}
+}
