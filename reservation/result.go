@@ -1,13 +1,16 @@
 package reservation
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"time"
+)
 
-// PayloadSize is the size of the last two fields of a Result, which some lookups use as a
-// payload with another layout.
-const PayloadSize = 24
+// PayloadSize is the size of Result.ReservationID, which lookups other than OperationLookup
+// use as a payload with another layout.
+const PayloadSize = len(ID{})
 
 // Result is the outcome of one event. Its memory layout is its little-endian wire layout.
-// A rejection sets Status only.
+// A rejection sets Status and Sequence only.
 type Result struct {
 	Status Status // Offset 0.
 	// State is the state of the first addressed seat after the event. Offset 1.
@@ -16,11 +19,27 @@ type Result struct {
 	Quantity uint16
 	// Seat is the index of the first addressed seat. Offset 4.
 	Seat uint32
-	// ExpiresAt is the expiry time of the first addressed seat in Unix nanoseconds of logged
-	// time, or 0 if the seat is not held. Offset 8.
-	ExpiresAt int64
+	// Sequence is the number of events that the cluster executed before this event's request,
+	// modulo 2^32. It orders the results of different clients. Offset 8.
+	Sequence uint32
+	// ExpiresAt is the expiry time of the first addressed seat in Unix seconds of logged time,
+	// or 0 if the seat is not held. Offset 12.
+	ExpiresAt uint32
 	// ReservationID is the owner of a held or sold seat. Only OperationLookup sets it. Offset 16.
 	ReservationID ID
+}
+
+// GetExpiryTime returns ExpiresAt as a UTC time, or the zero time if the seat is not held.
+func (result *Result) GetExpiryTime() time.Time {
+	if result.ExpiresAt == 0 {
+		return time.Time{}
+	}
+	return time.Unix(int64(result.ExpiresAt), 0).UTC()
+}
+
+// GetPayload returns the payload of a lookup, sharing the result's memory.
+func (result *Result) GetPayload() *[PayloadSize]byte {
+	return (*[PayloadSize]byte)(&result.ReservationID)
 }
 
 // SeatState is the state of a seat.
@@ -58,8 +77,9 @@ func newPayloadResult(words ...uint32) Result {
 	return result
 }
 
-// Availability is the result of OperationLookupAvailability: six 32-bit payload words in field
-// order. Free, Held, Sold and Blocked add up to Capacity.
+// Availability is the result of OperationLookupAvailability: Result.Seat is Capacity,
+// Result.Quantity is 1 for a pool, and the other fields are 32-bit payload words.
+// Free, Held, Sold and Blocked add up to Capacity.
 type Availability struct {
 	Capacity uint32 `json:"capacity"`
 	Free     uint32 `json:"free"`
@@ -71,23 +91,24 @@ type Availability struct {
 
 // EncodeResult returns the successful result that carries the availability.
 func (availability Availability) EncodeResult() Result {
-	var poolWord uint32
+	result := newPayloadResult(availability.Free, availability.Held, availability.Sold, availability.Blocked)
+	result.Seat = availability.Capacity
 	if availability.IsPool {
-		poolWord = 1
+		result.Quantity = 1
 	}
-	return newPayloadResult(availability.Capacity, availability.Free, availability.Held,
-		availability.Sold, availability.Blocked, poolWord)
+	return result
 }
 
 // GetAvailability decodes a successful result of OperationLookupAvailability.
 func (result *Result) GetAvailability() Availability {
 	return Availability{
-		Capacity: result.getWord(0), Free: result.getWord(1), Held: result.getWord(2),
-		Sold: result.getWord(3), Blocked: result.getWord(4), IsPool: result.getWord(5) != 0,
+		Capacity: result.Seat, Free: result.getWord(0), Held: result.getWord(1),
+		Sold: result.getWord(2), Blocked: result.getWord(3), IsPool: result.Quantity != 0,
 	}
 }
 
-// Show is the result of OperationLookupShow: five 32-bit payload words in field order.
+// Show is the result of OperationLookupShow: Result.Quantity is SaleState, and the other
+// fields are 32-bit payload words.
 type Show struct {
 	SaleState        SaleState `json:"sale_state"`
 	CustomerLimit    uint32    `json:"customer_limit"`
@@ -99,33 +120,34 @@ type Show struct {
 
 // EncodeResult returns the successful result that carries the show.
 func (show Show) EncodeResult() Result {
-	return newPayloadResult(uint32(show.SaleState), show.CustomerLimit, show.HoldLimitSeconds,
-		show.SectionCount, show.SectionIDEnd)
+	result := newPayloadResult(show.CustomerLimit, show.HoldLimitSeconds, show.SectionCount, show.SectionIDEnd)
+	result.Quantity = uint16(show.SaleState)
+	return result
 }
 
 // GetShow decodes a successful result of OperationLookupShow.
 func (result *Result) GetShow() Show {
 	return Show{
-		SaleState: SaleState(result.getWord(0)), CustomerLimit: result.getWord(1),
-		HoldLimitSeconds: result.getWord(2), SectionCount: result.getWord(3), SectionIDEnd: result.getWord(4),
+		SaleState: SaleState(result.Quantity), CustomerLimit: result.getWord(0),
+		HoldLimitSeconds: result.getWord(1), SectionCount: result.getWord(2), SectionIDEnd: result.getWord(3),
 	}
 }
 
 // ReservedSeat is the result of OperationLookupReservation. Show and Section are payload words
-// 2 and 3; the other fields are those of the Result.
+// 0 and 1; the other fields are those of the Result.
 type ReservedSeat struct {
 	Show    uint32    `json:"show"`
 	Section uint32    `json:"section"`
 	Seat    uint32    `json:"seat"`
 	State   SeatState `json:"state"`
-	// ExpiresAt is in Unix nanoseconds. It is 0 for a sold seat.
-	ExpiresAt int64 `json:"expires_at,omitempty"`
+	// ExpiresAt is in Unix seconds. It is 0 for a sold seat.
+	ExpiresAt uint32 `json:"expires_at,omitempty"`
 }
 
 // EncodeResult returns the successful result that carries the seat of a reservation that has
 // seatCount seats.
 func (seat ReservedSeat) EncodeResult(seatCount int) Result {
-	result := newPayloadResult(0, 0, seat.Show, seat.Section)
+	result := newPayloadResult(seat.Show, seat.Section)
 	result.State, result.Quantity, result.Seat, result.ExpiresAt = seat.State, uint16(seatCount), seat.Seat, seat.ExpiresAt
 	return result
 }
@@ -133,7 +155,7 @@ func (seat ReservedSeat) EncodeResult(seatCount int) Result {
 // GetReservedSeat decodes a successful result of OperationLookupReservation.
 func (result *Result) GetReservedSeat() ReservedSeat {
 	return ReservedSeat{
-		Show: result.getWord(2), Section: result.getWord(3), Seat: result.Seat,
+		Show: result.getWord(0), Section: result.getWord(1), Seat: result.Seat,
 		State: result.State, ExpiresAt: result.ExpiresAt,
 	}
 }

@@ -33,11 +33,6 @@ func ViewEventBytes(events []Event) []byte { return viewSlice[byte](events) }
 // ViewResultBytes returns the encoding of results, sharing their memory.
 func ViewResultBytes(results []Result) []byte { return viewSlice[byte](results) }
 
-// GetPayload returns bytes 8 to 31 of the result, sharing its memory.
-func (result *Result) GetPayload() *[PayloadSize]byte {
-	return (*[PayloadSize]byte)(unsafe.Add(unsafe.Pointer(result), ResultSize-PayloadSize))
-}
-
 func viewSlice[To, From any](source []From) []To {
 	var to To
 	var from From
