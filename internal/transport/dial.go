@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// DefaultOpenTimeout is the default limit on name resolution, connection and TLS handshake together.
+const DefaultOpenTimeout = 10 * time.Second
+
+// DialOptions configures Dial. The zero value is valid.
+type DialOptions struct {
+	SocketOptions
+	// TLS enables TLS. An empty ServerName is taken from the address.
+	TLS *tls.Config
+	// Timeout replaces DefaultOpenTimeout.
+	Timeout time.Duration
+	// SourceAddress, if valid, is the local address. Each source address has its own port range.
+	SourceAddress netip.Addr
+}
+
+// Dial starts to connect to "host:port" and returns at once. handler gets HandleOpen on success
+// and only HandleClose on failure. A host name is resolved off the loop, at every call.
+func (l *Loop) Dial(address string, options DialOptions, handler Handler) *Conn {
+	conn := newConn(l)
+	conn.handler = handler
+	conn.startOpenTimer(options.Timeout)
+	if options.TLS != nil {
+		configuration := cloneTLSConfiguration(options.TLS)
+		if configuration.ServerName == "" {
+			// A malformed address is reported by the resolution below.
+			configuration.ServerName, _, _ = net.SplitHostPort(address)
+		}
+		conn.tls = newTLSSession(conn, configuration, tls.Client)
+	}
+	connect := func(resolved netip.AddrPort, err error) {
+		delete(l.resolving, conn)
+		if err == nil && conn.state == stateConnecting {
+			err = conn.startConnect(resolved, options)
+		}
+		if err != nil {
+			conn.abort(fmt.Errorf("connect to %s: %w", address, err))
+		}
+	}
+	if literal, err := netip.ParseAddrPort(address); err == nil {
+		connect(literal, nil)
+		return conn
+	}
+	l.resolving[conn] = struct{}{}
+	go func() {
+		resolved, err := resolveAddress(address)
+		l.Post(func() { connect(resolved, err) })
+	}()
+	return conn
+}
+
+func (c *Conn) startOpenTimer(timeout time.Duration) {
+	timeout = cmp.Or(timeout, DefaultOpenTimeout)
+	c.openTimer = c.loop.ScheduleAfter(timeout, func() {
+		c.abort(fmt.Errorf("connection with %s not established within %s: %w", c.remoteAddress, timeout, os.ErrDeadlineExceeded))
+	})
+}
+
+func (c *Conn) startConnect(address netip.AddrPort, options DialOptions) error {
+	if c.loop.isFinished {
+		return ErrLoopStopped
+	}
+	c.remoteAddress = address
+	fd, err := createSocket(address.Addr(), unix.SOCK_STREAM, options.SocketOptions)
+	if err != nil {
+		return err
+	}
+	if options.SourceAddress.IsValid() {
+		err = errors.Join(
+			unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1),
+			unix.Bind(fd, toSockaddr(netip.AddrPortFrom(options.SourceAddress, 0))))
+	}
+	if err == nil {
+		err = unix.Connect(fd, toSockaddr(address))
+	}
+	if err == nil || errors.Is(err, unix.EINPROGRESS) {
+		err = c.loop.register(fd, connEvents, c)
+	}
+	if err != nil {
+		closeDescriptor(fd)
+		return err
+	}
+	c.fd = int32(fd)
+	return nil
+}
+
+func (c *Conn) finishConnect() {
+	code, err := unix.GetsockoptInt(int(c.fd), unix.SOL_SOCKET, unix.SO_ERROR)
+	if err == nil && code != 0 {
+		err = unix.Errno(code)
+	}
+	switch {
+	case err != nil:
+		c.abort(fmt.Errorf("connect to %s: %w", c.remoteAddress, err))
+	case c.tls != nil:
+		c.state = stateHandshaking
+		c.tls.handshake.start()
+	default:
+		c.markOpen()
+	}
+}

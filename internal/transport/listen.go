@@ -1,0 +1,163 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxAcceptsPerIteration keeps a connection storm from delaying established connections.
+	maxAcceptsPerIteration = 32
+	acceptRetryDelay       = 10 * time.Millisecond
+)
+
+// ListenOptions configures Listen. The zero value is valid.
+type ListenOptions struct {
+	SocketOptions
+	// TLS enables TLS.
+	TLS *tls.Config
+	// HandshakeTimeout replaces DefaultOpenTimeout.
+	HandshakeTimeout time.Duration
+	// MaxConnectionCount, if positive, limits the open connections. Further ones are closed at once.
+	MaxConnectionCount int
+	// Loops receive the accepted connections in turn. The default is the listening loop alone.
+	Loops []*Loop
+}
+
+// AcceptFunc returns the handler for a new connection, or nil to close it. It runs on the
+// connection's loop before any TLS handshake.
+type AcceptFunc func(conn *Conn) Handler
+
+// Listener accepts TCP connections.
+type Listener struct {
+	loop            *Loop
+	fd              int
+	address         netip.AddrPort
+	options         ListenOptions
+	accept          AcceptFunc
+	nextLoopIndex   int
+	retryTimer      *Timer
+	connectionCount atomic.Int64
+}
+
+// Listen listens on "host:port". Port 0 selects a free port.
+func (l *Loop) Listen(address string, options ListenOptions, accept AcceptFunc) (*Listener, error) {
+	if len(options.Loops) == 0 {
+		options.Loops = []*Loop{l}
+	}
+	if options.TLS != nil {
+		options.TLS = cloneTLSConfiguration(options.TLS)
+	}
+	listener := &Listener{loop: l, options: options, accept: accept}
+	if err := listener.openSocket(address); err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", address, err)
+	}
+	return listener, nil
+}
+
+func (l *Listener) openSocket(address string) error {
+	resolved, err := resolveAddress(address)
+	if err != nil {
+		return err
+	}
+	// Accepted sockets inherit the options of the listening socket.
+	if l.fd, err = createSocket(resolved.Addr(), unix.SOCK_STREAM, l.options.SocketOptions); err != nil {
+		return err
+	}
+	err = unix.SetsockoptInt(l.fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+	if err == nil {
+		l.address, err = bindSocket(l.fd, resolved)
+	}
+	if err == nil {
+		err = unix.Listen(l.fd, math.MaxUint16) // the kernel caps it at net.core.somaxconn
+	}
+	if err == nil {
+		err = l.loop.register(l.fd, unix.EPOLLIN, l)
+	}
+	if err != nil {
+		closeDescriptor(l.fd)
+	}
+	return err
+}
+
+// GetAddress returns the bound address. It is safe to call from any goroutine.
+func (l *Listener) GetAddress() netip.AddrPort { return l.address }
+
+// GetConnectionCount returns the number of accepted connections that are not closed. It is safe
+// to call from any goroutine.
+func (l *Listener) GetConnectionCount() int { return int(l.connectionCount.Load()) }
+
+// Close stops listening. Accepted connections stay open.
+func (l *Listener) Close() {
+	if l.fd >= 0 {
+		l.retryTimer.Cancel()
+		l.loop.release(l.fd)
+		l.fd = -1
+	}
+}
+
+func (l *Listener) handleLoopStop()     { l.Close() }
+func (l *Listener) handleEvents(uint32) { l.acceptPending() }
+
+func (l *Listener) acceptPending() {
+	l.retryTimer.Cancel()
+	retryDelay := time.Duration(0)
+	for range maxAcceptsPerIteration {
+		fd, address, err := unix.Accept4(l.fd, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+		if errors.Is(err, unix.EAGAIN) || l.fd < 0 {
+			return
+		}
+		if err != nil {
+			// At the descriptor limit, connections wait in the backlog.
+			retryDelay = acceptRetryDelay
+			break
+		}
+		l.dispatch(fd, fromSockaddr(address))
+	}
+	l.retryTimer = l.loop.ScheduleAfter(retryDelay, l.acceptPending)
+}
+
+func (l *Listener) dispatch(fd int, address netip.AddrPort) {
+	if count := l.connectionCount.Add(1); l.options.MaxConnectionCount > 0 && count > int64(l.options.MaxConnectionCount) {
+		l.discard(fd)
+		return
+	}
+	loop := l.options.Loops[l.nextLoopIndex]
+	l.nextLoopIndex = (l.nextLoopIndex + 1) % len(l.options.Loops)
+	if loop == l.loop {
+		l.adopt(loop, fd, address)
+	} else if !loop.Post(func() { l.adopt(loop, fd, address) }) {
+		l.discard(fd)
+	}
+}
+
+func (l *Listener) discard(fd int) {
+	l.connectionCount.Add(-1)
+	closeDescriptor(fd)
+}
+
+// adopt runs on loop and turns an accepted socket into one of its connections.
+func (l *Listener) adopt(loop *Loop, fd int, address netip.AddrPort) {
+	conn := newConn(loop)
+	if loop.register(fd, connEvents, conn) != nil {
+		l.discard(fd)
+		return
+	}
+	conn.fd, conn.listener, conn.remoteAddress, conn.state = int32(fd), l, address, stateHandshaking
+	if l.options.TLS != nil {
+		conn.tls = newTLSSession(conn, l.options.TLS, tls.Server)
+		conn.startOpenTimer(l.options.HandshakeTimeout)
+	}
+	if conn.handler = l.accept(conn); conn.handler == nil {
+		conn.Close()
+	} else if conn.tls == nil && conn.state != stateClosed {
+		conn.markOpen()
+	}
+}

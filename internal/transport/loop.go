@@ -1,0 +1,285 @@
+// Package transport runs sockets on single-goroutine epoll event loops.
+//
+// A Loop owns its connections, listeners and timers. Unless a doc comment says otherwise, their
+// methods must be called on the loop (from a handler, a timer, a posted function or the iteration
+// hook) or before Run. Callbacks are never invoked from inside another method of this package, so
+// handlers need not be reentrant.
+//
+// One iteration waits for events, reads every ready socket once, runs posted functions and due
+// timers, calls the iteration hook, and then writes each connection's output with one system call.
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// NoDeadline is returned by an iteration hook that needs no wake-up. Zero has the same meaning.
+const NoDeadline = time.Duration(math.MaxInt64)
+
+const (
+	sharedReadBufferSize = 256 << 10
+	maxEventsPerWait     = 256
+)
+
+// ErrLoopStopped is the close reason of the connections that were open when their loop stopped.
+var ErrLoopStopped = errors.New("event loop stopped")
+
+var clockOrigin = time.Now().Add(-time.Second)
+
+// ReadClock returns the monotonic time that all loops of this process share. It is positive and
+// safe to call from any goroutine.
+func ReadClock() time.Duration { return time.Since(clockOrigin) }
+
+// IterationHook runs once per iteration, after input was handled and before output is flushed. It
+// returns the ReadClock time at which it must run again at the latest, or NoDeadline.
+type IterationHook func(now time.Duration) (deadline time.Duration)
+
+// LoopOptions configures a Loop. The zero value is valid.
+type LoopOptions struct {
+	// CoalescingInterval is the minimum time between two polls of a loop that is under sustained
+	// load. Events that arrive in between wake no thread and are handled together, which saves CPU
+	// time in the sender and the receiver and adds up to this much latency. A lightly loaded loop
+	// is never delayed. Zero disables coalescing.
+	CoalescingInterval time.Duration
+}
+
+// descriptorOwner receives the epoll events of one descriptor.
+type descriptorOwner interface {
+	handleEvents(events uint32)
+	handleLoopStop()
+}
+
+// registration is an entry of the descriptor table. The generation distinguishes an event for a
+// closed descriptor from one for a new descriptor with the same number.
+type registration struct {
+	owner      descriptorOwner
+	generation int32
+}
+
+// Loop is an epoll event loop.
+type Loop struct {
+	poller     poller
+	wakeFD     int
+	hook       IterationHook
+	now        time.Duration
+	table      []registration
+	generation int32
+	timers     timerHeap
+	outputPool outputPool
+
+	readBuffer      []byte
+	plaintextBuffer []byte
+	vectors         [maxVectorCount]unix.Iovec
+
+	readQueue  workQueue[*Conn]
+	flushQueue workQueue[*Conn]
+	closeQueue workQueue[*Conn]
+	// resolving holds dialed connections that have no descriptor yet.
+	resolving map[*Conn]struct{}
+
+	isSleeping atomic.Bool
+	hasPosted  atomic.Bool
+	isStopping atomic.Bool
+	postMutex  sync.Mutex
+	posted     workQueue[func()]
+	isFinished bool
+}
+
+// NewLoop creates a loop. Run releases its descriptors; Close does so for a loop that never runs.
+func NewLoop(options LoopOptions) (*Loop, error) {
+	epollFD, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create epoll instance: %w", err)
+	}
+	loop := &Loop{
+		poller:     poller{epollFD: epollFD, coalescingInterval: options.CoalescingInterval},
+		now:        ReadClock(),
+		readBuffer: make([]byte, sharedReadBufferSize),
+		resolving:  make(map[*Conn]struct{}),
+	}
+	if loop.wakeFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+		closeDescriptor(epollFD)
+		return nil, fmt.Errorf("create eventfd: %w", err)
+	}
+	// Edge triggering reports every write to the eventfd, so it never has to be read.
+	if err := loop.register(loop.wakeFD, unix.EPOLLIN, nil); err != nil {
+		loop.Close()
+		return nil, err
+	}
+	return loop, nil
+}
+
+// SetIterationHook sets the function that runs once per iteration.
+func (l *Loop) SetIterationHook(hook IterationHook) { l.hook = hook }
+
+// GetTime returns the ReadClock time cached after the last poll or before the last hook call.
+func (l *Loop) GetTime() time.Duration { return l.now }
+
+// Post queues function to run on the loop, in call order. It is safe to call from any goroutine
+// and makes a system call only if the loop is asleep. It returns false, and function never runs,
+// if the loop has finished.
+func (l *Loop) Post(function func()) bool {
+	l.postMutex.Lock()
+	defer l.postMutex.Unlock()
+	if l.isFinished {
+		return false
+	}
+	l.posted.push(function)
+	l.hasPosted.Store(true)
+	if l.isSleeping.CompareAndSwap(true, false) {
+		signalEventFD(l.wakeFD)
+	}
+	return true
+}
+
+// Stop makes Run return after the current iteration. It is safe to call from any goroutine.
+func (l *Loop) Stop() {
+	l.isStopping.Store(true)
+	l.Post(func() {})
+}
+
+// Run runs the loop on the calling goroutine until Stop, then closes everything that it owns.
+func (l *Loop) Run() error {
+	defer l.Close()
+	runningLoopCount.Add(1)
+	defer runningLoopCount.Add(-1)
+
+	deadline := l.now
+	for !l.isStopping.Load() {
+		if err := l.pollEvents(deadline); err != nil {
+			return err
+		}
+		l.readQueue.drain((*Conn).continueReading)
+		l.runPosted()
+		l.runTimers()
+		l.closeQueue.drain((*Conn).reportClose)
+		deadline = l.runHook()
+		l.flushQueue.drain((*Conn).flushQueued)
+		deadline = min(deadline, l.timers.getNextDeadline())
+	}
+	return nil
+}
+
+// Close closes every connection and listener and releases the loop's descriptors. Run calls it;
+// call it directly only on a loop that is not running. Further calls have no effect.
+func (l *Loop) Close() {
+	l.postMutex.Lock()
+	wasFinished := l.isFinished
+	l.isFinished = true
+	l.postMutex.Unlock()
+	if wasFinished {
+		return
+	}
+	l.runPosted()
+	for conn := range l.resolving {
+		conn.handleLoopStop()
+	}
+	for _, entry := range l.table {
+		if entry.owner != nil {
+			entry.owner.handleLoopStop()
+		}
+	}
+	for !l.closeQueue.isEmpty() {
+		l.closeQueue.drain((*Conn).reportClose)
+	}
+	closeDescriptor(l.wakeFD)
+	closeDescriptor(l.poller.epollFD)
+}
+
+func (l *Loop) pollEvents(deadline time.Duration) error {
+	if !l.readQueue.isEmpty() || !l.flushQueue.isEmpty() || !l.closeQueue.isEmpty() || l.hasPosted.Load() {
+		deadline = l.now
+	}
+	l.poller.waitForCoalescing(deadline)
+	l.isSleeping.Store(deadline > l.now)
+	if l.hasPosted.Load() {
+		deadline = l.now
+	}
+	events, err := l.poller.wait(deadline)
+	l.isSleeping.Store(false)
+	l.now = l.poller.lastPollTime
+	for _, event := range events {
+		if entry := l.table[event.Fd]; entry.owner != nil && entry.generation == event.Pad {
+			entry.owner.handleEvents(event.Events)
+		}
+	}
+	return err
+}
+
+func (l *Loop) runPosted() {
+	if !l.hasPosted.Load() {
+		return
+	}
+	l.postMutex.Lock()
+	functions := l.posted.takeAll()
+	l.hasPosted.Store(false)
+	l.postMutex.Unlock()
+	for _, function := range functions {
+		function()
+	}
+	clear(functions)
+}
+
+func (l *Loop) runHook() time.Duration {
+	if l.hook == nil {
+		return NoDeadline
+	}
+	l.now = ReadClock()
+	if deadline := l.hook(l.now); deadline != 0 {
+		return deadline
+	}
+	return NoDeadline
+}
+
+// register adds fd to the epoll set, edge-triggered.
+func (l *Loop) register(fd int, events uint32, owner descriptorOwner) error {
+	l.generation++
+	event := unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(fd), Pad: l.generation}
+	if err := unix.EpollCtl(l.poller.epollFD, unix.EPOLL_CTL_ADD, fd, &event); err != nil {
+		return fmt.Errorf("add descriptor %d to epoll: %w", fd, err)
+	}
+	if missingCount := fd + 1 - len(l.table); missingCount > 0 {
+		l.table = append(l.table, make([]registration, missingCount)...)
+	}
+	l.table[fd] = registration{owner: owner, generation: l.generation}
+	return nil
+}
+
+// release removes a registered descriptor from the table and closes it.
+func (l *Loop) release(fd int) {
+	l.table[fd] = registration{}
+	closeDescriptor(fd)
+}
+
+// workQueue is a double-buffered FIFO: items pushed during a drain wait for the next drain.
+type workQueue[T any] struct {
+	items, spare []T
+}
+
+func (q *workQueue[T]) push(item T)   { q.items = append(q.items, item) }
+func (q *workQueue[T]) isEmpty() bool { return len(q.items) == 0 }
+
+// takeAll returns the queued items. They are valid until the next call.
+func (q *workQueue[T]) takeAll() []T {
+	items := q.items
+	q.items, q.spare = q.spare[:0], items
+	return items
+}
+
+func (q *workQueue[T]) drain(process func(T)) {
+	if q.isEmpty() {
+		return
+	}
+	items := q.takeAll()
+	for _, item := range items {
+		process(item)
+	}
+	clear(items)
+}

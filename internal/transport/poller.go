@@ -1,0 +1,118 @@
+package transport
+
+import (
+	"fmt"
+	"runtime"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// busyWaitLimit is the longest wait during which a loop keeps its Go processor (P).
+	busyWaitLimit = 4 * time.Millisecond
+	// loadWindow is the period over which the event rate is measured for coalescing.
+	loadWindow = 2 * time.Millisecond
+	// spareProcessorCount processors remain for other goroutines when all loops keep theirs.
+	spareProcessorCount = 4
+)
+
+var runningLoopCount atomic.Int32
+
+// poller waits for epoll events with microsecond deadlines and without Go timers.
+//
+// A wait through the Go runtime lets the system monitor take the processor away, which wakes other
+// threads on both edges of every wait. A busy loop therefore waits in a raw system call, which the
+// runtime can still interrupt with its preemption signal. An idle loop, or one in a process with
+// few processors, waits through the runtime.
+type poller struct {
+	epollFD            int
+	coalescingInterval time.Duration
+	lastPollTime       time.Duration
+	// hasMillisecondTimeout is set on kernels before 5.11, which lack epoll_pwait2.
+	hasMillisecondTimeout bool
+
+	isBusy             bool
+	isSaturated        bool
+	hasSpareProcessors bool
+	shouldCoalesce     bool
+	windowStart        time.Duration
+	windowEventCount   int
+
+	timeout unix.Timespec
+	events  [maxEventsPerWait]unix.EpollEvent
+}
+
+// waitForCoalescing sleeps, without watching any descriptor, until the coalescing interval since
+// the last poll has passed or deadline is reached.
+func (p *poller) waitForCoalescing(deadline time.Duration) {
+	if !p.shouldCoalesce || p.isSaturated {
+		return
+	}
+	remaining := min(p.lastPollTime+p.coalescingInterval, deadline) - ReadClock()
+	if remaining < p.coalescingInterval/4 {
+		return
+	}
+	p.timeout = unix.NsecToTimespec(int64(remaining))
+	// An interrupted sleep only shortens the interval.
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
+}
+
+// wait returns the ready events, blocking until deadline if there is none.
+func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
+	start := ReadClock()
+	timeout := min(max(deadline-start, 0), time.Hour)
+	isRaw := timeout == 0 || (p.isBusy && p.hasSpareProcessors)
+	if isRaw {
+		timeout = min(timeout, busyWaitLimit)
+	}
+	count, errno := p.callEpollWait(timeout, isRaw)
+	p.lastPollTime = ReadClock()
+	if errno != 0 {
+		count = 0
+		switch {
+		case errno == unix.EINTR:
+		case (errno == unix.ENOSYS || errno == unix.EPERM) && !p.hasMillisecondTimeout:
+			p.hasMillisecondTimeout = true
+		default:
+			return nil, fmt.Errorf("wait for epoll events: %w", errno)
+		}
+	}
+	p.isBusy = p.lastPollTime-start < busyWaitLimit
+	p.isSaturated = count == len(p.events)
+	p.measureLoad(count)
+	return p.events[:count], nil
+}
+
+// measureLoad enables coalescing while an interval is expected to gather at least two events.
+func (p *poller) measureLoad(eventCount int) {
+	p.windowEventCount += eventCount
+	elapsed := p.lastPollTime - p.windowStart
+	if elapsed < loadWindow {
+		return
+	}
+	p.hasSpareProcessors = runtime.GOMAXPROCS(0) >= int(runningLoopCount.Load())+spareProcessorCount
+	p.shouldCoalesce = p.hasSpareProcessors && time.Duration(p.windowEventCount)*p.coalescingInterval >= 2*elapsed
+	p.windowStart, p.windowEventCount = p.lastPollTime, 0
+}
+
+func (p *poller) callEpollWait(timeout time.Duration, isRaw bool) (int, unix.Errno) {
+	var (
+		count uintptr
+		errno unix.Errno
+	)
+	fd, events := uintptr(p.epollFD), unsafe.Pointer(&p.events)
+	p.timeout = unix.NsecToTimespec(int64(timeout))
+	switch {
+	case p.hasMillisecondTimeout:
+		milliseconds := uintptr((timeout + time.Millisecond - 1) / time.Millisecond)
+		count, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(events), maxEventsPerWait, milliseconds, 0, 0)
+	case isRaw:
+		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, fd, uintptr(events), maxEventsPerWait, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
+	default:
+		count, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT2, fd, uintptr(events), maxEventsPerWait, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
+	}
+	return int(count), errno
+}
