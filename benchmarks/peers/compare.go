@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const packlogName = "packlog"
+
+var pipelinedShape = shape{Name: pipelinedShapeName, ConnectionCount: 256, InFlightCount: 64}
+
+// runComparison runs every system once per shape and round, and prints the
+// summary last. A failed run is reported and does not stop the other runs.
+func runComparison(ctx context.Context, options *options, output io.Writer) error {
+	result := report{}
+	peerNames := slices.Clone(options.peerNames)
+	if index := slices.Index(peerNames, tigerBeetleName); index >= 0 && options.tigerBeetleBinary == "" {
+		peerNames = slices.Delete(peerNames, index, index+1)
+		result.NotMeasured = map[string]string{tigerBeetleName: "no --tigerbeetle-binary"}
+	}
+	failureCount := 0
+	recordRun := func(run runResult, err error) {
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			run.measurement, run.Error = measurement{}, err.Error()
+			failureCount++
+		}
+		printRun(output, run)
+		result.Runs = append(result.Runs, run)
+	}
+	for round := 1; round <= options.roundCount && ctx.Err() == nil; round++ {
+		for _, shapeName := range options.shapeNames {
+			if command := options.packlogCommands[shapeName]; len(command) > 0 {
+				rate, err := measurePacklog(ctx, command, options.dataDirectory)
+				recordRun(runResult{Round: round, System: packlogName, shape: shape{Name: shapeName}, measurement: measurement{RequestsPerSecond: rate}}, err)
+			}
+			for _, peerName := range peerNames {
+				target := knownPeers[peerName]
+				values := maps.Clone(target.defaultSettings)
+				maps.Copy(values, options.settingOverrides[peerName])
+				for _, clientShape := range listShapes(target, values, shapeName, options.connectionCounts) {
+					measured, err := measurePeer(ctx, target, values, clientShape, options)
+					recordRun(runResult{Round: round, System: peerName, Settings: values, shape: clientShape, measurement: measured}, err)
+				}
+			}
+		}
+	}
+	result.Summary = summarizeRuns(result.Runs)
+	err := errors.Join(ctx.Err(), printSummary(output, result), writeReport(options.jsonPath, result))
+	if failureCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d of %d runs failed", failureCount, len(result.Runs)))
+	}
+	return err
+}
+
+func listShapes(target peer, values settings, shapeName string, connectionCounts []int) []shape {
+	shapes := []shape{pipelinedShape}
+	if shapeName == independentShapeName {
+		shapes = nil
+		for _, connectionCount := range connectionCounts {
+			shapes = append(shapes, shape{Name: shapeName, ConnectionCount: connectionCount, InFlightCount: 1})
+		}
+	}
+	if target.adaptShape != nil {
+		for index := range shapes {
+			shapes[index] = target.adaptShape(shapes[index], values)
+		}
+	}
+	return slices.Compact(shapes)
+}
+
+// measurePeer measures one shape on a new cluster and deletes the cluster.
+func measurePeer(ctx context.Context, target peer, values settings, clientShape shape, options *options) (_ measurement, err error) {
+	if err := ctx.Err(); err != nil {
+		return measurement{}, err
+	}
+	replicas, err := startCluster(ctx, target, values, options)
+	if err != nil {
+		return measurement{}, err
+	}
+	defer func() {
+		err = errors.Join(err, replicas.checkRunning(), replicas.stop())
+		// The next system must not compete with this run's garbage collection.
+		debug.FreeOSMemory()
+	}()
+	client, err := replicas.waitForDriver(ctx, target)
+	if err != nil {
+		return measurement{}, err
+	}
+	defer client.close()
+	return runLoad(ctx, client, clientShape, replicas.getProcessIDs(), options)
+}
+
+// measurePacklog runs commandLine with "--json FILE" appended and returns
+// metrics.max_requests_per_s from FILE.
+func measurePacklog(ctx context.Context, commandLine []string, dataDirectory string) (float64, error) {
+	directory, err := os.MkdirTemp(dataDirectory, "peers-packlog-")
+	if err != nil {
+		return 0, err
+	}
+	defer os.RemoveAll(directory)
+	reportPath := filepath.Join(directory, "report.json")
+	command := exec.CommandContext(ctx, commandLine[0], slices.Concat(commandLine[1:], []string{"--json", reportPath})...)
+	// SIGTERM lets packlog stop its own cluster.
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.WaitDelay = 30 * time.Second
+	if text, err := command.CombinedOutput(); err != nil {
+		return 0, fmt.Errorf("run %q: %w: %s", commandLine, err, text[max(0, len(text)-1000):])
+	}
+	encodedReport, err := os.ReadFile(reportPath)
+	if err != nil {
+		return 0, err
+	}
+	var packlogReport struct {
+		Metrics struct {
+			MaxRate float64 `json:"max_requests_per_s"`
+		} `json:"metrics"`
+	}
+	if err := json.Unmarshal(encodedReport, &packlogReport); err != nil {
+		return 0, fmt.Errorf("parse the report of %q: %w", commandLine, err)
+	}
+	if packlogReport.Metrics.MaxRate <= 0 {
+		return 0, fmt.Errorf("the report of %q has no positive metrics.max_requests_per_s; is --find-max-rate set?", commandLine)
+	}
+	return packlogReport.Metrics.MaxRate, nil
+}

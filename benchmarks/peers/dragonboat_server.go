@@ -1,0 +1,196 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/lni/dragonboat/v4"
+	"github.com/lni/dragonboat/v4/config"
+	"github.com/lni/dragonboat/v4/plugin/tan"
+	"github.com/lni/dragonboat/v4/statemachine"
+)
+
+// dragonboat is a library without a client protocol, so each replica serves a
+// minimal one over TCP. A request is a 2-byte size and the payload; it becomes
+// one proposal. Replies are in request order: an 8-byte position (0 for a
+// rejection) and the CRC-32 that the state machine computed from the payload.
+// A request of size 0 is a query, answered with 1 + the number of applied
+// requests by the leader and with 0 by a follower.
+const (
+	dragonboatShardID   = 1
+	dragonboatReplySize = 12
+	// dragonboatQueueLength bounds the unanswered requests of one connection.
+	dragonboatQueueLength = 64
+)
+
+func init() {
+	knownPeers["dragonboat"] = peer{
+		name: "dragonboat",
+		defaultSettings: settings{
+			"gogc": 800,
+			// 1 selects the Tan log store, 0 the Pebble log store.
+			"tan":                   1,
+			"proposal_queue_length": 32768,
+		},
+		prepareDirectory: writeDragonboatSettings,
+		runReplica:       runDragonboatReplica,
+		openDriver:       openDragonboatDriver,
+	}
+}
+
+// writeDragonboatSettings writes the file that dragonboat reads at package initialization.
+func writeDragonboatSettings(replica replicaConfig) error {
+	text := fmt.Appendf(nil, `{"IncomingProposalQueueLength": %d}`, replica.Settings["proposal_queue_length"])
+	return os.WriteFile(filepath.Join(replica.DataDirectory, "dragonboat-soft-settings.json"), text, 0o600)
+}
+
+// counterStateMachine counts entries and returns the checksum of each.
+type counterStateMachine struct{ appliedCount uint64 }
+
+// Update implements statemachine.IStateMachine.
+func (m *counterStateMachine) Update(entry statemachine.Entry) (statemachine.Result, error) {
+	m.appliedCount++
+	return statemachine.Result{Value: m.appliedCount<<32 | uint64(crc32.ChecksumIEEE(entry.Cmd))}, nil
+}
+
+// Lookup implements statemachine.IStateMachine.
+func (m *counterStateMachine) Lookup(any) (any, error) { return m.appliedCount, nil }
+
+// SaveSnapshot implements statemachine.IStateMachine.
+func (m *counterStateMachine) SaveSnapshot(writer io.Writer, _ statemachine.ISnapshotFileCollection, _ <-chan struct{}) error {
+	return binary.Write(writer, binary.LittleEndian, m.appliedCount)
+}
+
+// RecoverFromSnapshot implements statemachine.IStateMachine.
+func (m *counterStateMachine) RecoverFromSnapshot(reader io.Reader, _ []statemachine.SnapshotFile, _ <-chan struct{}) error {
+	return binary.Read(reader, binary.LittleEndian, &m.appliedCount)
+}
+
+// Close implements statemachine.IStateMachine.
+func (m *counterStateMachine) Close() error { return nil }
+
+type dragonboatServer struct {
+	host      *dragonboat.NodeHost
+	replicaID uint64
+}
+
+func runDragonboatReplica(replica replicaConfig) error {
+	listener, err := net.Listen("tcp", replica.ClientAddresses[replica.Index])
+	if err != nil {
+		return err
+	}
+	hostConfig := config.NodeHostConfig{
+		NodeHostDir: replica.DataDirectory, RTTMillisecond: 100, RaftAddress: replica.PeerAddresses[replica.Index],
+	}
+	if replica.Settings["tan"] != 0 {
+		hostConfig.Expert.LogDBFactory = tan.Factory
+	}
+	host, err := dragonboat.NewNodeHost(hostConfig)
+	if err != nil {
+		return err
+	}
+	members := map[uint64]string{}
+	for index, address := range replica.PeerAddresses {
+		members[uint64(index+1)] = address
+	}
+	server := &dragonboatServer{host, uint64(replica.Index + 1)}
+	err = host.StartReplica(members, false,
+		func(_, _ uint64) statemachine.IStateMachine { return &counterStateMachine{} },
+		config.Config{ShardID: dragonboatShardID, ReplicaID: server.replicaID, ElectionRTT: 10, HeartbeatRTT: 1, CheckQuorum: true})
+	if err != nil {
+		return err
+	}
+	for {
+		socket, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		go server.readRequests(socket)
+	}
+}
+
+// pendingReply is a proposal in progress, or an immediate position if proposal is nil.
+type pendingReply struct {
+	proposal *dragonboat.RequestState
+	position uint64
+}
+
+func (s *dragonboatServer) readRequests(socket net.Conn) {
+	replies := make(chan pendingReply, dragonboatQueueLength)
+	defer close(replies)
+	go writeDragonboatReplies(socket, replies)
+	session := s.host.GetNoOPSession(dragonboatShardID)
+	reader := bufio.NewReaderSize(socket, 16<<10)
+	buffer := make([]byte, maxPayloadSize)
+	for {
+		if _, err := io.ReadFull(reader, buffer[:2]); err != nil {
+			return
+		}
+		size := int(binary.LittleEndian.Uint16(buffer))
+		if size > maxPayloadSize {
+			return
+		}
+		if _, err := io.ReadFull(reader, buffer[:size]); err != nil {
+			return
+		}
+		if size == 0 {
+			replies <- pendingReply{position: s.answerQuery()}
+			continue
+		}
+		// Propose copies the payload. After an error proposal is nil: a rejection.
+		proposal, _ := s.host.Propose(session, buffer[:size], drainTimeout/2)
+		replies <- pendingReply{proposal: proposal}
+	}
+}
+
+func (s *dragonboatServer) answerQuery() uint64 {
+	leaderID, _, isValid, err := s.host.GetLeaderID(dragonboatShardID)
+	if err != nil || !isValid || leaderID != s.replicaID {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	appliedCount, err := s.host.SyncRead(ctx, dragonboatShardID, nil)
+	if err != nil {
+		return 0
+	}
+	return 1 + appliedCount.(uint64)
+}
+
+// receiveOrFlush receives from source, and flushes writer first if that would
+// block. A write error persists in writer and surfaces as a read error.
+func receiveOrFlush[T any](source <-chan T, writer *bufio.Writer) (T, bool) {
+	if len(source) == 0 {
+		_ = writer.Flush()
+	}
+	value, isOpen := <-source
+	return value, isOpen
+}
+
+func writeDragonboatReplies(socket net.Conn, replies <-chan pendingReply) {
+	defer socket.Close()
+	writer := bufio.NewWriterSize(socket, dragonboatQueueLength*dragonboatReplySize)
+	for {
+		reply, isOpen := receiveOrFlush(replies, writer)
+		if !isOpen {
+			return
+		}
+		var checksum uint32
+		if reply.proposal != nil {
+			if outcome, _ := receiveOrFlush(reply.proposal.ResultC(), writer); outcome.Completed() {
+				value := outcome.GetResult().Value
+				reply.position, checksum = value>>32, uint32(value)
+			}
+			reply.proposal.Release()
+		}
+		frame := binary.LittleEndian.AppendUint64(writer.AvailableBuffer(), reply.position)
+		_, _ = writer.Write(binary.LittleEndian.AppendUint32(frame, checksum))
+	}
+}
