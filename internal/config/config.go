@@ -139,8 +139,7 @@ func (c *Cluster) Validate() error {
 		problems = append(problems, fmt.Errorf("retention_bytes is %v, expected at least %v", c.RetentionBytes, minRetentionBytes))
 	}
 	return errors.Join(append(problems,
-		checkRange("the number of replicas", len(c.Replicas), MinReplicaCount, MaxReplicaCount),
-		checkRange("the number of gateways", len(c.Gateways), 0, MaxGatewayCount),
+		checkNodeCounts(len(c.Replicas), len(c.Gateways)),
 		c.validateAddresses(),
 		c.Limits.validate(),
 		c.Replica.validate(),

@@ -1,7 +1,25 @@
-// Package localcluster runs a cluster on this machine, one process per node,
-// and injects faults into it.
 package localcluster
+
+import (
+	"errors"
+
+	"github.com/palomar-seats/packlog/internal/config"
+)
+
+// childArgument is the first argument of a process that Start launches.
+const childArgument = "__local-cluster-node"
+
+type childSpecification struct {
+	Node          config.NodeID
+	Directory     string
+	IsNullServer  bool
+	HasDiskFaults bool
+}
 
 // RunChildIfRequested runs one node and exits if Start launched this process.
 // Otherwise it returns at once. Call it first in main or TestMain.
 func RunChildIfRequested() {}
+
+func (c *Cluster) deleteWatermark(int) error       { return nil }
+func (c *Cluster) discardUnsyncedWrites(int) error { return errors.ErrUnsupported }
+func getUndoDirectory(string, int) string          { return "" }

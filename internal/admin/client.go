@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
+)
+
+const (
+	// statusTimeout bounds one status call, so that a paused node is reported
+	// as unreachable.
+	statusTimeout   = 2 * time.Second
+	connectTimeout  = 5 * time.Second
+	maxResponseSize = 16 << 20
+	maxErrorSize    = 4 << 10
+)
+
+// Client calls the admin listeners of a cluster. It is safe for concurrent use.
+type Client struct {
+	cluster    *config.Cluster
+	credential *credentials.Client
+	httpClient *http.Client
+}
+
+// NewClient returns a client. credential is nil for a cluster without TLS.
+func NewClient(cluster *config.Cluster, credential *credentials.Client) *Client {
+	return &Client{cluster: cluster, credential: credential, httpClient: &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     credential.NewTLSConfig(),
+		TLSHandshakeTimeout: connectTimeout,
+		IdleConnTimeout:     idleTimeout / 2,
+	}}}
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// GetURL returns the URL of path on the admin listener of a node.
+func (c *Client) GetURL(id config.NodeID, path string) (string, error) {
+	node, err := c.cluster.GetNode(id)
+	if c.credential == nil {
+		return "http://" + node.AdminAddress + path, err
+	}
+	return "https://" + node.AdminAddress + path, err
+}
+
+// OpenStream sends a request and returns the body of a successful response,
+// which the caller closes.
+func (c *Client) OpenStream(ctx context.Context, id config.NodeID, method, path string) (io.ReadCloser, error) {
+	address, err := c.GetURL(id, path)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, method, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(targetHeader, formatTarget(c.cluster.ClusterID, id))
+	if c.credential != nil {
+		request.Header.Set("Authorization", "Bearer "+c.credential.Token)
+	}
+	response, err := c.httpClient.Do(request)
+	if urlErr, isURLError := errors.AsType[*url.Error](err); isURLError {
+		return nil, fmt.Errorf("%s: %w", id, urlErr.Err)
+	} else if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
+		return nil, &RefusalError{Node: id, StatusCode: response.StatusCode, Message: strings.TrimSpace(string(message))}
+	}
+	return response.Body, nil
+}
+
+// RefusalError means that a node answered, but not with success.
+type RefusalError struct {
+	Node       config.NodeID
+	StatusCode int
+	Message    string
+}
+
+func (e *RefusalError) Error() string { return fmt.Sprintf("%s: %s", e.Node, e.Message) }
+
+// Call sends a request and decodes the JSON response into result, unless
+// result is nil.
+func (c *Client) Call(ctx context.Context, id config.NodeID, method, path string, result any) error {
+	body, err := c.OpenStream(ctx, id, method, path)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	content, err := io.ReadAll(io.LimitReader(body, maxResponseSize))
+	if err == nil && result != nil {
+		err = json.Unmarshal(content, result)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: read the response to %s: %w", id, path, err)
+	}
+	return nil
+}
+
+// GetStatus returns the status of one node. It gives up after two seconds.
+func (c *Client) GetStatus(ctx context.Context, id config.NodeID) (*NodeStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status := &NodeStatus{}
+	if err := c.Call(ctx, id, http.MethodGet, statusPath, status); err != nil {
+		return nil, err
+	}
+	return status, nil
+}

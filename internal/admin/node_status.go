@@ -1,0 +1,36 @@
+// Package admin implements both ends of the admin listener that every node
+// runs: status, metrics, health checks, the status page and operator calls.
+package admin
+
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/replica"
+)
+
+// NodeStatus is the answer of one node to GET /v1/status.
+type NodeStatus struct {
+	Node      config.NodeID    `json:"node"`
+	ClusterID config.ClusterID `json:"cluster_id"`
+	Version   string           `json:"version"`
+	StartTime time.Time        `json:"start_time"`
+	// CertificateExpiry is zero without TLS.
+	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
+	// IsStopping is true during a graceful shutdown.
+	IsStopping bool `json:"is_stopping"`
+	// Replica and Disk are nil on a standalone gateway.
+	Replica *replica.Status `json:"replica,omitempty"`
+	Disk    *DiskUsage      `json:"disk,omitempty"`
+}
+
+// DiskUsage describes a replica's data directory and its file system.
+type DiskUsage struct {
+	UsedBytes      int64 `json:"used_bytes"`
+	AvailableBytes int64 `json:"available_bytes"`
+}
+
+// GetUnreadyReason says why the node should get no traffic, or returns "".
+func (s *NodeStatus) GetUnreadyReason() string {
+	return ""
+}

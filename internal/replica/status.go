@@ -1,0 +1,50 @@
+package replica
+
+import "github.com/palomar-seats/packlog/internal/metrics"
+
+// Status is a snapshot of one replica for operators, metrics and tests. Counts
+// and histograms start at zero with the process.
+type Status struct {
+	// State is the protocol status, such as "normal", "view_change" or "recovering".
+	State string `json:"state"`
+	View  uint64 `json:"view"`
+	// IsPrimary is true only for a primary in normal status.
+	IsPrimary  bool `json:"is_primary"`
+	IsVerified bool `json:"is_verified"`
+	// WaitingReason says what a replica that is not in normal status waits for.
+	WaitingReason string `json:"waiting_reason,omitempty"`
+	// StorageError is the error that currently keeps the replica out of the quorum.
+	StorageError       string `json:"storage_error,omitempty"`
+	ConnectedPeerCount int    `json:"connected_peer_count"`
+	// ConnectedGatewayCount counts links, of which each gateway event loop has one.
+	ConnectedGatewayCount int `json:"connected_gateway_count"`
+
+	OldestOp  uint64 `json:"oldest_op"`
+	HeadOp    uint64 `json:"head_op"`
+	CommitOp  uint64 `json:"commit_op"`
+	AppliedOp uint64 `json:"applied_op"`
+
+	CheckpointOp uint64 `json:"checkpoint_op"`
+	// StateHash is the hexadecimal hash of the replicated state at CheckpointOp.
+	StateHash            string `json:"state_hash"`
+	HasStateHashMismatch bool   `json:"has_state_hash_mismatch"`
+
+	SessionCount       uint64 `json:"session_count"`
+	ViewChangeCount    uint64 `json:"view_change_count"`
+	CheckpointCount    uint64 `json:"checkpoint_count"`
+	StateTransferCount uint64 `json:"state_transfer_count"`
+	// PrepareCount, RequestCount, EventCount and DuplicateCount count what was executed.
+	PrepareCount   uint64 `json:"prepare_count"`
+	RequestCount   uint64 `json:"request_count"`
+	EventCount     uint64 `json:"event_count"`
+	DuplicateCount uint64 `json:"duplicate_count"`
+	// ResultCounts counts executed events by the name of their result status.
+	ResultCounts map[string]uint64 `json:"result_counts,omitempty"`
+
+	// QueueDelay runs from a pack's arrival at the primary to its prepare.
+	QueueDelay metrics.Histogram `json:"queue_delay"`
+	// SyncLatency is the duration of one log write and sync.
+	SyncLatency metrics.Histogram `json:"sync_latency"`
+	// CommitLatency runs from the creation of a prepare on the primary to its commit.
+	CommitLatency metrics.Histogram `json:"commit_latency"`
+}
