@@ -1,0 +1,156 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// MaxEventCount is the largest number of events in one request.
+const MaxEventCount = multibatch.MaxEventCount
+
+// Call is a submitted request.
+type Call struct {
+	done    chan struct{}
+	results []reservation.Result
+	err     error
+
+	// The client's mutex guards the remaining fields.
+	client   *Client
+	events   []reservation.Event
+	deadline time.Duration
+	// sequence is 0 unless the session holds the request.
+	sequence    uint64
+	stopContext func() bool
+}
+
+// Done returns a channel that is closed when the call has its results or its error.
+func (call *Call) Done() <-chan struct{} { return call.done }
+
+// Wait blocks until the call is done and returns what Submit would have returned.
+func (call *Call) Wait() ([]reservation.Result, error) {
+	<-call.done
+	return call.results, call.err
+}
+
+// Submit sends 1 to MaxEventCount events as one request and returns one result per event, in order,
+// once a majority of the replicas has synced it. A rejected event is a result, not an error.
+// An error is a *RequestError.
+func (c *Client) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
+	call := c.startCall(ctx, events, false)
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+		call.cancel(ctx.Err())
+	}
+	return call.Wait()
+}
+
+// SubmitAsync is Submit without the wait. It copies events. Requests are applied in the order of
+// the SubmitAsync calls. It blocks only while Config.MaxPendingCount requests are pending.
+// ctx governs the request until it is done.
+func (c *Client) SubmitAsync(ctx context.Context, events ...reservation.Event) *Call {
+	return c.startCall(ctx, slices.Clone(events), true)
+}
+
+func (c *Client) startCall(ctx context.Context, events []reservation.Event, shouldWatchContext bool) *Call {
+	call := &Call{done: make(chan struct{}), client: c, events: events}
+	if err := c.acquireSlot(ctx, len(events)); err != nil {
+		call.err = &RequestError{Cause: err}
+		close(call.done)
+		return call
+	}
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.stopReason != nil {
+		call.fail(false, c.stopReason)
+		return call
+	}
+	// Deadlines ascend along the queue, so a queued call is never due before those in flight.
+	call.deadline = c.getTime() + c.config.RequestTimeout
+	c.queue.push(call)
+	if shouldWatchContext && ctx.Done() != nil {
+		call.stopContext = context.AfterFunc(ctx, func() { call.cancel(ctx.Err()) })
+	}
+	return call
+}
+
+func (c *Client) acquireSlot(ctx context.Context, eventCount int) error {
+	if eventCount < 1 || eventCount > MaxEventCount {
+		return fmt.Errorf("%w, got %d events", ErrInvalidRequest, eventCount)
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	select {
+	case c.pendingSlots <- struct{}{}:
+		return nil
+	default:
+	}
+	timeout := time.NewTimer(c.config.RequestTimeout)
+	defer timeout.Stop()
+	select {
+	case c.pendingSlots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-timeout.C:
+		return convertCoreError(clientcore.ErrDeadline)
+	}
+}
+
+// admitQueuedCalls moves calls from the queue into the session's window.
+func (c *Client) admitQueuedCalls() {
+	now := c.getTime()
+	for !c.queue.isEmpty() && c.session.CanSubmit() {
+		call := c.queue.pop()
+		if now >= call.deadline {
+			call.fail(false, clientcore.ErrDeadline)
+			continue
+		}
+		sequence, err := c.session.Submit(now, clientcore.Request{
+			Events: reservation.ViewEventBytes(call.events), Deadline: call.deadline,
+		})
+		if err != nil {
+			call.fail(false, err)
+			continue
+		}
+		call.sequence = sequence
+		c.inFlight[sequence%wire.ClientMaxInFlight] = call
+	}
+}
+
+// cancel fails the call with reason unless it is done.
+func (call *Call) cancel(reason error) {
+	c := call.client
+	c.mutex.Lock()
+	defer c.unlock()
+	if call.sequence != 0 {
+		c.session.Abandon(call.sequence, reason)
+	} else if c.queue.remove(call) {
+		call.fail(false, reason)
+	}
+}
+
+func (call *Call) fail(isOutcomeUnknown bool, cause error) {
+	if cause = convertCoreError(cause); errors.Is(cause, context.DeadlineExceeded) {
+		cause = call.client.addConnectionState(cause)
+	}
+	call.finish(&RequestError{IsOutcomeUnknown: isOutcomeUnknown, Cause: cause})
+}
+
+func (call *Call) finish(err error) {
+	call.err, call.events = err, nil
+	if call.stopContext != nil {
+		call.stopContext()
+	}
+	<-call.client.pendingSlots
+	close(call.done)
+}

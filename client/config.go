@@ -1,0 +1,86 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/credentials"
+)
+
+// Defaults and limits of Config.
+const (
+	DefaultRequestTimeout  = 30 * time.Second
+	DefaultMaxPendingCount = 1024
+
+	maxRequestTimeout = 365 * 24 * time.Hour
+	maxPendingCount   = 1 << 20
+)
+
+// Config describes how to reach a cluster. Only Addresses is required.
+type Config struct {
+	// Addresses lists the client addresses (host:port) of the gateways. The client starts at a random one.
+	Addresses []string
+	// CredentialFile is a file written by "packlog init". It supplies TLSConfig and Token.
+	CredentialFile string
+	// TLSConfig enables TLS. It must be nil if CredentialFile is set.
+	TLSConfig *tls.Config
+	// Token is the credential's secret. It is sent only over TLS.
+	Token string
+	// ClusterID, unless it is all zero, is the only cluster that the client accepts.
+	ClusterID [16]byte
+	// RequestTimeout bounds every request, including its time in the queue and its retries, even if
+	// its context has a later deadline. The default is DefaultRequestTimeout.
+	RequestTimeout time.Duration
+	// MaxPendingCount bounds the requests that are queued or in flight. Further submissions block.
+	// The default is DefaultMaxPendingCount.
+	MaxPendingCount int
+	// Dial opens a connection below TLS. The default dials TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+}
+
+// normalize validates the configuration, loads the credential and fills in the defaults.
+func (c *Config) normalize() error {
+	c.Addresses = slices.Clone(c.Addresses)
+	for _, address := range c.Addresses {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+			return fmt.Errorf("gateway address is %q, expected host:port", address)
+		}
+	}
+	if c.RequestTimeout < 0 || c.RequestTimeout > maxRequestTimeout {
+		return fmt.Errorf("RequestTimeout is %v, expected 0 to %v", c.RequestTimeout, maxRequestTimeout)
+	}
+	if c.MaxPendingCount < 0 || c.MaxPendingCount > maxPendingCount {
+		return fmt.Errorf("MaxPendingCount is %d, expected 0 to %d", c.MaxPendingCount, maxPendingCount)
+	}
+	c.RequestTimeout = cmp.Or(c.RequestTimeout, DefaultRequestTimeout)
+	c.MaxPendingCount = cmp.Or(c.MaxPendingCount, DefaultMaxPendingCount)
+	if c.Dial == nil {
+		c.Dial = dialTCP
+	}
+	if c.CredentialFile != "" {
+		if c.TLSConfig != nil || c.Token != "" {
+			return errors.New("CredentialFile excludes TLSConfig and Token")
+		}
+		credential, err := credentials.LoadClient(c.CredentialFile)
+		if err != nil {
+			return err
+		}
+		c.TLSConfig, c.Token = credential.NewTLSConfig(), credential.GetToken()
+	}
+	if c.Token != "" && c.TLSConfig == nil {
+		return errors.New("a Token needs a TLSConfig, because it must not travel unencrypted")
+	}
+	return nil
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	// The protocol's pings replace TCP keep-alive probes.
+	dialer := net.Dialer{KeepAlive: -1}
+	return dialer.DialContext(ctx, "tcp", address)
+}

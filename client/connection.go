@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+
+	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	readBufferSize = 2 * wire.ClientMaxFrameSize
+	// maxOutputSize is several windows of the largest requests. Only resends to a gateway that has
+	// stopped reading can reach it.
+	maxOutputSize = 8 * wire.ClientMaxInFlight * wire.ClientMaxFrameSize
+)
+
+// connection is one attempt to reach a gateway. It has a reading and a writing goroutine, so no
+// caller ever blocks on the network, and frames queued during a write leave in the next single write.
+type connection struct {
+	client  *Client
+	address string
+	// ctx ends when the session has left the connection.
+	ctx   context.Context
+	close context.CancelFunc
+	wake  chan struct{}
+
+	// The client's mutex guards these fields.
+	output         []byte
+	isWriterActive bool
+}
+
+func startConnection(client *Client, address string) *connection {
+	c := &connection{client: client, address: address, wake: make(chan struct{}, 1)}
+	c.ctx, c.close = context.WithCancel(context.Background())
+	client.goroutines.Go(func() {
+		err := c.run()
+		if client.config.TLSConfig == nil && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
+			err = fmt.Errorf("%w (the gateway has stopped, or it expects TLS and a credential)", err)
+		}
+		c.callSession(func(session *clientcore.Session) {
+			c.close()
+			session.OnDisconnected(client.getTime(), err)
+		})
+	})
+	return c
+}
+
+// callSession runs action under the mutex unless the session has left this connection.
+func (c *connection) callSession(action func(*clientcore.Session)) {
+	c.client.mutex.Lock()
+	defer c.client.unlock()
+	if c.ctx.Err() == nil {
+		action(c.client.session)
+	}
+}
+
+// run dials and then reads until the connection fails or is closed.
+func (c *connection) run() error {
+	socket, err := c.client.config.Dial(c.ctx, c.address)
+	if err != nil {
+		return err
+	}
+	// Closing the socket below TLS never blocks, and interrupts a handshake, a read and a write.
+	defer socket.Close()
+	defer context.AfterFunc(c.ctx, func() { _ = socket.Close() })()
+
+	stream := socket
+	if config := c.client.config.TLSConfig; config != nil {
+		if config.ServerName == "" {
+			config = config.Clone()
+			config.ServerName, _, _ = net.SplitHostPort(c.address)
+		}
+		tlsStream := tls.Client(socket, config)
+		if err := tlsStream.HandshakeContext(c.ctx); err != nil {
+			return fmt.Errorf("TLS handshake: %w", err)
+		}
+		stream = tlsStream
+	}
+	c.client.goroutines.Go(func() { c.writeFrames(stream) })
+	c.callSession(func(session *clientcore.Session) { session.OnConnected(c.client.getTime()) })
+	return c.readFrames(stream)
+}
+
+func (c *connection) readFrames(stream net.Conn) error {
+	buffer := make([]byte, readBufferSize)
+	for size := 0; ; {
+		readSize, err := stream.Read(buffer[size:])
+		size += readSize
+		consumed := size
+		c.callSession(func(session *clientcore.Session) { consumed = session.Receive(c.client.getTime(), buffer[:size]) })
+		size = copy(buffer, buffer[consumed:size])
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *connection) queueFrame(frame []byte) {
+	// A gateway that reads this backlog sees the dropped frames as a gap, which the session repairs.
+	if len(c.output) < maxOutputSize {
+		c.output = append(c.output, frame...)
+	}
+}
+
+func (c *connection) wakeWriter() {
+	if len(c.output) > 0 && !c.isWriterActive {
+		c.isWriterActive = true
+		c.wake <- struct{}{}
+	}
+}
+
+// writeFrames stops at the first error without reporting it. The reader then still receives the
+// gateway's error frame, which says more, or the session's pong timeout ends the connection.
+func (c *connection) writeFrames(stream net.Conn) {
+	var frames []byte
+	for {
+		select {
+		case <-c.wake:
+		case <-c.ctx.Done():
+			return
+		}
+		for frames = c.swapOutput(frames); len(frames) > 0; frames = c.swapOutput(frames) {
+			if _, err := stream.Write(frames); err != nil {
+				return
+			}
+		}
+	}
+}
+
+// swapOutput exchanges the written buffer for the queued frames.
+func (c *connection) swapOutput(written []byte) []byte {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	frames := c.output
+	c.output, c.isWriterActive = written[:0], len(frames) > 0
+	return frames
+}

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// sessionDriver is the Client as the session core sees it, which keeps these methods out of the
+// public API. The core calls them with the mutex held.
+type sessionDriver Client
+
+func (d *sessionDriver) Connect(gatewayIndex int) {
+	d.connection = startConnection((*Client)(d), d.config.Addresses[gatewayIndex])
+}
+
+func (d *sessionDriver) Send(frame []byte) { d.connection.queueFrame(frame) }
+
+func (d *sessionDriver) Disconnect() { d.connection.close() }
+
+func (d *sessionDriver) OnExtraReply(wire.ClientReply) {}
+
+func (d *sessionDriver) OnComplete(completion clientcore.Completion) {
+	slot := &d.inFlight[completion.Sequence%wire.ClientMaxInFlight]
+	call := *slot
+	*slot, call.sequence = nil, 0
+	switch {
+	case completion.Outcome == clientcore.OutcomeApplied:
+		call.results = make([]reservation.Result, len(call.events))
+		copy(reservation.ViewResultBytes(call.results), completion.Results)
+		call.finish(nil)
+	case completion.Outcome == clientcore.OutcomeNotApplied && errors.Is(completion.Err, ErrSessionExpired):
+		d.untransmitted = append(d.untransmitted, call)
+	default:
+		call.fail(completion.Outcome == clientcore.OutcomeUnknown, completion.Err)
+	}
+}
+
+func (d *sessionDriver) OnStateChange(state clientcore.State, reason error) {
+	switch state {
+	case clientcore.StateReady:
+		d.connectionError = nil
+		closeOnce(d.ready)
+	case clientcore.StateDisconnected:
+		d.connectionError = fmt.Errorf("gateway %s: %w", d.connection.address, reason)
+		if d.failureCount++; d.failureCount == connectRoundCount*len(d.config.Addresses) {
+			close(d.unreachable)
+		}
+	case clientcore.StateFinished:
+		d.handleFinishedSession(reason)
+	case clientcore.StateConnecting, clientcore.StateHandshaking:
+	}
+}
+
+func (d *sessionDriver) handleFinishedSession(reason error) {
+	if errors.Is(reason, ErrSessionExpired) {
+		// No copy of these calls can be applied, so a new session cannot duplicate them.
+		d.queue.prepend(d.untransmitted)
+		d.untransmitted = nil
+		(*Client)(d).openSession(d.session.GetGatewayIndex())
+		return
+	}
+	d.finishError = convertCoreError(reason)
+	d.stopReason = cmp.Or(d.stopReason, d.finishError)
+	for !d.queue.isEmpty() {
+		d.queue.pop().fail(false, cmp.Or(reason, ErrClosed))
+	}
+	d.timer.Stop()
+	close(d.finished)
+}

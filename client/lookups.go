@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// firstReservationReadSize is the number of seats that GetReservation asks for before it knows the
+// reservation's size. Most reservations then take one round trip.
+const firstReservationReadSize = 8
+
+// Lookup reads one seat. Like every read, it reflects all writes acknowledged before the call.
+func (o Operations) Lookup(ctx context.Context, show, section, seat uint32) (reservation.Result, error) {
+	return o.Apply(ctx, reservation.NewLookup(show, section, seat))
+}
+
+// GetAvailability reads the seat counts of a section.
+func (o Operations) GetAvailability(ctx context.Context, show, section uint32) (reservation.Availability, error) {
+	result, err := o.Apply(ctx, reservation.NewLookupAvailability(show, section))
+	return result.GetAvailability(), err
+}
+
+// GetShow reads the settings of a show.
+func (o Operations) GetShow(ctx context.Context, show uint32) (reservation.Show, error) {
+	result, err := o.Apply(ctx, reservation.NewLookupShow(show))
+	return result.GetShow(), err
+}
+
+// GetReservation reads the seats of a reservation, oldest first. Up to MaxEventCount seats are read
+// atomically. A larger reservation is read until two consecutive reads agree.
+func (o Operations) GetReservation(ctx context.Context, reservationID reservation.ID) ([]reservation.ReservedSeat, error) {
+	var previous []reservation.ReservedSeat
+	for readSize := firstReservationReadSize; ; {
+		events := make([]reservation.Event, readSize)
+		for index := range events {
+			events[index] = reservation.NewLookupReservation(reservationID, uint32(index))
+		}
+		results, err := o.Read(ctx, events)
+		if err == nil {
+			err = checkResult(&events[0], &results[0])
+		}
+		if err != nil {
+			return nil, err
+		}
+		seatCount := int(results[0].Quantity)
+		var seats []reservation.ReservedSeat
+		for index := 0; index < readSize && results[index].Status.IsSuccess(); index++ {
+			seats = append(seats, results[index].GetReservedSeat())
+		}
+		if len(seats) == seatCount && (readSize <= MaxEventCount || slices.Equal(seats, previous)) {
+			return seats, nil
+		}
+		readSize, previous = max(seatCount, 1), seats
+	}
+}
+
+// Read submits any number of read-only events, in requests of MaxEventCount, and returns one result
+// per event. Only the events of one request see the same state.
+func (o Operations) Read(ctx context.Context, events []reservation.Event) ([]reservation.Result, error) {
+	for index := range events {
+		if operation := events[index].Operation; !operation.IsReadOnly() {
+			return nil, &RequestError{Cause: fmt.Errorf("event %d has operation %v, expected a lookup", index, operation)}
+		}
+	}
+	results := make([]reservation.Result, 0, len(events))
+	for request := range slices.Chunk(events, MaxEventCount) {
+		requestResults, err := o.submitter.Submit(ctx, request...)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, requestResults...)
+	}
+	return results, nil
+}
+
+// ResolveSection returns the ID of the section with this name. Labels never change, so callers may
+// cache the result.
+func (o Operations) ResolveSection(ctx context.Context, show uint32, name string) (uint32, error) {
+	label, err := reservation.NewSectionLabel(name)
+	if err != nil {
+		return 0, &RequestError{Cause: err}
+	}
+	result, err := o.Apply(ctx, reservation.NewResolveSectionLabel(show, label))
+	return result.Seat, err
+}
+
+// ResolveSeat returns the index of the seat with this row and seat name.
+func (o Operations) ResolveSeat(ctx context.Context, show, section uint32, row, seat string) (uint32, error) {
+	label, err := reservation.NewSeatLabel(row, seat)
+	if err != nil {
+		return 0, &RequestError{Cause: err}
+	}
+	result, err := o.Apply(ctx, reservation.NewResolveSeatLabel(show, section, label))
+	return result.Seat, err
+}
