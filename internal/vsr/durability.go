@@ -1,0 +1,83 @@
+package vsr
+
+import (
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// A verified replica syncs, then raises its watermark, and only then tells a peer what it has synced.
+// After a restart, a disk that reaches the watermark has therefore forgotten no vote and no
+// acknowledgement.
+
+func (r *Replica) getDurableView() uint64 { return max(r.durableMetadata.View, r.log.durable.View) }
+
+func (r *Replica) isViewDurable() bool { return r.getDurableView() == r.view }
+
+func (r *Replica) storeWatermark() {
+	if r.status != wire.StatusRecovering {
+		r.host.StoreWatermark(r.getDurableView(), r.log.durable.GetPosition())
+	}
+}
+
+func (r *Replica) writeMetadata() {
+	if r.isWritingMetadata || r.metadata == r.durableMetadata {
+		return
+	}
+	r.isWritingMetadata = true
+	metadata := r.metadata
+	r.host.WriteMetadata(metadata, func() {
+		r.isWritingMetadata, r.durableMetadata = false, metadata
+		r.storeWatermark()
+		if r.status == wire.StatusViewChange && r.isViewDurable() {
+			r.broadcast(wire.PeerJoinView)
+		}
+	})
+}
+
+func (r *Replica) writeLog() {
+	prepares := r.log.beginWrite(r.Limits.WriteBytes)
+	if prepares == nil {
+		return
+	}
+	r.host.AppendLog(prepares, func() {
+		r.log.finishWrite()
+		r.storeWatermark()
+		r.acknowledgeDurablePrepares()
+	})
+}
+
+// truncateLog discards the prepares after op. It returns false, and must be called again, while
+// the discarded prepares are the disk's only record of a view that the replica may have voted in.
+func (r *Replica) truncateLog(op uint64) bool {
+	if op < r.commit {
+		panic(fmt.Sprintf("replica %d truncates its log to op %d, below commit %d", r.Index, op, r.commit))
+	}
+	if r.durableMetadata.View < r.log.getHead().View {
+		return false
+	}
+	r.log.truncate(op)
+	r.storeWatermark()
+	r.statistics.TruncationCount++
+	return true
+}
+
+// CanInstallCheckpoint reports whether a checkpoint may replace the log now: the log may be the
+// disk's only record of a view until the metadata has caught up with it.
+func (r *Replica) CanInstallCheckpoint() bool { return r.durableMetadata.View >= r.view }
+
+// InstallCheckpoint reports that a peer's checkpoint, which ends with head, is durable here.
+func (r *Replica) InstallCheckpoint(head wire.PrepareHeader) {
+	if head.Op <= r.commit {
+		return
+	}
+	if !r.log.contains(head.Op, head.Checksum) {
+		r.log.reset(head)
+		r.host.ResetLog(head)
+		r.storeWatermark()
+		r.repair.matchOp = head.Op
+	}
+	r.advanceCommit(head.Op)
+	r.repair.discardBuffered(func(op uint64) bool { return op <= head.Op })
+	r.repair.requests = nil
+}

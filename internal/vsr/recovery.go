@@ -1,0 +1,159 @@
+package vsr
+
+import (
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// Recovery verifies a disk that may be empty, restored from an old copy or damaged, and so may have
+// forgotten votes and acknowledgements. Until then the replica neither votes nor acknowledges. The
+// rule assumes that at most a minority of the disks is in such a state at once.
+
+type recoveryState struct {
+	// verifiedView is the view in which the replica was verified. It leads only later views.
+	verifiedView uint64
+	// isTrusted is the operator's word, given at trustTick. It lasts until normal status.
+	isTrusted bool
+	trustTick int
+}
+
+// TrustDisk records that the operator vouches for this replica's disk. An unverified replica then
+// recovers from whichever peers answer, and empty peers may recover from a verified one.
+func (r *Replica) TrustDisk() {
+	if r.status != wire.StatusNormal && !r.recovery.isTrusted {
+		r.recovery.isTrusted, r.recovery.trustTick = true, r.tick
+	}
+}
+
+func (r *Replica) continueRecovery() {
+	if r.status != wire.StatusRecovering {
+		return
+	}
+	var incarnations incarnationSet
+	for index, peer := range r.iterateLivePeers {
+		incarnations[index] = peer.state.Incarnation
+	}
+	r.openPoll(wire.PeerRecovery, incarnations)
+	if r.findRecoveryObstacle() != obstacleNone {
+		return
+	}
+	// HandleMessage has raised the view to the highest among the replies.
+	r.metadata.WasVerified, r.metadata.Lost = true, wire.Position{}
+	if r.metadata == r.durableMetadata {
+		r.statistics.RecoveryCount++
+		r.becomeVerified()
+		r.broadcast(wire.PeerJoinView)
+	}
+}
+
+func (r *Replica) becomeVerified() {
+	r.status = wire.StatusViewChange
+	r.recovery.verifiedView = r.view
+	r.viewChange = viewChangeState{startTick: r.tick}
+	r.poll = poll{}
+	r.storeWatermark()
+}
+
+type recoveryObstacle int
+
+const (
+	obstacleNone recoveryObstacle = iota
+	obstacleReplies
+	obstacleEmptyMajority
+	obstacleRepair
+)
+
+func (r *Replica) findRecoveryObstacle() recoveryObstacle {
+	replyCount, latest := r.poll.summarizeReplies()
+	isTrusted := r.recovery.isTrusted && r.tick-r.recovery.trustTick > r.Limits.RepairTicks
+	switch {
+	case isTrusted || r.hasVerifiedQuorum():
+	case replyCount < r.ReplicaCount-1:
+		return obstacleReplies
+	case r.hasMajorityLostItsLog(latest):
+		return obstacleEmptyMajority
+	}
+	if r.log.durable.GetPosition().IsBefore(latest) {
+		return obstacleRepair
+	}
+	return obstacleNone
+}
+
+// getVerifiedQuorum is the number of peers that intersects every majority in a replica other than
+// this one.
+func (r *Replica) getVerifiedQuorum() int { return r.ReplicaCount - r.getMajority() + 1 }
+
+// hasVerifiedQuorum reports whether enough verified peers have replied, among them the
+// normal-status primary of the highest view in any reply. That primary may still count an
+// acknowledgement that this replica has forgotten, so only its log is sure to cover them all.
+func (r *Replica) hasVerifiedQuorum() bool {
+	verifiedCount, highestView := 0, uint64(0)
+	for _, reply := range r.poll.iterateReplies {
+		highestView = max(highestView, reply.View)
+		if reply.Status != wire.StatusRecovering {
+			verifiedCount++
+		}
+	}
+	primary := r.poll.replies[highestView%uint64(r.ReplicaCount)]
+	return verifiedCount >= r.getVerifiedQuorum() &&
+		primary != nil && primary.View == highestView && primary.Status == wire.StatusNormal
+}
+
+// hasMajorityLostItsLog detects the violations of the minority assumption that disks can reveal: a
+// majority that is empty beside a used disk, or that has lost more than any disk still holds.
+func (r *Replica) hasMajorityLostItsLog(latest wire.Position) bool {
+	if own := r.log.durable.GetPosition(); latest.IsBefore(own) {
+		latest = own
+	}
+	lostCount, isUsed := 0, latest.Op > 0
+	countDisk := func(isEmpty bool, lost wire.Position) {
+		if isEmpty || latest.IsBefore(lost) {
+			lostCount++
+		}
+		isUsed = isUsed || latest.IsBefore(lost)
+	}
+	countDisk(!r.metadata.WasVerified, r.metadata.Lost)
+	for _, reply := range r.poll.iterateReplies {
+		if reply.HasFlag(wire.StateTrusted) {
+			return false
+		}
+		countDisk(reply.HasFlag(wire.StateEmpty), reply.Lost)
+	}
+	return isUsed && lostCount >= r.getMajority()
+}
+
+// DescribeWait says what the replica waits for, or returns "" in normal operation.
+func (r *Replica) DescribeWait() string {
+	switch {
+	case r.status == wire.StatusRecovering:
+		return r.describeRecovery()
+	case r.status == wire.StatusNormal && !r.viewChange.isVoting:
+		return ""
+	case r.viewChange.isVoting:
+		return fmt.Sprintf("view %d has no working primary; %d of the %d votes for a view change are in", r.view, r.countVotes(), r.getMajority())
+	}
+	return fmt.Sprintf("waiting for replica %d to start view %d", r.GetPrimaryIndex(), r.view)
+}
+
+func (r *Replica) describeRecovery() string {
+	switch r.findRecoveryObstacle() {
+	case obstacleReplies:
+		var silent []int
+		for index := range r.iteratePeers {
+			if r.poll.replies[index] == nil {
+				silent = append(silent, index)
+			}
+		}
+		return fmt.Sprintf("the disk is unverified and needs replies from all peers, or from %d verified peers including the primary; "+
+			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk", r.getVerifiedQuorum(), silent)
+	case obstacleEmptyMajority:
+		return "a majority of the disks is empty or damaged, so acknowledged requests may be missing from the others; " +
+			"restore those disks, or run packlog recover --trust-disk for the replica with the best disk"
+	case obstacleRepair:
+		_, latest := r.poll.summarizeReplies()
+		return fmt.Sprintf("the disk is unverified and is catching up: at op %d of %d", r.log.durable.Op, latest.Op)
+	default:
+		return "recording that the disk is verified"
+	}
+}

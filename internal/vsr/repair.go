@@ -1,0 +1,244 @@
+package vsr
+
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// Repair moves the log towards the latest log of any live peer. Committed ranges come from several
+// peers at once, so a replica catches up even when the load nearly fills the link from the primary.
+
+const (
+	// maxRepairRequestCount bounds the requests in flight.
+	maxRepairRequestCount = 8
+	// maxRepairOpCount bounds the ops in one request.
+	maxRepairOpCount = 1024
+	// repairDelayTicks is how long a peer may be ahead before its prepares count as lost. Heartbeats
+	// overtake prepares, so some lead is normal.
+	repairDelayTicks = 3
+	// stateTransferIntervalCount is the lag, in checkpoint intervals, beyond which a peer's
+	// checkpoint is cheaper than its log.
+	stateTransferIntervalCount = 2
+)
+
+type repairState struct {
+	// matchOp is the last op that is assumed to be in the later log. It lies between commit and head.
+	matchOp       uint64
+	buffer        map[uint64]bufferedPrepare
+	bufferedBytes int
+	requests      []repairRequest
+	// opCount is the estimated number of ops that fill one response.
+	opCount uint64
+	// isActive is set from the detection of a gap until nothing is left to request.
+	isActive bool
+	// progressTick is when the log last grew or was level with every peer's.
+	progressTick int
+	// retryTicks holds, for each peer, the tick before which it is not asked again.
+	retryTicks [wire.MaxReplicaCount]int
+}
+
+type repairRequest struct {
+	nonce       uint64
+	source      int
+	first, last uint64
+	tick        int
+}
+
+func newRepairState(headOp uint64) repairState {
+	return repairState{matchOp: headOp, buffer: map[uint64]bufferedPrepare{}, opCount: 16}
+}
+
+// getHorizon returns the last op that is worth requesting now.
+func (s *repairState) getHorizon() uint64 { return s.matchOp + 2*maxRepairRequestCount*s.opCount }
+
+// StartRepair fetches what the log lacks now, without waiting for it to arrive by itself.
+func (r *Replica) StartRepair() { r.repair.isActive = true }
+
+func (r *Replica) continueRepair() {
+	if r.IsPrimary() {
+		return
+	}
+	r.appendBufferedPrepares()
+	repair := &r.repair
+	latest := r.findLatestLog()
+	if latest == (wire.Position{}) {
+		repair.isActive, repair.progressTick = false, r.tick
+		if len(repair.buffer) > 0 {
+			repair.discardBuffered(func(op uint64) bool { return op <= repair.matchOp })
+		}
+		return
+	}
+	if r.status != wire.StatusNormal || len(repair.buffer) > 0 || r.tick-repair.progressTick >= repairDelayTicks {
+		repair.isActive = true
+	}
+	if !repair.isActive || r.requestStateTransfer() {
+		return
+	}
+	// A later log that is no longer than this one differs from it at its last op at the latest.
+	repair.matchOp = min(repair.matchOp, latest.Op-1)
+	r.requestMissingRanges(latest)
+	if len(repair.requests) == 0 {
+		repair.isActive = false
+	}
+}
+
+// findLatestLog returns the latest log among the live peers that is later than the local one, or zero.
+func (r *Replica) findLatestLog() wire.Position {
+	var latest wire.Position
+	head := r.log.getHead().GetPosition()
+	for _, peer := range r.iterateLivePeers {
+		if candidate := peer.state.Head; head.IsBefore(candidate) && latest.IsBefore(candidate) && candidate.Op > r.commit {
+			latest = candidate
+		}
+	}
+	return latest
+}
+
+// requestStateTransfer asks for a checkpoint if no peer retains the next op, or if one is far ahead.
+func (r *Replica) requestStateTransfer() bool {
+	source, isRetained, nextOp := -1, false, r.repair.matchOp+1
+	var checkpoint wire.CheckpointSummary
+	for index, peer := range r.iterateLivePeers {
+		state := &peer.state
+		isRetained = isRetained || state.OldestOp <= nextOp && state.Head.Op >= nextOp && r.log.getHead().GetPosition().IsBefore(state.Head)
+		// The primary's disk and link are the busiest, so a backup wins a tie.
+		if state.Checkpoint.Op > checkpoint.Op || state.Checkpoint.Op == checkpoint.Op && source == r.GetPrimaryIndex() {
+			source, checkpoint = index, state.Checkpoint
+		}
+	}
+	isFarAhead := checkpoint.Offset > r.log.getHead().Offset+stateTransferIntervalCount*r.Limits.CheckpointIntervalBytes
+	if checkpoint.Op < nextOp || isRetained && !isFarAhead {
+		return false
+	}
+	r.host.RequestStateTransfer(source)
+	return true
+}
+
+func (r *Replica) requestMissingRanges(latest wire.Position) {
+	repair := &r.repair
+	if r.log.getUnsyncedBytes() >= r.Limits.UnsyncedBytes {
+		return
+	}
+	lastOp := min(latest.Op, repair.getHorizon())
+	if repair.bufferedBytes+r.Limits.RepairResponseBytes > r.Limits.RepairBufferBytes {
+		lastOp = min(lastOp, repair.matchOp+repair.opCount)
+	}
+	for op := repair.matchOp + 1; op <= lastOp && len(repair.requests) < maxRepairRequestCount; op++ {
+		if index := slices.IndexFunc(repair.requests, func(request repairRequest) bool {
+			return request.first <= op && op <= request.last
+		}); index >= 0 {
+			op = repair.requests[index].last
+			continue
+		}
+		if !repair.isMissing(op) {
+			continue
+		}
+		request := repairRequest{nonce: drawNonzero(r.Random), first: op, last: op, tick: r.tick}
+		for request.last < min(latest.Op, op+repair.opCount-1) && repair.isMissing(request.last+1) {
+			request.last++
+		}
+		if request.source = r.selectRepairSource(request, latest); request.source < 0 {
+			return
+		}
+		repair.requests = append(repair.requests, request)
+		message := r.NewMessage(wire.PeerRequestPrepares)
+		message.Nonce, message.First, message.Last = request.nonce, request.first, request.last
+		r.host.Send(request.source, message)
+		op = request.last
+	}
+}
+
+// isMissing reports whether op is neither buffered nor the start of a request in flight.
+func (s *repairState) isMissing(op uint64) bool {
+	_, isBuffered := s.buffer[op]
+	return !isBuffered && !slices.ContainsFunc(s.requests, func(request repairRequest) bool { return request.first == op })
+}
+
+// selectRepairSource returns the least loaded peer that holds the first op of the request as the
+// latest log has it, or -1.
+func (r *Replica) selectRepairSource(request repairRequest, latest wire.Position) int {
+	source, lowestLoad := -1, 0
+	for index, peer := range r.iterateLivePeers {
+		state := &peer.state
+		holdsOp := state.Commit >= request.first ||
+			state.Head.View == latest.View && state.Head.Op >= request.first && r.log.getHead().GetPosition().IsBefore(state.Head)
+		if !holdsOp || state.OldestOp > request.first || r.tick < r.repair.retryTicks[index] {
+			continue
+		}
+		load := 0
+		if index == r.GetPrimaryIndex() {
+			load++
+		}
+		for _, other := range r.repair.requests {
+			if other.source == index {
+				load += 2
+			}
+		}
+		if source < 0 || load < lowestLoad {
+			source, lowestLoad = index, load
+		}
+	}
+	return source
+}
+
+func (r *Replica) handleRepairResponse(message *wire.PeerMessage) {
+	repair := &r.repair
+	index := slices.IndexFunc(repair.requests, func(request repairRequest) bool { return request.nonce == message.Nonce })
+	if index >= 0 {
+		repair.requests = slices.Delete(repair.requests, index, index+1)
+	}
+	size := 0
+	for _, prepare := range message.Prepares {
+		size += len(prepare.Bytes)
+	}
+	if size > 0 {
+		// A margin keeps most responses below the limit, where they leave no hole to request again.
+		estimate := uint64(len(message.Prepares) * r.Limits.RepairResponseBytes / size * 3 / 4)
+		repair.opCount = min(max(estimate, 1), 2*repair.opCount, maxRepairOpCount)
+	}
+	r.statistics.RepairedPrepareCount += uint64(len(message.Prepares))
+	previousMatchOp := repair.matchOp
+	r.receivePrepares(message)
+	if size == 0 || message.Prepares[0].Op == previousMatchOp+1 && repair.matchOp == previousMatchOp {
+		repair.retryTicks[message.Sender] = r.tick + 1 // Asking again at once would give the same.
+	}
+}
+
+// expireRepairRequests gives up the requests whose source has failed or not answered.
+func (r *Replica) expireRepairRequests() {
+	repair := &r.repair
+	repair.requests = slices.DeleteFunc(repair.requests, func(request repairRequest) bool {
+		isOverdue := r.tick-request.tick > r.Limits.RepairTicks
+		if isOverdue {
+			repair.retryTicks[request.source] = r.tick + r.Limits.HeartbeatTicks
+		}
+		return isOverdue || request.last <= r.commit || r.hasFailed(&r.peers[request.source])
+	})
+	if r.tick%r.Limits.RepairTicks == 0 {
+		repair.discardBuffered(func(op uint64) bool { return op <= r.commit })
+	}
+}
+
+func (r *Replica) handleRequestPrepares(request *wire.PeerMessage) {
+	respond := func(prepares []*wire.Prepare) {
+		response := r.NewMessage(wire.PeerRepairResponse)
+		response.Nonce, response.Prepares = request.Nonce, prepares
+		r.host.Send(int(request.Sender), response)
+	}
+	first, last := request.First, min(request.Last, request.First+maxRepairOpCount-1)
+	if first > 0 && first <= min(last, r.log.base.Op) {
+		r.host.ReadLog(first, min(last, r.log.base.Op), r.Limits.RepairResponseBytes, respond)
+		return
+	}
+	var prepares []*wire.Prepare
+	for op, size := first, 0; op <= last; op++ {
+		prepare := r.log.getPrepare(op)
+		if prepare == nil || size > 0 && size+len(prepare.Bytes) > r.Limits.RepairResponseBytes {
+			break
+		}
+		prepares = append(prepares, prepare)
+		size += len(prepare.Bytes)
+	}
+	respond(prepares)
+}

@@ -1,0 +1,194 @@
+package vsr
+
+import (
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// Statistics count protocol events since the start of a Replica.
+type Statistics struct {
+	// ViewChangeCount counts the views in which the replica reached normal status.
+	ViewChangeCount uint64 `json:"view_change_count"`
+	// TruncationCount counts the log suffixes that a later log replaced.
+	TruncationCount uint64 `json:"truncation_count"`
+	// RepairedPrepareCount counts the prepares in repair responses.
+	RepairedPrepareCount uint64 `json:"repaired_prepare_count"`
+	// RecoveryCount is 1 once the replica was verified by its peers rather than by its watermark.
+	RecoveryCount uint64 `json:"recovery_count"`
+}
+
+// Replica is one member of a replica group. After each call or series of calls of its Handle
+// methods, Tick or a completion callback, the owner calls Flush.
+type Replica struct {
+	Config
+	host        Host
+	incarnation uint64
+	sequence    uint64
+	tick        int
+
+	status wire.ReplicaStatus
+	view   uint64
+	commit uint64
+	log    logSuffix
+	peers  []peer
+
+	// metadata is what the disk should hold, and durableMetadata what it does hold.
+	metadata, durableMetadata Metadata
+	isWritingMetadata         bool
+
+	primary    primaryState
+	viewChange viewChangeState
+	recovery   recoveryState
+	repair     repairState
+	poll       poll
+	statistics Statistics
+}
+
+// NewReplica starts a replica from its disk. An unverified one must have no watermark.
+func NewReplica(config Config, disk DiskState, host Host) *Replica {
+	r := &Replica{
+		Config:          config,
+		host:            host,
+		incarnation:     drawNonzero(config.Random),
+		status:          wire.StatusRecovering,
+		commit:          disk.Committed.Op,
+		log:             newLogSuffix(disk.Committed, disk.Suffix),
+		peers:           make([]peer, config.ReplicaCount),
+		metadata:        disk.Metadata,
+		durableMetadata: disk.Metadata,
+	}
+	r.view = r.getDurableView()
+	r.metadata.View = r.view
+	r.repair = newRepairState(r.log.getHead().Op)
+	if disk.IsVerified {
+		r.becomeVerified()
+	}
+	return r
+}
+
+// GetView returns the current view.
+func (r *Replica) GetView() uint64 { return r.view }
+
+// GetStatus returns the current subprotocol.
+func (r *Replica) GetStatus() wire.ReplicaStatus { return r.status }
+
+// GetCommit returns the highest op that is known to be committed.
+func (r *Replica) GetCommit() uint64 { return r.commit }
+
+// GetHead returns the header of the last prepare in the log.
+func (r *Replica) GetHead() *wire.PrepareHeader { return r.log.getHead() }
+
+// GetDurableOp returns the last synced op.
+func (r *Replica) GetDurableOp() uint64 { return r.log.durable.Op }
+
+// GetPrepare returns the prepare at op if it is in memory. An op up to the head that is not in
+// memory is committed and synced.
+func (r *Replica) GetPrepare(op uint64) *wire.Prepare { return r.log.getPrepare(op) }
+
+// GetPrimaryIndex returns the primary of the current view.
+func (r *Replica) GetPrimaryIndex() int { return int(r.view % uint64(r.ReplicaCount)) }
+
+// GetStatistics returns the event counts.
+func (r *Replica) GetStatistics() Statistics { return r.statistics }
+
+func (r *Replica) getMajority() int { return r.ReplicaCount/2 + 1 }
+
+// HandleMessage processes a message from a peer. It takes note of the sender's state in messages of
+// any type, and ignores the rest of those that belong to the Host.
+func (r *Replica) HandleMessage(message *wire.PeerMessage) {
+	sender := int(message.Sender)
+	if sender >= r.ReplicaCount || sender == r.Index {
+		return
+	}
+	r.observePeer(sender, &message.ReplicaState)
+	if message.View > r.view {
+		r.enterView(message.View)
+	}
+	if message.View == r.view && message.Status == wire.StatusNormal {
+		if sender == r.GetPrimaryIndex() {
+			r.handlePrimaryState(&message.ReplicaState)
+		} else {
+			r.handlePrepareOK(sender, message.Durable)
+		}
+	}
+	switch message.Type {
+	case wire.PeerPrepare:
+		r.receivePrepares(message)
+	case wire.PeerRequestDoViewChange, wire.PeerRecovery:
+		r.handlePollRequest(message)
+	case wire.PeerDoViewChange, wire.PeerRecoveryResponse:
+		r.poll.recordReply(message)
+	case wire.PeerRequestPrepares:
+		r.handleRequestPrepares(message)
+	case wire.PeerRepairResponse:
+		r.handleRepairResponse(message)
+	default:
+	}
+}
+
+// Tick advances the timeouts by TickInterval.
+func (r *Replica) Tick() {
+	r.tick++
+	if r.tick%r.Limits.HeartbeatTicks == 0 {
+		r.broadcast(wire.PeerHeartbeat)
+		r.resendPoll()
+	}
+	r.expireRepairRequests()
+}
+
+// Flush acts on everything that happened since the last Flush.
+func (r *Replica) Flush() {
+	r.continueRepair()
+	r.continueRecovery()
+	r.continueViewChange()
+	r.answerPollRequests()
+	r.writeMetadata()
+	r.writeLog()
+	r.log.evict(r.commit, r.Limits.CacheBytes)
+}
+
+// NewMessage returns a message that carries the replica's present state.
+func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage {
+	r.sequence++
+	message := &wire.PeerMessage{Type: messageType, Sender: uint8(r.Index)}
+	message.ReplicaState = wire.ReplicaState{
+		Status:      r.status,
+		Flags:       r.getFlags(),
+		Incarnation: r.incarnation,
+		Sequence:    r.sequence,
+		View:        r.view,
+		Commit:      r.commit,
+		Head:        r.log.getHead().GetPosition(),
+		Durable:     r.log.durable.GetPosition(),
+		Lost:        r.durableMetadata.Lost,
+	}
+	_, message.Clock = r.host.GetTime()
+	r.host.DescribeState(&message.ReplicaState)
+	return message
+}
+
+func (r *Replica) getFlags() wire.StateFlags {
+	var flags wire.StateFlags
+	if r.viewChange.isVoting {
+		flags |= wire.StateViewFailed
+	}
+	if r.isViewDurable() {
+		flags |= wire.StateViewDurable
+	}
+	if !r.durableMetadata.WasVerified {
+		flags |= wire.StateEmpty
+	}
+	if r.recovery.isTrusted {
+		flags |= wire.StateTrusted
+	}
+	return flags
+}
+
+func (r *Replica) broadcast(messageType wire.PeerMessageType) {
+	r.sendToPeers(r.NewMessage(messageType))
+}
+
+func (r *Replica) sendToPeers(message *wire.PeerMessage) {
+	for index := range r.iteratePeers {
+		r.host.Send(index, message)
+	}
+}

@@ -1,0 +1,175 @@
+package vsr
+
+import (
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// A view change has four steps:
+//
+//  1. start_view_change. A replica that finds the view failed says so. The vote binds it to nothing
+//     and lapses with its cause. The view advances only on the votes of a majority, so one replica
+//     that cannot hear the primary disturbs nobody.
+//  2. join_view. Each replica records the new view on disk and announces its incarnation.
+//  3. do_view_change. The new primary polls a majority of those incarnations for their logs.
+//  4. start_view. It repairs its log up to the latest of them and prepares an empty op.
+
+// maxViewChangeBackoff bounds the multiplier of Limits.ViewChangeTicks.
+const maxViewChangeBackoff = 16
+
+type viewChangeState struct {
+	// isVoting is the replica's current start_view_change vote.
+	isVoting bool
+	// hasAbdicated stays set until the view changes.
+	hasAbdicated bool
+	startTick    int
+	// timeoutCount counts the view changes that timed out since the last normal status.
+	timeoutCount int
+}
+
+// Abdicate makes the primary of the current view ask for the next view.
+func (r *Replica) Abdicate() {
+	if r.GetPrimaryIndex() == r.Index {
+		r.viewChange.hasAbdicated = true
+	}
+}
+
+// enterView moves to a view that a majority has voted for.
+func (r *Replica) enterView(view uint64) {
+	timeoutCount := r.viewChange.timeoutCount
+	if r.hasViewChangeTimedOut() {
+		timeoutCount++
+	}
+	r.view, r.metadata.View = view, view
+	r.viewChange = viewChangeState{startTick: r.tick, timeoutCount: timeoutCount}
+	if r.status != wire.StatusRecovering {
+		r.status = wire.StatusViewChange
+		r.poll = poll{}
+	}
+}
+
+func (r *Replica) enterNormalStatus() {
+	r.status = wire.StatusNormal
+	r.viewChange.timeoutCount = 0
+	r.recovery.isTrusted = false
+	r.poll = poll{}
+	r.statistics.ViewChangeCount++
+}
+
+func (r *Replica) continueViewChange() {
+	if r.status == wire.StatusRecovering {
+		return
+	}
+	r.updateVote()
+	if r.countVotes() >= r.getMajority() {
+		r.enterView(r.view + 1)
+		r.viewChange.isVoting = r.hasViewFailed()
+		r.broadcast(wire.PeerStartViewChange)
+	}
+	if r.status == wire.StatusViewChange && r.GetPrimaryIndex() == r.Index && !r.viewChange.isVoting {
+		r.collectDoViewChanges()
+	}
+}
+
+func (r *Replica) updateVote() {
+	if hasFailed := r.hasViewFailed(); hasFailed != r.viewChange.isVoting {
+		r.viewChange.isVoting = hasFailed
+		r.broadcast(wire.PeerStartViewChange)
+	}
+}
+
+func (r *Replica) countVotes() int {
+	count := 0
+	if r.viewChange.isVoting {
+		count++
+	}
+	for _, peer := range r.iterateLivePeers {
+		if peer.state.View == r.view && peer.state.HasFlag(wire.StateViewFailed) {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Replica) hasViewChangeTimedOut() bool {
+	backoff := min(1+r.viewChange.timeoutCount, maxViewChangeBackoff)
+	return r.status == wire.StatusViewChange && r.tick-r.viewChange.startTick > backoff*r.Limits.ViewChangeTicks
+}
+
+func (r *Replica) hasViewFailed() bool {
+	if r.hasViewChangeTimedOut() {
+		return true
+	}
+	if r.GetPrimaryIndex() == r.Index {
+		return r.mustAbdicate()
+	}
+	primary := &r.peers[r.GetPrimaryIndex()]
+	return r.hasFailed(primary) || primary.state.Status == wire.StatusRecovering ||
+		primary.state.View == r.view && primary.state.HasFlag(wire.StateViewFailed)
+}
+
+// mustAbdicate reports whether this replica, the primary of the view, cannot or should not lead it.
+func (r *Replica) mustAbdicate() bool {
+	if r.viewChange.hasAbdicated || r.view <= r.recovery.verifiedView {
+		return true // It may have prepared ops in this view before its restart.
+	}
+	if r.status == wire.StatusViewChange {
+		return r.isExecutionLagging()
+	}
+	reachableCount := 1
+	for _, peer := range r.iterateLivePeers {
+		if peer.state.Status != wire.StatusRecovering {
+			reachableCount++
+		}
+	}
+	isStalled := r.commit < r.log.getHead().Op && r.tick-r.primary.progressTick > r.Limits.StallTicks
+	isDiskBehind := r.log.getHeader(r.commit).Offset >= r.log.durable.Offset+r.Limits.UnsyncedBytes
+	return reachableCount < r.getMajority() || isStalled || isDiskBehind
+}
+
+// isExecutionLagging reports whether another replica in this view could answer clients much sooner.
+func (r *Replica) isExecutionLagging() bool {
+	var own wire.ReplicaState
+	r.host.DescribeState(&own)
+	for _, peer := range r.iterateLivePeers {
+		if peer.state.View == r.view && peer.state.Status != wire.StatusRecovering &&
+			peer.state.ExecutedOffset > own.ExecutedOffset+r.Limits.ForfeitLagBytes {
+			return true
+		}
+	}
+	return false
+}
+
+// collectDoViewChanges runs steps 3 and 4 on the new primary.
+func (r *Replica) collectDoViewChanges() {
+	if !r.isViewDurable() {
+		return
+	}
+	if !r.hasLatestLogOfMajority() {
+		r.pollJoinedPeers()
+		return
+	}
+	r.enterNormalStatus()
+	r.primary = primaryState{progressTick: r.tick}
+	r.repair = newRepairState(r.log.getHead().Op)
+	r.Prepare(nil, 0, 0)
+}
+
+func (r *Replica) hasLatestLogOfMajority() bool {
+	replyCount, latest := r.poll.summarizeReplies()
+	return replyCount+1 >= r.getMajority() && !r.log.getHead().GetPosition().IsBefore(latest)
+}
+
+func (r *Replica) pollJoinedPeers() {
+	var incarnations incarnationSet
+	joinedCount := 1
+	for index, peer := range r.iterateLivePeers {
+		state := &peer.state
+		if state.View == r.view && state.Status == wire.StatusViewChange && state.HasFlag(wire.StateViewDurable) {
+			incarnations[index] = state.Incarnation
+			joinedCount++
+		}
+	}
+	if joinedCount >= r.getMajority() {
+		r.openPoll(wire.PeerRequestDoViewChange, incarnations)
+	}
+}
