@@ -1,0 +1,75 @@
+// Package session holds the replicated state that makes requests apply at most once
+// and in order: the session table with its reply cache, and the idempotency key table.
+// docs/sessions.md describes the rules.
+package session
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// MaxSessionCount is the largest value of Limits.MaxSessionCount.
+	MaxSessionCount = 1 << slotBits
+	// MaxTableBytes is the largest value of Limits.ReplyCacheBytes and Limits.KeyTableBytes.
+	MaxTableBytes = 64 << 30
+	// MaxDuration is the largest value of Limits.IdleTimeout and Limits.KeyWindow.
+	MaxDuration = 365 * 24 * time.Hour
+)
+
+// Array IDs in the state store. They are part of the checkpoint format.
+const (
+	arrayTableHeader uint32 = iota + 100
+	arraySessions
+	arraySecrets
+	arraySecretBuckets
+	arrayCacheHeader
+	arrayReplyBlocks
+	arrayKeyHeader
+	arrayKeyCells
+	arrayKeyBuckets
+)
+
+// Limits affect execution results, so every replica needs the same values.
+type Limits struct {
+	// MaxSessionCount is the capacity of the session table.
+	MaxSessionCount int
+	// IdleTimeout is the logged time without a batch after which a session expires.
+	IdleTimeout time.Duration
+	// ReplyCacheBytes bounds the cached replies of all sessions together, apart from
+	// the one reply that is reserved for each. Zero allows only that reply.
+	ReplyCacheBytes int64
+	// KeyWindow is the logged time for which an idempotency key is remembered.
+	KeyWindow time.Duration
+	// KeyTableBytes bounds the remembered keyed requests. Each takes 32 bytes plus 32
+	// per event. Zero refuses every keyed request.
+	KeyTableBytes int64
+}
+
+// NewDefaultLimits returns the limits of a production cluster.
+func NewDefaultLimits() Limits {
+	return Limits{
+		MaxSessionCount: 1_000_000,
+		IdleTimeout:     time.Hour,
+		ReplyCacheBytes: 128 << 20,
+		KeyWindow:       10 * time.Minute,
+		KeyTableBytes:   256 << 20,
+	}
+}
+
+// Validate returns an error that names a field that is out of range.
+func (l Limits) Validate() error {
+	switch {
+	case l.MaxSessionCount < 1 || l.MaxSessionCount > MaxSessionCount:
+		return fmt.Errorf("MaxSessionCount %d is outside 1 to %d", l.MaxSessionCount, MaxSessionCount)
+	case l.IdleTimeout <= 0 || l.IdleTimeout > MaxDuration:
+		return fmt.Errorf("IdleTimeout %v is outside 1ns to %v", l.IdleTimeout, MaxDuration)
+	case l.ReplyCacheBytes < 0 || l.ReplyCacheBytes > MaxTableBytes:
+		return fmt.Errorf("ReplyCacheBytes %d is outside 0 to %d", l.ReplyCacheBytes, int64(MaxTableBytes))
+	case l.KeyWindow < 0 || l.KeyWindow > MaxDuration:
+		return fmt.Errorf("KeyWindow %v is outside 0s to %v", l.KeyWindow, MaxDuration)
+	case l.KeyTableBytes < 0 || l.KeyTableBytes > MaxTableBytes:
+		return fmt.Errorf("KeyTableBytes %d is outside 0 to %d", l.KeyTableBytes, int64(MaxTableBytes))
+	}
+	return nil
+}

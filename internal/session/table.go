@@ -1,0 +1,230 @@
+package session
+
+import (
+	"encoding/binary"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/statestore"
+)
+
+// A session ID is a registration serial number, from 1, above the index of its slot.
+const (
+	slotBits  = 24
+	slotMask  = 1<<slotBits - 1
+	maxSerial = 1<<(64-slotBits) - 1
+)
+
+// prefaultSlotCount is the number of unused slots that are kept resident.
+const prefaultSlotCount = 4096
+
+// link is an array index plus one. Zero refers to nothing.
+type link uint32
+
+func (l link) getIndex() int { return int(l) - 1 }
+
+// record is one slot of the table and fills one cache line.
+type record struct {
+	id             uint64 // 0 in a free slot.
+	nextSequence   uint64
+	lowestSequence uint64 // The replies from here up to nextSequence are cached.
+	expiresAt      int64
+	replies        replyList
+	next           link // In the secret's bucket, or in the free list.
+	_              [20]byte
+}
+
+type tableHeader struct {
+	lastSerial    uint64
+	sweep         sweep
+	usedSlotCount uint32 // Slots from here on were never used.
+	sessionCount  uint32
+	firstFree     link
+	_             uint32
+}
+
+// Table is the session table. BeginPrepare precedes the other calls of each prepare.
+type Table struct {
+	idleTimeout int64
+	headers     *statestore.Array[tableHeader]
+	records     *statestore.Array[record]
+	secrets     *statestore.Array[multibatch.SecretHash]
+	buckets     *statestore.Array[link] // By secret hash.
+	cache       replyCache
+	now         int64
+}
+
+// NewTable adds the arrays of a session table to store. The limits must be valid.
+func NewTable(store *statestore.Store, limits Limits) *Table {
+	return &Table{
+		idleTimeout: int64(limits.IdleTimeout),
+		headers:     statestore.NewArray[tableHeader](store, arrayTableHeader, 1),
+		records:     statestore.NewArray[record](store, arraySessions, limits.MaxSessionCount),
+		secrets:     statestore.NewArray[multibatch.SecretHash](store, arraySecrets, limits.MaxSessionCount),
+		buckets:     statestore.NewArray[link](store, arraySecretBuckets, limits.MaxSessionCount),
+		cache:       newReplyCache(store, limits),
+	}
+}
+
+// BeginPrepare sets the logged time, in Unix nanoseconds, and reclaims a bounded number of expired sessions.
+func (t *Table) BeginPrepare(timestamp int64) {
+	t.now = timestamp
+	t.sweepExpired()
+}
+
+// GetSessionCount returns the number of occupied slots, including expired sessions that are not yet reclaimed.
+func (t *Table) GetSessionCount() int { return int(t.headers.Get(0).sessionCount) }
+
+// GetReplyCacheBytes returns the part of Limits.ReplyCacheBytes that is in use.
+func (t *Table) GetReplyCacheBytes() int64 {
+	return int64(t.cache.headers.Get(0).chargedCount) * replyBlockSize
+}
+
+// Open registers a session for secretHash if id is 0, and otherwise resumes session id.
+// It returns the session's ID if the status has results.
+func (t *Table) Open(id uint64, secretHash multibatch.SecretHash) (uint64, multibatch.Status) {
+	if id != 0 {
+		if *t.getSecret(id) != secretHash || t.refreshSession(id) == nil {
+			return 0, multibatch.StatusUnknownSession
+		}
+		return id, multibatch.StatusApplied
+	}
+	for slot := *t.buckets.Get(t.getBucketIndex(&secretHash)); slot != 0; slot = t.records.Get(slot.getIndex()).next {
+		if *t.secrets.Get(slot.getIndex()) == secretHash {
+			if id = t.records.Get(slot.getIndex()).id; t.refreshSession(id) != nil {
+				return id, multibatch.StatusDuplicate
+			}
+			t.removeSession(slot.getIndex())
+			break
+		}
+	}
+	return t.insertSession(&secretHash)
+}
+
+// Close removes session id and its cached replies.
+func (t *Table) Close(id uint64) multibatch.Status {
+	if t.refreshSession(id) == nil {
+		return multibatch.StatusUnknownSession
+	}
+	t.removeSession(int(id & slotMask))
+	return multibatch.StatusApplied
+}
+
+// Admit decides the outcome of a request whose events have the given digest.
+// After StatusApplied the caller must execute the events and call Record before
+// any other method. With StatusDuplicate, results holds the cached results.
+func (t *Table) Admit(batch *multibatch.Batch, digest uint64, results []byte) multibatch.Status {
+	session := t.refreshSession(batch.Session)
+	if session == nil {
+		return multibatch.StatusUnknownSession
+	}
+	if lowest := batch.LowestUnanswered; lowest > session.lowestSequence {
+		session.lowestSequence = lowest
+		session.nextSequence = max(session.nextSequence, lowest)
+		t.cache.releaseBelow(&session.replies, lowest)
+	}
+	switch {
+	case batch.Sequence == session.nextSequence:
+		if !t.cache.hasSpace(session.replies, len(results)) {
+			return multibatch.StatusBusy
+		}
+		return multibatch.StatusApplied
+	case batch.Sequence > session.nextSequence:
+		return multibatch.StatusGap
+	case batch.Sequence < session.lowestSequence:
+		return multibatch.StatusStale
+	default:
+		return t.cache.readReply(session.replies, batch.Sequence, digest, results)
+	}
+}
+
+// Record caches the results of the request that Admit has just accepted.
+func (t *Table) Record(batch *multibatch.Batch, digest uint64, results []byte) {
+	session := t.records.Mutate(int(batch.Session & slotMask))
+	session.nextSequence++
+	t.cache.appendReply(&session.replies, batch.Sequence, digest, results)
+}
+
+// PrefetchSession starts to load the record of session id, which need not exist.
+func (t *Table) PrefetchSession(id uint64) { t.records.Prefetch(int(id & slotMask)) }
+
+// PrefetchReplies starts to load the cache block that the next request of session id
+// releases and reuses. It reads the record, so PrefetchSession should precede it.
+func (t *Table) PrefetchReplies(id uint64) {
+	if slot := int(id & slotMask); slot < t.records.GetMaxLength() {
+		t.cache.blocks.Prefetch(t.records.Get(slot).replies.first.getIndex())
+	}
+}
+
+// refreshSession restarts the idle time of session id and returns its record for
+// writing, or returns nil if the session does not exist or has expired.
+func (t *Table) refreshSession(id uint64) *record {
+	slot := int(id & slotMask)
+	if slot >= t.records.GetMaxLength() {
+		return nil
+	}
+	if session := t.records.Get(slot); session.id != id || id == 0 || session.expiresAt <= t.now {
+		return nil
+	}
+	session := t.records.Mutate(slot)
+	session.expiresAt = t.now + t.idleTimeout
+	return session
+}
+
+// getSecret returns the secret hash in the slot of id, or that of another slot if id has none.
+func (t *Table) getSecret(id uint64) *multibatch.SecretHash {
+	return t.secrets.Get(min(int(id&slotMask), t.secrets.GetMaxLength()-1))
+}
+
+func (t *Table) getBucketIndex(secretHash *multibatch.SecretHash) int {
+	return int(binary.LittleEndian.Uint64(secretHash[:]) % uint64(t.buckets.GetMaxLength()))
+}
+
+func (t *Table) insertSession(secretHash *multibatch.SecretHash) (uint64, multibatch.Status) {
+	header := t.headers.Mutate(0)
+	if int(header.sessionCount) == t.records.GetMaxLength() || header.lastSerial == maxSerial {
+		return 0, multibatch.StatusTableFull
+	}
+	slot := header.firstFree
+	if slot != 0 {
+		header.firstFree = t.records.Get(slot.getIndex()).next
+	} else {
+		header.usedSlotCount++
+		slot = link(header.usedSlotCount)
+		t.records.Prefault(slot.getIndex() + prefaultSlotCount)
+		t.secrets.Prefault(slot.getIndex() + prefaultSlotCount)
+	}
+	if header.sessionCount == 0 {
+		header.sweep = sweep{dueAt: t.now + t.idleTimeout}
+	}
+	header.sessionCount++
+	header.lastSerial++
+	id := header.lastSerial<<slotBits | uint64(slot.getIndex())
+	bucket := t.buckets.Mutate(t.getBucketIndex(secretHash))
+	*t.records.Mutate(slot.getIndex()) = record{
+		id:             id,
+		nextSequence:   multibatch.FirstSequence,
+		lowestSequence: multibatch.FirstSequence,
+		expiresAt:      t.now + t.idleTimeout,
+		next:           *bucket,
+	}
+	*t.secrets.Mutate(slot.getIndex()) = *secretHash
+	*bucket = slot
+	return id, multibatch.StatusApplied
+}
+
+// removeSession frees an occupied slot and returns the number of cache blocks that it released.
+func (t *Table) removeSession(index int) int {
+	session, secretHash := t.records.Mutate(index), t.secrets.Mutate(index)
+	blockCount := t.cache.releaseBelow(&session.replies, session.nextSequence)
+	previous := t.buckets.Mutate(t.getBucketIndex(secretHash))
+	for previous.getIndex() != index {
+		previous = &t.records.Mutate(previous.getIndex()).next
+	}
+	*previous = session.next
+
+	header := t.headers.Mutate(0)
+	*session, *secretHash = record{next: header.firstFree}, multibatch.SecretHash{}
+	header.firstFree = link(index + 1)
+	header.sessionCount--
+	return blockCount
+}
