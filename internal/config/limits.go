@@ -14,19 +14,23 @@ import (
 // Limits is the [limits] table: the values that affect execution results, so
 // that replicas with different values would diverge.
 type Limits struct {
-	MaxSessionCount    int      `toml:"max_session_count"`
-	SessionIdleTimeout Duration `toml:"session_idle_timeout"`
-	ReplyCacheBytes    ByteSize `toml:"reply_cache_bytes"`
-	MaxSeatCount       int      `toml:"max_seat_count"`
+	MaxSessionCount      int      `toml:"max_session_count"`
+	SessionIdleTimeout   Duration `toml:"session_idle_timeout"`
+	ReplyCacheBytes      ByteSize `toml:"reply_cache_bytes"`
+	IdempotencyKeyWindow Duration `toml:"idempotency_key_window"`
+	IdempotencyKeyBytes  ByteSize `toml:"idempotency_key_bytes"`
+	MaxSeatCount         int      `toml:"max_seat_count"`
 }
 
 // NewDefaultLimits returns the default [limits] table.
 func NewDefaultLimits() Limits {
 	return Limits{
-		MaxSessionCount:    1_000_000,
-		SessionIdleTimeout: Duration(time.Hour),
-		ReplyCacheBytes:    256 << 20,
-		MaxSeatCount:       32 << 20,
+		MaxSessionCount:      1_000_000,
+		SessionIdleTimeout:   Duration(time.Hour),
+		ReplyCacheBytes:      128 << 20,
+		IdempotencyKeyWindow: Duration(10 * time.Minute),
+		IdempotencyKeyBytes:  256 << 20,
+		MaxSeatCount:         32 << 20,
 	}
 }
 
@@ -46,6 +50,8 @@ func (l Limits) validate() error {
 		checkRange("limits.max_session_count", l.MaxSessionCount, 1, 1<<24),
 		checkRange("limits.session_idle_timeout", l.SessionIdleTimeout, Duration(time.Second), Duration(365*24*time.Hour)),
 		checkRange("limits.reply_cache_bytes", l.ReplyCacheBytes, 0, 64<<30),
+		checkRange("limits.idempotency_key_window", l.IdempotencyKeyWindow, Duration(10*time.Minute), Duration(365*24*time.Hour)),
+		checkRange("limits.idempotency_key_bytes", l.IdempotencyKeyBytes, 0, 64<<30),
 		checkRange("limits.max_seat_count", l.MaxSeatCount, 1, 1<<30),
 	)
 }
