@@ -1,0 +1,216 @@
+// Package checker verifies a history of client requests against the promises of the cluster.
+//
+// Every result carries the position of its event in the cluster's execution order. The Checker
+// takes those positions as a claimed linearization and verifies the claim: it replays the requests
+// in that order on its own model of the seats, and requires the order to agree with real time and
+// with each session's send order. A wrong position can only cause a violation, never hide one.
+// The work is linear, and memory holds only the seats and the requests since the watermark.
+// CheckLinearizability is a second, slower check that ignores the positions.
+package checker
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/checker/history"
+)
+
+// replayInterval is the advance of the watermark that starts a replay.
+const replayInterval = 100 * time.Millisecond
+
+// Checker runs checks 1 to 4 on the chunks of a history as they arrive.
+// It is not safe for concurrent use.
+type Checker struct {
+	shape      history.Shape
+	result     Result
+	seats      *seatModel
+	watermarks *history.Watermarks
+	// nextReplayWatermark is the watermark at which the pending requests are next examined.
+	nextReplayWatermark time.Duration
+
+	// pending holds the acknowledged requests that are not replayed yet.
+	pending []acknowledgedRequest
+	ready   []acknowledgedRequest
+
+	// nextPosition is the position after the last replayed request, or 0 before the first.
+	nextPosition uint64
+	// unexplainedEventBudget is the number of events with unknown outcome that no gap in the
+	// positions has used yet.
+	unexplainedEventBudget uint64
+	// latestSent is the replayed request with the latest send time, with its clock error subtracted.
+	latestSent   history.Request
+	lastOrdinals []uint32
+}
+
+type acknowledgedRequest struct {
+	position   uint64
+	request    *history.Request
+	events     []history.Event
+	clockError time.Duration
+}
+
+// getLatestCompletion returns an upper bound of the true time at which the request took effect.
+func (acknowledged *acknowledgedRequest) getLatestCompletion() time.Duration {
+	return acknowledged.request.Completed + acknowledged.clockError
+}
+
+// New returns a checker for a history in which all seats are initially free.
+func New(shape history.Shape) *Checker {
+	checker := &Checker{
+		shape:               shape,
+		watermarks:          history.NewWatermarks(shape.StreamCount),
+		nextReplayWatermark: math.MinInt64 + 1,
+		latestSent:          history.Request{Sent: math.MinInt64},
+		lastOrdinals:        make([]uint32, shape.ClientCount),
+	}
+	checker.seats = newSeatModel(shape.SeatCount, &checker.result)
+	return checker
+}
+
+// AddChunk checks the next chunk of a stream. The chunk must not change afterwards.
+func (checker *Checker) AddChunk(chunk *history.Chunk) {
+	for request, events := range chunk.IterateRequests() {
+		checker.addRequest(request, events, chunk.ClockError)
+	}
+	for _, incident := range chunk.Incidents {
+		switch incident.Kind {
+		case history.IncidentDifferentReply:
+			checker.result.AddViolation(CheckAtMostOnce, "client %d received two different replies to one request at %v",
+				incident.Client, incident.Time)
+			checker.result.RepeatedReplyCount++
+		case history.IncidentIdenticalReply:
+			checker.result.RepeatedReplyCount++
+		default:
+		}
+	}
+	watermark := chunk.Watermark
+	if watermark != history.EndOfStream {
+		watermark -= chunk.ClockError
+	}
+	if lowest := checker.watermarks.Advance(chunk.StreamIndex, watermark); lowest >= checker.nextReplayWatermark {
+		checker.replayBefore(lowest)
+		checker.nextReplayWatermark = min(lowest, history.EndOfStream-replayInterval) + replayInterval
+	}
+}
+
+// GetResult returns the result so far. It is complete when every stream has ended.
+func (checker *Checker) GetResult() *Result { return &checker.result }
+
+// GetUncertainSeats returns the seats that writes with unknown outcome address, in ascending order.
+// Reading them once more after the final read exposes such a write that was applied in part.
+func (checker *Checker) GetUncertainSeats() []uint32 { return checker.seats.getUncertainSeats() }
+
+func (checker *Checker) addRequest(request *history.Request, events []history.Event, clockError time.Duration) {
+	switch request.Outcome {
+	case history.OutcomeAcknowledged:
+		checker.pending = append(checker.pending, acknowledgedRequest{request.Position, request, events, clockError})
+	case history.OutcomeInvalidReply:
+		checker.result.AddViolation(CheckResults, "%s received a reply with a wrong checksum, status or result count", describeRequest(request))
+		fallthrough
+	case history.OutcomeUnknown:
+		checker.result.UnknownOutcomeCount++
+		checker.unexplainedEventBudget += uint64(len(events))
+		checker.seats.addUnknownWrite(request.Operation, request.Sent-clockError, events)
+	case history.OutcomeNotApplied:
+	}
+}
+
+// replayBefore replays up to the highest position that was acknowledged before watermark. Any
+// request at a lower position was sent before that acknowledgement, so it has already arrived.
+func (checker *Checker) replayBefore(watermark time.Duration) {
+	var endPosition uint64
+	for index := range checker.pending {
+		if pending := &checker.pending[index]; pending.position > endPosition && pending.getLatestCompletion() < watermark {
+			endPosition = pending.position
+		}
+	}
+	remaining, ready := checker.pending[:0], checker.ready[:0]
+	for _, pending := range checker.pending {
+		if pending.position <= endPosition {
+			ready = append(ready, pending)
+		} else {
+			remaining = append(remaining, pending)
+		}
+	}
+	clear(checker.pending[len(remaining):])
+	slices.SortFunc(ready, func(a, b acknowledgedRequest) int { return cmp.Compare(a.position, b.position) })
+	for index := range ready {
+		checker.replayRequest(&ready[index])
+	}
+	clear(ready)
+	checker.pending, checker.ready = remaining, ready
+}
+
+func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
+	request := acknowledged.request
+	checker.result.RequestCount++
+	checker.result.EventCount += len(acknowledged.events)
+	checker.checkRealTimeOrder(acknowledged)
+	checker.checkPosition(request)
+	if request.Client < history.ClientFinalRead {
+		lastOrdinal := &checker.lastOrdinals[request.Client]
+		if request.Ordinal <= *lastOrdinal {
+			checker.result.AddViolation(CheckAtMostOnce, "%s was applied after request %d of that client", describeRequest(request), *lastOrdinal)
+		}
+		*lastOrdinal = request.Ordinal
+	}
+	for index := range acknowledged.events {
+		if checker.checkResult(request, index, &acknowledged.events[index]) {
+			checker.seats.applyEvent(acknowledged, &acknowledged.events[index])
+		}
+	}
+}
+
+func (checker *Checker) checkRealTimeOrder(acknowledged *acknowledgedRequest) {
+	if acknowledged.getLatestCompletion() < checker.latestSent.Sent {
+		checker.result.AddViolation(CheckRealTime, "%s is ordered before %s, which had already been acknowledged",
+			describeRequest(&checker.latestSent), describeRequest(acknowledged.request))
+	}
+	if sent := acknowledged.request.Sent - acknowledged.clockError; sent > checker.latestSent.Sent {
+		checker.latestSent = *acknowledged.request
+		checker.latestSent.Sent = sent
+	}
+}
+
+// checkPosition requires that each position belongs to exactly one request. An event that the
+// cluster executed twice leaves a gap; an acknowledged request that it lost leaves an overlap.
+func (checker *Checker) checkPosition(request *history.Request) {
+	switch {
+	case request.Position < checker.nextPosition:
+		checker.result.AddViolation(CheckAtMostOnce, "%s reuses a position below %d, which earlier acknowledged requests occupy",
+			describeRequest(request), checker.nextPosition)
+	case request.Position > checker.nextPosition && checker.nextPosition != 0 && checker.shape.IsExclusive:
+		gap := request.Position - checker.nextPosition
+		if gap > checker.unexplainedEventBudget {
+			checker.result.AddViolation(CheckAtMostOnce,
+				"%d events were executed before %s, but requests with unknown outcome account for at most %d",
+				gap, describeRequest(request), checker.unexplainedEventBudget)
+		}
+		checker.unexplainedEventBudget -= min(gap, checker.unexplainedEventBudget)
+	}
+	checker.nextPosition = max(checker.nextPosition, request.Position+uint64(request.EventCount))
+}
+
+// checkResult runs the checks that need no seat state and reports whether the event addresses a seat.
+func (checker *Checker) checkResult(request *history.Request, index int, event *history.Event) bool {
+	if event.Flags == 0 && !event.Status.IsValidationError() {
+		return true
+	}
+	isValid := event.Flags&history.EventInvalid == 0
+	if event.Flags&history.EventWrongPosition != 0 {
+		checker.result.AddViolation(CheckAtMostOnce, "event %d of %s was not executed directly after the previous one", index, describeRequest(request))
+	}
+	switch {
+	case event.Flags&history.EventWrongSeat != 0:
+		checker.result.AddViolation(CheckResults, "result %d of %s names another seat than its event", index, describeRequest(request))
+	case isValid && event.Status.IsValidationError():
+		checker.result.AddViolation(CheckResults, "valid event %d of %s has status %v", index, describeRequest(request), event.Status)
+	case !isValid && (event.Status.IsSuccess() || event.Status == 0):
+		checker.result.AddViolation(CheckResults, "invalid event %d of %s has status %v", index, describeRequest(request), event.Status)
+	default:
+		return isValid
+	}
+	return false
+}

@@ -1,0 +1,178 @@
+// Package history defines the record of what benchmark clients sent and received, and its encoding.
+//
+// A history is a set of streams, one per load generator thread. A stream is a series of chunks.
+// All times are durations since the run's origin on the coordinator's clock.
+package history
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// EndOfStream is the watermark of the last chunk of a stream.
+const EndOfStream = time.Duration(math.MaxInt64)
+
+// Values of Request.Client for the requests that the coordinator sends itself. They have no
+// session order and count toward no metric.
+const (
+	// ClientSetup sells the initially sold seats.
+	ClientSetup = math.MaxUint32
+	// ClientFinalRead looks up every seat after the drain.
+	ClientFinalRead = math.MaxUint32 - 1
+)
+
+// Outcome is what the client knows about a request that it has submitted.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// OutcomeAcknowledged means that the request has one result per event.
+	OutcomeAcknowledged Outcome = iota + 1
+	// OutcomeUnknown means that the request is applied once or never, at any time after Sent.
+	OutcomeUnknown
+	// OutcomeNotApplied means that the client library proved that the request has no effect.
+	OutcomeNotApplied
+	// OutcomeInvalidReply means that a reply did not belong to the request. Its effect is unknown.
+	OutcomeInvalidReply
+)
+
+// Request records one submitted request. All of its events have the same operation.
+type Request struct {
+	Scheduled time.Duration
+	// Sent is not later than the first transmission.
+	Sent time.Duration
+	// Completed is not earlier than the arrival of the reply.
+	Completed time.Duration
+	// Position is the cluster's event counter at the first event, from the results.
+	Position uint64
+	Client   uint32
+	// Ordinal numbers the requests of a client in send order, from 1.
+	Ordinal uint32
+	// LagMicroseconds is how late the generator handled the scheduled time.
+	LagMicroseconds uint32
+	Operation       reservation.Operation
+	Outcome         Outcome
+	EventCount      uint8
+	_               uint8
+}
+
+// EventFlags describe an Event.
+type EventFlags uint8
+
+// The event flags.
+const (
+	// EventInvalid marks an event that names a nonexistent seat or hold on purpose.
+	EventInvalid EventFlags = 1 << iota
+	// EventWrongSeat marks a successful result that names another seat than its event.
+	EventWrongSeat
+	// EventWrongPosition marks a result whose position does not follow that of the previous result.
+	EventWrongPosition
+)
+
+// Event records one event and, if its request was acknowledged, its result.
+type Event struct {
+	// Seat is the index of the seat among all seats of the workload. It is 0 for an invalid event.
+	Seat uint32
+	// Owner is GetOwner of the event's reservation for a write, and of the result's for a lookup.
+	Owner  uint32
+	Status reservation.Status
+	State  reservation.SeatState
+	Flags  EventFlags
+	_      uint8
+}
+
+// GetOwner returns the part of a random reservation ID that a history keeps. The checker compares
+// owners only where equality is expected, so a collision cannot cause a false violation.
+func GetOwner(reservationID *reservation.ID) uint32 {
+	return binary.LittleEndian.Uint32(reservationID[:])
+}
+
+// IncidentKind is the type of an Incident.
+type IncidentKind uint8
+
+// The incident kinds.
+const (
+	// IncidentDropped is a request that was never submitted. Time is its scheduled time.
+	IncidentDropped IncidentKind = iota + 1
+	// IncidentForcedDisconnect is a connection that the server closed.
+	IncidentForcedDisconnect
+	// IncidentDifferentReply is a second reply to a request that differs from the first.
+	IncidentDifferentReply
+	// IncidentIdenticalReply is a second reply to a request that equals the first.
+	IncidentIdenticalReply
+	// IncidentSessionLost is a session that ended although the client did not end it.
+	IncidentSessionLost
+)
+
+// Incident records something that happened to a client, other than a submitted request.
+type Incident struct {
+	Time   time.Duration
+	Client uint32
+	Kind   IncidentKind
+	_      [3]uint8
+}
+
+// Chunk is a consecutive part of one stream.
+type Chunk struct {
+	StreamIndex uint32
+	// Watermark promises that every request of the stream that was scheduled before it is in this
+	// chunk or in an earlier one.
+	Watermark time.Duration
+	// ClockError bounds the difference between the chunk's times and the coordinator's clock.
+	ClockError time.Duration
+	Requests   []Request
+	// Events holds the events of all Requests, in order.
+	Events    []Event
+	Incidents []Incident
+}
+
+// IterateRequests yields each request with its events.
+func (chunk *Chunk) IterateRequests() iter.Seq2[*Request, []Event] {
+	return func(yield func(*Request, []Event) bool) {
+		events := chunk.Events
+		for index := range chunk.Requests {
+			request := &chunk.Requests[index]
+			if !yield(request, events[:request.EventCount]) {
+				return
+			}
+			events = events[request.EventCount:]
+		}
+	}
+}
+
+// Clear empties the chunk and keeps its capacity.
+func (chunk *Chunk) Clear() {
+	chunk.Requests, chunk.Events, chunk.Incidents = chunk.Requests[:0], chunk.Events[:0], chunk.Incidents[:0]
+}
+
+// Watermarks tracks the lowest watermark of a set of streams.
+type Watermarks struct {
+	byStream []time.Duration
+	lowest   time.Duration
+}
+
+// NewWatermarks returns a tracker for streamCount streams, none of which has a chunk yet.
+func NewWatermarks(streamCount int) *Watermarks {
+	watermarks := &Watermarks{byStream: make([]time.Duration, streamCount), lowest: math.MinInt64}
+	for index := range watermarks.byStream {
+		watermarks.byStream[index] = math.MinInt64
+	}
+	return watermarks
+}
+
+// Advance raises the watermark of one stream and returns the lowest watermark of all streams.
+func (watermarks *Watermarks) Advance(streamIndex uint32, watermark time.Duration) time.Duration {
+	previous := watermarks.byStream[streamIndex]
+	watermarks.byStream[streamIndex] = max(previous, watermark)
+	if previous == watermarks.lowest && watermark > previous {
+		watermarks.lowest = EndOfStream
+		for _, streamWatermark := range watermarks.byStream {
+			watermarks.lowest = min(watermarks.lowest, streamWatermark)
+		}
+	}
+	return watermarks.lowest
+}
