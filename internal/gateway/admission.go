@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// pauseReason is a set of reasons for which a client's connection is not read.
+type pauseReason uint8
+
+const (
+	pauseQueueFull pauseReason = 1 << iota // the client is in Gateway.waiting
+	pauseInFlightLimit
+	pauseWriteBlocked
+	pauseDraining
+)
+
+// evictionAgeDivisor gives the fraction of HelloTimeout for which a new connection is protected
+// from eviction, so that a connection storm cannot evict every handshake before it completes.
+const evictionAgeDivisor = 10
+
+// admitFrame reports whether frame may be handled now. Otherwise it pauses the client.
+//
+// While clients wait for room in the queue, they are served round robin: only a client whose turn
+// it is may add requests, up to FairShareSize bytes.
+func (g *Gateway) admitFrame(client *Client, frame wire.ClientFrame) bool {
+	// The bound covers a request, and the one event that a hello or a ping may add.
+	size := max(len(frame), multibatch.EventSize+multibatch.BatchEntrySize) + multibatch.PackHeaderSize
+	switch {
+	case client.pauseReasons != 0:
+	case client.link.IsWriteBlocked():
+		g.pauseClient(client, pauseWriteBlocked)
+	case int(client.inFlightCount) >= g.options.MaxClientInFlightCount:
+		g.pauseClient(client, pauseInFlightLimit)
+	case !g.hasQueueRoom(size) || (g.waiting.getLength() > 0 && client.grantedSize <= 0):
+		g.pauseClient(client, pauseQueueFull)
+		g.waiting.push(client)
+		g.statistics.PauseCount++
+	default:
+		client.grantedSize = max(client.grantedSize-int32(size), 0)
+		return true
+	}
+	return false
+}
+
+func (g *Gateway) hasQueueRoom(size int) bool {
+	queueSize := g.packer.getQueueSize()
+	return queueSize == 0 || queueSize+size <= g.options.MaxQueueSize
+}
+
+// admitWaitingClients gives turns to as many waiting clients as the queue has room for, and reports
+// whether it gave any. A turn may overrun FairShareSize by one frame.
+func (g *Gateway) admitWaitingClients() (hasAdmitted bool) {
+	turnSize := g.options.FairShareSize + wire.ClientMaxFrameSize
+	for reservedSize := turnSize; g.waiting.getLength() > 0; {
+		if !g.hasQueueRoom(reservedSize) || (hasAdmitted && reservedSize > g.options.MaxQueueSize) {
+			break
+		}
+		if client := g.waiting.pop(); client.state != clientClosed {
+			client.grantedSize = int32(g.options.FairShareSize)
+			g.resumeClient(client, pauseQueueFull)
+			reservedSize += turnSize
+			hasAdmitted = true
+		}
+	}
+	return hasAdmitted
+}
+
+func (g *Gateway) pauseClient(client *Client, reason pauseReason) {
+	if client.pauseReasons == 0 {
+		client.link.PauseReading()
+	}
+	client.pauseReasons |= reason
+}
+
+func (g *Gateway) resumeClient(client *Client, reason pauseReason) {
+	if client.pauseReasons&reason == 0 || client.state == clientClosed {
+		return
+	}
+	if client.pauseReasons &^= reason; client.pauseReasons == 0 {
+		client.link.ResumeReading()
+	}
+}
+
+// HandleClientDrain reports that the client's link is no longer write-blocked.
+func (g *Gateway) HandleClientDrain(client *Client) {
+	client.blockedTime = 0
+	g.resumeClient(client, pauseWriteBlocked)
+}
+
+// trackUnauthenticated counts a new connection. Beyond the limit it closes the oldest connection
+// without a hello or, if that one is recent too, the new one.
+func (g *Gateway) trackUnauthenticated(client *Client) {
+	g.unauthenticatedCount++
+	g.unauthenticated.push(client)
+	hasMovedOn := func(client *Client) bool { return client.state != clientAwaitingHello }
+	for hasMovedOn(g.unauthenticated.getItems()[0]) {
+		g.unauthenticated.pop()
+	}
+	if g.unauthenticated.getLength() > 2*g.options.MaxUnauthenticatedCount {
+		g.unauthenticated.removeIf(hasMovedOn)
+	}
+	if g.unauthenticatedCount <= g.options.MaxUnauthenticatedCount {
+		return
+	}
+	if oldest := g.unauthenticated.getItems()[0]; g.now-oldest.frameTime >= g.options.HelloTimeout/evictionAgeDivisor {
+		client = oldest
+	}
+	g.failClient(client, wire.ClientErrorTooManyConnections,
+		fmt.Sprintf("more than %d connections have not sent a hello", g.options.MaxUnauthenticatedCount))
+}

@@ -1,0 +1,204 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+type clientState uint8
+
+const (
+	clientAwaitingHello clientState = iota
+	clientOpeningSession
+	clientReady
+	clientClosingSession
+	clientClosed
+)
+
+// Client is the gateway's state for one connection. The fields that every request touches come
+// first, so that they share a cache line.
+type Client struct {
+	link    ClientLink
+	session uint64
+	// frameTime is when the last whole frame arrived, or the connection if there was none.
+	frameTime time.Duration
+	// writeTime is when the last frame was sent.
+	writeTime     time.Duration
+	inFlightCount int32
+	// grantedSize is what remains of the client's turn while other clients wait.
+	grantedSize  int32
+	state        clientState
+	pauseReasons pauseReason
+	isPrivileged bool
+	isRefreshing bool
+	isOverLimit  bool
+
+	// partialFrameTime and blockedTime are when a frame was first seen incomplete and the socket
+	// first seen full, or 0.
+	partialFrameTime time.Duration
+	blockedTime      time.Duration
+
+	index                int // in Gateway.clients
+	secret               [multibatch.SecretSize]byte
+	principal            credentials.Principal
+	credentialGeneration uint64
+}
+
+// AddClient registers a new connection, before any TLS handshake. With isOverLimit, the client's
+// hello is answered with ClientErrorTooManyConnections.
+func (g *Gateway) AddClient(now time.Duration, link ClientLink, isOverLimit bool) *Client {
+	g.now = now
+	client := &Client{link: link, frameTime: now, writeTime: now, isOverLimit: isOverLimit, index: len(g.clients)}
+	g.clients = append(g.clients, client)
+	g.statistics.AcceptedConnectionCount++
+	g.trackUnauthenticated(client)
+	g.dismissIfDrained(client)
+	return client
+}
+
+// RemoveClient reports that the connection is closed. Its accepted requests are still logged.
+func (g *Gateway) RemoveClient(client *Client) {
+	if client.state == clientClosed {
+		return
+	}
+	if client.state == clientAwaitingHello {
+		g.unauthenticatedCount--
+	}
+	client.state, client.link = clientClosed, nil
+	lastIndex := len(g.clients) - 1
+	moved := g.clients[lastIndex]
+	g.clients[client.index], moved.index = moved, client.index
+	g.clients[lastIndex] = nil
+	g.clients = g.clients[:lastIndex]
+}
+
+// HandleClientData handles the whole frames at the start of data and returns their size. The driver
+// presents the rest again when more has arrived or reading is resumed.
+func (g *Gateway) HandleClientData(now time.Duration, client *Client, data []byte) (consumedCount int) {
+	g.now = now
+	for client.state != clientClosed && consumedCount < len(data) {
+		remaining := data[consumedCount:]
+		frame, err := wire.SplitClientFrame(remaining)
+		switch {
+		case err != nil:
+			g.failClient(client, wire.ClientErrorMalformed, err.Error())
+		case frame == nil && client.state == clientAwaitingHello && len(remaining) >= wire.ClientMaxHelloSize:
+			g.failClient(client, wire.ClientErrorMalformed, fmt.Sprintf("first frame exceeds the hello limit of %d bytes", wire.ClientMaxHelloSize))
+		case frame == nil:
+			if client.partialFrameTime == 0 {
+				client.partialFrameTime = now
+			}
+			return consumedCount
+		case !g.admitFrame(client, frame):
+			client.partialFrameTime = 0
+			return consumedCount
+		default:
+			client.frameTime, client.partialFrameTime = now, 0
+			consumedCount += len(frame)
+			if err := g.handleFrame(client, frame); err != nil {
+				g.failClient(client, wire.ClientErrorMalformed, err.Error())
+			}
+		}
+	}
+	return len(data)
+}
+
+// handleFrame returns an error if the frame is malformed or unexpected.
+func (g *Gateway) handleFrame(client *Client, frame wire.ClientFrame) error {
+	switch frameType := frame.GetType(); {
+	case frameType == wire.ClientFrameRequest && client.state == clientReady:
+		return g.handleRequest(client, frame)
+	case frameType == wire.ClientFrameHello && client.state == clientAwaitingHello:
+		return g.handleHello(client, frame)
+	case frameType == wire.ClientFramePing && client.state != clientAwaitingHello:
+		return g.handlePing(client, frame)
+	case frameType == wire.ClientFrameClose && client.state == clientReady:
+		client.state = clientClosingSession
+		g.addClientBatch(client, multibatch.Batch{Kind: multibatch.KindCloseSession, Session: client.session})
+		return nil
+	case frameType == wire.ClientFrameClose && client.state == clientClosingSession:
+		return nil
+	default:
+		return fmt.Errorf("%w: %s is not allowed now; expected a hello, then requests after the welcome, then a close", wire.ErrClientFrame, frameType)
+	}
+}
+
+func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
+	request, err := wire.ParseClientRequest(frame)
+	if err != nil {
+		return err
+	}
+	batch := multibatch.Batch{
+		Kind:             multibatch.KindRequest,
+		Session:          client.session,
+		Sequence:         request.Sequence,
+		LowestUnanswered: request.LowestUnanswered,
+		Privileged:       client.isPrivileged,
+		Events:           request.Events,
+	}
+	if err := g.validateBatch(&batch); err != nil {
+		return err
+	}
+	g.addClientBatch(client, batch)
+	return nil
+}
+
+func (g *Gateway) addClientBatch(client *Client, batch multibatch.Batch) {
+	client.inFlightCount++
+	g.addBatch(batch, route{client: client, sequence: batch.Sequence, kind: batch.Kind})
+}
+
+// routeReply sends the committed reply for one batch to the client that sent it.
+func (g *Gateway) routeReply(route *route, reply *multibatch.Reply) {
+	client := route.client
+	if client.state == clientClosed {
+		return
+	}
+	client.inFlightCount--
+	switch route.kind {
+	case multibatch.KindOpenSession:
+		g.handleOpenSessionReply(client, reply)
+	case multibatch.KindCloseSession:
+		g.sendFrame(client, wire.AppendClientClose(g.frame[:0]))
+		g.closeClient(client)
+	default:
+		g.sendFrame(client, wire.AppendClientReply(g.frame[:0], wire.ClientReply{
+			Sequence: route.sequence, Status: uint8(reply.Status), Checksum: reply.Checksum, Results: reply.Results,
+		}))
+	}
+	if client.pauseReasons != 0 {
+		g.resumeClient(client, pauseInFlightLimit)
+		g.dismissIfDrained(client)
+	}
+}
+
+func (g *Gateway) sendFrame(client *Client, frame []byte) {
+	g.frame, client.writeTime = frame, g.now
+	client.link.Write(frame)
+}
+
+func (g *Gateway) sendPong(client *Client) {
+	g.sendFrame(client, wire.AppendClientPong(g.frame[:0], wire.ClientPong{PrimaryOutage: g.getPrimaryOutage()}))
+}
+
+// failClient tells the client why its connection ends, and closes it.
+func (g *Gateway) failClient(client *Client, code wire.ClientErrorCode, text string) {
+	g.statistics.countDisconnect(code)
+	g.sendFrame(client, wire.AppendClientError(g.frame[:0], wire.ClientError{Code: code, Text: text}))
+	g.closeClient(client)
+}
+
+func (g *Gateway) closeClient(client *Client) {
+	client.link.Close()
+	g.RemoveClient(client)
+}
+
+func (g *Gateway) dismissIfDrained(client *Client) {
+	if g.isDraining && client.state != clientClosed && client.inFlightCount == 0 {
+		g.failClient(client, wire.ClientErrorShuttingDown, "the gateway is shutting down")
+	}
+}

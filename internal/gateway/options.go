@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// Authenticator checks client tokens. *credentials.Node implements it.
+type Authenticator interface {
+	Authenticate(token []byte) (credentials.Principal, error)
+	// IsValid is called for every connection after GetGeneration has changed.
+	IsValid(principal credentials.Principal) bool
+	GetGeneration() uint64
+}
+
+// Options configures a Gateway. A zero size, count or duration selects the default in its comment.
+type Options struct {
+	ClusterID wire.ClusterID
+	// GatewayID is drawn at random for each Gateway, so that pack IDs never repeat.
+	GatewayID    uint64
+	ReplicaCount int
+	// Authenticator, if nil, accepts every client as an administrator.
+	Authenticator Authenticator
+	// SessionIdleTimeout is the cluster's limit. Clients refresh their session four times within
+	// it, and a connection that is silent for longer is closed. Zero disables both.
+	SessionIdleTimeout time.Duration
+
+	// MaxPackSize bounds the raw size of a pack. It must fit into a prepare. Default 256 KiB.
+	MaxPackSize int
+	// MaxPackBatchCount, if positive, bounds the batches of a pack.
+	MaxPackBatchCount int
+	// PipelineDepth is the number of unanswered packs at which partly filled packs are held back.
+	// Packs are spaced by the round-trip time divided by it. Default 8.
+	PipelineDepth int
+	// MinPackInterval is the least spacing of partly filled packs while one is unanswered. It bounds
+	// the message rate at the primary when round trips are short. Default 250 µs.
+	MinPackInterval time.Duration
+	// FillDelay, if positive, replaces self-clocked packing with a fixed timer. It gains larger packs
+	// at low rates and is off because it adds its whole value to the latency there. Turn it on only
+	// to compare the two policies (journal/051-packing-policy.md).
+	FillDelay time.Duration
+	// DisableCompression sends raw packs.
+	DisableCompression bool
+
+	// MaxQueueSize bounds the raw size of the clients' requests that wait for their first
+	// transmission. Submit may add half as much again. Default 4 MiB.
+	MaxQueueSize int
+	// MaxWindowSize caps the window that the primary advertises. Default 32 MiB.
+	MaxWindowSize int
+	// FairShareSize is the number of bytes that one client adds per turn to a full queue. Default 16 KiB.
+	FairShareSize int
+	// MaxClientInFlightCount bounds the unanswered batches of a connection. The default, 128, leaves
+	// room for one duplicate of each request of a full session window.
+	MaxClientInFlightCount int
+	// MaxUnauthenticatedCount bounds the connections that have not sent a valid hello. Default 4096.
+	MaxUnauthenticatedCount int
+
+	// HelloTimeout bounds the time from accepting a connection to its valid hello. Default 10 s.
+	HelloTimeout time.Duration
+	// StallTimeout bounds the time for which a client may leave a frame incomplete or its socket
+	// full. Default 30 s.
+	StallTimeout time.Duration
+	// ResendTimeout is the time after which the oldest unanswered pack and all later ones are sent
+	// again to the same primary. It doubles up to eight times its value. Default 1 s.
+	ResendTimeout time.Duration
+	// ReplicaSilenceTimeout is the silence after which a primary counts as unreachable and a backup
+	// gets no copies. Default 250 ms.
+	ReplicaSilenceTimeout time.Duration
+	// LinkTimeout is the silence after which the link to a replica is closed. Default 3 s.
+	LinkTimeout time.Duration
+	// MaintenanceInterval is the resolution of the timeouts above. Default 20 ms.
+	MaintenanceInterval time.Duration
+}
+
+func setDefault[T int | time.Duration](name string, value *T, defaultValue, minValue T) error {
+	if *value = cmp.Or(*value, defaultValue); *value < minValue {
+		return fmt.Errorf("gateway option %s is %v, expected at least %v", name, *value, minValue)
+	}
+	return nil
+}
+
+func (o *Options) applyDefaults() error {
+	if o.ReplicaCount < 1 || o.ReplicaCount > wire.MaxReplicaCount {
+		return fmt.Errorf("gateway option ReplicaCount is %d, expected 1 to %d", o.ReplicaCount, wire.MaxReplicaCount)
+	}
+	if o.Authenticator == nil {
+		o.Authenticator = (*credentials.Node)(nil)
+	}
+	return errors.Join(
+		setDefault("MaxPackSize", &o.MaxPackSize, 256<<10, minPackSize),
+		setDefault("MaxPackBatchCount", &o.MaxPackBatchCount, multibatch.MaxPackSize, 1),
+		setDefault("PipelineDepth", &o.PipelineDepth, 8, 1),
+		setDefault("MinPackInterval", &o.MinPackInterval, 250*time.Microsecond, 1),
+		setDefault("MaxQueueSize", &o.MaxQueueSize, 4<<20, o.MaxPackSize),
+		setDefault("MaxWindowSize", &o.MaxWindowSize, 32<<20, 1),
+		setDefault("FairShareSize", &o.FairShareSize, 16<<10, 1),
+		setDefault("MaxClientInFlightCount", &o.MaxClientInFlightCount, 2*wire.ClientMaxInFlight, 1),
+		setDefault("MaxUnauthenticatedCount", &o.MaxUnauthenticatedCount, 4096, 1),
+		setDefault("HelloTimeout", &o.HelloTimeout, 10*time.Second, 1),
+		setDefault("StallTimeout", &o.StallTimeout, 30*time.Second, 1),
+		setDefault("ResendTimeout", &o.ResendTimeout, time.Second, 1),
+		setDefault("ReplicaSilenceTimeout", &o.ReplicaSilenceTimeout, 250*time.Millisecond, 1),
+		setDefault("LinkTimeout", &o.LinkTimeout, 3*time.Second, 1),
+		setDefault("MaintenanceInterval", &o.MaintenanceInterval, 20*time.Millisecond, 1),
+	)
+}

@@ -1,0 +1,245 @@
+package gateway
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+)
+
+const (
+	noDeadline = time.Duration(math.MaxInt64)
+	// minPackSize holds one batch of one event.
+	minPackSize = multibatch.PackHeaderSize + multibatch.BatchEntrySize + multibatch.EventSize
+	// maxPackInterval keeps one slow round trip from delaying the packs after it.
+	maxPackInterval = 4 * time.Millisecond
+	// roundTripWeight is the reciprocal of a sample's weight in the smoothed round-trip time.
+	roundTripWeight    = 8
+	maxSpareRouteCount = 64
+)
+
+// route says where the reply to one batch goes. Route i of a pack belongs to its batch i.
+type route struct {
+	client     *Client
+	submission *submission // set instead of client
+	sequence   uint64
+	kind       multibatch.Kind
+}
+
+// pack is a finished pack that is kept until its result arrives.
+type pack struct {
+	data    []byte // nil once the pack is answered
+	routes  []route
+	rawSize int
+	// openTime is when the first batch was added, and sendTime when the pack was last sent.
+	openTime, sendTime time.Duration
+	sendCount          int
+}
+
+// packer holds the open pack and the finished ones, which have consecutive sequences.
+type packer struct {
+	builder     *multibatch.PackBuilder
+	routes      []route
+	openTime    time.Duration
+	spareRoutes [][]route
+
+	packs        fifo[pack]
+	nextSequence uint64
+	// sentCount packs at the start of the queue were sent to the current primary or are answered.
+	sentCount int
+	// unsentSize is the raw size of the finished packs that were never sent.
+	unsentSize int
+	// inFlightCount and inFlightSize describe the unanswered packs among the first sentCount.
+	inFlightCount, inFlightSize int
+
+	lastSendTime  time.Duration
+	roundTripTime time.Duration
+	// progressTime is when the oldest pack was sent or became the oldest.
+	progressTime   time.Duration
+	resendExponent int
+}
+
+func (p *packer) getQueueSize() int {
+	if p.builder.IsEmpty() {
+		return p.unsentSize
+	}
+	return p.unsentSize + p.builder.GetRawSize()
+}
+
+// validateBatch returns an error if batch cannot be packed.
+func (g *Gateway) validateBatch(batch *multibatch.Batch) error {
+	if multibatch.PackHeaderSize+multibatch.BatchEntrySize+len(batch.Events) > g.options.MaxPackSize {
+		return fmt.Errorf("request of %d events exceeds the pack size limit of %d bytes", batch.GetEventCount(), g.options.MaxPackSize)
+	}
+	return batch.Validate()
+}
+
+// addBatch adds a valid batch to the open pack, and finishes packs at their limits.
+func (g *Gateway) addBatch(batch multibatch.Batch, route route) {
+	p := &g.packer
+	if !p.builder.TryAdd(batch) {
+		g.finishPack()
+		if !p.builder.TryAdd(batch) {
+			panic("gateway: a validated batch does not fit into an empty pack")
+		}
+	}
+	if len(p.routes) == 0 {
+		p.openTime = g.now
+	}
+	p.routes = append(p.routes, route)
+	g.statistics.RequestCount++
+	g.statistics.EventCount += uint64(batch.GetEventCount())
+	if len(p.routes) >= g.options.MaxPackBatchCount {
+		g.finishPack()
+	}
+}
+
+func (g *Gateway) finishPack() {
+	p := &g.packer
+	rawSize := p.builder.GetRawSize()
+	data := p.builder.Finish(multibatch.PackID{Gateway: g.options.GatewayID, Sequence: p.nextSequence}, !g.options.DisableCompression)
+	p.packs.push(pack{data: data, routes: p.routes, rawSize: rawSize, openTime: p.openTime})
+	p.nextSequence++
+	p.unsentSize += rawSize
+	p.routes = nil
+	if lastIndex := len(p.spareRoutes) - 1; lastIndex >= 0 {
+		p.routes, p.spareRoutes = p.spareRoutes[lastIndex], p.spareRoutes[:lastIndex]
+	}
+	g.statistics.PackCount++
+	g.statistics.PackRawBytes += uint64(rawSize)
+	g.statistics.PackEncodedBytes += uint64(len(data))
+}
+
+// sendPacks sends the finished packs that the window allows, then the open pack if it is due. It
+// returns the time at which the open pack becomes due without further input.
+func (g *Gateway) sendPacks() (deadline time.Duration) {
+	p := &g.packer
+	if g.primaryIndex == noPrimary {
+		return noDeadline
+	}
+	for {
+		if p.sentCount == p.packs.getLength() {
+			if p.builder.IsEmpty() || !g.hasWindowRoom(p.builder.GetRawSize()) {
+				return noDeadline
+			}
+			if dueTime := g.getOpenPackDueTime(); dueTime > g.now {
+				return dueTime
+			}
+			g.finishPack()
+		}
+		next := &p.packs.getItems()[p.sentCount]
+		if next.data != nil {
+			if !g.hasWindowRoom(next.rawSize) {
+				return noDeadline
+			}
+			g.sendPack(next)
+		}
+		p.sentCount++
+	}
+}
+
+// getOpenPackDueTime is the packing policy for a partly filled pack. It leaves at once if no pack
+// is unanswered. Otherwise packs are spread evenly over the round trip: sending whenever a pipeline
+// slot is free would spend all slots on tiny consecutive packs and then stall for a round trip.
+func (g *Gateway) getOpenPackDueTime() time.Duration {
+	p, options := &g.packer, &g.options
+	switch {
+	case options.FillDelay > 0:
+		return p.openTime + options.FillDelay
+	case p.inFlightCount == 0:
+		return g.now
+	case p.inFlightCount >= options.PipelineDepth:
+		return noDeadline
+	default:
+		return p.lastSendTime + max(min(p.roundTripTime/time.Duration(options.PipelineDepth), maxPackInterval), options.MinPackInterval)
+	}
+}
+
+func (g *Gateway) hasWindowRoom(size int) bool {
+	return g.packer.inFlightCount == 0 || g.packer.inFlightSize+size <= g.getWindowSize()
+}
+
+func (g *Gateway) sendPack(pack *pack) {
+	p := &g.packer
+	if pack.sendCount == 0 {
+		p.unsentSize -= pack.rawSize
+		g.statistics.QueueDelay.ObserveMany(g.now-pack.openTime, uint64(len(pack.routes)))
+	} else {
+		g.statistics.ResentPackCount++
+	}
+	if p.inFlightCount == 0 {
+		p.progressTime = g.now
+	}
+	g.transmitPack(pack.data, pack.sendCount == 0)
+	pack.sendCount++
+	pack.sendTime, p.lastSendTime = g.now, g.now
+	p.inFlightCount++
+	p.inFlightSize += pack.rawSize
+}
+
+// rewindPacks makes sendPacks send every unanswered pack again, in order.
+func (g *Gateway) rewindPacks() {
+	p := &g.packer
+	p.sentCount, p.inFlightCount, p.inFlightSize = 0, 0, 0
+}
+
+// handleResultPack routes the replies of a result pack. The first result for a pack wins.
+func (g *Gateway) handleResultPack(resultPack []byte) error {
+	p := &g.packer
+	header, replies, err := g.decoder.Decode(resultPack)
+	if err != nil {
+		return err
+	}
+	if header.ID.Gateway != g.options.GatewayID || header.ID.Sequence >= p.nextSequence {
+		return fmt.Errorf("result for pack %+v, which gateway %d has not built", header.ID, g.options.GatewayID)
+	}
+	firstSequence := p.nextSequence - uint64(p.packs.getLength())
+	if header.ID.Sequence < firstSequence {
+		return nil
+	}
+	index := int(header.ID.Sequence - firstSequence)
+	answered := p.packs.getItems()[index]
+	if answered.data == nil {
+		return nil
+	}
+	if answered.sendCount == 0 || len(replies) != len(answered.routes) {
+		return fmt.Errorf("result for pack %d has %d replies, but the pack has %d batches and was sent %d times",
+			header.ID.Sequence, len(replies), len(answered.routes), answered.sendCount)
+	}
+	g.retirePack(index)
+	g.statistics.Latency.ObserveMany(g.now-answered.openTime, uint64(len(replies)))
+	for replyIndex := range replies {
+		route, reply := &answered.routes[replyIndex], &replies[replyIndex]
+		g.statistics.ReplyCounts[reply.Status]++
+		if route.client != nil {
+			g.routeReply(route, reply)
+		} else {
+			g.completeSubmission(route.submission, *reply, nil)
+		}
+	}
+	if len(p.spareRoutes) < maxSpareRouteCount {
+		clear(answered.routes)
+		p.spareRoutes = append(p.spareRoutes, answered.routes[:0])
+	}
+	return nil
+}
+
+// retirePack marks the pack at index as answered and drops the answered prefix of the queue.
+func (g *Gateway) retirePack(index int) {
+	p := &g.packer
+	retired := &p.packs.getItems()[index]
+	if index < p.sentCount {
+		p.inFlightCount--
+		p.inFlightSize -= retired.rawSize
+		if retired.sendCount == 1 {
+			p.roundTripTime += (g.now - retired.sendTime - p.roundTripTime) / roundTripWeight
+		}
+	}
+	*retired = pack{}
+	for p.packs.getLength() > 0 && p.packs.getItems()[0].data == nil {
+		p.packs.pop()
+		p.sentCount = max(p.sentCount-1, 0)
+		p.progressTime, p.resendExponent = g.now, 0
+	}
+}

@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	noPrimary         = -1
+	maxResendExponent = 3
+)
+
+// replicaState is what the gateway knows about one replica.
+type replicaState struct {
+	link      ReplicaLink // nil while disconnected
+	status    wire.GatewayStatus
+	hasStatus bool
+	heardTime time.Duration
+}
+
+// AddReplicaLink reports a new connection to a replica, which replaces any earlier one, and sends
+// the link hello.
+func (g *Gateway) AddReplicaLink(now time.Duration, replicaIndex int, link ReplicaLink) {
+	g.now = now
+	g.RemoveReplicaLink(replicaIndex)
+	g.replicas[replicaIndex] = replicaState{link: link, heardTime: now}
+	g.frame = wire.AppendLinkHello(g.frame[:0], wire.LinkHello{
+		ClusterID: g.options.ClusterID, Sender: g.options.GatewayID, Kind: wire.LinkGateway, Target: uint8(replicaIndex),
+	})
+	link.Write(g.frame)
+	link.Flush()
+}
+
+// RemoveReplicaLink reports that the connection to a replica is closed.
+func (g *Gateway) RemoveReplicaLink(replicaIndex int) {
+	g.replicas[replicaIndex] = replicaState{}
+	if g.primaryIndex == replicaIndex {
+		g.primaryIndex = noPrimary
+	}
+}
+
+// HandleReplicaData handles the whole link frames at the start of data and returns their size.
+// After an error the driver closes the link.
+func (g *Gateway) HandleReplicaData(now time.Duration, replicaIndex int, data []byte) (consumedCount int, err error) {
+	g.now = now
+	replica := &g.replicas[replicaIndex]
+	if replica.link == nil {
+		return len(data), nil
+	}
+	replica.heardTime = now
+	for {
+		frame, size, err := wire.ParseLinkFrame(data[consumedCount:])
+		if err == nil && size > 0 {
+			err = g.handleLinkFrame(replicaIndex, frame)
+		}
+		if g.primaryIndex == replicaIndex {
+			g.primaryContactTime = now
+		}
+		if err != nil || size == 0 {
+			return consumedCount, err
+		}
+		consumedCount += size
+	}
+}
+
+func (g *Gateway) handleLinkFrame(replicaIndex int, frame wire.LinkFrame) error {
+	switch frame.Type {
+	case wire.LinkFrameResult:
+		return g.handleResultPack(frame.Payload)
+	case wire.LinkFrameStatus:
+		status, err := wire.ParseGatewayStatus(frame.Payload)
+		if err == nil {
+			g.handleStatus(replicaIndex, status)
+		}
+		return err
+	case wire.LinkFrameRefusal:
+		return fmt.Errorf("replica %d refused the link: %s", replicaIndex, frame.Payload)
+	default:
+		return fmt.Errorf("replica %d sent a link frame of type %d, expected a result or a status", replicaIndex, frame.Type)
+	}
+}
+
+// handleStatus follows the replica that claims to be primary in the highest view. Replicas repeat
+// their status, so a claim that is ignored now is considered again later.
+func (g *Gateway) handleStatus(replicaIndex int, status wire.GatewayStatus) {
+	switch {
+	case !status.IsPrimary:
+		if g.primaryIndex == replicaIndex {
+			g.primaryIndex = noPrimary
+		}
+	case g.primaryIndex == noPrimary || status.View > g.replicas[g.primaryIndex].status.View:
+		g.primaryIndex, g.packer.resendExponent = replicaIndex, 0
+		g.statistics.PrimaryChangeCount++
+		g.rewindPacks()
+	}
+	g.replicas[replicaIndex].status, g.replicas[replicaIndex].hasStatus = status, true
+}
+
+func (g *Gateway) getWindowSize() int {
+	return min(int(g.replicas[g.primaryIndex].status.WindowBytes), g.options.MaxWindowSize)
+}
+
+// getPrimaryOutage returns the time since a primary was last heard, or 0 if one is reachable.
+func (g *Gateway) getPrimaryOutage() time.Duration {
+	silence := g.now - g.primaryContactTime
+	if g.primaryIndex != noPrimary && silence < g.options.ReplicaSilenceTimeout {
+		return 0
+	}
+	return max(silence, 1)
+}
+
+// transmitPack writes a pack to the primary. If the primary asks for fan-out, the first
+// transmission is preceded by a copy to each backup that is responsive and not backlogged.
+func (g *Gateway) transmitPack(data []byte, isFirstTransmission bool) {
+	primary := &g.replicas[g.primaryIndex]
+	var copyMask uint8
+	if primary.status.FanOut && isFirstTransmission {
+		for index := range g.options.ReplicaCount {
+			backup := &g.replicas[index]
+			if backup != primary && backup.hasStatus && g.now-backup.heardTime < g.options.ReplicaSilenceTimeout &&
+				backup.link.GetBufferedByteCount() <= g.getWindowSize() {
+				copyMask |= 1 << index
+				g.writePackMessage(backup.link, wire.PackMessage{IsCopy: true, Pack: data})
+			}
+		}
+	}
+	g.writePackMessage(primary.link, wire.PackMessage{CopyMask: copyMask, Pack: data})
+}
+
+func (g *Gateway) writePackMessage(link ReplicaLink, message wire.PackMessage) {
+	g.frame = wire.AppendPackMessageHeader(g.frame[:0], message)
+	link.Write(g.frame)
+	link.WriteImmutable(message.Pack)
+	link.Flush()
+}
+
+// checkReplicas closes links that are silent or do not drain, and resends after ResendTimeout.
+func (g *Gateway) checkReplicas() {
+	for index := range g.options.ReplicaCount {
+		replica := &g.replicas[index]
+		if replica.link != nil && (g.now-replica.heardTime >= g.options.LinkTimeout ||
+			replica.link.GetBufferedByteCount() > 4*(g.options.MaxWindowSize+g.options.MaxPackSize)) {
+			replica.link.Close()
+			g.RemoveReplicaLink(index)
+		}
+	}
+	p := &g.packer
+	if g.primaryIndex == noPrimary || p.inFlightCount == 0 || g.now-p.progressTime < g.options.ResendTimeout<<p.resendExponent {
+		return
+	}
+	// Packs that have not left the link's buffer are not lost.
+	if g.replicas[g.primaryIndex].link.GetBufferedByteCount() == 0 {
+		p.resendExponent = min(p.resendExponent+1, maxResendExponent)
+		g.rewindPacks()
+	}
+}

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// keepAlivesPerTimeout is the number of refreshes that an idle client sends per session timeout.
+const keepAlivesPerTimeout = 4
+
+func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
+	hello, err := wire.ParseClientHello(frame)
+	if errors.Is(err, wire.ErrClientVersion) {
+		g.failClient(client, wire.ClientErrorVersion, err.Error())
+		return nil
+	} else if err != nil {
+		return err
+	}
+	client.credentialGeneration = g.options.Authenticator.GetGeneration()
+	client.principal, err = g.options.Authenticator.Authenticate(hello.Token)
+	switch clusterID := wire.ClusterID(hello.ClusterID); {
+	case clusterID != wire.ClusterID{} && clusterID != g.options.ClusterID:
+		g.failClient(client, wire.ClientErrorWrongCluster,
+			fmt.Sprintf("the client expects cluster %s, but the gateway belongs to cluster %s", clusterID, g.options.ClusterID))
+	case err != nil:
+		g.failClient(client, wire.ClientErrorUnauthenticated, err.Error())
+	case !client.principal.Role.CanSendRequests():
+		g.failClient(client, wire.ClientErrorForbidden,
+			fmt.Sprintf("credential %q has role %s, which may not send requests", client.principal.Name, client.principal.Role))
+	case client.isOverLimit:
+		g.failClient(client, wire.ClientErrorTooManyConnections,
+			"the gateway is at its connection limit (gateway.max_connection_count or the descriptor limit)")
+	default:
+		g.unauthenticatedCount--
+		client.state, client.secret = clientOpeningSession, hello.Secret
+		client.isPrivileged = client.principal.Role.IsPrivileged()
+		g.addClientBatch(client, multibatch.NewOpenSessionBatch(hello.Session, hello.Secret))
+	}
+	return nil
+}
+
+func (g *Gateway) handlePing(client *Client, frame wire.ClientFrame) error {
+	ping, err := wire.ParseClientPing(frame)
+	if err != nil {
+		return err
+	}
+	if ping.RefreshSession && client.state == clientReady && !client.isRefreshing {
+		client.isRefreshing = true
+		g.addClientBatch(client, multibatch.NewOpenSessionBatch(client.session, client.secret))
+	}
+	g.sendPong(client)
+	return nil
+}
+
+// handleOpenSessionReply binds the connection to the committed session, or ends a refresh.
+func (g *Gateway) handleOpenSessionReply(client *Client, reply *multibatch.Reply) {
+	client.isRefreshing = false
+	session, err := multibatch.ParseOpenSessionResult(reply.Results)
+	switch {
+	case reply.Status == multibatch.StatusUnknownSession:
+		g.failClient(client, wire.ClientErrorSessionExpired, "the session has expired or was closed, or its secret is wrong")
+	case reply.Status == multibatch.StatusTableFull:
+		g.failClient(client, wire.ClientErrorSessionTableFull, "the cluster has reached limits.max_session_count")
+	case err != nil:
+		g.failClient(client, wire.ClientErrorUnavailable, fmt.Sprintf("opening the session ended with status %s", reply.Status))
+	case client.state == clientOpeningSession:
+		client.state, client.session = clientReady, session
+		g.sendWelcome(client)
+	}
+}
+
+func (g *Gateway) sendWelcome(client *Client) {
+	g.sendFrame(client, wire.AppendClientWelcome(g.frame[:0], wire.ClientWelcome{
+		ClusterID:         g.options.ClusterID,
+		Session:           client.session,
+		KeepAliveInterval: g.options.SessionIdleTimeout / keepAlivesPerTimeout,
+	}))
+}

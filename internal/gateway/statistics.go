@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"github.com/palomar-seats/packlog/internal/metrics"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// Statistics is a snapshot of a gateway's gauges and of its counters since it started.
+type Statistics struct {
+	// HasPrimary is true if a primary is reachable. View is that primary's view.
+	HasPrimary bool   `json:"has_primary"`
+	View       uint64 `json:"view"`
+
+	ConnectionCount int `json:"connection_count"`
+	// WaitingClientCount clients are paused until the queue has room.
+	WaitingClientCount int `json:"waiting_client_count"`
+	// QueueBytes wait for their first transmission; InFlightBytes are sent and unanswered.
+	QueueBytes    int `json:"queue_bytes"`
+	InFlightBytes int `json:"in_flight_bytes"`
+
+	AcceptedConnectionCount uint64 `json:"accepted_connection_count"`
+	// RejectedConnectionCount connections were closed at a connection limit.
+	RejectedConnectionCount    uint64 `json:"rejected_connection_count"`
+	AuthenticationFailureCount uint64 `json:"authentication_failure_count"`
+	MalformedFrameCount        uint64 `json:"malformed_frame_count"`
+	// ForcedDisconnectCount connections were closed with an error frame, for any reason.
+	ForcedDisconnectCount uint64 `json:"forced_disconnect_count"`
+
+	// RequestCount counts every packed batch, also those that open or close a session.
+	RequestCount uint64 `json:"request_count"`
+	EventCount   uint64 `json:"event_count"`
+	// PauseCount and RefusalCount say how often a full queue paused a client or refused a request.
+	PauseCount   uint64 `json:"pause_count"`
+	RefusalCount uint64 `json:"refusal_count"`
+	// ReplyCounts is indexed by multibatch.Status.
+	ReplyCounts [multibatch.StatusLimit]uint64 `json:"reply_counts"`
+
+	PackCount          uint64 `json:"pack_count"`
+	PackRawBytes       uint64 `json:"pack_raw_bytes"`
+	PackEncodedBytes   uint64 `json:"pack_encoded_bytes"`
+	ResentPackCount    uint64 `json:"resent_pack_count"`
+	PrimaryChangeCount uint64 `json:"primary_change_count"`
+
+	// QueueDelay ends at the first transmission and Latency at the result. Both attribute the time
+	// of a pack's oldest request to all of its requests.
+	QueueDelay metrics.Histogram `json:"queue_delay"`
+	Latency    metrics.Histogram `json:"latency"`
+}
+
+// GetStatistics returns the statistics as of the last input.
+func (g *Gateway) GetStatistics() Statistics {
+	statistics := g.statistics
+	if g.getPrimaryOutage() == 0 {
+		statistics.HasPrimary, statistics.View = true, g.replicas[g.primaryIndex].status.View
+	}
+	statistics.ConnectionCount, statistics.WaitingClientCount = len(g.clients), g.waiting.getLength()
+	statistics.QueueBytes, statistics.InFlightBytes = g.packer.getQueueSize(), g.packer.inFlightSize
+	return statistics
+}
+
+// Add merges the statistics of another core of the same process into s.
+func (s *Statistics) Add(other *Statistics) {
+	s.HasPrimary = s.HasPrimary && other.HasPrimary
+	s.View = max(s.View, other.View)
+	s.ConnectionCount += other.ConnectionCount
+	s.WaitingClientCount += other.WaitingClientCount
+	s.QueueBytes += other.QueueBytes
+	s.InFlightBytes += other.InFlightBytes
+	s.AcceptedConnectionCount += other.AcceptedConnectionCount
+	s.RejectedConnectionCount += other.RejectedConnectionCount
+	s.AuthenticationFailureCount += other.AuthenticationFailureCount
+	s.MalformedFrameCount += other.MalformedFrameCount
+	s.ForcedDisconnectCount += other.ForcedDisconnectCount
+	s.RequestCount += other.RequestCount
+	s.EventCount += other.EventCount
+	s.PauseCount += other.PauseCount
+	s.RefusalCount += other.RefusalCount
+	for status, count := range other.ReplyCounts {
+		s.ReplyCounts[status] += count
+	}
+	s.PackCount += other.PackCount
+	s.PackRawBytes += other.PackRawBytes
+	s.PackEncodedBytes += other.PackEncodedBytes
+	s.ResentPackCount += other.ResentPackCount
+	s.PrimaryChangeCount = max(s.PrimaryChangeCount, other.PrimaryChangeCount)
+	s.QueueDelay.Add(&other.QueueDelay)
+	s.Latency.Add(&other.Latency)
+}
+
+func (s *Statistics) countDisconnect(code wire.ClientErrorCode) {
+	s.ForcedDisconnectCount++
+	switch code {
+	case wire.ClientErrorTooManyConnections:
+		s.RejectedConnectionCount++
+	case wire.ClientErrorUnauthenticated, wire.ClientErrorForbidden:
+		s.AuthenticationFailureCount++
+	case wire.ClientErrorMalformed:
+		s.MalformedFrameCount++
+	default:
+	}
+}

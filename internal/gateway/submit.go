@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+)
+
+// maxSubmissionOutage is the primary outage beyond which Submit refuses instead of queueing.
+const maxSubmissionOutage = 2 * time.Second
+
+// ErrNotAccepted is wrapped by every error of Submit. The batch was not packed, so it is not applied.
+var ErrNotAccepted = errors.New("the gateway did not accept the request")
+
+// The transient reasons for which Submit refuses a batch.
+var (
+	ErrOverloaded   = fmt.Errorf("%w: its queue is full", ErrNotAccepted)
+	ErrNoPrimary    = fmt.Errorf("%w: it has no contact with a primary", ErrNotAccepted)
+	ErrShuttingDown = fmt.Errorf("%w: it is shutting down", ErrNotAccepted)
+)
+
+// ErrAborted completes a submission whose gateway stopped. Its outcome is unknown.
+var ErrAborted = errors.New("the gateway stopped before the reply arrived")
+
+// submission is a batch that has no connection.
+type submission struct {
+	complete func(multibatch.Reply, error)
+	size     int
+}
+
+// Submit packs a keyed request or a query together with the clients' requests. Unless it returns an
+// error, complete is called exactly once, from a later call of the core, and owns the reply.
+func (g *Gateway) Submit(now time.Duration, batch multibatch.Batch, complete func(multibatch.Reply, error)) error {
+	g.now = now
+	if batch.Kind != multibatch.KindKeyedRequest && batch.Kind != multibatch.KindQuery {
+		return fmt.Errorf("%w: batch kind %d needs a client connection", ErrNotAccepted, batch.Kind)
+	}
+	if err := g.validateBatch(&batch); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotAccepted, err)
+	}
+	size := multibatch.PackHeaderSize + multibatch.BatchEntrySize + len(batch.Events)
+	switch {
+	case g.isDraining:
+		return ErrShuttingDown
+	case g.getPrimaryOutage() > maxSubmissionOutage:
+		return ErrNoPrimary
+	case g.submissionSize > 0 && g.submissionSize+size > g.options.MaxQueueSize/2:
+		g.statistics.RefusalCount++
+		return ErrOverloaded
+	}
+	g.submissionSize += size
+	g.addBatch(batch, route{submission: &submission{complete: complete, size: size}})
+	return nil
+}
+
+// AbortSubmissions completes every unanswered submission with ErrAborted.
+func (g *Gateway) AbortSubmissions() {
+	abortRoutes := func(routes []route) {
+		for _, route := range routes {
+			if route.submission != nil {
+				g.completeSubmission(route.submission, multibatch.Reply{}, ErrAborted)
+			}
+		}
+	}
+	for _, pack := range g.packer.packs.getItems() {
+		abortRoutes(pack.routes)
+	}
+	abortRoutes(g.packer.routes)
+}
+
+func (g *Gateway) completeSubmission(submission *submission, reply multibatch.Reply, err error) {
+	if complete := submission.complete; complete != nil {
+		submission.complete = nil
+		g.submissionSize -= submission.size
+		reply.Results = slices.Clone(reply.Results)
+		complete(reply, err)
+	}
+}

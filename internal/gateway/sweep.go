@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// sweepPeriod is the time in which every client is visited once. A heartbeat is sent at the first
+// visit after sweepPeriod of silence, hence within wire.ClientHeartbeatInterval.
+const sweepPeriod = wire.ClientHeartbeatInterval * 2 / 5
+
+// sweepClients visits the next clients in turn. Timeouts cost no timer and no work per request.
+func (g *Gateway) sweepClients() {
+	visitCount := min(len(g.clients), 1+int(time.Duration(len(g.clients))*g.options.MaintenanceInterval/sweepPeriod))
+	generation := g.options.Authenticator.GetGeneration()
+	for range visitCount {
+		// Visiting in descending order misses no client when a removal moves the last one.
+		if g.sweepIndex--; g.sweepIndex < 0 || g.sweepIndex >= len(g.clients) {
+			g.sweepIndex = len(g.clients) - 1
+		}
+		g.checkClient(g.clients[g.sweepIndex], generation)
+	}
+	if g.waiting.getLength() > 2*len(g.clients) {
+		g.waiting.removeIf(func(client *Client) bool { return client.state == clientClosed })
+	}
+}
+
+func (g *Gateway) checkClient(client *Client, credentialGeneration uint64) {
+	options := &g.options
+	if client.blockedTime == 0 && client.link.IsWriteBlocked() {
+		client.blockedTime = g.now
+	}
+	switch silence := g.now - client.frameTime; {
+	case client.state == clientAwaitingHello && silence >= options.HelloTimeout && client.pauseReasons == 0:
+		g.failClient(client, wire.ClientErrorTimeout, fmt.Sprintf("no hello within %s", options.HelloTimeout))
+	case client.blockedTime != 0 && g.now-client.blockedTime >= options.StallTimeout:
+		g.failClient(client, wire.ClientErrorTimeout, fmt.Sprintf("the client has not read its replies for %s", options.StallTimeout))
+	case client.partialFrameTime != 0 && g.now-client.partialFrameTime >= options.StallTimeout:
+		g.failClient(client, wire.ClientErrorTimeout, fmt.Sprintf("a frame was incomplete for %s", options.StallTimeout))
+	case client.state != clientAwaitingHello && client.credentialGeneration != credentialGeneration &&
+		!options.Authenticator.IsValid(client.principal):
+		g.failClient(client, wire.ClientErrorUnauthenticated, fmt.Sprintf("credential %q is revoked", client.principal.Name))
+	case client.pauseReasons != 0:
+		client.credentialGeneration = credentialGeneration
+		if client.blockedTime == 0 && g.now-client.writeTime >= sweepPeriod {
+			g.sendPong(client)
+		}
+	case options.SessionIdleTimeout > 0 && client.inFlightCount == 0 &&
+		g.now-max(client.frameTime, client.writeTime) >= max(options.SessionIdleTimeout, options.StallTimeout):
+		g.failClient(client, wire.ClientErrorTimeout, fmt.Sprintf("no frame for %s", silence))
+	default:
+		client.credentialGeneration = credentialGeneration
+	}
+}
