@@ -10,13 +10,11 @@ import (
 // After a restart, a disk that reaches the watermark has therefore forgotten no vote and no
 // acknowledgement.
 
-func (r *Replica) getDurableView() uint64 { return max(r.durableMetadata.View, r.log.durable.View) }
-
-func (r *Replica) isViewDurable() bool { return r.getDurableView() == r.view }
+func (r *Replica) isViewDurable() bool { return r.durableMetadata.View == r.view }
 
 func (r *Replica) storeWatermark() {
 	if r.status != wire.StatusRecovering {
-		r.host.StoreWatermark(r.getDurableView(), r.log.durable.GetPosition())
+		r.host.StoreWatermark(r.durableMetadata.View, r.log.durable.GetPosition())
 	}
 }
 
@@ -36,6 +34,9 @@ func (r *Replica) writeMetadata() {
 }
 
 func (r *Replica) writeLog() {
+	if r.durableMetadata.View < r.log.getHead().View {
+		return // An acknowledgement implies the view, and must outlast a truncation of the log.
+	}
 	prepares := r.log.beginWrite(r.Limits.WriteBytes)
 	if prepares == nil {
 		return
@@ -47,24 +48,15 @@ func (r *Replica) writeLog() {
 	})
 }
 
-// truncateLog discards the prepares after op. It returns false, and must be called again, while
-// the discarded prepares are the disk's only record of a view that the replica may have voted in.
-func (r *Replica) truncateLog(op uint64) bool {
+// truncateLog discards the prepares after op. The watermark drops before the disk does.
+func (r *Replica) truncateLog(op uint64) {
 	if op < r.commit {
 		panic(fmt.Sprintf("replica %d truncates its log to op %d, below commit %d", r.Index, op, r.commit))
-	}
-	if r.durableMetadata.View < r.log.getHead().View {
-		return false
 	}
 	r.log.truncate(op)
 	r.storeWatermark()
 	r.statistics.TruncationCount++
-	return true
 }
-
-// CanInstallCheckpoint reports whether a checkpoint may replace the log now: the log may be the
-// disk's only record of a view until the metadata has caught up with it.
-func (r *Replica) CanInstallCheckpoint() bool { return r.durableMetadata.View >= r.view }
 
 // InstallCheckpoint reports that a peer's checkpoint, which ends with head, is durable here.
 func (r *Replica) InstallCheckpoint(head wire.PrepareHeader) {

@@ -83,12 +83,13 @@ func (r *Replica) appendBufferedPrepares() {
 			// The logs diverge somewhere after the commit.
 			repair.matchOp = r.commit
 			repair.isActive = true
-		case prepare.Op > head.Op || r.truncateLog(prepare.Op-1):
+		default:
+			if prepare.Op <= head.Op {
+				r.truncateLog(prepare.Op - 1)
+			}
 			r.log.append(prepare.Prepare)
 			repair.matchOp, repair.progressTick = prepare.Op, r.tick
 			r.advanceCommit(prepare.Commit)
-		default:
-			return
 		}
 		repair.removeBuffered(prepare.Op)
 		if prepare.source == committedSource && repair.matchOp >= prepare.Op {

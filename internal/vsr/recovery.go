@@ -10,6 +10,8 @@ import (
 // forgotten votes and acknowledgements. Until then the replica neither votes nor acknowledges. The
 // rule assumes that at most a minority of the disks is in such a state at once.
 
+const slowPollFactor = 25
+
 type recoveryState struct {
 	// verifiedView is the view in which the replica was verified. It leads only later views.
 	verifiedView uint64
@@ -45,6 +47,16 @@ func (r *Replica) continueRecovery() {
 		r.becomeVerified()
 		r.broadcast(wire.PeerJoinView)
 	}
+}
+
+// hasRecoveryTarget reports whether the replies suffice. Newer ones would move the log to reach, so
+// the poll is then repeated less often, by slowPollFactor, in case that log has been replaced.
+func (r *Replica) hasRecoveryTarget() bool {
+	if r.status != wire.StatusRecovering {
+		return false
+	}
+	obstacle := r.findRecoveryObstacle()
+	return obstacle == obstacleNone || obstacle == obstacleRepair
 }
 
 func (r *Replica) becomeVerified() {

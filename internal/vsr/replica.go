@@ -56,7 +56,7 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 		metadata:        disk.Metadata,
 		durableMetadata: disk.Metadata,
 	}
-	r.view = r.getDurableView()
+	r.view = max(disk.Metadata.View, r.log.getHead().View)
 	r.metadata.View = r.view
 	r.repair = newRepairState(r.log.getHead().Op)
 	if disk.IsVerified {
@@ -73,6 +73,9 @@ func (r *Replica) GetStatus() wire.ReplicaStatus { return r.status }
 
 // GetCommit returns the highest op that is known to be committed.
 func (r *Replica) GetCommit() uint64 { return r.commit }
+
+// GetCommittedHeader returns the header of the prepare at GetCommit.
+func (r *Replica) GetCommittedHeader() *wire.PrepareHeader { return r.log.getHeader(r.commit) }
 
 // GetHead returns the header of the last prepare in the log.
 func (r *Replica) GetHead() *wire.PrepareHeader { return r.log.getHead() }
@@ -130,7 +133,9 @@ func (r *Replica) Tick() {
 	r.tick++
 	if r.tick%r.Limits.HeartbeatTicks == 0 {
 		r.broadcast(wire.PeerHeartbeat)
-		r.resendPoll()
+		if !r.hasRecoveryTarget() || r.tick%(slowPollFactor*r.Limits.HeartbeatTicks) == 0 {
+			r.resendPoll()
+		}
 	}
 	r.expireRepairRequests()
 }

@@ -23,8 +23,10 @@ const (
 	PeerRequestPrepares                     // Nonce, ops First to Last
 	PeerRequestManifest                     // Nonce
 	PeerRequestChunks                       // Nonce, checkpoint op in First, chunk indexes in Body
+	PeerRequestPacks                        // op in First, pack indexes in Body
 	PeerPrepare                             // Prepares
 	PeerPrepareOutline                      // Body: a prepare whose packs may be references
+	PeerPacks                               // Body: whole packs
 	PeerRepairResponse                      // Nonce, Prepares
 	PeerManifest                            // Nonce, Body
 	PeerChunks                              // Nonce, Body

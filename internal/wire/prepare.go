@@ -132,10 +132,15 @@ func ParsePrepare(data []byte) (*Prepare, error) {
 // Packs iterates over the packs of the prepare. The primary admits only packs with a valid header,
 // so the iteration ends at the end of the body.
 func (p *Prepare) Packs() iter.Seq2[multibatch.PackHeader, []byte] {
+	return IteratePacks(p.Bytes[PrepareHeaderSize:])
+}
+
+// IteratePacks iterates over concatenated packs, up to the first malformed or incomplete one.
+func IteratePacks(data []byte) iter.Seq2[multibatch.PackHeader, []byte] {
 	return func(yield func(multibatch.PackHeader, []byte) bool) {
-		for body := cursor(p.Bytes[PrepareHeaderSize:]); len(body) > 0; {
-			header, err := multibatch.ParsePackHeader(body)
-			if err != nil || int(header.Size) > len(body) || !yield(header, body.readBytes(int(header.Size))) {
+		for input := cursor(data); len(input) > 0; {
+			header, err := multibatch.ParsePackHeader(input)
+			if err != nil || header.Size > len(input) || !yield(header, input.readBytes(header.Size)) {
 				return
 			}
 		}
