@@ -1,0 +1,130 @@
+package inventory
+
+import (
+	"math/bits"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func (m *Machine) holdBestAvailable(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
+	h := m.shows.entries.get(s.Show)
+	switch {
+	case s.IsPool:
+		return reservation.StatusWrongSectionKind
+	case event.Seat > reservation.MaxLineIndex:
+		return reservation.StatusInvalidValue
+	case event.TimeoutSeconds > h.HoldLimitSeconds:
+		return reservation.StatusInvalidTimeout
+	}
+	line := uint16(event.Seat + 1)
+	if firstTicket, count := m.findOrderLine(&event.ReservationID, line); count == event.Quantity {
+		m.describeTicket(result, firstTicket, count)
+		return reservation.StatusRepeated
+	} else if count != 0 {
+		return reservation.StatusReservationConflict
+	}
+	if status := h.getSaleStatus(); status != reservation.StatusOK {
+		return status
+	}
+	if status := m.checkFreeCount(s, event.Quantity); status != reservation.StatusOK {
+		return status
+	}
+	if s.FailedQuantity != 0 && event.Quantity >= uint16(s.FailedQuantity) {
+		return reservation.StatusNoAdjacentSeats
+	}
+	s = m.sections.entries.mutate(m.lastSection)
+	firstSeat, isFound := m.findAdjacentSeats(s, uint(event.Quantity))
+	if !isFound {
+		s.FailedQuantity = uint8(event.Quantity)
+		return reservation.StatusNoAdjacentSeats
+	}
+	return m.createHolds(event, result, s, firstSeat, line)
+}
+
+// findOrderLine returns the ticket with the lowest seat, and the number of held or sold tickets,
+// that an order line of reservation id has in section m.lastSection. If the seats are not
+// consecutive, because some were freed, the number exceeds every valid quantity.
+func (m *Machine) findOrderLine(id *reservation.ID, line uint16) (firstTicket uint32, count uint16) {
+	var lastSeat uint32
+	for index := m.getFirstTicket(m.findReservation(id)); index != 0; index = m.getNextTicket(index) {
+		if t := m.tickets.get(index); t.Section == m.lastSection && t.Line == line && t.Expiry > m.now {
+			if count == 0 || t.Seat < m.tickets.get(firstTicket).Seat {
+				firstTicket = index
+			}
+			lastSeat = max(lastSeat, t.Seat)
+			count++
+		}
+	}
+	if count != 0 && lastSeat-m.tickets.get(firstTicket).Seat >= uint32(count) {
+		return 0, reservation.MaxQuantity + 1
+	}
+	return firstTicket, count
+}
+
+// seatBitmap reads the slot groups of one section. A run is a maximal range of adjacent free seats.
+type seatBitmap struct {
+	groups        []slotGroup
+	lastGroupMask uint64 // The seats of the last group that are within the capacity.
+}
+
+func (b *seatBitmap) getFree(group int) uint64 {
+	switch {
+	case uint(group) >= uint(len(b.groups)):
+		return 0
+	case group == len(b.groups)-1:
+		return ^b.groups[group].Taken & b.lastGroupMask
+	default:
+		return ^b.groups[group].Taken
+	}
+}
+
+// getContinuations returns the seats of a group that belong to a run and do not start it.
+func (b *seatBitmap) getContinuations(group int) uint64 {
+	free := b.getFree(group)
+	if free == 0 {
+		return 0
+	}
+	return free & (free<<1 | b.getFree(group-1)>>63) &^ b.groups[group].GapBefore
+}
+
+// findAdjacentSeats returns the start of the first run that quantity seats fill exactly or leave
+// at least two seats of, or else of the first run that is one seat longer. It tests the 64 seats
+// of a group at once. The section s is mutable and refreshed.
+func (m *Machine) findAdjacentSeats(s *section, quantity uint) (firstSeat uint32, isFound bool) {
+	bitmap := seatBitmap{
+		groups:        m.slotGroups.getRange(s.FirstSlot/groupSize, roundUp(s.Capacity, groupSize)/groupSize),
+		lastGroupMask: ^uint64(0) >> (-s.Capacity % groupSize),
+	}
+	for int(s.FirstFreeGroup) < len(bitmap.groups) && bitmap.getFree(int(s.FirstFreeGroup)) == 0 {
+		s.FirstFreeGroup++
+	}
+	for group := int(s.FirstFreeGroup); group < len(bitmap.groups); group++ {
+		if bitmap.groups[group].Taken == ^uint64(0) {
+			continue
+		}
+		// After the loop, bit i of low says whether seat i+quantity continues a run.
+		low, high := bitmap.getContinuations(group), bitmap.getContinuations(group+1)
+		starts := bitmap.getFree(group) &^ low
+		for distance := uint(1); starts != 0; distance++ {
+			low, high = low>>1|high<<63, high>>1
+			if distance == quantity {
+				break
+			}
+			starts &= low
+		}
+		if starts == 0 {
+			continue
+		}
+		if quantity == groupSize {
+			high = bitmap.getContinuations(group + 2)
+		}
+		leavesSingle := low &^ (low>>1 | high<<63)
+		if preferred := starts &^ leavesSingle; preferred != 0 {
+			return uint32(group*groupSize + bits.TrailingZeros64(preferred)), true
+		}
+		if !isFound {
+			firstSeat, isFound = uint32(group*groupSize+bits.TrailingZeros64(starts)), true
+		}
+	}
+	return firstSeat, isFound
+}

@@ -1,0 +1,57 @@
+package inventory
+
+import "github.com/palomar-seats/packlog/reservation"
+
+// Change is one committed change. The changes of a prepare, and their order, are the same on
+// every replica. The expiry of a hold precedes the next change of its seat.
+type Change struct {
+	// Event is the event itself for an administrative change. For a sales operation it describes
+	// one seat: Operation (0 for an expiry), Show, Section, Seat, Quantity 1, and the seat's
+	// ReservationID, CustomerID and UserData. In a transfer CustomerID and TargetReservationID
+	// are the recipient's.
+	Event reservation.Event
+	// State is the seat's new state, SeatExpired for an expiry, and 0 for an administrative change.
+	State reservation.SeatState
+	// ExpiresAt is in Unix seconds. It is set if State is SeatHeld or SeatExpired.
+	ExpiresAt uint32
+}
+
+// SetChangeRecording starts or stops the recording of changes. It does not affect the state.
+// Recording is off by default, because it copies a Change for each changed seat; a replica turns
+// it on to serve a change feed. See journal/020-inventory-layout.md for the cost.
+func (m *Machine) SetChangeRecording(isRecording bool) { m.isRecording = isRecording }
+
+// GetChanges returns the changes recorded since the start of the latest BeginPrepare. The next
+// BeginPrepare overwrites them.
+func (m *Machine) GetChanges() []Change { return m.changes }
+
+func (m *Machine) recordChange(operation reservation.Operation, ticketIndex uint32, state reservation.SeatState) {
+	if m.isRecording {
+		m.appendChange(operation, ticketIndex, state)
+	}
+}
+
+func (m *Machine) appendChange(operation reservation.Operation, ticketIndex uint32, state reservation.SeatState) {
+	t := m.tickets.get(ticketIndex)
+	key := m.sections.entries.get(t.Section).Key
+	owner := m.reservations.entries.get(t.Reservation)
+	m.changes = append(m.changes, Change{})
+	change := &m.changes[len(m.changes)-1]
+	change.State = state
+	if state == reservation.SeatHeld || state == reservation.SeatExpired {
+		change.ExpiresAt = t.Expiry
+	}
+	event := &change.Event
+	event.Operation, event.Quantity = operation, 1
+	event.Show, event.Section, event.Seat = uint32(key>>32), uint32(key), t.Seat
+	event.ReservationID, event.CustomerID, event.UserData = owner.ID, owner.CustomerID, t.UserData
+}
+
+// recordTransfer is called after the ticket has moved.
+func (m *Machine) recordTransfer(ticketIndex uint32, sourceID *reservation.ID) {
+	if m.isRecording {
+		m.appendChange(reservation.OperationTransfer, ticketIndex, reservation.SeatSold)
+		event := &m.changes[len(m.changes)-1].Event
+		event.ReservationID, event.TargetReservationID = *sourceID, event.ReservationID
+	}
+}

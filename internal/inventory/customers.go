@@ -1,0 +1,68 @@
+package inventory
+
+import "github.com/palomar-seats/packlog/reservation"
+
+// Customers are tracked only for shows with a limit, so a customer's list of tickets is never
+// longer than reservation.MaxCustomerLimit.
+
+func (m *Machine) hashCustomer(showIndex uint32, id *reservation.ID) uint32 {
+	return hashWords(m.hashSeed, uint64(hashID(m.hashSeed, id)), uint64(showIndex))
+}
+
+// findCustomer returns the index of a customer's entry for a show, or 0.
+func (m *Machine) findCustomer(showIndex uint32, id *reservation.ID) uint32 {
+	index := m.customers.findFirst(m.hashCustomer(showIndex, id))
+	for ; index != 0; index = m.customers.findNext(index) {
+		if entry := m.customers.entries.get(index); entry.Show == showIndex && entry.ID == *id {
+			break
+		}
+	}
+	return index
+}
+
+// fitsCustomerLimit reports whether the customer may take quantity more seats of a show with a limit.
+func (m *Machine) fitsCustomerLimit(showIndex uint32, id *reservation.ID, quantity uint32) bool {
+	limit := m.shows.entries.get(showIndex).CustomerLimit
+	entry := m.customers.entries.get(m.findCustomer(showIndex, id))
+	if entry.TicketCount+quantity > limit && m.isSweepDue() {
+		for index := entry.FirstTicket; index != 0; {
+			next := m.customerLinks.get(index).Links.Next
+			m.expireIfDue(index)
+			index = next
+		}
+	}
+	return entry.TicketCount+quantity <= limit // A removed entry is zero.
+}
+
+func (m *Machine) linkToCustomer(index uint32, t *ticket, showIndex uint32, id *reservation.ID) {
+	customerIndex := m.findCustomer(showIndex, id)
+	if customerIndex == 0 {
+		customerIndex, _ = m.customers.insert(m.hashCustomer(showIndex, id))
+	}
+	entry := m.customers.entries.mutate(customerIndex)
+	*m.customerLinks.mutate(index) = customerLink{Customer: customerIndex, Links: listLinks{Next: entry.FirstTicket}}
+	if entry.FirstTicket != 0 {
+		m.customerLinks.mutate(entry.FirstTicket).Links.Previous = index
+	}
+	*entry = customerEntry{ID: *id, Show: showIndex, FirstTicket: index, TicketCount: entry.TicketCount + 1}
+	t.IsCounted = true
+}
+
+func (m *Machine) unlinkFromCustomer(index uint32, t *ticket) {
+	link := *m.customerLinks.get(index)
+	*m.customerLinks.mutate(index) = customerLink{}
+	t.IsCounted = false
+	entry := m.customers.entries.mutate(link.Customer)
+	entry.TicketCount--
+	if link.Links.Previous == 0 {
+		entry.FirstTicket = link.Links.Next
+	} else {
+		m.customerLinks.mutate(link.Links.Previous).Links.Next = link.Links.Next
+	}
+	if link.Links.Next != 0 {
+		m.customerLinks.mutate(link.Links.Next).Links.Previous = link.Links.Previous
+	}
+	if entry.TicketCount == 0 {
+		m.customers.remove(link.Customer)
+	}
+}

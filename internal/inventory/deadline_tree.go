@@ -1,0 +1,77 @@
+package inventory
+
+const deadlineFanOut = 16
+
+// deadlineTree is a tree of minimums over the ticket table. A leaf covers deadlineFanOut
+// tickets and holds a lower bound of their deadlines in Unix seconds, or 0 for none. A release,
+// a confirmation or an extension leaves the bound stale and so costs nothing here; the sweep
+// corrects a stale bound when it becomes due.
+type deadlineTree struct {
+	nodes        table[uint32]
+	levelOffsets []uint32 // Level 0 has the leaves, and the last level has only the root.
+	root         uint32
+}
+
+func newDeadlineTree(factory *tableFactory, leafCount int) deadlineTree {
+	levelOffsets, offset := []uint32{0}, 0
+	for count := leafCount; count > 1; {
+		count = roundUp(count, deadlineFanOut)
+		offset += count
+		levelOffsets = append(levelOffsets, uint32(offset))
+		count /= deadlineFanOut
+	}
+	return deadlineTree{nodes: newTable[uint32](factory, offset+1), levelOffsets: levelOffsets, root: uint32(offset)}
+}
+
+// isAtOrBefore reports whether there is a deadline and it is not after second.
+func isAtOrBefore(deadline, second uint32) bool { return deadline-1 < second }
+
+// getEarlier returns the earlier of two deadlines, where 0 is none.
+func getEarlier(first, second uint32) uint32 { return min(first-1, second-1) + 1 }
+
+func (t *deadlineTree) getEarliest() uint32 { return t.nodes.elements[t.root] }
+
+// covers reports whether the tree already wakes the sweep for this ticket by deadline.
+func (t *deadlineTree) covers(ticketIndex, deadline uint32) bool {
+	return isAtOrBefore(t.nodes.elements[ticketIndex/deadlineFanOut], deadline)
+}
+
+func (t *deadlineTree) addDeadline(ticketIndex, deadline uint32) {
+	index := ticketIndex
+	for _, offset := range t.levelOffsets {
+		index /= deadlineFanOut
+		if isAtOrBefore(*t.nodes.get(offset + index), deadline) {
+			return
+		}
+		*t.nodes.mutate(offset + index) = deadline
+	}
+}
+
+// findDueLeaf returns the first leaf whose bound is not after second. The root must be due.
+func (t *deadlineTree) findDueLeaf(second uint32) uint32 {
+	var index uint32
+	for level := len(t.levelOffsets) - 2; level >= 0; level-- {
+		index *= deadlineFanOut
+		for !isAtOrBefore(*t.nodes.get(t.levelOffsets[level] + index), second) {
+			index++
+		}
+	}
+	return index
+}
+
+// setLeaf replaces a leaf's bound and recomputes its ancestors.
+func (t *deadlineTree) setLeaf(index, deadline uint32) {
+	for _, offset := range t.levelOffsets {
+		if *t.nodes.get(offset + index) == deadline {
+			return
+		}
+		*t.nodes.mutate(offset + index) = deadline
+		if offset == t.root {
+			return
+		}
+		index /= deadlineFanOut
+		for _, sibling := range t.nodes.getRange(offset+index*deadlineFanOut, deadlineFanOut) {
+			deadline = getEarlier(deadline, sibling)
+		}
+	}
+}

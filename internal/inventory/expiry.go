@@ -1,0 +1,173 @@
+package inventory
+
+import (
+	"math/bits"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// sweepSharePerHold makes the sweep faster than any sustained rate of holds: a ticket is
+// visited once to expire and once to be forgotten.
+const sweepSharePerHold = 3
+
+// isSweepDue reports whether a ticket may be past its deadline. If not, all counters are exact.
+func (m *Machine) isSweepDue() bool { return isAtOrBefore(m.deadlines.getEarliest(), m.now) }
+
+// getDeadline returns the time of the ticket's next transition, or 0 if it has none.
+func (m *Machine) getDeadline(t *ticket) uint32 {
+	switch t.State {
+	case reservation.SeatHeld:
+		return t.Expiry
+	case reservation.SeatExpired:
+		return t.Expiry + uint32(m.limits.ExpiredRetentionSeconds)
+	default:
+		return 0
+	}
+}
+
+// isRemembered reports whether the ticket is held, sold, or expired within the retention time.
+func (m *Machine) isRemembered(t *ticket) bool {
+	return uint64(t.Expiry)+uint64(m.limits.ExpiredRetentionSeconds) > uint64(m.now)
+}
+
+// sweepExpired visits due tickets in index order until its budget is used.
+func (m *Machine) sweepExpired() {
+	budget := m.limits.SweepBudget
+	if newHoldCount := m.header.get(0).NewHoldCount; newHoldCount != 0 {
+		budget += sweepSharePerHold * int(newHoldCount)
+		m.header.mutate(0).NewHoldCount = 0
+	}
+	for budget > 0 && m.isSweepDue() {
+		leaf := m.deadlines.findDueLeaf(m.now)
+		firstIndex := leaf * deadlineFanOut
+		m.prefetchDueTickets(firstIndex)
+		var earliest uint32
+		for index := firstIndex; index < firstIndex+deadlineFanOut; index++ {
+			if m.expireIfDue(index) {
+				budget--
+			}
+			earliest = getEarlier(earliest, m.getDeadline(m.tickets.get(index)))
+		}
+		m.deadlines.setLeaf(leaf, earliest)
+		budget--
+	}
+}
+
+// expireIfDue makes the ticket's due transitions, from held to expired to deleted, and reports
+// whether there was one. It changes no result of any event.
+func (m *Machine) expireIfDue(index uint32) bool {
+	if !isAtOrBefore(m.getDeadline(m.tickets.get(index)), m.now) {
+		return false
+	}
+	t := m.tickets.mutate(index)
+	if t.State == reservation.SeatHeld {
+		m.recordChange(0, index, reservation.SeatExpired)
+		m.returnInventory(index, t)
+		if m.isRemembered(t) && int(m.header.get(0).ExpiredCount) < m.limits.MaxExpiredTicketCount {
+			t.State = reservation.SeatExpired
+			m.header.mutate(0).ExpiredCount++
+			m.reservations.entries.mutate(t.Reservation).ExpiredCount++
+			return true
+		}
+	}
+	m.deleteTicket(index, t)
+	return true
+}
+
+// expireSlots expires the holds that free seats still refer to.
+func (m *Machine) expireSlots(firstSlot, count uint32) {
+	if !m.isSweepDue() {
+		return
+	}
+	for _, seatSlot := range m.slots.getRange(firstSlot, count) {
+		if seatSlot.Ticket != 0 && seatSlot.Expiry <= m.now {
+			m.expireIfDue(seatSlot.Ticket)
+		}
+	}
+}
+
+// findRefreshedReservation is findReservation after the due transitions of the reservation's
+// tickets, which may delete it.
+func (m *Machine) findRefreshedReservation(id *reservation.ID) uint32 {
+	reservationIndex := m.findReservation(id)
+	if !m.isSweepDue() {
+		return reservationIndex
+	}
+	for index := m.getFirstTicket(reservationIndex); index != 0; {
+		next := m.getNextTicket(index)
+		m.expireIfDue(index)
+		index = next
+	}
+	return m.findReservation(id)
+}
+
+// refreshSection makes the section's held count and taken bits exact without visiting a ticket.
+// It does work only while the sweep lags, and then at most once per section and second.
+func (m *Machine) refreshSection(sectionIndex uint32) {
+	if s := m.sections.entries.get(sectionIndex); s.HeldCount == 0 || s.RefreshedAt == m.now || !m.isSweepDue() {
+		return
+	}
+	s := m.sections.entries.mutate(sectionIndex)
+	if s.IsPool {
+		m.refreshPool(sectionIndex, s)
+	} else {
+		m.refreshSeats(s)
+	}
+	s.RefreshedAt = m.now
+}
+
+func (m *Machine) refreshSeats(s *section) {
+	for seat := uint32(0); seat < s.Capacity; seat += groupSize {
+		groupIndex := (s.FirstSlot + seat) / groupSize
+		if m.slotGroups.get(groupIndex).Taken == 0 {
+			continue
+		}
+		var expiredBits uint64
+		for offset, seatSlot := range m.slots.getRange(s.FirstSlot+seat, groupSize) {
+			isExpired := (uint64(seatSlot.Expiry) - uint64(m.now) - 1) >> 63
+			expiredBits |= isExpired << (offset % groupSize)
+		}
+		if expiredBits &= m.slotGroups.get(groupIndex).Taken; expiredBits != 0 {
+			m.slotGroups.mutate(groupIndex).Taken &^= expiredBits
+			s.HeldCount -= uint32(bits.OnesCount64(expiredBits))
+			s.resetSearchHints(seat)
+		}
+	}
+}
+
+// refreshPool probes one counter for each second by which the sweep lags.
+func (m *Machine) refreshPool(sectionIndex uint32, s *section) {
+	for second := max(s.RefreshedAt+1, m.deadlines.getEarliest()); second <= m.now && s.HeldCount > 0; second++ {
+		if index := m.findPoolExpiry(makeKey(sectionIndex, second)); index != 0 {
+			s.HeldCount -= uint32(m.poolExpiries.entries.get(index).TicketCount)
+			m.poolExpiries.remove(index)
+		}
+	}
+}
+
+func (m *Machine) findPoolExpiry(key uint64) uint32 {
+	index := m.poolExpiries.findFirst(m.hashKey(key))
+	for index != 0 && m.poolExpiries.entries.get(index).Key != key {
+		index = m.poolExpiries.findNext(index)
+	}
+	return index
+}
+
+func (m *Machine) addPoolExpiry(sectionIndex, second uint32) {
+	key := makeKey(sectionIndex, second)
+	index := m.findPoolExpiry(key)
+	if index == 0 {
+		index, _ = m.poolExpiries.insert(m.hashKey(key))
+	}
+	entry := m.poolExpiries.entries.mutate(index)
+	entry.Key = key
+	entry.TicketCount++
+}
+
+func (m *Machine) removePoolExpiry(sectionIndex, second uint32) {
+	index := m.findPoolExpiry(makeKey(sectionIndex, second))
+	entry := m.poolExpiries.entries.mutate(index)
+	if entry.TicketCount--; entry.TicketCount == 0 {
+		m.poolExpiries.remove(index)
+	}
+}

@@ -1,0 +1,153 @@
+package inventory
+
+import "github.com/palomar-seats/packlog/reservation"
+
+func (m *Machine) computeExpiry(event *reservation.Event, holdLimitSeconds uint32) uint32 {
+	if event.TimeoutSeconds == 0 {
+		return m.nowCeiling + min(reservation.DefaultTimeoutSeconds, holdLimitSeconds)
+	}
+	return m.nowCeiling + event.TimeoutSeconds
+}
+
+// getSaleStatus returns StatusOK if the show accepts new holds.
+func (h *show) getSaleStatus() reservation.Status {
+	switch reservation.SaleState(h.SaleState) {
+	case reservation.SaleOpen:
+		return reservation.StatusOK
+	case reservation.SalePaused:
+		return reservation.StatusSalePaused
+	default:
+		return reservation.StatusSaleClosed
+	}
+}
+
+// checkFreeCount returns StatusOK if section m.lastSection has quantity free seats.
+func (m *Machine) checkFreeCount(s *section, quantity uint16) reservation.Status {
+	m.refreshSection(m.lastSection)
+	switch {
+	case s.getFreeCount() >= uint32(quantity):
+		return reservation.StatusOK
+	case s.getFreeCount()+s.HeldCount >= uint32(quantity):
+		return reservation.StatusTemporarilyHeld
+	default:
+		return reservation.StatusSoldOut
+	}
+}
+
+// checkSeatsFree returns StatusOK, or the rejection for the first of the event's seats that is taken.
+func (m *Machine) checkSeatsFree(event *reservation.Event, s *section) reservation.Status {
+	for _, seatSlot := range m.slots.getRange(s.FirstSlot+event.Seat, uint32(event.Quantity)) {
+		if seatSlot.Expiry > m.now {
+			return getTakenStatus(seatSlot)
+		}
+	}
+	return reservation.StatusOK
+}
+
+func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
+	h := m.shows.entries.get(s.Show)
+	if event.TimeoutSeconds > h.HoldLimitSeconds {
+		return reservation.StatusInvalidTimeout
+	}
+	var status reservation.Status
+	if s.IsPool {
+		status = m.checkFreeCount(s, event.Quantity)
+	} else {
+		status = m.checkSeatsFree(event, s)
+	}
+	// A retry is recognized before any other rejection. Free seats cannot be the reservation's.
+	if (s.IsPool || status != reservation.StatusOK) && m.findReservation(&event.ReservationID) != 0 {
+		if selected, foundCount := m.selectTickets(event, s, &event.ReservationID); foundCount == len(selected) {
+			m.describeTicket(result, selected[0], event.Quantity)
+			return reservation.StatusRepeated
+		} else if foundCount != 0 {
+			return reservation.StatusReservationConflict
+		}
+	}
+	if saleStatus := h.getSaleStatus(); saleStatus != reservation.StatusOK {
+		return saleStatus
+	}
+	if status != reservation.StatusOK {
+		return status
+	}
+	return m.createHolds(event, result, s, event.Seat, 0)
+}
+
+// createHolds holds free seats from firstSeat, if the reservation and the customer may take them.
+func (m *Machine) createHolds(event *reservation.Event, result *reservation.Result, s *section, firstSeat uint32, line uint16) reservation.Status {
+	sectionIndex, quantity, h := m.lastSection, uint32(event.Quantity), m.shows.entries.get(s.Show)
+	if !s.IsPool {
+		m.expireSlots(s.FirstSlot+firstSeat, quantity)
+	}
+	reservationIndex, status := m.checkReservation(event, &event.ReservationID, firstSeat)
+	if status != reservation.StatusOK {
+		return status
+	}
+	if h.CustomerLimit != 0 && !m.fitsCustomerLimit(s.Show, &event.CustomerID, quantity) {
+		return reservation.StatusCustomerLimitExceeded
+	}
+	if header := m.header.get(0); int(header.TicketCount-header.ExpiredCount+quantity) > m.limits.MaxTicketCount {
+		return reservation.StatusStateFull
+	}
+	if reservationIndex == 0 {
+		reservationIndex = m.createReservation(&event.ReservationID, &event.CustomerID)
+	}
+	expiry := m.computeExpiry(event, h.HoldLimitSeconds)
+	m.sections.entries.mutate(sectionIndex).HeldCount += quantity
+	for seat := firstSeat; seat < firstSeat+quantity; seat++ {
+		index, t := m.allocateTicket()
+		t.Section, t.Seat, t.Expiry, t.HeldAt = sectionIndex, seat, expiry, m.nowCeiling
+		t.State, t.Line, t.UserData = reservation.SeatHeld, line, event.UserData
+		m.linkToReservation(index, t, reservationIndex)
+		if !m.deadlines.covers(index, expiry) {
+			m.deadlines.addDeadline(index, expiry)
+		}
+		if s.IsPool {
+			m.addPoolExpiry(sectionIndex, expiry)
+		} else {
+			m.occupySlot(s.FirstSlot+seat, slot{Ticket: index, Expiry: expiry})
+		}
+		if h.CustomerLimit != 0 {
+			m.linkToCustomer(index, t, s.Show, &event.CustomerID)
+		}
+		m.recordChange(event.Operation, index, reservation.SeatHeld)
+	}
+	m.deleteReplacedTickets(reservationIndex, firstSeat, event.Quantity)
+	result.State, result.Quantity, result.Seat, result.ExpiresAt = reservation.SeatHeld, event.Quantity, firstSeat, expiry
+	return reservation.StatusOK
+}
+
+// checkReservation returns StatusOK if reservation id can take event.Quantity seats from firstSeat
+// for event.CustomerID. The index is 0 if the reservation does not exist yet.
+func (m *Machine) checkReservation(event *reservation.Event, id *reservation.ID, firstSeat uint32) (uint32, reservation.Status) {
+	reservationIndex := m.findRefreshedReservation(id)
+	if reservationIndex == 0 {
+		return 0, reservation.StatusOK
+	}
+	entry := m.reservations.entries.get(reservationIndex)
+	if entry.CustomerID != event.CustomerID {
+		return 0, reservation.StatusCustomerMismatch
+	}
+	ticketCount := entry.TicketCount + event.Quantity
+	for index := entry.FirstTicket; index != 0 && ticketCount > reservation.MaxReservationSeatCount; index = m.getNextTicket(index) {
+		if m.tickets.get(index).isInRange(m.lastSection, firstSeat, uint32(event.Quantity)) {
+			ticketCount-- // An expired ticket that the new one replaces.
+		}
+	}
+	if ticketCount > reservation.MaxReservationSeatCount {
+		return 0, reservation.StatusReservationFull
+	}
+	return reservationIndex, reservation.StatusOK
+}
+
+// deleteReplacedTickets deletes the reservation's expired tickets for seats that it has taken again.
+func (m *Machine) deleteReplacedTickets(reservationIndex, firstSeat uint32, quantity uint16) {
+	entry := m.reservations.entries.get(reservationIndex)
+	for index := entry.FirstTicket; index != 0 && entry.ExpiredCount != 0; {
+		t, next := m.tickets.get(index), m.getNextTicket(index)
+		if t.State == reservation.SeatExpired && t.isInRange(m.lastSection, firstSeat, uint32(quantity)) {
+			m.deleteTicket(index, m.tickets.mutate(index))
+		}
+		index = next
+	}
+}

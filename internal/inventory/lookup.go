@@ -1,0 +1,108 @@
+package inventory
+
+import "github.com/palomar-seats/packlog/reservation"
+
+func (m *Machine) executeLookup(event *reservation.Event, result *reservation.Result) reservation.Status {
+	switch event.Operation {
+	case reservation.OperationLookup:
+		return m.lookUpSeat(event, result)
+	case reservation.OperationLookupReservation:
+		return m.lookUpReservation(event, result)
+	case reservation.OperationLookupAvailability:
+		return m.lookUpAvailability(event, result)
+	case reservation.OperationLookupShow:
+		return m.lookUpShow(event, result)
+	case reservation.OperationScanSeats:
+		return m.scanSeats(event, result)
+	case reservation.OperationLookupSectionLabel, reservation.OperationLookupSeatLabel:
+		return m.lookUpLabel(event, result)
+	default:
+		return m.resolveLabel(event, result)
+	}
+}
+
+func (m *Machine) lookUpSeat(event *reservation.Event, result *reservation.Result) reservation.Status {
+	field := reservation.SeatField(event.Value)
+	if field > reservation.SeatFieldUserDataHigh {
+		return reservation.StatusInvalidValue
+	}
+	s, status := m.findSeats(event, 1)
+	if s == nil {
+		return status
+	}
+	seatSlot := *m.slots.get(s.FirstSlot + event.Seat)
+	if seatSlot.Ticket == 0 || seatSlot.Expiry <= m.now {
+		result.State, result.Quantity, result.Seat = m.getSlotState(seatSlot), 1, event.Seat
+		return reservation.StatusOK
+	}
+	m.describeTicket(result, seatSlot.Ticket, 1)
+	switch t := m.tickets.get(seatSlot.Ticket); field {
+	case reservation.SeatFieldReservationID:
+		result.ReservationID = m.reservations.entries.get(t.Reservation).ID
+	case reservation.SeatFieldCustomerID:
+		result.ReservationID = m.reservations.entries.get(t.Reservation).CustomerID
+	case reservation.SeatFieldUserDataLow:
+		copy(result.GetPayload()[:], t.UserData[:])
+	case reservation.SeatFieldUserDataHigh:
+		copy(result.GetPayload()[:], t.UserData[reservation.PayloadSize:])
+	}
+	return reservation.StatusOK
+}
+
+func (m *Machine) lookUpReservation(event *reservation.Event, result *reservation.Result) reservation.Status {
+	if event.ReservationID.IsZero() {
+		return reservation.StatusInvalidReservationID
+	}
+	entry := m.reservations.entries.get(m.findRefreshedReservation(&event.ReservationID))
+	if event.Value >= uint32(entry.TicketCount) {
+		return reservation.StatusReservationNotFound
+	}
+	index := entry.FirstTicket
+	for range uint32(entry.TicketCount) - 1 - event.Value {
+		index = m.getNextTicket(index)
+	}
+	t := m.tickets.get(index)
+	key := m.sections.entries.get(t.Section).Key
+	*result = reservation.ReservedSeat{
+		Show: uint32(key >> 32), Section: uint32(key), Seat: t.Seat, State: t.State, ExpiresAt: t.getHoldExpiry(),
+	}.EncodeResult(int(entry.TicketCount))
+	return reservation.StatusOK
+}
+
+func (m *Machine) lookUpAvailability(event *reservation.Event, result *reservation.Result) reservation.Status {
+	s, status := m.findSection(event)
+	if s == nil {
+		return status
+	}
+	m.refreshSection(m.lastSection)
+	*result = reservation.Availability{
+		Capacity: s.Capacity, Free: s.getFreeCount(), Held: s.HeldCount, Sold: s.SoldCount,
+		Blocked: s.BlockedCount, IsPool: s.IsPool,
+	}.EncodeResult()
+	return reservation.StatusOK
+}
+
+func (m *Machine) lookUpShow(event *reservation.Event, result *reservation.Result) reservation.Status {
+	index := m.findShow(event.Show)
+	if index == 0 {
+		return reservation.StatusShowNotFound
+	}
+	h := m.shows.entries.get(index)
+	*result = reservation.Show{
+		SaleState: reservation.SaleState(h.SaleState), CustomerLimit: h.CustomerLimit,
+		HoldLimitSeconds: h.HoldLimitSeconds, SectionCount: h.SectionCount, SectionIDEnd: h.SectionIDEnd,
+	}.EncodeResult()
+	return reservation.StatusOK
+}
+
+func (m *Machine) scanSeats(event *reservation.Event, result *reservation.Result) reservation.Status {
+	s, status := m.findSeats(event, event.Quantity)
+	if s == nil {
+		return status
+	}
+	for offset, seatSlot := range m.slots.getRange(s.FirstSlot+event.Seat, uint32(event.Quantity)) {
+		result.SetScannedState(offset, m.getSlotState(seatSlot))
+	}
+	result.State, result.Quantity, result.Seat = result.GetScannedState(0), event.Quantity, event.Seat
+	return reservation.StatusOK
+}

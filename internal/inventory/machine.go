@@ -1,0 +1,181 @@
+// Package inventory is the deterministic reservation state machine. All of its state is in
+// flat arrays of a statestore.Store (state.go), and its only clock is the prepare's timestamp.
+//
+// An expired hold is free at once, although the sweep that frees its ticket may lag: every rule
+// that could observe the lag either compares the expiry time itself or first catches up on the
+// one section, reservation or customer that it needs (expiry.go).
+//
+// docs/reservations.md states the rules; internal/model implements them a second time.
+package inventory
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// maxSecond keeps every expiry time and retention deadline below expiryBlocked.
+const maxSecond = 1<<32 - 1<<26
+
+// Machine executes events. It implements executor.StateMachine. One goroutine uses it.
+type Machine struct {
+	state
+	limits Limits
+	undo   undoLog
+
+	now        uint32 // The prepare's timestamp in Unix seconds, rounded down.
+	nowCeiling uint32 // The same, rounded up.
+	hashSeed   uint64
+
+	// The latest lookups. Each use compares the entry's key, so neither needs invalidation.
+	lastSection     uint32
+	lastReservation uint32
+
+	selected    [reservation.MaxQuantity]uint32 // The tickets that the current event addresses.
+	prefetcher  prefetcher
+	changes     []Change
+	isRecording bool
+}
+
+// New adds the inventory's arrays to store and returns an empty inventory.
+func New(store *statestore.Store, limits Limits) *Machine {
+	m := &Machine{limits: limits.ApplyDefaults()}
+	m.state = newState(store, &m.undo, m.limits)
+	return m
+}
+
+// Reload discards derived state after the store was reset or loaded.
+func (m *Machine) Reload() {
+	m.hashSeed = m.header.get(0).HashSeed
+	m.changes = m.changes[:0]
+}
+
+// BeginPrepare advances the time to timestamp, in Unix nanoseconds, which must not decrease.
+// It frees a bounded number of expired holds.
+func (m *Machine) BeginPrepare(_ uint64, timestamp int64) {
+	timestamp = min(max(timestamp, 0), maxSecond*int64(time.Second))
+	m.now = uint32(timestamp / int64(time.Second))
+	m.nowCeiling = uint32((timestamp + int64(time.Second) - 1) / int64(time.Second))
+	if m.header.get(0).HashSeed == 0 {
+		m.header.mutate(0).HashSeed = uint64(timestamp+1)*0x9e3779b97f4a7c15 | 1
+	}
+	m.Reload()
+	m.sweepExpired()
+	m.tickets.prefaultAfter(m.header.get(0).TicketEnd)
+	m.reservations.prefault()
+	m.labels.prefault()
+}
+
+// GetNextDeadline returns the time, in Unix nanoseconds, from which BeginPrepare may have
+// expired holds to free, or 0 if there is none. It is in the past while the sweep lags.
+func (m *Machine) GetNextDeadline() int64 {
+	return int64(m.deadlines.getEarliest()) * int64(time.Second)
+}
+
+// Execute applies the events of one request and overwrites one result for each. isPrivileged
+// says whether the sender has the administrator role.
+func (m *Machine) Execute(eventBytes, resultBytes []byte, isPrivileged bool) {
+	events := reservation.ViewEvents(eventBytes)
+	results := reservation.ViewResults(resultBytes)[:len(events)]
+	for index := 0; index < len(events); {
+		if events[index].Flags&reservation.FlagLinked == 0 {
+			m.executeEvent(&events[index], &results[index], isPrivileged)
+			index++
+		} else {
+			index += m.executeChain(events[index:], results[index:], isPrivileged)
+		}
+	}
+	header := m.header.mutate(0)
+	for index := range results {
+		results[index].Sequence = uint32(header.EventCount)
+	}
+	header.EventCount += uint64(len(events))
+}
+
+// executeChain executes the linked chain at the start of events and returns its length.
+func (m *Machine) executeChain(events []reservation.Event, results []reservation.Result, isPrivileged bool) int {
+	length := 1
+	for events[length-1].Flags&reservation.FlagLinked != 0 {
+		if length == len(events) {
+			rejectChain(results, length-1, reservation.StatusLinkedChainOpen)
+			return length
+		}
+		length++
+	}
+	changeCount := len(m.changes)
+	m.undo.isActive = true
+	for index := range length {
+		m.executeEvent(&events[index], &results[index], isPrivileged)
+		if status := results[index].Status; !status.IsSuccess() {
+			m.undo.rollBack()
+			m.changes = m.changes[:changeCount]
+			rejectChain(results[:length], index, status)
+			break
+		}
+	}
+	m.undo.reset()
+	return length
+}
+
+func rejectChain(results []reservation.Result, failedIndex int, status reservation.Status) {
+	for index := range results {
+		results[index] = reservation.Result{Status: reservation.StatusLinkedEventFailed}
+	}
+	results[failedIndex].Status = status
+}
+
+// executeEvent clears result and dispatches. A handler returns the status, and writes the other
+// fields of result only if it succeeds.
+func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Result, isPrivileged bool) {
+	*result = reservation.Result{}
+	reserved := binary.LittleEndian.Uint64(event.Reserved[:]) | binary.LittleEndian.Uint64(event.Reserved[8:]) |
+		binary.LittleEndian.Uint64(event.Reserved[16:])
+	switch operation := event.Operation; {
+	case !operation.IsValid():
+		result.Status = reservation.StatusInvalidOperation
+	case event.Flags&^reservation.KnownFlags != 0:
+		result.Status = reservation.StatusInvalidFlags
+	case reserved != 0:
+		result.Status = reservation.StatusInvalidReservedBytes
+	case operation.IsReadOnly():
+		result.Status = m.executeLookup(event, result)
+	case !operation.IsPrivileged():
+		result.Status = m.executeSale(event, result)
+	case !isPrivileged:
+		result.Status = reservation.StatusPermissionDenied
+	default:
+		result.Status = m.executeAdministration(event)
+		if result.Status == reservation.StatusOK && m.isRecording {
+			m.changes = append(m.changes, Change{Event: *event})
+		}
+	}
+}
+
+// Statistics counts the inventory's entries.
+type Statistics struct {
+	EventCount       uint64 `json:"event_count"`
+	ShowCount        int    `json:"show_count"`
+	SectionCount     int    `json:"section_count"`
+	ReservationCount int    `json:"reservation_count"`
+	// TicketCount counts held and sold seats, including expired holds that the sweep has not visited.
+	TicketCount int `json:"ticket_count"`
+	// ExpiredTicketCount counts the remembered expired holds.
+	ExpiredTicketCount int `json:"expired_ticket_count"`
+	LabelCount         int `json:"label_count"`
+}
+
+// GetStatistics returns the current counts.
+func (m *Machine) GetStatistics() Statistics {
+	header := m.header.get(0)
+	return Statistics{
+		EventCount:         header.EventCount,
+		ShowCount:          m.shows.getEntryCount(),
+		SectionCount:       m.sections.getEntryCount(),
+		ReservationCount:   m.reservations.getEntryCount(),
+		TicketCount:        int(header.TicketCount - header.ExpiredCount),
+		ExpiredTicketCount: int(header.ExpiredCount),
+		LabelCount:         m.labels.getEntryCount(),
+	}
+}

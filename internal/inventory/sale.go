@@ -1,0 +1,240 @@
+package inventory
+
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// executeSale validates what all sales operations share, and dispatches. The handlers get the
+// section for reading; its index is m.lastSection.
+func (m *Machine) executeSale(event *reservation.Event, result *reservation.Result) reservation.Status {
+	if !isValidQuantity(event.Quantity) {
+		return reservation.StatusInvalidQuantity
+	}
+	if event.ReservationID.IsZero() {
+		return reservation.StatusInvalidReservationID
+	}
+	s, status := m.findSection(event)
+	if s == nil {
+		return status
+	}
+	if event.Operation == reservation.OperationHoldBestAvailable {
+		return m.holdBestAvailable(event, result, s)
+	}
+	seatEnd := s.Capacity
+	if s.IsPool {
+		seatEnd = reservation.MaxReservationSeatCount
+	}
+	if uint64(event.Seat)+uint64(event.Quantity) > uint64(seatEnd) {
+		return reservation.StatusSeatNotFound
+	}
+	switch event.Operation {
+	case reservation.OperationHold:
+		return m.holdSeats(event, result, s)
+	case reservation.OperationRelease:
+		return m.freeSeats(event, result, s, reservation.SeatHeld, reservation.StatusAlreadyConfirmed)
+	case reservation.OperationRefund:
+		return m.freeSeats(event, result, s, reservation.SeatSold, reservation.StatusNotConfirmed)
+	case reservation.OperationConfirm:
+		return m.confirmSeats(event, result, s)
+	case reservation.OperationExtend:
+		return m.extendHolds(event, result, s)
+	default:
+		return m.transferSeats(event, result, s)
+	}
+}
+
+// describeTicket fills the result of a sales operation from its first ticket.
+func (m *Machine) describeTicket(result *reservation.Result, ticketIndex uint32, quantity uint16) {
+	t := m.tickets.get(ticketIndex)
+	result.State, result.Quantity, result.Seat, result.ExpiresAt = t.State, quantity, t.Seat, t.getHoldExpiry()
+}
+
+// selectTickets finds the held or sold tickets of reservation id for the event's seats. It returns
+// them by seat, with 0 for a seat that the reservation lacks, and the number that it found.
+func (m *Machine) selectTickets(event *reservation.Event, s *section, id *reservation.ID) ([]uint32, int) {
+	selected, foundCount := m.selected[:event.Quantity], 0
+	if s.IsPool {
+		clear(selected)
+		for index := m.getFirstTicket(m.findReservation(id)); index != 0; index = m.getNextTicket(index) {
+			if t := m.tickets.get(index); t.isInRange(m.lastSection, event.Seat, uint32(event.Quantity)) && t.Expiry > m.now {
+				selected[t.Seat-event.Seat] = index
+				foundCount++
+			}
+		}
+		return selected, foundCount
+	}
+	for offset, seatSlot := range m.slots.getRange(s.FirstSlot+event.Seat, uint32(event.Quantity)) {
+		selected[offset] = 0
+		// A blocked seat has ticket 0, whose reservation 0 has the zero ID.
+		if seatSlot.Expiry > m.now && m.reservations.entries.get(m.tickets.get(seatSlot.Ticket).Reservation).ID == *id {
+			selected[offset] = seatSlot.Ticket
+			foundCount++
+		}
+	}
+	return selected, foundCount
+}
+
+// selectOwnedTickets is selectTickets for an operation that needs all of the event's seats. If one
+// is missing, it returns nil and the reason for the first.
+func (m *Machine) selectOwnedTickets(event *reservation.Event, s *section) ([]uint32, reservation.Status) {
+	selected, foundCount := m.selectTickets(event, s, &event.ReservationID)
+	if foundCount == len(selected) {
+		return selected, reservation.StatusOK
+	}
+	seat := event.Seat + uint32(slices.Index(selected, 0))
+	for index := m.getFirstTicket(m.findReservation(&event.ReservationID)); index != 0; index = m.getNextTicket(index) {
+		if t := m.tickets.get(index); t.isInRange(m.lastSection, seat, 1) && m.isRemembered(t) {
+			return nil, reservation.StatusHoldExpired
+		}
+	}
+	if !s.IsPool {
+		if seatSlot := m.slots.get(s.FirstSlot + seat); seatSlot.Ticket != 0 && seatSlot.Expiry > m.now {
+			return nil, reservation.StatusNotOwner
+		}
+	}
+	return nil, reservation.StatusReservationNotFound
+}
+
+func (m *Machine) areAllInState(ticketIndexes []uint32, state reservation.SeatState) bool {
+	for _, index := range ticketIndexes {
+		if m.tickets.get(index).State != state {
+			return false
+		}
+	}
+	return true
+}
+
+// freeSeats executes a release or a refund. It returns wrongStateStatus unless every seat is in
+// expectedState.
+func (m *Machine) freeSeats(event *reservation.Event, result *reservation.Result, s *section,
+	expectedState reservation.SeatState, wrongStateStatus reservation.Status,
+) reservation.Status {
+	selected, status := m.selectOwnedTickets(event, s)
+	if selected == nil {
+		return status
+	}
+	if !m.areAllInState(selected, expectedState) {
+		return wrongStateStatus
+	}
+	for _, index := range selected {
+		m.recordChange(event.Operation, index, reservation.SeatFree)
+		t := m.tickets.mutate(index)
+		m.returnInventory(index, t)
+		m.deleteTicket(index, t)
+	}
+	result.State, result.Quantity, result.Seat = reservation.SeatFree, event.Quantity, event.Seat
+	return reservation.StatusOK
+}
+
+func (m *Machine) confirmSeats(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
+	selected, status := m.selectOwnedTickets(event, s)
+	if selected == nil {
+		return status
+	}
+	status = reservation.StatusRepeated
+	for _, index := range selected {
+		if m.tickets.get(index).State == reservation.SeatSold {
+			continue
+		}
+		status = reservation.StatusOK
+		t := m.tickets.mutate(index)
+		s = m.sections.entries.mutate(t.Section)
+		s.HeldCount--
+		s.SoldCount++
+		m.setTicketExpiry(s, t, expirySold)
+		t.State = reservation.SeatSold
+		t.replaceUserData(event)
+		m.recordChange(event.Operation, index, reservation.SeatSold)
+	}
+	m.describeTicket(result, selected[0], event.Quantity)
+	return status
+}
+
+func (t *ticket) replaceUserData(event *reservation.Event) {
+	if event.UserData != [len(event.UserData)]byte{} {
+		t.UserData = event.UserData
+	}
+}
+
+func (m *Machine) extendHolds(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
+	holdLimit := m.shows.entries.get(s.Show).HoldLimitSeconds
+	if event.TimeoutSeconds > holdLimit {
+		return reservation.StatusInvalidTimeout
+	}
+	selected, status := m.selectOwnedTickets(event, s)
+	if selected == nil {
+		return status
+	}
+	if !m.areAllInState(selected, reservation.SeatHeld) {
+		return reservation.StatusAlreadyConfirmed
+	}
+	expiry := m.computeExpiry(event, holdLimit)
+	for _, index := range selected {
+		if t := m.tickets.get(index); expiry > t.Expiry && expiry-t.HeldAt > holdLimit {
+			return reservation.StatusExtensionLimitExceeded
+		}
+	}
+	status = reservation.StatusRepeated
+	for _, index := range selected {
+		if expiry > m.tickets.get(index).Expiry {
+			status = reservation.StatusOK
+			m.setTicketExpiry(s, m.tickets.mutate(index), expiry)
+			m.recordChange(event.Operation, index, reservation.SeatHeld)
+		}
+	}
+	m.describeTicket(result, selected[0], event.Quantity)
+	return status
+}
+
+func (m *Machine) transferSeats(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
+	targetID := &event.TargetReservationID
+	if targetID.IsZero() || *targetID == event.ReservationID {
+		return reservation.StatusInvalidReservationID
+	}
+	_, sourceCount := m.selectTickets(event, s, &event.ReservationID)
+	selected, targetCount := m.selectTickets(event, s, targetID)
+	if sourceCount == 0 && targetCount == len(selected) && m.areAllInState(selected, reservation.SeatSold) {
+		m.describeTicket(result, selected[0], event.Quantity)
+		return reservation.StatusRepeated
+	}
+	selected, status := m.selectOwnedTickets(event, s)
+	switch {
+	case selected == nil:
+		return status
+	case !m.areAllInState(selected, reservation.SeatSold):
+		return reservation.StatusNotConfirmed
+	case targetCount != 0:
+		return reservation.StatusReservationConflict
+	}
+	targetIndex, status := m.checkReservation(event, targetID, event.Seat)
+	if status != reservation.StatusOK {
+		return status
+	}
+	isLimited := m.shows.entries.get(s.Show).CustomerLimit != 0
+	source := m.reservations.entries.get(m.tickets.get(selected[0]).Reservation)
+	if isLimited && source.CustomerID != event.CustomerID && !m.fitsCustomerLimit(s.Show, &event.CustomerID, uint32(event.Quantity)) {
+		return reservation.StatusCustomerLimitExceeded
+	}
+	if targetIndex == 0 {
+		targetIndex = m.createReservation(targetID, &event.CustomerID)
+	}
+	for _, index := range selected {
+		t := m.tickets.mutate(index)
+		m.unlinkFromReservation(t)
+		m.linkToReservation(index, t, targetIndex)
+		if t.IsCounted {
+			m.unlinkFromCustomer(index, t)
+		}
+		if isLimited {
+			m.linkToCustomer(index, t, s.Show, &event.CustomerID)
+		}
+		t.Line = 0
+		t.replaceUserData(event)
+		m.recordTransfer(index, &event.ReservationID)
+	}
+	m.deleteReplacedTickets(targetIndex, event.Seat, event.Quantity)
+	m.describeTicket(result, selected[0], event.Quantity)
+	return reservation.StatusOK
+}

@@ -1,0 +1,108 @@
+package inventory
+
+import "github.com/palomar-seats/packlog/reservation"
+
+func (m *Machine) hashKey(key uint64) uint32 { return hashWords(m.hashSeed, key, 0) }
+
+// findShow returns the index of a show, or 0.
+func (m *Machine) findShow(id uint32) uint32 {
+	index := m.shows.findFirst(m.hashKey(uint64(id)))
+	for index != 0 && m.shows.entries.get(index).ID != id {
+		index = m.shows.findNext(index)
+	}
+	return index
+}
+
+func (m *Machine) findSectionByKey(key uint64) uint32 {
+	index := m.sections.findFirst(m.hashKey(key))
+	for index != 0 && m.sections.entries.get(index).Key != key {
+		index = m.sections.findNext(index)
+	}
+	return index
+}
+
+// findSection returns the event's section, or nil and the reason. It sets m.lastSection to the
+// section's index.
+func (m *Machine) findSection(event *reservation.Event) (*section, reservation.Status) {
+	key := makeKey(event.Show, event.Section)
+	if s := m.sections.entries.get(m.lastSection); s.Key == key && s.Show != 0 {
+		return s, reservation.StatusOK
+	}
+	m.lastSection = m.findSectionByKey(key)
+	switch {
+	case m.lastSection != 0:
+		return m.sections.entries.get(m.lastSection), reservation.StatusOK
+	case m.findShow(event.Show) == 0:
+		return nil, reservation.StatusShowNotFound
+	default:
+		return nil, reservation.StatusSectionNotFound
+	}
+}
+
+// findSeats is findSection for an event that addresses quantity seats of a seated section.
+func (m *Machine) findSeats(event *reservation.Event, quantity uint16) (*section, reservation.Status) {
+	if !isValidQuantity(quantity) {
+		return nil, reservation.StatusInvalidQuantity
+	}
+	s, status := m.findSection(event)
+	switch {
+	case s == nil:
+		return nil, status
+	case s.IsPool:
+		return nil, reservation.StatusWrongSectionKind
+	case uint64(event.Seat)+uint64(quantity) > uint64(s.Capacity):
+		return nil, reservation.StatusSeatNotFound
+	}
+	return s, status
+}
+
+func isValidQuantity(quantity uint16) bool { return quantity-1 < reservation.MaxQuantity }
+
+// getFreeCount is exact after refreshSection.
+func (s *section) getFreeCount() uint32 {
+	return s.Capacity - s.HeldCount - s.SoldCount - s.BlockedCount
+}
+
+func (m *Machine) getSlotState(seatSlot slot) reservation.SeatState {
+	switch {
+	case seatSlot.Expiry <= m.now:
+		return reservation.SeatFree
+	case seatSlot.Expiry == expirySold:
+		return reservation.SeatSold
+	case seatSlot.Expiry == expiryBlocked:
+		return reservation.SeatBlocked
+	default:
+		return reservation.SeatHeld
+	}
+}
+
+// getTakenStatus returns the rejection for a seat that is not free.
+func getTakenStatus(seatSlot slot) reservation.Status {
+	switch seatSlot.Expiry {
+	case expirySold:
+		return reservation.StatusSeatSold
+	case expiryBlocked:
+		return reservation.StatusSeatBlocked
+	default:
+		return reservation.StatusSeatHeld
+	}
+}
+
+func (m *Machine) occupySlot(slotIndex uint32, value slot) {
+	*m.slots.mutate(slotIndex) = value
+	m.slotGroups.mutate(slotIndex / groupSize).Taken |= 1 << (slotIndex % groupSize)
+}
+
+// vacateSlot frees a seat of the mutable section s.
+func (m *Machine) vacateSlot(s *section, seat uint32) {
+	slotIndex := s.FirstSlot + seat
+	*m.slots.mutate(slotIndex) = slot{}
+	m.slotGroups.mutate(slotIndex / groupSize).Taken &^= 1 << (slotIndex % groupSize)
+	s.resetSearchHints(seat)
+}
+
+// resetSearchHints records that seat may have become free or adjacent to its neighbor.
+func (s *section) resetSearchHints(seat uint32) {
+	s.FirstFreeGroup = min(s.FirstFreeGroup, seat/groupSize)
+	s.FailedQuantity = 0
+}

@@ -1,0 +1,178 @@
+package inventory
+
+import (
+	"math"
+
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// This file is the checkpoint format of the inventory. In every table that is referred to by
+// index, index 0 is unused and means "none".
+
+// header holds the scalar state.
+type header struct {
+	HashSeed     uint64
+	EventCount   uint64
+	SlotEnd      uint32 // The number of allocated slots.
+	TicketEnd    uint32 // The highest ticket index ever allocated.
+	FreeTicket   uint32 // The head of the free list, linked by ticket.Next.
+	TicketCount  uint32 // Allocated tickets, including remembered expired ones.
+	ExpiredCount uint32 // Tickets in the state SeatExpired.
+	NewHoldCount uint32 // Tickets allocated since the last sweep.
+}
+
+type show struct {
+	ID               uint32
+	SaleState        uint32
+	CustomerLimit    uint32
+	HoldLimitSeconds uint32
+	SectionCount     uint32
+	SectionIDEnd     uint32
+	FirstSection     uint32
+}
+
+type section struct {
+	Key         uint64 // See makeKey.
+	Show        uint32 // Index into shows.
+	NextSection uint32 // The next section of the show.
+	Capacity    uint32
+	// HeldCount and the taken bits exclude the holds that expire at or before RefreshedAt,
+	// whether or not the sweep has visited their tickets.
+	HeldCount    uint32
+	RefreshedAt  uint32
+	SoldCount    uint32
+	BlockedCount uint32
+	FirstSlot    uint32 // A multiple of groupSize.
+	SlotCount    uint32 // A multiple of groupSize.
+	Label        uint32
+	// No group of the section before FirstFreeGroup has a free seat.
+	FirstFreeGroup uint32
+	RowLength      uint16
+	// FailedQuantity, unless 0, is a number of adjacent free seats that the section lacks.
+	FailedQuantity uint8
+	IsPool         bool
+	Padding        [8]byte
+}
+
+// makeKey combines a show ID and a section ID, or a section index and a time.
+func makeKey(high, low uint32) uint64 { return uint64(high)<<32 | uint64(low) }
+
+// slot is one seat of a seated section. The seat is free if Expiry is not in the future; Ticket
+// may then still refer to an expired hold that the sweep has not visited.
+type slot struct {
+	Ticket uint32
+	Expiry uint32 // Unix seconds, or one of the constants below.
+}
+
+const (
+	expiryBlocked = math.MaxUint32 - 1
+	expirySold    = math.MaxUint32
+)
+
+const groupSize = 64
+
+// slotGroup has one bit of each kind for groupSize consecutive slots.
+type slotGroup struct {
+	Taken     uint64
+	GapBefore uint64
+}
+
+// ticket is one held, sold or expired seat of a reservation. It fills one cache line.
+type ticket struct {
+	Section     uint32
+	Seat        uint32
+	Reservation uint32
+	Links       listLinks // The reservation's tickets, newest first.
+	Expiry      uint32    // Unix seconds, or expirySold.
+	HeldAt      uint32
+	State       reservation.SeatState // 0 in the free list.
+	IsCounted   bool                  // The ticket has a customerLink.
+	Line        uint16                // 1 + the order line index of a best available hold, or 0.
+	UserData    [32]byte
+}
+
+type listLinks struct{ Next, Previous uint32 }
+
+// reservationEntry exists while a reservation has a ticket.
+type reservationEntry struct {
+	ID           reservation.ID
+	CustomerID   reservation.ID
+	FirstTicket  uint32
+	TicketCount  uint16
+	ExpiredCount uint16
+}
+
+// customerEntry exists while a customer has a held or sold ticket of a show with a limit.
+type customerEntry struct {
+	ID          reservation.ID
+	Show        uint32
+	FirstTicket uint32
+	TicketCount uint32
+}
+
+// customerLink has the index of its ticket.
+type customerLink struct {
+	Customer uint32
+	Links    listLinks
+}
+
+// poolExpiry counts the held tickets of one pool that expire in one second.
+type poolExpiry struct {
+	Key         uint64
+	TicketCount uint64
+}
+
+// labelEntry names a section (Target is its ID) or a seat (Target is its index).
+type labelEntry struct {
+	Label  reservation.Label
+	Scope  uint32 // A section index, or a show index plus showScope.
+	Target uint32
+}
+
+const showScope = 1 << 31
+
+// state is the set of replicated tables.
+type state struct {
+	header        table[header]
+	slots         table[slot]
+	slotGroups    table[slotGroup]
+	slotLabels    table[uint32]
+	tickets       table[ticket]
+	customerLinks table[customerLink]
+	deadlines     deadlineTree
+	shows         hashTable[show]
+	sections      hashTable[section]
+	reservations  hashTable[reservationEntry]
+	customers     hashTable[customerEntry]
+	poolExpiries  hashTable[poolExpiry]
+	labels        hashTable[labelEntry]
+}
+
+// newState creates the tables. Their order determines their array IDs in checkpoints.
+func newState(store *statestore.Store, undo *undoLog, limits Limits) state {
+	factory := &tableFactory{store: store, undo: undo}
+	slotCount := limits.MaxSeatCount + limits.MaxSectionCount*groupSize
+	ticketCount := limits.MaxTicketCount + limits.MaxExpiredTicketCount
+	ticketTableLength := roundUp(ticketCount+1, deadlineFanOut)
+	return state{
+		header:        newTable[header](factory, 1),
+		slots:         newTable[slot](factory, slotCount),
+		slotGroups:    newTable[slotGroup](factory, slotCount/groupSize),
+		slotLabels:    newTable[uint32](factory, slotCount),
+		tickets:       newTable[ticket](factory, ticketTableLength),
+		customerLinks: newTable[customerLink](factory, ticketTableLength),
+		deadlines:     newDeadlineTree(factory, ticketTableLength/deadlineFanOut),
+		shows:         newHashTable[show](factory, limits.MaxSectionCount),
+		sections:      newHashTable[section](factory, limits.MaxSectionCount),
+		// A transfer creates the target entries before it deletes the source entries.
+		reservations: newHashTable[reservationEntry](factory, ticketCount+1),
+		customers:    newHashTable[customerEntry](factory, ticketCount+1),
+		poolExpiries: newHashTable[poolExpiry](factory, ticketCount),
+		labels:       newHashTable[labelEntry](factory, limits.MaxSeatCount+limits.MaxSectionCount),
+	}
+}
+
+func roundUp[T int | uint32](value, multiple T) T {
+	return (value + multiple - 1) / multiple * multiple
+}

@@ -1,0 +1,79 @@
+package inventory
+
+import (
+	"unsafe"
+
+	"github.com/palomar-seats/packlog/internal/statestore"
+)
+
+// table is an array whose writes can be rolled back while a linked chain executes. Every write
+// goes through mutate, so a rollback restores every counter and index without knowing any rule.
+type table[T any] struct {
+	array    *statestore.Array[T]
+	elements []T // For reading only.
+	undo     *undoLog
+}
+
+// tableFactory assigns consecutive array IDs.
+type tableFactory struct {
+	store  *statestore.Store
+	undo   *undoLog
+	lastID uint32
+}
+
+func newTable[T any](factory *tableFactory, length int) table[T] {
+	factory.lastID++
+	array := statestore.NewArray[T](factory.store, factory.lastID, length)
+	return table[T]{array: array, elements: array.GetRange(0, length), undo: factory.undo}
+}
+
+func (t *table[T]) get(index uint32) *T { return &t.elements[index] }
+
+func (t *table[T]) getRange(firstIndex, count uint32) []T { return t.elements[firstIndex:][:count] }
+
+func (t *table[T]) mutate(index uint32) *T {
+	element := t.array.Mutate(int(index))
+	if t.undo.isActive {
+		t.undo.saveBytes(unsafe.Slice((*byte)(unsafe.Pointer(element)), unsafe.Sizeof(*element)))
+	}
+	return element
+}
+
+func (t *table[T]) prefetch(index uint32) { t.array.Prefetch(int(index)) }
+
+// prefaultMargin is how far ahead of its allocator a growing table is made resident.
+const prefaultMargin = 4 << 20
+
+// prefaultAfter keeps the page faults of a table that is filled in index order off this thread.
+func (t *table[T]) prefaultAfter(index uint32) {
+	var element T
+	if size := int(unsafe.Sizeof(element)); int(index)*size >= prefaultMargin/4 {
+		t.array.Prefault(int(index) + prefaultMargin/size)
+	}
+}
+
+// undoLog holds the old bytes of the elements that the current linked chain has modified. Its
+// buffers are reused, so it allocates only when a chain is larger than all earlier ones.
+type undoLog struct {
+	isActive bool
+	targets  [][]byte
+	oldBytes []byte
+}
+
+func (log *undoLog) saveBytes(target []byte) {
+	log.targets = append(log.targets, target)
+	log.oldBytes = append(log.oldBytes, target...)
+}
+
+func (log *undoLog) rollBack() {
+	end := len(log.oldBytes)
+	for index := len(log.targets) - 1; index >= 0; index-- {
+		target := log.targets[index]
+		end -= len(target)
+		copy(target, log.oldBytes[end:])
+	}
+}
+
+func (log *undoLog) reset() {
+	log.isActive, log.targets, log.oldBytes = false, log.targets[:0], log.oldBytes[:0]
+}
