@@ -1,14 +1,60 @@
 package config
 
+import (
+	"errors"
+	"time"
+)
+
 // GatewayTuning is the [gateway] table. It applies to standalone and embedded
 // gateways, and its values may differ between nodes and between restarts.
-type GatewayTuning struct{}
+// docs/gateway.md explains them.
+type GatewayTuning struct {
+	LoopCount               int      `toml:"loop_count" comment:"Event loops (threads) per gateway. 0 selects a count from the number of cores."`
+	MaxConnectionCount      int      `toml:"max_connection_count" comment:"0 selects the descriptor limit minus a reserve for peers and files."`
+	MaxUnauthenticatedCount int      `toml:"max_unauthenticated_count"`
+	HelloTimeout            Duration `toml:"hello_timeout"`
+	StallTimeout            Duration `toml:"stall_timeout"`
+	CoalescingInterval      Duration `toml:"coalescing_interval"`
+
+	MaxQueueBytes     ByteSize `toml:"max_queue_bytes" comment:"Per loop."`
+	MaxPackBytes      ByteSize `toml:"max_pack_bytes"`
+	MaxPackBatchCount int      `toml:"max_pack_batch_count,omitempty"`
+	PipelineDepth     int      `toml:"pipeline_depth"`
+	MinPackInterval   Duration `toml:"min_pack_interval"`
+	// FillDelay is off by default; see gateway.Options.FillDelay.
+	FillDelay     Duration `toml:"fill_delay,omitempty"`
+	CompressPacks bool     `toml:"compress_packs"`
+}
 
 // NewDefaultGatewayTuning returns the default [gateway] table.
 func NewDefaultGatewayTuning() GatewayTuning {
-	return GatewayTuning{}
+	return GatewayTuning{
+		MaxUnauthenticatedCount: 4096,
+		HelloTimeout:            Duration(10 * time.Second),
+		StallTimeout:            Duration(30 * time.Second),
+		CoalescingInterval:      Duration(150 * time.Microsecond),
+		MaxQueueBytes:           4 << 20,
+		MaxPackBytes:            256 << 10,
+		PipelineDepth:           8,
+		MinPackInterval:         Duration(250 * time.Microsecond),
+		CompressPacks:           true,
+	}
 }
 
 func (t GatewayTuning) validate() error {
-	return nil
+	const second, hour = Duration(time.Second), Duration(time.Hour)
+	return errors.Join(
+		checkRange("gateway.loop_count", t.LoopCount, 0, 256),
+		checkRange("gateway.max_connection_count", t.MaxConnectionCount, 0, 1<<24),
+		checkRange("gateway.max_unauthenticated_count", t.MaxUnauthenticatedCount, 1, 1<<20),
+		checkRange("gateway.hello_timeout", t.HelloTimeout, second/100, hour),
+		checkRange("gateway.stall_timeout", t.StallTimeout, second/100, hour),
+		checkRange("gateway.coalescing_interval", t.CoalescingInterval, 0, second/500),
+		checkRange("gateway.max_pack_bytes", t.MaxPackBytes, 16<<10, 512<<10),
+		checkRange("gateway.max_queue_bytes", t.MaxQueueBytes, t.MaxPackBytes, 1<<30),
+		checkRange("gateway.max_pack_batch_count", t.MaxPackBatchCount, 0, 1<<20),
+		checkRange("gateway.pipeline_depth", t.PipelineDepth, 1, 1<<16),
+		checkRange("gateway.min_pack_interval", t.MinPackInterval, 1, second),
+		checkRange("gateway.fill_delay", t.FillDelay, 0, second),
+	)
 }

@@ -61,6 +61,7 @@ type Conn struct {
 	isWriteBlocked bool
 
 	listener      *Listener
+	acceptedCount int32
 	openTimer     *Timer
 	closeReason   error
 	remoteAddress netip.AddrPort
@@ -77,6 +78,10 @@ func (c *Conn) GetLoop() *Loop { return c.loop }
 
 // GetRemoteAddress returns the peer's address, or the zero value while it is being resolved.
 func (c *Conn) GetRemoteAddress() netip.AddrPort { return c.remoteAddress }
+
+// GetConnectionCountAtAccept returns the listener's connection count when it accepted this
+// connection, which is included.
+func (c *Conn) GetConnectionCountAtAccept() int { return int(c.acceptedCount) }
 
 // IsOpen reports whether the connection is established and not closed.
 func (c *Conn) IsOpen() bool { return c.state == stateOpen }

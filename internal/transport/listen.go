@@ -125,15 +125,16 @@ func (l *Listener) acceptPending() {
 }
 
 func (l *Listener) dispatch(fd int, address netip.AddrPort) {
-	if count := l.connectionCount.Add(1); l.options.MaxConnectionCount > 0 && count > int64(l.options.MaxConnectionCount) {
+	count := int(l.connectionCount.Add(1))
+	if l.options.MaxConnectionCount > 0 && count > l.options.MaxConnectionCount {
 		l.discard(fd)
 		return
 	}
 	loop := l.options.Loops[l.nextLoopIndex]
 	l.nextLoopIndex = (l.nextLoopIndex + 1) % len(l.options.Loops)
 	if loop == l.loop {
-		l.adopt(loop, fd, address)
-	} else if !loop.Post(func() { l.adopt(loop, fd, address) }) {
+		l.adopt(loop, fd, address, count)
+	} else if !loop.Post(func() { l.adopt(loop, fd, address, count) }) {
 		l.discard(fd)
 	}
 }
@@ -144,13 +145,14 @@ func (l *Listener) discard(fd int) {
 }
 
 // adopt runs on loop and turns an accepted socket into one of its connections.
-func (l *Listener) adopt(loop *Loop, fd int, address netip.AddrPort) {
+func (l *Listener) adopt(loop *Loop, fd int, address netip.AddrPort, connectionCount int) {
 	conn := newConn(loop)
 	if loop.register(fd, connEvents, conn) != nil {
 		l.discard(fd)
 		return
 	}
 	conn.fd, conn.listener, conn.remoteAddress, conn.state = int32(fd), l, address, stateHandshaking
+	conn.acceptedCount = int32(connectionCount)
 	if l.options.TLS != nil {
 		conn.tls = newTLSSession(conn, l.options.TLS, tls.Server)
 		conn.startOpenTimer(l.options.HandshakeTimeout)

@@ -1,0 +1,73 @@
+package server
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/transport"
+)
+
+const (
+	gatewayLinkDialTimeout = 3 * time.Second
+	// A gateway redials after a random delay below a bound that doubles from the first value to the second.
+	minGatewayRedialDelay = 10 * time.Millisecond
+	maxGatewayRedialDelay = 200 * time.Millisecond
+)
+
+// gatewayLink keeps one gateway loop connected to one replica.
+type gatewayLink struct {
+	owner        *gatewayLoop
+	replicaIndex int
+	conn         *transport.Conn
+	redialDelay  time.Duration
+	// isFailureLogged suppresses further log records until the link has worked again.
+	isFailureLogged bool
+}
+
+func (l *gatewayLink) dial() {
+	options := &l.owner.node.options
+	l.conn = l.owner.loop.Dial(options.Cluster.Replicas[l.replicaIndex].PeerAddress, transport.DialOptions{
+		TLS:     options.Credentials.NewPeerDialerTLSConfig(l.replicaIndex),
+		Timeout: gatewayLinkDialTimeout,
+	}, l)
+}
+
+func (l *gatewayLink) closeIfRevoked() {
+	if certificate := l.conn.GetPeerCertificate(); certificate != nil {
+		if _, err := l.owner.node.options.Credentials.VerifyPeer(certificate); err != nil {
+			l.conn.CloseWithReason(err)
+		}
+	}
+}
+
+func (l *gatewayLink) HandleOpen(conn *transport.Conn) {
+	l.owner.core.AddReplicaLink(l.owner.loop.GetTime(), l.replicaIndex, conn)
+}
+
+func (l *gatewayLink) HandleData(conn *transport.Conn, data []byte) int {
+	consumedCount, err := l.owner.core.HandleReplicaData(l.owner.loop.GetTime(), l.replicaIndex, data)
+	if err != nil {
+		conn.CloseWithReason(err)
+	} else if consumedCount > 0 {
+		l.redialDelay, l.isFailureLogged = 0, false
+	}
+	return consumedCount
+}
+
+func (l *gatewayLink) HandleClose(_ *transport.Conn, reason error) {
+	l.owner.core.RemoveReplicaLink(l.replicaIndex)
+	if errors.Is(reason, transport.ErrLoopStopped) {
+		return
+	}
+	if errors.Is(reason, transport.ErrClosed) {
+		reason = errors.New("the replica is silent or does not read")
+	}
+	l.redialDelay = min(max(2*l.redialDelay, minGatewayRedialDelay), maxGatewayRedialDelay)
+	// A replica that starts a moment after the gateway causes no record.
+	if !l.isFailureLogged && l.redialDelay == maxGatewayRedialDelay && l.owner.index == 0 {
+		l.isFailureLogged = true
+		l.owner.node.options.Logger.Warn("gateway has no link to a replica and keeps retrying", "replica", l.replicaIndex, "reason", reason)
+	}
+	l.owner.loop.ScheduleAfter(l.redialDelay/2+rand.N(l.redialDelay/2), l.dial)
+}

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/transport"
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const (
+	// clientReadSize bounds the bytes read from one client per iteration, and with one partial frame
+	// the memory that a paused client holds.
+	clientReadSize = 16 << 10
+	// clientMaxInputSize leaves room for the data that may accompany a TLS handshake.
+	clientMaxInputSize = 128<<10 + wire.ClientMaxFrameSize
+)
+
+// gatewayLoop drives one gateway core from one event loop.
+type gatewayLoop struct {
+	node        *GatewayNode
+	index       int
+	loop        *transport.Loop
+	core        *gateway.Gateway
+	nullReplica *gateway.NullReplica
+	links       []*gatewayLink
+
+	credentialGeneration uint64
+	drained              chan struct{}
+	signalDrained        func()
+}
+
+func newGatewayLoop(node *GatewayNode, index int, options gateway.Options) (*gatewayLoop, error) {
+	l := &gatewayLoop{node: node, index: index, drained: make(chan struct{})}
+	l.signalDrained = sync.OnceFunc(func() { close(l.drained) })
+	options.GatewayID = rand.Uint64()
+	if node.options.NullServer {
+		l.nullReplica = &gateway.NullReplica{FillResults: fillNullResults}
+		options.ReplicaCount, options.DisableCompression = 1, true
+	}
+	var err error
+	if l.core, err = gateway.New(options, transport.ReadClock()); err != nil {
+		return nil, err
+	}
+	l.loop, err = transport.NewLoop(transport.LoopOptions{CoalescingInterval: time.Duration(node.options.Cluster.Gateway.CoalescingInterval)})
+	if err != nil {
+		return nil, err
+	}
+	l.loop.SetIterationHook(l.poll)
+	return l, nil
+}
+
+// fillNullResults marks every result as successful. The status is the first byte of a result.
+func fillNullResults(_, results []byte) {
+	for offset := 0; offset < len(results); offset += multibatch.ResultSize {
+		results[offset] = byte(reservation.StatusOK)
+	}
+}
+
+func (l *gatewayLoop) run() error {
+	defer l.signalDrained()
+	defer l.core.AbortSubmissions()
+	if l.nullReplica == nil {
+		for replicaIndex := range l.node.options.Cluster.Replicas {
+			link := &gatewayLink{owner: l, replicaIndex: replicaIndex}
+			l.links = append(l.links, link)
+			link.dial()
+		}
+	}
+	return l.loop.Run()
+}
+
+func (l *gatewayLoop) poll(now time.Duration) (deadline time.Duration) {
+	if generation := l.node.options.Credentials.GetGeneration(); generation != l.credentialGeneration {
+		l.credentialGeneration = generation
+		for _, link := range l.links {
+			link.closeIfRevoked()
+		}
+	}
+	if l.nullReplica != nil {
+		deadline = l.nullReplica.Poll(now, l.core)
+	} else {
+		deadline = l.core.Poll(now)
+	}
+	if l.core.IsDrained() {
+		l.signalDrained()
+	}
+	return deadline
+}
+
+func (l *gatewayLoop) acceptClient(conn *transport.Conn) transport.Handler {
+	conn.SetInputLimits(clientReadSize, clientMaxInputSize)
+	isOverLimit := conn.GetConnectionCountAtAccept() > l.node.connectionLimit
+	return &gatewayClient{core: l.core, client: l.core.AddClient(l.loop.GetTime(), conn, isOverLimit)}
+}
+
+// gatewayClient passes the events of a client connection to the core.
+type gatewayClient struct {
+	core   *gateway.Gateway
+	client *gateway.Client
+}
+
+func (*gatewayClient) HandleOpen(*transport.Conn) {}
+
+func (c *gatewayClient) HandleData(conn *transport.Conn, data []byte) int {
+	return c.core.HandleClientData(conn.GetLoop().GetTime(), c.client, data)
+}
+
+func (c *gatewayClient) HandleDrain(*transport.Conn)        { c.core.HandleClientDrain(c.client) }
+func (c *gatewayClient) HandleClose(*transport.Conn, error) { c.core.RemoveClient(c.client) }

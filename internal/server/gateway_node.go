@@ -1,0 +1,218 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/transport"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	// Clients leave a reserve of descriptors for peers, files, and admin and HTTP connections. It is
+	// larger in a replica's process, and never more than half of the limit.
+	standaloneDescriptorReserve = 1024
+	embeddedDescriptorReserve   = 4096
+	// refusalConnectionCount connections beyond the limit are accepted in order to tell them why
+	// they are refused. Further ones are closed without an explanation.
+	refusalConnectionCount = 64
+	// clientSendBufferSize bounds the kernel memory of a client that does not read.
+	clientSendBufferSize = 128 << 10
+
+	coresPerGatewayLoop        = 16
+	maxDefaultGatewayLoopCount = 8
+)
+
+// GatewayNodeOptions configures StartGatewayNode.
+type GatewayNodeOptions struct {
+	Cluster *config.Cluster
+	// ListenAddress is the "host:port" for clients. Port 0 selects a free port.
+	ListenAddress string
+	// Credentials, if nil, disables TLS and authentication.
+	Credentials *credentials.Node
+	// IsEmbedded says that a replica shares the process, and so its descriptors.
+	IsEmbedded bool
+	// NullServer answers every request at once with successful results and contacts no replica. It
+	// measures the ceiling of the load generator and the sockets, and is off because it stores
+	// nothing. Only the benchmark turns it on (journal/052-gateway-cpu.md).
+	NullServer bool
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// GatewayNode is a running gateway: one listener and several event loops, each with its own
+// gateway core, clients and links. Its methods are safe for concurrent use.
+type GatewayNode struct {
+	options         GatewayNodeOptions
+	loops           []*gatewayLoop
+	listener        *transport.Listener
+	connectionLimit int
+	group           errgroup.Group
+}
+
+// StartGatewayNode listens for clients, starts to connect to the replicas, and returns.
+func StartGatewayNode(options GatewayNodeOptions) (*GatewayNode, error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	node := &GatewayNode{options: options}
+	if err := node.createLoops(); err != nil {
+		for _, loop := range node.loops {
+			loop.loop.Close()
+		}
+		return nil, fmt.Errorf("start the gateway: %w", err)
+	}
+	for _, loop := range node.loops {
+		node.group.Go(func() error {
+			defer node.stopLoops()
+			return loop.run()
+		})
+	}
+	return node, nil
+}
+
+func (n *GatewayNode) createLoops() (err error) {
+	tuning := n.options.Cluster.Gateway
+	loopCount := cmp.Or(tuning.LoopCount, getDefaultGatewayLoopCount())
+	if n.connectionLimit, err = computeConnectionLimit(tuning.MaxConnectionCount, n.options.IsEmbedded); err != nil {
+		return err
+	}
+	loopsByTransport := make(map[*transport.Loop]*gatewayLoop)
+	listenOptions := transport.ListenOptions{
+		SocketOptions:      transport.SocketOptions{SendBufferSize: clientSendBufferSize},
+		TLS:                n.options.Credentials.NewClientListenerTLSConfig(),
+		HandshakeTimeout:   time.Duration(tuning.HelloTimeout),
+		MaxConnectionCount: n.connectionLimit + refusalConnectionCount,
+	}
+	for index := range loopCount {
+		loop, err := newGatewayLoop(n, index, n.getCoreOptions(loopCount))
+		if err != nil {
+			return err
+		}
+		n.loops = append(n.loops, loop)
+		listenOptions.Loops = append(listenOptions.Loops, loop.loop)
+		loopsByTransport[loop.loop] = loop
+	}
+	n.listener, err = n.loops[0].loop.Listen(n.options.ListenAddress, listenOptions, func(conn *transport.Conn) transport.Handler {
+		return loopsByTransport[conn.GetLoop()].acceptClient(conn)
+	})
+	return err
+}
+
+func getDefaultGatewayLoopCount() int {
+	coreCount := runtime.GOMAXPROCS(0)
+	return min(max(coreCount/coresPerGatewayLoop, min(coreCount/2, 2), 1), maxDefaultGatewayLoopCount)
+}
+
+// computeConnectionLimit returns the number of clients that the process serves.
+func computeConnectionLimit(configuredCount int, isEmbedded bool) (int, error) {
+	descriptorLimit, err := transport.GetDescriptorLimit()
+	if err != nil {
+		return 0, err
+	}
+	reserve := standaloneDescriptorReserve
+	if isEmbedded {
+		reserve = embeddedDescriptorReserve
+	}
+	limit := descriptorLimit - min(reserve, descriptorLimit/2)
+	return min(limit, cmp.Or(configuredCount, limit)), nil
+}
+
+func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
+	cluster := n.options.Cluster
+	tuning := cluster.Gateway
+	return gateway.Options{
+		ClusterID:               wire.ClusterID(cluster.ClusterID),
+		ReplicaCount:            len(cluster.Replicas),
+		Authenticator:           n.options.Credentials,
+		SessionIdleTimeout:      time.Duration(cluster.Limits.SessionIdleTimeout),
+		MaxPackSize:             int(tuning.MaxPackBytes),
+		MaxPackBatchCount:       tuning.MaxPackBatchCount,
+		PipelineDepth:           tuning.PipelineDepth,
+		MinPackInterval:         time.Duration(tuning.MinPackInterval),
+		FillDelay:               time.Duration(tuning.FillDelay),
+		DisableCompression:      !tuning.CompressPacks,
+		MaxQueueSize:            int(tuning.MaxQueueBytes),
+		MaxUnauthenticatedCount: max(tuning.MaxUnauthenticatedCount/loopCount, 1),
+		HelloTimeout:            time.Duration(tuning.HelloTimeout),
+		StallTimeout:            time.Duration(tuning.StallTimeout),
+	}
+}
+
+// GetAddress returns the "host:port" on which the node accepts clients.
+func (n *GatewayNode) GetAddress() string { return n.listener.GetAddress().String() }
+
+// GetStatistics returns the sum over all loops.
+func (n *GatewayNode) GetStatistics() gateway.Statistics {
+	snapshots := make([]gateway.Statistics, len(n.loops))
+	var waitGroup sync.WaitGroup
+	for index, loop := range n.loops {
+		waitGroup.Add(1)
+		if !loop.loop.Post(func() { snapshots[index] = loop.core.GetStatistics(); waitGroup.Done() }) {
+			waitGroup.Done()
+		}
+	}
+	waitGroup.Wait()
+	for index := range snapshots[1:] {
+		snapshots[0].Add(&snapshots[index+1])
+	}
+	return snapshots[0]
+}
+
+// Submit packs a keyed request or a query together with the clients' requests. batch.Events must
+// stay unchanged until complete is called. complete is called exactly once, possibly on an event
+// loop, so it must not block; it owns the reply. An error that wraps gateway.ErrNotAccepted proves
+// that the batch is not applied. After gateway.ErrAborted its outcome is unknown.
+func (n *GatewayNode) Submit(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
+	loop := n.loops[rand.IntN(len(n.loops))]
+	isPosted := loop.loop.Post(func() {
+		if err := loop.core.Submit(loop.loop.GetTime(), batch, complete); err != nil {
+			complete(multibatch.Reply{}, err)
+		}
+	})
+	if !isPosted {
+		complete(multibatch.Reply{}, gateway.ErrShuttingDown)
+	}
+}
+
+// Drain stops accepting connections and requests, answers the accepted requests and tells each
+// client to move to another gateway. It returns when that is done or ctx ends. Close follows it.
+func (n *GatewayNode) Drain(ctx context.Context) error {
+	n.loops[0].loop.Post(n.listener.Close)
+	for _, loop := range n.loops {
+		loop.loop.Post(loop.core.BeginDrain)
+	}
+	for _, loop := range n.loops {
+		select {
+		case <-loop.drained:
+		case <-ctx.Done():
+			return fmt.Errorf("drain the gateway: %w", context.Cause(ctx))
+		}
+	}
+	return nil
+}
+
+// Wait blocks until the node has stopped, and returns the error that stopped it, if any.
+func (n *GatewayNode) Wait() error { return n.group.Wait() }
+
+// Close closes every connection and waits for the loops to stop.
+func (n *GatewayNode) Close() error {
+	n.stopLoops()
+	return n.Wait()
+}
+
+func (n *GatewayNode) stopLoops() {
+	for _, loop := range n.loops {
+		loop.loop.Stop()
+	}
+}
