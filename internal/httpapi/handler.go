@@ -1,0 +1,107 @@
+// Package httpapi serves the HTTP/JSON API of a gateway. docs/http-api.md and openapi.json describe it.
+//
+// The API keeps no state of its own. A write becomes a keyed batch, which the replicated state
+// deduplicates by Idempotency-Key, and a read becomes a query batch.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	_ "embed"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/jsonapi"
+)
+
+// DefaultRequestTimeout is the default of Options.RequestTimeout.
+const DefaultRequestTimeout = 10 * time.Second
+
+//go:embed openapi.json
+var openAPIDocument []byte
+
+// Options configures the API.
+type Options struct {
+	Backend Backend
+	// Credentials authenticates bearer tokens. If it is nil, every caller is an admin.
+	Credentials *credentials.Node
+	// RequestTimeout bounds the wait for the cluster. 0 selects DefaultRequestTimeout.
+	RequestTimeout time.Duration
+}
+
+type handler struct {
+	options Options
+	service *jsonapi.Service
+}
+
+// endpoint computes the body of a response. The body's status code is 200 unless it is a statusBody.
+type endpoint func(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error)
+
+type route struct {
+	method, pattern string
+	serve           endpoint
+}
+
+func (h *handler) getRoutes() []route {
+	const section = "/v1/shows/{show}/sections/{section}"
+	const sectionByID = "/v1/shows/{show}/section-ids/{section_id}"
+	return []route{
+		{http.MethodPost, "/v1/requests", h.postRequest},
+		{http.MethodPost, "/v1/operations/{operation}", h.postOperation},
+		{http.MethodGet, "/v1/reservations/{reservation_id}", h.getReservation},
+		{http.MethodGet, "/v1/shows/{show}", h.getShow},
+		{http.MethodGet, section, h.getSection},
+		{http.MethodGet, section + "/seats", h.getSeatPage},
+		{http.MethodGet, section + "/seat", h.getSeat},
+		{http.MethodGet, sectionByID, h.getSection},
+		{http.MethodGet, sectionByID + "/seats", h.getSeatPage},
+		{http.MethodGet, sectionByID + "/seat", h.getSeat},
+	}
+}
+
+// NewHandler returns the handler of every route.
+func NewHandler(options Options) http.Handler {
+	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
+	h := &handler{options: options, service: jsonapi.NewService(querySubmitter{options.Backend})}
+	mux := http.NewServeMux()
+	for _, route := range h.getRoutes() {
+		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
+			body, err := h.serveRoute(route, writer, request)
+			writeResponse(writer, body, err)
+		})
+	}
+	mux.HandleFunc("/v1/openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header()["Content-Type"] = jsonContentType
+		_, _ = writer.Write(openAPIDocument) // A failed write means that the caller has left.
+	})
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		writeResponse(writer, nil, newAPIError(http.StatusNotFound, "unknown_path", "path %q does not exist; see /v1/openapi.json", request.URL.Path))
+	})
+	return mux
+}
+
+func (h *handler) serveRoute(route route, writer http.ResponseWriter, request *http.Request) (any, error) {
+	principal, err := h.options.Credentials.Authenticate([]byte(getBearerToken(request)))
+	if err != nil {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		writer.Header().Set("Connection", "close") // An unauthenticated caller keeps no descriptor.
+		return nil, newAPIError(http.StatusUnauthorized, "unauthenticated", "the bearer token in the Authorization header is missing, unknown or revoked")
+	}
+	if request.Method != route.method {
+		writer.Header().Set("Allow", route.method)
+		return nil, newAPIError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %s, expected %s", request.Method, route.method)
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
+	defer cancel()
+	return route.serve(ctx, request, principal)
+}
+
+func getBearerToken(request *http.Request) string {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return token
+}

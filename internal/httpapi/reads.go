@@ -1,0 +1,92 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const defaultSeatPageSize = 1024
+
+func (h *handler) getReservation(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	reservationID, err := reservation.ParseID(request.PathValue("reservation_id"))
+	if err != nil {
+		return nil, jsonapi.NewInputError("reservation_id: %v", err)
+	}
+	return h.service.GetReservation(ctx, reservationID)
+}
+
+func (h *handler) getShow(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	selector, _, err := parseSelector(request)
+	if err != nil {
+		return nil, err
+	}
+	return h.service.GetShow(ctx, *selector.Show)
+}
+
+func (h *handler) getSection(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	selector, _, err := parseSelector(request)
+	if err != nil {
+		return nil, err
+	}
+	return h.service.GetSection(ctx, selector)
+}
+
+func (h *handler) getSeatPage(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	selector, query, err := parseSelector(request, "first_seat_index", "limit")
+	firstIndex, firstIndexError := parseNumber("first_seat_index", query.Get("first_seat_index"), new(uint32(0)))
+	limit, limitError := parseNumber("limit", query.Get("limit"), new(uint32(defaultSeatPageSize)))
+	if err := errors.Join(err, firstIndexError, limitError); err != nil {
+		return nil, err
+	}
+	return h.service.GetSeatPage(ctx, selector, *firstIndex, *limit)
+}
+
+func (h *handler) getSeat(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	selector, query, err := parseSelector(request, "row", "seat", "seat_index")
+	if err != nil {
+		return nil, err
+	}
+	selector.Row, selector.Seat = query.Get("row"), query.Get("seat")
+	if selector.SeatIndex, err = parseNumber("seat_index", query.Get("seat_index"), nil); err != nil {
+		return nil, err
+	}
+	return h.service.GetSeat(ctx, selector)
+}
+
+// parseSelector reads the show and the section from the path, and rejects query parameters other
+// than parameterNames.
+func parseSelector(request *http.Request, parameterNames ...string) (jsonapi.Event, url.Values, error) {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return jsonapi.Event{}, nil, jsonapi.NewInputError("invalid query: %v", err)
+	}
+	for name := range query {
+		if !slices.Contains(parameterNames, name) {
+			return jsonapi.Event{}, nil, jsonapi.NewInputError("query parameter %q is unknown, expected one of %q", name, parameterNames)
+		}
+	}
+	show, showError := parseNumber("show", request.PathValue("show"), nil)
+	sectionID, sectionError := parseNumber("section_id", request.PathValue("section_id"), nil)
+	return jsonapi.Event{Show: show, Section: request.PathValue("section"), SectionID: sectionID}, query, errors.Join(showError, sectionError)
+}
+
+// parseNumber returns defaultValue for empty text.
+func parseNumber(name, text string, defaultValue *uint32) (*uint32, error) {
+	if text == "" {
+		return defaultValue, nil
+	}
+	number, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return nil, jsonapi.NewInputError("%s is %q, expected an integer from 0 to %d", name, text, uint32(math.MaxUint32))
+	}
+	return new(uint32(number)), nil
+}

@@ -1,0 +1,72 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// readHeaderTimeout also bounds the TLS handshake and the wait for a connection's first request.
+	readHeaderTimeout = 5 * time.Second
+	// transferTimeout bounds reading a request, and separately writing a response.
+	transferTimeout = 15 * time.Second
+	idleTimeout     = 2 * time.Minute
+	maxHeaderSize   = 16 << 10
+	shutdownTimeout = time.Second
+)
+
+// Server serves the API on one listener.
+type Server struct {
+	server *http.Server
+	done   chan struct{}
+}
+
+// StartServer serves the API on listener, with TLS if options has credentials. It closes connections
+// beyond maxConnectionCount at once. It speaks HTTP/1.1 only, so that count also bounds the
+// concurrent requests.
+func StartServer(listener net.Listener, options Options, maxConnectionCount int, logger *slog.Logger) *Server {
+	if tlsConfig := options.Credentials.NewClientListenerTLSConfig(); tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	var connectionCount atomic.Int64
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	s := &Server{done: make(chan struct{}), server: &http.Server{
+		Handler: NewHandler(options), Protocols: &protocols,
+		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: transferTimeout, IdleTimeout: idleTimeout,
+		WriteTimeout:   2*transferTimeout + options.RequestTimeout,
+		MaxHeaderBytes: maxHeaderSize,
+		// Callers provoke these messages, for example with a failed handshake.
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				connectionCount.Add(-1)
+			} else if state == http.StateNew && connectionCount.Add(1) > int64(maxConnectionCount) {
+				_ = connection.Close() // Nothing was written, so Close cannot block or lose data.
+			}
+		},
+	}}
+	go func() {
+		defer close(s.done)
+		if err := s.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			logger.Error("HTTP API stopped", "address", listener.Addr().String(), "error", err)
+		}
+	}()
+	return s
+}
+
+// Close waits up to one second for running requests and then closes every connection.
+func (s *Server) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if s.server.Shutdown(ctx) != nil {
+		_ = s.server.Close() // Shutdown has already closed the listener, the only source of an error.
+	}
+	<-s.done
+}

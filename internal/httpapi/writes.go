@@ -1,0 +1,147 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const (
+	// maxBodySize holds 64 indented events with every field.
+	maxBodySize = 128 << 10
+	maxKeySize  = 255
+)
+
+type requestBody struct {
+	Events []jsonapi.Event `json:"events"`
+}
+
+type resultsBody struct {
+	Results []jsonapi.Result `json:"results"`
+}
+
+// postRequest runs up to 64 events. A rejected event is a result of a successful response.
+func (h *handler) postRequest(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error) {
+	var body requestBody
+	if err := decodeBody(request, &body); err != nil {
+		return nil, err
+	}
+	results, err := h.execute(ctx, request, principal, body.Events)
+	return resultsBody{results}, err
+}
+
+// postOperation runs one event. The status code of the response reflects its result.
+func (h *handler) postOperation(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error) {
+	var operation reservation.Operation
+	name := request.PathValue("operation")
+	if operation.UnmarshalText([]byte(name)) != nil || !jsonapi.IsSupported(operation) {
+		return nil, newAPIError(http.StatusNotFound, "unknown_path", "operation %q does not exist; see /v1/openapi.json", name)
+	}
+	events := []jsonapi.Event{{Operation: operation}}
+	if err := decodeBody(request, &events[0]); err != nil {
+		return nil, err
+	}
+	if events[0].Operation != operation {
+		return nil, jsonapi.NewInputError("operation is %v in the body and %v in the path", events[0].Operation, operation)
+	}
+	results, err := h.execute(ctx, request, principal, events)
+	if err != nil {
+		return nil, err
+	}
+	return statusBody{getStatusCode(results[0].Status), &results[0]}, nil
+}
+
+func (h *handler) execute(ctx context.Context, request *http.Request, principal credentials.Principal, events []jsonapi.Event) ([]jsonapi.Result, error) {
+	isWrite, err := authorize(principal, events)
+	if err != nil {
+		return nil, err
+	}
+	key := request.Header.Get("Idempotency-Key")
+	if isWrite && (key == "" || len(key) > maxKeySize) {
+		return nil, jsonapi.NewInputError("the Idempotency-Key header has %d bytes; a write needs a unique key of 1 to %d bytes", len(key), maxKeySize)
+	}
+	encoded, err := h.service.EncodeEvents(ctx, events)
+	if err != nil {
+		return nil, err
+	}
+	batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: reservation.ViewEventBytes(encoded)}
+	if isWrite {
+		batch = multibatch.NewKeyedBatch(principal.Name, key, batch.Events)
+		batch.Privileged = principal.Role.IsPrivileged()
+	}
+	binaryResults, err := submitBatch(ctx, h.options.Backend, batch)
+	if err != nil {
+		return nil, err
+	}
+	results := jsonapi.DecodeResults(encoded, binaryResults)
+	if slices.ContainsFunc(events, func(event jsonapi.Event) bool { return event.Section != "" || event.Seat != "" }) {
+		h.service.AddLabels(ctx, results)
+	}
+	return results, nil
+}
+
+// authorize checks the principal's role and reports whether any event is a write.
+func authorize(principal credentials.Principal, events []jsonapi.Event) (isWrite bool, err error) {
+	for index := range events {
+		operation := events[index].Operation
+		if operation.IsReadOnly() || !jsonapi.IsSupported(operation) {
+			continue // EncodeEvents rejects an unsupported operation.
+		}
+		if !principal.Role.CanSendRequests() || operation.IsPrivileged() && !principal.Role.IsPrivileged() {
+			return false, newAPIError(http.StatusForbidden, "forbidden", "role %v may not send operation %v", principal.Role, operation)
+		}
+		isWrite = true
+	}
+	return isWrite, nil
+}
+
+// decodeBody decodes exactly one JSON value without unknown fields.
+func decodeBody(request *http.Request, value any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxBodySize))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(value)
+	if err == nil {
+		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			return jsonapi.NewInputError("body has data after the JSON object")
+		}
+	}
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return newAPIError(http.StatusRequestEntityTooLarge, "body_too_large", "body exceeds %d bytes", maxBodySize)
+	}
+	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return jsonapi.NewInputError("field %q is a JSON %s, expected %s", typeError.Field, typeError.Value, describeType(typeError.Type))
+	}
+	if errors.Is(err, io.EOF) {
+		return jsonapi.NewInputError("body is empty, expected a JSON object")
+	}
+	return jsonapi.NewInputError("invalid body: %s", strings.TrimPrefix(err.Error(), "json: "))
+}
+
+// describeType names a Go type in the terms of JSON.
+func describeType(goType reflect.Type) string {
+	switch goType.Kind() {
+	case reflect.Uint16, reflect.Uint32:
+		return fmt.Sprintf("an integer from 0 to %d", uint64(1)<<goType.Bits()-1)
+	case reflect.Bool:
+		return "true or false"
+	case reflect.Slice:
+		return "an array"
+	case reflect.Struct:
+		return "an object"
+	default:
+		return "a string"
+	}
+}

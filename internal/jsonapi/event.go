@@ -1,0 +1,211 @@
+// Package jsonapi is the JSON form of events, results and lookups, in which sections and seats may
+// be named by label. The HTTP API and the command line share it, so both accept and print the same.
+package jsonapi
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math/bits"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// Event is one operation. A nil or empty field is absent. An operation rejects the fields that it
+// does not use, so a mistake never passes silently.
+type Event struct {
+	Operation reservation.Operation `json:"operation"`
+	// IsLinked joins the event and the next one into an all-or-nothing chain.
+	IsLinked bool `json:"linked,omitempty"`
+
+	Show *uint32 `json:"show,omitempty"`
+	// Section is a label, and an alternative to SectionID.
+	Section   string  `json:"section,omitempty"`
+	SectionID *uint32 `json:"section_id,omitempty"`
+	// Row and Seat are labels, and an alternative to SeatIndex.
+	Row       string  `json:"row,omitempty"`
+	Seat      string  `json:"seat,omitempty"`
+	SeatIndex *uint32 `json:"seat_index,omitempty"`
+	// Quantity counts consecutive seat indexes. The default is 1.
+	Quantity  *uint16 `json:"quantity,omitempty"`
+	LineIndex *uint32 `json:"line_index,omitempty"`
+
+	ReservationID       *reservation.ID `json:"reservation_id,omitempty"`
+	CustomerID          *reservation.ID `json:"customer_id,omitempty"`
+	TargetReservationID *reservation.ID `json:"target_reservation_id,omitempty"`
+	TimeoutSeconds      *uint32         `json:"timeout_seconds,omitempty"`
+	UserData            *UserData       `json:"user_data,omitempty"`
+
+	Capacity         *uint32               `json:"capacity,omitempty"`
+	RowLength        *uint16               `json:"row_length,omitempty"`
+	CustomerLimit    *uint32               `json:"customer_limit,omitempty"`
+	HoldLimitSeconds *uint32               `json:"hold_limit_seconds,omitempty"`
+	SaleState        reservation.SaleState `json:"sale_state,omitempty"`
+}
+
+// UserData is the opaque data of a seat. Its text form is up to 64 hexadecimal digits; shorter
+// input is padded with zero bytes.
+type UserData [32]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (d UserData) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, d[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *UserData) UnmarshalText(text []byte) error {
+	if len(text) > 2*len(d) {
+		return fmt.Errorf("user data has %d characters, expected at most %d hexadecimal digits", len(text), 2*len(d))
+	}
+	*d = UserData{}
+	if _, err := hex.Decode(d[:], text); err != nil {
+		return fmt.Errorf("user data is %q, expected pairs of hexadecimal digits", text)
+	}
+	return nil
+}
+
+// InputError reports an event or a parameter that is invalid before anything is sent.
+type InputError struct {
+	Message string
+}
+
+// Error implements the error interface.
+func (e *InputError) Error() string { return e.Message }
+
+// NewInputError formats an InputError.
+func NewInputError(format string, arguments ...any) error {
+	return &InputError{Message: fmt.Sprintf(format, arguments...)}
+}
+
+// fieldSet has one bit per field of Event, or per pair of alternatives.
+type fieldSet uint16
+
+const (
+	fieldShow fieldSet = 1 << iota
+	fieldSection
+	fieldSeat
+	fieldQuantity
+	fieldLineIndex
+	fieldReservationID
+	fieldCustomerID
+	fieldTargetReservationID
+	fieldTimeout
+	fieldUserData
+	fieldCapacity
+	fieldRowLength
+	fieldCustomerLimit
+	fieldHoldLimit
+	fieldSaleState
+
+	fieldsOfSection = fieldShow | fieldSection
+	fieldsOfSeat    = fieldsOfSection | fieldSeat
+	fieldsOfTicket  = fieldsOfSeat | fieldReservationID
+)
+
+var fieldNames = [...]string{
+	"show", "section or section_id", "seat or seat_index", "quantity", "line_index", "reservation_id",
+	"customer_id", "target_reservation_id", "timeout_seconds", "user_data", "capacity", "row_length",
+	"customer_limit", "hold_limit_seconds", "sale_state",
+}
+
+func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros16(uint16(s))] }
+
+// operationFields lists the operations that have a JSON form. The others are served by Service's
+// lookups and by the manifest import.
+var operationFields = [256]struct{ required, optional fieldSet }{
+	reservation.OperationHold:               {fieldsOfTicket, fieldQuantity | fieldCustomerID | fieldTimeout | fieldUserData},
+	reservation.OperationHoldBestAvailable:  {fieldsOfSection | fieldReservationID, fieldQuantity | fieldLineIndex | fieldCustomerID | fieldTimeout | fieldUserData},
+	reservation.OperationConfirm:            {fieldsOfTicket, fieldQuantity | fieldUserData},
+	reservation.OperationRelease:            {fieldsOfTicket, fieldQuantity},
+	reservation.OperationExtend:             {fieldsOfTicket | fieldTimeout, fieldQuantity},
+	reservation.OperationRefund:             {fieldsOfTicket, fieldQuantity},
+	reservation.OperationTransfer:           {fieldsOfTicket | fieldTargetReservationID | fieldCustomerID, fieldQuantity | fieldUserData},
+	reservation.OperationLookup:             {fieldsOfSeat, 0},
+	reservation.OperationLookupAvailability: {fieldsOfSection, 0},
+	reservation.OperationCreateShow:         {fieldShow, fieldCustomerLimit | fieldHoldLimit | fieldSaleState},
+	reservation.OperationCreateSection:      {fieldsOfSection | fieldCapacity, fieldRowLength},
+	reservation.OperationCreatePool:         {fieldsOfSection | fieldCapacity, 0},
+	reservation.OperationSetCapacity:        {fieldsOfSection | fieldCapacity, 0},
+	reservation.OperationSetSaleState:       {fieldShow | fieldSaleState, 0},
+	reservation.OperationSetCustomerLimit:   {fieldShow | fieldCustomerLimit, 0},
+	reservation.OperationSetHoldLimit:       {fieldShow | fieldHoldLimit, 0},
+	reservation.OperationBlock:              {fieldsOfSeat, fieldQuantity},
+	reservation.OperationUnblock:            {fieldsOfSeat, fieldQuantity},
+}
+
+// IsSupported reports whether an operation has a JSON form.
+func IsSupported(operation reservation.Operation) bool {
+	return operationFields[operation].required != 0
+}
+
+func (e *Event) getFields() fieldSet {
+	var fields fieldSet
+	for bit, isPresent := range [len(fieldNames)]bool{
+		e.Show != nil, e.Section != "" || e.SectionID != nil, e.Seat != "" || e.SeatIndex != nil,
+		e.Quantity != nil, e.LineIndex != nil, e.ReservationID != nil, e.CustomerID != nil,
+		e.TargetReservationID != nil, e.TimeoutSeconds != nil, e.UserData != nil, e.Capacity != nil,
+		e.RowLength != nil, e.CustomerLimit != nil, e.HoldLimitSeconds != nil, e.SaleState != 0,
+	} {
+		if isPresent {
+			fields |= 1 << bit
+		}
+	}
+	return fields
+}
+
+func (e *Event) validate() error {
+	fields, rule := e.getFields(), operationFields[e.Operation]
+	switch missing, unused := rule.required&^fields, fields&^(rule.required|rule.optional); {
+	case e.Operation == 0:
+		return NewInputError("operation is missing")
+	case !IsSupported(e.Operation):
+		return NewInputError("operation %v has no JSON form", e.Operation)
+	case missing != 0:
+		return NewInputError("%v needs %s", e.Operation, missing.getFirstName())
+	case unused != 0:
+		return NewInputError("%v does not take %s", e.Operation, unused.getFirstName())
+	case e.Section != "" && e.SectionID != nil:
+		return NewInputError("section and section_id exclude each other")
+	case e.Seat != "" && e.SeatIndex != nil:
+		return NewInputError("seat and seat_index exclude each other")
+	case e.Row != "" && e.Seat == "":
+		return NewInputError("row needs seat")
+	case e.Operation == reservation.OperationCreateShow && e.SaleState == reservation.SaleClosed:
+		return NewInputError("sale_state of a new show is closed, expected open or paused")
+	}
+	return nil
+}
+
+// encode returns the binary form of a valid event. Labels are left to Service.EncodeEvents.
+func (e *Event) encode() reservation.Event {
+	// No operation takes two of the fields that share a binary field, so their sum selects one.
+	event := reservation.Event{
+		Operation: e.Operation, Show: getValue(e.Show), Section: getValue(e.SectionID),
+		Seat:           getValue(e.SeatIndex) + getValue(e.LineIndex),
+		Quantity:       getValue(e.Quantity) + getValue(e.RowLength),
+		TimeoutSeconds: getValue(e.TimeoutSeconds) + getValue(e.HoldLimitSeconds),
+		Value:          getValue(e.Capacity) + getValue(e.CustomerLimit),
+		ReservationID:  getValue(e.ReservationID), CustomerID: getValue(e.CustomerID),
+		TargetReservationID: getValue(e.TargetReservationID), UserData: getValue(e.UserData),
+	}
+	if e.Quantity == nil && addressesSeats(e.Operation) {
+		event.Quantity = 1
+	}
+	if e.Operation == reservation.OperationSetSaleState {
+		event.Value = uint32(e.SaleState)
+	} else if e.SaleState == reservation.SalePaused {
+		event.Flags |= reservation.FlagPaused
+	}
+	if e.IsLinked {
+		event.Flags |= reservation.FlagLinked
+	}
+	return event
+}
+
+func addressesSeats(operation reservation.Operation) bool {
+	return operationFields[operation].required&fieldSeat != 0 || operation == reservation.OperationHoldBestAvailable
+}
+
+func getValue[T any](pointer *T) (value T) {
+	if pointer != nil {
+		value = *pointer
+	}
+	return value
+}

@@ -1,0 +1,188 @@
+package jsonapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// Service converts between the JSON and the binary forms and runs lookups.
+// It is safe for concurrent use.
+type Service struct {
+	reads  client.Operations
+	labels *labelCache
+}
+
+// NewService returns a service that submits only read-only events to reader.
+func NewService(reader client.Submitter) *Service {
+	reads := client.NewOperations(reader)
+	return &Service{reads: reads, labels: newLabelCache(reads)}
+}
+
+// Result is the outcome of one Event.
+type Result struct {
+	Operation reservation.Operation `json:"operation"`
+	Status    reservation.Status    `json:"status"`
+	// Message explains a rejection.
+	Message string `json:"message,omitempty"`
+
+	Show      uint32  `json:"show"`
+	SectionID *uint32 `json:"section_id,omitempty"`
+	Section   string  `json:"section,omitempty"`
+	// SeatIndex is the first of Quantity consecutive seats.
+	SeatIndex *uint32 `json:"seat_index,omitempty"`
+	Quantity  uint16  `json:"quantity,omitempty"`
+	// Seats has the labels of those seats, if they were asked for and the first seat has one.
+	Seats []SeatLabel `json:"seats,omitempty"`
+
+	State         reservation.SeatState     `json:"state,omitempty"`
+	ReservationID reservation.ID            `json:"reservation_id,omitzero"`
+	ExpiresAt     time.Time                 `json:"expires_at,omitzero"`
+	Availability  *reservation.Availability `json:"availability,omitempty"`
+}
+
+// SeatLabel names a seat within its section.
+type SeatLabel struct {
+	Row  string `json:"row,omitempty"`
+	Seat string `json:"seat,omitempty"`
+}
+
+func newSeatLabel(label reservation.Label) SeatLabel {
+	row, seat := label.SplitRowAndSeat()
+	return SeatLabel{Row: row, Seat: seat}
+}
+
+// EncodeEvents validates the events of one request and resolves their labels. Equal input always
+// gives equal output. An error is an *InputError, a *client.RejectionError for a label that does not
+// exist, or a *client.RequestError; in each case nothing was applied.
+func (s *Service) EncodeEvents(ctx context.Context, events []Event) ([]reservation.Event, error) {
+	if len(events) < 1 || len(events) > client.MaxEventCount {
+		return nil, NewInputError("request has %d events, expected 1 to %d", len(events), client.MaxEventCount)
+	}
+	encoded := make([]reservation.Event, len(events))
+	for index := range events {
+		if err := events[index].validate(); err != nil {
+			if len(events) > 1 {
+				err = fmt.Errorf("events[%d]: %w", index, err)
+			}
+			return nil, err
+		}
+		encoded[index] = events[index].encode()
+	}
+	err := s.resolveLabels(ctx, events, encoded, false)
+	if err == nil {
+		err = s.resolveLabels(ctx, events, encoded, true)
+	}
+	if requestError, ok := errors.AsType[*client.RequestError](err); ok {
+		// Whatever became of the lookup, the events were not sent.
+		err = &client.RequestError{Cause: fmt.Errorf("resolve labels: %w", requestError.Cause)}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return encoded, nil
+}
+
+// resolveLabels sets the section IDs or, with isSeat, the seat indexes of encoded.
+func (s *Service) resolveLabels(ctx context.Context, events []Event, encoded []reservation.Event, isSeat bool) error {
+	var keys []labelKey
+	var targets []*reservation.Event
+	for index := range events {
+		event, target := &events[index], &encoded[index]
+		var label reservation.Label
+		var err error
+		switch {
+		case isSeat && event.Seat != "":
+			label, err = reservation.NewSeatLabel(event.Row, event.Seat)
+		case !isSeat && event.Section != "":
+			label, err = reservation.NewSectionLabel(event.Section)
+		default:
+			continue
+		}
+		if err != nil {
+			return NewInputError("%v", err)
+		}
+		keys = append(keys, newLabelKey(location{show: target.Show, section: target.Section, isSeat: isSeat}, label))
+		targets = append(targets, target)
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	locations, err := s.labels.resolveLabels(ctx, keys)
+	for index, at := range locations {
+		targets[index].Section = at.section
+		if isSeat {
+			targets[index].Seat = at.seat
+		}
+	}
+	return err
+}
+
+// DecodeResults returns the JSON form of the results of events, without labels.
+func DecodeResults(events []reservation.Event, results []reservation.Result) []Result {
+	decoded := make([]Result, len(results))
+	for index := range results {
+		event, result, output := &events[index], &results[index], &decoded[index]
+		*output = Result{Operation: event.Operation, Status: result.Status, Show: event.Show, ReservationID: event.ReservationID}
+		fields := operationFields[event.Operation].required
+		if fields&fieldSection != 0 {
+			output.SectionID = &event.Section
+		}
+		switch {
+		case !result.Status.IsSuccess():
+			output.Message = result.Status.GetDescription()
+			if fields&fieldSeat != 0 {
+				output.SeatIndex, output.Quantity = &event.Seat, event.Quantity
+			}
+		case event.Operation == reservation.OperationLookupAvailability:
+			output.Availability = new(result.GetAvailability())
+		case addressesSeats(event.Operation):
+			output.SeatIndex, output.Quantity = &result.Seat, result.Quantity
+			output.State, output.ExpiresAt = result.State, result.GetExpiryTime()
+			if event.Operation == reservation.OperationLookup {
+				output.ReservationID = result.ReservationID
+			}
+		}
+	}
+	return decoded
+}
+
+// AddLabels sets the section and seat labels of results. It omits labels that it cannot read,
+// because a failed lookup must not hide the outcome of a write.
+func (s *Service) AddLabels(ctx context.Context, results []Result) {
+	var locations []location
+	for index := range results {
+		result := &results[index]
+		if result.SectionID != nil {
+			locations = append(locations, location{show: result.Show, section: *result.SectionID})
+		}
+		for offset := range result.getLabelledSeatCount() {
+			locations = append(locations, location{result.Show, *result.SectionID, *result.SeatIndex + offset, true})
+		}
+	}
+	labels, _ := s.labels.getLabels(ctx, locations)
+	for index := range results {
+		result := &results[index]
+		if result.SectionID != nil {
+			result.Section, labels = labels[0].String(), labels[1:]
+		}
+		seatLabels := labels[:result.getLabelledSeatCount()]
+		labels = labels[len(seatLabels):]
+		if len(seatLabels) > 0 && seatLabels[0] != (reservation.Label{}) {
+			for _, label := range seatLabels {
+				result.Seats = append(result.Seats, newSeatLabel(label))
+			}
+		}
+	}
+}
+
+func (r *Result) getLabelledSeatCount() uint32 {
+	if r.SeatIndex == nil || r.Quantity > reservation.MaxQuantity {
+		return 0
+	}
+	return uint32(r.Quantity)
+}
