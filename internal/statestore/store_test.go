@@ -1,0 +1,230 @@
+package statestore
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+)
+
+type testElement struct {
+	values [3]uint64
+}
+
+// testState has arrays whose element sizes are not a power of two and are below the undo alignment.
+type testState struct {
+	store *Store
+	large *Array[testElement]
+	small *Array[uint16]
+}
+
+func newTestState(t testing.TB, options Options, length int) *testState {
+	store := New(options)
+	t.Cleanup(store.Close)
+	return &testState{store: store, large: NewArray[testElement](store, 1, length), small: NewArray[uint16](store, 2, length)}
+}
+
+func (s *testState) mutateRandomly(random *rand.Rand, count int) {
+	length := s.large.GetMaxLength()
+	for range count {
+		index := random.IntN(1 + random.IntN(length))
+		s.large.Prefetch(index)
+		s.large.Mutate(index).values[random.IntN(3)] = random.Uint64()
+		for offset, values := 0, s.small.MutateRange(index, min(3, length-index)); offset < len(values); offset++ {
+			values[offset]++
+		}
+	}
+}
+
+func (s *testState) copyContent() []byte { return slices.Concat(s.large.memory, s.small.memory) }
+
+// checkpoint is the chunks of all committed snapshots by ID.
+type checkpoint map[uint64][]byte
+
+func (c checkpoint) storeChunk(id uint64, data []byte) error {
+	c[id] = bytes.Clone(data)
+	return nil
+}
+
+func (c checkpoint) requireContent(t *testing.T, target *testState, expected []byte) {
+	t.Helper()
+	target.store.Reset()
+	for id, data := range c {
+		if err := target.store.LoadChunk(id, data); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !bytes.Equal(target.copyContent(), expected) {
+		t.Fatal("restored state differs from the state at BeginSnapshot")
+	}
+}
+
+func TestSnapshotIsUnaffectedByConcurrentWrites(t *testing.T) {
+	for name, options := range map[string]Options{
+		"default":               {},
+		"one element per chunk": {ChunkSize: 1},
+		"small chunks":          {ChunkSize: 200},
+		"small undo log limit":  {ChunkSize: 1024, UndoLogLimit: 256},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state, restored := newTestState(t, options, 5000), newTestState(t, options, 5000)
+			random, chunks := rand.New(rand.NewPCG(1, 2)), checkpoint{}
+			for range 100 {
+				state.mutateRandomly(random, 500)
+				expected, snapshot := state.copyContent(), state.store.BeginSnapshot()
+				go func() { snapshot.Finish(snapshot.ForEachDirtyChunk(chunks.storeChunk) == nil) }()
+				for state.store.IsSnapshotActive() {
+					state.mutateRandomly(random, 50)
+					runtime.Gosched()
+				}
+				chunks.requireContent(t, restored, expected)
+			}
+		})
+	}
+}
+
+func TestUncommittedSnapshotIsIncludedInTheNext(t *testing.T) {
+	options := Options{ChunkSize: 100}
+	state, restored := newTestState(t, options, 2000), newTestState(t, options, 2000)
+	random, chunks := rand.New(rand.NewPCG(3, 4)), checkpoint{}
+	errWrite := errors.New("write failed")
+	for range 300 {
+		state.mutateRandomly(random, 20)
+		expected, snapshot := state.copyContent(), state.store.BeginSnapshot()
+		state.mutateRandomly(random, 20)
+		switch random.IntN(3) {
+		case 0:
+			snapshot.Finish(false)
+		case 1:
+			if err := snapshot.ForEachDirtyChunk(func(uint64, []byte) error { return errWrite }); !errors.Is(err, errWrite) {
+				t.Fatalf("error %v, expected %v", err, errWrite)
+			}
+			snapshot.Finish(false)
+		default:
+			snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
+				state.mutateRandomly(random, 1)
+				return chunks.storeChunk(id, data)
+			}))
+			chunks.requireContent(t, restored, expected)
+		}
+	}
+}
+
+func collectDirtyIDs(store *Store) (ids []uint64) {
+	snapshot := store.BeginSnapshot()
+	snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(id uint64, _ []byte) error {
+		ids = append(ids, id)
+		return nil
+	}))
+	return ids
+}
+
+func TestSnapshotVisitsOnlyModifiedChunksInOrder(t *testing.T) {
+	state := newTestState(t, Options{ChunkSize: 100}, 100)
+	*state.small.Mutate(99) = 1
+	state.large.Mutate(9).values[0] = 1
+	state.large.Mutate(0).values[0] = 1
+	if ids, expected := collectDirtyIDs(state.store), []uint64{1 << 32, 1<<32 | 2, 2<<32 | 3}; !slices.Equal(ids, expected) {
+		t.Fatalf("dirty chunks %x, expected %x", ids, expected)
+	}
+	if ids := collectDirtyIDs(state.store); len(ids) != 0 {
+		t.Fatalf("dirty chunks %x without a write", ids)
+	}
+	*state.small.Mutate(0) = 1
+	state.store.BeginSnapshot().Finish(false)
+	state.store.Reset()
+	if ids := collectDirtyIDs(state.store); len(ids) != 0 || *state.small.Get(99) != 0 {
+		t.Fatalf("dirty chunks %x and element %d after Reset", ids, *state.small.Get(99))
+	}
+}
+
+func TestUndoLogHoldsOneEntryPerElement(t *testing.T) {
+	state := newTestState(t, Options{}, 100)
+	state.large.Mutate(5)
+	snapshot := state.store.BeginSnapshot()
+	defer snapshot.Finish(false)
+	for range 1000 {
+		state.large.Mutate(5).values[0]++
+	}
+	if size, expected := state.store.undoLog.size, firstUndoOffset+getUndoEntrySize(24); size != expected {
+		t.Fatalf("undo log has %d bytes, expected %d", size, expected)
+	}
+}
+
+func TestWriterWaitsAtTheUndoLogLimit(t *testing.T) {
+	const limit = 1000
+	options := Options{ChunkSize: 100, UndoLogLimit: limit}
+	state, chunks := newTestState(t, options, 1000), checkpoint{}
+	state.large.MutateRange(0, 1000)
+	expected, snapshot := state.copyContent(), state.store.BeginSnapshot()
+	readerStarted, readerDone := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(readerDone)
+		snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
+			if len(chunks) == 0 {
+				close(readerStarted)
+			}
+			for state.store.GetStatistics().UndoLogWaitCount == 0 {
+				runtime.Gosched()
+			}
+			return chunks.storeChunk(id, data)
+		}))
+	}()
+	<-readerStarted
+	for index := range 1000 {
+		state.large.Mutate(index).values[1] = 1
+	}
+	<-readerDone
+	if size := state.store.undoLog.size; size > limit+getUndoEntrySize(24) {
+		t.Fatalf("undo log has %d bytes with a limit of %d", size, limit)
+	}
+	chunks.requireContent(t, newTestState(t, options, 1000), expected)
+}
+
+func TestPrefaultChangesNoState(t *testing.T) {
+	state := newTestState(t, Options{}, 1<<20)
+	state.large.Mutate(7).values[0] = 7
+	expected := state.copyContent()
+	state.large.Prefault(1 << 19)
+	state.large.Prefault(1 << 30)
+	state.small.Prefault(1 << 30)
+	state.store.prefaulter.done.Wait()
+	if ids := collectDirtyIDs(state.store); len(ids) != 1 || !bytes.Equal(state.copyContent(), expected) {
+		t.Fatalf("Prefault changed the state or the dirty chunks %x", ids)
+	}
+}
+
+func TestLoadChunkRejectsAnotherLayout(t *testing.T) {
+	state := newTestState(t, Options{ChunkSize: 100}, 100)
+	for id, size := range map[uint64]int{3 << 32: 96, 1<<32 | 25: 96, 1 << 32: 95} {
+		if state.store.LoadChunk(id, make([]byte, size)) == nil {
+			t.Errorf("LoadChunk accepted chunk %#x of %d bytes", id, size)
+		}
+	}
+}
+
+func TestMisusePanics(t *testing.T) {
+	type paddedElement struct {
+		_ uint8
+		_ uint64
+	}
+	for name, misuse := range map[string]func(*testState){
+		"pointer":         func(s *testState) { NewArray[*int](s.store, 3, 1) },
+		"padding":         func(s *testState) { NewArray[paddedElement](s.store, 3, 1) },
+		"duplicate ID":    func(s *testState) { NewArray[int64](s.store, 1, 1) },
+		"index":           func(s *testState) { s.large.Mutate(10) },
+		"second snapshot": func(s *testState) { s.store.BeginSnapshot(); s.store.BeginSnapshot() },
+		"early Reset":     func(s *testState) { s.store.BeginSnapshot(); s.store.Reset() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			defer func() {
+				if recover() == nil {
+					t.Error("expected a panic")
+				}
+			}()
+			misuse(newTestState(t, Options{}, 10))
+		})
+	}
+}
