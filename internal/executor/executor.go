@@ -17,8 +17,8 @@ import (
 
 // Prefetch distances in batches. A session's record has to arrive before its reply block can be located.
 const (
-	sessionPrefetchDistance = 12
-	eventPrefetchDistance   = 4
+	prefetchDistance      = 12
+	replyPrefetchDistance = 4
 )
 
 // StateMachine is the deterministic application. It keeps all its replicated state
@@ -26,9 +26,9 @@ const (
 type StateMachine interface {
 	// BeginPrepare is called once per prepare, also for an empty one, before its batches.
 	BeginPrepare(op uint64, timestamp int64)
-	// Prefetch announces events that Execute will probably get soon. It changes no state.
+	// Prefetch announces each batch, in order, some batches before Execute may get it. It changes no state.
 	Prefetch(events []byte)
-	// Execute applies one batch and writes one result per event into results, which is zeroed.
+	// Execute applies one batch and overwrites every byte of results, one result per event.
 	Execute(events, results []byte, privileged bool)
 	// GetNextDeadline returns the time from which BeginPrepare has work to do, or 0.
 	GetNextDeadline() int64
@@ -90,7 +90,7 @@ func (e *Executor) Apply(task *Task) {
 	e.stateMachine.BeginPrepare(task.op, task.timestamp)
 
 	batches, results := task.decoder.GetBatches(), task.results
-	for index := -sessionPrefetchDistance; index < len(batches); index++ {
+	for index := -prefetchDistance; index < len(batches); index++ {
 		e.prefetchBatches(batches, index)
 		if index < 0 {
 			continue
@@ -112,23 +112,21 @@ func (e *Executor) Apply(task *Task) {
 
 // prefetchBatches prefetches for the batches that follow index at the prefetch distances.
 func (e *Executor) prefetchBatches(batches []multibatch.Batch, index int) {
-	if next := index + sessionPrefetchDistance; next < len(batches) {
-		switch batch := &batches[next]; batch.Kind {
-		case multibatch.KindKeyedRequest:
-			e.keys.PrefetchKey(batch)
-		default:
-			e.sessions.PrefetchSession(batch.Session)
-		}
-	}
-	if next := index + eventPrefetchDistance; next >= 0 && next < len(batches) {
+	if next := index + prefetchDistance; next < len(batches) {
 		switch batch := &batches[next]; batch.Kind {
 		case multibatch.KindRequest:
-			e.sessions.PrefetchReplies(batch.Session)
+			e.sessions.PrefetchSession(batch.Session)
 			e.stateMachine.Prefetch(batch.Events)
-		case multibatch.KindKeyedRequest, multibatch.KindQuery:
+		case multibatch.KindKeyedRequest:
+			e.keys.PrefetchKey(batch)
 			e.stateMachine.Prefetch(batch.Events)
-		default:
+		case multibatch.KindQuery:
+			e.stateMachine.Prefetch(batch.Events)
+		case multibatch.KindOpenSession, multibatch.KindCloseSession:
 		}
+	}
+	if next := index + replyPrefetchDistance; next >= 0 && next < len(batches) && batches[next].Kind == multibatch.KindRequest {
+		e.sessions.PrefetchReplies(batches[next].Session)
 	}
 }
 
@@ -158,7 +156,6 @@ func (e *Executor) applyBatch(batch *multibatch.Batch, digest uint64, results []
 }
 
 func (e *Executor) executeEvents(batch *multibatch.Batch, results []byte) {
-	clear(results)
 	e.stateMachine.Execute(batch.Events, results, batch.Privileged)
 	e.statistics.EventCount += uint64(batch.GetEventCount())
 }

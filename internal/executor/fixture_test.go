@@ -40,6 +40,7 @@ func (m *counterMachine) Execute(events, results []byte, privileged bool) {
 }
 
 func executeCounter(counter *uint64, timestamp int64, events, results []byte, privileged bool) {
+	clear(results)
 	for ; len(events) > 0; events, results = events[multibatch.EventSize:], results[multibatch.ResultSize:] {
 		*counter++
 		binary.LittleEndian.PutUint64(results, *counter)
@@ -72,7 +73,7 @@ func newOpenBatch(id uint64, clientIndex int) multibatch.Batch {
 	return multibatch.NewOpenSessionBatch(id, secret)
 }
 
-// buildPacks packs batches in order, at most maxBatchCount per pack, and compresses every second pack.
+// buildPacks packs batches in order, at most maxBatchCount per pack, and compresses all but every eighth pack.
 func buildPacks(batches []multibatch.Batch, maxBatchCount int) (packs [][]byte) {
 	builder := multibatch.NewPackBuilder(wire.MaxPackSize)
 	for group := range slices.Chunk(batches, maxBatchCount) {
@@ -81,7 +82,7 @@ func buildPacks(batches []multibatch.Batch, maxBatchCount int) (packs [][]byte) 
 				panic("maxBatchCount batches exceed the pack size limit")
 			}
 		}
-		packs = append(packs, builder.Finish(multibatch.PackID{Gateway: 1, Sequence: uint64(len(packs))}, len(packs)%2 == 0))
+		packs = append(packs, builder.Finish(multibatch.PackID{Gateway: 1, Sequence: uint64(len(packs))}, len(packs)%8 != 1))
 	}
 	return packs
 }
@@ -119,9 +120,15 @@ func (f *fixture) newPrepare(packs [][]byte) *wire.Prepare {
 }
 
 // executePacks executes one prepare and returns the replies of all its packs.
-func (f *fixture) executePacks(packs [][]byte) (replies []multibatch.Reply) {
+func (f *fixture) executePacks(packs [][]byte) []multibatch.Reply {
 	f.t.Helper()
-	resultPacks := f.Execute(f.newPrepare(packs), true)
+	return f.executePrepare(packs, func(prepare *wire.Prepare) []executor.ResultPack { return f.Execute(prepare, true) })
+}
+
+// executePrepare is executePacks with execute in the role of Execute.
+func (f *fixture) executePrepare(packs [][]byte, execute func(*wire.Prepare) []executor.ResultPack) (replies []multibatch.Reply) {
+	f.t.Helper()
+	resultPacks := execute(f.newPrepare(packs))
 	if len(resultPacks) != len(packs) {
 		f.t.Fatalf("%d result packs for %d packs", len(resultPacks), len(packs))
 	}

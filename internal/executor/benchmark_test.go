@@ -1,0 +1,116 @@
+package executor_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/executor"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	benchmarkSectionCount = 10_000 // 10 million seats.
+	requestsPerPrepare    = 500
+)
+
+// stageTimer executes on-sale traffic and times each stage. Generating and checking
+// the traffic is not timed, and evicts cache lines as a replica's other work does.
+type stageTimer struct {
+	fixture                                *fixture
+	traffic                                *traffic
+	task                                   executor.Task
+	decodeTimes, applyTimes, encodeTimes   []time.Duration
+	eventCount, packBytes, resultPackBytes int
+}
+
+func newStageTimer(b *testing.B, sessionCount int, inFlightCount uint64) *stageTimer {
+	f := newInventoryFixture(b)
+	s := &stageTimer{fixture: f, traffic: newTraffic(benchmarkSectionCount, sessionCount, f)}
+	s.traffic.inFlightCount = inFlightCount
+	for range max(500_000, 6*sessionCount) / requestsPerPrepare {
+		s.executePrepare()
+	}
+	return &stageTimer{fixture: f, traffic: s.traffic, task: s.task}
+}
+
+func (s *stageTimer) executePrepare() {
+	s.fixture.advanceTime(time.Millisecond)
+	batches := s.traffic.drawBatches(requestsPerPrepare)
+	replies := s.fixture.executePrepare(buildPacks(batches, 100), s.timeStages)
+	for index, reply := range replies {
+		batch := &batches[index]
+		if reply.Status != multibatch.StatusApplied || reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence, batch.Events, reply.Results) {
+			s.fixture.t.Fatalf("reply %d has status %v or a wrong checksum", index, reply.Status)
+		}
+		s.eventCount += batch.GetEventCount()
+	}
+	s.traffic.recordReplies(batches, replies)
+}
+
+func (s *stageTimer) timeStages(prepare *wire.Prepare) []executor.ResultPack {
+	started := time.Now()
+	s.task.Decode(prepare)
+	decoded := time.Now()
+	s.fixture.Apply(&s.task)
+	applied := time.Now()
+	resultPacks := s.task.EncodeResults()
+	s.encodeTimes = append(s.encodeTimes, time.Since(applied))
+	s.applyTimes = append(s.applyTimes, applied.Sub(decoded))
+	s.decodeTimes = append(s.decodeTimes, decoded.Sub(started))
+	s.packBytes += len(prepare.Bytes)
+	for _, resultPack := range resultPacks {
+		s.resultPackBytes += len(resultPack.Bytes)
+	}
+	return resultPacks
+}
+
+// reportMetrics reports each stage's median prepare, which preemption does not affect, per event.
+func (s *stageTimer) reportMetrics(b *testing.B) {
+	eventsPerPrepare := float64(s.eventCount) / float64(len(s.applyTimes))
+	for name, times := range map[string][]time.Duration{"decode": s.decodeTimes, "apply": s.applyTimes, "encode": s.encodeTimes} {
+		slices.Sort(times)
+		b.ReportMetric(float64(times[len(times)/2])/eventsPerPrepare, name+"-ns/event")
+	}
+	b.ReportMetric(float64(s.applyTimes[len(s.applyTimes)*99/100])/eventsPerPrepare, "apply-p99-ns/event")
+	b.ReportMetric(float64(s.packBytes)/float64(s.eventCount), "pack-B/event")
+	b.ReportMetric(float64(s.resultPackBytes)/float64(s.eventCount), "result-B/event")
+	b.ReportMetric(0, "ns/op")
+}
+
+func BenchmarkOnSale(b *testing.B) {
+	for _, shape := range [][2]int{{256, 64}, {60_000, 1}, {250_000, 1}} {
+		b.Run(fmt.Sprintf("sessions=%d", shape[0]), func(b *testing.B) {
+			s := newStageTimer(b, shape[0], uint64(shape[1]))
+			for b.Loop() {
+				s.executePrepare()
+			}
+			s.reportMetrics(b)
+		})
+	}
+}
+
+// BenchmarkOnSaleDuringSnapshot measures the worst case: the first 100 prepares after
+// each BeginSnapshot, with a reader that has not released any chunk.
+func BenchmarkOnSaleDuringSnapshot(b *testing.B) {
+	s := newStageTimer(b, 60_000, 1)
+	var snapshot *statestore.Snapshot
+	var longestBegin time.Duration
+	for b.Loop() {
+		if len(s.applyTimes)%100 == 0 {
+			if snapshot != nil {
+				snapshot.Finish(false)
+			}
+			started := time.Now()
+			snapshot = s.fixture.store.BeginSnapshot()
+			longestBegin = max(longestBegin, time.Since(started))
+		}
+		s.executePrepare()
+	}
+	s.reportMetrics(b)
+	b.ReportMetric(float64(longestBegin.Microseconds()), "begin-max-µs")
+	b.ReportMetric(float64(snapshot.GetChunkCount()), "chunks")
+}
