@@ -1,6 +1,6 @@
 // Package checker verifies a history of client requests against the promises of the cluster.
 //
-// Every result carries the position of its event in the cluster's execution order. The Checker
+// Every result carries the position of its request in the cluster's execution order. The Checker
 // takes those positions as a claimed linearization and verifies the claim: it replays the requests
 // in that order on its own model of the seats, and requires the order to agree with real time and
 // with each session's send order. A wrong position can only cause a violation, never hide one.
@@ -34,6 +34,8 @@ type Checker struct {
 	pending []acknowledgedRequest
 	ready   []acknowledgedRequest
 
+	// highestPosition is the reference for extending 32-bit positions to 64 bits, or 0 before the first.
+	highestPosition uint64
 	// nextPosition is the position after the last replayed request, or 0 before the first.
 	nextPosition uint64
 	// unexplainedEventBudget is the number of events with unknown outcome that no gap in the
@@ -105,7 +107,7 @@ func (checker *Checker) GetUncertainSeats() []uint32 { return checker.seats.getU
 func (checker *Checker) addRequest(request *history.Request, events []history.Event, clockError time.Duration) {
 	switch request.Outcome {
 	case history.OutcomeAcknowledged:
-		checker.pending = append(checker.pending, acknowledgedRequest{request.Position, request, events, clockError})
+		checker.pending = append(checker.pending, acknowledgedRequest{checker.extendPosition(request.Position), request, events, clockError})
 	case history.OutcomeInvalidReply:
 		checker.result.AddViolation(CheckResults, "%s received a reply with a wrong checksum, status or result count", describeRequest(request))
 		fallthrough
@@ -115,6 +117,17 @@ func (checker *Checker) addRequest(request *history.Request, events []history.Ev
 		checker.seats.addUnknownWrite(request.Operation, request.Sent-clockError, events)
 	case history.OutcomeNotApplied:
 	}
+}
+
+// extendPosition undoes the wraparound of positions. It is exact while streams are less than 2^31
+// events apart.
+func (checker *Checker) extendPosition(position uint32) uint64 {
+	if checker.highestPosition == 0 {
+		checker.highestPosition = 1<<32 | uint64(position)
+	}
+	extended := checker.highestPosition + uint64(int32(position-uint32(checker.highestPosition)))
+	checker.highestPosition = max(checker.highestPosition, extended)
+	return extended
 }
 
 // replayBefore replays up to the highest position that was acknowledged before watermark. Any
@@ -148,7 +161,7 @@ func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
 	checker.result.RequestCount++
 	checker.result.EventCount += len(acknowledged.events)
 	checker.checkRealTimeOrder(acknowledged)
-	checker.checkPosition(request)
+	checker.checkPosition(request, acknowledged.position)
 	if request.Client < history.ClientFinalRead {
 		lastOrdinal := &checker.lastOrdinals[request.Client]
 		if request.Ordinal <= *lastOrdinal {
@@ -176,13 +189,13 @@ func (checker *Checker) checkRealTimeOrder(acknowledged *acknowledgedRequest) {
 
 // checkPosition requires that each position belongs to exactly one request. An event that the
 // cluster executed twice leaves a gap; an acknowledged request that it lost leaves an overlap.
-func (checker *Checker) checkPosition(request *history.Request) {
+func (checker *Checker) checkPosition(request *history.Request, position uint64) {
 	switch {
-	case request.Position < checker.nextPosition:
+	case position < checker.nextPosition:
 		checker.result.AddViolation(CheckAtMostOnce, "%s reuses a position below %d, which earlier acknowledged requests occupy",
-			describeRequest(request), checker.nextPosition)
-	case request.Position > checker.nextPosition && checker.nextPosition != 0 && checker.shape.IsExclusive:
-		gap := request.Position - checker.nextPosition
+			describeRequest(request), uint32(checker.nextPosition))
+	case position > checker.nextPosition && checker.nextPosition != 0 && checker.shape.IsExclusive:
+		gap := position - checker.nextPosition
 		if gap > checker.unexplainedEventBudget {
 			checker.result.AddViolation(CheckAtMostOnce,
 				"%d events were executed before %s, but requests with unknown outcome account for at most %d",
@@ -190,7 +203,7 @@ func (checker *Checker) checkPosition(request *history.Request) {
 		}
 		checker.unexplainedEventBudget -= min(gap, checker.unexplainedEventBudget)
 	}
-	checker.nextPosition = max(checker.nextPosition, request.Position+uint64(request.EventCount))
+	checker.nextPosition = max(checker.nextPosition, position+uint64(request.EventCount))
 }
 
 // checkResult runs the checks that need no seat state and reports whether the event addresses a seat.
@@ -200,7 +213,7 @@ func (checker *Checker) checkResult(request *history.Request, index int, event *
 	}
 	isValid := event.Flags&history.EventInvalid == 0
 	if event.Flags&history.EventWrongPosition != 0 {
-		checker.result.AddViolation(CheckAtMostOnce, "event %d of %s was not executed directly after the previous one", index, describeRequest(request))
+		checker.result.AddViolation(CheckAtMostOnce, "event %d of %s has another position than its request", index, describeRequest(request))
 	}
 	switch {
 	case event.Flags&history.EventWrongSeat != 0:

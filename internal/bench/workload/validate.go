@@ -1,13 +1,14 @@
 package workload
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 // Limits of a workload.
@@ -102,8 +103,8 @@ func (workload *Workload) Validate() error {
 
 func (v *validator) validateInventory(inventory Inventory) {
 	v.requireCount("inventory.show_count", inventory.ShowCount, 1, MaxSeatCount)
-	v.requireCount("inventory.sections_per_show", inventory.SectionsPerShow, 1, MaxSeatCount)
-	v.requireCount("inventory.seats_per_section", inventory.SeatsPerSection, 1, MaxSeatCount)
+	v.requireCount("inventory.sections_per_show", inventory.SectionsPerShow, 1, reservation.MaxSectionID+1)
+	v.requireCount("inventory.seats_per_section", inventory.SeatsPerSection, 1, reservation.MaxSectionCapacity)
 	seatCount := float64(inventory.ShowCount) * float64(inventory.SectionsPerShow) * float64(inventory.SeatsPerSection)
 	v.requireRange("inventory.show_count x sections_per_show x seats_per_section", seatCount, 1, MaxSeatCount)
 	v.requireRange("inventory.initial_sold_fraction", inventory.InitialSoldFraction, 0, 1)
@@ -233,10 +234,9 @@ func (v *validator) validateCriterion(path string, criterion Criterion) {
 		v.require(len(interval) == 2 && interval[0] >= 0 && interval[0] < interval[1] && interval[1] <= MaxDurationS,
 			"%s.interval_s must be [start, end] with 0 <= start < end <= %d, got %v", path, MaxDurationS, interval)
 	}
+	v.require(criterion.Target != "" || criterion.Metric != MetricCatchUpS, "%s needs a target for metric %s", path, criterion.Metric)
 	if criterion.Target != "" {
 		v.requireReplicaLabels(path+".target", criterion.Target)
-	} else if criterion.Metric == MetricCatchUpS {
-		v.err = errors.Join(v.err, fmt.Errorf("%s needs a target for metric %s", path, criterion.Metric))
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package history defines the record of what benchmark clients sent and received, and its encoding.
 //
 // A history is a set of streams, one per load generator thread. A stream is a series of chunks.
-// All times are durations since the run's origin on the coordinator's clock.
+// All times are readings of the coordinator's monotonic clock.
 package history
 
 import (
@@ -47,8 +47,8 @@ type Request struct {
 	Sent time.Duration
 	// Completed is not earlier than the arrival of the reply.
 	Completed time.Duration
-	// Position is the cluster's event counter at the first event, from the results.
-	Position uint64
+	// Position is Result.Sequence: the number of events that the cluster executed earlier, modulo 2^32.
+	Position uint32
 	Client   uint32
 	// Ordinal numbers the requests of a client in send order, from 1.
 	Ordinal uint32
@@ -57,7 +57,7 @@ type Request struct {
 	Operation       reservation.Operation
 	Outcome         Outcome
 	EventCount      uint8
-	_               uint8
+	_               [5]uint8
 }
 
 // EventFlags describe an Event.
@@ -69,7 +69,7 @@ const (
 	EventInvalid EventFlags = 1 << iota
 	// EventWrongSeat marks a successful result that names another seat than its event.
 	EventWrongSeat
-	// EventWrongPosition marks a result whose position does not follow that of the previous result.
+	// EventWrongPosition marks a result whose position differs from that of its request's first result.
 	EventWrongPosition
 )
 

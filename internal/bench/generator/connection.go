@@ -1,0 +1,170 @@
+package generator
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/checker/history"
+	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/transport"
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// reconnectDelay precedes the reconnection of a client that is not normal, and the replacement of
+// a session that the cluster has ended.
+const reconnectDelay = time.Second
+
+// openSession starts a new session. The previous one, if any, has finished.
+func (c *client) openSession() {
+	// Consecutive clients of a stream use consecutive gateways, so every stream uses all of them.
+	gatewayIndex := int(c.localIndex) + c.stream.index
+	if c.session != nil {
+		gatewayIndex = c.session.GetGatewayIndex()
+	}
+	c.session = c.group.sessions.NewSession(c, reservation.NewID(), gatewayIndex)
+	clear(c.recentReplies)
+	if c.misbehavior != nil {
+		c.misbehavior.lastSequence = 0
+	}
+	c.session.Start(c.stream.now)
+	c.armTimer()
+}
+
+func (c *client) getSessionDeadline() time.Duration {
+	deadline := c.session.GetNextDeadline()
+	if c.misbehavior != nil {
+		deadline = max(deadline, c.misbehavior.reconnectTime)
+	}
+	return deadline
+}
+
+// armTimer makes sure that the session gets a Tick by its deadline. A timer that has become too
+// early is left in place, so a busy client touches the heap once per timeout, not once per request.
+func (c *client) armTimer() {
+	if deadline := c.getSessionDeadline(); deadline < c.timerDeadline-timerResolution {
+		c.timerDeadline = deadline.Truncate(timerResolution) + timerResolution
+		c.stream.timers.push(sessionTimer{c.timerDeadline, c.localIndex})
+	}
+}
+
+func (c *client) tickSession() {
+	if c.getSessionDeadline() <= c.stream.now {
+		c.session.Tick(c.stream.now)
+	}
+	c.continueSending()
+}
+
+func (c *client) resetConnection() {
+	c.session.ResetConnection(c.stream.now)
+	c.armTimer()
+}
+
+// Connect implements clientcore.Driver.
+func (c *client) Connect(gatewayIndex int) {
+	c.conn = c.stream.loop.Dial(c.stream.assignment.Addresses[gatewayIndex], c.group.dialOptions, c)
+}
+
+// Send implements clientcore.Driver.
+func (c *client) Send(frame []byte) {
+	if c.misbehavior != nil && c.queueSlowWrite(frame) {
+		return
+	}
+	c.conn.Write(frame)
+}
+
+// Disconnect implements clientcore.Driver.
+func (c *client) Disconnect() {
+	c.conn.Reset()
+	c.conn, c.isConnectionOpen = nil, false
+}
+
+// OnStateChange implements clientcore.Driver.
+func (c *client) OnStateChange(state clientcore.State, reason error) {
+	s := c.stream
+	if s.isFinished || errors.Is(reason, clientcore.ErrClosed) {
+		return
+	}
+	if _, isErrorFrame := errors.AsType[wire.ClientError](reason); isErrorFrame {
+		s.recordIncident(c, history.IncidentForcedDisconnect, s.now)
+	}
+	switch state {
+	case clientcore.StateReady:
+		c.handleReady()
+	case clientcore.StateFinished:
+		c.handleSessionEnd(reason)
+	default:
+		s.setup.lastError = reason
+		if c.misbehavior != nil && c.hasBeenReady {
+			c.misbehavior.reconnectTime = s.now + reconnectDelay
+		}
+	}
+}
+
+func (c *client) handleReady() {
+	if c.misbehavior != nil {
+		c.startMisbehaving()
+	}
+	if !c.hasBeenReady {
+		c.hasBeenReady = true
+		c.stream.setup.readyCount++
+		c.stream.continueConnecting()
+	}
+}
+
+func (c *client) handleSessionEnd(reason error) {
+	s := c.stream
+	if !c.hasBeenReady {
+		s.fail(fmt.Errorf("client %d was refused: %w", c.index, reason))
+		return
+	}
+	if c.group.isNormal {
+		s.recordIncident(c, history.IncidentSessionLost, s.now)
+	}
+	s.scheduleAfter(reconnectDelay, func() {
+		if !s.isFinished {
+			c.openSession()
+		}
+	})
+}
+
+// HandleOpen implements transport.Handler.
+func (c *client) HandleOpen(*transport.Conn) {
+	c.stream.now = transport.ReadClock()
+	c.isConnectionOpen = true
+	c.session.OnConnected(c.stream.now)
+	c.armTimer()
+}
+
+// HandleData implements transport.Handler.
+func (c *client) HandleData(conn *transport.Conn, data []byte) int {
+	c.stream.now = transport.ReadClock()
+	consumedCount := c.session.Receive(c.stream.now, data)
+	if c.misbehavior != nil && conn == c.conn {
+		c.limitReading(len(data), consumedCount)
+	}
+	c.continueSending()
+	return consumedCount
+}
+
+// HandleDrain implements transport.DrainHandler.
+func (c *client) HandleDrain(*transport.Conn) {
+	c.stream.now = transport.ReadClock()
+	c.continueSending()
+}
+
+// HandleClose implements transport.Handler.
+func (c *client) HandleClose(conn *transport.Conn, reason error) {
+	s := c.stream
+	if conn != c.conn || errors.Is(reason, transport.ErrLoopStopped) {
+		return
+	}
+	s.now = transport.ReadClock()
+	if c.isConnectionOpen {
+		s.recordIncident(c, history.IncidentForcedDisconnect, s.now)
+	}
+	c.conn, c.isConnectionOpen = nil, false
+	c.session.OnDisconnected(s.now, reason)
+	c.armTimer()
+}
