@@ -77,14 +77,19 @@ func (s *Service) EncodeEvents(ctx context.Context, events []Event) ([]reservati
 	if err == nil {
 		err = s.resolveLabels(ctx, events, encoded, true)
 	}
-	if requestError, ok := errors.AsType[*client.RequestError](err); ok {
-		// Whatever became of the lookup, the events were not sent.
-		err = &client.RequestError{Cause: fmt.Errorf("resolve labels: %w", requestError.Cause)}
-	}
 	if err != nil {
-		return nil, err
+		return nil, markNotApplied(err, "resolve labels")
 	}
 	return encoded, nil
+}
+
+// markNotApplied converts the failure of a lookup that precedes a write: whatever became of the
+// lookup, the write was not sent.
+func markNotApplied(err error, action string) error {
+	if requestError, ok := errors.AsType[*client.RequestError](err); ok {
+		return &client.RequestError{Cause: fmt.Errorf("%s: %w", action, requestError.Cause)}
+	}
+	return err
 }
 
 // resolveLabels sets the section IDs or, with isSeat, the seat indexes of encoded.

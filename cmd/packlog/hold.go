@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func init() { registerCommand(groupUse, newHoldCommand) }
+
+func newHoldCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "hold",
+		Short: "Hold seats for a reservation",
+		Long: `Hold all the named seats or none. Without --seat and --seat-index, hold the best
+available adjacent seats of the section, or tickets of a pool. Repeating the
+command with the same --reservation takes nothing twice.`,
+		Example: `  packlog hold --show 1 --section Stalls --row A --seat 1,2
+  packlog hold --show 1 --section Stalls --quantity 4 --hold-timeout 5m
+  packlog hold --show 1 --section-id 0 --seat-index 17 --reservation 0b5e0c7a-9d2f-4e51-a3c8-6f1d2b7e4a90`,
+	}
+	var flags seatFlags
+	event := &flags.event
+	flags.addRangeFlags(command)
+	requireSection(command)
+	addTextFlag(command, &event.ReservationID, "reservation", "reservation `ID`: 32 hexadecimal digits or a UUID (default: random)")
+	addTextFlag(command, &event.CustomerID, "customer", "customer `ID`, to which the show's limit applies (default: all zeros)")
+	addSecondsFlag(command, &event.TimeoutSeconds, "hold-timeout", "`duration` of the hold (default 15m, or the show's hold limit)")
+	addTextFlag(command, &event.UserData, "user-data", "up to 32 bytes in `hex`, stored with each seat")
+	addNumberFlag(command, &event.LineIndex, "line-index", "`number` that tells apart several best-available groups of one reservation in one section")
+
+	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		if event.ReservationID == nil {
+			event.ReservationID = new(reservation.NewID())
+		}
+		event.Operation = reservation.OperationHold
+		if !flags.hasSeat() {
+			section, err := session.service.GetSection(ctx, flags.getSectionSelector())
+			if err != nil {
+				return err
+			}
+			if section.IsPool {
+				event.SeatIndex = new(uint32(0))
+			} else {
+				event.Operation = reservation.OperationHoldBestAvailable
+			}
+		}
+		err := session.applyEvents(ctx, flags.getEvents()...)
+		if errors.Is(err, client.ErrOutcomeUnknown) {
+			return fmt.Errorf("%w; repeat the command with --reservation %v", err, event.ReservationID)
+		}
+		return err
+	})
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func init() { registerCommand(groupUse, newInventoryCommand) }
+
+func newInventoryCommand() *cobra.Command {
+	return newParentCommand("inventory", "Create shows and sections, change capacity, block seats (admin role)",
+		newCreateShowCommand(),
+		newCreateSectionCommand(),
+		newSetCapacityCommand(),
+		newBlockCommand(reservation.OperationBlock, "Withdraw free seats from sale"),
+		newBlockCommand(reservation.OperationUnblock, "Return blocked seats to sale"),
+	)
+}
+
+func newCreateShowCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "create-show", Short: "Create a show without sections",
+		Example: "  packlog inventory create-show --show 2 --customer-limit 6 --paused",
+	}
+	flags := seatFlags{event: jsonapi.Event{Operation: reservation.OperationCreateShow}}
+	flags.addShowFlag(command)
+	addLimitFlags(command, &flags.event)
+	isPaused := command.Flags().Bool("paused", false, "reject holds until 'packlog sale open'")
+	requireFlags(command, "show")
+	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		if *isPaused {
+			flags.event.SaleState = reservation.SalePaused
+		}
+		return session.applyEvents(ctx, flags.event)
+	})
+}
+
+func newCreateSectionCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "create-section", Short: "Create a section without labels; 'packlog import' creates labelled ones",
+		Example: "  packlog inventory create-section --show 2 --section-id 0 --capacity 500 --row-length 25\n" +
+			"  packlog inventory create-section --show 2 --section-id 1 --capacity 2000 --pool",
+	}
+	flags := seatFlags{event: jsonapi.Event{Operation: reservation.OperationCreateSection}}
+	flags.addShowFlag(command)
+	addNumberFlag(command, &flags.event.SectionID, "section-id", "section `ID`, 0 to 65535")
+	addNumberFlag(command, &flags.event.Capacity, "capacity", "`number` of seats or tickets")
+	addNumberFlag(command, &flags.event.RowLength, "row-length", "`number` of seats per row (default: one row)")
+	isPool := command.Flags().Bool("pool", false, "create a general admission pool")
+	requireFlags(command, "show", "section-id", "capacity")
+	command.MarkFlagsMutuallyExclusive("pool", "row-length")
+	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		if *isPool {
+			flags.event.Operation = reservation.OperationCreatePool
+		}
+		return session.applyEvents(ctx, flags.event)
+	})
+}
+
+func newSetCapacityCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "set-capacity", Short: "Change the capacity of a section, never below its held and sold seats",
+		Example: "  packlog inventory set-capacity --show 1 --section Lawn --capacity 2500",
+	}
+	flags := &seatFlags{event: jsonapi.Event{Operation: reservation.OperationSetCapacity}}
+	flags.addSectionFlags(command)
+	addNumberFlag(command, &flags.event.Capacity, "capacity", "`number` of seats or tickets")
+	requireSection(command)
+	requireFlags(command, "capacity")
+	return addEventAction(command, flags)
+}
+
+func newBlockCommand(operation reservation.Operation, summary string) *cobra.Command {
+	command := &cobra.Command{
+		Use: operation.String(), Short: summary,
+		Example: "  packlog inventory " + operation.String() + " --show 1 --section Stalls --row B --seat 1,2",
+	}
+	flags := &seatFlags{event: jsonapi.Event{Operation: operation}}
+	flags.addRangeFlags(command)
+	requireSection(command)
+	command.MarkFlagsOneRequired("seat", "seat-index")
+	return addEventAction(command, flags)
+}

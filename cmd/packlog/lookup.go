@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func init() { registerCommand(groupUse, newLookupCommand) }
+
+func newLookupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "lookup",
+		Short: "Show a reservation, a show, a section or seats",
+		Long:  "Show the most specific thing that the flags name. The answer reflects every\nwrite that was acknowledged before the command started.",
+		Example: "  packlog lookup " + exampleReservationFlag + `
+  packlog lookup --show 1                                      # availability of every section
+  packlog lookup --show 1 --section Stalls --all-seats         # state of every seat
+  packlog lookup --show 1 --section Stalls --row A --seat 1,2  # owner, expiry and user data`,
+	}
+	var flags seatFlags
+	var reservationID *reservation.ID
+	var isSeatMap bool
+	addTextFlag(command, &reservationID, "reservation", "reservation `ID`")
+	flags.addSeatFlags(command)
+	command.Flags().BoolVar(&isSeatMap, "all-seats", false, "list every seat of the section")
+	command.MarkFlagsOneRequired("reservation", "show")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if reservationID != nil && (flags.hasLocation() || isSeatMap) {
+			return errors.New("--reservation excludes the show, section and seat flags")
+		}
+		if isSeatMap && flags.hasSeat() {
+			return errors.New("--all-seats excludes --row, --seat and --seat-index")
+		}
+		return nil
+	}
+	return addUserAction(command, func(ctx context.Context, session *userSession) (err error) {
+		switch {
+		case reservationID != nil:
+			err = session.printReservation(ctx, *reservationID)
+		case flags.hasSeat():
+			err = session.printSeats(ctx, flags.getEvents())
+		case isSeatMap:
+			err = session.printSeatMap(ctx, flags.getSectionSelector())
+		case flags.hasSection():
+			err = session.printSection(ctx, flags.getSectionSelector())
+		default:
+			err = session.printShow(ctx, *flags.event.Show)
+		}
+		if requestError, ok := errors.AsType[*client.RequestError](err); ok {
+			requestError.IsOutcomeUnknown = false // A lookup has no effect.
+		}
+		return err
+	})
+}
+
+func (s *userSession) printReservation(ctx context.Context, reservationID reservation.ID) error {
+	found, err := s.service.GetReservation(ctx, reservationID)
+	if err != nil {
+		return err
+	}
+	return s.printValue(found, func(table *userTable) {
+		for _, seat := range found.Seats {
+			table.addSeat(jsonapi.SeatDetail{LocatedSeat: seat})
+		}
+	})
+}
+
+func (s *userSession) printSeats(ctx context.Context, selectors []jsonapi.Event) error {
+	seats := make([]jsonapi.SeatDetail, len(selectors))
+	for index, selector := range selectors {
+		var err error
+		if seats[index], err = s.service.GetSeat(ctx, selector); err != nil {
+			return err
+		}
+	}
+	return s.printValue(map[string]any{"seats": seats}, func(table *userTable) {
+		for _, seat := range seats {
+			table.addSeat(seat)
+		}
+	})
+}
+
+func (s *userSession) printSeatMap(ctx context.Context, selector jsonapi.Event) error {
+	all, err := s.service.GetSeatPage(ctx, selector, 0, jsonapi.MaxSeatPageSize)
+	for err == nil && all.NextSeatIndex != 0 {
+		var page jsonapi.SeatPage
+		page, err = s.service.GetSeatPage(ctx, selector, all.NextSeatIndex, jsonapi.MaxSeatPageSize)
+		all.Seats, all.NextSeatIndex = append(all.Seats, page.Seats...), page.NextSeatIndex
+	}
+	if err != nil {
+		return err
+	}
+	return s.printValue(all, func(table *userTable) {
+		if all.IsPool {
+			table.addSections(all.Section)
+		}
+		for _, seat := range all.Seats {
+			table.addSeat(jsonapi.SeatDetail{LocatedSeat: jsonapi.LocatedSeat{
+				Show: *selector.Show, SectionID: all.SectionID, Section: all.Section.Section, Seat: seat,
+			}})
+		}
+	})
+}
+
+func (s *userSession) printSection(ctx context.Context, selector jsonapi.Event) error {
+	section, err := s.service.GetSection(ctx, selector)
+	if err != nil {
+		return err
+	}
+	return s.printValue(section, func(table *userTable) { table.addSections(section) })
+}
+
+func (s *userSession) printShow(ctx context.Context, showID uint32) error {
+	show, err := s.service.GetShow(ctx, showID)
+	if err != nil {
+		return err
+	}
+	return s.printValue(show, func(table *userTable) {
+		customerLimit := "none"
+		if show.CustomerLimit != 0 {
+			customerLimit = fmt.Sprint(show.CustomerLimit)
+		}
+		table.title = fmt.Sprintf("Show %d: sale %v, customer limit %s, hold limit %v",
+			show.Show, show.SaleState, customerLimit, time.Duration(show.HoldLimitSeconds)*time.Second)
+		table.addSections(show.Sections...)
+	})
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const exampleReservationFlag = "--reservation 0b5e0c7a9d2f4e51a3c86f1d2b7e4a90"
+
+func init() {
+	for _, newCommand := range []func() *cobra.Command{
+		newConfirmCommand, newReleaseCommand, newExtendCommand, newRefundCommand, newTransferCommand,
+	} {
+		registerCommand(groupUse, newCommand)
+	}
+}
+
+func newConfirmCommand() *cobra.Command {
+	command, event := newReservationCommand(reservation.OperationConfirm, "Sell the seats that a reservation holds", "")
+	addTextFlag(command, &event.UserData, "user-data", "up to 32 bytes in `hex` that replace the user data of each seat")
+	return command
+}
+
+func newReleaseCommand() *cobra.Command {
+	command, _ := newReservationCommand(reservation.OperationRelease, "Free the seats that a reservation holds", "")
+	return command
+}
+
+func newExtendCommand() *cobra.Command {
+	command, event := newReservationCommand(reservation.OperationExtend, "Postpone the expiry of a reservation's holds", " --hold-timeout 10m")
+	addSecondsFlag(command, &event.TimeoutSeconds, "hold-timeout", "`duration` from now until the hold expires")
+	requireFlags(command, "hold-timeout")
+	return command
+}
+
+func newRefundCommand() *cobra.Command {
+	command, _ := newReservationCommand(reservation.OperationRefund, "Return the sold seats of a reservation to sale", "")
+	return command
+}
+
+func newTransferCommand() *cobra.Command {
+	command, event := newReservationCommand(reservation.OperationTransfer, "Move sold seats to another customer's reservation",
+		" \\\n    --to-reservation 7c1f3e9b5a2d4c60b8e7f4a1d3c29e05 --to-customer 5d8a2b6f1c3e4a79b0d4e8f2a6c1b357")
+	addTextFlag(command, &event.TargetReservationID, "to-reservation", "reservation `ID` of the recipient")
+	addTextFlag(command, &event.CustomerID, "to-customer", "customer `ID` of the recipient")
+	addTextFlag(command, &event.UserData, "user-data", "up to 32 bytes in `hex` that replace the user data of each seat")
+	requireFlags(command, "to-reservation", "to-customer")
+	return command
+}
+
+// newReservationCommand returns the command of an operation on the seats of an existing
+// reservation, and the event that further flags may fill.
+func newReservationCommand(operation reservation.Operation, summary, exampleFlags string) (*cobra.Command, *jsonapi.Event) {
+	example := "  packlog " + operation.String() + " " + exampleReservationFlag
+	command := &cobra.Command{
+		Use:   operation.String(),
+		Short: summary,
+		Long: summary + `, all or none. With only --reservation
+the command addresses the whole reservation; the seat flags select a part.`,
+		Example: example + exampleFlags + "\n" + example + " --show 1 --section Stalls --row A --seat 2" + exampleFlags,
+	}
+	flags := &seatFlags{event: jsonapi.Event{Operation: operation}}
+	addTextFlag(command, &flags.event.ReservationID, "reservation", "reservation `ID`")
+	requireFlags(command, "reservation")
+	flags.addRangeFlags(command)
+	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		if flags.hasLocation() {
+			return session.applyEvents(ctx, flags.getEvents()...)
+		}
+		events, err := session.service.ExpandReservation(ctx, flags.event)
+		if err != nil {
+			return err
+		}
+		return session.applyEvents(ctx, events...)
+	}), &flags.event
+}

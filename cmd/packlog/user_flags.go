@@ -1,0 +1,129 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/jsonapi"
+)
+
+// Exit codes of the commands that send requests. Code 1 is a usage or configuration error.
+const (
+	exitCodeRejected       exitCodeError = 2
+	exitCodeNotApplied     exitCodeError = 3
+	exitCodeOutcomeUnknown exitCodeError = 4
+)
+
+const exitCodeHelp = `
+
+Exit codes: 0 success, 1 invalid usage, 2 rejected by the cluster, 3 not applied
+(no connection or no access), 4 outcome unknown (repeat the same command).`
+
+// userFlags holds the flags of every command that is a client of the cluster.
+type userFlags struct {
+	accessFlags
+	addresses []string
+	timeout   time.Duration
+	isJSON    bool
+}
+
+func (f *userFlags) addFlags(command *cobra.Command) {
+	f.accessFlags.addFlags(command)
+	var defaultAddresses []string
+	if list := os.Getenv("PACKLOG_ADDRESSES"); list != "" {
+		defaultAddresses = strings.Split(list, ",")
+	}
+	command.Flags().StringSliceVar(&f.addresses, "addresses", defaultAddresses,
+		"gateway `addresses`, instead of a cluster file (environment: PACKLOG_ADDRESSES)")
+	command.Flags().DurationVar(&f.timeout, "timeout", 10*time.Second, "time limit of the connection and of each request")
+	command.Flags().BoolVar(&f.isJSON, "json", false, "print JSON")
+}
+
+func (f *userFlags) connect(ctx context.Context) (*client.Client, error) {
+	if f.timeout <= 0 {
+		return nil, fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
+	}
+	config := client.Config{Addresses: f.addresses, RequestTimeout: f.timeout}
+	if len(f.addresses) > 0 {
+		config.CredentialFile = f.credentialPath
+		return client.Connect(ctx, config)
+	}
+	cluster, credential, err := f.loadAccess()
+	if err != nil {
+		return nil, err
+	}
+	config.Addresses, config.ClusterID = cluster.GetClientAddresses(), cluster.ClusterID
+	config.TLSConfig, config.Token = credential.NewTLSConfig(), credential.GetToken()
+	return client.Connect(ctx, config)
+}
+
+// userSession is a connected user command.
+type userSession struct {
+	command *cobra.Command
+	client  *client.Client
+	service *jsonapi.Service
+	isJSON  bool
+}
+
+// addUserAction completes command: it adds the user flags, and runs action on a connected session.
+func addUserAction(command *cobra.Command, action func(context.Context, *userSession) error) *cobra.Command {
+	var flags userFlags
+	flags.addFlags(command)
+	command.Args = cobra.NoArgs
+	command.Flags().SortFlags = false
+	if command.Long == "" {
+		command.Long = command.Short + "."
+	}
+	command.Long += exitCodeHelp
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		connection, err := flags.connect(command.Context())
+		if err != nil {
+			return reportRequestError(command, err)
+		}
+		// A session that is not deleted expires by itself, so the error of Close changes nothing.
+		defer connection.Close()
+		session := &userSession{command: command, client: connection, service: jsonapi.NewService(connection), isJSON: flags.isJSON}
+		return reportRequestError(command, action(command.Context(), session))
+	}
+	return command
+}
+
+// reportRequestError prints an error of a request and returns its exit code. Other errors pass through.
+func reportRequestError(command *cobra.Command, err error) error {
+	var exitCode exitCodeError
+	switch {
+	case client.GetRejectionStatus(err) != 0:
+		exitCode = exitCodeRejected
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		exitCode = exitCodeOutcomeUnknown
+	case errors.Is(err, client.ErrNotApplied):
+		exitCode = exitCodeNotApplied
+	default:
+		return err
+	}
+	command.PrintErrln("packlog:", err)
+	return exitCode
+}
+
+// applyEvents runs events as one all-or-nothing request and prints the results.
+func (s *userSession) applyEvents(ctx context.Context, events ...jsonapi.Event) error {
+	encoded, err := s.service.EncodeEvents(ctx, events)
+	if err != nil {
+		return err
+	}
+	binaryResults, applyError := s.client.ApplyAll(ctx, encoded...)
+	if binaryResults == nil {
+		return applyError
+	}
+	results := jsonapi.DecodeResults(encoded, binaryResults)
+	s.service.AddLabels(ctx, results)
+	printError := s.printValue(map[string]any{"results": results}, func(table *userTable) { table.addResults(results) })
+	return errors.Join(applyError, printError)
+}

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// printValue prints value as JSON, or else the table that fillTable builds.
+func (s *userSession) printValue(value any, fillTable func(*userTable)) error {
+	output := s.command.OutOrStdout()
+	if s.isJSON {
+		encoder := json.NewEncoder(output)
+		encoder.SetEscapeHTML(false)
+		return encoder.Encode(value)
+	}
+	var table userTable
+	fillTable(&table)
+	return table.write(output)
+}
+
+// userTable is aligned text output. It omits the columns that are empty in every row.
+type userTable struct {
+	title   string
+	headers []string
+	rows    [][]string
+}
+
+func (t *userTable) write(output io.Writer) error {
+	isUsed := make([]bool, len(t.headers))
+	for _, row := range t.rows {
+		for column, cell := range row {
+			isUsed[column] = isUsed[column] || cell != ""
+		}
+	}
+	var text strings.Builder
+	if t.title != "" {
+		text.WriteString(t.title + "\n")
+	}
+	for _, row := range append([][]string{t.headers}, t.rows...) {
+		var cells []string
+		for column, cell := range row {
+			if isUsed[column] {
+				cells = append(cells, cmp.Or(cell, "-"))
+			}
+		}
+		if len(cells) > 0 {
+			text.WriteString(strings.Join(cells, "\t") + "\n")
+		}
+	}
+	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	if _, err := io.WriteString(writer, text.String()); err != nil {
+		return err
+	}
+	return writer.Flush()
+}
+
+func (t *userTable) addResults(results []jsonapi.Result) {
+	t.headers = []string{"OPERATION", "STATUS", "SHOW", "SECTION", "SEATS", "STATE", "RESERVATION", "EXPIRES"}
+	for _, result := range results {
+		var section string
+		if result.SectionID != nil {
+			section = formatSection(result.Section, *result.SectionID)
+		}
+		t.rows = append(t.rows, []string{
+			result.Operation.String(), result.Status.String(), fmt.Sprint(result.Show), section, formatSeatRange(result),
+			formatUnlessZero(result.State), formatUnlessZero(result.ReservationID), formatExpiry(result.ExpiresAt),
+		})
+	}
+}
+
+func (t *userTable) addSections(sections ...jsonapi.Section) {
+	t.headers = []string{"SECTION", "ID", "KIND", "CAPACITY", "FREE", "HELD", "SOLD", "BLOCKED"}
+	for _, section := range sections {
+		kind := "seated"
+		if section.IsPool {
+			kind = "pool"
+		}
+		t.rows = append(t.rows, []string{
+			section.Section, fmt.Sprint(section.SectionID), kind, fmt.Sprint(section.Capacity),
+			fmt.Sprint(section.Free), fmt.Sprint(section.Held), fmt.Sprint(section.Sold), fmt.Sprint(section.Blocked),
+		})
+	}
+}
+
+func (t *userTable) addSeat(seat jsonapi.SeatDetail) {
+	t.headers = []string{"SHOW", "SECTION", "ROW", "SEAT", "INDEX", "STATE", "EXPIRES", "RESERVATION", "CUSTOMER", "USER DATA"}
+	var userData string
+	if seat.UserData != (jsonapi.UserData{}) {
+		userData = fmt.Sprintf("%x", seat.UserData[:])
+	}
+	t.rows = append(t.rows, []string{
+		fmt.Sprint(seat.Show), formatSection(seat.Section, seat.SectionID), seat.Row, seat.SeatLabel.Seat,
+		fmt.Sprint(seat.SeatIndex), seat.State.String(), formatExpiry(seat.ExpiresAt),
+		formatUnlessZero(seat.ReservationID), formatUnlessZero(seat.CustomerID), userData,
+	})
+}
+
+func formatSection(label string, id uint32) string { return cmp.Or(label, "#"+fmt.Sprint(id)) }
+
+// formatSeatRange prints labels as row-seat and indexes with a leading #.
+func formatSeatRange(result jsonapi.Result) string {
+	if result.SeatIndex == nil {
+		return ""
+	}
+	formatSeat := func(offset int) string {
+		if offset >= len(result.Seats) || result.Seats[offset].Seat == "" {
+			return "#" + strconv.Itoa(int(*result.SeatIndex)+offset)
+		}
+		return strings.TrimPrefix(result.Seats[offset].Row+"-"+result.Seats[offset].Seat, "-")
+	}
+	if result.Quantity <= 1 {
+		return formatSeat(0)
+	}
+	return fmt.Sprintf("%s to %s", formatSeat(0), formatSeat(int(result.Quantity)-1))
+}
+
+func formatUnlessZero[T reservation.SeatState | reservation.ID](value T) string {
+	if value == *new(T) {
+		return ""
+	}
+	return fmt.Sprint(value)
+}
+
+func formatExpiry(expiry time.Time) string {
+	if expiry.IsZero() {
+		return ""
+	}
+	return expiry.Format(time.RFC3339)
+}
