@@ -32,11 +32,14 @@ func (m *Machine) recordChange(operation reservation.Operation, ticketIndex uint
 }
 
 func (m *Machine) appendChange(operation reservation.Operation, ticketIndex uint32, state reservation.SeatState) {
-	t := m.tickets.get(ticketIndex)
+	m.changes = append(m.changes, Change{})
+	m.describeChange(&m.changes[len(m.changes)-1], operation, m.tickets.get(ticketIndex), state)
+}
+
+// describeChange fills a zero change.
+func (m *Machine) describeChange(change *Change, operation reservation.Operation, t *ticket, state reservation.SeatState) {
 	key := m.sections.entries.get(t.Section).Key
 	owner := m.reservations.entries.get(t.Reservation)
-	m.changes = append(m.changes, Change{})
-	change := &m.changes[len(m.changes)-1]
 	change.State = state
 	if state == reservation.SeatHeld || state == reservation.SeatExpired {
 		change.ExpiresAt = t.Expiry
@@ -45,6 +48,24 @@ func (m *Machine) appendChange(operation reservation.Operation, ticketIndex uint
 	event.Operation, event.Quantity = operation, 1
 	event.Show, event.Section, event.Seat = uint32(key>>32), uint32(key), t.Seat
 	event.ReservationID, event.CustomerID, event.UserData = owner.ID, owner.CustomerID, t.UserData
+}
+
+// ForEachTicket visits every held or sold seat as a hold or a confirmation: the state that all
+// changes so far add up to. The change is valid during the call. The time is proportional to the
+// ticket count, so a serving replica calls it on a Machine that was loaded from a checkpoint.
+func (m *Machine) ForEachTicket(visit func(*Change)) {
+	var change Change
+	for index := range m.header.get(0).TicketEnd {
+		t, operation := m.tickets.get(index+1), reservation.OperationHold
+		if t.State == reservation.SeatSold {
+			operation = reservation.OperationConfirm
+		} else if t.State != reservation.SeatHeld {
+			continue
+		}
+		change = Change{}
+		m.describeChange(&change, operation, t, t.State)
+		visit(&change)
+	}
 }
 
 // recordTransfer is called after the ticket has moved.

@@ -1,0 +1,221 @@
+package inventory
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/model"
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const startTime = 1_800_000_000 * time.Second
+
+// harness runs every request on a Machine and on the reference model, and requires equal results.
+type harness struct {
+	testing.TB
+	store     *statestore.Store
+	machine   *Machine
+	reference *model.Model // nil if the inventory is too large for the model.
+	now       time.Duration
+	// chunks is the latest checkpoint, and seats is the state that the recorded changes imply.
+	chunks map[uint64][]byte
+	seats  map[seatOfReservation]Change
+}
+
+type seatOfReservation struct {
+	show, section, seat uint32
+	reservationID       reservation.ID
+}
+
+func newHarness(t testing.TB, limits Limits) *harness {
+	h := &harness{TB: t, now: startTime, chunks: map[uint64][]byte{}, seats: map[seatOfReservation]Change{}}
+	h.openMachine(limits)
+	t.Cleanup(func() { h.store.Close() })
+	h.reference = model.New(h.machine.limits.ExpiredRetentionSeconds)
+	h.advanceTime(0)
+	return h
+}
+
+func (h *harness) openMachine(limits Limits) {
+	h.store = statestore.New(statestore.Options{ChunkSize: 1024})
+	h.machine = New(h.store, limits)
+	h.machine.SetChangeRecording(true)
+}
+
+// advanceTime starts a new prepare.
+func (h *harness) advanceTime(duration time.Duration) {
+	h.applyChanges()
+	h.now += duration
+	h.machine.BeginPrepare(0, int64(h.now))
+	if h.reference != nil {
+		h.reference.SetTime(int64(h.now))
+	}
+}
+
+func (h *harness) executeRequest(events []reservation.Event, isPrivileged bool) []reservation.Result {
+	h.Helper()
+	results := slices.Repeat([]reservation.Result{{Seat: 0xdead}}, len(events))
+	h.machine.Prefetch(reservation.ViewEventBytes(events))
+	h.machine.Execute(reservation.ViewEventBytes(events), reservation.ViewResultBytes(results), isPrivileged)
+	if h.reference != nil {
+		for index, expected := range h.reference.Execute(events, isPrivileged) {
+			if results[index] != expected {
+				h.Fatalf("event %d of %d: %+v\nresult   %+v\nexpected %+v", index, len(events), events[index], results[index], expected)
+			}
+		}
+	}
+	return results
+}
+
+// restartMachine replaces the machine by one that is loaded from an incremental checkpoint.
+func (h *harness) restartMachine() {
+	h.applyChanges()
+	snapshot := h.store.BeginSnapshot()
+	h.requireNoError(snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
+		h.chunks[id] = slices.Clone(data)
+		return nil
+	}))
+	snapshot.Finish(true)
+	h.store.Close()
+	h.openMachine(h.machine.limits)
+	for id, data := range h.chunks {
+		h.requireNoError(h.store.LoadChunk(id, data))
+	}
+	h.machine.Reload()
+	h.advanceTime(0)
+}
+
+func (h *harness) requireNoError(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+// applyChanges consumes the changes of the current prepare, as a feed consumer would.
+func (h *harness) applyChanges() {
+	for _, change := range h.machine.GetChanges() {
+		if change.State == 0 {
+			continue
+		}
+		event := &change.Event
+		key := seatOfReservation{event.Show, event.Section, event.Seat, event.ReservationID}
+		isHold := event.Operation == reservation.OperationHold || event.Operation == reservation.OperationHoldBestAvailable
+		if _, exists := h.seats[key]; exists == isHold {
+			h.Fatalf("change %+v: seat known = %t", change, exists)
+		}
+		delete(h.seats, key)
+		if event.Operation == reservation.OperationTransfer {
+			key.reservationID = event.TargetReservationID
+		}
+		if change.State == reservation.SeatHeld || change.State == reservation.SeatSold {
+			h.seats[key] = change
+		}
+	}
+	h.machine.changes = nil
+}
+
+// verifyChanges requires that the recorded changes reproduce the held and sold tickets.
+func (h *harness) verifyChanges() {
+	h.applyChanges()
+	ticketCount := 0
+	h.machine.ForEachTicket(func(actual *Change) {
+		ticketCount++
+		event := &actual.Event
+		change := h.seats[seatOfReservation{event.Show, event.Section, event.Seat, event.ReservationID}]
+		if change.State != actual.State || change.ExpiresAt != actual.ExpiresAt ||
+			change.Event.CustomerID != event.CustomerID || change.Event.UserData != event.UserData {
+			h.Fatalf("ticket %+v, last change %+v", actual, change)
+		}
+	})
+	if ticketCount != len(h.seats) {
+		h.Fatalf("%d tickets, but the changes imply %d", ticketCount, len(h.seats))
+	}
+}
+
+// verifyNoLeak refunds every sale, lets every hold expire, and requires empty tables.
+func (h *harness) verifyNoLeak() {
+	h.applyChanges()
+	for key := range h.seats {
+		seats := reservation.Seats{Show: key.show, Section: key.section, Seat: key.seat, Quantity: 1}
+		h.executeRequest([]reservation.Event{reservation.NewRefund(seats, key.reservationID)}, false)
+	}
+	h.advanceTime(2 * reservation.MaxTimeoutSeconds * time.Second)
+	for h.machine.GetNextDeadline() != 0 {
+		h.advanceTime(0)
+	}
+	m := h.machine
+	counts := []int{
+		int(m.header.get(0).TicketCount), int(m.header.get(0).ExpiredCount),
+		m.reservations.getEntryCount(), m.customers.getEntryCount(), m.poolExpiries.getEntryCount(),
+	}
+	if slices.Max(counts) != 0 {
+		h.Fatalf("ticket, expired, reservation, customer and pool expiry counts = %v, expected zeros", counts)
+	}
+}
+
+func TestMachineMatchesModel(t *testing.T) {
+	statusCounts := map[reservation.Status]int{}
+	for seed := range uint64(400) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			options := model.NewRandomGeneratorOptions(random)
+			switch seed % 20 {
+			case 0: // Several slot groups per section, relocation, and full reservations.
+				options.SeatsPerSection, options.MaxQuantity, options.ReservationCount = 250, reservation.MaxQuantity, 2
+			case 1, 2: // Many tickets, so that the sweep lags.
+				options.SeatsPerSection, options.MaxQuantity, options.ReservationCount = 150, 12, 100
+			}
+			h := newHarness(t, Limits{MaxSeatCount: 8192, ExpiredRetentionSeconds: 1 + random.IntN(6), SweepBudget: 1 + random.IntN(8)})
+			generator := model.NewGenerator(random, options)
+			h.executeRequest(generator.GenerateSetup(), true)
+			for range 300 {
+				if random.IntN(8) == 0 {
+					h.advanceTime(0) // Uses up the sweep's share for the previous holds.
+					h.advanceTime(time.Duration(random.IntN(8)) * time.Second / 4)
+				}
+				if random.IntN(150) == 0 {
+					h.restartMachine()
+				}
+				events := generator.GenerateRequest()
+				results := h.executeRequest(events, random.IntN(10) != 0)
+				generator.ObserveResults(events, results)
+				for _, result := range results {
+					statusCounts[result.Status]++
+				}
+			}
+			h.verifyChanges()
+			h.verifyNoLeak()
+		})
+	}
+	t.Log(statusCounts)
+	for value := range 256 {
+		if status := reservation.Status(value); status.GetDescription() != "" && status != reservation.StatusStateFull && statusCounts[status] == 0 {
+			t.Errorf("no event had status %v", status)
+		}
+	}
+}
+
+// FuzzExecute compares the machine with the model on arbitrary event bytes.
+func FuzzExecute(f *testing.F) {
+	options := model.NewRandomGeneratorOptions(rand.New(rand.NewPCG(1, 0)))
+	options.SectionsPerShow = 3
+	generator := model.NewGenerator(rand.New(rand.NewPCG(2, 0)), options)
+	setup := generator.GenerateSetup()
+	for range 20 {
+		f.Add(reservation.ViewEventBytes(generator.GenerateRequest()))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		events := reservation.ViewEvents(data)
+		h := newHarness(t, Limits{MaxSeatCount: 1 << 28, MaxTicketCount: 1 << 14})
+		h.executeRequest(setup, true)
+		for range 2 {
+			h.executeRequest(events[:min(len(events), 32)], true)
+			h.advanceTime(2 * time.Second)
+		}
+	})
+}

@@ -1,0 +1,237 @@
+package model
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// GeneratorOptions sizes the inventory and the key spaces. Small values cause more conflicts.
+// Every field must be at least 1.
+type GeneratorOptions struct {
+	ShowCount         int
+	SectionsPerShow   int // Every third section is a pool.
+	SeatsPerSection   int
+	ReservationCount  int
+	CustomerCount     int
+	MaxQuantity       int
+	MaxTimeoutSeconds int
+	MaxEventCount     int // Per request.
+}
+
+// NewRandomGeneratorOptions draws the options of a tiny inventory. It has at most 2 shows of
+// 3 sections, and never more than 4096 allocated seats or tickets.
+func NewRandomGeneratorOptions(random *rand.Rand) GeneratorOptions {
+	return GeneratorOptions{
+		ShowCount: 1 + random.IntN(2), SectionsPerShow: 1 + random.IntN(3), SeatsPerSection: 2 + random.IntN(20),
+		ReservationCount: 2 + random.IntN(30), CustomerCount: 1 + random.IntN(4), MaxQuantity: 1 + random.IntN(5),
+		MaxTimeoutSeconds: 1 + random.IntN(8), MaxEventCount: 8,
+	}
+}
+
+const rememberedHoldCount = 16
+
+// Generator produces random requests with every operation, linked chains and invalid events. Its
+// output depends only on its random source and on the results given to ObserveResults.
+type Generator struct {
+	random  *rand.Rand
+	options GeneratorOptions
+	holds   []reservation.Event // Recent holds and transfers, which later events refer to.
+}
+
+// NewGenerator returns a generator that draws from random.
+func NewGenerator(random *rand.Rand, options GeneratorOptions) *Generator {
+	return &Generator{random: random, options: options}
+}
+
+func (g *Generator) drawBelow(limit int) uint32 { return uint32(g.random.IntN(limit)) }
+
+func (g *Generator) drawChance(percent int) bool { return g.random.IntN(100) < percent }
+
+func makeID(number uint32) (id reservation.ID) {
+	binary.LittleEndian.PutUint32(id[:], number+1)
+	return id
+}
+
+// GenerateSetup returns the privileged events that create the inventory.
+func (g *Generator) GenerateSetup() []reservation.Event {
+	var events []reservation.Event
+	for show := range uint32(g.options.ShowCount) {
+		events = append(events, reservation.NewCreateShow(show, g.drawCustomerLimit()))
+		for section := range uint32(g.options.SectionsPerShow) {
+			event := reservation.NewCreateSection(show, section, uint32(g.options.SeatsPerSection))
+			if section%3 == 2 {
+				event.Operation = reservation.OperationCreatePool
+			} else if g.drawChance(50) {
+				event.Quantity = uint16(g.drawBelow(g.options.SeatsPerSection))
+			}
+			events = append(events, event)
+		}
+	}
+	return events
+}
+
+func (g *Generator) drawCustomerLimit() uint32 {
+	if g.drawChance(50) {
+		return 0
+	}
+	return min(1+g.drawBelow(2*g.options.SeatsPerSection), reservation.MaxCustomerLimit)
+}
+
+// GenerateRequest returns the events of one request. Some of them need the administrator role.
+func (g *Generator) GenerateRequest() []reservation.Event {
+	events := make([]reservation.Event, 1+g.drawBelow(g.options.MaxEventCount))
+	hasChains := g.drawChance(30)
+	for index := range events {
+		events[index] = g.generateEvent()
+		if g.drawChance(3) {
+			g.corruptEvent(&events[index])
+		}
+		if hasChains && g.drawChance(60) && (index < len(events)-1 || g.drawChance(10)) {
+			events[index].Flags |= reservation.FlagLinked
+		}
+	}
+	return events
+}
+
+// ObserveResults is optional. It makes later events refer to best available seats too.
+func (g *Generator) ObserveResults(events []reservation.Event, results []reservation.Result) {
+	for index, event := range events {
+		if event.Operation == reservation.OperationHoldBestAvailable && results[index].Status == reservation.StatusOK {
+			event.Seat = results[index].Seat
+			g.rememberHold(event)
+		}
+	}
+}
+
+func (g *Generator) rememberHold(event reservation.Event) {
+	g.holds = append(g.holds[max(0, len(g.holds)+1-rememberedHoldCount):], event)
+}
+
+// operationPool lists each operation as many times as its weight.
+var operationPool = func() (pool []reservation.Operation) {
+	weights := [256]int{
+		reservation.OperationHold: 30, reservation.OperationHoldBestAvailable: 12, reservation.OperationConfirm: 14,
+		reservation.OperationRelease: 12, reservation.OperationRefund: 20, reservation.OperationTransfer: 8,
+		reservation.OperationExtend: 6, reservation.OperationLookup: 6, reservation.OperationLookupReservation: 4,
+		reservation.OperationLookupAvailability: 4, reservation.OperationUnblock: 3,
+	}
+	for value, weight := range weights {
+		for range max(weight, 1) {
+			if operation := reservation.Operation(value); operation.IsValid() {
+				pool = append(pool, operation)
+			}
+		}
+	}
+	return pool
+}()
+
+func (g *Generator) generateEvent() reservation.Event {
+	operation := operationPool[g.drawBelow(len(operationPool))]
+	isHold := operation == reservation.OperationHold || operation == reservation.OperationHoldBestAvailable
+	event := g.drawAddress()
+	if len(g.holds) > 0 && (g.drawChance(10) || !isHold && g.drawChance(85)) {
+		event = g.holds[g.drawBelow(len(g.holds))]
+		if g.drawChance(25) {
+			event.Quantity = uint16(1 + g.drawBelow(int(event.Quantity)))
+			event.Seat += g.drawBelow(2)
+		}
+	}
+	event.Operation, event.Flags, event.UserData = operation, 0, [32]byte{}
+	event.TimeoutSeconds = 1 + g.drawBelow(g.options.MaxTimeoutSeconds)
+	if g.drawChance(80) {
+		binary.LittleEndian.PutUint64(event.UserData[12:], g.random.Uint64())
+	}
+	if operation == reservation.OperationHold {
+		g.rememberHold(event)
+	}
+	g.drawArguments(&event)
+	return event
+}
+
+func (g *Generator) drawAddress() reservation.Event {
+	quantity := 1 + g.drawBelow(min(g.options.MaxQuantity, g.options.SeatsPerSection))
+	event := reservation.Event{
+		Show: g.drawBelow(g.options.ShowCount), Section: g.drawBelow(g.options.SectionsPerShow),
+		Seat: g.drawBelow(g.options.SeatsPerSection - int(quantity) + 1), Quantity: uint16(quantity),
+	}
+	event.ReservationID, event.CustomerID = g.drawOwner()
+	return event
+}
+
+// drawOwner returns a reservation and, nearly always, the same customer for that reservation.
+func (g *Generator) drawOwner() (reservationID, customerID reservation.ID) {
+	number := g.drawBelow(g.options.ReservationCount)
+	if g.drawChance(3) {
+		return makeID(number), makeID(g.drawBelow(g.options.CustomerCount))
+	}
+	return makeID(number), makeID(number % uint32(g.options.CustomerCount))
+}
+
+// drawArguments sets the fields that are particular to the event's operation.
+func (g *Generator) drawArguments(event *reservation.Event) {
+	switch event.Operation {
+	case reservation.OperationHoldBestAvailable:
+		event.Seat = g.drawBelow(2)
+	case reservation.OperationTransfer:
+		event.TargetReservationID, event.CustomerID = g.drawOwner()
+		g.rememberHold(*event)
+		g.holds[len(g.holds)-1].ReservationID = event.TargetReservationID
+	case reservation.OperationLookup, reservation.OperationLookupReservation,
+		reservation.OperationLookupSectionLabel, reservation.OperationLookupSeatLabel:
+		event.Value = g.drawBelow(4)
+	case reservation.OperationCreateShow:
+		event.Show, event.Value = g.drawBelow(g.options.ShowCount+1), g.drawCustomerLimit()
+		event.Flags = reservation.FlagPaused * reservation.Flags(g.drawBelow(2))
+	case reservation.OperationCreateSection, reservation.OperationCreatePool, reservation.OperationSetCapacity:
+		event.Section = g.drawBelow(g.options.SectionsPerShow + 1)
+		event.Value = uint32(g.options.SeatsPerSection)
+		if g.drawChance(60) {
+			event.Value = event.Value/2 + g.drawBelow(2*g.options.SeatsPerSection)
+		}
+	case reservation.OperationSetSaleState:
+		event.Value = uint32(reservation.SaleOpen)
+		if g.drawChance(15) {
+			event.Value += 1 + g.drawBelow(2)
+		}
+	case reservation.OperationSetCustomerLimit:
+		event.Value = g.drawCustomerLimit()
+	case reservation.OperationSetHoldLimit:
+		event.TimeoutSeconds = uint32(g.options.MaxTimeoutSeconds) - 1 + g.drawBelow(3)
+	case reservation.OperationSetSectionLabel, reservation.OperationSetSeatLabel,
+		reservation.OperationResolveSectionLabel, reservation.OperationResolveSeatLabel:
+		// The label is in UserData and TargetReservationID. One of the 9 values is the empty label.
+		event.UserData, event.TargetReservationID = [32]byte{byte(g.drawBelow(3))}, reservation.ID{byte(g.drawBelow(3))}
+		event.Flags = reservation.FlagGapBefore * reservation.Flags(g.drawBelow(2))
+	default:
+	}
+}
+
+// corruptEvent sets one field to an invalid or a boundary value.
+func (g *Generator) corruptEvent(event *reservation.Event) {
+	value := []uint32{0, math.MaxUint32, math.MaxUint32 - 1, 1 << 31}[g.drawBelow(4)]
+	switch g.drawBelow(10) {
+	case 0:
+		event.Operation = reservation.Operation(value)
+	case 1:
+		event.Flags |= 1 << 7
+	case 2:
+		event.Reserved[g.drawBelow(len(event.Reserved))] = 1
+	case 3:
+		event.Quantity = uint16(value)
+	case 4:
+		event.Seat = value
+	case 5:
+		event.Show = value
+	case 6:
+		event.Section = value
+	case 7:
+		event.TimeoutSeconds = value
+	case 8:
+		event.Value = value
+	default:
+		event.ReservationID = reservation.ID{}
+	}
+}

@@ -1,0 +1,297 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func (m *Model) executeSale(event reservation.Event) reservation.Result {
+	if status := m.validateSale(event); status != reservation.StatusOK {
+		return newResult(status)
+	}
+	switch event.Operation {
+	case reservation.OperationHold:
+		return m.holdSeats(event)
+	case reservation.OperationHoldBestAvailable:
+		return m.holdBestAvailable(event)
+	case reservation.OperationTransfer:
+		return m.transferSeats(event)
+	default:
+		return m.updateTickets(event)
+	}
+}
+
+func (m *Model) validateSale(event reservation.Event) reservation.Status {
+	s := m.sections[getSectionKey(event)]
+	seatEnd := int64(s.capacity)
+	if s.isPool {
+		seatEnd = reservation.MaxReservationSeatCount
+	}
+	isBestAvailable := event.Operation == reservation.OperationHoldBestAvailable
+	hasTimeout := isBestAvailable || event.Operation == reservation.OperationHold || event.Operation == reservation.OperationExtend
+	switch status := m.checkSection(event); {
+	case event.Quantity < 1 || event.Quantity > reservation.MaxQuantity:
+		return reservation.StatusInvalidQuantity
+	case event.ReservationID.IsZero():
+		return reservation.StatusInvalidReservationID
+	case status != reservation.StatusOK:
+		return status
+	case isBestAvailable && s.isPool:
+		return reservation.StatusWrongSectionKind
+	case isBestAvailable && event.Seat > reservation.MaxLineIndex:
+		return reservation.StatusInvalidValue
+	case !isBestAvailable && int64(event.Seat)+int64(event.Quantity) > seatEnd:
+		return reservation.StatusSeatNotFound
+	case hasTimeout && event.TimeoutSeconds > m.shows[event.Show].HoldLimitSeconds:
+		return reservation.StatusInvalidTimeout
+	case event.Operation == reservation.OperationTransfer &&
+		(event.TargetReservationID.IsZero() || event.TargetReservationID == event.ReservationID):
+		return reservation.StatusInvalidReservationID
+	}
+	return reservation.StatusOK
+}
+
+func describeTickets(status reservation.Status, first *ticket, quantity uint16) reservation.Result {
+	return reservation.Result{Status: status, State: first.state, Quantity: quantity, Seat: first.seat, ExpiresAt: first.expiresAt}
+}
+
+// findOwned returns the held or sold tickets that reservation id has among the event's seats, by seat.
+func (m *Model) findOwned(event reservation.Event, id reservation.ID) []*ticket {
+	var owned []*ticket
+	for _, seat := range listSeats(event) {
+		owned = append(owned, m.findTickets(func(t *ticket) bool { return t.seatKey == seat && t.reservationID == id && t.isLive() })...)
+	}
+	return owned
+}
+
+// checkOwnership returns StatusOK if the event's reservation holds or has bought all of its seats.
+func (m *Model) checkOwnership(event reservation.Event) reservation.Status {
+	for _, seat := range listSeats(event) {
+		found := m.findTickets(func(t *ticket) bool { return t.seatKey == seat && t.reservationID == event.ReservationID })
+		switch {
+		case len(found) == 1 && found[0].isLive():
+		case len(found) == 1:
+			return reservation.StatusHoldExpired
+		case !m.sections[seat.sectionKey].isPool && m.findOccupant(seat) != nil:
+			return reservation.StatusNotOwner
+		default:
+			return reservation.StatusReservationNotFound
+		}
+	}
+	return reservation.StatusOK
+}
+
+func containsState(tickets []*ticket, state reservation.SeatState) bool {
+	return slices.ContainsFunc(tickets, func(t *ticket) bool { return t.state == state })
+}
+
+// deleteTickets deletes the tickets, expired ones too, that reservation id has among the event's seats.
+func (m *Model) deleteTickets(event reservation.Event, id reservation.ID) {
+	seats := listSeats(event)
+	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return t.reservationID == id && slices.Contains(seats, t.seatKey) })
+}
+
+func (m *Model) computeExpiry(event reservation.Event) uint32 {
+	if event.TimeoutSeconds != 0 {
+		return m.nowCeiling + event.TimeoutSeconds
+	}
+	return m.nowCeiling + min(reservation.DefaultTimeoutSeconds, m.shows[event.Show].HoldLimitSeconds)
+}
+
+func (t *ticket) replaceUserData(event reservation.Event) {
+	if event.UserData != [32]byte{} {
+		t.userData = event.UserData
+	}
+}
+
+// updateTickets executes a confirmation, a release, a refund or an extension.
+func (m *Model) updateTickets(event reservation.Event) reservation.Result {
+	if status := m.checkOwnership(event); status != reservation.StatusOK {
+		return newResult(status)
+	}
+	owned := m.findOwned(event, event.ReservationID)
+	hasHeld, hasSold := containsState(owned, reservation.SeatHeld), containsState(owned, reservation.SeatSold)
+	switch operation := event.Operation; {
+	case operation == reservation.OperationConfirm:
+		for _, t := range owned {
+			if t.state == reservation.SeatHeld {
+				t.state, t.expiresAt = reservation.SeatSold, 0
+				t.replaceUserData(event)
+			}
+		}
+		return describeTickets(getChangeStatus(hasHeld), owned[0], event.Quantity)
+	case operation == reservation.OperationRefund && hasHeld:
+		return newResult(reservation.StatusNotConfirmed)
+	case operation != reservation.OperationRefund && hasSold:
+		return newResult(reservation.StatusAlreadyConfirmed)
+	case operation == reservation.OperationExtend:
+		return m.extendHolds(event, owned)
+	default:
+		m.deleteTickets(event, event.ReservationID)
+		return reservation.Result{Status: reservation.StatusOK, State: reservation.SeatFree, Quantity: event.Quantity, Seat: event.Seat}
+	}
+}
+
+func (m *Model) extendHolds(event reservation.Event, owned []*ticket) reservation.Result {
+	expiry := m.computeExpiry(event)
+	extended := slices.DeleteFunc(slices.Clone(owned), func(t *ticket) bool { return t.expiresAt >= expiry })
+	for _, t := range extended {
+		if expiry > t.heldAt+m.shows[event.Show].HoldLimitSeconds {
+			return newResult(reservation.StatusExtensionLimitExceeded)
+		}
+	}
+	for _, t := range extended {
+		t.expiresAt = expiry
+	}
+	return describeTickets(getChangeStatus(len(extended) > 0), owned[0], event.Quantity)
+}
+
+// checkRecipient returns StatusOK if reservation id of the event's customer may take the event's
+// seats, of which addedCount are new to the customer.
+func (m *Model) checkRecipient(event reservation.Event, id reservation.ID, addedCount int) reservation.Status {
+	seats := listSeats(event)
+	existing := m.findTickets(func(t *ticket) bool { return t.reservationID == id })
+	kept := m.findTickets(func(t *ticket) bool { return t.reservationID == id && !slices.Contains(seats, t.seatKey) })
+	counted := m.findTickets(func(t *ticket) bool { return t.customerID == event.CustomerID && t.show == event.Show && t.isLive() })
+	limit := int(m.shows[event.Show].CustomerLimit)
+	switch {
+	case len(existing) > 0 && existing[0].customerID != event.CustomerID:
+		return reservation.StatusCustomerMismatch
+	case len(kept)+len(seats) > reservation.MaxReservationSeatCount:
+		return reservation.StatusReservationFull
+	case limit != 0 && addedCount > 0 && len(counted)+addedCount > limit:
+		return reservation.StatusCustomerLimitExceeded
+	}
+	return reservation.StatusOK
+}
+
+func (m *Model) transferSeats(event reservation.Event) reservation.Result {
+	source, target := m.findOwned(event, event.ReservationID), m.findOwned(event, event.TargetReservationID)
+	switch status := m.checkOwnership(event); {
+	case len(source) == 0 && len(target) == int(event.Quantity) && !containsState(target, reservation.SeatHeld):
+		return describeTickets(reservation.StatusRepeated, target[0], event.Quantity)
+	case status != reservation.StatusOK:
+		return newResult(status)
+	case containsState(source, reservation.SeatHeld):
+		return newResult(reservation.StatusNotConfirmed)
+	case len(target) > 0:
+		return newResult(reservation.StatusReservationConflict)
+	}
+	addedCount := len(source)
+	if source[0].customerID == event.CustomerID {
+		addedCount = 0
+	}
+	if status := m.checkRecipient(event, event.TargetReservationID, addedCount); status != reservation.StatusOK {
+		return newResult(status)
+	}
+	var moved []ticket
+	for _, t := range source {
+		copied := *t
+		copied.reservationID, copied.customerID, copied.line = event.TargetReservationID, event.CustomerID, noLine
+		copied.replaceUserData(event)
+		moved = append(moved, copied)
+	}
+	m.deleteTickets(event, event.ReservationID)
+	m.deleteTickets(event, event.TargetReservationID)
+	m.tickets = append(m.tickets, moved...)
+	return describeTickets(reservation.StatusOK, &moved[0], event.Quantity)
+}
+
+// checkSale returns StatusOK if the sale is open and, if needsCount, enough seats are free.
+func (m *Model) checkSale(event reservation.Event, needsCount bool) reservation.Status {
+	availability := m.getAvailability(getSectionKey(event))
+	switch saleState := m.shows[event.Show].SaleState; {
+	case saleState == reservation.SalePaused:
+		return reservation.StatusSalePaused
+	case saleState == reservation.SaleClosed:
+		return reservation.StatusSaleClosed
+	case needsCount && availability.Free+availability.Held < uint32(event.Quantity):
+		return reservation.StatusSoldOut
+	case needsCount && availability.Free < uint32(event.Quantity):
+		return reservation.StatusTemporarilyHeld
+	}
+	return reservation.StatusOK
+}
+
+func (m *Model) holdSeats(event reservation.Event) reservation.Result {
+	isPool := m.sections[getSectionKey(event)].isPool
+	owned := m.findOwned(event, event.ReservationID)
+	switch status := m.checkSale(event, isPool); {
+	case len(owned) == int(event.Quantity):
+		return describeTickets(reservation.StatusRepeated, owned[0], event.Quantity)
+	case len(owned) > 0:
+		return newResult(reservation.StatusReservationConflict)
+	case status != reservation.StatusOK:
+		return newResult(status)
+	}
+	for _, seat := range listSeats(event) {
+		if state := m.getSeatState(seat); !isPool && state != reservation.SeatFree {
+			return newResult(takenStatuses[state])
+		}
+	}
+	return m.createHolds(event, noLine)
+}
+
+func (m *Model) createHolds(event reservation.Event, line int) reservation.Result {
+	if status := m.checkRecipient(event, event.ReservationID, int(event.Quantity)); status != reservation.StatusOK {
+		return newResult(status)
+	}
+	m.deleteTickets(event, event.ReservationID)
+	for _, seat := range listSeats(event) {
+		m.tickets = append(m.tickets, ticket{
+			seatKey: seat, state: reservation.SeatHeld, reservationID: event.ReservationID, customerID: event.CustomerID,
+			userData: event.UserData, heldAt: m.nowCeiling, expiresAt: m.computeExpiry(event), line: line,
+		})
+	}
+	return describeTickets(reservation.StatusOK, &m.tickets[len(m.tickets)-int(event.Quantity)], event.Quantity)
+}
+
+func (m *Model) holdBestAvailable(event reservation.Event) reservation.Result {
+	key, line, quantity := getSectionKey(event), int(event.Seat), uint32(event.Quantity)
+	owned := m.findTickets(func(t *ticket) bool {
+		return t.reservationID == event.ReservationID && t.sectionKey == key && t.line == line && t.isLive()
+	})
+	slices.SortFunc(owned, func(first, second *ticket) int { return int(first.seat) - int(second.seat) })
+	switch status := m.checkSale(event, true); {
+	case len(owned) == int(quantity) && owned[quantity-1].seat == owned[0].seat+quantity-1:
+		return describeTickets(reservation.StatusRepeated, owned[0], event.Quantity)
+	case len(owned) > 0:
+		return newResult(reservation.StatusReservationConflict)
+	case status != reservation.StatusOK:
+		return newResult(status)
+	}
+	runs := slices.DeleteFunc(m.listFreeRuns(key), func(run []uint32) bool { return len(run) < int(quantity) })
+	if len(runs) == 0 {
+		return newResult(reservation.StatusNoAdjacentSeats)
+	}
+	preferredIndex := slices.IndexFunc(runs, func(run []uint32) bool { return len(run) != int(quantity)+1 })
+	event.Seat = runs[max(preferredIndex, 0)][0]
+	return m.createHolds(event, line)
+}
+
+// listFreeRuns returns the maximal ranges of adjacent free seats.
+func (m *Model) listFreeRuns(key sectionKey) [][]uint32 {
+	var runs [][]uint32
+	isInRun := false
+	for seat := range m.sections[key].capacity {
+		if m.getSeatState(seatKey{key, seat}) != reservation.SeatFree {
+			isInRun = false
+			continue
+		}
+		if !isInRun || m.hasGap(seatKey{key, seat}) {
+			runs = append(runs, nil)
+		}
+		runs[len(runs)-1] = append(runs[len(runs)-1], seat)
+		isInRun = true
+	}
+	return runs
+}
+
+func (m *Model) hasGap(seat seatKey) bool {
+	if hasGap, isSet := m.hasGapBefore[seat]; isSet {
+		return hasGap
+	}
+	rowLength := m.sections[seat.sectionKey].rowLength
+	return rowLength != 0 && seat.seat%rowLength == 0
+}
