@@ -1,0 +1,233 @@
+package gateway
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+func TestLoneRequestIsNotDelayed(t *testing.T) {
+	h := newHarness(t, Options{})
+	client := h.openSession("")
+	for range 3 {
+		client.sendRequests(1, 1)
+		h.poll() // The clock does not advance.
+		requireEqual(t, "sent pack count", len(h.replicas[0].messages), 1)
+		h.answerAllPacks(0)
+	}
+	h.requireOwnReplies(client)
+}
+
+func TestFillDelayAndBatchLimitOverrideThePolicy(t *testing.T) {
+	h := newHarness(t, Options{FillDelay: 20 * time.Millisecond})
+	h.sendHello("")
+	h.advance(19 * time.Millisecond)
+	requireEqual(t, "pack count before the delay", len(h.replicas[0].messages), 0)
+	h.advance(time.Millisecond)
+	requireEqual(t, "pack count after the delay", len(h.replicas[0].messages), 1)
+
+	h = newHarness(t, Options{MaxPackBatchCount: 1})
+	h.openSession("").sendRequests(20, 1)
+	h.poll()
+	requireEqual(t, "pack count", len(h.replicas[0].messages), 20)
+}
+
+func TestPacksAreSpreadOverALongRoundTrip(t *testing.T) {
+	const roundTripTime, depth, step = 10 * time.Millisecond, 8, 50 * time.Microsecond
+	h := newHarness(t, Options{PipelineDepth: depth})
+	client, primary := h.openSession(""), h.replicas[0]
+	h.gateway.options.MaxClientInFlightCount = 1000
+	var sendTimes []time.Duration
+	answeredCount := 0
+	for range 4000 {
+		h.now += step
+		client.sendRequests(1, 1)
+		if h.poll(); answeredCount < len(sendTimes) && h.now >= sendTimes[answeredCount]+roundTripTime {
+			h.answerOldestPack(0, nil)
+			answeredCount++
+		}
+		for len(sendTimes) < answeredCount+len(primary.messages) {
+			sendTimes = append(sendTimes, h.now)
+		}
+		if len(primary.messages) > depth {
+			t.Fatalf("%d packs are unanswered, expected at most %d", len(primary.messages), depth)
+		}
+	}
+	for index := len(sendTimes) - 3*depth; index < len(sendTimes); index++ {
+		if gap := sendTimes[index] - sendTimes[index-1]; gap > 3*roundTripTime/depth/2 {
+			t.Fatalf("pack %d left %s after its predecessor, expected about %s", index, gap, roundTripTime/depth)
+		}
+	}
+}
+
+func TestFloodStaysWithinEveryBound(t *testing.T) {
+	const maxPackSize, maxQueueSize, windowSize = 32 << 10, 128 << 10, 100 << 10
+	h := newHarness(t, Options{MaxPackSize: maxPackSize, MaxQueueSize: maxQueueSize})
+	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, WindowBytes: windowSize})
+	for range 100 {
+		h.openSession("")
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, client := range h.clients {
+		for range 40 {
+			client.sendRequests(1, 1+random.IntN(1<<random.IntN(7)))
+		}
+	}
+	for h.poll(); len(h.replicas[0].messages) > 0; h.answerOldestPack(0, nil) {
+		unansweredSize := 0
+		for _, message := range h.replicas[0].messages {
+			header, err := multibatch.ParsePackHeader(message.Pack)
+			h.requireNoError(err)
+			if unansweredSize += header.RawSize; header.RawSize > maxPackSize || unansweredSize > windowSize {
+				t.Fatalf("pack of %d bytes brings the window to %d, limits are %d and %d", header.RawSize, unansweredSize, maxPackSize, windowSize)
+			}
+		}
+		if queueSize := h.gateway.GetStatistics().QueueBytes; queueSize > maxQueueSize {
+			t.Fatalf("queue has %d bytes, the limit is %d", queueSize, maxQueueSize)
+		}
+	}
+	for _, client := range h.clients {
+		h.requireOwnReplies(client)
+	}
+}
+
+func TestOverloadSharesBytesEqually(t *testing.T) {
+	h := newHarness(t, Options{MaxPackSize: 16 << 10, MaxQueueSize: 64 << 10, MaxWindowSize: 32 << 10, MaxClientInFlightCount: 1000})
+	eventCounts := []int{2, 4, 8, 16, 2, 4, 8, 16}
+	for range eventCounts {
+		h.openSession("")
+	}
+	for index, eventCount := range eventCounts {
+		h.clients[index].sendRequests(16000/eventCount, eventCount)
+	}
+	h.poll()
+	for range 400 {
+		h.answerOldestPack(0, nil)
+	}
+	var shares []int
+	for index, eventCount := range eventCounts {
+		shares = append(shares, h.clients[index].getReplyCount()*eventCount)
+	}
+	if slices.Max(shares) > slices.Min(shares)*3/2 {
+		t.Fatalf("answered events per client are %v, expected equal shares within a factor of 1.5", shares)
+	}
+}
+
+func TestUnansweredPacksMoveToTheNewPrimary(t *testing.T) {
+	h := newHarness(t, Options{MaxPackBatchCount: 2})
+	client := h.openSession("")
+	client.sendRequests(8, 3)
+	h.poll()
+	h.answerOldestPack(0, nil)
+	unanswered := h.replicas[0].messages
+	h.setStatus(1, wire.GatewayStatus{View: 1, IsPrimary: true, WindowBytes: 1 << 20})
+	h.setStatus(0, h.replicas[0].status) // The old primary still claims its view.
+	h.poll()
+	if !slices.EqualFunc(h.replicas[1].messages, unanswered, func(a, b wire.PackMessage) bool { return slices.Equal(a.Pack, b.Pack) }) {
+		t.Fatalf("the new primary got %d packs, expected the %d unanswered ones unchanged", len(h.replicas[1].messages), len(unanswered))
+	}
+	h.answerOldestPack(0, nil)
+	h.answerAllPacks(1)
+	h.answerAllPacks(0)
+	h.requireOwnReplies(client)
+	requireEqual(t, "in-flight bytes", h.gateway.GetStatistics().InFlightBytes, 0)
+}
+
+func TestPacksAreResentAfterReconnectionAndTimeout(t *testing.T) {
+	h := newHarness(t, Options{})
+	client, primary := h.openSession(""), h.replicas[0]
+	client.sendRequests(1, 1)
+	h.poll()
+	h.gateway.AddReplicaLink(h.now, 0, primary)
+	h.advance(900 * time.Millisecond)
+	requireEqual(t, "transmissions after the reconnection", len(primary.messages), 2)
+	primary.bufferedCount = 1
+	h.advance(time.Second)
+	requireEqual(t, "transmissions while the link is backlogged", len(primary.messages), 2)
+	primary.bufferedCount = 0
+	h.advance(time.Second)
+	requireEqual(t, "transmissions after the timeout", len(primary.messages), 3)
+	h.answerAllPacks(0)
+	h.requireOwnReplies(client)
+
+	primary.isSilent = true
+	h.advance(4 * time.Second)
+	requireEqual(t, "silent link isClosed", primary.isClosed, true)
+}
+
+func TestFanOutSkipsSilentAndBackloggedBackups(t *testing.T) {
+	h := newHarness(t, Options{})
+	client := h.openSession("")
+	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, FanOut: true, WindowBytes: 1 << 20})
+	requireCopyMask := func(expected uint8) {
+		t.Helper()
+		client.sendRequests(1, 1)
+		h.poll()
+		requireEqual(t, "copy mask", h.replicas[0].messages[0].CopyMask, expected)
+		for index := 1; index < len(h.replicas); index++ {
+			requireEqual(t, "copy count", len(h.replicas[index].messages), int(expected>>index&1))
+			h.replicas[index].messages = nil
+		}
+		h.answerAllPacks(0)
+	}
+	requireCopyMask(0b110)
+	h.replicas[1].bufferedCount = 2 << 20
+	requireCopyMask(0b100)
+	h.replicas[2].isSilent = true
+	h.advance(time.Second)
+	requireCopyMask(0)
+}
+
+func TestMismatchedResultIsAnErrorAndRoutesNothing(t *testing.T) {
+	h := newHarness(t, Options{})
+	client := h.openSession("")
+	client.sendRequests(2, 1)
+	h.poll()
+	header, err := multibatch.ParsePackHeader(h.replicas[0].messages[0].Pack)
+	h.requireNoError(err)
+	for _, id := range []multibatch.PackID{header.ID, {Gateway: 1, Sequence: header.ID.Sequence}, {Gateway: header.ID.Gateway, Sequence: 50}} {
+		var builder multibatch.ResultBuilder
+		builder.Add(multibatch.Reply{Status: multibatch.StatusGap})
+		if h.gateway.handleResultPack(builder.Finish(id, false)) == nil {
+			t.Fatalf("a result with one reply for pack %+v was accepted", id)
+		}
+	}
+	h.answerAllPacks(0)
+	h.requireOwnReplies(client)
+}
+
+func TestSubmitIsBoundedAndCompletesOnce(t *testing.T) {
+	h := newHarness(t, Options{MaxPackSize: 16 << 10, MaxQueueSize: 16 << 10})
+	var outcomes []error
+	submit := func() error {
+		return h.gateway.Submit(h.now, multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 8)), func(reply multibatch.Reply, err error) {
+			if outcomes = append(outcomes, err); err == nil {
+				requireEqual(t, "result size", len(reply.Results), 8*multibatch.ResultSize)
+			}
+		})
+	}
+	acceptedCount := 0
+	for ; submit() == nil; acceptedCount++ {
+	}
+	requireEqual(t, "error beyond the bound", submit(), ErrOverloaded)
+	h.answerAllPacks(0)
+	requireEqual(t, "completion count", len(outcomes), acceptedCount)
+	h.requireNoError(errors.Join(outcomes...))
+
+	outcomes = nil
+	h.requireNoError(submit())
+	h.gateway.AbortSubmissions()
+	h.answerAllPacks(0)
+	requireEqual(t, "outcomes after the abort", slices.Equal(outcomes, []error{ErrAborted}), true)
+
+	err := h.gateway.Submit(h.now, multibatch.Batch{Kind: multibatch.KindCloseSession, Session: 1}, nil)
+	requireEqual(t, "a session batch is refused", errors.Is(err, ErrNotAccepted), true)
+	h.setStatus(0, wire.GatewayStatus{})
+	h.advance(3 * time.Second)
+	requireEqual(t, "error without a primary", submit(), ErrNoPrimary)
+}
