@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// CheckpointWriter writes the difference from the latest checkpoint. One
+// goroutine at a time uses it, and ends it with Commit or Abort.
+type CheckpointWriter struct {
+	writer *chunkWriter
+	head   wire.PrepareHeader
+	// changes holds the chunks that differ from the base; a StoredSize of 0 is all zero.
+	changes map[uint64]locatedChunk
+	buffer  []byte
+}
+
+type locatedChunk struct {
+	Chunk
+	offset int64
+}
+
+// Begin starts a checkpoint of the state after head. It returns ErrBusy while
+// another CheckpointWriter or Installer is in progress.
+func (c *Checkpoints) Begin(head wire.PrepareHeader) (*CheckpointWriter, error) {
+	writer, err := c.beginWriting(c.options.CheckpointBytesPerSecond)
+	if err != nil {
+		return nil, err
+	}
+	return &CheckpointWriter{writer: writer, head: head, changes: map[uint64]locatedChunk{}}, nil
+}
+
+// WriteChunk stores the data of a chunk that may have changed since the latest
+// checkpoint. data has at most MaxChunkSize bytes and is not retained.
+func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
+	if len(data) > MaxChunkSize {
+		return fmt.Errorf("chunk %#x has %d bytes, more than the limit of %d", id, len(data), MaxChunkSize)
+	}
+	if w.writer.err != nil {
+		return w.writer.err
+	}
+	bound := getEncodingBound(len(data))
+	w.buffer = slices.Grow(w.buffer[:0], bound)[:bound]
+	stored := removeZeroRuns(data, w.buffer)
+	change := locatedChunk{Chunk: Chunk{ID: id, Size: uint32(len(data)), StoredSize: uint32(len(stored)), Checksum: wire.ComputeChecksum(stored)}}
+	if index, ok := w.writer.findInBase(id); ok && w.writer.base.Chunks[index] == change.Chunk {
+		delete(w.changes, id)
+		return nil
+	}
+	if len(stored) > 0 {
+		change.offset = w.writer.writeStored(stored)
+	}
+	w.changes[id] = change
+	return w.writer.err
+}
+
+// Commit makes the checkpoint durable and the latest. After an error a restart
+// finds this checkpoint or the previous one. Only ErrNoSpace allows another Begin.
+func (w *CheckpointWriter) Commit() (*Manifest, error) {
+	var merged []locatedChunk
+	if base := w.writer.base; base != nil {
+		for index, chunk := range base.Chunks {
+			if _, hasChanged := w.changes[chunk.ID]; !hasChanged {
+				merged = append(merged, locatedChunk{chunk, base.offsets[index]})
+			}
+		}
+	}
+	for _, change := range w.changes {
+		if change.StoredSize > 0 {
+			merged = append(merged, change)
+		}
+	}
+	slices.SortFunc(merged, func(a, b locatedChunk) int { return cmp.Compare(a.ID, b.ID) })
+	chunks, offsets := make([]Chunk, len(merged)), make([]int64, len(merged))
+	for index, located := range merged {
+		chunks[index], offsets[index] = located.Chunk, located.offset
+	}
+	return w.writer.commit(newManifest(w.writer.checkpoints.clusterID, w.head, chunks, offsets))
+}
+
+// Abort abandons the checkpoint. It does nothing after Commit.
+func (w *CheckpointWriter) Abort() { w.writer.abort() }

@@ -1,0 +1,124 @@
+package storage
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// directoryState is the result of reading a data directory without changing it.
+type directoryState struct {
+	Recovered
+	identity     Identity
+	secret       uint64
+	metadataFile *mirroredFile
+	manifestFile *mirroredFile
+	log          *logScan
+}
+
+// readDirectory reads the metadata, the manifest and the log after the
+// checkpoint. If expected is nil, the identity comes from the metadata.
+func readDirectory(fileSystem FileSystem, expected *Identity, useGoroutines, isCheckpointCorrupt bool) (*directoryState, error) {
+	state := &directoryState{}
+	if err := state.readMetadata(fileSystem, expected); err != nil {
+		return nil, err
+	}
+	if err := state.readManifest(fileSystem); err != nil {
+		return nil, err
+	}
+	var reasons []string
+	var highest wire.Position
+	var checkpointHead wire.PrepareHeader
+	if state.Checkpoint != nil {
+		checkpointHead = state.Checkpoint.Head
+		highest = checkpointHead.GetPosition()
+	}
+	if isCheckpointCorrupt || state.manifestFile.isLost {
+		reasons = append(reasons, "the checkpoint is unreadable")
+		state.Checkpoint, checkpointHead = nil, wire.PrepareHeader{}
+		state.manifestFile.isLost = true
+	}
+
+	scan, err := listSegments(fileSystem, state.identity.ClusterID, state.secret)
+	if err != nil {
+		return nil, err
+	}
+	if err := scan.followChain(checkpointHead, useGoroutines); err != nil {
+		return nil, err
+	}
+	state.log, state.Headers, state.secret = scan, scan.headers, scan.secret
+	if scan.isDamaged {
+		reasons = append(reasons, fmt.Sprintf("op %d of the log is unreadable", scan.head.Op+1))
+	}
+	if highest.IsBefore(scan.highest) {
+		highest = scan.highest
+	}
+	if !state.metadataFile.hasValue && (len(scan.segments) > 0 || state.metadataFile.isLost || state.manifestFile.hasValue) {
+		reasons = append(reasons, "both copies of the metadata are unreadable")
+		state.Metadata = Metadata{View: highest.View, WasVerified: highest.Op > 0}
+	}
+	if len(reasons) > 0 {
+		state.Damage = &Damage{Reason: strings.Join(reasons, "; "), View: highest.View, Op: highest.Op}
+		if (wire.Position{View: state.Metadata.LostView, Op: state.Metadata.LostOp}).IsBefore(highest) {
+			state.Metadata.LostView, state.Metadata.LostOp = highest.View, highest.Op
+		}
+	}
+	if state.secret == 0 {
+		state.secret = drawSecret()
+	}
+	state.IsEmpty = !state.Metadata.WasVerified
+	return state, nil
+}
+
+func (d *directoryState) readMetadata(fileSystem FileSystem, expected *Identity) error {
+	file, err := readMirroredFile(fileSystem, metadataFileName, kindMetadata)
+	if err != nil {
+		return err
+	}
+	d.metadataFile = file
+	if !file.hasValue {
+		if expected == nil {
+			return errors.New("it has no readable metadata file")
+		}
+		d.identity, file.clusterID = *expected, expected.ClusterID
+		return nil
+	}
+	stored, err := parseMetadata(file.clusterID, file.value)
+	if err != nil {
+		return err
+	}
+	d.identity, d.secret, d.Metadata = stored.identity, stored.secret, stored.metadata
+	if expected == nil {
+		return nil
+	}
+	return checkIdentity(stored.identity, *expected)
+}
+
+func (d *directoryState) readManifest(fileSystem FileSystem) error {
+	file, err := readMirroredFile(fileSystem, manifestFileName, kindCheckpoint)
+	if err != nil {
+		return err
+	}
+	d.manifestFile = file
+	if !file.hasValue {
+		file.clusterID = d.identity.ClusterID
+		return nil
+	}
+	if err := checkClusterID(file.clusterID, d.identity.ClusterID); err != nil {
+		return fmt.Errorf("%s: %w", manifestFileName, err)
+	}
+	d.Checkpoint, err = parseStoredManifest(file.value)
+	return err
+}
+
+// drawSecret returns a random non-zero value. No decision depends on it, so a
+// simulation stays deterministic.
+func drawSecret() uint64 {
+	var data [8]byte
+	_, _ = rand.Read(data[:]) // It never fails.
+	return binary.LittleEndian.Uint64(data[:]) | 1
+}

@@ -1,0 +1,129 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"unsafe"
+)
+
+// Errors that callers distinguish with errors.Is.
+var (
+	// ErrNoSpace means that the disk is full. The failed call may be repeated
+	// once there is space. Any other write error is final for the Storage.
+	ErrNoSpace = errors.New("no space left on the data disk")
+	// ErrLocked means that another process uses the data directory.
+	ErrLocked = errors.New("data directory is locked by another process")
+	// ErrIncompatible means that the data belongs to another cluster, replica,
+	// configuration or format version.
+	ErrIncompatible = errors.New("incompatible data")
+	// ErrCorrupt means that stored or received bytes failed validation.
+	ErrCorrupt = errors.New("corrupt data")
+	// ErrNotRetained means that the requested op or checkpoint is not stored.
+	ErrNotRetained = errors.New("not retained")
+)
+
+// FileSystem is one flat directory. Its methods are safe for concurrent use.
+// Creating, renaming and removing a file are durable only after SyncDirectory.
+type FileSystem interface {
+	// Lock excludes other users of the directory until the result is closed
+	// or the process ends. It returns ErrLocked instead of waiting.
+	Lock() (io.Closer, error)
+	// List returns the file names in ascending order.
+	List() ([]string, error)
+	// Open opens a file for reading and writing. A missing file is created if
+	// create is true, and is fs.ErrNotExist otherwise.
+	Open(name string, create bool) (File, error)
+	// Rename atomically renames a file and replaces any file named newName.
+	Rename(oldName, newName string) error
+	// Remove deletes a file.
+	Remove(name string) error
+	// SyncDirectory makes earlier directory operations durable.
+	SyncDirectory() error
+	// GetBlockSize returns the power of two to which file offsets, lengths and
+	// buffer addresses must be aligned.
+	GetBlockSize() int
+	// String names the directory in error messages.
+	String() string
+}
+
+// File is an open file. Offsets, lengths and buffers are block-aligned; see
+// AllocateBuffer. Its methods are safe for concurrent use.
+type File interface {
+	// Read fills buffer from offset and returns the byte count, which is
+	// smaller than len(buffer) only at the end of the file.
+	Read(buffer []byte, offset int64) (int, error)
+	// Write writes data, which is durable only after Sync.
+	Write(data []byte, offset int64) error
+	// WriteDurably writes data and returns once that data is durable.
+	WriteDurably(data []byte, offset int64) error
+	// Sync makes all earlier writes durable.
+	Sync() error
+	// GetSize returns the file size in bytes.
+	GetSize() (int64, error)
+	io.Closer
+}
+
+// AllocateBuffer returns a zeroed buffer whose address is aligned to blockSize
+// and whose length is size rounded up to a multiple of blockSize.
+func AllocateBuffer(size, blockSize int) []byte {
+	size = alignUp(size, blockSize)
+	memory := make([]byte, size+blockSize)
+	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(memory))) & uintptr(blockSize-1))
+	return memory[start : start+size : start+size]
+}
+
+// growBuffer returns an aligned buffer of at least size bytes, reusing buffer
+// if it is large enough. The content is unspecified.
+func growBuffer(buffer []byte, size, blockSize int) []byte {
+	if size <= cap(buffer) {
+		return buffer[:alignUp(size, blockSize)]
+	}
+	return AllocateBuffer(max(size, 2*cap(buffer)), blockSize)[:alignUp(size, blockSize)]
+}
+
+func alignUp[T int | int64](value T, blockSize int) T {
+	return (value + T(blockSize) - 1) &^ (T(blockSize) - 1)
+}
+
+// readSyncedFile returns the content of a file in buffer, or in a new buffer if
+// buffer is too small. It syncs first, because a killed process may have left
+// writes that are visible but not durable.
+func readSyncedFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, error) {
+	file, err := fileSystem.Open(name, false)
+	if err != nil {
+		return nil, err
+	}
+	defer closeFile(file)
+	if err := file.Sync(); err != nil {
+		return nil, err
+	}
+	size, err := file.GetSize()
+	if err != nil {
+		return nil, err
+	}
+	buffer = growBuffer(buffer, int(size), fileSystem.GetBlockSize())
+	byteCount, err := file.Read(buffer, 0)
+	return buffer[:byteCount], err
+}
+
+// readRange returns up to size bytes from an unaligned offset of a file.
+func readRange(fileSystem FileSystem, name string, offset int64, size int) ([]byte, error) {
+	file, err := fileSystem.Open(name, false)
+	if err != nil {
+		return nil, err
+	}
+	defer closeFile(file)
+	blockSize := fileSystem.GetBlockSize()
+	skipped := int(offset) & (blockSize - 1)
+	buffer := AllocateBuffer(skipped+size, blockSize)
+	byteCount, err := file.Read(buffer, offset-int64(skipped))
+	return buffer[min(skipped, byteCount):min(skipped+size, byteCount)], err
+}
+
+// closeFile closes a file whose writes were synced or abandoned, so that a
+// close error carries no information.
+func closeFile(file io.Closer) {
+	if file != nil {
+		_ = file.Close()
+	}
+}

@@ -1,0 +1,222 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// osBlockSize satisfies the direct I/O alignment of 512-byte and 4 KiB sectors.
+const osBlockSize = 4096
+
+// OSFileSystem is a directory of the operating system. It uses direct I/O
+// where the file system supports it, and the page cache elsewhere.
+type OSFileSystem struct {
+	directory  string
+	isBuffered atomic.Bool
+}
+
+// NewOSFileSystem returns the file system rooted at directory, which it
+// creates durably, with its parents, if it is missing.
+func NewOSFileSystem(directory string) (*OSFileSystem, error) {
+	if directory == "" {
+		return nil, errors.New("the directory path is empty")
+	}
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := createDirectory(directory); err != nil {
+		return nil, err
+	}
+	return &OSFileSystem{directory: directory}, nil
+}
+
+func createDirectory(directory string) error {
+	info, err := os.Stat(directory)
+	switch {
+	case err == nil && !info.IsDir():
+		return fmt.Errorf("%s is not a directory", directory)
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	parent := filepath.Dir(directory)
+	if err := createDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return convertError(err)
+	}
+	return syncDirectory(parent)
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer closeFile(directory)
+	return convertError(directory.Sync())
+}
+
+// Lock implements FileSystem with flock on the directory itself.
+func (f *OSFileSystem) Lock() (io.Closer, error) {
+	directory, err := os.Open(f.directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		closeFile(directory)
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, fmt.Errorf("%w: %s", ErrLocked, f.directory)
+		}
+		return nil, fmt.Errorf("lock %s: %w", f.directory, err)
+	}
+	return directory, nil
+}
+
+// List implements FileSystem.
+func (f *OSFileSystem) List() ([]string, error) {
+	entries, err := os.ReadDir(f.directory)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, nil
+}
+
+// Open implements FileSystem.
+func (f *OSFileSystem) Open(name string, create bool) (File, error) {
+	path := filepath.Join(f.directory, name)
+	flags := os.O_RDWR
+	if create {
+		flags |= os.O_CREATE
+	}
+	if !f.isBuffered.Load() {
+		file, err := os.OpenFile(path, flags|unix.O_DIRECT, 0o600)
+		if err == nil {
+			return &osFile{file: file}, nil
+		}
+		if !errors.Is(err, unix.EINVAL) {
+			return nil, convertError(err)
+		}
+		f.isBuffered.Store(true)
+	}
+	file, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return &osFile{file: file, isBuffered: true}, nil
+}
+
+// Rename implements FileSystem.
+func (f *OSFileSystem) Rename(oldName, newName string) error {
+	return convertError(os.Rename(filepath.Join(f.directory, oldName), filepath.Join(f.directory, newName)))
+}
+
+// Remove implements FileSystem.
+func (f *OSFileSystem) Remove(name string) error {
+	return convertError(os.Remove(filepath.Join(f.directory, name)))
+}
+
+// SyncDirectory implements FileSystem.
+func (f *OSFileSystem) SyncDirectory() error { return syncDirectory(f.directory) }
+
+// GetBlockSize implements FileSystem.
+func (f *OSFileSystem) GetBlockSize() int { return osBlockSize }
+
+// String implements FileSystem.
+func (f *OSFileSystem) String() string { return f.directory }
+
+type osFile struct {
+	file       *os.File
+	isBuffered bool
+}
+
+func (f *osFile) Read(buffer []byte, offset int64) (int, error) {
+	total := 0
+	// A direct read ends at an unaligned count only at the end of the file,
+	// where reading on would be refused as misaligned.
+	for total < len(buffer) && total%osBlockSize == 0 {
+		byteCount, err := unix.Pread(int(f.file.Fd()), buffer[total:], offset+int64(total))
+		switch {
+		case errors.Is(err, unix.EINTR):
+			continue
+		case err != nil:
+			return total, f.wrapError("read", err)
+		case byteCount == 0:
+			return total, nil
+		}
+		total += byteCount
+	}
+	return total, nil
+}
+
+func (f *osFile) Write(data []byte, offset int64) error {
+	return f.writeWithFlags(data, offset, 0)
+}
+
+func (f *osFile) WriteDurably(data []byte, offset int64) error {
+	return f.writeWithFlags(data, offset, unix.RWF_DSYNC)
+}
+
+func (f *osFile) writeWithFlags(data []byte, offset int64, flags int) error {
+	for len(data) > 0 {
+		byteCount, err := unix.Pwritev2(int(f.file.Fd()), [][]byte{data}, offset, flags)
+		if errors.Is(err, unix.EINTR) {
+			continue
+		}
+		if err != nil {
+			return f.wrapError("write", err)
+		}
+		data, offset = data[byteCount:], offset+int64(byteCount)
+	}
+	return nil
+}
+
+func (f *osFile) Sync() error {
+	if err := unix.Fdatasync(int(f.file.Fd())); err != nil {
+		return f.wrapError("sync", err)
+	}
+	if f.isBuffered {
+		// After a failed sync in an earlier process, the page cache holds clean
+		// pages that never reached the disk. Later reads must see the disk.
+		return f.wrapError("drop cached pages of", unix.Fadvise(int(f.file.Fd()), 0, 0, unix.FADV_DONTNEED))
+	}
+	return nil
+}
+
+func (f *osFile) GetSize() (int64, error) {
+	info, err := f.file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f *osFile) Close() error { return f.file.Close() }
+
+func (f *osFile) wrapError(operation string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return convertError(&fs.PathError{Op: operation, Path: f.file.Name(), Err: err})
+}
+
+func convertError(err error) error {
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrNoSpace, err)
+	}
+	return err
+}

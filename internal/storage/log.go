@@ -1,0 +1,331 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// maxWriteSize bounds the staging buffer. A larger Append takes several writes.
+const maxWriteSize = 8 << 20
+
+// Log is the write-ahead log. One goroutine at a time calls Append and Reset;
+// the other methods are safe to call concurrently with them and each other.
+//
+// The log only ever appends, and each write starts at a block boundary, so a
+// torn write cannot harm a synced record. Replacing a suffix starts a new
+// segment that voids the suffix in the earlier ones.
+type Log struct {
+	fileSystem FileSystem
+	identity   Identity
+	secret     uint64
+	options    Options
+
+	// The appending goroutine owns these fields.
+	file         File
+	writeOffset  int
+	buffer       []byte
+	lastSequence uint64
+	// needsNewSegment is set while the end of the newest segment holds a failed write.
+	needsNewSegment bool
+	// startFile is a spare file whose first write failed with ErrNoSpace.
+	startFile *spareFile
+	// failure is final: the state of the disk is unknown after a failed sync.
+	failure error
+
+	// mutex guards the fields below and those of the segments. It is never held during I/O.
+	mutex    sync.Mutex
+	segments []*segment
+	head     wire.Position
+	// committedOp is the highest op that the Commit fields in the log prove committed.
+	committedOp   uint64
+	reclaimableOp uint64
+	maintenance   logMaintenance
+}
+
+// LogStatus describes the log for monitoring.
+type LogStatus struct {
+	OldestOp uint64 `json:"oldest_op"`
+	HeadOp   uint64 `json:"head_op"`
+	// Bytes is the size of the segments that hold the log.
+	Bytes int64 `json:"bytes"`
+	// ArchivedOp is the last op in the archive, or 0.
+	ArchivedOp uint64 `json:"archived_op"`
+	// MaintenanceError is the current failure to archive, recycle or prepare a segment, or "".
+	MaintenanceError string `json:"maintenance_error,omitempty"`
+}
+
+// openLog continues a scanned log in a new segment, which voids everything
+// after the recovered head for good.
+func openLog(fileSystem FileSystem, identity Identity, secret uint64, options Options, scan *logScan) (*Log, error) {
+	l := &Log{
+		fileSystem:   fileSystem,
+		identity:     identity,
+		secret:       secret,
+		options:      options,
+		lastSequence: scan.lastSequence,
+		segments:     scan.segments,
+		head:         scan.head,
+		committedOp:  min(scan.committedOp, scan.head.Op),
+	}
+	if err := l.initializeMaintenance(scan); err != nil {
+		return nil, err
+	}
+	truncateOp := scan.head.Op
+	if !scan.isConnected {
+		truncateOp = l.getResetTruncateOp(scan.head.Op)
+	}
+	if err := l.writeMarkerSegment(scan.head, truncateOp); err != nil {
+		l.close()
+		return nil, err
+	}
+	l.startMaintenance()
+	return l, nil
+}
+
+// Append writes prepares with consecutive ops and returns once they are
+// durable. If the first op is not above the head, they replace that suffix:
+// after a crash the log is the old log, or the kept prefix plus a prefix of
+// prepares. After ErrNoSpace the same holds, and the call may be repeated.
+// Any other I/O error is final.
+func (l *Log) Append(prepares []*wire.Prepare) error {
+	if l.failure != nil || len(prepares) == 0 {
+		return l.failure
+	}
+	parent, err := l.findParent(prepares)
+	if err != nil {
+		return err
+	}
+	if err := l.appendAfter(parent, prepares); err != nil {
+		return fmt.Errorf("append ops %d to %d: %w", prepares[0].Op, prepares[len(prepares)-1].Op, err)
+	}
+	return nil
+}
+
+// findParent validates the chain of prepares and returns the position that they follow.
+func (l *Log) findParent(prepares []*wire.Prepare) (wire.Position, error) {
+	first, parent := prepares[0], l.head
+	if first.Op <= l.head.Op {
+		if oldestOp := l.GetOldestOp(); first.Op < oldestOp {
+			return parent, fmt.Errorf("cannot replace op %d: the oldest op is %d", first.Op, oldestOp)
+		}
+		parent = wire.Position{View: l.getView(first.Op - 1), Op: first.Op - 1, Checksum: first.Parent}
+	}
+	previous := parent
+	for _, prepare := range prepares {
+		if prepare.Op != previous.Op+1 || prepare.Parent != previous.Checksum {
+			return parent, fmt.Errorf("prepare %d with parent %s does not follow op %d with checksum %s",
+				prepare.Op, prepare.Parent, previous.Op, previous.Checksum)
+		}
+		previous = prepare.GetPosition()
+	}
+	return parent, nil
+}
+
+func (l *Log) appendAfter(parent wire.Position, prepares []*wire.Prepare) error {
+	if parent.Op < l.head.Op || l.needsNewSegment {
+		if err := l.writeMarkerSegment(parent, parent.Op); err != nil {
+			return err
+		}
+	}
+	for len(prepares) > 0 {
+		count, size := countFittingPrepares(prepares, min(l.options.SegmentSize, maxWriteSize))
+		var err error
+		if l.writeOffset+size > l.options.SegmentSize {
+			err = l.startSegment(l.head, l.head.Op, prepares[:count])
+		} else {
+			err = l.extendSegment(prepares[:count])
+		}
+		if err != nil {
+			return err
+		}
+		prepares = prepares[count:]
+	}
+	return nil
+}
+
+// countFittingPrepares returns the length, at least 1, and the record size of
+// the longest prefix of prepares that fits sizeLimit.
+func countFittingPrepares(prepares []*wire.Prepare, sizeLimit int) (count, size int) {
+	for _, prepare := range prepares {
+		recordSize := recordHeaderSize + len(prepare.Bytes)
+		if count > 0 && size+recordSize > sizeLimit {
+			break
+		}
+		count, size = count+1, size+recordSize
+	}
+	return count, size
+}
+
+// Reset empties the log durably, so that the next op follows head. Committed
+// ops before it stay on disk until they are archived, but are not readable.
+func (l *Log) Reset(head wire.PrepareHeader) error {
+	if l.failure != nil {
+		return l.failure
+	}
+	if err := l.writeMarkerSegment(head.GetPosition(), l.getResetTruncateOp(head.Op)); err != nil {
+		return fmt.Errorf("reset the log to op %d: %w", head.Op, err)
+	}
+	return nil
+}
+
+// getResetTruncateOp leaves a gap before headOp+1, since the old ops are not
+// known to be its ancestors.
+func (l *Log) getResetTruncateOp(headOp uint64) uint64 {
+	return min(l.committedOp, max(headOp, 1)-1)
+}
+
+// writeMarkerSegment starts a segment with a write of its own, so that one
+// corrupt block cannot undo a truncation once a prepare follows it.
+func (l *Log) writeMarkerSegment(head wire.Position, truncateOp uint64) error {
+	return l.startSegment(head, truncateOp, nil)
+}
+
+// startSegment writes prepares, or a marker if there are none, to a spare file.
+func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*wire.Prepare) error {
+	if l.startFile == nil {
+		spare, err := l.takeSpareFile()
+		if err != nil {
+			return l.recordFailure(err)
+		}
+		l.startFile = &spare
+	}
+	l.lastSequence++
+	next := newSegment(segmentDescriptor{
+		clusterID:  l.identity.ClusterID,
+		secret:     l.secret,
+		fileNumber: l.startFile.number,
+		sequence:   l.lastSequence,
+		firstOp:    parent.Op + 1,
+		truncateOp: truncateOp,
+	}, int64(l.options.SegmentSize))
+	next.isIndexed = true
+	data := l.encodeRecords(next.segmentDescriptor, 0, parent, prepares)
+	if err := l.startFile.file.WriteDurably(data, 0); err != nil {
+		return l.recordFailure(err)
+	}
+	closeFile(l.file)
+	l.file, l.writeOffset, l.startFile, l.needsNewSegment = l.startFile.file, 0, nil, false
+
+	l.mutex.Lock()
+	var redundant []*segment
+	l.segments, redundant = addSegment(l.segments, next)
+	l.maintenance.retiredFileNumbers = appendFileNumbers(l.maintenance.retiredFileNumbers, redundant)
+	l.head, l.committedOp = parent, min(l.committedOp, truncateOp)
+	l.publishRecords(prepares, len(data))
+	l.mutex.Unlock()
+	l.requestMaintenance()
+	return nil
+}
+
+// extendSegment writes prepares, or a marker if there are none, to the newest segment.
+func (l *Log) extendSegment(prepares []*wire.Prepare) error {
+	data := l.encodeRecords(l.getNewestDescriptor(), l.writeOffset, l.head, prepares)
+	if err := l.file.WriteDurably(data, int64(l.writeOffset)); err != nil {
+		return l.recordFailure(err)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.publishRecords(prepares, len(data))
+	return nil
+}
+
+func (l *Log) getNewestDescriptor() segmentDescriptor {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.segments[len(l.segments)-1].segmentDescriptor
+}
+
+// encodeRecords returns whole blocks for one write at fileOffset.
+func (l *Log) encodeRecords(descriptor segmentDescriptor, fileOffset int, parent wire.Position, prepares []*wire.Prepare) []byte {
+	_, size := countFittingPrepares(prepares, maxSegmentSize)
+	size = max(size, recordHeaderSize)
+	l.buffer = growBuffer(l.buffer, size, l.fileSystem.GetBlockSize())
+	clear(l.buffer[size:])
+	header := recordHeader{segmentDescriptor: descriptor, version: formatVersion, offset: uint32(fileOffset), syncedOp: parent.Op, position: parent}
+	if len(prepares) == 0 {
+		header.encode(l.buffer)
+	}
+	offset := 0
+	for _, prepare := range prepares {
+		header.offset, header.prepareSize, header.position = uint32(fileOffset+offset), uint32(len(prepare.Bytes)), prepare.GetPosition()
+		header.encode(l.buffer[offset:])
+		offset += recordHeaderSize + copy(l.buffer[offset+recordHeaderSize:], prepare.Bytes)
+	}
+	return l.buffer
+}
+
+// publishRecords makes a completed write visible to readers. The caller holds mutex.
+func (l *Log) publishRecords(prepares []*wire.Prepare, writeSize int) {
+	newest := l.segments[len(l.segments)-1]
+	offset := uint32(l.writeOffset)
+	for _, prepare := range prepares {
+		size := uint32(recordHeaderSize + len(prepare.Bytes))
+		newest.index = append(newest.index, indexEntry{offset: offset, size: size, view: prepare.View})
+		offset += size
+		l.head, l.committedOp = prepare.GetPosition(), max(l.committedOp, min(prepare.Commit, prepare.Op))
+	}
+	l.writeOffset += writeSize
+	newest.size = max(newest.size, int64(l.writeOffset))
+}
+
+func (l *Log) recordFailure(err error) error {
+	l.needsNewSegment = true
+	if !errors.Is(err, ErrNoSpace) {
+		l.failure = fmt.Errorf("the log is unusable after a failed write: %w", err)
+	}
+	return err
+}
+
+// SetReclaimableOp allows the ops up to op to be recycled when the retention
+// needs it. A durable checkpoint must cover them. It does not block.
+func (l *Log) SetReclaimableOp(op uint64) {
+	l.mutex.Lock()
+	hasChanged := l.reclaimableOp != op
+	l.reclaimableOp = op
+	l.mutex.Unlock()
+	if hasChanged {
+		l.wakeMaintenance()
+	}
+}
+
+// GetHead returns the position of the last durable prepare.
+func (l *Log) GetHead() wire.Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.head
+}
+
+// GetStatus returns the current figures. It does not block.
+func (l *Log) GetStatus() LogStatus {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	status := LogStatus{OldestOp: l.findOldestOp(), HeadOp: l.head.Op, Bytes: l.sumSegmentSizes(), ArchivedOp: l.maintenance.archivedOp}
+	if err := l.maintenance.lastError; err != nil {
+		status.MaintenanceError = err.Error()
+	}
+	return status
+}
+
+func (l *Log) sumSegmentSizes() int64 {
+	var total int64
+	for _, segment := range l.segments {
+		total += segment.size
+	}
+	return total
+}
+
+func (l *Log) close() {
+	l.stopMaintenance()
+	if l.file != nil && l.failure == nil && !l.needsNewSegment {
+		// The marker only proves that the last write was synced, so its failure loses nothing.
+		_ = l.extendSegment(nil)
+	}
+	closeFile(l.file)
+	if l.startFile != nil {
+		closeFile(l.startFile.file)
+	}
+	l.file, l.startFile, l.failure = nil, nil, errClosed
+}

@@ -1,0 +1,149 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// GetOldestOp returns the first op that Read can return. It is the head's op
+// plus 1 in an empty log. It does not block.
+func (l *Log) GetOldestOp() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.findOldestOp()
+}
+
+// findOldestOp returns the first op after the last gap. The caller holds mutex.
+func (l *Log) findOldestOp() uint64 {
+	index := len(l.segments) - 1
+	for index > 0 && l.segments[index-1].lastOp+1 == l.segments[index].firstOp {
+		index--
+	}
+	return l.segments[index].firstOp
+}
+
+// findSegment returns the segment whose range holds op, or nil. The caller holds mutex.
+func (l *Log) findSegment(op uint64) *segment {
+	index := sort.Search(len(l.segments), func(index int) bool { return l.segments[index].lastOp >= op })
+	if op > l.head.Op || index == len(l.segments) || op < l.segments[index].firstOp {
+		return nil
+	}
+	return l.segments[index]
+}
+
+// getView returns the view of op, or 0 if op precedes the indexed segments.
+func (l *Log) getView(op uint64) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if segment := l.findSegment(op); segment != nil && op-segment.firstOp < uint64(len(segment.index)) {
+		return segment.index[op-segment.firstOp].view
+	}
+	return 0
+}
+
+// Read returns verified prepares from firstOp on: at least one, and more up to
+// lastOp while they fit maxBytes and lie in one segment. It returns
+// ErrNotRetained if firstOp is below the oldest op or above the head, and
+// ErrCorrupt if its record is unreadable. A Read that overlaps the replacement
+// of a suffix may return replaced prepares.
+func (l *Log) Read(firstOp, lastOp uint64, maxBytes int) ([]*wire.Prepare, error) {
+	if lastOp < firstOp {
+		return nil, fmt.Errorf("lastOp %d is below firstOp %d", lastOp, firstOp)
+	}
+	if firstOp < l.GetOldestOp() {
+		return nil, l.newNotRetainedError(firstOp)
+	}
+	return l.readRecords(firstOp, lastOp, maxBytes)
+}
+
+func (l *Log) newNotRetainedError(op uint64) error {
+	status := l.GetStatus()
+	return fmt.Errorf("op %d is %w: the log holds ops %d to %d", op, ErrNotRetained, status.OldestOp, status.HeadOp)
+}
+
+// readRecords is Read, but also reaches the segments before a gap.
+func (l *Log) readRecords(firstOp, lastOp uint64, maxBytes int) ([]*wire.Prepare, error) {
+	for {
+		l.mutex.Lock()
+		segment := l.findSegment(firstOp)
+		l.mutex.Unlock()
+		if segment == nil {
+			return nil, l.newNotRetainedError(firstOp)
+		}
+		prepares, err := l.readFromSegment(segment, firstOp, lastOp, maxBytes)
+		if err == nil {
+			return prepares, nil
+		}
+		l.mutex.Lock()
+		isCurrent := l.findSegment(firstOp) == segment
+		l.mutex.Unlock()
+		if isCurrent {
+			return nil, fmt.Errorf("read op %d from %s: %w", firstOp, getSegmentName(segment.fileNumber), err)
+		}
+		// The segment was recycled or replaced during the read.
+	}
+}
+
+func (l *Log) readFromSegment(segment *segment, firstOp, lastOp uint64, maxBytes int) ([]*wire.Prepare, error) {
+	entries, err := l.selectEntries(segment, firstOp, lastOp, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	if len(entries) == 0 {
+		return nil, fmt.Errorf("%w: its record header is missing", ErrCorrupt)
+	}
+	start, last := entries[0].offset, entries[len(entries)-1]
+	data, err := readRange(l.fileSystem, getSegmentName(segment.fileNumber), int64(start), int(last.offset+last.size-start))
+	if err != nil {
+		return nil, err
+	}
+	prepares := make([]*wire.Prepare, 0, len(entries))
+	for _, entry := range entries {
+		prepare, err := parseRecord(data[min(int(entry.offset-start), len(data)):], segment.segmentDescriptor, entry.offset)
+		if err != nil {
+			if len(prepares) == 0 {
+				return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+			}
+			break
+		}
+		prepares = append(prepares, prepare)
+	}
+	return prepares, nil
+}
+
+func parseRecord(data []byte, descriptor segmentDescriptor, offset uint32) (*wire.Prepare, error) {
+	record, ok := parseRecordHeader(data, descriptor.fileNumber, int(offset))
+	if !ok || record.segmentDescriptor != descriptor {
+		return nil, errors.New("its record header is invalid")
+	}
+	return record.parsePrepare(data)
+}
+
+// selectEntries returns the index entries of the records to read in one call.
+func (l *Log) selectEntries(segment *segment, firstOp, lastOp uint64, maxBytes int) ([]indexEntry, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !segment.isIndexed {
+		l.mutex.Unlock()
+		data, err := readSyncedFile(l.fileSystem, getSegmentName(segment.fileNumber), nil)
+		content := parseSegment(data, segment.segmentDescriptor)
+		l.mutex.Lock()
+		if err != nil {
+			return nil, err
+		}
+		segment.index, segment.isIndexed = content.index, true
+	}
+	entries := segment.index[min(firstOp-segment.firstOp, uint64(len(segment.index))):]
+	count, byteCount := 0, 0
+	for op := firstOp; op <= min(lastOp, segment.lastOp) && count < len(entries) && entries[count].size > 0; op++ {
+		if byteCount += int(entries[count].size) - recordHeaderSize; count > 0 && byteCount > maxBytes {
+			break
+		}
+		count++
+	}
+	return slices.Clone(entries[:count]), nil
+}

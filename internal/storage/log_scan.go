@@ -1,0 +1,192 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// logScan reconstructs the log from the segment files. It only reads.
+type logScan struct {
+	fileSystem FileSystem
+	// secret is 0 if neither the metadata nor a segment supplied it.
+	secret uint64
+
+	segments []*segment
+	// unusedFileNumbers are the files that hold nothing of the log.
+	unusedFileNumbers []uint32
+	lastFileNumber    uint32
+	lastSequence      uint64
+	// hasInvalidStart holds the file numbers of segments without an intact first record.
+	hasInvalidStart map[uint32]bool
+
+	// The remaining fields are the result of followChain.
+	headers []wire.PrepareHeader
+	head    wire.Position
+	// isConnected reports that the log is known to contain the checkpoint's head.
+	isConnected bool
+	isDamaged   bool
+	// highest is the highest position of any record after the checkpoint.
+	highest     wire.Position
+	committedOp uint64
+}
+
+// listSegments orders the segment files by their first record. It reads the
+// whole of a file only if that record is missing.
+func listSegments(fileSystem FileSystem, clusterID wire.ClusterID, secret uint64) (*logScan, error) {
+	names, err := fileSystem.List()
+	if err != nil {
+		return nil, err
+	}
+	scan := &logScan{fileSystem: fileSystem, secret: secret, hasInvalidStart: map[uint32]bool{}}
+	var found []*segment
+	var unidentified []uint32
+	for _, name := range names {
+		fileNumber, ok := parseSegmentName(name)
+		if !ok {
+			continue
+		}
+		scan.lastFileNumber = max(scan.lastFileNumber, fileNumber)
+		next, err := scan.readFirstRecord(fileNumber, clusterID)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("%s: %w", name, err)
+		case next == nil:
+			unidentified = append(unidentified, fileNumber)
+		default:
+			found = append(found, next)
+		}
+	}
+	var buffer []byte
+	for _, fileNumber := range unidentified {
+		if buffer, err = readSyncedFile(fileSystem, getSegmentName(fileNumber), buffer); err != nil {
+			return nil, err
+		}
+		var newest segmentDescriptor
+		for record := range scanRecords(buffer, fileNumber, scan.secret) {
+			if record.sequence > newest.sequence {
+				newest = record.segmentDescriptor
+			}
+		}
+		if newest.sequence == 0 {
+			scan.unusedFileNumbers = append(scan.unusedFileNumbers, fileNumber)
+			continue
+		}
+		scan.hasInvalidStart[fileNumber] = true
+		found = append(found, newSegment(newest, int64(len(buffer))))
+	}
+
+	slices.SortStableFunc(found, func(a, b *segment) int { return cmp.Compare(a.sequence, b.sequence) })
+	for _, next := range found {
+		var redundant []*segment
+		scan.segments, redundant = addSegment(scan.segments, next)
+		scan.unusedFileNumbers = appendFileNumbers(scan.unusedFileNumbers, redundant)
+		scan.lastSequence = next.sequence
+	}
+	return scan, nil
+}
+
+func appendFileNumbers(fileNumbers []uint32, segments []*segment) []uint32 {
+	for _, segment := range segments {
+		fileNumbers = append(fileNumbers, segment.fileNumber)
+	}
+	return fileNumbers
+}
+
+// readFirstRecord returns the segment that a file's first record describes, or nil.
+func (s *logScan) readFirstRecord(fileNumber uint32, clusterID wire.ClusterID) (*segment, error) {
+	file, err := s.fileSystem.Open(getSegmentName(fileNumber), false)
+	if err != nil {
+		return nil, err
+	}
+	defer closeFile(file)
+	buffer := AllocateBuffer(recordHeaderSize, s.fileSystem.GetBlockSize())
+	byteCount, err := file.Read(buffer, 0)
+	if err != nil {
+		return nil, err
+	}
+	record, ok := parseRecordHeader(buffer[:byteCount], fileNumber, 0)
+	if !ok {
+		return nil, nil
+	}
+	if err := cmp.Or(checkFormatVersion(record.version), checkClusterID(record.clusterID, clusterID)); err != nil {
+		return nil, err
+	}
+	if s.secret = cmp.Or(s.secret, record.secret); record.secret != s.secret {
+		return nil, fmt.Errorf("%w: it was copied from another data directory", ErrIncompatible)
+	}
+	size, err := file.GetSize()
+	return newSegment(record.segmentDescriptor, size), err
+}
+
+// followChain reads the segments from the checkpoint on and follows the chain
+// of parent checksums from checkpointHead as far as it is intact.
+func (s *logScan) followChain(checkpointHead wire.PrepareHeader, useGoroutines bool) error {
+	// Recycling erases the first record, oldest segment first.
+	for len(s.segments) > 0 && s.hasInvalidStart[s.segments[0].fileNumber] && s.segments[0].lastOp <= checkpointHead.Op {
+		s.unusedFileNumbers = append(s.unusedFileNumbers, s.segments[0].fileNumber)
+		s.segments = s.segments[1:]
+	}
+	firstIndex := len(s.segments)
+	for firstIndex > 0 && s.segments[firstIndex-1].lastOp >= checkpointHead.Op {
+		firstIndex--
+	}
+	segments := s.segments[firstIndex:]
+	contents, err := readSegments(s.fileSystem, segments, useGoroutines)
+	if err != nil {
+		return err
+	}
+
+	s.head = checkpointHead.GetPosition()
+	s.isConnected = checkpointHead.Op == 0
+	var syncedOp uint64
+	var isDiverged bool
+	for segmentIndex, segment := range segments {
+		content := contents[segmentIndex]
+		segment.index, segment.isIndexed = content.index, true
+		for recordIndex, record := range content.records {
+			syncedOp = max(syncedOp, min(record.syncedOp, segment.lastOp))
+			if record.position.Op > segment.lastOp {
+				continue
+			}
+			if record.position.Op > checkpointHead.Op && s.highest.IsBefore(record.position) {
+				s.highest = record.position
+			}
+			header := content.headers[recordIndex]
+			// A log that contradicts the checkpoint was replaced by a state transfer.
+			switch {
+			case record.position.Op == checkpointHead.Op:
+				s.isConnected = record.position.Checksum == checkpointHead.Checksum
+				isDiverged = !s.isConnected
+			case header.Op == checkpointHead.Op+1:
+				s.isConnected = header.Parent == checkpointHead.Checksum
+				isDiverged = !s.isConnected
+			}
+			s.committedOp = max(s.committedOp, min(header.Commit, header.Op))
+			if header.Op == s.head.Op+1 && header.Parent == s.head.Checksum {
+				s.headers = append(s.headers, header)
+				s.head = header.GetPosition()
+			}
+		}
+	}
+	s.isDamaged = syncedOp > s.head.Op && !isDiverged
+	return nil
+}
+
+// readSegments reads and verifies whole segments.
+func readSegments(fileSystem FileSystem, segments []*segment, useGoroutines bool) ([]segmentContent, error) {
+	contents := make([]segmentContent, len(segments))
+	err := runTasks(len(segments), useGoroutines, func() func(int) error {
+		var buffer []byte
+		return func(index int) (err error) {
+			descriptor := segments[index].segmentDescriptor
+			if buffer, err = readSyncedFile(fileSystem, getSegmentName(descriptor.fileNumber), buffer); err == nil {
+				contents[index] = parseSegment(buffer, descriptor)
+			}
+			return err
+		}
+	})
+	return contents, err
+}

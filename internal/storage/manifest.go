@@ -1,0 +1,111 @@
+package storage
+
+import (
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// MaxChunkSize is the size of the largest checkpoint chunk.
+const MaxChunkSize = 1 << 20
+
+const chunkEntrySize = 32
+
+// Chunk describes one part of the state that is not all zero.
+type Chunk struct {
+	ID uint64
+	// Size is the size of the data, and StoredSize its size without zero runs.
+	Size, StoredSize uint32
+	// Checksum covers the stored bytes, which are a function of the data alone.
+	Checksum wire.Checksum
+}
+
+// Manifest describes a checkpoint. It is immutable. Its exported fields and its
+// encoding are the same on every replica that has the same state.
+type Manifest struct {
+	ClusterID wire.ClusterID
+	// Head is the last prepare that the state includes.
+	Head wire.PrepareHeader
+	// StateHash covers Chunks.
+	StateHash wire.Checksum
+	// Chunks is ordered by ID.
+	Chunks []Chunk
+
+	// offsets holds each chunk's offset in this replica's chunk file.
+	offsets []int64
+}
+
+func newManifest(clusterID wire.ClusterID, head wire.PrepareHeader, chunks []Chunk, offsets []int64) *Manifest {
+	return &Manifest{ClusterID: clusterID, Head: head, StateHash: wire.ComputeChecksum(appendStruct(nil, chunks)), Chunks: chunks, offsets: offsets}
+}
+
+// Encode returns the bytes that ParseManifest and Checkpoints.BeginInstall accept.
+func (m *Manifest) Encode() []byte {
+	return encodeEnvelope(kindManifest, m.ClusterID, appendStruct(wire.AppendPrepareHeader(nil, &m.Head), m.Chunks))
+}
+
+// GetStoredSize returns the total stored size of the chunks.
+func (m *Manifest) GetStoredSize() int64 {
+	var total int64
+	for _, chunk := range m.Chunks {
+		total += int64(chunk.StoredSize)
+	}
+	return total
+}
+
+// ParseManifest decodes the result of Manifest.Encode. The manifest refers to no local chunks.
+func ParseManifest(data []byte) (*Manifest, error) {
+	manifest, _, err := parseManifestPrefix(data)
+	return manifest, err
+}
+
+func parseManifestPrefix(data []byte) (manifest *Manifest, rest []byte, err error) {
+	parsed, err := parseEnvelope(kindManifest, data)
+	if err != nil {
+		return nil, nil, err
+	}
+	head, err := wire.ParsePrepareHeader(parsed.payload)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: manifest head: %w", ErrCorrupt, err)
+	}
+	entries := parsed.payload[wire.PrepareHeaderSize:]
+	chunks := make([]Chunk, len(entries)/chunkEntrySize)
+	if rest, err := parseStruct(entries, chunks); err != nil || len(rest) > 0 {
+		return nil, nil, fmt.Errorf("%w: manifest has %d bytes of chunk entries, expected a multiple of %d", ErrCorrupt, len(entries), chunkEntrySize)
+	}
+	for index, chunk := range chunks {
+		if chunk.Size > MaxChunkSize || chunk.StoredSize == 0 || chunk.StoredSize > chunk.Size || index > 0 && chunk.ID <= chunks[index-1].ID {
+			return nil, nil, fmt.Errorf("%w: manifest entry %d is invalid: %+v", ErrCorrupt, index, chunk)
+		}
+	}
+	return newManifest(parsed.clusterID, head, chunks, nil), data[envelopeHeaderSize+len(parsed.payload):], nil
+}
+
+// encodeStoredManifest adds the local chunk offsets. No checkpoint is no bytes.
+func encodeStoredManifest(manifest *Manifest) []byte {
+	if manifest == nil {
+		return nil
+	}
+	return appendStruct(manifest.Encode(), manifest.offsets)
+}
+
+func parseStoredManifest(data []byte) (*Manifest, error) {
+	if len(data) == 0 {
+		return nil, nil
+	}
+	manifest, rest, err := parseManifestPrefix(data)
+	if err != nil {
+		return nil, err
+	}
+	manifest.offsets = make([]int64, len(manifest.Chunks))
+	_, err = parseStruct(rest, manifest.offsets)
+	return manifest, err
+}
+
+// VerifyStored returns ErrCorrupt unless stored is the stored form of the chunk.
+func (c Chunk) VerifyStored(stored []byte) error {
+	if len(stored) != int(c.StoredSize) || wire.ComputeChecksum(stored) != c.Checksum {
+		return fmt.Errorf("%w: checkpoint chunk %#x: %d bytes do not match size %d and checksum %s", ErrCorrupt, c.ID, len(stored), c.StoredSize, c.Checksum)
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package storage
+
+import (
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const metadataFileName = "metadata"
+
+// Metadata is the replica's durable protocol state apart from the log.
+type Metadata struct {
+	// View is the highest view that the replica has joined.
+	View uint64
+	// WasVerified reports that the replica has completed recovery at least once.
+	WasVerified bool
+	// LostView and LostOp are the highest position that was synced here and then
+	// became unreadable, or 0. Open raises them; the replica clears them once it
+	// has recovered.
+	LostView, LostOp uint64
+}
+
+type storedMetadata struct {
+	identity Identity
+	secret   uint64
+	metadata Metadata
+}
+
+// metadataLayout is the encoding of storedMetadata. The envelope has the cluster ID.
+type metadataLayout struct {
+	ReplicaIndex      uint32
+	ReplicaCount      uint32
+	ConfigurationHash uint64
+	Secret            uint64
+	Metadata          Metadata
+}
+
+func encodeMetadata(stored storedMetadata) []byte {
+	return appendStruct(nil, metadataLayout{
+		ReplicaIndex:      uint32(stored.identity.ReplicaIndex),
+		ReplicaCount:      uint32(stored.identity.ReplicaCount),
+		ConfigurationHash: stored.identity.ConfigurationHash,
+		Secret:            stored.secret,
+		Metadata:          stored.metadata,
+	})
+}
+
+func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error) {
+	var layout metadataLayout
+	_, err := parseStruct(data, &layout)
+	identity := Identity{
+		ClusterID:         clusterID,
+		ReplicaIndex:      int(layout.ReplicaIndex),
+		ReplicaCount:      int(layout.ReplicaCount),
+		ConfigurationHash: layout.ConfigurationHash,
+	}
+	return storedMetadata{identity, layout.Secret, layout.Metadata}, err
+}
+
+func checkIdentity(actual, expected Identity) error {
+	if err := checkClusterID(actual.ClusterID, expected.ClusterID); err != nil {
+		return err
+	}
+	switch {
+	case actual.ReplicaIndex != expected.ReplicaIndex:
+		return fmt.Errorf("%w: it belongs to replica %d, not to replica %d", ErrIncompatible, actual.ReplicaIndex, expected.ReplicaIndex)
+	case actual.ReplicaCount != expected.ReplicaCount:
+		return fmt.Errorf("%w: it was written with replica count %d, and the configuration has %d",
+			ErrIncompatible, actual.ReplicaCount, expected.ReplicaCount)
+	case actual.ConfigurationHash != expected.ConfigurationHash:
+		return fmt.Errorf("%w: it was written with other cluster limits (configuration hash %016x, now %016x); restore the original limits",
+			ErrIncompatible, actual.ConfigurationHash, expected.ConfigurationHash)
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const sequenceSize = 8
+
+// mirroredFile holds one small value in two files that are overwritten one
+// after the other. A crash leaves the old or the new value, and the corruption
+// of one file loses nothing.
+type mirroredFile struct {
+	fileSystem FileSystem
+	name       string
+	kind       envelopeKind
+	clusterID  wire.ClusterID
+
+	sequence uint64
+	// intactCopy is the copy that holds the value; write overwrites it last.
+	intactCopy int
+	// failure is a write error other than ErrNoSpace; it is final.
+	failure error
+
+	// The remaining fields describe what readMirroredFile found.
+	value          []byte
+	hasValue       bool
+	areCopiesEqual bool
+	// isLost reports that a value was written once and neither copy is readable.
+	isLost bool
+	// corruptNames lists the copies that exist but are unreadable.
+	corruptNames []string
+}
+
+func (m *mirroredFile) getCopyName(index int) string { return fmt.Sprintf("%s-%d", m.name, index) }
+
+// readMirroredFile reads both copies. The result's clusterID is that of the value.
+func readMirroredFile(fileSystem FileSystem, name string, kind envelopeKind) (*mirroredFile, error) {
+	m := &mirroredFile{fileSystem: fileSystem, name: name, kind: kind, intactCopy: 1}
+	for index := range 2 {
+		copyName := m.getCopyName(index)
+		data, err := readSyncedFile(fileSystem, copyName, nil)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		parsed, err := parseEnvelope(kind, data)
+		if errors.Is(err, ErrIncompatible) {
+			return nil, fmt.Errorf("%s: %w", copyName, err)
+		}
+		if err != nil || len(parsed.payload) < sequenceSize {
+			m.corruptNames = append(m.corruptNames, copyName)
+			// Copy 1 is first created after copy 0 has become durable.
+			m.isLost = index == 1 && !m.hasValue
+			continue
+		}
+		sequence := binary.LittleEndian.Uint64(parsed.payload)
+		m.areCopiesEqual = m.hasValue && sequence == m.sequence
+		if !m.hasValue || sequence > m.sequence {
+			m.hasValue, m.value, m.sequence = true, parsed.payload[sequenceSize:], sequence
+			m.clusterID, m.intactCopy = parsed.clusterID, index
+		}
+	}
+	return m, nil
+}
+
+// write replaces the value. After an error the file holds the old or the new one.
+func (m *mirroredFile) write(value []byte) error {
+	if m.failure != nil {
+		return m.failure
+	}
+	m.sequence++
+	encoded := encodeEnvelope(m.kind, m.clusterID, append(binary.LittleEndian.AppendUint64(nil, m.sequence), value...))
+	buffer := AllocateBuffer(len(encoded), m.fileSystem.GetBlockSize())
+	copy(buffer, encoded)
+	for range 2 {
+		index := 1 - m.intactCopy
+		if err := m.writeCopy(index, buffer); err != nil {
+			if !errors.Is(err, ErrNoSpace) {
+				m.failure = err
+			}
+			return err
+		}
+		m.intactCopy = index
+	}
+	m.areCopiesEqual = true
+	return nil
+}
+
+func (m *mirroredFile) writeCopy(index int, buffer []byte) error {
+	file, err := m.fileSystem.Open(m.getCopyName(index), true)
+	if err != nil {
+		return err
+	}
+	defer closeFile(file)
+	if err := file.WriteDurably(buffer, 0); err != nil {
+		return err
+	}
+	if m.areCopiesEqual {
+		return nil // Both directory entries are durable already.
+	}
+	return m.fileSystem.SyncDirectory()
+}

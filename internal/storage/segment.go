@@ -1,0 +1,98 @@
+package storage
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const segmentNamePrefix = "log-"
+
+// segment is one file of the log.
+type segment struct {
+	segmentDescriptor
+	// lastOp is the last op that no later segment voids. It is below firstOp in
+	// a segment without ops, and math.MaxUint64 in the newest segment.
+	lastOp uint64
+	// size is the file size that counts against the retention.
+	size int64
+	// index holds one entry per op from firstOp on. It is built on first use for
+	// segments that Open did not scan.
+	index     []indexEntry
+	isIndexed bool
+}
+
+// indexEntry locates one record. A size of 0 means that its header is unreadable.
+type indexEntry struct {
+	offset, size uint32
+	view         uint64
+}
+
+func getSegmentName(fileNumber uint32) string {
+	return fmt.Sprintf("%s%06d", segmentNamePrefix, fileNumber)
+}
+
+func parseSegmentName(name string) (uint32, bool) {
+	fileNumber, err := strconv.ParseUint(strings.TrimPrefix(name, segmentNamePrefix), 10, 32)
+	return uint32(fileNumber), err == nil && name == getSegmentName(uint32(fileNumber))
+}
+
+func newSegment(descriptor segmentDescriptor, size int64) *segment {
+	return &segment{segmentDescriptor: descriptor, lastOp: math.MaxUint64, size: size}
+}
+
+// addSegment appends next to segments and applies its truncateOp. It also
+// returns the segments that next makes redundant.
+func addSegment(segments []*segment, next *segment) (live, redundant []*segment) {
+	liveCount := len(segments)
+	for liveCount > 0 && segments[liveCount-1].truncateOp >= next.truncateOp {
+		liveCount--
+	}
+	redundant = append(redundant, segments[liveCount:]...)
+	if liveCount > 0 {
+		previous := segments[liveCount-1]
+		previous.lastOp = min(previous.lastOp, next.truncateOp)
+	}
+	return append(segments[:liveCount], next), redundant
+}
+
+// segmentContent is the result of reading a whole segment.
+type segmentContent struct {
+	// records holds the segment's intact record headers in file order.
+	records []recordHeader
+	// headers holds the header of each record's prepare. Op is 0 for a marker
+	// and for a prepare that fails verification.
+	headers []wire.PrepareHeader
+	index   []indexEntry
+}
+
+// parseSegment finds and verifies the records of one segment in a file's content.
+func parseSegment(data []byte, descriptor segmentDescriptor) segmentContent {
+	var content segmentContent
+	maxRecordCount := uint64(len(data) / recordHeaderSize)
+	for record := range scanRecords(data, descriptor.fileNumber, descriptor.secret) {
+		if record.segmentDescriptor != descriptor {
+			continue
+		}
+		var header wire.PrepareHeader
+		if opIndex := record.position.Op - descriptor.firstOp; !record.isMarker() && opIndex <= maxRecordCount {
+			if prepare, err := record.parsePrepare(data[record.offset:]); err == nil {
+				header = prepare.PrepareHeader
+			}
+			for uint64(len(content.index)) <= opIndex {
+				content.index = append(content.index, indexEntry{})
+			}
+			content.index[opIndex] = record.getIndexEntry()
+		}
+		content.records = append(content.records, record)
+		content.headers = append(content.headers, header)
+	}
+	return content
+}
+
+func (h *recordHeader) getIndexEntry() indexEntry {
+	return indexEntry{offset: h.offset, size: recordHeaderSize + h.prepareSize, view: h.position.View}
+}

@@ -1,0 +1,192 @@
+// Package storage keeps a replica's durable state in one directory: the
+// write-ahead log, incremental checkpoints and the view metadata. All calls
+// block, and all I/O goes through the FileSystem interface, so the server and
+// the simulator run the same code. docs/storage.md describes the formats.
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// Limits of Options.SegmentSize.
+const (
+	minDefaultSegmentSize = 4 << 20
+	maxDefaultSegmentSize = 128 << 20
+	maxSegmentSize        = 1 << 30
+)
+
+// Identity names the only replica that may use a data directory.
+type Identity struct {
+	ClusterID    wire.ClusterID
+	ReplicaIndex int
+	ReplicaCount int
+	// ConfigurationHash covers the settings that determine execution results.
+	ConfigurationHash uint64
+}
+
+// Options configures a Storage. Any of them may change between restarts.
+type Options struct {
+	// RetentionBytes is the log size above which reclaimable segments are recycled.
+	RetentionBytes int64
+	// SegmentSize is the size of a log file, at most 1 GiB. A file always takes
+	// one prepare, however large. 0 selects RetentionBytes/128, within 4 to 128 MiB.
+	SegmentSize int
+	// Archive, if not nil, receives every committed op before it is recycled.
+	Archive FileSystem
+	// UseGoroutines moves segment preparation, recycling and archiving to a
+	// goroutine, and makes Open and Load parallel. Servers set it. Without it
+	// Append does that work, and every call is deterministic.
+	UseGoroutines bool
+	// CheckpointBytesPerSecond paces checkpoint writes by sleeping, so that they
+	// leave the disk to the log. 0 disables pacing.
+	CheckpointBytesPerSecond int64
+}
+
+func (o *Options) validate(blockSize int) error {
+	if o.RetentionBytes < 0 {
+		return fmt.Errorf("RetentionBytes %d is negative", o.RetentionBytes)
+	}
+	if o.SegmentSize < 0 || o.SegmentSize > maxSegmentSize {
+		return fmt.Errorf("SegmentSize %d is outside 0 to %d", o.SegmentSize, maxSegmentSize)
+	}
+	if o.SegmentSize == 0 {
+		o.SegmentSize = int(min(max(o.RetentionBytes/128, minDefaultSegmentSize), maxDefaultSegmentSize))
+	}
+	o.SegmentSize = alignUp(o.SegmentSize, blockSize)
+	return nil
+}
+
+// Recovered is what Open found. All of it is durable.
+type Recovered struct {
+	// IsEmpty reports that the directory has never held a verified replica.
+	IsEmpty bool
+	// Metadata includes the LostView and LostOp of Damage.
+	Metadata Metadata
+	// Checkpoint is nil if the state is that of op 0.
+	Checkpoint *Manifest
+	// Headers chain from the checkpoint's head to the head of the log.
+	Headers []wire.PrepareHeader
+	// Damage is nil unless this Open found some. Damage from an earlier Open
+	// remains in Metadata until the replica clears it.
+	Damage *Damage
+}
+
+// Damage describes data that was provably synced but is unreadable.
+type Damage struct {
+	// Reason names what is unreadable.
+	Reason string
+	// View and Op are the highest position that the directory is known to have held.
+	View, Op uint64
+}
+
+// Storage is an open data directory. Log, Checkpoints and WriteMetadata may be
+// used from different goroutines at the same time.
+type Storage struct {
+	Log         *Log
+	Checkpoints *Checkpoints
+	// Recovered is set by Open and DiscardCheckpoint.
+	Recovered Recovered
+
+	fileSystem FileSystem
+	identity   Identity
+	options    Options
+	lock       io.Closer
+
+	metadataMutex sync.Mutex
+	metadataFile  *mirroredFile
+	// secret is random and never leaves the directory, so that client bytes
+	// inside a log record cannot pass for a record header.
+	secret uint64
+}
+
+// Open locks the directory, initializes it if it is empty, and recovers the
+// latest checkpoint manifest and the log after it. It returns ErrLocked,
+// ErrIncompatible or an I/O error, but never fails for corruption: it keeps
+// the usable prefix and reports the rest in Recovered.Damage.
+func Open(fileSystem FileSystem, identity Identity, options Options) (*Storage, error) {
+	if err := options.validate(fileSystem.GetBlockSize()); err != nil {
+		return nil, err
+	}
+	lock, err := fileSystem.Lock()
+	if err != nil {
+		return nil, err
+	}
+	s := &Storage{fileSystem: fileSystem, identity: identity, options: options, lock: lock}
+	if err := s.recoverDirectory(false); err != nil {
+		closeFile(lock)
+		return nil, fmt.Errorf("open data directory %s: %w", fileSystem, err)
+	}
+	return s, nil
+}
+
+// recoverDirectory reads the directory and then repairs it. It records damage
+// in the metadata before it overwrites any evidence.
+func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
+	if err := s.fileSystem.SyncDirectory(); err != nil {
+		return err
+	}
+	state, err := readDirectory(s.fileSystem, &s.identity, s.options.UseGoroutines, isCheckpointCorrupt)
+	if err != nil {
+		return err
+	}
+	s.metadataFile, s.secret = state.metadataFile, state.secret
+	if state.Damage != nil || !state.metadataFile.areCopiesEqual {
+		if err := s.WriteMetadata(state.Metadata); err != nil {
+			return err
+		}
+	}
+	checkpoints, err := openCheckpoints(s.fileSystem, s.identity.ClusterID, s.options, state.manifestFile, state.Checkpoint)
+	if err != nil {
+		return err
+	}
+	log, err := openLog(s.fileSystem, s.identity, s.secret, s.options, state.log)
+	if err != nil {
+		checkpoints.close()
+		return err
+	}
+	s.Log, s.Checkpoints, s.Recovered = log, checkpoints, state.Recovered
+	return nil
+}
+
+// DiscardCheckpoint is for a replica whose Checkpoints.Load returned
+// ErrCorrupt. It reopens the directory as if the manifest were unreadable, and
+// replaces Log, Checkpoints and Recovered: the log is usable from op 1 if it
+// is still retained, and is damage otherwise. No other call may be in progress.
+func (s *Storage) DiscardCheckpoint() error {
+	s.closeParts()
+	return s.recoverDirectory(true)
+}
+
+// WriteMetadata replaces the metadata atomically and durably.
+func (s *Storage) WriteMetadata(metadata Metadata) error {
+	s.metadataMutex.Lock()
+	defer s.metadataMutex.Unlock()
+	if err := s.metadataFile.write(encodeMetadata(storedMetadata{s.identity, s.secret, metadata})); err != nil {
+		return fmt.Errorf("write metadata: %w", err)
+	}
+	return nil
+}
+
+// Close stops background work and unlocks the directory. No other call may be
+// in progress. A crash in place of Close loses nothing.
+func (s *Storage) Close() error {
+	s.closeParts()
+	if s.lock == nil {
+		return nil
+	}
+	lock := s.lock
+	s.lock = nil
+	return lock.Close()
+}
+
+func (s *Storage) closeParts() {
+	s.Log.close()
+	s.Checkpoints.close()
+}
+
+var errClosed = errors.New("storage is closed")

@@ -1,0 +1,147 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// DefaultWatermarkDirectory is memory-backed, so a reboot clears it.
+const DefaultWatermarkDirectory = "/dev/shm"
+
+// Watermark is a lower bound on what a replica has made durable and announced.
+// A data directory below it has been rolled back.
+type Watermark struct {
+	// View is the replica's durable view.
+	View uint64
+	// LogView, Op and Checksum identify the durable head of its log.
+	LogView  uint64
+	Op       uint64
+	Checksum wire.Checksum
+}
+
+// WatermarkStore keeps one Watermark across process restarts, but not across
+// reboots. One goroutine at a time uses it. No method blocks.
+type WatermarkStore interface {
+	Load() (Watermark, bool)
+	Store(Watermark)
+	Delete()
+}
+
+// MemoryWatermarkStore is a WatermarkStore for simulations. The zero value is empty.
+type MemoryWatermarkStore struct {
+	watermark Watermark
+	isPresent bool
+}
+
+// Load implements WatermarkStore.
+func (s *MemoryWatermarkStore) Load() (Watermark, bool) { return s.watermark, s.isPresent }
+
+// Store implements WatermarkStore.
+func (s *MemoryWatermarkStore) Store(watermark Watermark) { s.watermark, s.isPresent = watermark, true }
+
+// Delete implements WatermarkStore.
+func (s *MemoryWatermarkStore) Delete() { *s = MemoryWatermarkStore{} }
+
+// The file has three slots. The first starts with the number of the valid slot,
+// 1 or 2, or with 0. Store fills the other slot and then switches that number
+// atomically, so a process that is killed at any instruction leaves a whole value.
+const (
+	watermarkSlotSize       = 128
+	watermarkFileSize       = 3 * watermarkSlotSize
+	watermarkChecksumOffset = 64
+)
+
+// MappedWatermarkStore is a WatermarkStore in a memory-mapped file.
+type MappedWatermarkStore struct {
+	memory       []byte
+	clusterID    wire.ClusterID
+	replicaIndex int
+}
+
+// GetWatermarkPath returns the path of a replica's watermark file.
+func GetWatermarkPath(directory string, clusterID wire.ClusterID, replicaIndex int) string {
+	return filepath.Join(directory, fmt.Sprintf("packlog-%s-%d.watermark", clusterID, replicaIndex))
+}
+
+// OpenWatermarkStore maps the replica's watermark file, which it creates if it
+// is missing. directory is normally DefaultWatermarkDirectory.
+func OpenWatermarkStore(directory string, clusterID wire.ClusterID, replicaIndex int) (*MappedWatermarkStore, error) {
+	path := GetWatermarkPath(directory, clusterID, replicaIndex)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open the watermark: %w", err)
+	}
+	defer closeFile(file)
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if status, ok := info.Sys().(*syscall.Stat_t); ok && int(status.Uid) != os.Geteuid() {
+		return nil, fmt.Errorf("watermark %s belongs to user %d, not to this process's user %d", path, status.Uid, os.Geteuid())
+	}
+	if info.Size() < watermarkFileSize {
+		// Unlike truncation this allocates the page, so a store cannot fault on a full file system.
+		if _, err := file.WriteAt(make([]byte, watermarkFileSize), 0); err != nil {
+			return nil, fmt.Errorf("initialize the watermark: %w", err)
+		}
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, watermarkFileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map watermark %s: %w", path, err)
+	}
+	return &MappedWatermarkStore{memory: memory, clusterID: clusterID, replicaIndex: replicaIndex}, nil
+}
+
+func (s *MappedWatermarkStore) getSelector() *atomic.Uint32 {
+	return (*atomic.Uint32)(unsafe.Pointer(&s.memory[0]))
+}
+
+// encodeSlot fills slot, which has watermarkSlotSize bytes.
+func (s *MappedWatermarkStore) encodeSlot(slot []byte, watermark Watermark) {
+	order := binary.LittleEndian
+	data := order.AppendUint64(order.AppendUint64(order.AppendUint64(slot[:0], watermark.View), watermark.LogView), watermark.Op)
+	data = append(append(data, watermark.Checksum[:]...), s.clusterID[:]...)
+	data = order.AppendUint32(order.AppendUint32(data, uint32(s.replicaIndex)), formatVersion)
+	order.PutUint64(slot[watermarkChecksumOffset:], xxh3.Hash(data))
+}
+
+// Load implements WatermarkStore. A corrupt or foreign value counts as absent.
+func (s *MappedWatermarkStore) Load() (Watermark, bool) {
+	slotNumber := s.getSelector().Load()
+	if slotNumber != 1 && slotNumber != 2 {
+		return Watermark{}, false
+	}
+	slot := [watermarkSlotSize]byte(s.memory[slotNumber*watermarkSlotSize:])
+	var watermark Watermark
+	var expected [watermarkSlotSize]byte
+	_, err := parseStruct(slot[:], &watermark)
+	if s.encodeSlot(expected[:], watermark); err != nil || expected != slot {
+		return Watermark{}, false
+	}
+	return watermark, true
+}
+
+// Store implements WatermarkStore without a system call.
+func (s *MappedWatermarkStore) Store(watermark Watermark) {
+	slotNumber := s.getSelector().Load()%2 + 1
+	slot := s.memory[slotNumber*watermarkSlotSize:][:watermarkSlotSize]
+	clear(slot)
+	s.encodeSlot(slot, watermark)
+	s.getSelector().Store(slotNumber)
+}
+
+// Delete implements WatermarkStore.
+func (s *MappedWatermarkStore) Delete() { s.getSelector().Store(0) }
+
+// Close unmaps the file and leaves the watermark in it.
+func (s *MappedWatermarkStore) Close() error { return unix.Munmap(s.memory) }
