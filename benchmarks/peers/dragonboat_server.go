@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/lni/dragonboat/v4"
 	"github.com/lni/dragonboat/v4/config"
@@ -26,6 +27,8 @@ import (
 const (
 	dragonboatShardID   = 1
 	dragonboatReplySize = 12
+	// dragonboatCompactionOverhead is the number of entries kept for lagging followers.
+	dragonboatCompactionOverhead = 100000
 	// dragonboatQueueLength bounds the unanswered requests of one connection.
 	dragonboatQueueLength = 64
 )
@@ -34,10 +37,12 @@ func init() {
 	knownPeers["dragonboat"] = peer{
 		name: "dragonboat",
 		defaultSettings: settings{
-			"gogc": 800,
+			"gogc": 100,
 			// 1 selects the Tan log store, 0 the Pebble log store.
 			"tan":                   1,
 			"proposal_queue_length": 32768,
+			// Entries between snapshots, each of which compacts the log; 0 disables both.
+			"snapshot_entries": 200000,
 		},
 		prepareDirectory: writeDragonboatSettings,
 		runReplica:       runDragonboatReplica,
@@ -103,7 +108,10 @@ func runDragonboatReplica(replica replicaConfig) error {
 	server := &dragonboatServer{host, uint64(replica.Index + 1)}
 	err = host.StartReplica(members, false,
 		func(_, _ uint64) statemachine.IStateMachine { return &counterStateMachine{} },
-		config.Config{ShardID: dragonboatShardID, ReplicaID: server.replicaID, ElectionRTT: 10, HeartbeatRTT: 1, CheckQuorum: true})
+		config.Config{
+			ShardID: dragonboatShardID, ReplicaID: server.replicaID, ElectionRTT: 10, HeartbeatRTT: 1, CheckQuorum: true,
+			SnapshotEntries: uint64(replica.Settings["snapshot_entries"]), CompactionOverhead: dragonboatCompactionOverhead,
+		})
 	if err != nil {
 		return err
 	}
@@ -167,6 +175,10 @@ func (s *dragonboatServer) answerQuery() uint64 {
 // receiveOrFlush receives from source, and flushes writer first if that would
 // block. A write error persists in writer and surfaces as a read error.
 func receiveOrFlush[T any](source <-chan T, writer *bufio.Writer) (T, bool) {
+	if len(source) == 0 && writer.Buffered() > 0 {
+		// Yielding lets runnable producers add to this write.
+		runtime.Gosched()
+	}
 	if len(source) == 0 {
 		_ = writer.Flush()
 	}

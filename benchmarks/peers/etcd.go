@@ -21,7 +21,7 @@ func init() {
 	knownPeers["etcd"] = peer{
 		name: "etcd",
 		defaultSettings: settings{
-			"gogc": 800,
+			"gogc": 100,
 			// The backend batch settings delay only bbolt commits. The WAL is
 			// synced before every acknowledgement regardless.
 			"backend_batch_limit":       10000,

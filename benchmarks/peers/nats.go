@@ -23,7 +23,7 @@ func init() {
 	knownPeers["nats"] = peer{
 		name: "nats",
 		defaultSettings: settings{
-			"gogc": 800,
+			"gogc": 100,
 			// 1 sends a Nats-Msg-Id with each request, which enables deduplication.
 			"deduplicate": 0,
 			// 1 distributes the connections over all servers instead of the stream leader alone.
