@@ -104,7 +104,7 @@ func dialEtcd(ctx context.Context, address string, connectionIndex int) (*etcdCo
 	return &etcdConnection{channel, etcdserverpb.NewKVClient(channel)}, status, nil
 }
 
-func (d *etcdDriver) openConnection(ctx context.Context, connectionIndex int) (connection, error) {
+func (d *etcdDriver) openConnection(ctx context.Context, connectionIndex, _ int) (connection, error) {
 	memberIndex := d.leaderIndex
 	if d.config.Settings["spread_connections"] != 0 {
 		memberIndex = connectionIndex % replicaCount

@@ -64,7 +64,7 @@ type workerRecord struct {
 // runLoad drives the cluster, whose replicas are serverProcessIDs, and checks
 // every acknowledgement.
 func runLoad(ctx context.Context, client driver, clientShape shape, serverProcessIDs []int, options *options) (measurement, error) {
-	connections, err := openConnections(ctx, client, clientShape.ConnectionCount)
+	connections, err := openConnections(ctx, client, clientShape)
 	defer closeConnections(connections)
 	if err != nil {
 		return measurement{}, err
@@ -110,7 +110,8 @@ func runLoad(ctx context.Context, client driver, clientShape shape, serverProces
 }
 
 // openConnections leaves nil entries in its result when it returns an error.
-func openConnections(ctx context.Context, client driver, connectionCount int) ([]connection, error) {
+func openConnections(ctx context.Context, client driver, clientShape shape) ([]connection, error) {
+	connectionCount := clientShape.ConnectionCount
 	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
 	defer cancel()
 	connections := make([]connection, connectionCount)
@@ -118,7 +119,7 @@ func openConnections(ctx context.Context, client driver, connectionCount int) ([
 	group.SetLimit(64)
 	for index := 0; index < connectionCount && ctx.Err() == nil; index++ {
 		group.Go(func() error {
-			opened, err := client.openConnection(ctx, index)
+			opened, err := client.openConnection(ctx, index, clientShape.InFlightCount)
 			if err != nil {
 				return fmt.Errorf("open connection %d of %d: %w", index, connectionCount, err)
 			}

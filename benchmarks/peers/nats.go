@@ -99,7 +99,7 @@ func (d *natsDriver) createStream(ctx context.Context) error {
 	return err
 }
 
-func (d *natsDriver) openConnection(_ context.Context, connectionIndex int) (connection, error) {
+func (d *natsDriver) openConnection(_ context.Context, connectionIndex, _ int) (connection, error) {
 	serverIndex := d.leaderIndex
 	if d.config.Settings["spread_connections"] != 0 {
 		serverIndex = connectionIndex % replicaCount

@@ -39,14 +39,14 @@ type peer struct {
 
 // driver is the client side of a running cluster.
 type driver interface {
-	// openConnection opens one connection to the leader.
-	openConnection(ctx context.Context, connectionIndex int) (connection, error)
+	// openConnection opens one connection, for at most inFlightCount concurrent requests.
+	openConnection(ctx context.Context, connectionIndex, inFlightCount int) (connection, error)
 	// countCommitted returns the number of requests that the cluster has applied.
 	countCommitted(ctx context.Context) (uint64, error)
 	close()
 }
 
-// connection submits requests. It is safe for concurrent use.
+// connection submits requests.
 type connection interface {
 	// submitRequest blocks until the request is acknowledged, validates the
 	// acknowledgement and returns the request's position in the peer's total

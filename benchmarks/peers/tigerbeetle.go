@@ -24,7 +24,7 @@ const (
 func init() {
 	knownPeers[tigerBeetleName] = peer{
 		name:            tigerBeetleName,
-		defaultSettings: settings{"cache_grid_mib": 4096, "pipelined_session_count": 4},
+		defaultSettings: settings{"cache_grid_mib": 1024, "pipelined_session_count": 4},
 		prepareCommand:  prepareTigerBeetleCommand,
 		openDriver:      openTigerBeetleDriver,
 		adaptShape:      adaptTigerBeetleShape,
@@ -76,6 +76,14 @@ func (s *tigerBeetleSession) closeOnCancel(ctx context.Context) (stop func() boo
 }
 
 func openTigerBeetleDriver(ctx context.Context, config clusterConfig) (driver, error) {
+	// The client logs every refused connection, so wait for the listeners first.
+	for _, address := range config.ClientAddresses {
+		socket, err := newDialer(0).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		_ = socket.Close()
+	}
 	session, err := openTigerBeetleSession(config.ClientAddresses[:])
 	if err != nil {
 		return nil, err
@@ -95,7 +103,7 @@ func openTigerBeetleDriver(ctx context.Context, config clusterConfig) (driver, e
 	return session, nil
 }
 
-func (s *tigerBeetleSession) openConnection(ctx context.Context, _ int) (connection, error) {
+func (s *tigerBeetleSession) openConnection(ctx context.Context, _, _ int) (connection, error) {
 	session, err := openTigerBeetleSession(s.addresses)
 	if err != nil {
 		return nil, err
