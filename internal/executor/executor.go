@@ -26,7 +26,8 @@ const (
 type StateMachine interface {
 	// BeginPrepare is called once per prepare, also for an empty one, before its batches.
 	BeginPrepare(op uint64, timestamp int64)
-	// Prefetch announces each batch, in order, some batches before Execute may get it. It changes no state.
+	// Prefetch announces each batch, in order, some batches before Execute may get it.
+	// After the last batch it gets nil, so that a pipeline can drain. It changes no state.
 	Prefetch(events []byte)
 	// Execute applies one batch and overwrites every byte of results, one result per event.
 	Execute(events, results []byte, privileged bool)
@@ -124,6 +125,8 @@ func (e *Executor) prefetchBatches(batches []multibatch.Batch, index int) {
 			e.stateMachine.Prefetch(batch.Events)
 		case multibatch.KindOpenSession, multibatch.KindCloseSession:
 		}
+	} else if len(batches) > 1 {
+		e.stateMachine.Prefetch(nil)
 	}
 	if next := index + replyPrefetchDistance; next >= 0 && next < len(batches) && batches[next].Kind == multibatch.KindRequest {
 		e.sessions.PrefetchReplies(batches[next].Session)

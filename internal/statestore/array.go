@@ -64,10 +64,16 @@ func (a *Array[T]) GetRange(firstIndex, count int) []T { return a.elements[first
 // the next BeginSnapshot or Reset.
 func (a *Array[T]) Mutate(index int) *T {
 	element := &a.elements[index]
-	if !a.isWritable[index>>(a.chunkShift&63)] {
-		a.prepareWrite(index)
-	}
+	a.callUnlessWritable((*region).prepareWrite, index)
 	return element
+}
+
+// callUnlessWritable takes the slow path as a parameter because the compiler charges
+// less for such a call than for a direct one, which lets it inline Mutate.
+func (r *region) callUnlessWritable(slowPath func(*region, int), index int) {
+	if !r.isWritable[index>>(r.chunkShift&63)] {
+		slowPath(r, index)
+	}
 }
 
 // MutateRange returns count elements from firstIndex for writing, like Mutate.
