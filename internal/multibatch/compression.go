@@ -22,48 +22,96 @@ func getCompressionBufferSize(rawSize, elementSize int) int {
 }
 
 // compressElements writes the compressed elements to output and returns their size.
+// It may overwrite all getCompressionBufferSize bytes of output.
 func compressElements(output, elements []byte, elementSize int) int {
-	maskSize := getMaskSize(elementSize)
-	maskOffset, wordOffset := 0, len(elements)/elementSize*maskSize
-	previous := zeroElement[:elementSize]
-	for ; len(elements) > 0; elements = elements[elementSize:] {
-		mask := 0
-		for offset := 0; offset < elementSize; offset += wordSize {
-			word := binary.LittleEndian.Uint64(elements[offset:])
-			binary.LittleEndian.PutUint64(output[wordOffset:], word)
-			isDifferent := 0
-			if word != binary.LittleEndian.Uint64(previous[offset:]) {
-				isDifferent = 1
-			}
-			mask |= isDifferent << (offset / wordSize & 15)
-			wordOffset += isDifferent * wordSize
-		}
-		for range maskSize {
-			output[maskOffset] = byte(mask)
-			maskOffset++
-			mask >>= 8
-		}
-		previous = elements
+	masksSize := len(elements) / elementSize * getMaskSize(elementSize)
+	masks, words := output[:masksSize], output[masksSize:masksSize+len(elements)]
+	if useVectorInstructions {
+		return masksSize + selectWordsVector(masks, words, elements, elementSize)
 	}
-	return wordOffset
+	return masksSize + selectWords(masks, words, elements, elementSize)
 }
 
 // decompressElements fills elements from body and reports whether body is well formed.
 func decompressElements(elements, body []byte, elementSize int) bool {
-	maskSize := getMaskSize(elementSize)
-	masksSize := len(elements) / elementSize * maskSize
+	masksSize := len(elements) / elementSize * getMaskSize(elementSize)
 	if len(body) < masksSize {
 		return false
 	}
 	masks, words := body[:masksSize], body[masksSize:]
+	wordCount, usedBits := countMaskBits(masks)
+	if wordCount*wordSize != len(words) || usedBits>>(elementSize/wordSize) != 0 {
+		return false
+	}
+	if useVectorInstructions {
+		expandWordsVector(elements, masks, words, elementSize)
+	} else {
+		expandWords(elements, masks, words, elementSize)
+	}
+	return true
+}
+
+// countMaskBits returns the number of set bits in masks and the union of its bytes.
+func countMaskBits(masks []byte) (bitCount int, usedBits byte) {
+	var union uint64
+	for ; len(masks) >= wordSize; masks = masks[wordSize:] {
+		word := binary.LittleEndian.Uint64(masks)
+		bitCount += bits.OnesCount64(word)
+		union |= word
+	}
+	for _, mask := range masks {
+		bitCount += bits.OnesCount8(mask)
+		usedBits |= mask
+	}
+	for ; union != 0; union >>= 8 {
+		usedBits |= byte(union)
+	}
+	return bitCount, usedBits
+}
+
+// selectWords fills masks, writes the selected words to words, which is as long as
+// elements, and returns their size in bytes.
+func selectWords(masks, words, elements []byte, elementSize int) (size int) {
+	maskSize := getMaskSize(elementSize)
+	previous := zeroElement[:elementSize]
+	for ; len(elements) > 0; masks, elements = masks[maskSize:], elements[elementSize:] {
+		mask := 0
+		// Four words per iteration and no branch on the data, which is unpredictable.
+		for offset := 0; offset < elementSize; offset += 4 * wordSize {
+			current, old := (*[4 * wordSize]byte)(elements[offset:]), (*[4 * wordSize]byte)(previous[offset:])
+			output := words[size:]
+			bit0 := copyWord(output, current[0:], old[0:])
+			bit1 := copyWord(output[bit0*wordSize:], current[8:], old[8:])
+			bit2 := copyWord(output[(bit0+bit1)*wordSize:], current[16:], old[16:])
+			bit3 := copyWord(output[(bit0+bit1+bit2)*wordSize:], current[24:], old[24:])
+			size += (bit0 + bit1 + bit2 + bit3) * wordSize
+			mask |= (bit0 | bit1<<1 | bit2<<2 | bit3<<3) << (uint(offset) / wordSize % 16)
+		}
+		masks[maskSize-1] = byte(mask >> 8)
+		masks[0] = byte(mask)
+		previous = elements
+	}
+	return size
+}
+
+// copyWord copies the first word of current to output, and returns 1 if it differs from that of old.
+func copyWord(output, current, old []byte) int {
+	word := binary.LittleEndian.Uint64(current)
+	binary.LittleEndian.PutUint64(output, word)
+	if word != binary.LittleEndian.Uint64(old) {
+		return 1
+	}
+	return 0
+}
+
+// expandWords is the inverse of selectWords. The masks must select exactly the words.
+func expandWords(elements, masks, words []byte, elementSize int) {
+	maskSize := getMaskSize(elementSize)
 	previous := zeroElement[:elementSize]
 	for ; len(masks) > 0; masks = masks[maskSize:] {
 		mask := uint(masks[0])
 		if maskSize == 2 {
 			mask |= uint(masks[1]) << 8
-		}
-		if mask>>(elementSize/wordSize) != 0 || bits.OnesCount(mask)*wordSize > len(words) {
-			return false
 		}
 		element := elements[:elementSize]
 		copy(element, previous)
@@ -73,5 +121,4 @@ func decompressElements(elements, body []byte, elementSize int) bool {
 		}
 		previous, elements = element, elements[elementSize:]
 	}
-	return len(words) == 0
 }
