@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/internal/manifest"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func init() { registerCommand(groupUse, newImportCommand) }
+
+const importProgressInterval = 500 * time.Millisecond
+
+// importFlags holds the flags of the import command.
+type importFlags struct {
+	userFlags
+	show         seatFlags // Only the show ID and its limits are used.
+	parseOptions manifest.ParseOptions
+	isDryRun     bool
+	isPaused     bool
+}
+
+func newImportCommand() *cobra.Command {
+	var flags importFlags
+	command := &cobra.Command{
+		Use: "import FILE", Short: "Load a CSV manifest of seats, seat ranges and pools into a show (admin role)",
+		Long: `Load a CSV manifest into a show, and create the show if it does not exist.
+FILE (- for standard input) has the columns section,row,seat or
+section,row,first_seat,last_seat or section,capacity.
+
+Repeating an import is safe: it adds what is missing, and keeps held and sold seats.
+The limits and --paused apply only when the show is created.` + exitCodeHelp,
+		Example: "  packlog import venue.csv --dry-run\n  packlog import venue.csv --show 2 --customer-limit 8 --paused",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return reportRequestError(command, flags.runImport(command, arguments[0]))
+		},
+	}
+	command.Flags().SortFlags = false
+	flags.show.addShowFlag(command)
+	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "check the file and print its sections, without a cluster")
+	command.Flags().BoolVar(&flags.isPaused, "paused", false, "reject holds until 'packlog sale open'")
+	addLimitFlags(command, &flags.show.event)
+	command.Flags().StringToStringVar(&flags.parseOptions.Headers, "column", nil, "read a column from another header, as `column=header`; repeatable")
+	command.Flags().StringVar(&flags.parseOptions.Encoding, "encoding", "", "`name` of the file's encoding, such as windows-1252 (default: UTF-8)")
+	flags.addFlags(command)
+	return command
+}
+
+func (f *importFlags) runImport(command *cobra.Command, path string) error {
+	if !f.isDryRun && f.show.event.Show == nil {
+		return errors.New("--show is required, unless --dry-run is set")
+	}
+	parsed, err := f.readManifest(command, path)
+	if err != nil {
+		return err
+	}
+	if len(parsed.IgnoredColumns) > 0 {
+		command.PrintErrf("ignored columns: %s\n", strings.Join(parsed.IgnoredColumns, ", "))
+	}
+	output := userSession{command: command, isJSON: f.isJSON}
+	if f.isDryRun {
+		summaries := parsed.SummarizeSections()
+		return output.printValue(map[string]any{"sections": summaries}, func(table *userTable) { table.addManifestSections(summaries) })
+	}
+	report, err := f.importManifest(command.Context(), command, parsed)
+	if err != nil {
+		return err
+	}
+	return output.printValue(report, func(table *userTable) { table.title = formatImportReport(*f.show.event.Show, report) })
+}
+
+func (f *importFlags) readManifest(command *cobra.Command, path string) (*manifest.Manifest, error) {
+	input := command.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		input = file
+	}
+	parsed, err := manifest.Parse(input, f.parseOptions)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, nil
+}
+
+func (f *importFlags) importManifest(ctx context.Context, command *cobra.Command, parsed *manifest.Manifest) (manifest.Report, error) {
+	connection, err := f.connect(ctx)
+	if err != nil {
+		return manifest.Report{}, err
+	}
+	defer connection.Close()
+	f.show.event.Operation = reservation.OperationCreateShow
+	creation, err := jsonapi.NewService(connection).EncodeEvents(ctx, []jsonapi.Event{f.show.event})
+	if err != nil {
+		return manifest.Report{}, err
+	}
+	lastReportTime := time.Now()
+	return manifest.Import(ctx, connection, parsed, manifest.ImportOptions{
+		Show: creation[0].Show, CustomerLimit: creation[0].Value, HoldLimitSeconds: creation[0].TimeoutSeconds, IsPaused: f.isPaused,
+		ReportProgress: func(step string, doneCount, totalCount int) {
+			if time.Since(lastReportTime) >= importProgressInterval {
+				lastReportTime = time.Now()
+				command.PrintErrf("%s: %d of %d\n", step, doneCount, totalCount)
+			}
+		},
+	})
+}
+
+func (t *userTable) addManifestSections(summaries []manifest.SectionSummary) {
+	t.headers = []string{"SECTION", "KIND", "ROWS", "SEATS", "BLOCKED", "FIRST", "LAST"}
+	totalCapacity := 0
+	for _, summary := range summaries {
+		row := []string{summary.Section, "pool", "", fmt.Sprint(summary.Capacity), "", summary.FirstSeat, summary.LastSeat}
+		if !summary.IsPool {
+			row[1], row[2], row[4] = "seated", fmt.Sprint(summary.RowCount), fmt.Sprint(summary.BlockedCount)
+		}
+		t.rows = append(t.rows, row)
+		totalCapacity += summary.Capacity
+	}
+	t.title = fmt.Sprintf("sections: %d, seats: %d", len(summaries), totalCapacity)
+}
+
+func formatImportReport(show uint32, report manifest.Report) string {
+	action := "updated"
+	if report.IsShowCreated {
+		action = "created"
+	}
+	text := fmt.Sprintf("show %d %s: new sections: %d, new seats: %d, existing seats: %d, resized pools: %d",
+		show, action, report.CreatedSectionCount, report.CreatedSeatCount, report.ExistingSeatCount, report.ResizedPoolCount)
+	if report.UnlistedSeatCount > 0 {
+		text += fmt.Sprintf("\nseats kept although the manifest omits them: %d (withdraw them with 'packlog inventory block')", report.UnlistedSeatCount)
+	}
+	if report.TakenBlockedSeatCount > 0 {
+		text += fmt.Sprintf("\nseats not blocked because they are held or sold: %d", report.TakenBlockedSeatCount)
+	}
+	return text
+}

@@ -1,0 +1,259 @@
+package manifest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// ParseOptions describes a file that departs from the defaults.
+type ParseOptions struct {
+	// Encoding names the encoding of a file without a byte order mark. The default is UTF-8.
+	Encoding string
+	// Headers maps column names, such as "section", to the file's headers, such as "Area".
+	Headers map[string]string
+}
+
+// Parse reads a whole manifest. An error about the content joins one *LineError per invalid line.
+func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
+	columns, err := mapHeaders(options.Headers)
+	if err != nil {
+		return nil, err
+	}
+	text, err := decodeText(input, options.Encoding)
+	if err != nil {
+		return nil, err
+	}
+	table, err := openTable(text, columns)
+	if err != nil {
+		return nil, err
+	}
+	b := builder{sectionsByName: map[string]*sectionBuilder{}}
+	var lineErrors []error
+	for len(lineErrors) < maxErrorCount {
+		cells, line, err := table.readRecord()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			lineErrors = append(lineErrors, err)
+		} else if err := b.addRecord(&cells, line); err != nil {
+			lineErrors = append(lineErrors, &LineError{line, err})
+		}
+	}
+	switch {
+	case len(lineErrors) == maxErrorCount:
+		return nil, errors.Join(append(lineErrors, fmt.Errorf("stopped after %d errors", maxErrorCount))...)
+	case len(lineErrors) > 0:
+		return nil, errors.Join(lineErrors...)
+	case len(b.sections) == 0:
+		return nil, errors.New("the file has a header, but no seat and no pool")
+	}
+	manifest := &Manifest{IgnoredColumns: table.ignoredColumns}
+	for _, section := range b.sections {
+		manifest.Sections = append(manifest.Sections, section.joinRows())
+	}
+	return manifest, nil
+}
+
+type builder struct {
+	sections       []*sectionBuilder
+	sectionsByName map[string]*sectionBuilder
+	seatCount      int
+}
+
+type sectionBuilder struct {
+	Section
+	rows        [][]Seat
+	rowIndexes  map[string]int
+	linesBySeat map[reservation.Label]int32
+}
+
+func (s *sectionBuilder) joinRows() *Section {
+	section := s.Section
+	section.RowCount = len(s.rows)
+	section.Seats = slices.Concat(s.rows...)
+	return &section
+}
+
+func (b *builder) addRecord(cells *record, line int) error {
+	isPool := cells[columnCapacity] != ""
+	section, err := b.getSection(cells[columnSection], line, isPool)
+	switch {
+	case err != nil:
+		return err
+	case isPool:
+		return section.setPoolCapacity(cells, line)
+	case section.IsPool:
+		return fmt.Errorf("section %q is a pool on line %d, so it has no seats", section.Label, section.Line)
+	default:
+		return b.addSeats(section, cells, line)
+	}
+}
+
+func (b *builder) getSection(name string, line int, isPool bool) (*sectionBuilder, error) {
+	if section, exists := b.sectionsByName[name]; exists {
+		return section, nil
+	}
+	label, err := reservation.NewSectionLabel(name)
+	if err != nil {
+		return nil, err
+	}
+	if len(b.sections) > reservation.MaxSectionID {
+		return nil, fmt.Errorf("section %q exceeds the limit of %d sections", name, reservation.MaxSectionID+1)
+	}
+	section := &sectionBuilder{
+		Section:    Section{Label: label, Line: line, IsPool: isPool},
+		rowIndexes: map[string]int{}, linesBySeat: map[reservation.Label]int32{},
+	}
+	b.sections, b.sectionsByName[name] = append(b.sections, section), section
+	return section, nil
+}
+
+var totalPattern = regexp.MustCompile(`(?i)^(grand |sub ?)?(totals?|sum):?$`)
+
+func (s *sectionBuilder) setPoolCapacity(cells *record, line int) (err error) {
+	if s.Line != line {
+		return fmt.Errorf("section %q already appears on line %d, and a pool has exactly one line", s.Label, s.Line)
+	}
+	if totalPattern.MatchString(cells[columnSection]) {
+		return fmt.Errorf("section %q is a sum, not a pool: delete the line", s.Label)
+	}
+	for c := columnRow; c < columnCapacity; c++ {
+		if cells[c] != "" {
+			return fmt.Errorf("%v is %q and capacity is %q: a line has either seats or a capacity", c, cells[c], cells[columnCapacity])
+		}
+	}
+	if isBlocked, err := parseBoolean(cells, columnBlocked, false); isBlocked || err != nil {
+		return cmp.Or(err, errors.New("a pool cannot be blocked: reduce its capacity"))
+	}
+	s.Capacity, err = parseCount(cells, columnCapacity, 0, reservation.MaxPoolCapacity)
+	return err
+}
+
+func (b *builder) addSeats(s *sectionBuilder, cells *record, line int) error {
+	names, isRange, err := listSeatNames(cells)
+	if err != nil {
+		return err
+	}
+	// Nothing says that two ranges of a row are adjacent, unless aisle_before does.
+	hasGapBefore, aisleError := parseBoolean(cells, columnAisleBefore, isRange)
+	isBlocked, blockedError := parseBoolean(cells, columnBlocked, false)
+	switch {
+	case aisleError != nil || blockedError != nil:
+		return cmp.Or(aisleError, blockedError)
+	case s.Capacity+len(names) > reservation.MaxSectionCapacity:
+		return fmt.Errorf("section %q exceeds the limit of %d seats", s.Label, reservation.MaxSectionCapacity)
+	case b.seatCount+len(names) > MaxSeatCount:
+		return fmt.Errorf("the manifest exceeds the limit of %d seats", MaxSeatCount)
+	}
+	rowIndex, exists := s.rowIndexes[cells[columnRow]]
+	if !exists {
+		rowIndex, hasGapBefore = len(s.rows), true
+		s.rows, s.rowIndexes[cells[columnRow]] = append(s.rows, nil), rowIndex
+	}
+	for index, name := range names {
+		seat := Seat{Line: int32(line), HasGapBefore: hasGapBefore && index == 0, IsBlocked: isBlocked}
+		if seat.Label, err = reservation.NewSeatLabel(cells[columnRow], name); err != nil {
+			return err
+		}
+		if firstLine, isDuplicate := s.linesBySeat[seat.Label]; isDuplicate {
+			return fmt.Errorf("section %q %s already appears on line %d", s.Label, seat.formatName(), firstLine)
+		}
+		s.linesBySeat[seat.Label] = seat.Line
+		s.rows[rowIndex] = append(s.rows[rowIndex], seat)
+		s.Capacity++
+		b.seatCount++
+	}
+	return nil
+}
+
+// listSeatNames returns the line's one seat, or the seats of its range.
+func listSeatNames(cells *record) (names []string, isRange bool, err error) {
+	first := cmp.Or(cells[columnFirstSeat], cells[columnSeat])
+	switch {
+	case first == "":
+		return nil, false, errors.New("the line has no seat, no first_seat and no capacity")
+	case cells[columnFirstSeat] != "" && cells[columnSeat] != "":
+		return nil, false, fmt.Errorf("seat is %q and first_seat is %q: expected only one", cells[columnSeat], first)
+	case cells[columnLastSeat] != "" || cells[columnSeatCount] != "":
+		names, err = expandRange(first, cells)
+		return names, true, err
+	case cells[columnFirstSeat] != "":
+		return nil, false, fmt.Errorf("first_seat is %q, but last_seat and seat_count are empty", first)
+	}
+	return []string{first}, false, nil
+}
+
+// seatNumberPattern splits a seat name into a prefix, a number and a suffix.
+var seatNumberPattern = regexp.MustCompile(`^([^0-9]*)([0-9]{1,9})([^0-9]*)$`)
+
+func expandRange(first string, cells *record) ([]string, error) {
+	last := cmp.Or(cells[columnLastSeat], first)
+	firstParts, lastParts := seatNumberPattern.FindStringSubmatch(first), seatNumberPattern.FindStringSubmatch(last)
+	if firstParts == nil || lastParts == nil || firstParts[1] != lastParts[1] || firstParts[3] != lastParts[3] {
+		if cells[columnLastSeat] == first {
+			return []string{first}, nil
+		}
+		return nil, fmt.Errorf("the range is %q to %q: expected names that differ only in a whole number, such as 1 to 20 or A1 to A20", first, last)
+	}
+	firstNumber, _ := strconv.Atoi(firstParts[2]) // The pattern admits only valid numbers.
+	lastNumber, _ := strconv.Atoi(lastParts[2])
+	increment, incrementError := parseCount(cells, columnSeatIncrement, 1, reservation.MaxSectionCapacity)
+	count, countError := parseCount(cells, columnSeatCount, 1, reservation.MaxSectionCapacity)
+	if err := cmp.Or(incrementError, countError); err != nil {
+		return nil, err
+	}
+	if lastNumber < firstNumber {
+		increment = -increment
+	}
+	if cells[columnLastSeat] != "" {
+		rangeCount := (lastNumber-firstNumber)/increment + 1
+		switch {
+		case (lastNumber-firstNumber)%increment != 0:
+			return nil, fmt.Errorf("seat_increment %s does not lead from %q to %q", cells[columnSeatIncrement], first, last)
+		case rangeCount > reservation.MaxSectionCapacity:
+			return nil, fmt.Errorf("the range %q to %q exceeds the limit of %d seats", first, last, reservation.MaxSectionCapacity)
+		case cells[columnSeatCount] != "" && count != rangeCount:
+			return nil, fmt.Errorf("seat_count is %d, but the range %q to %q has %d seats", count, first, last, rangeCount)
+		}
+		count = rangeCount
+	}
+	width := min(len(firstParts[2]), len(lastParts[2])) // Keeps leading zeros.
+	names := make([]string, count)
+	for index := range names {
+		names[index] = fmt.Sprintf("%s%0*d%s", firstParts[1], width, firstNumber+index*increment, firstParts[3])
+	}
+	return names, nil
+}
+
+// parseCount returns minimum for an empty cell. It accepts no separator, because 1.000 and 1,000
+// mean different numbers in different locales.
+func parseCount(cells *record, c column, minimum, maximum int) (int, error) {
+	if cells[c] == "" {
+		return minimum, nil
+	}
+	count, err := strconv.Atoi(cells[c])
+	if err != nil || count < minimum || count > maximum {
+		return 0, fmt.Errorf("%v is %q: expected a whole number from %d to %d, without separators", c, cells[c], minimum, maximum)
+	}
+	return count, nil
+}
+
+func parseBoolean(cells *record, c column, defaultValue bool) (bool, error) {
+	switch strings.ToLower(cells[c]) {
+	case "":
+		return defaultValue, nil
+	case "yes", "y", "true", "t", "1", "x":
+		return true, nil
+	case "no", "n", "false", "f", "0":
+		return false, nil
+	}
+	return false, fmt.Errorf("%v is %q: expected yes or no", c, cells[c])
+}
