@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/executor"
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/session"
 	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -27,8 +28,7 @@ type stageTimer struct {
 	eventCount, packBytes, resultPackBytes int
 }
 
-func newStageTimer(b *testing.B, sessionCount int, inFlightCount uint64) *stageTimer {
-	f := newInventoryFixture(b)
+func newStageTimer(f *fixture, sessionCount int, inFlightCount uint64) *stageTimer {
 	s := &stageTimer{fixture: f, traffic: newTraffic(benchmarkSectionCount, sessionCount, f)}
 	s.traffic.inFlightCount = inFlightCount
 	for range max(500_000, 6*sessionCount) / requestsPerPrepare {
@@ -81,10 +81,15 @@ func (s *stageTimer) reportMetrics(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 }
 
-func BenchmarkOnSale(b *testing.B) {
+func BenchmarkOnSale(b *testing.B) { benchmarkSessionCounts(b, newInventory) }
+
+// BenchmarkSessionsOnly measures everything but the inventory.
+func BenchmarkSessionsOnly(b *testing.B) { benchmarkSessionCounts(b, newCounterMachine) }
+
+func benchmarkSessionCounts(b *testing.B, newStateMachine func(*statestore.Store) executor.StateMachine) {
 	for _, shape := range [][2]int{{256, 64}, {60_000, 1}, {250_000, 1}} {
 		b.Run(fmt.Sprintf("sessions=%d", shape[0]), func(b *testing.B) {
-			s := newStageTimer(b, shape[0], uint64(shape[1]))
+			s := newStageTimer(newFixture(b, session.NewDefaultLimits(), newStateMachine), shape[0], uint64(shape[1]))
 			for b.Loop() {
 				s.executePrepare()
 			}
@@ -96,7 +101,7 @@ func BenchmarkOnSale(b *testing.B) {
 // BenchmarkOnSaleDuringSnapshot measures the worst case: the first 100 prepares after
 // each BeginSnapshot, with a reader that has not released any chunk.
 func BenchmarkOnSaleDuringSnapshot(b *testing.B) {
-	s := newStageTimer(b, 60_000, 1)
+	s := newStageTimer(newInventoryFixture(b), 60_000, 1)
 	var snapshot *statestore.Snapshot
 	var longestBegin time.Duration
 	for b.Loop() {

@@ -125,7 +125,7 @@ func (e *Executor) prefetchBatches(batches []multibatch.Batch, index int) {
 			e.stateMachine.Prefetch(batch.Events)
 		case multibatch.KindOpenSession, multibatch.KindCloseSession:
 		}
-	} else if len(batches) > 1 {
+	} else {
 		e.stateMachine.Prefetch(nil)
 	}
 	if next := index + replyPrefetchDistance; next >= 0 && next < len(batches) && batches[next].Kind == multibatch.KindRequest {

@@ -79,11 +79,11 @@ func selectWords(masks, words, elements []byte, elementSize int) (size int) {
 		// Four words per iteration and no branch on the data, which is unpredictable.
 		for offset := 0; offset < elementSize; offset += 4 * wordSize {
 			current, old := (*[4 * wordSize]byte)(elements[offset:]), (*[4 * wordSize]byte)(previous[offset:])
-			output := words[size:]
-			bit0 := copyWord(output, current[0:], old[0:])
-			bit1 := copyWord(output[bit0*wordSize:], current[8:], old[8:])
-			bit2 := copyWord(output[(bit0+bit1)*wordSize:], current[16:], old[16:])
-			bit3 := copyWord(output[(bit0+bit1+bit2)*wordSize:], current[24:], old[24:])
+			output := (*[4 * wordSize]byte)(words[size:])
+			bit0 := copyWord(output, 0, current[0:], old[0:])
+			bit1 := copyWord(output, bit0, current[8:], old[8:])
+			bit2 := copyWord(output, bit0+bit1, current[16:], old[16:])
+			bit3 := copyWord(output, bit0+bit1+bit2, current[24:], old[24:])
 			size += (bit0 + bit1 + bit2 + bit3) * wordSize
 			mask |= (bit0 | bit1<<1 | bit2<<2 | bit3<<3) << (uint(offset) / wordSize % 16)
 		}
@@ -94,14 +94,14 @@ func selectWords(masks, words, elements []byte, elementSize int) (size int) {
 	return size
 }
 
-// copyWord copies the first word of current to output, and returns 1 if it differs from that of old.
-func copyWord(output, current, old []byte) int {
+// copyWord copies the first word of current to word index of output, and returns 1 if it differs from that of old.
+func copyWord(output *[4 * wordSize]byte, index int, current, old []byte) (bit int) {
 	word := binary.LittleEndian.Uint64(current)
-	binary.LittleEndian.PutUint64(output, word)
+	binary.LittleEndian.PutUint64(output[index&3*wordSize:][:wordSize], word)
 	if word != binary.LittleEndian.Uint64(old) {
-		return 1
+		bit = 1
 	}
-	return 0
+	return bit
 }
 
 // expandWords is the inverse of selectWords. The masks must select exactly the words.
