@@ -18,7 +18,7 @@ import (
 // Prefetch distances in batches. A session's record has to arrive before its reply block can be located.
 const (
 	prefetchDistance      = 12
-	replyPrefetchDistance = 4
+	replyPrefetchDistance = 6
 )
 
 // StateMachine is the deterministic application. It keeps all its replicated state
@@ -129,7 +129,7 @@ func (e *Executor) prefetchBatches(batches []multibatch.Batch, index int) {
 		e.stateMachine.Prefetch(nil)
 	}
 	if next := index + replyPrefetchDistance; next >= 0 && next < len(batches) && batches[next].Kind == multibatch.KindRequest {
-		e.sessions.PrefetchReplies(batches[next].Session)
+		e.sessions.PrefetchReplies(&batches[next])
 	}
 }
 

@@ -129,7 +129,7 @@ func (m *sessionModel) applyRequest(s *modelSession, batch multibatch.Batch) (mu
 	}
 	var chargedBytes int64
 	if len(s.replies) > 0 {
-		chargedBytes = int64(batch.GetEventCount()+7) / 8 * 288
+		chargedBytes = int64(batch.GetEventCount()+8) / 9 * 320
 	}
 	if m.getChargedBytes()+chargedBytes > m.limits.ReplyCacheBytes {
 		return multibatch.StatusBusy, nil

@@ -8,23 +8,23 @@ import (
 )
 
 const (
-	blockResultsSize  = 8 * multibatch.ResultSize
-	maxBlocksPerReply = multibatch.MaxEventCount * multibatch.ResultSize / blockResultsSize
+	blockResultsSize  = 9 * multibatch.ResultSize
+	maxBlocksPerReply = (multibatch.MaxEventCount*multibatch.ResultSize + blockResultsSize - 1) / blockResultsSize
 	replyBlockSize    = int64(unsafe.Sizeof(replyBlock{}))
 	// prefaultBlockCount is the number of unused blocks that are kept resident.
 	prefaultBlockCount = 8192
 )
 
-// replyBlock holds up to eight results. A longer reply takes consecutive blocks of
+// replyBlock holds up to nine results in five cache lines. A longer reply takes consecutive blocks of
 // its session's list. Blocks have one size, so the pool does not fragment.
 type replyBlock struct {
-	sequence    uint64
-	digest      uint64
-	next        link   // In the session's list, or in the free list.
-	replySize   uint32 // Of the whole reply, in bytes.
-	chargeCount uint32 // 1 if the block counts against the budget, 0 if it is reserved.
-	_           uint32
-	results     [blockResultsSize]byte
+	sequence      uint64
+	digest        uint64
+	next          link   // In the session's list, or in the free list.
+	remainingSize uint32 // Of the reply from this block on, in bytes.
+	chargeCount   uint32 // 1 if the block counts against the budget, 0 if it is reserved.
+	_             uint32
+	results       [blockResultsSize]byte
 }
 
 // replyList is the blocks of one session in sequence order. last is valid only if first is not 0.
@@ -60,14 +60,27 @@ func (c *replyCache) hasSpace(list replyList, replySize int) bool {
 	return list.first == 0 || int(c.headers.Get(0).chargedCount)+blockCount <= c.maxChargedCount
 }
 
-// releaseBelow frees the replies with a lower sequence and returns their number of blocks.
-func (c *replyCache) releaseBelow(list *replyList, sequence uint64) (blockCount int) {
+// prefetchBlocks starts to load what appending a reply of replySize bytes usually
+// touches: part of the first block, which is released and reused, and the last block's link.
+func (c *replyCache) prefetchBlocks(list replyList, replySize int) {
+	const headerSize = int(unsafe.Offsetof(replyBlock{}.results))
+	c.blocks.PrefetchPrefix(list.first.getIndex(), headerSize+replySize)
+	if list.last != list.first {
+		c.blocks.PrefetchPrefix(list.last.getIndex(), headerSize)
+	}
+}
+
+// releaseOldest frees the first replyCount replies of list and returns their number of
+// blocks. It reads no block that it keeps: that one is not in the CPU cache.
+func (c *replyCache) releaseOldest(list *replyList, replyCount uint64) (blockCount int) {
 	header := c.headers.Mutate(0)
-	for list.first != 0 && c.blocks.Get(list.first.getIndex()).sequence < sequence {
+	for ; replyCount > 0 && list.first != 0; blockCount++ {
 		block := c.blocks.Mutate(list.first.getIndex())
 		list.first, block.next, header.firstFree = block.next, header.firstFree, list.first
 		header.chargedCount -= block.chargeCount
-		blockCount++
+		if block.remainingSize <= blockResultsSize {
+			replyCount--
+		}
 	}
 	return blockCount
 }
@@ -90,7 +103,7 @@ func (c *replyCache) appendReply(list *replyList, sequence, digest uint64, resul
 		header.firstFree = block.next // 0 in a block that was never used.
 		header.chargedCount += chargeCount
 		block.sequence, block.digest, block.next = sequence, digest, 0
-		block.replySize, block.chargeCount = uint32(len(results)), chargeCount
+		block.remainingSize, block.chargeCount = uint32(len(remaining)), chargeCount
 		remaining = remaining[copy(block.results[:], remaining):]
 
 		if list.first == 0 {
@@ -108,7 +121,7 @@ func (c *replyCache) readReply(list replyList, sequence, digest uint64, results 
 	for block.sequence != sequence {
 		block = c.blocks.Get(block.next.getIndex())
 	}
-	if block.digest != digest || int(block.replySize) != len(results) {
+	if block.digest != digest || int(block.remainingSize) != len(results) {
 		return multibatch.StatusConflict
 	}
 	for {

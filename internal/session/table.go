@@ -118,9 +118,9 @@ func (t *Table) Admit(batch *multibatch.Batch, digest uint64, results []byte) mu
 		return multibatch.StatusUnknownSession
 	}
 	if lowest := batch.LowestUnanswered; lowest > session.lowestSequence {
+		t.cache.releaseOldest(&session.replies, lowest-session.lowestSequence)
 		session.lowestSequence = lowest
 		session.nextSequence = max(session.nextSequence, lowest)
-		t.cache.releaseBelow(&session.replies, lowest)
 	}
 	switch {
 	case batch.Sequence == session.nextSequence:
@@ -147,11 +147,11 @@ func (t *Table) Record(batch *multibatch.Batch, digest uint64, results []byte) {
 // PrefetchSession starts to load the record of session id, which need not exist.
 func (t *Table) PrefetchSession(id uint64) { t.records.Prefetch(int(id & slotMask)) }
 
-// PrefetchReplies starts to load the cache block that the next request of session id
-// releases and reuses. It reads the record, so PrefetchSession should precede it.
-func (t *Table) PrefetchReplies(id uint64) {
-	if slot := int(id & slotMask); slot < t.records.GetMaxLength() {
-		t.cache.blocks.Prefetch(t.records.Get(slot).replies.first.getIndex())
+// PrefetchReplies starts to load the cache blocks that a request needs. It reads
+// the session's record, so PrefetchSession should precede it.
+func (t *Table) PrefetchReplies(batch *multibatch.Batch) {
+	if slot := int(batch.Session & slotMask); slot < t.records.GetMaxLength() {
+		t.cache.prefetchBlocks(t.records.Get(slot).replies, batch.GetEventCount()*multibatch.ResultSize)
 	}
 }
 
@@ -215,7 +215,7 @@ func (t *Table) insertSession(secretHash *multibatch.SecretHash) (uint64, multib
 // removeSession frees an occupied slot and returns the number of cache blocks that it released.
 func (t *Table) removeSession(index int) int {
 	session, secretHash := t.records.Mutate(index), t.secrets.Mutate(index)
-	blockCount := t.cache.releaseBelow(&session.replies, session.nextSequence)
+	blockCount := t.cache.releaseOldest(&session.replies, multibatch.MaxInFlight)
 	previous := t.buckets.Mutate(t.getBucketIndex(secretHash))
 	for previous.getIndex() != index {
 		previous = &t.records.Mutate(previous.getIndex()).next

@@ -92,6 +92,13 @@ func (a *Array[T]) Prefetch(index int) {
 	}
 }
 
+// PrefetchPrefix is Prefetch for the first size > 0 bytes of an element.
+func (a *Array[T]) PrefetchPrefix(index, size int) {
+	if uint(index) < uint(len(a.elements)) {
+		prefetchBytes(unsafe.Pointer(&a.elements[index]), min(uintptr(size), unsafe.Sizeof(a.elements[0])))
+	}
+}
+
 // Prefault declares that the first length elements will be written soon. A
 // background goroutine makes them resident, so that the writer takes no page
 // faults. It changes no state, is cheap to repeat, and does nothing on small arrays.
