@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -35,7 +37,7 @@ func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := builder{sectionsByName: map[string]*sectionBuilder{}}
+	b := builder{sectionsByName: map[string]*sectionBuilder{}, sectionsByFoldedName: map[string]*sectionBuilder{}}
 	var lineErrors []error
 	for len(lineErrors) < maxErrorCount {
 		cells, line, err := table.readRecord()
@@ -65,7 +67,9 @@ func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
 type builder struct {
 	sections       []*sectionBuilder
 	sectionsByName map[string]*sectionBuilder
-	seatCount      int
+	// sectionsByFoldedName ignores case, character width, repeated spaces and a final period.
+	sectionsByFoldedName map[string]*sectionBuilder
+	seatCount            int
 }
 
 type sectionBuilder struct {
@@ -82,7 +86,32 @@ func (s *sectionBuilder) joinRows() *Section {
 	return &section
 }
 
+var (
+	totalPattern       = regexp.MustCompile(`^(grand |sub ?)?(totals?|sum):?$`)
+	wholeNumberPattern = regexp.MustCompile(`^([0-9]+)\.00?$`)
+	// damagedCellPattern matches scientific notation, formula errors and missing values.
+	damagedCellPattern = regexp.MustCompile(`^([0-9.,]+[eE]\+[0-9]+|#[A-Z/0]+[!?]|#N/A|NaN|[nN]/[aA])$`)
+)
+
+// restoreNumbers undoes a spreadsheet's number format, which writes seat 12 as 12.0, and rejects
+// cells whose original text is lost.
+func restoreNumbers(cells *record) error {
+	for c := columnRow; c <= columnCapacity; c++ {
+		if !strings.ContainsAny(cells[c], ".+#/N") {
+			continue
+		}
+		if damagedCellPattern.MatchString(cells[c]) {
+			return fmt.Errorf("%v is %q, which a spreadsheet has converted: format the column as text", c, cells[c])
+		}
+		cells[c] = wholeNumberPattern.ReplaceAllString(cells[c], "$1")
+	}
+	return nil
+}
+
 func (b *builder) addRecord(cells *record, line int) error {
+	if err := restoreNumbers(cells); err != nil {
+		return err
+	}
 	isPool := cells[columnCapacity] != ""
 	section, err := b.getSection(cells[columnSection], line, isPool)
 	switch {
@@ -105,6 +134,13 @@ func (b *builder) getSection(name string, line int, isPool bool) (*sectionBuilde
 	if err != nil {
 		return nil, err
 	}
+	foldedName := strings.Join(strings.Fields(strings.TrimRight(strings.ToLower(norm.NFKC.String(name)), ".")), " ")
+	if totalPattern.MatchString(foldedName) {
+		return nil, fmt.Errorf("section %q is a sum, not a section: delete the line", name)
+	}
+	if similar, exists := b.sectionsByFoldedName[foldedName]; exists {
+		return nil, fmt.Errorf("section %q is spelled %q on line %d: use one spelling", name, similar.Label, similar.Line)
+	}
 	if len(b.sections) > reservation.MaxSectionID {
 		return nil, fmt.Errorf("section %q exceeds the limit of %d sections", name, reservation.MaxSectionID+1)
 	}
@@ -112,18 +148,14 @@ func (b *builder) getSection(name string, line int, isPool bool) (*sectionBuilde
 		Section:    Section{Label: label, Line: line, IsPool: isPool},
 		rowIndexes: map[string]int{}, linesBySeat: map[reservation.Label]int32{},
 	}
-	b.sections, b.sectionsByName[name] = append(b.sections, section), section
+	b.sections = append(b.sections, section)
+	b.sectionsByName[name], b.sectionsByFoldedName[foldedName] = section, section
 	return section, nil
 }
-
-var totalPattern = regexp.MustCompile(`(?i)^(grand |sub ?)?(totals?|sum):?$`)
 
 func (s *sectionBuilder) setPoolCapacity(cells *record, line int) (err error) {
 	if s.Line != line {
 		return fmt.Errorf("section %q already appears on line %d, and a pool has exactly one line", s.Label, s.Line)
-	}
-	if totalPattern.MatchString(cells[columnSection]) {
-		return fmt.Errorf("section %q is a sum, not a pool: delete the line", s.Label)
 	}
 	for c := columnRow; c < columnCapacity; c++ {
 		if cells[c] != "" {
