@@ -15,7 +15,7 @@ const slowPollFactor = 25
 type recoveryState struct {
 	// verifiedView is the view in which the replica was verified. It leads only later views.
 	verifiedView uint64
-	// isTrusted is the operator's word, given at trustTick. It lasts until normal status.
+	// isTrusted is the operator's word, given at trustTick. It lasts until normal operation.
 	isTrusted bool
 	trustTick int
 }
@@ -23,7 +23,7 @@ type recoveryState struct {
 // TrustDisk records that the operator vouches for this replica's disk. An unverified replica then
 // recovers from whichever peers answer, and empty peers may recover from a verified one.
 func (r *Replica) TrustDisk() {
-	if r.status != wire.StatusNormal && !r.recovery.isTrusted {
+	if !r.recovery.isTrusted {
 		r.recovery.isTrusted, r.recovery.trustTick = true, r.tick
 	}
 }

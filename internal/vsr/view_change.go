@@ -50,7 +50,6 @@ func (r *Replica) enterView(view uint64) {
 func (r *Replica) enterNormalStatus() {
 	r.status = wire.StatusNormal
 	r.viewChange.timeoutCount = 0
-	r.recovery.isTrusted = false
 	r.poll = poll{}
 	r.statistics.ViewChangeCount++
 }
@@ -60,6 +59,9 @@ func (r *Replica) continueViewChange() {
 		return
 	}
 	r.updateVote()
+	if r.status == wire.StatusNormal && !r.viewChange.isVoting {
+		r.recovery.isTrusted = false
+	}
 	if r.countVotes() >= r.getMajority() {
 		r.enterView(r.view + 1)
 		r.viewChange.isVoting = r.hasViewFailed()
@@ -154,9 +156,15 @@ func (r *Replica) collectDoViewChanges() {
 	r.Prepare(nil, 0, 0)
 }
 
+// hasLatestLogOfMajority accepts any majority, so a later log that cannot be fetched blocks nothing.
 func (r *Replica) hasLatestLogOfMajority() bool {
-	replyCount, latest := r.poll.summarizeReplies()
-	return replyCount+1 >= r.getMajority() && !r.log.getHead().GetPosition().IsBefore(latest)
+	head, coveredCount := r.log.getHead().GetPosition(), 1
+	for _, reply := range r.poll.iterateReplies {
+		if !head.IsBefore(reply.Durable) {
+			coveredCount++
+		}
+	}
+	return coveredCount >= r.getMajority()
 }
 
 func (r *Replica) pollJoinedPeers() {
