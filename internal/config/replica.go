@@ -1,14 +1,52 @@
 package config
 
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Replication says how packs reach the backups.
+type Replication string
+
+const (
+	// ReplicationStar sends every pack through the primary.
+	ReplicationStar Replication = "star"
+	// ReplicationFanOut has the gateways send each pack to every replica.
+	ReplicationFanOut Replication = "fan_out"
+	// ReplicationAuto is ReplicationStar if all replicas are on loopback addresses, where bandwidth
+	// is free, and ReplicationFanOut otherwise. See journal/006-pack-fan-out.md.
+	ReplicationAuto Replication = "auto"
+)
+
 // ReplicaTuning is the [replica] table. Its values may differ between replicas
 // and between restarts.
-type ReplicaTuning struct{}
+type ReplicaTuning struct {
+	FailureTimeout          Duration    `toml:"failure_timeout" comment:"Silence after which a replica counts as failed."`
+	CheckpointIntervalBytes ByteSize    `toml:"checkpoint_interval_bytes" comment:"Decoded log bytes between checkpoints; at most half of retention_bytes is used."`
+	PipelineDepth           int         `toml:"pipeline_depth" comment:"Uncommitted prepares from which the primary accumulates packs."`
+	Replication             Replication `toml:"replication" comment:"auto, star or fan_out."`
+}
 
 // NewDefaultReplicaTuning returns the default [replica] table.
 func NewDefaultReplicaTuning() ReplicaTuning {
-	return ReplicaTuning{}
+	return ReplicaTuning{
+		FailureTimeout:          Duration(280 * time.Millisecond),
+		CheckpointIntervalBytes: 1536 << 20,
+		PipelineDepth:           4,
+		Replication:             ReplicationAuto,
+	}
 }
 
 func (t ReplicaTuning) validate() error {
-	return nil
+	var replicationErr error
+	if t.Replication != ReplicationAuto && t.Replication != ReplicationStar && t.Replication != ReplicationFanOut {
+		replicationErr = fmt.Errorf("replica.replication is %q, expected auto, star or fan_out", t.Replication)
+	}
+	return errors.Join(
+		checkRange("replica.failure_timeout", t.FailureTimeout, Duration(100*time.Millisecond), Duration(time.Minute)),
+		checkRange("replica.checkpoint_interval_bytes", t.CheckpointIntervalBytes, 64<<10, 1<<40),
+		checkRange("replica.pipeline_depth", t.PipelineDepth, 1, 1024),
+		replicationErr,
+	)
 }

@@ -1,6 +1,12 @@
 package replica
 
-import "github.com/palomar-seats/packlog/internal/metrics"
+import (
+	"errors"
+
+	"github.com/palomar-seats/packlog/internal/metrics"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
 
 // Status is a snapshot of one replica for operators, metrics and tests. Counts
 // and histograms start at zero with the process.
@@ -33,6 +39,13 @@ type Status struct {
 	ViewChangeCount    uint64 `json:"view_change_count"`
 	CheckpointCount    uint64 `json:"checkpoint_count"`
 	StateTransferCount uint64 `json:"state_transfer_count"`
+	// TruncationCount counts the log suffixes that a later log replaced.
+	TruncationCount      uint64 `json:"truncation_count"`
+	RepairedPrepareCount uint64 `json:"repaired_prepare_count"`
+	// RecoveryCount is 1 if the peers verified the disk, rather than the watermark.
+	RecoveryCount uint64 `json:"recovery_count"`
+	// MissingCopyCount counts the prepares for which this backup had to ask the primary for packs.
+	MissingCopyCount uint64 `json:"missing_copy_count"`
 	// PrepareCount, RequestCount, EventCount and DuplicateCount count what was executed.
 	PrepareCount   uint64 `json:"prepare_count"`
 	RequestCount   uint64 `json:"request_count"`
@@ -47,4 +60,46 @@ type Status struct {
 	SyncLatency metrics.Histogram `json:"sync_latency"`
 	// CommitLatency runs from the creation of a prepare on the primary to its commit.
 	CommitLatency metrics.Histogram `json:"commit_latency"`
+}
+
+// Role is the part of Status that is cheap to read.
+type Role struct {
+	Status    wire.ReplicaStatus
+	View      uint64
+	IsPrimary bool
+}
+
+// GetRole returns the replica's present role.
+func (r *Replica) GetRole() Role {
+	return Role{Status: r.protocol.GetStatus(), View: r.protocol.GetView(), IsPrimary: r.protocol.IsPrimary()}
+}
+
+// GetStatus returns a snapshot of the replica.
+func (r *Replica) GetStatus() Status {
+	status, role := r.status, r.GetRole()
+	status.State, status.View, status.IsPrimary = role.Status.String(), role.View, role.IsPrimary
+	status.IsVerified = role.Status != wire.StatusRecovering
+	status.WaitingReason = r.protocol.DescribeWait()
+	if err := errors.Join(r.failure, r.disk.spaceError); err != nil {
+		status.StorageError = err.Error()
+	}
+	for index := range r.ReplicaCount {
+		if _, isLive := r.protocol.GetPeerState(index); isLive {
+			status.ConnectedPeerCount++
+		}
+	}
+	status.ConnectedGatewayCount = len(r.gateways.ids)
+
+	status.OldestOp, status.HeadOp = r.Storage.Log.GetOldestOp(), r.protocol.GetHead().Op
+	status.CommitOp, status.AppliedOp = r.protocol.GetCommit(), r.execution.applied.Op
+	status.CheckpointOp, status.StateHash = r.checkpoints.latest.Op, r.checkpoints.latest.StateHash.String()
+
+	protocol := r.protocol.GetStatistics()
+	status.ViewChangeCount, status.TruncationCount = protocol.ViewChangeCount, protocol.TruncationCount
+	status.RepairedPrepareCount, status.RecoveryCount = protocol.RepairedPrepareCount, protocol.RecoveryCount
+
+	executed := &r.execution.statistics
+	status.SessionCount, status.DuplicateCount = uint64(executed.SessionCount), executed.StatusCounts[multibatch.StatusDuplicate]
+	status.PrepareCount, status.RequestCount, status.EventCount = executed.PrepareCount, executed.BatchCount, executed.EventCount
+	return status
 }

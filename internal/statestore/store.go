@@ -91,6 +91,9 @@ func (s *Store) LoadChunk(id uint64, data []byte) error {
 	return nil
 }
 
+// MarkChunkDirty makes the next snapshot include a chunk of an earlier one, modified or not.
+func (s *Store) MarkChunkDirty(id uint64) { s.regions[uint32(id>>32)].markDirty(int(uint32(id))) }
+
 // Close releases all memory. No array and no snapshot may be in use, then or later.
 func (s *Store) Close() {
 	s.prefaulter.cancelAll()

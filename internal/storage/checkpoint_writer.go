@@ -11,6 +11,9 @@ import (
 // CheckpointWriter writes the difference from the latest checkpoint. One
 // goroutine at a time uses it, and ends it with Commit or Abort.
 type CheckpointWriter struct {
+	// RewrittenIDs are chunks whose stored copy is damaged, and so is not reused.
+	RewrittenIDs []uint64
+
 	writer *chunkWriter
 	head   wire.PrepareHeader
 	// changes holds the chunks that differ from the base; a StoredSize of 0 is all zero.
@@ -46,7 +49,7 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 	w.buffer = slices.Grow(w.buffer[:0], bound)[:bound]
 	stored := removeZeroRuns(data, w.buffer)
 	change := locatedChunk{Chunk: Chunk{ID: id, Size: uint32(len(data)), StoredSize: uint32(len(stored)), Checksum: wire.ComputeChecksum(stored)}}
-	if index, ok := w.writer.findInBase(id); ok && w.writer.base.Chunks[index] == change.Chunk {
+	if index, ok := w.writer.findInBase(id); ok && w.writer.base.Chunks[index] == change.Chunk && !slices.Contains(w.RewrittenIDs, id) {
 		delete(w.changes, id)
 		return nil
 	}

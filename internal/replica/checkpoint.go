@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+var errCheckpointCanceled = errors.New("checkpoint canceled")
+
+type checkpointState struct {
+	latest wire.CheckpointSummary
+	// isBusy is set while a checkpoint is being written or installed. A replica skips the checkpoints
+	// that fall into that time, so a slow disk delays no execution.
+	isBusy bool
+	// damagedChunkIDs are the chunks of the latest checkpoint that could not be read for a peer.
+	damagedChunkIDs []uint64
+	isCanceled      atomic.Bool
+}
+
+// CancelCheckpoint makes a checkpoint that is being written end early, and prevents later ones. It
+// may be called from any goroutine.
+func (r *Replica) CancelCheckpoint() { r.checkpoints.isCanceled.Store(true) }
+
+func (r *Replica) reserveCheckpoint() bool {
+	wasBusy := r.checkpoints.isBusy
+	r.checkpoints.isBusy = true
+	return !wasBusy
+}
+
+// writeCheckpoint stores snapshot, the state after head, while execution continues. The chunks in
+// rewrittenIDs are written even if they have not changed.
+func (r *Replica) writeCheckpoint(head wire.PrepareHeader, snapshot *statestore.Snapshot, rewrittenIDs ...uint64) {
+	var manifest *storage.Manifest
+	var err error
+	r.submit(func() {
+		r.checkpoints.isBusy = false
+		switch {
+		case errors.Is(err, storage.ErrNoSpace) || errors.Is(err, errCheckpointCanceled):
+			r.Logger.Warn("skipping a checkpoint", "op", head.Op, "error", err)
+		case err != nil:
+			r.fail(fmt.Errorf("write the checkpoint at op %d: %w", head.Op, err))
+		default:
+			r.status.CheckpointCount++
+			r.checkpoints.damagedChunkIDs = r.checkpoints.damagedChunkIDs[len(rewrittenIDs):]
+			r.adoptCheckpoint(manifest)
+		}
+	}, Stage{LaneCheckpoint, func() {
+		manifest, err = r.storeSnapshot(head, snapshot, rewrittenIDs)
+		snapshot.Finish(err == nil)
+	}})
+}
+
+func (r *Replica) storeSnapshot(head wire.PrepareHeader, snapshot *statestore.Snapshot, rewrittenIDs []uint64) (*storage.Manifest, error) {
+	writer, err := r.Storage.Checkpoints.Begin(head)
+	if err != nil {
+		return nil, err
+	}
+	defer writer.Abort()
+	writer.RewrittenIDs = rewrittenIDs
+	if err := snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
+		if r.checkpoints.isCanceled.Load() {
+			return errCheckpointCanceled
+		}
+		return writer.WriteChunk(id, data)
+	}); err != nil {
+		return nil, err
+	}
+	return writer.Commit()
+}
+
+// rewriteDamagedChunks repairs the latest checkpoint from the state in memory.
+func (r *Replica) rewriteDamagedChunks() {
+	ids := r.checkpoints.damagedChunkIDs
+	if len(ids) == 0 || r.execution.jobCount > 0 || r.tick%spaceRetryTicks != 0 || !r.reserveCheckpoint() {
+		return
+	}
+	for _, id := range ids {
+		r.Store.MarkChunkDirty(id)
+	}
+	r.writeCheckpoint(r.execution.applied, r.Store.BeginSnapshot(), slices.Clone(ids)...)
+}
+
+// adoptCheckpoint takes note of the latest durable checkpoint, which is nil at op 0.
+func (r *Replica) adoptCheckpoint(manifest *storage.Manifest) {
+	if manifest != nil {
+		r.checkpoints.latest = wire.CheckpointSummary{Op: manifest.Head.Op, Offset: manifest.Head.Offset, StateHash: manifest.StateHash}
+	}
+}
+
+// releaseLog lets storage recycle the ops that neither a restart nor a peer's state transfer needs.
+func (r *Replica) releaseLog() {
+	op := min(r.checkpoints.latest.Op, r.protocol.GetDurableOp())
+	for _, lease := range r.leases {
+		if lease.manifest != nil {
+			op = min(op, lease.manifest.Head.Op)
+		}
+	}
+	r.Storage.Log.SetReclaimableOp(op)
+}
+
+// loadState replaces the state by that of a checkpoint. The caller owns the executor.
+func (r *Replica) loadState(manifest *storage.Manifest) error {
+	r.Store.Reset()
+	if err := r.Storage.Checkpoints.Load(manifest, r.Store.LoadChunk); err != nil {
+		return err
+	}
+	r.Executor.Reload()
+	return nil
+}
+
+// adoptLoadedState continues execution after loadState. No execution job may be in flight.
+func (r *Replica) adoptLoadedState(manifest *storage.Manifest) {
+	execution := &r.execution
+	if manifest != nil {
+		execution.submitted, execution.applied = manifest.Head, manifest.Head
+	}
+	execution.replayed, execution.isSuspended = nil, false
+	execution.deadline, execution.statistics = r.Executor.GetNextDeadline(), r.Executor.GetStatistics()
+}
+
+// compareStateHashes looks for a peer with another state at the op of the latest checkpoint. A
+// replica that two others outvote stops, since its answers could be wrong.
+func (r *Replica) compareStateHashes() {
+	own := r.checkpoints.latest
+	var otherHashes []wire.Checksum
+	for index := range r.ReplicaCount {
+		state, _ := r.protocol.GetPeerState(index)
+		other := state.Checkpoint
+		if own.Op == 0 || other.Op != own.Op || other.StateHash == own.StateHash {
+			continue
+		}
+		if !r.status.HasStateHashMismatch {
+			r.Logger.Error("state hash mismatch", "op", own.Op, "state_hash", own.StateHash, "peer", index, "peer_state_hash", other.StateHash)
+		}
+		r.status.HasStateHashMismatch = true
+		if slices.Contains(otherHashes, other.StateHash) {
+			r.fail(fmt.Errorf("%w: the state hash at op %d is %s, but two peers have %s; erase this replica's data directory",
+				ErrDiverged, own.Op, own.StateHash, other.StateHash))
+		}
+		otherHashes = append(otherHashes, other.StateHash)
+	}
+}

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/executor"
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/vsr"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// Limits are the bounds and the packing policy of a Replica. Byte counts are decoded sizes unless
+// stated otherwise.
+type Limits struct {
+	Protocol vsr.Limits
+
+	// PrepareBytes bounds a prepare with its header. It must fit the largest pack of any gateway.
+	PrepareBytes int
+	// PipelineDepth is the number of uncommitted prepares from which the primary accumulates packs.
+	PipelineDepth int
+	// PipelineInterval lifts PipelineDepth for one prepare if the last one is this old, so the
+	// pipeline deepens with the round trip. No timer waits for it.
+	PipelineInterval time.Duration
+	// PipelineBytes bounds the prepares that the primary has created and not executed.
+	PipelineBytes uint64
+	// WindowBytes is shared equally among the gateways for their unanswered packs, down to
+	// MinWindowBytes each.
+	WindowBytes, MinWindowBytes int
+
+	// InlineExecutionBytes is the largest prepare that an idle primary executes on its own thread,
+	// which saves two thread wake-ups.
+	InlineExecutionBytes uint64
+	// StagedExecutionBytes is the execution backlog from which three threads share the work.
+	StagedExecutionBytes uint64
+
+	// FanOut makes the primary ask the gateways to send their packs to the backups too.
+	FanOut bool
+	// CopyBytes bounds the stored size of the copies that no prepare has referred to yet.
+	CopyBytes int
+	// CopyDelay is how long a backup waits for a copy before it asks the primary for it.
+	CopyDelay time.Duration
+
+	// TransferTicks bounds the wait for a response during state transfer.
+	TransferTicks int
+	// TransferChunkCount is the number of checkpoint chunks in one request.
+	TransferChunkCount int
+}
+
+// GetDefaultLimits returns the production limits.
+func GetDefaultLimits() Limits {
+	return Limits{
+		Protocol:             vsr.GetDefaultLimits(),
+		PrepareBytes:         wire.MaxPrepareSize,
+		PipelineDepth:        4,
+		PipelineInterval:     500 * time.Microsecond,
+		PipelineBytes:        32 << 20,
+		WindowBytes:          64 << 20,
+		MinWindowBytes:       256 << 10,
+		InlineExecutionBytes: 128 << 10,
+		StagedExecutionBytes: 1 << 20,
+		CopyBytes:            64 << 20,
+		CopyDelay:            3 * time.Millisecond,
+		TransferTicks:        200,
+		TransferChunkCount:   16,
+	}
+}
+
+// Config is everything that a Replica is built from. The caller closes Storage and Store after it
+// has discarded the Replica and the last job has finished.
+type Config struct {
+	Index        int
+	ReplicaCount int
+	Limits       Limits
+	// Random must be seeded differently at every start.
+	Random *rand.Rand
+	Logger *slog.Logger
+
+	Storage   *storage.Storage
+	Watermark storage.WatermarkStore
+	// Store is empty, and holds all the state of Executor.
+	Store    *statestore.Store
+	Executor *executor.Executor
+
+	// ObserveExecution, if set, is called on the replica's thread with each executed prepare.
+	ObserveExecution func(prepare *wire.Prepare)
+}
+
+// Lane is a worker that runs the stages given to it one at a time, in order.
+type Lane int
+
+// The lanes of a replica.
+const (
+	LaneLog Lane = iota
+	LaneRead
+	LaneDecode
+	LaneApply
+	LaneEncode
+	LaneCheckpoint
+	LaneCount
+)
+
+// Stage is blocking work for one lane.
+type Stage struct {
+	Lane Lane
+	Run  func()
+}
+
+// Environment is the network, the clock and the threads of a Replica. No method calls the Replica
+// before it returns. Messages may be lost, delayed, duplicated or reordered; their contents are
+// immutable.
+type Environment interface {
+	SendToPeer(index int, message *wire.PeerMessage)
+	SendResult(gateway uint64, resultPack []byte)
+	SendStatus(gateway uint64, status wire.GatewayStatus)
+	// GetTime returns a monotonic time and the wall clock in Unix nanoseconds.
+	GetTime() (monotonic time.Duration, wall int64)
+	// Submit queues each stage on its lane when the previous one has run, and then calls done on the
+	// replica's thread. Jobs with the same lanes complete in order.
+	Submit(done func(), stages ...Stage)
+}

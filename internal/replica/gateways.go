@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// gatewayTable tracks the connected gateways and what they were told.
+type gatewayTable struct {
+	ids    []uint64
+	status wire.GatewayStatus
+}
+
+// HandleGatewayConnect reports a new link from the gateway whose packs carry id.
+func (r *Replica) HandleGatewayConnect(id uint64) {
+	if !slices.Contains(r.gateways.ids, id) {
+		r.gateways.ids = append(r.gateways.ids, id)
+	}
+	r.environment.SendStatus(id, r.getGatewayStatus())
+}
+
+// HandleGatewayDisconnect reports that the gateway has no link any more.
+func (r *Replica) HandleGatewayDisconnect(id uint64) {
+	r.gateways.ids = slices.DeleteFunc(r.gateways.ids, func(other uint64) bool { return other == id })
+}
+
+func (r *Replica) getGatewayStatus() wire.GatewayStatus {
+	return wire.GatewayStatus{
+		View:        r.protocol.GetView(),
+		WindowBytes: uint32(max(r.Limits.WindowBytes/max(len(r.gateways.ids), 1), r.Limits.MinWindowBytes)),
+		IsPrimary:   r.protocol.IsServing(),
+		FanOut:      r.Limits.FanOut,
+	}
+}
+
+// announceRole tells the gateways at once that the replica has become or ceased to be the primary.
+func (r *Replica) announceRole() {
+	if told := r.gateways.status; told.IsPrimary != r.protocol.IsServing() || told.View != r.protocol.GetView() {
+		r.broadcastGatewayStatus()
+	}
+}
+
+func (r *Replica) broadcastGatewayStatus() {
+	r.gateways.status = r.getGatewayStatus()
+	for _, id := range r.gateways.ids {
+		r.environment.SendStatus(id, r.gateways.status)
+	}
+}

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/vsr"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// Open loads the checkpoint and the end of the log that config.Storage has found. It blocks on
+// that storage. The replica executes the log after the checkpoint once it runs.
+func Open(config Config, environment Environment) (*Replica, error) {
+	r := &Replica{Config: config, environment: environment}
+	err := r.loadState(r.Storage.Recovered.Checkpoint)
+	if errors.Is(err, storage.ErrCorrupt) {
+		if err = r.Storage.DiscardCheckpoint(); err == nil {
+			err = r.loadState(r.Storage.Recovered.Checkpoint)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the checkpoint: %w", err)
+	}
+	recovered := &r.Storage.Recovered
+	if damage := recovered.Damage; damage != nil {
+		r.Logger.Error("the data directory is damaged; recovering from the peers", "reason", damage.Reason, "lost_op", damage.Op)
+	}
+	r.adoptCheckpoint(recovered.Checkpoint)
+	r.adoptLoadedState(recovered.Checkpoint)
+	disk, err := r.readDiskState(recovered)
+	if err != nil {
+		return nil, err
+	}
+	if watermark, exists := r.Watermark.Load(); exists && reachesWatermark(recovered, watermark) {
+		disk.IsVerified = true
+	} else {
+		r.Watermark.Delete()
+	}
+	recovered.Headers = nil
+	r.protocol = vsr.NewReplica(vsr.Config{
+		Index:        r.Index,
+		ReplicaCount: r.ReplicaCount,
+		Limits:       r.Limits.Protocol,
+		Random:       r.Random,
+	}, disk, protocolHost{r})
+	return r, nil
+}
+
+// readDiskState reads the prepares that are not known to be committed.
+func (r *Replica) readDiskState(recovered *storage.Recovered) (vsr.DiskState, error) {
+	metadata := recovered.Metadata
+	disk := vsr.DiskState{
+		Metadata: vsr.Metadata{
+			View:        metadata.View,
+			WasVerified: metadata.WasVerified,
+			Lost:        wire.Position{View: metadata.LostView, Op: metadata.LostOp},
+		},
+		Committed: r.execution.applied,
+	}
+	if len(recovered.Headers) == 0 {
+		return disk, nil
+	}
+	firstOp, headOp := recovered.Headers[0].Op, recovered.Headers[len(recovered.Headers)-1].Op
+	commit := disk.Committed.Op
+	for _, header := range recovered.Headers {
+		commit = max(commit, header.Commit)
+	}
+	if commit >= firstOp {
+		disk.Committed = recovered.Headers[commit-firstOp]
+	}
+	for op := commit + 1; op <= headOp; {
+		prepares, err := r.Storage.Log.Read(op, headOp, replayReadBytes)
+		if err != nil {
+			return disk, wrapReadError(op, err)
+		}
+		disk.Suffix = append(disk.Suffix, prepares...)
+		op += uint64(len(prepares))
+	}
+	return disk, nil
+}
+
+// wrapReadError describes the failure to read an op that the replica needs from its own log.
+func wrapReadError(op uint64, err error) error {
+	if errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrNotRetained) {
+		return fmt.Errorf("%w: read op %d: %w", ErrReopen, op, err)
+	}
+	return fmt.Errorf("read op %d: %w", op, err)
+}
+
+// reachesWatermark reports whether the disk holds all that the replica has announced before this
+// start. The view and the log are compared separately: an old disk can have a higher view and a
+// shorter log.
+func reachesWatermark(recovered *storage.Recovered, watermark storage.Watermark) bool {
+	metadata := recovered.Metadata
+	if !metadata.WasVerified || metadata.LostOp != 0 || metadata.View < watermark.View {
+		return false
+	}
+	var checkpointOp uint64
+	if recovered.Checkpoint != nil {
+		checkpointOp = recovered.Checkpoint.Head.Op
+	}
+	if watermark.Op <= checkpointOp {
+		return true
+	}
+	index := watermark.Op - checkpointOp - 1
+	return index < uint64(len(recovered.Headers)) && recovered.Headers[index].Checksum == watermark.Checksum
+}

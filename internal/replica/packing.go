@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// packQueue holds the packs that the primary of one view has accepted and not yet answered.
+type packQueue struct {
+	view uint64
+	// packs wait for a prepare. Their decoded size is rawSize.
+	packs   []queuedPack
+	rawSize int
+	// unanswered holds the queued and the prepared packs, so that a resent one is not logged twice.
+	unanswered map[multibatch.PackID]struct{}
+	// prepareTimes holds the creation times of the uncommitted prepares, the head's last.
+	prepareTimes []time.Duration
+
+	isCheckpointRequested bool
+}
+
+type queuedPack struct {
+	bytes       []byte
+	rawSize     int
+	copyMask    uint8
+	arrivalTime time.Duration
+}
+
+// HandlePack takes a pack from a gateway, and keeps message.Pack. It returns an error for a
+// malformed pack, after which the link should be closed.
+func (r *Replica) HandlePack(message wire.PackMessage) error {
+	if err := multibatch.VerifyPack(message.Pack); err != nil {
+		return err
+	}
+	header, err := multibatch.ParsePackHeader(message.Pack)
+	if err != nil {
+		return err
+	}
+	if limit := r.Limits.PrepareBytes - wire.PrepareHeaderSize; header.RawSize > limit {
+		return fmt.Errorf("pack has raw size %d, expected at most %d", header.RawSize, limit)
+	}
+	if message.IsCopy {
+		r.copies.add(header.ID, message.Pack, r.Limits.CopyBytes)
+		return nil
+	}
+	r.resetQueueOfOldView()
+	queue := &r.queue
+	// Only gateways that are many or exceed their windows fill the queue. They resend after a timeout.
+	_, isDuplicate := queue.unanswered[header.ID]
+	if !r.protocol.IsServing() || isDuplicate || queue.rawSize > 2*r.Limits.WindowBytes {
+		return nil
+	}
+	queue.unanswered[header.ID] = struct{}{}
+	queue.packs = append(queue.packs, queuedPack{message.Pack, header.RawSize, message.CopyMask, r.getMonotonicTime()})
+	queue.rawSize += header.RawSize
+	return nil
+}
+
+// RequestCheckpoint makes all replicas checkpoint at one of the next ops. It reports false, and has
+// no effect, on a backup.
+func (r *Replica) RequestCheckpoint() bool {
+	r.resetQueueOfOldView()
+	r.queue.isCheckpointRequested = r.protocol.IsServing()
+	return r.queue.isCheckpointRequested
+}
+
+func (r *Replica) resetQueueOfOldView() {
+	if view := r.protocol.GetView(); r.queue.view != view || r.queue.unanswered == nil {
+		r.queue = packQueue{view: view, unanswered: map[multibatch.PackID]struct{}{}}
+	}
+}
+
+// preparePacks turns queued packs into prepares. Packing is self-clocked: a pack goes out at once
+// while the pipeline has room, and packs accumulate only while it is busy.
+func (r *Replica) preparePacks() {
+	r.resetQueueOfOldView()
+	if !r.protocol.IsPrimary() {
+		return
+	}
+	now := r.getMonotonicTime()
+	r.observeCommitLatency(now)
+	for r.protocol.CanPrepare() && r.protocol.GetHead().Offset-r.execution.applied.Offset < r.Limits.PipelineBytes && r.isPrepareDue(now) {
+		r.prepareNext(now)
+	}
+}
+
+func (r *Replica) observeCommitLatency(now time.Duration) {
+	queue := &r.queue
+	for uint64(len(queue.prepareTimes)) > r.protocol.GetHead().Op-r.protocol.GetCommit() {
+		r.status.CommitLatency.Observe(now - queue.prepareTimes[0])
+		queue.prepareTimes = queue.prepareTimes[1:]
+	}
+}
+
+func (r *Replica) isPrepareDue(now time.Duration) bool {
+	queue := &r.queue
+	if len(queue.packs) == 0 {
+		return r.isCheckpointDue() || r.isExpiryDue()
+	}
+	depth := len(queue.prepareTimes)
+	return depth < r.Limits.PipelineDepth || now-queue.prepareTimes[depth-1] >= r.Limits.PipelineInterval ||
+		wire.PrepareHeaderSize+queue.rawSize >= r.Limits.PrepareBytes
+}
+
+// isCheckpointDue holds a requested checkpoint back while the replica would have to skip it.
+func (r *Replica) isCheckpointDue() bool {
+	return r.queue.isCheckpointRequested && !r.checkpoints.isBusy
+}
+
+// isExpiryDue reports whether an idle log needs an empty prepare to advance logged time.
+func (r *Replica) isExpiryDue() bool {
+	head, deadline := r.protocol.GetHead(), r.execution.deadline
+	return deadline != 0 && head.Op == r.execution.applied.Op && max(r.protocol.GetClusterTime(), head.Timestamp) >= deadline
+}
+
+// prepareNext prepares as many queued packs as fit.
+func (r *Replica) prepareNext(now time.Duration) {
+	queue := &r.queue
+	packs, rawSize := make([][]byte, 0, min(len(queue.packs), 64)), 0
+	r.copyMasks = r.copyMasks[:0]
+	for _, pack := range queue.packs {
+		if wire.PrepareHeaderSize+rawSize+pack.rawSize > r.Limits.PrepareBytes {
+			break
+		}
+		packs, rawSize = append(packs, pack.bytes), rawSize+pack.rawSize
+		r.copyMasks = append(r.copyMasks, pack.copyMask)
+		r.status.QueueDelay.Observe(now - pack.arrivalTime)
+	}
+	clear(queue.packs[:len(packs)])
+	queue.packs, queue.rawSize = queue.packs[len(packs):], queue.rawSize-rawSize
+	queue.prepareTimes = append(queue.prepareTimes, now)
+	var flags wire.PrepareFlags
+	if r.isCheckpointDue() {
+		flags, queue.isCheckpointRequested = wire.PrepareCheckpoint, false
+	}
+	r.protocol.Prepare(packs, rawSize, flags)
+	r.copyMasks = r.copyMasks[:0]
+}

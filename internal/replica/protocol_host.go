@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/vsr"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	// spaceRetryTicks is the interval between attempts to write to a full disk.
+	spaceRetryTicks = 25
+	// maxRepairReadCount bounds the reads for peers that wait for the disk.
+	maxRepairReadCount = 64
+)
+
+// diskState orders the writes to the log and the metadata. Only one is on LaneLog at a time, so a
+// write that found the disk full can be repeated before the next.
+type diskState struct {
+	writes []diskWrite
+	// spaceError is set from a write that found the disk full until it succeeds. The replica
+	// acknowledges nothing meanwhile.
+	spaceError error
+	isWriting  bool
+
+	repairReadCount int
+	// unreadableOp is the highest op that cannot be read for a peer.
+	unreadableOp uint64
+}
+
+type diskWrite struct {
+	run  func() error
+	done func()
+}
+
+func (r *Replica) queueWrite(run func() error, done func()) {
+	r.disk.writes = append(r.disk.writes, diskWrite{run, done})
+	if r.disk.spaceError == nil {
+		r.startNextWrite()
+	}
+}
+
+func (r *Replica) startNextWrite() {
+	disk := &r.disk
+	if disk.isWriting || len(disk.writes) == 0 {
+		return
+	}
+	disk.isWriting = true
+	write := disk.writes[0]
+	var err error
+	r.submit(func() {
+		disk.isWriting = false
+		switch {
+		case errors.Is(err, storage.ErrNoSpace):
+			if disk.spaceError == nil {
+				r.Logger.Error("the disk is full; this replica is out of the quorum until there is space", "error", err)
+			}
+			disk.spaceError = err
+		case err != nil:
+			// The kernel may have dropped the data, so a second attempt would prove nothing.
+			r.fail(fmt.Errorf("write to the data directory: %w", err))
+		default:
+			disk.writes[0], disk.writes, disk.spaceError = diskWrite{}, disk.writes[1:], nil
+			write.done()
+			r.startNextWrite()
+		}
+	}, Stage{LaneLog, func() { err = write.run() }})
+}
+
+func (r *Replica) retryWriteOnFullDisk() {
+	if r.disk.spaceError != nil && r.tick%spaceRetryTicks == 0 {
+		r.startNextWrite()
+	}
+}
+
+// protocolHost implements vsr.Host.
+type protocolHost struct{ *Replica }
+
+func (h protocolHost) Send(index int, message *wire.PeerMessage) {
+	if message.Type == wire.PeerPrepare {
+		h.sendPrepare(index, message)
+	} else {
+		h.environment.SendToPeer(index, message)
+	}
+}
+
+func (h protocolHost) GetTime() (time.Duration, int64) { return h.environment.GetTime() }
+
+func (h protocolHost) DescribeState(state *wire.ReplicaState) {
+	state.OldestOp = max(h.Storage.Log.GetOldestOp(), h.disk.unreadableOp+1)
+	state.ExecutedOffset = h.execution.applied.Offset
+	if len(h.checkpoints.damagedChunkIDs) == 0 {
+		state.Checkpoint = h.checkpoints.latest
+	}
+}
+
+func (h protocolHost) AppendLog(prepares []*wire.Prepare, done func()) {
+	startTime := h.getMonotonicTime()
+	h.queueWrite(func() error { return h.Storage.Log.Append(prepares) }, func() {
+		h.status.SyncLatency.Observe(h.getMonotonicTime() - startTime)
+		done()
+	})
+}
+
+func (h protocolHost) ResetLog(head wire.PrepareHeader) {
+	// Until the reset has run, the old log on disk may hold ops that never committed.
+	h.disk.unreadableOp = max(h.disk.unreadableOp, head.Op)
+	h.queueWrite(func() error { return h.Storage.Log.Reset(head) }, func() {})
+}
+
+func (h protocolHost) WriteMetadata(metadata vsr.Metadata, done func()) {
+	h.queueWrite(func() error {
+		return h.Storage.WriteMetadata(storage.Metadata{
+			View:        metadata.View,
+			WasVerified: metadata.WasVerified,
+			LostView:    metadata.Lost.View,
+			LostOp:      metadata.Lost.Op,
+		})
+	}, done)
+}
+
+func (h protocolHost) StoreWatermark(view uint64, durable wire.Position) {
+	h.Watermark.Store(storage.Watermark{View: view, LogView: durable.View, Op: durable.Op, Checksum: durable.Checksum})
+}
+
+func (h protocolHost) ReadLog(first, last uint64, maxBytes int, done func([]*wire.Prepare)) {
+	if h.disk.repairReadCount >= maxRepairReadCount || first <= h.disk.unreadableOp {
+		return
+	}
+	h.disk.repairReadCount++
+	var prepares []*wire.Prepare
+	var err error
+	h.submit(func() {
+		h.disk.repairReadCount--
+		if err != nil && !errors.Is(err, storage.ErrNotRetained) {
+			h.Logger.Error("a logged op is unreadable; peers must repair it elsewhere", "op", first, "error", err)
+			h.disk.unreadableOp = max(h.disk.unreadableOp, first)
+		}
+		done(prepares)
+	}, Stage{LaneRead, func() { prepares, err = h.Storage.Log.Read(first, last, maxBytes) }})
+}
+
+func (h protocolHost) RequestStateTransfer(source int) { h.startStateTransfer(source) }

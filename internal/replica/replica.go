@@ -1,0 +1,154 @@
+// Package replica joins the replication protocol, storage and execution. Like the protocol, it has
+// no I/O, clock, goroutine or global randomness: the server and the simulator give it an Environment.
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/vsr"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// gatewayHeartbeatTicks is the longest time without a status message to each gateway.
+const gatewayHeartbeatTicks = 5
+
+var (
+	// ErrReopen marks a failure that a new Replica on the same storage repairs from its peers.
+	ErrReopen = errors.New("the replica's own data is damaged")
+	// ErrDiverged means that the state differs from that of the other replicas at the same op.
+	ErrDiverged = errors.New("the state has diverged")
+)
+
+// Replica is one replica of the reservation log. One thread calls its methods and the callbacks of
+// Environment.Submit, and calls Flush after each series of those calls.
+type Replica struct {
+	Config
+	environment Environment
+	protocol    *vsr.Replica
+	tick        int
+	failure     error
+
+	gateways gatewayTable
+	queue    packQueue
+	// copyMasks holds the wire.PackMessage.CopyMask of each pack of the prepare that is being sent.
+	copyMasks []uint8
+	copies    copyCache
+	outlines  []*pendingOutline
+
+	disk        diskState
+	execution   executionState
+	checkpoints checkpointState
+	// transfer is nil unless the replica is fetching a checkpoint.
+	transfer          *stateTransfer
+	transferRetryTick int
+	// leases holds, for each peer, the checkpoint that it is fetching.
+	leases [wire.MaxReplicaCount]checkpointLease
+
+	// status holds the counters; GetStatus adds the rest.
+	status Status
+}
+
+// HandlePeerMessage takes a message from a peer, and keeps its slices.
+func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
+	if int(message.Sender) >= r.ReplicaCount || int(message.Sender) == r.Index {
+		return
+	}
+	r.protocol.HandleMessage(message)
+	switch message.Type {
+	case wire.PeerPrepareOutline:
+		r.handleOutline(message)
+	case wire.PeerRequestPacks:
+		r.handleRequestPacks(message)
+	case wire.PeerPacks:
+		r.handlePacks(message)
+	case wire.PeerRequestManifest:
+		r.handleRequestManifest(message)
+	case wire.PeerManifest:
+		r.handleManifest(message)
+	case wire.PeerRequestChunks:
+		r.handleRequestChunks(message)
+	case wire.PeerChunks:
+		r.handleChunks(message)
+	default:
+	}
+	r.assembleOutlines()
+}
+
+// HandlePeerConnect reports that messages to a peer can now arrive.
+func (r *Replica) HandlePeerConnect(index int) { r.protocol.HandleConnect(index) }
+
+// HandlePeerDisconnect reports that a peer has closed a link.
+func (r *Replica) HandlePeerDisconnect(index int) { r.protocol.HandleDisconnect(index) }
+
+// Tick is called every vsr.TickInterval.
+func (r *Replica) Tick() {
+	r.tick++
+	r.protocol.Tick()
+	if r.tick%gatewayHeartbeatTicks == 0 {
+		r.broadcastGatewayStatus()
+	}
+	r.retryWriteOnFullDisk()
+	r.expireLeases()
+	r.releaseLog()
+	r.expireTransferRequests()
+	r.compareStateHashes()
+}
+
+// Flush acts on everything that happened since the last Flush.
+func (r *Replica) Flush() {
+	if r.failure != nil {
+		return
+	}
+	if r.disk.spaceError != nil {
+		r.protocol.Abdicate()
+	}
+	r.assembleOutlines()
+	r.preparePacks()
+	r.protocol.Flush()
+	r.announceRole()
+	r.loadInstalledCheckpoint()
+	r.executeCommitted()
+	r.rewriteDamagedChunks()
+}
+
+// HandOver makes a primary start a view change. It has no effect on a backup, and returns an error
+// if no backup could take over.
+func (r *Replica) HandOver() error {
+	if !r.protocol.IsServing() {
+		return nil
+	}
+	for index := range r.ReplicaCount {
+		if state, isLive := r.protocol.GetPeerState(index); isLive && state.Status == wire.StatusNormal {
+			r.protocol.Abdicate()
+			return nil
+		}
+	}
+	return errors.New("no backup is in normal status")
+}
+
+// TrustDisk records that the operator vouches for this replica's disk.
+func (r *Replica) TrustDisk() { r.protocol.TrustDisk() }
+
+// GetFailure returns the error that has stopped the replica, which must then be discarded, or nil.
+func (r *Replica) GetFailure() error { return r.failure }
+
+func (r *Replica) fail(err error) {
+	if r.failure == nil {
+		r.failure = err
+	}
+}
+
+// submit is Environment.Submit, except that a failed replica ignores completions.
+func (r *Replica) submit(done func(), stages ...Stage) {
+	r.environment.Submit(func() {
+		if r.failure == nil {
+			done()
+		}
+	}, stages...)
+}
+
+func (r *Replica) getMonotonicTime() time.Duration {
+	monotonic, _ := r.environment.GetTime()
+	return monotonic
+}

@@ -1,0 +1,192 @@
+package server
+
+import (
+	"cmp"
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/executor"
+	"github.com/palomar-seats/packlog/internal/inventory"
+	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/session"
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/transport"
+	"github.com/palomar-seats/packlog/internal/vsr"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// checkpointBytesPerSecond leaves most of the disk to the log.
+const checkpointBytesPerSecond = 256 << 20
+
+// replicaHost runs one incarnation of a replica core on an event loop. It is the core's
+// replica.Environment.
+type replicaHost struct {
+	*laneSet
+	options           ReplicaNodeOptions
+	configurationHash uint64
+	loop              *transport.Loop
+	storage           *storage.Storage
+	store             *statestore.Store
+	core              *replica.Replica
+	nextTickTime      time.Duration
+	logged            replica.Role
+
+	peers                 []peerLinks
+	links                 map[linkKey]*inboundLink
+	anonymousLinks        []*inboundLink
+	credentialsGeneration uint64
+	lastRefusal           string
+	scratch               []byte
+}
+
+// openReplicaHost loads the data directory and listens on the peer port.
+func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
+	cluster := options.Cluster
+	h := &replicaHost{
+		options:           options,
+		configurationHash: cluster.Limits.ComputeHash() + uint64(len(cluster.Replicas)),
+		peers:             make([]peerLinks, len(cluster.Replicas)),
+		links:             map[linkKey]*inboundLink{},
+	}
+	defer func() {
+		if err != nil {
+			h.close()
+		}
+	}()
+	for index := range h.peers {
+		h.peers[index].control = outboundLink{host: h, peer: index, kind: wire.LinkControl}
+		h.peers[index].bulk = outboundLink{host: h, peer: index, kind: wire.LinkBulk}
+	}
+	if h.loop, err = transport.NewLoop(transport.LoopOptions{}); err != nil {
+		return nil, err
+	}
+	if h.laneSet, err = startLanes(h.loop); err != nil {
+		return nil, err
+	}
+	if err := h.openCore(); err != nil {
+		return nil, err
+	}
+	h.loop.SetIterationHook(h.runIteration)
+	node := cluster.Replicas[options.Index]
+	_, err = h.loop.Listen(node.GetListenAddress(node.PeerAddress), transport.ListenOptions{
+		TLS:                options.Credentials.NewPeerListenerTLSConfig(),
+		HandshakeTimeout:   linkHelloTimeout,
+		MaxConnectionCount: maxInboundLinkCount,
+	}, h.acceptLink)
+	return h, err
+}
+
+func (h *replicaHost) openCore() (err error) {
+	options := h.options
+	if h.storage, err = storage.Open(options.FileSystem, storage.Identity{
+		ClusterID:         wire.ClusterID(options.Cluster.ClusterID),
+		ReplicaIndex:      options.Index,
+		ReplicaCount:      len(options.Cluster.Replicas),
+		ConfigurationHash: options.Cluster.Limits.ComputeHash(),
+	}, storage.Options{
+		RetentionBytes:           int64(options.Cluster.RetentionBytes),
+		Archive:                  options.ArchiveFileSystem,
+		UseGoroutines:            true,
+		CheckpointBytesPerSecond: checkpointBytesPerSecond,
+	}); err != nil {
+		return err
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	h.store = statestore.New(statestore.Options{})
+	h.core, err = replica.Open(replica.Config{
+		Index:        options.Index,
+		ReplicaCount: len(options.Cluster.Replicas),
+		Limits:       getReplicaLimits(options.Cluster),
+		Random:       rand.New(rand.NewChaCha8(seed)),
+		Logger:       options.Logger,
+		Storage:      h.storage,
+		Watermark:    options.Watermark,
+		Store:        h.store,
+		Executor:     newExecutor(h.store, options.Cluster.Limits),
+	}, h)
+	return err
+}
+
+func newExecutor(store *statestore.Store, limits config.Limits) *executor.Executor {
+	return executor.New(store, session.Limits{
+		MaxSessionCount: limits.MaxSessionCount,
+		IdleTimeout:     time.Duration(limits.SessionIdleTimeout),
+		ReplyCacheBytes: int64(limits.ReplyCacheBytes),
+		KeyWindow:       time.Duration(limits.IdempotencyKeyWindow),
+		KeyTableBytes:   int64(limits.IdempotencyKeyBytes),
+	}, inventory.New(store, inventory.Limits{MaxSeatCount: limits.MaxSeatCount}))
+}
+
+func getReplicaLimits(cluster *config.Cluster) replica.Limits {
+	tuning, limits := cluster.Replica, replica.GetDefaultLimits()
+	failureTicks := int(time.Duration(tuning.FailureTimeout) / vsr.TickInterval)
+	limits.Protocol.FailureTicks = failureTicks
+	limits.Protocol.ViewChangeTicks = max(limits.Protocol.ViewChangeTicks, 2*failureTicks)
+	limits.Protocol.StallTicks = max(limits.Protocol.StallTicks, 2*failureTicks)
+	limits.Protocol.CheckpointIntervalBytes = uint64(min(tuning.CheckpointIntervalBytes, cluster.RetentionBytes/2))
+	limits.PipelineDepth = tuning.PipelineDepth
+	limits.FanOut = tuning.Replication == config.ReplicationFanOut ||
+		tuning.Replication == config.ReplicationAuto && slices.ContainsFunc(cluster.GetPeerAddresses(), isRemoteAddress)
+	return limits
+}
+
+func isRemoteAddress(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err != nil || !parsed.Addr().IsLoopback()
+}
+
+// run returns nil after loop.Stop, and otherwise the failure of the core.
+func (h *replicaHost) run() error {
+	defer h.close()
+	return cmp.Or(h.loop.Run(), h.core.GetFailure())
+}
+
+func (h *replicaHost) close() {
+	if h.loop != nil {
+		h.loop.Close()
+	}
+	if h.core != nil {
+		h.core.CancelCheckpoint()
+	}
+	if h.laneSet != nil {
+		h.laneSet.stop()
+	}
+	if h.storage != nil {
+		if err := h.storage.Close(); err != nil {
+			h.options.Logger.Warn("closing the data directory", "error", err)
+		}
+	}
+	if h.store != nil {
+		h.store.Close()
+	}
+}
+
+func (h *replicaHost) runIteration(now time.Duration) time.Duration {
+	if now >= h.nextTickTime {
+		// Late ticks are not made up for: see vsr.TickInterval.
+		h.nextTickTime = max(h.nextTickTime+vsr.TickInterval, now+vsr.TickInterval/2)
+		h.core.Tick()
+		h.maintainOutboundLinks(now)
+		h.closeRevokedLinks()
+	}
+	h.core.Flush()
+	if role := h.core.GetRole(); role != h.logged {
+		h.logged = role
+		h.options.Logger.Info("replica status", "status", role.Status, "view", role.View, "is_primary", role.IsPrimary)
+	}
+	if h.core.GetFailure() != nil {
+		h.loop.Stop()
+	}
+	return h.nextTickTime
+}
+
+// GetTime implements replica.Environment.
+func (h *replicaHost) GetTime() (time.Duration, int64) {
+	return transport.ReadClock(), time.Now().UnixNano()
+}

@@ -1,0 +1,175 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	// reopenDelay spaces the attempts to open a damaged or full data directory.
+	reopenDelay          = 500 * time.Millisecond
+	handoverPollInterval = 2 * time.Millisecond
+)
+
+// ErrNotPrimary is the result of a call that only the primary accepts.
+var ErrNotPrimary = errors.New("this replica is not the primary")
+
+// ReplicaNodeOptions configures StartReplicaNode.
+type ReplicaNodeOptions struct {
+	Cluster    *config.Cluster
+	Index      int
+	FileSystem storage.FileSystem
+	// ArchiveFileSystem, if set, receives each log segment before it is recycled.
+	ArchiveFileSystem storage.FileSystem
+	Watermark         storage.WatermarkStore
+	// Credentials, if nil, disables TLS and authentication.
+	Credentials *credentials.Node
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// DropMessage, if set, discards the messages between replicas for which it returns true.
+	DropMessage func(from, to int) bool
+}
+
+// ReplicaNode is a running replica. It opens its data directory anew when it finds that damaged, and
+// then recovers from its peers. Its methods are safe for concurrent use.
+type ReplicaNode struct {
+	options ReplicaNodeOptions
+	stop    context.CancelFunc
+	done    chan struct{}
+	err     error
+
+	mutex sync.Mutex
+	// host is nil while the data directory is closed because of closeReason.
+	host        *replicaHost
+	closeReason error
+}
+
+// StartReplicaNode loads the data directory, listens on the peer port and returns. It waits in the
+// background for space on a full disk.
+func StartReplicaNode(options ReplicaNodeOptions) (*ReplicaNode, error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	host, err := openReplicaHost(options)
+	if err != nil && !isCuredByReopening(err) {
+		return nil, fmt.Errorf("start replica %d: %w", options.Index, err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	node := &ReplicaNode{options: options, stop: stop, done: make(chan struct{}), host: host, closeReason: err}
+	go func() {
+		defer close(node.done)
+		node.err = node.run(ctx, host, err)
+	}()
+	return node, nil
+}
+
+func isCuredByReopening(err error) bool {
+	return errors.Is(err, replica.ErrReopen) || errors.Is(err, storage.ErrNoSpace)
+}
+
+func (n *ReplicaNode) run(ctx context.Context, host *replicaHost, err error) error {
+	for {
+		if err == nil {
+			n.setHost(host, nil)
+			unregister := context.AfterFunc(ctx, host.loop.Stop)
+			err = host.run()
+			unregister()
+		}
+		n.setHost(nil, err)
+		if !isCuredByReopening(err) {
+			return err
+		}
+		n.options.Logger.Error("leaving the quorum to open the data directory again", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(reopenDelay):
+		}
+		host, err = openReplicaHost(n.options)
+	}
+}
+
+func (n *ReplicaNode) setHost(host *replicaHost, closeReason error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.host, n.closeReason = host, closeReason
+}
+
+// callCore runs function on the replica's thread and waits for it.
+func (n *ReplicaNode) callCore(function func(core *replica.Replica)) error {
+	n.mutex.Lock()
+	host, closeReason := n.host, n.closeReason
+	n.mutex.Unlock()
+	done := make(chan struct{})
+	if host == nil || !host.loop.Post(func() {
+		defer close(done)
+		function(host.core)
+	}) {
+		return cmp.Or(closeReason, errors.New("the replica has stopped"))
+	}
+	<-done
+	return nil
+}
+
+// GetStatus returns a snapshot of the replica.
+func (n *ReplicaNode) GetStatus() (status replica.Status) {
+	if err := n.callCore(func(core *replica.Replica) { status = core.GetStatus() }); err != nil {
+		return replica.Status{State: wire.StatusRecovering.String(), WaitingReason: "the data directory is closed", StorageError: err.Error()}
+	}
+	return status
+}
+
+// RequestCheckpoint makes all replicas checkpoint at one of the next ops, or returns ErrNotPrimary.
+func (n *ReplicaNode) RequestCheckpoint() error {
+	isAccepted := false
+	if err := n.callCore(func(core *replica.Replica) { isAccepted = core.RequestCheckpoint() }); err != nil || isAccepted {
+		return err
+	}
+	return ErrNotPrimary
+}
+
+// TransferPrimary hands over the primary's role and returns once another replica has it. On a
+// backup it returns nil at once. It is refused if no backup could take over.
+func (n *ReplicaNode) TransferPrimary(ctx context.Context) error {
+	for isFirst := true; ; isFirst = false {
+		var role replica.Role
+		var refusal error
+		if err := n.callCore(func(core *replica.Replica) {
+			role, refusal = core.GetRole(), core.HandOver()
+		}); err != nil || refusal != nil {
+			return cmp.Or(err, refusal)
+		}
+		if !role.IsPrimary && (isFirst || role.Status == wire.StatusNormal) {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("no other replica has become primary: %w", context.Cause(ctx))
+		case <-time.After(handoverPollInterval):
+		}
+	}
+}
+
+// TrustDisk records that the operator vouches for this replica's disk.
+func (n *ReplicaNode) TrustDisk() error { return n.callCore((*replica.Replica).TrustDisk) }
+
+// Wait returns when the replica has stopped: nil after Close, and otherwise the cause.
+func (n *ReplicaNode) Wait() error {
+	<-n.done
+	return n.err
+}
+
+// Close stops the replica and releases its data directory.
+func (n *ReplicaNode) Close() error {
+	n.stop()
+	return n.Wait()
+}

@@ -1,0 +1,119 @@
+package server
+
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/transport"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	// maxLinkBacklogBytes is the unsent output beyond which messages to a peer are dropped, and a
+	// gateway's link is closed. Repair and resending make up for them.
+	maxLinkBacklogBytes = 16 << 20
+	peerDialTimeout     = 2 * time.Second
+	peerRedialInterval  = 100 * time.Millisecond
+	// peerSilenceTimeout is when the links to a silent peer are dialed anew. That resolves its name
+	// again, and avoids TCP's long retransmission backoff after a partition.
+	peerSilenceTimeout = 2 * time.Second
+)
+
+// outboundLink is a connection on which a replica sends to a peer. It receives on the links that
+// the peer dials.
+type outboundLink struct {
+	host     *replicaHost
+	peer     int
+	kind     wire.LinkKind
+	conn     *transport.Conn
+	dialTime time.Duration
+	// lastRefusal is logged only when it changes.
+	lastRefusal string
+}
+
+// peerLinks are the links to one peer.
+type peerLinks struct {
+	control, bulk outboundLink
+	heardTime     time.Duration
+}
+
+// SendToPeer implements replica.Environment.
+func (h *replicaHost) SendToPeer(index int, message *wire.PeerMessage) {
+	conn := h.peers[index].control.conn
+	if message.Type.IsBulk() {
+		conn = h.peers[index].bulk.conn
+	}
+	if conn == nil || !conn.IsOpen() || conn.GetBufferedByteCount() > maxLinkBacklogBytes || h.shouldDrop(h.options.Index, index) {
+		return
+	}
+	h.scratch = wire.AppendPeerMessageHeader(h.scratch[:0], message)
+	conn.Write(h.scratch)
+	for payload := range message.GetPayloads {
+		conn.WriteImmutable(payload)
+	}
+}
+
+func (h *replicaHost) shouldDrop(from, to int) bool {
+	return h.options.DropMessage != nil && h.options.DropMessage(from, to)
+}
+
+// maintainOutboundLinks dials the links that are down and resets those to silent peers.
+func (h *replicaHost) maintainOutboundLinks(now time.Duration) {
+	for index := range h.peers {
+		if index == h.options.Index {
+			continue
+		}
+		peer := &h.peers[index]
+		for _, link := range []*outboundLink{&peer.control, &peer.bulk} {
+			switch {
+			case link.conn == nil && now-link.dialTime >= peerRedialInterval:
+				link.dial(now)
+			case link.conn != nil && link.conn.IsOpen() && now-max(link.dialTime, peer.heardTime) > peerSilenceTimeout:
+				link.conn.Reset()
+			}
+		}
+	}
+}
+
+func (l *outboundLink) dial(now time.Duration) {
+	options := &l.host.options
+	l.dialTime = now
+	l.conn = l.host.loop.Dial(options.Cluster.Replicas[l.peer].PeerAddress, transport.DialOptions{
+		TLS:     options.Credentials.NewPeerDialerTLSConfig(l.peer),
+		Timeout: peerDialTimeout,
+	}, l)
+	l.conn.Write(wire.AppendLinkHello(nil, wire.LinkHello{
+		ClusterID:         wire.ClusterID(options.Cluster.ClusterID),
+		ConfigurationHash: l.host.configurationHash,
+		Sender:            uint64(options.Index),
+		Kind:              l.kind,
+		Target:            uint8(l.peer),
+	}))
+}
+
+// HandleOpen implements transport.Handler.
+func (l *outboundLink) HandleOpen(*transport.Conn) {
+	if l.kind == wire.LinkControl {
+		l.host.core.HandlePeerConnect(l.peer)
+	}
+}
+
+// HandleData implements transport.Handler. The only input is a refusal.
+func (l *outboundLink) HandleData(conn *transport.Conn, data []byte) int {
+	frame, size, err := wire.ParseLinkFrame(data)
+	if err == nil && size == 0 {
+		return 0
+	}
+	refusal := string(frame.Payload)
+	if err != nil {
+		refusal = err.Error()
+	}
+	if refusal != l.lastRefusal {
+		l.lastRefusal = refusal
+		l.host.options.Logger.Error("a peer refused the link", "peer", l.peer, "reason", refusal)
+	}
+	conn.Close()
+	return len(data)
+}
+
+// HandleClose implements transport.Handler.
+func (l *outboundLink) HandleClose(*transport.Conn, error) { l.conn = nil }
