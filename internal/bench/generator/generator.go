@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/bench/venue"
@@ -49,20 +48,13 @@ type Schedule struct {
 	DrainTimeout time.Duration `json:"drain_timeout"`
 }
 
-// Clock relates transport.ReadClock to the coordinator's clock.
-type Clock struct {
-	// Offset is added to a local time to get the coordinator's.
-	Offset time.Duration
-	// ErrorBound, in nanoseconds, bounds the error of Offset at all times until the next flush.
-	ErrorBound atomic.Int64
-}
-
 // Environment is what a Generator needs from its process.
 type Environment struct {
 	// TLS and Token are the client credential, or empty.
 	TLS   *tls.Config
 	Token string
-	Clock *Clock
+	// ClockOffset is added to transport.ReadClock to get the coordinator's time.
+	ClockOffset time.Duration
 	// Emit receives each chunk and calls release when it no longer needs it. It is called on the
 	// streams' threads, so any time that it blocks becomes latency.
 	Emit func(chunk *history.Chunk, release func())

@@ -61,13 +61,12 @@ func (s *stream) flushChunk() {
 	r := &s.recorder
 	r.watermark = r.unrecorded.advanceWatermark(min(s.now, s.getNextScheduledTime()))
 	r.nextFlush = s.now + s.assignment.FlushInterval
-	s.emitChunk(r.watermark + s.environment.Clock.Offset)
+	s.emitChunk(r.watermark + s.environment.ClockOffset)
 }
 
 func (s *stream) emitChunk(watermark time.Duration) {
 	chunk := s.recorder.chunk
 	chunk.StreamIndex, chunk.Watermark = uint32(s.index), watermark
-	chunk.ClockError = time.Duration(s.environment.Clock.ErrorBound.Load())
 	s.environment.Emit(&chunk.Chunk, chunk.release)
 	s.recorder.startChunk()
 }
@@ -75,21 +74,21 @@ func (s *stream) emitChunk(watermark time.Duration) {
 // emitChunkIfFull runs before a record is added, so the records that callers hold stay valid.
 func (s *stream) emitChunkIfFull() {
 	if chunk := s.recorder.chunk; len(chunk.Requests) >= chunkRequestCount || len(chunk.Incidents) >= chunkIncidentCount {
-		s.emitChunk(s.recorder.watermark + s.environment.Clock.Offset)
+		s.emitChunk(s.recorder.watermark + s.environment.ClockOffset)
 	}
 }
 
 func (s *stream) recordIncident(c *client, kind history.IncidentKind, localTime time.Duration) {
 	s.emitChunkIfFull()
 	chunk := s.recorder.chunk
-	chunk.Incidents = append(chunk.Incidents, history.Incident{Time: localTime + s.environment.Clock.Offset, Client: c.index, Kind: kind})
+	chunk.Incidents = append(chunk.Incidents, history.Incident{Time: localTime + s.environment.ClockOffset, Client: c.index, Kind: kind})
 }
 
 // recordRequest returns the records of the request's events. They are valid until the next record.
 func (s *stream) recordRequest(r *request, outcome history.Outcome, results []reservation.Result) []history.Event {
 	s.emitChunkIfFull()
 	s.markRecorded(r.client, r.scheduled)
-	offset := s.environment.Clock.Offset
+	offset := s.environment.ClockOffset
 	record := history.Request{
 		Scheduled: r.scheduled + offset, Sent: r.sent + offset, Completed: s.now + offset,
 		Client: r.client.index, Ordinal: r.ordinal, LagMicroseconds: r.lagMicroseconds, Outcome: outcome,

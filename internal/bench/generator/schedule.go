@@ -33,7 +33,7 @@ func (s *stream) startSchedule(schedule Schedule, models []*trafficModel, done f
 	s.run = scheduleRun{
 		done: done, schedule: schedule, models: models, traffic: models[0],
 		// A schedule that arrives late starts late: the watermark may already have passed its start.
-		nextPhaseStart: max(schedule.Start-s.environment.Clock.Offset, transport.ReadClock()),
+		nextPhaseStart: max(schedule.Start-s.environment.ClockOffset, transport.ReadClock()),
 		requests:       idle, reconnects: idle, replacements: idle,
 	}
 }

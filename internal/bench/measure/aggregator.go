@@ -1,0 +1,196 @@
+// Package measure computes the metrics of a benchmark run: those of the clients from the history,
+// and those of the servers from periodic samples.
+package measure
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/bench/workload"
+	"github.com/palomar-seats/packlog/internal/checker/history"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// Aggregator feeds the chunks of a history to a set of windows. It is safe for concurrent use.
+type Aggregator struct {
+	mutex sync.Mutex
+	// groupIndexes is indexed by client.
+	groupIndexes    []uint8
+	normalGroupMask uint64
+	windows         []*Window
+	watermarks      *history.Watermarks
+	watermark       time.Duration
+	// recent holds the requests of the normal groups that were added since the last TakeProgress.
+	recent *latencyDistribution
+}
+
+// NewAggregator returns an aggregator without windows.
+func NewAggregator(clients *workload.Clients, streamCount int) *Aggregator {
+	aggregator := &Aggregator{watermarks: history.NewWatermarks(streamCount), recent: newLatencyDistribution(2)}
+	boundaries := clients.GetGroupBoundaries()
+	for index, group := range clients.Groups {
+		aggregator.groupIndexes = append(aggregator.groupIndexes, slices.Repeat([]uint8{uint8(index)}, boundaries[index+1]-boundaries[index])...)
+		if group.Behavior == workload.BehaviorNormal {
+			aggregator.normalGroupMask |= 1 << index
+		}
+	}
+	return aggregator
+}
+
+// NormalGroups selects every group whose behavior is normal.
+const NormalGroups = -1
+
+// AddWindow starts to measure one group, or NormalGroups, from start up to end. A bound may be Unset
+// and set later, as long as that happens before it has passed.
+func (aggregator *Aggregator) AddWindow(start, end time.Duration, groupIndex int) *Window {
+	window := &Window{
+		start: start, end: end, groupMask: aggregator.normalGroupMask,
+		latency: newLatencyDistribution(3), lag: newLatencyDistribution(2), sliding: newSlidingLatency(),
+	}
+	if groupIndex != NormalGroups {
+		window.groupMask = 1 << groupIndex
+	}
+	aggregator.mutex.Lock()
+	defer aggregator.mutex.Unlock()
+	aggregator.windows = append(aggregator.windows, window)
+	return window
+}
+
+// SetStart sets a window's start to the result of readClock, which it calls while no chunk is added.
+func (aggregator *Aggregator) SetStart(window *Window, readClock func() time.Duration) {
+	aggregator.mutex.Lock()
+	defer aggregator.mutex.Unlock()
+	window.start = readClock()
+}
+
+// SetEnd is like SetStart for the end.
+func (aggregator *Aggregator) SetEnd(window *Window, readClock func() time.Duration) {
+	aggregator.mutex.Lock()
+	defer aggregator.mutex.Unlock()
+	window.end = readClock()
+}
+
+// AddChunk adds the next chunk of a stream to every window.
+func (aggregator *Aggregator) AddChunk(chunk *history.Chunk) {
+	aggregator.mutex.Lock()
+	defer aggregator.mutex.Unlock()
+	for request, events := range chunk.IterateRequests() {
+		if request.Client < history.ClientFinalRead {
+			aggregator.addRequest(request, events)
+		}
+	}
+	for index := range chunk.Incidents {
+		incident := &chunk.Incidents[index]
+		groupBit := uint64(1) << aggregator.groupIndexes[incident.Client]
+		for _, window := range aggregator.windows {
+			if window.groupMask&groupBit != 0 {
+				window.addIncident(incident)
+			}
+		}
+		if incident.Kind == history.IncidentDropped && aggregator.normalGroupMask&groupBit != 0 {
+			aggregator.recent.infiniteCount++
+		}
+	}
+	if watermark := aggregator.watermarks.Advance(chunk.StreamIndex, chunk.Watermark); watermark > aggregator.watermark {
+		aggregator.watermark = watermark
+		for _, window := range aggregator.windows {
+			window.advanceWatermark(watermark)
+		}
+	}
+}
+
+func (aggregator *Aggregator) addRequest(request *history.Request, events []history.Event) {
+	var validHoldCount, successfulHoldCount int64
+	if request.Operation == reservation.OperationHold {
+		for index := range events {
+			if events[index].Flags&history.EventInvalid == 0 {
+				validHoldCount++
+				if events[index].Status == reservation.StatusOK {
+					successfulHoldCount++
+				}
+			}
+		}
+	}
+	groupBit := uint64(1) << aggregator.groupIndexes[request.Client]
+	for _, window := range aggregator.windows {
+		if window.groupMask&groupBit != 0 && request.Scheduled < window.end && request.Completed >= window.start {
+			window.addRequest(request, validHoldCount, successfulHoldCount)
+		}
+	}
+	switch {
+	case aggregator.normalGroupMask&groupBit == 0:
+	case request.Outcome == history.OutcomeAcknowledged:
+		aggregator.recent.addFinite(request.Completed - request.Scheduled)
+	default:
+		aggregator.recent.infiniteCount++
+	}
+}
+
+// Progress describes the requests that were recently recorded.
+type Progress struct {
+	AcknowledgedCount, UnacknowledgedCount int64
+	// P50Ms and P99Ms cover the acknowledged requests. They are NaN if there are none.
+	P50Ms, P99Ms float64
+}
+
+// TakeProgress describes the requests of the normal groups that were added since the previous call.
+func (aggregator *Aggregator) TakeProgress() Progress {
+	aggregator.mutex.Lock()
+	defer aggregator.mutex.Unlock()
+	recent := aggregator.recent
+	progress := Progress{AcknowledgedCount: recent.finite.TotalCount(), UnacknowledgedCount: recent.infiniteCount}
+	recent.infiniteCount = 0
+	progress.P50Ms, progress.P99Ms = recent.getQuantileMs(0.5), recent.getQuantileMs(0.99)
+	recent.reset()
+	return progress
+}
+
+// TimelinePoint describes one second of a window.
+type TimelinePoint struct {
+	TimeS float64 `json:"time_s"`
+	// ScheduledCount and the latencies select by scheduled time, AcknowledgedCount by arrival time.
+	ScheduledCount    int64 `json:"scheduled_count"`
+	AcknowledgedCount int64 `json:"acknowledged_count"`
+	LatencyP50Ms      Value `json:"latency_p50_ms"`
+	LatencyP99Ms      Value `json:"latency_p99_ms"`
+	LatencyMaxMs      Value `json:"latency_max_ms"`
+}
+
+// PercentilePoint is one point of a latency distribution.
+type PercentilePoint struct {
+	Percentile float64 `json:"percentile"`
+	LatencyMs  Value   `json:"latency_ms"`
+}
+
+// Summary is the result of a window.
+type Summary struct {
+	Start, End  time.Duration
+	Metrics     Metrics
+	Timeline    []TimelinePoint
+	Percentiles []PercentilePoint
+}
+
+// CloseWindow stops measuring a window, all of whose requests must have been added, and returns its
+// result. It may be called again for the same window.
+func (aggregator *Aggregator) CloseWindow(window *Window) Summary {
+	aggregator.mutex.Lock()
+	defer aggregator.mutex.Unlock()
+	aggregator.windows = slices.DeleteFunc(aggregator.windows, func(other *Window) bool { return other == window })
+	window.advanceWatermark(history.EndOfStream)
+	summary := Summary{Start: window.start, End: window.end, Metrics: window.computeMetrics()}
+	for index, second := range window.sliding.seconds {
+		summary.Timeline = append(summary.Timeline, TimelinePoint{
+			TimeS: float64(index), ScheduledCount: second.ScheduledCount,
+			AcknowledgedCount: int64(window.sumAcknowledgements(index*rateBucketsPerSecond, (index+1)*rateBucketsPerSecond)),
+			LatencyP50Ms:      Value(second.P50Ms), LatencyP99Ms: Value(second.P99Ms), LatencyMaxMs: Value(second.MaxMs),
+		})
+	}
+	// Four points per decade of the tail, for as long as the tail has a request.
+	for step := 0.0; math.Pow(10, step/4) <= float64(window.latency.getCount()); step++ {
+		quantile := 1 - math.Pow(10, -step/4)
+		summary.Percentiles = append(summary.Percentiles, PercentilePoint{100 * quantile, Value(window.latency.getQuantileMs(quantile))})
+	}
+	return summary
+}

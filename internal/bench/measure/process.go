@@ -1,0 +1,33 @@
+package measure
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime/pprof"
+	"syscall"
+	"time"
+)
+
+// SampleOwnUsage returns the CPU time and the peak RSS of this process, without a Time.
+func SampleOwnUsage() UsageSample {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	peakRSSBytes := usage.Maxrss << 10
+	return UsageSample{CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), RSSBytes: peakRSSBytes, PeakRSSBytes: peakRSSBytes}
+}
+
+// StartCPUProfile writes a CPU profile of this process to path until stop is called.
+func StartCPUProfile(path string) (stop func() error, err error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, fmt.Errorf("create a CPU profile: %w", err)
+	}
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return func() error {
+		pprof.StopCPUProfile()
+		return file.Close()
+	}, nil
+}
