@@ -6,32 +6,45 @@ import (
 	"fmt"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/reservation"
 )
-
-// ErrOverloaded is what a Backend returns, possibly wrapped, for a batch that it has not packed and
-// never will.
-var ErrOverloaded = errors.New("the gateway is overloaded")
 
 var errKeyConflict = errors.New("the Idempotency-Key was used with a different request")
 
 // Backend is the gateway: it packs a batch together with those of all other clients.
 type Backend interface {
-	// Submit blocks until the batch is committed or ctx ends. It may keep batch.Events, and the
-	// caller may keep the reply's Results. It must be safe for concurrent use.
-	Submit(ctx context.Context, batch multibatch.Batch) (multibatch.Reply, error)
+	// Submit calls complete exactly once, with the committed reply or an error. Only an error that
+	// wraps gateway.ErrNotAccepted proves that the batch is not applied.
+	Submit(batch multibatch.Batch, complete func(multibatch.Reply, error))
+}
+
+func awaitReply(ctx context.Context, backend Backend, batch multibatch.Batch) (multibatch.Reply, error) {
+	type completion struct {
+		reply multibatch.Reply
+		err   error
+	}
+	completions := make(chan completion, 1)
+	backend.Submit(batch, func(reply multibatch.Reply, err error) { completions <- completion{reply, err} })
+	select {
+	case result := <-completions:
+		return result.reply, result.err
+	case <-ctx.Done():
+		return multibatch.Reply{}, ctx.Err()
+	}
 }
 
 // submitBatch returns the verified results of batch or a *client.RequestError.
 func submitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) ([]reservation.Result, error) {
-	reply, err := backend.Submit(ctx, batch)
+	reply, err := awaitReply(ctx, backend, batch)
 	switch {
 	case err != nil:
 	case reply.Status == multibatch.StatusConflict:
 		err = errKeyConflict
+	case reply.Status == multibatch.StatusTableFull:
+		err = errors.New("the cluster has reached limits.idempotency_key_bytes")
 	case !reply.Status.HasResults():
-		// The status describes one logged copy, and the gateway may have resent the pack.
 		err = fmt.Errorf("the cluster answered with status %v", reply.Status)
 	case len(reply.Results) != batch.GetEventCount()*multibatch.ResultSize ||
 		reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence, batch.Events, reply.Results):
@@ -41,7 +54,8 @@ func submitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 		copy(reservation.ViewResultBytes(results), reply.Results)
 		return results, nil
 	}
-	isNotApplied := batch.Kind == multibatch.KindQuery || errors.Is(err, ErrOverloaded) || errors.Is(err, errKeyConflict)
+	// A full table is no proof: it describes one logged copy, and the gateway may have resent the pack.
+	isNotApplied := batch.Kind == multibatch.KindQuery || errors.Is(err, gateway.ErrNotAccepted) || errors.Is(err, errKeyConflict)
 	return nil, &client.RequestError{IsOutcomeUnknown: !isNotApplied, Cause: err}
 }
 

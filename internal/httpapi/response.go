@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -54,7 +55,7 @@ func convertError(err error) *apiError {
 		statusCode, code = getStatusCode(status), status.String()
 	case errors.Is(err, errKeyConflict):
 		statusCode, code = http.StatusUnprocessableEntity, "idempotency_key_conflict"
-	case errors.Is(err, ErrOverloaded):
+	case errors.Is(err, gateway.ErrOverloaded):
 		code = "overloaded"
 	case errors.Is(err, context.DeadlineExceeded):
 		statusCode, code = http.StatusGatewayTimeout, "timeout"

@@ -1,0 +1,129 @@
+package clientcore
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// answerPings runs the timers for duration, or until the session leaves, and answers each ping.
+func (h *harness) answerPings(duration time.Duration, getOutage func() time.Duration) {
+	for end := h.now + duration; h.now < end && h.session.isConnected(); {
+		h.runNextTimer()
+		if h.session.pongDeadline != 0 {
+			h.receive(wire.AppendClientPong(nil, wire.ClientPong{PrimaryOutage: getOutage()}))
+		}
+	}
+}
+
+func TestClientStaysWithBusyGatewayAndLeavesSilentOne(t *testing.T) {
+	h := newReadyHarness(t, Config{GatewayCount: 2})
+	h.submit(1, 0)
+	h.answerPings(time.Minute, func() time.Duration { return 0 })
+	if h.session.GetState() != StateReady {
+		t.Fatalf("session left a gateway that answers pings: %v", h.reason)
+	}
+	for h.session.GetState() == StateReady {
+		h.runNextTimer()
+	}
+	if h.runNextTimer(); !errors.Is(h.reason, ErrGatewaySilent) || !slices.Equal(h.connections, []int{0, 1}) {
+		t.Errorf("reason is %v and connections are %v", h.reason, h.connections)
+	}
+}
+
+func TestClusterWideOutageCausesFewReconnections(t *testing.T) {
+	h := newReadyHarness(t, Config{GatewayCount: 3})
+	h.submit(1, 0)
+	getOutage := func() time.Duration { return h.now }
+	if h.answerPings(time.Second, getOutage); h.session.GetState() != StateReady {
+		t.Fatalf("session left during a view change: %v", h.reason)
+	}
+	for h.now < time.Minute {
+		if h.answerPings(time.Minute, getOutage); !errors.Is(h.reason, ErrNoPrimary) {
+			t.Fatalf("reason is %v", h.reason)
+		}
+		h.runNextTimer()
+		h.session.OnConnected(h.now)
+	}
+	if count := len(h.connections); count > 9 {
+		t.Errorf("an outage of one minute caused %d connections", count)
+	}
+}
+
+func TestClientsOfAFailedGatewaySpreadOut(t *testing.T) {
+	gateways, times := map[int]bool{}, map[time.Duration]bool{}
+	for seed := range uint64(50) {
+		h := newHarness(t, Config{GatewayCount: 4}, seed)
+		h.session.OnDisconnected(0, errors.New("reset"))
+		h.runNextTimer()
+		gateways[h.connections[1]], times[h.now] = true, true
+	}
+	if len(gateways) != 3 || gateways[0] || len(times) < 45 {
+		t.Errorf("clients moved to gateways %v at %d distinct times", gateways, len(times))
+	}
+}
+
+func TestIdleSessionOnlyRefreshes(t *testing.T) {
+	h := newHarness(t, Config{}, 1)
+	h.completeHandshake(15 * time.Minute)
+	h.sent = nil
+	h.answerPings(time.Hour, func() time.Duration { return 0 })
+	for _, frame := range h.sent {
+		if ping, err := wire.ParseClientPing(frame); err != nil || !ping.RefreshSession {
+			t.Fatalf("idle session sent %v", frame)
+		}
+	}
+	if count := len(h.sent); count < 4 || count > 6 {
+		t.Errorf("idle session sent %d frames in an hour", count)
+	}
+}
+
+func TestGatewayErrors(t *testing.T) {
+	for code, expected := range map[wire.ClientErrorCode]State{
+		wire.ClientErrorUnauthenticated: StateFinished, wire.ClientErrorSessionExpired: StateFinished,
+		wire.ClientErrorShuttingDown: StateDisconnected, 255: StateDisconnected,
+	} {
+		h := newReadyHarness(t, Config{})
+		h.receive(wire.AppendClientError(nil, wire.ClientError{Code: code}))
+		if state := h.session.GetState(); state != expected || h.reason == nil {
+			t.Errorf("code %v gives state %d and reason %v, expected state %d", code, state, h.reason, expected)
+		}
+	}
+}
+
+func TestCloseWaitsForRequestsAndSurvivesALostAnswer(t *testing.T) {
+	h := newReadyHarness(t, Config{})
+	h.submit(1, 0)
+	if h.session.Close(0); len(h.sent) != 1 {
+		t.Fatal("close frame was sent before the reply")
+	}
+	if h.reply(1, multibatch.StatusApplied); h.sent[1].GetType() != wire.ClientFrameClose {
+		t.Fatalf("frame after the reply is %v", h.sent[1].GetType())
+	}
+	h.session.ResetConnection(0)
+	h.session.OnConnected(0)
+	h.receive(wire.AppendClientError(nil, wire.ClientError{Code: wire.ClientErrorSessionExpired}))
+	if h.session.GetState() != StateFinished || h.reason != nil {
+		t.Errorf("state is %d with reason %v", h.session.GetState(), h.reason)
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	f.Add(wire.AppendClientReply(nil, newReply(1, multibatch.StatusApplied)))
+	f.Add(wire.AppendClientClose(wire.AppendClientRefusal(nil, wire.ClientRefusal{Sequence: 2})))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		h := newReadyHarness(t, Config{GatewayCount: 2})
+		h.submit(3, time.Second)
+		h.receive(data)
+		for len(h.completions) < 3 {
+			h.runNextTimer()
+		}
+		if h.session.Abort(); len(h.completions) != 3 {
+			t.Fatalf("3 requests have %d completions", len(h.completions))
+		}
+	})
+}

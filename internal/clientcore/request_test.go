@@ -1,0 +1,176 @@
+package clientcore
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+func TestWindowIsBoundedByLowestUnanswered(t *testing.T) {
+	h := newReadyHarness(t, Config{})
+	h.submit(wire.ClientMaxInFlight, 0)
+	h.reply(2, multibatch.StatusApplied)
+	if _, err := h.session.Submit(0, Request{Events: newEvents(0)}); !errors.Is(err, ErrWindowFull) {
+		t.Fatalf("error is %v while sequence 1 is unanswered", err)
+	}
+	h.reply(1, multibatch.StatusApplied)
+	h.sent = nil
+	h.submit(2, 0)
+	if lowest := h.expectRequests(65, 66)[0].LowestUnanswered; lowest != 3 {
+		t.Errorf("lowest unanswered is %d, expected 3", lowest)
+	}
+}
+
+func TestGapsOfAPipelineCauseOneResend(t *testing.T) {
+	h := newReadyHarness(t, Config{})
+	h.submit(4, 0)
+	h.expectRequests(1, 2, 3, 4)
+	for sequence := uint64(2); sequence <= 4; sequence++ {
+		h.reply(sequence, multibatch.StatusGap)
+	}
+	h.submit(1, 0)
+	h.expectRequests()
+	h.runNextTimer()
+	h.expectRequests(1, 2, 3, 4, 5)
+}
+
+func TestRefusalResendsItsSuffixAfterTheDelay(t *testing.T) {
+	h := newReadyHarness(t, Config{})
+	h.submit(3, 0)
+	epoch := h.expectRequests(1, 2, 3)[0].Epoch
+	h.refuse(2, epoch)
+	h.runNextTimer()
+	if resent := h.expectRequests(2, 3); h.now < 10*time.Millisecond || resent[0].Epoch == epoch {
+		t.Fatalf("resend has time %v and epoch %d", h.now, resent[0].Epoch)
+	}
+	h.refuse(3, epoch)
+	h.submit(1, 0)
+	h.expectRequests(4)
+}
+
+func TestNotAppliedNeedsProof(t *testing.T) {
+	for name, test := range map[string]struct {
+		config   Config
+		prepare  func(*harness)
+		expected []Outcome
+	}{
+		"transmitted":  {Config{}, func(*harness) {}, []Outcome{OutcomeUnknown, OutcomeUnknown}},
+		"refused":      {Config{}, func(h *harness) { h.refuse(2, h.session.epoch) }, []Outcome{OutcomeUnknown, OutcomeNotApplied}},
+		"gap":          {Config{}, func(h *harness) { h.reply(2, multibatch.StatusGap) }, []Outcome{OutcomeUnknown, OutcomeUnknown}},
+		"no order":     {Config{IsTransportUnordered: true}, func(h *harness) { h.refuse(1, h.session.epoch) }, []Outcome{OutcomeUnknown, OutcomeUnknown}},
+		"refused copy": {Config{}, func(h *harness) { h.session.SendDuplicate(1, newEvents(1)); h.refuse(1, h.session.epoch) }, []Outcome{OutcomeUnknown, OutcomeUnknown}},
+		"refused after reconnection": {Config{}, func(h *harness) {
+			h.session.ResetConnection(0)
+			h.completeHandshake(0)
+			h.submit(1, 0)
+			h.refuse(1, h.session.epoch)
+		}, []Outcome{OutcomeUnknown, OutcomeUnknown, OutcomeNotApplied}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newReadyHarness(t, test.config)
+			h.submit(2, 0)
+			test.prepare(h)
+			h.session.Abort()
+			h.expectOutcomes(test.expected...)
+		})
+	}
+}
+
+func TestAbandonedRequestHoldsBackLaterOnesUntilItIsSkipped(t *testing.T) {
+	h := newHarness(t, Config{}, 1)
+	h.submit(1, 0)
+	h.submit(1, time.Millisecond)
+	h.submit(1, 0)
+	h.runNextTimer()
+	h.expectOutcomes(OutcomeNotApplied)
+	h.completeHandshake(0)
+	h.expectRequests(1)
+	h.reply(1, multibatch.StatusApplied)
+	if lowest := h.expectRequests(3)[0].LowestUnanswered; lowest != 3 {
+		t.Errorf("lowest unanswered is %d, expected 3", lowest)
+	}
+}
+
+func TestWrongReplyIsNeverAResult(t *testing.T) {
+	for name, corrupt := range map[string]func(*wire.ClientReply){
+		"other request": func(reply *wire.ClientReply) { *reply = newReply(4, multibatch.StatusApplied); reply.Sequence = 1 },
+		"flipped bit":   func(reply *wire.ClientReply) { reply.Results[5] ^= 1 },
+		"zero status":   func(reply *wire.ClientReply) { reply.Status = 0 },
+		"stale":         func(reply *wire.ClientReply) { *reply = newReply(1, multibatch.StatusStale) },
+	} {
+		h := newReadyHarness(t, Config{})
+		h.submit(1, 0)
+		reply := newReply(1, multibatch.StatusApplied)
+		corrupt(&reply)
+		h.receive(wire.AppendClientReply(nil, reply))
+		if h.expectOutcomes(OutcomeUnknown); !errors.Is(h.completions[0].Err, ErrInvalidReply) {
+			t.Errorf("%s: error is %v", name, h.completions[0].Err)
+		}
+	}
+}
+
+func TestDuplicateOfAnsweredRequestGetsExtraReply(t *testing.T) {
+	h := newReadyHarness(t, Config{})
+	h.submit(1, 0)
+	h.reply(1, multibatch.StatusApplied)
+	if !h.session.SendDuplicate(1, newEvents(1)) || h.session.SendDuplicate(2, newEvents(2)) {
+		t.Fatal("SendDuplicate must accept exactly the transmitted sequences")
+	}
+	h.expectRequests(1, 1)
+	h.reply(1, multibatch.StatusDuplicate)
+	if h.expectOutcomes(OutcomeApplied); len(h.extraReplies) != 1 || !VerifyReply(testSessionID, newEvents(1), h.extraReplies[0]) {
+		t.Errorf("extra replies are %v", h.extraReplies)
+	}
+}
+
+func TestRetryTimeoutDoubles(t *testing.T) {
+	h := newReadyHarness(t, Config{RetryTimeout: 10 * time.Millisecond})
+	h.submit(1, 0)
+	for _, expected := range []time.Duration{10, 30, 70, 150, 230} {
+		h.expectRequests(1)
+		if h.runNextTimer(); h.now != expected*time.Millisecond {
+			t.Fatalf("resend time is %v, expected %d ms", h.now, expected)
+		}
+	}
+}
+
+// discardingDriver is the cheapest driver.
+type discardingDriver struct{ harness }
+
+func (*discardingDriver) Send([]byte)           {}
+func (*discardingDriver) OnComplete(Completion) {}
+
+// newRoundTrip returns a function that submits one request of 4 events and answers it.
+func newRoundTrip(t testing.TB) func() {
+	session := newReadyHarness(t, Config{}).session
+	session.driver = &discardingDriver{}
+	events, results := make([]byte, 4*multibatch.EventSize), make([]byte, 4*multibatch.ResultSize)
+	digest := multibatch.ComputeEventsDigest(events)
+	var frame []byte
+	return func() {
+		sequence, err := session.Submit(0, Request{Events: events})
+		frame = wire.AppendClientReply(frame[:0], wire.ClientReply{
+			Sequence: sequence, Status: uint8(multibatch.StatusApplied), Results: results,
+			Checksum: multibatch.ComputeReplyChecksumFromDigest(testSessionID, sequence, digest, results),
+		})
+		if session.Receive(0, frame); err != nil || session.GetNextDeadline() != NoDeadline {
+			t.Fatalf("request is still pending, error %v", err)
+		}
+	}
+}
+
+func TestRoundTripDoesNotAllocate(t *testing.T) {
+	if count := testing.AllocsPerRun(100, newRoundTrip(t)); count != 0 {
+		t.Errorf("a round trip allocates %v times", count)
+	}
+}
+
+func BenchmarkRoundTrip(b *testing.B) {
+	runRoundTrip := newRoundTrip(b)
+	for b.Loop() {
+		runRoundTrip()
+	}
+}
