@@ -16,10 +16,11 @@ import (
 const (
 	benchmarkSectionCount = 10_000 // 10 million seats.
 	requestsPerPrepare    = 500
+	preparesPerRound      = 50
 )
 
-// stageTimer executes on-sale traffic and times each stage. Generating and checking
-// the traffic is not timed, and evicts cache lines as a replica's other work does.
+// stageTimer executes on-sale traffic and times each stage. One benchmark iteration
+// is a round: it generates prepares, executes them back to back, and checks the replies.
 type stageTimer struct {
 	fixture                                *fixture
 	traffic                                *traffic
@@ -31,16 +32,30 @@ type stageTimer struct {
 func newStageTimer(f *fixture, sessionCount int, inFlightCount uint64) *stageTimer {
 	s := &stageTimer{fixture: f, traffic: newTraffic(benchmarkSectionCount, sessionCount, f)}
 	s.traffic.inFlightCount = inFlightCount
-	for range max(500_000, 6*sessionCount) / requestsPerPrepare {
-		s.executePrepare()
+	for range max(500_000, 6*sessionCount) / (requestsPerPrepare * preparesPerRound) {
+		s.executeRound()
 	}
 	return &stageTimer{fixture: f, traffic: s.traffic, task: s.task}
 }
 
-func (s *stageTimer) executePrepare() {
-	s.fixture.advanceTime(time.Millisecond)
-	batches := s.traffic.drawBatches(requestsPerPrepare)
-	replies := s.fixture.executePrepare(buildPacks(batches, 100), s.timeStages)
+func (s *stageTimer) executeRound() {
+	var batches [preparesPerRound][]multibatch.Batch
+	var prepares [preparesPerRound]*wire.Prepare
+	var resultPacks [preparesPerRound][]executor.ResultPack
+	for index := range prepares {
+		s.fixture.advanceTime(time.Millisecond)
+		batches[index] = s.traffic.drawBatches(requestsPerPrepare)
+		prepares[index] = s.fixture.newPrepare(buildPacks(batches[index], 100))
+	}
+	for index, prepare := range prepares {
+		resultPacks[index] = s.timeStages(prepare)
+	}
+	for index, prepare := range prepares {
+		s.checkReplies(batches[index], s.fixture.decodeReplies(prepare, resultPacks[index]))
+	}
+}
+
+func (s *stageTimer) checkReplies(batches []multibatch.Batch, replies []multibatch.Reply) {
 	for index, reply := range replies {
 		batch := &batches[index]
 		if reply.Status != multibatch.StatusApplied || reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence, batch.Events, reply.Results) {
@@ -91,31 +106,27 @@ func benchmarkSessionCounts(b *testing.B, newStateMachine func(*statestore.Store
 		b.Run(fmt.Sprintf("sessions=%d", shape[0]), func(b *testing.B) {
 			s := newStageTimer(newFixture(b, session.NewDefaultLimits(), newStateMachine), shape[0], uint64(shape[1]))
 			for b.Loop() {
-				s.executePrepare()
+				s.executeRound()
 			}
 			s.reportMetrics(b)
 		})
 	}
 }
 
-// BenchmarkOnSaleDuringSnapshot measures the worst case: the first 100 prepares after
-// each BeginSnapshot, with a reader that has not released any chunk.
+// BenchmarkOnSaleDuringSnapshot measures the worst case: the first round after each
+// BeginSnapshot, with a reader that has not released any chunk.
 func BenchmarkOnSaleDuringSnapshot(b *testing.B) {
 	s := newStageTimer(newInventoryFixture(b), 60_000, 1)
-	var snapshot *statestore.Snapshot
 	var longestBegin time.Duration
+	var chunkCount int
 	for b.Loop() {
-		if len(s.applyTimes)%100 == 0 {
-			if snapshot != nil {
-				snapshot.Finish(false)
-			}
-			started := time.Now()
-			snapshot = s.fixture.store.BeginSnapshot()
-			longestBegin = max(longestBegin, time.Since(started))
-		}
-		s.executePrepare()
+		started := time.Now()
+		snapshot := s.fixture.store.BeginSnapshot()
+		longestBegin, chunkCount = max(longestBegin, time.Since(started)), snapshot.GetChunkCount()
+		s.executeRound()
+		snapshot.Finish(false)
 	}
 	s.reportMetrics(b)
 	b.ReportMetric(float64(longestBegin.Microseconds()), "begin-max-µs")
-	b.ReportMetric(float64(snapshot.GetChunkCount()), "chunks")
+	b.ReportMetric(float64(chunkCount), "chunks")
 }

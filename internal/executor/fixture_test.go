@@ -122,18 +122,22 @@ func (f *fixture) newPrepare(packs [][]byte) *wire.Prepare {
 // executePacks executes one prepare and returns the replies of all its packs.
 func (f *fixture) executePacks(packs [][]byte) []multibatch.Reply {
 	f.t.Helper()
-	return f.executePrepare(packs, func(prepare *wire.Prepare) []executor.ResultPack { return f.Execute(prepare, true) })
+	prepare := f.newPrepare(packs)
+	return f.decodeReplies(prepare, f.Execute(prepare, true))
 }
 
-// executePrepare is executePacks with execute in the role of Execute.
-func (f *fixture) executePrepare(packs [][]byte, execute func(*wire.Prepare) []executor.ResultPack) (replies []multibatch.Reply) {
+// decodeReplies checks that resultPacks answer the packs of prepare and returns all their replies.
+func (f *fixture) decodeReplies(prepare *wire.Prepare, resultPacks []executor.ResultPack) (replies []multibatch.Reply) {
 	f.t.Helper()
-	resultPacks := execute(f.newPrepare(packs))
-	if len(resultPacks) != len(packs) {
-		f.t.Fatalf("%d result packs for %d packs", len(resultPacks), len(packs))
+	var packHeaders []multibatch.PackHeader
+	for header := range prepare.Packs() {
+		packHeaders = append(packHeaders, header)
+	}
+	if len(resultPacks) != len(packHeaders) {
+		f.t.Fatalf("%d result packs for %d packs", len(resultPacks), len(packHeaders))
 	}
 	for index, resultPack := range resultPacks {
-		expected, _ := multibatch.ParsePackHeader(packs[index])
+		expected := packHeaders[index]
 		header, packReplies, err := new(multibatch.ResultDecoder).Decode(resultPack.Bytes)
 		if err != nil || header.ID != expected.ID || resultPack.ID != expected.ID || header.BatchCount != expected.BatchCount {
 			f.t.Fatalf("result pack %+v, error %v for pack %+v", header, err, expected)

@@ -31,7 +31,7 @@ func TestLargePrepareMatchesExecutionOneBatchAtATime(t *testing.T) {
 			batch.Events = batch.Events[:min(len(batch.Events), 4*multibatch.EventSize)] // 2,000 batches must fit 1 MiB.
 			switch g.random.IntN(100) {
 			case 0:
-				batch.Session++
+				batch.Session = 1 // No such session.
 			case 1:
 				batch.Sequence++
 			}
@@ -103,10 +103,10 @@ func TestReplicaRestoredFromConcurrentSnapshotConverges(t *testing.T) {
 		for len(prepares) < 10 || primary.store.IsSnapshotActive() {
 			primary.advanceTime(time.Millisecond)
 			batches := g.drawBatches(100)
-			g.recordReplies(batches, primary.executePrepare(buildPacks(batches, 20), func(prepare *wire.Prepare) []executor.ResultPack {
-				prepares, expected = append(prepares, prepare), append(expected, primary.Execute(prepare, true))
-				return expected[len(expected)-1]
-			}))
+			prepare := primary.newPrepare(buildPacks(batches, 20))
+			resultPacks := primary.Execute(prepare, true)
+			g.recordReplies(batches, primary.decodeReplies(prepare, resultPacks))
+			prepares, expected = append(prepares, prepare), append(expected, resultPacks)
 		}
 		restored.restoreCheckpoint(chunks)
 		for index, prepare := range prepares {

@@ -41,7 +41,7 @@ type traffic struct {
 	sectionByRank   []int
 	inFlightCount   uint64
 	invalidFraction float64
-	batchClients    []int // The client index of each batch of the latest generateBatches.
+	clientBySession map[uint64]*trafficClient
 }
 
 // newTraffic creates the sections and the sessions in each fixture.
@@ -65,8 +65,9 @@ func newTraffic(sectionCount, clientCount int, fixtures ...*fixture) *traffic {
 		}
 		ids = f.openSessions(0, clientCount)
 	}
-	for _, id := range ids {
-		g.clients = append(g.clients, trafficClient{session: id, customerID: g.drawID()})
+	g.clients, g.clientBySession = make([]trafficClient, clientCount), map[uint64]*trafficClient{}
+	for index, id := range ids {
+		g.clients[index], g.clientBySession[id] = trafficClient{session: id, customerID: g.drawID()}, &g.clients[index]
 	}
 	return g
 }
@@ -120,7 +121,6 @@ func (g *traffic) drawEvents(client *trafficClient) []reservation.Event {
 
 // generateBatches returns one request for each of the clients.
 func (g *traffic) generateBatches(clientIndexes []int) []multibatch.Batch {
-	g.batchClients = clientIndexes
 	batches := make([]multibatch.Batch, len(clientIndexes))
 	for index, clientIndex := range clientIndexes {
 		client := &g.clients[clientIndex]
@@ -140,10 +140,10 @@ func (g *traffic) drawBatches(count int) []multibatch.Batch {
 	return g.generateBatches(clientIndexes)
 }
 
-// recordReplies remembers the successful holds of the latest batches and returns the number of rejected events.
+// recordReplies remembers the successful holds and returns the number of rejected events.
 func (g *traffic) recordReplies(batches []multibatch.Batch, replies []multibatch.Reply) (rejectedCount int) {
 	for batchIndex, reply := range replies {
-		client, events := &g.clients[g.batchClients[batchIndex]], reservation.ViewEvents(batches[batchIndex].Events)
+		client, events := g.clientBySession[batches[batchIndex].Session], reservation.ViewEvents(batches[batchIndex].Events)
 		for index, result := range reservation.ViewResults(reply.Results) {
 			if event := &events[index]; result.Status != reservation.StatusOK {
 				rejectedCount++
