@@ -1,8 +1,6 @@
 package localcluster
 
 import (
-	"errors"
-
 	"github.com/palomar-seats/packlog/internal/config"
 )
 
@@ -20,6 +18,4 @@ type childSpecification struct {
 // Otherwise it returns at once. Call it first in main or TestMain.
 func RunChildIfRequested() {}
 
-func (c *Cluster) deleteWatermark(int) error       { return nil }
-func (c *Cluster) discardUnsyncedWrites(int) error { return errors.ErrUnsupported }
-func getUndoDirectory(string, int) string          { return "" }
+func (c *Cluster) deleteWatermark(int) error { return nil }

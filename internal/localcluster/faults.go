@@ -78,7 +78,7 @@ func (c *Cluster) PowerLoss(replicaIndexes ...int) error {
 		return err
 	}
 	for _, index := range replicaIndexes {
-		if err := errors.Join(c.discardUnsyncedWrites(index), c.deleteWatermark(index)); err != nil {
+		if err := errors.Join(discardUnsyncedWrites(c.Config.GetDataDirectory(index), getUndoDirectory(c.directory, index)), c.deleteWatermark(index)); err != nil {
 			return err
 		}
 	}
