@@ -19,10 +19,12 @@ import (
 const (
 	// statusTimeout bounds one status call, so that a paused node is reported
 	// as unreachable.
-	statusTimeout   = 2 * time.Second
-	connectTimeout  = 5 * time.Second
-	maxResponseSize = 16 << 20
-	maxErrorSize    = 4 << 10
+	statusTimeout  = 2 * time.Second
+	connectTimeout = 5 * time.Second
+	// idleConnectionTimeout is below the idle timeout of the admin listener.
+	idleConnectionTimeout = 15 * time.Second
+	maxResponseSize       = 16 << 20
+	maxErrorSize          = 4 << 10
 )
 
 // Client calls the admin listeners of a cluster. It is safe for concurrent use.
@@ -38,7 +40,7 @@ func NewClient(cluster *config.Cluster, credential *credentials.Client) *Client 
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSClientConfig:     credential.NewTLSConfig(),
 		TLSHandshakeTimeout: connectTimeout,
-		IdleConnTimeout:     idleTimeout / 2,
+		IdleConnTimeout:     idleConnectionTimeout,
 	}}}
 }
 

@@ -1,9 +1,16 @@
 package admin
 
 import (
-	"time"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strings"
 
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
 )
 
 const (
@@ -12,12 +19,137 @@ const (
 	transferPrimaryPath = "/v1/transfer-primary"
 	trustDiskPath       = "/v1/trust-disk"
 
-	// targetHeader names the cluster and node that the caller means to reach.
+	// targetHeader names the cluster and node that the caller means to reach, so
+	// that an outdated cluster file cannot operate the wrong node. Calls that
+	// change state require it, which also stops cross-site requests of browsers.
 	targetHeader = "Packlog-Target"
-
-	idleTimeout = 30 * time.Second
 )
+
+// ReplicaControl is the part of a running replica that operators call.
+type ReplicaControl interface {
+	RequestCheckpoint() error
+	TransferPrimary(ctx context.Context) error
+	TrustDisk() error
+}
+
+// HandlerOptions describes the node that a handler serves.
+type HandlerOptions struct {
+	Cluster *config.Cluster
+	Node    config.NodeID
+	// Credentials is nil for a cluster without TLS.
+	Credentials *credentials.Node
+	GetStatus   func() *NodeStatus
+	// Replica is nil on a standalone gateway.
+	Replica ReplicaControl
+	// HasProfiler serves net/http/pprof to admins.
+	HasProfiler bool
+	Logger      *slog.Logger
+}
+
+// Handler serves the admin listener of one node.
+type Handler struct {
+	options HandlerOptions
+	mux     *http.ServeMux
+}
+
+// NewHandler returns the handler with all routes.
+func NewHandler(options HandlerOptions) *Handler {
+	h := &Handler{options: options, mux: http.NewServeMux()}
+	h.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, true) })
+	h.mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		writeHealth(writer, options.GetStatus().GetUnreadyReason() == "")
+	})
+
+	canRead, isAdmin := credentials.Role.CanReadLog, credentials.Role.IsPrivileged
+	h.AddRoute("GET "+statusPath, canRead, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, options.GetStatus()) })
+	h.AddRoute("GET /v1/cluster", canRead, h.serveClusterStatus)
+	h.AddRoute("GET /v1/shows/{show}/sections", canRead, h.serveSections)
+	h.AddRoute("GET /metrics", canRead, newMetricsHandler(options.GetStatus, len(options.Cluster.Replicas)).ServeHTTP)
+	h.addPageRoutes(canRead)
+
+	if replica := options.Replica; replica != nil {
+		h.addOperation(checkpointPath, func(context.Context) error { return replica.RequestCheckpoint() })
+		h.addOperation(transferPrimaryPath, replica.TransferPrimary)
+		h.addOperation(trustDiskPath, func(context.Context) error { return replica.TrustDisk() })
+	}
+	if options.HasProfiler {
+		h.AddRoute("GET /debug/pprof/", isAdmin, pprof.Index)
+		h.AddRoute("GET /debug/pprof/profile", isAdmin, pprof.Profile)
+		h.AddRoute("GET /debug/pprof/trace", isAdmin, pprof.Trace)
+	}
+	return h
+}
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	// Only an authorized request keeps its connection; see AddRoute.
+	writer.Header().Set("Connection", "close")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	writer.Header().Set("Cache-Control", "no-store")
+	h.mux.ServeHTTP(writer, request)
+}
+
+// AddRoute serves an http.ServeMux pattern to the roles that isPermitted accepts.
+func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bool, serve http.HandlerFunc) {
+	ownTarget := formatTarget(h.options.Cluster.ClusterID, h.options.Node)
+	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		principal, err := h.options.Credentials.Authenticate([]byte(getToken(request)))
+		target := request.Header.Get(targetHeader)
+		switch {
+		case err != nil:
+			writer.Header().Set("WWW-Authenticate", `Basic realm="packlog: use a credential's token as the password"`)
+			http.Error(writer, err.Error(), http.StatusUnauthorized)
+		case !isPermitted(principal.Role):
+			http.Error(writer, fmt.Sprintf("credential %q has role %s, which may not call %s", principal.Name, principal.Role, pattern), http.StatusForbidden)
+		case target != ownTarget && (target != "" || request.Method == http.MethodPost):
+			http.Error(writer, fmt.Sprintf("this address belongs to %s, but the %s header is %q", ownTarget, targetHeader, target), http.StatusMisdirectedRequest)
+		default:
+			if request.Method == http.MethodPost {
+				h.options.Logger.Info("operator call", "path", request.URL.Path, "credential", principal.Name, "remote_address", request.RemoteAddr)
+			}
+			writer.Header().Del("Connection")
+			serve(writer, request)
+		}
+	})
+}
+
+func (h *Handler) addOperation(path string, operate func(context.Context) error) {
+	h.AddRoute("POST "+path, credentials.Role.IsPrivileged, func(writer http.ResponseWriter, request *http.Request) {
+		if err := operate(request.Context()); err != nil {
+			http.Error(writer, err.Error(), http.StatusConflict)
+		}
+	})
+}
+
+// serveClusterStatus asks the other nodes with the caller's own token.
+func (h *Handler) serveClusterStatus(writer http.ResponseWriter, request *http.Request) {
+	client := NewClient(h.options.Cluster, h.options.Credentials.NewDelegatedClient(getToken(request)))
+	defer client.Close()
+	writeJSON(writer, client.GetClusterStatus(request.Context()))
+}
+
+// getToken accepts a bearer token or, for browsers, a Basic password.
+func getToken(request *http.Request) string {
+	if _, password, isBasic := request.BasicAuth(); isBasic {
+		return password
+	}
+	return strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
+}
 
 func formatTarget(clusterID config.ClusterID, id config.NodeID) string {
 	return clusterID.String() + "/" + id.String()
+}
+
+// writeHealth reveals no detail, because health checks need no credential.
+func writeHealth(writer http.ResponseWriter, isHealthy bool) {
+	if !isHealthy {
+		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = fmt.Fprintln(writer, "ok")
+}
+
+func writeJSON(writer http.ResponseWriter, value any) {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(value) // It fails only if the caller has disconnected.
 }

@@ -11,7 +11,10 @@ import (
 	"github.com/palomar-seats/packlog/internal/replica"
 )
 
-const pollInterval = 20 * time.Millisecond
+const (
+	pollInterval = 20 * time.Millisecond
+	stateNormal  = "normal"
+)
 
 // ErrStateHashMismatch means that two replicas have different states at one op.
 var ErrStateHashMismatch = errors.New("state hash mismatch")
@@ -80,7 +83,7 @@ func findPrimary(statuses []*replica.Status) (primaryIndex, voterCount int) {
 }
 
 func isVoting(status *replica.Status) bool {
-	return status != nil && status.IsVerified && status.State == "normal" && status.StorageError == ""
+	return status != nil && status.IsVerified && status.State == stateNormal && status.StorageError == ""
 }
 
 // WaitForPrimary repeats FindPrimary until it succeeds or ctx ends.

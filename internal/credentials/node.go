@@ -170,3 +170,12 @@ func (n *Node) VerifyPeer(certificate *x509.Certificate) (config.NodeID, error) 
 	}
 	return n.state.Load().verifyNode(certificate)
 }
+
+// NewDelegatedClient returns a credential with which the node calls the cluster
+// on behalf of the holder of token. It returns nil if n is nil.
+func (n *Node) NewDelegatedClient(token string) *Client {
+	if n == nil {
+		return nil
+	}
+	return &Client{Token: token, authorities: n.state.Load().authorities}
+}

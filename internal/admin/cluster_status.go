@@ -1,0 +1,220 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/replica"
+)
+
+// Health summarizes a cluster.
+type Health string
+
+// The health values.
+const (
+	// HealthOK means that the cluster commits and has no problem.
+	HealthOK Health = "healthy"
+	// HealthDegraded means that the cluster commits but has a problem.
+	HealthDegraded Health = "degraded"
+	// HealthUnavailable means that no primary with a majority was found.
+	HealthUnavailable Health = "unavailable"
+)
+
+const (
+	// maxHealthyLag is in ops. The nodes answer at slightly different times, in
+	// which a busy cluster commits hundreds of ops.
+	maxHealthyLag            = 10_000
+	minHealthyAvailableBytes = 1 << 30
+	minCertificateValidity   = 14 * 24 * time.Hour
+)
+
+// ClusterStatus combines the answers of all nodes.
+type ClusterStatus struct {
+	ClusterID config.ClusterID `json:"cluster_id"`
+	Time      time.Time        `json:"time"`
+	Health    Health           `json:"health"`
+	// Primary is nil if the cluster is unavailable. View, CommitOp and
+	// SessionCount then come from the replica with the highest commit op.
+	Primary      *config.NodeID `json:"primary"`
+	View         uint64         `json:"view"`
+	CommitOp     uint64         `json:"commit_op"`
+	SessionCount uint64         `json:"session_count"`
+	// VoterCount is the number of replicas that acknowledge the primary's
+	// prepares, including the primary. QuorumSize of them are needed.
+	VoterCount int          `json:"voter_count"`
+	QuorumSize int          `json:"quorum_size"`
+	Replicas   []NodeReport `json:"replicas"`
+	Gateways   []NodeReport `json:"gateways"`
+	// Problems says what is wrong and what to do, most urgent first.
+	Problems []string `json:"problems"`
+}
+
+// NodeReport is the status of one node, or the reason why there is none.
+type NodeReport struct {
+	Node         config.NodeID `json:"node"`
+	AdminAddress string        `json:"admin_address"`
+	// Role is "primary", "backup", "gateway", "unreachable", or the state of a
+	// replica that is not in normal status.
+	Role string `json:"role"`
+	// Lag is the number of committed ops that a replica has not applied.
+	Lag    uint64      `json:"lag"`
+	Error  string      `json:"error,omitempty"`
+	Status *NodeStatus `json:"status,omitempty"`
+
+	isAccessDenied bool
+}
+
+// GetClusterStatus asks all nodes concurrently and evaluates their answers.
+func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
+	ids := c.cluster.GetNodeIDs()
+	reports := make([]NodeReport, len(ids))
+	var group sync.WaitGroup
+	for position, id := range ids {
+		group.Go(func() {
+			node, _ := c.cluster.GetNode(id)
+			status, err := c.GetStatus(ctx, id)
+			reports[position] = NodeReport{Node: id, AdminAddress: node.AdminAddress, Status: status}
+			if err != nil {
+				reports[position].Error = strings.TrimPrefix(err.Error(), id.String()+": ")
+			}
+			if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
+				reports[position].isAccessDenied = refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden
+			}
+		})
+	}
+	group.Wait()
+	replicaCount := len(c.cluster.Replicas)
+	status := &ClusterStatus{ClusterID: c.cluster.ClusterID, Time: time.Now(), Replicas: reports[:replicaCount], Gateways: reports[replicaCount:]}
+	status.evaluate()
+	return status
+}
+
+// evaluate derives all other fields from Time and the nodes' answers.
+func (s *ClusterStatus) evaluate() {
+	statuses := make([]*replica.Status, len(s.Replicas))
+	for index, report := range s.Replicas {
+		if report.Status == nil {
+			continue
+		}
+		status := report.Status.Replica
+		statuses[index] = status
+		if status.CommitOp >= s.CommitOp {
+			s.View, s.CommitOp, s.SessionCount = status.View, status.CommitOp, status.SessionCount
+		}
+	}
+	primaryIndex, voterCount := findPrimary(statuses)
+	s.VoterCount, s.QuorumSize = voterCount, len(statuses)/2+1
+	s.Problems = []string{}
+	if voterCount >= s.QuorumSize {
+		s.Primary = &s.Replicas[primaryIndex].Node
+		s.View, s.SessionCount = statuses[primaryIndex].View, statuses[primaryIndex].SessionCount
+	} else {
+		s.addProblem("%s", s.explainUnavailability())
+	}
+	s.compareStateHashes(statuses)
+	for _, reports := range [][]NodeReport{s.Replicas, s.Gateways} {
+		for index := range reports {
+			s.evaluateNode(&reports[index])
+		}
+	}
+	switch {
+	case s.Primary == nil:
+		s.Health = HealthUnavailable
+	case len(s.Problems) > 0:
+		s.Health = HealthDegraded
+	default:
+		s.Health = HealthOK
+	}
+}
+
+func (s *ClusterStatus) addProblem(format string, arguments ...any) {
+	s.Problems = append(s.Problems, fmt.Sprintf(format, arguments...))
+}
+
+func (s *ClusterStatus) explainUnavailability() string {
+	var unreachable, unverified, failed []string
+	for _, report := range s.Replicas {
+		switch {
+		case report.isAccessDenied:
+			return "The state of the cluster is unknown, because a replica refuses this credential. Pass a consumer or admin credential with --credential."
+		case report.Status == nil:
+			unreachable = append(unreachable, report.Node.String())
+		case report.Status.Replica.StorageError != "":
+			failed = append(failed, report.Node.String())
+		case !report.Status.Replica.IsVerified:
+			unverified = append(unverified, report.Node.String())
+		}
+	}
+	summary := fmt.Sprintf("No majority: %d of %d replicas must vote, so no request is acknowledged.", s.QuorumSize, len(s.Replicas))
+	switch answerCount := len(s.Replicas) - len(unreachable); {
+	case answerCount < s.QuorumSize:
+		return fmt.Sprintf("%s Start %s, or restore the network path. If the disks of a majority are lost, see 'packlog restore --help'.", summary, strings.Join(unreachable, ", "))
+	case len(failed) > 0:
+		return fmt.Sprintf("%s Repair or free the disk of %s.", summary, strings.Join(failed, ", "))
+	case len(unverified) > 0 && len(unreachable) > 0:
+		return fmt.Sprintf("%s %s cannot be verified without %s: start it. If that is impossible, see 'packlog recover --help'.", summary, strings.Join(unverified, ", "), strings.Join(unreachable, ", "))
+	case len(unverified) > 0:
+		return fmt.Sprintf("%s If %s stays unverified, check that the replicas reach each other's peer_address, then see 'packlog recover --help'.", summary, strings.Join(unverified, ", "))
+	default:
+		return summary + " If a view change does not end within seconds, check that the replicas reach each other's peer_address."
+	}
+}
+
+func (s *ClusterStatus) compareStateHashes(statuses []*replica.Status) {
+	for index, status := range statuses {
+		if status == nil {
+			continue
+		}
+		hasMismatch := status.HasStateHashMismatch
+		for _, other := range statuses {
+			hasMismatch = hasMismatch || (other != nil && other.CheckpointOp == status.CheckpointOp && other.StateHash != status.StateHash)
+		}
+		if hasMismatch {
+			s.addProblem("replica-%d has state hash %s at op %d, which differs from a peer's. Save the data directories, then erase the replica that is in the minority.", index, status.StateHash, status.CheckpointOp)
+		}
+	}
+}
+
+func (s *ClusterStatus) evaluateNode(report *NodeReport) {
+	status := report.Status
+	if status == nil {
+		report.Role = "unreachable"
+		s.addProblem("%s gives no status: %s", report.Node, report.Error)
+		return
+	}
+	report.Role = string(config.KindGateway)
+	if status.Replica != nil {
+		report.Role, report.Lag = getReplicaRole(status.Replica), s.CommitOp-min(status.Replica.AppliedOp, s.CommitOp)
+	}
+	switch reason := status.GetUnreadyReason(); {
+	case reason != "":
+		s.addProblem("%s is not ready: %s", report.Node, reason)
+	case s.Primary != nil && status.Replica != nil && status.Replica.View != s.View:
+		s.addProblem("%s is in view %d, not %d: check its network path to the primary.", report.Node, status.Replica.View, s.View)
+	case report.Lag > maxHealthyLag:
+		s.addProblem("%s is %d ops behind.", report.Node, report.Lag)
+	}
+	if status.Disk != nil && status.Disk.AvailableBytes < minHealthyAvailableBytes {
+		s.addProblem("%s has only %d MiB of free disk space. Free space or lower retention_bytes.", report.Node, status.Disk.AvailableBytes>>20)
+	}
+	if expiry := status.CertificateExpiry; !expiry.IsZero() && expiry.Sub(s.Time) < minCertificateValidity {
+		s.addProblem("The certificate of %s expires on %s. Run 'packlog credentials renew %[1]s'.", report.Node, expiry.Format(time.DateOnly))
+	}
+}
+
+func getReplicaRole(status *replica.Status) string {
+	switch {
+	case status.IsPrimary:
+		return "primary"
+	case status.State == stateNormal:
+		return "backup"
+	default:
+		return status.State
+	}
+}

@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/palomar-seats/packlog/internal/metrics"
+	"github.com/palomar-seats/packlog/internal/replica"
+)
+
+// newMetricsHandler converts one status snapshot per scrape, so the data path
+// updates only its own plain counters.
+func newMetricsHandler(getStatus func() *NodeStatus, replicaCount int) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		statusCollector{getStatus, replicaCount},
+	)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+type statusCollector struct {
+	getStatus    func() *NodeStatus
+	replicaCount int
+}
+
+// Describe sends nothing, because the set of metrics depends on the status.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c statusCollector) Collect(output chan<- prometheus.Metric) {
+	status, writer := c.getStatus(), metricWriter(output)
+	writer.writeValue(prometheus.GaugeValue, "build_info", "Always 1; the labels identify the node.", 1,
+		prometheus.Labels{"version": status.Version, "node": status.Node.String(), "cluster_id": status.ClusterID.String()})
+	writer.writeFlag("ready", "1 if the node is ready for traffic.", status.GetUnreadyReason() == "")
+	if !status.CertificateExpiry.IsZero() {
+		writer.writeGauge("certificate_expiry_timestamp_seconds", "End of the validity of the node's certificate.", uint64(status.CertificateExpiry.Unix()))
+	}
+	if status.Replica != nil {
+		writer.writeGauge("replica_quorum_size", "Replicas that a commit needs.", uint64(c.replicaCount/2+1))
+		writer.writeGauge("replica_disk_used_bytes", "Size of the data directory.", uint64(status.Disk.UsedBytes))
+		writer.writeGauge("replica_disk_available_bytes", "Free space of the data file system.", uint64(status.Disk.AvailableBytes))
+		writer.writeReplicaMetrics(status.Replica)
+	}
+}
+
+type metricWriter chan<- prometheus.Metric
+
+func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
+	w.writeFlag("replica_primary", "1 on the primary.", status.IsPrimary)
+	w.writeFlag("replica_verified", "1 once the replica's disk is known to be current.", status.IsVerified)
+	w.writeFlag("replica_voting", "1 if the replica is verified, in normal status and can write.", isVoting(status))
+	w.writeFlag("replica_storage_error", "1 while a storage error keeps the replica out of the quorum.", status.StorageError != "")
+	w.writeFlag("replica_state_hash_mismatch", "1 if a peer reported another state hash for the same op.", status.HasStateHashMismatch)
+	w.writeGauge("replica_view", "Current view number.", status.View)
+	w.writeGauge("replica_oldest_op", "Oldest op in the retained log.", status.OldestOp)
+	w.writeGauge("replica_head_op", "Newest op in the log.", status.HeadOp)
+	w.writeGauge("replica_commit_op", "Newest op known to be committed.", status.CommitOp)
+	w.writeGauge("replica_applied_op", "Newest executed op.", status.AppliedOp)
+	w.writeGauge("replica_checkpoint_op", "Op of the latest checkpoint.", status.CheckpointOp)
+	w.writeGauge("replica_connected_peers", "Other replicas with an open link.", uint64(status.ConnectedPeerCount))
+	w.writeGauge("replica_sessions", "Live client sessions.", status.SessionCount)
+	w.writeCounter("replica_view_changes_total", "View changes.", status.ViewChangeCount)
+	w.writeCounter("replica_checkpoints_total", "Completed checkpoints.", status.CheckpointCount)
+	w.writeCounter("replica_state_transfers_total", "Checkpoints installed from a peer.", status.StateTransferCount)
+	w.writeCounter("replica_prepares_total", "Executed prepares.", status.PrepareCount)
+	w.writeCounter("replica_requests_total", "Executed requests.", status.RequestCount)
+	w.writeCounter("replica_events_total", "Executed events.", status.EventCount)
+	w.writeCounter("replica_duplicate_requests_total", "Requests answered from the reply cache.", status.DuplicateCount)
+	for name, count := range status.ResultCounts {
+		w.writeValue(prometheus.CounterValue, "replica_results_total", "Executed events by result status.", count, prometheus.Labels{"status": name})
+	}
+	w.writeHistogram("replica_queue_delay_seconds", "Time from a pack's arrival at the primary to its prepare.", &status.QueueDelay)
+	w.writeHistogram("replica_sync_duration_seconds", "Duration of one log write and sync.", &status.SyncLatency)
+	w.writeHistogram("replica_commit_duration_seconds", "Time from the creation of a prepare to its commit.", &status.CommitLatency)
+}
+
+func (w metricWriter) writeFlag(name, help string, isSet bool) {
+	var value uint64
+	if isSet {
+		value = 1
+	}
+	w.writeGauge(name, help, value)
+}
+
+func (w metricWriter) writeGauge(name, help string, value uint64) {
+	w.writeValue(prometheus.GaugeValue, name, help, value, nil)
+}
+
+func (w metricWriter) writeCounter(name, help string, value uint64) {
+	w.writeValue(prometheus.CounterValue, name, help, value, nil)
+}
+
+func (w metricWriter) writeValue(valueType prometheus.ValueType, name, help string, value uint64, labels prometheus.Labels) {
+	w <- prometheus.MustNewConstMetric(newDescription(name, help, labels), valueType, float64(value))
+}
+
+func (w metricWriter) writeHistogram(name, help string, histogram *metrics.Histogram) {
+	buckets := map[float64]uint64{}
+	var cumulativeCount uint64
+	for index, count := range histogram.Counts[:metrics.BucketCount-1] {
+		cumulativeCount += count
+		buckets[metrics.GetUpperBound(index).Seconds()] = cumulativeCount
+	}
+	w <- prometheus.MustNewConstHistogram(newDescription(name, help, nil), histogram.GetCount(), histogram.SumSeconds, buckets)
+}
+
+func newDescription(name, help string, labels prometheus.Labels) *prometheus.Desc {
+	return prometheus.NewDesc("packlog_"+name, help, nil, labels)
+}
