@@ -62,6 +62,8 @@ type NodeReport struct {
 	// Role is "primary", "backup", "gateway", "unreachable", or the state of a
 	// replica that is not in normal status.
 	Role string `json:"role"`
+	// DiskState is "verified", "unverified" or "error" for a replica that answers.
+	DiskState string `json:"disk_state,omitempty"`
 	// Lag is the number of committed ops that a replica has not applied.
 	Lag    uint64      `json:"lag"`
 	Error  string      `json:"error,omitempty"`
@@ -92,6 +94,22 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 	replicaCount := len(c.cluster.Replicas)
 	status := &ClusterStatus{ClusterID: c.cluster.ClusterID, Time: time.Now(), Replicas: reports[:replicaCount], Gateways: reports[replicaCount:]}
 	status.evaluate()
+	return status
+}
+
+// WaitUntilHealthy repeats GetClusterStatus until the cluster is healthy or
+// timeout has passed, and returns the last status.
+func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) *ClusterStatus {
+	waitCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var status *ClusterStatus
+	// The status itself describes a failure.
+	_ = RetryUntilSuccess(waitCtx, func() error {
+		if status = c.GetClusterStatus(ctx); status.Health != HealthOK {
+			return errors.New(string(status.Health))
+		}
+		return nil
+	})
 	return status
 }
 
@@ -191,6 +209,7 @@ func (s *ClusterStatus) evaluateNode(report *NodeReport) {
 	report.Role = string(config.KindGateway)
 	if status.Replica != nil {
 		report.Role, report.Lag = getReplicaRole(status.Replica), s.CommitOp-min(status.Replica.AppliedOp, s.CommitOp)
+		report.DiskState = getDiskState(status.Replica)
 	}
 	switch reason := status.GetUnreadyReason(); {
 	case reason != "":
@@ -216,5 +235,16 @@ func getReplicaRole(status *replica.Status) string {
 		return "backup"
 	default:
 		return status.State
+	}
+}
+
+func getDiskState(status *replica.Status) string {
+	switch {
+	case status.StorageError != "":
+		return "error"
+	case status.IsVerified:
+		return "verified"
+	default:
+		return "unverified"
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http/pprof"
 	"strings"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
 )
@@ -39,6 +40,8 @@ type HandlerOptions struct {
 	// Credentials is nil for a cluster without TLS.
 	Credentials *credentials.Node
 	GetStatus   func() *NodeStatus
+	// Queries executes read-only events.
+	Queries client.Submitter
 	// Replica is nil on a standalone gateway.
 	Replica ReplicaControl
 	// HasProfiler serves net/http/pprof to admins.
@@ -123,9 +126,9 @@ func (h *Handler) addOperation(path string, operate func(context.Context) error)
 
 // serveClusterStatus asks the other nodes with the caller's own token.
 func (h *Handler) serveClusterStatus(writer http.ResponseWriter, request *http.Request) {
-	client := NewClient(h.options.Cluster, h.options.Credentials.NewDelegatedClient(getToken(request)))
-	defer client.Close()
-	writeJSON(writer, client.GetClusterStatus(request.Context()))
+	adminClient := NewClient(h.options.Cluster, h.options.Credentials.NewDelegatedClient(getToken(request)))
+	defer adminClient.Close()
+	writeJSON(writer, adminClient.GetClusterStatus(request.Context()))
 }
 
 // getToken accepts a bearer token or, for browsers, a Basic password.

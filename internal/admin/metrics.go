@@ -7,7 +7,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/metrics"
+	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/replica"
 )
 
@@ -39,6 +41,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if !status.CertificateExpiry.IsZero() {
 		writer.writeGauge("certificate_expiry_timestamp_seconds", "End of the validity of the node's certificate.", uint64(status.CertificateExpiry.Unix()))
 	}
+	writer.writeGatewayMetrics(&status.Gateway)
 	if status.Replica != nil {
 		writer.writeGauge("replica_quorum_size", "Replicas that a commit needs.", uint64(c.replicaCount/2+1))
 		writer.writeGauge("replica_disk_used_bytes", "Size of the data directory.", uint64(status.Disk.UsedBytes))
@@ -76,6 +79,32 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeHistogram("replica_queue_delay_seconds", "Time from a pack's arrival at the primary to its prepare.", &status.QueueDelay)
 	w.writeHistogram("replica_sync_duration_seconds", "Duration of one log write and sync.", &status.SyncLatency)
 	w.writeHistogram("replica_commit_duration_seconds", "Time from the creation of a prepare to its commit.", &status.CommitLatency)
+}
+
+func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics) {
+	w.writeFlag("gateway_has_primary", "1 if the gateway reaches a primary.", statistics.HasPrimary)
+	w.writeGauge("gateway_connections", "Open client connections.", uint64(statistics.ConnectionCount))
+	w.writeGauge("gateway_waiting_clients", "Clients that are paused until the queue has room.", uint64(statistics.WaitingClientCount))
+	w.writeGauge("gateway_queue_bytes", "Requests that wait for their first transmission.", uint64(statistics.QueueBytes))
+	w.writeGauge("gateway_in_flight_bytes", "Packs that are sent and unanswered.", uint64(statistics.InFlightBytes))
+	w.writeCounter("gateway_accepted_connections_total", "Accepted client connections.", statistics.AcceptedConnectionCount)
+	w.writeCounter("gateway_rejected_connections_total", "Connections closed at a connection limit.", statistics.RejectedConnectionCount)
+	w.writeCounter("gateway_authentication_failures_total", "Connections closed for their credential.", statistics.AuthenticationFailureCount)
+	w.writeCounter("gateway_malformed_frames_total", "Connections closed for a malformed frame.", statistics.MalformedFrameCount)
+	w.writeCounter("gateway_forced_disconnects_total", "Connections closed with an error frame, for any reason.", statistics.ForcedDisconnectCount)
+	w.writeCounter("gateway_requests_total", "Packed requests.", statistics.RequestCount)
+	w.writeCounter("gateway_pauses_total", "Times that a full queue paused a client.", statistics.PauseCount)
+	w.writeCounter("gateway_refusals_total", "Requests refused because the queue was full.", statistics.RefusalCount)
+	w.writeCounter("gateway_packs_total", "Built packs.", statistics.PackCount)
+	w.writeCounter("gateway_resent_packs_total", "Packs sent again.", statistics.ResentPackCount)
+	w.writeCounter("gateway_pack_bytes_total", "Size of the built packs after compression.", statistics.PackEncodedBytes)
+	for status, count := range statistics.ReplyCounts {
+		if count > 0 {
+			w.writeValue(prometheus.CounterValue, "gateway_replies_total", "Replies by request status.", count, prometheus.Labels{"status": multibatch.Status(status).String()})
+		}
+	}
+	w.writeHistogram("gateway_queue_delay_seconds", "Time from a request's arrival to its first transmission.", &statistics.QueueDelay)
+	w.writeHistogram("gateway_request_duration_seconds", "Time from a request's arrival to its result.", &statistics.Latency)
 }
 
 func (w metricWriter) writeFlag(name, help string, isSet bool) {

@@ -3,9 +3,11 @@
 package admin
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/replica"
 )
 
@@ -19,6 +21,8 @@ type NodeStatus struct {
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	// IsStopping is true during a graceful shutdown.
 	IsStopping bool `json:"is_stopping"`
+	// Gateway describes the standalone or embedded gateway.
+	Gateway gateway.Statistics `json:"gateway"`
 	// Replica and Disk are nil on a standalone gateway.
 	Replica *replica.Status `json:"replica,omitempty"`
 	Disk    *DiskUsage      `json:"disk,omitempty"`
@@ -32,5 +36,14 @@ type DiskUsage struct {
 
 // GetUnreadyReason says why the node should get no traffic, or returns "".
 func (s *NodeStatus) GetUnreadyReason() string {
-	return ""
+	switch {
+	case s.IsStopping:
+		return "it is stopping"
+	case s.Replica != nil && !isVoting(s.Replica):
+		return cmp.Or(s.Replica.StorageError, s.Replica.WaitingReason, "its state is "+s.Replica.State)
+	case !s.Gateway.HasPrimary:
+		return "it reaches no primary"
+	default:
+		return ""
+	}
 }

@@ -113,8 +113,12 @@ func (c *Client) TransferPrimary(ctx context.Context) (oldIndex, newIndex int, e
 	return oldIndex, newIndex, err
 }
 
-// TrustDisk makes an unverified replica accept its own disk as up to date.
+// TrustDisk makes an unverified replica accept its own disk as up to date. It
+// refuses while the cluster has a majority, which verifies the replica safely.
 func (c *Client) TrustDisk(ctx context.Context, replicaIndex int) error {
+	if primaryIndex, err := c.FindPrimary(ctx); err == nil {
+		return fmt.Errorf("refusing to trust a disk: replica-%d is the primary of a majority, which verifies replica-%d without that risk", primaryIndex, replicaIndex)
+	}
 	return c.Call(ctx, config.NewReplicaID(replicaIndex), http.MethodPost, trustDiskPath, nil)
 }
 

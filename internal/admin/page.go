@@ -41,7 +41,7 @@ type sectionReport struct {
 	Name string `json:"name"`
 }
 
-// serveSections reads a show through this node's gateway, as the caller.
+// serveSections reads a show through this node's gateway.
 func (h *Handler) serveSections(writer http.ResponseWriter, request *http.Request) {
 	show, err := strconv.ParseUint(request.PathValue("show"), 10, 32)
 	if err != nil {
@@ -50,7 +50,7 @@ func (h *Handler) serveSections(writer http.ResponseWriter, request *http.Reques
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), sectionsTimeout)
 	defer cancel()
-	report, err := h.readShow(ctx, h.options.Credentials.NewDelegatedClient(getToken(request)), uint32(show))
+	report, err := h.readShow(ctx, uint32(show))
 	switch {
 	case client.GetRejectionStatus(err) != 0:
 		http.Error(writer, fmt.Sprintf("show %d does not exist", show), http.StatusNotFound)
@@ -61,15 +61,10 @@ func (h *Handler) serveSections(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
-func (h *Handler) readShow(ctx context.Context, credential *credentials.Client, show uint32) (*showReport, error) {
-	node, _ := h.options.Cluster.GetNode(h.options.Node)
-	session, err := client.Connect(ctx, client.Config{Addresses: []string{node.ClientAddress}, TLSConfig: credential.NewTLSConfig(), Token: credential.GetToken()})
-	if err != nil {
-		return nil, err
-	}
-	defer session.Close()
-	report := &showReport{Sections: []sectionReport{}}
-	if report.Show, err = session.GetShow(ctx, show); err != nil {
+func (h *Handler) readShow(ctx context.Context, show uint32) (report *showReport, err error) {
+	operations := client.NewOperations(h.options.Queries)
+	report = &showReport{Sections: []sectionReport{}}
+	if report.Show, err = operations.GetShow(ctx, show); err != nil {
 		return nil, err
 	}
 	const eventsPerSection = 1 + reservation.LabelPartCount
@@ -78,7 +73,7 @@ func (h *Handler) readShow(ctx context.Context, credential *credentials.Client, 
 		labelEvents := reservation.NewLookupSectionLabel(show, section)
 		events = append(append(events, reservation.NewLookupAvailability(show, section)), labelEvents[:]...)
 	}
-	results, err := session.Read(ctx, events)
+	results, err := operations.Read(ctx, events)
 	if err != nil {
 		return nil, err
 	}

@@ -24,16 +24,22 @@ func Load(path string, overrides ...string) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	directory, err := filepath.Abs(filepath.Dir(path))
+	return cluster.ResolvePaths(filepath.Dir(path))
+}
+
+// ResolvePaths returns a copy in which relative paths are joined to directory.
+func (c *Cluster) ResolvePaths(directory string) (*Cluster, error) {
+	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
 	}
-	for _, field := range []*string{&cluster.DataDirectory, &cluster.ArchiveDirectory, &cluster.CredentialsDirectory} {
+	resolved := *c
+	for _, field := range []*string{&resolved.DataDirectory, &resolved.ArchiveDirectory, &resolved.CredentialsDirectory} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(directory, *field)
 		}
 	}
-	return cluster, nil
+	return &resolved, nil
 }
 
 // Parse decodes a cluster file over the defaults, applies overrides and

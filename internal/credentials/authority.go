@@ -68,7 +68,7 @@ func Initialize(cluster *config.Cluster) error {
 		return err
 	}
 	for _, id := range cluster.GetNodeIDs() {
-		if err := IssueNodeCertificate(cluster, id, DefaultCertificateValidity); err != nil {
+		if err := issueNodeCertificate(cluster, id, DefaultCertificateValidity); err != nil {
 			return err
 		}
 	}
@@ -91,9 +91,9 @@ func GetNodePath(directory string, id config.NodeID) string {
 	return filepath.Join(directory, id.String()+".pem")
 }
 
-// IssueNodeCertificate writes a new key and certificate for a node. The
+// issueNodeCertificate writes a new key and certificate for a node. The
 // certificate also lists the node's hosts, for browsers and other HTTP clients.
-func IssueNodeCertificate(cluster *config.Cluster, id config.NodeID, validity time.Duration) error {
+func issueNodeCertificate(cluster *config.Cluster, id config.NodeID, validity time.Duration) error {
 	node, err := cluster.GetNode(id)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -130,16 +131,23 @@ func RevokeClient(directory, name string) error {
 	return nil
 }
 
-// RevokeNodeCertificate lists a node's current certificate as revoked.
-func RevokeNodeCertificate(directory string, id config.NodeID) error {
-	path := GetNodePath(directory, id)
-	certificate, err := tls.LoadX509KeyPair(path, path)
-	if err != nil {
-		return fmt.Errorf("load the certificate of %s: %w", id, err)
+// RenewNodeCertificate writes a new key and certificate for a node. With
+// revokesOld it then lists the replaced certificate as revoked.
+func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity time.Duration, revokesOld bool) error {
+	if validity <= 0 {
+		return fmt.Errorf("validity is %v, expected a positive duration", validity)
 	}
-	return updateRegistry(directory, func(registry *Registry) error {
-		registry.RevokedCertificates = append(registry.RevokedCertificates, formatSerialNumber(certificate.Leaf))
-		return nil
+	if !revokesOld {
+		return issueNodeCertificate(cluster, id, validity)
+	}
+	return updateRegistry(cluster.CredentialsDirectory, func(registry *Registry) error {
+		path := GetNodePath(cluster.CredentialsDirectory, id)
+		old, err := tls.LoadX509KeyPair(path, path)
+		if err != nil {
+			return fmt.Errorf("load the certificate of %s to revoke it: %w", id, err)
+		}
+		registry.RevokedCertificates = append(registry.RevokedCertificates, formatSerialNumber(old.Leaf))
+		return issueNodeCertificate(cluster, id, validity)
 	})
 }
 

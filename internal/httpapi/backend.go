@@ -64,6 +64,9 @@ type querySubmitter struct {
 	backend Backend
 }
 
+// NewQuerySubmitter returns a submitter that runs read-only events on backend.
+func NewQuerySubmitter(backend Backend) client.Submitter { return querySubmitter{backend} }
+
 func (s querySubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
 	return submitBatch(ctx, s.backend, multibatch.Batch{Kind: multibatch.KindQuery, Events: reservation.ViewEventBytes(events)})
 }

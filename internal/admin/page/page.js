@@ -63,8 +63,8 @@ function computeSample(cluster, previous) {
   for (const [index, { node, status }] of getReports(cluster).entries()) {
     const before = previousReports[index]?.status;
     if (!status || status.start_time !== before?.start_time) continue;
-    status.gateway.request_latency.counts.forEach((count, bucket) => {
-      latencyCounts[bucket] = (latencyCounts[bucket] ?? 0) + count - before.gateway.request_latency.counts[bucket];
+    status.gateway.latency.counts.forEach((count, bucket) => {
+      latencyCounts[bucket] = (latencyCounts[bucket] ?? 0) + count - before.gateway.latency.counts[bucket];
     });
     if (node === cluster.primary) {
       const requestCount = status.replica.request_count - before.replica.request_count;
@@ -105,11 +105,10 @@ function renderPlot(name) {
   );
 }
 
-function createNodeRow({ node, role, admin_address, lag, status }) {
+function createNodeRow({ node, role, admin_address, disk_state, lag, status }) {
   const replica = status?.replica;
-  const diskState = !replica ? "–" : replica.storage_error ? "error" : replica.is_verified ? "verified" : "unverified";
   const cells = [
-    node, role, admin_address, diskState,
+    node, role, admin_address, disk_state ?? "–",
     ...[replica?.view, replica?.applied_op, replica && lag, replica?.checkpoint_op].map(formatNumber),
     status?.disk ? `${formatNumber(status.disk.used_bytes / 2 ** 20)} MiB` : "–",
     formatNumber(status?.gateway.connection_count),

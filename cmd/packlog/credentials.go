@@ -1,0 +1,134 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
+)
+
+func init() { registerCommand(groupOperate, newCredentialsCommand) }
+
+func newCredentialsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "credentials",
+		Short: "Add and revoke client credentials, and renew node certificates",
+		Long: `Change the files in credentials_directory on this machine. Copy the changed
+files to the nodes, which reload them within a second, without a restart.`,
+		Example: "  packlog credentials add kiosk-17 --role sales\n  packlog credentials revoke kiosk-17",
+	}
+	command.AddCommand(newAddCredentialCommand(), newRevokeCredentialCommand(), newListCredentialsCommand(), newRenewCertificateCommand())
+	return command
+}
+
+// completeCredentialsCommand makes command call run with a cluster that has TLS.
+func completeCredentialsCommand(command *cobra.Command, run func(output io.Writer, cluster *config.Cluster, arguments []string) error) *cobra.Command {
+	var flags configFlags
+	flags.addFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		cluster, err := flags.loadCluster()
+		if err != nil {
+			return err
+		}
+		if cluster.CredentialsDirectory == "" {
+			return fmt.Errorf("%s has no credentials_directory: the cluster uses no TLS", flags.path)
+		}
+		return run(command.OutOrStdout(), cluster, arguments)
+	}
+	return command
+}
+
+func printRegistryReminder(output io.Writer, cluster *config.Cluster) {
+	fmt.Fprintf(output, "Copy %s to every node that does not read it from there.\n", credentials.GetRegistryPath(cluster.CredentialsDirectory))
+}
+
+func newAddCredentialCommand() *cobra.Command {
+	var role credentials.Role
+	command := completeCredentialsCommand(&cobra.Command{
+		Use:     "add NAME",
+		Short:   "Create a client credential",
+		Example: "  packlog credentials add prometheus --role consumer",
+		Args:    cobra.ExactArgs(1),
+	}, func(output io.Writer, cluster *config.Cluster, arguments []string) error {
+		if err := credentials.AddClient(cluster.CredentialsDirectory, arguments[0], role); err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "Wrote %s (role %s).\n", credentials.GetClientPath(cluster.CredentialsDirectory, arguments[0]), role)
+		printRegistryReminder(output, cluster)
+		return nil
+	})
+	command.Flags().TextVar(&role, "role", credentials.RoleSales, "`role`: sales, consumer or admin")
+	return command
+}
+
+func newRevokeCredentialCommand() *cobra.Command {
+	return completeCredentialsCommand(&cobra.Command{
+		Use:     "revoke NAME",
+		Short:   "Revoke a client credential and close its connections",
+		Example: "  packlog credentials revoke kiosk-17",
+		Args:    cobra.ExactArgs(1),
+	}, func(output io.Writer, cluster *config.Cluster, arguments []string) error {
+		if err := credentials.RevokeClient(cluster.CredentialsDirectory, arguments[0]); err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "Revoked %s.\n", arguments[0])
+		printRegistryReminder(output, cluster)
+		return nil
+	})
+}
+
+func newListCredentialsCommand() *cobra.Command {
+	return completeCredentialsCommand(&cobra.Command{
+		Use:     "list",
+		Short:   "List the client credentials",
+		Example: "  packlog credentials list",
+		Args:    cobra.NoArgs,
+	}, func(output io.Writer, cluster *config.Cluster, _ []string) error {
+		registry, err := credentials.LoadRegistry(cluster.CredentialsDirectory)
+		if err != nil {
+			return err
+		}
+		table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NAME\tROLE")
+		for _, entry := range registry.Clients {
+			fmt.Fprintf(table, "%s\t%s\n", entry.Name, entry.Role)
+		}
+		return table.Flush()
+	})
+}
+
+func newRenewCertificateCommand() *cobra.Command {
+	var validity time.Duration
+	var revokesOld bool
+	command := completeCredentialsCommand(&cobra.Command{
+		Use:   "renew NODE...",
+		Short: "Issue a new key and certificate for nodes",
+		Long:  "Issue a new key and certificate for each node, also for a gateway that is new in the cluster file. It needs authority.key.",
+		Example: `  packlog credentials renew replica-0 replica-1 replica-2
+  packlog credentials renew replica-2 --revoke-old    # the machine is lost`,
+		Args: cobra.MinimumNArgs(1),
+	}, func(output io.Writer, cluster *config.Cluster, names []string) error {
+		for _, name := range names {
+			id, err := config.ParseNodeID(name)
+			if err != nil {
+				return err
+			}
+			if err := credentials.RenewNodeCertificate(cluster, id, validity, revokesOld); err != nil {
+				return err
+			}
+			fmt.Fprintf(output, "Wrote %s. Copy it to the machine of %s.\n", credentials.GetNodePath(cluster.CredentialsDirectory, id), id)
+		}
+		if revokesOld {
+			printRegistryReminder(output, cluster)
+		}
+		return nil
+	})
+	command.Flags().DurationVar(&validity, "validity", credentials.DefaultCertificateValidity, "lifetime of the new certificate")
+	command.Flags().BoolVar(&revokesOld, "revoke-old", false, "revoke the certificate that is being replaced")
+	return command
+}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/server"
+)
+
+func init() { registerCommand(groupRun, newInitCommand) }
+
+func newInitCommand() *cobra.Command {
+	var options server.InitializeOptions
+	var replicas, gateways string
+	var hasNoTLS bool
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Write the configuration and the credentials of a new cluster",
+		Long: `Write a cluster file, a certificate authority, one certificate per node, and
+one client credential per role (admin, sales, consumer).
+
+The first node on a host gets the base port for peers, +1 for clients, +2 for
+the admin listener and +3 for the HTTP API. Each further node on that host gets
+ports 10 higher. retention_bytes becomes half of the space that is free under
+the data directory on this machine. The cluster file may be edited afterwards.`,
+		Example: `  packlog init --replicas db1,db2,db3 --gateways gw1,gw2 --data-dir /var/lib/packlog --set retention_bytes=400GiB
+  packlog init --dir trial --replicas 5 --gateways 2    # all on this machine`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.ReplicaHosts, err = parseHosts("--replicas", replicas); err != nil {
+				return err
+			}
+			if options.GatewayHosts, err = parseHosts("--gateways", gateways); err != nil {
+				return err
+			}
+			options.HasTLS = !hasNoTLS
+			cluster, err := server.InitializeCluster(options)
+			if err != nil {
+				return err
+			}
+			printNextSteps(command.OutOrStdout(), cluster, filepath.Join(options.Directory, config.FileName))
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "dir", defaultClusterDirectory, "`directory` for the cluster file and the credentials")
+	flags.StringVar(&replicas, "replicas", "3", "3 to 6 comma-separated `hosts`, or a count of replicas on loopback")
+	flags.StringVar(&gateways, "gateways", "0", "comma-separated `hosts` of standalone gateways, or a count of them on loopback")
+	flags.IntVar(&options.BasePort, "base-port", config.DefaultBasePort, "first `port` on each host")
+	flags.StringVar(&options.DataDirectory, "data-dir", "data", "data `directory` on the replicas' machines; relative to the cluster file unless absolute")
+	flags.BoolVar(&hasNoTLS, "no-tls", false, "write no credentials; nodes then need --insecure to listen beyond loopback")
+	flags.StringArrayVar(&options.Overrides, "set", nil, "set a value of the cluster file, as `key=value`; repeatable")
+	return command
+}
+
+func parseHosts(flagName, value string) ([]string, error) {
+	if count, err := strconv.Atoi(value); err == nil {
+		if count < 0 || count > config.MaxGatewayCount {
+			return nil, fmt.Errorf("%s is %d, which is out of range", flagName, count)
+		}
+		return slices.Repeat([]string{config.LoopbackHost}, count), nil
+	}
+	return strings.Split(strings.ReplaceAll(value, " ", ""), ","), nil
+}
+
+func printNextSteps(output io.Writer, cluster *config.Cluster, path string) {
+	fmt.Fprintf(output, "Wrote %s: cluster %s, %v of log per replica.\n", path, cluster.ClusterID, cluster.RetentionBytes)
+	if directory := cluster.CredentialsDirectory; directory != "" {
+		fmt.Fprintf(output, "Wrote credentials to %s.\n", directory)
+		fmt.Fprintf(output, "  Each node needs %s, and from credentials/: authority.crt, registry.toml and its own NODE.pem.\n", config.FileName)
+		fmt.Fprintf(output, "  Applications need only %s.\n", credentials.GetClientPath(directory, credentials.RoleSales.String()))
+		fmt.Fprintln(output, "  Keep authority.key and clients/ off the nodes.")
+	}
+	fmt.Fprintln(output, "\nStart every node, each on its host. A new cluster serves once all replicas are up.")
+	for _, id := range cluster.GetNodeIDs() {
+		node, _ := cluster.GetNode(id)
+		fmt.Fprintf(output, "  packlog %s --config %s --index %d    # clients: %s\n", id.Kind, path, id.Index, node.ClientAddress)
+	}
+	fmt.Fprintf(output, "\nThen check it:\n  packlog status --config %s\n", path)
+}

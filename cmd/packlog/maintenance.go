@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/admin"
+)
+
+func init() {
+	registerCommand(groupOperate, newTransferPrimaryCommand)
+	registerCommand(groupOperate, newRecoverCommand)
+}
+
+const maintenanceTimeout = 15 * time.Second
+
+func newTransferPrimaryCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{
+		Use:     "transfer-primary",
+		Short:   "Make another replica the primary",
+		Long:    "Make the primary hand over its role to another replica. No request fails. SIGTERM does the same before a primary exits.",
+		Example: "  packlog transfer-primary",
+	}, func(ctx context.Context, output io.Writer, client *admin.Client) error {
+		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
+		defer cancel()
+		oldIndex, newIndex, err := client.TransferPrimary(ctx)
+		if err == nil {
+			fmt.Fprintf(output, "The primary moved from replica-%d to replica-%d.\n", oldIndex, newIndex)
+		}
+		return err
+	})
+}
+
+func newRecoverCommand() *cobra.Command {
+	var trustsDisk bool
+	var replicaIndex int
+	command := newAdminCommand(&cobra.Command{
+		Use:   "recover --trust-disk --index INDEX",
+		Short: "Vouch for the disk of a replica that its peers cannot verify",
+		Long: `After a reboot, a replica votes only once enough peers have confirmed that its
+disk is not an old copy. If those peers are gone for good, the cluster stays
+unavailable. This command makes one running replica trust its own disk.
+
+Use it only if that disk was never restored from a snapshot, replaced or erased,
+and the missing replicas cannot be started. Trusting an old disk loses
+acknowledged sales. The command refuses while the cluster has a majority.`,
+		Example: "  packlog recover --trust-disk --index 2",
+	}, func(ctx context.Context, output io.Writer, client *admin.Client) error {
+		if !trustsDisk {
+			return errors.New("pass --trust-disk to confirm that the replica's disk is not an old copy (see 'packlog recover --help')")
+		}
+		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
+		defer cancel()
+		err := client.TrustDisk(ctx, replicaIndex)
+		if err == nil {
+			fmt.Fprintf(output, "replica-%d now trusts its disk. Check the cluster with 'packlog status'.\n", replicaIndex)
+		}
+		return err
+	})
+	command.Flags().BoolVar(&trustsDisk, "trust-disk", false, "confirm that the disk holds everything that this replica ever synced")
+	command.Flags().IntVarP(&replicaIndex, "index", "i", 0, "index of the replica (required)")
+	cobra.CheckErr(command.MarkFlagRequired("index"))
+	return command
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/server"
+)
+
+func init() {
+	registerCommand(groupRun, newReplicaCommand)
+	registerCommand(groupRun, newGatewayCommand)
+}
+
+func newReplicaCommand() *cobra.Command {
+	return newNodeCommand(&cobra.Command{
+		Use:   "replica",
+		Short: "Run one replica, with its embedded gateway",
+		Long: `Run one replica, with its embedded gateway, in the foreground.
+
+The same command serves the first start, a restart, and a start with an empty
+or old disk. On SIGTERM or SIGINT a primary hands over its role, and the
+gateway answers the accepted requests and moves its clients, before the
+process exits.`,
+		Example: "  packlog replica --config /etc/packlog/cluster.toml --index 0",
+	}, func(command *cobra.Command, options server.ProcessOptions) error {
+		return server.RunReplica(command.Context(), server.ReplicaOptions{ProcessOptions: options})
+	})
+}
+
+func newGatewayCommand() *cobra.Command {
+	return newNodeCommand(&cobra.Command{
+		Use:   "gateway",
+		Short: "Run one standalone gateway",
+		Long: `Run one standalone gateway in the foreground. It stores nothing.
+
+On SIGTERM or SIGINT it answers the accepted requests and moves its clients to
+other gateways before the process exits.`,
+		Example: "  packlog gateway --config /etc/packlog/cluster.toml --index 0 --set gateway.loop_count=4",
+	}, func(command *cobra.Command, options server.ProcessOptions) error {
+		return server.RunGateway(command.Context(), server.GatewayOptions{ProcessOptions: options})
+	})
+}
+
+// newNodeCommand adds the flags that replica and gateway share.
+func newNodeCommand(command *cobra.Command, run func(*cobra.Command, server.ProcessOptions) error) *cobra.Command {
+	var flags configFlags
+	var options server.ProcessOptions
+	var logFormat string
+	var logLevel slog.Level
+	flags.addFlags(command)
+	flags.addOverrideFlag(command)
+	command.Flags().IntVarP(&options.Index, "index", "i", 0, "position of this node in the cluster file, from 0 (required)")
+	command.Flags().BoolVar(&options.IsInsecure, "insecure", false, "permit non-loopback listeners without TLS and credentials")
+	command.Flags().BoolVar(&options.HasProfiler, "pprof", false, "serve /debug/pprof/ to admins on the admin listener")
+	command.Flags().StringVar(&logFormat, "log-format", "text", "`format` of the log on standard error: text or json")
+	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	cobra.CheckErr(command.MarkFlagRequired("index"))
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		switch handlerOptions := (&slog.HandlerOptions{Level: logLevel}); logFormat {
+		case "text":
+			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), handlerOptions))
+		case "json":
+			options.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), handlerOptions))
+		default:
+			return fmt.Errorf("--log-format is %q, expected text or json", logFormat)
+		}
+		if options.Cluster, err = flags.loadCluster(); err != nil {
+			return err
+		}
+		return run(command, options)
+	}
+	return command
+}

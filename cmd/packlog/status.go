@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/admin"
+)
+
+func init() { registerCommand(groupOperate, newStatusCommand) }
+
+var healthExitCodes = map[admin.Health]exitCodeError{admin.HealthDegraded: 2, admin.HealthUnavailable: 3}
+
+// newAdminCommand makes command call run with a client of the admin listeners.
+func newAdminCommand(command *cobra.Command, run func(ctx context.Context, output io.Writer, client *admin.Client) error) *cobra.Command {
+	var flags accessFlags
+	flags.addFlags(command)
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cluster, credential, err := flags.loadAccess()
+		if err != nil {
+			return err
+		}
+		client := admin.NewClient(cluster, credential)
+		defer client.Close()
+		return run(command.Context(), command.OutOrStdout(), client)
+	}
+	return command
+}
+
+func newStatusCommand() *cobra.Command {
+	var printsJSON bool
+	var waitTimeout time.Duration
+	command := newAdminCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show the state of every node, and what to do about problems",
+		Long: `Show the state of every node, and what to do about problems.
+
+The exit status is 0 if the cluster is healthy, 2 if it commits but has a
+problem, 3 if it has no primary with a majority, and 1 if the command failed.`,
+		Example: "  packlog status\n  packlog status --wait 60s    # before restarting the next node\n  packlog status --json | jq -r .primary",
+	}, func(ctx context.Context, output io.Writer, client *admin.Client) (err error) {
+		status := client.WaitUntilHealthy(ctx, waitTimeout)
+		if printsJSON {
+			encoder := json.NewEncoder(output)
+			encoder.SetIndent("", "  ")
+			err = encoder.Encode(status)
+		} else {
+			err = printClusterStatus(output, status)
+		}
+		if err != nil || status.Health == admin.HealthOK {
+			return err
+		}
+		return healthExitCodes[status.Health]
+	})
+	command.Flags().BoolVar(&printsJSON, "json", false, "print JSON")
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to this long for the cluster to become healthy")
+	return command
+}
+
+func printClusterStatus(output io.Writer, status *admin.ClusterStatus) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Cluster %s is %s.\n", status.ClusterID, status.Health)
+	if status.Primary != nil {
+		fmt.Fprintf(table, "Primary %s, view %d, commit op %d, %d sessions; %d of %d replicas vote, %d are needed.\n",
+			status.Primary, status.View, status.CommitOp, status.SessionCount, status.VoterCount, len(status.Replicas), status.QuorumSize)
+	}
+	fmt.Fprintln(table, "\nNODE\tADMIN ADDRESS\tROLE\tCLIENTS\tVIEW\tAPPLIED OP\tLAG\tCHECKPOINT OP\tDISK\tUSED\tFREE")
+	for _, reports := range [][]admin.NodeReport{status.Replicas, status.Gateways} {
+		for _, report := range reports {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", report.Node, report.AdminAddress, report.Role, formatNodeColumns(report))
+		}
+	}
+	if len(status.Problems) > 0 {
+		fmt.Fprintln(table)
+	}
+	for _, problem := range status.Problems {
+		fmt.Fprintln(table, "*", problem)
+	}
+	return table.Flush()
+}
+
+func formatNodeColumns(report admin.NodeReport) string {
+	const noReplicaColumns = "-\t-\t-\t-\t-\t-\t-"
+	status := report.Status
+	switch {
+	case status == nil:
+		return "-\t" + noReplicaColumns
+	case status.Replica == nil:
+		return fmt.Sprintf("%d\t%s", status.Gateway.ConnectionCount, noReplicaColumns)
+	}
+	return fmt.Sprintf("%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s", status.Gateway.ConnectionCount, status.Replica.View, status.Replica.AppliedOp, report.Lag,
+		status.Replica.CheckpointOp, report.DiskState, formatDiskSize(status.Disk.UsedBytes), formatDiskSize(status.Disk.AvailableBytes))
+}
+
+func formatDiskSize(size int64) string {
+	if size < 1<<30 {
+		return fmt.Sprintf("%d MiB", size>>20)
+	}
+	return fmt.Sprintf("%.1f GiB", float64(size)/(1<<30))
+}

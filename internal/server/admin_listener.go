@@ -1,0 +1,74 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/palomar-seats/packlog/internal/admin"
+	"github.com/palomar-seats/packlog/internal/httpapi"
+)
+
+const (
+	// adminReadTimeout bounds the TLS handshake and each request. Responses
+	// have no timeout, because a backup can take minutes.
+	adminReadTimeout   = 5 * time.Second
+	adminIdleTimeout   = 30 * time.Second
+	maxAdminHeaderSize = 8 << 10
+)
+
+func (p *process) startAdminListener() error {
+	listener, err := net.Listen("tcp", p.addresses.GetListenAddress(p.addresses.AdminAddress))
+	if err != nil {
+		return fmt.Errorf("admin_address: %w", err)
+	}
+	listener = netutil.LimitListener(listener, maxAdminConnectionCount)
+	if p.credentials != nil {
+		listener = tls.NewListener(listener, p.credentials.NewClientListenerTLSConfig())
+	}
+	options := admin.HandlerOptions{
+		Cluster: p.Cluster, Node: p.id, Credentials: p.credentials, GetStatus: p.getStatus,
+		Queries: httpapi.NewQuerySubmitter(httpBackend{p.gateway}), HasProfiler: p.HasProfiler, Logger: p.Logger,
+	}
+	if p.replica != nil {
+		options.Replica = p.replica
+	}
+	httpServer := &http.Server{
+		Handler:     admin.NewHandler(options),
+		ReadTimeout: adminReadTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: maxAdminHeaderSize,
+		// Callers provoke these messages, for example with a failed handshake.
+		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
+	}
+	go func() {
+		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			p.Logger.Error("the admin listener stopped", "error", err)
+		}
+	}()
+	p.closers = append(p.closers, func() { _ = httpServer.Close() })
+	return nil
+}
+
+func (p *process) getStatus() *admin.NodeStatus {
+	status := &admin.NodeStatus{
+		Node: p.id, ClusterID: p.Cluster.ClusterID, Version: admin.GetVersion(), StartTime: p.startTime,
+		Gateway: p.gateway.GetStatistics(),
+	}
+	select {
+	case <-p.stopping:
+		status.IsStopping = true
+	default:
+	}
+	if p.credentials != nil {
+		status.CertificateExpiry = p.credentials.GetCertificateExpiry()
+	}
+	if p.replica != nil {
+		status.Replica, status.Disk = new(p.replica.GetStatus()), new(admin.MeasureDiskUsage(p.Cluster.GetDataDirectory(p.Index)))
+	}
+	return status
+}

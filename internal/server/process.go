@@ -1,0 +1,207 @@
+// Package server runs a replica or a gateway as a process: it connects the
+// cores to goroutines, sockets and files, and serves the admin listener.
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/admin"
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/httpapi"
+)
+
+const (
+	credentialsReloadInterval = 500 * time.Millisecond
+	// drainTimeout bounds the wait for accepted requests at shutdown. Clients
+	// resend the unanswered ones to another gateway.
+	drainTimeout = 3 * time.Second
+
+	// Both fit into the descriptors that the gateway leaves to its process.
+	maxHTTPConnectionCount  = 512
+	maxAdminConnectionCount = 128
+)
+
+// ProcessOptions is what replicas and gateways have in common.
+type ProcessOptions struct {
+	Cluster *config.Cluster
+	// Index is the position in Cluster.Replicas or Cluster.Gateways.
+	Index int
+	// IsInsecure permits non-loopback listeners in a cluster without TLS.
+	IsInsecure bool
+	// HasProfiler serves pprof on the admin listener. It is off by default
+	// because a profile slows the node down while it is being taken; turn it on
+	// to investigate CPU or memory use (journal/081-admin-listener.md).
+	HasProfiler bool
+	Logger      *slog.Logger
+}
+
+// GatewayOptions configures RunGateway.
+type GatewayOptions struct {
+	ProcessOptions
+	// IsNullServer is GatewayNodeOptions.NullServer.
+	IsNullServer bool
+}
+
+// RunGateway runs a standalone gateway until it fails, or until ctx ends and
+// its clients are drained.
+func RunGateway(ctx context.Context, options GatewayOptions) error {
+	p, err := newProcess(options.ProcessOptions, config.KindGateway)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	return p.serve(ctx, options.IsNullServer)
+}
+
+// process holds the parts of one node.
+type process struct {
+	ProcessOptions
+	id          config.NodeID
+	addresses   config.Node
+	credentials *credentials.Node
+	startTime   time.Time
+
+	gateway *GatewayNode
+	// replica is nil in a standalone gateway.
+	replica *replicaProcess
+	// failures receives the result of each part that has stopped.
+	failures chan error
+	// stopping is the Done channel of the process's context.
+	stopping <-chan struct{}
+	// closers run in reverse order.
+	closers []func()
+}
+
+func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err error) {
+	p = &process{ProcessOptions: options, id: config.NodeID{Kind: kind, Index: options.Index}, startTime: time.Now(), failures: make(chan error, 2)}
+	p.Logger = options.Logger.With("node", p.id.String())
+	if p.addresses, err = p.Cluster.GetNode(p.id); err != nil {
+		return nil, err
+	}
+	if p.credentials, err = credentials.LoadNode(p.Cluster.CredentialsDirectory, p.id); err != nil {
+		return nil, err
+	}
+	if p.credentials == nil && !p.IsInsecure {
+		if err := checkLoopbackOnly(p.addresses); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+func checkLoopbackOnly(node config.Node) error {
+	for _, address := range node.GetAddresses() {
+		address = node.GetListenAddress(address)
+		host, _, _ := net.SplitHostPort(address)
+		ips, err := net.LookupIP(host)
+		if err != nil {
+			return fmt.Errorf("resolve the listen address %s: %w", address, err)
+		}
+		for _, ip := range ips {
+			if !ip.IsLoopback() {
+				return fmt.Errorf("refusing to listen on %s without TLS, where anyone could act as an admin or a replica: set credentials_directory (see 'packlog init'), or pass --insecure", address)
+			}
+		}
+	}
+	return nil
+}
+
+// serve starts the listeners and returns after a failure or a graceful stop.
+func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
+	p.stopping = ctx.Done()
+	p.gateway, err = StartGatewayNode(GatewayNodeOptions{
+		Cluster: p.Cluster, ListenAddress: p.addresses.GetListenAddress(p.addresses.ClientAddress),
+		Credentials: p.credentials, IsEmbedded: p.replica != nil, NullServer: isNullServer, Logger: p.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	p.superviseNode(p.gateway)
+	if err := p.startAdminListener(); err != nil {
+		return err
+	}
+	closeHTTPAPI, err := p.startHTTPAPI()
+	if err != nil {
+		return err
+	}
+	p.Logger.Info("started", "version", admin.GetVersion(), "cluster_id", p.Cluster.ClusterID.String(), "tls", p.credentials != nil,
+		"client_address", p.addresses.ClientAddress, "admin_address", p.addresses.AdminAddress)
+
+	if err := p.waitForStop(); err != nil {
+		closeHTTPAPI()
+		return err
+	}
+	p.Logger.Info("stopping")
+	p.handOverPrimary()
+	closeHTTPAPI()
+	drainCtx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if err := p.gateway.Drain(drainCtx); err != nil {
+		p.Logger.Warn("stopping with unanswered requests", "error", err)
+	}
+	// A view change during the drain can have made this replica the primary.
+	p.handOverPrimary()
+	return nil
+}
+
+type runningNode interface {
+	Wait() error
+	Close() error
+}
+
+func (p *process) superviseNode(node runningNode) {
+	go func() { p.failures <- node.Wait() }()
+	// Close only repeats the error of Wait, which waitForStop reports.
+	p.closers = append(p.closers, func() { _ = node.Close() })
+}
+
+// waitForStop reloads the credentials until the context ends or a part fails.
+func (p *process) waitForStop() error {
+	var ticks <-chan time.Time
+	if p.credentials != nil {
+		ticks = time.Tick(credentialsReloadInterval)
+	}
+	var lastReloadError string
+	for {
+		select {
+		case <-p.stopping:
+			return nil
+		case err := <-p.failures:
+			return fmt.Errorf("%s failed: %w", p.id, err)
+		case <-ticks:
+			switch hasChanged, err := p.credentials.Reload(); {
+			case err != nil && err.Error() != lastReloadError:
+				lastReloadError = err.Error()
+				p.Logger.Error("keeping the previous credentials", "error", err)
+			case hasChanged:
+				lastReloadError = ""
+				p.Logger.Info("reloaded the credentials", "certificate_expiry", p.credentials.GetCertificateExpiry())
+			}
+		}
+	}
+}
+
+// startHTTPAPI returns the function that stops the API.
+func (p *process) startHTTPAPI() (func(), error) {
+	if p.addresses.HTTPAddress == "" {
+		return func() {}, nil
+	}
+	listener, err := net.Listen("tcp", p.addresses.GetListenAddress(p.addresses.HTTPAddress))
+	if err != nil {
+		return nil, fmt.Errorf("http_address: %w", err)
+	}
+	options := httpapi.Options{Backend: httpBackend{p.gateway}, Credentials: p.credentials}
+	return httpapi.StartServer(listener, options, maxHTTPConnectionCount, p.Logger).Close, nil
+}
+
+func (p *process) close() {
+	for _, closePart := range slices.Backward(p.closers) {
+		closePart()
+	}
+}
