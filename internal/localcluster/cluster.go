@@ -18,6 +18,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/admin"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/server"
 )
 
 const startTimeout = 2 * time.Minute
@@ -249,7 +250,7 @@ func (c *Cluster) Close() error {
 	if len(c.nodes) > 0 {
 		problems = append(problems, c.Kill(c.GetNodeIDs()...))
 		for index := range c.Config.Replicas {
-			problems = append(problems, c.deleteWatermark(index))
+			problems = append(problems, server.DeleteWatermark(c.Config, index))
 		}
 		c.Admin.Close()
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/server"
 )
 
 // Partition silently drops all messages between replicas on different sides.
@@ -78,7 +79,7 @@ func (c *Cluster) PowerLoss(replicaIndexes ...int) error {
 		return err
 	}
 	for _, index := range replicaIndexes {
-		if err := errors.Join(discardUnsyncedWrites(c.Config.GetDataDirectory(index), getUndoDirectory(c.directory, index)), c.deleteWatermark(index)); err != nil {
+		if err := errors.Join(discardUnsyncedWrites(c.Config.GetDataDirectory(index), getUndoDirectory(c.directory, index)), server.DeleteWatermark(c.Config, index)); err != nil {
 			return err
 		}
 	}

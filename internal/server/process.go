@@ -69,7 +69,7 @@ type process struct {
 
 	gateway *GatewayNode
 	// replica is nil in a standalone gateway.
-	replica *replicaProcess
+	replica *ReplicaNode
 	// failures receives the result of each part that has stopped.
 	failures chan error
 	// stopping is the Done channel of the process's context.

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/localcluster"
+)
+
+func init() { registerCommand(groupRun, newDevCommand) }
+
+func newDevCommand() *cobra.Command {
+	var options localcluster.Options
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a local cluster with a sample venue until interrupted",
+		Long: `Run a local cluster, one process per node, with a sample venue, until interrupted.
+
+The data stays in the directory, and the next run continues with it. The other
+commands find the default directory without a flag.`,
+		Example: "  packlog dev\n  packlog dev --replicas 5 --gateways 2 --tls --data-dir /tmp/trial",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			cluster, err := localcluster.Start(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			defer func() { err = errors.Join(err, cluster.Close()) }()
+			if err := cluster.CreateSampleVenue(command.Context()); err != nil {
+				return err
+			}
+			if err := printDevCluster(command.OutOrStdout(), cluster, command.Flags().Changed("data-dir")); err != nil {
+				return err
+			}
+			reportExits(command, cluster)
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.ReplicaCount, "replicas", 0, "number of replicas, 3 to 6 (default 3, or that of the existing cluster)")
+	flags.IntVar(&options.GatewayCount, "gateways", 0, "number of standalone gateways")
+	flags.StringVar(&options.Directory, "data-dir", defaultClusterDirectory, "`directory` for the cluster file, the data and the logs")
+	flags.IntVar(&options.BasePort, "base-port", config.DefaultBasePort, "first `port` of a new cluster; ports in use are replaced with free ones")
+	flags.BoolVar(&options.HasTLS, "tls", false, "use TLS and credentials")
+	flags.StringArrayVar(&options.Overrides, "set", nil, "set a value of the cluster file, as `key=value`; repeatable")
+	return command
+}
+
+func printDevCluster(output io.Writer, cluster *localcluster.Cluster, needsConfigPath bool) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Cluster %s is running.\n\nNODE\tPID\tCLIENTS\tHTTP API\tLOG\n", cluster.Config.ClusterID)
+	for _, id := range cluster.GetNodeIDs() {
+		node, _ := cluster.Config.GetNode(id)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", id, cluster.GetProcessID(id), node.ClientAddress, node.HTTPAddress, cluster.GetLogPath(id))
+	}
+	pageURL, _ := cluster.Admin.GetURL(config.NewReplicaID(0), "/")
+	fmt.Fprintf(table, "\nStatus page: %s\n", pageURL)
+	if cluster.Credential != nil {
+		fmt.Fprintf(table, "  Its password is the token in %s\n", credentials.GetClientPath(cluster.Config.CredentialsDirectory, credentials.RoleConsumer.String()))
+	}
+	fmt.Fprintln(table, "\nShow 1 is on sale. In another terminal, in this directory, try:")
+	if needsConfigPath {
+		fmt.Fprintf(table, "  export PACKLOG_CONFIG=%s\n", cluster.ConfigPath)
+	}
+	fmt.Fprintln(table, "  packlog lookup --show 1\n  packlog hold --show 1 --section Stalls --row A --seat 1,2\n  packlog status\n\nPress Ctrl-C to stop.")
+	return table.Flush()
+}
+
+// reportExits announces each node that exits, until the command is interrupted.
+func reportExits(command *cobra.Command, cluster *localcluster.Cluster) {
+	ticks := time.Tick(200 * time.Millisecond)
+	hasExited := map[config.NodeID]bool{}
+	for {
+		select {
+		case <-command.Context().Done():
+			return
+		case <-ticks:
+		}
+		for _, id := range cluster.GetNodeIDs() {
+			if !hasExited[id] && cluster.GetProcessID(id) == 0 {
+				hasExited[id] = true
+				command.PrintErrf("%s exited (see %s). Start it again with:\n  packlog %s --config %s --index %d\n",
+					id, cluster.GetLogPath(id), id.Kind, cluster.ConfigPath, id.Index)
+			}
+		}
+	}
+}

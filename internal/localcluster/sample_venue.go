@@ -1,0 +1,75 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// SampleShow is the show that CreateSampleVenue creates.
+const SampleShow = 1
+
+// sampleSections are in the order of their IDs. Rows are lettered from A and
+// seats numbered from 1. A section without rows is a general admission pool.
+var sampleSections = []struct {
+	name               string
+	rowCount, capacity uint32
+}{{"Stalls", 20, 600}, {"Circle", 10, 400}, {"Balcony", 8, 200}, {"Standing", 0, 500}}
+
+// Connect opens a client session with the admin credential.
+func (c *Cluster) Connect(ctx context.Context) (*client.Client, error) {
+	return client.Connect(ctx, client.Config{
+		Addresses: c.Config.GetClientAddresses(), ClusterID: c.Config.ClusterID,
+		TLSConfig: c.Credential.NewTLSConfig(), Token: c.Credential.GetToken(),
+	})
+}
+
+// CreateSampleVenue creates SampleShow with its sale open. Repeating it changes
+// nothing.
+func (c *Cluster) CreateSampleVenue(ctx context.Context) error {
+	events, err := buildSampleVenue()
+	if err != nil {
+		return err
+	}
+	session, err := c.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	for request := range slices.Chunk(events, client.MaxEventCount) {
+		if _, err := session.ApplyAll(ctx, request...); err != nil {
+			return fmt.Errorf("create the sample venue: %w", err)
+		}
+	}
+	return nil
+}
+
+func buildSampleVenue() ([]reservation.Event, error) {
+	events := []reservation.Event{reservation.NewCreateShow(SampleShow, 0)}
+	for index, section := range sampleSections {
+		id := uint32(index)
+		sectionLabel, err := reservation.NewSectionLabel(section.name)
+		if err != nil {
+			return nil, err
+		}
+		setLabel := reservation.NewSetSectionLabel(SampleShow, id, sectionLabel)
+		if section.rowCount == 0 {
+			events = append(events, reservation.NewCreatePool(SampleShow, id, section.capacity), setLabel)
+			continue
+		}
+		events = append(events, reservation.NewCreateSection(SampleShow, id, section.capacity), setLabel)
+		seatsPerRow := section.capacity / section.rowCount
+		for seat := range section.capacity {
+			label, err := reservation.NewSeatLabel(string(rune('A'+seat/seatsPerRow)), strconv.Itoa(int(seat%seatsPerRow)+1))
+			if err != nil {
+				return nil, err
+			}
+			events = append(events, reservation.NewSetSeatLabel(SampleShow, id, seat, label, seat%seatsPerRow == 0))
+		}
+	}
+	return events, nil
+}

@@ -1,0 +1,91 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// handoverTimeout bounds the handover at shutdown. After it, the peers replace
+// the primary when its connections close.
+const handoverTimeout = 2 * time.Second
+
+// ReplicaOptions configures RunReplica.
+type ReplicaOptions struct {
+	ProcessOptions
+	// FileSystem, if set, replaces the data directory, and DropMessage is
+	// ReplicaNodeOptions.DropMessage. Only internal/localcluster sets them: no
+	// flag, environment variable or configuration key does.
+	FileSystem  storage.FileSystem
+	DropMessage func(from, to int) bool
+}
+
+// RunReplica runs a replica and its embedded gateway until one fails, or until
+// ctx ends and the primary's role and the clients have moved elsewhere.
+func RunReplica(ctx context.Context, options ReplicaOptions) error {
+	p, err := newProcess(options.ProcessOptions, config.KindReplica)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	if err := p.startReplica(options); err != nil {
+		return err
+	}
+	return p.serve(ctx, false)
+}
+
+func (p *process) startReplica(options ReplicaOptions) (err error) {
+	nodeOptions := ReplicaNodeOptions{
+		Cluster: p.Cluster, Index: p.Index, Credentials: p.credentials, Logger: p.Logger,
+		FileSystem: options.FileSystem, DropMessage: options.DropMessage,
+	}
+	if nodeOptions.FileSystem == nil {
+		if nodeOptions.FileSystem, err = storage.NewOSFileSystem(p.Cluster.GetDataDirectory(p.Index)); err != nil {
+			return fmt.Errorf("data_directory: %w", err)
+		}
+	}
+	if directory := p.Cluster.GetArchiveDirectory(p.Index); directory != "" {
+		if nodeOptions.ArchiveFileSystem, err = storage.NewOSFileSystem(directory); err != nil {
+			return fmt.Errorf("archive_directory: %w", err)
+		}
+	}
+	watermark, err := storage.OpenWatermarkStore(storage.DefaultWatermarkDirectory, wire.ClusterID(p.Cluster.ClusterID), p.Index)
+	if err != nil {
+		return err
+	}
+	p.closers = append(p.closers, func() { _ = watermark.Close() })
+	nodeOptions.Watermark = watermark
+	if p.replica, err = StartReplicaNode(nodeOptions); err != nil {
+		return err
+	}
+	p.superviseNode(p.replica)
+	return nil
+}
+
+// handOverPrimary does nothing unless this process is the primary.
+func (p *process) handOverPrimary() {
+	if p.replica == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+	defer cancel()
+	if err := p.replica.TransferPrimary(ctx); err != nil {
+		p.Logger.Warn("stopping without a handover", "error", err)
+	}
+}
+
+// DeleteWatermark does to a stopped replica's watermark what a reboot does.
+func DeleteWatermark(cluster *config.Cluster, replicaIndex int) error {
+	err := os.Remove(storage.GetWatermarkPath(storage.DefaultWatermarkDirectory, wire.ClusterID(cluster.ClusterID), replicaIndex))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
