@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/replica"
+)
+
+func newHealthyNodeStatus(index int) *NodeStatus {
+	return &NodeStatus{
+		Node:    config.NewReplicaID(index),
+		Gateway: gateway.Statistics{HasPrimary: true},
+		Disk:    &DiskUsage{AvailableBytes: 1 << 40},
+		Replica: &replica.Status{
+			State: stateNormal, View: 4, IsPrimary: index == 0, IsVerified: true,
+			CommitOp: 50_000, AppliedOp: 50_000, CheckpointOp: 40_000, StateHash: "aa",
+		},
+	}
+}
+
+func TestEvaluationOfFourReplicas(t *testing.T) {
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	for name, testCase := range map[string]struct {
+		change          func(nodes []*NodeStatus)
+		expectedHealth  Health
+		expectedProblem string
+	}{
+		"no fault":           {func([]*NodeStatus) {}, HealthOK, ""},
+		"backup unreachable": {func(nodes []*NodeStatus) { nodes[3] = nil }, HealthDegraded, "replica-3 gives no status"},
+		"half unreachable":   {func(nodes []*NodeStatus) { nodes[2], nodes[3] = nil, nil }, HealthUnavailable, "Start replica-2, replica-3"},
+		"no primary":         {func(nodes []*NodeStatus) { nodes[0] = nil }, HealthUnavailable, "view change"},
+		"replaced primary": {func(nodes []*NodeStatus) { nodes[3].Replica.View, nodes[3].Replica.IsPrimary = 3, true },
+			HealthDegraded, "replica-3 is in view 3, not 4"},
+		"blocked recovery": {func(nodes []*NodeStatus) { nodes[3], nodes[2].Replica.IsVerified = nil, false },
+			HealthUnavailable, "replica-2 cannot be verified without replica-3"},
+		"full disks": {func(nodes []*NodeStatus) {
+			nodes[1].Replica.StorageError, nodes[2].Replica.StorageError = "full", "full"
+		},
+			HealthUnavailable, "free the disk of replica-1, replica-2"},
+		"lag":                  {func(nodes []*NodeStatus) { nodes[1].Replica.AppliedOp = 1 }, HealthDegraded, "replica-1 is 49999 ops behind"},
+		"diverged state":       {func(nodes []*NodeStatus) { nodes[1].Replica.StateHash = "bb" }, HealthDegraded, "differs from a peer's"},
+		"older checkpoint":     {func(nodes []*NodeStatus) { nodes[1].Replica.CheckpointOp, nodes[1].Replica.StateHash = 5, "bb" }, HealthOK, ""},
+		"little disk space":    {func(nodes []*NodeStatus) { nodes[1].Disk.AvailableBytes = 5 << 20 }, HealthDegraded, "only 5 MiB"},
+		"expiring certificate": {func(nodes []*NodeStatus) { nodes[1].CertificateExpiry = now.Add(time.Hour) }, HealthDegraded, "credentials renew replica-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := []*NodeStatus{newHealthyNodeStatus(0), newHealthyNodeStatus(1), newHealthyNodeStatus(2), newHealthyNodeStatus(3)}
+			testCase.change(nodes)
+			status := &ClusterStatus{Time: now}
+			for index, node := range nodes {
+				status.Replicas = append(status.Replicas, NodeReport{Node: config.NewReplicaID(index), Status: node})
+			}
+			status.evaluate()
+			if status.Health != testCase.expectedHealth || (len(status.Problems) > 0 && !strings.Contains(status.Problems[0], testCase.expectedProblem)) {
+				t.Errorf("health is %s with problems %q, expected %s with %q first", status.Health, status.Problems, testCase.expectedHealth, testCase.expectedProblem)
+			}
+			if status.Health != HealthUnavailable && status.Primary.Index != 0 {
+				t.Errorf("the primary is %s, expected replica-0", status.Primary)
+			}
+		})
+	}
+}

@@ -1,0 +1,216 @@
+package credentials
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/config"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireError(t *testing.T, err error, expectedText string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expectedText) {
+		t.Fatalf("error is %v, expected one that contains %q", err, expectedText)
+	}
+}
+
+func createCluster(t *testing.T) *config.Cluster {
+	cluster, err := config.NewLoopbackCluster(3, 1, config.DefaultBasePort)
+	requireNoError(t, err)
+	cluster.CredentialsDirectory = t.TempDir()
+	requireNoError(t, Initialize(cluster))
+	return cluster
+}
+
+func loadNode(t *testing.T, cluster *config.Cluster, id config.NodeID) *Node {
+	node, err := LoadNode(cluster.CredentialsDirectory, id)
+	requireNoError(t, err)
+	return node
+}
+
+func loadClient(t *testing.T, cluster *config.Cluster, name string) *Client {
+	client, err := LoadClient(GetClientPath(cluster.CredentialsDirectory, name))
+	requireNoError(t, err)
+	return client
+}
+
+func reloadNode(t *testing.T, node *Node) {
+	t.Helper()
+	generation := node.GetGeneration()
+	hasChanged, err := node.Reload()
+	requireNoError(t, err)
+	if !hasChanged || node.GetGeneration() == generation {
+		t.Fatal("Reload found no change")
+	}
+}
+
+// runHandshake returns the server's view of a loopback connection, and the
+// errors of both sides.
+func runHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (tls.ConnectionState, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	defer listener.Close()
+	clientErrors := make(chan error)
+	go func() {
+		connection, err := tls.Dial("tcp", listener.Addr().String(), clientConfig)
+		if err == nil {
+			_, err = io.ReadAll(connection)
+			_ = connection.Close()
+		}
+		clientErrors <- err
+	}()
+	socket, err := listener.Accept()
+	requireNoError(t, err)
+	connection := tls.Server(socket, serverConfig)
+	serverErr := connection.Handshake()
+	_ = connection.Close()
+	return connection.ConnectionState(), errors.Join(serverErr, <-clientErrors)
+}
+
+func TestPeerHandshakeEstablishesIdentities(t *testing.T) {
+	cluster := createCluster(t)
+	listener := loadNode(t, cluster, config.NewReplicaID(0))
+	for _, id := range []config.NodeID{config.NewReplicaID(1), config.NewGatewayID(0)} {
+		state, err := runHandshake(t, listener.NewPeerListenerTLSConfig(), loadNode(t, cluster, id).NewPeerDialerTLSConfig(0))
+		requireNoError(t, err)
+		if actualID, err := listener.VerifyPeer(state.PeerCertificates[0]); err != nil || actualID != id {
+			t.Errorf("the peer is %v (error %v), expected %v", actualID, err, id)
+		}
+	}
+}
+
+func TestHandshakeRefusesWrongIdentity(t *testing.T) {
+	cluster, otherCluster := createCluster(t), createCluster(t)
+	replica := loadNode(t, cluster, config.NewReplicaID(0))
+	gateway := loadNode(t, cluster, config.NewGatewayID(0))
+	foreignReplica := loadNode(t, otherCluster, config.NewReplicaID(0))
+	foreignDialer := gateway.NewPeerDialerTLSConfig(0)
+	foreignDialer.GetClientCertificate = foreignReplica.NewPeerDialerTLSConfig(0).GetClientCertificate
+	client := loadClient(t, cluster, AdminClientName).NewTLSConfig()
+	for name, testCase := range map[string]struct {
+		server, client *tls.Config
+		expectedError  string
+	}{
+		"client on the peer port":   {replica.NewPeerListenerTLSConfig(), client, "didn't provide a certificate"},
+		"dialer of another cluster": {replica.NewPeerListenerTLSConfig(), foreignDialer, "unknown authority"},
+		"peer of another cluster":   {foreignReplica.NewPeerListenerTLSConfig(), gateway.NewPeerDialerTLSConfig(0), "unknown authority"},
+		"server of another cluster": {foreignReplica.NewClientListenerTLSConfig(), client, "unknown authority"},
+		"another replica":           {replica.NewPeerListenerTLSConfig(), gateway.NewPeerDialerTLSConfig(1), "names replica-0, expected replica-1"},
+		"gateway as a replica":      {gateway.NewPeerListenerTLSConfig(), replica.NewPeerDialerTLSConfig(0), "names gateway-0, expected replica-0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, err := runHandshake(t, testCase.server, testCase.client)
+			requireError(t, err, testCase.expectedError)
+		})
+	}
+}
+
+func TestAddedAndRevokedClientTakeEffectOnReload(t *testing.T) {
+	cluster := createCluster(t)
+	directory := cluster.CredentialsDirectory
+	node := loadNode(t, cluster, config.NewGatewayID(0))
+	requireNoError(t, AddClient(directory, "kiosk-17", RoleSales))
+	requireError(t, AddClient(directory, "kiosk-17", RoleAdmin), "already exists")
+	requireError(t, AddClient(directory, "../kiosk", RoleSales), "client name")
+	token := []byte(loadClient(t, cluster, "kiosk-17").Token)
+	reloadNode(t, node)
+	principal, err := node.Authenticate(token)
+	if err != nil || principal.Name != "kiosk-17" || principal.Role != RoleSales || !node.IsValid(principal) {
+		t.Fatalf("the principal is %+v (error %v), expected a valid kiosk-17 with role sales", principal, err)
+	}
+
+	requireNoError(t, RevokeClient(directory, "kiosk-17"))
+	requireError(t, RevokeClient(directory, "kiosk-17"), "is not in")
+	// A new credential of the same name must not revive the old token.
+	requireNoError(t, AddClient(directory, "kiosk-17", RoleSales))
+	reloadNode(t, node)
+	for _, refusedToken := range [][]byte{token, nil} {
+		if _, err := node.Authenticate(refusedToken); !errors.Is(err, ErrUnknownToken) {
+			t.Errorf("error is %v, expected ErrUnknownToken", err)
+		}
+	}
+	if node.IsValid(principal) || node.IsValid(Principal{}) {
+		t.Error("a revoked or zero principal is valid")
+	}
+}
+
+func TestRenewalAppliesToExistingTLSConfigs(t *testing.T) {
+	cluster := createCluster(t)
+	listener, dialer := loadNode(t, cluster, config.NewReplicaID(0)), loadNode(t, cluster, config.NewReplicaID(1))
+	listenerConfig, dialerConfig := listener.NewPeerListenerTLSConfig(), dialer.NewPeerDialerTLSConfig(0)
+	requireNoError(t, RenewNodeCertificate(cluster, config.NewReplicaID(1), time.Hour, true))
+	reloadNode(t, listener)
+	_, err := runHandshake(t, listenerConfig, dialerConfig)
+	requireError(t, err, "the certificate of replica-1 is revoked")
+
+	reloadNode(t, dialer)
+	_, err = runHandshake(t, listenerConfig, dialerConfig)
+	requireNoError(t, err)
+	if validity := time.Until(dialer.GetCertificateExpiry()); validity > time.Hour {
+		t.Errorf("the certificate is valid for %v, expected at most an hour", validity)
+	}
+}
+
+func TestFailedReloadKeepsPreviousCredentials(t *testing.T) {
+	cluster := createCluster(t)
+	node := loadNode(t, cluster, config.NewReplicaID(0))
+	requireNoError(t, os.WriteFile(GetRegistryPath(cluster.CredentialsDirectory), []byte("[[clients"), publicFileMode))
+	_, err := node.Reload()
+	requireError(t, err, "registry.toml: line 1")
+	_, err = node.Authenticate([]byte(loadClient(t, cluster, "sales").Token))
+	requireNoError(t, err)
+}
+
+func TestNodeRefusesWrongOrExpiredCertificate(t *testing.T) {
+	cluster := createCluster(t)
+	directory := cluster.CredentialsDirectory
+	requireNoError(t, os.Rename(GetNodePath(directory, config.NewGatewayID(0)), GetNodePath(directory, config.NewReplicaID(0))))
+	_, err := LoadNode(directory, config.NewReplicaID(0))
+	requireError(t, err, "is the certificate of gateway-0")
+
+	requireNoError(t, issueNodeCertificate(cluster, config.NewReplicaID(1), -time.Hour))
+	_, err = LoadNode(directory, config.NewReplicaID(1))
+	requireError(t, err, "expired")
+}
+
+func TestSecretsAreConfinedToPrivateFiles(t *testing.T) {
+	cluster := createCluster(t)
+	requireError(t, Initialize(cluster), "already contains a certificate authority")
+	client := loadClient(t, cluster, AdminClientName)
+	secretCount := 0
+	requireNoError(t, filepath.WalkDir(cluster.CredentialsDirectory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, _ := os.ReadFile(path)
+		if text := string(content); strings.Contains(text, "PRIVATE KEY") || strings.Contains(text, `"token"`) || strings.Contains(text, client.Token) {
+			secretCount++
+			if info, _ := entry.Info(); info.Mode().Perm() != secretFileMode {
+				t.Errorf("%s has mode %v, expected 0600", path, info.Mode())
+			}
+		}
+		return nil
+	}))
+	if expectedCount := 1 + len(cluster.GetNodeIDs()) + 3; secretCount != expectedCount {
+		t.Errorf("%d files contain a secret, expected %d", secretCount, expectedCount)
+	}
+	if formatted := fmt.Sprintf("%v %+v", client, client); strings.Contains(formatted, client.Token) {
+		t.Error("formatting a credential prints its token")
+	}
+}

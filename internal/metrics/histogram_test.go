@@ -1,0 +1,27 @@
+package metrics
+
+import (
+	"testing"
+	"time"
+)
+
+func TestUpperBoundsAreInclusive(t *testing.T) {
+	for index := range BucketCount - 1 {
+		var histogram Histogram
+		histogram.Observe(GetUpperBound(index))
+		histogram.ObserveMany(GetUpperBound(index)+1, 2)
+		if histogram.Counts[index] != 1 || histogram.Counts[index+1] != 2 {
+			t.Errorf("the counts around the bound of bucket %d are %v", index, histogram.Counts)
+		}
+	}
+}
+
+func TestQuantileOfMergedHistograms(t *testing.T) {
+	var fast, slow Histogram
+	fast.ObserveMany(-time.Second, 99)
+	slow.Observe(time.Hour)
+	fast.Add(&slow)
+	if p99, p100 := fast.GetQuantile(0.99), fast.GetQuantile(1); p99 != GetUpperBound(0) || p100 != GetUpperBound(BucketCount-1) {
+		t.Errorf("p99 is %v and p100 is %v, expected the first and the last bucket", p99, p100)
+	}
+}
