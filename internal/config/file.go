@@ -69,6 +69,9 @@ func (c *Cluster) ApplyOverrides(overrides []string) error {
 		if !hasValue || !overrideKeyPattern.MatchString(key) {
 			return fmt.Errorf("override %q: expected key=value or table.key=value", override)
 		}
+		if table, _, _ := strings.Cut(key, "."); table == "replicas" || table == "gateways" {
+			return fmt.Errorf("override %q: %s can be changed only in the cluster file", override, table)
+		}
 		if !strings.Contains(value, "\n") && DecodeStrict([]byte(key+"="+value), c) == nil {
 			continue
 		}
