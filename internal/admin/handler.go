@@ -126,7 +126,7 @@ func (h *Handler) addOperation(path string, operate func(context.Context) error)
 
 // serveClusterStatus asks the other nodes with the caller's own token.
 func (h *Handler) serveClusterStatus(writer http.ResponseWriter, request *http.Request) {
-	adminClient := NewClient(h.options.Cluster, h.options.Credentials.NewDelegatedClient(getToken(request)))
+	adminClient := NewClient(h.options.Cluster.GetCurrent(), h.options.Credentials.NewDelegatedClient(getToken(request)))
 	defer adminClient.Close()
 	writeJSON(writer, adminClient.GetClusterStatus(request.Context()))
 }

@@ -41,6 +41,9 @@ type Cluster struct {
 	Limits  Limits        `toml:"limits" comment:"Replicated limits: identical on every replica and fixed for the life of the cluster."`
 	Replica ReplicaTuning `toml:"replica"`
 	Gateway GatewayTuning `toml:"gateway"`
+
+	// source is nil unless Load made this value.
+	source *source
 }
 
 // Node holds the addresses (host:port) of one replica or standalone gateway.

@@ -39,7 +39,7 @@ func TestSavedFileLoadsWithResolvedPaths(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cluster.DataDirectory = filepath.Join(directory, "data")
+	cluster.DataDirectory, cluster.source = filepath.Join(directory, "data"), loaded.source
 	if !reflect.DeepEqual(loaded, cluster) {
 		t.Errorf("loaded %+v, expected %+v", loaded, cluster)
 	}
@@ -98,6 +98,37 @@ func TestHashCoversEveryLimit(t *testing.T) {
 		value.SetInt(value.Int() + 1)
 		if limits.ComputeHash() == NewDefaultLimits().ComputeHash() {
 			t.Errorf("the hash does not depend on %s", field.Name)
+		}
+	}
+}
+
+func TestReloadChangesOnlyAddresses(t *testing.T) {
+	path := filepath.Join(t.TempDir(), FileName)
+	writeFile := func(content string) {
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	writeFile(minimalFile)
+	cluster, err := Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []struct {
+		content                     string
+		expectsChange, expectsError bool
+	}{
+		{"retention_bytes = \"1GiB\"\n" + strings.ReplaceAll(minimalFile, "db2", "db9"), true, false},
+		{strings.ReplaceAll(minimalFile, "db2", "db9"), false, false},
+		{strings.Replace(minimalFile, "0123", "4567", 1), false, true},
+		{minimalFile[:100], false, true},
+	} {
+		writeFile(step.content)
+		if hasChanged, err := cluster.ReloadAddresses(); hasChanged != step.expectsChange || (err != nil) != step.expectsError {
+			t.Errorf("ReloadAddresses returned %v, %v for %q", hasChanged, err, step.content)
+		}
+		if current := cluster.GetCurrent(); current.Replicas[1].PeerAddress != "db9:7400" || current.RetentionBytes != DefaultRetentionBytes {
+			t.Errorf("the current configuration is %+v, expected host db9 and the default retention", current)
 		}
 	}
 }

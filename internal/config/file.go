@@ -24,7 +24,12 @@ func Load(path string, overrides ...string) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return cluster.ResolvePaths(filepath.Dir(path))
+	if cluster, err = cluster.ResolvePaths(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	cluster.source = &source{path: path, overrides: overrides}
+	cluster.source.current.Store(cluster)
+	return cluster, nil
 }
 
 // ResolvePaths returns a copy in which relative paths are joined to directory.

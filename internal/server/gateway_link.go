@@ -27,7 +27,7 @@ type gatewayLink struct {
 
 func (l *gatewayLink) dial() {
 	options := &l.owner.node.options
-	l.conn = l.owner.loop.Dial(options.Cluster.Replicas[l.replicaIndex].PeerAddress, transport.DialOptions{
+	l.conn = l.owner.loop.Dial(options.Cluster.GetCurrent().Replicas[l.replicaIndex].PeerAddress, transport.DialOptions{
 		TLS:     options.Credentials.NewPeerDialerTLSConfig(l.replicaIndex),
 		Timeout: gatewayLinkDialTimeout,
 	}, l)

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	credentialsReloadInterval = 500 * time.Millisecond
+	reloadInterval = 500 * time.Millisecond
 	// drainTimeout bounds the wait for accepted requests at shutdown. Clients
 	// resend the unanswered ones to another gateway.
 	drainTimeout = 3 * time.Second
@@ -161,29 +161,45 @@ func (p *process) superviseNode(node runningNode) {
 	p.closers = append(p.closers, func() { _ = node.Close() })
 }
 
-// waitForStop reloads the credentials until the context ends or a part fails.
+// waitForStop reloads the addresses and the credentials until the context ends
+// or a part fails.
 func (p *process) waitForStop() error {
-	var ticks <-chan time.Time
+	reloaders := []*reloader{{subject: "addresses", reload: p.Cluster.ReloadAddresses}}
 	if p.credentials != nil {
-		ticks = time.Tick(credentialsReloadInterval)
+		reloaders = append(reloaders, &reloader{subject: "credentials", reload: p.credentials.Reload})
 	}
-	var lastReloadError string
-	for {
+	for ticks := time.Tick(reloadInterval); ; {
 		select {
 		case <-p.stopping:
 			return nil
 		case err := <-p.failures:
 			return fmt.Errorf("%s failed: %w", p.id, err)
 		case <-ticks:
-			switch hasChanged, err := p.credentials.Reload(); {
-			case err != nil && err.Error() != lastReloadError:
-				lastReloadError = err.Error()
-				p.Logger.Error("keeping the previous credentials", "error", err)
-			case hasChanged:
-				lastReloadError = ""
-				p.Logger.Info("reloaded the credentials", "certificate_expiry", p.credentials.GetCertificateExpiry())
+			for _, r := range reloaders {
+				r.checkFiles(p.Logger)
 			}
 		}
+	}
+}
+
+// reloader logs each change of some files, and each new error once.
+type reloader struct {
+	subject   string
+	reload    func() (hasChanged bool, err error)
+	lastError string
+}
+
+func (r *reloader) checkFiles(logger *slog.Logger) {
+	hasChanged, err := r.reload()
+	switch {
+	case err == nil:
+		r.lastError = ""
+		if hasChanged {
+			logger.Info("reloaded the " + r.subject)
+		}
+	case err.Error() != r.lastError:
+		r.lastError = err.Error()
+		logger.Error("keeping the previous "+r.subject, "error", err)
 	}
 }
 

@@ -1,0 +1,47 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+)
+
+// source remembers where a configuration came from, and its newest node lists.
+type source struct {
+	path      string
+	overrides []string
+	current   atomic.Pointer[Cluster]
+}
+
+// GetCurrent returns c with the node addresses of the latest ReloadAddresses.
+// Whoever dials a node reads its address from here at each attempt.
+func (c *Cluster) GetCurrent() *Cluster {
+	if c.source == nil {
+		return c
+	}
+	return c.source.current.Load()
+}
+
+// ReloadAddresses reads the file from which Load made c again, and reports
+// whether its node lists have changed. All other values need a restart. c itself
+// does not change, so other goroutines may use it meanwhile.
+func (c *Cluster) ReloadAddresses() (hasChanged bool, err error) {
+	if c.source == nil {
+		return false, nil
+	}
+	loaded, err := Load(c.source.path, c.source.overrides...)
+	if err != nil {
+		return false, err
+	}
+	if loaded.ClusterID != c.ClusterID || len(loaded.Replicas) != len(c.Replicas) {
+		return false, fmt.Errorf("%s now describes cluster %s with %d replicas, expected cluster %s with %d",
+			c.source.path, loaded.ClusterID, len(loaded.Replicas), c.ClusterID, len(c.Replicas))
+	}
+	current := *c.GetCurrent()
+	if slices.Equal(loaded.Replicas, current.Replicas) && slices.Equal(loaded.Gateways, current.Gateways) {
+		return false, nil
+	}
+	current.Replicas, current.Gateways = loaded.Replicas, loaded.Gateways
+	c.source.current.Store(&current)
+	return true, nil
+}

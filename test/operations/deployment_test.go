@@ -1,0 +1,293 @@
+// Package operations_test follows the runbooks of docs/operations.md with the
+// real binary. Each node gets a loopback address and a directory of its own,
+// which holds only the files that the documentation says to copy.
+package operations_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/admin"
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/server"
+)
+
+const waitTimeout = time.Minute
+
+var (
+	binaryPath string
+	hostCount  atomic.Int32
+)
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "packlog-binary-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(directory)
+	binaryPath = filepath.Join(directory, "packlog")
+	build := exec.Command("go", "build", "-o", binaryPath, "../../cmd/packlog")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		log.Panicf("build the binary: %v\n%s", err, output)
+	}
+	m.Run()
+}
+
+// allocateHost returns a loopback address that depends on the process ID, so
+// that concurrent runs can all use the default ports.
+func allocateHost() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()>>8%254, os.Getpid()&255, 1+hostCount.Add(1)%254)
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireText(t *testing.T, actual, expected string) {
+	t.Helper()
+	if !strings.Contains(actual, expected) {
+		t.Fatalf("expected %q in:\n%s", expected, actual)
+	}
+}
+
+func waitUntil(t *testing.T, check func() error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	requireNoError(t, admin.RetryUntilSuccess(ctx, check))
+}
+
+func newCommand(ctx context.Context, directory string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, binaryPath, arguments...)
+	command.Dir, command.SysProcAttr = directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PACKLOG_") })
+	return command
+}
+
+// runPacklog returns the output and the exit code of one command.
+func runPacklog(t *testing.T, directory string, arguments ...string) (string, int) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
+	defer cancel()
+	command := newCommand(ctx, directory, arguments...)
+	output, err := command.CombinedOutput()
+	if _, hasExited := errors.AsType[*exec.ExitError](err); !hasExited {
+		requireNoError(t, err)
+	}
+	return string(output), command.ProcessState.ExitCode()
+}
+
+// deployment is a cluster made with "packlog init". directory is the operator's
+// working directory.
+type deployment struct {
+	t         *testing.T
+	directory string
+	cluster   *config.Cluster
+	machines  map[config.NodeID]*machine
+}
+
+type machine struct {
+	directory string
+	// process is nil while the node is stopped.
+	process *exec.Cmd
+}
+
+// deployCluster starts an encrypted cluster and waits until it is healthy.
+func deployCluster(t *testing.T, replicaCount, gatewayCount int, overrides ...string) *deployment {
+	d := &deployment{t: t, directory: t.TempDir(), machines: map[config.NodeID]*machine{}}
+	allocateHosts := func(count int) string {
+		hosts := make([]string, count)
+		for index := range hosts {
+			hosts[index] = allocateHost()
+		}
+		return strings.Join(hosts, ",")
+	}
+	arguments := []string{"init", "--replicas", allocateHosts(replicaCount), "--set", "retention_bytes=64MiB", "--set", "gateway.loop_count=1"}
+	if gatewayCount > 0 {
+		arguments = append(arguments, "--gateways", allocateHosts(gatewayCount))
+	}
+	for _, override := range overrides {
+		arguments = append(arguments, "--set", override)
+	}
+	d.runCommand(0, arguments...)
+	d.loadCluster()
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.provisionMachine(id)
+		d.startNode(id)
+	}
+	d.waitUntilHealthy()
+	return d
+}
+
+func (d *deployment) getConfigPath() string {
+	return filepath.Join(d.directory, "packlog-data", config.FileName)
+}
+
+func (d *deployment) loadCluster() {
+	var err error
+	d.cluster, err = config.Load(d.getConfigPath())
+	requireNoError(d.t, err)
+}
+
+func (d *deployment) loadCredential(name string) *credentials.Client {
+	credential, err := credentials.LoadClient(credentials.GetClientPath(d.cluster.CredentialsDirectory, name))
+	requireNoError(d.t, err)
+	return credential
+}
+
+func (d *deployment) runCommand(expectedExitCode int, arguments ...string) string {
+	d.t.Helper()
+	output, exitCode := runPacklog(d.t, d.directory, arguments...)
+	if exitCode != expectedExitCode {
+		d.t.Fatalf("packlog %s exited with %d, expected %d:\n%s", strings.Join(arguments, " "), exitCode, expectedExitCode, output)
+	}
+	return output
+}
+
+// provisionMachine gives a node a new, empty machine.
+func (d *deployment) provisionMachine(id config.NodeID) {
+	m, cluster := &machine{directory: d.t.TempDir()}, d.cluster
+	d.machines[id] = m
+	requireNoError(d.t, os.Mkdir(filepath.Join(m.directory, "credentials"), 0o700))
+	d.copyFiles(id)
+	d.t.Cleanup(func() {
+		m.killProcess()
+		if id.Kind == config.KindReplica {
+			requireNoError(d.t, server.DeleteWatermark(cluster, id.Index))
+		}
+		if d.t.Failed() {
+			d.t.Logf("log of %s:\n%s", id, m.readLog())
+		}
+	})
+}
+
+// copyFiles copies the cluster file and the node credentials to the machines.
+func (d *deployment) copyFiles(ids ...config.NodeID) {
+	for _, id := range ids {
+		for _, name := range []string{config.FileName, "credentials/authority.crt", "credentials/registry.toml", "credentials/" + id.String() + ".pem"} {
+			content, err := os.ReadFile(filepath.Join(filepath.Dir(d.getConfigPath()), name))
+			requireNoError(d.t, err)
+			requireNoError(d.t, config.WriteFileAtomically(filepath.Join(d.machines[id].directory, name), content, 0o600))
+		}
+	}
+}
+
+func getNodeArguments(id config.NodeID) []string {
+	return []string{string(id.Kind), "--config", config.FileName, "--index", strconv.Itoa(id.Index), "--log-level", "debug"}
+}
+
+func (d *deployment) startNode(id config.NodeID) {
+	m := d.machines[id]
+	logFile, err := os.OpenFile(filepath.Join(m.directory, "log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	requireNoError(d.t, err)
+	defer logFile.Close()
+	m.process = newCommand(context.Background(), m.directory, getNodeArguments(id)...)
+	m.process.Stdout, m.process.Stderr = logFile, logFile
+	requireNoError(d.t, m.process.Start())
+}
+
+func (d *deployment) terminateNode(id config.NodeID) {
+	d.t.Helper()
+	process := d.machines[id].process
+	d.machines[id].process = nil
+	requireNoError(d.t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait()))
+}
+
+func (d *deployment) killNode(id config.NodeID) { d.machines[id].killProcess() }
+
+// powerOffMachine kills a replica and deletes its watermark, as a reboot does.
+func (d *deployment) powerOffMachine(id config.NodeID) {
+	d.killNode(id)
+	requireNoError(d.t, server.DeleteWatermark(d.cluster, id.Index))
+}
+
+func (d *deployment) getDataDirectory(id config.NodeID) string {
+	return filepath.Join(d.machines[id].directory, "data", id.String())
+}
+
+func (m *machine) killProcess() {
+	if m.process != nil {
+		_ = m.process.Process.Kill()
+		_ = m.process.Wait()
+		m.process = nil
+	}
+}
+
+func (m *machine) readLog() string {
+	content, _ := os.ReadFile(filepath.Join(m.directory, "log"))
+	return string(bytes.TrimSpace(content))
+}
+
+func (d *deployment) waitUntilHealthy() {
+	d.t.Helper()
+	d.runCommand(0, "status", "--wait", waitTimeout.String())
+}
+
+func (d *deployment) getStatus() *admin.ClusterStatus {
+	d.t.Helper()
+	output, _ := runPacklog(d.t, d.directory, "status", "--json")
+	status := &admin.ClusterStatus{}
+	requireNoError(d.t, json.Unmarshal([]byte(output), status))
+	return status
+}
+
+// waitForPrimary returns the primary's ID, followed by those of the backups.
+func (d *deployment) waitForPrimary() []config.NodeID {
+	d.t.Helper()
+	var primary *config.NodeID
+	waitUntil(d.t, func() error {
+		status := d.getStatus()
+		if primary = status.Primary; primary == nil {
+			return fmt.Errorf("no primary: %q", status.Problems)
+		}
+		return nil
+	})
+	ids := d.cluster.GetNodeIDs()[:len(d.cluster.Replicas)]
+	return slices.Concat(ids[primary.Index:], ids[:primary.Index])
+}
+
+func (d *deployment) waitForStatusText(expectedExitCode int, expectedText string) {
+	d.t.Helper()
+	waitUntil(d.t, func() error {
+		if output, exitCode := runPacklog(d.t, d.directory, "status"); exitCode != expectedExitCode || !strings.Contains(output, expectedText) {
+			return fmt.Errorf("status exited with %d, expected %d and %q:\n%s", exitCode, expectedExitCode, expectedText, output)
+		}
+		return nil
+	})
+}
+
+// compareStateHashes checks that all running replicas have the same state.
+func (d *deployment) compareStateHashes() {
+	d.t.Helper()
+	var replicaIndexes []int
+	for index := range d.cluster.Replicas {
+		if d.machines[config.NewReplicaID(index)].process != nil {
+			replicaIndexes = append(replicaIndexes, index)
+		}
+	}
+	adminClient := admin.NewClient(d.cluster, d.loadCredential(credentials.AdminClientName))
+	defer adminClient.Close()
+	ctx, cancel := context.WithTimeout(d.t.Context(), waitTimeout)
+	defer cancel()
+	_, err := adminClient.CompareStateHashes(ctx, replicaIndexes)
+	requireNoError(d.t, err)
+}

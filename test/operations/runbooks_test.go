@@ -1,0 +1,195 @@
+package operations_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const (
+	exitCodeDegraded    = 2
+	exitCodeUnavailable = 3
+)
+
+func TestRollingRestartFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 5, 2)
+	load := d.startLoad()
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.terminateNode(id)
+		load.waitForProgress()
+		requireText(t, d.runCommand(exitCodeDegraded, "status"), id.String()+" gives no status")
+		d.startNode(id)
+		d.waitUntilHealthy()
+		if log := d.machines[id].readLog(); strings.Contains(log, "stopping with") {
+			t.Errorf("%s did not stop gracefully", id)
+		}
+	}
+	load.stopAndVerify()
+}
+
+func TestTransferPrimary(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	load := d.startLoad()
+	oldPrimary := d.waitForPrimary()[0]
+	requireText(t, d.runCommand(0, "transfer-primary"), "moved from "+oldPrimary.String())
+	load.stopAndVerify()
+}
+
+func TestLostMachineIsReplacedAtNewAddress(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	load := d.startLoad()
+	lost := d.waitForPrimary()[0]
+	d.powerOffMachine(lost)
+	load.waitForProgress()
+
+	oldHost, _, _ := net.SplitHostPort(d.cluster.Replicas[lost.Index].PeerAddress)
+	content, err := os.ReadFile(d.getConfigPath())
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(d.getConfigPath(), []byte(strings.ReplaceAll(string(content), oldHost+":", allocateHost()+":")), 0o600))
+	d.loadCluster()
+	d.runCommand(0, "credentials", "renew", lost.String(), "--revoke-old")
+	d.provisionMachine(lost)
+	d.copyFiles(d.cluster.GetNodeIDs()...)
+	d.startNode(lost)
+	d.waitUntilHealthy()
+
+	// The new machine must count toward the majority, and the gateway must reach it.
+	for d.waitForPrimary()[0] != lost {
+		d.runCommand(0, "transfer-primary")
+	}
+	d.killNode(d.waitForPrimary()[1])
+	load.stopAndVerify()
+}
+
+func TestLostMajorityAcknowledgesNothingUntilOneReplicaRestarts(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	load := d.startLoad()
+	probe := d.connectClient("sales")
+	ids := d.waitForPrimary()
+	d.killNode(ids[1])
+	d.killNode(ids[2])
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	seats, id := reservation.Seats{Show: loadShow + 1, Quantity: 1}, reservation.NewID()
+	if results, err := probe.Submit(ctx, reservation.NewHold(seats, id, id, 0)); !errors.Is(err, client.ErrOutcomeUnknown) && !errors.Is(err, client.ErrNotApplied) {
+		t.Fatalf("a request without a majority returned %v, %v", results, err)
+	}
+	requireText(t, d.runCommand(exitCodeUnavailable, "status"), "No majority")
+
+	d.startNode(ids[2])
+	load.stopAndVerify()
+}
+
+func TestTrustDiskEndsBlockedRecovery(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	load := d.startLoad()
+	ids := d.waitForPrimary()
+	rebooted, rebootedIndex := ids[1], strconv.Itoa(ids[1].Index)
+	requireText(t, d.runCommand(1, "recover", "--trust-disk", "--index", rebootedIndex), "refusing to trust a disk")
+
+	d.powerOffMachine(ids[0])
+	load.waitForProgress()
+	d.powerOffMachine(rebooted)
+	d.startNode(rebooted)
+	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s cannot be verified without %s", rebooted, ids[0]))
+	requireText(t, d.runCommand(1, "recover", "--index", rebootedIndex), "pass --trust-disk")
+	d.runCommand(0, "recover", "--trust-disk", "--index", rebootedIndex)
+	load.stopAndVerify()
+}
+
+func TestClusterStartsByItselfAfterEveryMachineReboots(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	load := d.startLoad()
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.powerOffMachine(id)
+	}
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.startNode(id)
+	}
+	load.stopAndVerify()
+}
+
+func TestOldDiskDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	load := d.startLoad()
+	stale, snapshotDirectory := d.waitForPrimary()[1], filepath.Join(t.TempDir(), "snapshot")
+	d.terminateNode(stale)
+	requireNoError(t, os.CopyFS(snapshotDirectory, os.DirFS(d.getDataDirectory(stale))))
+	d.startNode(stale)
+	d.waitUntilHealthy()
+
+	// From here on, only stale and current have the acknowledged requests.
+	current, lagging := config.NewReplicaID((stale.Index+1)%3), config.NewReplicaID((stale.Index+2)%3)
+	d.killNode(lagging)
+	load.waitForProgress()
+	d.killNode(current)
+	d.killNode(stale)
+	requireNoError(t, errors.Join(os.RemoveAll(d.getDataDirectory(stale)), os.Rename(snapshotDirectory, d.getDataDirectory(stale))))
+	d.startNode(stale)
+	d.startNode(lagging)
+	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s cannot be verified without %s", stale, current))
+
+	d.startNode(current)
+	d.waitUntilHealthy()
+	load.stopAndVerify()
+}
+
+func TestErasedReplicaCatchesUp(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	load := d.startLoad()
+	d.compareStateHashes()
+	for _, id := range d.waitForPrimary() {
+		d.terminateNode(id)
+		requireNoError(t, os.RemoveAll(d.getDataDirectory(id)))
+		load.waitForProgress()
+		d.startNode(id)
+		d.waitUntilHealthy()
+	}
+	load.stopAndVerify()
+}
+
+func TestReplicaRefusesDirectoryThatIsNotItsOwn(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	load := d.startLoad()
+	id, other := config.NewReplicaID(1), config.NewReplicaID(2)
+	requireRefusal := func(expectedText string, extraArguments ...string) {
+		t.Helper()
+		output, exitCode := runPacklog(t, d.machines[id].directory, append(getNodeArguments(id), extraArguments...)...)
+		if requireText(t, output, expectedText); exitCode != 1 {
+			t.Fatalf("the exit code is %d, expected 1", exitCode)
+		}
+	}
+	requireRefusal("locked by another process")
+	d.terminateNode(id)
+	requireRefusal("configuration", "--set", "limits.max_session_count=5000")
+	requireRefusal(d.cluster.ClusterID.String(), "--set", "cluster_id="+strings.Repeat("ab", 16))
+	foreignDirectory := t.TempDir()
+	d.terminateNode(other)
+	requireNoError(t, os.Symlink(d.getDataDirectory(other), filepath.Join(foreignDirectory, id.String())))
+	requireRefusal("replica 2", "--set", "data_directory="+foreignDirectory)
+
+	d.startNode(id)
+	d.startNode(other)
+	load.stopAndVerify()
+}
