@@ -34,7 +34,7 @@ func (p *process) startAdminListener() error {
 	}
 	options := admin.HandlerOptions{
 		Cluster: p.Cluster, Node: p.id, Credentials: p.credentials, GetStatus: p.getStatus,
-		Queries: httpapi.NewQuerySubmitter(httpBackend{p.gateway}), HasProfiler: p.HasProfiler, Logger: p.Logger,
+		Queries: httpapi.NewQuerySubmitter(p.gateway), HasProfiler: p.HasProfiler, Logger: p.Logger,
 	}
 	if p.replica != nil {
 		options.Replica = p.replica

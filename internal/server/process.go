@@ -212,7 +212,7 @@ func (p *process) startHTTPAPI() (func(), error) {
 	if err != nil {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}
-	options := httpapi.Options{Backend: httpBackend{p.gateway}, Credentials: p.credentials}
+	options := httpapi.Options{Backend: p.gateway, Credentials: p.credentials}
 	return httpapi.StartServer(listener, options, maxHTTPConnectionCount, p.Logger).Close, nil
 }
 

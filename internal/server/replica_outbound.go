@@ -77,7 +77,7 @@ func (h *replicaHost) maintainOutboundLinks(now time.Duration) {
 func (l *outboundLink) dial(now time.Duration) {
 	options := &l.host.options
 	l.dialTime = now
-	l.conn = l.host.loop.Dial(options.Cluster.Replicas[l.peer].PeerAddress, transport.DialOptions{
+	l.conn = l.host.loop.Dial(options.Cluster.GetCurrent().Replicas[l.peer].PeerAddress, transport.DialOptions{
 		TLS:     options.Credentials.NewPeerDialerTLSConfig(l.peer),
 		Timeout: peerDialTimeout,
 	}, l)
