@@ -40,6 +40,12 @@ type Config struct {
 	// MaxPendingCount bounds the requests that are queued or in flight. Further submissions block.
 	// The default is DefaultMaxPendingCount.
 	MaxPendingCount int
+	// UseDatagrams moves each connection to UDP after its TCP and TLS handshakes, with the same
+	// guarantees. It saves CPU time for clients that send few requests each, and the gateway needs no
+	// descriptor for them. It is off by default because the network must pass UDP to the gateways'
+	// client ports, and because TCP is faster for a client with many requests in flight. Turn it on
+	// for large fleets of small clients (journal/053-datagram-transport.md).
+	UseDatagrams bool
 	// Dial opens a connection below TLS. The default dials TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }

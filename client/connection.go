@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/datagram"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -70,7 +71,8 @@ func (c *connection) run() error {
 	defer socket.Close()
 	defer context.AfterFunc(c.ctx, func() { _ = socket.Close() })()
 
-	stream := socket
+	var stream io.ReadWriter = socket
+	control := socket
 	if config := c.client.config.TLSConfig; config != nil {
 		if config.ServerName == "" {
 			config = config.Clone()
@@ -80,14 +82,29 @@ func (c *connection) run() error {
 		if err := tlsStream.HandshakeContext(c.ctx); err != nil {
 			return fmt.Errorf("TLS handshake: %w", err)
 		}
-		stream = tlsStream
+		stream, control = tlsStream, tlsStream
+	}
+	if c.client.config.UseDatagrams {
+		datagrams, err := datagram.Upgrade(c.ctx, control, c.isAwaitingInput)
+		if err != nil {
+			return fmt.Errorf("switch to UDP: %w", err)
+		}
+		_ = socket.Close()
+		defer datagrams.Close()
+		defer context.AfterFunc(c.ctx, func() { _ = datagrams.Close() })()
+		stream = datagrams
 	}
 	c.client.goroutines.Go(func() { c.writeFrames(stream) })
 	c.callSession(func(session *clientcore.Session) { session.OnConnected(c.client.getTime()) })
 	return c.readFrames(stream)
 }
 
-func (c *connection) readFrames(stream net.Conn) error {
+func (c *connection) isAwaitingInput() (isAwaiting bool) {
+	c.callSession(func(session *clientcore.Session) { isAwaiting = session.IsWaiting() })
+	return isAwaiting
+}
+
+func (c *connection) readFrames(stream io.Reader) error {
 	buffer := make([]byte, readBufferSize)
 	for size := 0; ; {
 		readSize, err := stream.Read(buffer[size:])
@@ -117,7 +134,7 @@ func (c *connection) wakeWriter() {
 
 // writeFrames stops at the first error without reporting it. The reader then still receives the
 // gateway's error frame, which says more, or the session's pong timeout ends the connection.
-func (c *connection) writeFrames(stream net.Conn) {
+func (c *connection) writeFrames(stream io.Writer) {
 	var frames []byte
 	for {
 		select {

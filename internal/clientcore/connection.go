@@ -139,7 +139,7 @@ func (s *Session) handlePong(now time.Duration, frame wire.ClientFrame) error {
 	if err != nil {
 		return err
 	}
-	if pong.PrimaryOutage == 0 || !s.isWaiting() {
+	if pong.PrimaryOutage == 0 || !s.IsWaiting() {
 		s.outageDeadline = 0
 		return nil
 	}
@@ -211,7 +211,7 @@ func (s *Session) getLivenessDeadline() time.Duration {
 	switch {
 	case s.pongDeadline != 0:
 		return s.pongDeadline
-	case s.isWaiting():
+	case s.IsWaiting():
 		return min(s.silenceTime+s.group.config.PingDelay, s.getRefreshDeadline())
 	default:
 		return s.getRefreshDeadline()

@@ -108,7 +108,7 @@ func (s *Session) getResendDeadline() time.Duration {
 	switch {
 	case s.resumeTime != 0:
 		return s.resumeTime
-	case s.isWaiting():
+	case s.IsWaiting():
 		return s.progressTime + s.group.config.RetryTimeout<<s.retryCount
 	default:
 		return NoDeadline

@@ -155,14 +155,14 @@ func (s *Session) finish(reason error) {
 
 func (s *Session) isConnected() bool { return s.state == StateHandshaking || s.state == StateReady }
 
-// isWaiting reports whether the session expects a frame from its gateway.
-func (s *Session) isWaiting() bool {
+// IsWaiting reports whether the session expects a frame from its gateway.
+func (s *Session) IsWaiting() bool {
 	return s.window.pendingCount > 0 || s.isClosing || s.state == StateHandshaking
 }
 
 // startWaiting starts the silence and retry timers unless they are running.
 func (s *Session) startWaiting(now time.Duration) {
-	if !s.isWaiting() {
+	if !s.IsWaiting() {
 		s.silenceTime, s.progressTime = now, now
 	}
 }

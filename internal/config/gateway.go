@@ -12,6 +12,7 @@ type GatewayTuning struct {
 	LoopCount               int      `toml:"loop_count" comment:"Event loops (threads) per gateway. 0 selects a count from the number of cores."`
 	MaxConnectionCount      int      `toml:"max_connection_count" comment:"0 selects the descriptor limit minus a reserve for peers and files."`
 	MaxUnauthenticatedCount int      `toml:"max_unauthenticated_count"`
+	AcceptDatagrams         bool     `toml:"accept_datagrams" comment:"Also serve clients over UDP, on the port number of client_address."`
 	HelloTimeout            Duration `toml:"hello_timeout"`
 	StallTimeout            Duration `toml:"stall_timeout"`
 	CoalescingInterval      Duration `toml:"coalescing_interval"`
@@ -30,6 +31,7 @@ type GatewayTuning struct {
 func NewDefaultGatewayTuning() GatewayTuning {
 	return GatewayTuning{
 		MaxUnauthenticatedCount: 4096,
+		AcceptDatagrams:         true,
 		HelloTimeout:            Duration(10 * time.Second),
 		StallTimeout:            Duration(30 * time.Second),
 		CoalescingInterval:      Duration(150 * time.Microsecond),

@@ -60,6 +60,13 @@ func (g *Gateway) AddClient(now time.Duration, link ClientLink, isOverLimit bool
 	return client
 }
 
+// RejectClient closes the connection with ClientErrorTooManyConnections and the text reason.
+func (g *Gateway) RejectClient(client *Client, reason string) {
+	if client.state != clientClosed {
+		g.failClient(client, wire.ClientErrorTooManyConnections, reason)
+	}
+}
+
 // RemoveClient reports that the connection is closed. Its accepted requests are still logged.
 func (g *Gateway) RemoveClient(client *Client) {
 	if client.state == clientClosed {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/datagram"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/transport"
@@ -28,6 +29,7 @@ type gatewayLoop struct {
 	core        *gateway.Gateway
 	nullReplica *gateway.NullReplica
 	links       []*gatewayLink
+	endpoint    *transport.DatagramEndpoint // nil unless datagrams are accepted
 
 	credentialGeneration uint64
 	drained              chan struct{}
@@ -95,20 +97,31 @@ func (l *gatewayLoop) poll(now time.Duration) (deadline time.Duration) {
 func (l *gatewayLoop) acceptClient(conn *transport.Conn) transport.Handler {
 	conn.SetInputLimits(clientReadSize, clientMaxInputSize)
 	isOverLimit := conn.GetConnectionCountAtAccept() > l.node.connectionLimit
-	return &gatewayClient{core: l.core, client: l.core.AddClient(l.loop.GetTime(), conn, isOverLimit)}
+	return &gatewayClient{owner: l, client: l.core.AddClient(l.loop.GetTime(), conn, isOverLimit)}
 }
 
 // gatewayClient passes the events of a client connection to the core.
 type gatewayClient struct {
-	core   *gateway.Gateway
-	client *gateway.Client
+	owner            *gatewayLoop
+	client           *gateway.Client
+	hasConsumedInput bool
 }
 
 func (*gatewayClient) HandleOpen(*transport.Conn) {}
 
 func (c *gatewayClient) HandleData(conn *transport.Conn, data []byte) int {
-	return c.core.HandleClientData(conn.GetLoop().GetTime(), c.client, data)
+	owner := c.owner
+	if !c.hasConsumedInput && owner.endpoint != nil && datagram.IsUpgradeRequest(data) {
+		c.hasConsumedInput = true
+		if err := owner.endpoint.Upgrade(conn); err != nil {
+			owner.core.RejectClient(c.client, err.Error())
+		}
+		return len(data)
+	}
+	consumedCount := owner.core.HandleClientData(owner.loop.GetTime(), c.client, data)
+	c.hasConsumedInput = c.hasConsumedInput || consumedCount > 0
+	return consumedCount
 }
 
-func (c *gatewayClient) HandleDrain(*transport.Conn)        { c.core.HandleClientDrain(c.client) }
-func (c *gatewayClient) HandleClose(*transport.Conn, error) { c.core.RemoveClient(c.client) }
+func (c *gatewayClient) HandleDrain(*transport.Conn)        { c.owner.core.HandleClientDrain(c.client) }
+func (c *gatewayClient) HandleClose(*transport.Conn, error) { c.owner.core.RemoveClient(c.client) }

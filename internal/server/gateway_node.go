@@ -28,6 +28,8 @@ const (
 	// refusalConnectionCount connections beyond the limit are accepted in order to tell them why
 	// they are refused. Further ones are closed without an explanation.
 	refusalConnectionCount = 64
+	// defaultDatagramConnectionLimit bounds the clients that use UDP and so hold no descriptor.
+	defaultDatagramConnectionLimit = 1 << 17
 	// clientSendBufferSize bounds the kernel memory of a client that does not read.
 	clientSendBufferSize = 128 << 10
 
@@ -106,6 +108,14 @@ func (n *GatewayNode) createLoops() (err error) {
 	n.listener, err = n.loops[0].loop.Listen(n.options.ListenAddress, listenOptions, func(conn *transport.Conn) transport.Handler {
 		return loopsByTransport[conn.GetLoop()].acceptClient(conn)
 	})
+	if err != nil || !tuning.AcceptDatagrams {
+		return err
+	}
+	datagramLimit := cmp.Or(tuning.MaxConnectionCount, defaultDatagramConnectionLimit)
+	endpoints, err := transport.ListenDatagrams(n.listener.GetAddress(), listenOptions.Loops, (datagramLimit+loopCount-1)/loopCount)
+	for index, endpoint := range endpoints {
+		n.loops[index].endpoint = endpoint
+	}
 	return err
 }
 

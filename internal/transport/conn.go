@@ -38,15 +38,17 @@ const (
 	stateClosed
 )
 
-// Conn is a TCP connection, optionally with TLS. It holds no buffer while it is idle. Writes never
-// block or fail: the owner bounds them with GetBufferedByteCount, and errors go to HandleClose.
+// Conn is a TCP connection, optionally with TLS, which may switch to datagrams. On TCP it holds no
+// buffer while it is idle. Writes never block or fail: the owner bounds them with
+// GetBufferedByteCount, and errors go to HandleClose.
 type Conn struct {
-	loop    *Loop
-	handler Handler
-	output  *outputQueue
-	tls     *tlsSession
-	input   []byte // received and not yet consumed
-	fd      int32
+	loop     *Loop
+	handler  Handler
+	output   *outputQueue
+	tls      *tlsSession
+	datagram *datagramSession
+	input    []byte // received and not yet consumed
+	fd       int32
 
 	readSize     int32
 	maxInputSize int32
@@ -111,6 +113,9 @@ func (c *Conn) GetBufferedByteCount() int {
 	if c.tls != nil {
 		return c.output.getByteCount() + c.tls.output.getByteCount()
 	}
+	if c.datagram != nil {
+		return c.output.getByteCount() + c.datagram.stream.GetUnsentByteCount()
+	}
 	return c.output.getByteCount()
 }
 
@@ -119,7 +124,9 @@ func (c *Conn) IsWriteBlocked() bool { return c.isWriteBlocked }
 
 // Flush writes as much output as the socket accepts now instead of at the end of the iteration.
 func (c *Conn) Flush() {
-	if !c.isWriteBlocked {
+	if c.datagram != nil {
+		c.datagram.flush()
+	} else if !c.isWriteBlocked {
 		c.isWriteBlocked = !c.writeOutput()
 	}
 }
@@ -135,18 +142,26 @@ func (c *Conn) CloseWithReason(reason error) {
 
 // Reset drops all output, also that in the kernel, and closes the socket with a TCP reset.
 func (c *Conn) Reset() {
+	c.disableLinger()
+	c.abort(ErrClosed)
+}
+
+func (c *Conn) disableLinger() {
 	if c.fd >= 0 {
 		// Without the option the close is orderly, which is also acceptable.
 		_ = unix.SetsockoptLinger(int(c.fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	}
-	c.abort(ErrClosed)
 }
 
-func (c *Conn) prepareOutput() *outputQueue {
+func (c *Conn) queueFlush() {
 	if !c.isFlushQueued {
 		c.isFlushQueued = true
 		c.loop.flushQueue.push(c)
 	}
+}
+
+func (c *Conn) prepareOutput() *outputQueue {
+	c.queueFlush()
 	return c.loop.outputPool.acquire(&c.output)
 }
 
@@ -188,6 +203,10 @@ func (c *Conn) sendQueue(slot **outputQueue) bool {
 }
 
 func (c *Conn) handleEvents(events uint32) {
+	if c.datagram != nil {
+		c.datagram.receivePackets()
+		return
+	}
 	if c.state == stateConnecting {
 		c.finishConnect()
 	}
@@ -205,9 +224,13 @@ func (c *Conn) handleEvents(events uint32) {
 	}
 	if c.isWriteBlocked && events&unix.EPOLLOUT != 0 && c.writeOutput() {
 		c.isWriteBlocked = false
-		if handler, ok := c.handler.(DrainHandler); ok && c.state == stateOpen {
-			handler.HandleDrain(c)
-		}
+		c.reportDrain()
+	}
+}
+
+func (c *Conn) reportDrain() {
+	if handler, ok := c.handler.(DrainHandler); ok && c.state == stateOpen {
+		handler.HandleDrain(c)
 	}
 }
 
@@ -218,7 +241,7 @@ func (c *Conn) markOpen() {
 	c.openTimer.Cancel()
 	c.openTimer = nil
 	if c.output != nil {
-		c.prepareOutput()
+		c.queueFlush()
 	}
 	c.handler.HandleOpen(c)
 }
@@ -230,6 +253,16 @@ func (c *Conn) abort(reason error) {
 	}
 	c.state, c.closeReason, c.input = stateClosed, reason, nil
 	c.openTimer.Cancel()
+	if c.datagram != nil {
+		c.datagram.abort()
+	}
+	c.releaseSocket()
+	delete(c.loop.resolving, c)
+	c.loop.closeQueue.push(c)
+}
+
+// releaseSocket closes the connection's own socket and drops its unsent output.
+func (c *Conn) releaseSocket() {
 	c.loop.outputPool.release(&c.output)
 	if c.tls != nil {
 		c.tls.abort()
@@ -240,9 +273,8 @@ func (c *Conn) abort(reason error) {
 	}
 	if c.listener != nil {
 		c.listener.connectionCount.Add(-1)
+		c.listener = nil
 	}
-	delete(c.loop.resolving, c)
-	c.loop.closeQueue.push(c)
 }
 
 func (c *Conn) reportClose() {

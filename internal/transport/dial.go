@@ -25,13 +25,18 @@ type DialOptions struct {
 	Timeout time.Duration
 	// SourceAddress, if valid, is the local address. Each source address has its own port range.
 	SourceAddress netip.Addr
+	// Datagram switches the connection to UDP before HandleOpen, which must precede the first Write.
+	// The handler should implement InputAwaiter.
+	Datagram bool
 }
 
 // Dial starts to connect to "host:port" and returns at once. handler gets HandleOpen on success
 // and only HandleClose on failure. A host name is resolved off the loop, at every call.
 func (l *Loop) Dial(address string, options DialOptions, handler Handler) *Conn {
 	conn := newConn(l)
-	conn.handler = handler
+	if conn.handler = handler; options.Datagram {
+		conn.handler = &upgradeHandler{handler: handler, options: options}
+	}
 	conn.startOpenTimer(options.Timeout)
 	if options.TLS != nil {
 		configuration := cloneTLSConfiguration(options.TLS)

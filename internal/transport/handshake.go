@@ -122,7 +122,7 @@ func (h *tlsHandshake) finish(err error) {
 	if conn.state == stateOpen {
 		h.session.handleCiphertext(h.input)
 	}
-	if h.isInputEnd {
+	if h.isInputEnd && conn.datagram == nil {
 		conn.isReadable = true
 		conn.queueRead()
 	}

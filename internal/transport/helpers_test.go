@@ -77,10 +77,16 @@ func receiveValue[T any](t *testing.T, channel <-chan T) T {
 	}
 }
 
-func startLoop(t *testing.T) *Loop {
+func createLoop(t *testing.T) *Loop {
 	t.Helper()
 	loop, err := NewLoop(LoopOptions{CoalescingInterval: 100 * time.Microsecond})
 	requireNoError(t, err)
+	return loop
+}
+
+func startLoop(t *testing.T) *Loop { return runLoop(t, createLoop(t)) }
+
+func runLoop(t *testing.T, loop *Loop) *Loop {
 	result := make(chan error, 1)
 	go func() { result <- loop.Run() }()
 	t.Cleanup(func() {

@@ -50,7 +50,9 @@ func (c *Conn) continueReading() {
 	c.isReadQueued = false
 	if c.mustRedeliver && !c.isPaused && c.state == stateOpen {
 		c.mustRedeliver = false
-		c.deliverInput(c.input, true)
+		if c.deliverInput(c.input, true); c.datagram != nil {
+			c.datagram.scheduleOutput()
+		}
 	}
 	c.readInput()
 }

@@ -90,7 +90,7 @@ func (l *Listener) openSocket(address string) error {
 // GetAddress returns the bound address. It is safe to call from any goroutine.
 func (l *Listener) GetAddress() netip.AddrPort { return l.address }
 
-// GetConnectionCount returns the number of accepted connections that are not closed. It is safe
+// GetConnectionCount returns the number of accepted connections that hold a descriptor. It is safe
 // to call from any goroutine.
 func (l *Listener) GetConnectionCount() int { return int(l.connectionCount.Load()) }
 

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/datagram"
 )
 
 // NoDeadline is returned by an iteration hook that needs no wake-up. Zero has the same meaning.
@@ -77,6 +79,11 @@ type Loop struct {
 	readBuffer      []byte
 	plaintextBuffer []byte
 	vectors         [maxVectorCount]unix.Iovec
+
+	endpoints    []*DatagramEndpoint
+	receiveBatch *datagramBatch
+	packetBuffer [datagram.MaxPacketSize]byte
+	probeList    workQueue[*datagramSession]
 
 	readQueue  workQueue[*Conn]
 	flushQueue workQueue[*Conn]
@@ -162,6 +169,9 @@ func (l *Loop) Run() error {
 		l.closeQueue.drain((*Conn).reportClose)
 		deadline = l.runHook()
 		l.flushQueue.drain((*Conn).flushQueued)
+		for _, endpoint := range l.endpoints {
+			endpoint.flushOutput()
+		}
 		deadline = min(deadline, l.timers.getNextDeadline())
 	}
 	return nil

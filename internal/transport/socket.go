@@ -18,11 +18,15 @@ func receiveBytes(fd int, buffer []byte) (int, unix.Errno) {
 	return int(count), errno
 }
 
+func sendBytes(fd int, data []byte) (int, unix.Errno) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd),
+		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	return int(count), errno
+}
+
 func sendVectors(fd int, vectors []unix.Iovec) (int, unix.Errno) {
 	if len(vectors) == 1 {
-		count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd),
-			uintptr(unsafe.Pointer(vectors[0].Base)), uintptr(vectors[0].Len), unix.MSG_NOSIGNAL, 0, 0)
-		return int(count), errno
+		return sendBytes(fd, unsafe.Slice(vectors[0].Base, vectors[0].Len))
 	}
 	header := unix.Msghdr{Iov: &vectors[0]}
 	header.SetIovlen(len(vectors))

@@ -89,6 +89,7 @@ func (s *tlsSession) handleCiphertext(ciphertext []byte) {
 		conn.deliverInput(plaintext, isOwnBuffer)
 	}
 	switch {
+	case conn.tls == nil: // the handler has switched to datagrams
 	case !errors.Is(err, errNoCiphertext):
 		conn.CloseWithReason(err)
 	case s.output.getByteCount() > 4*maxEncryptionBatchSize:

@@ -148,6 +148,9 @@ func (c *client) HandleData(conn *transport.Conn, data []byte) int {
 	return consumedCount
 }
 
+// IsAwaitingInput implements transport.InputAwaiter.
+func (c *client) IsAwaitingInput() bool { return c.session.IsWaiting() }
+
 // HandleDrain implements transport.DrainHandler.
 func (c *client) HandleDrain(*transport.Conn) {
 	c.stream.now = transport.ReadClock()

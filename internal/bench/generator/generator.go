@@ -27,6 +27,8 @@ type Assignment struct {
 	Addresses []string `json:"addresses"`
 	// HasLoopbackSources gives each stream its own loopback source address, and so its own port range.
 	HasLoopbackSources bool `json:"has_loopback_sources"`
+	// UseDatagrams moves every connection to UDP. Each client still has its own socket.
+	UseDatagrams bool `json:"use_datagrams"`
 	// IsNullServer means that results are meaningless. Every valid hold then counts as successful.
 	IsNullServer bool `json:"is_null_server"`
 

@@ -137,7 +137,7 @@ func (s *stream) configureGroup(g *group, description workload.Group) (err error
 	g.Group = description
 	g.isNormal = g.Behavior == workload.BehaviorNormal
 	g.expectsReplies = g.Behavior != workload.BehaviorNonReader && g.Behavior != workload.BehaviorMalformedRequest
-	g.dialOptions.TLS = s.environment.TLS
+	g.dialOptions.TLS, g.dialOptions.Datagram = s.environment.TLS, s.assignment.UseDatagrams
 	if s.assignment.HasLoopbackSources {
 		g.dialOptions.SourceAddress = netip.AddrFrom4([4]byte{127, 1, byte(s.index / 250), byte(1 + s.index%250)})
 	}

@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/datagram"
+)
+
+// startDatagramEcho starts two loops that upgrade every connection and echo it. They consume input
+// in small steps with pauses, which exercises the receive window. It returns the port.
+func startDatagramEcho(t *testing.T, host string, configuration *tls.Config) (port uint16, handler *testHandler, loops []*Loop) {
+	loops = []*Loop{createLoop(t), createLoop(t)}
+	endpoints := make(map[*Loop]*DatagramEndpoint)
+	handler = newTestHandler()
+	handler.onData = func(conn *Conn, data []byte) int {
+		if !conn.IsDatagram() {
+			if err := endpoints[conn.GetLoop()].Upgrade(conn); err != nil {
+				conn.CloseWithReason(err)
+			}
+			return len(data)
+		}
+		size := min(len(data), 3000)
+		conn.Write(data[:size])
+		conn.PauseReading()
+		conn.GetLoop().Post(conn.ResumeReading)
+		return size
+	}
+	listener, err := loops[0].Listen(host+":0", ListenOptions{TLS: configuration, Loops: loops}, func(*Conn) Handler { return handler })
+	requireNoError(t, err)
+	created, err := ListenDatagrams(listener.GetAddress(), loops, 2)
+	requireNoError(t, err)
+	for index, loop := range loops {
+		endpoints[loop] = created[index]
+		created[index].isWildcard = index == 1 // sets the source address of each packet
+	}
+	for _, loop := range loops {
+		runLoop(t, loop)
+	}
+	return listener.GetAddress().Port(), handler, loops
+}
+
+func formatAddress(host string, port uint16) string {
+	return netip.AddrPortFrom(netip.MustParseAddr(host), port).String()
+}
+
+type awaitingHandler struct{ *testHandler }
+
+func (awaitingHandler) IsAwaitingInput() bool { return true }
+
+func TestDatagramConnectionsEchoOnEveryLoop(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, configuration *tls.Config) {
+		port, server, _ := startDatagramEcho(t, "127.0.0.9", configuration)
+		loop, expected := startLoop(t), generateBytes(1<<20)
+		for range 6 {
+			var received []byte
+			handler := newTestHandler()
+			handler.onOpen = func(conn *Conn) { conn.Write(expected) }
+			handler.onData = func(conn *Conn, data []byte) int {
+				if received = append(received, data...); len(received) == len(expected) {
+					conn.Close()
+				}
+				return len(data)
+			}
+			runOnLoop(t, loop, func() {
+				loop.Dial(formatAddress("127.0.0.9", port), DialOptions{TLS: configuration, Datagram: true}, awaitingHandler{handler})
+			})
+			if reason := receiveValue(t, handler.closed); !bytes.Equal(received, expected) {
+				t.Fatalf("close reason %v after %d bytes, expected the %d bytes that were sent", reason, len(received), len(expected))
+			}
+			if reason := receiveValue(t, server.closed); !errors.Is(reason, io.EOF) {
+				t.Fatalf("server close reason %v, expected EOF", reason)
+			}
+		}
+	})
+}
+
+func TestBlockingDatagramClient(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, configuration *tls.Config) {
+		port, _, loops := startDatagramEcho(t, "127.0.0.1", configuration)
+		conn, err := datagram.Upgrade(t.Context(), dialBlocking(t, formatAddress("127.0.0.1", port), configuration), func() bool { return true })
+		requireNoError(t, err)
+		defer conn.Close()
+		expected := generateBytes(1 << 20)
+		go func() {
+			for chunk := range slices.Chunk(expected, 5000) {
+				_, _ = conn.Write(chunk)
+			}
+		}()
+		received := make([]byte, len(expected))
+		if _, err = io.ReadFull(conn, received); err != nil || !bytes.Equal(received, expected) {
+			t.Fatalf("echo ended with error %v, expected the bytes that were sent", err)
+		}
+		loops[0].Stop()
+		if _, err := conn.Read(received); !errors.Is(err, io.EOF) && !errors.Is(err, unix.ECONNREFUSED) {
+			t.Fatalf("read after the server stopped returned %v, expected EOF or ECONNREFUSED", err)
+		}
+	})
+}
+
+func TestDatagramConnectionsAreLimited(t *testing.T) {
+	port, server, _ := startDatagramEcho(t, "127.0.0.1", nil)
+	for range 5 {
+		_, err := io.WriteString(dialBlocking(t, formatAddress("127.0.0.1", port), nil), datagram.UpgradeRequest)
+		requireNoError(t, err)
+	}
+	if reason := receiveValue(t, server.closed); !errors.Is(reason, ErrDatagramLimit) {
+		t.Fatalf("close reason %v, expected ErrDatagramLimit", reason)
+	}
+}
+
+func TestUnknownPacketGetsOnlyASmallerReset(t *testing.T) {
+	port, _, _ := startDatagramEcho(t, "127.0.0.1", nil)
+	socket, err := net.Dial("udp", formatAddress("127.0.0.1", port))
+	requireNoError(t, err)
+	defer socket.Close()
+	requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	packet := generateBytes(100)
+	for _, data := range [][]byte{nil, make([]byte, datagram.ResetSize), packet} {
+		_, err = socket.Write(data)
+		requireNoError(t, err)
+	}
+	reply := make([]byte, datagram.MaxPacketSize)
+	size, err := socket.Read(reply)
+	if err != nil || !bytes.Equal(reply[:size], packet[:datagram.ResetSize]) {
+		t.Fatalf("first reply is %x with error %v, expected the connection ID of the last packet", reply[:size], err)
+	}
+}
