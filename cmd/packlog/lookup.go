@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -41,23 +40,19 @@ func newLookupCommand() *cobra.Command {
 		}
 		return nil
 	}
-	return addUserAction(command, func(ctx context.Context, session *userSession) (err error) {
+	return addUserAction(command, func(ctx context.Context, session *userSession) error {
 		switch {
 		case reservationID != nil:
-			err = session.printReservation(ctx, *reservationID)
+			return session.printReservation(ctx, *reservationID)
 		case flags.hasSeat():
-			err = session.printSeats(ctx, flags.getEvents())
+			return session.printSeats(ctx, flags.getEvents())
 		case isSeatMap:
-			err = session.printSeatMap(ctx, flags.getSectionSelector())
+			return session.printSeatMap(ctx, flags.getSectionSelector())
 		case flags.hasSection():
-			err = session.printSection(ctx, flags.getSectionSelector())
+			return session.printSection(ctx, flags.getSectionSelector())
 		default:
-			err = session.printShow(ctx, *flags.event.Show)
+			return session.printShow(ctx, *flags.event.Show)
 		}
-		if requestError, ok := errors.AsType[*client.RequestError](err); ok {
-			requestError.IsOutcomeUnknown = false // A lookup has no effect.
-		}
-		return err
 	})
 }
 

@@ -15,7 +15,7 @@ import (
 func (s *Service) ExpandReservation(ctx context.Context, template Event) ([]Event, error) {
 	seats, err := s.reads.GetReservation(ctx, *template.ReservationID)
 	if err != nil {
-		return nil, markNotApplied(err, "read the reservation")
+		return nil, err
 	}
 	if template.Operation != reservation.OperationConfirm {
 		state := reservation.SeatHeld

@@ -19,8 +19,22 @@ type Service struct {
 
 // NewService returns a service that submits only read-only events to reader.
 func NewService(reader client.Submitter) *Service {
-	reads := client.NewOperations(reader)
+	reads := client.NewOperations(readSubmitter{reader})
 	return &Service{reads: reads, labels: newLabelCache(reads)}
+}
+
+// readSubmitter reports every failure as not applied: a lookup has no effect, and a write that
+// depends on it is not sent.
+type readSubmitter struct {
+	client.Submitter
+}
+
+func (s readSubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
+	results, err := s.Submitter.Submit(ctx, events...)
+	if requestError, ok := errors.AsType[*client.RequestError](err); ok {
+		err = &client.RequestError{Cause: fmt.Errorf("%v: %w", events[0].Operation, requestError.Cause)}
+	}
+	return results, err
 }
 
 // Result is the outcome of one Event.
@@ -78,18 +92,9 @@ func (s *Service) EncodeEvents(ctx context.Context, events []Event) ([]reservati
 		err = s.resolveLabels(ctx, events, encoded, true)
 	}
 	if err != nil {
-		return nil, markNotApplied(err, "resolve labels")
+		return nil, err
 	}
 	return encoded, nil
-}
-
-// markNotApplied converts the failure of a lookup that precedes a write: whatever became of the
-// lookup, the write was not sent.
-func markNotApplied(err error, action string) error {
-	if requestError, ok := errors.AsType[*client.RequestError](err); ok {
-		return &client.RequestError{Cause: fmt.Errorf("%s: %w", action, requestError.Cause)}
-	}
-	return err
 }
 
 // resolveLabels sets the section IDs or, with isSeat, the seat indexes of encoded.

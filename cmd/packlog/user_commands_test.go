@@ -1,0 +1,121 @@
+package main
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/fakecluster"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// userShell runs command lines in process against one gateway.
+type userShell struct {
+	t       *testing.T
+	address string
+}
+
+func newUserShell(t *testing.T, options fakecluster.GatewayOptions) userShell {
+	return userShell{t, fakecluster.New(t).StartGateway(t, options).Address}
+}
+
+// expect checks the exit code, and that the output with single spaces contains each part.
+func (s userShell) expect(expectedCode exitCodeError, commandLine string, parts ...string) {
+	s.t.Helper()
+	commandLine = strings.NewReplacer("ORDER", exampleReservationFlag, "GIFT", strings.Repeat("7", 32)).Replace(commandLine)
+	var output strings.Builder
+	root := newRootCommand()
+	root.SetOut(&output)
+	root.SetErr(&output)
+	root.SetArgs(append(strings.Fields(commandLine), "--addresses", s.address))
+	err := root.ExecuteContext(s.t.Context())
+	code, hasCode := errors.AsType[exitCodeError](err)
+	if err != nil && !hasCode {
+		code = 1
+		output.WriteString(err.Error())
+	}
+	text := strings.Join(strings.Fields(output.String()), " ")
+	for _, part := range append(parts, "") {
+		if code != expectedCode || !strings.Contains(text, part) {
+			s.t.Fatalf("packlog %s\nexit code %d with output\n%s\nexpected %d with %q", commandLine, code, &output, expectedCode, part)
+		}
+	}
+}
+
+func TestUserCommandsRunASale(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	s.expect(0, "hold ORDER --show 1 --section Stalls --row B --seat 3,4,9 --user-data c0ffee", "hold ok 1 Stalls B-3 held", "B-9")
+	s.expect(exitCodeRejected, "hold --show 1 --section Stalls --row B --seat 2,3", "linked_event_failed", "held by another reservation")
+	s.expect(0, "hold ORDER --show 1 --section Lawn --quantity 2", "Lawn #0 to #1")
+	s.expect(0, "hold --show 1 --section-id 0 --quantity 4 --json", `"seats":[{"row":"A","seat":"1"},`)
+	s.expect(0, "extend ORDER --hold-timeout 1h", "2030-01-01T01:00:01Z")
+	s.expect(0, "release ORDER --show 1 --section Stalls --row B --seat 9", "B-9 free")
+	s.expect(0, "confirm ORDER", "B-3 to B-4 sold", "Lawn #0 to #1 sold")
+	s.expect(0, "confirm ORDER", "confirm repeated")
+	s.expect(exitCodeRejected, "release ORDER", "already_confirmed")
+	s.expect(0, "lookup --show 1 --section Stalls --row B --seat 4", "Stalls B 4 23 sold 0b5e", "c0ffee00")
+	s.expect(0, "lookup --show 1 --section Stalls --all-seats", "B 3 22 sold", "J 20 199 free")
+	s.expect(0, "lookup --show 1", "sale open", "Stalls 0 seated 200 194 4 2 0", "Lawn 1 pool 1000 998 0 2 0")
+	s.expect(0, "transfer ORDER --to-reservation GIFT --to-customer GIFT")
+	s.expect(exitCodeRejected, "lookup ORDER", "reservation_not_found")
+	s.expect(0, "lookup --reservation GIFT", "Stalls B 3 22 sold")
+	s.expect(0, "refund --reservation GIFT", "B-3 to B-4 free")
+}
+
+func TestAdminCommands(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	s.expect(0, "inventory create-show --show 2 --customer-limit 2 --paused")
+	s.expect(0, "inventory create-section --show 2 --section-id 0 --capacity 10 --row-length 5")
+	s.expect(0, "inventory create-section --show 2 --section-id 4 --capacity 10 --pool")
+	s.expect(0, "inventory set-capacity --show 2 --section-id 4 --capacity 30")
+	s.expect(0, "inventory block --show 2 --section-id 0 --seat-index 0 --quantity 3")
+	s.expect(0, "inventory unblock --show 2 --section-id 0 --seat-index 2")
+	s.expect(exitCodeRejected, "hold --show 2 --section-id 0", "sale_paused")
+	s.expect(0, "sale open --show 2")
+	s.expect(exitCodeRejected, "hold --show 2 --section-id 0 --quantity 3", "customer_limit_exceeded")
+	s.expect(0, "sale set-limits --show 2 --customer-limit 3 --hold-limit 5m")
+	s.expect(0, "hold --show 2 --section-id 0 --quantity 3", "#2 to #4")
+	s.expect(0, "sale close --show 2")
+	s.expect(0, "lookup --show 2", "sale closed, customer limit 3, hold limit 5m0s", "0 seated 10 5 3 0 2", "4 pool 30")
+}
+
+func TestUserCommandsNameBadInput(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	s.expect(1, "hold --section Stalls", `"show"`)
+	s.expect(1, "hold --show 1 --section Stalls --quantity 70000", "--quantity", "0 to 65535")
+	s.expect(1, "hold --show 1 --section Stalls --hold-timeout 600", "--hold-timeout", "15m")
+	s.expect(1, "hold --show 1 --section Stalls --row B", "seat")
+	s.expect(1, "confirm --reservation order-1", "order-1")
+	s.expect(1, "confirm ORDER --show 1", "needs section")
+	s.expect(1, "lookup ORDER --show 1", "excludes")
+	s.expect(exitCodeRejected, "hold --show 1 --section Stall", `section "Stall" of show 1`)
+}
+
+func TestUserCommandsReportTheOutcome(t *testing.T) {
+	corrupting := newUserShell(t, fakecluster.GatewayOptions{ChooseFault: func(wire.ClientRequest) fakecluster.Fault { return fakecluster.FaultCorruptReply }})
+	corrupting.expect(exitCodeOutcomeUnknown, "hold --show 1 --section-id 0 --seat-index 0", "repeat the command with --reservation")
+	corrupting.expect(exitCodeNotApplied, "hold --show 1 --section-id 0")
+	corrupting.expect(exitCodeNotApplied, "lookup --show 1")
+
+	_, node := fakecluster.NewCredentials(t)
+	newUserShell(t, fakecluster.GatewayOptions{Credentials: node}).expect(exitCodeNotApplied, "lookup --show 1", "expects TLS")
+}
+
+func TestEveryUserCommandHasAnExample(t *testing.T) {
+	var checkCommand func(*cobra.Command)
+	checkCommand = func(command *cobra.Command) {
+		if !strings.Contains(command.Example, command.CommandPath()) {
+			t.Errorf("%s has no example", command.CommandPath())
+		}
+		for _, subcommand := range command.Commands() {
+			checkCommand(subcommand)
+		}
+	}
+	for _, command := range newRootCommand().Commands() {
+		if command.GroupID == groupUse {
+			checkCommand(command)
+		}
+	}
+}

@@ -1,0 +1,274 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/fakecluster"
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const (
+	orderID   = "0b5e0c7a9d2f4e51a3c86f1d2b7e4a90"
+	holdPath  = "POST /v1/operations/hold"
+	seatsBody = `{"show":1,"section":"Stalls","row":"B","seat":"3","quantity":2,"reservation_id":"` + orderID + `"}`
+)
+
+type backendFunc func(multibatch.Batch, func(multibatch.Reply, error))
+
+func (f backendFunc) Submit(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
+	f(batch, complete)
+}
+
+type caller struct {
+	t       testing.TB
+	handler http.Handler
+	token   string
+}
+
+func newCaller(t testing.TB, backend Backend) caller {
+	return caller{t: t, handler: NewHandler(Options{Backend: backend})}
+}
+
+func (c caller) send(methodAndPath, key, body string) *httptest.ResponseRecorder {
+	method, path, _ := strings.Cut(methodAndPath, " ")
+	request := httptest.NewRequestWithContext(c.t.Context(), method, path, strings.NewReader(body))
+	request.Header.Set("Idempotency-Key", key)
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	response := httptest.NewRecorder()
+	c.handler.ServeHTTP(response, request)
+	return response
+}
+
+// expect sends a request, checks its status code and that its body contains each part, and returns the body.
+func (c caller) expect(statusCode int, methodAndPath, key, body string, parts ...string) string {
+	c.t.Helper()
+	response := c.send(methodAndPath, key, body)
+	text := response.Body.String()
+	if response.Code != statusCode || !json.Valid([]byte(text)) || slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(text, part) }) {
+		c.t.Errorf("%s %.200s\ngot %d %s\nexpected %d with %q", methodAndPath, body, response.Code, text, statusCode, parts)
+	}
+	return text
+}
+
+func TestSaleWithLabels(t *testing.T) {
+	c := newCaller(t, fakecluster.New(t))
+	c.expect(200, holdPath, "1", strings.Replace(seatsBody, "{", `{"user_data":"c0ffee","customer_id":"`+orderID+`",`, 1),
+		`"section":"Stalls","seat_index":22,"quantity":2,"seats":[{"row":"B","seat":"3"},{"row":"B","seat":"4"}],"state":"held"`, `"expires_at":"2030-01-01T00:15:01Z"`)
+	c.expect(409, holdPath, "2", strings.Replace(seatsBody, "0b5e", "ffff", 1), `"status":"seat_held"`)
+	c.expect(200, "POST /v1/operations/confirm", "3", seatsBody, `"state":"sold"`)
+	c.expect(200, "GET /v1/shows/1/sections/Stalls/seat?row=B&seat=4", "", "", `"seat_index":23`, `"customer_id":"`+orderID, `"user_data":"c0ffee00`)
+	c.expect(200, "GET /v1/reservations/"+orderID, "", "", `"section":"Stalls","seat_index":23,"row":"B","seat":"4","state":"sold"`)
+	c.expect(200, "GET /v1/shows/1", "", "", `"sale_state":"open"`, `"section":"Stalls","capacity":200,"free":198`, `"section":"Lawn"`)
+	c.expect(200, "GET /v1/shows/1/section-ids/0/seats?first_seat_index=23&limit=70", "", "",
+		`"seats":[{"seat_index":23,"row":"B","seat":"4","state":"sold"},{"seat_index":24,"row":"B","seat":"5","state":"free"}`, `"next_seat_index":93`)
+	c.expect(200, "POST /v1/operations/refund", "4", seatsBody, `"state":"free"`)
+	c.expect(200, "POST /v1/operations/hold_best_available", "5", `{"show":1,"section":"Stalls","reservation_id":"`+orderID+`"}`, `"seats":[{"row":"A","seat":"1"}]`)
+	c.expect(200, holdPath, "6", `{"show":1,"section":"Lawn","seat_index":0,"quantity":4,"reservation_id":"`+orderID+`"}`)
+	c.expect(200, "GET /v1/shows/1/sections/Lawn", "", "", `"held":4`, `"is_pool":true`)
+}
+
+func TestRequestHasOneResultPerEvent(t *testing.T) {
+	c := newCaller(t, fakecluster.New(t))
+	c.expect(200, "POST /v1/requests", "1", `{"events":[
+		{"operation":"create_show","show":2,"sale_state":"paused","hold_limit_seconds":60},
+		{"operation":"create_section","show":2,"section_id":3,"capacity":10,"row_length":5},
+		{"operation":"block","show":2,"section_id":3,"seat_index":1,"linked":true},
+		{"operation":"block","show":2,"section_id":3,"seat_index":10},
+		{"operation":"hold","show":2,"section_id":3,"seat_index":1,"reservation_id":"`+orderID+`"}]}`,
+		`"create_section","status":"ok"`, `"status":"linked_event_failed"`, `"status":"seat_not_found"`, `"status":"sale_paused"`)
+	c.expect(200, "POST /v1/requests", "", `{"events":[{"operation":"lookup_availability","show":2,"section_id":3}]}`, `"free":10`)
+	c.expect(200, "GET /v1/shows/2", "", "", `"hold_limit_seconds":60`, `"sections":[{"section_id":3,`)
+}
+
+func TestRetryThroughAnotherGatewayReturnsTheFirstResult(t *testing.T) {
+	cluster := fakecluster.New(t)
+	first := newCaller(t, cluster).expect(200, holdPath, "key", seatsBody)
+	other := newCaller(t, cluster)
+	other.expect(200, "POST /v1/operations/release", "other key", seatsBody)
+	cluster.AdvanceTime(9 * time.Minute)
+	other.expect(200, holdPath, "key", seatsBody, first)
+	other.expect(422, holdPath, "key", strings.Replace(seatsBody, `"B"`, `"C"`, 1), "idempotency_key_conflict", outcomeNotApplied)
+	other.expect(200, "GET /v1/shows/1/sections/Stalls", "", "", `"held":0`)
+}
+
+func TestBadInputIsNamed(t *testing.T) {
+	c := newCaller(t, fakecluster.New(t))
+	for _, test := range []struct {
+		statusCode         int
+		old, new, expected string
+	}{
+		{400, seatsBody, "", "body is empty"},
+		{400, "}", "", "unexpected EOF"},
+		{400, "}", "}{}", "after the JSON object"},
+		{400, `"row"`, `"rwo"`, `unknown field \"rwo\"`},
+		{400, `"3"`, `3`, `\"seat\" is a JSON number, expected a string`},
+		{400, `:2,`, `:-2,`, "expected an integer from 0 to 65535"},
+		{400, `:2,`, `:0,`, "invalid_quantity"},
+		{400, `"show":1,`, ``, "hold needs show"},
+		{400, `"row":"B"`, `"capacity":1`, "hold does not take capacity"},
+		{400, `"row":"B"`, `"seat_index":1`, "exclude each other"},
+		{400, `"row":"B"`, `"operation":"refund"`, "refund in the body"},
+		{400, `"B"`, `"` + strings.Repeat("B", 60) + `"`, "has 60 bytes"},
+		{400, orderID, "order-1", "order-1"},
+		{404, "Stalls", "Stall", `section \"Stall\" of show 1`},
+		{404, `"B"`, `"Z"`, `row \"Z\", seat \"3\"`},
+		{413, "{", "{" + strings.Repeat(" ", maxBodySize), "body_too_large"},
+	} {
+		c.expect(test.statusCode, holdPath, test.expected, strings.Replace(seatsBody, test.old, test.new, 1), test.expected)
+	}
+	c.expect(400, holdPath, "", seatsBody, "Idempotency-Key")
+	c.expect(400, "POST /v1/requests", "1", `{"events":[]}`, "0 events")
+	c.expect(400, "POST /v1/requests", "1", `{"events":[{"operation":"lookup_show"},{}]}`, "events[0]")
+	c.expect(400, "GET /v1/shows/first", "", "", `show is \"first\"`)
+	c.expect(400, "GET /v1/shows/1/sections/Stalls/seats?limit=5000", "", "", "limit is 5000")
+	c.expect(400, "GET /v1/shows/1/sections/Stalls/seats?page=2", "", "", `\"page\" is unknown`)
+	c.expect(404, "GET /v1/reservations/"+orderID, "", "", "reservation_not_found")
+	c.expect(404, "POST /v1/operations/buy", "1", seatsBody, `\"buy\"`)
+	c.expect(404, "GET /v2", "", "", "unknown_path")
+	c.expect(405, "GET /v1/requests", "", "", "expected POST")
+	c.expect(200, "GET /v1/shows/1/sections/Stalls", "", "", `"free":200`)
+}
+
+func TestFailuresStateTheOutcome(t *testing.T) {
+	const body = `{"show":1,"section_id":0,"seat_index":0,"reservation_id":"` + orderID + `"}`
+	for _, test := range []struct {
+		reply   multibatch.Reply
+		err     error
+		outcome string
+	}{
+		{err: gateway.ErrOverloaded, outcome: outcomeNotApplied},
+		{err: gateway.ErrAborted, outcome: outcomeUnknown},
+		{reply: multibatch.Reply{Status: multibatch.StatusTableFull}, outcome: outcomeUnknown},
+		{reply: multibatch.Reply{Status: multibatch.StatusApplied, Results: make([]byte, multibatch.ResultSize)}, outcome: outcomeUnknown},
+	} {
+		backend := backendFunc(func(_ multibatch.Batch, complete func(multibatch.Reply, error)) { complete(test.reply, test.err) })
+		newCaller(t, backend).expect(503, holdPath, "1", body, `"outcome":"`+test.outcome)
+	}
+	silent := caller{t: t, handler: NewHandler(Options{
+		Backend: backendFunc(func(multibatch.Batch, func(multibatch.Reply, error)) {}), RequestTimeout: time.Millisecond,
+	})}
+	silent.expect(504, holdPath, "1", body, `"outcome":"unknown"`)
+	silent.expect(504, holdPath, "1", seatsBody, "resolve_section_label", outcomeNotApplied)
+}
+
+func loadCredential(t *testing.T, directory, name string) *credentials.Client {
+	credential, err := credentials.LoadClient(credentials.GetClientPath(directory, name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return credential
+}
+
+func TestRoles(t *testing.T) {
+	directory, node := fakecluster.NewCredentials(t)
+	handler := NewHandler(Options{Backend: fakecluster.New(t), Credentials: node})
+	callAs := func(name string) caller { return caller{t, handler, loadCredential(t, directory, name).Token} }
+	const pausePath, pauseBody = "POST /v1/operations/set_sale_state", `{"show":1,"sale_state":"paused"}`
+	caller{t, handler, "unknown"}.expect(401, "GET /v1/shows/1", "", "")
+	callAs("consumer").expect(200, "GET /v1/shows/1", "", "")
+	callAs("consumer").expect(403, holdPath, "1", seatsBody)
+	callAs("sales").expect(200, holdPath, "1", seatsBody)
+	callAs("sales").expect(403, pausePath, "2", pauseBody)
+	// The key "1" of the sales credential does not conflict with this one.
+	callAs("admin").expect(200, pausePath, "1", pauseBody)
+}
+
+func TestServerUsesTLSAndLimitsConnections(t *testing.T) {
+	directory, node := fakecluster.NewCredentials(t)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer StartServer(listener, Options{Backend: fakecluster.New(t), Credentials: node}, 1, slog.New(slog.DiscardHandler)).Close()
+	for index := range 2 {
+		transport := &http.Transport{TLSClientConfig: loadCredential(t, directory, "sales").NewTLSConfig()}
+		defer transport.CloseIdleConnections()
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("https://%s/v1/openapi.json", listener.Addr()), nil)
+		response, err := transport.RoundTrip(request)
+		if err == nil {
+			_, err = io.Copy(io.Discard, response.Body)
+			response.Body.Close()
+		}
+		if (err == nil) != (index == 0) {
+			t.Errorf("connection %d with a limit of 1 has error %v", index+1, err)
+		}
+	}
+}
+
+func listJSONFields(structType reflect.Type) (names []string) {
+	for _, field := range reflect.VisibleFields(structType) {
+		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
+			names = append(names, name)
+		}
+		if field.Anonymous {
+			names = append(names, listJSONFields(field.Type)...)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
+	var document struct {
+		Paths      map[string]map[string]any
+		Components struct {
+			Schemas map[string]struct {
+				Enum       []string
+				Properties map[string]any
+			}
+		}
+	}
+	if err := json.Unmarshal(openAPIDocument, &document); err != nil {
+		t.Fatal(err)
+	}
+	routes, schemas := new(handler).getRoutes(), document.Components.Schemas
+	for _, route := range routes {
+		if document.Paths[route.pattern][strings.ToLower(route.method)] == nil || len(document.Paths) != len(routes) {
+			t.Errorf("document lacks %s %s or has another path", route.method, route.pattern)
+		}
+	}
+	for name, value := range map[string]any{
+		"Event": jsonapi.Event{}, "Result": jsonapi.Result{}, "Show": jsonapi.Show{}, "Section": jsonapi.Section{}, "Error": apiError{},
+		"SeatPage": jsonapi.SeatPage{}, "SeatDetail": jsonapi.SeatDetail{}, "Reservation": jsonapi.Reservation{},
+	} {
+		if actual, expected := slices.Sorted(maps.Keys(schemas[name].Properties)), listJSONFields(reflect.TypeOf(value)); !slices.Equal(actual, expected) {
+			t.Errorf("schema %s has properties %v, expected %v", name, actual, expected)
+		}
+	}
+	for value := range 256 {
+		operation, status := reservation.Operation(value), reservation.Status(value)
+		if slices.Contains(schemas["Operation"].Enum, operation.String()) != jsonapi.IsSupported(operation) {
+			t.Errorf("document is wrong about operation %v", operation)
+		}
+		if slices.Contains(schemas["Status"].Enum, status.String()) != (status.GetDescription() != "") {
+			t.Errorf("document is wrong about status %v", status)
+		}
+	}
+}
+
+func FuzzRequestBody(f *testing.F) {
+	f.Add(`{"events":[` + strings.Replace(seatsBody, "{", `{"operation":"hold",`, 1) + `]}`)
+	f.Add(`{"events":[{"operation":"block","show":1,"section":"Lawn","seat_index":4294967295,"quantity":64}]}`)
+	handler := NewHandler(Options{Backend: fakecluster.New(f)})
+	f.Fuzz(func(t *testing.T, body string) {
+		response := caller{t: t, handler: handler}.send("POST /v1/requests", reservation.NewID().String(), body)
+		if response.Code >= 500 || !json.Valid(response.Body.Bytes()) {
+			t.Errorf("response is %d %s", response.Code, response.Body)
+		}
+	})
+}

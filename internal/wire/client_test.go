@@ -1,0 +1,97 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+)
+
+func newSampleClientFrames() [][]byte {
+	return [][]byte{
+		AppendClientHello(nil, ClientHello{ClusterID: [16]byte{1}, Session: 2, Secret: [16]byte{3}, Token: []byte("token")}),
+		AppendClientWelcome(nil, ClientWelcome{ClusterID: [16]byte{1}, Session: 2, KeepAliveInterval: time.Minute}),
+		AppendClientRequest(nil, ClientRequest{Epoch: 1, Sequence: 70, LowestUnanswered: 7, Events: make([]byte, 64*128)}),
+		AppendClientReply(nil, ClientReply{Sequence: 70, Status: 1, Checksum: 9, Results: make([]byte, 64)}),
+		AppendClientRefusal(nil, ClientRefusal{Epoch: 1, Sequence: 70, RetryDelay: time.Millisecond}),
+		AppendClientError(nil, ClientError{Code: ClientErrorTimeout, Text: strings.Repeat("x", 2*ClientMaxErrorTextSize)}),
+		AppendClientPing(nil, ClientPing{RefreshSession: true}),
+		AppendClientPong(nil, ClientPong{PrimaryOutage: time.Second}),
+		AppendClientClose(nil),
+	}
+}
+
+func reencodeClientValue[T any](frame ClientFrame, parse func(ClientFrame) (T, error), encode func([]byte, T) []byte) ([]byte, error) {
+	value, err := parse(frame)
+	return encode(nil, value), err
+}
+
+func reencodeClientFrame(data []byte) ([]byte, error) {
+	frame, err := SplitClientFrame(data)
+	if frame == nil {
+		return nil, err
+	}
+	switch frame.GetType() {
+	case ClientFrameHello:
+		return reencodeClientValue(frame, ParseClientHello, AppendClientHello)
+	case ClientFrameWelcome:
+		return reencodeClientValue(frame, ParseClientWelcome, AppendClientWelcome)
+	case ClientFrameRequest:
+		return reencodeClientValue(frame, ParseClientRequest, AppendClientRequest)
+	case ClientFrameReply:
+		return reencodeClientValue(frame, ParseClientReply, AppendClientReply)
+	case ClientFrameRefusal:
+		return reencodeClientValue(frame, ParseClientRefusal, AppendClientRefusal)
+	case ClientFrameError:
+		return reencodeClientValue(frame, ParseClientError, AppendClientError)
+	case ClientFramePing:
+		return reencodeClientValue(frame, ParseClientPing, AppendClientPing)
+	case ClientFramePong:
+		return reencodeClientValue(frame, ParseClientPong, AppendClientPong)
+	default:
+		return AppendClientClose(nil), nil
+	}
+}
+
+func TestClientFramesRoundTrip(t *testing.T) {
+	for _, data := range newSampleClientFrames() {
+		if encoded, err := reencodeClientFrame(data); err != nil || !bytes.Equal(encoded, data) {
+			t.Errorf("%v changes in a round trip, error %v", ClientFrame(data).GetType(), err)
+		}
+		if frame, err := SplitClientFrame(data[:len(data)-1]); frame != nil || err != nil {
+			t.Errorf("partial %v gives a frame or error %v", ClientFrame(data).GetType(), err)
+		}
+	}
+}
+
+func TestInvalidClientFramesNameTheValue(t *testing.T) {
+	event := make([]byte, 128)
+	otherVersion := AppendClientHello(nil, ClientHello{})
+	otherVersion[12] = 9
+	for expected, data := range map[string][]byte{
+		"request has 24 bytes":                AppendClientRequest(nil, ClientRequest{Sequence: 1, LowestUnanswered: 1}),
+		"request has 151 bytes":               AppendClientRequest(nil, ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: event[1:]}),
+		"size 8344":                           AppendClientRequest(nil, ClientRequest{Events: bytes.Repeat(event, 65)}),
+		"sequence 65 and lowest unanswered 1": AppendClientRequest(nil, ClientRequest{Sequence: 65, LowestUnanswered: 1, Events: event}),
+		"version 9":                           otherVersion,
+		"unknown frame type 0":                {8, 0, 0, 0, 0, 0, 0, 0},
+	} {
+		_, err := reencodeClientFrame(data)
+		if !errors.Is(err, ErrClientFrame) && !errors.Is(err, ErrClientVersion) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected it to contain %q", err, expected)
+		}
+	}
+}
+
+func FuzzClientFrame(f *testing.F) {
+	for _, data := range newSampleClientFrames() {
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		encoded, err := reencodeClientFrame(data)
+		if err == nil && encoded != nil && !bytes.HasPrefix(data[ClientHeaderSize:], encoded[ClientHeaderSize:]) {
+			t.Errorf("body %x is reencoded as %x", data, encoded)
+		}
+	})
+}
