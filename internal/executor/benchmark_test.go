@@ -33,12 +33,13 @@ func newStageTimer(f *fixture, sessionCount int, inFlightCount uint64) *stageTim
 	s := &stageTimer{fixture: f, traffic: newTraffic(benchmarkSectionCount, sessionCount, f)}
 	s.traffic.inFlightCount = inFlightCount
 	for range max(500_000, 6*sessionCount) / (requestsPerPrepare * preparesPerRound) {
-		s.executeRound()
+		s.executeRound(nil)
 	}
 	return &stageTimer{fixture: f, traffic: s.traffic, task: s.task}
 }
 
-func (s *stageTimer) executeRound() {
+// executeRound calls beforeExecution, unless it is nil, when the prepares are ready.
+func (s *stageTimer) executeRound(beforeExecution func()) {
 	var batches [preparesPerRound][]multibatch.Batch
 	var prepares [preparesPerRound]*wire.Prepare
 	var resultPacks [preparesPerRound][]executor.ResultPack
@@ -46,6 +47,9 @@ func (s *stageTimer) executeRound() {
 		s.fixture.advanceTime(time.Millisecond)
 		batches[index] = s.traffic.drawBatches(requestsPerPrepare)
 		prepares[index] = s.fixture.newPrepare(buildPacks(batches[index], 100))
+	}
+	if beforeExecution != nil {
+		beforeExecution()
 	}
 	for index, prepare := range prepares {
 		resultPacks[index] = s.timeStages(prepare)
@@ -106,7 +110,7 @@ func benchmarkSessionCounts(b *testing.B, newStateMachine func(*statestore.Store
 		b.Run(fmt.Sprintf("sessions=%d", shape[0]), func(b *testing.B) {
 			s := newStageTimer(newFixture(b, session.NewDefaultLimits(), newStateMachine), shape[0], uint64(shape[1]))
 			for b.Loop() {
-				s.executeRound()
+				s.executeRound(nil)
 			}
 			s.reportMetrics(b)
 		})
@@ -123,10 +127,32 @@ func BenchmarkOnSaleDuringSnapshot(b *testing.B) {
 		started := time.Now()
 		snapshot := s.fixture.store.BeginSnapshot()
 		longestBegin, chunkCount = max(longestBegin, time.Since(started)), snapshot.GetChunkCount()
-		s.executeRound()
+		s.executeRound(nil)
 		snapshot.Finish(false)
 	}
 	s.reportMetrics(b)
 	b.ReportMetric(float64(longestBegin.Microseconds()), "begin-max-µs")
 	b.ReportMetric(float64(chunkCount), "chunks")
+}
+
+// BenchmarkOnSaleDuringCheckpoint executes traffic while a reader takes each snapshot at 256 MiB/s.
+func BenchmarkOnSaleDuringCheckpoint(b *testing.B) {
+	s := newStageTimer(newInventoryFixture(b), 60_000, 1)
+	store := s.fixture.store
+	readSnapshot := func(snapshot *statestore.Snapshot) {
+		due := time.Now()
+		snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(_ uint64, data []byte) error {
+			due = due.Add(time.Duration(len(data)) * time.Second / (256 << 20))
+			time.Sleep(time.Until(due))
+			return nil
+		}))
+	}
+	for b.Loop() {
+		s.executeRound(func() { go readSnapshot(store.BeginSnapshot()) })
+		for store.IsSnapshotActive() {
+			s.executeRound(nil)
+		}
+	}
+	s.reportMetrics(b)
+	b.ReportMetric(float64(store.GetStatistics().UndoLogPeakBytes)/(1<<20), "undo-MiB")
 }

@@ -86,18 +86,7 @@ func (a *Array[T]) MutateRange(firstIndex, count int) []T {
 }
 
 // Prefetch starts to load an element into the CPU cache. It ignores an index out of range.
-func (a *Array[T]) Prefetch(index int) {
-	if uint(index) < uint(len(a.elements)) {
-		prefetchBytes(unsafe.Pointer(&a.elements[index]), unsafe.Sizeof(a.elements[0]))
-	}
-}
-
-// PrefetchPrefix is Prefetch for the first size > 0 bytes of an element.
-func (a *Array[T]) PrefetchPrefix(index, size int) {
-	if uint(index) < uint(len(a.elements)) {
-		prefetchBytes(unsafe.Pointer(&a.elements[index]), min(uintptr(size), unsafe.Sizeof(a.elements[0])))
-	}
-}
+func (a *Array[T]) Prefetch(index int) { a.PrefetchPrefix(index, a.elementSize) }
 
 // Prefault declares that the first length elements will be written soon. A
 // background goroutine makes them resident, so that the writer takes no page

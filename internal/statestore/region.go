@@ -3,12 +3,7 @@ package statestore
 import (
 	"math/bits"
 	"sync/atomic"
-)
-
-// Values of region.undoHeads other than these are the offset of the chunk's newest undo entry.
-const (
-	chunkReleased   = 0 // No snapshot needs the chunk's old content.
-	chunkUnmodified = 1 // The snapshot has yet to read the chunk, which has no undo entry.
+	"unsafe"
 )
 
 // region is the untyped part of an Array: its memory and the state of its chunks.
@@ -18,6 +13,7 @@ type region struct {
 
 	store          *Store
 	id             uint32
+	length         int
 	elementSize    int
 	chunkSize      int
 	mapping        []byte // memory, then savedBits.
@@ -25,8 +21,11 @@ type region struct {
 	prefaultedSize int
 
 	isDirty   []bool   // Per chunk: listed in store.dirtyChunks.
-	undoHeads []uint64 // Per chunk. Shared with the snapshot reader, which only sets chunkReleased.
+	isPending []uint32 // Per chunk: 1 until the snapshot reader has copied it. Accessed atomically.
+	undoHeads []uint64 // Per pending chunk: the offset of its newest undo entry, or 0.
 	savedBits []byte   // Per element: it has an undo entry. Valid only in chunks that have one.
+
+	snapshotChunkCount int // Only the snapshot reader uses it.
 }
 
 // chunkReference identifies one chunk of a store.
@@ -45,9 +44,11 @@ func newRegion(store *Store, id uint32, elementSize, maxLength int) region {
 		chunkShift:  chunkShift,
 		store:       store,
 		id:          id,
+		length:      maxLength,
 		elementSize: elementSize,
 		chunkSize:   elementSize << chunkShift,
 		isDirty:     make([]bool, chunkCount),
+		isPending:   make([]uint32, chunkCount),
 		undoHeads:   make([]uint64, chunkCount),
 	}
 	size := chunkCount * r.chunkSize
@@ -58,6 +59,10 @@ func newRegion(store *Store, id uint32, elementSize, maxLength int) region {
 
 // getSavedBitsSize returns the number of bytes of savedBits per chunk.
 func (r *region) getSavedBitsSize() int { return (1<<r.chunkShift + 7) / 8 }
+
+func (r *region) getSavedBits(chunkIndex int) []byte {
+	return r.savedBits[chunkIndex*r.getSavedBitsSize():][:r.getSavedBitsSize()]
+}
 
 func (r *region) getChunk(index int) []byte { return r.memory[index*r.chunkSize:][:r.chunkSize] }
 
@@ -75,18 +80,29 @@ func (r *region) markDirty(chunkIndex int) {
 	}
 }
 
+// PrefetchPrefix is Prefetch for the first size > 0 bytes of an element.
+func (r *region) PrefetchPrefix(index, size int) {
+	if uint(index) >= uint(r.length) {
+		return
+	}
+	prefetchBytes(unsafe.Pointer(&r.memory[index*r.elementSize]), uintptr(min(size, r.elementSize)))
+	if chunkIndex := index >> r.chunkShift; r.store.hasPendingChunks.Load() && atomic.LoadUint32(&r.isPending[chunkIndex]) != 0 {
+		prefetchBytes(unsafe.Pointer(&r.getSavedBits(chunkIndex)[(index-chunkIndex<<r.chunkShift)>>3]), 1)
+	}
+}
+
 // prepareWrite marks the element's chunk dirty and, if the snapshot has yet to read
 // that chunk, saves the element's old value once.
 func (r *region) prepareWrite(index int) {
 	chunkIndex := index >> r.chunkShift
 	r.markDirty(chunkIndex)
-	head := atomic.LoadUint64(&r.undoHeads[chunkIndex])
-	if head == chunkReleased {
+	if atomic.LoadUint32(&r.isPending[chunkIndex]) == 0 {
 		r.isWritable[chunkIndex] = true
 		return
 	}
-	savedBits := r.savedBits[chunkIndex*r.getSavedBitsSize():][:r.getSavedBitsSize()]
-	if head == chunkUnmodified {
+	savedBits := r.getSavedBits(chunkIndex)
+	head := r.undoHeads[chunkIndex]
+	if head == 0 {
 		clear(savedBits)
 	}
 	indexInChunk := index - chunkIndex<<r.chunkShift
@@ -100,19 +116,18 @@ func (r *region) prepareWrite(index int) {
 		return
 	}
 	entry := log.appendEntry(head, indexInChunk*r.elementSize, r.memory[index*r.elementSize:][:r.elementSize])
-	// A failure means that the reader has copied and released the chunk meanwhile.
-	atomic.CompareAndSwapUint64(&r.undoHeads[chunkIndex], head, entry)
+	storeOrdered(&r.undoHeads[chunkIndex], entry)
 }
 
 // readChunk copies the chunk as of BeginSnapshot into output and releases it.
 //
-// The copy may observe concurrent writes. Each of them follows a successful
-// compare-and-swap that linked the element's undo entry, or the swap below, which
-// follows the copy. So the entries overwrite every byte that the writer modified.
+// The copy may observe concurrent writes. Each of them follows the store that linked
+// its element's undo entry, or else the release, which follows the copy. So the
+// entries overwrite every modified byte that the copy observed.
 func (r *region) readChunk(index int, output []byte) {
 	copy(output, r.getChunk(index))
-	head := atomic.SwapUint64(&r.undoHeads[index], chunkReleased)
-	r.store.undoLog.applyEntries(head, output, r.elementSize)
+	atomic.SwapUint32(&r.isPending[index], 0) // Unlike a store, a swap orders the copy before the next load.
+	r.store.undoLog.applyEntries(atomic.LoadUint64(&r.undoHeads[index]), output, r.elementSize)
 }
 
 func (r *region) prefault(size int) {

@@ -12,6 +12,7 @@ import (
 type Snapshot struct {
 	store       *Store
 	chunks      []chunkReference
+	copiedCount int
 	isReading   atomic.Bool
 	readDone    chan struct{} // Closed when every chunk is released.
 	isCommitted bool
@@ -38,8 +39,10 @@ func (s *Store) BeginSnapshot() *Snapshot {
 	for _, chunk := range s.dirtyChunks {
 		chunk.region.isDirty[chunk.index] = false
 		chunk.region.isWritable[chunk.index] = false
-		chunk.region.undoHeads[chunk.index] = chunkUnmodified
+		chunk.region.isPending[chunk.index] = 1
+		chunk.region.undoHeads[chunk.index] = 0
 	}
+	s.hasPendingChunks.Store(true)
 	s.snapshot = &Snapshot{store: s, chunks: s.dirtyChunks, readDone: make(chan struct{})}
 	s.dirtyChunks = make([]chunkReference, 0, len(s.dirtyChunks))
 	return s.snapshot
@@ -59,31 +62,72 @@ func (s *Store) waitForReader() bool {
 // GetChunkCount returns the number of chunks that ForEachDirtyChunk visits.
 func (s *Snapshot) GetChunkCount() int { return len(s.chunks) }
 
-// ForEachDirtyChunk calls visit for each chunk in ascending order of id, and stops
+// ForEachDirtyChunk calls visit for each chunk, in a deterministic order, and stops
 // at the first error, which it returns. data is valid only during that call and may
-// be all zero. It may be called once per snapshot.
+// be all zero. It may be called once per snapshot, and should be called promptly:
+// it first copies as many chunks as Options.CopyBufferLimit allows.
 func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) error {
 	if s.isReading.Swap(true) {
 		panic("statestore: ForEachDirtyChunk called twice or after Finish")
 	}
 	defer s.releaseChunks()
-	slices.SortFunc(s.chunks, func(a, b chunkReference) int { return cmp.Compare(a.getID(), b.getID()) })
-	var buffer []byte
-	for _, chunk := range s.chunks {
-		buffer = slices.Grow(buffer[:0], chunk.region.chunkSize)[:chunk.region.chunkSize]
-		chunk.region.readChunk(chunk.index, buffer)
-		s.store.undoLog.prefaultAhead()
-		if err := visit(chunk.getID(), buffer); err != nil {
+	s.sortChunks()
+	slotCount, slotSize := s.store.reserveCopyBuffer()
+	getSlot := func(index int) []byte {
+		return s.store.copyBuffer[index%slotCount*slotSize:][:s.chunks[index].region.chunkSize]
+	}
+	for index, chunk := range s.chunks {
+		for ; s.copiedCount < min(len(s.chunks), index+slotCount); s.copiedCount++ {
+			next := s.chunks[s.copiedCount]
+			next.region.readChunk(next.index, getSlot(s.copiedCount))
+			s.store.undoLog.prefaultAhead()
+		}
+		if s.copiedCount == len(s.chunks) {
+			s.releaseChunks()
+		}
+		if err := visit(chunk.getID(), getSlot(index)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Snapshot) releaseChunks() {
-	for _, chunk := range s.chunks {
-		atomic.StoreUint64(&chunk.region.undoHeads[chunk.index], chunkReleased)
+// sortChunks puts the arrays with few dirty chunks first, because they get the most writes per chunk.
+func (s *Snapshot) sortChunks() {
+	for _, region := range s.store.regions {
+		region.snapshotChunkCount = 0
 	}
+	for _, chunk := range s.chunks {
+		chunk.region.snapshotChunkCount++
+	}
+	slices.SortFunc(s.chunks, func(a, b chunkReference) int {
+		return cmp.Or(a.region.snapshotChunkCount-b.region.snapshotChunkCount, cmp.Compare(a.getID(), b.getID()))
+	})
+}
+
+// reserveCopyBuffer divides the copy buffer into at least one slot, each of which fits any chunk.
+func (s *Store) reserveCopyBuffer() (slotCount, slotSize int) {
+	chunkCount, slotSize := 0, 1
+	for _, region := range s.regions {
+		chunkCount, slotSize = chunkCount+len(region.isPending), max(slotSize, region.chunkSize)
+	}
+	slotCount = max(1, min(chunkCount, s.options.CopyBufferLimit/slotSize))
+	if len(s.copyBuffer) < slotCount*slotSize {
+		unmapMemory(s.copyBuffer)
+		s.copyBuffer = mapMemory(slotCount * slotSize)
+	}
+	return slotCount, slotSize
+}
+
+// releaseChunks ends the protection of the chunks that were not copied. It is idempotent.
+func (s *Snapshot) releaseChunks() {
+	if !s.store.hasPendingChunks.Load() {
+		return
+	}
+	for _, chunk := range s.chunks[s.copiedCount:] {
+		atomic.StoreUint32(&chunk.region.isPending[chunk.index], 0)
+	}
+	s.store.hasPendingChunks.Store(false)
 	close(s.readDone)
 }
 

@@ -15,7 +15,9 @@ const (
 	// DefaultChunkSize is the default of Options.ChunkSize.
 	DefaultChunkSize = 64 << 10
 	// DefaultUndoLogLimit is the default of Options.UndoLogLimit.
-	DefaultUndoLogLimit = 512 << 20
+	DefaultUndoLogLimit = 256 << 20
+	// DefaultCopyBufferLimit is the default of Options.CopyBufferLimit.
+	DefaultCopyBufferLimit = 256 << 20
 )
 
 // Options configures a Store. A zero field selects its default.
@@ -24,10 +26,13 @@ type Options struct {
 	// of two of elements that fits, and at least one element, so its size depends on
 	// its array. All replicas of a cluster need the same value.
 	ChunkSize int
+	// CopyBufferLimit bounds the memory, in bytes, into which ForEachDirtyChunk copies
+	// chunks ahead of its caller. Writes to a copied chunk run at full speed again.
+	CopyBufferLimit int
 	// UndoLogLimit bounds the memory, in bytes, that holds the old values of elements
-	// modified during a snapshot. At the limit the writer waits for a running
-	// ForEachDirtyChunk to return. If none is running the log grows beyond the
-	// limit, by at most one entry per element.
+	// modified during a snapshot. At the limit the writer waits until a running
+	// ForEachDirtyChunk has copied its last chunk. If none is running the log grows
+	// beyond the limit, by at most one entry per element.
 	UndoLogLimit int
 }
 
@@ -38,8 +43,10 @@ type Store struct {
 	dirtyChunks []chunkReference // Modified since the last BeginSnapshot.
 	snapshot    *Snapshot        // The latest one, possibly finished.
 	undoLog     undoLog
+	copyBuffer  []byte // Only the snapshot reader uses it. It stays resident between snapshots.
 	prefaulter  prefaulter
 
+	hasPendingChunks atomic.Bool
 	undoLogWaitCount atomic.Uint64
 }
 
@@ -56,6 +63,7 @@ type Statistics struct {
 func New(options Options) *Store {
 	options.ChunkSize = cmp.Or(options.ChunkSize, DefaultChunkSize)
 	options.UndoLogLimit = cmp.Or(options.UndoLogLimit, DefaultUndoLogLimit)
+	options.CopyBufferLimit = cmp.Or(options.CopyBufferLimit, DefaultCopyBufferLimit)
 	return &Store{options: options, regions: map[uint32]*region{}}
 }
 
@@ -102,7 +110,8 @@ func (s *Store) Close() {
 	}
 	clear(s.regions)
 	unmapMemory(s.undoLog.memory)
-	s.undoLog.memory = nil
+	unmapMemory(s.copyBuffer)
+	s.undoLog.memory, s.copyBuffer = nil, nil
 }
 
 func (s *Store) requireNoSnapshot(operation string) {

@@ -65,8 +65,8 @@ func TestSnapshotIsUnaffectedByConcurrentWrites(t *testing.T) {
 	for name, options := range map[string]Options{
 		"default":               {},
 		"one element per chunk": {ChunkSize: 1},
-		"small chunks":          {ChunkSize: 200},
-		"small undo log limit":  {ChunkSize: 1024, UndoLogLimit: 256},
+		"small chunks":          {ChunkSize: 200, CopyBufferLimit: 2000},
+		"small undo log limit":  {ChunkSize: 1024, CopyBufferLimit: 1, UndoLogLimit: 256},
 	} {
 		t.Run(name, func(t *testing.T) {
 			state, restored := newTestState(t, options, 5000), newTestState(t, options, 5000)
@@ -86,7 +86,7 @@ func TestSnapshotIsUnaffectedByConcurrentWrites(t *testing.T) {
 }
 
 func TestUncommittedSnapshotIsIncludedInTheNext(t *testing.T) {
-	options := Options{ChunkSize: 100}
+	options := Options{ChunkSize: 100, CopyBufferLimit: 300}
 	state, restored := newTestState(t, options, 2000), newTestState(t, options, 2000)
 	random, chunks := rand.New(rand.NewPCG(3, 4)), checkpoint{}
 	errWrite := errors.New("write failed")
@@ -126,7 +126,7 @@ func TestSnapshotVisitsOnlyModifiedChunksInOrder(t *testing.T) {
 	*state.small.Mutate(99) = 1
 	state.large.Mutate(9).values[0] = 1
 	state.large.Mutate(0).values[0] = 1
-	if ids, expected := collectDirtyIDs(state.store), []uint64{1 << 32, 1<<32 | 2, 2<<32 | 3}; !slices.Equal(ids, expected) {
+	if ids, expected := collectDirtyIDs(state.store), []uint64{2<<32 | 3, 1 << 32, 1<<32 | 2}; !slices.Equal(ids, expected) {
 		t.Fatalf("dirty chunks %x, expected %x", ids, expected)
 	}
 	if ids := collectDirtyIDs(state.store); len(ids) != 0 {
@@ -155,7 +155,7 @@ func TestUndoLogHoldsOneEntryPerElement(t *testing.T) {
 
 func TestWriterWaitsAtTheUndoLogLimit(t *testing.T) {
 	const limit = 1000
-	options := Options{ChunkSize: 100, UndoLogLimit: limit}
+	options := Options{ChunkSize: 100, CopyBufferLimit: 1, UndoLogLimit: limit}
 	state, chunks := newTestState(t, options, 1000), checkpoint{}
 	state.large.MutateRange(0, 1000)
 	expected, snapshot := state.copyContent(), state.store.BeginSnapshot()
@@ -181,6 +181,19 @@ func TestWriterWaitsAtTheUndoLogLimit(t *testing.T) {
 		t.Fatalf("undo log has %d bytes with a limit of %d", size, limit)
 	}
 	chunks.requireContent(t, newTestState(t, options, 1000), expected)
+}
+
+func TestWritesToCopiedChunksAreNotLogged(t *testing.T) {
+	state := newTestState(t, Options{ChunkSize: 100}, 1000)
+	state.large.MutateRange(0, 1000)
+	snapshot := state.store.BeginSnapshot()
+	snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(uint64, []byte) error {
+		state.large.Mutate(999).values[0]++
+		return nil
+	}))
+	if size := state.store.undoLog.size; size != firstUndoOffset {
+		t.Fatalf("undo log has %d bytes, expected %d", size, firstUndoOffset)
+	}
 }
 
 func TestPrefaultChangesNoState(t *testing.T) {

@@ -10,7 +10,7 @@ const (
 	// (4 bytes), the element's offset in its chunk (4 bytes), and its old value.
 	undoHeaderSize = 8
 	undoAlignment  = 8
-	// firstUndoOffset keeps entry offsets distinct from chunkReleased and chunkUnmodified.
+	// firstUndoOffset keeps entry offsets distinct from 0, which ends a list.
 	firstUndoOffset = undoAlignment
 	// maxUndoLogSize is the largest offset that an entry can refer to.
 	maxUndoLogSize = undoAlignment << 32

@@ -1,0 +1,11 @@
+//go:build !amd64
+
+package statestore
+
+import "sync/atomic"
+
+// storeOrdered stores value after all earlier stores and before all later ones.
+func storeOrdered(address *uint64, value uint64) {
+	atomic.StoreUint64(address, value)
+	atomic.LoadUint64(address) // Later stores cannot pass this load, which cannot pass the store.
+}
