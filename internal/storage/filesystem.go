@@ -85,9 +85,8 @@ func alignUp[T int | int64](value T, blockSize int) T {
 	return (value + T(blockSize) - 1) &^ (T(blockSize) - 1)
 }
 
-// readSyncedFile returns the content of a file in buffer, or in a new buffer if
-// buffer is too small. It syncs first, because a killed process may have left
-// writes that are visible but not durable.
+// readSyncedFile is readFile for recovery. It syncs first, because a killed
+// process may have left writes that are visible but not durable.
 func readSyncedFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, error) {
 	file, err := fileSystem.Open(name, false)
 	if err != nil {
@@ -97,6 +96,17 @@ func readSyncedFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, 
 	if err := file.Sync(); err != nil {
 		return nil, err
 	}
+	return readFile(fileSystem, name, buffer)
+}
+
+// readFile returns the content of a file in buffer, or in a new buffer if
+// buffer is too small.
+func readFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, error) {
+	file, err := fileSystem.Open(name, false)
+	if err != nil {
+		return nil, err
+	}
+	defer closeFile(file)
 	size, err := file.GetSize()
 	if err != nil {
 		return nil, err

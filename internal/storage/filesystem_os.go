@@ -103,6 +103,15 @@ func (f *OSFileSystem) Open(name string, create bool) (File, error) {
 	if create {
 		flags |= os.O_CREATE
 	}
+	file, err := f.openPath(path, flags)
+	if !create && errors.Is(err, unix.EROFS) {
+		// A read-only mount can still be verified and restored from.
+		return f.openPath(path, os.O_RDONLY)
+	}
+	return file, err
+}
+
+func (f *OSFileSystem) openPath(path string, flags int) (File, error) {
 	if !f.isBuffered.Load() {
 		file, err := os.OpenFile(path, flags|unix.O_DIRECT, 0o600)
 		if err == nil {

@@ -24,8 +24,10 @@ type Log struct {
 	options    Options
 
 	// The appending goroutine owns these fields.
-	file         File
-	writeOffset  int
+	file        File
+	writeOffset int
+	// writtenSize is the size of file before the segment started.
+	writtenSize  int64
 	buffer       []byte
 	lastSequence uint64
 	// needsNewSegment is set while the end of the newest segment holds a failed write.
@@ -133,7 +135,7 @@ func (l *Log) appendAfter(parent wire.Position, prepares []*wire.Prepare) error 
 	for len(prepares) > 0 {
 		count, size := countFittingPrepares(prepares, min(l.options.SegmentSize, maxWriteSize))
 		var err error
-		if l.writeOffset+size > l.options.SegmentSize {
+		if l.writeOffset+size > l.options.SegmentSize || l.shouldSwitchToPrefilledFile() {
 			err = l.startSegment(l.head, l.head.Op, prepares[:count])
 		} else {
 			err = l.extendSegment(prepares[:count])
@@ -192,22 +194,15 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 		}
 		l.startFile = &spare
 	}
-	l.lastSequence++
-	next := newSegment(segmentDescriptor{
-		clusterID:  l.identity.ClusterID,
-		secret:     l.secret,
-		fileNumber: l.startFile.number,
-		sequence:   l.lastSequence,
-		firstOp:    parent.Op + 1,
-		truncateOp: truncateOp,
-	}, int64(l.options.SegmentSize))
+	next := newSegment(l.buildDescriptor(parent.Op+1, truncateOp), int64(l.options.SegmentSize))
 	next.isIndexed = true
 	data := l.encodeRecords(next.segmentDescriptor, 0, parent, prepares)
 	if err := l.startFile.file.WriteDurably(data, 0); err != nil {
 		return l.recordFailure(err)
 	}
 	closeFile(l.file)
-	l.file, l.writeOffset, l.startFile, l.needsNewSegment = l.startFile.file, 0, nil, false
+	l.file, l.writtenSize, l.writeOffset = l.startFile.file, l.startFile.size, 0
+	l.startFile, l.needsNewSegment = nil, false
 
 	l.mutex.Lock()
 	var redundant []*segment
@@ -218,6 +213,24 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 	l.mutex.Unlock()
 	l.requestMaintenance()
 	return nil
+}
+
+func (l *Log) buildDescriptor(firstOp, truncateOp uint64) segmentDescriptor {
+	l.lastSequence++
+	descriptor := segmentDescriptor{
+		clusterID:  l.identity.ClusterID,
+		secret:     l.secret,
+		fileNumber: l.startFile.number,
+		sequence:   l.lastSequence,
+		firstOp:    firstOp,
+		truncateOp: truncateOp,
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if count := countSurvivors(l.segments, truncateOp); count > 0 {
+		descriptor.previousSequence, descriptor.previousTruncateOp = l.segments[count-1].sequence, l.segments[count-1].truncateOp
+	}
+	return descriptor
 }
 
 // extendSegment writes prepares, or a marker if there are none, to the newest segment.
@@ -268,6 +281,7 @@ func (l *Log) publishRecords(prepares []*wire.Prepare, writeSize int) {
 		l.head, l.committedOp = prepare.GetPosition(), max(l.committedOp, min(prepare.Commit, prepare.Op))
 	}
 	l.writeOffset += writeSize
+	l.maintenance.prefill.appendedBytes += int64(writeSize)
 	newest.size = max(newest.size, int64(l.writeOffset))
 }
 

@@ -1,14 +1,17 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"math"
+	"slices"
 	"time"
 )
 
 const (
 	// minSpareCount files are kept ready, so that a segment switch needs no directory operation.
-	minSpareCount = 2
+	minSpareCount = 3
 	// maxSpareCount bounds the disk space beyond the retention; more files are deleted.
 	maxSpareCount = 4
 	// maxIndexedSegmentCount bounds the memory of the indexes of old segments.
@@ -21,6 +24,8 @@ const (
 type spareFile struct {
 	number uint32
 	file   File
+	// size is the length that has been written before.
+	size int64
 }
 
 // logMaintenance is the state of archiving, recycling and preparing segments.
@@ -33,6 +38,7 @@ type logMaintenance struct {
 	lastFileNumber     uint32
 	archivedOp         uint64
 	lastError          error
+	prefill            prefillState
 
 	// The channels are nil unless a goroutine runs the maintenance.
 	wake, stop, done chan struct{}
@@ -128,6 +134,9 @@ func (l *Log) runMaintenance(shouldFlushArchive bool) {
 			hasProgressed, archiveError = l.archiveNextRange(shouldFlushArchive)
 			shouldFlushArchive = false
 		}
+		if !hasProgressed && directoryError == nil && l.options.UseGoroutines {
+			hasProgressed, directoryError = l.prefillSpareFile()
+		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -169,8 +178,12 @@ func (l *Log) eraseRetiredFile() (bool, error) {
 	}
 	name := getSegmentName(retired[0])
 	file, err := l.fileSystem.Open(name, false)
+	var size int64
 	if err == nil {
-		err = file.WriteDurably(AllocateBuffer(recordHeaderSize, l.fileSystem.GetBlockSize()), 0)
+		size, err = file.GetSize()
+	}
+	if err == nil && size > 0 {
+		err = file.WriteDurably(AllocateBuffer(int(min(size, recordHeaderSize)), l.fileSystem.GetBlockSize()), 0)
 	}
 	if err == nil && isSurplus {
 		err = l.fileSystem.Remove(name)
@@ -185,7 +198,7 @@ func (l *Log) eraseRetiredFile() (bool, error) {
 	defer l.mutex.Unlock()
 	m.retiredFileNumbers = m.retiredFileNumbers[1:]
 	if err == nil && !isSurplus {
-		m.spareFiles = append(m.spareFiles, spareFile{number: retired[0], file: file})
+		m.spareFiles = append(m.spareFiles, spareFile{number: retired[0], file: file, size: size})
 	}
 	return true, nil
 }
@@ -225,17 +238,26 @@ func (l *Log) createSpareFile() (spareFile, error) {
 	return spareFile{number: number, file: file}, nil
 }
 
-// takeSpareFile returns the newest spare file, which is a recycled one in a
-// steady state. It creates one if the maintenance has fallen behind.
+// takeSpareFile returns the largest spare file. It creates one if the
+// maintenance has fallen behind.
 func (l *Log) takeSpareFile() (spareFile, error) {
-	m := &l.maintenance
 	l.mutex.Lock()
-	if count := len(m.spareFiles); count > 0 {
-		defer l.mutex.Unlock()
-		spare := m.spareFiles[count-1]
-		m.spareFiles = m.spareFiles[:count-1]
+	spare, ok := l.maintenance.removeLargestSpare(math.MaxInt64)
+	l.mutex.Unlock()
+	if ok {
 		return spare, nil
 	}
-	l.mutex.Unlock()
 	return l.createSpareFile()
+}
+
+// removeLargestSpare removes the largest spare file that is smaller than sizeLimit.
+func (m *logMaintenance) removeLargestSpare(sizeLimit int64) (spareFile, bool) {
+	slices.SortStableFunc(m.spareFiles, func(a, b spareFile) int { return cmp.Compare(b.size, a.size) })
+	for index, spare := range m.spareFiles {
+		if spare.size < sizeLimit {
+			m.spareFiles = slices.Delete(m.spareFiles, index, index+1)
+			return spare, true
+		}
+	}
+	return spareFile{}, false
 }

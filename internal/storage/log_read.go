@@ -129,7 +129,7 @@ func (l *Log) selectEntries(segment *segment, firstOp, lastOp uint64, maxBytes i
 	defer l.mutex.Unlock()
 	if !segment.isIndexed {
 		l.mutex.Unlock()
-		data, err := readSyncedFile(l.fileSystem, getSegmentName(segment.fileNumber), nil)
+		data, err := readFile(l.fileSystem, getSegmentName(segment.fileNumber), nil)
 		content := parseSegment(data, segment.segmentDescriptor)
 		l.mutex.Lock()
 		if err != nil {

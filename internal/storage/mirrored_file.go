@@ -36,13 +36,13 @@ type mirroredFile struct {
 	corruptNames []string
 }
 
-func (m *mirroredFile) getCopyName(index int) string { return fmt.Sprintf("%s-%d", m.name, index) }
+func getCopyName(name string, index int) string { return fmt.Sprintf("%s-%d", name, index) }
 
 // readMirroredFile reads both copies. The result's clusterID is that of the value.
 func readMirroredFile(fileSystem FileSystem, name string, kind envelopeKind) (*mirroredFile, error) {
 	m := &mirroredFile{fileSystem: fileSystem, name: name, kind: kind, intactCopy: 1}
 	for index := range 2 {
-		copyName := m.getCopyName(index)
+		copyName := getCopyName(m.name, index)
 		data, err := readSyncedFile(fileSystem, copyName, nil)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -94,7 +94,7 @@ func (m *mirroredFile) write(value []byte) error {
 }
 
 func (m *mirroredFile) writeCopy(index int, buffer []byte) error {
-	file, err := m.fileSystem.Open(m.getCopyName(index), true)
+	file, err := m.fileSystem.Open(getCopyName(m.name, index), true)
 	if err != nil {
 		return err
 	}

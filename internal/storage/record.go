@@ -13,7 +13,7 @@ import (
 
 const (
 	recordMagic      = "PLOGWAL\xa5"
-	recordHeaderSize = 120
+	recordHeaderSize = 136
 )
 
 // segmentDescriptor says where a segment belongs in the log. Every record of
@@ -31,6 +31,9 @@ type segmentDescriptor struct {
 	// truncateOp voids every later op in all earlier segments. It is firstOp-1,
 	// except after Log.Reset.
 	truncateOp uint64
+	// previousSequence and previousTruncateOp are those of the preceding segment,
+	// so that losing that whole file does not undo its truncation.
+	previousSequence, previousTruncateOp uint64
 }
 
 // recordHeader precedes each prepare. A marker is a record without a prepare,
@@ -60,6 +63,7 @@ func (h *recordHeader) encode(buffer []byte) {
 		data = order.AppendUint64(data, value)
 	}
 	data = append(append(data, h.position.Checksum[:]...), h.clusterID[:]...)
+	data = order.AppendUint64(order.AppendUint64(data, h.previousSequence), h.previousTruncateOp)
 	order.PutUint64(buffer[len(data):], xxh3.Hash(data))
 }
 
@@ -83,6 +87,9 @@ func parseRecordHeader(data []byte, fileNumber uint32, offset int) (recordHeader
 			firstOp:    order.Uint64(data[40:]),
 			truncateOp: order.Uint64(data[48:]),
 			clusterID:  wire.ClusterID(data[96:]),
+
+			previousSequence:   order.Uint64(data[112:]),
+			previousTruncateOp: order.Uint64(data[120:]),
 		},
 		syncedOp: order.Uint64(data[56:]),
 		position: wire.Position{View: order.Uint64(data[64:]), Op: order.Uint64(data[72:]), Checksum: wire.Checksum(data[80:])},

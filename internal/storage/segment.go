@@ -44,17 +44,28 @@ func newSegment(descriptor segmentDescriptor, size int64) *segment {
 	return &segment{segmentDescriptor: descriptor, lastOp: math.MaxUint64, size: size}
 }
 
+// countSurvivors returns how many of segments still matter after a truncation at truncateOp.
+func countSurvivors(segments []*segment, truncateOp uint64) int {
+	count := len(segments)
+	for count > 0 && segments[count-1].truncateOp >= truncateOp {
+		count--
+	}
+	return count
+}
+
 // addSegment appends next to segments and applies its truncateOp. It also
 // returns the segments that next makes redundant.
 func addSegment(segments []*segment, next *segment) (live, redundant []*segment) {
-	liveCount := len(segments)
-	for liveCount > 0 && segments[liveCount-1].truncateOp >= next.truncateOp {
-		liveCount--
+	truncateOp := next.truncateOp
+	liveCount := countSurvivors(segments, truncateOp)
+	if liveCount > 0 && segments[liveCount-1].sequence < next.previousSequence {
+		truncateOp = min(truncateOp, next.previousTruncateOp)
+		liveCount = countSurvivors(segments, truncateOp)
 	}
 	redundant = append(redundant, segments[liveCount:]...)
 	if liveCount > 0 {
 		previous := segments[liveCount-1]
-		previous.lastOp = min(previous.lastOp, next.truncateOp)
+		previous.lastOp = min(previous.lastOp, truncateOp)
 	}
 	return append(segments[:liveCount], next), redundant
 }

@@ -1,0 +1,124 @@
+package storage
+
+import (
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+func TestDirectoryIsEmptyUntilVerified(t *testing.T) {
+	fileSystem, storage, _ := createLog(t, 1, 3)
+	if storage = reopenAfterPowerLoss(t, fileSystem); !storage.Recovered.IsEmpty {
+		t.Fatal("IsEmpty is false before the first verification")
+	}
+	requireSuccess(t, storage.WriteMetadata(Metadata{WasVerified: true}))
+	if reopenAfterPowerLoss(t, fileSystem).Recovered.IsEmpty {
+		t.Fatal("IsEmpty is true after the verification")
+	}
+}
+
+func TestOpenRefusesAnotherIdentityAndChangesNothing(t *testing.T) {
+	for expectedText, change := range map[string]func(*Identity){
+		"belongs to cluster 010203":              func(identity *Identity) { identity.ClusterID[0]++ },
+		"belongs to replica 1, not to replica 2": func(identity *Identity) { identity.ReplicaIndex++ },
+		"replica count 3":                        func(identity *Identity) { identity.ReplicaCount++ },
+		"other cluster limits":                   func(identity *Identity) { identity.ConfigurationHash++ },
+	} {
+		fileSystem, storage, prepares := createLog(t, 1, 3)
+		requireSuccess(t, storage.Close())
+		identity := testIdentity
+		change(&identity)
+		_, err := Open(fileSystem, identity, testOptions)
+		requireError(t, err, ErrIncompatible, expectedText)
+		requireRecovered(t, openStorage(t, fileSystem, testOptions), prepares, false)
+	}
+}
+
+func TestOpenRefusesAnUnknownFormatVersion(t *testing.T) {
+	fileSystem, storage, _ := createLog(t, 1, 3)
+	requireSuccess(t, storage.Close())
+	data := fileSystem.files[getCopyName(metadataFileName, 0)].data
+	data[24] = formatVersion + 1
+	checksum := wire.ComputeChecksum(data[checksumSize : envelopeHeaderSize+binary.LittleEndian.Uint32(data[28:])])
+	copy(data, checksum[:])
+	_, err := Open(fileSystem, testIdentity, testOptions)
+	requireError(t, err, ErrIncompatible, "format version 2")
+}
+
+func TestOpenRefusesASegmentOfAnotherDirectory(t *testing.T) {
+	fileSystem, storage, _ := createLog(t, 1, 30)
+	requireSuccess(t, storage.Close())
+	other, _, _ := createLog(t, 2, 30)
+	fileSystem.files[getSegmentName(2)] = other.files[getSegmentName(2)]
+	_, err := Open(fileSystem, testIdentity, testOptions)
+	requireError(t, err, ErrIncompatible, "log-000002")
+}
+
+func TestOpenRefusesALockedDirectory(t *testing.T) {
+	directory := t.TempDir()
+	fileSystem, err := NewOSFileSystem(directory)
+	requireSuccess(t, err)
+	storage := openStorage(t, fileSystem, testOptions)
+	_, err = Open(fileSystem, testIdentity, testOptions)
+	requireError(t, err, ErrLocked, directory)
+	_, err = Verify(fileSystem)
+	requireError(t, err, ErrLocked, directory)
+	requireSuccess(t, storage.Close())
+	requireSuccess(t, openStorage(t, fileSystem, testOptions).Close())
+}
+
+func TestInvalidOptionsAndPaths(t *testing.T) {
+	for expectedText, options := range map[string]Options{"RetentionBytes -1": {RetentionBytes: -1}, "SegmentSize -5": {SegmentSize: -5}} {
+		_, err := Open(NewMemoryFileSystem(testBlockSize, 1), testIdentity, options)
+		requireError(t, err, nil, expectedText)
+	}
+	path := filepath.Join(t.TempDir(), "file")
+	requireSuccess(t, os.WriteFile(path, nil, 0o600))
+	_, err := NewOSFileSystem(path)
+	requireError(t, err, nil, "not a directory")
+}
+
+func TestBufferedFallback(t *testing.T) {
+	fileSystem, err := NewOSFileSystem(t.TempDir())
+	requireSuccess(t, err)
+	fileSystem.isBuffered.Store(true)
+	storage := openStorage(t, fileSystem, testOptions)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 5)
+	appendEach(t, storage, prepares)
+	requireSuccess(t, storage.Close())
+	storage = openStorage(t, fileSystem, testOptions)
+	defer closeFile(storage)
+	requireRecovered(t, storage, prepares, false)
+}
+
+func TestMappedWatermark(t *testing.T) {
+	directory := t.TempDir()
+	openStore := func(replicaIndex int) *MappedWatermarkStore {
+		store, err := OpenWatermarkStore(directory, testIdentity.ClusterID, replicaIndex)
+		requireSuccess(t, err)
+		t.Cleanup(func() { closeFile(store) })
+		return store
+	}
+	requireWatermark := func(replicaIndex int, expected Watermark) {
+		t.Helper()
+		if actual, ok := openStore(replicaIndex).Load(); actual != expected || ok != (expected != Watermark{}) {
+			t.Fatalf("watermark is %+v (present: %t), expected %+v", actual, ok, expected)
+		}
+	}
+	store := openStore(0)
+	requireWatermark(0, Watermark{})
+	for op := range uint64(3) {
+		watermark := Watermark{View: 5, LogView: 4, Op: op, Checksum: wire.Checksum{9}}
+		store.Store(watermark)
+		// A Store that is killed midway has written only the other slot.
+		copy(store.memory[(3-store.getSelector().Load())*watermarkSlotSize:], drawBytes(newRandom(op), watermarkSlotSize))
+		requireWatermark(0, watermark)
+	}
+	requireSuccess(t, os.WriteFile(GetWatermarkPath(directory, testIdentity.ClusterID, 1), store.memory, 0o600))
+	requireWatermark(1, Watermark{})
+	store.Delete()
+	requireWatermark(0, Watermark{})
+}

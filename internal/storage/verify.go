@@ -1,0 +1,133 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// Verification is the result of checking a whole data directory.
+type Verification struct {
+	Identity Identity
+	Metadata Metadata
+	// Checkpoint is nil if there is none.
+	Checkpoint *Manifest
+	// FirstOp is the oldest stored op, and Head the last op that a restart keeps.
+	FirstOp uint64
+	Head    wire.Position
+	// Problems has one line per corrupt item. A torn last write is not one.
+	Problems []string
+}
+
+// Verify reads every retained record and checkpoint chunk of a data directory
+// that no process is using, and changes nothing.
+func Verify(fileSystem FileSystem) (*Verification, error) {
+	lock, err := fileSystem.Lock()
+	if err != nil {
+		return nil, err
+	}
+	defer closeFile(lock)
+	state, err := readDirectory(fileSystem, nil, true, false)
+	if err != nil {
+		return nil, fmt.Errorf("read data directory %s: %w", fileSystem, err)
+	}
+	v := &Verification{Identity: state.identity, Metadata: state.Metadata, Checkpoint: state.Checkpoint, FirstOp: state.log.head.Op + 1, Head: state.log.head}
+	for _, name := range slices.Concat(state.metadataFile.corruptNames, state.manifestFile.corruptNames) {
+		v.addProblem("%s is unreadable", name)
+	}
+	if state.Damage != nil {
+		v.addProblem("%s (the directory held ops up to %d)", state.Damage.Reason, state.Damage.Op)
+	} else if state.Metadata.LostOp > 0 {
+		v.addProblem("an earlier start found corruption, and ops up to %d have not been recovered from peers", state.Metadata.LostOp)
+	}
+	if state.Checkpoint == nil {
+		v.FirstOp = 1
+		return v, nil
+	}
+	if err := v.verifyChunks(fileSystem); err != nil {
+		return nil, err
+	}
+	return v, v.verifyOldSegments(fileSystem, state.log.segments)
+}
+
+// IsDataDirectory reports whether a directory has any file that Open creates.
+func IsDataDirectory(fileSystem FileSystem) (bool, error) {
+	names, err := fileSystem.List()
+	return slices.ContainsFunc(names, func(name string) bool {
+		_, isSegment := parseSegmentName(name)
+		return isSegment || name == chunkFileName || name == getCopyName(metadataFileName, 0)
+	}), err
+}
+
+func (v *Verification) addProblem(format string, arguments ...any) {
+	v.Problems = append(v.Problems, fmt.Sprintf(format, arguments...))
+}
+
+func (v *Verification) verifyChunks(fileSystem FileSystem) error {
+	file, err := fileSystem.Open(chunkFileName, false)
+	if err != nil {
+		v.addProblem("%s is unreadable: %v", chunkFileName, err)
+		return nil
+	}
+	defer closeFile(file)
+	checkpoints := &Checkpoints{fileSystem: fileSystem, file: file, options: Options{UseGoroutines: true}}
+	isCorrupt := make([]bool, len(v.Checkpoint.Chunks))
+	err = checkpoints.readChunks(v.Checkpoint, func() func(int, []byte) error {
+		return func(index int, stored []byte) error {
+			isCorrupt[index] = v.Checkpoint.Chunks[index].VerifyStored(stored) != nil
+			return nil
+		}
+	})
+	for index, chunk := range v.Checkpoint.Chunks {
+		if isCorrupt[index] {
+			v.addProblem("chunk %#x of the checkpoint at op %d is corrupt", chunk.ID, v.Checkpoint.Head.Op)
+		}
+	}
+	return err
+}
+
+// verifyOldSegments checks the ops up to the checkpoint, which a restart does not read.
+func (v *Verification) verifyOldSegments(fileSystem FileSystem, segments []*segment) error {
+	var previous wire.PrepareHeader
+	for group := range slices.Chunk(segments, 4*readWorkerCount) {
+		contents, err := readSegments(fileSystem, group, true)
+		if err != nil {
+			return err
+		}
+		for index, segment := range group {
+			lastOp := min(segment.lastOp, v.Checkpoint.Head.Op)
+			if segment == segments[len(segments)-1] {
+				// The checkpoint may be ahead of the log.
+				lastOp = min(lastOp, segment.firstOp+uint64(len(contents[index].index))-1)
+			}
+			if segment.firstOp <= lastOp {
+				v.FirstOp = min(v.FirstOp, segment.firstOp)
+				previous = v.verifyOps(segment, lastOp, contents[index].headers, previous)
+			}
+		}
+	}
+	return nil
+}
+
+// verifyOps checks one segment up to lastOp and returns its last intact header.
+func (v *Verification) verifyOps(segment *segment, lastOp uint64, headers []wire.PrepareHeader, previous wire.PrepareHeader) wire.PrepareHeader {
+	name, nextOp := getSegmentName(segment.fileNumber), segment.firstOp
+	reportMissing := func(endOp uint64) {
+		if nextOp < endOp {
+			v.addProblem("ops %d to %d in %s are unreadable", nextOp, endOp-1, name)
+		}
+	}
+	for _, header := range headers {
+		if header.Op < nextOp || header.Op > lastOp {
+			continue
+		}
+		reportMissing(header.Op)
+		if header.Op == previous.Op+1 && header.Parent != previous.Checksum {
+			v.addProblem("op %d in %s does not follow op %d", header.Op, name, previous.Op)
+		}
+		nextOp, previous = header.Op+1, header
+	}
+	reportMissing(lastOp + 1)
+	return previous
+}
