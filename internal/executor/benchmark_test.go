@@ -16,7 +16,7 @@ import (
 const (
 	benchmarkSectionCount = 10_000 // 10 million seats.
 	requestsPerPrepare    = 500
-	preparesPerRound      = 50
+	preparesPerRound      = 48
 )
 
 // stageTimer executes on-sale traffic and times each stage. One benchmark iteration
@@ -24,18 +24,18 @@ const (
 type stageTimer struct {
 	fixture                                *fixture
 	traffic                                *traffic
-	task                                   executor.Task
+	tasks                                  []executor.Task // With several, each stage finds its input outside the CPU cache, as on another core.
 	decodeTimes, applyTimes, encodeTimes   []time.Duration
 	eventCount, packBytes, resultPackBytes int
 }
 
-func newStageTimer(f *fixture, sessionCount int, inFlightCount uint64) *stageTimer {
-	s := &stageTimer{fixture: f, traffic: newTraffic(benchmarkSectionCount, sessionCount, f)}
+func newStageTimer(f *fixture, sessionCount int, inFlightCount uint64, taskCount int) *stageTimer {
+	s := &stageTimer{fixture: f, traffic: newTraffic(benchmarkSectionCount, sessionCount, f), tasks: make([]executor.Task, taskCount)}
 	s.traffic.inFlightCount = inFlightCount
 	for range max(500_000, 6*sessionCount) / (requestsPerPrepare * preparesPerRound) {
 		s.executeRound(nil)
 	}
-	return &stageTimer{fixture: f, traffic: s.traffic, task: s.task}
+	return &stageTimer{fixture: f, traffic: s.traffic, tasks: s.tasks}
 }
 
 // executeRound calls beforeExecution, unless it is nil, when the prepares are ready.
@@ -51,8 +51,8 @@ func (s *stageTimer) executeRound(beforeExecution func()) {
 	if beforeExecution != nil {
 		beforeExecution()
 	}
-	for index, prepare := range prepares {
-		resultPacks[index] = s.timeStages(prepare)
+	for index := 0; index < len(prepares); index += len(s.tasks) {
+		s.timeStages(prepares[index:], resultPacks[index:])
 	}
 	for index, prepare := range prepares {
 		s.checkReplies(batches[index], s.fixture.decodeReplies(prepare, resultPacks[index]))
@@ -70,21 +70,24 @@ func (s *stageTimer) checkReplies(batches []multibatch.Batch, replies []multibat
 	s.traffic.recordReplies(batches, replies)
 }
 
-func (s *stageTimer) timeStages(prepare *wire.Prepare) []executor.ResultPack {
-	started := time.Now()
-	s.task.Decode(prepare)
-	decoded := time.Now()
-	s.fixture.Apply(&s.task)
-	applied := time.Now()
-	resultPacks := s.task.EncodeResults()
-	s.encodeTimes = append(s.encodeTimes, time.Since(applied))
-	s.applyTimes = append(s.applyTimes, applied.Sub(decoded))
-	s.decodeTimes = append(s.decodeTimes, decoded.Sub(started))
-	s.packBytes += len(prepare.Bytes)
-	for _, resultPack := range resultPacks {
-		s.resultPackBytes += len(resultPack.Bytes)
+// timeStages executes one prepare per task, one stage after another.
+func (s *stageTimer) timeStages(prepares []*wire.Prepare, resultPacks [][]executor.ResultPack) {
+	timeStage := func(times *[]time.Duration, runStage func(index int, task *executor.Task)) {
+		for index := range s.tasks {
+			started := time.Now()
+			runStage(index, &s.tasks[index])
+			*times = append(*times, time.Since(started))
+		}
 	}
-	return resultPacks
+	timeStage(&s.decodeTimes, func(index int, task *executor.Task) { task.Decode(prepares[index]) })
+	timeStage(&s.applyTimes, func(_ int, task *executor.Task) { s.fixture.Apply(task) })
+	timeStage(&s.encodeTimes, func(index int, task *executor.Task) { resultPacks[index] = task.EncodeResults() })
+	for index := range s.tasks {
+		s.packBytes += len(prepares[index].Bytes)
+		for _, resultPack := range resultPacks[index] {
+			s.resultPackBytes += len(resultPack.Bytes)
+		}
+	}
 }
 
 // reportMetrics reports each stage's median prepare, which preemption does not affect, per event.
@@ -106,9 +109,11 @@ func BenchmarkOnSale(b *testing.B) { benchmarkSessionCounts(b, newInventory) }
 func BenchmarkSessionsOnly(b *testing.B) { benchmarkSessionCounts(b, newCounterMachine) }
 
 func benchmarkSessionCounts(b *testing.B, newStateMachine func(*statestore.Store) executor.StateMachine) {
-	for _, shape := range [][2]int{{256, 64}, {60_000, 1}, {250_000, 1}} {
-		b.Run(fmt.Sprintf("sessions=%d", shape[0]), func(b *testing.B) {
-			s := newStageTimer(newFixture(b, session.NewDefaultLimits(), newStateMachine), shape[0], uint64(shape[1]))
+	for _, shape := range []struct{ sessionCount, inFlightCount, taskCount int }{
+		{256, 64, 1}, {256, 64, 16}, {60_000, 1, 1}, {60_000, 1, 16}, {250_000, 1, 1},
+	} {
+		b.Run(fmt.Sprintf("sessions=%d,tasks=%d", shape.sessionCount, shape.taskCount), func(b *testing.B) {
+			s := newStageTimer(newFixture(b, session.NewDefaultLimits(), newStateMachine), shape.sessionCount, uint64(shape.inFlightCount), shape.taskCount)
 			for b.Loop() {
 				s.executeRound(nil)
 			}
@@ -120,7 +125,7 @@ func benchmarkSessionCounts(b *testing.B, newStateMachine func(*statestore.Store
 // BenchmarkOnSaleDuringSnapshot measures the worst case: the first round after each
 // BeginSnapshot, with a reader that has not released any chunk.
 func BenchmarkOnSaleDuringSnapshot(b *testing.B) {
-	s := newStageTimer(newInventoryFixture(b), 60_000, 1)
+	s := newStageTimer(newInventoryFixture(b), 60_000, 1, 1)
 	var longestBegin time.Duration
 	var chunkCount int
 	for b.Loop() {
@@ -137,7 +142,7 @@ func BenchmarkOnSaleDuringSnapshot(b *testing.B) {
 
 // BenchmarkOnSaleDuringCheckpoint executes traffic while a reader takes each snapshot at 256 MiB/s.
 func BenchmarkOnSaleDuringCheckpoint(b *testing.B) {
-	s := newStageTimer(newInventoryFixture(b), 60_000, 1)
+	s := newStageTimer(newInventoryFixture(b), 60_000, 1, 1)
 	store := s.fixture.store
 	readSnapshot := func(snapshot *statestore.Snapshot) {
 		due := time.Now()

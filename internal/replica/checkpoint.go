@@ -67,6 +67,9 @@ func (r *Replica) storeSnapshot(head wire.PrepareHeader, snapshot *statestore.Sn
 		if r.checkpoints.isCanceled.Load() {
 			return errCheckpointCanceled
 		}
+		if snapshot.IsUrgent() {
+			writer.DisablePacing() // Otherwise execution would soon wait for this checkpoint.
+		}
 		return writer.WriteChunk(id, data)
 	}); err != nil {
 		return nil, err

@@ -92,6 +92,12 @@ func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) e
 	return nil
 }
 
+// IsUrgent reports that half of Options.UndoLogLimit is used and chunks remain to be
+// copied. The visit function calls it, and should then stop limiting its rate.
+func (s *Snapshot) IsUrgent() bool {
+	return s.copiedCount < len(s.chunks) && s.store.undoLog.highestOffset >= uint64(s.store.options.UndoLogLimit/2)
+}
+
 // sortChunks puts the arrays with few dirty chunks first, because they get the most writes per chunk.
 func (s *Snapshot) sortChunks() {
 	for _, region := range s.store.regions {

@@ -183,6 +183,23 @@ func TestWriterWaitsAtTheUndoLogLimit(t *testing.T) {
 	chunks.requireContent(t, newTestState(t, options, 1000), expected)
 }
 
+func TestSnapshotBecomesUrgentAtHalfTheUndoLogLimit(t *testing.T) {
+	state := newTestState(t, Options{ChunkSize: 24, CopyBufferLimit: 1, UndoLogLimit: 20 * getUndoEntrySize(24)}, 15)
+	state.large.MutateRange(0, 15)
+	snapshot := state.store.BeginSnapshot()
+	state.large.MutateRange(0, 15)
+	var urgentIndexes []int
+	snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(id uint64, _ []byte) error {
+		if snapshot.IsUrgent() {
+			urgentIndexes = append(urgentIndexes, int(uint32(id)))
+		}
+		return nil
+	}))
+	if expected := []int{10, 11, 12, 13}; !slices.Equal(urgentIndexes, expected) {
+		t.Fatalf("snapshot was urgent at chunks %v, expected %v", urgentIndexes, expected)
+	}
+}
+
 func TestWritesToCopiedChunksAreNotLogged(t *testing.T) {
 	state := newTestState(t, Options{ChunkSize: 100}, 1000)
 	state.large.MutateRange(0, 1000)

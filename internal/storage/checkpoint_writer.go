@@ -60,6 +60,9 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 	return w.writer.err
 }
 
+// DisablePacing writes the rest of this checkpoint without Options.CheckpointBytesPerSecond.
+func (w *CheckpointWriter) DisablePacing() { w.writer.pacer.bytesPerSecond = 0 }
+
 // Commit makes the checkpoint durable and the latest. After an error a restart
 // finds this checkpoint or the previous one. Only ErrNoSpace allows another Begin.
 func (w *CheckpointWriter) Commit() (*Manifest, error) {
