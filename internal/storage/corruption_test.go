@@ -139,6 +139,10 @@ func createRecycledDirectory(t *testing.T, seed uint64, inject func(*MemoryFileS
 			step()
 		}
 	}
+	// Losing the very last write leaves no evidence, so the fault must precede Close.
+	if fileSystem.faults.misdirectNextWrite {
+		requireSuccess(t, storage.WriteMetadata(state.metadata))
+	}
 	requireSuccess(t, storage.Close())
 	return fileSystem, state
 }
