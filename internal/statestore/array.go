@@ -88,6 +88,13 @@ func (a *Array[T]) MutateRange(firstIndex, count int) []T {
 // Prefetch starts to load an element into the CPU cache. It ignores an index out of range.
 func (a *Array[T]) Prefetch(index int) { a.PrefetchPrefix(index, a.elementSize) }
 
+// PrefetchSlice starts to load elements, which need not belong to a store, into the CPU cache.
+func PrefetchSlice[T any](elements []T) {
+	if len(elements) > 0 {
+		prefetchBytes(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+	}
+}
+
 // Prefault declares that the first length elements will be written soon. A
 // background goroutine makes them resident, so that the writer takes no page
 // faults. It changes no state, is cheap to repeat, and does nothing on small arrays.
