@@ -245,3 +245,19 @@ func (workload *Workload) GetMinimumGatewayCount() int {
 	}
 	return gatewayCount
 }
+
+// CountFailingGateways returns the highest number of gateways that are killed or paused at once.
+func (workload *Workload) CountFailingGateways() int {
+	failing, highestCount := map[string]bool{}, 0
+	for _, fault := range workload.Faults {
+		for _, target := range fault.Targets {
+			if fault.Action == ActionKillGateway || fault.Action == ActionPauseGateway {
+				failing[target] = true
+			} else {
+				delete(failing, target)
+			}
+		}
+		highestCount = max(highestCount, len(failing))
+	}
+	return highestCount
+}

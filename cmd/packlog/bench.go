@@ -1,0 +1,185 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/bench"
+	"github.com/palomar-seats/packlog/internal/bench/report"
+	"github.com/palomar-seats/packlog/internal/bench/workload"
+	"github.com/palomar-seats/packlog/internal/config"
+)
+
+func init() { registerCommand(groupRun, newBenchCommand) }
+
+type benchFlags struct {
+	options bench.Options
+
+	workloadPath, profile string
+	rate                  float64
+	clientCount           int
+	duration              time.Duration
+	replicaCount          int
+	seed                  uint64
+	gatewayCount          int
+	configPath            string
+	listenAddress         string
+	jsonPath, htmlPath    string
+	isQuiet               bool
+}
+
+func newBenchCommand() *cobra.Command {
+	var f benchFlags
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Run an on-sale, check every answer and print the figures",
+		Long: "Starts a temporary local cluster, offers open-loop load, checks every answer and cleans up.\n" +
+			"With no flags it sizes itself to the machine and ends within 30 seconds.\n" +
+			"The exit status is 0 only if there is no violation and every criterion holds. See docs/benchmark.md.",
+		Example: "  packlog bench\n  packlog bench --workload workloads/on_sale.json --report on_sale.html\n" +
+			"  packlog bench --workload workloads/pipelined.json --find-max-rate",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.runBench(command) },
+	}
+	flags, options := command.Flags(), &f.options
+	flags.SortFlags = false
+	flags.StringVar(&f.workloadPath, "workload", "", "workload `file` (default: an on-sale sized to this machine)")
+	flags.StringVar(&f.profile, "profile", workload.ProfileSingleMachine, "`name` of the profile that selects the workload's numbers")
+	flags.Float64Var(&f.rate, "rate", 0, "requests per second in every phase; with --find-max-rate, the first rate to try")
+	flags.IntVar(&f.clientCount, "clients", 0, "number of clients, each with its own session and connection")
+	flags.DurationVar(&f.duration, "duration", 0, "duration of every phase, or of every step of --find-max-rate")
+	flags.IntVar(&f.replicaCount, "replicas", 0, "number of replicas, 3 to 6")
+	flags.Uint64Var(&f.seed, "seed", 0, "random seed")
+	flags.BoolVar(&options.IsNullServer, "null-server", false, "measure the ceiling: gateways that answer at once, with no log behind them")
+	flags.BoolVar(&options.HasTLS, "tls", false, "encrypt and authenticate every connection")
+	flags.BoolVar(&options.FindMaxRate, "find-max-rate", false, fmt.Sprintf("search for the highest rate with p99 <= %d ms", bench.MaxSearchP99Ms))
+	flags.BoolVar(&options.HasRandomFaults, "random-faults", false, "replace the workload's faults and criteria with a fault schedule drawn from the seed")
+	flags.StringArrayVar(&options.Overrides, "set", nil, "override a value of the local cluster's file, as `key=value`; repeatable")
+	flags.IntVar(&f.gatewayCount, "gateways", 0, "number of local gateway processes; 0 uses the replicas' own (default: as needed)")
+	flags.IntVar(&options.WorkerCount, "workers", 0, "number of load generator processes (default: as needed)")
+	flags.IntVar(&options.ThreadCount, "threads", 0, "number of load generator threads in all local workers (default: as needed)")
+	flags.StringSliceVar(&options.Addresses, "addresses", nil, "drive the running cluster with these gateways (`host:port,...`)")
+	flags.StringVar(&f.configPath, "config", "", "drive the running cluster of this cluster `file`, and sample and compare its nodes")
+	flags.StringVar(&options.CredentialPath, "credential", "", "admin credential `file` of a running cluster with TLS")
+	flags.StringVar(&f.listenAddress, "listen", "", "accept --workers remote workers at this `host:port` instead of starting local ones")
+	flags.DurationVar(&options.WorkerTimeout, "worker-timeout", 5*time.Minute, "how long to wait for the next remote worker")
+	flags.StringVar(&f.jsonPath, "json", "", "write the report to this `file` as JSON")
+	flags.StringVar(&f.htmlPath, "report", "", "write the report to this `file` as HTML with plots")
+	flags.StringVar(&options.HistoryPath, "history", "", "record every request in this `file`, for 'packlog bench check'")
+	flags.StringVar(&options.ProfileDirectory, "cpu-profiles", "", "write a CPU profile of every process, and the nodes' logs, to this `directory`")
+	flags.BoolVar(&f.isQuiet, "quiet", false, "print no progress")
+	command.AddCommand(newBenchWorkerCommand(), newBenchCheckCommand())
+	return command
+}
+
+// getIfChanged returns value if the flag was given, and nil otherwise.
+func getIfChanged[T any](command *cobra.Command, flagName string, value *T) *T {
+	if command.Flags().Changed(flagName) {
+		return value
+	}
+	return nil
+}
+
+func (f *benchFlags) loadWorkload(command *cobra.Command) (loaded *workload.Workload, err error) {
+	loaded = workload.NewDefault(runtime.GOMAXPROCS(0))
+	if f.workloadPath != "" {
+		if loaded, err = workload.Load(f.workloadPath, f.profile); err != nil {
+			return nil, err
+		}
+	}
+	return loaded, loaded.ApplyOverrides(workload.Overrides{
+		RequestsPerS:  getIfChanged(command, "rate", &f.rate),
+		PhaseDuration: getIfChanged(command, "duration", &f.duration),
+		ClientCount:   getIfChanged(command, "clients", &f.clientCount),
+		ReplicaCount:  getIfChanged(command, "replicas", &f.replicaCount),
+		Seed:          getIfChanged(command, "seed", &f.seed),
+	})
+}
+
+func (f *benchFlags) completeOptions(command *cobra.Command) (err error) {
+	options := &f.options
+	if options.Workload, err = f.loadWorkload(command); err != nil {
+		return err
+	}
+	options.SearchStepDuration = f.duration
+	options.GatewayCount = getIfChanged(command, "gateways", &f.gatewayCount)
+	if !f.isQuiet {
+		options.Progress = command.ErrOrStderr()
+	}
+	if f.configPath != "" {
+		if options.RunningCluster, err = config.Load(f.configPath); err != nil {
+			return err
+		}
+	}
+	// A path that cannot be written is reported now, not after an hour of load.
+	for _, path := range []string{f.jsonPath, f.htmlPath} {
+		if err := checkWritable(path); err != nil {
+			return err
+		}
+	}
+	if f.listenAddress != "" {
+		if options.WorkerListener, err = new(net.ListenConfig).Listen(command.Context(), "tcp", f.listenAddress); err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
+	}
+	return nil
+}
+
+func (f *benchFlags) runBench(command *cobra.Command) error {
+	if err := f.completeOptions(command); err != nil {
+		return err
+	}
+	result, err := bench.Run(command.Context(), f.options)
+	if result == nil {
+		if command.Context().Err() != nil {
+			return errors.New("the benchmark was interrupted")
+		}
+		return err
+	}
+	// An error that comes with a report is part of it.
+	if err := f.writeReports(command.OutOrStdout(), result); err != nil {
+		return err
+	}
+	if !result.IsPass() {
+		return exitCodeError(1)
+	}
+	return nil
+}
+
+func (f *benchFlags) writeReports(output io.Writer, result *report.Report) error {
+	return errors.Join(result.WriteText(output), writeReportFile(f.jsonPath, result.WriteJSON), writeReportFile(f.htmlPath, result.WriteHTML))
+}
+
+// checkWritable opens path for writing and leaves it as it was. An empty path is accepted.
+func checkWritable(path string) error {
+	if path == "" {
+		return nil
+	}
+	_, statErr := os.Lstat(path)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return fmt.Errorf("cannot write the report: %w", err)
+	}
+	if errors.Is(statErr, os.ErrNotExist) {
+		return errors.Join(file.Close(), os.Remove(path))
+	}
+	return file.Close()
+}
+
+func writeReportFile(path string, write func(io.Writer) error) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}

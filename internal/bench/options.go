@@ -1,0 +1,147 @@
+// Package bench is the coordinator of "packlog bench". It starts or finds a cluster and the workers
+// that generate the load, injects faults, and turns the workers' histories into a checked report.
+//
+// Workers measure nothing themselves. They stream one compact record per request to the coordinator,
+// which computes every metric and runs every check on the merged stream while the run continues.
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"runtime"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/bench/control"
+	"github.com/palomar-seats/packlog/internal/bench/worker"
+	"github.com/palomar-seats/packlog/internal/bench/workload"
+	"github.com/palomar-seats/packlog/internal/config"
+)
+
+// MaxWorkerCount bounds Options.WorkerCount.
+const MaxWorkerCount = 16_384
+
+// Options describes one run. Only Workload is required.
+type Options struct {
+	Workload *workload.Workload
+	// FindMaxRate replaces the phases, faults and criteria with a search for the highest rate.
+	FindMaxRate bool
+	// SearchStepDuration is the measured time of each step of the search; 0 selects a default.
+	SearchStepDuration time.Duration
+	// HasRandomFaults replaces the workload's faults with a schedule drawn from its seed, and its
+	// criteria, which assume its own faults, with none.
+	HasRandomFaults bool
+	// IsNullServer selects gateways that answer at once. Their results cannot be checked.
+	IsNullServer bool
+
+	// HasTLS, GatewayCount and Overrides configure the local cluster. A nil GatewayCount is derived
+	// from the workload; with 0 the clients use the replicas' embedded gateways.
+	HasTLS       bool
+	GatewayCount *int
+	Overrides    []string
+
+	// Addresses or RunningCluster selects a running cluster instead of a local one. Without
+	// RunningCluster there is no access to the nodes' status, and so no check 5.
+	Addresses      []string
+	RunningCluster *config.Cluster
+	// CredentialPath is the admin credential of a running cluster with TLS.
+	CredentialPath string
+
+	// WorkerListener, if not nil, accepts WorkerCount remote workers, and no local one is started.
+	// Run closes it.
+	WorkerListener net.Listener
+	// WorkerTimeout bounds the wait for the next remote worker.
+	WorkerTimeout time.Duration
+	// WorkerCount and ThreadCount (of all local workers together) are derived from the workload if 0.
+	WorkerCount int
+	ThreadCount int
+
+	// HistoryPath, if set, receives the full history.
+	HistoryPath string
+	// ProfileDirectory, if set, receives a CPU profile of each process, and the nodes' logs.
+	ProfileDirectory string
+	// Progress receives live progress lines. It may be nil.
+	Progress io.Writer
+}
+
+func (options *Options) hasRunningCluster() bool {
+	return len(options.Addresses) > 0 || options.RunningCluster != nil
+}
+
+func (options *Options) validate() error {
+	switch {
+	case options.WorkerCount < 0 || options.WorkerCount > MaxWorkerCount:
+		return fmt.Errorf("worker count is %d, expected 1 to %d", options.WorkerCount, MaxWorkerCount)
+	case options.ThreadCount < 0 || options.ThreadCount > control.MaxThreadCount:
+		return fmt.Errorf("thread count is %d, expected 1 to %d", options.ThreadCount, control.MaxThreadCount)
+	case options.GatewayCount != nil && (*options.GatewayCount < 0 || *options.GatewayCount > workload.MaxGatewayCount):
+		return fmt.Errorf("gateway count is %d, expected 0 to %d", *options.GatewayCount, workload.MaxGatewayCount)
+	case options.WorkerListener != nil && (options.WorkerCount == 0 || !options.hasRunningCluster()):
+		return errors.New("remote workers need a worker count and the addresses of a running cluster")
+	case options.hasRunningCluster() && (options.GatewayCount != nil || len(options.Overrides) > 0 || options.HasRandomFaults):
+		return errors.New("a gateway count, configuration overrides and random faults apply only to a local cluster, not to a running one")
+	case options.hasRunningCluster() && options.HasTLS && options.CredentialPath == "":
+		return errors.New("TLS with a running cluster needs a credential")
+	case options.FindMaxRate && options.HasRandomFaults:
+		return errors.New("the search for the highest rate injects no faults")
+	}
+	for _, address := range options.Addresses {
+		if host, _, err := net.SplitHostPort(address); err != nil || host == "" {
+			return fmt.Errorf("address %q: expected host:port", address)
+		}
+	}
+	return options.Workload.Validate()
+}
+
+// Sizing of the local processes. A request costs the generator and the gateway about the same CPU
+// time, nearly all of it in the kernel's socket code. journal/071-generator-cpu.md has the figures.
+const (
+	// requestsPerSPerThread leaves an event loop about half idle.
+	requestsPerSPerThread = 35_000
+	// The generator and the gateways each get at most this fraction of the cores.
+	maxThreadsPerCore = 3.0 / 8
+	// gatewayFillFraction of a descriptor limit covers a gateway's reserve and uneven reconnections.
+	gatewayFillFraction = 0.8
+)
+
+// plan is the number of local processes and threads.
+type plan struct {
+	workerCount, threadsPerWorker     int
+	gatewayCount, loopsPerGateway int
+}
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
+
+func (options *Options) makePlan() (plan, error) {
+	maxClientsPerProcess, err := worker.GetMaxClientCount()
+	if err != nil {
+		return plan{}, err
+	}
+	clientCount := options.Workload.Clients.Count
+	neededThreadCount := math.Ceil(options.Workload.GetPeakRate() / requestsPerSPerThread)
+	if options.FindMaxRate {
+		neededThreadCount = math.Inf(1)
+	}
+	threadCount := max(1, int(min(neededThreadCount, float64(runtime.GOMAXPROCS(0))*maxThreadsPerCore, float64(clientCount))))
+
+	p := plan{workerCount: options.WorkerCount}
+	if p.workerCount == 0 {
+		// The margin covers the rounding of the clients per thread.
+		p.workerCount = divideRoundingUp(clientCount, max(1, maxClientsPerProcess-maxClientsPerProcess/64))
+	}
+	p.threadsPerWorker = divideRoundingUp(cmp.Or(options.ThreadCount, threadCount), p.workerCount)
+
+	p.gatewayCount = divideRoundingUp(clientCount, int(float64(maxClientsPerProcess)*gatewayFillFraction))
+	// The clients of the gateways that fail must fit the others.
+	if failingCount := options.Workload.CountFailingGateways(); failingCount > 0 || options.HasRandomFaults {
+		p.gatewayCount = max(p.gatewayCount+max(failingCount, 1), options.Workload.GetMinimumGatewayCount())
+	}
+	if options.GatewayCount != nil {
+		p.gatewayCount = *options.GatewayCount
+	}
+	p.loopsPerGateway = divideRoundingUp(threadCount, cmp.Or(p.gatewayCount, options.Workload.ReplicaCount))
+	return p, nil
+}
