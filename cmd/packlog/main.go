@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/internal/bench/worker"
 	"github.com/palomar-seats/packlog/internal/localcluster"
 )
 
@@ -64,6 +65,7 @@ func newRootCommand() *cobra.Command {
 
 func main() {
 	localcluster.RunChildIfRequested()
+	worker.RunChildIfRequested()
 
 	// The first signal cancels the command's context; a second one kills the process.
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -44,6 +44,8 @@ type coordinator struct {
 	report   *report.Report
 	samples  *measure.Samples
 	samplers periodicTasks
+	// abortRun ends the context of the run.
+	abortRun context.CancelCauseFunc
 
 	// These are nil until the step that creates them has succeeded.
 	cluster  *targetCluster
@@ -72,8 +74,9 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 	}
 	runContext, abortRun := context.WithCancelCause(ctx)
 	defer abortRun(nil)
+	c.abortRun = abortRun
 
-	err := c.prepareRun(runContext, abortRun)
+	err := c.prepareRun(runContext)
 	if err == nil {
 		err = c.offerLoad(runContext)
 	}
@@ -116,7 +119,7 @@ func (c *coordinator) releaseResources() (err error) {
 }
 
 // prepareRun starts the processes, creates the venue and connects the clients.
-func (c *coordinator) prepareRun(ctx context.Context, abortRun context.CancelCauseFunc) error {
+func (c *coordinator) prepareRun(ctx context.Context) error {
 	options, w := c.options, c.workload
 	if options.FindMaxRate {
 		prepareSearchWorkload(w)
@@ -140,7 +143,7 @@ func (c *coordinator) prepareRun(ctx context.Context, abortRun context.CancelCau
 	if err != nil {
 		return err
 	}
-	if err := c.startWorkers(ctx, p, abortRun); err != nil {
+	if err := c.startWorkers(ctx, p); err != nil {
 		return err
 	}
 	c.report.Setup = report.Setup{
@@ -157,8 +160,8 @@ func (c *coordinator) prepareRun(ctx context.Context, abortRun context.CancelCau
 	return c.connectClients(ctx, layout)
 }
 
-func (c *coordinator) startWorkers(ctx context.Context, p plan, abortRun context.CancelCauseFunc) error {
-	c.workers = newWorkerPool(p.workerCount, c.samples, abortRun)
+func (c *coordinator) startWorkers(ctx context.Context, p plan) error {
+	c.workers = newWorkerPool(p.workerCount, c.samples, c.abortRun)
 	if listener := c.options.WorkerListener; listener != nil {
 		c.printProgress("Waiting for %d workers at %s", p.workerCount, listener.Addr())
 		c.workers.acceptRemoteWorkers(listener)

@@ -109,7 +109,7 @@ const (
 
 // plan is the number of local processes and threads.
 type plan struct {
-	workerCount, threadsPerWorker     int
+	workerCount, threadsPerWorker int
 	gatewayCount, loopsPerGateway int
 }
 

@@ -120,7 +120,9 @@ func (p *pipeline) waitForStage(ctx context.Context, s stage) error {
 }
 
 // waitForMetrics returns when the aggregator has every chunk that was added so far.
-func (p *pipeline) waitForMetrics(ctx context.Context) error { return p.waitForStage(ctx, p.metricsStage) }
+func (p *pipeline) waitForMetrics(ctx context.Context) error {
+	return p.waitForStage(ctx, p.metricsStage)
+}
 
 // waitForChecks returns when the checker has every chunk that was added so far.
 func (p *pipeline) waitForChecks(ctx context.Context) error { return p.waitForStage(ctx, p.checkStage) }

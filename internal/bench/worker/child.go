@@ -8,8 +8,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"runtime"
-	"strconv"
 	"syscall"
 )
 
@@ -18,8 +16,6 @@ const (
 	childArgument = "__bench-worker"
 	// childDescriptor is the child's end of the control connection.
 	childDescriptor = 3
-	// spareProcessorCount lets the control goroutines run while every event loop is busy.
-	spareProcessorCount = 2
 )
 
 // Child is a worker process on the coordinator's machine. It exits when Conn is closed, so it cannot
@@ -50,7 +46,6 @@ func StartChild(options Options) (*Child, error) {
 	}
 	command := exec.Command("/proc/self/exe", childArgument, string(encodedOptions))
 	command.Args[0] = os.Args[0]
-	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(min(options.ThreadCount, runtime.NumCPU())+spareProcessorCount))
 	command.ExtraFiles, command.Stderr = []*os.File{childFile}, os.Stderr
 	// Its own process group keeps the terminal's SIGINT away from the worker.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

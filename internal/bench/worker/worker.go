@@ -36,6 +36,8 @@ const (
 	dialRetryInterval  = 500 * time.Millisecond
 	// garbageCollectionPercent makes a collection during the load rare. Only reconnections allocate.
 	garbageCollectionPercent = 400
+	// spareProcessorCount lets each event loop keep its Go processor while it waits.
+	spareProcessorCount = 4
 )
 
 // Options configures a worker.
@@ -296,6 +298,7 @@ func (w *worker) executeCommands(ctx context.Context) error {
 
 func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assignment) (*generator.Generator, error) {
 	debug.SetGCPercent(garbageCollectionPercent)
+	runtime.GOMAXPROCS(w.options.ThreadCount + spareProcessorCount)
 	load, err := generator.New(assignment, generator.Environment{
 		TLS: w.credential.NewTLSConfig(), Token: w.credential.GetToken(), ClockOffset: w.estimator.offset,
 		Emit: func(chunk *history.Chunk, release func()) {
