@@ -27,7 +27,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/server"
 )
 
-const waitTimeout = time.Minute
+const waitTimeout = 30 * time.Second
 
 var (
 	binaryPath string
