@@ -15,19 +15,13 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// Prefetch distances in batches. A session's record has to arrive before its reply block can be located.
-const (
-	prefetchDistance      = 12
-	replyPrefetchDistance = 6
-)
-
 // StateMachine is the deterministic application. It keeps all its replicated state
 // in the executor's store. Timestamps are logged time in Unix nanoseconds.
 type StateMachine interface {
 	// BeginPrepare is called once per prepare, also for an empty one, before its batches.
 	BeginPrepare(op uint64, timestamp int64)
 	// Prefetch announces each batch, in order, some batches before Execute may get it.
-	// After the last batch it gets nil, so that a pipeline can drain. It changes no state.
+	// After the last batch of a prepare it gets nil once. It changes no state.
 	Prefetch(events []byte)
 	// Execute applies one batch and overwrites every byte of results, one result per event.
 	Execute(events, results []byte, privileged bool)
@@ -91,11 +85,9 @@ func (e *Executor) Apply(task *Task) {
 	e.stateMachine.BeginPrepare(task.op, task.timestamp)
 
 	batches, results := task.decoder.GetBatches(), task.results
-	for index := -prefetchDistance; index < len(batches); index++ {
-		e.prefetchBatches(batches, index)
-		if index < 0 {
-			continue
-		}
+	var cursors prefetchCursors
+	for index := range batches {
+		e.prefetchAhead(task, index, &cursors)
 		batch, outcome := &batches[index], &task.outcomes[index]
 		size := batch.GetEventCount() * multibatch.ResultSize
 		outcome.status = e.applyBatch(batch, outcome.digest, results[:size:size])
@@ -109,28 +101,6 @@ func (e *Executor) Apply(task *Task) {
 	e.statistics.PackCount += uint64(len(task.packs))
 	e.statistics.BatchCount += uint64(len(batches) + task.malformedBatchCount)
 	e.statistics.StatusCounts[multibatch.StatusMalformed] += uint64(task.malformedBatchCount)
-}
-
-// prefetchBatches prefetches for the batches that follow index at the prefetch distances.
-func (e *Executor) prefetchBatches(batches []multibatch.Batch, index int) {
-	if next := index + prefetchDistance; next < len(batches) {
-		switch batch := &batches[next]; batch.Kind {
-		case multibatch.KindRequest:
-			e.sessions.PrefetchSession(batch.Session)
-			e.stateMachine.Prefetch(batch.Events)
-		case multibatch.KindKeyedRequest:
-			e.keys.PrefetchKey(batch)
-			e.stateMachine.Prefetch(batch.Events)
-		case multibatch.KindQuery:
-			e.stateMachine.Prefetch(batch.Events)
-		case multibatch.KindOpenSession, multibatch.KindCloseSession:
-		}
-	} else {
-		e.stateMachine.Prefetch(nil)
-	}
-	if next := index + replyPrefetchDistance; next >= 0 && next < len(batches) && batches[next].Kind == multibatch.KindRequest {
-		e.sessions.PrefetchReplies(&batches[next])
-	}
 }
 
 func (e *Executor) applyBatch(batch *multibatch.Batch, digest uint64, results []byte) (status multibatch.Status) {
