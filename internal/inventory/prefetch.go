@@ -11,6 +11,9 @@ const (
 	maxPrefetchedSeats = 16
 )
 
+// PrefetchDistance is the number of requests by which Prefetch should precede Execute.
+const PrefetchDistance = 12
+
 // prefetchTarget is a run of events with one section and consecutive seats. It is only a hint:
 // its indexes may be stale, but they are always within their tables.
 type prefetchTarget struct {
