@@ -31,11 +31,6 @@ func getEarlier(first, second uint32) uint32 { return min(first-1, second-1) + 1
 
 func (t *deadlineTree) getEarliest() uint32 { return t.nodes.elements[t.root] }
 
-// covers reports whether the tree already wakes the sweep for this ticket by deadline.
-func (t *deadlineTree) covers(ticketIndex, deadline uint32) bool {
-	return isAtOrBefore(t.nodes.elements[ticketIndex/deadlineFanOut], deadline)
-}
-
 func (t *deadlineTree) addDeadline(ticketIndex, deadline uint32) {
 	index := ticketIndex
 	for _, offset := range t.levelOffsets {

@@ -46,7 +46,11 @@ func (m *Machine) sweepExpired() {
 			if m.expireIfDue(index) {
 				budget--
 			}
-			earliest = getEarlier(earliest, m.getDeadline(m.tickets.get(index)))
+			t := m.tickets.get(index)
+			if t.State == 0 && t.Expiry != 0 {
+				m.tickets.mutate(index).Expiry = 0 // The leaf's bound is about to change.
+			}
+			earliest = getEarlier(earliest, m.getDeadline(t))
 		}
 		m.deadlines.setLeaf(leaf, earliest)
 		budget--

@@ -96,12 +96,12 @@ func (m *Machine) createHolds(event *reservation.Event, result *reservation.Resu
 	m.sections.entries.mutate(sectionIndex).HeldCount += quantity
 	for seat := firstSeat; seat < firstSeat+quantity; seat++ {
 		index, t := m.allocateTicket()
+		if !isAtOrBefore(t.Expiry, expiry) {
+			m.deadlines.addDeadline(index, expiry)
+		}
 		t.Section, t.Seat, t.Expiry, t.HeldAt = sectionIndex, seat, expiry, m.nowCeiling
 		t.State, t.Line, t.UserData = reservation.SeatHeld, line, event.UserData
 		m.linkToReservation(index, t, reservationIndex)
-		if !m.deadlines.covers(index, expiry) {
-			m.deadlines.addDeadline(index, expiry)
-		}
 		if s.IsPool {
 			m.addPoolExpiry(sectionIndex, expiry)
 		} else {

@@ -84,7 +84,9 @@ type ticket struct {
 	Seat        uint32
 	Reservation uint32
 	Links       listLinks // The reservation's tickets, newest first.
-	Expiry      uint32    // Unix seconds, or expirySold.
+	// Expiry is in Unix seconds, or expirySold. In the free list it is 0, or a time at which the
+	// ticket's leaf of the deadline tree is due, which saves the next hold a cache miss.
+	Expiry uint32
 	HeldAt      uint32
 	State       reservation.SeatState // 0 in the free list.
 	IsCounted   bool                  // The ticket has a customerLink.

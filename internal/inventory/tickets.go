@@ -67,7 +67,12 @@ func (m *Machine) deleteTicket(index uint32, t *ticket) {
 		m.reservations.entries.mutate(t.Reservation).ExpiredCount--
 	}
 	m.unlinkFromReservation(t)
+	var leafBound uint32
+	if t.State == reservation.SeatHeld {
+		leafBound = t.Expiry
+	}
 	*t = ticket{}
+	t.Expiry = leafBound
 	t.Links.Next, header.FreeTicket = header.FreeTicket, index
 }
 
