@@ -9,7 +9,7 @@ import (
 // has prefetched. journal/033-execution-speed.md has the gain of each.
 const (
 	eventsPrefetchDistance       = stateMachinePrefetchDistance + 4
-	stateMachinePrefetchDistance = 12
+	stateMachinePrefetchDistance = 64
 	sessionPrefetchDistance      = 12
 	replyPrefetchDistance        = 6
 )

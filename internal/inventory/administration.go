@@ -83,9 +83,9 @@ func (m *Machine) configureShow(event *reservation.Event) reservation.Status {
 
 // hasTickets reports whether the show has a held or sold seat.
 func (m *Machine) hasTickets(h *show) bool {
-	for index := h.FirstSection; index != 0; index = m.sections.entries.get(index).NextSection {
+	for _, index := range m.sectionIndexes.getRange(h.FirstSectionIndex, h.SectionIDEnd) {
 		m.refreshSection(index)
-		if s := m.sections.entries.get(index); s.HeldCount+s.SoldCount != 0 {
+		if s := m.sections.get(index); s.HeldCount+s.SoldCount != 0 {
 			return true
 		}
 	}
@@ -116,16 +116,33 @@ func (m *Machine) createSection(event *reservation.Event) reservation.Status {
 		}
 		return reservation.StatusSectionConflict
 	}
-	if m.sections.isFull() || !created.IsPool && !m.allocateSlots(&created, created.Capacity) {
+	h, header := m.shows.entries.mutate(created.Show), m.header.mutate(0)
+	if int(header.SectionCount) == m.limits.MaxSectionCount || !m.allocateSectionIndexes(h, event.Section+1) ||
+		!created.IsPool && !m.allocateSlots(&created, created.Capacity) {
 		return reservation.StatusStateFull
 	}
-	index, s := m.sections.insert(m.hashKey(created.Key))
-	h := m.shows.entries.mutate(created.Show)
-	created.NextSection, h.FirstSection = h.FirstSection, index
+	header.SectionCount++
+	*m.sections.mutate(header.SectionCount) = created
+	*m.sectionIndexes.mutate(h.FirstSectionIndex + event.Section) = header.SectionCount
 	h.SectionCount++
 	h.SectionIDEnd = max(h.SectionIDEnd, event.Section+1)
-	*s = created
 	return reservation.StatusOK
+}
+
+// allocateSectionIndexes makes room for the section IDs below count in the mutable show h, or
+// reports false.
+func (m *Machine) allocateSectionIndexes(h *show, count uint32) bool {
+	if count <= h.SectionIndexCount {
+		return true
+	}
+	count, first := max(count, 2*h.SectionIndexCount), m.header.get(0).SectionIndexEnd
+	if int(first+count) > len(m.sectionIndexes.elements) {
+		return false
+	}
+	m.header.mutate(0).SectionIndexEnd += count
+	moveElements(&m.sectionIndexes, first, h.FirstSectionIndex, h.SectionIDEnd)
+	h.FirstSectionIndex, h.SectionIndexCount = first, count
+	return true
 }
 
 // allocateSlots makes room for capacity seats in the mutable section s, or reports false. A section
@@ -176,7 +193,7 @@ func (m *Machine) setCapacity(event *reservation.Event) reservation.Status {
 		return reservation.StatusRepeated
 	}
 	m.refreshSection(m.lastSection)
-	s = m.sections.entries.mutate(m.lastSection)
+	s = m.sections.mutate(m.lastSection)
 	switch {
 	case capacity < s.HeldCount+s.SoldCount:
 		return reservation.StatusCapacityInUse
@@ -215,8 +232,8 @@ func (m *Machine) blockSeats(event *reservation.Event) reservation.Status {
 	status = reservation.StatusRepeated
 	for offset, seatSlot := range seatSlots {
 		if seatSlot.Expiry != expiryBlocked {
-			m.occupySlot(firstSlot+uint32(offset), slot{Expiry: expiryBlocked})
-			m.sections.entries.mutate(m.lastSection).BlockedCount++
+			m.occupySlot(s, event.Seat+uint32(offset), slot{Expiry: expiryBlocked})
+			m.sections.mutate(m.lastSection).BlockedCount++
 			status = reservation.StatusOK
 		}
 	}
@@ -229,7 +246,7 @@ func (m *Machine) unblockSeats(event *reservation.Event) reservation.Status {
 		return status
 	}
 	blockedCount := s.BlockedCount
-	m.unblockRange(m.sections.entries.mutate(m.lastSection), event.Seat, uint32(event.Quantity))
+	m.unblockRange(m.sections.mutate(m.lastSection), event.Seat, uint32(event.Quantity))
 	if s.BlockedCount == blockedCount {
 		return reservation.StatusRepeated
 	}

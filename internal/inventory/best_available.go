@@ -32,13 +32,25 @@ func (m *Machine) holdBestAvailable(event *reservation.Event, result *reservatio
 	if s.FailedQuantity != 0 && event.Quantity >= uint16(s.FailedQuantity) {
 		return reservation.StatusNoAdjacentSeats
 	}
-	s = m.sections.entries.mutate(m.lastSection)
+	s = m.sections.mutate(m.lastSection)
+	if !s.HasTakenBits {
+		m.buildTakenBits(s)
+	}
 	firstSeat, isFound := m.findAdjacentSeats(s, uint(event.Quantity))
 	if !isFound {
 		s.FailedQuantity = uint8(event.Quantity)
 		return reservation.StatusNoAdjacentSeats
 	}
 	return m.createHolds(event, result, s, firstSeat, line)
+}
+
+func (m *Machine) buildTakenBits(s *section) {
+	for slotIndex := s.FirstSlot; slotIndex < s.FirstSlot+s.Capacity; slotIndex += groupSize {
+		if takenBits := m.findExpiryBits(slotIndex, m.now, expirySold); takenBits != 0 {
+			m.slotGroups.mutate(slotIndex / groupSize).Taken = takenBits
+		}
+	}
+	s.HasTakenBits = true
 }
 
 // findOrderLine returns the ticket with the lowest seat, and the number of held or sold tickets,

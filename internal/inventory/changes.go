@@ -38,7 +38,7 @@ func (m *Machine) appendChange(operation reservation.Operation, ticketIndex uint
 
 // describeChange fills a zero change.
 func (m *Machine) describeChange(change *Change, operation reservation.Operation, t *ticket, state reservation.SeatState) {
-	key := m.sections.entries.get(t.Section).Key
+	key := m.sections.get(t.Section).Key
 	owner := m.reservations.entries.get(t.Reservation)
 	change.State = state
 	if state == reservation.SeatHeld || state == reservation.SeatExpired {

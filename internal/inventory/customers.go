@@ -11,12 +11,16 @@ func (m *Machine) hashCustomer(showIndex uint32, id *reservation.ID) uint32 {
 
 // findCustomer returns the index of a customer's entry for a show, or 0.
 func (m *Machine) findCustomer(showIndex uint32, id *reservation.ID) uint32 {
+	if entry := m.customers.entries.get(m.lastCustomer); entry.Show == showIndex && entry.ID == *id {
+		return m.lastCustomer
+	}
 	index := m.customers.findFirst(m.hashCustomer(showIndex, id))
 	for ; index != 0; index = m.customers.findNext(index) {
 		if entry := m.customers.entries.get(index); entry.Show == showIndex && entry.ID == *id {
 			break
 		}
 	}
+	m.lastCustomer = index
 	return index
 }
 

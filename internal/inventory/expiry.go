@@ -108,10 +108,10 @@ func (m *Machine) findRefreshedReservation(id *reservation.ID) uint32 {
 // refreshSection makes the section's held count and taken bits exact without visiting a ticket.
 // It does work only while the sweep lags, and then at most once per section and second.
 func (m *Machine) refreshSection(sectionIndex uint32) {
-	if s := m.sections.entries.get(sectionIndex); s.HeldCount == 0 || s.RefreshedAt == m.now || !m.isSweepDue() {
+	if s := m.sections.get(sectionIndex); s.HeldCount == 0 || s.RefreshedAt == m.now || !m.isSweepDue() {
 		return
 	}
-	s := m.sections.entries.mutate(sectionIndex)
+	s := m.sections.mutate(sectionIndex)
 	if s.IsPool {
 		m.refreshPool(sectionIndex, s)
 	} else {
@@ -122,21 +122,21 @@ func (m *Machine) refreshSection(sectionIndex uint32) {
 
 func (m *Machine) refreshSeats(s *section) {
 	for seat := uint32(0); seat < s.Capacity; seat += groupSize {
-		groupIndex := (s.FirstSlot + seat) / groupSize
-		if m.slotGroups.get(groupIndex).Taken == 0 {
-			continue
-		}
-		var expiredBits uint64
-		for offset, seatSlot := range m.slots.getRange(s.FirstSlot+seat, groupSize) {
-			isExpired := (uint64(seatSlot.Expiry) - uint64(m.now) - 1) >> 63
-			expiredBits |= isExpired << (offset % groupSize)
-		}
-		if expiredBits &= m.slotGroups.get(groupIndex).Taken; expiredBits != 0 {
-			m.slotGroups.mutate(groupIndex).Taken &^= expiredBits
-			s.HeldCount -= uint32(bits.OnesCount64(expiredBits))
+		expiredBits := m.findExpiryBits(s.FirstSlot+seat, s.RefreshedAt, m.now)
+		s.HeldCount -= uint32(bits.OnesCount64(expiredBits))
+		if expiredBits != 0 && s.HasTakenBits {
+			m.slotGroups.mutate((s.FirstSlot + seat) / groupSize).Taken &^= expiredBits
 			s.resetSearchHints(seat)
 		}
 	}
+}
+
+// findExpiryBits returns a bit for each slot of a group whose Expiry is above low and at most high.
+func (m *Machine) findExpiryBits(firstSlot, low, high uint32) (expiryBits uint64) {
+	for offset, seatSlot := range m.slots.getRange(firstSlot, groupSize) {
+		expiryBits |= uint64(toBit(seatSlot.Expiry-low-1 < high-low)) << (offset % groupSize)
+	}
+	return expiryBits
 }
 
 // refreshPool probes one counter for each second by which the sweep lags.

@@ -93,7 +93,7 @@ func (m *Machine) createHolds(event *reservation.Event, result *reservation.Resu
 		reservationIndex = m.createReservation(&event.ReservationID, &event.CustomerID)
 	}
 	expiry := m.computeExpiry(event, h.HoldLimitSeconds)
-	m.sections.entries.mutate(sectionIndex).HeldCount += quantity
+	m.sections.mutate(sectionIndex).HeldCount += quantity
 	for seat := firstSeat; seat < firstSeat+quantity; seat++ {
 		index, t := m.allocateTicket()
 		if !isAtOrBefore(t.Expiry, expiry) {
@@ -105,7 +105,7 @@ func (m *Machine) createHolds(event *reservation.Event, result *reservation.Resu
 		if s.IsPool {
 			m.addPoolExpiry(sectionIndex, expiry)
 		} else {
-			m.occupySlot(s.FirstSlot+seat, slot{Ticket: index, Expiry: expiry})
+			m.occupySlot(s, seat, slot{Ticket: index, Expiry: expiry})
 		}
 		if h.CustomerLimit != 0 {
 			m.linkToCustomer(index, t, s.Show, &event.CustomerID)

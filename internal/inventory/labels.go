@@ -47,7 +47,7 @@ func (m *Machine) setSectionLabel(event *reservation.Event) reservation.Status {
 	}
 	index, status := m.bindLabel(event, showScope+s.Show, event.Section, s.Label)
 	if status == reservation.StatusOK {
-		m.sections.entries.mutate(m.lastSection).Label = index
+		m.sections.mutate(m.lastSection).Label = index
 	}
 	return status
 }
@@ -70,7 +70,7 @@ func (m *Machine) setSeatLabel(event *reservation.Event) reservation.Status {
 		return status
 	}
 	m.slotGroups.mutate(slotIndex / groupSize).GapBefore ^= bit
-	m.sections.entries.mutate(m.lastSection).resetSearchHints(event.Seat)
+	m.sections.mutate(m.lastSection).resetSearchHints(event.Seat)
 	return reservation.StatusOK
 }
 

@@ -62,7 +62,7 @@ func (m *Machine) lookUpReservation(event *reservation.Event, result *reservatio
 		index = m.getNextTicket(index)
 	}
 	t := m.tickets.get(index)
-	key := m.sections.entries.get(t.Section).Key
+	key := m.sections.get(t.Section).Key
 	*result = reservation.ReservedSeat{
 		Show: uint32(key >> 32), Section: uint32(key), Seat: t.Seat, State: t.State, ExpiresAt: t.getHoldExpiry(),
 	}.EncodeResult(int(entry.TicketCount))

@@ -29,9 +29,10 @@ type Machine struct {
 	nowCeiling uint32 // The same, rounded up.
 	hashSeed   uint64
 
-	// The latest lookups. Each use compares the entry's key, so neither needs invalidation.
+	// The latest lookups. Each use compares the entry's key, so none needs invalidation.
 	lastSection     uint32
 	lastReservation uint32
+	lastCustomer    uint32
 
 	selected    [reservation.MaxQuantity]uint32 // The tickets that the current event addresses.
 	prefetcher  prefetcher
@@ -172,7 +173,7 @@ func (m *Machine) GetStatistics() Statistics {
 	return Statistics{
 		EventCount:         header.EventCount,
 		ShowCount:          m.shows.getEntryCount(),
-		SectionCount:       m.sections.getEntryCount(),
+		SectionCount:       int(header.SectionCount),
 		ReservationCount:   m.reservations.getEntryCount(),
 		TicketCount:        int(header.TicketCount - header.ExpiredCount),
 		ExpiredTicketCount: int(header.ExpiredCount),

@@ -2,9 +2,9 @@ package inventory
 
 import "github.com/palomar-seats/packlog/reservation"
 
-// An event follows a chain of dependent loads: bucket, section, slot, ticket, reservation. The
-// prefetcher collects the events of many requests, then makes one pass over them per load. The
-// loads of a pass are independent and no branch waits for one, so their cache misses overlap.
+// An event follows a chain of dependent loads: section index, section, slot, ticket, reservation.
+// The prefetcher collects the events of many requests, then makes one pass over them per load. A
+// pass reads what the previous one prefetched, so the cache misses of all events overlap.
 // See journal/022-inventory-prefetch.md.
 const (
 	// PrefetchDistance is the number of requests by which Prefetch should precede Execute.
@@ -14,29 +14,24 @@ const (
 	maxSeatsPerEvent       = 8
 )
 
-// prefetchRun is a run of events with one section and one reservation. Its indexes are only hints:
-// they may be wrong, but they are always within their tables.
+// prefetchRun is a run of events with one section and one reservation.
 type prefetchRun struct {
 	reservationID reservation.ID
 	customerID    reservation.ID
 	sectionKey    uint64
-	hash          uint32
-	section       uint32
-	chain         uint32 // The next node of the reservation's or the customer's bucket.
-	firstSlot     uint32
-	lastSeat      uint32
 }
 
 type prefetchSeat struct{ run, index uint32 }
 
+// prefetcher holds indexes that are only hints: they may be wrong, but they are within their tables.
 type prefetcher struct {
 	requestCount int
-	runCount     uint32 // Runs are numbered from 1.
+	runCount     uint32
 	seatCount    uint32
-	runs         [maxPrefetchedSeatCount + 1]prefetchRun
+	runs         [maxPrefetchedSeatCount + 1]prefetchRun // Run 0 is a sentinel.
 	seats        [maxPrefetchedSeatCount]prefetchSeat
-	tickets      [maxPrefetchedSeatCount]uint32
-	sum          uint32 // Keeps the compiler from removing loads.
+	// Each pass replaces the indexes in a buffer by those of the next table.
+	sectionBuffer, chainBuffer, seatBuffer, scratchBuffer [maxPrefetchedSeatCount]uint32
 }
 
 // toBit compiles without a branch.
@@ -54,7 +49,7 @@ func (m *Machine) Prefetch(eventBytes []byte) {
 	p, events := &m.prefetcher, reservation.ViewEvents(eventBytes)
 	for index := range events {
 		if p.seatCount+maxSeatsPerEvent > maxPrefetchedSeatCount {
-			m.loadAnnouncedState()
+			m.prefetchAnnounced()
 		}
 		event := &events[index]
 		key, previous := makeKey(event.Show, event.Section), &p.runs[p.runCount]
@@ -63,132 +58,133 @@ func (m *Machine) Prefetch(eventBytes []byte) {
 		run := &p.runs[p.runCount]
 		run.sectionKey, run.reservationID, run.customerID = key, event.ReservationID, event.CustomerID
 		for offset := range min(max(uint32(event.Quantity), 1), maxSeatsPerEvent) {
-			p.seats[p.seatCount] = prefetchSeat{run: p.runCount, index: event.Seat + offset}
+			p.seats[p.seatCount] = prefetchSeat{run: p.runCount - 1, index: event.Seat + offset}
 			p.seatCount++
 		}
 	}
 	if p.requestCount++; p.seatCount != 0 && (len(events) == 0 || p.requestCount >= PrefetchDistance) {
-		m.loadAnnouncedState()
+		m.prefetchAnnounced()
 	}
 }
 
-func (m *Machine) loadAnnouncedState() {
+func (m *Machine) prefetchAnnounced() {
 	p := &m.prefetcher
 	runs := p.runs[1 : p.runCount+1]
-	m.loadBuckets(runs)
-	m.loadChains(runs)
-	m.loadChains(runs)
-	m.loadSections(runs)
-	tickets := m.loadSlots()
-	m.loadTickets(tickets)
-	m.loadOwners(tickets)
+	sections, chains := p.sectionBuffer[:len(runs)], p.chainBuffer[:len(runs)]
+	m.prefetchSectionIndexes(runs, sections)
+	for index := range runs {
+		chains[index] = m.reservations.getBucket(hashID(m.hashSeed, &runs[index].reservationID))
+	}
+	m.reservations.buckets.prefetchAll(chains)
+
+	for index, position := range sections {
+		sections[index] = m.sectionIndexes.elements[position]
+	}
+	m.sections.prefetchAll(sections)
+	chains = m.reservations.prefetchChainHeads(chains)
+
+	slots := m.prefetchSlots(sections)
+	chains = m.reservations.prefetchNextNodes(chains)
+
+	for index, slotIndex := range slots {
+		slots[index] = m.slots.elements[slotIndex].Ticket
+	}
+	tickets := removeZeros(slots)
+	m.tickets.prefetchAll(tickets)
+	m.reservations.prefetchNextNodes(chains)
+
+	m.prefetchOwners(tickets)
 	if m.customers.getEntryCount() != 0 {
-		m.loadCustomers(runs, tickets)
+		m.prefetchCustomers(runs, sections, tickets)
 	}
 	p.requestCount, p.runCount, p.seatCount = 0, 0, 0
 }
 
-func (m *Machine) loadBuckets(runs []prefetchRun) {
-	for index := range runs {
-		run := &runs[index]
-		run.hash = m.hashKey(run.sectionKey)
-		run.section = m.sections.getBucket(run.hash)
-		run.chain = m.reservations.getBucket(hashID(m.hashSeed, &run.reservationID))
+// removeZeros compacts indexes in place, without a branch.
+func removeZeros(indexes []uint32) []uint32 {
+	var count uint32
+	for _, index := range indexes {
+		indexes[count] = index
+		count += toBit(index != 0)
 	}
-	sectionBuckets, reservationBuckets := m.sections.buckets.elements, m.reservations.buckets.elements
-	for index := range runs {
-		run := &runs[index]
-		run.section, run.chain = sectionBuckets[run.section], reservationBuckets[run.chain]
-	}
+	return indexes[:count]
 }
 
-// loadChains advances one node in both hash tables, and stays at a section that matches.
-func (m *Machine) loadChains(runs []prefetchRun) {
-	sectionNodes, reservationNodes := m.sections.nodes.elements, m.reservations.nodes.elements
+// prefetchChainHeads replaces buckets by their first nodes.
+func (h *hashIndex) prefetchChainHeads(chains []uint32) []uint32 {
+	for index, bucket := range chains {
+		chains[index] = h.buckets.elements[bucket]
+	}
+	chains = removeZeros(chains)
+	h.nodes.prefetchAll(chains)
+	return chains
+}
+
+// prefetchNextNodes replaces nodes by their successors.
+func (h *hashIndex) prefetchNextNodes(chains []uint32) []uint32 {
+	for index, node := range chains {
+		chains[index] = h.nodes.elements[node].Next
+	}
+	chains = removeZeros(chains)
+	h.nodes.prefetchAll(chains)
+	return chains
+}
+
+func (m *Machine) prefetchSectionIndexes(runs []prefetchRun, positions []uint32) {
 	for index := range runs {
-		run := &runs[index]
-		node := sectionNodes[run.section]
-		run.section ^= (run.section ^ node.Next) & -toBit(node.Hash != run.hash)
-		run.chain = reservationNodes[run.chain].Next
+		key := runs[index].sectionKey
+		h := m.shows.entries.get(m.findShow(uint32(key >> 32)))
+		positions[index] = h.FirstSectionIndex + uint32(key)&-toBit(uint32(key) < h.SectionIDEnd)
 	}
+	m.sectionIndexes.prefetchAll(positions)
 }
 
-func (m *Machine) loadSections(runs []prefetchRun) {
-	sections, reservationNodes, sum := m.sections.entries.elements, m.reservations.nodes.elements, uint32(0)
-	for index := range runs {
-		run := &runs[index]
-		s := &sections[run.section]
-		hasSlots := toBit(s.SlotCount != 0)
-		run.firstSlot, run.lastSeat = s.FirstSlot, s.SlotCount-hasSlots
-		sum += reservationNodes[run.chain].Next
-	}
-	m.prefetcher.sum += sum
-}
-
-// loadSlots returns the tickets that the slots refer to.
-func (m *Machine) loadSlots() []uint32 {
-	p, slots, groups := &m.prefetcher, m.slots.elements, m.slotGroups.elements
-	tickets, sum := p.tickets[:p.seatCount], uint32(0)
-	for index, seat := range p.seats[:len(tickets)] {
-		run := &p.runs[seat.run]
-		slotIndex := run.firstSlot + seat.index&-toBit(seat.index <= run.lastSeat)
-		tickets[index] = slots[slotIndex].Ticket
-		sum += uint32(groups[slotIndex/groupSize].Taken)
-	}
-	p.sum += sum
-	var ticketCount uint32
-	for _, ticketIndex := range tickets {
-		tickets[ticketCount] = ticketIndex
-		ticketCount += toBit(ticketIndex != 0)
-	}
-	return tickets[:ticketCount]
-}
-
-func (m *Machine) loadTickets(ticketIndexes []uint32) {
-	tickets, sum := m.tickets.elements, uint32(0)
-	for _, index := range ticketIndexes {
-		sum += tickets[index].Reservation
-	}
-	m.prefetcher.sum += sum
-}
-
-// loadOwners loads each ticket's reservation, which may span two cache lines, and its newer neighbor.
-func (m *Machine) loadOwners(ticketIndexes []uint32) {
-	tickets, reservations, sum := m.tickets.elements, m.reservations.entries.elements, uint32(0)
-	for _, index := range ticketIndexes {
-		t := &tickets[index]
-		entry := &reservations[t.Reservation]
-		sum += uint32(entry.ID[0]) + uint32(entry.TicketCount) + tickets[t.Links.Previous].Seat
-	}
-	m.prefetcher.sum += sum
-}
-
-// loadCustomers loads what holds and releases need in a show with a customer limit.
-func (m *Machine) loadCustomers(runs []prefetchRun, ticketIndexes []uint32) {
-	links, customers, nodes := m.customerLinks.elements, m.customers.entries.elements, m.customers.nodes.elements
-	var sum uint32
-	for index := range runs {
-		run := &runs[index]
-		run.chain = m.customers.getBucket(m.hashCustomer(m.sections.entries.get(run.section).Show, &run.customerID))
-	}
-	for index := range runs {
-		runs[index].chain = *m.customers.buckets.get(runs[index].chain)
-	}
-	for _, index := range ticketIndexes {
-		sum += links[index].Customer + links[index].Links.Previous
-	}
-	for range 2 {
-		for index := range runs {
-			run := &runs[index]
-			sum += customers[run.chain].TicketCount
-			run.chain = nodes[run.chain].Next
+// prefetchSlots returns the slot of each announced seat.
+func (m *Machine) prefetchSlots(sections []uint32) []uint32 {
+	p := &m.prefetcher
+	slots, groups := p.seatBuffer[:p.seatCount], p.scratchBuffer[:0]
+	for index, seat := range p.seats[:len(slots)] {
+		s := &m.sections.elements[sections[seat.run]]
+		slots[index] = s.FirstSlot + seat.index&-toBit(seat.index < s.SlotCount)
+		if s.HasTakenBits {
+			groups = append(groups, slots[index]/groupSize)
 		}
 	}
-	for _, index := range ticketIndexes {
-		link := &links[index]
-		sum += uint32(customers[link.Customer].ID[0]) + customers[link.Customer].TicketCount + links[link.Links.Previous].Customer
+	m.slots.prefetchAll(slots)
+	m.slotGroups.prefetchAll(groups)
+	return slots
+}
+
+// prefetchOwners prefetches each ticket's reservation, and the neighbor that a release unlinks it from.
+func (m *Machine) prefetchOwners(tickets []uint32) {
+	owners, neighbors := m.prefetcher.scratchBuffer[:len(tickets)], m.prefetcher.chainBuffer[:len(tickets)]
+	for index, ticketIndex := range tickets {
+		t := &m.tickets.elements[ticketIndex]
+		owners[index], neighbors[index] = t.Reservation, t.Links.Previous
 	}
-	m.prefetcher.sum += sum
+	m.reservations.entries.prefetchAll(owners)
+	m.tickets.prefetchAll(neighbors)
+}
+
+// prefetchCustomers prefetches what holds and releases need in a show with a customer limit.
+func (m *Machine) prefetchCustomers(runs []prefetchRun, sections, tickets []uint32) {
+	p := &m.prefetcher
+	m.customerLinks.prefetchAll(tickets)
+	chains := p.chainBuffer[:len(runs)]
+	for index := range runs {
+		chains[index] = m.customers.getBucket(m.hashCustomer(m.sections.get(sections[index]).Show, &runs[index].customerID))
+	}
+	m.customers.buckets.prefetchAll(chains)
+	customers := p.scratchBuffer[:len(tickets)]
+	for index, ticketIndex := range tickets {
+		link := m.customerLinks.get(ticketIndex)
+		customers[index], tickets[index] = link.Customer, link.Links.Previous
+	}
+	m.customers.entries.prefetchAll(customers)
+	m.customerLinks.prefetchAll(tickets)
+	for chains = m.customers.prefetchChainHeads(chains); len(chains) > 0; chains = m.customers.prefetchNextNodes(chains) {
+		m.customers.entries.prefetchAll(chains)
+	}
 }
 
 // prefetchDueTickets overlaps the cache misses of the tickets of one leaf of the deadline tree.
@@ -196,9 +192,8 @@ func (m *Machine) prefetchDueTickets(firstIndex uint32) {
 	tickets := m.tickets.getRange(firstIndex, deadlineFanOut)
 	for offset := range tickets {
 		if t := &tickets[offset]; isAtOrBefore(m.getDeadline(t), m.now) {
-			slotIndex := m.sections.entries.get(t.Section).FirstSlot + t.Seat
+			slotIndex := m.sections.get(t.Section).FirstSlot + t.Seat
 			m.slots.prefetch(slotIndex)
-			m.slotGroups.prefetch(slotIndex / groupSize)
 			m.reservations.entries.prefetch(t.Reservation)
 		}
 	}

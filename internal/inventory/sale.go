@@ -140,7 +140,7 @@ func (m *Machine) confirmSeats(event *reservation.Event, result *reservation.Res
 		}
 		status = reservation.StatusOK
 		t := m.tickets.mutate(index)
-		s = m.sections.entries.mutate(t.Section)
+		s = m.sections.mutate(t.Section)
 		s.HeldCount--
 		s.SoldCount++
 		m.setTicketExpiry(s, t, expirySold)

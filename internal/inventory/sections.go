@@ -13,30 +13,22 @@ func (m *Machine) findShow(id uint32) uint32 {
 	return index
 }
 
-func (m *Machine) findSectionByKey(key uint64) uint32 {
-	index := m.sections.findFirst(m.hashKey(key))
-	for index != 0 && m.sections.entries.get(index).Key != key {
-		index = m.sections.findNext(index)
-	}
-	return index
-}
-
 // findSection returns the event's section, or nil and the reason. It sets m.lastSection to the
 // section's index.
 func (m *Machine) findSection(event *reservation.Event) (*section, reservation.Status) {
-	key := makeKey(event.Show, event.Section)
-	if s := m.sections.entries.get(m.lastSection); s.Key == key && s.Show != 0 {
+	if s := m.sections.get(m.lastSection); s.Key == makeKey(event.Show, event.Section) && s.Show != 0 {
 		return s, reservation.StatusOK
 	}
-	m.lastSection = m.findSectionByKey(key)
+	showIndex := m.findShow(event.Show)
+	h := m.shows.entries.get(showIndex)
 	switch {
-	case m.lastSection != 0:
-		return m.sections.entries.get(m.lastSection), reservation.StatusOK
-	case m.findShow(event.Show) == 0:
+	case showIndex == 0:
 		return nil, reservation.StatusShowNotFound
-	default:
+	case event.Section >= h.SectionIDEnd || *m.sectionIndexes.get(h.FirstSectionIndex + event.Section) == 0:
 		return nil, reservation.StatusSectionNotFound
 	}
+	m.lastSection = *m.sectionIndexes.get(h.FirstSectionIndex + event.Section)
+	return m.sections.get(m.lastSection), reservation.StatusOK
 }
 
 // findSeats is findSection for an event that addresses quantity seats of a seated section.
@@ -88,17 +80,22 @@ func getTakenStatus(seatSlot slot) reservation.Status {
 	}
 }
 
-func (m *Machine) occupySlot(slotIndex uint32, value slot) {
+func (m *Machine) occupySlot(s *section, seat uint32, value slot) {
+	slotIndex := s.FirstSlot + seat
 	*m.slots.mutate(slotIndex) = value
-	m.slotGroups.mutate(slotIndex / groupSize).Taken |= 1 << (slotIndex % groupSize)
+	if s.HasTakenBits {
+		m.slotGroups.mutate(slotIndex / groupSize).Taken |= 1 << (slotIndex % groupSize)
+	}
 }
 
 // vacateSlot frees a seat of the mutable section s.
 func (m *Machine) vacateSlot(s *section, seat uint32) {
 	slotIndex := s.FirstSlot + seat
 	*m.slots.mutate(slotIndex) = slot{}
-	m.slotGroups.mutate(slotIndex / groupSize).Taken &^= 1 << (slotIndex % groupSize)
-	s.resetSearchHints(seat)
+	if s.HasTakenBits {
+		m.slotGroups.mutate(slotIndex / groupSize).Taken &^= 1 << (slotIndex % groupSize)
+		s.resetSearchHints(seat)
+	}
 }
 
 // resetSearchHints records that seat may have become free or adjacent to its neighbor.

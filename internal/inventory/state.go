@@ -12,14 +12,16 @@ import (
 
 // header holds the scalar state.
 type header struct {
-	HashSeed     uint64
-	EventCount   uint64
-	SlotEnd      uint32 // The number of allocated slots.
-	TicketEnd    uint32 // The highest ticket index ever allocated.
-	FreeTicket   uint32 // The head of the free list, linked by ticket.Next.
-	TicketCount  uint32 // Allocated tickets, including remembered expired ones.
-	ExpiredCount uint32 // Tickets in the state SeatExpired.
-	NewHoldCount uint32 // Tickets allocated since the last sweep.
+	HashSeed        uint64
+	EventCount      uint64
+	SlotEnd         uint32 // The number of allocated slots.
+	TicketEnd       uint32 // The highest ticket index ever allocated.
+	FreeTicket      uint32 // The head of the free list, linked by ticket.Next.
+	TicketCount     uint32 // Allocated tickets, including remembered expired ones.
+	ExpiredCount    uint32 // Tickets in the state SeatExpired.
+	NewHoldCount    uint32 // Tickets allocated since the last sweep.
+	SectionCount    uint32
+	SectionIndexEnd uint32 // The number of allocated elements of sectionIndexes.
 }
 
 type show struct {
@@ -29,14 +31,15 @@ type show struct {
 	HoldLimitSeconds uint32
 	SectionCount     uint32
 	SectionIDEnd     uint32
-	FirstSection     uint32
+	// The show's range of sectionIndexes, which is indexed by section ID.
+	FirstSectionIndex uint32
+	SectionIndexCount uint32
 }
 
 type section struct {
-	Key         uint64 // See makeKey.
-	Show        uint32 // Index into shows.
-	NextSection uint32 // The next section of the show.
-	Capacity    uint32
+	Key      uint64 // See makeKey.
+	Show     uint32 // Index into shows.
+	Capacity uint32
 	// HeldCount and the taken bits exclude the holds that expire at or before RefreshedAt,
 	// whether or not the sweep has visited their tickets.
 	HeldCount    uint32
@@ -52,7 +55,10 @@ type section struct {
 	// FailedQuantity, unless 0, is a number of adjacent free seats that the section lacks.
 	FailedQuantity uint8
 	IsPool         bool
-	Padding        [8]byte
+	// HasTakenBits is set by the section's first search for adjacent seats. Until then no
+	// operation spends a cache miss on slotGroup.Taken.
+	HasTakenBits bool
+	Padding      [11]byte
 }
 
 // makeKey combines a show ID and a section ID, or a section index and a time.
@@ -86,12 +92,12 @@ type ticket struct {
 	Links       listLinks // The reservation's tickets, newest first.
 	// Expiry is in Unix seconds, or expirySold. In the free list it is 0, or a time at which the
 	// ticket's leaf of the deadline tree is due, which saves the next hold a cache miss.
-	Expiry uint32
-	HeldAt      uint32
-	State       reservation.SeatState // 0 in the free list.
-	IsCounted   bool                  // The ticket has a customerLink.
-	Line        uint16                // 1 + the order line index of a best available hold, or 0.
-	UserData    [32]byte
+	Expiry    uint32
+	HeldAt    uint32
+	State     reservation.SeatState // 0 in the free list.
+	IsCounted bool                  // The ticket has a customerLink.
+	Line      uint16                // 1 + the order line index of a best available hold, or 0.
+	UserData  [32]byte
 }
 
 type listLinks struct{ Next, Previous uint32 }
@@ -136,20 +142,24 @@ const showScope = 1 << 31
 
 // state is the set of replicated tables.
 type state struct {
-	header        table[header]
-	slots         table[slot]
-	slotGroups    table[slotGroup]
-	slotLabels    table[uint32]
-	tickets       table[ticket]
-	customerLinks table[customerLink]
-	deadlines     deadlineTree
-	shows         hashTable[show]
-	sections      hashTable[section]
-	reservations  hashTable[reservationEntry]
-	customers     hashTable[customerEntry]
-	poolExpiries  hashTable[poolExpiry]
-	labels        hashTable[labelEntry]
+	header         table[header]
+	sections       table[section]
+	sectionIndexes table[uint32]
+	slots          table[slot]
+	slotGroups     table[slotGroup]
+	slotLabels     table[uint32]
+	tickets        table[ticket]
+	customerLinks  table[customerLink]
+	deadlines      deadlineTree
+	shows          hashTable[show]
+	reservations   hashTable[reservationEntry]
+	customers      hashTable[customerEntry]
+	poolExpiries   hashTable[poolExpiry]
+	labels         hashTable[labelEntry]
 }
+
+// sectionIndexesPerSection allows for unused section IDs and for the ranges that shows outgrow.
+const sectionIndexesPerSection = 64
 
 // newState creates the tables. Their order determines their array IDs in checkpoints.
 func newState(store *statestore.Store, undo *undoLog, limits Limits) state {
@@ -158,15 +168,16 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits) state {
 	ticketCount := limits.MaxTicketCount + limits.MaxExpiredTicketCount
 	ticketTableLength := roundUp(ticketCount+1, deadlineFanOut)
 	return state{
-		header:        newTable[header](factory, 1),
-		slots:         newTable[slot](factory, slotCount),
-		slotGroups:    newTable[slotGroup](factory, slotCount/groupSize),
-		slotLabels:    newTable[uint32](factory, slotCount),
-		tickets:       newTable[ticket](factory, ticketTableLength),
-		customerLinks: newTable[customerLink](factory, ticketTableLength),
-		deadlines:     newDeadlineTree(factory, ticketTableLength/deadlineFanOut),
-		shows:         newHashTable[show](factory, limits.MaxSectionCount),
-		sections:      newHashTable[section](factory, limits.MaxSectionCount),
+		header:         newTable[header](factory, 1),
+		sections:       newTable[section](factory, limits.MaxSectionCount+1),
+		sectionIndexes: newTable[uint32](factory, limits.MaxSectionCount*sectionIndexesPerSection+2*reservation.MaxSectionID),
+		slots:          newTable[slot](factory, slotCount),
+		slotGroups:     newTable[slotGroup](factory, slotCount/groupSize),
+		slotLabels:     newTable[uint32](factory, slotCount),
+		tickets:        newTable[ticket](factory, ticketTableLength),
+		customerLinks:  newTable[customerLink](factory, ticketTableLength),
+		deadlines:      newDeadlineTree(factory, ticketTableLength/deadlineFanOut),
+		shows:          newHashTable[show](factory, limits.MaxSectionCount),
 		// A transfer creates the target entries before it deletes the source entries.
 		reservations: newHashTable[reservationEntry](factory, ticketCount+1),
 		customers:    newHashTable[customerEntry](factory, ticketCount+1),

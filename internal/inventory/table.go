@@ -41,6 +41,8 @@ func (t *table[T]) mutate(index uint32) *T {
 
 func (t *table[T]) prefetch(index uint32) { t.array.Prefetch(int(index)) }
 
+func (t *table[T]) prefetchAll(indexes []uint32) { t.array.PrefetchAll(indexes) }
+
 // prefaultMargin is how far ahead of its allocator a growing table is made resident.
 const prefaultMargin = 4 << 20
 

@@ -105,7 +105,7 @@ func (m *Machine) unlinkFromReservation(t *ticket) {
 
 // returnInventory removes the mutable held or sold ticket t from its section and its customer.
 func (m *Machine) returnInventory(index uint32, t *ticket) {
-	s := m.sections.entries.mutate(t.Section)
+	s := m.sections.mutate(t.Section)
 	if t.State == reservation.SeatSold {
 		s.SoldCount--
 	} else if t.Expiry > s.RefreshedAt {

@@ -95,6 +95,11 @@ func PrefetchSlice[T any](elements []T) {
 	}
 }
 
+// PrefetchAll is Prefetch for many elements of at most 64 bytes, without a call for each.
+func (a *Array[T]) PrefetchAll(indexes []uint32) {
+	prefetchElements(unsafe.Pointer(unsafe.SliceData(a.elements)), unsafe.Sizeof(a.elements[0]), indexes)
+}
+
 // Prefault declares that the first length elements will be written soon. A
 // background goroutine makes them resident, so that the writer takes no page
 // faults. It changes no state, is cheap to repeat, and does nothing on small arrays.

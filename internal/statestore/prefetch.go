@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func prefetchBytes(address unsafe.Pointer, size uintptr)
+
+// prefetchElements starts to load the first and the last byte of each listed element.
+//
+//go:noescape
+func prefetchElements(base unsafe.Pointer, elementSize uintptr, indexes []uint32)

@@ -13,3 +13,28 @@ loop:
 	CMPQ       AX, BX
 	JB         loop
 	RET
+
+// func prefetchElements(base unsafe.Pointer, elementSize uintptr, indexes []uint32)
+TEXT ·prefetchElements(SB), NOSPLIT, $0-40
+	MOVQ base+0(FP), AX
+	MOVQ elementSize+8(FP), BX
+	MOVQ indexes_base+16(FP), SI
+	MOVQ indexes_len+24(FP), CX
+	LEAQ -1(BX), DI
+	ANDQ BX, DI           // 0 if the size is a power of two: an element then has one cache line.
+	JMP  check
+
+loop:
+	MOVL       (SI), DX
+	ADDQ       $4, SI
+	IMULQ      BX, DX
+	ADDQ       AX, DX
+	PREFETCHT0 (DX)
+	TESTQ      DI, DI
+	JZ         check
+	PREFETCHT0 -1(DX)(BX*1)
+
+check:
+	DECQ CX
+	JGE  loop
+	RET

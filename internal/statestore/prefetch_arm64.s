@@ -14,3 +14,25 @@ loop:
 	BLO  loop
 	PRFM (R1), PLDL1KEEP
 	RET
+
+// func prefetchElements(base unsafe.Pointer, elementSize uintptr, indexes []uint32)
+TEXT ·prefetchElements(SB), NOSPLIT, $0-40
+	MOVD base+0(FP), R0
+	MOVD elementSize+8(FP), R1
+	MOVD indexes_base+16(FP), R2
+	MOVD indexes_len+24(FP), R3
+	SUB  $1, R1, R5
+	CBZ  R3, done
+
+loop:
+	MOVWU.P 4(R2), R4
+	MUL     R1, R4
+	ADD     R0, R4
+	PRFM    (R4), PLDL1KEEP
+	ADD     R5, R4
+	PRFM    (R4), PLDL1KEEP
+	SUB     $1, R3
+	CBNZ    R3, loop
+
+done:
+	RET

@@ -6,3 +6,6 @@ import "unsafe"
 
 // prefetchBytes does nothing on this architecture.
 func prefetchBytes(unsafe.Pointer, uintptr) {}
+
+// prefetchElements does nothing on this architecture.
+func prefetchElements(unsafe.Pointer, uintptr, []uint32) {}
