@@ -47,6 +47,7 @@ linters:
             - "${config-path}/internal/metrics/**"
             - "${config-path}/internal/multibatch/**"
             - "${config-path}/internal/wire/**"
+            - "${config-path}/internal/datagram/**"
             - "!$test"
           deny:
             - pkg: github.com/palomar-seats/packlog/internal
@@ -55,6 +56,7 @@ linters:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
+            - github.com/palomar-seats/packlog/internal/datagram
         layer-3-configuration:
           list-mode: lax
           files:
@@ -68,6 +70,7 @@ linters:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
+            - github.com/palomar-seats/packlog/internal/datagram
             - github.com/palomar-seats/packlog/internal/config
             - github.com/palomar-seats/packlog/internal/credentials
         layer-4-resources:
@@ -84,6 +87,7 @@ linters:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
+            - github.com/palomar-seats/packlog/internal/datagram
             - github.com/palomar-seats/packlog/internal/config
             - github.com/palomar-seats/packlog/internal/credentials
             - github.com/palomar-seats/packlog/internal/statestore

@@ -197,7 +197,7 @@ func TestStalledHandshakesDelayNobody(t *testing.T) {
 		_, err := dialBlocking(t, address, nil).Write([]byte{22, 3})
 		requireNoError(t, err)
 	}
-	requireNoError(t, dialBlocking(t, address, configuration).(*tls.Conn).Handshake())
+	requireNoError(t, tls.Client(dialBlocking(t, address, nil), configuration).Handshake())
 }
 
 func TestSilentHandshakeTimesOut(t *testing.T) {
