@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"net"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -68,7 +69,13 @@ func parseHosts(flagName, value string) ([]string, error) {
 		}
 		return slices.Repeat([]string{config.LoopbackHost}, count), nil
 	}
-	return strings.Split(strings.ReplaceAll(value, " ", ""), ","), nil
+	hosts := strings.Split(strings.ReplaceAll(value, " ", ""), ",")
+	for _, host := range hosts {
+		if strings.Contains(host, ":") && net.ParseIP(host) == nil {
+			return nil, fmt.Errorf("%s contains %q, expected a host without a port (see --base-port)", flagName, host)
+		}
+	}
+	return hosts, nil
 }
 
 func printNextSteps(output io.Writer, cluster *config.Cluster, path string) {

@@ -141,6 +141,9 @@ func (s *ClusterStatus) evaluate() {
 			s.evaluateNode(&reports[index])
 		}
 	}
+	if len(s.Problems) == 0 && voterCount < len(statuses) {
+		s.addProblem("The primary hears only %d of its %d peers: check the network paths to its peer_address.", voterCount-1, len(statuses)-1)
+	}
 	switch {
 	case s.Primary == nil:
 		s.Health = HealthUnavailable

@@ -16,7 +16,7 @@ func newHealthyNodeStatus(index int) *NodeStatus {
 		Gateway: gateway.Statistics{HasPrimary: true},
 		Disk:    &DiskUsage{AvailableBytes: 1 << 40},
 		Replica: &replica.Status{
-			State: stateNormal, View: 4, IsPrimary: index == 0, IsVerified: true,
+			State: stateNormal, View: 4, IsPrimary: index == 0, IsVerified: true, ConnectedPeerCount: 3,
 			CommitOp: 50_000, AppliedOp: 50_000, CheckpointOp: 40_000, StateHash: "aa",
 		},
 	}
@@ -41,6 +41,8 @@ func TestEvaluationOfFourReplicas(t *testing.T) {
 			nodes[1].Replica.StorageError, nodes[2].Replica.StorageError = "full", "full"
 		},
 			HealthUnavailable, "free the disk of replica-1, replica-2"},
+		"backup cut off":       {func(nodes []*NodeStatus) { nodes[2].Replica.WaitingReason = "no working primary" }, HealthDegraded, "replica-2 is not ready"},
+		"backup not heard":     {func(nodes []*NodeStatus) { nodes[0].Replica.ConnectedPeerCount = 2 }, HealthDegraded, "hears only 2 of its 3 peers"},
 		"lag":                  {func(nodes []*NodeStatus) { nodes[1].Replica.AppliedOp = 1 }, HealthDegraded, "replica-1 is 49999 ops behind"},
 		"diverged state":       {func(nodes []*NodeStatus) { nodes[1].Replica.StateHash = "bb" }, HealthDegraded, "differs from a peer's"},
 		"older checkpoint":     {func(nodes []*NodeStatus) { nodes[1].Replica.CheckpointOp, nodes[1].Replica.StateHash = 5, "bb" }, HealthOK, ""},

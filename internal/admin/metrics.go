@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/metrics"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 // newMetricsHandler converts one status snapshot per scrape, so the data path
@@ -55,7 +57,7 @@ type metricWriter chan<- prometheus.Metric
 func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeFlag("replica_primary", "1 on the primary.", status.IsPrimary)
 	w.writeFlag("replica_verified", "1 once the replica's disk is known to be current.", status.IsVerified)
-	w.writeFlag("replica_voting", "1 if the replica is verified, in normal status and can write.", isVoting(status))
+	w.writeFlag("replica_voting", "1 if the replica is verified, hears the primary and can write.", isVoting(status))
 	w.writeFlag("replica_storage_error", "1 while a storage error keeps the replica out of the quorum.", status.StorageError != "")
 	w.writeFlag("replica_state_hash_mismatch", "1 if a peer reported another state hash for the same op.", status.HasStateHashMismatch)
 	w.writeGauge("replica_view", "Current view number.", status.View)
@@ -73,9 +75,6 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeCounter("replica_requests_total", "Executed requests.", status.RequestCount)
 	w.writeCounter("replica_events_total", "Executed events.", status.EventCount)
 	w.writeCounter("replica_duplicate_requests_total", "Requests answered from the reply cache.", status.DuplicateCount)
-	for name, count := range status.ResultCounts {
-		w.writeValue(prometheus.CounterValue, "replica_results_total", "Executed events by result status.", count, prometheus.Labels{"status": name})
-	}
 	w.writeHistogram("replica_queue_delay_seconds", "Time from a pack's arrival at the primary to its prepare.", &status.QueueDelay)
 	w.writeHistogram("replica_sync_duration_seconds", "Duration of one log write and sync.", &status.SyncLatency)
 	w.writeHistogram("replica_commit_duration_seconds", "Time from the creation of a prepare to its commit.", &status.CommitLatency)
@@ -98,13 +97,19 @@ func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics) {
 	w.writeCounter("gateway_packs_total", "Built packs.", statistics.PackCount)
 	w.writeCounter("gateway_resent_packs_total", "Packs sent again.", statistics.ResentPackCount)
 	w.writeCounter("gateway_pack_bytes_total", "Size of the built packs after compression.", statistics.PackEncodedBytes)
-	for status, count := range statistics.ReplyCounts {
-		if count > 0 {
-			w.writeValue(prometheus.CounterValue, "gateway_replies_total", "Replies by request status.", count, prometheus.Labels{"status": multibatch.Status(status).String()})
-		}
-	}
+	writeStatusCounters[multibatch.Status](w, "gateway_replies_total", "Replies by request status.", statistics.ReplyCounts[:])
+	writeStatusCounters[reservation.Status](w, "gateway_results_total", "Results of applied events by status.", statistics.ResultCounts[:])
 	w.writeHistogram("gateway_queue_delay_seconds", "Time from a request's arrival to its first transmission.", &statistics.QueueDelay)
 	w.writeHistogram("gateway_request_duration_seconds", "Time from a request's arrival to its result.", &statistics.Latency)
+}
+
+// writeStatusCounters writes one series per status that has occurred.
+func writeStatusCounters[Status ~uint8](w metricWriter, name, help string, counts []uint64) {
+	for status, count := range counts {
+		if count > 0 {
+			w.writeValue(prometheus.CounterValue, name, help, count, prometheus.Labels{"status": fmt.Sprint(Status(status))})
+		}
+	}
 }
 
 func (w metricWriter) writeFlag(name, help string, isSet bool) {

@@ -74,16 +74,23 @@ func findPrimary(statuses []*replica.Status) (primaryIndex, voterCount int) {
 			primaryIndex = index
 		}
 	}
+	if primaryIndex < 0 {
+		return -1, 0
+	}
+	primary := statuses[primaryIndex]
 	for _, status := range statuses {
-		if primaryIndex >= 0 && isVoting(status) && status.View == statuses[primaryIndex].View {
+		if isVoting(status) && status.View == primary.View {
 			voterCount++
 		}
 	}
-	return primaryIndex, voterCount
+	// A backup that only hears the primary believes that it votes.
+	return primaryIndex, min(voterCount, 1+primary.ConnectedPeerCount)
 }
 
+// isVoting is false for a backup that is cut off: its state stays normal, but it
+// waits for a view change.
 func isVoting(status *replica.Status) bool {
-	return status != nil && status.IsVerified && status.State == stateNormal && status.StorageError == ""
+	return status != nil && status.IsVerified && status.State == stateNormal && status.WaitingReason == "" && status.StorageError == ""
 }
 
 // WaitForPrimary repeats FindPrimary until it succeeds or ctx ends.

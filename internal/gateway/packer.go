@@ -211,7 +211,7 @@ func (g *Gateway) handleResultPack(resultPack []byte) error {
 	g.statistics.Latency.ObserveMany(g.now-answered.openTime, uint64(len(replies)))
 	for replyIndex := range replies {
 		route, reply := &answered.routes[replyIndex], &replies[replyIndex]
-		g.statistics.ReplyCounts[reply.Status]++
+		g.statistics.countReply(route.kind, reply)
 		if route.client != nil {
 			g.routeReply(route, reply)
 		} else {

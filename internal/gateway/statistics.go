@@ -35,6 +35,9 @@ type Statistics struct {
 	RefusalCount uint64 `json:"refusal_count"`
 	// ReplyCounts is indexed by multibatch.Status.
 	ReplyCounts [multibatch.StatusLimit]uint64 `json:"reply_counts"`
+	// ResultCounts counts the results of applied events by their first byte, which is the state
+	// machine's status. Counting them here keeps that work off the primary.
+	ResultCounts [256]uint64 `json:"-"`
 
 	PackCount          uint64 `json:"pack_count"`
 	PackRawBytes       uint64 `json:"pack_raw_bytes"`
@@ -79,6 +82,9 @@ func (s *Statistics) Add(other *Statistics) {
 	for status, count := range other.ReplyCounts {
 		s.ReplyCounts[status] += count
 	}
+	for status, count := range other.ResultCounts {
+		s.ResultCounts[status] += count
+	}
 	s.PackCount += other.PackCount
 	s.PackRawBytes += other.PackRawBytes
 	s.PackEncodedBytes += other.PackEncodedBytes
@@ -86,6 +92,15 @@ func (s *Statistics) Add(other *Statistics) {
 	s.PrimaryChangeCount = max(s.PrimaryChangeCount, other.PrimaryChangeCount)
 	s.QueueDelay.Add(&other.QueueDelay)
 	s.Latency.Add(&other.Latency)
+}
+
+func (s *Statistics) countReply(kind multibatch.Kind, reply *multibatch.Reply) {
+	s.ReplyCounts[reply.Status]++
+	if reply.Status == multibatch.StatusApplied && kind != multibatch.KindOpenSession && kind != multibatch.KindCloseSession {
+		for offset := 0; offset < len(reply.Results); offset += multibatch.ResultSize {
+			s.ResultCounts[reply.Results[offset]]++
+		}
+	}
 }
 
 func (s *Statistics) countDisconnect(code wire.ClientErrorCode) {

@@ -51,8 +51,6 @@ type Status struct {
 	RequestCount   uint64 `json:"request_count"`
 	EventCount     uint64 `json:"event_count"`
 	DuplicateCount uint64 `json:"duplicate_count"`
-	// ResultCounts counts executed events by the name of their result status.
-	ResultCounts map[string]uint64 `json:"result_counts,omitempty"`
 
 	// QueueDelay runs from a pack's arrival at the primary to its prepare.
 	QueueDelay metrics.Histogram `json:"queue_delay"`

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/transport"
 )
 
@@ -33,11 +34,13 @@ func (l *gatewayLink) dial() {
 	}, l)
 }
 
-func (l *gatewayLink) closeIfRevoked() {
-	if certificate := l.conn.GetPeerCertificate(); certificate != nil {
-		if _, err := l.owner.node.options.Credentials.VerifyPeer(certificate); err != nil {
-			l.conn.CloseWithReason(err)
-		}
+// closeIfRevoked closes a dialed link, which may be nil, if the replica's certificate is revoked.
+func closeIfRevoked(conn *transport.Conn, nodeCredentials *credentials.Node) {
+	if conn == nil || conn.GetPeerCertificate() == nil {
+		return
+	}
+	if _, err := nodeCredentials.VerifyPeer(conn.GetPeerCertificate()); err != nil {
+		conn.CloseWithReason(err)
 	}
 }
 

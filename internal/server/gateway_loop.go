@@ -80,7 +80,7 @@ func (l *gatewayLoop) poll(now time.Duration) (deadline time.Duration) {
 	if generation := l.node.options.Credentials.GetGeneration(); generation != l.credentialGeneration {
 		l.credentialGeneration = generation
 		for _, link := range l.links {
-			link.closeIfRevoked()
+			closeIfRevoked(link.conn, l.node.options.Credentials)
 		}
 	}
 	if l.nullReplica != nil {

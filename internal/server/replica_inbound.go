@@ -185,6 +185,10 @@ func (h *replicaHost) closeRevokedLinks() {
 				link.refuse(err)
 			}
 		}
+		for index := range h.peers {
+			closeIfRevoked(h.peers[index].control.conn, h.options.Credentials)
+			closeIfRevoked(h.peers[index].bulk.conn, h.options.Credentials)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -93,6 +96,22 @@ func TestClientListenerEnforcesRoles(t *testing.T) {
 		}
 	}
 	d.waitUntilHealthy()
+}
+
+func TestGatewayCertificateCannotActAsReplica(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	for _, id := range []config.NodeID{config.NewGatewayID(0), config.NewReplicaID(2)} {
+		node, err := credentials.LoadNode(d.cluster.CredentialsDirectory, id)
+		requireNoError(t, err)
+		connection, err := tls.Dial("tcp", d.cluster.Replicas[0].PeerAddress, node.NewPeerDialerTLSConfig(0))
+		requireNoError(t, err)
+		_, err = connection.Write(wire.AppendLinkHello(nil, wire.LinkHello{ClusterID: wire.ClusterID(d.cluster.ClusterID), Kind: wire.LinkControl, Sender: 1}))
+		requireNoError(t, errors.Join(err, connection.SetDeadline(time.Now().Add(waitTimeout))))
+		refusal, _ := io.ReadAll(connection)
+		_ = connection.Close()
+		requireText(t, string(refusal), fmt.Sprintf("the certificate of %s cannot act as replica 1", id))
+	}
 }
 
 func TestRevocationClosesOnlyThatCredential(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/server"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -183,7 +184,9 @@ func TestReplicaRefusesDirectoryThatIsNotItsOwn(t *testing.T) {
 	requireRefusal("locked by another process")
 	d.terminateNode(id)
 	requireRefusal("configuration", "--set", "limits.max_session_count=5000")
-	requireRefusal(d.cluster.ClusterID.String(), "--set", "cluster_id="+strings.Repeat("ab", 16))
+	otherCluster := &config.Cluster{ClusterID: config.NewClusterID()}
+	t.Cleanup(func() { requireNoError(t, server.DeleteWatermark(otherCluster, id.Index)) })
+	requireRefusal(d.cluster.ClusterID.String(), "--set", "cluster_id="+otherCluster.ClusterID.String())
 	foreignDirectory := t.TempDir()
 	d.terminateNode(other)
 	requireNoError(t, os.Symlink(d.getDataDirectory(other), filepath.Join(foreignDirectory, id.String())))

@@ -1,0 +1,80 @@
+package operations_test
+
+import (
+	"bufio"
+	"errors"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestDevRunsTheCommandsThatItSuggests(t *testing.T) {
+	t.Parallel()
+	d := &deployment{t: t, directory: t.TempDir()}
+	// Without a base port it takes free ports, and cannot disturb another cluster.
+	dev := newCommand(t.Context(), d.directory, "dev", "--base-port", "0")
+	dev.Stderr = os.Stderr
+	output, err := dev.StdoutPipe()
+	requireNoError(t, errors.Join(err, dev.Start()))
+	commandCount := 0
+	for lines := bufio.NewScanner(output); lines.Scan() && !strings.Contains(lines.Text(), "Ctrl-C"); {
+		if arguments, isCommand := strings.CutPrefix(lines.Text(), "  packlog "); isCommand {
+			d.runCommand(0, strings.Fields(arguments)...)
+			commandCount++
+		}
+	}
+	requireNoError(t, errors.Join(dev.Process.Signal(os.Interrupt), dev.Wait()))
+	if commandCount == 0 {
+		t.Error("dev suggested no command")
+	}
+	requireText(t, d.runCommand(exitCodeUnavailable, "status"), "connection refused")
+}
+
+func TestBadArgumentIsNamed(t *testing.T) {
+	t.Parallel()
+	d := &deployment{t: t, directory: t.TempDir()}
+	for _, testCase := range [][2]string{
+		{"status", "create a cluster with 'packlog init'"},
+		{"init --replicas 2", "the number of replicas is 2"},
+		{"init --replicas a,,c", "replicas[1].peer_address"},
+		{"init --replicas a:1,b,c", `"a:1"`},
+		{"init --base-port 65535", "expected a port"},
+		{"init --set retention=1", "unknown key retention"},
+		{"dev --replicas 9 --data-dir dev", "the number of replicas is 9"},
+	} {
+		requireText(t, d.runCommand(1, strings.Fields(testCase[0])...), testCase[1])
+	}
+	d.runCommand(0, "init")
+	for _, testCase := range [][2]string{
+		{"init", "already exists"},
+		{"replica", `"index" not set`},
+		{"replica --index 3", "replica index 3 is out of range"},
+		{"gateway --index 0", "the cluster has 0 gateways"},
+		{"replica --index 0 --log-format xml", `"xml"`},
+		{"credentials add kiosk --role root", `role is "root"`},
+		{"credentials renew replica-7", "out of range"},
+		{"credentials revok sales", `unknown command "revok"`},
+		{"status --wait soon", "--wait"},
+	} {
+		requireText(t, d.runCommand(1, strings.Fields(testCase[0])...), testCase[1])
+	}
+}
+
+func TestEveryCommandHasAnExample(t *testing.T) {
+	t.Parallel()
+	d := &deployment{t: t, directory: t.TempDir()}
+	requireText(t, d.runCommand(0, "completion", "bash"), "__start_packlog")
+	requireText(t, d.runCommand(0, "version"), "linux/")
+	subcommandPattern := regexp.MustCompile(`(?m)^([a-z-]+)\t`)
+	var checkCommand func(path ...string)
+	checkCommand = func(path ...string) {
+		requireText(t, d.runCommand(0, append(path, "--help")...), "Examples:")
+		for _, match := range subcommandPattern.FindAllStringSubmatch(d.runCommand(0, append(append([]string{"__complete"}, path...), "")...), -1) {
+			if name := match[1]; name != "help" && name != "completion" && !strings.HasPrefix(name, "-") {
+				checkCommand(append(path, name)...)
+			}
+		}
+	}
+	checkCommand()
+}

@@ -1,0 +1,127 @@
+package operations_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
+)
+
+const alertRulesPath = "../../deploy/alerts.yml"
+
+func findTool(t *testing.T, name string) string {
+	path, err := exec.LookPath(name)
+	if err != nil {
+		t.Skipf("%s is not on PATH", name)
+	}
+	return path
+}
+
+func (d *deployment) scrapeMetrics() string {
+	_, body := d.callAdminListener(http.MethodGet, "/metrics", http.Header{"Authorization": {"Bearer " + d.loadCredential("consumer").Token}})
+	return body
+}
+
+func TestMetricsMatchAlertRulesAndDocumentation(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	// Only replica-0 is scraped, so its own gateway must get a request.
+	d.runCommand(2, "lookup", "--show", "9", "--addresses", d.cluster.Replicas[0].ClientAddress,
+		"--credential", credentials.GetClientPath(d.cluster.CredentialsDirectory, "sales"))
+	metrics := d.scrapeMetrics()
+	requireText(t, metrics, `packlog_gateway_results_total{status="unknown_show"} 1`)
+
+	rules, err := os.ReadFile(alertRulesPath)
+	requireNoError(t, err)
+	for _, name := range regexp.MustCompile(`packlog_\w+`).FindAllString(string(rules), -1) {
+		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(metrics) {
+			t.Errorf("the alert rules use %s, which is not exported", name)
+		}
+	}
+	documentation, err := os.ReadFile("../../docs/monitoring.md")
+	requireNoError(t, err)
+	for _, match := range regexp.MustCompile(`# TYPE packlog_(?:replica_|gateway_)?(\w+)`).FindAllStringSubmatch(metrics, -1) {
+		if !strings.Contains(string(documentation), "`"+match[1]+"`") {
+			t.Errorf("docs/monitoring.md does not list %s", match[1])
+		}
+	}
+
+	promtool := findTool(t, "promtool")
+	for _, arguments := range [][]string{{"check", "metrics"}, {"check", "rules", alertRulesPath}, {"test", "rules", "../../deploy/alerts_test.yml"}} {
+		command := exec.CommandContext(t.Context(), promtool, arguments...)
+		command.Stdin = strings.NewReader(metrics)
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Errorf("promtool %v: %v\n%s", arguments, err, output)
+		}
+	}
+}
+
+func TestOverloadedGatewayIsRelievedByAddingOne(t *testing.T) {
+	t.Parallel()
+	// The load opens one more connection than it has clients.
+	d := deployCluster(t, 3, 1, fmt.Sprintf("gateway.max_connection_count=%d", loadClientCount+1))
+	load := d.startLoad()
+	_, err := client.Connect(t.Context(), d.getClientConfig("sales"))
+	requireText(t, fmt.Sprint(err), "connections")
+
+	d.cluster.AddNodes(nil, []string{allocateHost()}, config.DefaultBasePort)
+	d.cluster.DataDirectory, d.cluster.CredentialsDirectory = "data", "credentials"
+	requireNoError(t, d.cluster.Save(d.getConfigPath()))
+	d.loadCluster()
+	added := config.NewGatewayID(1)
+	d.runCommand(0, "credentials", "renew", added.String())
+	d.provisionMachine(added)
+	d.startNode(added)
+	d.waitUntilHealthy()
+	load.stopAndVerify()
+}
+
+func TestStatusPageRendersInBrowser(t *testing.T) {
+	t.Parallel()
+	chromium := findTool(t, "chromium")
+	d := deployCluster(t, 3, 1)
+	load := d.startLoad()
+	d.killNode(config.NewReplicaID(2))
+	load.waitForProgress()
+
+	// The browser trusts exactly the key of replica-0.
+	path := credentials.GetNodePath(d.cluster.CredentialsDirectory, config.NewReplicaID(0))
+	certificate, err := tls.LoadX509KeyPair(path, path)
+	requireNoError(t, err)
+	keyHash := sha256.Sum256(certificate.Leaf.RawSubjectPublicKeyInfo)
+	arguments := []string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--no-proxy-server", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(),
+		"--ignore-certificate-errors-spki-list=" + base64.StdEncoding.EncodeToString(keyHash[:]),
+		"--virtual-time-budget=20000", "--dump-dom",
+		fmt.Sprintf("https://viewer:%s@%s/", d.loadCredential("consumer").Token, d.cluster.Replicas[0].AdminAddress),
+	}
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
+	defer cancel()
+	page, err := exec.CommandContext(ctx, chromium, arguments...).Output()
+	requireNoError(t, err)
+	for _, expectedText := range []string{
+		`class="badge degraded"`, "replica-2 gives no status", `<tr class="primary">`, `<tr class="unreachable">`, `<tr class="gateway">`,
+		"held of 800,000", "Section 7",
+	} {
+		requireText(t, string(page), expectedText)
+	}
+	if plotCount := strings.Count(string(page), `<path d="M`); plotCount != 3 {
+		t.Errorf("%d plots have data, expected 3:\n%s", plotCount, page)
+	}
+	load.stopAndVerify()
+}
