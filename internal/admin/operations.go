@@ -139,8 +139,10 @@ type Checkpoint struct {
 // far, waits until the given replicas report the same checkpoint op, and
 // returns it. The error wraps ErrStateHashMismatch if their hashes differ.
 func (c *Client) CompareStateHashes(ctx context.Context, replicaIndexes []int) (Checkpoint, error) {
-	// A request can be lost in a view change, so it is repeated.
-	const requestInterval = 5 * time.Second
+	// The request is repeated, because a view change can lose it and a replica
+	// that is still writing a checkpoint skips the next. The interval doubles
+	// until it exceeds the duration of a checkpoint.
+	requestInterval := time.Second
 	var minimumOp uint64
 	var nextRequestTime time.Time
 	var checkpoints []Checkpoint
@@ -154,6 +156,7 @@ func (c *Client) CompareStateHashes(ctx context.Context, replicaIndexes []int) (
 				minimumOp = commitOp
 			}
 			nextRequestTime = time.Now().Add(requestInterval)
+			requestInterval *= 2
 		}
 		checkpoints, err = c.getCommonCheckpoint(ctx, replicaIndexes, minimumOp)
 		return err

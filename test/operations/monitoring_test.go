@@ -40,7 +40,7 @@ func TestMetricsMatchAlertRulesAndDocumentation(t *testing.T) {
 	d.runCommand(2, "lookup", "--show", "9", "--addresses", d.cluster.Replicas[0].ClientAddress,
 		"--credential", credentials.GetClientPath(d.cluster.CredentialsDirectory, "sales"))
 	metrics := d.scrapeMetrics()
-	requireText(t, metrics, `packlog_gateway_results_total{status="unknown_show"} 1`)
+	requireText(t, metrics, `packlog_gateway_results_total{status="show_not_found"} 1`)
 
 	rules, err := os.ReadFile(alertRulesPath)
 	requireNoError(t, err)
