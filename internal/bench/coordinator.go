@@ -150,6 +150,7 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 		Seed: w.Seed, ReplicaCount: len(c.cluster.getReplicaIndexes()), GatewayCount: len(c.cluster.addresses),
 		ClientCount: w.Clients.Count, SeatCount: w.Inventory.GetSeatCount(), WorkerCount: p.workerCount, ThreadCount: c.workers.getThreadCount(),
 		CPUCount: runtime.NumCPU(), IsNullServer: options.IsNullServer, HasTLS: c.cluster.credentialPath != "", Overrides: options.Overrides,
+		Transport: cmp.Or(options.Transport, TransportTCP),
 	}
 	c.printProgress("Setting up %s: %s", w.Name, c.report.Setup.Describe())
 	layout := venue.NewLayout(w.Inventory, c.cluster.firstShow)
@@ -203,7 +204,7 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 func (c *coordinator) connectClients(ctx context.Context, layout venue.Layout) error {
 	assignment := generator.Assignment{
 		Seed: c.workload.Seed, Clients: c.workload.Clients, Layout: layout, Addresses: c.cluster.addresses,
-		HasLoopbackSources: c.cluster.local != nil, IsNullServer: c.options.IsNullServer,
+		HasLoopbackSources: c.cluster.local != nil, IsNullServer: c.options.IsNullServer, UseDatagrams: c.options.Transport == TransportUDP,
 		FlushInterval: localFlushInterval, CoalescingInterval: generatorCoalescingInterval,
 	}
 	if c.options.WorkerListener != nil {

@@ -24,6 +24,12 @@ import (
 // MaxWorkerCount bounds Options.WorkerCount.
 const MaxWorkerCount = 16_384
 
+// The values of Options.Transport.
+const (
+	TransportTCP = "tcp"
+	TransportUDP = "udp"
+)
+
 // Options describes one run. Only Workload is required.
 type Options struct {
 	Workload *workload.Workload
@@ -34,6 +40,8 @@ type Options struct {
 	// HasRandomFaults replaces the workload's faults with a schedule drawn from its seed, and its
 	// criteria, which assume its own faults, with none.
 	HasRandomFaults bool
+	// Transport is that of the load's clients. Empty means TransportTCP.
+	Transport string
 	// IsNullServer selects gateways that answer at once. Their results cannot be checked.
 	IsNullServer bool
 
@@ -73,6 +81,8 @@ func (options *Options) hasRunningCluster() bool {
 
 func (options *Options) validate() error {
 	switch {
+	case options.Transport != "" && options.Transport != TransportTCP && options.Transport != TransportUDP:
+		return fmt.Errorf("transport is %q, expected %s or %s", options.Transport, TransportTCP, TransportUDP)
 	case options.WorkerCount < 0 || options.WorkerCount > MaxWorkerCount:
 		return fmt.Errorf("worker count is %d, expected 1 to %d", options.WorkerCount, MaxWorkerCount)
 	case options.ThreadCount < 0 || options.ThreadCount > control.MaxThreadCount:

@@ -58,6 +58,7 @@ type Setup struct {
 	CPUCount     int      `json:"cpu_count"`
 	IsNullServer bool     `json:"null_server"`
 	HasTLS       bool     `json:"tls"`
+	Transport    string   `json:"transport"`
 	Overrides    []string `json:"overrides,omitempty"`
 	// ClockErrorMs is the largest bound on the difference between a worker's clock and the coordinator's.
 	ClockErrorMs float64 `json:"clock_error_ms"`

@@ -207,6 +207,9 @@ func (setup Setup) Describe() string {
 	} else if setup.ReplicaCount == 0 {
 		servers = "running cluster, "
 	}
+	if setup.Transport != "" {
+		servers += strings.ToUpper(setup.Transport) + ", "
+	}
 	if setup.HasTLS {
 		servers += "TLS, "
 	}
