@@ -64,17 +64,19 @@ func (m *Machine) expireIfDue(index uint32) bool {
 		return false
 	}
 	t := m.tickets.mutate(index)
+	var owner ticketOwner
+	m.openOwner(&owner, t.Section, t.Reservation)
 	if t.State == reservation.SeatHeld {
 		m.recordChange(0, index, reservation.SeatExpired)
-		m.returnInventory(index, t)
-		if m.isRemembered(t) && int(m.header.get(0).ExpiredCount) < m.limits.MaxExpiredTicketCount {
+		m.returnInventory(owner.section, index, t)
+		if m.isRemembered(t) && int(owner.header.ExpiredCount) < m.limits.MaxExpiredTicketCount {
 			t.State = reservation.SeatExpired
-			m.header.mutate(0).ExpiredCount++
-			m.reservations.entries.mutate(t.Reservation).ExpiredCount++
+			owner.header.ExpiredCount++
+			owner.entry.ExpiredCount++
 			return true
 		}
 	}
-	m.deleteTicket(index, t)
+	m.deleteTicket(&owner, index, t)
 	return true
 }
 

@@ -73,48 +73,86 @@ func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result
 	return m.createHolds(event, result, s, event.Seat, 0)
 }
 
-// createHolds holds free seats from firstSeat, if the reservation and the customer may take them.
-func (m *Machine) createHolds(event *reservation.Event, result *reservation.Result, s *section, firstSeat uint32, line uint16) reservation.Status {
-	sectionIndex, quantity, h := m.lastSection, uint32(event.Quantity), m.shows.entries.get(s.Show)
-	if !s.IsPool {
-		m.expireSlots(s.FirstSlot+firstSeat, quantity)
-	}
-	reservationIndex, status := m.checkReservation(event, &event.ReservationID, firstSeat)
-	if status != reservation.StatusOK {
-		return status
-	}
-	if h.CustomerLimit != 0 && !m.fitsCustomerLimit(s.Show, &event.CustomerID, quantity) {
+// checkLimits returns StatusOK if the customer and the cluster can take quantity more seats of s.
+func (m *Machine) checkLimits(s *section, customerID *reservation.ID, quantity uint32) reservation.Status {
+	if m.shows.entries.get(s.Show).CustomerLimit != 0 && !m.fitsCustomerLimit(s.Show, customerID, quantity) {
 		return reservation.StatusCustomerLimitExceeded
 	}
 	if header := m.header.get(0); int(header.TicketCount-header.ExpiredCount+quantity) > m.limits.MaxTicketCount {
 		return reservation.StatusStateFull
 	}
+	return reservation.StatusOK
+}
+
+// createHolds holds free seats from firstSeat, if the reservation and the customer may take them.
+func (m *Machine) createHolds(event *reservation.Event, result *reservation.Result, s *section, firstSeat uint32, line uint16) reservation.Status {
+	quantity := uint32(event.Quantity)
+	if !s.IsPool {
+		m.expireSlots(s.FirstSlot+firstSeat, quantity)
+	}
+	reservationIndex, status := m.checkReservation(event, &event.ReservationID, firstSeat)
+	if status == reservation.StatusOK {
+		status = m.checkLimits(s, &event.CustomerID, quantity)
+	}
+	if status != reservation.StatusOK {
+		return status
+	}
+	order := holdOrder{line: line}
+	m.beginOrder(&order, event, reservationIndex)
+	for offset := range quantity {
+		m.createHold(&order, event, firstSeat+offset)
+	}
+	m.deleteReplacedTickets(order.reservationIndex, firstSeat, event.Quantity)
+	result.State, result.Quantity, result.Seat, result.ExpiresAt = reservation.SeatHeld, event.Quantity, firstSeat, order.expiry
+	return reservation.StatusOK
+}
+
+// holdOrder is what the holds of one event or run share.
+type holdOrder struct {
+	ticketOwner
+	expiry    uint32
+	line      uint16
+	isLimited bool
+}
+
+// beginOrder prepares holds in section m.lastSection. It creates the reservation if
+// reservationIndex is 0, so at least one createHold must follow.
+func (m *Machine) beginOrder(order *holdOrder, event *reservation.Event, reservationIndex uint32) {
 	if reservationIndex == 0 {
 		reservationIndex = m.createReservation(&event.ReservationID, &event.CustomerID)
 	}
-	expiry := m.computeExpiry(event, h.HoldLimitSeconds)
-	m.sections.mutate(sectionIndex).HeldCount += quantity
-	for seat := firstSeat; seat < firstSeat+quantity; seat++ {
-		index, t := m.allocateTicket()
-		if !isAtOrBefore(t.Expiry, expiry) {
-			m.deadlines.addDeadline(index, expiry)
-		}
-		t.Section, t.Seat, t.Expiry, t.HeldAt = sectionIndex, seat, expiry, m.nowCeiling
-		t.State, t.Line, t.UserData = reservation.SeatHeld, line, event.UserData
-		m.linkToReservation(index, t, reservationIndex)
-		if s.IsPool {
-			m.addPoolExpiry(sectionIndex, expiry)
-		} else {
-			m.occupySlot(s, seat, slot{Ticket: index, Expiry: expiry})
-		}
-		if h.CustomerLimit != 0 {
-			m.linkToCustomer(index, t, s.Show, &event.CustomerID)
-		}
-		m.recordChange(event.Operation, index, reservation.SeatHeld)
+	m.openOwner(&order.ticketOwner, m.lastSection, reservationIndex)
+	h := m.shows.entries.get(order.section.Show)
+	order.expiry, order.isLimited = m.computeExpiry(event, h.HoldLimitSeconds), h.CustomerLimit != 0
+}
+
+func (m *Machine) createHold(order *holdOrder, event *reservation.Event, seat uint32) {
+	header, s := order.header, order.section
+	header.TicketCount++
+	header.NewHoldCount++
+	s.HeldCount++
+	index := header.FreeTicket
+	if index == 0 {
+		header.TicketEnd++
+		index = header.TicketEnd
 	}
-	m.deleteReplacedTickets(reservationIndex, firstSeat, event.Quantity)
-	result.State, result.Quantity, result.Seat, result.ExpiresAt = reservation.SeatHeld, event.Quantity, firstSeat, expiry
-	return reservation.StatusOK
+	t := m.tickets.mutate(index)
+	header.FreeTicket = t.Links.Next
+	if !isAtOrBefore(t.Expiry, order.expiry) {
+		m.deadlines.addDeadline(index, order.expiry)
+	}
+	t.Section, t.Seat, t.Expiry, t.HeldAt = order.sectionIndex, seat, order.expiry, m.nowCeiling
+	t.State, t.Line, t.UserData = reservation.SeatHeld, order.line, event.UserData
+	m.linkToReservation(&order.ticketOwner, index, t)
+	if s.IsPool {
+		m.addPoolExpiry(order.sectionIndex, order.expiry)
+	} else {
+		m.occupySlot(s, seat, slot{Ticket: index, Expiry: order.expiry})
+	}
+	if order.isLimited {
+		m.linkToCustomer(index, t, s.Show, &event.CustomerID)
+	}
+	m.recordChange(event.Operation, index, reservation.SeatHeld)
 }
 
 // checkReservation returns StatusOK if reservation id can take event.Quantity seats from firstSeat
@@ -146,7 +184,9 @@ func (m *Machine) deleteReplacedTickets(reservationIndex, firstSeat uint32, quan
 	for index := entry.FirstTicket; index != 0 && entry.ExpiredCount != 0; {
 		t, next := m.tickets.get(index), m.getNextTicket(index)
 		if t.State == reservation.SeatExpired && t.isInRange(m.lastSection, firstSeat, uint32(quantity)) {
-			m.deleteTicket(index, m.tickets.mutate(index))
+			var owner ticketOwner
+			m.openOwner(&owner, t.Section, reservationIndex)
+			m.deleteTicket(&owner, index, m.tickets.mutate(index))
 		}
 		index = next
 	}

@@ -33,11 +33,13 @@ type Machine struct {
 	lastSection     uint32
 	lastReservation uint32
 	lastCustomer    uint32
+	lastShows       [256]uint32 // By the low bits of the show ID.
 
-	selected    [reservation.MaxQuantity]uint32 // The tickets that the current event addresses.
-	prefetcher  prefetcher
-	changes     []Change
-	isRecording bool
+	selected     [reservation.MaxQuantity]uint32 // The tickets that the current event addresses.
+	prefetcher   prefetcher
+	changes      []Change
+	isRecording  bool
+	resultCounts [256]uint64 // By status. Not replicated.
 }
 
 // New adds the inventory's arrays to store and returns an empty inventory.
@@ -81,6 +83,12 @@ func (m *Machine) Execute(eventBytes, resultBytes []byte, isPrivileged bool) {
 	events := reservation.ViewEvents(eventBytes)
 	results := reservation.ViewResults(resultBytes)[:len(events)]
 	for index := 0; index < len(events); {
+		if operation := events[index].Operation; operation == reservation.OperationHold || operation == reservation.OperationRelease {
+			if count := m.executeRun(eventBytes[index*reservation.EventSize:], events[index:], results[index:]); count > 0 {
+				index += count
+				continue
+			}
+		}
 		if events[index].Flags&reservation.FlagLinked == 0 {
 			m.executeEvent(&events[index], &results[index], isPrivileged)
 			index++
@@ -91,6 +99,7 @@ func (m *Machine) Execute(eventBytes, resultBytes []byte, isPrivileged bool) {
 	header := m.header.mutate(0)
 	for index := range results {
 		results[index].Sequence = uint32(header.EventCount)
+		m.resultCounts[results[index].Status]++
 	}
 	header.EventCount += uint64(len(events))
 }
@@ -127,18 +136,21 @@ func rejectChain(results []reservation.Result, failedIndex int, status reservati
 	results[failedIndex].Status = status
 }
 
+func hasReservedBytes(event *reservation.Event) bool {
+	return binary.LittleEndian.Uint64(event.Reserved[:])|binary.LittleEndian.Uint64(event.Reserved[8:])|
+		binary.LittleEndian.Uint64(event.Reserved[16:]) != 0
+}
+
 // executeEvent clears result and dispatches. A handler returns the status, and writes the other
 // fields of result only if it succeeds.
 func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Result, isPrivileged bool) {
 	*result = reservation.Result{}
-	reserved := binary.LittleEndian.Uint64(event.Reserved[:]) | binary.LittleEndian.Uint64(event.Reserved[8:]) |
-		binary.LittleEndian.Uint64(event.Reserved[16:])
 	switch operation := event.Operation; {
 	case !operation.IsValid():
 		result.Status = reservation.StatusInvalidOperation
 	case event.Flags&^reservation.KnownFlags != 0:
 		result.Status = reservation.StatusInvalidFlags
-	case reserved != 0:
+	case hasReservedBytes(event):
 		result.Status = reservation.StatusInvalidReservedBytes
 	case operation.IsReadOnly():
 		result.Status = m.executeLookup(event, result)
@@ -153,6 +165,9 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 		}
 	}
 }
+
+// GetResultCounts returns, by status, the number of results since New.
+func (m *Machine) GetResultCounts() [256]uint64 { return m.resultCounts }
 
 // Statistics counts the inventory's entries.
 type Statistics struct {

@@ -10,28 +10,27 @@ const (
 	// PrefetchDistance is the number of requests by which Prefetch should precede Execute.
 	PrefetchDistance = 64
 
-	maxPrefetchedSeatCount = 1024
-	maxSeatsPerEvent       = 8
+	maxPrefetchedRunCount = 256
+	maxSeatsPerRun        = 8
 )
 
-// prefetchRun is a run of events with one section and one reservation.
+// prefetchRun is a range of seats that consecutive events of one reservation address.
 type prefetchRun struct {
-	reservationID reservation.ID
-	customerID    reservation.ID
-	sectionKey    uint64
+	customerID      reservation.ID
+	reservationHash uint32
+	show, section   uint32
+	firstSeat       uint32
+	seatCount       uint32
+	isHold          bool
 }
-
-type prefetchSeat struct{ run, index uint32 }
 
 // prefetcher holds indexes that are only hints: they may be wrong, but they are within their tables.
 type prefetcher struct {
 	requestCount int
-	runCount     uint32
-	seatCount    uint32
-	runs         [maxPrefetchedSeatCount + 1]prefetchRun // Run 0 is a sentinel.
-	seats        [maxPrefetchedSeatCount]prefetchSeat
+	runCount     int
+	runs         [maxPrefetchedRunCount]prefetchRun
 	// Each pass replaces the indexes in a buffer by those of the next table.
-	sectionBuffer, chainBuffer, seatBuffer, scratchBuffer [maxPrefetchedSeatCount]uint32
+	sections, chains, slots, tickets, scratch [maxPrefetchedRunCount * maxSeatsPerRun]uint32
 }
 
 // toBit compiles without a branch.
@@ -47,33 +46,33 @@ func toBit(condition bool) uint32 {
 // request. It changes no state and keeps no reference to eventBytes.
 func (m *Machine) Prefetch(eventBytes []byte) {
 	p, events := &m.prefetcher, reservation.ViewEvents(eventBytes)
-	for index := range events {
-		if p.seatCount+maxSeatsPerEvent > maxPrefetchedSeatCount {
+	for index := 0; index < len(events); {
+		if p.runCount == maxPrefetchedRunCount {
 			m.prefetchAnnounced()
 		}
-		event := &events[index]
-		key, previous := makeKey(event.Show, event.Section), &p.runs[p.runCount]
-		p.runCount += toBit(p.runCount == 0) | toBit(previous.sectionKey != key) |
-			toBit([8]byte(previous.reservationID[:]) != [8]byte(event.ReservationID[:]))
-		run := &p.runs[p.runCount]
-		run.sectionKey, run.reservationID, run.customerID = key, event.ReservationID, event.CustomerID
-		for offset := range min(max(uint32(event.Quantity), 1), maxSeatsPerEvent) {
-			p.seats[p.seatCount] = prefetchSeat{run: p.runCount - 1, index: event.Seat + offset}
-			p.seatCount++
+		first := &events[index]
+		seatCount := uint32(first.Quantity)
+		for index++; index < len(events) && events[index].Seat == first.Seat+seatCount && seatCount < maxSeatsPerRun; index++ {
+			seatCount += uint32(events[index].Quantity)
 		}
+		run := &p.runs[p.runCount]
+		p.runCount++
+		run.customerID, run.reservationHash = first.CustomerID, hashID(m.hashSeed, &first.ReservationID)
+		run.show, run.section, run.firstSeat = first.Show, first.Section, first.Seat
+		run.seatCount, run.isHold = min(seatCount, maxSeatsPerRun), first.Operation == reservation.OperationHold
 	}
-	if p.requestCount++; p.seatCount != 0 && (len(events) == 0 || p.requestCount >= PrefetchDistance) {
+	if p.requestCount++; p.runCount != 0 && (len(events) == 0 || p.requestCount >= PrefetchDistance) {
 		m.prefetchAnnounced()
 	}
 }
 
 func (m *Machine) prefetchAnnounced() {
 	p := &m.prefetcher
-	runs := p.runs[1 : p.runCount+1]
-	sections, chains := p.sectionBuffer[:len(runs)], p.chainBuffer[:len(runs)]
+	runs := p.runs[:p.runCount]
+	sections, chains := p.sections[:len(runs)], p.chains[:len(runs)]
 	m.prefetchSectionIndexes(runs, sections)
 	for index := range runs {
-		chains[index] = m.reservations.getBucket(hashID(m.hashSeed, &runs[index].reservationID))
+		chains[index] = m.reservations.getBucket(runs[index].reservationHash)
 	}
 	m.reservations.buckets.prefetchAll(chains)
 
@@ -83,21 +82,17 @@ func (m *Machine) prefetchAnnounced() {
 	m.sections.prefetchAll(sections)
 	chains = m.reservations.prefetchChainHeads(chains)
 
-	slots := m.prefetchSlots(sections)
+	slots := m.prefetchSlots(runs, sections)
 	chains = m.reservations.prefetchNextNodes(chains)
 
-	for index, slotIndex := range slots {
-		slots[index] = m.slots.elements[slotIndex].Ticket
-	}
-	tickets := removeZeros(slots)
-	m.tickets.prefetchAll(tickets)
+	tickets := m.prefetchTickets(runs, slots)
 	m.reservations.prefetchNextNodes(chains)
 
 	m.prefetchOwners(tickets)
 	if m.customers.getEntryCount() != 0 {
 		m.prefetchCustomers(runs, sections, tickets)
 	}
-	p.requestCount, p.runCount, p.seatCount = 0, 0, 0
+	p.requestCount, p.runCount = 0, 0
 }
 
 // removeZeros compacts indexes in place, without a branch.
@@ -132,22 +127,26 @@ func (h *hashIndex) prefetchNextNodes(chains []uint32) []uint32 {
 
 func (m *Machine) prefetchSectionIndexes(runs []prefetchRun, positions []uint32) {
 	for index := range runs {
-		key := runs[index].sectionKey
-		h := m.shows.entries.get(m.findShow(uint32(key >> 32)))
-		positions[index] = h.FirstSectionIndex + uint32(key)&-toBit(uint32(key) < h.SectionIDEnd)
+		run := &runs[index]
+		h := m.shows.entries.get(m.findShow(run.show))
+		positions[index] = h.FirstSectionIndex + run.section&-toBit(run.section < h.SectionIDEnd)
 	}
 	m.sectionIndexes.prefetchAll(positions)
 }
 
-// prefetchSlots returns the slot of each announced seat.
-func (m *Machine) prefetchSlots(sections []uint32) []uint32 {
-	p := &m.prefetcher
-	slots, groups := p.seatBuffer[:p.seatCount], p.scratchBuffer[:0]
-	for index, seat := range p.seats[:len(slots)] {
-		s := &m.sections.elements[sections[seat.run]]
-		slots[index] = s.FirstSlot + seat.index&-toBit(seat.index < s.SlotCount)
+// prefetchSlots returns the first and the last slot of each run. It sets the seatCount of a run
+// outside its section to 0.
+func (m *Machine) prefetchSlots(runs []prefetchRun, sections []uint32) []uint32 {
+	slots, groups := m.prefetcher.slots[:2*len(runs)], m.prefetcher.scratch[:0]
+	for index := range runs {
+		run, s := &runs[index], &m.sections.elements[sections[index]]
+		if uint64(run.firstSeat)+uint64(run.seatCount) > uint64(s.SlotCount) {
+			run.firstSeat, run.seatCount = 0, 0
+		}
+		firstSlot := s.FirstSlot + run.firstSeat
+		slots[2*index], slots[2*index+1] = firstSlot, firstSlot+run.seatCount-1
 		if s.HasTakenBits {
-			groups = append(groups, slots[index]/groupSize)
+			groups = append(groups, firstSlot/groupSize)
 		}
 	}
 	m.slots.prefetchAll(slots)
@@ -155,9 +154,22 @@ func (m *Machine) prefetchSlots(sections []uint32) []uint32 {
 	return slots
 }
 
+// prefetchTickets returns the tickets of the runs' seats. A hold reads no ticket unless it is a retry.
+func (m *Machine) prefetchTickets(runs []prefetchRun, slots []uint32) []uint32 {
+	tickets, count := &m.prefetcher.tickets, uint32(0)
+	for index := range runs {
+		for _, seatSlot := range m.slots.getRange(slots[2*index], runs[index].seatCount&-toBit(!runs[index].isHold)) {
+			tickets[count] = seatSlot.Ticket
+			count += toBit(seatSlot.Ticket != 0)
+		}
+	}
+	m.tickets.prefetchAll(tickets[:count])
+	return tickets[:count]
+}
+
 // prefetchOwners prefetches each ticket's reservation, and the neighbor that a release unlinks it from.
 func (m *Machine) prefetchOwners(tickets []uint32) {
-	owners, neighbors := m.prefetcher.scratchBuffer[:len(tickets)], m.prefetcher.chainBuffer[:len(tickets)]
+	owners, neighbors := m.prefetcher.scratch[:len(tickets)], m.prefetcher.chains[:len(tickets)]
 	for index, ticketIndex := range tickets {
 		t := &m.tickets.elements[ticketIndex]
 		owners[index], neighbors[index] = t.Reservation, t.Links.Previous
@@ -170,12 +182,12 @@ func (m *Machine) prefetchOwners(tickets []uint32) {
 func (m *Machine) prefetchCustomers(runs []prefetchRun, sections, tickets []uint32) {
 	p := &m.prefetcher
 	m.customerLinks.prefetchAll(tickets)
-	chains := p.chainBuffer[:len(runs)]
+	chains := p.chains[:len(runs)]
 	for index := range runs {
 		chains[index] = m.customers.getBucket(m.hashCustomer(m.sections.get(sections[index]).Show, &runs[index].customerID))
 	}
 	m.customers.buckets.prefetchAll(chains)
-	customers := p.scratchBuffer[:len(tickets)]
+	customers := p.scratch[:len(tickets)]
 	for index, ticketIndex := range tickets {
 		link := m.customerLinks.get(ticketIndex)
 		customers[index], tickets[index] = link.Customer, link.Links.Previous

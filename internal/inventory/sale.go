@@ -118,11 +118,10 @@ func (m *Machine) freeSeats(event *reservation.Event, result *reservation.Result
 	if !m.areAllInState(selected, expectedState) {
 		return wrongStateStatus
 	}
+	var owner ticketOwner
+	m.openOwner(&owner, m.lastSection, m.tickets.get(selected[0]).Reservation)
 	for _, index := range selected {
-		m.recordChange(event.Operation, index, reservation.SeatFree)
-		t := m.tickets.mutate(index)
-		m.returnInventory(index, t)
-		m.deleteTicket(index, t)
+		m.freeTicket(&owner, index, event.Operation)
 	}
 	result.State, result.Quantity, result.Seat = reservation.SeatFree, event.Quantity, event.Seat
 	return reservation.StatusOK
@@ -213,17 +212,19 @@ func (m *Machine) transferSeats(event *reservation.Event, result *reservation.Re
 		return status
 	}
 	isLimited := m.shows.entries.get(s.Show).CustomerLimit != 0
-	source := m.reservations.entries.get(m.tickets.get(selected[0]).Reservation)
-	if isLimited && source.CustomerID != event.CustomerID && !m.fitsCustomerLimit(s.Show, &event.CustomerID, uint32(event.Quantity)) {
+	var source, target ticketOwner
+	m.openOwner(&source, m.lastSection, m.tickets.get(selected[0]).Reservation)
+	if isLimited && source.entry.CustomerID != event.CustomerID && !m.fitsCustomerLimit(s.Show, &event.CustomerID, uint32(event.Quantity)) {
 		return reservation.StatusCustomerLimitExceeded
 	}
 	if targetIndex == 0 {
 		targetIndex = m.createReservation(targetID, &event.CustomerID)
 	}
+	m.openOwner(&target, m.lastSection, targetIndex)
 	for _, index := range selected {
 		t := m.tickets.mutate(index)
-		m.unlinkFromReservation(t)
-		m.linkToReservation(index, t, targetIndex)
+		m.unlinkFromReservation(&source, t)
+		m.linkToReservation(&target, index, t)
 		if t.IsCounted {
 			m.unlinkFromCustomer(index, t)
 		}

@@ -44,41 +44,48 @@ func (t *ticket) getHoldExpiry() uint32 {
 	return t.Expiry
 }
 
-func (m *Machine) allocateTicket() (uint32, *ticket) {
-	header := m.header.mutate(0)
-	header.TicketCount++
-	header.NewHoldCount++
-	index := header.FreeTicket
-	if index == 0 {
-		header.TicketEnd++
-		index = header.TicketEnd
-	}
+// ticketOwner holds the mutable records that account for the tickets of one reservation in one
+// section, so that a change of several tickets looks them up once. It lasts for one event or run.
+type ticketOwner struct {
+	header           *header
+	section          *section
+	entry            *reservationEntry
+	sectionIndex     uint32
+	reservationIndex uint32
+}
+
+func (m *Machine) openOwner(owner *ticketOwner, sectionIndex, reservationIndex uint32) {
+	owner.header, owner.section, owner.entry = m.header.mutate(0), m.sections.mutate(sectionIndex), m.reservations.entries.mutate(reservationIndex)
+	owner.sectionIndex, owner.reservationIndex = sectionIndex, reservationIndex
+}
+
+// freeTicket executes a release or a refund of one ticket.
+func (m *Machine) freeTicket(owner *ticketOwner, index uint32, operation reservation.Operation) {
+	m.recordChange(operation, index, reservation.SeatFree)
 	t := m.tickets.mutate(index)
-	header.FreeTicket = t.Links.Next
-	return index, t
+	m.returnInventory(owner.section, index, t)
+	m.deleteTicket(owner, index, t)
 }
 
 // deleteTicket removes the mutable ticket t, which no longer takes inventory, from its reservation.
-func (m *Machine) deleteTicket(index uint32, t *ticket) {
-	header := m.header.mutate(0)
+func (m *Machine) deleteTicket(owner *ticketOwner, index uint32, t *ticket) {
+	header := owner.header
 	header.TicketCount--
-	if t.State == reservation.SeatExpired {
-		header.ExpiredCount--
-		m.reservations.entries.mutate(t.Reservation).ExpiredCount--
-	}
-	m.unlinkFromReservation(t)
 	var leafBound uint32
 	if t.State == reservation.SeatHeld {
 		leafBound = t.Expiry
+	} else if t.State == reservation.SeatExpired {
+		header.ExpiredCount--
+		owner.entry.ExpiredCount--
 	}
+	m.unlinkFromReservation(owner, t)
 	*t = ticket{}
-	t.Expiry = leafBound
-	t.Links.Next, header.FreeTicket = header.FreeTicket, index
+	t.Expiry, t.Links.Next, header.FreeTicket = leafBound, header.FreeTicket, index
 }
 
-func (m *Machine) linkToReservation(index uint32, t *ticket, reservationIndex uint32) {
-	entry := m.reservations.entries.mutate(reservationIndex)
-	t.Reservation, t.Links = reservationIndex, listLinks{Next: entry.FirstTicket}
+func (m *Machine) linkToReservation(owner *ticketOwner, index uint32, t *ticket) {
+	entry := owner.entry
+	t.Reservation, t.Links = owner.reservationIndex, listLinks{Next: entry.FirstTicket}
 	if entry.FirstTicket != 0 {
 		m.tickets.mutate(entry.FirstTicket).Links.Previous = index
 	}
@@ -86,13 +93,13 @@ func (m *Machine) linkToReservation(index uint32, t *ticket, reservationIndex ui
 	entry.TicketCount++
 }
 
-func (m *Machine) unlinkFromReservation(t *ticket) {
-	if m.reservations.entries.get(t.Reservation).TicketCount == 1 {
-		m.reservations.remove(t.Reservation)
+// unlinkFromReservation deletes the reservation with its last ticket.
+func (m *Machine) unlinkFromReservation(owner *ticketOwner, t *ticket) {
+	entry := owner.entry
+	if entry.TicketCount--; entry.TicketCount == 0 {
+		m.reservations.remove(owner.reservationIndex)
 		return
 	}
-	entry := m.reservations.entries.mutate(t.Reservation)
-	entry.TicketCount--
 	if t.Links.Previous == 0 {
 		entry.FirstTicket = t.Links.Next
 	} else {
@@ -103,9 +110,9 @@ func (m *Machine) unlinkFromReservation(t *ticket) {
 	}
 }
 
-// returnInventory removes the mutable held or sold ticket t from its section and its customer.
-func (m *Machine) returnInventory(index uint32, t *ticket) {
-	s := m.sections.mutate(t.Section)
+// returnInventory removes the mutable held or sold ticket t from its mutable section s and from
+// its customer.
+func (m *Machine) returnInventory(s *section, index uint32, t *ticket) {
 	if t.State == reservation.SeatSold {
 		s.SoldCount--
 	} else if t.Expiry > s.RefreshedAt {

@@ -84,11 +84,19 @@ func (g *Generator) drawCustomerLimit() uint32 {
 func (g *Generator) GenerateRequest() []reservation.Event {
 	events := make([]reservation.Event, 1+g.drawBelow(g.options.MaxEventCount))
 	hasChains := g.drawChance(30)
+	isRun := g.drawChance(25) // One event per consecutive seat.
 	for index := range events {
-		events[index] = g.generateEvent()
+		if isRun && index > 0 && g.drawChance(90) {
+			events[index] = events[index-1]
+			events[index].Seat++
+			events[index].UserData[0]++
+		} else if events[index] = g.generateEvent(); isRun {
+			events[index].Quantity = 1
+		}
 		if g.drawChance(3) {
 			g.corruptEvent(&events[index])
 		}
+		events[index].Flags &^= reservation.FlagLinked
 		if hasChains && g.drawChance(60) && (index < len(events)-1 || g.drawChance(10)) {
 			events[index].Flags |= reservation.FlagLinked
 		}
@@ -212,7 +220,7 @@ func (g *Generator) drawArguments(event *reservation.Event) {
 // corruptEvent sets one field to an invalid or a boundary value.
 func (g *Generator) corruptEvent(event *reservation.Event) {
 	value := []uint32{0, math.MaxUint32, math.MaxUint32 - 1, 1 << 31}[g.drawBelow(4)]
-	switch g.drawBelow(10) {
+	switch g.drawBelow(11) {
 	case 0:
 		event.Operation = reservation.Operation(value)
 	case 1:
@@ -231,6 +239,8 @@ func (g *Generator) corruptEvent(event *reservation.Event) {
 		event.TimeoutSeconds = value
 	case 8:
 		event.Value = value
+	case 9:
+		event.CustomerID[g.drawBelow(len(event.CustomerID))]++
 	default:
 		event.ReservationID = reservation.ID{}
 	}
