@@ -5,12 +5,17 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/palomar-seats/packlog/reservation"
 )
 
 // firstReservationReadSize is the number of seats that GetReservation asks for before it knows the
 // reservation's size. Most reservations then take one round trip.
 const firstReservationReadSize = 8
+
+// maxConcurrentReadCount leaves half of a session's window to other callers during a large Read.
+const maxConcurrentReadCount = 32
 
 // Lookup reads one seat. Like every read, it reflects all writes acknowledged before the call.
 func (o Operations) Lookup(ctx context.Context, show, section, seat uint32) (reservation.Result, error) {
@@ -57,21 +62,32 @@ func (o Operations) GetReservation(ctx context.Context, reservationID reservatio
 	}
 }
 
-// Read submits any number of read-only events, in requests of MaxEventCount, and returns one result
-// per event. Only the events of one request see the same state.
+// Read submits any number of read-only events, in concurrent requests of MaxEventCount, and returns
+// one result per event. Only the events of one request see the same state.
 func (o Operations) Read(ctx context.Context, events []reservation.Event) ([]reservation.Result, error) {
 	for index := range events {
 		if operation := events[index].Operation; !operation.IsReadOnly() {
 			return nil, &RequestError{Cause: fmt.Errorf("event %d has operation %v, expected a lookup", index, operation)}
 		}
 	}
-	results := make([]reservation.Result, 0, len(events))
-	for request := range slices.Chunk(events, MaxEventCount) {
-		requestResults, err := o.submitter.Submit(ctx, request...)
-		if err != nil {
-			return nil, err
-		}
-		results = append(results, requestResults...)
+	if len(events) == 0 {
+		return nil, nil
+	}
+	if len(events) <= MaxEventCount {
+		return o.submitter.Submit(ctx, events...)
+	}
+	results := make([]reservation.Result, len(events))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReadCount)
+	for start := 0; start < len(events); start += MaxEventCount {
+		group.Go(func() error {
+			requestResults, err := o.submitter.Submit(ctx, events[start:min(start+MaxEventCount, len(events))]...)
+			copy(results[start:], requestResults)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
 	return results, nil
 }

@@ -8,7 +8,7 @@ import (
 
 // Submitter executes requests. *Client implements it; a test double can too.
 type Submitter interface {
-	// Submit returns one result per event.
+	// Submit returns one result per event. It must be safe for concurrent use.
 	Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error)
 }
 
