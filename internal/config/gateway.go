@@ -5,12 +5,16 @@ import (
 	"time"
 )
 
+// DefaultMaxHTTPConnectionCount fits into the descriptors that a gateway leaves to its process.
+const DefaultMaxHTTPConnectionCount = 512
+
 // GatewayTuning is the [gateway] table. It applies to standalone and embedded
 // gateways, and its values may differ between nodes and between restarts.
 // docs/gateway.md explains them.
 type GatewayTuning struct {
 	LoopCount               int      `toml:"loop_count" comment:"Event loops (threads) per gateway. 0 selects a count from the number of cores."`
 	MaxConnectionCount      int      `toml:"max_connection_count" comment:"0 selects the descriptor limit minus a reserve for peers and files."`
+	MaxHTTPConnectionCount  int      `toml:"max_http_connection_count" comment:"Connections of the HTTP API. Each above the default replaces one client connection."`
 	MaxUnauthenticatedCount int      `toml:"max_unauthenticated_count"`
 	AcceptDatagrams         bool     `toml:"accept_datagrams" comment:"Also serve clients over UDP, on the port number of client_address."`
 	HelloTimeout            Duration `toml:"hello_timeout"`
@@ -30,6 +34,7 @@ type GatewayTuning struct {
 // NewDefaultGatewayTuning returns the default [gateway] table.
 func NewDefaultGatewayTuning() GatewayTuning {
 	return GatewayTuning{
+		MaxHTTPConnectionCount:  DefaultMaxHTTPConnectionCount,
 		MaxUnauthenticatedCount: 4096,
 		AcceptDatagrams:         true,
 		HelloTimeout:            Duration(10 * time.Second),
@@ -48,6 +53,7 @@ func (t GatewayTuning) validate() error {
 	return errors.Join(
 		checkRange("gateway.loop_count", t.LoopCount, 0, 256),
 		checkRange("gateway.max_connection_count", t.MaxConnectionCount, 0, 1<<24),
+		checkRange("gateway.max_http_connection_count", t.MaxHTTPConnectionCount, 1, 1<<20),
 		checkRange("gateway.max_unauthenticated_count", t.MaxUnauthenticatedCount, 1, 1<<20),
 		checkRange("gateway.hello_timeout", t.HelloTimeout, second/100, hour),
 		checkRange("gateway.stall_timeout", t.StallTimeout, second/100, hour),

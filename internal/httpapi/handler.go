@@ -22,6 +22,8 @@ const DefaultRequestTimeout = 10 * time.Second
 //go:embed openapi.json
 var openAPIDocument []byte
 
+var closeConnection = []string{"close"}
+
 // Options configures the API.
 type Options struct {
 	Backend Backend
@@ -79,16 +81,20 @@ func NewHandler(options Options) http.Handler {
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		writeResponse(writer, nil, newAPIError(http.StatusNotFound, "unknown_path", "path %q does not exist; see /v1/openapi.json", request.URL.Path))
 	})
-	return mux
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// Only an authenticated caller may keep its connection; serveRoute removes this header.
+		writer.Header()["Connection"] = closeConnection
+		mux.ServeHTTP(writer, request)
+	})
 }
 
 func (h *handler) serveRoute(route route, writer http.ResponseWriter, request *http.Request) (any, error) {
 	principal, err := h.options.Credentials.Authenticate([]byte(getBearerToken(request)))
 	if err != nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
-		writer.Header().Set("Connection", "close") // An unauthenticated caller keeps no descriptor.
 		return nil, newAPIError(http.StatusUnauthorized, "unauthenticated", "the bearer token in the Authorization header is missing, unknown or revoked")
 	}
+	delete(writer.Header(), "Connection")
 	if request.Method != route.method {
 		writer.Header().Set("Allow", route.method)
 		return nil, newAPIError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %s, expected %s", request.Method, route.method)

@@ -181,6 +181,9 @@ func TestRoles(t *testing.T) {
 	callAs := func(name string) caller { return caller{t, handler, loadCredential(t, directory, name).Token} }
 	const pausePath, pauseBody = "POST /v1/operations/set_sale_state", `{"show":1,"sale_state":"paused"}`
 	caller{t, handler, "unknown"}.expect(401, "GET /v1/shows/1", "", "")
+	if response := (caller{t, handler, ""}).send("GET /v1/openapi.json", "", ""); response.Code != 200 || response.Header().Get("Connection") != "close" {
+		t.Errorf("anonymous response is %d with headers %v, expected 200 and a closed connection", response.Code, response.Header())
+	}
 	callAs("consumer").expect(200, "GET /v1/shows/1", "", "")
 	callAs("consumer").expect(403, holdPath, "1", seatsBody)
 	callAs("sales").expect(200, holdPath, "1", seatsBody)
@@ -199,7 +202,8 @@ func TestServerUsesTLSAndLimitsConnections(t *testing.T) {
 	for index := range 2 {
 		transport := &http.Transport{TLSClientConfig: loadCredential(t, directory, "sales").NewTLSConfig()}
 		defer transport.CloseIdleConnections()
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("https://%s/v1/openapi.json", listener.Addr()), nil)
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("https://%s/v1/shows/1", listener.Addr()), nil)
+		request.Header.Set("Authorization", "Bearer "+loadCredential(t, directory, "sales").Token)
 		response, err := transport.RoundTrip(request)
 		if err == nil {
 			_, err = io.Copy(io.Discard, response.Body)

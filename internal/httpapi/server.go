@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 )
 
@@ -34,7 +33,6 @@ func StartServer(listener net.Listener, options Options, maxConnectionCount int,
 	if tlsConfig := options.Credentials.NewClientListenerTLSConfig(); tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
-	var connectionCount atomic.Int64
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	s := &Server{done: make(chan struct{}), server: &http.Server{
@@ -43,14 +41,8 @@ func StartServer(listener net.Listener, options Options, maxConnectionCount int,
 		WriteTimeout:   2*transferTimeout + options.RequestTimeout,
 		MaxHeaderBytes: maxHeaderSize,
 		// Callers provoke these messages, for example with a failed handshake.
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-		ConnState: func(connection net.Conn, state http.ConnState) {
-			if state == http.StateClosed {
-				connectionCount.Add(-1)
-			} else if state == http.StateNew && connectionCount.Add(1) > int64(maxConnectionCount) {
-				_ = connection.Close() // Nothing was written, so Close cannot block or lose data.
-			}
-		},
+		ErrorLog:  slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ConnState: (&connectionTracker{maxCount: int64(maxConnectionCount)}).observeState,
 	}}
 	go func() {
 		defer close(s.done)

@@ -86,7 +86,7 @@ func StartGatewayNode(options GatewayNodeOptions) (*GatewayNode, error) {
 func (n *GatewayNode) createLoops() (err error) {
 	tuning := n.options.Cluster.Gateway
 	loopCount := cmp.Or(tuning.LoopCount, getDefaultGatewayLoopCount())
-	if n.connectionLimit, err = computeConnectionLimit(tuning.MaxConnectionCount, n.options.IsEmbedded); err != nil {
+	if n.connectionLimit, err = computeConnectionLimit(tuning, n.options.IsEmbedded); err != nil {
 		return err
 	}
 	loopsByTransport := make(map[*transport.Loop]*gatewayLoop)
@@ -125,7 +125,7 @@ func getDefaultGatewayLoopCount() int {
 }
 
 // computeConnectionLimit returns the number of clients that the process serves.
-func computeConnectionLimit(configuredCount int, isEmbedded bool) (int, error) {
+func computeConnectionLimit(tuning config.GatewayTuning, isEmbedded bool) (int, error) {
 	descriptorLimit, err := transport.GetDescriptorLimit()
 	if err != nil {
 		return 0, err
@@ -135,7 +135,11 @@ func computeConnectionLimit(configuredCount int, isEmbedded bool) (int, error) {
 		reserve = embeddedDescriptorReserve
 	}
 	limit := descriptorLimit - min(reserve, descriptorLimit/2)
-	return min(limit, cmp.Or(configuredCount, limit)), nil
+	limit -= max(0, tuning.MaxHTTPConnectionCount-config.DefaultMaxHTTPConnectionCount)
+	if limit < 1 {
+		return 0, fmt.Errorf("gateway.max_http_connection_count is %d, which leaves none of the %d descriptors to clients", tuning.MaxHTTPConnectionCount, descriptorLimit)
+	}
+	return min(limit, cmp.Or(tuning.MaxConnectionCount, limit)), nil
 }
 
 func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {

@@ -22,8 +22,7 @@ const (
 	// resend the unanswered ones to another gateway.
 	drainTimeout = 3 * time.Second
 
-	// Both fit into the descriptors that the gateway leaves to its process.
-	maxHTTPConnectionCount  = 512
+	// maxAdminConnectionCount fits into the descriptors that the gateway leaves to its process.
 	maxAdminConnectionCount = 128
 )
 
@@ -213,7 +212,7 @@ func (p *process) startHTTPAPI() (func(), error) {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}
 	options := httpapi.Options{Backend: p.gateway, Credentials: p.credentials}
-	return httpapi.StartServer(listener, options, maxHTTPConnectionCount, p.Logger).Close, nil
+	return httpapi.StartServer(listener, options, p.Cluster.Gateway.MaxHTTPConnectionCount, p.Logger).Close, nil
 }
 
 func (p *process) close() {

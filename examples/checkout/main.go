@@ -1,0 +1,49 @@
+// Command checkout buys the two best seats in the section "Orchestra" of show 2.
+// docs/tutorial.md creates that show.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func main() {
+	if len(os.Args) < 2 {
+		log.Fatal("usage: checkout GATEWAY_ADDRESS...")
+	}
+	if err := buySeats(context.Background(), os.Args[1:]); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func buySeats(ctx context.Context, addresses []string) error {
+	c, err := client.Connect(ctx, client.Config{Addresses: addresses})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+
+	section, err := c.ResolveSection(ctx, 2, "Orchestra")
+	if err != nil {
+		return err
+	}
+	// Store the order ID before the hold: repeating a step with it never takes seats twice.
+	order, customer := reservation.NewID(), reservation.NewID()
+	held, err := c.HoldBestAvailable(ctx, 2, section, 2, order, customer, 600)
+	if err != nil {
+		return err
+	}
+	// Authorize the payment here, and capture it after the confirmation.
+	seats := reservation.Seats{Show: 2, Section: section, Seat: held.Seat, Quantity: held.Quantity}
+	sold, err := c.Confirm(ctx, seats, order)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%d seats from index %d are %v\n", sold.Quantity, sold.Seat, sold.State)
+	return nil
+}

@@ -1,0 +1,22 @@
+// Package interfaces tests and times the command line, the HTTP API and the Go client against
+// clusters of real processes.
+package interfaces
+
+import (
+	"os"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/localcluster"
+)
+
+func TestMain(m *testing.M) {
+	localcluster.RunChildIfRequested()
+	os.Exit(m.Run())
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
