@@ -35,6 +35,7 @@ type pack struct {
 	// openTime is when the first batch was added, and sendTime when the pack was last sent.
 	openTime, sendTime time.Duration
 	sendCount          int
+	hasExpired         bool // withdrawExpiredKeyedBatches has run
 }
 
 // packer holds the open pack and the finished ones, which have consecutive sequences.
@@ -133,6 +134,7 @@ func (g *Gateway) sendPacks() (deadline time.Duration) {
 			if !g.hasWindowRoom(next.rawSize) {
 				return noDeadline
 			}
+			g.withdrawExpiredKeyedBatches(next)
 			g.sendPack(next)
 		}
 		p.sentCount++

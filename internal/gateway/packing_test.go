@@ -231,3 +231,24 @@ func TestSubmitIsBoundedAndCompletesOnce(t *testing.T) {
 	h.advance(3 * time.Second)
 	requireEqual(t, "error without a primary", submit(), ErrNoPrimary)
 }
+
+func TestKeyedRequestIsNotResentAfterItsKeyCouldExpire(t *testing.T) {
+	h := newHarness(t, Options{})
+	client := h.openSession("")
+	var outcome error
+	batch := multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 2))
+	h.requireNoError(h.gateway.Submit(h.now, batch, func(_ multibatch.Reply, err error) { outcome = err }))
+	client.sendRequests(2, 2)
+	h.poll()
+	h.setStatus(0, wire.GatewayStatus{})
+	h.advance(maxKeyedBatchAge)
+	h.setStatus(1, wire.GatewayStatus{View: 1, IsPrimary: true})
+	h.poll()
+	requireEqual(t, "outcome", outcome, ErrAborted)
+	var decoder multibatch.PackDecoder
+	_, batches, err := decoder.Decode(h.replicas[1].messages[0].Pack)
+	h.requireNoError(err)
+	requireEqual(t, "kind of the withdrawn batch", batches[0].Kind, multibatch.KindCloseSession)
+	h.answerAllPacks(1)
+	h.requireOwnReplies(client)
+}

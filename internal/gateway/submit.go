@@ -12,6 +12,10 @@ import (
 // maxSubmissionOutage is the primary outage beyond which Submit refuses instead of queueing.
 const maxSubmissionOutage = 2 * time.Second
 
+// maxKeyedBatchAge is the age after which a keyed request is no longer transmitted. The cluster
+// remembers a key for at least twice as long, so no transmitted copy finds its key forgotten.
+const maxKeyedBatchAge = 5 * time.Minute
+
 // ErrNotAccepted is wrapped by every error of Submit. The batch was not packed, so it is not applied.
 var ErrNotAccepted = errors.New("the gateway did not accept the request")
 
@@ -22,8 +26,9 @@ var (
 	ErrShuttingDown = fmt.Errorf("%w: it is shutting down", ErrNotAccepted)
 )
 
-// ErrAborted completes a submission whose gateway stopped. Its outcome is unknown.
-var ErrAborted = errors.New("the gateway stopped before the reply arrived")
+// ErrAborted completes a submission whose gateway stopped, or gave it up after maxKeyedBatchAge.
+// Its outcome is unknown.
+var ErrAborted = errors.New("the gateway gave up the request before its reply arrived")
 
 // submission is a batch that has no connection.
 type submission struct {
@@ -69,6 +74,30 @@ func (g *Gateway) AbortSubmissions() {
 		abortRoutes(pack.routes)
 	}
 	abortRoutes(g.packer.routes)
+}
+
+// withdrawExpiredKeyedBatches aborts the keyed requests of a pack that is older than
+// maxKeyedBatchAge, and rebuilds the pack with a batch without effect at each of their indexes.
+func (g *Gateway) withdrawExpiredKeyedBatches(pack *pack) {
+	if pack.hasExpired || g.now-pack.openTime < maxKeyedBatchAge {
+		return
+	}
+	pack.hasExpired = true
+	var decoder multibatch.PackDecoder
+	header, batches, err := decoder.Decode(pack.data)
+	if err != nil {
+		panic(fmt.Sprintf("gateway: its own pack does not decode: %v", err))
+	}
+	builder := multibatch.NewPackBuilder(g.options.MaxPackSize)
+	for index, batch := range batches {
+		if batch.Kind == multibatch.KindKeyedRequest {
+			g.completeSubmission(pack.routes[index].submission, multibatch.Reply{}, ErrAborted)
+			batch = multibatch.Batch{Kind: multibatch.KindCloseSession} // no session has ID 0
+		}
+		builder.TryAdd(batch) // no batch has grown, so all fit
+	}
+	// pack.rawSize keeps its value, as an upper bound.
+	pack.data = builder.Finish(header.ID, !g.options.DisableCompression)
 }
 
 func (g *Gateway) completeSubmission(submission *submission, reply multibatch.Reply, err error) {
