@@ -13,6 +13,7 @@ import (
 	"math"
 	"net"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/bench/control"
@@ -123,6 +124,11 @@ type plan struct {
 	gatewayCount, loopsPerGateway int
 }
 
+// hasSimultaneousArrivals reports whether the phase's peak rate is unbounded.
+func hasSimultaneousArrivals(phase workload.Phase) bool {
+	return phase.Arrival == workload.ArrivalBurst || phase.InitialRequestsPerClient > 0 || phase.InitialReconnectFraction > 0
+}
+
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 func (options *Options) makePlan() (plan, error) {
@@ -132,7 +138,7 @@ func (options *Options) makePlan() (plan, error) {
 	}
 	clientCount := options.Workload.Clients.Count
 	neededThreadCount := math.Ceil(options.Workload.GetPeakRate() / requestsPerSPerThread)
-	if options.FindMaxRate {
+	if options.FindMaxRate || slices.ContainsFunc(options.Workload.Phases, hasSimultaneousArrivals) {
 		neededThreadCount = math.Inf(1)
 	}
 	threadCount := max(1, int(min(neededThreadCount, float64(runtime.GOMAXPROCS(0))*maxThreadsPerCore, float64(clientCount))))

@@ -9,7 +9,6 @@
 package checker
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -17,8 +16,13 @@ import (
 	"github.com/palomar-seats/packlog/internal/checker/history"
 )
 
-// replayInterval is the advance of the watermark that starts a replay.
-const replayInterval = 100 * time.Millisecond
+const (
+	// replayInterval is the advance of the watermark that starts a replay.
+	replayInterval  = 50 * time.Millisecond
+	replayBatchSize = 64
+	// sortKeyIndexBitCount bits of a sort key hold an index of Checker.pending, and the others a position.
+	sortKeyIndexBitCount = 30
+)
 
 // Checker runs checks 1 to 4 on the chunks of a history as they arrive.
 // It is not safe for concurrent use.
@@ -31,8 +35,10 @@ type Checker struct {
 	nextReplayWatermark time.Duration
 
 	// pending holds the acknowledged requests that are not replayed yet.
-	pending []acknowledgedRequest
-	ready   []acknowledgedRequest
+	pending  []acknowledgedRequest
+	sortKeys []uint64
+	// prefetchSum keeps the compiler from removing the loads of replayBatch.
+	prefetchSum uint32
 
 	// highestPosition is the reference for extending 32-bit positions to 64 bits, or 0 before the first.
 	highestPosition uint64
@@ -41,21 +47,17 @@ type Checker struct {
 	// unexplainedEventBudget is the number of events with unknown outcome that no gap in the
 	// positions has used yet.
 	unexplainedEventBudget uint64
-	// latestSent is the replayed request with the latest send time, with its clock error subtracted.
-	latestSent   history.Request
+	// lastSent is the replayed request with the latest send time.
+	lastSent     acknowledgedRequest
 	lastOrdinals []uint32
 }
 
 type acknowledgedRequest struct {
-	position   uint64
-	request    *history.Request
-	events     []history.Event
-	clockError time.Duration
-}
-
-// getLatestCompletion returns an upper bound of the true time at which the request took effect.
-func (acknowledged *acknowledgedRequest) getLatestCompletion() time.Duration {
-	return acknowledged.request.Completed + acknowledged.clockError
+	position uint64
+	request  *history.Request
+	events   []history.Event
+	// The request took effect between these times, which include the clock error.
+	earliestSent, latestCompletion time.Duration
 }
 
 // New returns a checker for a history in which all seats are initially free.
@@ -64,7 +66,7 @@ func New(shape history.Shape) *Checker {
 		shape:               shape,
 		watermarks:          history.NewWatermarks(shape.StreamCount),
 		nextReplayWatermark: math.MinInt64 + 1,
-		latestSent:          history.Request{Sent: math.MinInt64},
+		lastSent:            acknowledgedRequest{earliestSent: math.MinInt64},
 		lastOrdinals:        make([]uint32, shape.ClientCount),
 	}
 	checker.seats = newSeatModel(shape.SeatCount, &checker.result)
@@ -107,7 +109,9 @@ func (checker *Checker) GetUncertainSeats() []uint32 { return checker.seats.getU
 func (checker *Checker) addRequest(request *history.Request, events []history.Event, clockError time.Duration) {
 	switch request.Outcome {
 	case history.OutcomeAcknowledged:
-		checker.pending = append(checker.pending, acknowledgedRequest{checker.extendPosition(request.Position), request, events, clockError})
+		checker.pending = append(checker.pending, acknowledgedRequest{
+			checker.extendPosition(request.Position), request, events, request.Sent - clockError, request.Completed + clockError,
+		})
 	case history.OutcomeInvalidReply:
 		checker.result.AddViolation(CheckResults, "%s received a reply with a wrong checksum, status or result count", describeRequest(request))
 		fallthrough
@@ -133,27 +137,52 @@ func (checker *Checker) extendPosition(position uint32) uint64 {
 // replayBefore replays up to the highest position that was acknowledged before watermark. Any
 // request at a lower position was sent before that acknowledgement, so it has already arrived.
 func (checker *Checker) replayBefore(watermark time.Duration) {
-	var endPosition uint64
+	firstPosition, lastPosition := uint64(math.MaxUint64), uint64(0)
 	for index := range checker.pending {
-		if pending := &checker.pending[index]; pending.position > endPosition && pending.getLatestCompletion() < watermark {
-			endPosition = pending.position
+		pending := &checker.pending[index]
+		firstPosition = min(firstPosition, pending.position)
+		if pending.latestCompletion < watermark {
+			lastPosition = max(lastPosition, pending.position)
 		}
 	}
-	remaining, ready := checker.pending[:0], checker.ready[:0]
-	for _, pending := range checker.pending {
-		if pending.position <= endPosition {
-			ready = append(ready, pending)
-		} else {
-			remaining = append(remaining, pending)
+	// Sorting plain integers is three times as fast as sorting the requests. Only corrupt positions
+	// can exceed the key's range, and they cause violations in any order.
+	keys := checker.sortKeys[:0]
+	for index := range checker.pending {
+		if position := checker.pending[index].position; position <= lastPosition {
+			keys = append(keys, min(position-firstPosition, math.MaxUint64>>sortKeyIndexBitCount)<<sortKeyIndexBitCount|uint64(index))
 		}
 	}
-	clear(checker.pending[len(remaining):])
-	slices.SortFunc(ready, func(a, b acknowledgedRequest) int { return cmp.Compare(a.position, b.position) })
-	for index := range ready {
-		checker.replayRequest(&ready[index])
+	slices.Sort(keys)
+	for batch := range slices.Chunk(keys, replayBatchSize) {
+		checker.replayBatch(batch)
 	}
-	clear(ready)
-	checker.pending, checker.ready = remaining, ready
+	checker.sortKeys = keys
+	checker.pending = slices.DeleteFunc(checker.pending, func(pending acknowledgedRequest) bool { return pending.position <= lastPosition })
+}
+
+// replayBatch first loads the requests, their events and their seats, each in a loop of independent
+// loads, so that the cache misses overlap.
+func (checker *Checker) replayBatch(keys []uint64) {
+	var storage [replayBatchSize]acknowledgedRequest
+	batch := storage[:len(keys)]
+	for index, key := range keys {
+		batch[index] = checker.pending[key&(1<<sortKeyIndexBitCount-1)]
+	}
+	var sum uint32
+	for index := range batch {
+		events := batch[index].events
+		sum += batch[index].request.Ordinal + events[0].Seat + events[len(events)-1].Seat
+	}
+	for index := range batch {
+		for _, event := range batch[index].events {
+			sum += checker.seats.values[event.Seat].owner
+		}
+	}
+	checker.prefetchSum = sum
+	for index := range batch {
+		checker.replayRequest(&batch[index])
+	}
 }
 
 func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
@@ -177,13 +206,12 @@ func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
 }
 
 func (checker *Checker) checkRealTimeOrder(acknowledged *acknowledgedRequest) {
-	if acknowledged.getLatestCompletion() < checker.latestSent.Sent {
+	if acknowledged.latestCompletion < checker.lastSent.earliestSent {
 		checker.result.AddViolation(CheckRealTime, "%s is ordered before %s, which had already been acknowledged",
-			describeRequest(&checker.latestSent), describeRequest(acknowledged.request))
+			describeRequest(checker.lastSent.request), describeRequest(acknowledged.request))
 	}
-	if sent := acknowledged.request.Sent - acknowledged.clockError; sent > checker.latestSent.Sent {
-		checker.latestSent = *acknowledged.request
-		checker.latestSent.Sent = sent
+	if acknowledged.earliestSent > checker.lastSent.earliestSent {
+		checker.lastSent = *acknowledged
 	}
 }
 

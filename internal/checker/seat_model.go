@@ -165,7 +165,7 @@ func (model *seatModel) applyEvent(acknowledged *acknowledgedRequest, event *his
 		model.result.AddViolation(check, "%s has status %v for seat %d, which is %v", describeRequest(request), event.Status, event.Seat, *value)
 		return
 	}
-	model.latestCompletion = acknowledged.getLatestCompletion()
+	model.latestCompletion = acknowledged.latestCompletion
 	var seat *uncertainSeat
 	if model.isUncertain[event.Seat/64]&(1<<(event.Seat%64)) != 0 {
 		seat = model.uncertainSeats[event.Seat]
