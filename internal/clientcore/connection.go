@@ -197,6 +197,7 @@ func (s *Session) forgetConnection() {
 	s.connectionNumber++
 	s.resumeTime, s.pongDeadline, s.outageDeadline = 0, 0, 0
 	s.startEpoch(s.window.lowest, false)
+	s.window.forgetCopies(s.window.lowest)
 }
 
 func (s *Session) getRefreshDeadline() time.Duration {

@@ -60,7 +60,9 @@ func (s *Session) SendDuplicate(sequence uint64, events []byte) bool {
 		return false
 	}
 	if s.window.isPending(sequence) {
-		s.window.getEntry(sequence).hasEarlierCopy = true
+		request := s.window.getEntry(sequence)
+		request.hasEarlierCopy = true
+		request.unansweredCopyCount++
 	}
 	s.hasEpochDuplicate = true
 	s.sendRequest(sequence, events)
@@ -77,6 +79,10 @@ func (s *Session) transmit() {
 	for w := &s.window; w.cursor < w.next; w.cursor++ {
 		switch request := w.getEntry(w.cursor); request.state {
 		case entryPending:
+			if w.lowest < min(w.cursor, w.serialEnd) {
+				return
+			}
+			request.unansweredCopyCount++
 			s.sendRequest(w.cursor, request.events)
 		case entryAbandoned:
 			// Later requests would be gaps until the earlier ones complete.
@@ -132,32 +138,48 @@ func (s *Session) handleRefusal(now time.Duration, refusal wire.ClientRefusal) {
 	// Within an epoch the frames are in sequence order, so the gateway has dropped exactly the
 	// copies from the refused sequence on.
 	s.startEpoch(refusal.Sequence, !s.hasEpochDuplicate && !s.group.config.IsTransportUnordered)
+	s.window.forgetCopies(refusal.Sequence)
 	s.pause(now, max(refusal.RetryDelay, s.group.config.GapDelay))
 }
 
 func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
+	// While the gateway works through earlier copies, a resend would only lengthen its queue.
+	s.progressTime = now
 	if !s.window.isPending(reply.Sequence) {
 		s.driver.OnExtraReply(reply)
 		return
 	}
 	switch status := multibatch.Status(reply.Status); status {
 	case multibatch.StatusApplied, multibatch.StatusDuplicate:
-		s.progressTime, s.refreshTime, s.outageDeadline = now, now, 0
+		s.refreshTime, s.outageDeadline = now, 0
 		s.failureCount, s.outageCount, s.retryCount, s.pauseCount = 0, 0, 0, 0
 		s.completeRequest(reply)
 	case multibatch.StatusGap, multibatch.StatusBusy, multibatch.StatusMalformed:
-		// One rewind answers all the gaps of a pipeline: the later ones are beyond the cursor.
-		// The status is no proof, because a gateway may get the same pack committed twice.
-		if reply.Sequence < s.window.cursor {
-			s.startEpoch(s.window.lowest, false)
-			s.pause(now, s.group.config.GapDelay)
-		}
+		s.handleRetryStatus(now, reply.Sequence, status)
 	case multibatch.StatusUnknownSession:
 		s.finish(ErrSessionExpired)
 	default:
 		s.rejectReply(reply.Sequence, fmt.Errorf("%w: unanswered sequence %d has status %v", ErrInvalidReply, reply.Sequence, status))
 	}
 	s.transmit()
+}
+
+// handleRetryStatus resends after a copy had no effect. The status is no proof that the request is
+// not applied, because a gateway may get the same pack committed twice.
+func (s *Session) handleRetryStatus(now time.Duration, sequence uint64, status multibatch.Status) {
+	w := &s.window
+	request := w.getEntry(sequence)
+	request.unansweredCopyCount = max(request.unansweredCopyCount, 1) - 1
+	if status == multibatch.StatusBusy {
+		w.serialEnd = w.next
+	}
+	// One rewind answers all the gaps of a pipeline: each later one is beyond the cursor, or has a
+	// newer copy under way. A rewind for those would multiply the copies with every round trip.
+	if sequence >= w.cursor || request.unansweredCopyCount > 0 {
+		return
+	}
+	s.startEpoch(w.lowest, false)
+	s.pause(now, s.group.config.GapDelay)
 }
 
 // VerifyReply reports whether reply carries the results of the request with these events.

@@ -37,6 +37,32 @@ func TestGapsOfAPipelineCauseOneResend(t *testing.T) {
 	h.expectRequests(1, 2, 3, 4, 5)
 }
 
+func TestGapOfAnEarlierCopyCausesNoResend(t *testing.T) {
+	h := newReadyHarness(t, Config{})
+	h.submit(3, 0)
+	h.reply(2, multibatch.StatusGap)
+	h.runNextTimer()
+	h.expectRequests(1, 2, 3, 1, 2, 3)
+	h.reply(3, multibatch.StatusGap)
+	h.submit(1, 0)
+	h.expectRequests(4)
+}
+
+func TestBusyMakesPendingRequestsGoOneAtATime(t *testing.T) {
+	h := newReadyHarness(t, Config{})
+	h.submit(3, 0)
+	h.reply(1, multibatch.StatusApplied)
+	h.reply(2, multibatch.StatusBusy)
+	h.reply(3, multibatch.StatusGap)
+	h.runNextTimer()
+	h.submit(2, 0)
+	h.expectRequests(1, 2, 3, 2)
+	h.reply(2, multibatch.StatusApplied)
+	h.expectRequests(3)
+	h.reply(3, multibatch.StatusApplied)
+	h.expectRequests(4, 5)
+}
+
 func TestRefusalResendsItsSuffixAfterTheDelay(t *testing.T) {
 	h := newReadyHarness(t, Config{})
 	h.submit(3, 0)

@@ -19,6 +19,8 @@ type entry struct {
 	state    entryState
 	// hasEarlierCopy is set once a copy other than the one that the cursor accounts for may exist.
 	hasEarlierCopy bool
+	// unansweredCopyCount counts the copies whose reply is still expected on this connection.
+	unansweredCopyCount uint16
 }
 
 // window holds the requests from the lowest unanswered sequence on, in a ring that grows on demand.
@@ -29,6 +31,8 @@ type window struct {
 	// cursor is the next sequence to transmit. Each pending request below it has a copy under way.
 	cursor uint64
 	next   uint64
+	// Requests below serialEnd are transmitted one at a time, because the reply cache was full.
+	serialEnd uint64
 	// earliestDeadline is a lower bound of the deadlines of the pending requests.
 	earliestDeadline time.Duration
 	pendingCount     int32
@@ -90,6 +94,13 @@ func (w *window) rewind(sequence uint64, areCopiesDropped bool) {
 		if !areCopiesDropped {
 			w.getEntry(w.cursor).hasEarlierCopy = true
 		}
+	}
+}
+
+// forgetCopies stops expecting replies to the copies from sequence on.
+func (w *window) forgetCopies(sequence uint64) {
+	for sequence = max(sequence, w.lowest); sequence < w.next; sequence++ {
+		w.getEntry(sequence).unansweredCopyCount = 0
 	}
 }
 
