@@ -9,11 +9,34 @@ import (
 
 const (
 	hugePageSize = 2 << 20
+	// heapAlignment is a size whose multiples the Go allocator aligns for every element type.
+	heapAlignment = 64
 	// minLargeMappingSize is the size from which a mapping uses huge pages and background prefaulting.
 	minLargeMappingSize = 2 * hugePageSize
 )
 
 func roundUp(value, multiple int) int { return (value + multiple - 1) / multiple * multiple }
+
+func (o *Options) allocate(size int) []byte {
+	if o.UseHeap {
+		return make([]byte, roundUp(size, heapAlignment))
+	}
+	return mapMemory(size)
+}
+
+func (o *Options) release(memory []byte) {
+	if !o.UseHeap {
+		unmapMemory(memory)
+	}
+}
+
+func (o *Options) zero(memory []byte) {
+	if o.UseHeap {
+		clear(memory)
+	} else {
+		zeroMemory(memory)
+	}
+}
 
 // mapMemory reserves at least size bytes of zeros that become resident when touched.
 func mapMemory(size int) []byte {

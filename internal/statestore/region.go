@@ -52,7 +52,7 @@ func newRegion(store *Store, id uint32, elementSize, maxLength int) region {
 		undoHeads:   make([]uint64, chunkCount),
 	}
 	size := chunkCount * r.chunkSize
-	r.mapping = mapMemory(size + chunkCount*r.getSavedBitsSize())
+	r.mapping = store.options.allocate(size + chunkCount*r.getSavedBitsSize())
 	r.memory, r.savedBits = r.mapping[:size], r.mapping[size:]
 	return r
 }
@@ -67,7 +67,7 @@ func (r *region) getSavedBits(chunkIndex int) []byte {
 func (r *region) getChunk(index int) []byte { return r.memory[index*r.chunkSize:][:r.chunkSize] }
 
 func (r *region) reset() {
-	zeroMemory(r.mapping)
+	r.store.options.zero(r.mapping)
 	clear(r.isWritable)
 	clear(r.isDirty)
 	r.prefaultedSize = 0

@@ -35,7 +35,7 @@ func (s *Store) BeginSnapshot() *Snapshot {
 	for _, region := range s.regions {
 		undoCapacity += len(region.memory) / region.elementSize * getUndoEntrySize(region.elementSize)
 	}
-	s.undoLog.reset(undoCapacity)
+	s.undoLog.reset(&s.options, undoCapacity)
 	for _, chunk := range s.dirtyChunks {
 		chunk.region.isDirty[chunk.index] = false
 		chunk.region.isWritable[chunk.index] = false
@@ -119,8 +119,8 @@ func (s *Store) reserveCopyBuffer() (slotCount, slotSize int) {
 	}
 	slotCount = max(1, min(chunkCount, s.options.CopyBufferLimit/slotSize))
 	if len(s.copyBuffer) < slotCount*slotSize {
-		unmapMemory(s.copyBuffer)
-		s.copyBuffer = mapMemory(slotCount * slotSize)
+		s.options.release(s.copyBuffer)
+		s.copyBuffer = s.options.allocate(slotCount * slotSize)
 	}
 	return slotCount, slotSize
 }

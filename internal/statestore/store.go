@@ -34,6 +34,10 @@ type Options struct {
 	// ForEachDirtyChunk has copied its last chunk. If none is running the log grows
 	// beyond the limit, by at most one entry per element.
 	UndoLogLimit int
+	// UseHeap takes all memory from the Go heap, so that New, Reset and Close make no system call.
+	// It is off because that memory is resident in full. Turn it on for tiny stores that are created
+	// at a high rate, as in the simulator (journal/095-simulator.md).
+	UseHeap bool
 }
 
 // Store owns a set of arrays and their snapshots.
@@ -106,11 +110,11 @@ func (s *Store) MarkChunkDirty(id uint64) { s.regions[uint32(id>>32)].markDirty(
 func (s *Store) Close() {
 	s.prefaulter.cancelAll()
 	for _, region := range s.regions {
-		unmapMemory(region.mapping)
+		s.options.release(region.mapping)
 	}
 	clear(s.regions)
-	unmapMemory(s.undoLog.memory)
-	unmapMemory(s.copyBuffer)
+	s.options.release(s.undoLog.memory)
+	s.options.release(s.copyBuffer)
 	s.undoLog.memory, s.copyBuffer = nil, nil
 }
 

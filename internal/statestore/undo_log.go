@@ -37,10 +37,10 @@ func getUndoEntrySize(elementSize int) int {
 }
 
 // reset empties the log and reserves address space for capacity bytes of entries.
-func (l *undoLog) reset(capacity int) {
+func (l *undoLog) reset(options *Options, capacity int) {
 	if capacity = min(firstUndoOffset+capacity, maxUndoLogSize); capacity > len(l.memory) {
-		unmapMemory(l.memory)
-		l.memory, l.prefaultedSize = mapMemory(capacity), 0
+		options.release(l.memory)
+		l.memory, l.prefaultedSize = options.allocate(capacity), 0
 	}
 	l.size, l.highestOffset = firstUndoOffset, 0
 }
