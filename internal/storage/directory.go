@@ -67,9 +67,6 @@ func readDirectory(fileSystem FileSystem, expected *Identity, useGoroutines, isC
 			state.Metadata.LostView, state.Metadata.LostOp = highest.View, highest.Op
 		}
 	}
-	if state.secret == 0 {
-		state.secret = drawSecret()
-	}
 	state.IsEmpty = !state.Metadata.WasVerified
 	return state, nil
 }
@@ -115,8 +112,7 @@ func (d *directoryState) readManifest(fileSystem FileSystem) error {
 	return err
 }
 
-// drawSecret returns a random non-zero value. No decision depends on it, so a
-// simulation stays deterministic.
+// drawSecret returns a random non-zero value.
 func drawSecret() uint64 {
 	var data [8]byte
 	_, _ = rand.Read(data[:]) // It never fails.

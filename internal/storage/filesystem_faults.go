@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -75,6 +76,53 @@ func (m *MemoryFileSystem) SetCapacity(capacity int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.faults.capacity = capacity
+}
+
+// HasCrashed reports whether the crash that CrashAtCall scheduled has happened.
+func (m *MemoryFileSystem) HasCrashed() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.faults.hasCrashed
+}
+
+// IsMisdirectionPending reports whether MisdirectNextWrite still waits for a write.
+func (m *MemoryFileSystem) IsMisdirectionPending() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.faults.misdirectNextWrite
+}
+
+// CancelFaults cancels the capacity limit and every fault that has not happened yet.
+func (m *MemoryFileSystem) CancelFaults() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.faults = memoryFaults{callCount: m.faults.callCount, hasCrashed: m.faults.hasCrashed}
+}
+
+// ContainsSynced reports whether some file holds data where it survives any power loss.
+func (m *MemoryFileSystem) ContainsSynced(data []byte) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if inode := m.durableFiles[m.lastMatchName]; inode != nil && inode.containsSynced(data, m.blockSize) {
+		return true
+	}
+	for name, inode := range m.durableFiles {
+		if inode.containsSynced(data, m.blockSize) {
+			m.lastMatchName = name
+			return true
+		}
+	}
+	return false
+}
+
+func (n *memoryInode) containsSynced(data []byte, blockSize int) bool {
+	start := bytes.Index(n.data[:n.durableSize], data)
+	for offset := start &^ (blockSize - 1); start >= 0 && offset < start+len(data); offset += blockSize {
+		if _, isUnsynced := n.durableBlocks[offset]; isUnsynced {
+			return false
+		}
+	}
+	return start >= 0
 }
 
 // RestartProcess models SIGKILL: it releases the lock, invalidates open files

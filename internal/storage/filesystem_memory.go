@@ -25,6 +25,8 @@ type MemoryFileSystem struct {
 	generation int
 	isLocked   bool
 	faults     memoryFaults
+	// lastMatchName is the file that ContainsSynced searches first.
+	lastMatchName string
 }
 
 // directoryChange is an unsynced create (no removedName), remove (no addedName) or rename.

@@ -5,6 +5,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -48,6 +49,9 @@ type Options struct {
 	// CheckpointBytesPerSecond paces checkpoint writes by sleeping, so that they
 	// leave the disk to the log. 0 disables pacing.
 	CheckpointBytesPerSecond int64
+	// Secret, if not 0, replaces the random secret of a new directory. Whether a
+	// torn record is intact can depend on it, so a simulation must set it.
+	Secret uint64
 }
 
 func (o *Options) validate(blockSize int) error {
@@ -137,7 +141,7 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 	if err != nil {
 		return err
 	}
-	s.metadataFile, s.secret = state.metadataFile, state.secret
+	s.metadataFile, s.secret = state.metadataFile, cmp.Or(state.secret, s.options.Secret, drawSecret())
 	if state.Damage != nil || !state.metadataFile.areCopiesEqual {
 		if err := s.WriteMetadata(state.Metadata); err != nil {
 			return err

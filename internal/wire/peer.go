@@ -32,6 +32,20 @@ const (
 	PeerChunks                              // Nonce, Body
 )
 
+var peerMessageNames = [...]string{
+	"unknown", "heartbeat", "prepare_ok", "start_view_change", "join_view", "request_do_view_change", "do_view_change",
+	"recovery", "recovery_response", "request_prepares", "request_manifest", "request_chunks", "request_packs",
+	"prepare", "prepare_outline", "packs", "repair_response", "manifest", "chunks",
+}
+
+// String returns the name of the type in snake case.
+func (t PeerMessageType) String() string {
+	if int(t) >= len(peerMessageNames) {
+		t = 0
+	}
+	return peerMessageNames[t]
+}
+
 // IsBulk reports whether messages of this type are large, and so travel on the LinkBulk.
 func (t PeerMessageType) IsBulk() bool { return t >= PeerPrepare }
 

@@ -1,0 +1,190 @@
+package simulator
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// clientNode is a client process. It opens a new session whenever its session has finished, and is
+// that session's clientcore.Driver.
+type clientNode struct {
+	process
+	group   *clientcore.Group
+	session *clientcore.Session
+	record  *sessionRecord
+	// connection is nil unless the session is connected. dialNumber cancels a connection attempt.
+	connection *endpoint
+	dialNumber int
+	tickTimer  timer
+	// acknowledgedTag is the highest Request.Tag, a submission time, among the applied requests.
+	acknowledgedTag uint64
+}
+
+func (c *clientNode) start() {
+	group, err := clientcore.NewGroup(c.parameters.client, c.random.Uint64())
+	requireNoError(err, "start "+c.name)
+	c.group, c.isRunning = group, true
+	c.openSession()
+}
+
+func (c *clientNode) openSession() {
+	var secret [multibatch.SecretSize]byte
+	binary.LittleEndian.PutUint64(secret[:], c.random.Uint64())
+	c.session, c.record = c.group.NewSession(c, secret, c.random.IntN(len(c.gateways))), &sessionRecord{}
+	c.session.Start(c.now)
+	c.setTickTimer()
+}
+
+func (c *clientNode) setTickTimer() {
+	if deadline := c.session.GetNextDeadline(); deadline != clientcore.NoDeadline {
+		c.tickTimer.setDeadline(&c.process, deadline, c.tick)
+	}
+}
+
+func (c *clientNode) tick() {
+	c.session.Tick(c.now)
+	c.setTickTimer()
+}
+
+// submit sends events unless the session's window is full or the session is ending.
+func (c *clientNode) submit(events []reservation.Event, deadline time.Duration) {
+	if !c.session.CanSubmit() {
+		return
+	}
+	request := clientcore.Request{Events: reservation.ViewEventBytes(events), Tag: uint64(c.now), Deadline: deadline}
+	c.record.requests = append(c.record.requests, &requestRecord{events: request.Events})
+	_, err := c.session.Submit(c.now, request)
+	requireNoError(err, "submit a request")
+	c.setTickTimer()
+}
+
+// Connect implements clientcore.Driver.
+func (c *clientNode) Connect(gatewayIndex int) {
+	dialNumber, gateway := c.dialNumber, c.gateways[gatewayIndex]
+	c.post(c.drawDelay(c.network.meanDelay), func() {
+		switch {
+		case dialNumber != c.dialNumber:
+		case canDial(&c.process, &gateway.process):
+			c.openConnection(gateway)
+		case !gateway.isRunning:
+			c.session.OnDisconnected(c.now, errors.New("connection refused"))
+		}
+		c.setTickTimer()
+	})
+}
+
+func (c *clientNode) openConnection(gateway *gatewayNode) {
+	connection, accepted := connect(&c.process, &gateway.process, false)
+	gateway.acceptClient(accepted)
+	connection.handleData = func(data []byte) int {
+		defer c.setTickTimer()
+		return c.session.Receive(c.now, data)
+	}
+	connection.handleClose = func() {
+		c.connection = nil
+		c.session.OnDisconnected(c.now, errors.New("connection closed"))
+		c.setTickTimer()
+	}
+	c.connection = connection
+	c.session.OnConnected(c.now)
+}
+
+// Send implements clientcore.Driver.
+func (c *clientNode) Send(frame []byte) { c.connection.sendFrame(frame) }
+
+// Disconnect implements clientcore.Driver.
+func (c *clientNode) Disconnect() {
+	c.dialNumber++
+	if c.connection != nil {
+		c.connection.Close()
+		c.connection = nil
+	}
+}
+
+// OnComplete implements clientcore.Driver.
+func (c *clientNode) OnComplete(completion clientcore.Completion) {
+	if c.trace != nil {
+		c.tracef("%s completes request %#x/%d with outcome %d, error %v", c.name, c.record.id, completion.Sequence, completion.Outcome, completion.Err)
+	}
+	if errors.Is(completion.Err, clientcore.ErrInvalidReply) {
+		failf("P3: %s: %v", c.name, completion.Err)
+	}
+	c.oracle.history.checkCompletion(c.record, &completion)
+	if completion.Outcome == clientcore.OutcomeApplied {
+		c.acknowledgedTag = max(c.acknowledgedTag, completion.Tag)
+		c.generator.ObserveResults(reservation.ViewEvents(completion.Events), reservation.ViewResults(c.record.requests[completion.Sequence-1].results))
+	}
+}
+
+// OnExtraReply implements clientcore.Driver.
+func (c *clientNode) OnExtraReply(reply wire.ClientReply) {
+	if multibatch.Status(reply.Status).HasResults() {
+		c.record.checkResults(reply.Sequence, reply.Results)
+	}
+}
+
+// OnStateChange implements clientcore.Driver.
+func (c *clientNode) OnStateChange(state clientcore.State, reason error) {
+	c.tracef("%s has state %d with gateway-%d: %v", c.name, state, c.session.GetGatewayIndex(), reason)
+	switch {
+	case errors.Is(reason, wire.ErrClientFrame):
+		failf("%s leaves its gateway: %v", c.name, reason)
+	case state == clientcore.StateReady:
+		c.oracle.history.registerSession(c.record, c.session.GetID())
+	case state != clientcore.StateFinished:
+	case reason == nil || errors.Is(reason, clientcore.ErrClosed) || errors.Is(reason, clientcore.ErrSessionExpired):
+		c.post(0, c.openSession)
+	default:
+		failf("the session of %s ends: %v", c.name, reason)
+	}
+}
+
+// runWorkload acts at random intervals for as long as faults are injected.
+func (c *clientNode) runWorkload() {
+	if !c.isInjecting {
+		return
+	}
+	c.post(c.drawDelay(c.parameters.meanRequestInterval), c.runWorkload)
+	defer c.setTickTimer()
+	switch percentile := c.random.IntN(100); {
+	case percentile < 1:
+		c.session.Close(c.now)
+	case percentile < 2 && c.parameters.hasExpiringSessions:
+		c.session.Abort()
+	case percentile < 4:
+		c.session.ResetConnection(c.now)
+	case percentile < 8:
+		c.sendDuplicate()
+	case percentile < 12:
+		for range c.random.IntN(c.parameters.maxBurstCount) {
+			c.submitRandomRequest()
+		}
+	default:
+		c.submitRandomRequest()
+	}
+}
+
+func (c *clientNode) submitRandomRequest() {
+	var deadline time.Duration
+	if c.drawChance(c.parameters.deadlineProbability) {
+		deadline = c.now + 1 + c.drawDelay(drawOneOf(c.random, time.Millisecond, 100*time.Millisecond))
+	}
+	if len(c.record.requests) == 0 {
+		c.submit(c.setupEvents, deadline)
+	} else {
+		c.submit(c.generator.GenerateRequest(), deadline)
+	}
+}
+
+func (c *clientNode) sendDuplicate() {
+	requests := c.record.requests
+	if index := len(requests) - 1 - c.random.IntN(4); index >= 0 && requests[index].outcome != clientcore.OutcomeNotApplied {
+		c.session.SendDuplicate(uint64(index)+1, requests[index].events)
+	}
+}

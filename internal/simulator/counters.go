@@ -1,0 +1,95 @@
+package simulator
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/replica"
+)
+
+// Counter names something that runs should reach.
+type Counter int
+
+// The counters.
+const (
+	CounterOp Counter = iota
+	CounterAcknowledgedRequest
+	CounterUnknownOutcome
+	CounterNotApplied
+	CounterDuplicate
+	CounterGap
+	CounterStale
+	CounterUnknownSession
+	CounterReplyCacheFull
+	CounterSessionTableFull
+	CounterViewChange
+	CounterTruncation
+	CounterRepairedPrepare
+	CounterCheckpoint
+	CounterStateTransfer
+	CounterRecovery
+	CounterMissingCopy
+	CounterCrashInStorageCall
+	CounterFailedSync
+	CounterOldDisk
+	CounterEmptyDisk
+	CounterDetectedDamage
+	CounterReopen
+	CounterMajorityOnly
+	counterCount
+)
+
+var counterNames = [counterCount]string{
+	"op", "acknowledged_request", "unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
+	"reply_cache_full", "session_table_full", "view_change", "truncation", "repaired_prepare", "checkpoint", "state_transfer",
+	"recovery", "missing_copy", "crash_in_storage_call", "failed_sync", "old_disk", "empty_disk", "detected_damage", "reopen",
+	"majority_only",
+}
+
+// String returns the name of the counter in snake case.
+func (c Counter) String() string { return counterNames[c] }
+
+// Counters holds a count for each Counter.
+type Counters [counterCount]uint64
+
+// Add adds the counts of other.
+func (c *Counters) Add(other *Counters) {
+	for counter, count := range other {
+		c[counter] += count
+	}
+}
+
+// String returns one line for each counter.
+func (c *Counters) String() string {
+	var text strings.Builder
+	for counter, count := range c {
+		fmt.Fprintf(&text, "%-22s %d\n", Counter(counter), count)
+	}
+	return text.String()
+}
+
+func (c *Counters) addReplicaStatus(status replica.Status) {
+	c[CounterViewChange] += status.ViewChangeCount
+	c[CounterTruncation] += status.TruncationCount
+	c[CounterRepairedPrepare] += status.RepairedPrepareCount
+	c[CounterCheckpoint] += status.CheckpointCount
+	c[CounterStateTransfer] += status.StateTransferCount
+	c[CounterRecovery] += status.RecoveryCount
+	c[CounterMissingCopy] += status.MissingCopyCount
+}
+
+var statusCounters = map[multibatch.Status]Counter{
+	multibatch.StatusDuplicate:      CounterDuplicate,
+	multibatch.StatusGap:            CounterGap,
+	multibatch.StatusStale:          CounterStale,
+	multibatch.StatusUnknownSession: CounterUnknownSession,
+	multibatch.StatusBusy:           CounterReplyCacheFull,
+	multibatch.StatusTableFull:      CounterSessionTableFull,
+}
+
+func (c *Counters) addStatus(status multibatch.Status) {
+	if counter, exists := statusCounters[status]; exists {
+		c[counter]++
+	}
+}

@@ -1,0 +1,143 @@
+package simulator
+
+import (
+	"bytes"
+
+	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/executor"
+	"github.com/palomar-seats/packlog/internal/inventory"
+	"github.com/palomar-seats/packlog/internal/model"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// history compares three records of each request: what its client sent, what the log applied, with
+// the results of the reference model, and what the client was told.
+type history struct {
+	model    *model.Model
+	sessions map[uint64]*sessionRecord
+	counters *Counters
+
+	packDecoder   multibatch.PackDecoder
+	resultDecoder multibatch.ResultDecoder
+}
+
+type sessionRecord struct {
+	id uint64
+	// requests[sequence-1] is the request with that sequence.
+	requests            []*requestRecord
+	lastAppliedSequence uint64
+}
+
+type requestRecord struct {
+	events []byte
+	// results is nil until the log applies the request, at op.
+	results []byte
+	op      uint64
+
+	isCompleted bool
+	outcome     clientcore.Outcome
+}
+
+func newHistory(limits inventory.Limits, counters *Counters) history {
+	return history{model: model.New(limits.ExpiredRetentionSeconds), sessions: map[uint64]*sessionRecord{}, counters: counters}
+}
+
+// registerSession records the ID that a welcome has given to session.
+func (h *history) registerSession(session *sessionRecord, id uint64) {
+	if other := h.sessions[id]; other != nil && other != session {
+		failf("P4: two clients have session ID %#x", id)
+	}
+	session.id, h.sessions[id] = id, session
+}
+
+// checkPrepare checks the replies to every batch of a newly committed prepare.
+func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.ResultPack) {
+	h.model.SetTime(prepare.Timestamp)
+	packIndex := 0
+	for _, pack := range prepare.Packs() {
+		header, batches, err := h.packDecoder.Decode(pack)
+		requireNoError(err, "decode a committed pack")
+		resultHeader, replies, err := h.resultDecoder.Decode(resultPacks[packIndex].Bytes)
+		requireNoError(err, "decode a result pack")
+		if resultHeader.ID != header.ID || len(replies) != len(batches) {
+			failf("P3: op %d answers pack %v of %d batches with pack %v of %d replies", prepare.Op, header.ID, len(batches), resultHeader.ID, len(replies))
+		}
+		for index := range batches {
+			h.counters.addStatus(replies[index].Status)
+			if batches[index].Kind == multibatch.KindRequest {
+				h.checkRequest(prepare.Op, &batches[index], &replies[index])
+			}
+		}
+		packIndex++
+	}
+}
+
+func (h *history) checkRequest(op uint64, batch *multibatch.Batch, reply *multibatch.Reply) {
+	session := h.sessions[batch.Session]
+	if session == nil || batch.Sequence > uint64(len(session.requests)) || !bytes.Equal(batch.Events, session.requests[batch.Sequence-1].events) {
+		failf("P3: op %d holds request %#x/%d, which no client has sent", op, batch.Session, batch.Sequence)
+	}
+	request := session.requests[batch.Sequence-1]
+	if reply.Status == multibatch.StatusApplied {
+		session.checkOrder(op, batch.Sequence)
+		h.applyRequest(op, batch, request)
+	}
+	if reply.Status.HasResults() && !bytes.Equal(reply.Results, request.results) {
+		failf("P3: op %d answers request %#x/%d with status %s and results\n%+v, but the model gives\n%+v", op, batch.Session, batch.Sequence,
+			reply.Status, reservation.ViewResults(reply.Results), reservation.ViewResults(request.results))
+	}
+}
+
+// checkOrder lets a request follow its predecessor, or requests that the client has abandoned.
+func (s *sessionRecord) checkOrder(op, sequence uint64) {
+	if earlier := s.requests[sequence-1]; earlier.results != nil {
+		failf("P4: op %d applies request %#x/%d, which op %d has applied", op, s.id, sequence, earlier.op)
+	}
+	if sequence < s.lastAppliedSequence {
+		failf("P2: op %d applies request %#x/%d after sequence %d", op, s.id, sequence, s.lastAppliedSequence)
+	}
+	for skipped := s.lastAppliedSequence + 1; skipped < sequence; skipped++ {
+		if !s.requests[skipped-1].isCompleted {
+			failf("P2: op %d applies request %#x/%d before the pending sequence %d", op, s.id, sequence, skipped)
+		}
+	}
+	s.lastAppliedSequence = sequence
+}
+
+func (h *history) applyRequest(op uint64, batch *multibatch.Batch, request *requestRecord) {
+	if request.outcome == clientcore.OutcomeNotApplied {
+		failf("op %d applies request %#x/%d, which its client reported as not applied", op, batch.Session, batch.Sequence)
+	}
+	request.op, request.results = op, reservation.ViewResultBytes(h.model.Execute(reservation.ViewEvents(request.events), batch.Privileged))
+}
+
+// checkCompletion checks what a client reports for a request of session.
+func (h *history) checkCompletion(session *sessionRecord, completion *clientcore.Completion) {
+	request := session.requests[completion.Sequence-1]
+	switch {
+	case request.isCompleted:
+		failf("request %#x/%d completes twice", session.id, completion.Sequence)
+	case completion.Outcome == clientcore.OutcomeApplied:
+		session.checkResults(completion.Sequence, completion.Results)
+		h.counters[CounterAcknowledgedRequest]++
+	case completion.Outcome == clientcore.OutcomeUnknown:
+		h.counters[CounterUnknownOutcome]++
+	case request.results != nil:
+		failf("request %#x/%d is reported as not applied (%v), but op %d has applied it", session.id, completion.Sequence, completion.Err, request.op)
+	default:
+		h.counters[CounterNotApplied]++
+	}
+	request.isCompleted, request.outcome = true, completion.Outcome
+}
+
+func (s *sessionRecord) checkResults(sequence uint64, results []byte) {
+	switch request := s.requests[sequence-1]; {
+	case request.results == nil:
+		failf("P1: request %#x/%d is acknowledged, but no committed op has applied it", s.id, sequence)
+	case !bytes.Equal(results, request.results):
+		failf("P3: request %#x/%d gets results\n%+v, but the model gives\n%+v", s.id, sequence,
+			reservation.ViewResults(results), reservation.ViewResults(request.results))
+	}
+}

@@ -1,0 +1,130 @@
+package simulator
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/executor"
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// oracle checks what the replicas do. The first execution of an op anywhere defines the log.
+type oracle struct {
+	*simulation
+	// prepares holds every prepare that a primary has sent, committed or not.
+	prepares map[wire.Checksum]*wire.Prepare
+	// positions holds the checksum of the one prepare at each view and op.
+	positions map[[2]uint64]wire.Checksum
+	// log[op-1] is the committed prepare at op.
+	log         []logEntry
+	stateHashes map[uint64]wire.Checksum
+
+	// executor never restarts, so its replies are those that every replica must give. The history
+	// checks them against the reference model.
+	executor *executor.Executor
+	store    *statestore.Store
+	history  history
+}
+
+type logEntry struct {
+	prepare *wire.Prepare
+	results []executor.ResultPack
+}
+
+func newOracle(s *simulation) *oracle {
+	o := &oracle{
+		simulation:  s,
+		prepares:    map[wire.Checksum]*wire.Prepare{},
+		positions:   map[[2]uint64]wire.Checksum{},
+		stateHashes: map[uint64]wire.Checksum{},
+		history:     newHistory(s.parameters.inventory, &s.counters),
+	}
+	o.store, o.executor = s.parameters.newExecutor()
+	return o
+}
+
+// checkMessage records new prepares, and checks what the sender claims to have synced.
+func (o *oracle) checkMessage(sender *replicaNode, message *wire.PeerMessage) {
+	if message.Type == wire.PeerPrepare || message.Type == wire.PeerPrepareOutline {
+		o.recordPrepare(sender.core.GetPrepare(message.Head.Op))
+	}
+	if durable := message.Durable; durable.Op > 0 && !sender.disk.isFaulty() && !sender.disk.hasSynced(o.prepares[durable.Checksum]) {
+		failf("P1: %s reports op %d of view %d as durable before it is synced", sender.name, durable.Op, durable.View)
+	}
+}
+
+func (o *oracle) recordPrepare(prepare *wire.Prepare) {
+	position := [2]uint64{prepare.View, prepare.Op}
+	if checksum, exists := o.positions[position]; exists {
+		if checksum != prepare.Checksum {
+			failf("P2: view %d has two prepares at op %d", prepare.View, prepare.Op)
+		}
+		return
+	}
+	o.positions[position], o.prepares[prepare.Checksum] = prepare.Checksum, prepare
+	rawSize := wire.PrepareHeaderSize
+	for header := range prepare.Packs() {
+		rawSize += header.RawSize
+	}
+	if limit := o.parameters.replica.PrepareBytes; rawSize > limit {
+		failf("F1: op %d has %d decoded bytes, expected at most %d", prepare.Op, rawSize, limit)
+	}
+	// Each op may add a nanosecond to keep the timestamps increasing.
+	if lead := time.Duration(prepare.Timestamp) - startWallTime - o.now; lead > maxClockError+time.Duration(prepare.Op) {
+		failf("op %d has a timestamp %v ahead of the true time, although a majority of the clocks is right", prepare.Op, lead)
+	}
+}
+
+// checkExecution checks a prepare that node has executed, and the result packs that it sent for it.
+func (o *oracle) checkExecution(node *replicaNode, prepare *wire.Prepare, sentResults [][]byte) {
+	if prepare.Op == uint64(len(o.log))+1 {
+		if len(o.log) > 0 && prepare.Parent != o.log[len(o.log)-1].prepare.Checksum {
+			failf("P2: %s executes op %d, whose parent is not the committed op before it", node.name, prepare.Op)
+		}
+		entry := logEntry{prepare: prepare, results: o.executor.Execute(prepare, true)}
+		o.log = append(o.log, entry)
+		o.counters[CounterOp]++
+		o.checkDurability()
+		o.history.checkPrepare(prepare, entry.results)
+	}
+	if prepare.Op > uint64(len(o.log)) || prepare.Checksum != o.log[prepare.Op-1].prepare.Checksum {
+		failf("P2: %s executes op %d of view %d, which differs from the log of %d committed ops", node.name, prepare.Op, prepare.View, len(o.log))
+	}
+	if len(sentResults) > 0 && !slices.EqualFunc(sentResults, o.log[prepare.Op-1].results, func(actual []byte, expected executor.ResultPack) bool {
+		return bytes.Equal(actual, expected.Bytes)
+	}) {
+		failf("P3: the results of op %d from %s differ from those of an executor that never restarted", prepare.Op, node.name)
+	}
+}
+
+// checkDurability requires, at all times, that a majority has synced the last executed op. Results
+// are sent only after execution, so this covers P1 and P5. A faulty disk may have lost its copy.
+func (o *oracle) checkDurability() {
+	if len(o.log) == 0 {
+		return
+	}
+	prepare, count := o.log[len(o.log)-1].prepare, 0
+	for _, node := range o.replicas {
+		if node.disk.isFaulty() || node.disk.hasSynced(prepare) {
+			count++
+		}
+	}
+	if count <= len(o.replicas)/2 {
+		failf("P1: op %d of view %d was executed, but only %d of %d replicas hold it synced", prepare.Op, prepare.View, count, len(o.replicas))
+	}
+}
+
+// checkCheckpoint requires a committed head, and the same state hash wherever the op is the same.
+func (o *oracle) checkCheckpoint(node *replicaNode, manifest *storage.Manifest) {
+	op := manifest.Head.Op
+	if op > uint64(len(o.log)) || manifest.Head != o.log[op-1].prepare.PrepareHeader {
+		failf("P2: the checkpoint of %s ends with op %d of view %d, which is not committed", node.name, op, manifest.Head.View)
+	}
+	if expected, exists := o.stateHashes[op]; exists && expected != manifest.StateHash {
+		failf("P2: %s has state hash %s at op %d, expected %s", node.name, manifest.StateHash, op, expected)
+	}
+	o.stateHashes[op] = manifest.StateHash
+}

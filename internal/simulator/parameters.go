@@ -1,0 +1,171 @@
+package simulator
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/executor"
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/inventory"
+	"github.com/palomar-seats/packlog/internal/model"
+	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/session"
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/vsr"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+var clusterID = wire.ClusterID{1}
+
+// parameters are the limits, the workload and the fault rates of one run.
+type parameters struct {
+	replicaCount, gatewayCount, clientCount int
+
+	replica   replica.Limits
+	storage   storage.Options
+	blockSize int
+	chunkSize int
+	session   session.Limits
+	inventory inventory.Limits
+	gateway   gateway.Options
+	client    clientcore.Config
+
+	generator           model.GeneratorOptions
+	meanRequestInterval time.Duration
+	maxBurstCount       int
+	deadlineProbability float64
+	// hasExpiringSessions says that the idle timeout is shorter than the run.
+	hasExpiringSessions bool
+
+	network                   networkConditions
+	hasUnreliableGatewayLinks bool
+	meanLaneDelays            [replica.LaneCount]time.Duration
+	laneStallProbability      float64
+	lateFlushProbability      float64
+
+	// injectionDuration is the time for which faults are injected.
+	injectionDuration time.Duration
+	meanFaultInterval time.Duration
+	meanFaultDuration time.Duration
+}
+
+func drawParameters(random *rand.Rand) parameters {
+	const microsecond, millisecond = time.Microsecond, time.Millisecond
+	p := parameters{
+		replicaCount: drawOneOf(random, 3, 3, 3, 4, 5, 5, 6),
+		gatewayCount: 1 + random.IntN(3),
+		clientCount:  1 + random.IntN(6),
+
+		blockSize: drawOneOf(random, 128, 512),
+		chunkSize: drawOneOf(random, 256, 1024, 4096),
+		storage:   storage.Options{SegmentSize: drawOneOf(random, 1, 4, 16) << 10, RetentionBytes: drawOneOf[int64](random, 0, 8, 32, 1024) << 10},
+		inventory: inventory.Limits{MaxSeatCount: 4096, MaxSectionCount: 16, MaxTicketCount: 1024, ExpiredRetentionSeconds: 1 + random.IntN(3), SweepBudget: 1 + random.IntN(8)},
+
+		generator:           model.NewRandomGeneratorOptions(random),
+		maxBurstCount:       drawOneOf(random, 2, 8, 8, 70),
+		deadlineProbability: drawOneOf(random, 0, 0.02, 0.3),
+		hasExpiringSessions: random.IntN(3) == 0,
+
+		network: networkConditions{
+			meanDelay:            drawOneOf(random, 50*microsecond, 500*microsecond, 3*millisecond),
+			meanBulkDelay:        drawOneOf(random, 0, millisecond, 5*millisecond),
+			lossProbability:      drawOneOf(random, 0, 0, 0.01, 0.05, 0.2),
+			duplicateProbability: drawOneOf(random, 0, 0.02, 0.2),
+			longDelayProbability: drawOneOf(random, 0, 0.01, 0.1),
+		},
+		hasUnreliableGatewayLinks: random.IntN(3) == 0,
+		laneStallProbability:      drawOneOf(random, 0, 0.002, 0.02),
+		lateFlushProbability:      drawOneOf(random, 0, 0.1, 0.5),
+
+		injectionDuration: time.Duration(1+random.IntN(4)) * time.Second,
+		meanFaultInterval: drawOneOf(random, 30*millisecond, 100*millisecond, 250*millisecond),
+	}
+	p.meanFaultDuration = p.meanFaultInterval * drawOneOf[time.Duration](random, 1, 2, 6) / 2
+	p.meanRequestInterval = p.injectionDuration * time.Duration(p.clientCount) / drawOneOf[time.Duration](random, 40, 120, 250)
+	for lane := range p.meanLaneDelays {
+		p.meanLaneDelays[lane] = drawOneOf(random, 10*microsecond, 300*microsecond, 3*millisecond)
+	}
+	p.session = session.Limits{MaxSessionCount: 48, IdleTimeout: time.Hour, ReplyCacheBytes: drawOneOf[int64](random, 0, 1<<10, 64<<10)}
+	if p.hasExpiringSessions {
+		p.session.MaxSessionCount = p.clientCount + random.IntN(3)
+		p.session.IdleTimeout = drawOneOf(random, 500*millisecond, 1500*millisecond)
+	}
+	p.drawGatewayAndClientOptions(random)
+	p.drawReplicaLimits(random)
+	return p
+}
+
+func (p *parameters) drawGatewayAndClientOptions(random *rand.Rand) {
+	const millisecond = time.Millisecond
+	maxPackSize := drawOneOf(random, 1200, 2<<10, 8<<10)
+	p.gateway = gateway.Options{
+		ClusterID:              clusterID,
+		ReplicaCount:           p.replicaCount,
+		SessionIdleTimeout:     p.session.IdleTimeout,
+		MaxPackSize:            maxPackSize,
+		MaxPackBatchCount:      drawOneOf(random, 0, 0, 1, 3),
+		PipelineDepth:          drawOneOf(random, 1, 2, 8),
+		DisableCompression:     random.IntN(4) == 0,
+		MaxQueueSize:           maxPackSize * drawOneOf(random, 1, 4, 64),
+		MaxWindowSize:          maxPackSize * drawOneOf(random, 1, 4, 64),
+		FairShareSize:          drawOneOf(random, 256, 16<<10),
+		MaxClientInFlightCount: drawOneOf(random, 2, 16, 128),
+		ResendTimeout:          drawOneOf(random, 20*millisecond, 100*millisecond),
+		LinkTimeout:            drawOneOf(random, 200*millisecond, 600*millisecond),
+	}
+	p.client = clientcore.Config{
+		GatewayCount:         p.gatewayCount,
+		ConnectTimeout:       drawOneOf(random, 100*millisecond, 400*millisecond),
+		ReconnectDelay:       10 * millisecond,
+		MaxReconnectDelay:    100 * millisecond,
+		PingDelay:            drawOneOf(random, 50*millisecond, 200*millisecond),
+		PongTimeout:          600 * millisecond,
+		PrimaryOutageTimeout: drawOneOf(random, 50*millisecond, 300*millisecond),
+		RetryTimeout:         drawOneOf(random, 100*millisecond, 500*millisecond),
+	}
+}
+
+func (p *parameters) drawReplicaLimits(random *rand.Rand) {
+	heartbeatTicks := drawOneOf(random, 2, 4)
+	failureTicks := heartbeatTicks * drawOneOf(random, 3, 7)
+	prepareBytes := wire.PrepareHeaderSize + p.gateway.MaxPackSize*drawOneOf(random, 1, 2, 4)
+	repairResponseBytes := prepareBytes * drawOneOf(random, 1, 4)
+	p.replica = replica.Limits{
+		Protocol: vsr.Limits{
+			HeartbeatTicks:          heartbeatTicks,
+			FailureTicks:            failureTicks,
+			ViewChangeTicks:         failureTicks * drawOneOf(random, 1, 2),
+			StallTicks:              drawOneOf(random, 30, 100),
+			RepairTicks:             drawOneOf(random, 5, 20),
+			MinPrepareBytes:         512,
+			CheckpointIntervalBytes: drawOneOf[uint64](random, 4, 16, 16, 64) << 10,
+			CacheBytes:              drawOneOf[uint64](random, 0, 4, 256) << 10,
+			UnsyncedBytes:           drawOneOf[uint64](random, 4, 32, 1024) << 10,
+			WriteBytes:              drawOneOf[uint64](random, 1, 4, 256) << 10,
+			ForfeitLagBytes:         drawOneOf[uint64](random, 4, 256) << 10,
+			RepairResponseBytes:     repairResponseBytes,
+			RepairBufferBytes:       repairResponseBytes * drawOneOf(random, 1, 4, 64),
+		},
+		PrepareBytes:         prepareBytes,
+		PipelineDepth:        drawOneOf(random, 1, 4, 16),
+		PipelineInterval:     drawOneOf(random, 500*time.Microsecond, time.Second),
+		PipelineBytes:        drawOneOf[uint64](random, 2, 16, 1024) << 10,
+		WindowBytes:          drawOneOf(random, 4, 64) << 10,
+		MinWindowBytes:       1 << 10,
+		InlineExecutionBytes: drawOneOf[uint64](random, 0, 1, 128) << 10,
+		StagedExecutionBytes: drawOneOf[uint64](random, 0, 2, 1024) << 10,
+		FanOut:               random.IntN(2) == 0,
+		CopyBytes:            drawOneOf(random, 4, 256) << 10,
+		CopyDelay:            drawOneOf(random, 100*time.Microsecond, 3*time.Millisecond),
+		TransferTicks:        drawOneOf(random, 8, 40),
+		TransferChunkCount:   drawOneOf(random, 1, 4, 16),
+	}
+}
+
+// newExecutor returns an executor with an empty state, and the store that the caller must close.
+func (p *parameters) newExecutor() (*statestore.Store, *executor.Executor) {
+	store := statestore.New(statestore.Options{ChunkSize: p.chunkSize, CopyBufferLimit: 16 << 10, UseHeap: true})
+	return store, executor.New(store, p.session, inventory.New(store, p.inventory))
+}

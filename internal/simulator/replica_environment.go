@@ -1,0 +1,130 @@
+package simulator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// startWallTime is the true wall clock at simulated time 0, as a distance from the Unix epoch.
+const startWallTime = 1_800_000_000 * time.Second
+
+// GetTime implements replica.Environment.
+func (n *replicaNode) GetTime() (time.Duration, int64) {
+	return n.now + n.monotonicOffset, int64(startWallTime + n.now + n.wallOffset)
+}
+
+// SendToPeer implements replica.Environment.
+func (n *replicaNode) SendToPeer(index int, message *wire.PeerMessage) {
+	n.oracle.checkMessage(n, message)
+	n.sendPeerMessage(n, n.replicas[index], message)
+	n.triggerFault(n, n.replicas[index], message.Type)
+}
+
+// SendResult implements replica.Environment.
+func (n *replicaNode) SendResult(gateway uint64, resultPack []byte) {
+	n.sentResults = append(n.sentResults, resultPack)
+	if link := n.gatewayLinks[gateway]; link != nil {
+		link.Write(wire.AppendLinkFrameHeader(n.scratch[:0], wire.LinkFrameResult, len(resultPack)))
+		link.sendFrame(resultPack)
+	}
+}
+
+// SendStatus implements replica.Environment.
+func (n *replicaNode) SendStatus(gateway uint64, status wire.GatewayStatus) {
+	if link := n.gatewayLinks[gateway]; link != nil {
+		link.sendFrame(wire.AppendGatewayStatus(n.scratch[:0], status))
+	}
+}
+
+// Submit implements replica.Environment. A stage takes effect at one instant, and the completion
+// follows later, so a crash can fall before, inside (disk.CrashAtCall) or after the stage.
+func (n *replicaNode) Submit(done func(), stages ...replica.Stage) {
+	lane := stages[0].Lane
+	n.postInOrder(&n.laneTimes[lane], n.drawLaneDelay(lane), func() {
+		stages[0].Run()
+		if n.disk.HasCrashed() {
+			n.handleFailure(storage.ErrCrashed)
+			return
+		}
+		if lane == replica.LaneLog || lane == replica.LaneCheckpoint {
+			n.recordSyncedState()
+		}
+		if len(stages) > 1 {
+			n.Submit(done, stages[1:]...)
+			return
+		}
+		n.postInOrder(&n.completionTimes[lane], n.drawLaneDelay(lane)/2, func() {
+			done()
+			n.finishCall()
+		})
+	})
+}
+
+// postInOrder runs function delay after the event at lastTime, or after now if that is later.
+func (n *replicaNode) postInOrder(lastTime *time.Duration, delay time.Duration, function func()) {
+	*lastTime = max(*lastTime, n.now) + delay
+	n.post(*lastTime-n.now, function)
+}
+
+func (n *replicaNode) drawLaneDelay(lane replica.Lane) time.Duration {
+	delay := n.drawDelay(n.parameters.meanLaneDelays[lane])
+	if n.isInjecting && n.drawChance(n.parameters.laneStallProbability) {
+		delay += n.drawDelay(n.parameters.meanFaultDuration)
+	}
+	return delay
+}
+
+func (n *replicaNode) acceptGatewayLink(link *endpoint) {
+	var gatewayID uint64
+	link.handleData = func(data []byte) (consumedCount int) {
+		for {
+			frame, size, err := wire.ParseLinkFrame(data[consumedCount:])
+			requireNoError(err, "parse a gateway's frame")
+			if size == 0 {
+				n.finishCall()
+				return consumedCount
+			}
+			consumedCount += size
+			if frame.Type == wire.LinkFrameHello {
+				gatewayID = n.handleGatewayHello(link, frame.Payload)
+				continue
+			}
+			message, err := wire.ParsePackMessage(frame.Payload)
+			requireNoError(err, "parse a pack message")
+			requireNoError(n.core.HandlePack(message), "handle a pack")
+		}
+	}
+	link.handleClose = func() {
+		if n.gatewayLinks[gatewayID] == link {
+			delete(n.gatewayLinks, gatewayID)
+			n.core.HandleGatewayDisconnect(gatewayID)
+		}
+	}
+}
+
+func (n *replicaNode) handleGatewayHello(link *endpoint, payload []byte) (gatewayID uint64) {
+	hello, err := wire.ParseLinkHello(payload)
+	requireNoError(err, "parse a link hello")
+	if previous := n.gatewayLinks[hello.Sender]; previous != nil && previous != link {
+		previous.Close()
+	}
+	n.gatewayLinks[hello.Sender] = link
+	n.core.HandleGatewayConnect(hello.Sender)
+	return hello.Sender
+}
+
+func describeMessage(m *wire.PeerMessage) string {
+	text := fmt.Sprintf("%s from replica-%d: incarnation %04x, %s, flags %04b, view %d, commit %d, head %d/%d, durable %d/%d, oldest %d, checkpoint %d",
+		m.Type, m.Sender, m.Incarnation>>48, m.Status, m.Flags, m.View, m.Commit, m.Head.View, m.Head.Op, m.Durable.View, m.Durable.Op, m.OldestOp, m.Checkpoint.Op)
+	if m.Nonce != 0 {
+		text += fmt.Sprintf(", nonce %04x, first %d, last %d", m.Nonce>>48, m.First, m.Last)
+	}
+	for _, prepare := range m.Prepares {
+		text += fmt.Sprintf(" [%d/%d]", prepare.View, prepare.Op)
+	}
+	return text
+}

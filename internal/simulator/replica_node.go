@@ -1,0 +1,241 @@
+package simulator
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/vsr"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const meanReopenDelay = 50 * time.Millisecond
+
+// replicaNode is one replica's machine: its process, disk, watermark and clocks.
+type replicaNode struct {
+	process
+	index     int
+	disk      disk
+	watermark storage.MemoryWatermarkStore
+	// wallOffset and monotonicOffset are the machine's clocks minus the simulated time.
+	wallOffset, monotonicOffset time.Duration
+	// isKeptStopped prevents restarts.
+	isKeptStopped bool
+
+	incarnation
+}
+
+// incarnation is the state of one run of a replica process. It is zero while none runs.
+type incarnation struct {
+	core    *replica.Replica
+	storage *storage.Storage
+	store   *statestore.Store
+	role    replica.Role
+	// laneTimes and completionTimes keep the stages and the completions of each lane in order.
+	laneTimes, completionTimes [replica.LaneCount]time.Duration
+	gatewayLinks               map[uint64]*endpoint
+	isFlushScheduled           bool
+	// sentResults holds the result packs of the prepare whose execution is being completed.
+	sentResults [][]byte
+}
+
+// start opens the disk and runs the replica. If an injected fault prevents that, it tries again later.
+func (n *replicaNode) start() {
+	if n.isRunning || n.isKeptStopped {
+		return
+	}
+	n.tracef("%s starts", n.name)
+	_, hadWatermark := n.watermark.Load()
+	n.isRunning = true
+	n.disk.markOpened()
+	n.monotonicOffset = time.Duration(n.random.Int64N(int64(time.Hour)))
+	if err := n.openCore(); err != nil {
+		n.handleFailure(err)
+		return
+	}
+	if hadWatermark && !n.disk.isFaulty() && n.core.GetRole().Status == wire.StatusRecovering {
+		failf("%s has an intact disk and a watermark, but restarts unverified", n.name)
+	}
+	if damage := n.storage.Recovered.Damage; damage != nil {
+		if n.counters[CounterDetectedDamage]++; !n.disk.isFaulty() {
+			failf("%s reports damage on an intact disk: %s", n.name, damage.Reason)
+		}
+	}
+	n.recordSyncedState()
+	n.post(time.Duration(n.random.Int64N(int64(vsr.TickInterval))), n.tick)
+	for _, peer := range n.replicas {
+		if peer != n {
+			n.notifyPeer(peer, (*replica.Replica).HandlePeerConnect)
+			peer.notifyPeer(n, (*replica.Replica).HandlePeerConnect)
+		}
+	}
+	n.flush()
+}
+
+func (n *replicaNode) openCore() (err error) {
+	parameters := &n.parameters
+	identity := storage.Identity{ClusterID: clusterID, ReplicaIndex: n.index, ReplicaCount: len(n.replicas)}
+	options := parameters.storage
+	options.Secret = n.random.Uint64()
+	if n.storage, err = storage.Open(n.disk.MemoryFileSystem, identity, options); err != nil {
+		return err
+	}
+	config := replica.Config{
+		Index:            n.index,
+		ReplicaCount:     len(n.replicas),
+		Limits:           parameters.replica,
+		Random:           rand.New(rand.NewPCG(n.random.Uint64(), 0)),
+		Logger:           n.newLogger(),
+		Storage:          n.storage,
+		Watermark:        &n.watermark,
+		ObserveExecution: n.observeExecution,
+	}
+	config.Store, config.Executor = parameters.newExecutor()
+	n.store, n.gatewayLinks = config.Store, map[uint64]*endpoint{}
+	n.core, err = replica.Open(config, n)
+	return err
+}
+
+func (n *replicaNode) newLogger() *slog.Logger {
+	if n.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(n.trace, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.String("node", n.name)
+		}
+		return attribute
+	}}))
+}
+
+// stopKind says how a replica process ends.
+type stopKind string
+
+const (
+	// stopClose closes the storage first.
+	stopClose stopKind = "close"
+	// stopKill leaves unsynced writes visible.
+	stopKill stopKind = "kill"
+	// stopPowerLoss loses the watermark and a random part of the unsynced writes.
+	stopPowerLoss stopKind = "power loss"
+)
+
+func (n *replicaNode) stop(kind stopKind) {
+	n.tracef("%s stops: %s", n.name, kind)
+	if n.core != nil {
+		n.counters.addReplicaStatus(n.core.GetStatus())
+	}
+	if kind == stopClose && n.storage != nil {
+		_ = n.storage.Close() // An injected fault may fail it.
+	}
+	if n.store != nil {
+		n.store.Close()
+	}
+	for _, peer := range n.replicas {
+		if peer != n && n.isRunning && kind != stopPowerLoss {
+			n.notifyDisconnect(peer)
+		}
+	}
+	n.terminate(kind == stopPowerLoss)
+	n.incarnation = incarnation{}
+	if kind == stopPowerLoss {
+		n.disk.LosePower()
+		n.watermark.Delete()
+	} else {
+		n.disk.RestartProcess()
+	}
+}
+
+// notifyPeer tells peer, after the network delay, about a change of its link with this replica.
+func (n *replicaNode) notifyPeer(peer *replicaNode, handle func(core *replica.Replica, index int)) {
+	if peer.isRunning && !n.network.isBlocked[n.node][peer.node] {
+		peer.post(n.drawDelay(n.network.meanDelay), func() {
+			handle(peer.core, n.index)
+			peer.finishCall()
+		})
+	}
+}
+
+func (n *replicaNode) notifyDisconnect(peer *replicaNode) {
+	n.notifyPeer(peer, (*replica.Replica).HandlePeerDisconnect)
+}
+
+// handleFailure restarts a replica that an injected fault has stopped. Any other failure is a violation.
+func (n *replicaNode) handleFailure(err error) {
+	n.tracef("%s fails: %v", n.name, err)
+	kind := stopClose
+	switch {
+	case n.disk.HasCrashed():
+		n.counters[CounterCrashInStorageCall]++
+		kind = n.disk.crashKind
+	case errors.Is(err, storage.ErrSyncFailed):
+		n.counters[CounterFailedSync]++
+	case errors.Is(err, storage.ErrNoSpace) && n.core == nil:
+	case errors.Is(err, replica.ErrReopen) && n.disk.isFaulty():
+		n.counters[CounterReopen]++
+	default:
+		failf("%s fails: %v", n.name, err)
+	}
+	n.stop(kind)
+	n.schedule(n.drawDelay(meanReopenDelay), n.start)
+}
+
+func (n *replicaNode) tick() {
+	n.post(vsr.TickInterval, n.tick)
+	n.core.Tick()
+	n.finishCall()
+}
+
+func (n *replicaNode) handlePeerFrame(data []byte) {
+	frame, _, err := wire.ParseLinkFrame(data)
+	requireNoError(err, "parse a link frame")
+	message, err := wire.ParsePeerMessage(frame.Payload)
+	requireNoError(err, "parse a peer message")
+	if n.trace != nil {
+		n.tracef("%s receives %s", n.name, describeMessage(message))
+	}
+	n.core.HandlePeerMessage(message)
+	n.finishCall()
+}
+
+// finishCall follows each call of the core. Sometimes it lets further calls precede the Flush.
+func (n *replicaNode) finishCall() {
+	switch {
+	case n.isFlushScheduled:
+	case n.drawChance(n.parameters.lateFlushProbability):
+		n.isFlushScheduled = true
+		n.post(n.drawDelay(n.network.meanDelay), n.flush)
+	default:
+		n.flush()
+	}
+}
+
+func (n *replicaNode) flush() {
+	n.isFlushScheduled = false
+	n.core.Flush()
+	if err := n.core.GetFailure(); err != nil {
+		n.handleFailure(err)
+		return
+	}
+	role := n.core.GetRole()
+	if role == n.role {
+		return
+	}
+	n.role = role
+	n.tracef("%s has status %s in view %d, primary %t", n.name, role.Status, role.View, role.IsPrimary)
+	if role.Status != wire.StatusRecovering && n.disk.markVerified() {
+		n.oracle.checkDurability()
+	}
+}
+
+func (n *replicaNode) observeExecution(prepare *wire.Prepare) {
+	if n.trace != nil {
+		n.tracef("%s executes op %d of view %d", n.name, prepare.Op, prepare.View)
+	}
+	n.oracle.checkExecution(n, prepare, n.sentResults)
+	n.sentResults = n.sentResults[:0]
+}

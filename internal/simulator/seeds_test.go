@@ -1,0 +1,99 @@
+package simulator
+
+import (
+	"bufio"
+	"errors"
+	"flag"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 0, "first seed of TestSeedRange")
+	seedCount = flag.Uint64("seed-count", 0, "number of seeds of TestSeedRange; 1 if only -seed is given")
+	traceFile = flag.String("trace-file", "", "file that receives the trace of -seed")
+)
+
+const (
+	fixedSeedCount = 600
+	// maxFailureCount ends a run of many seeds early.
+	maxFailureCount = 20
+)
+
+// runSeeds runs count seeds from first on, on all cores, and returns the sum of their counters.
+func runSeeds(t *testing.T, first, count uint64) (total Counters) {
+	// The live heap of a run is a few megabytes, so the default would collect all the time.
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	var nextIndex, failureCount atomic.Uint64
+	var mutex sync.Mutex
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < count && failureCount.Load() < maxFailureCount; index = nextIndex.Add(1) - 1 {
+				result, err := Run(first+index, nil)
+				if err != nil {
+					failureCount.Add(1)
+					t.Error(err)
+				}
+				mutex.Lock()
+				total.Add(&result.Counters)
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return total
+}
+
+func TestFixedSeeds(t *testing.T) {
+	counters := runSeeds(t, 1, fixedSeedCount)
+	t.Logf("%d seeds:\n%s", fixedSeedCount, &counters)
+	for counter, count := range counters {
+		if count == 0 {
+			t.Errorf("no seed reached %s", Counter(counter))
+		}
+	}
+}
+
+func TestSameSeedGivesSameRun(t *testing.T) {
+	hashes := map[uint64]bool{}
+	for seed := range uint64(20) {
+		first, _ := Run(seed, nil)
+		if second, _ := Run(seed, io.Discard); first != second {
+			t.Errorf("seed %d gave %+v, and with a trace %+v", seed, first, second)
+		}
+		if hashes[first.TraceHash] {
+			t.Errorf("seed %d has the trace hash of another seed", seed)
+		}
+		hashes[first.TraceHash] = true
+	}
+}
+
+func TestSeedRange(t *testing.T) {
+	switch {
+	case *firstSeed == 0 && *seedCount == 0:
+		t.Skip("needs -seed or -seed-count")
+	case *traceFile != "":
+		runTracedSeed(t)
+	default:
+		counters := runSeeds(t, *firstSeed, max(*seedCount, 1))
+		t.Logf("%d seeds from %d:\n%s", max(*seedCount, 1), *firstSeed, &counters)
+	}
+}
+
+func runTracedSeed(t *testing.T) {
+	file, err := os.Create(*traceFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	trace := bufio.NewWriter(file)
+	_, runError := Run(*firstSeed, trace)
+	if err := errors.Join(runError, trace.Flush(), file.Close()); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,276 @@
+// Package simulator runs the production replica, gateway, client and storage code in one goroutine,
+// under faults and limits that are drawn from one seed, and checks every promise against a reference
+// model. docs/simulator.md describes it.
+package simulator
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/model"
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const (
+	// livenessTimeout is the simulated time that a healed cluster gets for each step.
+	livenessTimeout = 30 * time.Second
+	pollInterval    = 20 * time.Millisecond
+)
+
+// Result describes one run.
+type Result struct {
+	// TraceHash covers the time and order of all events and the messages between replicas.
+	TraceHash uint64
+	Counters  Counters
+}
+
+// Run simulates one seed. The error describes the first violated check or panic. If trace is not nil,
+// it receives a line for each fault, message and completion; that does not change the run.
+func Run(seed uint64, trace io.Writer) (result Result, err error) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	s := newSimulation(drawParameters(random), random, trace)
+	defer s.close()
+	if err = s.catchFailure(s.runPhases); err != nil {
+		err = fmt.Errorf("seed %d: %w\nreplay: go test ./internal/simulator -run TestSeedRange -seed %d [-trace-file FILE]", seed, err, seed)
+	}
+	return Result{TraceHash: s.traceHash, Counters: s.counters}, err
+}
+
+// simulation is one cluster with its gateways and clients.
+type simulation struct {
+	scheduler
+	parameters parameters
+	network    network
+	replicas   []*replicaNode
+	gateways   []*gatewayNode
+	clients    []*clientNode
+
+	generator   *model.Generator
+	setupEvents []reservation.Event
+	plan        faultPlan
+	isInjecting bool
+
+	oracle   *oracle
+	counters Counters
+	// scratch holds a frame while it is encoded.
+	scratch []byte
+}
+
+func newSimulation(parameters parameters, random *rand.Rand, trace io.Writer) *simulation {
+	s := &simulation{scheduler: scheduler{random: random, trace: trace}, parameters: parameters}
+	s.tracef("parameters %+v", parameters)
+	s.network.networkConditions = parameters.network
+	s.generator = model.NewGenerator(random, parameters.generator)
+	s.setupEvents, s.oracle = s.generator.GenerateSetup(), newOracle(s)
+	newProcess := func(kind string, index int) process {
+		s.network.isBlocked = append(s.network.isBlocked, make([]bool, parameters.replicaCount+parameters.gatewayCount+parameters.clientCount))
+		return process{simulation: s, name: fmt.Sprint(kind, "-", index), node: len(s.network.isBlocked) - 1}
+	}
+	for index := range parameters.replicaCount {
+		s.replicas = append(s.replicas, &replicaNode{process: newProcess("replica", index), index: index, disk: disk{MemoryFileSystem: s.newFileSystem()}})
+	}
+	for index := range parameters.gatewayCount {
+		s.gateways = append(s.gateways, &gatewayNode{process: newProcess("gateway", index)})
+	}
+	for index := range parameters.clientCount {
+		s.clients = append(s.clients, &clientNode{process: newProcess("client", index)})
+	}
+	return s
+}
+
+// close releases the memory that the garbage collector does not manage.
+func (s *simulation) close() {
+	s.oracle.store.Close()
+	for _, node := range s.replicas {
+		if node.store != nil {
+			node.store.Close()
+		}
+	}
+}
+
+// catchFailure turns a violation or any other panic in run into an error.
+func (s *simulation) catchFailure(run func()) (err error) {
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("at %v: %s", s.now, value)
+		default:
+			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, value, debug.Stack())
+		}
+	}()
+	run()
+	return nil
+}
+
+func (s *simulation) runPhases() {
+	s.startServers()
+	s.startFaults()
+	for _, client := range s.clients {
+		client.start()
+		client.runWorkload()
+	}
+	s.runFor(s.parameters.injectionDuration)
+
+	s.stopFaults()
+	if s.drawChance(0.5) && s.impairMinority() {
+		s.counters[CounterMajorityOnly]++
+		s.startServers()
+		s.waitForProgress()
+		s.stopFaults()
+	}
+	s.startServers()
+	s.waitForProgress()
+	s.waitForConvergence()
+
+	if s.drawChance(0.3) {
+		s.stopReplicas(stopPowerLoss)
+		s.startServers()
+		s.waitForProgress()
+		s.waitForConvergence()
+	}
+	s.stopReplicas(stopClose)
+}
+
+func (s *simulation) startServers() {
+	for _, node := range s.replicas {
+		node.correctClock()
+		node.resume()
+		node.start()
+	}
+	for _, gateway := range s.gateways {
+		gateway.resume()
+		gateway.start()
+	}
+}
+
+func (s *simulation) stopReplicas(kind stopKind) {
+	for _, node := range s.replicas {
+		node.stop(kind)
+	}
+}
+
+// stopFaults heals the network and the disks. Corruption that has happened stays.
+func (s *simulation) stopFaults() {
+	s.tracef("faults stop")
+	s.isInjecting, s.network.filter = false, nil
+	s.network.networkConditions = networkConditions{meanDelay: s.network.meanDelay, meanBulkDelay: s.network.meanBulkDelay}
+	s.network.unblockAll()
+	for _, node := range s.replicas {
+		node.isKeptStopped = false
+		node.disk.CancelFaults()
+	}
+}
+
+// impairMinority picks a majority with intact disks and watermarks, which must serve by itself, and
+// stops the other replicas or blocks some of their links. It reports false if there is no such majority.
+func (s *simulation) impairMinority() bool {
+	var minority []*replicaNode
+	missingCount := len(s.replicas)/2 + 1
+	for _, index := range s.random.Perm(len(s.replicas)) {
+		node := s.replicas[index]
+		if _, hasWatermark := node.watermark.Load(); hasWatermark && !node.disk.isFaulty() && missingCount > 0 {
+			missingCount--
+		} else {
+			minority = append(minority, node)
+		}
+	}
+	if missingCount > 0 {
+		return false
+	}
+	for _, node := range minority {
+		s.tracef("%s is impaired", node.name)
+		if s.drawChance(0.4) {
+			node.stop(drawOneOf(s.random, stopKill, stopPowerLoss))
+			node.isKeptStopped = true
+			continue
+		}
+		for _, peer := range s.replicas {
+			s.network.isBlocked[node.node][peer.node], s.network.isBlocked[peer.node][node.node] = s.drawChance(0.5), s.drawChance(0.5)
+		}
+		s.tracef("blocked links %v", s.network.isBlocked[:len(s.replicas)])
+	}
+	return true
+}
+
+// waitUntil runs the simulation until isDone, which it calls every pollInterval.
+func (s *simulation) waitUntil(description string, isDone func() bool) {
+	for deadline := s.now + livenessTimeout; !isDone(); s.runFor(pollInterval) {
+		if s.now > deadline {
+			failf("liveness: timeout of %v while waiting until %s\n%s", livenessTimeout, description, s.describeNodes())
+		}
+	}
+}
+
+// waitForProgress waits until each client has completed all its requests, and has had a new one applied.
+func (s *simulation) waitForProgress() {
+	startTag := uint64(s.now)
+	s.waitUntil("every request has completed", func() bool {
+		isDone := true
+		for _, client := range s.clients {
+			if client.acknowledgedTag <= startTag && client.session.GetPendingCount() == 0 && uint64(s.now) > startTag {
+				client.submit(s.generator.GenerateRequest(), 0)
+			}
+			isDone = isDone && client.acknowledgedTag > startTag && client.session.GetPendingCount() == 0
+		}
+		return isDone
+	})
+}
+
+// waitForConvergence waits until all replicas are in normal status with the same new checkpoint,
+// whose state hashes the oracle has compared.
+func (s *simulation) waitForConvergence() {
+	startOp, nextRequestTime := uint64(len(s.oracle.log)), s.now
+	s.waitUntil("every replica has converged", func() bool {
+		if s.now >= nextRequestTime {
+			nextRequestTime = s.now + 10*pollInterval
+			s.requestCheckpoint()
+		}
+		first := s.replicas[0]
+		return first.disk.checkpointOp > startOp && !slices.ContainsFunc(s.replicas, func(node *replicaNode) bool {
+			return node.role.Status != wire.StatusNormal || node.role.View != first.role.View || node.disk.checkpointOp != first.disk.checkpointOp
+		})
+	})
+}
+
+// findPrimary returns the primary with the highest view, or nil.
+func (s *simulation) findPrimary() (primary *replicaNode) {
+	for _, node := range s.replicas {
+		if node.role.IsPrimary && (primary == nil || node.role.View > primary.role.View) {
+			primary = node
+		}
+	}
+	return primary
+}
+
+func (s *simulation) requestCheckpoint() {
+	if primary := s.findPrimary(); primary != nil {
+		primary.dispatch(func() {
+			primary.core.RequestCheckpoint()
+			primary.finishCall()
+		})
+	}
+}
+
+func (s *simulation) describeNodes() string {
+	var text strings.Builder
+	for _, node := range s.replicas {
+		if node.core == nil {
+			fmt.Fprintf(&text, "%s: stopped\n", node.name)
+			continue
+		}
+		status := node.core.GetStatus()
+		fmt.Fprintf(&text, "%s: %s, view %d, oldest %d, checkpoint %d, applied %d, commit %d, head %d, faulty disk %t; %s %s\n", node.name, status.State, status.View,
+			status.OldestOp, status.CheckpointOp, status.AppliedOp, status.CommitOp, status.HeadOp, node.disk.isFaulty(), status.WaitingReason, status.StorageError)
+	}
+	for _, client := range s.clients {
+		fmt.Fprintf(&text, "%s: state %d, %d pending; ", client.name, client.session.GetState(), client.session.GetPendingCount())
+	}
+	return text.String()
+}
