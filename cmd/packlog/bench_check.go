@@ -12,8 +12,9 @@ import (
 func newBenchCheckCommand() *cobra.Command {
 	var seatTimeout time.Duration
 	command := &cobra.Command{
-		Use:   "check FILE",
-		Short: "Verify a history that 'packlog bench --history' recorded",
+		Use:     "check FILE",
+		Short:   "Verify a history that 'packlog bench --history' recorded",
+		Example: "  packlog bench --history run.history\n  packlog bench check run.history",
 		Long: "Repeats checks 1 to 4 and then searches for a linearization of each seat's events, without\n" +
 			"using the order that the cluster reported. The exit status is 1 for a violation, and 2 if\n" +
 			"there is none but the search reached the timeout for some seat.",

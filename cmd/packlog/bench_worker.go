@@ -15,8 +15,9 @@ func newBenchWorkerCommand() *cobra.Command {
 		dialTimeout        time.Duration
 	)
 	command := &cobra.Command{
-		Use:   "worker --coordinator HOST:PORT",
-		Short: "Generate a share of the load of a distributed benchmark",
+		Use:     "worker --coordinator HOST:PORT",
+		Short:   "Generate a share of the load of a distributed benchmark",
+		Example: "  packlog bench worker --coordinator bench1:7000",
 		Long: "Dials a 'packlog bench --listen' coordinator, runs the clients that it assigns, streams their\n" +
 			"history back and exits when the run ends. Start any number on any number of machines.",
 		Args: cobra.NoArgs,
