@@ -7,10 +7,14 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
+
+// maxConcurrentLookupCount is the window of one session.
+const maxConcurrentLookupCount = 64
 
 func init() { registerCommand(groupUse, newLookupCommand) }
 
@@ -70,11 +74,16 @@ func (s *userSession) printReservation(ctx context.Context, reservationID reserv
 
 func (s *userSession) printSeats(ctx context.Context, selectors []jsonapi.Event) error {
 	seats := make([]jsonapi.SeatDetail, len(selectors))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLookupCount)
 	for index, selector := range selectors {
-		var err error
-		if seats[index], err = s.service.GetSeat(ctx, selector); err != nil {
+		group.Go(func() (err error) {
+			seats[index], err = s.service.GetSeat(ctx, selector)
 			return err
-		}
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	return s.printValue(map[string]any{"seats": seats}, func(table *userTable) {
 		for _, seat := range seats {

@@ -1,0 +1,114 @@
+package interfaces
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/config"
+)
+
+var (
+	codeBlockPattern = regexp.MustCompile("(?ms)^```(\\w+)\n(.*?)^```")
+	timestampPattern = regexp.MustCompile(`\d{4}-\d\d-\d\dT[\d:.]+Z`)
+)
+
+// tutorialShell runs the tutorial's commands in a temporary directory.
+type tutorialShell struct {
+	t               *testing.T
+	root, directory string
+	// variables holds the export lines of earlier blocks.
+	variables string
+	// addresses maps the default addresses of the text to those of the test's cluster.
+	addresses []string
+}
+
+func (s *tutorialShell) newCommand(script string) *exec.Cmd {
+	const prelude = `set -eo pipefail; go() { command go -C "$ROOT" "$@"; }` + "\n"
+	command := exec.CommandContext(s.t.Context(), "bash", "-c", prelude+s.variables+strings.NewReplacer(s.addresses...).Replace(script))
+	command.Dir = s.directory
+	command.Env = append(os.Environ(), "ROOT="+s.root, "GOBIN="+s.directory, "PATH="+s.directory+":"+os.Getenv("PATH"),
+		"PACKLOG_CONFIG=", "PACKLOG_ADDRESSES=", "PACKLOG_CREDENTIAL=", "no_proxy=*")
+	return command
+}
+
+func (s *tutorialShell) runBlock(script string) string {
+	if strings.Contains(script, "127.0.0.1") && s.addresses == nil {
+		s.t.Fatalf("block uses an address before the cluster is started:\n%s", script)
+	}
+	output, err := s.newCommand(script).CombinedOutput()
+	if err != nil {
+		s.t.Fatalf("%s\nfailed with %v:\n%s", script, err, output)
+	}
+	for line := range strings.Lines(script) {
+		if strings.HasPrefix(line, "export ") {
+			s.variables += line
+		}
+	}
+	return string(output)
+}
+
+// startCluster runs "packlog dev" on free ports until the test ends.
+func (s *tutorialShell) startCluster() {
+	command := s.newCommand("exec packlog dev --base-port 0")
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGINT) }
+	command.Stderr = s.t.Output()
+	output, err := command.StdoutPipe()
+	requireNoError(s.t, err)
+	requireNoError(s.t, command.Start())
+	s.t.Cleanup(func() { _ = command.Wait() }) // The error is the cancellation.
+	for scanner := bufio.NewScanner(output); !strings.Contains(scanner.Text(), "Ctrl-C"); {
+		if !scanner.Scan() {
+			s.t.Fatal("packlog dev exited")
+		}
+	}
+	cluster, err := config.Load(filepath.Join(s.directory, "packlog-data", config.FileName))
+	requireNoError(s.t, err)
+	documented, err := config.NewLoopbackCluster(len(cluster.Replicas), 0, config.DefaultBasePort)
+	requireNoError(s.t, err)
+	for index, node := range cluster.Replicas {
+		for position, address := range node.GetAddresses() {
+			s.addresses = append(s.addresses, documented.Replicas[index].GetAddresses()[position], address)
+		}
+	}
+}
+
+func normalizeOutput(text string) string {
+	return strings.Join(strings.Fields(timestampPattern.ReplaceAllString(text, "TIME")), " ")
+}
+
+// TestTutorial runs every sh block of the tutorial. A text block must be part of the preceding
+// block's output, and a go block must be part of the example program.
+func TestTutorial(t *testing.T) {
+	for _, program := range []string{"bash", "curl"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	root, err := filepath.Abs("../..")
+	requireNoError(t, err)
+	tutorial, err := os.ReadFile(filepath.Join(root, "docs/tutorial.md"))
+	requireNoError(t, err)
+	example, err := os.ReadFile(filepath.Join(root, "examples/checkout/main.go"))
+	requireNoError(t, err)
+
+	shell := &tutorialShell{t: t, root: root, directory: t.TempDir()}
+	var output string
+	for _, block := range codeBlockPattern.FindAllStringSubmatch(string(tutorial), -1) {
+		switch language, content := block[1], block[2]; {
+		case content == "packlog dev\n":
+			shell.startCluster()
+		case language == "sh":
+			output = shell.runBlock(content)
+		case language == "text" && !strings.Contains(normalizeOutput(output), normalizeOutput(content)):
+			t.Errorf("output is\n%s\nthe tutorial shows\n%s", output, content)
+		case language == "go" && !strings.Contains(normalizeOutput(string(example)), normalizeOutput(content)):
+			t.Errorf("examples/checkout/main.go does not contain\n%s", content)
+		}
+	}
+}
