@@ -40,10 +40,6 @@ type Config struct {
 	RetryTimeout time.Duration
 	// GapDelay is the delay before a resend after a committed "not applied yet" status. Default 2 ms.
 	GapDelay time.Duration
-
-	// IsTransportUnordered must be set if the transport can duplicate or reorder the frames of one
-	// connection. A refusal then no longer counts as proof that a request was not applied.
-	IsTransportUnordered bool
 }
 
 // Group holds what the sessions of one thread share: settings, randomness and a frame buffer.

@@ -79,6 +79,9 @@ type Completion struct {
 
 // Driver performs the I/O of one Session and receives its notifications.
 //
+// A connection must deliver frames in order and at most once: the proof that a refused request was
+// not applied depends on it.
+//
 // Connect, Send and Disconnect must not call the Session. The On methods may call any of its
 // methods except Receive.
 type Driver interface {

@@ -137,7 +137,7 @@ func (s *Session) handleRefusal(now time.Duration, refusal wire.ClientRefusal) {
 	}
 	// Within an epoch the frames are in sequence order, so the gateway has dropped exactly the
 	// copies from the refused sequence on.
-	s.startEpoch(refusal.Sequence, !s.hasEpochDuplicate && !s.group.config.IsTransportUnordered)
+	s.startEpoch(refusal.Sequence, !s.hasEpochDuplicate)
 	s.window.forgetCopies(refusal.Sequence)
 	s.pause(now, max(refusal.RetryDelay, s.group.config.GapDelay))
 }

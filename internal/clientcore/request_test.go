@@ -79,16 +79,14 @@ func TestRefusalResendsItsSuffixAfterTheDelay(t *testing.T) {
 
 func TestNotAppliedNeedsProof(t *testing.T) {
 	for name, test := range map[string]struct {
-		config   Config
 		prepare  func(*harness)
 		expected []Outcome
 	}{
-		"transmitted":  {Config{}, func(*harness) {}, []Outcome{OutcomeUnknown, OutcomeUnknown}},
-		"refused":      {Config{}, func(h *harness) { h.refuse(2, h.session.epoch) }, []Outcome{OutcomeUnknown, OutcomeNotApplied}},
-		"gap":          {Config{}, func(h *harness) { h.reply(2, multibatch.StatusGap) }, []Outcome{OutcomeUnknown, OutcomeUnknown}},
-		"no order":     {Config{IsTransportUnordered: true}, func(h *harness) { h.refuse(1, h.session.epoch) }, []Outcome{OutcomeUnknown, OutcomeUnknown}},
-		"refused copy": {Config{}, func(h *harness) { h.session.SendDuplicate(1, newEvents(1)); h.refuse(1, h.session.epoch) }, []Outcome{OutcomeUnknown, OutcomeUnknown}},
-		"refused after reconnection": {Config{}, func(h *harness) {
+		"transmitted":  {func(*harness) {}, []Outcome{OutcomeUnknown, OutcomeUnknown}},
+		"refused":      {func(h *harness) { h.refuse(2, h.session.epoch) }, []Outcome{OutcomeUnknown, OutcomeNotApplied}},
+		"gap":          {func(h *harness) { h.reply(2, multibatch.StatusGap) }, []Outcome{OutcomeUnknown, OutcomeUnknown}},
+		"refused copy": {func(h *harness) { h.session.SendDuplicate(1, newEvents(1)); h.refuse(1, h.session.epoch) }, []Outcome{OutcomeUnknown, OutcomeUnknown}},
+		"refused after reconnection": {func(h *harness) {
 			h.session.ResetConnection(0)
 			h.completeHandshake(0)
 			h.submit(1, 0)
@@ -96,7 +94,7 @@ func TestNotAppliedNeedsProof(t *testing.T) {
 		}, []Outcome{OutcomeUnknown, OutcomeUnknown, OutcomeNotApplied}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newReadyHarness(t, test.config)
+			h := newReadyHarness(t, Config{})
 			h.submit(2, 0)
 			test.prepare(h)
 			h.session.Abort()
