@@ -60,7 +60,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.IsNullServer, "null-server", false, "measure the ceiling: gateways that answer at once, with no log behind them")
 	flags.BoolVar(&options.HasTLS, "tls", false, "encrypt and authenticate every connection")
 	flags.StringVar(&options.Transport, "transport", bench.TransportTCP, "`protocol` of the clients, tcp or udp")
-	flags.BoolVar(&options.FindMaxRate, "find-max-rate", false, fmt.Sprintf("search for the highest rate with p99 <= %d ms", bench.MaxSearchP99Ms))
+	flags.BoolVar(&options.FindMaxRate, "find-max-rate", false, fmt.Sprintf("search for the highest rate with p99 <= %d ms", report.MaxSearchP99Ms))
 	flags.BoolVar(&options.HasRandomFaults, "random-faults", false, "replace the workload's faults and criteria with a fault schedule drawn from the seed")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "override a value of the local cluster's file, as `key=value`; repeatable")
 	flags.IntVar(&f.gatewayCount, "gateways", 0, "number of local gateway processes; 0 uses the replicas' own (default: as needed)")

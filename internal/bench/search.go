@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// MaxSearchP99Ms is the latency bound of the search for the highest rate.
-	MaxSearchP99Ms = 20
-
 	defaultSearchStepDuration = 3 * time.Second
 	searchWarmupDuration      = 500 * time.Millisecond
 	// searchQueueTimeoutMs ends a failing step soon. A request this late has missed the bound anyway.
@@ -78,14 +75,14 @@ func (c *coordinator) searchMaxRate(ctx context.Context) error {
 		}
 		p50Ms, p99Ms := summary.Metrics.Get(workload.MetricLatencyP50Ms), summary.Metrics.Get(workload.MetricLatencyP99Ms)
 		step := report.SearchStep{RequestsPerS: search.rate, Status: report.StatusFail, Metrics: summary.Metrics}
-		if p99Ms <= MaxSearchP99Ms {
+		if p99Ms <= report.MaxSearchP99Ms {
 			step.Status = report.StatusPass
 			c.setOverallSummary(summary)
 		}
 		c.report.SearchSteps = append(c.report.SearchSteps, step)
 		c.printProgress("%10s requests/s   p50 %6s ms   p99 %6s ms   %s",
 			report.FormatNumber(search.rate), report.FormatNumber(p50Ms), report.FormatNumber(p99Ms), step.Status)
-		if !search.addResult(step.Status == report.StatusPass, p50Ms <= MaxSearchP99Ms) {
+		if !search.addResult(step.Status == report.StatusPass, p50Ms <= report.MaxSearchP99Ms) {
 			break
 		}
 	}

@@ -16,6 +16,9 @@ import (
 // MetricMaxRequestsPerS is the result of a search for the highest rate.
 const MetricMaxRequestsPerS workload.Metric = "max_requests_per_s"
 
+// MaxSearchP99Ms is the latency bound of that search.
+const MaxSearchP99Ms = 20
+
 // Status is the verdict on a criterion, a fault or a check.
 type Status string
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 
@@ -32,7 +33,7 @@ func FormatNumber(value float64) string {
 	case magnitude >= 0.9995: // A fraction just below 1 must not read as 1.
 		return printer.Sprintf("%.7f", math.Floor(value*1e7)/1e7)
 	default:
-		return printer.Sprintf("%.3g", value)
+		return strconv.FormatFloat(value, 'g', 3, 64)
 	}
 }
 
