@@ -28,6 +28,7 @@ type Machine struct {
 	now        uint32 // The prepare's timestamp in Unix seconds, rounded down.
 	nowCeiling uint32 // The same, rounded up.
 	hashSeed   uint64
+	sequence   uint32 // Result.Sequence of the current request.
 
 	// The latest lookups. Each use compares the entry's key, so none needs invalidation.
 	lastSection     uint32
@@ -35,11 +36,10 @@ type Machine struct {
 	lastCustomer    uint32
 	lastShows       [256]uint32 // By the low bits of the show ID.
 
-	selected     [reservation.MaxQuantity]uint32 // The tickets that the current event addresses.
-	prefetcher   prefetcher
-	changes      []Change
-	isRecording  bool
-	resultCounts [256]uint64 // By status. Not replicated.
+	selected    [reservation.MaxQuantity]uint32 // The tickets that the current event addresses.
+	prefetcher  prefetcher
+	changes     []Change
+	isRecording bool
 }
 
 // New adds the inventory's arrays to store and returns an empty inventory.
@@ -82,6 +82,7 @@ func (m *Machine) GetNextDeadline() int64 {
 func (m *Machine) Execute(eventBytes, resultBytes []byte, isPrivileged bool) {
 	events := reservation.ViewEvents(eventBytes)
 	results := reservation.ViewResults(resultBytes)[:len(events)]
+	m.sequence = uint32(m.header.get(0).EventCount)
 	for index := 0; index < len(events); {
 		if operation := events[index].Operation; operation == reservation.OperationHold || operation == reservation.OperationRelease {
 			if count := m.executeRun(eventBytes[index*reservation.EventSize:], events[index:], results[index:]); count > 0 {
@@ -96,12 +97,7 @@ func (m *Machine) Execute(eventBytes, resultBytes []byte, isPrivileged bool) {
 			index += m.executeChain(events[index:], results[index:], isPrivileged)
 		}
 	}
-	header := m.header.mutate(0)
-	for index := range results {
-		results[index].Sequence = uint32(header.EventCount)
-		m.resultCounts[results[index].Status]++
-	}
-	header.EventCount += uint64(len(events))
+	m.header.mutate(0).EventCount += uint64(len(events))
 }
 
 // executeChain executes the linked chain at the start of events and returns its length.
@@ -109,7 +105,7 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 	length := 1
 	for events[length-1].Flags&reservation.FlagLinked != 0 {
 		if length == len(events) {
-			rejectChain(results, length-1, reservation.StatusLinkedChainOpen)
+			m.rejectChain(results, length-1, reservation.StatusLinkedChainOpen)
 			return length
 		}
 		length++
@@ -121,7 +117,7 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 		if status := results[index].Status; !status.IsSuccess() {
 			m.undo.rollBack()
 			m.changes = m.changes[:changeCount]
-			rejectChain(results[:length], index, status)
+			m.rejectChain(results[:length], index, status)
 			break
 		}
 	}
@@ -129,9 +125,9 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 	return length
 }
 
-func rejectChain(results []reservation.Result, failedIndex int, status reservation.Status) {
+func (m *Machine) rejectChain(results []reservation.Result, failedIndex int, status reservation.Status) {
 	for index := range results {
-		results[index] = reservation.Result{Status: reservation.StatusLinkedEventFailed}
+		results[index] = reservation.Result{Status: reservation.StatusLinkedEventFailed, Sequence: m.sequence}
 	}
 	results[failedIndex].Status = status
 }
@@ -164,10 +160,8 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 			m.changes = append(m.changes, Change{Event: *event})
 		}
 	}
+	result.Sequence = m.sequence
 }
-
-// GetResultCounts returns, by status, the number of results since New.
-func (m *Machine) GetResultCounts() [256]uint64 { return m.resultCounts }
 
 // Statistics counts the inventory's entries.
 type Statistics struct {

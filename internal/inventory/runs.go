@@ -65,7 +65,7 @@ func (m *Machine) holdRun(events []reservation.Event, results []reservation.Resu
 	var order holdOrder
 	for offset, seatSlot := range m.slots.getRange(s.FirstSlot+first.Seat, uint32(len(events))) {
 		event, result := &events[offset], &results[offset]
-		*result = reservation.Result{}
+		*result = reservation.Result{Sequence: m.sequence}
 		if seatSlot.Expiry > m.now {
 			result.Status = getTakenStatus(seatSlot)
 			continue
@@ -96,7 +96,7 @@ func (m *Machine) releaseRun(events []reservation.Event, results []reservation.R
 		}
 		m.freeTicket(&owner, seatSlot.Ticket, reservation.OperationRelease)
 		result := &results[offset]
-		*result = reservation.Result{}
+		*result = reservation.Result{Sequence: m.sequence}
 		result.Status, result.State, result.Quantity, result.Seat = reservation.StatusOK, reservation.SeatFree, 1, events[offset].Seat
 	}
 	return len(events)
