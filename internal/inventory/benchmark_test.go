@@ -200,17 +200,17 @@ func BenchmarkOnSale(b *testing.B) {
 	}
 }
 
-// BenchmarkBestAvailable holds and releases 2 seats of a 50,000-seat section whose only fitting run
-// is the last, behind free runs of the given length at the given period.
+// BenchmarkBestAvailable holds and releases 2 seats of a 50,000-seat section whose only fitting block
+// is the last, behind free blocks of the given length at the given period.
 func BenchmarkBestAvailable(b *testing.B) {
 	const seatCount = 50_000
-	for _, c := range []struct{ runLength, period uint32 }{{0, 64}, {1, 100}, {1, 2}, {3, 4}} {
-		b.Run(fmt.Sprintf("free=%d_of_%d", c.runLength, c.period), func(b *testing.B) {
+	for _, c := range []struct{ blockLength, period uint32 }{{0, 64}, {1, 100}, {1, 2}, {3, 4}} {
+		b.Run(fmt.Sprintf("free=%d_of_%d", c.blockLength, c.period), func(b *testing.B) {
 			m := newBenchmarkMachine(b)
 			m.applyEvent(reservation.NewCreateShow(0, 0))
 			m.applyEvent(reservation.NewCreateSection(0, 0, seatCount))
 			for seat := range uint32(seatCount - 2) {
-				if seat%c.period >= c.runLength || seat == seatCount-3 {
+				if seat%c.period >= c.blockLength || seat == seatCount-3 {
 					m.applyEvent(reservation.NewHold(reservation.Seats{Seat: seat, Quantity: 1}, m.drawID(), reservation.ID{}, 0))
 				}
 			}

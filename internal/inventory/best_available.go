@@ -73,50 +73,43 @@ func (m *Machine) findOrderLine(id *reservation.ID, line uint16) (firstTicket ui
 	return firstTicket, count
 }
 
-// seatBitmap reads the slot groups of one section. A run is a maximal range of adjacent free seats.
+// seatBitmap reads the slot groups of one section. A block is a maximal range of adjacent free seats.
 type seatBitmap struct {
 	groups        []slotGroup
 	lastGroupMask uint64 // The seats of the last group that are within the capacity.
 }
 
-func (b *seatBitmap) getFree(group int) uint64 {
-	switch {
-	case uint(group) >= uint(len(b.groups)):
-		return 0
-	case group == len(b.groups)-1:
-		return ^b.groups[group].Taken & b.lastGroupMask
-	default:
-		return ^b.groups[group].Taken
+// readGroup returns the free seats of a group, and those of them that continue a block instead of
+// starting one. previousFree is the free seats of the previous group.
+func (b seatBitmap) readGroup(group int, previousFree uint64) (free, continuations uint64) {
+	if uint(group) >= uint(len(b.groups)) {
+		return 0, 0
 	}
+	if free = ^b.groups[group].Taken; group == len(b.groups)-1 {
+		free &= b.lastGroupMask
+	}
+	return free, free & (free<<1 | previousFree>>63) &^ b.groups[group].GapBefore
 }
 
-// getContinuations returns the seats of a group that belong to a run and do not start it.
-func (b *seatBitmap) getContinuations(group int) uint64 {
-	free := b.getFree(group)
-	if free == 0 {
-		return 0
-	}
-	return free & (free<<1 | b.getFree(group-1)>>63) &^ b.groups[group].GapBefore
-}
-
-// findAdjacentSeats returns the start of the first run that quantity seats fill exactly or leave
-// at least two seats of, or else of the first run that is one seat longer. It tests the 64 seats
+// findAdjacentSeats returns the start of the first block that quantity seats fill exactly or leave
+// at least two seats of, or else of the first block that is one seat longer. It tests the 64 seats
 // of a group at once. The section s is mutable and refreshed.
 func (m *Machine) findAdjacentSeats(s *section, quantity uint) (firstSeat uint32, isFound bool) {
 	bitmap := seatBitmap{
 		groups:        m.slotGroups.getRange(s.FirstSlot/groupSize, roundUp(s.Capacity, groupSize)/groupSize),
 		lastGroupMask: ^uint64(0) >> (-s.Capacity % groupSize),
 	}
-	for int(s.FirstFreeGroup) < len(bitmap.groups) && bitmap.getFree(int(s.FirstFreeGroup)) == 0 {
-		s.FirstFreeGroup++
+	group := int(s.FirstFreeGroup)
+	for group < len(bitmap.groups) && bitmap.groups[group].Taken == ^uint64(0) {
+		group++
 	}
-	for group := int(s.FirstFreeGroup); group < len(bitmap.groups); group++ {
-		if bitmap.groups[group].Taken == ^uint64(0) {
-			continue
-		}
-		// After the loop, bit i of low says whether seat i+quantity continues a run.
-		low, high := bitmap.getContinuations(group), bitmap.getContinuations(group+1)
-		starts := bitmap.getFree(group) &^ low
+	s.FirstFreeGroup = uint32(group)
+	nextFree, nextContinuations := bitmap.readGroup(group, 0)
+	for ; group < len(bitmap.groups); group++ {
+		starts, low := nextFree&^nextContinuations, nextContinuations
+		nextFree, nextContinuations = bitmap.readGroup(group+1, nextFree)
+		// After the loop, bit i of low says whether seat i+quantity continues a block.
+		high := nextContinuations
 		for distance := uint(1); starts != 0; distance++ {
 			low, high = low>>1|high<<63, high>>1
 			if distance == quantity {
@@ -128,7 +121,7 @@ func (m *Machine) findAdjacentSeats(s *section, quantity uint) (firstSeat uint32
 			continue
 		}
 		if quantity == groupSize {
-			high = bitmap.getContinuations(group + 2)
+			_, high = bitmap.readGroup(group+2, nextFree)
 		}
 		leavesSingle := low &^ (low>>1 | high<<63)
 		if preferred := starts &^ leavesSingle; preferred != 0 {

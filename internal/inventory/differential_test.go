@@ -60,6 +60,7 @@ func (h *harness) executeRequest(events []reservation.Event, isPrivileged bool) 
 	h.Helper()
 	results := slices.Repeat([]reservation.Result{{Seat: 0xdead}}, len(events))
 	h.machine.Prefetch(reservation.ViewEventBytes(events))
+	h.machine.Prefetch(nil)
 	h.machine.Execute(reservation.ViewEventBytes(events), reservation.ViewResultBytes(results), isPrivileged)
 	if h.reference != nil {
 		for index, expected := range h.reference.Execute(events, isPrivileged) {

@@ -74,7 +74,8 @@ func (m *Machine) deleteTicket(owner *ticketOwner, index uint32, t *ticket) {
 	var leafBound uint32
 	if t.State == reservation.SeatHeld {
 		leafBound = t.Expiry
-	} else if t.State == reservation.SeatExpired {
+	}
+	if t.State == reservation.SeatExpired {
 		header.ExpiredCount--
 		owner.entry.ExpiredCount--
 	}

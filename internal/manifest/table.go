@@ -134,7 +134,7 @@ type tableReader struct {
 	reader         *csv.Reader
 	lineOffset     int // The number of lines before the header.
 	header         []string
-	cellIndexes    map[column]int
+	cellIndexes    [columnCount]int // -1 for an absent column.
 	ignoredColumns []string
 }
 
@@ -171,11 +171,13 @@ func newCSVReader(text []byte, delimiter rune) *csv.Reader {
 }
 
 func (t *tableReader) mapCells(columns map[string]column) error {
-	t.cellIndexes = map[column]int{}
+	for c := range t.cellIndexes {
+		t.cellIndexes[c] = -1
+	}
 	for index, cell := range t.header {
 		t.header[index] = trimCell(cell)
 		c, isKnown := columns[normalizeHeader(cell)]
-		if previous, isDuplicate := t.cellIndexes[c]; isKnown && isDuplicate {
+		if previous := t.cellIndexes[c]; isKnown && previous >= 0 {
 			return &LineError{t.lineOffset, fmt.Errorf("headers %q and %q both name the column %v", t.header[previous], cell, c)}
 		} else if isKnown {
 			t.cellIndexes[c] = index
@@ -213,7 +215,7 @@ func (t *tableReader) readRecord() (record, int, error) {
 		}
 		var result record
 		for c, index := range t.cellIndexes {
-			if index < len(cells) {
+			if index >= 0 && index < len(cells) {
 				result[c] = cells[index]
 			}
 		}

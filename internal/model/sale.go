@@ -261,31 +261,31 @@ func (m *Model) holdBestAvailable(event reservation.Event) reservation.Result {
 	case status != reservation.StatusOK:
 		return newResult(status)
 	}
-	runs := slices.DeleteFunc(m.listFreeRuns(key), func(run []uint32) bool { return len(run) < int(quantity) })
-	if len(runs) == 0 {
+	blocks := slices.DeleteFunc(m.listFreeBlocks(key), func(block []uint32) bool { return len(block) < int(quantity) })
+	if len(blocks) == 0 {
 		return newResult(reservation.StatusNoAdjacentSeats)
 	}
-	preferredIndex := slices.IndexFunc(runs, func(run []uint32) bool { return len(run) != int(quantity)+1 })
-	event.Seat = runs[max(preferredIndex, 0)][0]
+	preferredIndex := slices.IndexFunc(blocks, func(block []uint32) bool { return len(block) != int(quantity)+1 })
+	event.Seat = blocks[max(preferredIndex, 0)][0]
 	return m.createHolds(event, line)
 }
 
-// listFreeRuns returns the maximal ranges of adjacent free seats.
-func (m *Model) listFreeRuns(key sectionKey) [][]uint32 {
-	var runs [][]uint32
-	isInRun := false
+// listFreeBlocks returns the maximal ranges of adjacent free seats.
+func (m *Model) listFreeBlocks(key sectionKey) [][]uint32 {
+	var blocks [][]uint32
+	isInBlock := false
 	for seat := range m.sections[key].capacity {
 		if m.getSeatState(seatKey{key, seat}) != reservation.SeatFree {
-			isInRun = false
+			isInBlock = false
 			continue
 		}
-		if !isInRun || m.hasGap(seatKey{key, seat}) {
-			runs = append(runs, nil)
+		if !isInBlock || m.hasGap(seatKey{key, seat}) {
+			blocks = append(blocks, nil)
 		}
-		runs[len(runs)-1] = append(runs[len(runs)-1], seat)
-		isInRun = true
+		blocks[len(blocks)-1] = append(blocks[len(blocks)-1], seat)
+		isInBlock = true
 	}
-	return runs
+	return blocks
 }
 
 func (m *Model) hasGap(seat seatKey) bool {

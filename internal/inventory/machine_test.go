@@ -1,0 +1,151 @@
+package inventory
+
+import (
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/model"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func makeID(number uint32) (id reservation.ID) {
+	binary.LittleEndian.PutUint32(id[:], number+1)
+	return id
+}
+
+func TestMassExpiryIsFreeAtOnceAndSweptInSteps(t *testing.T) {
+	forEachKind(t, func(t *testing.T, section uint32) {
+		const holdCount, budget = 50_000, 100
+		h := newHarness(t, Limits{MaxSeatCount: 2 * holdCount, SweepBudget: budget})
+		h.reference = nil
+		h.expectOK(reservation.NewCreateShow(0, 1), reservation.NewCreateSection(0, seatedSection, holdCount), reservation.NewCreatePool(0, poolSection, holdCount))
+		lastSeats := selectSeats(section, 0, 1)
+		for index := range uint32(holdCount) {
+			if section == seatedSection {
+				lastSeats.Seat = index
+			}
+			h.expectOK(newHold(lastSeats, makeID(index)))
+		}
+		if deadline := time.Duration(h.machine.GetNextDeadline()); deadline != h.now+time.Minute {
+			t.Fatalf("deadline = %v, expected %v", deadline, h.now+time.Minute)
+		}
+		h.advanceTime(0)
+		h.advanceTime(time.Minute)
+		h.expectCounts(section, holdCount, 0, 0)
+		h.expectOK(reservation.NewHold(lastSeats, reservation.ID{0: 1, 15: 1}, makeID(holdCount-2), 60))
+		for h.machine.GetNextDeadline() <= int64(h.now) {
+			if changeCount := len(h.machine.GetChanges()); changeCount > budget+2*deadlineFanOut {
+				t.Fatalf("one prepare made %d changes with a budget of %d", changeCount, budget)
+			}
+			h.advanceTime(0)
+		}
+		h.expectCounts(section, holdCount-1, 1, 0)
+		h.verifyChanges()
+		h.verifyNoLeak()
+	})
+}
+
+func TestClusterLimitsRejectWithoutEffect(t *testing.T) {
+	h := newHarness(t, Limits{MaxSeatCount: 64, MaxSectionCount: 2, MaxTicketCount: 3, MaxExpiredTicketCount: 1})
+	h.reference = nil
+	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateShow(1, 0))
+	h.expectStatus(reservation.StatusStateFull, reservation.NewCreateShow(2, 0))
+	h.expectStatus(reservation.StatusStateFull, reservation.NewCreateSection(0, seatedSection, 1000))
+	h.expectOK(reservation.NewCreateSection(0, seatedSection, 100), reservation.NewCreatePool(0, reservation.MaxSectionID, 10))
+	h.expectStatus(reservation.StatusStateFull, reservation.NewCreatePool(0, otherPool, 10))
+	h.expectStatus(reservation.StatusStateFull, reservation.NewSetCapacity(0, seatedSection, 129))
+	for seat := range uint32(66) {
+		h.expectOK(reservation.NewSetSeatLabel(0, seatedSection, seat, reservation.Label{byte(seat + 1)}, false))
+	}
+	h.expectStatus(reservation.StatusStateFull, reservation.NewSetSeatLabel(0, seatedSection, 66, reservation.Label{99}, false))
+	for round := range uint32(3) {
+		h.expectOK(newHold(selectSeats(seatedSection, 0, 3), makeID(round)))
+		h.expectStatus(reservation.StatusStateFull, newHold(selectSeats(seatedSection, 3, 1), makeID(99)))
+		h.expectCounts(seatedSection, 97, 3, 0)
+		h.advanceTime(time.Minute)
+	}
+	if statistics := h.machine.GetStatistics(); statistics.ExpiredTicketCount != 1 || statistics.TicketCount != 0 {
+		t.Fatalf("statistics = %+v, expected 1 expired ticket and no other", statistics)
+	}
+	h.verifyNoLeak()
+}
+
+// With 200,000 keys, several pairs share a 32-bit hash.
+func TestKeysWithEqualHashesStayDistinct(t *testing.T) {
+	const keyCount = 200_000
+	m := newBenchmarkMachine(t)
+	hashes := map[uint32]bool{}
+	for index := range uint32(keyCount) {
+		m.applyEvent(reservation.NewCreateShow(index*7919, 1+index%1000))
+		m.applyEvent(reservation.NewCreatePool(index*7919, 0, 1))
+		m.applyEvent(reservation.NewHold(reservation.Seats{Show: index * 7919, Quantity: 1}, makeID(index), alice, 0))
+		hashes[hashID(m.hashSeed, new(makeID(index)))] = true
+	}
+	if len(hashes) == keyCount || len(hashes) < keyCount-50 {
+		t.Fatalf("%d distinct hashes of %d keys, expected a few collisions", len(hashes), keyCount)
+	}
+	for index := range uint32(keyCount) {
+		if result := m.applyEvent(reservation.NewLookupReservation(makeID(index), 0)); result.GetReservedSeat().Show != index*7919 || result.Quantity != 1 {
+			t.Fatalf("reservation %d: result = %+v", index, result)
+		}
+		m.applyEvent(reservation.NewRelease(reservation.Seats{Show: index * 7919, Quantity: 1}, makeID(index)))
+	}
+}
+
+// Replicas differ in their restarts, their prefetching and their recording, but not in their state.
+func TestStateDependsOnlyOnTheLog(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		generator := model.NewGenerator(random, model.NewRandomGeneratorOptions(random))
+		limits := Limits{MaxSeatCount: 4096, ExpiredRetentionSeconds: 2, SweepBudget: 1}
+		restarted, continuous := newHarness(t, limits), newHarness(t, limits)
+		continuous.machine.SetChangeRecording(false)
+		events := generator.GenerateSetup()
+		for range 200 {
+			restarted.executeRequest(events, true)
+			continuous.machine.Execute(reservation.ViewEventBytes(events), make([]byte, len(events)*reservation.ResultSize), true)
+			if random.IntN(5) == 0 {
+				restarted.restartMachine()
+				restarted.advanceTime(time.Second / 2)
+				continuous.advanceTime(0)
+				continuous.advanceTime(time.Second / 2)
+			}
+			events = generator.GenerateRequest()
+		}
+		for _, h := range []*harness{restarted, continuous} {
+			h.restartMachine()
+			maps.DeleteFunc(h.chunks, func(_ uint64, data []byte) bool { return slices.Max(data) == 0 })
+		}
+		if !maps.EqualFunc(restarted.chunks, continuous.chunks, slices.Equal) {
+			t.Fatalf("seed %d: the checkpoints differ", seed)
+		}
+	}
+}
+
+func TestExecutionDoesNotAllocate(t *testing.T) {
+	m := newBenchmarkMachine(t)
+	generator := model.NewGenerator(m.random, model.GeneratorOptions{
+		ShowCount: 2, SectionsPerShow: 3, SeatsPerSection: 100, ReservationCount: 50, CustomerCount: 5,
+		MaxQuantity: 4, MaxTimeoutSeconds: 3, MaxEventCount: 8,
+	})
+	m.addRequest(generator.GenerateSetup()...)
+	var requests [][]reservation.Event
+	for range 500 {
+		requests = append(requests, generator.GenerateRequest())
+	}
+	// The mean is rounded down, which allows the reused buffers to grow a few times.
+	allocationCount := testing.AllocsPerRun(100, func() {
+		for _, request := range requests {
+			m.addRequest(request...)
+		}
+		m.now += time.Second
+		m.executePrepare()
+	})
+	if allocationCount != 0 {
+		t.Fatalf("%v allocations per prepare, expected 0", allocationCount)
+	}
+}

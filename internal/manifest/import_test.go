@@ -1,0 +1,146 @@
+package manifest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/inventory"
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const testShow = 7
+
+var errInjected = errors.New("injected failure")
+
+// localInventory is a client.Submitter on a state machine in this process.
+type localInventory struct {
+	client.Operations
+	t            *testing.T
+	mutex        sync.Mutex
+	machine      *inventory.Machine
+	requestCount int
+	failedNumber int // The request with this number fails without an effect.
+}
+
+func newLocalInventory(t *testing.T) *localInventory {
+	store := statestore.New(statestore.Options{})
+	t.Cleanup(store.Close)
+	local := &localInventory{t: t, machine: inventory.New(store, inventory.Limits{MaxSeatCount: 1 << 14})}
+	local.Operations = client.NewOperations(local)
+	local.machine.BeginPrepare(1, 1)
+	return local
+}
+
+func (l *localInventory) Submit(_ context.Context, events ...reservation.Event) ([]reservation.Result, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.requestCount++; l.requestCount == l.failedNumber {
+		return nil, errInjected
+	}
+	results := make([]reservation.Result, len(events))
+	l.machine.Execute(reservation.ViewEventBytes(events), reservation.ViewResultBytes(results), true)
+	return results, nil
+}
+
+func (l *localInventory) importText(text string) (Report, error) {
+	return Import(l.t.Context(), l, mustParse(l.t, text, ParseOptions{}), ImportOptions{Show: testShow})
+}
+
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// listSeats returns every section's label, and every seat's label and state, in index order.
+func (l *localInventory) listSeats() (names []string) {
+	ctx := l.t.Context()
+	for section := range mustSucceed(l.GetShow(ctx, testShow)).SectionIDEnd {
+		lookups := reservation.NewLookupSectionLabel(testShow, section)
+		availability := mustSucceed(l.GetAvailability(ctx, testShow, section))
+		names = append(names, fmt.Sprintf("[%s %d]", reservation.JoinLabel(mustSucceed(l.Read(ctx, lookups[:]))), availability.Capacity))
+		for seat := uint32(0); seat < availability.Capacity && !availability.IsPool; seat++ {
+			lookups = reservation.NewLookupSeatLabel(testShow, section, seat)
+			row, name := reservation.JoinLabel(mustSucceed(l.Read(ctx, lookups[:]))).SplitRowAndSeat()
+			names = append(names, fmt.Sprint(row, name, ":", mustSucceed(l.Lookup(ctx, testShow, section, seat)).State))
+		}
+	}
+	return names
+}
+
+const header = "section,row,first_seat,last_seat,capacity,blocked\n"
+
+func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
+	const text = header + "Stalls,A,1,200\nStalls,B,1,100,,yes\nLawn,,,,50\nBox,A,1,100\n"
+	complete := newLocalInventory(t)
+	if report := mustSucceed(complete.importText(text)); report != (Report{IsShowCreated: true, CreatedSectionCount: 3, CreatedSeatCount: 400}) {
+		t.Fatalf("report = %+v", report)
+	}
+	requestCount := complete.requestCount
+	expected := complete.listSeats()
+	for failedNumber := 1; failedNumber <= requestCount; failedNumber++ {
+		local := newLocalInventory(t)
+		local.failedNumber = failedNumber
+		if _, err := local.importText(text); !errors.Is(err, errInjected) {
+			t.Fatalf("request %d: error = %v, expected the injected one", failedNumber, err)
+		}
+		mustSucceed(local.importText(text))
+		if actual := local.listSeats(); !slices.Equal(actual, expected) {
+			t.Fatalf("after a failure of request %d: seats = %v, expected %v", failedNumber, actual, expected)
+		}
+	}
+}
+
+func TestReimportKeepsHeldAndSoldSeats(t *testing.T) {
+	local, ctx, id := newLocalInventory(t), t.Context(), reservation.ID{1}
+	mustSucceed(local.importText(header + "Stalls,A,1,3\nStalls,B,1,2\nLawn,,,,50\n"))
+	mustSucceed(local.Hold(ctx, reservation.Seats{Show: testShow, Seat: 2, Quantity: 2}, id, id, 0))
+	mustSucceed(local.Confirm(ctx, reservation.Seats{Show: testShow, Seat: 3, Quantity: 1}, id))
+	mustSucceed(local.Hold(ctx, reservation.Seats{Show: testShow, Section: 1, Quantity: 10}, id, id, 0))
+
+	before := local.listSeats()
+	for text, expected := range map[string]string{
+		"Box,A,1,1\nLawn,,,,9\n":   `line 3: pool "Lawn" has capacity 9, but 10 tickets are held or sold`,
+		"Box,A,1,1\nStalls,,,,9\n": `line 3: section "Stalls" cannot change`,
+	} {
+		if _, err := local.importText(header + text); err == nil || !strings.Contains(err.Error(), expected) || !slices.Equal(local.listSeats(), before) {
+			t.Fatalf("error = %v, expected %q and no change", err, expected)
+		}
+	}
+
+	report := mustSucceed(local.importText(header + "Box,A,1,1\nLawn,,,,10\nStalls,Z,1,2\nStalls,A,1,2\nStalls,B,1,2,,yes\n"))
+	expectedReport := Report{CreatedSectionCount: 1, ResizedPoolCount: 1, CreatedSeatCount: 3, ExistingSeatCount: 4, UnlistedSeatCount: 1, TakenBlockedSeatCount: 1}
+	expected := "[Stalls 7] A1:free A2:free A3:held B1:sold B2:blocked Z1:free Z2:free [Lawn 10] [Box 1] A1:free"
+	if actual := strings.Join(local.listSeats(), " "); actual != expected || report != expectedReport {
+		t.Fatalf("seats = %s, report = %+v; expected %s, %+v", actual, report, expected, expectedReport)
+	}
+}
+
+func TestBestAvailableRespectsImportedRowsAndAisles(t *testing.T) {
+	local, ctx := newLocalInventory(t), t.Context()
+	mustSucceed(local.importText(header + "Stalls,A,1,2\nStalls,A,3,4\nStalls,B,1,2\nStalls,C,1,3\n"))
+	result := mustSucceed(local.HoldBestAvailable(ctx, testShow, 0, 3, reservation.ID{1}, reservation.ID{1}, 0))
+	if expected := mustSucceed(local.ResolveSeat(ctx, testShow, 0, "C", "1")); result.Seat != expected {
+		t.Fatalf("seat = %d, expected %d", result.Seat, expected)
+	}
+}
+
+// BenchmarkParse reads a million seats, one per line.
+func BenchmarkParse(b *testing.B) {
+	var text strings.Builder
+	text.WriteString("section,row,seat\n")
+	for seat := range 1_000_000 {
+		fmt.Fprintf(&text, "Section %d,R%d,%d\n", seat/2000, seat%2000/40, seat%40+1)
+	}
+	for b.Loop() {
+		mustParse(b, text.String(), ParseOptions{})
+	}
+}

@@ -1,0 +1,112 @@
+package reservation
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/binary"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"unsafe"
+)
+
+func TestViewsEqualTheLittleEndianEncoding(t *testing.T) {
+	data := make([]byte, 1+2*EventSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	data = data[1:] // The views need no alignment.
+	for name, values := range map[string]any{"events": ViewEvents(data), "results": ViewResults(data)} {
+		if encoded, err := binary.Append(nil, binary.LittleEndian, values); err != nil || !bytes.Equal(encoded, data) {
+			t.Errorf("%s: encoding = %x, %v; expected %x", name, encoded, err, data)
+		}
+	}
+	if !bytes.Equal(ViewEventBytes(ViewEvents(data)), data) || !bytes.Equal(ViewResultBytes(ViewResults(data)), data) {
+		t.Error("the byte views differ from the original bytes")
+	}
+	if ViewEvents(data[:EventSize-1]) != nil {
+		t.Error("a partial event has a view")
+	}
+}
+
+func TestFieldsHaveTheirDocumentedOffsets(t *testing.T) {
+	var e Event
+	var r Result
+	actual := [...]uintptr{
+		unsafe.Offsetof(e.Flags), unsafe.Offsetof(e.Quantity), unsafe.Offsetof(e.Seat), unsafe.Offsetof(e.Show), unsafe.Offsetof(e.Section),
+		unsafe.Offsetof(e.TimeoutSeconds), unsafe.Offsetof(e.Value), unsafe.Offsetof(e.ReservationID), unsafe.Offsetof(e.CustomerID),
+		unsafe.Offsetof(e.UserData), unsafe.Offsetof(e.TargetReservationID), unsafe.Offsetof(e.Reserved),
+		unsafe.Offsetof(r.State), unsafe.Offsetof(r.Quantity), unsafe.Offsetof(r.Seat), unsafe.Offsetof(r.Sequence),
+		unsafe.Offsetof(r.ExpiresAt), unsafe.Offsetof(r.ReservationID),
+	}
+	if expected := [...]uintptr{1, 2, 4, 8, 12, 16, 20, 24, 40, 56, 88, 104, 1, 2, 4, 8, 12, 16}; actual != expected {
+		t.Fatalf("offsets = %v, expected %v", actual, expected)
+	}
+}
+
+func verifyNames[T interface {
+	~uint8
+	encoding.TextMarshaler
+}, P interface {
+	*T
+	encoding.TextUnmarshaler
+}](t *testing.T) {
+	for value := range 256 {
+		var parsed T
+		name, _ := T(value).MarshalText()
+		if err := P(&parsed).UnmarshalText(name); err != nil || parsed != T(value) {
+			t.Errorf("name %q of value %d parses as %d, %v", name, value, uint8(parsed), err)
+		}
+	}
+	if err := P(new(T)).UnmarshalText([]byte("bogus")); err == nil || !strings.Contains(err.Error(), `"bogus"`) {
+		t.Errorf("error = %v, expected one that names the value", err)
+	}
+}
+
+func TestNamesAreUniqueAndParse(t *testing.T) {
+	verifyNames[Operation](t)
+	verifyNames[Status](t)
+	verifyNames[SeatState](t)
+	verifyNames[SaleState](t)
+	if Status(0).IsSuccess() || Operation(0).IsValid() {
+		t.Error("a zero value is a success or a valid operation")
+	}
+}
+
+func TestParseID(t *testing.T) {
+	id := NewID()
+	if parsed, err := ParseID(id.String()[:8] + "-" + strings.ToUpper(id.String()[8:])); err != nil || parsed != id {
+		t.Errorf("ParseID = %v, %v; expected %v", parsed, err, id)
+	}
+	for _, text := range []string{"", "12", id.String() + "00", strings.Repeat("g", 32)} {
+		if _, err := ParseID(text); err == nil {
+			t.Errorf("ParseID(%q) succeeded", text)
+		}
+	}
+}
+
+func TestPayloadsRoundTrip(t *testing.T) {
+	availability := Availability{Capacity: 10, Free: 1, Held: 2, Sold: 3, Blocked: 4, IsPool: true}
+	show := Show{SaleState: SaleClosed, CustomerLimit: 1, HoldLimitSeconds: 2, SectionCount: 3, SectionIDEnd: 4}
+	seat := ReservedSeat{Show: 1, Section: 2, Seat: 3, State: SeatExpired, ExpiresAt: 4}
+	results := []Result{availability.EncodeResult(), show.EncodeResult(), seat.EncodeResult(5)}
+	if results[0].GetAvailability() != availability || results[1].GetShow() != show || results[2].GetReservedSeat() != seat {
+		t.Errorf("results = %+v do not decode to their sources", results)
+	}
+}
+
+func FuzzSeatLabel(f *testing.F) {
+	f.Add("AA", "101")
+	f.Add("", strings.Repeat("é", 23))
+	f.Add(strings.Repeat("r", 46), "s")
+	f.Add(strings.Repeat("r", 46), "ss")
+	f.Add("A\x1f", "1\x00")
+	f.Fuzz(func(t *testing.T, row, seat string) {
+		label, err := NewSeatLabel(row, seat)
+		if err != nil {
+			return
+		}
+		event := NewSetSeatLabel(1, 2, 3, label, false)
+		if actualRow, actualSeat := event.GetLabel().SplitRowAndSeat(); actualRow != row || actualSeat != seat {
+			t.Fatalf("row %q and seat %q became %q and %q", row, seat, actualRow, actualSeat)
+		}
+	})
+}
