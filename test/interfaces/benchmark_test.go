@@ -202,7 +202,9 @@ func BenchmarkLookups(b *testing.B) {
 		{"reservation/seats=1", func(ctx context.Context, s *jsonapi.Service) (any, error) { return s.GetReservation(ctx, smallID) }},
 		{"reservation/seats=256", func(ctx context.Context, s *jsonapi.Service) (any, error) { return s.GetReservation(ctx, largeID) }},
 		{"seat_page/seats=1", func(ctx context.Context, s *jsonapi.Service) (any, error) { return s.GetSeatPage(ctx, section, 0, 1) }},
-		{"seat_page/seats=4096", func(ctx context.Context, s *jsonapi.Service) (any, error) { return s.GetSeatPage(ctx, section, 0, 4096) }},
+		{"seat_page/seats=4096", func(ctx context.Context, s *jsonapi.Service) (any, error) {
+			return s.GetSeatPage(ctx, section, 0, 4096)
+		}},
 		{"show/sections=10000", func(ctx context.Context, s *jsonapi.Service) (any, error) { return s.GetShow(ctx, arenaShow) }},
 	} {
 		b.Run(lookup.name, func(b *testing.B) {
