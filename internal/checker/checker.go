@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	// replayInterval is the advance of the watermark that starts a replay.
-	replayInterval  = 50 * time.Millisecond
-	replayBatchSize = 64
+	// These bound the advance of the watermark between two replays.
+	minReplayInterval = 50 * time.Millisecond
+	maxReplayInterval = 10 * time.Second
+	replayBatchSize   = 64
 	// sortKeyIndexBitCount bits of a sort key hold an index of Checker.pending, and the others a position.
 	sortKeyIndexBitCount = 30
 )
@@ -93,9 +94,18 @@ func (checker *Checker) AddChunk(chunk *history.Chunk) {
 	if watermark != history.EndOfStream {
 		watermark -= chunk.ClockError
 	}
-	if lowest := checker.watermarks.Advance(chunk.StreamIndex, watermark); lowest >= checker.nextReplayWatermark {
-		checker.replayBefore(lowest)
-		checker.nextReplayWatermark = min(lowest, history.EndOfStream-replayInterval) + replayInterval
+	lowest := checker.watermarks.Advance(chunk.StreamIndex, watermark)
+	if lowest < checker.nextReplayWatermark {
+		return
+	}
+	checker.replayBefore(lowest)
+	if lowest != history.EndOfStream {
+		// A replay scans all pending requests, so the next one waits in proportion to the backlog.
+		backlog := time.Duration(0)
+		if last := len(checker.pending) - 1; last >= 0 {
+			backlog = checker.pending[last].latestCompletion - lowest
+		}
+		checker.nextReplayWatermark = lowest + max(minReplayInterval, min(backlog/2, maxReplayInterval))
 	}
 }
 

@@ -73,24 +73,29 @@ func (c *client) scheduleRequest(scheduled time.Duration) {
 	s := c.stream
 	s.markScheduled(c, scheduled)
 	next := arrival{scheduled, uint32(min((s.now - scheduled).Microseconds(), math.MaxUint32))}
-	if c.queue.length == 0 && scheduled >= s.now-s.queueTimeout-timerResolution && c.canSend() {
+	switch {
+	case s.now-scheduled > s.queueTimeout+timerResolution: // The generator itself is too late.
+		c.dropRequest(scheduled)
+	case c.queue.length == 0 && c.canSend():
 		c.sendRequest(c.drawRequest(), next)
 		c.armTimer()
-		return
+	default: // Whatever lets the client send again calls continueSending.
+		c.queue.push(next)
+		if !c.isInBacklog {
+			c.isInBacklog = true
+			s.backlog = append(s.backlog, c)
+		}
 	}
-	c.dropQueuedRequests(s.now - s.queueTimeout)
-	c.queue.push(next)
-	if !c.isInBacklog {
-		c.isInBacklog = true
-		s.backlog = append(s.backlog, c)
-	}
+}
+
+func (c *client) dropRequest(scheduled time.Duration) {
+	c.stream.recordIncident(c, history.IncidentDropped, scheduled)
+	c.stream.markRecorded(c, scheduled)
 }
 
 func (c *client) dropQueuedRequests(limit time.Duration) {
 	for c.queue.length > 0 && c.queue.peek().scheduled < limit {
-		scheduled := c.queue.pop().scheduled
-		c.stream.recordIncident(c, history.IncidentDropped, scheduled)
-		c.stream.markRecorded(c, scheduled)
+		c.dropRequest(c.queue.pop().scheduled)
 	}
 }
 

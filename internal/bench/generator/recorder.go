@@ -135,7 +135,7 @@ func (s *stream) abandonRequests(limit time.Duration) {
 	for _, r := range s.requests.all {
 		if c := r.client; c != nil && r.sent < limit {
 			c.session.Abandon(r.sequence, errAbandoned)
-			c.armTimer()
+			c.continueSending()
 		}
 	}
 }
