@@ -76,7 +76,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.HistoryPath, "history", "", "record every request in this `file`, for 'packlog bench check'")
 	flags.StringVar(&options.ProfileDirectory, "cpu-profiles", "", "write a CPU profile of every process, and the nodes' logs, to this `directory`")
 	flags.BoolVar(&f.isQuiet, "quiet", false, "print no progress")
-	command.AddCommand(newBenchWorkerCommand(), newBenchCheckCommand())
+	command.AddCommand(newBenchWorkerCommand(), newBenchCheckCommand(), newNullGatewayCommand())
 	return command
 }
 

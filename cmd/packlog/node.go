@@ -75,3 +75,15 @@ func newNodeCommand(command *cobra.Command, run func(*cobra.Command, server.Proc
 	}
 	return command
 }
+
+func newNullGatewayCommand() *cobra.Command {
+	return newNodeCommand(&cobra.Command{
+		Use:   "null-gateway",
+		Short: "Run a gateway that answers at once, for a distributed --null-server run",
+		Long: `Run a gateway with no log behind it. It answers every request with success and
+stores nothing, so only the benchmark may connect to it.`,
+		Example: "  packlog bench null-gateway --config cluster.toml --index 0",
+	}, func(command *cobra.Command, options server.ProcessOptions) error {
+		return server.RunGateway(command.Context(), server.GatewayOptions{ProcessOptions: options, IsNullServer: true})
+	})
+}
