@@ -81,6 +81,19 @@ func (m *Machine) configureShow(event *reservation.Event) reservation.Status {
 	return reservation.StatusOK
 }
 
+// PauseOpenSales pauses every open sale and returns their number. It is not an event: it is for a
+// state that no replica is executing, such as a restored one.
+func (m *Machine) PauseOpenSales() (pausedCount int) {
+	for index := range m.shows.header.get(0).EntryEnd {
+		if m.shows.entries.get(index+1).SaleState == uint32(reservation.SaleOpen) {
+			m.shows.entries.mutate(index + 1).SaleState = uint32(reservation.SalePaused)
+			pausedCount++
+		}
+	}
+	m.undo.reset()
+	return pausedCount
+}
+
 // hasTickets reports whether the show has a held or sold seat.
 func (m *Machine) hasTickets(h *show) bool {
 	for _, index := range m.sectionIndexes.getRange(h.FirstSectionIndex, h.SectionIDEnd) {

@@ -3,6 +3,7 @@ package multibatch
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 // A compressed body holds one mask per element, then the selected words of all
@@ -121,4 +122,24 @@ func expandWords(elements, masks, words []byte, elementSize int) {
 		}
 		previous, elements = element, elements[elementSize:]
 	}
+}
+
+// AppendCompressedEvents appends whole events to output, compressed like the body of a pack.
+func AppendCompressedEvents(output, events []byte) []byte {
+	if len(events) == 0 {
+		return output
+	}
+	size := len(output)
+	bufferSize := getCompressionBufferSize(len(events), EventSize)
+	output = slices.Grow(output, bufferSize)
+	return output[:size+compressElements(output[size:size+bufferSize], events, EventSize)]
+}
+
+// DecompressEvents fills events from the result of AppendCompressedEvents and reports whether
+// body is well formed.
+func DecompressEvents(events, body []byte) bool {
+	if len(events) == 0 {
+		return len(body) == 0
+	}
+	return decompressElements(events, body, EventSize)
 }

@@ -54,7 +54,7 @@ func ListArchive(archive FileSystem) ([]ArchiveFile, error) {
 // Read returns the verified prepares of the file. With ErrCorrupt it returns
 // those before the corruption.
 func (a ArchiveFile) Read(archive FileSystem) ([]*wire.Prepare, error) {
-	data, err := readFile(archive, a.GetName(), nil)
+	data, err := ReadFile(archive, a.GetName(), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -61,7 +61,7 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 }
 
 // DisablePacing writes the rest of this checkpoint without Options.CheckpointBytesPerSecond.
-func (w *CheckpointWriter) DisablePacing() { w.writer.pacer.bytesPerSecond = 0 }
+func (w *CheckpointWriter) DisablePacing() { w.writer.pacer.BytesPerSecond = 0 }
 
 // Commit makes the checkpoint durable and the latest. After an error a restart
 // finds this checkpoint or the previous one. Only ErrNoSpace allows another Begin.

@@ -185,7 +185,7 @@ func (c *Checkpoints) readChunks(manifest *Manifest, newVisitor func() func(inde
 		return func(groupIndex int) error {
 			group := groups[groupIndex]
 			start := manifest.offsets[group[0]]
-			buffer = growBuffer(buffer, int(getEnd(group[len(group)-1])-start), c.fileSystem.GetBlockSize())
+			buffer = GrowBuffer(buffer, int(getEnd(group[len(group)-1])-start), c.fileSystem.GetBlockSize())
 			byteCount, err := c.file.Read(buffer, start)
 			for _, index := range group {
 				if err == nil {

@@ -59,7 +59,7 @@ type chunkWriter struct {
 	// base is the checkpoint that was the latest when the writer began, or nil.
 	base      *Manifest
 	allocator *extentAllocator
-	pacer     pacer
+	pacer     Pacer
 
 	// pending holds adjacent chunks that belong at pendingOffset.
 	pending       []byte
@@ -83,7 +83,7 @@ func (c *Checkpoints) beginWriting(bytesPerSecond int64) (*chunkWriter, error) {
 		retained = append(retained, base)
 	}
 	allocator := newExtentAllocator(retained, c.fileSystem.GetBlockSize())
-	return &chunkWriter{checkpoints: c, base: base, allocator: allocator, pacer: pacer{bytesPerSecond: bytesPerSecond}}, nil
+	return &chunkWriter{checkpoints: c, base: base, allocator: allocator, pacer: Pacer{BytesPerSecond: bytesPerSecond}}, nil
 }
 
 // findInBase returns the index in base of the chunk with id.
@@ -101,7 +101,7 @@ func (w *chunkWriter) writeStored(stored []byte) int64 {
 	offset := w.allocator.allocate(int64(size))
 	if offset != w.pendingOffset+int64(len(w.pending)) || len(w.pending)+size > cap(w.pending) {
 		w.flush()
-		w.pending = growBuffer(w.pending, max(size, min(chunkWriteSize, 64*blockSize)), blockSize)[:0]
+		w.pending = GrowBuffer(w.pending, max(size, min(chunkWriteSize, 64*blockSize)), blockSize)[:0]
 		w.pendingOffset = offset
 	}
 	end := len(w.pending) + size
@@ -113,7 +113,7 @@ func (w *chunkWriter) writeStored(stored []byte) int64 {
 
 func (w *chunkWriter) flush() {
 	if len(w.pending) > 0 && w.err == nil {
-		w.pacer.waitForTurn(len(w.pending))
+		w.pacer.WaitForTurn(len(w.pending))
 		w.err = w.checkpoints.file.Write(w.pending, w.pendingOffset)
 	}
 	w.pending = w.pending[:0]

@@ -3,7 +3,6 @@ package storage
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -79,7 +78,7 @@ func (d *directoryState) readMetadata(fileSystem FileSystem, expected *Identity)
 	d.metadataFile = file
 	if !file.hasValue {
 		if expected == nil {
-			return errors.New("it has no readable metadata file")
+			return fmt.Errorf("%w: it has no readable metadata file", ErrCorrupt)
 		}
 		d.identity, file.clusterID = *expected, expected.ClusterID
 		return nil

@@ -72,9 +72,9 @@ func AllocateBuffer(size, blockSize int) []byte {
 	return memory[start : start+size : start+size]
 }
 
-// growBuffer returns an aligned buffer of at least size bytes, reusing buffer
+// GrowBuffer returns an aligned buffer of at least size bytes, reusing buffer
 // if it is large enough. The content is unspecified.
-func growBuffer(buffer []byte, size, blockSize int) []byte {
+func GrowBuffer(buffer []byte, size, blockSize int) []byte {
 	if size <= cap(buffer) {
 		return buffer[:alignUp(size, blockSize)]
 	}
@@ -85,9 +85,9 @@ func alignUp[T int | int64](value T, blockSize int) T {
 	return (value + T(blockSize) - 1) &^ (T(blockSize) - 1)
 }
 
-// readSyncedFile is readFile for recovery. It syncs first, because a killed
+// ReadSyncedFile is ReadFile for recovery. It syncs first, because a killed
 // process may have left writes that are visible but not durable.
-func readSyncedFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, error) {
+func ReadSyncedFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, error) {
 	file, err := fileSystem.Open(name, false)
 	if err != nil {
 		return nil, err
@@ -96,12 +96,12 @@ func readSyncedFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, 
 	if err := file.Sync(); err != nil {
 		return nil, err
 	}
-	return readFile(fileSystem, name, buffer)
+	return ReadFile(fileSystem, name, buffer)
 }
 
-// readFile returns the content of a file in buffer, or in a new buffer if
+// ReadFile returns the content of a file in buffer, or in a new buffer if
 // buffer is too small.
-func readFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, error) {
+func ReadFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, error) {
 	file, err := fileSystem.Open(name, false)
 	if err != nil {
 		return nil, err
@@ -111,13 +111,13 @@ func readFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	buffer = growBuffer(buffer, int(size), fileSystem.GetBlockSize())
+	buffer = GrowBuffer(buffer, int(size), fileSystem.GetBlockSize())
 	byteCount, err := file.Read(buffer, 0)
 	return buffer[:byteCount], err
 }
 
-// readRange returns up to size bytes from an unaligned offset of a file.
-func readRange(fileSystem FileSystem, name string, offset int64, size int) ([]byte, error) {
+// ReadRange returns up to size bytes from an unaligned offset of a file.
+func ReadRange(fileSystem FileSystem, name string, offset int64, size int) ([]byte, error) {
 	file, err := fileSystem.Open(name, false)
 	if err != nil {
 		return nil, err
@@ -128,6 +128,16 @@ func readRange(fileSystem FileSystem, name string, offset int64, size int) ([]by
 	buffer := AllocateBuffer(skipped+size, blockSize)
 	byteCount, err := file.Read(buffer, offset-int64(skipped))
 	return buffer[min(skipped, byteCount):min(skipped+size, byteCount)], err
+}
+
+// GetFileSize returns the size of a file in bytes.
+func GetFileSize(fileSystem FileSystem, name string) (int64, error) {
+	file, err := fileSystem.Open(name, false)
+	if err != nil {
+		return 0, err
+	}
+	defer closeFile(file)
+	return file.GetSize()
 }
 
 // closeFile closes a file whose writes were synced or abandoned, so that a

@@ -53,10 +53,11 @@ func createDirectory(directory string) error {
 	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return convertError(err)
 	}
-	return syncDirectory(parent)
+	return SyncDirectory(parent)
 }
 
-func syncDirectory(path string) error {
+// SyncDirectory makes the entries of a directory of the operating system durable.
+func SyncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err
@@ -140,7 +141,7 @@ func (f *OSFileSystem) Remove(name string) error {
 }
 
 // SyncDirectory implements FileSystem.
-func (f *OSFileSystem) SyncDirectory() error { return syncDirectory(f.directory) }
+func (f *OSFileSystem) SyncDirectory() error { return SyncDirectory(f.directory) }
 
 // GetBlockSize implements FileSystem.
 func (f *OSFileSystem) GetBlockSize() int { return osBlockSize }

@@ -42,9 +42,10 @@ type Log struct {
 	segments []*segment
 	head     wire.Position
 	// committedOp is the highest op that the Commit fields in the log prove committed.
-	committedOp   uint64
-	reclaimableOp uint64
-	maintenance   logMaintenance
+	committedOp    uint64
+	reclaimableOp  uint64
+	retentionBytes int64
+	maintenance    logMaintenance
 }
 
 // LogStatus describes the log for monitoring.
@@ -63,14 +64,15 @@ type LogStatus struct {
 // after the recovered head for good.
 func openLog(fileSystem FileSystem, identity Identity, secret uint64, options Options, scan *logScan) (*Log, error) {
 	l := &Log{
-		fileSystem:   fileSystem,
-		identity:     identity,
-		secret:       secret,
-		options:      options,
-		lastSequence: scan.lastSequence,
-		segments:     scan.segments,
-		head:         scan.head,
-		committedOp:  min(scan.committedOp, scan.head.Op),
+		fileSystem:     fileSystem,
+		identity:       identity,
+		secret:         secret,
+		options:        options,
+		retentionBytes: options.RetentionBytes,
+		lastSequence:   scan.lastSequence,
+		segments:       scan.segments,
+		head:           scan.head,
+		committedOp:    min(scan.committedOp, scan.head.Op),
 	}
 	if err := l.initializeMaintenance(scan); err != nil {
 		return nil, err
@@ -255,7 +257,7 @@ func (l *Log) getNewestDescriptor() segmentDescriptor {
 func (l *Log) encodeRecords(descriptor segmentDescriptor, fileOffset int, parent wire.Position, prepares []*wire.Prepare) []byte {
 	_, size := countFittingPrepares(prepares, maxSegmentSize)
 	size = max(size, recordHeaderSize)
-	l.buffer = growBuffer(l.buffer, size, l.fileSystem.GetBlockSize())
+	l.buffer = GrowBuffer(l.buffer, size, l.fileSystem.GetBlockSize())
 	clear(l.buffer[size:])
 	header := recordHeader{segmentDescriptor: descriptor, version: formatVersion, offset: uint32(fileOffset), syncedOp: parent.Op, position: parent}
 	if len(prepares) == 0 {
@@ -303,6 +305,13 @@ func (l *Log) SetReclaimableOp(op uint64) {
 	if hasChanged {
 		l.wakeMaintenance()
 	}
+}
+
+// SetRetentionBytes replaces Options.RetentionBytes. It does not block.
+func (l *Log) SetRetentionBytes(retentionBytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.retentionBytes = retentionBytes
 }
 
 // GetHead returns the position of the last durable prepare.

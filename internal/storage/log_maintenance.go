@@ -148,7 +148,7 @@ func (l *Log) retireSegments() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	m := &l.maintenance
-	for total := l.sumSegmentSizes(); total > l.options.RetentionBytes && len(l.segments) > 1; {
+	for total := l.sumSegmentSizes(); total > l.retentionBytes && len(l.segments) > 1; {
 		oldest := l.segments[0]
 		needsArchiving := l.options.Archive != nil && oldest.lastOp >= max(oldest.firstOp, m.archivedOp+1)
 		if oldest.lastOp > l.reclaimableOp || needsArchiving {

@@ -32,7 +32,7 @@ type prefillState struct {
 	// The maintenance goroutine owns the remaining fields.
 	measuredAt        time.Time
 	logBytesPerSecond int64
-	pacer             pacer
+	pacer             Pacer
 	zeros             []byte
 }
 
@@ -59,7 +59,7 @@ func (l *Log) prefillSpareFile() (bool, error) {
 	if !ok {
 		return false, nil
 	}
-	m.prefill.pacer.bytesPerSecond = min(max(2*logBytesPerSecond, minPrefillBytesPerSecond), maxPrefillBytesPerSecond)
+	m.prefill.pacer.BytesPerSecond = min(max(2*logBytesPerSecond, minPrefillBytesPerSecond), maxPrefillBytesPerSecond)
 	end := min(spare.size+prefillStepSize, segmentSize)
 	err := m.prefill.writeZeros(spare.file, spare.size, end, l.fileSystem.GetBlockSize())
 	l.mutex.Lock()
@@ -83,7 +83,7 @@ func (p *prefillState) writeZeros(file File, start, end int64, blockSize int) er
 	}
 	for offset := start &^ int64(blockSize-1); offset < end; offset += int64(len(p.zeros)) {
 		zeros := p.zeros[:min(int64(len(p.zeros)), end-offset)]
-		p.pacer.waitForTurn(len(zeros))
+		p.pacer.WaitForTurn(len(zeros))
 		if err := file.Write(zeros, offset); err != nil {
 			return err
 		}

@@ -97,7 +97,7 @@ func (l *Log) readFromSegment(segment *segment, firstOp, lastOp uint64, maxBytes
 		return nil, fmt.Errorf("%w: its record header is missing", ErrCorrupt)
 	}
 	start, last := entries[0].offset, entries[len(entries)-1]
-	data, err := readRange(l.fileSystem, getSegmentName(segment.fileNumber), int64(start), int(last.offset+last.size-start))
+	data, err := ReadRange(l.fileSystem, getSegmentName(segment.fileNumber), int64(start), int(last.offset+last.size-start))
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func (l *Log) selectEntries(segment *segment, firstOp, lastOp uint64, maxBytes i
 	defer l.mutex.Unlock()
 	if !segment.isIndexed {
 		l.mutex.Unlock()
-		data, err := readFile(l.fileSystem, getSegmentName(segment.fileNumber), nil)
+		data, err := ReadFile(l.fileSystem, getSegmentName(segment.fileNumber), nil)
 		content := parseSegment(data, segment.segmentDescriptor)
 		l.mutex.Lock()
 		if err != nil {

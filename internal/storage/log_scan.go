@@ -61,7 +61,7 @@ func listSegments(fileSystem FileSystem, clusterID wire.ClusterID, secret uint64
 	}
 	var buffer []byte
 	for _, fileNumber := range unidentified {
-		if buffer, err = readSyncedFile(fileSystem, getSegmentName(fileNumber), buffer); err != nil {
+		if buffer, err = ReadSyncedFile(fileSystem, getSegmentName(fileNumber), buffer); err != nil {
 			return nil, err
 		}
 		var newest segmentDescriptor
@@ -182,7 +182,7 @@ func readSegments(fileSystem FileSystem, segments []*segment, useGoroutines bool
 		var buffer []byte
 		return func(index int) (err error) {
 			descriptor := segments[index].segmentDescriptor
-			if buffer, err = readSyncedFile(fileSystem, getSegmentName(descriptor.fileNumber), buffer); err == nil {
+			if buffer, err = ReadSyncedFile(fileSystem, getSegmentName(descriptor.fileNumber), buffer); err == nil {
 				contents[index] = parseSegment(buffer, descriptor)
 			}
 			return err

@@ -43,7 +43,7 @@ func readMirroredFile(fileSystem FileSystem, name string, kind envelopeKind) (*m
 	m := &mirroredFile{fileSystem: fileSystem, name: name, kind: kind, intactCopy: 1}
 	for index := range 2 {
 		copyName := getCopyName(m.name, index)
-		data, err := readSyncedFile(fileSystem, copyName, nil)
+		data, err := ReadSyncedFile(fileSystem, copyName, nil)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}

@@ -38,16 +38,16 @@ func runTasks(taskCount int, useGoroutines bool, newWorker func() func(taskIndex
 	return group.Wait()
 }
 
-// pacer limits the byte rate of background writes. The zero value never sleeps
+// Pacer limits the byte rate of background writes. The zero value never sleeps
 // and never reads the clock.
-type pacer struct {
-	bytesPerSecond int64
+type Pacer struct {
+	BytesPerSecond int64
 	nextTime       time.Time
 }
 
-// waitForTurn sleeps until byteCount more bytes fit the rate.
-func (p *pacer) waitForTurn(byteCount int) {
-	if p.bytesPerSecond <= 0 {
+// WaitForTurn sleeps until byteCount more bytes fit the rate.
+func (p *Pacer) WaitForTurn(byteCount int) {
+	if p.BytesPerSecond <= 0 {
 		return
 	}
 	// Sleeps overshoot by about a millisecond, which later turns make up for.
@@ -57,5 +57,5 @@ func (p *pacer) waitForTurn(byteCount int) {
 		p.nextTime = earliest
 	}
 	time.Sleep(p.nextTime.Sub(now))
-	p.nextTime = p.nextTime.Add(time.Duration(int64(byteCount) * int64(time.Second) / p.bytesPerSecond))
+	p.nextTime = p.nextTime.Add(time.Duration(int64(byteCount) * int64(time.Second) / p.BytesPerSecond))
 }

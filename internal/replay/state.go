@@ -1,0 +1,65 @@
+// Package replay rebuilds the replicated state outside a replica's own
+// execution, from a checkpoint and the committed log after it. Restore and the
+// change feed use it.
+package replay
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/executor"
+	"github.com/palomar-seats/packlog/internal/inventory"
+	"github.com/palomar-seats/packlog/internal/session"
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// State is one copy of the replicated state. One goroutine uses it.
+type State struct {
+	Store     *statestore.Store
+	Executor  *executor.Executor
+	Inventory *inventory.Machine
+	// Head is the last prepare that Apply executed, or the head of the checkpoint.
+	Head wire.PrepareHeader
+}
+
+// NewState returns the state at op 0. The caller must Close it.
+func NewState(limits config.Limits) *State {
+	store := statestore.New(statestore.Options{})
+	machine := inventory.New(store, inventory.Limits{MaxSeatCount: limits.MaxSeatCount})
+	return &State{Store: store, Inventory: machine, Executor: executor.New(store, session.Limits{
+		MaxSessionCount: limits.MaxSessionCount,
+		IdleTimeout:     time.Duration(limits.SessionIdleTimeout),
+		ReplyCacheBytes: int64(limits.ReplyCacheBytes),
+		KeyWindow:       time.Duration(limits.IdempotencyKeyWindow),
+		KeyTableBytes:   int64(limits.IdempotencyKeyBytes),
+	}, machine)}
+}
+
+// FinishLoading follows the Store.LoadChunk calls for the checkpoint at head.
+func (s *State) FinishLoading(head wire.PrepareHeader) {
+	s.Head = head
+	s.Executor.Reload()
+}
+
+// Apply executes the committed prepare that follows Head.
+func (s *State) Apply(prepare *wire.Prepare) error {
+	if err := CheckSuccessor(s.Head, prepare.PrepareHeader); err != nil {
+		return err
+	}
+	s.Executor.Execute(prepare, false)
+	s.Head = prepare.PrepareHeader
+	return nil
+}
+
+// CheckSuccessor returns an error unless next is the child of head.
+func CheckSuccessor(head, next wire.PrepareHeader) error {
+	if next.Op != head.Op+1 || next.Parent != head.Checksum {
+		return fmt.Errorf("op %d with parent %s does not follow op %d with checksum %s", next.Op, next.Parent, head.Op, head.Checksum)
+	}
+	return nil
+}
+
+// Close releases the memory of the state.
+func (s *State) Close() { s.Store.Close() }
