@@ -11,6 +11,8 @@ import (
 const (
 	maxRetryExponent = 3
 	maxPauseExponent = 3
+	// maxUnansweredCopyCount bounds the copies of a request, other than the lowest, on one connection.
+	maxUnansweredCopyCount = 2
 	// maxPause bounds the retry delay that a gateway can impose.
 	maxPause = 5 * time.Second
 )
@@ -82,8 +84,11 @@ func (s *Session) transmit() {
 			if w.lowest < min(w.cursor, w.serialEnd) {
 				return
 			}
-			request.unansweredCopyCount++
-			s.sendRequest(w.cursor, request.events)
+			// A connection loses no copy, so more of them would only queue at the gateway.
+			if request.unansweredCopyCount < maxUnansweredCopyCount || w.cursor == w.lowest {
+				request.unansweredCopyCount++
+				s.sendRequest(w.cursor, request.events)
+			}
 		case entryAbandoned:
 			// Later requests would be gaps until the earlier ones complete.
 			return
