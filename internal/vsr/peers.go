@@ -37,6 +37,15 @@ func (r *Replica) iterateLivePeers(yield func(int, *peer) bool) {
 	}
 }
 
+// iterateReachablePeers visits the live peers that also hear this replica, and so can answer requests.
+func (r *Replica) iterateReachablePeers(yield func(int, *peer) bool) {
+	for index, peer := range r.iterateLivePeers {
+		if peer.state.HeardMask&(1<<r.Index) != 0 && !yield(index, peer) {
+			return
+		}
+	}
+}
+
 func (r *Replica) isLive(peer *peer) bool { return peer.state.Incarnation != 0 && !r.hasFailed(peer) }
 
 // hasFailed is not the negation of isLive: just after the start, a peer is neither.

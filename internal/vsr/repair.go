@@ -83,11 +83,11 @@ func (r *Replica) continueRepair() {
 	}
 }
 
-// findLatestLog returns the latest log among the live peers that is later than the local one, or zero.
+// findLatestLog returns the latest log among the reachable peers that is later than the local one, or zero.
 func (r *Replica) findLatestLog() wire.Position {
 	var latest wire.Position
 	head := r.log.getHead().GetPosition()
-	for _, peer := range r.iterateLivePeers {
+	for _, peer := range r.iterateReachablePeers {
 		if candidate := peer.state.Head; head.IsBefore(candidate) && latest.IsBefore(candidate) && candidate.Op > r.commit {
 			latest = candidate
 		}
@@ -99,7 +99,7 @@ func (r *Replica) findLatestLog() wire.Position {
 func (r *Replica) requestStateTransfer() bool {
 	source, isRetained, nextOp := -1, false, r.repair.matchOp+1
 	var checkpoint wire.CheckpointSummary
-	for index, peer := range r.iterateLivePeers {
+	for index, peer := range r.iterateReachablePeers {
 		state := &peer.state
 		isRetained = isRetained || state.OldestOp <= nextOp && state.Head.Op >= nextOp && r.log.getHead().GetPosition().IsBefore(state.Head)
 		// The primary's disk and link are the busiest, so a backup wins a tie.
@@ -159,7 +159,7 @@ func (s *repairState) isMissing(op uint64) bool {
 // latest log has it, or -1.
 func (r *Replica) selectRepairSource(request repairRequest, latest wire.Position) int {
 	source, lowestLoad := -1, 0
-	for index, peer := range r.iterateLivePeers {
+	for index, peer := range r.iterateReachablePeers {
 		state := &peer.state
 		holdsOp := state.Commit >= request.first ||
 			state.Head.View == latest.View && state.Head.Op >= request.first && r.log.getHead().GetPosition().IsBefore(state.Head)

@@ -166,6 +166,9 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 		Durable:     r.log.durable.GetPosition(),
 		Lost:        r.durableMetadata.Lost,
 	}
+	for index := range r.iterateLivePeers {
+		message.HeardMask |= 1 << index
+	}
 	_, message.Clock = r.host.GetTime()
 	r.host.DescribeState(&message.ReplicaState)
 	return message

@@ -99,6 +99,8 @@ type CheckpointSummary struct {
 type ReplicaState struct {
 	Status ReplicaStatus
 	Flags  StateFlags
+	// HeardMask has bit i set if the sender has heard from replica i recently.
+	HeardMask uint8
 	// Incarnation is drawn at random when the replica starts.
 	Incarnation uint64
 	// Sequence orders the messages of one incarnation.
@@ -142,7 +144,7 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 		size += len(prepare.Bytes)
 	}
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
-	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), 0, 0, 0, 0)
+	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.HeardMask, 0, 0, 0)
 	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset, uint64(m.Clock))
 	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
 	buffer = append(appendUint64s(buffer, m.Checkpoint.Op, m.Checkpoint.Offset), m.Checkpoint.StateHash[:]...)
@@ -174,6 +176,7 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 		ReplicaState: ReplicaState{
 			Status:         ReplicaStatus(prefix[2]),
 			Flags:          StateFlags(prefix[3]),
+			HeardMask:      prefix[4],
 			Incarnation:    input.readUint64(),
 			Sequence:       input.readUint64(),
 			View:           input.readUint64(),
