@@ -63,6 +63,15 @@ func TestBusyMakesPendingRequestsGoOneAtATime(t *testing.T) {
 	h.expectRequests(4, 5)
 }
 
+func TestRetryTimeoutsQueueAtMostTwoCopiesOfLaterRequests(t *testing.T) {
+	h := newReadyHarness(t, Config{RetryTimeout: time.Millisecond})
+	h.submit(3, 0)
+	for range 3 {
+		h.runNextTimer()
+	}
+	h.expectRequests(1, 2, 3, 1, 2, 3, 1, 1)
+}
+
 func TestRefusalResendsItsSuffixAfterTheDelay(t *testing.T) {
 	h := newReadyHarness(t, Config{})
 	h.submit(3, 0)

@@ -161,7 +161,9 @@ func (c *clientNode) runWorkload() {
 		c.session.ResetConnection(c.now)
 	case percentile < 8:
 		c.sendDuplicate()
-	case percentile < 12:
+	case percentile < 14:
+		c.submitKeyedRequest()
+	case percentile < 18:
 		for range c.random.IntN(c.parameters.maxBurstCount) {
 			c.submitRandomRequest()
 		}

@@ -15,6 +15,7 @@ type Counter int
 const (
 	CounterOp Counter = iota
 	CounterAcknowledgedRequest
+	CounterKeyedRequest
 	CounterUnknownOutcome
 	CounterNotApplied
 	CounterDuplicate
@@ -22,7 +23,7 @@ const (
 	CounterStale
 	CounterUnknownSession
 	CounterReplyCacheFull
-	CounterSessionTableFull
+	CounterTableFull
 	CounterViewChange
 	CounterTruncation
 	CounterRepairedPrepare
@@ -41,8 +42,8 @@ const (
 )
 
 var counterNames = [counterCount]string{
-	"op", "acknowledged_request", "unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
-	"reply_cache_full", "session_table_full", "view_change", "truncation", "repaired_prepare", "checkpoint", "state_transfer",
+	"op", "acknowledged_request", "keyed_request", "unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
+	"reply_cache_full", "table_full", "view_change", "truncation", "repaired_prepare", "checkpoint", "state_transfer",
 	"recovery", "missing_copy", "crash_in_storage_call", "failed_sync", "old_disk", "empty_disk", "detected_damage", "reopen",
 	"majority_only",
 }
@@ -85,7 +86,7 @@ var statusCounters = map[multibatch.Status]Counter{
 	multibatch.StatusStale:          CounterStale,
 	multibatch.StatusUnknownSession: CounterUnknownSession,
 	multibatch.StatusBusy:           CounterReplyCacheFull,
-	multibatch.StatusTableFull:      CounterSessionTableFull,
+	multibatch.StatusTableFull:      CounterTableFull,
 }
 
 func (c *Counters) addStatus(status multibatch.Status) {

@@ -15,9 +15,10 @@ import (
 // history compares three records of each request: what its client sent, what the log applied, with
 // the results of the reference model, and what the client was told.
 type history struct {
-	model    *model.Model
-	sessions map[uint64]*sessionRecord
-	counters *Counters
+	model         *model.Model
+	sessions      map[uint64]*sessionRecord
+	keyedRequests map[requestKey]*requestRecord
+	counters      *Counters
 
 	packDecoder   multibatch.PackDecoder
 	resultDecoder multibatch.ResultDecoder
@@ -41,7 +42,12 @@ type requestRecord struct {
 }
 
 func newHistory(limits inventory.Limits, counters *Counters) history {
-	return history{model: model.New(limits.ExpiredRetentionSeconds), sessions: map[uint64]*sessionRecord{}, counters: counters}
+	return history{
+		model:         model.New(limits.ExpiredRetentionSeconds),
+		sessions:      map[uint64]*sessionRecord{},
+		keyedRequests: map[requestKey]*requestRecord{},
+		counters:      counters,
+	}
 }
 
 // registerSession records the ID that a welcome has given to session.
@@ -65,12 +71,22 @@ func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.Res
 			failf("P3: op %d answers pack %v of %d batches with pack %v of %d replies", prepare.Op, header.ID, len(batches), resultHeader.ID, len(replies))
 		}
 		for index := range batches {
-			h.counters.addStatus(replies[index].Status)
-			if batches[index].Kind == multibatch.KindRequest {
-				h.checkRequest(prepare.Op, &batches[index], &replies[index])
-			}
+			h.checkBatch(prepare.Op, &batches[index], &replies[index])
 		}
 		packIndex++
+	}
+}
+
+func (h *history) checkBatch(op uint64, batch *multibatch.Batch, reply *multibatch.Reply) {
+	h.counters.addStatus(reply.Status)
+	switch batch.Kind {
+	case multibatch.KindRequest:
+		h.checkRequest(op, batch, reply)
+	case multibatch.KindKeyedRequest:
+		h.checkKeyedRequest(op, batch, reply)
+	case multibatch.KindQuery:
+		h.applyRequest(op, batch, &requestRecord{events: batch.Events})
+	case multibatch.KindOpenSession, multibatch.KindCloseSession:
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/executor"
-	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -25,7 +24,6 @@ type oracle struct {
 	// executor never restarts, so its replies are those that every replica must give. The history
 	// checks them against the reference model.
 	executor *executor.Executor
-	store    *statestore.Store
 	history  history
 }
 
@@ -42,7 +40,7 @@ func newOracle(s *simulation) *oracle {
 		stateHashes: map[uint64]wire.Checksum{},
 		history:     newHistory(s.parameters.inventory, &s.counters),
 	}
-	o.store, o.executor = s.parameters.newExecutor()
+	_, o.executor = s.parameters.newExecutor()
 	return o
 }
 

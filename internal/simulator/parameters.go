@@ -87,7 +87,10 @@ func drawParameters(random *rand.Rand) parameters {
 	for lane := range p.meanLaneDelays {
 		p.meanLaneDelays[lane] = drawOneOf(random, 10*microsecond, 300*microsecond, 3*millisecond)
 	}
-	p.session = session.Limits{MaxSessionCount: 48, IdleTimeout: time.Hour, ReplyCacheBytes: drawOneOf[int64](random, 0, 1<<10, 64<<10)}
+	p.session = session.Limits{
+		MaxSessionCount: 48, IdleTimeout: time.Hour, ReplyCacheBytes: drawOneOf[int64](random, 0, 1, 64) << 10,
+		KeyWindow: time.Hour, KeyTableBytes: drawOneOf[int64](random, 1, 8) << 10,
+	}
 	if p.hasExpiringSessions {
 		p.session.MaxSessionCount = p.clientCount + random.IntN(3)
 		p.session.IdleTimeout = drawOneOf(random, 500*millisecond, 1500*millisecond)
@@ -164,7 +167,7 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 	}
 }
 
-// newExecutor returns an executor with an empty state, and the store that the caller must close.
+// newExecutor returns an executor with an empty state, and its store, which needs no Close.
 func (p *parameters) newExecutor() (*statestore.Store, *executor.Executor) {
 	store := statestore.New(statestore.Options{ChunkSize: p.chunkSize, CopyBufferLimit: 16 << 10, UseHeap: true})
 	return store, executor.New(store, p.session, inventory.New(store, p.inventory))

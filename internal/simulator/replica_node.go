@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/replica"
-	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/vsr"
 	"github.com/palomar-seats/packlog/internal/wire"
@@ -33,7 +32,6 @@ type replicaNode struct {
 type incarnation struct {
 	core    *replica.Replica
 	storage *storage.Storage
-	store   *statestore.Store
 	role    replica.Role
 	// laneTimes and completionTimes keep the stages and the completions of each lane in order.
 	laneTimes, completionTimes [replica.LaneCount]time.Duration
@@ -95,7 +93,7 @@ func (n *replicaNode) openCore() (err error) {
 		ObserveExecution: n.observeExecution,
 	}
 	config.Store, config.Executor = parameters.newExecutor()
-	n.store, n.gatewayLinks = config.Store, map[uint64]*endpoint{}
+	n.gatewayLinks = map[uint64]*endpoint{}
 	n.core, err = replica.Open(config, n)
 	return err
 }
@@ -131,9 +129,6 @@ func (n *replicaNode) stop(kind stopKind) {
 	}
 	if kind == stopClose && n.storage != nil {
 		_ = n.storage.Close() // An injected fault may fail it.
-	}
-	if n.store != nil {
-		n.store.Close()
 	}
 	for _, peer := range n.replicas {
 		if peer != n && n.isRunning && kind != stopPowerLoss {

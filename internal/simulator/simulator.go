@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/model"
+	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -35,7 +36,6 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := newSimulation(drawParameters(random), random, trace)
-	defer s.close()
 	if err = s.catchFailure(s.runPhases); err != nil {
 		err = fmt.Errorf("seed %d: %w\nreplay: go test ./internal/simulator -run TestSeedRange -seed %d [-trace-file FILE]", seed, err, seed)
 	}
@@ -51,10 +51,11 @@ type simulation struct {
 	gateways   []*gatewayNode
 	clients    []*clientNode
 
-	generator   *model.Generator
-	setupEvents []reservation.Event
-	plan        faultPlan
-	isInjecting bool
+	generator    *model.Generator
+	setupEvents  []reservation.Event
+	keyedBatches []multibatch.Batch
+	plan         faultPlan
+	isInjecting  bool
 
 	oracle   *oracle
 	counters Counters
@@ -82,16 +83,6 @@ func newSimulation(parameters parameters, random *rand.Rand, trace io.Writer) *s
 		s.clients = append(s.clients, &clientNode{process: newProcess("client", index)})
 	}
 	return s
-}
-
-// close releases the memory that the garbage collector does not manage.
-func (s *simulation) close() {
-	s.oracle.store.Close()
-	for _, node := range s.replicas {
-		if node.store != nil {
-			node.store.Close()
-		}
-	}
 }
 
 // catchFailure turns a violation or any other panic in run into an error.

@@ -1,0 +1,217 @@
+package simulator
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// newScriptedParameters returns the production limits and timeouts, without random faults.
+func newScriptedParameters(replicaCount, clientCount int) parameters {
+	p := drawParameters(rand.New(rand.NewPCG(1, 0)))
+	p.replicaCount, p.gatewayCount, p.clientCount = replicaCount, 2, clientCount
+	p.replica, p.storage = replica.GetDefaultLimits(), storage.Options{RetentionBytes: 1 << 30}
+	p.gateway = gateway.Options{ClusterID: clusterID, ReplicaCount: replicaCount}
+	p.client = clientcore.Config{GatewayCount: p.gatewayCount}
+	p.session.MaxSessionCount, p.session.IdleTimeout, p.session.ReplyCacheBytes = 2*clientCount, time.Hour, 4<<20
+	p.generator.MaxEventCount = 1
+	p.network, p.hasUnreliableGatewayLinks = networkConditions{meanDelay: 50 * time.Microsecond}, false
+	p.lateFlushProbability = 0
+	return p
+}
+
+// runScript calls script once every client has had a request applied, with all the checks of Run.
+func runScript(t *testing.T, p parameters, script func(s *simulation)) {
+	t.Helper()
+	s := newSimulation(p, rand.New(rand.NewPCG(1, 0)), nil)
+	if err := s.catchFailure(func() {
+		s.startServers()
+		for _, client := range s.clients {
+			client.start()
+		}
+		s.clients[0].submit(s.setupEvents, 0)
+		s.waitForProgress()
+		s.waitForConvergence()
+		script(s)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (s *simulation) getBackup(primary *replicaNode, distance int) *replicaNode {
+	return s.replicas[(primary.index+distance)%len(s.replicas)]
+}
+
+func countBatches(prepare *wire.Prepare) (batchCount int) {
+	for header := range prepare.Packs() {
+		batchCount += header.BatchCount
+	}
+	return batchCount
+}
+
+// TestHalfReplicatedPrepareSurvivesWholeOrNotAtAll is F3, on five replicas.
+func TestHalfReplicatedPrepareSurvivesWholeOrNotAtAll(t *testing.T) {
+	for _, scenario := range []halfReplicatedScenario{
+		{name: "on no replica", isPrimaryUnsynced: true},
+		{name: "on the primary alone"},
+		{name: "on a minority that misses the view change", holders: []int{1}, isolatedDistance: 1},
+		{name: "on a minority with the next primary", holders: []int{1}, expectsSurvival: true},
+		{name: "on a minority that the next primary needs", holders: []int{2}, isolatedDistance: 3, expectsSurvival: true},
+		{name: "on a majority without the next primary", holders: []int{3, 4}, isolatedDistance: 3, expectsSurvival: true},
+	} {
+		for _, isFanOut := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, fan-out %t", scenario.name, isFanOut), func(t *testing.T) {
+				t.Parallel()
+				p := newScriptedParameters(5, 100)
+				p.replica.FanOut, p.gateway.MaxPackSize, p.gateway.FillDelay = isFanOut, wire.MaxPackSize, 5*time.Millisecond
+				runScript(t, p, scenario.run)
+			})
+		}
+	}
+}
+
+// halfReplicatedScenario names backups by their distance from the primary; 1 is the next primary.
+type halfReplicatedScenario struct {
+	name              string
+	isPrimaryUnsynced bool
+	holders           []int
+	// isolatedDistance, if not 0, is a backup that takes no part in the view change.
+	isolatedDistance int
+	expectsSurvival  bool
+}
+
+const halfReplicatedRequestCount = 5000
+
+func (scenario halfReplicatedScenario) run(s *simulation) {
+	primary := s.findPrimary()
+	prepare := scenario.replicatePartially(s, primary)
+	primary.stop(stopPowerLoss)
+	isolatedIndex := s.getBackup(primary, scenario.isolatedDistance).index
+	s.network.filter = func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+		return 0, receiver == isolatedIndex || int(message.Sender) == isolatedIndex
+	}
+	// The gateways resend their packs, and half of the clients retry on a new connection too.
+	for _, client := range s.clients[:len(s.clients)/2] {
+		client.session.ResetConnection(s.now)
+	}
+	s.waitForProgress()
+	s.stopFaults()
+	s.startServers()
+	s.waitForConvergence()
+
+	if hasSurvived := s.oracle.log[prepare.Op-1].prepare.Checksum == prepare.Checksum; hasSurvived != scenario.expectsSurvival {
+		failf("survival of op %d is %t, expected %t", prepare.Op, hasSurvived, scenario.expectsSurvival)
+	}
+	appliedCount := 0
+	for _, client := range s.clients {
+		for index, request := range client.record.requests {
+			if request.outcome != clientcore.OutcomeApplied {
+				failf("request %d of %s has outcome %d, expected applied", index+1, client.name, request.outcome)
+			}
+			if request.op == prepare.Op {
+				appliedCount++
+			}
+		}
+	}
+	if scenario.expectsSurvival && (appliedCount != halfReplicatedRequestCount || s.counters[CounterDuplicate] < halfReplicatedRequestCount) ||
+		!scenario.expectsSurvival && appliedCount != 0 {
+		failf("op %d applied %d requests, and the log holds %d duplicates", prepare.Op, appliedCount, s.counters[CounterDuplicate])
+	}
+}
+
+// replicatePartially returns one uncommitted prepare with all the requests, synced on the holders only.
+func (scenario halfReplicatedScenario) replicatePartially(s *simulation, primary *replicaNode) *wire.Prepare {
+	isHolder := map[int]bool{primary.index: !scenario.isPrimaryUnsynced}
+	for _, distance := range scenario.holders {
+		isHolder[s.getBackup(primary, distance).index] = true
+	}
+	s.network.filter = func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+		return 0, receiver == primary.index || message.Type.IsBulk() && !isHolder[receiver]
+	}
+	primary.pause()
+	for index := range halfReplicatedRequestCount {
+		s.clients[index%len(s.clients)].submit(s.generator.GenerateRequest(), 0)
+	}
+	s.runFor(20 * time.Millisecond)
+	if scenario.isPrimaryUnsynced {
+		primary.laneTimes[replica.LaneLog] = s.now + time.Hour
+	}
+	primary.isFlushScheduled = true
+	primary.resume()
+	primary.flush()
+	s.runFor(50 * time.Millisecond)
+
+	prepare := primary.core.GetPrepare(uint64(len(s.oracle.log)) + 1)
+	if count := countBatches(prepare); count != halfReplicatedRequestCount {
+		failf("op %d has %d requests, expected %d", prepare.Op, count, halfReplicatedRequestCount)
+	}
+	for _, node := range s.replicas {
+		if node.disk.hasSynced(prepare) != isHolder[node.index] {
+			failf("%s has synced op %d: %t, expected %t", node.name, prepare.Op, !isHolder[node.index], isHolder[node.index])
+		}
+	}
+	return prepare
+}
+
+// TestLoneRequestIsPreparedAtOnce is F1 at a low rate: no timer lies between a client and the log.
+func TestLoneRequestIsPreparedAtOnce(t *testing.T) {
+	p := newScriptedParameters(3, 1)
+	p.network.meanDelay = 0
+	runScript(t, p, func(s *simulation) {
+		for range 50 {
+			s.runFor(20 * time.Millisecond)
+			primary := s.findPrimary()
+			op := primary.core.GetStatus().HeadOp + 1
+			s.clients[0].submit([]reservation.Event{reservation.NewLookupShow(0)}, 0)
+			s.runFor(0)
+			if prepare := primary.core.GetPrepare(op); prepare == nil || countBatches(prepare) != 1 {
+				failf("op %d does not hold the request at the time of its submission", op)
+			}
+		}
+	})
+}
+
+// TestFloodStaysWithinThePrimarysBounds is F1 at a high rate, from a gateway that ignores its window.
+// The oracle checks the size of every prepare.
+func TestFloodStaysWithinThePrimarysBounds(t *testing.T) {
+	p := newScriptedParameters(3, 1)
+	p.replica.WindowBytes, p.replica.PipelineBytes = 2<<20, 3<<20
+	runScript(t, p, func(s *simulation) {
+		primary, startOp := s.findPrimary(), len(s.oracle.log)
+		builder := multibatch.NewPackBuilder(100 << 10)
+		events := reservation.ViewEventBytes([]reservation.Event{reservation.NewLookupShow(0)})
+		// No time passes, so nothing commits while 30 MB arrive.
+		for sequence := range uint64(300) {
+			for builder.TryAdd(multibatch.Batch{Kind: multibatch.KindQuery, Events: events}) {
+			}
+			pack := builder.Finish(multibatch.PackID{Gateway: 1, Sequence: sequence + 1}, true)
+			requireNoError(primary.core.HandlePack(wire.PackMessage{Pack: pack}), "handle a pack")
+			primary.flush()
+		}
+		pipelineBytes := primary.core.GetPrepare(primary.core.GetStatus().HeadOp).Offset - s.oracle.log[startOp-1].prepare.Offset
+		if limit := p.replica.PipelineBytes + wire.MaxPrepareSize; pipelineBytes > limit {
+			failf("the pipeline holds %d bytes, expected at most %d", pipelineBytes, limit)
+		}
+		s.waitForProgress()
+		var acceptedBytes, largestSize uint64
+		for op := startOp; op < len(s.oracle.log); op++ {
+			size := s.oracle.log[op].prepare.Offset - s.oracle.log[op-1].prepare.Offset
+			acceptedBytes, largestSize = acceptedBytes+size, max(largestSize, size)
+		}
+		if queuedBytes, limit := acceptedBytes-pipelineBytes, uint64(2*p.replica.WindowBytes+128<<10); queuedBytes > limit {
+			failf("the queue held %d bytes, expected at most %d", queuedBytes, limit)
+		}
+		if largestSize < 900<<10 || largestSize > wire.MaxPrepareSize {
+			failf("the largest prepare has %d bytes, expected 900 KiB to 1 MiB", largestSize)
+		}
+	})
+}

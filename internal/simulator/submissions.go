@@ -1,0 +1,51 @@
+package simulator
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// requestKey is the Session and Sequence of a keyed batch.
+type requestKey [2]uint64
+
+// submitKeyedRequest acts like an HTTP caller: it gives any gateway a new request with an
+// idempotency key, or repeats a recent one.
+func (s *simulation) submitKeyedRequest() {
+	history := &s.oracle.history
+	index := len(s.keyedBatches) - s.random.IntN(3)
+	if index < 0 || index == len(s.keyedBatches) {
+		index = len(s.keyedBatches)
+		batch := multibatch.NewKeyedBatch("", strconv.Itoa(index), reservation.ViewEventBytes(s.generator.GenerateRequest()))
+		s.keyedBatches = append(s.keyedBatches, batch)
+		history.keyedRequests[requestKey{batch.Session, batch.Sequence}] = &requestRecord{events: batch.Events}
+	}
+	batch, gateway := s.keyedBatches[index], drawOneOf(s.random, s.gateways...)
+	gateway.dispatch(func() {
+		// A gateway that is overloaded or has no primary refuses the batch.
+		_ = gateway.core.Submit(s.now, batch, func(reply multibatch.Reply, _ error) { history.checkKeyedReply(&batch, &reply) })
+		gateway.poll()
+	})
+}
+
+// checkKeyedRequest checks one logged copy. No key expires within a run.
+func (h *history) checkKeyedRequest(op uint64, batch *multibatch.Batch, reply *multibatch.Reply) {
+	if request := h.keyedRequests[requestKey{batch.Session, batch.Sequence}]; reply.Status == multibatch.StatusApplied {
+		if request.results != nil {
+			failf("P4: op %d applies the request with key %#x, which op %d has applied", op, batch.Session, request.op)
+		}
+		h.applyRequest(op, batch, request)
+		h.counters[CounterKeyedRequest]++
+	}
+	h.checkKeyedReply(batch, reply)
+}
+
+func (h *history) checkKeyedReply(batch *multibatch.Batch, reply *multibatch.Reply) {
+	request := h.keyedRequests[requestKey{batch.Session, batch.Sequence}]
+	if reply.Status != multibatch.StatusTableFull && (request.results == nil || !bytes.Equal(reply.Results, request.results)) {
+		failf("P3: the request with key %#x gets status %s and results\n%+v, but the model gives\n%+v", batch.Session, reply.Status,
+			reservation.ViewResults(reply.Results), reservation.ViewResults(request.results))
+	}
+}
