@@ -87,8 +87,8 @@ func (o *RestoreOptions) selectDirectories(result *RestoreResult) error {
 		}
 	}
 	for _, index := range o.ReplicaIndexes {
-		if index < 0 || index >= replicaCount {
-			return fmt.Errorf("replica index %d is outside 0 to %d", index, replicaCount-1)
+		if err := checkReplicaIndex(index, replicaCount); err != nil {
+			return err
 		}
 		directory := o.Cluster.GetDataDirectory(index)
 		entries, err := os.ReadDir(directory)

@@ -17,6 +17,11 @@ import (
 )
 
 const (
+	// Path is the admin endpoint that streams a backup.
+	Path = "/v1/backup"
+	// MinOpParameter is the query parameter for the minOp of Write.
+	MinOpParameter = "min_op"
+
 	writeBufferSize = 256 << 10
 	// catchUpTimeout bounds the wait for a replica that lags behind minOp.
 	catchUpTimeout = 30 * time.Second
@@ -89,9 +94,6 @@ func waitForOp(ctx context.Context, source *replay.Source, minOp uint64) (uint64
 // unlimited), and verifies it on the way. The file appears only when it is
 // complete and durable. Save never overwrites a file.
 func Save(input io.Reader, path string, bytesPerSecond int64) (*Summary, error) {
-	if _, err := os.Lstat(path); err == nil {
-		return nil, fmt.Errorf("%s: %w", path, fs.ErrExist)
-	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
 		return nil, err
@@ -102,13 +104,22 @@ func Save(input io.Reader, path string, bytesPerSecond int64) (*Summary, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(file.Sync(), file.Close(), checkNewPath(path)); err != nil {
 		return nil, err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return nil, err
 	}
 	return summary, storage.SyncDirectory(filepath.Dir(path))
+}
+
+// checkNewPath returns an error unless path is a new name in an existing directory.
+func checkNewPath(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s: %w; a backup never overwrites a file", path, fs.ErrExist)
+	}
+	_, err := os.Stat(filepath.Dir(path))
+	return err
 }
 
 type pacedFile struct {

@@ -56,7 +56,7 @@ type page struct {
 }
 
 // Feed records and serves the changes of one replica. It implements
-// replica.ExecutionObserver; its other methods are safe for concurrent use.
+// replica.ChangeRecorder; its other methods are safe for concurrent use.
 type Feed struct {
 	options Options
 	files   *fileSet
@@ -109,9 +109,11 @@ func Open(options Options) (*Feed, error) {
 		f.isRecording, f.recordedOp = true, nextOp-1
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
-	f.writer.Go(f.runWriter)
 	return f, nil
 }
+
+// Start begins the background writes, once the replica has opened its storage for good.
+func (f *Feed) Start() { f.writer.Go(f.runWriter) }
 
 // Close ends the streams and writes the remaining changes. Execution must have stopped.
 func (f *Feed) Close() {
@@ -138,7 +140,7 @@ func (f *Feed) getCheckpointOp() uint64 {
 	return 0
 }
 
-// BeginApply implements replica.ExecutionObserver.
+// BeginApply implements replica.ChangeRecorder.
 func (f *Feed) BeginApply(header *wire.PrepareHeader) {
 	f.mutex.Lock()
 	f.startedOp = header.Op
@@ -147,7 +149,7 @@ func (f *Feed) BeginApply(header *wire.PrepareHeader) {
 	f.options.Inventory.SetChangeRecording(f.isRecordingPrepare)
 }
 
-// FinishApply implements replica.ExecutionObserver.
+// FinishApply implements replica.ChangeRecorder.
 func (f *Feed) FinishApply(header *wire.PrepareHeader) {
 	if f.isRecordingPrepare {
 		f.scratch = appendChanges(f.scratch[:0], &f.encoder, f.options.Source.ClusterID, header, f.options.Inventory.GetChanges())

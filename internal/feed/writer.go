@@ -24,7 +24,7 @@ func (f *Feed) runWriter() {
 	}
 }
 
-// FlushChanges implements replica.ExecutionObserver. A failure only leaves a
+// FlushChanges implements replica.ChangeRecorder. A failure only leaves a
 // gap in this replica's files, so it does not fail the checkpoint.
 func (f *Feed) FlushChanges() { _ = f.flushAndLogError() }
 

@@ -74,6 +74,9 @@ func (r *Replica) storeSnapshot(head wire.PrepareHeader, snapshot *statestore.Sn
 	}); err != nil {
 		return nil, err
 	}
+	if r.ChangeRecorder != nil {
+		r.ChangeRecorder.FlushChanges()
+	}
 	return writer.Commit()
 }
 

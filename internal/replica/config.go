@@ -86,6 +86,18 @@ type Config struct {
 
 	// ObserveExecution, if set, is called on the replica's thread with each executed prepare.
 	ObserveExecution func(prepare *wire.Prepare)
+	// ChangeRecorder, if set, records the changes that Executor makes.
+	ChangeRecorder ChangeRecorder
+}
+
+// ChangeRecorder is the change feed's view of execution.
+type ChangeRecorder interface {
+	// BeginApply and FinishApply enclose the execution of each prepare, on the executor's thread.
+	BeginApply(header *wire.PrepareHeader)
+	FinishApply(header *wire.PrepareHeader)
+	// FlushChanges blocks until the changes so far are durable. It precedes the commit of each
+	// checkpoint, after which a restart no longer executes them again.
+	FlushChanges()
 }
 
 // Lane is a worker that runs the stages given to it one at a time, in order.

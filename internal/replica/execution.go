@@ -56,6 +56,10 @@ func (j *executionJob) decode() { j.task.Decode(j.prepare) }
 
 func (j *executionJob) apply() {
 	r := j.replica
+	if r.ChangeRecorder != nil {
+		r.ChangeRecorder.BeginApply(&j.prepare.PrepareHeader)
+		defer r.ChangeRecorder.FinishApply(&j.prepare.PrepareHeader)
+	}
 	r.Executor.Apply(&j.task)
 	j.deadline, j.statistics = r.Executor.GetNextDeadline(), r.Executor.GetStatistics()
 	if j.isCheckpointing {

@@ -130,6 +130,11 @@ func (r *Replica) HandOver() error {
 // TrustDisk records that the operator vouches for this replica's disk.
 func (r *Replica) TrustDisk() { r.protocol.TrustDisk() }
 
+// GetCommittedRange returns the ops that the log on disk holds and will never replace.
+func (r *Replica) GetCommittedRange() (firstOp, lastOp uint64) {
+	return max(r.Storage.Log.GetOldestOp(), r.disk.unreadableOp+1), min(r.protocol.GetCommit(), r.protocol.GetDurableOp())
+}
+
 // GetFailure returns the error that has stopped the replica, which must then be discarded, or nil.
 func (r *Replica) GetFailure() error { return r.failure }
 

@@ -39,8 +39,12 @@ func (p *process) startAdminListener() error {
 	if p.replica != nil {
 		options.Replica = p.replica
 	}
+	handler := admin.NewHandler(options)
+	if p.replica != nil {
+		addHistoryRoutes(handler, p.replica)
+	}
 	httpServer := &http.Server{
-		Handler:     admin.NewHandler(options),
+		Handler:     handler,
 		ReadTimeout: adminReadTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: maxAdminHeaderSize,
 		// Callers provoke these messages, for example with a failed handshake.
 		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),

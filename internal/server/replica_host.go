@@ -9,10 +9,9 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/config"
-	"github.com/palomar-seats/packlog/internal/executor"
-	"github.com/palomar-seats/packlog/internal/inventory"
+	"github.com/palomar-seats/packlog/internal/feed"
+	"github.com/palomar-seats/packlog/internal/replay"
 	"github.com/palomar-seats/packlog/internal/replica"
-	"github.com/palomar-seats/packlog/internal/session"
 	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/transport"
@@ -33,6 +32,8 @@ type replicaHost struct {
 	storage           *storage.Storage
 	store             *statestore.Store
 	core              *replica.Replica
+	history           *replay.Source
+	feed              *feed.Feed
 	nextTickTime      time.Duration
 	logged            replica.Role
 
@@ -71,6 +72,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 	if err := h.openCore(); err != nil {
 		return nil, err
 	}
+	h.feed.Start()
 	h.loop.SetIterationHook(h.runIteration)
 	node := cluster.Replicas[options.Index]
 	_, err = h.loop.Listen(node.GetListenAddress(node.PeerAddress), transport.ListenOptions{
@@ -83,12 +85,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 
 func (h *replicaHost) openCore() (err error) {
 	options := h.options
-	if h.storage, err = storage.Open(options.FileSystem, storage.Identity{
-		ClusterID:         wire.ClusterID(options.Cluster.ClusterID),
-		ReplicaIndex:      options.Index,
-		ReplicaCount:      len(options.Cluster.Replicas),
-		ConfigurationHash: options.Cluster.Limits.ComputeHash(),
-	}, storage.Options{
+	if h.storage, err = storage.Open(options.FileSystem, replay.GetIdentity(options.Cluster, options.Index), storage.Options{
 		RetentionBytes:           int64(options.Cluster.RetentionBytes),
 		Archive:                  options.ArchiveFileSystem,
 		UseGoroutines:            true,
@@ -98,29 +95,24 @@ func (h *replicaHost) openCore() (err error) {
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
-	h.store = statestore.New(statestore.Options{})
+	state := replay.NewState(options.Cluster.Limits)
+	h.store = state.Store
+	if err := h.openFeed(state.Inventory); err != nil {
+		return err
+	}
 	h.core, err = replica.Open(replica.Config{
-		Index:        options.Index,
-		ReplicaCount: len(options.Cluster.Replicas),
-		Limits:       getReplicaLimits(options.Cluster),
-		Random:       rand.New(rand.NewChaCha8(seed)),
-		Logger:       options.Logger,
-		Storage:      h.storage,
-		Watermark:    options.Watermark,
-		Store:        h.store,
-		Executor:     newExecutor(h.store, options.Cluster.Limits),
+		Index:          options.Index,
+		ReplicaCount:   len(options.Cluster.Replicas),
+		Limits:         getReplicaLimits(options.Cluster),
+		Random:         rand.New(rand.NewChaCha8(seed)),
+		Logger:         options.Logger,
+		Storage:        h.storage,
+		Watermark:      options.Watermark,
+		Store:          h.store,
+		Executor:       state.Executor,
+		ChangeRecorder: h.feed,
 	}, h)
 	return err
-}
-
-func newExecutor(store *statestore.Store, limits config.Limits) *executor.Executor {
-	return executor.New(store, session.Limits{
-		MaxSessionCount: limits.MaxSessionCount,
-		IdleTimeout:     time.Duration(limits.SessionIdleTimeout),
-		ReplyCacheBytes: int64(limits.ReplyCacheBytes),
-		KeyWindow:       time.Duration(limits.IdempotencyKeyWindow),
-		KeyTableBytes:   int64(limits.IdempotencyKeyBytes),
-	}, inventory.New(store, inventory.Limits{MaxSeatCount: limits.MaxSeatCount}))
 }
 
 func getReplicaLimits(cluster *config.Cluster) replica.Limits {
@@ -156,6 +148,9 @@ func (h *replicaHost) close() {
 	}
 	if h.laneSet != nil {
 		h.laneSet.stop()
+	}
+	if h.feed != nil {
+		h.feed.Close()
 	}
 	if h.storage != nil {
 		if err := h.storage.Close(); err != nil {

@@ -104,17 +104,34 @@ func (n *ReplicaNode) setHost(host *replicaHost, closeReason error) {
 	n.host, n.closeReason = host, closeReason
 }
 
+var errReplicaStopped = errors.New("the replica has stopped")
+
+// getHost returns the current incarnation, or why there is none.
+func (n *ReplicaNode) getHost() (*replicaHost, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.host == nil {
+		return nil, cmp.Or(n.closeReason, errReplicaStopped)
+	}
+	return n.host, nil
+}
+
 // callCore runs function on the replica's thread and waits for it.
 func (n *ReplicaNode) callCore(function func(core *replica.Replica)) error {
-	n.mutex.Lock()
-	host, closeReason := n.host, n.closeReason
-	n.mutex.Unlock()
+	host, err := n.getHost()
+	if err != nil {
+		return err
+	}
+	return host.callCore(function)
+}
+
+func (h *replicaHost) callCore(function func(core *replica.Replica)) error {
 	done := make(chan struct{})
-	if host == nil || !host.loop.Post(func() {
+	if !h.loop.Post(func() {
 		defer close(done)
-		function(host.core)
+		function(h.core)
 	}) {
-		return cmp.Or(closeReason, errors.New("the replica has stopped"))
+		return errReplicaStopped
 	}
 	<-done
 	return nil

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// Offset is a position in the change feed. It is the same on every replica. Store it in its text
+// form, such as "5f3a9c01-1042-7".
+type Offset struct {
+	// Cluster is the start of the cluster ID. A restored cluster has another ID and another history,
+	// so it refuses the offsets of the original.
+	Cluster [4]byte
+	// Op is the position of a prepare in the log, and Index that of a change among the prepare's.
+	Op    uint64
+	Index uint32
+}
+
+// ParseOffset is the inverse of Offset.String.
+func ParseOffset(text string) (Offset, error) {
+	if parts := strings.Split(text, "-"); len(parts) == 3 {
+		cluster, clusterErr := hex.DecodeString(parts[0])
+		op, opErr := strconv.ParseUint(parts[1], 10, 63)
+		index, indexErr := strconv.ParseUint(parts[2], 10, 31)
+		if clusterErr == nil && opErr == nil && indexErr == nil && len(cluster) == len(Offset{}.Cluster) && op > 0 {
+			return Offset{Cluster: [4]byte(cluster), Op: op, Index: uint32(index)}, nil
+		}
+	}
+	return Offset{}, fmt.Errorf("offset is %q, expected CLUSTER-OP-INDEX such as 5f3a9c01-1042-7", text)
+}
+
+// GetNext returns the offset from which a subscription delivers the changes after this one.
+func (o Offset) GetNext() Offset { return Offset{Cluster: o.Cluster, Op: o.Op, Index: o.Index + 1} }
+
+// String returns the text form.
+func (o Offset) String() string {
+	text, _ := o.MarshalText()
+	return string(text)
+}
+
+// AppendText implements encoding.TextAppender.
+func (o Offset) AppendText(text []byte) ([]byte, error) {
+	text = strconv.AppendUint(append(hex.AppendEncode(text, o.Cluster[:]), '-'), o.Op, 10)
+	return strconv.AppendUint(append(text, '-'), uint64(o.Index), 10), nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (o Offset) MarshalText() ([]byte, error) { return o.AppendText(nil) }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (o *Offset) UnmarshalText(text []byte) (err error) {
+	*o, err = ParseOffset(string(text))
+	return err
+}
+
+// Change is one committed change: of one seat, or an administrative event that took effect.
+// Rejected and repeated events change nothing and do not appear.
+type Change struct {
+	// Offset is zero in a snapshot.
+	Offset Offset
+	// Timestamp is the logged time in Unix nanoseconds.
+	Timestamp int64
+	// Event is the event itself for an administrative change. For a seat it has Operation (0 for an
+	// expiry), Show, Section, Seat, and the seat's ReservationID, CustomerID and UserData. In a
+	// transfer, CustomerID and TargetReservationID are the recipient's.
+	Event reservation.Event
+	// State is the seat's new state, SeatExpired for an expiry, and 0 for an administrative change.
+	State reservation.SeatState
+	// ExpiresAt is in Unix seconds. It is set if State is SeatHeld or SeatExpired.
+	ExpiresAt uint32
+}
+
+// ChangeBatch is a run of consecutive changes. It may be empty and only advance NextOffset.
+type ChangeBatch struct {
+	Changes []Change
+	// IsSnapshot marks the batches that list the held and sold seats.
+	IsSnapshot bool
+	// NextOffset is the From that resumes after this batch. It is zero in every batch of a snapshot
+	// but the last.
+	NextOffset Offset
+}

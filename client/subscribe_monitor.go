@@ -1,0 +1,195 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/changestream"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	statusInterval    = time.Second
+	statusTimeout     = time.Second
+	maxStatusBodySize = 4 << 10
+)
+
+var errAccessRefused = errors.New("access refused")
+
+// replicaHealth is the result of the latest status call to one replica.
+type replicaHealth struct {
+	status changestream.Status
+	// err is the failure of that call.
+	err error
+	// isStalled says that the replica is behind another one and not catching up.
+	isStalled bool
+}
+
+// replicaMonitor polls the status of every replica. That keeps them all recording, ready for a
+// failover, and shows when the one that serves the stream has failed.
+type replicaMonitor struct {
+	access     Config
+	httpClient *http.Client
+	// clusterID is constant after the first successful poll.
+	clusterID wire.ClusterID
+
+	mutex    sync.Mutex
+	replicas []replicaHealth
+	// cancelStream ends the current stream, which comes from the replica at streamIndex.
+	cancelStream context.CancelCauseFunc
+	streamIndex  int
+}
+
+func newReplicaMonitor(access Config, clusterID wire.ClusterID) *replicaMonitor {
+	// Idle connections of many consumers would use up the replicas' admin connections.
+	transport := &http.Transport{DialContext: (&net.Dialer{}).DialContext, TLSClientConfig: access.TLSConfig, DisableKeepAlives: true, DisableCompression: true}
+	return &replicaMonitor{access: access, httpClient: &http.Client{Transport: transport}, clusterID: clusterID, replicas: make([]replicaHealth, len(access.Addresses))}
+}
+
+// sendRequest returns the body of a successful response.
+func (m *replicaMonitor) sendRequest(ctx context.Context, index int, path string) (io.ReadCloser, error) {
+	scheme := "http://"
+	if m.access.TLSConfig != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+m.access.Addresses[index]+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	if m.access.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+m.access.Token)
+	}
+	response, err := m.httpClient.Do(request)
+	if err != nil {
+		// The text alone keeps the connection's io.EOF and timeouts from errors.Is.
+		return nil, errors.New(err.Error())
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	content, _ := io.ReadAll(io.LimitReader(response.Body, maxStatusBodySize))
+	message := strings.TrimSpace(string(content))
+	switch response.StatusCode {
+	case http.StatusGone:
+		return nil, fmt.Errorf("%w: %s", ErrOffsetNotRetained, message)
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return nil, fmt.Errorf("%w: %s", errAccessRefused, message)
+	}
+	return nil, fmt.Errorf("%s: %s", response.Status, message)
+}
+
+func (m *replicaMonitor) fetchStatus(ctx context.Context, index int) (status changestream.Status, err error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	body, err := m.sendRequest(ctx, index, changestream.StatusPath)
+	if err != nil {
+		return status, err
+	}
+	defer body.Close()
+	if err := json.NewDecoder(io.LimitReader(body, maxStatusBodySize)).Decode(&status); err != nil {
+		return status, fmt.Errorf("read the status: %v", err.Error())
+	}
+	return status, nil
+}
+
+func (m *replicaMonitor) run(ctx context.Context) {
+	ticker := time.NewTicker(statusInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			_ = m.pollReplicas(ctx) // getFailure reports it if it lasts.
+		}
+	}
+}
+
+// pollReplicas calls every replica once, and fails if none answers.
+func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
+	replicas := make([]replicaHealth, len(m.access.Addresses))
+	var calls sync.WaitGroup
+	for index := range replicas {
+		calls.Go(func() { replicas[index].status, replicas[index].err = m.fetchStatus(ctx, index) })
+	}
+	calls.Wait()
+	previousHighestOp := m.getHighestOp()
+
+	m.mutex.Lock()
+	hasAnswer := false
+	for index := range replicas {
+		replica, previous := &replicas[index], m.replicas[index]
+		if replica.err == nil && m.clusterID == (wire.ClusterID{}) {
+			m.clusterID = replica.status.ClusterID
+		}
+		if replica.err == nil && replica.status.ClusterID != m.clusterID {
+			*replica = replicaHealth{err: fmt.Errorf("it belongs to cluster %s, not to cluster %s", replica.status.ClusterID, m.clusterID)}
+		}
+		replica.isStalled = replica.err == nil && replica.status.Op == previous.status.Op && replica.status.Op < previousHighestOp
+		hasAnswer = hasAnswer || replica.err == nil
+	}
+	m.replicas = replicas
+	if serving := replicas[m.streamIndex]; m.cancelStream != nil && (serving.err != nil || serving.isStalled) {
+		m.cancelStream(errors.New("the replica is unreachable or has stalled"))
+	}
+	m.mutex.Unlock()
+	if !hasAnswer {
+		return m.getFailure()
+	}
+	return nil
+}
+
+func (m *replicaMonitor) watchStream(index int, cancel context.CancelCauseFunc) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.streamIndex, m.cancelStream = index, cancel
+}
+
+func (m *replicaMonitor) getHighestOp() (highestOp uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, replica := range m.replicas {
+		highestOp = max(highestOp, replica.status.Op)
+	}
+	return highestOp
+}
+
+// getFailure returns the errors of the latest poll, or nil.
+func (m *replicaMonitor) getFailure() (err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index, replica := range m.replicas {
+		if replica.err != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", m.access.Addresses[index], replica.err))
+		}
+	}
+	return err
+}
+
+// getCandidates returns the healthy replicas: the backups in random order, and then the primary.
+func (m *replicaMonitor) getCandidates() []int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var backups, primaries []int
+	for _, index := range rand.Perm(len(m.replicas)) {
+		switch replica := m.replicas[index]; {
+		case replica.err != nil || replica.isStalled:
+		case replica.status.IsPrimary:
+			primaries = append(primaries, index)
+		default:
+			backups = append(backups, index)
+		}
+	}
+	return slices.Concat(backups, primaries)
+}

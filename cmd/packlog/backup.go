@@ -1,0 +1,133 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/admin"
+	"github.com/palomar-seats/packlog/internal/backup"
+	"github.com/palomar-seats/packlog/internal/config"
+)
+
+func init() {
+	registerCommand(groupOperate, newBackupCommand)
+	registerCommand(groupOperate, newRestoreCommand)
+	registerCommand(groupOperate, newVerifyCommand)
+}
+
+const exitCodeCorrupt exitCodeError = 2
+
+func newBackupCommand() *cobra.Command {
+	var flags accessFlags
+	var options backup.DownloadOptions
+	maxRate := config.ByteSize(200 << 20)
+	command := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save a consistent copy of a running cluster",
+		Long: `Save a consistent copy of a running cluster in a new file. It includes every
+request that was acknowledged before the command began, and is verified as it
+arrives. A backup replica serves it, so the clients are not delayed.`,
+		Example: "  packlog backup /mnt/backups/2027-01-06.packlog",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, credential, err := flags.loadAccess()
+			if err != nil {
+				return err
+			}
+			options.Admin, options.ReplicaCount = admin.NewClient(cluster, credential), len(cluster.Replicas)
+			defer options.Admin.Close()
+			options.Path, options.BytesPerSecond = arguments[0], int64(maxRate)
+			result, err := backup.Download(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "%s: %s, from replica-%d\n", options.Path, result.Describe(), result.ReplicaIndex)
+			if !result.IsCurrent {
+				command.PrintErrln("warning: no primary has a majority, so the latest acknowledged requests may be missing from this backup")
+			}
+			return nil
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().IntSliceVarP(&options.ReplicaIndexes, "index", "i", nil, "`indexes` of the replicas that may serve the backup (default: all)")
+	command.Flags().TextVar(&maxRate, "max-rate", maxRate, "`bytes` per second; 0 is unlimited")
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	var flags configFlags
+	var options backup.RestoreOptions
+	command := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Create the data of a new cluster from a backup and the archived log",
+		Long: `Create the data directories of a new cluster from a backup and, optionally, the
+archived log after it. Every open sale is paused.
+
+First create the new cluster with 'packlog init' and the same [limits], and do
+not start it. Then run this command on each replica's machine with its --index
+and otherwise the same arguments, and check that all print the same state hash.
+Without --index it creates every replica's directory on this machine.`,
+		Example: `  packlog restore 2027-01-06.packlog --config new/cluster.toml
+  packlog restore 2027-01-06.packlog --index 0 --archive /mnt/archive --to-time 2027-01-06T09:30:00Z`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if options.Cluster, err = flags.loadCluster(); err != nil {
+				return err
+			}
+			options.BackupPath = arguments[0]
+			result, err := backup.Restore(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			output := command.OutOrStdout()
+			fmt.Fprintf(output, "Restored cluster %s up to %s as cluster %s.\nState hash: %s\n",
+				result.Backup.ClusterID, backup.DescribePrepare(result.Head), options.Cluster.ClusterID, result.StateHash)
+			for _, directory := range result.Directories {
+				fmt.Fprintln(output, "Created", directory)
+			}
+			fmt.Fprintf(output, "Paused sales: %d. Reconcile later payments before you reopen them with 'packlog sale open'.\n", result.PausedShowCount)
+			return nil
+		},
+	}
+	flags.addFlags(command)
+	flags.addOverrideFlag(command)
+	command.Flags().IntSliceVarP(&options.ReplicaIndexes, "index", "i", nil, "`indexes` of the replicas to create (default: all)")
+	command.Flags().StringArrayVar(&options.ArchiveDirectories, "archive", nil, "archive `directory` of the backup's cluster; repeatable")
+	command.Flags().Uint64Var(&options.LastOp, "to-op", 0, "last `op` to restore (default: the last available)")
+	command.Flags().TimeVar(&options.LastTime, "to-time", time.Time{}, []string{time.RFC3339Nano}, "last logged `time` to restore, as 2027-01-06T09:30:00Z")
+	return command
+}
+
+func newVerifyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify PATH...",
+		Short: "Check a backup, a stopped replica's data directory or an archive",
+		Long: `Read all of a backup file, of a stopped replica's data directory or of an archive
+directory, and check every checksum. It needs no cluster and changes nothing.
+
+The exit status is 0 if all is intact, 2 if something is corrupt, and 1 if the
+command failed.`,
+		Example: "  packlog verify /mnt/backups/2027-01-06.packlog\n  packlog verify packlog-data/data/replica-0",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) (result error) {
+			output := command.OutOrStdout()
+			for _, path := range paths {
+				report, err := backup.VerifyPath(path)
+				if err != nil {
+					return err
+				}
+				verdict := "intact"
+				if len(report.Problems) > 0 {
+					verdict, result = "CORRUPT", exitCodeCorrupt
+				}
+				fmt.Fprintf(output, "%s: %s\n", path, verdict)
+				for _, line := range append(report.Contents, report.Problems...) {
+					fmt.Fprintln(output, " ", line)
+				}
+			}
+			return result
+		},
+	}
+}

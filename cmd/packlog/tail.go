@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/jsonapi"
+)
+
+func init() { registerCommand(groupUse, newTailCommand) }
+
+const exitCodeNotRetained exitCodeError = 2
+
+type tailFlags struct {
+	accessFlags
+	adminAddresses []string
+	from, after    string
+	follows        bool
+	timeout        time.Duration
+}
+
+func newTailCommand() *cobra.Command {
+	var flags tailFlags
+	command := &cobra.Command{
+		Use:   "tail",
+		Short: "Print committed changes as JSON Lines",
+		Long: `Print committed changes in log order, one JSON object per line: every seat that
+is held, sold, released, refunded, transferred or expired, and every
+administrative change. Offsets are the same on every replica, and the command
+continues across a failover with no gap and no duplicate.
+
+The exit status is 2 if the offset is no longer retained; start again with
+--from snapshot, which first lists every held and sold seat.`,
+		Example: `  packlog tail
+  packlog tail --from latest --follow
+  packlog tail --after 5f3a9c01-1042-7 --follow
+  packlog tail --from snapshot | jq -c 'select(.state == "sold")'`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := flags.buildConfig()
+			if err == nil {
+				err = printChanges(command.Context(), config, command.OutOrStdout())
+			}
+			switch {
+			case errors.Is(err, client.ErrOffsetNotRetained):
+				command.PrintErrln("packlog:", err)
+				return exitCodeNotRetained
+			case errors.Is(err, io.EOF) || flags.follows && command.Context().Err() != nil:
+				return nil
+			}
+			return err
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().StringVar(&flags.from, "from", "oldest", "`start`: oldest, latest, snapshot, or the offset of the first change")
+	command.Flags().StringVar(&flags.after, "after", "", "resume after the change with this `offset`")
+	command.MarkFlagsMutuallyExclusive("from", "after")
+	command.Flags().BoolVarP(&flags.follows, "follow", "f", false, "wait for new changes instead of exiting at the end")
+	command.Flags().StringSliceVar(&flags.adminAddresses, "admin-addresses", nil, "admin `addresses` of all replicas, instead of a cluster file")
+	command.Flags().DurationVar(&flags.timeout, "timeout", client.DefaultRequestTimeout, "how long to retry while no replica serves the feed")
+	return command
+}
+
+func (f *tailFlags) buildConfig() (config client.SubscribeConfig, err error) {
+	config = client.SubscribeConfig{AdminAddresses: f.adminAddresses, StopsAtEnd: !f.follows, Timeout: f.timeout}
+	start, isNamed := map[string]client.Start{"oldest": client.StartOldest, "latest": client.StartLatest, "snapshot": client.StartSnapshot}[f.from]
+	switch {
+	case f.after != "":
+		if config.From, err = client.ParseOffset(f.after); err != nil {
+			return config, fmt.Errorf("--after: %w", err)
+		}
+		config.From = config.From.GetNext()
+	case isNamed:
+		config.Start = start
+	default:
+		if config.From, err = client.ParseOffset(f.from); err != nil {
+			return config, fmt.Errorf("--from is not oldest, latest or snapshot: %w", err)
+		}
+	}
+	if len(f.adminAddresses) > 0 {
+		config.CredentialFile = f.credentialPath
+		return config, nil
+	}
+	cluster, credential, err := f.loadAccess()
+	if err != nil {
+		return config, err
+	}
+	for _, node := range cluster.Replicas {
+		config.AdminAddresses = append(config.AdminAddresses, node.AdminAddress)
+	}
+	config.ClusterID, config.TLSConfig, config.Token = cluster.ClusterID, credential.NewTLSConfig(), credential.GetToken()
+	return config, nil
+}
+
+// printChanges returns io.EOF at the end of a subscription that stops there.
+func printChanges(ctx context.Context, config client.SubscribeConfig, output io.Writer) error {
+	subscription, err := client.Subscribe(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	var encoder jsonapi.ChangeEncoder
+	var lines []byte
+	for {
+		batch, err := subscription.Receive(ctx)
+		if err != nil {
+			return err
+		}
+		if lines = encoder.AppendBatch(lines[:0], batch); len(lines) > 0 {
+			if _, err := output.Write(lines); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package jsonapi
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"strconv"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// ChangeEncoder writes the change feed as JSON Lines. It formats by hand, because encoding/json is
+// several times slower than a cluster at peak load. The zero value is ready to use.
+type ChangeEncoder struct {
+	loggedTime, expiryTime timeCache
+}
+
+// timeCache holds the text of the last formatted time; consecutive changes mostly share theirs.
+type timeCache struct {
+	nanoseconds int64
+	text        []byte
+}
+
+func (c *timeCache) appendTime(output []byte, nanoseconds int64) []byte {
+	if c.text == nil || c.nanoseconds != nanoseconds {
+		c.nanoseconds, c.text = nanoseconds, time.Unix(0, nanoseconds).UTC().AppendFormat(c.text[:0], time.RFC3339Nano)
+	}
+	return append(output, c.text...)
+}
+
+// AppendBatch appends one line per change. A snapshot ends with a line that gives the offset of
+// the changes after it.
+func (e *ChangeEncoder) AppendBatch(output []byte, batch client.ChangeBatch) []byte {
+	for index := range batch.Changes {
+		output = e.appendChange(output, &batch.Changes[index], batch.IsSnapshot)
+	}
+	if batch.IsSnapshot && batch.NextOffset != (client.Offset{}) {
+		output = append(output, `{"snapshot":true,"next_offset":"`+batch.NextOffset.String()+"\"}\n"...)
+	}
+	return output
+}
+
+func (e *ChangeEncoder) appendChange(output []byte, change *client.Change, isSnapshot bool) []byte {
+	event := &change.Event
+	if isSnapshot {
+		output = append(output, `{"snapshot":true,"time":"`...)
+	} else {
+		output, _ = change.Offset.AppendText(append(output, `{"offset":"`...))
+		output = append(output, `","time":"`...)
+	}
+	output = append(e.loggedTime.appendTime(output, change.Timestamp), '"')
+	operation := "expire"
+	if event.Operation != 0 {
+		operation = event.Operation.String()
+	}
+	output = appendNumber(appendName(output, "operation", operation), "show", event.Show)
+	if change.State == 0 {
+		return append(appendAdministration(output, event), "}\n"...)
+	}
+	output = appendName(appendSeatIndex(output, event), "state", change.State.String())
+	if change.ExpiresAt != 0 {
+		output = append(e.expiryTime.appendTime(append(output, `,"expires_at":"`...), int64(change.ExpiresAt)*int64(time.Second)), '"')
+	}
+	output = appendHex(appendHex(output, "reservation_id", event.ReservationID[:]), "customer_id", event.CustomerID[:])
+	if event.Operation == reservation.OperationTransfer {
+		output = appendHex(output, "target_reservation_id", event.TargetReservationID[:])
+	}
+	return append(appendHex(output, "user_data", event.UserData[:]), "}\n"...)
+}
+
+func appendAdministration(output []byte, event *reservation.Event) []byte {
+	switch event.Operation {
+	case reservation.OperationCreateShow:
+		state := reservation.SaleOpen
+		if event.Flags&reservation.FlagPaused != 0 {
+			state = reservation.SalePaused
+		}
+		output = appendNumber(appendName(output, "sale_state", state.String()), "customer_limit", event.Value)
+		return appendNumber(output, "hold_limit_seconds", event.TimeoutSeconds)
+	case reservation.OperationCreateSection, reservation.OperationCreatePool, reservation.OperationSetCapacity:
+		return appendNumber(appendNumber(output, "section_id", event.Section), "capacity", event.Value)
+	case reservation.OperationSetSaleState:
+		return appendName(output, "sale_state", reservation.SaleState(event.Value).String())
+	case reservation.OperationSetCustomerLimit:
+		return appendNumber(output, "customer_limit", event.Value)
+	case reservation.OperationSetHoldLimit:
+		return appendNumber(output, "hold_limit_seconds", event.TimeoutSeconds)
+	case reservation.OperationSetSectionLabel:
+		return appendLabel(appendNumber(output, "section_id", event.Section), "section", event.GetLabel().String())
+	case reservation.OperationSetSeatLabel:
+		row, seat := event.GetLabel().SplitRowAndSeat()
+		return appendLabel(appendLabel(appendSeatIndex(output, event), "row", row), "seat", seat)
+	default:
+		return appendNumber(appendSeatIndex(output, event), "quantity", uint32(event.Quantity))
+	}
+}
+
+func appendSeatIndex(output []byte, event *reservation.Event) []byte {
+	return appendNumber(appendNumber(output, "section_id", event.Section), "seat_index", event.Seat)
+}
+
+func appendKey(output []byte, key string) []byte {
+	return append(append(append(output, ',', '"'), key...), '"', ':')
+}
+
+func appendNumber(output []byte, key string, value uint32) []byte {
+	return strconv.AppendUint(appendKey(output, key), uint64(value), 10)
+}
+
+// appendName appends a string that needs no escaping.
+func appendName(output []byte, key, name string) []byte {
+	return append(append(append(appendKey(output, key), '"'), name...), '"')
+}
+
+func appendHex(output []byte, key string, value []byte) []byte {
+	return append(hex.AppendEncode(append(appendKey(output, key), '"'), value), '"')
+}
+
+func appendLabel(output []byte, key, label string) []byte {
+	text, _ := json.Marshal(label) // A string always has an encoding.
+	return append(appendKey(output, key), text...)
+}
