@@ -18,6 +18,7 @@ import (
 type benchmarkMachine struct {
 	*Machine
 	testing.TB
+	store     *statestore.Store
 	now       time.Duration
 	random    *rand.Rand
 	events    []reservation.Event
@@ -30,7 +31,7 @@ func newBenchmarkMachine(b testing.TB) *benchmarkMachine {
 	store := statestore.New(statestore.Options{})
 	b.Cleanup(store.Close)
 	return &benchmarkMachine{
-		Machine: New(store, Limits{}), TB: b, now: startTime, random: rand.New(rand.NewPCG(1, 2)),
+		Machine: New(store, Limits{}), TB: b, store: store, now: startTime, random: rand.New(rand.NewPCG(1, 2)),
 		events: make([]reservation.Event, 0, 8192), results: make([]reservation.Result, 8192),
 	}
 }
@@ -264,6 +265,30 @@ func BenchmarkMassExpiry(b *testing.B) {
 				}
 			}
 			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+// BenchmarkSoldOut sells 10 million seats and reports the size of the state.
+func BenchmarkSoldOut(b *testing.B) {
+	for _, quantity := range []uint16{1, 4} {
+		b.Run(fmt.Sprintf("seats_per_reservation=%d", quantity), func(b *testing.B) {
+			for b.Loop() {
+				m := newOnSaleTraffic(b, 100, 0)
+				for index := 0; index < len(m.sections)*seatsPerSection; index += int(quantity) {
+					section, id := uint32(index/seatsPerSection), m.drawID()
+					seats := reservation.Seats{Show: section / sectionsPerShow, Section: section % sectionsPerShow, Seat: uint32(index % seatsPerSection), Quantity: quantity}
+					m.applyEvent(reservation.NewHold(seats, id, id, 0))
+					m.applyEvent(reservation.NewConfirm(seats, id))
+					m.durations = m.durations[:0]
+				}
+				size, snapshot := 0, m.store.BeginSnapshot()
+				err := snapshot.ForEachDirtyChunk(func(_ uint64, data []byte) error { size += len(data); return nil })
+				if snapshot.Finish(true); err != nil {
+					b.Fatal(err)
+				}
+				b.ReportMetric(float64(size>>20), "state-MiB")
+			}
 		})
 	}
 }
