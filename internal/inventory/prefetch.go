@@ -3,17 +3,14 @@ package inventory
 import "github.com/palomar-seats/packlog/reservation"
 
 // An event follows a chain of dependent loads: section index, section, slot, ticket, reservation.
-// The prefetcher collects a group of requests, then makes one pass over them per load. A pass reads
-// what the previous one prefetched. The passes run while the next group is collected, so that their
-// cache misses overlap with each other and with execution. See journal/022-inventory-prefetch.md.
+// The prefetcher collects the events of many requests, then makes one pass over them per load. A
+// pass reads what the previous one prefetched, so the cache misses of all events overlap.
+// See journal/022-inventory-prefetch.md.
 const (
 	// PrefetchDistance is the number of requests by which Prefetch should precede Execute.
-	PrefetchDistance = 2 * requestsPerGroup
+	PrefetchDistance = 64
 
-	requestsPerPass       = 2
-	requestsPerGroup      = passCount * requestsPerPass
-	passCount             = 8
-	maxPrefetchedRunCount = 128
+	maxPrefetchedRunCount = 256
 	maxSeatsPerRun        = 8
 )
 
@@ -31,14 +28,9 @@ type prefetchRun struct {
 type prefetcher struct {
 	requestCount int
 	runCount     int
-	collected    [maxPrefetchedRunCount]prefetchRun
-
-	// The group in progress. Each pass replaces the indexes in a buffer by those of the next table.
-	remainingPassCount                                            int
-	runs                                                          []prefetchRun
-	runBuffer                                                     [maxPrefetchedRunCount]prefetchRun
-	sections, chains, slots, tickets                              []uint32
-	sectionBuffer, chainBuffer, slotBuffer, ticketBuffer, scratch [maxPrefetchedRunCount * maxSeatsPerRun]uint32
+	runs         [maxPrefetchedRunCount]prefetchRun
+	// Each pass replaces the indexes in a buffer by those of the next table.
+	sections, chains, slots, tickets, scratch [maxPrefetchedRunCount * maxSeatsPerRun]uint32
 }
 
 // toBit compiles without a branch.
@@ -56,86 +48,51 @@ func (m *Machine) Prefetch(eventBytes []byte) {
 	p, events := &m.prefetcher, reservation.ViewEvents(eventBytes)
 	for index := 0; index < len(events); {
 		if p.runCount == maxPrefetchedRunCount {
-			m.startGroup()
+			m.prefetchAnnounced()
 		}
 		first := &events[index]
 		seatCount := uint32(first.Quantity)
 		for index++; index < len(events) && events[index].Seat == first.Seat+seatCount && seatCount < maxSeatsPerRun; index++ {
 			seatCount += uint32(events[index].Quantity)
 		}
-		run := &p.collected[p.runCount]
+		run := &p.runs[p.runCount]
 		p.runCount++
 		run.customerID, run.reservationHash = first.CustomerID, hashID(m.hashSeed, &first.ReservationID)
 		run.show, run.section, run.firstSeat = first.Show, first.Section, first.Seat
 		run.seatCount, run.isHold = min(seatCount, maxSeatsPerRun), first.Operation == reservation.OperationHold
 	}
-	switch p.requestCount++; {
-	case len(events) == 0:
-		m.startGroup()
-		m.finishGroup()
-	case p.requestCount == requestsPerGroup:
-		m.startGroup()
-	case p.requestCount%requestsPerPass == 0:
-		m.runNextPass()
+	if p.requestCount++; p.runCount != 0 && (len(events) == 0 || p.requestCount >= PrefetchDistance) {
+		m.prefetchAnnounced()
 	}
 }
 
-func (m *Machine) finishGroup() {
-	for m.prefetcher.remainingPassCount > 0 {
-		m.runNextPass()
-	}
-}
-
-// startGroup runs the first pass over the collected runs.
-func (m *Machine) startGroup() {
-	m.finishGroup()
+func (m *Machine) prefetchAnnounced() {
 	p := &m.prefetcher
-	p.runs = p.runBuffer[:copy(p.runBuffer[:], p.collected[:p.runCount])]
-	p.requestCount, p.runCount, p.remainingPassCount = 0, 0, passCount
-	m.runNextPass()
-}
+	runs := p.runs[:p.runCount]
+	sections, chains := p.sections[:len(runs)], p.chains[:len(runs)]
+	m.prefetchSectionIndexes(runs, sections)
+	for index := range runs {
+		chains[index] = m.reservations.getBucket(runs[index].reservationHash)
+	}
+	m.reservations.buckets.prefetchAll(chains)
 
-func (m *Machine) runNextPass() {
-	p := &m.prefetcher
-	if p.remainingPassCount == 0 {
-		return
+	for index, position := range sections {
+		sections[index] = m.sectionIndexes.elements[position]
 	}
-	pass := passCount - p.remainingPassCount
-	p.remainingPassCount--
-	switch hasCustomers := m.customers.getEntryCount() != 0; {
-	case pass == 0:
-		p.sections = m.prefetchSectionIndexes(p.runs)
-		p.chains = p.chainBuffer[:len(p.runs)]
-		for index := range p.runs {
-			p.chains[index] = m.reservations.getBucket(p.runs[index].reservationHash)
-		}
-		m.reservations.buckets.prefetchAll(p.chains)
-	case pass == 1:
-		for index, position := range p.sections {
-			p.sections[index] = m.sectionIndexes.elements[position]
-		}
-		m.sections.prefetchAll(p.sections)
-		p.chains = m.reservations.prefetchChainHeads(p.chains)
-	case pass == 2:
-		p.slots = m.prefetchSlots(p.runs, p.sections)
-		p.chains = m.reservations.prefetchNextNodes(p.chains)
-	case pass == 3:
-		p.tickets = m.prefetchTickets(p.runs, p.slots)
-		m.reservations.prefetchNextNodes(p.chains)
-	case pass == 4:
-		m.prefetchOwners(p.tickets)
-	case !hasCustomers:
-		p.remainingPassCount = 0
-	case pass == 5:
-		p.chains = m.prefetchCustomerBuckets(p.runs, p.sections)
-		m.customerLinks.prefetchAll(p.tickets)
-	case pass == 6:
-		m.prefetchTicketCustomers(p.tickets)
-		p.chains = m.customers.prefetchChainHeads(p.chains)
-		m.customers.entries.prefetchAll(p.chains)
-	default:
-		m.customers.entries.prefetchAll(m.customers.prefetchNextNodes(p.chains))
+	m.sections.prefetchAll(sections)
+	chains = m.reservations.prefetchChainHeads(chains)
+
+	slots := m.prefetchSlots(runs, sections)
+	chains = m.reservations.prefetchNextNodes(chains)
+
+	tickets := m.prefetchTickets(runs, slots)
+	m.reservations.prefetchNextNodes(chains)
+
+	m.prefetchOwners(tickets)
+	if m.customers.getEntryCount() != 0 {
+		m.prefetchCustomers(runs, sections, tickets)
 	}
+	p.requestCount, p.runCount = 0, 0
 }
 
 // removeZeros compacts indexes in place, without a branch.
@@ -168,21 +125,19 @@ func (h *hashIndex) prefetchNextNodes(chains []uint32) []uint32 {
 	return chains
 }
 
-func (m *Machine) prefetchSectionIndexes(runs []prefetchRun) []uint32 {
-	positions := m.prefetcher.sectionBuffer[:len(runs)]
+func (m *Machine) prefetchSectionIndexes(runs []prefetchRun, positions []uint32) {
 	for index := range runs {
 		run := &runs[index]
 		h := m.shows.entries.get(m.findShow(run.show))
 		positions[index] = h.FirstSectionIndex + run.section&-toBit(run.section < h.SectionIDEnd)
 	}
 	m.sectionIndexes.prefetchAll(positions)
-	return positions
 }
 
 // prefetchSlots returns the first and the last slot of each run. It sets the seatCount of a run
 // outside its section to 0.
 func (m *Machine) prefetchSlots(runs []prefetchRun, sections []uint32) []uint32 {
-	slots, groups := m.prefetcher.slotBuffer[:2*len(runs)], m.prefetcher.scratch[:0]
+	slots, groups := m.prefetcher.slots[:2*len(runs)], m.prefetcher.scratch[:0]
 	for index := range runs {
 		run, s := &runs[index], &m.sections.elements[sections[index]]
 		if uint64(run.firstSeat)+uint64(run.seatCount) > uint64(s.SlotCount) {
@@ -201,7 +156,7 @@ func (m *Machine) prefetchSlots(runs []prefetchRun, sections []uint32) []uint32 
 
 // prefetchTickets returns the tickets of the runs' seats. A hold reads no ticket unless it is a retry.
 func (m *Machine) prefetchTickets(runs []prefetchRun, slots []uint32) []uint32 {
-	tickets, count := &m.prefetcher.ticketBuffer, uint32(0)
+	tickets, count := &m.prefetcher.tickets, uint32(0)
 	for index := range runs {
 		for _, seatSlot := range m.slots.getRange(slots[2*index], runs[index].seatCount&-toBit(!runs[index].isHold)) {
 			tickets[count] = seatSlot.Ticket
@@ -214,7 +169,7 @@ func (m *Machine) prefetchTickets(runs []prefetchRun, slots []uint32) []uint32 {
 
 // prefetchOwners prefetches each ticket's reservation, and the neighbor that a release unlinks it from.
 func (m *Machine) prefetchOwners(tickets []uint32) {
-	owners, neighbors := m.prefetcher.scratch[:len(tickets)], m.prefetcher.slotBuffer[:len(tickets)]
+	owners, neighbors := m.prefetcher.scratch[:len(tickets)], m.prefetcher.chains[:len(tickets)]
 	for index, ticketIndex := range tickets {
 		t := &m.tickets.elements[ticketIndex]
 		owners[index], neighbors[index] = t.Reservation, t.Links.Previous
@@ -223,24 +178,25 @@ func (m *Machine) prefetchOwners(tickets []uint32) {
 	m.tickets.prefetchAll(neighbors)
 }
 
-func (m *Machine) prefetchCustomerBuckets(runs []prefetchRun, sections []uint32) []uint32 {
-	buckets := m.prefetcher.chainBuffer[:len(runs)]
+// prefetchCustomers prefetches what holds and releases need in a show with a customer limit.
+func (m *Machine) prefetchCustomers(runs []prefetchRun, sections, tickets []uint32) {
+	p := &m.prefetcher
+	m.customerLinks.prefetchAll(tickets)
+	chains := p.chains[:len(runs)]
 	for index := range runs {
-		buckets[index] = m.customers.getBucket(m.hashCustomer(m.sections.get(sections[index]).Show, &runs[index].customerID))
+		chains[index] = m.customers.getBucket(m.hashCustomer(m.sections.get(sections[index]).Show, &runs[index].customerID))
 	}
-	m.customers.buckets.prefetchAll(buckets)
-	return buckets
-}
-
-// prefetchTicketCustomers is prefetchOwners for the customers' lists.
-func (m *Machine) prefetchTicketCustomers(tickets []uint32) {
-	customers, neighbors := m.prefetcher.scratch[:len(tickets)], m.prefetcher.slotBuffer[:len(tickets)]
+	m.customers.buckets.prefetchAll(chains)
+	customers := p.scratch[:len(tickets)]
 	for index, ticketIndex := range tickets {
 		link := m.customerLinks.get(ticketIndex)
-		customers[index], neighbors[index] = link.Customer, link.Links.Previous
+		customers[index], tickets[index] = link.Customer, link.Links.Previous
 	}
 	m.customers.entries.prefetchAll(customers)
-	m.customerLinks.prefetchAll(neighbors)
+	m.customerLinks.prefetchAll(tickets)
+	for chains = m.customers.prefetchChainHeads(chains); len(chains) > 0; chains = m.customers.prefetchNextNodes(chains) {
+		m.customers.entries.prefetchAll(chains)
+	}
 }
 
 // prefetchDueTickets overlaps the cache misses of the tickets of one leaf of the deadline tree.
