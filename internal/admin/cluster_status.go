@@ -27,9 +27,6 @@ const (
 )
 
 const (
-	// maxHealthyLag is in ops. The nodes answer at slightly different times, in
-	// which a busy cluster commits hundreds of ops.
-	maxHealthyLag            = 10_000
 	minHealthyAvailableBytes = 1 << 30
 	minCertificateValidity   = 14 * 24 * time.Hour
 )
@@ -219,8 +216,6 @@ func (s *ClusterStatus) evaluateNode(report *NodeReport) {
 		s.addProblem("%s is not ready: %s", report.Node, reason)
 	case s.Primary != nil && status.Replica != nil && status.Replica.View != s.View:
 		s.addProblem("%s is in view %d, not %d: check its network path to the primary.", report.Node, status.Replica.View, s.View)
-	case report.Lag > maxHealthyLag:
-		s.addProblem("%s is %d ops behind.", report.Node, report.Lag)
 	}
 	if status.Disk != nil && status.Disk.AvailableBytes < minHealthyAvailableBytes {
 		s.addProblem("%s has only %d MiB of free disk space. Free space or lower retention_bytes.", report.Node, status.Disk.AvailableBytes>>20)

@@ -43,7 +43,7 @@ func TestEvaluationOfFourReplicas(t *testing.T) {
 			HealthUnavailable, "free the disk of replica-1, replica-2"},
 		"backup cut off":       {func(nodes []*NodeStatus) { nodes[2].Replica.WaitingReason = "no working primary" }, HealthDegraded, "replica-2 is not ready"},
 		"backup not heard":     {func(nodes []*NodeStatus) { nodes[0].Replica.ConnectedPeerCount = 2 }, HealthDegraded, "hears only 2 of its 3 peers"},
-		"lag":                  {func(nodes []*NodeStatus) { nodes[1].Replica.AppliedOp = 1 }, HealthDegraded, "replica-1 is 49999 ops behind"},
+		"lag":                  {func(nodes []*NodeStatus) { nodes[1].Replica.IsCatchingUp = true }, HealthDegraded, "replica-1 is not ready: it is catching up"},
 		"diverged state":       {func(nodes []*NodeStatus) { nodes[1].Replica.StateHash = "bb" }, HealthDegraded, "differs from a peer's"},
 		"older checkpoint":     {func(nodes []*NodeStatus) { nodes[1].Replica.CheckpointOp, nodes[1].Replica.StateHash = 5, "bb" }, HealthOK, ""},
 		"little disk space":    {func(nodes []*NodeStatus) { nodes[1].Disk.AvailableBytes = 5 << 20 }, HealthDegraded, "only 5 MiB"},

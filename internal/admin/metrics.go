@@ -65,6 +65,7 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeGauge("replica_head_op", "Newest op in the log.", status.HeadOp)
 	w.writeGauge("replica_commit_op", "Newest op known to be committed.", status.CommitOp)
 	w.writeGauge("replica_applied_op", "Newest executed op.", status.AppliedOp)
+	w.writeGauge("replica_lag_bytes", "Decoded log that a peer has executed and this replica has not.", status.LagBytes)
 	w.writeGauge("replica_checkpoint_op", "Op of the latest checkpoint.", status.CheckpointOp)
 	w.writeGauge("replica_connected_peers", "Other replicas with an open link.", uint64(status.ConnectedPeerCount))
 	w.writeGauge("replica_sessions", "Live client sessions.", status.SessionCount)

@@ -4,6 +4,7 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/config"
@@ -41,6 +42,8 @@ func (s *NodeStatus) GetUnreadyReason() string {
 		return "it is stopping"
 	case s.Replica != nil && !isVoting(s.Replica):
 		return cmp.Or(s.Replica.StorageError, s.Replica.WaitingReason, "its state is "+s.Replica.State)
+	case s.Replica != nil && s.Replica.IsCatchingUp:
+		return fmt.Sprintf("it is catching up, %d MiB of log behind", s.Replica.LagBytes>>20)
 	case !s.Gateway.HasPrimary:
 		return "it reaches no primary"
 	default:

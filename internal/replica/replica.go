@@ -112,19 +112,22 @@ func (r *Replica) Flush() {
 	r.rewriteDamagedChunks()
 }
 
-// HandOver makes a primary start a view change. It has no effect on a backup, and returns an error
-// if no backup could take over.
+// HandOver makes a primary start a view change. It has no effect on a backup, or while every backup
+// is catching up and would forfeit the view. It returns an error if no backup is in normal status.
 func (r *Replica) HandOver() error {
 	if !r.protocol.IsServing() {
 		return nil
 	}
+	err := errors.New("no backup is in normal status")
 	for index := range r.ReplicaCount {
 		if state, isLive := r.protocol.GetPeerState(index); isLive && state.Status == wire.StatusNormal {
-			r.protocol.Abdicate()
-			return nil
+			err = nil
+			if state.ExecutedOffset+r.Limits.Protocol.ForfeitLagBytes >= r.execution.applied.Offset {
+				r.protocol.Abdicate()
+			}
 		}
 	}
-	return errors.New("no backup is in normal status")
+	return err
 }
 
 // TrustDisk records that the operator vouches for this replica's disk.

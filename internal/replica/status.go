@@ -29,6 +29,10 @@ type Status struct {
 	HeadOp    uint64 `json:"head_op"`
 	CommitOp  uint64 `json:"commit_op"`
 	AppliedOp uint64 `json:"applied_op"`
+	// LagBytes is the decoded log that a peer has executed and this replica has not. IsCatchingUp
+	// says that it is too much for this replica to become primary.
+	LagBytes     uint64 `json:"lag_bytes"`
+	IsCatchingUp bool   `json:"is_catching_up"`
 
 	CheckpointOp uint64 `json:"checkpoint_op"`
 	// StateHash is the hexadecimal hash of the replicated state at CheckpointOp.
@@ -85,10 +89,12 @@ func (r *Replica) GetStatus() Status {
 		status.StorageError = err.Error()
 	}
 	for index := range r.ReplicaCount {
-		if _, isLive := r.protocol.GetPeerState(index); isLive {
+		if state, isLive := r.protocol.GetPeerState(index); isLive {
 			status.ConnectedPeerCount++
+			status.LagBytes = max(status.LagBytes, state.ExecutedOffset-min(state.ExecutedOffset, r.execution.applied.Offset))
 		}
 	}
+	status.IsCatchingUp = status.LagBytes > r.Limits.Protocol.ForfeitLagBytes
 	status.ConnectedGatewayCount = len(r.gateways.ids)
 
 	status.OldestOp, status.HeadOp = r.Storage.Log.GetOldestOp(), r.protocol.GetHead().Op
