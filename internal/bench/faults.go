@@ -152,6 +152,8 @@ func (injector *faultInjector) applyToNodes(fault workload.Fault, ids []config.N
 	switch fault.Action {
 	case workload.ActionKill, workload.ActionKillGateway:
 		return local.Kill(ids...)
+	case workload.ActionTerminate, workload.ActionTerminateGateway:
+		return local.Terminate(ids...)
 	case workload.ActionRestart, workload.ActionRestartGateway:
 		return local.Restart(ids...)
 	case workload.ActionPause, workload.ActionPauseGateway:

@@ -211,7 +211,7 @@ func (v *validator) validateFault(path string, fault Fault) {
 		v.requireReplicaLabels(path+".sides", labels...)
 		slices.Sort(labels)
 		v.require(len(slices.Compact(slices.Clone(labels))) == len(labels), "%s.sides names a replica twice: %v", path, fault.Sides)
-	case ActionKill, ActionRestart, ActionPause, ActionResume, ActionPowerLoss, ActionCopyDisk, ActionRestoreDisk, ActionEraseDisk:
+	case ActionKill, ActionTerminate, ActionRestart, ActionPause, ActionResume, ActionPowerLoss, ActionCopyDisk, ActionRestoreDisk, ActionEraseDisk:
 		v.require(len(fault.Targets) > 0, "%s.targets must name a replica for action %q", path, fault.Action)
 		v.requireReplicaLabels(path+".targets", fault.Targets...)
 	default:

@@ -144,12 +144,15 @@ const (
 	ActionRestartGateway Action = "restart_gateway"
 	ActionPauseGateway   Action = "pause_gateway"
 	ActionResumeGateway  Action = "resume_gateway"
+	// ActionTerminate and ActionTerminateGateway send SIGTERM and wait for the exit.
+	ActionTerminate        Action = "terminate"
+	ActionTerminateGateway Action = "terminate_gateway"
 )
 
 // TargetsGateways reports whether the action's targets are gateway labels.
 func (action Action) TargetsGateways() bool {
 	switch action {
-	case ActionKillGateway, ActionRestartGateway, ActionPauseGateway, ActionResumeGateway:
+	case ActionKillGateway, ActionTerminateGateway, ActionRestartGateway, ActionPauseGateway, ActionResumeGateway:
 		return true
 	default:
 		return false
@@ -251,7 +254,7 @@ func (workload *Workload) CountFailingGateways() int {
 	failing, highestCount := map[string]bool{}, 0
 	for _, fault := range workload.Faults {
 		for _, target := range fault.Targets {
-			if fault.Action == ActionKillGateway || fault.Action == ActionPauseGateway {
+			if fault.Action == ActionKillGateway || fault.Action == ActionTerminateGateway || fault.Action == ActionPauseGateway {
 				failing[target] = true
 			} else {
 				delete(failing, target)
