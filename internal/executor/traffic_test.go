@@ -119,13 +119,17 @@ func (g *traffic) drawEvents(client *trafficClient) []reservation.Event {
 	return events
 }
 
+// getBurstLength returns the number of replies that a client receives, and of requests that it sends, at once.
+func (g *traffic) getBurstLength() uint64 { return max(1, g.inFlightCount/4) }
+
 // generateBatches returns one request for each of the clients.
 func (g *traffic) generateBatches(clientIndexes []int) []multibatch.Batch {
 	batches := make([]multibatch.Batch, len(clientIndexes))
 	for index, clientIndex := range clientIndexes {
 		client := &g.clients[clientIndex]
 		client.sequence++
-		lowest := client.sequence + 1 - min(client.sequence, g.inFlightCount)
+		burstEnd := (client.sequence + g.getBurstLength() - 1) / g.getBurstLength() * g.getBurstLength()
+		lowest := burstEnd + 1 - min(burstEnd, g.inFlightCount)
 		batches[index] = newRequest(client.session, client.sequence, lowest, reservation.ViewEventBytes(g.drawEvents(client)))
 	}
 	return batches
@@ -135,7 +139,9 @@ func (g *traffic) generateBatches(clientIndexes []int) []multibatch.Batch {
 func (g *traffic) drawBatches(count int) []multibatch.Batch {
 	clientIndexes := make([]int, count)
 	for index := range clientIndexes {
-		clientIndexes[index] = g.random.IntN(len(g.clients))
+		if clientIndexes[index] = g.random.IntN(len(g.clients)); uint64(index)%g.getBurstLength() != 0 {
+			clientIndexes[index] = clientIndexes[index-1]
+		}
 	}
 	return g.generateBatches(clientIndexes)
 }
