@@ -27,7 +27,7 @@ func NewDefaultLimits() Limits {
 	return Limits{
 		MaxSessionCount:      1_000_000,
 		SessionIdleTimeout:   Duration(time.Hour),
-		ReplyCacheBytes:      128 << 20,
+		ReplyCacheBytes:      256 << 20,
 		IdempotencyKeyWindow: Duration(10 * time.Minute),
 		IdempotencyKeyBytes:  256 << 20,
 		MaxSeatCount:         32 << 20,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,11 +15,20 @@ import (
 
 type modelReply struct {
 	events, results []byte
-	chargedBytes    int64
 	expiresAt       int64 // Keyed requests only.
 }
 
+// modelSegment is the unit in which the reply cache's budget is charged.
+type modelSegment struct {
+	lastSequence uint64
+	usedSize     int
+	isCharged    bool
+}
+
+const modelSegmentSize = 2112
+
 type modelSession struct {
+	segments                     []modelSegment
 	secretHash                   multibatch.SecretHash
 	nextSequence, lowestSequence uint64
 	expiresAt                    int64
@@ -108,8 +118,10 @@ func (m *sessionModel) registerSession(secretHash multibatch.SecretHash, actual 
 
 func (m *sessionModel) getChargedBytes() (chargedBytes int64) {
 	for _, s := range m.sessions {
-		for _, reply := range s.replies {
-			chargedBytes += reply.chargedBytes
+		for _, segment := range s.segments {
+			if segment.isCharged {
+				chargedBytes += modelSegmentSize
+			}
 		}
 	}
 	return chargedBytes
@@ -119,6 +131,7 @@ func (m *sessionModel) applyRequest(s *modelSession, batch multibatch.Batch) (mu
 	s.lowestSequence = max(s.lowestSequence, batch.LowestUnanswered)
 	s.nextSequence = max(s.nextSequence, s.lowestSequence)
 	maps.DeleteFunc(s.replies, func(sequence uint64, _ modelReply) bool { return sequence < s.lowestSequence })
+	s.segments = slices.DeleteFunc(s.segments, func(segment modelSegment) bool { return segment.lastSequence < s.lowestSequence })
 	switch {
 	case batch.Sequence < s.lowestSequence:
 		return multibatch.StatusStale, nil
@@ -127,15 +140,18 @@ func (m *sessionModel) applyRequest(s *modelSession, batch multibatch.Batch) (mu
 	case batch.Sequence < s.nextSequence:
 		return s.replies[batch.Sequence].answerRetry(batch)
 	}
-	var chargedBytes int64
-	if len(s.replies) > 0 {
-		chargedBytes = int64(batch.GetEventCount()+8) / 9 * 320
-	}
-	if m.getChargedBytes()+chargedBytes > m.limits.ReplyCacheBytes {
-		return multibatch.StatusBusy, nil
+	if len(s.replies) > 0 || batch.GetEventCount() > 8 {
+		entrySize := 16 + batch.GetEventCount()*multibatch.ResultSize
+		if len(s.segments) == 0 || s.segments[len(s.segments)-1].usedSize+entrySize > modelSegmentSize {
+			if len(s.replies) > 0 && m.getChargedBytes()+modelSegmentSize > m.limits.ReplyCacheBytes {
+				return multibatch.StatusBusy, nil
+			}
+			s.segments = append(s.segments, modelSegment{isCharged: len(s.replies) > 0})
+		}
+		segment := &s.segments[len(s.segments)-1]
+		segment.lastSequence, segment.usedSize = batch.Sequence, segment.usedSize+entrySize
 	}
 	reply := m.executeEvents(batch)
-	reply.chargedBytes = chargedBytes
 	s.replies[batch.Sequence] = reply
 	s.nextSequence++
 	return multibatch.StatusApplied, reply.results
@@ -195,7 +211,7 @@ func TestRandomBatchesMatchTheModelAcrossRestores(t *testing.T) {
 	for seed := range uint64(100) {
 		random := newRandom(seed)
 		limits := session.Limits{
-			MaxSessionCount: 1 + random.IntN(8), IdleTimeout: 16 * time.Second, ReplyCacheBytes: random.Int64N(10_000),
+			MaxSessionCount: 1 + random.IntN(8), IdleTimeout: 16 * time.Second, ReplyCacheBytes: random.Int64N(20_000),
 			KeyWindow: 20 * time.Second, KeyTableBytes: random.Int64N(20_000),
 		}
 		f, chunks, ids := newFixture(t, limits, newCounterMachine), checkpoint{}, make([]uint64, 8)

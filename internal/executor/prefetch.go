@@ -35,7 +35,7 @@ func (e *Executor) prefetchAhead(task *Task, index int, cursors *prefetchCursors
 		if batch := &batches[cursors.session]; batch.Kind == multibatch.KindKeyedRequest {
 			e.keys.PrefetchKey(batch)
 		} else {
-			e.sessions.PrefetchSession(batch.Session)
+			e.sessions.PrefetchSession(batch)
 		}
 	}
 	for cursors.stateMachine < min(len(batches), index+stateMachinePrefetchDistance) {

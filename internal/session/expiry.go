@@ -3,7 +3,7 @@ package session
 const (
 	// sweepWorkLimit bounds the work of one prepare's sweep, in slots read.
 	sweepWorkLimit = 2048
-	// sweepRemovalCost is the work of releasing one session or cache block, which misses the CPU cache.
+	// sweepRemovalCost is the work of releasing one session or cache segment, which misses the CPU cache.
 	sweepRemovalCost = 8
 	// maxSweepsPerTimeout bounds the number of passes over the table within one idle timeout.
 	maxSweepsPerTimeout = 16

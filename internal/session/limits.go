@@ -24,7 +24,8 @@ const (
 	arraySecrets
 	arraySecretBuckets
 	arrayCacheHeader
-	arrayReplyBlocks
+	arraySegmentHeaders
+	arraySegments
 	arrayKeyHeader
 	arrayKeyCells
 	arrayKeyBuckets
@@ -37,7 +38,7 @@ type Limits struct {
 	// IdleTimeout is the logged time without a batch after which a session expires.
 	IdleTimeout time.Duration
 	// ReplyCacheBytes bounds the cached replies of all sessions together, apart from
-	// the one reply that is reserved for each. Zero allows only that reply.
+	// the one reply that is reserved for each. It is used in segments of 2,112 bytes.
 	ReplyCacheBytes int64
 	// KeyWindow is the logged time for which an idempotency key is remembered.
 	KeyWindow time.Duration
@@ -51,7 +52,7 @@ func NewDefaultLimits() Limits {
 	return Limits{
 		MaxSessionCount: 1_000_000,
 		IdleTimeout:     time.Hour,
-		ReplyCacheBytes: 128 << 20,
+		ReplyCacheBytes: 256 << 20,
 		KeyWindow:       10 * time.Minute,
 		KeyTableBytes:   256 << 20,
 	}

@@ -1,133 +1,156 @@
 package session
 
 import (
-	"unsafe"
+	"encoding/binary"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/statestore"
 )
 
 const (
-	blockResultsSize  = 9 * multibatch.ResultSize
-	maxBlocksPerReply = (multibatch.MaxEventCount*multibatch.ResultSize + blockResultsSize - 1) / blockResultsSize
-	replyBlockSize    = int64(unsafe.Sizeof(replyBlock{}))
-	// prefaultBlockCount is the number of unused blocks that are kept resident.
-	prefaultBlockCount = 8192
+	// inlineReplySize is the size of the largest reply that fits a session's own record.
+	inlineReplySize = 8 * multibatch.ResultSize
+	// An entry of a segment is the digest of the events (8 bytes), the low half of the
+	// sequence (4 bytes), the size of the results (4 bytes), and the results.
+	entryHeaderSize = 16
+	// segmentSize is the smallest number of cache lines that holds any entry.
+	segmentSize = 2112
+	// prefaultSegmentCount is the number of unused segments that are kept resident.
+	prefaultSegmentCount = 1024
 )
 
-// replyBlock holds up to nine results in five cache lines. A longer reply takes consecutive blocks of
-// its session's list. Blocks have one size, so the pool does not fragment.
-type replyBlock struct {
-	sequence      uint64
-	digest        uint64
-	next          link   // In the session's list, or in the free list.
-	remainingSize uint32 // Of the reply from this block on, in bytes.
-	chargeCount   uint32 // 1 if the block counts against the budget, 0 if it is reserved.
+// replyList is the cached replies of one session in sequence order: the inline one, if
+// any, then the entries of a list of segments. A client with one request in flight
+// uses only the former. A pipelined client's replies are appended sequentially and
+// released a segment at a time.
+type replyList struct {
+	inlineDigest  uint64
+	first, last   link   // last is valid only if first is not 0.
+	lastUsedSize  uint16 // Of segment last.
+	inlineSize    uint16 // 0 if there is no inline reply.
 	_             uint32
-	results       [blockResultsSize]byte
+	inlineResults [inlineReplySize]byte
 }
 
-// replyList is the blocks of one session in sequence order. last is valid only if first is not 0.
-type replyList struct {
-	first, last link
+func (l *replyList) isEmpty() bool { return l.inlineSize == 0 && l.first == 0 }
+
+func (l *replyList) fitsLastSegment(replySize int) bool {
+	return l.first != 0 && int(l.lastUsedSize)+entryHeaderSize+replySize <= segmentSize
+}
+
+// segmentHeader is separate from its segment, so that releasing reads a small, dense array.
+type segmentHeader struct {
+	lastSequence uint64
+	next         link   // In the session's list, or in the free list.
+	chargeCount  uint32 // 1 if the segment counts against the budget, 0 if it is reserved.
 }
 
 type cacheHeader struct {
-	usedCount    uint32 // Blocks from here on were never used.
+	usedCount    uint32 // Segments from here on were never used.
 	chargedCount uint32
 	firstFree    link
 }
 
-// replyCache is the pool of reply blocks. A reply that enters an empty list uses
-// the session's reservation; any other is charged to the shared budget.
+// replyCache is the pool of segments. A segment that enters an empty list is the
+// session's reservation; any other is charged to the shared budget.
 type replyCache struct {
 	headers         *statestore.Array[cacheHeader]
-	blocks          *statestore.Array[replyBlock]
-	maxChargedCount int
+	segmentHeaders  *statestore.Array[segmentHeader]
+	segments        *statestore.Array[[segmentSize]byte]
+	maxChargedCount uint32
 }
 
 func newReplyCache(store *statestore.Store, limits Limits) replyCache {
-	maxChargedCount := int(limits.ReplyCacheBytes / replyBlockSize)
+	maxChargedCount := int(limits.ReplyCacheBytes / segmentSize)
 	return replyCache{
 		headers:         statestore.NewArray[cacheHeader](store, arrayCacheHeader, 1),
-		blocks:          statestore.NewArray[replyBlock](store, arrayReplyBlocks, maxChargedCount+limits.MaxSessionCount*maxBlocksPerReply),
-		maxChargedCount: maxChargedCount,
+		segmentHeaders:  statestore.NewArray[segmentHeader](store, arraySegmentHeaders, maxChargedCount+limits.MaxSessionCount),
+		segments:        statestore.NewArray[[segmentSize]byte](store, arraySegments, maxChargedCount+limits.MaxSessionCount),
+		maxChargedCount: uint32(maxChargedCount),
 	}
 }
 
-func (c *replyCache) hasSpace(list replyList, replySize int) bool {
-	blockCount := (replySize + blockResultsSize - 1) / blockResultsSize
-	return list.first == 0 || int(c.headers.Get(0).chargedCount)+blockCount <= c.maxChargedCount
+func (c *replyCache) hasSpace(list *replyList, replySize int) bool {
+	return list.isEmpty() || list.fitsLastSegment(replySize) || c.headers.Get(0).chargedCount < c.maxChargedCount
 }
 
-// prefetchBlocks starts to load what appending a reply of replySize bytes usually
-// touches: part of the first block, which is released and reused, and the last block's link.
-func (c *replyCache) prefetchBlocks(list replyList, replySize int) {
-	const headerSize = int(unsafe.Offsetof(replyBlock{}.results))
-	c.blocks.PrefetchPrefix(list.first.getIndex(), headerSize+replySize)
-	if list.last != list.first {
-		c.blocks.PrefetchPrefix(list.last.getIndex(), headerSize)
+// prefetchSegments starts to load what a request with a reply of replySize bytes touches outside list.
+func (c *replyCache) prefetchSegments(list *replyList, replySize int) {
+	if list.first == 0 {
+		return
+	}
+	c.segmentHeaders.Prefetch(list.first.getIndex())
+	if list.fitsLastSegment(replySize) {
+		statestore.PrefetchSlice(c.segments.Get(list.last.getIndex())[list.lastUsedSize:][:entryHeaderSize+replySize])
 	}
 }
 
-// releaseOldest frees the first replyCount replies of list and returns their number of
-// blocks. It reads no block that it keeps: that one is not in the CPU cache.
-func (c *replyCache) releaseOldest(list *replyList, replyCount uint64) (blockCount int) {
-	header := c.headers.Mutate(0)
-	for ; replyCount > 0 && list.first != 0; blockCount++ {
-		block := c.blocks.Mutate(list.first.getIndex())
-		list.first, block.next, header.firstFree = block.next, header.firstFree, list.first
-		header.chargedCount -= block.chargeCount
-		if block.remainingSize <= blockResultsSize {
-			replyCount--
-		}
+// releaseBelow frees the inline reply, and the segments whose replies are all below
+// sequence, which must exceed that of the oldest reply. It returns the number of segments.
+func (c *replyCache) releaseBelow(list *replyList, sequence uint64) (segmentCount int) {
+	list.inlineSize = 0
+	for ; list.first != 0 && c.segmentHeaders.Get(list.first.getIndex()).lastSequence < sequence; segmentCount++ {
+		header, segment := c.headers.Mutate(0), c.segmentHeaders.Mutate(list.first.getIndex())
+		list.first, segment.next, header.firstFree = segment.next, header.firstFree, list.first
+		header.chargedCount -= segment.chargeCount
 	}
-	return blockCount
+	return segmentCount
 }
 
 func (c *replyCache) appendReply(list *replyList, sequence, digest uint64, results []byte) {
-	header := c.headers.Mutate(0)
-	var chargeCount uint32
-	if list.first != 0 {
-		chargeCount = 1
+	if list.isEmpty() && len(results) <= inlineReplySize {
+		list.inlineDigest, list.inlineSize = digest, uint16(copy(list.inlineResults[:], results))
+		return
 	}
-	for remaining := results; len(remaining) > 0; {
-		// The free list is a stack, so this is usually the block that the same request released.
-		allocated := header.firstFree
-		if allocated == 0 {
-			header.usedCount++
-			allocated = link(header.usedCount)
-			c.blocks.Prefault(allocated.getIndex() + prefaultBlockCount)
-		}
-		block := c.blocks.Mutate(allocated.getIndex())
-		header.firstFree = block.next // 0 in a block that was never used.
-		header.chargedCount += chargeCount
-		block.sequence, block.digest, block.next = sequence, digest, 0
-		block.remainingSize, block.chargeCount = uint32(len(remaining)), chargeCount
-		remaining = remaining[copy(block.results[:], remaining):]
-
-		if list.first == 0 {
-			list.first = allocated
-		} else {
-			c.blocks.Mutate(list.last.getIndex()).next = allocated
-		}
-		list.last = allocated
+	if !list.fitsLastSegment(len(results)) {
+		c.appendSegment(list)
 	}
+	c.segmentHeaders.Mutate(list.last.getIndex()).lastSequence = sequence
+	entry := c.segments.Mutate(list.last.getIndex())[list.lastUsedSize:]
+	binary.LittleEndian.PutUint64(entry, digest)
+	binary.LittleEndian.PutUint32(entry[8:], uint32(sequence))
+	binary.LittleEndian.PutUint32(entry[12:], uint32(len(results)))
+	list.lastUsedSize += uint16(entryHeaderSize + copy(entry[entryHeaderSize:], results))
 }
 
-// readReply copies the cached reply to sequence, which list must hold, into results.
-func (c *replyCache) readReply(list replyList, sequence, digest uint64, results []byte) multibatch.Status {
-	block := c.blocks.Get(list.first.getIndex())
-	for block.sequence != sequence {
-		block = c.blocks.Get(block.next.getIndex())
+func (c *replyCache) appendSegment(list *replyList) {
+	header := c.headers.Mutate(0)
+	allocated := header.firstFree
+	if allocated == 0 {
+		header.usedCount++
+		allocated = link(header.usedCount)
+		c.segmentHeaders.Prefault(allocated.getIndex() + prefaultSegmentCount)
+		c.segments.Prefault(allocated.getIndex() + prefaultSegmentCount)
 	}
-	if block.digest != digest || int(block.remainingSize) != len(results) {
-		return multibatch.StatusConflict
+	segment := c.segmentHeaders.Mutate(allocated.getIndex())
+	header.firstFree = segment.next // 0 in a segment that was never used.
+	*segment = segmentHeader{}
+	if !list.isEmpty() {
+		segment.chargeCount = 1
+		header.chargedCount++
 	}
-	for {
-		if results = results[copy(results, block.results[:]):]; len(results) == 0 {
-			return multibatch.StatusDuplicate
+	if list.first == 0 {
+		list.first = allocated
+	} else {
+		c.segmentHeaders.Mutate(list.last.getIndex()).next = allocated
+	}
+	list.last, list.lastUsedSize = allocated, 0
+}
+
+// findReply returns the reply to sequence, which list must hold. oldestSequence is
+// that of the oldest reply that was not released.
+func (c *replyCache) findReply(list *replyList, oldestSequence, sequence uint64) (digest uint64, results []byte) {
+	if list.inlineSize != 0 && sequence == oldestSequence {
+		return list.inlineDigest, list.inlineResults[:list.inlineSize]
+	}
+	index := list.first.getIndex()
+	for c.segmentHeaders.Get(index).lastSequence < sequence {
+		index = c.segmentHeaders.Get(index).next.getIndex()
+	}
+	for entry := c.segments.Get(index)[:]; ; entry = entry[entryHeaderSize+len(results):] {
+		results = entry[entryHeaderSize:][:binary.LittleEndian.Uint32(entry[12:])]
+		if binary.LittleEndian.Uint32(entry[8:]) == uint32(sequence) {
+			return binary.LittleEndian.Uint64(entry), results
 		}
-		block = c.blocks.Get(block.next.getIndex())
 	}
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"unsafe"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/statestore"
@@ -22,16 +23,18 @@ type link uint32
 
 func (l link) getIndex() int { return int(l) - 1 }
 
-// record is one slot of the table and fills one cache line.
+// record is one slot of the table: one cache line of fields, then the inline results.
 type record struct {
 	id             uint64 // 0 in a free slot.
 	nextSequence   uint64
 	lowestSequence uint64 // The replies from here up to nextSequence are cached.
 	expiresAt      int64
-	replies        replyList
 	next           link // In the secret's bucket, or in the free list.
-	_              [20]byte
+	_              uint32
+	replies        replyList
 }
+
+const recordFieldsSize = int(unsafe.Sizeof(record{})) - inlineReplySize
 
 type tableHeader struct {
 	lastSerial    uint64
@@ -76,7 +79,7 @@ func (t *Table) GetSessionCount() int { return int(t.headers.Get(0).sessionCount
 
 // GetReplyCacheBytes returns the part of Limits.ReplyCacheBytes that is in use.
 func (t *Table) GetReplyCacheBytes() int64 {
-	return int64(t.cache.headers.Get(0).chargedCount) * replyBlockSize
+	return int64(t.cache.headers.Get(0).chargedCount) * segmentSize
 }
 
 // Open registers a session for secretHash if id is 0, and otherwise resumes session id.
@@ -118,13 +121,13 @@ func (t *Table) Admit(batch *multibatch.Batch, digest uint64, results []byte) mu
 		return multibatch.StatusUnknownSession
 	}
 	if lowest := batch.LowestUnanswered; lowest > session.lowestSequence {
-		t.cache.releaseOldest(&session.replies, lowest-session.lowestSequence)
+		t.cache.releaseBelow(&session.replies, lowest)
 		session.lowestSequence = lowest
 		session.nextSequence = max(session.nextSequence, lowest)
 	}
 	switch {
 	case batch.Sequence == session.nextSequence:
-		if !t.cache.hasSpace(session.replies, len(results)) {
+		if !t.cache.hasSpace(&session.replies, len(results)) {
 			return multibatch.StatusBusy
 		}
 		return multibatch.StatusApplied
@@ -132,9 +135,13 @@ func (t *Table) Admit(batch *multibatch.Batch, digest uint64, results []byte) mu
 		return multibatch.StatusGap
 	case batch.Sequence < session.lowestSequence:
 		return multibatch.StatusStale
-	default:
-		return t.cache.readReply(session.replies, batch.Sequence, digest, results)
 	}
+	cachedDigest, cachedResults := t.cache.findReply(&session.replies, session.lowestSequence, batch.Sequence)
+	if cachedDigest != digest || len(cachedResults) != len(results) {
+		return multibatch.StatusConflict
+	}
+	copy(results, cachedResults)
+	return multibatch.StatusDuplicate
 }
 
 // Record caches the results of the request that Admit has just accepted.
@@ -144,14 +151,16 @@ func (t *Table) Record(batch *multibatch.Batch, digest uint64, results []byte) {
 	t.cache.appendReply(&session.replies, batch.Sequence, digest, results)
 }
 
-// PrefetchSession starts to load the record of session id, which need not exist.
-func (t *Table) PrefetchSession(id uint64) { t.records.Prefetch(int(id & slotMask)) }
+// PrefetchSession starts to load the record of the batch's session, which need not exist.
+func (t *Table) PrefetchSession(batch *multibatch.Batch) {
+	t.records.PrefetchPrefix(int(batch.Session&slotMask), recordFieldsSize+batch.GetEventCount()*multibatch.ResultSize)
+}
 
-// PrefetchReplies starts to load the cache blocks that a request needs. It reads
+// PrefetchReplies starts to load the cache segments that a request needs. It reads
 // the session's record, so PrefetchSession should precede it.
 func (t *Table) PrefetchReplies(batch *multibatch.Batch) {
 	if slot := int(batch.Session & slotMask); slot < t.records.GetMaxLength() {
-		t.cache.prefetchBlocks(t.records.Get(slot).replies, batch.GetEventCount()*multibatch.ResultSize)
+		t.cache.prefetchSegments(&t.records.Get(slot).replies, batch.GetEventCount()*multibatch.ResultSize)
 	}
 }
 
@@ -212,10 +221,10 @@ func (t *Table) insertSession(secretHash *multibatch.SecretHash) (uint64, multib
 	return id, multibatch.StatusApplied
 }
 
-// removeSession frees an occupied slot and returns the number of cache blocks that it released.
+// removeSession frees an occupied slot and returns the number of cache segments that it released.
 func (t *Table) removeSession(index int) int {
 	session, secretHash := t.records.Mutate(index), t.secrets.Mutate(index)
-	blockCount := t.cache.releaseOldest(&session.replies, multibatch.MaxInFlight)
+	segmentCount := t.cache.releaseBelow(&session.replies, session.nextSequence)
 	previous := t.buckets.Mutate(t.getBucketIndex(secretHash))
 	for previous.getIndex() != index {
 		previous = &t.records.Mutate(previous.getIndex()).next
@@ -226,5 +235,5 @@ func (t *Table) removeSession(index int) int {
 	*session, *secretHash = record{next: header.firstFree}, multibatch.SecretHash{}
 	header.firstFree = link(index + 1)
 	header.sessionCount--
-	return blockCount
+	return segmentCount
 }
