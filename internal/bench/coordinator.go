@@ -34,7 +34,7 @@ const (
 	localFlushInterval, remoteFlushInterval = 50 * time.Millisecond, 500 * time.Millisecond
 	localStartDelay, remoteStartDelay       = 150 * time.Millisecond, 1500 * time.Millisecond
 	// generatorCoalescingInterval is measured in journal/071-generator-cpu.md.
-	generatorCoalescingInterval = 100 * time.Microsecond
+	generatorCoalescingInterval = 200 * time.Microsecond
 )
 
 // coordinator is the state of one run.

@@ -39,7 +39,7 @@ func NewDefaultGatewayTuning() GatewayTuning {
 		AcceptDatagrams:         true,
 		HelloTimeout:            Duration(10 * time.Second),
 		StallTimeout:            Duration(30 * time.Second),
-		CoalescingInterval:      Duration(150 * time.Microsecond),
+		CoalescingInterval:      Duration(200 * time.Microsecond),
 		MaxQueueBytes:           4 << 20,
 		MaxPackBytes:            256 << 10,
 		PipelineDepth:           8,

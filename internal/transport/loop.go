@@ -46,9 +46,9 @@ type IterationHook func(now time.Duration) (deadline time.Duration)
 // LoopOptions configures a Loop. The zero value is valid.
 type LoopOptions struct {
 	// CoalescingInterval is the minimum time between two polls of a loop that is under sustained
-	// load. Events that arrive in between wake no thread and are handled together, which saves CPU
+	// load. Events and deadlines in between wake no thread and are handled together, which saves CPU
 	// time in the sender and the receiver and adds up to this much latency. A lightly loaded loop
-	// is never delayed. Zero disables coalescing.
+	// is never delayed. A value of at most 50 µs disables coalescing.
 	CoalescingInterval time.Duration
 }
 
@@ -204,10 +204,10 @@ func (l *Loop) Close() {
 }
 
 func (l *Loop) pollEvents(deadline time.Duration) error {
-	if !l.readQueue.isEmpty() || !l.flushQueue.isEmpty() || !l.closeQueue.isEmpty() || l.hasPosted.Load() {
+	hasWork := deadline <= l.now || !l.readQueue.isEmpty() || !l.flushQueue.isEmpty() || !l.closeQueue.isEmpty()
+	if hasWork || l.poller.waitForCoalescing() {
 		deadline = l.now
 	}
-	l.poller.waitForCoalescing(deadline)
 	l.isSleeping.Store(deadline > l.now)
 	if l.hasPosted.Load() {
 		deadline = l.now

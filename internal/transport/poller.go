@@ -14,7 +14,8 @@ const (
 	// busyWaitLimit is the longest wait during which a loop keeps its Go processor (P).
 	busyWaitLimit = 4 * time.Millisecond
 	// loadWindow is the period over which the event rate is measured for coalescing.
-	loadWindow = 2 * time.Millisecond
+	loadWindow        = 2 * time.Millisecond
+	defaultTimerSlack = 50 * time.Microsecond
 	// spareProcessorCount processors remain for other goroutines when all loops keep theirs.
 	spareProcessorCount = 4
 )
@@ -45,19 +46,19 @@ type poller struct {
 	events  [maxEventsPerWait]unix.EpollEvent
 }
 
-// waitForCoalescing sleeps, without watching any descriptor, until the coalescing interval since
-// the last poll has passed or deadline is reached.
-func (p *poller) waitForCoalescing(deadline time.Duration) {
+// waitForCoalescing reports whether the loop is coalescing. If so, it first sleeps, without watching
+// any descriptor or deadline, until the coalescing interval since the last poll has passed.
+func (p *poller) waitForCoalescing() (isCoalescing bool) {
 	if !p.shouldCoalesce || p.isSaturated {
-		return
+		return false
 	}
-	remaining := min(p.lastPollTime+p.coalescingInterval, deadline) - ReadClock()
-	if remaining < p.coalescingInterval/4 {
-		return
+	// The kernel extends every sleep by the thread's timer slack.
+	if remaining := p.lastPollTime + p.coalescingInterval - ReadClock() - defaultTimerSlack; remaining > 0 {
+		p.timeout = unix.NsecToTimespec(int64(remaining))
+		// An interrupted sleep only shortens the interval.
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
 	}
-	p.timeout = unix.NsecToTimespec(int64(remaining))
-	// An interrupted sleep only shortens the interval.
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
+	return true
 }
 
 // wait returns the ready events, blocking until deadline if there is none.
@@ -94,7 +95,8 @@ func (p *poller) measureLoad(eventCount int) {
 		return
 	}
 	p.hasSpareProcessors = runtime.GOMAXPROCS(0) >= int(runningLoopCount.Load())+spareProcessorCount
-	p.shouldCoalesce = p.hasSpareProcessors && time.Duration(p.windowEventCount)*p.coalescingInterval >= 2*elapsed
+	p.shouldCoalesce = p.hasSpareProcessors && p.coalescingInterval > defaultTimerSlack &&
+		time.Duration(p.windowEventCount)*p.coalescingInterval >= 2*elapsed
 	p.windowStart, p.windowEventCount = p.lastPollTime, 0
 }
 
