@@ -48,6 +48,7 @@ linters:
             - "${config-path}/internal/multibatch/**"
             - "${config-path}/internal/wire/**"
             - "${config-path}/internal/datagram/**"
+            - "${config-path}/internal/prefetch/**"
             - "!$test"
           deny:
             - pkg: github.com/palomar-seats/packlog/internal
@@ -57,6 +58,7 @@ linters:
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
             - github.com/palomar-seats/packlog/internal/datagram
+            - github.com/palomar-seats/packlog/internal/prefetch
         layer-3-configuration:
           list-mode: lax
           files:
@@ -71,6 +73,7 @@ linters:
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
             - github.com/palomar-seats/packlog/internal/datagram
+            - github.com/palomar-seats/packlog/internal/prefetch
             - github.com/palomar-seats/packlog/internal/config
             - github.com/palomar-seats/packlog/internal/credentials
         layer-4-resources:
@@ -88,6 +91,7 @@ linters:
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
             - github.com/palomar-seats/packlog/internal/datagram
+            - github.com/palomar-seats/packlog/internal/prefetch
             - github.com/palomar-seats/packlog/internal/config
             - github.com/palomar-seats/packlog/internal/credentials
             - github.com/palomar-seats/packlog/internal/statestore

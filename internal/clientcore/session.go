@@ -10,6 +10,7 @@ package clientcore
 import (
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/prefetch"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -67,6 +68,13 @@ func (g *Group) NewSession(driver Driver, secret [16]byte, gatewayIndex int) *Se
 func (s *Session) Start(now time.Duration) {
 	if s.state == StateDisconnected {
 		s.connect(now)
+	}
+}
+
+// PrefetchWindow starts to load the entry of the next request.
+func (s *Session) PrefetchWindow() {
+	if len(s.window.entries) > 0 {
+		prefetch.LoadValue(s.window.getEntry(s.window.next))
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
+	"reflect"
+	"unsafe"
 )
 
 // A packet is little-endian. With TLS, everything from offset 12 is sealed with AES-128-GCM.
@@ -102,9 +104,20 @@ type header struct {
 type codec struct {
 	connectionID uint64
 	aead         cipher.AEAD // nil without TLS
+	// keySchedule and keyScheduleSize locate the memory of aead, only in order to prefetch it.
+	keySchedule     unsafe.Pointer
+	keyScheduleSize uintptr
 	// nonce is the packet number and the direction, so that one key serves both directions.
 	nonce    [12]byte
 	isClient bool
+}
+
+func newCodec(connectionID uint64, aead cipher.AEAD, isClient bool) codec {
+	c := codec{connectionID: connectionID, aead: aead, isClient: isClient}
+	if value := reflect.ValueOf(aead); value.Kind() == reflect.Pointer {
+		c.keySchedule, c.keyScheduleSize = value.UnsafePointer(), value.Type().Elem().Size()
+	}
+	return c
 }
 
 func (c *codec) buildNonce(number uint32, isFromClient bool) []byte {

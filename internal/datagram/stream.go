@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/prefetch"
 )
 
 const (
@@ -21,6 +23,7 @@ const (
 	// minProbeTimeout is the time without progress after which a waiting client first probes.
 	minProbeTimeout  = 40 * time.Millisecond
 	maxProbeExponent = 5
+	prefetchSize     = 320
 	// maxRetainedBufferSize bounds the send buffer that an idle connection keeps.
 	maxRetainedBufferSize = 8 << 10
 )
@@ -67,7 +70,7 @@ type Stream struct {
 // NewStream returns one end of connection connectionID. A nil aead disables encryption.
 func NewStream(connectionID uint64, aead cipher.AEAD, isClient bool) Stream {
 	return Stream{
-		codec:      codec{connectionID: connectionID, aead: aead, isClient: isClient},
+		codec:      newCodec(connectionID, aead, isClient),
 		peerWindow: WindowSize, reportedLimit: WindowSize, congestionWindow: initialCongestionWindow,
 	}
 }
@@ -84,6 +87,14 @@ func (s *Stream) Write(now time.Duration, data []byte) {
 		s.sendBuffer, s.sendStart = s.sendBuffer[:copy(s.sendBuffer, s.sendBuffer[s.sendStart:])], 0
 	}
 	s.sendBuffer = append(s.sendBuffer, data...)
+}
+
+// Prefetch starts to load the start of the send buffer and the key schedule.
+func (s *Stream) Prefetch() {
+	prefetch.LoadSlice(s.sendBuffer[:min(cap(s.sendBuffer), prefetchSize)])
+	if s.codec.keySchedule != nil {
+		prefetch.LoadRange(s.codec.keySchedule, s.codec.keyScheduleSize)
+	}
 }
 
 // GetUnsentByteCount returns the number of queued bytes that wait for transmission.

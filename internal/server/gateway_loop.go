@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/datagram"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/prefetch"
 	"github.com/palomar-seats/packlog/internal/transport"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -106,6 +107,8 @@ type gatewayClient struct {
 	client           *gateway.Client
 	hasConsumedInput bool
 }
+
+func (c *gatewayClient) Prefetch() { prefetch.LoadValue(c.client) }
 
 func (*gatewayClient) HandleOpen(*transport.Conn) {}
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"reflect"
 	"unsafe"
+
+	"github.com/palomar-seats/packlog/internal/prefetch"
 )
 
 // Array is a fixed-capacity array of a Store. Its elements start as zero and use
@@ -91,13 +93,13 @@ func (a *Array[T]) Prefetch(index int) { a.PrefetchPrefix(index, a.elementSize) 
 // PrefetchSlice starts to load elements, which need not belong to a store, into the CPU cache.
 func PrefetchSlice[T any](elements []T) {
 	if len(elements) > 0 {
-		prefetchBytes(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+		prefetch.LoadRange(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
 	}
 }
 
 // PrefetchAll is Prefetch for many elements of at most 64 bytes, without a call for each.
 func (a *Array[T]) PrefetchAll(indexes []uint32) {
-	prefetchElements(unsafe.Pointer(unsafe.SliceData(a.elements)), unsafe.Sizeof(a.elements[0]), indexes)
+	prefetch.LoadElements(unsafe.Pointer(unsafe.SliceData(a.elements)), unsafe.Sizeof(a.elements[0]), indexes)
 }
 
 // Prefault declares that the first length elements will be written soon. A

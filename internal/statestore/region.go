@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/palomar-seats/packlog/internal/prefetch"
 )
 
 // region is the untyped part of an Array: its memory and the state of its chunks.
@@ -85,9 +87,9 @@ func (r *region) PrefetchPrefix(index, size int) {
 	if uint(index) >= uint(r.length) {
 		return
 	}
-	prefetchBytes(unsafe.Pointer(&r.memory[index*r.elementSize]), uintptr(min(size, r.elementSize)))
+	prefetch.LoadRange(unsafe.Pointer(&r.memory[index*r.elementSize]), uintptr(min(size, r.elementSize)))
 	if chunkIndex := index >> r.chunkShift; r.store.hasPendingChunks.Load() && atomic.LoadUint32(&r.isPending[chunkIndex]) != 0 {
-		prefetchBytes(unsafe.Pointer(&r.getSavedBits(chunkIndex)[(index-chunkIndex<<r.chunkShift)>>3]), 1)
+		prefetch.LoadRange(unsafe.Pointer(&r.getSavedBits(chunkIndex)[(index-chunkIndex<<r.chunkShift)>>3]), 1)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/cipher"
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -163,10 +164,21 @@ func (s *datagramSession) watchProbeTimer() {
 	}
 	loop := s.conn.loop
 	if loop.probeList.isEmpty() {
-		loop.ScheduleAfter(probeScanInterval, func() { loop.probeList.drain((*datagramSession).checkProbeTimer) })
+		loop.ScheduleAfter(probeScanInterval, loop.checkProbeTimers)
 	}
 	s.isInProbeList = true
 	loop.probeList.push(s)
+}
+
+func (l *Loop) checkProbeTimers() {
+	sessions := l.probeList.takeAll()
+	for group := range slices.Chunk(sessions, datagramBatchSize) {
+		l.prefetchSessions(group)
+		for _, session := range group {
+			session.checkProbeTimer()
+		}
+	}
+	clear(sessions)
 }
 
 func (s *datagramSession) checkProbeTimer() {

@@ -118,6 +118,14 @@ func (e *DatagramEndpoint) Upgrade(conn *Conn) error {
 
 func getSlot(connectionID uint64) int { return int(connectionID >> 8 % maxSlotCount) }
 
+// getSlotOwner returns the session in the slot of connectionID, which may have another ID, or nil.
+func (e *DatagramEndpoint) getSlotOwner(connectionID uint64) *datagramSession {
+	if slot := getSlot(connectionID); slot < len(e.sessions) {
+		return e.sessions[slot]
+	}
+	return nil
+}
+
 func (e *DatagramEndpoint) removeSession(session *datagramSession) {
 	slot := getSlot(session.stream.GetConnectionID())
 	e.sessions[slot], e.freeSlots = nil, append(e.freeSlots, slot)
@@ -132,6 +140,7 @@ func (e *DatagramEndpoint) receivePackets() {
 		count, _ := batch.receivePackets(e.fd) // an unconnected socket reports only EAGAIN
 		// One epoll event stands for many packets.
 		e.loop.poller.windowEventCount += max(count-1, 0)
+		e.prefetchPackets(batch, count)
 		for index := range count {
 			e.routePacket(batch.getPacket(index), &batch.addresses[index])
 		}
@@ -149,10 +158,7 @@ func (e *DatagramEndpoint) routePacket(packet []byte, source *rawAddress) {
 	if !isPacket {
 		return
 	}
-	var session *datagramSession
-	if slot := getSlot(connectionID); slot < len(e.sessions) {
-		session = e.sessions[slot]
-	}
+	session := e.getSlotOwner(connectionID)
 	if session == nil || session.stream.GetConnectionID() != connectionID {
 		e.output.addPacket(e.fd, copy(e.output.getNextBuffer(), packet[:datagram.ResetSize]), source, nil)
 	} else if (session.hasPeer && session.peer == *source) || source.getHost() == session.conn.remoteAddress.Addr() {

@@ -78,6 +78,7 @@ type Loop struct {
 
 	readBuffer      []byte
 	plaintextBuffer []byte
+	prefetchList    [maxEventsPerWait]*Conn
 	vectors         [maxVectorCount]unix.Iovec
 
 	endpoints    []*DatagramEndpoint
@@ -215,6 +216,7 @@ func (l *Loop) pollEvents(deadline time.Duration) error {
 	events, err := l.poller.wait(deadline)
 	l.isSleeping.Store(false)
 	l.now = l.poller.lastPollTime
+	l.prefetchEvents(events)
 	for _, event := range events {
 		if entry := l.table[event.Fd]; entry.owner != nil && entry.generation == event.Pad {
 			entry.owner.handleEvents(event.Events)

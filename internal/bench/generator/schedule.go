@@ -81,8 +81,7 @@ func (s *stream) scheduleRequests() {
 		s.clients[run.initialRequestCount%len(s.clients)].scheduleRequest(run.phaseStart)
 	}
 	for ; budget > 0 && run.requests.next <= s.now; budget-- {
-		g := &s.groups[s.groupTable.drawIndex(&s.random)]
-		s.clients[g.firstLocalIndex+s.random.DrawIndex(g.clientCount)].scheduleRequest(run.requests.next)
+		s.takeNextSender().scheduleRequest(run.requests.next)
 		run.requests.advance()
 	}
 }

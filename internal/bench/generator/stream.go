@@ -58,6 +58,7 @@ type stream struct {
 	groupTable   aliasTable
 	requestShare float64
 	clients      []client
+	nextSenders  [senderLookahead]*client
 	timers       timerHeap
 	requests     requestPool
 	frame        []byte

@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetchBytes(address unsafe.Pointer, size uintptr)
-TEXT ·prefetchBytes(SB), NOSPLIT, $0-16
+// func LoadRange(address unsafe.Pointer, size uintptr)
+TEXT ·LoadRange(SB), NOSPLIT, $0-16
 	MOVQ address+0(FP), AX
 	MOVQ size+8(FP), BX
 	ADDQ AX, BX
@@ -14,8 +14,8 @@ loop:
 	JB         loop
 	RET
 
-// func prefetchElements(base unsafe.Pointer, elementSize uintptr, indexes []uint32)
-TEXT ·prefetchElements(SB), NOSPLIT, $0-40
+// func LoadElements(base unsafe.Pointer, elementSize uintptr, indexes []uint32)
+TEXT ·LoadElements(SB), NOSPLIT, $0-40
 	MOVQ base+0(FP), AX
 	MOVQ elementSize+8(FP), BX
 	MOVQ indexes_base+16(FP), SI

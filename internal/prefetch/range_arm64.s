@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetchBytes(address unsafe.Pointer, size uintptr)
-TEXT ·prefetchBytes(SB), NOSPLIT, $0-16
+// func LoadRange(address unsafe.Pointer, size uintptr)
+TEXT ·LoadRange(SB), NOSPLIT, $0-16
 	MOVD address+0(FP), R0
 	MOVD size+8(FP), R1
 	ADD  R0, R1
@@ -15,8 +15,8 @@ loop:
 	PRFM (R1), PLDL1KEEP
 	RET
 
-// func prefetchElements(base unsafe.Pointer, elementSize uintptr, indexes []uint32)
-TEXT ·prefetchElements(SB), NOSPLIT, $0-40
+// func LoadElements(base unsafe.Pointer, elementSize uintptr, indexes []uint32)
+TEXT ·LoadElements(SB), NOSPLIT, $0-40
 	MOVD base+0(FP), R0
 	MOVD elementSize+8(FP), R1
 	MOVD indexes_base+16(FP), R2

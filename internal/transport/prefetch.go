@@ -1,0 +1,85 @@
+package transport
+
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/datagram"
+	"github.com/palomar-seats/packlog/internal/prefetch"
+)
+
+// With thousands of connections per loop, the state of each is out of the cache when its next event
+// arrives, and it is a chain of pointers. The loop therefore walks all connections of a poll one
+// link at a time, so that the misses of one step overlap (journal/052-gateway-cpu.md).
+
+// Prefetcher is optionally implemented by a Handler. Prefetch is called shortly before HandleData
+// and must have no effect but to start loading the handler's state.
+type Prefetcher interface {
+	Prefetch()
+}
+
+// Prefetch starts to load the connection. It is valid on a nil Conn.
+func (c *Conn) Prefetch() { prefetch.LoadValue(c) }
+
+// PrefetchSession starts to load the TLS or datagram state. It follows Prefetch after a while.
+func (c *Conn) PrefetchSession() {
+	prefetch.LoadValue(c.datagram)
+	prefetch.LoadValue(c.tls)
+}
+
+// PrefetchBuffers starts to load what the TLS or datagram state points to. It follows
+// PrefetchSession after a while.
+func (c *Conn) PrefetchBuffers() {
+	if c.datagram != nil {
+		c.datagram.stream.Prefetch()
+	} else if c.tls != nil {
+		prefetch.LoadValue(c.tls.records)
+	}
+}
+
+func (l *Loop) prefetchEvents(events []unix.EpollEvent) {
+	conns := l.prefetchList[:0]
+	for _, event := range events {
+		if conn, isConn := l.table[event.Fd].owner.(*Conn); isConn {
+			conns = append(conns, conn)
+		}
+	}
+	prefetchConnections(conns)
+}
+
+func prefetchConnections(conns []*Conn) {
+	for _, conn := range conns {
+		conn.Prefetch()
+	}
+	for _, conn := range conns {
+		conn.PrefetchSession()
+		if prefetcher, isPrefetcher := conn.handler.(Prefetcher); isPrefetcher {
+			prefetcher.Prefetch()
+		}
+	}
+	for _, conn := range conns {
+		conn.PrefetchBuffers()
+	}
+}
+
+func (e *DatagramEndpoint) prefetchPackets(batch *datagramBatch, count int) {
+	var sessionArray [datagramBatchSize]*datagramSession
+	sessions := sessionArray[:0]
+	for index := range count {
+		connectionID, _ := datagram.ParseConnectionID(batch.getPacket(index))
+		if session := e.getSlotOwner(connectionID); session != nil {
+			sessions = append(sessions, session)
+		}
+	}
+	e.loop.prefetchSessions(sessions)
+}
+
+func (l *Loop) prefetchSessions(sessions []*datagramSession) {
+	conns := l.prefetchList[:0]
+	for _, session := range sessions {
+		prefetch.LoadValue(session)
+	}
+	for _, session := range sessions {
+		conns = append(conns, session.conn)
+	}
+	prefetchConnections(conns)
+}
