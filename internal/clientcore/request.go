@@ -148,15 +148,16 @@ func (s *Session) handleRefusal(now time.Duration, refusal wire.ClientRefusal) {
 }
 
 func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
-	// While the gateway works through earlier copies, a resend would only lengthen its queue.
-	s.progressTime = now
+	// While the gateway works through earlier copies, a resend would only lengthen its queue. So
+	// would a refresh: every logged copy restarts the session's idle timeout.
+	s.progressTime, s.refreshTime = now, now
 	if !s.window.isPending(reply.Sequence) {
 		s.driver.OnExtraReply(reply)
 		return
 	}
 	switch status := multibatch.Status(reply.Status); status {
 	case multibatch.StatusApplied, multibatch.StatusDuplicate:
-		s.refreshTime, s.outageDeadline = now, 0
+		s.outageDeadline = 0
 		s.failureCount, s.outageCount, s.retryCount, s.pauseCount = 0, 0, 0, 0
 		s.completeRequest(reply)
 	case multibatch.StatusGap, multibatch.StatusBusy, multibatch.StatusMalformed:
