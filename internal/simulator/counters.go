@@ -37,6 +37,8 @@ const (
 	CounterEmptyDisk
 	CounterDetectedDamage
 	CounterReopen
+	CounterArchivedPrepare
+	CounterTrustedDisk
 	CounterMajorityOnly
 	counterCount
 )
@@ -45,7 +47,7 @@ var counterNames = [counterCount]string{
 	"op", "acknowledged_request", "keyed_request", "unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
 	"reply_cache_full", "table_full", "view_change", "truncation", "repaired_prepare", "checkpoint", "state_transfer",
 	"recovery", "missing_copy", "crash_in_storage_call", "failed_sync", "old_disk", "empty_disk", "detected_damage", "reopen",
-	"majority_only",
+	"archived_prepare", "trusted_disk", "majority_only",
 }
 
 // String returns the name of the counter in snake case.

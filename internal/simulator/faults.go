@@ -39,6 +39,7 @@ var allFaults = []fault{
 	{"gateway", (*simulation).disturbGateway},
 	{"wrong clock", (*simulation).setWrongClock},
 	{"handover", (*simulation).handOver},
+	{"trust disk", (*simulation).trustDisk},
 	{"checkpoint", func(s *simulation, _ *replicaNode) { s.requestCheckpoint() }},
 }
 
@@ -304,5 +305,13 @@ func (s *simulation) handOver(*replicaNode) {
 			_ = primary.core.HandOver() // It is refused without a backup in normal status.
 			primary.finishCall()
 		})
+	}
+}
+
+// trustDisk is an operator who is right: the disk is unverified, but has forgotten nothing.
+func (s *simulation) trustDisk(node *replicaNode) {
+	if node.role.Status == wire.StatusRecovering && !node.disk.isFaulty() {
+		s.counters[CounterTrustedDisk]++
+		node.core.TrustDisk()
 	}
 }

@@ -95,6 +95,9 @@ func drawParameters(random *rand.Rand) parameters {
 		p.session.MaxSessionCount = p.clientCount + random.IntN(3)
 		p.session.IdleTimeout = drawOneOf(random, 500*millisecond, 1500*millisecond)
 	}
+	if random.IntN(5) == 0 {
+		p.storage.Archive = storage.NewMemoryFileSystem(32, 0)
+	}
 	p.drawGatewayAndClientOptions(random)
 	p.drawReplicaLimits(random)
 	return p

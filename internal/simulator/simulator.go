@@ -110,11 +110,8 @@ func (s *simulation) runPhases() {
 	s.runFor(s.parameters.injectionDuration)
 
 	s.stopFaults()
-	if s.drawChance(0.5) && s.impairMinority() {
-		s.counters[CounterMajorityOnly]++
-		s.startServers()
-		s.waitForProgress()
-		s.stopFaults()
+	if s.drawChance(0.5) {
+		s.runWithMajorityOnly()
 	}
 	s.startServers()
 	s.waitForProgress()
@@ -126,6 +123,7 @@ func (s *simulation) runPhases() {
 		s.waitForProgress()
 		s.waitForConvergence()
 	}
+	s.checkArchive()
 	s.stopReplicas(stopClose)
 }
 
@@ -159,35 +157,37 @@ func (s *simulation) stopFaults() {
 	}
 }
 
-// impairMinority picks a majority with intact disks and watermarks, which must serve by itself, and
-// stops the other replicas or blocks some of their links. It reports false if there is no such majority.
-func (s *simulation) impairMinority() bool {
-	var minority []*replicaNode
-	missingCount := len(s.replicas)/2 + 1
+// runWithMajorityOnly requires progress from a majority with intact disks while the other replicas
+// are impaired. The operator vouches for those disks of the majority that have no watermark.
+func (s *simulation) runWithMajorityOnly() {
+	var majority []*replicaNode
 	for _, index := range s.random.Perm(len(s.replicas)) {
-		node := s.replicas[index]
-		if _, hasWatermark := node.watermark.Load(); hasWatermark && !node.disk.isFaulty() && missingCount > 0 {
-			missingCount--
+		if node := s.replicas[index]; !node.disk.isFaulty() && len(majority) <= len(s.replicas)/2 {
+			majority = append(majority, node)
 		} else {
-			minority = append(minority, node)
+			s.impairReplica(node)
 		}
 	}
-	if missingCount > 0 {
-		return false
+	s.counters[CounterMajorityOnly]++
+	s.startServers()
+	for _, node := range majority {
+		s.trustDisk(node)
 	}
-	for _, node := range minority {
-		s.tracef("%s is impaired", node.name)
-		if s.drawChance(0.4) {
-			node.stop(drawOneOf(s.random, stopKill, stopPowerLoss))
-			node.isKeptStopped = true
-			continue
-		}
-		for _, peer := range s.replicas {
-			s.network.isBlocked[node.node][peer.node], s.network.isBlocked[peer.node][node.node] = s.drawChance(0.5), s.drawChance(0.5)
-		}
-		s.tracef("blocked links %v", s.network.isBlocked[:len(s.replicas)])
+	s.waitForProgress()
+	s.stopFaults()
+}
+
+// impairReplica stops node, or blocks random directions of its links, until stopFaults.
+func (s *simulation) impairReplica(node *replicaNode) {
+	if s.drawChance(0.4) {
+		node.stop(drawOneOf(s.random, stopKill, stopPowerLoss))
+		node.isKeptStopped = true
+		return
 	}
-	return true
+	for _, peer := range s.replicas {
+		s.network.isBlocked[node.node][peer.node], s.network.isBlocked[peer.node][node.node] = s.drawChance(0.5), s.drawChance(0.5)
+	}
+	s.tracef("%s is impaired; blocked links %v", node.name, s.network.isBlocked[:len(s.replicas)])
 }
 
 // waitUntil runs the simulation until isDone, which it calls every pollInterval.
