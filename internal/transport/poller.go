@@ -31,6 +31,7 @@ var runningLoopCount atomic.Int32
 type poller struct {
 	epollFD            int
 	coalescingInterval time.Duration
+	keepsProcessor     bool
 	lastPollTime       time.Duration
 	// hasMillisecondTimeout is set on kernels before 5.11, which lack epoll_pwait2.
 	hasMillisecondTimeout bool
@@ -65,8 +66,8 @@ func (p *poller) waitForCoalescing() (isCoalescing bool) {
 func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
 	start := ReadClock()
 	timeout := min(max(deadline-start, 0), time.Hour)
-	isRaw := timeout == 0 || (p.isBusy && p.hasSpareProcessors)
-	if isRaw {
+	isRaw := timeout == 0 || ((p.isBusy || p.keepsProcessor) && p.hasSpareProcessors)
+	if isRaw && !p.keepsProcessor {
 		timeout = min(timeout, busyWaitLimit)
 	}
 	count, errno := p.callEpollWait(timeout, isRaw)

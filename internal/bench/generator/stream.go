@@ -95,7 +95,7 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 		return nil, err
 	}
 	var err error
-	if s.loop, err = transport.NewLoop(transport.LoopOptions{CoalescingInterval: assignment.CoalescingInterval}); err != nil {
+	if s.loop, err = transport.NewLoop(transport.LoopOptions{CoalescingInterval: assignment.CoalescingInterval, KeepsProcessor: true}); err != nil {
 		return nil, err
 	}
 	s.loop.SetIterationHook(s.runIteration)
@@ -171,10 +171,25 @@ func (s *stream) runIteration(now time.Duration) time.Duration {
 		s.expireRequests()
 		s.flushChunk()
 	}
-	if len(s.timers) > 0 {
-		deadline = min(deadline, s.timers[0].deadline)
+	return s.getNextWakeUp(min(deadline, s.recorder.nextFlush))
+}
+
+// getNextWakeUp returns the earlier of deadline and the first session timer. Most timers guard a
+// request that has been answered since, and a lightly loaded stream must not wake up for those.
+func (s *stream) getNextWakeUp(deadline time.Duration) time.Duration {
+	for len(s.timers) > 0 && s.timers[0].deadline < deadline {
+		timer := s.timers[0]
+		c := &s.clients[timer.localIndex]
+		isValid := c.timerDeadline == timer.deadline
+		if isValid && c.getSessionDeadline() <= timer.deadline {
+			return timer.deadline
+		}
+		if s.timers.pop(); isValid {
+			c.timerDeadline = never
+			c.armTimer()
+		}
 	}
-	return min(deadline, s.recorder.nextFlush)
+	return deadline
 }
 
 func (s *stream) runSessionTimers() {
