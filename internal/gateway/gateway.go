@@ -33,8 +33,6 @@ type ClientLink interface {
 type ReplicaLink interface {
 	// Write queues data, which is valid only during the call.
 	Write(data []byte)
-	// WriteImmutable queues data, which is never modified.
-	WriteImmutable(data []byte)
 	Flush()
 	// GetBufferedByteCount returns the number of bytes that wait for transmission.
 	GetBufferedByteCount() int

@@ -76,10 +76,9 @@ type testReplica struct {
 	isClosed      bool
 }
 
-func (r *testReplica) Write(data []byte)          { r.pending = append(r.pending, data...) }
-func (r *testReplica) WriteImmutable(data []byte) { r.Write(data) }
-func (r *testReplica) GetBufferedByteCount() int  { return r.bufferedCount }
-func (r *testReplica) Close()                     { r.isClosed = true }
+func (r *testReplica) Write(data []byte)         { r.pending = append(r.pending, data...) }
+func (r *testReplica) GetBufferedByteCount() int { return r.bufferedCount }
+func (r *testReplica) Close()                    { r.isClosed = true }
 
 func (r *testReplica) Flush() {
 	if frame, _, _ := wire.ParseLinkFrame(r.pending); frame.Type == wire.LinkFramePack {

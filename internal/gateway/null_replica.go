@@ -25,9 +25,6 @@ type NullReplica struct {
 // Write implements ReplicaLink.
 func (r *NullReplica) Write(data []byte) { r.input = append(r.input, data...) }
 
-// WriteImmutable implements ReplicaLink.
-func (r *NullReplica) WriteImmutable(data []byte) { r.Write(data) }
-
 // Flush implements ReplicaLink.
 func (*NullReplica) Flush() {}
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/prefetch"
 )
 
 const (
@@ -15,8 +16,10 @@ const (
 	// maxPackInterval keeps one slow round trip from delaying the packs after it.
 	maxPackInterval = 4 * time.Millisecond
 	// roundTripWeight is the reciprocal of a sample's weight in the smoothed round-trip time.
-	roundTripWeight    = 8
-	maxSpareRouteCount = 64
+	roundTripWeight   = 8
+	maxSparePackCount = 32
+	// routeLookahead is the distance at which the client of a later reply is prefetched.
+	routeLookahead = 4
 )
 
 // route says where the reply to one batch goes. Route i of a pack belongs to its batch i.
@@ -40,10 +43,11 @@ type pack struct {
 
 // packer holds the open pack and the finished ones, which have consecutive sequences.
 type packer struct {
-	builder     *multibatch.PackBuilder
-	routes      []route
-	openTime    time.Duration
-	spareRoutes [][]route
+	builder  *multibatch.PackBuilder
+	routes   []route
+	openTime time.Duration
+	// spares are answered packs whose arrays are reused, so that steady traffic allocates nothing.
+	spares []pack
 
 	packs        fifo[pack]
 	nextSequence uint64
@@ -99,14 +103,15 @@ func (g *Gateway) addBatch(batch multibatch.Batch, route route) {
 func (g *Gateway) finishPack() {
 	p := &g.packer
 	rawSize := p.builder.GetRawSize()
-	data := p.builder.Finish(multibatch.PackID{Gateway: g.options.GatewayID, Sequence: p.nextSequence}, !g.options.DisableCompression)
+	var spare pack
+	if lastIndex := len(p.spares) - 1; lastIndex >= 0 {
+		spare, p.spares = p.spares[lastIndex], p.spares[:lastIndex]
+	}
+	data := p.builder.FinishInto(spare.data, multibatch.PackID{Gateway: g.options.GatewayID, Sequence: p.nextSequence}, !g.options.DisableCompression)
 	p.packs.push(pack{data: data, routes: p.routes, rawSize: rawSize, openTime: p.openTime})
 	p.nextSequence++
 	p.unsentSize += rawSize
-	p.routes = nil
-	if lastIndex := len(p.spareRoutes) - 1; lastIndex >= 0 {
-		p.routes, p.spareRoutes = p.spareRoutes[lastIndex], p.spareRoutes[:lastIndex]
-	}
+	p.routes = spare.routes[:0]
 	g.statistics.PackCount++
 	g.statistics.PackRawBytes += uint64(rawSize)
 	g.statistics.PackEncodedBytes += uint64(len(data))
@@ -212,6 +217,7 @@ func (g *Gateway) handleResultPack(resultPack []byte) error {
 	g.retirePack(index)
 	g.statistics.Latency.ObserveMany(g.now-answered.openTime, uint64(len(replies)))
 	for replyIndex := range replies {
+		prefetch.LoadValue(answered.routes[min(replyIndex+routeLookahead, len(replies)-1)].client)
 		route, reply := &answered.routes[replyIndex], &replies[replyIndex]
 		g.statistics.countReply(route.kind, reply)
 		if route.client != nil {
@@ -220,9 +226,9 @@ func (g *Gateway) handleResultPack(resultPack []byte) error {
 			g.completeSubmission(route.submission, *reply, nil)
 		}
 	}
-	if len(p.spareRoutes) < maxSpareRouteCount {
+	if len(p.spares) < maxSparePackCount {
 		clear(answered.routes)
-		p.spareRoutes = append(p.spareRoutes, answered.routes[:0])
+		p.spares = append(p.spares, answered)
 	}
 	return nil
 }

@@ -252,3 +252,27 @@ func TestKeyedRequestIsNotResentAfterItsKeyCouldExpire(t *testing.T) {
 	h.answerAllPacks(1)
 	h.requireOwnReplies(client)
 }
+
+// discardingLink is a ClientLink that keeps nothing.
+type discardingLink struct{ testClient }
+
+func (*discardingLink) Write([]byte) {}
+
+func TestSteadyTrafficAllocatesOnlyInTheReplica(t *testing.T) {
+	gateway, err := New(Options{ReplicaCount: 1}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	replica := &NullReplica{FillResults: copyEventPrefixes}
+	client := gateway.AddClient(0, &discardingLink{}, false)
+	gateway.HandleClientData(0, client, wire.AppendClientHello(nil, wire.ClientHello{}))
+	replica.Poll(0, gateway)
+	var sender testClient
+	sender.sendRequests(50, 4)
+	allocationCount := testing.AllocsPerRun(100, func() {
+		gateway.HandleClientData(0, client, sender.input)
+		replica.Poll(0, gateway)
+	})
+	requireEqual(t, "allocations per pack (the replica's result pack is one)", allocationCount, 1)
+	requireEqual(t, "request count", gateway.GetStatistics().RequestCount, 1+101*50)
+}

@@ -132,7 +132,7 @@ func (g *Gateway) transmitPack(data []byte, isFirstTransmission bool) {
 func (g *Gateway) writePackMessage(link ReplicaLink, message wire.PackMessage) {
 	g.frame = wire.AppendPackMessageHeader(g.frame[:0], message)
 	link.Write(g.frame)
-	link.WriteImmutable(message.Pack)
+	link.Write(message.Pack)
 	link.Flush()
 }
 

@@ -25,7 +25,7 @@ func (b *builder) GetRawSize() int { return PackHeaderSize + len(b.elements) + l
 // Reset discards everything that was added and keeps the buffers.
 func (b *builder) Reset() { b.elements, b.trailer = b.elements[:0], b.trailer[:0] }
 
-func (b *builder) finish(f *format, id PackID, compress bool) []byte {
+func (b *builder) finish(f *format, buffer []byte, id PackID, compress bool) []byte {
 	if b.IsEmpty() {
 		panic("multibatch: Finish called on an empty " + f.name)
 	}
@@ -37,8 +37,14 @@ func (b *builder) finish(f *format, id PackID, compress bool) []byte {
 			body = b.compressed[:size]
 		}
 	}
-	// Join allocates without zeroing the memory first.
-	data := bytes.Join([][]byte{zeroElement[:PackHeaderSize], body, b.trailer}, nil)
+	var data []byte
+	if buffer == nil {
+		// Join allocates without zeroing the memory first.
+		data = bytes.Join([][]byte{zeroElement[:PackHeaderSize], body, b.trailer}, nil)
+	} else {
+		data = slices.Grow(buffer[:0], PackHeaderSize+len(body)+len(b.trailer))
+		data = append(append(data[:PackHeaderSize], body...), b.trailer...)
+	}
 	f.writeHeader(data, PackHeader{
 		ID:         id,
 		RawSize:    b.GetRawSize(),
@@ -92,7 +98,12 @@ func (b *PackBuilder) TryAdd(batch Batch) bool {
 // Finish returns the pack in a new slice and resets the builder, which must not be
 // empty. With compress, the events are compressed unless that saves nothing.
 func (b *PackBuilder) Finish(id PackID, compress bool) []byte {
-	return b.finish(&packFormat, id, compress)
+	return b.FinishInto(nil, id, compress)
+}
+
+// FinishInto is Finish, but overwrites the array of buffer if the pack fits.
+func (b *PackBuilder) FinishInto(buffer []byte, id PackID, compress bool) []byte {
+	return b.finish(&packFormat, buffer, id, compress)
 }
 
 // ResultBuilder builds result packs. The zero value is ready to use.
@@ -113,7 +124,7 @@ func (b *ResultBuilder) Add(reply Reply) {
 // Finish returns the result pack for pack id in a new slice and resets the builder,
 // which must not be empty. With compress, the results are compressed unless that saves nothing.
 func (b *ResultBuilder) Finish(id PackID, compress bool) []byte {
-	return b.finish(&resultFormat, id, compress)
+	return b.finish(&resultFormat, nil, id, compress)
 }
 
 func (r *Reply) validate() error {

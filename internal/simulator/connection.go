@@ -46,8 +46,6 @@ func canDial(dialer, listener *process) bool {
 
 func (e *endpoint) Write(data []byte) { e.output = append(e.output, data...) }
 
-func (e *endpoint) WriteImmutable(data []byte) { e.Write(data) }
-
 func (e *endpoint) GetBufferedByteCount() int { return len(e.output) + e.transitSize }
 
 func (e *endpoint) Flush() {
