@@ -11,7 +11,15 @@ import (
 type table[T any] struct {
 	array    *statestore.Array[T]
 	elements []T // For reading only.
-	undo     *undoLog
+	tableWriter
+}
+
+// tableWriter is the untyped part of mutate.
+type tableWriter struct {
+	guard statestore.WriteGuard
+	undo  *undoLog
+	// mutateBytes calls Array.Mutate and returns the element's bytes.
+	mutateBytes func(index uint32) []byte
 }
 
 // tableFactory assigns consecutive array IDs.
@@ -24,7 +32,14 @@ type tableFactory struct {
 func newTable[T any](factory *tableFactory, length int) table[T] {
 	factory.lastID++
 	array := statestore.NewArray[T](factory.store, factory.lastID, length)
-	return table[T]{array: array, elements: array.GetRange(0, length), undo: factory.undo}
+	return table[T]{array: array, elements: array.GetRange(0, length), tableWriter: tableWriter{
+		guard: array.WriteGuard,
+		undo:  factory.undo,
+		mutateBytes: func(index uint32) []byte {
+			element := array.Mutate(int(index))
+			return unsafe.Slice((*byte)(unsafe.Pointer(element)), unsafe.Sizeof(*element))
+		},
+	}}
 }
 
 func (t *table[T]) get(index uint32) *T { return &t.elements[index] }
@@ -32,11 +47,22 @@ func (t *table[T]) get(index uint32) *T { return &t.elements[index] }
 func (t *table[T]) getRange(firstIndex, count uint32) []T { return t.elements[firstIndex:][:count] }
 
 func (t *table[T]) mutate(index uint32) *T {
-	element := t.array.Mutate(int(index))
-	if t.undo.isActive {
-		t.undo.saveBytes(unsafe.Slice((*byte)(unsafe.Pointer(element)), unsafe.Sizeof(*element)))
+	t.callUnlessWritable((*tableWriter).prepareWrite, index)
+	return &t.elements[index]
+}
+
+// callUnlessWritable takes the slow path as a parameter, which lets the compiler inline mutate.
+func (w *tableWriter) callUnlessWritable(slowPath func(*tableWriter, uint32), index uint32) {
+	if w.undo.isActive || !w.guard.IsWritable(int(index)) {
+		slowPath(w, index)
 	}
-	return element
+}
+
+//go:noinline
+func (w *tableWriter) prepareWrite(index uint32) {
+	if element := w.mutateBytes(index); w.undo.isActive {
+		w.undo.saveBytes(element)
+	}
 }
 
 func (t *table[T]) prefetch(index uint32) { t.array.Prefetch(int(index)) }

@@ -73,10 +73,20 @@ func (a *Array[T]) Mutate(index int) *T {
 // callUnlessWritable takes the slow path as a parameter because the compiler charges
 // less for such a call than for a direct one, which lets it inline Mutate.
 func (r *region) callUnlessWritable(slowPath func(*region, int), index int) {
-	if !r.isWritable[index>>(r.chunkShift&63)] {
+	if !r.IsWritable(index) {
 		slowPath(r, index)
 	}
 }
+
+// WriteGuard is the test that Mutate starts with. A wrapper of Mutate can keep a copy of
+// the array's guard, valid for the life of the array, and so stay small enough to inline.
+type WriteGuard struct {
+	isWritable []bool // Per chunk: dirty, and not needed by a snapshot.
+	chunkShift uint   // log2 of the number of elements in a chunk.
+}
+
+// IsWritable reports that Mutate(index) would do no more than Get(index).
+func (g *WriteGuard) IsWritable(index int) bool { return g.isWritable[index>>(g.chunkShift&63)] }
 
 // MutateRange returns count elements from firstIndex for writing, like Mutate.
 func (a *Array[T]) MutateRange(firstIndex, count int) []T {

@@ -10,8 +10,7 @@ import (
 
 // region is the untyped part of an Array: its memory and the state of its chunks.
 type region struct {
-	isWritable []bool // Per chunk: dirty and released, so Mutate has nothing to do.
-	chunkShift uint   // log2 of the number of elements in a chunk.
+	WriteGuard
 
 	store          *Store
 	id             uint32
@@ -42,8 +41,7 @@ func newRegion(store *Store, id uint32, elementSize, maxLength int) region {
 	chunkShift := uint(bits.Len(uint(max(1, store.options.ChunkSize/elementSize))) - 1)
 	chunkCount := (maxLength + 1<<chunkShift - 1) >> chunkShift
 	r := region{
-		isWritable:  make([]bool, chunkCount),
-		chunkShift:  chunkShift,
+		WriteGuard:  WriteGuard{isWritable: make([]bool, chunkCount), chunkShift: chunkShift},
 		store:       store,
 		id:          id,
 		length:      maxLength,
