@@ -155,7 +155,7 @@ func (s *Subscription) readUntilFailure(ctx context.Context) error {
 	for {
 		var failures []error
 		isFinal := true
-		for _, index := range s.monitor.getCandidates() {
+		for _, index := range s.monitor.getCandidates(s.nextOffset.Op == 0 && s.config.Start == StartOldest) {
 			if s.isAtEnd() {
 				return io.EOF
 			}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -178,7 +179,8 @@ func (m *replicaMonitor) getFailure() (err error) {
 }
 
 // getCandidates returns the healthy replicas: the backups in random order, and then the primary.
-func (m *replicaMonitor) getCandidates() []int {
+// With prefersOldest, those with the longest history come first.
+func (m *replicaMonitor) getCandidates(prefersOldest bool) []int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var backups, primaries []int
@@ -191,5 +193,9 @@ func (m *replicaMonitor) getCandidates() []int {
 			backups = append(backups, index)
 		}
 	}
-	return slices.Concat(backups, primaries)
+	candidates := slices.Concat(backups, primaries)
+	if prefersOldest {
+		slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(m.replicas[a].status.OldestOp, m.replicas[b].status.OldestOp) })
+	}
+	return candidates
 }

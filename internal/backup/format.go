@@ -27,7 +27,7 @@ const (
 	// A frame is its payload's size and checksum, and the payload.
 	frameHeaderSize = 4 + len(wire.Checksum{})
 	maxFrameSize    = 256 << 20
-	readBufferSize  = 1 << 20
+	readBufferSize  = 64 << 10
 )
 
 // Header describes a backup.

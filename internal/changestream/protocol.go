@@ -24,4 +24,6 @@ type Status struct {
 	IsPrimary bool           `json:"is_primary"`
 	// Op is the last op that the replica has begun to execute. It records all later ones.
 	Op uint64 `json:"op"`
+	// OldestOp is where FromOldest starts. It is later on a replica that has installed a checkpoint.
+	OldestOp uint64 `json:"oldest_op"`
 }

@@ -74,7 +74,7 @@ func tryAcquire(semaphore chan struct{}) bool {
 func (s *stream) seekStart(ctx context.Context, from string) (err error) {
 	switch from {
 	case changestream.FromOldest:
-		s.nextOp = s.feed.getOldestOp()
+		s.nextOp = s.feed.GetOldestOp()
 	case changestream.FromSnapshot:
 		s.nextOp = s.feed.RegisterConsumer() + 1
 		return s.sendSnapshot(ctx)
@@ -86,8 +86,8 @@ func (s *stream) seekStart(ctx context.Context, from string) (err error) {
 	return nil
 }
 
-// getOldestOp returns the first op from which every later one is available.
-func (f *Feed) getOldestOp() uint64 {
+// GetOldestOp returns the first op from which every later one is available.
+func (f *Feed) GetOldestOp() uint64 {
 	oldestOp := f.options.Source.GetOldestReplayableOp()
 	if firstOp, nextOp := f.files.getLastRun(); nextOp >= oldestOp {
 		return min(firstOp, oldestOp)

@@ -64,7 +64,7 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 		})
 	}
 	addRoute(changestream.StatusPath, credentials.Role.CanReadLog, func(host *replicaHost, _ *http.Request, output io.Writer) error {
-		status := changestream.Status{ClusterID: host.history.ClusterID, Op: host.feed.RegisterConsumer()}
+		status := changestream.Status{ClusterID: host.history.ClusterID, Op: host.feed.RegisterConsumer(), OldestOp: host.feed.GetOldestOp()}
 		if err := host.callCore(func(core *replica.Replica) { status.IsPrimary = core.GetRole().IsPrimary }); err != nil {
 			return err
 		}

@@ -120,6 +120,15 @@ func (l *Log) findUnarchivedRange(isPartialAllowed bool) (firstOp, lastOp uint64
 	return 0, 0, false
 }
 
+// archiveRemainder archives the end of the log at Close, unless a backlog would delay the shutdown.
+// The next Open resumes after a failure.
+func (l *Log) archiveRemainder() {
+	const maxRangeCount = 2
+	for count, hasProgressed := 0, l.file != nil; count < maxRangeCount && hasProgressed; count++ {
+		hasProgressed, _ = l.archiveNextRange(true)
+	}
+}
+
 // archiveNextRange writes one archive file. It skips a corrupt record, which
 // the other replicas archive, because waiting for it would fill the disk.
 func (l *Log) archiveNextRange(isPartialAllowed bool) (bool, error) {

@@ -342,6 +342,7 @@ func (l *Log) sumSegmentSizes() int64 {
 
 func (l *Log) close() {
 	l.stopMaintenance()
+	l.archiveRemainder()
 	if l.file != nil && l.failure == nil && !l.needsNewSegment {
 		// The marker only proves that the last write was synced, so its failure loses nothing.
 		_ = l.extendSegment(nil)

@@ -113,6 +113,16 @@ type machine struct {
 
 // deployCluster starts an encrypted cluster and waits until it is healthy.
 func deployCluster(t *testing.T, replicaCount, gatewayCount int, overrides ...string) *deployment {
+	d := initializeCluster(t, replicaCount, gatewayCount, overrides...)
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.startNode(id)
+	}
+	d.waitUntilHealthy()
+	return d
+}
+
+// initializeCluster creates an encrypted cluster and its machines, and starts nothing.
+func initializeCluster(t *testing.T, replicaCount, gatewayCount int, overrides ...string) *deployment {
 	d := &deployment{t: t, directory: t.TempDir(), machines: map[config.NodeID]*machine{}}
 	allocateHosts := func(count int) string {
 		hosts := make([]string, count)
@@ -132,9 +142,7 @@ func deployCluster(t *testing.T, replicaCount, gatewayCount int, overrides ...st
 	d.loadCluster()
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.provisionMachine(id)
-		d.startNode(id)
 	}
-	d.waitUntilHealthy()
 	return d
 }
 
@@ -148,8 +156,12 @@ func (d *deployment) loadCluster() {
 	requireNoError(d.t, err)
 }
 
+func (d *deployment) getCredentialPath(name string) string {
+	return credentials.GetClientPath(d.cluster.CredentialsDirectory, name)
+}
+
 func (d *deployment) loadCredential(name string) *credentials.Client {
-	credential, err := credentials.LoadClient(credentials.GetClientPath(d.cluster.CredentialsDirectory, name))
+	credential, err := credentials.LoadClient(d.getCredentialPath(name))
 	requireNoError(d.t, err)
 	return credential
 }

@@ -1,0 +1,87 @@
+package operations_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const exitCodeCorrupt = 2
+
+func (l *load) getAcknowledgedCounts() (counts [loadClientCount]uint32) {
+	for section := range counts {
+		counts[section] = l.acknowledgedCount[section].Load()
+	}
+	return counts
+}
+
+// restoreCluster follows docs/backup.md: it restores each replica on its own machine and starts it.
+func restoreCluster(t *testing.T, restoreArguments ...string) *deployment {
+	d := initializeCluster(t, 3, 0)
+	var stateHashes []string
+	for _, id := range d.cluster.GetNodeIDs() {
+		arguments := append([]string{"restore", "--config", config.FileName, "--index", strconv.Itoa(id.Index)}, restoreArguments...)
+		output, exitCode := runPacklog(t, d.machines[id].directory, arguments...)
+		if stateHashes = append(stateHashes, regexp.MustCompile("State hash: .*").FindString(output)); exitCode != 0 || stateHashes[id.Index] != stateHashes[0] {
+			t.Fatalf("restore exited with %d, expected 0 and %q:\n%s", exitCode, stateHashes[0], output)
+		}
+		d.startNode(id)
+	}
+	d.waitUntilHealthy()
+	return d
+}
+
+// requireRestoredSale checks the held seats, and that the sale is paused until it is reopened.
+func (d *deployment) requireRestoredSale(minCounts [loadClientCount]uint32) {
+	t, session := d.t, d.connectClient("sales")
+	for section, minCount := range minCounts {
+		availability, err := session.GetAvailability(t.Context(), loadShow, uint32(section))
+		requireNoError(t, err)
+		if availability.Held < minCount {
+			t.Errorf("section %d has %d held seats, expected at least %d", section, availability.Held, minCount)
+		}
+	}
+	seats, id := reservation.Seats{Show: loadShow, Seat: loadSeatsPerSection - 1, Quantity: 1}, reservation.NewID()
+	if _, err := session.Hold(t.Context(), seats, id, id, 60); client.GetRejectionStatus(err) != reservation.StatusSalePaused {
+		t.Fatalf("error of a hold is %v, expected a paused sale", err)
+	}
+	d.runCommand(0, "sale", "open", "--show", strconv.Itoa(loadShow))
+	_, err := session.Hold(t.Context(), seats, id, id, 60)
+	requireNoError(t, err)
+	d.compareStateHashes()
+}
+
+func TestBackupUnderLoadAndRestore(t *testing.T) {
+	t.Parallel()
+	archiveDirectory, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "sale.packlog")
+	d := deployCluster(t, 3, 0, "archive_directory="+archiveDirectory, "replica.checkpoint_interval_bytes=64KiB")
+	load := d.startLoad()
+	d.compareStateHashes()
+	load.waitForProgress()
+	countsBeforeBackup := load.getAcknowledgedCounts()
+	d.runCommand(0, "backup", backupPath)
+	requireText(t, d.runCommand(1, "backup", backupPath), "never overwrites")
+	requireText(t, d.runCommand(1, "backup", backupPath+"2", "--credential", d.getCredentialPath("sales")), "may not call")
+	load.stopAndVerify()
+
+	// A replica archives the rest of its committed log when it stops.
+	replica := d.waitForPrimary()[1]
+	requireText(t, d.runCommand(1, "verify", d.getDataDirectory(replica)), "stop the replica")
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.terminateNode(id)
+	}
+	requireText(t, d.runCommand(0, "verify", backupPath, archiveDirectory, d.getDataDirectory(replica)), "archive of cluster")
+	requireText(t, d.runCommand(1, "restore", backupPath), "create a new cluster")
+
+	restoreCluster(t, backupPath).requireRestoredSale(countsBeforeBackup)
+	restoreCluster(t, backupPath, "--archive", archiveDirectory).requireRestoredSale(load.getAcknowledgedCounts())
+
+	requireNoError(t, os.Truncate(backupPath, 1000))
+	requireText(t, d.runCommand(exitCodeCorrupt, "verify", backupPath), "truncated")
+}
