@@ -211,8 +211,13 @@ func FuzzExecute(f *testing.F) {
 		f.Add(reservation.ViewEventBytes(generator.GenerateRequest()))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		events := reservation.ViewEvents(data)
-		h := newHarness(t, Limits{MaxSeatCount: 1 << 28, MaxTicketCount: 1 << 14})
+		events := slices.Clone(reservation.ViewEvents(data))
+		for index := range events {
+			if events[index].Operation.IsPrivileged() && events[index].Value <= reservation.MaxSectionCapacity {
+				events[index].Value %= 256 // The model has no limit on the number of seats.
+			}
+		}
+		h := newHarness(t, Limits{MaxSeatCount: 1 << 14, MaxSectionCount: 1 << 15})
 		h.executeRequest(setup, true)
 		for range 2 {
 			h.executeRequest(events[:min(len(events), 32)], true)
