@@ -96,9 +96,9 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 	case len(access.Addresses) == 0:
 		return nil, errors.New("AdminAddresses is empty")
 	case config.Start < StartOldest || config.Start > StartSnapshot:
-		return nil, fmt.Errorf("Start is %d, expected StartOldest, StartLatest or StartSnapshot", config.Start)
+		return nil, fmt.Errorf("the Start is %d, expected StartOldest, StartLatest or StartSnapshot", config.Start)
 	case config.From != Offset{} && (config.From.Op == 0 || config.Start != StartOldest):
-		return nil, fmt.Errorf("From is %s, expected a positive Op and no Start", config.From)
+		return nil, fmt.Errorf("the From offset is %s, expected a positive Op and no Start", config.From)
 	}
 	config.Timeout = access.RequestTimeout
 	s := &Subscription{config: config, monitor: newReplicaMonitor(access, config.ClusterID), batches: make(chan ChangeBatch, batchQueueLength), nextOffset: config.From}

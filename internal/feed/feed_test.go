@@ -338,7 +338,7 @@ func FuzzIndexPages(f *testing.F) {
 	f.Add(appendChanges(nil, &encoder, wire.ClusterID{}, &wire.PrepareHeader{Op: 1}, nil))
 	files := &fileSet{fileSystem: storage.NewMemoryFileSystem(64, 1)}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		skipToOp(data, 2)
+		_ = skipToOp(data, 2)
 		for _, location := range files.indexPages(data, 1) {
 			if int(location.offset)+location.size > len(data) {
 				t.Fatalf("page %+v exceeds the %d bytes", location, len(data))

@@ -10,8 +10,9 @@ import (
 )
 
 func TestDirectoryIsEmptyUntilVerified(t *testing.T) {
-	fileSystem, storage, _ := createLog(t, 1, 3)
-	if storage = reopenAfterPowerLoss(t, fileSystem); !storage.Recovered.IsEmpty {
+	fileSystem, _, _ := createLog(t, 1, 3)
+	storage := reopenAfterPowerLoss(t, fileSystem)
+	if !storage.Recovered.IsEmpty {
 		t.Fatal("IsEmpty is false before the first verification")
 	}
 	requireSuccess(t, storage.WriteMetadata(Metadata{WasVerified: true}))
