@@ -34,6 +34,7 @@ alternated three times on a shared machine with a load average of 11 to 25, so o
 
 The aim is missed on the shared machine: 85 ns at 10 million seats, 72 at 1 million, 88 with 50 requests per prepare, and 130 with
 customer limits. With a state that fits the L2 the same code takes 46 ns, so about 40 ns is memory: some 11 cache lines per request.
+Making `table.mutate` inline, after those figures were taken, brought 10 million seats to 76 to 78 ns (three runs, not alternated).
 The profile has no item above 7% except the prefetch instructions. What is left to try: the hash node inside a 64-byte reservation
 record (1.5 fewer lines per release, for 16 more bytes per reservation), and running the prefetch passes' address computation on
 the decoding thread.
