@@ -69,6 +69,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Addresses, "addresses", nil, "drive the running cluster with these gateways (`host:port,...`)")
 	flags.StringVar(&f.configPath, "config", "", "drive the running cluster of this cluster `file`, and sample and compare its nodes")
 	flags.StringVar(&options.CredentialPath, "credential", "", "admin credential `file` of a running cluster with TLS")
+	flags.BoolVar(&options.IsExclusive, "exclusive", false, "the running cluster has no other client, so check that it executed nothing else")
 	flags.StringVar(&f.listenAddress, "listen", "", "accept --workers remote workers at this `host:port` instead of starting local ones")
 	flags.DurationVar(&options.WorkerTimeout, "worker-timeout", 5*time.Minute, "how long to wait for the next remote worker")
 	flags.StringVar(&f.jsonPath, "json", "", "write the report to this `file` as JSON")

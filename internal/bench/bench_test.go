@@ -151,7 +151,7 @@ func TestRemoteWorkersDriveARunningClusterTwice(t *testing.T) {
 				return worker.RunRemote(t.Context(), listener.Addr().String(), time.Minute, worker.Options{ThreadCount: 1 + index%2})
 			})
 		}
-		requireEveryCheck(t, requirePass(t, Options{Workload: w, RunningCluster: cluster.Config, WorkerListener: listener, WorkerCount: workerCount}))
+		requireEveryCheck(t, requirePass(t, Options{Workload: w, RunningCluster: cluster.Config, IsExclusive: true, WorkerListener: listener, WorkerCount: workerCount}))
 		if err := workers.Wait(); err != nil {
 			t.Fatal(err)
 		}

@@ -185,7 +185,7 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 	streamIndex := c.workers.getThreadCount()
 	c.pipeline, err = newPipeline(c.options, history.Shape{
 		SeatCount: int(layout.GetSeatCount()), ClientCount: c.workload.Clients.Count, StreamCount: streamIndex + 1,
-		IsExclusive: c.cluster.local != nil,
+		IsExclusive: c.cluster.local != nil || c.options.IsExclusive,
 	})
 	if err != nil {
 		return err

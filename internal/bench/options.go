@@ -56,6 +56,9 @@ type Options struct {
 	// RunningCluster there is no access to the nodes' status, and so no check 5.
 	Addresses      []string
 	RunningCluster *config.Cluster
+	// IsExclusive promises that a running cluster has no other client, as a local one never has.
+	// Check 2 then also accounts for every event that the cluster executed.
+	IsExclusive bool
 	// CredentialPath is the admin credential of a running cluster with TLS.
 	CredentialPath string
 

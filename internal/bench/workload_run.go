@@ -170,6 +170,7 @@ func (c *coordinator) summarizeWindow(window *measure.Window, target int) measur
 
 func (c *coordinator) setOverallSummary(summary measure.Summary) {
 	c.report.Metrics, c.report.Timeline, c.report.Percentiles = maps.Clone(summary.Metrics), summary.Timeline, summary.Percentiles
+	c.report.Stalls, c.report.StartTime = summary.Stalls, time.Now().Add(summary.Start-transport.ReadClock()).UTC()
 }
 
 func (run *workloadRun) fillReport() {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/checker/history"
+	"github.com/palomar-seats/packlog/internal/prefetch"
 )
 
 const (
@@ -38,8 +39,6 @@ type Checker struct {
 	// pending holds the acknowledged requests that are not replayed yet.
 	pending  []acknowledgedRequest
 	sortKeys []uint64
-	// prefetchSum keeps the compiler from removing the loads of replayBatch.
-	prefetchSum uint32
 
 	// highestPosition is the reference for extending 32-bit positions to 64 bits, or 0 before the first.
 	highestPosition uint64
@@ -171,25 +170,23 @@ func (checker *Checker) replayBefore(watermark time.Duration) {
 	checker.pending = slices.DeleteFunc(checker.pending, func(pending acknowledgedRequest) bool { return pending.position <= lastPosition })
 }
 
-// replayBatch first loads the requests, their events and their seats, each in a loop of independent
-// loads, so that the cache misses overlap.
+// replayBatch first prefetches the requests, their events and their seats, so that the cache misses overlap.
 func (checker *Checker) replayBatch(keys []uint64) {
 	var storage [replayBatchSize]acknowledgedRequest
 	batch := storage[:len(keys)]
 	for index, key := range keys {
 		batch[index] = checker.pending[key&(1<<sortKeyIndexBitCount-1)]
 	}
-	var sum uint32
 	for index := range batch {
+		prefetch.LoadValue(batch[index].request)
+		prefetch.LoadSlice(batch[index].events)
+	}
+	for index := range batch {
+		// The seats of a request are one range, or the ranges of a few holds.
 		events := batch[index].events
-		sum += batch[index].request.Ordinal + events[0].Seat + events[len(events)-1].Seat
+		prefetch.LoadValue(&checker.seats.values[events[0].Seat])
+		prefetch.LoadValue(&checker.seats.values[events[len(events)-1].Seat])
 	}
-	for index := range batch {
-		for _, event := range batch[index].events {
-			sum += checker.seats.values[event.Seat].owner
-		}
-	}
-	checker.prefetchSum = sum
 	for index := range batch {
 		checker.replayRequest(&batch[index])
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/bench/workload"
-	"github.com/palomar-seats/packlog/internal/transport"
 )
 
 // maxArrivalsPerIteration keeps a burst or a backlog of arrivals from delaying replies and writes.
@@ -13,9 +12,11 @@ const maxArrivalsPerIteration = 512
 // scheduleRun is the progress of Generator.Run in one stream.
 type scheduleRun struct {
 	// done is nil unless a schedule is running.
-	done     func()
-	schedule Schedule
-	models   []*trafficModel
+	done func()
+	// idleSince is the end of the last schedule, or the creation of the stream.
+	idleSince time.Duration
+	schedule  Schedule
+	models    []*trafficModel
 	// nextPhaseIndex is the phase that begins at nextPhaseStart. After the last phase has ended,
 	// it is len(schedule.Phases)+1.
 	nextPhaseIndex int
@@ -32,8 +33,9 @@ func (s *stream) startSchedule(schedule Schedule, models []*trafficModel, done f
 	idle := arrivalProcess{next: never}
 	s.run = scheduleRun{
 		done: done, schedule: schedule, models: models, traffic: models[0],
-		// A schedule that arrives late starts late: the watermark may already have passed its start.
-		nextPhaseStart: max(schedule.Start-s.environment.ClockOffset, transport.ReadClock()),
+		// The delay of a schedule that arrives late counts as lag. Only a clock error can put its start
+		// before the watermark.
+		nextPhaseStart: max(schedule.Start-s.environment.ClockOffset, s.run.idleSince),
 		requests:       idle, reconnects: idle, replacements: idle,
 	}
 }
@@ -41,7 +43,9 @@ func (s *stream) startSchedule(schedule Schedule, models []*trafficModel, done f
 // getNextScheduledTime returns a lower bound of the scheduled time of every future request.
 func (s *stream) getNextScheduledTime() time.Duration {
 	switch run := &s.run; {
-	case run.done == nil || run.nextPhaseIndex > len(run.schedule.Phases):
+	case run.done == nil:
+		return run.idleSince
+	case run.nextPhaseIndex > len(run.schedule.Phases):
 		return never
 	case run.initialRequestCount > 0:
 		return run.phaseStart
@@ -127,6 +131,6 @@ func (s *stream) continueDrain() time.Duration {
 	s.abandonRequests(never)
 	s.flushChunk()
 	run.done()
-	run.done = nil
+	run.done, run.idleSince = nil, s.now
 	return never
 }

@@ -88,6 +88,7 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 		random:       venue.NewRandom(assignment.Seed, uint64(index)),
 		idRandom:     venue.NewRandom(assignment.Seed, uint64(assignment.Layout.FirstShow)<<32|1<<31|uint64(index)),
 		queueTimeout: workload.ConvertMilliseconds(assignment.Clients.QueueTimeoutMs),
+		run:          scheduleRun{idleSince: transport.ReadClock()},
 		recorder:     newRecorder(),
 	}
 	s.distributions = rand.New(&s.random)

@@ -170,6 +170,8 @@ type Summary struct {
 	Metrics     Metrics
 	Timeline    []TimelinePoint
 	Percentiles []PercentilePoint
+	// Stalls lists the longest stalls, the longest first.
+	Stalls []Stall
 }
 
 // CloseWindow stops measuring a window, all of whose requests must have been added, and returns its
@@ -179,7 +181,11 @@ func (aggregator *Aggregator) CloseWindow(window *Window) Summary {
 	defer aggregator.mutex.Unlock()
 	aggregator.windows = slices.DeleteFunc(aggregator.windows, func(other *Window) bool { return other == window })
 	window.advanceWatermark(history.EndOfStream)
-	summary := Summary{Start: window.start, End: window.end, Metrics: window.computeMetrics()}
+	if window.end == Unset || window.end <= window.start {
+		return Summary{Metrics: Metrics{}}
+	}
+	summary := Summary{Start: window.start, End: window.end, Metrics: window.computeMetrics(), Stalls: window.getLongestStalls()}
+	summary.Metrics.Set(workload.MetricStallMs, summary.Stalls[0].DurationMs)
 	for index, second := range window.sliding.seconds {
 		summary.Timeline = append(summary.Timeline, TimelinePoint{
 			TimeS: float64(index), ScheduledCount: second.ScheduledCount,

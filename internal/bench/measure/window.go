@@ -1,8 +1,10 @@
 package measure
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/bench/workload"
@@ -57,16 +59,32 @@ func (set bitSet) getCount() int {
 	return count
 }
 
-// getLongestGap returns the largest distance between consecutive elements of the set, 0 and end.
-func (set bitSet) getLongestGap(end int) int {
-	longest, previous := 0, 0
-	for wordIndex, word := range set {
-		for ; word != 0; word &= word - 1 {
-			index := wordIndex*64 + bits.TrailingZeros64(word)
-			longest, previous = max(longest, index-previous), index
+// Stall is an interval in which no write was acknowledged.
+type Stall struct {
+	// StartS is the time since the start of the window.
+	StartS     float64 `json:"start_s"`
+	DurationMs float64 `json:"duration_ms"`
+}
+
+// getLongestStalls returns at least one stall, the longest first.
+func (window *Window) getLongestStalls() []Stall {
+	const maxStallCount = 10
+	var stalls []Stall
+	previousTick := 0
+	addTick := func(tick int) {
+		stall := Stall{(time.Duration(previousTick) * stallResolution).Seconds(), float64((time.Duration(tick-previousTick) * stallResolution).Microseconds()) / 1000}
+		if previousTick = tick; len(stalls) < maxStallCount || stall.DurationMs > stalls[maxStallCount-1].DurationMs {
+			stalls = append(stalls[:min(len(stalls), maxStallCount-1)], stall)
+			slices.SortStableFunc(stalls, func(a, b Stall) int { return cmp.Compare(b.DurationMs, a.DurationMs) })
 		}
 	}
-	return max(longest, end-previous)
+	for wordIndex, word := range window.writeTicks {
+		for ; word != 0; word &= word - 1 {
+			addTick(wordIndex*64 + bits.TrailingZeros64(word))
+		}
+	}
+	addTick(int((window.end - window.start) / stallResolution))
+	return stalls
 }
 
 func (window *Window) contains(instant time.Duration) bool {
@@ -168,13 +186,9 @@ const (
 
 func (window *Window) computeMetrics() Metrics {
 	metrics := Metrics{}
-	if window.end == Unset || window.end <= window.start {
-		return metrics
-	}
 	duration := window.end - window.start
 	scheduledCount := float64(window.latency.getCount())
 	acknowledgementCount := window.sumAcknowledgements(0, len(window.acknowledgementCounts))
-	stall := time.Duration(window.writeTicks.getLongestGap(int(duration/stallResolution))) * stallResolution
 	minimumRate := window.getMinimumRate()
 	if duration < time.Second {
 		minimumRate = acknowledgementCount / duration.Seconds()
@@ -188,7 +202,6 @@ func (window *Window) computeMetrics() Metrics {
 	metrics.Set(workload.MetricAcknowledgedPerS, acknowledgementCount/duration.Seconds())
 	metrics.Set(workload.MetricMinAcknowledgedPerS, minimumRate)
 	metrics.Set(workload.MetricAcknowledgedFraction, float64(window.latency.finite.TotalCount())/scheduledCount)
-	metrics.Set(workload.MetricStallMs, float64(stall.Microseconds())/1000)
 	metrics.Set(workload.MetricNewWriteAcknowledgementCount, float64(window.newWriteCount))
 	scheduledClientCount := window.scheduledClients.getCount()
 	metrics.Set(workload.MetricUnservedClientFraction, float64(scheduledClientCount-window.servedClients.getCount())/float64(scheduledClientCount))

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/bench/measure"
 	"github.com/palomar-seats/packlog/internal/bench/workload"
@@ -33,6 +34,8 @@ const (
 type Report struct {
 	Workload string `json:"workload"`
 	Setup    Setup  `json:"setup"`
+	// StartTime is the wall-clock time of second 0 of the timeline.
+	StartTime time.Time `json:"start_time,omitzero"`
 	// Error is the reason why the run ended early, if it did.
 	Error          string          `json:"error,omitempty"`
 	ViolationCount int             `json:"violation_count"`
@@ -46,6 +49,7 @@ type Report struct {
 	SearchSteps []SearchStep              `json:"search_steps,omitempty"`
 	Timeline    []measure.TimelinePoint   `json:"timeline"`
 	Percentiles []measure.PercentilePoint `json:"percentiles"`
+	Stalls      []measure.Stall           `json:"longest_stalls"`
 }
 
 // Setup describes the processes and the machine of a run.

@@ -176,12 +176,26 @@ func (report *Report) getTables() []Table {
 			report.getPhaseTable("CPU time per acknowledged request, in µs", cpuColumns),
 			Table{totalsTitle, [][]string{appendColumnNames(nil, totalColumns), appendColumnValues(nil, totalColumns, report.Metrics)}})
 	}
-	for _, table := range []Table{report.getCheckTable(), faults, criteria} {
+	for _, table := range []Table{report.getStallTable(), report.getCheckTable(), faults, criteria} {
 		if len(table.Rows) > 1 {
 			tables = append(tables, table)
 		}
 	}
 	return tables
+}
+
+// getStallTable lists the stalls that are long and that the offered rate does not explain.
+func (report *Report) getStallTable() Table {
+	const minDurationMs, minScheduledCount = 50, 100
+	table := Table{"Longest times without a write acknowledgement", [][]string{{"start s", "duration ms"}}}
+	for _, stall := range report.Stalls {
+		second := int(stall.StartS + stall.DurationMs/2000)
+		if stall.DurationMs >= minDurationMs && second < len(report.Timeline) &&
+			float64(report.Timeline[second].ScheduledCount)*stall.DurationMs/1000 >= minScheduledCount {
+			table.Rows = append(table.Rows, []string{strconv.FormatFloat(stall.StartS, 'f', 2, 64), FormatNumber(stall.DurationMs)})
+		}
+	}
+	return table
 }
 
 func (report *Report) getCheckTable() Table {
