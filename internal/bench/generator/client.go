@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/checker/history"
 	"github.com/palomar-seats/packlog/internal/clientcore"
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/prefetch"
 	"github.com/palomar-seats/packlog/internal/transport"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -41,8 +42,9 @@ type client struct {
 	isConnectionOpen  bool
 	customerID        reservation.ID
 
-	queue queue[arrival]
-	holds queue[hold]
+	lastRequest *request
+	queue       queue[arrival]
+	holds       queue[hold]
 	// recentReplies is indexed by sequence modulo its length.
 	recentReplies []replyDigest
 }
@@ -137,6 +139,10 @@ func (c *client) sendRequest(r *request, scheduled arrival) {
 		s.requests.release(r)
 		return
 	}
+	if r.next = nil; c.session.GetPendingCount() > 0 {
+		c.lastRequest.next = r
+	}
+	c.lastRequest = r
 	var err error
 	r.sequence, err = c.session.Submit(s.now, clientcore.Request{Events: reservation.ViewEventBytes(r.events), Tag: uint64(r.tag)})
 	if err != nil {
@@ -157,6 +163,10 @@ func (c *client) scheduleDuplicate(r *request) {
 func (c *client) OnComplete(completion clientcore.Completion) {
 	s := c.stream
 	r := s.requests.all[completion.Tag]
+	if next := r.next; next != nil { // The replies of a pipelining client arrive together, in order.
+		prefetch.LoadSlice(next.events)
+		prefetch.LoadValue(next.next)
+	}
 	switch {
 	case completion.Outcome == clientcore.OutcomeApplied:
 		*c.getReplyDigest(completion.Sequence) = newReplyDigest(completion.Sequence, completion.Results)

@@ -49,10 +49,9 @@ func newAliasTable(weights []float64) aliasTable {
 func (table aliasTable) drawIndex(random *venue.Random) uint32 {
 	index, fraction := bits.Mul64(random.Uint64(), uint64(len(table)))
 	column := table[index]
-	if uint32(fraction>>32) < column.threshold {
-		return uint32(index)
-	}
-	return column.alias
+	// A mask instead of a branch, which would be mispredicted about as often as not.
+	ownMask := uint32((fraction>>32 - uint64(column.threshold)) >> 32)
+	return uint32(index)&ownMask | column.alias&^ownMask
 }
 
 // trafficModel holds the distributions of one phase. It is immutable, so streams share it.

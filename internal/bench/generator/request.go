@@ -25,7 +25,9 @@ type arrival struct {
 type request struct {
 	arrival
 	// client is nil while the request is in the pool.
-	client      *client
+	client *client
+	// next is the request that the client sent after this one. It is only a hint for prefetching.
+	next        *request
 	events      []reservation.Event
 	invalidMask uint64
 	sent        time.Duration
