@@ -3,7 +3,9 @@ package admin
 import (
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"syscall"
+	"time"
 )
 
 // MeasureDiskUsage returns the allocated size of the files under directory and
@@ -24,4 +26,20 @@ func MeasureDiskUsage(directory string) DiskUsage {
 		usage.AvailableBytes = int64(fileSystem.Bavail) * fileSystem.Bsize
 	}
 	return usage
+}
+
+// NewDiskMeter returns a MeasureDiskUsage that reuses its result for a second,
+// because a large log has thousands of files and anyone may call /readyz.
+func NewDiskMeter(directory string) func() DiskUsage {
+	var mutex sync.Mutex
+	var usage DiskUsage
+	var measurementTime time.Time
+	return func() DiskUsage {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(measurementTime) > time.Second {
+			usage, measurementTime = MeasureDiskUsage(directory), time.Now()
+		}
+		return usage
+	}
 }

@@ -72,7 +72,7 @@ func (p *process) getStatus() *admin.NodeStatus {
 		status.CertificateExpiry = p.credentials.GetCertificateExpiry()
 	}
 	if p.replica != nil {
-		status.Replica, status.Disk = new(p.replica.GetStatus()), new(admin.MeasureDiskUsage(p.Cluster.GetDataDirectory(p.Index)))
+		status.Replica, status.Disk = new(p.replica.GetStatus()), new(p.measureDisk())
 	}
 	return status
 }

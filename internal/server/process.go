@@ -67,8 +67,9 @@ type process struct {
 	startTime   time.Time
 
 	gateway *GatewayNode
-	// replica is nil in a standalone gateway.
-	replica *ReplicaNode
+	// replica and measureDisk are nil in a standalone gateway.
+	replica     *ReplicaNode
+	measureDisk func() admin.DiskUsage
 	// failures receives the result of each part that has stopped.
 	failures chan error
 	// stopping is the Done channel of the process's context.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/admin"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/wire"
@@ -66,6 +67,7 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 		return err
 	}
 	p.superviseNode(p.replica)
+	p.measureDisk = admin.NewDiskMeter(p.Cluster.GetDataDirectory(p.Index))
 	return nil
 }
 
