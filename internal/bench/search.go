@@ -17,7 +17,7 @@ const (
 	searchWarmupDuration      = 500 * time.Millisecond
 	// searchQueueTimeoutMs ends a failing step soon. A request this late has missed the bound anyway.
 	searchQueueTimeoutMs = 250
-	maxSearchStepCount   = 16
+	maxSearchStepCount   = 24
 	// searchPrecision is the ratio between the lowest failing and the highest passing rate that ends the search.
 	searchPrecision = 1.04
 )
@@ -31,37 +31,54 @@ func prepareSearchWorkload(w *workload.Workload) {
 }
 
 // rateSearch doubles or halves the rate until it has a passing and a failing one, and then bisects.
+//
+// A transient of the machine can fail a step, which would misdirect the rest of the search. So a step
+// that fails with a median within the bound is repeated at once, and a failed rate is tried once more
+// at the end if the rate just below it passed with half of the bound to spare.
 type rateSearch struct {
 	rate           float64
 	highestPassing float64
-	// lowestFailing is 0 until a rate has failed.
-	lowestFailing float64
-	isRepeat      bool
+	// failingRates is in descending order.
+	failingRates []float64
+	// hasHeadroom describes the step at highestPassing.
+	hasHeadroom bool
+	// isRepeat is set if rate has failed before.
+	isRepeat bool
+	// isFinal is set if that was before the search converged on it.
+	isFinal bool
 }
 
-// addResult chooses the next rate and reports whether the search continues. A failure is marginal if
-// the median met the bound. The cause can then be a transient of the machine, so that rate gets one
-// more step: a wrong failure would misdirect the rest of the search.
-func (search *rateSearch) addResult(isPass, isMarginal bool) bool {
-	if search.isRepeat = !isPass && isMarginal && !search.isRepeat; search.isRepeat {
+// addResult chooses the next rate and reports whether the search continues.
+func (search *rateSearch) addResult(p50Ms, p99Ms float64) bool {
+	isPass, wasRepeat, wasFinal := p99Ms <= report.MaxSearchP99Ms, search.isRepeat, search.isFinal
+	search.isRepeat, search.isFinal = false, false
+	switch {
+	case isPass:
+		search.highestPassing, search.hasHeadroom = search.rate, p99Ms <= report.MaxSearchP99Ms/2
+		search.failingRates = slices.DeleteFunc(search.failingRates, func(rate float64) bool { return rate <= search.rate })
+	case wasFinal:
+		return false
+	case p50Ms <= report.MaxSearchP99Ms && !wasRepeat:
+		search.isRepeat = true
+		return true
+	default:
+		search.failingRates = append(search.failingRates, search.rate)
+	}
+	if len(search.failingRates) == 0 {
+		search.rate = min(2*search.rate, workload.MaxRequestsPerS)
+		return search.rate > search.highestPassing
+	}
+	switch lowestFailing := search.failingRates[len(search.failingRates)-1]; {
+	case search.highestPassing == 0:
+		search.rate = math.Floor(lowestFailing / 2)
+		return search.rate > 0
+	case lowestFailing <= search.highestPassing*searchPrecision+1:
+		search.rate, search.isFinal = lowestFailing, true
+		return search.hasHeadroom
+	default:
+		search.rate = math.Round(math.Sqrt(search.highestPassing * lowestFailing))
 		return true
 	}
-	if isPass {
-		search.highestPassing = search.rate
-	} else {
-		search.lowestFailing = search.rate
-	}
-	switch {
-	case search.lowestFailing == 0:
-		search.rate = min(2*search.rate, workload.MaxRequestsPerS)
-	case search.highestPassing == 0:
-		search.rate = math.Floor(search.rate / 2)
-	case search.lowestFailing <= search.highestPassing*searchPrecision:
-		return false
-	default:
-		search.rate = math.Round(math.Sqrt(search.highestPassing * search.lowestFailing))
-	}
-	return search.rate > search.highestPassing && search.rate != search.lowestFailing
 }
 
 // searchMaxRate runs all steps on one cluster and one set of connections.
@@ -82,7 +99,7 @@ func (c *coordinator) searchMaxRate(ctx context.Context) error {
 		c.report.SearchSteps = append(c.report.SearchSteps, step)
 		c.printProgress("%10s requests/s   p50 %6s ms   p99 %6s ms   %s",
 			report.FormatNumber(search.rate), report.FormatNumber(p50Ms), report.FormatNumber(p99Ms), step.Status)
-		if !search.addResult(step.Status == report.StatusPass, p50Ms <= report.MaxSearchP99Ms) {
+		if !search.addResult(p50Ms, p99Ms) {
 			break
 		}
 	}
