@@ -70,6 +70,7 @@ func (g *Gateway) admitWaitingClients() (hasAdmitted bool) {
 
 func (g *Gateway) pauseClient(client *Client, reason pauseReason) {
 	if client.pauseReasons == 0 {
+		g.pausedCount++
 		client.link.PauseReading()
 	}
 	client.pauseReasons |= reason
@@ -80,6 +81,7 @@ func (g *Gateway) resumeClient(client *Client, reason pauseReason) {
 		return
 	}
 	if client.pauseReasons &^= reason; client.pauseReasons == 0 {
+		g.pausedCount--
 		client.link.ResumeReading()
 	}
 }

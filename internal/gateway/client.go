@@ -75,6 +75,9 @@ func (g *Gateway) RemoveClient(client *Client) {
 	if client.state == clientAwaitingHello {
 		g.unauthenticatedCount--
 	}
+	if client.pauseReasons != 0 {
+		g.pausedCount--
+	}
 	client.state, client.link = clientClosed, nil
 	lastIndex := len(g.clients) - 1
 	moved := g.clients[lastIndex]

@@ -62,8 +62,11 @@ type Gateway struct {
 	// primaryContactTime is when a primary was last heard.
 	primaryContactTime time.Duration
 
-	nextMaintenanceTime time.Duration
-	sweepIndex          int
+	nextMaintenanceTime  time.Duration
+	sweepIndex           int
+	pausedCount          int
+	credentialGeneration uint64
+	fastSweepEndTime     time.Duration
 }
 
 // New returns a gateway without clients or links.

@@ -74,7 +74,8 @@ type Options struct {
 	ReplicaSilenceTimeout time.Duration
 	// LinkTimeout is the silence after which the link to a replica is closed. Default 3 s.
 	LinkTimeout time.Duration
-	// MaintenanceInterval is the resolution of the timeouts above. Default 20 ms.
+	// MaintenanceInterval is the resolution of the replica timeouts. A client timeout is enforced
+	// within half of the shorter of HelloTimeout and StallTimeout. Default 20 ms.
 	MaintenanceInterval time.Duration
 }
 

@@ -4,22 +4,40 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/prefetch"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// sweepPeriod is the time in which every client is visited once. A heartbeat is sent at the first
-// visit after sweepPeriod of silence, hence within wire.ClientHeartbeatInterval.
-const sweepPeriod = wire.ClientHeartbeatInterval * 2 / 5
+const (
+	// fastSweepPeriod is the time in which every client is visited once while any is paused or the
+	// credentials have changed. A heartbeat is sent at the first visit after that much silence, hence
+	// within wire.ClientHeartbeatInterval.
+	fastSweepPeriod = wire.ClientHeartbeatInterval * 2 / 5
+	// sweepsPerTimeout sets the period at other times, because each visit is a cache miss.
+	sweepsPerTimeout = 4
+	sweepLookahead   = 8
+)
+
+func (g *Gateway) getSweepPeriod() time.Duration {
+	if g.pausedCount > 0 || g.now < g.fastSweepEndTime {
+		return fastSweepPeriod
+	}
+	return max(min(g.options.HelloTimeout, g.options.StallTimeout)/sweepsPerTimeout, fastSweepPeriod)
+}
 
 // sweepClients visits the next clients in turn. Timeouts cost no timer and no work per request.
 func (g *Gateway) sweepClients() {
-	visitCount := min(len(g.clients), 1+int(time.Duration(len(g.clients))*g.options.MaintenanceInterval/sweepPeriod))
 	generation := g.options.Authenticator.GetGeneration()
+	if generation != g.credentialGeneration {
+		g.credentialGeneration, g.fastSweepEndTime = generation, g.now+2*fastSweepPeriod
+	}
+	visitCount := min(len(g.clients), 1+int(time.Duration(len(g.clients))*g.options.MaintenanceInterval/g.getSweepPeriod()))
 	for range visitCount {
 		// Visiting in descending order misses no client when a removal moves the last one.
 		if g.sweepIndex--; g.sweepIndex < 0 || g.sweepIndex >= len(g.clients) {
 			g.sweepIndex = len(g.clients) - 1
 		}
+		prefetch.LoadValue(g.clients[max(g.sweepIndex-sweepLookahead, 0)])
 		g.checkClient(g.clients[g.sweepIndex], generation)
 	}
 	if g.waiting.getLength() > 2*len(g.clients) {
@@ -44,7 +62,7 @@ func (g *Gateway) checkClient(client *Client, credentialGeneration uint64) {
 		g.failClient(client, wire.ClientErrorUnauthenticated, fmt.Sprintf("credential %q is revoked", client.principal.Name))
 	case client.pauseReasons != 0:
 		client.credentialGeneration = credentialGeneration
-		if client.blockedTime == 0 && g.now-client.writeTime >= sweepPeriod {
+		if client.blockedTime == 0 && g.now-client.writeTime >= fastSweepPeriod {
 			g.sendPong(client)
 		}
 	case options.SessionIdleTimeout > 0 && client.inFlightCount == 0 &&
