@@ -33,10 +33,12 @@ linters:
       # The import order, from the bottom layer up: no layer imports a later one.
       # Tests are exempt, so that any package can test against a real cluster.
       rules:
-        layer-1-reservation:
+        layer-1-leaves:
           list-mode: lax
           files:
             - "${config-path}/reservation/**"
+            - "${config-path}/internal/metrics/**"
+            - "${config-path}/internal/prefetch/**"
             - "!$test"
           deny:
             - pkg: github.com/palomar-seats/packlog/internal
@@ -44,24 +46,9 @@ linters:
         layer-2-formats:
           list-mode: lax
           files:
-            - "${config-path}/internal/metrics/**"
             - "${config-path}/internal/multibatch/**"
             - "${config-path}/internal/wire/**"
-            - "${config-path}/internal/datagram/**"
-            - "${config-path}/internal/prefetch/**"
-            - "!$test"
-          deny:
-            - pkg: github.com/palomar-seats/packlog/internal
-            - pkg: github.com/palomar-seats/packlog/client
-          allow:
-            - github.com/palomar-seats/packlog/internal/metrics
-            - github.com/palomar-seats/packlog/internal/multibatch
-            - github.com/palomar-seats/packlog/internal/wire
-            - github.com/palomar-seats/packlog/internal/datagram
-            - github.com/palomar-seats/packlog/internal/prefetch
-        layer-3-configuration:
-          list-mode: lax
-          files:
+            - "${config-path}/internal/changestream/**"
             - "${config-path}/internal/config/**"
             - "${config-path}/internal/credentials/**"
             - "!$test"
@@ -70,16 +57,17 @@ linters:
             - pkg: github.com/palomar-seats/packlog/client
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
+            - github.com/palomar-seats/packlog/internal/prefetch
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
-            - github.com/palomar-seats/packlog/internal/datagram
-            - github.com/palomar-seats/packlog/internal/prefetch
+            - github.com/palomar-seats/packlog/internal/changestream
             - github.com/palomar-seats/packlog/internal/config
             - github.com/palomar-seats/packlog/internal/credentials
-        layer-4-resources:
+        layer-3-resources:
           list-mode: lax
           files:
             - "${config-path}/internal/statestore/**"
+            - "${config-path}/internal/datagram/**"
             - "${config-path}/internal/transport/**"
             - "${config-path}/internal/storage/**"
             - "!$test"
@@ -88,39 +76,38 @@ linters:
             - pkg: github.com/palomar-seats/packlog/client
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
+            - github.com/palomar-seats/packlog/internal/prefetch
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
-            - github.com/palomar-seats/packlog/internal/datagram
-            - github.com/palomar-seats/packlog/internal/prefetch
+            - github.com/palomar-seats/packlog/internal/changestream
             - github.com/palomar-seats/packlog/internal/config
             - github.com/palomar-seats/packlog/internal/credentials
             - github.com/palomar-seats/packlog/internal/statestore
+            - github.com/palomar-seats/packlog/internal/datagram
             - github.com/palomar-seats/packlog/internal/transport
             - github.com/palomar-seats/packlog/internal/storage
-        layer-5-protocol:
+        layer-4-protocol:
           list-mode: lax
           files:
             - "${config-path}/internal/vsr/**"
             - "!$test"
           deny:
-            - pkg: github.com/palomar-seats/packlog/internal/inventory
-            - pkg: github.com/palomar-seats/packlog/internal/model
-            - pkg: github.com/palomar-seats/packlog/internal/session
-            - pkg: github.com/palomar-seats/packlog/internal/executor
-            - pkg: github.com/palomar-seats/packlog/internal/clientcore
-            - pkg: github.com/palomar-seats/packlog/internal/gateway
-            - pkg: github.com/palomar-seats/packlog/internal/replica
+            - pkg: github.com/palomar-seats/packlog/internal
             - pkg: github.com/palomar-seats/packlog/client
-            - pkg: github.com/palomar-seats/packlog/internal/manifest
-            - pkg: github.com/palomar-seats/packlog/internal/httpapi
-            - pkg: github.com/palomar-seats/packlog/internal/admin
-            - pkg: github.com/palomar-seats/packlog/internal/backup
-            - pkg: github.com/palomar-seats/packlog/internal/server
-            - pkg: github.com/palomar-seats/packlog/internal/checker
-            - pkg: github.com/palomar-seats/packlog/internal/localcluster
-            - pkg: github.com/palomar-seats/packlog/internal/simulator
-            - pkg: github.com/palomar-seats/packlog/internal/bench
-        layer-6-execution:
+          allow:
+            - github.com/palomar-seats/packlog/internal/metrics
+            - github.com/palomar-seats/packlog/internal/prefetch
+            - github.com/palomar-seats/packlog/internal/multibatch
+            - github.com/palomar-seats/packlog/internal/wire
+            - github.com/palomar-seats/packlog/internal/changestream
+            - github.com/palomar-seats/packlog/internal/config
+            - github.com/palomar-seats/packlog/internal/credentials
+            - github.com/palomar-seats/packlog/internal/statestore
+            - github.com/palomar-seats/packlog/internal/datagram
+            - github.com/palomar-seats/packlog/internal/transport
+            - github.com/palomar-seats/packlog/internal/storage
+            - github.com/palomar-seats/packlog/internal/vsr
+        layer-5-execution:
           list-mode: lax
           files:
             - "${config-path}/internal/inventory/**"
@@ -132,8 +119,12 @@ linters:
             - pkg: github.com/palomar-seats/packlog/internal/clientcore
             - pkg: github.com/palomar-seats/packlog/internal/gateway
             - pkg: github.com/palomar-seats/packlog/internal/replica
+            - pkg: github.com/palomar-seats/packlog/internal/replay
+            - pkg: github.com/palomar-seats/packlog/internal/feed
+            - pkg: github.com/palomar-seats/packlog/internal/fakecluster
             - pkg: github.com/palomar-seats/packlog/client
             - pkg: github.com/palomar-seats/packlog/internal/manifest
+            - pkg: github.com/palomar-seats/packlog/internal/jsonapi
             - pkg: github.com/palomar-seats/packlog/internal/httpapi
             - pkg: github.com/palomar-seats/packlog/internal/admin
             - pkg: github.com/palomar-seats/packlog/internal/backup
@@ -142,16 +133,20 @@ linters:
             - pkg: github.com/palomar-seats/packlog/internal/localcluster
             - pkg: github.com/palomar-seats/packlog/internal/simulator
             - pkg: github.com/palomar-seats/packlog/internal/bench
-        layer-7-cores:
+        layer-6-cores:
           list-mode: lax
           files:
             - "${config-path}/internal/clientcore/**"
             - "${config-path}/internal/gateway/**"
             - "${config-path}/internal/replica/**"
+            - "${config-path}/internal/replay/**"
+            - "${config-path}/internal/feed/**"
+            - "${config-path}/internal/fakecluster/**"
             - "!$test"
           deny:
             - pkg: github.com/palomar-seats/packlog/client
             - pkg: github.com/palomar-seats/packlog/internal/manifest
+            - pkg: github.com/palomar-seats/packlog/internal/jsonapi
             - pkg: github.com/palomar-seats/packlog/internal/httpapi
             - pkg: github.com/palomar-seats/packlog/internal/admin
             - pkg: github.com/palomar-seats/packlog/internal/backup
@@ -160,11 +155,12 @@ linters:
             - pkg: github.com/palomar-seats/packlog/internal/localcluster
             - pkg: github.com/palomar-seats/packlog/internal/simulator
             - pkg: github.com/palomar-seats/packlog/internal/bench
-        layer-8-interfaces:
+        layer-7-interfaces:
           list-mode: lax
           files:
             - "${config-path}/client/**"
             - "${config-path}/internal/manifest/**"
+            - "${config-path}/internal/jsonapi/**"
             - "${config-path}/internal/httpapi/**"
             - "${config-path}/internal/admin/**"
             - "${config-path}/internal/backup/**"
@@ -175,7 +171,7 @@ linters:
             - pkg: github.com/palomar-seats/packlog/internal/localcluster
             - pkg: github.com/palomar-seats/packlog/internal/simulator
             - pkg: github.com/palomar-seats/packlog/internal/bench
-        layer-9-server:
+        layer-8-server:
           list-mode: lax
           files:
             - "${config-path}/internal/server/**"
