@@ -77,6 +77,9 @@ func (r *region) markDirty(chunkIndex int) {
 	if !r.isDirty[chunkIndex] {
 		r.isDirty[chunkIndex] = true
 		r.store.dirtyChunks = append(r.store.dirtyChunks, chunkReference{r, chunkIndex})
+		if len(r.store.dirtyChunks)%chunksPerPrefault == 0 {
+			r.store.prefaultSnapshotBuffers()
+		}
 	}
 }
 

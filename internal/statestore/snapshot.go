@@ -31,11 +31,8 @@ func (s *Store) BeginSnapshot() *Snapshot {
 			chunk.region.markDirty(chunk.index)
 		}
 	}
-	undoCapacity := 0
-	for _, region := range s.regions {
-		undoCapacity += len(region.memory) / region.elementSize * getUndoEntrySize(region.elementSize)
-	}
-	s.undoLog.reset(&s.options, undoCapacity)
+	s.reserveSnapshotBuffers()
+	s.undoLog.reset()
 	for _, chunk := range s.dirtyChunks {
 		chunk.region.isDirty[chunk.index] = false
 		chunk.region.isWritable[chunk.index] = false
@@ -72,15 +69,16 @@ func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) e
 	}
 	defer s.releaseChunks()
 	s.sortChunks()
-	slotCount, slotSize := s.store.reserveCopyBuffer()
+	log := &s.store.undoLog
+	slotCount, slotSize := s.store.copySlotCount, s.store.copySlotSize
 	getSlot := func(index int) []byte {
-		return s.store.copyBuffer[index%slotCount*slotSize:][:s.chunks[index].region.chunkSize]
+		return s.store.copyBuffer.memory[index%slotCount*slotSize:][:s.chunks[index].region.chunkSize]
 	}
 	for index, chunk := range s.chunks {
 		for ; s.copiedCount < min(len(s.chunks), index+slotCount); s.copiedCount++ {
 			next := s.chunks[s.copiedCount]
 			next.region.readChunk(next.index, getSlot(s.copiedCount))
-			s.store.undoLog.prefaultAhead()
+			s.store.prefaultBuffer(&log.snapshotBuffer, int(log.highestOffset)+undoPrefaultDistance)
 		}
 		if s.copiedCount == len(s.chunks) {
 			s.releaseChunks()
@@ -109,20 +107,6 @@ func (s *Snapshot) sortChunks() {
 	slices.SortFunc(s.chunks, func(a, b chunkReference) int {
 		return cmp.Or(a.region.snapshotChunkCount-b.region.snapshotChunkCount, cmp.Compare(a.getID(), b.getID()))
 	})
-}
-
-// reserveCopyBuffer divides the copy buffer into at least one slot, each of which fits any chunk.
-func (s *Store) reserveCopyBuffer() (slotCount, slotSize int) {
-	chunkCount, slotSize := 0, 1
-	for _, region := range s.regions {
-		chunkCount, slotSize = chunkCount+len(region.isPending), max(slotSize, region.chunkSize)
-	}
-	slotCount = max(1, min(chunkCount, s.options.CopyBufferLimit/slotSize))
-	if len(s.copyBuffer) < slotCount*slotSize {
-		s.options.release(s.copyBuffer)
-		s.copyBuffer = s.options.allocate(slotCount * slotSize)
-	}
-	return slotCount, slotSize
 }
 
 // releaseChunks ends the protection of the chunks that were not copied. It is idempotent.

@@ -47,8 +47,10 @@ type Store struct {
 	dirtyChunks []chunkReference // Modified since the last BeginSnapshot.
 	snapshot    *Snapshot        // The latest one, possibly finished.
 	undoLog     undoLog
-	copyBuffer  []byte // Only the snapshot reader uses it. It stays resident between snapshots.
 	prefaulter  prefaulter
+
+	copyBuffer                  snapshotBuffer // Only the snapshot reader accesses its content.
+	copySlotCount, copySlotSize int
 
 	hasPendingChunks atomic.Bool
 	undoLogWaitCount atomic.Uint64
@@ -114,8 +116,8 @@ func (s *Store) Close() {
 	}
 	clear(s.regions)
 	s.options.release(s.undoLog.memory)
-	s.options.release(s.copyBuffer)
-	s.undoLog.memory, s.copyBuffer = nil, nil
+	s.options.release(s.copyBuffer.memory)
+	s.undoLog.memory, s.copyBuffer.memory = nil, nil
 }
 
 func (s *Store) requireNoSnapshot(operation string) {

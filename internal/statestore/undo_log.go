@@ -19,31 +19,22 @@ const (
 )
 
 // undoLog holds the old values of the elements modified during the active snapshot,
-// linked per chunk. Its pages stay resident between snapshots, so that the writer
-// takes no page faults after the first one.
+// linked per chunk.
 type undoLog struct {
-	memory []byte
-	size   int // Only the writer accesses it.
+	snapshotBuffer
+	size int // Only the writer accesses it.
 
 	_ [64]byte // Keeps the reader's fields out of the writer's cache line.
 
-	highestOffset  uint64 // Of the entries that the reader has seen in this snapshot.
-	prefaultedSize int
-	peakSize       atomic.Uint64
+	highestOffset uint64 // Of the entries that the reader has seen in this snapshot.
+	peakSize      atomic.Uint64
 }
 
 func getUndoEntrySize(elementSize int) int {
 	return undoHeaderSize + roundUp(elementSize, undoAlignment)
 }
 
-// reset empties the log and reserves address space for capacity bytes of entries.
-func (l *undoLog) reset(options *Options, capacity int) {
-	if capacity = min(firstUndoOffset+capacity, maxUndoLogSize); capacity > len(l.memory) {
-		options.release(l.memory)
-		l.memory, l.prefaultedSize = options.allocate(capacity), 0
-	}
-	l.size, l.highestOffset = firstUndoOffset, 0
-}
+func (l *undoLog) reset() { l.size, l.highestOffset = firstUndoOffset, 0 }
 
 // appendEntry adds an entry that links to previous and returns its offset.
 func (l *undoLog) appendEntry(previous uint64, offsetInChunk int, element []byte) uint64 {
@@ -63,14 +54,5 @@ func (l *undoLog) applyEntries(head uint64, chunk []byte, elementSize int) {
 		header := binary.LittleEndian.Uint64(entry)
 		copy(chunk[header>>32:][:elementSize], entry[undoHeaderSize:])
 		head = uint64(uint32(header)) * undoAlignment
-	}
-}
-
-// prefaultAhead makes the pages that the writer reaches next resident. The reader calls it.
-func (l *undoLog) prefaultAhead() {
-	end := min(len(l.memory), roundUp(int(l.highestOffset)+undoPrefaultDistance, hugePageSize))
-	if l.highestOffset >= firstUndoOffset && len(l.memory) >= minLargeMappingSize && end > l.prefaultedSize {
-		populateMemory(l.memory[l.prefaultedSize:end])
-		l.prefaultedSize = end
 	}
 }

@@ -1,0 +1,63 @@
+package statestore
+
+import "sync/atomic"
+
+const (
+	// chunksPerPrefault is the number of new dirty chunks after which the snapshot buffers are extended.
+	chunksPerPrefault = 64
+	// dirtyBytesPerUndoByte estimates the undo log's size from the size of the dirty chunks.
+	dirtyBytesPerUndoByte = 8
+)
+
+// snapshotBuffer is the memory of the undo log or the copy buffer. It is made resident
+// in the background before a snapshot needs it, and stays resident: on a virtual machine
+// the first write to a huge page can take milliseconds.
+type snapshotBuffer struct {
+	memory         []byte
+	prefaultedSize atomic.Int64
+}
+
+// reserveSnapshotBuffers gives both buffers the address space that the arrays can
+// need. That changes only after NewArray, and so never during a snapshot.
+func (s *Store) reserveSnapshotBuffers() {
+	undoSize, chunkCount, slotSize := firstUndoOffset, 0, 1
+	for _, region := range s.regions {
+		undoSize += region.length * getUndoEntrySize(region.elementSize)
+		chunkCount, slotSize = chunkCount+len(region.isPending), max(slotSize, region.chunkSize)
+	}
+	if size := min(undoSize, maxUndoLogSize); size > len(s.undoLog.memory) {
+		s.replaceBuffer(&s.undoLog.snapshotBuffer, size)
+	}
+	if slotCount := max(1, min(chunkCount, s.options.CopyBufferLimit/slotSize)); slotCount != s.copySlotCount || slotSize != s.copySlotSize {
+		s.copySlotCount, s.copySlotSize = slotCount, slotSize
+		s.replaceBuffer(&s.copyBuffer, slotCount*slotSize)
+	}
+}
+
+func (s *Store) replaceBuffer(buffer *snapshotBuffer, size int) {
+	if buffer.prefaultedSize.Swap(0) > 0 {
+		s.prefaulter.cancelAll()
+	}
+	s.options.release(buffer.memory)
+	buffer.memory = s.options.allocate(size)
+}
+
+// prefaultSnapshotBuffers makes resident what a snapshot of the current dirty chunks probably uses.
+func (s *Store) prefaultSnapshotBuffers() {
+	s.reserveSnapshotBuffers()
+	dirtySize := len(s.dirtyChunks) * s.copySlotSize
+	s.prefaultBuffer(&s.copyBuffer, dirtySize)
+	s.prefaultBuffer(&s.undoLog.snapshotBuffer, min(dirtySize/dirtyBytesPerUndoByte, s.options.UndoLogLimit))
+}
+
+// prefaultBuffer makes the first size bytes of a large buffer resident in the background.
+// The writer and the snapshot reader may call it concurrently.
+func (s *Store) prefaultBuffer(buffer *snapshotBuffer, size int) {
+	if len(buffer.memory) < minLargeMappingSize || s.options.UseHeap {
+		return
+	}
+	start, end := buffer.prefaultedSize.Load(), int64(min(len(buffer.memory), roundUp(size, hugePageSize)))
+	if start < end && buffer.prefaultedSize.CompareAndSwap(start, end) {
+		s.prefaulter.submit(buffer.memory[start:end])
+	}
+}
