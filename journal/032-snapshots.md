@@ -51,5 +51,12 @@ each element once and is limited to 256 MiB. Aborting the snapshot at the limit 
 for as long as the load lasts, so the writer waits instead; to make that rare, the checkpoint drops its
 rate limit when the log is half full.
 
+`BenchmarkSnapshotOfOneGiB` is the worst case. It normally ends with 132 MiB of undo log and no wait. One
+run filled the log and stalled the writer for 773 ms, and another reached 226 MiB. Both runs took far
+longer overall, as when the host has not backed the memory, so the probable cause is that the reader was taking the first page faults
+of its two buffers. Those buffers are now made resident in the background as chunks become dirty. In three
+pairs of runs the log then stayed at 132 MiB, including the pair with 226, and in the on-sale benchmark it
+fell from 2.4 to 5.9 MiB to 0.5 to 2.0.
+
 `Mutate` was 6 units over the compiler's inlining budget. Passing the slow path as a function parameter
 brought it from 86 to 48.

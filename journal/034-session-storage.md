@@ -4,7 +4,7 @@
 
 A million sessions, each with up to 64 cached replies of up to 2 KiB, must fit flat arrays, use memory
 only as needed, and cost a request very few cache misses, because each costs as much as a whole event.
-The alternatives below were weighed, not built; journal/033-execution-speed.md has the measurements.
+Only the last two reply caches below were built; journal/033-execution-speed.md has the measurements.
 
 ## Reply cache
 
@@ -13,10 +13,13 @@ The alternatives below were weighed, not built; journal/033-execution-speed.md h
 | A fixed 2 KiB area per session | 512 MB for 250,000 sessions, and still needs a pool for pipelined clients |
 | One ring of all replies | Sequential writes, but an idle session pins the oldest position, so live replies must be relocated |
 | Size classes | Each class can grow to the whole budget when request sizes change |
-| **One pool of 320-byte blocks, a FIFO list per session, a LIFO free list** | Chosen. A request reuses the block that it has just released, so it touches one record and one block. |
+| One pool of 320-byte blocks, a list per session (commit 24eaebe) | Built first. A request reuses the block that it has just released, but a pipelined client releases a burst of replies at once, and each link is a cache miss that cannot be prefetched. |
+| **One reply inside the session's record, further ones packed into 2,112-byte segments** | Chosen. A client with one request in flight touches one record. A pipelined client appends sequentially and releases about 13 replies per link, from a dense array of segment headers. |
 
 "One reply reserved per session" is an accounting rule: a reply that enters an empty list is not charged.
 The oldest unanswered request of a client always finds an empty list, so a full cache cannot deadlock.
+The cost of segments is that a second reply in flight takes 2,112 bytes instead of 320, so the default
+budget rose from 128 to 256 MiB: two segments for each of 60,000 clients in an overload.
 
 ## Expiry
 
@@ -32,6 +35,10 @@ A chain ends where a position is older than the ring's oldest, so eviction unlin
 sequentially. An entry is 32 bytes plus its results. The HTTP target of 100,000 requests/s for a whole
 window of 10 minutes would need 3.8 GB, so the budget is a setting and a full table refuses: evicting
 early would break the promise silently.
+
+A key is forgotten, whereas an expired session stays unknown. So a gateway that resent a pack after an
+outage longer than the window would have applied its keyed requests twice, with no retry by the user. The
+gateway now withdraws keyed batches after 5 minutes.
 
 ## Traps of other systems
 
