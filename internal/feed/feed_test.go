@@ -323,7 +323,9 @@ func TestBlockedConsumersDelayNothingAndAreLimited(t *testing.T) {
 	f.commitPrepares(200)
 	cancel()
 	for range maxStreamCount {
-		<-results
+		if err := <-results; !errors.Is(err, context.Canceled) {
+			t.Errorf("error of a canceled stream is %v", err)
+		}
 	}
 	f.requireStream(1)
 	for _, from := range []string{"", "0", "-1", "newest"} {
@@ -338,7 +340,7 @@ func FuzzIndexPages(f *testing.F) {
 	f.Add(appendChanges(nil, &encoder, wire.ClusterID{}, &wire.PrepareHeader{Op: 1}, nil))
 	files := &fileSet{fileSystem: storage.NewMemoryFileSystem(64, 1)}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = skipToOp(data, 2)
+		skipToOp(data, 2)
 		for _, location := range files.indexPages(data, 1) {
 			if int(location.offset)+location.size > len(data) {
 				t.Fatalf("page %+v exceeds the %d bytes", location, len(data))
