@@ -5,7 +5,7 @@
 Apply is the cluster's serial section. 2.5 million requests/s is 11 million events/s, so it may take 80 ns
 per event with some slack. The first version took 320, plus 70 for decoding and encoding.
 
-**Result: 95 to 120 ns per event, so the target is missed**: one apply thread sustains 1.9 to 2.3 million
+**Result: 95 to 120 ns per event, so the target is missed**: that limits one apply thread to 1.9 to 2.3 million
 requests/s. The profile of a real replica under `pipelined.json` agrees, at roughly 100 ns.
 
 ## Roofline
@@ -23,7 +23,7 @@ gave the largest part (about 220 to 125), are in journal/022-inventory-prefetch.
 
 | Change | Before | After | Case |
 | --- | --- | --- | --- |
-| Three stages, so that decode and encode can leave the serial thread | | 47 less | |
+| Three stages, so that decode and encode can leave the serial thread | | about 47 less | The two stages' own time |
 | Prefetch the decoded events | 298 to 299 | 244 to 258 | Staged; no change on one thread |
 | Prefetch results, batches and outcomes too | 244 to 258 | 231 to 232 | Staged; costs up to 6 on one thread |
 | Release replies by count, without reading the next block | 72 to 74 | 45 to 47 | 256 sessions, no inventory |

@@ -13,7 +13,7 @@ Only the last two reply caches below were built; journal/033-execution-speed.md 
 | A fixed 2 KiB area per session | 512 MB for 250,000 sessions, and still needs a pool for pipelined clients |
 | One ring of all replies | Sequential writes, but an idle session pins the oldest position, so live replies must be relocated |
 | Size classes | Each class can grow to the whole budget when request sizes change |
-| One pool of 320-byte blocks, a list per session (commit 24eaebe) | Built first. A request reuses the block that it has just released, but a pipelined client releases a burst of replies at once, and each link is a cache miss that cannot be prefetched. |
+| One pool of 320-byte blocks, a list per session (commit bf0e079) | Built first. A request reuses the block that it has just released, but a pipelined client releases a burst of replies at once, and each link is a cache miss that cannot be prefetched. |
 | **One reply inside the session's record, further ones packed into 2,112-byte segments** | Chosen. A client with one request in flight touches one record. A pipelined client appends sequentially and releases about 13 replies per link, from a dense array of segment headers. |
 
 "One reply reserved per session" is an accounting rule: a reply that enters an empty list is not charged.
