@@ -217,6 +217,9 @@ func (s *ClusterStatus) evaluateNode(report *NodeReport) {
 	case s.Primary != nil && status.Replica != nil && status.Replica.View != s.View:
 		s.addProblem("%s is in view %d, not %d: check its network path to the primary.", report.Node, status.Replica.View, s.View)
 	}
+	if status.Replica != nil && status.Replica.LogMaintenanceError != "" {
+		s.addProblem("%s cannot archive or recycle its log, which grows meanwhile: %s", report.Node, status.Replica.LogMaintenanceError)
+	}
 	if status.Disk != nil && status.Disk.AvailableBytes < minHealthyAvailableBytes {
 		s.addProblem("%s has only %d MiB of free disk space. Free space or lower retention_bytes.", report.Node, status.Disk.AvailableBytes>>20)
 	}

@@ -60,6 +60,8 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeFlag("replica_voting", "1 if the replica is verified, hears the primary and can write.", isVoting(status))
 	w.writeFlag("replica_storage_error", "1 while a storage error keeps the replica out of the quorum.", status.StorageError != "")
 	w.writeFlag("replica_state_hash_mismatch", "1 if a peer reported another state hash for the same op.", status.HasStateHashMismatch)
+	w.writeFlag("replica_log_maintenance_error", "1 while log segments cannot be archived, recycled or prepared.", status.LogMaintenanceError != "")
+	w.writeGauge("replica_archived_op", "Last op in this replica's archive.", status.ArchivedOp)
 	w.writeGauge("replica_view", "Current view number.", status.View)
 	w.writeGauge("replica_oldest_op", "Oldest op in the retained log.", status.OldestOp)
 	w.writeGauge("replica_head_op", "Newest op in the log.", status.HeadOp)

@@ -25,6 +25,12 @@ type Status struct {
 	// ConnectedGatewayCount counts links, of which each gateway event loop has one.
 	ConnectedGatewayCount int `json:"connected_gateway_count"`
 
+	// LogMaintenanceError is the current failure to archive, recycle or prepare a log segment. The
+	// replica keeps voting, but its log may grow beyond the retention.
+	LogMaintenanceError string `json:"log_maintenance_error,omitempty"`
+	// ArchivedOp is the last op in this replica's archive, or 0.
+	ArchivedOp uint64 `json:"archived_op"`
+
 	OldestOp  uint64 `json:"oldest_op"`
 	HeadOp    uint64 `json:"head_op"`
 	CommitOp  uint64 `json:"commit_op"`
@@ -97,7 +103,9 @@ func (r *Replica) GetStatus() Status {
 	status.IsCatchingUp = status.LagBytes > r.Limits.Protocol.ForfeitLagBytes
 	status.ConnectedGatewayCount = len(r.gateways.ids)
 
-	status.OldestOp, status.HeadOp = r.Storage.Log.GetOldestOp(), r.protocol.GetHead().Op
+	log := r.Storage.Log.GetStatus()
+	status.LogMaintenanceError, status.ArchivedOp = log.MaintenanceError, log.ArchivedOp
+	status.OldestOp, status.HeadOp = log.OldestOp, r.protocol.GetHead().Op
 	status.CommitOp, status.AppliedOp = r.protocol.GetCommit(), r.execution.applied.Op
 	status.CheckpointOp, status.StateHash = r.checkpoints.latest.Op, r.checkpoints.latest.StateHash.String()
 
