@@ -35,12 +35,7 @@ func (d *disk) markOpened() {
 	}
 }
 
-// markVerified reports whether a fault has ended.
-func (d *disk) markVerified() bool {
-	wasFaulty := d.isFaulty()
-	d.wasVerified, d.repairedDamageCount = true, d.openedDamageCount
-	return wasFaulty && !d.isFaulty()
-}
+func (d *disk) markVerified() { d.wasVerified, d.repairedDamageCount = true, d.openedDamageCount }
 
 func (d *disk) hasSynced(prepare *wire.Prepare) bool {
 	return prepare.Op <= d.checkpointOp || prepare.Op < uint64(len(d.syncedLog)) && d.syncedLog[prepare.Op] == prepare.Checksum

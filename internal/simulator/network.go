@@ -30,8 +30,8 @@ type network struct {
 	networkConditions
 	// isBlocked is indexed by the sender's and then the receiver's process.node.
 	isBlocked [][]bool
-	// filter may be nil.
-	filter messageFilter
+	// filters holds nil in place of those that have ended.
+	filters []messageFilter
 }
 
 func (n *network) unblockAll() {
@@ -59,9 +59,12 @@ func (s *simulation) sendDatagram(sender, receiver *process, minDelay time.Durat
 // at the time of arrival gets it.
 func (s *simulation) sendPeerMessage(sender, receiver *replicaNode, message *wire.PeerMessage) {
 	var delay time.Duration
-	if s.network.filter != nil {
-		var isLost bool
-		if delay, isLost = s.network.filter(receiver.index, message); isLost {
+	for _, filter := range s.network.filters {
+		if filter == nil {
+			continue
+		}
+		filterDelay, isLost := filter(receiver.index, message)
+		if delay += filterDelay; isLost {
 			return
 		}
 	}

@@ -16,7 +16,8 @@ type oracle struct {
 	// prepares holds every prepare that a primary has sent, committed or not.
 	prepares map[wire.Checksum]*wire.Prepare
 	// positions holds the checksum of the one prepare at each view and op.
-	positions map[[2]uint64]wire.Checksum
+	positions   map[[2]uint64]wire.Checksum
+	highestView uint64
 	// log[op-1] is the committed prepare at op.
 	log         []logEntry
 	stateHashes map[uint64]wire.Checksum
@@ -49,6 +50,7 @@ func (o *oracle) checkMessage(sender *replicaNode, message *wire.PeerMessage) {
 	if message.Type == wire.PeerPrepare || message.Type == wire.PeerPrepareOutline {
 		o.recordPrepare(sender.core.GetPrepare(message.Head.Op))
 	}
+	o.recordCommitments(sender, message)
 	if durable := message.Durable; durable.Op > 0 && !sender.disk.isFaulty() && !sender.disk.hasSynced(o.prepares[durable.Checksum]) {
 		failf("P1: %s reports op %d of view %d as durable before it is synced", sender.name, durable.Op, durable.View)
 	}
@@ -63,6 +65,7 @@ func (o *oracle) recordPrepare(prepare *wire.Prepare) {
 		return
 	}
 	o.positions[position], o.prepares[prepare.Checksum] = prepare.Checksum, prepare
+	o.highestView = max(o.highestView, prepare.View)
 	rawSize := wire.PrepareHeaderSize
 	for header := range prepare.Packs() {
 		rawSize += header.RawSize

@@ -82,13 +82,13 @@ func drawParameters(random *rand.Rand) parameters {
 		injectionDuration: time.Duration(1+random.IntN(4)) * time.Second,
 		meanFaultInterval: drawOneOf(random, 30*millisecond, 100*millisecond, 250*millisecond),
 	}
-	p.meanFaultDuration = p.meanFaultInterval * drawOneOf[time.Duration](random, 1, 2, 6) / 2
+	p.meanFaultDuration = p.meanFaultInterval * drawOneOf[time.Duration](random, 1, 2, 4, 8) / 2
 	p.meanRequestInterval = p.injectionDuration * time.Duration(p.clientCount) / drawOneOf[time.Duration](random, 40, 120, 250)
 	for lane := range p.meanLaneDelays {
 		p.meanLaneDelays[lane] = drawOneOf(random, 10*microsecond, 300*microsecond, 3*millisecond)
 	}
 	p.session = session.Limits{
-		MaxSessionCount: 48, IdleTimeout: time.Hour, ReplyCacheBytes: drawOneOf[int64](random, 0, 1, 64) << 10,
+		MaxSessionCount: 48, IdleTimeout: time.Hour, ReplyCacheBytes: drawOneOf[int64](random, 0, 3, 64) << 10,
 		KeyWindow: time.Hour, KeyTableBytes: drawOneOf[int64](random, 1, 8) << 10,
 	}
 	if p.hasExpiringSessions {

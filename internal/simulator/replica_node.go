@@ -24,6 +24,7 @@ type replicaNode struct {
 	wallOffset, monotonicOffset time.Duration
 	// isKeptStopped prevents restarts.
 	isKeptStopped bool
+	commitments   commitments
 
 	incarnation
 }
@@ -37,6 +38,7 @@ type incarnation struct {
 	laneTimes, completionTimes [replica.LaneCount]time.Duration
 	gatewayLinks               map[uint64]*endpoint
 	isFlushScheduled           bool
+	isTrusted                  bool
 	// sentResults holds the result packs of the prepare whose execution is being completed.
 	sentResults [][]byte
 }
@@ -64,6 +66,8 @@ func (n *replicaNode) start() {
 		}
 	}
 	n.recordSyncedState()
+	n.commitments.startView = n.oracle.highestView
+	n.observeRole()
 	n.post(time.Duration(n.random.Int64N(int64(vsr.TickInterval))), n.tick)
 	for _, peer := range n.replicas {
 		if peer != n {
@@ -214,15 +218,21 @@ func (n *replicaNode) flush() {
 	n.core.Flush()
 	if err := n.core.GetFailure(); err != nil {
 		n.handleFailure(err)
-		return
+	} else {
+		n.observeRole()
 	}
-	role := n.core.GetRole()
-	if role == n.role {
+}
+
+func (n *replicaNode) observeRole() {
+	role, previous := n.core.GetRole(), n.role
+	if role == previous {
 		return
 	}
 	n.role = role
 	n.tracef("%s has status %s in view %d, primary %t", n.name, role.Status, role.View, role.IsPrimary)
-	if role.Status != wire.StatusRecovering && n.disk.markVerified() {
+	if role.Status != wire.StatusRecovering && previous.Status <= wire.StatusRecovering {
+		n.disk.markVerified()
+		n.oracle.checkVerification(n, previous.Status == wire.StatusRecovering)
 		n.oracle.checkDurability()
 	}
 }

@@ -96,9 +96,9 @@ func (scenario halfReplicatedScenario) run(s *simulation) {
 	prepare := scenario.replicatePartially(s, primary)
 	primary.stop(stopPowerLoss)
 	isolatedIndex := s.getBackup(primary, scenario.isolatedDistance).index
-	s.network.filter = func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+	s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
 		return 0, receiver == isolatedIndex || int(message.Sender) == isolatedIndex
-	}
+	}}
 	// The gateways resend their packs, and half of the clients retry on a new connection too.
 	for _, client := range s.clients[:len(s.clients)/2] {
 		client.session.ResetConnection(s.now)
@@ -134,9 +134,9 @@ func (scenario halfReplicatedScenario) replicatePartially(s *simulation, primary
 	for _, distance := range scenario.holders {
 		isHolder[s.getBackup(primary, distance).index] = true
 	}
-	s.network.filter = func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+	s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
 		return 0, receiver == primary.index || message.Type.IsBulk() && !isHolder[receiver]
-	}
+	}}
 	primary.pause()
 	for index := range halfReplicatedRequestCount {
 		s.clients[index%len(s.clients)].submit(s.generator.GenerateRequest(), 0)

@@ -148,7 +148,7 @@ func (s *simulation) stopReplicas(kind stopKind) {
 // stopFaults heals the network and the disks. Corruption that has happened stays.
 func (s *simulation) stopFaults() {
 	s.tracef("faults stop")
-	s.isInjecting, s.network.filter = false, nil
+	s.isInjecting, s.network.filters = false, nil
 	s.network.networkConditions = networkConditions{meanDelay: s.network.meanDelay, meanBulkDelay: s.network.meanBulkDelay}
 	s.network.unblockAll()
 	for _, node := range s.replicas {

@@ -1,0 +1,46 @@
+package simulator
+
+import "github.com/palomar-seats/packlog/internal/wire"
+
+// A replica that forgets a vote or an acknowledgement loses an op only in a rare race. These checks
+// fail as soon as it is verified without them, whether or not the race follows.
+
+// commitments is what one replica has told its peers, across its incarnations.
+type commitments struct {
+	// durableView is the highest view that it has reported as durable since its last recovery.
+	durableView uint64
+	// acknowledged is the last prepare that it has acknowledged to a primary, or nil.
+	acknowledged *wire.Prepare
+	// startView is the highest view that had a prepare when the replica last started.
+	startView uint64
+}
+
+func (o *oracle) recordCommitments(sender *replicaNode, message *wire.PeerMessage) {
+	if message.Status != wire.StatusRecovering && message.HasFlag(wire.StateViewDurable) {
+		sender.commitments.durableView = message.View
+	}
+	if message.Status == wire.StatusNormal && message.Durable.View == message.View {
+		sender.commitments.acknowledged = o.prepares[message.Durable.Checksum]
+	}
+}
+
+// checkVerification checks a replica that its watermark or, if hasRecovered, its peers have just verified.
+func (o *oracle) checkVerification(node *replicaNode, hasRecovered bool) {
+	view, commitments := node.core.GetRole().View, &node.commitments
+	if hasRecovered {
+		commitments.durableView = 0
+	}
+	if view < commitments.durableView {
+		failf("%s is verified in view %d, but has joined view %d", node.name, view, commitments.durableView)
+	}
+	if hasRecovered && !node.isTrusted && view < commitments.startView {
+		failf("%s recovers into view %d, but view %d began before its start", node.name, view, commitments.startView)
+	}
+	prepare := commitments.acknowledged
+	if prepare == nil || prepare.View != view || o.highestView != view || node.disk.hasSynced(prepare) {
+		return
+	}
+	if primary := o.replicas[view%uint64(len(o.replicas))]; primary.core != nil && primary.core.GetRole().IsPrimary && primary.core.GetRole().View == view {
+		failf("P1: %s is verified without op %d, although %s may still count its acknowledgement", node.name, prepare.Op, primary.name)
+	}
+}
