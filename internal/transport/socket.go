@@ -61,6 +61,7 @@ func createSocket(address netip.Addr, socketType int, options SocketOptions) (in
 	}
 	if socketType == unix.SOCK_STREAM {
 		err = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+		selectCongestionControl(fd)
 	}
 	if err == nil && options.ReceiveBufferSize > 0 {
 		err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, options.ReceiveBufferSize)
@@ -73,6 +74,16 @@ func createSocket(address netip.Addr, socketType int, options SocketOptions) (in
 		return -1, fmt.Errorf("set socket options %+v: %w", options, err)
 	}
 	return fd, nil
+}
+
+// selectCongestionControl avoids BBR where it is the system default. BBR paces packets at a rate
+// that it learned from traffic without a backlog, and shrinks the window to four packets for 200 ms
+// every 10 s; both add latency (journal/003-congestion-control.md). Accepted sockets inherit the
+// choice. Reno is the one algorithm that every process may select.
+func selectCongestionControl(fd int) {
+	if unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}
 }
 
 func toSockaddr(address netip.AddrPort) unix.Sockaddr {
