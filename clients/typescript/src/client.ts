@@ -1,0 +1,130 @@
+import { subscribeToAbort } from './abort.js';
+import { ReplyHasher } from './checksum.js';
+import { loadSettings, type Settings } from './config.js';
+import { getErrorMessage, NotAppliedError, PacklogError } from './errors.js';
+import { encodeEvents } from './events.js';
+import { Operations } from './operations.js';
+import { Request, Session } from './session.js';
+import type { ClientConfig, Event, RequestOptions, Result } from './types.js';
+import { checkInteger, createValueError, MAX_TIMEOUT_MS } from './values.js';
+
+const DEFAULT_CLOSE_TIMEOUT_MS = 2000;
+
+function createAbortError(signal: AbortSignal): PacklogError {
+  return new PacklogError('aborted', getErrorMessage(signal.reason), { cause: signal.reason });
+}
+
+/**
+ * One session on one connection. Concurrent requests are pipelined and applied in the order of the calls.
+ * It resends through lost connections, gateway failures and view changes. It keeps the process alive until close.
+ */
+export class Client extends Operations {
+  readonly #settings: Settings;
+  readonly #session: Session;
+  #closePromise: Promise<void> | undefined;
+
+  private constructor(settings: Settings, hasher: ReplyHasher) {
+    super();
+    this.#settings = settings;
+    this.#session = new Session(settings, hasher);
+  }
+
+  /** Returns a client that connects in the background without limit, for a process that starts during an outage. */
+  static async create(config: ClientConfig): Promise<Client> {
+    return new Client(await loadSettings(config), await ReplyHasher.create());
+  }
+
+  /**
+   * Returns a client once its session is registered. It throws a PacklogError at once for a refused credential,
+   * after every address has failed twice, or at the timeout.
+   */
+  static async connect(config: ClientConfig, options: RequestOptions = {}): Promise<Client> {
+    const client = await Client.create(config);
+    const session = client.#session;
+    let cancelDeadline: (() => void) | undefined;
+    try {
+      const timeoutMs = client.#checkOptions(options);
+      await new Promise<void>((resolve, reject) => {
+        cancelDeadline = client.#startDeadline(timeoutMs, options.signal, reject);
+        session.onConnect = (error) => (error === undefined ? resolve() : reject(error));
+      });
+      return client;
+    } catch (error) {
+      const reason = error instanceof PacklogError ? error : new PacklogError('invalid_config', getErrorMessage(error));
+      session.stop(reason);
+      throw reason;
+    } finally {
+      session.onConnect = undefined;
+      cancelDeadline?.();
+    }
+  }
+
+  /**
+   * Sends 1 to 64 events as one request, and returns one result each. A rejection is a result.
+   * It fails only with NotAppliedError or OutcomeUnknownError.
+   */
+  override submit(events: readonly Event[], options: RequestOptions = {}): Promise<Result[]> {
+    const session = this.#session;
+    let bytes: Buffer;
+    let timeoutMs: number;
+    try {
+      timeoutMs = this.#checkOptions(options);
+      this.#checkCapacity();
+      bytes = encodeEvents(events);
+    } catch (error) {
+      const { code, cause } =
+        error instanceof PacklogError ? error : { code: 'invalid_request' as const, cause: error };
+      return Promise.reject(new NotAppliedError(code, `not applied: ${getErrorMessage(error)}`, { cause }));
+    }
+    return new Promise((resolve, reject) => {
+      const cancelDeadline = this.#startDeadline(timeoutMs, options.signal, (reason) =>
+        session.failRequest(request, reason),
+      );
+      const request = new Request(bytes, (outcome) => {
+        cancelDeadline();
+        if (outcome instanceof PacklogError) reject(outcome);
+        else resolve(outcome);
+      });
+      session.addRequest(request);
+    });
+  }
+
+  /**
+   * Refuses new requests, waits for the pending ones and deletes the session. After timeoutMs it fails
+   * the remaining requests and disconnects. Further calls wait for the first one.
+   */
+  async close(timeoutMs = DEFAULT_CLOSE_TIMEOUT_MS): Promise<void> {
+    await (this.#closePromise ??= this.#session.close(checkInteger('timeoutMs', timeoutMs, 0, MAX_TIMEOUT_MS)));
+  }
+
+  /** Returns the timeout of options, or throws if they are invalid or aborted. */
+  #checkOptions({ signal, timeoutMs = this.#settings.requestTimeoutMs }: RequestOptions): number {
+    if (signal !== undefined && typeof signal.addEventListener !== 'function') {
+      throw createValueError('signal', signal, 'an AbortSignal');
+    }
+    if (signal?.aborted) throw createAbortError(signal);
+    return checkInteger('timeoutMs', Math.ceil(timeoutMs), 1, MAX_TIMEOUT_MS);
+  }
+
+  #checkCapacity(): void {
+    const { stopReason, pendingCount } = this.#session;
+    if (stopReason !== undefined) throw stopReason;
+    if (pendingCount >= this.#settings.maxPendingCount) {
+      throw new PacklogError('queue_full', `${pendingCount} requests are pending, which is maxPendingCount`);
+    }
+  }
+
+  /** Calls onExpiry at the timeout or the abort, and returns the function that cancels both. */
+  #startDeadline(
+    timeoutMs: number,
+    signal: AbortSignal | undefined,
+    onExpiry: (reason: PacklogError) => void,
+  ): () => void {
+    const timer = setTimeout(() => onExpiry(this.#session.createTimeoutError(timeoutMs)), timeoutMs);
+    const unsubscribe = signal && subscribeToAbort(signal, () => onExpiry(createAbortError(signal)));
+    return () => {
+      clearTimeout(timer);
+      unsubscribe?.();
+    };
+  }
+}

@@ -1,0 +1,126 @@
+/** The code of each operation. docs/protocol.md lists the fields that each one uses. */
+export const OPERATION_CODES = {
+  hold: 1,
+  confirm: 2,
+  release: 3,
+  extend: 4,
+  refund: 5,
+  transfer: 6,
+  hold_best_available: 7,
+  lookup: 32,
+  lookup_reservation: 33,
+  lookup_availability: 34,
+  lookup_show: 35,
+  scan_seats: 36,
+  lookup_section_label: 37,
+  lookup_seat_label: 38,
+  resolve_section_label: 39,
+  resolve_seat_label: 40,
+  create_show: 64,
+  create_section: 65,
+  create_pool: 66,
+  set_capacity: 67,
+  set_sale_state: 68,
+  set_customer_limit: 69,
+  set_hold_limit: 70,
+  block: 71,
+  unblock: 72,
+  set_section_label: 73,
+  set_seat_label: 74,
+} as const;
+
+/** The code of each event status. docs/reservations.md has their meanings. */
+export const STATUS_CODES = {
+  ok: 1,
+  repeated: 2,
+  invalid_operation: 16,
+  invalid_flags: 17,
+  invalid_reserved_bytes: 18,
+  invalid_quantity: 19,
+  invalid_reservation_id: 20,
+  invalid_timeout: 21,
+  invalid_value: 22,
+  invalid_label: 23,
+  permission_denied: 24,
+  linked_chain_open: 25,
+  show_not_found: 26,
+  section_not_found: 27,
+  seat_not_found: 28,
+  wrong_section_kind: 29,
+  label_not_found: 30,
+  linked_event_failed: 64,
+  seat_held: 65,
+  seat_sold: 66,
+  seat_blocked: 67,
+  sold_out: 68,
+  temporarily_held: 69,
+  no_adjacent_seats: 70,
+  sale_paused: 71,
+  sale_closed: 72,
+  customer_limit_exceeded: 73,
+  reservation_not_found: 74,
+  not_owner: 75,
+  hold_expired: 76,
+  already_confirmed: 77,
+  not_confirmed: 78,
+  extension_limit_exceeded: 79,
+  reservation_conflict: 80,
+  customer_mismatch: 81,
+  reservation_full: 82,
+  capacity_in_use: 83,
+  section_conflict: 84,
+  label_conflict: 85,
+  show_in_use: 86,
+  state_full: 87,
+} as const;
+
+/** The code of each status of a whole request. */
+export const REPLY_STATUS_CODES = {
+  applied: 1,
+  duplicate: 2,
+  stale: 3,
+  gap: 4,
+  unknown_session: 5,
+  busy: 6,
+  table_full: 7,
+  conflict: 8,
+  malformed: 9,
+} as const;
+
+/** The code of each error frame. A client reconnects after the codes from FIRST_TRANSIENT_ERROR_CODE. */
+export const ERROR_CODES = {
+  malformed: 1,
+  unsupported_version: 2,
+  wrong_cluster: 3,
+  unauthenticated: 4,
+  forbidden: 5,
+  session_expired: 6,
+  too_many_connections: 128,
+  session_table_full: 129,
+  shutting_down: 130,
+  timeout: 131,
+  unavailable: 132,
+} as const;
+
+/** The lowest error code after which another connection may succeed. */
+export const FIRST_TRANSIENT_ERROR_CODE = 128;
+
+/** The code of each seat state. A result without a seat has the state none. */
+export const SEAT_STATE_CODES = { none: 0, free: 1, held: 2, sold: 3, blocked: 4, expired: 5 } as const;
+
+/** The code of each sale state. */
+export const SALE_STATE_CODES = { open: 1, paused: 2, closed: 3 } as const;
+
+/** The bits of Event.flags. */
+export const EVENT_FLAGS = { linked: 1, createPaused: 2, gapBeforeSeat: 4 } as const;
+
+/** The name of a code that a newer server defines. */
+export type UnknownName = `unknown_${number}`;
+
+/** Returns a function from a code to its name in codes. */
+export function createNameLookup<Name extends string>(
+  codes: Record<Name, number>,
+): (code: number) => Name | UnknownName {
+  const names = new Map(Object.entries<number>(codes).map(([name, code]) => [code, name as Name]));
+  return (code) => names.get(code) ?? `unknown_${code}`;
+}

@@ -1,0 +1,93 @@
+import { createNameLookup, OPERATION_CODES, SEAT_STATE_CODES, STATUS_CODES } from './codes.js';
+import type { Event, Result } from './types.js';
+import { checkInteger, createValueError, parseId } from './values.js';
+
+/** The size of an encoded event in bytes. */
+export const EVENT_SIZE = 128;
+/** The size of an encoded result in bytes. */
+export const RESULT_SIZE = 32;
+/** The most events in one request. */
+export const MAX_EVENT_COUNT = 64;
+
+const USER_DATA_SIZE = 32;
+const LABEL_SIZE = 48;
+const MAX_U32 = 0xffff_ffff;
+const ZERO_PAYLOAD = '0'.repeat(32);
+
+const operationCodes = new Map<string, number>(Object.entries(OPERATION_CODES));
+const getStatusName = createNameLookup(STATUS_CODES);
+
+/** Returns the name of a seat state's code. */
+export const getSeatStateName = createNameLookup(SEAT_STATE_CODES);
+
+/** Encodes the events of one request. It throws for a value that its field cannot represent. */
+export function encodeEvents(events: readonly Event[]): Buffer {
+  checkInteger('the event count', events.length, 1, MAX_EVENT_COUNT);
+  // allocUnsafe takes small buffers from a pool, which alloc does not.
+  const bytes = Buffer.allocUnsafe(events.length * EVENT_SIZE).fill(0);
+  let offset = 0;
+  for (const event of events) {
+    writeEvent(bytes, offset, event);
+    offset += EVENT_SIZE;
+  }
+  return bytes;
+}
+
+function writeEvent(bytes: Buffer, offset: number, event: Event): void {
+  const operationCode = operationCodes.get(event.operation);
+  if (operationCode === undefined) throw createValueError('operation', event.operation, 'a key of OPERATION_CODES');
+  bytes[offset] = operationCode;
+  bytes[offset + 1] = checkInteger('flags', event.flags ?? 0, 0, 0xff);
+  bytes.writeUInt16LE(checkInteger('quantity', event.quantity ?? 0, 0, 0xffff), offset + 2);
+  writeU32(bytes, offset + 4, 'seat', event.seat);
+  writeU32(bytes, offset + 8, 'show', event.show);
+  writeU32(bytes, offset + 12, 'section', event.section);
+  writeU32(bytes, offset + 16, 'timeoutSeconds', event.timeoutSeconds);
+  writeU32(bytes, offset + 20, 'value', event.value);
+  writeId(bytes, offset + 24, 'reservationId', event.reservationId);
+  writeId(bytes, offset + 40, 'customerId', event.customerId);
+  writeId(bytes, offset + 88, 'targetReservationId', event.targetReservationId);
+  const { userData, label } = event;
+  if (userData !== undefined) {
+    if (!(userData instanceof Uint8Array))
+      throw createValueError('the type of userData', typeof userData, 'Uint8Array');
+    checkInteger('the size of userData', userData.length, 0, USER_DATA_SIZE);
+    bytes.set(userData, offset + 56);
+  }
+  if (label !== undefined) {
+    if (userData !== undefined || event.targetReservationId !== undefined) {
+      throw createValueError('label', label, 'no label in an event with userData or targetReservationId');
+    }
+    if (Buffer.byteLength(label) > LABEL_SIZE || label.includes('\0')) {
+      throw createValueError('label', label, `at most ${LABEL_SIZE} bytes of UTF-8 without a zero byte`);
+    }
+    bytes.write(label, offset + 56);
+  }
+}
+
+function writeU32(bytes: Buffer, offset: number, name: string, value: number | undefined): void {
+  if (value !== undefined) bytes.writeUInt32LE(checkInteger(name, value, 0, MAX_U32), offset);
+}
+
+function writeId(bytes: Buffer, offset: number, name: string, value: string | undefined): void {
+  if (value !== undefined) bytes.write(parseId(name, value), offset, 'hex');
+}
+
+/** Decodes the results of one reply. They keep no reference to bytes. */
+export function decodeResults(bytes: Buffer): Result[] {
+  const results: Result[] = [];
+  for (let offset = 0; offset < bytes.length; offset += RESULT_SIZE) {
+    let payloadBits = 0;
+    for (let index = 16; index < RESULT_SIZE; index += 4) payloadBits |= bytes.readInt32LE(offset + index);
+    results.push({
+      status: getStatusName(bytes.readUInt8(offset)),
+      state: getSeatStateName(bytes.readUInt8(offset + 1)),
+      quantity: bytes.readUInt16LE(offset + 2),
+      seat: bytes.readUInt32LE(offset + 4),
+      sequence: bytes.readUInt32LE(offset + 8),
+      expiresAt: bytes.readUInt32LE(offset + 12),
+      payload: payloadBits === 0 ? ZERO_PAYLOAD : bytes.toString('hex', offset + 16, offset + RESULT_SIZE),
+    });
+  }
+  return results;
+}

@@ -1,0 +1,167 @@
+import { MAX_EVENT_COUNT, RESULT_SIZE } from './events.js';
+
+/** The code of each frame type. */
+export const FRAME_TYPES = {
+  hello: 1,
+  welcome: 2,
+  request: 3,
+  reply: 4,
+  refusal: 5,
+  error: 6,
+  ping: 7,
+  pong: 8,
+  close: 9,
+} as const;
+
+/** The largest token of a hello, in bytes. */
+export const MAX_TOKEN_SIZE = 512;
+
+const FORMAT_VERSION = 1;
+const HEADER_SIZE = 8;
+const REPLY_HEADER_SIZE = 24;
+const MAX_ERROR_TEXT_SIZE = 1024;
+
+/** The fields of a hello frame. */
+export interface Hello {
+  /** 32 hexadecimal digits, or undefined for any cluster. */
+  clusterId: string | undefined;
+  session: bigint;
+  secret: Uint8Array;
+  token: string;
+}
+
+/** One copy of a request. */
+export interface Transmission {
+  epoch: number;
+  sequence: number;
+  lowestUnanswered: number;
+  events: Buffer;
+}
+
+/** A frame that a gateway sends. */
+export type GatewayFrame =
+  | { type: 'welcome'; clusterId: string; session: bigint; keepAliveIntervalMs: number }
+  | { type: 'reply'; status: number; sequence: number; checksum: bigint; results: Buffer }
+  | { type: 'refusal'; epoch: number; sequence: number; retryDelayMs: number }
+  | { type: 'error'; code: number; text: string }
+  | { type: 'pong'; outageMs: number }
+  | { type: 'close' };
+
+/** Returns a zeroed frame with its header. */
+export function createFrame(type: number, size = HEADER_SIZE, code = 0, epoch = 0): Buffer {
+  const frame = Buffer.allocUnsafe(size).fill(0);
+  frame.writeUInt32LE(size, 0);
+  frame[4] = type;
+  frame[5] = code;
+  frame.writeUInt16LE(epoch, 6);
+  return frame;
+}
+
+/** Encodes the first frame of a connection. */
+export function encodeHello(hello: Hello): Buffer {
+  const frame = createFrame(FRAME_TYPES.hello, 56 + Buffer.byteLength(hello.token));
+  frame.write('PKLG', 8);
+  frame.writeUInt32LE(FORMAT_VERSION, 12);
+  frame.write(hello.clusterId ?? '', 16, 'hex');
+  frame.writeBigUInt64LE(hello.session, 32);
+  frame.set(hello.secret, 40);
+  frame.write(hello.token, 56);
+  return frame;
+}
+
+/** Encodes a request frame. */
+export function encodeRequest({ epoch, sequence, lowestUnanswered, events }: Transmission): Buffer {
+  const frame = createFrame(FRAME_TYPES.request, 24 + events.length, 0, epoch);
+  frame.writeBigUInt64LE(BigInt(sequence), 8);
+  frame.writeBigUInt64LE(BigInt(lowestUnanswered), 16);
+  frame.set(events, 24);
+  return frame;
+}
+
+/** Encodes a ping, which also restarts the session's idle time if refreshesSession is set. */
+export function encodePing(refreshesSession: boolean): Buffer {
+  return createFrame(FRAME_TYPES.ping, HEADER_SIZE, refreshesSession ? 1 : 0);
+}
+
+/** Encodes the frame that ends a session. */
+export function encodeClose(): Buffer {
+  return createFrame(FRAME_TYPES.close);
+}
+
+function isValidHeader(type: number, size: number): boolean {
+  switch (type) {
+    case FRAME_TYPES.welcome:
+      return size === 36;
+    case FRAME_TYPES.reply: {
+      const resultCount = (size - REPLY_HEADER_SIZE) / RESULT_SIZE;
+      return Number.isInteger(resultCount) && resultCount >= 0 && resultCount <= MAX_EVENT_COUNT;
+    }
+    case FRAME_TYPES.refusal:
+      return size === 20;
+    case FRAME_TYPES.error:
+      return size >= HEADER_SIZE && size <= HEADER_SIZE + MAX_ERROR_TEXT_SIZE;
+    case FRAME_TYPES.pong:
+      return size === 12;
+    default:
+      return type === FRAME_TYPES.close && size === HEADER_SIZE;
+  }
+}
+
+// A sequence above 2^53 is rounded, and matches no request either way.
+function decodeFrame(frame: Buffer): GatewayFrame {
+  switch (frame[4]) {
+    case FRAME_TYPES.welcome:
+      return {
+        type: 'welcome',
+        clusterId: frame.toString('hex', 8, 24),
+        session: frame.readBigUInt64LE(24),
+        keepAliveIntervalMs: frame.readUInt32LE(32),
+      };
+    case FRAME_TYPES.reply:
+      return {
+        type: 'reply',
+        status: frame.readUInt8(5),
+        sequence: Number(frame.readBigUInt64LE(8)),
+        checksum: frame.readBigUInt64LE(16),
+        results: frame.subarray(REPLY_HEADER_SIZE),
+      };
+    case FRAME_TYPES.refusal:
+      return {
+        type: 'refusal',
+        epoch: frame.readUInt16LE(6),
+        sequence: Number(frame.readBigUInt64LE(8)),
+        retryDelayMs: frame.readUInt32LE(16) / 1000,
+      };
+    case FRAME_TYPES.error:
+      return { type: 'error', code: frame.readUInt8(5), text: frame.toString('utf8', HEADER_SIZE) };
+    case FRAME_TYPES.pong:
+      return { type: 'pong', outageMs: frame.readUInt32LE(8) };
+    default:
+      return { type: 'close' };
+  }
+}
+
+/** Splits a gateway's byte stream into frames. */
+export class FrameReader {
+  #bytes: Buffer = Buffer.alloc(0);
+  #offset = 0;
+
+  /** Appends received bytes. */
+  appendChunk(chunk: Buffer): void {
+    const isEmpty = this.#offset === this.#bytes.length;
+    this.#bytes = isEmpty ? chunk : Buffer.concat([this.#bytes.subarray(this.#offset), chunk]);
+    this.#offset = 0;
+  }
+
+  /** Returns the next frame, undefined if it is incomplete, or an error if its header is invalid. */
+  readFrame(): GatewayFrame | Error | undefined {
+    const start = this.#offset;
+    if (this.#bytes.length - start < HEADER_SIZE) return undefined;
+    const size = this.#bytes.readUInt32LE(start);
+    const type = this.#bytes.readUInt8(start + 4);
+    if (!isValidHeader(type, size)) return new Error(`invalid frame header with type ${type} and size ${size}`);
+    if (this.#bytes.length - start < size) return undefined;
+    this.#offset += size;
+    return decodeFrame(this.#bytes.subarray(start, this.#offset));
+  }
+}

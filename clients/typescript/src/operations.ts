@@ -1,0 +1,285 @@
+import { createNameLookup, EVENT_FLAGS, SALE_STATE_CODES, type UnknownName } from './codes.js';
+import { NotAppliedError, RejectionError } from './errors.js';
+import { getSeatStateName, MAX_EVENT_COUNT } from './events.js';
+import type { Event, Id, RequestOptions, Result, SaleState, SeatKey, Seats, SeatState, SectionKey } from './types.js';
+
+const SEAT_LABEL_SEPARATOR = '\x1f';
+const SEAT_KEY_FIELDS = ['show', 'section', 'seat'] as const;
+const INITIAL_RESERVATION_READ_COUNT = 8;
+
+const getSaleStateName = createNameLookup(SALE_STATE_CODES);
+
+/** Seats of one reservation. */
+export interface ReservedSeats extends Seats {
+  reservationId: Id;
+}
+
+/** The arguments of hold. */
+export interface HoldArguments extends ReservedSeats {
+  customerId: Id;
+  /** The lifetime of the hold. The default is 15 minutes, or the show's hold limit if that is shorter. */
+  timeoutSeconds?: number;
+  /** At most 32 bytes. */
+  userData?: Uint8Array;
+}
+
+/** The arguments of holdBestAvailable. */
+export interface BestAvailableArguments extends Omit<HoldArguments, 'seat'> {
+  /** Distinguishes several groups of one reservation in one section, from 0 (the default) to 255. */
+  orderLine?: number;
+}
+
+/** The arguments of transfer. */
+export interface TransferArguments extends ReservedSeats {
+  targetReservationId: Id;
+  /** The recipient. */
+  customerId: Id;
+  /** Replaces the tickets' user data unless it is all zero. */
+  userData?: Uint8Array;
+}
+
+/** The seats that an operation changed. Pass it to confirm, release, extend, refund or transfer. */
+export interface SeatsResult extends ReservedSeats {
+  /** repeated means that the effect was already in place. */
+  status: 'ok' | 'repeated';
+  state: SeatState;
+  /** Unix seconds, or 0 if the seats are not held. */
+  expiresAt: number;
+}
+
+/** One seat of a reservation. */
+export interface Ticket extends SeatKey {
+  state: SeatState;
+  /** Unix seconds, or 0 if the seat is not held. */
+  expiresAt: number;
+}
+
+/** One seat of a seated section. The IDs and the user data are zero unless it is held or sold. */
+export interface SeatDetails extends Ticket {
+  reservationId: Id;
+  customerId: Id;
+  userData: Uint8Array;
+}
+
+/** The seat counts of a section. */
+export interface Availability {
+  isPool: boolean;
+  capacity: number;
+  free: number;
+  held: number;
+  sold: number;
+  blocked: number;
+}
+
+/** The settings of a show. */
+export interface Show {
+  saleState: SaleState | UnknownName;
+  /** 0 means no limit. */
+  customerLimit: number;
+  holdLimitSeconds: number;
+  sectionCount: number;
+  /** The highest section ID plus 1. */
+  sectionIdLimit: number;
+}
+
+/** Returns whether the event of result was applied, or its effect was already in place. */
+export function isSuccess(result: Result): boolean {
+  return result.status === 'ok' || result.status === 'repeated';
+}
+
+function decodeWords({ payload }: Result): [number, number, number, number] {
+  const bytes = Buffer.from(payload, 'hex');
+  return [bytes.readUInt32LE(0), bytes.readUInt32LE(4), bytes.readUInt32LE(8), bytes.readUInt32LE(12)];
+}
+
+/** Throws for the first rejection that is not merely the consequence of another one. */
+function checkResults(events: readonly Event[], results: readonly Result[]): void {
+  const index = results.findIndex((result) => !isSuccess(result) && result.status !== 'linked_event_failed');
+  const event = events[index];
+  const result = results[index];
+  if (event !== undefined && result !== undefined) throw new RejectionError(event.operation, result.status, index);
+}
+
+/**
+ * The reservation operations, built on submit. Each throws a RejectionError if the cluster rejects it.
+ * Code that takes an Operations can be tested with a subclass that needs no cluster.
+ */
+export abstract class Operations {
+  /** Sends 1 to 64 events as one request, and returns one result each. */
+  abstract submit(events: readonly Event[], options?: RequestOptions): Promise<Result[]>;
+
+  /** Applies any one event. */
+  async apply(event: Event, options?: RequestOptions): Promise<Result> {
+    const [result] = await this.#submitChecked([event], options);
+    return result as Result;
+  }
+
+  /** Applies 1 to 64 events as one chain: all of them or none. */
+  async applyAll(events: readonly Event[], options?: RequestOptions): Promise<Result[]> {
+    const chain = events.map((event, index) => {
+      const flags = (event.flags ?? 0) & ~EVENT_FLAGS.linked;
+      return { ...event, flags: index < events.length - 1 ? flags | EVENT_FLAGS.linked : flags };
+    });
+    return this.#submitChecked(chain, options);
+  }
+
+  /** Holds free seats, or tickets of a pool. */
+  hold(hold: HoldArguments, options?: RequestOptions): Promise<SeatsResult> {
+    return this.#changeSeats('hold', hold, options);
+  }
+
+  /** Holds the best adjacent seats of a seated section. */
+  holdBestAvailable(hold: BestAvailableArguments, options?: RequestOptions): Promise<SeatsResult> {
+    return this.#changeSeats('hold_best_available', { ...hold, seat: hold.orderLine ?? 0 }, options);
+  }
+
+  /** Sells held seats. User data that is not all zero replaces the hold's. */
+  confirm(seats: ReservedSeats & { userData?: Uint8Array }, options?: RequestOptions): Promise<SeatsResult> {
+    return this.#changeSeats('confirm', seats, options);
+  }
+
+  /** Frees held seats. */
+  release(seats: ReservedSeats, options?: RequestOptions): Promise<SeatsResult> {
+    return this.#changeSeats('release', seats, options);
+  }
+
+  /** Makes held seats expire timeoutSeconds from now. It never shortens a hold. */
+  extend(seats: ReservedSeats & { timeoutSeconds: number }, options?: RequestOptions): Promise<SeatsResult> {
+    return this.#changeSeats('extend', seats, options);
+  }
+
+  /** Frees sold seats. */
+  refund(seats: ReservedSeats, options?: RequestOptions): Promise<SeatsResult> {
+    return this.#changeSeats('refund', seats, options);
+  }
+
+  /** Moves sold seats to another reservation and customer. The result names the target reservation. */
+  async transfer(transfer: TransferArguments, options?: RequestOptions): Promise<SeatsResult> {
+    const reservationId = transfer.targetReservationId;
+    return { ...(await this.#changeSeats('transfer', transfer, options)), reservationId };
+  }
+
+  /** Opens, pauses or closes a sale. It needs the admin role. */
+  async setSaleState(show: number, state: SaleState, options?: RequestOptions): Promise<void> {
+    await this.apply({ operation: 'set_sale_state', show, value: SALE_STATE_CODES[state] }, options);
+  }
+
+  /** Reads one seat of a seated section. */
+  async getSeat({ show, section, seat }: SeatKey, options?: RequestOptions): Promise<SeatDetails> {
+    const events = [0, 1, 2, 3].map((value): Event => ({
+      operation: 'lookup',
+      show,
+      section,
+      seat,
+      quantity: 1,
+      value,
+    }));
+    const [first, second, third, fourth] = (await this.#submitChecked(events, options)) as [
+      Result,
+      Result,
+      Result,
+      Result,
+    ];
+    const { state, expiresAt, payload: reservationId } = first;
+    const userData = Uint8Array.from(Buffer.from(third.payload + fourth.payload, 'hex'));
+    return { show, section, seat, state, expiresAt, reservationId, customerId: second.payload, userData };
+  }
+
+  /** Reads the states of 1 to 64 seats of a seated section. */
+  async scanSeats({ show, section, seat, quantity }: Seats, options?: RequestOptions): Promise<SeatState[]> {
+    const { payload } = await this.apply({ operation: 'scan_seats', show, section, seat, quantity }, options);
+    const bytes = Buffer.from(payload, 'hex');
+    return Array.from({ length: quantity }, (_, index) =>
+      getSeatStateName(((bytes.readUInt8(index >> 2) >> (2 * (index & 3))) & 3) + 1),
+    );
+  }
+
+  /** Reads the seat counts of a section. */
+  async getAvailability({ show, section }: SectionKey, options?: RequestOptions): Promise<Availability> {
+    const result = await this.apply({ operation: 'lookup_availability', show, section }, options);
+    const [free, held, sold, blocked] = decodeWords(result);
+    return { isPool: result.quantity === 1, capacity: result.seat, free, held, sold, blocked };
+  }
+
+  /** Reads the settings of a show. */
+  async getShow(show: number, options?: RequestOptions): Promise<Show> {
+    const result = await this.apply({ operation: 'lookup_show', show }, options);
+    const [customerLimit, holdLimitSeconds, sectionCount, sectionIdLimit] = decodeWords(result);
+    return {
+      saleState: getSaleStateName(result.quantity),
+      customerLimit,
+      holdLimitSeconds,
+      sectionCount,
+      sectionIdLimit,
+    };
+  }
+
+  /**
+   * Reads the seats of a reservation, oldest first. Up to 64 seats are one consistent read; more take
+   * several requests, between which the reservation can change. options applies to each request.
+   */
+  async getReservation(reservationId: Id, options?: RequestOptions): Promise<Ticket[]> {
+    for (let readCount = INITIAL_RESERVATION_READ_COUNT; ;) {
+      const events = Array.from({ length: readCount }, (_, value): Event => ({
+        operation: 'lookup_reservation',
+        reservationId,
+        value,
+      }));
+      const requests: Promise<Result[]>[] = [];
+      for (let start = 0; start < readCount; start += MAX_EVENT_COUNT) {
+        requests.push(this.submit(events.slice(start, start + MAX_EVENT_COUNT), options));
+      }
+      const results = (await Promise.all(requests)).flat();
+      checkResults(events, results.slice(0, 1));
+      const seatCount = results[0]?.quantity ?? 0;
+      if (seatCount <= readCount) {
+        return results.filter(isSuccess).map((result) => {
+          const [show, section] = decodeWords(result);
+          return { show, section, seat: result.seat, state: result.state, expiresAt: result.expiresAt };
+        });
+      }
+      readCount = seatCount;
+    }
+  }
+
+  /** Returns the ID of the section with label. Labels never change, so the result can be cached. */
+  async resolveSection(show: number, label: string, options?: RequestOptions): Promise<number> {
+    return (await this.apply({ operation: 'resolve_section_label', show, label }, options)).seat;
+  }
+
+  /** Returns the index of the seat with the labels row and seatName. */
+  async resolveSeat(
+    { show, section }: SectionKey,
+    row: string,
+    seatName: string,
+    options?: RequestOptions,
+  ): Promise<number> {
+    const label = row + SEAT_LABEL_SEPARATOR + seatName;
+    return (await this.apply({ operation: 'resolve_seat_label', show, section, label }, options)).seat;
+  }
+
+  async #submitChecked(events: readonly Event[], options: RequestOptions | undefined): Promise<Result[]> {
+    const results = await this.submit(events, options);
+    checkResults(events, results);
+    return results;
+  }
+
+  async #changeSeats(
+    operation: Event['operation'],
+    fields: ReservedSeats,
+    options: RequestOptions | undefined,
+  ): Promise<SeatsResult> {
+    // An absent field would be encoded as 0, which selects a real show, section or seat.
+    for (const name of SEAT_KEY_FIELDS) {
+      if (typeof fields[name] !== 'number') {
+        throw new NotAppliedError(
+          'invalid_request',
+          `not applied: ${name} has the type ${typeof fields[name]}; expected number`,
+        );
+      }
+    }
+    const { show, section, reservationId } = fields;
+    const { status, state, seat, quantity, expiresAt } = await this.apply({ ...fields, operation }, options);
+    return { show, section, seat, quantity, reservationId, status: status as SeatsResult['status'], state, expiresAt };
+  }
+}

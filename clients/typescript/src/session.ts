@@ -1,0 +1,317 @@
+import { randomBytes } from 'node:crypto';
+import type { ReplyHasher } from './checksum.js';
+import { createNameLookup, ERROR_CODES, FIRST_TRANSIENT_ERROR_CODE, REPLY_STATUS_CODES } from './codes.js';
+import type { Settings } from './config.js';
+import { Connection, type ConnectionHandler } from './connection.js';
+import { getErrorMessage, NotAppliedError, OutcomeUnknownError, PacklogError } from './errors.js';
+import { decodeResults, EVENT_SIZE, RESULT_SIZE } from './events.js';
+import { FailoverPolicy } from './failover.js';
+import { encodeClose, encodeHello, encodeRequest, type GatewayFrame } from './frames.js';
+import type { Result } from './types.js';
+import { RequestWindow, WindowEntry } from './window.js';
+
+const SECRET_SIZE = 16;
+const REWIND_PAUSE_MS = 2;
+const MAX_RETRY_DELAY_MS = 5000;
+const MIN_RESEND_TIMEOUT_MS = 5000;
+
+const getReplyStatusName = createNameLookup(REPLY_STATUS_CODES);
+const getErrorCodeName = createNameLookup(ERROR_CODES);
+
+type FrameOfType<Type> = Extract<GatewayFrame, { type: Type }>;
+
+/** A pending request, with the function that receives its outcome exactly once. */
+export class Request extends WindowEntry {
+  constructor(
+    events: Buffer,
+    readonly settle: (outcome: Result[] | PacklogError) => void,
+  ) {
+    super(events);
+  }
+}
+
+/** Keeps a session open across connections, replaces it when it expires, and delivers its requests. */
+export class Session implements ConnectionHandler {
+  /** Set once the session accepts no more requests. */
+  stopReason: PacklogError | undefined;
+  /** Receives undefined for each welcome, and an error when connecting has failed. */
+  onConnect: ((error?: PacklogError) => void) | undefined;
+
+  readonly #settings: Settings;
+  readonly #hasher: ReplyHasher;
+  readonly #failover: FailoverPolicy;
+  #clusterId: string | undefined;
+  #id = 0n;
+  #secret = randomBytes(SECRET_SIZE);
+  #window = new RequestWindow<Request>();
+  #connection: Connection | undefined;
+  #phase: 'connecting' | 'ready' | 'closing' | 'stopped' = 'connecting';
+  #lastFailure: string | undefined;
+  #onStop: (() => void) | undefined;
+
+  #reconnectTimer: NodeJS.Timeout | undefined;
+  #pauseTimer: NodeJS.Timeout | undefined;
+  #isFlushScheduled = false;
+  #keepAliveIntervalMs = 0;
+  #refreshTime = 0;
+  #resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;
+  #progressTime = 0;
+
+  /** Starts connecting. */
+  constructor(settings: Settings, hasher: ReplyHasher) {
+    this.#settings = settings;
+    this.#hasher = hasher;
+    this.#clusterId = settings.clusterId;
+    this.#failover = new FailoverPolicy(settings.addresses);
+    this.#openConnection();
+  }
+
+  /** The number of queued and in-flight requests. */
+  get pendingCount(): number {
+    return this.#window.pendingCount;
+  }
+
+  /** Returns the error for a wait that lasted timeoutMs. It names the last connection failure. */
+  createTimeoutError(timeoutMs: number): PacklogError {
+    const suffix = this.#lastFailure === undefined ? '' : `; last failure: ${this.#lastFailure}`;
+    return new PacklogError('timeout', `no reply within ${timeoutMs} ms${suffix}`);
+  }
+
+  /** Queues a request. The requests of one event loop iteration share one write. */
+  addRequest(request: Request): void {
+    if (this.pendingCount === 0) this.#progressTime = performance.now();
+    this.#window.addEntry(request);
+    this.#scheduleFlush();
+  }
+
+  /** Abandons a pending request, and settles it with its outcome and reason. */
+  failRequest(request: Request, { code, message, cause }: PacklogError): void {
+    this.#settleRequest(
+      request,
+      request.mayBeApplied
+        ? new OutcomeUnknownError(code, `outcome unknown: ${message}`, { cause })
+        : new NotAppliedError(code, `not applied: ${message}`, { cause }),
+    );
+  }
+
+  /** Waits up to timeoutMs for the pending requests and the deletion of the session, then stops. Call it once. */
+  async close(timeoutMs: number): Promise<void> {
+    if (this.stopReason !== undefined) return;
+    const reason = (this.stopReason = new PacklogError('closed', 'the client is closed'));
+    const timer = setTimeout(() => this.stop(reason), timeoutMs);
+    this.#scheduleFlush();
+    await new Promise<void>((resolve) => (this.#onStop = resolve));
+    clearTimeout(timer);
+  }
+
+  /** Fails the pending requests with reason, and releases the socket and all timers. */
+  stop(reason: PacklogError): void {
+    this.stopReason = reason;
+    this.#dropConnection();
+    this.#phase = 'stopped';
+    this.#failAllRequests(reason);
+    this.onConnect?.(reason);
+    this.#onStop?.();
+  }
+
+  isAwaitingFrame(): boolean {
+    return this.#phase !== 'ready' || this.pendingCount > 0;
+  }
+
+  handleDrain(): void {
+    this.#scheduleFlush();
+  }
+
+  handleFailure(error: Error): void {
+    if (this.#phase === 'closing' && this.stopReason !== undefined) {
+      this.stop(this.stopReason);
+      return;
+    }
+    this.#lastFailure = `${this.#failover.address.text}: ${getErrorMessage(error)}`;
+    this.#dropConnection();
+    this.#reconnectTimer = setTimeout(() => this.#openConnection(), this.#failover.recordFailure());
+    this.#scheduleFlush();
+    if (this.#failover.isExhausted) {
+      const hint = this.#settings.secureContext ? '' : ' (a cluster with TLS needs credentialFile)';
+      const message = `every address failed twice${hint}; last failure: ${this.#lastFailure}`;
+      this.onConnect?.(new PacklogError('unreachable', message, { cause: error }));
+    }
+  }
+
+  handleTick(now: number): void {
+    if (this.#phase !== 'ready') return;
+    if (this.#keepAliveIntervalMs > 0 && now - this.#refreshTime >= this.#keepAliveIntervalMs) {
+      this.#refreshTime = now;
+      this.#connection?.sendPing(true);
+    }
+    if (this.pendingCount > 0 && now - this.#progressTime >= this.#resendTimeoutMs) {
+      this.#progressTime = now;
+      this.#resendTimeoutMs *= 2;
+      this.#window.rewindCursor();
+      this.#scheduleFlush();
+    }
+  }
+
+  handleFrame(frame: GatewayFrame): void {
+    const phase = this.#phase;
+    if (frame.type === 'error') this.#handleError(frame);
+    else if (frame.type === 'pong') this.#handlePong(frame);
+    else if (frame.type === 'welcome' && phase === 'connecting') this.#handleWelcome(frame);
+    else if (frame.type === 'reply' && phase !== 'connecting') this.#handleReply(frame);
+    else if (frame.type === 'refusal' && phase !== 'connecting') this.#handleRefusal(frame);
+    else if (frame.type === 'close' && phase === 'closing' && this.stopReason !== undefined) this.stop(this.stopReason);
+    else this.handleFailure(new Error(`unexpected ${frame.type} frame`));
+  }
+
+  #handleWelcome({ clusterId, session, keepAliveIntervalMs }: FrameOfType<'welcome'>): void {
+    const isResumption = this.#id !== 0n;
+    if (session === 0n || (isResumption && session !== this.#id)) {
+      this.handleFailure(new Error(`the welcome has session ${session}; the hello had ${this.#id}`));
+      return;
+    }
+    this.#id = session;
+    this.#clusterId = clusterId;
+    this.#phase = 'ready';
+    this.#keepAliveIntervalMs = keepAliveIntervalMs;
+    this.#failover.recordWelcome();
+    this.#recordProgress();
+    this.#scheduleFlush();
+    this.onConnect?.();
+  }
+
+  #handleReply({ status, sequence, checksum, results }: FrameOfType<'reply'>): void {
+    const request = this.#window.recordReply(sequence);
+    if (request === undefined) return;
+    switch (status) {
+      case REPLY_STATUS_CODES.applied:
+      case REPLY_STATUS_CODES.duplicate:
+        this.#recordProgress();
+        this.#deliverResults(request, checksum, results);
+        break;
+      case REPLY_STATUS_CODES.gap:
+      case REPLY_STATUS_CODES.busy:
+      case REPLY_STATUS_CODES.malformed:
+        if (this.#window.requestResend(request, status === REPLY_STATUS_CODES.busy))
+          this.#pauseSending(REWIND_PAUSE_MS);
+        break;
+      case REPLY_STATUS_CODES.unknown_session:
+        this.#replaceSession();
+        break;
+      default:
+        this.#rejectReply(request, `has the status ${getReplyStatusName(status)}`);
+    }
+  }
+
+  #deliverResults(request: Request, checksum: bigint, results: Buffer): void {
+    const eventCount = request.events.length / EVENT_SIZE;
+    if (results.length !== eventCount * RESULT_SIZE) {
+      this.#rejectReply(request, `has ${results.length / RESULT_SIZE} results for ${eventCount} events`);
+    } else if (checksum !== this.#hasher.computeChecksum(this.#id, request.sequence, request.events, results)) {
+      this.#rejectReply(request, `has the wrong checksum ${checksum}`);
+    } else {
+      this.#settleRequest(request, decodeResults(results));
+    }
+  }
+
+  #rejectReply(request: Request, defect: string): void {
+    this.failRequest(request, new PacklogError('invalid_reply', `the reply to sequence ${request.sequence} ${defect}`));
+  }
+
+  #handleRefusal({ sequence, epoch, retryDelayMs }: FrameOfType<'refusal'>): void {
+    if (this.#window.recordRefusal(sequence, epoch)) this.#pauseSending(Math.min(retryDelayMs, MAX_RETRY_DELAY_MS));
+  }
+
+  #handlePong({ outageMs }: FrameOfType<'pong'>): void {
+    if (outageMs === 0 || this.#connection === undefined) return;
+    const error = new Error(`the gateway has had no primary for ${outageMs} ms`);
+    this.#lastFailure = `${this.#failover.address.text}: ${error.message}`;
+    if (this.#failover.recordOutage(outageMs, performance.now() - this.#connection.startTime))
+      this.handleFailure(error);
+  }
+
+  #handleError({ code, text }: FrameOfType<'error'>): void {
+    const message = `${getErrorCodeName(code)}: ${text}`;
+    if (code >= FIRST_TRANSIENT_ERROR_CODE) {
+      this.handleFailure(new Error(message));
+    } else if (code === ERROR_CODES.session_expired) {
+      this.#replaceSession();
+    } else {
+      const isDenied = code === ERROR_CODES.unauthenticated || code === ERROR_CODES.forbidden;
+      this.stop(
+        new PacklogError(isDenied ? 'access_denied' : 'incompatible', `${this.#failover.address.text}: ${message}`),
+      );
+    }
+  }
+
+  #replaceSession(): void {
+    const reason = new PacklogError('session_expired', `session ${this.#id} has expired`);
+    this.#failAllRequests(reason);
+    this.#id = 0n;
+    this.#secret = randomBytes(SECRET_SIZE);
+    this.#window = new RequestWindow();
+    this.handleFailure(reason);
+  }
+
+  #recordProgress(): void {
+    this.#progressTime = this.#refreshTime = performance.now();
+    this.#resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;
+    this.#lastFailure = undefined;
+  }
+
+  #settleRequest(request: Request, outcome: Result[] | PacklogError): void {
+    this.#window.removeEntry(request);
+    this.#scheduleFlush();
+    request.settle(outcome);
+  }
+
+  #failAllRequests(reason: PacklogError): void {
+    for (const request of this.#window.listEntries()) this.failRequest(request, reason);
+  }
+
+  #openConnection(): void {
+    const { token, secureContext } = this.#settings;
+    const hello = encodeHello({ clusterId: this.#clusterId, session: this.#id, secret: this.#secret, token });
+    this.#connection = new Connection(this.#failover.address, secureContext, hello, this);
+  }
+
+  #dropConnection(): void {
+    this.#connection?.destroy();
+    clearTimeout(this.#reconnectTimer);
+    clearTimeout(this.#pauseTimer);
+    this.#connection = this.#pauseTimer = undefined;
+    this.#phase = 'connecting';
+    this.#window.recordDisconnect();
+  }
+
+  #pauseSending(delayMs: number): void {
+    clearTimeout(this.#pauseTimer);
+    const jitterMs = (Math.random() * delayMs) / 2;
+    this.#pauseTimer = setTimeout(() => {
+      this.#pauseTimer = undefined;
+      this.#flushRequests();
+    }, delayMs + jitterMs);
+  }
+
+  #scheduleFlush(): void {
+    if (this.#isFlushScheduled) return;
+    this.#isFlushScheduled = true;
+    setImmediate(() => {
+      this.#isFlushScheduled = false;
+      this.#flushRequests();
+    });
+  }
+
+  #flushRequests(): void {
+    const isDrained = this.pendingCount === 0;
+    // A closing client does not reconnect only to delete its session, which expires by itself.
+    if (this.#phase === 'connecting' && isDrained && this.stopReason !== undefined) this.stop(this.stopReason);
+    if (this.#phase !== 'ready' || this.#connection === undefined) return;
+    if (isDrained && this.stopReason !== undefined) {
+      this.#phase = 'closing';
+      this.#connection.writeBytes(encodeClose());
+    } else if (this.#pauseTimer === undefined && this.#connection.isWritable) {
+      const frames = this.#window.takeTransmissions().map(encodeRequest);
+      if (frames.length > 0) this.#connection.writeBytes(Buffer.concat(frames));
+    }
+  }
+}

@@ -1,0 +1,303 @@
+import assert from 'node:assert/strict';
+import { readFile } from 'node:fs/promises';
+import { rootCertificates } from 'node:tls';
+import { after, before, describe, it, type TestContext } from 'node:test';
+import {
+  Client,
+  type ClientConfig,
+  createId,
+  type Credential,
+  type Event,
+  NotAppliedError,
+  PacklogError,
+  RejectionError,
+} from '../src/index.js';
+import { Cluster } from './support/cluster.js';
+import { assertFailure, waitUntil } from './support/helpers.js';
+
+const CALLER_COUNT = 100;
+const REQUESTS_PER_PHASE = 1000;
+
+async function connectClient(context: TestContext, config: ClientConfig): Promise<Client> {
+  const client = await Client.connect(config);
+  context.after(() => client.close());
+  return client;
+}
+
+function createOrder() {
+  return { reservationId: createId(), customerId: createId() };
+}
+
+/**
+ * Holds and releases pool tickets from many callers while the faults run, one after another. A second execution
+ * of a hold would be repeated and one of a release would be rejected, so every status must be ok.
+ */
+async function runWithFaults(client: Client, show: number, faults: (() => Promise<unknown>)[]): Promise<void> {
+  const pool = { show, section: 0 };
+  await client.applyAll([
+    { operation: 'create_show', show },
+    { operation: 'create_pool', ...pool, value: 2 ** 24 },
+  ]);
+  const executionOrder: number[] = [];
+  let submittedCount = 0;
+  let completedCount = 0;
+  let heldCount = 0;
+  let isRunning = true;
+  const applyEvent = async (event: Event): Promise<void> => {
+    const index = submittedCount++;
+    const result = await client.apply(event);
+    assert.equal(result.status, 'ok');
+    executionOrder[index] = result.sequence;
+    completedCount++;
+  };
+  const runCaller = async (): Promise<void> => {
+    while (isRunning) {
+      const tickets = { ...pool, ...createOrder(), seat: 0 };
+      await applyEvent({ operation: 'hold', ...tickets, quantity: 2 });
+      await applyEvent({ operation: 'release', ...tickets, quantity: 1 });
+      heldCount++;
+    }
+  };
+  const waitForProgress = async (): Promise<void> => {
+    const expectedCount = completedCount + REQUESTS_PER_PHASE;
+    await waitUntil(`${expectedCount} requests are complete`, () => !isRunning || completedCount >= expectedCount);
+  };
+  const injectFaults = async (): Promise<void> => {
+    for (const injectFault of faults) {
+      await waitForProgress();
+      await injectFault();
+    }
+    await waitForProgress();
+  };
+  const tasks = [injectFaults(), ...Array.from({ length: CALLER_COUNT }, runCaller)];
+  await Promise.allSettled(tasks.map((task) => task.finally(() => (isRunning = false))));
+  await Promise.all(tasks);
+  assert.ok(
+    executionOrder.every((sequence, index) => sequence > (executionOrder[index - 1] ?? -1)),
+    'requests are reordered',
+  );
+  assert.equal((await client.getAvailability(pool)).held, heldCount);
+}
+
+for (const usesTls of [false, true]) {
+  describe(usesTls ? 'a cluster with TLS' : 'a cluster without TLS', () => {
+    let cluster: Cluster;
+    before(async () => (cluster = await Cluster.start(usesTls)));
+    after(() => cluster.stop());
+
+    it('runs a seated sale', async (context) => {
+      const admin = await connectClient(context, cluster.getClientConfig());
+      const client = await connectClient(context, cluster.getClientConfig('sales'));
+      const section = { show: 1, section: 3 };
+      await admin.applyAll([
+        { operation: 'create_show', show: 1, value: 200, timeoutSeconds: 3600 },
+        { operation: 'create_section', ...section, value: 300 },
+        { operation: 'set_section_label', ...section, label: 'Galería'.padEnd(47, 'x') },
+        { operation: 'set_seat_label', ...section, seat: 10, label: 'B\x1f7' },
+        { operation: 'block', ...section, seat: 13, quantity: 1 },
+      ]);
+      assert.equal(await client.resolveSection(1, 'Galería'.padEnd(47, 'x')), 3);
+      const seat = await client.resolveSeat(section, 'B', '7');
+      const order = createOrder();
+      const userData = Uint8Array.from({ length: 32 }, (_, index) => index + 1);
+      const hold = { ...section, seat, quantity: 3, ...order, timeoutSeconds: 60, userData };
+      const held = await client.hold(hold);
+      assert.deepEqual([held.status, held.state, held.seat], ['ok', 'held', 10]);
+      assert.deepEqual(await admin.hold(hold), { ...held, status: 'repeated' });
+      assert.deepEqual(await client.getSeat(held), {
+        ...section,
+        seat,
+        state: 'held',
+        expiresAt: held.expiresAt,
+        ...order,
+        userData,
+      });
+      await assert.rejects(client.hold({ ...hold, ...createOrder() }), new RejectionError('hold', 'seat_held', 0));
+      assert.ok((await client.extend({ ...held, timeoutSeconds: 600 })).expiresAt > held.expiresAt);
+      const sold = await client.confirm({ ...held, quantity: 2 });
+      assert.deepEqual(await client.scanSeats({ ...section, seat: 9, quantity: 5 }), [
+        'free',
+        'sold',
+        'sold',
+        'held',
+        'blocked',
+      ]);
+      assert.deepEqual(await client.getAvailability(section), {
+        isPool: false,
+        capacity: 300,
+        free: 296,
+        held: 1,
+        sold: 2,
+        blocked: 1,
+      });
+      assert.equal((await client.release({ ...held, seat: 12, quantity: 1 })).state, 'free');
+      const moved = await client.transfer({
+        ...sold,
+        quantity: 1,
+        targetReservationId: createId(),
+        customerId: createId(),
+      });
+      assert.equal((await client.refund(moved)).state, 'free');
+      assert.deepEqual(await client.getReservation(order.reservationId), [
+        { ...section, seat: 11, state: 'sold', expiresAt: 0 },
+      ]);
+      await assert.rejects(client.getReservation(createId()), { status: 'reservation_not_found' });
+
+      const group = { ...section, ...createOrder(), quantity: 50 };
+      assert.equal((await client.holdBestAvailable(group)).seat, 14);
+      assert.equal((await client.holdBestAvailable({ ...group, orderLine: 1 })).seat, 64);
+      const seats = (await client.getReservation(group.reservationId)).map((ticket) => ticket.seat);
+      assert.deepEqual(
+        seats,
+        Array.from({ length: 100 }, (_, index) => 14 + index),
+      );
+
+      const chain = [0, 11].map((index): Event => ({
+        operation: 'hold',
+        ...section,
+        seat: index,
+        quantity: 1,
+        ...createOrder(),
+      }));
+      await assert.rejects(client.applyAll(chain), { status: 'seat_sold', eventIndex: 1 });
+      assert.deepEqual(
+        (await client.submit(chain)).map((result) => result.status),
+        ['ok', 'seat_sold'],
+      );
+      await admin.setSaleState(1, 'closed');
+      assert.deepEqual(await client.getShow(1), {
+        saleState: 'closed',
+        customerLimit: 200,
+        holdLimitSeconds: 3600,
+        sectionCount: 1,
+        sectionIdLimit: 4,
+      });
+    });
+
+    it('numbers the tickets of a pool within each reservation', async (context) => {
+      const client = await connectClient(context, cluster.getClientConfig());
+      const pool = { show: 2, section: 0 };
+      await client.applyAll([
+        { operation: 'create_show', show: 2 },
+        { operation: 'create_pool', ...pool, value: 10 },
+      ]);
+      const sold = await client.confirm(await client.hold({ ...pool, seat: 0, quantity: 4, ...createOrder() }));
+      const moved = await client.transfer({
+        ...sold,
+        seat: 2,
+        quantity: 2,
+        targetReservationId: createId(),
+        customerId: createId(),
+      });
+      assert.equal(moved.seat, 2);
+      await client.refund(moved);
+      assert.deepEqual(await client.getAvailability(pool), {
+        isPool: true,
+        capacity: 10,
+        free: 8,
+        held: 0,
+        sold: 2,
+        blocked: 0,
+      });
+    });
+
+    it('refuses another cluster', async () => {
+      await assertFailure(
+        Client.connect({ ...cluster.getClientConfig(), clusterId: createId() }),
+        PacklogError,
+        'incompatible',
+        /wrong_cluster/,
+      );
+    });
+
+    if (usesTls) {
+      it('enforces the credential, its role and the authority', async (context) => {
+        const { addresses, credentialFile = '' } = cluster.getClientConfig('sales');
+        const credential = JSON.parse(await readFile(credentialFile, 'utf8')) as Credential;
+        const client = await connectClient(context, { addresses, credential });
+        await assert.rejects(client.setSaleState(1, 'open'), { status: 'permission_denied' });
+        await assertFailure(Client.connect(cluster.getClientConfig('consumer')), PacklogError, 'access_denied');
+        await assertFailure(
+          Client.connect({ addresses, credential: { ...credential, token: 'unknown' } }),
+          PacklogError,
+          'access_denied',
+        );
+        const authority = rootCertificates[0] ?? '';
+        await assertFailure(
+          Client.connect({ addresses, credential: { ...credential, authority } }),
+          PacklogError,
+          'unreachable',
+          /certificate/,
+        );
+        await assertFailure(Client.connect({ addresses }), PacklogError, 'unreachable', /credentialFile/);
+        await cluster.runCommand('credentials', 'revoke', 'sales');
+        await waitUntil('the revocation takes effect', () =>
+          client.getShow(1).then(
+            () => false,
+            (error: unknown) => !(error instanceof RejectionError),
+          ),
+        );
+        await assertFailure(client.getShow(1), NotAppliedError, 'access_denied');
+      });
+    }
+
+    it('applies each request once and in order through a primary kill', async (context) => {
+      const primary = await cluster.waitUntilHealthy();
+      const client = await connectClient(context, cluster.getClientConfig());
+      await runWithFaults(client, 3, [() => cluster.signalNode('replica', primary, 'SIGKILL')]);
+      cluster.startNode('replica', primary);
+    });
+
+    // The client starts at a random gateway, so each test interrupts both in turn.
+    for (const [show, signal] of [
+      [4, 'SIGKILL'],
+      [5, 'SIGTERM'],
+      [6, 'SIGSTOP'],
+    ] as const) {
+      it(`applies each request once and in order through ${signal} of its gateway`, async (context) => {
+        await cluster.waitUntilHealthy();
+        const client = await connectClient(context, cluster.getClientConfig());
+        const faults = [0, 1].flatMap((index) => [
+          () => cluster.signalNode('gateway', index, signal),
+          async () => {
+            if (signal === 'SIGSTOP') await cluster.signalNode('gateway', index, 'SIGCONT');
+            else cluster.startNode('gateway', index);
+            await cluster.waitUntilHealthy();
+          },
+        ]);
+        await runWithFaults(client, show, faults);
+      });
+    }
+  });
+}
+
+describe('a cluster with a minimal reply cache and a short session timeout', () => {
+  let cluster: Cluster;
+  before(
+    async () =>
+      (cluster = await Cluster.start(false, ['limits.reply_cache_bytes=1024', 'limits.session_idle_timeout=3s'])),
+  );
+  after(() => cluster.stop());
+
+  it('completes pipelined requests through busy replies', async (context) => {
+    await runWithFaults(await connectClient(context, cluster.getClientConfig()), 1, []);
+  });
+
+  it('replaces a session that expired while its gateway was down', async (context) => {
+    const observer = await connectClient(context, { addresses: [cluster.getAddress('gateway', 1)] });
+    const client = await connectClient(context, { addresses: [cluster.getAddress('gateway', 0)] });
+    const pool = { show: 2, section: 0 };
+    await client.applyAll([
+      { operation: 'create_show', show: 2 },
+      { operation: 'create_pool', ...pool, value: 1 },
+    ]);
+    // The hold's expiry shows that the logged time has passed the session timeout.
+    await client.hold({ ...pool, seat: 0, quantity: 1, ...createOrder(), timeoutSeconds: 5 });
+    await cluster.signalNode('gateway', 0, 'SIGKILL');
+    await waitUntil('the hold expires', async () => (await observer.getAvailability(pool)).free === 1);
+    const check = assertFailure(client.getShow(2), NotAppliedError, 'session_expired');
+    cluster.startNode('gateway', 0);
+    await check;
+    assert.equal((await client.getShow(2)).saleState, 'open');
+  });
+});

@@ -1,0 +1,141 @@
+import assert from 'node:assert/strict';
+import { it } from 'node:test';
+import type { Transmission } from '../src/frames.js';
+import { RequestWindow, WINDOW_SIZE, WindowEntry } from '../src/window.js';
+import { createRandom } from './support/helpers.js';
+
+type Response = { kind: 'results' | 'gap' | 'busy' | 'stale' | 'refusal'; copy: Transmission };
+
+const FAULT_STEP_COUNT = 1500;
+
+/** A window, a gateway that refuses and disconnects, and the session table of docs/sessions.md. */
+class Simulation {
+  readonly window = new RequestWindow<WindowEntry>();
+  /** The submission indexes of requests, by outcome. */
+  readonly applied: number[] = [];
+  readonly answered: number[] = [];
+  readonly notApplied: number[] = [];
+  readonly #getRandom: (limit: number) => number;
+  #submittedCount = 0;
+  #copies: Transmission[] = [];
+  /** The copies of lost connections, which can reach the log at any later time. */
+  readonly #delayedCopies: Transmission[] = [];
+  #responses: Response[] = [];
+  #refusedEpoch: number | undefined;
+  #lowestSequence = 1;
+  #nextSequence = 1;
+
+  constructor(seed: number) {
+    this.#getRandom = createRandom(seed);
+  }
+
+  injectFault(): void {
+    const choice = this.#getRandom(100);
+    if (choice < 10) {
+      for (let count = this.#getRandom(12); count > 0; count--) {
+        this.window.addEntry(new WindowEntry(Buffer.from(String(this.#submittedCount++))));
+      }
+    } else if (choice < 16 && this.window.pendingCount > 0) {
+      const entry = this.window.listEntries()[this.#getRandom(this.window.pendingCount)] as WindowEntry;
+      if (!entry.mayBeApplied) this.notApplied.push(Number(entry.events.toString()));
+      this.window.removeEntry(entry);
+    } else if (choice === 16) {
+      this.#delayedCopies.push(...this.#copies.filter((copy) => copy.epoch !== this.#refusedEpoch));
+      this.#copies = [];
+      this.#responses = [];
+      this.#refusedEpoch = undefined;
+      this.window.recordDisconnect();
+    } else if (choice === 17) {
+      this.window.rewindCursor();
+    } else if (choice < 30) {
+      for (const copy of this.#delayedCopies.splice(this.#getRandom(8), 3)) this.#executeCopy(copy, false);
+    }
+  }
+
+  /** Returns whether anything is still in transit. */
+  runStep(hasFaults: boolean): boolean {
+    for (const copy of this.window.takeTransmissions()) {
+      assert.ok(copy.lowestUnanswered <= copy.sequence && copy.sequence < copy.lowestUnanswered + WINDOW_SIZE);
+      this.#copies.push(copy);
+    }
+    const isActive = this.#copies.length + this.#responses.length > 0;
+    for (const copy of this.#copies.splice(0, this.#getRandom(8))) {
+      if (copy.epoch === this.#refusedEpoch) continue;
+      const isRefused = hasFaults && this.#getRandom(40) === 0;
+      if (isRefused) this.#refusedEpoch = copy.epoch;
+      this.#responses.push({
+        kind: isRefused ? 'refusal' : this.#executeCopy(copy, hasFaults && this.#getRandom(40) === 0),
+        copy,
+      });
+    }
+    for (const response of this.#responses.splice(0, this.#getRandom(8))) this.#handleResponse(response);
+    return isActive;
+  }
+
+  #executeCopy({ sequence, lowestUnanswered, events }: Transmission, isCacheFull: boolean): Response['kind'] {
+    this.#lowestSequence = Math.max(this.#lowestSequence, lowestUnanswered);
+    this.#nextSequence = Math.max(this.#nextSequence, this.#lowestSequence);
+    if (sequence < this.#lowestSequence) return 'stale';
+    if (sequence > this.#nextSequence) return 'gap';
+    if (sequence === this.#nextSequence) {
+      if (isCacheFull && sequence > this.#lowestSequence) return 'busy';
+      this.#nextSequence++;
+      this.applied.push(Number(events.toString()));
+    }
+    return 'results';
+  }
+
+  #handleResponse({ kind, copy }: Response): void {
+    if (kind === 'refusal') {
+      this.window.recordRefusal(copy.sequence, copy.epoch);
+      return;
+    }
+    const entry = this.window.recordReply(copy.sequence);
+    if (entry === undefined) return;
+    assert.notEqual(kind, 'stale');
+    if (kind === 'results') {
+      this.answered.push(Number(entry.events.toString()));
+      this.window.removeEntry(entry);
+    } else {
+      this.window.requestResend(entry, kind === 'busy');
+    }
+  }
+}
+
+it('applies requests at most once and in order, and completes them without the resend timeout', () => {
+  for (let seed = 1; seed <= 300; seed++) {
+    const simulation = new Simulation(seed);
+    for (let step = 0; step < FAULT_STEP_COUNT; step++) {
+      simulation.injectFault();
+      simulation.runStep(true);
+    }
+    for (let step = 0; simulation.runStep(false); step++) assert.ok(step < 100_000, `seed ${seed} does not terminate`);
+    const applied = new Set(simulation.applied);
+    assert.equal(simulation.window.pendingCount, 0, `seed ${seed} leaves pending requests`);
+    assert.deepEqual(
+      simulation.applied,
+      [...applied].sort((left, right) => left - right),
+      `seed ${seed} repeats or reorders`,
+    );
+    assert.ok(
+      simulation.answered.length > 0 && simulation.answered.every((index) => applied.has(index)),
+      `seed ${seed} answers wrongly`,
+    );
+    assert.ok(
+      !simulation.notApplied.some((index) => applied.has(index)),
+      `seed ${seed} reports an applied request as not applied`,
+    );
+  }
+});
+
+it('matches a refusal after the epoch has wrapped', () => {
+  const window = new RequestWindow();
+  const entry = new WindowEntry(Buffer.alloc(0));
+  window.addEntry(entry);
+  for (let count = 0; count < 70_000; count++) {
+    const [copy] = window.takeTransmissions();
+    assert.equal(copy?.epoch, count % 65_536);
+    assert.ok(window.recordRefusal(copy.sequence, copy.epoch));
+  }
+  assert.equal(entry.mayBeApplied, false);
+});
