@@ -139,6 +139,24 @@ func TestListenHostReplacesOnlyTheHost(t *testing.T) {
 	}
 }
 
+func TestEveryKeyIsDocumented(t *testing.T) {
+	var documentation string
+	for _, name := range []string{"configuration.md", "gateway.md"} {
+		content, err := os.ReadFile(filepath.Join("../../docs", name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		documentation += strings.NewReplacer("[", "", "]", "").Replace(string(content))
+	}
+	for _, table := range []any{Cluster{}, Node{}, Limits{}, ReplicaTuning{}, GatewayTuning{}} {
+		for field := range reflect.TypeOf(table).Fields() {
+			if key, _, _ := strings.Cut(field.Tag.Get("toml"), ","); field.IsExported() && !strings.Contains(documentation, "`"+key+"`") {
+				t.Errorf("the key %q of %T is not documented", key, table)
+			}
+		}
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	f.Add(minimalFile, "retention_bytes=1GiB")
 	f.Fuzz(func(t *testing.T, content, override string) {

@@ -147,7 +147,7 @@ func (h *replicaHost) close() {
 		h.core.CancelCheckpoint()
 	}
 	if h.laneSet != nil {
-		h.laneSet.stop()
+		h.stop()
 	}
 	if h.feed != nil {
 		h.feed.Close()

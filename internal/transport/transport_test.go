@@ -226,7 +226,7 @@ func TestListenerSpreadsAndLimitsConnections(t *testing.T) {
 		t.Fatalf("read beyond the connection limit returned %v, expected EOF", err)
 	}
 	requireNoError(t, conn.Close())
-	receiveValue(t, handler.closed)
+	_ = receiveValue(t, handler.closed)
 	dialBlocking(t, address, nil)
 	receiveValue(t, owners)
 }

@@ -102,14 +102,19 @@ func (l *load) waitForProgress() {
 	})
 }
 
-// stopAndVerify checks that the cluster holds exactly the acknowledged seats,
-// on every running replica.
 func (l *load) stopAndVerify() {
-	d := l.deployment
-	d.t.Helper()
+	l.deployment.t.Helper()
 	l.waitForProgress()
 	l.isStopping.Store(true)
-	requireNoError(d.t, l.group.Wait())
+	requireNoError(l.deployment.t, l.group.Wait())
+	l.verifySeats()
+}
+
+// verifySeats checks that the cluster holds exactly the acknowledged seats, on
+// every running replica.
+func (l *load) verifySeats() {
+	d := l.deployment
+	d.t.Helper()
 	session := d.connectClient("sales")
 	for section := range uint32(loadClientCount) {
 		availability, err := session.GetAvailability(d.t.Context(), loadShow, section)

@@ -169,6 +169,52 @@ func TestErasedReplicaCatchesUp(t *testing.T) {
 	load.stopAndVerify()
 }
 
+func TestMajorityOfEmptyDisksNeedsConfirmation(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	load := d.startLoad()
+	// Requests that only the two erased replicas had synced would be lost.
+	load.stopAndVerify()
+	ids := d.waitForPrimary()
+	for _, id := range ids[:2] {
+		d.powerOffMachine(id)
+		requireNoError(t, os.RemoveAll(d.getDataDirectory(id)))
+	}
+	d.startNode(ids[0])
+	d.startNode(ids[1])
+	d.waitForStatusText(exitCodeUnavailable, "a majority of the disks is empty")
+	d.runCommand(0, "recover", "--trust-disk", "--index", strconv.Itoa(ids[2].Index))
+	d.waitUntilHealthy()
+	load.verifySeats()
+}
+
+func TestDamagedFilesAreRepairedFromPeers(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	load := d.startLoad()
+	d.compareStateHashes()
+	for index, pattern := range []string{"log-*", "checkpoint-*", "*"} {
+		id := config.NewReplicaID(index)
+		load.waitForProgress()
+		d.killNode(id)
+		paths, err := filepath.Glob(filepath.Join(d.getDataDirectory(id), pattern))
+		if err != nil || len(paths) == 0 {
+			t.Fatalf("no file matches %s (error %v)", pattern, err)
+		}
+		for _, path := range paths {
+			content, err := os.ReadFile(path)
+			requireNoError(t, err)
+			for offset := 100; offset < len(content); offset += 1000 {
+				content[offset] ^= 1
+			}
+			requireNoError(t, os.WriteFile(path, content, 0o600))
+		}
+		d.startNode(id)
+		d.waitUntilHealthy()
+	}
+	load.stopAndVerify()
+}
+
 func TestReplicaRefusesDirectoryThatIsNotItsOwn(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 0)
