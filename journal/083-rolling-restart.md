@@ -11,7 +11,7 @@ The first rule called a replica healthy when it was in normal status and at most
 | Rule | "Healthy" after a restart | View changes for 3 restarts | Longest stall |
 | --- | --- | --- | --- |
 | Normal status, at most 10,000 ops behind | 0.3 to 0.7 s | 9 | 2,426 ms |
-| Execution within 64 MiB of the peers | 2 s, 3 s, and not within 15 s | 3 | 27 ms |
+| Execution within 64 MiB of the peers | 2 s, 3 s, and not within 15 s | 3 | 27 ms (only the first restart fell inside the measured phase) |
 
 An op held 600 to 900 requests there, so 10,000 ops were the whole run. A restarted replica is in normal status within milliseconds, but it replays its log for seconds. After two quick restarts both backups were replaying. Each forfeited the view that it was offered, and the role came back to the stopping primary twice.
 
