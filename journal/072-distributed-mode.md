@@ -29,7 +29,7 @@ A machine has 250 µs per request at 4,000 requests/s. Measured with 20 workers 
 | Parked in Go's network poller, with a timerfd | 109, 113 | 460 | 0.77, 0.76 |
 
 The runtime's monitor thread woke two to three times for each wait. Parking has the fewest switches but saved nothing more, and a loop's epoll descriptor inside Go's poller would wake a second
-thread for every event under load. The raw wait is `LoopOptions.KeepsProcessor`.
+thread for every event under load. The raw wait became every loop's behaviour (entry 050).
 
 Each request also armed a 500 ms liveness timer that later woke the loop for nothing. Discarding such timers while the loop is awake anyway gave 124 to 113 and 106 to 99 µs.
 At 500 requests/s per worker, which is 1,000,000 in all, the cost is 66 µs, or two thirds of the core. A worker's RSS is 20 MB.

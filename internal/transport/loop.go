@@ -50,11 +50,6 @@ type LoopOptions struct {
 	// time in the sender and the receiver and adds up to this much latency. A lightly loaded loop
 	// is never delayed. A value of at most 50 µs disables coalescing.
 	CoalescingInterval time.Duration
-	// KeepsProcessor makes a lightly loaded loop wait like a busy one, outside the Go runtime. At 200
-	// requests per second that saves 30% of the process's CPU time and most of its timer lateness.
-	// It is off by default because the runtime then interrupts even an idle loop every 10 ms. Turn it
-	// on in a process that is never idle for long. See journal/072-distributed-mode.md.
-	KeepsProcessor bool
 }
 
 // descriptorOwner receives the epoll events of one descriptor.
@@ -112,7 +107,7 @@ func NewLoop(options LoopOptions) (*Loop, error) {
 		return nil, fmt.Errorf("create epoll instance: %w", err)
 	}
 	loop := &Loop{
-		poller:     poller{epollFD: epollFD, coalescingInterval: options.CoalescingInterval, keepsProcessor: options.KeepsProcessor},
+		poller:     poller{epollFD: epollFD, coalescingInterval: options.CoalescingInterval},
 		now:        ReadClock(),
 		readBuffer: make([]byte, sharedReadBufferSize),
 		resolving:  make(map[*Conn]struct{}),

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// busyWaitLimit is the longest wait during which a loop keeps its Go processor (P).
-	busyWaitLimit = 4 * time.Millisecond
+	// maxRawWait bounds the delay of a garbage collection if preemption signals are disabled.
+	maxRawWait = 100 * time.Millisecond
 	// loadWindow is the period over which the event rate is measured for coalescing.
 	loadWindow        = 2 * time.Millisecond
 	defaultTimerSlack = 50 * time.Microsecond
@@ -25,18 +25,16 @@ var runningLoopCount atomic.Int32
 // poller waits for epoll events with microsecond deadlines and without Go timers.
 //
 // A wait through the Go runtime lets the system monitor take the processor away, which wakes other
-// threads on both edges of every wait. A busy loop therefore waits in a raw system call, which the
-// runtime can still interrupt with its preemption signal. An idle loop, or one in a process with
-// few processors, waits through the runtime.
+// threads on both edges of every wait. A loop therefore keeps its processor and waits in a raw
+// system call, which the runtime can still interrupt with its preemption signal. Only in a process
+// with few processors does it wait through the runtime (journal/050-event-loop.md).
 type poller struct {
 	epollFD            int
 	coalescingInterval time.Duration
-	keepsProcessor     bool
 	lastPollTime       time.Duration
 	// hasMillisecondTimeout is set on kernels before 5.11, which lack epoll_pwait2.
 	hasMillisecondTimeout bool
 
-	isBusy             bool
 	isSaturated        bool
 	hasSpareProcessors bool
 	shouldCoalesce     bool
@@ -57,18 +55,21 @@ func (p *poller) waitForCoalescing() (isCoalescing bool) {
 	if remaining := p.lastPollTime + p.coalescingInterval - ReadClock() - defaultTimerSlack; remaining > 0 {
 		p.timeout = unix.NsecToTimespec(int64(remaining))
 		// An interrupted sleep only shortens the interval.
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
+		if p.hasSpareProcessors {
+			_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
+		} else {
+			_ = unix.Nanosleep(&p.timeout, nil)
+		}
 	}
 	return true
 }
 
 // wait returns the ready events, blocking until deadline if there is none.
 func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
-	start := ReadClock()
-	timeout := min(max(deadline-start, 0), time.Hour)
-	isRaw := timeout == 0 || ((p.isBusy || p.keepsProcessor) && p.hasSpareProcessors)
-	if isRaw && !p.keepsProcessor {
-		timeout = min(timeout, busyWaitLimit)
+	timeout := min(max(deadline-ReadClock(), 0), time.Hour)
+	isRaw := timeout == 0 || p.hasSpareProcessors
+	if isRaw {
+		timeout = min(timeout, maxRawWait)
 	}
 	count, errno := p.callEpollWait(timeout, isRaw)
 	p.lastPollTime = ReadClock()
@@ -82,7 +83,6 @@ func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
 			return nil, fmt.Errorf("wait for epoll events: %w", errno)
 		}
 	}
-	p.isBusy = p.lastPollTime-start < busyWaitLimit
 	p.isSaturated = count == len(p.events)
 	p.measureLoad(count)
 	return p.events[:count], nil
@@ -96,7 +96,7 @@ func (p *poller) measureLoad(eventCount int) {
 		return
 	}
 	p.hasSpareProcessors = runtime.GOMAXPROCS(0) >= int(runningLoopCount.Load())+spareProcessorCount
-	p.shouldCoalesce = p.hasSpareProcessors && p.coalescingInterval > defaultTimerSlack &&
+	p.shouldCoalesce = p.coalescingInterval > defaultTimerSlack &&
 		time.Duration(p.windowEventCount)*p.coalescingInterval >= 2*elapsed
 	p.windowStart, p.windowEventCount = p.lastPollTime, 0
 }

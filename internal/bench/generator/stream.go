@@ -96,7 +96,7 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 		return nil, err
 	}
 	var err error
-	if s.loop, err = transport.NewLoop(transport.LoopOptions{CoalescingInterval: assignment.CoalescingInterval, KeepsProcessor: true}); err != nil {
+	if s.loop, err = transport.NewLoop(transport.LoopOptions{CoalescingInterval: assignment.CoalescingInterval}); err != nil {
 		return nil, err
 	}
 	s.loop.SetIterationHook(s.runIteration)
