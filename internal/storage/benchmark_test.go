@@ -1,7 +1,11 @@
 package storage
 
 import (
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -48,5 +52,66 @@ func BenchmarkRemoveZeroRuns(b *testing.B) {
 	b.SetBytes(int64(len(data)))
 	for b.Loop() {
 		removeZeroRuns(data, buffer)
+	}
+}
+
+// BenchmarkAppend measures the latency of 64 KiB appends at 128 MiB/s, the rate of
+// the on-sale, beside each kind of background work. Run it with -benchtime 4000x.
+func BenchmarkAppend(b *testing.B) {
+	for _, mode := range []string{"extending", "prefilling", "recycling", "checkpointing", "archiving"} {
+		b.Run(mode, func(b *testing.B) { measureAppends(b, mode) })
+	}
+}
+
+func measureAppends(b *testing.B, mode string) {
+	const prepareSize = 64 << 10
+	fileSystem, err := NewOSFileSystem(b.TempDir())
+	requireSuccess(b, err)
+	options := Options{RetentionBytes: 4 << 30, UseGoroutines: mode != "extending", CheckpointBytesPerSecond: 256 << 20}
+	if mode == "archiving" {
+		options.Archive, err = NewOSFileSystem(b.TempDir())
+		requireSuccess(b, err)
+	}
+	storage := openStorage(b, fileSystem, options)
+	defer closeFile(storage)
+	body := drawBytes(newRandom(1), prepareSize)
+	appendNext := func() time.Duration {
+		head := storage.Log.GetHead()
+		prepare := wire.NewPrepare(wire.PrepareHeader{Op: head.Op + 1, Commit: head.Op, Parent: head.Checksum}, [][]byte{body})
+		startTime := time.Now()
+		requireSuccess(b, storage.Log.Append([]*wire.Prepare{prepare}))
+		storage.Log.SetReclaimableOp(head.Op &^ 255)
+		return time.Since(startTime)
+	}
+	if mode != "extending" && mode != "prefilling" {
+		storage.Log.SetRetentionBytes(256 << 20)
+		for range 320 << 20 / prepareSize {
+			appendNext()
+		}
+	}
+	var isDone atomic.Bool
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer isDone.Store(true)
+	if mode == "checkpointing" {
+		background.Go(func() {
+			data, chunks := slices.Clone(body), map[uint64][]byte{}
+			for id := range uint64(1024) {
+				chunks[id] = data
+			}
+			for ; !isDone.Load(); data[0]++ {
+				if _, err := writeCheckpoint(storage, wire.PrepareHeader{}, chunks); err != nil {
+					b.Error(err)
+				}
+			}
+		})
+	}
+	var latencies []time.Duration
+	for pacer := (Pacer{BytesPerSecond: 128 << 20}); b.Loop(); pacer.WaitForTurn(prepareSize) {
+		latencies = append(latencies, appendNext())
+	}
+	slices.Sort(latencies)
+	for unit, fraction := range map[string]float64{"p50-µs": 0.5, "p99-µs": 0.99, "max-µs": 1} {
+		b.ReportMetric(float64(latencies[int(fraction*float64(len(latencies)-1))].Microseconds()), unit)
 	}
 }

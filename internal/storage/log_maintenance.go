@@ -12,7 +12,7 @@ import (
 const (
 	// minSpareCount files are kept ready, so that a segment switch needs no directory operation.
 	minSpareCount = 3
-	// maxSpareCount bounds the disk space beyond the retention; more files are deleted.
+	// maxSpareCount files count against the retention; further ones are deleted.
 	maxSpareCount = 4
 	// maxIndexedSegmentCount bounds the memory of the indexes of old segments.
 	maxIndexedSegmentCount = 256
@@ -148,7 +148,11 @@ func (l *Log) retireSegments() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	m := &l.maintenance
-	for total := l.sumSegmentSizes(); total > l.retentionBytes && len(l.segments) > 1; {
+	total := l.sumSegmentSizes()
+	if l.options.UseGoroutines {
+		total += maxSpareCount * int64(l.options.SegmentSize)
+	}
+	for total > l.retentionBytes && len(l.segments) > 1 {
 		oldest := l.segments[0]
 		needsArchiving := l.options.Archive != nil && oldest.lastOp >= max(oldest.firstOp, m.archivedOp+1)
 		if oldest.lastOp > l.reclaimableOp || needsArchiving {
