@@ -33,7 +33,9 @@ const (
 	// A remote worker sends few packets, and needs time to receive a schedule before it starts.
 	localFlushInterval, remoteFlushInterval = 50 * time.Millisecond, 500 * time.Millisecond
 	localStartDelay, remoteStartDelay       = 150 * time.Millisecond, 1500 * time.Millisecond
-	// generatorCoalescingInterval is measured in journal/071-generator-cpu.md.
+	// maxLoadProcessorCount covers the two stages of the pipeline, the control connections and the samplers.
+	maxLoadProcessorCount = 4
+	// generatorCoalescingInterval equals the gateways' default.
 	generatorCoalescingInterval = 200 * time.Microsecond
 )
 
@@ -230,6 +232,11 @@ func (c *coordinator) offerLoad(ctx context.Context) error {
 	var watermarks periodicTasks
 	watermarks.addTask(ctx, localFlushInterval, func(context.Context) { c.venue.EmitWatermark(transport.ReadClock()) })
 	defer watermarks.stopTasks()
+	if c.options.WorkerListener == nil {
+		// The garbage collector would otherwise wake a thread on every core of the measured machine.
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxLoadProcessorCount))
+		defer runtime.SetDefaultGOMAXPROCS()
+	}
 	if c.options.FindMaxRate {
 		return c.searchMaxRate(ctx)
 	}

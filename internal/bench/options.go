@@ -115,6 +115,9 @@ func (options *Options) validate() error {
 const (
 	// requestsPerSPerThread leaves an event loop about half idle.
 	requestsPerSPerThread = 35_000
+	// minClientsPerThread applies to few, deeply pipelined clients. More threads would only make
+	// smaller writes, and take the cores from the replicas.
+	minClientsPerThread = 32
 	// The generator and the gateways each get at most this fraction of the cores.
 	maxThreadsPerCore = 3.0 / 8
 	// gatewayFillFraction of a descriptor limit covers a gateway's reserve and uneven reconnections.
@@ -144,7 +147,7 @@ func (options *Options) makePlan() (plan, error) {
 	if options.FindMaxRate || slices.ContainsFunc(options.Workload.Phases, hasSimultaneousArrivals) {
 		neededThreadCount = math.Inf(1)
 	}
-	threadCount := max(1, int(min(neededThreadCount, float64(runtime.GOMAXPROCS(0))*maxThreadsPerCore, float64(clientCount))))
+	threadCount := max(1, int(min(neededThreadCount, float64(runtime.GOMAXPROCS(0))*maxThreadsPerCore, float64(clientCount/minClientsPerThread))))
 
 	p := plan{workerCount: options.WorkerCount}
 	if p.workerCount == 0 {

@@ -63,6 +63,9 @@ func (c *client) resetConnection() {
 
 // Connect implements clientcore.Driver.
 func (c *client) Connect(gatewayIndex int) {
+	if c.misbehavior != nil {
+		c.misbehavior.forgetConnection()
+	}
 	c.conn = c.stream.loop.Dial(c.stream.assignment.Addresses[gatewayIndex], c.group.dialOptions, c)
 }
 

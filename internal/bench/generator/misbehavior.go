@@ -38,10 +38,15 @@ func (g *group) getTransferDuration(byteCount int) time.Duration {
 	return workload.ConvertSeconds(float64(byteCount) / g.BytesPerS)
 }
 
+// forgetConnection runs before each connection attempt. The registration would be too late, because
+// the session resends its pending requests before it reports that it is ready.
+func (m *misbehavior) forgetConnection() {
+	m.unconsumedCount, m.unwritten, m.isWriting = 0, m.unwritten[:0], false
+}
+
 func (c *client) startMisbehaving() {
 	m := c.misbehavior
 	m.connectionCount++
-	m.unconsumedCount, m.unwritten, m.isWriting = 0, m.unwritten[:0], false
 	m.firstSequence = m.lastSequence + 1
 	switch c.group.Behavior {
 	case workload.BehaviorNonReader:

@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/checker/history"
 	"github.com/palomar-seats/packlog/internal/clientcore"
 	"github.com/palomar-seats/packlog/internal/transport"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 const (
@@ -137,6 +138,7 @@ func (s *stream) createClients() error {
 
 func (s *stream) configureGroup(g *group, description workload.Group) (err error) {
 	g.Group = description
+	g.MaxInFlight = min(g.MaxInFlight, wire.ClientMaxInFlight)
 	g.isNormal = g.Behavior == workload.BehaviorNormal
 	g.expectsReplies = g.Behavior != workload.BehaviorNonReader && g.Behavior != workload.BehaviorMalformedRequest
 	g.dialOptions.TLS, g.dialOptions.Datagram = s.environment.TLS, s.assignment.UseDatagrams

@@ -51,6 +51,8 @@ type placedLabel struct {
 	Label    string
 	// Row staggers the labels of neighboring markers.
 	Row float64
+	// IsNearEnd puts the label of a marker on its left.
+	IsNearEnd bool
 }
 
 type drawnLine struct {
@@ -83,8 +85,16 @@ func newAxis(values []float64, isLogarithmic bool, minimumStep, start, end float
 	}
 	result := axis{isLogarithmic: isLogarithmic, start: start, end: end}
 	if isLogarithmic {
-		for exponent := math.Floor(math.Log10(lowest)); len(result.ticks) < 2 || result.getLastTick() < highest; exponent++ {
-			result.ticks = append(result.ticks, math.Pow(10, exponent))
+		factors := []float64{1}
+		if highest/lowest < 50 {
+			factors = []float64{1, 2, 5}
+		}
+		for index := 0; len(result.ticks) < 2 || result.getLastTick() < highest; index++ {
+			tick := factors[index%len(factors)] * math.Pow10(int(math.Floor(math.Log10(lowest)))+index/len(factors))
+			if tick <= lowest {
+				result.ticks = result.ticks[:0]
+			}
+			result.ticks = append(result.ticks, tick)
 		}
 		return result
 	}
@@ -122,9 +132,10 @@ func (a axis) placeTicks(format func(float64) string) (labels []placedLabel) {
 }
 
 func (a axis) placeMarkers(markers []marker) (labels []placedLabel) {
-	const rowCount, rowHeight, maxLabelCount = 3, 12, 16
+	const rowCount, rowHeight, maxLabelCount, labelWidth = 3, 12, 16, 60
 	for index, m := range markers {
 		label := placedLabel{Position: a.getPosition(m.value), Row: plotTop + float64(index%rowCount+1)*rowHeight}
+		label.IsNearEnd = label.Position > plotRight-labelWidth
 		if len(markers) <= maxLabelCount {
 			label.Label = m.label
 		}

@@ -20,7 +20,6 @@ const (
 	MaxSeatCount        = 1 << 30
 	MaxGroupCount       = 64
 	MaxEventsPerRequest = 64
-	MaxInFlight         = 64
 	MaxRequestsPerS     = 100_000_000
 	MaxDurationS        = 24 * 3600
 	maxPhaseCount       = 1000
@@ -140,7 +139,7 @@ func (v *validator) validateGroup(path string, group Group) {
 		v.requireRange(path+".bytes_per_s", group.BytesPerS, 1, 1e12)
 		fallthrough
 	case BehaviorNormal:
-		v.requireCount(path+".max_in_flight", group.MaxInFlight, 1, MaxInFlight)
+		v.requireCount(path+".max_in_flight", group.MaxInFlight, 1, math.MaxInt32)
 	case BehaviorNonReader, BehaviorMalformedRequest:
 	default:
 		v.require(false, "%s.behavior %q is not one of normal, slow_reader, slow_writer, non_reader, malformed_request",
