@@ -26,3 +26,5 @@ The options were compared by their properties; none but the chosen one was built
 ## What failed
 
 Revoking a replica's certificate first closed only the links that it had dialed. Its peers kept sending it prepares on their own links, until their 2 s silence timeout. `TestRevokedNodeIsCutOff` found it; both directions are now checked.
+
+An empty or truncated registry was valid TOML. `scp` truncates its destination first, so a reload during a copy would have revoked every client, and a revoked client does not retry. Found by reading the runbook, not by a test. The file now states its entry count, and a test reloads every prefix of it.

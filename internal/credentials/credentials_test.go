@@ -167,14 +167,20 @@ func TestRenewalAppliesToExistingTLSConfigs(t *testing.T) {
 	}
 }
 
-func TestFailedReloadKeepsPreviousCredentials(t *testing.T) {
+func TestPartiallyCopiedRegistryRevokesNobody(t *testing.T) {
 	cluster := createCluster(t)
 	node := loadNode(t, cluster, config.NewReplicaID(0))
-	requireNoError(t, os.WriteFile(GetRegistryPath(cluster.CredentialsDirectory), []byte("[[clients"), publicFileMode))
-	_, err := node.Reload()
-	requireError(t, err, "registry.toml: line 1")
-	_, err = node.Authenticate([]byte(loadClient(t, cluster, "sales").Token))
+	token := []byte(loadClient(t, cluster, AdminClientName).Token)
+	path := GetRegistryPath(cluster.CredentialsDirectory)
+	content, err := os.ReadFile(path)
 	requireNoError(t, err)
+	for size := range len(strings.TrimSpace(string(content))) {
+		requireNoError(t, os.WriteFile(path, content[:size], publicFileMode))
+		_, err := node.Reload()
+		requireError(t, err, registryFileName)
+		_, err = node.Authenticate(token)
+		requireNoError(t, err)
+	}
 }
 
 func TestNodeRefusesWrongOrExpiredCertificate(t *testing.T) {

@@ -27,8 +27,11 @@ var clientNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 // Registry lists the valid client credentials and the revoked node
 // certificates. It contains no secret.
 type Registry struct {
-	RevokedCertificates []string        `toml:"revoked_certificates" comment:"Serial numbers of revoked node certificates."`
-	Clients             []RegistryEntry `toml:"clients,omitempty"`
+	RevokedCertificates []string `toml:"revoked_certificates" comment:"Serial numbers of revoked node certificates."`
+	// ClientCount exposes a file that is still being copied, which would
+	// otherwise revoke the clients that it lacks.
+	ClientCount int             `toml:"client_count" comment:"The number of [[clients]] entries, to detect a partial copy."`
+	Clients     []RegistryEntry `toml:"clients,omitempty"`
 }
 
 // RegistryEntry describes one client credential.
@@ -47,9 +50,12 @@ func LoadRegistry(directory string) (*Registry, error) {
 	if err != nil {
 		return nil, err
 	}
-	registry := &Registry{}
+	registry := &Registry{ClientCount: -1}
 	if err := config.DecodeStrict(content, registry); err != nil {
 		return nil, fmt.Errorf("%s: %w", GetRegistryPath(directory), err)
+	}
+	if registry.ClientCount != len(registry.Clients) {
+		return nil, fmt.Errorf("%s is incomplete: client_count is missing or differs from its %d clients", GetRegistryPath(directory), len(registry.Clients))
 	}
 	for _, entry := range registry.Clients {
 		if entry.Role < RoleConsumer || entry.Role > RoleAdmin || len(entry.TokenHash) != 2*sha256.Size {
@@ -60,6 +66,7 @@ func LoadRegistry(directory string) (*Registry, error) {
 }
 
 func (r *Registry) save(directory string) error {
+	r.ClientCount = len(r.Clients)
 	content, err := toml.Marshal(r)
 	if err != nil {
 		return err
