@@ -29,7 +29,7 @@ type tutorialShell struct {
 }
 
 func (s *tutorialShell) newCommand(script string) *exec.Cmd {
-	const prelude = `set -eo pipefail; go() { command go -C "$ROOT" "$@"; }` + "\n"
+	const prelude = `set -eo pipefail; go() { command go -C "$ROOT" "$@"; }; npm() (cd "$ROOT" && command npm "$@")` + "\n"
 	command := exec.CommandContext(s.t.Context(), "bash", "-c", prelude+s.variables+strings.NewReplacer(s.addresses...).Replace(script))
 	command.Dir = s.directory
 	command.Env = append(os.Environ(), "ROOT="+s.root, "GOBIN="+s.directory, "PATH="+s.directory+":"+os.Getenv("PATH"),
@@ -83,7 +83,8 @@ func normalizeOutput(text string) string {
 }
 
 // TestTutorial runs every sh block of the tutorial. A text block must be part of the preceding
-// block's output, and a go block must be part of the example program.
+// block's output, and a go or ts block must be part of its example program. The npm commands need
+// Node.js and the npm registry, so they run only if PACKLOG_TEST_TYPESCRIPT is set.
 func TestTutorial(t *testing.T) {
 	for _, program := range []string{"bash", "curl"} {
 		if _, err := exec.LookPath(program); err != nil {
@@ -94,21 +95,29 @@ func TestTutorial(t *testing.T) {
 	requireNoError(t, err)
 	tutorial, err := os.ReadFile(filepath.Join(root, "docs/tutorial.md"))
 	requireNoError(t, err)
-	example, err := os.ReadFile(filepath.Join(root, "examples/checkout/main.go"))
-	requireNoError(t, err)
+	examplePaths := map[string]string{"go": "examples/checkout/main.go", "ts": "clients/typescript/examples/checkout.ts"}
 
 	shell := &tutorialShell{t: t, root: root, directory: t.TempDir()}
 	var output string
+	var isSkipped bool
 	for _, block := range codeBlockPattern.FindAllStringSubmatch(string(tutorial), -1) {
 		switch language, content := block[1], block[2]; {
 		case content == "packlog dev\n":
 			shell.startCluster()
 		case language == "sh":
-			output = shell.runBlock(content)
-		case language == "text" && !strings.Contains(normalizeOutput(output), normalizeOutput(content)):
+			if isSkipped = strings.HasPrefix(content, "npm ") && os.Getenv("PACKLOG_TEST_TYPESCRIPT") == ""; isSkipped {
+				t.Logf("PACKLOG_TEST_TYPESCRIPT is not set; skipping\n%s", content)
+			} else {
+				output = shell.runBlock(content)
+			}
+		case language == "text" && !isSkipped && !strings.Contains(normalizeOutput(output), normalizeOutput(content)):
 			t.Errorf("output is\n%s\nthe tutorial shows\n%s", output, content)
-		case language == "go" && !strings.Contains(normalizeOutput(string(example)), normalizeOutput(content)):
-			t.Errorf("examples/checkout/main.go does not contain\n%s", content)
+		case examplePaths[language] != "":
+			example, err := os.ReadFile(filepath.Join(root, examplePaths[language]))
+			requireNoError(t, err)
+			if !strings.Contains(normalizeOutput(string(example)), normalizeOutput(content)) {
+				t.Errorf("%s does not contain\n%s", examplePaths[language], content)
+			}
 		}
 	}
 }
