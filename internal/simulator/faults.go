@@ -7,8 +7,12 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// maxClockError bounds the error of a right clock.
-const maxClockError = 5 * time.Millisecond
+const (
+	// maxClockError bounds the error of a right clock.
+	maxClockError = 5 * time.Millisecond
+	// wrongClockOffset bounds the error of a wrong clock, and so the largest step of logged time.
+	wrongClockOffset = 24 * time.Hour
+)
 
 // faultTarget is a set of subprotocols.
 type faultTarget uint8
@@ -175,7 +179,7 @@ func (s *simulation) disturbGateway(*replicaNode) {
 
 func (s *simulation) setWrongClock(*replicaNode) {
 	node := s.replicas[drawOneOf(s.random, s.plan.wrongClockIndexes...)]
-	node.wallOffset = drawOneOf(s.random, -24*time.Hour, -time.Second, time.Second, 24*time.Hour)
+	node.wallOffset = drawOneOf(s.random, -wrongClockOffset, -time.Second, time.Second, wrongClockOffset)
 	s.scheduleUndo(node.correctClock)
 }
 

@@ -215,3 +215,65 @@ func TestFloodStaysWithinThePrimarysBounds(t *testing.T) {
 		}
 	})
 }
+
+// TestPrimaryWithAStalledDiskExpiresNothing stalls the primary's log for longer than the session
+// timeout. The backups commit without it, so sessions are refreshed and requests complete.
+func TestPrimaryWithAStalledDiskExpiresNothing(t *testing.T) {
+	p := newScriptedParameters(3, 2)
+	p.session.IdleTimeout, p.gateway.SessionIdleTimeout = time.Second, time.Second
+	runScript(t, p, func(s *simulation) {
+		session := s.clients[0].session
+		s.findPrimary().laneTimes[replica.LaneLog] = s.now + time.Minute
+		s.runFor(5 * time.Second)
+		startTime := s.now
+		if s.waitForProgress(); s.now-startTime > time.Second || s.clients[0].session != session {
+			failf("requests took %v, and the session has state %d", s.now-startTime, session.GetState())
+		}
+	})
+}
+
+// TestStoppedBackupDelaysNoRequest compares simulated latency, so it does not depend on the machine.
+func TestStoppedBackupDelaysNoRequest(t *testing.T) {
+	for _, isFanOut := range []bool{false, true} {
+		p := newScriptedParameters(3, 1)
+		p.replica.FanOut, p.meanLaneDelays = isFanOut, [replica.LaneCount]time.Duration{replica.LaneLog: 100 * time.Microsecond}
+		for distance := 1; distance < p.replicaCount; distance++ {
+			runScript(t, p, func(s *simulation) {
+				s.getBackup(s.findPrimary(), distance).stop(stopPowerLoss)
+				for client := s.clients[0]; len(client.record.requests) < 300; {
+					client.submit(s.generator.GenerateRequest(), 0)
+					if s.runFor(3 * time.Millisecond); client.session.GetPendingCount() > 0 {
+						failf("request %d is pending after 3 ms", len(client.record.requests))
+					}
+				}
+			})
+		}
+	}
+}
+
+// TestDivergedPrimaryRejoinsWithOneStateTransfer returns a primary with an uncommitted suffix after
+// the others have recycled the log at those ops.
+func TestDivergedPrimaryRejoinsWithOneStateTransfer(t *testing.T) {
+	p := newScriptedParameters(3, 2)
+	p.storage, p.replica.Protocol.CheckpointIntervalBytes = storage.Options{SegmentSize: 1 << 10}, 32<<10
+	runScript(t, p, func(s *simulation) {
+		primary := s.findPrimary()
+		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+			return 0, int(message.Sender) == primary.index
+		}}
+		for range 10 {
+			s.requestCheckpoint()
+		}
+		s.runFor(100 * time.Millisecond)
+		primary.stop(stopKill)
+		for range 50 {
+			s.waitForProgress()
+		}
+		s.stopFaults()
+		s.startServers()
+		s.waitForConvergence()
+		if count := primary.core.GetStatus().StateTransferCount; count != 1 {
+			failf("%s made %d state transfers, expected 1", primary.name, count)
+		}
+	})
+}

@@ -20,7 +20,7 @@ var (
 )
 
 const (
-	fixedSeedCount = 600
+	fixedSeedCount = 1000
 	// maxFailureCount ends a run of many seeds early.
 	maxFailureCount = 20
 )
@@ -64,7 +64,7 @@ func TestFixedSeeds(t *testing.T) {
 // code changes what a seed does, so each bug also has a scripted test.
 var regressionSeeds = []uint64{
 	4, 9, 17, 23, 24, 25, 26, 33, 38, 39, 42, 45, 49, 50, 52, 56, 58, 60, 62, 65, 69, 74, 81, 82, 83, 129,
-	1434, 1461, 1539, 2251, 4009, 7705, 9129, 10505, 10859,
+	1434, 1461, 1539, 2251, 4009, 7705, 9129, 10505, 10859, 104073, 109380,
 }
 
 func TestRegressionSeeds(t *testing.T) {

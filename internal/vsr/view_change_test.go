@@ -138,6 +138,21 @@ func TestRepairRunsUnderContinuousLoad(t *testing.T) {
 	}
 }
 
+func TestRepairAvoidsAPeerThatCannotHearTheRequests(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.shouldHold = func(message envelope) bool {
+		return message.to == 2 && message.Sender == 0 || message.to == 0 && message.Type == wire.PeerPrepare
+	}
+	c.advance(c.nodes[0].Limits.FailureTicks * 2)
+	for range 3 {
+		last := c.nodes[1].prepare()
+		c.advance(c.nodes[0].Limits.RepairTicks / 4)
+		if !c.nodes[0].hasSynced(last) {
+			t.Fatalf("replica 0 has head %d, expected %d from the primary", c.nodes[0].GetHead().Op, last.Op)
+		}
+	}
+}
+
 func TestTimestampIgnoresOneWrongClock(t *testing.T) {
 	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 		c := newTestCluster(t, 3)
