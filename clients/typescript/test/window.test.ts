@@ -139,3 +139,27 @@ it('matches a refusal after the epoch has wrapped', () => {
   }
   assert.equal(entry.mayBeApplied, false);
 });
+
+it('resends after a gap although an earlier copy was refused in an old epoch', () => {
+  const window = new RequestWindow();
+  const entry = new WindowEntry(Buffer.alloc(0));
+  window.addEntry(entry);
+  window.takeTransmissions();
+  window.rewindCursor();
+  window.takeTransmissions();
+  assert.equal(window.recordRefusal(1, 0), false);
+  window.recordReply(1);
+  assert.ok(window.requestResend(entry, false));
+});
+
+it('keeps the outcome unknown after a gap, because the gateway may log that copy again', () => {
+  const window = new RequestWindow();
+  const entry = new WindowEntry(Buffer.alloc(0));
+  window.addEntry(entry);
+  window.takeTransmissions();
+  window.recordReply(1);
+  window.requestResend(entry, false);
+  window.takeTransmissions();
+  assert.ok(window.recordRefusal(1, 1));
+  assert.ok(entry.mayBeApplied);
+});
