@@ -69,7 +69,9 @@ func (h *tlsHandshake) endInput() {
 }
 
 func (h *tlsHandshake) signalInput() {
-	h.start()
+	if h.session.conn.state != stateClosed {
+		h.start()
+	}
 	select {
 	case h.inputSignal <- struct{}{}:
 	default:
