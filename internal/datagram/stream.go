@@ -21,8 +21,8 @@ const (
 	initialCongestionWindow  = 10 * maxPayloadSize
 
 	// minProbeTimeout is the time without progress after which a waiting client first probes.
-	minProbeTimeout  = 40 * time.Millisecond
-	maxProbeExponent = 5
+	minProbeTimeout  = 100 * time.Millisecond
+	maxProbeExponent = 4
 	prefetchSize     = 320
 	// maxRetainedBufferSize bounds the send buffer that an idle connection keeps.
 	maxRetainedBufferSize = 8 << 10

@@ -141,13 +141,13 @@ func TestProbesBackOff(t *testing.T) {
 	client.Write(0, make([]byte, 100_000))
 	collectPackets(client)
 	var probeTimes []time.Duration
-	for now := time.Duration(0); now < 4*time.Second; now += 10 * time.Millisecond {
+	for now := time.Duration(0); now < 5*time.Second; now += 10 * time.Millisecond {
 		client.CheckTimeout(now, true)
 		if packets := collectPackets(client); len(packets) > 0 {
 			probeTimes = append(probeTimes, now/time.Millisecond)
 		}
 	}
-	if expected := []time.Duration{40, 120, 280, 600, 1240, 2520, 3800}; !slices.Equal(probeTimes, expected) {
+	if expected := []time.Duration{100, 300, 700, 1500, 3100, 4700}; !slices.Equal(probeTimes, expected) {
 		t.Fatalf("probes at %d ms, expected %d", probeTimes, expected)
 	}
 	if client.congestionWindow != minCongestionWindow {

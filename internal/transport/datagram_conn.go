@@ -12,8 +12,12 @@ import (
 	"github.com/palomar-seats/packlog/internal/datagram"
 )
 
-// probeScanInterval is the resolution of the probe timers of dialed datagram connections.
-const probeScanInterval = 10 * time.Millisecond
+// The probe timers of dialed datagram connections are scanned at an interval that grows with their
+// number, which bounds the share of the loop's time that scans and probes take.
+const (
+	minProbeScanInterval        = 20 * time.Millisecond
+	probeScanIntervalPerSession = 20 * time.Microsecond
+)
 
 // InputAwaiter is implemented by the Handler of a dialed datagram connection. Input that is lost is
 // requested again only while IsAwaitingInput is true, or when later packets reveal the loss.
@@ -164,14 +168,24 @@ func (s *datagramSession) watchProbeTimer() {
 	}
 	loop := s.conn.loop
 	if loop.probeList.isEmpty() {
-		loop.ScheduleAfter(probeScanInterval, loop.checkProbeTimers)
+		loop.scheduleProbeScan()
 	}
 	s.isInProbeList = true
 	loop.probeList.push(s)
 }
 
+func (l *Loop) scheduleProbeScan() {
+	l.ScheduleAfter(max(minProbeScanInterval, time.Duration(l.probeScanSize)*probeScanIntervalPerSession), l.checkProbeTimers)
+}
+
 func (l *Loop) checkProbeTimers() {
+	if l.poller.isSaturated {
+		// The awaited packets may be among the events that the loop has not read yet.
+		l.scheduleProbeScan()
+		return
+	}
 	sessions := l.probeList.takeAll()
+	l.probeScanSize = len(sessions)
 	for group := range slices.Chunk(sessions, datagramBatchSize) {
 		l.prefetchSessions(group)
 		for _, session := range group {

@@ -81,10 +81,11 @@ type Loop struct {
 	prefetchList    [maxEventsPerWait]*Conn
 	vectors         [maxVectorCount]unix.Iovec
 
-	endpoints    []*DatagramEndpoint
-	receiveBatch *datagramBatch
-	packetBuffer [datagram.MaxPacketSize]byte
-	probeList    workQueue[*datagramSession]
+	endpoints     []*DatagramEndpoint
+	receiveBatch  *datagramBatch
+	packetBuffer  [datagram.MaxPacketSize]byte
+	probeScanSize int
+	probeList     workQueue[*datagramSession]
 
 	readQueue  workQueue[*Conn]
 	flushQueue workQueue[*Conn]
