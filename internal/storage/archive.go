@@ -15,8 +15,12 @@ const (
 	// still being written stays out of the archive.
 	archiveFlushInterval = time.Minute
 	// archiveIOSize is the size of one read of the log and one write of the archive.
-	archiveIOSize     = 1 << 20
-	archiveNameFormat = "%32s-%020d-%020d-replica-%d.archive"
+	archiveIOSize = 256 << 10
+	// Archiving runs at a multiple of the log's rate, so that it keeps up without
+	// bursts that would delay the log's writes.
+	archiveRateFactor        = 3
+	minArchiveBytesPerSecond = 128 << 20
+	archiveNameFormat        = "%32s-%020d-%020d-replica-%d.archive"
 )
 
 // ArchiveFile is one file of an archive: committed prepares with consecutive
@@ -151,6 +155,16 @@ func (l *Log) archiveNextRange(isPartialAllowed bool) (bool, error) {
 	return true, nil
 }
 
+// getArchiveRate returns 0, which is unlimited, unless the maintenance goroutine is archiving.
+func (l *Log) getArchiveRate() int64 {
+	if l.maintenance.stop == nil || l.isStopping() {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return max(archiveRateFactor*l.maintenance.prefill.measureLogRate(), minArchiveBytesPerSecond)
+}
+
 // writeArchiveFile archives the ops from firstOp up to lastOp or a corrupt
 // record, and returns the last archived op.
 func (l *Log) writeArchiveFile(firstOp, lastOp uint64) (uint64, error) {
@@ -164,7 +178,9 @@ func (l *Log) writeArchiveFile(firstOp, lastOp uint64) (uint64, error) {
 	writer := newSequentialWriter(file, archiveIOSize, archive.GetBlockSize())
 	writer.write(encodeEnvelope(kindArchive, l.identity.ClusterID, nil))
 	nextOp := firstOp
+	var pacer Pacer
 	for nextOp <= lastOp && writer.err == nil {
+		pacer.BytesPerSecond = l.getArchiveRate()
 		prepares, err := l.readRecords(nextOp, lastOp, archiveIOSize)
 		if errors.Is(err, ErrCorrupt) && nextOp > firstOp {
 			break
@@ -174,6 +190,7 @@ func (l *Log) writeArchiveFile(firstOp, lastOp uint64) (uint64, error) {
 		}
 		for _, prepare := range prepares {
 			writer.write(prepare.Bytes)
+			pacer.WaitForTurn(len(prepare.Bytes))
 		}
 		nextOp += uint64(len(prepares))
 	}
