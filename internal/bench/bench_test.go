@@ -130,6 +130,45 @@ func TestFaultThatCannotBeInjectedIsNotAPass(t *testing.T) {
 	}
 }
 
+// A null server's replies have valid checksums, so only the checker can tell that they are wrong.
+func TestWrongAnswersFailTheRun(t *testing.T) {
+	t.Parallel()
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{IsNullServer: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Close()
+	w := loadScaledWorkload(t, "smoke", 0.05, 1000)
+	w.Faults = nil
+	result, err := Run(t.Context(), Options{Workload: w, Addresses: cluster.Config.GetClientAddresses()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result.IsPass() || result.Checks[0].Status != report.StatusFail || result.Checks[1].Status != report.StatusFail || result.Criteria[0].Status != report.StatusPass {
+		t.Errorf("the checks are %+v and the criteria are %+v", result.Checks, result.Criteria)
+	}
+}
+
+func TestSearchReportsItsBestStep(t *testing.T) {
+	t.Parallel()
+	// Four clients with one request in flight saturate at a low rate, so the search is cheap.
+	w := loadScaledWorkload(t, "trickle", 1, 4000)
+	w.Clients.Count = 4
+	result, err := Run(t.Context(), Options{Workload: w, FindMaxRate: true, SearchStepDuration: 100 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	highestRate := 0.0
+	for _, step := range result.SearchSteps {
+		if step.Status == report.StatusPass {
+			highestRate = max(highestRate, step.RequestsPerS)
+		}
+	}
+	if result.ViolationCount != 0 || len(result.SearchSteps) < 2 || result.Metrics.Get(report.MetricMaxRequestsPerS) != highestRate {
+		t.Errorf("the report has %d violations, the metrics %v and the steps %+v", result.ViolationCount, result.Metrics, result.SearchSteps)
+	}
+}
+
 func TestRemoteWorkersDriveARunningClusterTwice(t *testing.T) {
 	t.Parallel()
 	const workerCount = 3
