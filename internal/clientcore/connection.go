@@ -200,8 +200,10 @@ func (s *Session) forgetConnection() {
 	s.window.forgetCopies(s.window.lowest)
 }
 
+// getRefreshDeadline is NoDeadline while a request is pending: that request refreshes the session
+// before a ping that follows it on the connection could.
 func (s *Session) getRefreshDeadline() time.Duration {
-	if s.state != StateReady || s.keepAliveInterval == 0 {
+	if s.state != StateReady || s.keepAliveInterval == 0 || s.window.pendingCount > 0 {
 		return NoDeadline
 	}
 	return s.refreshTime + s.keepAliveInterval

@@ -82,6 +82,16 @@ func TestIdleSessionOnlyRefreshes(t *testing.T) {
 	}
 }
 
+func TestWaitingSessionSendsNoRefresh(t *testing.T) {
+	h := newHarness(t, Config{}, 1)
+	h.completeHandshake(100 * time.Millisecond)
+	h.submit(1, 0)
+	h.runNextTimer()
+	if ping, err := wire.ParseClientPing(h.sent[len(h.sent)-1]); err != nil || ping.RefreshSession {
+		t.Fatalf("the last frame is %+v with error %v, expected a ping without a refresh", ping, err)
+	}
+}
+
 func TestGatewayErrors(t *testing.T) {
 	for code, expected := range map[wire.ClientErrorCode]State{
 		wire.ClientErrorUnauthenticated: StateFinished, wire.ClientErrorSessionExpired: StateFinished,

@@ -19,11 +19,9 @@ import (
 )
 
 const (
-	// A healed cluster gets livenessTimeout of simulated time for each step, and timeoutPerRequest
-	// for each pending request: the tiniest limits commit one request in several round trips.
-	livenessTimeout   = 30 * time.Second
-	timeoutPerRequest = 100 * time.Millisecond
-	pollInterval      = 20 * time.Millisecond
+	// livenessTimeout is the simulated time that a healed cluster gets for each step.
+	livenessTimeout = 30 * time.Second
+	pollInterval    = 20 * time.Millisecond
 )
 
 // Result describes one run.
@@ -194,13 +192,9 @@ func (s *simulation) impairReplica(node *replicaNode) {
 
 // waitUntil runs the simulation until isDone, which it calls every pollInterval.
 func (s *simulation) waitUntil(description string, isDone func() bool) {
-	timeout := livenessTimeout
-	for _, client := range s.clients {
-		timeout += time.Duration(client.session.GetPendingCount()) * timeoutPerRequest
-	}
-	for deadline := s.now + timeout; !isDone(); s.runFor(pollInterval) {
+	for deadline := s.now + livenessTimeout; !isDone(); s.runFor(pollInterval) {
 		if s.now > deadline {
-			failf("liveness: timeout of %v while waiting until %s\n%s", timeout, description, s.describeNodes())
+			failf("liveness: timeout of %v while waiting until %s\n%s", livenessTimeout, description, s.describeNodes())
 		}
 	}
 }
