@@ -45,6 +45,25 @@ func TestViewChangePrefersTheLaterLogViewToTheLongerLog(t *testing.T) {
 	}
 }
 
+func TestNewPrimaryWithALongerLogOfAnOlderViewWaitsForRepair(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.isolate(1)
+	for range 10 {
+		c.nodes[1].prepare()
+	}
+	c.waitUntil("replica 2 to lead", c.nodes[2].IsServing)
+	acknowledged := c.nodes[2].prepare()
+	c.shouldHold = func(m envelope) bool { return m.to == 1 && len(m.Prepares) > 0 }
+	c.nodes[2].Abdicate()
+	c.waitUntil("replica 0 to lead", c.nodes[0].IsServing)
+	c.nodes[0].Abdicate()
+	c.advance(c.nodes[1].Limits.FailureTicks)
+	if c.nodes[1].GetPrimaryIndex() != 1 || c.nodes[1].IsPrimary() {
+		t.Fatalf("replica 1 has status %s in view %d, expected a view change to it", c.nodes[1].GetStatus(), c.nodes[1].GetView())
+	}
+	c.expectCommittedSurvives(acknowledged)
+}
+
 // The 2012 paper has a backup truncate to its commit when it learns of a later view.
 func TestBackupKeepsItsLogUntilTheReplacementArrives(t *testing.T) {
 	c := newTestCluster(t, 3)
