@@ -20,7 +20,7 @@ Two changes, measured only together:
 - Readiness uses the protocol's own threshold for forfeiting a view, in bytes.
 - A primary does not abdicate until some backup is within that threshold. On SIGTERM it waits at most 2 s for one.
 
-`packlog bench --workload workloads/rolling_restart.json` measures the stall.
+`packlog bench --workload workloads/rolling_restart.json` measures the stall. One run on an otherwise idle 32-core machine, at 400,000 requests/s: 49.1 ms over three restarts of the primary, 4.9 ms for a gateway, and every request acknowledged. The target is 50 ms, so there is no margin; where those 49 ms go has not been analyzed. On the shared machine, at half the rate, the same workload stalled for 138 ms.
 
 ## New addresses
 
