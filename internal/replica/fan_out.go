@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -12,45 +11,21 @@ import (
 // outline of a prepare. The backup assembles the identical prepare and hands it to the protocol,
 // which cannot tell the difference. Whatever goes wrong here, repair fetches the whole prepare.
 
-// maxOutlineCount bounds the outlines that wait for a pack.
-const maxOutlineCount = 1024
-
-// copyCache holds the packs that gateways have sent ahead of their prepares.
-type copyCache struct {
-	packs map[multibatch.PackID][]byte
-	// order holds the IDs by arrival, removed ones included. The oldest copy is evicted first.
-	order []multibatch.PackID
-	size  int
-}
-
-// copyOverheadBytes is what a copy costs beyond its bytes. It bounds the number of small ones.
-const copyOverheadBytes = 1024
-
-func (c *copyCache) add(id multibatch.PackID, pack []byte, maxSize int) {
-	if _, exists := c.packs[id]; exists {
-		return
-	}
-	if c.packs == nil {
-		c.packs = map[multibatch.PackID][]byte{}
-	}
-	c.packs[id] = pack
-	c.order = append(c.order, id)
-	c.size += len(pack) + copyOverheadBytes
-	for len(c.order) > 0 {
-		if _, exists := c.packs[c.order[0]]; exists && c.size <= maxSize {
-			return
-		}
-		c.remove(c.order[0])
-		c.order = c.order[1:]
-	}
-}
-
-func (c *copyCache) remove(id multibatch.PackID) {
-	if pack, exists := c.packs[id]; exists {
-		c.size -= len(pack) + copyOverheadBytes
-		delete(c.packs, id)
-	}
-}
+const (
+	// maxOutlineCount bounds the outlines that wait for a pack.
+	maxOutlineCount = 4096
+	// These multiples of Limits.CopyDelay are the silence after which a gateway's copies are no longer
+	// expected, the age at which an outline that lacks such a copy is left to repair, and the age at
+	// which any outline is.
+	copySilenceFactor    = 10
+	outlineTimeoutFactor = 30
+	maxOutlineAgeFactor  = 300
+	// A copy that is late but expected is requested only for credit, of which each received copy earns
+	// one. So a backup that is short of bandwidth adds at most 1/lateCopyCost to its own traffic
+	// (journal/006-pack-fan-out.md).
+	lateCopyCost  = 16
+	maxCopyCredit = 64 * lateCopyCost
+)
 
 // pendingOutline is a prepare that is being assembled.
 type pendingOutline struct {
@@ -90,7 +65,8 @@ func (r *Replica) assembleOutlines() {
 	for len(r.outlines) > 0 {
 		outline := r.outlines[0]
 		isObsolete := outline.header.View != r.protocol.GetView() || !r.protocol.GetHead().GetPosition().IsBefore(outline.header.GetPosition())
-		if !isObsolete && !r.deliverOutline(outline) && r.getMonotonicTime()-outline.arrivalTime < outlineTimeoutFactor*r.Limits.CopyDelay {
+		if !isObsolete && !r.deliverOutline(outline) && !r.hasOutlineExpired(outline) {
+			r.protocol.ExpectPrepare(outline.header.Op)
 			r.requestMissingPacks()
 			return
 		}
@@ -101,8 +77,19 @@ func (r *Replica) assembleOutlines() {
 	}
 }
 
-// outlineTimeoutFactor times Limits.CopyDelay is the age at which an outline is left to repair.
-const outlineTimeoutFactor = 20
+func (r *Replica) hasOutlineExpired(outline *pendingOutline) bool {
+	now := r.getMonotonicTime()
+	age := now - outline.arrivalTime
+	return age >= maxOutlineAgeFactor*r.Limits.CopyDelay ||
+		age >= outlineTimeoutFactor*r.Limits.CopyDelay && !r.areCopiesExpected(outline, now)
+}
+
+// areCopiesExpected reports whether each missing pack is still in transit from its gateway.
+func (r *Replica) areCopiesExpected(outline *pendingOutline, now time.Duration) bool {
+	return !slices.ContainsFunc(outline.entries, func(entry wire.OutlineEntry) bool {
+		return entry.Pack == nil && !r.copies.isExpected(entry.ID, now-copySilenceFactor*r.Limits.CopyDelay)
+	})
+}
 
 // resolveReferences fills in the packs that have arrived, and returns the indexes of the others.
 func (r *Replica) resolveReferences(outline *pendingOutline) (missingIndexes []byte) {
@@ -144,13 +131,20 @@ func (r *Replica) requestMissingPacks() {
 		if outline.isRequested {
 			continue
 		}
-		outline.isRequested = true
 		if missingIndexes := r.resolveReferences(outline); missingIndexes != nil {
+			if r.areCopiesExpected(outline, now) {
+				cost := min(lateCopyCost*len(wire.ParseIndexes(missingIndexes)), maxCopyCredit)
+				if cost > r.copies.credit {
+					return
+				}
+				r.copies.credit -= cost
+			}
 			request := r.protocol.NewMessage(wire.PeerRequestPacks)
 			request.First, request.Body = outline.header.Op, missingIndexes
 			r.environment.SendToPeer(int(outline.message.Sender), request)
 			r.status.MissingCopyCount++
 		}
+		outline.isRequested = true
 	}
 }
 

@@ -23,6 +23,7 @@ func (r *Replica) HandleGatewayConnect(id uint64) {
 // HandleGatewayDisconnect reports that the gateway has no link any more.
 func (r *Replica) HandleGatewayDisconnect(id uint64) {
 	r.gateways.ids = slices.DeleteFunc(r.gateways.ids, func(other uint64) bool { return other == id })
+	delete(r.copies.lastArrivals, id)
 }
 
 func (r *Replica) getGatewayStatus() wire.GatewayStatus {

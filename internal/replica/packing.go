@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
@@ -44,6 +45,9 @@ func (r *Replica) HandlePack(message wire.PackMessage) error {
 	}
 	if message.IsCopy {
 		r.copies.add(header.ID, message.Pack, r.Limits.CopyBytes)
+		if slices.Contains(r.gateways.ids, header.ID.Gateway) {
+			r.copies.recordArrival(header.ID, r.getMonotonicTime())
+		}
 		return nil
 	}
 	r.resetQueueOfOldView()

@@ -32,6 +32,9 @@ func (r *Replica) receivePrepares(message *wire.PeerMessage) {
 	}
 	if message.View == r.view && message.Status == wire.StatusNormal && int(message.Sender) == r.GetPrimaryIndex() {
 		r.handlePrimaryState(&message.ReplicaState)
+		if message.Type == wire.PeerPrepare && len(message.Prepares) > 0 {
+			r.ExpectPrepare(message.Prepares[0].Op + 1)
+		}
 	}
 }
 

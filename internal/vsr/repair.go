@@ -17,6 +17,8 @@ const (
 	// repairDelayTicks is how long a peer may be ahead before its prepares count as lost. Heartbeats
 	// overtake prepares, so some lead is normal.
 	repairDelayTicks = 3
+	// streamTimeoutTicks is the silence after which the primary's live prepares are no longer expected.
+	streamTimeoutTicks = 10
 	// stateTransferIntervalCount is the lag, in checkpoint intervals, beyond which a peer's
 	// checkpoint is cheaper than its log.
 	stateTransferIntervalCount = 2
@@ -34,6 +36,9 @@ type repairState struct {
 	isActive bool
 	// progressTick is when the log last grew or was level with every peer's.
 	progressTick int
+	// streamOp is the next live prepare, which is expected until streamDeadlineTick.
+	streamOp           uint64
+	streamDeadlineTick int
 	// retryTicks holds, for each peer, the tick before which it is not asked again.
 	retryTicks [wire.MaxReplicaCount]int
 }
@@ -54,6 +59,12 @@ func (s *repairState) getHorizon() uint64 { return s.matchOp + 2*maxRepairReques
 
 // StartRepair fetches what the log lacks now, without waiting for it to arrive by itself.
 func (r *Replica) StartRepair() { r.repair.isActive = true }
+
+// ExpectPrepare reports that the prepares from op on are in transit from the primary. Repair leaves
+// them out: under load some peer is always ahead, so it would never end and double the traffic.
+func (r *Replica) ExpectPrepare(op uint64) {
+	r.repair.streamOp, r.repair.streamDeadlineTick = op, r.tick+streamTimeoutTicks
+}
 
 func (r *Replica) continueRepair() {
 	if r.IsPrimary() {
@@ -120,11 +131,15 @@ func (r *Replica) requestMissingRanges(latest wire.Position) {
 	if r.log.getUnsyncedBytes() >= r.Limits.UnsyncedBytes {
 		return
 	}
-	lastOp := min(latest.Op, repair.getHorizon())
+	endOp := latest.Op + 1
+	if r.status == wire.StatusNormal && r.tick < repair.streamDeadlineTick {
+		endOp = min(endOp, repair.streamOp)
+	}
+	lastOp := repair.getHorizon()
 	if repair.bufferedBytes+r.Limits.RepairResponseBytes > r.Limits.RepairBufferBytes {
 		lastOp = min(lastOp, repair.matchOp+repair.opCount)
 	}
-	for op := repair.matchOp + 1; op <= lastOp && len(repair.requests) < maxRepairRequestCount; op++ {
+	for op := repair.matchOp + 1; op <= lastOp && op < endOp && len(repair.requests) < maxRepairRequestCount; op++ {
 		if index := slices.IndexFunc(repair.requests, func(request repairRequest) bool {
 			return request.first <= op && op <= request.last
 		}); index >= 0 {
@@ -135,7 +150,7 @@ func (r *Replica) requestMissingRanges(latest wire.Position) {
 			continue
 		}
 		request := repairRequest{nonce: drawNonzero(r.Random), first: op, last: op, tick: r.tick}
-		for request.last < min(latest.Op, op+repair.opCount-1) && repair.isMissing(request.last+1) {
+		for request.last+1 < min(endOp, op+repair.opCount) && repair.isMissing(request.last+1) {
 			request.last++
 		}
 		if request.source = r.selectRepairSource(request, latest); request.source < 0 {
