@@ -146,7 +146,7 @@ func TestConcurrentUseOnDisk(t *testing.T) {
 	requireSuccess(t, err)
 	archive, err := NewOSFileSystem(t.TempDir())
 	requireSuccess(t, err)
-	options := Options{SegmentSize: 64 << 10, RetentionBytes: 256 << 10, Archive: archive, UseGoroutines: true, CheckpointBytesPerSecond: DefaultCheckpointBytesPerSecond}
+	options := Options{SegmentSize: 64 << 10, RetentionBytes: 256 << 10, Archive: archive, UseGoroutines: true, CheckpointBytesPerSecond: 256 << 20}
 	storage := openStorage(t, fileSystem, options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3000)
 	chunks := map[uint64][]byte{}

@@ -21,9 +21,6 @@ const (
 	maxSegmentSize        = 1 << 30
 )
 
-// DefaultCheckpointBytesPerSecond is the Options.CheckpointBytesPerSecond of a server.
-const DefaultCheckpointBytesPerSecond = 200 << 20
-
 // Identity names the only replica that may use a data directory.
 type Identity struct {
 	ClusterID    wire.ClusterID

@@ -13,9 +13,8 @@ type Verification struct {
 	Metadata Metadata
 	// Checkpoint is nil if there is none.
 	Checkpoint *Manifest
-	// FirstOp is the oldest stored op, and Head the last op that a restart keeps.
-	FirstOp uint64
-	Head    wire.Position
+	// Head is the last op that a restart keeps.
+	Head wire.Position
 	// Problems has one line per corrupt item. A torn last write is not one.
 	Problems []string
 }
@@ -32,7 +31,7 @@ func Verify(fileSystem FileSystem) (*Verification, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read data directory %s: %w", fileSystem, err)
 	}
-	v := &Verification{Identity: state.identity, Metadata: state.Metadata, Checkpoint: state.Checkpoint, FirstOp: state.log.head.Op + 1, Head: state.log.head}
+	v := &Verification{Identity: state.identity, Metadata: state.Metadata, Checkpoint: state.Checkpoint, Head: state.log.head}
 	for _, name := range slices.Concat(state.metadataFile.corruptNames, state.manifestFile.corruptNames) {
 		v.addProblem("%s is unreadable", name)
 	}
@@ -42,7 +41,6 @@ func Verify(fileSystem FileSystem) (*Verification, error) {
 		v.addProblem("an earlier start found corruption, and ops up to %d have not been recovered from peers", state.Metadata.LostOp)
 	}
 	if state.Checkpoint == nil {
-		v.FirstOp = 1
 		return v, nil
 	}
 	if err := v.verifyChunks(fileSystem); err != nil {
@@ -102,7 +100,6 @@ func (v *Verification) verifyOldSegments(fileSystem FileSystem, segments []*segm
 				lastOp = min(lastOp, segment.firstOp+uint64(len(contents[index].index))-1)
 			}
 			if segment.firstOp <= lastOp {
-				v.FirstOp = min(v.FirstOp, segment.firstOp)
 				previous = v.verifyOps(segment, lastOp, contents[index].headers, previous)
 			}
 		}
