@@ -20,6 +20,9 @@ func (o *oracle) recordCommitments(sender *replicaNode, message *wire.PeerMessag
 		sender.commitments.durableView = message.View
 	}
 	if message.Status == wire.StatusNormal && message.Durable.View == message.View {
+		if !message.HasFlag(wire.StateViewDurable) && message.Durable.Op > sender.disk.checkpointOp {
+			failf("%s acknowledges op %d before its disk records view %d", sender.name, message.Durable.Op, message.View)
+		}
 		sender.commitments.acknowledged = o.prepares[message.Durable.Checksum]
 	}
 }
