@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/executor"
 	"github.com/palomar-seats/packlog/internal/statestore"
@@ -40,9 +41,10 @@ type executionState struct {
 
 // executionJob carries one prepare through the lanes.
 type executionJob struct {
-	replica *Replica
-	task    executor.Task
-	prepare *wire.Prepare
+	replica    *Replica
+	task       executor.Task
+	prepare    *wire.Prepare
+	submitTime time.Duration
 	// isReplying and isCheckpointing are decided when the job is submitted.
 	isReplying, isCheckpointing bool
 
@@ -123,6 +125,7 @@ func (r *Replica) newExecutionJob(prepare *wire.Prepare) *executionJob {
 	}
 	job.prepare, job.isReplying = prepare, r.protocol.IsPrimary()
 	job.isCheckpointing = prepare.Flags&wire.PrepareCheckpoint != 0 && r.reserveCheckpoint()
+	job.submitTime = r.getMonotonicTime()
 	execution.submitted = prepare.PrepareHeader
 	execution.jobCount++
 	return job
@@ -132,6 +135,7 @@ func (j *executionJob) complete() {
 	r := j.replica
 	execution := &r.execution
 	execution.jobCount--
+	r.status.ExecutionLatency.Observe(r.getMonotonicTime() - j.submitTime)
 	execution.applied, execution.deadline, execution.statistics = j.prepare.PrepareHeader, j.deadline, j.statistics
 	for _, result := range j.results {
 		delete(r.queue.unanswered, result.ID)

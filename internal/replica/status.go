@@ -68,6 +68,8 @@ type Status struct {
 	SyncLatency metrics.Histogram `json:"sync_latency"`
 	// CommitLatency runs from the creation of a prepare on the primary to its commit.
 	CommitLatency metrics.Histogram `json:"commit_latency"`
+	// ExecutionLatency runs from the start of a prepare's execution job to its completion.
+	ExecutionLatency metrics.Histogram `json:"execution_latency"`
 }
 
 // Role is the part of Status that is cheap to read.
