@@ -34,8 +34,11 @@ executes only the ops after it again.
 | No consumer | 6.26 µs | 519 MiB | 1,222 MiB |
 | `packlog tail --follow` | 6.56 µs | 692 MiB | 1,964 MiB |
 
-`tail` printed 15.3 million changes with 0.43 µs of user time each, and had reached the end when it was stopped,
-4.6 s after the load. Its JSON is formatted by hand for that reason.
+That load makes 1.3 million changes/s, or about 480 MB/s of JSON, which `tail` formats by hand. The first version
+printed all 15.3 million lines and so seemed to keep up. Sampling the lag showed otherwise: into a pipe it
+managed 0.77 million lines/s and fell 6 s behind, because it formatted and wrote in turn through 64 KiB. With a
+1 MiB pipe, writing overlapped with formatting, and word-wise hexadecimal encoding, the lag stayed between 10 and
+390 ms, in a run whose own p99 was 417 ms. The three changes were measured only together.
 
 ## Wrong guesses
 

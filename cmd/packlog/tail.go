@@ -105,17 +105,5 @@ func printChanges(ctx context.Context, config client.SubscribeConfig, output io.
 		return err
 	}
 	defer subscription.Close()
-	var encoder jsonapi.ChangeEncoder
-	var lines []byte
-	for {
-		batch, err := subscription.Receive(ctx)
-		if err != nil {
-			return err
-		}
-		if lines = encoder.AppendBatch(lines[:0], batch); len(lines) > 0 {
-			if _, err := output.Write(lines); err != nil {
-				return err
-			}
-		}
-	}
+	return jsonapi.WriteChanges(ctx, subscription, output)
 }

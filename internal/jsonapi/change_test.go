@@ -1,6 +1,7 @@
 package jsonapi
 
 import (
+	"encoding/hex"
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
@@ -26,5 +27,15 @@ func TestChangeLines(t *testing.T) {
 		if actual := string(encoder.AppendBatch(nil, client.ChangeBatch{Changes: []client.Change{change}})); actual != start+expected+"\n" {
 			t.Errorf("line is\n%sexpected\n%s", actual, start+expected)
 		}
+	}
+}
+
+func TestAppendHexMatchesTheStandardLibrary(t *testing.T) {
+	value := make([]byte, 259)
+	for index := range value {
+		value[index] = byte(index * 7)
+	}
+	if actual, expected := string(appendHex(nil, "k", value)), `,"k":"`+hex.EncodeToString(value)+`"`; actual != expected {
+		t.Fatalf("text is %s, expected %s", actual, expected)
 	}
 }

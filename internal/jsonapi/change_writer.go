@@ -1,0 +1,49 @@
+package jsonapi
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/client"
+)
+
+// pipeSize is the largest that Linux allows by default. At peak load the lines amount to 500 MB/s,
+// and a pipe of 64 KiB would make the writer and the reader take turns.
+const pipeSize = 1 << 20
+
+// WriteChanges writes a subscription to output as JSON Lines, and returns the error that ends it.
+// It formats one batch while it writes the previous one.
+func WriteChanges(ctx context.Context, subscription *client.Subscription, output io.Writer) error {
+	if file, isFile := output.(*os.File); isFile {
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETPIPE_SZ, pipeSize) // It fails if file is not a pipe.
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	formatted := make(chan []byte)
+	var receiveErr, writeErr error
+	go func() {
+		defer close(formatted)
+		var encoder ChangeEncoder
+		// The channel is unbuffered, so the writer has finished with the spare buffer.
+		for lines, spare := []byte(nil), []byte(nil); ; lines, spare = spare, lines {
+			var batch client.ChangeBatch
+			if batch, receiveErr = subscription.Receive(ctx); receiveErr != nil {
+				return
+			}
+			lines = encoder.AppendBatch(lines[:0], batch)
+			formatted <- lines
+		}
+	}()
+	for lines := range formatted {
+		if writeErr == nil && len(lines) > 0 {
+			if _, writeErr = output.Write(lines); writeErr != nil {
+				cancel()
+			}
+		}
+	}
+	return cmp.Or(writeErr, receiveErr)
+}
