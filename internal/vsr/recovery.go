@@ -33,7 +33,7 @@ func (r *Replica) continueRecovery() {
 		return
 	}
 	var incarnations incarnationSet
-	for index, peer := range r.iterateLivePeers {
+	for index, peer := range r.iterateReachablePeers {
 		incarnations[index] = peer.state.Incarnation
 	}
 	r.openPoll(wire.PeerRecovery, incarnations)

@@ -211,3 +211,16 @@ func TestTrustedDiskRecoversWithAPeerGone(t *testing.T) {
 	c.nodes[2].TrustDisk()
 	c.expectCommittedSurvives(acknowledged)
 }
+
+func TestTrustedDiskDoesNotWaitForALogThatItCannotRequest(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.shouldHold = func(m envelope) bool { return len(m.Prepares) > 0 }
+	c.nodes[1].prepare()
+	c.nodes[2].kill()
+	c.nodes[0].reboot(c.nodes[0].disk)
+	c.nodes[0].TrustDisk()
+	c.advance(2 * c.nodes[0].Limits.RepairTicks)
+	c.expectStatus(0, wire.StatusRecovering)
+	c.shouldHold = func(m envelope) bool { return m.from == 0 || len(m.Prepares) > 0 }
+	c.waitUntil("replica 0 to be verified", func() bool { return c.nodes[0].GetStatus() != wire.StatusRecovering })
+}

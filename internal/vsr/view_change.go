@@ -118,7 +118,7 @@ func (r *Replica) mustAbdicate() bool {
 		return r.isExecutionLagging()
 	}
 	reachableCount := 1
-	for _, peer := range r.iterateLivePeers {
+	for _, peer := range r.iterateReachablePeers {
 		if peer.state.Status != wire.StatusRecovering {
 			reachableCount++
 		}

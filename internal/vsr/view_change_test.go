@@ -172,6 +172,12 @@ func TestRepairAvoidsAPeerThatCannotHearTheRequests(t *testing.T) {
 	}
 }
 
+func TestPrimaryThatOnlyAMinorityHearsAbdicates(t *testing.T) {
+	c := newTestCluster(t, 4)
+	c.shouldHold = func(m envelope) bool { return m.from == 1 && m.to != 0 }
+	c.waitUntil("replica 2 to lead", c.nodes[2].IsServing)
+}
+
 func TestTimestampIgnoresOneWrongClock(t *testing.T) {
 	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 		c := newTestCluster(t, 3)
