@@ -9,8 +9,10 @@ No seed lost an acknowledged op, applied a request twice or gave a wrong result.
 | 1434, 1539, 4009, 7705, 10505, 10859 | One request waits 20 s behind duplicates | Every retry timeout queued the whole window again on a connection that loses nothing | At most two unanswered copies, except of the lowest request. `TestRetryTimeoutsQueueAtMostTwoCopiesOfLaterRequests` |
 | 2251, 104073 | Most of the log is session refreshes | Refresh pings queued behind pending requests, and each cost a turn at the gateway | Any reply counts as a refresh, and none is sent while a request is pending. `TestWaitingSessionSendsNoRefresh` |
 | 9129 | 165 views without a commit, with a connected majority | A lagging replica asked the peer with the latest checkpoint for ever. It heard that peer, but the peer did not hear it. | Each message says whom its sender hears (`HeardMask`); repair and state transfer use only such peers. `TestRepairAvoidsAPeerThatCannotHearTheRequests` |
+| 201497 | A trusted replica waits for ever to catch up | The peer whose reply named the latest log stopped hearing it, but still counted as live | Recovery polls only peers that hear the replica. `TestTrustedDiskDoesNotWaitForALogThatItCannotRequest` |
+| 218445, 242740 | 15 ops per second, in a stable view | Only a minority heard the primary. The others got each op by repair from that minority, and their votes were one short. | A primary abdicates unless a majority hears it. `TestPrimaryThatOnlyAMinorityHearsAbdicates` |
 
-The first and the last do not depend on short timeouts. The others need timeouts close to the queueing delay, which
+The first and the last three do not depend on short timeouts. The others need timeouts close to the queueing delay, which
 production has only under heavy overload.
 
 Seed 104073 first looked like honest slowness, and the liveness timeout was scaled by the number of pending requests.
@@ -21,6 +23,9 @@ The seed still failed, the real cause was the refreshes, and the timeout is a fi
 - Seeds 23 and 74: a misdirected write was armed before a restart and happened after it, when the disk no longer
   counted as faulty. A disk now counts until a start that follows the write.
 - Seed 1461: the archive held a committed op that no replica had executed yet. The check now waits for it.
+- Seeds 222964 and 246229: an injected crash at the end of a start was noticed only after the faults had stopped, and
+  the restart discarded the operator's trust. It is now noticed at once.
+- Seed 239989: each fault caused several of the messages that trigger a fault, without end. Triggers are now bounded.
 - Seed 109380: an idempotency key applied twice, because logged time jumped by a day and the key window was an hour.
   That is within the rules, so the simulator's window now exceeds the largest jump. The jump is real, though: see below.
 
@@ -30,7 +35,5 @@ The seed still failed, the real cause was the refreshes, and the timeout is a fi
   live majority includes a slow clock, logged time stands still, and jumps when another replica returns. Holds,
   sessions and keys from that period end early in real time. With two clocks that disagree and the third unreachable,
   no rule can tell which is right. `docs/guarantees.md` says so.
-- **A primary that commits slowly keeps its role.** In seed 104073 it could send only to one backup and hear only the
-  other. Each op committed through repair between the backups, in about 60 ms.
 - **A primary that only the gateways cannot reach keeps its role.** The replicas see no failure, and clients move to
   other gateways. The simulator heals those links before it requires progress.

@@ -12,6 +12,8 @@ const (
 	maxClockError = 5 * time.Millisecond
 	// wrongClockOffset bounds the error of a wrong clock, and so the largest step of logged time.
 	wrongClockOffset = 24 * time.Hour
+	// maxTriggerCount bounds a chain in which each fault causes several of the messages that trigger one.
+	maxTriggerCount = 200
 )
 
 // faultTarget is a set of subprotocols.
@@ -69,6 +71,7 @@ type faultPlan struct {
 	// A message of triggerType causes a fault at its sender or receiver with triggerProbability.
 	triggerType        wire.PeerMessageType
 	triggerProbability float64
+	triggerCount       int
 	// wrongClockIndexes is the minority whose clocks may be wrong.
 	wrongClockIndexes []int
 }
@@ -116,7 +119,8 @@ func (s *simulation) scheduleNextFault() {
 
 // triggerFault aims faults at the moment after a protocol step.
 func (s *simulation) triggerFault(sender, receiver *replicaNode, messageType wire.PeerMessageType) {
-	if messageType == s.plan.triggerType && s.isInjecting && s.drawChance(s.plan.triggerProbability) {
+	if messageType == s.plan.triggerType && s.isInjecting && s.plan.triggerCount < maxTriggerCount && s.drawChance(s.plan.triggerProbability) {
+		s.plan.triggerCount++
 		s.scheduleWhileInjecting(s.drawDelay(2*s.network.meanDelay), func() { s.injectFault(drawOneOf(s.random, sender, receiver)) })
 	}
 }

@@ -53,7 +53,7 @@ func (n *replicaNode) start() {
 	n.isRunning = true
 	n.disk.markOpened()
 	n.monotonicOffset = time.Duration(n.random.Int64N(int64(time.Hour)))
-	if err := n.openCore(); err != nil {
+	if err := n.openCore(); err != nil || n.disk.HasCrashed() {
 		n.handleFailure(err)
 		return
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // maxEventCount ends a run in which events follow each other without any time passing.
-const maxEventCount = 20_000_000
+const maxEventCount = 2_000_000
 
 // event is a function that runs at a simulated time. It belongs to one generation of a process, or
 // to the simulator itself if process is nil.
