@@ -50,5 +50,5 @@ Holding two seats at the end of a nearly full 50,000-seat section, and releasing
 | Every other seat | 9.3 µs | 4.8 µs |
 | Blocks of 3, each of which would leave a single seat | 10.5 µs | 6.4 µs |
 
-These are single runs. A section remembers the smallest quantity that failed until a seat is freed, so a rush on a fragmented
-section does not search again.
+These are single runs. A section remembered the smallest quantity that failed until a seat was freed. That did not bound a
+whole prepare of searches; 100 has the hints that replaced it.

@@ -215,7 +215,6 @@ func (m *Machine) setCapacity(event *reservation.Event) reservation.Status {
 		if !m.allocateSlots(s, capacity) {
 			return reservation.StatusStateFull
 		}
-		s.resetSearchHints(s.Capacity)
 	default:
 		// Expired holds of removed seats stay in their slots until the sweep visits them.
 		for _, seatSlot := range m.slots.getRange(s.FirstSlot+capacity, s.Capacity-capacity) {
@@ -226,6 +225,7 @@ func (m *Machine) setCapacity(event *reservation.Event) reservation.Status {
 		m.unblockRange(s, capacity, s.Capacity-capacity)
 	}
 	s.Capacity = capacity
+	m.resetSearchHints(s, 0, s.SlotCount)
 	return reservation.StatusOK
 }
 
@@ -269,7 +269,7 @@ func (m *Machine) unblockSeats(event *reservation.Event) reservation.Status {
 func (m *Machine) unblockRange(s *section, firstSeat, count uint32) {
 	for offset, seatSlot := range m.slots.getRange(s.FirstSlot+firstSeat, count) {
 		if seatSlot.Expiry == expiryBlocked {
-			m.vacateSlot(s, firstSeat+uint32(offset))
+			m.clearSlot(s, firstSeat+uint32(offset))
 			s.BlockedCount--
 		}
 	}

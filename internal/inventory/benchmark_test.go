@@ -3,6 +3,7 @@ package inventory
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -290,5 +291,49 @@ func BenchmarkSoldOut(b *testing.B) {
 				b.ReportMetric(float64(size>>20), "state-MiB")
 			}
 		})
+	}
+}
+
+// BenchmarkBestAvailablePrepare times a full prepare of searches for 2 seats in a 50,000-seat section
+// whose only suitable block is the last. Each other block has blockLength seats.
+func BenchmarkBestAvailablePrepare(b *testing.B) {
+	const seatCount, eventCount = 50_000, 8000
+	lastSeats := reservation.Seats{Seat: seatCount - 2, Quantity: 2}
+	// Each follower modifies the search, or returns further events, so that the section stays as it is.
+	followers := map[string]func(search *reservation.Event) []reservation.Event{
+		"release": func(search *reservation.Event) []reservation.Event {
+			return []reservation.Event{reservation.NewRelease(lastSeats, search.ReservationID)}
+		},
+		"failed_chain": func(search *reservation.Event) []reservation.Event {
+			search.Flags |= reservation.FlagLinked
+			return []reservation.Event{reservation.NewLookupShow(1)}
+		},
+		"customer_limit": func(search *reservation.Event) []reservation.Event {
+			search.CustomerID = reservation.ID{1}
+			return nil
+		},
+	}
+	for _, name := range slices.Sorted(maps.Keys(followers)) {
+		for _, blockLength := range []uint32{1, 3} {
+			b.Run(fmt.Sprintf("%s/block_length=%d", name, blockLength), func(b *testing.B) {
+				m := newBenchmarkMachine(b)
+				m.applyEvent(reservation.NewCreateShow(0, 2))
+				m.applyEvent(reservation.NewCreateSection(0, 0, seatCount))
+				m.applyEvent(reservation.NewHold(reservation.Seats{Seat: seatCount - 3, Quantity: 1}, m.drawID(), reservation.ID{1}, 0))
+				for seat := blockLength; seat < seatCount-3; seat += blockLength + 1 {
+					m.applyEvent(reservation.NewHold(reservation.Seats{Seat: seat, Quantity: 1}, m.drawID(), m.drawID(), 0))
+				}
+				m.durations = nil
+				for b.Loop() {
+					for len(m.events) < eventCount {
+						search := reservation.NewHoldBestAvailable(0, 0, 2, m.drawID(), m.drawID(), 0)
+						rest := followers[name](&search)
+						m.addRequest(append([]reservation.Event{search}, rest...)...)
+					}
+					m.executePrepare()
+				}
+				b.ReportMetric(m.getDurationPercentile(50)/1e6, "ms/prepare")
+			})
+		}
 	}
 }

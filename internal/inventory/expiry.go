@@ -128,7 +128,7 @@ func (m *Machine) refreshSeats(s *section) {
 		s.HeldCount -= uint32(bits.OnesCount64(expiredBits))
 		if expiredBits != 0 && s.HasTakenBits {
 			m.slotGroups.mutate((s.FirstSlot + seat) / groupSize).Taken &^= expiredBits
-			s.resetSearchHints(seat)
+			m.resetSearchHints(s, seat, groupSize)
 		}
 	}
 }

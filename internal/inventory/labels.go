@@ -70,7 +70,7 @@ func (m *Machine) setSeatLabel(event *reservation.Event) reservation.Status {
 		return status
 	}
 	m.slotGroups.mutate(slotIndex / groupSize).GapBefore ^= bit
-	m.sections.mutate(m.lastSection).resetSearchHints(event.Seat)
+	m.resetSearchHints(s, event.Seat, 1)
 	return reservation.StatusOK
 }
 

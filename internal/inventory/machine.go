@@ -110,6 +110,7 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 		}
 		length++
 	}
+	m.prepareSearches(events[:length])
 	changeCount := len(m.changes)
 	m.undo.isActive = true
 	for index := range length {

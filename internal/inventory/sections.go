@@ -90,21 +90,15 @@ func (m *Machine) occupySlot(s *section, seat uint32, value slot) {
 	*m.slots.mutate(slotIndex) = value
 	if s.HasTakenBits {
 		m.slotGroups.mutate(slotIndex / groupSize).Taken |= 1 << (slotIndex % groupSize)
+		m.resetSearchHints(s, seat, 1)
 	}
 }
 
-// vacateSlot frees a seat of the mutable section s.
-func (m *Machine) vacateSlot(s *section, seat uint32) {
+func (m *Machine) clearSlot(s *section, seat uint32) {
 	slotIndex := s.FirstSlot + seat
 	*m.slots.mutate(slotIndex) = slot{}
 	if s.HasTakenBits {
 		m.slotGroups.mutate(slotIndex / groupSize).Taken &^= 1 << (slotIndex % groupSize)
-		s.resetSearchHints(seat)
+		m.resetSearchHints(s, seat, 1)
 	}
-}
-
-// resetSearchHints records that seat may have become free or adjacent to its neighbor.
-func (s *section) resetSearchHints(seat uint32) {
-	s.FirstFreeGroup = min(s.FirstFreeGroup, seat/groupSize)
-	s.FailedQuantity = 0
 }

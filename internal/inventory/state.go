@@ -49,16 +49,12 @@ type section struct {
 	FirstSlot    uint32 // A multiple of groupSize.
 	SlotCount    uint32 // A multiple of groupSize.
 	Label        uint32
-	// No group of the section before FirstFreeGroup has a free seat.
-	FirstFreeGroup uint32
-	RowLength      uint16
-	// FailedQuantity, unless 0, is a number of adjacent free seats that the section lacks.
-	FailedQuantity uint8
-	IsPool         bool
+	RowLength    uint16
+	IsPool       bool
 	// HasTakenBits is set by the section's first search for adjacent seats. Until then no
 	// operation spends a cache miss on slotGroup.Taken.
 	HasTakenBits bool
-	Padding      [11]byte
+	Padding      [16]byte
 }
 
 // makeKey combines a show ID and a section ID, or a section index and a time.
@@ -82,6 +78,12 @@ const groupSize = 64
 type slotGroup struct {
 	Taken     uint64
 	GapBefore uint64
+}
+
+// searchHint belongs to one span of a section. That of span n has the index of the section's group n.
+type searchHint struct {
+	// FailedQuantities has bit q-1 set only if no block that starts in the span fits q seats.
+	FailedQuantities [blockFitCount]uint64
 }
 
 // ticket is one held, sold or expired seat of a reservation. It fills one cache line.
@@ -156,6 +158,7 @@ type state struct {
 	customers      hashTable[customerEntry]
 	poolExpiries   hashTable[poolExpiry]
 	labels         hashTable[labelEntry]
+	searchHints    table[searchHint]
 }
 
 // sectionIndexesPerSection allows for unused section IDs and for the ranges that shows outgrow.
@@ -183,6 +186,7 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits) state {
 		customers:    newHashTable[customerEntry](factory, ticketCount+1),
 		poolExpiries: newHashTable[poolExpiry](factory, ticketCount),
 		labels:       newHashTable[labelEntry](factory, limits.MaxSeatCount+limits.MaxSectionCount),
+		searchHints:  newTable[searchHint](factory, slotCount/groupSize),
 	}
 }
 

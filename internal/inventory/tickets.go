@@ -123,7 +123,7 @@ func (m *Machine) returnInventory(s *section, index uint32, t *ticket) {
 		}
 	}
 	if !s.IsPool {
-		m.vacateSlot(s, t.Seat)
+		m.clearSlot(s, t.Seat)
 	}
 	if t.IsCounted {
 		m.unlinkFromCustomer(index, t)

@@ -1,0 +1,1 @@
+# 100: The release review
