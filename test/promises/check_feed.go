@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// maxExpiryLagOps is the number of ops after its expiry time within which a hold must be reported
+// as expired. The documentation says "over the following prepares".
+const maxExpiryLagOps = 1000
+
+func compareOffsets(a, b client.Offset) int {
+	return cmp.Or(cmp.Compare(a.Op, b.Op), cmp.Compare(a.Index, b.Index))
+}
+
+func isSameChange(a, b client.Change) bool {
+	return a.Event.Operation == b.Event.Operation && a.Event.Section == b.Event.Section && a.Event.Seat == b.Event.Seat &&
+		a.Event.ReservationID == b.Event.ReservationID && a.Event.TargetReservationID == b.Event.TargetReservationID &&
+		a.State == b.State && a.ExpiresAt == b.ExpiresAt
+}
+
+func formatChanges(changes []client.Change) string {
+	var texts []string
+	for _, change := range changes {
+		texts = append(texts, fmt.Sprintf("{%v %d/%d %s %v %d}", change.Event.Operation, change.Event.Section,
+			change.Event.Seat, change.Event.ReservationID, change.State, change.ExpiresAt))
+	}
+	return fmt.Sprint(texts)
+}
+
+// verifyFeed follows the seats as a consumer would, without the requests or the model.
+func (c *checker) verifyFeed() {
+	tickets := map[seatKey]ticket{}
+	snapshots := slices.SortedFunc(slices.Values(c.Snapshots), func(a, b snapshot) int { return compareOffsets(a.Next, b.Next) })
+	compareSnapshots := func(end client.Offset) {
+		for ; len(snapshots) > 0 && compareOffsets(snapshots[0].Next, end) <= 0; snapshots = snapshots[1:] {
+			c.compareSnapshot(snapshots[0], tickets)
+		}
+	}
+	var previous, milestone client.Change
+	for _, change := range c.Feed {
+		compareSnapshots(change.Offset)
+		if compareOffsets(change.Offset, previous.Offset) <= 0 || change.Timestamp < previous.Timestamp {
+			c.addViolation(checkFeedOrder, "offset %s with timestamp %d follows offset %s with timestamp %d",
+				change.Offset, change.Timestamp, previous.Offset, previous.Timestamp)
+		}
+		previous = change
+		c.applyChange(tickets, change)
+		if change.Offset.Op >= milestone.Offset.Op+maxExpiryLagOps {
+			for key, current := range tickets {
+				if hasExpired(current.expiresAt, milestone.Timestamp-int64(time.Second)) {
+					c.addViolation(checkExpiry, "seat %+v with %+v has no expiration by offset %s", key, current, change.Offset)
+				}
+			}
+			milestone = change
+		}
+	}
+	compareSnapshots(c.FeedEnd)
+}
+
+func (c *checker) applyChange(tickets map[seatKey]ticket, change client.Change) {
+	event := change.Event
+	key := newSeatKey(event.Section, event.Seat, event.ReservationID)
+	current, isTaken := tickets[key]
+	if isHold := event.Operation == reservation.OperationHold; isHold == isTaken || isTaken && current.owner != event.ReservationID {
+		c.addViolation(checkSingleOwner, "%s at %s changes a seat that has %+v", formatChanges([]client.Change{change}), change.Offset, current)
+	}
+	if isTaken && (change.State == reservation.SeatExpired) != hasExpired(current.expiresAt, change.Timestamp) {
+		c.addViolation(checkExpiry, "%s at %s and timestamp %d changes a seat that has %+v",
+			formatChanges([]client.Change{change}), change.Offset, change.Timestamp, current)
+	}
+	delete(tickets, key)
+	if change.State == reservation.SeatHeld || change.State == reservation.SeatSold {
+		owner := cmp.Or(event.TargetReservationID, event.ReservationID)
+		tickets[newSeatKey(event.Section, event.Seat, owner)] = ticket{change.State, owner, change.ExpiresAt}
+	}
+}
+
+func (c *checker) compareSnapshot(taken snapshot, tickets map[seatKey]ticket) {
+	listed := map[seatKey]ticket{}
+	for _, change := range taken.Seats {
+		listed[newSeatKey(change.Event.Section, change.Event.Seat, change.Event.ReservationID)] = ticket{change.State, change.Event.ReservationID, change.ExpiresAt}
+	}
+	if len(listed) != len(taken.Seats) || !maps.Equal(listed, tickets) {
+		c.addViolation(checkFeedSnapshot, "the snapshot before %s has %d entries and differs from the %d seats of the feed",
+			taken.Next, len(taken.Seats), len(tickets))
+	}
+}
+
+func (c *checker) verifyRanges() {
+	findIndex := func(offset client.Offset) int {
+		index, _ := slices.BinarySearchFunc(c.Feed, offset, func(change client.Change, target client.Offset) int {
+			return compareOffsets(change.Offset, target)
+		})
+		return index
+	}
+	for _, served := range c.Ranges {
+		if compareOffsets(served.Next, c.FeedEnd) > 0 {
+			continue
+		}
+		var digest uint64
+		for index, end := findIndex(served.From), findIndex(served.Next); index < end; index++ {
+			digest = updateDigest(digest, &c.Feed[index])
+		}
+		if digest != served.Digest {
+			c.addViolation(checkReplicaLogs, "replica %d served other changes from %s to %s than the subscription received", served.Replica, served.From, served.Next)
+		}
+	}
+}

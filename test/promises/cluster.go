@@ -1,0 +1,302 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+const gatewayCount = 2
+
+// node is a replica or a gateway. Each reads its own cluster file, in which the peer address of
+// every other node is a proxy.
+type node struct {
+	role    string
+	index   int
+	links   []link // To each node.
+	process *os.Process
+	exited  chan struct{}
+}
+
+func (n *node) getName() string { return fmt.Sprintf("%s-%d", n.role, n.index) }
+
+// cluster runs real processes through the documented commands. Its nodes are the replicas, and then
+// the gateways. The first error of any method is kept in err, so that a fault reads as a script.
+type cluster struct {
+	options
+	ctx         context.Context
+	directory   string
+	subnet      string // Three octets of a loopback network, so that concurrent runs share no address.
+	endpoints   *endpoints
+	nodes       []*node
+	stopProxies context.CancelFunc
+	volumes     []string
+	err         error
+}
+
+func (c *cluster) setError(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+}
+
+func (c *cluster) runCommand(name string, arguments ...string) {
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		c.setError(fmt.Errorf("%s %s: %w: %s", name, strings.Join(arguments, " "), err, output))
+	}
+}
+
+func (c *cluster) getPath(name string) string { return filepath.Join(c.directory, name) }
+
+func (c *cluster) getDataDirectory(index int) string {
+	return c.getPath(fmt.Sprintf("disk-%d/replica-%d", index, index))
+}
+
+// startCluster returns a cluster that must be closed even if its err is set.
+func startCluster(ctx context.Context, settings options, directory string) *cluster {
+	c := &cluster{options: settings, ctx: ctx, directory: directory, stopProxies: func() {},
+		subnet: fmt.Sprintf("127.%d.%d", 2+rand.IntN(250), rand.IntN(256))}
+	nodeCount := c.replicaCount + gatewayCount
+	var hosts []string
+	for index := range nodeCount {
+		hosts = append(hosts, fmt.Sprintf("%s.%d", c.subnet, 10+index))
+		added := &node{role: "replica", index: index, links: make([]link, nodeCount)}
+		if index >= c.replicaCount {
+			added.role, added.index = "gateway", index-c.replicaCount
+		} else if c.usesVolumes {
+			c.mountVolume(index)
+		}
+		c.nodes = append(c.nodes, added)
+	}
+	arguments := []string{"init", "--dir", directory, "--base-port", "17400",
+		"--replicas", strings.Join(hosts[:c.replicaCount], ","), "--gateways", strings.Join(hosts[c.replicaCount:], ",")}
+	if !c.usesTLS {
+		arguments = append(arguments, "--no-tls")
+	}
+	replication := []string{"star", "fan_out"}[c.seed%2]
+	defaults := []string{"retention_bytes=96MiB", "replica.checkpoint_interval_bytes=4MiB", "replica.replication=" + replication}
+	for _, setting := range slices.Concat(defaults, c.settings) {
+		arguments = append(arguments, "--set", setting)
+	}
+	c.runCommand(c.binaryPath, arguments...)
+	c.writeNodeFiles()
+	if c.err == nil {
+		c.startStoppedNodes()
+		c.waitUntilHealthy()
+	}
+	return c
+}
+
+// writeNodeFiles starts new proxies and derives each node's cluster file from cluster.toml.
+func (c *cluster) writeNodeFiles() {
+	text, readError := os.ReadFile(c.getPath("cluster.toml"))
+	target, err := loadEndpoints(c.getPath("cluster.toml"))
+	if c.setError(errors.Join(readError, err)); c.err != nil {
+		return
+	}
+	c.stopProxies()
+	var proxyContext context.Context
+	proxyContext, c.stopProxies = context.WithCancel(c.ctx)
+	c.endpoints = target
+	for sourceIndex, source := range c.nodes {
+		nodeText := string(text)
+		for targetIndex, addresses := range target.Replicas {
+			if targetIndex == sourceIndex {
+				continue
+			}
+			started, err := startProxy(proxyContext, c.subnet+".1", addresses.Peer, &source.links[targetIndex], &c.nodes[targetIndex].links[sourceIndex])
+			if c.setError(err); err != nil {
+				return
+			}
+			nodeText = strings.Replace(nodeText, addresses.Peer, started.listener.Addr().String(), 1)
+		}
+		path := c.getPath(source.getName() + ".toml")
+		c.setError(errors.Join(os.WriteFile(path+".new", []byte(nodeText), 0o600), os.Rename(path+".new", path)))
+	}
+}
+
+func (c *cluster) startNodes(indexes ...int) {
+	for _, index := range indexes {
+		started := c.nodes[index]
+		logFile, err := os.OpenFile(c.getPath(started.getName()+".log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
+		if c.setError(err); err != nil {
+			return
+		}
+		command := exec.Command(c.binaryPath, started.role, "--config", c.getPath(started.getName()+".toml"),
+			"--index", strconv.Itoa(started.index), "--set", fmt.Sprintf("data_directory=disk-%d", index))
+		command.Env = append(os.Environ(), "GOMAXPROCS=2")
+		command.Stdout, command.Stderr = logFile, logFile
+		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+		err = command.Start()
+		logFile.Close()
+		if c.setError(err); err != nil {
+			return
+		}
+		exited := make(chan struct{})
+		started.process, started.exited = command.Process, exited
+		go func() {
+			_ = command.Wait() // Most exits are injected; verifyProcesses finds the others.
+			close(exited)
+		}()
+	}
+}
+
+func (c *cluster) startStoppedNodes() {
+	for index, stopped := range c.nodes {
+		if stopped.process == nil {
+			c.startNodes(index)
+		}
+	}
+}
+
+// verifyProcesses fails if a node has exited by itself.
+func (c *cluster) verifyProcesses() {
+	for _, running := range c.nodes {
+		select {
+		case <-running.exited:
+			c.setError(fmt.Errorf("%s exited by itself; see %s", running.getName(), c.getPath(running.getName()+".log")))
+		default:
+		}
+	}
+}
+
+func (c *cluster) signalNodes(signal syscall.Signal, indexes ...int) {
+	for _, index := range indexes {
+		if process := c.nodes[index].process; process != nil {
+			if err := process.Signal(signal); err != nil {
+				c.setError(fmt.Errorf("send signal %d to %s: %w", signal, c.nodes[index].getName(), err))
+			}
+		}
+	}
+}
+
+// stopNodes returns when the processes have exited.
+func (c *cluster) stopNodes(signal syscall.Signal, indexes ...int) {
+	c.signalNodes(signal, indexes...)
+	for _, index := range indexes {
+		if stopped := c.nodes[index]; stopped.process != nil {
+			<-stopped.exited
+			stopped.process, stopped.exited = nil, nil
+		}
+	}
+}
+
+// pauseNodes returns when every thread of the processes has stopped.
+func (c *cluster) pauseNodes(indexes ...int) {
+	c.signalNodes(syscall.SIGSTOP, indexes...)
+	for _, index := range indexes {
+		c.setError(waitUntil(c.ctx, c.nodes[index].getName()+" is paused", func() bool {
+			paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", c.nodes[index].process.Pid))
+			return !slices.ContainsFunc(paths, func(path string) bool {
+				text, _ := os.ReadFile(path)
+				return !strings.Contains(string(text), ") T ")
+			})
+		}))
+	}
+}
+
+// crashMachines kills replicas and deletes the watermarks that a reboot loses (docs/storage.md).
+func (c *cluster) crashMachines(indexes ...int) {
+	c.stopNodes(syscall.SIGKILL, indexes...)
+	for _, index := range indexes {
+		c.setError(os.Remove(fmt.Sprintf("/dev/shm/packlog-%s-%d.watermark", c.endpoints.ClusterID, index)))
+	}
+}
+
+func (c *cluster) cutLinks(sourceIndexes, targetIndexes []int) {
+	for _, sourceIndex := range sourceIndexes {
+		for _, targetIndex := range targetIndexes {
+			c.nodes[sourceIndex].links[targetIndex].isCut.Store(true)
+		}
+	}
+}
+
+func (c *cluster) partitionNodes(firstSide, secondSide []int) {
+	c.cutLinks(firstSide, secondSide)
+	c.cutLinks(secondSide, firstSide)
+}
+
+func (c *cluster) restoreLinks() {
+	for _, source := range c.nodes {
+		for index := range source.links {
+			source.links[index].isCut.Store(false)
+		}
+	}
+}
+
+// clusterStatus is the output of "packlog status --json".
+type clusterStatus struct {
+	Health   string
+	Primary  string
+	Replicas []struct {
+		Status struct {
+			Replica struct {
+				HeadOp               uint64 `json:"head_op"`
+				OldestOp             uint64 `json:"oldest_op"`
+				HasStateHashMismatch bool   `json:"has_state_hash_mismatch"`
+			}
+		}
+	}
+	text []byte
+}
+
+// getStatus returns the zero status if the command prints none.
+func (c *cluster) getStatus() (status clusterStatus) {
+	// The exit status only repeats the health.
+	status.text, _ = exec.Command(c.binaryPath, "status", "--json", "--config", c.getPath("cluster.toml")).Output()
+	_ = json.Unmarshal(status.text, &status)
+	for index, replica := range status.Replicas {
+		if replica.Status.Replica.HasStateHashMismatch {
+			c.setError(fmt.Errorf("replica-%d reports a state hash mismatch", index))
+		}
+	}
+	return status
+}
+
+// waitUntilHealthy returns the index of the primary.
+func (c *cluster) waitUntilHealthy() int {
+	var status clusterStatus
+	if err := waitUntil(c.ctx, "the cluster is healthy", func() bool {
+		status = c.getStatus()
+		c.verifyProcesses()
+		return status.Health == "healthy" || c.err != nil
+	}); err != nil {
+		c.setError(errors.Join(err, os.WriteFile(c.getPath("status.json"), status.text, 0o600)))
+	}
+	return max(0, slices.IndexFunc(c.nodes, func(candidate *node) bool { return candidate.getName() == status.Primary }))
+}
+
+// mountVolume gives a replica a file system of its own, which a fault can freeze or fill.
+func (c *cluster) mountVolume(index int) {
+	path := filepath.Dir(c.getDataDirectory(index))
+	c.runCommand("mkfs.ext4", "-q", "-m", "0", path+".img", "1500M")
+	c.runCommand("mount", "-o", "loop,X-mount.mkdir", path+".img", path)
+	if c.err == nil {
+		c.volumes = append(c.volumes, path)
+	}
+}
+
+func (c *cluster) closeCluster() {
+	for index := range c.nodes {
+		c.stopNodes(syscall.SIGKILL, index)
+	}
+	c.stopProxies()
+	for _, path := range c.volumes {
+		c.runCommand("umount", path)
+	}
+	if c.endpoints != nil {
+		paths, _ := filepath.Glob("/dev/shm/packlog-" + c.endpoints.ClusterID + "-*")
+		for _, path := range paths {
+			c.setError(os.Remove(path))
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+type nodeAddresses struct {
+	Peer   string `toml:"peer_address"`
+	Client string `toml:"client_address"`
+	Admin  string `toml:"admin_address"`
+	HTTP   string `toml:"http_address"`
+}
+
+// clusterFile is the part of docs/configuration.md that a client needs.
+type clusterFile struct {
+	ClusterID            string          `toml:"cluster_id"`
+	CredentialsDirectory string          `toml:"credentials_directory"`
+	Replicas             []nodeAddresses `toml:"replicas"`
+	Gateways             []nodeAddresses `toml:"gateways"`
+}
+
+// endpoints tells the clients how to reach a cluster.
+type endpoints struct {
+	clusterFile
+	clientAddresses, adminAddresses, httpURLs []string
+	credentialFile, token                     string
+	tlsConfig                                 *tls.Config
+}
+
+// loadEndpoints reads a cluster file and, if it has credentials, its admin credential.
+func loadEndpoints(path string) (*endpoints, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	target := new(endpoints)
+	if err := toml.Unmarshal(text, &target.clusterFile); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
+	scheme := "http://"
+	if directory := target.CredentialsDirectory; directory != "" {
+		if !filepath.IsAbs(directory) {
+			directory = filepath.Join(filepath.Dir(path), directory)
+		}
+		if err := target.loadCredential(filepath.Join(directory, "clients", "admin.credential")); err != nil {
+			return nil, err
+		}
+		scheme = "https://"
+	}
+	for _, replica := range target.Replicas {
+		target.adminAddresses = append(target.adminAddresses, replica.Admin)
+	}
+	for _, addresses := range slices.Concat(target.Replicas, target.Gateways) {
+		target.clientAddresses = append(target.clientAddresses, addresses.Client)
+		if addresses.HTTP != "" {
+			target.httpURLs = append(target.httpURLs, scheme+addresses.HTTP)
+		}
+	}
+	return target, nil
+}
+
+func (target *endpoints) loadCredential(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var credential struct{ Token, Authority string }
+	if err := json.Unmarshal(text, &credential); err != nil {
+		return fmt.Errorf("parse %s: %w", path, err)
+	}
+	target.credentialFile, target.token = path, credential.Token
+	target.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "node.packlog.internal"}
+	target.tlsConfig.RootCAs.AppendCertsFromPEM([]byte(credential.Authority))
+	return nil
+}

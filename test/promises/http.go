@@ -1,0 +1,205 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+type httpResult struct {
+	Operation     reservation.Operation     `json:"operation"`
+	Status        reservation.Status        `json:"status"`
+	State         reservation.SeatState     `json:"state"`
+	SeatIndex     uint32                    `json:"seat_index"`
+	Quantity      uint16                    `json:"quantity"`
+	ExpiresAt     time.Time                 `json:"expires_at"`
+	ReservationID reservation.ID            `json:"reservation_id"`
+	Availability  *reservation.Availability `json:"availability"`
+}
+
+func (r httpResult) convertResult() reservation.Result {
+	if r.Availability != nil {
+		return r.Availability.EncodeResult()
+	}
+	result := reservation.Result{Status: r.Status, State: r.State, Seat: r.SeatIndex, Quantity: r.Quantity}
+	if !r.ExpiresAt.IsZero() {
+		result.ExpiresAt = uint32(r.ExpiresAt.Unix())
+	}
+	if r.Operation == reservation.OperationLookup {
+		result.ReservationID = r.ReservationID
+	}
+	return result
+}
+
+func encodeEvents(events []reservation.Event) []byte {
+	var objects []map[string]any
+	for _, event := range events {
+		object := map[string]any{"operation": event.Operation, "show": event.Show, "section_id": event.Section}
+		if event.Flags&reservation.FlagLinked != 0 {
+			object["linked"] = true
+		}
+		if event.Operation != reservation.OperationLookupAvailability {
+			object["seat_index"] = event.Seat
+		}
+		if !event.Operation.IsReadOnly() {
+			object["quantity"], object["reservation_id"] = event.Quantity, event.ReservationID
+		}
+		if event.TimeoutSeconds != 0 {
+			object["timeout_seconds"] = event.TimeoutSeconds
+		}
+		if event.Operation == reservation.OperationTransfer {
+			object["target_reservation_id"], object["customer_id"] = event.TargetReservationID, event.CustomerID
+		}
+		objects = append(objects, object)
+	}
+	body, _ := json.Marshal(map[string]any{"events": objects}) // Every value is encodable.
+	return body
+}
+
+// httpCaller sends each call to a random node.
+type httpCaller struct {
+	*workload
+	events    *generator
+	transport *http.Transport
+}
+
+// sendCall decodes a 200 response into output, and classifies any other.
+func (c *httpCaller) sendCall(ctx context.Context, method, path, key string, body []byte, output any) (outcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer cancel()
+	target := c.endpoints.Load()
+	call, err := http.NewRequestWithContext(ctx, method, target.httpURLs[c.events.IntN(len(target.httpURLs))]+path, bytes.NewReader(body))
+	if err != nil {
+		return outcomeUnclassified, err
+	}
+	call.GetBody = nil // Otherwise net/http resends the call, and the outcome describes only its last copy.
+	if key != "" {
+		call.Header.Set("Idempotency-Key", key)
+	}
+	if target.token != "" {
+		call.Header.Set("Authorization", "Bearer "+target.token)
+	}
+	response, err := c.transport.RoundTrip(call)
+	if err != nil {
+		return outcomeUnknown, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		return outcomeUnknown, err
+	}
+	if response.StatusCode == http.StatusOK {
+		if err := json.Unmarshal(text, output); err != nil {
+			return outcomeUnclassified, err
+		}
+		return outcomeAcknowledged, nil
+	}
+	var failure struct{ Outcome string }
+	err = errors.Join(fmt.Errorf("status %d: %s", response.StatusCode, text), json.Unmarshal(text, &failure))
+	switch {
+	case response.StatusCode == http.StatusUnprocessableEntity:
+		return outcomeNotApplied, errors.Join(errKeyConflict, err)
+	case response.StatusCode >= 500 && failure.Outcome == "not_applied":
+		return outcomeNotApplied, err
+	case response.StatusCode >= 500 && failure.Outcome == "unknown":
+		return outcomeUnknown, err
+	}
+	return outcomeUnclassified, err
+}
+
+var errKeyConflict = errors.New("idempotency key conflict")
+
+// postRequest retries under key. The request is not applied only if every attempt says so.
+func (c *httpCaller) postRequest(ctx context.Context, key string, events []reservation.Event, reusesKey bool) *request {
+	sent := &request{Client: httpClientIndex, Start: c.getTime(), Events: events, Outcome: outcomeNotApplied, ReusesKey: reusesKey}
+	for range 1 + c.events.IntN(6) {
+		var response struct{ Results []httpResult }
+		attemptOutcome, err := c.sendCall(ctx, http.MethodPost, "/v1/requests", key, encodeEvents(events), &response)
+		isConflict := errors.Is(err, errKeyConflict)
+		if isConflict && !reusesKey {
+			attemptOutcome = outcomeUnclassified
+		}
+		if attemptOutcome != outcomeNotApplied {
+			sent.Outcome = attemptOutcome
+		}
+		for _, result := range response.Results {
+			sent.Results = append(sent.Results, result.convertResult())
+		}
+		if err != nil {
+			sent.Error = err.Error()
+		}
+		if err == nil || isConflict || attemptOutcome == outcomeUnclassified || !sleepFor(ctx, 20*time.Millisecond) {
+			break
+		}
+	}
+	sent.End = c.getTime()
+	return sent
+}
+
+func (w *workload) runHTTPClient(ctx context.Context, events *generator) {
+	if len(w.endpoints.Load().httpURLs) == 0 {
+		return
+	}
+	c := httpCaller{w, events, &http.Transport{
+		TLSClientConfig: w.endpoints.Load().tlsConfig,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return w.dialConnection(ctx, address)
+		},
+	}}
+	defer c.transport.CloseIdleConnections()
+	var acknowledged []*request
+	for sleepFor(ctx, 2*time.Millisecond) {
+		drawnEvents := events.drawRequest(false)
+		sent := c.postRequest(ctx, drawnEvents[0].ReservationID.String(), drawnEvents, false)
+		w.updateRecord(func(history *record) { history.Requests = append(history.Requests, sent) })
+		if sent.Outcome == outcomeAcknowledged {
+			acknowledged = append(acknowledged, sent)
+		}
+		// The shortest window of a key is 10 minutes.
+		for len(acknowledged) > 0 && sent.End-acknowledged[0].Start > time.Minute {
+			acknowledged = acknowledged[1:]
+		}
+		if len(acknowledged) > 0 {
+			c.reuseKey(ctx, acknowledged[events.IntN(len(acknowledged))])
+		}
+		c.readSeat(ctx)
+	}
+}
+
+// reuseKey sends the key of original again, with the same or with other events.
+func (c *httpCaller) reuseKey(ctx context.Context, original *request) {
+	key := original.getID().String()
+	if c.events.IntN(4) == 0 {
+		sent := c.postRequest(ctx, key, c.events.drawRequest(false), true)
+		c.updateRecord(func(history *record) { history.Requests = append(history.Requests, sent) })
+		return
+	}
+	replay := c.postRequest(ctx, key, original.Events, false)
+	if replay.Outcome == outcomeUnclassified {
+		c.addFailure(fmt.Errorf("repetition of %v: %s", original, replay.Error))
+	}
+	if replay.Outcome == outcomeAcknowledged && (original.ReplayedResults == nil || !slices.Equal(original.Results, replay.Results)) {
+		original.ReplayedResults = replay.Results
+	}
+}
+
+func (c *httpCaller) readSeat(ctx context.Context) {
+	var response httpResult
+	start, seat := c.getTime(), c.events.drawSeat()
+	path := fmt.Sprintf("/v1/shows/%d/section-ids/%d/seat?seat_index=%d", c.show, seatedSection, seat)
+	switch readOutcome, err := c.sendCall(ctx, http.MethodGet, path, "", nil, &response); readOutcome {
+	case outcomeAcknowledged:
+		c.addRead(start, seat, reservation.Result{State: response.State, ReservationID: response.ReservationID})
+	case outcomeUnclassified:
+		c.addFailure(fmt.Errorf("GET %s: %w", path, err))
+	}
+}

@@ -1,0 +1,187 @@
+// Command promises records what clients observe while the nodes of a real cluster fail, and checks
+// the record against the documented guarantees. It uses only the packlog binary and the public
+// packages; see README.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+type options struct {
+	seed                                   uint64
+	replicaCount, clientCount, requestRate int
+	duration                               time.Duration
+	usesTLS, usesDatagrams, usesVolumes    bool
+	binaryPath                             string
+	faultNames, settings                   []string
+}
+
+func main() {
+	if err := runCommandLine(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runCommandLine() error {
+	var settings options
+	flag.Uint64Var(&settings.seed, "seed", 1, "seed of the faults and the events; an odd seed selects fan_out replication, an even one star")
+	flag.IntVar(&settings.replicaCount, "replicas", 3, "number of replicas, 3 to 6")
+	flag.IntVar(&settings.clientCount, "clients", 8, "number of Go clients that write")
+	flag.IntVar(&settings.requestRate, "rate", 2000, "requests per second of all these clients; each takes about 4 KiB of memory")
+	flag.DurationVar(&settings.duration, "duration", time.Minute, "duration of the random faults, or of the load with -cluster")
+	flag.BoolVar(&settings.usesTLS, "tls", false, "use TLS and credentials")
+	flag.BoolVar(&settings.usesDatagrams, "datagrams", true, "use UDP in every fourth client")
+	flag.StringVar(&settings.binaryPath, "packlog", "", "`path` of the packlog binary (default: build it)")
+	names := slices.Concat(slices.Sorted(maps.Keys(randomFaults)), slices.Sorted(maps.Keys(scenarios)))
+	flag.Func("faults", "comma-separated `names` to run once each instead of random faults: "+strings.Join(names, ", "), func(text string) error {
+		settings.faultNames = strings.Split(text, ",")
+		for _, name := range settings.faultNames {
+			if !slices.Contains(names, name) {
+				return fmt.Errorf("unknown fault %q", name)
+			}
+		}
+		return nil
+	})
+	flag.Func("set", "`key=value` for packlog init; repeatable", func(text string) error {
+		settings.settings = append(settings.settings, text)
+		return nil
+	})
+	clusterPath := flag.String("cluster", "", "cluster `file` of a running cluster to load, without injecting faults")
+	savePath := flag.String("save", "", "`file` to save the record in")
+	checkPath := flag.String("check", "", "saved record `file` to check, without running anything")
+	flag.Parse()
+	if flag.NArg() > 0 || settings.clientCount < 1 || settings.requestRate < 1 || settings.replicaCount < 3 || settings.replicaCount > 6 {
+		return fmt.Errorf("expected no arguments, positive -clients and -rate, and 3 to 6 -replicas; got %q", os.Args[1:])
+	}
+	if *checkPath != "" {
+		history, err := loadRecord(*checkPath)
+		if err != nil {
+			return err
+		}
+		return reportRecord(history)
+	}
+
+	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer cancel()
+	directory, err := os.MkdirTemp("", "packlog-promises-")
+	if err != nil {
+		return err
+	}
+	var history *record
+	if *clusterPath != "" {
+		history, err = runExternalCluster(ctx, settings, *clusterPath)
+	} else {
+		history, err = runLocalCluster(ctx, settings, directory)
+	}
+	if err == nil {
+		err = reportRecord(history)
+		if err != nil && *savePath == "" {
+			*savePath = filepath.Join(directory, "record.gob.gz")
+		}
+		if *savePath != "" {
+			err = errors.Join(err, saveRecord(*savePath, history))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nthe files of the run remain in %s", err, directory)
+	}
+	return os.RemoveAll(directory)
+}
+
+func buildBinary(directory string) (string, error) {
+	path := filepath.Join(directory, "packlog")
+	if output, err := exec.Command("go", "build", "-o", path, "github.com/palomar-seats/packlog/cmd/packlog").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build packlog: %w: %s", err, output)
+	}
+	return path, nil
+}
+
+func runExternalCluster(ctx context.Context, settings options, clusterPath string) (*record, error) {
+	target, err := loadEndpoints(clusterPath)
+	if err != nil {
+		return nil, err
+	}
+	load, err := startWorkload(ctx, settings, target)
+	if err != nil {
+		return nil, err
+	}
+	log.Printf("loading show %d for %v", load.show, settings.duration)
+	sleepFor(ctx, settings.duration)
+	return load.finishRun(ctx), nil
+}
+
+// runLocalCluster returns an error only if the run cannot start. Later failures are in the record.
+func runLocalCluster(ctx context.Context, settings options, directory string) (*record, error) {
+	var err error
+	if settings.binaryPath == "" {
+		if settings.binaryPath, err = buildBinary(directory); err != nil {
+			return nil, err
+		}
+	}
+	faults := maps.Clone(randomFaults)
+	for _, name := range settings.faultNames {
+		if selected, exists := scenarios[name]; exists {
+			faults[name] = selected.inject
+			settings.settings = slices.Concat(selected.settings, settings.settings)
+			settings.usesVolumes = settings.usesVolumes || selected.needsVolumes
+		}
+	}
+	nodes := startCluster(ctx, settings, directory)
+	defer nodes.closeCluster()
+	if nodes.err != nil {
+		return nil, nodes.err
+	}
+	load, err := startWorkload(ctx, settings, nodes.endpoints)
+	if err != nil {
+		return nil, err
+	}
+	f := &injector{cluster: nodes, load: load, random: rand.New(rand.NewPCG(settings.seed, 0))}
+	f.requireService()
+	for _, name := range settings.faultNames {
+		f.injectFault(name, faults[name])
+	}
+	var remainingNames []string
+	for settings.faultNames == nil && load.getTime() < settings.duration && f.err == nil {
+		if len(remainingNames) == 0 {
+			remainingNames = slices.Sorted(maps.Keys(faults))
+		}
+		index := f.random.IntN(len(remainingNames))
+		f.injectFault(remainingNames[index], faults[remainingNames[index]])
+		remainingNames = slices.Delete(remainingNames, index, index+1)
+	}
+	if f.err != nil {
+		log.Print(f.err)
+		load.addFailure(f.err)
+	}
+	return load.finishRun(ctx), nil
+}
+
+// reportRecord logs what the record covers, and returns its violations as an error.
+func reportRecord(history *record) error {
+	outcomeCounts := map[outcome]int{}
+	for _, sent := range history.Requests {
+		outcomeCounts[sent.Outcome]++
+	}
+	log.Printf("%d faults, %d outages; requests: %d acknowledged, %d not applied, %d unknown; %d reads, %d changes, %d replica ranges, %d snapshots",
+		len(history.Faults), len(history.Outages), outcomeCounts[outcomeAcknowledged], outcomeCounts[outcomeNotApplied],
+		outcomeCounts[outcomeUnknown], len(history.Reads), len(history.Feed), len(history.Ranges), len(history.Snapshots))
+	if found := checkRecord(history); len(found) > 0 {
+		return fmt.Errorf("violations:\n%v", found)
+	}
+	log.Print("no violation")
+	return nil
+}

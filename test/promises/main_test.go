@@ -1,0 +1,91 @@
+package main
+
+import (
+	"flag"
+	"log"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+	"time"
+)
+
+var runsScenarios = flag.Bool("scenarios", false, "run TestScenarios, which takes minutes and mounts file systems if run as root")
+
+var binaryPath string
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "packlog-promises-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(directory)
+	if binaryPath, err = buildBinary(directory); err != nil {
+		log.Panic(err)
+	}
+	m.Run()
+}
+
+func newTestOptions(seed uint64, replicaCount int, faultNames ...string) options {
+	return options{seed: seed, replicaCount: replicaCount, clientCount: 4, requestRate: 400,
+		usesDatagrams: true, binaryPath: binaryPath, faultNames: faultNames}
+}
+
+func requireNoViolation(t *testing.T, history *record, err error) {
+	t.Helper()
+	if err == nil {
+		err = reportRecord(history)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func runAndCheck(t *testing.T, settings options) *record {
+	t.Helper()
+	history, err := runLocalCluster(t.Context(), settings, t.TempDir())
+	requireNoViolation(t, history, err)
+	return history
+}
+
+func TestThreeReplicas(t *testing.T) {
+	t.Parallel()
+	history := runAndCheck(t, newTestOptions(1, 3, "kill_primary", "drop_replies", "isolate_primary", "roll_back_witness", "pause_majority"))
+	testCorruptedRecords(t, history)
+}
+
+func TestFiveReplicasWithTLS(t *testing.T) {
+	t.Parallel()
+	settings := newTestOptions(2, 5, "pause_primary", "erase_minority", "kill_gateway", "reboot_all")
+	settings.usesTLS = true
+	runAndCheck(t, settings)
+}
+
+func TestExternalCluster(t *testing.T) {
+	t.Parallel()
+	settings := newTestOptions(3, 4)
+	settings.duration = time.Second
+	nodes := startCluster(t.Context(), settings, t.TempDir())
+	defer nodes.closeCluster()
+	if nodes.err != nil {
+		t.Fatal(nodes.err)
+	}
+	for range 2 { // The second run finds a used cluster.
+		history, err := runExternalCluster(t.Context(), settings, nodes.getPath("cluster.toml"))
+		requireNoViolation(t, history, err)
+	}
+}
+
+func TestScenarios(t *testing.T) {
+	if !*runsScenarios {
+		t.Skip("needs -scenarios")
+	}
+	for _, name := range slices.Sorted(maps.Keys(scenarios)) {
+		t.Run(name, func(t *testing.T) {
+			if scenarios[name].needsVolumes && os.Geteuid() != 0 {
+				t.Skip("mounting a file system needs root")
+			}
+			runAndCheck(t, newTestOptions(1, 3, name))
+		})
+	}
+}

@@ -1,0 +1,209 @@
+package main
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// seatKey names a seat. A pool ticket exists only within its reservation.
+type seatKey struct {
+	section, seat uint32
+	reservationID reservation.ID
+}
+
+func newSeatKey(section, seat uint32, reservationID reservation.ID) seatKey {
+	if section == seatedSection {
+		return seatKey{section: section, seat: seat}
+	}
+	return seatKey{section, seat, reservationID}
+}
+
+type ticket struct {
+	state     reservation.SeatState
+	owner     reservation.ID
+	expiresAt uint32
+}
+
+var freeTicket = ticket{state: reservation.SeatFree}
+
+func hasExpired(expiresAt uint32, timestamp int64) bool {
+	return expiresAt != 0 && timestamp >= int64(expiresAt)*int64(time.Second)
+}
+
+// expectation is what docs/reservations.md requires of one event.
+type expectation struct {
+	statuses []reservation.Status // Any of them is correct.
+	result   reservation.Result   // Compared only after a success.
+	changes  []client.Change
+}
+
+func expectRejection(statuses ...reservation.Status) expectation {
+	return expectation{statuses: statuses}
+}
+
+// model executes the subset of docs/reservations.md that the workload uses. It relies on every
+// event of a reservation addressing the same seats.
+type model struct {
+	tickets   map[seatKey]ticket
+	timestamp int64
+}
+
+func (m *model) getTicket(key seatKey) ticket {
+	if current, exists := m.tickets[key]; exists {
+		return current
+	}
+	return freeTicket
+}
+
+func (m *model) advanceTime(timestamp int64) {
+	if timestamp/int64(time.Second) != m.timestamp/int64(time.Second) {
+		maps.DeleteFunc(m.tickets, func(_ seatKey, current ticket) bool { return hasExpired(current.expiresAt, timestamp) })
+	}
+	m.timestamp = timestamp
+}
+
+func (m *model) executeRequest(events []reservation.Event) []expectation {
+	var expectations []expectation
+	for len(events) > 0 {
+		chainLength := 1
+		for events[chainLength-1].Flags&reservation.FlagLinked != 0 {
+			chainLength++
+		}
+		expectations = append(expectations, m.executeChain(events[:chainLength])...)
+		events = events[chainLength:]
+	}
+	return expectations
+}
+
+func (m *model) executeChain(events []reservation.Event) []expectation {
+	previousTickets := m.tickets
+	if len(events) > 1 {
+		m.tickets = maps.Clone(m.tickets)
+	}
+	var expectations []expectation
+	for index, event := range events {
+		expected := m.executeEvent(event)
+		if !expected.statuses[0].IsSuccess() {
+			m.tickets = previousTickets
+			expectations = slices.Repeat([]expectation{expectRejection(reservation.StatusLinkedEventFailed)}, len(events))
+			expectations[index] = expected
+			break
+		}
+		expectations = append(expectations, expected)
+	}
+	return expectations
+}
+
+func (m *model) executeEvent(event reservation.Event) expectation {
+	current := m.getTicket(newSeatKey(event.Section, event.Seat, event.ReservationID))
+	switch {
+	case !event.Operation.IsValid():
+		return expectRejection(reservation.StatusInvalidOperation)
+	case event.Section == seatedSection && event.Seat >= seatCount:
+		return expectRejection(reservation.StatusSeatNotFound)
+	case event.Operation == reservation.OperationLookup:
+		expected := expectSuccess(reservation.StatusOK, event, current)
+		expected.result.Quantity, expected.result.ReservationID = 1, current.owner
+		return expected
+	case event.Operation == reservation.OperationLookupAvailability:
+		return expectation{statuses: []reservation.Status{reservation.StatusOK}, result: m.getAvailability(event.Section).EncodeResult()}
+	case current.owner == event.ReservationID:
+		return m.executeOwnerEvent(event, current)
+	case event.Operation == reservation.OperationHold:
+		return m.executeHold(event)
+	}
+	return expectRejection(reservation.StatusReservationNotFound, reservation.StatusNotOwner, reservation.StatusHoldExpired)
+}
+
+func (m *model) executeHold(event reservation.Event) expectation {
+	var statuses []reservation.Status
+	switch event.Section {
+	case poolSection:
+		if availability := m.getAvailability(poolSection); poolCapacity-availability.Sold < uint32(event.Quantity) {
+			statuses = append(statuses, reservation.StatusSoldOut)
+		} else if availability.Free < uint32(event.Quantity) {
+			statuses = append(statuses, reservation.StatusTemporarilyHeld)
+		}
+	case seatedSection:
+		for offset := range uint32(event.Quantity) {
+			switch m.getTicket(seatKey{section: seatedSection, seat: event.Seat + offset}).state {
+			case reservation.SeatHeld:
+				statuses = append(statuses, reservation.StatusSeatHeld)
+			case reservation.SeatSold:
+				statuses = append(statuses, reservation.StatusSeatSold)
+			}
+		}
+	}
+	if len(statuses) > 0 {
+		return expectRejection(statuses...)
+	}
+	return m.setTickets(event, ticket{reservation.SeatHeld, event.ReservationID, m.getExpiry(event)})
+}
+
+func (m *model) executeOwnerEvent(event reservation.Event, current ticket) expectation {
+	isSold := current.state == reservation.SeatSold
+	switch operation := event.Operation; {
+	case operation == reservation.OperationHold, operation == reservation.OperationConfirm && isSold:
+		return expectSuccess(reservation.StatusRepeated, event, current)
+	case operation == reservation.OperationConfirm:
+		return m.setTickets(event, ticket{state: reservation.SeatSold, owner: current.owner})
+	case operation == reservation.OperationExtend && !isSold:
+		if m.getExpiry(event) <= current.expiresAt {
+			return expectSuccess(reservation.StatusRepeated, event, current)
+		}
+		current.expiresAt = m.getExpiry(event)
+		return m.setTickets(event, current)
+	case operation == reservation.OperationRelease && !isSold, operation == reservation.OperationRefund && isSold:
+		return m.setTickets(event, freeTicket)
+	case operation == reservation.OperationTransfer && isSold:
+		return m.setTickets(event, ticket{state: reservation.SeatSold, owner: event.TargetReservationID})
+	case isSold:
+		return expectRejection(reservation.StatusAlreadyConfirmed)
+	}
+	return expectRejection(reservation.StatusNotConfirmed)
+}
+
+func (m *model) getExpiry(event reservation.Event) uint32 {
+	return uint32((m.timestamp+int64(time.Second)-1)/int64(time.Second)) + event.TimeoutSeconds
+}
+
+func (m *model) getAvailability(section uint32) reservation.Availability {
+	availability := reservation.Availability{Capacity: seatCount}
+	if section == poolSection {
+		availability = reservation.Availability{Capacity: poolCapacity, IsPool: true}
+	}
+	for key, current := range m.tickets {
+		if key.section == section && current.state == reservation.SeatHeld {
+			availability.Held++
+		} else if key.section == section {
+			availability.Sold++
+		}
+	}
+	availability.Free = availability.Capacity - availability.Held - availability.Sold
+	return availability
+}
+
+func (m *model) setTickets(event reservation.Event, next ticket) expectation {
+	expected := expectSuccess(reservation.StatusOK, event, next)
+	for seat := event.Seat; seat < event.Seat+uint32(event.Quantity); seat++ {
+		delete(m.tickets, newSeatKey(event.Section, seat, event.ReservationID))
+		if next != freeTicket {
+			m.tickets[newSeatKey(event.Section, seat, next.owner)] = next
+		}
+		change := client.Change{Event: event, State: next.state, ExpiresAt: next.expiresAt}
+		change.Event.Seat = seat
+		expected.changes = append(expected.changes, change)
+	}
+	return expected
+}
+
+func expectSuccess(status reservation.Status, event reservation.Event, current ticket) expectation {
+	return expectation{
+		statuses: []reservation.Status{status},
+		result:   reservation.Result{State: current.state, Seat: event.Seat, Quantity: event.Quantity, ExpiresAt: current.expiresAt},
+	}
+}

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"compress/gzip"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"hash/crc64"
+	"os"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// The sections of the show that a run creates.
+const (
+	seatedSection = iota // Contended seats.
+	poolSection          // A contended general admission pool.
+	markerSection        // A pool that never sells out; see request.
+
+	seatCount    = 96
+	poolCapacity = 12
+)
+
+type outcome uint8
+
+const (
+	outcomeAcknowledged outcome = iota + 1
+	outcomeNotApplied
+	outcomeUnknown
+	outcomeUnclassified // The error matches both documented outcomes, or neither.
+)
+
+// httpClientIndex is the Client of HTTP requests, which have no session and no mutual order.
+const httpClientIndex = -1
+
+// request is one write and its response. Its first event holds a marker ticket under a unique
+// reservation ID and its last event releases it. Each execution therefore leaves a pair of changes
+// in the feed, even if all other events are rejected, and the pair reveals the log position.
+type request struct {
+	Client     int // The requests of one client are recorded in submission order.
+	Start, End time.Duration
+	Events     []reservation.Event
+	Outcome    outcome
+	Error      string
+	Results    []reservation.Result
+	// ReplayedResults is the response to a repetition with the same Idempotency-Key.
+	ReplayedResults []reservation.Result
+	// ReusesKey marks a request under the Idempotency-Key of an acknowledged, different request.
+	ReusesKey bool
+}
+
+func (r *request) getID() reservation.ID { return r.Events[0].ReservationID }
+
+// String identifies the request in a violation.
+func (r *request) String() string {
+	return fmt.Sprintf("request %s (client %d, %v to %v)", r.getID(), r.Client, r.Start, r.End)
+}
+
+// seatRead is a successful lookup of one seat that was sent without any write.
+type seatRead struct {
+	Start, End time.Duration
+	Seat       uint32
+	State      reservation.SeatState
+	Owner      reservation.ID
+}
+
+// feedRange summarizes the changes in [From, Next) that one replica served.
+type feedRange struct {
+	Replica    int
+	From, Next client.Offset
+	Digest     uint64
+}
+
+// snapshot is a complete feed snapshot, and the offset that follows it.
+type snapshot struct {
+	Seats []client.Change
+	Next  client.Offset
+}
+
+type interval struct {
+	Name       string
+	Start, End time.Duration
+}
+
+// record is everything that the clients of one run observed. Times count from the start of the run
+// on one monotonic clock.
+type record struct {
+	Requests  []*request
+	Reads     []seatRead
+	Feed      []client.Change // The changes of the run's show, from its creation to FeedEnd.
+	FeedEnd   client.Offset
+	Ranges    []feedRange
+	Snapshots []snapshot
+	Faults    []interval
+	Outages   []interval // No majority could legitimately commit throughout each of them.
+	Failures  []string   // Expectations that failed during the run, such as recovery after a fault.
+}
+
+var digestTable = crc64.MakeTable(crc64.ECMA)
+
+func updateDigest(digest uint64, change *client.Change) uint64 {
+	data := reservation.ViewEventBytes([]reservation.Event{change.Event})
+	for _, value := range []uint64{change.Offset.Op, uint64(change.Offset.Index), uint64(change.Timestamp), uint64(change.State), uint64(change.ExpiresAt)} {
+		data = binary.LittleEndian.AppendUint64(data, value)
+	}
+	return crc64.Update(digest, digestTable, data)
+}
+
+func saveRecord(path string, history *record) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // The level is valid.
+	return errors.Join(gob.NewEncoder(compressor).Encode(history), compressor.Close(), file.Close())
+}
+
+func loadRecord(path string) (*record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	history := new(record)
+	decompressor, err := gzip.NewReader(file)
+	if err == nil {
+		err = gob.NewDecoder(decompressor).Decode(history)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode record %s: %w", path, err)
+	}
+	return history, nil
+}

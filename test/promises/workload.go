@@ -1,0 +1,296 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// recoveryTimeout bounds every wait for something that must happen.
+const recoveryTimeout = 90 * time.Second
+
+func waitUntil(ctx context.Context, description string, isSatisfied func() bool) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for !isSatisfied() {
+		if !sleepFor(ctx, 20*time.Millisecond) {
+			return fmt.Errorf("wait until %s: %w", description, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// sleepFor reports whether ctx outlasted duration.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+// workload runs the clients of one run and records what they observe.
+type workload struct {
+	options   options
+	endpoints atomic.Pointer[endpoints]
+	show      uint32
+	startTime time.Time
+	owners    ownerTable
+
+	generatorCount     atomic.Uint64
+	acknowledgedCounts []atomic.Int64 // Per Go client.
+	expiredCount       atomic.Int64   // Requests that failed with ErrSessionExpired.
+	dropsReplies       atomic.Bool
+
+	stopLoad, stopConsumers context.CancelFunc
+	load, consumers         sync.WaitGroup
+
+	mutex   sync.Mutex
+	history record
+}
+
+func (w *workload) getTime() time.Duration { return time.Since(w.startTime) }
+
+func (w *workload) updateRecord(update func(history *record)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	update(&w.history)
+}
+
+func (w *workload) addFailure(err error) {
+	w.updateRecord(func(history *record) { history.Failures = append(history.Failures, err.Error()) })
+}
+
+func (w *workload) newGenerator() *generator {
+	return &generator{rand.New(rand.NewPCG(w.options.seed, w.generatorCount.Add(1))), w.show, &w.owners}
+}
+
+// lossyConnection loses replies that the cluster has already sent.
+type lossyConnection struct {
+	net.Conn
+	dropsReplies *atomic.Bool
+}
+
+// Read discards some of the data and closes the connection while dropsReplies is set.
+func (c lossyConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if c.dropsReplies.Load() && rand.IntN(8) == 0 {
+		return 0, errors.Join(net.ErrClosed, c.Close())
+	}
+	return byteCount, err
+}
+
+func (w *workload) dialConnection(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return lossyConnection{connection, &w.dropsReplies}, nil
+}
+
+func (w *workload) getClientConfig() client.Config {
+	target := w.endpoints.Load()
+	return client.Config{Addresses: target.clientAddresses, CredentialFile: target.credentialFile, Dial: w.dialConnection, RequestTimeout: recoveryTimeout}
+}
+
+// startWorkload creates a new show and starts the consumers and the load. After an error nothing runs.
+func startWorkload(ctx context.Context, settings options, target *endpoints) (*workload, error) {
+	w := &workload{options: settings, show: 1<<31 | rand.Uint32(), startTime: time.Now(), acknowledgedCounts: make([]atomic.Int64, settings.clientCount)}
+	w.endpoints.Store(target)
+	admin, err := client.Connect(ctx, w.getClientConfig())
+	if err != nil {
+		return nil, err
+	}
+	defer admin.Close()
+	subscription, err := client.Subscribe(ctx, w.getSubscribeConfig(allReplicas, client.Offset{}, client.StartLatest))
+	if err != nil {
+		return nil, err
+	}
+	defer subscription.Close()
+	if _, err := admin.ApplyAll(ctx, reservation.NewCreateShow(w.show, 0),
+		reservation.NewCreateSection(w.show, seatedSection, seatCount),
+		reservation.NewCreatePool(w.show, poolSection, poolCapacity),
+		reservation.NewCreatePool(w.show, markerSection, reservation.MaxPoolCapacity)); err != nil {
+		return nil, fmt.Errorf("create show %d: %w", w.show, err)
+	}
+	firstBatch, err := subscription.Receive(ctx)
+	if err != nil {
+		return nil, err
+	}
+	w.startConsumers(ctx, firstBatch.NextOffset)
+
+	ctx, w.stopLoad = context.WithCancel(ctx)
+	for clientIndex := range settings.clientCount {
+		events := w.newGenerator()
+		w.load.Go(func() { w.runWriter(ctx, clientIndex, events) })
+	}
+	for range 3 {
+		readEvents, httpEvents := w.newGenerator(), w.newGenerator()
+		w.load.Go(func() { w.runReader(ctx, readEvents) })
+		w.load.Go(func() { w.runHTTPClient(ctx, httpEvents) })
+	}
+	return w, nil
+}
+
+// submitRequest records a request before it is sent, and returns the function that waits for its outcome.
+func (w *workload) submitRequest(ctx context.Context, session *client.Client, clientIndex int, events []reservation.Event) func() error {
+	sent := &request{Client: clientIndex, Start: w.getTime(), Events: events}
+	w.updateRecord(func(history *record) { history.Requests = append(history.Requests, sent) })
+	call := session.SubmitAsync(ctx, events...)
+	return func() error {
+		results, err := call.Wait()
+		sent.End, sent.Results, sent.Outcome = w.getTime(), results, classifyError(err)
+		if err != nil {
+			sent.Error = err.Error()
+		}
+		if errors.Is(err, client.ErrSessionExpired) {
+			w.expiredCount.Add(1)
+		}
+		w.owners.learnOwners(events, results)
+		return err
+	}
+}
+
+func classifyError(err error) outcome {
+	isNotApplied, isUnknown := errors.Is(err, client.ErrNotApplied), errors.Is(err, client.ErrOutcomeUnknown)
+	switch {
+	case err == nil:
+		return outcomeAcknowledged
+	case isNotApplied == isUnknown, errors.Is(err, client.ErrInvalidReply):
+		return outcomeUnclassified
+	case isNotApplied:
+		return outcomeNotApplied
+	}
+	return outcomeUnknown
+}
+
+// runWriter submits pipelined bursts without waiting for replies. Some timeouts are so short that
+// requests are abandoned in the queue and in flight.
+func (w *workload) runWriter(ctx context.Context, clientIndex int, events *generator) {
+	config := w.getClientConfig()
+	config.UseDatagrams = w.options.usesDatagrams && clientIndex%4 == 3
+	session, err := client.New(config)
+	if err != nil {
+		w.addFailure(err)
+		return
+	}
+	defer session.Close()
+	var pending sync.WaitGroup
+	defer pending.Wait()
+	const meanBurstSize = 4
+	meanPause := time.Second * meanBurstSize * time.Duration(w.options.clientCount) / time.Duration(w.options.requestRate)
+	for sleepFor(ctx, time.Duration(events.Int64N(int64(2*meanPause)+1))) {
+		for range 1 + events.IntN(2*meanBurstSize-1) {
+			timeout := 3 * time.Second
+			if events.IntN(10) == 0 {
+				timeout = time.Microsecond << events.IntN(20)
+			}
+			requestContext, cancel := context.WithTimeout(ctx, timeout)
+			waitForOutcome := w.submitRequest(requestContext, session, clientIndex, events.drawRequest(true))
+			pending.Go(func() {
+				defer cancel()
+				if waitForOutcome() == nil {
+					w.acknowledgedCounts[clientIndex].Add(1)
+				}
+			})
+		}
+	}
+}
+
+func (w *workload) addRead(start time.Duration, seat uint32, result reservation.Result) {
+	read := seatRead{start, w.getTime(), seat, result.State, result.ReservationID}
+	w.updateRecord(func(history *record) { history.Reads = append(history.Reads, read) })
+}
+
+func (w *workload) runReader(ctx context.Context, events *generator) {
+	config := w.getClientConfig()
+	config.RequestTimeout = 300 * time.Millisecond
+	session, err := client.New(config)
+	if err != nil {
+		w.addFailure(err)
+		return
+	}
+	defer session.Close()
+	for sleepFor(ctx, 2*time.Millisecond) {
+		start, seat := w.getTime(), events.drawSeat()
+		if result, err := session.Lookup(ctx, w.show, seatedSection, seat); err == nil {
+			w.addRead(start, seat, result)
+		} else if client.GetRejectionStatus(err) != 0 {
+			w.addFailure(fmt.Errorf("lookup of seat %d: %w", seat, err))
+		}
+	}
+}
+
+// waitForProgress returns when every Go client has new acknowledgements and the feed has followed.
+func (w *workload) waitForProgress(ctx context.Context) error {
+	for clientIndex := range w.acknowledgedCounts {
+		count := &w.acknowledgedCounts[clientIndex]
+		initialCount := count.Load()
+		if err := waitUntil(ctx, fmt.Sprintf("client %d is served", clientIndex), func() bool { return count.Load() > initialCount }); err != nil {
+			return err
+		}
+	}
+	return w.waitForFeed(ctx, nil)
+}
+
+// waitForFeed submits one request from a new session, and waits until the feed has delivered all of it.
+func (w *workload) waitForFeed(ctx context.Context, events []reservation.Event) error {
+	session, err := client.New(w.getClientConfig())
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	events = w.newGenerator().addMarker(events)
+	var scannedCount int
+	w.updateRecord(func(history *record) { scannedCount = len(history.Feed) })
+	if err := w.submitRequest(ctx, session, w.newClientIndex(), events)(); err != nil {
+		return fmt.Errorf("request from a new session: %w", err)
+	}
+	return waitUntil(ctx, "the feed delivers an acknowledged request", func() (isDelivered bool) {
+		w.updateRecord(func(history *record) {
+			isDelivered = slices.ContainsFunc(history.Feed[scannedCount:], func(change client.Change) bool {
+				return change.Event.ReservationID == events[0].ReservationID && change.State == reservation.SeatFree
+			})
+			scannedCount = len(history.Feed)
+		})
+		return isDelivered
+	})
+}
+
+func (w *workload) newClientIndex() int { return w.options.clientCount + int(w.generatorCount.Add(1)) }
+
+// finishRun stops the load, reads the final state and returns the record.
+func (w *workload) finishRun(ctx context.Context) *record {
+	w.stopLoad()
+	w.load.Wait()
+	var lookups []reservation.Event
+	for seat := range uint32(seatCount) {
+		lookups = append(lookups, reservation.NewLookup(w.show, seatedSection, seat))
+	}
+	lookups = append(lookups, reservation.NewLookupAvailability(w.show, poolSection))
+	for events := range slices.Chunk(lookups, client.MaxEventCount-2) {
+		if err := w.waitForFeed(ctx, events); err != nil {
+			w.addFailure(err)
+			break
+		}
+	}
+	w.stopConsumers()
+	w.consumers.Wait()
+	// A late request can be in progress at the end of the feed.
+	for index, change := range slices.Backward(w.history.Feed) {
+		if change.Event.Section == markerSection && change.State == reservation.SeatFree {
+			break
+		}
+		w.history.Feed, w.history.FeedEnd = w.history.Feed[:index], change.Offset
+	}
+	return &w.history
+}
