@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // Health summarizes a cluster.
@@ -33,9 +34,9 @@ const (
 
 // ClusterStatus combines the answers of all nodes.
 type ClusterStatus struct {
-	ClusterID config.ClusterID `json:"cluster_id"`
-	Time      time.Time        `json:"time"`
-	Health    Health           `json:"health"`
+	ClusterID wire.ClusterID `json:"cluster_id"`
+	Time      time.Time      `json:"time"`
+	Health    Health         `json:"health"`
 	// Primary is nil if the cluster is unavailable. View, CommitOp and
 	// SessionCount then come from the replica with the highest commit op.
 	Primary      *config.NodeID `json:"primary"`

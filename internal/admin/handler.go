@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 const (
@@ -139,7 +140,7 @@ func getToken(request *http.Request) string {
 	return strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
 }
 
-func formatTarget(clusterID config.ClusterID, id config.NodeID) string {
+func formatTarget(clusterID wire.ClusterID, id config.NodeID) string {
 	return clusterID.String() + "/" + id.String()
 }
 

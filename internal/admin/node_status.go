@@ -10,14 +10,15 @@ import (
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // NodeStatus is the answer of one node to GET /v1/status.
 type NodeStatus struct {
-	Node      config.NodeID    `json:"node"`
-	ClusterID config.ClusterID `json:"cluster_id"`
-	Version   string           `json:"version"`
-	StartTime time.Time        `json:"start_time"`
+	Node      config.NodeID  `json:"node"`
+	ClusterID wire.ClusterID `json:"cluster_id"`
+	Version   string         `json:"version"`
+	StartTime time.Time      `json:"start_time"`
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	// IsStopping is true during a graceful shutdown.

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/wire"
@@ -64,7 +63,7 @@ func createRestoreOptions(t *testing.T) RestoreOptions {
 
 func restoreNewCluster(t *testing.T, options RestoreOptions) (*RestoreResult, error) {
 	if options.Cluster == nil {
-		options.Cluster = replaytest.NewCluster(config.ClusterID{2})
+		options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
 	}
 	options.Cluster.DataDirectory = t.TempDir()
 	return Restore(t.Context(), options)
@@ -97,7 +96,7 @@ func TestRestoreReachesEachStopPoint(t *testing.T) {
 func TestRestoreRefusals(t *testing.T) {
 	base := createRestoreOptions(t)
 	for expectedText, change := range map[string]func(*RestoreOptions){
-		"create a new cluster":    func(options *RestoreOptions) { options.Cluster.ClusterID = config.ClusterID{1} },
+		"create a new cluster":    func(options *RestoreOptions) { options.Cluster.ClusterID = wire.ClusterID{1} },
 		"must equal those":        func(options *RestoreOptions) { options.Cluster.Limits.MaxSeatCount++ },
 		"before its checkpoint":   func(options *RestoreOptions) { options.LastOp = 19 },
 		"before the requested op": func(options *RestoreOptions) { options.LastOp = 1000 },
@@ -106,7 +105,7 @@ func TestRestoreRefusals(t *testing.T) {
 		"no such file":            func(options *RestoreOptions) { options.BackupPath += "-missing" },
 	} {
 		options := base
-		options.Cluster = replaytest.NewCluster(config.ClusterID{2})
+		options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
 		change(&options)
 		_, err := restoreNewCluster(t, options)
 		requireErrorText(t, err, expectedText)
@@ -114,7 +113,7 @@ func TestRestoreRefusals(t *testing.T) {
 			t.Fatalf("the refusal %q left %d entries", expectedText, len(entries))
 		}
 	}
-	base.Cluster = replaytest.NewCluster(config.ClusterID{2})
+	base.Cluster = replaytest.NewCluster(wire.ClusterID{2})
 	_, err := restoreNewCluster(t, base)
 	requireSuccess(t, err)
 	_, err = Restore(t.Context(), base)

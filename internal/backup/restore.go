@@ -138,7 +138,7 @@ func (o *RestoreOptions) loadCheckpoint(ctx context.Context, state *replay.State
 }
 
 func (o *RestoreOptions) checkHeader(header Header) error {
-	if header.ClusterID == wire.ClusterID(o.Cluster.ClusterID) {
+	if header.ClusterID == o.Cluster.ClusterID {
 		return fmt.Errorf("the cluster file has the backup's cluster ID %s; create a new cluster with 'packlog init', so that no old replica can join it", header.ClusterID)
 	}
 	if header.Limits != o.Cluster.Limits {

@@ -8,12 +8,14 @@ import (
 	"net"
 	"path/filepath"
 	"strconv"
+
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // Bounds of the cluster size.
 const (
 	MinReplicaCount = 3
-	MaxReplicaCount = 6
+	MaxReplicaCount = wire.MaxReplicaCount
 	MaxGatewayCount = 1024
 )
 
@@ -29,11 +31,11 @@ const minRetentionBytes ByteSize = 1 << 20
 // Cluster is the content of a cluster file. Load resolves relative paths
 // against the directory of that file.
 type Cluster struct {
-	ClusterID            ClusterID `toml:"cluster_id" comment:"Identifies the cluster in every file and message. Never change it."`
-	DataDirectory        string    `toml:"data_directory" comment:"Replica N stores its data in data_directory/replica-N."`
-	RetentionBytes       ByteSize  `toml:"retention_bytes" comment:"Log size that each replica keeps."`
-	ArchiveDirectory     string    `toml:"archive_directory" comment:"If set, replica N copies each log segment to archive_directory/replica-N before recycling it."`
-	CredentialsDirectory string    `toml:"credentials_directory" comment:"Certificates and client credentials. If empty, there is no TLS and no authentication."`
+	ClusterID            wire.ClusterID `toml:"cluster_id" comment:"Identifies the cluster in every file and message. Never change it."`
+	DataDirectory        string         `toml:"data_directory" comment:"Replica N stores its data in data_directory/replica-N."`
+	RetentionBytes       ByteSize       `toml:"retention_bytes" comment:"Log size that each replica keeps."`
+	ArchiveDirectory     string         `toml:"archive_directory" comment:"If set, replica N copies each log segment to archive_directory/replica-N before recycling it."`
+	CredentialsDirectory string         `toml:"credentials_directory" comment:"Certificates and client credentials. If empty, there is no TLS and no authentication."`
 
 	Replicas []Node `toml:"replicas" comment:"The position in this list is the replica index. Addresses may change; the count and the order may not."`
 	Gateways []Node `toml:"gateways,omitempty" comment:"Standalone gateways. Each replica also runs an embedded gateway."`
@@ -132,7 +134,7 @@ func (c *Cluster) GetClientAddresses() []string {
 // Validate returns an error that names every invalid value.
 func (c *Cluster) Validate() error {
 	var problems []error
-	if c.ClusterID == (ClusterID{}) {
+	if c.ClusterID == (wire.ClusterID{}) {
 		problems = append(problems, errors.New("cluster_id is missing or zero"))
 	}
 	if c.DataDirectory == "" {

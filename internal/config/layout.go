@@ -5,6 +5,8 @@ import (
 	"net"
 	"slices"
 	"strconv"
+
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // DefaultBasePort is the first port that AddNodes assigns by default.
@@ -45,7 +47,7 @@ func NewLoopbackCluster(replicaCount, gatewayCount, basePort int) (*Cluster, err
 		return nil, err
 	}
 	cluster := NewDefault()
-	cluster.ClusterID = NewClusterID()
+	cluster.ClusterID = wire.NewClusterID()
 	cluster.AddNodes(slices.Repeat([]string{LoopbackHost}, replicaCount), slices.Repeat([]string{LoopbackHost}, gatewayCount), basePort)
 	return cluster, nil
 }

@@ -2,40 +2,12 @@ package config
 
 import (
 	"cmp"
-	"crypto/rand"
-	"encoding/hex"
 	"fmt"
 	"math"
 	"strconv"
 	"strings"
 	"time"
 )
-
-// ClusterID is written as 32 hexadecimal digits. It converts to wire.ClusterID.
-type ClusterID [16]byte
-
-// NewClusterID returns a random cluster ID.
-func NewClusterID() ClusterID {
-	var id ClusterID
-	_, _ = rand.Read(id[:]) // crypto/rand.Read never returns an error.
-	return id
-}
-
-// String returns the hexadecimal form.
-func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }
-
-// MarshalText implements encoding.TextMarshaler.
-func (id ClusterID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (id *ClusterID) UnmarshalText(text []byte) error {
-	decoded, err := hex.DecodeString(string(text))
-	if err != nil || len(decoded) != len(id) {
-		return fmt.Errorf("%q is not a cluster ID of 32 hexadecimal digits", text)
-	}
-	copy(id[:], decoded)
-	return nil
-}
 
 // Duration is a time.Duration written as a string such as "250ms".
 type Duration time.Duration

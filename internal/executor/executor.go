@@ -67,12 +67,12 @@ func New(store *statestore.Store, limits session.Limits, stateMachine StateMachi
 	}
 }
 
-// Execute runs all stages of a committed prepare. With wantResults it returns one
+// Execute runs all stages of a committed prepare. With encodesResults it returns one
 // result pack per pack, in order; the caller owns them.
-func (e *Executor) Execute(prepare *wire.Prepare, wantResults bool) []ResultPack {
+func (e *Executor) Execute(prepare *wire.Prepare, encodesResults bool) []ResultPack {
 	e.task.Decode(prepare)
 	e.Apply(&e.task)
-	if !wantResults {
+	if !encodesResults {
 		return nil
 	}
 	return e.task.EncodeResults()

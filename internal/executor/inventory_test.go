@@ -136,13 +136,13 @@ func TestExecutionAllocatesOnlyResultPacks(t *testing.T) {
 	for range 2 * (runCount + 1) {
 		prepares = append(prepares, f.newPrepare(buildPacks(g.drawBatches(1000), 1000/packCount)))
 	}
-	for _, wantResults := range []bool{true, false} {
+	for _, encodesResults := range []bool{true, false} {
 		allocationCount := testing.AllocsPerRun(runCount, func() {
-			f.Execute(prepares[0], wantResults)
+			f.Execute(prepares[0], encodesResults)
 			prepares = prepares[1:]
 		})
 		if allocationCount > 2+packCount {
-			t.Errorf("%v allocations per prepare of 1,000 requests with wantResults %v", allocationCount, wantResults)
+			t.Errorf("%v allocations per prepare of 1,000 requests with encodesResults %v", allocationCount, encodesResults)
 		}
 	}
 }

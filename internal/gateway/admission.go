@@ -18,7 +18,7 @@ const (
 )
 
 // evictionAgeDivisor gives the fraction of HelloTimeout for which a new connection is protected
-// from eviction, so that a connection storm cannot evict every handshake before it completes.
+// from eviction, so that a burst of connections cannot evict every handshake before it completes.
 const evictionAgeDivisor = 10
 
 // admitFrame reports whether frame may be handled now. Otherwise it pauses the client.

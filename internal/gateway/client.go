@@ -56,7 +56,7 @@ func (g *Gateway) AddClient(now time.Duration, link ClientLink, isOverLimit bool
 	g.clients = append(g.clients, client)
 	g.statistics.AcceptedConnectionCount++
 	g.trackUnauthenticated(client)
-	g.dismissIfDrained(client)
+	g.closeIfDrained(client)
 	return client
 }
 
@@ -182,7 +182,7 @@ func (g *Gateway) routeReply(route *route, reply *multibatch.Reply) {
 	}
 	if client.pauseReasons != 0 {
 		g.resumeClient(client, pauseInFlightLimit)
-		g.dismissIfDrained(client)
+		g.closeIfDrained(client)
 	}
 }
 
@@ -207,7 +207,7 @@ func (g *Gateway) closeClient(client *Client) {
 	g.RemoveClient(client)
 }
 
-func (g *Gateway) dismissIfDrained(client *Client) {
+func (g *Gateway) closeIfDrained(client *Client) {
 	if g.isDraining && client.state != clientClosed && client.inFlightCount == 0 {
 		g.failClient(client, wire.ClientErrorShuttingDown, "the gateway is shutting down")
 	}

@@ -102,7 +102,7 @@ func (g *Gateway) BeginDrain() {
 	g.isDraining = true
 	for index := len(g.clients) - 1; index >= 0; index-- {
 		g.pauseClient(g.clients[index], pauseDraining)
-		g.dismissIfDrained(g.clients[index])
+		g.closeIfDrained(g.clients[index])
 	}
 }
 

@@ -18,7 +18,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/server"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -227,7 +226,7 @@ func TestCloseLeavesNothingBehind(t *testing.T) {
 		id := f.GetNodeIDs()[0]
 		processPath := fmt.Sprintf("/proc/%d", f.GetProcessID(id))
 		requireNoError(t, errors.Join(f.Pause(id), f.Close()))
-		for _, path := range []string{f.directory, processPath, storage.GetWatermarkPath(storage.DefaultWatermarkDirectory, wire.ClusterID(f.Config.ClusterID), 0)} {
+		for _, path := range []string{f.directory, processPath, storage.GetWatermarkPath(storage.DefaultWatermarkDirectory, f.Config.ClusterID, 0)} {
 			if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 				t.Errorf("%s still exists (error %v)", path, err)
 			}

@@ -53,7 +53,7 @@ func (l *localInventory) importText(text string) (Report, error) {
 	return Import(l.t.Context(), l, mustParse(l.t, text, ParseOptions{}), ImportOptions{Show: testShow})
 }
 
-func mustSucceed[T any](value T, err error) T {
+func requireValue[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
 	}
@@ -63,14 +63,14 @@ func mustSucceed[T any](value T, err error) T {
 // listSeats returns every section's label, and every seat's label and state, in index order.
 func (l *localInventory) listSeats() (names []string) {
 	ctx := l.t.Context()
-	for section := range mustSucceed(l.GetShow(ctx, testShow)).SectionIDEnd {
+	for section := range requireValue(l.GetShow(ctx, testShow)).SectionIDEnd {
 		lookups := reservation.NewLookupSectionLabel(testShow, section)
-		availability := mustSucceed(l.GetAvailability(ctx, testShow, section))
-		names = append(names, fmt.Sprintf("[%s %d]", reservation.JoinLabel(mustSucceed(l.Read(ctx, lookups[:]))), availability.Capacity))
+		availability := requireValue(l.GetAvailability(ctx, testShow, section))
+		names = append(names, fmt.Sprintf("[%s %d]", reservation.JoinLabel(requireValue(l.Read(ctx, lookups[:]))), availability.Capacity))
 		for seat := uint32(0); seat < availability.Capacity && !availability.IsPool; seat++ {
 			lookups = reservation.NewLookupSeatLabel(testShow, section, seat)
-			row, name := reservation.JoinLabel(mustSucceed(l.Read(ctx, lookups[:]))).SplitRowAndSeat()
-			names = append(names, fmt.Sprint(row, name, ":", mustSucceed(l.Lookup(ctx, testShow, section, seat)).State))
+			row, name := reservation.JoinLabel(requireValue(l.Read(ctx, lookups[:]))).SplitRowAndSeat()
+			names = append(names, fmt.Sprint(row, name, ":", requireValue(l.Lookup(ctx, testShow, section, seat)).State))
 		}
 	}
 	return names
@@ -81,7 +81,7 @@ const header = "section,row,first_seat,last_seat,capacity,blocked\n"
 func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
 	const text = header + "Stalls,A,1,200\nStalls,B,1,100,,yes\nLawn,,,,50\nBox,A,1,100\n"
 	complete := newLocalInventory(t)
-	if report := mustSucceed(complete.importText(text)); report != (Report{IsShowCreated: true, CreatedSectionCount: 3, CreatedSeatCount: 400}) {
+	if report := requireValue(complete.importText(text)); report != (Report{IsShowCreated: true, CreatedSectionCount: 3, CreatedSeatCount: 400}) {
 		t.Fatalf("report = %+v", report)
 	}
 	requestCount := complete.requestCount
@@ -92,7 +92,7 @@ func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
 		if _, err := local.importText(text); !errors.Is(err, errInjected) {
 			t.Fatalf("request %d: error = %v, expected the injected one", failedNumber, err)
 		}
-		mustSucceed(local.importText(text))
+		requireValue(local.importText(text))
 		if actual := local.listSeats(); !slices.Equal(actual, expected) {
 			t.Fatalf("after a failure of request %d: seats = %v, expected %v", failedNumber, actual, expected)
 		}
@@ -101,10 +101,10 @@ func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
 
 func TestReimportKeepsHeldAndSoldSeats(t *testing.T) {
 	local, ctx, id := newLocalInventory(t), t.Context(), reservation.ID{1}
-	mustSucceed(local.importText(header + "Stalls,A,1,3\nStalls,B,1,2\nLawn,,,,50\n"))
-	mustSucceed(local.Hold(ctx, reservation.Seats{Show: testShow, Seat: 2, Quantity: 2}, id, id, 0))
-	mustSucceed(local.Confirm(ctx, reservation.Seats{Show: testShow, Seat: 3, Quantity: 1}, id))
-	mustSucceed(local.Hold(ctx, reservation.Seats{Show: testShow, Section: 1, Quantity: 10}, id, id, 0))
+	requireValue(local.importText(header + "Stalls,A,1,3\nStalls,B,1,2\nLawn,,,,50\n"))
+	requireValue(local.Hold(ctx, reservation.Seats{Show: testShow, Seat: 2, Quantity: 2}, id, id, 0))
+	requireValue(local.Confirm(ctx, reservation.Seats{Show: testShow, Seat: 3, Quantity: 1}, id))
+	requireValue(local.Hold(ctx, reservation.Seats{Show: testShow, Section: 1, Quantity: 10}, id, id, 0))
 
 	before := local.listSeats()
 	for text, expected := range map[string]string{
@@ -116,7 +116,7 @@ func TestReimportKeepsHeldAndSoldSeats(t *testing.T) {
 		}
 	}
 
-	report := mustSucceed(local.importText(header + "Box,A,1,1\nLawn,,,,10\nStalls,Z,1,2\nStalls,A,1,2\nStalls,B,1,2,,yes\n"))
+	report := requireValue(local.importText(header + "Box,A,1,1\nLawn,,,,10\nStalls,Z,1,2\nStalls,A,1,2\nStalls,B,1,2,,yes\n"))
 	expectedReport := Report{CreatedSectionCount: 1, ResizedPoolCount: 1, CreatedSeatCount: 3, ExistingSeatCount: 4, UnlistedSeatCount: 1, TakenBlockedSeatCount: 1}
 	expected := "[Stalls 7] A1:free A2:free A3:held B1:sold B2:blocked Z1:free Z2:free [Lawn 10] [Box 1] A1:free"
 	if actual := strings.Join(local.listSeats(), " "); actual != expected || report != expectedReport {
@@ -126,9 +126,9 @@ func TestReimportKeepsHeldAndSoldSeats(t *testing.T) {
 
 func TestBestAvailableRespectsImportedRowsAndAisles(t *testing.T) {
 	local, ctx := newLocalInventory(t), t.Context()
-	mustSucceed(local.importText(header + "Stalls,A,1,2\nStalls,A,3,4\nStalls,B,1,2\nStalls,C,1,3\n"))
-	result := mustSucceed(local.HoldBestAvailable(ctx, testShow, 0, 3, reservation.ID{1}, reservation.ID{1}, 0))
-	if expected := mustSucceed(local.ResolveSeat(ctx, testShow, 0, "C", "1")); result.Seat != expected {
+	requireValue(local.importText(header + "Stalls,A,1,2\nStalls,A,3,4\nStalls,B,1,2\nStalls,C,1,3\n"))
+	result := requireValue(local.HoldBestAvailable(ctx, testShow, 0, 3, reservation.ID{1}, reservation.ID{1}, 0))
+	if expected := requireValue(local.ResolveSeat(ctx, testShow, 0, "C", "1")); result.Seat != expected {
 		t.Fatalf("seat = %d, expected %d", result.Seat, expected)
 	}
 }

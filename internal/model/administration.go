@@ -7,7 +7,7 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-func (m *Model) administer(event reservation.Event) reservation.Status {
+func (m *Model) executeAdministration(event reservation.Event) reservation.Status {
 	switch event.Operation {
 	case reservation.OperationCreateShow:
 		return m.createShow(event)

@@ -2,7 +2,7 @@ package model
 
 import "github.com/palomar-seats/packlog/reservation"
 
-func (m *Model) lookUp(event reservation.Event) reservation.Result {
+func (m *Model) executeLookup(event reservation.Event) reservation.Result {
 	switch event.Operation {
 	case reservation.OperationLookup:
 		return m.lookUpSeat(event)

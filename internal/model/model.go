@@ -161,9 +161,9 @@ func (m *Model) executeEvent(event reservation.Event, isPrivileged bool) reserva
 	case event.Operation.IsPrivileged() && !isPrivileged:
 		return newResult(reservation.StatusPermissionDenied)
 	case event.Operation.IsPrivileged():
-		return newResult(m.administer(event))
+		return newResult(m.executeAdministration(event))
 	case event.Operation.IsReadOnly():
-		return m.lookUp(event)
+		return m.executeLookup(event)
 	default:
 		return m.executeSale(event)
 	}

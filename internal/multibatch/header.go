@@ -65,9 +65,6 @@ var (
 // the sizes and counts are consistent. It reads nothing beyond the header.
 func ParsePackHeader(data []byte) (PackHeader, error) { return packFormat.parseHeader(data) }
 
-// ParseResultHeader is ParsePackHeader for a result pack.
-func ParseResultHeader(data []byte) (PackHeader, error) { return resultFormat.parseHeader(data) }
-
 // VerifyPack checks the header, the length and the checksum of exactly one pack.
 func VerifyPack(pack []byte) error { return packFormat.verifyChecksum(pack) }
 

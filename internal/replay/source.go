@@ -79,7 +79,7 @@ func (s *Source) LoadStateBefore(op uint64) (*State, error) {
 // GetIdentity returns the identity of a replica's data directory.
 func GetIdentity(cluster *config.Cluster, replicaIndex int) storage.Identity {
 	return storage.Identity{
-		ClusterID:         wire.ClusterID(cluster.ClusterID),
+		ClusterID:         cluster.ClusterID,
 		ReplicaIndex:      replicaIndex,
 		ReplicaCount:      len(cluster.Replicas),
 		ConfigurationHash: cluster.Limits.ComputeHash(),

@@ -17,7 +17,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/transport"
-	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 const (
@@ -146,7 +145,7 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 	cluster := n.options.Cluster
 	tuning := cluster.Gateway
 	return gateway.Options{
-		ClusterID:               wire.ClusterID(cluster.ClusterID),
+		ClusterID:               cluster.ClusterID,
 		ReplicaCount:            len(cluster.Replicas),
 		Authenticator:           n.options.Credentials,
 		SessionIdleTimeout:      time.Duration(cluster.Limits.SessionIdleTimeout),

@@ -113,7 +113,7 @@ func TestGatewayKeepsAClientThroughTheLargestBursts(t *testing.T) {
 	})
 }
 
-func TestGatewayDrainDismissesClients(t *testing.T) {
+func TestGatewayDrainClosesClients(t *testing.T) {
 	runOnEveryClientTransport(t, func(f *gatewayFixture) {
 		f.connectClient()
 		ctx, cancel := context.WithTimeout(f.t.Context(), gatewayTestTimeout)

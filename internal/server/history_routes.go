@@ -20,7 +20,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/replay"
 	"github.com/palomar-seats/packlog/internal/replica"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // streamWriteTimeout ends a stream whose receiver has stopped reading, which
@@ -32,7 +31,7 @@ var errBackupInProgress = errors.New("this replica is already sending a backup")
 func (h *replicaHost) openFeed(machine *inventory.Machine) (err error) {
 	cluster := h.options.Cluster
 	h.history = &replay.Source{
-		ClusterID: wire.ClusterID(cluster.ClusterID), Limits: cluster.Limits, Storage: h.storage,
+		ClusterID: cluster.ClusterID, Limits: cluster.Limits, Storage: h.storage,
 		GetCommittedRange: func() (firstOp, lastOp uint64, err error) {
 			err = h.callCore(func(core *replica.Replica) { firstOp, lastOp = core.GetCommittedRange() })
 			return firstOp, lastOp, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // InitializeOptions describes a new cluster.
@@ -34,7 +35,7 @@ func InitializeCluster(options InitializeOptions) (*config.Cluster, error) {
 		return nil, fmt.Errorf("%s already exists; choose another --dir", path)
 	}
 	cluster := config.NewDefault()
-	cluster.ClusterID, cluster.DataDirectory = config.NewClusterID(), options.DataDirectory
+	cluster.ClusterID, cluster.DataDirectory = wire.NewClusterID(), options.DataDirectory
 	cluster.AddNodes(options.ReplicaHosts, options.GatewayHosts, options.BasePort)
 	if options.HasTLS {
 		cluster.CredentialsDirectory = "credentials"

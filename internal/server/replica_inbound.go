@@ -148,7 +148,7 @@ func (l *inboundLink) handleHello(payload []byte) error {
 func (h *replicaHost) checkHello(hello wire.LinkHello) error {
 	cluster, index := h.options.Cluster, h.options.Index
 	switch {
-	case hello.ClusterID != wire.ClusterID(cluster.ClusterID):
+	case hello.ClusterID != cluster.ClusterID:
 		return fmt.Errorf("the dialer has cluster_id %s, but this replica has %s", hello.ClusterID, cluster.ClusterID)
 	case int(hello.Target) != index:
 		return fmt.Errorf("the dialer expects replica %d at this address, but this is replica %d", hello.Target, index)

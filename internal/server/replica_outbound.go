@@ -82,7 +82,7 @@ func (l *outboundLink) dial(now time.Duration) {
 		Timeout: peerDialTimeout,
 	}, l)
 	l.conn.Write(wire.AppendLinkHello(nil, wire.LinkHello{
-		ClusterID:         wire.ClusterID(options.Cluster.ClusterID),
+		ClusterID:         options.Cluster.ClusterID,
 		ConfigurationHash: l.host.configurationHash,
 		Sender:            uint64(options.Index),
 		Kind:              l.kind,

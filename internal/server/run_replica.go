@@ -11,7 +11,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/admin"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // handoverTimeout bounds the handover at shutdown. After it, the peers replace
@@ -57,7 +56,7 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 			return fmt.Errorf("archive_directory: %w", err)
 		}
 	}
-	watermark, err := storage.OpenWatermarkStore(storage.DefaultWatermarkDirectory, wire.ClusterID(p.Cluster.ClusterID), p.Index)
+	watermark, err := storage.OpenWatermarkStore(storage.DefaultWatermarkDirectory, p.Cluster.ClusterID, p.Index)
 	if err != nil {
 		return err
 	}
@@ -85,7 +84,7 @@ func (p *process) handOverPrimary() {
 
 // DeleteWatermark does to a stopped replica's watermark what a reboot does.
 func DeleteWatermark(cluster *config.Cluster, replicaIndex int) error {
-	err := os.Remove(storage.GetWatermarkPath(storage.DefaultWatermarkDirectory, wire.ClusterID(cluster.ClusterID), replicaIndex))
+	err := os.Remove(storage.GetWatermarkPath(storage.DefaultWatermarkDirectory, cluster.ClusterID, replicaIndex))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -58,7 +58,7 @@ var allFaults = []fault{
 	{"empty disk", targetRecovery, (*simulation).eraseDisk},
 	{"forget acknowledgement", targetRecovery, (*simulation).forgetAcknowledgement},
 	{"trust disk", 0, (*simulation).trustDisk},
-	{"gateway", 0, (*simulation).disturbGateway},
+	{"gateway", 0, (*simulation).injectGatewayFault},
 	{"wrong clock", 0, (*simulation).setWrongClock},
 	{"handover", targetBoth, (*simulation).handOver},
 	{"checkpoint", 0, func(s *simulation, _ *replicaNode) { s.requestCheckpoint() }},
@@ -171,7 +171,7 @@ func (n *replicaNode) stallLane(lane replica.Lane) {
 	n.laneTimes[lane] = max(n.laneTimes[lane], n.now+n.drawDelay(n.parameters.meanFaultDuration))
 }
 
-func (s *simulation) disturbGateway(*replicaNode) {
+func (s *simulation) injectGatewayFault(*replicaNode) {
 	gateway := drawOneOf(s.random, s.gateways...)
 	if s.drawChance(0.3) {
 		s.pauseProcess(&gateway.process)

@@ -165,7 +165,7 @@ func (s *simulation) runWithMajorityOnly() {
 		if node := s.replicas[index]; !node.disk.isFaulty() && len(majority) <= len(s.replicas)/2 {
 			majority = append(majority, node)
 		} else {
-			s.impairReplica(node)
+			s.injectLastingFault(node)
 		}
 	}
 	s.counters[CounterMajorityOnly]++
@@ -177,8 +177,8 @@ func (s *simulation) runWithMajorityOnly() {
 	s.stopFaults()
 }
 
-// impairReplica stops node, or blocks random directions of its links, until stopFaults.
-func (s *simulation) impairReplica(node *replicaNode) {
+// injectLastingFault stops node, or blocks random directions of its links, until stopFaults.
+func (s *simulation) injectLastingFault(node *replicaNode) {
 	if s.drawChance(0.4) {
 		node.stop(drawOneOf(s.random, stopKill, stopPowerLoss))
 		node.isKeptStopped = true

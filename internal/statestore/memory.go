@@ -30,7 +30,7 @@ func (o *Options) release(memory []byte) {
 	}
 }
 
-func (o *Options) zero(memory []byte) {
+func (o *Options) clearMapping(memory []byte) {
 	if o.UseHeap {
 		clear(memory)
 	} else {

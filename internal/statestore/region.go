@@ -67,7 +67,7 @@ func (r *region) getSavedBits(chunkIndex int) []byte {
 func (r *region) getChunk(index int) []byte { return r.memory[index*r.chunkSize:][:r.chunkSize] }
 
 func (r *region) reset() {
-	r.store.options.zero(r.mapping)
+	r.store.options.clearMapping(r.mapping)
 	clear(r.isWritable)
 	clear(r.isDirty)
 	r.prefaultedSize = 0

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxAcceptsPerIteration keeps a connection storm from delaying established connections.
+	// maxAcceptsPerIteration keeps a burst of connections from delaying established connections.
 	maxAcceptsPerIteration = 32
 	acceptRetryDelay       = 10 * time.Millisecond
 )

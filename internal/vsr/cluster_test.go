@@ -121,12 +121,12 @@ func (n *testNode) hasSynced(prepare *wire.PrepareHeader) bool {
 func (n *testNode) prepare() *wire.PrepareHeader {
 	n.Prepare(nil, 0, 0)
 	header := n.GetHead()
-	n.cluster.settle()
+	n.cluster.runUntilIdle()
 	return header
 }
 
-// settle runs disks and the network, without advancing time, until nothing is left to do.
-func (c *testCluster) settle() {
+// runUntilIdle runs disks and the network, without advancing time, until nothing is left to do.
+func (c *testCluster) runUntilIdle() {
 	for isBusy := true; isBusy; {
 		isBusy = false
 		for _, node := range c.nodes {
@@ -168,7 +168,7 @@ func (c *testCluster) release(matches func(envelope) bool) {
 		}
 	}
 	c.held = slices.DeleteFunc(c.held, matches)
-	c.settle()
+	c.runUntilIdle()
 }
 
 // checkCommitted fails if the node commits another op than its peers.
@@ -184,7 +184,7 @@ func (c *testCluster) checkCommitted(node *testNode) {
 }
 
 func (c *testCluster) advance(tickCount int) {
-	c.settle()
+	c.runUntilIdle()
 	for range tickCount {
 		c.now += TickInterval
 		for _, node := range c.nodes {
@@ -192,7 +192,7 @@ func (c *testCluster) advance(tickCount int) {
 				node.Tick()
 			}
 		}
-		c.settle()
+		c.runUntilIdle()
 	}
 }
 

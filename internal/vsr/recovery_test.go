@@ -56,7 +56,7 @@ func TestDoViewChangeOfAnotherIncarnationDoesNotCount(t *testing.T) {
 	vote := *c.held[0].PeerMessage
 	vote.Incarnation += 2
 	c.nodes[2].poll.recordReply(&vote)
-	c.settle()
+	c.runUntilIdle()
 	c.expectStatus(2, wire.StatusViewChange)
 	c.release(func(envelope) bool { return true })
 	c.expectStatus(2, wire.StatusNormal)

@@ -128,7 +128,7 @@ func TestClosedLinksStartAViewChangeWithoutATimeout(t *testing.T) {
 			c.nodes[index].HandleDisconnect(dead)
 		}
 	}
-	if c.settle(); c.findPrimary() != c.nodes[3] {
+	if c.runUntilIdle(); c.findPrimary() != c.nodes[3] {
 		t.Fatalf("replica 3 is %s in view %d, expected the primary", c.nodes[3].status, c.nodes[3].view)
 	}
 }

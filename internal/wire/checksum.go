@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -31,6 +32,13 @@ func (c *Checksum) UnmarshalText(text []byte) error { return parseHex(c[:], text
 
 // ClusterID identifies a cluster. Every connection and file carries it.
 type ClusterID [16]byte
+
+// NewClusterID returns a random cluster ID.
+func NewClusterID() ClusterID {
+	var id ClusterID
+	_, _ = rand.Read(id[:]) // crypto/rand.Read never returns an error.
+	return id
+}
 
 // String returns the cluster ID in hexadecimal.
 func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }

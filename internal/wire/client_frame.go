@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
 )
 
 // Every frame between a client and a gateway starts with this little-endian header.
@@ -19,11 +21,7 @@ const (
 	// ClientHeaderSize is the size of the header of every client frame.
 	ClientHeaderSize = 8
 	// ClientMaxFrameSize is the size of the largest frame: a request of 64 events.
-	ClientMaxFrameSize = ClientRequestHeaderSize + clientMaxEventCount*clientEventSize
-
-	clientEventSize     = 128
-	clientResultSize    = 32
-	clientMaxEventCount = 64
+	ClientMaxFrameSize = ClientRequestHeaderSize + multibatch.MaxEventCount*multibatch.EventSize
 )
 
 // ErrClientFrame is wrapped by every error that reports a malformed client frame.
@@ -71,7 +69,7 @@ func SplitClientFrame(data []byte) (ClientFrame, error) {
 	size := binary.LittleEndian.Uint32(data)
 	if size < ClientHeaderSize || size > ClientMaxFrameSize {
 		return nil, fmt.Errorf("%w: size %d is outside %d..%d bytes (a request has at most %d events)",
-			ErrClientFrame, size, ClientHeaderSize, ClientMaxFrameSize, clientMaxEventCount)
+			ErrClientFrame, size, ClientHeaderSize, ClientMaxFrameSize, multibatch.MaxEventCount)
 	}
 	if frameType := ClientFrameType(data[4]); frameType < ClientFrameHello || frameType > ClientFrameClose {
 		return nil, fmt.Errorf("%w: unknown frame type %d", ErrClientFrame, data[4])

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
 )
 
 const (
@@ -12,7 +14,7 @@ const (
 	// ClientReplyHeaderSize is the size of a reply frame without its results.
 	ClientReplyHeaderSize = ClientHeaderSize + 16
 	// ClientMaxInFlight bounds Sequence - LowestUnanswered + 1 of a request.
-	ClientMaxInFlight = 64
+	ClientMaxInFlight = multibatch.MaxInFlight
 
 	clientRefusalSize = ClientHeaderSize + 12
 )
@@ -41,9 +43,9 @@ func AppendClientRequest(buffer []byte, request ClientRequest) []byte {
 // ParseClientRequest decodes a request frame and validates its event count and sequence window.
 func ParseClientRequest(frame ClientFrame) (ClientRequest, error) {
 	eventBytes := len(frame) - ClientRequestHeaderSize
-	if eventBytes <= 0 || eventBytes%clientEventSize != 0 {
+	if eventBytes <= 0 || eventBytes%multibatch.EventSize != 0 {
 		return ClientRequest{}, fmt.Errorf("%w: request has %d bytes, expected %d plus 1 to %d events of %d bytes",
-			ErrClientFrame, len(frame), ClientRequestHeaderSize, clientMaxEventCount, clientEventSize)
+			ErrClientFrame, len(frame), ClientRequestHeaderSize, multibatch.MaxEventCount, multibatch.EventSize)
 	}
 	sequence := binary.LittleEndian.Uint64(frame[8:])
 	lowest := binary.LittleEndian.Uint64(frame[16:])
@@ -79,9 +81,9 @@ func AppendClientReply(buffer []byte, reply ClientReply) []byte {
 // ParseClientReply decodes a reply frame.
 func ParseClientReply(frame ClientFrame) (ClientReply, error) {
 	resultBytes := len(frame) - ClientReplyHeaderSize
-	if resultBytes < 0 || resultBytes%clientResultSize != 0 || resultBytes > clientMaxEventCount*clientResultSize {
+	if resultBytes < 0 || resultBytes%multibatch.ResultSize != 0 || resultBytes > multibatch.MaxEventCount*multibatch.ResultSize {
 		return ClientReply{}, fmt.Errorf("%w: reply has %d bytes, expected %d plus 0 to %d results of %d bytes",
-			ErrClientFrame, len(frame), ClientReplyHeaderSize, clientMaxEventCount, clientResultSize)
+			ErrClientFrame, len(frame), ClientReplyHeaderSize, multibatch.MaxEventCount, multibatch.ResultSize)
 	}
 	return ClientReply{
 		Sequence: binary.LittleEndian.Uint64(frame[8:]),

@@ -106,7 +106,7 @@ func TestGatewayCertificateCannotActAsReplica(t *testing.T) {
 		requireNoError(t, err)
 		connection, err := tls.Dial("tcp", d.cluster.Replicas[0].PeerAddress, node.NewPeerDialerTLSConfig(0))
 		requireNoError(t, err)
-		_, err = connection.Write(wire.AppendLinkHello(nil, wire.LinkHello{ClusterID: wire.ClusterID(d.cluster.ClusterID), Kind: wire.LinkControl, Sender: 1}))
+		_, err = connection.Write(wire.AppendLinkHello(nil, wire.LinkHello{ClusterID: d.cluster.ClusterID, Kind: wire.LinkControl, Sender: 1}))
 		requireNoError(t, errors.Join(err, connection.SetDeadline(time.Now().Add(waitTimeout))))
 		refusal, _ := io.ReadAll(connection)
 		_ = connection.Close()

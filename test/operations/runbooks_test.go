@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/server"
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -230,7 +231,7 @@ func TestReplicaRefusesDirectoryThatIsNotItsOwn(t *testing.T) {
 	requireRefusal("locked by another process")
 	d.terminateNode(id)
 	requireRefusal("configuration", "--set", "limits.max_session_count=5000")
-	otherCluster := &config.Cluster{ClusterID: config.NewClusterID()}
+	otherCluster := &config.Cluster{ClusterID: wire.NewClusterID()}
 	t.Cleanup(func() { requireNoError(t, server.DeleteWatermark(otherCluster, id.Index)) })
 	requireRefusal(d.cluster.ClusterID.String(), "--set", "cluster_id="+otherCluster.ClusterID.String())
 	foreignDirectory := t.TempDir()

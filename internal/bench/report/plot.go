@@ -41,12 +41,12 @@ type plot struct {
 // drawing is a plot in SVG coordinates, as the template needs it.
 type drawing struct {
 	Title, XLabel, YLabel string
-	XTicks, YTicks        []placedLabel
-	XMarkers, YMarkers    []placedLabel
+	XTicks, YTicks        []axisLabel
+	XMarkers, YMarkers    []axisLabel
 	Lines                 []drawnLine
 }
 
-type placedLabel struct {
+type axisLabel struct {
 	Position float64
 	Label    string
 	// Row staggers the labels of neighboring markers.
@@ -124,17 +124,17 @@ func (a axis) getPosition(value float64) float64 {
 	return math.Round(10*(a.start+fraction*(a.end-a.start))) / 10
 }
 
-func (a axis) placeTicks(format func(float64) string) (labels []placedLabel) {
+func (a axis) layOutTicks(format func(float64) string) (labels []axisLabel) {
 	for _, tick := range a.ticks {
-		labels = append(labels, placedLabel{Position: a.getPosition(tick), Label: format(tick)})
+		labels = append(labels, axisLabel{Position: a.getPosition(tick), Label: format(tick)})
 	}
 	return labels
 }
 
-func (a axis) placeMarkers(markers []marker) (labels []placedLabel) {
+func (a axis) layOutMarkers(markers []marker) (labels []axisLabel) {
 	const rowCount, rowHeight, maxLabelCount, labelWidth = 3, 12, 16, 60
 	for index, m := range markers {
-		label := placedLabel{Position: a.getPosition(m.value), Row: plotTop + float64(index%rowCount+1)*rowHeight}
+		label := axisLabel{Position: a.getPosition(m.value), Row: plotTop + float64(index%rowCount+1)*rowHeight}
 		label.IsNearEnd = label.Position > plotRight-labelWidth
 		if len(markers) <= maxLabelCount {
 			label.Label = m.label
@@ -162,8 +162,8 @@ func (p *plot) draw() drawing {
 	yAxis := newAxis(yValues, p.hasLogarithmicY, 0, plotBottom, plotTop)
 	result := drawing{
 		Title: p.title, XLabel: p.xLabel, YLabel: p.yLabel,
-		XTicks: xAxis.placeTicks(formatX), YTicks: yAxis.placeTicks(FormatNumber),
-		XMarkers: xAxis.placeMarkers(p.xMarkers), YMarkers: yAxis.placeMarkers(p.yMarkers),
+		XTicks: xAxis.layOutTicks(formatX), YTicks: yAxis.layOutTicks(FormatNumber),
+		XMarkers: xAxis.layOutMarkers(p.xMarkers), YMarkers: yAxis.layOutMarkers(p.yMarkers),
 	}
 	for _, s := range p.series {
 		result.Lines = append(result.Lines, s.draw(xAxis, yAxis))

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -19,7 +20,7 @@ const (
 	MaxClientCount      = 1_000_000
 	MaxSeatCount        = 1 << 30
 	MaxGroupCount       = 64
-	MaxEventsPerRequest = 64
+	MaxEventsPerRequest = multibatch.MaxEventCount
 	MaxRequestsPerS     = 100_000_000
 	MaxDurationS        = 24 * 3600
 	maxPhaseCount       = 1000

@@ -8,6 +8,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -16,7 +17,7 @@ const (
 	MaxChunkRequestCount  = 1 << 16
 	MaxChunkIncidentCount = 1 << 16
 	// MaxEventCount is the largest number of events in a request.
-	MaxEventCount = 64
+	MaxEventCount = multibatch.MaxEventCount
 )
 
 // Shape holds the bounds of the indexes in a history.

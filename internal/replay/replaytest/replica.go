@@ -34,7 +34,7 @@ type Replica struct {
 }
 
 // NewCluster returns a configuration with small limits and three replicas.
-func NewCluster(clusterID config.ClusterID) *config.Cluster {
+func NewCluster(clusterID wire.ClusterID) *config.Cluster {
 	cluster := config.NewDefault()
 	cluster.ClusterID, cluster.Replicas = clusterID, make([]config.Node, config.MinReplicaCount)
 	cluster.Limits.MaxSessionCount, cluster.Limits.MaxSeatCount = 16, 8192
@@ -46,7 +46,7 @@ func NewCluster(clusterID config.ClusterID) *config.Cluster {
 func NewReplica(t testing.TB, seed uint64, options storage.Options) *Replica {
 	generator := model.NewGenerator(rand.New(rand.NewPCG(seed, 1)), model.NewRandomGeneratorOptions(rand.New(rand.NewPCG(seed, 2))))
 	r := &Replica{
-		Cluster: NewCluster(config.ClusterID{1}), FileSystem: storage.NewMemoryFileSystem(blockSize, seed),
+		Cluster: NewCluster(wire.ClusterID{1}), FileSystem: storage.NewMemoryFileSystem(blockSize, seed),
 		t: t, options: options, generator: generator, setup: generator.GenerateSetup(),
 	}
 	r.Restart()
