@@ -39,6 +39,8 @@ linters:
             - "${config-path}/reservation/**"
             - "${config-path}/internal/metrics/**"
             - "${config-path}/internal/prefetch/**"
+            - "${config-path}/internal/eventview/**"
+            - "${config-path}/internal/require/**"
             - "!$test"
           deny:
             - pkg: github.com/palomar-seats/packlog/internal
@@ -58,6 +60,7 @@ linters:
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
+            - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
             - github.com/palomar-seats/packlog/internal/changestream
@@ -77,6 +80,7 @@ linters:
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
+            - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
             - github.com/palomar-seats/packlog/internal/changestream
@@ -97,6 +101,7 @@ linters:
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
+            - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
             - github.com/palomar-seats/packlog/internal/changestream
@@ -181,6 +186,19 @@ linters:
             - pkg: github.com/palomar-seats/packlog/internal/localcluster
             - pkg: github.com/palomar-seats/packlog/internal/simulator
             - pkg: github.com/palomar-seats/packlog/internal/bench
+        test-support-stays-out-of-the-binary:
+          list-mode: lax
+          files:
+            - "!$test"
+            - "!${config-path}/test/**"
+            - "!${config-path}/internal/simulator/**"
+            - "!${config-path}/internal/replay/replaytest/**"
+          deny:
+            - pkg: github.com/palomar-seats/packlog/internal/fakecluster
+            - pkg: github.com/palomar-seats/packlog/internal/model
+            - pkg: github.com/palomar-seats/packlog/internal/replay/replaytest
+            - pkg: github.com/palomar-seats/packlog/internal/require
+            - pkg: github.com/palomar-seats/packlog/internal/simulator
         cores-do-no-io:
           list-mode: lax
           files:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -116,7 +117,7 @@ func (c *Client) admitQueuedCalls() {
 			continue
 		}
 		sequence, err := c.session.Submit(now, clientcore.Request{
-			Events: reservation.ViewEventBytes(call.events), Deadline: call.deadline,
+			Events: eventview.ViewEventBytes(call.events), Deadline: call.deadline,
 		})
 		if err != nil {
 			call.fail(false, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -31,7 +32,7 @@ func (d *sessionDriver) OnComplete(completion clientcore.Completion) {
 	switch {
 	case completion.Outcome == clientcore.OutcomeApplied:
 		call.results = make([]reservation.Result, len(call.events))
-		copy(reservation.ViewResultBytes(call.results), completion.Results)
+		copy(eventview.ViewResultBytes(call.results), completion.Results)
 		call.finish(nil)
 	case completion.Outcome == clientcore.OutcomeNotApplied && errors.Is(completion.Err, ErrSessionExpired):
 		d.untransmitted = append(d.untransmitted, call)

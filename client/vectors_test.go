@@ -13,6 +13,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/fakecluster"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/wire"
@@ -116,7 +117,7 @@ func newFrameVectors() []object {
 		describeFrame(wire.ClientHello{Secret: secret}, wire.AppendClientHello),
 		describeFrame(wire.ClientHello{ClusterID: clusterID, Session: session, Secret: secret, Token: []byte("example-token")}, wire.AppendClientHello),
 		describeFrame(wire.ClientWelcome{ClusterID: clusterID, Session: session, KeepAliveInterval: 15 * time.Minute}, wire.AppendClientWelcome),
-		describeFrame(wire.ClientRequest{Epoch: 258, Sequence: 70, LowestUnanswered: 7, Events: reservation.ViewEventBytes([]reservation.Event{lookupEvent})}, wire.AppendClientRequest),
+		describeFrame(wire.ClientRequest{Epoch: 258, Sequence: 70, LowestUnanswered: 7, Events: eventview.ViewEventBytes([]reservation.Event{lookupEvent})}, wire.AppendClientRequest),
 		describeFrame(wire.ClientReply{Sequence: 70, Status: uint8(multibatch.StatusGap), Checksum: 1 << 63}, wire.AppendClientReply),
 		describeFrame(wire.ClientRefusal{Epoch: 258, Sequence: 70, RetryDelay: 2500 * time.Microsecond}, wire.AppendClientRefusal),
 		describeFrame(wire.ClientError{Code: wire.ClientErrorShuttingDown, Text: "the gateway is shutting down"}, wire.AppendClientError),
@@ -164,12 +165,12 @@ func newExchangeVectors(t *testing.T) (exchanges []object) {
 		t.Fatal(err)
 	}
 	for index, events := range newExampleRequests() {
-		sequence, eventBytes := uint64(index+1), reservation.ViewEventBytes(events)
+		sequence, eventBytes := uint64(index+1), eventview.ViewEventBytes(events)
 		reply := cluster.Execute(multibatch.Batch{
 			Kind: multibatch.KindRequest, Session: session, Sequence: sequence, LowestUnanswered: sequence, Privileged: true, Events: eventBytes,
 		})
 		var eventFields, resultFields []object
-		for position, result := range reservation.ViewResults(reply.Results) {
+		for position, result := range eventview.ViewResults(reply.Results) {
 			eventFields, resultFields = append(eventFields, describeFields(events[position])), append(resultFields, describeFields(result))
 		}
 		exchanges = append(exchanges, object{

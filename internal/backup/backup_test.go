@@ -11,28 +11,20 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/replay/replaytest"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-var requireSuccess = replaytest.RequireSuccess
-
-func requireErrorText(t *testing.T, err error, expectedText string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expectedText) {
-		t.Fatalf("error is %v, expected %q", err, expectedText)
-	}
-}
-
 func executePrepares(t testing.TB, replica *replaytest.Replica, count int) {
 	for range count {
-		requireSuccess(t, replica.State.Apply(replica.LogPrepare()))
+		require.NoError(t, replica.State.Apply(replica.LogPrepare()))
 	}
 }
 
 func writeBackup(t testing.TB, replica *replaytest.Replica) []byte {
 	var output bytes.Buffer
-	requireSuccess(t, Write(t.Context(), replica.Source, 0, &output))
+	require.NoError(t, Write(t.Context(), replica.Source, 0, &output))
 	return output.Bytes()
 }
 
@@ -49,14 +41,14 @@ func computeExpectedHash(t *testing.T, lastOp int) wire.Checksum {
 func createRestoreOptions(t *testing.T) RestoreOptions {
 	directory := t.TempDir()
 	archive, err := storage.NewOSFileSystem(filepath.Join(directory, "archive", "replica-0"))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	replica := replaytest.NewReplica(t, 1, storage.Options{SegmentSize: 16 << 10, Archive: archive})
 	executePrepares(t, replica, 20)
 	replica.WriteCheckpoint()
 	executePrepares(t, replica, 10)
 	options := RestoreOptions{BackupPath: filepath.Join(directory, "backup"), ArchiveDirectories: []string{filepath.Join(directory, "archive")}}
 	_, err = Save(bytes.NewReader(writeBackup(t, replica)), options.BackupPath, 0)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	executePrepares(t, replica, 90)
 	return options
 }
@@ -80,7 +72,7 @@ func TestRestoreReachesEachStopPoint(t *testing.T) {
 		options := base
 		change(&options)
 		result, err := restoreNewCluster(t, options)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if result.Head.Op != uint64(expectedOp) || result.StateHash != computeExpectedHash(t, expectedOp) {
 			t.Fatalf("restored op %d with state hash %s, expected the state of op %d", result.Head.Op, result.StateHash, expectedOp)
 		}
@@ -108,40 +100,40 @@ func TestRestoreRefusals(t *testing.T) {
 		options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
 		change(&options)
 		_, err := restoreNewCluster(t, options)
-		requireErrorText(t, err, expectedText)
+		require.ErrorText(t, err, expectedText)
 		if entries, _ := os.ReadDir(options.Cluster.DataDirectory); len(entries) > 0 {
 			t.Fatalf("the refusal %q left %d entries", expectedText, len(entries))
 		}
 	}
 	base.Cluster = replaytest.NewCluster(wire.ClusterID{2})
 	_, err := restoreNewCluster(t, base)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	_, err = Restore(t.Context(), base)
-	requireErrorText(t, err, "is not empty")
+	require.ErrorText(t, err, "is not empty")
 }
 
 func TestDamagedArchiveIsAnErrorUnlessAnotherCopyFillsIt(t *testing.T) {
 	options := createRestoreOptions(t)
 	intact := t.TempDir()
-	requireSuccess(t, os.CopyFS(intact, os.DirFS(options.ArchiveDirectories[0])))
+	require.NoError(t, os.CopyFS(intact, os.DirFS(options.ArchiveDirectories[0])))
 	files, err := listArchives(options.ArchiveDirectories)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	damaged := files[len(files)/2]
-	requireSuccess(t, os.Truncate(filepath.Join(damaged.directory.String(), damaged.GetName()), 100))
+	require.NoError(t, os.Truncate(filepath.Join(damaged.directory.String(), damaged.GetName()), 100))
 
 	report, err := VerifyPath(options.ArchiveDirectories[0])
 	if err != nil || len(report.Problems) != 2 {
 		t.Fatalf("verification returned %+v and error %v, expected a corrupt file and a gap", report, err)
 	}
 	_, err = restoreNewCluster(t, options)
-	requireErrorText(t, err, "the archive lacks op")
+	require.ErrorText(t, err, "the archive lacks op")
 	options.LastOp = damaged.FirstOp - 1
 	_, err = restoreNewCluster(t, options)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 
 	options.LastOp, options.ArchiveDirectories = 0, append(options.ArchiveDirectories, intact)
 	result, err := restoreNewCluster(t, options)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if expectedOp := files[len(files)-1].LastOp; result.StateHash != computeExpectedHash(t, int(expectedOp)) {
 		t.Fatalf("restored op %d, expected the state of op %d", result.Head.Op, expectedOp)
 	}
@@ -167,7 +159,7 @@ func TestVerifyFindsEveryTruncationAndBitFlip(t *testing.T) {
 		}
 	}
 	_, err := Verify(bytes.NewReader(append(data, 0)))
-	requireErrorText(t, err, "continues after its end")
+	require.ErrorText(t, err, "continues after its end")
 }
 
 func TestSaveLeavesOnlyCompleteFilesAndOverwritesNone(t *testing.T) {
@@ -179,7 +171,7 @@ func TestSaveLeavesOnlyCompleteFilesAndOverwritesNone(t *testing.T) {
 		t.Fatalf("a truncated stream gave error %v and left %d files", err, len(entries))
 	}
 	_, err = Save(bytes.NewReader(data), path, 1<<30)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if _, err = Save(bytes.NewReader(data), path, 0); !errors.Is(err, fs.ErrExist) {
 		t.Fatalf("error is %v, expected %v", err, fs.ErrExist)
 	}

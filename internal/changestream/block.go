@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -83,7 +84,7 @@ func (e *Encoder) Finish(output []byte) []byte {
 
 func (e *Encoder) appendBlock(output []byte) []byte {
 	header, start, order := &e.header, len(output), binary.LittleEndian
-	output = multibatch.AppendCompressedEvents(slices.Grow(output, HeaderSize)[:start+HeaderSize], reservation.ViewEventBytes(e.records[:header.ChangeCount]))
+	output = multibatch.AppendCompressedEvents(slices.Grow(output, HeaderSize)[:start+HeaderSize], eventview.ViewEventBytes(e.records[:header.ChangeCount]))
 	block := output[start:]
 	var flags byte
 	if header.IsLast {
@@ -155,7 +156,7 @@ func (d *Decoder) Decode(data []byte) (Header, error) {
 	if err != nil {
 		return Header{}, err
 	}
-	if !multibatch.DecompressEvents(reservation.ViewEventBytes(d.records[:header.ChangeCount]), data[HeaderSize:header.Size]) {
+	if !multibatch.DecompressEvents(eventview.ViewEventBytes(d.records[:header.ChangeCount]), data[HeaderSize:header.Size]) {
 		return Header{}, errors.New("change block has a malformed body")
 	}
 	d.count = header.ChangeCount

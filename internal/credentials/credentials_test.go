@@ -14,39 +14,26 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t *testing.T, err error, expectedText string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expectedText) {
-		t.Fatalf("error is %v, expected one that contains %q", err, expectedText)
-	}
-}
 
 func createCluster(t *testing.T) *config.Cluster {
 	cluster, err := config.NewLoopbackCluster(3, 1, config.DefaultBasePort)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster.CredentialsDirectory = t.TempDir()
-	requireNoError(t, Initialize(cluster))
+	require.NoError(t, Initialize(cluster))
 	return cluster
 }
 
 func loadNode(t *testing.T, cluster *config.Cluster, id config.NodeID) *Node {
 	node, err := LoadNode(cluster.CredentialsDirectory, id)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return node
 }
 
 func loadClient(t *testing.T, cluster *config.Cluster, name string) *Client {
 	client, err := LoadClient(GetClientPath(cluster.CredentialsDirectory, name))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return client
 }
 
@@ -54,7 +41,7 @@ func reloadNode(t *testing.T, node *Node) {
 	t.Helper()
 	generation := node.GetGeneration()
 	hasChanged, err := node.Reload()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !hasChanged || node.GetGeneration() == generation {
 		t.Fatal("Reload found no change")
 	}
@@ -64,7 +51,7 @@ func reloadNode(t *testing.T, node *Node) {
 // errors of both sides.
 func runHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (tls.ConnectionState, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	clientErrors := make(chan error)
 	go func() {
@@ -76,7 +63,7 @@ func runHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (tls.Con
 		clientErrors <- err
 	}()
 	socket, err := listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	connection := tls.Server(socket, serverConfig)
 	serverErr := connection.Handshake()
 	_ = connection.Close()
@@ -88,7 +75,7 @@ func TestPeerHandshakeEstablishesIdentities(t *testing.T) {
 	listener := loadNode(t, cluster, config.NewReplicaID(0))
 	for _, id := range []config.NodeID{config.NewReplicaID(1), config.NewGatewayID(0)} {
 		state, err := runHandshake(t, listener.NewPeerListenerTLSConfig(), loadNode(t, cluster, id).NewPeerDialerTLSConfig(0))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actualID, err := listener.VerifyPeer(state.PeerCertificates[0]); err != nil || actualID != id {
 			t.Errorf("the peer is %v (error %v), expected %v", actualID, err, id)
 		}
@@ -116,7 +103,7 @@ func TestHandshakeRefusesWrongIdentity(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := runHandshake(t, testCase.server, testCase.client)
-			requireError(t, err, testCase.expectedError)
+			require.ErrorText(t, err, testCase.expectedError)
 		})
 	}
 }
@@ -125,9 +112,9 @@ func TestAddedAndRevokedClientTakeEffectOnReload(t *testing.T) {
 	cluster := createCluster(t)
 	directory := cluster.CredentialsDirectory
 	node := loadNode(t, cluster, config.NewGatewayID(0))
-	requireNoError(t, AddClient(directory, "kiosk-17", RoleSales))
-	requireError(t, AddClient(directory, "kiosk-17", RoleAdmin), "already exists")
-	requireError(t, AddClient(directory, "../kiosk", RoleSales), "client name")
+	require.NoError(t, AddClient(directory, "kiosk-17", RoleSales))
+	require.ErrorText(t, AddClient(directory, "kiosk-17", RoleAdmin), "already exists")
+	require.ErrorText(t, AddClient(directory, "../kiosk", RoleSales), "client name")
 	token := []byte(loadClient(t, cluster, "kiosk-17").Token)
 	reloadNode(t, node)
 	principal, err := node.Authenticate(token)
@@ -135,10 +122,10 @@ func TestAddedAndRevokedClientTakeEffectOnReload(t *testing.T) {
 		t.Fatalf("the principal is %+v (error %v), expected a valid kiosk-17 with role sales", principal, err)
 	}
 
-	requireNoError(t, RevokeClient(directory, "kiosk-17"))
-	requireError(t, RevokeClient(directory, "kiosk-17"), "is not in")
+	require.NoError(t, RevokeClient(directory, "kiosk-17"))
+	require.ErrorText(t, RevokeClient(directory, "kiosk-17"), "is not in")
 	// A new credential of the same name must not revive the old token.
-	requireNoError(t, AddClient(directory, "kiosk-17", RoleSales))
+	require.NoError(t, AddClient(directory, "kiosk-17", RoleSales))
 	reloadNode(t, node)
 	for _, refusedToken := range [][]byte{token, nil} {
 		if _, err := node.Authenticate(refusedToken); !errors.Is(err, ErrUnknownToken) {
@@ -154,14 +141,14 @@ func TestRenewalAppliesToExistingTLSConfigs(t *testing.T) {
 	cluster := createCluster(t)
 	listener, dialer := loadNode(t, cluster, config.NewReplicaID(0)), loadNode(t, cluster, config.NewReplicaID(1))
 	listenerConfig, dialerConfig := listener.NewPeerListenerTLSConfig(), dialer.NewPeerDialerTLSConfig(0)
-	requireNoError(t, RenewNodeCertificate(cluster, config.NewReplicaID(1), time.Hour, true))
+	require.NoError(t, RenewNodeCertificate(cluster, config.NewReplicaID(1), time.Hour, true))
 	reloadNode(t, listener)
 	_, err := runHandshake(t, listenerConfig, dialerConfig)
-	requireError(t, err, "the certificate of replica-1 is revoked")
+	require.ErrorText(t, err, "the certificate of replica-1 is revoked")
 
 	reloadNode(t, dialer)
 	_, err = runHandshake(t, listenerConfig, dialerConfig)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if validity := time.Until(dialer.GetCertificateExpiry()); validity > time.Hour {
 		t.Errorf("the certificate is valid for %v, expected at most an hour", validity)
 	}
@@ -173,34 +160,34 @@ func TestPartiallyCopiedRegistryRevokesNobody(t *testing.T) {
 	token := []byte(loadClient(t, cluster, AdminClientName).Token)
 	path := GetRegistryPath(cluster.CredentialsDirectory)
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for size := range len(strings.TrimSpace(string(content))) {
-		requireNoError(t, os.WriteFile(path, content[:size], publicFileMode))
+		require.NoError(t, os.WriteFile(path, content[:size], publicFileMode))
 		_, err := node.Reload()
-		requireError(t, err, registryFileName)
+		require.ErrorText(t, err, registryFileName)
 		_, err = node.Authenticate(token)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
 func TestNodeRefusesWrongOrExpiredCertificate(t *testing.T) {
 	cluster := createCluster(t)
 	directory := cluster.CredentialsDirectory
-	requireNoError(t, os.Rename(GetNodePath(directory, config.NewGatewayID(0)), GetNodePath(directory, config.NewReplicaID(0))))
+	require.NoError(t, os.Rename(GetNodePath(directory, config.NewGatewayID(0)), GetNodePath(directory, config.NewReplicaID(0))))
 	_, err := LoadNode(directory, config.NewReplicaID(0))
-	requireError(t, err, "is the certificate of gateway-0")
+	require.ErrorText(t, err, "is the certificate of gateway-0")
 
-	requireNoError(t, issueNodeCertificate(cluster, config.NewReplicaID(1), -time.Hour))
+	require.NoError(t, issueNodeCertificate(cluster, config.NewReplicaID(1), -time.Hour))
 	_, err = LoadNode(directory, config.NewReplicaID(1))
-	requireError(t, err, "expired")
+	require.ErrorText(t, err, "expired")
 }
 
 func TestSecretsAreConfinedToPrivateFiles(t *testing.T) {
 	cluster := createCluster(t)
-	requireError(t, Initialize(cluster), "already contains a certificate authority")
+	require.ErrorText(t, Initialize(cluster), "already contains a certificate authority")
 	client := loadClient(t, cluster, AdminClientName)
 	secretCount := 0
-	requireNoError(t, filepath.WalkDir(cluster.CredentialsDirectory, func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(cluster.CredentialsDirectory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/executor"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/session"
@@ -80,11 +81,11 @@ func TestLinkedChainNeverCrossesABatch(t *testing.T) {
 	newHoldBatch := func(client trafficClient, flags reservation.Flags) multibatch.Batch {
 		event := reservation.NewHold(reservation.Seats{Quantity: 1}, g.drawID(), client.customerID, 60)
 		event.Flags = flags
-		return newRequest(client.session, 1, 1, reservation.ViewEventBytes([]reservation.Event{event}))
+		return newRequest(client.session, 1, 1, eventview.ViewEventBytes([]reservation.Event{event}))
 	}
 	replies := f.executeBatches(newHoldBatch(g.clients[0], reservation.FlagLinked), newHoldBatch(g.clients[1], 0))
 	for index, expected := range []reservation.Status{reservation.StatusLinkedChainOpen, reservation.StatusOK} {
-		if status := reservation.ViewResults(replies[index].Results)[0].Status; status != expected {
+		if status := eventview.ViewResults(replies[index].Results)[0].Status; status != expected {
 			t.Errorf("batch %d has result %v, expected %v", index, status, expected)
 		}
 	}

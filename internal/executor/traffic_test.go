@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/executor"
 	"github.com/palomar-seats/packlog/internal/inventory"
 	"github.com/palomar-seats/packlog/internal/multibatch"
@@ -61,7 +62,7 @@ func newTraffic(sectionCount, clientCount int, fixtures ...*fixture) *traffic {
 	var ids []uint64
 	for _, f := range fixtures {
 		for group := range slices.Chunk(events, multibatch.MaxEventCount) {
-			f.requireStatus(multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true, Events: reservation.ViewEventBytes(group)}, multibatch.StatusApplied)
+			f.requireStatus(multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true, Events: eventview.ViewEventBytes(group)}, multibatch.StatusApplied)
 		}
 		ids = f.openSessions(0, clientCount)
 	}
@@ -130,7 +131,7 @@ func (g *traffic) generateBatches(clientIndexes []int) []multibatch.Batch {
 		client.sequence++
 		burstEnd := (client.sequence + g.getBurstLength() - 1) / g.getBurstLength() * g.getBurstLength()
 		lowest := burstEnd + 1 - min(burstEnd, g.inFlightCount)
-		batches[index] = newRequest(client.session, client.sequence, lowest, reservation.ViewEventBytes(g.drawEvents(client)))
+		batches[index] = newRequest(client.session, client.sequence, lowest, eventview.ViewEventBytes(g.drawEvents(client)))
 	}
 	return batches
 }
@@ -149,8 +150,8 @@ func (g *traffic) drawBatches(count int) []multibatch.Batch {
 // recordReplies remembers the successful holds and returns the number of rejected events.
 func (g *traffic) recordReplies(batches []multibatch.Batch, replies []multibatch.Reply) (rejectedCount int) {
 	for batchIndex, reply := range replies {
-		client, events := g.clientBySession[batches[batchIndex].Session], reservation.ViewEvents(batches[batchIndex].Events)
-		for index, result := range reservation.ViewResults(reply.Results) {
+		client, events := g.clientBySession[batches[batchIndex].Session], eventview.ViewEvents(batches[batchIndex].Events)
+		for index, result := range eventview.ViewResults(reply.Results) {
 			if event := &events[index]; result.Status != reservation.StatusOK {
 				rejectedCount++
 			} else if event.Operation == reservation.OperationHold {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/executor"
 	"github.com/palomar-seats/packlog/internal/inventory"
 	"github.com/palomar-seats/packlog/internal/multibatch"
@@ -59,9 +60,9 @@ func New(t Scope) *Cluster {
 		header:   wire.PrepareHeader{Timestamp: StartTime.UnixNano()},
 	}
 	for index, event := range newVenueEvents(t) {
-		batch := multibatch.NewKeyedBatch("", fmt.Sprint(index), reservation.ViewEventBytes([]reservation.Event{event}))
+		batch := multibatch.NewKeyedBatch("", fmt.Sprint(index), eventview.ViewEventBytes([]reservation.Event{event}))
 		batch.Privileged = true
-		if results := reservation.ViewResults(c.Execute(batch).Results); len(results) != 1 || !results[0].Status.IsSuccess() {
+		if results := eventview.ViewResults(c.Execute(batch).Results); len(results) != 1 || !results[0].Status.IsSuccess() {
 			t.Fatal(fmt.Sprintf("%v of the sample venue has results %v", event.Operation, results))
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/changestream"
 	"github.com/palomar-seats/packlog/internal/replay"
 	"github.com/palomar-seats/packlog/internal/replay/replaytest"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -27,10 +28,7 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-var (
-	requireSuccess = replaytest.RequireSuccess
-	errEndOfFeed   = errors.New("end of the feed")
-)
+var errEndOfFeed = errors.New("end of the feed")
 
 // fixture is a replica with a feed whose background writer does not run.
 type fixture struct {
@@ -58,12 +56,12 @@ func (f *fixture) openFeed() {
 		Source: f.Source, FileSystem: f.FileSystem, RetentionBytes: f.retentionBytes, Inventory: f.State.Inventory,
 		Logger: slog.New(slog.DiscardHandler), idleTimeout: time.Nanosecond,
 	})
-	requireSuccess(f.t, err)
+	require.NoError(f.t, err)
 }
 
 func (f *fixture) applyPrepare(prepare *wire.Prepare) {
 	f.feed.BeginApply(&prepare.PrepareHeader)
-	requireSuccess(f.t, f.State.Apply(prepare))
+	require.NoError(f.t, f.State.Apply(prepare))
 	f.feed.FinishApply(&prepare.PrepareHeader)
 }
 
@@ -71,7 +69,7 @@ func (f *fixture) commitPrepares(count int) {
 	var encoder changestream.Encoder
 	for range count {
 		prepare := f.LogPrepare()
-		requireSuccess(f.t, f.reference.Apply(prepare))
+		require.NoError(f.t, f.reference.Apply(prepare))
 		f.expected = append(f.expected, appendChanges(nil, &encoder, f.Source.ClusterID, &prepare.PrepareHeader, f.reference.Inventory.GetChanges()))
 		f.applyPrepare(prepare)
 	}
@@ -112,7 +110,7 @@ func (f *fixture) readToEnd(from string) ([]byte, error) {
 func (f *fixture) requireStream(firstOp uint64) {
 	f.t.Helper()
 	actual, err := f.readToEnd(strconv.FormatUint(firstOp, 10))
-	requireSuccess(f.t, err)
+	require.NoError(f.t, err)
 	if expected := bytes.Join(f.expected[firstOp-1:], nil); !bytes.Equal(actual, expected) {
 		f.t.Fatalf("the stream from op %d has %d bytes that differ from the %d expected", firstOp, len(actual), len(expected))
 	}
@@ -120,7 +118,7 @@ func (f *fixture) requireStream(firstOp uint64) {
 
 func (f *fixture) listChangeFiles() []string {
 	names, err := f.FileSystem.List()
-	requireSuccess(f.t, err)
+	require.NoError(f.t, err)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "changes-") })
 }
 
@@ -187,8 +185,8 @@ func TestCorruptFileIsAnErrorNeverAGap(t *testing.T) {
 		f.restartAfterPowerLoss()
 		name := f.listChangeFiles()[seed%4]
 		file, err := f.FileSystem.Open(name, false)
-		requireSuccess(t, err)
-		requireSuccess(t, file.Write(make([]byte, 512), int64(seed%2*512)))
+		require.NoError(t, err)
+		require.NoError(t, file.Write(make([]byte, 512), int64(seed%2*512)))
 		firstOp := f.feed.GetOldestOp()
 		actual, err := f.readToEnd(changestream.FromOldest)
 		if errors.Is(err, storage.ErrNotRetained) {
@@ -249,7 +247,7 @@ func applyToSeats(t *testing.T, seats map[seatKey]reservation.SeatState, data []
 	var decoder changestream.Decoder
 	for len(data) > 0 {
 		header, err := decoder.Decode(data)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		for index := range header.ChangeCount {
 			var event reservation.Event
 			state, _ := decoder.GetChange(index, &event)
@@ -277,7 +275,7 @@ func TestSnapshotEqualsTheSumOfTheChanges(t *testing.T) {
 		f.writeCheckpoint()
 		f.commitPrepares(int(seed))
 		snapshot, err := f.readToEnd(changestream.FromSnapshot)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		actual, expected := map[seatKey]reservation.SeatState{}, map[seatKey]reservation.SeatState{}
 		applyToSeats(t, actual, snapshot)
 		applyToSeats(t, expected, bytes.Join(f.expected, nil))

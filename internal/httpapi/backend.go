@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/reservation"
@@ -51,7 +52,7 @@ func submitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 		err = client.ErrInvalidReply
 	default:
 		results := make([]reservation.Result, batch.GetEventCount())
-		copy(reservation.ViewResultBytes(results), reply.Results)
+		copy(eventview.ViewResultBytes(results), reply.Results)
 		return results, nil
 	}
 	// A full table is no proof: it describes one logged copy, and the gateway may have resent the pack.
@@ -68,5 +69,5 @@ type querySubmitter struct {
 func NewQuerySubmitter(backend Backend) client.Submitter { return querySubmitter{backend} }
 
 func (s querySubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
-	return submitBatch(ctx, s.backend, multibatch.Batch{Kind: multibatch.KindQuery, Events: reservation.ViewEventBytes(events)})
+	return submitBatch(ctx, s.backend, multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(events)})
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/reservation"
@@ -75,7 +76,7 @@ func (h *handler) execute(ctx context.Context, request *http.Request, principal 
 	if err != nil {
 		return nil, err
 	}
-	batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: reservation.ViewEventBytes(encoded)}
+	batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(encoded)}
 	if isWrite {
 		batch = multibatch.NewKeyedBatch(principal.Name, key, batch.Events)
 		batch.Privileged = principal.Role.IsPrivileged()

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -55,13 +56,13 @@ func (m *benchmarkMachine) executePrepare() ([]reservation.Event, []reservation.
 	m.BeginPrepare(0, int64(m.now))
 	for index := -PrefetchDistance; index < len(m.requests); index++ {
 		if next := index + PrefetchDistance; next < len(m.requests) {
-			m.Prefetch(reservation.ViewEventBytes(m.requests[next]))
+			m.Prefetch(eventview.ViewEventBytes(m.requests[next]))
 		} else {
 			m.Prefetch(nil)
 		}
 		if index >= 0 {
 			request := m.requests[index]
-			m.Execute(reservation.ViewEventBytes(request), reservation.ViewResultBytes(results[:len(request)]), true)
+			m.Execute(eventview.ViewEventBytes(request), eventview.ViewResultBytes(results[:len(request)]), true)
 			results = results[len(request):]
 		}
 	}

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/model"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -59,9 +61,9 @@ func (h *harness) advanceTime(duration time.Duration) {
 func (h *harness) executeRequest(events []reservation.Event, isPrivileged bool) []reservation.Result {
 	h.Helper()
 	results := slices.Repeat([]reservation.Result{{Seat: 0xdead}}, len(events))
-	h.machine.Prefetch(reservation.ViewEventBytes(events))
+	h.machine.Prefetch(eventview.ViewEventBytes(events))
 	h.machine.Prefetch(nil)
-	h.machine.Execute(reservation.ViewEventBytes(events), reservation.ViewResultBytes(results), isPrivileged)
+	h.machine.Execute(eventview.ViewEventBytes(events), eventview.ViewResultBytes(results), isPrivileged)
 	if h.reference != nil {
 		for index, expected := range h.reference.Execute(events, isPrivileged) {
 			if results[index] != expected {
@@ -76,7 +78,7 @@ func (h *harness) executeRequest(events []reservation.Event, isPrivileged bool) 
 func (h *harness) restartMachine() {
 	h.applyChanges()
 	snapshot := h.store.BeginSnapshot()
-	h.requireNoError(snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
+	require.NoError(h, snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
 		h.chunks[id] = slices.Clone(data)
 		return nil
 	}))
@@ -84,17 +86,10 @@ func (h *harness) restartMachine() {
 	h.store.Close()
 	h.openMachine(h.machine.limits)
 	for id, data := range h.chunks {
-		h.requireNoError(h.store.LoadChunk(id, data))
+		require.NoError(h, h.store.LoadChunk(id, data))
 	}
 	h.machine.Reload()
 	h.advanceTime(0)
-}
-
-func (h *harness) requireNoError(err error) {
-	h.Helper()
-	if err != nil {
-		h.Fatal(err)
-	}
 }
 
 // applyChanges consumes the changes of the current prepare, as a feed consumer would.
@@ -208,10 +203,10 @@ func FuzzExecute(f *testing.F) {
 	generator := model.NewGenerator(rand.New(rand.NewPCG(2, 0)), options)
 	setup := generator.GenerateSetup()
 	for range 20 {
-		f.Add(reservation.ViewEventBytes(generator.GenerateRequest()))
+		f.Add(eventview.ViewEventBytes(generator.GenerateRequest()))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		events := slices.Clone(reservation.ViewEvents(data))
+		events := slices.Clone(eventview.ViewEvents(data))
 		for index := range events {
 			if events[index].Operation.IsPrivileged() && events[index].Value <= reservation.MaxSectionCapacity {
 				events[index].Value %= 256 // The model has no limit on the number of seats.

@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -80,8 +81,8 @@ func (m *Machine) GetNextDeadline() int64 {
 // Execute applies the events of one request and overwrites one result for each. isPrivileged
 // says whether the sender has the administrator role.
 func (m *Machine) Execute(eventBytes, resultBytes []byte, isPrivileged bool) {
-	events := reservation.ViewEvents(eventBytes)
-	results := reservation.ViewResults(resultBytes)[:len(events)]
+	events := eventview.ViewEvents(eventBytes)
+	results := eventview.ViewResults(resultBytes)[:len(events)]
 	m.sequence = uint32(m.header.get(0).EventCount)
 	for index := 0; index < len(events); {
 		if operation := events[index].Operation; operation == reservation.OperationHold || operation == reservation.OperationRelease {

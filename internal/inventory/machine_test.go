@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/model"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -107,7 +108,7 @@ func TestStateDependsOnlyOnTheLog(t *testing.T) {
 		events := generator.GenerateSetup()
 		for range 200 {
 			restarted.executeRequest(events, true)
-			continuous.machine.Execute(reservation.ViewEventBytes(events), make([]byte, len(events)*reservation.ResultSize), true)
+			continuous.machine.Execute(eventview.ViewEventBytes(events), make([]byte, len(events)*reservation.ResultSize), true)
 			if random.IntN(5) == 0 {
 				restarted.restartMachine()
 				restarted.advanceTime(time.Second / 2)

@@ -1,6 +1,9 @@
 package inventory
 
-import "github.com/palomar-seats/packlog/reservation"
+import (
+	"github.com/palomar-seats/packlog/internal/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+)
 
 // An event follows a chain of dependent loads: section index, section, slot, ticket, reservation.
 // The prefetcher collects the events of many requests, then makes one pass over them per load. A
@@ -45,7 +48,7 @@ func toBit(condition bool) uint32 {
 // execute. Call it PrefetchDistance requests before Execute, and with nil after the prepare's last
 // request. It changes no state and keeps no reference to eventBytes.
 func (m *Machine) Prefetch(eventBytes []byte) {
-	p, events := &m.prefetcher, reservation.ViewEvents(eventBytes)
+	p, events := &m.prefetcher, eventview.ViewEvents(eventBytes)
 	for index := 0; index < len(events); {
 		if p.runCount == maxPrefetchedRunCount {
 			m.prefetchAnnounced()

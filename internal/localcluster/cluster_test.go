@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/admin"
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/server"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/reservation"
@@ -38,20 +39,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t *testing.T, err error, expectedText string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expectedText) {
-		t.Fatalf("error is %v, expected one that contains %q", err, expectedText)
-	}
-}
-
 // fixture is a cluster with the sample venue and one client.
 type fixture struct {
 	*Cluster
@@ -66,11 +53,11 @@ func startFixture(t *testing.T, options Options) *fixture {
 	t.Cleanup(cancel)
 	options.Overrides = append(options.Overrides, "retention_bytes=16MiB", "gateway.loop_count=1")
 	cluster, err := Start(ctx, options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, errors.Join(cluster.Close(), errors.Join(cluster.GetUnexpectedExits()...))) })
-	requireNoError(t, cluster.CreateSampleVenue(ctx))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, errors.Join(cluster.Close(), errors.Join(cluster.GetUnexpectedExits()...))) })
+	require.NoError(t, cluster.CreateSampleVenue(ctx))
 	session, err := cluster.Connect(ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = session.Shutdown(t.Context()) })
 	return &fixture{Cluster: cluster, t: t, ctx: ctx, session: session}
 }
@@ -84,7 +71,7 @@ func (f *fixture) submitHold() *client.Call {
 func (f *fixture) holdSeat() {
 	f.t.Helper()
 	_, err := f.submitHold().Wait()
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 }
 
 // verifyState checks that every replica that runs has exactly the submitted holds.
@@ -95,19 +82,19 @@ func (f *fixture) verifyState() {
 		f.t.Fatalf("%d seats are held (error %v), expected %d", availability.Held, err, f.heldCount)
 	}
 	_, err = f.CompareStateHashes(f.ctx)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 }
 
 func (f *fixture) waitForPrimary() int {
 	f.t.Helper()
 	index, err := f.Admin.WaitForPrimary(f.ctx)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return index
 }
 
 func (f *fixture) waitForHealth(expectedHealth admin.Health, expectedProblem string) {
 	f.t.Helper()
-	requireNoError(f.t, admin.RetryUntilSuccess(f.ctx, func() error {
+	require.NoError(f.t, admin.RetryUntilSuccess(f.ctx, func() error {
 		if status := f.Admin.GetClusterStatus(f.ctx); status.Health != expectedHealth || !strings.Contains(strings.Join(status.Problems, "\n"), expectedProblem) {
 			return fmt.Errorf("health is %s with %q, expected %s with %q", status.Health, status.Problems, expectedHealth, expectedProblem)
 		}
@@ -128,7 +115,7 @@ func (f *fixture) requirePending(call *client.Call) {
 func TestPartitionBlocksCommitsUntilHealed(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, Options{ReplicaCount: 4, GatewayCount: 1, HasTLS: true})
-	requireNoError(t, f.Partition([][]int{{0, 3}, {1, 2}}, false))
+	require.NoError(t, f.Partition([][]int{{0, 3}, {1, 2}}, false))
 	call := f.submitHold()
 	f.waitForHealth(admin.HealthUnavailable, "No majority")
 	f.requirePending(call)
@@ -140,7 +127,7 @@ func TestStatusReportsReplicaThatIsCutOffInOneDirection(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, Options{GatewayCount: 1})
 	for _, sides := range [][][]int{{{0}, {1, 2}}, {{1, 2}, {0}}} {
-		requireNoError(t, f.Partition(sides, true))
+		require.NoError(t, f.Partition(sides, true))
 		f.waitForHealth(admin.HealthDegraded, "")
 		f.holdSeat()
 		f.Heal()
@@ -153,21 +140,21 @@ func TestPausedPrimaryIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, Options{GatewayCount: 1})
 	paused := config.NewReplicaID(f.waitForPrimary())
-	requireNoError(t, f.Pause(paused))
+	require.NoError(t, f.Pause(paused))
 	f.holdSeat()
 	if usage := f.GetUsage(paused); usage.RSSBytes == 0 || usage.PeakRSSBytes < usage.RSSBytes || usage.DiskBytes == 0 {
 		t.Errorf("the usage of a paused replica is %+v", usage)
 	}
-	requireNoError(t, f.Resume(paused))
+	require.NoError(t, f.Resume(paused))
 	f.verifyState()
 }
 
 func TestDiskFaultsLoseNoAcknowledgedRequest(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, Options{GatewayCount: 1, HasDiskFaults: true})
-	requireError(t, f.EraseDisk(2), "is running")
-	requireError(t, f.RestoreDisk(2), "no saved disk")
-	requireNoError(t, f.CopyDisk(2))
+	require.ErrorText(t, f.EraseDisk(2), "is running")
+	require.ErrorText(t, f.RestoreDisk(2), "no saved disk")
+	require.NoError(t, f.CopyDisk(2))
 	for _, injectFault := range []func() error{
 		func() error { return f.PowerLoss(0, 1, 2) },
 		func() error { return errors.Join(f.PowerLoss(2), f.RestoreDisk(2)) },
@@ -176,7 +163,7 @@ func TestDiskFaultsLoseNoAcknowledgedRequest(t *testing.T) {
 	} {
 		f.holdSeat()
 		f.submitHold()
-		requireNoError(t, errors.Join(injectFault(), f.Restart(f.GetNodeIDs()...), f.WaitUntilReady(f.ctx)))
+		require.NoError(t, errors.Join(injectFault(), f.Restart(f.GetNodeIDs()...), f.WaitUntilReady(f.ctx)))
 		f.verifyState()
 	}
 }
@@ -186,19 +173,19 @@ func TestFullDiskLeavesQuorumAndResumesWithSpace(t *testing.T) {
 	f := startFixture(t, Options{GatewayCount: 1, HasDiskFaults: true})
 	first := f.waitForPrimary()
 	second := (first + 1) % 3
-	requireNoError(t, f.SetDiskFull(first, true))
+	require.NoError(t, f.SetDiskFull(first, true))
 	f.holdSeat()
 	f.waitForHealth(admin.HealthDegraded, "no space left")
 
-	requireNoError(t, f.SetDiskFull(second, true))
+	require.NoError(t, f.SetDiskFull(second, true))
 	call := f.submitHold()
 	f.waitForHealth(admin.HealthUnavailable, "free the disk")
 	f.requirePending(call)
 
 	// A replica must also start on a full disk, and wait there.
-	requireNoError(t, errors.Join(f.Kill(config.NewReplicaID(first)), f.Restart(config.NewReplicaID(first)), f.SetDiskFull(second, false)))
+	require.NoError(t, errors.Join(f.Kill(config.NewReplicaID(first)), f.Restart(config.NewReplicaID(first)), f.SetDiskFull(second, false)))
 	f.holdSeat()
-	requireNoError(t, f.SetDiskFull(first, false))
+	require.NoError(t, f.SetDiskFull(first, false))
 	f.waitForHealth(admin.HealthOK, "")
 	f.verifyState()
 }
@@ -209,10 +196,10 @@ func TestPersistentDirectoryKeepsItsData(t *testing.T) {
 	first := startFixture(t, Options{Directory: directory, HasTLS: true})
 	first.holdSeat()
 	_, err := Start(t.Context(), Options{Directory: directory})
-	requireError(t, err, "another local cluster is running")
-	requireNoError(t, first.Close())
+	require.ErrorText(t, err, "another local cluster is running")
+	require.NoError(t, first.Close())
 	_, err = Start(t.Context(), Options{Directory: directory, ReplicaCount: 5})
-	requireError(t, err, "has 3 replicas, not 5")
+	require.ErrorText(t, err, "has 3 replicas, not 5")
 
 	second := startFixture(t, Options{Directory: directory})
 	second.heldCount = first.heldCount
@@ -225,7 +212,7 @@ func TestCloseLeavesNothingBehind(t *testing.T) {
 		f := startFixture(t, options)
 		id := f.GetNodeIDs()[0]
 		processPath := fmt.Sprintf("/proc/%d", f.GetProcessID(id))
-		requireNoError(t, errors.Join(f.Pause(id), f.Close()))
+		require.NoError(t, errors.Join(f.Pause(id), f.Close()))
 		for _, path := range []string{f.directory, processPath, storage.GetWatermarkPath(storage.DefaultWatermarkDirectory, f.Config.ClusterID, 0)} {
 			if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 				t.Errorf("%s still exists (error %v)", path, err)
@@ -237,7 +224,7 @@ func TestCloseLeavesNothingBehind(t *testing.T) {
 func TestStartReportsWhyANodeExited(t *testing.T) {
 	t.Parallel()
 	_, err := Start(t.Context(), Options{Overrides: []string{"data_directory=" + config.FileName}})
-	requireError(t, err, "not a directory")
+	require.ErrorText(t, err, "not a directory")
 }
 
 func TestNodesDieWithTheLauncher(t *testing.T) {
@@ -246,25 +233,25 @@ func TestNodesDieWithTheLauncher(t *testing.T) {
 	launcher := exec.CommandContext(t.Context(), os.Args[0])
 	launcher.Env, launcher.Stderr = append(os.Environ(), launcherVariable+"="+directory), os.Stderr
 	_, err := launcher.StdinPipe()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	output, err := launcher.StdoutPipe()
-	requireNoError(t, errors.Join(err, launcher.Start()))
+	require.NoError(t, errors.Join(err, launcher.Start()))
 	var processID int
 	_, err = fmt.Fscan(bufio.NewReader(output), &processID)
-	requireNoError(t, errors.Join(err, launcher.Process.Kill()))
+	require.NoError(t, errors.Join(err, launcher.Process.Kill()))
 	_ = launcher.Wait()
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	requireNoError(t, admin.RetryUntilSuccess(ctx, func() error {
+	require.NoError(t, admin.RetryUntilSuccess(ctx, func() error {
 		if hasRunningThread(processID) {
 			return fmt.Errorf("process %d still runs", processID)
 		}
 		return nil
 	}))
 	cluster, err := config.Load(directory + "/" + config.FileName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range cluster.Replicas {
-		requireNoError(t, server.DeleteWatermark(cluster, index))
+		require.NoError(t, server.DeleteWatermark(cluster, index))
 	}
 }

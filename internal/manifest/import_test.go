@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/inventory"
 	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/reservation"
@@ -45,7 +46,7 @@ func (l *localInventory) Submit(_ context.Context, events ...reservation.Event) 
 		return nil, errInjected
 	}
 	results := make([]reservation.Result, len(events))
-	l.machine.Execute(reservation.ViewEventBytes(events), reservation.ViewResultBytes(results), true)
+	l.machine.Execute(eventview.ViewEventBytes(events), eventview.ViewResultBytes(results), true)
 	return results, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"pgregory.net/rapid"
 
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -105,7 +106,7 @@ func generateHolds(random *rand.Rand, eventCount int) []byte {
 			seats.Seat++
 		}
 	}
-	return reservation.ViewEventBytes(events[:eventCount])
+	return eventview.ViewEventBytes(events[:eventCount])
 }
 
 // BenchmarkCompression compares the word mask encoding with s2 and with a plain copy.

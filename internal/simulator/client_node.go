@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -57,7 +58,7 @@ func (c *clientNode) submit(events []reservation.Event, deadline time.Duration) 
 	if !c.session.CanSubmit() {
 		return
 	}
-	request := clientcore.Request{Events: reservation.ViewEventBytes(events), Tag: uint64(c.now), Deadline: deadline}
+	request := clientcore.Request{Events: eventview.ViewEventBytes(events), Tag: uint64(c.now), Deadline: deadline}
 	c.record.requests = append(c.record.requests, &requestRecord{events: request.Events})
 	_, err := c.session.Submit(c.now, request)
 	requireNoError(err, "submit a request")
@@ -118,7 +119,7 @@ func (c *clientNode) OnComplete(completion clientcore.Completion) {
 	c.oracle.history.checkCompletion(c.record, &completion)
 	if completion.Outcome == clientcore.OutcomeApplied {
 		c.acknowledgedTag = max(c.acknowledgedTag, completion.Tag)
-		c.generator.ObserveResults(reservation.ViewEvents(completion.Events), reservation.ViewResults(c.record.requests[completion.Sequence-1].results))
+		c.generator.ObserveResults(eventview.ViewEvents(completion.Events), eventview.ViewResults(c.record.requests[completion.Sequence-1].results))
 	}
 }
 

@@ -4,12 +4,12 @@ import (
 	"bytes"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/executor"
 	"github.com/palomar-seats/packlog/internal/inventory"
 	"github.com/palomar-seats/packlog/internal/model"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/wire"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 // history compares three records of each request: what its client sent, what the log applied, with
@@ -102,7 +102,7 @@ func (h *history) checkRequest(op uint64, batch *multibatch.Batch, reply *multib
 	}
 	if reply.Status.HasResults() && !bytes.Equal(reply.Results, request.results) {
 		failf("P3: op %d answers request %#x/%d with status %s and results\n%+v, but the model gives\n%+v", op, batch.Session, batch.Sequence,
-			reply.Status, reservation.ViewResults(reply.Results), reservation.ViewResults(request.results))
+			reply.Status, eventview.ViewResults(reply.Results), eventview.ViewResults(request.results))
 	}
 }
 
@@ -126,7 +126,7 @@ func (h *history) applyRequest(op uint64, batch *multibatch.Batch, request *requ
 	if request.outcome == clientcore.OutcomeNotApplied {
 		failf("op %d applies request %#x/%d, which its client reported as not applied", op, batch.Session, batch.Sequence)
 	}
-	request.op, request.results = op, reservation.ViewResultBytes(h.model.Execute(reservation.ViewEvents(request.events), batch.Privileged))
+	request.op, request.results = op, eventview.ViewResultBytes(h.model.Execute(eventview.ViewEvents(request.events), batch.Privileged))
 }
 
 // checkCompletion checks what a client reports for a request of session.
@@ -154,6 +154,6 @@ func (s *sessionRecord) checkResults(sequence uint64, results []byte) {
 		failf("P1: request %#x/%d is acknowledged, but no committed op has applied it", s.id, sequence)
 	case !bytes.Equal(results, request.results):
 		failf("P3: request %#x/%d gets results\n%+v, but the model gives\n%+v", s.id, sequence,
-			reservation.ViewResults(results), reservation.ViewResults(request.results))
+			eventview.ViewResults(results), eventview.ViewResults(request.results))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/replica"
@@ -188,7 +189,7 @@ func TestFloodStaysWithinThePrimarysBounds(t *testing.T) {
 	runScript(t, p, func(s *simulation) {
 		primary, startOp := s.findPrimary(), len(s.oracle.log)
 		builder := multibatch.NewPackBuilder(100 << 10)
-		events := reservation.ViewEventBytes([]reservation.Event{reservation.NewLookupShow(0)})
+		events := eventview.ViewEventBytes([]reservation.Event{reservation.NewLookupShow(0)})
 		// No time passes, so nothing commits while 30 MB arrive.
 		for sequence := range uint64(300) {
 			for builder.TryAdd(multibatch.Batch{Kind: multibatch.KindQuery, Events: events}) {

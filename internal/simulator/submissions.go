@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"strconv"
 
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 // requestKey is the Session and Sequence of a keyed batch.
@@ -18,7 +18,7 @@ func (s *simulation) submitKeyedRequest() {
 	index := len(s.keyedBatches) - s.random.IntN(3)
 	if index < 0 || index == len(s.keyedBatches) {
 		index = len(s.keyedBatches)
-		batch := multibatch.NewKeyedBatch("", strconv.Itoa(index), reservation.ViewEventBytes(s.generator.GenerateRequest()))
+		batch := multibatch.NewKeyedBatch("", strconv.Itoa(index), eventview.ViewEventBytes(s.generator.GenerateRequest()))
 		s.keyedBatches = append(s.keyedBatches, batch)
 		history.keyedRequests[requestKey{batch.Session, batch.Sequence}] = &requestRecord{events: batch.Events}
 	}
@@ -46,6 +46,6 @@ func (h *history) checkKeyedReply(batch *multibatch.Batch, reply *multibatch.Rep
 	request := h.keyedRequests[requestKey{batch.Session, batch.Sequence}]
 	if reply.Status != multibatch.StatusTableFull && (request.results == nil || !bytes.Equal(reply.Results, request.results)) {
 		failf("P3: the request with key %#x gets status %s and results\n%+v, but the model gives\n%+v", batch.Session, reply.Status,
-			reservation.ViewResults(reply.Results), reservation.ViewResults(request.results))
+			eventview.ViewResults(reply.Results), eventview.ViewResults(request.results))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -15,7 +16,7 @@ import (
 func BenchmarkRestart(b *testing.B) {
 	const chunkSize, size = 64 << 10, 1 << 30
 	fileSystem, err := NewOSFileSystem(b.TempDir())
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	options := Options{RetentionBytes: 4 << 30, UseGoroutines: true}
 	storage := openStorage(b, fileSystem, options)
 	dense := drawBytes(newRandom(1), chunkSize)
@@ -24,16 +25,16 @@ func BenchmarkRestart(b *testing.B) {
 		chunks[id] = [][]byte{dense, sparse}[id%2]
 	}
 	_, err = writeCheckpoint(storage, wire.PrepareHeader{}, chunks)
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	for range size / chunkSize {
 		head := storage.Log.GetHead()
 		appendEach(b, storage, []*wire.Prepare{wire.NewPrepare(wire.PrepareHeader{Op: head.Op + 1, Parent: head.Checksum}, [][]byte{dense})})
 	}
-	requireSuccess(b, storage.Close())
+	require.NoError(b, storage.Close())
 	for b.Loop() {
 		storage = openStorage(b, fileSystem, options)
-		requireSuccess(b, storage.Checkpoints.Load(storage.Recovered.Checkpoint, func(uint64, []byte) error { return nil }))
-		requireSuccess(b, storage.Close())
+		require.NoError(b, storage.Checkpoints.Load(storage.Recovered.Checkpoint, func(uint64, []byte) error { return nil }))
+		require.NoError(b, storage.Close())
 	}
 }
 
@@ -66,11 +67,11 @@ func BenchmarkAppend(b *testing.B) {
 func measureAppends(b *testing.B, mode string) {
 	const prepareSize = 64 << 10
 	fileSystem, err := NewOSFileSystem(b.TempDir())
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	options := Options{RetentionBytes: 4 << 30, UseGoroutines: mode != "extending", CheckpointBytesPerSecond: 256 << 20}
 	if mode == "archiving" {
 		options.Archive, err = NewOSFileSystem(b.TempDir())
-		requireSuccess(b, err)
+		require.NoError(b, err)
 	}
 	storage := openStorage(b, fileSystem, options)
 	defer closeFile(storage)
@@ -79,7 +80,7 @@ func measureAppends(b *testing.B, mode string) {
 		head := storage.Log.GetHead()
 		prepare := wire.NewPrepare(wire.PrepareHeader{Op: head.Op + 1, Commit: head.Op, Parent: head.Checksum}, [][]byte{body})
 		startTime := time.Now()
-		requireSuccess(b, storage.Log.Append([]*wire.Prepare{prepare}))
+		require.NoError(b, storage.Log.Append([]*wire.Prepare{prepare}))
 		storage.Log.SetReclaimableOp(head.Op &^ 255)
 		return time.Since(startTime)
 	}

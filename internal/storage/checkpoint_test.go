@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -16,10 +17,10 @@ func TestManifestDependsOnlyOnContent(t *testing.T) {
 		changes := drawChunks(random, 4)
 		maps.Copy(chunks, changes)
 		manifest, err := writeCheckpoint(incremental, prepare.PrepareHeader, changes)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		_, fresh, _ := createLog(t, 2, 0)
 		expected, err := writeCheckpoint(fresh, prepare.PrepareHeader, chunks)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if !bytes.Equal(manifest.Encode(), expected.Encode()) || manifest.StateHash != expected.StateHash {
 			t.Fatalf("op %d: the incremental manifest differs from the full one", prepare.Op)
 		}
@@ -31,11 +32,11 @@ func TestPinnedCheckpointSurvivesAndSpaceIsReused(t *testing.T) {
 	random := newRandom(1)
 	pinnedChunks := drawChunks(random, 30)
 	_, err := writeCheckpoint(storage, prepares[0].PrepareHeader, pinnedChunks)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	pinned := storage.Checkpoints.PinLatest()
 	for _, prepare := range prepares[1:] {
 		_, err := writeCheckpoint(storage, prepare.PrepareHeader, drawChunks(random, random.IntN(30)))
-		requireSuccess(t, err)
+		require.NoError(t, err)
 	}
 	requireChunks(t, storage, pinned, pinnedChunks)
 	if size, limit := len(fileSystem.files[chunkFileName].data), 3*12*512; size > limit {
@@ -43,21 +44,21 @@ func TestPinnedCheckpointSurvivesAndSpaceIsReused(t *testing.T) {
 	}
 	storage.Checkpoints.Unpin(pinned)
 	_, err = storage.Checkpoints.ReadStoredChunk(pinned, 0)
-	requireError(t, err, ErrNotRetained, "")
+	require.ErrorIs(t, err, ErrNotRetained, "")
 }
 
 func TestOnlyOneWriterAtATime(t *testing.T) {
 	_, storage, prepares := createLog(t, 1, 1)
 	writer, err := storage.Checkpoints.Begin(prepares[0].PrepareHeader)
-	requireSuccess(t, err)
-	requireError(t, writer.WriteChunk(1, make([]byte, MaxChunkSize+1)), nil, "limit")
+	require.NoError(t, err)
+	require.ErrorText(t, writer.WriteChunk(1, make([]byte, MaxChunkSize+1)), "limit")
 	_, err = storage.Checkpoints.Begin(prepares[0].PrepareHeader)
-	requireError(t, err, ErrBusy, "")
+	require.ErrorIs(t, err, ErrBusy, "")
 	writer.Abort()
 	_, err = writer.Commit()
-	requireError(t, err, nil, "aborted")
+	require.ErrorText(t, err, "aborted")
 	_, err = writeCheckpoint(storage, prepares[0].PrepareHeader, nil)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 }
 
 func TestInstallFetchesOnlyChangedAndCorruptChunks(t *testing.T) {
@@ -65,31 +66,31 @@ func TestInstallFetchesOnlyChangedAndCorruptChunks(t *testing.T) {
 	chunks := map[uint64][]byte{1: drawBytes(random, 512), 2: drawBytes(random, 512), 3: drawBytes(random, 512)}
 	fileSystem, receiver, prepares := createLog(t, 1, 2)
 	old, err := writeCheckpoint(receiver, prepares[0].PrepareHeader, chunks)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	fileSystem.files[chunkFileName].data[old.offsets[0]] ^= 1
 	_, err = loadCheckpoint(receiver, old)
-	requireError(t, err, ErrCorrupt, "chunk 0x1")
+	require.ErrorIs(t, err, ErrCorrupt, "chunk 0x1")
 
 	_, donor, donorPrepares := createLog(t, 2, 9)
 	chunks[3] = drawBytes(random, 512)
 	manifest, err := writeCheckpoint(donor, donorPrepares[8].PrepareHeader, chunks)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	installer, err := receiver.Checkpoints.BeginInstall(manifest.Encode())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if missing := installer.GetMissing(); !slices.Equal(missing, []int{0, 2}) {
 		t.Fatalf("missing chunks are %v, expected [0 2]", missing)
 	}
 	_, err = installer.Commit()
-	requireError(t, err, nil, "lacks 2 chunks")
+	require.ErrorText(t, err, "lacks 2 chunks")
 	for _, index := range []int{2, 0, 2} {
 		stored, err := donor.Checkpoints.ReadStoredChunk(manifest, index)
-		requireSuccess(t, err)
-		requireError(t, installer.WriteStoredChunk(index, stored[1:]), ErrCorrupt, "")
-		requireError(t, installer.WriteStoredChunk(3, stored), ErrCorrupt, "index 3")
-		requireSuccess(t, installer.WriteStoredChunk(index, stored))
+		require.NoError(t, err)
+		require.ErrorIs(t, installer.WriteStoredChunk(index, stored[1:]), ErrCorrupt, "")
+		require.ErrorIs(t, installer.WriteStoredChunk(3, stored), ErrCorrupt, "index 3")
+		require.NoError(t, installer.WriteStoredChunk(index, stored))
 	}
 	_, err = installer.Commit()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 
 	// Open completes the Log.Reset that the crash prevented.
 	receiver = reopenAfterPowerLoss(t, fileSystem)
@@ -103,9 +104,9 @@ func TestInstallFetchesOnlyChangedAndCorruptChunks(t *testing.T) {
 func TestInstallRefusesABadManifest(t *testing.T) {
 	_, storage, _ := createLog(t, 1, 0)
 	_, err := storage.Checkpoints.BeginInstall([]byte("short"))
-	requireError(t, err, ErrCorrupt, "")
+	require.ErrorIs(t, err, ErrCorrupt, "")
 	_, err = storage.Checkpoints.BeginInstall(newManifest(wire.ClusterID{9}, wire.PrepareHeader{}, nil, nil).Encode())
-	requireError(t, err, ErrIncompatible, "cluster 09")
+	require.ErrorIs(t, err, ErrIncompatible, "cluster 09")
 }
 
 func TestZeroRunsRoundTrip(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -16,7 +17,7 @@ func TestCorruptSyncedRecordIsDamageNotATornTail(t *testing.T) {
 			fileSystem, storage, prepares := createLog(t, 1, opCount)
 			getRecordBytes(fileSystem, storage.Log, op)[byteIndex] ^= 4
 			_, err := storage.Log.Read(op, op, 0)
-			requireError(t, err, ErrCorrupt, "log-")
+			require.ErrorIs(t, err, ErrCorrupt, "log-")
 			requireRecovered(t, reopenAfterPowerLoss(t, fileSystem), prepares[:op-1], true)
 
 			// The evidence is gone, the metadata remembers, and nothing reappears.
@@ -49,7 +50,7 @@ func TestDamageSurvivesACrashDuringOpen(t *testing.T) {
 
 func TestLastRecordIsProvenSyncedByCloseOrRestart(t *testing.T) {
 	for name, proveSynced := range map[string]func(*MemoryFileSystem, *Storage){
-		"close":   func(_ *MemoryFileSystem, storage *Storage) { requireSuccess(t, storage.Close()) },
+		"close":   func(_ *MemoryFileSystem, storage *Storage) { require.NoError(t, storage.Close()) },
 		"restart": func(fileSystem *MemoryFileSystem, _ *Storage) { reopenAfterPowerLoss(t, fileSystem) },
 		"nothing": func(*MemoryFileSystem, *Storage) {},
 	} {
@@ -63,7 +64,7 @@ func TestLastRecordIsProvenSyncedByCloseOrRestart(t *testing.T) {
 func TestHoleInTheLastWriteIsATornTail(t *testing.T) {
 	fileSystem, storage, prepares := createLog(t, 1, 2)
 	prepares = append(prepares, buildChain(newRandom(2), prepares[1].PrepareHeader, 1, 3)...)
-	requireSuccess(t, storage.Log.Append(prepares[2:]))
+	require.NoError(t, storage.Log.Append(prepares[2:]))
 	clear(getRecordBytes(fileSystem, storage.Log, 4))
 	storage = reopenAfterPowerLoss(t, fileSystem)
 	requireRecovered(t, storage, prepares[:3], false)
@@ -118,7 +119,7 @@ func createRecycledDirectory(t *testing.T, seed uint64, inject func(*MemoryFileS
 			},
 			func() {
 				state.metadata = Metadata{View: 2*view + 1, WasVerified: true}
-				requireSuccess(t, storage.WriteMetadata(state.metadata))
+				require.NoError(t, storage.WriteMetadata(state.metadata))
 			},
 			func() {
 				if round%4 == 1 {
@@ -126,7 +127,7 @@ func createRecycledDirectory(t *testing.T, seed uint64, inject func(*MemoryFileS
 					maps.Copy(state.chunks, changes)
 					state.checkpointHead = state.getHead()
 					_, err := writeCheckpoint(storage, state.checkpointHead, changes)
-					requireSuccess(t, err)
+					require.NoError(t, err)
 					storage.Log.SetReclaimableOp(state.checkpointHead.Op)
 				}
 			},
@@ -141,9 +142,9 @@ func createRecycledDirectory(t *testing.T, seed uint64, inject func(*MemoryFileS
 	}
 	// Losing the very last write leaves no evidence, so the fault must precede Close.
 	if fileSystem.faults.misdirectNextWrite {
-		requireSuccess(t, storage.WriteMetadata(state.metadata))
+		require.NoError(t, storage.WriteMetadata(state.metadata))
 	}
-	requireSuccess(t, storage.Close())
+	require.NoError(t, storage.Close())
 	return fileSystem, state
 }
 
@@ -183,11 +184,11 @@ func TestOneFaultIsHarmlessOrReported(t *testing.T) {
 
 func checkAfterFault(t *testing.T, seed uint64, fileSystem *MemoryFileSystem, state modelState) (isDamaged bool) {
 	verification, err := Verify(fileSystem)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	storage := openStorage(t, fileSystem, testOptions)
 	if _, err := loadCheckpoint(storage, storage.Recovered.Checkpoint); err != nil {
-		requireError(t, err, ErrCorrupt, "")
-		requireSuccess(t, storage.DiscardCheckpoint())
+		require.ErrorIs(t, err, ErrCorrupt, "")
+		require.NoError(t, storage.DiscardCheckpoint())
 	}
 	recovered := storage.Recovered
 	if recovered.Metadata.View != state.metadata.View {
@@ -229,7 +230,7 @@ func TestLostMetadataIsDamageAndKeepsTheLog(t *testing.T) {
 func TestLostManifestFallsBackToTheWholeLog(t *testing.T) {
 	fileSystem, storage, prepares := createLog(t, 1, 20)
 	_, err := writeCheckpoint(storage, prepares[9].PrepareHeader, drawChunks(newRandom(1), 4))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	for index := range 2 {
 		fileSystem.files[getCopyName(manifestFileName, index)].data[20] ^= 1
 	}

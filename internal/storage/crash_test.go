@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -96,7 +97,7 @@ func (d *crashDriver) runOperation() error {
 			err = d.storage.Log.Reset(next.checkpointHead)
 		}
 	default:
-		requireSuccess(d.t, d.storage.Close())
+		require.NoError(d.t, d.storage.Close())
 		return d.openAndCheck()
 	}
 	if err == nil {
@@ -169,11 +170,11 @@ func (d *crashDriver) checkArchive(oldestOp uint64) {
 		return
 	}
 	files, err := ListArchive(d.archive)
-	requireSuccess(d.t, err)
+	require.NoError(d.t, err)
 	nextOp := uint64(1)
 	for _, file := range files {
 		prepares, err := file.Read(d.archive)
-		requireSuccess(d.t, err)
+		require.NoError(d.t, err)
 		if file.LastOp > d.committedOp || !slices.Equal(getHeaders(prepares), getHeaders(d.state.log[file.FirstOp-1:file.LastOp])) {
 			d.t.Fatalf("archive file %s does not hold the committed ops", file.GetName())
 		}
@@ -226,7 +227,7 @@ func TestCrashAtEveryCall(t *testing.T) {
 					// What this start reports must survive a power loss.
 					d.runOperations(variant)
 					d.crash(true)
-					requireSuccess(t, d.openAndCheck())
+					require.NoError(t, d.openAndCheck())
 				}
 			}
 		})
@@ -250,7 +251,7 @@ func TestRepeatedCrashesFullDisksAndFailedSyncs(t *testing.T) {
 				d.runOperations(20)
 				d.crash(d.random.IntN(2) == 0)
 			}
-			requireSuccess(t, d.openAndCheck())
+			require.NoError(t, d.openAndCheck())
 		})
 	}
 }

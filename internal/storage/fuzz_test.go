@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -49,7 +50,7 @@ func FuzzArchiveFile(f *testing.F) {
 func FuzzOpen(f *testing.F) {
 	original, storage, prepares := createLog(f, 1, 30)
 	_, err := writeCheckpoint(storage, prepares[9].PrepareHeader, drawChunks(newRandom(1), 6))
-	requireSuccess(f, err)
+	require.NoError(f, err)
 	names := original.getSortedNames()
 	f.Add(uint8(4), uint16(0), []byte(recordMagic), uint8(5), uint16(0), uint16(300))
 	f.Fuzz(func(t *testing.T, fileIndex uint8, offset uint16, data []byte, sourceIndex uint8, sourceOffset, size uint16) {
@@ -59,7 +60,7 @@ func FuzzOpen(f *testing.F) {
 		source = source[int(sourceOffset)%len(source):]
 		copy(target[int(offset)%len(target):], append(data[:len(data):len(data)], source[:min(int(size), len(source))]...))
 		_, err := Verify(fileSystem)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		storage := openStorage(t, fileSystem, testOptions)
 		requireRecovered(t, storage, prepares[10:10+len(storage.Recovered.Headers)], storage.Recovered.Damage != nil)
 		if _, err := loadCheckpoint(storage, storage.Recovered.Checkpoint); err != nil && !errors.Is(err, ErrCorrupt) {

@@ -1,17 +1,16 @@
 package storage
 
 import (
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
 
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -53,31 +52,17 @@ func getHeaders(prepares []*wire.Prepare) []wire.PrepareHeader {
 	return headers
 }
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t testing.TB, err, expected error, expectedText string) {
-	t.Helper()
-	if err == nil || expected != nil && !errors.Is(err, expected) || !strings.Contains(err.Error(), expectedText) {
-		t.Fatalf("error is %v, expected %v with text %q", err, expected, expectedText)
-	}
-}
-
 func openStorage(t testing.TB, fileSystem FileSystem, options Options) *Storage {
 	t.Helper()
 	storage, err := Open(fileSystem, testIdentity, options)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return storage
 }
 
 func appendEach(t testing.TB, storage *Storage, prepares []*wire.Prepare) {
 	t.Helper()
 	for _, prepare := range prepares {
-		requireSuccess(t, storage.Log.Append([]*wire.Prepare{prepare}))
+		require.NoError(t, storage.Log.Append([]*wire.Prepare{prepare}))
 	}
 }
 
@@ -111,7 +96,7 @@ func requireReadable(t testing.TB, log *Log, expected []*wire.Prepare) {
 	t.Helper()
 	for len(expected) > 0 {
 		prepares, err := log.Read(expected[0].Op, expected[len(expected)-1].Op, 1000)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		for index, prepare := range prepares {
 			if !slices.Equal(prepare.Bytes, expected[index].Bytes) {
 				t.Fatalf("Read returned op %d with checksum %s, expected op %d with %s", prepare.Op, prepare.Checksum, expected[index].Op, expected[index].Checksum)
@@ -160,7 +145,7 @@ func isAllZero(data []byte) bool {
 func requireChunks(t testing.TB, storage *Storage, manifest *Manifest, expected map[uint64][]byte) {
 	t.Helper()
 	actual, err := loadCheckpoint(storage, manifest)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	expected = maps.Clone(expected)
 	maps.DeleteFunc(expected, func(_ uint64, data []byte) bool { return isAllZero(data) })
 	if !maps.EqualFunc(actual, expected, slices.Equal) {

@@ -7,13 +7,14 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 func TestAppendTakesOneWriteAndOneSync(t *testing.T) {
 	fileSystem, storage, prepares := createLog(t, 1, 1)
 	callCount := fileSystem.GetCallCount()
-	requireSuccess(t, storage.Log.Append(buildChain(newRandom(1), prepares[0].PrepareHeader, 1, 3)))
+	require.NoError(t, storage.Log.Append(buildChain(newRandom(1), prepares[0].PrepareHeader, 1, 3)))
 	if actual := fileSystem.GetCallCount() - callCount; actual != 2 {
 		t.Fatalf("Append made %d calls, expected 2", actual)
 	}
@@ -24,9 +25,9 @@ func TestAppendRejectsABrokenChain(t *testing.T) {
 	next := buildChain(newRandom(2), prepares[2].PrepareHeader, 1, 3)
 	foreign := buildChain(newRandom(3), wire.PrepareHeader{Op: 3}, 1, 1)
 	for _, invalid := range [][]*wire.Prepare{next[1:], {next[0], next[2]}, foreign} {
-		requireError(t, storage.Log.Append(invalid), nil, "does not follow")
+		require.ErrorText(t, storage.Log.Append(invalid), "does not follow")
 	}
-	requireSuccess(t, storage.Log.Append(next))
+	require.NoError(t, storage.Log.Append(next))
 }
 
 func TestReadLimits(t *testing.T) {
@@ -41,7 +42,7 @@ func TestReadLimits(t *testing.T) {
 	}
 	for _, op := range []uint64{0, 6} {
 		_, err := storage.Log.Read(op, 9, 0)
-		requireError(t, err, ErrNotRetained, "holds ops 1 to 5")
+		require.ErrorIs(t, err, ErrNotRetained, "holds ops 1 to 5")
 	}
 }
 
@@ -50,7 +51,7 @@ func TestPrepareLargerThanASegment(t *testing.T) {
 	header := wire.PrepareHeader{Op: 2, View: 1, Parent: prepares[0].Checksum}
 	prepares = append(prepares, wire.NewPrepare(header, [][]byte{drawBytes(newRandom(1), wire.MaxPackSize)}))
 	prepares = append(prepares, buildChain(newRandom(1), prepares[1].PrepareHeader, 1, 2)...)
-	requireSuccess(t, storage.Log.Append(prepares[1:]))
+	require.NoError(t, storage.Log.Append(prepares[1:]))
 	requireRecovered(t, reopenAfterPowerLoss(t, fileSystem), prepares, false)
 }
 
@@ -74,7 +75,7 @@ func TestRetentionBoundsTheDiskAndKeepsUnreclaimableOps(t *testing.T) {
 	}
 	requireReadable(t, storage.Log, prepares[oldestOp-1:])
 	_, err := storage.Log.Read(oldestOp-1, oldestOp, 0)
-	requireError(t, err, ErrNotRetained, "")
+	require.ErrorIs(t, err, ErrNotRetained, "")
 }
 
 func TestFailingArchivePreventsRecyclingUntilItWorks(t *testing.T) {
@@ -103,18 +104,18 @@ func TestFailedSyncIsNeverRetried(t *testing.T) {
 	fileSystem, storage, prepares := createLog(t, 1, 3)
 	next := buildChain(newRandom(2), prepares[2].PrepareHeader, 1, 1)
 	fileSystem.FailNextSync()
-	requireError(t, storage.Log.Append(next), ErrSyncFailed, "append ops 4 to 4")
-	requireError(t, storage.Log.Append(next), ErrSyncFailed, "unusable")
-	requireError(t, storage.Log.Reset(next[0].PrepareHeader), ErrSyncFailed, "unusable")
+	require.ErrorIs(t, storage.Log.Append(next), ErrSyncFailed, "append ops 4 to 4")
+	require.ErrorIs(t, storage.Log.Append(next), ErrSyncFailed, "unusable")
+	require.ErrorIs(t, storage.Log.Reset(next[0].PrepareHeader), ErrSyncFailed, "unusable")
 
 	fileSystem.FailNextSync()
-	requireError(t, storage.WriteMetadata(Metadata{View: 1}), ErrSyncFailed, "write metadata")
-	requireError(t, storage.WriteMetadata(Metadata{View: 1}), ErrSyncFailed, "write metadata")
+	require.ErrorIs(t, storage.WriteMetadata(Metadata{View: 1}), ErrSyncFailed, "write metadata")
+	require.ErrorIs(t, storage.WriteMetadata(Metadata{View: 1}), ErrSyncFailed, "write metadata")
 
 	fileSystem.FailNextSync()
 	for range 2 {
 		_, err := writeCheckpoint(storage, prepares[0].PrepareHeader, drawChunks(newRandom(1), 4))
-		requireError(t, err, ErrSyncFailed, "checkpoint")
+		require.ErrorIs(t, err, ErrSyncFailed, "checkpoint")
 	}
 }
 
@@ -125,15 +126,15 @@ func TestFullDiskResumesWithoutRestart(t *testing.T) {
 		chunks := drawChunks(newRandom(1), 20)
 		fileSystem.SetCapacity(fileSystem.GetUsedBytes() + freeBytes)
 		for range 3 {
-			requireError(t, storage.Log.Append(next), ErrNoSpace, "")
+			require.ErrorIs(t, storage.Log.Append(next), ErrNoSpace, "")
 			_, err := writeCheckpoint(storage, prepares[0].PrepareHeader, chunks)
-			requireError(t, err, ErrNoSpace, "")
+			require.ErrorIs(t, err, ErrNoSpace, "")
 		}
-		requireSuccess(t, storage.WriteMetadata(Metadata{View: 2}))
+		require.NoError(t, storage.WriteMetadata(Metadata{View: 2}))
 		fileSystem.SetCapacity(0)
-		requireSuccess(t, storage.Log.Append(next))
+		require.NoError(t, storage.Log.Append(next))
 		_, err := writeCheckpoint(storage, prepares[2].PrepareHeader, chunks)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		storage = reopenAfterPowerLoss(t, fileSystem)
 		requireRecovered(t, storage, next, false)
 		requireChunks(t, storage, storage.Recovered.Checkpoint, chunks)
@@ -143,9 +144,9 @@ func TestFullDiskResumesWithoutRestart(t *testing.T) {
 // TestConcurrentUseOnDisk runs every lane of a server at once on real files.
 func TestConcurrentUseOnDisk(t *testing.T) {
 	fileSystem, err := NewOSFileSystem(t.TempDir() + "/nested/data")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	archive, err := NewOSFileSystem(t.TempDir())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	options := Options{SegmentSize: 64 << 10, RetentionBytes: 256 << 10, Archive: archive, UseGoroutines: true, CheckpointBytesPerSecond: 256 << 20}
 	storage := openStorage(t, fileSystem, options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3000)
@@ -169,7 +170,7 @@ func TestConcurrentUseOnDisk(t *testing.T) {
 		}
 	})
 	for batch := range slices.Chunk(prepares, 10) {
-		requireSuccess(t, storage.Log.Append(batch))
+		require.NoError(t, storage.Log.Append(batch))
 		if batch[0].Op%100 == 1 {
 			appended <- batch[0].PrepareHeader
 		}
@@ -177,7 +178,7 @@ func TestConcurrentUseOnDisk(t *testing.T) {
 	close(appended)
 	group.Wait()
 	waitUntil(t, "old segments are recycled", func() bool { return storage.Log.GetStatus().Bytes <= options.RetentionBytes })
-	requireSuccess(t, storage.Close())
+	require.NoError(t, storage.Close())
 
 	verification, err := Verify(fileSystem)
 	if err != nil || len(verification.Problems) > 0 || verification.Head.Op != 3000 {
@@ -199,6 +200,6 @@ func TestLogMovesToAPrefilledFile(t *testing.T) {
 	if storage.Log.writtenSize != 64<<10 {
 		t.Fatalf("the log writes to a file of %d bytes, expected a whole segment", storage.Log.writtenSize)
 	}
-	requireSuccess(t, storage.Close())
+	require.NoError(t, storage.Close())
 	requireRecovered(t, reopenAfterPowerLoss(t, fileSystem), prepares, false)
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -15,7 +16,7 @@ func TestDirectoryIsEmptyUntilVerified(t *testing.T) {
 	if !storage.Recovered.IsEmpty {
 		t.Fatal("IsEmpty is false before the first verification")
 	}
-	requireSuccess(t, storage.WriteMetadata(Metadata{WasVerified: true}))
+	require.NoError(t, storage.WriteMetadata(Metadata{WasVerified: true}))
 	if reopenAfterPowerLoss(t, fileSystem).Recovered.IsEmpty {
 		t.Fatal("IsEmpty is true after the verification")
 	}
@@ -29,67 +30,67 @@ func TestOpenRefusesAnotherIdentityAndChangesNothing(t *testing.T) {
 		"other cluster limits":                   func(identity *Identity) { identity.ConfigurationHash++ },
 	} {
 		fileSystem, storage, prepares := createLog(t, 1, 3)
-		requireSuccess(t, storage.Close())
+		require.NoError(t, storage.Close())
 		identity := testIdentity
 		change(&identity)
 		_, err := Open(fileSystem, identity, testOptions)
-		requireError(t, err, ErrIncompatible, expectedText)
+		require.ErrorIs(t, err, ErrIncompatible, expectedText)
 		requireRecovered(t, openStorage(t, fileSystem, testOptions), prepares, false)
 	}
 }
 
 func TestOpenRefusesAnUnknownFormatVersion(t *testing.T) {
 	fileSystem, storage, _ := createLog(t, 1, 3)
-	requireSuccess(t, storage.Close())
+	require.NoError(t, storage.Close())
 	data := fileSystem.files[getCopyName(metadataFileName, 0)].data
 	data[24] = formatVersion + 1
 	checksum := wire.ComputeChecksum(data[checksumSize : envelopeHeaderSize+binary.LittleEndian.Uint32(data[28:])])
 	copy(data, checksum[:])
 	_, err := Open(fileSystem, testIdentity, testOptions)
-	requireError(t, err, ErrIncompatible, "format version 2")
+	require.ErrorIs(t, err, ErrIncompatible, "format version 2")
 }
 
 func TestOpenRefusesASegmentOfAnotherDirectory(t *testing.T) {
 	fileSystem, storage, _ := createLog(t, 1, 30)
-	requireSuccess(t, storage.Close())
+	require.NoError(t, storage.Close())
 	other, _, _ := createLog(t, 2, 30)
 	fileSystem.files[getSegmentName(2)] = other.files[getSegmentName(2)]
 	_, err := Open(fileSystem, testIdentity, testOptions)
-	requireError(t, err, ErrIncompatible, "log-000002")
+	require.ErrorIs(t, err, ErrIncompatible, "log-000002")
 }
 
 func TestOpenRefusesALockedDirectory(t *testing.T) {
 	directory := t.TempDir()
 	fileSystem, err := NewOSFileSystem(directory)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	storage := openStorage(t, fileSystem, testOptions)
 	_, err = Open(fileSystem, testIdentity, testOptions)
-	requireError(t, err, ErrLocked, directory)
+	require.ErrorIs(t, err, ErrLocked, directory)
 	_, err = Verify(fileSystem)
-	requireError(t, err, ErrLocked, directory)
-	requireSuccess(t, storage.Close())
-	requireSuccess(t, openStorage(t, fileSystem, testOptions).Close())
+	require.ErrorIs(t, err, ErrLocked, directory)
+	require.NoError(t, storage.Close())
+	require.NoError(t, openStorage(t, fileSystem, testOptions).Close())
 }
 
 func TestInvalidOptionsAndPaths(t *testing.T) {
 	for expectedText, options := range map[string]Options{"RetentionBytes -1": {RetentionBytes: -1}, "SegmentSize -5": {SegmentSize: -5}} {
 		_, err := Open(NewMemoryFileSystem(testBlockSize, 1), testIdentity, options)
-		requireError(t, err, nil, expectedText)
+		require.ErrorText(t, err, expectedText)
 	}
 	path := filepath.Join(t.TempDir(), "file")
-	requireSuccess(t, os.WriteFile(path, nil, 0o600))
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	_, err := NewOSFileSystem(path)
-	requireError(t, err, nil, "not a directory")
+	require.ErrorText(t, err, "not a directory")
 }
 
 func TestBufferedFallback(t *testing.T) {
 	fileSystem, err := NewOSFileSystem(t.TempDir())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	fileSystem.isBuffered.Store(true)
 	storage := openStorage(t, fileSystem, testOptions)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 5)
 	appendEach(t, storage, prepares)
-	requireSuccess(t, storage.Close())
+	require.NoError(t, storage.Close())
 	storage = openStorage(t, fileSystem, testOptions)
 	defer closeFile(storage)
 	requireRecovered(t, storage, prepares, false)
@@ -99,7 +100,7 @@ func TestMappedWatermark(t *testing.T) {
 	directory := t.TempDir()
 	openStore := func(replicaIndex int) *MappedWatermarkStore {
 		store, err := OpenWatermarkStore(directory, testIdentity.ClusterID, replicaIndex)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		t.Cleanup(func() { closeFile(store) })
 		return store
 	}
@@ -118,7 +119,7 @@ func TestMappedWatermark(t *testing.T) {
 		copy(store.memory[(3-store.getSelector().Load())*watermarkSlotSize:], drawBytes(newRandom(op), watermarkSlotSize))
 		requireWatermark(0, watermark)
 	}
-	requireSuccess(t, os.WriteFile(GetWatermarkPath(directory, testIdentity.ClusterID, 1), store.memory, 0o600))
+	require.NoError(t, os.WriteFile(GetWatermarkPath(directory, testIdentity.ClusterID, 1), store.memory, 0o600))
 	requireWatermark(1, Watermark{})
 	store.Delete()
 	requireWatermark(0, Watermark{})

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/datagram"
+	"github.com/palomar-seats/packlog/internal/require"
 )
 
 // startDatagramEcho starts two loops that upgrade every connection and echo it. They consume input
@@ -36,9 +37,9 @@ func startDatagramEcho(t *testing.T, host string, configuration *tls.Config) (po
 		return size
 	}
 	listener, err := loops[0].Listen(host+":0", ListenOptions{TLS: configuration, Loops: loops}, func(*Conn) Handler { return handler })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	created, err := ListenDatagrams(listener.GetAddress(), loops, 2)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, loop := range loops {
 		endpoints[loop] = created[index]
 		created[index].isWildcard = index == 1 // sets the source address of each packet
@@ -88,7 +89,7 @@ func TestBlockingDatagramClient(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, configuration *tls.Config) {
 		port, _, loops := startDatagramEcho(t, "127.0.0.1", configuration)
 		conn, err := datagram.Upgrade(t.Context(), dialBlocking(t, formatAddress("127.0.0.1", port), configuration), func() bool { return true })
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer conn.Close()
 		expected := generateBytes(1 << 20)
 		go func() {
@@ -111,7 +112,7 @@ func TestDatagramConnectionsAreLimited(t *testing.T) {
 	port, server, _ := startDatagramEcho(t, "127.0.0.1", nil)
 	for range 5 {
 		_, err := io.WriteString(dialBlocking(t, formatAddress("127.0.0.1", port), nil), datagram.UpgradeRequest)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	if reason := receiveValue(t, server.closed); !errors.Is(reason, ErrDatagramLimit) {
 		t.Fatalf("close reason %v, expected ErrDatagramLimit", reason)
@@ -121,13 +122,13 @@ func TestDatagramConnectionsAreLimited(t *testing.T) {
 func TestUnknownPacketGetsOnlyASmallerReset(t *testing.T) {
 	port, _, _ := startDatagramEcho(t, "127.0.0.1", nil)
 	socket, err := net.Dial("udp", formatAddress("127.0.0.1", port))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer socket.Close()
-	requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 	packet := generateBytes(100)
 	for _, data := range [][]byte{nil, make([]byte, datagram.ResetSize), packet} {
 		_, err = socket.Write(data)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	reply := make([]byte, datagram.MaxPacketSize)
 	size, err := socket.Read(reply)

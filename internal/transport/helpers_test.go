@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"go.uber.org/goleak"
+
+	"github.com/palomar-seats/packlog/internal/require"
 )
 
 const testTimeout = 30 * time.Second
@@ -59,13 +61,6 @@ func (h *testHandler) HandleDrain(conn *Conn) {
 
 func (h *testHandler) HandleClose(_ *Conn, reason error) { h.closed <- reason }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func receiveValue[T any](t *testing.T, channel <-chan T) T {
 	t.Helper()
 	select {
@@ -80,7 +75,7 @@ func receiveValue[T any](t *testing.T, channel <-chan T) T {
 func createLoop(t *testing.T) *Loop {
 	t.Helper()
 	loop, err := NewLoop(LoopOptions{CoalescingInterval: 100 * time.Microsecond})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return loop
 }
 
@@ -91,7 +86,7 @@ func runLoop(t *testing.T, loop *Loop) *Loop {
 	go func() { result <- loop.Run() }()
 	t.Cleanup(func() {
 		loop.Stop()
-		requireNoError(t, receiveValue(t, result))
+		require.NoError(t, receiveValue(t, result))
 	})
 	return loop
 }
@@ -113,7 +108,7 @@ func startListener(t *testing.T, loop *Loop, options ListenOptions, handler Hand
 	runOnLoop(t, loop, func() {
 		listener, err = loop.Listen("127.0.0.1:0", options, func(*Conn) Handler { return handler })
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return listener.GetAddress().String()
 }
 
@@ -121,9 +116,9 @@ func startListener(t *testing.T, loop *Loop, options ListenOptions, handler Hand
 func dialBlocking(t *testing.T, address string, configuration *tls.Config) net.Conn {
 	t.Helper()
 	conn, err := net.Dial("tcp", address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	requireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	if configuration != nil {
 		return tls.Client(conn, configuration)
 	}
@@ -134,12 +129,12 @@ func dialBlocking(t *testing.T, address string, configuration *tls.Config) net.C
 func newTLSConfiguration(t *testing.T) *tls.Config {
 	t.Helper()
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	template := &x509.Certificate{SerialNumber: big.NewInt(7), DNSNames: []string{"test"}, NotAfter: time.Now().Add(time.Hour)}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate, err := x509.ParseCertificate(encoded)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	pool := x509.NewCertPool()
 	pool.AddCert(certificate)
 	return &tls.Config{

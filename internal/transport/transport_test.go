@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/require"
 )
 
 func TestStreamSurvivesMixedWritesAndPartialConsumption(t *testing.T) {
@@ -68,10 +70,10 @@ func TestPausedInputIsPresentedAgain(t *testing.T) {
 		conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{TLS: configuration}, handler), configuration)
 		expected := generateBytes(50_000)
 		_, err := conn.Write(expected)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		received := make([]byte, len(expected))
 		_, err = io.ReadFull(conn, received)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !bytes.Equal(received, expected) {
 			t.Fatal("received bytes differ from the sent bytes")
 		}
@@ -89,8 +91,8 @@ func TestInputBeforeOrderlyCloseIsDelivered(t *testing.T) {
 		conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{TLS: configuration}, handler), configuration)
 		expected := generateBytes(300_000)
 		_, err := conn.Write(expected)
-		requireNoError(t, err)
-		requireNoError(t, conn.(interface{ CloseWrite() error }).CloseWrite())
+		require.NoError(t, err)
+		require.NoError(t, conn.(interface{ CloseWrite() error }).CloseWrite())
 		if reason := receiveValue(t, handler.closed); !errors.Is(reason, io.EOF) || !bytes.Equal(received, expected) {
 			t.Fatalf("close reason %v after %d bytes, expected EOF after %d", reason, len(received), len(expected))
 		}
@@ -111,12 +113,12 @@ func TestDrainFollowsBlockedWrite(t *testing.T) {
 		handler.onDrain = func(conn *Conn) { bufferedAtDrain <- conn.GetBufferedByteCount() }
 		conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{TLS: configuration}, handler), configuration)
 		_, err := conn.Write([]byte{1})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !receiveValue(t, isBlocked) {
 			t.Fatal("the connection is not write-blocked although the peer has not read")
 		}
 		_, err = io.CopyN(io.Discard, conn, size)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if count := receiveValue(t, bufferedAtDrain); count != 0 {
 			t.Fatalf("%d bytes are buffered at HandleDrain, expected 0", count)
 		}
@@ -128,7 +130,7 @@ func TestUnconsumedInputIsBounded(t *testing.T) {
 	handler.onOpen = func(conn *Conn) { conn.SetInputLimits(100, 1000) }
 	handler.onData = func(*Conn, []byte) int { return 0 }
 	_, err := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{}, handler), nil).Write(make([]byte, 2000))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if reason := receiveValue(t, handler.closed); !strings.Contains(reason.Error(), "limit of 1000") {
 		t.Fatalf("close reason %q does not name the limit", reason)
 	}
@@ -155,8 +157,8 @@ func TestResetReachesPausedConnection(t *testing.T) {
 func TestDialReportsFailures(t *testing.T) {
 	loop := startLoop(t)
 	closedListener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	requireNoError(t, closedListener.Close())
+	require.NoError(t, err)
+	require.NoError(t, closedListener.Close())
 	silentAddress := startListener(t, loop, ListenOptions{}, newTestHandler())
 	tlsAddress := startListener(t, loop, ListenOptions{TLS: newTLSConfiguration(t)}, newTestHandler())
 	for _, testCase := range []struct {
@@ -195,9 +197,9 @@ func TestStalledHandshakesDelayNobody(t *testing.T) {
 	address := startListener(t, startLoop(t), ListenOptions{TLS: configuration, HandshakeTimeout: time.Hour}, newEchoHandler())
 	for range 2*cap(handshakeSlots) + 1 {
 		_, err := dialBlocking(t, address, nil).Write([]byte{22, 3})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
-	requireNoError(t, tls.Client(dialBlocking(t, address, nil), configuration).Handshake())
+	require.NoError(t, tls.Client(dialBlocking(t, address, nil), configuration).Handshake())
 }
 
 func TestSilentHandshakeTimesOut(t *testing.T) {
@@ -225,7 +227,7 @@ func TestListenerSpreadsAndLimitsConnections(t *testing.T) {
 	if _, err := dialBlocking(t, address, nil).Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Fatalf("read beyond the connection limit returned %v, expected EOF", err)
 	}
-	requireNoError(t, conn.Close())
+	require.NoError(t, conn.Close())
 	_ = receiveValue(t, handler.closed)
 	dialBlocking(t, address, nil)
 	receiveValue(t, owners)
@@ -289,9 +291,9 @@ func TestRoundTripDoesNotAllocate(t *testing.T) {
 	message := make([]byte, 600)
 	allocationCount := testing.AllocsPerRun(1000, func() {
 		_, err := conn.Write(message)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = io.ReadFull(conn, message)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 	if allocationCount != 0 {
 		t.Fatalf("a round trip makes %v allocations, expected 0", allocationCount)

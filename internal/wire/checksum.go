@@ -52,7 +52,7 @@ func (id *ClusterID) UnmarshalText(text []byte) error { return parseHex(id[:], t
 func parseHex(output, text []byte, name string) error {
 	decoded, err := hex.AppendDecode(nil, text)
 	if err != nil || len(decoded) != len(output) {
-		return fmt.Errorf("%s %q is not %d hexadecimal digits", name, text, 2*len(output))
+		return fmt.Errorf("%q is not a %s of %d hexadecimal digits", text, name, 2*len(output))
 	}
 	copy(output, decoded)
 	return nil

@@ -21,6 +21,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/internal/localcluster"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -35,11 +36,11 @@ const (
 
 func startArena(b *testing.B, hasTLS bool) (*localcluster.Cluster, *client.Client) {
 	cluster, err := localcluster.Start(b.Context(), localcluster.Options{GatewayCount: 1, HasTLS: hasTLS})
-	requireNoError(b, err)
-	b.Cleanup(func() { requireNoError(b, cluster.Close()) })
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, cluster.Close()) })
 	session, err := cluster.Connect(b.Context())
-	requireNoError(b, err)
-	b.Cleanup(func() { requireNoError(b, session.Close()) })
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, session.Close()) })
 
 	events := []reservation.Event{reservation.NewCreateShow(arenaShow, 0), reservation.NewCreateSection(arenaShow, 0, arenaSeatCount)}
 	label, _ := reservation.NewSectionLabel("Arena")
@@ -53,7 +54,7 @@ func startArena(b *testing.B, hasTLS bool) (*localcluster.Cluster, *client.Clien
 	}
 	for request := range slices.Chunk(events, client.MaxEventCount) {
 		_, err := session.ApplyAll(b.Context(), request...)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	return cluster, session
 }
@@ -80,7 +81,7 @@ func runWorkers(b *testing.B, workerCount int, call func(worker int, operation r
 			return nil
 		})
 	}
-	requireNoError(b, group.Wait())
+	require.NoError(b, group.Wait())
 	b.StopTimer()
 	sorted := slices.Sorted(slices.Values(slices.Concat(latencies...)))
 	b.ReportMetric(float64(len(sorted))/b.Elapsed().Seconds(), "requests/s")
@@ -119,10 +120,10 @@ type httpConnection struct {
 
 func dialHTTP(b *testing.B, cluster *localcluster.Cluster) *httpConnection {
 	socket, err := new(net.Dialer).DialContext(b.Context(), "tcp", cluster.Config.Gateways[0].HTTPAddress)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	if tlsConfig := cluster.Credential.NewTLSConfig(); tlsConfig != nil {
 		tlsSocket := tls.Client(socket, tlsConfig)
-		requireNoError(b, tlsSocket.HandshakeContext(b.Context()))
+		require.NoError(b, tlsSocket.HandshakeContext(b.Context()))
 		socket = tlsSocket
 	}
 	b.Cleanup(func() { socket.Close() })
@@ -189,10 +190,10 @@ func BenchmarkLookups(b *testing.B) {
 	smallID, largeID := reservation.NewID(), reservation.NewID()
 	for index, id := range []reservation.ID{largeID, largeID, largeID, largeID} {
 		_, err := session.Hold(b.Context(), reservation.Seats{Show: arenaShow, Seat: uint32(1 + 64*index), Quantity: 64}, id, id, 0)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	_, err := session.Hold(b.Context(), reservation.Seats{Show: arenaShow, Quantity: 1}, smallID, smallID, 0)
-	requireNoError(b, err)
+	require.NoError(b, err)
 
 	section := jsonapi.Event{Show: new(uint32(arenaShow)), Section: "Arena"}
 	for _, lookup := range []struct {
@@ -210,7 +211,7 @@ func BenchmarkLookups(b *testing.B) {
 		b.Run(lookup.name, func(b *testing.B) {
 			for b.Loop() {
 				_, err := lookup.run(b.Context(), jsonapi.NewService(session))
-				requireNoError(b, err)
+				require.NoError(b, err)
 			}
 		})
 	}

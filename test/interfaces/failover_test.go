@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/localcluster"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -19,14 +20,14 @@ func postUntilAnswered(t *testing.T, cluster *localcluster.Cluster, replicaIndex
 	for {
 		url := "https://" + cluster.Config.Replicas[replicaIndex].HTTPAddress + "/v1/operations/hold_best_available"
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(body))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+cluster.Credential.Token)
 		request.Header.Set("Idempotency-Key", key)
 		response, err := transport.RoundTrip(request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content, err := io.ReadAll(response.Body)
 		response.Body.Close()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if response.StatusCode < http.StatusInternalServerError {
 			return response.StatusCode, string(content)
 		}
@@ -38,11 +39,11 @@ func postUntilAnswered(t *testing.T, cluster *localcluster.Cluster, replicaIndex
 func TestRetriesSurviveTheLossOfEachNode(t *testing.T) {
 	ctx := t.Context()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{HasTLS: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer cluster.Close()
-	requireNoError(t, cluster.CreateSampleVenue(ctx))
+	require.NoError(t, cluster.CreateSampleVenue(ctx))
 	session, err := cluster.Connect(ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer session.Close()
 
 	body := `{"show":1,"section":"Circle","quantity":2,"reservation_id":"` + reservation.NewID().String() + `"}`
@@ -57,7 +58,7 @@ func TestRetriesSurviveTheLossOfEachNode(t *testing.T) {
 			id := reservation.NewID()
 			calls = append(calls, session.SubmitAsync(ctx, reservation.NewHold(seat, id, id, 0)), session.SubmitAsync(ctx, reservation.NewRelease(seat, id)))
 		}
-		requireNoError(t, cluster.Kill(config.NewReplicaID(index)))
+		require.NoError(t, cluster.Kill(config.NewReplicaID(index)))
 		for position, call := range calls {
 			if results, err := call.Wait(); err != nil || results[0].Status != reservation.StatusOK {
 				t.Fatalf("request %d has results %v and error %v after replica %d was killed", position, results, err, index)
@@ -72,7 +73,7 @@ func TestRetriesSurviveTheLossOfEachNode(t *testing.T) {
 		if code, response := postUntilAnswered(t, cluster, survivor, "order", strings.Replace(body, "Circle", "Stalls", 1)); code != http.StatusUnprocessableEntity {
 			t.Errorf("another body under the same key has response %d %s", code, response)
 		}
-		requireNoError(t, cluster.Restart(config.NewReplicaID(index)))
-		requireNoError(t, cluster.WaitUntilReady(ctx))
+		require.NoError(t, cluster.Restart(config.NewReplicaID(index)))
+		require.NoError(t, cluster.WaitUntilReady(ctx))
 	}
 }

@@ -13,10 +13,3 @@ func TestMain(m *testing.M) {
 	localcluster.RunChildIfRequested()
 	os.Exit(m.Run())
 }
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/require"
 )
 
 var (
@@ -59,8 +60,8 @@ func (s *tutorialShell) startCluster() {
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGINT) }
 	command.Stderr = s.t.Output()
 	output, err := command.StdoutPipe()
-	requireNoError(s.t, err)
-	requireNoError(s.t, command.Start())
+	require.NoError(s.t, err)
+	require.NoError(s.t, command.Start())
 	s.t.Cleanup(func() { _ = command.Wait() }) // The error is the cancellation.
 	for scanner := bufio.NewScanner(output); !strings.Contains(scanner.Text(), "Ctrl-C"); {
 		if !scanner.Scan() {
@@ -68,9 +69,9 @@ func (s *tutorialShell) startCluster() {
 		}
 	}
 	cluster, err := config.Load(filepath.Join(s.directory, "packlog-data", config.FileName))
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	documented, err := config.NewLoopbackCluster(len(cluster.Replicas), 0, config.DefaultBasePort)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	for index, node := range cluster.Replicas {
 		for position, address := range node.GetAddresses() {
 			s.addresses = append(s.addresses, documented.Replicas[index].GetAddresses()[position], address)
@@ -92,9 +93,9 @@ func TestTutorial(t *testing.T) {
 		}
 	}
 	root, err := filepath.Abs("../..")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	tutorial, err := os.ReadFile(filepath.Join(root, "docs/tutorial.md"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	examplePaths := map[string]string{"go": "examples/checkout/main.go", "ts": "clients/typescript/examples/checkout.ts"}
 
 	shell := &tutorialShell{t: t, root: root, directory: t.TempDir()}
@@ -114,7 +115,7 @@ func TestTutorial(t *testing.T) {
 			t.Errorf("output is\n%s\nthe tutorial shows\n%s", output, content)
 		case examplePaths[language] != "":
 			example, err := os.ReadFile(filepath.Join(root, examplePaths[language]))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if !strings.Contains(normalizeOutput(string(example)), normalizeOutput(content)) {
 				t.Errorf("%s does not contain\n%s", examplePaths[language], content)
 			}

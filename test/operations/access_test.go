@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -25,13 +26,13 @@ func (d *deployment) callAdminListener(method, path string, header http.Header) 
 	transport := &http.Transport{TLSClientConfig: d.loadCredential("admin").NewTLSConfig()}
 	defer transport.CloseIdleConnections()
 	request, err := http.NewRequestWithContext(d.t.Context(), method, "https://"+d.cluster.Replicas[0].AdminAddress+path, nil)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	request.Header = header
 	response, err := transport.RoundTrip(request)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return response.StatusCode, string(body)
 }
 
@@ -103,11 +104,11 @@ func TestGatewayCertificateCannotActAsReplica(t *testing.T) {
 	d := deployCluster(t, 3, 1)
 	for _, id := range []config.NodeID{config.NewGatewayID(0), config.NewReplicaID(2)} {
 		node, err := credentials.LoadNode(d.cluster.CredentialsDirectory, id)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		connection, err := tls.Dial("tcp", d.cluster.Replicas[0].PeerAddress, node.NewPeerDialerTLSConfig(0))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = connection.Write(wire.AppendLinkHello(nil, wire.LinkHello{ClusterID: d.cluster.ClusterID, Kind: wire.LinkControl, Sender: 1}))
-		requireNoError(t, errors.Join(err, connection.SetDeadline(time.Now().Add(waitTimeout))))
+		require.NoError(t, errors.Join(err, connection.SetDeadline(time.Now().Add(waitTimeout))))
 		refusal, _ := io.ReadAll(connection)
 		_ = connection.Close()
 		requireText(t, string(refusal), fmt.Sprintf("the certificate of %s cannot act as replica 1", id))
@@ -180,11 +181,11 @@ func TestNodeWithoutTLSRefusesNonLoopbackListener(t *testing.T) {
 	d.runCommand(0, "init", "--no-tls", "--replicas", allocateHost()+","+allocateHost()+","+allocateHost())
 	d.loadCluster()
 	d.cluster.Replicas[0].ListenHost = "0.0.0.0"
-	requireNoError(t, d.cluster.Save(d.getConfigPath()))
+	require.NoError(t, d.cluster.Save(d.getConfigPath()))
 	requireText(t, d.runCommand(1, "replica", "--index", "0"), "refusing to listen on 0.0.0.0:7400 without TLS")
 
 	// The unusable data directory stops the replica after the check and before it listens.
 	filePath := filepath.Join(d.directory, "file")
-	requireNoError(t, os.WriteFile(filePath, nil, 0o600))
+	require.NoError(t, os.WriteFile(filePath, nil, 0o600))
 	requireText(t, d.runCommand(1, "replica", "--index", "0", "--insecure", "--set", "data_directory="+filePath), "not a directory")
 }

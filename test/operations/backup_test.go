@@ -9,6 +9,7 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -42,7 +43,7 @@ func (d *deployment) requireRestoredSale(minCounts [loadClientCount]uint32) {
 	t, session := d.t, d.connectClient("sales")
 	for section, minCount := range minCounts {
 		availability, err := session.GetAvailability(t.Context(), loadShow, uint32(section))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if availability.Held < minCount {
 			t.Errorf("section %d has %d held seats, expected at least %d", section, availability.Held, minCount)
 		}
@@ -53,7 +54,7 @@ func (d *deployment) requireRestoredSale(minCounts [loadClientCount]uint32) {
 	}
 	d.runCommand(0, "sale", "open", "--show", strconv.Itoa(loadShow))
 	_, err := session.Hold(t.Context(), seats, id, id, 60)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	d.compareStateHashes()
 }
 
@@ -82,6 +83,6 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	restoreCluster(t, backupPath).requireRestoredSale(countsBeforeBackup)
 	restoreCluster(t, backupPath, "--archive", archiveDirectory).requireRestoredSale(load.getAcknowledgedCounts())
 
-	requireNoError(t, os.Truncate(backupPath, 1000))
+	require.NoError(t, os.Truncate(backupPath, 1000))
 	requireText(t, d.runCommand(exitCodeCorrupt, "verify", backupPath), "truncated")
 }

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/palomar-seats/packlog/internal/require"
 )
 
 func TestDevRunsTheCommandsThatItSuggests(t *testing.T) {
@@ -16,7 +18,7 @@ func TestDevRunsTheCommandsThatItSuggests(t *testing.T) {
 	dev := newCommand(t.Context(), d.directory, "dev", "--base-port", "0")
 	dev.Stderr = os.Stderr
 	output, err := dev.StdoutPipe()
-	requireNoError(t, errors.Join(err, dev.Start()))
+	require.NoError(t, errors.Join(err, dev.Start()))
 	commandCount := 0
 	for lines := bufio.NewScanner(output); lines.Scan() && !strings.Contains(lines.Text(), "Ctrl-C"); {
 		if arguments, isCommand := strings.CutPrefix(lines.Text(), "  packlog "); isCommand {
@@ -24,7 +26,7 @@ func TestDevRunsTheCommandsThatItSuggests(t *testing.T) {
 			commandCount++
 		}
 	}
-	requireNoError(t, errors.Join(dev.Process.Signal(os.Interrupt), dev.Wait()))
+	require.NoError(t, errors.Join(dev.Process.Signal(os.Interrupt), dev.Wait()))
 	if commandCount == 0 {
 		t.Error("dev suggested no command")
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/admin"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/server"
 )
 
@@ -55,13 +56,6 @@ func allocateHost() string {
 	return fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()>>8%254, os.Getpid()&255, 1+hostCount.Add(1)%254)
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireText(t *testing.T, actual, expected string) {
 	t.Helper()
 	if !strings.Contains(actual, expected) {
@@ -73,7 +67,7 @@ func waitUntil(t *testing.T, check func() error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	requireNoError(t, admin.RetryUntilSuccess(ctx, check))
+	require.NoError(t, admin.RetryUntilSuccess(ctx, check))
 }
 
 func newCommand(ctx context.Context, directory string, arguments ...string) *exec.Cmd {
@@ -91,7 +85,7 @@ func runPacklog(t *testing.T, directory string, arguments ...string) (string, in
 	command := newCommand(ctx, directory, arguments...)
 	output, err := command.CombinedOutput()
 	if _, hasExited := errors.AsType[*exec.ExitError](err); !hasExited {
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return string(output), command.ProcessState.ExitCode()
 }
@@ -153,7 +147,7 @@ func (d *deployment) getConfigPath() string {
 func (d *deployment) loadCluster() {
 	var err error
 	d.cluster, err = config.Load(d.getConfigPath())
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 }
 
 func (d *deployment) getCredentialPath(name string) string {
@@ -162,7 +156,7 @@ func (d *deployment) getCredentialPath(name string) string {
 
 func (d *deployment) loadCredential(name string) *credentials.Client {
 	credential, err := credentials.LoadClient(d.getCredentialPath(name))
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return credential
 }
 
@@ -179,12 +173,12 @@ func (d *deployment) runCommand(expectedExitCode int, arguments ...string) strin
 func (d *deployment) provisionMachine(id config.NodeID) {
 	m, cluster := &machine{directory: d.t.TempDir()}, d.cluster
 	d.machines[id] = m
-	requireNoError(d.t, os.Mkdir(filepath.Join(m.directory, "credentials"), 0o700))
+	require.NoError(d.t, os.Mkdir(filepath.Join(m.directory, "credentials"), 0o700))
 	d.copyFiles(id)
 	d.t.Cleanup(func() {
 		m.killProcess()
 		if id.Kind == config.KindReplica {
-			requireNoError(d.t, server.DeleteWatermark(cluster, id.Index))
+			require.NoError(d.t, server.DeleteWatermark(cluster, id.Index))
 		}
 		if d.t.Failed() {
 			d.t.Logf("log of %s:\n%s", id, m.readLog())
@@ -197,8 +191,8 @@ func (d *deployment) copyFiles(ids ...config.NodeID) {
 	for _, id := range ids {
 		for _, name := range []string{config.FileName, "credentials/authority.crt", "credentials/registry.toml", "credentials/" + id.String() + ".pem"} {
 			content, err := os.ReadFile(filepath.Join(filepath.Dir(d.getConfigPath()), name))
-			requireNoError(d.t, err)
-			requireNoError(d.t, config.WriteFileAtomically(filepath.Join(d.machines[id].directory, name), content, 0o600))
+			require.NoError(d.t, err)
+			require.NoError(d.t, config.WriteFileAtomically(filepath.Join(d.machines[id].directory, name), content, 0o600))
 		}
 	}
 }
@@ -210,18 +204,18 @@ func getNodeArguments(id config.NodeID) []string {
 func (d *deployment) startNode(id config.NodeID) {
 	m := d.machines[id]
 	logFile, err := os.OpenFile(filepath.Join(m.directory, "log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	defer logFile.Close()
 	m.process = newCommand(context.Background(), m.directory, getNodeArguments(id)...)
 	m.process.Stdout, m.process.Stderr = logFile, logFile
-	requireNoError(d.t, m.process.Start())
+	require.NoError(d.t, m.process.Start())
 }
 
 func (d *deployment) terminateNode(id config.NodeID) {
 	d.t.Helper()
 	process := d.machines[id].process
 	d.machines[id].process = nil
-	requireNoError(d.t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait()))
+	require.NoError(d.t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait()))
 }
 
 func (d *deployment) killNode(id config.NodeID) { d.machines[id].killProcess() }
@@ -229,7 +223,7 @@ func (d *deployment) killNode(id config.NodeID) { d.machines[id].killProcess() }
 // powerOffMachine kills a replica and deletes its watermark, as a reboot does.
 func (d *deployment) powerOffMachine(id config.NodeID) {
 	d.killNode(id)
-	requireNoError(d.t, server.DeleteWatermark(d.cluster, id.Index))
+	require.NoError(d.t, server.DeleteWatermark(d.cluster, id.Index))
 }
 
 func (d *deployment) getDataDirectory(id config.NodeID) string {
@@ -258,7 +252,7 @@ func (d *deployment) getStatus() *admin.ClusterStatus {
 	d.t.Helper()
 	output, _ := runPacklog(d.t, d.directory, "status", "--json")
 	status := &admin.ClusterStatus{}
-	requireNoError(d.t, json.Unmarshal([]byte(output), status))
+	require.NoError(d.t, json.Unmarshal([]byte(output), status))
 	return status
 }
 
@@ -301,5 +295,5 @@ func (d *deployment) compareStateHashes() {
 	ctx, cancel := context.WithTimeout(d.t.Context(), waitTimeout)
 	defer cancel()
 	_, err := adminClient.CompareStateHashes(ctx, replicaIndexes)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -26,7 +27,7 @@ func (d *deployment) subscribe(config client.SubscribeConfig) *client.Subscripti
 		}
 	}
 	subscription, err := client.Subscribe(d.t.Context(), config)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	d.t.Cleanup(subscription.Close)
 	return subscription
 }
@@ -45,7 +46,7 @@ func (c *holdConsumer) receiveHolds(t *testing.T, expectedCounts [loadClientCoun
 	for section, expectedCount := range expectedCounts {
 		for c.nextSeats[section] < expectedCount {
 			batch, err := c.subscription.Receive(ctx)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, change := range batch.Changes {
 				if event := change.Event; change.State == reservation.SeatHeld {
 					if event.Seat != c.nextSeats[event.Section] || event.ReservationID != getReservationID(event.Section, event.Seat) {
@@ -77,9 +78,9 @@ func TestChangeFeedContinuesAcrossFailuresOfEveryReplica(t *testing.T) {
 		d.startNode(id)
 		d.waitUntilHealthy()
 		process := d.machines[id].process.Process
-		requireNoError(t, process.Signal(syscall.SIGSTOP))
+		require.NoError(t, process.Signal(syscall.SIGSTOP))
 		receiveAcknowledgedHolds()
-		requireNoError(t, process.Signal(syscall.SIGCONT))
+		require.NoError(t, process.Signal(syscall.SIGCONT))
 		d.waitUntilHealthy()
 	}
 	load.stopAndVerify()
@@ -90,7 +91,7 @@ func TestChangeFeedContinuesAcrossFailuresOfEveryReplica(t *testing.T) {
 		subscription := d.subscribe(client.SubscribeConfig{AdminAddresses: []string{node.AdminAddress}, StopsAtEnd: true})
 		var holds []client.Change
 		for batch, err := subscription.Receive(t.Context()); !errors.Is(err, io.EOF); batch, err = subscription.Receive(t.Context()) {
-			requireNoError(t, err)
+			require.NoError(t, err)
 			holds = append(holds, slices.DeleteFunc(batch.Changes, func(change client.Change) bool { return change.State != reservation.SeatHeld })...)
 		}
 		if expected := consumers[0].holds; len(holds) == 0 || len(holds) > len(expected) || !slices.Equal(holds, expected[len(expected)-len(holds):]) {
@@ -110,7 +111,7 @@ func (d *deployment) runTail(arguments ...string) (lines []tailLine) {
 	d.t.Helper()
 	for text := range strings.Lines(d.runCommand(0, append([]string{"tail"}, arguments...)...)) {
 		var line tailLine
-		requireNoError(d.t, json.Unmarshal([]byte(text), &line))
+		require.NoError(d.t, json.Unmarshal([]byte(text), &line))
 		lines = append(lines, line)
 	}
 	return lines
@@ -127,10 +128,10 @@ func TestTailShowsExpiriesResumesAndRefusesLostOffsets(t *testing.T) {
 	hold := reservation.NewHold(reservation.Seats{Show: 1, Quantity: 2}, id, id, 1)
 	hold.UserData[0] = 0xab
 	_, err := d.connectClient("admin").ApplyAll(t.Context(), reservation.NewCreateShow(1, 0), reservation.NewCreateSection(1, 0, 10), hold)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for hasExpired := false; !hasExpired; {
 		batch, err := expiries.Receive(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		hasExpired = slices.ContainsFunc(batch.Changes, func(change client.Change) bool { return change.State == reservation.SeatExpired })
 	}
 	expiries.Close()

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -42,7 +43,7 @@ func (d *deployment) getClientConfig(credentialName string) client.Config {
 func (d *deployment) connectClient(credentialName string) *client.Client {
 	d.t.Helper()
 	session, err := client.Connect(d.t.Context(), d.getClientConfig(credentialName))
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	d.t.Cleanup(func() {
 		// The context of the test has ended, so this does not wait for the cluster.
 		_ = session.Shutdown(d.t.Context())
@@ -57,7 +58,7 @@ func (d *deployment) startLoad() *load {
 		events = append(events, reservation.NewCreateSection(loadShow, section, loadSeatsPerSection))
 	}
 	_, err := d.connectClient("admin").ApplyAll(d.t.Context(), events...)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	l := &load{deployment: d}
 	for section := range uint32(loadClientCount) {
 		session := d.connectClient("sales")
@@ -106,7 +107,7 @@ func (l *load) stopAndVerify() {
 	l.deployment.t.Helper()
 	l.waitForProgress()
 	l.isStopping.Store(true)
-	requireNoError(l.deployment.t, l.group.Wait())
+	require.NoError(l.deployment.t, l.group.Wait())
 	l.verifySeats()
 }
 
@@ -118,7 +119,7 @@ func (l *load) verifySeats() {
 	session := d.connectClient("sales")
 	for section := range uint32(loadClientCount) {
 		availability, err := session.GetAvailability(d.t.Context(), loadShow, section)
-		requireNoError(d.t, err)
+		require.NoError(d.t, err)
 		if expectedCount := l.acknowledgedCount[section].Load(); availability.Held != expectedCount {
 			d.t.Errorf("section %d has %d held seats, expected %d", section, availability.Held, expectedCount)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/require"
 )
 
 const alertRulesPath = "../../deploy/alerts.yml"
@@ -43,14 +44,14 @@ func TestMetricsMatchAlertRulesAndDocumentation(t *testing.T) {
 	requireText(t, metrics, `packlog_gateway_results_total{status="show_not_found"} 1`)
 
 	rules, err := os.ReadFile(alertRulesPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`packlog_\w+`).FindAllString(string(rules), -1) {
 		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(metrics) {
 			t.Errorf("the alert rules use %s, which is not exported", name)
 		}
 	}
 	documentation, err := os.ReadFile("../../docs/monitoring.md")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, match := range regexp.MustCompile(`# TYPE packlog_(?:replica_|gateway_)?(\w+)`).FindAllStringSubmatch(metrics, -1) {
 		if !strings.Contains(string(documentation), "`"+match[1]+"`") {
 			t.Errorf("docs/monitoring.md does not list %s", match[1])
@@ -77,7 +78,7 @@ func TestOverloadedGatewayIsRelievedByAddingOne(t *testing.T) {
 
 	d.cluster.AddNodes(nil, []string{allocateHost()}, config.DefaultBasePort)
 	d.cluster.DataDirectory, d.cluster.CredentialsDirectory = "data", "credentials"
-	requireNoError(t, d.cluster.Save(d.getConfigPath()))
+	require.NoError(t, d.cluster.Save(d.getConfigPath()))
 	d.loadCluster()
 	added := config.NewGatewayID(1)
 	d.runCommand(0, "credentials", "renew", added.String())
@@ -98,7 +99,7 @@ func TestStatusPageRendersInBrowser(t *testing.T) {
 	// The browser trusts exactly the key of replica-0.
 	path := credentials.GetNodePath(d.cluster.CredentialsDirectory, config.NewReplicaID(0))
 	certificate, err := tls.LoadX509KeyPair(path, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	keyHash := sha256.Sum256(certificate.Leaf.RawSubjectPublicKeyInfo)
 	arguments := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--no-proxy-server", "--disable-background-networking",
@@ -113,7 +114,7 @@ func TestStatusPageRendersInBrowser(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 	defer cancel()
 	page, err := exec.CommandContext(ctx, chromium, arguments...).Output()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, expectedText := range []string{
 		`class="badge degraded"`, "replica-2 gives no status", `<tr class="primary">`, `<tr class="unreachable">`, `<tr class="gateway">`,
 		"held of 800,000", "Section 7",

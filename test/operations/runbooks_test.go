@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/server"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -60,8 +61,8 @@ func TestLostMachineIsReplacedAtNewAddress(t *testing.T) {
 
 	oldHost, _, _ := net.SplitHostPort(d.cluster.Replicas[lost.Index].PeerAddress)
 	content, err := os.ReadFile(d.getConfigPath())
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(d.getConfigPath(), []byte(strings.ReplaceAll(string(content), oldHost+":", allocateHost()+":")), 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(d.getConfigPath(), []byte(strings.ReplaceAll(string(content), oldHost+":", allocateHost()+":")), 0o600))
 	d.loadCluster()
 	d.runCommand(0, "credentials", "renew", lost.String(), "--revoke-old")
 	d.provisionMachine(lost)
@@ -135,7 +136,7 @@ func TestOldDiskDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
 	load := d.startLoad()
 	stale, snapshotDirectory := d.waitForPrimary()[1], filepath.Join(t.TempDir(), "snapshot")
 	d.terminateNode(stale)
-	requireNoError(t, os.CopyFS(snapshotDirectory, os.DirFS(d.getDataDirectory(stale))))
+	require.NoError(t, os.CopyFS(snapshotDirectory, os.DirFS(d.getDataDirectory(stale))))
 	d.startNode(stale)
 	d.waitUntilHealthy()
 
@@ -145,7 +146,7 @@ func TestOldDiskDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
 	load.waitForProgress()
 	d.killNode(current)
 	d.killNode(stale)
-	requireNoError(t, errors.Join(os.RemoveAll(d.getDataDirectory(stale)), os.Rename(snapshotDirectory, d.getDataDirectory(stale))))
+	require.NoError(t, errors.Join(os.RemoveAll(d.getDataDirectory(stale)), os.Rename(snapshotDirectory, d.getDataDirectory(stale))))
 	d.startNode(stale)
 	d.startNode(lagging)
 	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s cannot be verified without %s", stale, current))
@@ -162,7 +163,7 @@ func TestErasedReplicaCatchesUp(t *testing.T) {
 	d.compareStateHashes()
 	for _, id := range d.waitForPrimary() {
 		d.terminateNode(id)
-		requireNoError(t, os.RemoveAll(d.getDataDirectory(id)))
+		require.NoError(t, os.RemoveAll(d.getDataDirectory(id)))
 		load.waitForProgress()
 		d.startNode(id)
 		d.waitUntilHealthy()
@@ -179,7 +180,7 @@ func TestMajorityOfEmptyDisksNeedsConfirmation(t *testing.T) {
 	ids := d.waitForPrimary()
 	for _, id := range ids[:2] {
 		d.powerOffMachine(id)
-		requireNoError(t, os.RemoveAll(d.getDataDirectory(id)))
+		require.NoError(t, os.RemoveAll(d.getDataDirectory(id)))
 	}
 	d.startNode(ids[0])
 	d.startNode(ids[1])
@@ -204,11 +205,11 @@ func TestDamagedFilesAreRepairedFromPeers(t *testing.T) {
 		}
 		for _, path := range paths {
 			content, err := os.ReadFile(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for offset := 100; offset < len(content); offset += 1000 {
 				content[offset] ^= 1
 			}
-			requireNoError(t, os.WriteFile(path, content, 0o600))
+			require.NoError(t, os.WriteFile(path, content, 0o600))
 		}
 		d.startNode(id)
 		d.waitUntilHealthy()
@@ -232,11 +233,11 @@ func TestReplicaRefusesDirectoryThatIsNotItsOwn(t *testing.T) {
 	d.terminateNode(id)
 	requireRefusal("configuration", "--set", "limits.max_session_count=5000")
 	otherCluster := &config.Cluster{ClusterID: wire.NewClusterID()}
-	t.Cleanup(func() { requireNoError(t, server.DeleteWatermark(otherCluster, id.Index)) })
+	t.Cleanup(func() { require.NoError(t, server.DeleteWatermark(otherCluster, id.Index)) })
 	requireRefusal(d.cluster.ClusterID.String(), "--set", "cluster_id="+otherCluster.ClusterID.String())
 	foreignDirectory := t.TempDir()
 	d.terminateNode(other)
-	requireNoError(t, os.Symlink(d.getDataDirectory(other), filepath.Join(foreignDirectory, id.String())))
+	require.NoError(t, os.Symlink(d.getDataDirectory(other), filepath.Join(foreignDirectory, id.String())))
 	requireRefusal("replica 2", "--set", "data_directory="+foreignDirectory)
 
 	d.startNode(id)

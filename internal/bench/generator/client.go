@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/bench/workload"
 	"github.com/palomar-seats/packlog/internal/checker/history"
 	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/prefetch"
 	"github.com/palomar-seats/packlog/internal/transport"
@@ -144,7 +145,7 @@ func (c *client) sendRequest(r *request, scheduled arrival) {
 	}
 	c.lastRequest = r
 	var err error
-	r.sequence, err = c.session.Submit(s.now, clientcore.Request{Events: reservation.ViewEventBytes(r.events), Tag: uint64(r.tag)})
+	r.sequence, err = c.session.Submit(s.now, clientcore.Request{Events: eventview.ViewEventBytes(r.events), Tag: uint64(r.tag)})
 	if err != nil {
 		panic("load generator submitted a request that its session refuses: " + err.Error())
 	}
@@ -154,7 +155,7 @@ func (c *client) sendRequest(r *request, scheduled arrival) {
 }
 
 func (c *client) scheduleDuplicate(r *request) {
-	session, sequence, events := c.session, r.sequence, slices.Clone(reservation.ViewEventBytes(r.events))
+	session, sequence, events := c.session, r.sequence, slices.Clone(eventview.ViewEventBytes(r.events))
 	delay := time.Duration(c.stream.random.DrawIndex(uint32(maxDuplicateDelay)))
 	c.stream.scheduleAfter(delay, func() { session.SendDuplicate(sequence, events) })
 }
@@ -170,7 +171,7 @@ func (c *client) OnComplete(completion clientcore.Completion) {
 	switch {
 	case completion.Outcome == clientcore.OutcomeApplied:
 		*c.getReplyDigest(completion.Sequence) = newReplyDigest(completion.Sequence, completion.Results)
-		records := s.recordRequest(r, history.OutcomeAcknowledged, reservation.ViewResults(completion.Results))
+		records := s.recordRequest(r, history.OutcomeAcknowledged, eventview.ViewResults(completion.Results))
 		if r.events[0].Operation == reservation.OperationHold {
 			c.addHolds(getReservationSeed(&r.events[0]), records)
 		}

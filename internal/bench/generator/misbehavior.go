@@ -6,6 +6,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/bench/workload"
 	"github.com/palomar-seats/packlog/internal/checker/history"
 	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/transport"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -110,7 +111,7 @@ func (c *client) writeUnansweredRequest(r *request) history.Outcome {
 		Sequence: m.lastSequence,
 		// The protocol allows no wider window, so a non-reader gives up its oldest replies.
 		LowestUnanswered: m.lastSequence - min(m.lastSequence-m.firstSequence, wire.ClientMaxInFlight-1),
-		Events:           reservation.ViewEventBytes(r.events),
+		Events:           eventview.ViewEventBytes(r.events),
 	}
 	outcome := history.OutcomeUnknown
 	if c.group.Behavior == workload.BehaviorMalformedRequest {

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/model"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/replay"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -54,14 +56,6 @@ func NewReplica(t testing.TB, seed uint64, options storage.Options) *Replica {
 	return r
 }
 
-// RequireSuccess fails the test if err is not nil.
-func RequireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // Restart cuts the power, and replaces Source and State. The state is that of the checkpoint.
 func (r *Replica) Restart() {
 	if r.State != nil {
@@ -70,12 +64,12 @@ func (r *Replica) Restart() {
 	r.FileSystem.LosePower()
 	identity := replay.GetIdentity(r.Cluster, 0)
 	opened, err := storage.Open(r.FileSystem, identity, r.options)
-	RequireSuccess(r.t, err)
+	require.NoError(r.t, err)
 	r.Source = &replay.Source{ClusterID: identity.ClusterID, Limits: r.Cluster.Limits, Storage: opened, GetCommittedRange: func() (uint64, uint64, error) {
 		return opened.Log.GetOldestOp(), opened.Log.GetHead().Op, nil
 	}}
 	r.State, err = r.Source.LoadStateBefore(^uint64(0))
-	RequireSuccess(r.t, err)
+	require.NoError(r.t, err)
 }
 
 // LogPrepare appends a prepare with a few requests, a second after the last one, and returns it
@@ -83,7 +77,7 @@ func (r *Replica) Restart() {
 func (r *Replica) LogPrepare() *wire.Prepare {
 	builder := multibatch.NewPackBuilder(wire.MaxPackSize)
 	addRequest := func(events []reservation.Event) {
-		builder.TryAdd(multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true, Events: reservation.ViewEventBytes(events)})
+		builder.TryAdd(multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true, Events: eventview.ViewEventBytes(events)})
 	}
 	for ; len(r.setup) > 0; r.setup = r.setup[1:] {
 		addRequest(r.setup[:1])
@@ -97,7 +91,7 @@ func (r *Replica) LogPrepare() *wire.Prepare {
 	}
 	header := wire.PrepareHeader{Parent: parent.Checksum, Op: parent.Op + 1, Commit: parent.Op, Timestamp: parent.Timestamp + int64(time.Second)}
 	prepare := wire.NewPrepare(header, [][]byte{builder.Finish(multibatch.PackID{Gateway: 1, Sequence: header.Op}, true)})
-	RequireSuccess(r.t, r.Source.Storage.Log.Append([]*wire.Prepare{prepare}))
+	require.NoError(r.t, r.Source.Storage.Log.Append([]*wire.Prepare{prepare}))
 	r.Prepares = append(r.Prepares, prepare)
 	return prepare
 }
@@ -105,11 +99,11 @@ func (r *Replica) LogPrepare() *wire.Prepare {
 // WriteCheckpoint stores State and makes the log before it reclaimable.
 func (r *Replica) WriteCheckpoint() *storage.Manifest {
 	writer, err := r.Source.Storage.Checkpoints.Begin(r.State.Head)
-	RequireSuccess(r.t, err)
+	require.NoError(r.t, err)
 	snapshot := r.State.Store.BeginSnapshot()
-	RequireSuccess(r.t, snapshot.ForEachDirtyChunk(writer.WriteChunk))
+	require.NoError(r.t, snapshot.ForEachDirtyChunk(writer.WriteChunk))
 	manifest, err := writer.Commit()
-	RequireSuccess(r.t, err)
+	require.NoError(r.t, err)
 	snapshot.Finish(true)
 	r.Source.Storage.Log.SetReclaimableOp(manifest.Head.Op)
 	return manifest
