@@ -11,9 +11,10 @@ No seed lost an acknowledged op, applied a request twice or gave a wrong result.
 | 9129 | 165 views without a commit, with a connected majority | A lagging replica asked the peer with the latest checkpoint for ever. It heard that peer, but the peer did not hear it. | Each message says whom its sender hears (`HeardMask`); repair and state transfer use only such peers. `TestRepairAvoidsAPeerThatCannotHearTheRequests` |
 | 201497 | A trusted replica waits for ever to catch up | The peer whose reply named the latest log stopped hearing it, but still counted as live | Recovery polls only peers that hear the replica. `TestTrustedDiskDoesNotWaitForALogThatItCannotRequest` |
 | 218445, 242740 | 15 ops per second, in a stable view | Only a minority heard the primary. The others got each op by repair from that minority, and their votes were one short. | A primary abdicates unless a majority hears it. `TestPrimaryThatOnlyAMinorityHearsAbdicates` |
+| 322702 | With fan-out, ops wait 60 ms for an outline's timeout | Requested packs went through the copy cache, where they evicted each other | They go straight into the outline. `TestMissingCopiesCostOneRequest` |
 
-The first and the last three do not depend on short timeouts. The others need timeouts close to the queueing delay, which
-production has only under heavy overload.
+The first bug and the three about one-way partitions do not depend on tiny limits or short timeouts. The other
+client bugs need timeouts close to the queueing delay, which production has only under heavy overload.
 
 Seed 104073 first looked like honest slowness, and the liveness timeout was scaled by the number of pending requests.
 The seed still failed, the real cause was the refreshes, and the timeout is a fixed 30 s again.

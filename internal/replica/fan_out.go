@@ -154,6 +154,7 @@ func (r *Replica) handleRequestPacks(request *wire.PeerMessage) {
 		return
 	}
 	response := r.protocol.NewMessage(wire.PeerPacks)
+	response.First = request.First
 	indexes, packIndex := wire.ParseIndexes(request.Body), 0
 	for _, pack := range prepare.Packs() {
 		if len(indexes) > 0 && indexes[0] == packIndex {
@@ -164,8 +165,19 @@ func (r *Replica) handleRequestPacks(request *wire.PeerMessage) {
 	r.environment.SendToPeer(int(request.Sender), response)
 }
 
+// handlePacks puts requested packs straight into their outline. In a full cache they could evict
+// each other.
 func (r *Replica) handlePacks(message *wire.PeerMessage) {
+	outlineIndex := slices.IndexFunc(r.outlines, func(outline *pendingOutline) bool { return outline.header.Op == message.First })
+	if outlineIndex < 0 {
+		return
+	}
+	entries := r.outlines[outlineIndex].entries
 	for header, pack := range wire.IteratePacks(message.Body) {
-		r.copies.add(header.ID, pack, r.Limits.CopyBytes)
+		index := slices.IndexFunc(entries, func(entry wire.OutlineEntry) bool { return entry.ID == header.ID })
+		if index < 0 {
+			return
+		}
+		entries[index].Pack, entries = pack, entries[index+1:]
 	}
 }

@@ -278,3 +278,18 @@ func TestDivergedPrimaryRejoinsWithOneStateTransfer(t *testing.T) {
 		}
 	})
 }
+
+// TestMissingCopiesCostOneRequest gives the backups a copy cache that holds nothing, and no repair.
+func TestMissingCopiesCostOneRequest(t *testing.T) {
+	p := newScriptedParameters(3, 4)
+	p.replica.FanOut, p.replica.CopyBytes = true, 0
+	runScript(t, p, func(s *simulation) {
+		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+			return 0, message.Type == wire.PeerRepairResponse
+		}}
+		view := s.findPrimary().role.View
+		if s.waitForProgress(); s.findPrimary().role.View != view {
+			failf("view %d has ended", view)
+		}
+	})
+}

@@ -26,7 +26,7 @@ const (
 	PeerRequestPacks                        // op in First, pack indexes in Body
 	PeerPrepare                             // Prepares
 	PeerPrepareOutline                      // Body: a prepare whose packs may be references
-	PeerPacks                               // Body: whole packs
+	PeerPacks                               // op in First, whole packs in Body
 	PeerRepairResponse                      // Nonce, Prepares
 	PeerManifest                            // Nonce, Body
 	PeerChunks                              // Nonce, Body
