@@ -9,6 +9,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -89,7 +90,7 @@ func TestGatewayStampsSessionAndPrivilegeAndEnforcesRevocation(t *testing.T) {
 	h.poll()
 	var decoder multibatch.PackDecoder
 	_, batches, err := decoder.Decode(h.replicas[0].messages[0].Pack)
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	for index, client := range h.clients {
 		requireEqual(t, "session", batches[index].Session, client.session)
 		requireEqual(t, "privileged", batches[index].Privileged, client == admin)
@@ -199,7 +200,7 @@ func TestHeartbeatsTellBusyFromCutOff(t *testing.T) {
 		h.advance(wire.ClientHeartbeatInterval)
 		pongs := client.getFrames(wire.ClientFramePong)
 		pong, err := wire.ParseClientPong(pongs[len(pongs)-1])
-		h.requireNoError(err)
+		require.NoError(h.t, err)
 		return pong.PrimaryOutage
 	}
 	requireEqual(t, "outage of a busy gateway", getOutage(), 0)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -93,20 +94,13 @@ func newHarness(t testing.TB, options Options) *harness {
 	h := &harness{t: t, now: time.Second}
 	var err error
 	h.gateway, err = New(options, h.now)
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	for index := range options.ReplicaCount {
 		h.replicas = append(h.replicas, &testReplica{})
 		h.gateway.AddReplicaLink(h.now, index, h.replicas[index])
 		h.setStatus(index, wire.GatewayStatus{IsPrimary: index == 0, WindowBytes: 1 << 20})
 	}
 	return h
-}
-
-func (h *harness) requireNoError(err error) {
-	h.t.Helper()
-	if err != nil {
-		h.t.Fatal(err)
-	}
 }
 
 func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
@@ -119,7 +113,7 @@ func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
 func (h *harness) setStatus(replicaIndex int, status wire.GatewayStatus) {
 	h.replicas[replicaIndex].status = status
 	_, err := h.gateway.HandleReplicaData(h.now, replicaIndex, wire.AppendGatewayStatus(nil, status))
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 }
 
 // poll delivers client input and polls until the gateway has nothing to do at the current time.
@@ -151,10 +145,10 @@ func (h *harness) advance(duration time.Duration) {
 
 // buildResultFrame answers pack. rewrite, if not nil, may change each reply.
 func (h *harness) buildResultFrame(pack []byte, rewrite func(*multibatch.Reply)) []byte {
-	h.requireNoError(multibatch.VerifyPack(pack))
+	require.NoError(h.t, multibatch.VerifyPack(pack))
 	replica := NullReplica{FillResults: copyEventPrefixes}
 	header, batches, err := replica.decoder.Decode(pack)
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	for index := range batches {
 		reply := replica.answerBatch(&batches[index])
 		if rewrite != nil {
@@ -172,7 +166,7 @@ func (h *harness) answerOldestPack(replicaIndex int, rewrite func(*multibatch.Re
 	pack := replica.messages[0].Pack
 	replica.messages = replica.messages[1:]
 	_, err := h.gateway.HandleReplicaData(h.now, replicaIndex, h.buildResultFrame(pack, rewrite))
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	h.poll()
 }
 
@@ -203,7 +197,7 @@ func (h *harness) openSession(token string) *testClient {
 	client := h.sendHello(token)
 	h.answerAllPacks(0)
 	welcome, err := wire.ParseClientWelcome(client.frames[0])
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	client.session, client.frames = welcome.Session, nil
 	return client
 }
@@ -215,7 +209,7 @@ func (h *harness) requireOwnReplies(client *testClient) {
 	requireEqual(h.t, "reply count", uint64(len(frames)), client.lastSequence)
 	for index, frame := range frames {
 		reply, err := wire.ParseClientReply(frame)
-		h.requireNoError(err)
+		require.NoError(h.t, err)
 		requireEqual(h.t, "reply sequence", reply.Sequence, uint64(index+1))
 		events := buildEvents(client.session, reply.Sequence, len(reply.Results)/multibatch.ResultSize)
 		requireEqual(h.t, "reply checksum", reply.Checksum, multibatch.ComputeReplyChecksum(client.session, reply.Sequence, events, reply.Results))
@@ -226,6 +220,6 @@ func (h *harness) requireFailure(client *testClient, expectedCode wire.ClientErr
 	h.t.Helper()
 	requireEqual(h.t, "isClosed", client.isClosed, true)
 	clientError, err := wire.ParseClientError(client.frames[len(client.frames)-1])
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	requireEqual(h.t, "error code", clientError.Code, expectedCode)
 }

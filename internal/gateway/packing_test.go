@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -82,7 +83,7 @@ func TestFloodStaysWithinEveryBound(t *testing.T) {
 		unansweredSize := 0
 		for _, message := range h.replicas[0].messages {
 			header, err := multibatch.ParsePackHeader(message.Pack)
-			h.requireNoError(err)
+			require.NoError(h.t, err)
 			if unansweredSize += header.RawSize; header.RawSize > maxPackSize || unansweredSize > windowSize {
 				t.Fatalf("pack of %d bytes brings the window to %d, limits are %d and %d", header.RawSize, unansweredSize, maxPackSize, windowSize)
 			}
@@ -189,7 +190,7 @@ func TestMismatchedResultIsAnErrorAndRoutesNothing(t *testing.T) {
 	client.sendRequests(2, 1)
 	h.poll()
 	header, err := multibatch.ParsePackHeader(h.replicas[0].messages[0].Pack)
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	for _, id := range []multibatch.PackID{header.ID, {Gateway: 1, Sequence: header.ID.Sequence}, {Gateway: header.ID.Gateway, Sequence: 50}} {
 		var builder multibatch.ResultBuilder
 		builder.Add(multibatch.Reply{Status: multibatch.StatusGap})
@@ -217,10 +218,10 @@ func TestSubmitIsBoundedAndCompletesOnce(t *testing.T) {
 	requireEqual(t, "error beyond the bound", submit(), ErrOverloaded)
 	h.answerAllPacks(0)
 	requireEqual(t, "completion count", len(outcomes), acceptedCount)
-	h.requireNoError(errors.Join(outcomes...))
+	require.NoError(h.t, errors.Join(outcomes...))
 
 	outcomes = nil
-	h.requireNoError(submit())
+	require.NoError(h.t, submit())
 	h.gateway.AbortSubmissions()
 	h.answerAllPacks(0)
 	requireEqual(t, "outcomes after the abort", slices.Equal(outcomes, []error{ErrAborted}), true)
@@ -237,7 +238,7 @@ func TestKeyedRequestIsNotResentAfterItsKeyCouldExpire(t *testing.T) {
 	client := h.openSession("")
 	var outcome error
 	batch := multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 2))
-	h.requireNoError(h.gateway.Submit(h.now, batch, func(_ multibatch.Reply, err error) { outcome = err }))
+	require.NoError(h.t, h.gateway.Submit(h.now, batch, func(_ multibatch.Reply, err error) { outcome = err }))
 	client.sendRequests(2, 2)
 	h.poll()
 	h.setStatus(0, wire.GatewayStatus{})
@@ -247,7 +248,7 @@ func TestKeyedRequestIsNotResentAfterItsKeyCouldExpire(t *testing.T) {
 	requireEqual(t, "outcome", outcome, ErrAborted)
 	var decoder multibatch.PackDecoder
 	_, batches, err := decoder.Decode(h.replicas[1].messages[0].Pack)
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	requireEqual(t, "kind of the withdrawn batch", batches[0].Kind, multibatch.KindCloseSession)
 	h.answerAllPacks(1)
 	h.requireOwnReplies(client)

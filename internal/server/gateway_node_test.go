@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -35,31 +36,24 @@ func startGatewayFixture(t *testing.T, hasTLS bool, configure func(*config.Gatew
 	configure(&cluster.Gateway)
 	if hasTLS {
 		cluster.CredentialsDirectory = t.TempDir()
-		f.requireNoError(credentials.Initialize(cluster))
+		require.NoError(f.t, credentials.Initialize(cluster))
 		f.clientConfig.CredentialFile = credentials.GetClientPath(cluster.CredentialsDirectory, "sales")
 	}
 	nodeCredentials, err := credentials.LoadNode(cluster.CredentialsDirectory, config.NewGatewayID(0))
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	f.node, err = StartGatewayNode(GatewayNodeOptions{Cluster: cluster, ListenAddress: "127.0.0.1:0", Credentials: nodeCredentials, NullServer: true})
-	f.requireNoError(err)
-	t.Cleanup(func() { f.requireNoError(f.node.Close()) })
+	require.NoError(f.t, err)
+	t.Cleanup(func() { require.NoError(f.t, f.node.Close()) })
 	f.clientConfig.Addresses = []string{f.node.GetAddress()}
 	return f
 }
 
 func keepGatewayDefaults(*config.GatewayTuning) {}
 
-func (f *gatewayFixture) requireNoError(err error) {
-	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
-	}
-}
-
 func (f *gatewayFixture) connectClient() *client.Client {
 	f.t.Helper()
 	connected, err := client.Connect(f.t.Context(), f.clientConfig)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = connected.Close() })
 	return connected
 }
@@ -88,7 +82,7 @@ func (f *gatewayFixture) submitLargestBursts(connected *client.Client) {
 	}
 	for _, call := range calls {
 		_, err := call.Wait()
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 	}
 }
 
@@ -118,7 +112,7 @@ func TestGatewayDrainClosesClients(t *testing.T) {
 		f.connectClient()
 		ctx, cancel := context.WithTimeout(f.t.Context(), gatewayTestTimeout)
 		defer cancel()
-		f.requireNoError(f.node.Drain(ctx))
+		require.NoError(f.t, f.node.Drain(ctx))
 		if count := f.node.GetStatistics().ConnectionCount; count != 0 {
 			f.t.Fatalf("%d connections remain after the drain", count)
 		}
@@ -128,9 +122,9 @@ func TestGatewayDrainClosesClients(t *testing.T) {
 func TestGatewayClosesARevokedClient(t *testing.T) {
 	f := startGatewayFixture(t, true, keepGatewayDefaults)
 	f.connectClient()
-	f.requireNoError(credentials.RevokeClient(f.node.options.Cluster.CredentialsDirectory, "sales"))
+	require.NoError(f.t, credentials.RevokeClient(f.node.options.Cluster.CredentialsDirectory, "sales"))
 	_, err := f.node.options.Credentials.Reload()
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	f.waitUntil("the disconnect", func(s gateway.Statistics) bool { return s.AuthenticationFailureCount == 1 && s.ConnectionCount == 0 })
 }
 
@@ -156,13 +150,13 @@ func TestGatewayDisconnectsOnlyTheNonReader(t *testing.T) {
 		tuning.LoopCount, tuning.StallTimeout = 1, config.Duration(time.Second)
 	})
 	conn, err := net.Dial("tcp", f.node.GetAddress())
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	defer conn.Close()
-	f.requireNoError(conn.SetDeadline(time.Now().Add(gatewayTestTimeout)))
+	require.NoError(f.t, conn.SetDeadline(time.Now().Add(gatewayTestTimeout)))
 	_, err = conn.Write(wire.AppendClientHello(nil, wire.ClientHello{}))
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	_, err = io.ReadFull(conn, make([]byte, wire.ClientHeaderSize))
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	go func() {
 		request := wire.AppendClientRequest(nil, wire.ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: make([]byte, 64*multibatch.EventSize)})
 		for err := error(nil); err == nil; {
@@ -183,8 +177,8 @@ func TestGatewaySubmitCompletesBeforeAndAfterClose(t *testing.T) {
 			func(_ multibatch.Reply, err error) { outcome <- err })
 		return <-outcome
 	}
-	f.requireNoError(submitQuery())
-	f.requireNoError(f.node.Close())
+	require.NoError(f.t, submitQuery())
+	require.NoError(f.t, f.node.Close())
 	if err := submitQuery(); !errors.Is(err, gateway.ErrNotAccepted) {
 		t.Fatalf("Submit after Close returned %v, expected ErrNotAccepted", err)
 	}
