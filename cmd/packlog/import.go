@@ -37,7 +37,8 @@ FILE (- for standard input) has the columns section,row,seat or
 section,row,first_seat,last_seat or section,capacity.
 
 Repeating an import is safe: it adds what is missing, and keeps held and sold seats.
-The limits and --paused apply only when the show is created.` + exitCodeHelp,
+The limits and --paused apply only when the show is created. A new show opens once
+it is complete; after an interrupted import it stays paused.` + exitCodeHelp,
 		Example: "  packlog import venue.csv --dry-run\n  packlog import venue.csv --show 2 --customer-limit 8 --paused",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -144,6 +145,9 @@ func formatImportReport(show uint32, report manifest.Report) string {
 	}
 	if report.TakenBlockedSeatCount > 0 {
 		text += fmt.Sprintf("\nseats not blocked because they are held or sold: %d", report.TakenBlockedSeatCount)
+	}
+	if report.IsSalePaused {
+		text += fmt.Sprintf("\nthe sale is paused; open it with 'packlog sale open --show %d'", show)
 	}
 	return text
 }

@@ -39,6 +39,8 @@ type Report struct {
 	UnlistedSeatCount int `json:"unlisted_seat_count"`
 	// TakenBlockedSeatCount counts the seats that the manifest blocks, but that stay held or sold.
 	TakenBlockedSeatCount int `json:"taken_blocked_seat_count"`
+	// IsSalePaused reports that the show still rejects holds.
+	IsSalePaused bool `json:"is_sale_paused"`
 }
 
 // sectionPlan relates a section of the manifest to the cluster.
@@ -69,7 +71,8 @@ type importer struct {
 
 // Import makes the show contain the manifest. It needs the administrator role. It reads what exists
 // before it writes, keeps the index and the state of every seat that it finds by label, and removes
-// nothing. So a failed import is completed by calling Import again.
+// nothing. So a failed import is completed by calling Import again. A new show is paused until
+// it is complete, and stays paused if the call that created it fails.
 func Import(ctx context.Context, submitter client.Submitter, manifest *Manifest, options ImportOptions) (Report, error) {
 	im := importer{ImportOptions: options, submitter: submitter}
 	for _, section := range manifest.Sections {
@@ -77,7 +80,7 @@ func Import(ctx context.Context, submitter client.Submitter, manifest *Manifest,
 	}
 	for _, runStep := range []func(context.Context) error{
 		im.createShow, im.findSections, im.readCapacities, im.findSeats, im.findUnlistedSeats, im.assignSeatIndexes,
-		im.resizeSections, im.createSections, im.labelSeats, im.blockSeats,
+		im.resizeSections, im.createSections, im.labelSeats, im.blockSeats, im.openSale,
 	} {
 		if err := runStep(ctx); err != nil {
 			return im.report, err
@@ -161,11 +164,20 @@ func (im *importer) filterSeats(isMatch func(seatReference) bool) (references []
 func (im *importer) createShow(ctx context.Context) error {
 	event := reservation.NewCreateShow(im.Show, im.CustomerLimit)
 	event.TimeoutSeconds = im.HoldLimitSeconds
-	if im.IsPaused {
-		event.Flags = reservation.FlagPaused
-	}
+	event.Flags = reservation.FlagPaused // Until the aisles and the blocked seats are set.
 	result, err := client.NewOperations(im.submitter).Apply(ctx, event)
 	im.report.IsShowCreated = result.Status == reservation.StatusOK
+	return err
+}
+
+// openSale opens only a show that this import created, because an operator may have paused another.
+func (im *importer) openSale(ctx context.Context) error {
+	operations := client.NewOperations(im.submitter)
+	if im.report.IsShowCreated && !im.IsPaused {
+		return operations.SetSaleState(ctx, im.Show, reservation.SaleOpen)
+	}
+	show, err := operations.GetShow(ctx, im.Show)
+	im.report.IsSalePaused = show.SaleState == reservation.SalePaused
 	return err
 }
 

@@ -93,7 +93,10 @@ func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
 		if _, err := local.importText(text); !errors.Is(err, errInjected) {
 			t.Fatalf("request %d: error = %v, expected the injected one", failedNumber, err)
 		}
-		requireValue(local.importText(text))
+		// Only the first request creates the show, so no seat of an incomplete show was on sale.
+		if report := requireValue(local.importText(text)); failedNumber > 1 && failedNumber < requestCount && !report.IsSalePaused {
+			t.Fatalf("after a failure of request %d: report = %+v, expected a paused sale", failedNumber, report)
+		}
 		if actual := local.listSeats(); !slices.Equal(actual, expected) {
 			t.Fatalf("after a failure of request %d: seats = %v, expected %v", failedNumber, actual, expected)
 		}
