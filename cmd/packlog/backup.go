@@ -52,6 +52,7 @@ arrives. A backup replica serves it, so the clients are not delayed.`,
 	}
 	flags.addFlags(command)
 	command.Flags().IntSliceVarP(&options.ReplicaIndexes, "index", "i", nil, "`indexes` of the replicas that may serve the backup (default: all)")
+	command.Flags().BoolVar(&options.AllowsStale, "allow-stale", false, "also save a backup without a majority; it may lack acknowledged requests")
 	command.Flags().TextVar(&maxRate, "max-rate", maxRate, "`bytes` per second; 0 is unlimited")
 	return command
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/config"
 )
 
+var errStale = errors.New("no primary with a majority answers, so a backup could lack acknowledged requests; --allow-stale saves one anyway")
+
 // DownloadOptions configures Download.
 type DownloadOptions struct {
 	Admin        *admin.Client
@@ -23,6 +25,10 @@ type DownloadOptions struct {
 	Path           string
 	// BytesPerSecond limits the rate; 0 is unlimited.
 	BytesPerSecond int64
+	// AllowsStale permits a backup while no primary has a majority. It is off by default because such
+	// a backup may lack acknowledged requests; turn it on to save what a failed cluster still has
+	// (journal/100-release-review.md).
+	AllowsStale bool
 }
 
 // DownloadResult describes a saved backup.
@@ -70,6 +76,9 @@ func Download(ctx context.Context, options DownloadOptions) (*DownloadResult, er
 		minOp = max(minOp, next.commitOp)
 	}
 	if !result.IsCurrent {
+		if !options.AllowsStale {
+			return nil, errors.Join(append([]error{errStale}, failures...)...)
+		}
 		minOp = 0 // Without a primary, no replica catches up.
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int {

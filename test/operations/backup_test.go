@@ -75,8 +75,13 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	replica := d.waitForPrimary()[1]
 	requireText(t, d.runCommand(1, "verify", d.getDataDirectory(replica)), "stop the replica")
 	for _, id := range d.cluster.GetNodeIDs() {
-		d.terminateNode(id)
+		if id != replica {
+			d.terminateNode(id)
+		}
 	}
+	requireText(t, d.runCommand(1, "backup", backupPath+"2"), "--allow-stale")
+	requireText(t, d.runCommand(0, "backup", backupPath+"2", "--allow-stale"), "may be missing")
+	d.terminateNode(replica)
 	requireText(t, d.runCommand(0, "verify", backupPath, archiveDirectory, d.getDataDirectory(replica)), "archive of cluster")
 	requireText(t, d.runCommand(1, "restore", backupPath), "create a new cluster")
 
