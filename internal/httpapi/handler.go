@@ -29,6 +29,8 @@ type Options struct {
 	Backend Backend
 	// Credentials authenticates bearer tokens. If it is nil, every caller is an admin.
 	Credentials *credentials.Node
+	// HostName is the parameter of RestrictHost.
+	HostName string
 	// RequestTimeout bounds the wait for the cluster. 0 selects DefaultRequestTimeout.
 	RequestTimeout time.Duration
 }

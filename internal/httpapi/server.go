@@ -36,7 +36,7 @@ func StartServer(listener net.Listener, options Options, maxConnectionCount int,
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	s := &Server{done: make(chan struct{}), server: &http.Server{
-		Handler: NewHandler(options), Protocols: &protocols,
+		Handler: RestrictHost(NewHandler(options), options.HostName), Protocols: &protocols,
 		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: transferTimeout, IdleTimeout: idleTimeout,
 		WriteTimeout:   2*transferTimeout + options.RequestTimeout,
 		MaxHeaderBytes: maxHeaderSize,

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -253,5 +254,23 @@ func TestNodesDieWithTheLauncher(t *testing.T) {
 	require.NoError(t, err)
 	for index := range cluster.Replicas {
 		require.NoError(t, server.DeleteWatermark(cluster, index))
+	}
+}
+
+func TestListenersWithoutCredentialsRefuseAnotherHostName(t *testing.T) {
+	f := startFixture(t, Options{})
+	node := f.Config.Replicas[0]
+	for _, url := range []string{"http://" + node.AdminAddress + "/v1/status", "http://" + node.HTTPAddress + "/v1/openapi.json"} {
+		for host, expectedCode := range map[string]int{"": http.StatusOK, "localhost:1": http.StatusOK, "[::1]:1": http.StatusOK, "rebound.example:1": http.StatusForbidden} {
+			request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, url, nil)
+			require.NoError(t, err)
+			request.Host, request.Close = host, true
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			if response.StatusCode != expectedCode {
+				t.Errorf("%s with host %q has status %d, expected %d", url, host, response.StatusCode, expectedCode)
+			}
+		}
 	}
 }

@@ -44,7 +44,7 @@ func (p *process) startAdminListener() error {
 		addHistoryRoutes(handler, p.replica)
 	}
 	httpServer := &http.Server{
-		Handler:     handler,
+		Handler:     httpapi.RestrictHost(handler, p.getRequiredHostName(p.addresses.AdminAddress)),
 		ReadTimeout: adminReadTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: maxAdminHeaderSize,
 		// Callers provoke these messages, for example with a failed handshake.
 		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),

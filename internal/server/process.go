@@ -112,6 +112,15 @@ func checkLoopbackOnly(node config.Node) error {
 	return nil
 }
 
+// getRequiredHostName returns the host of address if loopback is the node's only protection, and "" otherwise.
+func (p *process) getRequiredHostName(address string) string {
+	if p.credentials != nil || p.IsInsecure {
+		return ""
+	}
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
 // serve starts the listeners and returns after a failure or a graceful stop.
 func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	p.stopping = ctx.Done()
@@ -212,7 +221,7 @@ func (p *process) startHTTPAPI() (func(), error) {
 	if err != nil {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}
-	options := httpapi.Options{Backend: p.gateway, Credentials: p.credentials}
+	options := httpapi.Options{Backend: p.gateway, Credentials: p.credentials, HostName: p.getRequiredHostName(p.addresses.HTTPAddress)}
 	return httpapi.StartServer(listener, options, p.Cluster.Gateway.MaxHTTPConnectionCount, p.Logger).Close, nil
 }
 
