@@ -112,10 +112,27 @@ func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bo
 				h.options.Logger.Info("operator call", "path", request.URL.Path, "credential", principal.Name, "remote_address", request.RemoteAddr)
 			}
 			writer.Header().Del("Connection")
-			serve(writer, request)
+			serve(revocableWriter{writer, h.options.Credentials, principal}, request)
 		}
 	})
 }
+
+// revocableWriter fails once its principal is revoked, because a response can be an endless stream.
+type revocableWriter struct {
+	http.ResponseWriter
+	credentials *credentials.Node
+	principal   credentials.Principal
+}
+
+func (w revocableWriter) Write(data []byte) (int, error) {
+	if !w.credentials.IsValid(w.principal) {
+		return 0, credentials.ErrUnknownToken
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// Unwrap serves http.ResponseController.
+func (w revocableWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (h *Handler) addOperation(path string, operate func(context.Context) error) {
 	h.AddRoute("POST "+path, credentials.Role.IsPrivileged, func(writer http.ResponseWriter, request *http.Request) {
