@@ -56,18 +56,27 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 			return fmt.Errorf("archive_directory: %w", err)
 		}
 	}
-	watermark, err := storage.OpenWatermarkStore(storage.DefaultWatermarkDirectory, p.Cluster.ClusterID, p.Index)
-	if err != nil {
+	if nodeOptions.Watermark, err = p.openWatermark(); err != nil {
 		return err
 	}
-	p.closers = append(p.closers, func() { _ = watermark.Close() })
-	nodeOptions.Watermark = watermark
 	if p.replica, err = StartReplicaNode(nodeOptions); err != nil {
 		return err
 	}
 	p.superviseNode(p.replica)
 	p.measureDisk = admin.NewDiskMeter(p.Cluster.GetDataDirectory(p.Index))
 	return nil
+}
+
+func (p *process) openWatermark() (storage.WatermarkStore, error) {
+	watermark, err := storage.OpenWatermarkStore(storage.DefaultWatermarkDirectory, p.Cluster.ClusterID, p.Index)
+	if errors.Is(err, storage.ErrWatermarkUnavailable) {
+		p.Logger.Warn("each restart of this replica will count as a reboot and need its peers", "error", err)
+		return &storage.MemoryWatermarkStore{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	p.closers = append(p.closers, func() { _ = watermark.Close() })
+	return watermark, nil
 }
 
 // handOverPrimary does nothing unless this process is the primary.

@@ -96,7 +96,15 @@ func TestBufferedFallback(t *testing.T) {
 	requireRecovered(t, storage, prepares, false)
 }
 
+func TestWatermarkNeedsAMemoryBackedDirectory(t *testing.T) {
+	for directory, expectedText := range map[string]string{"/proc": "expected tmpfs", filepath.Join(t.TempDir(), "missing"): "does not exist"} {
+		_, err := OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
+		require.ErrorIs(t, err, ErrWatermarkUnavailable, expectedText)
+	}
+}
+
 func TestMappedWatermark(t *testing.T) {
+	t.Setenv("GOTMPDIR", DefaultWatermarkDirectory)
 	directory := t.TempDir()
 	openStore := func(replicaIndex int) *MappedWatermarkStore {
 		store, err := OpenWatermarkStore(directory, testIdentity.ClusterID, replicaIndex)

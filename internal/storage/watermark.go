@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +18,10 @@ import (
 
 // DefaultWatermarkDirectory is memory-backed, so a reboot clears it.
 const DefaultWatermarkDirectory = "/dev/shm"
+
+// ErrWatermarkUnavailable means that a directory has no usable watermark and cannot get one. A
+// replica is safe without: its peers then verify it after every start.
+var ErrWatermarkUnavailable = errors.New("the watermark is unavailable")
 
 // Watermark is a lower bound on what a replica has made durable and announced.
 // A data directory below it has been rolled back.
@@ -73,10 +78,38 @@ func GetWatermarkPath(directory string, clusterID wire.ClusterID, replicaIndex i
 	return filepath.Join(directory, fmt.Sprintf("packlog-%s-%d.watermark", clusterID, replicaIndex))
 }
 
+// checkMemoryBacked refuses a directory on a disk, where a restored snapshot would hold an old
+// watermark together with the old data directory that reaches it.
+func checkMemoryBacked(directory string) error {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); errors.Is(err, unix.ENOENT) {
+		return fmt.Errorf("%w: %s does not exist", ErrWatermarkUnavailable, directory)
+	} else if err != nil {
+		return fmt.Errorf("read the file system type of %s: %w", directory, err)
+	}
+	if magic := uint32(status.Type); magic != unix.TMPFS_MAGIC && magic != unix.RAMFS_MAGIC {
+		return fmt.Errorf("%w: %s has file system type %#x, expected tmpfs", ErrWatermarkUnavailable, directory, magic)
+	}
+	return nil
+}
+
 // OpenWatermarkStore maps the replica's watermark file, which it creates if it
-// is missing. directory is normally DefaultWatermarkDirectory.
+// is missing. directory is normally DefaultWatermarkDirectory. It returns
+// ErrWatermarkUnavailable if directory is missing, full or not memory-backed.
+// After any other error the replica must not run: a watermark that it cannot
+// raise might later verify an old disk.
 func OpenWatermarkStore(directory string, clusterID wire.ClusterID, replicaIndex int) (*MappedWatermarkStore, error) {
-	path := GetWatermarkPath(directory, clusterID, replicaIndex)
+	if err := checkMemoryBacked(directory); err != nil {
+		return nil, err
+	}
+	store, err := mapWatermarkFile(GetWatermarkPath(directory, clusterID, replicaIndex), clusterID, replicaIndex)
+	if errors.Is(convertError(err), ErrNoSpace) {
+		return nil, fmt.Errorf("%w: %w", ErrWatermarkUnavailable, err)
+	}
+	return store, err
+}
+
+func mapWatermarkFile(path string, clusterID wire.ClusterID, replicaIndex int) (*MappedWatermarkStore, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("open the watermark: %w", err)
