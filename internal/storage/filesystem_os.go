@@ -43,6 +43,10 @@ func createDirectory(directory string) error {
 	switch {
 	case err == nil && !info.IsDir():
 		return fmt.Errorf("%s is not a directory", directory)
+	case err == nil:
+		// Whoever created directory may not have synced its entry. The parent may be unreadable.
+		_ = SyncDirectory(filepath.Dir(directory))
+		return nil
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
@@ -105,8 +109,8 @@ func (f *OSFileSystem) Open(name string, create bool) (File, error) {
 		flags |= os.O_CREATE
 	}
 	file, err := f.openPath(path, flags)
-	if !create && errors.Is(err, unix.EROFS) {
-		// A read-only mount can still be verified and restored from.
+	if !create && (errors.Is(err, unix.EROFS) || errors.Is(err, fs.ErrPermission)) {
+		// A read-only mount or file can still be verified and restored from.
 		return f.openPath(path, os.O_RDONLY)
 	}
 	return file, err
@@ -196,7 +200,12 @@ func (f *osFile) writeWithFlags(data []byte, offset int64, flags int) error {
 }
 
 func (f *osFile) Sync() error {
-	if err := unix.Fdatasync(int(f.file.Fd())); err != nil {
+	err := unix.Fdatasync(int(f.file.Fd()))
+	// A signal of the Go runtime interrupts the call on FUSE and SMB. That is no failed sync.
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Fdatasync(int(f.file.Fd()))
+	}
+	if err != nil {
 		return f.wrapError("sync", err)
 	}
 	if f.isBuffered {
