@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -46,6 +47,9 @@ func ListenDatagrams(address netip.AddrPort, loops []*Loop, maxConnectionCount i
 	if len(loops) > maxEndpointCount {
 		return nil, fmt.Errorf("listen on udp %s: %d loops exceed the limit of %d", address, len(loops), maxEndpointCount)
 	}
+	if err := checkDatagramPortFree(address); err != nil {
+		return nil, fmt.Errorf("listen on udp %s: %w", address, err)
+	}
 	endpoints := make([]*DatagramEndpoint, len(loops))
 	for index, loop := range loops {
 		endpoints[index] = &DatagramEndpoint{
@@ -58,6 +62,20 @@ func ListenDatagrams(address netip.AddrPort, loops []*Loop, maxConnectionCount i
 		loop.endpoints = append(loop.endpoints, endpoints[index])
 	}
 	return endpoints, nil
+}
+
+// checkDatagramPortFree binds without SO_REUSEPORT. With it, bind would join the sockets of another
+// process of the same user, and the indexes in connection IDs would select the wrong sockets.
+func checkDatagramPortFree(address netip.AddrPort) error {
+	// A child process would hold a copy of the socket until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	fd, err := createSocket(address.Addr(), unix.SOCK_DGRAM, SocketOptions{})
+	if err != nil {
+		return err
+	}
+	defer closeDescriptor(fd)
+	return unix.Bind(fd, toSockaddr(address))
 }
 
 func (e *DatagramEndpoint) openSocket(address netip.AddrPort) (err error) {

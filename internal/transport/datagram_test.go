@@ -136,3 +136,12 @@ func TestUnknownPacketGetsOnlyASmallerReset(t *testing.T) {
 		t.Fatalf("first reply is %x with error %v, expected the connection ID of the last packet", reply[:size], err)
 	}
 }
+
+func TestDatagramPortInUseIsRefused(t *testing.T) {
+	port, _, _ := startDatagramEcho(t, "127.0.0.9", nil)
+	loop := createLoop(t)
+	defer loop.Close()
+	if _, err := ListenDatagrams(netip.MustParseAddrPort(formatAddress("127.0.0.9", port)), []*Loop{loop}, 1); !errors.Is(err, unix.EADDRINUSE) {
+		t.Fatalf("error is %v, expected EADDRINUSE", err)
+	}
+}

@@ -107,6 +107,11 @@ func (c *Conn) finishConnect() {
 	if err == nil && code != 0 {
 		err = unix.Errno(code)
 	}
+	if err == nil && c.isSelfConnected() {
+		// TIME_WAIT would keep the server from binding its port for a minute.
+		c.disableLinger()
+		err = unix.ECONNREFUSED
+	}
 	switch {
 	case err != nil:
 		c.abort(fmt.Errorf("connect to %s: %w", c.remoteAddress, err))
@@ -116,4 +121,11 @@ func (c *Conn) finishConnect() {
 	default:
 		c.markOpen()
 	}
+}
+
+// isSelfConnected detects a TCP simultaneous open: nothing listens on the dialed local port, and
+// the kernel has chosen it as the source port.
+func (c *Conn) isSelfConnected() bool {
+	local, err := unix.Getsockname(int(c.fd))
+	return err == nil && fromSockaddr(local) == c.remoteAddress
 }
