@@ -72,6 +72,7 @@ func TestHelloIsCheckedBeforeAnythingIsPacked(t *testing.T) {
 		{wire.AppendClientHello(nil, wire.ClientHello{ClusterID: [16]byte{1}}), wire.ClientErrorWrongCluster},
 		{wire.AppendClientHello(nil, wire.ClientHello{Token: []byte("unknown")}), wire.ClientErrorUnauthenticated},
 		{wire.AppendClientHello(nil, wire.ClientHello{Token: []byte("consumer")}), wire.ClientErrorForbidden},
+		{wire.AppendClientHello(nil, wire.ClientHello{Token: []byte("sales")}), wire.ClientErrorMalformed},
 	} {
 		client := h.addClient()
 		client.send(testCase.data)
@@ -227,7 +228,7 @@ func TestDrainAnswersAcceptedRequestsFirst(t *testing.T) {
 
 func FuzzClientData(f *testing.F) {
 	f.Add(wire.AppendClientRequest(nil, wire.ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: buildEvents(1, 1, 2)}))
-	f.Add(wire.AppendClientClose(wire.AppendClientPing(wire.AppendClientHello(nil, wire.ClientHello{}), wire.ClientPing{RefreshSession: true})))
+	f.Add(wire.AppendClientClose(wire.AppendClientPing(wire.AppendClientHello(nil, wire.ClientHello{Secret: [16]byte{1}}), wire.ClientPing{RefreshSession: true})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		h := newHarness(t, Options{MaxPackSize: 1 << 10})
 		normal := h.openSession("")

@@ -266,7 +266,7 @@ func TestSteadyTrafficAllocatesOnlyInTheReplica(t *testing.T) {
 	}
 	replica := &NullReplica{FillResults: copyEventPrefixes}
 	client := gateway.AddClient(0, &discardingLink{}, false)
-	gateway.HandleClientData(0, client, wire.AppendClientHello(nil, wire.ClientHello{}))
+	gateway.HandleClientData(0, client, wire.AppendClientHello(nil, wire.ClientHello{Secret: [16]byte{1}}))
 	replica.Poll(0, gateway)
 	var sender testClient
 	sender.sendRequests(50, 4)

@@ -30,6 +30,9 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 	case !client.principal.Role.CanSendRequests():
 		g.failClient(client, wire.ClientErrorForbidden,
 			fmt.Sprintf("credential %q has role %s, which may not send requests", client.principal.Name, client.principal.Role))
+	case hello.Secret == [multibatch.SecretSize]byte{}:
+		// Registration is idempotent by secret, so all clients with this defect would share one session.
+		return fmt.Errorf("%w: the secret of the hello is all zero, expected %d random bytes", wire.ErrClientFrame, multibatch.SecretSize)
 	case client.isOverLimit:
 		g.failClient(client, wire.ClientErrorTooManyConnections,
 			"the gateway is at its connection limit (gateway.max_connection_count or the descriptor limit)")

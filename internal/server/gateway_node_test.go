@@ -153,7 +153,7 @@ func TestGatewayDisconnectsOnlyTheNonReader(t *testing.T) {
 	require.NoError(f.t, err)
 	defer conn.Close()
 	require.NoError(f.t, conn.SetDeadline(time.Now().Add(gatewayTestTimeout)))
-	_, err = conn.Write(wire.AppendClientHello(nil, wire.ClientHello{}))
+	_, err = conn.Write(wire.AppendClientHello(nil, wire.ClientHello{Secret: [16]byte{1}}))
 	require.NoError(f.t, err)
 	_, err = io.ReadFull(conn, make([]byte, wire.ClientHeaderSize))
 	require.NoError(f.t, err)
