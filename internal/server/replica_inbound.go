@@ -131,11 +131,12 @@ func (l *inboundLink) handleHello(payload []byte) error {
 	}
 	l.stopWaitingForHello()
 	l.key, h.links[key] = key, l
-	l.conn.SetInputLimits(linkReadBytes, wire.MaxLinkFrameSize+linkReadBytes)
 	if key.kind == wire.LinkGateway {
+		l.conn.SetInputLimits(linkReadBytes, wire.MaxPrepareSize+linkReadBytes)
 		h.core.HandleGatewayConnect(key.sender)
 		return nil
 	}
+	l.conn.SetInputLimits(linkReadBytes, wire.MaxLinkFrameSize+linkReadBytes)
 	peer := &h.peers[key.sender]
 	for _, link := range []*outboundLink{&peer.control, &peer.bulk} {
 		if link.conn == nil && link.lastRefusal == "" {

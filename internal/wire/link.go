@@ -14,8 +14,9 @@ import (
 const (
 	// LinkFrameHeaderSize is the size of a frame without payload.
 	LinkFrameHeaderSize = 8
-	// MaxLinkFrameSize bounds a frame, header included.
-	MaxLinkFrameSize = 16 << 20
+	// MaxLinkFrameSize bounds a frame, header included. The largest is a checkpoint manifest, with
+	// 32 bytes per chunk of at least 32 KiB: this limit admits 256 GiB of state.
+	MaxLinkFrameSize = 256 << 20
 	// LinkFormatVersion is the version of all link frames.
 	LinkFormatVersion = 1
 )

@@ -150,3 +150,12 @@ func FuzzParseOutline(f *testing.F) {
 		}
 	})
 }
+
+// A manifest travels in one frame, and limits.idempotency_key_bytes alone allows 64 GiB of state.
+func TestLinkFrameHoldsTheManifestOfALargeState(t *testing.T) {
+	const stateSize, minChunkSize, chunkEntrySize = 128 << 30, 32 << 10, 32
+	header := AppendLinkFrameHeader(nil, LinkFramePeer, peerHeaderSize+stateSize/minChunkSize*chunkEntrySize)
+	if _, _, err := ParseLinkFrame(header); err != nil {
+		t.Fatal(err)
+	}
+}
