@@ -9,32 +9,27 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/require"
 )
 
 func TestRevocationEndsAResponseInProgress(t *testing.T) {
-	requireSuccess := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	cluster, err := config.NewLoopbackCluster(3, 0, config.DefaultBasePort)
-	requireSuccess(err)
+	require.NoError(t, err)
 	directory := t.TempDir()
 	cluster.CredentialsDirectory = directory
-	requireSuccess(credentials.Initialize(cluster))
+	require.NoError(t, credentials.Initialize(cluster))
 	node, err := credentials.LoadNode(directory, config.NewReplicaID(0))
-	requireSuccess(err)
+	require.NoError(t, err)
 	consumer, err := credentials.LoadClient(credentials.GetClientPath(directory, "consumer"))
-	requireSuccess(err)
+	require.NoError(t, err)
 
 	handler := NewHandler(HandlerOptions{Cluster: cluster, Node: config.NewReplicaID(0), Credentials: node})
 	var lastError error
 	handler.AddRoute("GET /stream", credentials.Role.CanReadLog, func(writer http.ResponseWriter, _ *http.Request) {
 		for _, name := range []string{"sales", "consumer"} {
-			requireSuccess(credentials.RevokeClient(directory, name))
+			require.NoError(t, credentials.RevokeClient(directory, name))
 			_, err := node.Reload()
-			requireSuccess(errors.Join(err, http.NewResponseController(writer).Flush()))
+			require.NoError(t, errors.Join(err, http.NewResponseController(writer).Flush()))
 			_, lastError = io.WriteString(writer, name)
 		}
 	})

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/require"
 )
 
 // The kernel may choose the dialed port as the source port. The test forces that choice with bind.
@@ -14,19 +16,19 @@ func TestSelfConnectionFailsAndReleasesThePort(t *testing.T) {
 	handler.onOpen = func(conn *Conn) { conn.Close() }
 	host := netip.MustParseAddr("127.0.0.10")
 	fd, err := createSocket(host, unix.SOCK_STREAM, SocketOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	address, err := bindSocket(fd, netip.AddrPortFrom(host, 0))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if err := unix.Connect(fd, toSockaddr(address)); !errors.Is(err, unix.EINPROGRESS) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	conn := newConn(loop)
 	conn.fd, conn.remoteAddress, conn.handler = int32(fd), address, handler
-	requireNoError(t, loop.register(fd, connEvents, conn))
+	require.NoError(t, loop.register(fd, connEvents, conn))
 	runLoop(t, loop)
 	if reason := receiveValue(t, handler.closed); !errors.Is(reason, unix.ECONNREFUSED) {
 		t.Errorf("close reason is %v, expected ECONNREFUSED", reason)
 	}
 	runOnLoop(t, loop, func() { _, err = loop.Listen(address.String(), ListenOptions{}, func(*Conn) Handler { return nil }) })
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
