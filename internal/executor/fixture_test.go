@@ -99,7 +99,11 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, limits session.Limits, newStateMachine func(*statestore.Store) executor.StateMachine) *fixture {
-	store := statestore.New(statestore.Options{})
+	return newFixtureWithStore(t, statestore.Options{}, limits, newStateMachine)
+}
+
+func newFixtureWithStore(t testing.TB, options statestore.Options, limits session.Limits, newStateMachine func(*statestore.Store) executor.StateMachine) *fixture {
+	store := statestore.New(options)
 	t.Cleanup(store.Close)
 	stateMachine := newStateMachine(store)
 	return &fixture{

@@ -276,3 +276,20 @@ func FuzzRequestBody(f *testing.F) {
 		}
 	})
 }
+
+func FuzzRequestTarget(f *testing.F) {
+	f.Add("shows/1/sections/Stalls/seat?row=B&seat=4")
+	f.Add("shows/1/section-ids/0/seats?first_seat_index=4294967295&limit=4096")
+	f.Add("reservations/" + orderID)
+	handler := NewHandler(Options{Backend: fakecluster.New(f)})
+	f.Fuzz(func(t *testing.T, target string) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/"+target, nil)
+		if err != nil {
+			return
+		}
+		response := httptest.NewRecorder()
+		if handler.ServeHTTP(response, request); response.Code >= 500 {
+			t.Errorf("response is %d %s", response.Code, response.Body)
+		}
+	})
+}

@@ -68,3 +68,20 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func FuzzWatermark(f *testing.F) {
+	store := &MappedWatermarkStore{memory: make([]byte, watermarkFileSize), clusterID: testIdentity.ClusterID}
+	stored := Watermark{View: 3, LogView: 2, Op: 1}
+	store.Store(stored)
+	f.Add(bytes.Clone(store.memory))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		clear(store.memory[copy(store.memory, content):])
+		if watermark, exists := store.Load(); exists && watermark != stored {
+			t.Fatalf("a corrupt file yields watermark %+v", watermark)
+		}
+		store.Store(stored)
+		if watermark, _ := store.Load(); watermark != stored {
+			t.Fatalf("watermark is %+v, expected %+v", watermark, stored)
+		}
+	})
+}
