@@ -1,0 +1,133 @@
+package formats_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/backup"
+	"github.com/palomar-seats/packlog/internal/eventview"
+	"github.com/palomar-seats/packlog/internal/model"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/replay/replaytest"
+	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+var outputDirectory = flag.String("output-directory", "", "write this version's fixture to a new `directory`")
+
+const (
+	checkpointOp = 4
+	backupOp     = 5
+	archiveOp    = 6
+	headOp       = 7
+
+	startTime  = 1_800_000_000e9
+	saleShow   = 7 // Random traffic uses lower IDs.
+	backupName = "backup.packlog"
+)
+
+var (
+	fixtureMetadata = storage.Metadata{View: 3, WasVerified: true}
+	sessionSecret   = [multibatch.SecretSize]byte{1, 2, 3}
+	soldID, heldID  = reservation.ID{15: 1}, reservation.ID{15: 2}
+)
+
+func newQueryBatch(events ...reservation.Event) multibatch.Batch {
+	return multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true, Events: eventview.ViewEventBytes(events)}
+}
+
+// newSaleBatch is the first request of the session. It sells seats 0 and 1.
+func newSaleBatch(session uint64) multibatch.Batch {
+	events := reservation.LinkEvents([]reservation.Event{
+		reservation.NewHoldBestAvailable(saleShow, 0, 2, soldID, soldID, 0),
+		reservation.NewConfirm(reservation.Seats{Show: saleShow, Quantity: 2}, soldID),
+	})
+	return multibatch.Batch{Kind: multibatch.KindRequest, Session: session, Sequence: 1, LowestUnanswered: 1, Events: eventview.ViewEventBytes(events)}
+}
+
+// newKeyedHoldBatch holds 3 tickets of the pool.
+func newKeyedHoldBatch() multibatch.Batch {
+	hold := reservation.NewHold(reservation.Seats{Show: saleShow, Section: 1, Quantity: 3}, heldID, heldID, 0)
+	return multibatch.NewKeyedBatch("sales", "key", eventview.ViewEventBytes([]reservation.Event{hold}))
+}
+
+// TestWriteFixture writes the fixture of a new format version:
+//
+//	go test ./test/formats -run WriteFixture -output-directory testdata/v2
+func TestWriteFixture(t *testing.T) {
+	directory := *outputDirectory
+	if directory == "" {
+		directory = filepath.Join(t.TempDir(), "fixture")
+	}
+	require.NoError(t, os.Mkdir(directory, 0o755))
+	cluster := replaytest.NewCluster(wire.ClusterID{1})
+	cluster.Replicas, cluster.ArchiveDirectory = nil, "archive"
+	cluster.AddNodes([]string{"db1", "db2", "db3"}, nil, 7400)
+	require.NoError(t, cluster.Save(filepath.Join(directory, "cluster.toml")))
+	cluster, err := cluster.ResolvePaths(directory)
+	require.NoError(t, err)
+	archive, err := storage.NewOSFileSystem(cluster.GetArchiveDirectory(0))
+	require.NoError(t, err)
+
+	r := openReplica(t, cluster, storage.Options{Archive: archive, Secret: 1})
+	require.NoError(t, r.Storage.WriteMetadata(fixtureMetadata))
+	r.state.Head.View = fixtureMetadata.View
+	expected := expectedState{Session: r.commitSale(), PausedStateHashes: map[uint64]wire.Checksum{}}
+	generator := model.NewGenerator(rand.New(rand.NewPCG(1, 1)), model.GeneratorOptions{
+		ShowCount: 2, SectionsPerShow: 3, SeatsPerSection: 20, ReservationCount: 30, CustomerCount: 4, MaxQuantity: 3, MaxTimeoutSeconds: 3, MaxEventCount: 4,
+	})
+	for batches := []multibatch.Batch{newQueryBatch(generator.GenerateSetup()...)}; r.state.Head.Op < headOp; batches = nil {
+		for range 8 {
+			batches = append(batches, newQueryBatch(generator.GenerateRequest()...))
+		}
+		r.commitBatches(batches...)
+		switch r.state.Head.Op {
+		case checkpointOp:
+			r.writeCheckpoint()
+		case backupOp:
+			var output bytes.Buffer
+			require.NoError(t, backup.Write(t.Context(), r.Source, 0, &output))
+			require.NoError(t, os.WriteFile(filepath.Join(directory, backupName), output.Bytes(), 0o644))
+		}
+	}
+	require.NoError(t, r.Storage.Close())
+
+	for _, archiveDirectories := range [][]string{nil, {cluster.ArchiveDirectory}} {
+		_, result := restoreFixture(t, directory, cluster, archiveDirectories...)
+		expected.PausedStateHashes[result.Head.Op] = result.StateHash
+	}
+	// The last checkpoint goes to a copy, so that the fixture keeps a log after its checkpoint.
+	copied := *cluster
+	copied.DataDirectory = t.TempDir()
+	require.NoError(t, os.CopyFS(copied.DataDirectory, os.DirFS(cluster.DataDirectory)))
+	expected.HeadChecksum, expected.StateHash = r.state.Head.Checksum, openReplica(t, &copied, storage.Options{}).writeCheckpoint()
+	writeJSON(t, filepath.Join(directory, "expected.json"), expected)
+	writeJSON(t, filepath.Join(directory, vectorsName), encodeVectors())
+}
+
+// commitSale logs what verifySale checks, and returns the session.
+func (r *replica) commitSale() uint64 {
+	label, err := reservation.NewSeatLabel("A", "1")
+	require.NoError(r.t, err)
+	replies := r.commitBatches(multibatch.NewOpenSessionBatch(0, sessionSecret), newQueryBatch(
+		reservation.NewCreateShow(saleShow, 8), reservation.NewCreateSection(saleShow, 0, 10), reservation.NewCreatePool(saleShow, 1, 50),
+		reservation.NewSetSeatLabel(saleShow, 0, 4, label, true), reservation.NewBlock(reservation.Seats{Show: saleShow, Seat: 9, Quantity: 1}),
+	))
+	session, err := multibatch.ParseOpenSessionResult(replies[0].Results)
+	require.NoError(r.t, err)
+	r.commitBatches(newSaleBatch(session), newKeyedHoldBatch())
+	return session
+}
+
+func writeJSON(t *testing.T, path string, value any) {
+	data, err := json.MarshalIndent(value, "", "  ")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, append(data, '\n'), 0o644))
+}

@@ -1,0 +1,185 @@
+// Package formats_test opens files and frames that the first release wrote. Every later release must
+// pass these tests with testdata/v1 unchanged; a new format version adds a directory beside it.
+package formats_test
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/backup"
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/eventview"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/replay"
+	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const fixtureDirectory = "testdata/v1"
+
+// expectedState is the content of expected.json.
+type expectedState struct {
+	Session uint64
+	// HeadChecksum and StateHash are those at headOp.
+	HeadChecksum, StateHash wire.Checksum
+	// PausedStateHashes are those of a restore up to backupOp and up to archiveOp.
+	PausedStateHashes map[uint64]wire.Checksum
+}
+
+// copyFixture returns a writable copy of the fixture, its cluster file and its expected state.
+func copyFixture(t *testing.T) (directory string, cluster *config.Cluster, expected expectedState) {
+	directory = t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(fixtureDirectory)))
+	cluster, err := config.Load(filepath.Join(directory, config.FileName))
+	require.NoError(t, err)
+	data, err := os.ReadFile(filepath.Join(directory, "expected.json"))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &expected))
+	return directory, cluster, expected
+}
+
+// replica is an open data directory and the state at the head of its log.
+type replica struct {
+	*replay.Source
+	t     *testing.T
+	state *replay.State
+}
+
+func openReplica(t *testing.T, cluster *config.Cluster, options storage.Options) *replica {
+	fileSystem, err := storage.NewOSFileSystem(cluster.GetDataDirectory(0))
+	require.NoError(t, err)
+	options.RetentionBytes, options.SegmentSize = math.MaxInt64, 16<<10
+	opened, err := storage.Open(fileSystem, replay.GetIdentity(cluster, 0), options)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	if damage := opened.Recovered.Damage; damage != nil {
+		t.Fatalf("the data directory has damage %+v", damage)
+	}
+	r := &replica{t: t, Source: &replay.Source{ClusterID: cluster.ClusterID, Limits: cluster.Limits, Storage: opened}}
+	r.GetCommittedRange = func() (uint64, uint64, error) { return opened.Log.GetOldestOp(), opened.Log.GetHead().Op, nil }
+	r.state = r.replayLogFrom(math.MaxUint64)
+	return r
+}
+
+// replayLogFrom executes the rest of the log on the latest stored state that precedes op.
+func (r *replica) replayLogFrom(op uint64) *replay.State {
+	state, err := r.LoadStateBefore(op)
+	require.NoError(r.t, err)
+	r.t.Cleanup(state.Close)
+	for state.Head.Op < r.Storage.Log.GetHead().Op {
+		prepares, err := r.ReadCommitted(r.t.Context(), state.Head.Op+1, state.Head.Op+1)
+		require.NoError(r.t, err)
+		require.NoError(r.t, state.Apply(prepares[0]))
+	}
+	return state
+}
+
+// commitBatches logs and executes one prepare, a second after the previous one.
+func (r *replica) commitBatches(batches ...multibatch.Batch) []multibatch.Reply {
+	builder, head := multibatch.NewPackBuilder(wire.MaxPackSize), r.state.Head
+	for _, batch := range batches {
+		builder.TryAdd(batch)
+	}
+	header := wire.PrepareHeader{
+		Parent: head.Checksum, View: head.View, Op: head.Op + 1, Commit: head.Op, Timestamp: max(head.Timestamp, startTime) + 1e9,
+		Offset: head.Offset + uint64(wire.PrepareHeaderSize+builder.GetRawSize()),
+	}
+	prepare := wire.NewPrepare(header, [][]byte{builder.Finish(multibatch.PackID{Gateway: 1, Sequence: head.Op + 1}, head.Op%4 != 3)})
+	require.NoError(r.t, r.Storage.Log.Append([]*wire.Prepare{prepare}))
+	r.state.Head = prepare.PrepareHeader
+	_, replies, err := new(multibatch.ResultDecoder).Decode(r.state.Executor.Execute(prepare, true)[0].Bytes)
+	require.NoError(r.t, err)
+	return replies
+}
+
+// writeCheckpoint returns the state hash.
+func (r *replica) writeCheckpoint() wire.Checksum {
+	writer, err := r.Storage.Checkpoints.Begin(r.state.Head)
+	require.NoError(r.t, err)
+	snapshot := r.state.Store.BeginSnapshot()
+	require.NoError(r.t, snapshot.ForEachDirtyChunk(writer.WriteChunk))
+	manifest, err := writer.Commit()
+	require.NoError(r.t, err)
+	snapshot.Finish(true)
+	return manifest.StateHash
+}
+
+// verifySale checks the facts that writeFixture put into the checkpoint, through the executor.
+func (r *replica) verifySale(session uint64) {
+	label, err := reservation.NewSeatLabel("A", "1")
+	require.NoError(r.t, err)
+	replies := r.commitBatches(
+		multibatch.NewOpenSessionBatch(session, sessionSecret), newSaleBatch(session), newKeyedHoldBatch(),
+		newQueryBatch(
+			reservation.NewLookup(saleShow, 0, 1), reservation.NewLookup(saleShow, 0, 9),
+			reservation.NewLookupAvailability(saleShow, 1), reservation.NewResolveSeatLabel(saleShow, 0, label),
+		))
+	for index, expected := range []multibatch.Status{multibatch.StatusApplied, multibatch.StatusDuplicate, multibatch.StatusDuplicate, multibatch.StatusApplied} {
+		if replies[index].Status != expected {
+			r.t.Fatalf("batch %d has status %v, expected %v", index, replies[index].Status, expected)
+		}
+	}
+	results := eventview.ViewResults(replies[3].Results)
+	if results[0].State != reservation.SeatSold || results[0].ReservationID != soldID || results[1].State != reservation.SeatBlocked ||
+		results[2].GetAvailability().Held != 3 || results[3].Status != reservation.StatusOK || results[3].Seat != 4 {
+		r.t.Fatalf("the lookups have results %+v", results)
+	}
+}
+
+func TestEveryFileIsIntact(t *testing.T) {
+	directory, cluster, _ := copyFixture(t)
+	for _, path := range []string{cluster.GetDataDirectory(0), cluster.ArchiveDirectory, filepath.Join(directory, backupName)} {
+		if report, err := backup.VerifyPath(path); err != nil || len(report.Problems) > 0 {
+			t.Errorf("%s has report %+v and error %v", path, report, err)
+		}
+	}
+}
+
+func TestDataDirectoryOpensWhole(t *testing.T) {
+	_, cluster, expected := copyFixture(t)
+	r := openReplica(t, cluster, storage.Options{})
+	recovered := r.Storage.Recovered
+	if recovered.Metadata != fixtureMetadata || recovered.Checkpoint.Head.Op != checkpointOp || r.state.Head.Op != headOp || r.state.Head.Checksum != expected.HeadChecksum {
+		t.Fatalf("recovered metadata %+v, checkpoint op %d and head %+v", recovered.Metadata, recovered.Checkpoint.Head.Op, r.state.Head)
+	}
+	if stateHash := r.writeCheckpoint(); stateHash != expected.StateHash {
+		t.Fatalf("state hash is %s, expected %s", stateHash, expected.StateHash)
+	}
+	r.verifySale(expected.Session)
+}
+
+// A replica that replays an old log must reach the state of a peer that loads an old checkpoint.
+func TestLogExecutesAsItDid(t *testing.T) {
+	_, cluster, expected := copyFixture(t)
+	r := openReplica(t, cluster, storage.Options{})
+	r.state = r.replayLogFrom(1)
+	if stateHash := r.writeCheckpoint(); stateHash != expected.StateHash {
+		t.Fatalf("state hash is %s, expected %s", stateHash, expected.StateHash)
+	}
+}
+
+func restoreFixture(t *testing.T, directory string, cluster *config.Cluster, archiveDirectories ...string) (*config.Cluster, *backup.RestoreResult) {
+	restored := *cluster
+	restored.ClusterID, restored.DataDirectory = wire.ClusterID{2}, t.TempDir()
+	result, err := backup.Restore(t.Context(), backup.RestoreOptions{
+		Cluster: &restored, ReplicaIndexes: []int{0}, BackupPath: filepath.Join(directory, backupName), ArchiveDirectories: archiveDirectories,
+	})
+	require.NoError(t, err)
+	return &restored, result
+}
+
+func TestBackupAndArchiveRestoreWhole(t *testing.T) {
+	directory, cluster, expected := copyFixture(t)
+	for expectedOp, archiveDirectories := range map[uint64][]string{backupOp: nil, archiveOp: {cluster.ArchiveDirectory}} {
+		restored, result := restoreFixture(t, directory, cluster, archiveDirectories...)
+		if result.Head.Op != expectedOp || result.StateHash != expected.PausedStateHashes[expectedOp] {
+			t.Fatalf("restored op %d with state hash %s, expected op %d with %s", result.Head.Op, result.StateHash, expectedOp, expected.PausedStateHashes[expectedOp])
+		}
+		openReplica(t, restored, storage.Options{}).verifySale(expected.Session)
+	}
+}

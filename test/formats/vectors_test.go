@@ -1,0 +1,174 @@
+package formats_test
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/changestream"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// vectorsName holds the frames between nodes, and a change feed block, in hexadecimal. The client
+// protocol has its own vectors in /testdata.
+const vectorsName = "wire-vectors.json"
+
+// vector is a value, its encoding by this version, and the parser that must recover the value.
+type vector struct {
+	value   any
+	encoded []byte
+	parse   func([]byte) (any, error)
+}
+
+// newFrameVector describes a whole link frame whose payload parse decodes.
+func newFrameVector[T any](value T, frame []byte, frameType wire.LinkFrameType, parse func([]byte) (T, error)) vector {
+	return vector{value, frame, func(data []byte) (any, error) {
+		parsed, size, err := wire.ParseLinkFrame(data)
+		if err != nil || size != len(data) || parsed.Type != frameType {
+			return parsed, err
+		}
+		return parse(parsed.Payload)
+	}}
+}
+
+func newVectors() map[string]vector {
+	hello := wire.LinkHello{ClusterID: wire.ClusterID{1, 15: 2}, ConfigurationHash: 3, Sender: 4, Kind: wire.LinkGateway, Target: 5}
+	status := wire.GatewayStatus{View: 1, WindowBytes: 2, IsPrimary: true}
+	vectors := map[string]vector{
+		"hello":          newFrameVector(hello, wire.AppendLinkHello(nil, hello), wire.LinkFrameHello, wire.ParseLinkHello),
+		"gateway_status": newFrameVector(status, wire.AppendGatewayStatus(nil, status), wire.LinkFrameStatus, wire.ParseGatewayStatus),
+		"change_block":   newChangeBlockVector(),
+	}
+	var packs [][]byte
+	for index, name := range []string{"raw", "compressed"} {
+		id := multibatch.PackID{Gateway: 6, Sequence: uint64(7 + index)}
+		packs = append(packs, addPackVectors(vectors, name, id, index == 1))
+	}
+	prepare := wire.NewPrepare(wire.PrepareHeader{Parent: wire.Checksum{1}, View: 2, Op: 4, Commit: 3, Timestamp: 5, Offset: 6, Flags: wire.PrepareCheckpoint}, packs)
+	bodies := map[wire.PeerMessageType][]byte{
+		wire.PeerRequestChunks:  wire.AppendIndex(wire.AppendIndex(nil, 1), 258),
+		wire.PeerRequestPacks:   wire.AppendIndex(nil, 1),
+		wire.PeerPrepareOutline: wire.EncodeOutline(prepare, func(packIndex int) bool { return packIndex == 0 }),
+		wire.PeerPacks:          packs[1],
+		wire.PeerChunks:         wire.AppendChunk(nil, []byte("chunk")),
+	}
+	for messageType := wire.PeerHeartbeat; messageType <= wire.PeerChunks; messageType++ {
+		message := &wire.PeerMessage{Type: messageType, Sender: 5, Nonce: 1, First: 2, Last: 3, ReplicaState: wire.ReplicaState{
+			Status: wire.StatusNormal, Flags: wire.StateViewDurable | wire.StateTrusted, HeardMask: 4, Incarnation: 6, Sequence: 7, View: 8,
+			Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, Head: newPosition(13), Durable: newPosition(16), Lost: newPosition(19),
+			Checkpoint: wire.CheckpointSummary{Op: 22, Offset: 23, StateHash: wire.Checksum{24}},
+		}}
+		if messageType == wire.PeerPrepare || messageType == wire.PeerRepairResponse {
+			message.Prepares = []*wire.Prepare{prepare}
+		} else {
+			message.Body = append([]byte{}, bodies[messageType]...)
+		}
+		frame := slices.Concat(wire.AppendPeerMessageHeader(nil, message), slices.Concat(slices.Collect(message.GetPayloads)...))
+		vectors["peer_"+messageType.String()] = newFrameVector(message, frame, wire.LinkFramePeer, wire.ParsePeerMessage)
+	}
+	return vectors
+}
+
+func newPosition(view uint64) wire.Position {
+	return wire.Position{View: view, Op: view + 1, Checksum: wire.Checksum{byte(view + 2)}}
+}
+
+// addPackVectors adds a pack with every kind of batch and a result pack with every status, and returns the pack.
+func addPackVectors(vectors map[string]vector, name string, id multibatch.PackID, compress bool) []byte {
+	batches := []multibatch.Batch{
+		newSaleBatch(9), multibatch.NewOpenSessionBatch(9, sessionSecret), newKeyedHoldBatch(),
+		newQueryBatch(reservation.NewLookupShow(saleShow)), {Kind: multibatch.KindCloseSession, Session: 9, Events: []byte{}},
+	}
+	batches[0].Sequence = 3
+	builder := multibatch.NewPackBuilder(wire.MaxPackSize)
+	for index := range batches {
+		if builder.TryAdd(batches[index]); index > 0 {
+			batches[index].LowestUnanswered = batches[index].Sequence
+		}
+	}
+	message := wire.PackMessage{IsCopy: compress, CopyMask: 6, Pack: builder.Finish(id, compress)}
+	frame := append(wire.AppendPackMessageHeader(nil, message), message.Pack...)
+	vectors["pack_"+name] = newFrameVector([]any{message.IsCopy, message.CopyMask, id, batches}, frame, wire.LinkFramePack, func(payload []byte) ([]any, error) {
+		parsed, err := wire.ParsePackMessage(payload)
+		if err != nil {
+			return nil, err
+		}
+		header, batches, err := new(multibatch.PackDecoder).Decode(parsed.Pack)
+		return []any{parsed.IsCopy, parsed.CopyMask, header.ID, batches}, err
+	})
+
+	var resultBuilder multibatch.ResultBuilder
+	var replies []multibatch.Reply
+	for status := multibatch.StatusApplied; status <= multibatch.StatusMalformed; status++ {
+		reply := multibatch.Reply{Status: status, Checksum: uint64(status) << 32, Results: []byte{}}
+		if status.HasResults() {
+			reply.Results = append(make([]byte, 2*multibatch.ResultSize-1), 1)
+		}
+		resultBuilder.Add(reply)
+		replies = append(replies, reply)
+	}
+	resultPack := resultBuilder.Finish(id, compress)
+	frame = append(wire.AppendLinkFrameHeader(nil, wire.LinkFrameResult, len(resultPack)), resultPack...)
+	vectors["result_"+name] = newFrameVector([]any{id, replies}, frame, wire.LinkFrameResult, func(payload []byte) ([]any, error) {
+		header, replies, err := new(multibatch.ResultDecoder).Decode(payload)
+		return []any{header.ID, replies}, err
+	})
+	return message.Pack
+}
+
+func newChangeBlockVector() vector {
+	header := changestream.Header{ClusterID: wire.ClusterID{1}, Op: 2, Timestamp: 3}
+	event := reservation.NewHold(reservation.Seats{Show: 4, Section: 5, Seat: 6, Quantity: 1}, heldID, soldID, 0)
+	var encoder changestream.Encoder
+	encoder.Begin(header)
+	block := encoder.Finish(encoder.AppendChange(nil, &event, reservation.SeatHeld, 7))
+	header.IsLast, header.ChangeCount, header.Size = true, 1, len(block)
+	return vector{[]any{header, event, reservation.SeatHeld, uint32(7)}, block, func(data []byte) (any, error) {
+		var decoder changestream.Decoder
+		header, err := decoder.Decode(data)
+		if err != nil {
+			return nil, err
+		}
+		var event reservation.Event
+		state, expiresAt := decoder.GetChange(0, &event)
+		return []any{header, event, state, expiresAt}, nil
+	}}
+}
+
+func encodeVectors() map[string]string {
+	texts := map[string]string{}
+	for name, v := range newVectors() {
+		texts[name] = hex.EncodeToString(v.encoded)
+	}
+	return texts
+}
+
+// Nodes of two releases exchange these frames during a rolling upgrade, so both directions must hold.
+func TestWireVectors(t *testing.T) {
+	data, err := os.ReadFile(filepath.Join(fixtureDirectory, vectorsName))
+	require.NoError(t, err)
+	var committed map[string]string
+	require.NoError(t, json.Unmarshal(data, &committed))
+	vectors, encoded := newVectors(), encodeVectors()
+	if actual, expected := slices.Sorted(maps.Keys(vectors)), slices.Sorted(maps.Keys(committed)); !slices.Equal(actual, expected) {
+		t.Fatalf("vectors are %v, expected %v", actual, expected)
+	}
+	for name, text := range committed {
+		frame, err := hex.DecodeString(text)
+		require.NoError(t, err)
+		if parsed, err := vectors[name].parse(frame); err != nil || !reflect.DeepEqual(parsed, vectors[name].value) {
+			t.Errorf("%s is parsed as %+v with error %v, expected %+v", name, parsed, err, vectors[name].value)
+		}
+		if encoded[name] != text {
+			t.Errorf("%s is encoded as %s, expected %s", name, encoded[name], text)
+		}
+	}
+}
