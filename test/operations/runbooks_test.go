@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/admin"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/server"
@@ -51,6 +52,58 @@ func TestTransferPrimary(t *testing.T) {
 	load.stopAndVerify()
 }
 
+// changeHost gives a replica a new host in the operator's cluster file.
+func (d *deployment) changeHost(id config.NodeID) {
+	oldHost, _, _ := net.SplitHostPort(d.cluster.Replicas[id.Index].PeerAddress)
+	content, err := os.ReadFile(d.getConfigPath())
+	require.NoError(d.t, err)
+	require.NoError(d.t, os.WriteFile(d.getConfigPath(), []byte(strings.ReplaceAll(string(content), oldHost+":", allocateHost()+":")), 0o600))
+	d.loadCluster()
+}
+
+func TestEveryReplicaRestartsAtANewAddress(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	load := d.startLoad()
+	ids := d.waitForPrimary()
+	for _, id := range ids {
+		d.powerOffMachine(id)
+		d.changeHost(id)
+	}
+	d.copyFiles(d.cluster.GetNodeIDs()...)
+	for _, id := range ids {
+		d.startNode(id)
+	}
+	load.stopAndVerify()
+}
+
+func TestReplicaRejoinsWhileClientsExceedTheConnectionLimit(t *testing.T) {
+	t.Parallel()
+	const connectionLimit = 4
+	d := deployCluster(t, 3, 0, "gateway.max_connection_count="+strconv.Itoa(connectionLimit))
+	backup := d.waitForPrimary()[1]
+	d.killNode(backup)
+	// The clients that are refused keep reconnecting, also to the restarted replica.
+	for range 5 * connectionLimit {
+		session, err := client.New(d.getClientConfig("sales"))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = session.Shutdown(t.Context()) })
+		session.SubmitAsync(t.Context(), reservation.NewLookupShow(loadShow))
+	}
+	waitUntil(t, func() error {
+		adminClient := admin.NewClient(d.cluster, d.loadCredential("admin"))
+		defer adminClient.Close()
+		status, err := adminClient.GetStatus(t.Context(), d.waitForPrimary()[0])
+		if err == nil && status.Gateway.ConnectionCount < connectionLimit {
+			return fmt.Errorf("the primary has %d clients, expected %d", status.Gateway.ConnectionCount, connectionLimit)
+		}
+		return err
+	})
+	d.startNode(backup)
+	d.waitUntilHealthy()
+	d.compareStateHashes()
+}
+
 func TestLostMachineIsReplacedAtNewAddress(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
@@ -59,11 +112,7 @@ func TestLostMachineIsReplacedAtNewAddress(t *testing.T) {
 	d.powerOffMachine(lost)
 	load.waitForProgress()
 
-	oldHost, _, _ := net.SplitHostPort(d.cluster.Replicas[lost.Index].PeerAddress)
-	content, err := os.ReadFile(d.getConfigPath())
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(d.getConfigPath(), []byte(strings.ReplaceAll(string(content), oldHost+":", allocateHost()+":")), 0o600))
-	d.loadCluster()
+	d.changeHost(lost)
 	d.runCommand(0, "credentials", "renew", lost.String(), "--revoke-old")
 	d.provisionMachine(lost)
 	d.copyFiles(d.cluster.GetNodeIDs()...)
