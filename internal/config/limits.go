@@ -35,7 +35,8 @@ func NewDefaultLimits() Limits {
 }
 
 // ComputeHash returns a hash of every key and value. Data directories and peer
-// handshakes carry it to detect a replica with other limits.
+// handshakes carry it to detect a replica with other limits. A key that is added later must
+// stay out of the hash while it has its default, or every existing directory is refused.
 func (l Limits) ComputeHash() uint64 {
 	var assignments []string
 	for field, value := range reflect.ValueOf(l).Fields() {

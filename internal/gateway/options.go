@@ -45,7 +45,9 @@ type Options struct {
 	// at low rates and is off because it adds its whole value to the latency there. Turn it on only
 	// to compare the two policies (journal/051-packing-policy.md).
 	FillDelay time.Duration
-	// DisableCompression sends raw packs.
+	// DisableCompression sends raw packs. It saves about 30 ns per event on a CPU without AVX-512, and is
+	// off because the log and the links then carry 2.5 times the bytes. Turn it on only for such a CPU
+	// with bandwidth to spare (journal/031-pack-compression.md).
 	DisableCompression bool
 
 	// MaxQueueSize bounds the raw size of the clients' requests that wait for their first

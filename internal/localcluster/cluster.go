@@ -38,8 +38,6 @@ type Options struct {
 	BasePort int
 	// Overrides are key=value assignments for the cluster file.
 	Overrides []string
-	// Environment holds additional KEY=value entries for the node processes.
-	Environment []string
 	// HasTLS enables TLS and credentials on every listener.
 	HasTLS bool
 	// IsNullServer starts only gateways (at least one), which answer at once.

@@ -81,7 +81,6 @@ func (c *Cluster) startProcess(n *node) error {
 	// /proc/self/exe stays valid when the executable is rebuilt or deleted.
 	command := exec.Command("/proc/self/exe", childArgument, string(specification))
 	command.Args[0] = os.Args[0]
-	command.Env = append(os.Environ(), c.options.Environment...)
 	command.Stdout, command.Stderr = logFile, logFile
 	// Its own process group keeps the terminal's SIGINT away from the node.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}

@@ -4,7 +4,6 @@
 package metrics
 
 import (
-	"math"
 	"math/bits"
 	"time"
 )
@@ -50,17 +49,4 @@ func (h *Histogram) GetCount() uint64 {
 		total += count
 	}
 	return total
-}
-
-// GetQuantile returns the upper bound of the bucket that contains the quantile
-// (0 to 1), or 0 if the histogram is empty.
-func (h *Histogram) GetQuantile(quantile float64) time.Duration {
-	rank := max(uint64(math.Ceil(quantile*float64(h.GetCount()))), 1)
-	var cumulativeCount uint64
-	for index, count := range h.Counts {
-		if cumulativeCount += count; cumulativeCount >= rank {
-			return GetUpperBound(index)
-		}
-	}
-	return 0
 }

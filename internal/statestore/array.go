@@ -88,15 +88,6 @@ type WriteGuard struct {
 // IsWritable reports that Mutate(index) would do no more than Get(index).
 func (g *WriteGuard) IsWritable(index int) bool { return g.isWritable[index>>(g.chunkShift&63)] }
 
-// MutateRange returns count elements from firstIndex for writing, like Mutate.
-func (a *Array[T]) MutateRange(firstIndex, count int) []T {
-	elements := a.GetRange(firstIndex, count)
-	for index := range elements {
-		a.Mutate(firstIndex + index)
-	}
-	return elements
-}
-
 // Prefetch starts to load an element into the CPU cache. It ignores an index out of range.
 func (a *Array[T]) Prefetch(index int) { a.PrefetchPrefix(index, a.elementSize) }
 

@@ -32,7 +32,7 @@ func (s *testState) mutateRandomly(random *rand.Rand, count int) {
 		index := random.IntN(1 + random.IntN(length))
 		s.large.Prefetch(index)
 		s.large.Mutate(index).values[random.IntN(3)] = random.Uint64()
-		for offset, values := 0, s.small.MutateRange(index, min(3, length-index)); offset < len(values); offset++ {
+		for offset, values := 0, s.small.mutateRange(index, min(3, length-index)); offset < len(values); offset++ {
 			values[offset]++
 		}
 	}
@@ -157,7 +157,7 @@ func TestWriterWaitsAtTheUndoLogLimit(t *testing.T) {
 	const limit = 1000
 	options := Options{ChunkSize: 100, CopyBufferLimit: 1, UndoLogLimit: limit}
 	state, chunks := newTestState(t, options, 1000), checkpoint{}
-	state.large.MutateRange(0, 1000)
+	state.large.mutateRange(0, 1000)
 	expected, snapshot := state.copyContent(), state.store.BeginSnapshot()
 	readerStarted, readerDone := make(chan struct{}), make(chan struct{})
 	go func() {
@@ -185,9 +185,9 @@ func TestWriterWaitsAtTheUndoLogLimit(t *testing.T) {
 
 func TestSnapshotBecomesUrgentAtHalfTheUndoLogLimit(t *testing.T) {
 	state := newTestState(t, Options{ChunkSize: 24, CopyBufferLimit: 1, UndoLogLimit: 20 * getUndoEntrySize(24)}, 15)
-	state.large.MutateRange(0, 15)
+	state.large.mutateRange(0, 15)
 	snapshot := state.store.BeginSnapshot()
-	state.large.MutateRange(0, 15)
+	state.large.mutateRange(0, 15)
 	var urgentIndexes []int
 	snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(id uint64, _ []byte) error {
 		if snapshot.IsUrgent() {
@@ -202,7 +202,7 @@ func TestSnapshotBecomesUrgentAtHalfTheUndoLogLimit(t *testing.T) {
 
 func TestWritesToCopiedChunksAreNotLogged(t *testing.T) {
 	state := newTestState(t, Options{ChunkSize: 100}, 1000)
-	state.large.MutateRange(0, 1000)
+	state.large.mutateRange(0, 1000)
 	snapshot := state.store.BeginSnapshot()
 	snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(uint64, []byte) error {
 		state.large.Mutate(999).values[0]++
@@ -257,4 +257,13 @@ func TestMisusePanics(t *testing.T) {
 			misuse(newTestState(t, Options{}, 10))
 		})
 	}
+}
+
+// mutateRange returns count elements from firstIndex for writing, like Mutate.
+func (a *Array[T]) mutateRange(firstIndex, count int) []T {
+	elements := a.GetRange(firstIndex, count)
+	for index := range elements {
+		a.Mutate(firstIndex + index)
+	}
+	return elements
 }

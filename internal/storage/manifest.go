@@ -44,15 +44,6 @@ func (m *Manifest) Encode() []byte {
 	return encodeEnvelope(kindManifest, m.ClusterID, appendStruct(wire.AppendPrepareHeader(nil, &m.Head), m.Chunks))
 }
 
-// GetStoredSize returns the total stored size of the chunks.
-func (m *Manifest) GetStoredSize() int64 {
-	var total int64
-	for _, chunk := range m.Chunks {
-		total += int64(chunk.StoredSize)
-	}
-	return total
-}
-
 // ParseManifest decodes the result of Manifest.Encode. The manifest refers to no local chunks.
 func ParseManifest(data []byte) (*Manifest, error) {
 	manifest, _, err := parseManifestPrefix(data)

@@ -88,9 +88,6 @@ func (c *Conn) GetConnectionCountAtAccept() int { return int(c.acceptedCount) }
 // IsOpen reports whether the connection is established and not closed.
 func (c *Conn) IsOpen() bool { return c.state == stateOpen }
 
-// SetHandler replaces the handler for subsequent calls.
-func (c *Conn) SetHandler(handler Handler) { c.handler = handler }
-
 // Write copies data to the output, which is flushed at the end of the iteration. Output written
 // before the connection opens is sent when it opens; output written after it closed is dropped.
 func (c *Conn) Write(data []byte) {

@@ -90,10 +90,6 @@ func (l *Listener) openSocket(address string) error {
 // GetAddress returns the bound address. It is safe to call from any goroutine.
 func (l *Listener) GetAddress() netip.AddrPort { return l.address }
 
-// GetConnectionCount returns the number of accepted connections that hold a descriptor. It is safe
-// to call from any goroutine.
-func (l *Listener) GetConnectionCount() int { return int(l.connectionCount.Load()) }
-
 // Close stops listening. Accepted connections stay open.
 func (l *Listener) Close() {
 	if l.fd >= 0 {

@@ -57,9 +57,6 @@ func newRepairState(headOp uint64) repairState {
 // getHorizon returns the last op that is worth requesting now.
 func (s *repairState) getHorizon() uint64 { return s.matchOp + 2*maxRepairRequestCount*s.opCount }
 
-// StartRepair fetches what the log lacks now, without waiting for it to arrive by itself.
-func (r *Replica) StartRepair() { r.repair.isActive = true }
-
 // ExpectPrepare reports that the prepares from op on are in transit from the primary. Repair leaves
 // them out: under load some peer is always ahead, so it would never end and double the traffic.
 func (r *Replica) ExpectPrepare(op uint64) {
