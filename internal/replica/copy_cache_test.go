@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+)
+
+func TestUnreferencedCopyDoesNotRetainTheLaterIDs(t *testing.T) {
+	const maxCopyCount = 8
+	var cache copyCache
+	for sequence := range uint64(100) {
+		id := multibatch.PackID{Gateway: 1, Sequence: sequence}
+		cache.add(id, []byte{1}, maxCopyCount*copyOverheadBytes)
+		if sequence > 0 {
+			cache.remove(id)
+		}
+		if len(cache.order) > maxCopyCount {
+			t.Fatalf("cache orders %d IDs, expected at most %d", len(cache.order), maxCopyCount)
+		}
+	}
+	if cache.size != 0 {
+		t.Errorf("cache has size %d, expected 0", cache.size)
+	}
+}
+
+func TestCopyIsExpectedWhileItsLinkDeliversEarlierOnes(t *testing.T) {
+	var cache copyCache
+	cache.recordArrival(multibatch.PackID{Gateway: 1, Sequence: 5}, time.Second)
+	for name, test := range map[string]struct {
+		id       multibatch.PackID
+		minTime  time.Duration
+		expected bool
+	}{
+		"later sequence":   {multibatch.PackID{Gateway: 1, Sequence: 7}, time.Second, true},
+		"skipped sequence": {multibatch.PackID{Gateway: 1, Sequence: 4}, time.Second, false},
+		"silent link":      {multibatch.PackID{Gateway: 1, Sequence: 7}, 2 * time.Second, false},
+		"unknown gateway":  {multibatch.PackID{Gateway: 2, Sequence: 7}, 0, false},
+	} {
+		if actual := cache.isExpected(test.id, test.minTime); actual != test.expected {
+			t.Errorf("%s: isExpected is %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
