@@ -15,6 +15,10 @@ const (
 	minPackSize = multibatch.PackHeaderSize + multibatch.BatchEntrySize + multibatch.EventSize
 	// maxPackInterval keeps one slow round trip from delaying the packs after it.
 	maxPackInterval = 4 * time.Millisecond
+	// With fan-out a pack costs packets at every replica, and their rate sets the round-trip time. So
+	// fewer, larger packs are answered sooner (journal/007-packet-rate.md).
+	fanOutPacksPerRoundTrip = 2
+	maxFanOutPackInterval   = 6 * time.Millisecond
 	// roundTripWeight is the reciprocal of a sample's weight in the smoothed round-trip time.
 	roundTripWeight   = 8
 	maxSparePackCount = 32
@@ -159,8 +163,15 @@ func (g *Gateway) getOpenPackDueTime() time.Duration {
 	case p.inFlightCount >= options.PipelineDepth:
 		return noDeadline
 	default:
-		return p.lastSendTime + max(min(p.roundTripTime/time.Duration(options.PipelineDepth), maxPackInterval), options.MinPackInterval)
+		return p.lastSendTime + max(g.getPackInterval(), options.MinPackInterval)
 	}
+}
+
+func (g *Gateway) getPackInterval() time.Duration {
+	if g.replicas[g.primaryIndex].status.FanOut {
+		return min(g.packer.roundTripTime/fanOutPacksPerRoundTrip, maxFanOutPackInterval)
+	}
+	return min(g.packer.roundTripTime/time.Duration(g.options.PipelineDepth), maxPackInterval)
 }
 
 func (g *Gateway) hasWindowRoom(size int) bool {

@@ -120,7 +120,7 @@ func (n *GatewayNode) createLoops() (err error) {
 
 func getDefaultGatewayLoopCount() int {
 	coreCount := runtime.GOMAXPROCS(0)
-	return min(max(coreCount/coresPerGatewayLoop, min(coreCount/2, 2), 1), maxDefaultGatewayLoopCount)
+	return min(max(coreCount/coresPerGatewayLoop, min(coreCount/4, 2), 1), maxDefaultGatewayLoopCount)
 }
 
 // computeConnectionLimit returns the number of clients that the process serves.

@@ -22,6 +22,9 @@ import (
 // checkpointBytesPerSecond leaves most of the disk to the log.
 const checkpointBytesPerSecond = 256 << 20
 
+// fanOutPipelineInterval is replica.Limits.PipelineInterval with fan-out.
+const fanOutPipelineInterval = time.Millisecond
+
 // replicaHost runs one incarnation of a replica core on an event loop. It is the core's
 // replica.Environment.
 type replicaHost struct {
@@ -125,6 +128,10 @@ func getReplicaLimits(cluster *config.Cluster) replica.Limits {
 	limits.PipelineDepth = tuning.PipelineDepth
 	limits.FanOut = tuning.Replication == config.ReplicationFanOut ||
 		tuning.Replication == config.ReplicationAuto && slices.ContainsFunc(cluster.GetPeerAddresses(), isRemoteAddress)
+	if limits.FanOut {
+		// Each prepare costs four packets per backup: see journal/007-packet-rate.md.
+		limits.PipelineDepth, limits.PipelineInterval = max(tuning.PipelineDepth/2, 1), fanOutPipelineInterval
+	}
 	return limits
 }
 
