@@ -15,7 +15,7 @@ import (
 
 func init() { registerCommand(groupOperate, newStatusCommand) }
 
-var healthExitCodes = map[admin.Health]exitCodeError{admin.HealthDegraded: 2, admin.HealthUnavailable: 3}
+var healthExitCodes = map[admin.Health]exitCodeError{admin.HealthUnknown: 1, admin.HealthDegraded: 2, admin.HealthUnavailable: 3}
 
 // newAdminCommand makes command call run with a client of the admin listeners.
 func newAdminCommand(command *cobra.Command, run func(ctx context.Context, output io.Writer, client *admin.Client) error) *cobra.Command {
@@ -43,7 +43,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show the state of every node, and what to do about problems.
 
 The exit status is 0 if the cluster is healthy, 2 if it commits but has a
-problem, 3 if it has no primary with a majority, and 1 if the command failed.`,
+problem, 3 if it has no primary with a majority, and 1 if the command failed or
+the replicas do not accept the credential.`,
 		Example: "  packlog status\n  packlog status --wait 60s    # before restarting the next node\n  packlog status --json | jq -r .primary",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) (err error) {
 		status := client.WaitUntilHealthy(ctx, waitTimeout)

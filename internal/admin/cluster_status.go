@@ -2,9 +2,11 @@ package admin
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +27,9 @@ const (
 	HealthDegraded Health = "degraded"
 	// HealthUnavailable means that no primary with a majority was found.
 	HealthUnavailable Health = "unavailable"
+	// HealthUnknown means that no primary was found, but a replica that refuses
+	// the credential or has another certificate authority may know one.
+	HealthUnknown Health = "unknown"
 )
 
 const (
@@ -57,8 +62,8 @@ type ClusterStatus struct {
 type NodeReport struct {
 	Node         config.NodeID `json:"node"`
 	AdminAddress string        `json:"admin_address"`
-	// Role is "primary", "backup", "gateway", "unreachable", or the state of a
-	// replica that is not in normal status.
+	// Role is "primary", "backup", "gateway", "unreachable", "unknown" after a
+	// credential error, or the state of a replica that is not in normal status.
 	Role string `json:"role"`
 	// DiskState is "verified", "unverified" or "error" for a replica that answers.
 	DiskState string `json:"disk_state,omitempty"`
@@ -83,9 +88,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 			if err != nil {
 				reports[position].Error = strings.TrimPrefix(err.Error(), id.String()+": ")
 			}
-			if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
-				reports[position].isAccessDenied = refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden
-			}
+			reports[position].isAccessDenied = isCredentialError(err)
 		})
 	}
 	group.Wait()
@@ -93,6 +96,16 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 	status := &ClusterStatus{ClusterID: c.cluster.ClusterID, Time: time.Now(), Replicas: reports[:replicaCount], Gateways: reports[replicaCount:]}
 	status.evaluate()
 	return status
+}
+
+// isCredentialError reports whether err means that the node runs, but the
+// caller's credential is revoked, has the wrong role or is another cluster's.
+func isCredentialError(err error) bool {
+	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
+		return refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden
+	}
+	_, hasOtherAuthority := errors.AsType[x509.UnknownAuthorityError](err)
+	return hasOtherAuthority
 }
 
 // WaitUntilHealthy repeats GetClusterStatus until the cluster is healthy or
@@ -127,10 +140,14 @@ func (s *ClusterStatus) evaluate() {
 	primaryIndex, voterCount := findPrimary(statuses)
 	s.VoterCount, s.QuorumSize = voterCount, len(statuses)/2+1
 	s.Problems = []string{}
-	if voterCount >= s.QuorumSize {
+	isAccessDenied := slices.ContainsFunc(s.Replicas, func(report NodeReport) bool { return report.isAccessDenied })
+	switch {
+	case voterCount >= s.QuorumSize:
 		s.Primary = &s.Replicas[primaryIndex].Node
 		s.View, s.SessionCount = statuses[primaryIndex].View, statuses[primaryIndex].SessionCount
-	} else {
+	case isAccessDenied:
+		s.addProblem("A replica refuses this credential, or belongs to another cluster. Check --config, and pass a consumer or admin credential with --credential.")
+	default:
 		s.addProblem("%s", s.explainUnavailability())
 	}
 	s.compareStateHashes(statuses)
@@ -143,6 +160,8 @@ func (s *ClusterStatus) evaluate() {
 		s.addProblem("The primary hears only %d of its %d peers: check the network paths to its peer_address.", voterCount-1, len(statuses)-1)
 	}
 	switch {
+	case s.Primary == nil && isAccessDenied:
+		s.Health = HealthUnknown
 	case s.Primary == nil:
 		s.Health = HealthUnavailable
 	case len(s.Problems) > 0:
@@ -160,8 +179,6 @@ func (s *ClusterStatus) explainUnavailability() string {
 	var unreachable, unverified, failed []string
 	for _, report := range s.Replicas {
 		switch {
-		case report.isAccessDenied:
-			return "The state of the cluster is unknown, because a replica refuses this credential. Pass a consumer or admin credential with --credential."
 		case report.Status == nil:
 			unreachable = append(unreachable, report.Node.String())
 		case report.Status.Replica.StorageError != "":
@@ -179,7 +196,7 @@ func (s *ClusterStatus) explainUnavailability() string {
 	case len(unverified) > 0 && len(unreachable) > 0:
 		return fmt.Sprintf("%s %s cannot be verified without %s: start it. If that is impossible, see 'packlog recover --help'.", summary, strings.Join(unverified, ", "), strings.Join(unreachable, ", "))
 	case len(unverified) > 0:
-		return fmt.Sprintf("%s If %s stays unverified, check that the replicas reach each other's peer_address, then see 'packlog recover --help'.", summary, strings.Join(unverified, ", "))
+		return fmt.Sprintf("%s Unverified: %s. The reasons follow. If replies are missing, check that the replicas reach each other's peer_address.", summary, strings.Join(unverified, ", "))
 	default:
 		return summary + " If a view change does not end within seconds, check that the replicas reach each other's peer_address."
 	}
@@ -204,6 +221,9 @@ func (s *ClusterStatus) evaluateNode(report *NodeReport) {
 	status := report.Status
 	if status == nil {
 		report.Role = "unreachable"
+		if report.isAccessDenied {
+			report.Role = "unknown"
+		}
 		s.addProblem("%s gives no status: %s", report.Node, report.Error)
 		return
 	}
@@ -225,7 +245,7 @@ func (s *ClusterStatus) evaluateNode(report *NodeReport) {
 		s.addProblem("%s has only %d MiB of free disk space. Free space or lower retention_bytes.", report.Node, status.Disk.AvailableBytes>>20)
 	}
 	if expiry := status.CertificateExpiry; !expiry.IsZero() && expiry.Sub(s.Time) < minCertificateValidity {
-		s.addProblem("The certificate of %s expires on %s. Run 'packlog credentials renew %[1]s'.", report.Node, expiry.Format(time.DateOnly))
+		s.addProblem("The certificate of %s expires at %s. Run 'packlog credentials renew %[1]s'.", report.Node, expiry.UTC().Format(time.RFC3339))
 	}
 }
 

@@ -71,7 +71,10 @@ func TestAdminListenerEnforcesRoles(t *testing.T) {
 			t.Errorf("%+v: the response is %d %.200q", testCase, code, body)
 		}
 	}
-	requireText(t, d.runCommand(exitCodeUnavailable, "status", "--credential", "packlog-data/credentials/clients/sales.credential"), "refuses this credential")
+	d.runCommand(0, "init", "--dir", "other")
+	for _, path := range []string{"packlog-data/credentials/clients/sales.credential", "other/credentials/clients/admin.credential"} {
+		requireText(t, d.runCommand(1, "status", "--credential", path), "is unknown.")
+	}
 	for id, m := range d.machines {
 		for name, token := range tokens {
 			if strings.Contains(m.readLog(), token) {
