@@ -6,7 +6,9 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/signal"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -135,6 +137,9 @@ func (f *benchFlags) completeOptions(command *cobra.Command) (err error) {
 }
 
 func (f *benchFlags) runBench(command *cobra.Command) error {
+	// By default a write to a closed output pipe kills the process, which would
+	// leave the temporary cluster's data on the disk.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	if err := f.completeOptions(command); err != nil {
 		return err
 	}

@@ -68,7 +68,11 @@ func main() {
 	worker.RunChildIfRequested()
 
 	// The first signal cancels the command's context; a second one kills the process.
-	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	stoppingSignals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // nohup ignores it.
+		stoppingSignals = append(stoppingSignals, syscall.SIGHUP)
+	}
+	ctx, stopSignals := signal.NotifyContext(context.Background(), stoppingSignals...)
 	context.AfterFunc(ctx, stopSignals)
 
 	err := newRootCommand().ExecuteContext(ctx)
