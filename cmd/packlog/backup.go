@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -114,10 +116,12 @@ command failed.`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) (result error) {
 			output := command.OutOrStdout()
+			var failures []error
 			for _, path := range paths {
 				report, err := backup.VerifyPath(path)
 				if err != nil {
-					return err
+					failures = append(failures, err)
+					continue
 				}
 				verdict := "intact"
 				if len(report.Problems) > 0 {
@@ -128,7 +132,7 @@ command failed.`,
 					fmt.Fprintln(output, " ", line)
 				}
 			}
-			return result
+			return cmp.Or(errors.Join(failures...), result)
 		},
 	}
 }

@@ -20,9 +20,9 @@ func newHoldCommand() *cobra.Command {
 		Long: `Hold all the named seats or none. Without --seat and --seat-index, hold the best
 available adjacent seats of the section, or tickets of a pool. Repeating the
 command with the same --reservation takes nothing twice.`,
-		Example: `  packlog hold --show 1 --section Stalls --row A --seat 1,2
+		Example: `  packlog hold --show 1 --section Stalls --row A --seat 1,2 --reservation 0b5e0c7a9d2f4e51a3c86f1d2b7e4a90
   packlog hold --show 1 --section Stalls --quantity 4 --hold-timeout 5m
-  packlog hold --show 1 --section-id 0 --seat-index 17 --reservation 0b5e0c7a-9d2f-4e51-a3c8-6f1d2b7e4a90`,
+  packlog hold --show 1 --section-id 0 --seat-index 17`,
 	}
 	var flags seatFlags
 	event := &flags.event

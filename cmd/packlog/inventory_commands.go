@@ -64,7 +64,7 @@ func newCreateSectionCommand() *cobra.Command {
 func newSetCapacityCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "set-capacity", Short: "Change the capacity of a section, never below its held and sold seats",
-		Example: "  packlog inventory set-capacity --show 1 --section Lawn --capacity 2500",
+		Example: "  packlog inventory set-capacity --show 2 --section-id 1 --capacity 2500",
 	}
 	flags := &seatFlags{event: jsonapi.Event{Operation: reservation.OperationSetCapacity}}
 	flags.addSectionFlags(command)

@@ -55,7 +55,7 @@ func addLimitFlags(command *cobra.Command, event *jsonapi.Event) {
 func newSaleLimitsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "set-limits", Short: "Change the per-customer limit or the hold limit",
-		Example: "  packlog sale set-limits --show 1 --customer-limit 6 --hold-limit 30m",
+		Example: "  packlog sale set-limits --show 1 --hold-limit 30m\n  packlog sale set-limits --show 2 --customer-limit 8    # needs a show with a limit, or with no ticket",
 	}
 	var flags seatFlags
 	flags.addShowFlag(command)

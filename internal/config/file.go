@@ -96,6 +96,9 @@ func (c *Cluster) Save(path string) error {
 	return WriteFileAtomically(path, content, 0o644)
 }
 
+// typeMismatchPattern matches the decoder's message that names Go struct fields.
+var typeMismatchPattern = regexp.MustCompile(`cannot decode TOML (.+) into struct field \S+ of type (\S+)`)
+
 // DecodeStrict decodes TOML into target. Its errors name the line and the key,
 // and an unknown key is an error.
 func DecodeStrict(content []byte, target any) error {
@@ -111,6 +114,7 @@ func DecodeStrict(content []byte, target any) error {
 	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
 		line, _ := invalid.Position()
 		message := strings.TrimPrefix(invalid.Error(), "toml: ")
+		message = typeMismatchPattern.ReplaceAllString(message, "the value is a TOML $1, expected $2")
 		if key := strings.Join(invalid.Key(), "."); key != "" {
 			message = key + ": " + message
 		}

@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -100,7 +101,9 @@ func issueNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 	}
 	directory := cluster.CredentialsDirectory
 	authority, err := tls.LoadX509KeyPair(GetAuthorityCertificatePath(directory), filepath.Join(directory, authorityKeyFileName))
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("load the certificate authority: %w; run this command on the machine that ran 'packlog init', not on a node", err)
+	} else if err != nil {
 		return fmt.Errorf("load the certificate authority: %w", err)
 	}
 	template := &x509.Certificate{

@@ -4,7 +4,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -56,10 +58,14 @@ func LoadClientForCluster(cluster *config.Cluster, path string) (*Client, error)
 	if cluster.CredentialsDirectory == "" {
 		return nil, nil
 	}
-	if path == "" {
-		path = GetClientPath(cluster.CredentialsDirectory, AdminClientName)
+	if path != "" {
+		return LoadClient(path)
 	}
-	return LoadClient(path)
+	client, err := LoadClient(GetClientPath(cluster.CredentialsDirectory, AdminClientName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; pass --credential, or run this command on the machine that ran 'packlog init'", err)
+	}
+	return client, err
 }
 
 // NewTLSConfig returns a configuration that accepts any node of the cluster,

@@ -116,6 +116,8 @@ func TestBadInputIsNamed(t *testing.T) {
 		{400, seatsBody, "", "body is empty"},
 		{400, "}", "", "unexpected EOF"},
 		{400, "}", "}{}", "after the JSON object"},
+		{400, "}", "} x", "after the JSON object"},
+		{400, seatsBody, "[]", "body is a JSON array"},
 		{400, `"row"`, `"rwo"`, `unknown field \"rwo\"`},
 		{400, `"3"`, `3`, `\"seat\" is a JSON number, expected a string`},
 		{400, `:2,`, `:-2,`, "expected an integer from 0 to 65535"},

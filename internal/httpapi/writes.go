@@ -115,7 +115,7 @@ func decodeBody(request *http.Request, value any) error {
 	if err == nil {
 		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
 			return nil
-		} else if err == nil {
+		} else if _, isSyntaxError := errors.AsType[*json.SyntaxError](err); err == nil || isSyntaxError {
 			return jsonapi.NewInputError("body has data after the JSON object")
 		}
 	}
@@ -123,6 +123,9 @@ func decodeBody(request *http.Request, value any) error {
 		return newAPIError(http.StatusRequestEntityTooLarge, "body_too_large", "body exceeds %d bytes", maxBodySize)
 	}
 	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		if typeError.Field == "" {
+			return jsonapi.NewInputError("body is a JSON %s, expected an object", typeError.Value)
+		}
 		return jsonapi.NewInputError("field %q is a JSON %s, expected %s", typeError.Field, typeError.Value, describeType(typeError.Type))
 	}
 	if errors.Is(err, io.EOF) {

@@ -63,6 +63,9 @@ func (r *Replica) startNextWrite() {
 			// The kernel may have dropped the data, so a second attempt would prove nothing.
 			r.fail(fmt.Errorf("write to the data directory: %w", err))
 		default:
+			if disk.spaceError != nil {
+				r.Logger.Info("the disk has space again")
+			}
 			disk.writes[0], disk.writes, disk.spaceError = diskWrite{}, disk.writes[1:], nil
 			write.done()
 			r.startNextWrite()

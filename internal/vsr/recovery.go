@@ -161,7 +161,7 @@ func (r *Replica) describeRecovery() string {
 			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk", r.getVerifiedQuorum(), silent)
 	case obstacleEmptyMajority:
 		return "a majority of the disks is empty or damaged, so acknowledged requests may be missing from the others; " +
-			"restore those disks, or run packlog recover --trust-disk for the replica with the best disk"
+			"restore those disks, or run packlog recover --trust-disk for a replica whose disk survived"
 	case obstacleRepair:
 		_, latest := r.poll.summarizeReplies()
 		return fmt.Sprintf("the disk is unverified and is catching up: at op %d of %d", r.log.durable.Op, latest.Op)

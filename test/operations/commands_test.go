@@ -3,9 +3,12 @@ package operations_test
 import (
 	"bufio"
 	"errors"
+	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/require"
@@ -43,6 +46,7 @@ func TestBadArgumentIsNamed(t *testing.T) {
 		{"init --replicas a:1,b,c", `"a:1"`},
 		{"init --base-port 65535", "expected a port"},
 		{"init --set retention=1", "unknown key retention"},
+		{"init --set limits.max_seat_count=many", "the value is a TOML string, expected int"},
 		{"dev --replicas 9 --data-dir dev", "the number of replicas is 9"},
 	} {
 		requireText(t, d.runCommand(1, strings.Fields(testCase[0])...), testCase[1])
@@ -60,6 +64,53 @@ func TestBadArgumentIsNamed(t *testing.T) {
 		{"status --wait soon", "--wait"},
 	} {
 		requireText(t, d.runCommand(1, strings.Fields(testCase[0])...), testCase[1])
+	}
+}
+
+func TestCommandOnANodeNamesTheMissingSecret(t *testing.T) {
+	t.Parallel()
+	d := &deployment{t: t, directory: t.TempDir()}
+	d.runCommand(0, "init")
+	for _, name := range []string{"authority.key", "clients"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(d.directory, "packlog-data/credentials", name)))
+	}
+	requireText(t, d.runCommand(1, "status"), "pass --credential")
+	requireText(t, d.runCommand(1, "credentials", "renew", "replica-0"), "not on a node")
+}
+
+func TestVerifyContinuesAfterAnInvalidPath(t *testing.T) {
+	t.Parallel()
+	d := &deployment{t: t, directory: t.TempDir()}
+	output := d.runCommand(1, "verify", "first.packlog", "second.packlog")
+	requireText(t, output, "first.packlog")
+	requireText(t, output, "second.packlog")
+}
+
+func TestBenchDeletesItsDataWhenItsTerminalOrPipeCloses(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range map[string]func(process *os.Process, output io.Closer) error{
+		"SIGPIPE": func(_ *os.Process, output io.Closer) error { return output.Close() },
+		"SIGHUP":  func(process *os.Process, _ io.Closer) error { return process.Signal(syscall.SIGHUP) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			bench := newCommand(t.Context(), directory, "bench", "--rate", "100", "--clients", "10", "--duration", "1s")
+			bench.Env = append(bench.Environ(), "TMPDIR="+directory)
+			output, err := bench.StderrPipe()
+			require.NoError(t, errors.Join(err, bench.Start()))
+			for lines := bufio.NewScanner(output); lines.Scan(); {
+				if strings.HasPrefix(lines.Text(), "Setting up") {
+					break
+				}
+			}
+			require.NoError(t, interrupt(bench.Process, output))
+			_ = bench.Wait() // An interrupted run may fail.
+			entries, err := os.ReadDir(directory)
+			require.NoError(t, err)
+			if len(entries) > 0 {
+				t.Errorf("TMPDIR contains %v, expected no entry", entries)
+			}
+		})
 	}
 }
 
