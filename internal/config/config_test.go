@@ -140,14 +140,11 @@ func TestListenHostReplacesOnlyTheHost(t *testing.T) {
 }
 
 func TestEveryKeyIsDocumented(t *testing.T) {
-	var documentation string
-	for _, name := range []string{"configuration.md", "gateway.md"} {
-		content, err := os.ReadFile(filepath.Join("../../docs", name))
-		if err != nil {
-			t.Fatal(err)
-		}
-		documentation += strings.NewReplacer("[", "", "]", "").Replace(string(content))
+	content, err := os.ReadFile("../../docs/configuration.md")
+	if err != nil {
+		t.Fatal(err)
 	}
+	documentation := strings.NewReplacer("[", "", "]", "").Replace(string(content))
 	for _, table := range []any{Cluster{}, Node{}, Limits{}, ReplicaTuning{}, GatewayTuning{}} {
 		for field := range reflect.TypeOf(table).Fields() {
 			if key, _, _ := strings.Cut(field.Tag.Get("toml"), ","); field.IsExported() && !strings.Contains(documentation, "`"+key+"`") {

@@ -10,7 +10,7 @@ const DefaultMaxHTTPConnectionCount = 512
 
 // GatewayTuning is the [gateway] table. It applies to standalone and embedded
 // gateways, and its values may differ between nodes and between restarts.
-// docs/gateway.md explains them.
+// docs/configuration.md explains them.
 type GatewayTuning struct {
 	LoopCount               int      `toml:"loop_count" comment:"Event loops (threads) per gateway. 0 selects a count from the number of cores."`
 	MaxConnectionCount      int      `toml:"max_connection_count" comment:"0 selects the descriptor limit minus a reserve for peers and files."`
