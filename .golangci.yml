@@ -40,6 +40,7 @@ linters:
             - "${config-path}/internal/metrics/**"
             - "${config-path}/internal/prefetch/**"
             - "${config-path}/internal/eventview/**"
+            - "${config-path}/internal/fifo/**"
             - "${config-path}/internal/require/**"
             - "!$test"
           deny:
@@ -61,6 +62,7 @@ linters:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
             - github.com/palomar-seats/packlog/internal/eventview
+            - github.com/palomar-seats/packlog/internal/fifo
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
             - github.com/palomar-seats/packlog/internal/changestream
@@ -81,6 +83,7 @@ linters:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
             - github.com/palomar-seats/packlog/internal/eventview
+            - github.com/palomar-seats/packlog/internal/fifo
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
             - github.com/palomar-seats/packlog/internal/changestream
@@ -102,6 +105,7 @@ linters:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
             - github.com/palomar-seats/packlog/internal/eventview
+            - github.com/palomar-seats/packlog/internal/fifo
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
             - github.com/palomar-seats/packlog/internal/changestream

@@ -76,7 +76,7 @@ func (c *Client) startCall(ctx context.Context, events []reservation.Event, shou
 	}
 	// Deadlines ascend along the queue, so a queued call is never due before those in flight.
 	call.deadline = c.getTime() + c.config.RequestTimeout
-	c.queue.push(call)
+	c.queue.Push(call)
 	if shouldWatchContext && ctx.Done() != nil {
 		call.stopContext = context.AfterFunc(ctx, func() { call.cancel(ctx.Err()) })
 	}
@@ -110,8 +110,8 @@ func (c *Client) acquireSlot(ctx context.Context, eventCount int) error {
 // admitQueuedCalls moves calls from the queue into the session's window.
 func (c *Client) admitQueuedCalls() {
 	now := c.getTime()
-	for !c.queue.isEmpty() && c.session.CanSubmit() {
-		call := c.queue.pop()
+	for c.queue.GetLength() > 0 && c.session.CanSubmit() {
+		call := c.queue.Pop()
 		if now >= call.deadline {
 			call.fail(false, clientcore.ErrDeadline)
 			continue
@@ -135,7 +135,8 @@ func (call *Call) cancel(reason error) {
 	defer c.unlock()
 	if call.sequence != 0 {
 		c.session.Abandon(call.sequence, reason)
-	} else if c.queue.remove(call) {
+	} else if index := slices.Index(c.queue.GetItems(), call); index >= 0 {
+		c.queue.RemoveAt(index)
 		call.fail(false, reason)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/fifo"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -38,7 +39,7 @@ type Client struct {
 	group      *clientcore.Group
 	session    *clientcore.Session
 	connection *connection
-	queue      callQueue
+	queue      fifo.Queue[*Call] // The calls that wait for space in the session's window.
 	// inFlight holds the calls that the session has accepted, by sequence modulo its length.
 	inFlight [wire.ClientMaxInFlight]*Call
 	// untransmitted collects the calls that outlive an expired session.
@@ -119,7 +120,7 @@ func (c *Client) Shutdown(ctx context.Context) error {
 	if c.stopReason == nil {
 		c.stopReason = ErrClosed
 	}
-	if c.session.GetState() != clientcore.StateReady && c.session.GetPendingCount() == 0 && c.queue.isEmpty() {
+	if c.session.GetState() != clientcore.StateReady && c.session.GetPendingCount() == 0 && c.queue.GetLength() == 0 {
 		c.session.Abort() // Reconnecting only to delete the session is not worth a wait.
 	}
 	c.unlock()
@@ -157,10 +158,10 @@ func (c *Client) openSession(gatewayIndex int) {
 
 // unlock does the work that any change of state can cause, and releases the mutex.
 func (c *Client) unlock() {
-	if !c.queue.isEmpty() {
+	if c.queue.GetLength() > 0 {
 		c.admitQueuedCalls()
 	}
-	if c.stopReason != nil && c.queue.isEmpty() {
+	if c.stopReason != nil && c.queue.GetLength() == 0 {
 		c.session.Close(c.getTime())
 	}
 	// The timer only moves earlier, so a busy client rarely touches it.

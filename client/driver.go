@@ -60,15 +60,15 @@ func (d *sessionDriver) OnStateChange(state clientcore.State, reason error) {
 func (d *sessionDriver) handleFinishedSession(reason error) {
 	if errors.Is(reason, ErrSessionExpired) {
 		// No copy of these calls can be applied, so a new session cannot duplicate them.
-		d.queue.prepend(d.untransmitted)
+		d.queue.Prepend(d.untransmitted)
 		d.untransmitted = nil
 		(*Client)(d).openSession(d.session.GetGatewayIndex())
 		return
 	}
 	d.finishError = convertCoreError(reason)
 	d.stopReason = cmp.Or(d.stopReason, d.finishError)
-	for !d.queue.isEmpty() {
-		d.queue.pop().fail(false, cmp.Or(reason, ErrClosed))
+	for d.queue.GetLength() > 0 {
+		d.queue.Pop().fail(false, cmp.Or(reason, ErrClosed))
 	}
 	d.timer.Stop()
 	close(d.finished)

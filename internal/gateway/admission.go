@@ -34,9 +34,9 @@ func (g *Gateway) admitFrame(client *Client, frame wire.ClientFrame) bool {
 		g.pauseClient(client, pauseWriteBlocked)
 	case int(client.inFlightCount) >= g.options.MaxClientInFlightCount:
 		g.pauseClient(client, pauseInFlightLimit)
-	case !g.hasQueueRoom(size) || (g.waiting.getLength() > 0 && client.grantedSize <= 0):
+	case !g.hasQueueRoom(size) || (g.waiting.GetLength() > 0 && client.grantedSize <= 0):
 		g.pauseClient(client, pauseQueueFull)
-		g.waiting.push(client)
+		g.waiting.Push(client)
 		g.statistics.PauseCount++
 	default:
 		client.grantedSize = max(client.grantedSize-int32(size), 0)
@@ -54,11 +54,11 @@ func (g *Gateway) hasQueueRoom(size int) bool {
 // whether it gave any. A turn may overrun FairShareSize by one frame.
 func (g *Gateway) admitWaitingClients() (hasAdmitted bool) {
 	turnSize := g.options.FairShareSize + wire.ClientMaxFrameSize
-	for reservedSize := turnSize; g.waiting.getLength() > 0; {
+	for reservedSize := turnSize; g.waiting.GetLength() > 0; {
 		if !g.hasQueueRoom(reservedSize) || (hasAdmitted && reservedSize > g.options.MaxQueueSize) {
 			break
 		}
-		if client := g.waiting.pop(); client.state != clientClosed {
+		if client := g.waiting.Pop(); client.state != clientClosed {
 			client.grantedSize = int32(g.options.FairShareSize)
 			g.resumeClient(client, pauseQueueFull)
 			reservedSize += turnSize
@@ -96,18 +96,18 @@ func (g *Gateway) HandleClientDrain(client *Client) {
 // without a hello or, if that one is recent too, the new one.
 func (g *Gateway) trackUnauthenticated(client *Client) {
 	g.unauthenticatedCount++
-	g.unauthenticated.push(client)
+	g.unauthenticated.Push(client)
 	hasMovedOn := func(client *Client) bool { return client.state != clientAwaitingHello }
-	for hasMovedOn(g.unauthenticated.getItems()[0]) {
-		g.unauthenticated.pop()
+	for hasMovedOn(g.unauthenticated.GetItems()[0]) {
+		g.unauthenticated.Pop()
 	}
-	if g.unauthenticated.getLength() > 2*g.options.MaxUnauthenticatedCount {
-		g.unauthenticated.removeIf(hasMovedOn)
+	if g.unauthenticated.GetLength() > 2*g.options.MaxUnauthenticatedCount {
+		g.unauthenticated.RemoveIf(hasMovedOn)
 	}
 	if g.unauthenticatedCount <= g.options.MaxUnauthenticatedCount {
 		return
 	}
-	if oldest := g.unauthenticated.getItems()[0]; g.now-oldest.frameTime >= g.options.HelloTimeout/evictionAgeDivisor {
+	if oldest := g.unauthenticated.GetItems()[0]; g.now-oldest.frameTime >= g.options.HelloTimeout/evictionAgeDivisor {
 		client = oldest
 	}
 	g.failClient(client, wire.ClientErrorTooManyConnections,

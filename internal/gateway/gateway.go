@@ -9,6 +9,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/fifo"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -48,9 +49,9 @@ type Gateway struct {
 	frame      []byte // scratch buffer for outgoing frames
 
 	clients              []*Client
-	unauthenticated      fifo[*Client] // in order of arrival; may hold clients that have moved on
+	unauthenticated      fifo.Queue[*Client] // in order of arrival; may hold clients that have moved on
 	unauthenticatedCount int
-	waiting              fifo[*Client] // paused until the queue has room
+	waiting              fifo.Queue[*Client] // paused until the queue has room
 	submissionSize       int
 	isDraining           bool
 

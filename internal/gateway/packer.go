@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/fifo"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/prefetch"
 )
@@ -53,7 +54,7 @@ type packer struct {
 	// spares are answered packs whose arrays are reused, so that steady traffic allocates nothing.
 	spares []pack
 
-	packs        fifo[pack]
+	packs        fifo.Queue[pack]
 	nextSequence uint64
 	// sentCount packs at the start of the queue were sent to the current primary or are answered.
 	sentCount int
@@ -112,7 +113,7 @@ func (g *Gateway) finishPack() {
 		spare, p.spares = p.spares[lastIndex], p.spares[:lastIndex]
 	}
 	data := p.builder.FinishInto(spare.data, multibatch.PackID{Gateway: g.options.GatewayID, Sequence: p.nextSequence}, !g.options.DisableCompression)
-	p.packs.push(pack{data: data, routes: p.routes, rawSize: rawSize, openTime: p.openTime})
+	p.packs.Push(pack{data: data, routes: p.routes, rawSize: rawSize, openTime: p.openTime})
 	p.nextSequence++
 	p.unsentSize += rawSize
 	p.routes = spare.routes[:0]
@@ -129,7 +130,7 @@ func (g *Gateway) sendPacks() (deadline time.Duration) {
 		return noDeadline
 	}
 	for {
-		if p.sentCount == p.packs.getLength() {
+		if p.sentCount == p.packs.GetLength() {
 			if p.builder.IsEmpty() || !g.hasWindowRoom(p.builder.GetRawSize()) {
 				return noDeadline
 			}
@@ -138,7 +139,7 @@ func (g *Gateway) sendPacks() (deadline time.Duration) {
 			}
 			g.finishPack()
 		}
-		next := &p.packs.getItems()[p.sentCount]
+		next := &p.packs.GetItems()[p.sentCount]
 		if next.data != nil {
 			if !g.hasWindowRoom(next.rawSize) {
 				return noDeadline
@@ -212,12 +213,12 @@ func (g *Gateway) handleResultPack(resultPack []byte) error {
 	if header.ID.Gateway != g.options.GatewayID || header.ID.Sequence >= p.nextSequence {
 		return fmt.Errorf("result for pack %+v, which gateway %d has not built", header.ID, g.options.GatewayID)
 	}
-	firstSequence := p.nextSequence - uint64(p.packs.getLength())
+	firstSequence := p.nextSequence - uint64(p.packs.GetLength())
 	if header.ID.Sequence < firstSequence {
 		return nil
 	}
 	index := int(header.ID.Sequence - firstSequence)
-	answered := p.packs.getItems()[index]
+	answered := p.packs.GetItems()[index]
 	if answered.data == nil {
 		return nil
 	}
@@ -247,7 +248,7 @@ func (g *Gateway) handleResultPack(resultPack []byte) error {
 // retirePack marks the pack at index as answered and drops the answered prefix of the queue.
 func (g *Gateway) retirePack(index int) {
 	p := &g.packer
-	retired := &p.packs.getItems()[index]
+	retired := &p.packs.GetItems()[index]
 	if index < p.sentCount {
 		p.inFlightCount--
 		p.inFlightSize -= retired.rawSize
@@ -256,8 +257,8 @@ func (g *Gateway) retirePack(index int) {
 		}
 	}
 	*retired = pack{}
-	for p.packs.getLength() > 0 && p.packs.getItems()[0].data == nil {
-		p.packs.pop()
+	for p.packs.GetLength() > 0 && p.packs.GetItems()[0].data == nil {
+		p.packs.Pop()
 		p.sentCount = max(p.sentCount-1, 0)
 		p.progressTime, p.resendExponent = g.now, 0
 	}

@@ -57,7 +57,7 @@ func (g *Gateway) GetStatistics() Statistics {
 	if g.getPrimaryOutage() == 0 {
 		statistics.HasPrimary, statistics.View = true, g.replicas[g.primaryIndex].status.View
 	}
-	statistics.ConnectionCount, statistics.WaitingClientCount = len(g.clients), g.waiting.getLength()
+	statistics.ConnectionCount, statistics.WaitingClientCount = len(g.clients), g.waiting.GetLength()
 	statistics.QueueBytes, statistics.InFlightBytes = g.packer.getQueueSize(), g.packer.inFlightSize
 	return statistics
 }

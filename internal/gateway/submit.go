@@ -70,7 +70,7 @@ func (g *Gateway) AbortSubmissions() {
 			}
 		}
 	}
-	for _, pack := range g.packer.packs.getItems() {
+	for _, pack := range g.packer.packs.GetItems() {
 		abortRoutes(pack.routes)
 	}
 	abortRoutes(g.packer.routes)

@@ -40,8 +40,8 @@ func (g *Gateway) sweepClients() {
 		prefetch.LoadValue(g.clients[max(g.sweepIndex-sweepLookahead, 0)])
 		g.checkClient(g.clients[g.sweepIndex], generation)
 	}
-	if g.waiting.getLength() > 2*len(g.clients) {
-		g.waiting.removeIf(func(client *Client) bool { return client.state == clientClosed })
+	if g.waiting.GetLength() > 2*len(g.clients) {
+		g.waiting.RemoveIf(func(client *Client) bool { return client.state == clientClosed })
 	}
 }
 
