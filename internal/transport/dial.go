@@ -44,7 +44,7 @@ func (l *Loop) Dial(address string, options DialOptions, handler Handler) *Conn 
 			// A malformed address is reported by the resolution below.
 			configuration.ServerName, _, _ = net.SplitHostPort(address)
 		}
-		conn.tls = newTLSSession(conn, configuration, tls.Client)
+		conn.tls = newTLSSession(conn, configuration, dialHandshakeSlots, tls.Client)
 	}
 	connect := func(resolved netip.AddrPort, err error) {
 		delete(l.resolving, conn)

@@ -11,13 +11,20 @@ import (
 // maxHandshakeInputSize bounds the bytes that are read from a peer before its handshake is done.
 const maxHandshakeInputSize = 64 << 10
 
-// handshakeSlots bounds the handshakes that compute at the same time in this process. A handshake
-// that waits for its peer holds no slot, so silent peers delay nobody.
-var handshakeSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+// handshakeSlots is a semaphore for the handshakes that compute at the same time. A handshake that
+// waits for its peer holds no slot, so silent peers delay nobody. Each listener has its own, so that
+// the links between nodes do not wait behind thousands of clients.
+type handshakeSlots chan struct{}
+
+func newHandshakeSlots() handshakeSlots { return make(handshakeSlots, max(1, runtime.GOMAXPROCS(0)/4)) }
+
+// dialHandshakeSlots is shared by the dialed connections of this process.
+var dialHandshakeSlots = newHandshakeSlots()
 
 // tlsHandshake runs one TLS handshake on a goroutine and exchanges its bytes with the loop.
 type tlsHandshake struct {
 	session       *tlsSession
+	slots         handshakeSlots
 	isStarted     bool
 	receivedCount int
 	inputSignal   chan struct{}
@@ -27,8 +34,8 @@ type tlsHandshake struct {
 	isInputEnd bool
 }
 
-func newTLSHandshake(session *tlsSession) *tlsHandshake {
-	return &tlsHandshake{session: session, inputSignal: make(chan struct{}, 1)}
+func newTLSHandshake(session *tlsSession, slots handshakeSlots) *tlsHandshake {
+	return &tlsHandshake{session: session, slots: slots, inputSignal: make(chan struct{}, 1)}
 }
 
 // start starts the goroutine once. A server calls it when the first bytes arrive.
@@ -38,9 +45,9 @@ func (h *tlsHandshake) start() {
 	}
 	h.isStarted = true
 	go func() {
-		handshakeSlots <- struct{}{}
+		h.slots <- struct{}{}
 		err := h.session.records.Handshake()
-		<-handshakeSlots
+		<-h.slots
 		h.session.conn.loop.Post(func() { h.finish(err) })
 	}()
 }
@@ -92,9 +99,9 @@ func (h *tlsHandshake) read(buffer []byte) (int, error) {
 		if isInputEnd {
 			return 0, io.ErrUnexpectedEOF
 		}
-		<-handshakeSlots
+		<-h.slots
 		<-h.inputSignal
-		handshakeSlots <- struct{}{}
+		h.slots <- struct{}{}
 	}
 }
 

@@ -35,10 +35,10 @@ func cloneTLSConfiguration(configuration *tls.Config) *tls.Config {
 	return configuration
 }
 
-func newTLSSession(conn *Conn, configuration *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) *tlsSession {
+func newTLSSession(conn *Conn, configuration *tls.Config, slots handshakeSlots, wrap func(net.Conn, *tls.Config) *tls.Conn) *tlsSession {
 	session := &tlsSession{conn: conn}
 	session.records = wrap(session, configuration)
-	session.handshake = newTLSHandshake(session)
+	session.handshake = newTLSHandshake(session, slots)
 	return session
 }
 
