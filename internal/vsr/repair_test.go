@@ -19,7 +19,7 @@ func TestRepairFetchesOnlyTheGapBeforeTheLivePrepares(t *testing.T) {
 		c.nodes[1].prepare()
 	}
 	c.nodes[1].broadcast(wire.PeerHeartbeat)
-	c.settle()
+	c.runUntilIdle()
 	c.release(func(message envelope) bool { return message.Prepares[0].Op == afterGap.Op })
 	if backup := c.nodes[0]; !backup.hasSynced(afterGap) || backup.GetHead().Op != afterGap.Op {
 		t.Fatalf("replica 0 has head %d, expected %d, since the later prepares are in transit", backup.GetHead().Op, afterGap.Op)
