@@ -63,4 +63,5 @@ in six packages each fail the linter, which now also keeps test support out of t
 | Five unused functions, two used only by their tests, one unused option | Removed, or moved to the tests |
 | A dozen names that were metaphors or had no noun (`settle`, `dismissIfDrained`, `wantResults`) | Renamed |
 | No test restarted all replicas at new addresses, or one while clients exceed the connection limit | Added; both passed at once |
+| `TestPersistentDirectoryKeepsItsData` failed once: a closed local cluster still held its directory lock | The likely cause is a parallel test's child between fork and exec, which shares the descriptor. Close now unlocks explicitly. |
 | Defaults in both `config` and the cores' options (`gateway`, `session`, `replica`) | Kept: `config` is below the cores, and the server always passes its values |

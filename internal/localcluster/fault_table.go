@@ -56,7 +56,11 @@ func (t *faultTable) acquire() error {
 	return nil
 }
 
-func (t *faultTable) close() error { return errors.Join(unix.Munmap(t.mapping), t.file.Close()) }
+// close unlocks explicitly, because a child that is between fork and exec shares the descriptor and
+// would keep the lock.
+func (t *faultTable) close() error {
+	return errors.Join(unix.Flock(int(t.file.Fd()), unix.LOCK_UN), unix.Munmap(t.mapping), t.file.Close())
+}
 
 func (t *faultTable) isLinkDropped(from, to int) bool {
 	return t.droppedLinks.Load()&getLinkBit(from, to) != 0
