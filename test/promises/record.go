@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -103,7 +102,7 @@ type record struct {
 var digestTable = crc64.MakeTable(crc64.ECMA)
 
 func updateDigest(digest uint64, change *client.Change) uint64 {
-	data := eventview.ViewEventBytes([]reservation.Event{change.Event})
+	data, _ := binary.Append(nil, binary.LittleEndian, &change.Event) // An Event has a fixed size.
 	for _, value := range []uint64{change.Offset.Op, uint64(change.Offset.Index), uint64(change.Timestamp), uint64(change.State), uint64(change.ExpiresAt)} {
 		data = binary.LittleEndian.AppendUint64(data, value)
 	}
