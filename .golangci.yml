@@ -39,6 +39,7 @@ linters:
             - "${config-path}/reservation/**"
             - "${config-path}/internal/metrics/**"
             - "${config-path}/internal/prefetch/**"
+            - "${config-path}/internal/affinity/**"
             - "${config-path}/internal/eventview/**"
             - "${config-path}/internal/fifo/**"
             - "${config-path}/internal/require/**"
@@ -61,6 +62,7 @@ linters:
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
+            - github.com/palomar-seats/packlog/internal/affinity
             - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/fifo
             - github.com/palomar-seats/packlog/internal/multibatch
@@ -82,6 +84,7 @@ linters:
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
+            - github.com/palomar-seats/packlog/internal/affinity
             - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/fifo
             - github.com/palomar-seats/packlog/internal/multibatch
@@ -104,6 +107,7 @@ linters:
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
+            - github.com/palomar-seats/packlog/internal/affinity
             - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/fifo
             - github.com/palomar-seats/packlog/internal/multibatch

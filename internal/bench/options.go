@@ -12,7 +12,6 @@ import (
 	"io"
 	"math"
 	"net"
-	"runtime"
 	"slices"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/bench/worker"
 	"github.com/palomar-seats/packlog/internal/bench/workload"
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/transport"
 )
 
 // MaxWorkerCount bounds Options.WorkerCount.
@@ -70,6 +70,9 @@ type Options struct {
 	// WorkerCount and ThreadCount (of all local workers together) are derived from the workload if 0.
 	WorkerCount int
 	ThreadCount int
+	// SharesCPUs leaves every local process on all CPUs. It is off because p99 doubles with it on an
+	// otherwise idle machine; turn it on if other work occupies some CPUs (journal/004-thread-placement.md).
+	SharesCPUs bool
 
 	// HistoryPath, if set, receives the full history.
 	HistoryPath string
@@ -128,6 +131,7 @@ const (
 type plan struct {
 	workerCount, threadsPerWorker int
 	gatewayCount, loopsPerGateway int
+	placement
 }
 
 // hasSimultaneousArrivals reports whether the phase's peak rate is unbounded.
@@ -147,7 +151,7 @@ func (options *Options) makePlan() (plan, error) {
 	if options.FindMaxRate || slices.ContainsFunc(options.Workload.Phases, hasSimultaneousArrivals) {
 		neededThreadCount = math.Inf(1)
 	}
-	threadCount := max(1, int(min(neededThreadCount, float64(runtime.GOMAXPROCS(0))*maxThreadsPerCore, float64(clientCount/minClientsPerThread))))
+	threadCount := max(1, int(min(neededThreadCount, float64(transport.GetCoreCount())*maxThreadsPerCore, float64(clientCount/minClientsPerThread))))
 
 	p := plan{workerCount: options.WorkerCount}
 	if p.workerCount == 0 {
@@ -165,5 +169,6 @@ func (options *Options) makePlan() (plan, error) {
 		p.gatewayCount = *options.GatewayCount
 	}
 	p.loopsPerGateway = divideRoundingUp(threadCount, cmp.Or(p.gatewayCount, options.Workload.ReplicaCount))
-	return p, nil
+	p.placement, err = options.makePlacement(p)
+	return p, err
 }

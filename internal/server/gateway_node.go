@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -119,7 +118,7 @@ func (n *GatewayNode) createLoops() (err error) {
 }
 
 func getDefaultGatewayLoopCount() int {
-	coreCount := runtime.GOMAXPROCS(0)
+	coreCount := transport.GetCoreCount()
 	return min(max(coreCount/coresPerGatewayLoop, min(coreCount/4, 2), 1), maxDefaultGatewayLoopCount)
 }
 

@@ -50,6 +50,9 @@ func (h *replicaHost) SendToPeer(index int, message *wire.PeerMessage) {
 	for payload := range message.GetPayloads {
 		conn.WriteImmutable(payload)
 	}
+	if message.Type == wire.PeerPrepare || message.Type == wire.PeerPrepareOutline || message.Type == wire.PeerPrepareOK {
+		conn.Flush() // A commit waits for these, so they must not wait for the rest of the iteration.
+	}
 }
 
 func (h *replicaHost) shouldDrop(from, to int) bool {

@@ -3,7 +3,6 @@ package transport
 import (
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 	"sync"
 )
@@ -16,7 +15,7 @@ const maxHandshakeInputSize = 64 << 10
 // the links between nodes do not wait behind thousands of clients.
 type handshakeSlots chan struct{}
 
-func newHandshakeSlots() handshakeSlots { return make(handshakeSlots, max(1, runtime.GOMAXPROCS(0)/4)) }
+func newHandshakeSlots() handshakeSlots { return make(handshakeSlots, max(1, GetCoreCount()/4)) }
 
 // dialHandshakeSlots is shared by the dialed connections of this process.
 var dialHandshakeSlots = newHandshakeSlots()

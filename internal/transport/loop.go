@@ -71,6 +71,7 @@ type Loop struct {
 	wakeFD     int
 	hook       IterationHook
 	now        time.Duration
+	yieldTime  time.Duration
 	table      []registration
 	generation int32
 	timers     timerHeap
@@ -157,11 +158,11 @@ func (l *Loop) Stop() {
 // Run runs the loop on the calling goroutine until Stop, then closes everything that it owns.
 func (l *Loop) Run() error {
 	defer l.Close()
-	runningLoopCount.Add(1)
-	defer runningLoopCount.Add(-1)
+	defer reserveProcessor()()
 
 	deadline := l.now
 	for !l.isStopping.Load() {
+		l.avoidPreemption()
 		if err := l.pollEvents(deadline); err != nil {
 			return err
 		}

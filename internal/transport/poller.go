@@ -2,8 +2,6 @@ package transport
 
 import (
 	"fmt"
-	"runtime"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -11,23 +9,19 @@ import (
 )
 
 const (
-	// maxRawWait bounds the delay of a garbage collection if preemption signals are disabled.
-	maxRawWait = 100 * time.Millisecond
+	// maxWait lets an idle loop yield before the runtime preempts it.
+	maxWait = 7 * time.Millisecond
 	// loadWindow is the period over which the event rate is measured for coalescing.
 	loadWindow        = 2 * time.Millisecond
 	defaultTimerSlack = 50 * time.Microsecond
-	// spareProcessorCount processors remain for other goroutines when all loops keep theirs.
-	spareProcessorCount = 4
 )
-
-var runningLoopCount atomic.Int32
 
 // poller waits for epoll events with microsecond deadlines and without Go timers.
 //
 // A wait through the Go runtime lets the system monitor take the processor away, which wakes other
 // threads on both edges of every wait. A loop therefore keeps its processor and waits in a raw
-// system call, which the runtime can still interrupt with its preemption signal. Only in a process
-// with few processors does it wait through the runtime (journal/050-event-loop.md).
+// system call, which the runtime can still interrupt with its preemption signal
+// (journal/050-event-loop.md).
 type poller struct {
 	epollFD            int
 	coalescingInterval time.Duration
@@ -35,11 +29,10 @@ type poller struct {
 	// hasMillisecondTimeout is set on kernels before 5.11, which lack epoll_pwait2.
 	hasMillisecondTimeout bool
 
-	isSaturated        bool
-	hasSpareProcessors bool
-	shouldCoalesce     bool
-	windowStart        time.Duration
-	windowEventCount   int
+	isSaturated      bool
+	shouldCoalesce   bool
+	windowStart      time.Duration
+	windowEventCount int
 
 	timeout unix.Timespec
 	events  [maxEventsPerWait]unix.EpollEvent
@@ -55,23 +48,14 @@ func (p *poller) waitForCoalescing() (isCoalescing bool) {
 	if remaining := p.lastPollTime + p.coalescingInterval - ReadClock() - defaultTimerSlack; remaining > 0 {
 		p.timeout = unix.NsecToTimespec(int64(remaining))
 		// An interrupted sleep only shortens the interval.
-		if p.hasSpareProcessors {
-			_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
-		} else {
-			_ = unix.Nanosleep(&p.timeout, nil)
-		}
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
 	}
 	return true
 }
 
 // wait returns the ready events, blocking until deadline if there is none.
 func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
-	timeout := min(max(deadline-ReadClock(), 0), time.Hour)
-	isRaw := timeout == 0 || p.hasSpareProcessors
-	if isRaw {
-		timeout = min(timeout, maxRawWait)
-	}
-	count, errno := p.callEpollWait(timeout, isRaw)
+	count, errno := p.callEpollWait(min(max(deadline-ReadClock(), 0), maxWait))
 	p.lastPollTime = ReadClock()
 	if errno != 0 {
 		count = 0
@@ -95,27 +79,23 @@ func (p *poller) measureLoad(eventCount int) {
 	if elapsed < loadWindow {
 		return
 	}
-	p.hasSpareProcessors = runtime.GOMAXPROCS(0) >= int(runningLoopCount.Load())+spareProcessorCount
 	p.shouldCoalesce = p.coalescingInterval > defaultTimerSlack &&
 		time.Duration(p.windowEventCount)*p.coalescingInterval >= 2*elapsed
 	p.windowStart, p.windowEventCount = p.lastPollTime, 0
 }
 
-func (p *poller) callEpollWait(timeout time.Duration, isRaw bool) (int, unix.Errno) {
+func (p *poller) callEpollWait(timeout time.Duration) (int, unix.Errno) {
 	var (
 		count uintptr
 		errno unix.Errno
 	)
 	fd, events := uintptr(p.epollFD), unsafe.Pointer(&p.events)
 	p.timeout = unix.NsecToTimespec(int64(timeout))
-	switch {
-	case p.hasMillisecondTimeout:
+	if p.hasMillisecondTimeout {
 		milliseconds := uintptr((timeout + time.Millisecond - 1) / time.Millisecond)
-		count, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(events), maxEventsPerWait, milliseconds, 0, 0)
-	case isRaw:
+		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(events), maxEventsPerWait, milliseconds, 0, 0)
+	} else {
 		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, fd, uintptr(events), maxEventsPerWait, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
-	default:
-		count, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT2, fd, uintptr(events), maxEventsPerWait, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
 	}
 	return int(count), errno
 }

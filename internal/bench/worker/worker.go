@@ -36,8 +36,6 @@ const (
 	dialRetryInterval  = 500 * time.Millisecond
 	// garbageCollectionPercent makes a collection during the load rare. Only reconnections allocate.
 	garbageCollectionPercent = 400
-	// spareProcessorCount lets each event loop keep its Go processor while it waits.
-	spareProcessorCount = 4
 )
 
 // Options configures a worker.
@@ -50,6 +48,8 @@ type Options struct {
 	CPUProfilePath string
 	// IsLocal means that the coordinator runs on the same machine.
 	IsLocal bool
+	// CPUs, if not empty, confines a worker that StartChild launches.
+	CPUs []int
 }
 
 // GetMaxClientCount returns the number of clients that one worker process can hold.
@@ -298,7 +298,7 @@ func (w *worker) executeCommands(ctx context.Context) error {
 
 func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assignment) (*generator.Generator, error) {
 	debug.SetGCPercent(garbageCollectionPercent)
-	runtime.GOMAXPROCS(w.options.ThreadCount + spareProcessorCount)
+	runtime.GOMAXPROCS(w.options.ThreadCount) // Starting the loops adds the spare processors.
 	load, err := generator.New(assignment, generator.Environment{
 		TLS: w.credential.NewTLSConfig(), Token: w.credential.GetToken(), ClockOffset: w.estimator.offset,
 		Emit: func(chunk *history.Chunk, release func()) {
