@@ -25,6 +25,9 @@ const checkpointBytesPerSecond = 256 << 20
 // fanOutPipelineInterval is replica.Limits.PipelineInterval with fan-out.
 const fanOutPipelineInterval = time.Millisecond
 
+// minBusyPollCoreCount leaves CPUs to the threads for which a polling replica waits.
+const minBusyPollCoreCount = 8
+
 // replicaHost runs one incarnation of a replica core on an event loop. It is the core's
 // replica.Environment.
 type replicaHost struct {
@@ -38,6 +41,8 @@ type replicaHost struct {
 	history           *replay.Source
 	feed              *feed.Feed
 	nextTickTime      time.Duration
+	awaitedOp         uint64
+	awaitTime         time.Duration
 	logged            replica.Role
 
 	peers                 []peerLinks
@@ -185,7 +190,20 @@ func (h *replicaHost) runIteration(now time.Duration) time.Duration {
 	if h.core.GetFailure() != nil {
 		h.loop.Stop()
 	}
+	if h.shouldBusyPoll(now) {
+		return now
+	}
 	return h.nextTickTime
+}
+
+// shouldBusyPoll keeps the thread awake just after the log has grown, while a commit waits for it.
+// That saves one wake-up per sync and per acknowledgement (journal/005-replica-latency.md).
+func (h *replicaHost) shouldBusyPoll(now time.Duration) bool {
+	op := h.core.GetAwaitedOp()
+	if op != h.awaitedOp {
+		h.awaitedOp, h.awaitTime = op, now
+	}
+	return op != 0 && now-h.awaitTime < time.Duration(h.options.Cluster.Replica.BusyPollInterval) && transport.GetCoreCount() >= minBusyPollCoreCount
 }
 
 // GetTime implements replica.Environment.
