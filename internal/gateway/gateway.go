@@ -60,7 +60,7 @@ type Gateway struct {
 
 	replicas     [wire.MaxReplicaCount]replicaState
 	primaryIndex int
-	// primaryContactTime is when a primary was last heard.
+	// primaryContactTime is when a primary was last heard while packs were reaching it.
 	primaryContactTime time.Duration
 
 	nextMaintenanceTime  time.Duration

@@ -73,6 +73,8 @@ type testReplica struct {
 	pending       []byte
 	messages      []wire.PackMessage // received and not yet answered
 	bufferedCount int
+	receivedCount uint64
+	dropsPacks    bool
 	isSilent      bool
 	isClosed      bool
 }
@@ -82,7 +84,10 @@ func (r *testReplica) GetBufferedByteCount() int { return r.bufferedCount }
 func (r *testReplica) Close()                    { r.isClosed = true }
 
 func (r *testReplica) Flush() {
-	if frame, _, _ := wire.ParseLinkFrame(r.pending); frame.Type == wire.LinkFramePack {
+	if frame, _, _ := wire.ParseLinkFrame(r.pending); frame.Type == wire.LinkFrameHello {
+		r.receivedCount = 0
+	} else if frame.Type == wire.LinkFramePack && !r.dropsPacks {
+		r.receivedCount++
 		message, _ := wire.ParsePackMessage(frame.Payload)
 		r.messages = append(r.messages, message)
 	}
@@ -111,6 +116,7 @@ func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
 }
 
 func (h *harness) setStatus(replicaIndex int, status wire.GatewayStatus) {
+	status.ReceivedPackCount = h.replicas[replicaIndex].receivedCount
 	h.replicas[replicaIndex].status = status
 	_, err := h.gateway.HandleReplicaData(h.now, replicaIndex, wire.AppendGatewayStatus(nil, status))
 	require.NoError(h.t, err)

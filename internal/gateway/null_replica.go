@@ -39,7 +39,9 @@ func (r *NullReplica) Poll(now time.Duration, gateway *Gateway) (deadline time.D
 	if gateway.replicas[0].link == nil {
 		gateway.AddReplicaLink(now, 0, r)
 	}
-	r.output = wire.AppendGatewayStatus(r.output[:0], wire.GatewayStatus{IsPrimary: true, WindowBytes: uint32(gateway.options.MaxWindowSize)})
+	r.output = wire.AppendGatewayStatus(r.output[:0], wire.GatewayStatus{
+		IsPrimary: true, WindowBytes: uint32(gateway.options.MaxWindowSize), ReceivedPackCount: gateway.replicas[0].sentPackCount,
+	})
 	_, statusErr := gateway.HandleReplicaData(now, 0, r.output)
 	deadline = gateway.Poll(now)
 	packErr := r.answerPacks()

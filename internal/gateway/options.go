@@ -74,7 +74,8 @@ type Options struct {
 	// ReplicaSilenceTimeout is the silence after which a primary counts as unreachable and a backup
 	// gets no copies. Default 250 ms.
 	ReplicaSilenceTimeout time.Duration
-	// LinkTimeout is the silence after which the link to a replica is closed. Default 3 s.
+	// LinkTimeout is the silence, or the time in which no pack arrives, after which the link to a
+	// replica is closed. Default 3 s.
 	LinkTimeout time.Duration
 	// MaintenanceInterval is the resolution of the replica timeouts. A client timeout is enforced
 	// within half of the shorter of HelloTimeout and StallTimeout. Default 20 ms.

@@ -161,6 +161,43 @@ func TestPacksAreResentAfterReconnectionAndTimeout(t *testing.T) {
 	requireEqual(t, "silent link isClosed", primary.isClosed, true)
 }
 
+func TestPrimaryThatReceivesNoPackIsAnOutage(t *testing.T) {
+	h := newHarness(t, Options{MaxPackBatchCount: 1})
+	client, primary := h.openSession(""), h.replicas[0]
+	requireContact := func(situation string, duration time.Duration) {
+		t.Helper()
+		for end := h.now + duration; h.now < end; {
+			h.advance(50 * time.Millisecond)
+			requireEqual(t, "outage "+situation, h.gateway.getPrimaryOutage(), 0)
+			requireEqual(t, "isClosed "+situation, primary.isClosed, false)
+		}
+	}
+	client.sendRequests(1, 1)
+	requireContact("while the cluster commits nothing", 20*time.Second)
+	h.answerAllPacks(0)
+
+	primary.dropsPacks = true
+	requireContact("while the gateway is idle", 10*time.Second)
+	client.sendRequests(20, 1)
+	for range 15 {
+		requireContact("while a backlog arrives slowly", 400*time.Millisecond)
+		primary.receivedCount++
+	}
+
+	h.advance(2 * time.Second)
+	if outage := h.gateway.getPrimaryOutage(); outage < time.Second {
+		t.Fatalf("outage is %s after 2 s in which no pack arrived, expected at least 1 s", outage)
+	}
+	h.advance(1100 * time.Millisecond)
+	requireEqual(t, "isClosed after LinkTimeout", primary.isClosed, true)
+
+	primary.dropsPacks, primary.isClosed = false, false
+	h.gateway.AddReplicaLink(h.now, 0, primary)
+	requireContact("on a new link", time.Second)
+	h.answerAllPacks(0)
+	h.requireOwnReplies(client)
+}
+
 func TestFanOutSkipsSilentAndBackloggedBackups(t *testing.T) {
 	h := newHarness(t, Options{})
 	client := h.openSession("")

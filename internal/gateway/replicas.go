@@ -18,6 +18,19 @@ type replicaState struct {
 	status    wire.GatewayStatus
 	hasStatus bool
 	heardTime time.Duration
+	// sentPackCount counts the pack messages on link. deliveryTime is when the replica last confirmed
+	// further ones, or when the first unconfirmed one was sent, whichever is later.
+	sentPackCount uint64
+	deliveryTime  time.Duration
+}
+
+// getDeliveryDelay returns for how long packs have been underway without any arriving. A replica
+// confirms a pack on arrival, so neither overload nor a slow majority makes this grow.
+func (r *replicaState) getDeliveryDelay(now time.Duration) time.Duration {
+	if r.status.ReceivedPackCount >= r.sentPackCount {
+		return 0
+	}
+	return now - r.deliveryTime
 }
 
 // AddReplicaLink reports a new connection to a replica, which replaces any earlier one, and sends
@@ -55,7 +68,8 @@ func (g *Gateway) HandleReplicaData(now time.Duration, replicaIndex int, data []
 		if err == nil && size > 0 {
 			err = g.handleLinkFrame(replicaIndex, frame)
 		}
-		if g.primaryIndex == replicaIndex {
+		// A confirmation takes a round trip and a heartbeat interval, so it gets twice the time.
+		if g.primaryIndex == replicaIndex && replica.getDeliveryDelay(now) < 2*g.options.ReplicaSilenceTimeout {
 			g.primaryContactTime = now
 		}
 		if err != nil || size == 0 {
@@ -95,14 +109,18 @@ func (g *Gateway) handleStatus(replicaIndex int, status wire.GatewayStatus) {
 		g.statistics.PrimaryChangeCount++
 		g.rewindPacks()
 	}
-	g.replicas[replicaIndex].status, g.replicas[replicaIndex].hasStatus = status, true
+	replica := &g.replicas[replicaIndex]
+	if status.ReceivedPackCount != replica.status.ReceivedPackCount {
+		replica.deliveryTime = g.now
+	}
+	replica.status, replica.hasStatus = status, true
 }
 
 func (g *Gateway) getWindowSize() int {
 	return min(int(g.replicas[g.primaryIndex].status.WindowBytes), g.options.MaxWindowSize)
 }
 
-// getPrimaryOutage returns the time since a primary was last heard, or 0 if one is reachable.
+// getPrimaryOutage returns the time since the last contact with a primary, or 0 if one is reachable.
 func (g *Gateway) getPrimaryOutage() time.Duration {
 	silence := g.now - g.primaryContactTime
 	if g.primaryIndex != noPrimary && silence < g.options.ReplicaSilenceTimeout {
@@ -122,25 +140,30 @@ func (g *Gateway) transmitPack(data []byte, isFirstTransmission bool) {
 			if backup != primary && backup.hasStatus && g.now-backup.heardTime < g.options.ReplicaSilenceTimeout &&
 				backup.link.GetBufferedByteCount() <= g.getWindowSize() {
 				copyMask |= 1 << index
-				g.writePackMessage(backup.link, wire.PackMessage{IsCopy: true, Pack: data})
+				g.writePackMessage(backup, wire.PackMessage{IsCopy: true, Pack: data})
 			}
 		}
 	}
-	g.writePackMessage(primary.link, wire.PackMessage{CopyMask: copyMask, Pack: data})
+	g.writePackMessage(primary, wire.PackMessage{CopyMask: copyMask, Pack: data})
 }
 
-func (g *Gateway) writePackMessage(link ReplicaLink, message wire.PackMessage) {
+func (g *Gateway) writePackMessage(replica *replicaState, message wire.PackMessage) {
+	if replica.status.ReceivedPackCount >= replica.sentPackCount {
+		replica.deliveryTime = g.now
+	}
+	replica.sentPackCount++
+	link := replica.link
 	g.frame = wire.AppendPackMessageHeader(g.frame[:0], message)
 	link.Write(g.frame)
 	link.Write(message.Pack)
 	link.Flush()
 }
 
-// checkReplicas closes links that are silent or do not drain, and resends after ResendTimeout.
+// checkReplicas closes links that are silent, deliver nothing or do not drain, and resends after ResendTimeout.
 func (g *Gateway) checkReplicas() {
 	for index := range g.options.ReplicaCount {
 		replica := &g.replicas[index]
-		if replica.link != nil && (g.now-replica.heardTime >= g.options.LinkTimeout ||
+		if replica.link != nil && (max(g.now-replica.heardTime, replica.getDeliveryDelay(g.now)) >= g.options.LinkTimeout ||
 			replica.link.GetBufferedByteCount() > 4*(g.options.MaxWindowSize+g.options.MaxPackSize)) {
 			replica.link.Close()
 			g.RemoveReplicaLink(index)

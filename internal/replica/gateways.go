@@ -10,6 +10,8 @@ import (
 type gatewayTable struct {
 	ids    []uint64
 	status wire.GatewayStatus
+	// receivedPackCounts has an entry for each of ids.
+	receivedPackCounts map[uint64]uint64
 }
 
 // HandleGatewayConnect reports a new link from the gateway whose packs carry id.
@@ -17,13 +19,27 @@ func (r *Replica) HandleGatewayConnect(id uint64) {
 	if !slices.Contains(r.gateways.ids, id) {
 		r.gateways.ids = append(r.gateways.ids, id)
 	}
+	if r.gateways.receivedPackCounts == nil {
+		r.gateways.receivedPackCounts = map[uint64]uint64{}
+	}
+	r.gateways.receivedPackCounts[id] = 0
 	r.environment.SendStatus(id, r.getGatewayStatus())
 }
 
 // HandleGatewayDisconnect reports that the gateway has no link any more.
 func (r *Replica) HandleGatewayDisconnect(id uint64) {
 	r.gateways.ids = slices.DeleteFunc(r.gateways.ids, func(other uint64) bool { return other == id })
+	delete(r.gateways.receivedPackCounts, id)
 	delete(r.copies.lastArrivals, id)
+}
+
+// countPack records a pack message from the gateway id, and reports whether that gateway has a link.
+func (t *gatewayTable) countPack(id uint64) (isConnected bool) {
+	count, isConnected := t.receivedPackCounts[id]
+	if isConnected {
+		t.receivedPackCounts[id] = count + 1
+	}
+	return isConnected
 }
 
 func (r *Replica) getGatewayStatus() wire.GatewayStatus {
@@ -45,6 +61,8 @@ func (r *Replica) announceRole() {
 func (r *Replica) broadcastGatewayStatus() {
 	r.gateways.status = r.getGatewayStatus()
 	for _, id := range r.gateways.ids {
-		r.environment.SendStatus(id, r.gateways.status)
+		status := r.gateways.status
+		status.ReceivedPackCount = r.gateways.receivedPackCounts[id]
+		r.environment.SendStatus(id, status)
 	}
 }

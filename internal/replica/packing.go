@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
@@ -43,9 +42,10 @@ func (r *Replica) HandlePack(message wire.PackMessage) error {
 	if limit := r.Limits.PrepareBytes - wire.PrepareHeaderSize; header.RawSize > limit {
 		return fmt.Errorf("pack has raw size %d, expected at most %d", header.RawSize, limit)
 	}
+	isConnected := r.gateways.countPack(header.ID.Gateway)
 	if message.IsCopy {
 		r.copies.add(header.ID, message.Pack, r.Limits.CopyBytes)
-		if slices.Contains(r.gateways.ids, header.ID.Gateway) {
+		if isConnected {
 			r.copies.recordArrival(header.ID, r.getMonotonicTime())
 		}
 		return nil

@@ -252,6 +252,30 @@ func TestStoppedBackupDelaysNoRequest(t *testing.T) {
 	}
 }
 
+// TestClientsLeaveAGatewayThatCannotSend cuts one gateway's output to the replicas, and never heals it.
+func TestClientsLeaveAGatewayThatCannotSend(t *testing.T) {
+	for _, isFanOut := range []bool{false, true} {
+		p := newScriptedParameters(3, 10)
+		p.replica.FanOut = isFanOut
+		runScript(t, p, func(s *simulation) {
+			if s.gateways[0].core.GetStatistics().ConnectionCount == 0 {
+				failf("the gateway has no client before the fault")
+			}
+			s.blockGatewayOutput(s.gateways[0])
+			startTime := s.now
+			if s.waitForProgress(); s.now-startTime > 4*time.Second {
+				failf("the clients took %v to move, expected at most 4 s", s.now-startTime)
+			}
+		})
+	}
+}
+
+func (s *simulation) blockGatewayOutput(gateway *gatewayNode) {
+	for _, replica := range s.replicas {
+		s.network.isBlocked[gateway.node][replica.node] = true
+	}
+}
+
 // TestDivergedPrimaryRejoinsWithOneStateTransfer returns a primary with an uncommitted suffix after
 // the others have recycled the log at those ops.
 func TestDivergedPrimaryRejoinsWithOneStateTransfer(t *testing.T) {

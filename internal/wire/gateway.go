@@ -32,9 +32,12 @@ func ParsePackMessage(payload []byte) (PackMessage, error) {
 }
 
 // GatewayStatus is a replica's heartbeat to a gateway. The replica sends it when the link opens,
-// whenever it changes, and otherwise every 50 ms.
+// whenever its role changes, and otherwise every 50 ms.
 type GatewayStatus struct {
 	View uint64
+	// ReceivedPackCount counts the pack messages that have arrived on this link. It tells a gateway
+	// whose packs are lost from one whose packs wait for a slow cluster.
+	ReceivedPackCount uint64
 	// WindowBytes bounds the raw size of the gateway's unanswered packs. One pack is always allowed.
 	WindowBytes uint32
 	// IsPrimary says that the sender is the primary of View, in normal status and in contact with a
@@ -45,12 +48,12 @@ type GatewayStatus struct {
 	FanOut bool
 }
 
-const gatewayStatusSize = 14
+const gatewayStatusSize = 22
 
 // AppendGatewayStatus appends status as a whole frame.
 func AppendGatewayStatus(buffer []byte, status GatewayStatus) []byte {
 	buffer = AppendLinkFrameHeader(buffer, LinkFrameStatus, gatewayStatusSize)
-	buffer = appendUint64s(buffer, status.View)
+	buffer = appendUint64s(buffer, status.View, status.ReceivedPackCount)
 	buffer = binary.LittleEndian.AppendUint32(buffer, status.WindowBytes)
 	return append(buffer, encodeBool(status.IsPrimary), encodeBool(status.FanOut))
 }
@@ -62,9 +65,10 @@ func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
 	}
 	input := cursor(payload)
 	return GatewayStatus{
-		View:        input.readUint64(),
-		WindowBytes: input.readUint32(),
-		IsPrimary:   input.readUint8() != 0,
-		FanOut:      input.readUint8() != 0,
+		View:              input.readUint64(),
+		ReceivedPackCount: input.readUint64(),
+		WindowBytes:       input.readUint32(),
+		IsPrimary:         input.readUint8() != 0,
+		FanOut:            input.readUint8() != 0,
 	}, nil
 }

@@ -41,7 +41,7 @@ func newFrameVector[T any](value T, frame []byte, frameType wire.LinkFrameType, 
 
 func newVectors() map[string]vector {
 	hello := wire.LinkHello{ClusterID: wire.ClusterID{1, 15: 2}, ConfigurationHash: 3, Sender: 4, Kind: wire.LinkGateway, Target: 5}
-	status := wire.GatewayStatus{View: 1, WindowBytes: 2, IsPrimary: true}
+	status := wire.GatewayStatus{View: 1, ReceivedPackCount: 3, WindowBytes: 2, IsPrimary: true}
 	vectors := map[string]vector{
 		"hello":          newFrameVector(hello, wire.AppendLinkHello(nil, hello), wire.LinkFrameHello, wire.ParseLinkHello),
 		"gateway_status": newFrameVector(status, wire.AppendGatewayStatus(nil, status), wire.LinkFrameStatus, wire.ParseGatewayStatus),
