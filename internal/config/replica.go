@@ -26,7 +26,6 @@ type ReplicaTuning struct {
 	CheckpointIntervalBytes ByteSize    `toml:"checkpoint_interval_bytes" comment:"Decoded log bytes between checkpoints; at most half of retention_bytes is used."`
 	PipelineDepth           int         `toml:"pipeline_depth" comment:"Uncommitted prepares from which the primary accumulates packs."`
 	BusyPollInterval        Duration    `toml:"busy_poll_interval" comment:"How long a replica with at least 8 CPUs polls for a sync or an acknowledgement before it sleeps."`
-	SharedResults           bool        `toml:"shared_results" comment:"Experiment: every replica sends a share of the results."`
 	Replication             Replication `toml:"replication" comment:"auto, star or fan_out."`
 }
 

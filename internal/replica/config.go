@@ -38,9 +38,6 @@ type Limits struct {
 
 	// FanOut makes the primary ask the gateways to send their packs to the backups too.
 	FanOut bool
-	// SharedResults spreads the sending of results over all replicas. It is an experiment: a gateway
-	// whose replica is down gets no results.
-	SharedResults bool
 	// CopyBytes bounds the stored size of the copies that no prepare has referred to yet.
 	CopyBytes int
 	// CopyDelay is how long a backup waits for a copy before it asks the primary for it.

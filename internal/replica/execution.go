@@ -123,7 +123,7 @@ func (r *Replica) newExecutionJob(prepare *wire.Prepare) *executionJob {
 	} else {
 		job = &executionJob{replica: r}
 	}
-	job.prepare, job.isReplying = prepare, r.protocol.IsPrimary() || prepare.Flags&wire.PrepareSharedResults != 0
+	job.prepare, job.isReplying = prepare, r.protocol.IsPrimary()
 	job.isCheckpointing = prepare.Flags&wire.PrepareCheckpoint != 0 && r.reserveCheckpoint()
 	job.submitTime = r.getMonotonicTime()
 	execution.submitted = prepare.PrepareHeader
@@ -139,9 +139,7 @@ func (j *executionJob) complete() {
 	execution.applied, execution.deadline, execution.statistics = j.prepare.PrepareHeader, j.deadline, j.statistics
 	for _, result := range j.results {
 		delete(r.queue.unanswered, result.ID)
-		if j.prepare.Flags&wire.PrepareSharedResults == 0 || result.ID.Gateway%uint64(r.ReplicaCount) == uint64(r.Index) {
-			r.environment.SendResult(result.ID.Gateway, result.Bytes)
-		}
+		r.environment.SendResult(result.ID.Gateway, result.Bytes)
 	}
 	if j.snapshot != nil {
 		r.writeCheckpoint(j.prepare.PrepareHeader, j.snapshot)

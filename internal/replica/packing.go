@@ -140,9 +140,6 @@ func (r *Replica) prepareNext(now time.Duration) {
 	if r.isCheckpointDue() {
 		flags, queue.isCheckpointRequested = wire.PrepareCheckpoint, false
 	}
-	if r.Limits.SharedResults {
-		flags |= wire.PrepareSharedResults
-	}
 	r.protocol.Prepare(packs, rawSize, flags)
 	r.copyMasks = r.copyMasks[:0]
 }

@@ -26,9 +26,6 @@ type PrepareFlags uint16
 // PrepareCheckpoint makes each replica checkpoint its state after it has executed the prepare.
 const PrepareCheckpoint PrepareFlags = 1
 
-// PrepareSharedResults makes replica (gateway ID mod replica count) answer each pack.
-const PrepareSharedResults PrepareFlags = 2
-
 // PrepareHeader describes one entry of the log. The zero value is op 0, the parent of the first
 // prepare.
 type PrepareHeader struct {
