@@ -12,12 +12,17 @@ No seed lost an acknowledged op, applied a request twice or gave a wrong result.
 | 201497 | A trusted replica waits for ever to catch up | The peer whose reply named the latest log stopped hearing it, but still counted as live | Recovery polls only peers that hear the replica. `TestTrustedDiskDoesNotWaitForALogThatItCannotRequest` |
 | 218445, 242740 | 15 ops per second, in a stable view | Only a minority heard the primary. The others got each op by repair from that minority, and their votes were one short. | A primary abdicates unless a majority hears it. `TestPrimaryThatOnlyAMinorityHearsAbdicates` |
 | 322702 | With fan-out, ops wait 60 ms for an outline's timeout | Requested packs went through the copy cache, where they evicted each other | They go straight into the outline. `TestMissingCopiesCostOneRequest` |
+| 489281 | A lagging backup neither repairs nor transfers, so its majority commits nothing | Only a peer's uncommitted suffix of an old view held the next op. State transfer counted that as retained, and repair refused it as a source. | Both use one predicate. `TestStaleSuffixOfAPeerDoesNotPreventStateTransfer` |
 
-The first bug and the three about one-way partitions do not depend on tiny limits or short timeouts. The other
+The first bug, the last, and the three about one-way partitions do not depend on tiny limits or short timeouts. The other
 client bugs need timeouts close to the queueing delay, which production has only under heavy overload.
 
 Seed 104073 first looked like honest slowness, and the liveness timeout was scaled by the number of pending requests.
 The seed still failed, the real cause was the refreshes, and the timeout is a fixed 30 s again.
+
+Seeds 400,000 to 499,999 ran on the code before the last fix, in 564 s on 12 shared cores, and only seed 489281 failed.
+They reached 3.5 million view changes (counted on each replica), 74,000 truncations, 185,000 state transfers and
+231,000 old or empty disks. The last bugs each appeared once in 30,000 to 100,000 seeds, so more of that rarity are likely.
 
 ## Errors of the simulator itself
 

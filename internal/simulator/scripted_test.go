@@ -317,3 +317,35 @@ func TestMissingCopiesCostOneRequest(t *testing.T) {
 		}
 	})
 }
+
+// TestStaleSuffixOfAPeerDoesNotPreventStateTransfer has a lagging backup whose next op is retained
+// only in a deposed primary's uncommitted suffix. That peer gets no prepares, so the suffix stays.
+func TestStaleSuffixOfAPeerDoesNotPreventStateTransfer(t *testing.T) {
+	p := newScriptedParameters(5, 1)
+	p.storage = storage.Options{SegmentSize: 1 << 10}
+	runScript(t, p, func(s *simulation) {
+		deposed := s.findPrimary()
+		lagging := s.getBackup(deposed, 4)
+		s.runFor(100 * time.Millisecond)
+		lagging.stop(stopKill)
+		view := deposed.role.View
+		s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+			return 0, message.Type.IsBulk() && (receiver == deposed.index || message.View == view || int(message.Sender) == deposed.index)
+		}}
+		s.requestCheckpoint()
+		s.runFor(20 * time.Millisecond)
+		s.handOver(nil)
+		for range 20 {
+			s.waitForProgress()
+			s.requestCheckpoint()
+		}
+		// The lagging backup hears the deposed primary first.
+		s.network.filters = append(s.network.filters, func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+			return 0, receiver == lagging.index && int(message.Sender) != deposed.index
+		})
+		lagging.start()
+		s.runFor(100 * time.Millisecond)
+		s.network.filters[1] = nil
+		s.waitUntil("the lagging backup has a peer's checkpoint", func() bool { return lagging.core.GetStatus().StateTransferCount > 0 })
+	})
+}

@@ -80,7 +80,7 @@ func (r *Replica) continueRepair() {
 	if r.status != wire.StatusNormal || len(repair.buffer) > 0 || r.tick-repair.progressTick >= repairDelayTicks {
 		repair.isActive = true
 	}
-	if !repair.isActive || r.requestStateTransfer() {
+	if !repair.isActive || r.requestStateTransfer(latest) {
 		return
 	}
 	// A later log that is no longer than this one differs from it at its last op at the latest.
@@ -104,12 +104,12 @@ func (r *Replica) findLatestLog() wire.Position {
 }
 
 // requestStateTransfer asks for a checkpoint if no peer retains the next op, or if one is far ahead.
-func (r *Replica) requestStateTransfer() bool {
+func (r *Replica) requestStateTransfer(latest wire.Position) bool {
 	source, isRetained, nextOp := -1, false, r.repair.matchOp+1
 	var checkpoint wire.CheckpointSummary
 	for index, peer := range r.iterateReachablePeers {
 		state := &peer.state
-		isRetained = isRetained || state.OldestOp <= nextOp && state.Head.Op >= nextOp && r.log.getHead().GetPosition().IsBefore(state.Head)
+		isRetained = isRetained || r.canServeOp(state, min(nextOp, latest.Op), latest)
 		// The primary's disk and link are the busiest, so a backup wins a tie.
 		if state.Checkpoint.Op > checkpoint.Op || state.Checkpoint.Op == checkpoint.Op && source == r.GetPrimaryIndex() {
 			source, checkpoint = index, state.Checkpoint
@@ -167,15 +167,17 @@ func (s *repairState) isMissing(op uint64) bool {
 	return !isBuffered && !slices.ContainsFunc(s.requests, func(request repairRequest) bool { return request.first == op })
 }
 
-// selectRepairSource returns the least loaded peer that holds the first op of the request as the
-// latest log has it, or -1.
+// canServeOp reports whether a peer retains op as the latest log has it.
+func (r *Replica) canServeOp(state *wire.ReplicaState, op uint64, latest wire.Position) bool {
+	return state.OldestOp <= op && (state.Commit >= op ||
+		state.Head.View == latest.View && state.Head.Op >= op && r.log.getHead().GetPosition().IsBefore(state.Head))
+}
+
+// selectRepairSource returns the least loaded peer that can serve the first op of the request, or -1.
 func (r *Replica) selectRepairSource(request repairRequest, latest wire.Position) int {
 	source, lowestLoad := -1, 0
 	for index, peer := range r.iterateReachablePeers {
-		state := &peer.state
-		holdsOp := state.Commit >= request.first ||
-			state.Head.View == latest.View && state.Head.Op >= request.first && r.log.getHead().GetPosition().IsBefore(state.Head)
-		if !holdsOp || state.OldestOp > request.first || r.tick < r.repair.retryTicks[index] {
+		if !r.canServeOp(&peer.state, request.first, latest) || r.tick < r.repair.retryTicks[index] {
 			continue
 		}
 		load := 0
