@@ -20,6 +20,17 @@ Seeds 11 and above ran a shuffled `-faults` list without `cut_one_way`, whose fa
 | 21 | 6 | TLS | 46 | 108,991 | 5,844 | No violation |
 | 23 | 3 | 32 clients, 6,000 requests/s | 23 | 411,426 | 21,553 | No violation |
 
+After the fix of finding 1, with every fault and the checker unchanged:
+
+| Seed | Replicas | Settings | Faults | Acknowledged | Unknown | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | 3 | | 29 | 111,405 | 5,046 | No violation |
+| 5 | 4 | TLS | 26 | 111,737 | 5,134 | No violation |
+| 6 | 5 | Only one-way cuts | 5 | 14,958 | 797 | No violation |
+| 7 | 6 | TLS | 21 | 43,771 | 2,069 | No violation |
+
+A count of the clients' dials showed that the fix moves no client in `overload`, `slow_disks` or `stalled_disk`.
+
 ## Failures that users of other systems reported
 
 Each ran with 3 replicas under recorded load, and its record passed every check. The names are values of `-faults`.

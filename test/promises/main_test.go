@@ -56,7 +56,7 @@ func TestThreeReplicas(t *testing.T) {
 
 func TestFiveReplicasWithTLS(t *testing.T) {
 	t.Parallel()
-	settings := newTestOptions(2, 5, "pause_primary", "erase_minority", "kill_gateway", "reboot_all")
+	settings := newTestOptions(2, 5, "pause_primary", "erase_minority", "gateway_cannot_send", "kill_gateway", "reboot_all")
 	settings.usesTLS = true
 	runAndCheck(t, settings)
 }
