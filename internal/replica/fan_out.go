@@ -36,8 +36,12 @@ type pendingOutline struct {
 	isRequested bool
 }
 
-// sendPrepare replaces the packs of which the backup has a copy by references.
+// sendPrepare replaces the packs of which the backup has a copy by references. It leaves out a
+// backup that is far behind, unless every majority includes such a backup.
 func (r *Replica) sendPrepare(backup int, message *wire.PeerMessage) {
+	if r.isFarBehind(backup) && r.countFarBehind() <= (r.ReplicaCount-1)/2 {
+		return
+	}
 	hasCopy := func(mask uint8) bool { return mask&(1<<backup) != 0 }
 	if slices.ContainsFunc(r.copyMasks, hasCopy) {
 		outline := *message
@@ -46,6 +50,26 @@ func (r *Replica) sendPrepare(backup int, message *wire.PeerMessage) {
 		message = &outline
 	}
 	r.environment.SendToPeer(backup, message)
+}
+
+// isFarBehind reports that a backup could not buffer live prepares until its log reaches them. They
+// would only take the link from the repair or state transfer that it needs first.
+func (r *Replica) isFarBehind(backup int) bool {
+	state, isLive := r.protocol.GetPeerState(backup)
+	limits := &r.Limits.Protocol
+	// RepairBufferBytes counts stored bytes, and an offset counts about twice as many decoded ones.
+	maxLagBytes := limits.UnsyncedBytes + 4*uint64(limits.RepairBufferBytes)
+	return isLive && state.ExecutedOffset+maxLagBytes < r.execution.applied.Offset &&
+		state.Head.Op < r.protocol.GetCommit() && r.protocol.GetPrepare(state.Head.Op+1) == nil
+}
+
+func (r *Replica) countFarBehind() (count int) {
+	for index := range r.ReplicaCount {
+		if r.isFarBehind(index) {
+			count++
+		}
+	}
+	return count
 }
 
 func (r *Replica) handleOutline(message *wire.PeerMessage) {
