@@ -18,6 +18,7 @@ internals rest on the reviewer's knowledge. It did not review the consensus prot
 | `connect` to a closed port fails | On a local ephemeral port it can connect to itself, and `TIME_WAIT` then keeps the server from starting | Detected and reset | `TestSelfConnectionFailsAndReleasesThePort`* |
 | A readable file is writable | Restore and verify failed on a write-protected archive | Falls back to `O_RDONLY` | `TestFileWithoutWritePermissionIsReadable`* |
 | Clients draw a secret | All clients that leave it zero shared one session | The hello is malformed | `TestHelloIsCheckedBeforeAnythingIsPacked` |
+| `GOMAXPROCS` stays above the loop count | The runtime lowers it with the CPU limit until it is set once, and the loops then keep every processor. With one processor, 1,000 round trips exceeded 30 s in `TestRoundTripDoesNotAllocate`. | Each loop sets it, also to an unchanged value. That test undoes the `GOMAXPROCS(1)` of `AllocsPerRun` and keeps its assertion. | Go's source; no CPU limit was changed |
 | `fdatasync` is not interrupted | fsync(2) lists `EINTR`, which counted as a failed sync | Retried | Not tested |
 | An existing data directory is durable | Its creator may not have synced the parent | The parent is synced, if it is readable | Not tested |
 

@@ -35,9 +35,8 @@ func reserveProcessor() (release func()) {
 	runningLoops.Lock()
 	defer runningLoops.Unlock()
 	runningLoops.count++
-	if neededCount := runningLoops.count + spareProcessorCount; runtime.GOMAXPROCS(0) < neededCount {
-		runtime.GOMAXPROCS(neededCount)
-	}
+	// Setting even an unchanged value keeps the runtime from lowering it when the CPU limit falls.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), runningLoops.count+spareProcessorCount))
 	return func() {
 		runningLoops.Lock()
 		defer runningLoops.Unlock()

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -289,7 +290,9 @@ func TestStopClosesConnectionsAndRefusesPosts(t *testing.T) {
 func TestRoundTripDoesNotAllocate(t *testing.T) {
 	conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{}, newEchoHandler()), nil)
 	message := make([]byte, 600)
+	processorCount := runtime.GOMAXPROCS(0)
 	allocationCount := testing.AllocsPerRun(1000, func() {
+		runtime.GOMAXPROCS(processorCount) // AllocsPerRun leaves one processor, which the loop would keep.
 		_, err := conn.Write(message)
 		require.NoError(t, err)
 		_, err = io.ReadFull(conn, message)
