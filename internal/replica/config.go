@@ -86,6 +86,9 @@ type Config struct {
 
 	// ObserveExecution, if set, is called on the replica's thread with each executed prepare.
 	ObserveExecution func(prepare *wire.Prepare)
+	// TryStartAppend, if set, may start an append to the log without a lane. If it returns true, the
+	// result is later passed to Replica.CompleteWrite.
+	TryStartAppend func(prepares []*wire.Prepare) bool
 	// ChangeRecorder, if set, records the changes that Executor makes.
 	ChangeRecorder ChangeRecorder
 }

@@ -34,10 +34,12 @@ type diskState struct {
 type diskWrite struct {
 	run  func() error
 	done func()
+	// prepares is set if run appends them to the log.
+	prepares []*wire.Prepare
 }
 
-func (r *Replica) queueWrite(run func() error, done func()) {
-	r.disk.writes = append(r.disk.writes, diskWrite{run, done})
+func (r *Replica) queueWrite(run func() error, done func(), prepares ...*wire.Prepare) {
+	r.disk.writes = append(r.disk.writes, diskWrite{run, done, prepares})
 	if r.disk.spaceError == nil {
 		r.startNextWrite()
 	}
@@ -50,27 +52,36 @@ func (r *Replica) startNextWrite() {
 	}
 	disk.isWriting = true
 	write := disk.writes[0]
+	if r.TryStartAppend != nil && r.TryStartAppend(write.prepares) {
+		return
+	}
 	var err error
-	r.submit(func() {
-		disk.isWriting = false
-		switch {
-		case errors.Is(err, storage.ErrNoSpace):
-			if disk.spaceError == nil {
-				r.Logger.Error("the disk is full; this replica is out of the quorum until there is space", "error", err)
-			}
-			disk.spaceError = err
-		case err != nil:
-			// The kernel may have dropped the data, so a second attempt would prove nothing.
-			r.fail(fmt.Errorf("write to the data directory: %w", err))
-		default:
-			if disk.spaceError != nil {
-				r.Logger.Info("the disk has space again")
-			}
-			disk.writes[0], disk.writes, disk.spaceError = diskWrite{}, disk.writes[1:], nil
-			write.done()
-			r.startNextWrite()
+	r.submit(func() { r.CompleteWrite(err) }, Stage{LaneLog, func() { err = write.run() }})
+}
+
+// CompleteWrite takes the result of the write in flight. The caller of Config.TryStartAppend calls it.
+func (r *Replica) CompleteWrite(err error) {
+	disk := &r.disk
+	disk.isWriting = false
+	switch {
+	case r.failure != nil:
+	case errors.Is(err, storage.ErrNoSpace):
+		if disk.spaceError == nil {
+			r.Logger.Error("the disk is full; this replica is out of the quorum until there is space", "error", err)
 		}
-	}, Stage{LaneLog, func() { err = write.run() }})
+		disk.spaceError = err
+	case err != nil:
+		// The kernel may have dropped the data, so a second attempt would prove nothing.
+		r.fail(fmt.Errorf("write to the data directory: %w", err))
+	default:
+		if disk.spaceError != nil {
+			r.Logger.Info("the disk has space again")
+		}
+		write := disk.writes[0]
+		disk.writes[0], disk.writes, disk.spaceError = diskWrite{}, disk.writes[1:], nil
+		write.done()
+		r.startNextWrite()
+	}
 }
 
 func (r *Replica) retryWriteOnFullDisk() {
@@ -105,7 +116,7 @@ func (h protocolHost) AppendLog(prepares []*wire.Prepare, done func()) {
 	h.queueWrite(func() error { return h.Storage.Log.Append(prepares) }, func() {
 		h.status.SyncLatency.Observe(h.getMonotonicTime() - startTime)
 		done()
-	})
+	}, prepares...)
 }
 
 func (h protocolHost) ResetLog(head wire.PrepareHeader) {

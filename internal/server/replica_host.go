@@ -40,10 +40,12 @@ type replicaHost struct {
 	core              *replica.Replica
 	history           *replay.Source
 	feed              *feed.Feed
-	nextTickTime      time.Duration
-	awaitedOp         uint64
-	awaitTime         time.Duration
-	logged            replica.Role
+	// appender is nil if the kernel offers no AIO.
+	appender     *storage.AsyncAppender
+	nextTickTime time.Duration
+	awaitedOp    uint64
+	awaitTime    time.Duration
+	logged       replica.Role
 
 	peers                 []peerLinks
 	links                 map[linkKey]*inboundLink
@@ -108,6 +110,9 @@ func (h *replicaHost) openCore() (err error) {
 	if err := h.openFeed(state.Inventory); err != nil {
 		return err
 	}
+	if h.appender, err = storage.NewAsyncAppender(h.loop.GetWakeDescriptor()); err != nil {
+		options.Logger.Warn("log writes take a worker thread, because the kernel offers no AIO", "error", err)
+	}
 	h.core, err = replica.Open(replica.Config{
 		Index:          options.Index,
 		ReplicaCount:   len(options.Cluster.Replicas),
@@ -119,6 +124,9 @@ func (h *replicaHost) openCore() (err error) {
 		Store:          h.store,
 		Executor:       state.Executor,
 		ChangeRecorder: h.feed,
+		TryStartAppend: func(prepares []*wire.Prepare) bool {
+			return h.appender != nil && h.appender.TryStart(h.storage.Log, prepares)
+		},
 	}, h)
 	return err
 }
@@ -161,6 +169,9 @@ func (h *replicaHost) close() {
 	if h.laneSet != nil {
 		h.stop()
 	}
+	if h.appender != nil {
+		h.appender.Close()
+	}
 	if h.feed != nil {
 		h.feed.Close()
 	}
@@ -175,6 +186,11 @@ func (h *replicaHost) close() {
 }
 
 func (h *replicaHost) runIteration(now time.Duration) time.Duration {
+	if h.appender != nil {
+		if isComplete, err := h.appender.Poll(); isComplete {
+			h.core.CompleteWrite(err)
+		}
+	}
 	if now >= h.nextTickTime {
 		// Late ticks are not made up for: see vsr.TickInterval.
 		h.nextTickTime = max(h.nextTickTime+vsr.TickInterval, now+vsr.TickInterval/2)

@@ -149,6 +149,9 @@ func (l *Loop) Post(function func()) bool {
 	return true
 }
 
+// GetWakeDescriptor returns an eventfd, valid until Close. Each signal of it causes an iteration.
+func (l *Loop) GetWakeDescriptor() int { return l.wakeFD }
+
 // Stop makes Run return after the current iteration. It is safe to call from any goroutine.
 func (l *Loop) Stop() {
 	l.isStopping.Store(true)

@@ -1,0 +1,52 @@
+package storage
+
+import (
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) {
+	eventFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	requireSuccess(t, err)
+	defer unix.Close(eventFD)
+	fileSystem, err := NewOSFileSystem(t.TempDir())
+	requireSuccess(t, err)
+	options := Options{SegmentSize: 64 << 10, RetentionBytes: 1 << 30, UseGoroutines: true}
+	storage := openStorage(t, fileSystem, options)
+	defer func() { closeFile(storage) }()
+	appender, err := NewAsyncAppender(eventFD)
+	if err != nil || fileSystem.isBuffered.Load() {
+		t.Skipf("no AIO or no direct I/O: %v", err)
+	}
+	defer appender.Close()
+	waitUntil(t, "a spare file is prefilled", storage.Log.shouldSwitchToPrefilledFile)
+
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 200)
+	asyncCount := 0
+	for batch := range slices.Chunk(prepares, 2) {
+		if !appender.TryStart(storage.Log, batch) {
+			requireSuccess(t, storage.Log.Append(batch))
+			continue
+		}
+		asyncCount++
+		if head := storage.Log.GetHead(); head.Op >= batch[0].Op {
+			t.Fatalf("op %d is visible before its write has completed", head.Op)
+		}
+		_, err := unix.Read(eventFD, make([]byte, 8))
+		requireSuccess(t, err)
+		if isComplete, err := appender.Poll(); !isComplete || err != nil {
+			t.Fatalf("after the signal, Poll returned %t and error %v", isComplete, err)
+		}
+	}
+	if asyncCount == 0 || appender.TryStart(storage.Log, prepares[199:]) {
+		t.Fatalf("%d appends were asynchronous, or a replacement was", asyncCount)
+	}
+	requireReadable(t, storage.Log, prepares)
+	requireSuccess(t, storage.Close())
+	storage = openStorage(t, fileSystem, options)
+	requireRecovered(t, storage, prepares, false)
+}
