@@ -25,7 +25,6 @@ type ReplicaTuning struct {
 	FailureTimeout          Duration    `toml:"failure_timeout" comment:"Silence after which a replica counts as failed."`
 	CheckpointIntervalBytes ByteSize    `toml:"checkpoint_interval_bytes" comment:"Decoded log bytes between checkpoints; at most half of retention_bytes is used."`
 	PipelineDepth           int         `toml:"pipeline_depth" comment:"Uncommitted prepares from which the primary accumulates packs."`
-	BusyPollInterval        Duration    `toml:"busy_poll_interval" comment:"How long a replica with at least 8 CPUs polls for a sync or an acknowledgement before it sleeps."`
 	Replication             Replication `toml:"replication" comment:"auto, star or fan_out."`
 }
 
@@ -48,7 +47,6 @@ func (t ReplicaTuning) validate() error {
 		checkRange("replica.failure_timeout", t.FailureTimeout, Duration(100*time.Millisecond), Duration(time.Minute)),
 		checkRange("replica.checkpoint_interval_bytes", t.CheckpointIntervalBytes, 64<<10, 1<<40),
 		checkRange("replica.pipeline_depth", t.PipelineDepth, 1, 1024),
-		checkRange("replica.busy_poll_interval", t.BusyPollInterval, 0, Duration(10*time.Millisecond)),
 		replicationErr,
 	)
 }

@@ -120,16 +120,3 @@ func (r *Replica) GetStatus() Status {
 	status.PrepareCount, status.RequestCount, status.EventCount = executed.PrepareCount, executed.BatchCount, executed.EventCount
 	return status
 }
-
-// GetAwaitedOp returns the head while the replica waits for its own sync or, as primary, for its
-// commit and execution. Otherwise it returns 0.
-func (r *Replica) GetAwaitedOp() uint64 {
-	doneOp := r.protocol.GetDurableOp()
-	if r.protocol.IsPrimary() {
-		doneOp = r.execution.applied.Op
-	}
-	if headOp := r.protocol.GetHead().Op; doneOp < headOp {
-		return headOp
-	}
-	return 0
-}

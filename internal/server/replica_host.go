@@ -25,9 +25,6 @@ const checkpointBytesPerSecond = 256 << 20
 // fanOutPipelineInterval is replica.Limits.PipelineInterval with fan-out.
 const fanOutPipelineInterval = time.Millisecond
 
-// minBusyPollCoreCount leaves CPUs to the threads for which a polling replica waits.
-const minBusyPollCoreCount = 8
-
 // replicaHost runs one incarnation of a replica core on an event loop. It is the core's
 // replica.Environment.
 type replicaHost struct {
@@ -43,8 +40,6 @@ type replicaHost struct {
 	// appender is nil if the kernel offers no AIO.
 	appender     *storage.AsyncAppender
 	nextTickTime time.Duration
-	awaitedOp    uint64
-	awaitTime    time.Duration
 	logged       replica.Role
 
 	peers                 []peerLinks
@@ -206,20 +201,7 @@ func (h *replicaHost) runIteration(now time.Duration) time.Duration {
 	if h.core.GetFailure() != nil {
 		h.loop.Stop()
 	}
-	if h.shouldBusyPoll(now) {
-		return now
-	}
 	return h.nextTickTime
-}
-
-// shouldBusyPoll keeps the thread awake just after the log has grown, while a commit waits for it.
-// That saves one wake-up per sync and per acknowledgement (journal/005-replica-latency.md).
-func (h *replicaHost) shouldBusyPoll(now time.Duration) bool {
-	op := h.core.GetAwaitedOp()
-	if op != h.awaitedOp {
-		h.awaitedOp, h.awaitTime = op, now
-	}
-	return op != 0 && now-h.awaitTime < time.Duration(h.options.Cluster.Replica.BusyPollInterval) && transport.GetCoreCount() >= minBusyPollCoreCount
 }
 
 // GetTime implements replica.Environment.
