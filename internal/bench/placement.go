@@ -16,7 +16,8 @@ type placement struct {
 	replicaCPUs, gatewayCPUs, generatorCPUs []int
 }
 
-// makePlacement separates the roles if each event loop of p can have a CPU.
+// makePlacement separates the roles if each event loop of p can have a CPU. A load that one
+// gateway loop carries leaves the CPUs idle, and then a wake-up on the waker's CPU is the faster one.
 func (options *Options) makePlacement(p plan) (placement, error) {
 	cpus, err := affinity.ListCPUs()
 	if err != nil {
@@ -25,7 +26,7 @@ func (options *Options) makePlacement(p plan) (placement, error) {
 	generatorCount, gatewayCount := p.workerCount*p.threadsPerWorker, p.gatewayCount*p.loopsPerGateway
 	spareCount := len(cpus) - generatorCount - gatewayCount - minReplicaCPUCount
 	// A CPU quota below the affinity means that the CPUs are shared with other containers.
-	if options.SharesCPUs || gatewayCount == 0 || spareCount < 0 || transport.GetCoreCount() < len(cpus) {
+	if options.SharesCPUs || gatewayCount < 2 || spareCount < 0 || transport.GetCoreCount() < len(cpus) {
 		return placement{}, nil
 	}
 	generatorCount, gatewayCount = generatorCount+spareCount/4, gatewayCount+spareCount/4

@@ -76,10 +76,12 @@ type process struct {
 	stopping <-chan struct{}
 	// closers run in reverse order.
 	closers []func()
+	ballast []byte
 }
 
 func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err error) {
 	p = &process{ProcessOptions: options, id: config.NodeID{Kind: kind, Index: options.Index}, startTime: time.Now(), failures: make(chan error, 2)}
+	p.ballast = allocateBallast(kind == config.KindReplica)
 	p.Logger = options.Logger.With("node", p.id.String())
 	if p.addresses, err = p.Cluster.GetNode(p.id); err != nil {
 		return nil, err

@@ -119,9 +119,7 @@ func (h *replicaHost) openCore() (err error) {
 		Store:          h.store,
 		Executor:       state.Executor,
 		ChangeRecorder: h.feed,
-		TryStartAppend: func(prepares []*wire.Prepare) bool {
-			return h.appender != nil && h.appender.TryStart(h.storage.Log, prepares)
-		},
+		TryStartAppend: h.tryStartAppend,
 	}, h)
 	return err
 }
@@ -202,6 +200,12 @@ func (h *replicaHost) runIteration(now time.Duration) time.Duration {
 		h.loop.Stop()
 	}
 	return h.nextTickTime
+}
+
+// tryStartAppend saves a backup two thread wake-ups per write. A primary uses its log lane: its write
+// starts a hop earlier anyway, and a submission that blocks on a stalled disk would delay commits.
+func (h *replicaHost) tryStartAppend(prepares []*wire.Prepare) bool {
+	return h.appender != nil && !h.core.GetRole().IsPrimary && h.appender.TryStart(h.storage.Log, prepares)
 }
 
 // GetTime implements replica.Environment.

@@ -6,15 +6,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) {
 	eventFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer unix.Close(eventFD)
 	fileSystem, err := NewOSFileSystem(t.TempDir())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	options := Options{SegmentSize: 64 << 10, RetentionBytes: 1 << 30, UseGoroutines: true}
 	storage := openStorage(t, fileSystem, options)
 	defer func() { closeFile(storage) }()
@@ -29,7 +30,7 @@ func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) {
 	asyncCount := 0
 	for batch := range slices.Chunk(prepares, 2) {
 		if !appender.TryStart(storage.Log, batch) {
-			requireSuccess(t, storage.Log.Append(batch))
+			require.NoError(t, storage.Log.Append(batch))
 			continue
 		}
 		asyncCount++
@@ -37,7 +38,7 @@ func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) {
 			t.Fatalf("op %d is visible before its write has completed", head.Op)
 		}
 		_, err := unix.Read(eventFD, make([]byte, 8))
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if isComplete, err := appender.Poll(); !isComplete || err != nil {
 			t.Fatalf("after the signal, Poll returned %t and error %v", isComplete, err)
 		}
@@ -46,7 +47,7 @@ func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) {
 		t.Fatalf("%d appends were asynchronous, or a replacement was", asyncCount)
 	}
 	requireReadable(t, storage.Log, prepares)
-	requireSuccess(t, storage.Close())
+	require.NoError(t, storage.Close())
 	storage = openStorage(t, fileSystem, options)
 	requireRecovered(t, storage, prepares, false)
 }

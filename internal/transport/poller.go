@@ -55,7 +55,11 @@ func (p *poller) waitForCoalescing() (isCoalescing bool) {
 
 // wait returns the ready events, blocking until deadline if there is none.
 func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
-	count, errno := p.callEpollWait(min(max(deadline-ReadClock(), 0), maxWait))
+	timeout := min(max(deadline-ReadClock(), 0), maxWait)
+	if timeout > defaultTimerSlack {
+		timeout -= defaultTimerSlack // The kernel adds it again.
+	}
+	count, errno := p.callEpollWait(timeout)
 	p.lastPollTime = ReadClock()
 	if errno != 0 {
 		count = 0
