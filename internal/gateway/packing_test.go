@@ -198,7 +198,7 @@ func TestPrimaryThatReceivesNoPackIsAnOutage(t *testing.T) {
 	h.requireOwnReplies(client)
 }
 
-func TestFanOutSkipsSilentAndBackloggedBackups(t *testing.T) {
+func TestFanOutSkipsLaggingSilentAndBackloggedBackups(t *testing.T) {
 	h := newHarness(t, Options{})
 	client := h.openSession("")
 	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, FanOut: true, WindowBytes: 1 << 20})
@@ -214,6 +214,9 @@ func TestFanOutSkipsSilentAndBackloggedBackups(t *testing.T) {
 		h.answerAllPacks(0)
 	}
 	requireCopyMask(0b110)
+	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, FanOut: true, LaggingMask: 0b100, WindowBytes: 1 << 20})
+	requireCopyMask(0b010)
+	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, FanOut: true, WindowBytes: 1 << 20})
 	h.replicas[1].bufferedCount = 2 << 20
 	requireCopyMask(0b100)
 	h.replicas[2].isSilent = true

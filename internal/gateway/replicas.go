@@ -130,7 +130,7 @@ func (g *Gateway) getPrimaryOutage() time.Duration {
 }
 
 // transmitPack writes a pack to the primary. If the primary asks for fan-out, the first
-// transmission is preceded by a copy to each backup that is responsive and not backlogged.
+// transmission is preceded by a copy to each backup that is responsive, current and not backlogged.
 func (g *Gateway) transmitPack(data []byte, isFirstTransmission bool) {
 	primary := &g.replicas[g.primaryIndex]
 	var copyMask uint8
@@ -138,7 +138,7 @@ func (g *Gateway) transmitPack(data []byte, isFirstTransmission bool) {
 		for index := range g.options.ReplicaCount {
 			backup := &g.replicas[index]
 			if backup != primary && backup.hasStatus && g.now-backup.heardTime < g.options.ReplicaSilenceTimeout &&
-				backup.link.GetBufferedByteCount() <= g.getWindowSize() {
+				primary.status.LaggingMask&(1<<index) == 0 && backup.link.GetBufferedByteCount() <= g.getWindowSize() {
 				copyMask |= 1 << index
 				g.writePackMessage(backup, wire.PackMessage{IsCopy: true, Pack: data})
 			}

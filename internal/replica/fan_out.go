@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -36,10 +37,9 @@ type pendingOutline struct {
 	isRequested bool
 }
 
-// sendPrepare replaces the packs of which the backup has a copy by references. It leaves out a
-// backup that is far behind, unless every majority includes such a backup.
+// sendPrepare replaces the packs of which the backup has a copy by references.
 func (r *Replica) sendPrepare(backup int, message *wire.PeerMessage) {
-	if r.isFarBehind(backup) && r.countFarBehind() <= (r.ReplicaCount-1)/2 {
+	if r.laggingMask&(1<<backup) != 0 {
 		return
 	}
 	hasCopy := func(mask uint8) bool { return mask&(1<<backup) != 0 }
@@ -52,24 +52,25 @@ func (r *Replica) sendPrepare(backup int, message *wire.PeerMessage) {
 	r.environment.SendToPeer(backup, message)
 }
 
-// isFarBehind reports that a backup could not buffer live prepares until its log reaches them. They
-// would only take the link from the repair or state transfer that it needs first.
-func (r *Replica) isFarBehind(backup int) bool {
-	state, isLive := r.protocol.GetPeerState(backup)
-	limits := &r.Limits.Protocol
-	// RepairBufferBytes counts stored bytes, and an offset counts about twice as many decoded ones.
-	maxLagBytes := limits.UnsyncedBytes + 4*uint64(limits.RepairBufferBytes)
-	return isLive && state.ExecutedOffset+maxLagBytes < r.execution.applied.Offset &&
-		state.Head.Op < r.protocol.GetCommit() && r.protocol.GetPrepare(state.Head.Op+1) == nil
-}
-
-func (r *Replica) countFarBehind() (count int) {
+// updateLaggingMask selects the backups that get neither live prepares nor copies. They could not
+// buffer them until their logs reach them, and need the bandwidth for repair or state transfer. The
+// mask stays empty if every majority includes such a backup.
+func (r *Replica) updateLaggingMask() {
+	var mask uint8
 	for index := range r.ReplicaCount {
-		if r.isFarBehind(index) {
-			count++
+		state, isLive := r.protocol.GetPeerState(index)
+		if isLive && state.ExecutedOffset+uint64(r.Limits.Protocol.RepairBufferBytes) < r.execution.applied.Offset &&
+			state.Head.Op < r.protocol.GetCommit() && r.protocol.GetPrepare(state.Head.Op+1) == nil {
+			mask |= 1 << index
 		}
 	}
-	return count
+	if !r.protocol.IsPrimary() || bits.OnesCount8(mask) > (r.ReplicaCount-1)/2 {
+		mask = 0
+	}
+	if mask != r.laggingMask {
+		r.laggingMask = mask
+		r.broadcastGatewayStatus()
+	}
 }
 
 func (r *Replica) handleOutline(message *wire.PeerMessage) {

@@ -48,6 +48,7 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		WindowBytes: uint32(max(r.Limits.WindowBytes/max(len(r.gateways.ids), 1), r.Limits.MinWindowBytes)),
 		IsPrimary:   r.protocol.IsServing(),
 		FanOut:      r.Limits.FanOut,
+		LaggingMask: r.laggingMask,
 	}
 }
 

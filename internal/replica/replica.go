@@ -33,8 +33,10 @@ type Replica struct {
 	queue    packQueue
 	// copyMasks holds the wire.PackMessage.CopyMask of each pack of the prepare that is being sent.
 	copyMasks []uint8
-	copies    copyCache
-	outlines  []*pendingOutline
+	// laggingMask is wire.GatewayStatus.LaggingMask.
+	laggingMask uint8
+	copies      copyCache
+	outlines    []*pendingOutline
 
 	disk        diskState
 	execution   executionState
@@ -85,6 +87,7 @@ func (r *Replica) HandlePeerDisconnect(index int) { r.protocol.HandleDisconnect(
 func (r *Replica) Tick() {
 	r.tick++
 	r.protocol.Tick()
+	r.updateLaggingMask()
 	if r.tick%gatewayHeartbeatTicks == 0 {
 		r.broadcastGatewayStatus()
 	}

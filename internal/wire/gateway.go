@@ -46,6 +46,9 @@ type GatewayStatus struct {
 	IsPrimary bool
 	// FanOut, from the primary, asks the gateway to send a copy of each pack to the backups.
 	FanOut bool
+	// LaggingMask, from the primary, has bit i set if replica i is too far behind to use copies. It
+	// shares a byte with FanOut, above that bit.
+	LaggingMask uint8
 }
 
 const gatewayStatusSize = 22
@@ -55,7 +58,7 @@ func AppendGatewayStatus(buffer []byte, status GatewayStatus) []byte {
 	buffer = AppendLinkFrameHeader(buffer, LinkFrameStatus, gatewayStatusSize)
 	buffer = appendUint64s(buffer, status.View, status.ReceivedPackCount)
 	buffer = binary.LittleEndian.AppendUint32(buffer, status.WindowBytes)
-	return append(buffer, encodeBool(status.IsPrimary), encodeBool(status.FanOut))
+	return append(buffer, encodeBool(status.IsPrimary), encodeBool(status.FanOut)|status.LaggingMask<<1)
 }
 
 // ParseGatewayStatus parses the payload of a LinkFrameStatus.
@@ -64,11 +67,13 @@ func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
 		return GatewayStatus{}, fmt.Errorf("gateway status has %d bytes, expected %d", len(payload), gatewayStatusSize)
 	}
 	input := cursor(payload)
-	return GatewayStatus{
+	status := GatewayStatus{
 		View:              input.readUint64(),
 		ReceivedPackCount: input.readUint64(),
 		WindowBytes:       input.readUint32(),
 		IsPrimary:         input.readUint8() != 0,
-		FanOut:            input.readUint8() != 0,
-	}, nil
+	}
+	fanOutBits := input.readUint8()
+	status.FanOut, status.LaggingMask = fanOutBits&1 != 0, fanOutBits>>1
+	return status, nil
 }
