@@ -1,6 +1,12 @@
 # What the simulator found
 
-No seed lost an acknowledged op, applied a request twice or gave a wrong result. Every bug was one of liveness.
+No seed lost an acknowledged op or gave a wrong result. One bug broke P4 for idempotency keys, in seeds 506128, 522310
+and 570959. A primary that had just lost its live majority prepared once more before it abdicated. Without a cluster
+time it stamped the parent's time plus 1 ns, which in a new cluster is the year 1970. That prepare committed, the next
+timestamp expired its key, and the retry applied again. After a long outage the same would expire holds and sessions.
+`CanPrepare` now needs a cluster time (`TestPrimaryWithoutAClusterTimeCannotPrepare`).
+
+The other bugs were of liveness.
 
 | Seeds | Symptom | Cause | Fix and test |
 | --- | --- | --- | --- |
@@ -13,15 +19,16 @@ No seed lost an acknowledged op, applied a request twice or gave a wrong result.
 | 218445, 242740 | 15 ops per second, in a stable view | Only a minority heard the primary. The others got each op by repair from that minority, and their votes were one short. | A primary abdicates unless a majority hears it. `TestPrimaryThatOnlyAMinorityHearsAbdicates` |
 | 322702 | With fan-out, ops wait 60 ms for an outline's timeout | Requested packs went through the copy cache, where they evicted each other | They go straight into the outline. `TestMissingCopiesCostOneRequest` |
 | 489281 | A lagging backup neither repairs nor transfers, so its majority commits nothing | Only a peer's uncommitted suffix of an old view held the next op. State transfer counted that as retained, and repair refused it as a source. | Both use one predicate. `TestStaleSuffixOfAPeerDoesNotPreventStateTransfer` |
+| 594889 | With fan-out and a round trip above the outline's timeout, ops take 80 ms | Repair began only after its own delay | An outline's timeout starts repair at once |
 
-The first bug, the last, and the three about one-way partitions do not depend on tiny limits or short timeouts. The other
+The first bug, that of seed 489281 and the three about one-way partitions do not depend on tiny limits or short timeouts. The other
 client bugs need timeouts close to the queueing delay, which production has only under heavy overload.
 
 Seed 104073 first looked like honest slowness, and the liveness timeout was scaled by the number of pending requests.
 The seed still failed, the real cause was the refreshes, and the timeout is a fixed 30 s again.
 
-Seeds 400,000 to 499,999 ran on the code before the last fix, in 564 s on 12 shared cores, and only seed 489281 failed.
-They reached 3.5 million view changes (counted on each replica), 74,000 truncations, 185,000 state transfers and
+Seeds 400,000 to 499,999 took 564 s on 12 shared cores, and only seed 489281 failed. After its fix, four of the next
+100,000 failed. The first range reached 3.5 million view changes (counted on each replica), 74,000 truncations, 185,000 state transfers and
 231,000 old or empty disks. The last bugs each appeared once in 30,000 to 100,000 seeds, so more of that rarity are likely.
 
 ## Errors of the simulator itself
@@ -32,8 +39,9 @@ They reached 3.5 million view changes (counted on each replica), 74,000 truncati
 - Seeds 222964 and 246229: an injected crash at the end of a start was noticed only after the faults had stopped, and
   the restart discarded the operator's trust. It is now noticed at once.
 - Seed 239989: each fault caused several of the messages that trigger a fault, without end. Triggers are now bounded.
-- Seed 109380: an idempotency key applied twice, because logged time jumped by a day and the key window was an hour.
-  That is within the rules, so the simulator's window now exceeds the largest jump. The jump is real, though: see below.
+- Seed 109380: an idempotency key applied twice, with a wrong clock and a key window of an hour. A jump of
+  logged time by a day is within the rules (see below), so the simulator's window now exceeds the largest jump, and
+  the seed passed. Its timestamps were not examined; the same symptom later proved to be the P4 bug above.
 
 ## Known weaknesses that stay
 

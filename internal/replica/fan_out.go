@@ -90,10 +90,13 @@ func (r *Replica) assembleOutlines() {
 	for len(r.outlines) > 0 {
 		outline := r.outlines[0]
 		isObsolete := outline.header.View != r.protocol.GetView() || !r.protocol.GetHead().GetPosition().IsBefore(outline.header.GetPosition())
-		if !isObsolete && !r.deliverOutline(outline) && !r.hasOutlineExpired(outline) {
-			r.protocol.ExpectPrepare(outline.header.Op)
-			r.requestMissingPacks()
-			return
+		if !isObsolete && !r.deliverOutline(outline) {
+			if !r.hasOutlineExpired(outline) {
+				r.protocol.ExpectPrepare(outline.header.Op)
+				r.requestMissingPacks()
+				return
+			}
+			r.protocol.StartRepair()
 		}
 		for _, entry := range outline.entries {
 			r.copies.remove(entry.ID)

@@ -74,7 +74,11 @@ func (o *oracle) recordPrepare(prepare *wire.Prepare) {
 		failf("F1: op %d has %d decoded bytes, expected at most %d", prepare.Op, rawSize, limit)
 	}
 	// Each op may add a nanosecond to keep the timestamps increasing.
-	if lead := time.Duration(prepare.Timestamp) - startWallTime - o.now; lead > maxClockError+time.Duration(prepare.Op) {
+	lead := time.Duration(prepare.Timestamp) - startWallTime - o.now
+	if rawSize > wire.PrepareHeaderSize && lead < -wrongClockOffset-time.Hour {
+		failf("op %d has requests and timestamp %d, which comes from no clock", prepare.Op, prepare.Timestamp)
+	}
+	if lead > maxClockError+time.Duration(prepare.Op) {
 		failf("op %d has a timestamp %v ahead of the true time, although a majority of the clocks is right", prepare.Op, lead)
 	}
 }

@@ -22,9 +22,10 @@ func (r *Replica) IsPrimary() bool {
 // IsServing reports whether the replica is a primary that expects to commit what it prepares.
 func (r *Replica) IsServing() bool { return r.IsPrimary() && !r.viewChange.isVoting }
 
-// CanPrepare reports whether Prepare may be called.
+// CanPrepare reports whether Prepare may be called. Without a live majority there is no cluster
+// time, and the next timestamp would expire whatever the prepare creates at a stale one.
 func (r *Replica) CanPrepare() bool {
-	return r.IsServing() && r.log.getUnsyncedBytes() < r.Limits.UnsyncedBytes
+	return r.IsServing() && r.log.getUnsyncedBytes() < r.Limits.UnsyncedBytes && r.GetClusterTime() != 0
 }
 
 // Prepare appends packs, whose decoded size is rawSize, to the log as one prepare. The primary

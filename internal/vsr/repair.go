@@ -63,6 +63,9 @@ func (r *Replica) ExpectPrepare(op uint64) {
 	r.repair.streamOp, r.repair.streamDeadlineTick = op, r.tick+streamTimeoutTicks
 }
 
+// StartRepair fetches what the log lacks now, without waiting for it to arrive by itself.
+func (r *Replica) StartRepair() { r.repair.isActive = true }
+
 func (r *Replica) continueRepair() {
 	if r.IsPrimary() {
 		return

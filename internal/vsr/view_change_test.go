@@ -178,6 +178,17 @@ func TestPrimaryThatOnlyAMinorityHearsAbdicates(t *testing.T) {
 	c.waitUntil("replica 2 to lead", c.nodes[2].IsServing)
 }
 
+func TestPrimaryWithoutAClusterTimeCannotPrepare(t *testing.T) {
+	primary := newTestCluster(t, 3).nodes[1]
+	primary.HandleDisconnect(0)
+	if !primary.CanPrepare() {
+		t.Fatal("the primary cannot prepare with one live backup")
+	}
+	if primary.HandleDisconnect(2); primary.CanPrepare() {
+		t.Fatal("the primary can prepare without a live backup")
+	}
+}
+
 func TestTimestampIgnoresOneWrongClock(t *testing.T) {
 	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 		c := newTestCluster(t, 3)
