@@ -39,7 +39,6 @@ linters:
             - "${config-path}/reservation/**"
             - "${config-path}/internal/metrics/**"
             - "${config-path}/internal/prefetch/**"
-            - "${config-path}/internal/affinity/**"
             - "${config-path}/internal/eventview/**"
             - "${config-path}/internal/fifo/**"
             - "${config-path}/internal/require/**"
@@ -62,7 +61,6 @@ linters:
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
-            - github.com/palomar-seats/packlog/internal/affinity
             - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/fifo
             - github.com/palomar-seats/packlog/internal/multibatch
@@ -84,7 +82,6 @@ linters:
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
-            - github.com/palomar-seats/packlog/internal/affinity
             - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/fifo
             - github.com/palomar-seats/packlog/internal/multibatch
@@ -107,7 +104,6 @@ linters:
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
-            - github.com/palomar-seats/packlog/internal/affinity
             - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/fifo
             - github.com/palomar-seats/packlog/internal/multibatch

@@ -42,7 +42,7 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 	}
 	local, err := localcluster.Start(ctx, localcluster.Options{
 		ReplicaCount: w.ReplicaCount, GatewayCount: p.gatewayCount, Overrides: append(overrides, options.Overrides...),
-		HasTLS: options.HasTLS, IsNullServer: options.IsNullServer, CPUs: p.getNodeCPUs(),
+		HasTLS: options.HasTLS, IsNullServer: options.IsNullServer,
 		HasDiskFaults: slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.Action == workload.ActionPowerLoss }),
 	})
 	if err != nil {

@@ -171,7 +171,7 @@ func (c *coordinator) startWorkers(ctx context.Context, p plan) error {
 	} else {
 		for index := range p.workerCount {
 			err := c.workers.startLocalWorker(worker.Options{
-				ThreadCount: p.threadsPerWorker, CPUs: p.generatorCPUs, CredentialPath: c.cluster.credentialPath,
+				ThreadCount: p.threadsPerWorker, CredentialPath: c.cluster.credentialPath,
 				CPUProfilePath: c.getProfilePath(fmt.Sprint("worker-", index)),
 			})
 			if err != nil {

@@ -45,8 +45,6 @@ type Options struct {
 	// HasDiskFaults routes the replicas' I/O through the file system that
 	// PowerLoss and SetDiskFull need. It slows the replicas down.
 	HasDiskFaults bool
-	// CPUs confines the processes of each kind that it lists.
-	CPUs map[config.NodeKind][]int
 }
 
 // Cluster is a running local cluster. Its methods are safe for concurrent use.

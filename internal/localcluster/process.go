@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/affinity"
 	"github.com/palomar-seats/packlog/internal/config"
 )
 
@@ -93,7 +92,7 @@ func (c *Cluster) startProcess(n *node) error {
 		// goroutine keeps its thread for as long as the child lives.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := affinity.StartCommand(command, c.options.CPUs[n.id.Kind])
+		err := command.Start()
 		started <- err
 		if err == nil {
 			c.recordExit(n, p, command.Wait(), command)

@@ -48,8 +48,6 @@ type Options struct {
 	CPUProfilePath string
 	// IsLocal means that the coordinator runs on the same machine.
 	IsLocal bool
-	// CPUs, if not empty, confines a worker that StartChild launches.
-	CPUs []int
 }
 
 // GetMaxClientCount returns the number of clients that one worker process can hold.
