@@ -51,3 +51,9 @@ Seeds 400,000 to 499,999 took 564 s on 12 shared cores, and only seed 489281 fai
   no rule can tell which is right. `docs/guarantees.md` says so.
 - **A primary that only the gateways cannot reach keeps its role.** The replicas see no failure, and clients move to
   other gateways. The simulator heals those links before it requires progress.
+
+## Open
+
+Seed 614108 at commit d53ced4, the only failure among seeds 600,000 to 629,999, exceeds the liveness timeout. A bare
+majority commits about 35 ops a second, and two clients still have one request pending each. The cause is not known,
+and the seed is not in `regressionSeeds` until it is fixed.
