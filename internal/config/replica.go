@@ -25,7 +25,6 @@ type ReplicaTuning struct {
 	FailureTimeout          Duration    `toml:"failure_timeout" comment:"Silence after which a replica counts as failed."`
 	CheckpointIntervalBytes ByteSize    `toml:"checkpoint_interval_bytes" comment:"Decoded log bytes between checkpoints; at most half of retention_bytes is used."`
 	PipelineDepth           int         `toml:"pipeline_depth" comment:"Uncommitted prepares from which the primary accumulates packs."`
-	MaxPreparePackCount     int         `toml:"max_prepare_pack_count,omitempty"`
 	Replication             Replication `toml:"replication" comment:"auto, star or fan_out."`
 }
 

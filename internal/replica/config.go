@@ -19,9 +19,6 @@ type Limits struct {
 
 	// PrepareBytes bounds a prepare with its header. It must fit the largest pack of any gateway.
 	PrepareBytes int
-	// PreparePackCount, if positive, bounds the packs in a prepare. It exists to measure the cost of
-	// not packing (journal/009-packing-policy.md).
-	PreparePackCount int
 	// PipelineDepth is the number of uncommitted prepares from which the primary accumulates packs.
 	PipelineDepth int
 	// PipelineInterval lifts PipelineDepth for one prepare if the last one is this old, so the

@@ -126,7 +126,7 @@ func (r *Replica) prepareNext(now time.Duration) {
 	packs, rawSize := make([][]byte, 0, min(len(queue.packs), 64)), 0
 	r.copyMasks = r.copyMasks[:0]
 	for _, pack := range queue.packs {
-		if wire.PrepareHeaderSize+rawSize+pack.rawSize > r.Limits.PrepareBytes || len(packs) > 0 && len(packs) == r.Limits.PreparePackCount {
+		if wire.PrepareHeaderSize+rawSize+pack.rawSize > r.Limits.PrepareBytes {
 			break
 		}
 		packs, rawSize = append(packs, pack.bytes), rawSize+pack.rawSize

@@ -131,7 +131,6 @@ func getReplicaLimits(cluster *config.Cluster) replica.Limits {
 	limits.Protocol.ViewChangeTicks = max(limits.Protocol.ViewChangeTicks, 2*failureTicks)
 	limits.Protocol.StallTicks = max(limits.Protocol.StallTicks, 2*failureTicks)
 	limits.Protocol.CheckpointIntervalBytes = uint64(min(tuning.CheckpointIntervalBytes, cluster.RetentionBytes/2))
-	limits.PreparePackCount = tuning.MaxPreparePackCount
 	limits.PipelineDepth = tuning.PipelineDepth
 	limits.FanOut = tuning.Replication == config.ReplicationFanOut ||
 		tuning.Replication == config.ReplicationAuto && slices.ContainsFunc(cluster.GetPeerAddresses(), isRemoteAddress)
