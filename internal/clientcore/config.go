@@ -34,9 +34,10 @@ type Config struct {
 	// PrimaryOutageTimeout is how long a waiting client stays with a gateway that has no primary.
 	// It doubles while consecutive gateways report an outage too. Default 1.5 s.
 	PrimaryOutageTimeout time.Duration
-	// RetryTimeout is the time without any reply after which unanswered requests are resent on the
-	// same connection. It doubles up to eight times its value. A gateway keeps the requests that it
-	// accepted through a view change, so this is only a fallback. Default 5 s.
+	// RetryTimeout is the time without any reply after which the lowest unanswered request is resent
+	// on the same connection. It doubles up to eight times its value, until a request that was submitted
+	// after the last timeout has results. A gateway keeps the requests that it accepted through a view
+	// change, so this is only a fallback. Default 5 s.
 	RetryTimeout time.Duration
 	// GapDelay is the delay before a resend after a committed "not applied yet" status. Default 2 ms.
 	GapDelay time.Duration

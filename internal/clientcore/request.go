@@ -11,8 +11,6 @@ import (
 const (
 	maxRetryExponent = 3
 	maxPauseExponent = 3
-	// maxUnansweredCopyCount bounds the copies of a request, other than the lowest, on one connection.
-	maxUnansweredCopyCount = 2
 	// maxPause bounds the retry delay that a gateway can impose.
 	maxPause = 5 * time.Second
 )
@@ -84,11 +82,8 @@ func (s *Session) transmit() {
 			if w.lowest < min(w.cursor, w.serialEnd) {
 				return
 			}
-			// A connection loses no copy, so more of them would only queue at the gateway.
-			if request.unansweredCopyCount < maxUnansweredCopyCount || w.cursor == w.lowest {
-				request.unansweredCopyCount++
-				s.sendRequest(w.cursor, request.events)
-			}
+			request.unansweredCopyCount++
+			s.sendRequest(w.cursor, request.events)
 		case entryAbandoned:
 			// Later requests would be gaps until the earlier ones complete.
 			return
@@ -126,14 +121,24 @@ func (s *Session) getResendDeadline() time.Duration {
 	}
 }
 
-// resend ends a pause, or resends everything after the retry timeout.
+// resend ends a pause, or handles the retry timeout.
 func (s *Session) resend(now time.Duration) {
 	if s.resumeTime == 0 {
-		s.startEpoch(s.window.lowest, false)
-		incrementUpTo(&s.retryCount, maxRetryExponent)
+		s.handleRetryTimeout()
 	}
 	s.resumeTime, s.progressTime = 0, now
 	s.transmit()
+}
+
+// handleRetryTimeout resends only the lowest request, or the close frame. A connection loses no
+// copy, so the usual cause is an overloaded or unavailable cluster, and each copy adds to its load.
+func (s *Session) handleRetryTimeout() {
+	w := &s.window
+	incrementUpTo(&s.retryCount, maxRetryExponent)
+	s.retryEnd, s.isCloseSent = w.next, false
+	if w.pendingCount > 0 {
+		s.SendDuplicate(w.lowest, w.getEntry(w.lowest).events)
+	}
 }
 
 func (s *Session) handleRefusal(now time.Duration, refusal wire.ClientRefusal) {
@@ -158,7 +163,10 @@ func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
 	switch status := multibatch.Status(reply.Status); status {
 	case multibatch.StatusApplied, multibatch.StatusDuplicate:
 		s.outageDeadline = 0
-		s.failureCount, s.outageCount, s.retryCount, s.pauseCount = 0, 0, 0, 0
+		s.failureCount, s.outageCount, s.pauseCount = 0, 0, 0
+		if reply.Sequence >= s.retryEnd {
+			s.retryCount = 0
+		}
 		s.completeRequest(reply)
 	case multibatch.StatusGap, multibatch.StatusBusy, multibatch.StatusMalformed:
 		s.handleRetryStatus(now, reply.Sequence, status)

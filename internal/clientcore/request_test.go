@@ -63,13 +63,47 @@ func TestBusyMakesPendingRequestsGoOneAtATime(t *testing.T) {
 	h.expectRequests(4, 5)
 }
 
-func TestRetryTimeoutsQueueAtMostTwoCopiesOfLaterRequests(t *testing.T) {
+func TestRetryTimeoutResendsOnlyTheLowestRequest(t *testing.T) {
 	h := newReadyHarness(t, Config{RetryTimeout: time.Millisecond})
 	h.submit(3, 0)
 	for range 3 {
 		h.runNextTimer()
 	}
-	h.expectRequests(1, 2, 3, 1, 2, 3, 1, 1)
+	h.expectRequests(1, 2, 3, 1, 1, 1)
+}
+
+// advanceTime runs the timers that are due within duration.
+func (h *harness) advanceTime(duration time.Duration) {
+	endTime := h.now + duration
+	for h.session.GetNextDeadline() <= endTime {
+		h.runNextTimer()
+	}
+	h.now = endTime
+}
+
+func TestSlowRepliesDoNotEachCauseACopy(t *testing.T) {
+	h := newReadyHarness(t, Config{RetryTimeout: 10 * time.Millisecond})
+	h.submit(wire.ClientMaxInFlight, 0)
+	h.sent = nil
+	for sequence := range uint64(wire.ClientMaxInFlight) {
+		h.advanceTime(15 * time.Millisecond)
+		h.reply(sequence+1, multibatch.StatusApplied)
+	}
+	h.expectRequests(1)
+
+	// The results of a request that was submitted after the timeout reset the backoff.
+	h.submit(2, 0)
+	h.reply(65, multibatch.StatusApplied)
+	h.advanceTime(15 * time.Millisecond)
+	h.expectRequests(65, 66, 66)
+}
+
+func TestRetryTimeoutResendsTheCloseFrame(t *testing.T) {
+	h := newReadyHarness(t, Config{RetryTimeout: time.Millisecond})
+	h.session.Close(0)
+	if h.runNextTimer(); len(h.sent) != 2 || h.sent[1].GetType() != wire.ClientFrameClose {
+		t.Errorf("sent frames are %v, expected two close frames", h.sent)
+	}
 }
 
 func TestRefusalResendsItsSuffixAfterTheDelay(t *testing.T) {

@@ -25,6 +25,9 @@ type Session struct {
 	resumeTime time.Duration
 	// progressTime is the start of the retry timeout: the last reply, resend or end of idleness.
 	progressTime time.Duration
+	// retryEnd was the next sequence at the last retry timeout. Only results from it on reset
+	// retryCount: otherwise replies that are further apart than RetryTimeout would each cause a copy.
+	retryEnd uint64
 	// silenceTime is when the last frame arrived or the wait for one began.
 	silenceTime time.Duration
 	// pongDeadline is 0 unless a ping is unanswered.
