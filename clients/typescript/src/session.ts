@@ -13,7 +13,6 @@ import { RequestWindow, WindowEntry } from './window.js';
 const SECRET_SIZE = 16;
 const REWIND_PAUSE_MS = 2;
 const MAX_RETRY_DELAY_MS = 5000;
-const MIN_RESEND_TIMEOUT_MS = 5000;
 
 const getReplyStatusName = createNameLookup(REPLY_STATUS_CODES);
 const getErrorCodeName = createNameLookup(ERROR_CODES);
@@ -53,8 +52,9 @@ export class Session implements ConnectionHandler {
   #pauseTimer: NodeJS.Timeout | undefined;
   #isFlushScheduled = false;
   #keepAliveIntervalMs = 0;
+  /** The last welcome, reply or refresh ping. */
   #refreshTime = 0;
-  #resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;
+  /** The start of the resend timeout. */
   #progressTime = 0;
 
   /** Starts connecting. */
@@ -140,14 +140,14 @@ export class Session implements ConnectionHandler {
 
   handleTick(now: number): void {
     if (this.#phase !== 'ready') return;
-    if (this.#keepAliveIntervalMs > 0 && now - this.#refreshTime >= this.#keepAliveIntervalMs) {
+    // A pending request refreshes the session before a ping that follows it on the connection could.
+    if (this.pendingCount === 0) {
+      if (this.#keepAliveIntervalMs === 0 || now - this.#refreshTime < this.#keepAliveIntervalMs) return;
       this.#refreshTime = now;
       this.#connection?.sendPing(true);
-    }
-    if (this.pendingCount > 0 && now - this.#progressTime >= this.#resendTimeoutMs) {
+    } else if (now - this.#progressTime >= this.#window.resendTimeoutMs) {
       this.#progressTime = now;
-      this.#resendTimeoutMs *= 2;
-      this.#window.rewindCursor();
+      this.#window.recordResendTimeout();
       this.#scheduleFlush();
     }
   }
@@ -180,12 +180,14 @@ export class Session implements ConnectionHandler {
   }
 
   #handleReply({ status, sequence, checksum, results }: FrameOfType<'reply'>): void {
+    // While the gateway answers earlier copies, a resend or a refresh would only lengthen its queue.
+    this.#recordProgress();
     const request = this.#window.recordReply(sequence);
     if (request === undefined) return;
     switch (status) {
       case REPLY_STATUS_CODES.applied:
       case REPLY_STATUS_CODES.duplicate:
-        this.#recordProgress();
+        this.#window.recordResults(request);
         this.#deliverResults(request, checksum, results);
         break;
       case REPLY_STATUS_CODES.gap:
@@ -254,7 +256,6 @@ export class Session implements ConnectionHandler {
 
   #recordProgress(): void {
     this.#progressTime = this.#refreshTime = performance.now();
-    this.#resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;
     this.#lastFailure = undefined;
   }
 

@@ -4,6 +4,8 @@ import type { Transmission } from './frames.js';
 export const WINDOW_SIZE = 64;
 
 const EPOCH_MASK = 0xffff;
+const MIN_RESEND_TIMEOUT_MS = 5000;
+const MAX_RESEND_TIMEOUT_MS = 40_000;
 
 /** A request that has not been answered or abandoned. */
 export class WindowEntry {
@@ -34,6 +36,15 @@ export class RequestWindow<Entry extends WindowEntry> {
   #epoch = 0;
   /** Sequences below this one are transmitted one at a time. */
   #firstPipelinedSequence = 0;
+  #resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;
+  /** The next sequence at the last resend timeout. Only results from it on reset the backoff. */
+  #backoffEndSequence = 0;
+  #isLowestResendDue = false;
+
+  /** The time without any reply after which to call recordResendTimeout. */
+  get resendTimeoutMs(): number {
+    return this.#resendTimeoutMs;
+  }
 
   /** The number of queued and in-flight requests. */
   get pendingCount(): number {
@@ -62,7 +73,7 @@ export class RequestWindow<Entry extends WindowEntry> {
 
   /** Returns the copies to transmit now, and counts them as transmitted. */
   takeTransmissions(): Transmission[] {
-    const transmissions: Transmission[] = [];
+    const transmissions = this.#takeTimeoutCopies();
     const lowestUnanswered = this.#lowestUnanswered;
     const queued = this.#queued.values();
     for (; this.#cursor < lowestUnanswered + WINDOW_SIZE; this.#cursor++) {
@@ -77,9 +88,36 @@ export class RequestWindow<Entry extends WindowEntry> {
         this.#inFlight.set(sequence, entry);
       }
       entry.copyEpochs.push(this.#epoch);
-      transmissions.push({ epoch: this.#epoch & EPOCH_MASK, sequence, lowestUnanswered, events: entry.events });
+      transmissions.push(this.#createTransmission(entry));
     }
     return transmissions;
+  }
+
+  /** Returns a copy of the lowest request if a resend timeout is due for it, and otherwise nothing. */
+  #takeTimeoutCopies(): Transmission[] {
+    const lowest = this.#isLowestResendDue ? this.#inFlight.get(this.#lowestUnanswered) : undefined;
+    this.#isLowestResendDue = false;
+    if (lowest === undefined || lowest.sequence >= this.#cursor) return [];
+    // This copy is out of sequence order, so a refusal of its epoch proves nothing about the earlier copies.
+    for (const entry of this.#inFlight.values()) entry.hasUnrefusedCopy = entry.mayBeApplied;
+    lowest.hasUnrefusedCopy = true;
+    return [this.#createTransmission(lowest)];
+  }
+
+  #createTransmission({ sequence, events }: Entry): Transmission {
+    return { epoch: this.#epoch & EPOCH_MASK, sequence, lowestUnanswered: this.#lowestUnanswered, events };
+  }
+
+  /** Schedules a copy of the lowest request only, because each copy adds to the load of a slow cluster. */
+  recordResendTimeout(): void {
+    this.#isLowestResendDue = true;
+    this.#backoffEndSequence = this.#nextSequence;
+    this.#resendTimeoutMs = Math.min(MAX_RESEND_TIMEOUT_MS, 2 * this.#resendTimeoutMs);
+  }
+
+  /** Records that entry has results. */
+  recordResults(entry: Entry): void {
+    if (entry.sequence >= this.#backoffEndSequence) this.#resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;
   }
 
   /** Records a reply to the oldest copy of sequence. Returns its request if that is pending. */
@@ -94,8 +132,8 @@ export class RequestWindow<Entry extends WindowEntry> {
 
   /** Handles a gap, busy or malformed reply to entry. Returns whether the cursor moved back. */
   requestResend(entry: Entry, isBusy: boolean): boolean {
-    if (entry.sequence >= this.#cursor || entry.copyEpochs.length > 0) return false;
     if (isBusy) this.#firstPipelinedSequence = this.#nextSequence;
+    if (entry.sequence >= this.#cursor || entry.copyEpochs.length > 0) return false;
     this.rewindCursor();
     return true;
   }
@@ -124,6 +162,7 @@ export class RequestWindow<Entry extends WindowEntry> {
       entry.hasUnrefusedCopy = entry.mayBeApplied;
       entry.copyEpochs = [];
     }
+    this.#resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;
     this.rewindCursor();
   }
 }

@@ -47,6 +47,8 @@ class Simulation {
       this.window.recordDisconnect();
     } else if (choice === 17) {
       this.window.rewindCursor();
+    } else if (choice >= 97) {
+      this.window.recordResendTimeout();
     } else if (choice < 30) {
       for (const copy of this.#delayedCopies.splice(this.#getRandom(8), 3)) this.#executeCopy(copy, false);
     }
@@ -162,4 +164,49 @@ it('keeps the outcome unknown after a gap, because the gateway may log that copy
   window.takeTransmissions();
   assert.ok(window.recordRefusal(1, 1));
   assert.ok(entry.mayBeApplied);
+});
+
+function createWindow(entryCount: number) {
+  const window = new RequestWindow();
+  const entries = Array.from({ length: entryCount }, () => new WindowEntry(Buffer.alloc(0)));
+  for (const entry of entries) window.addEntry(entry);
+  const takeSequences = () => window.takeTransmissions().map(({ sequence }) => sequence);
+  takeSequences();
+  return { window, entries, takeSequences };
+}
+
+it('resends only the lowest request at each resend timeout, which doubles up to 40 s', () => {
+  const { window, takeSequences } = createWindow(3);
+  for (const expectedTimeoutMs of [5000, 10_000, 20_000, 40_000, 40_000]) {
+    assert.equal(window.resendTimeoutMs, expectedTimeoutMs);
+    window.recordResendTimeout();
+    assert.deepEqual(takeSequences(), [1]);
+  }
+});
+
+it('keeps the backoff until a request that follows the resend timeout has results', () => {
+  const { window, entries, takeSequences } = createWindow(3);
+  window.recordResendTimeout();
+  for (const entry of entries) window.recordResults(entry);
+  assert.equal(window.resendTimeoutMs, 10_000);
+  const later = new WindowEntry(Buffer.alloc(0));
+  window.addEntry(later);
+  takeSequences();
+  window.recordResults(later);
+  assert.equal(window.resendTimeoutMs, 5000);
+});
+
+it('keeps outcomes unknown when only the copy of a resend timeout is refused', () => {
+  const { window, entries, takeSequences } = createWindow(3);
+  window.recordResendTimeout();
+  takeSequences();
+  window.recordRefusal(1, 0);
+  assert.ok(entries.every((entry) => entry.mayBeApplied));
+});
+
+it('transmits one request at a time after a busy reply that causes no rewind itself', () => {
+  const { window, entries, takeSequences } = createWindow(3);
+  window.rewindCursor();
+  assert.equal(window.requestResend(entries[1] as WindowEntry, true), false);
+  assert.deepEqual(takeSequences(), [1]);
 });

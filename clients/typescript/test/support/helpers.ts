@@ -17,9 +17,9 @@ export const runProgram = promisify(execFile);
 
 /** Polls condition until it is true. */
 export async function waitUntil(description: string, condition: () => boolean | Promise<boolean>): Promise<void> {
-  const deadline = performance.now() + WAIT_TIMEOUT_MS;
+  const deadline = Date.now() + WAIT_TIMEOUT_MS;
   while (!(await condition())) {
-    assert.ok(performance.now() < deadline, `timeout after ${WAIT_TIMEOUT_MS} ms while waiting until ${description}`);
+    assert.ok(Date.now() < deadline, `timeout after ${WAIT_TIMEOUT_MS} ms while waiting until ${description}`);
     await sleep(5);
   }
 }
