@@ -12,7 +12,7 @@ The other bugs were of liveness.
 | --- | --- | --- | --- |
 | 4, 9, 17 and 20 more of the first 83 | The log grows by thousands of ops and a pipelined client never finishes | Each `gap` reply to an *earlier* copy rewound the client again, so the copies multiplied with every round trip. With a full reply cache each pass of 64 copies applied one request. | Only the reply to the last copy rewinds; after `busy`, pending requests go one at a time. `TestGapOfAnEarlierCopyCausesNoResend`, `TestBusyMakesPendingRequestsGoOneAtATime` |
 | 129 | Each request takes longer than the last: 3, 5, 8, 10 s | Only replies with results restarted the retry timer, so it fired while the gateway was still answering earlier copies | Any reply restarts it |
-| 1434, 1539, 4009, 7705, 10505, 10859 | One request waits 20 s behind duplicates | Every retry timeout queued the whole window again on a connection that loses nothing | At most two unanswered copies, except of the lowest request. `TestRetryTimeoutsQueueAtMostTwoCopiesOfLaterRequests` |
+| 1434, 1539, 4009, 7705, 10505, 10859 | One request waits 20 s behind duplicates | Every retry timeout queued the whole window again on a connection that loses nothing | At most two unanswered copies, except of the lowest request. Not enough: see seed 614108. |
 | 2251, 104073 | Most of the log is session refreshes | Refresh pings queued behind pending requests, and each cost a turn at the gateway | Any reply counts as a refresh, and none is sent while a request is pending. `TestWaitingSessionSendsNoRefresh` |
 | 9129 | 165 views without a commit, with a connected majority | A lagging replica asked the peer with the latest checkpoint for ever. It heard that peer, but the peer did not hear it. | Each message says whom its sender hears (`HeardMask`); repair and state transfer use only such peers. `TestRepairAvoidsAPeerThatCannotHearTheRequests` |
 | 201497 | A trusted replica waits for ever to catch up | The peer whose reply named the latest log stopped hearing it, but still counted as live | Recovery polls only peers that hear the replica. `TestTrustedDiskDoesNotWaitForALogThatItCannotRequest` |
@@ -20,12 +20,19 @@ The other bugs were of liveness.
 | 322702 | With fan-out, ops wait 60 ms for an outline's timeout | Requested packs went through the copy cache, where they evicted each other | They go straight into the outline. `TestMissingCopiesCostOneRequest` |
 | 489281 | A lagging backup neither repairs nor transfers, so its majority commits nothing | Only a peer's uncommitted suffix of an old view held the next op. State transfer counted that as retained, and repair refused it as a source. | Both use one predicate. `TestStaleSuffixOfAPeerDoesNotPreventStateTransfer` |
 | 594889 | With fan-out and a round trip above the outline's timeout, ops take 80 ms | Repair began only after its own delay | An outline's timeout starts repair at once |
+| 614108 (at d53ced4) | A cluster that commits 35 ops a second leaves a request pending for 17 s | Replies were further apart than the retry timeout. The first timeout queued the window again. Each result then reset the backoff, so each request got one or two more copies as the lowest. Copies of completed requests counted against no bound. | A timeout resends only the lowest request, and the backoff stays until a later submission has results. `TestRetryTimeoutResendsOnlyTheLowestRequest`, `TestSlowRepliesDoNotEachCauseACopy` |
 
 The first bug, that of seed 489281 and the three about one-way partitions do not depend on tiny limits or short timeouts. The other
 client bugs need timeouts close to the queueing delay, which production has only under heavy overload.
 
 Seed 104073 first looked like honest slowness, and the liveness timeout was scaled by the number of pending requests.
 The seed still failed, the real cause was the refreshes, and the timeout is a fixed 30 s again.
+
+Seed 614108 showed that the bound of two copies had treated a symptom: a timeout on a connection that loses nothing is
+evidence of overload, not of loss. With only the client's fix applied to d53ced4, the seed sends 512 request frames
+instead of 1,404 and ends after 9.4 simulated seconds. The bound is removed. The cost: if a defective gateway dropped the
+last requests of a window silently, each would need its own timeout. The TypeScript client follows the same resend and
+refresh rules (`docs/protocol.md`).
 
 Seeds 400,000 to 499,999 took 564 s on 12 shared cores, and only seed 489281 failed. After its fix, four of the next
 100,000 failed. The first range reached 3.5 million view changes (counted on each replica), 74,000 truncations, 185,000 state transfers and
@@ -51,9 +58,3 @@ Seeds 400,000 to 499,999 took 564 s on 12 shared cores, and only seed 489281 fai
   no rule can tell which is right. `docs/guarantees.md` says so.
 - **A primary that only the gateways cannot reach keeps its role.** The replicas see no failure, and clients move to
   other gateways. The simulator heals those links before it requires progress.
-
-## Open
-
-Seed 614108 at commit d53ced4, the only failure among seeds 600,000 to 629,999, exceeds the liveness timeout. A bare
-majority commits about 35 ops a second, and two clients still have one request pending each. The cause is not known,
-and the seed is not in `regressionSeeds` until it is fixed.
