@@ -58,7 +58,7 @@ a hole followed by a later write would no longer prove corruption (041). The log
 
 AIO saves about 200 µs, and `io_submit` takes 25 to 35 µs of the loop. The probe overstates the gain, since its
 worker is woken through the Go scheduler and a replica's lane through an eventfd. In a replica, `trickle` had a
-p50 of 1.48, 1.35 and 1.27 ms with AIO against 1.48, 1.58 and 1.66 ms (commit bb3f90e). AIO can take only
+p50 of 1.48, 1.35 and 1.27 ms with AIO against 1.48, 1.58 and 1.66 ms (commit 441bdf9; entry 005 has the verdict). AIO can take only
 overwrites, because ext4 performs an extending write inside `io_submit`. io_uring was not tried: it uses the same
 completion path for direct I/O, and container runtimes often forbid it.
 

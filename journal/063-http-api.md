@@ -42,3 +42,5 @@ What remains is 25% system calls, 15% scheduler, about 30% the rest of net/http 
 decoding. A faster JSON library could gain 10% at most. The next real step is to parse HTTP on the gateway's event loop,
 where a request costs 10 to 24 µs. It was not built: it means an HTTP parser of our own on an untrusted port, and a
 caller that needs that rate can send 64 events per request (10 µs per event) or use the binary protocol.
+
+The ballast has since moved to every server process (entry 005).

@@ -28,6 +28,6 @@ Each gets the earliest log position that has its value.
 1. **A gateway that can hear but not send keeps its clients.** `cut_one_way` found it with 3 and with 4 replicas. The
    gateway received the primary's status, so its heartbeats told the clients to stay, while its packs never arrived. A
    client was unserved for the whole 90 s beside a working majority and healthy gateways. No answer was wrong. A path MTU
-   black hole has this shape. The test is `-faults gateway_cannot_send`, and [101](101-gateway-that-cannot-send.md) has the fix.
+   black hole has this shape. The test is `-faults gateway_cannot_send`, and [054](054-gateway-that-cannot-send.md) has the fix.
 2. **An `extend` that postpones nothing returns `repeated`** and has no change in the feed. The model expected `ok`, as the
    documentation implied. The behavior is sensible, so the documentation was corrected.

@@ -1,4 +1,4 @@
-# 101: A gateway that hears the primary but cannot reach it
+# 054: A gateway that hears the primary but cannot reach it
 
 The promise check's `gateway_cannot_send` cuts one direction of a gateway's links. The gateway still got the primary's
 status, so it reported no outage, resent for ever, and its clients never moved. The simulator missed it: its random faults

@@ -1,4 +1,4 @@
-# 100: The release review of design, defaults and formats
+# 103: The release review of design, defaults and formats
 
 This review was model-run, by a reviewer that had written none of the code. It read the server side of a request (client
 frame, gateway, peer link, packing, execution), the configuration, the listeners, backup and import. The rest was checked
