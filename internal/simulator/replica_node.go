@@ -24,7 +24,9 @@ type replicaNode struct {
 	wallOffset, monotonicOffset time.Duration
 	// isKeptStopped prevents restarts.
 	isKeptStopped bool
-	commitments   commitments
+	// isTrustRepeated makes the operator vouch for the disk again after a restart, which discards the trust.
+	isTrustRepeated bool
+	commitments     commitments
 
 	incarnation
 }
@@ -68,6 +70,9 @@ func (n *replicaNode) start() {
 	n.recordSyncedState()
 	n.commitments.startView = n.oracle.highestView
 	n.observeRole()
+	if n.isTrustRepeated {
+		n.trustDisk(n)
+	}
 	n.post(time.Duration(n.random.Int64N(int64(vsr.TickInterval))), n.tick)
 	for _, peer := range n.replicas {
 		if peer != n {

@@ -152,7 +152,7 @@ func (s *simulation) stopFaults() {
 	s.network.networkConditions = networkConditions{meanDelay: s.network.meanDelay, meanBulkDelay: s.network.meanBulkDelay}
 	s.network.unblockAll()
 	for _, node := range s.replicas {
-		node.isKeptStopped = false
+		node.isKeptStopped, node.isTrustRepeated = false, false
 		node.disk.CancelFaults()
 	}
 }
@@ -171,6 +171,8 @@ func (s *simulation) runWithMajorityOnly() {
 	s.counters[CounterMajorityOnly]++
 	s.startServers()
 	for _, node := range majority {
+		// A sync that failed before stopFaults can still stop the process when its stage completes.
+		node.isTrustRepeated = true
 		s.trustDisk(node)
 	}
 	s.waitForProgress()
