@@ -13,12 +13,11 @@ require (
 	go.uber.org/goleak v1.3.0
 	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.51.0
-	golang.org/x/term v0.49.0
 	golang.org/x/text v0.45.0
 	pgregory.net/rapid v1.3.0
 )
 
-require golang.org/x/net v0.65.0 // indirect
+require golang.org/x/net v0.65.0
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect

@@ -98,6 +98,10 @@ func (f *benchFlags) loadWorkload(command *cobra.Command) (loaded *workload.Work
 			return nil, err
 		}
 	}
+	if f.options.HasRandomFaults {
+		// They are replaced, so the overrides need not fit them.
+		loaded.Faults, loaded.PassCriteria = nil, nil
+	}
 	return loaded, loaded.ApplyOverrides(workload.Overrides{
 		RequestsPerS:  getIfChanged(command, "rate", &f.rate),
 		PhaseDuration: getIfChanged(command, "duration", &f.duration),
