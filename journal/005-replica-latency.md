@@ -37,6 +37,13 @@ acknowledgements are also written at once instead of at the end of the iteration
 The replica still allocates each pack, prepare and result pack: about three allocations per pack, none per request. Pooling
 them needs reference counts across the log, the links and five lanes, and was not built.
 
+## The first second of a sale
+
+Every run began with a stall, because the seat array was first written, and so paged in, by the first holds. It is now made
+resident in the background when sections are created. Longest stall in the first second, alternating runs on a busy machine:
+54, 47, 147 and 6 ms before; 4, 52, 4 and 6 ms after. Doing the same for the first 300,000 tickets gained nothing (55, 11, 5, 5
+and 20 ms against 9, 18, 39, 83 and 13 ms) and was dropped.
+
 ## Roofline per request, one machine
 
 | Stage | CPU µs, 60,000 connections | CPU µs, 256 connections | Bound |

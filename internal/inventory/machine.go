@@ -67,6 +67,10 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64) {
 	}
 	m.Reload()
 	m.sweepExpired()
+	// Seats are first written when their sale opens, which is the worst time for page faults.
+	slotEnd := m.header.get(0).SlotEnd
+	m.slots.prefaultAfter(slotEnd)
+	m.slotGroups.prefaultAfter(slotEnd / groupSize)
 	m.tickets.prefaultAfter(m.header.get(0).TicketEnd)
 	m.reservations.prefault()
 	m.labels.prefault()
