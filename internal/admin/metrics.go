@@ -81,6 +81,7 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeHistogram("replica_queue_delay_seconds", "Time from a pack's arrival at the primary to its prepare.", &status.QueueDelay)
 	w.writeHistogram("replica_sync_duration_seconds", "Duration of one log write and sync.", &status.SyncLatency)
 	w.writeHistogram("replica_commit_duration_seconds", "Time from the creation of a prepare to its commit.", &status.CommitLatency)
+	w.writeHistogram("replica_execution_duration_seconds", "Time from the start of the execution of a prepare to its results.", &status.ExecutionLatency)
 }
 
 func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics) {
