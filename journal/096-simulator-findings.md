@@ -20,6 +20,7 @@ The other bugs were of liveness.
 | 322702 | With fan-out, ops wait 60 ms for an outline's timeout | Requested packs went through the copy cache, where they evicted each other | They go straight into the outline. `TestMissingCopiesCostOneRequest` |
 | 489281 | A lagging backup neither repairs nor transfers, so its majority commits nothing | Only a peer's uncommitted suffix of an old view held the next op. State transfer counted that as retained, and repair refused it as a source. | Both use one predicate. `TestStaleSuffixOfAPeerDoesNotPreventStateTransfer` |
 | 594889 | With fan-out and a round trip above the outline's timeout, ops take 80 ms | Repair began only after its own delay | An outline's timeout starts repair at once |
+| 811444 (at 3b2a524) | As 594889, but ops take 120 ms | That fix had no scripted test and was incomplete. While an outline waits, its op counts as in transit, and repair left it out for another 100 ms after the outline's timeout. | The timeout ends that expectation. `TestExpiredOutlineIsRepairedAtOnce` |
 | 614108 (at d53ced4) | A cluster that commits 35 ops a second leaves a request pending for 17 s | Replies were further apart than the retry timeout. The first timeout queued the window again. Each result then reset the backoff, so each request got one or two more copies as the lowest. Copies of completed requests counted against no bound. | A timeout resends only the lowest request, and the backoff stays until a later submission has results. `TestRetryTimeoutResendsOnlyTheLowestRequest`, `TestSlowRepliesDoNotEachCauseACopy` |
 
 The first bug, that of seed 489281 and the three about one-way partitions do not depend on tiny limits or short timeouts. The other

@@ -96,7 +96,7 @@ func (r *Replica) assembleOutlines() {
 				r.requestMissingPacks()
 				return
 			}
-			r.protocol.StartRepair()
+			r.protocol.StartRepair(outline.header.Op)
 		}
 		for _, entry := range outline.entries {
 			r.copies.remove(entry.ID)

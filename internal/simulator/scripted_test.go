@@ -318,6 +318,28 @@ func TestMissingCopiesCostOneRequest(t *testing.T) {
 	})
 }
 
+// TestExpiredOutlineIsRepairedAtOnce gives the backups neither copies nor requested packs. Repair must
+// not wait the 100 ms for which it leaves out an op that is expected from the primary.
+func TestExpiredOutlineIsRepairedAtOnce(t *testing.T) {
+	p := newScriptedParameters(3, 1)
+	p.replica.FanOut, p.replica.CopyBytes, p.replica.CopyDelay = true, 0, 100*time.Microsecond
+	p.meanLaneDelays = [replica.LaneCount]time.Duration{}
+	runScript(t, p, func(s *simulation) {
+		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+			return 0, message.Type == wire.PeerPacks
+		}}
+		for index := range 10 {
+			s.clients[0].submit(s.generator.GenerateRequest(), 0)
+			if s.runFor(50 * time.Millisecond); s.clients[0].session.GetPendingCount() > 0 {
+				failf("request %d is pending after 50 ms of simulated time", index)
+			}
+		}
+		if count := s.getBackup(s.findPrimary(), 1).core.GetStatus().RepairedPrepareCount; count == 0 {
+			failf("a backup has repaired no prepare, so no outline has expired")
+		}
+	})
+}
+
 // TestStaleSuffixOfAPeerDoesNotPreventStateTransfer has a lagging backup whose next op is retained
 // only in a deposed primary's uncommitted suffix. That peer gets no prepares, so the suffix stays.
 func TestStaleSuffixOfAPeerDoesNotPreventStateTransfer(t *testing.T) {

@@ -63,8 +63,11 @@ func (r *Replica) ExpectPrepare(op uint64) {
 	r.repair.streamOp, r.repair.streamDeadlineTick = op, r.tick+streamTimeoutTicks
 }
 
-// StartRepair fetches what the log lacks now, without waiting for it to arrive by itself.
-func (r *Replica) StartRepair() { r.repair.isActive = true }
+// StartRepair fetches what the log lacks now, without waiting for it to arrive by itself. The
+// prepares up to lostOp are no longer in transit, whatever ExpectPrepare has reported.
+func (r *Replica) StartRepair(lostOp uint64) {
+	r.repair.isActive, r.repair.streamOp = true, max(r.repair.streamOp, lostOp+1)
+}
 
 func (r *Replica) continueRepair() {
 	if r.IsPrimary() {
