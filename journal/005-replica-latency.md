@@ -44,6 +44,19 @@ resident in the background when sections are created. Longest stall in the first
 54, 47, 147 and 6 ms before; 4, 52, 4 and 6 ms after. Doing the same for the first 300,000 tickets gained nothing (55, 11, 5, 5
 and 20 ms against 9, 18, 39, 83 and 13 ms) and was dropped.
 
+## A restarting backup stalled the others
+
+`failover.json` allows 50 ms around a backup's death and restart, and measured 47 to 83 ms. I suspected the exit of the killed
+process. The stalls began 0.1 s after the *restart*: its log scan put six reads of 32 MiB into the shared disk's one queue, ahead
+of the other replicas' writes. Reads are now issued in pieces. At 250,000 requests/s on a busy machine, alternating:
+
+| Largest read | Stall ms | Catch-up s |
+| --- | --- | --- |
+| Unbounded | 21, 44, 64; 21, 28, 37 | 3.3, 3.2, 5.4; 5.0, 4.9, 4.3 |
+| 256 KiB (first series) | 14, 6, 8 | 5.6, over 6, 5.9 |
+| **1 MiB** (second series) | 12, 16, 20 | 4.5, 4.8, 4.6 |
+| 2 MiB (second series) | 21, 10, 10 | over 6, 4.3, 5.5 |
+
 ## Roofline per request, one machine
 
 | Stage | CPU µs, 60,000 connections | CPU µs, 256 connections | Bound |

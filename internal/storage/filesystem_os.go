@@ -158,12 +158,16 @@ type osFile struct {
 	isBuffered bool
 }
 
+// maxReadSize bounds what one reader puts into the disk's queue ahead of a log write, also that of
+// another replica on the same disk (journal/005-replica-latency.md).
+const maxReadSize = 1 << 20
+
 func (f *osFile) Read(buffer []byte, offset int64) (int, error) {
 	total := 0
 	// A direct read ends at an unaligned count only at the end of the file,
 	// where reading on would be refused as misaligned.
 	for total < len(buffer) && total%osBlockSize == 0 {
-		byteCount, err := unix.Pread(int(f.file.Fd()), buffer[total:], offset+int64(total))
+		byteCount, err := unix.Pread(int(f.file.Fd()), buffer[total:min(total+maxReadSize, len(buffer))], offset+int64(total))
 		switch {
 		case errors.Is(err, unix.EINTR):
 			continue
