@@ -65,8 +65,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 		}
 	}()
 	for index := range h.peers {
-		h.peers[index].control = outboundLink{host: h, peer: index, kind: wire.LinkControl}
-		h.peers[index].bulk = outboundLink{host: h, peer: index, kind: wire.LinkBulk}
+		h.peers[index] = newPeerLinks(h, index)
 	}
 	if h.loop, err = transport.NewLoop(transport.LoopOptions{}); err != nil {
 		return nil, err

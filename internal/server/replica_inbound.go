@@ -138,7 +138,7 @@ func (l *inboundLink) handleHello(payload []byte) error {
 	}
 	l.conn.SetInputLimits(linkReadBytes, wire.MaxLinkFrameSize+linkReadBytes)
 	peer := &h.peers[key.sender]
-	for _, link := range []*outboundLink{&peer.control, &peer.bulk} {
+	for _, link := range peer.links {
 		if link.conn == nil && link.lastRefusal == "" {
 			link.dial(h.loop.GetTime())
 		}
@@ -187,8 +187,9 @@ func (h *replicaHost) closeRevokedLinks() {
 			}
 		}
 		for index := range h.peers {
-			closeIfRevoked(h.peers[index].control.conn, h.options.Credentials)
-			closeIfRevoked(h.peers[index].bulk.conn, h.options.Credentials)
+			for _, link := range h.peers[index].links {
+				closeIfRevoked(link.conn, h.options.Credentials)
+			}
 		}
 	}
 }

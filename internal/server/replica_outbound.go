@@ -32,16 +32,44 @@ type outboundLink struct {
 
 // peerLinks are the links to one peer.
 type peerLinks struct {
-	control, bulk outboundLink
-	heardTime     time.Duration
+	// links holds the control link, the bulk link and the repair links.
+	links     []*outboundLink
+	heardTime time.Duration
+	// repairCount counts the messages for the repair links, which take turns.
+	repairCount uint
+}
+
+const (
+	controlLinkIndex = iota
+	bulkLinkIndex
+	firstRepairLinkIndex
+)
+
+func newPeerLinks(host *replicaHost, peer int) peerLinks {
+	links := []*outboundLink{{host: host, peer: peer, kind: wire.LinkControl}, {host: host, peer: peer, kind: wire.LinkBulk}}
+	for offset := range wire.LinkKind(wire.RepairLinkCount) {
+		links = append(links, &outboundLink{host: host, peer: peer, kind: wire.LinkRepair + offset})
+	}
+	return peerLinks{links: links}
+}
+
+// selectConn returns the connection for the next message of messageType, or nil.
+func (p *peerLinks) selectConn(messageType wire.PeerMessageType) *transport.Conn {
+	if !messageType.IsBulk() {
+		return p.links[controlLinkIndex].conn
+	}
+	if messageType == wire.PeerRepairResponse || messageType == wire.PeerChunks {
+		p.repairCount++
+		if conn := p.links[firstRepairLinkIndex+p.repairCount%wire.RepairLinkCount].conn; conn != nil && conn.IsOpen() {
+			return conn
+		}
+	}
+	return p.links[bulkLinkIndex].conn
 }
 
 // SendToPeer implements replica.Environment.
 func (h *replicaHost) SendToPeer(index int, message *wire.PeerMessage) {
-	conn := h.peers[index].control.conn
-	if message.Type.IsBulk() {
-		conn = h.peers[index].bulk.conn
-	}
+	conn := h.peers[index].selectConn(message.Type)
 	if conn == nil || !conn.IsOpen() || conn.GetBufferedByteCount() > maxLinkBacklogBytes || h.shouldDrop(h.options.Index, index) {
 		return
 	}
@@ -66,7 +94,7 @@ func (h *replicaHost) maintainOutboundLinks(now time.Duration) {
 			continue
 		}
 		peer := &h.peers[index]
-		for _, link := range []*outboundLink{&peer.control, &peer.bulk} {
+		for _, link := range peer.links {
 			switch {
 			case link.conn == nil && now-link.dialTime >= peerRedialInterval:
 				link.dial(now)

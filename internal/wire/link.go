@@ -69,12 +69,18 @@ func ParseLinkFrame(data []byte) (LinkFrame, int, error) {
 // LinkKind says who dialed a link and what it carries.
 type LinkKind uint8
 
-// Each replica dials two links to each peer, so that control messages never queue behind prepares.
+// Each replica dials separate links to each peer, so that control messages never queue behind prepares.
 const (
 	LinkControl LinkKind = iota + 1
 	LinkBulk
 	LinkGateway
+	// LinkRepair is the first of RepairLinkCount kinds.
+	LinkRepair
 )
+
+// RepairLinkCount links to each peer share the repair responses and checkpoint chunks. Where a network
+// limits each flow, one link can be too slow to catch up under load (journal/006-pack-fan-out.md).
+const RepairLinkCount = 4
 
 // LinkHello opens a link.
 type LinkHello struct {
@@ -111,7 +117,7 @@ func ParseLinkHello(payload []byte) (LinkHello, error) {
 		Kind:              LinkKind(input.readUint8()),
 		Target:            input.readUint8(),
 	}
-	if hello.Kind < LinkControl || hello.Kind > LinkGateway {
+	if hello.Kind < LinkControl || hello.Kind >= LinkRepair+RepairLinkCount {
 		return LinkHello{}, fmt.Errorf("link hello has unknown kind %d", hello.Kind)
 	}
 	return hello, nil

@@ -46,7 +46,7 @@ func (t PeerMessageType) String() string {
 	return peerMessageNames[t]
 }
 
-// IsBulk reports whether messages of this type are large, and so travel on the LinkBulk.
+// IsBulk reports whether messages of this type are large, and so do not travel on the LinkControl.
 func (t PeerMessageType) IsBulk() bool { return t >= PeerPrepare }
 
 // ReplicaStatus is the subprotocol that a replica runs.
