@@ -4,7 +4,7 @@ The machines are those of [docs/deployment.md](../docs/deployment.md#method). Th
 
 ## Problem
 
-A pair of these machines carries 70 to 130 MB/s. With star replication every backup needs the whole 120 MB/s from the primary.
+A connection between these machines carries 50 to 130 MB/s. With star replication every backup needs the whole 120 MB/s from the primary.
 
 | Design, 3 replicas, one run each | Acknowledged/s | p50 | Primary's egress |
 | --- | --- | --- | --- |
@@ -25,7 +25,7 @@ requested a copy. At 1,000,000 one backup logged 441 ops in 4 s against the prim
 | A copy that was 3 ms late was requested from the primary. When a backup's ingress is the bottleneck, all copies are late. | A link is ordered, so a copy is *expected* while its gateway still delivers earlier ones. Requests for expected copies are limited to 1/16 of the copies received. A copy from a link that is closed, silent for 30 ms or past that sequence is requested without limit. |
 | An outline expired after 60 ms, which wasted its copies and started repair. | It expires after 90 ms only if a missing copy is not expected, and otherwise after 900 ms. |
 
-The three went in together and were not measured apart. Afterwards, at 400,000 requests/s, backups usually repaired nothing (at most 215 prepares in a run), and 0.1 to 4% of the prepares
+The three went in together and were not measured apart. Afterwards, at 400,000 requests/s, backups usually repaired nothing (up to about 300 prepares in a short run; [entry 008](008-faults-on-separate-machines.md) has a starved backup), and 0.1 to 4% of the prepares
 requested a copy. A ramp held 1,000,000 requests/s for its 4 s step, and 978,000 were acknowledged when 1,200,000 were offered.
 
 The credit keeps one slow gateway from delaying everybody: its late copies are fetched from the primary as long as they are under 1/16 of all copies.
@@ -41,7 +41,11 @@ into its outlines, and they filled the link that also carried the chunks. Star r
 | Step | Empty replica at 400,000 requests/s |
 | --- | --- |
 | No live prepares for a backup that is far behind | Checkpoint in 3 s. The log then took 27 s, at 140 MB/s against a load of 120. |
-| No copies either (`LaggingMask`), and a threshold of 128 MiB | CATCHUP |
+| No copies either (`LaggingMask`), and a threshold of 128 MiB | Checkpoint in 4 s. Repair then ran at 120 MB/s and gained nothing in 25 s. |
+| Four repair links to each peer | Checkpoint in 2 s, and caught up after 18 s in all, at about 165 MB/s. |
+
+The second step was a wrong guess: the replica's ingress was not the limit. Plain TCP from its two peers ran at 48 and 72 MiB/s with one connection each, and at 95 and 143 with four; the disks read 690 MB/s or more.
+The mask stays, because the copies are evicted unused, but no run shows a gain from it alone. Each row is one run.
 
 The first version of the rule could skip every backup, when a stale heartbeat made a current one look old. The simulator noticed a prepare that nobody had been sent (seeds 381 and 455).
 The mask is now empty whenever every majority would include a lagging backup.

@@ -5,7 +5,7 @@
 
 ## Profile
 
-The primary process uses 1.1 of 8 cores: execution 0.38, its event loop 0.37, the log 0.08. It is not the limit. The machine's tunnel processes use 0.8 cores on one thread, on the primary and on a TCP gateway.
+The primary process uses 1.1 of 8 cores: execution 0.38, its event loop 0.37, the log 0.08. It is not the limit. The machine's tunnel processes use 0.8 cores or more, on the primary and on a TCP gateway.
 A TCP connect to the primary takes 1.1 ms when idle, and 2.4 to 4.2 ms at the median and 7 to 16 ms at p95 under load. The hosts also took up to 28% of a replica's CPU time (`steal`), and up to 60% of a gateway's.
 
 | Stage, mean ms | Primary with 1% steal | Primary with 10% steal |
@@ -19,7 +19,7 @@ A TCP connect to the primary takes 1.1 ms when idle, and 2.4 to 4.2 ms at the me
 ## Roofline
 
 A request crosses the network twice with the null server and six times with replication. The null server's median of 2.2 to 4.4 ms is the price of two crossings under load. Four more add 4.5 to 9 ms, and a sync and
-the execution 1.5 ms. So the *median* is at least 6 to 10 ms above the null server's without any queueing, and the p99 collects the tails of three machines instead of one. The measured medians are 10 to 18 ms above.
+the execution 1.5 ms. So the *median* is at least 6 to 10 ms above the null server's without any queueing, and the p99 collects the tails of three machines instead of one. The measured medians are usually 10 to 18 ms above.
 The part that software can still remove is the 2 to 3 ms of mean wait for a pack, and removing it raises the packet rate, which costs more.
 
 ## Attempts
