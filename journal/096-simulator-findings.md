@@ -63,3 +63,28 @@ Seeds 400,000 to 499,999 took 564 s on 12 shared cores, and only seed 489281 fai
   no rule can tell which is right. `docs/guarantees.md` says so.
 - **A primary that only the gateways cannot reach keeps its role.** The replicas see no failure, and clients move to
   other gateways. The simulator heals those links before it requires progress.
+
+## Last runs
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| f9f689e | 600,000 to 699,999 | 661665 |
+| 06af5ba | 700,000 to 799,999 | None |
+| 3b2a524 | From 800,000, stopped early | 811444 |
+| 7e60f88 | 900,000 to 999,999 | None, in 415 s on up to 24 shared cores |
+
+Every known failing seed is fixed. Failures still appeared about once in 100,000 seeds, so one clean run does not
+exclude more. The changes from 7e60f88 to 49c7455 (several bulk links, bounded disk reads) lie mostly outside the
+simulator's reach; only its default tests ran on them. The counters of the last run:
+
+| Counter | Count | Counter | Count | Counter | Count |
+| --- | --- | --- | --- | --- | --- |
+| `op` | 16,338,852 | `reply_cache_full` | 631,127 | `crash_in_storage_call` | 57,086 |
+| `acknowledged_request` | 10,911,526 | `table_full` | 244,338 | `failed_sync` | 80,527 |
+| `keyed_request` | 347,203 | `view_change` | 3,497,318 | `old_disk` | 100,973 |
+| `unknown_outcome` | 1,006,841 | `truncation` | 74,847 | `empty_disk` | 127,402 |
+| `not_applied` | 1,311,245 | `repaired_prepare` | 16,729,364 | `detected_damage` | 40,330 |
+| `duplicate` | 3,001,990 | `checkpoint` | 6,130,061 | `reopen` | 9,525 |
+| `gap` | 4,617,384 | `state_transfer` | 185,407 | `archived_prepare` | 11,964,959 |
+| `stale` | 135,684 | `recovery` | 987,486 | `trusted_disk` | 19,894 |
+| `unknown_session` | 257,642 | `missing_copy` | 1,438,535 | `majority_only` | 49,800 |
