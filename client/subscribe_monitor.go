@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	statusInterval    = time.Second
-	statusTimeout     = time.Second
-	maxStatusBodySize = 4 << 10
+	statusInterval      = time.Second
+	statusTimeout       = time.Second
+	maxStatusBodySize   = 4 << 10
+	keepAliveProbeCount = 5
 )
 
 var errAccessRefused = errors.New("access refused")
@@ -52,8 +53,11 @@ type replicaMonitor struct {
 }
 
 func newReplicaMonitor(access Config, clusterID wire.ClusterID) *replicaMonitor {
+	// A stream only receives. Without probes, one whose replica lost power and came back between two
+	// polls would wait on a dead connection while the changes that it needs age out.
+	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: statusInterval, Interval: statusInterval, Count: keepAliveProbeCount}}
 	// Idle connections of many consumers would use up the replicas' admin connections.
-	transport := &http.Transport{DialContext: (&net.Dialer{}).DialContext, TLSClientConfig: access.TLSConfig, DisableKeepAlives: true, DisableCompression: true}
+	transport := &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: access.TLSConfig, DisableKeepAlives: true, DisableCompression: true}
 	return &replicaMonitor{access: access, httpClient: &http.Client{Transport: transport}, clusterID: clusterID, replicas: make([]replicaHealth, len(access.Addresses))}
 }
 
