@@ -132,7 +132,7 @@ func dialHTTP(b *testing.B, cluster *localcluster.Cluster) *httpConnection {
 
 // post fails unless the response has expectedCount results with status ok.
 func (c *httpConnection) post(key, body string, expectedCount int) error {
-	c.request = fmt.Appendf(c.request[:0], "POST /v1/requests HTTP/1.1\r\nHost: packlog\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
+	c.request = fmt.Appendf(c.request[:0], "POST /v1/requests HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
 		c.token, key, len(body), body)
 	if _, err := c.socket.Write(c.request); err != nil {
 		return err
