@@ -171,7 +171,7 @@ func (r *Replica) findNextCommitted() *wire.Prepare {
 func (r *Replica) readForReplay(firstOp uint64) {
 	execution := &r.execution
 	execution.isReading = true
-	lastOp := min(r.protocol.GetCommit(), r.protocol.GetDurableOp())
+	_, lastOp := r.GetCommittedRange()
 	var prepares []*wire.Prepare
 	var err error
 	r.submit(func() {

@@ -90,6 +90,19 @@ func (r *Replica) retryWriteOnFullDisk() {
 	}
 }
 
+// submitPeerRead runs read on LaneRead and then done. It drops both if maxRepairReadCount reads are
+// waiting; the peer asks again.
+func (r *Replica) submitPeerRead(done, read func()) {
+	if r.disk.repairReadCount >= maxRepairReadCount {
+		return
+	}
+	r.disk.repairReadCount++
+	r.submit(func() {
+		r.disk.repairReadCount--
+		done()
+	}, Stage{LaneRead, read})
+}
+
 // protocolHost implements vsr.Host.
 type protocolHost struct{ *Replica }
 
@@ -104,7 +117,7 @@ func (h protocolHost) Send(index int, message *wire.PeerMessage) {
 func (h protocolHost) GetTime() (time.Duration, int64) { return h.environment.GetTime() }
 
 func (h protocolHost) DescribeState(state *wire.ReplicaState) {
-	state.OldestOp = max(h.Storage.Log.GetOldestOp(), h.disk.unreadableOp+1)
+	state.OldestOp, _ = h.GetCommittedRange()
 	state.ExecutedOffset = h.execution.applied.Offset
 	if len(h.checkpoints.damagedChunkIDs) == 0 {
 		state.Checkpoint = h.checkpoints.latest
@@ -141,20 +154,18 @@ func (h protocolHost) StoreWatermark(view uint64, durable wire.Position) {
 }
 
 func (h protocolHost) ReadLog(first, last uint64, maxBytes int, done func([]*wire.Prepare)) {
-	if h.disk.repairReadCount >= maxRepairReadCount || first <= h.disk.unreadableOp {
+	if first <= h.disk.unreadableOp {
 		return
 	}
-	h.disk.repairReadCount++
 	var prepares []*wire.Prepare
 	var err error
-	h.submit(func() {
-		h.disk.repairReadCount--
+	h.submitPeerRead(func() {
 		if err != nil && !errors.Is(err, storage.ErrNotRetained) {
 			h.Logger.Error("a logged op is unreadable; peers must repair it elsewhere", "op", first, "error", err)
 			h.disk.unreadableOp = max(h.disk.unreadableOp, first)
 		}
 		done(prepares)
-	}, Stage{LaneRead, func() { prepares, err = h.Storage.Log.Read(first, last, maxBytes) }})
+	}, func() { prepares, err = h.Storage.Log.Read(first, last, maxBytes) })
 }
 
 func (h protocolHost) RequestStateTransfer(source int) { h.startStateTransfer(source) }

@@ -61,18 +61,13 @@ func (r *Replica) handleRequestChunks(request *wire.PeerMessage) {
 
 // readForPeer answers request with the result of read, which runs on LaneRead, and then calls done.
 func (r *Replica) readForPeer(request *wire.PeerMessage, responseType wire.PeerMessageType, read func() []byte, done func()) {
-	if r.disk.repairReadCount >= maxRepairReadCount {
-		return
-	}
-	r.disk.repairReadCount++
 	var body []byte
-	r.submit(func() {
-		r.disk.repairReadCount--
+	r.submitPeerRead(func() {
 		done()
 		response := r.protocol.NewMessage(responseType)
 		response.Nonce, response.Body = request.Nonce, body
 		r.environment.SendToPeer(int(request.Sender), response)
-	}, Stage{LaneRead, func() { body = read() }})
+	}, func() { body = read() })
 }
 
 func (r *Replica) expireLeases() {
