@@ -183,7 +183,7 @@ func (s *ClusterStatus) explainUnavailability() string {
 			unreachable = append(unreachable, report.Node.String())
 		case report.Status.Replica.StorageError != "":
 			failed = append(failed, report.Node.String())
-		case !report.Status.Replica.IsVerified:
+		case !report.Status.Replica.IsVerified && !report.Status.Replica.IsUnconfirmed:
 			unverified = append(unverified, report.Node.String())
 		}
 	}
@@ -266,6 +266,8 @@ func getDiskState(status *replica.Status) string {
 		return "error"
 	case status.IsVerified:
 		return "verified"
+	case status.IsUnconfirmed:
+		return "unconfirmed"
 	default:
 		return "unverified"
 	}

@@ -32,8 +32,8 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	if watermark, exists := r.Watermark.Load(); exists && reachesWatermark(recovered, watermark) {
-		disk.IsVerified = true
+	if watermark, exists := r.Watermark.Load(); exists && reachesWatermark(recovered, watermark, r.Index) {
+		disk.HasWatermark = true
 	} else {
 		r.Watermark.Delete()
 	}
@@ -55,6 +55,7 @@ func (r *Replica) readDiskState(recovered *storage.Recovered) (vsr.DiskState, er
 			View:        metadata.View,
 			WasVerified: metadata.WasVerified,
 			Lost:        wire.Position{View: metadata.LostView, Op: metadata.LostOp},
+			Generations: metadata.Generations,
 		},
 		Committed: r.execution.applied,
 	}
@@ -88,12 +89,15 @@ func wrapReadError(op uint64, err error) error {
 	return fmt.Errorf("read op %d: %w", op, err)
 }
 
-// reachesWatermark reports whether the disk holds all that the replica has announced before this
-// start. The view and the log are compared separately: an old disk can have a higher view and a
-// shorter log.
-func reachesWatermark(recovered *storage.Recovered, watermark storage.Watermark) bool {
+// reachesWatermark reports whether the disk holds all that the replica has announced in the
+// generation of the watermark. The view and the log are compared separately: an old disk can have a
+// higher view and a shorter log. A disk of a later generation may be an old copy from another machine.
+func reachesWatermark(recovered *storage.Recovered, watermark storage.Watermark, replicaIndex int) bool {
 	metadata := recovered.Metadata
 	if !metadata.WasVerified || metadata.LostOp != 0 || metadata.View < watermark.View {
+		return false
+	}
+	if metadata.Generations[replicaIndex] != watermark.Generations[replicaIndex] || !metadata.Generations.Covers(&watermark.Generations) {
 		return false
 	}
 	var checkpointOp uint64

@@ -32,8 +32,20 @@ func TestViewAndLogMustEachReachTheWatermark(t *testing.T) {
 		"never verified":             {storage.Recovered{Metadata: storage.Metadata{View: 5}, Headers: newLog(4, 3)}, false},
 		"damaged":                    {storage.Recovered{Metadata: storage.Metadata{View: 5, WasVerified: true, LostView: 4, LostOp: 4}, Headers: newLog(4, 3)}, false},
 	} {
-		if actual := reachesWatermark(&test.disk, watermark); actual != test.expected {
+		if actual := reachesWatermark(&test.disk, watermark, 0); actual != test.expected {
 			t.Errorf("%s: reachesWatermark is %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestGenerationsMustReachTheWatermark(t *testing.T) {
+	watermark := storage.Watermark{Generations: wire.Generations{5, 5, 5}}
+	for generations, expected := range map[wire.Generations]bool{
+		{5, 5, 5}: true, {5, 6, 5}: true, {5, 6, 4}: false, {4, 5, 5}: false, {6, 5, 5}: false,
+	} {
+		disk := storage.Recovered{Metadata: storage.Metadata{WasVerified: true, Generations: generations}}
+		if actual := reachesWatermark(&disk, watermark, 0); actual != expected {
+			t.Errorf("reachesWatermark with generations %v is %t, expected %t", generations, actual, expected)
 		}
 	}
 }

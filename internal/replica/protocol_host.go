@@ -145,12 +145,20 @@ func (h protocolHost) WriteMetadata(metadata vsr.Metadata, done func()) {
 			WasVerified: metadata.WasVerified,
 			LostView:    metadata.Lost.View,
 			LostOp:      metadata.Lost.Op,
+			Generations: metadata.Generations,
 		})
 	}, done)
 }
 
-func (h protocolHost) StoreWatermark(view uint64, durable wire.Position) {
-	h.Watermark.Store(storage.Watermark{View: view, LogView: durable.View, Op: durable.Op, Checksum: durable.Checksum})
+func (h protocolHost) StoreWatermark(metadata *vsr.Metadata, durable wire.Position) {
+	h.Watermark.Store(storage.Watermark{
+		View: metadata.View, LogView: durable.View, Op: durable.Op, Checksum: durable.Checksum, Generations: metadata.Generations,
+	})
+}
+
+func (h protocolHost) DeleteWatermark() {
+	h.Logger.Warn("this replica has run elsewhere since it last used this data directory; recovering from the peers")
+	h.Watermark.Delete()
 }
 
 func (h protocolHost) ReadLog(first, last uint64, maxBytes int, done func([]*wire.Prepare)) {

@@ -17,6 +17,8 @@ type Status struct {
 	// IsPrimary is true only for a primary in normal status.
 	IsPrimary  bool `json:"is_primary"`
 	IsVerified bool `json:"is_verified"`
+	// IsUnconfirmed marks an unverified disk that reaches its watermark. It needs a majority, not a recovery.
+	IsUnconfirmed bool `json:"is_unconfirmed"`
 	// WaitingReason says what a replica that is not in normal status waits for.
 	WaitingReason string `json:"waiting_reason,omitempty"`
 	// StorageError is the error that currently keeps the replica out of the quorum.
@@ -92,6 +94,7 @@ func (r *Replica) GetStatus() Status {
 	status, role := r.status, r.GetRole()
 	status.State, status.View, status.IsPrimary = role.Status.String(), role.View, role.IsPrimary
 	status.IsVerified = role.Status != wire.StatusRecovering
+	status.IsUnconfirmed = !status.IsVerified && r.protocol.HasWatermark()
 	status.WaitingReason = r.protocol.DescribeWait()
 	if err := errors.Join(r.failure, r.disk.spaceError); err != nil {
 		status.StorageError = err.Error()

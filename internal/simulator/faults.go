@@ -56,6 +56,7 @@ var allFaults = []fault{
 	{"misdirected write", 0, (*simulation).misdirectWrite},
 	{"old disk", targetRecovery, (*simulation).restoreOldDisk},
 	{"empty disk", targetRecovery, (*simulation).eraseDisk},
+	{"move", targetRecovery, (*simulation).moveReplica},
 	{"forget acknowledgement", targetRecovery, (*simulation).forgetAcknowledgement},
 	{"trust disk", 0, (*simulation).trustDisk},
 	{"gateway", 0, (*simulation).injectGatewayFault},

@@ -13,9 +13,14 @@ type commitments struct {
 	acknowledged *wire.Prepare
 	// startView is the highest view that had a prepare when the replica last started.
 	startView uint64
+	// highestGeneration is the highest that it has announced, also in a recovery that never finished.
+	highestGeneration uint64
+	// verifiedGeneration is the latest in which it was verified and had a watermark.
+	verifiedGeneration uint64
 }
 
 func (o *oracle) recordCommitments(sender *replicaNode, message *wire.PeerMessage) {
+	sender.recordGeneration(message)
 	if message.Status != wire.StatusRecovering && message.HasFlag(wire.StateViewDurable) {
 		sender.commitments.durableView = message.View
 	}
@@ -24,6 +29,20 @@ func (o *oracle) recordCommitments(sender *replicaNode, message *wire.PeerMessag
 			failf("%s acknowledges op %d before its disk records view %d", sender.name, message.Durable.Op, message.View)
 		}
 		sender.commitments.acknowledged = o.prepares[message.Durable.Checksum]
+	}
+}
+
+func (n *replicaNode) recordGeneration(message *wire.PeerMessage) {
+	generation, commitments := message.Generations[n.index], &n.commitments
+	commitments.highestGeneration = max(commitments.highestGeneration, generation)
+	if message.Status == wire.StatusRecovering {
+		return
+	}
+	if generation < commitments.verifiedGeneration {
+		failf("%s is verified in generation %#x, which generation %#x has superseded", n.name, generation, commitments.verifiedGeneration)
+	}
+	if message.HasFlag(wire.StateWatermark) {
+		commitments.verifiedGeneration = generation
 	}
 }
 

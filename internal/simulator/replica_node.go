@@ -20,6 +20,8 @@ type replicaNode struct {
 	index     int
 	disk      disk
 	watermark storage.MemoryWatermarkStore
+	// formerMachines are those that the replica has moved away from, the latest last.
+	formerMachines []machine
 	// wallOffset and monotonicOffset are the machine's clocks minus the simulated time.
 	wallOffset, monotonicOffset time.Duration
 	// isKeptStopped prevents restarts.
@@ -41,6 +43,8 @@ type incarnation struct {
 	gatewayLinks               map[uint64]*endpoint
 	isFlushScheduled           bool
 	isTrusted                  bool
+	// hasWatermark is the last observed state. isWatermarkExpected says that no peer can refute it.
+	hasWatermark, isWatermarkExpected bool
 	// sentResults holds the result packs of the prepare whose execution is being completed.
 	sentResults [][]byte
 }
@@ -51,7 +55,7 @@ func (n *replicaNode) start() {
 		return
 	}
 	n.tracef("%s starts", n.name)
-	_, hadWatermark := n.watermark.Load()
+	watermark, hadWatermark := n.watermark.Load()
 	n.isRunning = true
 	n.disk.markOpened()
 	n.monotonicOffset = time.Duration(n.random.Int64N(int64(time.Hour)))
@@ -59,8 +63,10 @@ func (n *replicaNode) start() {
 		n.handleFailure(err)
 		return
 	}
-	if hadWatermark && !n.disk.isFaulty() && n.core.GetRole().Status == wire.StatusRecovering {
-		failf("%s has an intact disk and a watermark, but restarts unverified", n.name)
+	_, n.hasWatermark = n.watermark.Load()
+	n.isWatermarkExpected = hadWatermark && !n.disk.isFaulty() && watermark.Generations[n.index] >= n.commitments.highestGeneration
+	if hadWatermark && !n.disk.isFaulty() && !n.hasWatermark {
+		failf("%s has an intact disk, but does not reach its watermark", n.name)
 	}
 	if damage := n.storage.Recovered.Damage; damage != nil {
 		if n.counters[CounterDetectedDamage]++; !n.disk.isFaulty() {
@@ -224,7 +230,24 @@ func (n *replicaNode) flush() {
 	if err := n.core.GetFailure(); err != nil {
 		n.handleFailure(err)
 	} else {
+		n.observeWatermark()
 		n.observeRole()
+	}
+}
+
+// observeWatermark checks that a mere restart needs no recovery.
+func (n *replicaNode) observeWatermark() {
+	if !n.hasWatermark || n.role.Status != wire.StatusRecovering {
+		return
+	}
+	if _, n.hasWatermark = n.watermark.Load(); n.hasWatermark {
+		return
+	}
+	if n.isWatermarkExpected {
+		failf("%s has an intact disk and its latest generation, but deletes its watermark", n.name)
+	}
+	if n.isTrusted = false; n.isTrustRepeated {
+		n.trustDisk(n)
 	}
 }
 
@@ -237,7 +260,7 @@ func (n *replicaNode) observeRole() {
 	n.tracef("%s has status %s in view %d, primary %t", n.name, role.Status, role.View, role.IsPrimary)
 	if role.Status != wire.StatusRecovering && previous.Status <= wire.StatusRecovering {
 		n.disk.markVerified()
-		n.oracle.checkVerification(n, previous.Status == wire.StatusRecovering)
+		n.oracle.checkVerification(n, !n.hasWatermark)
 		n.oracle.checkDurability()
 	}
 }

@@ -18,6 +18,8 @@ type Metadata struct {
 	// became unreadable, or 0. Open raises them; the replica clears them once it
 	// has recovered.
 	LostView, LostOp uint64
+	// Generations holds the replica's own generation, and the latest that it knows of each peer.
+	Generations wire.Generations
 }
 
 type storedMetadata struct {

@@ -109,19 +109,25 @@ func TestMappedWatermark(t *testing.T) {
 	openStore := func(replicaIndex int) *MappedWatermarkStore {
 		store, err := OpenWatermarkStore(directory, testIdentity.ClusterID, replicaIndex)
 		require.NoError(t, err)
-		t.Cleanup(func() { closeFile(store) })
 		return store
 	}
+	store := openStore(0)
+	defer func() { closeFile(store) }()
+	_, err := OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
+	require.ErrorText(t, err, "locked by another process")
+	// requireWatermark opens the store of replicaIndex in place of the present one.
 	requireWatermark := func(replicaIndex int, expected Watermark) {
 		t.Helper()
-		if actual, ok := openStore(replicaIndex).Load(); actual != expected || ok != (expected != Watermark{}) {
+		require.NoError(t, store.Close())
+		store = openStore(replicaIndex)
+		if actual, ok := store.Load(); actual != expected || ok != (expected != Watermark{}) {
 			t.Fatalf("watermark is %+v (present: %t), expected %+v", actual, ok, expected)
 		}
 	}
-	store := openStore(0)
 	requireWatermark(0, Watermark{})
+	var watermark Watermark
 	for op := range uint64(3) {
-		watermark := Watermark{View: 5, LogView: 4, Op: op, Checksum: wire.Checksum{9}}
+		watermark = Watermark{View: 5, LogView: 4, Op: op, Checksum: wire.Checksum{9}, Generations: wire.Generations{1, 2, 3, 4, 5, 6}}
 		store.Store(watermark)
 		// A Store that is killed midway has written only the other slot.
 		copy(store.memory[(3-store.getSelector().Load())*watermarkSlotSize:], drawBytes(newRandom(op), watermarkSlotSize))
@@ -129,6 +135,7 @@ func TestMappedWatermark(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(GetWatermarkPath(directory, testIdentity.ClusterID, 1), store.memory, 0o600))
 	requireWatermark(1, Watermark{})
+	requireWatermark(0, watermark)
 	store.Delete()
 	requireWatermark(0, Watermark{})
 }

@@ -32,6 +32,8 @@ type Watermark struct {
 	LogView  uint64
 	Op       uint64
 	Checksum wire.Checksum
+	// Generations is the durable Metadata.Generations.
+	Generations wire.Generations
 }
 
 // WatermarkStore keeps one Watermark across process restarts, but not across
@@ -63,7 +65,7 @@ func (s *MemoryWatermarkStore) Delete() { *s = MemoryWatermarkStore{} }
 const (
 	watermarkSlotSize       = 128
 	watermarkFileSize       = 3 * watermarkSlotSize
-	watermarkChecksumOffset = 64
+	watermarkChecksumOffset = 112
 )
 
 // MappedWatermarkStore is a WatermarkStore in a memory-mapped file.
@@ -93,9 +95,9 @@ func checkMemoryBacked(directory string) error {
 	return nil
 }
 
-// OpenWatermarkStore maps the replica's watermark file, which it creates if it
-// is missing. directory is normally DefaultWatermarkDirectory. It returns
-// ErrWatermarkUnavailable if directory is missing, full or not memory-backed.
+// OpenWatermarkStore maps and locks the replica's watermark file, which it
+// creates if it is missing. directory is normally DefaultWatermarkDirectory. It
+// returns ErrWatermarkUnavailable if directory is missing, full or not memory-backed.
 // After any other error the replica must not run: a watermark that it cannot
 // raise might later verify an old disk.
 func OpenWatermarkStore(directory string, clusterID wire.ClusterID, replicaIndex int) (*MappedWatermarkStore, error) {
@@ -122,6 +124,13 @@ func mapWatermarkFile(path string, clusterID wire.ClusterID, replicaIndex int) (
 	if status, ok := info.Sys().(*syscall.Stat_t); ok && int(status.Uid) != os.Geteuid() {
 		return nil, fmt.Errorf("watermark %s belongs to user %d, not to this process's user %d", path, status.Uid, os.Geteuid())
 	}
+	// A second process with a copy of the data directory could lower the watermark. The mapping
+	// holds the lock after file is closed.
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, fmt.Errorf("replica %d already runs on this machine: watermark %s is locked by another process", replicaIndex, path)
+	} else if err != nil {
+		return nil, fmt.Errorf("lock watermark %s: %w", path, err)
+	}
 	if info.Size() < watermarkFileSize {
 		// Unlike truncation this allocates the page, so a store cannot fault on a full file system.
 		if _, err := file.WriteAt(make([]byte, watermarkFileSize), 0); err != nil {
@@ -143,7 +152,11 @@ func (s *MappedWatermarkStore) getSelector() *atomic.Uint32 {
 func (s *MappedWatermarkStore) encodeSlot(slot []byte, watermark Watermark) {
 	order := binary.LittleEndian
 	data := order.AppendUint64(order.AppendUint64(order.AppendUint64(slot[:0], watermark.View), watermark.LogView), watermark.Op)
-	data = append(append(data, watermark.Checksum[:]...), s.clusterID[:]...)
+	data = append(data, watermark.Checksum[:]...)
+	for _, generation := range watermark.Generations {
+		data = order.AppendUint64(data, generation)
+	}
+	data = append(data, s.clusterID[:]...)
 	data = order.AppendUint32(order.AppendUint32(data, uint32(s.replicaIndex)), formatVersion)
 	order.PutUint64(slot[watermarkChecksumOffset:], xxh3.Hash(data))
 }

@@ -38,13 +38,13 @@ func (d testDisk) clone() testDisk { return testDisk{d.metadata, slices.Clone(d.
 // testNode is the Host of a replica, which is nil while the node is down.
 type testNode struct {
 	*Replica
-	cluster      *testCluster
-	index        int
-	disk         testDisk
-	diskQueue    []func()
-	isDiskPaused bool
-	hasWatermark bool
-	clockOffset  time.Duration
+	cluster           *testCluster
+	index             int
+	disk              testDisk
+	diskQueue         []func()
+	isDiskPaused      bool
+	isWatermarkStored bool
+	clockOffset       time.Duration
 }
 
 // newTestCluster returns a cluster in normal status in view 1, whose primary is node 1.
@@ -70,14 +70,14 @@ func (n *testNode) start() {
 		ReplicaCount: len(n.cluster.nodes),
 		Limits:       GetDefaultLimits(),
 		Random:       rand.New(rand.NewPCG(1, n.cluster.startCount)),
-	}, DiskState{Metadata: n.disk.metadata, Suffix: slices.Clone(n.disk.log), IsVerified: n.hasWatermark}, n)
+	}, DiskState{Metadata: n.disk.metadata, Suffix: slices.Clone(n.disk.log), HasWatermark: n.isWatermarkStored}, n)
 }
 
 func (n *testNode) kill() { n.Replica = nil }
 
 // reboot restarts the node from disk, without its watermark.
 func (n *testNode) reboot(disk testDisk) {
-	n.disk, n.hasWatermark = disk.clone(), false
+	n.disk, n.isWatermarkStored = disk.clone(), false
 	n.start()
 }
 
@@ -109,9 +109,10 @@ func (n *testNode) ReadLog(first, last uint64, _ int, done func([]*wire.Prepare)
 	n.diskQueue = append(n.diskQueue, func() { done(n.disk.log[first-1 : last]) })
 }
 
-func (n *testNode) StoreWatermark(uint64, wire.Position) { n.hasWatermark = true }
-func (n *testNode) ResetLog(wire.PrepareHeader)          { n.cluster.t.Fatal("unexpected log reset") }
-func (n *testNode) RequestStateTransfer(int)             { n.cluster.t.Fatal("unexpected state transfer") }
+func (n *testNode) StoreWatermark(*Metadata, wire.Position) { n.isWatermarkStored = true }
+func (n *testNode) DeleteWatermark()                        { n.isWatermarkStored = false }
+func (n *testNode) ResetLog(wire.PrepareHeader)             { n.cluster.t.Fatal("unexpected log reset") }
+func (n *testNode) RequestStateTransfer(int)                { n.cluster.t.Fatal("unexpected state transfer") }
 
 func (n *testNode) hasSynced(prepare *wire.PrepareHeader) bool {
 	return uint64(len(n.disk.log)) >= prepare.Op && n.disk.log[prepare.Op-1].Checksum == prepare.Checksum

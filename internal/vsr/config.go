@@ -78,6 +78,8 @@ type Metadata struct {
 	WasVerified bool
 	// Lost is the end of a log that was synced and is no longer readable, or zero.
 	Lost wire.Position
+	// Generations holds the replica's own generation, and the latest that it knows of each peer.
+	Generations wire.Generations
 }
 
 // DiskState is what a replica found on its disk.
@@ -86,8 +88,8 @@ type DiskState struct {
 	// Committed is the last prepare that is known to be committed, and Suffix is the log after it.
 	Committed wire.PrepareHeader
 	Suffix    []*wire.Prepare
-	// IsVerified says that the disk reaches the watermark, so it has forgotten nothing.
-	IsVerified bool
+	// HasWatermark says that the disk reaches the watermark, so it has forgotten nothing of its generation.
+	HasWatermark bool
 }
 
 // Host is the outside world of a Replica. No method calls the Replica before it returns. Disk
@@ -108,7 +110,9 @@ type Host interface {
 	// WriteMetadata stores metadata durably.
 	WriteMetadata(metadata Metadata, done func())
 	// StoreWatermark records, outside the disk, what the disk must still hold after a restart.
-	StoreWatermark(view uint64, durable wire.Position)
+	StoreWatermark(metadata *Metadata, durable wire.Position)
+	// DeleteWatermark makes the next start a recovery.
+	DeleteWatermark()
 	// RequestStateTransfer asks for the checkpoint of source, unless a transfer is under way. It
 	// ends with a call of Replica.InstallCheckpoint.
 	RequestStateTransfer(source int)

@@ -8,13 +8,13 @@ import (
 
 // A verified replica syncs, then raises its watermark, and only then tells a peer what it has synced.
 // After a restart, a disk that reaches the watermark has therefore forgotten no vote and no
-// acknowledgement.
+// acknowledgement of its generation (generation.go).
 
 func (r *Replica) isViewDurable() bool { return r.durableMetadata.View == r.view }
 
 func (r *Replica) storeWatermark() {
-	if r.status != wire.StatusRecovering {
-		r.host.StoreWatermark(r.durableMetadata.View, r.log.durable.GetPosition())
+	if r.hasWatermark {
+		r.host.StoreWatermark(&r.durableMetadata, r.log.durable.GetPosition())
 	}
 }
 
@@ -25,10 +25,13 @@ func (r *Replica) writeMetadata() {
 	r.isWritingMetadata = true
 	metadata := r.metadata
 	r.host.WriteMetadata(metadata, func() {
+		hasNewGenerations := metadata.Generations != r.durableMetadata.Generations
 		r.isWritingMetadata, r.durableMetadata = false, metadata
 		r.storeWatermark()
 		if r.status == wire.StatusViewChange && r.isViewDurable() {
 			r.broadcast(wire.PeerJoinView)
+		} else if hasNewGenerations {
+			r.broadcast(wire.PeerHeartbeat)
 		}
 	})
 }

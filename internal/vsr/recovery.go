@@ -34,7 +34,9 @@ func (r *Replica) continueRecovery() {
 	}
 	var incarnations incarnationSet
 	for index, peer := range r.iterateReachablePeers {
-		incarnations[index] = peer.state.Incarnation
+		if r.hasWatermark || r.hasRecordedGeneration(&peer.state) {
+			incarnations[index] = peer.state.Incarnation
+		}
 	}
 	r.openPoll(wire.PeerRecovery, incarnations)
 	if r.findRecoveryObstacle() != obstacleNone {
@@ -43,7 +45,6 @@ func (r *Replica) continueRecovery() {
 	// HandleMessage has raised the view to the highest among the replies.
 	r.metadata.WasVerified, r.metadata.Lost = true, wire.Position{}
 	if r.metadata == r.durableMetadata {
-		r.statistics.RecoveryCount++
 		r.becomeVerified()
 		r.broadcast(wire.PeerJoinView)
 	}
@@ -60,6 +61,11 @@ func (r *Replica) hasRecoveryTarget() bool {
 }
 
 func (r *Replica) becomeVerified() {
+	if !r.hasWatermark {
+		r.statistics.RecoveryCount++
+		replyCount, _ := r.poll.summarizeReplies()
+		r.hasWatermark = replyCount == r.ReplicaCount-1 || r.hasVerifiedQuorum()
+	}
 	r.status = wire.StatusViewChange
 	r.recovery.verifiedView = r.view
 	r.viewChange = viewChangeState{startTick: r.tick}
@@ -71,12 +77,19 @@ type recoveryObstacle int
 
 const (
 	obstacleNone recoveryObstacle = iota
+	obstacleConfirmation
 	obstacleReplies
 	obstacleEmptyMajority
 	obstacleRepair
 )
 
 func (r *Replica) findRecoveryObstacle() recoveryObstacle {
+	if r.hasWatermark {
+		if r.isWatermarkConfirmed() {
+			return obstacleNone
+		}
+		return obstacleConfirmation
+	}
 	replyCount, latest := r.poll.summarizeReplies()
 	isTrusted := r.recovery.isTrusted && r.tick-r.recovery.trustTick > r.Limits.RepairTicks
 	switch {
@@ -150,6 +163,9 @@ func (r *Replica) DescribeWait() string {
 
 func (r *Replica) describeRecovery() string {
 	switch r.findRecoveryObstacle() {
+	case obstacleConfirmation:
+		return fmt.Sprintf("the disk reaches its watermark, and needs %d peers that are verified or reach theirs "+
+			"to confirm that this replica has not run on another machine since", r.getMajority()-1)
 	case obstacleReplies:
 		var silent []int
 		for index := range r.iteratePeers {

@@ -34,6 +34,8 @@ type Replica struct {
 	// metadata is what the disk should hold, and durableMetadata what it does hold.
 	metadata, durableMetadata Metadata
 	isWritingMetadata         bool
+	// hasWatermark says that the watermark follows the disk. In StatusRecovering it awaits confirmation.
+	hasWatermark bool
 
 	primary    primaryState
 	viewChange viewChangeState
@@ -43,7 +45,7 @@ type Replica struct {
 	statistics Statistics
 }
 
-// NewReplica starts a replica from its disk. An unverified one must have no watermark.
+// NewReplica starts a replica from its disk. A watermark that the disk does not reach must be deleted.
 func NewReplica(config Config, disk DiskState, host Host) *Replica {
 	r := &Replica{
 		Config:          config,
@@ -55,12 +57,13 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 		peers:           make([]peer, config.ReplicaCount),
 		metadata:        disk.Metadata,
 		durableMetadata: disk.Metadata,
+		hasWatermark:    disk.HasWatermark,
 	}
 	r.view = max(disk.Metadata.View, r.log.getHead().View)
 	r.metadata.View = r.view
 	r.repair = newRepairState(r.log.getHead().Op)
-	if disk.IsVerified {
-		r.becomeVerified()
+	if r.storeWatermark(); !r.hasWatermark {
+		r.claimGeneration(disk.Metadata.Generations[r.Index])
 	}
 	return r
 }
@@ -70,6 +73,9 @@ func (r *Replica) GetView() uint64 { return r.view }
 
 // GetStatus returns the current subprotocol.
 func (r *Replica) GetStatus() wire.ReplicaStatus { return r.status }
+
+// HasWatermark reports whether the disk reaches a watermark that no peer has refuted.
+func (r *Replica) HasWatermark() bool { return r.hasWatermark }
 
 // GetCommit returns the highest op that is known to be committed.
 func (r *Replica) GetCommit() uint64 { return r.commit }
@@ -103,6 +109,7 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) {
 		return
 	}
 	r.observePeer(sender, &message.ReplicaState)
+	r.mergeGenerations(&message.Generations)
 	if message.View > r.view {
 		r.enterView(message.View)
 	}
@@ -144,6 +151,7 @@ func (r *Replica) Tick() {
 func (r *Replica) Flush() {
 	r.continueRepair()
 	r.continueRecovery()
+	r.createDeferredWatermark()
 	r.continueViewChange()
 	r.answerPollRequests()
 	r.writeMetadata()
@@ -165,6 +173,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 		Head:        r.log.getHead().GetPosition(),
 		Durable:     r.log.durable.GetPosition(),
 		Lost:        r.durableMetadata.Lost,
+		Generations: r.durableMetadata.Generations,
 	}
 	for index := range r.iterateLivePeers {
 		message.HeardMask |= 1 << index
@@ -187,6 +196,9 @@ func (r *Replica) getFlags() wire.StateFlags {
 	}
 	if r.recovery.isTrusted {
 		flags |= wire.StateTrusted
+	}
+	if r.hasWatermark {
+		flags |= wire.StateWatermark
 	}
 	return flags
 }

@@ -84,6 +84,8 @@ const (
 	StateEmpty
 	// StateTrusted says that the operator vouches for the sender's disk.
 	StateTrusted
+	// StateWatermark says that the sender's disk reaches its watermark.
+	StateWatermark
 )
 
 // CheckpointSummary identifies a replica's latest durable checkpoint.
@@ -118,6 +120,8 @@ type ReplicaState struct {
 	// Lost is the end of a log that the sender once synced and can no longer read, or zero.
 	Lost       Position
 	Checkpoint CheckpointSummary
+	// Generations are those that the sender's disk records, its own included.
+	Generations Generations
 }
 
 // HasFlag reports whether flag is set.
@@ -134,7 +138,7 @@ type PeerMessage struct {
 	Body        []byte
 }
 
-const peerHeaderSize = 8 + 7*8 + 3*32 + 32 + 3*8
+const peerHeaderSize = 8 + 7*8 + 3*32 + 32 + MaxReplicaCount*8 + 3*8
 
 // AppendPeerMessageHeader appends the frame up to the slices of GetPayloads, which the caller
 // writes next.
@@ -148,6 +152,7 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset, uint64(m.Clock))
 	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
 	buffer = append(appendUint64s(buffer, m.Checkpoint.Op, m.Checkpoint.Offset), m.Checkpoint.StateHash[:]...)
+	buffer = appendUint64s(buffer, m.Generations[:]...)
 	return appendUint64s(buffer, m.Nonce, m.First, m.Last)
 }
 
@@ -188,6 +193,7 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 			Durable:        input.readPosition(),
 			Lost:           input.readPosition(),
 			Checkpoint:     CheckpointSummary{Op: input.readUint64(), Offset: input.readUint64(), StateHash: input.readChecksum()},
+			Generations:    input.readGenerations(),
 		},
 		Nonce: input.readUint64(),
 		First: input.readUint64(),

@@ -17,6 +17,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/server"
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -199,6 +200,35 @@ func TestOldDiskDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
 	d.startNode(stale)
 	d.startNode(lagging)
 	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s cannot be verified without %s", stale, current))
+
+	d.startNode(current)
+	d.waitUntilHealthy()
+	load.stopAndVerify()
+}
+
+func TestReplicaBackOnItsFormerMachineDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	load := d.startLoad()
+	moved, formerDirectory := d.waitForPrimary()[1], filepath.Join(t.TempDir(), "former")
+	watermarkPath := storage.GetWatermarkPath(storage.DefaultWatermarkDirectory, d.cluster.ClusterID, moved.Index)
+	d.terminateNode(moved)
+	formerWatermark, err := os.ReadFile(watermarkPath)
+	require.NoError(t, errors.Join(err, os.Remove(watermarkPath), os.CopyFS(formerDirectory, os.DirFS(d.getDataDirectory(moved)))))
+	d.startNode(moved)
+	d.waitUntilHealthy()
+
+	// From here on, only moved and current have the acknowledged requests.
+	current, lagging := config.NewReplicaID((moved.Index+1)%3), config.NewReplicaID((moved.Index+2)%3)
+	d.killNode(lagging)
+	load.waitForProgress()
+	d.killNode(current)
+	d.killNode(moved)
+	require.NoError(t, errors.Join(os.RemoveAll(d.getDataDirectory(moved)), os.Rename(formerDirectory, d.getDataDirectory(moved)),
+		os.WriteFile(watermarkPath, formerWatermark, 0o600)))
+	d.startNode(moved)
+	d.startNode(lagging)
+	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("replicas [%d] have not replied", current.Index))
 
 	d.startNode(current)
 	d.waitUntilHealthy()

@@ -1,0 +1,22 @@
+package wire
+
+// Generations holds, for each replica index, the highest generation that a replica knows, or 0. A
+// generation lasts from one recovery of a replica to the next, across process restarts.
+type Generations [MaxReplicaCount]uint64
+
+// Covers reports whether no entry of other is above that of g.
+func (g *Generations) Covers(other *Generations) bool {
+	for index, generation := range other {
+		if generation > g[index] {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *cursor) readGenerations() (generations Generations) {
+	for index := range generations {
+		generations[index] = c.readUint64()
+	}
+	return generations
+}
