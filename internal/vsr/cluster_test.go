@@ -9,6 +9,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
+// startWallTime is the true wall clock when a testCluster starts.
+const startWallTime = 24 * time.Hour
+
 // testCluster runs replicas step by step, with scripted control of each message and disk write.
 type testCluster struct {
 	t     *testing.T
@@ -44,7 +47,8 @@ type testNode struct {
 	diskQueue         []func()
 	isDiskPaused      bool
 	isWatermarkStored bool
-	clockOffset       time.Duration
+	// clockOffset and monotonicOffset are the errors of the node's clocks.
+	clockOffset, monotonicOffset time.Duration
 }
 
 // newTestCluster returns a cluster in normal status in view 1, whose primary is node 1.
@@ -86,7 +90,7 @@ func (n *testNode) Send(to int, message *wire.PeerMessage) {
 }
 
 func (n *testNode) GetTime() (time.Duration, int64) {
-	return n.cluster.now, int64(24*time.Hour + n.cluster.now + n.clockOffset)
+	return n.cluster.now + n.monotonicOffset, int64(startWallTime + n.cluster.now + n.clockOffset)
 }
 
 func (n *testNode) DescribeState(state *wire.ReplicaState) { state.OldestOp = 1 }

@@ -13,9 +13,7 @@ type peer struct {
 	heardTick int
 	// isDisconnected is set when a link closes, and cleared by the next message.
 	isDisconnected bool
-	// clockOffset is the peer's wall clock minus the local monotonic time. The message's delay makes
-	// it an underestimate.
-	clockOffset int64
+	clocks         peerClocks
 	// request is the peer's unanswered poll request.
 	request pollRequest
 }
@@ -61,7 +59,7 @@ func (r *Replica) observePeer(index int, state *wire.ReplicaState) {
 	}
 	monotonic, _ := r.host.GetTime()
 	peer.state, peer.heardTick, peer.isDisconnected = *state, r.tick, false
-	peer.clockOffset = state.Clock - int64(monotonic)
+	peer.clocks = peerClocks{wallOffset: state.Clock - int64(monotonic), estimateOffset: state.TimeEstimate - int64(monotonic)}
 }
 
 // GetPeerState returns the latest state of a peer, and whether the peer is live.
@@ -74,17 +72,6 @@ func (r *Replica) HandleConnect(index int) { r.host.Send(index, r.NewMessage(wir
 
 // HandleDisconnect reports that a peer closed its link, which detects a dead process without a timeout.
 func (r *Replica) HandleDisconnect(index int) { r.peers[index].isDisconnected = true }
-
-// GetClusterTime returns a wall-clock time that the clocks of a majority have reached, so that a
-// minority of wrong clocks expires nothing early. It is 0 without a live majority.
-func (r *Replica) GetClusterTime() int64 {
-	monotonic, wall := r.host.GetTime()
-	clocks := append(make([]int64, 0, wire.MaxReplicaCount), wall)
-	for _, peer := range r.iterateLivePeers {
-		clocks = append(clocks, peer.clockOffset+int64(monotonic))
-	}
-	return selectReached(clocks, r.getMajority())
-}
 
 // selectReached returns the highest value that count of the values reach, or 0 if there are fewer.
 func selectReached[T int64 | uint64](values []T, count int) T {

@@ -30,6 +30,8 @@ type Replica struct {
 	commit uint64
 	log    logSuffix
 	peers  []peer
+	// estimateOffset is the estimate of the time (clock.go) minus the monotonic time.
+	estimateOffset int64
 
 	// metadata is what the disk should hold, and durableMetadata what it does hold.
 	metadata, durableMetadata Metadata
@@ -62,6 +64,8 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 	r.view = max(disk.Metadata.View, r.log.getHead().View)
 	r.metadata.View = r.view
 	r.repair = newRepairState(r.log.getHead().Op)
+	monotonic, _ := host.GetTime()
+	r.estimateOffset = r.log.getHead().Timestamp - int64(monotonic)
 	if r.storeWatermark(); !r.hasWatermark {
 		r.claimGeneration(disk.Metadata.Generations[r.Index])
 	}
@@ -138,6 +142,7 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) {
 // Tick advances the timeouts by TickInterval.
 func (r *Replica) Tick() {
 	r.tick++
+	r.updateTimeEstimate()
 	if r.tick%r.Limits.HeartbeatTicks == 0 {
 		r.broadcast(wire.PeerHeartbeat)
 		if !r.hasRecoveryTarget() || r.tick%(slowPollFactor*r.Limits.HeartbeatTicks) == 0 {
@@ -178,7 +183,8 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 	for index := range r.iterateLivePeers {
 		message.HeardMask |= 1 << index
 	}
-	_, message.Clock = r.host.GetTime()
+	monotonic, wall := r.host.GetTime()
+	message.Clock, message.TimeEstimate = wall, r.estimateOffset+int64(monotonic)
 	r.host.DescribeState(&message.ReplicaState)
 	return message
 }

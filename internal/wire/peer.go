@@ -115,6 +115,8 @@ type ReplicaState struct {
 	ExecutedOffset uint64
 	// Clock is the sender's wall clock in Unix nanoseconds.
 	Clock int64
+	// TimeEstimate is a time that a majority had reached, advanced by the sender's monotonic clock.
+	TimeEstimate int64
 	// Head is the end of the sender's log, and Durable the end of its synced part.
 	Head, Durable Position
 	// Lost is the end of a log that the sender once synced and can no longer read, or zero.
@@ -138,7 +140,7 @@ type PeerMessage struct {
 	Body        []byte
 }
 
-const peerHeaderSize = 8 + 7*8 + 3*32 + 32 + MaxReplicaCount*8 + 3*8
+const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 3*8
 
 // AppendPeerMessageHeader appends the frame up to the slices of GetPayloads, which the caller
 // writes next.
@@ -149,7 +151,7 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 	}
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
 	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.HeardMask, 0, 0, 0)
-	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset, uint64(m.Clock))
+	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset, uint64(m.Clock), uint64(m.TimeEstimate))
 	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
 	buffer = append(appendUint64s(buffer, m.Checkpoint.Op, m.Checkpoint.Offset), m.Checkpoint.StateHash[:]...)
 	buffer = appendUint64s(buffer, m.Generations[:]...)
@@ -189,6 +191,7 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 			OldestOp:       input.readUint64(),
 			ExecutedOffset: input.readUint64(),
 			Clock:          int64(input.readUint64()),
+			TimeEstimate:   int64(input.readUint64()),
 			Head:           input.readPosition(),
 			Durable:        input.readPosition(),
 			Lost:           input.readPosition(),

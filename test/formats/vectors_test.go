@@ -63,7 +63,7 @@ func newVectors() map[string]vector {
 	for messageType := wire.PeerHeartbeat; messageType <= wire.PeerChunks; messageType++ {
 		message := &wire.PeerMessage{Type: messageType, Sender: 5, Nonce: 1, First: 2, Last: 3, ReplicaState: wire.ReplicaState{
 			Status: wire.StatusNormal, Flags: wire.StateViewDurable | wire.StateTrusted, HeardMask: 4, Incarnation: 6, Sequence: 7, View: 8,
-			Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, Head: newPosition(13), Durable: newPosition(16), Lost: newPosition(19),
+			Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, TimeEstimate: 31, Head: newPosition(13), Durable: newPosition(16), Lost: newPosition(19),
 			Checkpoint: wire.CheckpointSummary{Op: 22, Offset: 23, StateHash: wire.Checksum{24}}, Generations: wire.Generations{25, 26, 27, 28, 29, 30},
 		}}
 		if messageType == wire.PeerPrepare || messageType == wire.PeerRepairResponse {
