@@ -114,6 +114,12 @@ func (g *Gateway) handleStatus(replicaIndex int, status wire.GatewayStatus) {
 		replica.deliveryTime = g.now
 	}
 	replica.status, replica.hasStatus = status, true
+	if !status.IsPrimary && g.getPrimaryOutage() >= 2*g.options.ReplicaSilenceTimeout {
+		// The replicas may reach a primary that the gateways do not.
+		g.frame = wire.AppendLinkFrameHeader(g.frame[:0], wire.LinkFrameOutage, 0)
+		replica.link.Write(g.frame)
+		replica.link.Flush()
+	}
 }
 
 func (g *Gateway) getWindowSize() int {

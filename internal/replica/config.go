@@ -29,6 +29,8 @@ type Limits struct {
 	// WindowBytes is shared equally among the gateways for their unanswered packs, down to
 	// MinWindowBytes each.
 	WindowBytes, MinWindowBytes int
+	// GatewayOutageTicks is how long a primary may receive no pack while a gateway reaches only backups.
+	GatewayOutageTicks int
 
 	// InlineExecutionBytes is the largest prepare that an idle primary executes on its own thread,
 	// which saves two thread wake-ups.
@@ -59,6 +61,7 @@ func GetDefaultLimits() Limits {
 		PipelineBytes:        32 << 20,
 		WindowBytes:          64 << 20,
 		MinWindowBytes:       256 << 10,
+		GatewayOutageTicks:   200,
 		InlineExecutionBytes: 128 << 10,
 		StagedExecutionBytes: 1 << 20,
 		CopyBytes:            64 << 20,

@@ -12,6 +12,10 @@ type gatewayTable struct {
 	status wire.GatewayStatus
 	// receivedPackCounts has an entry for each of ids.
 	receivedPackCounts map[uint64]uint64
+	// outageEndTick is when the last report of an outage lapses.
+	outageEndTick int
+	// unreachedTickCount is for how long this primary has received no pack while a backup reported an outage.
+	unreachedTickCount int
 }
 
 // HandleGatewayConnect reports a new link from the gateway whose packs carry id.
@@ -35,11 +39,33 @@ func (r *Replica) HandleGatewayDisconnect(id uint64) {
 
 // countPack records a pack message from the gateway id, and reports whether that gateway has a link.
 func (t *gatewayTable) countPack(id uint64) (isConnected bool) {
+	t.unreachedTickCount = 0
 	count, isConnected := t.receivedPackCounts[id]
 	if isConnected {
 		t.receivedPackCounts[id] = count + 1
 	}
 	return isConnected
+}
+
+// HandleGatewayOutage reports that a gateway reaches no primary. It repeats that after each status.
+func (r *Replica) HandleGatewayOutage() { r.gateways.outageEndTick = r.tick + outageReportTicks }
+
+// handOverIfUnreached runs at each tick. A primary that receives any pack keeps its role, so a gateway
+// with a fault of its own disturbs no client.
+func (r *Replica) handOverIfUnreached() {
+	isReported := false
+	for index := range r.ReplicaCount {
+		state, isLive := r.protocol.GetPeerState(index)
+		isReported = isReported || isLive && state.Status == wire.StatusNormal && state.HasFlag(wire.StateGatewayOutage)
+	}
+	if !isReported || !r.protocol.IsServing() {
+		r.gateways.unreachedTickCount = 0
+		return
+	}
+	if r.gateways.unreachedTickCount++; r.gateways.unreachedTickCount >= r.Limits.GatewayOutageTicks {
+		r.gateways.unreachedTickCount = 0
+		r.Logger.Warn("no pack arrives and a gateway reaches only backups; handing over", "error", r.HandOver())
+	}
 }
 
 func (r *Replica) getGatewayStatus() wire.GatewayStatus {

@@ -119,6 +119,9 @@ func (h protocolHost) GetTime() (time.Duration, int64) { return h.environment.Ge
 func (h protocolHost) DescribeState(state *wire.ReplicaState) {
 	state.OldestOp, _ = h.GetCommittedRange()
 	state.ExecutedOffset = h.execution.applied.Offset
+	if h.tick < h.gateways.outageEndTick {
+		state.Flags |= wire.StateGatewayOutage
+	}
 	if len(h.checkpoints.damagedChunkIDs) == 0 {
 		state.Checkpoint = h.checkpoints.latest
 	}

@@ -10,8 +10,12 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// gatewayHeartbeatTicks is the longest time without a status message to each gateway.
-const gatewayHeartbeatTicks = 5
+const (
+	// gatewayHeartbeatTicks is the longest time without a status message to each gateway.
+	gatewayHeartbeatTicks = 5
+	// outageReportTicks is how long a gateway's report of an outage lasts.
+	outageReportTicks = 6 * gatewayHeartbeatTicks
+)
 
 var (
 	// ErrReopen marks a failure that a new Replica on the same storage repairs from its peers.
@@ -91,6 +95,7 @@ func (r *Replica) Tick() {
 	if r.tick%gatewayHeartbeatTicks == 0 {
 		r.broadcastGatewayStatus()
 	}
+	r.handOverIfUnreached()
 	r.retryWriteOnFullDisk()
 	r.expireLeases()
 	r.releaseLog()

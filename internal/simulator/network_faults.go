@@ -31,6 +31,15 @@ func (s *simulation) isolateReplica(node *replicaNode) {
 	})
 }
 
+// blockGatewayLinks cuts gateways off from node until stopFaults. Bit 0 of directions selects what
+// they send, and bit 1 what they receive.
+func (s *simulation) blockGatewayLinks(node *replicaNode, gateways []*gatewayNode, directions int) {
+	s.tracef("%d gateways are cut off from %s in directions %02b", len(gateways), node.name, directions)
+	for _, gateway := range gateways {
+		s.network.isBlocked[gateway.node][node.node], s.network.isBlocked[node.node][gateway.node] = directions&1 != 0, directions&2 != 0
+	}
+}
+
 func (s *simulation) splitCluster(*replicaNode) {
 	sides, isOneWay := s.random.Uint64(), s.drawChance(0.3)
 	nodeCount := len(s.replicas) + s.random.IntN(2)*len(s.gateways)

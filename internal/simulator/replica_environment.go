@@ -93,6 +93,10 @@ func (n *replicaNode) acceptGatewayLink(link *endpoint) {
 				gatewayID = n.handleGatewayHello(link, frame.Payload)
 				continue
 			}
+			if frame.Type == wire.LinkFrameOutage {
+				n.core.HandleGatewayOutage()
+				continue
+			}
 			message, err := wire.ParsePackMessage(frame.Payload)
 			requireNoError(err, "parse a pack message")
 			requireNoError(n.core.HandlePack(message), "handle a pack")

@@ -270,6 +270,33 @@ func TestClientsLeaveAGatewayThatCannotSend(t *testing.T) {
 	}
 }
 
+func TestPrimaryThatNoGatewayReachesHandsOver(t *testing.T) {
+	for directions := 1; directions <= 3; directions++ {
+		runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
+			s.blockGatewayLinks(s.findPrimary(), s.gateways, directions)
+			s.waitForProgress()
+			view := s.findPrimary().role.View
+			if s.runFor(10 * time.Second); s.findPrimary().role.View != view {
+				failf("the idle cluster has left view %d, although every gateway reaches its primary", view)
+			}
+		})
+	}
+}
+
+func TestPrimaryThatReceivesPacksKeepsItsRole(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
+		role := s.findPrimary().role
+		s.blockGatewayLinks(s.findPrimary(), s.gateways[:1], 3)
+		for range 20 {
+			s.waitForProgress()
+			s.runFor(500 * time.Millisecond)
+		}
+		if actual := s.findPrimary().role; actual != role {
+			failf("the primary is in view %d, expected %d", actual.View, role.View)
+		}
+	})
+}
+
 func (s *simulation) blockGatewayOutput(gateway *gatewayNode) {
 	for _, replica := range s.replicas {
 		s.network.isBlocked[gateway.node][replica.node] = true

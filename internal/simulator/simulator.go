@@ -117,6 +117,11 @@ func (s *simulation) runPhases() {
 	s.waitForProgress()
 	s.waitForConvergence()
 
+	if primary := s.findPrimary(); primary != nil && s.drawChance(0.1) {
+		s.blockGatewayLinks(primary, s.gateways, drawOneOf(s.random, 1, 2, 3))
+		s.waitForProgress()
+		s.stopFaults()
+	}
 	if s.drawChance(0.3) {
 		s.stopReplicas(stopPowerLoss)
 		s.startServers()

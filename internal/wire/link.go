@@ -32,6 +32,7 @@ const (
 	LinkFramePack                             // PackMessage, gateway to replica
 	LinkFrameResult                           // one result pack, replica to gateway
 	LinkFrameStatus                           // GatewayStatus, replica to gateway
+	LinkFrameOutage                           // empty, gateway to replica: the gateway reaches no primary
 )
 
 // LinkFrame is one parsed frame.

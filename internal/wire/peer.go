@@ -86,6 +86,8 @@ const (
 	StateTrusted
 	// StateWatermark says that the sender's disk reaches its watermark.
 	StateWatermark
+	// StateGatewayOutage says that a gateway has told the sender recently that it reaches no primary.
+	StateGatewayOutage
 )
 
 // CheckpointSummary identifies a replica's latest durable checkpoint.
