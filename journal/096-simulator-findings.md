@@ -64,6 +64,8 @@ Seeds 400,000 to 499,999 took 564 s on 12 shared cores, and only seed 489281 fai
 - **A primary that only the gateways cannot reach keeps its role.** The replicas see no failure, and clients move to
   other gateways. The simulator heals those links before it requires progress.
 
+Entries [111](111-logged-time.md) and [112](112-primary-without-gateways.md) return to both.
+
 ## Last runs
 
 | Commit | Seeds | Failures |

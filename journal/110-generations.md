@@ -38,6 +38,9 @@ m-1 peers, so they share one.
   generation, which it needs in order to serve anyway. Otherwise a later claim could be lower than its generation. Trust
   does not replace a confirmation, and a refuted watermark discards it.
 
+Two cases stay undetected: a second process of a replica that runs, or resumes from a pause, on another machine; and a return
+to the former machine after the operator has vouched for the copy, if the confirming peers never heard from the copy.
+
 The argument was not model-checked. `TestSupersededGenerationIsNeverVerified` overlaps moves, reboots and partitions at
 random, and passed 10,000 seeds. Each weakening below fails a scripted test, but random search finds only three, so it
 says little about the narrow races.
