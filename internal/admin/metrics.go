@@ -74,6 +74,7 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeCounter("replica_view_changes_total", "View changes.", status.ViewChangeCount)
 	w.writeCounter("replica_checkpoints_total", "Completed checkpoints.", status.CheckpointCount)
 	w.writeCounter("replica_state_transfers_total", "Checkpoints installed from a peer.", status.StateTransferCount)
+	w.writeCounter("replica_rollbacks_total", "Replays from the checkpoint after a view change discarded executed prepares.", status.RollbackCount)
 	w.writeCounter("replica_prepares_total", "Executed prepares.", status.PrepareCount)
 	w.writeCounter("replica_requests_total", "Executed requests.", status.RequestCount)
 	w.writeCounter("replica_events_total", "Executed events.", status.EventCount)

@@ -25,6 +25,7 @@ type ReplicaTuning struct {
 	FailureTimeout          Duration    `toml:"failure_timeout" comment:"Silence after which a replica counts as failed."`
 	CheckpointIntervalBytes ByteSize    `toml:"checkpoint_interval_bytes" comment:"Decoded log bytes between checkpoints; at most half of retention_bytes is used."`
 	PipelineDepth           int         `toml:"pipeline_depth" comment:"Uncommitted prepares from which the primary accumulates packs."`
+	SpeculativeExecution    bool        `toml:"speculative_execution" comment:"The primary executes a prepare while it replicates it. A deposed primary may then have to replay its log."`
 	Replication             Replication `toml:"replication" comment:"auto, star or fan_out."`
 }
 
@@ -34,6 +35,7 @@ func NewDefaultReplicaTuning() ReplicaTuning {
 		FailureTimeout:          Duration(280 * time.Millisecond),
 		CheckpointIntervalBytes: 1536 << 20,
 		PipelineDepth:           4,
+		SpeculativeExecution:    true,
 		Replication:             ReplicationAuto,
 	}
 }

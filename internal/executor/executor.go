@@ -1,4 +1,4 @@
-// Package executor runs committed prepares against the session tables and a state
+// Package executor runs prepares against the session tables and a state
 // machine, and encodes one result pack per pack.
 //
 // A prepare passes through three stages: Task.Decode, Executor.Apply and
@@ -67,7 +67,7 @@ func New(store *statestore.Store, limits session.Limits, stateMachine StateMachi
 	}
 }
 
-// Execute runs all stages of a committed prepare. With encodesResults it returns one
+// Execute runs all stages of a prepare. With encodesResults it returns one
 // result pack per pack, in order; the caller owns them.
 func (e *Executor) Execute(prepare *wire.Prepare, encodesResults bool) []ResultPack {
 	e.task.Decode(prepare)

@@ -8,6 +8,7 @@
 package feed
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"sync"
@@ -30,6 +31,8 @@ const (
 	maxRecentBytes = 64 << 20
 	// flushInterval bounds how long a change stays unsynced.
 	flushInterval = time.Second
+	// registrationTimeout is far above the time of a commit.
+	registrationTimeout = 250 * time.Millisecond
 	// defaultIdleTimeout is ten times the interval of a consumer's status calls.
 	defaultIdleTimeout = 10 * time.Second
 )
@@ -76,12 +79,15 @@ type Feed struct {
 	// flushMutex serializes the writes of pages.
 	flushMutex sync.Mutex
 
-	mutex                  sync.Mutex
-	startedOp, completedOp uint64
-	// progress, if not nil, is closed when completedOp rises.
+	mutex sync.Mutex
+	// unrecordedOp is the latest op whose execution began without recording. It may be uncommitted.
+	unrecordedOp uint64
+	// completedOp is the latest op that is executed and committed.
+	completedOp uint64
+	// progress, if not nil, is closed when completedOp changes.
 	progress    chan struct{}
 	isRecording bool
-	// recordedOp is the last recorded op. A restart executes some ops again.
+	// recordedOp is the last recorded op. A restart or a rollback executes some ops again.
 	recordedOp uint64
 	// lastConsumerTime and unconsumedBytes describe the time since a consumer last called.
 	lastConsumerTime time.Time
@@ -123,13 +129,39 @@ func (f *Feed) Close() {
 	f.files.closeOutput()
 }
 
-// RegisterConsumer starts or prolongs the recording, and returns the last op
-// that may have been executed without it.
+// RegisterConsumer starts or prolongs the recording, and returns the last op that is executed and
+// committed. It first waits, for at most registrationTimeout, for the ops whose execution began
+// without the recording, so that a consumer of the later ops needs no replay.
 func (f *Feed) RegisterConsumer() uint64 {
+	f.prolongRecording()
+	timeout := time.After(registrationTimeout)
+	for {
+		f.mutex.Lock()
+		op, unrecordedOp, progress := max(f.completedOp, f.getCheckpointOp()), f.unrecordedOp, f.getProgressChannel()
+		f.mutex.Unlock()
+		if op >= unrecordedOp {
+			return op
+		}
+		select {
+		case <-progress:
+		case <-timeout:
+			return op
+		}
+	}
+}
+
+func (f *Feed) prolongRecording() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.isRecording, f.lastConsumerTime, f.unconsumedBytes = true, time.Now(), 0
-	return max(f.startedOp, f.getCheckpointOp())
+}
+
+// getProgressChannel returns a channel that the next PublishChanges closes. It requires mutex.
+func (f *Feed) getProgressChannel() <-chan struct{} {
+	if f.progress == nil {
+		f.progress = make(chan struct{})
+	}
+	return f.progress
 }
 
 // getCheckpointOp covers the ops that a restart or a state transfer has skipped.
@@ -143,21 +175,28 @@ func (f *Feed) getCheckpointOp() uint64 {
 // BeginApply implements replica.ChangeRecorder.
 func (f *Feed) BeginApply(header *wire.PrepareHeader) {
 	f.mutex.Lock()
-	f.startedOp = header.Op
-	f.isRecordingPrepare = f.isRecording && header.Op > f.recordedOp
+	if f.isRecordingPrepare = f.isRecording && header.Op > f.recordedOp; !f.isRecordingPrepare {
+		f.unrecordedOp = header.Op
+	}
 	f.mutex.Unlock()
 	f.options.Inventory.SetChangeRecording(f.isRecordingPrepare)
 }
 
 // FinishApply implements replica.ChangeRecorder.
-func (f *Feed) FinishApply(header *wire.PrepareHeader) {
-	if f.isRecordingPrepare {
-		f.scratch = appendChanges(f.scratch[:0], &f.encoder, f.options.Source.ClusterID, header, f.options.Inventory.GetChanges())
+func (f *Feed) FinishApply(header *wire.PrepareHeader) (blocks []byte) {
+	if !f.isRecordingPrepare {
+		return nil
 	}
+	f.scratch = appendChanges(f.scratch[:0], &f.encoder, f.options.Source.ClusterID, header, f.options.Inventory.GetChanges())
+	return bytes.Clone(f.scratch)
+}
+
+// PublishChanges implements replica.ChangeRecorder.
+func (f *Feed) PublishChanges(header *wire.PrepareHeader, blocks []byte) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.isRecordingPrepare && f.isRecording {
-		f.addBlocks(header.Op, f.scratch)
+	if blocks != nil && f.isRecording {
+		f.addBlocks(header.Op, blocks)
 	}
 	f.completedOp = header.Op
 	if f.progress != nil {

@@ -62,7 +62,7 @@ func (f *fixture) openFeed() {
 func (f *fixture) applyPrepare(prepare *wire.Prepare) {
 	f.feed.BeginApply(&prepare.PrepareHeader)
 	require.NoError(f.t, f.State.Apply(prepare))
-	f.feed.FinishApply(&prepare.PrepareHeader)
+	f.feed.PublishChanges(&prepare.PrepareHeader, f.feed.FinishApply(&prepare.PrepareHeader))
 }
 
 func (f *fixture) commitPrepares(count int) {
@@ -345,4 +345,21 @@ func FuzzIndexPages(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestDiscardedPrepareIsNeitherPublishedNorAStartOffset(t *testing.T) {
+	f := newFixture(t, 1, 1<<30)
+	f.commitPrepares(3)
+	committedOp := f.State.Head.Op
+	uncommitted := wire.PrepareHeader{Op: committedOp + 1}
+	for range 2 { // Without recording, then with it.
+		f.feed.BeginApply(&uncommitted)
+		f.feed.FinishApply(&uncommitted)
+		if op := f.feed.RegisterConsumer(); op != committedOp {
+			t.Fatalf("RegisterConsumer() = %d, expected the committed op %d", op, committedOp)
+		}
+		if found, progress := f.feed.findRecent(uncommitted.Op); len(found.data) != 0 || progress == nil {
+			t.Fatalf("op %d is served before its commit", uncommitted.Op)
+		}
+	}
 }

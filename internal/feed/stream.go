@@ -110,17 +110,14 @@ func (f *Feed) findRecent(op uint64) (found page, progress <-chan struct{}) {
 	if op <= max(f.completedOp, f.getCheckpointOp()) {
 		return page{}, nil
 	}
-	if f.progress == nil {
-		f.progress = make(chan struct{})
-	}
-	return page{}, f.progress
+	return page{}, f.getProgressChannel()
 }
 
 func (s *stream) sendNext(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	s.feed.RegisterConsumer()
+	s.feed.prolongRecording()
 	found, progress := s.feed.findRecent(s.nextOp)
 	if progress != nil {
 		s.stopReplay()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/palomar-seats/packlog/internal/fifo"
 	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/wire"
@@ -15,7 +16,7 @@ var errCheckpointCanceled = errors.New("checkpoint canceled")
 
 type checkpointState struct {
 	latest wire.CheckpointSummary
-	// isBusy is set while a checkpoint is being written or installed. A replica skips the checkpoints
+	// isBusy is set while a checkpoint is being written, installed or loaded. A replica skips the checkpoints
 	// that fall into that time, so a slow disk delays no execution.
 	isBusy bool
 	// damagedChunkIDs are the chunks of the latest checkpoint that could not be read for a peer.
@@ -83,7 +84,8 @@ func (r *Replica) storeSnapshot(head wire.PrepareHeader, snapshot *statestore.Sn
 // rewriteDamagedChunks repairs the latest checkpoint from the state in memory.
 func (r *Replica) rewriteDamagedChunks() {
 	ids := r.checkpoints.damagedChunkIDs
-	if len(ids) == 0 || r.execution.jobCount > 0 || r.tick%spaceRetryTicks != 0 || !r.reserveCheckpoint() {
+	if len(ids) == 0 || r.execution.isSuspended || r.execution.submitted.Op != r.execution.applied.Op ||
+		r.tick%spaceRetryTicks != 0 || !r.reserveCheckpoint() {
 		return
 	}
 	for _, id := range ids {
@@ -110,6 +112,30 @@ func (r *Replica) releaseLog() {
 	r.Storage.Log.SetReclaimableOp(op)
 }
 
+// suspendExecution stops execution until reloadState has replaced the state.
+func (r *Replica) suspendExecution() {
+	r.execution.isSuspended, r.execution.isReloadPending = true, true
+}
+
+// reloadState loads the latest checkpoint once the execution jobs and the checkpoint writes have ended.
+func (r *Replica) reloadState() {
+	execution := &r.execution
+	if !execution.isReloadPending || execution.jobCount > 0 || !r.reserveCheckpoint() {
+		return
+	}
+	execution.isReloadPending = false
+	manifest := r.Storage.Checkpoints.GetLatest()
+	var err error
+	r.submit(func() {
+		if err != nil {
+			r.fail(wrapReadError(r.checkpoints.latest.Op, err))
+			return
+		}
+		r.checkpoints.isBusy = false
+		r.adoptLoadedState(manifest)
+	}, Stage{LaneApply, func() { err = r.loadState(manifest) }})
+}
+
 // loadState replaces the state by that of a checkpoint. The caller owns the executor.
 func (r *Replica) loadState(manifest *storage.Manifest) error {
 	r.Store.Reset()
@@ -123,9 +149,12 @@ func (r *Replica) loadState(manifest *storage.Manifest) error {
 // adoptLoadedState continues execution after loadState. No execution job may be in flight.
 func (r *Replica) adoptLoadedState(manifest *storage.Manifest) {
 	execution := &r.execution
+	var head wire.PrepareHeader
 	if manifest != nil {
-		execution.submitted, execution.applied = manifest.Head, manifest.Head
+		head = manifest.Head
 	}
+	execution.submitted, execution.applied, execution.confirmedOp = head, head, head.Op
+	execution.outcomes = fifo.Queue[executionOutcome]{}
 	execution.replayed, execution.isSuspended = nil, false
 	execution.deadline, execution.statistics = r.Executor.GetNextDeadline(), r.Executor.GetStatistics()
 }

@@ -32,6 +32,8 @@ type Limits struct {
 	// GatewayOutageTicks is how long a primary may receive no pack while a gateway reaches only backups.
 	GatewayOutageTicks int
 
+	// SpeculativeExecution makes the primary execute a prepare before it is committed.
+	SpeculativeExecution bool
 	// InlineExecutionBytes is the largest prepare that an idle primary executes on its own thread,
 	// which saves two thread wake-ups.
 	InlineExecutionBytes uint64
@@ -62,6 +64,7 @@ func GetDefaultLimits() Limits {
 		WindowBytes:          64 << 20,
 		MinWindowBytes:       256 << 10,
 		GatewayOutageTicks:   200,
+		SpeculativeExecution: true,
 		InlineExecutionBytes: 128 << 10,
 		StagedExecutionBytes: 1 << 20,
 		CopyBytes:            64 << 20,
@@ -87,7 +90,8 @@ type Config struct {
 	Store    *statestore.Store
 	Executor *executor.Executor
 
-	// ObserveExecution, if set, is called on the replica's thread with each executed prepare.
+	// ObserveExecution, if set, is called on the replica's thread with each prepare that is executed
+	// and committed.
 	ObserveExecution func(prepare *wire.Prepare)
 	// TryStartAppend, if set, may start an append to the log without a lane. If it returns true, the
 	// result is later passed to Replica.CompleteWrite.
@@ -99,8 +103,11 @@ type Config struct {
 // ChangeRecorder is the change feed's view of execution.
 type ChangeRecorder interface {
 	// BeginApply and FinishApply enclose the execution of each prepare, on the executor's thread.
+	// The prepare may be uncommitted, so FinishApply only returns its encoded changes.
 	BeginApply(header *wire.PrepareHeader)
-	FinishApply(header *wire.PrepareHeader)
+	FinishApply(header *wire.PrepareHeader) (changes []byte)
+	// PublishChanges takes those changes back, on the replica's thread, once the prepare is committed.
+	PublishChanges(header *wire.PrepareHeader, changes []byte)
 	// FlushChanges blocks until the changes so far are durable. It precedes the commit of each
 	// checkpoint, after which a restart no longer executes them again.
 	FlushChanges()

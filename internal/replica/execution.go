@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/executor"
+	"github.com/palomar-seats/packlog/internal/fifo"
 	"github.com/palomar-seats/packlog/internal/statestore"
-	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -17,19 +17,30 @@ const (
 	replayReadBytes = 4 << 20
 )
 
-// executionState feeds committed prepares to the executor, which belongs to LaneApply while
-// jobCount is positive and to the replica's thread otherwise.
+// executionState feeds prepares to the executor, which belongs to LaneApply while jobCount is
+// positive and to the replica's thread otherwise.
 type executionState struct {
-	// submitted and applied are the last prepares whose execution has started and completed.
-	submitted, applied wire.PrepareHeader
-	jobCount           int
+	// submitted is the last prepare whose execution has started. It may be uncommitted (speculation.go).
+	submitted wire.PrepareHeader
+	// applied is the last prepare that is both executed and committed.
+	applied wire.PrepareHeader
+	// confirmedOp is the last submitted op that is known to be committed.
+	confirmedOp uint64
+	// speculationView is the view in which the ops after confirmedOp were submitted.
+	speculationView uint64
+	// outcomes belong to the executed prepares after applied.
+	outcomes fifo.Queue[executionOutcome]
+
+	jobCount int
+	// jobBytes is the decoded size of the prepares of those jobs.
+	jobBytes uint64
 	// isStaged says that the jobs in flight use three lanes. Jobs on one lane would overtake them.
 	isStaged bool
 	idleJobs []*executionJob
-	// isSuspended is set while a checkpoint replaces the state.
+	// isSuspended is set from when the state must be replaced by the latest checkpoint until it has been.
 	isSuspended bool
-	// pendingManifest is that checkpoint, until the jobs in flight have completed.
-	pendingManifest *storage.Manifest
+	// isReloadPending is set until that load starts.
+	isReloadPending bool
 
 	// replayed holds the next prepares after submitted, read back from the log.
 	replayed  []*wire.Prepare
@@ -39,19 +50,26 @@ type executionState struct {
 	statistics executor.Statistics
 }
 
-// executionJob carries one prepare through the lanes.
-type executionJob struct {
-	replica    *Replica
-	task       executor.Task
+// executionOutcome is what the execution of a prepare produces. Nothing of it leaves the replica
+// before the prepare is committed.
+type executionOutcome struct {
 	prepare    *wire.Prepare
-	submitTime time.Duration
-	// isReplying and isCheckpointing are decided when the job is submitted.
-	isReplying, isCheckpointing bool
-
 	results    []executor.ResultPack
+	changes    []byte
 	snapshot   *statestore.Snapshot
 	deadline   int64
 	statistics executor.Statistics
+}
+
+// executionJob carries one prepare through the lanes.
+type executionJob struct {
+	executionOutcome
+	replica    *Replica
+	task       executor.Task
+	size       uint64
+	submitTime time.Duration
+	// isReplying and isCheckpointing are decided when the job is submitted.
+	isReplying, isCheckpointing bool
 }
 
 func (j *executionJob) decode() { j.task.Decode(j.prepare) }
@@ -60,9 +78,11 @@ func (j *executionJob) apply() {
 	r := j.replica
 	if r.ChangeRecorder != nil {
 		r.ChangeRecorder.BeginApply(&j.prepare.PrepareHeader)
-		defer r.ChangeRecorder.FinishApply(&j.prepare.PrepareHeader)
 	}
 	r.Executor.Apply(&j.task)
+	if r.ChangeRecorder != nil {
+		j.changes = r.ChangeRecorder.FinishApply(&j.prepare.PrepareHeader)
+	}
 	j.deadline, j.statistics = r.Executor.GetNextDeadline(), r.Executor.GetStatistics()
 	if j.isCheckpointing {
 		j.snapshot = r.Store.BeginSnapshot()
@@ -81,15 +101,15 @@ func (j *executionJob) runAllStages() {
 	j.encode()
 }
 
-// executeCommitted starts the execution of every committed prepare that the limits allow.
-func (r *Replica) executeCommitted() {
+// executePrepares starts the execution of every prepare that the limits allow.
+func (r *Replica) executePrepares() {
 	execution := &r.execution
-	for !execution.isSuspended && execution.submitted.Op < r.protocol.GetCommit() && execution.jobCount < maxExecutionJobCount {
-		prepare := r.findNextCommitted()
+	for r.publishCommitted(); !execution.isSuspended && execution.jobCount < maxExecutionJobCount; r.publishCommitted() {
+		prepare, last := r.findNextExecutable()
 		if prepare == nil {
 			return
 		}
-		backlogBytes := r.protocol.GetCommittedHeader().Offset - execution.applied.Offset
+		backlogBytes := execution.jobBytes + last.Offset - execution.submitted.Offset
 		shouldStage := backlogBytes >= r.Limits.StagedExecutionBytes
 		if execution.jobCount > 0 && shouldStage != execution.isStaged {
 			if shouldStage || execution.jobCount == 1 {
@@ -111,6 +131,22 @@ func (r *Replica) executeCommitted() {
 	}
 }
 
+// findNextExecutable returns the prepare after execution.submitted, or nil if it cannot start yet,
+// and the header of the last prepare that is expected to follow without a wait.
+func (r *Replica) findNextExecutable() (next *wire.Prepare, last *wire.PrepareHeader) {
+	if last = r.protocol.GetCommittedHeader(); r.canSpeculate() {
+		last = r.protocol.GetHead()
+	}
+	switch op := r.execution.submitted.Op + 1; {
+	case op > last.Op:
+		return nil, last
+	case op <= r.protocol.GetCommit():
+		return r.findNextCommitted(), last
+	default:
+		return r.findNextSpeculative(), last
+	}
+}
+
 func (r *Replica) newExecutionJob(prepare *wire.Prepare) *executionJob {
 	execution := &r.execution
 	if prepare.Parent != execution.submitted.Checksum {
@@ -125,9 +161,15 @@ func (r *Replica) newExecutionJob(prepare *wire.Prepare) *executionJob {
 	}
 	job.prepare, job.isReplying = prepare, r.protocol.IsPrimary()
 	job.isCheckpointing = prepare.Flags&wire.PrepareCheckpoint != 0 && r.reserveCheckpoint()
-	job.submitTime = r.getMonotonicTime()
+	job.size, job.submitTime = prepare.Offset-execution.submitted.Offset, r.getMonotonicTime()
 	execution.submitted = prepare.PrepareHeader
+	if prepare.Op <= r.protocol.GetCommit() {
+		execution.confirmedOp = prepare.Op
+	} else {
+		execution.speculationView = r.protocol.GetView()
+	}
 	execution.jobCount++
+	execution.jobBytes += job.size
 	return job
 }
 
@@ -135,20 +177,35 @@ func (j *executionJob) complete() {
 	r := j.replica
 	execution := &r.execution
 	execution.jobCount--
+	execution.jobBytes -= j.size
 	r.status.ExecutionLatency.Observe(r.getMonotonicTime() - j.submitTime)
-	execution.applied, execution.deadline, execution.statistics = j.prepare.PrepareHeader, j.deadline, j.statistics
-	for _, result := range j.results {
-		delete(r.queue.unanswered, result.ID)
-		r.environment.SendResult(result.ID.Gateway, result.Bytes)
-	}
-	if j.snapshot != nil {
-		r.writeCheckpoint(j.prepare.PrepareHeader, j.snapshot)
-	}
-	if r.ObserveExecution != nil {
-		r.ObserveExecution(j.prepare)
-	}
-	j.prepare, j.results, j.snapshot = nil, nil, nil
+	execution.outcomes.Push(j.executionOutcome)
+	j.executionOutcome = executionOutcome{}
 	execution.idleJobs = append(execution.idleJobs, j)
+}
+
+// publishCommitted releases the outcomes of the executed prepares that are committed.
+func (r *Replica) publishCommitted() {
+	r.confirmSpeculation()
+	execution := &r.execution
+	for execution.outcomes.GetLength() > 0 && execution.applied.Op < execution.confirmedOp {
+		outcome := execution.outcomes.Pop()
+		header := &outcome.prepare.PrepareHeader
+		execution.applied, execution.deadline, execution.statistics = *header, outcome.deadline, outcome.statistics
+		if r.ChangeRecorder != nil {
+			r.ChangeRecorder.PublishChanges(header, outcome.changes)
+		}
+		for _, result := range outcome.results {
+			delete(r.queue.unanswered, result.ID)
+			r.environment.SendResult(result.ID.Gateway, result.Bytes)
+		}
+		if outcome.snapshot != nil {
+			r.writeCheckpoint(*header, outcome.snapshot)
+		}
+		if r.ObserveExecution != nil {
+			r.ObserveExecution(outcome.prepare)
+		}
+	}
 }
 
 // findNextCommitted returns the prepare after execution.submitted, or nil while it is being read.
@@ -176,7 +233,7 @@ func (r *Replica) readForReplay(firstOp uint64) {
 	var err error
 	r.submit(func() {
 		execution.isReading, execution.replayed = false, prepares
-		// A state transfer may have replaced the log in the meantime.
+		// A checkpoint may have replaced the state and the log in the meantime.
 		if len(prepares) == 0 && !execution.isSuspended && execution.submitted.Op+1 == firstOp {
 			r.fail(wrapReadError(firstOp, err))
 		}

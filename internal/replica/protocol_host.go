@@ -118,7 +118,7 @@ func (h protocolHost) GetTime() (time.Duration, int64) { return h.environment.Ge
 
 func (h protocolHost) DescribeState(state *wire.ReplicaState) {
 	state.OldestOp, _ = h.GetCommittedRange()
-	state.ExecutedOffset = h.execution.applied.Offset
+	state.ExecutedOffset = h.getExecutedOffset()
 	if h.tick < h.gateways.outageEndTick {
 		state.Flags |= wire.StateGatewayOutage
 	}

@@ -112,11 +112,12 @@ func (r *Replica) Flush() {
 		r.protocol.Abdicate()
 	}
 	r.assembleOutlines()
+	r.publishCommitted()
 	r.preparePacks()
 	r.protocol.Flush()
 	r.announceRole()
-	r.loadInstalledCheckpoint()
-	r.executeCommitted()
+	r.executePrepares()
+	r.reloadState()
 	r.rewriteDamagedChunks()
 }
 

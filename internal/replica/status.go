@@ -54,6 +54,8 @@ type Status struct {
 	// TruncationCount counts the log suffixes that a later log replaced.
 	TruncationCount      uint64 `json:"truncation_count"`
 	RepairedPrepareCount uint64 `json:"repaired_prepare_count"`
+	// RollbackCount counts the times that a later log replaced prepares that this replica had executed.
+	RollbackCount uint64 `json:"rollback_count"`
 	// RecoveryCount is 1 if the peers verified the disk, rather than the watermark.
 	RecoveryCount uint64 `json:"recovery_count"`
 	// MissingCopyCount counts the prepares for which this backup had to ask the primary for packs.
@@ -102,7 +104,7 @@ func (r *Replica) GetStatus() Status {
 	for index := range r.ReplicaCount {
 		if state, isLive := r.protocol.GetPeerState(index); isLive {
 			status.ConnectedPeerCount++
-			status.LagBytes = max(status.LagBytes, state.ExecutedOffset-min(state.ExecutedOffset, r.execution.applied.Offset))
+			status.LagBytes = max(status.LagBytes, state.ExecutedOffset-min(state.ExecutedOffset, r.getExecutedOffset()))
 		}
 	}
 	status.IsCatchingUp = status.LagBytes > r.Limits.Protocol.ForfeitLagBytes

@@ -215,24 +215,7 @@ func (r *Replica) commitStateTransfer() {
 		r.checkpoints.damagedChunkIDs = nil
 		r.adoptCheckpoint(manifest)
 		r.status.StateTransferCount++
-		r.execution.isSuspended, r.execution.pendingManifest = true, manifest
-	}, Stage{LaneCheckpoint, func() { manifest, err = transfer.installer.Commit() }})
-}
-
-// loadInstalledCheckpoint replaces the state once the execution jobs have drained.
-func (r *Replica) loadInstalledCheckpoint() {
-	manifest := r.execution.pendingManifest
-	if manifest == nil || r.execution.jobCount > 0 {
-		return
-	}
-	r.execution.pendingManifest = nil
-	var err error
-	r.submit(func() {
-		if err != nil {
-			r.fail(wrapReadError(manifest.Head.Op, err))
-			return
-		}
-		r.adoptLoadedState(manifest)
+		r.suspendExecution()
 		r.endStateTransfer()
-	}, Stage{LaneApply, func() { err = r.loadState(manifest) }})
+	}, Stage{LaneCheckpoint, func() { manifest, err = transfer.installer.Commit() }})
 }

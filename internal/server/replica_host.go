@@ -130,7 +130,7 @@ func getReplicaLimits(cluster *config.Cluster) replica.Limits {
 	limits.Protocol.ViewChangeTicks = max(limits.Protocol.ViewChangeTicks, 2*failureTicks)
 	limits.Protocol.StallTicks = max(limits.Protocol.StallTicks, 2*failureTicks)
 	limits.Protocol.CheckpointIntervalBytes = uint64(min(tuning.CheckpointIntervalBytes, cluster.RetentionBytes/2))
-	limits.PipelineDepth = tuning.PipelineDepth
+	limits.PipelineDepth, limits.SpeculativeExecution = tuning.PipelineDepth, tuning.SpeculativeExecution
 	limits.FanOut = tuning.Replication == config.ReplicationFanOut ||
 		tuning.Replication == config.ReplicationAuto && slices.ContainsFunc(cluster.GetPeerAddresses(), isRemoteAddress)
 	if limits.FanOut {

@@ -26,6 +26,7 @@ const (
 	CounterTableFull
 	CounterViewChange
 	CounterTruncation
+	CounterRollback
 	CounterRepairedPrepare
 	CounterCheckpoint
 	CounterStateTransfer
@@ -46,7 +47,7 @@ const (
 
 var counterNames = [counterCount]string{
 	"op", "acknowledged_request", "keyed_request", "unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
-	"reply_cache_full", "table_full", "view_change", "truncation", "repaired_prepare", "checkpoint", "state_transfer",
+	"reply_cache_full", "table_full", "view_change", "truncation", "rollback", "repaired_prepare", "checkpoint", "state_transfer",
 	"recovery", "missing_copy", "crash_in_storage_call", "failed_sync", "old_disk", "empty_disk", "former_machine",
 	"detected_damage", "reopen", "archived_prepare", "trusted_disk", "majority_only",
 }
@@ -76,6 +77,7 @@ func (c *Counters) String() string {
 func (c *Counters) addReplicaStatus(status replica.Status) {
 	c[CounterViewChange] += status.ViewChangeCount
 	c[CounterTruncation] += status.TruncationCount
+	c[CounterRollback] += status.RollbackCount
 	c[CounterRepairedPrepare] += status.RepairedPrepareCount
 	c[CounterCheckpoint] += status.CheckpointCount
 	c[CounterStateTransfer] += status.StateTransferCount

@@ -168,6 +168,7 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 		CopyDelay:            drawOneOf(random, 100*time.Microsecond, 3*time.Millisecond),
 		TransferTicks:        drawOneOf(random, 8, 40),
 		TransferChunkCount:   drawOneOf(random, 1, 4, 16),
+		SpeculativeExecution: random.IntN(4) != 0,
 	}
 }
 

@@ -324,6 +324,7 @@ func TestDivergedPrimaryRejoinsWithOneStateTransfer(t *testing.T) {
 		s.stopFaults()
 		s.startServers()
 		s.waitForConvergence()
+		s.runFor(time.Second) // The replica counts a transfer after its disk has the checkpoint.
 		if count := primary.core.GetStatus().StateTransferCount; count != 1 {
 			failf("%s made %d state transfers, expected 1", primary.name, count)
 		}
