@@ -79,19 +79,27 @@ func populateMemory(memory []byte) {
 	}
 }
 
+// The prefaulter takes the pages of the lowest priority value first: an array reaches its next page
+// within milliseconds, and a snapshot is seconds away.
+const (
+	priorityArray = iota
+	prioritySnapshot
+	priorityCount
+)
+
 // prefaulter populates memory on a goroutine that runs only while there is work.
 type prefaulter struct {
 	mutex     sync.Mutex
-	pages     [][]byte
+	pages     [priorityCount][][]byte
 	isRunning bool
 	done      sync.WaitGroup
 }
 
-func (p *prefaulter) submit(memory []byte) {
+func (p *prefaulter) submit(memory []byte, priority int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for ; len(memory) > 0; memory = memory[min(len(memory), hugePageSize):] {
-		p.pages = append(p.pages, memory[:min(len(memory), hugePageSize)])
+		p.pages[priority] = append(p.pages[priority], memory[:min(len(memory), hugePageSize)])
 	}
 	if !p.isRunning {
 		p.isRunning = true
@@ -103,19 +111,23 @@ func (p *prefaulter) submit(memory []byte) {
 	}
 }
 
-func (p *prefaulter) takePage() (page []byte) {
+func (p *prefaulter) takePage() []byte {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isRunning = len(p.pages) > 0; p.isRunning {
-		page, p.pages = p.pages[0], p.pages[1:]
+	for priority, pages := range p.pages {
+		if len(pages) > 0 {
+			p.pages[priority] = pages[1:]
+			return pages[0]
+		}
 	}
-	return page
+	p.isRunning = false
+	return nil
 }
 
 // cancelAll drops the queued pages and waits for the goroutine to end.
 func (p *prefaulter) cancelAll() {
 	p.mutex.Lock()
-	p.pages = nil
+	clear(p.pages[:])
 	p.mutex.Unlock()
 	p.done.Wait()
 }

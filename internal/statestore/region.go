@@ -20,6 +20,8 @@ type region struct {
 	mapping        []byte // memory, then savedBits.
 	memory         []byte
 	prefaultedSize int
+	// prefaultedBitsSize is the same for savedBits.
+	prefaultedBitsSize int
 
 	isDirty   []bool   // Per chunk: listed in store.dirtyChunks.
 	isPending []uint32 // Per chunk: 1 until the snapshot reader has copied it. Accessed atomically.
@@ -70,13 +72,14 @@ func (r *region) reset() {
 	r.store.options.clearMapping(r.mapping)
 	clear(r.isWritable)
 	clear(r.isDirty)
-	r.prefaultedSize = 0
+	r.prefaultedSize, r.prefaultedBitsSize = 0, 0
 }
 
 func (r *region) markDirty(chunkIndex int) {
 	if !r.isDirty[chunkIndex] {
 		r.isDirty[chunkIndex] = true
 		r.store.dirtyChunks = append(r.store.dirtyChunks, chunkReference{r, chunkIndex})
+		r.prefaultSavedBits(chunkIndex)
 		if len(r.store.dirtyChunks)%chunksPerPrefault == 0 {
 			r.store.prefaultSnapshotBuffers()
 		}
@@ -133,14 +136,28 @@ func (r *region) readChunk(index int, output []byte) {
 	r.store.undoLog.applyEntries(atomic.LoadUint64(&r.undoHeads[index]), output, r.elementSize)
 }
 
+// prefaultSavedBits keeps the page faults of a chunk's savedBits out of the next snapshot.
+func (r *region) prefaultSavedBits(chunkIndex int) {
+	end := len(r.memory) + (chunkIndex+1)*r.getSavedBitsSize()
+	if end > r.prefaultedBitsSize && r.hasHugePages() {
+		start := max(r.prefaultedBitsSize, len(r.memory)/hugePageSize*hugePageSize)
+		r.prefaultedBitsSize = roundUp(end, hugePageSize)
+		r.store.prefaulter.submit(r.mapping[start:r.prefaultedBitsSize], prioritySnapshot)
+	}
+}
+
+func (r *region) hasHugePages() bool {
+	return len(r.mapping) >= minLargeMappingSize && !r.store.options.UseHeap
+}
+
 func (r *region) prefault(size int) {
-	if len(r.memory) < minLargeMappingSize {
+	if !r.hasHugePages() {
 		r.prefaultedSize = size
 		return
 	}
 	end := min(len(r.memory), roundUp(size, hugePageSize))
 	if r.prefaultedSize < end {
-		r.store.prefaulter.submit(r.memory[r.prefaultedSize:end])
+		r.store.prefaulter.submit(r.memory[r.prefaultedSize:end], priorityArray)
 	}
 	r.prefaultedSize = max(end, size)
 }

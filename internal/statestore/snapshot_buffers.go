@@ -58,6 +58,6 @@ func (s *Store) prefaultBuffer(buffer *snapshotBuffer, size int) {
 	}
 	start, end := buffer.prefaultedSize.Load(), int64(min(len(buffer.memory), roundUp(size, hugePageSize)))
 	if start < end && buffer.prefaultedSize.CompareAndSwap(start, end) {
-		s.prefaulter.submit(buffer.memory[start:end])
+		s.prefaulter.submit(buffer.memory[start:end], prioritySnapshot)
 	}
 }
