@@ -170,7 +170,7 @@ func (m *Machine) allocateSlots(s *section, capacity uint32) bool {
 		return false
 	}
 	m.header.mutate(0).SlotEnd += slotCount
-	m.slots.prefaultAfter(firstSlot + slotCount)
+	m.slots.prefaultAfter(firstSlot+slotCount, false)
 	moveElements(&m.slots, firstSlot, s.FirstSlot, s.SlotCount)
 	moveElements(&m.slotLabels, firstSlot, s.FirstSlot, s.SlotCount)
 	moveElements(&m.slotGroups, firstSlot/groupSize, s.FirstSlot/groupSize, s.SlotCount/groupSize)

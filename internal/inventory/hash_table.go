@@ -56,11 +56,11 @@ func (t *hashTable[T]) remove(index uint32) {
 	t.removeNode(index)
 }
 
-func (t *hashTable[T]) prefault() {
+func (t *hashTable[T]) prefault(expectsGrowth bool) {
 	header := t.header.get(0)
-	t.buckets.prefaultAfter(header.LastBucket)
-	t.nodes.prefaultAfter(header.EntryEnd)
-	t.entries.prefaultAfter(header.EntryEnd)
+	t.buckets.prefaultAfter(header.LastBucket, expectsGrowth)
+	t.nodes.prefaultAfter(header.EntryEnd, expectsGrowth)
+	t.entries.prefaultAfter(header.EntryEnd, expectsGrowth)
 }
 
 func (h *hashIndex) getEntryCount() int { return int(h.header.get(0).EntryCount) }

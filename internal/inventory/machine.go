@@ -69,11 +69,12 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64) {
 	m.sweepExpired()
 	// Seats are first written when their sale opens, which is the worst time for page faults.
 	slotEnd := m.header.get(0).SlotEnd
-	m.slots.prefaultAfter(slotEnd)
-	m.slotGroups.prefaultAfter(slotEnd / groupSize)
-	m.tickets.prefaultAfter(m.header.get(0).TicketEnd)
-	m.reservations.prefault()
-	m.labels.prefault()
+	isLarge := slotEnd >= largeInventorySlotCount
+	m.slots.prefaultAfter(slotEnd, false)
+	m.slotGroups.prefaultAfter(slotEnd/groupSize, isLarge)
+	m.tickets.prefaultAfter(m.header.get(0).TicketEnd, isLarge)
+	m.reservations.prefault(isLarge)
+	m.labels.prefault(false)
 }
 
 // GetNextDeadline returns the time, in Unix nanoseconds, from which BeginPrepare may have

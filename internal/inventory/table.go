@@ -72,10 +72,14 @@ func (t *table[T]) prefetchAll(indexes []uint32) { t.array.PrefetchAll(indexes) 
 // prefaultMargin is how far ahead of its allocator a growing table is made resident.
 const prefaultMargin = 4 << 20
 
+// largeInventorySlotCount is the size from which the tables that a sale fills are prefaulted in advance.
+const largeInventorySlotCount = 1 << 17
+
 // prefaultAfter keeps the page faults of a table that is filled in index order off this thread.
-func (t *table[T]) prefaultAfter(index uint32) {
+// A small table is left alone unless expectsGrowth is set.
+func (t *table[T]) prefaultAfter(index uint32, expectsGrowth bool) {
 	var element T
-	if size := int(unsafe.Sizeof(element)); int(index)*size >= prefaultMargin/4 {
+	if size := int(unsafe.Sizeof(element)); expectsGrowth || int(index)*size >= prefaultMargin/4 {
 		t.array.Prefault(int(index) + prefaultMargin/size)
 	}
 }

@@ -144,6 +144,9 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	p.Logger.Info("started", "version", admin.GetVersion(), "cluster_id", p.Cluster.ClusterID.String(), "tls", p.credentials != nil,
 		"client_address", p.addresses.ClientAddress, "admin_address", p.addresses.AdminAddress)
 
+	if p.replica != nil {
+		go p.keepHeapResident()
+	}
 	if err := p.waitForStop(); err != nil {
 		closeHTTPAPI()
 		return err

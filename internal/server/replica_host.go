@@ -101,6 +101,7 @@ func (h *replicaHost) openCore() (err error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	state := replay.NewState(options.Cluster.Limits)
 	h.store = state.Store
+	h.store.ExpectSnapshots()
 	if err := h.openFeed(state.Inventory); err != nil {
 		return err
 	}

@@ -15,8 +15,11 @@ const (
 	entryHeaderSize = 16
 	// segmentSize is the smallest number of cache lines that holds any entry.
 	segmentSize = 2112
-	// prefaultSegmentCount is the number of unused segments that are kept resident.
-	prefaultSegmentCount = 1024
+	// One unused segment per sessionsPerSpareSegment sessions is kept resident, within these limits.
+	// When latency rises, many sessions get a second request in flight at once.
+	sessionsPerSpareSegment = 4
+	minSpareSegmentCount    = 1024
+	maxSpareSegmentCount    = 16384
 )
 
 // replyList is the cached replies of one session in sequence order: the inline one, if
@@ -54,10 +57,11 @@ type cacheHeader struct {
 // replyCache is the pool of segments. A segment that enters an empty list is the
 // session's reservation; any other is charged to the shared budget.
 type replyCache struct {
-	headers         *statestore.Array[cacheHeader]
-	segmentHeaders  *statestore.Array[segmentHeader]
-	segments        *statestore.Array[[segmentSize]byte]
-	maxChargedCount uint32
+	spareSegmentCount int
+	headers           *statestore.Array[cacheHeader]
+	segmentHeaders    *statestore.Array[segmentHeader]
+	segments          *statestore.Array[[segmentSize]byte]
+	maxChargedCount   uint32
 }
 
 func newReplyCache(store *statestore.Store, limits Limits) replyCache {
@@ -113,14 +117,26 @@ func (c *replyCache) appendReply(list *replyList, sequence, digest uint64, resul
 	list.lastUsedSize += uint16(entryHeaderSize + copy(entry[entryHeaderSize:], results))
 }
 
+// expectSessions adapts the resident spare segments to sessionCount. It changes no state.
+func (c *replyCache) expectSessions(sessionCount int) {
+	if c.spareSegmentCount = min(sessionCount/sessionsPerSpareSegment, maxSpareSegmentCount); c.spareSegmentCount > minSpareSegmentCount {
+		c.prefaultSegments()
+	}
+}
+
+func (c *replyCache) prefaultSegments() {
+	length := int(c.headers.Get(0).usedCount) + max(c.spareSegmentCount, minSpareSegmentCount)
+	c.segmentHeaders.Prefault(length)
+	c.segments.Prefault(length)
+}
+
 func (c *replyCache) appendSegment(list *replyList) {
 	header := c.headers.Mutate(0)
 	allocated := header.firstFree
 	if allocated == 0 {
 		header.usedCount++
 		allocated = link(header.usedCount)
-		c.segmentHeaders.Prefault(allocated.getIndex() + prefaultSegmentCount)
-		c.segments.Prefault(allocated.getIndex() + prefaultSegmentCount)
+		c.prefaultSegments()
 	}
 	segment := c.segmentHeaders.Mutate(allocated.getIndex())
 	header.firstFree = segment.next // 0 in a segment that was never used.

@@ -72,6 +72,7 @@ func NewTable(store *statestore.Store, limits Limits) *Table {
 func (t *Table) BeginPrepare(timestamp int64) {
 	t.now = timestamp
 	t.sweepExpired()
+	t.cache.expectSessions(t.GetSessionCount())
 }
 
 // GetSessionCount returns the number of occupied slots, including expired sessions that are not yet reclaimed.

@@ -139,7 +139,7 @@ func (r *region) readChunk(index int, output []byte) {
 // prefaultSavedBits keeps the page faults of a chunk's savedBits out of the next snapshot.
 func (r *region) prefaultSavedBits(chunkIndex int) {
 	end := len(r.memory) + (chunkIndex+1)*r.getSavedBitsSize()
-	if end > r.prefaultedBitsSize && r.hasHugePages() {
+	if end > r.prefaultedBitsSize && r.store.expectsSnapshots && r.hasHugePages() {
 		start := max(r.prefaultedBitsSize, len(r.memory)/hugePageSize*hugePageSize)
 		r.prefaultedBitsSize = roundUp(end, hugePageSize)
 		r.store.prefaulter.submit(r.mapping[start:r.prefaultedBitsSize], prioritySnapshot)
@@ -158,6 +158,9 @@ func (r *region) prefault(size int) {
 	end := min(len(r.memory), roundUp(size, hugePageSize))
 	if r.prefaultedSize < end {
 		r.store.prefaulter.submit(r.memory[r.prefaultedSize:end], priorityArray)
+		r.prefaultSavedBits((end - 1) / r.chunkSize)
+		r.store.expectedDirtySize += end - r.prefaultedSize
+		r.store.prefaultSnapshotBuffers()
 	}
 	r.prefaultedSize = max(end, size)
 }

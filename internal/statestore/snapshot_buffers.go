@@ -42,10 +42,17 @@ func (s *Store) replaceBuffer(buffer *snapshotBuffer, size int) {
 	buffer.memory = s.options.allocate(size)
 }
 
-// prefaultSnapshotBuffers makes resident what a snapshot of the current dirty chunks probably uses.
+// ExpectSnapshots makes the memory that snapshots need resident in advance. Without it they take page
+// faults, and a store that never takes one saves up to CopyBufferLimit bytes.
+func (s *Store) ExpectSnapshots() { s.expectsSnapshots = true }
+
+// prefaultSnapshotBuffers makes resident what a snapshot of the dirty and the announced chunks probably uses.
 func (s *Store) prefaultSnapshotBuffers() {
+	if !s.expectsSnapshots {
+		return
+	}
 	s.reserveSnapshotBuffers()
-	dirtySize := len(s.dirtyChunks) * s.copySlotSize
+	dirtySize := max(len(s.dirtyChunks)*s.copySlotSize, s.expectedDirtySize)
 	s.prefaultBuffer(&s.copyBuffer, dirtySize)
 	s.prefaultBuffer(&s.undoLog.snapshotBuffer, min(dirtySize/dirtyBytesPerUndoByte, s.options.UndoLogLimit))
 }

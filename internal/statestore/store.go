@@ -45,9 +45,12 @@ type Store struct {
 	options     Options
 	regions     map[uint32]*region
 	dirtyChunks []chunkReference // Modified since the last BeginSnapshot.
-	snapshot    *Snapshot        // The latest one, possibly finished.
-	undoLog     undoLog
-	prefaulter  prefaulter
+	// expectedDirtySize sums what Array.Prefault has announced.
+	expectedDirtySize int
+	expectsSnapshots  bool
+	snapshot          *Snapshot // The latest one, possibly finished.
+	undoLog           undoLog
+	prefaulter        prefaulter
 
 	copyBuffer                  snapshotBuffer // Only the snapshot reader accesses its content.
 	copySlotCount, copySlotSize int
@@ -81,7 +84,7 @@ func (s *Store) GetStatistics() Statistics {
 // Reset sets every array to zero and clean, as before LoadChunk calls. No snapshot may be active.
 func (s *Store) Reset() {
 	s.requireNoSnapshot("Reset")
-	s.snapshot, s.dirtyChunks = nil, nil
+	s.snapshot, s.dirtyChunks, s.expectedDirtySize = nil, nil, 0
 	s.prefaulter.cancelAll()
 	for _, region := range s.regions {
 		region.reset()
