@@ -65,7 +65,7 @@ func GetDefaultLimits() Limits {
 		MinWindowBytes:       256 << 10,
 		GatewayOutageTicks:   200,
 		SpeculativeExecution: true,
-		InlineExecutionBytes: 128 << 10,
+		InlineExecutionBytes: 16 << 10,
 		StagedExecutionBytes: 1 << 20,
 		CopyBytes:            64 << 20,
 		CopyDelay:            3 * time.Millisecond,
