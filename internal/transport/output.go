@@ -1,6 +1,10 @@
 package transport
 
-import "golang.org/x/sys/unix"
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
 
 const (
 	maxVectorCount = 64
@@ -10,6 +14,9 @@ const (
 	maxPooledBytes = 8 << 20
 	// minZeroCopySize is the size below which copying is cheaper than another I/O vector.
 	minZeroCopySize = 1 << 10
+	// minDirectWriteSize is the size from which Write copies only what the socket refuses. Such writes
+	// would otherwise enlarge, one by one, all the pooled chunks that small connections use.
+	minDirectWriteSize = 4 << 10
 )
 
 // outputQueue is the unsent output of one connection: a FIFO of byte segments, each of which is a
@@ -53,6 +60,14 @@ func (q *outputQueue) appendImmutable(data []byte) {
 	q.segments = append(q.segments, data)
 	q.byteCount += len(data)
 	q.isTailInChunk = false
+}
+
+// cloneLastSegment ends the reference to the last slice passed to appendImmutable. It is valid on a nil queue.
+func (q *outputQueue) cloneLastSegment() {
+	if q.getByteCount() > 0 {
+		last := &q.segments[len(q.segments)-1]
+		*last = slices.Clone(*last)
+	}
 }
 
 // fillVectors describes the first segments in vectors and returns those used.

@@ -126,6 +126,33 @@ func TestDrainFollowsBlockedWrite(t *testing.T) {
 	})
 }
 
+func TestLargeWriteKeepsNoReferenceToItsArgument(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, configuration *tls.Config) {
+		expected, written := generateBytes(16<<20), make(chan bool, 1)
+		handler := newTestHandler()
+		handler.onData = func(conn *Conn, data []byte) int {
+			buffer := bytes.Clone(expected)
+			conn.Write(buffer[:1])
+			conn.Write(buffer[1:])
+			clear(buffer)
+			written <- conn.IsWriteBlocked()
+			return len(data)
+		}
+		conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{TLS: configuration}, handler), configuration)
+		_, err := conn.Write([]byte{1})
+		require.NoError(t, err)
+		if !receiveValue(t, written) {
+			t.Fatal("the socket accepted the whole write although the peer has not read")
+		}
+		actual := make([]byte, len(expected))
+		_, err = io.ReadFull(conn, actual)
+		require.NoError(t, err)
+		if !bytes.Equal(actual, expected) {
+			t.Fatal("the peer received bytes that were modified after Write")
+		}
+	})
+}
+
 func TestUnconsumedInputIsBounded(t *testing.T) {
 	handler := newTestHandler()
 	handler.onOpen = func(conn *Conn) { conn.SetInputLimits(100, 1000) }
