@@ -39,6 +39,8 @@ linters:
             - "${config-path}/reservation/**"
             - "${config-path}/internal/metrics/**"
             - "${config-path}/internal/prefetch/**"
+            - "${config-path}/internal/affinity/**"
+            - "${config-path}/internal/heap/**"
             - "${config-path}/internal/eventview/**"
             - "${config-path}/internal/fifo/**"
             - "${config-path}/internal/require/**"
@@ -61,6 +63,8 @@ linters:
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
+            - github.com/palomar-seats/packlog/internal/affinity
+            - github.com/palomar-seats/packlog/internal/heap
             - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/fifo
             - github.com/palomar-seats/packlog/internal/multibatch
@@ -82,6 +86,8 @@ linters:
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
+            - github.com/palomar-seats/packlog/internal/affinity
+            - github.com/palomar-seats/packlog/internal/heap
             - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/fifo
             - github.com/palomar-seats/packlog/internal/multibatch
@@ -104,6 +110,8 @@ linters:
           allow:
             - github.com/palomar-seats/packlog/internal/metrics
             - github.com/palomar-seats/packlog/internal/prefetch
+            - github.com/palomar-seats/packlog/internal/affinity
+            - github.com/palomar-seats/packlog/internal/heap
             - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/fifo
             - github.com/palomar-seats/packlog/internal/multibatch

@@ -67,6 +67,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringArrayVar(&options.Overrides, "set", nil, "override a value of the local cluster's file, as `key=value`; repeatable")
 	flags.IntVar(&f.gatewayCount, "gateways", 0, "number of local gateway processes; 0 uses the replicas' own (default: as needed)")
 	flags.IntVar(&options.WorkerCount, "workers", 0, "number of load generator processes (default: as needed)")
+	flags.BoolVar(&options.SharesCPUs, "share-cpus", false, "do not give the local gateways and generators CPUs of their own")
 	flags.IntVar(&options.ThreadCount, "threads", 0, "number of load generator threads in all local workers (default: as needed)")
 	flags.StringSliceVar(&options.Addresses, "addresses", nil, "drive the running cluster with these gateways (`host:port,...`)")
 	flags.StringVar(&f.configPath, "config", "", "drive the running cluster of this cluster `file`, and sample and compare its nodes")

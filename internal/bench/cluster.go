@@ -37,12 +37,13 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 	w, defaults := options.Workload, config.NewDefaultLimits()
 	overrides := []string{
 		fmt.Sprint("gateway.loop_count=", p.loopsPerGateway),
+		fmt.Sprint("gateway.pin_loops=", p.nodeCPUs != nil),
 		fmt.Sprint("limits.max_seat_count=", max(defaults.MaxSeatCount, 2*w.Inventory.GetSeatCount())),
 		fmt.Sprint("limits.max_session_count=", max(defaults.MaxSessionCount, 2*w.Clients.Count)),
 	}
 	local, err := localcluster.Start(ctx, localcluster.Options{
 		ReplicaCount: w.ReplicaCount, GatewayCount: p.gatewayCount, Overrides: append(overrides, options.Overrides...),
-		HasTLS: options.HasTLS, IsNullServer: options.IsNullServer,
+		HasTLS: options.HasTLS, IsNullServer: options.IsNullServer, CPUs: p.nodeCPUs,
 		HasDiskFaults: slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.Action == workload.ActionPowerLoss }),
 	})
 	if err != nil {
@@ -147,4 +148,21 @@ func (target *targetCluster) sampleUsage(ctx context.Context, id config.NodeID) 
 		}
 	}
 	return sample, lines.Err()
+}
+
+// waitForStableMemory lets local nodes finish making the memory for the venue and the sessions
+// resident, as they would in the minutes before a real sale opens.
+func (target *targetCluster) waitForStableMemory(ctx context.Context) {
+	const interval, timeout, maxStableGrowthBytes = 200 * time.Millisecond, 5 * time.Second, 2 << 20
+	var lastBytes int64
+	for start := time.Now(); target.local != nil && ctx.Err() == nil && time.Since(start) < timeout; time.Sleep(interval) {
+		var totalBytes int64
+		for _, id := range target.nodeIDs {
+			totalBytes += target.local.GetUsage(id).RSSBytes
+		}
+		if totalBytes-lastBytes <= maxStableGrowthBytes {
+			return
+		}
+		lastBytes = totalBytes
+	}
 }

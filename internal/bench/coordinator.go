@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/affinity"
 	"github.com/palomar-seats/packlog/internal/bench/control"
 	"github.com/palomar-seats/packlog/internal/bench/generator"
 	"github.com/palomar-seats/packlog/internal/bench/measure"
@@ -41,11 +42,13 @@ const (
 
 // coordinator is the state of one run.
 type coordinator struct {
-	options  *Options
-	workload *workload.Workload
-	report   *report.Report
-	samples  *measure.Samples
-	samplers periodicTasks
+	// restoreCPUs, if not nil, gives the process all its CPUs again.
+	restoreCPUs func()
+	options     *Options
+	workload    *workload.Workload
+	report      *report.Report
+	samples     *measure.Samples
+	samplers    periodicTasks
 	// abortRun ends the context of the run.
 	abortRun context.CancelCauseFunc
 
@@ -104,6 +107,9 @@ func (c *coordinator) printProgress(format string, arguments ...any) {
 }
 
 func (c *coordinator) releaseResources() (err error) {
+	if c.restoreCPUs != nil {
+		defer c.restoreCPUs()
+	}
 	c.samplers.stopTasks()
 	if c.workers != nil {
 		c.workers.close()
@@ -148,6 +154,11 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 	if err := c.startWorkers(ctx, p); err != nil {
 		return err
 	}
+	if p.sharedCPUs != nil {
+		if c.restoreCPUs, err = affinity.ConfineProcess(p.sharedCPUs); err != nil {
+			return err
+		}
+	}
 	c.report.Setup = report.Setup{
 		Seed: w.Seed, ReplicaCount: len(c.cluster.getReplicaIndexes()), GatewayCount: len(c.cluster.addresses),
 		ClientCount: w.Clients.Count, SeatCount: w.Inventory.GetSeatCount(), WorkerCount: p.workerCount, ThreadCount: c.workers.getThreadCount(),
@@ -160,7 +171,11 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 		return fmt.Errorf("set up the venue: %w", err)
 	}
 	c.startSampling(ctx)
-	return c.connectClients(ctx, layout)
+	if err := c.connectClients(ctx, layout); err != nil {
+		return err
+	}
+	c.cluster.waitForStableMemory(ctx)
+	return nil
 }
 
 func (c *coordinator) startWorkers(ctx context.Context, p plan) error {
@@ -171,7 +186,7 @@ func (c *coordinator) startWorkers(ctx context.Context, p plan) error {
 	} else {
 		for index := range p.workerCount {
 			err := c.workers.startLocalWorker(worker.Options{
-				ThreadCount: p.threadsPerWorker, CredentialPath: c.cluster.credentialPath,
+				ThreadCount: p.threadsPerWorker, CPUs: p.workerCPUs[index], CredentialPath: c.cluster.credentialPath,
 				CPUProfilePath: c.getProfilePath(fmt.Sprint("worker-", index)),
 			})
 			if err != nil {

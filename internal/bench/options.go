@@ -70,6 +70,9 @@ type Options struct {
 	// WorkerCount and ThreadCount (of all local workers together) are derived from the workload if 0.
 	WorkerCount int
 	ThreadCount int
+	// SharesCPUs leaves every local process on all CPUs. It is off because p99 rises with it on an
+	// otherwise idle machine; turn it on if other work occupies some CPUs (journal/004-thread-placement.md).
+	SharesCPUs bool
 
 	// HistoryPath, if set, receives the full history.
 	HistoryPath string
@@ -128,6 +131,7 @@ const (
 type plan struct {
 	workerCount, threadsPerWorker int
 	gatewayCount, loopsPerGateway int
+	placement
 }
 
 // hasSimultaneousArrivals reports whether the phase's peak rate is unbounded.
@@ -165,5 +169,6 @@ func (options *Options) makePlan() (plan, error) {
 		p.gatewayCount = *options.GatewayCount
 	}
 	p.loopsPerGateway = divideRoundingUp(threadCount, cmp.Or(p.gatewayCount, options.Workload.ReplicaCount))
-	return p, nil
+	p.placement, err = options.makePlacement(p)
+	return p, err
 }

@@ -45,6 +45,8 @@ type Options struct {
 	// HasDiskFaults routes the replicas' I/O through the file system that
 	// PowerLoss and SetDiskFull need. It slows the replicas down.
 	HasDiskFaults bool
+	// CPUs confines the process of each node that it lists.
+	CPUs map[config.NodeID][]int
 }
 
 // Cluster is a running local cluster. Its methods are safe for concurrent use.

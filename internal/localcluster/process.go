@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/affinity"
 	"github.com/palomar-seats/packlog/internal/config"
 )
 
@@ -92,7 +93,7 @@ func (c *Cluster) startProcess(n *node) error {
 		// goroutine keeps its thread for as long as the child lives.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := command.Start()
+		err := affinity.StartCommand(command, c.options.CPUs[n.id])
 		started <- err
 		if err == nil {
 			c.recordExit(n, p, command.Wait(), command)

@@ -49,7 +49,11 @@ func newGatewayLoop(node *GatewayNode, index int, options gateway.Options) (*gat
 	if l.core, err = gateway.New(options, transport.ReadClock()); err != nil {
 		return nil, err
 	}
-	l.loop, err = transport.NewLoop(transport.LoopOptions{CoalescingInterval: time.Duration(node.options.Cluster.Gateway.CoalescingInterval)})
+	tuning := &node.options.Cluster.Gateway
+	l.loop, err = transport.NewLoop(transport.LoopOptions{
+		CoalescingInterval: time.Duration(tuning.CoalescingInterval),
+		IsPinned:           tuning.PinLoops && !node.options.IsEmbedded,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palomar-seats/packlog/internal/affinity"
 	"github.com/palomar-seats/packlog/internal/datagram"
 )
 
@@ -50,6 +51,8 @@ type LoopOptions struct {
 	// time in the sender and the receiver and adds up to this much latency. A lightly loaded loop
 	// is never delayed. A value of at most 50 µs disables coalescing.
 	CoalescingInterval time.Duration
+	// IsPinned binds the loop to the first CPU of the process that no other loop is bound to, if any.
+	IsPinned bool
 }
 
 // descriptorOwner receives the epoll events of one descriptor.
@@ -68,6 +71,7 @@ type registration struct {
 // Loop is an epoll event loop.
 type Loop struct {
 	poller     poller
+	pin        *affinity.Pin
 	wakeFD     int
 	hook       IterationHook
 	now        time.Duration
@@ -99,7 +103,9 @@ type Loop struct {
 	isStopping atomic.Bool
 	postMutex  sync.Mutex
 	posted     workQueue[func()]
-	isFinished bool
+	// finishMutex guards isFinished, and keeps wakeFD open during Post.
+	finishMutex sync.RWMutex
+	isFinished  bool
 }
 
 // NewLoop creates a loop. Run releases its descriptors; Close does so for a loop that never runs.
@@ -123,6 +129,12 @@ func NewLoop(options LoopOptions) (*Loop, error) {
 		loop.Close()
 		return nil, err
 	}
+	if options.IsPinned {
+		if loop.pin, err = affinity.Reserve(); err != nil {
+			loop.Close()
+			return nil, err
+		}
+	}
 	return loop, nil
 }
 
@@ -136,13 +148,16 @@ func (l *Loop) GetTime() time.Duration { return l.now }
 // and makes a system call only if the loop is asleep. It returns false, and function never runs,
 // if the loop has finished.
 func (l *Loop) Post(function func()) bool {
-	l.postMutex.Lock()
-	defer l.postMutex.Unlock()
+	l.finishMutex.RLock()
+	defer l.finishMutex.RUnlock()
 	if l.isFinished {
 		return false
 	}
+	l.postMutex.Lock()
 	l.posted.push(function)
 	l.hasPosted.Store(true)
+	// The woken thread may take this CPU at once, and must not find the mutex locked.
+	l.postMutex.Unlock()
 	if l.isSleeping.CompareAndSwap(true, false) {
 		signalEventFD(l.wakeFD)
 	}
@@ -166,6 +181,7 @@ func (l *Loop) Run() error {
 	deadline := l.now
 	for !l.isStopping.Load() {
 		l.avoidPreemption()
+		l.pin.Apply()
 		if err := l.pollEvents(deadline); err != nil {
 			return err
 		}
@@ -186,10 +202,10 @@ func (l *Loop) Run() error {
 // Close closes every connection and listener and releases the loop's descriptors. Run calls it;
 // call it directly only on a loop that is not running. Further calls have no effect.
 func (l *Loop) Close() {
-	l.postMutex.Lock()
+	l.finishMutex.Lock()
 	wasFinished := l.isFinished
 	l.isFinished = true
-	l.postMutex.Unlock()
+	l.finishMutex.Unlock()
 	if wasFinished {
 		return
 	}
@@ -205,6 +221,7 @@ func (l *Loop) Close() {
 	for !l.closeQueue.isEmpty() {
 		l.closeQueue.drain((*Conn).reportClose)
 	}
+	l.pin.Release()
 	closeDescriptor(l.wakeFD)
 	closeDescriptor(l.poller.epollFD)
 }

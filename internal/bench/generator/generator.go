@@ -57,6 +57,8 @@ type Environment struct {
 	Token string
 	// ClockOffset is added to transport.ReadClock to get the coordinator's time.
 	ClockOffset time.Duration
+	// PinsLoops is transport.LoopOptions.IsPinned.
+	PinsLoops bool
 	// Emit receives each chunk and calls release when it no longer needs it. It is called on the
 	// streams' threads, so any time that it blocks becomes latency.
 	Emit func(chunk *history.Chunk, release func())

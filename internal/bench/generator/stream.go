@@ -97,7 +97,7 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 		return nil, err
 	}
 	var err error
-	if s.loop, err = transport.NewLoop(transport.LoopOptions{CoalescingInterval: assignment.CoalescingInterval}); err != nil {
+	if s.loop, err = transport.NewLoop(transport.LoopOptions{CoalescingInterval: assignment.CoalescingInterval, IsPinned: environment.PinsLoops}); err != nil {
 		return nil, err
 	}
 	s.loop.SetIterationHook(s.runIteration)

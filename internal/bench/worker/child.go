@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+
+	"github.com/palomar-seats/packlog/internal/affinity"
 )
 
 const (
@@ -49,7 +51,7 @@ func StartChild(options Options) (*Child, error) {
 	command.ExtraFiles, command.Stderr = []*os.File{childFile}, os.Stderr
 	// Its own process group keeps the terminal's SIGINT away from the worker.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := command.Start(); err != nil {
+	if err := affinity.StartCommand(command, options.CPUs); err != nil {
 		return nil, errors.Join(fmt.Errorf("start a worker: %w", err), conn.Close())
 	}
 	return &Child{Conn: conn, command: command}, nil

@@ -19,6 +19,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/bench/measure"
 	"github.com/palomar-seats/packlog/internal/checker/history"
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/heap"
 	"github.com/palomar-seats/packlog/internal/transport"
 )
 
@@ -36,6 +37,8 @@ const (
 	dialRetryInterval  = 500 * time.Millisecond
 	// garbageCollectionPercent makes a collection during the load rare. Only reconnections allocate.
 	garbageCollectionPercent = 400
+	// heapBytesPerClient covers the holds and the requests that a client gathers in its first seconds.
+	heapBytesPerClient = 2 << 10
 )
 
 // Options configures a worker.
@@ -48,6 +51,8 @@ type Options struct {
 	CPUProfilePath string
 	// IsLocal means that the coordinator runs on the same machine.
 	IsLocal bool
+	// CPUs, if not empty, confines a worker that StartChild launches. Its loops are pinned to them.
+	CPUs []int
 }
 
 // GetMaxClientCount returns the number of clients that one worker process can hold.
@@ -298,7 +303,7 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 	debug.SetGCPercent(garbageCollectionPercent)
 	runtime.GOMAXPROCS(w.options.ThreadCount) // Starting the loops adds the spare processors.
 	load, err := generator.New(assignment, generator.Environment{
-		TLS: w.credential.NewTLSConfig(), Token: w.credential.GetToken(), ClockOffset: w.estimator.offset,
+		TLS: w.credential.NewTLSConfig(), Token: w.credential.GetToken(), ClockOffset: w.estimator.offset, PinsLoops: len(w.options.CPUs) > 0,
 		Emit: func(chunk *history.Chunk, release func()) {
 			w.enqueueMessage(ctx, outgoingMessage{control.Message{Chunk: chunk}, release})
 		},
@@ -309,5 +314,6 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 	context.AfterFunc(ctx, load.Close)
 	err = load.Connect()
 	runtime.GC() // The garbage of the handshakes would otherwise start a collection during the load.
+	heap.Prefault(heapBytesPerClient * assignment.Clients.Count * assignment.StreamCount / assignment.TotalStreamCount)
 	return load, err
 }
