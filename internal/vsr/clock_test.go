@@ -103,3 +103,55 @@ func TestEstimatesFollowClocksThatAreSetBack(t *testing.T) {
 		c.expectTimestampError(0, 0)
 	})
 }
+
+func TestTimestampsOfAFastPrimaryDoNotAdvanceTheEstimatesOfItsBackups(t *testing.T) {
+	runWithBareMajority(t, func(c *testCluster, wrong *testNode, stopMinority func()) {
+		stopMinority()
+		for tick := range 1000 {
+			wrong.clockOffset += TickInterval
+			wrong.monotonicOffset += TickInterval
+			if c.advance(1); tick%7 == 0 {
+				c.nodes[1].prepare()
+			}
+		}
+		c.expectTimestampError(0, time.Duration(wrong.Limits.HeartbeatTicks)*TickInterval)
+	})
+}
+
+func TestLoggedTimeIsRightAfterARestartBesideASlowClockInABareMajority(t *testing.T) {
+	runWithBareMajority(t, func(c *testCluster, wrong *testNode, stopMinority func()) {
+		wrong.clockOffset = -time.Hour
+		stopMinority()
+		right := c.nodes[1-wrong.index]
+		right.kill()
+		c.advance(1000)
+		right.start()
+		c.advance(100)
+		c.expectTimestampError(0, 0)
+	})
+}
+
+func TestSlowClockThatRestartsWithAnOldLogTakesItsEstimateFromRepair(t *testing.T) {
+	c := newTestCluster(t, 3)
+	slow := c.nodes[0]
+	slow.clockOffset = -time.Hour
+	slow.kill()
+	c.advance(1000)
+	c.expectTimestampError(0, 0)
+	c.nodes[2].kill()
+	slow.start()
+	c.advance(100)
+	c.expectTimestampError(-time.Duration(slow.Limits.FailureTicks+2*slow.Limits.HeartbeatTicks)*TickInterval, 0)
+}
+
+func TestLateMessageOfAStoppedPeerDoesNotLowerTheEstimateOfASlowClock(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.nodes[0].clockOffset = -time.Hour
+	c.shouldHold = func(m envelope) bool { return m.from == 2 && m.to == 0 }
+	c.advance(10)
+	c.nodes[2].kill()
+	c.advance(1000)
+	c.release(func(envelope) bool { return true })
+	c.advance(100)
+	c.expectTimestampError(0, 0)
+}
