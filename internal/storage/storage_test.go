@@ -106,21 +106,21 @@ func TestWatermarkNeedsAMemoryBackedDirectory(t *testing.T) {
 func TestMappedWatermark(t *testing.T) {
 	t.Setenv("GOTMPDIR", DefaultWatermarkDirectory)
 	directory := t.TempDir()
-	openStore := func(replicaIndex int) *MappedWatermarkStore {
-		store, err := OpenWatermarkStore(directory, testIdentity.ClusterID, replicaIndex)
-		require.NoError(t, err)
-		return store
-	}
-	store := openStore(0)
-	defer func() { closeFile(store) }()
-	_, err := OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
+	store, err := OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
+	require.NoError(t, err)
+	_, err = OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
 	require.ErrorText(t, err, "locked by another process")
-	// requireWatermark opens the store of replicaIndex in place of the present one.
+	// requireWatermark opens, for replicaIndex, a copy of what a kill would leave: store is not closed.
 	requireWatermark := func(replicaIndex int, expected Watermark) {
 		t.Helper()
-		require.NoError(t, store.Close())
-		store = openStore(replicaIndex)
-		if actual, ok := store.Load(); actual != expected || ok != (expected != Watermark{}) {
+		data, err := os.ReadFile(GetWatermarkPath(directory, testIdentity.ClusterID, 0))
+		require.NoError(t, err)
+		copyDirectory := t.TempDir()
+		require.NoError(t, os.WriteFile(GetWatermarkPath(copyDirectory, testIdentity.ClusterID, replicaIndex), data, 0o600))
+		copied, err := OpenWatermarkStore(copyDirectory, testIdentity.ClusterID, replicaIndex)
+		require.NoError(t, err)
+		defer closeFile(copied)
+		if actual, ok := copied.Load(); actual != expected || ok != (expected != Watermark{}) {
 			t.Fatalf("watermark is %+v (present: %t), expected %+v", actual, ok, expected)
 		}
 	}
@@ -133,8 +133,11 @@ func TestMappedWatermark(t *testing.T) {
 		copy(store.memory[(3-store.getSelector().Load())*watermarkSlotSize:], drawBytes(newRandom(op), watermarkSlotSize))
 		requireWatermark(0, watermark)
 	}
-	require.NoError(t, os.WriteFile(GetWatermarkPath(directory, testIdentity.ClusterID, 1), store.memory, 0o600))
 	requireWatermark(1, Watermark{})
+	require.NoError(t, store.Close())
+	store, err = OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
+	require.NoError(t, err)
+	defer closeFile(store)
 	requireWatermark(0, watermark)
 	store.Delete()
 	requireWatermark(0, Watermark{})
