@@ -16,6 +16,8 @@ type gatewayTable struct {
 	outageEndTick int
 	// unreachedTickCount is for how long this primary has received no pack while a backup reported an outage.
 	unreachedTickCount int
+	// nextHandOverTick is the earliest tick at which this replica hands over for an outage again.
+	nextHandOverTick int
 }
 
 // HandleGatewayConnect reports a new link from the gateway whose packs carry id.
@@ -51,7 +53,8 @@ func (t *gatewayTable) countPack(id uint64) (isConnected bool) {
 func (r *Replica) HandleGatewayOutage() { r.gateways.outageEndTick = r.tick + outageReportTicks }
 
 // handOverIfUnreached runs at each tick. A primary that receives any pack keeps its role, so a gateway
-// with a fault of its own disturbs no client.
+// with a fault of its own disturbs no client. On an idle cluster, HandOverIntervalTicks bounds the
+// view changes that such a gateway causes.
 func (r *Replica) handOverIfUnreached() {
 	isReported := false
 	for index := range r.ReplicaCount {
@@ -62,9 +65,12 @@ func (r *Replica) handOverIfUnreached() {
 		r.gateways.unreachedTickCount = 0
 		return
 	}
-	if r.gateways.unreachedTickCount++; r.gateways.unreachedTickCount >= r.Limits.GatewayOutageTicks {
+	if r.gateways.unreachedTickCount++; r.gateways.unreachedTickCount >= r.Limits.GatewayOutageTicks && r.tick >= r.gateways.nextHandOverTick {
 		r.gateways.unreachedTickCount = 0
 		r.Logger.Warn("no pack arrives and a gateway reaches only backups; handing over", "error", r.HandOver())
+		if r.protocol.HasAbdicated() {
+			r.gateways.nextHandOverTick = r.tick + r.Limits.HandOverIntervalTicks
+		}
 	}
 }
 

@@ -160,7 +160,7 @@ func (h protocolHost) StoreWatermark(metadata *vsr.Metadata, durable wire.Positi
 }
 
 func (h protocolHost) DeleteWatermark() {
-	h.Logger.Warn("this replica has run elsewhere since it last used this data directory; recovering from the peers")
+	h.Logger.Warn("the peers know a later generation of this replica, so it has been started elsewhere; deleting the watermark")
 	h.Watermark.Delete()
 }
 

@@ -1,6 +1,10 @@
 package simulator
 
-import "github.com/palomar-seats/packlog/internal/wire"
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
 
 // A replica that forgets a vote or an acknowledgement loses an op only in a rare race. These checks
 // fail as soon as it is verified without them, whether or not the race follows.
@@ -17,6 +21,8 @@ type commitments struct {
 	highestGeneration uint64
 	// verifiedGeneration is the latest in which it was verified and had a watermark.
 	verifiedGeneration uint64
+	// generations is what its latest message has announced.
+	generations wire.Generations
 }
 
 func (o *oracle) recordCommitments(sender *replicaNode, message *wire.PeerMessage) {
@@ -34,7 +40,7 @@ func (o *oracle) recordCommitments(sender *replicaNode, message *wire.PeerMessag
 
 func (n *replicaNode) recordGeneration(message *wire.PeerMessage) {
 	generation, commitments := message.Generations[n.index], &n.commitments
-	commitments.highestGeneration = max(commitments.highestGeneration, generation)
+	commitments.highestGeneration, commitments.generations = max(commitments.highestGeneration, generation), message.Generations
 	if message.Status == wire.StatusRecovering {
 		return
 	}
@@ -44,6 +50,14 @@ func (n *replicaNode) recordGeneration(message *wire.PeerMessage) {
 	if message.HasFlag(wire.StateWatermark) {
 		commitments.verifiedGeneration = generation
 	}
+}
+
+// needsRecoveryAfterRestart reports whether the replica has no watermark, or one that a peer would refute.
+func (n *replicaNode) needsRecoveryAfterRestart() bool {
+	watermark, exists := n.watermark.Load()
+	return !exists || slices.ContainsFunc(n.replicas, func(peer *replicaNode) bool {
+		return peer.commitments.generations[n.index] > watermark.Generations[n.index]
+	})
 }
 
 // checkVerification checks a replica that its watermark or, if hasRecovered, its peers have just verified.

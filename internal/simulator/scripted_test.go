@@ -297,6 +297,25 @@ func TestPrimaryThatReceivesPacksKeepsItsRole(t *testing.T) {
 	})
 }
 
+// The gateway's fault follows the role, like a path that drops large packets: no hand-over helps.
+func TestGatewayThatReachesNoPrimaryCausesOneHandOverPerReplica(t *testing.T) {
+	for _, replicaCount := range []int{3, 6} {
+		runScript(t, newScriptedParameters(replicaCount, 10), func(s *simulation) {
+			firstView := s.findPrimary().role.View
+			for endTime := s.now + time.Minute; s.now < endTime; s.runFor(pollInterval) {
+				if primary := s.findPrimary(); primary != nil {
+					s.network.unblockAll()
+					s.blockGatewayLinks(primary, s.gateways[:1], 3)
+				}
+			}
+			s.waitForProgress()
+			if count := s.findPrimary().role.View - firstView; count > uint64(replicaCount) {
+				failf("one gateway has caused %d view changes, expected at most %d", count, replicaCount)
+			}
+		})
+	}
+}
+
 func (s *simulation) blockGatewayOutput(gateway *gatewayNode) {
 	for _, replica := range s.replicas {
 		s.network.isBlocked[gateway.node][replica.node] = true
@@ -397,5 +416,21 @@ func TestStaleSuffixOfAPeerDoesNotPreventStateTransfer(t *testing.T) {
 		s.runFor(100 * time.Millisecond)
 		s.network.filters[1] = nil
 		s.waitUntil("the lagging backup has a peer's checkpoint", func() bool { return lagging.core.GetStatus().StateTransferCount > 0 })
+	})
+}
+
+func TestWatermarkOutlastsAnUnfinishedClaim(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 2), func(s *simulation) {
+		primary := s.findPrimary()
+		backup := s.getBackup(primary, 1)
+		claim := &wire.PeerMessage{Type: wire.PeerHeartbeat, Sender: uint8(backup.index)}
+		claim.Status, claim.Incarnation = wire.StatusRecovering, 1
+		claim.Generations[backup.index] = backup.commitments.highestGeneration + 1<<32
+		s.sendPeerMessage(backup, primary, claim)
+		s.waitForConvergence()
+		primary.stop(stopKill)
+		backup.stop(stopKill)
+		backup.start()
+		s.waitForProgress()
 	})
 }

@@ -222,7 +222,7 @@ func (s *simulation) waitForProgress() {
 }
 
 // waitForConvergence waits until all replicas are in normal status with the same new checkpoint,
-// whose state hashes the oracle has compared.
+// whose state hashes the oracle has compared, and none would need a recovery after a restart.
 func (s *simulation) waitForConvergence() {
 	startOp, nextRequestTime := uint64(len(s.oracle.log)), s.now
 	s.waitUntil("every replica has converged", func() bool {
@@ -234,6 +234,9 @@ func (s *simulation) waitForConvergence() {
 		return first.disk.checkpointOp > startOp && !slices.ContainsFunc(s.replicas, func(node *replicaNode) bool {
 			return node.role.Status != wire.StatusNormal || node.role.View != first.role.View || node.disk.checkpointOp != first.disk.checkpointOp
 		})
+	})
+	s.waitUntil("every replica has a watermark that no peer can refute", func() bool {
+		return !slices.ContainsFunc(s.replicas, (*replicaNode).needsRecoveryAfterRestart)
 	})
 }
 

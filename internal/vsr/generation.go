@@ -21,7 +21,7 @@ import (
 // generationRandomBits of a generation tell apart the claims that follow the same generation.
 const generationRandomBits = 32
 
-// claimGeneration starts a recovery in a generation above previous.
+// claimGeneration starts a generation above previous, which has no watermark yet.
 func (r *Replica) claimGeneration(previous uint64) {
 	r.metadata.Generations[r.Index] = (previous>>generationRandomBits+1)<<generationRandomBits | uint64(r.Random.Uint32())
 }
@@ -31,8 +31,9 @@ func (r *Replica) mergeGenerations(generations *wire.Generations) {
 	for index := range r.iteratePeers {
 		own[index] = max(own[index], generations[index])
 	}
-	// To a verified replica, a later generation is the claim of a recovery that never finished.
-	if r.status != wire.StatusRecovering || generations[r.Index] <= own[r.Index] {
+	// To a verified replica, a later generation is the claim of a recovery that never finished. That
+	// claim would refute its watermark at the next start, so it takes a later one now, and stays verified.
+	if generations[r.Index] <= own[r.Index] {
 		return
 	}
 	if r.hasWatermark {
@@ -65,8 +66,9 @@ func (r *Replica) isWatermarkConfirmed() bool {
 	return count >= r.getMajority()
 }
 
-// createDeferredWatermark serves a replica that the operator's word has verified without step 1. It
-// gets a watermark once a majority records its generation, so that every later claim is higher.
+// createDeferredWatermark serves a replica that is verified in a generation without step 1: by the
+// operator's word, or since it has superseded an unfinished claim. It gets a watermark once a majority
+// records its generation, so that every later claim is higher.
 func (r *Replica) createDeferredWatermark() {
 	if r.hasWatermark || r.status == wire.StatusRecovering {
 		return

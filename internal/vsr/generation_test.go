@@ -177,3 +177,56 @@ func TestTrustDoesNotVerifyASupersededWatermark(t *testing.T) {
 	c.expectNoVerification(2, 0)
 	c.expectConvergence()
 }
+
+// A process that was started by mistake on another machine announces a claim, and never gets a reply.
+func TestUnfinishedClaimElsewhereDoesNotTurnALaterRestartIntoARecovery(t *testing.T) {
+	for replicaCount := 3; replicaCount <= 6; replicaCount++ {
+		c := newTestCluster(t, replicaCount)
+		duplicate := &testNode{cluster: c, index: 0, disk: c.nodes[0].disk.clone()}
+		duplicate.start()
+		duplicate.Flush()
+		duplicate.diskQueue[0]()
+		c.expectConvergence()
+		acknowledged := c.waitForPrimary().prepare()
+		for _, node := range c.nodes[replicaCount/2+1:] {
+			node.kill()
+		}
+		c.nodes[0].start()
+		c.waitForVerification(0)
+		c.expectCommittedSurvives(acknowledged)
+	}
+}
+
+func TestWitnessThatWasErasedSinceItsMessageCreatesNoDeferredWatermark(t *testing.T) {
+	c := newTestCluster(t, 5)
+	trusted := c.nodes[0]
+	c.isolate(0)
+	trusted.reboot(trusted.disk)
+	trusted.TrustDisk()
+	c.waitForVerification(0)
+
+	// Only replica 2 records the generation. Its messages are delayed, and it recovers from replicas 1, 3 and 4.
+	c.shouldHold = func(m envelope) bool { return m.from == 2 || m.to == 0 || m.from == 0 && m.to != 2 }
+	c.advance(5)
+	var delayed envelope
+	for _, message := range c.held {
+		if message.from == 2 {
+			delayed = message
+		}
+	}
+	c.isolate(0)
+	c.nodes[2].reboot(testDisk{})
+	c.waitForVerification(2)
+	if generation := c.nodes[2].metadata.Generations[0]; generation >= delayed.Generations[0] {
+		t.Fatalf("replica 2 knows generation %#x, expected one below %#x", generation, delayed.Generations[0])
+	}
+
+	trusted.HandleMessage(delayed.PeerMessage)
+	c.isolate(0, 1)
+	if c.advance(20); trusted.isWatermarkStored {
+		t.Fatal("replica 0 has a watermark, although only 2 of 5 replicas know its generation")
+	}
+	if c.expectConvergence(); !trusted.isWatermarkStored {
+		t.Fatal("replica 0 has no watermark, although all replicas know its generation")
+	}
+}

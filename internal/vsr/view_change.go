@@ -33,6 +33,9 @@ func (r *Replica) Abdicate() {
 	}
 }
 
+// HasAbdicated reports whether Abdicate has taken effect in the current view.
+func (r *Replica) HasAbdicated() bool { return r.viewChange.hasAbdicated }
+
 // enterView moves to a view that a majority has voted for.
 func (r *Replica) enterView(view uint64) {
 	timeoutCount := r.viewChange.timeoutCount
