@@ -14,3 +14,5 @@ The replicas saw no failure, so that primary kept its role and no client was ser
 Two cases stay. A primary that still receives packs, if only from an embedded gateway, keeps its role, and clients have to
 move to such a gateway. An idle cluster in which every possible primary is cut off from some gateway changes its view every
 2 to 3 s until a pack arrives.
+
+One gateway sufficed for that, so [entry 114](114-generations-review.md) bounds it.
