@@ -79,9 +79,9 @@ func (s *stageTimer) timeStages(prepares []*wire.Prepare, resultPacks [][]execut
 			*times = append(*times, time.Since(started))
 		}
 	}
-	timeStage(&s.decodeTimes, func(index int, task *executor.Task) { task.Decode(prepares[index]) })
+	timeStage(&s.decodeTimes, func(index int, task *executor.Task) { s.fixture.Decode(task, prepares[index], true) })
 	timeStage(&s.applyTimes, func(_ int, task *executor.Task) { s.fixture.Apply(task) })
-	timeStage(&s.encodeTimes, func(index int, task *executor.Task) { resultPacks[index] = task.EncodeResults() })
+	timeStage(&s.encodeTimes, func(index int, task *executor.Task) { resultPacks[index] = s.fixture.EncodeResults(task) })
 	for index := range s.tasks {
 		s.packBytes += len(prepares[index].Bytes)
 		for _, resultPack := range resultPacks[index] {

@@ -1,13 +1,15 @@
 // Package executor runs prepares against the session tables and a state
 // machine, and encodes one result pack per pack.
 //
-// A prepare passes through three stages: Task.Decode, Executor.Apply and
-// Task.EncodeResults. Only Apply touches replicated state, so a caller may run the
-// other two on other goroutines. Execute runs all three in turn.
+// A prepare passes through three stages: Decode, Apply and EncodeResults. Only Apply
+// touches replicated state, so each stage may have its own goroutine. Execute runs all
+// three in turn.
 package executor
 
 import (
 	"fmt"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/session"
@@ -20,11 +22,13 @@ import (
 type StateMachine interface {
 	// BeginPrepare is called once per prepare, also for an empty one, before its batches.
 	BeginPrepare(op uint64, timestamp int64)
-	// Prefetch announces each batch, in order, some batches before Execute may get it.
-	// After the last batch of a prepare it gets nil once. It changes no state.
-	Prefetch(events []byte)
+	// Compile appends what Prefetch and Execute need of one batch's events to commands, in any form.
+	// It belongs to the Decode stage, so it must not use the state.
+	Compile(commands, events []byte) []byte
+	// Prefetch announces the commands of the next batches. It changes no state.
+	Prefetch(commands []byte)
 	// Execute applies one batch and overwrites every byte of results, one result per event.
-	Execute(events, results []byte, privileged bool)
+	Execute(commands, results []byte, privileged bool)
 	// GetNextDeadline returns the time from which BeginPrepare has work to do, or 0.
 	GetNextDeadline() int64
 	// Reload rebuilds derived state after the store was reset or loaded.
@@ -46,13 +50,20 @@ type Statistics struct {
 	KeyTableBytes   int64 `json:"key_table_bytes"`
 }
 
-// Executor applies prepares in log order. Only the writer of its store may call its methods.
+// Executor applies prepares in log order. Decode and EncodeResults each allow one caller at a time.
+// Only the writer of its store may call the other methods.
 type Executor struct {
 	sessions     *session.Table
 	keys         *session.KeyTable
 	stateMachine StateMachine
-	statistics   Statistics
 	task         Task // For Execute.
+
+	// Each stage has its own cache lines. Its buffers hold one pack, so they stay in the CPU cache.
+	decoder    multibatch.PackDecoder
+	_          cpu.CacheLinePad
+	statistics Statistics
+	_          cpu.CacheLinePad
+	builder    multibatch.ResultBuilder
 }
 
 // New adds the session tables to store. It panics unless limits.Validate accepts the limits.
@@ -67,70 +78,73 @@ func New(store *statestore.Store, limits session.Limits, stateMachine StateMachi
 	}
 }
 
-// Execute runs all stages of a prepare. With encodesResults it returns one
-// result pack per pack, in order; the caller owns them.
-func (e *Executor) Execute(prepare *wire.Prepare, encodesResults bool) []ResultPack {
-	e.task.Decode(prepare)
+// Execute runs all stages of a prepare. With hasReplies it returns one result pack per
+// pack, in order; the caller owns them.
+func (e *Executor) Execute(prepare *wire.Prepare, hasReplies bool) []ResultPack {
+	e.Decode(&e.task, prepare, hasReplies)
 	e.Apply(&e.task)
-	if !encodesResults {
-		return nil
-	}
-	return e.task.EncodeResults()
+	return e.EncodeResults(&e.task)
 }
 
 // Apply executes a decoded prepare and leaves its statuses and results in task.
 func (e *Executor) Apply(task *Task) {
+	e.prefetchStart(task)
 	e.sessions.BeginPrepare(task.timestamp)
 	e.keys.BeginPrepare(task.timestamp)
 	e.stateMachine.BeginPrepare(task.op, task.timestamp)
 
-	batches, results := task.decoder.GetBatches(), task.results
-	var cursors prefetchCursors
-	for index := range batches {
-		e.prefetchAhead(task, index, &cursors)
-		batch, outcome := &batches[index], &task.outcomes[index]
-		size := batch.GetEventCount() * multibatch.ResultSize
-		outcome.status = e.applyBatch(batch, outcome.digest, results[:size:size])
-		if outcome.status.HasResults() {
-			results = results[size:]
+	commandsStart, resultsOffset, secretHashes := uint32(0), 0, task.secretHashes
+	for index := range task.batches {
+		e.prefetchAhead(task, index, resultsOffset)
+		batch := &task.batches[index]
+		size := batch.getResultsSize()
+		results := task.results[resultsOffset:][:size:size]
+		var status multibatch.Status
+		if batch.kind == multibatch.KindOpenSession {
+			var id uint64
+			id, status = e.sessions.Open(batch.Session, secretHashes[0])
+			multibatch.PutOpenSessionResult(results, id)
+			secretHashes = secretHashes[1:]
+		} else {
+			status = e.applyBatch(batch, task.commands[commandsStart:batch.commandsEnd], results)
 		}
-		e.statistics.StatusCounts[outcome.status]++
+		if task.hasReplies && status.HasResults() {
+			resultsOffset += size
+		}
+		commandsStart, task.statuses[index] = batch.commandsEnd, status
+		e.statistics.StatusCounts[status]++
 	}
 
 	e.statistics.PrepareCount++
 	e.statistics.PackCount += uint64(len(task.packs))
-	e.statistics.BatchCount += uint64(len(batches) + task.malformedBatchCount)
+	e.statistics.BatchCount += uint64(len(task.batches) + task.malformedBatchCount)
 	e.statistics.StatusCounts[multibatch.StatusMalformed] += uint64(task.malformedBatchCount)
 }
 
-func (e *Executor) applyBatch(batch *multibatch.Batch, digest uint64, results []byte) (status multibatch.Status) {
-	switch batch.Kind {
+func (e *Executor) applyBatch(batch *decodedBatch, commands, results []byte) (status multibatch.Status) {
+	switch batch.kind {
 	case multibatch.KindRequest:
-		if status = e.sessions.Admit(batch, digest, results); status == multibatch.StatusApplied {
-			e.executeEvents(batch, results)
-			e.sessions.Record(batch, digest, results)
+		if status = e.sessions.Admit(&batch.Request, results); status == multibatch.StatusApplied {
+			e.executeCommands(batch, commands, results)
+			e.sessions.Record(&batch.Request, results)
 		}
 	case multibatch.KindKeyedRequest:
-		if status = e.keys.Admit(batch, digest, results); status == multibatch.StatusApplied {
-			e.executeEvents(batch, results)
-			e.keys.Record(batch, digest, results)
+		if status = e.keys.Admit(&batch.Request, results); status == multibatch.StatusApplied {
+			e.executeCommands(batch, commands, results)
+			e.keys.Record(&batch.Request, results)
 		}
-	case multibatch.KindQuery:
-		status = multibatch.StatusApplied
-		e.executeEvents(batch, results)
-	case multibatch.KindOpenSession:
-		var id uint64
-		id, status = e.sessions.Open(batch.Session, batch.GetSecretHash())
-		multibatch.PutOpenSessionResult(results, id)
 	case multibatch.KindCloseSession:
 		status = e.sessions.Close(batch.Session)
+	case multibatch.KindQuery:
+		status = multibatch.StatusApplied
+		e.executeCommands(batch, commands, results)
 	}
 	return status
 }
 
-func (e *Executor) executeEvents(batch *multibatch.Batch, results []byte) {
-	e.stateMachine.Execute(batch.Events, results, batch.Privileged)
-	e.statistics.EventCount += uint64(batch.GetEventCount())
+func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte) {
+	e.stateMachine.Execute(commands, results, batch.isPrivileged)
+	e.statistics.EventCount += uint64(batch.eventCount)
 }
 
 // GetNextDeadline returns the logged time, in Unix nanoseconds, from which a prepare

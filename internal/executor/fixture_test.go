@@ -31,6 +31,7 @@ func newCounterMachine(store *statestore.Store) executor.StateMachine {
 }
 
 func (m *counterMachine) BeginPrepare(_ uint64, timestamp int64) { m.timestamp = timestamp }
+func (m *counterMachine) Compile(commands, events []byte) []byte { return append(commands, events...) }
 func (m *counterMachine) Prefetch([]byte)                        {}
 func (m *counterMachine) GetNextDeadline() int64                 { return m.deadline }
 func (m *counterMachine) Reload()                                {}

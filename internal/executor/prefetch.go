@@ -2,57 +2,66 @@ package executor
 
 import (
 	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/prefetch"
 )
 
 // Prefetch distances in batches. Each step reads what a step with a longer distance
-// has prefetched. journal/033-execution-speed.md has the gain of each.
+// has prefetched. See journal/033-execution-speed.md.
 const (
-	eventsPrefetchDistance       = stateMachinePrefetchDistance + 4
-	stateMachinePrefetchDistance = 64
-	sessionPrefetchDistance      = 12
-	replyPrefetchDistance        = 6
+	// groupBatchCount is the number of batches whose state the state machine prefetches at once.
+	groupBatchCount         = 64
+	sessionPrefetchDistance = 8
+	replyPrefetchDistance   = 4
+	// Each batch prefetches a window of Task.results, this many bytes ahead of its own.
+	resultsPrefetchOffset, resultsPrefetchSize = 1024, 256
 )
 
-// prefetchCursors holds, for each step, the index of the first batch that it has not prefetched.
-type prefetchCursors struct {
-	events, stateMachine, session, reply int
-	resultsOffset                        int // Of batch reply, if every batch has results.
+// getCommands returns the commands of the batches from firstIndex up to endIndex, as far as they exist.
+func (t *Task) getCommands(firstIndex, endIndex int) []byte {
+	getStart := func(index int) uint32 {
+		if index = min(index, len(t.batches)); index == 0 {
+			return 0
+		}
+		return t.batches[index-1].commandsEnd
+	}
+	return t.commands[getStart(firstIndex):getStart(endIndex)]
 }
 
-// prefetchAhead advances each step to its distance beyond batch index. The task's
-// own buffers are prefetched too, because another core may have written them.
-func (e *Executor) prefetchAhead(task *Task, index int, cursors *prefetchCursors) {
-	batches := task.decoder.GetBatches()
-	for ; cursors.events < min(len(batches), index+eventsPrefetchDistance); cursors.events++ {
-		statestore.PrefetchSlice(batches[cursors.events].Events)
-		if ahead := cursors.events + 8; ahead%8 == 0 && ahead+8 <= len(batches) {
-			statestore.PrefetchSlice(batches[ahead : ahead+8])
-			statestore.PrefetchSlice(task.outcomes[ahead : ahead+8])
-		}
+// prefetchStart does what prefetchAhead would have done before the first batch.
+func (e *Executor) prefetchStart(task *Task) {
+	prefetch.LoadSlice(task.batches[:min(len(task.batches), 2*groupBatchCount)])
+	for index := range min(len(task.batches), sessionPrefetchDistance) {
+		e.prefetchSession(&task.batches[index])
 	}
-	for ; cursors.session < min(len(batches), index+sessionPrefetchDistance); cursors.session++ {
-		if batch := &batches[cursors.session]; batch.Kind == multibatch.KindKeyedRequest {
-			e.keys.PrefetchKey(batch)
-		} else {
-			e.sessions.PrefetchSession(batch)
-		}
+	prefetch.LoadSlice(task.getCommands(0, groupBatchCount))
+}
+
+// prefetchAhead precedes batch index, whose results start at resultsOffset. The task's own buffers are
+// prefetched too, because another core may have used them last.
+func (e *Executor) prefetchAhead(task *Task, index, resultsOffset int) {
+	batches := task.batches
+	if index%groupBatchCount == 0 {
+		e.stateMachine.Prefetch(task.getCommands(index, index+groupBatchCount))
+		prefetch.LoadSlice(batches[min(len(batches), index+2*groupBatchCount):min(len(batches), index+3*groupBatchCount)])
 	}
-	for cursors.stateMachine < min(len(batches), index+stateMachinePrefetchDistance) {
-		if batch := &batches[cursors.stateMachine]; batch.Kind != multibatch.KindOpenSession && len(batch.Events) > 0 {
-			e.stateMachine.Prefetch(batch.Events)
-		}
-		if cursors.stateMachine++; cursors.stateMachine == len(batches) {
-			e.stateMachine.Prefetch(nil)
-		}
+	if ahead := index + groupBatchCount; ahead < len(batches) {
+		prefetch.LoadSlice(task.commands[batches[ahead-1].commandsEnd:batches[ahead].commandsEnd])
 	}
-	for ; cursors.reply < min(len(batches), index+replyPrefetchDistance); cursors.reply++ {
-		batch := &batches[cursors.reply]
-		if batch.Kind == multibatch.KindRequest {
-			e.sessions.PrefetchReplies(batch)
-		}
-		size := batch.GetEventCount() * multibatch.ResultSize
-		statestore.PrefetchSlice(task.results[cursors.resultsOffset:][:size])
-		cursors.resultsOffset += size
+	if ahead := index + sessionPrefetchDistance; ahead < len(batches) {
+		e.prefetchSession(&batches[ahead])
+	}
+	if ahead := index + replyPrefetchDistance; ahead < len(batches) && batches[ahead].kind == multibatch.KindRequest {
+		e.sessions.PrefetchReplies(batches[ahead].Session, batches[ahead].getResultsSize())
+	}
+	if offset := resultsOffset + resultsPrefetchOffset; task.hasReplies && offset+resultsPrefetchSize <= len(task.results) {
+		prefetch.LoadSlice(task.results[offset:][:resultsPrefetchSize])
+	}
+}
+
+func (e *Executor) prefetchSession(batch *decodedBatch) {
+	if batch.kind == multibatch.KindKeyedRequest {
+		e.keys.PrefetchKey(&batch.Request)
+	} else {
+		e.sessions.PrefetchSession(batch.Session, batch.getResultsSize())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/session"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -16,16 +17,20 @@ type ResultPack struct {
 }
 
 // Task carries one prepare through the stages, on one goroutine at a time. The zero
-// value is ready to use. Reuse it: its buffers grow to a few times the prepare size.
+// value is ready to use. Reuse it: its buffers grow to about the prepare size.
 type Task struct {
 	op                  uint64
 	timestamp           int64
+	hasReplies          bool
 	packs               []decodedPack
 	malformedBatchCount int
-	decoder             multibatch.PackDecoder // Holds the batches of the well-formed packs.
-	outcomes            []outcome              // One per batch of decoder.
-	results             []byte                 // Of the batches whose status has results, without gaps.
-	builder             multibatch.ResultBuilder
+	batches             []decodedBatch          // Of the well-formed packs.
+	commands            []byte                  // The compiled events of all batches.
+	secretHashes        []multibatch.SecretHash // One per batch of multibatch.KindOpenSession.
+	statuses            []multibatch.Status     // One per batch.
+	// results holds those of the batches whose status has results, without gaps. Without hasReplies,
+	// each batch overwrites those of the previous one.
+	results []byte
 }
 
 type decodedPack struct {
@@ -34,55 +39,82 @@ type decodedPack struct {
 	isMalformed bool
 }
 
-type outcome struct {
-	digest uint64
-	status multibatch.Status
+type decodedBatch struct {
+	session.Request
+	// commandsEnd is the offset in Task.commands at which the next batch starts.
+	commandsEnd  uint32
+	kind         multibatch.Kind
+	eventCount   uint8
+	isPrivileged bool
 }
 
-// Decode is the first stage: it decompresses and validates the packs of prepare and
-// digests each batch. A malformed pack is skipped whole, and each of its batches
-// gets multibatch.StatusMalformed.
-func (t *Task) Decode(prepare *wire.Prepare) {
-	t.op, t.timestamp = prepare.Op, prepare.Timestamp
-	t.packs, t.outcomes, t.malformedBatchCount = t.packs[:0], t.outcomes[:0], 0
-	t.decoder.Reset()
-	resultsSize := 0
+func (b *decodedBatch) getResultsSize() int { return int(b.eventCount) * multibatch.ResultSize }
+
+// Decode is the first stage: it decompresses and validates the packs of prepare, and digests and
+// compiles each batch. A malformed pack is skipped whole, and each of its batches gets
+// multibatch.StatusMalformed. hasReplies says whether EncodeResults is to return result packs.
+func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
+	*task = Task{
+		op: prepare.Op, timestamp: prepare.Timestamp, hasReplies: hasReplies,
+		packs: task.packs[:0], batches: task.batches[:0], commands: task.commands[:0],
+		secretHashes: task.secretHashes[:0], statuses: task.statuses[:0], results: task.results[:0],
+	}
+	resultsSize := multibatch.MaxEventCount * multibatch.ResultSize
 	for header, pack := range prepare.Packs() {
-		_, err := t.decoder.Append(pack)
-		t.packs = append(t.packs, decodedPack{id: header.ID, batchCount: header.BatchCount, isMalformed: err != nil})
+		_, batches, err := e.decoder.Decode(pack)
+		task.packs = append(task.packs, decodedPack{id: header.ID, batchCount: header.BatchCount, isMalformed: err != nil})
 		if err != nil {
-			t.malformedBatchCount += header.BatchCount
+			task.malformedBatchCount += header.BatchCount
 			continue
 		}
-		resultsSize += header.EventCount * multibatch.ResultSize
-		batches := t.decoder.GetBatches()
-		for index := len(t.outcomes); index < len(batches); index++ {
-			t.outcomes = append(t.outcomes, outcome{digest: multibatch.ComputeEventsDigest(batches[index].Events)})
+		if hasReplies {
+			resultsSize += header.EventCount * multibatch.ResultSize
 		}
+		e.compileBatches(task, batches)
 	}
-	t.results = slices.Grow(t.results[:0], resultsSize)[:resultsSize]
+	task.statuses = slices.Grow(task.statuses, len(task.batches))[:len(task.batches)]
+	task.results = slices.Grow(task.results, resultsSize)[:resultsSize]
 }
 
-// EncodeResults is the third stage, after Executor.Apply: it checksums the replies and
-// returns one new result pack per pack, in order. A replica that sends no replies skips it.
-func (t *Task) EncodeResults() []ResultPack {
-	resultPacks := make([]ResultPack, len(t.packs))
-	batches, results, batchIndex := t.decoder.GetBatches(), t.results, 0
-	for packIndex, pack := range t.packs {
+func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch) {
+	firstIndex, commands := len(task.batches), task.commands
+	task.batches = slices.Grow(task.batches, len(batches))[:firstIndex+len(batches)]
+	for index := range batches {
+		batch, decoded := &batches[index], &task.batches[firstIndex+index]
+		if batch.Kind == multibatch.KindOpenSession {
+			task.secretHashes = append(task.secretHashes, batch.GetSecretHash())
+		} else {
+			commands = e.stateMachine.Compile(commands, batch.Events)
+		}
+		decoded.Session, decoded.Sequence, decoded.LowestUnanswered = batch.Session, batch.Sequence, batch.LowestUnanswered
+		decoded.Digest, decoded.commandsEnd = multibatch.ComputeEventsDigest(batch.Events), uint32(len(commands))
+		decoded.kind, decoded.eventCount, decoded.isPrivileged = batch.Kind, uint8(batch.GetEventCount()), batch.Privileged
+	}
+	task.commands = commands
+}
+
+// EncodeResults is the third stage, after Apply: it checksums the replies and returns one new result
+// pack per pack, in order, or nil if the task was decoded without replies.
+func (e *Executor) EncodeResults(task *Task) []ResultPack {
+	if !task.hasReplies {
+		return nil
+	}
+	resultPacks := make([]ResultPack, len(task.packs))
+	results, batchIndex := task.results, 0
+	for packIndex, pack := range task.packs {
 		for range pack.batchCount {
 			reply := multibatch.Reply{Status: multibatch.StatusMalformed}
 			if !pack.isMalformed {
-				batch, outcome := &batches[batchIndex], t.outcomes[batchIndex]
-				batchIndex++
-				if reply.Status = outcome.status; reply.Status.HasResults() {
-					size := batch.GetEventCount() * multibatch.ResultSize
-					reply.Results, results = results[:size], results[size:]
+				batch := &task.batches[batchIndex]
+				if reply.Status = task.statuses[batchIndex]; reply.Status.HasResults() {
+					reply.Results, results = results[:batch.getResultsSize()], results[batch.getResultsSize():]
 				}
-				reply.Checksum = multibatch.ComputeReplyChecksumFromDigest(batch.Session, batch.Sequence, outcome.digest, reply.Results)
+				reply.Checksum = multibatch.ComputeReplyChecksumFromDigest(batch.Session, batch.Sequence, batch.Digest, reply.Results)
+				batchIndex++
 			}
-			t.builder.Add(reply)
+			e.builder.Add(reply)
 		}
-		resultPacks[packIndex] = ResultPack{ID: pack.id, Bytes: t.builder.Finish(pack.id, true)}
+		resultPacks[packIndex] = ResultPack{ID: pack.id, Bytes: e.builder.Finish(pack.id, true)}
 	}
 	return resultPacks
 }

@@ -245,7 +245,7 @@ func (m *Machine) blockSeats(event *reservation.Event) reservation.Status {
 	status = reservation.StatusRepeated
 	for offset, seatSlot := range seatSlots {
 		if seatSlot.Expiry != expiryBlocked {
-			m.occupySlot(s, event.Seat+uint32(offset), slot{Expiry: expiryBlocked})
+			m.setSlot(s, event.Seat+uint32(offset), slot{Expiry: expiryBlocked})
 			m.sections.mutate(m.lastSection).BlockedCount++
 			status = reservation.StatusOK
 		}
@@ -269,7 +269,7 @@ func (m *Machine) unblockSeats(event *reservation.Event) reservation.Status {
 func (m *Machine) unblockRange(s *section, firstSeat, count uint32) {
 	for offset, seatSlot := range m.slots.getRange(s.FirstSlot+firstSeat, count) {
 		if seatSlot.Expiry == expiryBlocked {
-			m.clearSlot(s, firstSeat+uint32(offset))
+			m.setSlot(s, firstSeat+uint32(offset), slot{})
 			s.BlockedCount--
 		}
 	}

@@ -26,6 +26,8 @@ type benchmarkMachine struct {
 	events    []reservation.Event
 	results   []reservation.Result
 	requests  [][]reservation.Event
+	commands  []byte
+	offsets   []int // Of each request in commands, and of their end.
 	durations []time.Duration
 }
 
@@ -52,19 +54,20 @@ func (m *benchmarkMachine) addRequest(events ...reservation.Event) {
 // executePrepare executes the added requests. The returned slices are valid until addRequest.
 func (m *benchmarkMachine) executePrepare() ([]reservation.Event, []reservation.Result) {
 	events, results := m.events, m.results
+	m.commands, m.offsets = m.commands[:0], append(m.offsets[:0], 0)
+	for _, request := range m.requests {
+		m.commands = m.Compile(m.commands, eventview.ViewEventBytes(request))
+		m.offsets = append(m.offsets, len(m.commands))
+	}
+	const groupRequestCount = 64
 	started := time.Now()
 	m.BeginPrepare(0, int64(m.now))
-	for index := -PrefetchDistance; index < len(m.requests); index++ {
-		if next := index + PrefetchDistance; next < len(m.requests) {
-			m.Prefetch(eventview.ViewEventBytes(m.requests[next]))
-		} else {
-			m.Prefetch(nil)
+	for index, request := range m.requests {
+		if index%groupRequestCount == 0 {
+			m.Prefetch(m.commands[m.offsets[index]:m.offsets[min(index+groupRequestCount, len(m.requests))]])
 		}
-		if index >= 0 {
-			request := m.requests[index]
-			m.Execute(eventview.ViewEventBytes(request), eventview.ViewResultBytes(results[:len(request)]), true)
-			results = results[len(request):]
-		}
+		m.Execute(m.commands[m.offsets[index]:m.offsets[index+1]], eventview.ViewResultBytes(results[:len(request)]), true)
+		results = results[len(request):]
 	}
 	m.durations = append(m.durations, time.Since(started))
 	m.events, m.requests = m.events[:0], m.requests[:0]

@@ -61,9 +61,9 @@ func (h *harness) advanceTime(duration time.Duration) {
 func (h *harness) executeRequest(events []reservation.Event, isPrivileged bool) []reservation.Result {
 	h.Helper()
 	results := slices.Repeat([]reservation.Result{{Seat: 0xdead}}, len(events))
-	h.machine.Prefetch(eventview.ViewEventBytes(events))
-	h.machine.Prefetch(nil)
-	h.machine.Execute(eventview.ViewEventBytes(events), eventview.ViewResultBytes(results), isPrivileged)
+	commands := h.machine.Compile(nil, eventview.ViewEventBytes(events))
+	h.machine.Prefetch(commands)
+	h.machine.Execute(commands, eventview.ViewResultBytes(results), isPrivileged)
 	if h.reference != nil {
 		for index, expected := range h.reference.Execute(events, isPrivileged) {
 			if results[index] != expected {

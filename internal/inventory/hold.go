@@ -99,9 +99,7 @@ func (m *Machine) createHolds(event *reservation.Event, result *reservation.Resu
 	}
 	order := holdOrder{line: line}
 	m.beginOrder(&order, event, reservationIndex)
-	for offset := range quantity {
-		m.createHold(&order, event, firstSeat+offset)
-	}
+	m.createTickets(&order, event, firstSeat, quantity, event.UserData[:], 0)
 	m.deleteReplacedTickets(order.reservationIndex, firstSeat, event.Quantity)
 	result.State, result.Quantity, result.Seat, result.ExpiresAt = reservation.SeatHeld, event.Quantity, firstSeat, order.expiry
 	return reservation.StatusOK
@@ -116,7 +114,7 @@ type holdOrder struct {
 }
 
 // beginOrder prepares holds in section m.lastSection. It creates the reservation if
-// reservationIndex is 0, so at least one createHold must follow.
+// reservationIndex is 0, so createTickets must follow.
 func (m *Machine) beginOrder(order *holdOrder, event *reservation.Event, reservationIndex uint32) {
 	if reservationIndex == 0 {
 		reservationIndex = m.createReservation(&event.ReservationID, &event.CustomerID)
@@ -126,33 +124,56 @@ func (m *Machine) beginOrder(order *holdOrder, event *reservation.Event, reserva
 	order.expiry, order.isLimited = m.computeExpiry(event, h.HoldLimitSeconds), h.CustomerLimit != 0
 }
 
-func (m *Machine) createHold(order *holdOrder, event *reservation.Event, seat uint32) {
-	header, s := order.header, order.section
-	header.TicketCount++
-	header.NewHoldCount++
-	s.HeldCount++
-	index := header.FreeTicket
-	if index == 0 {
-		header.TicketEnd++
-		index = header.TicketEnd
+// createTickets holds count > 0 free seats from firstSeat. Their user data are dataStride bytes apart in data.
+func (m *Machine) createTickets(order *holdOrder, event *reservation.Event, firstSeat, count uint32, data []byte, dataStride int) {
+	s, entry, expiry := order.section, order.entry, order.expiry
+	indexes := m.allocateTickets(order.header, count)
+	var slots []slot
+	if !s.IsPool {
+		slots = m.slots.mutateRange(s.FirstSlot+firstSeat, count)
 	}
-	t := m.tickets.mutate(index)
-	header.FreeTicket = t.Links.Next
-	if !isAtOrBefore(t.Expiry, order.expiry) {
-		m.deadlines.addDeadline(index, order.expiry)
+	next := entry.FirstTicket
+	if next != 0 {
+		m.tickets.mutate(next).Links.Previous = indexes[0]
 	}
-	t.Section, t.Seat, t.Expiry, t.HeldAt = order.sectionIndex, seat, order.expiry, m.nowCeiling
-	t.State, t.Line, t.UserData = reservation.SeatHeld, order.line, event.UserData
-	m.linkToReservation(&order.ticketOwner, index, t)
-	if s.IsPool {
-		m.addPoolExpiry(order.sectionIndex, order.expiry)
-	} else {
-		m.occupySlot(s, seat, slot{Ticket: index, Expiry: order.expiry})
+	for offset, previous := range indexes[1:] {
+		index := indexes[offset]
+		t := m.tickets.mutate(index)
+		if !isAtOrBefore(t.Expiry, expiry) {
+			m.deadlines.addDeadline(index, expiry)
+		}
+		t.Section, t.Seat, t.Reservation = order.sectionIndex, firstSeat+uint32(offset), order.reservationIndex
+		t.Links, t.Expiry, t.HeldAt = listLinks{Next: next, Previous: previous}, expiry, m.nowCeiling
+		t.State, t.Line = reservation.SeatHeld, order.line
+		t.UserData = userData(data[offset*dataStride:])
+		if offset < len(slots) {
+			slots[offset] = slot{Ticket: index, Expiry: expiry}
+		}
+		next = index
 	}
-	if order.isLimited {
-		m.linkToCustomer(index, t, s.Show, &event.CustomerID)
+	entry.FirstTicket = next
+	entry.TicketCount += uint16(count)
+	order.header.NewHoldCount += count
+	s.HeldCount += count
+	if s.HasTakenBits {
+		m.setTakenBits(s, firstSeat, count, true)
 	}
-	m.recordChange(event.Operation, index, reservation.SeatHeld)
+	if s.IsPool || order.isLimited || m.isRecording {
+		m.registerTickets(order, event, indexes[:count])
+	}
+}
+
+// registerTickets does what only some new tickets need.
+func (m *Machine) registerTickets(order *holdOrder, event *reservation.Event, indexes []uint32) {
+	for _, index := range indexes {
+		if order.section.IsPool {
+			m.addPoolExpiry(order.sectionIndex, order.expiry)
+		}
+		if order.isLimited {
+			m.linkToCustomer(index, m.tickets.mutate(index), order.section.Show, &event.CustomerID)
+		}
+		m.recordChange(event.Operation, index, reservation.SeatHeld)
+	}
 }
 
 // checkReservation returns StatusOK if reservation id can take event.Quantity seats from firstSeat

@@ -30,10 +30,15 @@ func (m *Machine) lookUpSeat(event *reservation.Event, result *reservation.Resul
 	if s == nil {
 		return status
 	}
-	seatSlot := *m.slots.get(s.FirstSlot + event.Seat)
+	m.describeSlot(result, *m.slots.get(s.FirstSlot + event.Seat), event.Seat, field)
+	return reservation.StatusOK
+}
+
+// describeSlot fills the zero result of a lookup.
+func (m *Machine) describeSlot(result *reservation.Result, seatSlot slot, seat uint32, field reservation.SeatField) {
 	if seatSlot.Ticket == 0 || seatSlot.Expiry <= m.now {
-		result.State, result.Quantity, result.Seat = m.getSlotState(seatSlot), 1, event.Seat
-		return reservation.StatusOK
+		result.State, result.Quantity, result.Seat = m.getSlotState(seatSlot), 1, seat
+		return
 	}
 	m.describeTicket(result, seatSlot.Ticket, 1)
 	switch t := m.tickets.get(seatSlot.Ticket); field {
@@ -46,7 +51,6 @@ func (m *Machine) lookUpSeat(event *reservation.Event, result *reservation.Resul
 	case reservation.SeatFieldUserDataHigh:
 		copy(result.GetPayload()[:], t.UserData[reservation.PayloadSize:])
 	}
-	return reservation.StatusOK
 }
 
 func (m *Machine) lookUpReservation(event *reservation.Event, result *reservation.Result) reservation.Status {

@@ -37,7 +37,9 @@ type Machine struct {
 	lastCustomer    uint32
 	lastShows       [256]uint32 // By the low bits of the show ID.
 
-	selected    [reservation.MaxQuantity]uint32 // The tickets that the current event addresses.
+	newTickets  [reservation.MaxQuantity + 1]uint32 // See allocateTickets.
+	runEvent    reservation.Event                   // The current event of a run.
+	selected    [reservation.MaxQuantity]uint32     // The tickets that the current event addresses.
 	prefetcher  prefetcher
 	changes     []Change
 	isRecording bool
@@ -73,6 +75,7 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64) {
 	m.slots.prefaultAfter(slotEnd, false)
 	m.slotGroups.prefaultAfter(slotEnd/groupSize, isLarge)
 	m.tickets.prefaultAfter(m.header.get(0).TicketEnd, isLarge)
+	m.freeTickets.prefaultAfter(m.header.get(0).getFreeTicketCount(), isLarge)
 	m.reservations.prefault(isLarge)
 	m.labels.prefault(false)
 }
@@ -83,19 +86,26 @@ func (m *Machine) GetNextDeadline() int64 {
 	return int64(m.deadlines.getEarliest()) * int64(time.Second)
 }
 
-// Execute applies the events of one request and overwrites one result for each. isPrivileged
-// says whether the sender has the administrator role.
-func (m *Machine) Execute(eventBytes, resultBytes []byte, isPrivileged bool) {
-	events := eventview.ViewEvents(eventBytes)
-	results := eventview.ViewResults(resultBytes)[:len(events)]
+// Execute applies the commands that Compile made of one request, and overwrites one result for each
+// event. isPrivileged says whether the sender has the administrator role.
+func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
+	results, eventCount := eventview.ViewResults(resultBytes), 0
 	m.sequence = uint32(m.header.get(0).EventCount)
-	for index := 0; index < len(events); {
-		if operation := events[index].Operation; operation == reservation.OperationHold || operation == reservation.OperationRelease {
-			if count := m.executeRun(eventBytes[index*reservation.EventSize:], events[index:], results[index:]); count > 0 {
-				index += count
-				continue
-			}
+	for len(commands) > 0 {
+		header := viewCommandHeader(commands)
+		command, commandResults := commands[:header.size], results[eventCount:][:header.eventCount]
+		if header.operation != 0 {
+			m.executeRun(command, commandResults)
+		} else {
+			m.executeEvents(eventview.ViewEvents(command[commandHeaderSize:]), commandResults, isPrivileged)
 		}
+		commands, eventCount = commands[len(command):], eventCount+len(commandResults)
+	}
+	m.header.mutate(0).EventCount += uint64(eventCount)
+}
+
+func (m *Machine) executeEvents(events []reservation.Event, results []reservation.Result, isPrivileged bool) {
+	for index := 0; index < len(events); {
 		if events[index].Flags&reservation.FlagLinked == 0 {
 			m.executeEvent(&events[index], &results[index], isPrivileged)
 			index++
@@ -103,7 +113,6 @@ func (m *Machine) Execute(eventBytes, resultBytes []byte, isPrivileged bool) {
 			index += m.executeChain(events[index:], results[index:], isPrivileged)
 		}
 	}
-	m.header.mutate(0).EventCount += uint64(len(events))
 }
 
 // executeChain executes the linked chain at the start of events and returns its length.

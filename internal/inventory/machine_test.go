@@ -108,7 +108,7 @@ func TestStateDependsOnlyOnTheLog(t *testing.T) {
 		events := generator.GenerateSetup()
 		for range 200 {
 			restarted.executeRequest(events, true)
-			continuous.machine.Execute(eventview.ViewEventBytes(events), make([]byte, len(events)*reservation.ResultSize), true)
+			continuous.machine.Execute(continuous.machine.Compile(nil, eventview.ViewEventBytes(events)), make([]byte, len(events)*reservation.ResultSize), true)
 			if random.IntN(5) == 0 {
 				restarted.restartMachine()
 				restarted.advanceTime(time.Second / 2)
@@ -149,4 +149,30 @@ func TestExecutionDoesNotAllocate(t *testing.T) {
 	if allocationCount != 0 {
 		t.Fatalf("%v allocations per prepare, expected 0", allocationCount)
 	}
+}
+
+// TestLongRunsMatchTheModel covers runs beyond reservation.MaxQuantity, runs that leave the section or
+// wrap the seat index, and a release of tickets that are not neighbors in their reservation.
+func TestLongRunsMatchTheModel(t *testing.T) {
+	const capacity = 150
+	h := newHarness(t, Limits{MaxSeatCount: 8192})
+	h.executeRequest([]reservation.Event{reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, capacity)}, true)
+	executeRun := func(operation reservation.Operation, id byte, firstSeat, count uint32) {
+		events := make([]reservation.Event, count)
+		for offset := range count {
+			events[offset] = reservation.NewHold(reservation.Seats{Seat: firstSeat + offset, Quantity: 1}, reservation.ID{id}, reservation.ID{id}, 60)
+			events[offset].Operation, events[offset].UserData[0] = operation, byte(offset)
+			events[offset].Value = uint32(reservation.SeatFieldUserDataLow)
+		}
+		h.executeRequest(events, false)
+	}
+	executeRun(reservation.OperationHold, 1, 20, 5)
+	executeRun(reservation.OperationHold, 2, 70, 3)
+	executeRun(reservation.OperationHold, 1, 10, capacity)
+	executeRun(reservation.OperationHold, 3, 1<<32-3, 8)
+	executeRun(reservation.OperationLookup, 0, 0, capacity+5)
+	executeRun(reservation.OperationRelease, 1, 0, capacity+5)
+	executeRun(reservation.OperationLookup, 0, 0, capacity)
+	h.verifyChanges()
+	h.verifyNoLeak()
 }

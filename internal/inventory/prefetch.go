@@ -6,13 +6,10 @@ import (
 )
 
 // An event follows a chain of dependent loads: section index, section, slot, ticket, reservation.
-// The prefetcher collects the events of many requests, then makes one pass over them per load. A
+// The prefetcher collects the runs of many requests, then makes one pass over them per load. A
 // pass reads what the previous one prefetched, so the cache misses of all events overlap.
 // See journal/022-inventory-prefetch.md.
 const (
-	// PrefetchDistance is the number of requests by which Prefetch should precede Execute.
-	PrefetchDistance = 64
-
 	maxPrefetchedRunCount = 256
 	maxSeatsPerRun        = 8
 )
@@ -29,9 +26,8 @@ type prefetchRun struct {
 
 // prefetcher holds indexes that are only hints: they may be wrong, but they are within their tables.
 type prefetcher struct {
-	requestCount int
-	runCount     int
-	runs         [maxPrefetchedRunCount]prefetchRun
+	runCount int
+	runs     [maxPrefetchedRunCount]prefetchRun
 	// Each pass replaces the indexes in a buffer by those of the next table.
 	sections, chains, slots, tickets, scratch [maxPrefetchedRunCount * maxSeatsPerRun]uint32
 }
@@ -44,28 +40,44 @@ func toBit(condition bool) uint32 {
 	return 0
 }
 
-// Prefetch announces the events of one request, so that their state is in the CPU cache when they
-// execute. Call it PrefetchDistance requests before Execute, and with nil after the prepare's last
-// request. It changes no state and keeps no reference to eventBytes.
-func (m *Machine) Prefetch(eventBytes []byte) {
-	p, events := &m.prefetcher, eventview.ViewEvents(eventBytes)
-	for index := 0; index < len(events); {
-		if p.runCount == maxPrefetchedRunCount {
-			m.prefetchAnnounced()
+// Prefetch loads the state for the commands of the next requests into the CPU cache. Some dozens of
+// requests per call are best. It changes no state and keeps no reference to commands.
+func (m *Machine) Prefetch(commands []byte) {
+	for len(commands) > 0 {
+		header := viewCommandHeader(commands)
+		if header.operation == 0 {
+			m.announceEvents(eventview.ViewEvents(commands[commandHeaderSize:header.size]))
+		} else {
+			command, run := viewRunCommand(commands), m.addPrefetchRun()
+			run.customerID, run.reservationHash = command.customerID, hashID(m.hashSeed, &command.reservationID)
+			run.show, run.section, run.firstSeat = command.show, command.section, command.seat
+			run.seatCount, run.isHold = min(uint32(header.eventCount), maxSeatsPerRun), header.operation == reservation.OperationHold
 		}
+		commands = commands[header.size:]
+	}
+	m.prefetchAnnounced()
+}
+
+func (m *Machine) addPrefetchRun() *prefetchRun {
+	p := &m.prefetcher
+	if p.runCount == maxPrefetchedRunCount {
+		m.prefetchAnnounced()
+	}
+	p.runCount++
+	return &p.runs[p.runCount-1]
+}
+
+func (m *Machine) announceEvents(events []reservation.Event) {
+	for index := 0; index < len(events); {
 		first := &events[index]
 		seatCount := uint32(first.Quantity)
 		for index++; index < len(events) && events[index].Seat == first.Seat+seatCount && seatCount < maxSeatsPerRun; index++ {
 			seatCount += uint32(events[index].Quantity)
 		}
-		run := &p.runs[p.runCount]
-		p.runCount++
+		run := m.addPrefetchRun()
 		run.customerID, run.reservationHash = first.CustomerID, hashID(m.hashSeed, &first.ReservationID)
 		run.show, run.section, run.firstSeat = first.Show, first.Section, first.Seat
 		run.seatCount, run.isHold = min(seatCount, maxSeatsPerRun), first.Operation == reservation.OperationHold
-	}
-	if p.requestCount++; p.runCount != 0 && (len(events) == 0 || p.requestCount >= PrefetchDistance) {
-		m.prefetchAnnounced()
 	}
 }
 
@@ -91,11 +103,12 @@ func (m *Machine) prefetchAnnounced() {
 	tickets := m.prefetchTickets(runs, slots)
 	m.reservations.prefetchNextNodes(chains)
 
+	m.prefetchFreeTickets(runs)
 	m.prefetchOwners(tickets)
 	if m.customers.getEntryCount() != 0 {
 		m.prefetchCustomers(runs, sections, tickets)
 	}
-	p.requestCount, p.runCount = 0, 0
+	p.runCount = 0
 }
 
 // removeZeros compacts indexes in place, without a branch.
@@ -170,15 +183,30 @@ func (m *Machine) prefetchTickets(runs []prefetchRun, slots []uint32) []uint32 {
 	return tickets[:count]
 }
 
-// prefetchOwners prefetches each ticket's reservation, and the neighbor that a release unlinks it from.
-func (m *Machine) prefetchOwners(tickets []uint32) {
-	owners, neighbors := m.prefetcher.scratch[:len(tickets)], m.prefetcher.chains[:len(tickets)]
-	for index, ticketIndex := range tickets {
-		t := &m.tickets.elements[ticketIndex]
-		owners[index], neighbors[index] = t.Reservation, t.Links.Previous
+// prefetchFreeTickets prefetches the tickets that the holds take if nothing is released in between.
+func (m *Machine) prefetchFreeTickets(runs []prefetchRun) {
+	var holdCount uint32
+	for index := range runs {
+		holdCount += runs[index].seatCount & -toBit(runs[index].isHold)
 	}
-	m.reservations.entries.prefetchAll(owners)
-	m.tickets.prefetchAll(neighbors)
+	freeCount := m.header.get(0).getFreeTicketCount()
+	reusedCount := min(holdCount, freeCount)
+	m.tickets.prefetchAll(m.freeTickets.getRange(freeCount-reusedCount, reusedCount))
+}
+
+// prefetchOwners prefetches the reservation of each series of tickets, and the neighbor that a release
+// unlinks it from.
+func (m *Machine) prefetchOwners(tickets []uint32) {
+	owners, neighbors := &m.prefetcher.scratch, &m.prefetcher.chains
+	var count, previous uint32
+	for _, index := range tickets {
+		t := &m.tickets.elements[index]
+		count += toBit(index != previous)
+		previous = t.Links.Previous
+		owners[count-1], neighbors[count-1] = t.Reservation, previous
+	}
+	m.reservations.entries.prefetchAll(owners[:count])
+	m.tickets.prefetchAll(neighbors[:count])
 }
 
 // prefetchCustomers prefetches what holds and releases need in a show with a customer limit.

@@ -1,103 +1,138 @@
 package inventory
 
-import (
-	"encoding/binary"
+import "github.com/palomar-seats/packlog/reservation"
 
-	"github.com/palomar-seats/packlog/reservation"
-)
+// This file executes the common runs (commands.go) with one validation and one lookup of the section
+// and the reservation. Whatever is unusual about a run sends its events to the general path, and both
+// paths give the same results.
 
-// A run is a sequence of unlinked one-seat events that differ only in their consecutive seats and
-// their user data: one order, sent seat by seat. This file executes the common runs with one
-// validation and one lookup of the section and the reservation. Whatever is unusual about a run
-// sends its events to the general path, and both paths give the same results.
-
-// countRun returns the length of the run that the first event of eventBytes starts.
-func countRun(eventBytes []byte) int {
-	first, count := (*[reservation.EventSize]byte)(eventBytes), 1
-	for rest := eventBytes[reservation.EventSize:]; len(rest) >= reservation.EventSize; rest = rest[reservation.EventSize:] {
-		next := (*[reservation.EventSize]byte)(rest)
-		difference := getWord(first, 0) + uint64(count)<<32 ^ getWord(next, 0) // Seat is the upper half.
-		difference |= (getWord(first, 1) ^ getWord(next, 1)) | (getWord(first, 2) ^ getWord(next, 2)) |
-			(getWord(first, 3) ^ getWord(next, 3)) | (getWord(first, 4) ^ getWord(next, 4)) |
-			(getWord(first, 5) ^ getWord(next, 5)) | (getWord(first, 6) ^ getWord(next, 6)) |
-			getWord(next, 13) | getWord(next, 14) | getWord(next, 15)
-		if difference != 0 {
-			break
+// executeRun executes a runCommand, which has one event per result.
+func (m *Machine) executeRun(command []byte, results []reservation.Result) {
+	event, holdData := &m.runEvent, command[runCommandSize:]
+	viewRunCommand(command).decodeFirstEvent(event)
+	for {
+		count := m.executeRunPrefix(event, holdData, results)
+		if count == 0 {
+			copy(event.UserData[:], holdData)
+			m.executeEvent(event, &results[0], false)
+			count = 1
 		}
-		count++
+		if count == len(results) {
+			return
+		}
+		event.Seat += uint32(count)
+		holdData, results = holdData[min(count*userDataSize, len(holdData)):], results[count:]
 	}
-	return count
 }
 
-func getWord(event *[reservation.EventSize]byte, index int) uint64 {
-	return binary.LittleEndian.Uint64(event[index*8:])
-}
-
-// executeRun executes a prefix of the run at the start of eventBytes and returns its length, which
+// executeRunPrefix executes a prefix of the run that starts with first and returns its length, which
 // may be 0.
-func (m *Machine) executeRun(eventBytes []byte, events []reservation.Event, results []reservation.Result) int {
-	first := &events[0]
-	if first.Flags != 0 || first.Quantity != 1 || hasReservedBytes(first) || first.ReservationID.IsZero() {
-		return 0
-	}
+func (m *Machine) executeRunPrefix(first *reservation.Event, holdData []byte, results []reservation.Result) int {
 	s, _ := m.findSection(first)
 	if s == nil || s.IsPool || first.Seat >= s.Capacity {
 		return 0
 	}
-	count := min(uint32(countRun(eventBytes)), s.Capacity-first.Seat, reservation.MaxQuantity)
-	if first.Operation == reservation.OperationHold {
-		return m.holdRun(events[:count], results[:count], s)
+	slots := m.slots.getRange(s.FirstSlot+first.Seat, min(uint32(len(results)), s.Capacity-first.Seat))
+	switch {
+	case first.Operation == reservation.OperationLookup:
+		return m.lookUpRun(first, slots, results)
+	case first.ReservationID.IsZero():
+		return 0
+	case first.Operation == reservation.OperationHold:
+		return m.holdRun(first, holdData, slots, results, s)
+	default:
+		return m.releaseRun(first, slots, results, s)
 	}
-	return m.releaseRun(events[:count], results[:count], s)
+}
+
+func (m *Machine) lookUpRun(first *reservation.Event, slots []slot, results []reservation.Result) int {
+	field := reservation.SeatField(first.Value)
+	if field > reservation.SeatFieldUserDataHigh {
+		return 0
+	}
+	for offset, seatSlot := range slots {
+		result := &results[offset]
+		*result = reservation.Result{}
+		m.describeSlot(result, seatSlot, first.Seat+uint32(offset), field)
+		result.Status, result.Sequence = reservation.StatusOK, m.sequence
+	}
+	return len(slots)
 }
 
 // holdRun executes a run that starts a reservation, so that every taken seat is another's.
-func (m *Machine) holdRun(events []reservation.Event, results []reservation.Result, s *section) int {
-	first, h := &events[0], m.shows.entries.get(s.Show)
+func (m *Machine) holdRun(first *reservation.Event, holdData []byte, slots []slot, results []reservation.Result, s *section) int {
+	h := m.shows.entries.get(s.Show)
 	if first.TimeoutSeconds > h.HoldLimitSeconds || h.getSaleStatus() != reservation.StatusOK ||
 		m.findReservation(&first.ReservationID) != 0 {
 		return 0
 	}
-	m.expireSlots(s.FirstSlot+first.Seat, uint32(len(events)))
-	if m.checkLimits(s, &first.CustomerID, uint32(len(events))) != reservation.StatusOK {
+	m.expireSlots(s.FirstSlot+first.Seat, uint32(len(slots)))
+	if m.checkLimits(s, &first.CustomerID, uint32(len(slots))) != reservation.StatusOK {
 		return 0
 	}
 	var order holdOrder
-	for offset, seatSlot := range m.slots.getRange(s.FirstSlot+first.Seat, uint32(len(events))) {
-		event, result := &events[offset], &results[offset]
-		*result = reservation.Result{Sequence: m.sequence}
-		if seatSlot.Expiry > m.now {
-			result.Status = getTakenStatus(seatSlot)
+	for start := 0; start < len(slots); {
+		end := start
+		for end < len(slots) && slots[end].Expiry <= m.now {
+			end++
+		}
+		if end == start {
+			results[start] = reservation.Result{Status: getTakenStatus(slots[start]), Sequence: m.sequence}
+			start++
 			continue
 		}
 		if order.entry == nil {
 			m.beginOrder(&order, first, 0)
 		}
-		m.createHold(&order, event, event.Seat)
-		result.Status, result.State = reservation.StatusOK, reservation.SeatHeld
-		result.Quantity, result.Seat, result.ExpiresAt = 1, event.Seat, order.expiry
+		seat := first.Seat + uint32(start)
+		m.createTickets(&order, first, seat, uint32(end-start), holdData[start*userDataSize:], userDataSize)
+		m.describeRun(results[start:end], seat, reservation.SeatHeld, order.expiry)
+		start = end
 	}
-	return len(events)
+	return len(slots)
 }
 
-// releaseRun executes a run up to the first seat that the reservation does not hold.
-func (m *Machine) releaseRun(events []reservation.Event, results []reservation.Result, s *section) int {
-	var owner ticketOwner
-	for offset, seatSlot := range m.slots.getRange(s.FirstSlot+events[0].Seat, uint32(len(events))) {
-		if m.getSlotState(seatSlot) != reservation.SeatHeld {
-			return offset
-		}
-		reservationIndex := m.tickets.get(seatSlot.Ticket).Reservation
-		if offset == 0 && m.reservations.entries.get(reservationIndex).ID == events[0].ReservationID {
-			m.openOwner(&owner, m.lastSection, reservationIndex)
-		}
-		if reservationIndex != owner.reservationIndex {
-			return offset
-		}
-		m.freeTicket(&owner, seatSlot.Ticket, reservation.OperationRelease)
+// describeRun writes the results of successful events for the seats from firstSeat.
+func (m *Machine) describeRun(results []reservation.Result, firstSeat uint32, state reservation.SeatState, expiry uint32) {
+	sequence := m.sequence
+	for offset := range results {
 		result := &results[offset]
-		*result = reservation.Result{Sequence: m.sequence}
-		result.Status, result.State, result.Quantity, result.Seat = reservation.StatusOK, reservation.SeatFree, 1, events[offset].Seat
+		result.Status, result.State, result.Quantity, result.Seat = reservation.StatusOK, state, 1, firstSeat+uint32(offset)
+		result.Sequence, result.ExpiresAt, result.ReservationID = sequence, expiry, reservation.ID{}
 	}
-	return len(events)
+}
+
+// releaseRun executes a run for as long as its seats are held by tickets that are neighbors in the
+// reservation's list, which is how an order creates them. It unlinks them at once.
+func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []reservation.Result, s *section) int {
+	index := slots[0].Ticket
+	oldest := m.tickets.get(index)
+	if !m.isHeld(slots[0]) || m.reservations.entries.get(oldest.Reservation).ID != first.ReservationID {
+		return 0
+	}
+	var owner ticketOwner
+	m.openOwner(&owner, m.lastSection, oldest.Reservation)
+	next, count := oldest.Links.Next, 0
+	slots = m.slots.mutateRange(s.FirstSlot+first.Seat, uint32(len(slots)))
+	for ; count < len(slots) && slots[count].Ticket == index && m.isHeld(slots[count]); count++ {
+		m.recordChange(reservation.OperationRelease, index, reservation.SeatFree)
+		t := m.tickets.mutate(index)
+		if t.IsCounted {
+			m.unlinkFromCustomer(index, t)
+		}
+		previous := t.Links.Previous
+		m.deallocateTicket(owner.header, index, t, t.Expiry)
+		slots[count], index = slot{}, previous
+	}
+	m.unlinkFromReservation(&owner, listLinks{Next: next, Previous: index}, uint16(count))
+	owner.section.HeldCount -= uint32(count)
+	if s.HasTakenBits {
+		m.setTakenBits(s, first.Seat, uint32(count), false)
+	}
+	m.describeRun(results[:count], first.Seat, reservation.SeatFree, 0)
+	return count
+}
+
+func (m *Machine) isHeld(seatSlot slot) bool {
+	return seatSlot.Expiry > m.now && seatSlot.Expiry < expiryBlocked
 }

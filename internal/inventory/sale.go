@@ -223,7 +223,7 @@ func (m *Machine) transferSeats(event *reservation.Event, result *reservation.Re
 	m.openOwner(&target, m.lastSection, targetIndex)
 	for _, index := range selected {
 		t := m.tickets.mutate(index)
-		m.unlinkFromReservation(&source, t)
+		m.unlinkFromReservation(&source, t.Links, 1)
 		m.linkToReservation(&target, index, t)
 		if t.IsCounted {
 			m.unlinkFromCustomer(index, t)

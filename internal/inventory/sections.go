@@ -85,20 +85,18 @@ func getTakenStatus(seatSlot slot) reservation.Status {
 	}
 }
 
-func (m *Machine) occupySlot(s *section, seat uint32, value slot) {
-	slotIndex := s.FirstSlot + seat
-	*m.slots.mutate(slotIndex) = value
+func (m *Machine) setSlot(s *section, seat uint32, value slot) {
+	*m.slots.mutate(s.FirstSlot + seat) = value
 	if s.HasTakenBits {
-		m.slotGroups.mutate(slotIndex / groupSize).Taken |= 1 << (slotIndex % groupSize)
-		m.resetSearchHints(s, seat, 1)
+		m.setTakenBits(s, seat, 1, value.Expiry != 0)
 	}
 }
 
-func (m *Machine) clearSlot(s *section, seat uint32) {
-	slotIndex := s.FirstSlot + seat
-	*m.slots.mutate(slotIndex) = slot{}
-	if s.HasTakenBits {
-		m.slotGroups.mutate(slotIndex / groupSize).Taken &^= 1 << (slotIndex % groupSize)
-		m.resetSearchHints(s, seat, 1)
+// setTakenBits requires s.HasTakenBits.
+func (m *Machine) setTakenBits(s *section, firstSeat, count uint32, isTaken bool) {
+	for slotIndex := s.FirstSlot + firstSeat; slotIndex < s.FirstSlot+firstSeat+count; slotIndex++ {
+		group, shift := m.slotGroups.mutate(slotIndex/groupSize), slotIndex%groupSize
+		group.Taken = group.Taken&^(1<<shift) | uint64(toBit(isTaken))<<shift
 	}
+	m.resetSearchHints(s, firstSeat, count)
 }

@@ -16,13 +16,16 @@ type header struct {
 	EventCount      uint64
 	SlotEnd         uint32 // The number of allocated slots.
 	TicketEnd       uint32 // The highest ticket index ever allocated.
-	FreeTicket      uint32 // The head of the free list, linked by ticket.Next.
 	TicketCount     uint32 // Allocated tickets, including remembered expired ones.
 	ExpiredCount    uint32 // Tickets in the state SeatExpired.
 	NewHoldCount    uint32 // Tickets allocated since the last sweep.
 	SectionCount    uint32
 	SectionIndexEnd uint32 // The number of allocated elements of sectionIndexes.
+	Padding         uint32
 }
+
+// getFreeTicketCount returns the number of valid elements of freeTickets.
+func (h *header) getFreeTicketCount() uint32 { return h.TicketEnd - h.TicketCount }
 
 type show struct {
 	ID               uint32
@@ -92,11 +95,11 @@ type ticket struct {
 	Seat        uint32
 	Reservation uint32
 	Links       listLinks // The reservation's tickets, newest first.
-	// Expiry is in Unix seconds, or expirySold. In the free list it is 0, or a time at which the
+	// Expiry is in Unix seconds, or expirySold. In a free ticket it is 0, or a time at which the
 	// ticket's leaf of the deadline tree is due, which saves the next hold a cache miss.
 	Expiry    uint32
 	HeldAt    uint32
-	State     reservation.SeatState // 0 in the free list.
+	State     reservation.SeatState // 0 in a free ticket.
 	IsCounted bool                  // The ticket has a customerLink.
 	Line      uint16                // 1 + the order line index of a best available hold, or 0.
 	UserData  [32]byte
@@ -159,6 +162,8 @@ type state struct {
 	poolExpiries   hashTable[poolExpiry]
 	labels         hashTable[labelEntry]
 	searchHints    table[searchHint]
+	// freeTickets is a stack of ticket indexes. Unlike a linked list, its top can be prefetched.
+	freeTickets table[uint32]
 }
 
 // sectionIndexesPerSection allows for unused section IDs and for the ranges that shows outgrow.
@@ -187,6 +192,7 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits) state {
 		poolExpiries: newHashTable[poolExpiry](factory, ticketCount),
 		labels:       newHashTable[labelEntry](factory, limits.MaxSeatCount+limits.MaxSectionCount),
 		searchHints:  newTable[searchHint](factory, slotCount/groupSize),
+		freeTickets:  newTable[uint32](factory, ticketTableLength),
 	}
 }
 

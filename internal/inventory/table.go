@@ -51,6 +51,16 @@ func (t *table[T]) mutate(index uint32) *T {
 	return &t.elements[index]
 }
 
+// mutateRange is mutate for count > 0 consecutive elements.
+func (t *table[T]) mutateRange(firstIndex, count uint32) []T {
+	if t.undo.isActive || !t.guard.IsRangeWritable(int(firstIndex), int(firstIndex+count-1)) {
+		for offset := range count {
+			t.prepareWrite(firstIndex + offset)
+		}
+	}
+	return t.getRange(firstIndex, count)
+}
+
 // callUnlessWritable takes the slow path as a parameter, which lets the compiler inline mutate.
 func (w *tableWriter) callUnlessWritable(slowPath func(*tableWriter, uint32), index uint32) {
 	if w.undo.isActive || !w.guard.IsWritable(int(index)) {

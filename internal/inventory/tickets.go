@@ -59,6 +59,28 @@ func (m *Machine) openOwner(owner *ticketOwner, sectionIndex, reservationIndex u
 	owner.sectionIndex, owner.reservationIndex = sectionIndex, reservationIndex
 }
 
+// allocateTickets returns the indexes of count free tickets and then a 0. They are valid until the next call.
+func (m *Machine) allocateTickets(header *header, count uint32) []uint32 {
+	indexes, freeCount := m.newTickets[:count+1], header.getFreeTicketCount()
+	reusedCount := min(count, freeCount)
+	copy(indexes, m.freeTickets.getRange(freeCount-reusedCount, reusedCount))
+	for offset := reusedCount; offset < count; offset++ {
+		header.TicketEnd++
+		indexes[offset] = header.TicketEnd
+	}
+	indexes[count] = 0
+	header.TicketCount += count
+	return indexes
+}
+
+// deallocateTicket clears the mutable ticket t and makes it free. See ticket.Expiry for leafBound.
+func (m *Machine) deallocateTicket(header *header, index uint32, t *ticket, leafBound uint32) {
+	*m.freeTickets.mutate(header.getFreeTicketCount()) = index
+	header.TicketCount--
+	*t = ticket{}
+	t.Expiry = leafBound
+}
+
 // freeTicket executes a release or a refund of one ticket.
 func (m *Machine) freeTicket(owner *ticketOwner, index uint32, operation reservation.Operation) {
 	m.recordChange(operation, index, reservation.SeatFree)
@@ -69,19 +91,16 @@ func (m *Machine) freeTicket(owner *ticketOwner, index uint32, operation reserva
 
 // deleteTicket removes the mutable ticket t, which no longer takes inventory, from its reservation.
 func (m *Machine) deleteTicket(owner *ticketOwner, index uint32, t *ticket) {
-	header := owner.header
-	header.TicketCount--
 	var leafBound uint32
 	if t.State == reservation.SeatHeld {
 		leafBound = t.Expiry
 	}
 	if t.State == reservation.SeatExpired {
-		header.ExpiredCount--
+		owner.header.ExpiredCount--
 		owner.entry.ExpiredCount--
 	}
-	m.unlinkFromReservation(owner, t)
-	*t = ticket{}
-	t.Expiry, t.Links.Next, header.FreeTicket = leafBound, header.FreeTicket, index
+	m.unlinkFromReservation(owner, t.Links, 1)
+	m.deallocateTicket(owner.header, index, t, leafBound)
 }
 
 func (m *Machine) linkToReservation(owner *ticketOwner, index uint32, t *ticket) {
@@ -94,20 +113,21 @@ func (m *Machine) linkToReservation(owner *ticketOwner, index uint32, t *ticket)
 	entry.TicketCount++
 }
 
-// unlinkFromReservation deletes the reservation with its last ticket.
-func (m *Machine) unlinkFromReservation(owner *ticketOwner, t *ticket) {
+// unlinkFromReservation removes the count tickets between the two links. It deletes the reservation
+// with its last ticket.
+func (m *Machine) unlinkFromReservation(owner *ticketOwner, links listLinks, count uint16) {
 	entry := owner.entry
-	if entry.TicketCount--; entry.TicketCount == 0 {
+	if entry.TicketCount -= count; entry.TicketCount == 0 {
 		m.reservations.remove(owner.reservationIndex)
 		return
 	}
-	if t.Links.Previous == 0 {
-		entry.FirstTicket = t.Links.Next
+	if links.Previous == 0 {
+		entry.FirstTicket = links.Next
 	} else {
-		m.tickets.mutate(t.Links.Previous).Links.Next = t.Links.Next
+		m.tickets.mutate(links.Previous).Links.Next = links.Next
 	}
-	if t.Links.Next != 0 {
-		m.tickets.mutate(t.Links.Next).Links.Previous = t.Links.Previous
+	if links.Next != 0 {
+		m.tickets.mutate(links.Next).Links.Previous = links.Previous
 	}
 }
 
@@ -123,7 +143,7 @@ func (m *Machine) returnInventory(s *section, index uint32, t *ticket) {
 		}
 	}
 	if !s.IsPool {
-		m.clearSlot(s, t.Seat)
+		m.setSlot(s, t.Seat, slot{})
 	}
 	if t.IsCounted {
 		m.unlinkFromCustomer(index, t)

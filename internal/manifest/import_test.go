@@ -46,7 +46,7 @@ func (l *localInventory) Submit(_ context.Context, events ...reservation.Event) 
 		return nil, errInjected
 	}
 	results := make([]reservation.Result, len(events))
-	l.machine.Execute(eventview.ViewEventBytes(events), eventview.ViewResultBytes(results), true)
+	l.machine.Execute(l.machine.Compile(nil, eventview.ViewEventBytes(events)), eventview.ViewResultBytes(results), true)
 	return results, nil
 }
 

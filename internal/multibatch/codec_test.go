@@ -81,16 +81,21 @@ func TestPacksRoundTripWithinTheSizeLimit(t *testing.T) {
 		sizeLimit := rapid.IntRange(MinPackSizeLimit, 8*MinPackSizeLimit).Draw(t, "sizeLimit")
 		builder := NewPackBuilder(sizeLimit)
 		var decoder PackDecoder
+		var decoded []Batch
 		finishPack := func() {
 			rawSize, batchCount := builder.GetRawSize(), builder.GetBatchCount()
 			pack := builder.Finish(testPackID, rapid.Bool().Draw(t, "compress"))
 			if err := VerifyPack(pack); err != nil {
 				t.Fatal(err)
 			}
-			header, err := decoder.Append(pack)
+			header, packBatches, err := decoder.Decode(pack)
 			if err != nil || header.ID != testPackID || header.Size != len(pack) || header.RawSize != rawSize ||
 				header.BatchCount != batchCount || len(pack) > rawSize || rawSize > sizeLimit {
 				t.Fatalf("header %+v, error %v for %d bytes, raw size %d, limit %d", header, err, len(pack), rawSize, sizeLimit)
+			}
+			for _, batch := range packBatches {
+				batch.Events = bytes.Clone(batch.Events)
+				decoded = append(decoded, batch)
 			}
 		}
 		for _, batch := range batches {
@@ -99,7 +104,7 @@ func TestPacksRoundTripWithinTheSizeLimit(t *testing.T) {
 			}
 		}
 		finishPack()
-		if !slices.EqualFunc(decoder.GetBatches(), batches, areBatchesEqual) {
+		if !slices.EqualFunc(decoded, batches, areBatchesEqual) {
 			t.Fatal("decoded batches differ from the added batches")
 		}
 	})
@@ -136,18 +141,12 @@ func TestVerifyPackDetectsEveryBitFlipAndTruncation(t *testing.T) {
 	}
 }
 
-func TestAppendOfMalformedPackKeepsEarlierBatches(t *testing.T) {
-	batches := newSampleBatches()
+func TestMalformedPackYieldsNoBatch(t *testing.T) {
 	for name, offsetFromEnd := range map[string]int{"event count": 1, "flags": 2, "kind": 3, "distance": 4} {
-		var decoder PackDecoder
-		pack := buildPack(batches, true)
-		if _, err := decoder.Append(pack); err != nil {
-			t.Fatal(err)
-		}
-		malformed := bytes.Clone(pack)
-		malformed[len(malformed)-offsetFromEnd] = 0x7e
-		if _, err := decoder.Append(malformed); err == nil || !slices.EqualFunc(decoder.GetBatches(), batches, areBatchesEqual) {
-			t.Errorf("invalid %s: error %v, %d batches", name, err, len(decoder.GetBatches()))
+		pack := buildPack(newSampleBatches(), true)
+		pack[len(pack)-offsetFromEnd] = 0x7e
+		if _, batches, err := new(PackDecoder).Decode(pack); err == nil || len(batches) != 0 {
+			t.Errorf("invalid %s: error %v, %d batches", name, err, len(batches))
 		}
 	}
 }

@@ -76,6 +76,7 @@ TEXT ·expandWordsVector(SB), NOSPLIT, $0-80
 events:
 	CMPQ      SI, DX
 	JAE       done
+	PREFETCHT0 1024(BX) // Another core has usually written the pack.
 	EXPAND(Z0, 0)
 	EXPAND(Z1, 1)
 	VMOVDQU64 Z0, (SI)

@@ -3,12 +3,15 @@ package multibatch
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/prefetch"
 )
 
 // splitter divides a pack or a result pack into trailer entries and their
 // elements. It derives every offset by prefix sum over the element counts.
 type splitter struct {
-	buffer    []byte // Decompressed elements of all packs since the last reset.
+	buffer    []byte // Decompressed elements of the current pack.
 	elements  []byte // Elements of the current pack that takeEntry has not returned.
 	trailer   []byte // Entries of the current pack that takeEntry has not returned.
 	entrySize int
@@ -23,6 +26,8 @@ func (s *splitter) load(f *format, data []byte) (PackHeader, error) {
 	}
 	trailerOffset := header.Size - header.BatchCount*f.entrySize
 	body, trailer := data[PackHeaderSize:trailerOffset], data[trailerOffset:]
+	prefetch.LoadSlice(trailer)
+	prefetch.LoadSlice(body[:min(len(body), len(trailer))]) // About the size of the masks.
 	elementCount := 0
 	for offset := f.entrySize - 1; offset < len(trailer); offset += f.entrySize {
 		elementCount += int(trailer[offset])
@@ -31,24 +36,15 @@ func (s *splitter) load(f *format, data []byte) (PackHeader, error) {
 		return header, fmt.Errorf("%s trailer counts %d elements, but its header has %d", f.name, elementCount, header.EventCount)
 	}
 	if header.Size < header.RawSize {
-		elements := s.allocateElements(elementCount * f.elementSize)
-		if !decompressElements(elements, body, f.elementSize) {
+		size := elementCount * f.elementSize
+		s.buffer = slices.Grow(s.buffer[:0], size)[:size]
+		if !decompressElements(s.buffer, body, f.elementSize) {
 			return header, fmt.Errorf("%s body of %d bytes does not decompress to %d elements", f.name, len(body), elementCount)
 		}
-		body = elements
+		body = s.buffer
 	}
 	s.elements, s.trailer, s.entrySize, s.unitSize = body, trailer, f.entrySize, f.elementSize
 	return header, nil
-}
-
-// allocateElements returns size bytes that stay valid until the buffer is reset.
-func (s *splitter) allocateElements(size int) []byte {
-	if cap(s.buffer)-len(s.buffer) < size {
-		s.buffer = make([]byte, 0, max(size, 2*cap(s.buffer)))
-	}
-	offset := len(s.buffer)
-	s.buffer = s.buffer[:offset+size]
-	return s.buffer[offset:]
 }
 
 func (s *splitter) takeEntry() (entry, elements []byte) {
@@ -66,36 +62,21 @@ type PackDecoder struct {
 }
 
 // Decode returns the batches of exactly one pack. They alias pack or the decoder's
-// buffers, and are valid until the next Decode or Reset. Every returned batch is valid.
+// buffers, and are valid until the next Decode. Every returned batch is valid. On an
+// error the returned header is zero unless the header itself is valid.
 func (d *PackDecoder) Decode(pack []byte) (PackHeader, []Batch, error) {
-	d.Reset()
-	header, err := d.Append(pack)
-	return header, d.batches, err
-}
-
-// Reset discards the decoded batches and keeps the buffers.
-func (d *PackDecoder) Reset() { d.splitter.buffer, d.batches = d.splitter.buffer[:0], d.batches[:0] }
-
-// GetBatches returns the batches of all packs appended since the last Reset.
-func (d *PackDecoder) GetBatches() []Batch { return d.batches }
-
-// Append decodes one more pack and keeps the earlier batches valid. On an error it
-// appends nothing; the returned header is then zero unless the header itself is valid.
-func (d *PackDecoder) Append(pack []byte) (PackHeader, error) {
 	header, err := d.splitter.load(&packFormat, pack)
 	if err != nil {
-		return header, err
+		return header, nil, err
 	}
-	batches := d.batches
-	for index := range header.BatchCount {
+	d.batches = slices.Grow(d.batches[:0], header.BatchCount)[:header.BatchCount]
+	for index := range d.batches {
 		entry, events := d.splitter.takeEntry()
-		batches = append(batches, Batch{})
-		if err := batches[len(batches)-1].parseEntry((*[BatchEntrySize]byte)(entry), events); err != nil {
-			return header, fmt.Errorf("pack batch %d: %w", index, err)
+		if err := d.batches[index].parseEntry((*[BatchEntrySize]byte)(entry), events); err != nil {
+			return header, nil, fmt.Errorf("pack batch %d: %w", index, err)
 		}
 	}
-	d.batches = batches
-	return header, nil
+	return header, d.batches, nil
 }
 
 func (b *Batch) parseEntry(entry *[BatchEntrySize]byte, events []byte) error {
@@ -124,7 +105,7 @@ func (d *ResultDecoder) Decode(resultPack []byte) (PackHeader, []Reply, error) {
 	if err := resultFormat.verifyChecksum(resultPack); err != nil {
 		return PackHeader{}, nil, err
 	}
-	d.splitter.buffer, d.replies = d.splitter.buffer[:0], d.replies[:0]
+	d.replies = d.replies[:0]
 	header, err := d.splitter.load(&resultFormat, resultPack)
 	if err != nil {
 		return header, nil, err

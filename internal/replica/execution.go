@@ -72,7 +72,7 @@ type executionJob struct {
 	isReplying, isCheckpointing bool
 }
 
-func (j *executionJob) decode() { j.task.Decode(j.prepare) }
+func (j *executionJob) decode() { j.replica.Executor.Decode(&j.task, j.prepare, j.isReplying) }
 
 func (j *executionJob) apply() {
 	r := j.replica
@@ -89,11 +89,7 @@ func (j *executionJob) apply() {
 	}
 }
 
-func (j *executionJob) encode() {
-	if j.isReplying {
-		j.results = j.task.EncodeResults()
-	}
-}
+func (j *executionJob) encode() { j.results = j.replica.Executor.EncodeResults(&j.task) }
 
 func (j *executionJob) runAllStages() {
 	j.decode()

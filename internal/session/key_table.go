@@ -71,12 +71,12 @@ func (t *KeyTable) GetUsedBytes() int64 {
 }
 
 // PrefetchKey starts to load the bucket of a keyed request.
-func (t *KeyTable) PrefetchKey(batch *multibatch.Batch) { t.buckets.Prefetch(t.getBucketIndex(batch)) }
+func (t *KeyTable) PrefetchKey(request *Request) { t.buckets.Prefetch(t.getBucketIndex(request)) }
 
 // Admit is Table.Admit for a keyed request.
-func (t *KeyTable) Admit(batch *multibatch.Batch, digest uint64, results []byte) multibatch.Status {
-	if position, exists := t.findEntry(batch); exists {
-		if t.cells.Get(t.getCellIndex(position)).fingerprint != computeFingerprint(batch, digest) {
+func (t *KeyTable) Admit(request *Request, results []byte) multibatch.Status {
+	if position, exists := t.findEntry(request); exists {
+		if t.cells.Get(t.getCellIndex(position)).fingerprint != computeFingerprint(request, results) {
 			return multibatch.StatusConflict
 		}
 		for len(results) > 0 {
@@ -85,7 +85,7 @@ func (t *KeyTable) Admit(batch *multibatch.Batch, digest uint64, results []byte)
 		}
 		return multibatch.StatusDuplicate
 	}
-	missingCount := 1 + batch.GetEventCount() - (t.cells.GetMaxLength() - int(t.GetUsedBytes()/keyCellSize))
+	missingCount := 1 + len(results)/keyCellSize - (t.cells.GetMaxLength() - int(t.GetUsedBytes()/keyCellSize))
 	if t.evictExpired(missingCount) < missingCount {
 		return multibatch.StatusTableFull
 	}
@@ -93,11 +93,11 @@ func (t *KeyTable) Admit(batch *multibatch.Batch, digest uint64, results []byte)
 }
 
 // Record stores the results of the keyed request that Admit has just accepted.
-func (t *KeyTable) Record(batch *multibatch.Batch, digest uint64, results []byte) {
-	header, bucket := t.headers.Mutate(0), t.buckets.Mutate(t.getBucketIndex(batch))
+func (t *KeyTable) Record(request *Request, results []byte) {
+	header, bucket := t.headers.Mutate(0), t.buckets.Mutate(t.getBucketIndex(request))
 	entry := keyCell{
-		key:           [2]uint64{batch.Session, batch.Sequence},
-		fingerprint:   computeFingerprint(batch, digest),
+		key:           [2]uint64{request.Session, request.Sequence},
+		fingerprint:   computeFingerprint(request, results),
 		expirySeconds: uint32((t.now+t.window)/int64(time.Second) + 1),
 	}
 	if *bucket > header.oldest {
@@ -111,12 +111,12 @@ func (t *KeyTable) Record(batch *multibatch.Batch, digest uint64, results []byte
 	}
 }
 
-func computeFingerprint(batch *multibatch.Batch, digest uint64) uint64 {
-	return digest&^0xff | uint64(batch.GetEventCount())
+func computeFingerprint(request *Request, results []byte) uint64 {
+	return request.Digest&^0xff | uint64(len(results)/keyCellSize)
 }
 
-func (t *KeyTable) getBucketIndex(batch *multibatch.Batch) int {
-	return int(batch.Session % uint64(t.buckets.GetMaxLength()))
+func (t *KeyTable) getBucketIndex(request *Request) int {
+	return int(request.Session % uint64(t.buckets.GetMaxLength()))
 }
 
 func (t *KeyTable) getCellIndex(position uint64) int {
@@ -127,12 +127,12 @@ func (t *KeyTable) isExpired(entry *keyCell) bool {
 	return int64(entry.expirySeconds)*int64(time.Second) <= t.now
 }
 
-// findEntry returns the position of the unexpired entry with the key of batch.
-func (t *KeyTable) findEntry(batch *multibatch.Batch) (position uint64, exists bool) {
+// findEntry returns the position of the unexpired entry with the key of request.
+func (t *KeyTable) findEntry(request *Request) (position uint64, exists bool) {
 	oldest := t.headers.Get(0).oldest
-	for next := *t.buckets.Get(t.getBucketIndex(batch)); next > oldest; {
+	for next := *t.buckets.Get(t.getBucketIndex(request)); next > oldest; {
 		entry := t.cells.Get(t.getCellIndex(next - 1))
-		if entry.key == [2]uint64{batch.Session, batch.Sequence} {
+		if entry.key == [2]uint64{request.Session, request.Sequence} {
 			return next - 1, !t.isExpired(entry)
 		}
 		if entry.previousDistance == 0 {

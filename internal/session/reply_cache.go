@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/prefetch"
 	"github.com/palomar-seats/packlog/internal/statestore"
 )
 
@@ -85,7 +86,7 @@ func (c *replyCache) prefetchSegments(list *replyList, replySize int) {
 	}
 	c.segmentHeaders.Prefetch(list.first.getIndex())
 	if list.fitsLastSegment(replySize) {
-		statestore.PrefetchSlice(c.segments.Get(list.last.getIndex())[list.lastUsedSize:][:entryHeaderSize+replySize])
+		prefetch.LoadSlice(c.segments.Get(list.last.getIndex())[list.lastUsedSize:][:entryHeaderSize+replySize])
 	}
 }
 

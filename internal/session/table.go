@@ -45,6 +45,13 @@ type tableHeader struct {
 	_             uint32
 }
 
+// Request identifies a batch of events. For a keyed request, Session and Sequence hold the key.
+type Request struct {
+	Session, Sequence, LowestUnanswered uint64
+	// Digest is multibatch.ComputeEventsDigest of the events.
+	Digest uint64
+}
+
 // Table is the session table. BeginPrepare precedes the other calls of each prepare.
 type Table struct {
 	idleTimeout int64
@@ -113,32 +120,32 @@ func (t *Table) Close(id uint64) multibatch.Status {
 	return multibatch.StatusApplied
 }
 
-// Admit decides the outcome of a request whose events have the given digest.
+// Admit decides the outcome of a request; results has the size of its reply.
 // After StatusApplied the caller must execute the events and call Record before
 // any other method. With StatusDuplicate, results holds the cached results.
-func (t *Table) Admit(batch *multibatch.Batch, digest uint64, results []byte) multibatch.Status {
-	session := t.refreshSession(batch.Session)
+func (t *Table) Admit(request *Request, results []byte) multibatch.Status {
+	session := t.refreshSession(request.Session)
 	if session == nil {
 		return multibatch.StatusUnknownSession
 	}
-	if lowest := batch.LowestUnanswered; lowest > session.lowestSequence {
+	if lowest := request.LowestUnanswered; lowest > session.lowestSequence {
 		t.cache.releaseBelow(&session.replies, lowest)
 		session.lowestSequence = lowest
 		session.nextSequence = max(session.nextSequence, lowest)
 	}
 	switch {
-	case batch.Sequence == session.nextSequence:
+	case request.Sequence == session.nextSequence:
 		if !t.cache.hasSpace(&session.replies, len(results)) {
 			return multibatch.StatusBusy
 		}
 		return multibatch.StatusApplied
-	case batch.Sequence > session.nextSequence:
+	case request.Sequence > session.nextSequence:
 		return multibatch.StatusGap
-	case batch.Sequence < session.lowestSequence:
+	case request.Sequence < session.lowestSequence:
 		return multibatch.StatusStale
 	}
-	cachedDigest, cachedResults := t.cache.findReply(&session.replies, session.lowestSequence, batch.Sequence)
-	if cachedDigest != digest || len(cachedResults) != len(results) {
+	cachedDigest, cachedResults := t.cache.findReply(&session.replies, session.lowestSequence, request.Sequence)
+	if cachedDigest != request.Digest || len(cachedResults) != len(results) {
 		return multibatch.StatusConflict
 	}
 	copy(results, cachedResults)
@@ -146,22 +153,22 @@ func (t *Table) Admit(batch *multibatch.Batch, digest uint64, results []byte) mu
 }
 
 // Record caches the results of the request that Admit has just accepted.
-func (t *Table) Record(batch *multibatch.Batch, digest uint64, results []byte) {
-	session := t.records.Mutate(int(batch.Session & slotMask))
+func (t *Table) Record(request *Request, results []byte) {
+	session := t.records.Mutate(int(request.Session & slotMask))
 	session.nextSequence++
-	t.cache.appendReply(&session.replies, batch.Sequence, digest, results)
+	t.cache.appendReply(&session.replies, request.Sequence, request.Digest, results)
 }
 
-// PrefetchSession starts to load the record of the batch's session, which need not exist.
-func (t *Table) PrefetchSession(batch *multibatch.Batch) {
-	t.records.PrefetchPrefix(int(batch.Session&slotMask), recordFieldsSize+batch.GetEventCount()*multibatch.ResultSize)
+// PrefetchSession starts to load the record of session id, which need not exist.
+func (t *Table) PrefetchSession(id uint64, replySize int) {
+	t.records.PrefetchPrefix(int(id&slotMask), recordFieldsSize+replySize)
 }
 
 // PrefetchReplies starts to load the cache segments that a request needs. It reads
 // the session's record, so PrefetchSession should precede it.
-func (t *Table) PrefetchReplies(batch *multibatch.Batch) {
-	if slot := int(batch.Session & slotMask); slot < t.records.GetMaxLength() {
-		t.cache.prefetchSegments(&t.records.Get(slot).replies, batch.GetEventCount()*multibatch.ResultSize)
+func (t *Table) PrefetchReplies(id uint64, replySize int) {
+	if slot := int(id & slotMask); slot < t.records.GetMaxLength() {
+		t.cache.prefetchSegments(&t.records.Get(slot).replies, replySize)
 	}
 }
 

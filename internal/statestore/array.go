@@ -88,15 +88,13 @@ type WriteGuard struct {
 // IsWritable reports that Mutate(index) would do no more than Get(index).
 func (g *WriteGuard) IsWritable(index int) bool { return g.isWritable[index>>(g.chunkShift&63)] }
 
+// IsRangeWritable reports that the elements from firstIndex to lastIndex are writable and in one chunk.
+func (g *WriteGuard) IsRangeWritable(firstIndex, lastIndex int) bool {
+	return (firstIndex^lastIndex)>>(g.chunkShift&63) == 0 && g.IsWritable(firstIndex)
+}
+
 // Prefetch starts to load an element into the CPU cache. It ignores an index out of range.
 func (a *Array[T]) Prefetch(index int) { a.PrefetchPrefix(index, a.elementSize) }
-
-// PrefetchSlice starts to load elements, which need not belong to a store, into the CPU cache.
-func PrefetchSlice[T any](elements []T) {
-	if len(elements) > 0 {
-		prefetch.LoadRange(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
-	}
-}
 
 // PrefetchAll is Prefetch for many elements of at most 64 bytes, without a call for each.
 func (a *Array[T]) PrefetchAll(indexes []uint32) {
