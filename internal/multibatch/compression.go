@@ -8,9 +8,15 @@ import (
 
 // A compressed body holds one mask per element, then the selected words of all
 // elements. Bit i of a mask is set if 8-byte word i differs from that of the
-// previous element; the element before the first is all zero.
+// previous element; the element before the first is all zero. Word 0 is compared
+// with the previous one plus firstWordStep instead.
 
-const wordSize = 8
+const (
+	wordSize = 8
+	// firstWordStep increments the 32-bit number at offset 4, which is the seat of an event
+	// or a result. Orders are mostly for consecutive seats (journal/122-seat-prediction.md).
+	firstWordStep = 1 << 32
+)
 
 var zeroElement [EventSize]byte
 
@@ -76,17 +82,18 @@ func selectWords(masks, words, elements []byte, elementSize int) (size int) {
 	maskSize := getMaskSize(elementSize)
 	previous := zeroElement[:elementSize]
 	for ; len(elements) > 0; masks, elements = masks[maskSize:], elements[elementSize:] {
-		mask := 0
+		mask, step := 0, uint64(firstWordStep)
 		// Four words per iteration and no branch on the data, which is unpredictable.
 		for offset := 0; offset < elementSize; offset += 4 * wordSize {
 			current, old := (*[4 * wordSize]byte)(elements[offset:]), (*[4 * wordSize]byte)(previous[offset:])
 			output := (*[4 * wordSize]byte)(words[size:])
-			bit0 := copyWord(output, 0, current[0:], old[0:])
-			bit1 := copyWord(output, bit0, current[8:], old[8:])
-			bit2 := copyWord(output, bit0+bit1, current[16:], old[16:])
-			bit3 := copyWord(output, bit0+bit1+bit2, current[24:], old[24:])
+			bit0 := copyWord(output, 0, current[0:], getWord(old[0:])+step)
+			bit1 := copyWord(output, bit0, current[8:], getWord(old[8:]))
+			bit2 := copyWord(output, bit0+bit1, current[16:], getWord(old[16:]))
+			bit3 := copyWord(output, bit0+bit1+bit2, current[24:], getWord(old[24:]))
 			size += (bit0 + bit1 + bit2 + bit3) * wordSize
 			mask |= (bit0 | bit1<<1 | bit2<<2 | bit3<<3) << (uint(offset) / wordSize % 16)
+			step = 0
 		}
 		masks[maskSize-1] = byte(mask >> 8)
 		masks[0] = byte(mask)
@@ -95,11 +102,13 @@ func selectWords(masks, words, elements []byte, elementSize int) (size int) {
 	return size
 }
 
-// copyWord copies the first word of current to word index of output, and returns 1 if it differs from that of old.
-func copyWord(output *[4 * wordSize]byte, index int, current, old []byte) (bit int) {
-	word := binary.LittleEndian.Uint64(current)
+func getWord(data []byte) uint64 { return binary.LittleEndian.Uint64(data) }
+
+// copyWord copies the first word of current to word index of output, and returns 1 if it differs from predicted.
+func copyWord(output *[4 * wordSize]byte, index int, current []byte, predicted uint64) (bit int) {
+	word := getWord(current)
 	binary.LittleEndian.PutUint64(output[index&3*wordSize:][:wordSize], word)
-	if word != binary.LittleEndian.Uint64(old) {
+	if word != predicted {
 		bit = 1
 	}
 	return bit
@@ -116,6 +125,7 @@ func expandWords(elements, masks, words []byte, elementSize int) {
 		}
 		element := elements[:elementSize]
 		copy(element, previous)
+		binary.LittleEndian.PutUint64(element, getWord(previous)+firstWordStep)
 		for ; mask != 0; mask &= mask - 1 {
 			binary.LittleEndian.PutUint64(element[bits.TrailingZeros(mask)*wordSize:], binary.LittleEndian.Uint64(words))
 			words = words[wordSize:]

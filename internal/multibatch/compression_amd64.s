@@ -1,7 +1,8 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // Both functions: AX = masks, BX = words, SI = elements, DX = end of elements,
-// Z0 and Z1 (Y0 for results) = the previous element.
+// Z0 and Z1 (Y0 for results) = the previous element, Z6 = firstWordStep in word 0.
 
 // SELECT appends the words of current that differ from previous, and stores their mask
 // byte at offset(AX). Its full-width store stays within words, which is as long as elements.
@@ -32,6 +33,8 @@ TEXT ·selectWordsVector(SB), NOSPLIT, $0-88
 	ADDQ   SI, DX
 	VPXORQ Z0, Z0, Z0
 	VPXORQ Z1, Z1, Z1
+	MOVQ   $const_firstWordStep, CX
+	VMOVQ  CX, X6
 	CMPQ   elementSize+72(FP), $32
 	JEQ    results
 
@@ -40,6 +43,7 @@ events:
 	JAE       done
 	VMOVDQU64 (SI), Z2
 	VMOVDQU64 64(SI), Z3
+	VPADDQ    Z6, Z0, Z0
 	SELECT(Z2, Z0, Z4, 0)
 	SELECT(Z3, Z1, Z5, 1)
 	ADDQ      $2, AX
@@ -50,6 +54,7 @@ results:
 	CMPQ      SI, DX
 	JAE       done
 	VMOVDQU64 (SI), Y2
+	VPADDQ    Y6, Y0, Y0
 	SELECT(Y2, Y0, Y4, 0)
 	INCQ      AX
 	ADDQ      $32, SI
@@ -70,6 +75,8 @@ TEXT ·expandWordsVector(SB), NOSPLIT, $0-80
 	ADDQ   SI, DX
 	VPXORQ Z0, Z0, Z0
 	VPXORQ Z1, Z1, Z1
+	MOVQ   $const_firstWordStep, CX
+	VMOVQ  CX, X6
 	CMPQ   elementSize+72(FP), $32
 	JEQ    results
 
@@ -77,6 +84,7 @@ events:
 	CMPQ      SI, DX
 	JAE       done
 	PREFETCHT0 1024(BX) // Another core has usually written the pack.
+	VPADDQ    Z6, Z0, Z0
 	EXPAND(Z0, 0)
 	EXPAND(Z1, 1)
 	VMOVDQU64 Z0, (SI)
@@ -88,6 +96,7 @@ events:
 results:
 	CMPQ      SI, DX
 	JAE       done
+	VPADDQ    Y6, Y0, Y0
 	EXPAND(Y0, 0)
 	VMOVDQU64 Y0, (SI)
 	INCQ      AX

@@ -16,15 +16,22 @@ import (
 
 func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
 
-// generateElements returns elements in which changeFraction of the words differ from the previous element's.
+// generateElements returns elements in which changeFraction of the words differ from their prediction.
 func generateElements(random *rand.Rand, count, elementSize int, changeFraction float64) []byte {
 	elements := make([]byte, count*elementSize)
 	for offset := 0; offset < len(elements); offset += wordSize {
 		if random.Float64() < changeFraction {
 			binary.LittleEndian.PutUint64(elements[offset:], random.Uint64())
-		} else if offset >= elementSize {
-			copy(elements[offset:offset+wordSize], elements[offset-elementSize:])
+			continue
 		}
+		var predicted uint64
+		if offset >= elementSize {
+			predicted = getWord(elements[offset-elementSize:])
+		}
+		if offset%elementSize == 0 {
+			predicted += firstWordStep
+		}
+		binary.LittleEndian.PutUint64(elements[offset:], predicted)
 	}
 	return elements
 }
