@@ -39,7 +39,7 @@ type Limits struct {
 	// InlineExecutionBytes is the largest prepare that an idle primary executes on its own thread,
 	// which saves two thread wake-ups.
 	InlineExecutionBytes uint64
-	// StagedExecutionBytes is the execution backlog from which three threads share the work.
+	// StagedExecutionBytes is the execution backlog from which each stage has its own thread.
 	StagedExecutionBytes uint64
 
 	// FanOut makes the primary ask the gateways to send their packs to the backups too.

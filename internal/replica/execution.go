@@ -34,9 +34,9 @@ type executionState struct {
 	jobCount int
 	// jobBytes is the decoded size of the prepares of those jobs.
 	jobBytes uint64
-	// isStaged says that the jobs in flight use three lanes. Jobs on one lane would overtake them.
-	isStaged bool
-	idleJobs []*executionJob
+	// laneCount is the same for all jobs in flight, because one on fewer lanes would overtake the others.
+	laneCount int
+	idleJobs  []*executionJob
 	// isSuspended is set from when the state must be replaced by the latest checkpoint until it has been.
 	isSuspended bool
 	// isReloadPending is set until that load starts.
@@ -106,24 +106,34 @@ func (r *Replica) executePrepares() {
 			return
 		}
 		backlogBytes := execution.jobBytes + last.Offset - execution.submitted.Offset
-		shouldStage := backlogBytes >= r.Limits.StagedExecutionBytes
-		if execution.jobCount > 0 && shouldStage != execution.isStaged {
-			if shouldStage || execution.jobCount == 1 {
-				return // The lanes change once the jobs in flight have completed.
-			}
-			shouldStage = true
+		laneCount := r.chooseLaneCount(backlogBytes)
+		if execution.jobCount > 0 && laneCount != execution.laneCount {
+			return // The lanes change once the jobs in flight have completed.
 		}
-		execution.isStaged = shouldStage
+		execution.laneCount = laneCount
 		job := r.newExecutionJob(prepare)
 		switch {
-		case shouldStage:
-			r.submit(job.complete, Stage{LaneDecode, job.decode}, Stage{LaneApply, job.apply}, Stage{LaneEncode, job.encode})
+		case laneCount > 1:
+			r.submit(job.complete, []Stage{{LaneDecode, job.decode}, {LaneApply, job.apply}, {LaneEncode, job.encode}}[:laneCount]...)
 		case job.isReplying && execution.jobCount == 1 && backlogBytes <= r.Limits.InlineExecutionBytes:
 			job.runAllStages()
 			job.complete()
 		default:
 			r.submit(job.complete, Stage{LaneApply, job.runAllStages})
 		}
+	}
+}
+
+// chooseLaneCount returns the number of lanes that share the stages of the next job.
+func (r *Replica) chooseLaneCount(backlogBytes uint64) int {
+	isPipelineBusy := r.execution.laneCount > 1 && r.execution.jobCount > 1
+	switch {
+	case backlogBytes < r.Limits.StagedExecutionBytes && !isPipelineBusy:
+		return 1
+	case r.protocol.IsPrimary():
+		return 3
+	default:
+		return 2 // A backup encodes no results.
 	}
 }
 
