@@ -1,17 +1,31 @@
 #include "textflag.h"
 
+// NEXT advances AX by a cache line, but not beyond BX, and prefetches it.
+#define NEXT \
+	ADDQ       $64, AX; \
+	CMPQ       AX, BX;  \
+	CMOVQHI    BX, AX;  \
+	PREFETCHT0 (AX)
+
 // func LoadRange(address unsafe.Pointer, size uintptr)
+//
+// Repeating a prefetch costs less than mispredicting the length of a short loop.
 TEXT ·LoadRange(SB), NOSPLIT, $0-16
-	MOVQ address+0(FP), AX
-	MOVQ size+8(FP), BX
-	ADDQ AX, BX
-	ANDQ $-64, AX
+	MOVQ       address+0(FP), AX
+	MOVQ       size+8(FP), BX
+	LEAQ       -1(AX)(BX*1), BX
+	ANDQ       $-64, AX
+	ANDQ       $-64, BX
+	PREFETCHT0 (AX)
 
 loop:
-	PREFETCHT0 (AX)
-	ADDQ       $64, AX
-	CMPQ       AX, BX
-	JB         loop
+	NEXT
+	NEXT
+	NEXT
+	NEXT
+	NEXT
+	CMPQ AX, BX
+	JB   loop
 	RET
 
 // func LoadElements(base unsafe.Pointer, elementSize uintptr, indexes []uint32)
