@@ -1,9 +1,9 @@
 // Package executor runs prepares against the session tables and a state
 // machine, and encodes one result pack per pack.
 //
-// A prepare passes through three stages: Decode, Apply and EncodeResults. Only Apply
-// touches replicated state, so each stage may have its own goroutine. Execute runs all
-// three in turn.
+// A prepare passes through four stages: Decode, Admit, Apply and EncodeResults. Each takes
+// the prepares in log order and may have its own goroutine. Admit and Apply write replicated
+// state, so a snapshot needs both at the same op. Execute runs all stages in turn.
 package executor
 
 import (
@@ -50,20 +50,22 @@ type Statistics struct {
 	KeyTableBytes   int64 `json:"key_table_bytes"`
 }
 
-// Executor applies prepares in log order. Decode and EncodeResults each allow one caller at a time.
-// Only the writer of its store may call the other methods.
+// Executor applies prepares in log order. Each stage allows one caller at a time. GetNextDeadline and
+// GetStatistics belong to the Apply stage.
 type Executor struct {
 	sessions     *session.Table
+	replies      session.Replies
 	keys         *session.KeyTable
 	stateMachine StateMachine
 	task         Task // For Execute.
 
 	// Each stage has its own cache lines. Its buffers hold one pack, so they stay in the CPU cache.
-	decoder    multibatch.PackDecoder
-	_          cpu.CacheLinePad
-	statistics Statistics
-	_          cpu.CacheLinePad
-	builder    multibatch.ResultBuilder
+	decoder         multibatch.PackDecoder
+	_               cpu.CacheLinePad
+	statistics      Statistics
+	appliedSessions sessionSummary
+	_               cpu.CacheLinePad
+	builder         multibatch.ResultBuilder
 }
 
 // New adds the session tables to store. It panics unless limits.Validate accepts the limits.
@@ -71,8 +73,10 @@ func New(store *statestore.Store, limits session.Limits, stateMachine StateMachi
 	if err := limits.Validate(); err != nil {
 		panic(fmt.Sprintf("executor: invalid session limits: %v", err))
 	}
+	sessions := session.NewTable(store, limits)
 	return &Executor{
-		sessions:     session.NewTable(store, limits),
+		sessions:     sessions,
+		replies:      sessions.GetReplies(),
 		keys:         session.NewKeyTable(store, limits),
 		stateMachine: stateMachine,
 	}
@@ -82,64 +86,58 @@ func New(store *statestore.Store, limits session.Limits, stateMachine StateMachi
 // pack, in order; the caller owns them.
 func (e *Executor) Execute(prepare *wire.Prepare, hasReplies bool) []ResultPack {
 	e.Decode(&e.task, prepare, hasReplies)
+	e.Admit(&e.task)
 	e.Apply(&e.task)
 	return e.EncodeResults(&e.task)
 }
 
-// Apply executes a decoded prepare and leaves its statuses and results in task.
+// Apply is the third stage: it executes an admitted prepare and leaves its results in task.
 func (e *Executor) Apply(task *Task) {
 	e.prefetchStart(task)
-	e.sessions.BeginPrepare(task.timestamp)
 	e.keys.BeginPrepare(task.timestamp)
 	e.stateMachine.BeginPrepare(task.op, task.timestamp)
 
-	commandsStart, resultsOffset, secretHashes := uint32(0), 0, task.secretHashes
+	commandsStart, resultsOffset, openings := uint32(0), 0, task.openings
 	for index := range task.batches {
 		e.prefetchAhead(task, index, resultsOffset)
 		batch := &task.batches[index]
 		size := batch.getResultsSize()
 		results := task.results[resultsOffset:][:size:size]
-		var status multibatch.Status
 		if batch.kind == multibatch.KindOpenSession {
-			var id uint64
-			id, status = e.sessions.Open(batch.Session, secretHashes[0])
-			multibatch.PutOpenSessionResult(results, id)
-			secretHashes = secretHashes[1:]
+			multibatch.PutOpenSessionResult(results, openings[0].session)
+			openings = openings[1:]
 		} else {
-			status = e.applyBatch(batch, task.commands[commandsStart:batch.commandsEnd], results)
+			e.applyBatch(batch, task.commands[commandsStart:batch.commandsEnd], results)
 		}
-		if task.hasReplies && status.HasResults() {
+		if task.hasReplies && batch.status.HasResults() {
 			resultsOffset += size
 		}
-		commandsStart, task.statuses[index] = batch.commandsEnd, status
-		e.statistics.StatusCounts[status]++
+		commandsStart = batch.commandsEnd
+		e.statistics.StatusCounts[batch.status]++
 	}
 
+	e.appliedSessions = task.sessions
 	e.statistics.PrepareCount++
 	e.statistics.PackCount += uint64(len(task.packs))
 	e.statistics.BatchCount += uint64(len(task.batches) + task.malformedBatchCount)
 	e.statistics.StatusCounts[multibatch.StatusMalformed] += uint64(task.malformedBatchCount)
 }
 
-func (e *Executor) applyBatch(batch *decodedBatch, commands, results []byte) (status multibatch.Status) {
-	switch batch.kind {
-	case multibatch.KindRequest:
-		if status = e.sessions.Admit(&batch.Request, results); status == multibatch.StatusApplied {
-			e.executeCommands(batch, commands, results)
-			e.sessions.Record(&batch.Request, results)
-		}
-	case multibatch.KindKeyedRequest:
-		if status = e.keys.Admit(&batch.Request, results); status == multibatch.StatusApplied {
+func (e *Executor) applyBatch(batch *decodedBatch, commands, results []byte) {
+	switch {
+	case batch.isNewRequest():
+		e.executeCommands(batch, commands, results)
+		e.replies.Write(batch.location, &batch.Request, results)
+	case batch.status == multibatch.StatusDuplicate:
+		batch.status = e.replies.Read(batch.location, &batch.Request, results)
+	case batch.kind == multibatch.KindKeyedRequest:
+		if batch.status = e.keys.Admit(&batch.Request, results); batch.status == multibatch.StatusApplied {
 			e.executeCommands(batch, commands, results)
 			e.keys.Record(&batch.Request, results)
 		}
-	case multibatch.KindCloseSession:
-		status = e.sessions.Close(batch.Session)
-	case multibatch.KindQuery:
-		status = multibatch.StatusApplied
+	case batch.kind == multibatch.KindQuery:
 		e.executeCommands(batch, commands, results)
 	}
-	return status
 }
 
 func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte) {
@@ -150,21 +148,24 @@ func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte
 // GetNextDeadline returns the logged time, in Unix nanoseconds, from which a prepare
 // has expiry work to do, or 0. It stays in the past while bounded work remains.
 func (e *Executor) GetNextDeadline() int64 {
-	sessionDeadline, stateMachineDeadline := e.sessions.GetNextDeadline(), e.stateMachine.GetNextDeadline()
+	sessionDeadline, stateMachineDeadline := e.appliedSessions.deadline, e.stateMachine.GetNextDeadline()
 	if sessionDeadline == 0 || stateMachineDeadline == 0 {
 		return max(sessionDeadline, stateMachineDeadline)
 	}
 	return min(sessionDeadline, stateMachineDeadline)
 }
 
-// Reload must be called after the store was reset or loaded.
-func (e *Executor) Reload() { e.stateMachine.Reload() }
+// Reload must be called after the store was reset or loaded, while no stage runs.
+func (e *Executor) Reload() {
+	e.appliedSessions = e.summarizeSessions()
+	e.stateMachine.Reload()
+}
 
 // GetStatistics returns the current statistics.
 func (e *Executor) GetStatistics() Statistics {
 	statistics := e.statistics
-	statistics.SessionCount = e.sessions.GetSessionCount()
-	statistics.ReplyCacheBytes = e.sessions.GetReplyCacheBytes()
+	statistics.SessionCount = e.appliedSessions.sessionCount
+	statistics.ReplyCacheBytes = e.appliedSessions.replyCacheBytes
 	statistics.KeyTableBytes = e.keys.GetUsedBytes()
 	return statistics
 }

@@ -140,7 +140,7 @@ func (m *sessionModel) applyRequest(s *modelSession, batch multibatch.Batch) (mu
 	case batch.Sequence < s.nextSequence:
 		return s.replies[batch.Sequence].answerRetry(batch)
 	}
-	if len(s.replies) > 0 || batch.GetEventCount() > 8 {
+	if len(s.replies) > 0 || batch.GetEventCount() > 9 {
 		entrySize := 16 + batch.GetEventCount()*multibatch.ResultSize
 		if len(s.segments) == 0 || s.segments[len(s.segments)-1].usedSize+entrySize > modelSegmentSize {
 			if len(s.replies) > 0 && m.getChargedBytes()+modelSegmentSize > m.limits.ReplyCacheBytes {

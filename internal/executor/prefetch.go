@@ -9,9 +9,11 @@ import (
 // has prefetched. See journal/033-execution-speed.md.
 const (
 	// groupBatchCount is the number of batches whose state the state machine prefetches at once.
-	groupBatchCount         = 64
-	sessionPrefetchDistance = 8
-	replyPrefetchDistance   = 4
+	groupBatchCount       = 64
+	replyPrefetchDistance = 4
+	// Admit takes a tenth of the time of Apply per batch, so its distances are longer.
+	sessionPrefetchDistance = 32
+	segmentPrefetchDistance = 12
 	// Each batch prefetches a window of Task.results, this many bytes ahead of its own.
 	resultsPrefetchOffset, resultsPrefetchSize = 1024, 256
 )
@@ -30,9 +32,6 @@ func (t *Task) getCommands(firstIndex, endIndex int) []byte {
 // prefetchStart does what prefetchAhead would have done before the first batch.
 func (e *Executor) prefetchStart(task *Task) {
 	prefetch.LoadSlice(task.batches[:min(len(task.batches), 2*groupBatchCount)])
-	for index := range min(len(task.batches), sessionPrefetchDistance) {
-		e.prefetchSession(&task.batches[index])
-	}
 	prefetch.LoadSlice(task.getCommands(0, groupBatchCount))
 }
 
@@ -47,21 +46,14 @@ func (e *Executor) prefetchAhead(task *Task, index, resultsOffset int) {
 	if ahead := index + groupBatchCount; ahead < len(batches) {
 		prefetch.LoadSlice(task.commands[batches[ahead-1].commandsEnd:batches[ahead].commandsEnd])
 	}
-	if ahead := index + sessionPrefetchDistance; ahead < len(batches) {
-		e.prefetchSession(&batches[ahead])
-	}
-	if ahead := index + replyPrefetchDistance; ahead < len(batches) && batches[ahead].kind == multibatch.KindRequest {
-		e.sessions.PrefetchReplies(batches[ahead].Session, batches[ahead].getResultsSize())
+	if ahead := index + replyPrefetchDistance; ahead < len(batches) {
+		if batch := &batches[ahead]; batch.isNewRequest() {
+			e.replies.Prefetch(batch.location, batch.getResultsSize())
+		} else if batch.kind == multibatch.KindKeyedRequest {
+			e.keys.PrefetchKey(&batch.Request)
+		}
 	}
 	if offset := resultsOffset + resultsPrefetchOffset; task.hasReplies && offset+resultsPrefetchSize <= len(task.results) {
 		prefetch.LoadSlice(task.results[offset:][:resultsPrefetchSize])
-	}
-}
-
-func (e *Executor) prefetchSession(batch *decodedBatch) {
-	if batch.kind == multibatch.KindKeyedRequest {
-		e.keys.PrefetchKey(&batch.Request)
-	} else {
-		e.sessions.PrefetchSession(batch.Session, batch.getResultsSize())
 	}
 }

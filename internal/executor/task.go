@@ -24,10 +24,10 @@ type Task struct {
 	hasReplies          bool
 	packs               []decodedPack
 	malformedBatchCount int
-	batches             []decodedBatch          // Of the well-formed packs.
-	commands            []byte                  // The compiled events of all batches.
-	secretHashes        []multibatch.SecretHash // One per batch of multibatch.KindOpenSession.
-	statuses            []multibatch.Status     // One per batch.
+	batches             []decodedBatch   // Of the well-formed packs.
+	commands            []byte           // The compiled events of all batches.
+	openings            []sessionOpening // One per batch of multibatch.KindOpenSession.
+	sessions            sessionSummary
 	// results holds those of the batches whose status has results, without gaps. Without hasReplies,
 	// each batch overwrites those of the previous one.
 	results []byte
@@ -39,13 +39,24 @@ type decodedPack struct {
 	isMalformed bool
 }
 
+type sessionOpening struct {
+	secretHash multibatch.SecretHash
+	session    uint64 // Admit sets it.
+}
+
 type decodedBatch struct {
 	session.Request
+	location session.ReplyLocation
 	// commandsEnd is the offset in Task.commands at which the next batch starts.
 	commandsEnd  uint32
 	kind         multibatch.Kind
 	eventCount   uint8
 	isPrivileged bool
+	status       multibatch.Status // Admit sets it, and Apply corrects it for a duplicate or a key.
+}
+
+func (b *decodedBatch) isNewRequest() bool {
+	return b.kind == multibatch.KindRequest && b.status == multibatch.StatusApplied
 }
 
 func (b *decodedBatch) getResultsSize() int { return int(b.eventCount) * multibatch.ResultSize }
@@ -57,7 +68,7 @@ func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 	*task = Task{
 		op: prepare.Op, timestamp: prepare.Timestamp, hasReplies: hasReplies,
 		packs: task.packs[:0], batches: task.batches[:0], commands: task.commands[:0],
-		secretHashes: task.secretHashes[:0], statuses: task.statuses[:0], results: task.results[:0],
+		openings: task.openings[:0], results: task.results[:0],
 	}
 	resultsSize := multibatch.MaxEventCount * multibatch.ResultSize
 	for header, pack := range prepare.Packs() {
@@ -72,7 +83,6 @@ func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 		}
 		e.compileBatches(task, batches)
 	}
-	task.statuses = slices.Grow(task.statuses, len(task.batches))[:len(task.batches)]
 	task.results = slices.Grow(task.results, resultsSize)[:resultsSize]
 }
 
@@ -82,7 +92,7 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch) {
 	for index := range batches {
 		batch, decoded := &batches[index], &task.batches[firstIndex+index]
 		if batch.Kind == multibatch.KindOpenSession {
-			task.secretHashes = append(task.secretHashes, batch.GetSecretHash())
+			task.openings = append(task.openings, sessionOpening{secretHash: batch.GetSecretHash()})
 		} else {
 			commands = e.stateMachine.Compile(commands, batch.Events)
 		}
@@ -93,7 +103,7 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch) {
 	task.commands = commands
 }
 
-// EncodeResults is the third stage, after Apply: it checksums the replies and returns one new result
+// EncodeResults is the last stage: it checksums the replies and returns one new result
 // pack per pack, in order, or nil if the task was decoded without replies.
 func (e *Executor) EncodeResults(task *Task) []ResultPack {
 	if !task.hasReplies {
@@ -106,7 +116,7 @@ func (e *Executor) EncodeResults(task *Task) []ResultPack {
 			reply := multibatch.Reply{Status: multibatch.StatusMalformed}
 			if !pack.isMalformed {
 				batch := &task.batches[batchIndex]
-				if reply.Status = task.statuses[batchIndex]; reply.Status.HasResults() {
+				if reply.Status = batch.status; reply.Status.HasResults() {
 					reply.Results, results = results[:batch.getResultsSize()], results[batch.getResultsSize():]
 				}
 				reply.Checksum = multibatch.ComputeReplyChecksumFromDigest(batch.Session, batch.Sequence, batch.Digest, reply.Results)

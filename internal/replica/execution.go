@@ -17,7 +17,7 @@ const (
 	replayReadBytes = 4 << 20
 )
 
-// executionState feeds prepares to the executor, which belongs to LaneApply while jobCount is
+// executionState feeds prepares to the executor, which belongs to the lanes while jobCount is
 // positive and to the replica's thread otherwise.
 type executionState struct {
 	// submitted is the last prepare whose execution has started. It may be uncommitted (speculation.go).
@@ -36,7 +36,9 @@ type executionState struct {
 	jobBytes uint64
 	// laneCount is the same for all jobs in flight, because one on fewer lanes would overtake the others.
 	laneCount int
-	idleJobs  []*executionJob
+	// isSnapshotPending holds later jobs back, because their admission would alter the snapshot.
+	isSnapshotPending bool
+	idleJobs          []*executionJob
 	// isSuspended is set from when the state must be replaced by the latest checkpoint until it has been.
 	isSuspended bool
 	// isReloadPending is set until that load starts.
@@ -48,6 +50,10 @@ type executionState struct {
 
 	deadline   int64
 	statistics executor.Statistics
+}
+
+func (e *executionState) canStartJob() bool {
+	return !e.isSuspended && !e.isSnapshotPending && e.jobCount < maxExecutionJobCount
 }
 
 // executionOutcome is what the execution of a prepare produces. Nothing of it leaves the replica
@@ -72,7 +78,10 @@ type executionJob struct {
 	isReplying, isCheckpointing bool
 }
 
-func (j *executionJob) decode() { j.replica.Executor.Decode(&j.task, j.prepare, j.isReplying) }
+func (j *executionJob) decodeAndAdmit() {
+	j.replica.Executor.Decode(&j.task, j.prepare, j.isReplying)
+	j.replica.Executor.Admit(&j.task)
+}
 
 func (j *executionJob) apply() {
 	r := j.replica
@@ -92,7 +101,7 @@ func (j *executionJob) apply() {
 func (j *executionJob) encode() { j.results = j.replica.Executor.EncodeResults(&j.task) }
 
 func (j *executionJob) runAllStages() {
-	j.decode()
+	j.decodeAndAdmit()
 	j.apply()
 	j.encode()
 }
@@ -100,7 +109,7 @@ func (j *executionJob) runAllStages() {
 // executePrepares starts the execution of every prepare that the limits allow.
 func (r *Replica) executePrepares() {
 	execution := &r.execution
-	for r.publishCommitted(); !execution.isSuspended && execution.jobCount < maxExecutionJobCount; r.publishCommitted() {
+	for r.publishCommitted(); execution.canStartJob(); r.publishCommitted() {
 		prepare, last := r.findNextExecutable()
 		if prepare == nil {
 			return
@@ -114,7 +123,7 @@ func (r *Replica) executePrepares() {
 		job := r.newExecutionJob(prepare)
 		switch {
 		case laneCount > 1:
-			r.submit(job.complete, []Stage{{LaneDecode, job.decode}, {LaneApply, job.apply}, {LaneEncode, job.encode}}[:laneCount]...)
+			r.submit(job.complete, []Stage{{LaneDecode, job.decodeAndAdmit}, {LaneApply, job.apply}, {LaneEncode, job.encode}}[:laneCount]...)
 		case job.isReplying && execution.jobCount == 1 && backlogBytes <= r.Limits.InlineExecutionBytes:
 			job.runAllStages()
 			job.complete()
@@ -168,7 +177,7 @@ func (r *Replica) newExecutionJob(prepare *wire.Prepare) *executionJob {
 	job.prepare, job.isReplying = prepare, r.protocol.IsPrimary()
 	job.isCheckpointing = prepare.Flags&wire.PrepareCheckpoint != 0 && r.reserveCheckpoint()
 	job.size, job.submitTime = prepare.Offset-execution.submitted.Offset, r.getMonotonicTime()
-	execution.submitted = prepare.PrepareHeader
+	execution.submitted, execution.isSnapshotPending = prepare.PrepareHeader, job.isCheckpointing
 	if prepare.Op <= r.protocol.GetCommit() {
 		execution.confirmedOp = prepare.Op
 	} else {
@@ -184,6 +193,9 @@ func (j *executionJob) complete() {
 	execution := &r.execution
 	execution.jobCount--
 	execution.jobBytes -= j.size
+	if j.isCheckpointing {
+		execution.isSnapshotPending = false
+	}
 	r.status.ExecutionLatency.Observe(r.getMonotonicTime() - j.submitTime)
 	execution.outcomes.Push(j.executionOutcome)
 	j.executionOutcome = executionOutcome{}

@@ -73,7 +73,8 @@ func (t *KeyTable) GetUsedBytes() int64 {
 // PrefetchKey starts to load the bucket of a keyed request.
 func (t *KeyTable) PrefetchKey(request *Request) { t.buckets.Prefetch(t.getBucketIndex(request)) }
 
-// Admit is Table.Admit for a keyed request.
+// Admit decides the outcome of a keyed request. After StatusApplied the caller must execute the events
+// and call Record before any other method. With StatusDuplicate, results holds the cached results.
 func (t *KeyTable) Admit(request *Request, results []byte) multibatch.Status {
 	if position, exists := t.findEntry(request); exists {
 		if t.cells.Get(t.getCellIndex(position)).fingerprint != computeFingerprint(request, results) {

@@ -29,6 +29,7 @@ const (
 	arrayKeyHeader
 	arrayKeyCells
 	arrayKeyBuckets
+	arrayInlineReplies
 )
 
 // Limits affect execution results, so every replica needs the same values.

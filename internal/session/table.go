@@ -2,7 +2,6 @@ package session
 
 import (
 	"encoding/binary"
-	"unsafe"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/statestore"
@@ -23,18 +22,15 @@ type link uint32
 
 func (l link) getIndex() int { return int(l) - 1 }
 
-// record is one slot of the table: one cache line of fields, then the inline results.
+// record is one slot of the table.
 type record struct {
 	id             uint64 // 0 in a free slot.
 	nextSequence   uint64
 	lowestSequence uint64 // The replies from here up to nextSequence are cached.
 	expiresAt      int64
 	next           link // In the secret's bucket, or in the free list.
-	_              uint32
 	replies        replyList
 }
-
-const recordFieldsSize = int(unsafe.Sizeof(record{})) - inlineReplySize
 
 type tableHeader struct {
 	lastSerial    uint64
@@ -120,55 +116,49 @@ func (t *Table) Close(id uint64) multibatch.Status {
 	return multibatch.StatusApplied
 }
 
-// Admit decides the outcome of a request; results has the size of its reply.
-// After StatusApplied the caller must execute the events and call Record before
-// any other method. With StatusDuplicate, results holds the cached results.
-func (t *Table) Admit(request *Request, results []byte) multibatch.Status {
-	session := t.refreshSession(request.Session)
+// Admit decides the outcome of a request whose results have replySize bytes. With StatusApplied the
+// caller must execute the events and call Replies.Write, and with StatusDuplicate Replies.Read.
+func (t *Table) Admit(request *Request, replySize int) (multibatch.Status, ReplyLocation) {
+	session, slot := t.refreshSession(request.Session), uint32(request.Session&slotMask)
 	if session == nil {
-		return multibatch.StatusUnknownSession
+		return multibatch.StatusUnknownSession, ReplyLocation{}
 	}
 	if lowest := request.LowestUnanswered; lowest > session.lowestSequence {
 		t.cache.releaseBelow(&session.replies, lowest)
 		session.lowestSequence = lowest
 		session.nextSequence = max(session.nextSequence, lowest)
 	}
-	switch {
-	case request.Sequence == session.nextSequence:
-		if !t.cache.hasSpace(&session.replies, len(results)) {
-			return multibatch.StatusBusy
+	switch sequence := request.Sequence; {
+	case sequence == session.nextSequence:
+		if !t.cache.hasSpace(&session.replies, replySize) {
+			return multibatch.StatusBusy, ReplyLocation{}
 		}
-		return multibatch.StatusApplied
-	case request.Sequence > session.nextSequence:
-		return multibatch.StatusGap
-	case request.Sequence < session.lowestSequence:
-		return multibatch.StatusStale
+		session.nextSequence++
+		return multibatch.StatusApplied, t.cache.allocateReply(&session.replies, slot, sequence, replySize)
+	case sequence > session.nextSequence:
+		return multibatch.StatusGap, ReplyLocation{}
+	case sequence < session.lowestSequence:
+		return multibatch.StatusStale, ReplyLocation{}
+	case sequence == session.lowestSequence && session.replies.hasInline:
+		return multibatch.StatusDuplicate, ReplyLocation{index: slot, isInline: true}
+	default:
+		return multibatch.StatusDuplicate, t.cache.findSegment(&session.replies, sequence)
 	}
-	cachedDigest, cachedResults := t.cache.findReply(&session.replies, session.lowestSequence, request.Sequence)
-	if cachedDigest != request.Digest || len(cachedResults) != len(results) {
-		return multibatch.StatusConflict
-	}
-	copy(results, cachedResults)
-	return multibatch.StatusDuplicate
 }
 
-// Record caches the results of the request that Admit has just accepted.
-func (t *Table) Record(request *Request, results []byte) {
-	session := t.records.Mutate(int(request.Session & slotMask))
-	session.nextSequence++
-	t.cache.appendReply(&session.replies, request.Sequence, request.Digest, results)
-}
+// GetReplies returns the content of the table's reply cache.
+func (t *Table) GetReplies() Replies { return t.cache.replies }
 
 // PrefetchSession starts to load the record of session id, which need not exist.
-func (t *Table) PrefetchSession(id uint64, replySize int) {
-	t.records.PrefetchPrefix(int(id&slotMask), recordFieldsSize+replySize)
-}
+func (t *Table) PrefetchSession(id uint64) { t.records.Prefetch(int(id & slotMask)) }
 
-// PrefetchReplies starts to load the cache segments that a request needs. It reads
+// PrefetchSegments starts to load the segment headers that a request needs. It reads
 // the session's record, so PrefetchSession should precede it.
-func (t *Table) PrefetchReplies(id uint64, replySize int) {
+func (t *Table) PrefetchSegments(id uint64) {
 	if slot := int(id & slotMask); slot < t.records.GetMaxLength() {
-		t.cache.prefetchSegments(&t.records.Get(slot).replies, replySize)
+		if list := &t.records.Get(slot).replies; list.first != 0 {
+			t.cache.segmentHeaders.PrefetchAll([]uint32{uint32(list.first.getIndex()), uint32(list.last.getIndex())})
+		}
 	}
 }
 
@@ -208,6 +198,7 @@ func (t *Table) insertSession(secretHash *multibatch.SecretHash) (uint64, multib
 		header.usedSlotCount++
 		slot = link(header.usedSlotCount)
 		t.records.Prefault(slot.getIndex() + prefaultSlotCount)
+		t.cache.replies.inlineAreas.Prefault(slot.getIndex() + prefaultSlotCount)
 		t.secrets.Prefault(slot.getIndex() + prefaultSlotCount)
 	}
 	if header.sessionCount == 0 {

@@ -93,9 +93,6 @@ func (g *WriteGuard) IsRangeWritable(firstIndex, lastIndex int) bool {
 	return (firstIndex^lastIndex)>>(g.chunkShift&63) == 0 && g.IsWritable(firstIndex)
 }
 
-// Prefetch starts to load an element into the CPU cache. It ignores an index out of range.
-func (a *Array[T]) Prefetch(index int) { a.PrefetchPrefix(index, a.elementSize) }
-
 // PrefetchAll is Prefetch for many elements of at most 64 bytes, without a call for each.
 func (a *Array[T]) PrefetchAll(indexes []uint32) {
 	prefetch.LoadElements(unsafe.Pointer(unsafe.SliceData(a.elements)), unsafe.Sizeof(a.elements[0]), indexes)
@@ -104,6 +101,7 @@ func (a *Array[T]) PrefetchAll(indexes []uint32) {
 // Prefault declares that the first length elements will be written soon. A
 // background goroutine makes them resident, so that the writer takes no page
 // faults. It changes no state, is cheap to repeat, and does nothing on small arrays.
+// Its one caller need not be the writer.
 func (a *Array[T]) Prefault(length int) {
 	if size := length * a.elementSize; size > a.prefaultedSize {
 		a.prefault(size)

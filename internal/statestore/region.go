@@ -78,6 +78,8 @@ func (r *region) reset() {
 func (r *region) markDirty(chunkIndex int) {
 	if !r.isDirty[chunkIndex] {
 		r.isDirty[chunkIndex] = true
+		r.store.writerMutex.Lock()
+		defer r.store.writerMutex.Unlock()
 		r.store.dirtyChunks = append(r.store.dirtyChunks, chunkReference{r, chunkIndex})
 		r.prefaultSavedBits(chunkIndex)
 		if len(r.store.dirtyChunks)%chunksPerPrefault == 0 {
@@ -86,12 +88,12 @@ func (r *region) markDirty(chunkIndex int) {
 	}
 }
 
-// PrefetchPrefix is Prefetch for the first size > 0 bytes of an element.
-func (r *region) PrefetchPrefix(index, size int) {
+// Prefetch starts to load an element into the CPU cache. It ignores an index out of range.
+func (r *region) Prefetch(index int) {
 	if uint(index) >= uint(r.length) {
 		return
 	}
-	prefetch.LoadRange(unsafe.Pointer(&r.memory[index*r.elementSize]), uintptr(min(size, r.elementSize)))
+	prefetch.LoadRange(unsafe.Pointer(&r.memory[index*r.elementSize]), uintptr(r.elementSize))
 	if chunkIndex := index >> r.chunkShift; r.store.hasPendingChunks.Load() && atomic.LoadUint32(&r.isPending[chunkIndex]) != 0 {
 		prefetch.LoadRange(unsafe.Pointer(&r.getSavedBits(chunkIndex)[(index-chunkIndex<<r.chunkShift)>>3]), 1)
 	}
@@ -118,7 +120,7 @@ func (r *region) prepareWrite(index int) {
 	}
 	*savedByte |= savedBit
 	log := &r.store.undoLog
-	if log.size >= r.store.options.UndoLogLimit && r.store.waitForReader() {
+	if int(log.size.Load()) >= r.store.options.UndoLogLimit && r.store.waitForReader() {
 		return
 	}
 	entry := log.appendEntry(head, indexInChunk*r.elementSize, r.memory[index*r.elementSize:][:r.elementSize])
@@ -157,6 +159,8 @@ func (r *region) prefault(size int) {
 	}
 	end := min(len(r.memory), roundUp(size, hugePageSize))
 	if r.prefaultedSize < end {
+		r.store.writerMutex.Lock()
+		defer r.store.writerMutex.Unlock()
 		r.store.prefaulter.submit(r.memory[r.prefaultedSize:end], priorityArray)
 		r.prefaultSavedBits((end - 1) / r.chunkSize)
 		r.store.expectedDirtySize += end - r.prefaultedSize

@@ -1,13 +1,15 @@
 // Package statestore keeps replicated state in flat, pointer-free, off-heap arrays,
 // and takes incremental snapshots of them without stopping the writer.
 //
-// One goroutine, the writer, calls every method of Store and Array. Another one
-// may read a Snapshot concurrently. All-zero memory is the empty state.
+// Each Array has one writer, and the writers of different arrays may run concurrently.
+// The methods of Store require that no writer runs. Another goroutine may read a
+// Snapshot at any time. All-zero memory is the empty state.
 package statestore
 
 import (
 	"cmp"
 	"fmt"
+	"sync"
 	"sync/atomic"
 )
 
@@ -42,8 +44,10 @@ type Options struct {
 
 // Store owns a set of arrays and their snapshots.
 type Store struct {
-	options     Options
-	regions     map[uint32]*region
+	options Options
+	regions map[uint32]*region
+	// writerMutex orders the writers in dirtyChunks and in what prefaults memory.
+	writerMutex sync.Mutex
 	dirtyChunks []chunkReference // Modified since the last BeginSnapshot.
 	// expectedDirtySize sums what Array.Prefault has announced.
 	expectedDirtySize int

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 )
 
@@ -85,6 +86,26 @@ func TestSnapshotIsUnaffectedByConcurrentWrites(t *testing.T) {
 	}
 }
 
+func TestArraysMayHaveConcurrentWriters(t *testing.T) {
+	options := Options{ChunkSize: 200, CopyBufferLimit: 2000, UndoLogLimit: 4096}
+	state, restored, chunks := newTestState(t, options, 5000), newTestState(t, options, 5000), checkpoint{}
+	for range 100 {
+		expected, snapshot := state.copyContent(), state.store.BeginSnapshot()
+		var group sync.WaitGroup
+		group.Go(func() { snapshot.Finish(snapshot.ForEachDirtyChunk(chunks.storeChunk) == nil) })
+		group.Go(func() {
+			for index := range state.small.GetMaxLength() {
+				*state.small.Mutate(index)++
+			}
+		})
+		for index := range state.large.GetMaxLength() {
+			state.large.Mutate(index).values[0]++
+		}
+		group.Wait()
+		chunks.requireContent(t, restored, expected)
+	}
+}
+
 func TestUncommittedSnapshotIsIncludedInTheNext(t *testing.T) {
 	options := Options{ChunkSize: 100, CopyBufferLimit: 300}
 	state, restored := newTestState(t, options, 2000), newTestState(t, options, 2000)
@@ -148,7 +169,7 @@ func TestUndoLogHoldsOneEntryPerElement(t *testing.T) {
 	for range 1000 {
 		state.large.Mutate(5).values[0]++
 	}
-	if size, expected := state.store.undoLog.size, firstUndoOffset+getUndoEntrySize(24); size != expected {
+	if size, expected := int(state.store.undoLog.size.Load()), firstUndoOffset+getUndoEntrySize(24); size != expected {
 		t.Fatalf("undo log has %d bytes, expected %d", size, expected)
 	}
 }
@@ -177,7 +198,7 @@ func TestWriterWaitsAtTheUndoLogLimit(t *testing.T) {
 		state.large.Mutate(index).values[1] = 1
 	}
 	<-readerDone
-	if size := state.store.undoLog.size; size > limit+getUndoEntrySize(24) {
+	if size := int(state.store.undoLog.size.Load()); size > limit+getUndoEntrySize(24) {
 		t.Fatalf("undo log has %d bytes with a limit of %d", size, limit)
 	}
 	chunks.requireContent(t, newTestState(t, options, 1000), expected)
@@ -208,7 +229,7 @@ func TestWritesToCopiedChunksAreNotLogged(t *testing.T) {
 		state.large.Mutate(999).values[0]++
 		return nil
 	}))
-	if size := state.store.undoLog.size; size != firstUndoOffset {
+	if size := int(state.store.undoLog.size.Load()); size != firstUndoOffset {
 		t.Fatalf("undo log has %d bytes, expected %d", size, firstUndoOffset)
 	}
 }

@@ -22,9 +22,9 @@ const (
 // linked per chunk.
 type undoLog struct {
 	snapshotBuffer
-	size int // Only the writer accesses it.
+	size atomic.Int64 // Only the writers access it.
 
-	_ [64]byte // Keeps the reader's fields out of the writer's cache line.
+	_ [64]byte // Keeps the reader's fields out of the writers' cache line.
 
 	highestOffset uint64 // Of the entries that the reader has seen in this snapshot.
 	peakSize      atomic.Uint64
@@ -34,13 +34,16 @@ func getUndoEntrySize(elementSize int) int {
 	return undoHeaderSize + roundUp(elementSize, undoAlignment)
 }
 
-func (l *undoLog) reset() { l.size, l.highestOffset = firstUndoOffset, 0 }
+func (l *undoLog) reset() {
+	l.size.Store(firstUndoOffset)
+	l.highestOffset = 0
+}
 
 // appendEntry adds an entry that links to previous and returns its offset.
 func (l *undoLog) appendEntry(previous uint64, offsetInChunk int, element []byte) uint64 {
-	offset := l.size
-	l.size += getUndoEntrySize(len(element))
-	entry := l.memory[offset:l.size]
+	size := int64(getUndoEntrySize(len(element)))
+	offset := l.size.Add(size) - size
+	entry := l.memory[offset:][:size]
 	binary.LittleEndian.PutUint64(entry, previous/undoAlignment|uint64(offsetInChunk)<<32)
 	copy(entry[undoHeaderSize:], element)
 	return uint64(offset)
