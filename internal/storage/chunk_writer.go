@@ -101,7 +101,7 @@ func (w *chunkWriter) writeStored(stored []byte) int64 {
 	offset := w.allocator.allocate(int64(size))
 	if offset != w.pendingOffset+int64(len(w.pending)) || len(w.pending)+size > cap(w.pending) {
 		w.flush()
-		w.pending = GrowBuffer(w.pending, max(size, min(chunkWriteSize, 64*blockSize)), blockSize)[:0]
+		w.pending = growWriteBuffer(w.pending, max(size, min(chunkWriteSize, 64*blockSize)), blockSize)[:0]
 		w.pendingOffset = offset
 	}
 	end := len(w.pending) + size

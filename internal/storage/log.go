@@ -74,6 +74,9 @@ func openLog(fileSystem FileSystem, identity Identity, secret uint64, options Op
 		head:           scan.head,
 		committedOp:    min(scan.committedOp, scan.head.Op),
 	}
+	if options.UseGoroutines {
+		l.buffer = growWriteBuffer(nil, minHugeBufferSize, fileSystem.GetBlockSize()) // Takes the page fault before any load.
+	}
 	if err := l.initializeMaintenance(scan); err != nil {
 		return nil, err
 	}
@@ -257,7 +260,7 @@ func (l *Log) getNewestDescriptor() segmentDescriptor {
 func (l *Log) encodeRecords(descriptor segmentDescriptor, fileOffset int, parent wire.Position, prepares []*wire.Prepare) []byte {
 	_, size := countFittingPrepares(prepares, maxSegmentSize)
 	size = max(size, recordHeaderSize)
-	l.buffer = GrowBuffer(l.buffer, size, l.fileSystem.GetBlockSize())
+	l.buffer = growWriteBuffer(l.buffer, size, l.fileSystem.GetBlockSize())
 	clear(l.buffer[size:])
 	header := recordHeader{segmentDescriptor: descriptor, version: formatVersion, offset: uint32(fileOffset), syncedOp: parent.Op, position: parent}
 	if len(prepares) == 0 {

@@ -79,7 +79,7 @@ func (l *Log) prefillSpareFile() (bool, error) {
 
 func (p *prefillState) writeZeros(file File, start, end int64, blockSize int) error {
 	if p.zeros == nil {
-		p.zeros = AllocateBuffer(prefillWriteSize, blockSize)
+		p.zeros = growWriteBuffer(nil, prefillWriteSize, blockSize)
 	}
 	for offset := start &^ int64(blockSize-1); offset < end; offset += int64(len(p.zeros)) {
 		zeros := p.zeros[:min(int64(len(p.zeros)), end-offset)]
