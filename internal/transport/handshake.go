@@ -125,7 +125,7 @@ func (h *tlsHandshake) finish(err error) {
 	if conn.state == stateClosed {
 		return
 	}
-	h.session.handshake = nil
+	h.session.handshake, h.session.memory = nil, locateTLSMemory(h.session.records)
 	conn.markOpen()
 	if conn.state == stateOpen {
 		h.session.handleCiphertext(h.input)

@@ -190,7 +190,7 @@ func (l *Loop) Run() error {
 		l.runTimers()
 		l.closeQueue.drain((*Conn).reportClose)
 		deadline = l.runHook()
-		l.flushQueue.drain((*Conn).flushQueued)
+		l.flushConnections()
 		for _, endpoint := range l.endpoints {
 			endpoint.flushOutput()
 		}

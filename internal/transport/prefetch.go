@@ -20,20 +20,43 @@ type Prefetcher interface {
 // Prefetch starts to load the connection. It is valid on a nil Conn.
 func (c *Conn) Prefetch() { prefetch.LoadValue(c) }
 
-// PrefetchSession starts to load the TLS or datagram state. It follows Prefetch after a while.
-func (c *Conn) PrefetchSession() {
+func (c *Conn) prefetchSession() {
 	prefetch.LoadValue(c.datagram)
 	prefetch.LoadValue(c.tls)
 }
 
-// PrefetchBuffers starts to load what the TLS or datagram state points to. It follows
-// PrefetchSession after a while.
-func (c *Conn) PrefetchBuffers() {
+func (c *Conn) prefetchInputState() {
 	if c.datagram != nil {
 		c.datagram.stream.Prefetch()
 	} else if c.tls != nil {
-		prefetch.LoadValue(c.tls.records)
+		c.tls.prefetchForInput()
 	}
+}
+
+func (c *Conn) prefetchOutputState() {
+	if c.datagram != nil {
+		c.datagram.stream.Prefetch()
+	} else if c.tls != nil {
+		c.tls.prefetchForOutput()
+	}
+}
+
+// flushConnections writes the queued output, and loads each connection's state while the two before
+// it are written.
+func (l *Loop) flushConnections() {
+	conns := l.flushQueue.takeAll()
+	for index := -2; index < len(conns); index++ {
+		if index+2 < len(conns) {
+			conns[index+2].prefetchSession()
+		}
+		if index+1 >= 0 && index+1 < len(conns) {
+			conns[index+1].prefetchOutputState()
+		}
+		if index >= 0 {
+			conns[index].flushQueued()
+		}
+	}
+	clear(conns)
 }
 
 func (l *Loop) prefetchEvents(events []unix.EpollEvent) {
@@ -51,13 +74,13 @@ func prefetchConnections(conns []*Conn) {
 		conn.Prefetch()
 	}
 	for _, conn := range conns {
-		conn.PrefetchSession()
+		conn.prefetchSession()
 		if prefetcher, isPrefetcher := conn.handler.(Prefetcher); isPrefetcher {
 			prefetcher.Prefetch()
 		}
 	}
 	for _, conn := range conns {
-		conn.PrefetchBuffers()
+		conn.prefetchInputState()
 	}
 }
 

@@ -27,6 +27,7 @@ type tlsSession struct {
 	handshake  *tlsHandshake // nil after the handshake
 	ciphertext []byte        // received and not yet read by records
 	output     *outputQueue  // ciphertext not yet sent
+	memory     tlsMemory
 }
 
 func cloneTLSConfiguration(configuration *tls.Config) *tls.Config {
@@ -80,6 +81,7 @@ func (s *tlsSession) handleCiphertext(ciphertext []byte) {
 		plaintext = plaintext[:len(plaintext)+count]
 	}
 	s.ciphertext = nil
+	s.memory.updateInputBuffer()
 	if isOwnBuffer {
 		conn.input = plaintext
 	} else {

@@ -3,8 +3,8 @@ package generator
 import "github.com/palomar-seats/packlog/internal/prefetch"
 
 // senderLookahead is the number of requests by which their clients are drawn in advance. A client's
-// state is out of the cache and three pointers deep, so each step loads one level.
-const senderLookahead = 4
+// state is out of the cache and two pointers deep, so each step loads one level.
+const senderLookahead = 3
 
 // takeNextSender returns the client of the next request.
 func (s *stream) takeNextSender() *client {
@@ -17,12 +17,9 @@ func (s *stream) takeNextSender() *client {
 		if sender == nil {
 			continue
 		}
-		prefetch.LoadValue(next[3])
-		next[2].prefetchSessionAndConnection()
-		next[1].prefetchWindow()
-		if conn := next[0].conn; conn != nil {
-			conn.PrefetchBuffers()
-		}
+		prefetch.LoadValue(next[2])
+		next[1].prefetchSessionAndConnection()
+		next[0].session.PrefetchWindow()
 		return sender
 	}
 }
@@ -32,13 +29,6 @@ func (c *client) prefetchSessionAndConnection() {
 	c.conn.Prefetch()
 	if c.holds.length > 0 {
 		prefetch.LoadValue(c.holds.peek())
-	}
-}
-
-func (c *client) prefetchWindow() {
-	c.session.PrefetchWindow()
-	if c.conn != nil {
-		c.conn.PrefetchSession()
 	}
 }
 
