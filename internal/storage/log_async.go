@@ -11,8 +11,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// maxAsyncWriteSize bounds the time for which the caller's thread copies and submits.
-const maxAsyncWriteSize = 256 << 10
+// maxAsyncWriteSize limits AIO to a lightly loaded log. The sync of such a write runs in a kernel worker
+// that is bound to one CPU, and on a busy machine waits there (journal/040-wal-write-mode.md).
+const maxAsyncWriteSize = 8 << 10
 
 // Constants of linux/aio_abi.h.
 const (

@@ -17,10 +17,9 @@ const (
 	prefillWriteSize = 256 << 10
 	// prefillStepSize is the amount after which a file is synced and available again.
 	prefillStepSize = 4 << 20
-	// The prefill runs at twice the log's rate, within these limits. Above the
-	// upper one it stops: writes are large then, and bandwidth matters more.
-	minPrefillBytesPerSecond = 32 << 20
-	maxPrefillBytesPerSecond = 400 << 20
+	// The prefill runs at a constant rate, and stops while the log needs more than three quarters of it.
+	// Doubling the writes of a busier log lowers its median latency but raises its p99.
+	prefillBytesPerSecond = 32 << 20
 	// logRateInterval is the shortest interval over which the log's rate is measured.
 	logRateInterval = 50 * time.Millisecond
 )
@@ -52,14 +51,14 @@ func (l *Log) prefillSpareFile() (bool, error) {
 	logBytesPerSecond := m.prefill.measureLogRate()
 	var spare spareFile
 	var ok bool
-	if logBytesPerSecond < maxPrefillBytesPerSecond*3/4 && m.countFullSpares(segmentSize) < prefilledSpareCount {
+	if logBytesPerSecond < prefillBytesPerSecond*3/4 && m.countFullSpares(segmentSize) < prefilledSpareCount {
 		spare, ok = m.removeLargestSpare(segmentSize)
 	}
 	l.mutex.Unlock()
 	if !ok {
 		return false, nil
 	}
-	m.prefill.pacer.BytesPerSecond = min(max(2*logBytesPerSecond, minPrefillBytesPerSecond), maxPrefillBytesPerSecond)
+	m.prefill.pacer.BytesPerSecond = prefillBytesPerSecond
 	end := min(spare.size+prefillStepSize, segmentSize)
 	err := m.prefill.writeZeros(spare.file, spare.size, end, l.fileSystem.GetBlockSize())
 	l.mutex.Lock()
