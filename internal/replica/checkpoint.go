@@ -64,6 +64,7 @@ func (r *Replica) storeSnapshot(head wire.PrepareHeader, snapshot *statestore.Sn
 	}
 	defer writer.Abort()
 	writer.RewrittenIDs = rewrittenIDs
+	writer.SpreadWrites(int64(snapshot.GetChunkCount()) * statestore.DefaultChunkSize)
 	if err := snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
 		if r.checkpoints.isCanceled.Load() {
 			return errCheckpointCanceled

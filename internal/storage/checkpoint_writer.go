@@ -4,8 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	spreadDuration          = 2 * time.Second
+	minSpreadBytesPerSecond = 64 << 20
 )
 
 // CheckpointWriter writes the difference from the latest checkpoint. One
@@ -58,6 +64,13 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 	}
 	w.changes[id] = change
 	return w.writer.err
+}
+
+// SpreadWrites lowers the rate to what writes byteCount bytes in spreadDuration, because a slower
+// checkpoint delays the log's writes less.
+func (w *CheckpointWriter) SpreadWrites(byteCount int64) {
+	pacer := &w.writer.pacer
+	pacer.BytesPerSecond = min(pacer.BytesPerSecond, max(int64(float64(byteCount)/spreadDuration.Seconds()), minSpreadBytesPerSecond))
 }
 
 // DisablePacing writes the rest of this checkpoint without Options.CheckpointBytesPerSecond.
