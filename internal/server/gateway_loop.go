@@ -18,6 +18,9 @@ const (
 	// clientReadSize bounds the bytes read from one client per iteration, and with one partial frame
 	// the memory that a paused client holds.
 	clientReadSize = 16 << 10
+	// maxRepliesPerIteration takes about 200 µs to send. Longer bursts would delay the next pack, whose
+	// replies would then form a larger burst (journal/050-event-loop.md).
+	maxRepliesPerIteration = 12
 	// clientMaxInputSize leaves room for the data that may accompany a TLS handshake.
 	clientMaxInputSize = 128<<10 + wire.ClientMaxFrameSize
 )
@@ -52,6 +55,7 @@ func newGatewayLoop(node *GatewayNode, index int, options gateway.Options) (*gat
 	tuning := &node.options.Cluster.Gateway
 	l.loop, err = transport.NewLoop(transport.LoopOptions{
 		CoalescingInterval: time.Duration(tuning.CoalescingInterval),
+		MaxFlushCount:      maxRepliesPerIteration,
 		IsPinned:           tuning.PinLoops && !node.options.IsEmbedded,
 	})
 	if err != nil {

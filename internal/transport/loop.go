@@ -10,6 +10,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -53,6 +54,9 @@ type LoopOptions struct {
 	CoalescingInterval time.Duration
 	// IsPinned binds the loop to the first CPU of the process that no other loop is bound to, if any.
 	IsPinned bool
+	// MaxFlushCount, if positive, bounds the connections that one iteration writes to. Input is then
+	// handled between the parts of a burst of output.
+	MaxFlushCount int
 }
 
 // descriptorOwner receives the epoll events of one descriptor.
@@ -92,9 +96,10 @@ type Loop struct {
 	probeScanSize int
 	probeList     workQueue[*datagramSession]
 
-	readQueue  workQueue[*Conn]
-	flushQueue workQueue[*Conn]
-	closeQueue workQueue[*Conn]
+	readQueue     workQueue[*Conn]
+	flushQueue    workQueue[*Conn]
+	maxFlushCount int
+	closeQueue    workQueue[*Conn]
 	// resolving holds dialed connections that have no descriptor yet.
 	resolving map[*Conn]struct{}
 
@@ -115,10 +120,11 @@ func NewLoop(options LoopOptions) (*Loop, error) {
 		return nil, fmt.Errorf("create epoll instance: %w", err)
 	}
 	loop := &Loop{
-		poller:     poller{epollFD: epollFD, coalescingInterval: options.CoalescingInterval},
-		now:        ReadClock(),
-		readBuffer: make([]byte, sharedReadBufferSize),
-		resolving:  make(map[*Conn]struct{}),
+		poller:        poller{epollFD: epollFD, coalescingInterval: options.CoalescingInterval},
+		now:           ReadClock(),
+		maxFlushCount: cmp.Or(options.MaxFlushCount, math.MaxInt),
+		readBuffer:    make([]byte, sharedReadBufferSize),
+		resolving:     make(map[*Conn]struct{}),
 	}
 	if loop.wakeFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		closeDescriptor(epollFD)
@@ -305,6 +311,17 @@ func (q *workQueue[T]) takeAll() []T {
 	items := q.items
 	q.items, q.spare = q.spare[:0], items
 	return items
+}
+
+// takePrefix is takeAll for at most maxCount items.
+func (q *workQueue[T]) takePrefix(maxCount int) []T {
+	items := q.takeAll()
+	if len(items) <= maxCount {
+		return items
+	}
+	q.items = append(q.items, items[maxCount:]...)
+	clear(items[maxCount:])
+	return items[:maxCount]
 }
 
 func (q *workQueue[T]) drain(process func(T)) {

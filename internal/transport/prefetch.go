@@ -44,7 +44,7 @@ func (c *Conn) prefetchOutputState() {
 // flushConnections writes the queued output, and loads each connection's state while the two before
 // it are written.
 func (l *Loop) flushConnections() {
-	conns := l.flushQueue.takeAll()
+	conns := l.flushQueue.takePrefix(l.maxFlushCount)
 	for index := -2; index < len(conns); index++ {
 		if index+2 < len(conns) {
 			conns[index+2].prefetchSession()
