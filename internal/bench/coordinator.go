@@ -203,7 +203,7 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 	c.pipeline, err = newPipeline(c.options, history.Shape{
 		SeatCount: int(layout.GetSeatCount()), ClientCount: c.workload.Clients.Count, StreamCount: streamIndex + 1,
 		IsExclusive: c.cluster.local != nil || c.options.IsExclusive,
-	})
+	}, c.restoreCPUs != nil)
 	if err != nil {
 		return err
 	}

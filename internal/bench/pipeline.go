@@ -5,7 +5,8 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/bench/measure"
 	"github.com/palomar-seats/packlog/internal/checker"
@@ -46,7 +47,9 @@ type pipeline struct {
 	goroutines    sync.WaitGroup
 }
 
-func newPipeline(options *Options, shape history.Shape) (*pipeline, error) {
+// newPipeline with usesIdleTime runs the stages only on CPUs that nothing else wants. That keeps them
+// from delaying a replica, and needs CPUs to spare.
+func newPipeline(options *Options, shape history.Shape, usesIdleTime bool) (*pipeline, error) {
 	p := &pipeline{shape: shape, aggregator: measure.NewAggregator(&options.Workload.Clients, shape.StreamCount), stopped: make(chan struct{})}
 	if !options.IsNullServer {
 		p.checker = checker.New(shape)
@@ -57,11 +60,15 @@ func newPipeline(options *Options, shape history.Shape) (*pipeline, error) {
 			return nil, err
 		}
 	}
-	p.metricsStage = p.startStage(0, func(chunk *history.Chunk) {
+	metricsPriority, checkerPriority := unix.SchedAttr{}, unix.SchedAttr{Nice: checkerNiceness}
+	if usesIdleTime {
+		metricsPriority, checkerPriority = unix.SchedAttr{Policy: unix.SCHED_IDLE}, unix.SchedAttr{Policy: unix.SCHED_IDLE}
+	}
+	p.metricsStage = p.startStage(metricsPriority, func(chunk *history.Chunk) {
 		p.maxClockError.Store(max(p.maxClockError.Load(), int64(chunk.ClockError)))
 		p.aggregator.AddChunk(chunk)
 	})
-	p.checkStage = p.startStage(checkerNiceness, func(chunk *history.Chunk) {
+	p.checkStage = p.startStage(checkerPriority, func(chunk *history.Chunk) {
 		if p.file != nil {
 			p.file.AddChunk(chunk)
 		}
@@ -72,12 +79,12 @@ func newPipeline(options *Options, shape history.Shape) (*pipeline, error) {
 	return p, nil
 }
 
-func (p *pipeline) startStage(niceness int, consume func(*history.Chunk)) stage {
+func (p *pipeline) startStage(priority unix.SchedAttr, consume func(*history.Chunk)) stage {
 	s := stage{tasks: make(chan stageTask, maxQueuedChunkCount)}
 	p.goroutines.Go(func() {
-		if niceness != 0 {
+		if priority != (unix.SchedAttr{}) {
 			runtime.LockOSThread() // The thread ends with the goroutine, and its priority with it.
-			_ = syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), niceness)
+			_ = unix.SchedSetAttr(0, &priority, 0)
 		}
 		for {
 			select {
