@@ -141,6 +141,17 @@ func hasSimultaneousArrivals(phase workload.Phase) bool {
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
+// roundUpProcessCount returns the least count from minCount that divides threadCount, if the threads
+// are enough to be pinned. Rounding up the threads of each process instead would take the replicas' CPUs.
+func roundUpProcessCount(minCount, threadCount int) int {
+	for count := minCount; threadCount >= minPinnedLoopCount && count <= min(threadCount, workload.MaxGatewayCount); count++ {
+		if threadCount%count == 0 {
+			return count
+		}
+	}
+	return minCount
+}
+
 func (options *Options) makePlan() (plan, error) {
 	maxClientsPerProcess, err := worker.GetMaxClientCount()
 	if err != nil {
@@ -157,6 +168,7 @@ func (options *Options) makePlan() (plan, error) {
 	if p.workerCount == 0 {
 		// The margin covers the rounding of the clients per thread.
 		p.workerCount = divideRoundingUp(clientCount, max(1, maxClientsPerProcess-maxClientsPerProcess/64))
+		p.workerCount = roundUpProcessCount(p.workerCount, threadCount)
 	}
 	p.threadsPerWorker = divideRoundingUp(cmp.Or(options.ThreadCount, threadCount), p.workerCount)
 
@@ -165,6 +177,7 @@ func (options *Options) makePlan() (plan, error) {
 	if failingCount := options.Workload.CountFailingGateways(); failingCount > 0 || options.HasRandomFaults {
 		p.gatewayCount = max(p.gatewayCount+max(failingCount, 1), options.Workload.GetMinimumGatewayCount())
 	}
+	p.gatewayCount = roundUpProcessCount(p.gatewayCount, threadCount)
 	if options.GatewayCount != nil {
 		p.gatewayCount = *options.GatewayCount
 	}
