@@ -54,6 +54,32 @@ CPU sets for the benchmark's roles were committed (a29c205) and removed (b0e95de
 the sets still lowered the median by about 0.6 ms, but not p99, and they cannot move work away from a vCPU that the host
 has descheduled or that takes the disk's interrupts. Pinning gained 1 to 3 ms of p99 at best and needs dedicated CPUs.
 
+## Pinning, second attempt
+
+With the page faults gone (entry 010) the noise was low enough to repeat that comparison. Phases of 4 s, alternating, p50 / p99 ms.
+
+| | Run 1 | Run 2 | Run 3 | Generator's lag, p99 ms |
+| --- | --- | --- | --- | --- |
+| All CPUs shared | 4.6 / 55 | 3.3 / 12.2 | 3.9 / 11.8 | 1.7 to 2.9 |
+| **Gateway and generator loops pinned, replicas on the other 8 CPUs** | 2.9 / 8.7 | 2.4 / 7.5 | 4.1 / 14.3 (busy host) | 0.3 to 0.9 |
+| Each replica's loop and apply thread pinned too | 2.6 / 9.2 | 2.4 / 10.3 | 2.7 / 22.8 | 0.3 to 0.8 |
+
+So `gateway.pin_loops` exists and `bench` uses it. A pin follows its goroutine from thread to thread. The first version
+missed that a loop can get its old thread back after another loop has pinned that thread elsewhere; two loops then shared
+a CPU, which is the likely cause of two runs that collapsed.
+
+The later series compare the share of requests that a gateway answers after more than 4 ms, from its histogram. It is far steadier than p99.
+
+| Change | Without, % | With, % | Kept |
+| --- | --- | --- | --- |
+| The coordinator at `SCHED_IDLE` | 2.1, 2.2 | 1.5, 1.6 | Yes, for its two checking threads |
+| Then 300 µs scheduler slices for the replica's loop and log thread | 1.5, 1.6 | 1.7, 2.1 | No |
+| And 1 ms slices for its other threads | 1.5, 1.6 | 1.6, 2.3 | No: syncs got faster and execution slower |
+| `SCHED_FIFO` for the replica's threads (one quiet run) | 2.4 | 2.7 | No |
+
+15 gateway loops instead of 12 leave the replicas 5 CPUs, and raised p99 from 7.6 to 9.7 ms to 11.4 to 18.4.
+`Loop.Post` used to wake its target while holding the target's mutex; that was fixed without a measurement of its own.
+
 ## Wrong guesses
 
 - `SCHED_FIFO` looked like the answer for two series. With AIO it is the worst choice: commit time doubled or tripled,

@@ -78,3 +78,21 @@ p50 / p99 in µs of `BenchmarkAppend`.
 Smaller checkpoint writes win alone and tie on a shared disk, where they quadruple the requests, so the size
 stays at 256 KiB. Three simultaneous checkpoints on one disk add about 0.25 ms at p50 and 1 ms at p99. Pacing
 the archive changes little.
+
+## At peak load, with less noise
+
+`on_sale` with pinned loops (entry 004), quiet runs only. The share is that of the requests that a gateway answers after more than 4 ms.
+
+| | p50, ms | Share, % |
+| --- | --- | --- |
+| Prefilling and AIO | 2.39, 2.48, 2.48 | 3.2, 4.0, 2.8 |
+| All segments filled before the run, AIO | 2.05, 2.08 | 3.5, 2.5 |
+| Prefilling, no AIO | 2.40 | 2.4 |
+| **Neither** | 2.75, 2.72, 2.58 | 1.4, 1.6, 1.6 |
+| AIO on the primary too | 2.38, 2.22 | 5.7, 2.9 |
+
+Both techniques lower the median and lengthen the tail. The sync of an AIO write runs in a kernel worker that is bound to one
+CPU, which probably waits there behind an apply thread. Now AIO takes only writes up to 8 KiB, and prefilling stops above 24 MiB/s, so
+a lone request keeps both. I had expected the prefilled log to be the best case in every percentile.
+
+A checkpoint at 80 instead of 256 MiB/s gave p99 7.2 and 6.2 ms against 7.6 and 10.5. The rate is now what finishes in 2 s, between 64 and 256 MiB/s.

@@ -40,3 +40,12 @@ Null server, 15,000 clients, 100,000 requests/s, three loops; gateway + generato
 | 400 µs | 17.3 to 18.9 + 17.8 to 19.5 | | 0.72 ms |
 
 The gain is about 5%, mostly in the sender, and within the noise for TCP. An echo probe with both sides coalescing gave 20.5 to 21.8 + 22.5 to 22.7 without it and 18.1 to 19.2 + 17.8 to 18.0 at 150 µs. Six loops instead of three cost 21.4 to 24.8 µs: a sleep and wake-up is expensive in a virtual machine, so fewer, busier loops are cheaper.
+
+## Bursts of replies
+
+A gateway loop wrote all replies of an iteration before it read again, 15 µs each. It now polls after every 12. On `on_sale`, in two quiet pairs of runs, p99 was 7.7 and 6.7 ms against 7.9 and 7.6, and the share of requests above 2 ms at the gateway 37 and 29% against 38 and 38%.
+
+| Also tried | Result |
+| --- | --- |
+| Coalescing for 100 instead of 200 µs, with packs 150 µs apart | p50 0.2 ms lower, p99 the same, 1 µs more CPU time on each side. Not adopted. |
+| Each generator thread connected to one gateway only | 0.6 to 1.0 µs less gateway time, from fewer shared cache lines. It would only flatter the benchmark. |

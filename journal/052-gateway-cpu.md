@@ -30,3 +30,7 @@ The kernel profile is flat. An echo probe cost 12 µs with 300 connections and 1
 - **Huge pages for the Go heap** (`MADV_COLLAPSE`): 4%, 1% and a disturbed run. Prefetching addresses the same misses without reaching into the runtime's memory.
 - **io_uring** was not built. It can remove system call entry and descriptor lookup, about 4% of this profile, and replaces epoll with a similar wake-up path. The earlier probe of multishot receive with batched send measured 13.6 µs against 12.3 µs for epoll.
 - **A TLS record layer of our own.** TLS adds 4 to 5 µs on each side, mostly cache misses along the pointers inside `crypto/tls`; the same cipher in the datagram transport adds under 1 µs. It would need the traffic secrets from the key log and its own key update handling, which is too much security-critical code for 15%.
+
+## Prefetching inside crypto/tls
+
+Of the 6 µs that `crypto/tls` took per request on each side, 1.2 were the cipher. The rest was misses on the connection, the two AEADs and the input buffer. Their addresses are now found by reflection after the handshake and prefetched before each read and write. At 400,000 requests/s TLS then cost the gateway 3.3 to 4.9 µs and the generator 2.2 to 4.4 µs more than plain TCP, and the run no longer saturated: p50 3.1 to 4.5 ms, against 15 to 329 before. Pinning (entry 004) has a part in that; the two were not timed apart.
