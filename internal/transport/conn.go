@@ -88,9 +88,9 @@ func (c *Conn) GetConnectionCountAtAccept() int { return int(c.acceptedCount) }
 // IsOpen reports whether the connection is established and not closed.
 func (c *Conn) IsOpen() bool { return c.state == stateOpen }
 
-// Write copies data to the output, which is flushed at the end of the iteration, or at once if data
-// is large. Output written before the connection opens is sent when it opens; output written after it
-// closed is dropped.
+// Write copies data to the output, which is flushed at the end of the iteration (or a later one, with
+// LoopOptions.MaxFlushCount), or at once if data is large. Output written before the connection opens
+// is sent when it opens; output written after it closed is dropped.
 func (c *Conn) Write(data []byte) {
 	switch {
 	case len(data) == 0 || c.state == stateClosed:

@@ -6,7 +6,8 @@
 // handlers need not be reentrant.
 //
 // One iteration waits for events, reads every ready socket once, runs posted functions and due
-// timers, calls the iteration hook, and then writes each connection's output with one system call.
+// timers, calls the iteration hook, and then writes each connection's output with one system call
+// (but see LoopOptions.MaxFlushCount).
 package transport
 
 import (
@@ -30,6 +31,9 @@ const NoDeadline = time.Duration(math.MaxInt64)
 const (
 	sharedReadBufferSize = 256 << 10
 	maxEventsPerWait     = 256
+	// flushBacklogDivisor keeps output up with input. A fixed count per iteration would let a few busy
+	// connections, which make the iterations long, limit the rate of writes to all others.
+	flushBacklogDivisor = 8
 )
 
 // ErrLoopStopped is the close reason of the connections that were open when their loop stopped.
@@ -54,8 +58,8 @@ type LoopOptions struct {
 	CoalescingInterval time.Duration
 	// IsPinned binds the loop to the first CPU of the process that no other loop is bound to, if any.
 	IsPinned bool
-	// MaxFlushCount, if positive, bounds the connections that one iteration writes to. Input is then
-	// handled between the parts of a burst of output.
+	// MaxFlushCount, if positive, bounds the connections that one iteration writes to, unless an eighth of
+	// those with output are more. Input is then handled between the parts of a burst of output.
 	MaxFlushCount int
 }
 
@@ -251,6 +255,24 @@ func (l *Loop) pollEvents(deadline time.Duration) error {
 		}
 	}
 	return err
+}
+
+// flushConnections writes the queued output, and loads each connection's state while the two before
+// it are written.
+func (l *Loop) flushConnections() {
+	conns := l.flushQueue.takePrefix(max(l.maxFlushCount, len(l.flushQueue.items)/flushBacklogDivisor))
+	for index := -2; index < len(conns); index++ {
+		if index+2 < len(conns) {
+			conns[index+2].prefetchSession()
+		}
+		if index+1 >= 0 && index+1 < len(conns) {
+			conns[index+1].prefetchOutputState()
+		}
+		if index >= 0 {
+			conns[index].flushQueued()
+		}
+	}
+	clear(conns)
 }
 
 func (l *Loop) runPosted() {

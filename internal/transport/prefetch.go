@@ -41,24 +41,6 @@ func (c *Conn) prefetchOutputState() {
 	}
 }
 
-// flushConnections writes the queued output, and loads each connection's state while the two before
-// it are written.
-func (l *Loop) flushConnections() {
-	conns := l.flushQueue.takePrefix(l.maxFlushCount)
-	for index := -2; index < len(conns); index++ {
-		if index+2 < len(conns) {
-			conns[index+2].prefetchSession()
-		}
-		if index+1 >= 0 && index+1 < len(conns) {
-			conns[index+1].prefetchOutputState()
-		}
-		if index >= 0 {
-			conns[index].flushQueued()
-		}
-	}
-	clear(conns)
-}
-
 func (l *Loop) prefetchEvents(events []unix.EpollEvent) {
 	conns := l.prefetchList[:0]
 	for _, event := range events {

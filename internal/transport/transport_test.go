@@ -329,3 +329,29 @@ func TestRoundTripDoesNotAllocate(t *testing.T) {
 		t.Fatalf("a round trip makes %v allocations, expected 0", allocationCount)
 	}
 }
+
+// The connections never open, so the test sees only the order of the loop's work.
+func TestBoundedFlushKeepsUpWithAnyOutputRate(t *testing.T) {
+	const maxFlushCount, writesPerIteration = 4, 100
+	loop, err := NewLoop(LoopOptions{MaxFlushCount: maxFlushCount})
+	require.NoError(t, err)
+	defer loop.Close()
+	var conns []*Conn
+	runIteration := func(writeCount int) (flushedCount int) {
+		for range writeCount {
+			conns = append(conns, newConn(loop))
+			conns[len(conns)-1].Write([]byte{1})
+		}
+		loop.flushConnections()
+		return len(conns) - len(loop.flushQueue.items)
+	}
+	if count := runIteration(2 * maxFlushCount); count != maxFlushCount || conns[count-1].isFlushQueued || !conns[count].isFlushQueued {
+		t.Fatalf("one iteration flushed %d connections, expected the first %d", count, maxFlushCount)
+	}
+	for range 100 {
+		flushedCount := runIteration(writesPerIteration)
+		if backlog, limit := len(conns)-flushedCount, flushBacklogDivisor*writesPerIteration; backlog > limit {
+			t.Fatalf("%d connections wait for a flush, expected at most %d", backlog, limit)
+		}
+	}
+}
