@@ -132,3 +132,18 @@ func checkZeroRunsRoundTrip(t *testing.T, data []byte) {
 		}
 	}
 }
+
+func TestCheckpointWritesAreAtMostChunkWriteSize(t *testing.T) {
+	const chunkSize, writeCount = 64 << 10, 16
+	fileSystem, random := NewMemoryFileSystem(4096, 1), newRandom(1)
+	writer, err := openStorage(t, fileSystem, testOptions).Checkpoints.Begin(wire.PrepareHeader{Op: 1})
+	require.NoError(t, err)
+	defer writer.Abort()
+	callCount := fileSystem.GetCallCount()
+	for id := range uint64(writeCount*chunkWriteSize/chunkSize + 1) {
+		require.NoError(t, writer.WriteChunk(id, drawBytes(random, chunkSize)))
+	}
+	if count := fileSystem.GetCallCount() - callCount; count < writeCount {
+		t.Fatalf("%d bytes took %d writes, expected at least %d", writeCount*chunkWriteSize, count, writeCount)
+	}
+}

@@ -99,9 +99,10 @@ func (w *chunkWriter) writeStored(stored []byte) int64 {
 	blockSize := w.checkpoints.fileSystem.GetBlockSize()
 	size := alignUp(len(stored), blockSize)
 	offset := w.allocator.allocate(int64(size))
-	if offset != w.pendingOffset+int64(len(w.pending)) || len(w.pending)+size > cap(w.pending) {
+	writeSize := min(chunkWriteSize, 64*blockSize)
+	if offset != w.pendingOffset+int64(len(w.pending)) || len(w.pending)+size > min(cap(w.pending), writeSize) {
 		w.flush()
-		w.pending = growWriteBuffer(w.pending, max(size, min(chunkWriteSize, 64*blockSize)), blockSize)[:0]
+		w.pending = growWriteBuffer(w.pending, max(size, writeSize), blockSize)[:0]
 		w.pendingOffset = offset
 	}
 	end := len(w.pending) + size
