@@ -84,7 +84,7 @@ func (s *stageTimer) timeStages(prepares []*wire.Prepare, resultPacks [][]execut
 		s.fixture.Admit(task)
 	})
 	timeStage(&s.applyTimes, func(_ int, task *executor.Task) { s.fixture.Apply(task) })
-	timeStage(&s.encodeTimes, func(index int, task *executor.Task) { resultPacks[index] = s.fixture.EncodeResults(task) })
+	timeStage(&s.encodeTimes, func(index int, task *executor.Task) { resultPacks[index] = s.fixture.EncodeResults(task, nil) })
 	for index := range s.tasks {
 		s.packBytes += len(prepares[index].Bytes)
 		for _, resultPack := range resultPacks[index] {

@@ -88,7 +88,7 @@ func (e *Executor) Execute(prepare *wire.Prepare, hasReplies bool) []ResultPack 
 	e.Decode(&e.task, prepare, hasReplies)
 	e.Admit(&e.task)
 	e.Apply(&e.task)
-	return e.EncodeResults(&e.task)
+	return e.EncodeResults(&e.task, nil)
 }
 
 // Apply is the third stage: it executes an admitted prepare and leaves its results in task.

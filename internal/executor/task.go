@@ -103,9 +103,10 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch) {
 	task.commands = commands
 }
 
-// EncodeResults is the last stage: it checksums the replies and returns one new result
-// pack per pack, in order, or nil if the task was decoded without replies.
-func (e *Executor) EncodeResults(task *Task) []ResultPack {
+// EncodeResults is the last stage: it checksums the replies and returns one result pack
+// per pack, in order, or nil if the task was decoded without replies. It uses the capacity of
+// buffer, which may be nil, before it allocates.
+func (e *Executor) EncodeResults(task *Task, buffer []byte) []ResultPack {
 	if !task.hasReplies {
 		return nil
 	}
@@ -124,7 +125,13 @@ func (e *Executor) EncodeResults(task *Task) []ResultPack {
 			}
 			e.builder.Add(reply)
 		}
-		resultPacks[packIndex] = ResultPack{ID: pack.id, Bytes: e.builder.Finish(pack.id, true)}
+		data := e.builder.FinishInto(buffer, pack.id, true)
+		resultPacks[packIndex] = ResultPack{ID: pack.id, Bytes: data}
+		if len(data) <= cap(buffer) {
+			buffer = data[len(data):]
+		} else {
+			buffer = nil
+		}
 	}
 	return resultPacks
 }

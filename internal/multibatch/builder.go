@@ -127,6 +127,11 @@ func (b *ResultBuilder) Finish(id PackID, compress bool) []byte {
 	return b.finish(&resultFormat, nil, id, compress)
 }
 
+// FinishInto is Finish in the array of buffer, if that is large enough.
+func (b *ResultBuilder) FinishInto(buffer []byte, id PackID, compress bool) []byte {
+	return b.finish(&resultFormat, buffer, id, compress)
+}
+
 func (r *Reply) validate() error {
 	size := len(r.Results)
 	if !r.Status.IsValid() || size%ResultSize != 0 || size > MaxEventCount*ResultSize || (size > 0 && !r.Status.HasResults()) {

@@ -86,6 +86,8 @@ type Config struct {
 	// Random must be seeded differently at every start.
 	Random *rand.Rand
 	Logger *slog.Logger
+	// Buffers belongs to the replica's thread. It may be nil.
+	Buffers *wire.BufferPool
 
 	Storage   *storage.Storage
 	Watermark storage.WatermarkStore
@@ -141,6 +143,9 @@ type Stage struct {
 // immutable.
 type Environment interface {
 	SendToPeer(index int, message *wire.PeerMessage)
+	// HasUnsentPrepares reports whether the bytes of a prepare given to SendToPeer may still be read.
+	HasUnsentPrepares() bool
+	// SendResult does not keep resultPack.
 	SendResult(gateway uint64, resultPack []byte)
 	SendStatus(gateway uint64, status wire.GatewayStatus)
 	// GetTime returns a monotonic time and the wall clock in Unix nanoseconds.

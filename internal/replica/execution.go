@@ -13,6 +13,8 @@ import (
 const (
 	// maxExecutionJobCount bounds the prepares on the execution lanes.
 	maxExecutionJobCount = 16
+	// resultSizeDivisor estimates the size of the results from the decoded size of a prepare.
+	resultSizeDivisor = 3
 	// replayReadBytes bounds one read of the committed prepares that are no longer in memory.
 	replayReadBytes = 4 << 20
 )
@@ -59,12 +61,14 @@ func (e *executionState) canStartJob() bool {
 // executionOutcome is what the execution of a prepare produces. Nothing of it leaves the replica
 // before the prepare is committed.
 type executionOutcome struct {
-	prepare    *wire.Prepare
-	results    []executor.ResultPack
-	changes    []byte
-	snapshot   *statestore.Snapshot
-	deadline   int64
-	statistics executor.Statistics
+	prepare *wire.Prepare
+	results []executor.ResultPack
+	// resultBuffer is from Config.Buffers, and holds results as far as they fit.
+	resultBuffer []byte
+	changes      []byte
+	snapshot     *statestore.Snapshot
+	deadline     int64
+	statistics   executor.Statistics
 }
 
 // executionJob carries one prepare through the lanes.
@@ -98,7 +102,9 @@ func (j *executionJob) apply() {
 	}
 }
 
-func (j *executionJob) encode() { j.results = j.replica.Executor.EncodeResults(&j.task) }
+func (j *executionJob) encode() {
+	j.results = j.replica.Executor.EncodeResults(&j.task, j.resultBuffer)
+}
 
 func (j *executionJob) runAllStages() {
 	j.decodeAndAdmit()
@@ -177,6 +183,9 @@ func (r *Replica) newExecutionJob(prepare *wire.Prepare) *executionJob {
 	job.prepare, job.isReplying = prepare, r.protocol.IsPrimary()
 	job.isCheckpointing = prepare.Flags&wire.PrepareCheckpoint != 0 && r.reserveCheckpoint()
 	job.size, job.submitTime = prepare.Offset-execution.submitted.Offset, r.getMonotonicTime()
+	if job.isReplying {
+		job.resultBuffer = r.Buffers.Acquire(int(job.size) / resultSizeDivisor)
+	}
 	execution.submitted, execution.isSnapshotPending = prepare.PrepareHeader, job.isCheckpointing
 	if prepare.Op <= r.protocol.GetCommit() {
 		execution.confirmedOp = prepare.Op
@@ -217,6 +226,7 @@ func (r *Replica) publishCommitted() {
 			delete(r.queue.unanswered, result.ID)
 			r.environment.SendResult(result.ID.Gateway, result.Bytes)
 		}
+		r.Buffers.Release(outcome.resultBuffer)
 		if outcome.snapshot != nil {
 			r.writeCheckpoint(*header, outcome.snapshot)
 		}

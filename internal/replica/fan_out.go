@@ -142,7 +142,7 @@ func (r *Replica) deliverOutline(outline *pendingOutline) bool {
 	for index, entry := range outline.entries {
 		packs[index] = entry.Pack
 	}
-	if prepare := wire.NewPrepare(outline.header, packs); prepare.PrepareHeader == outline.header {
+	if prepare := r.Buffers.NewPrepare(outline.header, packs); prepare.PrepareHeader == outline.header {
 		message := *outline.message
 		message.Type, message.Body, message.Prepares = wire.PeerPrepare, nil, []*wire.Prepare{prepare}
 		r.protocol.HandleMessage(&message)

@@ -42,6 +42,7 @@ func Open(config Config, environment Environment) (*Replica, error) {
 		Index:        r.Index,
 		ReplicaCount: r.ReplicaCount,
 		Limits:       r.Limits.Protocol,
+		Buffers:      r.Buffers,
 		Random:       r.Random,
 	}, disk, protocolHost{r})
 	return r, nil

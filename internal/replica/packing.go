@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -29,7 +30,7 @@ type queuedPack struct {
 	arrivalTime time.Duration
 }
 
-// HandlePack takes a pack from a gateway, and keeps message.Pack. It returns an error for a
+// HandlePack takes a pack from a gateway, and does not keep message.Pack. It returns an error for a
 // malformed pack, after which the link should be closed.
 func (r *Replica) HandlePack(message wire.PackMessage) error {
 	if err := multibatch.VerifyPack(message.Pack); err != nil {
@@ -44,7 +45,7 @@ func (r *Replica) HandlePack(message wire.PackMessage) error {
 	}
 	isConnected := r.gateways.countPack(header.ID.Gateway)
 	if message.IsCopy {
-		r.copies.add(header.ID, message.Pack, r.Limits.CopyBytes)
+		r.copies.add(header.ID, bytes.Clone(message.Pack), r.Limits.CopyBytes)
 		if isConnected {
 			r.copies.recordArrival(header.ID, r.getMonotonicTime())
 		}
@@ -58,7 +59,7 @@ func (r *Replica) HandlePack(message wire.PackMessage) error {
 		return nil
 	}
 	queue.unanswered[header.ID] = struct{}{}
-	queue.packs = append(queue.packs, queuedPack{message.Pack, header.RawSize, message.CopyMask, r.getMonotonicTime()})
+	queue.packs = append(queue.packs, queuedPack{r.Buffers.Clone(message.Pack), header.RawSize, message.CopyMask, r.getMonotonicTime()})
 	queue.rawSize += header.RawSize
 	return nil
 }
@@ -141,5 +142,8 @@ func (r *Replica) prepareNext(now time.Duration) {
 		flags, queue.isCheckpointRequested = wire.PrepareCheckpoint, false
 	}
 	r.protocol.Prepare(packs, rawSize, flags)
+	for _, pack := range packs {
+		r.Buffers.Release(pack)
+	}
 	r.copyMasks = r.copyMasks[:0]
 }

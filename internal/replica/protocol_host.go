@@ -135,6 +135,13 @@ func (h protocolHost) AppendLog(prepares []*wire.Prepare, done func()) {
 	}, prepares...)
 }
 
+// ReleasePrepare recycles the memory, unless execution or a link may still read it.
+func (h protocolHost) ReleasePrepare(prepare *wire.Prepare) {
+	if prepare.Op <= h.execution.applied.Op && !h.environment.HasUnsentPrepares() {
+		h.Buffers.ReleasePrepare(prepare)
+	}
+}
+
 func (h protocolHost) ResetLog(head wire.PrepareHeader) {
 	// Until the reset has run, the old log on disk may hold ops that never committed.
 	h.disk.unreadableOp = max(h.disk.unreadableOp, head.Op)

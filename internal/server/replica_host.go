@@ -48,6 +48,7 @@ type replicaHost struct {
 	credentialsGeneration uint64
 	lastRefusal           string
 	scratch               []byte
+	buffers               wire.BufferPool
 }
 
 // openReplicaHost loads the data directory and listens on the peer port.
@@ -114,6 +115,7 @@ func (h *replicaHost) openCore() (err error) {
 		Limits:         getReplicaLimits(options.Cluster),
 		Random:         rand.New(rand.NewChaCha8(seed)),
 		Logger:         options.Logger,
+		Buffers:        &h.buffers,
 		Storage:        h.storage,
 		Watermark:      options.Watermark,
 		Store:          h.store,

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -88,7 +87,7 @@ func (l *inboundLink) handleFrame(frame wire.LinkFrame) error {
 	case l.key.kind == 0 && frame.Type == wire.LinkFrameHello:
 		return l.handleHello(frame.Payload)
 	case isGateway && frame.Type == wire.LinkFramePack:
-		message, err := wire.ParsePackMessage(bytes.Clone(frame.Payload))
+		message, err := wire.ParsePackMessage(frame.Payload)
 		if err != nil {
 			return err
 		}
@@ -107,7 +106,7 @@ func (l *inboundLink) handlePeerMessage(payload []byte) error {
 	if h.shouldDrop(sender, h.options.Index) {
 		return nil
 	}
-	message, err := wire.ParsePeerMessage(bytes.Clone(payload))
+	message, err := h.buffers.ParsePeerMessage(payload)
 	if err != nil {
 		return err
 	}
@@ -235,7 +234,7 @@ func (h *replicaHost) SendResult(gateway uint64, resultPack []byte) {
 	if conn := h.getGatewayConn(gateway); conn != nil {
 		h.scratch = wire.AppendLinkFrameHeader(h.scratch[:0], wire.LinkFrameResult, len(resultPack))
 		conn.Write(h.scratch)
-		conn.WriteImmutable(resultPack)
+		conn.Write(resultPack)
 	}
 }
 

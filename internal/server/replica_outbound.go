@@ -83,6 +83,18 @@ func (h *replicaHost) SendToPeer(index int, message *wire.PeerMessage) {
 	}
 }
 
+// HasUnsentPrepares implements replica.Environment.
+func (h *replicaHost) HasUnsentPrepares() bool {
+	for _, peer := range h.peers {
+		for _, link := range peer.links[bulkLinkIndex:] {
+			if link.conn != nil && link.conn.GetBufferedByteCount() > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (h *replicaHost) shouldDrop(from, to int) bool {
 	return h.options.DropMessage != nil && h.options.DropMessage(from, to)
 }

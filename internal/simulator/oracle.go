@@ -64,7 +64,7 @@ func (o *oracle) recordPrepare(prepare *wire.Prepare) {
 		}
 		return
 	}
-	o.positions[position], o.prepares[prepare.Checksum] = prepare.Checksum, prepare
+	o.positions[position], o.prepares[prepare.Checksum] = prepare.Checksum, clonePrepare(prepare)
 	o.highestView = max(o.highestView, prepare.View)
 	rawSize := wire.PrepareHeaderSize
 	for header := range prepare.Packs() {
@@ -83,9 +83,15 @@ func (o *oracle) recordPrepare(prepare *wire.Prepare) {
 	}
 }
 
+// clonePrepare returns a prepare that stays valid when the replica recycles the original.
+func clonePrepare(prepare *wire.Prepare) *wire.Prepare {
+	return &wire.Prepare{PrepareHeader: prepare.PrepareHeader, Bytes: slices.Clone(prepare.Bytes)}
+}
+
 // checkExecution checks a prepare that node has executed, and the result packs that it sent for it.
 func (o *oracle) checkExecution(node *replicaNode, prepare *wire.Prepare, sentResults [][]byte) {
 	if prepare.Op == uint64(len(o.log))+1 {
+		prepare = clonePrepare(prepare)
 		if len(o.log) > 0 && prepare.Parent != o.log[len(o.log)-1].prepare.Checksum {
 			failf("P2: %s executes op %d, whose parent is not the committed op before it", node.name, prepare.Op)
 		}

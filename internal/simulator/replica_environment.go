@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -24,9 +25,12 @@ func (n *replicaNode) SendToPeer(index int, message *wire.PeerMessage) {
 	n.triggerFault(n, n.replicas[index], message.Type)
 }
 
+// HasUnsentPrepares implements replica.Environment. SendToPeer encodes a message at once.
+func (*replicaNode) HasUnsentPrepares() bool { return false }
+
 // SendResult implements replica.Environment.
 func (n *replicaNode) SendResult(gateway uint64, resultPack []byte) {
-	n.sentResults = append(n.sentResults, resultPack)
+	n.sentResults = append(n.sentResults, bytes.Clone(resultPack))
 	if link := n.gatewayLinks[gateway]; link != nil {
 		link.Write(wire.AppendLinkFrameHeader(n.scratch[:0], wire.LinkFrameResult, len(resultPack)))
 		link.sendFrame(resultPack)

@@ -16,6 +16,7 @@ const meanReopenDelay = 50 * time.Millisecond
 
 // replicaNode is one replica's machine: its process, disk, watermark and clocks.
 type replicaNode struct {
+	buffers wire.BufferPool
 	process
 	index     int
 	disk      disk
@@ -103,6 +104,7 @@ func (n *replicaNode) openCore() (err error) {
 		Limits:           parameters.replica,
 		Random:           rand.New(rand.NewPCG(n.random.Uint64(), 0)),
 		Logger:           n.newLogger(),
+		Buffers:          &n.buffers,
 		Storage:          n.storage,
 		Watermark:        &n.watermark,
 		ObserveExecution: n.observeExecution,
@@ -203,7 +205,7 @@ func (n *replicaNode) tick() {
 func (n *replicaNode) handlePeerFrame(data []byte) {
 	frame, _, err := wire.ParseLinkFrame(data)
 	requireNoError(err, "parse a link frame")
-	message, err := wire.ParsePeerMessage(frame.Payload)
+	message, err := n.buffers.ParsePeerMessage(frame.Payload)
 	requireNoError(err, "parse a peer message")
 	if n.trace != nil {
 		n.tracef("%s receives %s", n.name, describeMessage(message))

@@ -116,6 +116,7 @@ func (n *testNode) ReadLog(first, last uint64, _ int, done func([]*wire.Prepare)
 func (n *testNode) StoreWatermark(*Metadata, wire.Position) { n.isWatermarkStored = true }
 func (n *testNode) DeleteWatermark()                        { n.isWatermarkStored = false }
 func (n *testNode) ResetLog(wire.PrepareHeader)             { n.cluster.t.Fatal("unexpected log reset") }
+func (n *testNode) ReleasePrepare(*wire.Prepare)            {}
 func (n *testNode) RequestStateTransfer(int)                { n.cluster.t.Fatal("unexpected state transfer") }
 
 func (n *testNode) hasSynced(prepare *wire.PrepareHeader) bool {

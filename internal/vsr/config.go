@@ -69,6 +69,8 @@ type Config struct {
 	Limits       Limits
 	// Random draws the incarnation and the nonces. Its seed must differ at every start.
 	Random *rand.Rand
+	// Buffers, which may be nil, provides the memory of new prepares.
+	Buffers *wire.BufferPool
 }
 
 // Metadata is the protocol state that is stored beside the log.
@@ -103,6 +105,8 @@ type Host interface {
 	DescribeState(state *wire.ReplicaState)
 	// AppendLog writes and syncs consecutive prepares, which replace any logged from their first op on.
 	AppendLog(prepares []*wire.Prepare, done func())
+	// ReleasePrepare reports that the Replica no longer refers to a committed and synced prepare.
+	ReleasePrepare(prepare *wire.Prepare)
 	// ResetLog discards the log, which continues after head, the head of a durable checkpoint.
 	ResetLog(head wire.PrepareHeader)
 	// ReadLog reads committed prepares from first on: as many as are readable, within the limits.

@@ -99,10 +99,11 @@ func (l *logSuffix) finishWrite() {
 }
 
 // evict drops the oldest prepares that are committed and synced, down to cacheBytes of them.
-func (l *logSuffix) evict(commit, cacheBytes uint64) {
+func (l *logSuffix) evict(commit, cacheBytes uint64, host Host) {
 	last := l.getHeader(min(commit, l.durable.Op))
 	for last.Offset-l.base.Offset > cacheBytes {
 		l.base = l.prepares[0].PrepareHeader
+		host.ReleasePrepare(l.prepares[0])
 		l.prepares[0] = nil
 		l.prepares = l.prepares[1:]
 	}

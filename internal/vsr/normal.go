@@ -42,7 +42,7 @@ func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags) 
 	if interval := r.Limits.CheckpointIntervalBytes; offset/interval != parent.Offset/interval {
 		flags |= wire.PrepareCheckpoint
 	}
-	prepare := wire.NewPrepare(wire.PrepareHeader{
+	prepare := r.Buffers.NewPrepare(wire.PrepareHeader{
 		Parent:    parent.Checksum,
 		View:      r.view,
 		Op:        parent.Op + 1,

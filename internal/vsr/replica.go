@@ -161,7 +161,7 @@ func (r *Replica) Flush() {
 	r.answerPollRequests()
 	r.writeMetadata()
 	r.writeLog()
-	r.log.evict(r.commit, r.Limits.CacheBytes)
+	r.log.evict(r.commit, r.Limits.CacheBytes, r.host)
 }
 
 // NewMessage returns a message that carries the replica's present state.

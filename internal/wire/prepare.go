@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -96,17 +95,32 @@ type Prepare struct {
 	PrepareHeader
 	// Bytes is the encoded prepare, header included.
 	Bytes []byte
+	// pooledBuffer, if not nil, is the buffer of a BufferPool that holds Bytes and no other prepare.
+	pooledBuffer []byte
 }
 
 // NewPrepare builds a prepare from packs. It sets the Size and Checksum of header.
 func NewPrepare(header PrepareHeader, packs [][]byte) *Prepare {
-	// bytes.Join does not zero the memory that it is about to overwrite.
-	data := bytes.Join(append([][]byte{make([]byte, PrepareHeaderSize)}, packs...), nil)
+	prepare := (*BufferPool)(nil).NewPrepare(header, packs)
+	prepare.pooledBuffer = nil
+	return prepare
+}
+
+// NewPrepare is the function of that name with memory from the pool.
+func (p *BufferPool) NewPrepare(header PrepareHeader, packs [][]byte) *Prepare {
+	size := PrepareHeaderSize
+	for _, pack := range packs {
+		size += len(pack)
+	}
+	data := p.Acquire(size)[:PrepareHeaderSize]
+	for _, pack := range packs {
+		data = append(data, pack...)
+	}
 	header.Size = uint32(len(data))
 	AppendPrepareHeader(data[:0], &header)
 	header.Checksum = ComputeChecksum(data[len(header.Checksum):])
 	copy(data, header.Checksum[:])
-	return &Prepare{PrepareHeader: header, Bytes: data}
+	return &Prepare{PrepareHeader: header, Bytes: data[:size:size], pooledBuffer: data}
 }
 
 // ParsePrepare decodes the prepare at the start of data and verifies its checksum. The result

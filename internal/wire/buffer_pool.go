@@ -1,0 +1,72 @@
+package wire
+
+import (
+	"bytes"
+	"math/bits"
+)
+
+const (
+	minBufferShift = 8
+	// maxBufferShift fits a peer message with the largest prepare.
+	maxBufferShift = 21
+	// maxPooledBytes bounds the capacity of the free buffers.
+	maxPooledBytes = 64 << 20
+)
+
+// BufferPool recycles the memory of packs, prepares and results. At peak load they would otherwise
+// start a garbage collection every second (journal/011-garbage-collection.md). One thread uses it. A
+// buffer that is never released is collected as usual, and a nil pool only allocates.
+type BufferPool struct {
+	// free holds the buffers by the logarithm of their capacity.
+	free      [maxBufferShift + 1][][]byte
+	freeBytes int
+}
+
+// Acquire returns an empty buffer with a capacity of at least size.
+func (p *BufferPool) Acquire(size int) []byte {
+	shift := max(bits.Len(uint(max(size, 1)-1)), minBufferShift)
+	if p == nil || shift > maxBufferShift {
+		return make([]byte, 0, size)
+	}
+	last := len(p.free[shift]) - 1
+	if last < 0 {
+		return make([]byte, 0, 1<<shift)
+	}
+	buffer := p.free[shift][last]
+	p.free[shift][last], p.free[shift] = nil, p.free[shift][:last]
+	p.freeBytes -= cap(buffer)
+	return buffer
+}
+
+// Clone returns a copy of data in an acquired buffer.
+func (p *BufferPool) Clone(data []byte) []byte { return append(p.Acquire(len(data)), data...) }
+
+// Release takes back a buffer from Acquire or Clone, or nil. No slice of it may be used afterwards.
+func (p *BufferPool) Release(buffer []byte) {
+	shift := bits.Len(uint(cap(buffer))) - 1
+	if p != nil && shift >= minBufferShift && shift <= maxBufferShift && p.freeBytes+cap(buffer) <= maxPooledBytes {
+		p.free[shift] = append(p.free[shift], buffer[:0])
+		p.freeBytes += cap(buffer)
+	}
+}
+
+// ReleasePrepare takes back the memory of prepare, if it came from a pool. Only its header stays valid.
+func (p *BufferPool) ReleasePrepare(prepare *Prepare) {
+	if prepare.pooledBuffer != nil {
+		p.Release(prepare.pooledBuffer)
+		prepare.Bytes, prepare.pooledBuffer = nil, nil
+	}
+}
+
+// ParsePeerMessage is the function of that name for a payload that the caller will reuse.
+func (p *BufferPool) ParsePeerMessage(payload []byte) (*PeerMessage, error) {
+	if len(payload) == 0 || PeerMessageType(payload[0]) != PeerPrepare {
+		return ParsePeerMessage(bytes.Clone(payload))
+	}
+	buffer := p.Clone(payload)
+	message, err := ParsePeerMessage(buffer)
+	if err == nil && len(message.Prepares) == 1 {
+		message.Prepares[0].pooledBuffer = buffer
+	}
+	return message, err
+}
