@@ -31,3 +31,4 @@ bytes. In a saturated cluster on tmpfs apply now takes 400 ns per request, again
 | --- | --- |
 | Groups of 24 or 128 requests for the inventory's prefetch passes | 119 and 115 against 114 |
 | Prefetch stores the section's index in the command for Execute | 2 to 5%; dropped, because Prefetch would write |
+| Seats prefetched one group earlier, four addresses per executed request | 95, 92, 95 against 85, 88, 83: slower, as in 022 |

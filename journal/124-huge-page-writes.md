@@ -22,3 +22,14 @@ Entry 040 had tried this with 64 KiB writes, and rightly found nothing at that s
 ## Change
 
 The buffers of the log, the prefill and the checkpoint writer are aligned to a huge page and advised as such.
+
+`pipelined`, alternating on an otherwise idle machine:
+
+| | Small pages | Huge pages |
+| --- | --- | --- |
+| p50 / p99 ms at 1.6 million requests/s | 9.7 / 84, 16.9 / 153 | 5.1 / 28, 4.5 / 19 |
+| Highest rate, millions | 1.50 | 1.47, 1.67 |
+| Saturated, millions | 1.93 | 1.84 |
+
+The gain in the cluster is far below the probe's, and only the first row shows it. That machine's disk was not the bound at
+saturation. On the development machine, whose disk was, one pair of runs gave 1.13 and 1.34 million.
