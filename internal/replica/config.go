@@ -96,7 +96,7 @@ type Config struct {
 	Executor *executor.Executor
 
 	// ObserveExecution, if set, is called on the replica's thread with each prepare that is executed
-	// and committed.
+	// and committed. It must not keep the prepare's Bytes.
 	ObserveExecution func(prepare *wire.Prepare)
 	// TryStartAppend, if set, may start an append to the log without a lane. If it returns true, the
 	// result is later passed to Replica.CompleteWrite.

@@ -88,7 +88,8 @@ func (r *Replica) GetRole() Role {
 	return Role{Status: r.protocol.GetStatus(), View: r.protocol.GetView(), IsPrimary: r.protocol.IsPrimary()}
 }
 
-// GetPrepare returns the prepare at op if it is in memory, and otherwise nil.
+// GetPrepare returns the prepare at op if it is in memory, and otherwise nil. Its Bytes are valid until
+// the next Flush.
 func (r *Replica) GetPrepare(op uint64) *wire.Prepare { return r.protocol.GetPrepare(op) }
 
 // GetStatus returns a snapshot of the replica.

@@ -28,10 +28,14 @@ func (p *BufferPool) Acquire(size int) []byte {
 	if p == nil || shift > maxBufferShift {
 		return make([]byte, 0, size)
 	}
-	last := len(p.free[shift]) - 1
-	if last < 0 {
+	if len(p.free[shift]) == 0 {
 		return make([]byte, 0, 1<<shift)
 	}
+	return p.takeFreeBuffer(shift)
+}
+
+func (p *BufferPool) takeFreeBuffer(shift int) []byte {
+	last := len(p.free[shift]) - 1
 	buffer := p.free[shift][last]
 	p.free[shift][last], p.free[shift] = nil, p.free[shift][:last]
 	p.freeBytes -= cap(buffer)
@@ -44,10 +48,25 @@ func (p *BufferPool) Clone(data []byte) []byte { return append(p.Acquire(len(dat
 // Release takes back a buffer from Acquire or Clone, or nil. No slice of it may be used afterwards.
 func (p *BufferPool) Release(buffer []byte) {
 	shift := bits.Len(uint(cap(buffer))) - 1
-	if p != nil && shift >= minBufferShift && shift <= maxBufferShift && p.freeBytes+cap(buffer) <= maxPooledBytes {
-		p.free[shift] = append(p.free[shift], buffer[:0])
-		p.freeBytes += cap(buffer)
+	if p == nil || shift < minBufferShift || shift > maxBufferShift {
+		return
 	}
+	p.free[shift] = append(p.free[shift], buffer[:0])
+	p.freeBytes += cap(buffer)
+	// Refusing buffer instead would leave the pool full of the sizes of an earlier load.
+	for p.freeBytes > maxPooledBytes {
+		p.takeFreeBuffer(p.findFullestShift())
+	}
+}
+
+// findFullestShift returns the index of the element of free that holds the most bytes.
+func (p *BufferPool) findFullestShift() (fullest int) {
+	for shift := range p.free {
+		if len(p.free[shift])<<shift > len(p.free[fullest])<<fullest {
+			fullest = shift
+		}
+	}
+	return fullest
 }
 
 // ReleasePrepare takes back the memory of prepare, if it came from a pool. Only its header stays valid.

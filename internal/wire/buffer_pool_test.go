@@ -45,3 +45,14 @@ func TestBufferPoolReleasesOnlyItsOwnPreparesAndOnlyOnce(t *testing.T) {
 		t.Errorf("the pool holds %d bytes, and the prepares %d and %d", pool.freeBytes, len(pooled.Bytes), len(unpooled.Bytes))
 	}
 }
+
+// An overload leaves many large buffers, which the normal load after it never acquires.
+func TestFullBufferPoolStillRecyclesOtherSizes(t *testing.T) {
+	var pool BufferPool
+	for range maxPooledBytes / MaxPrepareSize {
+		pool.Release(make([]byte, MaxPrepareSize))
+	}
+	if allocationCount := testing.AllocsPerRun(10, func() { pool.Release(pool.Acquire(1000)) }); allocationCount != 0 || pool.freeBytes > maxPooledBytes {
+		t.Errorf("%v allocations per buffer and %d free bytes, expected 0 and at most %d", allocationCount, pool.freeBytes, maxPooledBytes)
+	}
+}

@@ -90,7 +90,8 @@ func ParsePrepareHeader(data []byte) (PrepareHeader, error) {
 	return header, nil
 }
 
-// Prepare is an immutable log entry: a header followed by whole packs.
+// Prepare is an immutable log entry: a header followed by whole packs. One from a BufferPool is valid
+// until BufferPool.ReleasePrepare.
 type Prepare struct {
 	PrepareHeader
 	// Bytes is the encoded prepare, header included.
