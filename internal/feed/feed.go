@@ -82,9 +82,9 @@ type Feed struct {
 	mutex sync.Mutex
 	// unrecordedOp is the latest op whose execution began without recording. It may be uncommitted.
 	unrecordedOp uint64
-	// completedOp is the latest op that is executed and committed.
+	// completedOp is the latest op that is executed and committed. A rollback does not lower it.
 	completedOp uint64
-	// progress, if not nil, is closed when completedOp changes.
+	// progress, if not nil, is closed by the next PublishChanges.
 	progress    chan struct{}
 	isRecording bool
 	// recordedOp is the last recorded op. A restart or a rollback executes some ops again.
@@ -175,7 +175,9 @@ func (f *Feed) getCheckpointOp() uint64 {
 // BeginApply implements replica.ChangeRecorder.
 func (f *Feed) BeginApply(header *wire.PrepareHeader) {
 	f.mutex.Lock()
-	if f.isRecordingPrepare = f.isRecording && header.Op > f.recordedOp; !f.isRecordingPrepare {
+	if f.isRecordingPrepare = f.isRecording && header.Op > f.recordedOp; f.isRecordingPrepare {
+		f.unrecordedOp = min(f.unrecordedOp, header.Op-1) // A rollback may have discarded it.
+	} else {
 		f.unrecordedOp = header.Op
 	}
 	f.mutex.Unlock()
@@ -198,7 +200,7 @@ func (f *Feed) PublishChanges(header *wire.PrepareHeader, blocks []byte) {
 	if blocks != nil && f.isRecording {
 		f.addBlocks(header.Op, blocks)
 	}
-	f.completedOp = header.Op
+	f.completedOp = max(f.completedOp, header.Op)
 	if f.progress != nil {
 		close(f.progress)
 		f.progress = nil

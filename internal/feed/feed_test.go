@@ -363,3 +363,23 @@ func TestDiscardedPrepareIsNeitherPublishedNorAStartOffset(t *testing.T) {
 		}
 	}
 }
+
+func TestRollbackNeitherLowersTheStartOffsetNorDelaysConsumers(t *testing.T) {
+	f := newFixture(t, 1, 1<<30)
+	f.commitPrepares(3)
+	committedOp := f.State.Head.Op
+	f.feed.BeginApply(&wire.PrepareHeader{Op: committedOp + 5}) // A view change discards it.
+	f.feed.prolongRecording()
+	replayed := wire.PrepareHeader{Op: 1}
+	f.feed.BeginApply(&replayed)
+	f.feed.PublishChanges(&replayed, f.feed.FinishApply(&replayed))
+	if f.feed.unrecordedOp > committedOp {
+		t.Errorf("consumers wait for the discarded op %d", f.feed.unrecordedOp)
+	}
+	if op := f.feed.RegisterConsumer(); op != committedOp {
+		t.Errorf("RegisterConsumer() = %d, expected the committed op %d", op, committedOp)
+	}
+	if _, progress := f.feed.findRecent(committedOp); progress != nil {
+		t.Errorf("a consumer of the committed op %d waits for the replay", committedOp)
+	}
+}
