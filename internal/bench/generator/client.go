@@ -31,6 +31,9 @@ type client struct {
 	conn    *transport.Conn
 	// timerDeadline is the deadline of the client's valid entry in stream.timers, or never.
 	timerDeadline time.Duration
+	// spareDeadline is that of an entry that an earlier one has replaced, or never. An idle client
+	// returns to it; a new entry after each request would grow the heap by megabytes per second.
+	spareDeadline time.Duration
 	// misbehavior is nil for a normal client.
 	misbehavior *misbehavior
 
@@ -57,7 +60,7 @@ type replyDigest struct {
 
 func (c *client) initialize(s *stream, g *group, localIndex uint32) {
 	*c = client{
-		stream: s, group: g, localIndex: localIndex, timerDeadline: never,
+		stream: s, group: g, localIndex: localIndex, timerDeadline: never, spareDeadline: never,
 		index: localIndex*uint32(s.assignment.TotalStreamCount) + uint32(s.index),
 	}
 	s.idRandom.Fill(c.customerID[:])

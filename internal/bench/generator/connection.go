@@ -43,10 +43,28 @@ func (c *client) getSessionDeadline() time.Duration {
 // armTimer makes sure that the session gets a Tick by its deadline. A timer that has become too
 // early is left in place, so a busy client touches the heap once per timeout, not once per request.
 func (c *client) armTimer() {
-	if deadline := c.getSessionDeadline(); deadline < c.timerDeadline-timerResolution {
+	deadline := c.getSessionDeadline()
+	switch {
+	case deadline >= c.timerDeadline-timerResolution:
+	case c.spareDeadline <= deadline:
+		c.timerDeadline, c.spareDeadline = c.spareDeadline, c.timerDeadline
+	default:
+		if c.timerDeadline != never {
+			c.spareDeadline = c.timerDeadline
+		}
 		c.timerDeadline = deadline.Truncate(timerResolution) + timerResolution
 		c.stream.timers.push(sessionTimer{c.timerDeadline, c.localIndex})
 	}
+}
+
+// disarmTimer follows the removal of a timer from the heap, and reports whether it was the valid one.
+func (c *client) disarmTimer(timer sessionTimer) (wasValid bool) {
+	if wasValid = c.timerDeadline == timer.deadline; wasValid {
+		c.timerDeadline = never
+	} else if c.spareDeadline == timer.deadline {
+		c.spareDeadline = never
+	}
+	return wasValid
 }
 
 func (c *client) tickSession() {

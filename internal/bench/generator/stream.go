@@ -183,12 +183,10 @@ func (s *stream) getNextWakeUp(deadline time.Duration) time.Duration {
 	for len(s.timers) > 0 && s.timers[0].deadline < deadline {
 		timer := s.timers[0]
 		c := &s.clients[timer.localIndex]
-		isValid := c.timerDeadline == timer.deadline
-		if isValid && c.getSessionDeadline() <= timer.deadline {
+		if c.timerDeadline == timer.deadline && c.getSessionDeadline() <= timer.deadline {
 			return timer.deadline
 		}
-		if s.timers.pop(); isValid {
-			c.timerDeadline = never
+		if c.disarmTimer(s.timers.pop()) {
 			c.armTimer()
 		}
 	}
@@ -198,8 +196,7 @@ func (s *stream) getNextWakeUp(deadline time.Duration) time.Duration {
 func (s *stream) runSessionTimers() {
 	for len(s.timers) > 0 && s.timers[0].deadline <= s.now {
 		timer := s.timers.pop()
-		if c := &s.clients[timer.localIndex]; c.timerDeadline == timer.deadline {
-			c.timerDeadline = never
+		if c := &s.clients[timer.localIndex]; c.disarmTimer(timer) {
 			c.tickSession()
 		}
 	}
