@@ -1,6 +1,7 @@
 package affinity
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,13 +43,16 @@ func Reserve() (*Pin, error) {
 		pins.processCPUs, pins.byCPU = cpus, map[int]*Pin{}
 		go func() {
 			for range time.Tick(sweepInterval) {
+				pins.Lock()
 				unpinNewThreads()
+				pins.Unlock()
 			}
 		}()
 	}
 	for _, cpu := range pins.processCPUs {
 		if pins.byCPU[cpu] == nil {
-			pins.byCPU[cpu] = &Pin{cpu: cpu}
+			pins.byCPU[cpu], pins.seenThreads = &Pin{cpu: cpu}, nil
+			unpinNewThreads()
 			return pins.byCPU[cpu], nil
 		}
 	}
@@ -79,13 +83,23 @@ func (p *Pin) Release() {
 		defer pins.Unlock()
 		p.unpinThread()
 		delete(pins.byCPU, p.cpu)
+		pins.seenThreads = nil
+		unpinNewThreads()
 	}
 }
 
 func (p *Pin) unpinThread() {
 	if threadID := p.threadID.Swap(0); threadID != 0 {
-		setAffinity(int(threadID), pins.processCPUs...)
+		setAffinity(int(threadID), listUnreservedCPUs()...)
 	}
+}
+
+// listUnreservedCPUs returns the CPUs of the threads without a pin: all if none is unreserved.
+func listUnreservedCPUs() []int {
+	if len(pins.byCPU) == len(pins.processCPUs) {
+		return pins.processCPUs
+	}
+	return slices.DeleteFunc(slices.Clone(pins.processCPUs), func(cpu int) bool { return pins.byCPU[cpu] != nil })
 }
 
 func findPin(threadID int) *Pin {
@@ -97,15 +111,14 @@ func findPin(threadID int) *Pin {
 	return nil
 }
 
-// unpinNewThreads undoes the affinity that a thread inherits from a pinned one.
+// unpinNewThreads moves the threads that are not in seenThreads to the unreserved CPUs. That also
+// undoes the affinity that a thread inherits from a pinned one.
 func unpinNewThreads() {
 	threadIDs := listThreads()
-	pins.Lock()
-	defer pins.Unlock()
 	seenThreads := make(map[int]bool, len(threadIDs))
 	for _, threadID := range threadIDs {
 		if seenThreads[threadID] = true; !pins.seenThreads[threadID] && findPin(threadID) == nil {
-			setAffinity(threadID, pins.processCPUs...)
+			setAffinity(threadID, listUnreservedCPUs()...)
 		}
 	}
 	pins.seenThreads = seenThreads

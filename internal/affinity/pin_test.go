@@ -66,3 +66,14 @@ func TestPinLeavesItsPreviousThread(t *testing.T) {
 	<-applied
 	requireCPUs(t, cpus...)
 }
+
+func TestOtherThreadsAvoidReservedCPU(t *testing.T) {
+	cpus, reserved := reserveAll(t)
+	last := len(cpus) - 1
+	pin := reserved[last]
+	pin.Release()
+	requireCPUs(t, cpus[last])
+	_, err := Reserve() // The cleanup of pin releases its CPU.
+	require.NoError(t, err)
+	requireCPUs(t, cpus...)
+}

@@ -38,6 +38,7 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 	overrides := []string{
 		fmt.Sprint("gateway.loop_count=", p.loopsPerGateway),
 		fmt.Sprint("gateway.pin_loops=", p.nodeCPUs != nil),
+		fmt.Sprint("replica.pin_execution=", p.pinsExecution),
 		fmt.Sprint("limits.max_seat_count=", max(defaults.MaxSeatCount, 2*w.Inventory.GetSeatCount())),
 		fmt.Sprint("limits.max_session_count=", max(defaults.MaxSessionCount, 2*w.Clients.Count)),
 	}

@@ -9,6 +9,8 @@ import (
 const (
 	// minReplicaCPUCount is the fewest CPUs that the replicas and the coordinator get together.
 	minReplicaCPUCount = 8
+	// minSharedCPUCount of those must remain if each replica gets one for execution.
+	minSharedCPUCount = 5
 	// minPinnedLoopCount is the number of generator threads from which the loops get their own CPUs.
 	// Below it most CPUs are idle, and two benchmarks on one machine would compete for the same ones.
 	minPinnedLoopCount = 8
@@ -21,7 +23,8 @@ type placement struct {
 	nodeCPUs   map[config.NodeID][]int
 	workerCPUs map[int][]int
 	// sharedCPUs are those of the replicas and the coordinator.
-	sharedCPUs []int
+	sharedCPUs    []int
+	pinsExecution bool
 }
 
 func (options *Options) makePlacement(p plan) (placement, error) {
@@ -46,8 +49,16 @@ func (options *Options) makePlacement(p plan) (placement, error) {
 	for index := range p.workerCount {
 		result.workerCPUs[index] = takeCPUs(p.threadsPerWorker)
 	}
-	for index := range options.Workload.ReplicaCount {
+	replicaCount := options.Workload.ReplicaCount
+	var executionCPUs []int
+	if result.pinsExecution = len(cpus) >= replicaCount+minSharedCPUCount; result.pinsExecution {
+		executionCPUs = takeCPUs(replicaCount)
+	}
+	for index := range replicaCount {
 		result.nodeCPUs[config.NewReplicaID(index)] = cpus
+		if result.pinsExecution {
+			result.nodeCPUs[config.NewReplicaID(index)] = append([]int{executionCPUs[index]}, cpus...)
+		}
 	}
 	result.sharedCPUs = cpus
 	return result, nil

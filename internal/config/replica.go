@@ -22,11 +22,14 @@ const (
 // ReplicaTuning is the [replica] table. Its values may differ between replicas
 // and between restarts.
 type ReplicaTuning struct {
-	FailureTimeout          Duration    `toml:"failure_timeout" comment:"Silence after which a replica counts as failed."`
-	CheckpointIntervalBytes ByteSize    `toml:"checkpoint_interval_bytes" comment:"Decoded log bytes between checkpoints; at most half of retention_bytes is used."`
-	PipelineDepth           int         `toml:"pipeline_depth" comment:"Uncommitted prepares from which the primary accumulates packs."`
-	SpeculativeExecution    bool        `toml:"speculative_execution" comment:"The primary executes a prepare while it replicates it. A deposed primary may then have to replay its log."`
-	Replication             Replication `toml:"replication" comment:"auto, star or fan_out."`
+	FailureTimeout          Duration `toml:"failure_timeout" comment:"Silence after which a replica counts as failed."`
+	CheckpointIntervalBytes ByteSize `toml:"checkpoint_interval_bytes" comment:"Decoded log bytes between checkpoints; at most half of retention_bytes is used."`
+	PipelineDepth           int      `toml:"pipeline_depth" comment:"Uncommitted prepares from which the primary accumulates packs."`
+	// PinExecution cuts the executions above 2 ms to a third. It is off because the thread cannot leave a CPU
+	// that something else occupies. Turn it on if the process has CPUs of its own (journal/004-thread-placement.md).
+	PinExecution         bool        `toml:"pin_execution" comment:"Reserve the first CPU of the process for execution. Only if no other process uses that CPU."`
+	SpeculativeExecution bool        `toml:"speculative_execution" comment:"The primary executes a prepare while it replicates it. A deposed primary may then have to replay its log."`
+	Replication          Replication `toml:"replication" comment:"auto, star or fan_out."`
 }
 
 // NewDefaultReplicaTuning returns the default [replica] table.

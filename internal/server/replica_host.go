@@ -71,7 +71,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 	if h.loop, err = transport.NewLoop(transport.LoopOptions{}); err != nil {
 		return nil, err
 	}
-	if h.laneSet, err = startLanes(h.loop); err != nil {
+	if h.laneSet, err = startLanes(h.loop, cluster.Replica.PinExecution); err != nil {
 		return nil, err
 	}
 	if err := h.openCore(); err != nil {

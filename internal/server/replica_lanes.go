@@ -15,10 +15,10 @@ type laneSet struct {
 	group sync.WaitGroup
 }
 
-func startLanes(owner *transport.Loop) (*laneSet, error) {
+func startLanes(owner *transport.Loop, pinsExecution bool) (*laneSet, error) {
 	lanes := &laneSet{owner: owner}
 	for lane := range lanes.loops {
-		loop, err := transport.NewLoop(transport.LoopOptions{})
+		loop, err := transport.NewLoop(transport.LoopOptions{IsPinned: pinsExecution && replica.Lane(lane) == replica.LaneApply})
 		if err != nil {
 			lanes.stop()
 			return nil, err
