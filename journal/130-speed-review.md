@@ -1,7 +1,7 @@
 # 130: Review of the speed changes
 
 An independent review of entries 120 to 124, of the page fault, pinning and transport changes, and of the buffer pool. It found
-no wrong answer, no divergence and no lost data. It found four other defects. Each was first reproduced by a test.
+no wrong answer, no divergence and no lost data. It found five other defects. Each was first reproduced by a test.
 
 | Defect | Seen in the test | Fix |
 | --- | --- | --- |
@@ -9,6 +9,7 @@ no wrong answer, no divergence and no lost data. It found four other defects. Ea
 | The bound on a checkpoint write was its buffer's capacity, which huge pages raised. | Writes of 2 MiB instead of 256 KiB, ahead of the log's writes in the disk's queue. | The bound is explicit. |
 | A full buffer pool refused every buffer, so the large ones of an overload filled it for good. | One allocation per small buffer from then on, and so collections again. | The size that holds the most bytes gives up a buffer. |
 | A rollback lowered the change feed's committed op, and left a discarded op to wait for. | Consumers of recorded ops waited for the replay, and a status call took 250 ms. | That op never falls, and the discarded one is forgotten. |
+| 100 ms without events counted as an idle cluster. | A view change in a sale made every replica touch 256 MiB and collect garbage. | Traffic postpones the next prefault by a minute. |
 
 ## The bounded flush
 

@@ -32,22 +32,36 @@ func allocateBallast(isReplica bool) []byte {
 	return make([]byte, gatewayBallastSize)
 }
 
-// keepHeapResident prefaults the heap of a replica that has many sessions and little traffic, as
-// before a sale. It returns when the process stops.
+// prefaultSchedule selects the times at which a replica has many sessions and little traffic, as before a sale.
+type prefaultSchedule struct {
+	eventCount uint64
+	// earliestTime is zero until the first prefault.
+	earliestTime time.Time
+}
+
+// isPrefaultDue is called every sessionCheckInterval.
+func (s *prefaultSchedule) isPrefaultDue(now time.Time, sessionCount, eventCount uint64) bool {
+	isIdle := eventCount-s.eventCount <= maxIdleEventCount
+	s.eventCount = eventCount
+	isDue := isIdle && sessionCount >= minPrefaultSessionCount && !now.Before(s.earliestTime)
+	// Traffic postpones the next prefault, or the pause of a view change would start one.
+	if isDue || !isIdle && !s.earliestTime.IsZero() {
+		s.earliestTime = now.Add(prefaultInterval)
+	}
+	return isDue
+}
+
+// keepHeapResident prefaults a replica's heap on a prefaultSchedule. It returns when the process stops.
 func (p *process) keepHeapResident() {
-	var lastPrefaultTime time.Time
-	var lastEventCount uint64
+	var schedule prefaultSchedule
 	for ticks := time.Tick(sessionCheckInterval); ; {
 		select {
 		case <-p.stopping:
 			return
 		case <-ticks:
 		}
-		status := p.replica.GetStatus()
-		isIdle := status.EventCount-lastEventCount <= maxIdleEventCount
-		if lastEventCount = status.EventCount; isIdle && status.SessionCount >= minPrefaultSessionCount && time.Since(lastPrefaultTime) >= prefaultInterval {
+		if status := p.replica.GetStatus(); schedule.isPrefaultDue(time.Now(), status.SessionCount, status.EventCount) {
 			heap.Prefault(replicaBallastSize)
-			lastPrefaultTime = time.Now()
 		}
 	}
 }
