@@ -1,5 +1,13 @@
 # 125: What bounds pipelined clients after 120 to 124
 
+`packlog bench --workload workloads/pipelined.json --find-max-rate --rate 1200000`, alternating on an otherwise idle machine, gives
+1.52, 1.73 and 1.73 million requests/s at 0e75e81, against 1.03, 0.95 and 1.08 million at c555a25. **The target of 2.5 million is
+missed.** That range of commits also has the pinned loops, the recycled buffers and the changes to prefilling.
+
+A steady 1.7 million for 8 s, with nine checkpoints per run, had a p99 of 21, 18, 15 and 60 ms. Some search steps near that rate had
+over 100 ms while a higher rate did better. The steady runs did not reproduce that, and in the worst of them no stage or loop iteration of the
+primary took 15 ms, so the cause is unknown.
+
 | Bound | Per request | Ends at, millions of requests/s |
 | --- | --- | --- |
 | Apply thread | 400 ns, and a wake-up per prepare | 2.3 |
