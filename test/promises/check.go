@@ -27,6 +27,8 @@ const (
 	checkReads        = "reads"
 	checkSingleOwner  = "single_owner"
 	checkExpiry       = "expiry"
+	checkLoggedTime   = "logged_time"
+	checkFeedCommit   = "feed_commit"
 	checkIdempotency  = "idempotency_key"
 	checkFeedOrder    = "feed_order"
 	checkFeedContent  = "feed_content"
@@ -92,8 +94,10 @@ func checkRecord(history *record) violations {
 	c.verifyResults()
 	c.verifyReads()
 	c.verifyOutages()
+	c.verifyLoggedTime()
 	c.verifyFeed()
 	c.verifyRanges()
+	c.verifyFeedDuringOutages()
 	return c.violations
 }
 
@@ -289,6 +293,19 @@ func (c *checker) findReadPosition(read seatRead, minPosition, maxPosition int) 
 		}
 	}
 	return 0, false
+}
+
+// clockTolerance is the resolution of a hold's expiry time.
+const clockTolerance = time.Second
+
+// verifyLoggedTime requires each request's timestamp to lie between its submission and its reply.
+func (c *checker) verifyLoggedTime() {
+	for _, executed := range c.executions {
+		loggedTime := time.Duration(executed.timestamp - c.StartTime.UnixNano())
+		if loggedTime < executed.Start-clockTolerance || executed.Outcome == outcomeAcknowledged && loggedTime > executed.End+clockTolerance {
+			c.addViolation(checkLoggedTime, "%v has the logged time %v", executed.request, loggedTime)
+		}
+	}
 }
 
 func (c *checker) verifyOutages() {

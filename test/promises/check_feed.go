@@ -113,3 +113,28 @@ func (c *checker) verifyRanges() {
 		}
 	}
 }
+
+// verifyFeedDuringOutages requires that no stream and no snapshot reaches a request which was sent
+// during an outage, until that outage ends. A primary may have executed it, but cannot have committed it.
+func (c *checker) verifyFeedDuringOutages() {
+	for _, outage := range c.Outages {
+		index := slices.IndexFunc(c.executions, func(executed execution) bool { return executed.Start >= outage.Start })
+		if index < 0 {
+			continue
+		}
+		first := c.executions[index]
+		isUncommitted := func(next client.Offset, end time.Duration) bool {
+			return end <= outage.End && compareOffsets(next, first.changes[0].Offset) > 0
+		}
+		for _, served := range c.Ranges {
+			if isUncommitted(served.Next, served.End) {
+				c.addViolation(checkFeedCommit, "replica %d served %v at %v, during %+v", served.Replica, first.request, served.End, outage)
+			}
+		}
+		for _, taken := range c.Snapshots {
+			if isUncommitted(taken.Next, taken.End) {
+				c.addViolation(checkFeedCommit, "the snapshot before %s includes %v at %v, during %+v", taken.Next, first.request, taken.End, outage)
+			}
+		}
+	}
+}

@@ -96,6 +96,10 @@ var corruptions = []struct {
 		sent.Start, sent.End = c.Outages[0].Start, c.Outages[0].End
 	}},
 	{"read without a majority", checkMajority, func(c corrupter) { c.Reads[0].Start, c.Reads[0].End = c.Outages[0].Start, c.Outages[0].End }},
+	{"change without a majority", checkFeedCommit, func(c corrupter) { c.Ranges[len(c.Ranges)-1].End = c.Outages[0].End }},
+	{"snapshot without a majority", checkFeedCommit, func(c corrupter) { c.Snapshots[0].Next, c.Snapshots[0].End = c.FeedEnd, c.Outages[0].End }},
+	{"logged time behind", checkLoggedTime, func(c corrupter) { c.StartTime = c.StartTime.Add(2 * clockTolerance) }},
+	{"logged time ahead", checkLoggedTime, func(c corrupter) { c.StartTime = c.StartTime.Add(-2 * clockTolerance) }},
 	{"false not applied", checkOutcome, func(c corrupter) { c.getFirstRequest().Outcome = outcomeNotApplied }},
 	{"error without an outcome", checkOutcome, func(c corrupter) { c.getFirstRequest().Outcome = outcomeUnclassified }},
 	{"acknowledgement before execution", checkRealTime, func(c corrupter) { c.getLaterRequest().End = 0 }},
@@ -165,7 +169,7 @@ func testCorruptedRecords(t *testing.T, history *record) {
 
 // cloneRecord copies everything that a corruption modifies.
 func cloneRecord(history *record) *record {
-	cloned := &record{Reads: slices.Clone(history.Reads), Feed: slices.Clone(history.Feed), FeedEnd: history.FeedEnd,
+	cloned := &record{StartTime: history.StartTime, Reads: slices.Clone(history.Reads), Feed: slices.Clone(history.Feed), FeedEnd: history.FeedEnd,
 		Ranges: slices.Clone(history.Ranges), Snapshots: slices.Clone(history.Snapshots), Outages: history.Outages}
 	for _, original := range history.Requests {
 		sent := *original

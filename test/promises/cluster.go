@@ -25,6 +25,8 @@ type node struct {
 	links   []link // To each node.
 	process *os.Process
 	exited  chan struct{}
+	// rollbackCount is the latest count that the current process has reported.
+	rollbackCount uint64
 }
 
 func (n *node) getName() string { return fmt.Sprintf("%s-%d", n.role, n.index) }
@@ -41,6 +43,8 @@ type cluster struct {
 	stopProxies context.CancelFunc
 	volumes     []string
 	err         error
+	// totalRollbackCount omits the rollbacks of a process that was killed before a status showed them.
+	totalRollbackCount uint64
 }
 
 func (c *cluster) setError(err error) {
@@ -59,6 +63,10 @@ func (c *cluster) getPath(name string) string { return filepath.Join(c.directory
 
 func (c *cluster) getDataDirectory(index int) string {
 	return c.getPath(fmt.Sprintf("disk-%d/replica-%d", index, index))
+}
+
+func (c *cluster) getWatermarkPath(index int) string {
+	return fmt.Sprintf("/dev/shm/packlog-%s-%d.watermark", c.endpoints.ClusterID, index)
 }
 
 // startCluster returns a cluster that must be closed even if its err is set.
@@ -142,7 +150,7 @@ func (c *cluster) startNodes(indexes ...int) {
 			return
 		}
 		exited := make(chan struct{})
-		started.process, started.exited = command.Process, exited
+		started.process, started.exited, started.rollbackCount = command.Process, exited, 0
 		go func() {
 			_ = command.Wait() // Most exits are injected; verifyProcesses finds the others.
 			close(exited)
@@ -208,7 +216,7 @@ func (c *cluster) pauseNodes(indexes ...int) {
 func (c *cluster) crashMachines(indexes ...int) {
 	c.stopNodes(syscall.SIGKILL, indexes...)
 	for _, index := range indexes {
-		c.setError(os.Remove(fmt.Sprintf("/dev/shm/packlog-%s-%d.watermark", c.endpoints.ClusterID, index)))
+		c.setError(os.Remove(c.getWatermarkPath(index)))
 	}
 }
 
@@ -242,6 +250,8 @@ type clusterStatus struct {
 			Replica struct {
 				HeadOp               uint64 `json:"head_op"`
 				OldestOp             uint64 `json:"oldest_op"`
+				RollbackCount        uint64 `json:"rollback_count"`
+				IsVerified           bool   `json:"is_verified"`
 				HasStateHashMismatch bool   `json:"has_state_hash_mismatch"`
 			}
 		}
@@ -255,6 +265,10 @@ func (c *cluster) getStatus() (status clusterStatus) {
 	status.text, _ = exec.Command(c.binaryPath, "status", "--json", "--config", c.getPath("cluster.toml")).Output()
 	_ = json.Unmarshal(status.text, &status)
 	for index, replica := range status.Replicas {
+		if count, reporter := replica.Status.Replica.RollbackCount, c.nodes[index]; count > reporter.rollbackCount {
+			c.totalRollbackCount += count - reporter.rollbackCount
+			reporter.rollbackCount = count
+		}
 		if replica.Status.Replica.HasStateHashMismatch {
 			c.setError(fmt.Errorf("replica-%d reports a state hash mismatch", index))
 		}
@@ -272,7 +286,12 @@ func (c *cluster) waitUntilHealthy() int {
 	}); err != nil {
 		c.setError(errors.Join(err, os.WriteFile(c.getPath("status.json"), status.text, 0o600)))
 	}
-	return max(0, slices.IndexFunc(c.nodes, func(candidate *node) bool { return candidate.getName() == status.Primary }))
+	return max(0, c.findNode(status.Primary))
+}
+
+// findNode returns the index of the node called name, or -1.
+func (c *cluster) findNode(name string) int {
+	return slices.IndexFunc(c.nodes, func(candidate *node) bool { return candidate.getName() == name })
 }
 
 // mountVolume gives a replica a file system of its own, which a fault can freeze or fill.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -69,7 +70,7 @@ func (w *workload) followReplica(ctx context.Context, replicaIndex int) {
 	var from client.Offset
 	for sleepFor(ctx, 200*time.Millisecond) {
 		err := w.receiveBatches(ctx, w.getSubscribeConfig(replicaIndex, from, client.StartLatest), func(batch client.ChangeBatch) bool {
-			served := feedRange{Replica: replicaIndex, From: from, Next: batch.NextOffset}
+			served := feedRange{Replica: replicaIndex, From: from, Next: batch.NextOffset, End: w.getTime()}
 			for index := range batch.Changes {
 				served.Digest = updateDigest(served.Digest, &batch.Changes[index])
 			}
@@ -85,11 +86,13 @@ func (w *workload) followReplica(ctx context.Context, replicaIndex int) {
 	}
 }
 
+// takeSnapshots reads from all replicas or from a random one, which may be a primary.
 func (w *workload) takeSnapshots(ctx context.Context) {
-	for pause := 200 * time.Millisecond; sleepFor(ctx, pause); pause = min(2*pause, 3*time.Second) {
+	for pause := 200 * time.Millisecond; sleepFor(ctx, pause); pause = min(2*pause, w.options.snapshotInterval) {
+		replicaIndex := allReplicas + rand.IntN(1+len(w.endpoints.Load().adminAddresses))
 		var taken snapshot
-		err := w.receiveBatches(ctx, w.getSubscribeConfig(allReplicas, client.Offset{}, client.StartSnapshot), func(batch client.ChangeBatch) bool {
-			taken.Seats, taken.Next = append(taken.Seats, batch.Changes...), batch.NextOffset
+		err := w.receiveBatches(ctx, w.getSubscribeConfig(replicaIndex, client.Offset{}, client.StartSnapshot), func(batch client.ChangeBatch) bool {
+			taken.Seats, taken.Next, taken.End = append(taken.Seats, batch.Changes...), batch.NextOffset, w.getTime()
 			return taken.Next == client.Offset{}
 		})
 		if err == nil {

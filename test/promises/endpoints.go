@@ -67,6 +67,12 @@ func loadEndpoints(path string) (*endpoints, error) {
 	return target, nil
 }
 
+// omitEmbeddedGateways requires an HTTP address on every node.
+func (target *endpoints) omitEmbeddedGateways() {
+	replicaCount := len(target.Replicas)
+	target.clientAddresses, target.httpURLs = target.clientAddresses[replicaCount:], target.httpURLs[replicaCount:]
+}
+
 func (target *endpoints) loadCredential(path string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {

@@ -24,27 +24,32 @@ type injector struct {
 // randomFaults are the faults that a seed draws from. After each, stopped nodes are started and cut
 // links are restored.
 var randomFaults = map[string]func(*injector){
-	"kill_primary":       func(f *injector) { f.stopNodes(syscall.SIGKILL, f.replicas[0]); f.requireService() },
-	"kill_minority":      func(f *injector) { f.stopNodes(syscall.SIGKILL, f.drawMinority()...); f.requireService() },
-	"kill_gateway":       func(f *injector) { f.stopNodes(syscall.SIGKILL, f.drawGateway()); f.requireService() },
-	"terminate_primary":  func(f *injector) { f.stopNodes(syscall.SIGTERM, f.replicas[0], f.drawGateway()); f.requireService() },
-	"reboot_minority":    func(f *injector) { f.crashMachines(f.drawMinority()...); f.requireService() },
-	"kill_all":           (*injector).killAll,
-	"reboot_all":         func(f *injector) { f.crashMachines(f.replicas...); f.recordOutage() },
-	"pause_primary":      func(f *injector) { f.pauseDuring(f.requireService, f.replicas[0]) },
-	"pause_gateway":      func(f *injector) { f.pauseDuring(f.requireService, f.drawGateway()) },
-	"pause_majority":     func(f *injector) { f.pauseDuring(f.recordOutage, f.getBlockingBackups()...) },
-	"isolate_primary":    func(f *injector) { f.isolatePrimary(); f.requireService() },
-	"cut_one_way":        (*injector).cutOneWay,
-	"split_all":          func(f *injector) { f.partitionNodes(f.replicas, f.replicas); f.recordOutage() },
-	"flap_links":         (*injector).flapLinks,
-	"crash_loop":         (*injector).restartRepeatedly,
-	"erase_minority":     (*injector).eraseMinority,
-	"corrupt_disk":       (*injector).corruptDisk,
-	"roll_back_witness":  func(f *injector) { f.loseWitnessDisks(true) },
-	"erase_witness":      func(f *injector) { f.loseWitnessDisks(false) },
-	"drop_replies":       (*injector).dropReplies,
-	"roll_back_minority": (*injector).rollBackMinority,
+	"kill_primary":         func(f *injector) { f.stopNodes(syscall.SIGKILL, f.replicas[0]); f.requireService() },
+	"kill_minority":        func(f *injector) { f.stopNodes(syscall.SIGKILL, f.drawMinority()...); f.requireService() },
+	"kill_gateway":         func(f *injector) { f.stopNodes(syscall.SIGKILL, f.drawGateway()); f.requireService() },
+	"terminate_primary":    func(f *injector) { f.stopNodes(syscall.SIGTERM, f.replicas[0], f.drawGateway()); f.requireService() },
+	"reboot_minority":      func(f *injector) { f.crashMachines(f.drawMinority()...); f.requireService() },
+	"kill_all":             (*injector).killAll,
+	"reboot_all":           func(f *injector) { f.crashMachines(f.replicas...); f.recordOutage() },
+	"pause_primary":        func(f *injector) { f.pauseDuring(f.requireService, f.replicas[0]) },
+	"pause_gateway":        func(f *injector) { f.pauseDuring(f.requireService, f.drawGateway()) },
+	"pause_majority":       func(f *injector) { f.pauseDuring(f.recordOutage, f.getBlockingBackups()...) },
+	"isolate_primary":      func(f *injector) { f.isolatePrimary(); f.requireService() },
+	"cut_one_way":          (*injector).cutOneWay,
+	"split_all":            func(f *injector) { f.partitionNodes(f.replicas, f.replicas); f.recordOutage() },
+	"flap_links":           (*injector).flapLinks,
+	"crash_loop":           (*injector).restartRepeatedly,
+	"erase_minority":       (*injector).eraseMinority,
+	"corrupt_disk":         (*injector).corruptDisk,
+	"roll_back_witness":    func(f *injector) { f.loseWitnessDisks(true) },
+	"erase_witness":        func(f *injector) { f.loseWitnessDisks(false) },
+	"drop_replies":         (*injector).dropReplies,
+	"roll_back_minority":   (*injector).rollBackMinority,
+	"move_and_return":      (*injector).moveAndReturn,
+	"move_repeatedly":      (*injector).moveRepeatedly,
+	"return_witness":       (*injector).returnWitnesses,
+	"reinstate_primary":    (*injector).reinstatePrimary,
+	"kill_during_rollback": (*injector).killDuringRollback,
 }
 
 func (f *injector) injectFault(name string, inject func(*injector)) {
@@ -55,15 +60,18 @@ func (f *injector) injectFault(name string, inject func(*injector)) {
 	f.name, f.replicas = name, f.random.Perm(f.replicaCount)
 	position := slices.Index(f.replicas, primaryIndex)
 	f.replicas[0], f.replicas[position] = primaryIndex, f.replicas[0]
-	start := f.load.getTime()
+	start, initialRollbackCount := f.load.getTime(), f.totalRollbackCount
 	inject(f)
 	f.restoreLinks()
 	f.startStoppedNodes()
 	f.waitUntilHealthy()
 	f.requireService()
 	fault := interval{name, start, f.load.getTime()}
-	f.load.updateRecord(func(history *record) { history.Faults = append(history.Faults, fault) })
-	log.Printf("%s from %.1f s to %.1f s, replica order %v", name, fault.Start.Seconds(), fault.End.Seconds(), f.replicas)
+	f.load.updateRecord(func(history *record) {
+		history.Faults, history.RollbackCount = append(history.Faults, fault), f.totalRollbackCount
+	})
+	log.Printf("%s from %.1f s to %.1f s, replica order %v, %d rollbacks", name, fault.Start.Seconds(), fault.End.Seconds(),
+		f.replicas, f.totalRollbackCount-initialRollbackCount)
 	if f.err != nil {
 		f.err = fmt.Errorf("fault %s: %w", name, f.err)
 	}

@@ -21,10 +21,12 @@ import (
 	"time"
 )
 
+const defaultSnapshotInterval = 3 * time.Second
+
 type options struct {
 	seed                                   uint64
 	replicaCount, clientCount, requestRate int
-	duration                               time.Duration
+	duration, snapshotInterval             time.Duration
 	usesTLS, usesDatagrams, usesVolumes    bool
 	binaryPath                             string
 	faultNames, settings                   []string
@@ -43,6 +45,7 @@ func runCommandLine() error {
 	flag.IntVar(&settings.clientCount, "clients", 8, "number of Go clients that write")
 	flag.IntVar(&settings.requestRate, "rate", 2000, "requests per second of all these clients; each takes about 4 KiB of memory")
 	flag.DurationVar(&settings.duration, "duration", time.Minute, "duration of the random faults, or of the load with -cluster")
+	flag.DurationVar(&settings.snapshotInterval, "snapshot-interval", defaultSnapshotInterval, "pause between two snapshots of the feed")
 	flag.BoolVar(&settings.usesTLS, "tls", false, "use TLS and credentials")
 	flag.BoolVar(&settings.usesDatagrams, "datagrams", true, "use UDP in every fourth client")
 	flag.StringVar(&settings.binaryPath, "packlog", "", "`path` of the packlog binary (default: build it)")
@@ -63,7 +66,15 @@ func runCommandLine() error {
 	clusterPath := flag.String("cluster", "", "cluster `file` of a running cluster to load, without injecting faults")
 	savePath := flag.String("save", "", "`file` to save the record in")
 	checkPath := flag.String("check", "", "saved record `file` to check, without running anything")
+	var outageTexts []string
+	flag.Func("outage", "with -check, Unix seconds `start,end` between which no majority existed; repeatable", func(text string) error {
+		outageTexts = append(outageTexts, text)
+		return nil
+	})
 	flag.Parse()
+	if len(outageTexts) > 0 && *checkPath == "" {
+		return errors.New("-outage needs -check")
+	}
 	if flag.NArg() > 0 || settings.clientCount < 1 || settings.requestRate < 1 || settings.replicaCount < 3 || settings.replicaCount > 6 {
 		return fmt.Errorf("expected no arguments, positive -clients and -rate, and 3 to 6 -replicas; got %q", os.Args[1:])
 	}
@@ -71,6 +82,13 @@ func runCommandLine() error {
 		history, err := loadRecord(*checkPath)
 		if err != nil {
 			return err
+		}
+		for _, text := range outageTexts {
+			outage, err := parseOutage(text, history.StartTime)
+			if err != nil {
+				return err
+			}
+			history.Outages = append(history.Outages, outage)
 		}
 		return reportRecord(history)
 	}
@@ -100,6 +118,18 @@ func runCommandLine() error {
 		return fmt.Errorf("%w\nthe files of the run remain in %s", err, directory)
 	}
 	return os.RemoveAll(directory)
+}
+
+// parseOutage converts "start,end" in Unix seconds to the times of a record that begins at startTime.
+func parseOutage(text string, startTime time.Time) (interval, error) {
+	startText, endText, _ := strings.Cut(text, ",")
+	start, startError := time.ParseDuration(startText + "s")
+	end, endError := time.ParseDuration(endText + "s")
+	origin := time.Duration(startTime.UnixNano())
+	if startError != nil || endError != nil || start < origin || end <= start {
+		return interval{}, fmt.Errorf("-outage is %q, expected start,end in increasing Unix seconds after %d", text, startTime.Unix())
+	}
+	return interval{"outage " + text, start - origin, end - origin}, nil
 }
 
 func buildBinary(directory string) (string, error) {
@@ -133,17 +163,22 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 		}
 	}
 	faults := maps.Clone(randomFaults)
+	avoidsEmbeddedGateways := false
 	for _, name := range settings.faultNames {
 		if selected, exists := scenarios[name]; exists {
 			faults[name] = selected.inject
 			settings.settings = slices.Concat(selected.settings, settings.settings)
 			settings.usesVolumes = settings.usesVolumes || selected.needsVolumes
+			avoidsEmbeddedGateways = avoidsEmbeddedGateways || selected.avoidsEmbeddedGateways
 		}
 	}
 	nodes := startCluster(ctx, settings, directory)
 	defer nodes.closeCluster()
 	if nodes.err != nil {
 		return nil, nodes.err
+	}
+	if avoidsEmbeddedGateways {
+		nodes.endpoints.omitEmbeddedGateways()
 	}
 	load, err := startWorkload(ctx, settings, nodes.endpoints)
 	if err != nil {
@@ -176,8 +211,8 @@ func reportRecord(history *record) error {
 	for _, sent := range history.Requests {
 		outcomeCounts[sent.Outcome]++
 	}
-	log.Printf("%d faults, %d outages; requests: %d acknowledged, %d not applied, %d unknown; %d reads, %d changes, %d replica ranges, %d snapshots",
-		len(history.Faults), len(history.Outages), outcomeCounts[outcomeAcknowledged], outcomeCounts[outcomeNotApplied],
+	log.Printf("%d faults, %d outages, %d rollbacks; requests: %d acknowledged, %d not applied, %d unknown; %d reads, %d changes, %d replica ranges, %d snapshots",
+		len(history.Faults), len(history.Outages), history.RollbackCount, outcomeCounts[outcomeAcknowledged], outcomeCounts[outcomeNotApplied],
 		outcomeCounts[outcomeUnknown], len(history.Reads), len(history.Feed), len(history.Ranges), len(history.Snapshots))
 	if found := checkRecord(history); len(found) > 0 {
 		return fmt.Errorf("violations:\n%v", found)

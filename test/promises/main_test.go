@@ -27,7 +27,7 @@ func TestMain(m *testing.M) {
 }
 
 func newTestOptions(seed uint64, replicaCount int, faultNames ...string) options {
-	return options{seed: seed, replicaCount: replicaCount, clientCount: 4, requestRate: 400,
+	return options{seed: seed, replicaCount: replicaCount, clientCount: 4, requestRate: 400, snapshotInterval: defaultSnapshotInterval,
 		usesDatagrams: true, binaryPath: binaryPath, faultNames: faultNames}
 }
 
@@ -50,13 +50,14 @@ func runAndCheck(t *testing.T, settings options) *record {
 
 func TestThreeReplicas(t *testing.T) {
 	t.Parallel()
-	history := runAndCheck(t, newTestOptions(1, 3, "kill_primary", "drop_replies", "isolate_primary", "roll_back_witness", "pause_majority"))
+	history := runAndCheck(t, newTestOptions(1, 3, "kill_primary", "drop_replies", "isolate_primary", "roll_back_witness", "pause_majority",
+		"reinstate_primary", "return_witness"))
 	testCorruptedRecords(t, history)
 }
 
 func TestFiveReplicasWithTLS(t *testing.T) {
 	t.Parallel()
-	settings := newTestOptions(2, 5, "pause_primary", "erase_minority", "gateway_cannot_send", "kill_gateway", "reboot_all")
+	settings := newTestOptions(2, 5, "pause_primary", "erase_minority", "gateway_cannot_send", "kill_gateway", "reboot_all", "move_and_return")
 	settings.usesTLS = true
 	runAndCheck(t, settings)
 }
@@ -73,6 +74,18 @@ func TestExternalCluster(t *testing.T) {
 	for range 2 { // The second run finds a used cluster.
 		history, err := runExternalCluster(t.Context(), settings, nodes.getPath("cluster.toml"))
 		requireNoViolation(t, history, err)
+	}
+}
+
+func TestParseOutage(t *testing.T) {
+	startTime := time.Unix(100, 0)
+	if outage, err := parseOutage("101.5,103", startTime); err != nil || outage.Start != 1500*time.Millisecond || outage.End != 3*time.Second {
+		t.Errorf("got %+v and %v, expected 1.5 s to 3 s", outage, err)
+	}
+	for _, text := range []string{"", "101", "103,101", "99,101", "a,b"} {
+		if _, err := parseOutage(text, startTime); err == nil {
+			t.Errorf("expected an error for %q", text)
+		}
 	}
 }
 

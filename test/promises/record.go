@@ -72,12 +72,14 @@ type feedRange struct {
 	Replica    int
 	From, Next client.Offset
 	Digest     uint64
+	End        time.Duration // When the changes arrived.
 }
 
 // snapshot is a complete feed snapshot, and the offset that follows it.
 type snapshot struct {
 	Seats []client.Change
 	Next  client.Offset
+	End   time.Duration // When the last block arrived.
 }
 
 type interval struct {
@@ -88,6 +90,7 @@ type interval struct {
 // record is everything that the clients of one run observed. Times count from the start of the run
 // on one monotonic clock.
 type record struct {
+	StartTime time.Time // The wall clock at time 0.
 	Requests  []*request
 	Reads     []seatRead
 	Feed      []client.Change // The changes of the run's show, from its creation to FeedEnd.
@@ -97,6 +100,8 @@ type record struct {
 	Faults    []interval
 	Outages   []interval // No majority could legitimately commit throughout each of them.
 	Failures  []string   // Expectations that failed during the run, such as recovery after a fault.
+	// RollbackCount is the number of times that a local replica discarded prepares that it had executed.
+	RollbackCount uint64
 }
 
 var digestTable = crc64.MakeTable(crc64.ECMA)

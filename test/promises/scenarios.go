@@ -26,6 +26,8 @@ type scenario struct {
 	inject       func(*injector)
 	settings     []string
 	needsVolumes bool
+	// avoidsEmbeddedGateways connects all clients to the standalone gateways.
+	avoidsEmbeddedGateways bool
 }
 
 const (
@@ -44,6 +46,7 @@ var scenarios = map[string]scenario{
 	"diverged_primary":    {inject: (*injector).rejoinDivergedPrimary, settings: []string{"retention_bytes=32MiB"}},
 	"restart_at_peak":     {inject: (*injector).restartBackupAtPeak, settings: []string{"retention_bytes=32MiB"}},
 	"gateway_cannot_send": {inject: (*injector).cutGatewayOutput},
+	"unreachable_primary": {inject: (*injector).cutGatewaysFromPrimary, avoidsEmbeddedGateways: true},
 	"new_addresses":       {inject: (*injector).changeAddresses},
 	"slow_disks":          {inject: (*injector).throttleDisks, needsVolumes: true},
 	"stalled_disk":        {inject: (*injector).stallPrimaryDisk, needsVolumes: true, settings: []string{"limits.session_idle_timeout=" + sessionTimeout.String()}},
@@ -277,6 +280,22 @@ func (f *injector) fillDisks() {
 	f.stopNodes(syscall.SIGKILL, f.replicas[0])
 	for _, volume := range f.volumes {
 		f.setError(os.Remove(filepath.Join(volume, "filler")))
+	}
+}
+
+// cutGatewaysFromPrimary leaves a primary that its backups reach and no client does. It must hand over.
+func (f *injector) cutGatewaysFromPrimary() {
+	isOneWay := f.random.IntN(2) == 0
+	for index := range gatewayCount {
+		gateway := []int{f.replicaCount + index}
+		f.cutLinks(gateway, f.replicas[:1])
+		if !isOneWay {
+			f.cutLinks(f.replicas[:1], gateway)
+		}
+	}
+	f.requireService()
+	if primaryName := f.getStatus().Primary; f.findNode(primaryName) == f.replicas[0] {
+		f.setError(fmt.Errorf("%s is still the primary although no gateway reaches it", primaryName))
 	}
 }
 

@@ -106,6 +106,7 @@ func (w *workload) getClientConfig() client.Config {
 func startWorkload(ctx context.Context, settings options, target *endpoints) (*workload, error) {
 	w := &workload{options: settings, show: 1<<31 | rand.Uint32(), startTime: time.Now(), acknowledgedCounts: make([]atomic.Int64, settings.clientCount)}
 	w.endpoints.Store(target)
+	w.history.StartTime = w.startTime
 	admin, err := client.Connect(ctx, w.getClientConfig())
 	if err != nil {
 		return nil, err
