@@ -37,7 +37,7 @@ func (f *fixture) executePipelined(prepares []*wire.Prepare, hasReplies bool) (r
 		}
 	}()
 	for task := range applied {
-		resultPacks = append(resultPacks, f.EncodeResults(task))
+		resultPacks = append(resultPacks, f.EncodeResults(task, nil))
 	}
 	return resultPacks
 }
