@@ -1,7 +1,7 @@
 # 130: Review of the speed changes
 
 An independent review of entries 120 to 124, of the page fault, pinning and transport changes, and of the buffer pool. It found
-no wrong answer, no divergence and no lost data. It found five other defects. Each was first reproduced by a test.
+no wrong answer, no divergence and no lost data. It found six other defects. Each was first reproduced.
 
 | Defect | Seen in the test | Fix |
 | --- | --- | --- |
@@ -10,6 +10,7 @@ no wrong answer, no divergence and no lost data. It found five other defects. Ea
 | A full buffer pool refused every buffer, so the large ones of an overload filled it for good. | One allocation per small buffer from then on, and so collections again. | The size that holds the most bytes gives up a buffer. |
 | A rollback lowered the change feed's committed op, and left a discarded op to wait for. | Consumers of recorded ops waited for the replay, and a status call took 250 ms. | That op never falls, and the discarded one is forgotten. |
 | 100 ms without events counted as an idle cluster. | A view change in a sale made every replica touch 256 MiB and collect garbage. | Traffic postpones the next prefault by a minute. |
+| The watermark's mapping held its lock, and a mapping can outlast its process. | `test/promises -seed 71`: a start right after a kill was refused, "locked by another process". | A descriptor of its own holds the lock. |
 
 ## The bounded flush
 
@@ -26,6 +27,12 @@ The middle column grows with the duration of the run. With the fix a reply waits
 cost the others more than without a bound. Up to 103 waiting connections the fix changes nothing. Nine alternating pairs of
 `on_sale` runs showed no difference, but on a machine so busy that p99 varied from 8 to 178 ms.
 
+## The watermark's lock
+
+The promise check failed once and passed with the same seed. A script then killed a replica 40 to 100 ms after its start, reaped it, and
+tried the lock: it was still held in 20 of 40 runs, for 18 to 154 ms, and in 40 of 40 while another process read `/proc/PID/smaps_rollup`.
+A small program with the same lock and mapping did not show it. After the fix the count is 0 of 160.
+
 ## Attempts that found nothing
 
 - **Rollbacks under load.** 13 pauses and partitions of the primary at 600,000 requests/s, with 2% duplicates and 43 checkpoints,
@@ -35,6 +42,7 @@ cost the others more than without a bound. Up to 103 waiting connections the fix
 - **State outside the store.** A run's scratch event keeps the user data of an earlier hold, but no release or lookup reads it.
 - **Recycled prepares.** No log write, execution job, repair buffer or link can hold a prepare when it is released.
 - **Changed tests** are as strict as before. The session model's inline reply grew from 8 to 9 results with the layout.
+  `TestDivergedPrimaryRejoinsWithOneStateTransfer` counts a second later, which also exposes a late second transfer.
 
 ## Wrong guess
 

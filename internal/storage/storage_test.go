@@ -103,6 +103,19 @@ func TestWatermarkNeedsAMemoryBackedDirectory(t *testing.T) {
 	}
 }
 
+// An exit closes the descriptors at once, but the mappings can outlast the process.
+func TestWatermarkMappingDoesNotHoldTheLock(t *testing.T) {
+	t.Setenv("GOTMPDIR", DefaultWatermarkDirectory)
+	directory := t.TempDir()
+	killed, err := OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
+	require.NoError(t, err)
+	defer closeFile(killed)
+	require.NoError(t, killed.lock.Close())
+	restarted, err := OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
+	require.NoError(t, err)
+	require.NoError(t, restarted.Close())
+}
+
 func TestMappedWatermark(t *testing.T) {
 	t.Setenv("GOTMPDIR", DefaultWatermarkDirectory)
 	directory := t.TempDir()

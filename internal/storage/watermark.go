@@ -71,6 +71,7 @@ const (
 // MappedWatermarkStore is a WatermarkStore in a memory-mapped file.
 type MappedWatermarkStore struct {
 	memory       []byte
+	lock         *os.File
 	clusterID    wire.ClusterID
 	replicaIndex int
 }
@@ -111,7 +112,7 @@ func OpenWatermarkStore(directory string, clusterID wire.ClusterID, replicaIndex
 	return store, err
 }
 
-func mapWatermarkFile(path string, clusterID wire.ClusterID, replicaIndex int) (*MappedWatermarkStore, error) {
+func mapWatermarkFile(path string, clusterID wire.ClusterID, replicaIndex int) (_ *MappedWatermarkStore, err error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("open the watermark: %w", err)
@@ -124,13 +125,15 @@ func mapWatermarkFile(path string, clusterID wire.ClusterID, replicaIndex int) (
 	if status, ok := info.Sys().(*syscall.Stat_t); ok && int(status.Uid) != os.Geteuid() {
 		return nil, fmt.Errorf("watermark %s belongs to user %d, not to this process's user %d", path, status.Uid, os.Geteuid())
 	}
-	// A second process with a copy of the data directory could lower the watermark. The mapping
-	// holds the lock after file is closed.
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, fmt.Errorf("replica %d already runs on this machine: watermark %s is locked by another process", replicaIndex, path)
-	} else if err != nil {
-		return nil, fmt.Errorf("lock watermark %s: %w", path, err)
+	lock, err := lockWatermarkFile(path, replicaIndex)
+	if err != nil {
+		return nil, err
 	}
+	defer func() {
+		if err != nil {
+			closeFile(lock)
+		}
+	}()
 	if info.Size() < watermarkFileSize {
 		// Unlike truncation this allocates the page, so a store cannot fault on a full file system.
 		if _, err := file.WriteAt(make([]byte, watermarkFileSize), 0); err != nil {
@@ -141,7 +144,25 @@ func mapWatermarkFile(path string, clusterID wire.ClusterID, replicaIndex int) (
 	if err != nil {
 		return nil, fmt.Errorf("map watermark %s: %w", path, err)
 	}
-	return &MappedWatermarkStore{memory: memory, clusterID: clusterID, replicaIndex: replicaIndex}, nil
+	return &MappedWatermarkStore{memory: memory, lock: lock, clusterID: clusterID, replicaIndex: replicaIndex}, nil
+}
+
+// lockWatermarkFile excludes a second process, which could lower the watermark from a copy of the data
+// directory. The lock has its own open file: a mapping would hold it until the kernel has freed the
+// address space, which can be 150 ms after a killed process was reaped, and so refuse its restart.
+func lockWatermarkFile(path string, replicaIndex int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open the watermark: %w", err)
+	}
+	if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+		return file, nil
+	}
+	closeFile(file)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, fmt.Errorf("replica %d already runs on this machine: watermark %s is locked by another process", replicaIndex, path)
+	}
+	return nil, fmt.Errorf("lock watermark %s: %w", path, err)
 }
 
 func (s *MappedWatermarkStore) getSelector() *atomic.Uint32 {
@@ -189,5 +210,7 @@ func (s *MappedWatermarkStore) Store(watermark Watermark) {
 // Delete implements WatermarkStore.
 func (s *MappedWatermarkStore) Delete() { s.getSelector().Store(0) }
 
-// Close unmaps the file and leaves the watermark in it.
-func (s *MappedWatermarkStore) Close() error { return unix.Munmap(s.memory) }
+// Close unmaps and unlocks the file, and leaves the watermark in it.
+func (s *MappedWatermarkStore) Close() error {
+	return errors.Join(unix.Munmap(s.memory), s.lock.Close())
+}
