@@ -89,10 +89,11 @@ type Loop struct {
 	timers     timerHeap
 	outputPool outputPool
 
-	readBuffer      []byte
-	plaintextBuffer []byte
-	prefetchList    [maxEventsPerWait]*Conn
-	vectors         [maxVectorCount]unix.Iovec
+	readBuffer       []byte
+	plaintextBuffer  []byte
+	ciphertextBuffer []byte
+	prefetchList     [maxEventsPerWait]*Conn
+	vectors          [maxVectorCount]unix.Iovec
 
 	endpoints     []*DatagramEndpoint
 	receiveBatch  *datagramBatch

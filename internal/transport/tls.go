@@ -22,12 +22,13 @@ var errNoCiphertext error = os.ErrDeadlineExceeded
 // tlsSession is the in-memory net.Conn under a tls.Conn. The loop performs all socket I/O. During
 // the handshake a goroutine drives the tls.Conn; afterwards the loop does, and nothing blocks.
 type tlsSession struct {
-	conn       *Conn
-	records    *tls.Conn
-	handshake  *tlsHandshake // nil after the handshake
-	ciphertext []byte        // received and not yet read by records
-	output     *outputQueue  // ciphertext not yet sent
-	memory     tlsMemory
+	conn         *Conn
+	records      *tls.Conn
+	handshake    *tlsHandshake // nil after the handshake
+	ciphertext   []byte        // received and not yet read by records
+	output       *outputQueue  // ciphertext not yet sent
+	isEncrypting bool          // in encryptBatch
+	memory       tlsMemory
 }
 
 func cloneTLSConfiguration(configuration *tls.Config) *tls.Config {
@@ -104,25 +105,35 @@ func (s *tlsSession) handleCiphertext(ciphertext []byte) {
 // writeOutput encrypts and sends the connection's output. It returns false if the socket is full.
 func (s *tlsSession) writeOutput() bool {
 	conn := s.conn
-	for conn.sendQueue(&s.output) {
-		if conn.state != stateOpen || conn.output == nil {
-			return true
+	isDrained := conn.sendQueue(&s.output)
+	for isDrained && conn.state == stateOpen && conn.output != nil {
+		ciphertext, err := s.encryptBatch(conn.output)
+		if err != nil {
+			conn.abort(err)
+			break
 		}
-		plaintext := conn.output
-		for plaintext.byteCount > 0 && s.output.getByteCount() < maxEncryptionBatchSize {
-			segment := plaintext.segments[plaintext.headIndex]
-			count, err := s.records.Write(segment[:min(len(segment), maxEncryptionBatchSize)])
-			if err != nil {
-				conn.abort(err)
-				return true
-			}
-			plaintext.discard(count)
-		}
-		if plaintext.byteCount == 0 {
+		if conn.output.byteCount == 0 {
 			conn.loop.outputPool.release(&conn.output)
 		}
+		conn.loop.outputPool.acquire(&s.output).appendImmutable(ciphertext)
+		isDrained = conn.sendQueue(&s.output)
+		s.output.cloneLastSegment()
 	}
-	return false
+	return isDrained
+}
+
+// encryptBatch consumes plaintext. The result is in the loop's buffer, and valid until the next call.
+func (s *tlsSession) encryptBatch(plaintext *outputQueue) (ciphertext []byte, err error) {
+	loop := s.conn.loop
+	loop.ciphertextBuffer, s.isEncrypting = loop.ciphertextBuffer[:0], true
+	for err == nil && plaintext.byteCount > 0 && len(loop.ciphertextBuffer) < maxEncryptionBatchSize {
+		segment := plaintext.segments[plaintext.headIndex]
+		var count int
+		count, err = s.records.Write(segment[:min(len(segment), maxEncryptionBatchSize)])
+		plaintext.discard(count)
+	}
+	s.isEncrypting = false
+	return loop.ciphertextBuffer, err
 }
 
 func (s *tlsSession) queueCiphertext(ciphertext []byte) {
@@ -149,9 +160,12 @@ func (s *tlsSession) Read(buffer []byte) (int, error) {
 }
 
 func (s *tlsSession) Write(ciphertext []byte) (int, error) {
-	if s.handshake != nil {
+	switch {
+	case s.handshake != nil:
 		s.handshake.write(ciphertext)
-	} else {
+	case s.isEncrypting:
+		s.conn.loop.ciphertextBuffer = append(s.conn.loop.ciphertextBuffer, ciphertext...)
+	default:
 		s.queueCiphertext(ciphertext)
 	}
 	return len(ciphertext), nil
