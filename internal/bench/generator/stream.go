@@ -23,6 +23,8 @@ const (
 	connectTimeout = 30 * time.Second
 	// timerResolution lets one wake-up serve the session timers of many clients.
 	timerResolution = time.Millisecond
+	// A wait of at least minAnticipatedWait ends with polling for anticipation.
+	minAnticipatedWait, anticipation = 2 * time.Millisecond, 200 * time.Microsecond
 	// smallReceiveBufferSize is the socket receive buffer of slow readers and non-readers.
 	smallReceiveBufferSize = 4 << 10
 )
@@ -49,6 +51,8 @@ type stream struct {
 	// before its output is written, so it bounds both in the direction that the checker needs.
 	now     time.Duration
 	failure error
+	// anticipatedTime is the last arrival that followed a long wait.
+	anticipatedTime time.Duration
 
 	// random drives the traffic. idRandom draws IDs, which must differ between runs on one cluster.
 	random, idRandom venue.Random
@@ -174,7 +178,19 @@ func (s *stream) runIteration(now time.Duration) time.Duration {
 		s.expireRequests()
 		s.flushChunk()
 	}
-	return s.getNextWakeUp(min(deadline, s.recorder.nextFlush))
+	return s.getNextWakeUp(min(s.anticipateArrival(deadline), s.recorder.nextFlush))
+}
+
+// anticipateArrival returns when to wake up for an arrival. A sleeping thread wakes about 80 µs late,
+// which would count as the cluster's latency, so the loop polls through the end of a long wait.
+func (s *stream) anticipateArrival(arrivalTime time.Duration) time.Duration {
+	if arrivalTime != never && arrivalTime-s.now >= minAnticipatedWait {
+		s.anticipatedTime = arrivalTime
+	}
+	if arrivalTime == s.anticipatedTime {
+		return arrivalTime - anticipation
+	}
+	return arrivalTime
 }
 
 // getNextWakeUp returns the earlier of deadline and the first session timer. Most timers guard a
