@@ -9,7 +9,7 @@ on one clock, and a script grouped the slow requests into bursts. Two quiet runs
 | Cause, by coincidence in time | Slow requests, thousands | Change |
 | --- | --- | --- |
 | A collection in a replica, once a second; each delayed commits by 3 to 6 ms | 35, 25 | Packs, prepares and results come from a pool |
-| The start of a checkpoint, when all three replicas copy 190 MB | 49, 22 | See below |
+| The start of a checkpoint, when all three replicas copy 190 MB | 49, 22 | None. `sched_yield` after every 16 copied chunks gave 4.7 ms in one quiet run, and no difference in four noisy pairs; it was not kept. |
 | An apply thread that waits 3 to 6 ms behind another thread | 20, 45 | `replica.pin_execution` |
 | The generator stops for 7 to 21 ms | 5, 6 | Its timer heap gained a stale entry per request, and was copied as it grew. An idle client now reuses its entry. |
 

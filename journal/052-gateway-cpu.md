@@ -34,3 +34,5 @@ The kernel profile is flat. An echo probe cost 12 µs with 300 connections and 1
 ## Prefetching inside crypto/tls
 
 Of the 6 µs that `crypto/tls` took per request on each side, 1.2 were the cipher. The rest was misses on the connection, the two AEADs and the input buffer. Their addresses are now found by reflection after the handshake and prefetched before each read and write. At 400,000 requests/s TLS then cost the gateway 3.3 to 4.9 µs and the generator 2.2 to 4.4 µs more than plain TCP, and the run no longer saturated: p50 3.1 to 4.5 ms, against 15 to 329 before. Pinning (entry 004) has a part in that; the two were not timed apart.
+
+A TLS link also enlarged a pooled output chunk with each pack. Records are now encrypted into one buffer per loop, and only what the socket refuses is copied. The large allocations left the profile; the runs were too noisy to show a gain in latency.

@@ -41,3 +41,8 @@ request although the client was free to send. Only a reply restarts a queue, and
 
 A slow writer sometimes never got a reply after a reconnection. Its write buffer was cleared when the session became ready, but the session resends just before
 it reports that. The buffer is now cleared before the connection attempt.
+
+## The generator's own lateness
+
+At 50 requests/s a sleeping generator woke late, and that counted as the cluster's latency. After a wait of 2 ms or more it now polls through the last 200 µs.
+`trickle` p50 in three alternating pairs: 1.06, 1.00 and 1.14 ms before; 0.91, 0.96 and 1.07 after. This corrects the measurement, and makes no server faster.
