@@ -41,6 +41,7 @@ A small program with the same lock and mapping did not show it. After the fix th
   threads on a store in the Go heap, during a snapshot, and compares results and checkpoints with serial execution.
 - **State outside the store.** A run's scratch event keeps the user data of an earlier hold, but no release or lookup reads it.
 - **Recycled prepares.** No log write, execution job, repair buffer or link can hold a prepare when it is released.
+- **The loop's shared ciphertext buffer.** Whatever the socket refuses is copied before the next connection encrypts.
 - **Changed tests** are as strict as before. The session model's inline reply grew from 8 to 9 results with the layout.
   `TestDivergedPrimaryRejoinsWithOneStateTransfer` counts a second later, which also exposes a late second transfer.
 
@@ -57,3 +58,5 @@ the third lost power, on an overloaded machine. Alone the run stalls for 1.7 s.
   from before them must not be reused.
 - The simulator encodes each message at once, so only real processes exercise `HasUnsentPrepares`. A mistake there fails the
   receiver's checksum.
+- A killed backup's last AIO write can, in principle, complete after its restart has begun. The new segment of every start voids it;
+  no test delays a write that long.
