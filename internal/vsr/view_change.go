@@ -118,7 +118,8 @@ func (r *Replica) mustAbdicate() bool {
 		return true // It may have prepared ops in this view before its restart.
 	}
 	if r.status == wire.StatusViewChange {
-		return r.isExecutionLagging()
+		// After a timeout, the replica that is further ahead may be the one that cannot lead.
+		return r.viewChange.timeoutCount == 0 && r.isExecutionLagging()
 	}
 	reachableCount := 1
 	for _, peer := range r.iterateReachablePeers {
