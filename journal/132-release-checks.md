@@ -30,3 +30,7 @@ The null server had a p99 of 105 ms, so these machines cannot show a gain or a l
 
 300 s of `soak` on a contended host had a p99 of 10 s and dropped requests, without a violation. Its 250,000 connections need
 13 generator and 16 gateway processes, so no loop is pinned and the replicas have no CPUs of their own. That is the suspected cause; it was not profiled.
+
+A second run of 200 s, with 632 s of CPU steal, acknowledged everything at a p99 of 189 ms. Both runs fail the RSS growth criterion
+(1.21 and 1.11), which was 1.0 before the buffer pool. A heap that now takes minutes to reach its goal may explain that, and so may
+backlogs. A leak has not been ruled out.
