@@ -198,6 +198,20 @@ func TestPrimaryThatReceivesNoPackIsAnOutage(t *testing.T) {
 	h.requireOwnReplies(client)
 }
 
+func TestSurplusConfirmationsHideNoOutage(t *testing.T) {
+	h := newHarness(t, Options{})
+	client, primary := h.openSession(""), h.replicas[0]
+	primary.receivedCount += 100
+	h.advance(100 * time.Millisecond)
+
+	primary.dropsPacks = true
+	client.sendRequests(1, 1)
+	h.advance(2 * time.Second)
+	if outage := h.gateway.getPrimaryOutage(); outage == 0 {
+		t.Fatal("outage is 0 after 2 s in which no pack arrived, expected a positive one")
+	}
+}
+
 func TestFanOutSkipsLaggingSilentAndBackloggedBackups(t *testing.T) {
 	h := newHarness(t, Options{})
 	client := h.openSession("")

@@ -113,6 +113,8 @@ func (g *Gateway) handleStatus(replicaIndex int, status wire.GatewayStatus) {
 	if status.ReceivedPackCount != replica.status.ReceivedPackCount {
 		replica.deliveryTime = g.now
 	}
+	// A surplus of confirmations would hide as many undelivered packs.
+	replica.sentPackCount = max(replica.sentPackCount, status.ReceivedPackCount)
 	replica.status, replica.hasStatus = status, true
 	if !status.IsPrimary && g.getPrimaryOutage() >= 2*g.options.ReplicaSilenceTimeout {
 		// The replicas may reach a primary that the gateways do not.
