@@ -45,10 +45,14 @@ func (d *disk) hasSynced(prepare *wire.Prepare) bool {
 // takes the head from storage, but believes only the bytes that would survive a power loss.
 func (n *replicaNode) recordSyncedState() {
 	disk := &n.disk
+	previousCheckpointOp := disk.checkpointOp
 	disk.checkpointOp = 0
 	if manifest := n.storage.Checkpoints.GetLatest(); manifest != nil {
 		disk.checkpointOp = manifest.Head.Op
 		n.oracle.checkCheckpoint(n, manifest)
+	}
+	if disk.checkpointOp < previousCheckpointOp {
+		disk.syncedLog = nil // It is not valid up to previousCheckpointOp.
 	}
 	head := n.storage.Log.GetHead()
 	disk.syncedLog = append(disk.syncedLog, make([]wire.Checksum, max(0, int(head.Op)+1-len(disk.syncedLog)))...)[:head.Op+1]
