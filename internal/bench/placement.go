@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// minReplicaCPUCount is the fewest CPUs that the replicas and the coordinator get together.
+	// With fewer than minReplicaCPUCount CPUs left, the replicas and the coordinator also use those of the loops.
 	minReplicaCPUCount = 8
 	// minSharedCPUCount of those must remain if each replica gets one for execution.
 	minSharedCPUCount = 5
@@ -32,12 +32,19 @@ func (options *Options) makePlacement(p plan) (placement, error) {
 	if err != nil {
 		return placement{}, err
 	}
-	generatorCount, gatewayCount := p.workerCount*p.threadsPerWorker, p.gatewayCount*p.loopsPerGateway
 	// A CPU quota below the affinity means that the CPUs are shared with other containers.
-	if options.SharesCPUs || options.hasRunningCluster() || gatewayCount == 0 || generatorCount < minPinnedLoopCount ||
-		len(cpus) < generatorCount+gatewayCount+minReplicaCPUCount || transport.GetCoreCount() < len(cpus) {
+	if options.SharesCPUs || options.hasRunningCluster() || transport.GetCoreCount() < len(cpus) {
 		return placement{}, nil
 	}
+	return assignCPUs(cpus, p, options.Workload.ReplicaCount), nil
+}
+
+func assignCPUs(allCPUs []int, p plan, replicaCount int) placement {
+	generatorCount, gatewayCount := p.workerCount*p.threadsPerWorker, p.gatewayCount*p.loopsPerGateway
+	if gatewayCount == 0 || generatorCount < minPinnedLoopCount || len(allCPUs) < generatorCount+gatewayCount {
+		return placement{}
+	}
+	cpus := allCPUs
 	takeCPUs := func(count int) (taken []int) {
 		taken, cpus = cpus[:count], cpus[count:]
 		return taken
@@ -49,10 +56,12 @@ func (options *Options) makePlacement(p plan) (placement, error) {
 	for index := range p.workerCount {
 		result.workerCPUs[index] = takeCPUs(p.threadsPerWorker)
 	}
-	replicaCount := options.Workload.ReplicaCount
 	var executionCPUs []int
-	if result.pinsExecution = len(cpus) >= replicaCount+minSharedCPUCount; result.pinsExecution {
-		executionCPUs = takeCPUs(replicaCount)
+	switch {
+	case len(cpus) < minReplicaCPUCount:
+		cpus = allCPUs
+	case len(cpus) >= replicaCount+minSharedCPUCount:
+		result.pinsExecution, executionCPUs = true, takeCPUs(replicaCount)
 	}
 	for index := range replicaCount {
 		result.nodeCPUs[config.NewReplicaID(index)] = cpus
@@ -61,5 +70,5 @@ func (options *Options) makePlacement(p plan) (placement, error) {
 		}
 	}
 	result.sharedCPUs = cpus
-	return result, nil
+	return result
 }

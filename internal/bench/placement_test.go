@@ -1,6 +1,50 @@
 package bench
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/config"
+)
+
+func TestAssignCPUs(t *testing.T) {
+	cpus := make([]int, 32)
+	for cpu := range cpus {
+		cpus[cpu] = cpu
+	}
+	for _, test := range []struct {
+		name                                    string
+		workerCount, gatewayCount, replicaCount int
+		expectedReplicaCPUs                     []int
+	}{
+		{"execution has its own CPU", 12, 12, 3, []int{24, 27, 28, 29, 30, 31}},
+		{"replicas share the remaining CPUs", 12, 12, 6, cpus[24:]},
+		{"too few CPUs remain", 13, 16, 3, cpus},
+		{"more loops than CPUs", 16, 17, 3, nil},
+		{"few loops", 4, 4, 3, nil},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			p := plan{workerCount: test.workerCount, threadsPerWorker: 1, gatewayCount: test.gatewayCount, loopsPerGateway: 1}
+			actual := assignCPUs(cpus, p, test.replicaCount)
+			if replicaCPUs := actual.nodeCPUs[config.NewReplicaID(0)]; !slices.Equal(replicaCPUs, test.expectedReplicaCPUs) {
+				t.Errorf("replica 0 has the CPUs %v, expected %v", replicaCPUs, test.expectedReplicaCPUs)
+			}
+			var loopCPUs, expectedLoopCPUs []int
+			for index := range test.gatewayCount {
+				loopCPUs = append(loopCPUs, actual.nodeCPUs[config.NewGatewayID(index)]...)
+			}
+			for index := range test.workerCount {
+				loopCPUs = append(loopCPUs, actual.workerCPUs[index]...)
+			}
+			if test.expectedReplicaCPUs != nil {
+				expectedLoopCPUs = cpus[:test.gatewayCount+test.workerCount]
+			}
+			if !slices.Equal(loopCPUs, expectedLoopCPUs) {
+				t.Errorf("the loops have the CPUs %v, expected %v", loopCPUs, expectedLoopCPUs)
+			}
+		})
+	}
+}
 
 func TestRoundUpProcessCount(t *testing.T) {
 	for _, test := range []struct{ minCount, threadCount, expected int }{{4, 12, 4}, {5, 12, 6}, {7, 12, 12}, {13, 12, 13}, {2, 3, 2}} {
