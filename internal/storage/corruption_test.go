@@ -88,6 +88,33 @@ func TestCorruptReplacementDoesNotResurrectTheOldSuffix(t *testing.T) {
 	}
 }
 
+func TestLostSegmentStartAfterAFullDiskVoidsNoLaterSegment(t *testing.T) {
+	// The record of the failed write covers none, or all, of the records that follow the lost one.
+	for _, failedSize := range []int{1, 3000} {
+		fileSystem, storage, prepares := createLog(t, 1, 3)
+		storage.Log.writeOffset = testOptions.SegmentSize
+		head := prepares[2].PrepareHeader
+		failed := wire.NewPrepare(wire.PrepareHeader{Parent: head.Checksum, View: 1, Op: head.Op + 1}, [][]byte{make([]byte, failedSize)})
+		fileSystem.SetCapacity(fileSystem.GetUsedBytes() + 3*testBlockSize)
+		require.ErrorIs(t, storage.Log.Append([]*wire.Prepare{failed}), ErrNoSpace, "")
+		fileSystem.SetCapacity(0)
+
+		file := fileSystem.files[getSegmentName(storage.Log.startFile.number)]
+		failedStart := slices.Clone(file.data)
+		prepares = append(prepares, buildChain(newRandom(2), head, 2, 2)...)
+		appendEach(t, storage, prepares[3:])
+		copy(file.data, failedStart)
+
+		storage = reopenAfterPowerLoss(t, fileSystem)
+		requireRecovered(t, storage, prepares, false)
+		prepares = append(prepares, buildChain(newRandom(3), prepares[4].PrepareHeader, 3, 2)...)
+		appendEach(t, storage, prepares[5:])
+		storage = reopenAfterPowerLoss(t, fileSystem)
+		requireRecovered(t, storage, prepares, false)
+		requireReadable(t, storage.Log, prepares)
+	}
+}
+
 func TestRecordHeaderInsideClientDataIsIgnored(t *testing.T) {
 	fileSystem, storage, prepares := createLog(t, 1, 1)
 	offset := storage.Log.writeOffset + recordHeaderSize + wire.PrepareHeaderSize

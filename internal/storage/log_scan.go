@@ -13,6 +13,8 @@ type logScan struct {
 	fileSystem FileSystem
 	// secret is 0 if neither the metadata nor a segment supplied it.
 	secret uint64
+	// buffer is reused by readNewestSegment.
+	buffer []byte
 
 	segments []*segment
 	// unusedFileNumbers are the files that hold nothing of the log.
@@ -34,7 +36,7 @@ type logScan struct {
 }
 
 // listSegments orders the segment files by their first record. It reads the
-// whole of a file only if that record is missing.
+// whole of a file only if that record is missing or may be stale.
 func listSegments(fileSystem FileSystem, clusterID wire.ClusterID, secret uint64) (*logScan, error) {
 	names, err := fileSystem.List()
 	if err != nil {
@@ -59,23 +61,20 @@ func listSegments(fileSystem FileSystem, clusterID wire.ClusterID, secret uint64
 			found = append(found, next)
 		}
 	}
-	var buffer []byte
 	for _, fileNumber := range unidentified {
-		if buffer, err = ReadSyncedFile(fileSystem, getSegmentName(fileNumber), buffer); err != nil {
+		next, err := scan.readNewestSegment(fileNumber)
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		var newest segmentDescriptor
-		for record := range scanRecords(buffer, fileNumber, scan.secret) {
-			if record.sequence > newest.sequence {
-				newest = record.segmentDescriptor
-			}
-		}
-		if newest.sequence == 0 {
+		case next.sequence == 0:
 			scan.unusedFileNumbers = append(scan.unusedFileNumbers, fileNumber)
-			continue
+		default:
+			scan.hasInvalidStart[fileNumber] = true
+			found = append(found, next)
 		}
-		scan.hasInvalidStart[fileNumber] = true
-		found = append(found, newSegment(newest, int64(len(buffer))))
+	}
+	if err := scan.correctStaleStarts(found); err != nil {
+		return nil, err
 	}
 
 	slices.SortStableFunc(found, func(a, b *segment) int { return cmp.Compare(a.sequence, b.sequence) })
@@ -85,7 +84,46 @@ func listSegments(fileSystem FileSystem, clusterID wire.ClusterID, secret uint64
 		scan.unusedFileNumbers = appendFileNumbers(scan.unusedFileNumbers, redundant)
 		scan.lastSequence = next.sequence
 	}
+	scan.buffer = nil
 	return scan, nil
+}
+
+// correctStaleStarts rereads each segment that no other names as its predecessor. After ErrNoSpace
+// a file starts again with a new sequence. If the disk has lost that write, the first record is that
+// of the failed one, and hides synced records and a sequence that must not be assigned twice.
+func (s *logScan) correctStaleStarts(segments []*segment) error {
+	isPredecessor := map[uint64]bool{}
+	for _, segment := range segments {
+		isPredecessor[segment.previousSequence] = true
+	}
+	for index, segment := range segments {
+		if isPredecessor[segment.sequence] || s.hasInvalidStart[segment.fileNumber] {
+			continue
+		}
+		actual, err := s.readNewestSegment(segment.fileNumber)
+		if err != nil {
+			return err
+		}
+		if actual.sequence > segment.sequence {
+			segments[index], s.hasInvalidStart[segment.fileNumber] = actual, true
+		}
+	}
+	return nil
+}
+
+// readNewestSegment returns the segment with the highest sequence among all
+// records of a file. The sequence is 0 if there is no record.
+func (s *logScan) readNewestSegment(fileNumber uint32) (_ *segment, err error) {
+	if s.buffer, err = ReadSyncedFile(s.fileSystem, getSegmentName(fileNumber), s.buffer); err != nil {
+		return nil, err
+	}
+	var newest segmentDescriptor
+	for record := range scanRecords(s.buffer, fileNumber, s.secret, 0) {
+		if record.sequence > newest.sequence {
+			newest = record.segmentDescriptor
+		}
+	}
+	return newSegment(newest, int64(len(s.buffer))), nil
 }
 
 func appendFileNumbers(fileNumbers []uint32, segments []*segment) []uint32 {

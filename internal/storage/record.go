@@ -111,10 +111,10 @@ func (h *recordHeader) parsePrepare(data []byte) (*wire.Prepare, error) {
 }
 
 // scanRecords yields every intact record header with the given secret in the
-// content of a file, stale ones included. It skips padding and corrupt ranges.
-func scanRecords(data []byte, fileNumber uint32, secret uint64) iter.Seq[recordHeader] {
+// content of a file, stale ones included. It skips padding and corrupt ranges,
+// and the prepares of the segment with liveSequence, which is 0 if unknown.
+func scanRecords(data []byte, fileNumber uint32, secret, liveSequence uint64) iter.Seq[recordHeader] {
 	return func(yield func(recordHeader) bool) {
-		var newestSequence uint64
 		for offset := 0; offset < len(data); {
 			distance := bytes.Index(data[offset:], []byte(recordMagic))
 			if distance < 0 {
@@ -129,12 +129,9 @@ func scanRecords(data []byte, fileNumber uint32, secret uint64) iter.Seq[recordH
 			if !yield(header) {
 				return
 			}
-			if offset == 0 {
-				newestSequence = header.sequence
-			}
 			offset += recordHeaderSize
 			// The body of a stale record may have been overwritten by newer ones.
-			if header.sequence == newestSequence {
+			if header.sequence == liveSequence {
 				offset += int(header.prepareSize)
 			}
 		}

@@ -84,7 +84,7 @@ type segmentContent struct {
 func parseSegment(data []byte, descriptor segmentDescriptor) segmentContent {
 	var content segmentContent
 	maxRecordCount := uint64(len(data) / recordHeaderSize)
-	for record := range scanRecords(data, descriptor.fileNumber, descriptor.secret) {
+	for record := range scanRecords(data, descriptor.fileNumber, descriptor.secret, descriptor.sequence) {
 		if record.segmentDescriptor != descriptor {
 			continue
 		}
