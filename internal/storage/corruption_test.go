@@ -115,6 +115,44 @@ func TestLostSegmentStartAfterAFullDiskVoidsNoLaterSegment(t *testing.T) {
 	}
 }
 
+func TestTruncationOfALostSegmentSurvivesRestarts(t *testing.T) {
+	fileSystem, storage, prepares := createLog(t, 1, 3)
+	head := buildChain(newRandom(2), prepares[1].PrepareHeader, 2, 1)[0].PrepareHeader
+	_, err := writeCheckpoint(storage, head, nil)
+	require.NoError(t, err)
+	require.NoError(t, storage.Log.Reset(head))
+	resetFile := fileSystem.files[getSegmentName(storage.Log.getNewestDescriptor().fileNumber)]
+	reopenAfterPowerLoss(t, fileSystem)
+	clear(resetFile.data)
+
+	for range 3 {
+		_, err := reopenAfterPowerLoss(t, fileSystem).Log.Read(head.Op, head.Op, 0)
+		require.ErrorIs(t, err, ErrNotRetained, "")
+	}
+}
+
+func TestLostErasureDoesNotResurrectReplacedOps(t *testing.T) {
+	fileSystem, storage, prepares := createLog(t, 1, 2)
+	firstFile := fileSystem.files[getSegmentName(storage.Log.getNewestDescriptor().fileNumber)]
+	unerased := slices.Clone(firstFile.data)
+	replacement := buildChain(newRandom(2), prepares[0].PrepareHeader, 2, 5)
+	appendEach(t, storage, replacement)
+	head := replacement[4].PrepareHeader
+	_, err := writeCheckpoint(storage, head, nil)
+	require.NoError(t, err)
+
+	// The first marker retires both segments. The second reuses the file of the replacement.
+	storage.Log.SetRetentionBytes(0)
+	storage.Log.SetReclaimableOp(head.Op)
+	for range 2 {
+		require.NoError(t, storage.Log.writeMarkerSegment(head.GetPosition(), head.Op))
+	}
+	copy(firstFile.data, unerased)
+
+	_, err = reopenAfterPowerLoss(t, fileSystem).Log.Read(2, 2, 0)
+	require.ErrorIs(t, err, ErrNotRetained, "")
+}
+
 func TestRecordHeaderInsideClientDataIsIgnored(t *testing.T) {
 	fileSystem, storage, prepares := createLog(t, 1, 1)
 	offset := storage.Log.writeOffset + recordHeaderSize + wire.PrepareHeaderSize

@@ -233,7 +233,11 @@ func (l *Log) buildDescriptor(firstOp, truncateOp uint64) segmentDescriptor {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if count := countSurvivors(l.segments, truncateOp); count > 0 {
-		descriptor.previousSequence, descriptor.previousTruncateOp = l.segments[count-1].sequence, l.segments[count-1].truncateOp
+		previous := l.segments[count-1]
+		descriptor.previousSequence, descriptor.previousTruncateOp = previous.sequence, previous.truncateOp
+		// lastOp is below truncateOp only if a lost segment truncated previous. The only record of
+		// that truncation is in a segment that this one makes redundant.
+		descriptor.truncateOp = min(truncateOp, previous.lastOp)
 	}
 	return descriptor
 }

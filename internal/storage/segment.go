@@ -58,7 +58,11 @@ func countSurvivors(segments []*segment, truncateOp uint64) int {
 func addSegment(segments []*segment, next *segment) (live, redundant []*segment) {
 	truncateOp := next.truncateOp
 	liveCount := countSurvivors(segments, truncateOp)
-	if liveCount > 0 && segments[liveCount-1].sequence < next.previousSequence {
+	switch {
+	case next.previousSequence == 0:
+		// All earlier segments were retired. One whose erasure was lost may hold replaced ops.
+		liveCount = 0
+	case liveCount > 0 && segments[liveCount-1].sequence < next.previousSequence:
 		truncateOp = min(truncateOp, next.previousTruncateOp)
 		liveCount = countSurvivors(segments, truncateOp)
 	}
