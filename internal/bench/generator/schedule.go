@@ -6,8 +6,14 @@ import (
 	"github.com/palomar-seats/packlog/internal/bench/workload"
 )
 
-// maxArrivalsPerIteration keeps a burst or a backlog of arrivals from delaying replies and writes.
-const maxArrivalsPerIteration = 512
+const (
+	// maxArrivalsPerIteration keeps a burst or a backlog of arrivals from delaying replies and writes.
+	maxArrivalsPerIteration = 512
+	// A stream whose lag exceeds saturatedLag takes more, so that each write carries several requests.
+	// Otherwise it would limit an overload before the cluster does (journal/141-overload.md).
+	saturatedLag                     = 100 * time.Millisecond
+	maxSaturatedArrivalsPerIteration = 8192
+)
 
 // scheduleRun is the progress of Generator.Run in one stream.
 type scheduleRun struct {
@@ -80,6 +86,9 @@ func (s *stream) advanceSchedule() time.Duration {
 func (s *stream) scheduleRequests() {
 	run := &s.run
 	budget := maxArrivalsPerIteration
+	if run.requests.next < s.now-saturatedLag {
+		budget = maxSaturatedArrivalsPerIteration
+	}
 	for ; budget > 0 && run.initialRequestCount > 0; budget-- {
 		run.initialRequestCount--
 		s.clients[run.initialRequestCount%len(s.clients)].scheduleRequest(run.phaseStart)
