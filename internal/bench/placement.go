@@ -9,6 +9,10 @@ import (
 const (
 	// With fewer than minReplicaCPUCount CPUs left, the replicas and the coordinator also use those of the loops.
 	minReplicaCPUCount = 8
+	// Above stagedRate requests per second each replica needs stagedCPUCount: its loop, decoding,
+	// execution and log are then all busy (journal/141-overload.md).
+	stagedRate     = 1_000_000
+	stagedCPUCount = 4
 	// minSharedCPUCount of those must remain if each replica gets one for execution.
 	minSharedCPUCount = 5
 	// minPinnedLoopCount is the number of generator threads from which the loops get their own CPUs.
@@ -36,10 +40,10 @@ func (options *Options) makePlacement(p plan) (placement, error) {
 	if options.SharesCPUs || options.hasRunningCluster() || transport.GetCoreCount() < len(cpus) {
 		return placement{}, nil
 	}
-	return assignCPUs(cpus, p, options.Workload.ReplicaCount), nil
+	return assignCPUs(cpus, p, options.Workload.ReplicaCount, options.Workload.GetPeakRate()), nil
 }
 
-func assignCPUs(allCPUs []int, p plan, replicaCount int) placement {
+func assignCPUs(allCPUs []int, p plan, replicaCount int, peakRate float64) placement {
 	generatorCount, gatewayCount := p.workerCount*p.threadsPerWorker, p.gatewayCount*p.loopsPerGateway
 	if gatewayCount == 0 || generatorCount < minPinnedLoopCount || len(allCPUs) < generatorCount+gatewayCount {
 		return placement{}
@@ -58,7 +62,7 @@ func assignCPUs(allCPUs []int, p plan, replicaCount int) placement {
 	}
 	var executionCPUs []int
 	switch {
-	case len(cpus) < minReplicaCPUCount:
+	case len(cpus) < minReplicaCPUCount, peakRate > stagedRate && len(cpus) < replicaCount*stagedCPUCount:
 		cpus = allCPUs
 	case len(cpus) >= replicaCount+minSharedCPUCount:
 		result.pinsExecution, executionCPUs = true, takeCPUs(replicaCount)

@@ -15,17 +15,19 @@ func TestAssignCPUs(t *testing.T) {
 	for _, test := range []struct {
 		name                                    string
 		workerCount, gatewayCount, replicaCount int
+		peakRate                                float64
 		expectedReplicaCPUs                     []int
 	}{
-		{"execution has its own CPU", 12, 12, 3, []int{24, 27, 28, 29, 30, 31}},
-		{"replicas share the remaining CPUs", 12, 12, 6, cpus[24:]},
-		{"too few CPUs remain", 13, 16, 3, cpus},
-		{"more loops than CPUs", 16, 17, 3, nil},
-		{"few loops", 4, 4, 3, nil},
+		{"execution has its own CPU", 12, 12, 3, 400_000, []int{24, 27, 28, 29, 30, 31}},
+		{"replicas share the remaining CPUs", 12, 12, 6, 400_000, cpus[24:]},
+		{"too few CPUs remain", 13, 16, 3, 400_000, cpus},
+		{"too few remain for the rate", 12, 12, 3, 2_000_000, cpus},
+		{"more loops than CPUs", 16, 17, 3, 400_000, nil},
+		{"few loops", 4, 4, 3, 400_000, nil},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			p := plan{workerCount: test.workerCount, threadsPerWorker: 1, gatewayCount: test.gatewayCount, loopsPerGateway: 1}
-			actual := assignCPUs(cpus, p, test.replicaCount)
+			actual := assignCPUs(cpus, p, test.replicaCount, test.peakRate)
 			if replicaCPUs := actual.nodeCPUs[config.NewReplicaID(0)]; !slices.Equal(replicaCPUs, test.expectedReplicaCPUs) {
 				t.Errorf("replica 0 has the CPUs %v, expected %v", replicaCPUs, test.expectedReplicaCPUs)
 			}
