@@ -144,9 +144,15 @@ func (s *Subscription) Close() {
 
 func (s *Subscription) isAtEnd() bool {
 	if s.nextOffset.Op == 0 {
-		return s.config.StopsAtEnd && s.endOp == 0 && s.config.Start == StartOldest
+		return s.wouldStartAfterEnd(s.monitor.getLowestOldestOp())
 	}
 	return s.config.StopsAtEnd && s.nextOffset.Op > s.endOp
+}
+
+// wouldStartAfterEnd reports whether a stream from a replica with oldestOp would wait for a later
+// op than endOp, which an idle cluster never commits.
+func (s *Subscription) wouldStartAfterEnd(oldestOp uint64) bool {
+	return s.config.StopsAtEnd && s.nextOffset.Op == 0 && s.config.Start == StartOldest && max(oldestOp, 1) > s.endOp
 }
 
 // readUntilFailure reads from one replica after the other.
@@ -192,7 +198,9 @@ func (s *Subscription) readFromReplica(ctx context.Context, index int) (wasServe
 	}
 	streamContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s.monitor.watchStream(index, cancel)
+	if status := s.monitor.watchStream(index, cancel); s.wouldStartAfterEnd(status.OldestOp) {
+		return false, fmt.Errorf("it has no change up to op %d", s.endOp)
+	}
 	body, err := s.monitor.sendRequest(streamContext, index, changestream.StreamPath+"?"+changestream.FromParameter+"="+from)
 	if err != nil {
 		return false, err

@@ -144,9 +144,11 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 		replica.isStalled = replica.err == nil && replica.status.Op == previous.status.Op && replica.status.Op < previousHighestOp
 		hasAnswer = hasAnswer || replica.err == nil
 	}
+	serving := replicas[m.streamIndex]
+	hasLostAllChanges := serving.status.OldestOp > max(serving.status.Op, m.replicas[m.streamIndex].status.OldestOp)
 	m.replicas = replicas
-	if serving := replicas[m.streamIndex]; m.cancelStream != nil && (serving.err != nil || serving.isStalled) {
-		m.cancelStream(errors.New("the replica is unreachable or has stalled"))
+	if m.cancelStream != nil && (serving.err != nil || serving.isStalled || hasLostAllChanges) {
+		m.cancelStream(errors.New("the replica is unreachable, has stalled or has installed a checkpoint"))
 	}
 	m.mutex.Unlock()
 	if !hasAnswer {
@@ -155,10 +157,28 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 	return nil
 }
 
-func (m *replicaMonitor) watchStream(index int, cancel context.CancelCauseFunc) {
+// watchStream returns the status with which the next poll compares the replica at index.
+func (m *replicaMonitor) watchStream(index int, cancel context.CancelCauseFunc) changestream.Status {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.streamIndex, m.cancelStream = index, cancel
+	return m.replicas[index].status
+}
+
+// getLowestOldestOp returns the start of the longest history, or 0 if no replica has answered.
+func (m *replicaMonitor) getLowestOldestOp() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var oldestOps []uint64
+	for _, replica := range m.replicas {
+		if replica.err == nil {
+			oldestOps = append(oldestOps, replica.status.OldestOp)
+		}
+	}
+	if len(oldestOps) == 0 {
+		return 0
+	}
+	return slices.Min(oldestOps)
 }
 
 func (m *replicaMonitor) getHighestOp() (highestOp uint64) {

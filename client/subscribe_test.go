@@ -132,6 +132,50 @@ func TestSubscriptionErrors(t *testing.T) {
 	}
 }
 
+// startEmptyFeedReplica has installed a checkpoint at the last op, after earlyStatusCount status calls.
+func startEmptyFeedReplica(t *testing.T, earlyStatusCount int64) string {
+	var statusCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != changestream.StatusPath {
+			_ = http.NewResponseController(writer).Flush()
+			<-request.Context().Done()
+			return
+		}
+		status := changestream.Status{ClusterID: feedClusterID, Op: feedOpCount, OldestOp: feedOpCount + 1}
+		if statusCount.Add(1) <= earlyStatusCount {
+			status.OldestOp = 1
+		}
+		_ = json.NewEncoder(writer).Encode(status)
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func TestSubscriptionEndsBesideAReplicaWithoutChanges(t *testing.T) {
+	var wasCalled atomic.Bool
+	busyOnce := startFeedReplica(t, true, func(writer http.ResponseWriter, firstOp uint64) {
+		if wasCalled.Swap(true) {
+			serveWholeFeed(writer, firstOp)
+		} else {
+			http.Error(writer, "busy", http.StatusServiceUnavailable)
+		}
+	})
+	for _, test := range []struct {
+		name          string
+		addresses     []string
+		expectedCount int
+	}{
+		{"no replica has changes", []string{startEmptyFeedReplica(t, 0)}, 0},
+		{"the checkpoint is installed after Subscribe", []string{startEmptyFeedReplica(t, 1)}, 0},
+		{"the replica with changes is busy at first", []string{startEmptyFeedReplica(t, 0), busyOnce}, feedOpCount * feedChangesPerOp},
+	} {
+		seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: test.addresses})
+		if !errors.Is(err, io.EOF) || len(seats) != test.expectedCount {
+			t.Errorf("%s: received %d changes and error %v, expected %d and io.EOF", test.name, len(seats), err, test.expectedCount)
+		}
+	}
+}
+
 func FuzzChangeStream(f *testing.F) {
 	f.Add(encodeFeed(feedOpCount, false), "01020304-5-3")
 	f.Fuzz(func(t *testing.T, data []byte, offsetText string) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +13,10 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/admin"
+	"github.com/palomar-seats/packlog/internal/changestream"
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -87,15 +92,23 @@ func TestChangeFeedContinuesAcrossFailuresOfEveryReplica(t *testing.T) {
 	consumers[0].receiveHolds(t, load.getAcknowledgedCounts())
 
 	// A replica that has installed a peer's checkpoint has only the changes after it.
-	for _, node := range d.cluster.Replicas {
+	adminClient := admin.NewClient(d.cluster, d.loadCredential(credentials.AdminClientName))
+	defer adminClient.Close()
+	for index, node := range d.cluster.Replicas {
+		var status changestream.Status
+		require.NoError(t, adminClient.Call(t.Context(), config.NewReplicaID(index), http.MethodGet, changestream.StatusPath, &status))
+		if replica := d.getStatus().Replicas[index].Status.Replica; status.OldestOp > replica.CheckpointOp+1 {
+			t.Fatalf("the feed of %s starts at op %d, after its checkpoint at op %d", node.AdminAddress, status.OldestOp, replica.CheckpointOp)
+		}
 		subscription := d.subscribe(client.SubscribeConfig{AdminAddresses: []string{node.AdminAddress}, StopsAtEnd: true})
 		var holds []client.Change
 		for batch, err := subscription.Receive(t.Context()); !errors.Is(err, io.EOF); batch, err = subscription.Receive(t.Context()) {
 			require.NoError(t, err)
 			holds = append(holds, slices.DeleteFunc(batch.Changes, func(change client.Change) bool { return change.State != reservation.SeatHeld })...)
 		}
-		if expected := consumers[0].holds; len(holds) == 0 || len(holds) > len(expected) || !slices.Equal(holds, expected[len(expected)-len(holds):]) {
-			t.Fatalf("the %d holds from %s are not the last of the consumer's %d", len(holds), node.AdminAddress, len(expected))
+		expected := slices.DeleteFunc(slices.Clone(consumers[0].holds), func(change client.Change) bool { return change.Offset.Op < status.OldestOp })
+		if !slices.Equal(holds, expected) {
+			t.Fatalf("the %d holds from %s are not the consumer's %d from op %d on", len(holds), node.AdminAddress, len(expected), status.OldestOp)
 		}
 	}
 }
