@@ -102,7 +102,7 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 	}
 	config.Timeout = access.RequestTimeout
 	s := &Subscription{config: config, monitor: newReplicaMonitor(access, config.ClusterID), batches: make(chan ChangeBatch, batchQueueLength), nextOffset: config.From}
-	if err := s.monitor.pollReplicas(ctx); err != nil {
+	if err := s.monitor.waitForAnswer(ctx, config.Timeout); err != nil {
 		return nil, fmt.Errorf("subscribe: %w", err)
 	}
 	cluster := [4]byte(s.monitor.clusterID[:])

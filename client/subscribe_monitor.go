@@ -121,6 +121,16 @@ func (m *replicaMonitor) run(ctx context.Context) {
 	}
 }
 
+// waitForAnswer repeats pollReplicas until timeout, unless the replicas fail sooner than statusTimeout.
+func (m *replicaMonitor) waitForAnswer(ctx context.Context, timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); ; {
+		start := time.Now()
+		if err := m.pollReplicas(ctx); err == nil || time.Since(start) < statusTimeout || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 // pollReplicas calls every replica once, and fails if none answers.
 func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 	replicas := make([]replicaHealth, len(m.access.Addresses))

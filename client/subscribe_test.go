@@ -132,6 +132,20 @@ func TestSubscriptionErrors(t *testing.T) {
 	}
 }
 
+func TestSubscribeRepeatsAStatusCallThatTimesOut(t *testing.T) {
+	var wasCalled atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !wasCalled.Swap(true) {
+			<-request.Context().Done()
+		}
+		_ = json.NewEncoder(writer).Encode(changestream.Status{ClusterID: feedClusterID})
+	}))
+	defer server.Close()
+	if _, err := receiveSeats(t, SubscribeConfig{AdminAddresses: []string{server.Listener.Addr().String()}}); !errors.Is(err, io.EOF) {
+		t.Fatalf("error is %v, expected io.EOF", err)
+	}
+}
+
 // startEmptyFeedReplica has installed a checkpoint at the last op, after earlyStatusCount status calls.
 func startEmptyFeedReplica(t *testing.T, earlyStatusCount int64) string {
 	var statusCount atomic.Int64
