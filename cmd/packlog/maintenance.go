@@ -45,12 +45,13 @@ func newRecoverCommand() *cobra.Command {
 		Long: `After a reboot, a replica votes only once enough peers have confirmed that its
 disk is not an old copy. If those peers are gone for good, the cluster stays
 unavailable. This command makes one running replica trust its own disk. Repeat
-it for one replica after another until 'packlog status' shows a primary, which
-can take a majority of them.
+it for one replica after another until 'packlog status' no longer says
+unavailable, which can take a majority of them.
 
 Use it only if that disk was never restored from a snapshot, replaced or erased,
-and the missing replicas cannot be started. Trusting an old disk loses
-acknowledged sales. The command refuses while the cluster has a majority.`,
+the replica has not run on another machine since it last used that disk, and the
+missing replicas cannot be started. Trusting an old disk loses acknowledged
+sales. The command refuses while the cluster has a majority.`,
 		Example: "  packlog recover --trust-disk --index 2",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) error {
 		if !trustsDisk {
@@ -60,7 +61,7 @@ acknowledged sales. The command refuses while the cluster has a majority.`,
 		defer cancel()
 		err := client.TrustDisk(ctx, replicaIndex)
 		if err == nil {
-			fmt.Fprintf(output, "replica-%d now trusts its disk. If 'packlog status' still shows no primary, repeat this for another replica.\n", replicaIndex)
+			fmt.Fprintf(output, "replica-%d now trusts its disk. If 'packlog status' still says unavailable, repeat this for another replica.\n", replicaIndex)
 		}
 		return err
 	})

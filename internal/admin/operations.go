@@ -126,7 +126,11 @@ func (c *Client) TrustDisk(ctx context.Context, replicaIndex int) error {
 	if primaryIndex, err := c.FindPrimary(ctx); err == nil {
 		return fmt.Errorf("refusing to trust a disk: replica-%d is the primary of a majority, which verifies replica-%d without that risk", primaryIndex, replicaIndex)
 	}
-	return c.Call(ctx, config.NewReplicaID(replicaIndex), http.MethodPost, trustDiskPath, nil)
+	id := config.NewReplicaID(replicaIndex)
+	if status, err := c.GetStatus(ctx, id); err == nil && status.Replica != nil && status.Replica.IsUnconfirmed {
+		return fmt.Errorf("the disk of %s is unconfirmed, and trust has no effect on it: start a majority of the replicas, and vouch for an unverified one if necessary", id)
+	}
+	return c.Call(ctx, id, http.MethodPost, trustDiskPath, nil)
 }
 
 // Checkpoint identifies the replicated state at one op.

@@ -164,7 +164,7 @@ func (r *Replica) DescribeWait() string {
 func (r *Replica) describeRecovery() string {
 	switch r.findRecoveryObstacle() {
 	case obstacleConfirmation:
-		return fmt.Sprintf("the disk reaches its watermark, and needs %d peers that are verified or reach theirs "+
+		return fmt.Sprintf("the disk reaches its watermark, and needs %d of the peers, verified or reaching theirs, "+
 			"to confirm that this replica has not run on another machine since", r.getMajority()-1)
 	case obstacleReplies:
 		var silent []int

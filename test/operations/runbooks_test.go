@@ -149,6 +149,18 @@ func TestLostMajorityAcknowledgesNothingUntilOneReplicaRestarts(t *testing.T) {
 	load.stopAndVerify()
 }
 
+func TestTrustDiskIsRefusedForAnUnconfirmedDisk(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	ids := d.waitForPrimary()
+	for _, id := range ids {
+		d.killNode(id)
+	}
+	d.startNode(ids[0])
+	d.waitForStatusText(exitCodeUnavailable, "unconfirmed")
+	requireText(t, d.runCommand(1, "recover", "--trust-disk", "--index", strconv.Itoa(ids[0].Index)), "trust has no effect")
+}
+
 func TestTrustDiskEndsBlockedRecovery(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
