@@ -91,14 +91,15 @@ func TestChangeFeedContinuesAcrossFailuresOfEveryReplica(t *testing.T) {
 	load.stopAndVerify()
 	consumers[0].receiveHolds(t, load.getAcknowledgedCounts())
 
-	// A replica that has installed a peer's checkpoint has only the changes after it.
+	// A replica that has installed a peer's checkpoint has only the changes after it. This load is far below
+	// retention_bytes, so the log starts at op 1 unless the replica has installed one, and then right after it.
 	adminClient := admin.NewClient(d.cluster, d.loadCredential(credentials.AdminClientName))
 	defer adminClient.Close()
 	for index, node := range d.cluster.Replicas {
 		var status changestream.Status
 		require.NoError(t, adminClient.Call(t.Context(), config.NewReplicaID(index), http.MethodGet, changestream.StatusPath, &status))
-		if replica := d.getStatus().Replicas[index].Status.Replica; status.OldestOp > replica.CheckpointOp+1 {
-			t.Fatalf("the feed of %s starts at op %d, after its checkpoint at op %d", node.AdminAddress, status.OldestOp, replica.CheckpointOp)
+		if replica := d.getStatus().Replicas[index].Status.Replica; status.OldestOp > replica.OldestOp {
+			t.Fatalf("the feed of %s starts at op %d, after the start of its log at op %d", node.AdminAddress, status.OldestOp, replica.OldestOp)
 		}
 		subscription := d.subscribe(client.SubscribeConfig{AdminAddresses: []string{node.AdminAddress}, StopsAtEnd: true})
 		var holds []client.Change
