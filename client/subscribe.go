@@ -29,7 +29,7 @@ type Start int
 
 // The starts of a subscription.
 const (
-	// StartOldest begins at the oldest change that is available.
+	// StartOldest begins at the oldest change that a reachable replica has.
 	StartOldest Start = iota
 	// StartLatest begins with the changes that are committed after Subscribe.
 	StartLatest
@@ -105,6 +105,10 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 	if err := s.monitor.waitForAnswer(ctx, config.Timeout); err != nil {
 		return nil, fmt.Errorf("subscribe: %w", err)
 	}
+	if config.From == (Offset{}) && config.Start == StartOldest && s.monitor.getLowestOldestOp() > 1 && s.monitor.getFailure() != nil {
+		// A replica that has missed one call may have a longer history. The first poll had an answer.
+		_ = s.monitor.pollReplicas(ctx)
+	}
 	cluster := [4]byte(s.monitor.clusterID[:])
 	if config.From != (Offset{}) && config.From.Cluster != cluster {
 		return nil, fmt.Errorf("%w: %s belongs to another cluster than %s, which may be a restored one", ErrOffsetNotRetained, config.From, s.monitor.clusterID)
@@ -144,15 +148,10 @@ func (s *Subscription) Close() {
 
 func (s *Subscription) isAtEnd() bool {
 	if s.nextOffset.Op == 0 {
-		return s.wouldStartAfterEnd(s.monitor.getLowestOldestOp())
+		// A stream that starts after endOp would wait for an op that an idle cluster never commits.
+		return s.config.StopsAtEnd && s.config.Start == StartOldest && s.monitor.getLowestOldestOp() > s.endOp
 	}
 	return s.config.StopsAtEnd && s.nextOffset.Op > s.endOp
-}
-
-// wouldStartAfterEnd reports whether a stream from a replica with oldestOp would wait for a later
-// op than endOp, which an idle cluster never commits.
-func (s *Subscription) wouldStartAfterEnd(oldestOp uint64) bool {
-	return s.config.StopsAtEnd && s.nextOffset.Op == 0 && s.config.Start == StartOldest && max(oldestOp, 1) > s.endOp
 }
 
 // readUntilFailure reads from one replica after the other.
@@ -198,9 +197,7 @@ func (s *Subscription) readFromReplica(ctx context.Context, index int) (wasServe
 	}
 	streamContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if status := s.monitor.watchStream(index, cancel); s.wouldStartAfterEnd(status.OldestOp) {
-		return false, fmt.Errorf("it has no change up to op %d", s.endOp)
-	}
+	s.monitor.watchStream(index, cancel)
 	body, err := s.monitor.sendRequest(streamContext, index, changestream.StreamPath+"?"+changestream.FromParameter+"="+from)
 	if err != nil {
 		return false, err

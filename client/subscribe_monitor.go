@@ -1,12 +1,12 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -35,6 +35,8 @@ type replicaHealth struct {
 	err error
 	// isStalled says that the replica is behind another one and not catching up.
 	isStalled bool
+	// oldestOp is from the latest call that succeeded, or 0.
+	oldestOp uint64
 }
 
 // replicaMonitor polls the status of every replica. That keeps them all recording, ready for a
@@ -151,11 +153,14 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 		if replica.err == nil && replica.status.ClusterID != m.clusterID {
 			*replica = replicaHealth{err: fmt.Errorf("it belongs to cluster %s, not to cluster %s", replica.status.ClusterID, m.clusterID)}
 		}
+		if replica.oldestOp = previous.oldestOp; replica.err == nil {
+			replica.oldestOp = max(replica.status.OldestOp, 1)
+		}
 		replica.isStalled = replica.err == nil && replica.status.Op == previous.status.Op && replica.status.Op < previousHighestOp
 		hasAnswer = hasAnswer || replica.err == nil
 	}
 	serving := replicas[m.streamIndex]
-	hasLostAllChanges := serving.status.OldestOp > max(serving.status.Op, m.replicas[m.streamIndex].status.OldestOp)
+	hasLostAllChanges := serving.oldestOp > max(serving.status.Op, m.replicas[m.streamIndex].oldestOp)
 	m.replicas = replicas
 	if m.cancelStream != nil && (serving.err != nil || serving.isStalled || hasLostAllChanges) {
 		m.cancelStream(errors.New("the replica is unreachable, has stalled or has installed a checkpoint"))
@@ -167,28 +172,27 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 	return nil
 }
 
-// watchStream returns the status with which the next poll compares the replica at index.
-func (m *replicaMonitor) watchStream(index int, cancel context.CancelCauseFunc) changestream.Status {
+func (m *replicaMonitor) watchStream(index int, cancel context.CancelCauseFunc) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.streamIndex, m.cancelStream = index, cancel
-	return m.replicas[index].status
 }
 
-// getLowestOldestOp returns the start of the longest history, or 0 if no replica has answered.
+// getLowestOldestOp returns the start of the longest history that a replica has reported.
 func (m *replicaMonitor) getLowestOldestOp() uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var oldestOps []uint64
-	for _, replica := range m.replicas {
-		if replica.err == nil {
-			oldestOps = append(oldestOps, replica.status.OldestOp)
+	return findLowestOldestOp(m.replicas)
+}
+
+func findLowestOldestOp(replicas []replicaHealth) uint64 {
+	lowestOp := uint64(math.MaxUint64)
+	for _, replica := range replicas {
+		if replica.oldestOp != 0 {
+			lowestOp = min(lowestOp, replica.oldestOp)
 		}
 	}
-	if len(oldestOps) == 0 {
-		return 0
-	}
-	return slices.Min(oldestOps)
+	return lowestOp
 }
 
 func (m *replicaMonitor) getHighestOp() (highestOp uint64) {
@@ -213,23 +217,20 @@ func (m *replicaMonitor) getFailure() (err error) {
 }
 
 // getCandidates returns the healthy replicas: the backups in random order, and then the primary.
-// With prefersOldest, those with the longest history come first.
-func (m *replicaMonitor) getCandidates(prefersOldest bool) []int {
+// With requiresOldest it returns only those with the longest history, since another would omit changes.
+func (m *replicaMonitor) getCandidates(requiresOldest bool) []int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var backups, primaries []int
 	for _, index := range rand.Perm(len(m.replicas)) {
 		switch replica := m.replicas[index]; {
 		case replica.err != nil || replica.isStalled:
+		case requiresOldest && replica.oldestOp > findLowestOldestOp(m.replicas):
 		case replica.status.IsPrimary:
 			primaries = append(primaries, index)
 		default:
 			backups = append(backups, index)
 		}
 	}
-	candidates := slices.Concat(backups, primaries)
-	if prefersOldest {
-		slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(m.replicas[a].status.OldestOp, m.replicas[b].status.OldestOp) })
-	}
-	return candidates
+	return slices.Concat(backups, primaries)
 }

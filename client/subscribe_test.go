@@ -190,6 +190,44 @@ func TestSubscriptionEndsBesideAReplicaWithoutChanges(t *testing.T) {
 	}
 }
 
+// startPartialFeedReplica serves the ops from oldestOp on. Its status call number slowStatusNumber
+// times out, and its first busyCount stream requests get status 503.
+func startPartialFeedReplica(t *testing.T, isPrimary bool, oldestOp uint64, slowStatusNumber, busyCount int64) string {
+	var statusCount, streamCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.URL.Path == changestream.StatusPath:
+			if statusCount.Add(1) == slowStatusNumber {
+				<-request.Context().Done()
+			}
+			_ = json.NewEncoder(writer).Encode(changestream.Status{ClusterID: feedClusterID, IsPrimary: isPrimary, Op: feedOpCount, OldestOp: oldestOp})
+		case streamCount.Add(1) <= busyCount:
+			http.Error(writer, "busy", http.StatusServiceUnavailable)
+		default:
+			serveWholeFeed(writer, oldestOp)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func TestSubscriptionFromOldestSkipsNoRetainedChange(t *testing.T) {
+	for _, test := range []struct {
+		name      string
+		addresses []string
+	}{
+		{"control", []string{startPartialFeedReplica(t, true, 1, 0, 0), startPartialFeedReplica(t, false, 4, 0, 0)}},
+		{"the primary is busy once, and a backup starts at op 4", []string{startPartialFeedReplica(t, true, 1, 0, 1), startPartialFeedReplica(t, false, 4, 0, 0)}},
+		{"the primary's first status times out, and a backup is empty", []string{startPartialFeedReplica(t, true, 1, 1, 0), startEmptyFeedReplica(t, 0)}},
+		{"the primary is busy, its second status times out, and a backup is empty", []string{startPartialFeedReplica(t, true, 1, 2, 25), startEmptyFeedReplica(t, 0)}},
+	} {
+		seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: test.addresses})
+		if expectedCount := feedOpCount * feedChangesPerOp; !errors.Is(err, io.EOF) || len(seats) != expectedCount {
+			t.Errorf("%s: received %d changes and error %v, expected %d and io.EOF", test.name, len(seats), err, expectedCount)
+		}
+	}
+}
+
 func FuzzChangeStream(f *testing.F) {
 	f.Add(encodeFeed(feedOpCount, false), "01020304-5-3")
 	f.Fuzz(func(t *testing.T, data []byte, offsetText string) {
