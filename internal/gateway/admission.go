@@ -19,7 +19,8 @@ const (
 
 // evictionAgeDivisor gives the fraction of HelloTimeout for which a new connection is protected
 // from eviction, so that a burst of connections cannot evict every handshake before it completes.
-const evictionAgeDivisor = 10
+// By default that exceeds a client's connect timeout (journal/144-handshake-overload.md).
+const evictionAgeDivisor = 3
 
 // admitFrame reports whether frame may be handled now. Otherwise it pauses the client.
 //

@@ -185,8 +185,9 @@ func TestUnauthenticatedConnectionsAreBounded(t *testing.T) {
 		h.openSession("")
 	}
 	second := h.addClient()
+	h.advance(3 * time.Second) // The default connect timeout of a client.
 	h.requireFailure(h.addClient(), wire.ClientErrorTooManyConnections)
-	h.advance(2 * time.Second)
+	h.advance(time.Second)
 	h.openSession("")
 	h.requireFailure(oldest, wire.ClientErrorTooManyConnections)
 	requireEqual(t, "second connection isClosed", second.isClosed, false)

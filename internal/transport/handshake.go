@@ -10,31 +10,26 @@ import (
 // maxHandshakeInputSize bounds the bytes that are read from a peer before its handshake is done.
 const maxHandshakeInputSize = 64 << 10
 
-// handshakeSlots is a semaphore for the handshakes that compute at the same time. A handshake that
-// waits for its peer holds no slot, so silent peers delay nobody. Each listener has its own, so that
-// the links between nodes do not wait behind thousands of clients.
-type handshakeSlots chan struct{}
-
-func newHandshakeSlots() handshakeSlots { return make(handshakeSlots, max(1, GetCoreCount()/4)) }
-
 // dialHandshakeSlots is shared by the dialed connections of this process.
 var dialHandshakeSlots = newHandshakeSlots()
 
 // tlsHandshake runs one TLS handshake on a goroutine and exchanges its bytes with the loop.
 type tlsHandshake struct {
 	session       *tlsSession
-	slots         handshakeSlots
+	slots         *handshakeSlots
 	isStarted     bool
 	receivedCount int
 	inputSignal   chan struct{}
+	// connectionClosed withdraws a handshake that has not got its first slot.
+	connectionClosed chan struct{}
 
 	mutex      sync.Mutex
 	input      []byte
 	isInputEnd bool
 }
 
-func newTLSHandshake(session *tlsSession, slots handshakeSlots) *tlsHandshake {
-	return &tlsHandshake{session: session, slots: slots, inputSignal: make(chan struct{}, 1)}
+func newTLSHandshake(session *tlsSession, slots *handshakeSlots) *tlsHandshake {
+	return &tlsHandshake{session: session, slots: slots, inputSignal: make(chan struct{}, 1), connectionClosed: make(chan struct{})}
 }
 
 // start starts the goroutine once. A server calls it when the first bytes arrive.
@@ -44,9 +39,11 @@ func (h *tlsHandshake) start() {
 	}
 	h.isStarted = true
 	go func() {
-		h.slots <- struct{}{}
+		if !h.slots.acquire(&h.slots.starting, h.connectionClosed) {
+			return
+		}
 		err := h.session.records.Handshake()
-		<-h.slots
+		h.slots.release()
 		h.session.conn.loop.Post(func() { h.finish(err) })
 	}()
 }
@@ -67,11 +64,17 @@ func (h *tlsHandshake) addInput(ciphertext []byte) {
 func (h *tlsHandshake) endInput() {
 	h.mutex.Lock()
 	h.isInputEnd = true
-	if h.session.conn.state == stateClosed {
-		h.input = nil
-	}
 	h.mutex.Unlock()
 	h.signalInput()
+}
+
+// cancel runs on the loop when the connection closes, which it does once.
+func (h *tlsHandshake) cancel() {
+	close(h.connectionClosed)
+	h.mutex.Lock()
+	h.input = nil
+	h.mutex.Unlock()
+	h.endInput()
 }
 
 func (h *tlsHandshake) signalInput() {
@@ -98,9 +101,9 @@ func (h *tlsHandshake) read(buffer []byte) (int, error) {
 		if isInputEnd {
 			return 0, io.ErrUnexpectedEOF
 		}
-		<-h.slots
+		h.slots.release()
 		<-h.inputSignal
-		h.slots <- struct{}{}
+		h.slots.acquire(&h.slots.resuming, nil)
 	}
 }
 

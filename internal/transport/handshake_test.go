@@ -18,7 +18,7 @@ func TestBusyListenerDelaysNoOtherHandshake(t *testing.T) {
 			return nil, errors.New("the test has ended")
 		},
 	}}, newTestHandler())
-	for range cap(dialHandshakeSlots) {
+	for range getHandshakeSlotCount() {
 		runOnLoop(t, loop, func() { loop.Dial(busyAddress, DialOptions{TLS: configuration}, newTestHandler()) })
 		receiveValue(t, entered)
 	}

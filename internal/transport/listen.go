@@ -42,7 +42,7 @@ type Listener struct {
 	address         netip.AddrPort
 	options         ListenOptions
 	accept          AcceptFunc
-	handshakeSlots  handshakeSlots
+	handshakeSlots  *handshakeSlots
 	nextLoopIndex   int
 	retryTimer      *Timer
 	connectionCount atomic.Int64

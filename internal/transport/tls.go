@@ -37,7 +37,7 @@ func cloneTLSConfiguration(configuration *tls.Config) *tls.Config {
 	return configuration
 }
 
-func newTLSSession(conn *Conn, configuration *tls.Config, slots handshakeSlots, wrap func(net.Conn, *tls.Config) *tls.Conn) *tlsSession {
+func newTLSSession(conn *Conn, configuration *tls.Config, slots *handshakeSlots, wrap func(net.Conn, *tls.Config) *tls.Conn) *tlsSession {
 	session := &tlsSession{conn: conn}
 	session.records = wrap(session, configuration)
 	session.handshake = newTLSHandshake(session, slots)
@@ -143,7 +143,7 @@ func (s *tlsSession) queueCiphertext(ciphertext []byte) {
 func (s *tlsSession) abort() {
 	s.conn.loop.outputPool.release(&s.output)
 	if s.handshake != nil {
-		s.handshake.endInput()
+		s.handshake.cancel()
 	}
 }
 
