@@ -105,15 +105,17 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 	if err := s.monitor.waitForAnswer(ctx, config.Timeout); err != nil {
 		return nil, fmt.Errorf("subscribe: %w", err)
 	}
+	s.endOp = s.monitor.getHighestOp()
 	if config.From == (Offset{}) && config.Start == StartOldest && s.monitor.getLowestOldestOp() > 1 && s.monitor.getFailure() != nil {
-		// A replica that has missed one call may have a longer history. The first poll had an answer.
+		// A replica that has missed one call may have a longer history. If this poll fails, the first one stands.
 		_ = s.monitor.pollReplicas(ctx)
+		s.endOp = max(s.endOp, s.monitor.getHighestOp())
 	}
 	cluster := [4]byte(s.monitor.clusterID[:])
 	if config.From != (Offset{}) && config.From.Cluster != cluster {
 		return nil, fmt.Errorf("%w: %s belongs to another cluster than %s, which may be a restored one", ErrOffsetNotRetained, config.From, s.monitor.clusterID)
 	}
-	if s.endOp = s.monitor.getHighestOp(); config.Start == StartLatest {
+	if config.Start == StartLatest {
 		s.nextOffset = Offset{Cluster: cluster, Op: s.endOp + 1}
 	}
 	ctx, s.cancel = context.WithCancelCause(context.Background())
@@ -179,7 +181,7 @@ func (s *Subscription) readUntilFailure(ctx context.Context) error {
 			isFinal = isFinal && (errors.Is(err, ErrOffsetNotRetained) || errors.Is(err, errAccessRefused))
 		}
 		if isFinal && len(failures) == len(s.config.AdminAddresses) || time.Since(lastServedTime) > s.config.Timeout {
-			return fmt.Errorf("no replica serves the change feed: %w", errors.Join(append(failures, s.monitor.getFailure())...))
+			return fmt.Errorf("no replica serves the change feed: %w", cmp.Or(errors.Join(append(failures, s.monitor.getFailure())...), errReplicaStalled))
 		}
 		select {
 		case <-ctx.Done():

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,7 +27,13 @@ const (
 	keepAliveProbeCount = 5
 )
 
-var errAccessRefused = errors.New("access refused")
+// noChanges is the oldestOp of a replica that has no change to serve, or has never answered.
+const noChanges = math.MaxUint64
+
+var (
+	errAccessRefused  = errors.New("access refused")
+	errReplicaStalled = errors.New("the replica is unreachable, has stalled or has installed a checkpoint")
+)
 
 // replicaHealth is the result of the latest status call to one replica.
 type replicaHealth struct {
@@ -35,7 +42,7 @@ type replicaHealth struct {
 	err error
 	// isStalled says that the replica is behind another one and not catching up.
 	isStalled bool
-	// oldestOp is from the latest call that succeeded, or 0.
+	// oldestOp is from the latest call that succeeded.
 	oldestOp uint64
 }
 
@@ -60,7 +67,8 @@ func newReplicaMonitor(access Config, clusterID wire.ClusterID) *replicaMonitor 
 	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: statusInterval, Interval: statusInterval, Count: keepAliveProbeCount}}
 	// Idle connections of many consumers would use up the replicas' admin connections.
 	transport := &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: access.TLSConfig, DisableKeepAlives: true, DisableCompression: true}
-	return &replicaMonitor{access: access, httpClient: &http.Client{Transport: transport}, clusterID: clusterID, replicas: make([]replicaHealth, len(access.Addresses))}
+	replicas := slices.Repeat([]replicaHealth{{oldestOp: noChanges}}, len(access.Addresses))
+	return &replicaMonitor{access: access, httpClient: &http.Client{Transport: transport}, clusterID: clusterID, replicas: replicas}
 }
 
 // sendRequest returns the body of a successful response.
@@ -154,16 +162,18 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 			*replica = replicaHealth{err: fmt.Errorf("it belongs to cluster %s, not to cluster %s", replica.status.ClusterID, m.clusterID)}
 		}
 		if replica.oldestOp = previous.oldestOp; replica.err == nil {
-			replica.oldestOp = max(replica.status.OldestOp, 1)
+			if replica.oldestOp = max(replica.status.OldestOp, 1); replica.oldestOp > replica.status.Op {
+				replica.oldestOp = noChanges
+			}
 		}
 		replica.isStalled = replica.err == nil && replica.status.Op == previous.status.Op && replica.status.Op < previousHighestOp
 		hasAnswer = hasAnswer || replica.err == nil
 	}
 	serving := replicas[m.streamIndex]
-	hasLostAllChanges := serving.oldestOp > max(serving.status.Op, m.replicas[m.streamIndex].oldestOp)
+	hasLostAllChanges := serving.oldestOp == noChanges && m.replicas[m.streamIndex].oldestOp != noChanges
 	m.replicas = replicas
 	if m.cancelStream != nil && (serving.err != nil || serving.isStalled || hasLostAllChanges) {
-		m.cancelStream(errors.New("the replica is unreachable, has stalled or has installed a checkpoint"))
+		m.cancelStream(errReplicaStalled)
 	}
 	m.mutex.Unlock()
 	if !hasAnswer {
@@ -186,13 +196,7 @@ func (m *replicaMonitor) getLowestOldestOp() uint64 {
 }
 
 func findLowestOldestOp(replicas []replicaHealth) uint64 {
-	lowestOp := uint64(math.MaxUint64)
-	for _, replica := range replicas {
-		if replica.oldestOp != 0 {
-			lowestOp = min(lowestOp, replica.oldestOp)
-		}
-	}
-	return lowestOp
+	return slices.MinFunc(replicas, func(a, b replicaHealth) int { return cmp.Compare(a.oldestOp, b.oldestOp) }).oldestOp
 }
 
 func (m *replicaMonitor) getHighestOp() (highestOp uint64) {
@@ -217,14 +221,16 @@ func (m *replicaMonitor) getFailure() (err error) {
 }
 
 // getCandidates returns the healthy replicas: the backups in random order, and then the primary.
-// With requiresOldest it returns only those with the longest history, since another would omit changes.
+// With requiresOldest it returns only those with the longest history, even if stalled, since
+// another would omit changes.
 func (m *replicaMonitor) getCandidates(requiresOldest bool) []int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var backups, primaries []int
 	for _, index := range rand.Perm(len(m.replicas)) {
 		switch replica := m.replicas[index]; {
-		case replica.err != nil || replica.isStalled:
+		case replica.err != nil:
+		case replica.isStalled && (!requiresOldest || replica.oldestOp == noChanges):
 		case requiresOldest && replica.oldestOp > findLowestOldestOp(m.replicas):
 		case replica.status.IsPrimary:
 			primaries = append(primaries, index)

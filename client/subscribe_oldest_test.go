@@ -1,0 +1,84 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/changestream"
+)
+
+// partialReplica serves the ops from oldestOp on.
+type partialReplica struct {
+	oldestOp uint64
+	// isAtOpZero is a replica that has executed nothing. isDown fails every call.
+	isAtOpZero, isDown bool
+	// installsCheckpoint makes the first status report op 1 instead of oldestOp.
+	installsCheckpoint bool
+	// The status call with slowStatusNumber times out, and the first busyCount stream requests get status 503.
+	slowStatusNumber, busyCount int64
+}
+
+func (r partialReplica) startServer(t *testing.T, isPrimary bool) string {
+	var statusCount, streamCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		status := changestream.Status{ClusterID: feedClusterID, IsPrimary: isPrimary, Op: feedOpCount, OldestOp: r.oldestOp}
+		if r.isAtOpZero {
+			status.Op = 0
+		}
+		isStatusCall := request.URL.Path == changestream.StatusPath
+		switch {
+		case r.isDown || !isStatusCall && streamCount.Add(1) <= r.busyCount:
+			http.Error(writer, "unavailable", http.StatusServiceUnavailable)
+		case isStatusCall:
+			if number := statusCount.Add(1); number == r.slowStatusNumber {
+				<-request.Context().Done()
+			} else if number == 1 && r.installsCheckpoint {
+				status.OldestOp = 1
+			}
+			_ = json.NewEncoder(writer).Encode(status)
+		case status.OldestOp > status.Op:
+			_ = http.NewResponseController(writer).Flush()
+			<-request.Context().Done()
+		default:
+			serveWholeFeed(writer, r.oldestOp)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func TestSubscriptionFromOldestDeliversTheLongestHistoryAndEnds(t *testing.T) {
+	const afterLastOp = feedOpCount + 1
+	for _, test := range []struct {
+		name            string
+		replicas        []partialReplica
+		expectedFirstOp int
+	}{
+		{"no replica has changes", []partialReplica{{oldestOp: afterLastOp}}, afterLastOp},
+		{"a checkpoint is installed after Subscribe", []partialReplica{{oldestOp: afterLastOp, installsCheckpoint: true}}, afterLastOp},
+		{"a backup starts later", []partialReplica{{oldestOp: 1}, {oldestOp: 4}}, 1},
+		{"the primary is busy, and a backup starts later", []partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: 4}}, 1},
+		{"the primary is busy, and a backup is empty", []partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: afterLastOp}}, 1},
+		{"the primary misses the first poll", []partialReplica{{oldestOp: 1, slowStatusNumber: 1}, {oldestOp: afterLastOp}}, 1},
+		{"the primary is busy and misses the second poll", []partialReplica{{oldestOp: 1, slowStatusNumber: 2, busyCount: 25}, {oldestOp: afterLastOp}}, 1},
+		{"a backup is down", []partialReplica{{oldestOp: 2}, {oldestOp: 2}, {isDown: true}}, 2},
+		{"a backup is down, and the others miss the second poll", []partialReplica{{oldestOp: 2, slowStatusNumber: 2}, {oldestOp: 2, slowStatusNumber: 2}, {isDown: true}}, 2},
+		{"a backup is at op 0", []partialReplica{{oldestOp: 2}, {oldestOp: 2}, {oldestOp: 1, isAtOpZero: true}}, 2},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			var addresses []string
+			for index, replica := range test.replicas {
+				addresses = append(addresses, replica.startServer(t, index == 0))
+			}
+			seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: addresses})
+			if expectedCount := (afterLastOp - test.expectedFirstOp) * feedChangesPerOp; !errors.Is(err, io.EOF) || len(seats) != expectedCount {
+				t.Errorf("received %d changes and error %v, expected %d and io.EOF", len(seats), err, expectedCount)
+			}
+		})
+	}
+}
