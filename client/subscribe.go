@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -78,8 +79,10 @@ type Subscription struct {
 	err     error
 
 	// The reading goroutine owns the remaining fields.
-	// nextOffset is zero until a replica has resolved StartOldest or finished the snapshot.
-	nextOffset         Offset
+	// nextOffset is zero until a replica has finished the snapshot.
+	nextOffset Offset
+	// startSources are the replicas that had the first change of StartOldest, until it is delivered.
+	startSources       []int
 	endOp              uint64
 	hasSnapshotStarted bool
 	reader             blockReader
@@ -105,18 +108,16 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 	if err := s.monitor.waitForAnswer(ctx, config.Timeout); err != nil {
 		return nil, fmt.Errorf("subscribe: %w", err)
 	}
-	s.endOp = s.monitor.getHighestOp()
-	if config.From == (Offset{}) && config.Start == StartOldest && s.monitor.getLowestOldestOp() > 1 && s.monitor.getFailure() != nil {
-		// A replica that has missed one call may have a longer history. If this poll fails, the first one stands.
-		_ = s.monitor.pollReplicas(ctx)
-		s.endOp = max(s.endOp, s.monitor.getHighestOp())
-	}
 	cluster := [4]byte(s.monitor.clusterID[:])
 	if config.From != (Offset{}) && config.From.Cluster != cluster {
 		return nil, fmt.Errorf("%w: %s belongs to another cluster than %s, which may be a restored one", ErrOffsetNotRetained, config.From, s.monitor.clusterID)
 	}
-	if config.Start == StartLatest {
+	s.endOp = s.monitor.getHighestOp()
+	if config.From == (Offset{}) && config.Start != StartSnapshot {
 		s.nextOffset = Offset{Cluster: cluster, Op: s.endOp + 1}
+		if config.Start == StartOldest {
+			s.resolveOldest(ctx)
+		}
 	}
 	ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.goroutines.Go(func() { s.monitor.run(ctx) })
@@ -148,24 +149,37 @@ func (s *Subscription) Close() {
 	s.goroutines.Wait()
 }
 
-func (s *Subscription) isAtEnd() bool {
-	if s.nextOffset.Op == 0 {
-		// A stream that starts after endOp would wait for an op that an idle cluster never commits.
-		return s.config.StopsAtEnd && s.config.Start == StartOldest && s.monitor.getLowestOldestOp() > s.endOp
+// resolveOldest lowers nextOffset to the oldest change in the latest poll. A stream from a fixed op
+// fails where one from "oldest" would omit changes (journal/146-start-of-a-subscription.md).
+func (s *Subscription) resolveOldest(ctx context.Context) {
+	s.nextOffset.Op, s.startSources = s.monitor.findOldestOp(s.nextOffset.Op)
+	// A replica that has missed one call may have a longer history.
+	if s.nextOffset.Op > 1 && s.monitor.getFailure() != nil && s.monitor.pollReplicas(ctx) == nil {
+		s.endOp = max(s.endOp, s.monitor.getHighestOp())
+		if op, sources := s.monitor.findOldestOp(s.nextOffset.Op); len(sources) > 0 {
+			s.nextOffset.Op, s.startSources = op, sources
+		}
 	}
-	return s.config.StopsAtEnd && s.nextOffset.Op > s.endOp
 }
+
+// hasStartExpired reports whether all startSources are among the replicas that no longer retain it.
+func (s *Subscription) hasStartExpired(notRetaining []int) bool {
+	return len(s.startSources) > 0 && !slices.ContainsFunc(s.startSources, func(index int) bool { return !slices.Contains(notRetaining, index) })
+}
+
+func (s *Subscription) isAtEnd() bool { return s.config.StopsAtEnd && s.nextOffset.Op > s.endOp }
 
 // readUntilFailure reads from one replica after the other.
 func (s *Subscription) readUntilFailure(ctx context.Context) error {
 	lastServedTime := time.Now()
 	for {
 		var failures []error
+		var notRetaining []int
 		isFinal := true
-		for _, index := range s.monitor.getCandidates(s.nextOffset.Op == 0 && s.config.Start == StartOldest) {
-			if s.isAtEnd() {
-				return io.EOF
-			}
+		if s.isAtEnd() {
+			return io.EOF
+		}
+		for _, index := range s.monitor.getCandidates() {
 			wasServed, err := s.readFromReplica(ctx, index)
 			switch {
 			case s.isAtEnd():
@@ -176,9 +190,18 @@ func (s *Subscription) readUntilFailure(ctx context.Context) error {
 				return fmt.Errorf("%w: %v", ErrSnapshotInterrupted, err.Error())
 			case wasServed:
 				lastServedTime = time.Now()
+			case errors.Is(err, ErrOffsetNotRetained):
+				notRetaining = append(notRetaining, index)
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", s.config.AdminAddresses[index], err))
 			isFinal = isFinal && (errors.Is(err, ErrOffsetNotRetained) || errors.Is(err, errAccessRefused))
+		}
+		// The oldest change can age out between the poll and the stream. Nothing was delivered then.
+		if s.hasStartExpired(notRetaining) && s.monitor.pollReplicas(ctx) == nil {
+			expiredOp := s.nextOffset.Op
+			s.nextOffset.Op = max(s.endOp, s.monitor.getHighestOp()) + 1
+			s.resolveOldest(ctx)
+			isFinal = isFinal && s.nextOffset.Op == expiredOp
 		}
 		if isFinal && len(failures) == len(s.config.AdminAddresses) || time.Since(lastServedTime) > s.config.Timeout {
 			return fmt.Errorf("no replica serves the change feed: %w", cmp.Or(errors.Join(append(failures, s.monitor.getFailure())...), errReplicaStalled))
@@ -195,7 +218,7 @@ func (s *Subscription) readUntilFailure(ctx context.Context) error {
 func (s *Subscription) readFromReplica(ctx context.Context, index int) (wasServed bool, err error) {
 	from := strconv.FormatUint(s.nextOffset.Op, 10)
 	if s.nextOffset.Op == 0 {
-		from = map[Start]string{StartOldest: changestream.FromOldest, StartSnapshot: changestream.FromSnapshot}[s.config.Start]
+		from = changestream.FromSnapshot
 	}
 	streamContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -211,7 +234,7 @@ func (s *Subscription) readFromReplica(ctx context.Context, index int) (wasServe
 		if err != nil {
 			return true, cmp.Or(context.Cause(streamContext), err)
 		}
-		s.nextOffset, s.hasSnapshotStarted = batch.NextOffset, s.hasSnapshotStarted || batch.IsSnapshot
+		s.nextOffset, s.startSources, s.hasSnapshotStarted = batch.NextOffset, nil, s.hasSnapshotStarted || batch.IsSnapshot
 		select {
 		case s.batches <- batch:
 		case <-ctx.Done():

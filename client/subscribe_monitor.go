@@ -1,13 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -27,12 +25,9 @@ const (
 	keepAliveProbeCount = 5
 )
 
-// noChanges is the oldestOp of a replica that has no change to serve, or has never answered.
-const noChanges = math.MaxUint64
-
 var (
 	errAccessRefused  = errors.New("access refused")
-	errReplicaStalled = errors.New("the replica is unreachable, has stalled or has installed a checkpoint")
+	errReplicaStalled = errors.New("the replica is unreachable or has stalled")
 )
 
 // replicaHealth is the result of the latest status call to one replica.
@@ -42,8 +37,6 @@ type replicaHealth struct {
 	err error
 	// isStalled says that the replica is behind another one and not catching up.
 	isStalled bool
-	// oldestOp is from the latest call that succeeded.
-	oldestOp uint64
 }
 
 // replicaMonitor polls the status of every replica. That keeps them all recording, ready for a
@@ -67,8 +60,7 @@ func newReplicaMonitor(access Config, clusterID wire.ClusterID) *replicaMonitor 
 	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: statusInterval, Interval: statusInterval, Count: keepAliveProbeCount}}
 	// Idle connections of many consumers would use up the replicas' admin connections.
 	transport := &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: access.TLSConfig, DisableKeepAlives: true, DisableCompression: true}
-	replicas := slices.Repeat([]replicaHealth{{oldestOp: noChanges}}, len(access.Addresses))
-	return &replicaMonitor{access: access, httpClient: &http.Client{Transport: transport}, clusterID: clusterID, replicas: replicas}
+	return &replicaMonitor{access: access, httpClient: &http.Client{Transport: transport}, clusterID: clusterID, replicas: make([]replicaHealth, len(access.Addresses))}
 }
 
 // sendRequest returns the body of a successful response.
@@ -161,18 +153,11 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 		if replica.err == nil && replica.status.ClusterID != m.clusterID {
 			*replica = replicaHealth{err: fmt.Errorf("it belongs to cluster %s, not to cluster %s", replica.status.ClusterID, m.clusterID)}
 		}
-		if replica.oldestOp = previous.oldestOp; replica.err == nil {
-			if replica.oldestOp = max(replica.status.OldestOp, 1); replica.oldestOp > replica.status.Op {
-				replica.oldestOp = noChanges
-			}
-		}
 		replica.isStalled = replica.err == nil && replica.status.Op == previous.status.Op && replica.status.Op < previousHighestOp
 		hasAnswer = hasAnswer || replica.err == nil
 	}
-	serving := replicas[m.streamIndex]
-	hasLostAllChanges := serving.oldestOp == noChanges && m.replicas[m.streamIndex].oldestOp != noChanges
 	m.replicas = replicas
-	if m.cancelStream != nil && (serving.err != nil || serving.isStalled || hasLostAllChanges) {
+	if serving := replicas[m.streamIndex]; m.cancelStream != nil && (serving.err != nil || serving.isStalled) {
 		m.cancelStream(errReplicaStalled)
 	}
 	m.mutex.Unlock()
@@ -188,17 +173,6 @@ func (m *replicaMonitor) watchStream(index int, cancel context.CancelCauseFunc) 
 	m.streamIndex, m.cancelStream = index, cancel
 }
 
-// getLowestOldestOp returns the start of the longest history that a replica has reported.
-func (m *replicaMonitor) getLowestOldestOp() uint64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return findLowestOldestOp(m.replicas)
-}
-
-func findLowestOldestOp(replicas []replicaHealth) uint64 {
-	return slices.MinFunc(replicas, func(a, b replicaHealth) int { return cmp.Compare(a.oldestOp, b.oldestOp) }).oldestOp
-}
-
 func (m *replicaMonitor) getHighestOp() (highestOp uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -206,6 +180,24 @@ func (m *replicaMonitor) getHighestOp() (highestOp uint64) {
 		highestOp = max(highestOp, replica.status.Op)
 	}
 	return highestOp
+}
+
+// findOldestOp returns the lowest op up to maxOp that a replica can serve, and those that can. It
+// returns maxOp and no replica if there is none.
+func (m *replicaMonitor) findOldestOp(maxOp uint64) (oldestOp uint64, indexes []int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	oldestOp = maxOp
+	for index, replica := range m.replicas {
+		switch op := max(replica.status.OldestOp, 1); {
+		case replica.err != nil || op > replica.status.Op:
+		case op < oldestOp:
+			oldestOp, indexes = op, []int{index}
+		case op == oldestOp:
+			indexes = append(indexes, index)
+		}
+	}
+	return oldestOp, indexes
 }
 
 // getFailure returns the errors of the latest poll, or nil.
@@ -221,17 +213,13 @@ func (m *replicaMonitor) getFailure() (err error) {
 }
 
 // getCandidates returns the healthy replicas: the backups in random order, and then the primary.
-// With requiresOldest it returns only those with the longest history, even if stalled, since
-// another would omit changes.
-func (m *replicaMonitor) getCandidates(requiresOldest bool) []int {
+func (m *replicaMonitor) getCandidates() []int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var backups, primaries []int
 	for _, index := range rand.Perm(len(m.replicas)) {
 		switch replica := m.replicas[index]; {
-		case replica.err != nil:
-		case replica.isStalled && (!requiresOldest || replica.oldestOp == noChanges):
-		case requiresOldest && replica.oldestOp > findLowestOldestOp(m.replicas):
+		case replica.err != nil || replica.isStalled:
 		case replica.status.IsPrimary:
 			primaries = append(primaries, index)
 		default:

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
@@ -21,6 +22,8 @@ type partialReplica struct {
 	installsCheckpoint bool
 	// The status call with slowStatusNumber times out, and the first busyCount stream requests get status 503.
 	slowStatusNumber, busyCount int64
+	// The status call with restartStatusNumber reports op 0.
+	restartStatusNumber int64
 }
 
 func (r partialReplica) startServer(t *testing.T, isPrimary bool) string {
@@ -31,6 +34,7 @@ func (r partialReplica) startServer(t *testing.T, isPrimary bool) string {
 			status.Op = 0
 		}
 		isStatusCall := request.URL.Path == changestream.StatusPath
+		firstOp, _ := strconv.ParseUint(request.URL.Query().Get(changestream.FromParameter), 10, 64)
 		switch {
 		case r.isDown || !isStatusCall && streamCount.Add(1) <= r.busyCount:
 			http.Error(writer, "unavailable", http.StatusServiceUnavailable)
@@ -39,13 +43,17 @@ func (r partialReplica) startServer(t *testing.T, isPrimary bool) string {
 				<-request.Context().Done()
 			} else if number == 1 && r.installsCheckpoint {
 				status.OldestOp = 1
+			} else if number == r.restartStatusNumber {
+				status.Op = 0
 			}
 			_ = json.NewEncoder(writer).Encode(status)
-		case status.OldestOp > status.Op:
+		case firstOp < r.oldestOp:
+			serveGone(writer, firstOp)
+		case firstOp > status.Op:
 			_ = http.NewResponseController(writer).Flush()
 			<-request.Context().Done()
 		default:
-			serveWholeFeed(writer, r.oldestOp)
+			serveWholeFeed(writer, firstOp)
 		}
 	}))
 	t.Cleanup(server.Close)
@@ -61,6 +69,9 @@ func TestSubscriptionFromOldestDeliversTheLongestHistoryAndEnds(t *testing.T) {
 	}{
 		{"no replica has changes", []partialReplica{{oldestOp: afterLastOp}}, afterLastOp},
 		{"a checkpoint is installed after Subscribe", []partialReplica{{oldestOp: afterLastOp, installsCheckpoint: true}}, afterLastOp},
+		{"the oldest change ages out", []partialReplica{{oldestOp: 3, installsCheckpoint: true}, {oldestOp: 4, installsCheckpoint: true}, {isDown: true}}, 3},
+		{"only a backup loses the oldest change", []partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: 4, installsCheckpoint: true}}, 1},
+		{"the primary restarts", []partialReplica{{oldestOp: 1, busyCount: 25, restartStatusNumber: 2}, {oldestOp: afterLastOp}}, 1},
 		{"a backup starts later", []partialReplica{{oldestOp: 1}, {oldestOp: 4}}, 1},
 		{"the primary is busy, and a backup starts later", []partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: 4}}, 1},
 		{"the primary is busy, and a backup is empty", []partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: afterLastOp}}, 1},

@@ -1,0 +1,25 @@
+# 146: The start of a subscription
+
+## Problem
+
+With `StartOldest` the client asked a replica for a stream `from=oldest`. Any replica answers that, with whatever it has. So each
+fallback to another replica could omit changes without an error, and a replica without changes made `StopsAtEnd` wait for ever
+([entry 142](142-rare-failures.md)).
+
+## Attempts
+
+| Attempt | What an independent review found, with mock replicas |
+| --- | --- |
+| End when no replica has a change | A busy replica, or one missed poll, still led to a shorter history ([entry 143](143-final-promise-check.md)). |
+| Use only the replicas with the longest reported history | A failed second poll set the end to op 0, and a replica at op 0 excluded all others. |
+| Ignore replicas without changes | A history that shrank between the poll and the stream, and a restart that reported op 0 once ([entry 145](145-repeated-promise-check.md)) |
+| **Resolve the start to an op in `Subscribe`** | All those cases pass. |
+
+A stream from a fixed op is complete or fails, which the client already enforced for every other start. I had rejected that at first, because
+the op can age out before the stream begins. The client now resolves it again, but only if every replica that had it answers 410 and nothing was delivered.
+The three patches were wasted, and the code is shorter than the last of them.
+
+## What stays
+
+- A replica that misses two polls in `Subscribe` does not count, so its longer history is not delivered.
+- If only a stalled replica has the oldest change and needs over a second for its first block, the subscription fails after `Timeout`.
