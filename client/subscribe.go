@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"maps"
 	"strconv"
 	"sync"
 	"time"
@@ -112,12 +112,20 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 	if config.From != (Offset{}) && config.From.Cluster != cluster {
 		return nil, fmt.Errorf("%w: %s belongs to another cluster than %s, which may be a restored one", ErrOffsetNotRetained, config.From, s.monitor.clusterID)
 	}
-	s.endOp = s.monitor.getHighestOp()
-	if config.From == (Offset{}) && config.Start != StartSnapshot {
+	statuses := s.monitor.getStatuses()
+	startsAtOldest := config.From == (Offset{}) && config.Start == StartOldest
+	if startsAtOldest || config.StopsAtEnd {
+		// A replica that has missed one call may have a longer or a later history.
+		maps.Copy(statuses, s.monitor.fetchStatuses(ctx, func(index int) bool { return statuses[index] == nil }))
+	}
+	for _, status := range statuses {
+		s.endOp = max(s.endOp, status.Op)
+	}
+	if startsAtOldest {
+		s.nextOffset.Cluster = cluster
+		s.resolveOldest(statuses)
+	} else if config.Start == StartLatest {
 		s.nextOffset = Offset{Cluster: cluster, Op: s.endOp + 1}
-		if config.Start == StartOldest {
-			s.resolveOldest(ctx)
-		}
 	}
 	ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.goroutines.Go(func() { s.monitor.run(ctx) })
@@ -149,24 +157,6 @@ func (s *Subscription) Close() {
 	s.goroutines.Wait()
 }
 
-// resolveOldest lowers nextOffset to the oldest change in the latest poll. A stream from a fixed op
-// fails where one from "oldest" would omit changes (journal/146-start-of-a-subscription.md).
-func (s *Subscription) resolveOldest(ctx context.Context) {
-	s.nextOffset.Op, s.startSources = s.monitor.findOldestOp(s.nextOffset.Op)
-	// A replica that has missed one call may have a longer history.
-	if s.nextOffset.Op > 1 && s.monitor.getFailure() != nil && s.monitor.pollReplicas(ctx) == nil {
-		s.endOp = max(s.endOp, s.monitor.getHighestOp())
-		if op, sources := s.monitor.findOldestOp(s.nextOffset.Op); len(sources) > 0 {
-			s.nextOffset.Op, s.startSources = op, sources
-		}
-	}
-}
-
-// hasStartExpired reports whether all startSources are among the replicas that no longer retain it.
-func (s *Subscription) hasStartExpired(notRetaining []int) bool {
-	return len(s.startSources) > 0 && !slices.ContainsFunc(s.startSources, func(index int) bool { return !slices.Contains(notRetaining, index) })
-}
-
 func (s *Subscription) isAtEnd() bool { return s.config.StopsAtEnd && s.nextOffset.Op > s.endOp }
 
 // readUntilFailure reads from one replica after the other.
@@ -196,12 +186,8 @@ func (s *Subscription) readUntilFailure(ctx context.Context) error {
 			failures = append(failures, fmt.Errorf("%s: %w", s.config.AdminAddresses[index], err))
 			isFinal = isFinal && (errors.Is(err, ErrOffsetNotRetained) || errors.Is(err, errAccessRefused))
 		}
-		// The oldest change can age out between the poll and the stream. Nothing was delivered then.
-		if s.hasStartExpired(notRetaining) && s.monitor.pollReplicas(ctx) == nil {
-			expiredOp := s.nextOffset.Op
-			s.nextOffset.Op = max(s.endOp, s.monitor.getHighestOp()) + 1
-			s.resolveOldest(ctx)
-			isFinal = isFinal && s.nextOffset.Op == expiredOp
+		if time.Since(lastServedTime) <= s.config.Timeout && s.advanceExpiredStart(ctx, notRetaining) {
+			continue
 		}
 		if isFinal && len(failures) == len(s.config.AdminAddresses) || time.Since(lastServedTime) > s.config.Timeout {
 			return fmt.Errorf("no replica serves the change feed: %w", cmp.Or(errors.Join(append(failures, s.monitor.getFailure())...), errReplicaStalled))

@@ -182,22 +182,39 @@ func (m *replicaMonitor) getHighestOp() (highestOp uint64) {
 	return highestOp
 }
 
-// findOldestOp returns the lowest op up to maxOp that a replica can serve, and those that can. It
-// returns maxOp and no replica if there is none.
-func (m *replicaMonitor) findOldestOp(maxOp uint64) (oldestOp uint64, indexes []int) {
+// getStatuses returns the answers of the latest poll by replica index.
+func (m *replicaMonitor) getStatuses() map[int]*changestream.Status {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	oldestOp = maxOp
+	statuses := map[int]*changestream.Status{}
 	for index, replica := range m.replicas {
-		switch op := max(replica.status.OldestOp, 1); {
-		case replica.err != nil || op > replica.status.Op:
-		case op < oldestOp:
-			oldestOp, indexes = op, []int{index}
-		case op == oldestOp:
-			indexes = append(indexes, index)
+		if replica.err == nil {
+			statuses[index] = &replica.status
 		}
 	}
-	return oldestOp, indexes
+	return statuses
+}
+
+// fetchStatuses calls the selected replicas and returns their answers by index. It is not a poll,
+// because a replica that has not advanced since a moment ago has not stalled.
+func (m *replicaMonitor) fetchStatuses(ctx context.Context, isSelected func(index int) bool) map[int]*changestream.Status {
+	statuses := map[int]*changestream.Status{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for index := range m.access.Addresses {
+		if !isSelected(index) {
+			continue
+		}
+		calls.Go(func() {
+			if status, err := m.fetchStatus(ctx, index); err == nil && status.ClusterID == m.clusterID {
+				mutex.Lock()
+				defer mutex.Unlock()
+				statuses[index] = &status
+			}
+		})
+	}
+	calls.Wait()
+	return statuses
 }
 
 // getFailure returns the errors of the latest poll, or nil.

@@ -15,7 +15,7 @@ import (
 
 // partialReplica serves the ops from oldestOp on.
 type partialReplica struct {
-	oldestOp uint64
+	oldestOp, lagOpCount uint64
 	// isAtOpZero is a replica that has executed nothing. isDown fails every call.
 	isAtOpZero, isDown bool
 	// installsCheckpoint makes the first status report op 1 instead of oldestOp.
@@ -29,7 +29,7 @@ type partialReplica struct {
 func (r partialReplica) startServer(t *testing.T, isPrimary bool) string {
 	var statusCount, streamCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		status := changestream.Status{ClusterID: feedClusterID, IsPrimary: isPrimary, Op: feedOpCount, OldestOp: r.oldestOp}
+		status := changestream.Status{ClusterID: feedClusterID, IsPrimary: isPrimary, Op: feedOpCount - r.lagOpCount, OldestOp: r.oldestOp}
 		if r.isAtOpZero {
 			status.Op = 0
 		}
@@ -79,6 +79,8 @@ func TestSubscriptionFromOldestDeliversTheLongestHistoryAndEnds(t *testing.T) {
 		{"the primary is busy and misses the second poll", []partialReplica{{oldestOp: 1, slowStatusNumber: 2, busyCount: 25}, {oldestOp: afterLastOp}}, 1},
 		{"a backup is down", []partialReplica{{oldestOp: 2}, {oldestOp: 2}, {isDown: true}}, 2},
 		{"a backup is down, and the others miss the second poll", []partialReplica{{oldestOp: 2, slowStatusNumber: 2}, {oldestOp: 2, slowStatusNumber: 2}, {isDown: true}}, 2},
+		{"the primary misses the first poll, and a backup is at op 0", []partialReplica{{oldestOp: 1, slowStatusNumber: 1}, {oldestOp: 1, isAtOpZero: true}}, 1},
+		{"only a stalled backup has the oldest change", []partialReplica{{oldestOp: 3}, {oldestOp: 2, lagOpCount: 1}, {isDown: true}}, 2},
 		{"a backup is at op 0", []partialReplica{{oldestOp: 2}, {oldestOp: 2}, {oldestOp: 1, isAtOpZero: true}}, 2},
 	} {
 		t.Run(test.name, func(t *testing.T) {

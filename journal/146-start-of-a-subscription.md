@@ -13,13 +13,14 @@ fallback to another replica could omit changes without an error, and a replica w
 | End when no replica has a change | A busy replica, or one missed poll, still led to a shorter history ([entry 143](143-final-promise-check.md)). |
 | Use only the replicas with the longest reported history | A failed second poll set the end to op 0, and a replica at op 0 excluded all others. |
 | Ignore replicas without changes | A history that shrank between the poll and the stream, and a restart that reported op 0 once ([entry 145](145-repeated-promise-check.md)) |
-| **Resolve the start to an op in `Subscribe`** | All those cases pass. |
+| Resolve the start to an op in `Subscribe` | Those cases pass. But my extra polls were skipped at op 1, marked a lagging replica as stalled, and waited for a silent one until the op had aged out ([entry 147](147-last-promise-check.md)). |
+| **The same, with status calls that are not polls and go only to the replicas concerned** | The cases of all four reviews pass. |
 
 A stream from a fixed op is complete or fails, which the client already enforced for every other start. I had rejected that at first, because
 the op can age out before the stream begins. The client now resolves it again, but only if every replica that had it answers 410 and nothing was delivered.
-The three patches were wasted, and the code is shorter than the last of them.
+The first three patches were wasted.
 
 ## What stays
 
-- A replica that misses two polls in `Subscribe` does not count, so its longer history is not delivered.
+- A replica that misses two polls in `Subscribe` does not count, so its longer or later history is not delivered.
 - If only a stalled replica has the oldest change and needs over a second for its first block, the subscription fails after `Timeout`.

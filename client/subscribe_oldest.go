@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/changestream"
+)
+
+// resolveOldest starts the subscription at the oldest op in statuses, or after the last one if no
+// replica has a change. A stream from a fixed op fails where one from changestream.FromOldest would
+// omit changes (journal/146-start-of-a-subscription.md).
+func (s *Subscription) resolveOldest(statuses map[int]*changestream.Status) {
+	s.nextOffset.Op, s.startSources = s.endOp+1, nil
+	for _, status := range statuses {
+		s.nextOffset.Op = max(s.nextOffset.Op, status.Op+1)
+	}
+	for index, status := range statuses {
+		switch op := max(status.OldestOp, 1); {
+		case op > status.Op:
+		case op < s.nextOffset.Op:
+			s.nextOffset.Op, s.startSources = op, []int{index}
+		case op == s.nextOffset.Op:
+			s.startSources = append(s.startSources, index)
+		}
+	}
+}
+
+// advanceExpiredStart resolves the start again if it has aged out before the first stream, so that all
+// startSources are in notRetaining. It reports whether the start has moved. It does not wait for the
+// replicas that failed the latest poll, since the new start would age out meanwhile.
+func (s *Subscription) advanceExpiredStart(ctx context.Context, notRetaining []int) bool {
+	if len(s.startSources) == 0 || slices.ContainsFunc(s.startSources, func(index int) bool { return !slices.Contains(notRetaining, index) }) {
+		return false
+	}
+	polled := s.monitor.getStatuses()
+	statuses := s.monitor.fetchStatuses(ctx, func(index int) bool { return polled[index] != nil })
+	if len(statuses) == 0 || len(statuses) < len(polled) {
+		return false
+	}
+	expiredOp := s.nextOffset.Op
+	s.resolveOldest(statuses)
+	return s.nextOffset.Op != expiredOp
+}
