@@ -82,7 +82,9 @@ type Subscription struct {
 	// nextOffset is zero until a replica has finished the snapshot.
 	nextOffset Offset
 	// startSources are the replicas that had the first change of StartOldest, until it is delivered.
-	startSources       []int
+	startSources []int
+	// startStatuses are those from which that change was chosen.
+	startStatuses      map[int]*changestream.Status
 	endOp              uint64
 	hasSnapshotStarted bool
 	reader             blockReader
@@ -117,9 +119,15 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 	if startsAtOldest || config.StopsAtEnd {
 		// A replica that has missed one call may have a longer or a later history.
 		maps.Copy(statuses, s.monitor.fetchStatuses(ctx, func(index int) bool { return statuses[index] == nil }))
+		if err := ctx.Err(); err != nil {
+			return nil, fmt.Errorf("subscribe: %w", err)
+		}
 	}
 	for _, status := range statuses {
 		s.endOp = max(s.endOp, status.Op)
+	}
+	if config.StopsAtEnd {
+		s.monitor.requiredOp = s.endOp
 	}
 	if startsAtOldest {
 		s.nextOffset.Cluster = cluster

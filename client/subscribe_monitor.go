@@ -46,6 +46,8 @@ type replicaMonitor struct {
 	httpClient *http.Client
 	// clusterID is constant after the first successful poll.
 	clusterID wire.ClusterID
+	// requiredOp, which is set before run, makes a replica that stays below it count as stalled.
+	requiredOp uint64
 
 	mutex    sync.Mutex
 	replicas []replicaHealth
@@ -141,7 +143,7 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 		calls.Go(func() { replicas[index].status, replicas[index].err = m.fetchStatus(ctx, index) })
 	}
 	calls.Wait()
-	previousHighestOp := m.getHighestOp()
+	previousHighestOp := max(m.getHighestOp(), m.requiredOp)
 
 	m.mutex.Lock()
 	hasAnswer := false

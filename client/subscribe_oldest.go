@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/changestream"
@@ -11,7 +12,7 @@ import (
 // replica has a change. A stream from a fixed op fails where one from changestream.FromOldest would
 // omit changes (journal/146-start-of-a-subscription.md).
 func (s *Subscription) resolveOldest(statuses map[int]*changestream.Status) {
-	s.nextOffset.Op, s.startSources = s.endOp+1, nil
+	s.nextOffset.Op, s.startSources, s.startStatuses = s.endOp+1, nil, statuses
 	for _, status := range statuses {
 		s.nextOffset.Op = max(s.nextOffset.Op, status.Op+1)
 	}
@@ -27,15 +28,16 @@ func (s *Subscription) resolveOldest(statuses map[int]*changestream.Status) {
 }
 
 // advanceExpiredStart resolves the start again if it has aged out before the first stream, so that all
-// startSources are in notRetaining. It reports whether the start has moved. It does not wait for the
-// replicas that failed the latest poll, since the new start would age out meanwhile.
+// startSources are in notRetaining. It reports whether the start has moved. It does not wait for a
+// replica that was silent then and is now, since the new start would age out meanwhile.
 func (s *Subscription) advanceExpiredStart(ctx context.Context, notRetaining []int) bool {
 	if len(s.startSources) == 0 || slices.ContainsFunc(s.startSources, func(index int) bool { return !slices.Contains(notRetaining, index) }) {
 		return false
 	}
-	polled := s.monitor.getStatuses()
-	statuses := s.monitor.fetchStatuses(ctx, func(index int) bool { return polled[index] != nil })
-	if len(statuses) == 0 || len(statuses) < len(polled) {
+	required := s.monitor.getStatuses()
+	maps.Copy(required, s.startStatuses)
+	statuses := s.monitor.fetchStatuses(ctx, func(index int) bool { return required[index] != nil })
+	if len(statuses) < len(required) {
 		return false
 	}
 	expiredOp := s.nextOffset.Op

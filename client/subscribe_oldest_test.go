@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/changestream"
 )
@@ -24,6 +26,8 @@ type partialReplica struct {
 	slowStatusNumber, busyCount int64
 	// The status call with restartStatusNumber reports op 0.
 	restartStatusNumber int64
+	// The replica is down after the status call with lastStatusNumber, if that is positive.
+	lastStatusNumber int64
 }
 
 func (r partialReplica) startServer(t *testing.T, isPrimary bool) string {
@@ -36,7 +40,7 @@ func (r partialReplica) startServer(t *testing.T, isPrimary bool) string {
 		isStatusCall := request.URL.Path == changestream.StatusPath
 		firstOp, _ := strconv.ParseUint(request.URL.Query().Get(changestream.FromParameter), 10, 64)
 		switch {
-		case r.isDown || !isStatusCall && streamCount.Add(1) <= r.busyCount:
+		case r.isDown || r.lastStatusNumber > 0 && statusCount.Load() >= r.lastStatusNumber || !isStatusCall && streamCount.Add(1) <= r.busyCount:
 			http.Error(writer, "unavailable", http.StatusServiceUnavailable)
 		case isStatusCall:
 			if number := statusCount.Add(1); number == r.slowStatusNumber {
@@ -71,6 +75,7 @@ func TestSubscriptionFromOldestDeliversTheLongestHistoryAndEnds(t *testing.T) {
 		{"a checkpoint is installed after Subscribe", []partialReplica{{oldestOp: afterLastOp, installsCheckpoint: true}}, afterLastOp},
 		{"the oldest change ages out", []partialReplica{{oldestOp: 3, installsCheckpoint: true}, {oldestOp: 4, installsCheckpoint: true}, {isDown: true}}, 3},
 		{"only a backup loses the oldest change", []partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: 4, installsCheckpoint: true}}, 1},
+		{"the primary misses the first poll, and a backup's oldest change ages out", []partialReplica{{oldestOp: 2, slowStatusNumber: 1}, {oldestOp: 4, installsCheckpoint: true}}, 2},
 		{"the primary restarts", []partialReplica{{oldestOp: 1, busyCount: 25, restartStatusNumber: 2}, {oldestOp: afterLastOp}}, 1},
 		{"a backup starts later", []partialReplica{{oldestOp: 1}, {oldestOp: 4}}, 1},
 		{"the primary is busy, and a backup starts later", []partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: 4}}, 1},
@@ -93,5 +98,24 @@ func TestSubscriptionFromOldestDeliversTheLongestHistoryAndEnds(t *testing.T) {
 				t.Errorf("received %d changes and error %v, expected %d and io.EOF", len(seats), err, expectedCount)
 			}
 		})
+	}
+}
+
+func TestSubscribeFailsIfItsContextEndsBeforeThePrimaryAnswers(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), statusTimeout/2)
+	defer cancel()
+	addresses := []string{partialReplica{oldestOp: 1, slowStatusNumber: 1}.startServer(t, true), partialReplica{oldestOp: 1, lagOpCount: 2}.startServer(t, false)}
+	subscription, err := Subscribe(ctx, SubscribeConfig{AdminAddresses: addresses, StopsAtEnd: true})
+	if err == nil {
+		subscription.Close()
+		t.Fatal("Subscribe succeeded with the end of a lagging backup, expected an error")
+	}
+}
+
+func TestSubscriptionFailsIfNoReplicaReachesItsEnd(t *testing.T) {
+	primary := partialReplica{oldestOp: 1, busyCount: 1 << 30, lastStatusNumber: 1}
+	addresses := []string{primary.startServer(t, true), partialReplica{oldestOp: 1, isAtOpZero: true}.startServer(t, false)}
+	if _, err := receiveSeats(t, SubscribeConfig{AdminAddresses: addresses, Timeout: 500 * time.Millisecond}); errors.Is(err, io.EOF) {
+		t.Fatal("the subscription ended with io.EOF before its end, expected a failure")
 	}
 }

@@ -14,7 +14,8 @@ fallback to another replica could omit changes without an error, and a replica w
 | Use only the replicas with the longest reported history | A failed second poll set the end to op 0, and a replica at op 0 excluded all others. |
 | Ignore replicas without changes | A history that shrank between the poll and the stream, and a restart that reported op 0 once ([entry 145](145-repeated-promise-check.md)) |
 | Resolve the start to an op in `Subscribe` | Those cases pass. But my extra polls were skipped at op 1, marked a lagging replica as stalled, and waited for a silent one until the op had aged out ([entry 147](147-last-promise-check.md)). |
-| **The same, with status calls that are not polls and go only to the replicas concerned** | The cases of all four reviews pass. |
+| The same, with status calls that are not polls and go only to the replicas concerned | Three defects that were there from the start ([entry 148](148-release-promise-check.md)): a replica that had missed one poll was left out of the second resolution, an expired context did not fail `Subscribe`, and a backup below the end was waited for without a timeout. |
+| **The same with those three fixed** | The cases of all five reviews pass. |
 
 A stream from a fixed op is complete or fails, which the client already enforced for every other start. I had rejected that at first, because
 the op can age out before the stream begins. The client now resolves it again, but only if every replica that had it answers 410 and nothing was delivered.
