@@ -1,7 +1,7 @@
 # 142: What 450,000 more seeds found
 
 100,000 seeds had passed at 3fb26de. Seeds 3,000,000 to 3,149,999 and 3,200,000 to 3,499,999 had six failures there.
-(One of the twelve ranges was read before its end.)
+(One of the twelve ranges was last read before its end.)
 
 | Seeds | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
