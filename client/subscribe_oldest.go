@@ -37,8 +37,11 @@ func (s *Subscription) advanceExpiredStart(ctx context.Context, notRetaining []i
 	required := s.monitor.getStatuses()
 	maps.Copy(required, s.startStatuses)
 	statuses := s.monitor.fetchStatuses(ctx, func(index int) bool { return required[index] != nil })
-	if len(statuses) < len(required) {
-		return false
+	for index, previous := range required {
+		// A replica that is silent, or has restarted and not caught up, may still have older changes than the others.
+		if status := statuses[index]; status == nil || status.Op < previous.Op {
+			return false
+		}
 	}
 	expiredOp := s.nextOffset.Op
 	s.resolveOldest(statuses)

@@ -119,3 +119,11 @@ func TestSubscriptionFailsIfNoReplicaReachesItsEnd(t *testing.T) {
 		t.Fatal("the subscription ended with io.EOF before its end, expected a failure")
 	}
 }
+
+func TestExpiredStartIsNotResolvedWithoutARestartingReplica(t *testing.T) {
+	primary, backup := partialReplica{oldestOp: 2, restartStatusNumber: 2}, partialReplica{oldestOp: 4, installsCheckpoint: true}
+	seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: []string{primary.startServer(t, true), backup.startServer(t, false)}})
+	if !errors.Is(err, ErrOffsetNotRetained) || len(seats) > 0 {
+		t.Fatalf("received %d changes and error %v, expected none and ErrOffsetNotRetained", len(seats), err)
+	}
+}
