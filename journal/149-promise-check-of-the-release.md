@@ -60,3 +60,24 @@ Mock replicas, `StartOldest` and `StopsAtEnd`, one run per case and commit.
 - These cases on real replicas, a partition longer than `Timeout`, and the completeness of the output of `packlog tail`.
 - Wrong clocks, moves between real machines, and `go test ./test/promises -scenarios`.
 - Lost or faulty single writes, other than by power loss.
+
+## Repeated on f57cbd8
+
+A smaller repetition after the fix of case 2 found no violation. Each setup ran once, on virtual machines whose speeds differ by up to a
+factor of 2. `packlog tail`, 6 replicas and case 1 were not repeated.
+
+- **One machine** with 8 cores, `-seed 801 -replicas 3 -tls -clients 16 -rate 4000 -duration 2m`: 49 faults, 8 rollbacks, 456,675
+  acknowledged requests and 20,556 unknown. The tests of `./client` then passed with the race detector.
+- **Separate machines:** 3 replicas with TLS and 4 cores each, 4 gateways, and 30,000 `on_sale` requests/s from 15,000 clients for 125 s
+  beside `test/promises -cluster`. The watermark was deleted after each power loss. `packlog bench` passed its five checks on 3.95 million
+  requests, none with an unknown outcome, and dropped 2,884 unsent after the total outage. `test/promises` checked 234,688 acknowledged
+  requests, 35,129 reads, 600,937 changes and 25 snapshots, also with `-outage`.
+- **Mock replicas:** case 2 now delivers no change and ends with `ErrOffsetNotRetained`. Case 3 still ends with that error instead of
+  all changes, which `docs/change-feed.md` now states. The three cases of entry 148 end as on ca69102.
+
+| Fault | Stall |
+| --- | --- |
+| Power loss on the primary, down for 4 s | 300 ms |
+| Primary cut off from every machine for 8 s | 158 ms |
+| Power loss on a backup, down for 8 s | Under 70 ms |
+| Power loss on all replicas, restarted after 3 s | 4.2 s |
