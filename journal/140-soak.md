@@ -24,6 +24,23 @@ The gateways' own histograms had a p99 of 16 ms, so requests waited before a gat
 So the loops are pinned whenever there is a CPU for each. On a quiet host that gains nothing. This is a change of the
 benchmark; a deployment gets the same from `gateway.pin_loops`.
 
+## The hour
+
+One run on cbc20c7, with 403 CPU-seconds of steal and a few builds at idle priority beside it: 1.44 billion requests, all acknowledged
+and checked, 537 checkpoints, p99 11.6 ms.
+
+| MiB | Minute 1 | Minute 7 | Minute 31 | Minute 59 |
+| --- | --- | --- | --- | --- |
+| Highest RSS of a replica | 1,233 | 1,294 | 1,331 | 1,366 |
+| Data directory | 4,528 | 4,540 | 4,566 | 4,596 |
+
+The growth ratio is 1.04. After the first minutes, memory rises by 1.4 MiB a minute and the disk, which holds only state and a
+fixed amount of log, by 1.1. That fits the 11,000 seats that the workload sells per minute; it was not broken down further.
+
+**The worst second, 97 ms, misses the limit of 50**, as do 23 others. They were not traced. In the 60 s runs with all CPUs, the slowest
+seconds had a sync above 32 ms on the disk that all three replicas share, or a stall of one gateway. Loops use 19 of the 32 CPUs, so a stall
+drains at half the rate at which it builds up.
+
 ## Wrong guesses
 
 p99 rose during the first minute, so I looked for something that grows: the generator's timers, TCP keep-alives and delayed
