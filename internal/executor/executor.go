@@ -21,7 +21,8 @@ import (
 // in the executor's store. Timestamps are logged time in Unix nanoseconds.
 type StateMachine interface {
 	// BeginPrepare is called once per prepare, also for an empty one, before its batches.
-	BeginPrepare(op uint64, timestamp int64)
+	// rulesVersion applies until the next call.
+	BeginPrepare(op uint64, timestamp int64, rulesVersion wire.RulesVersion)
 	// Compile appends what Prefetch and Execute need of one batch's events to commands, in any form.
 	// It belongs to the Decode stage, so it must not use the state.
 	Compile(commands, events []byte) []byte
@@ -95,7 +96,7 @@ func (e *Executor) Execute(prepare *wire.Prepare, hasReplies bool) []ResultPack 
 func (e *Executor) Apply(task *Task) {
 	e.prefetchStart(task)
 	e.keys.BeginPrepare(task.timestamp)
-	e.stateMachine.BeginPrepare(task.op, task.timestamp)
+	e.stateMachine.BeginPrepare(task.op, task.timestamp, task.rulesVersion)
 
 	commandsStart, resultsOffset, openings := uint32(0), 0, task.openings
 	for index := range task.batches {

@@ -30,7 +30,9 @@ func newCounterMachine(store *statestore.Store) executor.StateMachine {
 	return &counterMachine{counter: statestore.NewArray[uint64](store, 1, 1)}
 }
 
-func (m *counterMachine) BeginPrepare(_ uint64, timestamp int64) { m.timestamp = timestamp }
+func (m *counterMachine) BeginPrepare(_ uint64, timestamp int64, _ wire.RulesVersion) {
+	m.timestamp = timestamp
+}
 func (m *counterMachine) Compile(commands, events []byte) []byte { return append(commands, events...) }
 func (m *counterMachine) Prefetch([]byte)                        {}
 func (m *counterMachine) GetNextDeadline() int64                 { return m.deadline }

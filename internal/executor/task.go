@@ -21,6 +21,7 @@ type ResultPack struct {
 type Task struct {
 	op                  uint64
 	timestamp           int64
+	rulesVersion        wire.RulesVersion
 	hasReplies          bool
 	packs               []decodedPack
 	malformedBatchCount int
@@ -66,7 +67,7 @@ func (b *decodedBatch) getResultsSize() int { return int(b.eventCount) * multiba
 // multibatch.StatusMalformed. hasReplies says whether EncodeResults is to return result packs.
 func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 	*task = Task{
-		op: prepare.Op, timestamp: prepare.Timestamp, hasReplies: hasReplies,
+		op: prepare.Op, timestamp: prepare.Timestamp, rulesVersion: prepare.RulesVersion, hasReplies: hasReplies,
 		packs: task.packs[:0], batches: task.batches[:0], commands: task.commands[:0],
 		openings: task.openings[:0], results: task.results[:0],
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -61,7 +62,7 @@ func (m *benchmarkMachine) executePrepare() ([]reservation.Event, []reservation.
 	}
 	const groupRequestCount = 64
 	started := time.Now()
-	m.BeginPrepare(0, int64(m.now))
+	m.BeginPrepare(0, int64(m.now), wire.LatestRulesVersion)
 	for index, request := range m.requests {
 		if index%groupRequestCount == 0 {
 			m.Prefetch(m.commands[m.offsets[index]:m.offsets[min(index+groupRequestCount, len(m.requests))]])

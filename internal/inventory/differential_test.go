@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/model"
 	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -52,7 +53,7 @@ func (h *harness) openMachine(limits Limits) {
 func (h *harness) advanceTime(duration time.Duration) {
 	h.applyChanges()
 	h.now += duration
-	h.machine.BeginPrepare(0, int64(h.now))
+	h.machine.BeginPrepare(0, int64(h.now), wire.LatestRulesVersion)
 	if h.reference != nil {
 		h.reference.SetTime(int64(h.now))
 	}

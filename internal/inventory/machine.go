@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -25,6 +26,8 @@ type Machine struct {
 	state
 	limits Limits
 	undo   undoLog
+
+	rulesVersion wire.RulesVersion // Of the current prepare.
 
 	now        uint32 // The prepare's timestamp in Unix seconds, rounded down.
 	nowCeiling uint32 // The same, rounded up.
@@ -60,7 +63,8 @@ func (m *Machine) Reload() {
 
 // BeginPrepare advances the time to timestamp, in Unix nanoseconds, which must not decrease.
 // It frees a bounded number of expired holds.
-func (m *Machine) BeginPrepare(_ uint64, timestamp int64) {
+func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.RulesVersion) {
+	m.rulesVersion = rulesVersion
 	timestamp = min(max(timestamp, 0), maxSecond*int64(time.Second))
 	m.now = uint32(timestamp / int64(time.Second))
 	m.nowCeiling = uint32((timestamp + int64(time.Second) - 1) / int64(time.Second))

@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/inventory"
 	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -35,7 +36,7 @@ func newLocalInventory(t *testing.T) *localInventory {
 	t.Cleanup(store.Close)
 	local := &localInventory{t: t, machine: inventory.New(store, inventory.Limits{MaxSeatCount: 1 << 14})}
 	local.Operations = client.NewOperations(local)
-	local.machine.BeginPrepare(1, 1)
+	local.machine.BeginPrepare(1, 1, wire.LatestRulesVersion)
 	return local
 }
 

@@ -43,13 +43,14 @@ func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags) 
 		flags |= wire.PrepareCheckpoint
 	}
 	prepare := r.Buffers.NewPrepare(wire.PrepareHeader{
-		Parent:    parent.Checksum,
-		View:      r.view,
-		Op:        parent.Op + 1,
-		Commit:    r.commit,
-		Timestamp: max(r.GetClusterTime(), parent.Timestamp+1),
-		Offset:    offset,
-		Flags:     flags,
+		Parent:       parent.Checksum,
+		View:         r.view,
+		Op:           parent.Op + 1,
+		Commit:       r.commit,
+		Timestamp:    max(r.GetClusterTime(), parent.Timestamp+1),
+		Offset:       offset,
+		Flags:        flags,
+		RulesVersion: wire.LatestRulesVersion,
 	}, packs)
 	r.log.append(prepare)
 	r.repair.matchOp = prepare.Op

@@ -44,6 +44,8 @@ type PrepareHeader struct {
 	// Size is the stored size, header included.
 	Size  uint32
 	Flags PrepareFlags
+	// RulesVersion selects the rules by which every replica, and every later replay, executes the prepare.
+	RulesVersion RulesVersion
 }
 
 // GetPosition returns the position of a log that ends with this prepare.
@@ -60,6 +62,7 @@ func AppendPrepareHeader(buffer []byte, header *PrepareHeader) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, header.Size)
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(header.Flags))
 	buffer = binary.LittleEndian.AppendUint16(buffer, prepareFormatVersion)
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(header.RulesVersion))
 	return append(buffer, make([]byte, end-len(buffer))...)
 }
 
@@ -84,6 +87,7 @@ func ParsePrepareHeader(data []byte) (PrepareHeader, error) {
 	if version := input.readUint16(); version != prepareFormatVersion {
 		return PrepareHeader{}, fmt.Errorf("prepare has format version %d, expected %d", version, prepareFormatVersion)
 	}
+	header.RulesVersion = RulesVersion(input.readUint16())
 	if header.Op != 0 && (header.Size < PrepareHeaderSize || header.Size > MaxPrepareSize) {
 		return PrepareHeader{}, fmt.Errorf("prepare size %d is outside %d to %d", header.Size, PrepareHeaderSize, MaxPrepareSize)
 	}
