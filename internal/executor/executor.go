@@ -34,6 +34,8 @@ type StateMachine interface {
 	GetNextDeadline() int64
 	// Reload rebuilds derived state after the store was reset or loaded.
 	Reload()
+	// AppendTableUsages appends the occupancy of each bounded table. It is called once per prepare.
+	AppendTableUsages(usages []statestore.TableUsage) []statestore.TableUsage
 }
 
 // Statistics holds counters since the process started, and the current use of the session limits.
@@ -49,11 +51,14 @@ type Statistics struct {
 	SessionCount    int   `json:"session_count"`
 	ReplyCacheBytes int64 `json:"reply_cache_bytes"`
 	KeyTableBytes   int64 `json:"key_table_bytes"`
+
+	Tables TableUsages `json:"-"`
 }
 
 // Executor applies prepares in log order. Each stage allows one caller at a time. GetNextDeadline and
 // GetStatistics belong to the Apply stage.
 type Executor struct {
+	limits       session.Limits
 	sessions     *session.Table
 	replies      session.Replies
 	keys         *session.KeyTable
@@ -76,6 +81,7 @@ func New(store *statestore.Store, limits session.Limits, stateMachine StateMachi
 	}
 	sessions := session.NewTable(store, limits)
 	return &Executor{
+		limits:       limits,
 		sessions:     sessions,
 		replies:      sessions.GetReplies(),
 		keys:         session.NewKeyTable(store, limits),
@@ -164,9 +170,10 @@ func (e *Executor) Reload() {
 
 // GetStatistics returns the current statistics.
 func (e *Executor) GetStatistics() Statistics {
-	statistics := e.statistics
+	statistics := &e.statistics
 	statistics.SessionCount = e.appliedSessions.sessionCount
 	statistics.ReplyCacheBytes = e.appliedSessions.replyCacheBytes
 	statistics.KeyTableBytes = e.keys.GetUsedBytes()
-	return statistics
+	e.collectTableUsages(statistics)
+	return *statistics
 }

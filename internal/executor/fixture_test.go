@@ -35,8 +35,12 @@ func (m *counterMachine) BeginPrepare(_ uint64, timestamp int64, _ wire.RulesVer
 }
 func (m *counterMachine) Compile(commands, events []byte) []byte { return append(commands, events...) }
 func (m *counterMachine) Prefetch([]byte)                        {}
-func (m *counterMachine) GetNextDeadline() int64                 { return m.deadline }
-func (m *counterMachine) Reload()                                {}
+func (*counterMachine) AppendTableUsages(usages []statestore.TableUsage) []statestore.TableUsage {
+	return usages
+}
+
+func (m *counterMachine) GetNextDeadline() int64 { return m.deadline }
+func (m *counterMachine) Reload()                {}
 
 func (m *counterMachine) Execute(events, results []byte, privileged bool) {
 	executeCounter(m.counter.Mutate(0), m.timestamp, events, results, privileged)

@@ -147,3 +147,18 @@ func TestExecutionAllocatesOnlyResultPacks(t *testing.T) {
 		}
 	}
 }
+
+func TestStatisticsListEveryTable(t *testing.T) {
+	store := statestore.New(statestore.Options{})
+	defer store.Close()
+	limits := session.NewDefaultLimits()
+	statistics := executor.New(store, limits, inventory.New(store, inventory.Limits{MaxSeatCount: 1000})).GetStatistics()
+	tables := statistics.Tables.CopyEntries()
+	for _, expected := range []statestore.TableUsage{
+		{Name: "sessions", Limit: uint64(limits.MaxSessionCount)}, {Name: "tickets", Limit: 1000},
+	} {
+		if !slices.Contains(tables, expected) {
+			t.Errorf("tables = %+v, expected an entry %+v", tables, expected)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/metrics"
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -46,6 +47,9 @@ type Status struct {
 	// StateHash is the hexadecimal hash of the replicated state at CheckpointOp.
 	StateHash            string `json:"state_hash"`
 	HasStateHashMismatch bool   `json:"has_state_hash_mismatch"`
+
+	// Tables lists the use and the limit of each bounded table of the replicated state at AppliedOp.
+	Tables []statestore.TableUsage `json:"tables"`
 
 	SessionCount       uint64 `json:"session_count"`
 	ViewChangeCount    uint64 `json:"view_change_count"`
@@ -122,6 +126,7 @@ func (r *Replica) GetStatus() Status {
 	status.RepairedPrepareCount, status.RecoveryCount = protocol.RepairedPrepareCount, protocol.RecoveryCount
 
 	executed := &r.execution.statistics
+	status.Tables = executed.Tables.CopyEntries()
 	status.SessionCount, status.DuplicateCount = uint64(executed.SessionCount), executed.StatusCounts[multibatch.StatusDuplicate]
 	status.PrepareCount, status.RequestCount, status.EventCount = executed.PrepareCount, executed.BatchCount, executed.EventCount
 	return status

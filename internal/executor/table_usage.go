@@ -1,0 +1,34 @@
+package executor
+
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/statestore"
+)
+
+// maxTableCount bounds the tables of the executor and the state machine together.
+const maxTableCount = 16
+
+// TableUsages lists the bounded tables of the replicated state. It is a value, so that the statistics
+// of each prepare are copied without an allocation.
+type TableUsages struct {
+	count   int
+	entries [maxTableCount]statestore.TableUsage
+}
+
+// CopyEntries returns the tables in a new slice.
+func (u *TableUsages) CopyEntries() []statestore.TableUsage { return slices.Clone(u.entries[:u.count]) }
+
+// collectTableUsages fills statistics.Tables from the other fields and from the state machine.
+func (e *Executor) collectTableUsages(statistics *Statistics) {
+	usages := append(statistics.Tables.entries[:0],
+		newTableUsage("sessions", int64(statistics.SessionCount), int64(e.limits.MaxSessionCount)),
+		newTableUsage("reply_cache_bytes", statistics.ReplyCacheBytes, e.limits.ReplyCacheBytes),
+		newTableUsage("idempotency_key_bytes", statistics.KeyTableBytes, e.limits.KeyTableBytes),
+	)
+	statistics.Tables.count = len(e.stateMachine.AppendTableUsages(usages))
+}
+
+func newTableUsage(name string, used, limit int64) statestore.TableUsage {
+	return statestore.TableUsage{Name: name, Used: uint64(used), Limit: uint64(limit)}
+}

@@ -1,0 +1,9 @@
+package statestore
+
+// TableUsage is the occupancy of one bounded table of the replicated state. Used and Limit count
+// entries, or bytes if Name ends in "_bytes".
+type TableUsage struct {
+	Name  string `json:"name"`
+	Used  uint64 `json:"used"`
+	Limit uint64 `json:"limit"`
+}
