@@ -49,7 +49,7 @@ func mapMemory(size int) []byte {
 		panic(fmt.Sprintf("statestore: cannot reserve %d bytes of address space (check vm.overcommit_memory and ulimit -v): %v", size, err))
 	}
 	if isLarge {
-		_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // A kernel without huge pages is only slower.
+		_ = unix.Madvise(memory, selectHugePageAdvice()) // A kernel without huge pages is only slower.
 	}
 	return memory
 }
