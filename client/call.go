@@ -30,6 +30,8 @@ type Call struct {
 	// sequence is 0 unless the session holds the request.
 	sequence    uint64
 	stopContext func() bool
+	// deadlineTimer is nil unless the call has waited for a slot.
+	deadlineTimer *time.Timer
 }
 
 // Done returns a channel that is closed when the call has its results or its error.
@@ -62,8 +64,9 @@ func (c *Client) SubmitAsync(ctx context.Context, events ...reservation.Event) *
 }
 
 func (c *Client) startCall(ctx context.Context, events []reservation.Event, shouldWatchContext bool) *Call {
-	call := &Call{done: make(chan struct{}), client: c, events: events}
-	if err := c.acquireSlot(ctx, len(events)); err != nil {
+	call := &Call{done: make(chan struct{}), client: c, events: events, deadline: c.getTime() + c.config.RequestTimeout}
+	hasWaited, err := c.acquireSlot(ctx, call)
+	if err != nil {
 		call.err = &RequestError{Cause: err}
 		close(call.done)
 		return call
@@ -74,8 +77,11 @@ func (c *Client) startCall(ctx context.Context, events []reservation.Event, shou
 		call.fail(false, c.stopReason)
 		return call
 	}
-	// Deadlines ascend along the queue, so a queued call is never due before those in flight.
-	call.deadline = c.getTime() + c.config.RequestTimeout
+	// The session expires the calls in flight, which admits and expires the queued ones in order. Only
+	// a call that has waited for a slot can be due before those ahead of it.
+	if hasWaited {
+		call.deadlineTimer = time.AfterFunc(call.deadline-c.getTime(), func() { call.cancel(clientcore.ErrDeadline) })
+	}
 	c.queue.Push(call)
 	if shouldWatchContext && ctx.Done() != nil {
 		call.stopContext = context.AfterFunc(ctx, func() { call.cancel(ctx.Err()) })
@@ -83,27 +89,27 @@ func (c *Client) startCall(ctx context.Context, events []reservation.Event, shou
 	return call
 }
 
-func (c *Client) acquireSlot(ctx context.Context, eventCount int) error {
-	if eventCount < 1 || eventCount > MaxEventCount {
-		return fmt.Errorf("%w, got %d events", ErrInvalidRequest, eventCount)
+func (c *Client) acquireSlot(ctx context.Context, call *Call) (hasWaited bool, err error) {
+	if eventCount := len(call.events); eventCount < 1 || eventCount > MaxEventCount {
+		return false, fmt.Errorf("%w, got %d events", ErrInvalidRequest, eventCount)
 	}
 	if err := ctx.Err(); err != nil {
-		return err
+		return false, err
 	}
 	select {
 	case c.pendingSlots <- struct{}{}:
-		return nil
+		return false, nil
 	default:
 	}
-	timeout := time.NewTimer(c.config.RequestTimeout)
+	timeout := time.NewTimer(call.deadline - c.getTime())
 	defer timeout.Stop()
 	select {
 	case c.pendingSlots <- struct{}{}:
-		return nil
+		return true, nil
 	case <-ctx.Done():
-		return ctx.Err()
+		return true, ctx.Err()
 	case <-timeout.C:
-		return convertCoreError(clientcore.ErrDeadline)
+		return true, convertCoreError(clientcore.ErrDeadline)
 	}
 }
 
@@ -152,6 +158,9 @@ func (call *Call) finish(err error) {
 	call.err, call.events = err, nil
 	if call.stopContext != nil {
 		call.stopContext()
+	}
+	if call.deadlineTimer != nil {
+		call.deadlineTimer.Stop()
 	}
 	<-call.client.pendingSlots
 	close(call.done)
