@@ -43,6 +43,8 @@ linters:
             - "${config-path}/internal/heap/**"
             - "${config-path}/internal/eventview/**"
             - "${config-path}/internal/fifo/**"
+            - "${config-path}/internal/logging/**"
+            - "${config-path}/internal/resolver/**"
             - "${config-path}/internal/require/**"
             - "!$test"
           deny:
@@ -90,6 +92,7 @@ linters:
             - github.com/palomar-seats/packlog/internal/heap
             - github.com/palomar-seats/packlog/internal/eventview
             - github.com/palomar-seats/packlog/internal/fifo
+            - github.com/palomar-seats/packlog/internal/resolver
             - github.com/palomar-seats/packlog/internal/multibatch
             - github.com/palomar-seats/packlog/internal/wire
             - github.com/palomar-seats/packlog/internal/changestream

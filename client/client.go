@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
 	"github.com/palomar-seats/packlog/internal/fifo"
+	"github.com/palomar-seats/packlog/internal/resolver"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -114,7 +115,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 
 // Shutdown refuses new requests, waits for the pending ones and deletes the session. When ctx ends
 // first, pending requests fail with ErrClosed, the session is left to expire, and Shutdown returns
-// the context's error. No goroutine of the client survives the call.
+// the context's error. No goroutine of the client survives the call, except a DNS lookup in progress.
 func (c *Client) Shutdown(ctx context.Context) error {
 	c.mutex.Lock()
 	if c.stopReason == nil {
@@ -184,7 +185,10 @@ func (c *Client) handleTimer() {
 
 // addConnectionState explains a timeout with the reason for which the client has no session.
 func (c *Client) addConnectionState(err error) error {
+	dnsError := resolver.Default.CheckPending(c.connection.address)
 	switch {
+	case dnsError != nil:
+		return fmt.Errorf("%w (%w)", err, dnsError)
 	case c.connectionError != nil:
 		// The %v keeps the connection's own timeouts out of the chain that errors.Is sees.
 		return fmt.Errorf("%w (last failure: %v)", err, c.connectionError.Error())

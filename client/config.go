@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/resolver"
 )
 
 // Defaults and limits of Config.
@@ -46,7 +47,7 @@ type Config struct {
 	// client ports, and because TCP is faster for a client with many requests in flight. Turn it on
 	// for large fleets of small clients (journal/053-datagram-transport.md).
 	UseDatagrams bool
-	// Dial opens a connection below TLS. The default dials TCP.
+	// Dial opens a connection below TLS. The default dials TCP, and tries every address of a host name.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
@@ -67,7 +68,7 @@ func (c *Config) normalize() error {
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, DefaultRequestTimeout)
 	c.MaxPendingCount = cmp.Or(c.MaxPendingCount, DefaultMaxPendingCount)
 	if c.Dial == nil {
-		c.Dial = dialTCP
+		c.Dial = newTCPDialer(c.Addresses)
 	}
 	if c.CredentialFile != "" {
 		if c.TLSConfig != nil || c.Token != "" {
@@ -85,8 +86,19 @@ func (c *Config) normalize() error {
 	return nil
 }
 
-func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+// newTCPDialer returns the default of Config.Dial. If DNS is slow, it looks up all of addresses
+// concurrently, because the session moves on to the next gateway before one lookup has ended.
+func newTCPDialer(addresses []string) func(context.Context, string) (net.Conn, error) {
+	const slowLookupDuration = 250 * time.Millisecond
 	// The protocol's pings replace TCP keep-alive probes.
-	dialer := net.Dialer{KeepAlive: -1}
-	return dialer.DialContext(ctx, "tcp", address)
+	dialer := &net.Dialer{KeepAlive: -1}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		timer := time.AfterFunc(slowLookupDuration, func() {
+			if resolver.Default.CheckPending(address) != nil {
+				resolver.Default.WaitForAddresses(ctx, addresses)
+			}
+		})
+		defer timer.Stop()
+		return resolver.Default.Dial(ctx, dialer, address)
+	}
 }

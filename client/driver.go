@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
 	"github.com/palomar-seats/packlog/internal/eventview"
+	"github.com/palomar-seats/packlog/internal/resolver"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -47,13 +48,23 @@ func (d *sessionDriver) OnStateChange(state clientcore.State, reason error) {
 		d.connectionError = nil
 		closeOnce(d.ready)
 	case clientcore.StateDisconnected:
-		d.connectionError = fmt.Errorf("gateway %s: %w", d.connection.address, reason)
-		if d.failureCount++; d.failureCount == connectRoundCount*len(d.config.Addresses) {
-			close(d.unreachable)
-		}
+		d.recordFailure(reason)
 	case clientcore.StateFinished:
 		d.handleFinishedSession(reason)
 	case clientcore.StateConnecting, clientcore.StateHandshaking:
+	}
+}
+
+// recordFailure does not count an attempt that ended before DNS answered, since it reached no gateway.
+func (d *sessionDriver) recordFailure(reason error) {
+	dnsError := resolver.Default.CheckPending(d.connection.address)
+	d.connectionError = fmt.Errorf("gateway %s: %w", d.connection.address, cmp.Or(dnsError, reason))
+	if dnsError != nil {
+		return
+	}
+	d.failureCount++
+	if d.failureCount == connectRoundCount*len(d.config.Addresses) {
+		close(d.unreachable)
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/changestream"
+	"github.com/palomar-seats/packlog/internal/resolver"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -61,7 +63,10 @@ func newReplicaMonitor(access Config, clusterID wire.ClusterID) *replicaMonitor 
 	// polls would wait on a dead connection while the changes that it needs age out.
 	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: statusInterval, Interval: statusInterval, Count: keepAliveProbeCount}}
 	// Idle connections of many consumers would use up the replicas' admin connections.
-	transport := &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: access.TLSConfig, DisableKeepAlives: true, DisableCompression: true}
+	transport := &http.Transport{
+		DialContext: resolver.Default.NewDialFunc(dialer), TLSClientConfig: access.TLSConfig,
+		DisableKeepAlives: true, DisableCompression: true,
+	}
 	return &replicaMonitor{access: access, httpClient: &http.Client{Transport: transport}, clusterID: clusterID, replicas: make([]replicaHealth, len(access.Addresses))}
 }
 
@@ -81,7 +86,7 @@ func (m *replicaMonitor) sendRequest(ctx context.Context, index int, path string
 	response, err := m.httpClient.Do(request)
 	if err != nil {
 		// The text alone keeps the connection's io.EOF and timeouts from errors.Is.
-		return nil, errors.New(err.Error())
+		return nil, errors.New(cmp.Or(resolver.Default.CheckPending(m.access.Addresses[index]), err).Error())
 	}
 	if response.StatusCode == http.StatusOK {
 		return response.Body, nil
@@ -127,9 +132,15 @@ func (m *replicaMonitor) run(ctx context.Context) {
 
 // waitForAnswer repeats pollReplicas until timeout, unless the replicas fail sooner than statusTimeout.
 func (m *replicaMonitor) waitForAnswer(ctx context.Context, timeout time.Duration) error {
-	for deadline := time.Now().Add(timeout); ; {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// Half of the timeout remains for the replicas whose names resolve.
+	lookupCtx, cancelLookups := context.WithTimeout(ctx, timeout/2)
+	defer cancelLookups()
+	resolver.Default.WaitForAddresses(lookupCtx, m.access.Addresses)
+	for {
 		start := time.Now()
-		if err := m.pollReplicas(ctx); err == nil || time.Since(start) < statusTimeout || time.Now().After(deadline) {
+		if err := m.pollReplicas(ctx); err == nil || time.Since(start) < statusTimeout || ctx.Err() != nil {
 			return err
 		}
 	}

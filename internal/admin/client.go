@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/resolver"
 )
 
 const (
@@ -37,7 +38,7 @@ type Client struct {
 // NewClient returns a client. credential is nil for a cluster without TLS.
 func NewClient(cluster *config.Cluster, credential *credentials.Client) *Client {
 	return &Client{cluster: cluster, credential: credential, httpClient: &http.Client{Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		DialContext:         resolver.Default.NewDialFunc(&net.Dialer{Timeout: connectTimeout}),
 		TLSClientConfig:     credential.NewTLSConfig(),
 		TLSHandshakeTimeout: connectTimeout,
 		IdleConnTimeout:     idleConnectionTimeout,
@@ -112,8 +113,15 @@ func (c *Client) Call(ctx context.Context, id config.NodeID, method, path string
 	return nil
 }
 
-// GetStatus returns the status of one node. It gives up after two seconds.
+// GetStatus returns the status of one node. It gives up two seconds after DNS has answered.
 func (c *Client) GetStatus(ctx context.Context, id config.NodeID) (*NodeStatus, error) {
+	node, err := c.cluster.GetNode(id)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := resolver.Default.ResolveAddress(ctx, node.AdminAddress); err != nil {
+		return nil, fmt.Errorf("%s: %w", id, err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status := &NodeStatus{}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/resolver"
 )
 
 // DefaultOpenTimeout is the default limit on name resolution, connection and TLS handshake together.
@@ -31,13 +34,13 @@ type DialOptions struct {
 }
 
 // Dial starts to connect to "host:port" and returns at once. handler gets HandleOpen on success
-// and only HandleClose on failure. A host name is resolved off the loop, at every call.
+// and only HandleClose on failure. A host name is resolved off the loop at every call, and each of
+// its addresses is tried.
 func (l *Loop) Dial(address string, options DialOptions, handler Handler) *Conn {
 	conn := newConn(l)
 	if conn.handler = handler; options.Datagram {
 		conn.handler = &upgradeHandler{handler: handler, options: options}
 	}
-	conn.startOpenTimer(options.Timeout)
 	if options.TLS != nil {
 		configuration := cloneTLSConfiguration(options.TLS)
 		if configuration.ServerName == "" {
@@ -55,14 +58,24 @@ func (l *Loop) Dial(address string, options DialOptions, handler Handler) *Conn 
 			conn.abort(fmt.Errorf("connect to %s: %w", address, err))
 		}
 	}
+	timeout := cmp.Or(options.Timeout, DefaultOpenTimeout)
 	if literal, err := netip.ParseAddrPort(address); err == nil {
+		conn.startOpenTimer(timeout)
 		connect(literal, nil)
 		return conn
 	}
 	l.resolving[conn] = struct{}{}
 	go func() {
-		resolved, err := resolveAddress(address)
-		l.Post(func() { connect(resolved, err) })
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		resolved, err := resolver.Default.SelectAddress(ctx, address)
+		deadline, _ := ctx.Deadline()
+		l.Post(func() {
+			if conn.state == stateConnecting {
+				conn.startOpenTimer(max(time.Until(deadline), time.Millisecond).Round(time.Millisecond))
+			}
+			connect(resolved, err)
+		})
 	}()
 	return conn
 }
