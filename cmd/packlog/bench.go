@@ -34,7 +34,7 @@ type benchFlags struct {
 	configPath            string
 	listenAddress         string
 	jsonPath, htmlPath    string
-	isQuiet               bool
+	isQuiet, hasNoTLS     bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -60,7 +60,8 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&f.replicaCount, "replicas", 0, "number of replicas, 3 to 6")
 	flags.Uint64Var(&f.seed, "seed", 0, "random seed")
 	flags.BoolVar(&options.IsNullServer, "null-server", false, "measure the ceiling: gateways that answer at once, with no log behind them")
-	flags.BoolVar(&options.HasTLS, "tls", false, "encrypt and authenticate every connection")
+	flags.BoolVar(&options.HasTLS, "tls", true, "encrypt and authenticate every connection of the local cluster")
+	flags.BoolVar(&f.hasNoTLS, "no-tls", false, "the same as --tls=false")
 	flags.StringVar(&options.Transport, "transport", bench.TransportTCP, "`protocol` of the clients, tcp or udp")
 	flags.BoolVar(&options.FindMaxRate, "find-max-rate", false, fmt.Sprintf("search for the highest rate with p99 <= %d ms", report.MaxSearchP99Ms))
 	flags.BoolVar(&options.HasRandomFaults, "random-faults", false, "replace the workload's faults and criteria with a fault schedule drawn from the seed")
@@ -80,6 +81,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.HistoryPath, "history", "", "record every request in this `file`, for 'packlog bench check'")
 	flags.StringVar(&options.ProfileDirectory, "cpu-profiles", "", "write a CPU profile of every process, and the nodes' logs, to this `directory`")
 	flags.BoolVar(&f.isQuiet, "quiet", false, "print no progress")
+	command.MarkFlagsMutuallyExclusive("tls", "no-tls")
 	command.AddCommand(newBenchWorkerCommand(), newBenchCheckCommand(), newNullGatewayCommand())
 	return command
 }
@@ -117,7 +119,7 @@ func (f *benchFlags) completeOptions(command *cobra.Command) (err error) {
 	if options.Workload, err = f.loadWorkload(command); err != nil {
 		return err
 	}
-	options.SearchStepDuration = f.duration
+	options.SearchStepDuration, options.HasTLS = f.duration, options.HasTLS && !f.hasNoTLS
 	options.GatewayCount = getIfChanged(command, "gateways", &f.gatewayCount)
 	if !f.isQuiet {
 		options.Progress = command.ErrOrStderr()

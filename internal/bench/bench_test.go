@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/bench/report"
 	"github.com/palomar-seats/packlog/internal/bench/worker"
 	"github.com/palomar-seats/packlog/internal/bench/workload"
+	"github.com/palomar-seats/packlog/internal/checker"
 	"github.com/palomar-seats/packlog/internal/localcluster"
 )
 
@@ -80,7 +82,7 @@ func TestSmokeSurvivesThePrimaryBeingKilled(t *testing.T) {
 		t.Run(fmt.Sprint(replicaCount, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			w := loadScaledWorkload(t, "smoke", 0.25, 1000)
-			w.ReplicaCount = replicaCount
+			w.ReplicaCount, w.Consumers.Count = replicaCount, 1
 			requireEveryCheck(t, requirePass(t, Options{Workload: w, HasTLS: replicaCount == 5, ThreadCount: 2}))
 		})
 	}
@@ -94,9 +96,38 @@ func TestDiskAndNetworkFaultsAreInjected(t *testing.T) {
 	requireEveryCheck(t, requirePass(t, Options{Workload: w}))
 }
 
+func TestSlowNodesLeaveACorrectHistory(t *testing.T) {
+	t.Parallel()
+	w := loadScaledWorkload(t, "slow_nodes", 0.1, 1000)
+	w.Consumers.Count = 2
+	result := requirePass(t, Options{Workload: w, HasTLS: true})
+	requireEveryCheck(t, result)
+	if len(result.Checks) != checker.CheckCount || result.CheckDetails.ChangeCount == 0 ||
+		math.IsNaN(result.Metrics.Get(workload.MetricFeedLagP99Ms)) {
+		t.Errorf("the checks are %+v with %+v, and the metrics are %v", result.Checks, result.CheckDetails, result.Metrics)
+	}
+}
+
+// The fault precedes the load and affects every node that could answer, so it bounds every latency from below.
+func TestDelaysReachTheClients(t *testing.T) {
+	const delayMs = 30
+	for _, action := range []workload.Action{workload.ActionDelay, workload.ActionSlowDisk} {
+		t.Run(string(action), func(t *testing.T) {
+			t.Parallel()
+			w := loadScaledWorkload(t, "trickle", 0.1, 100)
+			w.Faults = []workload.Fault{{Action: action, Targets: []string{"r0", "r1", "r2"}, DelayMs: delayMs}}
+			w.PassCriteria = []workload.Criterion{
+				{Metric: workload.MetricLatencyP50Ms, IntervalS: []float64{0, 10}, Min: new(float64(delayMs))},
+			}
+			requireEveryCheck(t, requirePass(t, Options{Workload: w}))
+		})
+	}
+}
+
 func TestMisbehavingClientsLeaveACorrectHistory(t *testing.T) {
 	t.Parallel()
 	w := loadScaledWorkload(t, "misbehaving_clients", 0.2, 1000)
+	w.Consumers.Count = 1
 	for index := range w.Clients.Groups {
 		w.Clients.Groups[index].BytesPerS = 30_000
 	}

@@ -24,6 +24,9 @@ import (
 type targetCluster struct {
 	addresses      []string
 	credentialPath string
+	// feedAddresses and replication are empty without the cluster file.
+	feedAddresses []string
+	replication   config.Replication
 	// firstShow is the ID of the run's first show.
 	firstShow uint32
 	// local is nil for a running cluster.
@@ -36,21 +39,21 @@ type targetCluster struct {
 func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCluster, error) {
 	w, defaults := options.Workload, config.NewDefaultLimits()
 	overrides := []string{
-		fmt.Sprint("gateway.loop_count=", p.loopsPerGateway),
-		fmt.Sprint("gateway.pin_loops=", p.nodeCPUs != nil),
-		fmt.Sprint("replica.pin_execution=", p.pinsExecution),
+		// This is what the default selects for separate machines.
+		fmt.Sprint("replica.replication=", config.ReplicationFanOut),
 		fmt.Sprint("limits.max_seat_count=", max(defaults.MaxSeatCount, 2*w.Inventory.GetSeatCount())),
 		fmt.Sprint("limits.max_session_count=", max(defaults.MaxSessionCount, 2*w.Clients.Count)),
 	}
 	local, err := localcluster.Start(ctx, localcluster.Options{
 		ReplicaCount: w.ReplicaCount, GatewayCount: p.gatewayCount, Overrides: append(overrides, options.Overrides...),
 		HasTLS: options.HasTLS, IsNullServer: options.IsNullServer, CPUs: p.nodeCPUs,
-		HasDiskFaults: slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.Action == workload.ActionPowerLoss }),
+		HasDiskFaults: w.HasAction(workload.ActionPowerLoss), HasSlowDisks: w.HasAction(workload.ActionSlowDisk),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start the cluster: %w", err)
 	}
 	target := &targetCluster{addresses: local.Config.GetClientAddresses(), firstShow: 1, local: local, admin: local.Admin, nodeIDs: local.GetNodeIDs()}
+	target.readClusterFile(local.Config)
 	if options.HasTLS {
 		target.credentialPath = credentials.GetClientPath(local.Config.CredentialsDirectory, credentials.AdminClientName)
 	}
@@ -64,6 +67,7 @@ func describeRunningCluster(options *Options) (*targetCluster, error) {
 	if cluster == nil {
 		return target, nil
 	}
+	target.readClusterFile(cluster)
 	if len(target.addresses) == 0 {
 		target.addresses = cluster.GetClientAddresses()
 	}
@@ -79,6 +83,13 @@ func describeRunningCluster(options *Options) (*targetCluster, error) {
 		return options.IsNullServer && id.Kind == config.KindReplica
 	})
 	return target, nil
+}
+
+func (target *targetCluster) readClusterFile(cluster *config.Cluster) {
+	target.replication = cluster.GetReplication()
+	for _, replica := range cluster.Replicas {
+		target.feedAddresses = append(target.feedAddresses, replica.AdminAddress)
+	}
 }
 
 func (target *targetCluster) close() error {
@@ -114,7 +125,8 @@ func (target *targetCluster) undoFaults() error {
 		return nil
 	}
 	target.local.Heal()
-	return errors.Join(target.local.Resume(target.nodeIDs...), target.local.Restart(target.nodeIDs...))
+	return errors.Join(target.local.ClearSlowdowns(target.nodeIDs...),
+		target.local.Resume(target.nodeIDs...), target.local.Restart(target.nodeIDs...))
 }
 
 // sampleUsage measures a local node from the outside, and asks a remote one for its metrics.

@@ -53,10 +53,10 @@ type coordinator struct {
 	abortRun context.CancelCauseFunc
 
 	// These are nil until the step that creates them has succeeded.
-	cluster  *targetCluster
-	workers  *workerPool
-	pipeline *pipeline
-	venue    *venue.Manager
+	cluster            *targetCluster
+	workers, consumers *workerPool
+	pipeline           *pipeline
+	venue              *venue.Manager
 
 	progressMutex sync.Mutex
 }
@@ -114,6 +114,9 @@ func (c *coordinator) releaseResources() (err error) {
 	if c.workers != nil {
 		c.workers.close()
 	}
+	if c.consumers != nil {
+		c.consumers.close()
+	}
 	if c.venue != nil {
 		c.venue.Close()
 	}
@@ -163,7 +166,8 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 		Seed: w.Seed, ReplicaCount: len(c.cluster.getReplicaIndexes()), GatewayCount: len(c.cluster.addresses),
 		ClientCount: w.Clients.Count, SeatCount: w.Inventory.GetSeatCount(), WorkerCount: p.workerCount, ThreadCount: c.workers.getThreadCount(),
 		CPUCount: runtime.NumCPU(), IsNullServer: options.IsNullServer, HasTLS: c.cluster.credentialPath != "", Overrides: options.Overrides,
-		Transport: cmp.Or(options.Transport, TransportTCP),
+		Transport: cmp.Or(options.Transport, TransportTCP), Replication: c.cluster.replication,
+		ConsumerCount: options.getConsumerCount(),
 	}
 	c.printProgress("Setting up %s: %s", w.Name, c.report.Setup.Describe())
 	layout := venue.NewLayout(w.Inventory, c.cluster.firstShow)
@@ -179,7 +183,7 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 }
 
 func (c *coordinator) startWorkers(ctx context.Context, p plan) error {
-	c.workers = newWorkerPool(p.workerCount, c.samples, c.abortRun)
+	c.workers = newWorkerPool(measure.RoleGenerator, p.workerCount, c.samples, c.abortRun)
 	if listener := c.options.WorkerListener; listener != nil {
 		c.printProgress("Waiting for %d workers at %s", p.workerCount, listener.Addr())
 		c.workers.acceptRemoteWorkers(listener)
@@ -207,7 +211,10 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 	if err != nil {
 		return err
 	}
-	c.workers.pipeline.Store(c.pipeline)
+	c.workers.sink.Store(&chunkSink{c.pipeline.shape, c.pipeline.addChunk})
+	if err := c.startConsumers(ctx, layout); err != nil {
+		return err
+	}
 	config := client.Config{Addresses: c.cluster.addresses, CredentialFile: c.cluster.credentialPath, RequestTimeout: agreementTimeout}
 	if c.venue, err = venue.Connect(ctx, config, layout, uint32(streamIndex), c.pipeline.addChunk); err != nil || c.options.IsNullServer {
 		return err
@@ -272,7 +279,7 @@ func (c *coordinator) runSchedule(ctx context.Context, start time.Duration, phas
 	if err := c.workers.waitForWorkers(ctx, duration+schedule.DrainTimeout+commandTimeout); err != nil {
 		return err
 	}
-	return c.pipeline.waitForMetrics(ctx)
+	return errors.Join(c.pipeline.waitForMetrics(ctx), c.waitForConsumers(ctx))
 }
 
 // runFinalChecks ends the history with a read of every seat and compares the replicas.
@@ -293,16 +300,21 @@ func (c *coordinator) runFinalChecks(ctx context.Context) error {
 	}
 
 	err := c.finishHistory(ctx)
-	if waitErr := c.pipeline.waitForChecks(ctx); waitErr == nil && c.pipeline.checker != nil {
+	c.consumers.close()
+	waitErr := c.pipeline.waitForChecks(ctx)
+	err = cmp.Or(err, waitErr)
+	if waitErr == nil && c.pipeline.checker != nil {
+		// Every source of chunks has ended, so the check stage is idle.
+		if err == nil {
+			c.pipeline.checker.FinishFeedCheck()
+		}
 		result = c.pipeline.checker.GetResult()
-	} else {
-		err = cmp.Or(err, waitErr)
 	}
 	switch {
 	case err != nil:
-		skipChecks("the final read did not complete", checker.CheckResults, checker.CheckReplicas)
+		skipChecks("the final read did not complete", checker.CheckResults, checker.CheckFeed)
 	case c.options.IsNullServer:
-		skipChecks("a null server has no state", checker.CheckResults, checker.CheckReplicas)
+		skipChecks("a null server has no state", checker.CheckResults, checker.CheckFeed)
 	case c.cluster.admin == nil:
 		skipChecks("it needs the cluster file", checker.CheckReplicas, checker.CheckReplicas)
 	default:
@@ -337,11 +349,14 @@ func (c *coordinator) finishHistory(ctx context.Context) error {
 	if err := c.venue.ReadAllSeats(ctx); err != nil {
 		return fmt.Errorf("read the final state: %w", err)
 	}
-	if err := c.pipeline.waitForChecks(ctx); err != nil {
+	var uncertainSeats []uint32
+	if err := c.pipeline.inspectChecker(ctx, func(checker *checker.Checker) {
+		uncertainSeats = checker.GetUncertainSeats()
+	}); err != nil {
 		return err
 	}
-	if err := c.venue.ReadSeats(ctx, slices.Values(c.pipeline.checker.GetUncertainSeats())); err != nil {
+	if err := c.venue.ReadSeats(ctx, slices.Values(uncertainSeats)); err != nil {
 		return fmt.Errorf("read the final state: %w", err)
 	}
-	return nil
+	return c.waitForConsumers(ctx)
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/bench/measure"
 	"github.com/palomar-seats/packlog/internal/bench/report"
 	"github.com/palomar-seats/packlog/internal/bench/workload"
 	"github.com/palomar-seats/packlog/internal/config"
@@ -60,7 +62,8 @@ func (injector *faultInjector) injectFaults(ctx context.Context, drained <-chan 
 			return
 		}
 		if isDue && (index == 0 || faults[index-1].AtS != fault.AtS) {
-			run.endWindowsAt(offset)
+			run.setBoundsAt(offset, measure.BoundEnd)
+			run.setBoundsAt(offset, measure.BoundStart)
 		}
 		result := report.Fault{Fault: fault, StartS: (transport.ReadClock() - run.origin).Seconds(), Status: report.StatusPass}
 		err := errors.New("the run ended before it")
@@ -69,7 +72,7 @@ func (injector *faultInjector) injectFaults(ctx context.Context, drained <-chan 
 		}
 		result.EndS = (transport.ReadClock() - run.origin).Seconds()
 		if isDue && (index == len(faults)-1 || faults[index+1].AtS != fault.AtS) {
-			run.startWindowsAt(offset)
+			run.setBoundsAt(offset, measure.BoundNewWriteStart)
 		}
 		if err != nil {
 			result.Status, result.Reason = report.StatusNotTested, err.Error()
@@ -101,26 +104,25 @@ func (injector *faultInjector) resolveReplicaLabels(labels []string) []int {
 }
 
 func (injector *faultInjector) resolveTargets(fault workload.Fault) (ids []config.NodeID) {
-	if fault.Action.TargetsGateways() {
-		for _, label := range fault.Targets {
-			index, _ := workload.ParseGatewayLabel(label)
+	for _, label := range fault.Targets {
+		if index, err := workload.ParseGatewayLabel(label); err == nil {
 			ids = append(ids, config.NewGatewayID(index))
+		} else {
+			ids = append(ids, config.NewReplicaID(injector.resolveReplicaLabelAt(label, time.Duration(math.MaxInt64))))
 		}
-		return ids
-	}
-	for _, index := range injector.resolveReplicaLabels(fault.Targets) {
-		ids = append(ids, config.NewReplicaID(index))
 	}
 	return ids
 }
 
+func isReplica(id config.NodeID) bool { return id.Kind == config.KindReplica }
+
 // injectFault returns the names of the nodes that the fault affected.
 func (injector *faultInjector) injectFault(ctx context.Context, fault workload.Fault) (nodeNames []string, err error) {
-	local := injector.run.cluster.local
+	local, ids := injector.run.cluster.local, injector.resolveTargets(fault)
 	switch {
 	case local == nil:
 		return nil, errors.New("faults apply only to a cluster that the benchmark starts")
-	case injector.run.options.IsNullServer && !fault.Action.TargetsGateways():
+	case injector.run.options.IsNullServer && (len(ids) == 0 || slices.ContainsFunc(ids, isReplica)):
 		return nil, errors.New("a null server has no replicas")
 	case fault.Action == workload.ActionAssignLabels:
 		return injector.assignLabels(ctx, fault)
@@ -134,7 +136,6 @@ func (injector *faultInjector) injectFault(ctx context.Context, fault workload.F
 		}
 		return nil, local.Partition(sides, fault.OneWay)
 	}
-	ids := injector.resolveTargets(fault)
 	for _, id := range ids {
 		nodeNames = append(nodeNames, id.String())
 	}
@@ -160,6 +161,14 @@ func (injector *faultInjector) applyToNodes(fault workload.Fault, ids []config.N
 		return local.Pause(ids...)
 	case workload.ActionResume, workload.ActionResumeGateway:
 		return local.Resume(ids...)
+	case workload.ActionStutter:
+		return local.Stutter(workload.ConvertMilliseconds(fault.PauseMs), workload.ConvertMilliseconds(fault.PeriodMs), ids...)
+	case workload.ActionDelay:
+		return local.DelayOutput(workload.ConvertMilliseconds(fault.DelayMs), ids...)
+	case workload.ActionSlowDisk:
+		return local.DelaySyncs(workload.ConvertMilliseconds(fault.DelayMs), ids...)
+	case workload.ActionClear:
+		return local.ClearSlowdowns(ids...)
 	case workload.ActionPowerLoss:
 		return local.PowerLoss(injector.resolveReplicaLabels(fault.Targets)...)
 	case workload.ActionCopyDisk:

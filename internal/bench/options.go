@@ -19,6 +19,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/bench/worker"
 	"github.com/palomar-seats/packlog/internal/bench/workload"
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/server"
 	"github.com/palomar-seats/packlog/internal/transport"
 )
 
@@ -100,8 +101,6 @@ func (options *Options) validate() error {
 		return errors.New("remote workers need a worker count and the addresses of a running cluster")
 	case options.hasRunningCluster() && (options.GatewayCount != nil || len(options.Overrides) > 0 || options.HasRandomFaults):
 		return errors.New("a gateway count, configuration overrides and random faults apply only to a local cluster, not to a running one")
-	case options.hasRunningCluster() && options.HasTLS && options.CredentialPath == "":
-		return errors.New("TLS with a running cluster needs a credential")
 	case options.FindMaxRate && options.HasRandomFaults:
 		return errors.New("the search for the highest rate injects no faults")
 	}
@@ -177,6 +176,7 @@ func (options *Options) makePlan() (plan, error) {
 	if failingCount := options.Workload.CountFailingGateways(); failingCount > 0 || options.HasRandomFaults {
 		p.gatewayCount = max(p.gatewayCount+max(failingCount, 1), options.Workload.GetMinimumGatewayCount())
 	}
+	p.gatewayCount = max(p.gatewayCount, divideRoundingUp(threadCount, server.MaxDefaultGatewayLoopCount))
 	p.gatewayCount = roundUpProcessCount(p.gatewayCount, threadCount)
 	if options.GatewayCount != nil {
 		p.gatewayCount = *options.GatewayCount

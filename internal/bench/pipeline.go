@@ -20,22 +20,14 @@ const (
 	checkerNiceness = 5
 )
 
-// stage consumes chunks on its own goroutine, in arrival order.
-type stage struct {
-	tasks chan stageTask
-}
-
-// stageTask holds a chunk, or a channel to close when every earlier chunk is consumed.
-type stageTask struct {
-	chunk   *history.Chunk
-	reached chan struct{}
-}
+// stage runs tasks on its own goroutine, in arrival order.
+type stage chan func()
 
 // pipeline passes each chunk of the history to the metrics, the checks and the history file.
 type pipeline struct {
 	shape      history.Shape
 	aggregator *measure.Aggregator
-	// checker is nil for a null server. It may be read only after waitForChecks.
+	// checker is nil for a null server. Only checkStage uses it.
 	checker *checker.Checker
 	// file is nil unless the history is recorded.
 	file *history.FileWriter
@@ -53,6 +45,7 @@ func newPipeline(options *Options, shape history.Shape, usesIdleTime bool) (*pip
 	p := &pipeline{shape: shape, aggregator: measure.NewAggregator(&options.Workload.Clients, shape.StreamCount), stopped: make(chan struct{})}
 	if !options.IsNullServer {
 		p.checker = checker.New(shape)
+		p.checker.ExpectConsumers(options.getConsumerCount(), p.aggregator.AddFeedLags)
 	}
 	if options.HistoryPath != "" {
 		var err error
@@ -64,23 +57,12 @@ func newPipeline(options *Options, shape history.Shape, usesIdleTime bool) (*pip
 	if usesIdleTime {
 		metricsPriority, checkerPriority = unix.SchedAttr{Policy: unix.SCHED_IDLE}, unix.SchedAttr{Policy: unix.SCHED_IDLE}
 	}
-	p.metricsStage = p.startStage(metricsPriority, func(chunk *history.Chunk) {
-		p.maxClockError.Store(max(p.maxClockError.Load(), int64(chunk.ClockError)))
-		p.aggregator.AddChunk(chunk)
-	})
-	p.checkStage = p.startStage(checkerPriority, func(chunk *history.Chunk) {
-		if p.file != nil {
-			p.file.AddChunk(chunk)
-		}
-		if p.checker != nil {
-			p.checker.AddChunk(chunk)
-		}
-	})
+	p.metricsStage, p.checkStage = p.startStage(metricsPriority), p.startStage(checkerPriority)
 	return p, nil
 }
 
-func (p *pipeline) startStage(priority unix.SchedAttr, consume func(*history.Chunk)) stage {
-	s := stage{tasks: make(chan stageTask, maxQueuedChunkCount)}
+func (p *pipeline) startStage(priority unix.SchedAttr) stage {
+	s := make(stage, maxQueuedChunkCount)
 	p.goroutines.Go(func() {
 		if priority != (unix.SchedAttr{}) {
 			runtime.LockOSThread() // The thread ends with the goroutine, and its priority with it.
@@ -90,36 +72,51 @@ func (p *pipeline) startStage(priority unix.SchedAttr, consume func(*history.Chu
 			select {
 			case <-p.stopped:
 				return
-			case task := <-s.tasks:
-				if task.chunk != nil {
-					consume(task.chunk)
-				} else {
-					close(task.reached)
-				}
+			case task := <-s:
+				task()
 			}
 		}
 	})
 	return s
 }
 
-func (p *pipeline) enqueueTask(s stage, task stageTask) {
+func (p *pipeline) enqueueTask(s stage, task func()) {
 	select {
-	case s.tasks <- task:
+	case s <- task:
 	case <-p.stopped:
 	}
 }
 
 // addChunk is safe for concurrent use. It blocks while a stage is maxQueuedChunkCount chunks behind.
 func (p *pipeline) addChunk(chunk *history.Chunk) {
-	p.enqueueTask(p.metricsStage, stageTask{chunk: chunk})
-	p.enqueueTask(p.checkStage, stageTask{chunk: chunk})
+	p.enqueueTask(p.metricsStage, func() {
+		p.maxClockError.Store(max(p.maxClockError.Load(), int64(chunk.ClockError)))
+		p.aggregator.AddChunk(chunk)
+	})
+	p.enqueueTask(p.checkStage, func() {
+		if p.file != nil {
+			p.file.AddChunk(chunk)
+		}
+		if p.checker != nil {
+			p.checker.AddChunk(chunk)
+		}
+	})
 }
 
-func (p *pipeline) waitForStage(ctx context.Context, s stage) error {
-	reached := make(chan struct{})
-	p.enqueueTask(s, stageTask{reached: reached})
+// addConsumerChunk is addChunk for the changes that a consumer has received.
+func (p *pipeline) addConsumerChunk(chunk *history.Chunk) {
+	p.enqueueTask(p.checkStage, func() { p.checker.AddConsumerChunk(chunk) })
+}
+
+// runTask runs task after those that are queued, and waits for it.
+func (p *pipeline) runTask(ctx context.Context, s stage, task func()) error {
+	done := make(chan struct{})
+	p.enqueueTask(s, func() {
+		defer close(done)
+		task()
+	})
 	select {
-	case <-reached:
+	case <-done:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -128,11 +125,22 @@ func (p *pipeline) waitForStage(ctx context.Context, s stage) error {
 
 // waitForMetrics returns when the aggregator has every chunk that was added so far.
 func (p *pipeline) waitForMetrics(ctx context.Context) error {
-	return p.waitForStage(ctx, p.metricsStage)
+	return p.runTask(ctx, p.metricsStage, func() {})
+}
+
+// inspectChecker calls inspect, unless there is no checker, once that has every chunk that was added so far.
+func (p *pipeline) inspectChecker(ctx context.Context, inspect func(*checker.Checker)) error {
+	return p.runTask(ctx, p.checkStage, func() {
+		if p.checker != nil {
+			inspect(p.checker)
+		}
+	})
 }
 
 // waitForChecks returns when the checker has every chunk that was added so far.
-func (p *pipeline) waitForChecks(ctx context.Context) error { return p.waitForStage(ctx, p.checkStage) }
+func (p *pipeline) waitForChecks(ctx context.Context) error {
+	return p.runTask(ctx, p.checkStage, func() {})
+}
 
 // close stops the stages, without consuming queued chunks, and closes the history file.
 func (p *pipeline) close() error {

@@ -13,8 +13,6 @@ const (
 	// execution and log are then all busy (journal/141-overload.md).
 	stagedRate     = 1_000_000
 	stagedCPUCount = 4
-	// minSharedCPUCount of those must remain if each replica gets one for execution.
-	minSharedCPUCount = 5
 	// minPinnedLoopCount is the number of generator threads from which the loops get their own CPUs.
 	// Below it most CPUs are idle, and two benchmarks on one machine would compete for the same ones.
 	minPinnedLoopCount = 8
@@ -27,8 +25,7 @@ type placement struct {
 	nodeCPUs   map[config.NodeID][]int
 	workerCPUs map[int][]int
 	// sharedCPUs are those of the replicas and the coordinator.
-	sharedCPUs    []int
-	pinsExecution bool
+	sharedCPUs []int
 }
 
 func (options *Options) makePlacement(p plan) (placement, error) {
@@ -60,18 +57,11 @@ func assignCPUs(allCPUs []int, p plan, replicaCount int, peakRate float64) place
 	for index := range p.workerCount {
 		result.workerCPUs[index] = takeCPUs(p.threadsPerWorker)
 	}
-	var executionCPUs []int
-	switch {
-	case len(cpus) < minReplicaCPUCount, peakRate > stagedRate && len(cpus) < replicaCount*stagedCPUCount:
+	if len(cpus) < minReplicaCPUCount || peakRate > stagedRate && len(cpus) < replicaCount*stagedCPUCount {
 		cpus = allCPUs
-	case len(cpus) >= replicaCount+minSharedCPUCount:
-		result.pinsExecution, executionCPUs = true, takeCPUs(replicaCount)
 	}
 	for index := range replicaCount {
 		result.nodeCPUs[config.NewReplicaID(index)] = cpus
-		if result.pinsExecution {
-			result.nodeCPUs[config.NewReplicaID(index)] = append([]int{executionCPUs[index]}, cpus...)
-		}
 	}
 	result.sharedCPUs = cpus
 	return result

@@ -18,7 +18,6 @@ func TestAssignCPUs(t *testing.T) {
 		peakRate                                float64
 		expectedReplicaCPUs                     []int
 	}{
-		{"execution has its own CPU", 12, 12, 3, 400_000, []int{24, 27, 28, 29, 30, 31}},
 		{"replicas share the remaining CPUs", 12, 12, 6, 400_000, cpus[24:]},
 		{"too few CPUs remain", 13, 16, 3, 400_000, cpus},
 		{"too few remain for the rate", 12, 12, 3, 2_000_000, cpus},

@@ -118,7 +118,8 @@ func (c *coordinator) runSearchStep(ctx context.Context, rate float64) (measure.
 		return measure.Summary{}, err
 	}
 	start := c.getNextStartTime()
-	window := c.pipeline.aggregator.AddWindow(start+searchWarmupDuration, start+searchWarmupDuration+duration, measure.NormalGroups)
+	interval := measure.Interval{Start: start + searchWarmupDuration, End: start + searchWarmupDuration + duration}
+	window := c.pipeline.aggregator.AddWindow(interval, interval, measure.NormalGroups)
 	if err := c.runSchedule(ctx, start, []workload.Phase{phase}); err != nil {
 		return measure.Summary{}, err
 	}

@@ -23,11 +23,12 @@ const helloTimeout = 10 * time.Second
 // workerPool is the coordinator's end of the control connections. The failure of any worker ends
 // the run, because its missing history would make the checks meaningless.
 type workerPool struct {
+	role          measure.Role
 	expectedCount int
 	samples       *measure.Samples
 	abortRun      context.CancelCauseFunc
-	// pipeline is set before any worker gets its assignment.
-	pipeline atomic.Pointer[pipeline]
+	// sink is set before any worker gets its assignment.
+	sink atomic.Pointer[chunkSink]
 	// completions receives one value for each registration and each Done.
 	completions chan struct{}
 	goroutines  sync.WaitGroup
@@ -40,6 +41,12 @@ type workerPool struct {
 	isClosed bool
 }
 
+// chunkSink receives the chunks of a pool, which must fit shape.
+type chunkSink struct {
+	shape    history.Shape
+	addChunk func(*history.Chunk)
+}
+
 type workerHandle struct {
 	index int
 	name  string
@@ -47,9 +54,9 @@ type workerHandle struct {
 	hello control.Hello
 }
 
-func newWorkerPool(expectedCount int, samples *measure.Samples, abortRun context.CancelCauseFunc) *workerPool {
+func newWorkerPool(role measure.Role, expectedCount int, samples *measure.Samples, abortRun context.CancelCauseFunc) *workerPool {
 	return &workerPool{
-		expectedCount: expectedCount, samples: samples, abortRun: abortRun,
+		role: role, expectedCount: expectedCount, samples: samples, abortRun: abortRun,
 		completions: make(chan struct{}, expectedCount), conns: map[*control.Conn]struct{}{},
 	}
 }
@@ -139,14 +146,18 @@ func (pool *workerPool) registerWorker(conn *control.Conn) (*workerHandle, error
 	if len(pool.workers) == pool.expectedCount {
 		return nil, fmt.Errorf("the run already has its %d workers", pool.expectedCount)
 	}
-	handle := &workerHandle{index: len(pool.workers), name: fmt.Sprint("worker ", len(pool.workers)), conn: conn, hello: *hello}
+	name := "worker "
+	if pool.role == measure.RoleConsumer {
+		name = "consumer "
+	}
+	handle := &workerHandle{index: len(pool.workers), name: fmt.Sprint(name, len(pool.workers)), conn: conn, hello: *hello}
 	pool.workers = append(pool.workers, handle)
 	return handle, nil
 }
 
 func (pool *workerPool) getShape() history.Shape {
-	if p := pool.pipeline.Load(); p != nil {
-		return p.shape
+	if sink := pool.sink.Load(); sink != nil {
+		return sink.shape
 	}
 	return history.Shape{} // No chunk is valid before the assignment.
 }
@@ -158,11 +169,11 @@ func (pool *workerPool) handleMessage(handle *workerHandle) error {
 		return err
 	}
 	if message.Usage != nil {
-		pool.samples.AddUsage(measure.RoleGenerator, handle.index, *message.Usage)
+		pool.samples.AddUsage(pool.role, handle.index, *message.Usage)
 	}
 	switch {
 	case message.Chunk != nil:
-		pool.pipeline.Load().addChunk(message.Chunk)
+		pool.sink.Load().addChunk(message.Chunk)
 	case message.Ping != nil:
 		return handle.conn.Send(control.Message{Pong: &control.Pong{WorkerTime: *message.Ping, CoordinatorTime: transport.ReadClock()}})
 	case message.Done:

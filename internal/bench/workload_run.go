@@ -100,23 +100,20 @@ func (run *workloadRun) addWindow(s scope) {
 		}
 		return run.origin + offset
 	}
-	run.windows[s] = run.pipeline.aggregator.AddWindow(getBound(s.start), getBound(s.end), s.groupIndex)
+	interval := measure.Interval{Start: getBound(s.start), End: getBound(s.end)}
+	load := measure.Interval{Start: run.origin, End: run.origin + run.workload.GetDuration()}
+	run.windows[s] = run.pipeline.aggregator.AddWindow(interval, load, s.groupIndex)
 }
 
-// endWindowsAt ends, now, the intervals that end at the fault time offset.
-func (run *workloadRun) endWindowsAt(offset time.Duration) {
+// setBoundsAt sets bound to now in the intervals in which it is at the fault time offset.
+func (run *workloadRun) setBoundsAt(offset time.Duration, bound measure.Bound) {
 	for s, window := range run.windows {
-		if s.followsFaults && s.end == offset {
-			run.pipeline.aggregator.SetEnd(window, transport.ReadClock)
+		boundOffset := s.start
+		if bound == measure.BoundEnd {
+			boundOffset = s.end
 		}
-	}
-}
-
-// startWindowsAt starts, now, the intervals that start at the fault time offset.
-func (run *workloadRun) startWindowsAt(offset time.Duration) {
-	for s, window := range run.windows {
-		if s.followsFaults && s.start == offset {
-			run.pipeline.aggregator.SetStart(window, transport.ReadClock)
+		if s.followsFaults && boundOffset == offset {
+			run.pipeline.aggregator.SetBound(window, bound, transport.ReadClock)
 		}
 	}
 }

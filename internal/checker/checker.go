@@ -15,6 +15,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/checker/history"
 	"github.com/palomar-seats/packlog/internal/prefetch"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 const (
@@ -26,12 +27,13 @@ const (
 	sortKeyIndexBitCount = 30
 )
 
-// Checker runs checks 1 to 4 on the chunks of a history as they arrive.
+// Checker runs checks 1 to 4, and optionally check 6, on the chunks of a history as they arrive.
 // It is not safe for concurrent use.
 type Checker struct {
 	shape      history.Shape
 	result     Result
 	seats      *seatModel
+	feed       feedChecker
 	watermarks *history.Watermarks
 	// nextReplayWatermark is the watermark at which the pending requests are next examined.
 	nextReplayWatermark time.Duration
@@ -98,6 +100,7 @@ func (checker *Checker) AddChunk(chunk *history.Chunk) {
 		return
 	}
 	checker.replayBefore(lowest)
+	checker.feed.compareChanges()
 	if lowest != history.EndOfStream {
 		// A replay scans all pending requests, so the next one waits in proportion to the backlog.
 		backlog := time.Duration(0)
@@ -110,6 +113,12 @@ func (checker *Checker) AddChunk(chunk *history.Chunk) {
 
 // GetResult returns the result so far. It is complete when every stream has ended.
 func (checker *Checker) GetResult() *Result { return &checker.result }
+
+// ReplayPendingRequests may be called while every request that was sent so far has been added.
+func (checker *Checker) ReplayPendingRequests() {
+	checker.replayBefore(history.EndOfStream)
+	checker.feed.compareChanges()
+}
 
 // GetUncertainSeats returns the seats that writes with unknown outcome address, in ascending order.
 // Reading them once more after the final read exposes such a write that was applied in part.
@@ -128,6 +137,7 @@ func (checker *Checker) addRequest(request *history.Request, events []history.Ev
 		checker.result.UnknownOutcomeCount++
 		checker.unexplainedEventBudget += uint64(len(events))
 		checker.seats.addUnknownWrite(request.Operation, request.Sent-clockError, events)
+		checker.feed.addUnknownWrite(request, events)
 	case history.OutcomeNotApplied:
 	}
 }
@@ -209,6 +219,9 @@ func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
 		if checker.checkResult(request, index, &acknowledged.events[index]) {
 			checker.seats.applyEvent(acknowledged, &acknowledged.events[index])
 		}
+	}
+	if request.Operation != reservation.OperationLookup {
+		checker.feed.addAppliedWrite(request, acknowledged.events)
 	}
 }
 

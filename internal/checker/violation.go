@@ -25,9 +25,11 @@ const (
 	// CheckReplicas: all replicas have the same state hash at the same op, and none exited without
 	// an injected fault. It needs the cluster, so the benchmark's coordinator runs it.
 	CheckReplicas
+	// CheckFeed: each consumer receives exactly the changes of the applied writes, once and in order.
+	CheckFeed
 
 	// CheckCount is the number of checks.
-	CheckCount = int(CheckReplicas)
+	CheckCount = int(CheckFeed)
 )
 
 // GetDescription returns a short statement of what the check verifies.
@@ -38,6 +40,7 @@ func (check Check) GetDescription() string {
 		CheckSeatState:  "seat state equals the acknowledged writes",
 		CheckRealTime:   "lookups reflect acknowledged writes",
 		CheckReplicas:   "replicas agree and none exited",
+		CheckFeed:       "consumers receive every change once, in order",
 	}[check]
 }
 
@@ -59,6 +62,7 @@ type Result struct {
 
 	RequestCount        int `json:"checked_request_count"`
 	EventCount          int `json:"checked_event_count"`
+	ChangeCount         int `json:"checked_change_count"`
 	UnknownOutcomeCount int `json:"unknown_outcome_count"`
 	// RepeatedReplyCount is the number of second replies that were compared with the first.
 	RepeatedReplyCount int `json:"compared_reply_count"`

@@ -3,6 +3,8 @@ package config
 import (
 	"errors"
 	"fmt"
+	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -18,6 +20,23 @@ const (
 	// is free, and ReplicationFanOut otherwise. See journal/006-pack-fan-out.md.
 	ReplicationAuto Replication = "auto"
 )
+
+// GetReplication returns ReplicationStar or ReplicationFanOut.
+func (c *Cluster) GetReplication() Replication {
+	switch {
+	case c.Replica.Replication != ReplicationAuto:
+		return c.Replica.Replication
+	case slices.ContainsFunc(c.GetPeerAddresses(), isRemoteAddress):
+		return ReplicationFanOut
+	default:
+		return ReplicationStar
+	}
+}
+
+func isRemoteAddress(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err != nil || !parsed.Addr().IsLoopback()
+}
 
 // ReplicaTuning is the [replica] table. Its values may differ between replicas
 // and between restarts.

@@ -12,6 +12,8 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/server"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/transport"
 )
 
 // childArgument is the first argument of a process that Start launches. This is
@@ -24,6 +26,7 @@ type childSpecification struct {
 	Directory     string
 	IsNullServer  bool
 	HasDiskFaults bool
+	HasSlowDisks  bool
 }
 
 // RunChildIfRequested runs one node and exits if Start launched this process.
@@ -55,20 +58,30 @@ func runChild(encodedSpecification string) error {
 	}
 	index := specification.Node.Index
 	processOptions := server.ProcessOptions{Cluster: cluster, Index: index, HasProfiler: true, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
-	if specification.Node.Kind == config.KindGateway {
-		return server.RunGateway(ctx, server.GatewayOptions{ProcessOptions: processOptions, IsNullServer: specification.IsNullServer})
-	}
-
 	faults, err := openFaultTable(specification.Directory)
 	if err != nil {
 		return err
 	}
+	delays := faults.getDelays(specification.Node)
+	transport.SetOutputDelaySource(&delays.output)
+	if specification.Node.Kind == config.KindGateway {
+		return server.RunGateway(ctx, server.GatewayOptions{ProcessOptions: processOptions, IsNullServer: specification.IsNullServer})
+	}
+
 	options := server.ReplicaOptions{ProcessOptions: processOptions, DropMessage: faults.isLinkDropped}
 	if specification.HasDiskFaults {
 		isFull := func() bool { return faults.fullDisks.Load()&(1<<index) != 0 }
 		if options.FileSystem, err = newFaultyDisk(cluster.GetDataDirectory(index), getUndoDirectory(specification.Directory, index), isFull); err != nil {
 			return err
 		}
+	}
+	if specification.HasSlowDisks {
+		if options.FileSystem == nil {
+			if options.FileSystem, err = storage.NewOSFileSystem(cluster.GetDataDirectory(index)); err != nil {
+				return err
+			}
+		}
+		options.FileSystem = slowDisk{options.FileSystem, delays}
 	}
 	return server.RunReplica(ctx, options)
 }

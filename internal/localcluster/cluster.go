@@ -45,6 +45,8 @@ type Options struct {
 	// HasDiskFaults routes the replicas' I/O through the file system that
 	// PowerLoss and SetDiskFull need. It slows the replicas down.
 	HasDiskFaults bool
+	// HasSlowDisks routes it through the file system that DelaySyncs needs.
+	HasSlowDisks bool
 	// CPUs confines the process of each node that it lists.
 	CPUs map[config.NodeID][]int
 }

@@ -19,6 +19,9 @@ type faultState struct {
 	droppedLinks atomic.Uint64
 	// fullDisks has one bit per replica.
 	fullDisks atomic.Uint64
+
+	replicaDelays [config.MaxReplicaCount]nodeDelays
+	gatewayDelays [maxSlowGatewayCount]nodeDelays
 }
 
 // faultTable is a file that the launcher and its children map. A change takes
@@ -53,6 +56,7 @@ func (t *faultTable) acquire() error {
 	}
 	t.droppedLinks.Store(0)
 	t.fullDisks.Store(0)
+	t.clearDelays()
 	return nil
 }
 

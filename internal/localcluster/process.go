@@ -22,6 +22,8 @@ type node struct {
 	process *process
 	// exitedUsage accumulates the usage of the processes that have exited.
 	exitedUsage Usage
+	// cancelStutter is nil before the first Stutter.
+	cancelStutter func()
 }
 
 type process struct {
@@ -70,6 +72,7 @@ func (c *Cluster) updateNodes(ids []config.NodeID, update func(*node) error) err
 func (c *Cluster) startProcess(n *node) error {
 	specification, err := json.Marshal(childSpecification{
 		Node: n.id, Directory: c.directory, IsNullServer: c.options.IsNullServer, HasDiskFaults: c.options.HasDiskFaults,
+		HasSlowDisks: c.options.HasSlowDisks,
 	})
 	if err != nil {
 		return err

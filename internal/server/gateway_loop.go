@@ -40,7 +40,7 @@ type gatewayLoop struct {
 	signalDrained        func()
 }
 
-func newGatewayLoop(node *GatewayNode, index int, options gateway.Options) (*gatewayLoop, error) {
+func newGatewayLoop(node *GatewayNode, index int, isPinned bool, options gateway.Options) (*gatewayLoop, error) {
 	l := &gatewayLoop{node: node, index: index, drained: make(chan struct{})}
 	l.signalDrained = sync.OnceFunc(func() { close(l.drained) })
 	options.GatewayID = rand.Uint64()
@@ -56,7 +56,7 @@ func newGatewayLoop(node *GatewayNode, index int, options gateway.Options) (*gat
 	l.loop, err = transport.NewLoop(transport.LoopOptions{
 		CoalescingInterval: time.Duration(tuning.CoalescingInterval),
 		MaxFlushCount:      maxRepliesPerIteration,
-		IsPinned:           tuning.PinLoops && !node.options.IsEmbedded,
+		IsPinned:           isPinned,
 	})
 	if err != nil {
 		return nil, err

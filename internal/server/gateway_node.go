@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -31,8 +32,9 @@ const (
 	// clientSendBufferSize bounds the kernel memory of a client that does not read.
 	clientSendBufferSize = 128 << 10
 
-	coresPerGatewayLoop        = 16
-	maxDefaultGatewayLoopCount = 8
+	coresPerEmbeddedLoop = 16
+	// MaxDefaultGatewayLoopCount bounds the loops that a gateway.loop_count of 0 selects.
+	MaxDefaultGatewayLoopCount = 8
 )
 
 // GatewayNodeOptions configures StartGatewayNode.
@@ -83,7 +85,7 @@ func StartGatewayNode(options GatewayNodeOptions) (*GatewayNode, error) {
 
 func (n *GatewayNode) createLoops() (err error) {
 	tuning := n.options.Cluster.Gateway
-	loopCount := cmp.Or(tuning.LoopCount, getDefaultGatewayLoopCount())
+	loopCount := cmp.Or(tuning.LoopCount, getDefaultGatewayLoopCount(n.options.IsEmbedded))
 	if n.connectionLimit, err = computeConnectionLimit(tuning, n.options.IsEmbedded); err != nil {
 		return err
 	}
@@ -95,7 +97,7 @@ func (n *GatewayNode) createLoops() (err error) {
 		MaxConnectionCount: n.connectionLimit + refusalConnectionCount,
 	}
 	for index := range loopCount {
-		loop, err := newGatewayLoop(n, index, n.getCoreOptions(loopCount))
+		loop, err := newGatewayLoop(n, index, n.shouldPinLoops(loopCount), n.getCoreOptions(loopCount))
 		if err != nil {
 			return err
 		}
@@ -117,9 +119,19 @@ func (n *GatewayNode) createLoops() (err error) {
 	return err
 }
 
-func getDefaultGatewayLoopCount() int {
-	coreCount := transport.GetCoreCount()
-	return min(max(coreCount/coresPerGatewayLoop, min(coreCount/4, 2), 1), maxDefaultGatewayLoopCount)
+// getDefaultGatewayLoopCount gives a standalone gateway all cores, and leaves most of them to a replica.
+func getDefaultGatewayLoopCount(isEmbedded bool) int {
+	loopCount := transport.GetCoreCount()
+	if isEmbedded {
+		loopCount = max(loopCount/coresPerEmbeddedLoop, min(loopCount/4, 2), 1)
+	}
+	return min(loopCount, MaxDefaultGatewayLoopCount)
+}
+
+// shouldPinLoops is true by default if every CPU of the process has a loop. No CPU is then idle while a
+// loop waits for a busy one, and processes that share those CPUs load them evenly.
+func (n *GatewayNode) shouldPinLoops(loopCount int) bool {
+	return !n.options.IsEmbedded && (n.options.Cluster.Gateway.PinLoops || loopCount == runtime.NumCPU())
 }
 
 // computeConnectionLimit returns the number of clients that the process serves.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
-	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/config"
@@ -134,18 +132,12 @@ func getReplicaLimits(cluster *config.Cluster) replica.Limits {
 	limits.Protocol.StallTicks = max(limits.Protocol.StallTicks, 2*failureTicks)
 	limits.Protocol.CheckpointIntervalBytes = uint64(min(tuning.CheckpointIntervalBytes, cluster.RetentionBytes/2))
 	limits.PipelineDepth, limits.SpeculativeExecution = tuning.PipelineDepth, tuning.SpeculativeExecution
-	limits.FanOut = tuning.Replication == config.ReplicationFanOut ||
-		tuning.Replication == config.ReplicationAuto && slices.ContainsFunc(cluster.GetPeerAddresses(), isRemoteAddress)
+	limits.FanOut = cluster.GetReplication() == config.ReplicationFanOut
 	if limits.FanOut {
 		// Each prepare costs four packets per backup: see journal/007-packet-rate.md.
 		limits.PipelineDepth, limits.PipelineInterval = max(tuning.PipelineDepth/2, 1), fanOutPipelineInterval
 	}
 	return limits
-}
-
-func isRemoteAddress(address string) bool {
-	parsed, err := netip.ParseAddrPort(address)
-	return err != nil || !parsed.Addr().IsLoopback()
 }
 
 // run returns nil after loop.Stop, and otherwise the failure of the core.

@@ -92,6 +92,14 @@ func (c *Conn) IsOpen() bool { return c.state == stateOpen }
 // LoopOptions.MaxFlushCount), or at once if data is large. Output written before the connection opens
 // is sent when it opens; output written after it closed is dropped.
 func (c *Conn) Write(data []byte) {
+	if c.loop.isOutputDelayed() {
+		c.loop.delayWrite(c, data)
+	} else {
+		c.writeCopy(data)
+	}
+}
+
+func (c *Conn) writeCopy(data []byte) {
 	switch {
 	case len(data) == 0 || c.state == stateClosed:
 	case len(data) >= minDirectWriteSize && c.state == stateOpen && !c.isWriteBlocked:
@@ -105,7 +113,7 @@ func (c *Conn) Write(data []byte) {
 
 // WriteImmutable is Write without the copy. The caller must never modify data afterwards.
 func (c *Conn) WriteImmutable(data []byte) {
-	if len(data) < minZeroCopySize {
+	if len(data) < minZeroCopySize || c.loop.isOutputDelayed() {
 		c.Write(data)
 	} else if c.state != stateClosed {
 		c.prepareOutput().appendImmutable(data)

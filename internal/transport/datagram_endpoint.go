@@ -125,7 +125,7 @@ func (e *DatagramEndpoint) Upgrade(conn *Conn) error {
 		}
 		session.sourceControl = buildSourceControl(fromSockaddr(local).Addr())
 	}
-	conn.Write(datagram.AppendGrant(nil, connectionID))
+	conn.writeCopy(datagram.AppendGrant(nil, connectionID))
 	if conn.Flush(); conn.state == stateClosed {
 		return conn.closeReason
 	}

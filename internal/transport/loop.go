@@ -105,6 +105,7 @@ type Loop struct {
 	flushQueue    workQueue[*Conn]
 	maxFlushCount int
 	closeQueue    workQueue[*Conn]
+	delayedWrites []delayedWrite
 	// resolving holds dialed connections that have no descriptor yet.
 	resolving map[*Conn]struct{}
 
@@ -200,7 +201,7 @@ func (l *Loop) Run() error {
 		l.runPosted()
 		l.runTimers()
 		l.closeQueue.drain((*Conn).reportClose)
-		deadline = l.runHook()
+		deadline = min(l.runHook(), l.releaseDelayedWrites())
 		l.flushConnections()
 		for _, endpoint := range l.endpoints {
 			endpoint.flushOutput()

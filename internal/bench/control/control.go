@@ -8,6 +8,9 @@
 //	worker: chunks, Done (drained)   coordinator: Schedule again, or Finish
 //	worker: last chunks, Done
 //
+// A worker that gets Consumer instead of Assignment answers with Done once it has subscribed, and then
+// sends chunks until the connection closes.
+//
 // Nothing in a message names a file or a command.
 package control
 
@@ -22,6 +25,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/bench/consumer"
 	"github.com/palomar-seats/packlog/internal/bench/generator"
 	"github.com/palomar-seats/packlog/internal/bench/measure"
 	"github.com/palomar-seats/packlog/internal/checker/history"
@@ -29,7 +33,7 @@ import (
 
 const (
 	// Version changes whenever a message or the history encoding does.
-	Version = 1
+	Version = 2
 	// MaxThreadCount bounds the streams of one worker.
 	MaxThreadCount = 256
 
@@ -50,6 +54,7 @@ type Message struct {
 
 	Pong       *Pong                 `json:"pong,omitempty"`
 	Assignment *generator.Assignment `json:"assignment,omitempty"`
+	Consumer   *consumer.Assignment  `json:"consumer,omitempty"`
 	Schedule   *generator.Schedule   `json:"schedule,omitempty"`
 	Finish     bool                  `json:"finish,omitempty"`
 

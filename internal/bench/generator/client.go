@@ -33,7 +33,8 @@ type client struct {
 	timerDeadline time.Duration
 	// spareDeadline is that of an entry that an earlier one has replaced, or never. An idle client
 	// returns to it; a new entry after each request would grow the heap by megabytes per second.
-	spareDeadline time.Duration
+	spareDeadline       time.Duration
+	highestSentSequence uint64
 	// misbehavior is nil for a normal client.
 	misbehavior *misbehavior
 

@@ -25,6 +25,7 @@ func (c *client) openSession() {
 	}
 	c.session = c.group.sessions.NewSession(c, reservation.NewID(), gatewayIndex)
 	clear(c.recentReplies)
+	c.highestSentSequence = 0
 	if c.misbehavior != nil {
 		c.misbehavior.lastSequence = 0
 	}
@@ -89,10 +90,23 @@ func (c *client) Connect(gatewayIndex int) {
 
 // Send implements clientcore.Driver.
 func (c *client) Send(frame []byte) {
+	c.countCopy(frame)
 	if c.misbehavior != nil && c.queueSlowWrite(frame) {
 		return
 	}
 	c.conn.Write(frame)
+}
+
+// countCopy records an incident if frame is a request that the session has transmitted before.
+func (c *client) countCopy(frame wire.ClientFrame) {
+	if frame.GetType() != wire.ClientFrameRequest {
+		return
+	}
+	request, _ := wire.ParseClientRequest(frame) // The session has just encoded it.
+	if request.Sequence <= c.highestSentSequence {
+		c.stream.recordIncident(c, history.IncidentExtraCopy, c.stream.now)
+	}
+	c.highestSentSequence = max(c.highestSentSequence, request.Sequence)
 }
 
 // Disconnect implements clientcore.Driver.

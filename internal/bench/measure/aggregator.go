@@ -42,12 +42,17 @@ func NewAggregator(clients *workload.Clients, streamCount int) *Aggregator {
 // NormalGroups selects every group whose behavior is normal.
 const NormalGroups = -1
 
-// AddWindow starts to measure one group, or NormalGroups, from start up to end. A bound may be Unset
-// and set later, as long as that happens before it has passed.
-func (aggregator *Aggregator) AddWindow(start, end time.Duration, groupIndex int) *Window {
+// Interval is the time from Start up to End.
+type Interval struct{ Start, End time.Duration }
+
+// AddWindow starts to measure one group, or NormalGroups, in interval. A bound of it may be Unset and
+// set later, as long as that happens before it has passed. load is when requests are scheduled.
+func (aggregator *Aggregator) AddWindow(interval, load Interval, groupIndex int) *Window {
 	window := &Window{
-		start: start, end: end, groupMask: aggregator.normalGroupMask,
-		latency: newLatencyDistribution(3), lag: newLatencyDistribution(2), sliding: newSlidingLatency(),
+		start: interval.Start, end: interval.End, groupMask: aggregator.normalGroupMask,
+		newWriteStart: interval.Start, previousWriteTime: load.Start, nextWriteTime: load.End,
+		latency: newLatencyDistribution(3), lag: newLatencyDistribution(2), feedLag: newLatencyDistribution(2),
+		sliding: newSlidingLatency(),
 	}
 	if groupIndex != NormalGroups {
 		window.groupMask = 1 << groupIndex
@@ -58,18 +63,38 @@ func (aggregator *Aggregator) AddWindow(start, end time.Duration, groupIndex int
 	return window
 }
 
-// SetStart sets a window's start to the result of readClock, which it calls while no chunk is added.
-func (aggregator *Aggregator) SetStart(window *Window, readClock func() time.Duration) {
+// Bound names a time of a window that can be Unset.
+type Bound int
+
+// The bounds. BoundNewWriteStart is Unset if BoundStart was.
+const (
+	BoundStart Bound = iota
+	BoundNewWriteStart
+	BoundEnd
+)
+
+// SetBound sets a bound of window to the result of readClock, which it calls while no chunk is added.
+func (aggregator *Aggregator) SetBound(window *Window, bound Bound, readClock func() time.Duration) {
 	aggregator.mutex.Lock()
 	defer aggregator.mutex.Unlock()
-	window.start = readClock()
+	*[]*time.Duration{&window.start, &window.newWriteStart, &window.end}[bound] = readClock()
 }
 
-// SetEnd is like SetStart for the end.
-func (aggregator *Aggregator) SetEnd(window *Window, readClock func() time.Duration) {
+// AddFeedLags adds the delays with which consumers received changes to every window.
+func (aggregator *Aggregator) AddFeedLags(lags []history.FeedLag) {
 	aggregator.mutex.Lock()
 	defer aggregator.mutex.Unlock()
-	window.end = readClock()
+	for _, lag := range lags {
+		if lag.Client >= history.ClientFinalRead {
+			continue
+		}
+		groupBit := uint64(1) << aggregator.groupIndexes[lag.Client]
+		for _, window := range aggregator.windows {
+			if window.groupMask&groupBit != 0 && window.contains(lag.Scheduled) {
+				window.feedLag.addFinite(lag.Duration)
+			}
+		}
+	}
 }
 
 // AddChunk adds the next chunk of a stream to every window.
@@ -115,7 +140,7 @@ func (aggregator *Aggregator) addRequest(request *history.Request, events []hist
 	}
 	groupBit := uint64(1) << aggregator.groupIndexes[request.Client]
 	for _, window := range aggregator.windows {
-		if window.groupMask&groupBit != 0 && request.Scheduled < window.end && request.Completed >= window.start {
+		if window.groupMask&groupBit != 0 {
 			window.addRequest(request, validHoldCount, successfulHoldCount)
 		}
 	}

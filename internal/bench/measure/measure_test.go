@@ -39,10 +39,15 @@ func requireMetrics(t *testing.T, metrics Metrics, expected map[workload.Metric]
 // One hold per millisecond for 4 s takes 2 ms, except that nothing is acknowledged from 1.8 s to 2.2 s.
 func TestMetricsOfAStall(t *testing.T) {
 	aggregator := NewAggregator(&testClients, 1)
-	whole := aggregator.AddWindow(origin, origin+4*time.Second, NormalGroups)
-	duringStall := aggregator.AddWindow(origin+1900*time.Millisecond, Unset, NormalGroups)
-	slowGroup := aggregator.AddWindow(origin, origin+4*time.Second, 1)
-	aggregator.SetEnd(duringStall, func() time.Duration { return origin + 2100*time.Millisecond })
+	load := Interval{origin, origin + 4*time.Second}
+	whole := aggregator.AddWindow(load, load, NormalGroups)
+	duringStall := aggregator.AddWindow(Interval{origin + 1900*time.Millisecond, Unset}, load, NormalGroups)
+	afterFault := aggregator.AddWindow(Interval{Unset, origin + 3*time.Second}, load, NormalGroups)
+	slowGroup := aggregator.AddWindow(load, load, 1)
+	aggregator.SetBound(duringStall, BoundEnd, func() time.Duration { return origin + 2100*time.Millisecond })
+	// The fault begins at 1.8 s, and the process has exited at 2.18 s.
+	aggregator.SetBound(afterFault, BoundStart, func() time.Duration { return origin + 1800*time.Millisecond })
+	aggregator.SetBound(afterFault, BoundNewWriteStart, func() time.Duration { return origin + 2180*time.Millisecond })
 	for millisecond := range 4000 {
 		scheduled, latency := time.Duration(millisecond)*time.Millisecond, 2*time.Millisecond
 		if millisecond >= 1799 && millisecond < 2198 {
@@ -69,8 +74,11 @@ func TestMetricsOfAStall(t *testing.T) {
 		t.Errorf("the timeline is %+v", summary.Timeline)
 	}
 	requireMetrics(t, aggregator.CloseWindow(duringStall).Metrics, map[workload.Metric]float64{
-		workload.MetricNewWriteAcknowledgementCount: 0, workload.MetricStallMs: 200, workload.MetricAcknowledgedFraction: 1,
+		workload.MetricNewWriteAcknowledgementCount: 0, workload.MetricStallMs: 400, workload.MetricAcknowledgedFraction: 1,
 		workload.MetricLatencyMaxMs: 300, workload.MetricWorstSecondP99Ms: 298,
+	})
+	requireMetrics(t, aggregator.CloseWindow(afterFault).Metrics, map[workload.Metric]float64{
+		workload.MetricNewWriteAcknowledgementCount: 818, workload.MetricStallMs: 400, workload.MetricLatencyMaxMs: 400,
 	})
 	requireMetrics(t, aggregator.CloseWindow(slowGroup).Metrics, map[workload.Metric]float64{
 		workload.MetricLatencyP50Ms: 1000, workload.MetricLatencyP99Ms: math.Inf(1), workload.MetricAcknowledgedFraction: 0.5,
@@ -80,7 +88,8 @@ func TestMetricsOfAStall(t *testing.T) {
 
 func TestWindowWithAnUnsetBoundHasNoMetrics(t *testing.T) {
 	aggregator := NewAggregator(&testClients, 1)
-	for _, window := range []*Window{aggregator.AddWindow(Unset, origin, NormalGroups), aggregator.AddWindow(origin, Unset, NormalGroups)} {
+	for _, interval := range []Interval{{Unset, origin}, {origin, Unset}} {
+		window := aggregator.AddWindow(interval, Interval{origin, origin + time.Second}, NormalGroups)
 		if metrics := aggregator.CloseWindow(window).Metrics; len(metrics) != 0 {
 			t.Errorf("the metrics are %v", metrics)
 		}

@@ -17,6 +17,7 @@ const (
 	MetricGatewayCPUUsPerRequest     workload.Metric = "gateway_cpu_us_per_request"
 	MetricGeneratorCPUUsPerRequest   workload.Metric = "generator_cpu_us_per_request"
 	MetricCoordinatorCPUUsPerRequest workload.Metric = "coordinator_cpu_us_per_request"
+	MetricConsumerCPUUsPerRequest    workload.Metric = "consumer_cpu_us_per_request"
 	MetricPeakGatewayRSSMiB          workload.Metric = "peak_gateway_rss_mib"
 	MetricPeakGeneratorRSSMiB        workload.Metric = "peak_generator_rss_mib"
 	MetricPeakCoordinatorRSSMiB      workload.Metric = "peak_coordinator_rss_mib"
@@ -32,6 +33,7 @@ const (
 	RoleGenerator
 	// RoleCoordinator runs the checks and computes the metrics.
 	RoleCoordinator
+	RoleConsumer
 	roleCount
 )
 
@@ -134,6 +136,7 @@ func (samples *Samples) addCPUMetrics(summary Summary) {
 	var totals, highest [roleCount]float64
 	for role, metric := range [roleCount]workload.Metric{
 		MetricReplicaCPUUsPerRequest, MetricGatewayCPUUsPerRequest, MetricGeneratorCPUUsPerRequest, MetricCoordinatorCPUUsPerRequest,
+		MetricConsumerCPUUsPerRequest,
 	} {
 		for _, series := range samples.usage[role] {
 			perRequest := (interpolateCPUTime(series, summary.End) - interpolateCPUTime(series, summary.Start)) / acknowledgementCount

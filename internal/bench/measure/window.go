@@ -27,9 +27,14 @@ const (
 type Window struct {
 	start, end time.Duration
 	groupMask  uint64
+	// newWriteStart is the first send time that new_write_acknowledgement_count includes.
+	newWriteStart time.Duration
+	// previousWriteTime and nextWriteTime are the write acknowledgements that are nearest to the window
+	// on either side, or the bounds of the load. A stall that overlaps the window counts up to them.
+	previousWriteTime, nextWriteTime time.Duration
 
 	// These select requests by scheduled time.
-	latency, lag                        *latencyDistribution
+	latency, lag, feedLag               *latencyDistribution
 	sliding                             *slidingLatency
 	validHoldCount, successfulHoldCount int64
 	scheduledClients, servedClients     bitSet
@@ -40,6 +45,7 @@ type Window struct {
 	newWriteCount         int64
 	forcedDisconnectCount int64
 	lostSessionCount      int64
+	extraCopyCount        int64
 }
 
 type bitSet []uint64
@@ -61,7 +67,7 @@ func (set bitSet) getCount() int {
 
 // Stall is an interval in which no write was acknowledged.
 type Stall struct {
-	// StartS is the time since the start of the window.
+	// StartS is the time since the start of the window. It is negative if the stall began earlier.
 	StartS     float64 `json:"start_s"`
 	DurationMs float64 `json:"duration_ms"`
 }
@@ -70,7 +76,7 @@ type Stall struct {
 func (window *Window) getLongestStalls() []Stall {
 	const maxStallCount = 10
 	var stalls []Stall
-	previousTick := 0
+	previousTick := int(min(window.previousWriteTime-window.start, 0) / stallResolution)
 	addTick := func(tick int) {
 		stall := Stall{(time.Duration(previousTick) * stallResolution).Seconds(), float64((time.Duration(tick-previousTick) * stallResolution).Microseconds()) / 1000}
 		if previousTick = tick; len(stalls) < maxStallCount || stall.DurationMs > stalls[maxStallCount-1].DurationMs {
@@ -83,7 +89,7 @@ func (window *Window) getLongestStalls() []Stall {
 			addTick(wordIndex*64 + bits.TrailingZeros64(word))
 		}
 	}
-	addTick(int((window.end - window.start) / stallResolution))
+	addTick(int((max(window.nextWriteTime, window.end) - window.start) / stallResolution))
 	return stalls
 }
 
@@ -99,7 +105,23 @@ func (window *Window) addUnacknowledged(client uint32, scheduled time.Duration) 
 	}
 }
 
+// addWriteTime records the time of a write acknowledgement, which may be outside the window.
+func (window *Window) addWriteTime(instant time.Duration) {
+	switch {
+	case instant < window.start:
+		window.previousWriteTime = max(window.previousWriteTime, instant)
+	case instant >= window.end:
+		window.nextWriteTime = min(window.nextWriteTime, instant)
+	default:
+		window.writeTicks.add(int((instant - window.start) / stallResolution))
+	}
+}
+
 func (window *Window) addRequest(request *history.Request, validHoldCount, successfulHoldCount int64) {
+	isWrite := request.Operation != reservation.OperationLookup
+	if isWrite && request.Outcome == history.OutcomeAcknowledged {
+		window.addWriteTime(request.Completed)
+	}
 	isScheduledInside := window.contains(request.Scheduled)
 	if isScheduledInside {
 		window.lag.addFinite(time.Duration(request.LagMicroseconds) * time.Microsecond)
@@ -124,11 +146,8 @@ func (window *Window) addRequest(request *history.Request, validHoldCount, succe
 		window.acknowledgementCounts = append(window.acknowledgementCounts, 0)
 	}
 	window.acknowledgementCounts[offset/rateBucketDuration]++
-	if request.Operation != reservation.OperationLookup {
-		window.writeTicks.add(int(offset / stallResolution))
-		if request.Sent >= window.start {
-			window.newWriteCount++
-		}
+	if isWrite && request.Sent >= window.newWriteStart {
+		window.newWriteCount++
 	}
 }
 
@@ -141,6 +160,8 @@ func (window *Window) addIncident(incident *history.Incident) {
 		window.forcedDisconnectCount++
 	case incident.Kind == history.IncidentSessionLost:
 		window.lostSessionCount++
+	case incident.Kind == history.IncidentExtraCopy:
+		window.extraCopyCount++
 	}
 }
 
@@ -199,6 +220,8 @@ func (window *Window) computeMetrics() Metrics {
 	metrics.Set(workload.MetricLatencyMaxMs, window.latency.getQuantileMs(1))
 	metrics.Set(workload.MetricWorstSecondP99Ms, window.sliding.worstP99Ms)
 	metrics.Set(workload.MetricSchedulingLagP99Ms, window.lag.getQuantileMs(0.99))
+	metrics.Set(workload.MetricFeedLagP99Ms, window.feedLag.getQuantileMs(0.99))
+	metrics.Set(workload.MetricExtraRequestFraction, float64(window.extraCopyCount)/scheduledCount)
 	metrics.Set(workload.MetricAcknowledgedPerS, acknowledgementCount/duration.Seconds())
 	metrics.Set(workload.MetricMinAcknowledgedPerS, minimumRate)
 	metrics.Set(workload.MetricAcknowledgedFraction, float64(window.latency.finite.TotalCount())/scheduledCount)

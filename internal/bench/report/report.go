@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/bench/measure"
 	"github.com/palomar-seats/packlog/internal/bench/workload"
 	"github.com/palomar-seats/packlog/internal/checker"
+	"github.com/palomar-seats/packlog/internal/config"
 )
 
 // MetricMaxRequestsPerS is the result of a search for the highest rate.
@@ -56,17 +57,20 @@ type Report struct {
 type Setup struct {
 	Seed uint64 `json:"seed"`
 	// ReplicaCount is 0 for a null server and for a running cluster without a cluster file.
-	ReplicaCount int      `json:"replica_count"`
-	GatewayCount int      `json:"gateway_count"`
-	ClientCount  int      `json:"client_count"`
-	SeatCount    int      `json:"seat_count"`
-	WorkerCount  int      `json:"worker_count"`
-	ThreadCount  int      `json:"generator_thread_count"`
-	CPUCount     int      `json:"cpu_count"`
-	IsNullServer bool     `json:"null_server"`
-	HasTLS       bool     `json:"tls"`
-	Transport    string   `json:"transport"`
-	Overrides    []string `json:"overrides,omitempty"`
+	ReplicaCount int    `json:"replica_count"`
+	GatewayCount int    `json:"gateway_count"`
+	ClientCount  int    `json:"client_count"`
+	SeatCount    int    `json:"seat_count"`
+	WorkerCount  int    `json:"worker_count"`
+	ThreadCount  int    `json:"generator_thread_count"`
+	CPUCount     int    `json:"cpu_count"`
+	IsNullServer bool   `json:"null_server"`
+	HasTLS       bool   `json:"tls"`
+	Transport    string `json:"transport"`
+	// Replication is empty for a running cluster without a cluster file.
+	Replication   config.Replication `json:"replication,omitempty"`
+	ConsumerCount int                `json:"consumer_count"`
+	Overrides     []string           `json:"overrides,omitempty"`
 	// ClockErrorMs is the largest bound on the difference between a worker's clock and the coordinator's.
 	ClockErrorMs float64 `json:"clock_error_ms"`
 }
@@ -89,7 +93,7 @@ type Criterion struct {
 	Reason string `json:"reason,omitempty"`
 }
 
-// Check is the verdict on one of the five checks.
+// Check is the verdict on one check.
 type Check struct {
 	Number         int    `json:"number"`
 	Description    string `json:"description"`
@@ -135,6 +139,9 @@ func (report *Report) SetChecks(result *checker.Result, skipReasons map[checker.
 	report.CheckDetails, report.ViolationCount, report.Checks = *result, result.GetViolationCount(), nil
 	for index, violationCount := range result.ViolationCounts {
 		number := checker.Check(index + 1)
+		if number == checker.CheckFeed && report.Setup.ConsumerCount == 0 {
+			continue
+		}
 		check := Check{Number: int(number), Description: number.GetDescription(), ViolationCount: violationCount, Status: StatusPass}
 		if violationCount > 0 {
 			check.Status = StatusFail

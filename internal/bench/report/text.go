@@ -58,6 +58,7 @@ var latencyColumns = []metricColumn{
 	{"max ms", workload.MetricLatencyMaxMs},
 	{"worst 1 s p99", workload.MetricWorstSecondP99Ms},
 	{"generator lag p99", workload.MetricSchedulingLagP99Ms},
+	{"feed lag p99", workload.MetricFeedLagP99Ms},
 }
 
 var cpuColumns = []metricColumn{
@@ -65,13 +66,15 @@ var cpuColumns = []metricColumn{
 	{"busiest replica", measure.MetricBusiestReplicaCPUUs},
 	{"gateways", measure.MetricGatewayCPUUsPerRequest},
 	{"generator", measure.MetricGeneratorCPUUsPerRequest},
+	{"consumers", measure.MetricConsumerCPUUsPerRequest},
 	{"checks", measure.MetricCoordinatorCPUUsPerRequest},
 	{"requests/prepare", workload.MetricRequestsPerPrepare},
 }
 
 var totalColumns = []metricColumn{
 	{"requests", measure.MetricScheduledCount},
-	{"acknowledged", workload.MetricAcknowledgedFraction},
+	{"acknowledged fraction", workload.MetricAcknowledgedFraction},
+	{"extra copies/request", workload.MetricExtraRequestFraction},
 	{"hold success", workload.MetricHoldSuccessFraction},
 	{"stall ms", workload.MetricStallMs},
 	{"view changes", workload.MetricViewChangeCount},
@@ -226,7 +229,15 @@ func (setup Setup) Describe() string {
 		servers += strings.ToUpper(setup.Transport) + ", "
 	}
 	if setup.HasTLS {
-		servers += "TLS, "
+		servers += "encrypted, "
+	} else {
+		servers += "unencrypted, "
+	}
+	if setup.Replication != "" && !setup.IsNullServer {
+		servers += string(setup.Replication) + " replication, "
+	}
+	if setup.ConsumerCount > 0 {
+		servers += formatQuantity(setup.ConsumerCount, "consumer") + ", "
 	}
 	return fmt.Sprintf("%s%s, %s clients on %s in %s, %s seats, seed %d, %s", servers,
 		formatQuantity(setup.GatewayCount, "gateway"), formatCount(setup.ClientCount), formatQuantity(setup.ThreadCount, "thread"),

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palomar-seats/packlog/internal/bench/consumer"
 	"github.com/palomar-seats/packlog/internal/bench/control"
 	"github.com/palomar-seats/packlog/internal/bench/generator"
 	"github.com/palomar-seats/packlog/internal/bench/measure"
@@ -279,6 +280,8 @@ func (w *worker) executeCommands(ctx context.Context) error {
 			if load, err = w.startGenerator(ctx, command.Assignment); load != nil {
 				defer load.Close() //nolint:gocritic // The loop gets here once.
 			}
+		case command.Consumer != nil && load == nil:
+			return w.runConsumer(ctx, command.Consumer)
 		case command.Schedule != nil && load != nil:
 			if isFirstSchedule && w.options.CPUProfilePath != "" {
 				stopProfile, err = measure.StartCPUProfile(w.options.CPUProfilePath)
@@ -316,4 +319,16 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 	runtime.GC() // The garbage of the handshakes would otherwise start a collection during the load.
 	heap.Prefault(heapBytesPerClient * assignment.Clients.Count * assignment.StreamCount / assignment.TotalStreamCount)
 	return load, err
+}
+
+func (w *worker) runConsumer(ctx context.Context, assignment *consumer.Assignment) error {
+	subscription, err := consumer.Subscribe(ctx, assignment, w.options.CredentialPath)
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	w.enqueueMessage(ctx, outgoingMessage{Message: control.Message{Usage: w.sampleUsage(), Done: true}})
+	return consumer.RecordChanges(ctx, subscription, assignment, w.estimator.offset, func(chunk *history.Chunk) {
+		w.enqueueMessage(ctx, outgoingMessage{Message: control.Message{Chunk: chunk}})
+	})
 }

@@ -27,6 +27,8 @@ const (
 	MetricRequestsPerPrepare           Metric = "requests_per_prepare"
 	MetricServerCPUUsPerRequest        Metric = "server_cpu_us_per_request"
 	MetricSchedulingLagP99Ms           Metric = "scheduling_lag_p99_ms"
+	MetricFeedLagP99Ms                 Metric = "feed_lag_p99_ms"
+	MetricExtraRequestFraction         Metric = "extra_request_fraction"
 )
 
 var knownMetrics = []Metric{
@@ -36,5 +38,5 @@ var knownMetrics = []Metric{
 	MetricUnservedClientFraction, MetricForcedDisconnectCount, MetricViewChangeCount,
 	MetricCheckpointCount, MetricCatchUpS, MetricHoldSuccessFraction, MetricPeakRSSMiB,
 	MetricPeakDiskMiB, MetricRSSGrowthRatio, MetricRequestsPerPrepare,
-	MetricServerCPUUsPerRequest, MetricSchedulingLagP99Ms,
+	MetricServerCPUUsPerRequest, MetricSchedulingLagP99Ms, MetricFeedLagP99Ms, MetricExtraRequestFraction,
 }

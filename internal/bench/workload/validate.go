@@ -23,6 +23,8 @@ const (
 	MaxEventsPerRequest = multibatch.MaxEventCount
 	MaxRequestsPerS     = 100_000_000
 	MaxDurationS        = 24 * 3600
+	MaxConsumerCount    = 16
+	maxFaultDelayMs     = 10_000
 	maxPhaseCount       = 1000
 	maxCriterionCount   = 1000
 	// sumTolerance allows for probabilities rounded to two decimals, such as three times 0.33.
@@ -83,6 +85,7 @@ func (workload *Workload) Validate() error {
 	v.requireCount("replica_count", workload.ReplicaCount, MinReplicaCount, MaxReplicaCount)
 	v.validateInventory(workload.Inventory)
 	v.validateClients(&workload.Clients)
+	v.requireCount("consumers.count", workload.Consumers.Count, 0, MaxConsumerCount)
 	v.requireCount("the number of phases", len(workload.Phases), 1, maxPhaseCount)
 	v.requireCount("the number of pass_criteria", len(workload.PassCriteria), 0, maxCriterionCount)
 	for index := range workload.Phases {
@@ -214,6 +217,8 @@ func (v *validator) validateFault(path string, fault Fault) {
 	case ActionKill, ActionTerminate, ActionRestart, ActionPause, ActionResume, ActionPowerLoss, ActionCopyDisk, ActionRestoreDisk, ActionEraseDisk:
 		v.require(len(fault.Targets) > 0, "%s.targets must name a replica for action %q", path, fault.Action)
 		v.requireReplicaLabels(path+".targets", fault.Targets...)
+	case ActionStutter, ActionDelay, ActionSlowDisk, ActionClear:
+		v.validateSlowdown(path, fault)
 	default:
 		v.require(fault.Action.TargetsGateways(), "%s.action %q is not a fault action", path, fault.Action)
 		v.require(len(fault.Targets) > 0, "%s.targets must name a gateway for action %q", path, fault.Action)
@@ -221,6 +226,23 @@ func (v *validator) validateFault(path string, fault Fault) {
 			_, err := ParseGatewayLabel(label)
 			v.require(err == nil, "%s.targets: %v", path, err)
 		}
+	}
+}
+
+func (v *validator) validateSlowdown(path string, fault Fault) {
+	v.require(len(fault.Targets) > 0, "%s.targets must name a node for action %q", path, fault.Action)
+	for _, label := range fault.Targets {
+		if _, err := ParseGatewayLabel(label); err != nil || fault.Action == ActionSlowDisk {
+			v.requireReplicaLabels(path+".targets", label)
+		}
+	}
+	switch fault.Action {
+	case ActionStutter:
+		v.requireRange(path+".pause_ms", fault.PauseMs, 1, maxFaultDelayMs)
+		v.requireRange(path+".period_ms", fault.PeriodMs, fault.PauseMs+1, MaxDurationS*1000)
+	case ActionDelay, ActionSlowDisk:
+		v.requireRange(path+".delay_ms", fault.DelayMs, 0.001, maxFaultDelayMs)
+	default:
 	}
 }
 

@@ -4,6 +4,7 @@ package workload
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -17,6 +18,7 @@ type Workload struct {
 	Inventory    Inventory   `json:"inventory"`
 	Clients      Clients     `json:"clients"`
 	Traffic      Traffic     `json:"traffic"`
+	Consumers    Consumers   `json:"consumers,omitzero"`
 	Phases       []Phase     `json:"phases"`
 	Faults       []Fault     `json:"faults,omitempty"`
 	PassCriteria []Criterion `json:"pass_criteria,omitempty"`
@@ -48,6 +50,11 @@ type Clients struct {
 	// QueueTimeoutMs is how long a request may stay unsent before it is dropped.
 	QueueTimeoutMs float64 `json:"queue_timeout_ms"`
 	Groups         []Group `json:"groups"`
+}
+
+// Consumers describes the readers of the change feed. Each uses the public client and reads every change.
+type Consumers struct {
+	Count int `json:"count"`
 }
 
 // Behavior is how the clients of a group use their connections.
@@ -147,9 +154,14 @@ const (
 	// ActionTerminate and ActionTerminateGateway send SIGTERM and wait for the exit.
 	ActionTerminate        Action = "terminate"
 	ActionTerminateGateway Action = "terminate_gateway"
+	// These slow down replicas or gateways until ActionClear. ActionSlowDisk applies only to replicas.
+	ActionStutter  Action = "stutter"
+	ActionDelay    Action = "delay"
+	ActionSlowDisk Action = "slow_disk"
+	ActionClear    Action = "clear"
 )
 
-// TargetsGateways reports whether the action's targets are gateway labels.
+// TargetsGateways reports whether all targets of the action are gateway labels.
 func (action Action) TargetsGateways() bool {
 	switch action {
 	case ActionKillGateway, ActionTerminateGateway, ActionRestartGateway, ActionPauseGateway, ActionResumeGateway:
@@ -166,6 +178,10 @@ type Fault struct {
 	Targets []string   `json:"targets,omitempty"`
 	Sides   [][]string `json:"sides,omitempty"`
 	OneWay  bool       `json:"one_way,omitempty"`
+	// PauseMs and PeriodMs belong to ActionStutter, and DelayMs to ActionDelay and ActionSlowDisk.
+	PauseMs  float64 `json:"pause_ms,omitempty"`
+	PeriodMs float64 `json:"period_ms,omitempty"`
+	DelayMs  float64 `json:"delay_ms,omitempty"`
 }
 
 // Criterion bounds one metric over a phase, an interval or the whole run. Bounds are inclusive.
@@ -249,18 +265,27 @@ func (workload *Workload) GetMinimumGatewayCount() int {
 	return gatewayCount
 }
 
-// CountFailingGateways returns the highest number of gateways that are killed or paused at once.
+// CountFailingGateways returns the highest number of gateways that are killed, paused or slow at once.
 func (workload *Workload) CountFailingGateways() int {
 	failing, highestCount := map[string]bool{}, 0
 	for _, fault := range workload.Faults {
 		for _, target := range fault.Targets {
-			if fault.Action == ActionKillGateway || fault.Action == ActionTerminateGateway || fault.Action == ActionPauseGateway {
-				failing[target] = true
-			} else {
+			if _, err := ParseGatewayLabel(target); err != nil {
+				continue
+			}
+			switch fault.Action {
+			case ActionRestartGateway, ActionResumeGateway, ActionClear:
 				delete(failing, target)
+			default:
+				failing[target] = true
 			}
 		}
 		highestCount = max(highestCount, len(failing))
 	}
 	return highestCount
+}
+
+// HasAction reports whether the fault schedule contains action.
+func (workload *Workload) HasAction(action Action) bool {
+	return slices.ContainsFunc(workload.Faults, func(fault Fault) bool { return fault.Action == action })
 }

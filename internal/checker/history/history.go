@@ -106,6 +106,8 @@ const (
 	IncidentIdenticalReply
 	// IncidentSessionLost is a session that ended although the client did not end it.
 	IncidentSessionLost
+	// IncidentExtraCopy is a transmission of a request after its first.
+	IncidentExtraCopy
 )
 
 // Incident records something that happened to a client, other than a submitted request.
@@ -175,4 +177,11 @@ func (watermarks *Watermarks) Advance(streamIndex uint32, watermark time.Duratio
 		}
 	}
 	return watermarks.lowest
+}
+
+// FeedLag is the time from the acknowledgement of a write to the arrival of its last change at one consumer.
+type FeedLag struct {
+	// Scheduled and Client are those of the write.
+	Scheduled, Duration time.Duration
+	Client              uint32
 }
