@@ -12,6 +12,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
+// checkpointRetryTicks is the delay of a checkpoint for space after one that found the disk full.
+const checkpointRetryTicks = 10 * spaceRetryTicks
+
 var errCheckpointCanceled = errors.New("checkpoint canceled")
 
 type checkpointState struct {
@@ -22,15 +25,24 @@ type checkpointState struct {
 	// damagedChunkIDs are the chunks of the latest checkpoint that could not be read for a peer.
 	damagedChunkIDs []uint64
 	isCanceled      atomic.Bool
+	// isSpaceNeeded asks for a checkpoint of this replica alone, at its next committed op.
+	isSpaceNeeded bool
+	// spaceRetryTick is the first tick at which isSpaceNeeded may be set after a skipped checkpoint.
+	spaceRetryTick int
 }
 
 // CancelCheckpoint makes a checkpoint that is being written end early, and prevents later ones. It
 // may be called from any goroutine.
 func (r *Replica) CancelCheckpoint() { r.checkpoints.isCanceled.Store(true) }
 
+// isCheckpointOp reports whether a checkpoint is due after prepare, which is the next one to execute.
+func (r *Replica) isCheckpointOp(prepare *wire.Prepare) bool {
+	return prepare.Flags&wire.PrepareCheckpoint != 0 || r.checkpoints.isSpaceNeeded
+}
+
 func (r *Replica) reserveCheckpoint() bool {
 	wasBusy := r.checkpoints.isBusy
-	r.checkpoints.isBusy = true
+	r.checkpoints.isBusy, r.checkpoints.isSpaceNeeded = true, false
 	return !wasBusy
 }
 
@@ -44,6 +56,7 @@ func (r *Replica) writeCheckpoint(head wire.PrepareHeader, snapshot *statestore.
 		switch {
 		case errors.Is(err, storage.ErrNoSpace) || errors.Is(err, errCheckpointCanceled):
 			r.Logger.Warn("skipping a checkpoint", "op", head.Op, "error", err)
+			r.checkpoints.spaceRetryTick = r.tick + checkpointRetryTicks
 		case err != nil:
 			r.fail(fmt.Errorf("write the checkpoint at op %d: %w", head.Op, err))
 		default:
@@ -93,6 +106,18 @@ func (r *Replica) rewriteDamagedChunks() {
 		r.Store.MarkChunkDirty(id)
 	}
 	r.writeCheckpoint(r.execution.applied, r.Store.BeginSnapshot(), slices.Clone(ids)...)
+}
+
+// checkpointForSpace starts a checkpoint if the log cannot otherwise fit its retention. The primary's
+// checkpoints may be too far apart for this replica's disk, and an idle cluster has none.
+func (r *Replica) checkpointForSpace() {
+	checkpoints, execution := &r.checkpoints, &r.execution
+	checkpoints.isSpaceNeeded = !checkpoints.isBusy && !execution.isSuspended && r.tick >= checkpoints.spaceRetryTick &&
+		r.Storage.Log.NeedsCheckpoint(checkpoints.latest.Op, execution.applied.Op)
+	if checkpoints.isSpaceNeeded && execution.submitted.Op == execution.applied.Op {
+		r.reserveCheckpoint()
+		r.writeCheckpoint(execution.applied, r.Store.BeginSnapshot())
+	}
 }
 
 // adoptCheckpoint takes note of the latest durable checkpoint, which is nil at op 0.

@@ -181,7 +181,7 @@ func (r *Replica) newExecutionJob(prepare *wire.Prepare) *executionJob {
 		job = &executionJob{replica: r}
 	}
 	job.prepare, job.isReplying = prepare, r.protocol.IsPrimary()
-	job.isCheckpointing = prepare.Flags&wire.PrepareCheckpoint != 0 && r.reserveCheckpoint()
+	job.isCheckpointing = r.isCheckpointOp(prepare) && r.reserveCheckpoint()
 	job.size, job.submitTime = prepare.Offset-execution.submitted.Offset, r.getMonotonicTime()
 	if job.isReplying {
 		job.resultBuffer = r.Buffers.Acquire(int(job.size) / resultSizeDivisor)

@@ -99,6 +99,8 @@ func (r *Replica) Tick() {
 	r.retryWriteOnFullDisk()
 	r.expireLeases()
 	r.releaseLog()
+	r.Storage.Log.MarkCommitted(r.protocol.GetCommittedHeader().GetPosition())
+	r.checkpointForSpace()
 	r.expireTransferRequests()
 	r.compareStateHashes()
 }

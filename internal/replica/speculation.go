@@ -17,7 +17,7 @@ func (r *Replica) canSpeculate() bool {
 // commit first: a checkpoint holds only committed state, and no client waits for an empty prepare.
 func (r *Replica) findNextSpeculative() *wire.Prepare {
 	prepare := r.protocol.GetPrepare(r.execution.submitted.Op + 1)
-	if prepare.Flags&wire.PrepareCheckpoint != 0 || len(prepare.Bytes) == wire.PrepareHeaderSize {
+	if r.isCheckpointOp(prepare) || len(prepare.Bytes) == wire.PrepareHeaderSize {
 		return nil
 	}
 	return prepare

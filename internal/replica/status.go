@@ -28,11 +28,17 @@ type Status struct {
 	// ConnectedGatewayCount counts links, of which each gateway event loop has one.
 	ConnectedGatewayCount int `json:"connected_gateway_count"`
 
-	// LogMaintenanceError is the current failure to archive, recycle or prepare a log segment. The
+	// LogMaintenanceError is the current failure to recycle or prepare a log segment. The
 	// replica keeps voting, but its log may grow beyond the retention.
 	LogMaintenanceError string `json:"log_maintenance_error,omitempty"`
 	// ArchivedOp is the last op in this replica's archive, or 0.
 	ArchivedOp uint64 `json:"archived_op"`
+	// ArchiveError is the current failure to archive. The log keeps every unarchived op meanwhile.
+	ArchiveError string `json:"archive_error,omitempty"`
+	// ArchiveLagSeconds bounds the time for which a committed op has been missing from this replica's archive.
+	ArchiveLagSeconds float64 `json:"archive_lag_seconds"`
+	// RetentionBytes is the log's share of retention_bytes, lowered to fit this replica's disk.
+	RetentionBytes int64 `json:"retention_bytes"`
 
 	OldestOp  uint64 `json:"oldest_op"`
 	HeadOp    uint64 `json:"head_op"`
@@ -117,6 +123,8 @@ func (r *Replica) GetStatus() Status {
 
 	log := r.Storage.Log.GetStatus()
 	status.LogMaintenanceError, status.ArchivedOp = log.MaintenanceError, log.ArchivedOp
+	status.ArchiveError, status.ArchiveLagSeconds = log.ArchiveError, log.ArchiveLag.Seconds()
+	status.RetentionBytes = log.RetentionBytes
 	status.OldestOp, status.HeadOp = log.OldestOp, r.protocol.GetHead().Op
 	status.CommitOp, status.AppliedOp = r.protocol.GetCommit(), r.execution.applied.Op
 	status.CheckpointOp, status.StateHash = r.checkpoints.latest.Op, r.checkpoints.latest.StateHash.String()

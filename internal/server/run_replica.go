@@ -52,9 +52,7 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 		}
 	}
 	if directory := p.Cluster.GetArchiveDirectory(p.Index); directory != "" {
-		if nodeOptions.ArchiveFileSystem, err = storage.NewOSFileSystem(directory); err != nil {
-			return fmt.Errorf("archive_directory: %w", err)
-		}
+		nodeOptions.ArchiveFileSystem = storage.NewArchiveFileSystem(directory)
 	}
 	if nodeOptions.Watermark, err = p.openWatermark(); err != nil {
 		return err

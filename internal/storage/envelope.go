@@ -18,6 +18,7 @@ const (
 	kindCheckpoint envelopeKind = "PLOGCKPT"
 	kindManifest   envelopeKind = "PLOGMANI"
 	kindArchive    envelopeKind = "PLOGARCH"
+	kindExtent     envelopeKind = "PLOGEXTN"
 )
 
 // envelope frames a small payload. Its layout is the same in every format

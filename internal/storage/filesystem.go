@@ -46,6 +46,12 @@ type FileSystem interface {
 	String() string
 }
 
+// SpaceReporter is a FileSystem that knows its free space.
+type SpaceReporter interface {
+	// GetAvailableBytes returns the space that this process can still allocate.
+	GetAvailableBytes() (int64, error)
+}
+
 // File is an open file. Offsets, lengths and buffers are block-aligned; see
 // AllocateBuffer. Its methods are safe for concurrent use.
 type File interface {

@@ -38,6 +38,22 @@ func NewOSFileSystem(directory string) (*OSFileSystem, error) {
 	return &OSFileSystem{directory: directory}, nil
 }
 
+// NewArchiveFileSystem returns the file system rooted at directory without any I/O, so that an
+// unavailable archive cannot prevent a start. SyncDirectory creates directory if it is missing.
+func NewArchiveFileSystem(directory string) FileSystem {
+	return archiveFileSystem{&OSFileSystem{directory: directory}}
+}
+
+type archiveFileSystem struct{ *OSFileSystem }
+
+func (f archiveFileSystem) SyncDirectory() error {
+	err := f.OSFileSystem.SyncDirectory()
+	if errors.Is(err, fs.ErrNotExist) {
+		return createDirectory(f.directory)
+	}
+	return err
+}
+
 func createDirectory(directory string) error {
 	info, err := os.Stat(directory)
 	switch {
@@ -120,7 +136,7 @@ func (f *OSFileSystem) openPath(path string, flags int) (File, error) {
 	if !f.isBuffered.Load() {
 		file, err := os.OpenFile(path, flags|unix.O_DIRECT, 0o600)
 		if err == nil {
-			return &osFile{file: file}, nil
+			return &osFile{file: file, fileSystem: f}, nil
 		}
 		if !errors.Is(err, unix.EINVAL) {
 			return nil, convertError(err)
@@ -131,7 +147,9 @@ func (f *OSFileSystem) openPath(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return &osFile{file: file, isBuffered: true}, nil
+	opened := &osFile{file: file, fileSystem: f}
+	opened.isBuffered.Store(true)
+	return opened, nil
 }
 
 // Rename implements FileSystem.
@@ -147,95 +165,23 @@ func (f *OSFileSystem) Remove(name string) error {
 // SyncDirectory implements FileSystem.
 func (f *OSFileSystem) SyncDirectory() error { return SyncDirectory(f.directory) }
 
+// GetAvailableBytes implements SpaceReporter.
+func (f *OSFileSystem) GetAvailableBytes() (int64, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(f.directory, &status); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: f.directory, Err: err}
+	}
+	if status.Blocks == 0 {
+		return 0, fmt.Errorf("the file system of %s reports no size", f.directory)
+	}
+	return int64(status.Bavail) * status.Frsize, nil
+}
+
 // GetBlockSize implements FileSystem.
 func (f *OSFileSystem) GetBlockSize() int { return osBlockSize }
 
 // String implements FileSystem.
 func (f *OSFileSystem) String() string { return f.directory }
-
-type osFile struct {
-	file       *os.File
-	isBuffered bool
-}
-
-// maxReadSize bounds what one reader puts into the disk's queue ahead of a log write, also that of
-// another replica on the same disk (journal/005-replica-latency.md).
-const maxReadSize = 1 << 20
-
-func (f *osFile) Read(buffer []byte, offset int64) (int, error) {
-	total := 0
-	// A direct read ends at an unaligned count only at the end of the file,
-	// where reading on would be refused as misaligned.
-	for total < len(buffer) && total%osBlockSize == 0 {
-		byteCount, err := unix.Pread(int(f.file.Fd()), buffer[total:min(total+maxReadSize, len(buffer))], offset+int64(total))
-		switch {
-		case errors.Is(err, unix.EINTR):
-			continue
-		case err != nil:
-			return total, f.wrapError("read", err)
-		case byteCount == 0:
-			return total, nil
-		}
-		total += byteCount
-	}
-	return total, nil
-}
-
-func (f *osFile) Write(data []byte, offset int64) error {
-	return f.writeWithFlags(data, offset, 0)
-}
-
-func (f *osFile) WriteDurably(data []byte, offset int64) error {
-	return f.writeWithFlags(data, offset, unix.RWF_DSYNC)
-}
-
-func (f *osFile) writeWithFlags(data []byte, offset int64, flags int) error {
-	for len(data) > 0 {
-		byteCount, err := unix.Pwritev2(int(f.file.Fd()), [][]byte{data}, offset, flags)
-		if errors.Is(err, unix.EINTR) {
-			continue
-		}
-		if err != nil {
-			return f.wrapError("write", err)
-		}
-		data, offset = data[byteCount:], offset+int64(byteCount)
-	}
-	return nil
-}
-
-func (f *osFile) Sync() error {
-	err := unix.Fdatasync(int(f.file.Fd()))
-	// A signal of the Go runtime interrupts the call on FUSE and SMB. That is no failed sync.
-	for errors.Is(err, unix.EINTR) {
-		err = unix.Fdatasync(int(f.file.Fd()))
-	}
-	if err != nil {
-		return f.wrapError("sync", err)
-	}
-	if f.isBuffered {
-		// After a failed sync in an earlier process, the page cache holds clean
-		// pages that never reached the disk. Later reads must see the disk.
-		return f.wrapError("drop cached pages of", unix.Fadvise(int(f.file.Fd()), 0, 0, unix.FADV_DONTNEED))
-	}
-	return nil
-}
-
-func (f *osFile) GetSize() (int64, error) {
-	info, err := f.file.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}
-
-func (f *osFile) Close() error { return f.file.Close() }
-
-func (f *osFile) wrapError(operation string, err error) error {
-	if err == nil {
-		return nil
-	}
-	return convertError(&fs.PathError{Op: operation, Path: f.file.Name(), Err: err})
-}
 
 func convertError(err error) error {
 	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -41,11 +42,14 @@ type Log struct {
 	mutex    sync.Mutex
 	segments []*segment
 	head     wire.Position
-	// committedOp is the highest op that the Commit fields in the log prove committed.
+	// committedOp is the highest op that MarkCommitted or the Commit fields in the log prove committed.
 	committedOp    uint64
 	reclaimableOp  uint64
 	retentionBytes int64
+	// diskLimitBytes is the log size that the disk allows, or 0 if it is unknown.
+	diskLimitBytes int64
 	maintenance    logMaintenance
+	archiver       archiver
 }
 
 // LogStatus describes the log for monitoring.
@@ -56,7 +60,18 @@ type LogStatus struct {
 	Bytes int64 `json:"bytes"`
 	// ArchivedOp is the last op in the archive, or 0.
 	ArchivedOp uint64 `json:"archived_op"`
-	// MaintenanceError is the current failure to archive, recycle or prepare a segment, or "".
+	// HasArchive reports that Options.Archive is set.
+	HasArchive bool `json:"has_archive"`
+	// ArchiveError is the current failure to archive, or "".
+	ArchiveError string `json:"archive_error,omitempty"`
+	// ArchiveLag bounds the time for which a committed op has been missing from the archive.
+	// It is 0 without Options.UseGoroutines.
+	ArchiveLag time.Duration `json:"archive_lag"`
+	// DiskLimitBytes is the log size that the disk allows, or 0 if it is unknown.
+	DiskLimitBytes int64 `json:"disk_limit_bytes"`
+	// RetentionBytes is the lower of the configured retention and DiskLimitBytes.
+	RetentionBytes int64 `json:"retention_bytes"`
+	// MaintenanceError is the current failure to recycle or prepare a segment, or "".
 	MaintenanceError string `json:"maintenance_error,omitempty"`
 }
 
@@ -74,6 +89,8 @@ func openLog(fileSystem FileSystem, identity Identity, secret uint64, options Op
 		head:           scan.head,
 		committedOp:    min(scan.committedOp, scan.head.Op),
 	}
+	l.updateDiskLimit()
+	l.options.selectSegmentSize(l.getRetentionBytes(), fileSystem.GetBlockSize())
 	if options.UseGoroutines {
 		l.buffer = growWriteBuffer(nil, minHugeBufferSize, fileSystem.GetBlockSize()) // Takes the page fault before any load.
 	}
@@ -89,6 +106,7 @@ func openLog(fileSystem FileSystem, identity Identity, secret uint64, options Op
 		return nil, err
 	}
 	l.startMaintenance()
+	l.startArchiver()
 	return l, nil
 }
 
@@ -181,6 +199,8 @@ func (l *Log) Reset(head wire.PrepareHeader) error {
 // getResetTruncateOp leaves a gap before headOp+1, since the old ops are not
 // known to be its ancestors.
 func (l *Log) getResetTruncateOp(headOp uint64) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	return min(l.committedOp, max(headOp, 1)-1)
 }
 
@@ -302,6 +322,17 @@ func (l *Log) recordFailure(err error) error {
 	return err
 }
 
+// MarkCommitted records that the prepare at position is committed, which no later prepare proves
+// on an idle cluster. It has no effect unless the log holds that prepare. It does not block.
+func (l *Log) MarkCommitted(position wire.Position) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// A view has at most one prepare per op.
+	if entry := l.findEntry(position.Op); entry.size > 0 && entry.view == position.View {
+		l.committedOp = max(l.committedOp, position.Op)
+	}
+}
+
 // SetReclaimableOp allows the ops up to op to be recycled when the retention
 // needs it. A durable checkpoint must cover them. It does not block.
 func (l *Log) SetReclaimableOp(op uint64) {
@@ -332,7 +363,19 @@ func (l *Log) GetHead() wire.Position {
 func (l *Log) GetStatus() LogStatus {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	status := LogStatus{OldestOp: l.findOldestOp(), HeadOp: l.head.Op, Bytes: l.sumSegmentSizes(), ArchivedOp: l.maintenance.archivedOp}
+	status := LogStatus{
+		OldestOp:       l.findOldestOp(),
+		HeadOp:         l.head.Op,
+		Bytes:          l.sumSegmentSizes(),
+		ArchivedOp:     l.archiver.archivedOp,
+		HasArchive:     l.options.Archive != nil,
+		ArchiveLag:     l.getArchiveLag(),
+		DiskLimitBytes: l.diskLimitBytes,
+		RetentionBytes: l.getRetentionBytes(),
+	}
+	if err := l.archiver.lastError; err != nil {
+		status.ArchiveError = err.Error()
+	}
 	if err := l.maintenance.lastError; err != nil {
 		status.MaintenanceError = err.Error()
 	}
@@ -349,10 +392,11 @@ func (l *Log) sumSegmentSizes() int64 {
 
 func (l *Log) close() {
 	l.stopMaintenance()
-	l.archiveRemainder()
+	l.stopArchiver()
 	if l.file != nil && l.failure == nil && !l.needsNewSegment {
 		// The marker only proves that the last write was synced, so its failure loses nothing.
 		_ = l.extendSegment(nil)
+		_ = l.recordExtent(true) // The earlier record stays valid.
 	}
 	closeFile(l.file)
 	if l.startFile != nil {

@@ -46,8 +46,9 @@ type aioEvent struct {
 
 // AsyncAppender lets an event loop start a Log.Append with Linux AIO, without
 // waking another thread. It takes only writes that the kernel can queue without
-// blocking: small direct overwrites within the current segment. It counts as the
-// log's appending goroutine from TryStart until Poll reports the completion.
+// blocking: small direct overwrites within the current segment, on a file
+// system that honors RWF_DSYNC. It counts as the log's appending goroutine from
+// TryStart until Poll reports the completion.
 type AsyncAppender struct {
 	context uintptr
 	request aioRequest
@@ -65,6 +66,11 @@ func NewAsyncAppender(eventFD int) (*AsyncAppender, error) {
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&a.context)), 0); errno != 0 {
 		return nil, fmt.Errorf("io_setup: %w", errno)
 	}
+	// A seccomp filter may allow io_setup and refuse io_getevents, so that no write would ever complete.
+	if _, errno := a.getEvents(); errno != 0 {
+		a.Close()
+		return nil, fmt.Errorf("io_getevents: %w", errno)
+	}
 	return a, nil
 }
 
@@ -72,7 +78,10 @@ func NewAsyncAppender(eventFD int) (*AsyncAppender, error) {
 // happened, and the caller passes them to Log.Append.
 func (a *AsyncAppender) TryStart(l *Log, prepares []*wire.Prepare) bool {
 	file, isOSFile := l.file.(*osFile)
-	if !isOSFile || file.isBuffered || l.failure != nil || l.needsNewSegment || len(prepares) == 0 || prepares[0].Op != l.head.Op+1 {
+	if !isOSFile || file.isBuffered.Load() || !file.supportsSyncFlag() {
+		return false
+	}
+	if l.failure != nil || l.needsNewSegment || len(prepares) == 0 || prepares[0].Op != l.head.Op+1 {
 		return false
 	}
 	_, size := countFittingPrepares(prepares, maxSegmentSize)
@@ -100,8 +109,7 @@ func (a *AsyncAppender) Poll() (isComplete bool, err error) {
 	if l == nil {
 		return false, nil
 	}
-	var noTimeout unix.Timespec
-	eventCount, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, a.context, 0, 1, uintptr(unsafe.Pointer(&a.event)), uintptr(unsafe.Pointer(&noTimeout)), 0)
+	eventCount, errno := a.getEvents()
 	if errno != 0 || eventCount == 0 {
 		return false, nil
 	}
@@ -117,6 +125,14 @@ func (a *AsyncAppender) Poll() (isComplete bool, err error) {
 	defer l.mutex.Unlock()
 	l.publishRecords(prepares, int(a.request.size))
 	return true, nil
+}
+
+// getEvents reads at most one completion into event. It does not block.
+func (a *AsyncAppender) getEvents() (eventCount uintptr, errno unix.Errno) {
+	var noTimeout unix.Timespec
+	eventCount, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, a.context, 0, 1,
+		uintptr(unsafe.Pointer(&a.event)), uintptr(unsafe.Pointer(&noTimeout)), 0)
+	return eventCount, errno
 }
 
 // Close waits for a write in flight, and abandons it. It precedes Storage.Close.

@@ -28,7 +28,7 @@ type spareFile struct {
 	size int64
 }
 
-// logMaintenance is the state of archiving, recycling and preparing segments.
+// logMaintenance is the state of recycling and preparing segments.
 // Log.mutex guards it.
 type logMaintenance struct {
 	// retiredFileNumbers await erasure in this order, so that a segment never
@@ -36,9 +36,11 @@ type logMaintenance struct {
 	retiredFileNumbers []uint32
 	spareFiles         []spareFile
 	lastFileNumber     uint32
-	archivedOp         uint64
 	lastError          error
 	prefill            prefillState
+	// extentFile holds recordedExtent. Only the maintenance uses them.
+	extentFile     *mirroredFile
+	recordedExtent logExtent
 
 	// The channels are nil unless a goroutine runs the maintenance.
 	wake, stop, done chan struct{}
@@ -46,9 +48,10 @@ type logMaintenance struct {
 
 func (l *Log) initializeMaintenance(scan *logScan) (err error) {
 	l.maintenance = logMaintenance{retiredFileNumbers: scan.unusedFileNumbers, lastFileNumber: scan.lastFileNumber}
-	if l.maintenance.archivedOp, err = l.findArchivedOp(); err != nil {
+	if l.maintenance.extentFile, err = readMirroredFile(l.fileSystem, extentFileName, kindExtent); err != nil {
 		return err
 	}
+	l.maintenance.extentFile.clusterID = l.identity.ClusterID
 	// Reusing a file lets a replica start on a full disk.
 	_, err = l.eraseRetiredFile()
 	return err
@@ -64,13 +67,8 @@ func (l *Log) startMaintenance() {
 		defer close(m.done)
 		ticker := time.NewTicker(maintenanceInterval)
 		defer ticker.Stop()
-		lastFlush := time.Now()
 		for {
-			shouldFlush := time.Since(lastFlush) >= archiveFlushInterval
-			if shouldFlush {
-				lastFlush = time.Now()
-			}
-			l.runMaintenance(shouldFlush)
+			l.runMaintenance()
 			select {
 			case <-m.wake:
 			case <-ticker.C:
@@ -109,7 +107,8 @@ func (l *Log) requestMaintenance() {
 	if l.options.UseGoroutines {
 		l.wakeMaintenance()
 	} else {
-		l.runMaintenance(false)
+		l.archiveCommitted(false)
+		l.runMaintenance()
 	}
 }
 
@@ -122,52 +121,23 @@ func (l *Log) wakeMaintenance() {
 
 // runMaintenance works until nothing is left to do. A failure is safe to retry
 // and only lets the log grow, so it is reported in the status.
-func (l *Log) runMaintenance(shouldFlushArchive bool) {
-	var directoryError, archiveError error
+func (l *Log) runMaintenance() {
+	var err, extentErr error
 	for hasProgressed := true; hasProgressed && !l.isStopping(); {
+		l.updateDiskLimit()
 		l.retireSegments()
-		hasProgressed, directoryError = l.eraseRetiredFile()
-		if !hasProgressed && directoryError == nil && l.options.UseGoroutines {
-			hasProgressed, directoryError = l.addSpareFile()
+		extentErr = l.recordExtent(false)
+		hasProgressed, err = l.eraseRetiredFile()
+		if !hasProgressed && err == nil && l.options.UseGoroutines {
+			hasProgressed, err = l.addSpareFile()
 		}
-		if !hasProgressed && archiveError == nil {
-			hasProgressed, archiveError = l.archiveNextRange(shouldFlushArchive)
-			shouldFlushArchive = false
-		}
-		if !hasProgressed && directoryError == nil && l.options.UseGoroutines {
-			hasProgressed, directoryError = l.prefillSpareFile()
+		if !hasProgressed && err == nil && l.options.UseGoroutines {
+			hasProgressed, err = l.prefillSpareFile()
 		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.maintenance.lastError = errors.Join(directoryError, archiveError)
-}
-
-// retireSegments removes the oldest segments from the log while it exceeds the retention.
-func (l *Log) retireSegments() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	m := &l.maintenance
-	total := l.sumSegmentSizes()
-	if l.options.UseGoroutines {
-		total += maxSpareCount * int64(l.options.SegmentSize)
-	}
-	for total > l.retentionBytes && len(l.segments) > 1 {
-		oldest := l.segments[0]
-		needsArchiving := l.options.Archive != nil && oldest.lastOp >= max(oldest.firstOp, m.archivedOp+1)
-		if oldest.lastOp > l.reclaimableOp || needsArchiving {
-			break
-		}
-		total -= oldest.size
-		l.segments[0] = nil
-		l.segments = l.segments[1:]
-		m.retiredFileNumbers = append(m.retiredFileNumbers, oldest.fileNumber)
-	}
-	for _, segment := range l.segments[:max(0, len(l.segments)-maxIndexedSegmentCount)] {
-		if segment.lastOp <= l.reclaimableOp {
-			segment.index, segment.isIndexed = nil, false
-		}
-	}
+	l.maintenance.lastError = errors.Join(err, extentErr)
 }
 
 // eraseRetiredFile overwrites the first record of the oldest retired file, and
@@ -186,6 +156,8 @@ func (l *Log) eraseRetiredFile() (bool, error) {
 	if err == nil {
 		size, err = file.GetSize()
 	}
+	// A file from a larger retention would occupy more than the segment that it is counted as.
+	isSurplus = isSurplus || size > 2*int64(max(l.options.SegmentSize, minDefaultSegmentSize))
 	if err == nil && size > 0 {
 		err = file.WriteDurably(AllocateBuffer(int(min(size, recordHeaderSize)), l.fileSystem.GetBlockSize()), 0)
 	}

@@ -39,10 +39,15 @@ func (l *Log) findSegment(op uint64) *segment {
 func (l *Log) getView(op uint64) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.findEntry(op).view
+}
+
+// findEntry returns the index entry of op, or the zero value. The caller holds mutex.
+func (l *Log) findEntry(op uint64) indexEntry {
 	if segment := l.findSegment(op); segment != nil && op-segment.firstOp < uint64(len(segment.index)) {
-		return segment.index[op-segment.firstOp].view
+		return segment.index[op-segment.firstOp]
 	}
-	return 0
+	return indexEntry{}
 }
 
 // Read returns verified prepares from firstOp on: at least one, and more up to

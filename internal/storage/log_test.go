@@ -85,13 +85,13 @@ func TestFailingArchivePreventsRecyclingUntilItWorks(t *testing.T) {
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 200)
 	storage.Log.SetReclaimableOp(100)
 	appendEach(t, storage, prepares[:100])
-	if status := storage.Log.GetStatus(); status.OldestOp != 1 || status.MaintenanceError == "" {
+	if status := storage.Log.GetStatus(); status.OldestOp != 1 || status.ArchiveError == "" {
 		t.Fatalf("status is %+v, expected oldest op 1 and an error", status)
 	}
 	archive.SetCapacity(0)
 	getRecordBytes(storage.fileSystem.(*MemoryFileSystem), storage.Log, 3)[200] ^= 1
 	appendEach(t, storage, prepares[100:])
-	if status := storage.Log.GetStatus(); status.OldestOp < 80 || status.ArchivedOp < 180 || status.MaintenanceError != "" {
+	if status := storage.Log.GetStatus(); status.OldestOp < 80 || status.ArchivedOp < 180 || status.ArchiveError != "" {
 		t.Fatalf("status is %+v, expected recycling to have resumed", status)
 	}
 	files, err := ListArchive(archive)

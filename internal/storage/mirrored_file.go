@@ -34,6 +34,7 @@ type mirroredFile struct {
 	isLost bool
 	// corruptNames lists the copies that exist but are unreadable.
 	corruptNames []string
+	missingNames []string
 }
 
 func getCopyName(name string, index int) string { return fmt.Sprintf("%s-%d", name, index) }
@@ -45,6 +46,7 @@ func readMirroredFile(fileSystem FileSystem, name string, kind envelopeKind) (*m
 		copyName := getCopyName(m.name, index)
 		data, err := ReadSyncedFile(fileSystem, copyName, nil)
 		if errors.Is(err, fs.ErrNotExist) {
+			m.missingNames = append(m.missingNames, copyName)
 			continue
 		}
 		if err != nil {

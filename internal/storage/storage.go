@@ -32,15 +32,16 @@ type Identity struct {
 
 // Options configures a Storage. Any of them may change between restarts.
 type Options struct {
-	// RetentionBytes is the log size above which reclaimable segments are recycled.
+	// RetentionBytes is the log size above which reclaimable segments are recycled. The log lowers
+	// it to fit the disk if the FileSystem is a SpaceReporter.
 	RetentionBytes int64
 	// SegmentSize is the size of a log file, at most 1 GiB. A file always takes
-	// one prepare, however large. 0 selects RetentionBytes/128, within 4 to 128 MiB.
+	// one prepare, however large. 0 selects 1/128 of the retention, within 4 to 128 MiB.
 	SegmentSize int
 	// Archive, if not nil, receives every committed op before it is recycled.
 	Archive FileSystem
-	// UseGoroutines moves segment preparation, recycling and archiving to a
-	// goroutine, and makes Open and Load parallel. Servers set it. Without it
+	// UseGoroutines moves segment preparation, recycling and archiving to
+	// goroutines, and makes Open and Load parallel. Servers set it. Without it
 	// Append does that work, and every call is deterministic.
 	UseGoroutines bool
 	// CheckpointBytesPerSecond paces checkpoint writes by sleeping, so that they
@@ -51,18 +52,21 @@ type Options struct {
 	Secret uint64
 }
 
-func (o *Options) validate(blockSize int) error {
+func (o *Options) validate() error {
 	if o.RetentionBytes < 0 {
 		return fmt.Errorf("RetentionBytes %d is negative", o.RetentionBytes)
 	}
 	if o.SegmentSize < 0 || o.SegmentSize > maxSegmentSize {
 		return fmt.Errorf("SegmentSize %d is outside 0 to %d", o.SegmentSize, maxSegmentSize)
 	}
+	return nil
+}
+
+func (o *Options) selectSegmentSize(retentionBytes int64, blockSize int) {
 	if o.SegmentSize == 0 {
-		o.SegmentSize = int(min(max(o.RetentionBytes/128, minDefaultSegmentSize), maxDefaultSegmentSize))
+		o.SegmentSize = int(min(max(retentionBytes/128, minDefaultSegmentSize), maxDefaultSegmentSize))
 	}
 	o.SegmentSize = alignUp(o.SegmentSize, blockSize)
-	return nil
 }
 
 // Recovered is what Open found. All of it is durable.
@@ -113,7 +117,7 @@ type Storage struct {
 // ErrIncompatible or an I/O error, but never fails for corruption: it keeps
 // the usable prefix and reports the rest in Recovered.Damage.
 func Open(fileSystem FileSystem, identity Identity, options Options) (*Storage, error) {
-	if err := options.validate(fileSystem.GetBlockSize()); err != nil {
+	if err := options.validate(); err != nil {
 		return nil, err
 	}
 	lock, err := fileSystem.Lock()

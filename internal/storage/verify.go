@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -15,7 +16,7 @@ type Verification struct {
 	Checkpoint *Manifest
 	// Head is the last op that a restart keeps.
 	Head wire.Position
-	// Problems has one line per corrupt item. A torn last write is not one.
+	// Problems has one line per corrupt or missing item. A torn last write is not one.
 	Problems []string
 }
 
@@ -34,6 +35,14 @@ func Verify(fileSystem FileSystem) (*Verification, error) {
 	v := &Verification{Identity: state.identity, Metadata: state.Metadata, Checkpoint: state.Checkpoint, Head: state.log.head}
 	for _, name := range slices.Concat(state.metadataFile.corruptNames, state.manifestFile.corruptNames) {
 		v.addProblem("%s is unreadable", name)
+	}
+	for _, file := range []*mirroredFile{state.metadataFile, state.manifestFile} {
+		if len(file.missingNames) == 1 {
+			v.addProblem("%s is missing", file.missingNames[0])
+		}
+	}
+	if err := v.verifyExtent(fileSystem, state.log); err != nil {
+		return nil, err
 	}
 	if state.Damage != nil {
 		v.addProblem("%s (the directory held ops up to %d)", state.Damage.Reason, state.Damage.Op)
@@ -54,7 +63,7 @@ func IsDataDirectory(fileSystem FileSystem) (bool, error) {
 	names, err := fileSystem.List()
 	return slices.ContainsFunc(names, func(name string) bool {
 		_, isSegment := parseSegmentName(name)
-		return isSegment || name == chunkFileName || name == getCopyName(metadataFileName, 0)
+		return isSegment || name == chunkFileName || strings.HasPrefix(name, metadataFileName+"-")
 	}), err
 }
 

@@ -1,0 +1,144 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// archiveIOSize is the size of one read of the log and one write of the archive.
+	archiveIOSize = 256 << 10
+	// Archiving runs at a multiple of the log's rate, so that it keeps up without
+	// bursts that would delay the log's writes.
+	archiveRateFactor        = 3
+	minArchiveBytesPerSecond = 128 << 20
+)
+
+// writeArchiveFile archives the ops from firstOp up to lastOp or a corrupt record. It returns
+// ErrCorrupt, and creates no file, if that record is at or before minLastOp.
+func (l *Log) writeArchiveFile(firstOp, minLastOp, lastOp uint64) (_ ArchiveFile, size int64, err error) {
+	archive := l.options.Archive
+	temporaryName := fmt.Sprintf("%s-replica-%d.partial", l.identity.ClusterID, l.identity.ReplicaIndex)
+	// An earlier process of this replica may still have the old file open.
+	if err := archive.Remove(temporaryName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return ArchiveFile{}, 0, err
+	}
+	file, err := archive.Open(temporaryName, true)
+	if err != nil {
+		return ArchiveFile{}, 0, err
+	}
+	defer closeFile(file)
+	writer := newSequentialWriter(file, archiveIOSize, archive.GetBlockSize())
+	writer.write(encodeEnvelope(kindArchive, l.identity.ClusterID, nil))
+	nextOp, err := l.copyRecords(writer, firstOp, lastOp)
+	if err != nil && (!errors.Is(err, ErrCorrupt) || nextOp <= minLastOp) {
+		return ArchiveFile{}, 0, err
+	}
+	if err := writer.finish(); err != nil {
+		return ArchiveFile{}, 0, err
+	}
+	written := ArchiveFile{l.identity.ClusterID, firstOp, nextOp - 1, l.identity.ReplicaIndex}
+	if err := archive.Rename(temporaryName, written.GetName()); err != nil {
+		return ArchiveFile{}, 0, err
+	}
+	return written, writer.offset, archive.SyncDirectory()
+}
+
+// copyRecords writes the prepares from firstOp to lastOp, and returns the first op that it did not write.
+func (l *Log) copyRecords(writer *sequentialWriter, firstOp, lastOp uint64) (nextOp uint64, err error) {
+	var pacer Pacer
+	for nextOp = firstOp; nextOp <= lastOp && writer.err == nil; {
+		if pacer.BytesPerSecond, err = l.getArchiveRate(); err != nil {
+			return nextOp, err
+		}
+		prepares, err := l.readRecords(nextOp, lastOp, archiveIOSize)
+		if err != nil {
+			return nextOp, err
+		}
+		for _, prepare := range prepares {
+			writer.write(prepare.Bytes)
+			pacer.WaitForTurn(len(prepare.Bytes))
+		}
+		nextOp += uint64(len(prepares))
+	}
+	return nextOp, nil
+}
+
+// getArchiveRate returns 0, which is unlimited, without Options.UseGoroutines and during Close.
+func (l *Log) getArchiveRate() (int64, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case l.archiver.isAbandoned:
+		return 0, errArchiverAbandoned
+	case !l.options.UseGoroutines || l.isStopping():
+		return 0, nil
+	}
+	return max(archiveRateFactor*l.maintenance.prefill.measureLogRate(), minArchiveBytesPerSecond), nil
+}
+
+// sequentialWriter writes a byte stream in aligned pieces. Its first error is final.
+type sequentialWriter struct {
+	file      File
+	blockSize int
+	buffer    []byte
+	offset    int64
+	// hasher covers the bytes up to offset.
+	hasher *xxh3.Hasher
+	err    error
+}
+
+func newSequentialWriter(file File, bufferSize, blockSize int) *sequentialWriter {
+	buffer := AllocateBuffer(min(bufferSize, 256*blockSize), blockSize)
+	return &sequentialWriter{file: file, blockSize: blockSize, buffer: buffer[:0], hasher: xxh3.New()}
+}
+
+func (w *sequentialWriter) write(data []byte) {
+	for len(data) > 0 && w.err == nil {
+		size := min(len(data), cap(w.buffer)-len(w.buffer))
+		w.buffer, data = append(w.buffer, data[:size]...), data[size:]
+		if len(w.buffer) == cap(w.buffer) {
+			w.flush()
+		}
+	}
+}
+
+func (w *sequentialWriter) flush() {
+	blocks := w.buffer[:alignUp(len(w.buffer), w.blockSize)]
+	clear(blocks[len(w.buffer):])
+	_, _ = w.hasher.Write(blocks) // It never fails.
+	w.err = w.file.Write(blocks, w.offset)
+	w.offset += int64(len(blocks))
+	w.buffer = w.buffer[:0]
+}
+
+// finish pads the stream to a block boundary, syncs it and reads it back. Nothing else reads an
+// archive file before the log is recycled, so a lost or corrupt write would be found only by a restore.
+func (w *sequentialWriter) finish() error {
+	if w.err == nil {
+		w.flush()
+	}
+	if w.err != nil {
+		return w.err
+	}
+	if err := w.file.Sync(); err != nil {
+		return err
+	}
+	expectedHash := w.hasher.Sum64()
+	w.hasher.Reset()
+	for offset := int64(0); offset < w.offset; offset += int64(cap(w.buffer)) {
+		buffer := w.buffer[:min(int64(cap(w.buffer)), w.offset-offset)]
+		byteCount, err := w.file.Read(buffer, offset)
+		if err != nil {
+			return err
+		}
+		_, _ = w.hasher.Write(buffer[:byteCount])
+	}
+	if w.hasher.Sum64() != expectedHash {
+		return fmt.Errorf("the %d bytes that were read back differ from those that were written", w.offset)
+	}
+	return nil
+}

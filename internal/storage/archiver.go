@@ -1,0 +1,227 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+)
+
+const (
+	// archiveInterval is the time between two passes that archive every committed op.
+	archiveInterval = time.Second
+	// archiveCloseTimeout bounds the last pass, which a backlog or a stalled archive could prolong
+	// without limit. The next Open resumes it.
+	archiveCloseTimeout = 5 * time.Second
+	// minArchiveFileSize is the size below which a pass replaces the last file by a longer one, so
+	// that a light load does not create a file per archiveInterval.
+	minArchiveFileSize = 1 << 20
+)
+
+var errArchiverAbandoned = errors.New("the log was closed before it was archived")
+
+// archiver is the state of copying committed ops to Options.Archive. It has a goroutine of its own,
+// so that a slow or stalled archive delays neither Open nor the preparation of segments.
+type archiver struct {
+	// Log.mutex guards these fields.
+	archivedOp uint64
+	lastError  error
+	// completePassTime is the start of the last pass that archived all ops that were committed then.
+	completePassTime time.Time
+	isAbandoned      bool
+
+	// isListed reports that archivedOp was derived from the archive after the last failure.
+	isListed bool
+	// shortFile is the last file if it is below minArchiveFileSize, and otherwise zero.
+	shortFile ArchiveFile
+	// refusesDeletion is set after a failure to delete a replaced file. No file is replaced from then on.
+	refusesDeletion bool
+
+	// The channels are nil unless a goroutine runs the passes.
+	stop, done chan struct{}
+}
+
+func (l *Log) startArchiver() {
+	if l.options.Archive == nil || !l.options.UseGoroutines {
+		return
+	}
+	a := &l.archiver
+	a.stop, a.done, a.completePassTime = make(chan struct{}), make(chan struct{}), time.Now()
+	go func() {
+		defer close(a.done)
+		ticker := time.NewTicker(archiveInterval)
+		defer ticker.Stop()
+		for isLastPass := false; ; {
+			l.archiveCommitted(true)
+			if isLastPass {
+				return
+			}
+			select {
+			case <-ticker.C:
+			case <-a.stop:
+				isLastPass = true
+			}
+		}
+	}()
+}
+
+// stopArchiver archives the remaining committed ops.
+func (l *Log) stopArchiver() {
+	a := &l.archiver
+	if l.file == nil {
+		return
+	}
+	if a.stop == nil {
+		l.archiveCommitted(true)
+		return
+	}
+	close(a.stop)
+	select {
+	case <-a.done:
+	case <-time.After(archiveCloseTimeout):
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		a.isAbandoned = true
+	}
+}
+
+// FlushArchive archives every committed op. It replaces the archiver's timer without
+// Options.UseGoroutines, and does nothing with it. GetStatus reports a failure.
+func (l *Log) FlushArchive() {
+	if !l.options.UseGoroutines {
+		l.archiveCommitted(true)
+	}
+}
+
+// archiveCommitted runs one pass. Without isPartialAllowed it stops at the first segment that has
+// uncommitted ops or is still being written.
+func (l *Log) archiveCommitted(isPartialAllowed bool) {
+	if l.options.Archive == nil {
+		return
+	}
+	a := &l.archiver
+	var startTime time.Time
+	if l.options.UseGoroutines {
+		startTime = time.Now()
+	}
+	err := l.writeUnarchivedRanges(isPartialAllowed)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if a.lastError = err; err == nil {
+		a.completePassTime = startTime
+	} else {
+		// The directory may be a different one when it works again, such as a remounted volume.
+		a.isListed, a.shortFile = false, ArchiveFile{}
+	}
+}
+
+func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
+	if !l.archiver.isListed {
+		if err := l.findArchivedOp(); err != nil {
+			return fmt.Errorf("open archive directory %s: %w", l.options.Archive, err)
+		}
+	}
+	l.mutex.Lock()
+	targetOp := l.committedOp
+	l.mutex.Unlock()
+	for {
+		l.mutex.Lock()
+		firstOp, lastOp, isSegmentEnd := l.findUnarchivedRange()
+		l.mutex.Unlock()
+		if firstOp == 0 || firstOp > targetOp || !isSegmentEnd && !isPartialAllowed {
+			return nil
+		}
+		if err := l.archiveRange(firstOp, lastOp, isSegmentEnd); err != nil {
+			return fmt.Errorf("archive ops %d to %d in %s: %w", firstOp, lastOp, l.options.Archive, err)
+		}
+	}
+}
+
+// findArchivedOp sets archivedOp to the last op that this replica has archived.
+func (l *Log) findArchivedOp() error {
+	if err := l.options.Archive.SyncDirectory(); err != nil {
+		return err
+	}
+	files, err := ListArchive(l.options.Archive)
+	if err != nil {
+		return err
+	}
+	var archivedOp uint64
+	for _, file := range files {
+		if file.ClusterID == l.identity.ClusterID && file.ReplicaIndex == l.identity.ReplicaIndex {
+			archivedOp = max(archivedOp, file.LastOp)
+		}
+	}
+	l.archiver.isListed = true
+	l.setArchivedOp(archivedOp)
+	return nil
+}
+
+func (l *Log) setArchivedOp(op uint64) {
+	l.mutex.Lock()
+	l.archiver.archivedOp = op
+	l.mutex.Unlock()
+	l.wakeMaintenance()
+}
+
+// findUnarchivedRange returns the committed ops of the first segment that has unarchived ones.
+// firstOp is 0 if there is none. The caller holds mutex.
+func (l *Log) findUnarchivedRange() (firstOp, lastOp uint64, isSegmentEnd bool) {
+	for _, segment := range l.segments {
+		firstOp, lastOp = max(segment.firstOp, l.archiver.archivedOp+1), min(segment.lastOp, l.committedOp)
+		if firstOp <= lastOp {
+			return firstOp, lastOp, lastOp == segment.lastOp
+		}
+	}
+	return 0, 0, false
+}
+
+// archiveRange writes one file. It skips a corrupt record, which the other replicas archive,
+// because waiting for it would fill the disk.
+func (l *Log) archiveRange(firstOp, lastOp uint64, isSegmentEnd bool) error {
+	a := &l.archiver
+	replaced := a.shortFile
+	a.shortFile = ArchiveFile{}
+	startOp := firstOp
+	if l.canExtendArchiveFile(replaced, firstOp) {
+		startOp = replaced.FirstOp
+	}
+	file, size, err := l.writeArchiveFile(startOp, firstOp, lastOp)
+	switch {
+	case errors.Is(err, ErrCorrupt) && startOp < firstOp:
+		return nil // replaced stays, and the next file starts at firstOp.
+	case errors.Is(err, ErrCorrupt):
+		l.setArchivedOp(firstOp)
+		return nil
+	case err != nil:
+		return err
+	}
+	l.setArchivedOp(file.LastOp)
+	if startOp < firstOp {
+		// replaced is still valid if it cannot be deleted.
+		removeErr := l.options.Archive.Remove(replaced.GetName())
+		a.refusesDeletion = removeErr != nil && !errors.Is(removeErr, fs.ErrNotExist)
+	}
+	if size < minArchiveFileSize && !isSegmentEnd && !a.refusesDeletion {
+		a.shortFile = file
+	}
+	return nil
+}
+
+// canExtendArchiveFile reports whether file ends before nextOp, and lies in the same segment.
+func (l *Log) canExtendArchiveFile(file ArchiveFile, nextOp uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return file.FirstOp > 0 && file.LastOp+1 == nextOp && l.findSegment(file.FirstOp) == l.findSegment(nextOp)
+}
+
+// getArchiveLag returns LogStatus.ArchiveLag. The caller holds mutex.
+func (l *Log) getArchiveLag() time.Duration {
+	if l.archiver.stop == nil {
+		return 0
+	}
+	if firstOp, _, _ := l.findUnarchivedRange(); firstOp == 0 {
+		return 0
+	}
+	return time.Since(l.archiver.completePassTime)
+}
