@@ -65,8 +65,9 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Create the data of a new cluster from a backup and the archived log",
-		Long: `Create the data directories of a new cluster from a backup and, optionally, the
-archived log after it. Every open sale is paused.
+		Long: `Create the data directories of a new cluster from a backup and the archived log
+after it, which is read from the cluster file's archive_directory and from each
+--archive. Every open sale is paused, and the command names those shows.
 
 First create the new cluster with 'packlog init' and the same [limits], and do
 not start it. Then run this command on each replica's machine with its --index
@@ -79,6 +80,9 @@ Without --index it creates every replica's directory on this machine.`,
 			if options.Cluster, err = flags.loadCluster(); err != nil {
 				return err
 			}
+			if command.Flags().Changed("to-op") && options.LastOp == 0 {
+				return errors.New("--to-op is 0, expected at least 1")
+			}
 			options.BackupPath = arguments[0]
 			result, err := backup.Restore(command.Context(), options)
 			if err != nil {
@@ -90,7 +94,12 @@ Without --index it creates every replica's directory on this machine.`,
 			for _, directory := range result.Directories {
 				fmt.Fprintln(output, "Created", directory)
 			}
-			fmt.Fprintf(output, "Paused sales: %d. Reconcile later payments before you reopen them with 'packlog sale open'.\n", result.PausedShowCount)
+			fmt.Fprintf(output, "Paused sales: %d.\n", len(result.PausedShowIDs))
+			if len(result.PausedShowIDs) > 0 {
+				fmt.Fprintf(output, "Reconcile later payments, and then reopen exactly these, which %s in each directory lists too:\n",
+					backup.PausedShowsFileName)
+				fmt.Fprintln(output, "  packlog sale open --show", result.FormatPausedShows())
+			}
 			return nil
 		},
 	}
@@ -98,6 +107,8 @@ Without --index it creates every replica's directory on this machine.`,
 	flags.addOverrideFlag(command)
 	command.Flags().IntSliceVarP(&options.ReplicaIndexes, "index", "i", nil, "`indexes` of the replicas to create (default: all)")
 	command.Flags().StringArrayVar(&options.ArchiveDirectories, "archive", nil, "archive `directory` of the backup's cluster; repeatable")
+	command.Flags().BoolVar(&options.SkipsArchive, "no-archive", false, "omit every op after the backup, even if it is archived")
+	command.MarkFlagsMutuallyExclusive("archive", "no-archive")
 	command.Flags().Uint64Var(&options.LastOp, "to-op", 0, "last `op` to restore (default: the last available)")
 	command.Flags().TimeVar(&options.LastTime, "to-time", time.Time{}, []string{time.RFC3339Nano}, "last logged `time` to restore, as 2027-01-06T09:30:00Z")
 	return command
@@ -109,25 +120,31 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check a backup, a stopped replica's data directory or an archive",
 		Long: `Read all of a backup file, of a stopped replica's data directory or of an archive
 directory, and check every checksum. It needs no cluster and changes nothing.
+Given a backup and an archive, it also checks that the archive continues it.
 
-The exit status is 0 if all is intact, 2 if something is corrupt, and 1 if the
-command failed.`,
+The exit status is 0 if all is intact, 2 if something is corrupt or missing, and
+1 if the command failed.`,
 		Example: "  packlog verify /mnt/backups/2027-01-06.packlog\n  packlog verify packlog-data/data/replica-0",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) (result error) {
 			output := command.OutOrStdout()
 			var failures []error
+			var reports []*backup.Report
 			for _, path := range paths {
 				report, err := backup.VerifyPath(path)
 				if err != nil {
 					failures = append(failures, err)
 					continue
 				}
+				reports = append(reports, report)
+			}
+			backup.CheckContinuity(reports)
+			for _, report := range reports {
 				verdict := "intact"
 				if len(report.Problems) > 0 {
 					verdict, result = "CORRUPT", exitCodeCorrupt
 				}
-				fmt.Fprintf(output, "%s: %s\n", path, verdict)
+				fmt.Fprintf(output, "%s: %s\n", report.Path, verdict)
 				for _, line := range append(report.Contents, report.Problems...) {
 					fmt.Fprintln(output, " ", line)
 				}

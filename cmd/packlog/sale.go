@@ -3,9 +3,14 @@ package main
 import (
 	"context"
 	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -41,10 +46,27 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 
 func newSaleStateCommand(name, summary string, state reservation.SaleState) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: summary, Example: "  packlog sale " + name + " --show 1"}
-	flags := &seatFlags{event: jsonapi.Event{Operation: reservation.OperationSetSaleState, SaleState: state}}
-	flags.addShowFlag(command)
+	var events []jsonapi.Event
+	command.Flags().Func("show", "show `IDs`, separated by commas", func(list string) error {
+		for text := range strings.SplitSeq(list, ",") {
+			id, err := strconv.ParseUint(strings.TrimSpace(text), 10, 32)
+			if err != nil {
+				return fmt.Errorf("expected an integer from 0 to %d", uint32(math.MaxUint32))
+			}
+			event := jsonapi.Event{Operation: reservation.OperationSetSaleState, SaleState: state, Show: new(uint32(id))}
+			events = append(events, event)
+		}
+		return nil
+	})
 	requireFlags(command, "show")
-	return addEventAction(command, flags)
+	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		for request := range slices.Chunk(events, client.MaxEventCount) {
+			if err := session.applyEvents(ctx, request...); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func addLimitFlags(command *cobra.Command, event *jsonapi.Event) {

@@ -66,7 +66,7 @@ func TestRestoreReachesEachStopPoint(t *testing.T) {
 	for expectedOp, change := range map[int]func(*RestoreOptions){
 		20: func(options *RestoreOptions) { options.LastOp = 20 },
 		25: func(options *RestoreOptions) { options.LastTime = time.Unix(25, 5) },
-		30: func(options *RestoreOptions) { options.ArchiveDirectories = nil },
+		30: func(options *RestoreOptions) { options.ArchiveDirectories, options.SkipsArchive = nil, true },
 		77: func(options *RestoreOptions) { options.LastOp, options.ReplicaIndexes = 77, []int{2} },
 	} {
 		options := base
@@ -116,10 +116,10 @@ func TestDamagedArchiveIsAnErrorUnlessAnotherCopyFillsIt(t *testing.T) {
 	options := createRestoreOptions(t)
 	intact := t.TempDir()
 	require.NoError(t, os.CopyFS(intact, os.DirFS(options.ArchiveDirectories[0])))
-	files, err := listArchives(options.ArchiveDirectories)
+	files, err := ListArchives(options.ArchiveDirectories)
 	require.NoError(t, err)
 	damaged := files[len(files)/2]
-	require.NoError(t, os.Truncate(filepath.Join(damaged.directory.String(), damaged.GetName()), 100))
+	require.NoError(t, os.Truncate(filepath.Join(damaged.Directory.String(), damaged.GetName()), 100))
 
 	report, err := VerifyPath(options.ArchiveDirectories[0])
 	if err != nil || len(report.Problems) != 2 {

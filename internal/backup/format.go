@@ -38,6 +38,8 @@ type Header struct {
 	Limits config.Limits `json:"limits"`
 	// LastOp is the last op that the backup includes.
 	LastOp uint64 `json:"last_op"`
+	// HasArchive reports that the cluster archived its log, so that later ops may exist.
+	HasArchive bool `json:"has_archive,omitempty"`
 }
 
 // Summary is the result of reading a whole backup.
@@ -63,7 +65,6 @@ func writeFrame(output io.Writer, payload []byte) error {
 // visitor receives the parts of a backup in file order. Any field may be nil.
 // The slices are valid during the call.
 type visitor struct {
-	visitHeader  func(Header) error
 	visitPrepare func(*wire.Prepare) error
 	visitChunk   func(id uint64, data []byte) error
 }
@@ -111,13 +112,16 @@ func (r *frameReader) readFrame() ([]byte, error) {
 // Verify reads a whole backup and checks every checksum and the chain of the log.
 func Verify(input io.Reader) (*Summary, error) { return readBackup(input, visitor{}) }
 
+// readHeader reads only the start of a backup.
+func readHeader(input io.Reader) (header Header, err error) {
+	_, err = (&frameReader{input: bufio.NewReaderSize(input, readBufferSize)}).readPreamble(&header)
+	return header, err
+}
+
 func readBackup(input io.Reader, visit visitor) (*Summary, error) {
 	reader := &frameReader{input: bufio.NewReaderSize(input, readBufferSize)}
 	summary := &Summary{}
 	manifest, err := reader.readPreamble(&summary.Header)
-	if err == nil && visit.visitHeader != nil {
-		err = visit.visitHeader(summary.Header)
-	}
 	if err != nil {
 		return nil, err
 	}

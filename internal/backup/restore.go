@@ -7,8 +7,9 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
-	"time"
+	"strings"
 
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/replay"
@@ -23,22 +24,36 @@ type RestoreOptions struct {
 	// ReplicaIndexes selects the data directories to create; empty selects all.
 	ReplicaIndexes []int
 	BackupPath     string
-	// ArchiveDirectories hold the archived log of the backup's cluster.
+	// ArchiveDirectories hold the archived log of the backup's cluster, in addition to
+	// Cluster.ArchiveDirectory.
 	ArchiveDirectories []string
-	// LastOp, if not 0, and LastTime, if not zero, exclude every later op.
-	LastOp   uint64
-	LastTime time.Time
+	// SkipsArchive restores only the backup, even if its cluster had an archive.
+	SkipsArchive bool
+	StopPoint
 }
+
+// PausedShowsFileName is the file in each restored directory that holds FormatPausedShows.
+const PausedShowsFileName = "paused-shows.txt"
 
 // RestoreResult describes the restored state. It depends only on the backup's
 // cluster and on Head, so separate runs for each replica give the same one.
 type RestoreResult struct {
 	Backup *Summary
 	// Head is the last restored op.
-	Head            wire.PrepareHeader
-	StateHash       wire.Checksum
-	PausedShowCount int
-	Directories     []string
+	Head      wire.PrepareHeader
+	StateHash wire.Checksum
+	// PausedShowIDs are the shows whose sale was open at Head, in ascending order.
+	PausedShowIDs []uint32
+	Directories   []string
+}
+
+// FormatPausedShows returns PausedShowIDs as the value of the --show flag.
+func (r *RestoreResult) FormatPausedShows() string {
+	texts := make([]string, len(r.PausedShowIDs))
+	for index, id := range r.PausedShowIDs {
+		texts[index] = fmt.Sprint(id)
+	}
+	return strings.Join(texts, ",")
 }
 
 // Restore creates the data directories of a new cluster from a backup and the
@@ -48,23 +63,28 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err := options.selectDirectories(result); err != nil {
 		return nil, err
 	}
-	archiveFiles, err := listArchives(options.ArchiveDirectories)
+	file, err := os.Open(options.BackupPath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	header, err := readHeader(file)
+	if err == nil {
+		err = options.checkHeader(header)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", options.BackupPath, err)
+	}
+	archiveFiles, err := options.findArchiveFiles(header)
 	if err != nil {
 		return nil, err
 	}
 	state := replay.NewState(options.Cluster.Limits)
 	defer state.Close()
-	if result.Backup, err = options.loadCheckpoint(ctx, state); err != nil {
-		return nil, err
+	if result.Backup, err = RebuildState(ctx, state, file, archiveFiles, options.StopPoint); err != nil {
+		return nil, fmt.Errorf("restore %s: %w", options.BackupPath, err)
 	}
-	archiveFiles = slices.DeleteFunc(archiveFiles, func(file archiveFile) bool { return file.ClusterID != result.Backup.ClusterID })
-	if len(options.ArchiveDirectories) > 0 && len(archiveFiles) == 0 {
-		return nil, fmt.Errorf("%v has no archive file of cluster %s", options.ArchiveDirectories, result.Backup.ClusterID)
-	}
-	if err := options.applyLog(ctx, state, archiveFiles); err != nil {
-		return nil, err
-	}
-	result.Head, result.PausedShowCount = state.Head, state.Inventory.PauseOpenSales()
+	result.Head, result.PausedShowIDs = state.Head, state.Inventory.PauseOpenSales()
 
 	// Pausing has changed the state, so the new history starts with an op of its own.
 	head := wire.NewPrepare(wire.PrepareHeader{
@@ -74,6 +94,10 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	for position, directory := range result.Directories {
 		if result.StateHash, err = options.writeDirectory(ctx, directory, options.ReplicaIndexes[position], state, head); err != nil {
 			return nil, fmt.Errorf("write %s (delete the restored directories before another attempt): %w", directory, err)
+		}
+		path := filepath.Join(directory, PausedShowsFileName)
+		if err := config.WriteFileAtomically(path, []byte(result.FormatPausedShows()+"\n"), 0o600); err != nil {
+			return nil, err
 		}
 	}
 	return result, nil
@@ -103,38 +127,40 @@ func (o *RestoreOptions) selectDirectories(result *RestoreResult) error {
 	return nil
 }
 
-func (o *RestoreOptions) readBackupFile(visit visitor) (*Summary, error) {
-	file, err := os.Open(o.BackupPath)
-	if err != nil {
-		return nil, err
+// findArchiveFiles returns the archive files of the backup's history. It fails if there are none
+// although the options, the cluster file or the backup indicate an archive.
+func (o *RestoreOptions) findArchiveFiles(header Header) ([]ArchiveFile, error) {
+	if o.SkipsArchive {
+		return nil, nil
 	}
-	defer file.Close()
-	summary, err := readBackup(file, visit)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", o.BackupPath, err)
+	isForeign := func(file ArchiveFile) bool { return file.ClusterID != header.ClusterID }
+	for _, directory := range o.ArchiveDirectories {
+		files, err := ListArchives([]string{directory})
+		if err != nil {
+			return nil, err
+		}
+		if len(slices.DeleteFunc(files, isForeign)) == 0 {
+			return nil, fmt.Errorf("%s has no archive file of cluster %s", directory, header.ClusterID)
+		}
 	}
-	return summary, nil
-}
-
-// loadCheckpoint verifies the whole backup and loads its checkpoint into state.
-func (o *RestoreOptions) loadCheckpoint(ctx context.Context, state *replay.State) (*Summary, error) {
-	var chunkIDs []uint64
-	summary, err := o.readBackupFile(visitor{visitHeader: o.checkHeader, visitChunk: func(id uint64, data []byte) error {
-		chunkIDs = append(chunkIDs, id)
-		return errors.Join(ctx.Err(), state.Store.LoadChunk(id, data))
-	}})
-	if err != nil {
-		return nil, err
+	directories, configured := o.ArchiveDirectories, o.Cluster.ArchiveDirectory
+	if _, err := os.Lstat(configured); !errors.Is(err, fs.ErrNotExist) {
+		directories = append(slices.Clip(directories), configured)
 	}
-	if o.isExcluded(summary.Checkpoint) {
-		return nil, fmt.Errorf("the backup cannot restore a point before its checkpoint, op %d at %s; use an older backup",
-			summary.Checkpoint.Op, GetLoggedTime(summary.Checkpoint).Format(time.RFC3339Nano))
+	files, err := ListArchives(directories)
+	files = slices.DeleteFunc(files, isForeign)
+	// An op within the backup needs no archive.
+	if err != nil || len(files) > 0 || o.LastOp != 0 && o.LastOp <= header.LastOp {
+		return files, err
 	}
-	for _, id := range chunkIDs {
-		state.Store.MarkChunkDirty(id)
+	const hint = "name its archive with --archive, or pass --no-archive to omit every op after the backup"
+	switch {
+	case configured != "":
+		return nil, fmt.Errorf("archive_directory %s has no archive file of cluster %s; %s", configured, header.ClusterID, hint)
+	case header.HasArchive:
+		return nil, fmt.Errorf("cluster %s archived its log; %s", header.ClusterID, hint)
 	}
-	state.FinishLoading(summary.Checkpoint)
-	return summary, nil
+	return nil, nil
 }
 
 func (o *RestoreOptions) checkHeader(header Header) error {
@@ -145,31 +171,6 @@ func (o *RestoreOptions) checkHeader(header Header) error {
 		return fmt.Errorf("the [limits] of the cluster file are %+v, and must equal those of the backup, %+v", o.Cluster.Limits, header.Limits)
 	}
 	return nil
-}
-
-func (o *RestoreOptions) isExcluded(header wire.PrepareHeader) bool {
-	return o.LastOp != 0 && header.Op > o.LastOp || !o.LastTime.IsZero() && GetLoggedTime(header).After(o.LastTime)
-}
-
-// applyLog executes the log of the backup and then that of the archive.
-func (o *RestoreOptions) applyLog(ctx context.Context, state *replay.State, archiveFiles []archiveFile) error {
-	applyPrepare := func(prepare *wire.Prepare) error {
-		if o.isExcluded(prepare.PrepareHeader) {
-			return errStopPoint
-		}
-		return errors.Join(ctx.Err(), state.Apply(prepare))
-	}
-	_, err := o.readBackupFile(visitor{visitPrepare: applyPrepare})
-	if err == nil {
-		err = readArchivedLog(archiveFiles, state.Head, applyPrepare)
-	}
-	switch {
-	case errors.Is(err, errStopPoint) || o.LastOp != 0 && state.Head.Op == o.LastOp:
-		return ctx.Err()
-	case err == nil && o.LastOp > state.Head.Op:
-		return fmt.Errorf("the backup and the archive end at op %d, before the requested op %d", state.Head.Op, o.LastOp)
-	}
-	return err
 }
 
 // writeDirectory stores state as the checkpoint of a new replica. Until the

@@ -12,13 +12,27 @@ import (
 
 // Report is the result of VerifyPath.
 type Report struct {
+	Path string
 	// Contents says what the path holds, and Problems what is wrong with it, one line each.
 	Contents, Problems []string
+
+	// backup is set for an intact backup file, and coverages for an archive.
+	backup    *Summary
+	coverages []*archiveCoverage
 }
 
 // VerifyPath checks a backup file, the data directory of a stopped replica, or
 // an archive directory. It changes nothing. Corruption is not an error.
 func VerifyPath(path string) (*Report, error) {
+	report, err := verifyByKind(path)
+	if err != nil {
+		return nil, err
+	}
+	report.Path = path
+	return report, nil
+}
+
+func verifyByKind(path string) (*Report, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -66,7 +80,7 @@ func verifyBackupFile(path string) (*Report, error) {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &Report{Contents: []string{summary.Describe()}}, nil
+	return &Report{Contents: []string{summary.Describe()}, backup: summary}, nil
 }
 
 func verifyDataDirectory(fileSystem storage.FileSystem) (*Report, error) {
@@ -86,37 +100,4 @@ func verifyDataDirectory(fileSystem storage.FileSystem) (*Report, error) {
 		contents += fmt.Sprintf("; checkpoint at %s with state hash %s", DescribePrepare(checkpoint.Head), checkpoint.StateHash)
 	}
 	return &Report{Contents: []string{contents}, Problems: verification.Problems}, nil
-}
-
-func verifyArchive(path string) (*Report, error) {
-	files, err := listArchives([]string{path})
-	if err != nil {
-		return nil, err
-	}
-	if len(files) == 0 {
-		return nil, fmt.Errorf("%s is neither a replica's data directory (data_directory/replica-N) nor an archive", path)
-	}
-	type coverage struct{ firstOp, nextOp uint64 }
-	var clusterIDs []wire.ClusterID
-	coverages := map[wire.ClusterID]coverage{}
-	report := &Report{}
-	for _, file := range files {
-		prepares, err := file.Read(file.directory)
-		if err != nil {
-			report.Problems = append(report.Problems, err.Error())
-		}
-		covered, isKnown := coverages[file.ClusterID]
-		if !isKnown {
-			clusterIDs, covered.firstOp = append(clusterIDs, file.ClusterID), file.FirstOp
-		} else if file.FirstOp > covered.nextOp {
-			report.Problems = append(report.Problems, fmt.Sprintf("no file holds ops %d to %d of cluster %s", covered.nextOp, file.FirstOp-1, file.ClusterID))
-		}
-		covered.nextOp = max(covered.nextOp, file.FirstOp+uint64(len(prepares)))
-		coverages[file.ClusterID] = covered
-	}
-	for _, clusterID := range clusterIDs {
-		covered := coverages[clusterID]
-		report.Contents = append(report.Contents, fmt.Sprintf("archive of cluster %s with ops %d to %d", clusterID, covered.firstOp, covered.nextOp-1))
-	}
-	return report, nil
 }

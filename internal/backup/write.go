@@ -48,7 +48,13 @@ func Write(ctx context.Context, source *replay.Source, minOp uint64, output io.W
 		manifest = &storage.Manifest{}
 	}
 	lastOp = max(lastOp, manifest.Head.Op)
-	header, err := json.Marshal(Header{FormatVersion: formatVersion, ClusterID: source.ClusterID, Limits: source.Limits, LastOp: lastOp})
+	header, err := json.Marshal(Header{
+		FormatVersion: formatVersion,
+		ClusterID:     source.ClusterID,
+		Limits:        source.Limits,
+		LastOp:        lastOp,
+		HasArchive:    source.Storage.Log.GetStatus().HasArchive,
+	})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -81,17 +82,18 @@ func (m *Machine) configureShow(event *reservation.Event) reservation.Status {
 	return reservation.StatusOK
 }
 
-// PauseOpenSales pauses every open sale and returns their number. It is not an event: it is for a
+// PauseOpenSales pauses every open sale and returns the sorted show IDs. It is not an event: it is for a
 // state that no replica is executing, such as a restored one.
-func (m *Machine) PauseOpenSales() (pausedCount int) {
+func (m *Machine) PauseOpenSales() (showIDs []uint32) {
 	for index := range m.shows.header.get(0).EntryEnd {
 		if m.shows.entries.get(index+1).SaleState == uint32(reservation.SaleOpen) {
 			m.shows.entries.mutate(index + 1).SaleState = uint32(reservation.SalePaused)
-			pausedCount++
+			showIDs = append(showIDs, m.shows.entries.get(index+1).ID)
 		}
 	}
 	m.undo.reset()
-	return pausedCount
+	slices.Sort(showIDs)
+	return showIDs
 }
 
 // hasTickets reports whether the show has a held or sold seat.

@@ -168,6 +168,7 @@ func restoreFixture(t *testing.T, directory string, cluster *config.Cluster, arc
 	restored.ClusterID, restored.DataDirectory = wire.ClusterID{2}, t.TempDir()
 	result, err := backup.Restore(t.Context(), backup.RestoreOptions{
 		Cluster: &restored, ReplicaIndexes: []int{0}, BackupPath: filepath.Join(directory, backupName), ArchiveDirectories: archiveDirectories,
+		SkipsArchive: len(archiveDirectories) == 0,
 	})
 	require.NoError(t, err)
 	return &restored, result

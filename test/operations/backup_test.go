@@ -85,7 +85,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	requireText(t, d.runCommand(0, "verify", backupPath, archiveDirectory, d.getDataDirectory(replica)), "archive of cluster")
 	requireText(t, d.runCommand(1, "restore", backupPath), "create a new cluster")
 
-	restoreCluster(t, backupPath).requireRestoredSale(countsBeforeBackup)
+	restoreCluster(t, backupPath, "--no-archive").requireRestoredSale(countsBeforeBackup)
 	restoreCluster(t, backupPath, "--archive", archiveDirectory).requireRestoredSale(load.getAcknowledgedCounts())
 
 	require.NoError(t, os.Truncate(backupPath, 1000))
