@@ -86,10 +86,10 @@ func printNextSteps(output io.Writer, cluster *config.Cluster, path string) {
 		fmt.Fprintf(output, "  Applications need only %s.\n", credentials.GetClientPath(directory, credentials.RoleSales.String()))
 		fmt.Fprintln(output, "  Keep authority.key and clients/ off the nodes.")
 	}
-	fmt.Fprintln(output, "\nStart every node, each on its host. A new cluster serves once all replicas are up.")
+	fmt.Fprintln(output, "\nStart every node, each on its host:")
 	for _, id := range cluster.GetNodeIDs() {
 		node, _ := cluster.GetNode(id)
 		fmt.Fprintf(output, "  packlog %s --config %s --index %d    # clients: %s\n", id.Kind, path, id.Index, node.ClientAddress)
 	}
-	fmt.Fprintf(output, "\nThen check it:\n  packlog status --config %s\n", path)
+	fmt.Fprintf(output, "\nThen begin the cluster's history, once, and check it:\n  packlog bootstrap --config %s\n  packlog status --config %[1]s\n", path)
 }

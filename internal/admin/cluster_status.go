@@ -176,6 +176,9 @@ func (s *ClusterStatus) addProblem(format string, arguments ...any) {
 }
 
 func (s *ClusterStatus) explainUnavailability() string {
+	if problem := s.explainHistoryProblem(); problem != "" {
+		return problem
+	}
 	var unreachable, unverified, failed []string
 	for _, report := range s.Replicas {
 		switch {

@@ -32,6 +32,7 @@ type ReplicaControl interface {
 	RequestCheckpoint() error
 	TransferPrimary(ctx context.Context) error
 	TrustDisk() error
+	Bootstrap() error
 }
 
 // HandlerOptions describes the node that a handler serves.
@@ -75,6 +76,7 @@ func NewHandler(options HandlerOptions) *Handler {
 		h.addOperation(checkpointPath, func(context.Context) error { return replica.RequestCheckpoint() })
 		h.addOperation(transferPrimaryPath, replica.TransferPrimary)
 		h.addOperation(trustDiskPath, func(context.Context) error { return replica.TrustDisk() })
+		h.addOperation(bootstrapPath, func(context.Context) error { return replica.Bootstrap() })
 	}
 	if options.HasProfiler {
 		h.AddRoute("GET /debug/pprof/", isAdmin, pprof.Index)

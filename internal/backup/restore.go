@@ -202,5 +202,6 @@ func (o *RestoreOptions) writeDirectory(ctx context.Context, directory string, r
 	if err := target.Log.Reset(head); err != nil {
 		return wire.Checksum{}, err
 	}
-	return manifest.StateHash, target.WriteMetadata(storage.Metadata{WasVerified: true})
+	historyID := wire.ComputeRestoredHistoryID(o.Cluster.ClusterID, head.Checksum, manifest.StateHash)
+	return manifest.StateHash, target.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: historyID})
 }

@@ -37,6 +37,11 @@ type Cluster struct {
 	ArchiveDirectory     string         `toml:"archive_directory" comment:"If set, replica N copies each log segment to archive_directory/replica-N before recycling it."`
 	CredentialsDirectory string         `toml:"credentials_directory" comment:"Certificates and client credentials. If empty, there is no TLS and no authentication."`
 
+	// AllowVolatileDataDirectory accepts a DataDirectory on tmpfs or ramfs, which takes the disk out of a
+	// measurement. It is off because a reboot then loses acknowledged requests; turn it on only for a test
+	// or a benchmark (journal/165-bootstrap-and-history.md).
+	AllowVolatileDataDirectory bool `toml:"allow_volatile_data_directory,omitempty"`
+
 	Replicas []Node `toml:"replicas" comment:"The position in this list is the replica index. Addresses may change; the count and the order may not."`
 	Gateways []Node `toml:"gateways,omitempty" comment:"Standalone gateways. Each replica also runs an embedded gateway."`
 

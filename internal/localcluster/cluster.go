@@ -72,7 +72,7 @@ type Cluster struct {
 	isClosed        bool
 }
 
-// Start launches every node and waits until all are ready.
+// Start launches every node, bootstraps a new cluster, and waits until all are ready.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{options: options, nodes: map[config.NodeID]*node{}}
 	if err := c.start(ctx); err != nil {
@@ -100,13 +100,16 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	if err := c.bootstrap(ctx); err != nil {
+		return err
+	}
 	return c.WaitUntilReady(ctx)
 }
 
 func (c *Cluster) createDirectory() (err error) {
 	directory := c.options.Directory
 	if directory == "" {
-		if directory, err = os.MkdirTemp("", "packlog-"); err != nil {
+		if directory, err = createTemporaryDirectory(); err != nil {
 			return err
 		}
 	}
@@ -204,15 +207,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, ids ...config.NodeID) erro
 	if len(ids) == 0 {
 		ids = slices.DeleteFunc(c.GetNodeIDs(), func(id config.NodeID) bool { return !c.isExpectedToAnswer(id) })
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	return admin.RetryUntilSuccess(ctx, func() error {
-		for _, id := range ids {
-			if err := c.getExitError(id); err != nil {
-				cancel(err)
-				return fmt.Errorf("%s is not running", id)
-			}
-		}
+	return c.retryWhileRunning(ctx, ids, func(ctx context.Context) error {
 		for _, id := range ids {
 			status, err := c.Admin.GetStatus(ctx, id)
 			if err != nil {
@@ -223,6 +218,21 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, ids ...config.NodeID) erro
 			}
 		}
 		return nil
+	})
+}
+
+// retryWhileRunning calls attempt until it succeeds, ctx ends or one of the given nodes exits.
+func (c *Cluster) retryWhileRunning(ctx context.Context, ids []config.NodeID, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	return admin.RetryUntilSuccess(ctx, func() error {
+		for _, id := range ids {
+			if err := c.getExitError(id); err != nil {
+				cancel(err)
+				return fmt.Errorf("%s is not running", id)
+			}
+		}
+		return attempt(ctx)
 	})
 }
 

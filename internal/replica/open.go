@@ -57,6 +57,7 @@ func (r *Replica) readDiskState(recovered *storage.Recovered) (vsr.DiskState, er
 			WasVerified: metadata.WasVerified,
 			Lost:        wire.Position{View: metadata.LostView, Op: metadata.LostOp},
 			Generations: metadata.Generations,
+			HistoryID:   metadata.HistoryID,
 		},
 		Committed: r.execution.applied,
 	}

@@ -156,6 +156,7 @@ func (h protocolHost) WriteMetadata(metadata vsr.Metadata, done func()) {
 			LostView:    metadata.Lost.View,
 			LostOp:      metadata.Lost.Op,
 			Generations: metadata.Generations,
+			HistoryID:   metadata.HistoryID,
 		})
 	}, done)
 }

@@ -57,10 +57,10 @@ type Replica struct {
 
 // HandlePeerMessage takes a message from a peer, and keeps its slices.
 func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
-	if int(message.Sender) >= r.ReplicaCount || int(message.Sender) == r.Index {
+	isAccepted := r.protocol.HandleMessage(message)
+	if !isAccepted {
 		return
 	}
-	r.protocol.HandleMessage(message)
 	switch message.Type {
 	case wire.PeerPrepareOutline:
 		r.handleOutline(message)
@@ -103,6 +103,7 @@ func (r *Replica) Tick() {
 	r.checkpointForSpace()
 	r.expireTransferRequests()
 	r.compareStateHashes()
+	r.logHistoryWait()
 }
 
 // Flush acts on everything that happened since the last Flush.

@@ -20,6 +20,10 @@ type Status struct {
 	IsVerified bool `json:"is_verified"`
 	// IsUnconfirmed marks an unverified disk that reaches its watermark. It needs a majority, not a recovery.
 	IsUnconfirmed bool `json:"is_unconfirmed"`
+	// HistoryID is zero until the data directory has joined a history. NeedsBootstrap says that the
+	// connected peers are empty too.
+	HistoryID      wire.HistoryID `json:"history_id,omitzero"`
+	NeedsBootstrap bool           `json:"needs_bootstrap"`
 	// WaitingReason says what a replica that is not in normal status waits for.
 	WaitingReason string `json:"waiting_reason,omitempty"`
 	// StorageError is the error that currently keeps the replica out of the quorum.
@@ -108,6 +112,7 @@ func (r *Replica) GetStatus() Status {
 	status.State, status.View, status.IsPrimary = role.Status.String(), role.View, role.IsPrimary
 	status.IsVerified = role.Status != wire.StatusRecovering
 	status.IsUnconfirmed = !status.IsVerified && r.protocol.HasWatermark()
+	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
 	status.WaitingReason = r.protocol.DescribeWait()
 	if err := errors.Join(r.failure, r.disk.spaceError); err != nil {
 		status.StorageError = err.Error()

@@ -179,6 +179,13 @@ func (n *ReplicaNode) TransferPrimary(ctx context.Context) error {
 // TrustDisk records that the operator vouches for this replica's disk.
 func (n *ReplicaNode) TrustDisk() error { return n.callCore((*replica.Replica).TrustDisk) }
 
+// Bootstrap begins the history of a new cluster, or says why it cannot yet.
+func (n *ReplicaNode) Bootstrap() error {
+	var refusal error
+	err := n.callCore(func(core *replica.Replica) { refusal = core.Bootstrap() })
+	return cmp.Or(err, refusal)
+}
+
 // Wait returns when the replica has stopped: nil after Close, and otherwise the cause.
 func (n *ReplicaNode) Wait() error {
 	<-n.done

@@ -51,6 +51,9 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 			return fmt.Errorf("data_directory: %w", err)
 		}
 	}
+	if err := p.checkDataDirectoryIsDurable(); err != nil {
+		return err
+	}
 	if directory := p.Cluster.GetArchiveDirectory(p.Index); directory != "" {
 		nodeOptions.ArchiveFileSystem = storage.NewArchiveFileSystem(directory)
 	}
@@ -63,6 +66,17 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 	p.superviseNode(p.replica)
 	p.measureDisk = admin.NewDiskMeter(p.Cluster.GetDataDirectory(p.Index))
 	return nil
+}
+
+// checkDataDirectoryIsDurable refuses a file system on which a sync stores nothing.
+func (p *process) checkDataDirectoryIsDurable() error {
+	directory := p.Cluster.GetDataDirectory(p.Index)
+	isMemoryBacked, err := storage.IsMemoryBacked(directory)
+	if err != nil || !isMemoryBacked || p.Cluster.AllowVolatileDataDirectory {
+		return err
+	}
+	return fmt.Errorf("data_directory: %s is on tmpfs or ramfs, so a reboot would erase acknowledged requests; "+
+		"mount a disk there, or set allow_volatile_data_directory=true for a test", directory)
 }
 
 func (p *process) openWatermark() (storage.WatermarkStore, error) {

@@ -23,10 +23,13 @@ type commitments struct {
 	verifiedGeneration uint64
 	// generations is what its latest message has announced.
 	generations wire.Generations
+	// historyID is the first history that it has announced.
+	historyID wire.HistoryID
 }
 
 func (o *oracle) recordCommitments(sender *replicaNode, message *wire.PeerMessage) {
 	sender.recordGeneration(message)
+	o.checkHistoryID(sender, message.HistoryID)
 	if message.Status != wire.StatusRecovering && message.HasFlag(wire.StateViewDurable) {
 		sender.commitments.durableView = message.View
 	}

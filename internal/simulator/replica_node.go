@@ -199,6 +199,7 @@ func (n *replicaNode) handleFailure(err error) {
 func (n *replicaNode) tick() {
 	n.post(vsr.TickInterval, n.tick)
 	n.core.Tick()
+	n.repeatBootstrap()
 	n.finishCall()
 }
 

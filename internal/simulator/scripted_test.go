@@ -424,7 +424,7 @@ func TestWatermarkOutlastsAnUnfinishedClaim(t *testing.T) {
 		primary := s.findPrimary()
 		backup := s.getBackup(primary, 1)
 		claim := &wire.PeerMessage{Type: wire.PeerHeartbeat, Sender: uint8(backup.index)}
-		claim.Status, claim.Incarnation = wire.StatusRecovering, 1
+		claim.Status, claim.Incarnation, claim.HistoryID = wire.StatusRecovering, 1, backup.commitments.historyID
 		claim.Generations[backup.index] = backup.commitments.highestGeneration + 1<<32
 		s.sendPeerMessage(backup, primary, claim)
 		s.waitForConvergence()

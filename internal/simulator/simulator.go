@@ -110,7 +110,7 @@ func (s *simulation) runPhases() {
 	s.runFor(s.parameters.injectionDuration)
 
 	s.stopFaults()
-	if s.drawChance(0.5) {
+	if s.drawChance(0.5) && s.hasEveryReplicaJoined() {
 		s.runWithMajorityOnly()
 	}
 	s.startServers()

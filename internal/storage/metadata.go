@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -20,7 +22,14 @@ type Metadata struct {
 	LostView, LostOp uint64
 	// Generations holds the replica's own generation, and the latest that it knows of each peer.
 	Generations wire.Generations
+	// HistoryID is zero until the directory has joined a history.
+	HistoryID wire.HistoryID
+	// Seal is set from a graceful stop until the next start consumes it.
+	Seal wire.Seal
 }
+
+// sizeWithoutHistory is the size of a metadataLayout of the first release, which ends with Generations.
+const sizeWithoutHistory = 97
 
 type storedMetadata struct {
 	identity Identity
@@ -49,7 +58,14 @@ func encodeMetadata(stored storedMetadata) []byte {
 
 func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error) {
 	var layout metadataLayout
+	hasHistoryField := len(data) != sizeWithoutHistory
+	if !hasHistoryField {
+		data = slices.Concat(data, make([]byte, binary.Size(layout)-len(data)))
+	}
 	_, err := parseStruct(data, &layout)
+	if !hasHistoryField && layout.Metadata.WasVerified {
+		layout.Metadata.HistoryID = wire.HistoryID(clusterID)
+	}
 	identity := Identity{
 		ClusterID:         clusterID,
 		ReplicaIndex:      int(layout.ReplicaIndex),
@@ -75,3 +91,7 @@ func checkIdentity(actual, expected Identity) error {
 	}
 	return nil
 }
+
+// GetHistoryID returns the history of the directory, or zero until the replica has joined one, which it
+// does before it writes a log or a checkpoint. It may be called from any goroutine.
+func (s *Storage) GetHistoryID() wire.HistoryID { return *s.historyID.Load() }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -107,6 +108,7 @@ type Storage struct {
 
 	metadataMutex sync.Mutex
 	metadataFile  *mirroredFile
+	historyID     atomic.Pointer[wire.HistoryID]
 	// secret is random and never leaves the directory, so that client bytes
 	// inside a log record cannot pass for a record header.
 	secret uint64
@@ -143,6 +145,7 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 		return err
 	}
 	s.metadataFile, s.secret = state.metadataFile, cmp.Or(state.secret, s.options.Secret, drawSecret())
+	s.historyID.Store(new(state.Metadata.HistoryID))
 	if state.Damage != nil || !state.metadataFile.areCopiesEqual {
 		if err := s.WriteMetadata(state.Metadata); err != nil {
 			return err
@@ -177,6 +180,7 @@ func (s *Storage) WriteMetadata(metadata Metadata) error {
 	if err := s.metadataFile.write(encodeMetadata(storedMetadata{s.identity, s.secret, metadata})); err != nil {
 		return fmt.Errorf("write metadata: %w", err)
 	}
+	s.historyID.Store(&metadata.HistoryID)
 	return nil
 }
 

@@ -84,16 +84,24 @@ func GetWatermarkPath(directory string, clusterID wire.ClusterID, replicaIndex i
 // checkMemoryBacked refuses a directory on a disk, where a restored snapshot would hold an old
 // watermark together with the old data directory that reaches it.
 func checkMemoryBacked(directory string) error {
-	var status unix.Statfs_t
-	if err := unix.Statfs(directory, &status); errors.Is(err, unix.ENOENT) {
+	isMemoryBacked, err := IsMemoryBacked(directory)
+	switch {
+	case errors.Is(err, unix.ENOENT):
 		return fmt.Errorf("%w: %s does not exist", ErrWatermarkUnavailable, directory)
-	} else if err != nil {
-		return fmt.Errorf("read the file system type of %s: %w", directory, err)
+	case err == nil && !isMemoryBacked:
+		return fmt.Errorf("%w: %s is on another file system, expected tmpfs", ErrWatermarkUnavailable, directory)
 	}
-	if magic := uint32(status.Type); magic != unix.TMPFS_MAGIC && magic != unix.RAMFS_MAGIC {
-		return fmt.Errorf("%w: %s has file system type %#x, expected tmpfs", ErrWatermarkUnavailable, directory, magic)
+	return err
+}
+
+// IsMemoryBacked reports whether directory is on tmpfs or ramfs, so that a reboot erases it.
+func IsMemoryBacked(directory string) (bool, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return false, fmt.Errorf("read the file system type of %s: %w", directory, err)
 	}
-	return nil
+	magic := uint32(status.Type)
+	return magic == unix.TMPFS_MAGIC || magic == unix.RAMFS_MAGIC, nil
 }
 
 // OpenWatermarkStore maps and locks the replica's watermark file, which it

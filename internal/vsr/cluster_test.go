@@ -53,15 +53,22 @@ type testNode struct {
 
 // newTestCluster returns a cluster in normal status in view 1, whose primary is node 1.
 func newTestCluster(t *testing.T, replicaCount int) *testCluster {
+	c := newEmptyCluster(t, replicaCount)
+	c.waitUntil("the bootstrap to be accepted", func() bool { return c.nodes[BootstrapIndex].Bootstrap() == nil })
+	if primary := c.waitForPrimary(); primary.index != 1 || primary.view != 1 {
+		t.Fatalf("first primary is replica %d in view %d, expected replica 1 in view 1", primary.index, primary.view)
+	}
+	return c
+}
+
+// newEmptyCluster returns running replicas with empty disks.
+func newEmptyCluster(t *testing.T, replicaCount int) *testCluster {
 	c := &testCluster{t: t, committed: map[uint64]wire.Checksum{}}
 	for index := range replicaCount {
 		c.nodes = append(c.nodes, &testNode{cluster: c, index: index})
 	}
 	for _, node := range c.nodes {
 		node.start()
-	}
-	if primary := c.waitForPrimary(); primary.index != 1 || primary.view != 1 {
-		t.Fatalf("first primary is replica %d in view %d, expected replica 1 in view 1", primary.index, primary.view)
 	}
 	return c
 }

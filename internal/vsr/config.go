@@ -82,6 +82,8 @@ type Metadata struct {
 	Lost wire.Position
 	// Generations holds the replica's own generation, and the latest that it knows of each peer.
 	Generations wire.Generations
+	// HistoryID is zero until the disk has joined a history (history.go).
+	HistoryID wire.HistoryID
 }
 
 // DiskState is what a replica found on its disk.

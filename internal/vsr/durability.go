@@ -25,12 +25,12 @@ func (r *Replica) writeMetadata() {
 	r.isWritingMetadata = true
 	metadata := r.metadata
 	r.host.WriteMetadata(metadata, func() {
-		hasNewGenerations := metadata.Generations != r.durableMetadata.Generations
+		previous := r.durableMetadata
 		r.isWritingMetadata, r.durableMetadata = false, metadata
 		r.storeWatermark()
 		if r.status == wire.StatusViewChange && r.isViewDurable() {
 			r.broadcast(wire.PeerJoinView)
-		} else if hasNewGenerations {
+		} else if metadata.Generations != previous.Generations || metadata.HistoryID != previous.HistoryID {
 			r.broadcast(wire.PeerHeartbeat)
 		}
 	})

@@ -16,6 +16,7 @@ type peer struct {
 	clocks         peerClocks
 	// request is the peer's unanswered poll request.
 	request pollRequest
+	contact peerContact
 }
 
 func (r *Replica) iteratePeers(yield func(int, *peer) bool) {

@@ -1,6 +1,7 @@
 package vsr
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/palomar-seats/packlog/internal/wire"
@@ -28,8 +29,13 @@ func (r *Replica) TrustDisk() {
 	}
 }
 
+// isTrustEffective gives the peers RepairTicks to offer a later log.
+func (r *Replica) isTrustEffective() bool {
+	return r.recovery.isTrusted && r.tick-r.recovery.trustTick > r.Limits.RepairTicks
+}
+
 func (r *Replica) continueRecovery() {
-	if r.status != wire.StatusRecovering {
+	if r.status != wire.StatusRecovering || r.GetHistoryID().IsZero() {
 		return
 	}
 	var incarnations incarnationSet
@@ -91,9 +97,8 @@ func (r *Replica) findRecoveryObstacle() recoveryObstacle {
 		return obstacleConfirmation
 	}
 	replyCount, latest := r.poll.summarizeReplies()
-	isTrusted := r.recovery.isTrusted && r.tick-r.recovery.trustTick > r.Limits.RepairTicks
 	switch {
-	case isTrusted || r.hasVerifiedQuorum():
+	case r.isTrustEffective() || r.hasVerifiedQuorum():
 	case replyCount < r.ReplicaCount-1:
 		return obstacleReplies
 	case r.hasMajorityLostItsLog(latest):
@@ -152,7 +157,7 @@ func (r *Replica) hasMajorityLostItsLog(latest wire.Position) bool {
 func (r *Replica) DescribeWait() string {
 	switch {
 	case r.status == wire.StatusRecovering:
-		return r.describeRecovery()
+		return cmp.Or(r.DescribeHistoryWait(), r.describeRecovery())
 	case r.status == wire.StatusNormal && !r.viewChange.isVoting:
 		return ""
 	case r.viewChange.isVoting:

@@ -106,11 +106,16 @@ func (r *Replica) GetStatistics() Statistics { return r.statistics }
 func (r *Replica) getMajority() int { return r.ReplicaCount/2 + 1 }
 
 // HandleMessage processes a message from a peer. It takes note of the sender's state in messages of
-// any type, and ignores the rest of those that belong to the Host.
-func (r *Replica) HandleMessage(message *wire.PeerMessage) {
+// any type, and ignores the rest of those that belong to the Host. If it returns false, the Host must
+// ignore the message too.
+func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 	sender := int(message.Sender)
 	if sender >= r.ReplicaCount || sender == r.Index {
-		return
+		return false
+	}
+	hasSameHistory := r.recordContact(message)
+	if !hasSameHistory {
+		return false
 	}
 	r.observePeer(sender, &message.ReplicaState)
 	r.mergeGenerations(&message.Generations)
@@ -137,6 +142,7 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) {
 		r.handleRepairResponse(message)
 	default:
 	}
+	return true
 }
 
 // Tick advances the timeouts by TickInterval.
@@ -154,6 +160,7 @@ func (r *Replica) Tick() {
 
 // Flush acts on everything that happened since the last Flush.
 func (r *Replica) Flush() {
+	r.joinHistory()
 	r.continueRepair()
 	r.continueRecovery()
 	r.createDeferredWatermark()
@@ -179,7 +186,10 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 		Durable:     r.log.durable.GetPosition(),
 		Lost:        r.durableMetadata.Lost,
 		Generations: r.durableMetadata.Generations,
+		HistoryID:   r.durableMetadata.HistoryID,
 	}
+	committed := r.GetCommittedHeader()
+	message.CommitView, message.CommitChecksum = committed.View, committed.Checksum
 	for index := range r.iterateLivePeers {
 		message.HeardMask |= 1 << index
 	}

@@ -88,6 +88,8 @@ const (
 	StateWatermark
 	// StateGatewayOutage says that a gateway has told the sender recently that it reaches no primary.
 	StateGatewayOutage
+	// StateStopping says that the sender has begun a graceful stop.
+	StateStopping
 )
 
 // CheckpointSummary identifies a replica's latest durable checkpoint.
@@ -105,6 +107,8 @@ type ReplicaState struct {
 	Flags  StateFlags
 	// HeardMask has bit i set if the sender has heard from replica i recently.
 	HeardMask uint8
+	// SealWitnessMask is the Seal.WitnessMask of a sender that has not consumed its seal yet, or 0.
+	SealWitnessMask uint8
 	// Incarnation is drawn at random when the replica starts.
 	Incarnation uint64
 	// Sequence orders the messages of one incarnation.
@@ -126,6 +130,16 @@ type ReplicaState struct {
 	Checkpoint CheckpointSummary
 	// Generations are those that the sender's disk records, its own included.
 	Generations Generations
+	// HistoryID is the history that the sender's disk records.
+	HistoryID HistoryID
+	// CommitView and CommitChecksum are those of the prepare at Commit.
+	CommitView     uint64
+	CommitChecksum Checksum
+}
+
+// GetCommitPosition returns the end of the log that the sender knows to be committed.
+func (s *ReplicaState) GetCommitPosition() Position {
+	return Position{View: s.CommitView, Op: s.Commit, Checksum: s.CommitChecksum}
 }
 
 // HasFlag reports whether flag is set.
@@ -142,7 +156,7 @@ type PeerMessage struct {
 	Body        []byte
 }
 
-const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 3*8
+const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 16 + 24 + 3*8
 
 // AppendPeerMessageHeader appends the frame up to the slices of GetPayloads, which the caller
 // writes next.
@@ -152,11 +166,13 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 		size += len(prepare.Bytes)
 	}
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
-	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.HeardMask, 0, 0, 0)
+	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.HeardMask, m.SealWitnessMask, 0, 0)
 	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset, uint64(m.Clock), uint64(m.TimeEstimate))
 	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
 	buffer = append(appendUint64s(buffer, m.Checkpoint.Op, m.Checkpoint.Offset), m.Checkpoint.StateHash[:]...)
 	buffer = appendUint64s(buffer, m.Generations[:]...)
+	buffer = append(buffer, m.HistoryID[:]...)
+	buffer = append(appendUint64s(buffer, m.CommitView), m.CommitChecksum[:]...)
 	return appendUint64s(buffer, m.Nonce, m.First, m.Last)
 }
 
@@ -183,22 +199,26 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 		Type:   PeerMessageType(prefix[0]),
 		Sender: prefix[1],
 		ReplicaState: ReplicaState{
-			Status:         ReplicaStatus(prefix[2]),
-			Flags:          StateFlags(prefix[3]),
-			HeardMask:      prefix[4],
-			Incarnation:    input.readUint64(),
-			Sequence:       input.readUint64(),
-			View:           input.readUint64(),
-			Commit:         input.readUint64(),
-			OldestOp:       input.readUint64(),
-			ExecutedOffset: input.readUint64(),
-			Clock:          int64(input.readUint64()),
-			TimeEstimate:   int64(input.readUint64()),
-			Head:           input.readPosition(),
-			Durable:        input.readPosition(),
-			Lost:           input.readPosition(),
-			Checkpoint:     CheckpointSummary{Op: input.readUint64(), Offset: input.readUint64(), StateHash: input.readChecksum()},
-			Generations:    input.readGenerations(),
+			Status:          ReplicaStatus(prefix[2]),
+			Flags:           StateFlags(prefix[3]),
+			HeardMask:       prefix[4],
+			SealWitnessMask: prefix[5],
+			Incarnation:     input.readUint64(),
+			Sequence:        input.readUint64(),
+			View:            input.readUint64(),
+			Commit:          input.readUint64(),
+			OldestOp:        input.readUint64(),
+			ExecutedOffset:  input.readUint64(),
+			Clock:           int64(input.readUint64()),
+			TimeEstimate:    int64(input.readUint64()),
+			Head:            input.readPosition(),
+			Durable:         input.readPosition(),
+			Lost:            input.readPosition(),
+			Checkpoint:      CheckpointSummary{Op: input.readUint64(), Offset: input.readUint64(), StateHash: input.readChecksum()},
+			Generations:     input.readGenerations(),
+			HistoryID:       HistoryID(input.readChecksum()),
+			CommitView:      input.readUint64(),
+			CommitChecksum:  input.readChecksum(),
 		},
 		Nonce: input.readUint64(),
 		First: input.readUint64(),

@@ -34,9 +34,11 @@ const (
 )
 
 var (
-	fixtureMetadata = storage.Metadata{View: 3, WasVerified: true, Generations: wire.Generations{1<<32 | 7, 2<<32 | 8, 3<<32 | 9}}
-	sessionSecret   = [multibatch.SecretSize]byte{1, 2, 3}
-	soldID, heldID  = reservation.ID{15: 1}, reservation.ID{15: 2}
+	fixtureMetadata = storage.Metadata{
+		View: 3, WasVerified: true, Generations: wire.Generations{1<<32 | 7, 2<<32 | 8, 3<<32 | 9}, HistoryID: wire.HistoryID{1},
+	}
+	sessionSecret  = [multibatch.SecretSize]byte{1, 2, 3}
+	soldID, heldID = reservation.ID{15: 1}, reservation.ID{15: 2}
 )
 
 func newQueryBatch(events ...reservation.Event) multibatch.Batch {

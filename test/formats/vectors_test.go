@@ -3,6 +3,7 @@ package formats_test
 import (
 	"encoding/hex"
 	"encoding/json"
+	"flag"
 	"maps"
 	"os"
 	"path/filepath"
@@ -20,6 +21,11 @@ import (
 // vectorsName holds the frames between nodes, and a change feed block, in hexadecimal. The client
 // protocol has its own vectors in /testdata.
 const vectorsName = "wire-vectors.json"
+
+// linkVectorsPath holds the frames between nodes that have changed since the fixture's release.
+const linkVectorsPath = "testdata/link-vectors.json"
+
+var updatesLinkVectors = flag.Bool("update-link-vectors", false, "rewrite "+linkVectorsPath+" after a change of the link format")
 
 // vector is a value, its encoding by this version, and the parser that must recover the value.
 type vector struct {
@@ -65,6 +71,7 @@ func newVectors() map[string]vector {
 			Status: wire.StatusNormal, Flags: wire.StateViewDurable | wire.StateTrusted, HeardMask: 4, Incarnation: 6, Sequence: 7, View: 8,
 			Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, TimeEstimate: 31, Head: newPosition(13), Durable: newPosition(16), Lost: newPosition(19),
 			Checkpoint: wire.CheckpointSummary{Op: 22, Offset: 23, StateHash: wire.Checksum{24}}, Generations: wire.Generations{25, 26, 27, 28, 29, 30},
+			SealWitnessMask: 32, HistoryID: wire.HistoryID{33}, CommitView: 34, CommitChecksum: wire.Checksum{35},
 		}}
 		if messageType == wire.PeerPrepare || messageType == wire.PeerRepairResponse {
 			message.Prepares = []*wire.Prepare{prepare}
@@ -158,6 +165,14 @@ func TestWireVectors(t *testing.T) {
 	var committed map[string]string
 	require.NoError(t, json.Unmarshal(data, &committed))
 	vectors, encoded := newVectors(), encodeVectors()
+	if *updatesLinkVectors {
+		changed := maps.Clone(encoded)
+		maps.DeleteFunc(changed, func(name, text string) bool { return committed[name] == text })
+		writeJSON(t, linkVectorsPath, changed)
+	}
+	data, err = os.ReadFile(linkVectorsPath)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &committed))
 	if actual, expected := slices.Sorted(maps.Keys(vectors)), slices.Sorted(maps.Keys(committed)); !slices.Equal(actual, expected) {
 		t.Fatalf("vectors are %v, expected %v", actual, expected)
 	}

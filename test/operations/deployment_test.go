@@ -111,6 +111,7 @@ func deployCluster(t *testing.T, replicaCount, gatewayCount int, overrides ...st
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.startNode(id)
 	}
+	d.runCommand(0, "bootstrap")
 	d.waitUntilHealthy()
 	return d
 }

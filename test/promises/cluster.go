@@ -99,6 +99,7 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 	c.writeNodeFiles()
 	if c.err == nil {
 		c.startStoppedNodes()
+		c.runCommand(c.binaryPath, "bootstrap", "--config", c.getPath("cluster.toml"))
 		c.waitUntilHealthy()
 	}
 	return c

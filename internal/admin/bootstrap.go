@@ -1,0 +1,104 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/vsr"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const bootstrapPath = "/v1/bootstrap"
+
+// BootstrapResult is the outcome of Client.Bootstrap.
+type BootstrapResult struct {
+	HistoryID wire.HistoryID
+	// IsNew is false if a replica had this history before the call.
+	IsNew bool
+}
+
+// Bootstrap waits until every replica runs with an empty data directory, begins their history, and waits
+// for its first primary. As soon as a replica reports an earlier history, it returns that and changes nothing.
+func (c *Client) Bootstrap(ctx context.Context) (BootstrapResult, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var result BootstrapResult
+	err := RetryUntilSuccess(ctx, func() error {
+		err := c.AttemptBootstrap(ctx, &result)
+		if isCredentialError(err) {
+			cancel(errors.New("the credential is refused"))
+		}
+		return err
+	})
+	if err != nil {
+		return result, fmt.Errorf("wait for every replica to accept the bootstrap: %w", err)
+	}
+	if result.IsNew {
+		if _, err := c.WaitForPrimary(ctx); err != nil {
+			return result, fmt.Errorf("history %s has begun, but it does not serve yet: %w", result.HistoryID, err)
+		}
+	}
+	return result, nil
+}
+
+// AttemptBootstrap is one step of Bootstrap, which updates result. It returns nil once a replica has synced a history.
+func (c *Client) AttemptBootstrap(ctx context.Context, result *BootstrapResult) (err error) {
+	result.HistoryID, err = c.findHistoryID(ctx)
+	if err != nil || !result.HistoryID.IsZero() {
+		return err
+	}
+	if err := c.Call(ctx, config.NewReplicaID(vsr.BootstrapIndex), http.MethodPost, bootstrapPath, nil); err != nil {
+		return err
+	}
+	result.IsNew = true
+	return fmt.Errorf("replica-%d has not synced the new history", vsr.BootstrapIndex)
+}
+
+// findHistoryID returns the history of any replica that has one. It returns zero without an error only
+// if every replica answers that it has none.
+func (c *Client) findHistoryID(ctx context.Context) (wire.HistoryID, error) {
+	var failures error
+	for index := range c.cluster.Replicas {
+		status, err := c.GetStatus(ctx, config.NewReplicaID(index))
+		switch {
+		case err != nil:
+			failures = errors.Join(failures, err)
+		case status.Replica == nil:
+			failures = errors.Join(failures, fmt.Errorf("replica-%d reports no replica status", index))
+		case !status.Replica.HistoryID.IsZero():
+			return status.Replica.HistoryID, nil
+		}
+	}
+	return wire.HistoryID{}, failures
+}
+
+// explainHistoryProblem says why replicas without a common history do not serve, or returns "".
+func (s *ClusterStatus) explainHistoryProblem() string {
+	var historyIDs []wire.HistoryID
+	answerCount, emptyCount := 0, 0
+	for _, report := range s.Replicas {
+		if report.Status == nil {
+			continue
+		}
+		answerCount++
+		if report.Status.Replica.NeedsBootstrap {
+			emptyCount++
+		}
+		if id := report.Status.Replica.HistoryID; !id.IsZero() && !slices.Contains(historyIDs, id) {
+			historyIDs = append(historyIDs, id)
+		}
+	}
+	switch {
+	case emptyCount > 0 && emptyCount == answerCount:
+		return "The cluster waits for 'packlog bootstrap': every running replica has an empty data directory. " +
+			"Run it only if the cluster is new. If it had data, mount the volumes or correct data_directory, and restart the replicas."
+	case len(historyIDs) > 1:
+		return fmt.Sprintf("The replicas have %d different histories and refuse each other. The reasons follow.", len(historyIDs))
+	default:
+		return ""
+	}
+}
