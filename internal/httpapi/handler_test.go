@@ -107,6 +107,30 @@ func TestRetryThroughAnotherGatewayReturnsTheFirstResult(t *testing.T) {
 	other.expect(200, "GET /v1/shows/1/sections/Stalls", "", "", `"held":0`)
 }
 
+func TestQuotedAndBareKeysAreOneKey(t *testing.T) {
+	c := newCaller(t, fakecluster.New(t))
+	for quoted, bare := range map[string]string{`"k1"`: `k1`, `"k\"\\2"`: `k"\2`} {
+		first := c.expect(200, holdPath, quoted, seatsBody)
+		c.expect(200, holdPath, bare, seatsBody, first)
+		c.expect(422, holdPath, bare, strings.Replace(seatsBody, `"B"`, `"C"`, 1))
+	}
+	c.expect(400, holdPath, `""`, seatsBody, "has 0 bytes")
+}
+
+func TestRangeOfIndexesMayCrossRows(t *testing.T) {
+	const body = `{"show":1,"section":"Stalls","seat_index":19,"quantity":2,"reservation_id":"` + orderID + `"}`
+	newCaller(t, fakecluster.New(t)).expect(200, holdPath, "1", body, `[{"row":"A","seat":"20"},{"row":"B","seat":"1"}]`)
+}
+
+func TestReadsForbidCaching(t *testing.T) {
+	c := newCaller(t, fakecluster.New(t))
+	for _, target := range []string{"GET /v1/shows/1", "GET /v1/shows/2"} {
+		if value := c.send(target, "", "").Header().Get("Cache-Control"); value != "no-store" {
+			t.Errorf("%s has Cache-Control %q, expected no-store", target, value)
+		}
+	}
+}
+
 func TestBadInputIsNamed(t *testing.T) {
 	c := newCaller(t, fakecluster.New(t))
 	for _, test := range []struct {
@@ -119,6 +143,11 @@ func TestBadInputIsNamed(t *testing.T) {
 		{400, "}", "} x", "after the JSON object"},
 		{400, seatsBody, "[]", "body is a JSON array"},
 		{400, `"row"`, `"rwo"`, `unknown field \"rwo\"`},
+		{400, `"seat":"3"`, `"seat":"3","seat":"4"`, `\"seat\" appears twice`},
+		{400, `"seat":"3"`, `"seat":"3","SEAT":"4"`, `\"SEAT\" appears twice`},
+		{400, `"seat":"3"`, `"seat":"\\\":{","\u0073eat":"4"`, `field \"seat\" appears twice`},
+		{404, `"seat":"3"`, `"seat":"20"`, `to the end of row \"B\" is 1`},
+		{404, `"row":"B","seat":"3"`, `"row":"J","seat":"20"`, `to the end of row \"J\" is 1`},
 		{400, `"3"`, `3`, `\"seat\" is a JSON number, expected a string`},
 		{400, `:2,`, `:-2,`, "expected an integer from 0 to 65535"},
 		{400, `:2,`, `:0,`, "invalid_quantity"},
@@ -132,11 +161,14 @@ func TestBadInputIsNamed(t *testing.T) {
 		{404, `"B"`, `"Z"`, `row \"Z\", seat \"3\"`},
 		{413, "{", "{" + strings.Repeat(" ", maxBodySize), "body_too_large"},
 	} {
-		c.expect(test.statusCode, holdPath, test.expected, strings.Replace(seatsBody, test.old, test.new, 1), test.expected)
+		c.expect(test.statusCode, holdPath, reservation.NewID().String(), strings.Replace(seatsBody, test.old, test.new, 1), test.expected)
 	}
 	c.expect(400, holdPath, "", seatsBody, "Idempotency-Key")
 	c.expect(400, "POST /v1/requests", "1", `{"events":[]}`, "0 events")
 	c.expect(400, "POST /v1/requests", "1", `{"events":[{"operation":"lookup_show"},{}]}`, "events[0]")
+	c.expect(400, "POST /v1/requests", "1", `{"events":[{}],"Events":[]}`, "appears twice")
+	c.expect(400, holdPath+"?quantity=4", "1", seatsBody, `\"quantity\" is unknown`)
+	c.expect(400, "GET /v1/shows/1/sections/Stalls/seat?seat_index=1&seat_index=2", "", "", "expected one")
 	c.expect(400, "GET /v1/shows/first", "", "", `show is \"first\"`)
 	c.expect(400, "GET /v1/shows/1/sections/Stalls/seats?limit=5000", "", "", "limit is 5000")
 	c.expect(400, "GET /v1/shows/1/sections/Stalls/seats?page=2", "", "", `\"page\" is unknown`)

@@ -21,6 +21,9 @@ func (h *handler) getReservation(ctx context.Context, request *http.Request, _ c
 	if err != nil {
 		return nil, jsonapi.NewInputError("reservation_id: %v", err)
 	}
+	if _, err := parseQuery(request); err != nil {
+		return nil, err
+	}
 	return h.service.GetReservation(ctx, reservationID)
 }
 
@@ -62,17 +65,28 @@ func (h *handler) getSeat(ctx context.Context, request *http.Request, _ credenti
 	return h.service.GetSeat(ctx, selector)
 }
 
-// parseSelector reads the show and the section from the path, and rejects query parameters other
-// than parameterNames.
-func parseSelector(request *http.Request, parameterNames ...string) (jsonapi.Event, url.Values, error) {
+// parseQuery rejects query parameters that are repeated or not in parameterNames.
+func parseQuery(request *http.Request, parameterNames ...string) (url.Values, error) {
 	query, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
-		return jsonapi.Event{}, nil, jsonapi.NewInputError("invalid query: %v", err)
+		return nil, jsonapi.NewInputError("invalid query: %v", err)
 	}
-	for name := range query {
+	for name, values := range query {
 		if !slices.Contains(parameterNames, name) {
-			return jsonapi.Event{}, nil, jsonapi.NewInputError("query parameter %q is unknown, expected one of %q", name, parameterNames)
+			return nil, jsonapi.NewInputError("query parameter %q is unknown, expected one of %q", name, parameterNames)
 		}
+		if len(values) > 1 {
+			return nil, jsonapi.NewInputError("query parameter %q has the values %q, expected one", name, values)
+		}
+	}
+	return query, nil
+}
+
+// parseSelector reads the show and the section from the path, and the query as parseQuery does.
+func parseSelector(request *http.Request, parameterNames ...string) (jsonapi.Event, url.Values, error) {
+	query, err := parseQuery(request, parameterNames...)
+	if err != nil {
+		return jsonapi.Event{}, nil, err
 	}
 	show, showError := parseNumber("show", request.PathValue("show"), nil)
 	sectionID, sectionError := parseNumber("section_id", request.PathValue("section_id"), nil)

@@ -18,7 +18,11 @@ const (
 	outcomeUnknown    = "unknown"
 )
 
-var jsonContentType = []string{"application/json"}
+var (
+	jsonContentType = []string{"application/json"}
+	// noStore keeps a cache from answering a linearizable read with an earlier state.
+	noStore = []string{"no-store"}
+)
 
 // statusBody is a response body with its own status code.
 type statusBody struct {
@@ -93,6 +97,7 @@ func writeResponse(writer http.ResponseWriter, body any, err error) {
 		statusCode, body = withStatus.statusCode, withStatus.body
 	}
 	writer.Header()["Content-Type"] = jsonContentType
+	writer.Header()["Cache-Control"] = noStore
 	if statusCode >= http.StatusInternalServerError {
 		writer.Header().Set("Retry-After", "1")
 	}

@@ -2,26 +2,14 @@ package httpapi
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
 	"net/http"
-	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/reservation"
-)
-
-const (
-	// maxBodySize holds 64 indented events with every field.
-	maxBodySize = 128 << 10
-	maxKeySize  = 255
 )
 
 type requestBody struct {
@@ -68,9 +56,14 @@ func (h *handler) execute(ctx context.Context, request *http.Request, principal 
 	if err != nil {
 		return nil, err
 	}
-	key := request.Header.Get("Idempotency-Key")
-	if isWrite && (key == "" || len(key) > maxKeySize) {
-		return nil, jsonapi.NewInputError("the Idempotency-Key header has %d bytes; a write needs a unique key of 1 to %d bytes", len(key), maxKeySize)
+	if _, err := parseQuery(request); err != nil {
+		return nil, err
+	}
+	var key string
+	if isWrite {
+		if key, err = parseIdempotencyKey(request.Header); err != nil {
+			return nil, err
+		}
 	}
 	encoded, err := h.service.EncodeEvents(ctx, events)
 	if err != nil {
@@ -105,47 +98,4 @@ func authorize(principal credentials.Principal, events []jsonapi.Event) (isWrite
 		isWrite = true
 	}
 	return isWrite, nil
-}
-
-// decodeBody decodes exactly one JSON value without unknown fields.
-func decodeBody(request *http.Request, value any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxBodySize))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(value)
-	if err == nil {
-		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
-			return nil
-		} else if _, isSyntaxError := errors.AsType[*json.SyntaxError](err); err == nil || isSyntaxError {
-			return jsonapi.NewInputError("body has data after the JSON object")
-		}
-	}
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return newAPIError(http.StatusRequestEntityTooLarge, "body_too_large", "body exceeds %d bytes", maxBodySize)
-	}
-	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		if typeError.Field == "" {
-			return jsonapi.NewInputError("body is a JSON %s, expected an object", typeError.Value)
-		}
-		return jsonapi.NewInputError("field %q is a JSON %s, expected %s", typeError.Field, typeError.Value, describeType(typeError.Type))
-	}
-	if errors.Is(err, io.EOF) {
-		return jsonapi.NewInputError("body is empty, expected a JSON object")
-	}
-	return jsonapi.NewInputError("invalid body: %s", strings.TrimPrefix(err.Error(), "json: "))
-}
-
-// describeType names a Go type in the terms of JSON.
-func describeType(goType reflect.Type) string {
-	switch goType.Kind() {
-	case reflect.Uint16, reflect.Uint32:
-		return fmt.Sprintf("an integer from 0 to %d", uint64(1)<<goType.Bits()-1)
-	case reflect.Bool:
-		return "true or false"
-	case reflect.Slice:
-		return "an array"
-	case reflect.Struct:
-		return "an object"
-	default:
-		return "a string"
-	}
 }

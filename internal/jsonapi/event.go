@@ -25,7 +25,7 @@ type Event struct {
 	Row       string  `json:"row,omitempty"`
 	Seat      string  `json:"seat,omitempty"`
 	SeatIndex *uint32 `json:"seat_index,omitempty"`
-	// Quantity counts consecutive seat indexes. The default is 1.
+	// Quantity counts consecutive seat indexes, within Row if Seat is set. The default is 1.
 	Quantity  *uint16 `json:"quantity,omitempty"`
 	LineIndex *uint32 `json:"line_index,omitempty"`
 

@@ -72,7 +72,7 @@ func newSeatLabel(label reservation.Label) SeatLabel {
 
 // EncodeEvents validates the events of one request and resolves their labels. Equal input always
 // gives equal output. An error is an *InputError, a *client.RejectionError for a label that does not
-// exist, or a *client.RequestError; in each case nothing was applied.
+// exist or a range that leaves its row, or a *client.RequestError; in each case nothing was applied.
 func (s *Service) EncodeEvents(ctx context.Context, events []Event) ([]reservation.Event, error) {
 	if len(events) < 1 || len(events) > client.MaxEventCount {
 		return nil, NewInputError("request has %d events, expected 1 to %d", len(events), client.MaxEventCount)
@@ -90,6 +90,9 @@ func (s *Service) EncodeEvents(ctx context.Context, events []Event) ([]reservati
 	err := s.resolveLabels(ctx, events, encoded, false)
 	if err == nil {
 		err = s.resolveLabels(ctx, events, encoded, true)
+	}
+	if err == nil {
+		err = s.checkRowEnds(ctx, events, encoded)
 	}
 	if err != nil {
 		return nil, err

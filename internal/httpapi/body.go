@@ -1,0 +1,122 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/palomar-seats/packlog/internal/jsonapi"
+)
+
+// maxBodySize holds 64 indented events with every field.
+const maxBodySize = 128 << 10
+
+// decodeBody decodes exactly one JSON value without unknown or repeated fields.
+func decodeBody(request *http.Request, value any) error {
+	body, err := io.ReadAll(http.MaxBytesReader(nil, request.Body, maxBodySize))
+	if err != nil {
+		return convertDecodeError(err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return convertDecodeError(err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return jsonapi.NewInputError("body has data after the JSON object")
+	}
+	return checkUniqueFields(body)
+}
+
+// checkUniqueFields rejects an object that names a field twice, in any letter case: encoding/json would
+// silently keep the last value. body must be valid JSON without unknown fields. This scan takes a
+// twentieth of the time of json.Decoder.Token.
+func checkUniqueFields(body []byte) error {
+	names := make([][]byte, 0, 16) // Of all open objects, with nil at the start of each.
+	var lastString []byte          // With its quotes.
+	for index := 0; index < len(body); index++ {
+		switch body[index] {
+		case '"':
+			lastString = body[index:findStringEnd(body, index)]
+			index += len(lastString) - 1
+		case '{':
+			names = append(names, nil)
+		case '}':
+			names = names[:findObjectStart(names)]
+		case ':':
+			name := unescapeName(lastString)
+			isEqual := func(other []byte) bool { return bytes.EqualFold(other, name) }
+			if slices.ContainsFunc(names[findObjectStart(names)+1:], isEqual) {
+				return jsonapi.NewInputError("field %q appears twice, expected each field at most once", name)
+			}
+			names = append(names, name)
+		}
+	}
+	return nil
+}
+
+// findStringEnd returns the index after the JSON string whose opening quote is at startIndex.
+func findStringEnd(body []byte, startIndex int) int {
+	index := startIndex + 1
+	for ; body[index] != '"'; index++ {
+		if body[index] == '\\' {
+			index++
+		}
+	}
+	return index + 1
+}
+
+func findObjectStart(names [][]byte) int {
+	index := len(names) - 1
+	for names[index] != nil {
+		index--
+	}
+	return index
+}
+
+func unescapeName(quoted []byte) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
+	}
+	var name string
+	_ = json.Unmarshal(quoted, &name) // The whole body has already been decoded.
+	return []byte(name)
+}
+
+func convertDecodeError(err error) error {
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return newAPIError(http.StatusRequestEntityTooLarge, "body_too_large", "body exceeds %d bytes", maxBodySize)
+	}
+	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		if typeError.Field == "" {
+			return jsonapi.NewInputError("body is a JSON %s, expected an object", typeError.Value)
+		}
+		return jsonapi.NewInputError("field %q is a JSON %s, expected %s", typeError.Field, typeError.Value, describeType(typeError.Type))
+	}
+	if errors.Is(err, io.EOF) {
+		return jsonapi.NewInputError("body is empty, expected a JSON object")
+	}
+	return jsonapi.NewInputError("invalid body: %s", strings.TrimPrefix(err.Error(), "json: "))
+}
+
+// describeType names a Go type in the terms of JSON.
+func describeType(goType reflect.Type) string {
+	switch goType.Kind() {
+	case reflect.Uint16, reflect.Uint32:
+		return fmt.Sprintf("an integer from 0 to %d", uint64(1)<<goType.Bits()-1)
+	case reflect.Bool:
+		return "true or false"
+	case reflect.Slice:
+		return "an array"
+	case reflect.Struct:
+		return "an object"
+	default:
+		return "a string"
+	}
+}
