@@ -39,7 +39,7 @@ command with the same --reservation takes nothing twice.`,
 			event.ReservationID = new(reservation.NewID())
 		}
 		event.Operation = reservation.OperationHold
-		if !flags.hasSeat() {
+		if !flags.hasSeat() && !command.Flags().Changed("row") {
 			section, err := session.service.GetSection(ctx, flags.getSectionSelector())
 			if err != nil {
 				return err

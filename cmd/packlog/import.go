@@ -10,9 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/internal/manifest"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 func init() { registerCommand(groupUse, newImportCommand) }
@@ -29,7 +27,7 @@ type importFlags struct {
 }
 
 func newImportCommand() *cobra.Command {
-	var flags importFlags
+	flags := importFlags{parseOptions: manifest.ParseOptions{Headers: map[string]string{}}}
 	command := &cobra.Command{
 		Use: "import FILE", Short: "Load a CSV manifest of seats, seat ranges and pools into a show (admin role)",
 		Long: `Load a CSV manifest into a show, and create the show if it does not exist.
@@ -37,8 +35,8 @@ FILE (- for standard input) has the columns section,row,seat or
 section,row,first_seat,last_seat or section,capacity.
 
 Repeating an import is safe: it adds what is missing, and keeps held and sold seats.
-The limits and --paused apply only when the show is created. A new show opens once
-it is complete; after an interrupted import it stays paused.` + exitCodeHelp,
+The limits and --paused apply to an existing show too. A new show opens once it is
+complete; after an interrupted import it stays paused.` + exitCodeHelp,
 		Example: "  packlog import venue.csv --dry-run\n  packlog import venue.csv --show 2 --customer-limit 8 --paused",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -50,10 +48,30 @@ it is complete; after an interrupted import it stays paused.` + exitCodeHelp,
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "check the file and print its sections, without a cluster")
 	command.Flags().BoolVar(&flags.isPaused, "paused", false, "reject holds until 'packlog sale open'")
 	addLimitFlags(command, &flags.show.event)
-	command.Flags().StringToStringVar(&flags.parseOptions.Headers, "column", nil, "read a column from another header, as `column=header`; repeatable")
+	command.Flags().Func("column", "read a column from another header, as `column=header`; repeatable", flags.addColumns)
+	command.Flags().BoolVar(&flags.parseOptions.HasLiteralLabels, "literal-labels", false,
+		"accept labels that look like ranges, dates, sums or other spellings, such as the seat 1-10")
 	command.Flags().StringVar(&flags.parseOptions.Encoding, "encoding", "", "`name` of the file's encoding, such as windows-1252 (default: UTF-8)")
 	flags.addFlags(command)
+	rejectAmbiguousFlags(command)
 	return command
+}
+
+// addColumns adds the assignments of one --column flag, which commas may separate.
+func (f *importFlags) addColumns(text string) error {
+	assignments := []string{text}
+	if strings.Count(text, "=") > 1 {
+		assignments = strings.Split(text, ",")
+	}
+	for _, assignment := range assignments {
+		name, header, hasHeader := strings.Cut(assignment, "=")
+		name = strings.ToLower(strings.TrimSpace(name))
+		if _, isRepeated := f.parseOptions.Headers[name]; isRepeated || !hasHeader {
+			return errors.New("expected column=header, once per column")
+		}
+		f.parseOptions.Headers[name] = header
+	}
+	return nil
 }
 
 func (f *importFlags) runImport(command *cobra.Command, path string) error {
@@ -65,7 +83,11 @@ func (f *importFlags) runImport(command *cobra.Command, path string) error {
 		return err
 	}
 	if len(parsed.IgnoredColumns) > 0 {
-		command.PrintErrf("ignored columns: %s\n", strings.Join(parsed.IgnoredColumns, ", "))
+		command.PrintErrf("ignored columns: %s\n", quoteUnprintable(strings.Join(parsed.IgnoredColumns, ", ")))
+	}
+	if lines := parsed.InferredAisleLines; len(lines) > 0 {
+		command.PrintErrf("jumps in seat numbers that are read as aisles: %d, the first on line %d (aisle_before=no overrides)\n",
+			len(lines), lines[0])
 	}
 	output := userSession{command: command, isJSON: f.isJSON}
 	if f.isDryRun {
@@ -76,7 +98,13 @@ func (f *importFlags) runImport(command *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
-	return output.printValue(report, func(table *userTable) { table.title = formatImportReport(*f.show.event.Show, report) })
+	err = output.printValue(report, func(table *userTable) { table.title = formatImportReport(*f.show.event.Show, report) })
+	if err != nil || report.TakenBlockedSeatCount == 0 {
+		return err
+	}
+	command.PrintErrf("packlog: seats that the manifest blocks, but that are held or sold: %d; "+
+		"release or refund them and repeat the import\n", report.TakenBlockedSeatCount)
+	return exitCodeRejected
 }
 
 func (f *importFlags) readManifest(command *cobra.Command, path string) (*manifest.Manifest, error) {
@@ -102,14 +130,10 @@ func (f *importFlags) importManifest(ctx context.Context, command *cobra.Command
 		return manifest.Report{}, err
 	}
 	defer connection.Close()
-	f.show.event.Operation = reservation.OperationCreateShow
-	creation, err := jsonapi.NewService(connection).EncodeEvents(ctx, []jsonapi.Event{f.show.event})
-	if err != nil {
-		return manifest.Report{}, err
-	}
 	lastReportTime := time.Now()
 	return manifest.Import(ctx, connection, parsed, manifest.ImportOptions{
-		Show: creation[0].Show, CustomerLimit: creation[0].Value, HoldLimitSeconds: creation[0].TimeoutSeconds, IsPaused: f.isPaused,
+		Show: *f.show.event.Show, IsPaused: f.isPaused,
+		CustomerLimit: f.show.event.CustomerLimit, HoldLimitSeconds: f.show.event.HoldLimitSeconds,
 		ReportProgress: func(step string, doneCount, totalCount int) {
 			if time.Since(lastReportTime) >= importProgressInterval {
 				lastReportTime = time.Now()
@@ -142,9 +166,6 @@ func formatImportReport(show uint32, report manifest.Report) string {
 		show, action, report.CreatedSectionCount, report.CreatedSeatCount, report.ExistingSeatCount, report.ResizedPoolCount)
 	if report.UnlistedSeatCount > 0 {
 		text += fmt.Sprintf("\nseats kept although the manifest omits them: %d (withdraw them with 'packlog inventory block')", report.UnlistedSeatCount)
-	}
-	if report.TakenBlockedSeatCount > 0 {
-		text += fmt.Sprintf("\nseats not blocked because they are held or sold: %d", report.TakenBlockedSeatCount)
 	}
 	if report.IsSalePaused {
 		text += fmt.Sprintf("\nthe sale is paused; open it with 'packlog sale open --show %d'", show)

@@ -19,42 +19,48 @@ func init() {
 	}
 }
 
-func newConfirmCommand() *cobra.Command {
-	command, event := newReservationCommand(reservation.OperationConfirm, "Sell the seats that a reservation holds", "")
+func addReplacementDataFlag(command *cobra.Command, event *jsonapi.Event) {
 	addTextFlag(command, &event.UserData, "user-data", "up to 32 bytes in `hex` that replace the user data of each seat")
-	return command
+}
+
+func newConfirmCommand() *cobra.Command {
+	const summary = "Sell the seats that a reservation holds"
+	return newReservationCommand(reservation.OperationConfirm, summary, "", addReplacementDataFlag)
 }
 
 func newReleaseCommand() *cobra.Command {
-	command, _ := newReservationCommand(reservation.OperationRelease, "Free the seats that a reservation holds", "")
-	return command
+	return newReservationCommand(reservation.OperationRelease, "Free the seats that a reservation holds", "", nil)
 }
 
 func newExtendCommand() *cobra.Command {
-	command, event := newReservationCommand(reservation.OperationExtend, "Postpone the expiry of a reservation's holds", " --hold-timeout 10m")
-	addSecondsFlag(command, &event.TimeoutSeconds, "hold-timeout", "`duration` from now until the hold expires")
-	requireFlags(command, "hold-timeout")
-	return command
+	const summary = "Postpone the expiry of a reservation's holds"
+	return newReservationCommand(reservation.OperationExtend, summary, " --hold-timeout 10m",
+		func(command *cobra.Command, event *jsonapi.Event) {
+			addSecondsFlag(command, &event.TimeoutSeconds, "hold-timeout", "`duration` from now until the hold expires")
+			requireFlags(command, "hold-timeout")
+		})
 }
 
 func newRefundCommand() *cobra.Command {
-	command, _ := newReservationCommand(reservation.OperationRefund, "Return the sold seats of a reservation to sale", "")
-	return command
+	return newReservationCommand(reservation.OperationRefund, "Return the sold seats of a reservation to sale", "", nil)
 }
 
 func newTransferCommand() *cobra.Command {
-	command, event := newReservationCommand(reservation.OperationTransfer, "Move sold seats to another customer's reservation",
-		" \\\n    --to-reservation 7c1f3e9b5a2d4c60b8e7f4a1d3c29e05 --to-customer 5d8a2b6f1c3e4a79b0d4e8f2a6c1b357")
-	addTextFlag(command, &event.TargetReservationID, "to-reservation", "reservation `ID` of the recipient")
-	addTextFlag(command, &event.CustomerID, "to-customer", "customer `ID` of the recipient")
-	addTextFlag(command, &event.UserData, "user-data", "up to 32 bytes in `hex` that replace the user data of each seat")
-	requireFlags(command, "to-reservation", "to-customer")
-	return command
+	return newReservationCommand(reservation.OperationTransfer, "Move sold seats to another customer's reservation",
+		" \\\n    --to-reservation 7c1f3e9b5a2d4c60b8e7f4a1d3c29e05 --to-customer 5d8a2b6f1c3e4a79b0d4e8f2a6c1b357",
+		func(command *cobra.Command, event *jsonapi.Event) {
+			addTextFlag(command, &event.TargetReservationID, "to-reservation", "reservation `ID` of the recipient")
+			addTextFlag(command, &event.CustomerID, "to-customer", "customer `ID` of the recipient")
+			addReplacementDataFlag(command, event)
+			requireFlags(command, "to-reservation", "to-customer")
+		})
 }
 
-// newReservationCommand returns the command of an operation on the seats of an existing
-// reservation, and the event that further flags may fill.
-func newReservationCommand(operation reservation.Operation, summary, exampleFlags string) (*cobra.Command, *jsonapi.Event) {
+// newReservationCommand returns the command of an operation on the seats of an existing reservation.
+// addFlags, if not nil, adds the operation's own flags.
+func newReservationCommand(operation reservation.Operation, summary, exampleFlags string,
+	addFlags func(*cobra.Command, *jsonapi.Event),
+) *cobra.Command {
 	example := "  packlog " + operation.String() + " " + exampleReservationFlag
 	command := &cobra.Command{
 		Use:   operation.String(),
@@ -67,8 +73,11 @@ the command addresses the whole reservation; the seat flags select a part.`,
 	addTextFlag(command, &flags.event.ReservationID, "reservation", "reservation `ID`")
 	requireFlags(command, "reservation")
 	flags.addRangeFlags(command)
+	if addFlags != nil {
+		addFlags(command, &flags.event)
+	}
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
-		if flags.hasLocation() {
+		if flags.hasLocation() || command.Flags().Changed("row") {
 			return session.applyEvents(ctx, flags.getEvents()...)
 		}
 		events, err := session.service.ExpandReservation(ctx, flags.event)
@@ -76,5 +85,5 @@ the command addresses the whole reservation; the seat flags select a part.`,
 			return err
 		}
 		return session.applyEvents(ctx, events...)
-	}), &flags.event
+	})
 }

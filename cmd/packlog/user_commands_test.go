@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -91,6 +93,51 @@ func TestUserCommandsNameBadInput(t *testing.T) {
 	s.expect(1, "confirm ORDER --show 1", "needs section")
 	s.expect(1, "lookup ORDER --show 1", "excludes")
 	s.expect(exitCodeRejected, "hold --show 1 --section Stall", `section "Stall" of show 1`)
+}
+
+func TestAmbiguousFlagsChangeNothing(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	s.expect(0, "hold ORDER --show 1 --section Stalls --row B --seat 3 --seat 4")
+	s.expect(1, "release ORDER --seat=", "empty")
+	s.expect(1, "release ORDER --section=", "empty")
+	s.expect(1, "release ORDER --row=", "needs show")
+	s.expect(1, "confirm ORDER --user-data=", "empty")
+	s.expect(1, "confirm --reservation GIFT ORDER", "given twice")
+	s.expect(1, "hold --show 1 --section Stalls --seat=", "empty")
+	s.expect(1, "hold --show 1 --section Stalls --row A --seat 1 --row C --seat 2", "given twice")
+	s.expect(1, "hold --show 1 --section Stalls --row A --seat 1,1", "repeated")
+	s.expect(1, "hold --show 1 --section Stalls --row A --seat 1,5 --quantity 2", "lists 2 seats")
+	s.expect(exitCodeRejected, "hold --show 1 --section Stalls --row A --seat 20 --quantity 2", `end of row "A"`)
+	s.expect(0, "lookup --show 1", "Stalls 0 seated 200 198 2 0 0")
+}
+
+func writeManifest(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "venue.csv")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestImportReportsWhatItDidNotDo(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	path := writeManifest(t, "section,row,seat,blocked,No\x1b[2Jte,\nStalls,A,1,yes,,x\nStalls,A,9\n")
+	s.expect(0, "import --dry-run "+path, `"No\x1b[2Jte, column 6 (no header)"`, "aisles: 1, the first on line 3")
+	s.expect(1, "import --dry-run --column row=Row --column row=Seat "+path, "once per column")
+	s.expect(0, "hold ORDER --show 1 --section Stalls --row A --seat 1")
+	s.expect(exitCodeRejected, "import --show 1 "+path, "held or sold: 1")
+	s.expect(exitCodeRejected, "import --show 1 --customer-limit 2 "+path, "show_in_use")
+	s.expect(0, "release ORDER")
+	s.expect(0, "import --show 1 --paused --customer-limit 2 "+path)
+	s.expect(0, "lookup --show 1", "sale paused, customer limit 2")
+}
+
+func TestTablesEscapeControlCharacters(t *testing.T) {
+	var output strings.Builder
+	table := userTable{headers: []string{"SECTION"}, rows: [][]string{{"Pit\x1b[2J"}, {"Café"}}}
+	if err := table.write(&output); err != nil || output.String() != "SECTION\n\"Pit\\x1b[2J\"\nCafé\n" {
+		t.Errorf("output is %q with error %v, expected an escaped label", output.String(), err)
+	}
 }
 
 func TestUserCommandsReportTheOutcome(t *testing.T) {

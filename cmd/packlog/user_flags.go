@@ -76,6 +76,7 @@ type userSession struct {
 func addUserAction(command *cobra.Command, action func(context.Context, *userSession) error) *cobra.Command {
 	var flags userFlags
 	flags.addFlags(command)
+	rejectAmbiguousFlags(command)
 	command.Args = cobra.NoArgs
 	command.Flags().SortFlags = false
 	if command.Long == "" {

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
@@ -49,7 +51,7 @@ func (t *userTable) write(output io.Writer) error {
 		var cells []string
 		for column, cell := range row {
 			if isUsed[column] {
-				cells = append(cells, cmp.Or(cell, "-"))
+				cells = append(cells, cmp.Or(quoteUnprintable(cell), "-"))
 			}
 		}
 		if len(cells) > 0 {
@@ -61,6 +63,19 @@ func (t *userTable) write(output io.Writer) error {
 		return err
 	}
 	return writer.Flush()
+}
+
+// quoteUnprintable escapes text with a character that a terminal would interpret. The binary protocol
+// accepts any bytes as a label.
+func quoteUnprintable(text string) string {
+	if utf8.ValidString(text) && !strings.ContainsFunc(text, isTerminalControl) {
+		return text
+	}
+	return strconv.Quote(text)
+}
+
+func isTerminalControl(character rune) bool {
+	return unicode.In(character, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
 }
 
 func (t *userTable) addResults(results []jsonapi.Result) {

@@ -2,9 +2,12 @@ package main
 
 import (
 	"encoding"
+	"encoding/csv"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -74,14 +77,37 @@ func (f *seatFlags) addSectionFlags(command *cobra.Command) {
 func (f *seatFlags) addSeatFlags(command *cobra.Command) {
 	f.addSectionFlags(command)
 	command.Flags().StringVar(&f.event.Row, "row", "", "row `label`")
-	command.Flags().StringSliceVar(&f.seatLabels, "seat", nil, "seat `labels` within the row, separated by commas")
+	command.Flags().Func("seat", "seat `labels` within the row, separated by commas", f.addSeatLabels)
 	addNumberFlag(command, &f.event.SeatIndex, "seat-index", "seat `index` within the section, instead of --row and --seat")
 	command.MarkFlagsMutuallyExclusive("seat", "seat-index")
+}
+
+// addSeatLabels appends the labels of one --seat flag, in which CSV quoting protects a comma.
+func (f *seatFlags) addSeatLabels(list string) error {
+	labels, err := csv.NewReader(strings.NewReader(list)).Read()
+	if err != nil {
+		return fmt.Errorf("expected labels separated by commas: %w", err)
+	}
+	for _, label := range labels {
+		label = strings.TrimSpace(label)
+		if label == "" || slices.Contains(f.seatLabels, label) {
+			return fmt.Errorf("label %q is empty or repeated", label)
+		}
+		f.seatLabels = append(f.seatLabels, label)
+	}
+	return nil
 }
 
 func (f *seatFlags) addRangeFlags(command *cobra.Command) {
 	f.addSeatFlags(command)
 	addNumberFlag(command, &f.event.Quantity, "quantity", "`number` of consecutive seats, 1 to 64 (default 1)")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if len(f.seatLabels) > 1 && f.event.Quantity != nil && *f.event.Quantity != 1 {
+			return fmt.Errorf("--quantity is %d and --seat lists %d seats: expected a list or a first seat and a quantity",
+				*f.event.Quantity, len(f.seatLabels))
+		}
+		return nil
+	}
 }
 
 func requireSection(command *cobra.Command) {

@@ -17,12 +17,13 @@ import (
 // concurrentRequestCount is the number of requests that an import keeps in flight.
 const concurrentRequestCount = 64
 
-// ImportOptions selects the show and the settings that it gets if the import creates it.
+// ImportOptions selects the show and its settings. A nil limit keeps the show's value, or the default.
 type ImportOptions struct {
 	Show             uint32
-	CustomerLimit    uint32
-	HoldLimitSeconds uint32
-	IsPaused         bool
+	CustomerLimit    *uint32
+	HoldLimitSeconds *uint32
+	// IsPaused pauses the sale before the first change, and leaves it paused.
+	IsPaused bool
 	// ReportProgress, if not nil, is called after each request of a step, one call at a time.
 	ReportProgress func(step string, doneCount, totalCount int)
 }
@@ -52,6 +53,8 @@ type sectionPlan struct {
 	newCapacity uint32
 	isLabeled   []bool   // By seat index, up to oldCapacity.
 	seatIndexes []uint32 // By position in Seats.
+	// unlistedIndexes has the labeled seats that the manifest omits.
+	unlistedIndexes []uint32
 }
 
 const unassigned = ^uint32(0)
@@ -64,23 +67,32 @@ type seatReference struct {
 
 type importer struct {
 	ImportOptions
-	submitter client.Submitter
-	plans     []*sectionPlan
-	report    Report
+	submitter        client.Submitter
+	operations       client.Operations
+	saleState        reservation.SaleState // During the writes.
+	plans            []*sectionPlan
+	hasLiteralLabels bool
+	sectionIDEnd     uint32 // Before the import.
+	report           Report
 }
 
 // Import makes the show contain the manifest. It needs the administrator role. It reads what exists
 // before it writes, keeps the index and the state of every seat that it finds by label, and removes
 // nothing. So a failed import is completed by calling Import again. A new show is paused until
-// it is complete, and stays paused if the call that created it fails.
+// it is complete, and stays paused if the call that created it fails. In an open sale, a new seat
+// is blocked until it has its label and its aisle.
 func Import(ctx context.Context, submitter client.Submitter, manifest *Manifest, options ImportOptions) (Report, error) {
-	im := importer{ImportOptions: options, submitter: submitter}
+	im := importer{
+		ImportOptions: options, submitter: submitter, operations: client.NewOperations(submitter),
+		hasLiteralLabels: manifest.hasLiteralLabels,
+	}
 	for _, section := range manifest.Sections {
 		im.plans = append(im.plans, &sectionPlan{Section: section})
 	}
 	for _, runStep := range []func(context.Context) error{
-		im.createShow, im.findSections, im.readCapacities, im.findSeats, im.findUnlistedSeats, im.assignSeatIndexes,
-		im.resizeSections, im.createSections, im.labelSeats, im.blockSeats, im.openSale,
+		im.findShow, im.findSections, im.checkSectionSpellings, im.readCapacities,
+		im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings, im.assignSeatIndexes,
+		im.configureShow, im.writeSections, im.blockSeats, im.labelSeats, im.labelStagedSeats, im.openSale,
 	} {
 		if err := runStep(ctx); err != nil {
 			return im.report, err
@@ -161,26 +173,6 @@ func (im *importer) filterSeats(isMatch func(seatReference) bool) (references []
 	return references
 }
 
-func (im *importer) createShow(ctx context.Context) error {
-	event := reservation.NewCreateShow(im.Show, im.CustomerLimit)
-	event.TimeoutSeconds = im.HoldLimitSeconds
-	event.Flags = reservation.FlagPaused // Until the aisles and the blocked seats are set.
-	result, err := client.NewOperations(im.submitter).Apply(ctx, event)
-	im.report.IsShowCreated = result.Status == reservation.StatusOK
-	return err
-}
-
-// openSale opens only a show that this import created, because an operator may have paused another.
-func (im *importer) openSale(ctx context.Context) error {
-	operations := client.NewOperations(im.submitter)
-	if im.report.IsShowCreated && !im.IsPaused {
-		return operations.SetSaleState(ctx, im.Show, reservation.SaleOpen)
-	}
-	show, err := operations.GetShow(ctx, im.Show)
-	im.report.IsSalePaused = show.SaleState == reservation.SalePaused
-	return err
-}
-
 // findSections resolves the section labels, and gives unused IDs to the new sections.
 func (im *importer) findSections(ctx context.Context) error {
 	err := submitAll(ctx, im, "finding sections", im.plans,
@@ -197,10 +189,11 @@ func (im *importer) findSections(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	show, err := client.NewOperations(im.submitter).GetShow(ctx, im.Show)
+	show, err := im.operations.GetShow(ctx, im.Show)
 	if err != nil {
 		return err
 	}
+	im.sectionIDEnd = show.SectionIDEnd
 	for offset, plan := range im.filterPlans(func(plan *sectionPlan) bool { return !plan.exists }) {
 		if plan.id = show.SectionIDEnd + uint32(offset); plan.id > reservation.MaxSectionID {
 			return &LineError{plan.Line, fmt.Errorf("section %q needs ID %d: the limit is %d", plan.Label, plan.id, reservation.MaxSectionID)}
@@ -274,6 +267,7 @@ func (im *importer) findUnlistedSeats(ctx context.Context) error {
 				return nil
 			}
 			r.plan.isLabeled[r.index] = true
+			r.plan.unlistedIndexes = append(r.plan.unlistedIndexes, uint32(r.index))
 			return r.plan.checkStatus(reservation.OperationLookupSeatLabel, result.Status)
 		})
 }
@@ -305,72 +299,4 @@ func (im *importer) assignSeatIndexes(context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (im *importer) resizeSections(ctx context.Context) error {
-	resized := im.filterPlans(func(plan *sectionPlan) bool { return plan.exists && plan.newCapacity != plan.oldCapacity })
-	return submitAll(ctx, im, "resizing sections", resized,
-		func(plan *sectionPlan) reservation.Event {
-			return reservation.NewSetCapacity(im.Show, plan.id, plan.newCapacity)
-		},
-		func(plan *sectionPlan, result *reservation.Result) error {
-			if plan.IsPool && result.Status == reservation.StatusOK {
-				im.report.ResizedPoolCount++
-			}
-			return plan.checkStatus(reservation.OperationSetCapacity, result.Status)
-		})
-}
-
-// createSections links each creation to its label, so that no section is left without one. A
-// request has an even number of events, so it never splits a pair.
-func (im *importer) createSections(ctx context.Context) error {
-	type sectionEvent struct {
-		plan  *sectionPlan
-		event reservation.Event
-	}
-	var items []sectionEvent
-	for _, plan := range im.filterPlans(func(plan *sectionPlan) bool { return !plan.exists }) {
-		creation := reservation.NewCreateSection(im.Show, plan.id, plan.newCapacity)
-		if plan.IsPool {
-			creation = reservation.NewCreatePool(im.Show, plan.id, plan.newCapacity)
-		}
-		creation.Flags = reservation.FlagLinked
-		items = append(items, sectionEvent{plan, creation}, sectionEvent{plan, reservation.NewSetSectionLabel(im.Show, plan.id, plan.Label)})
-	}
-	im.report.CreatedSectionCount = len(items) / 2
-	return submitAll(ctx, im, "creating sections", items,
-		func(item sectionEvent) reservation.Event { return item.event },
-		func(item sectionEvent, result *reservation.Result) error {
-			if result.Status == reservation.StatusLinkedEventFailed {
-				return nil // The other event of the pair has the reason.
-			}
-			return item.plan.checkStatus(item.event.Operation, result.Status)
-		})
-}
-
-// labelSeats writes existing labels too, because their aisles may have changed.
-func (im *importer) labelSeats(ctx context.Context) error {
-	return submitAll(ctx, im, "writing seats", im.filterSeats(func(seatReference) bool { return true }),
-		func(r seatReference) reservation.Event {
-			seat, indexes := r.getSeat(), r.plan.seatIndexes
-			hasGapBefore := seat.HasGapBefore || r.index == 0 || indexes[r.index-1]+1 != indexes[r.index]
-			return reservation.NewSetSeatLabel(im.Show, r.plan.id, indexes[r.index], seat.Label, hasGapBefore)
-		},
-		func(r seatReference, result *reservation.Result) error {
-			return r.checkStatus(reservation.OperationSetSeatLabel, result.Status)
-		})
-}
-
-func (im *importer) blockSeats(ctx context.Context) error {
-	return submitAll(ctx, im, "blocking seats", im.filterSeats(func(r seatReference) bool { return r.getSeat().IsBlocked }),
-		func(r seatReference) reservation.Event {
-			return reservation.NewBlock(reservation.Seats{Show: im.Show, Section: r.plan.id, Seat: r.plan.seatIndexes[r.index], Quantity: 1})
-		},
-		func(r seatReference, result *reservation.Result) error {
-			if result.Status == reservation.StatusSeatHeld || result.Status == reservation.StatusSeatSold {
-				im.report.TakenBlockedSeatCount++
-				return nil
-			}
-			return r.checkStatus(reservation.OperationBlock, result.Status)
-		})
 }

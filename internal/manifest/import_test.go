@@ -28,13 +28,15 @@ type localInventory struct {
 	mutex        sync.Mutex
 	machine      *inventory.Machine
 	requestCount int
+	// afterRequest, if not nil, runs under the mutex after each request.
+	afterRequest func()
 	failedNumber int // The request with this number fails without an effect.
 }
 
 func newLocalInventory(t *testing.T) *localInventory {
 	store := statestore.New(statestore.Options{})
 	t.Cleanup(store.Close)
-	local := &localInventory{t: t, machine: inventory.New(store, inventory.Limits{MaxSeatCount: 1 << 14})}
+	local := &localInventory{t: t, machine: inventory.New(store, inventory.Limits{MaxSeatCount: 1 << 16})}
 	local.Operations = client.NewOperations(local)
 	local.machine.BeginPrepare(1, 1, wire.LatestRulesVersion)
 	return local
@@ -46,9 +48,16 @@ func (l *localInventory) Submit(_ context.Context, events ...reservation.Event) 
 	if l.requestCount++; l.requestCount == l.failedNumber {
 		return nil, errInjected
 	}
+	if l.afterRequest != nil {
+		defer l.afterRequest()
+	}
+	return l.execute(events...), nil
+}
+
+func (l *localInventory) execute(events ...reservation.Event) []reservation.Result {
 	results := make([]reservation.Result, len(events))
 	l.machine.Execute(l.machine.Compile(nil, eventview.ViewEventBytes(events)), eventview.ViewResultBytes(results), true)
-	return results, nil
+	return results
 }
 
 func (l *localInventory) importText(text string) (Report, error) {
@@ -94,8 +103,8 @@ func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
 		if _, err := local.importText(text); !errors.Is(err, errInjected) {
 			t.Fatalf("request %d: error = %v, expected the injected one", failedNumber, err)
 		}
-		// Only the first request creates the show, so no seat of an incomplete show was on sale.
-		if report := requireValue(local.importText(text)); failedNumber > 1 && failedNumber < requestCount && !report.IsSalePaused {
+		// Only the second request creates the show, so no seat of an incomplete show was on sale.
+		if report := requireValue(local.importText(text)); failedNumber > 2 && failedNumber < requestCount && !report.IsSalePaused {
 			t.Fatalf("after a failure of request %d: report = %+v, expected a paused sale", failedNumber, report)
 		}
 		if actual := local.listSeats(); !slices.Equal(actual, expected) {
@@ -135,6 +144,76 @@ func TestBestAvailableRespectsImportedRowsAndAisles(t *testing.T) {
 	result := requireValue(local.HoldBestAvailable(ctx, testShow, 0, 3, reservation.ID{1}, reservation.ID{1}, 0))
 	if expected := requireValue(local.ResolveSeat(ctx, testShow, 0, "C", "1")); result.Seat != expected {
 		t.Fatalf("seat = %d, expected %d", result.Seat, expected)
+	}
+}
+
+func TestImportAppliesSettingsToAnExistingShow(t *testing.T) {
+	local, ctx := newLocalInventory(t), t.Context()
+	requireValue(local.importText(header + "Stalls,A,1,3\n"))
+	parsed := mustParse(t, header+"Stalls,A,1,4\n", ParseOptions{})
+	options := ImportOptions{Show: testShow, CustomerLimit: new(uint32(2)), HoldLimitSeconds: new(uint32(60)), IsPaused: true}
+
+	seats := reservation.Seats{Show: testShow, Quantity: 1}
+	requireValue(local.Hold(ctx, seats, reservation.ID{1}, reservation.ID{1}, 0))
+	before := local.listSeats()
+	_, err := Import(ctx, local, parsed, options)
+	if client.GetRejectionStatus(err) != reservation.StatusShowInUse || !slices.Equal(local.listSeats(), before) {
+		t.Fatalf("error = %v, expected show_in_use and no change", err)
+	}
+
+	requireValue(local.Release(ctx, seats, reservation.ID{1}))
+	requireValue(Import(ctx, local, parsed, options))
+	requireValue(Import(ctx, local, parsed, ImportOptions{Show: testShow}))
+	show := requireValue(local.GetShow(ctx, testShow))
+	if show.SaleState != reservation.SalePaused || show.CustomerLimit != 2 || show.HoldLimitSeconds != 60 {
+		t.Fatalf("show = %+v, expected a paused sale with the limits 2 and 60", show)
+	}
+}
+
+func TestBlockedSeatsAreNeverFreeInAnOpenSale(t *testing.T) {
+	const first = header + "Stalls,A,1,2\n"
+	const second = first + "Stalls,B,1,2,,yes\nStalls,C,1,40\nBox,A,1,2,,yes\nBox,B,1,4000\nBox,C,1,2,,yes\n"
+	blockedSeats := [][2]uint32{{0, 2}, {0, 3}, {1, 0}, {1, 1}, {1, 4002}, {1, 4003}} // Section and seat index.
+	reference := newLocalInventory(t)
+	requireValue(reference.importText(second))
+	expected := reference.listSeats()
+
+	for failedNumber, isInterrupted := 1, true; isInterrupted; failedNumber += 1 + failedNumber/12*20 {
+		local := newLocalInventory(t)
+		requireValue(local.importText(first))
+		local.requestCount, local.failedNumber = 0, failedNumber
+		local.afterRequest = func() {
+			for _, seat := range blockedSeats {
+				if local.execute(reservation.NewLookup(testShow, seat[0], seat[1]))[0].State == reservation.SeatFree {
+					t.Errorf("seat %v is free after request %d", seat, local.requestCount)
+				}
+			}
+			if local.execute(reservation.NewLookupShow(testShow))[0].GetShow().SaleState != reservation.SaleOpen {
+				t.Errorf("the sale is not open after request %d", local.requestCount)
+			}
+		}
+		_, err := local.importText(second)
+		isInterrupted, local.failedNumber = err != nil, 0
+		requireValue(local.importText(second))
+		local.afterRequest = nil
+		if !slices.Equal(local.listSeats(), expected) || t.Failed() {
+			t.Fatalf("after a failure of request %d the seats differ from those of one import", failedNumber)
+		}
+	}
+}
+
+func TestReimportRejectsAnotherSpelling(t *testing.T) {
+	local := newLocalInventory(t)
+	requireValue(local.importText(header + "Stalls,A,01,03\n"))
+	before := local.listSeats()
+	for text, expected := range map[string]string{
+		"Stalls,A,1,3\n":   `line 2: section "Stalls" row "A" seat "`,
+		"STALLS,A,01,03\n": `line 2: section "STALLS" is new, but the show has "Stalls"`,
+	} {
+		_, err := local.importText(header + text)
+		if err == nil || !strings.Contains(err.Error(), expected) || !slices.Equal(local.listSeats(), before) {
+			t.Errorf("error = %v, expected %q and no change", err, expected)
+		}
 	}
 }
 

@@ -24,6 +24,10 @@ type Manifest struct {
 	Sections []*Section // In order of first appearance.
 	// IgnoredColumns names the header's columns that have no meaning to the import.
 	IgnoredColumns []string
+	// InferredAisleLines has the line of each seat whose number jumps, so that it starts a block of adjacent seats.
+	InferredAisleLines []int
+
+	hasLiteralLabels bool
 }
 
 // Section is a seated section or a general admission pool.
@@ -42,7 +46,7 @@ type Section struct {
 type Seat struct {
 	Label reservation.Label
 	Line  int32
-	// HasGapBefore is true if the seat starts a row or follows an aisle.
+	// HasGapBefore is true if the seat starts a row, or follows an aisle or a jump in the numbers.
 	HasGapBefore bool
 	IsBlocked    bool
 }

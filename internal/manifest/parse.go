@@ -10,8 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -21,6 +19,8 @@ type ParseOptions struct {
 	Encoding string
 	// Headers maps column names, such as "section", to the file's headers, such as "Area".
 	Headers map[string]string
+	// HasLiteralLabels accepts labels that look like a mistake: a seat "1-10", or the rows "a" and "A".
+	HasLiteralLabels bool
 }
 
 // Parse reads a whole manifest. An error about the content joins one *LineError per invalid line.
@@ -37,7 +37,13 @@ func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := builder{sectionsByName: map[string]*sectionBuilder{}, sectionsByFoldedName: map[string]*sectionBuilder{}}
+	if err := table.checkOverrides(options.Headers); err != nil {
+		return nil, err
+	}
+	b := builder{
+		hasLiteralLabels: options.HasLiteralLabels, checkedNames: map[string]bool{},
+		sectionsByName: map[string]*sectionBuilder{}, sectionsByFoldedName: map[string]*sectionBuilder{},
+	}
 	var lineErrors []error
 	for len(lineErrors) < maxErrorCount {
 		cells, line, err := table.readRecord()
@@ -57,37 +63,46 @@ func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
 	case len(b.sections) == 0:
 		return nil, errors.New("the file has a header, but no seat and no pool")
 	}
-	manifest := &Manifest{IgnoredColumns: table.ignoredColumns}
+	manifest := &Manifest{IgnoredColumns: table.ignoredColumns, hasLiteralLabels: options.HasLiteralLabels}
 	for _, section := range b.sections {
-		manifest.Sections = append(manifest.Sections, section.joinRows())
+		section.Seats = make([]Seat, 0, len(section.linesBySeat))
+		for _, row := range section.rows {
+			seats, inferredGapLines := arrangeRow(row)
+			section.Seats = append(section.Seats, seats...)
+			manifest.InferredAisleLines = append(manifest.InferredAisleLines, inferredGapLines...)
+		}
+		section.RowCount = len(section.rows)
+		manifest.Sections = append(manifest.Sections, new(section.Section))
 	}
+	slices.Sort(manifest.InferredAisleLines)
 	return manifest, nil
 }
 
 type builder struct {
-	sections       []*sectionBuilder
-	sectionsByName map[string]*sectionBuilder
-	// sectionsByFoldedName ignores case, character width, repeated spaces and a final period.
+	sections             []*sectionBuilder
+	sectionsByName       map[string]*sectionBuilder
 	sectionsByFoldedName map[string]*sectionBuilder
 	seatCount            int
+	hasLiteralLabels     bool
+	// checkedNames holds the row and seat cells that checkLabels has accepted.
+	checkedNames map[string]bool
 }
 
 type sectionBuilder struct {
 	Section
-	rows        [][]Seat
-	rowIndexes  map[string]int
-	linesBySeat map[reservation.Label]int32
+	rows             [][]rowSeat
+	rowIndexes       map[string]int
+	rowsByFoldedName map[string]firstUse
+	linesBySeat      map[reservation.Label]int32
 }
 
-func (s *sectionBuilder) joinRows() *Section {
-	section := s.Section
-	section.RowCount = len(s.rows)
-	section.Seats = slices.Concat(s.rows...)
-	return &section
+// firstUse is the spelling and the line with which a name first appeared.
+type firstUse struct {
+	name string
+	line int
 }
 
 var (
-	totalPattern       = regexp.MustCompile(`^(grand |sub ?)?(totals?|sum):?$`)
 	wholeNumberPattern = regexp.MustCompile(`^([0-9]+)\.00?$`)
 	// damagedCellPattern matches scientific notation, formula errors and missing values.
 	damagedCellPattern = regexp.MustCompile(`^([0-9.,]+[eE]\+[0-9]+|#[A-Z/0]+[!?]|#N/A|NaN|[nN]/[aA])$`)
@@ -112,6 +127,9 @@ func (b *builder) addRecord(cells *record, line int) error {
 	if err := restoreNumbers(cells); err != nil {
 		return err
 	}
+	if err := b.checkLabels(cells); err != nil {
+		return err
+	}
 	isPool := cells[columnCapacity] != ""
 	section, err := b.getSection(cells[columnSection], line, isPool)
 	switch {
@@ -126,6 +144,24 @@ func (b *builder) addRecord(cells *record, line int) error {
 	}
 }
 
+func (b *builder) checkLabels(cells *record) error {
+	for c := columnRow; c <= columnLastSeat; c++ {
+		name := cells[c]
+		if isNumber(name) || b.checkedNames[name] {
+			continue
+		}
+		err := checkVisible(c, name)
+		if err == nil && !b.hasLiteralLabels {
+			err = checkSingleLabel(c, name)
+		}
+		if err != nil {
+			return err
+		}
+		b.checkedNames[name] = true
+	}
+	return nil
+}
+
 func (b *builder) getSection(name string, line int, isPool bool) (*sectionBuilder, error) {
 	if section, exists := b.sectionsByName[name]; exists {
 		return section, nil
@@ -134,11 +170,14 @@ func (b *builder) getSection(name string, line int, isPool bool) (*sectionBuilde
 	if err != nil {
 		return nil, err
 	}
-	foldedName := strings.Join(strings.Fields(strings.TrimRight(strings.ToLower(norm.NFKC.String(name)), ".")), " ")
-	if totalPattern.MatchString(foldedName) {
-		return nil, fmt.Errorf("section %q is a sum, not a section: delete the line", name)
+	if err := checkVisible(columnSection, name); err != nil {
+		return nil, err
 	}
-	if similar, exists := b.sectionsByFoldedName[foldedName]; exists {
+	foldedName := foldName(name)
+	if !b.hasLiteralLabels && b.isSum(foldedName) {
+		return nil, fmt.Errorf("section %q is a sum, not a section: delete the line, %s", name, literalHint)
+	}
+	if similar, exists := b.sectionsByFoldedName[foldedName]; exists && !b.hasLiteralLabels {
 		return nil, fmt.Errorf("section %q is spelled %q on line %d: use one spelling", name, similar.Label, similar.Line)
 	}
 	if len(b.sections) > reservation.MaxSectionID {
@@ -146,11 +185,35 @@ func (b *builder) getSection(name string, line int, isPool bool) (*sectionBuilde
 	}
 	section := &sectionBuilder{
 		Section:    Section{Label: label, Line: line, IsPool: isPool},
-		rowIndexes: map[string]int{}, linesBySeat: map[reservation.Label]int32{},
+		rowIndexes: map[string]int{}, rowsByFoldedName: map[string]firstUse{},
+		linesBySeat: map[reservation.Label]int32{},
 	}
 	b.sections = append(b.sections, section)
 	b.sectionsByName[name], b.sectionsByFoldedName[foldedName] = section, section
 	return section, nil
+}
+
+// isSum reports whether a new section's name is "Total" or the total of an earlier section. Other names may
+// contain the word, as a sponsor's does.
+func (b *builder) isSum(foldedName string) bool {
+	summedName := strings.Trim(subtotalPattern.ReplaceAllString(foldedName, ""), " :-")
+	return totalPattern.MatchString(foldedName) || summedName != foldedName && b.sectionsByFoldedName[summedName] != nil
+}
+
+// checkNewRow rejects another spelling of an earlier row, and a mixture of named and unnamed rows, which
+// merged cells of a spreadsheet leave.
+func (s *sectionBuilder) checkNewRow(name string, line int) error {
+	foldedName := foldName(name)
+	if similar, exists := s.rowsByFoldedName[foldedName]; exists {
+		return fmt.Errorf("row %q is spelled %q on line %d: use one spelling, or pass --literal-labels if they are two rows",
+			name, similar.name, similar.line)
+	}
+	if _, hasUnnamedRow := s.rowIndexes[""]; len(s.rows) > 0 && (name == "" || hasUnnamedRow) {
+		return fmt.Errorf("row is %q, but section %q has seats with and without a row from line %d on: "+
+			"repeat the row on every line, or pass --literal-labels", name, s.Label, s.Line)
+	}
+	s.rowsByFoldedName[foldedName] = firstUse{name, line}
+	return nil
 }
 
 func (s *sectionBuilder) setPoolCapacity(cells *record, line int) (err error) {
@@ -186,8 +249,13 @@ func (b *builder) addSeats(s *sectionBuilder, cells *record, line int) error {
 		return fmt.Errorf("the manifest exceeds the limit of %d seats", MaxSeatCount)
 	}
 	rowIndex, exists := s.rowIndexes[cells[columnRow]]
+	if !exists && !b.hasLiteralLabels {
+		if err := s.checkNewRow(cells[columnRow], line); err != nil {
+			return err
+		}
+	}
 	if !exists {
-		rowIndex, hasGapBefore = len(s.rows), true
+		rowIndex = len(s.rows)
 		s.rows, s.rowIndexes[cells[columnRow]] = append(s.rows, nil), rowIndex
 	}
 	for index, name := range names {
@@ -199,7 +267,8 @@ func (b *builder) addSeats(s *sectionBuilder, cells *record, line int) error {
 			return fmt.Errorf("section %q %s already appears on line %d", s.Label, seat.formatName(), firstLine)
 		}
 		s.linesBySeat[seat.Label] = seat.Line
-		s.rows[rowIndex] = append(s.rows[rowIndex], seat)
+		isGapStated := isRange || cells[columnAisleBefore] != ""
+		s.rows[rowIndex] = append(s.rows[rowIndex], newRowSeat(seat, cells[columnRow], name, isGapStated))
 		s.Capacity++
 		b.seatCount++
 	}
@@ -223,20 +292,18 @@ func listSeatNames(cells *record) (names []string, isRange bool, err error) {
 	return []string{first}, false, nil
 }
 
-// seatNumberPattern splits a seat name into a prefix, a number and a suffix.
-var seatNumberPattern = regexp.MustCompile(`^([^0-9]*)([0-9]{1,9})([^0-9]*)$`)
-
 func expandRange(first string, cells *record) ([]string, error) {
 	last := cmp.Or(cells[columnLastSeat], first)
-	firstParts, lastParts := seatNumberPattern.FindStringSubmatch(first), seatNumberPattern.FindStringSubmatch(last)
-	if firstParts == nil || lastParts == nil || firstParts[1] != lastParts[1] || firstParts[3] != lastParts[3] {
+	prefix, firstDigits, suffix, isFirstNumbered := splitSeatName(first)
+	lastPrefix, lastDigits, lastSuffix, isLastNumbered := splitSeatName(last)
+	if !isFirstNumbered || !isLastNumbered || prefix != lastPrefix || suffix != lastSuffix {
 		if cells[columnLastSeat] == first {
 			return []string{first}, nil
 		}
 		return nil, fmt.Errorf("the range is %q to %q: expected names that differ only in a whole number, such as 1 to 20 or A1 to A20", first, last)
 	}
-	firstNumber, _ := strconv.Atoi(firstParts[2]) // The pattern admits only valid numbers.
-	lastNumber, _ := strconv.Atoi(lastParts[2])
+	firstNumber, _ := strconv.Atoi(firstDigits) // splitSeatName returns only valid numbers.
+	lastNumber, _ := strconv.Atoi(lastDigits)
 	increment, incrementError := parseCount(cells, columnSeatIncrement, 1, reservation.MaxSectionCapacity)
 	count, countError := parseCount(cells, columnSeatCount, 1, reservation.MaxSectionCapacity)
 	if err := cmp.Or(incrementError, countError); err != nil {
@@ -257,10 +324,10 @@ func expandRange(first string, cells *record) ([]string, error) {
 		}
 		count = rangeCount
 	}
-	width := min(len(firstParts[2]), len(lastParts[2])) // Keeps leading zeros.
+	width := min(len(firstDigits), len(lastDigits)) // Keeps leading zeros.
 	names := make([]string, count)
 	for index := range names {
-		names[index] = fmt.Sprintf("%s%0*d%s", firstParts[1], width, firstNumber+index*increment, firstParts[3])
+		names[index] = fmt.Sprintf("%s%0*d%s", prefix, width, firstNumber+index*increment, suffix)
 	}
 	return names, nil
 }

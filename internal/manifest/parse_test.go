@@ -67,7 +67,7 @@ func TestRangesRowsAndAisles(t *testing.T) {
 		"section,row,first_seat,last_seat\nS,A,10,9":                                         "[S 2]|A10 A9",
 		"section_name,row_name,seat_num,num_seats,seat_increment\nS,A,1,3,2":                 "[S 3]|A1 A3 A5",
 		"section,row,first_seat,last_seat,aisle_before\nS,A,1,2,no\nS,A,3,4,no":              "[S 4]|A1 A2 A3 A4",
-		"section,row,seat,aisle_before,blocked\nS,A,1\nS,B,1\nS,A,9,,x\nS,A,3,TRUE":          "[S 4]|A1 A9!|A3|B1",
+		"section,row,seat,aisle_before,blocked\nS,A,1\nS,B,1\nS,A,9,,x\nS,A,3,TRUE":          "[S 4]|A1|A9!|A3|B1",
 		"section,capacity\nLawn,2500\nPit,0":                                                 "[Lawn 2500][Pit 0]",
 	} {
 		if actual := formatManifest(mustParse(t, text, ParseOptions{})); actual != expected {
@@ -129,4 +129,70 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAdjacencyFollowsSeatNumbers(t *testing.T) {
+	for _, expected := range []string{
+		"|1 2 3|21 22 23", "|3 2 1", "|1 3 5 7", "|8 6 4", "|5 3 1 2 4 6", "|1 3 5 6 4 2", "|1 3 5|2 4 6", "|1 3|7 9",
+		"|1 2|4 5", "|11 12|14", "|5 3 1|101 102 103|2 4 6", "|A1 A2|A9", "|R1S1 R1S2|R1S9", "|1 2 2A 3W|7", "|L2 L1 R1 R2",
+		"|X Y Z",
+	} {
+		names := strings.Fields(strings.ReplaceAll(expected, "|", " "))
+		manifest := mustParse(t, "section,seat\nS,"+strings.Join(names, "\nS,"), ParseOptions{HasLiteralLabels: true})
+		if _, actual, _ := strings.Cut(formatManifest(manifest), "]"); actual != expected {
+			t.Errorf("row = %s, expected %s", actual, expected)
+		}
+		if jumpCount := strings.Count(expected, "|") - 1; len(manifest.InferredAisleLines) != jumpCount {
+			t.Errorf("%s: inferred aisles on lines %v, expected %d", expected, manifest.InferredAisleLines, jumpCount)
+		}
+	}
+	for text, expected := range map[string]string{
+		"section,seat,aisle_before\nS,12\nS,14,no\nS,15":   "[S 3]|12 14 15",
+		"section,seat\nS,10\nS,11\nS,8\nS,9":               "[S 4]|8 9 10 11",
+		"section,seat,last_seat\nS,1,3\nS,4,\nS,9,":        "[S 5]|1 2 3 4|9",
+		"section,seat\nS,1\nSECTION,Seat\nS,2":             "[S 2]|1 2",
+		"section,row,seat\nTotal Energies Stand,Row A,A-1": "[Total Energies Stand 1]|Row AA-1",
+	} {
+		if actual := formatManifest(mustParse(t, text, ParseOptions{})); actual != expected {
+			t.Errorf("%q: manifest = %s, expected %s", text, actual, expected)
+		}
+	}
+}
+
+func TestDoubtfulLabelsNeedTheLiteralOption(t *testing.T) {
+	for line, expected := range map[string]string{
+		"S,B,1-10": "a range or a list", `S,B,"1,2,3"`: "a range or a list", "S,B,A1 to A9": "a range or a list",
+		"S,B,1–10": "a range or a list", "S,B,1 2 3": "a range or a list", "S,B-D,1": "one line per row",
+		"S,2-5,1": "one line per row", "S,B,10-Jan": "a date", "S,B,1/10/2027": "a range or a list",
+		"S,B,'07": "spreadsheet syntax", "S,Total,20": "a sum", "S Total,,20": "a sum", "Total seats,,20": "a sum",
+		"S,a,2": `spelled "A" on line 2`, "S,,2": "repeat the row on every line",
+	} {
+		text := "section,row,seat\nS,A,1\n" + line
+		_, err := Parse(strings.NewReader(text), ParseOptions{})
+		if err == nil || !strings.HasPrefix(err.Error(), "line 3: ") || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error = %v, expected line 3 and %q", line, err, expected)
+		}
+		mustParse(t, text, ParseOptions{HasLiteralLabels: true})
+	}
+}
+
+func TestHeaderErrorsNameTheCause(t *testing.T) {
+	for _, test := range []struct {
+		text     string
+		headers  map[string]string
+		expected string
+	}{
+		{"section,seat\nS,1", map[string]string{"blocked": "Withdraw"}, `line 1: --column blocked="Withdraw" names no header`},
+		{"section,seat,X\nS,1", map[string]string{"blocked": "X", "row": "x"}, "maps both blocked and row"},
+		{"Plan\nSector,Row,Number\nS,A,1", nil, `line 2: no header in ["Sector" "Row" "Number"] selects the column section`},
+		{"Sector;Row;Number\nS;A;1", map[string]string{"section": "Sector"}, "--column seat=HEADER"},
+		{"Sec\x1btor,Row\n", nil, `"Sec\x1btor"`},
+		{"section,row,seat\nS,A,1\nsection,seat,row\nT,1,A", nil, "line 3: a second header"},
+		{"section,seat\nS\u202eT,1", nil, "line 2: section is \"S\\u202eT\", which contains the invisible character U+202E"},
+	} {
+		_, err := Parse(strings.NewReader(test.text), ParseOptions{Headers: test.headers})
+		if err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%q: error = %v, expected %q", test.text, err, test.expected)
+		}
+	}
 }

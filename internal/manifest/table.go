@@ -98,13 +98,14 @@ func trimCell(cell string) string {
 }
 
 // normalizeHeader makes "First Seat", "first_seat" and "FirstSeat" equal.
+// A header without letters and digits, such as "#", stays as it is.
 func normalizeHeader(header string) string {
-	return strings.Map(func(r rune) rune {
+	return cmp.Or(strings.Map(func(r rune) rune {
 		if unicode.IsLetter(r) || unicode.IsDigit(r) {
 			return unicode.ToLower(r)
 		}
 		return -1
-	}, header)
+	}, norm.NFC.String(header)), trimCell(header))
 }
 
 // mapHeaders returns the column of each normalized header. headerOverrides maps column names to headers.
@@ -124,7 +125,14 @@ func mapHeaders(headerOverrides map[string]string) (map[string]column, error) {
 		if index < 0 {
 			return nil, fmt.Errorf("unknown column %q: expected one of %s", name, strings.Join(knownNames, ", "))
 		}
-		columns[normalizeHeader(headerOverrides[name])] = column(index)
+		header := normalizeHeader(headerOverrides[name])
+		if other, exists := columns[header]; exists && headerOverrides[other.String()] != "" {
+			return nil, fmt.Errorf("--column maps both %v and %s to the header %q", other, name, headerOverrides[name])
+		}
+		if header == "" {
+			return nil, fmt.Errorf("--column maps %s to an empty header", name)
+		}
+		columns[header] = column(index)
 	}
 	return columns, nil
 }
@@ -136,31 +144,69 @@ type tableReader struct {
 	header         []string
 	cellIndexes    [columnCount]int // -1 for an absent column.
 	ignoredColumns []string
+	columns        map[string]column // By normalized header.
 }
 
 // openTable finds the header: the first line that, split at one of the delimiters, has a section
 // column and a column of seats or capacities. Lines above it are titles.
 func openTable(text []byte, columns map[string]column) (*tableReader, error) {
-	for lineOffset := 0; lineOffset < maxHeaderLine && len(text) > 0; lineOffset++ {
-		line, rest, _ := bytes.Cut(text, []byte("\n"))
+	var likelyHeader []string // The first of the lines with the most cells that contain letters.
+	likelyLine, maxWordCount := 0, 1
+	for line := 1; line <= maxHeaderLine && len(text) > 0; line++ {
+		lineText, rest, _ := bytes.Cut(text, []byte("\n"))
 		for _, delimiter := range delimiters {
 			// A line that is not valid CSV with this delimiter is not the header.
-			header, _ := newCSVReader(line, delimiter).Read()
-			hasColumn := func(expected ...column) bool {
-				return slices.ContainsFunc(header, func(cell string) bool {
-					c, exists := columns[normalizeHeader(cell)]
-					return exists && slices.Contains(expected, c)
-				})
+			header, _ := newCSVReader(lineText, delimiter).Read()
+			if isHeader(header, columns) {
+				table := &tableReader{reader: newCSVReader(rest, delimiter), lineOffset: line, header: header, columns: columns}
+				return table, table.mapCells()
 			}
-			if hasColumn(columnSection) && hasColumn(columnSeat, columnFirstSeat, columnCapacity) {
-				table := &tableReader{reader: newCSVReader(rest, delimiter), lineOffset: lineOffset + 1, header: header}
-				return table, table.mapCells(columns)
+			if wordCount := countWords(header); wordCount > maxWordCount {
+				likelyHeader, likelyLine, maxWordCount = header, line, wordCount
 			}
 		}
 		text = rest
 	}
-	return nil, fmt.Errorf("no header in the first %d lines: expected the columns section,row,seat "+
-		"or section,row,first_seat,last_seat or section,capacity", maxHeaderLine)
+	const expected = "expected the columns section,row,seat or section,row,first_seat,last_seat or section,capacity"
+	if likelyHeader == nil {
+		return nil, fmt.Errorf("no header in the first %d lines: %s", maxHeaderLine, expected)
+	}
+	missing := columnSection
+	if hasColumn(likelyHeader, columns, columnSection) {
+		missing = columnSeat
+	}
+	return nil, &LineError{likelyLine, fmt.Errorf("no header in %.40q selects the column %v: %s; "+
+		"name other headers with --column section=HEADER --column seat=HEADER", likelyHeader, missing, expected)}
+}
+
+func countWords(cells []string) (wordCount int) {
+	for _, cell := range cells {
+		if strings.ContainsFunc(cell, unicode.IsLetter) {
+			wordCount++
+		}
+	}
+	return wordCount
+}
+
+func hasColumn(cells []string, columns map[string]column, expected ...column) bool {
+	return slices.ContainsFunc(cells, func(cell string) bool {
+		c, exists := columns[normalizeHeader(cell)]
+		return exists && slices.Contains(expected, c)
+	})
+}
+
+func isHeader(cells []string, columns map[string]column) bool {
+	return hasColumn(cells, columns, columnSection) && hasColumn(cells, columns, columnSeat, columnFirstSeat, columnCapacity)
+}
+
+// checkOverrides rejects an override whose header the file lacks.
+func (t *tableReader) checkOverrides(headerOverrides map[string]string) error {
+	for c := range columnCount {
+		if header, isOverridden := headerOverrides[c.String()]; isOverridden && t.cellIndexes[c] < 0 {
+			return &LineError{t.lineOffset, fmt.Errorf("--column %v=%q names no header: the headers are %.40q", c, header, t.header)}
+		}
+	}
+	return nil
 }
 
 func newCSVReader(text []byte, delimiter rune) *csv.Reader {
@@ -170,13 +216,13 @@ func newCSVReader(text []byte, delimiter rune) *csv.Reader {
 	return reader
 }
 
-func (t *tableReader) mapCells(columns map[string]column) error {
+func (t *tableReader) mapCells() error {
 	for c := range t.cellIndexes {
 		t.cellIndexes[c] = -1
 	}
 	for index, cell := range t.header {
 		t.header[index] = trimCell(cell)
-		c, isKnown := columns[normalizeHeader(cell)]
+		c, isKnown := t.columns[normalizeHeader(cell)]
 		if previous := t.cellIndexes[c]; isKnown && previous >= 0 {
 			return &LineError{t.lineOffset, fmt.Errorf("headers %q and %q both name the column %v", t.header[previous], cell, c)}
 		} else if isKnown {
@@ -206,13 +252,21 @@ func (t *tableReader) readRecord() (record, int, error) {
 				usedCount = index + 1
 			}
 		}
-		if usedCount == 0 || slices.Equal(cells, t.header) {
+		if usedCount == 0 {
 			continue
+		}
+		if !hasNumber(cells) && isHeader(cells, t.columns) {
+			if t.isRepeatedHeader(cells) {
+				continue
+			}
+			return record{}, 0, &LineError{line, fmt.Errorf("a second header has other columns than line %d: "+
+				"use one header, or import each table as a file of its own", t.lineOffset)}
 		}
 		if usedCount > len(t.header) {
 			return record{}, 0, &LineError{line, fmt.Errorf("%d cells, but the header has %d: quote a cell that contains %q",
 				usedCount, len(t.header), t.reader.Comma)}
 		}
+		t.noteUnnamedColumns(cells[:usedCount])
 		var result record
 		for c, index := range t.cellIndexes {
 			if index >= 0 && index < len(cells) {
@@ -220,5 +274,31 @@ func (t *tableReader) readRecord() (record, int, error) {
 			}
 		}
 		return result, line, nil
+	}
+}
+
+// hasNumber is a quick test that spares most records the cost of isHeader.
+func hasNumber(cells []string) bool {
+	return slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && isNumber(cell) })
+}
+
+func (t *tableReader) isRepeatedHeader(cells []string) bool {
+	for index, cell := range cells {
+		if cell != "" && (index >= len(t.header) || normalizeHeader(cell) != normalizeHeader(t.header[index])) {
+			return false
+		}
+	}
+	return true
+}
+
+// noteUnnamedColumns reports a column without a header as ignored, once it has a value.
+func (t *tableReader) noteUnnamedColumns(cells []string) {
+	for index, cell := range cells {
+		if cell == "" || t.header[index] != "" {
+			continue
+		}
+		if name := fmt.Sprintf("column %d (no header)", index+1); !slices.Contains(t.ignoredColumns, name) {
+			t.ignoredColumns = append(t.ignoredColumns, name)
+		}
 	}
 }
