@@ -1,10 +1,10 @@
+import { isDeepStrictEqual } from 'node:util';
 import { createNameLookup, EVENT_FLAGS, SALE_STATE_CODES, type UnknownName } from './codes.js';
 import { NotAppliedError, RejectionError } from './errors.js';
 import { getSeatStateName, MAX_EVENT_COUNT } from './events.js';
 import type { Event, Id, RequestOptions, Result, SaleState, SeatKey, Seats, SeatState, SectionKey } from './types.js';
 
 const SEAT_LABEL_SEPARATOR = '\x1f';
-const SEAT_KEY_FIELDS = ['show', 'section', 'seat'] as const;
 const INITIAL_RESERVATION_READ_COUNT = 8;
 
 const getSaleStateName = createNameLookup(SALE_STATE_CODES);
@@ -92,6 +92,16 @@ function decodeWords({ payload }: Result): [number, number, number, number] {
   return [bytes.readUInt32LE(0), bytes.readUInt32LE(4), bytes.readUInt32LE(8), bytes.readUInt32LE(12)];
 }
 
+/** Throws for an absent argument, which would be encoded as 0 and so select a real show, seat or customer. */
+function checkTypes(expectedType: 'number' | 'string', values: Record<string, unknown>): void {
+  for (const [name, value] of Object.entries(values)) {
+    if (typeof value !== expectedType) {
+      const message = `not applied: ${name} has the type ${typeof value}; expected ${expectedType}`;
+      throw new NotAppliedError('invalid_request', message);
+    }
+  }
+}
+
 /** Throws for the first rejection that is not merely the consequence of another one. */
 function checkResults(events: readonly Event[], results: readonly Result[]): void {
   const index = results.findIndex((result) => !isSuccess(result) && result.status !== 'linked_event_failed');
@@ -144,7 +154,8 @@ export abstract class Operations {
   }
 
   /** Makes held seats expire timeoutSeconds from now. It never shortens a hold. */
-  extend(seats: ReservedSeats & { timeoutSeconds: number }, options?: RequestOptions): Promise<SeatsResult> {
+  async extend(seats: ReservedSeats & { timeoutSeconds: number }, options?: RequestOptions): Promise<SeatsResult> {
+    checkTypes('number', { timeoutSeconds: seats.timeoutSeconds });
     return this.#changeSeats('extend', seats, options);
   }
 
@@ -155,17 +166,20 @@ export abstract class Operations {
 
   /** Moves sold seats to another reservation and customer. The result names the target reservation. */
   async transfer(transfer: TransferArguments, options?: RequestOptions): Promise<SeatsResult> {
+    checkTypes('string', { customerId: transfer.customerId });
     const reservationId = transfer.targetReservationId;
     return { ...(await this.#changeSeats('transfer', transfer, options)), reservationId };
   }
 
   /** Opens, pauses or closes a sale. It needs the admin role. */
   async setSaleState(show: number, state: SaleState, options?: RequestOptions): Promise<void> {
+    checkTypes('number', { show });
     await this.apply({ operation: 'set_sale_state', show, value: SALE_STATE_CODES[state] }, options);
   }
 
   /** Reads one seat of a seated section. */
   async getSeat({ show, section, seat }: SeatKey, options?: RequestOptions): Promise<SeatDetails> {
+    checkTypes('number', { show, section, seat });
     const events = [0, 1, 2, 3].map((value): Event => ({
       operation: 'lookup',
       show,
@@ -187,6 +201,7 @@ export abstract class Operations {
 
   /** Reads the states of 1 to 64 seats of a seated section. */
   async scanSeats({ show, section, seat, quantity }: Seats, options?: RequestOptions): Promise<SeatState[]> {
+    checkTypes('number', { show, section, seat });
     const { payload } = await this.apply({ operation: 'scan_seats', show, section, seat, quantity }, options);
     const bytes = Buffer.from(payload, 'hex');
     return Array.from({ length: quantity }, (_, index) =>
@@ -196,6 +211,7 @@ export abstract class Operations {
 
   /** Reads the seat counts of a section. */
   async getAvailability({ show, section }: SectionKey, options?: RequestOptions): Promise<Availability> {
+    checkTypes('number', { show, section });
     const result = await this.apply({ operation: 'lookup_availability', show, section }, options);
     const [free, held, sold, blocked] = decodeWords(result);
     return { isPool: result.quantity === 1, capacity: result.seat, free, held, sold, blocked };
@@ -203,6 +219,7 @@ export abstract class Operations {
 
   /** Reads the settings of a show. */
   async getShow(show: number, options?: RequestOptions): Promise<Show> {
+    checkTypes('number', { show });
     const result = await this.apply({ operation: 'lookup_show', show }, options);
     const [customerLimit, holdLimitSeconds, sectionCount, sectionIdLimit] = decodeWords(result);
     return {
@@ -215,10 +232,11 @@ export abstract class Operations {
   }
 
   /**
-   * Reads the seats of a reservation, oldest first. Up to 64 seats are one consistent read; more take
-   * several requests, between which the reservation can change. options applies to each request.
+   * Reads the seats of a reservation, oldest first. Up to 64 seats are read atomically. A larger
+   * reservation is read until two consecutive reads agree. options applies to each request.
    */
   async getReservation(reservationId: Id, options?: RequestOptions): Promise<Ticket[]> {
+    let previous: Ticket[] = [];
     for (let readCount = INITIAL_RESERVATION_READ_COUNT; ;) {
       const events = Array.from({ length: readCount }, (_, value): Event => ({
         operation: 'lookup_reservation',
@@ -232,18 +250,20 @@ export abstract class Operations {
       const results = (await Promise.all(requests)).flat();
       checkResults(events, results.slice(0, 1));
       const seatCount = results[0]?.quantity ?? 0;
-      if (seatCount <= readCount) {
-        return results.filter(isSuccess).map((result) => {
-          const [show, section] = decodeWords(result);
-          return { show, section, seat: result.seat, state: result.state, expiresAt: result.expiresAt };
-        });
-      }
+      const tickets = results.filter(isSuccess).map((result): Ticket => {
+        const [show, section] = decodeWords(result);
+        return { show, section, seat: result.seat, state: result.state, expiresAt: result.expiresAt };
+      });
+      const isConsistent = readCount <= MAX_EVENT_COUNT || isDeepStrictEqual(tickets, previous);
+      if (tickets.length === seatCount && isConsistent) return tickets;
+      previous = tickets;
       readCount = seatCount;
     }
   }
 
   /** Returns the ID of the section with label. Labels never change, so the result can be cached. */
   async resolveSection(show: number, label: string, options?: RequestOptions): Promise<number> {
+    checkTypes('number', { show });
     return (await this.apply({ operation: 'resolve_section_label', show, label }, options)).seat;
   }
 
@@ -254,6 +274,7 @@ export abstract class Operations {
     seatName: string,
     options?: RequestOptions,
   ): Promise<number> {
+    checkTypes('number', { show, section });
     const label = row + SEAT_LABEL_SEPARATOR + seatName;
     return (await this.apply({ operation: 'resolve_seat_label', show, section, label }, options)).seat;
   }
@@ -269,16 +290,8 @@ export abstract class Operations {
     fields: ReservedSeats,
     options: RequestOptions | undefined,
   ): Promise<SeatsResult> {
-    // An absent field would be encoded as 0, which selects a real show, section or seat.
-    for (const name of SEAT_KEY_FIELDS) {
-      if (typeof fields[name] !== 'number') {
-        throw new NotAppliedError(
-          'invalid_request',
-          `not applied: ${name} has the type ${typeof fields[name]}; expected number`,
-        );
-      }
-    }
     const { show, section, reservationId } = fields;
+    checkTypes('number', { show, section, seat: fields.seat });
     const { status, state, seat, quantity, expiresAt } = await this.apply({ ...fields, operation }, options);
     return { show, section, seat, quantity, reservationId, status: status as SeatsResult['status'], state, expiresAt };
   }

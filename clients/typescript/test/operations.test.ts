@@ -1,0 +1,64 @@
+import assert from 'node:assert/strict';
+import { describe, it } from 'node:test';
+import { createId, NotAppliedError, Operations, type Event, type Result } from '../src/index.js';
+
+const EMPTY_RESULT: Result = {
+  status: 'ok',
+  state: 'held',
+  quantity: 0,
+  seat: 0,
+  sequence: 0,
+  expiresAt: 0,
+  payload: '0'.repeat(32),
+};
+
+/** One reservation of seats, which loses its oldest seat after the request with the number releaseAfter. */
+class OneReservation extends Operations {
+  requestCount = 0;
+  releaseAfter = 0;
+  seats: number[] = [];
+
+  submit(events: readonly Event[]): Promise<Result[]> {
+    const results = events.map(({ value = 0 }): Result => {
+      const seat = this.seats[value];
+      if (seat === undefined) return { ...EMPTY_RESULT, status: 'reservation_not_found' };
+      return { ...EMPTY_RESULT, seat, quantity: this.seats.length };
+    });
+    this.requestCount++;
+    if (this.requestCount === this.releaseAfter) this.seats.shift();
+    return Promise.resolve(results);
+  }
+}
+
+describe('operations', () => {
+  it('sends nothing for an absent argument', async () => {
+    const operations = new OneReservation();
+    const absent = undefined as unknown as number & string;
+    const seats = { show: 1, section: 0, seat: 0, quantity: 1, reservationId: createId() };
+    for (const call of [
+      () => operations.setSaleState(absent, 'closed'),
+      () => operations.extend({ ...seats, timeoutSeconds: absent }),
+      () => operations.transfer({ ...seats, targetReservationId: createId(), customerId: absent }),
+      () => operations.getSeat({ ...seats, seat: absent }),
+      () => operations.scanSeats({ ...seats, seat: absent }),
+      () => operations.getAvailability({ show: 1, section: absent }),
+      () => operations.getShow(absent),
+      () => operations.resolveSection(absent, 'Stalls'),
+      () => operations.resolveSeat({ show: 1, section: absent }, 'A', '1'),
+    ]) {
+      await assert.rejects(call, NotAppliedError);
+    }
+    assert.equal(operations.requestCount, 0);
+  });
+
+  it('omits no seat of a large reservation that changes during the read', async () => {
+    const operations = new OneReservation();
+    operations.seats = Array.from({ length: 100 }, (_, index) => index);
+    operations.releaseAfter = 2;
+    const tickets = await operations.getReservation(createId());
+    assert.deepEqual(
+      tickets.map(({ seat }) => seat),
+      operations.seats,
+    );
+  });
+});
