@@ -33,12 +33,13 @@ class OneReservation extends Operations {
 describe('operations', () => {
   it('sends nothing for an absent argument', async () => {
     const operations = new OneReservation();
-    const absent = undefined as unknown as number & string;
+    const absent = undefined as unknown as number;
     const seats = { show: 1, section: 0, seat: 0, quantity: 1, reservationId: createId() };
     for (const call of [
       () => operations.setSaleState(absent, 'closed'),
       () => operations.extend({ ...seats, timeoutSeconds: absent }),
-      () => operations.transfer({ ...seats, targetReservationId: createId(), customerId: absent }),
+      () =>
+        operations.transfer({ ...seats, targetReservationId: createId(), customerId: undefined as unknown as string }),
       () => operations.getSeat({ ...seats, seat: absent }),
       () => operations.scanSeats({ ...seats, seat: absent }),
       () => operations.getAvailability({ show: 1, section: absent }),
