@@ -78,6 +78,7 @@ func printClusterStatus(output io.Writer, status *admin.ClusterStatus) error {
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", report.Node, report.AdminAddress, report.Role, formatNodeColumns(report))
 		}
 	}
+	printVersions(table, status)
 	if len(status.Problems) > 0 {
 		fmt.Fprintln(table)
 	}

@@ -150,6 +150,7 @@ func (s *ClusterStatus) evaluate() {
 	default:
 		s.addProblem("%s", s.explainUnavailability())
 	}
+	s.checkLinkVersions()
 	s.compareStateHashes(statuses)
 	for _, reports := range [][]NodeReport{s.Replicas, s.Gateways} {
 		for index := range reports {

@@ -19,6 +19,8 @@ type NodeStatus struct {
 	ClusterID wire.ClusterID `json:"cluster_id"`
 	Version   string         `json:"version"`
 	StartTime time.Time      `json:"start_time"`
+	// LinkVersions is read through GetLinkVersions.
+	LinkVersions wire.LinkVersionRange `json:"link_versions"`
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	// IsStopping is true during a graceful shutdown.

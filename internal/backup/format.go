@@ -22,8 +22,10 @@ import (
 // op 0), one frame per prepare, and one per chunk. The log precedes the chunks
 // because a running replica recycles it, whereas the checkpoint is pinned.
 const (
-	magic         = "packlog backup\n"
-	formatVersion = 1
+	magic = "packlog backup\n"
+	// Release 2d8a5a7 wrote minFormatVersion, and refuses formatVersion, whose log has later rules.
+	formatVersion    = 2
+	minFormatVersion = 1
 	// A frame is its payload's size and checksum, and the payload.
 	frameHeaderSize = 4 + len(wire.Checksum{})
 	maxFrameSize    = 256 << 20
@@ -125,6 +127,9 @@ func readBackup(input io.Reader, visit visitor) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := replay.CheckRules(manifest.Head); err != nil {
+		return nil, err
+	}
 	summary.Checkpoint, summary.Head = manifest.Head, manifest.Head
 	for summary.Head.Op < summary.LastOp {
 		prepare, err := reader.readPrepare(summary.Head)
@@ -171,8 +176,9 @@ func (r *frameReader) readPreamble(header *Header) (*storage.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(payload, header); header.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("%w: the backup has format version %d, and this program reads version %d", storage.ErrIncompatible, header.FormatVersion, formatVersion)
+	if err := json.Unmarshal(payload, header); header.FormatVersion < minFormatVersion || header.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("%w: the backup has format version %d, and this program reads versions %d to %d",
+			storage.ErrIncompatible, header.FormatVersion, minFormatVersion, formatVersion)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: backup header: %w", storage.ErrCorrupt, err)
 	}

@@ -25,6 +25,8 @@ type Options struct {
 	// GatewayID is drawn at random for each Gateway, so that pack IDs never repeat.
 	GatewayID    uint64
 	ReplicaCount int
+	// LinkVersions defaults to those of the build.
+	LinkVersions wire.LinkVersionRange
 	// Authenticator, if nil, accepts every client as an administrator.
 	Authenticator Authenticator
 	// SessionIdleTimeout is the cluster's limit. Clients refresh their session four times within
@@ -93,6 +95,7 @@ func (o *Options) applyDefaults() error {
 	if o.ReplicaCount < 1 || o.ReplicaCount > wire.MaxReplicaCount {
 		return fmt.Errorf("gateway option ReplicaCount is %d, expected 1 to %d", o.ReplicaCount, wire.MaxReplicaCount)
 	}
+	o.LinkVersions = cmp.Or(o.LinkVersions, wire.GetSupportedLinkVersions())
 	if o.Authenticator == nil {
 		o.Authenticator = (*credentials.Node)(nil)
 	}

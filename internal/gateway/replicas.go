@@ -41,6 +41,7 @@ func (g *Gateway) AddReplicaLink(now time.Duration, replicaIndex int, link Repli
 	g.replicas[replicaIndex] = replicaState{link: link, heardTime: now}
 	g.frame = wire.AppendLinkHello(g.frame[:0], wire.LinkHello{
 		ClusterID: g.options.ClusterID, Sender: g.options.GatewayID, Kind: wire.LinkGateway, Target: uint8(replicaIndex),
+		Versions: g.options.LinkVersions,
 	})
 	link.Write(g.frame)
 	link.Flush()
@@ -89,8 +90,12 @@ func (g *Gateway) handleLinkFrame(replicaIndex int, frame wire.LinkFrame) error 
 			g.handleStatus(replicaIndex, status)
 		}
 		return err
+	case wire.LinkFrameAcceptance:
+		_, err := wire.ParseLinkAcceptance(frame.Payload, g.options.LinkVersions)
+		return err
 	case wire.LinkFrameRefusal:
-		return fmt.Errorf("replica %d refused the link: %s", replicaIndex, frame.Payload)
+		reason := wire.ParseLinkRefusal(frame.Payload, g.options.LinkVersions)
+		return fmt.Errorf("replica %d refused the link: %w", replicaIndex, reason)
 	default:
 		return fmt.Errorf("replica %d sent a link frame of type %d, expected a result or a status", replicaIndex, frame.Type)
 	}

@@ -48,9 +48,17 @@ func (s *State) Apply(prepare *wire.Prepare) error {
 	if err := CheckSuccessor(s.Head, prepare.PrepareHeader); err != nil {
 		return err
 	}
+	if err := CheckRules(prepare.PrepareHeader); err != nil {
+		return err
+	}
 	s.Executor.Execute(prepare, false)
 	s.Head = prepare.PrepareHeader
 	return nil
+}
+
+// CheckRules returns wire.ErrUnknownRules for a prepare, or the head of a checkpoint, of a later build.
+func CheckRules(header wire.PrepareHeader) error {
+	return wire.GetSupportedRulesVersions().CheckExecutable(header.Op, header.RulesVersion)
 }
 
 // CheckSuccessor returns an error unless next is the child of head.

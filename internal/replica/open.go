@@ -13,6 +13,9 @@ import (
 // that storage. The replica executes the log after the checkpoint once it runs.
 func Open(config Config, environment Environment) (*Replica, error) {
 	r := &Replica{Config: config, environment: environment}
+	if err := r.checkRecoveredRules(&r.Storage.Recovered); err != nil {
+		return nil, err
+	}
 	err := r.loadState(r.Storage.Recovered.Checkpoint)
 	if errors.Is(err, storage.ErrCorrupt) {
 		if err = r.Storage.DiscardCheckpoint(); err == nil {

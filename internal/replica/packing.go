@@ -103,7 +103,7 @@ func (r *Replica) observeCommitLatency(now time.Duration) {
 func (r *Replica) isPrepareDue(now time.Duration) bool {
 	queue := &r.queue
 	if len(queue.packs) == 0 {
-		return r.isCheckpointDue() || r.isExpiryDue()
+		return r.isCheckpointDue() || r.isExpiryDue() || r.protocol.IsRulesChangeDue()
 	}
 	depth := len(queue.prepareTimes)
 	return depth < r.Limits.PipelineDepth || now-queue.prepareTimes[depth-1] >= r.Limits.PipelineInterval ||

@@ -61,6 +61,10 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 	if !isAccepted {
 		return
 	}
+	if err := r.checkPeerRules(message); err != nil {
+		r.fail(err)
+		return
+	}
 	switch message.Type {
 	case wire.PeerPrepareOutline:
 		r.handleOutline(message)
@@ -79,6 +83,15 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 	default:
 	}
 	r.assembleOutlines()
+}
+
+// GetIncarnation returns the wire.ReplicaState.Incarnation of this replica.
+func (r *Replica) GetIncarnation() uint64 { return r.protocol.GetIncarnation() }
+
+// GetPeerIncarnation returns that of the last message that a peer sent, or 0, and whether the peer is live.
+func (r *Replica) GetPeerIncarnation(index int) (incarnation uint64, isLive bool) {
+	state, isLive := r.protocol.GetPeerState(index)
+	return state.Incarnation, isLive
 }
 
 // HandlePeerConnect reports that messages to a peer can now arrive.

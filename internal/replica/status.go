@@ -53,6 +53,10 @@ type Status struct {
 	LagBytes     uint64 `json:"lag_bytes"`
 	IsCatchingUp bool   `json:"is_catching_up"`
 
+	// RulesVersion is that of the prepare at CommitOp, and MaxRulesVersion the highest that the build executes.
+	RulesVersion    wire.RulesVersion `json:"rules_version"`
+	MaxRulesVersion wire.RulesVersion `json:"max_rules_version"`
+
 	CheckpointOp uint64 `json:"checkpoint_op"`
 	// StateHash is the hexadecimal hash of the replicated state at CheckpointOp.
 	StateHash            string `json:"state_hash"`
@@ -133,6 +137,9 @@ func (r *Replica) GetStatus() Status {
 	status.OldestOp, status.HeadOp = log.OldestOp, r.protocol.GetHead().Op
 	status.CommitOp, status.AppliedOp = r.protocol.GetCommit(), r.execution.applied.Op
 	status.CheckpointOp, status.StateHash = r.checkpoints.latest.Op, r.checkpoints.latest.StateHash.String()
+
+	status.RulesVersion = r.protocol.GetCommittedHeader().RulesVersion
+	status.MaxRulesVersion = r.Limits.Protocol.RulesVersions.Max
 
 	protocol := r.protocol.GetStatistics()
 	status.ViewChangeCount, status.TruncationCount = protocol.ViewChangeCount, protocol.TruncationCount

@@ -13,6 +13,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/admin"
 	"github.com/palomar-seats/packlog/internal/httpapi"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 const (
@@ -61,7 +62,8 @@ func (p *process) startAdminListener() error {
 func (p *process) getStatus() *admin.NodeStatus {
 	status := &admin.NodeStatus{
 		Node: p.id, ClusterID: p.Cluster.ClusterID, Version: admin.GetVersion(), StartTime: p.startTime,
-		Gateway: p.gateway.GetStatistics(),
+		LinkVersions: wire.GetSupportedLinkVersions(),
+		Gateway:      p.gateway.GetStatistics(),
 	}
 	select {
 	case <-p.stopping:

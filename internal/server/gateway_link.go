@@ -21,17 +21,35 @@ type gatewayLink struct {
 	owner        *gatewayLoop
 	replicaIndex int
 	conn         *transport.Conn
-	redialDelay  time.Duration
+	address      string
+	// keepAliveTimer is nil until the first frame from the replica.
+	keepAliveTimer *transport.Timer
+	redialDelay    time.Duration
 	// isFailureLogged suppresses further log records until the link has worked again.
 	isFailureLogged bool
 }
 
 func (l *gatewayLink) dial() {
 	options := &l.owner.node.options
-	l.conn = l.owner.loop.Dial(options.Cluster.GetCurrent().Replicas[l.replicaIndex].PeerAddress, transport.DialOptions{
+	l.address = l.getCurrentAddress()
+	l.conn = l.owner.loop.Dial(l.address, transport.DialOptions{
 		TLS:     options.Credentials.NewPeerDialerTLSConfig(l.replicaIndex),
 		Timeout: gatewayLinkDialTimeout,
 	}, l)
+}
+
+func (l *gatewayLink) getCurrentAddress() string {
+	return l.owner.node.options.Cluster.GetCurrent().Replicas[l.replicaIndex].PeerAddress
+}
+
+// maintainConnection runs every keepAliveInterval.
+func (l *gatewayLink) maintainConnection() {
+	if l.address != l.getCurrentAddress() {
+		l.conn.CloseWithReason(errors.New("the peer_address of the replica has changed"))
+		return
+	}
+	l.keepAliveTimer = l.owner.loop.ScheduleAfter(keepAliveInterval, l.maintainConnection)
+	sendKeepAlive(l.conn)
 }
 
 // closeIfRevoked closes a dialed link, which may be nil, if the replica's certificate is revoked.
@@ -54,12 +72,19 @@ func (l *gatewayLink) HandleData(conn *transport.Conn, data []byte) int {
 		conn.CloseWithReason(err)
 	} else if consumedCount > 0 {
 		l.redialDelay, l.isFailureLogged = 0, false
+		if l.keepAliveTimer == nil {
+			l.keepAliveTimer = l.owner.loop.ScheduleAfter(keepAliveInterval, l.maintainConnection)
+		}
 	}
 	return consumedCount
 }
 
 func (l *gatewayLink) HandleClose(_ *transport.Conn, reason error) {
 	l.owner.core.RemoveReplicaLink(l.replicaIndex)
+	if l.keepAliveTimer != nil {
+		l.keepAliveTimer.Cancel()
+		l.keepAliveTimer = nil
+	}
 	if errors.Is(reason, transport.ErrLoopStopped) {
 		return
 	}

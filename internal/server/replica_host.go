@@ -40,13 +40,15 @@ type replicaHost struct {
 	nextTickTime time.Duration
 	logged       replica.Role
 
-	peers                 []peerLinks
-	links                 map[linkKey]*inboundLink
-	anonymousLinks        []*inboundLink
-	credentialsGeneration uint64
-	lastRefusal           string
-	scratch               []byte
-	buffers               wire.BufferPool
+	peers                  []peerLinks
+	links                  map[linkKey]*inboundLink
+	anonymousLinks         []*inboundLink
+	tick, linkTimeoutTicks int
+	nextKeepAliveTime      time.Duration
+	credentialsGeneration  uint64
+	lastRefusal            string
+	scratch                []byte
+	buffers                wire.BufferPool
 }
 
 // openReplicaHost loads the data directory and listens on the peer port.
@@ -57,6 +59,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 		configurationHash: cluster.Limits.ComputeHash() + uint64(len(cluster.Replicas)),
 		peers:             make([]peerLinks, len(cluster.Replicas)),
 		links:             map[linkKey]*inboundLink{},
+		linkTimeoutTicks:  getLinkTimeoutTicks(cluster),
 	}
 	defer func() {
 		if err != nil {
@@ -182,7 +185,7 @@ func (h *replicaHost) runIteration(now time.Duration) time.Duration {
 		// Late ticks are not made up for: see vsr.TickInterval.
 		h.nextTickTime = max(h.nextTickTime+vsr.TickInterval, now+vsr.TickInterval/2)
 		h.core.Tick()
-		h.maintainOutboundLinks(now)
+		h.maintainLinks(now)
 		h.closeRevokedLinks()
 	}
 	h.core.Flush()

@@ -18,14 +18,18 @@ const (
 	maxGatewayLinkCount   = 3072
 	maxAnonymousLinkCount = 512
 	linkHelloTimeout      = 5 * time.Second
-	maxLinkHelloBytes     = 4096
-	linkReadBytes         = 1 << 20
+	// maxPeerLinkCount bounds the links of one replica, over all its incarnations.
+	maxPeerLinkCount  = 64
+	maxLinkHelloBytes = 4096
+	linkReadBytes     = 1 << 20
 )
 
 // linkKey identifies an established inbound link. A newer link with the same key replaces it.
 type linkKey struct {
 	kind   wire.LinkKind
 	sender uint64
+	// incarnation separates the links of a moved replica from those of its resumed old process.
+	incarnation uint64
 }
 
 // inboundLink is a connection to the peer port, from a replica or a gateway.
@@ -33,8 +37,10 @@ type inboundLink struct {
 	host *replicaHost
 	conn *transport.Conn
 	// key is zero until the hello has been accepted.
-	key        linkKey
-	helloTimer *transport.Timer
+	key             linkKey
+	helloTimer      *transport.Timer
+	lastReceiveTick int
+	hasTimedOut     bool
 }
 
 func (h *replicaHost) acceptLink(conn *transport.Conn) transport.Handler {
@@ -54,21 +60,28 @@ func (l *inboundLink) HandleOpen(*transport.Conn) {}
 
 // HandleData implements transport.Handler.
 func (l *inboundLink) HandleData(conn *transport.Conn, data []byte) int {
+	l.lastReceiveTick = l.host.tick
+	consumedCount, err := handleLinkFrames(conn, data, l.handleFrame)
+	if err != nil {
+		l.refuse(err)
+	}
+	return consumedCount
+}
+
+// handleLinkFrames handles the whole frames at the start of data, up to the first error or the close of conn.
+func handleLinkFrames(conn *transport.Conn, data []byte, handleFrame func(wire.LinkFrame) error) (int, error) {
 	consumedCount := 0
 	for conn.IsOpen() {
 		frame, size, err := wire.ParseLinkFrame(data[consumedCount:])
-		if err == nil && size == 0 {
-			break
-		}
-		if err == nil {
-			err = l.handleFrame(frame)
-		}
-		if err != nil {
-			l.refuse(err)
+		if err != nil || size == 0 {
+			return consumedCount, err
 		}
 		consumedCount += size
+		if err := handleFrame(frame); err != nil {
+			return consumedCount, err
+		}
 	}
-	return consumedCount
+	return consumedCount, nil
 }
 
 func (l *inboundLink) refuse(reason error) {
@@ -77,7 +90,7 @@ func (l *inboundLink) refuse(reason error) {
 		l.host.lastRefusal = text
 		l.host.options.Logger.Warn("closing a link", "address", l.conn.GetRemoteAddress(), "reason", text)
 	}
-	l.conn.Write(append(wire.AppendLinkFrameHeader(nil, wire.LinkFrameRefusal, len(text)), text...))
+	l.conn.Write(wire.AppendLinkRefusal(nil, reason))
 	l.conn.Close()
 }
 
@@ -97,6 +110,8 @@ func (l *inboundLink) handleFrame(frame wire.LinkFrame) error {
 		return nil
 	case l.key.kind != 0 && !isGateway && frame.Type == wire.LinkFramePeer:
 		return l.handlePeerMessage(frame.Payload)
+	case l.key.kind != 0 && frame.Type == wire.LinkFrameKeepAlive:
+		return nil
 	}
 	return fmt.Errorf("unexpected frame type %d on a link of kind %d", frame.Type, l.key.kind)
 }
@@ -113,7 +128,6 @@ func (l *inboundLink) handlePeerMessage(payload []byte) error {
 	if int(message.Sender) != sender {
 		return fmt.Errorf("message from replica %d on the link of replica %d", message.Sender, sender)
 	}
-	h.peers[sender].heardTime = h.loop.GetTime()
 	h.core.HandlePeerMessage(message)
 	return nil
 }
@@ -124,8 +138,15 @@ func (l *inboundLink) handleHello(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	key := linkKey{hello.Kind, hello.Sender}
+	key := linkKey{kind: hello.Kind, sender: hello.Sender}
+	if key.kind != wire.LinkGateway {
+		key.incarnation = hello.Incarnation
+	}
 	if err := errors.Join(h.checkHello(hello), h.checkIdentity(l.conn, key)); err != nil {
+		return err
+	}
+	version, err := wire.NegotiateLinkVersion(hello.Versions, h.options.LinkVersions)
+	if err != nil {
 		return err
 	}
 	if previous := h.links[key]; previous != nil {
@@ -133,6 +154,8 @@ func (l *inboundLink) handleHello(payload []byte) error {
 	}
 	l.stopWaitingForHello()
 	l.key, h.links[key] = key, l
+	acceptance := wire.LinkAcceptance{Version: version, Incarnation: h.core.GetIncarnation()}
+	l.conn.Write(wire.AppendLinkAcceptance(nil, acceptance))
 	if key.kind == wire.LinkGateway {
 		l.conn.SetInputLimits(linkReadBytes, wire.MaxPrepareSize+linkReadBytes)
 		h.core.HandleGatewayConnect(key.sender)
@@ -163,8 +186,19 @@ func (h *replicaHost) checkHello(hello wire.LinkHello) error {
 		return fmt.Errorf("the dialer claims to be replica %d, which is no peer of replica %d", hello.Sender, index)
 	case hello.ConfigurationHash != h.configurationHash:
 		return fmt.Errorf("replicas %d and %d differ in their [limits] or replica count", hello.Sender, index)
+	case h.countPeerLinks(hello.Sender) >= maxPeerLinkCount:
+		return fmt.Errorf("replica %d has its limit of %d links from replica %d", index, maxPeerLinkCount, hello.Sender)
 	}
 	return nil
+}
+
+func (h *replicaHost) countPeerLinks(sender uint64) (count int) {
+	for key := range h.links {
+		if key.kind != wire.LinkGateway && key.sender == sender {
+			count++
+		}
+	}
+	return count
 }
 
 // checkIdentity matches the certificate of a link, if the cluster uses TLS, with its hello.
@@ -211,14 +245,18 @@ func (l *inboundLink) HandleClose(*transport.Conn, error) {
 	delete(h.links, l.key)
 	if l.key.kind == wire.LinkGateway {
 		h.core.HandleGatewayDisconnect(l.key.sender)
-	} else {
+		return
+	}
+	// The protocol has its own timeout, and the peer's other links may work.
+	incarnation, _ := h.core.GetPeerIncarnation(int(l.key.sender))
+	if !l.hasTimedOut && l.key.incarnation == incarnation {
 		h.core.HandlePeerDisconnect(int(l.key.sender))
 	}
 }
 
 // getGatewayConn returns the gateway's link, or nil if it has none or does not read it.
 func (h *replicaHost) getGatewayConn(gateway uint64) *transport.Conn {
-	link := h.links[linkKey{wire.LinkGateway, gateway}]
+	link := h.links[linkKey{kind: wire.LinkGateway, sender: gateway}]
 	if link == nil {
 		return nil
 	}

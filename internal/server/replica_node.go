@@ -39,6 +39,8 @@ type ReplicaNodeOptions struct {
 	Logger *slog.Logger
 	// DropMessage, if set, discards the messages between replicas for which it returns true.
 	DropMessage func(from, to int) bool
+	// LinkVersions defaults to those of the build. Tests set it to run a rolling upgrade.
+	LinkVersions wire.LinkVersionRange
 }
 
 // ReplicaNode is a running replica. It opens its data directory anew when it finds that damaged, and
@@ -59,6 +61,7 @@ type ReplicaNode struct {
 // background for space on a full disk.
 func StartReplicaNode(options ReplicaNodeOptions) (*ReplicaNode, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.LinkVersions = cmp.Or(options.LinkVersions, wire.GetSupportedLinkVersions())
 	host, err := openReplicaHost(options)
 	if err != nil && !isCuredByReopening(err) {
 		return nil, fmt.Errorf("start replica %d: %w", options.Index, err)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/transport"
@@ -13,9 +14,6 @@ const (
 	maxLinkBacklogBytes = 16 << 20
 	peerDialTimeout     = 2 * time.Second
 	peerRedialInterval  = 100 * time.Millisecond
-	// peerSilenceTimeout is when the links to a silent peer are dialed anew. That resolves its name
-	// again, and avoids TCP's long retransmission backoff after a partition.
-	peerSilenceTimeout = 2 * time.Second
 )
 
 // outboundLink is a connection on which a replica sends to a peer. It receives on the links that
@@ -25,7 +23,11 @@ type outboundLink struct {
 	peer     int
 	kind     wire.LinkKind
 	conn     *transport.Conn
+	address  string
 	dialTime time.Duration
+	// acceptance is zero until the handshake is complete.
+	acceptance      wire.LinkAcceptance
+	lastReceiveTick int
 	// lastRefusal is logged only when it changes.
 	lastRefusal string
 }
@@ -33,8 +35,7 @@ type outboundLink struct {
 // peerLinks are the links to one peer.
 type peerLinks struct {
 	// links holds the control link, the bulk link and the repair links.
-	links     []*outboundLink
-	heardTime time.Duration
+	links []*outboundLink
 	// repairCount counts the messages for the repair links, which take turns.
 	repairCount uint
 }
@@ -53,24 +54,27 @@ func newPeerLinks(host *replicaHost, peer int) peerLinks {
 	return peerLinks{links: links}
 }
 
-// selectConn returns the connection for the next message of messageType, or nil.
-func (p *peerLinks) selectConn(messageType wire.PeerMessageType) *transport.Conn {
+func (l *outboundLink) isAccepted() bool { return l.acceptance.Version != 0 }
+
+// selectLink returns the link for the next message of messageType.
+func (p *peerLinks) selectLink(messageType wire.PeerMessageType) *outboundLink {
 	if !messageType.IsBulk() {
-		return p.links[controlLinkIndex].conn
+		return p.links[controlLinkIndex]
 	}
 	if messageType == wire.PeerRepairResponse || messageType == wire.PeerChunks {
 		p.repairCount++
-		if conn := p.links[firstRepairLinkIndex+p.repairCount%wire.RepairLinkCount].conn; conn != nil && conn.IsOpen() {
-			return conn
+		if link := p.links[firstRepairLinkIndex+p.repairCount%wire.RepairLinkCount]; link.isAccepted() {
+			return link
 		}
 	}
-	return p.links[bulkLinkIndex].conn
+	return p.links[bulkLinkIndex]
 }
 
 // SendToPeer implements replica.Environment.
 func (h *replicaHost) SendToPeer(index int, message *wire.PeerMessage) {
-	conn := h.peers[index].selectConn(message.Type)
-	if conn == nil || !conn.IsOpen() || conn.GetBufferedByteCount() > maxLinkBacklogBytes || h.shouldDrop(h.options.Index, index) {
+	link := h.peers[index].selectLink(message.Type)
+	conn := link.conn
+	if !link.isAccepted() || conn.GetBufferedByteCount() > maxLinkBacklogBytes || h.shouldDrop(h.options.Index, index) {
 		return
 	}
 	h.scratch = wire.AppendPeerMessageHeader(h.scratch[:0], message)
@@ -99,28 +103,40 @@ func (h *replicaHost) shouldDrop(from, to int) bool {
 	return h.options.DropMessage != nil && h.options.DropMessage(from, to)
 }
 
-// maintainOutboundLinks dials the links that are down and resets those to silent peers.
+// maintainOutboundLinks dials the links that are down and resets those that are stale.
 func (h *replicaHost) maintainOutboundLinks(now time.Duration) {
 	for index := range h.peers {
 		if index == h.options.Index {
 			continue
 		}
-		peer := &h.peers[index]
-		for _, link := range peer.links {
+		for _, link := range h.peers[index].links {
 			switch {
 			case link.conn == nil && now-link.dialTime >= peerRedialInterval:
 				link.dial(now)
-			case link.conn != nil && link.conn.IsOpen() && now-max(link.dialTime, peer.heardTime) > peerSilenceTimeout:
+			case link.conn != nil && link.conn.IsOpen() && link.isStale(now):
 				link.conn.Reset()
 			}
 		}
 	}
 }
 
+// isStale reports whether the link is silent, or leads to the old address of a peer that has moved. If only
+// DNS has changed, the peer's messages come from another incarnation than the one that accepted the link.
+func (l *outboundLink) isStale(now time.Duration) bool {
+	incarnation, isLive := l.host.core.GetPeerIncarnation(l.peer)
+	isSuperseded := isLive && l.isAccepted() && incarnation != l.acceptance.Incarnation && now-l.dialTime > minLinkTimeout
+	isSilent := l.host.tick-l.lastReceiveTick > l.host.linkTimeoutTicks
+	return isSilent || isSuperseded || l.address != l.getCurrentAddress()
+}
+
+func (l *outboundLink) getCurrentAddress() string {
+	return l.host.options.Cluster.GetCurrent().Replicas[l.peer].PeerAddress
+}
+
 func (l *outboundLink) dial(now time.Duration) {
 	options := &l.host.options
-	l.dialTime = now
-	l.conn = l.host.loop.Dial(options.Cluster.GetCurrent().Replicas[l.peer].PeerAddress, transport.DialOptions{
+	l.dialTime, l.address = now, l.getCurrentAddress()
+	l.conn = l.host.loop.Dial(l.address, transport.DialOptions{
 		TLS:     options.Credentials.NewPeerDialerTLSConfig(l.peer),
 		Timeout: peerDialTimeout,
 	}, l)
@@ -130,33 +146,52 @@ func (l *outboundLink) dial(now time.Duration) {
 		Sender:            uint64(options.Index),
 		Kind:              l.kind,
 		Target:            uint8(l.peer),
+		Versions:          options.LinkVersions,
+		Incarnation:       l.host.core.GetIncarnation(),
 	}))
 }
 
 // HandleOpen implements transport.Handler.
-func (l *outboundLink) HandleOpen(*transport.Conn) {
-	if l.kind == wire.LinkControl {
-		l.host.core.HandlePeerConnect(l.peer)
-	}
-}
+func (l *outboundLink) HandleOpen(*transport.Conn) { l.lastReceiveTick = l.host.tick }
 
-// HandleData implements transport.Handler. The only input is a refusal.
+// HandleData implements transport.Handler.
 func (l *outboundLink) HandleData(conn *transport.Conn, data []byte) int {
-	frame, size, err := wire.ParseLinkFrame(data)
-	if err == nil && size == 0 {
-		return 0
+	l.lastReceiveTick = l.host.tick
+	consumedCount, err := handleLinkFrames(conn, data, l.handleFrame)
+	if err == nil {
+		return consumedCount
 	}
-	refusal := string(frame.Payload)
-	if err != nil {
-		refusal = err.Error()
-	}
-	if refusal != l.lastRefusal {
+	if refusal := err.Error(); refusal != l.lastRefusal {
 		l.lastRefusal = refusal
-		l.host.options.Logger.Error("a peer refused the link", "peer", l.peer, "reason", refusal)
+		if l.kind == wire.LinkControl {
+			l.host.options.Logger.Error("a peer refused the link", "peer", l.peer, "reason", refusal)
+		}
 	}
 	conn.Close()
-	return len(data)
+	return consumedCount
+}
+
+func (l *outboundLink) handleFrame(frame wire.LinkFrame) (err error) {
+	switch frame.Type {
+	case wire.LinkFrameKeepAlive:
+		return nil
+	case wire.LinkFrameRefusal:
+		return wire.ParseLinkRefusal(frame.Payload, l.host.options.LinkVersions)
+	case wire.LinkFrameAcceptance:
+		if l.acceptance, err = wire.ParseLinkAcceptance(frame.Payload, l.host.options.LinkVersions); err != nil {
+			return err
+		}
+		l.lastRefusal = ""
+		if l.kind == wire.LinkControl {
+			l.host.core.HandlePeerConnect(l.peer)
+		}
+		return nil
+	default:
+		return fmt.Errorf("unexpected frame type %d on a dialed link", frame.Type)
+	}
 }
 
 // HandleClose implements transport.Handler.
-func (l *outboundLink) HandleClose(*transport.Conn, error) { l.conn = nil }
+func (l *outboundLink) HandleClose(*transport.Conn, error) {
+	l.conn, l.acceptance = nil, wire.LinkAcceptance{}
+}

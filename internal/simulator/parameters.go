@@ -151,6 +151,7 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 			UnsyncedBytes:           drawOneOf[uint64](random, 4, 32, 1024) << 10,
 			WriteBytes:              drawOneOf[uint64](random, 1, 4, 256) << 10,
 			ForfeitLagBytes:         drawOneOf[uint64](random, 4, 256) << 10,
+			RulesVersions:           wire.GetSupportedRulesVersions(),
 			RepairResponseBytes:     repairResponseBytes,
 			RepairBufferBytes:       repairResponseBytes * drawOneOf(random, 1, 4, 64),
 		},

@@ -7,8 +7,13 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// formatVersion is the version of every on-disk format of this package.
-const formatVersion = 1
+const (
+	// formatVersion marks everything that this package writes to a data directory or an archive. Release
+	// 2d8a5a7 refuses it, and would otherwise execute a log without regard to its wire.RulesVersion.
+	formatVersion = 2
+	// minFormatVersion is that of release 2d8a5a7, whose files stay readable.
+	minFormatVersion = 1
+)
 
 // envelopeKind is the magic number of an envelope: eight ASCII characters.
 type envelopeKind string
@@ -68,8 +73,9 @@ func parseEnvelope(kind envelopeKind, data []byte) (envelope, error) {
 }
 
 func checkFormatVersion(version uint32) error {
-	if version != formatVersion {
-		return fmt.Errorf("%w: it has format version %d, and this program reads version %d", ErrIncompatible, version, formatVersion)
+	if version < minFormatVersion || version > formatVersion {
+		return fmt.Errorf("%w: it has format version %d, and this program reads versions %d to %d",
+			ErrIncompatible, version, minFormatVersion, formatVersion)
 	}
 	return nil
 }

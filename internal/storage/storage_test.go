@@ -47,7 +47,7 @@ func TestOpenRefusesAnUnknownFormatVersion(t *testing.T) {
 	checksum := wire.ComputeChecksum(data[checksumSize : envelopeHeaderSize+binary.LittleEndian.Uint32(data[28:])])
 	copy(data, checksum[:])
 	_, err := Open(fileSystem, testIdentity, testOptions)
-	require.ErrorIs(t, err, ErrIncompatible, "format version 2")
+	require.ErrorIs(t, err, ErrIncompatible, "format version 3")
 }
 
 func TestOpenRefusesASegmentOfAnotherDirectory(t *testing.T) {

@@ -66,6 +66,7 @@ const (
 	watermarkSlotSize       = 128
 	watermarkFileSize       = 3 * watermarkSlotSize
 	watermarkChecksumOffset = 112
+	watermarkFormatVersion  = 1
 )
 
 // MappedWatermarkStore is a WatermarkStore in a memory-mapped file.
@@ -186,7 +187,7 @@ func (s *MappedWatermarkStore) encodeSlot(slot []byte, watermark Watermark) {
 		data = order.AppendUint64(data, generation)
 	}
 	data = append(data, s.clusterID[:]...)
-	data = order.AppendUint32(order.AppendUint32(data, uint32(s.replicaIndex)), formatVersion)
+	data = order.AppendUint32(order.AppendUint32(data, uint32(s.replicaIndex)), watermarkFormatVersion)
 	order.PutUint64(slot[watermarkChecksumOffset:], xxh3.Hash(data))
 }
 

@@ -41,6 +41,9 @@ type Limits struct {
 	RepairResponseBytes int
 	// RepairBufferBytes bounds the stored size of the prepares that wait for their parents.
 	RepairBufferBytes int
+
+	// RulesVersions are those of the build. Tests set them to run a rolling upgrade.
+	RulesVersions wire.RulesVersionRange
 }
 
 // GetDefaultLimits returns the production limits.
@@ -59,6 +62,7 @@ func GetDefaultLimits() Limits {
 		ForfeitLagBytes:         64 << 20,
 		RepairResponseBytes:     1 << 20,
 		RepairBufferBytes:       128 << 20,
+		RulesVersions:           wire.GetSupportedRulesVersions(),
 	}
 }
 

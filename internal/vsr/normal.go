@@ -50,7 +50,7 @@ func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags) 
 		Timestamp:    max(r.GetClusterTime(), parent.Timestamp+1),
 		Offset:       offset,
 		Flags:        flags,
-		RulesVersion: wire.LatestRulesVersion,
+		RulesVersion: r.selectRulesVersion(),
 	}, packs)
 	r.log.append(prepare)
 	r.repair.matchOp = prepare.Op

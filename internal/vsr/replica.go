@@ -75,6 +75,9 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 // GetView returns the current view.
 func (r *Replica) GetView() uint64 { return r.view }
 
+// GetIncarnation returns the random ID of this run of the replica.
+func (r *Replica) GetIncarnation() uint64 { return r.incarnation }
+
 // GetStatus returns the current subprotocol.
 func (r *Replica) GetStatus() wire.ReplicaStatus { return r.status }
 
@@ -190,6 +193,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 	}
 	committed := r.GetCommittedHeader()
 	message.CommitView, message.CommitChecksum = committed.View, committed.Checksum
+	message.HeadRulesVersion, message.MaxRulesVersion = r.log.getHead().RulesVersion, r.Limits.RulesVersions.Max
 	for index := range r.iterateLivePeers {
 		message.HeardMask |= 1 << index
 	}

@@ -24,6 +24,13 @@ func appendUint64s(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
+func appendUint16s(buffer []byte, values ...uint16) []byte {
+	for _, value := range values {
+		buffer = binary.LittleEndian.AppendUint16(buffer, value)
+	}
+	return buffer
+}
+
 func encodeBool(value bool) uint8 {
 	if value {
 		return 1

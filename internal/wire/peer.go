@@ -135,6 +135,8 @@ type ReplicaState struct {
 	// CommitView and CommitChecksum are those of the prepare at Commit.
 	CommitView     uint64
 	CommitChecksum Checksum
+	// HeadRulesVersion is that of the prepare at Head, and MaxRulesVersion the highest that the sender executes.
+	HeadRulesVersion, MaxRulesVersion RulesVersion
 }
 
 // GetCommitPosition returns the end of the log that the sender knows to be committed.
@@ -156,7 +158,7 @@ type PeerMessage struct {
 	Body        []byte
 }
 
-const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 16 + 24 + 3*8
+const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 16 + 24 + 2*2 + 3*8
 
 // AppendPeerMessageHeader appends the frame up to the slices of GetPayloads, which the caller
 // writes next.
@@ -173,6 +175,7 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 	buffer = appendUint64s(buffer, m.Generations[:]...)
 	buffer = append(buffer, m.HistoryID[:]...)
 	buffer = append(appendUint64s(buffer, m.CommitView), m.CommitChecksum[:]...)
+	buffer = appendUint16s(buffer, uint16(m.HeadRulesVersion), uint16(m.MaxRulesVersion))
 	return appendUint64s(buffer, m.Nonce, m.First, m.Last)
 }
 
@@ -219,6 +222,9 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 			HistoryID:       HistoryID(input.readChecksum()),
 			CommitView:      input.readUint64(),
 			CommitChecksum:  input.readChecksum(),
+
+			HeadRulesVersion: RulesVersion(input.readUint16()),
+			MaxRulesVersion:  RulesVersion(input.readUint16()),
 		},
 		Nonce: input.readUint64(),
 		First: input.readUint64(),

@@ -1,5 +1,10 @@
 package wire
 
+import (
+	"errors"
+	"fmt"
+)
+
 // RulesVersion identifies the rules of execution: those of the sessions and of the state machine. Each
 // prepare names its own, so a change of rules never changes the replay of an earlier log.
 type RulesVersion uint16
@@ -13,3 +18,27 @@ const (
 	// LatestRulesVersion is the highest version that this build can execute.
 	LatestRulesVersion = RulesVersion1
 )
+
+// ErrUnknownRules means that a log needs a later build.
+var ErrUnknownRules = errors.New("this build of packlog is too old")
+
+// RulesVersionRange holds the rules with which a build creates prepares. It executes all up to Max.
+type RulesVersionRange struct {
+	// Min is in force at once, because every build that shares a link version with this one executes it.
+	Min RulesVersion
+	Max RulesVersion
+}
+
+// GetSupportedRulesVersions returns the range of this build.
+func GetSupportedRulesVersions() RulesVersionRange {
+	return RulesVersionRange{Min: RulesVersion1, Max: LatestRulesVersion}
+}
+
+// CheckExecutable returns ErrUnknownRules if a build with the range r cannot execute op, which has version.
+func (r RulesVersionRange) CheckExecutable(op uint64, version RulesVersion) error {
+	if version > r.Max {
+		return fmt.Errorf("%w: op %d has rules version %d, and it executes versions up to %d",
+			ErrUnknownRules, op, version, r.Max)
+	}
+	return nil
+}

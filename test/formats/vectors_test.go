@@ -47,12 +47,18 @@ func newFrameVector[T any](value T, frame []byte, frameType wire.LinkFrameType, 
 
 func newVectors() map[string]vector {
 	hello := wire.LinkHello{ClusterID: wire.ClusterID{1, 15: 2}, ConfigurationHash: 3, Sender: 4, Kind: wire.LinkGateway, Target: 5}
+	hello.Versions, hello.Incarnation = wire.LinkVersionRange{Min: 2, Max: 6}, 7
+	acceptance := wire.LinkAcceptance{Version: 2, Incarnation: 3}
 	status := wire.GatewayStatus{View: 1, ReceivedPackCount: 3, WindowBytes: 2, IsPrimary: true}
 	vectors := map[string]vector{
 		"hello":          newFrameVector(hello, wire.AppendLinkHello(nil, hello), wire.LinkFrameHello, wire.ParseLinkHello),
 		"gateway_status": newFrameVector(status, wire.AppendGatewayStatus(nil, status), wire.LinkFrameStatus, wire.ParseGatewayStatus),
 		"change_block":   newChangeBlockVector(),
 	}
+	vectors["acceptance"] = newFrameVector(acceptance, wire.AppendLinkAcceptance(nil, acceptance), wire.LinkFrameAcceptance,
+		func(payload []byte) (wire.LinkAcceptance, error) {
+			return wire.ParseLinkAcceptance(payload, hello.Versions)
+		})
 	var packs [][]byte
 	for index, name := range []string{"raw", "compressed"} {
 		id := multibatch.PackID{Gateway: 6, Sequence: uint64(7 + index)}
@@ -72,6 +78,7 @@ func newVectors() map[string]vector {
 			Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, TimeEstimate: 31, Head: newPosition(13), Durable: newPosition(16), Lost: newPosition(19),
 			Checkpoint: wire.CheckpointSummary{Op: 22, Offset: 23, StateHash: wire.Checksum{24}}, Generations: wire.Generations{25, 26, 27, 28, 29, 30},
 			SealWitnessMask: 32, HistoryID: wire.HistoryID{33}, CommitView: 34, CommitChecksum: wire.Checksum{35},
+			HeadRulesVersion: 36, MaxRulesVersion: 37,
 		}}
 		if messageType == wire.PeerPrepare || messageType == wire.PeerRepairResponse {
 			message.Prepares = []*wire.Prepare{prepare}
@@ -184,6 +191,29 @@ func TestWireVectors(t *testing.T) {
 		}
 		if encoded[name] != text {
 			t.Errorf("%s is encoded as %s, expected %s", name, encoded[name], text)
+		}
+	}
+}
+
+// Of the frames of link version 1 only the hello is parsed, and its version is then refused.
+func TestLinkVersion1IsRefused(t *testing.T) {
+	data, err := os.ReadFile(filepath.Join(fixtureDirectory, vectorsName))
+	require.NoError(t, err)
+	var released map[string]string
+	require.NoError(t, json.Unmarshal(data, &released))
+	delete(released, "change_block")
+	for name, text := range released {
+		data, err := hex.DecodeString(text)
+		require.NoError(t, err)
+		frame, _, err := wire.ParseLinkFrame(data)
+		if name == "hello" {
+			require.NoError(t, err)
+			hello, parseErr := wire.ParseLinkHello(frame.Payload)
+			require.NoError(t, parseErr)
+			_, err = wire.NegotiateLinkVersion(hello.Versions, wire.GetSupportedLinkVersions())
+		}
+		if err == nil {
+			t.Errorf("%s of link version 1 is accepted, expected an error", name)
 		}
 	}
 }

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/admin"
+)
+
+// printVersions writes tab-separated columns for each node that has answered.
+func printVersions(table io.Writer, status *admin.ClusterStatus) {
+	hasHeader := false
+	for _, report := range slices.Concat(status.Replicas, status.Gateways) {
+		if report.Status == nil {
+			continue
+		}
+		if !hasHeader {
+			hasHeader = true
+			fmt.Fprintln(table, "\nNODE\tBUILD\tLINK VERSION\tRULES VERSION\tMAX RULES VERSION")
+		}
+		rulesColumns := "-\t-"
+		if replica := report.Status.Replica; replica != nil {
+			rulesColumns = fmt.Sprintf("%d\t%d", replica.RulesVersion, replica.MaxRulesVersion)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n",
+			report.Node, report.Status.Version, report.Status.GetLinkVersions(), rulesColumns)
+	}
+}
