@@ -4,6 +4,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -36,6 +37,8 @@ const (
 type Header struct {
 	FormatVersion int            `json:"format_version"`
 	ClusterID     wire.ClusterID `json:"cluster_id"`
+	// HistoryID is ClusterID in a backup that does not store it.
+	HistoryID wire.HistoryID `json:"history_id"`
 	// Limits determine the layout of the state and the results of the log.
 	Limits config.Limits `json:"limits"`
 	// LastOp is the last op that the backup includes.
@@ -182,6 +185,7 @@ func (r *frameReader) readPreamble(header *Header) (*storage.Manifest, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: backup header: %w", storage.ErrCorrupt, err)
 	}
+	header.HistoryID = cmp.Or(header.HistoryID, wire.HistoryID(header.ClusterID))
 	if payload, err = r.readFrame(); err != nil || len(payload) == 0 {
 		return &storage.Manifest{}, err
 	}

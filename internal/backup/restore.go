@@ -134,14 +134,14 @@ func (o *RestoreOptions) findArchiveFiles(header Header) ([]ArchiveFile, error) 
 	if o.SkipsArchive {
 		return nil, nil
 	}
-	isForeign := func(file ArchiveFile) bool { return file.ClusterID != header.ClusterID }
+	isForeign := func(file ArchiveFile) bool { return file.HistoryID != header.HistoryID }
 	for _, directory := range o.ArchiveDirectories {
 		files, err := ListArchives([]string{directory})
 		if err != nil {
 			return nil, err
 		}
 		if len(slices.DeleteFunc(files, isForeign)) == 0 {
-			return nil, fmt.Errorf("%s has no archive file of cluster %s", directory, header.ClusterID)
+			return nil, fmt.Errorf("%s has no archive file of history %s", directory, header.HistoryID)
 		}
 	}
 	directories, configured := o.ArchiveDirectories, o.Cluster.ArchiveDirectory
@@ -157,7 +157,7 @@ func (o *RestoreOptions) findArchiveFiles(header Header) ([]ArchiveFile, error) 
 	const hint = "name its archive with --archive, or pass --no-archive to omit every op after the backup"
 	switch {
 	case configured != "":
-		return nil, fmt.Errorf("archive_directory %s has no archive file of cluster %s; %s", configured, header.ClusterID, hint)
+		return nil, fmt.Errorf("archive_directory %s has no archive file of history %s; %s", configured, header.HistoryID, hint)
 	case header.HasArchive:
 		return nil, fmt.Errorf("cluster %s archived its log; %s", header.ClusterID, hint)
 	}

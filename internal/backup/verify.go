@@ -64,7 +64,8 @@ func DescribePrepare(header wire.PrepareHeader) string {
 
 // Describe returns one line about the backup.
 func (s *Summary) Describe() string {
-	return fmt.Sprintf("backup of cluster %s up to %s, with a checkpoint at op %d; %d bytes", s.ClusterID, DescribePrepare(s.Head), s.Checkpoint.Op, s.Size)
+	return fmt.Sprintf("backup of cluster %s, history %s, up to %s, with a checkpoint at op %d; %d bytes",
+		s.ClusterID, s.HistoryID, DescribePrepare(s.Head), s.Checkpoint.Op, s.Size)
 }
 
 func verifyBackupFile(path string) (*Report, error) {

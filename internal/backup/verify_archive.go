@@ -9,7 +9,7 @@ import (
 
 // archiveCoverage is what the files of one history hold. The files arrive ordered by first op.
 type archiveCoverage struct {
-	clusterID       wire.ClusterID
+	historyID       wire.HistoryID
 	firstOp, nextOp uint64
 	// checksums belong to the ops just below nextOp, as far back as a later file can overlap.
 	checksums []wire.Checksum
@@ -19,7 +19,7 @@ type archiveCoverage struct {
 // addFile returns the problem of a file that leaves a gap or contradicts an earlier one, or "".
 func (c *archiveCoverage) addFile(file ArchiveFile, prepares []*wire.Prepare) (problem string) {
 	if file.FirstOp > c.nextOp {
-		problem = fmt.Sprintf("no file holds ops %d to %d of cluster %s", c.nextOp, file.FirstOp-1, c.clusterID)
+		problem = fmt.Sprintf("no file holds ops %d to %d of history %s", c.nextOp, file.FirstOp-1, c.historyID)
 		c.nextOp, c.checksums = file.FirstOp, nil
 	}
 	keptCount := min(c.nextOp-file.FirstOp+1, uint64(len(c.checksums)))
@@ -54,9 +54,9 @@ func verifyArchive(path string) (*Report, error) {
 		if err != nil {
 			report.Problems = append(report.Problems, err.Error())
 		}
-		coverage := report.findCoverage(file.ClusterID)
+		coverage := report.findCoverage(file.HistoryID)
 		if coverage == nil {
-			coverage = &archiveCoverage{clusterID: file.ClusterID, firstOp: file.FirstOp, nextOp: file.FirstOp}
+			coverage = &archiveCoverage{historyID: file.HistoryID, firstOp: file.FirstOp, nextOp: file.FirstOp}
 			report.coverages = append(report.coverages, coverage)
 		}
 		if problem := coverage.addFile(file, prepares); problem != "" {
@@ -64,14 +64,14 @@ func verifyArchive(path string) (*Report, error) {
 		}
 	}
 	for _, coverage := range report.coverages {
-		report.Contents = append(report.Contents, fmt.Sprintf("archive of cluster %s from op %d to %s",
-			coverage.clusterID, coverage.firstOp, DescribePrepare(coverage.head)))
+		report.Contents = append(report.Contents, fmt.Sprintf("archive of history %s from op %d to %s",
+			coverage.historyID, coverage.firstOp, DescribePrepare(coverage.head)))
 	}
 	return report, nil
 }
 
-func (r *Report) findCoverage(clusterID wire.ClusterID) *archiveCoverage {
-	index := slices.IndexFunc(r.coverages, func(coverage *archiveCoverage) bool { return coverage.clusterID == clusterID })
+func (r *Report) findCoverage(historyID wire.HistoryID) *archiveCoverage {
+	index := slices.IndexFunc(r.coverages, func(coverage *archiveCoverage) bool { return coverage.historyID == historyID })
 	if index < 0 {
 		return nil
 	}
@@ -87,7 +87,7 @@ func CheckContinuity(reports []*Report) {
 		}
 		var firstOps []uint64
 		for _, other := range reports {
-			if coverage := other.findCoverage(report.backup.ClusterID); coverage != nil {
+			if coverage := other.findCoverage(report.backup.HistoryID); coverage != nil {
 				firstOps = append(firstOps, coverage.firstOp)
 			}
 		}

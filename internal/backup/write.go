@@ -51,6 +51,7 @@ func Write(ctx context.Context, source *replay.Source, minOp uint64, output io.W
 	header, err := json.Marshal(Header{
 		FormatVersion: formatVersion,
 		ClusterID:     source.ClusterID,
+		HistoryID:     source.Storage.GetHistoryID(),
 		Limits:        source.Limits,
 		LastOp:        lastOp,
 		HasArchive:    source.Storage.Log.GetStatus().HasArchive,

@@ -13,24 +13,24 @@ import (
 const archiveNameFormat = "%32s-%020d-%020d-replica-%d.archive"
 
 // ArchiveFile is one file of an archive: committed prepares with consecutive
-// ops. Several replicas and clusters may share an archive directory.
+// ops. Several replicas and histories may share an archive directory.
 type ArchiveFile struct {
-	ClusterID       wire.ClusterID
+	HistoryID       wire.HistoryID
 	FirstOp, LastOp uint64
 	ReplicaIndex    int
 }
 
 // GetName returns the file name.
 func (a ArchiveFile) GetName() string {
-	return fmt.Sprintf(archiveNameFormat, a.ClusterID, a.FirstOp, a.LastOp, a.ReplicaIndex)
+	return fmt.Sprintf(archiveNameFormat, a.HistoryID, a.FirstOp, a.LastOp, a.ReplicaIndex)
 }
 
 // ParseArchiveName is the inverse of GetName.
 func ParseArchiveName(name string) (file ArchiveFile, isValid bool) {
-	var clusterID []byte
-	_, err := fmt.Sscanf(name, archiveNameFormat, &clusterID, &file.FirstOp, &file.LastOp, &file.ReplicaIndex)
+	var historyID []byte
+	_, err := fmt.Sscanf(name, archiveNameFormat, &historyID, &file.FirstOp, &file.LastOp, &file.ReplicaIndex)
 	if err == nil {
-		err = file.ClusterID.UnmarshalText(clusterID)
+		err = file.HistoryID.UnmarshalText(historyID)
 	}
 	return file, err == nil && file.GetName() == name && file.FirstOp > 0 && file.FirstOp <= file.LastOp
 }
@@ -73,7 +73,7 @@ func (a ArchiveFile) readContent(archive FileSystem) ([]byte, error) {
 	}
 	files, listErr := ListArchive(archive)
 	for _, file := range files {
-		if file.LastOp > a.LastOp && file.ClusterID == a.ClusterID && file.FirstOp == a.FirstOp {
+		if file.LastOp > a.LastOp && file.HistoryID == a.HistoryID && file.FirstOp == a.FirstOp {
 			return file.readContent(archive)
 		}
 	}
@@ -85,7 +85,7 @@ func (a ArchiveFile) parse(data []byte) ([]*wire.Prepare, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkClusterID(header.clusterID, a.ClusterID); err != nil {
+	if err := checkClusterID(header.clusterID, wire.ClusterID(a.HistoryID)); err != nil {
 		return nil, err
 	}
 	data = data[envelopeHeaderSize+len(header.payload):]

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 const (
@@ -20,8 +22,8 @@ const (
 // writeArchiveFile archives the ops from firstOp up to lastOp or a corrupt record. It returns
 // ErrCorrupt, and creates no file, if that record is at or before minLastOp.
 func (l *Log) writeArchiveFile(firstOp, minLastOp, lastOp uint64) (_ ArchiveFile, size int64, err error) {
-	archive := l.options.Archive
-	temporaryName := fmt.Sprintf("%s-replica-%d.partial", l.identity.ClusterID, l.identity.ReplicaIndex)
+	archive, historyID := l.options.Archive, l.archiver.historyID
+	temporaryName := fmt.Sprintf("%s-replica-%d.partial", historyID, l.identity.ReplicaIndex)
 	// An earlier process of this replica may still have the old file open.
 	if err := archive.Remove(temporaryName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return ArchiveFile{}, 0, err
@@ -32,7 +34,7 @@ func (l *Log) writeArchiveFile(firstOp, minLastOp, lastOp uint64) (_ ArchiveFile
 	}
 	defer closeFile(file)
 	writer := newSequentialWriter(file, archiveIOSize, archive.GetBlockSize())
-	writer.write(encodeEnvelope(kindArchive, l.identity.ClusterID, nil))
+	writer.write(encodeEnvelope(kindArchive, wire.ClusterID(historyID), nil))
 	nextOp, err := l.copyRecords(writer, firstOp, lastOp)
 	if err != nil && (!errors.Is(err, ErrCorrupt) || nextOp <= minLastOp) {
 		return ArchiveFile{}, 0, err
@@ -40,7 +42,7 @@ func (l *Log) writeArchiveFile(firstOp, minLastOp, lastOp uint64) (_ ArchiveFile
 	if err := writer.finish(); err != nil {
 		return ArchiveFile{}, 0, err
 	}
-	written := ArchiveFile{l.identity.ClusterID, firstOp, nextOp - 1, l.identity.ReplicaIndex}
+	written := ArchiveFile{historyID, firstOp, nextOp - 1, l.identity.ReplicaIndex}
 	if err := archive.Rename(temporaryName, written.GetName()); err != nil {
 		return ArchiveFile{}, 0, err
 	}

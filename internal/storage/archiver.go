@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 const (
@@ -30,6 +32,8 @@ type archiver struct {
 	completePassTime time.Time
 	isAbandoned      bool
 
+	// historyID names the files. It is zero until the directory has joined a history.
+	historyID wire.HistoryID
 	// isListed reports that archivedOp was derived from the archive after the last failure.
 	isListed bool
 	// shortFile is the last file if it is below minArchiveFileSize, and otherwise zero.
@@ -116,6 +120,12 @@ func (l *Log) archiveCommitted(isPartialAllowed bool) {
 }
 
 func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
+	if historyID := l.getHistoryID(); historyID != l.archiver.historyID {
+		l.archiver.historyID, l.archiver.isListed, l.archiver.shortFile = historyID, false, ArchiveFile{}
+	}
+	if l.archiver.historyID.IsZero() {
+		return nil
+	}
 	if !l.archiver.isListed {
 		if err := l.findArchivedOp(); err != nil {
 			return fmt.Errorf("open archive directory %s: %w", l.options.Archive, err)
@@ -148,7 +158,7 @@ func (l *Log) findArchivedOp() error {
 	}
 	var archivedOp uint64
 	for _, file := range files {
-		if file.ClusterID == l.identity.ClusterID && file.ReplicaIndex == l.identity.ReplicaIndex {
+		if file.HistoryID == l.archiver.historyID && file.ReplicaIndex == l.identity.ReplicaIndex {
 			archivedOp = max(archivedOp, file.LastOp)
 		}
 	}

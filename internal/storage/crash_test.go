@@ -84,6 +84,7 @@ func (d *crashDriver) runOperation() error {
 		next, err = d.appendPrepares(d.drawKeptPrefix())
 	case choice < 14:
 		next.metadata.View, next.metadata.WasVerified = next.metadata.View+1, true
+		next.metadata.HistoryID = testHistoryID
 		d.alternatives = []modelState{next}
 		err = d.storage.WriteMetadata(next.metadata)
 	case choice < 17 && len(next.log) > 0:

@@ -39,7 +39,7 @@ func FuzzArchiveFile(f *testing.F) {
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 2)
 	f.Add(bytes.Join([][]byte{encodeEnvelope(kindArchive, testIdentity.ClusterID, nil), prepares[0].Bytes, prepares[1].Bytes}, nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		parsed, err := ArchiveFile{ClusterID: testIdentity.ClusterID, FirstOp: 1, LastOp: 2}.parse(data)
+		parsed, err := ArchiveFile{HistoryID: wire.HistoryID(testIdentity.ClusterID), FirstOp: 1, LastOp: 2}.parse(data)
 		if (err == nil) != (len(parsed) == 2) {
 			t.Fatalf("parsed %d prepares with error %v", len(parsed), err)
 		}

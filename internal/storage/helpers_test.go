@@ -19,8 +19,9 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 const testBlockSize = 64
 
 var (
-	testIdentity = Identity{ClusterID: wire.ClusterID{1, 2, 3}, ReplicaIndex: 1, ReplicaCount: 3, ConfigurationHash: 7}
-	testOptions  = Options{RetentionBytes: 1 << 30, SegmentSize: 4096}
+	testIdentity  = Identity{ClusterID: wire.ClusterID{1, 2, 3}, ReplicaIndex: 1, ReplicaCount: 3, ConfigurationHash: 7}
+	testHistoryID = wire.HistoryID{4, 5, 6}
+	testOptions   = Options{RetentionBytes: 1 << 30, SegmentSize: 4096}
 )
 
 func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 1)) }
@@ -56,6 +57,9 @@ func openStorage(t testing.TB, fileSystem FileSystem, options Options) *Storage 
 	t.Helper()
 	storage, err := Open(fileSystem, testIdentity, options)
 	require.NoError(t, err)
+	if options.Archive != nil && storage.GetHistoryID().IsZero() {
+		require.NoError(t, storage.WriteMetadata(Metadata{WasVerified: true, HistoryID: testHistoryID}))
+	}
 	return storage
 }
 

@@ -23,6 +23,8 @@ type Log struct {
 	identity   Identity
 	secret     uint64
 	options    Options
+	// getHistoryID is Storage.GetHistoryID.
+	getHistoryID func() wire.HistoryID
 
 	// The appending goroutine owns these fields.
 	file        File
@@ -77,11 +79,13 @@ type LogStatus struct {
 
 // openLog continues a scanned log in a new segment, which voids everything
 // after the recovered head for good.
-func openLog(fileSystem FileSystem, identity Identity, secret uint64, options Options, scan *logScan) (*Log, error) {
+func (s *Storage) openLog(scan *logScan) (*Log, error) {
+	fileSystem, options := s.fileSystem, s.options
 	l := &Log{
 		fileSystem:     fileSystem,
-		identity:       identity,
-		secret:         secret,
+		identity:       s.identity,
+		getHistoryID:   s.GetHistoryID,
+		secret:         s.secret,
 		options:        options,
 		retentionBytes: options.RetentionBytes,
 		lastSequence:   scan.lastSequence,

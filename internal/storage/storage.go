@@ -155,7 +155,7 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 	if err != nil {
 		return err
 	}
-	log, err := openLog(s.fileSystem, s.identity, s.secret, s.options, state.log)
+	log, err := s.openLog(state.log)
 	if err != nil {
 		checkpoints.close()
 		return err

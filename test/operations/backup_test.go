@@ -82,7 +82,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	requireText(t, d.runCommand(1, "backup", backupPath+"2"), "--allow-stale")
 	requireText(t, d.runCommand(0, "backup", backupPath+"2", "--allow-stale"), "may be missing")
 	d.terminateNode(replica)
-	requireText(t, d.runCommand(0, "verify", backupPath, archiveDirectory, d.getDataDirectory(replica)), "archive of cluster")
+	requireText(t, d.runCommand(0, "verify", backupPath, archiveDirectory, d.getDataDirectory(replica)), "archive of history")
 	requireText(t, d.runCommand(1, "restore", backupPath), "create a new cluster")
 
 	restoreCluster(t, backupPath, "--no-archive").requireRestoredSale(countsBeforeBackup)

@@ -65,6 +65,10 @@ func (r *Replica) Restart() {
 	identity := replay.GetIdentity(r.Cluster, 0)
 	opened, err := storage.Open(r.FileSystem, identity, r.options)
 	require.NoError(r.t, err)
+	if opened.GetHistoryID().IsZero() {
+		metadata := storage.Metadata{WasVerified: true, HistoryID: wire.HistoryID(identity.ClusterID)}
+		require.NoError(r.t, opened.WriteMetadata(metadata))
+	}
 	r.Source = &replay.Source{ClusterID: identity.ClusterID, Limits: r.Cluster.Limits, Storage: opened, GetCommittedRange: func() (uint64, uint64, error) {
 		return opened.Log.GetOldestOp(), opened.Log.GetHead().Op, nil
 	}}
