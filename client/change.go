@@ -66,7 +66,8 @@ type Change struct {
 	Timestamp int64
 	// Event is the event itself for an administrative change. For a seat it has Operation (0 for an
 	// expiry), Show, Section, Seat, and the seat's ReservationID, CustomerID and UserData. In a
-	// transfer, CustomerID and TargetReservationID are the recipient's.
+	// transfer, CustomerID and TargetReservationID are the recipient's, and Value is 1 + the number
+	// that a pool ticket has in the target if that differs from Seat, or 0.
 	Event reservation.Event
 	// State is the seat's new state, SeatExpired for an expiry, and 0 for an administrative change.
 	State reservation.SeatState

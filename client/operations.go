@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -59,6 +60,23 @@ func (o Operations) HoldBestAvailable(ctx context.Context, show, section uint32,
 	return o.Apply(ctx, reservation.NewHoldBestAvailable(show, section, quantity, reservationID, customerID, timeoutSeconds))
 }
 
+// HoldBestAvailableInSections holds quantity adjacent seats in the first of 1 to 64 sections that has
+// them, and returns that section. A retry returns the same seats. If every section is rejected, the error
+// is the first one's.
+func (o Operations) HoldBestAvailableInSections(
+	ctx context.Context, show uint32, sections []uint32, quantity uint16,
+	reservationID, customerID reservation.ID, timeoutSeconds uint32,
+) (section uint32, result reservation.Result, err error) {
+	events := reservation.NewHoldBestAvailableInSections(show, sections, quantity, reservationID, customerID, timeoutSeconds)
+	results, err := o.submitter.Submit(ctx, events...)
+	if err != nil {
+		return 0, reservation.Result{}, err
+	}
+	index := slices.IndexFunc(results, func(result reservation.Result) bool { return result.Status.IsSuccess() })
+	index = max(index, 0)
+	return sections[index], results[index], checkResult(&events[index], &results[index])
+}
+
 // Confirm sells seats that the reservation holds.
 func (o Operations) Confirm(ctx context.Context, seats reservation.Seats, reservationID reservation.ID) (reservation.Result, error) {
 	return o.Apply(ctx, reservation.NewConfirm(seats, reservationID))
@@ -79,7 +97,8 @@ func (o Operations) Refund(ctx context.Context, seats reservation.Seats, reserva
 	return o.Apply(ctx, reservation.NewRefund(seats, reservationID))
 }
 
-// Transfer moves sold seats to another customer's reservation.
+// Transfer moves sold seats to another customer's reservation. Result.Seat is the first ticket's
+// number there, which in a pool may differ from seats.Seat.
 func (o Operations) Transfer(ctx context.Context, seats reservation.Seats, reservationID, targetReservationID, targetCustomerID reservation.ID) (reservation.Result, error) {
 	return o.Apply(ctx, reservation.NewTransfer(seats, reservationID, targetReservationID, targetCustomerID))
 }

@@ -17,8 +17,8 @@ func newSeatsEvent(operation Operation, seats Seats, reservationID ID) Event {
 }
 
 // NewHold holds seats for timeoutSeconds (0 selects DefaultTimeoutSeconds, or the show's hold
-// limit if that is shorter). If the reservation already has the seats, the status is
-// StatusRepeated and nothing changes.
+// limit if that is shorter). If the reservation already has the seats from a hold with the same
+// customer, quantity and user data, the status is StatusRepeated and nothing changes.
 func NewHold(seats Seats, reservationID, customerID ID, timeoutSeconds uint32) Event {
 	event := newSeatsEvent(OperationHold, seats, reservationID)
 	event.CustomerID = customerID
@@ -29,11 +29,26 @@ func NewHold(seats Seats, reservationID, customerID ID, timeoutSeconds uint32) E
 // NewHoldBestAvailable holds the quantity adjacent seats with the lowest indexes that leave no
 // single free seat, or, if every choice leaves one, the lowest. Result.Seat is the first seat.
 // A retry returns the same seats with StatusRepeated. To add another group in the same section
-// to the reservation, set Event.Seat to another order line index, up to MaxLineIndex.
+// to the reservation, set Event.Seat to another order line index, up to MaxLineIndex. To try
+// several sections, see NewHoldBestAvailableInSections.
 func NewHoldBestAvailable(show, section uint32, quantity uint16, reservationID, customerID ID, timeoutSeconds uint32) Event {
 	event := NewHold(Seats{Show: show, Section: section, Quantity: quantity}, reservationID, customerID, timeoutSeconds)
 	event.Operation = OperationHoldBestAvailable
 	return event
+}
+
+// NewHoldBestAvailableInSections returns the events of one request that holds quantity adjacent
+// seats in the first of sections that has them. They must not be linked. At most one succeeds, and
+// a retry gets StatusRepeated from the same one.
+func NewHoldBestAvailableInSections(
+	show uint32, sections []uint32, quantity uint16, reservationID, customerID ID, timeoutSeconds uint32,
+) []Event {
+	events := make([]Event, len(sections))
+	for index, section := range sections {
+		events[index] = NewHoldBestAvailable(show, section, quantity, reservationID, customerID, timeoutSeconds)
+		events[index].Flags = FlagExclusiveLine
+	}
+	return events
 }
 
 // NewConfirm sells seats that the reservation holds.
@@ -41,7 +56,7 @@ func NewConfirm(seats Seats, reservationID ID) Event {
 	return newSeatsEvent(OperationConfirm, seats, reservationID)
 }
 
-// NewRelease frees seats that the reservation holds.
+// NewRelease frees seats that the reservation holds, and removes its expired holds of the seats.
 func NewRelease(seats Seats, reservationID ID) Event {
 	return newSeatsEvent(OperationRelease, seats, reservationID)
 }
@@ -60,7 +75,8 @@ func NewRefund(seats Seats, reservationID ID) Event {
 }
 
 // NewTransfer moves sold seats to the reservation targetReservationID of targetCustomerID.
-// It needs no free inventory.
+// It needs no free inventory. Result.Seat is the first ticket's number in the target, which in a
+// pool may differ from seats.Seat.
 func NewTransfer(seats Seats, reservationID, targetReservationID, targetCustomerID ID) Event {
 	event := newSeatsEvent(OperationTransfer, seats, reservationID)
 	event.TargetReservationID = targetReservationID

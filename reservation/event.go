@@ -20,7 +20,10 @@ type Event struct {
 	// Value is the numeric argument that the operation documents. Offset 20.
 	Value         uint32
 	ReservationID ID // Offset 24.
-	CustomerID    ID // Offset 40.
+	// CustomerID is the customer of a hold, or the recipient of a transfer. The zero ID makes the
+	// reservation a customer of its own. In the other sales operations it is optional: unless it
+	// is zero, it must be the reservation's. Offset 40.
+	CustomerID ID
 	// UserData is opaque. A hold stores it with each seat; a confirmation or a transfer
 	// replaces it unless it is all zero. Offset 56.
 	UserData [32]byte
@@ -43,9 +46,13 @@ const (
 	// FlagGapBefore makes OperationSetSeatLabel record that the seat is not adjacent to the
 	// previous index, because it starts a row or follows an aisle.
 	FlagGapBefore
+	// FlagExclusiveLine makes the order line of OperationHoldBestAvailable one line of the show, not
+	// of the section. If the reservation has that line in another section, the status is
+	// StatusReservationConflict, so of several such events at most one takes seats.
+	FlagExclusiveLine Flags = 1 << 4
 
 	// KnownFlags is the union of all flags.
-	KnownFlags = FlagLinked | FlagPaused | FlagGapBefore
+	KnownFlags = FlagLinked | FlagPaused | FlagGapBefore | FlagExclusiveLine
 )
 
 // LinkEvents makes events one all-or-nothing chain and returns the same slice.

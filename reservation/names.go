@@ -111,6 +111,7 @@ var statusNames = nameTable{
 	StatusLabelConflict:          "label_conflict",
 	StatusShowInUse:              "show_in_use",
 	StatusStateFull:              "state_full",
+	StatusReservationEnded:       "reservation_ended",
 }
 
 // String returns the snake_case name of the status, or its number if it is undefined.

@@ -54,6 +54,7 @@ const (
 	StatusLabelConflict
 	StatusShowInUse
 	StatusStateFull
+	StatusReservationEnded
 )
 
 // IsSuccess reports whether the event's effect is in place: StatusOK or StatusRepeated.
@@ -98,10 +99,10 @@ var statusDescriptions = [256]string{
 	StatusReservationNotFound:    "the reservation does not have the seat",
 	StatusNotOwner:               "a seat belongs to another reservation",
 	StatusHoldExpired:            "the hold has expired",
-	StatusAlreadyConfirmed:       "a seat is sold, and the operation needs a hold",
+	StatusAlreadyConfirmed:       "a seat is sold, and the operation needs a hold or has other user data",
 	StatusNotConfirmed:           "a seat is only held, and the operation needs a sale",
 	StatusExtensionLimitExceeded: "the hold would last longer than the show's hold limit",
-	StatusReservationConflict:    "the reservation already has some, but not exactly all, of the seats",
+	StatusReservationConflict:    "the reservation has some of the seats, or the order line, from a different event",
 	StatusCustomerMismatch:       "the reservation belongs to another customer",
 	StatusReservationFull:        "the reservation would have more than 256 seats",
 	StatusCapacityInUse:          "the capacity would exclude held or sold seats",
@@ -109,4 +110,5 @@ var statusDescriptions = [256]string{
 	StatusLabelConflict:          "the label names something else, or the section or seat has another label",
 	StatusShowInUse:              "an unlimited show with held or sold seats cannot get a customer limit",
 	StatusStateFull:              "a cluster-wide limit on shows, sections, seats, tickets or labels is reached",
+	StatusReservationEnded:       "a refund or a transfer has taken these seats, or all seats, from the reservation",
 }

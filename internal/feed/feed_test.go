@@ -147,7 +147,7 @@ func TestOffsetsSurviveRestartsAndRecycling(t *testing.T) {
 			f.feed.RegisterConsumer()
 			f.commitPrepares(20)
 			f.feed.FlushChanges()
-			for range 80 {
+			for round := 0; round < 80 || f.feed.GetOldestOp() == 1; round++ {
 				f.commitPrepares(1 + random.IntN(8))
 				switch random.IntN(4) {
 				case 0:

@@ -1,6 +1,11 @@
 package inventory
 
-import "github.com/palomar-seats/packlog/reservation"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
 
 func (m *Machine) holdBestAvailable(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
 	h := m.shows.entries.get(s.Show)
@@ -12,12 +17,8 @@ func (m *Machine) holdBestAvailable(event *reservation.Event, result *reservatio
 	case event.TimeoutSeconds > h.HoldLimitSeconds:
 		return reservation.StatusInvalidTimeout
 	}
-	line := uint16(event.Seat + 1)
-	if firstTicket, count := m.findOrderLine(&event.ReservationID, line); count == event.Quantity {
-		m.describeTicket(result, firstTicket, count)
-		return reservation.StatusRepeated
-	} else if count != 0 {
-		return reservation.StatusReservationConflict
+	if tickets, exists := m.selectOrderLine(event); exists {
+		return m.answerRepeatedHold(event, result, tickets)
 	}
 	if status := h.getSaleStatus(); status != reservation.StatusOK {
 		return status
@@ -30,7 +31,7 @@ func (m *Machine) holdBestAvailable(event *reservation.Event, result *reservatio
 	if !isFound {
 		return reservation.StatusNoAdjacentSeats
 	}
-	return m.createHolds(event, result, s, firstSeat, line)
+	return m.createHolds(event, result, s, firstSeat, uint16(event.Seat+1))
 }
 
 // prepareSearches does the work that is linear in a section's size for the best available events of
@@ -47,22 +48,34 @@ func (m *Machine) prepareSearches(events []reservation.Event) {
 	}
 }
 
-// findOrderLine returns the ticket with the lowest seat, and the number of held or sold tickets,
-// that an order line of reservation id has in section m.lastSection. If the seats are not
-// consecutive, because some were freed, the number exceeds every valid quantity.
-func (m *Machine) findOrderLine(id *reservation.ID, line uint16) (firstTicket uint32, count uint16) {
-	var lastSeat uint32
-	for index := m.getFirstTicket(m.findReservation(id)); index != 0; index = m.getNextTicket(index) {
-		if t := m.tickets.get(index); t.Section == m.lastSection && t.Line == line && t.Expiry > m.now {
-			if count == 0 || t.Seat < m.tickets.get(firstTicket).Seat {
-				firstTicket = index
+// isInLine reports whether t belongs to the order line of a best available hold in section m.lastSection.
+func (m *Machine) isInLine(t *ticket, event *reservation.Event) bool {
+	if uint32(t.getLine()) != event.Seat+1 {
+		return false
+	}
+	return t.Section == m.lastSection ||
+		event.Flags&reservation.FlagExclusiveLine != 0 && m.sections.get(t.Section).Show == m.sections.get(m.lastSection).Show
+}
+
+// selectOrderLine reports whether the event's order line has a held or sold ticket. It returns the tickets by
+// seat if they are event.Quantity consecutive seats of section m.lastSection, and otherwise nil.
+func (m *Machine) selectOrderLine(event *reservation.Event) (tickets []uint32, exists bool) {
+	tickets = m.selected[:0]
+	for index := m.getFirstTicket(m.findReservation(&event.ReservationID)); index != 0; index = m.getNextTicket(index) {
+		if t := m.tickets.get(index); m.isInLine(t, event) && t.Expiry > m.now {
+			exists = true
+			if t.Section == m.lastSection {
+				tickets = append(tickets, index) // One event has held them, so they fit m.selected.
 			}
-			lastSeat = max(lastSeat, t.Seat)
-			count++
 		}
 	}
-	if count != 0 && lastSeat-m.tickets.get(firstTicket).Seat >= uint32(count) {
-		return 0, reservation.MaxQuantity + 1
+	if len(tickets) != int(event.Quantity) {
+		return nil, exists
 	}
-	return firstTicket, count
+	getSeat := func(index uint32) uint32 { return m.tickets.get(index).Seat }
+	slices.SortFunc(tickets, func(first, second uint32) int { return cmp.Compare(getSeat(first), getSeat(second)) })
+	if getSeat(tickets[len(tickets)-1])-getSeat(tickets[0]) >= uint32(len(tickets)) {
+		return nil, true
+	}
+	return tickets, true
 }

@@ -8,7 +8,7 @@ type Change struct {
 	// Event is the event itself for an administrative change. For a sales operation it describes
 	// one seat: Operation (0 for an expiry), Show, Section, Seat, Quantity 1, and the seat's
 	// ReservationID, CustomerID and UserData. In a transfer CustomerID and TargetReservationID
-	// are the recipient's.
+	// are the recipient's, and Value is 1 + the new number of a renumbered pool ticket, or 0.
 	Event reservation.Event
 	// State is the seat's new state, SeatExpired for an expiry, and 0 for an administrative change.
 	State reservation.SeatState
@@ -69,10 +69,13 @@ func (m *Machine) ForEachTicket(visit func(*Change)) {
 }
 
 // recordTransfer is called after the ticket has moved.
-func (m *Machine) recordTransfer(ticketIndex uint32, sourceID *reservation.ID) {
+func (m *Machine) recordTransfer(ticketIndex uint32, sourceID *reservation.ID, sourceSeat uint32) {
 	if m.isRecording {
 		m.appendChange(reservation.OperationTransfer, ticketIndex, reservation.SeatSold)
 		event := &m.changes[len(m.changes)-1].Event
 		event.ReservationID, event.TargetReservationID = *sourceID, event.ReservationID
+		if event.Seat != sourceSeat {
+			event.Seat, event.Value = sourceSeat, event.Seat+1
+		}
 	}
 }

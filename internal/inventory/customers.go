@@ -1,6 +1,9 @@
 package inventory
 
-import "github.com/palomar-seats/packlog/reservation"
+import (
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
 
 // Customers are tracked only for shows with a limit, so a customer's list of tickets is never
 // longer than reservation.MaxCustomerLimit.
@@ -24,9 +27,30 @@ func (m *Machine) findCustomer(showIndex uint32, id *reservation.ID) uint32 {
 	return index
 }
 
-// fitsCustomerLimit reports whether the customer may take quantity more seats of a show with a limit.
-func (m *Machine) fitsCustomerLimit(showIndex uint32, id *reservation.ID, quantity uint32) bool {
+// isAnonymous reports whether a reservation of this customer counts as a customer of its own. It has no
+// customerEntry. Under RulesVersion0 the zero ID is one customer.
+func (m *Machine) isAnonymous(id *reservation.ID) bool {
+	return id.IsZero() && m.rulesVersion != wire.RulesVersion0
+}
+
+func (m *Machine) needsCustomerLink(showIndex uint32, id *reservation.ID) bool {
+	return m.shows.entries.get(showIndex).CustomerLimit != 0 && !m.isAnonymous(id)
+}
+
+// fitsCustomerLimit reports whether the customer may take quantity more seats of a show into a reservation,
+// whose index is 0 if it is new.
+func (m *Machine) fitsCustomerLimit(showIndex uint32, id *reservation.ID, reservationIndex, quantity uint32) bool {
 	limit := m.shows.entries.get(showIndex).CustomerLimit
+	if limit == 0 {
+		return true
+	}
+	if m.isAnonymous(id) {
+		for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
+			t := m.tickets.get(index)
+			quantity += toBit(t.Expiry > m.now && m.sections.get(t.Section).Show == showIndex)
+		}
+		return quantity <= limit
+	}
 	entry := m.customers.entries.get(m.findCustomer(showIndex, id))
 	if entry.TicketCount+quantity > limit && m.isSweepDue() {
 		for index := entry.FirstTicket; index != 0; {

@@ -108,6 +108,9 @@ func (h *harness) applyChanges() {
 		delete(h.seats, key)
 		if event.Operation == reservation.OperationTransfer {
 			key.reservationID = event.TargetReservationID
+			if event.Value != 0 {
+				key.seat = event.Value - 1
+			}
 		}
 		if change.State == reservation.SeatHeld || change.State == reservation.SeatSold {
 			h.seats[key] = change

@@ -3,6 +3,7 @@ package inventory
 import (
 	"math/bits"
 
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -19,15 +20,35 @@ func (m *Machine) getDeadline(t *ticket) uint32 {
 	case reservation.SeatHeld:
 		return t.Expiry
 	case reservation.SeatExpired:
-		return t.Expiry + uint32(m.limits.ExpiredRetentionSeconds)
+		return max(t.Expiry+uint32(m.limits.ExpiredRetentionSeconds), t.HeldAt)
 	default:
 		return 0
 	}
 }
 
-// isRemembered reports whether the ticket is held, sold, or expired within the retention time.
-func (m *Machine) isRemembered(t *ticket) bool {
+// isWithinRetention reports whether the ticket is held, sold, or expired within the retention time.
+func (m *Machine) isWithinRetention(t *ticket) bool {
 	return uint64(t.Expiry)+uint64(m.limits.ExpiredRetentionSeconds) > uint64(m.now)
+}
+
+// isRemembered reports whether the ticket still belongs to its reservation.
+func (m *Machine) isRemembered(t *ticket) bool {
+	return m.isWithinRetention(t) || m.findRetainingExpiry(t.Reservation) != 0
+}
+
+// findRetainingExpiry returns the expiry time of a live hold of the reservation, or 0 if it has none. Such a
+// hold retains the reservation's expired tickets, so that the rest of an order never looks like all of it.
+func (m *Machine) findRetainingExpiry(reservationIndex uint32) uint32 {
+	entry := m.reservations.entries.get(reservationIndex)
+	if m.rulesVersion == wire.RulesVersion0 || entry.TicketCount == entry.ExpiredCount {
+		return 0
+	}
+	for index := entry.FirstTicket; index != 0; index = m.getNextTicket(index) {
+		if t := m.tickets.get(index); t.State == reservation.SeatHeld && t.Expiry > m.now {
+			return t.Expiry
+		}
+	}
+	return 0
 }
 
 // sweepExpired visits due tickets in index order until its budget is used.
@@ -69,15 +90,26 @@ func (m *Machine) expireIfDue(index uint32) bool {
 	if t.State == reservation.SeatHeld {
 		m.recordChange(0, index, reservation.SeatExpired)
 		m.returnInventory(owner.section, index, t)
-		if m.isRemembered(t) && int(owner.header.ExpiredCount) < m.limits.MaxExpiredTicketCount {
-			t.State = reservation.SeatExpired
-			owner.header.ExpiredCount++
-			owner.entry.ExpiredCount++
+		if m.isWithinRetention(t) && int(owner.header.ExpiredCount) < m.limits.MaxExpiredTicketCount {
+			owner.markExpired(t)
 			return true
 		}
 	}
-	m.deleteTicket(&owner, index, t)
+	if retainingExpiry := m.findRetainingExpiry(t.Reservation); retainingExpiry != 0 {
+		owner.markExpired(t)
+		t.HeldAt = retainingExpiry
+	} else {
+		m.deleteTicket(&owner, index, t)
+	}
 	return true
+}
+
+func (owner *ticketOwner) markExpired(t *ticket) {
+	if t.State != reservation.SeatExpired {
+		t.State = reservation.SeatExpired
+		owner.header.ExpiredCount++
+		owner.entry.ExpiredCount++
+	}
 }
 
 // expireSlots expires the holds that free seats still refer to.
@@ -96,11 +128,17 @@ func (m *Machine) expireSlots(firstSlot, count uint32) {
 // tickets, which may delete it.
 func (m *Machine) findRefreshedReservation(id *reservation.ID) uint32 {
 	reservationIndex := m.findReservation(id)
-	if !m.isSweepDue() {
+	if !m.isSweepDue() && m.reservations.entries.get(reservationIndex).ExpiredCount == 0 {
 		return reservationIndex
 	}
+	isRetaining := m.findRetainingExpiry(reservationIndex) != 0
 	for index := m.getFirstTicket(reservationIndex); index != 0; {
-		next := m.getNextTicket(index)
+		t, next := m.tickets.get(index), m.getNextTicket(index)
+		if t.State == reservation.SeatExpired && t.HeldAt > m.now && !isRetaining {
+			// The retaining hold was confirmed or released before its expiry time.
+			m.tickets.mutate(index).HeldAt = 0
+			m.deadlines.addDeadline(index, m.getDeadline(t))
+		}
 		m.expireIfDue(index)
 		index = next
 	}

@@ -1,6 +1,9 @@
 package inventory
 
-import "github.com/palomar-seats/packlog/reservation"
+import (
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
 
 func (m *Machine) computeExpiry(event *reservation.Event, holdLimitSeconds uint32) uint32 {
 	if event.TimeoutSeconds == 0 {
@@ -58,10 +61,9 @@ func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result
 	// A retry is recognized before any other rejection. Free seats cannot be the reservation's.
 	if (s.IsPool || status != reservation.StatusOK) && m.findReservation(&event.ReservationID) != 0 {
 		if selected, foundCount := m.selectTickets(event, s, &event.ReservationID); foundCount == len(selected) {
-			m.describeTicket(result, selected[0], event.Quantity)
-			return reservation.StatusRepeated
+			return m.answerRepeatedHold(event, result, selected)
 		} else if foundCount != 0 {
-			return reservation.StatusReservationConflict
+			return m.answerRepeatedHold(event, result, nil)
 		}
 	}
 	if saleStatus := h.getSaleStatus(); saleStatus != reservation.StatusOK {
@@ -74,11 +76,17 @@ func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result
 }
 
 // checkLimits returns StatusOK if the customer and the cluster can take quantity more seats of s.
-func (m *Machine) checkLimits(s *section, customerID *reservation.ID, quantity uint32) reservation.Status {
-	if m.shows.entries.get(s.Show).CustomerLimit != 0 && !m.fitsCustomerLimit(s.Show, customerID, quantity) {
+// reservationIndex is 0 for a new reservation.
+func (m *Machine) checkLimits(
+	s *section, customerID *reservation.ID, reservationIndex, quantity uint32,
+) reservation.Status {
+	if !m.fitsCustomerLimit(s.Show, customerID, reservationIndex, quantity) {
 		return reservation.StatusCustomerLimitExceeded
 	}
-	if header := m.header.get(0); int(header.TicketCount-header.ExpiredCount+quantity) > m.limits.MaxTicketCount {
+	// The expired tickets beyond their own limit, which live holds retain, count as tickets.
+	header := m.header.get(0)
+	ticketCount := int(header.TicketCount+quantity) - min(int(header.ExpiredCount), m.limits.MaxExpiredTicketCount)
+	if ticketCount > m.limits.MaxTicketCount || !m.hasTombstoneCapacity(1) {
 		return reservation.StatusStateFull
 	}
 	return reservation.StatusOK
@@ -92,15 +100,19 @@ func (m *Machine) createHolds(event *reservation.Event, result *reservation.Resu
 	}
 	reservationIndex, status := m.checkReservation(event, &event.ReservationID, firstSeat)
 	if status == reservation.StatusOK {
-		status = m.checkLimits(s, &event.CustomerID, quantity)
+		status = m.checkLimits(s, &event.CustomerID, reservationIndex, quantity)
 	}
 	if status != reservation.StatusOK {
 		return status
 	}
+	if !m.admitHold(event, s.Show, reservationIndex) {
+		return reservation.StatusReservationEnded
+	}
 	order := holdOrder{line: line}
 	m.beginOrder(&order, event, reservationIndex)
 	m.createTickets(&order, event, firstSeat, quantity, event.UserData[:], 0)
-	m.deleteReplacedTickets(order.reservationIndex, firstSeat, event.Quantity)
+	m.joinTickets(m.newTickets[:quantity])
+	m.deleteReplacedTickets(order.reservationIndex, event, firstSeat)
 	result.State, result.Quantity, result.Seat, result.ExpiresAt = reservation.SeatHeld, event.Quantity, firstSeat, order.expiry
 	return reservation.StatusOK
 }
@@ -120,8 +132,8 @@ func (m *Machine) beginOrder(order *holdOrder, event *reservation.Event, reserva
 		reservationIndex = m.createReservation(&event.ReservationID, &event.CustomerID)
 	}
 	m.openOwner(&order.ticketOwner, m.lastSection, reservationIndex)
-	h := m.shows.entries.get(order.section.Show)
-	order.expiry, order.isLimited = m.computeExpiry(event, h.HoldLimitSeconds), h.CustomerLimit != 0
+	order.expiry = m.computeExpiry(event, m.shows.entries.get(order.section.Show).HoldLimitSeconds)
+	order.isLimited = m.needsCustomerLink(order.section.Show, &event.CustomerID)
 }
 
 // createTickets holds count > 0 free seats from firstSeat. Their user data are dataStride bytes apart in data.
@@ -144,7 +156,7 @@ func (m *Machine) createTickets(order *holdOrder, event *reservation.Event, firs
 		}
 		t.Section, t.Seat, t.Reservation = order.sectionIndex, firstSeat+uint32(offset), order.reservationIndex
 		t.Links, t.Expiry, t.HeldAt = listLinks{Next: next, Previous: previous}, expiry, m.nowCeiling
-		t.State, t.Line = reservation.SeatHeld, order.line
+		t.State, t.Origin = reservation.SeatHeld, order.line
 		t.UserData = userData(data[offset*dataStride:])
 		if offset < len(slots) {
 			slots[offset] = slot{Ticket: index, Expiry: expiry}
@@ -199,12 +211,15 @@ func (m *Machine) checkReservation(event *reservation.Event, id *reservation.ID,
 	return reservationIndex, reservation.StatusOK
 }
 
-// deleteReplacedTickets deletes the reservation's expired tickets for seats that it has taken again.
-func (m *Machine) deleteReplacedTickets(reservationIndex, firstSeat uint32, quantity uint16) {
+// deleteReplacedTickets deletes the reservation's expired tickets for the seats from firstSeat, and the order
+// line, that the event has taken again.
+func (m *Machine) deleteReplacedTickets(reservationIndex uint32, event *reservation.Event, firstSeat uint32) {
+	replacesLine := event.Operation == reservation.OperationHoldBestAvailable && m.rulesVersion != wire.RulesVersion0
 	entry := m.reservations.entries.get(reservationIndex)
 	for index := entry.FirstTicket; index != 0 && entry.ExpiredCount != 0; {
 		t, next := m.tickets.get(index), m.getNextTicket(index)
-		if t.State == reservation.SeatExpired && t.isInRange(m.lastSection, firstSeat, uint32(quantity)) {
+		isReplaced := t.isInRange(m.lastSection, firstSeat, uint32(event.Quantity)) || replacesLine && m.isInLine(t, event)
+		if t.State == reservation.SeatExpired && isReplaced {
 			var owner ticketOwner
 			m.openOwner(&owner, t.Section, reservationIndex)
 			m.deleteTicket(&owner, index, m.tickets.mutate(index))

@@ -43,6 +43,8 @@ type Machine struct {
 	newTickets  [reservation.MaxQuantity + 1]uint32 // See allocateTickets.
 	runEvent    reservation.Event                   // The current event of a run.
 	selected    [reservation.MaxQuantity]uint32     // The tickets that the current event addresses.
+	chain       []reservation.Event                 // The current linked chain, or nil.
+	chainIndex  int                                 // The index of the current event in chain.
 	prefetcher  prefetcher
 	changes     []Change
 	isRecording bool
@@ -82,6 +84,7 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.Rule
 	m.freeTickets.prefaultAfter(m.header.get(0).getFreeTicketCount(), isLarge)
 	m.reservations.prefault(isLarge)
 	m.labels.prefault(false)
+	m.tombstones.prefault(false)
 }
 
 // GetNextDeadline returns the time, in Unix nanoseconds, from which BeginPrepare may have
@@ -132,7 +135,9 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 	m.prepareSearches(events[:length])
 	changeCount := len(m.changes)
 	m.undo.isActive = true
+	m.chain = events[:length]
 	for index := range length {
+		m.chainIndex = index
 		m.executeEvent(&events[index], &results[index], isPrivileged)
 		if status := results[index].Status; !status.IsSuccess() {
 			m.undo.rollBack()
@@ -142,6 +147,7 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 		}
 	}
 	m.undo.reset()
+	m.chain = nil
 	return length
 }
 
@@ -150,6 +156,13 @@ func (m *Machine) rejectChain(results []reservation.Result, failedIndex int, sta
 		results[index] = reservation.Result{Status: reservation.StatusLinkedEventFailed, Sequence: m.sequence}
 	}
 	results[failedIndex].Status = status
+}
+
+func (m *Machine) getKnownFlags() reservation.Flags {
+	if m.rulesVersion == wire.RulesVersion0 {
+		return reservation.FlagLinked | reservation.FlagPaused | reservation.FlagGapBefore
+	}
+	return reservation.KnownFlags
 }
 
 func hasReservedBytes(event *reservation.Event) bool {
@@ -164,7 +177,7 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 	switch operation := event.Operation; {
 	case !operation.IsValid():
 		result.Status = reservation.StatusInvalidOperation
-	case event.Flags&^reservation.KnownFlags != 0:
+	case event.Flags&^m.getKnownFlags() != 0:
 		result.Status = reservation.StatusInvalidFlags
 	case hasReservedBytes(event):
 		result.Status = reservation.StatusInvalidReservedBytes
@@ -194,6 +207,7 @@ type Statistics struct {
 	// ExpiredTicketCount counts the remembered expired holds.
 	ExpiredTicketCount int `json:"expired_ticket_count"`
 	LabelCount         int `json:"label_count"`
+	TombstoneCount     int `json:"tombstone_count"`
 }
 
 // GetStatistics returns the current counts.
@@ -207,5 +221,6 @@ func (m *Machine) GetStatistics() Statistics {
 		TicketCount:        int(header.TicketCount - header.ExpiredCount),
 		ExpiredTicketCount: int(header.ExpiredCount),
 		LabelCount:         m.labels.getEntryCount(),
+		TombstoneCount:     m.tombstones.getEntryCount(),
 	}
 }

@@ -105,6 +105,9 @@ func (m *Machine) prefetchAnnounced() {
 
 	m.prefetchFreeTickets(runs)
 	m.prefetchOwners(tickets)
+	if m.tombstones.getEntryCount() != 0 {
+		m.prefetchTombstones(runs, sections)
+	}
 	if m.customers.getEntryCount() != 0 {
 		m.prefetchCustomers(runs, sections, tickets)
 	}
@@ -207,6 +210,19 @@ func (m *Machine) prefetchOwners(tickets []uint32) {
 	}
 	m.reservations.entries.prefetchAll(owners[:count])
 	m.tickets.prefetchAll(neighbors[:count])
+}
+
+// prefetchTombstones prefetches what Machine.hasTombstone reads for each hold.
+func (m *Machine) prefetchTombstones(runs []prefetchRun, sections []uint32) {
+	chains := m.prefetcher.chains[:0]
+	for index := range runs {
+		if showIndex := m.sections.get(sections[index]).Show; runs[index].isHold && *m.tombstoneCounts.get(showIndex) != 0 {
+			hash := m.hashTombstone(runs[index].reservationHash, showIndex, keyFlagFirst)
+			chains = append(chains, m.tombstones.getBucket(hash))
+		}
+	}
+	m.tombstones.buckets.prefetchAll(chains)
+	m.tombstones.prefetchNextNodes(m.tombstones.prefetchChainHeads(chains))
 }
 
 // prefetchCustomers prefetches what holds and releases need in a show with a customer limit.

@@ -63,11 +63,11 @@ func (m *Machine) lookUpRun(first *reservation.Event, slots []slot, results []re
 func (m *Machine) holdRun(first *reservation.Event, holdData []byte, slots []slot, results []reservation.Result, s *section) int {
 	h := m.shows.entries.get(s.Show)
 	if first.TimeoutSeconds > h.HoldLimitSeconds || h.getSaleStatus() != reservation.StatusOK ||
-		m.findReservation(&first.ReservationID) != 0 {
+		m.findReservation(&first.ReservationID) != 0 || m.hasTombstone(&first.ReservationID, s.Show) {
 		return 0
 	}
 	m.expireSlots(s.FirstSlot+first.Seat, uint32(len(slots)))
-	if m.checkLimits(s, &first.CustomerID, uint32(len(slots))) != reservation.StatusOK {
+	if m.checkLimits(s, &first.CustomerID, 0, uint32(len(slots))) != reservation.StatusOK {
 		return 0
 	}
 	var order holdOrder
@@ -107,7 +107,8 @@ func (m *Machine) describeRun(results []reservation.Result, firstSeat uint32, st
 func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []reservation.Result, s *section) int {
 	index := slots[0].Ticket
 	oldest := m.tickets.get(index)
-	if !m.isHeld(slots[0]) || m.reservations.entries.get(oldest.Reservation).ID != first.ReservationID {
+	if !m.isHeld(slots[0]) || m.reservations.entries.get(oldest.Reservation).ID != first.ReservationID ||
+		m.namesOtherCustomer(first, oldest.Reservation) {
 		return 0
 	}
 	var owner ticketOwner

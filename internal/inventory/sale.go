@@ -3,6 +3,7 @@ package inventory
 import (
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -33,7 +34,11 @@ func (m *Machine) executeSale(event *reservation.Event, result *reservation.Resu
 	case reservation.OperationHold:
 		return m.holdSeats(event, result, s)
 	case reservation.OperationRelease:
-		return m.freeSeats(event, result, s, reservation.SeatHeld, reservation.StatusAlreadyConfirmed)
+		status = m.freeSeats(event, result, s, reservation.SeatHeld, reservation.StatusAlreadyConfirmed)
+		if status == reservation.StatusHoldExpired && m.rulesVersion != wire.RulesVersion0 {
+			return m.releaseExpiredSeats(event, result)
+		}
+		return status
 	case reservation.OperationRefund:
 		return m.freeSeats(event, result, s, reservation.SeatSold, reservation.StatusNotConfirmed)
 	case reservation.OperationConfirm:
@@ -81,6 +86,10 @@ func (m *Machine) selectTickets(event *reservation.Event, s *section, id *reserv
 func (m *Machine) selectOwnedTickets(event *reservation.Event, s *section) ([]uint32, reservation.Status) {
 	selected, foundCount := m.selectTickets(event, s, &event.ReservationID)
 	if foundCount == len(selected) {
+		reservationIndex := m.tickets.get(selected[0]).Reservation
+		if event.Operation != reservation.OperationTransfer && m.namesOtherCustomer(event, reservationIndex) {
+			return nil, reservation.StatusCustomerMismatch
+		}
 		return selected, reservation.StatusOK
 	}
 	seat := event.Seat + uint32(slices.Index(selected, 0))
@@ -121,9 +130,48 @@ func (m *Machine) freeSeats(event *reservation.Event, result *reservation.Result
 	var owner ticketOwner
 	m.openOwner(&owner, m.lastSection, m.tickets.get(selected[0]).Reservation)
 	for _, index := range selected {
+		if expectedState == reservation.SeatSold && m.rulesVersion != wire.RulesVersion0 {
+			m.addTicketTombstone(&owner, m.tickets.get(index))
+		}
 		m.freeTicket(&owner, index, event.Operation)
 	}
 	result.State, result.Quantity, result.Seat = reservation.SeatFree, event.Quantity, event.Seat
+	return reservation.StatusOK
+}
+
+// releaseExpiredSeats executes a release in section m.lastSection of which at least one hold has expired.
+// It removes the expired tickets from the reservation. Their seats may be another reservation's by now.
+func (m *Machine) releaseExpiredSeats(event *reservation.Event, result *reservation.Result) reservation.Status {
+	reservationIndex := m.findRefreshedReservation(&event.ReservationID)
+	selected, hasSold := m.selected[:event.Quantity], false
+	clear(selected)
+	for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
+		if t := m.tickets.get(index); t.isInRange(m.lastSection, event.Seat, uint32(event.Quantity)) {
+			selected[t.Seat-event.Seat] = index
+			hasSold = hasSold || t.State == reservation.SeatSold
+		}
+	}
+	switch {
+	case slices.Contains(selected, 0):
+		return reservation.StatusHoldExpired
+	case m.namesOtherCustomer(event, reservationIndex):
+		return reservation.StatusCustomerMismatch
+	case hasSold:
+		return reservation.StatusAlreadyConfirmed
+	}
+	result.State, result.Quantity, result.Seat = reservation.SeatFree, event.Quantity, event.Seat
+	if m.tickets.get(selected[0]).State == reservation.SeatExpired {
+		result.State = reservation.SeatExpired
+	}
+	var owner ticketOwner
+	m.openOwner(&owner, m.lastSection, reservationIndex)
+	for _, index := range selected {
+		if t := m.tickets.mutate(index); t.State == reservation.SeatExpired {
+			m.deleteTicket(&owner, index, t)
+		} else {
+			m.freeTicket(&owner, index, event.Operation)
+		}
+	}
 	return reservation.StatusOK
 }
 
@@ -131,6 +179,9 @@ func (m *Machine) confirmSeats(event *reservation.Event, result *reservation.Res
 	selected, status := m.selectOwnedTickets(event, s)
 	if selected == nil {
 		return status
+	}
+	if m.hasOtherSale(event, selected) {
+		return reservation.StatusAlreadyConfirmed
 	}
 	status = reservation.StatusRepeated
 	for _, index := range selected {
@@ -144,6 +195,7 @@ func (m *Machine) confirmSeats(event *reservation.Event, result *reservation.Res
 		s.SoldCount++
 		m.setTicketExpiry(s, t, expirySold)
 		t.State = reservation.SeatSold
+		m.saveHoldUserData(t)
 		t.replaceUserData(event)
 		m.recordChange(event.Operation, index, reservation.SeatSold)
 	}
@@ -185,57 +237,4 @@ func (m *Machine) extendHolds(event *reservation.Event, result *reservation.Resu
 	}
 	m.describeTicket(result, selected[0], event.Quantity)
 	return status
-}
-
-func (m *Machine) transferSeats(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
-	targetID := &event.TargetReservationID
-	if targetID.IsZero() || *targetID == event.ReservationID {
-		return reservation.StatusInvalidReservationID
-	}
-	_, sourceCount := m.selectTickets(event, s, &event.ReservationID)
-	selected, targetCount := m.selectTickets(event, s, targetID)
-	if sourceCount == 0 && targetCount == len(selected) && m.areAllInState(selected, reservation.SeatSold) {
-		m.describeTicket(result, selected[0], event.Quantity)
-		return reservation.StatusRepeated
-	}
-	selected, status := m.selectOwnedTickets(event, s)
-	switch {
-	case selected == nil:
-		return status
-	case !m.areAllInState(selected, reservation.SeatSold):
-		return reservation.StatusNotConfirmed
-	case targetCount != 0:
-		return reservation.StatusReservationConflict
-	}
-	targetIndex, status := m.checkReservation(event, targetID, event.Seat)
-	if status != reservation.StatusOK {
-		return status
-	}
-	isLimited := m.shows.entries.get(s.Show).CustomerLimit != 0
-	var source, target ticketOwner
-	m.openOwner(&source, m.lastSection, m.tickets.get(selected[0]).Reservation)
-	if isLimited && source.entry.CustomerID != event.CustomerID && !m.fitsCustomerLimit(s.Show, &event.CustomerID, uint32(event.Quantity)) {
-		return reservation.StatusCustomerLimitExceeded
-	}
-	if targetIndex == 0 {
-		targetIndex = m.createReservation(targetID, &event.CustomerID)
-	}
-	m.openOwner(&target, m.lastSection, targetIndex)
-	for _, index := range selected {
-		t := m.tickets.mutate(index)
-		m.unlinkFromReservation(&source, t.Links, 1)
-		m.linkToReservation(&target, index, t)
-		if t.IsCounted {
-			m.unlinkFromCustomer(index, t)
-		}
-		if isLimited {
-			m.linkToCustomer(index, t, s.Show, &event.CustomerID)
-		}
-		t.Line = 0
-		t.replaceUserData(event)
-		m.recordTransfer(index, &event.ReservationID)
-	}
-	m.deleteReplacedTickets(targetIndex, event.Seat, event.Quantity)
-	m.describeTicket(result, selected[0], event.Quantity)
-	return reservation.StatusOK
 }

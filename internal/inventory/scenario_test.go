@@ -130,7 +130,7 @@ func TestLatePaymentFindsTheExpiredHold(t *testing.T) {
 		h.advanceTime(time.Nanosecond)
 		h.sellSeats(seats, bob)
 		h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirm(seats, alice))
-		h.expectStatus(reservation.StatusHoldExpired, reservation.NewRelease(seats, alice))
+		h.expectStatus(reservation.StatusHoldExpired, reservation.NewExtend(seats, alice, 60))
 		if result := h.expectStatus(reservation.StatusOK, reservation.NewLookupReservation(alice, 0)); result.State != reservation.SeatExpired {
 			t.Fatalf("state = %v, expected expired", result.State)
 		}

@@ -97,13 +97,24 @@ type ticket struct {
 	Links       listLinks // The reservation's tickets, newest first.
 	// Expiry is in Unix seconds, or expirySold. In a free ticket it is 0, or a time at which the
 	// ticket's leaf of the deadline tree is due, which saves the next hold a cache miss.
-	Expiry    uint32
+	Expiry uint32
+	// HeldAt is the start of a hold in Unix seconds. An expired ticket is not deleted before it, which
+	// findRetainingExpiry uses. In a sold ticket, see originHasUserDataHash.
 	HeldAt    uint32
 	State     reservation.SeatState // 0 in a free ticket.
 	IsCounted bool                  // The ticket has a customerLink.
-	Line      uint16                // 1 + the order line index of a best available hold, or 0.
+	Origin    uint16                // How the reservation got the ticket.
 	UserData  [32]byte
 }
+
+// The parts of ticket.Origin. RulesVersion0 sets only the line.
+const (
+	originLineMask        = 1<<9 - 1 // 1 + the order line index of a best available hold, or 0.
+	originJoinsPrevious   = 1 << 9   // The same event held the previous seat.
+	originJoinsNext       = 1 << 10  // The same event held the next seat.
+	originTransfer        = 1 << 11  // A transfer, not a hold.
+	originHasUserDataHash = 1 << 12  // HeldAt is a hash of the hold's user data.
+)
 
 type listLinks struct{ Next, Previous uint32 }
 
@@ -163,15 +174,20 @@ type state struct {
 	labels         hashTable[labelEntry]
 	searchHints    table[searchHint]
 	// freeTickets is a stack of ticket indexes. Unlike a linked list, its top can be prefetched.
-	freeTickets table[uint32]
+	freeTickets     table[uint32]
+	tombstones      hashTable[tombstone]
+	tombstoneCounts table[uint32] // By show index.
 }
 
 // sectionIndexesPerSection allows for unused section IDs and for the ranges that shows outgrow.
 const sectionIndexesPerSection = 64
 
+const firstTombstoneArrayID = 90
+
 // newState creates the tables. Their order determines their array IDs in checkpoints.
 func newState(store *statestore.Store, undo *undoLog, limits Limits) state {
 	factory := &tableFactory{store: store, undo: undo}
+	tombstoneFactory := &tableFactory{store: store, undo: undo, lastID: firstTombstoneArrayID - 1}
 	slotCount := limits.MaxSeatCount + limits.MaxSectionCount*groupSize
 	ticketCount := limits.MaxTicketCount + limits.MaxExpiredTicketCount
 	ticketTableLength := roundUp(ticketCount+1, deadlineFanOut)
@@ -193,6 +209,9 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits) state {
 		labels:       newHashTable[labelEntry](factory, limits.MaxSeatCount+limits.MaxSectionCount),
 		searchHints:  newTable[searchHint](factory, slotCount/groupSize),
 		freeTickets:  newTable[uint32](factory, ticketTableLength),
+
+		tombstones:      newHashTable[tombstone](tombstoneFactory, 2*limits.MaxTicketCount),
+		tombstoneCounts: newTable[uint32](tombstoneFactory, limits.MaxSectionCount+1),
 	}
 }
 

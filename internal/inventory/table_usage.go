@@ -12,6 +12,7 @@ func (m *Machine) AppendTableUsages(usages []statestore.TableUsage) []statestore
 	add("sections", int(header.SectionCount), limits.MaxSectionCount)
 	add("seat_slots", int(header.SlotEnd), len(m.slots.elements))
 	add("tickets", int(header.TicketCount-header.ExpiredCount), limits.MaxTicketCount)
+	add("tombstones", m.tombstones.getEntryCount(), limits.MaxTicketCount)
 	add("labels", m.labels.getEntryCount(), limits.MaxSeatCount+limits.MaxSectionCount)
 	return usages
 }

@@ -66,6 +66,9 @@ func (e *ChangeEncoder) appendChange(output []byte, change *client.Change, isSna
 	output = appendHex(appendHex(output, "reservation_id", event.ReservationID[:]), "customer_id", event.CustomerID[:])
 	if event.Operation == reservation.OperationTransfer {
 		output = appendHex(output, "target_reservation_id", event.TargetReservationID[:])
+		if event.Value != 0 {
+			output = appendNumber(output, "target_seat_index", event.Value-1)
+		}
 	}
 	return append(appendHex(output, "user_data", event.UserData[:]), "}\n"...)
 }

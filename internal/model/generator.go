@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -31,7 +32,10 @@ func NewRandomGeneratorOptions(random *rand.Rand) GeneratorOptions {
 	}
 }
 
-const rememberedHoldCount = 16
+const (
+	rememberedHoldCount    = 16
+	rememberedRequestCount = 32
+)
 
 // Generator produces random requests with every operation, linked chains and invalid events. Its
 // output depends only on its random source and on the results given to ObserveResults.
@@ -39,6 +43,10 @@ type Generator struct {
 	random  *rand.Rand
 	options GeneratorOptions
 	holds   []reservation.Event // Recent holds and transfers, which later events refer to.
+	// requests are recent ones, which are sent again as a caller would after a crash.
+	requests [][]reservation.Event
+	// firstReservation advances, because refunds end reservations.
+	firstReservation uint32
 }
 
 // NewGenerator returns a generator that draws from random.
@@ -82,6 +90,47 @@ func (g *Generator) drawCustomerLimit() uint32 {
 
 // GenerateRequest returns the events of one request. Some of them need the administrator role.
 func (g *Generator) GenerateRequest() []reservation.Event {
+	if len(g.requests) > 0 && g.drawChance(15) {
+		return slices.Clone(g.requests[g.drawBelow(len(g.requests))])
+	}
+	if g.drawChance(5) {
+		g.firstReservation++
+	}
+	var events []reservation.Event
+	if g.options.MaxEventCount >= 3 && g.drawChance(15) {
+		events = g.generatePurchase()
+	} else {
+		events = g.generateEvents()
+	}
+	g.requests = append(g.requests[max(0, len(g.requests)+1-rememberedRequestCount):], slices.Clone(events))
+	return events
+}
+
+// generatePurchase returns a hold and its confirmation, or an exchange that starts with a refund.
+func (g *Generator) generatePurchase() []reservation.Event {
+	var events []reservation.Event
+	hold := g.drawAddress()
+	if len(g.holds) > 0 && g.drawChance(50) {
+		refund := g.holds[g.drawBelow(len(g.holds))]
+		refund.Operation, refund.Flags = reservation.OperationRefund, 0
+		events = append(events, refund)
+		hold.ReservationID, hold.CustomerID = refund.ReservationID, refund.CustomerID
+		if g.drawChance(50) {
+			hold.Show, hold.Section, hold.Seat = refund.Show, refund.Section, refund.Seat
+		}
+	}
+	hold.Operation, hold.UserData[0] = reservation.OperationHold, byte(g.drawBelow(2))
+	hold.TimeoutSeconds = 1 + g.drawBelow(g.options.MaxTimeoutSeconds)
+	g.rememberHold(hold)
+	confirmation := hold
+	confirmation.Operation, confirmation.UserData[0] = reservation.OperationConfirm, byte(g.drawBelow(3))
+	if events = append(events, hold, confirmation); g.drawChance(80) {
+		reservation.LinkEvents(events)
+	}
+	return events
+}
+
+func (g *Generator) generateEvents() []reservation.Event {
 	events := make([]reservation.Event, 1+g.drawBelow(g.options.MaxEventCount))
 	hasChains := g.drawChance(30)
 	isRun := g.drawChance(25) // One event per consecutive seat.
@@ -171,9 +220,12 @@ func (g *Generator) drawAddress() reservation.Event {
 
 // drawOwner returns a reservation and, nearly always, the same customer for that reservation.
 func (g *Generator) drawOwner() (reservationID, customerID reservation.ID) {
-	number := g.drawBelow(g.options.ReservationCount)
-	if g.drawChance(3) {
+	number := g.firstReservation + g.drawBelow(g.options.ReservationCount)
+	switch {
+	case g.drawChance(3):
 		return makeID(number), makeID(g.drawBelow(g.options.CustomerCount))
+	case number%5 == 4:
+		return makeID(number), reservation.ID{}
 	}
 	return makeID(number), makeID(number % uint32(g.options.CustomerCount))
 }
@@ -182,9 +234,13 @@ func (g *Generator) drawOwner() (reservationID, customerID reservation.ID) {
 func (g *Generator) drawArguments(event *reservation.Event) {
 	switch event.Operation {
 	case reservation.OperationHoldBestAvailable:
-		event.Seat = g.drawBelow(2)
+		event.Seat, event.Flags = g.drawBelow(2), reservation.FlagExclusiveLine*reservation.Flags(g.drawBelow(2))
 	case reservation.OperationTransfer:
 		event.TargetReservationID, event.CustomerID = g.drawOwner()
+		if len(g.holds) > 0 && g.drawChance(30) {
+			recipient := g.holds[g.drawBelow(len(g.holds))]
+			event.TargetReservationID, event.CustomerID = recipient.ReservationID, recipient.CustomerID
+		}
 		g.rememberHold(*event)
 		g.holds[len(g.holds)-1].ReservationID = event.TargetReservationID
 	case reservation.OperationLookup, reservation.OperationLookupReservation,

@@ -39,6 +39,21 @@ type ticket struct {
 	heldAt        uint32
 	expiresAt     uint32 // 0 if the ticket is sold.
 	line          int    // The order line of a best available hold, or noLine.
+	// The hold that created the ticket. holdQuantity is 0 after a transfer.
+	holdSeat, holdQuantity uint32
+	holdUserData           [32]byte
+}
+
+// transferKey is the transfer of one seat.
+type transferKey struct {
+	seatKey
+	sourceID, targetID reservation.ID
+}
+
+// exchange is a linked chain up to one of its holds.
+type exchange struct {
+	show   uint32
+	events []reservation.Event
 }
 
 type state struct {
@@ -49,12 +64,16 @@ type state struct {
 	hasGapBefore  map[seatKey]bool // Overrides the section's row length.
 	sectionLabels map[sectionKey]reservation.Label
 	seatLabels    map[seatKey]reservation.Label
+	lostTickets   []ticket               // Refunded or transferred, as they were before.
+	transfers     map[transferKey]uint32 // The seat's index in the target.
+	exchanges     []exchange             // Those that added seats.
 }
 
 func (s state) clone() state {
 	return state{
 		maps.Clone(s.shows), maps.Clone(s.sections), slices.Clone(s.tickets), maps.Clone(s.isBlocked),
 		maps.Clone(s.hasGapBefore), maps.Clone(s.sectionLabels), maps.Clone(s.seatLabels),
+		slices.Clone(s.lostTickets), maps.Clone(s.transfers), slices.Clone(s.exchanges),
 	}
 }
 
@@ -64,7 +83,10 @@ type Model struct {
 	state
 	retentionSeconds uint32
 	nowCeiling       uint32
+	now              uint32
 	eventCount       uint32
+	chain            []reservation.Event
+	chainIndex       int
 }
 
 // New returns an empty inventory that remembers an expired hold for expiredRetentionSeconds.
@@ -75,6 +97,7 @@ func New(expiredRetentionSeconds int) *Model {
 			shows: map[uint32]reservation.Show{}, sections: map[sectionKey]section{},
 			isBlocked: map[seatKey]bool{}, hasGapBefore: map[seatKey]bool{},
 			sectionLabels: map[sectionKey]reservation.Label{}, seatLabels: map[seatKey]reservation.Label{},
+			transfers: map[transferKey]uint32{},
 		},
 	}
 }
@@ -82,7 +105,7 @@ func New(expiredRetentionSeconds int) *Model {
 // SetTime advances the logged time to timestamp, in Unix nanoseconds, and expires every due hold.
 func (m *Model) SetTime(timestamp int64) {
 	now := uint32(timestamp / int64(time.Second))
-	m.nowCeiling = now
+	m.now, m.nowCeiling = now, now
 	if timestamp%int64(time.Second) != 0 {
 		m.nowCeiling++
 	}
@@ -91,9 +114,22 @@ func (m *Model) SetTime(timestamp int64) {
 			t.state = reservation.SeatExpired
 		}
 	}
-	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool {
-		return t.state == reservation.SeatExpired && t.expiresAt+m.retentionSeconds <= now
-	})
+	m.forgetExpiredTickets()
+}
+
+// forgetExpiredTickets deletes the expired tickets beyond the retention time whose reservation holds no seat.
+func (m *Model) forgetExpiredTickets() {
+	isOverdue := func(t ticket) bool {
+		return t.state == reservation.SeatExpired && t.expiresAt+m.retentionSeconds <= m.now
+	}
+	if !slices.ContainsFunc(m.tickets, isOverdue) {
+		return
+	}
+	holdsSeat := map[reservation.ID]bool{}
+	for _, t := range m.findTickets(func(t *ticket) bool { return t.state == reservation.SeatHeld }) {
+		holdsSeat[t.reservationID] = true
+	}
+	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return isOverdue(t) && !holdsSeat[t.reservationID] })
 }
 
 // Execute applies one request and returns its results.
@@ -126,7 +162,9 @@ func (m *Model) executeChain(chain []reservation.Event, isPrivileged bool) []res
 	}
 	var results []reservation.Result
 	for index, event := range chain {
+		m.chain, m.chainIndex = chain, index
 		result := m.executeEvent(event, isPrivileged)
+		m.forgetExpiredTickets()
 		if !result.Status.IsSuccess() {
 			m.state = before
 			rejections[index] = result

@@ -107,12 +107,22 @@ func (t *ticket) replaceUserData(event reservation.Event) {
 
 // updateTickets executes a confirmation, a release, a refund or an extension.
 func (m *Model) updateTickets(event reservation.Event) reservation.Result {
-	if status := m.checkOwnership(event); status != reservation.StatusOK {
+	seats := listSeats(event)
+	owned := m.findTickets(func(t *ticket) bool {
+		return t.reservationID == event.ReservationID && slices.Contains(seats, t.seatKey)
+	})
+	slices.SortFunc(owned, compareSeats)
+	// A release also accepts expired tickets.
+	if status := m.checkOwnership(event); status != reservation.StatusOK &&
+		(event.Operation != reservation.OperationRelease || len(owned) != len(seats)) {
 		return newResult(status)
 	}
-	owned := m.findOwned(event, event.ReservationID)
 	hasHeld, hasSold := containsState(owned, reservation.SeatHeld), containsState(owned, reservation.SeatSold)
 	switch operation := event.Operation; {
+	case !event.CustomerID.IsZero() && event.CustomerID != owned[0].customerID:
+		return newResult(reservation.StatusCustomerMismatch)
+	case operation == reservation.OperationConfirm && hasOtherSale(event, owned):
+		return newResult(reservation.StatusAlreadyConfirmed)
 	case operation == reservation.OperationConfirm:
 		for _, t := range owned {
 			if t.state == reservation.SeatHeld {
@@ -128,9 +138,32 @@ func (m *Model) updateTickets(event reservation.Event) reservation.Result {
 	case operation == reservation.OperationExtend:
 		return m.extendHolds(event, owned)
 	default:
-		m.deleteTickets(event, event.ReservationID)
-		return reservation.Result{Status: reservation.StatusOK, State: reservation.SeatFree, Quantity: event.Quantity, Seat: event.Seat}
+		return m.freeTickets(event, owned)
 	}
+}
+
+func compareSeats(first, second *ticket) int { return int(first.seat) - int(second.seat) }
+
+// hasOtherSale reports whether one of the tickets is sold with other user data than the event sets.
+func hasOtherSale(event reservation.Event, tickets []*ticket) bool {
+	return event.UserData != [32]byte{} && slices.ContainsFunc(tickets, func(t *ticket) bool {
+		return t.state == reservation.SeatSold && t.userData != event.UserData
+	})
+}
+
+func (m *Model) freeTickets(event reservation.Event, owned []*ticket) reservation.Result {
+	result := newResult(reservation.StatusOK)
+	result.State, result.Quantity, result.Seat = reservation.SeatFree, event.Quantity, event.Seat
+	if !owned[0].isLive() {
+		result.State = reservation.SeatExpired
+	}
+	for _, t := range owned {
+		if t.state == reservation.SeatSold {
+			m.lostTickets = append(m.lostTickets, *t)
+		}
+	}
+	m.deleteTickets(event, event.ReservationID)
+	return result
 }
 
 func (m *Model) extendHolds(event reservation.Event, owned []*ticket) reservation.Result {
@@ -153,7 +186,10 @@ func (m *Model) checkRecipient(event reservation.Event, id reservation.ID, added
 	seats := listSeats(event)
 	existing := m.findTickets(func(t *ticket) bool { return t.reservationID == id })
 	kept := m.findTickets(func(t *ticket) bool { return t.reservationID == id && !slices.Contains(seats, t.seatKey) })
-	counted := m.findTickets(func(t *ticket) bool { return t.customerID == event.CustomerID && t.show == event.Show && t.isLive() })
+	counted := m.findTickets(func(t *ticket) bool {
+		isSameCustomer := t.customerID == event.CustomerID && (!t.customerID.IsZero() || t.reservationID == id)
+		return isSameCustomer && t.show == event.Show && t.isLive()
+	})
 	limit := int(m.shows[event.Show].CustomerLimit)
 	switch {
 	case len(existing) > 0 && existing[0].customerID != event.CustomerID:
@@ -164,38 +200,6 @@ func (m *Model) checkRecipient(event reservation.Event, id reservation.ID, added
 		return reservation.StatusCustomerLimitExceeded
 	}
 	return reservation.StatusOK
-}
-
-func (m *Model) transferSeats(event reservation.Event) reservation.Result {
-	source, target := m.findOwned(event, event.ReservationID), m.findOwned(event, event.TargetReservationID)
-	switch status := m.checkOwnership(event); {
-	case len(source) == 0 && len(target) == int(event.Quantity) && !containsState(target, reservation.SeatHeld):
-		return describeTickets(reservation.StatusRepeated, target[0], event.Quantity)
-	case status != reservation.StatusOK:
-		return newResult(status)
-	case containsState(source, reservation.SeatHeld):
-		return newResult(reservation.StatusNotConfirmed)
-	case len(target) > 0:
-		return newResult(reservation.StatusReservationConflict)
-	}
-	addedCount := len(source)
-	if source[0].customerID == event.CustomerID {
-		addedCount = 0
-	}
-	if status := m.checkRecipient(event, event.TargetReservationID, addedCount); status != reservation.StatusOK {
-		return newResult(status)
-	}
-	var moved []ticket
-	for _, t := range source {
-		copied := *t
-		copied.reservationID, copied.customerID, copied.line = event.TargetReservationID, event.CustomerID, noLine
-		copied.replaceUserData(event)
-		moved = append(moved, copied)
-	}
-	m.deleteTickets(event, event.ReservationID)
-	m.deleteTickets(event, event.TargetReservationID)
-	m.tickets = append(m.tickets, moved...)
-	return describeTickets(reservation.StatusOK, &moved[0], event.Quantity)
 }
 
 // checkSale returns StatusOK if the sale is open and, if needsCount, enough seats are free.
@@ -218,10 +222,8 @@ func (m *Model) holdSeats(event reservation.Event) reservation.Result {
 	isPool := m.sections[getSectionKey(event)].isPool
 	owned := m.findOwned(event, event.ReservationID)
 	switch status := m.checkSale(event, isPool); {
-	case len(owned) == int(event.Quantity):
-		return describeTickets(reservation.StatusRepeated, owned[0], event.Quantity)
 	case len(owned) > 0:
-		return newResult(reservation.StatusReservationConflict)
+		return answerRepeatedHold(event, owned)
 	case status != reservation.StatusOK:
 		return newResult(status)
 	}
@@ -233,31 +235,92 @@ func (m *Model) holdSeats(event reservation.Event) reservation.Result {
 	return m.createHolds(event, noLine)
 }
 
+// answerRepeatedHold answers a hold that finds the tickets owned, by seat, in its reservation.
+func answerRepeatedHold(event reservation.Event, owned []*ticket) reservation.Result {
+	first, last := owned[0], owned[len(owned)-1]
+	isWhole := len(owned) == int(event.Quantity) && last.seat-first.seat+1 == uint32(event.Quantity) &&
+		first.seat == first.holdSeat && last.seat == last.holdSeat+last.holdQuantity-1
+	isDifferent := slices.ContainsFunc(owned, func(t *ticket) bool {
+		hasUserData := t.userData == event.UserData || t.holdUserData == event.UserData
+		return t.holdQuantity == 0 || t.sectionKey != getSectionKey(event) || !hasUserData
+	})
+	switch {
+	case first.customerID != event.CustomerID:
+		return newResult(reservation.StatusCustomerMismatch)
+	case !isWhole || isDifferent:
+		return newResult(reservation.StatusReservationConflict)
+	}
+	return describeTickets(reservation.StatusRepeated, first, event.Quantity)
+}
+
+// isEnded reports whether the hold's reservation has lost what the hold names, or its last ticket.
+func (m *Model) isEnded(event reservation.Event, line int) bool {
+	isEmpty := len(m.findTickets(func(t *ticket) bool { return t.reservationID == event.ReservationID })) == 0
+	seats := listSeats(event)
+	return slices.ContainsFunc(m.lostTickets, func(t ticket) bool {
+		isNamed := t.line == line && (line != noLine || slices.Contains(seats, t.seatKey))
+		return t.reservationID == event.ReservationID && t.show == event.Show && (isEmpty || isNamed)
+	})
+}
+
+// admitHold reports whether earlier refunds and transfers allow the hold, and records an exchange that adds seats.
+func (m *Model) admitHold(event reservation.Event, line int) bool {
+	countSeats := func(events []reservation.Event, operations ...reservation.Operation) (count int) {
+		for _, other := range events {
+			if other.ReservationID == event.ReservationID && slices.Contains(operations, other.Operation) {
+				count += int(other.Quantity)
+			}
+		}
+		return count
+	}
+	prefix := m.chain[:m.chainIndex+1]
+	refundedCount := countSeats(prefix, reservation.OperationRefund)
+	switch {
+	case refundedCount == 0:
+		return !m.isEnded(event, line)
+	case countSeats(m.chain, reservation.OperationHold, reservation.OperationHoldBestAvailable) <= refundedCount:
+		return true
+	case m.isEnded(event, line) && slices.ContainsFunc(m.exchanges, func(e exchange) bool { return slices.Equal(e.events, prefix) }):
+		return false
+	}
+	m.exchanges = append(m.exchanges, exchange{event.Show, slices.Clone(prefix)})
+	return true
+}
+
 func (m *Model) createHolds(event reservation.Event, line int) reservation.Result {
 	if status := m.checkRecipient(event, event.ReservationID, int(event.Quantity)); status != reservation.StatusOK {
 		return newResult(status)
 	}
+	if !m.admitHold(event, line) {
+		return newResult(reservation.StatusReservationEnded)
+	}
 	m.deleteTickets(event, event.ReservationID)
+	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return line != noLine && t.isInLine(event, line) })
 	for _, seat := range listSeats(event) {
 		m.tickets = append(m.tickets, ticket{
 			seatKey: seat, state: reservation.SeatHeld, reservationID: event.ReservationID, customerID: event.CustomerID,
 			userData: event.UserData, heldAt: m.nowCeiling, expiresAt: m.computeExpiry(event), line: line,
+			holdSeat: event.Seat, holdQuantity: uint32(event.Quantity), holdUserData: event.UserData,
 		})
 	}
 	return describeTickets(reservation.StatusOK, &m.tickets[len(m.tickets)-int(event.Quantity)], event.Quantity)
 }
 
+func (t *ticket) isInLine(event reservation.Event, line int) bool {
+	return t.reservationID == event.ReservationID && t.line == line && t.show == event.Show &&
+		(t.section == event.Section || event.Flags&reservation.FlagExclusiveLine != 0)
+}
+
 func (m *Model) holdBestAvailable(event reservation.Event) reservation.Result {
 	key, line, quantity := getSectionKey(event), int(event.Seat), uint32(event.Quantity)
-	owned := m.findTickets(func(t *ticket) bool {
-		return t.reservationID == event.ReservationID && t.sectionKey == key && t.line == line && t.isLive()
-	})
-	slices.SortFunc(owned, func(first, second *ticket) int { return int(first.seat) - int(second.seat) })
+	owned := m.findTickets(func(t *ticket) bool { return t.isInLine(event, line) && t.isLive() && t.sectionKey == key })
+	if len(owned) == 0 {
+		owned = m.findTickets(func(t *ticket) bool { return t.isInLine(event, line) && t.isLive() })
+	}
+	slices.SortFunc(owned, compareSeats)
 	switch status := m.checkSale(event, true); {
-	case len(owned) == int(quantity) && owned[quantity-1].seat == owned[0].seat+quantity-1:
-		return describeTickets(reservation.StatusRepeated, owned[0], event.Quantity)
 	case len(owned) > 0:
-		return newResult(reservation.StatusReservationConflict)
+		return answerRepeatedHold(event, owned)
 	case status != reservation.StatusOK:
 		return newResult(status)
 	}

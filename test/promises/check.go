@@ -187,7 +187,7 @@ func (c *checker) verifyOrder() {
 
 // verifyResults replays the executions on the model, and collects the versions of each seat.
 func (c *checker) verifyResults() {
-	state := model{tickets: map[seatKey]ticket{}}
+	state := newModel()
 	for seat := range c.versions {
 		c.versions[seat] = []seatVersion{{0, freeTicket}}
 	}

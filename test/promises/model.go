@@ -50,6 +50,30 @@ func expectRejection(statuses ...reservation.Status) expectation {
 type model struct {
 	tickets   map[seatKey]ticket
 	timestamp int64
+	histories map[reservation.ID]reservationHistory
+	// chainHistories holds the changes of the current chain until it succeeds.
+	chainHistories map[reservation.ID]reservationHistory
+	chainRefunds   map[reservation.ID]bool
+}
+
+// reservationHistory is what earlier events of a reservation still determine.
+type reservationHistory struct {
+	expiredAt  uint32 // Of its hold, or 0.
+	isEnded    bool   // By a refund or a transfer.
+	isReceived bool   // Its tickets come from a transfer.
+}
+
+const expiredRetentionSeconds = 3600
+
+func newModel() *model {
+	return &model{tickets: map[seatKey]ticket{}, histories: map[reservation.ID]reservationHistory{}}
+}
+
+func (m *model) getHistory(id reservation.ID) reservationHistory {
+	if history, exists := m.chainHistories[id]; exists {
+		return history
+	}
+	return m.histories[id]
 }
 
 func (m *model) getTicket(key seatKey) ticket {
@@ -61,7 +85,14 @@ func (m *model) getTicket(key seatKey) ticket {
 
 func (m *model) advanceTime(timestamp int64) {
 	if timestamp/int64(time.Second) != m.timestamp/int64(time.Second) {
-		maps.DeleteFunc(m.tickets, func(_ seatKey, current ticket) bool { return hasExpired(current.expiresAt, timestamp) })
+		for key, current := range m.tickets {
+			if hasExpired(current.expiresAt, timestamp) {
+				history := m.histories[current.owner]
+				history.expiredAt = current.expiresAt
+				m.histories[current.owner] = history
+				delete(m.tickets, key)
+			}
+		}
 	}
 	m.timestamp = timestamp
 }
@@ -84,6 +115,7 @@ func (m *model) executeChain(events []reservation.Event) []expectation {
 	if len(events) > 1 {
 		m.tickets = maps.Clone(m.tickets)
 	}
+	m.chainHistories, m.chainRefunds = map[reservation.ID]reservationHistory{}, map[reservation.ID]bool{}
 	var expectations []expectation
 	for index, event := range events {
 		expected := m.executeEvent(event)
@@ -91,15 +123,18 @@ func (m *model) executeChain(events []reservation.Event) []expectation {
 			m.tickets = previousTickets
 			expectations = slices.Repeat([]expectation{expectRejection(reservation.StatusLinkedEventFailed)}, len(events))
 			expectations[index] = expected
-			break
+			return expectations
 		}
 		expectations = append(expectations, expected)
 	}
+	maps.Copy(m.histories, m.chainHistories)
 	return expectations
 }
 
 func (m *model) executeEvent(event reservation.Event) expectation {
 	current := m.getTicket(newSeatKey(event.Section, event.Seat, event.ReservationID))
+	history := m.getHistory(event.ReservationID)
+	isExpired := history.expiredAt != 0 && !hasExpired(history.expiredAt+expiredRetentionSeconds, m.timestamp)
 	switch {
 	case !event.Operation.IsValid():
 		return expectRejection(reservation.StatusInvalidOperation)
@@ -115,8 +150,13 @@ func (m *model) executeEvent(event reservation.Event) expectation {
 		return m.executeOwnerEvent(event, current)
 	case event.Operation == reservation.OperationHold:
 		return m.executeHold(event)
+	case isExpired && event.Operation == reservation.OperationRelease:
+		m.chainHistories[event.ReservationID] = reservationHistory{isEnded: history.isEnded}
+		return expectSuccess(reservation.StatusOK, event, ticket{state: reservation.SeatExpired})
+	case isExpired:
+		return expectRejection(reservation.StatusHoldExpired)
 	}
-	return expectRejection(reservation.StatusReservationNotFound, reservation.StatusNotOwner, reservation.StatusHoldExpired)
+	return expectRejection(reservation.StatusReservationNotFound, reservation.StatusNotOwner)
 }
 
 func (m *model) executeHold(event reservation.Event) expectation {
@@ -141,12 +181,21 @@ func (m *model) executeHold(event reservation.Event) expectation {
 	if len(statuses) > 0 {
 		return expectRejection(statuses...)
 	}
+	history := m.getHistory(event.ReservationID)
+	if history.isEnded && !m.chainRefunds[event.ReservationID] {
+		return expectRejection(reservation.StatusReservationEnded)
+	}
+	if history != (reservationHistory{}) {
+		m.chainHistories[event.ReservationID] = reservationHistory{isEnded: history.isEnded}
+	}
 	return m.setTickets(event, ticket{reservation.SeatHeld, event.ReservationID, m.getExpiry(event)})
 }
 
 func (m *model) executeOwnerEvent(event reservation.Event, current ticket) expectation {
 	isSold := current.state == reservation.SeatSold
 	switch operation := event.Operation; {
+	case operation == reservation.OperationHold && m.getHistory(current.owner).isReceived:
+		return expectRejection(reservation.StatusReservationConflict)
 	case operation == reservation.OperationHold, operation == reservation.OperationConfirm && isSold:
 		return expectSuccess(reservation.StatusRepeated, event, current)
 	case operation == reservation.OperationConfirm:
@@ -157,9 +206,14 @@ func (m *model) executeOwnerEvent(event reservation.Event, current ticket) expec
 		}
 		current.expiresAt = m.getExpiry(event)
 		return m.setTickets(event, current)
-	case operation == reservation.OperationRelease && !isSold, operation == reservation.OperationRefund && isSold:
+	case operation == reservation.OperationRelease && !isSold:
+		return m.setTickets(event, freeTicket)
+	case operation == reservation.OperationRefund && isSold:
+		m.chainHistories[current.owner], m.chainRefunds[current.owner] = reservationHistory{isEnded: true}, true
 		return m.setTickets(event, freeTicket)
 	case operation == reservation.OperationTransfer && isSold:
+		m.chainHistories[current.owner] = reservationHistory{isEnded: true}
+		m.chainHistories[event.TargetReservationID] = reservationHistory{isReceived: true}
 		return m.setTickets(event, ticket{state: reservation.SeatSold, owner: event.TargetReservationID})
 	case isSold:
 		return expectRejection(reservation.StatusAlreadyConfirmed)

@@ -72,6 +72,7 @@ export const STATUS_CODES = {
   label_conflict: 85,
   show_in_use: 86,
   state_full: 87,
+  reservation_ended: 88,
 } as const;
 
 /** The code of each status of a whole request. */
@@ -112,7 +113,7 @@ export const SEAT_STATE_CODES = { none: 0, free: 1, held: 2, sold: 3, blocked: 4
 export const SALE_STATE_CODES = { open: 1, paused: 2, closed: 3 } as const;
 
 /** The bits of Event.flags. */
-export const EVENT_FLAGS = { linked: 1, createPaused: 2, gapBeforeSeat: 4 } as const;
+export const EVENT_FLAGS = { linked: 1, createPaused: 2, gapBeforeSeat: 4, exclusiveLine: 16 } as const;
 
 /** The name of a code that a newer server defines. */
 export type UnknownName = `unknown_${number}`;

@@ -110,6 +110,11 @@ function checkResults(events: readonly Event[], results: readonly Result[]): voi
   if (event !== undefined && result !== undefined) throw new RejectionError(event.operation, result.status, index);
 }
 
+function describeSeats({ show, section, reservationId }: ReservedSeats, result: Result): SeatsResult {
+  const { status, state, seat, quantity, expiresAt } = result;
+  return { show, section, seat, quantity, reservationId, status: status as SeatsResult['status'], state, expiresAt };
+}
+
 /**
  * The reservation operations, built on submit. Each throws a RejectionError if the cluster rejects it.
  * Code that takes an Operations can be tested with a subclass that needs no cluster.
@@ -141,6 +146,25 @@ export abstract class Operations {
   /** Holds the best adjacent seats of a seated section. */
   holdBestAvailable(hold: BestAvailableArguments, options?: RequestOptions): Promise<SeatsResult> {
     return this.#changeSeats('hold_best_available', { ...hold, seat: hold.orderLine ?? 0 }, options);
+  }
+
+  /**
+   * Holds the best adjacent seats in the first of 1 to 64 sections that has them. A retry returns the same
+   * seats. If every section is rejected, it throws the first one's rejection.
+   */
+  async holdBestAvailableInSections(
+    { sections, orderLine = 0, ...hold }: Omit<BestAvailableArguments, 'section'> & { sections: readonly number[] },
+    options?: RequestOptions,
+  ): Promise<SeatsResult> {
+    const events = sections.map((section) => {
+      checkTypes('number', { show: hold.show, section });
+      const flags = EVENT_FLAGS.exclusiveLine;
+      return { ...hold, operation: 'hold_best_available', flags, section, seat: orderLine } as const;
+    });
+    const results = await this.submit(events, options);
+    const index = results.findIndex(isSuccess);
+    if (index < 0) checkResults(events, results);
+    return describeSeats(events[index] as ReservedSeats, results[index] as Result);
   }
 
   /** Sells held seats. User data that is not all zero replaces the hold's. */
@@ -290,9 +314,7 @@ export abstract class Operations {
     fields: ReservedSeats,
     options: RequestOptions | undefined,
   ): Promise<SeatsResult> {
-    const { show, section, reservationId } = fields;
-    checkTypes('number', { show, section, seat: fields.seat });
-    const { status, state, seat, quantity, expiresAt } = await this.apply({ ...fields, operation }, options);
-    return { show, section, seat, quantity, reservationId, status: status as SeatsResult['status'], state, expiresAt };
+    checkTypes('number', { show: fields.show, section: fields.section, seat: fields.seat });
+    return describeSeats(fields, await this.apply({ ...fields, operation }, options));
   }
 }
