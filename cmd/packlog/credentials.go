@@ -48,6 +48,7 @@ func completeCredentialsCommand(command *cobra.Command, run func(output io.Write
 
 func printRegistryReminder(output io.Writer, cluster *config.Cluster) {
 	fmt.Fprintf(output, "Copy %s to every node that does not read it from there.\n", credentials.GetRegistryPath(cluster.CredentialsDirectory))
+	fmt.Fprintln(output, "'packlog status' names the nodes that still enforce an older copy.")
 }
 
 func newAddCredentialCommand() *cobra.Command {
@@ -55,7 +56,7 @@ func newAddCredentialCommand() *cobra.Command {
 	command := completeCredentialsCommand(&cobra.Command{
 		Use:     "add NAME",
 		Short:   "Create a client credential",
-		Example: "  packlog credentials add prometheus --role consumer",
+		Example: "  packlog credentials add prometheus --role monitor",
 		Args:    cobra.ExactArgs(1),
 	}, func(output io.Writer, cluster *config.Cluster, arguments []string) error {
 		if err := credentials.AddClient(cluster.CredentialsDirectory, arguments[0], role); err != nil {
@@ -65,7 +66,7 @@ func newAddCredentialCommand() *cobra.Command {
 		printRegistryReminder(output, cluster)
 		return nil
 	})
-	command.Flags().TextVar(&role, "role", credentials.RoleSales, "`role`: sales, consumer or admin")
+	command.Flags().TextVar(&role, "role", credentials.RoleSales, "`role`: sales, consumer, monitor or admin")
 	return command
 }
 
@@ -125,8 +126,17 @@ func newRenewCertificateCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(output, "Wrote %s. Copy it to the machine of %s.\n", credentials.GetNodePath(cluster.CredentialsDirectory, id), id)
+			unlistedHosts, err := credentials.FindUnlistedHosts(cluster, id)
+			if err != nil {
+				return err
+			}
+			for _, host := range unlistedHosts {
+				fmt.Fprintf(output, "  The authority is not valid for %s. Browsers and other HTTP callers must reach this "+
+					"node as %s; packlog's own programs and clients do.\n", host, credentials.ServerName)
+			}
 		}
 		if revokesOld {
+			fmt.Fprintln(output, "The files in clients/ now refuse the old certificate. Copy them to their holders.")
 			printRegistryReminder(output, cluster)
 		}
 		return nil

@@ -16,6 +16,8 @@ import (
 
 func init() { registerCommand(groupRun, newDevCommand) }
 
+const devHealthTimeout = 5 * time.Second
+
 func newDevCommand() *cobra.Command {
 	var options localcluster.Options
 	command := &cobra.Command{
@@ -36,6 +38,8 @@ commands find the default directory without a flag.`,
 			if err := cluster.CreateSampleVenue(command.Context()); err != nil {
 				return err
 			}
+			// A lasting problem, such as little disk space, must not prevent the start.
+			cluster.Admin.WaitUntilHealthy(command.Context(), devHealthTimeout)
 			if err := printDevCluster(command.OutOrStdout(), cluster, command.Flags().Changed("data-dir")); err != nil {
 				return err
 			}

@@ -26,7 +26,7 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Write the configuration and the credentials of a new cluster",
 		Long: `Write a cluster file, a certificate authority, one certificate per node, and
-one client credential per role (admin, sales, consumer).
+one client credential per role (admin, sales, consumer, monitor).
 
 The first node on a host gets the base port for peers, +1 for clients, +2 for
 the admin listener and +3 for the HTTP API. Each further node on that host gets
@@ -57,6 +57,8 @@ the data directory on this machine. The cluster file may be edited afterwards.`,
 	flags.StringVar(&gateways, "gateways", "0", "comma-separated `hosts` of standalone gateways, or a count of them on loopback")
 	flags.IntVar(&options.BasePort, "base-port", config.DefaultBasePort, "first `port` on each host")
 	flags.StringVar(&options.DataDirectory, "data-dir", "data", "data `directory` on the replicas' machines; relative to the cluster file unless absolute")
+	flags.StringSliceVar(&options.FurtherHosts, "permit-hosts", nil,
+		"`domains`, IP addresses or prefixes of future nodes, for which the authority is valid besides the nodes' hosts")
 	flags.BoolVar(&hasNoTLS, "no-tls", false, "write no credentials; nodes then need --insecure to listen beyond loopback")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "set a value of the cluster file, as `key=value`; repeatable")
 	return command

@@ -3,9 +3,12 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/internal/logging"
 	"github.com/palomar-seats/packlog/internal/server"
 )
 
@@ -60,18 +63,21 @@ func newNodeCommand(command *cobra.Command, run func(*cobra.Command, server.Proc
 	cobra.CheckErr(command.MarkFlagRequired("index"))
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		switch handlerOptions := (&slog.HandlerOptions{Level: logLevel}); logFormat {
-		case "text":
-			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), handlerOptions))
-		case "json":
-			options.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), handlerOptions))
-		default:
-			return fmt.Errorf("--log-format is %q, expected text or json", logFormat)
-		}
 		if options.Cluster, err = flags.loadCluster(); err != nil {
 			return err
 		}
-		return run(command, options)
+		// A node must survive the reader of its log, and must not wait for it, not even to report its failure.
+		signal.Ignore(syscall.SIGPIPE)
+		options.LogQueue = logging.NewQueue(command.ErrOrStderr())
+		defer options.LogQueue.Close()
+		if options.Logger, err = options.LogQueue.NewLogger(logFormat, logLevel); err != nil {
+			return fmt.Errorf("--log-format: %w", err)
+		}
+		if err := run(command, options); err != nil {
+			fmt.Fprintln(options.LogQueue, "packlog:", err)
+			return exitCodeError(1)
+		}
+		return nil
 	}
 	return command
 }

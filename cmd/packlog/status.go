@@ -42,9 +42,10 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the state of every node, and what to do about problems",
 		Long: `Show the state of every node, and what to do about problems.
 
-The exit status is 0 if the cluster is healthy, 2 if it commits but has a
-problem, 3 if it has no primary with a majority, and 1 if the command failed or
-the replicas do not accept the credential.`,
+Each node sends a test write without effect through its gateway. The exit status
+is 0 if the cluster is healthy, 2 if it commits but has a problem, 3 if no
+gateway receives results, and 1 if the command failed or the replicas do not
+accept the credential.`,
 		Example: "  packlog status\n  packlog status --wait 60s    # before restarting the next node\n  packlog status --json | jq -r .primary",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) (err error) {
 		status := client.WaitUntilHealthy(ctx, waitTimeout)

@@ -69,8 +69,8 @@ func (c *Client) OpenStream(ctx context.Context, id config.NodeID, method, path 
 		return nil, err
 	}
 	request.Header.Set(targetHeader, formatTarget(c.cluster.ClusterID, id))
-	if c.credential != nil {
-		request.Header.Set("Authorization", "Bearer "+c.credential.Token)
+	if token := c.credential.GetToken(); token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	response, err := c.httpClient.Do(request)
 	if urlErr, isURLError := errors.AsType[*url.Error](err); isURLError {
@@ -115,6 +115,17 @@ func (c *Client) Call(ctx context.Context, id config.NodeID, method, path string
 
 // GetStatus returns the status of one node. It gives up two seconds after DNS has answered.
 func (c *Client) GetStatus(ctx context.Context, id config.NodeID) (*NodeStatus, error) {
+	return c.fetchStatus(ctx, id, statusPath, statusTimeout)
+}
+
+// GetProbedStatus is GetStatus with the result of a new probe, which adds to the log.
+func (c *Client) GetProbedStatus(ctx context.Context, id config.NodeID) (*NodeStatus, error) {
+	return c.fetchStatus(ctx, id, statusPath+"?"+probeParameter, statusTimeout+probeTimeout)
+}
+
+func (c *Client) fetchStatus(
+	ctx context.Context, id config.NodeID, path string, timeout time.Duration,
+) (*NodeStatus, error) {
 	node, err := c.cluster.GetNode(id)
 	if err != nil {
 		return nil, err
@@ -122,10 +133,10 @@ func (c *Client) GetStatus(ctx context.Context, id config.NodeID) (*NodeStatus, 
 	if _, err := resolver.Default.ResolveAddress(ctx, node.AdminAddress); err != nil {
 		return nil, fmt.Errorf("%s: %w", id, err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %v", timeout))
 	defer cancel()
 	status := &NodeStatus{}
-	if err := c.Call(ctx, id, http.MethodGet, statusPath, status); err != nil {
+	if err := c.Call(ctx, id, http.MethodGet, path, status); err != nil {
 		return nil, err
 	}
 	return status, nil

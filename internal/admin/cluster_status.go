@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/replica"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -25,7 +26,7 @@ const (
 	HealthOK Health = "healthy"
 	// HealthDegraded means that the cluster commits but has a problem.
 	HealthDegraded Health = "degraded"
-	// HealthUnavailable means that no primary with a majority was found.
+	// HealthUnavailable means that no primary with a majority was found, or that no gateway receives results.
 	HealthUnavailable Health = "unavailable"
 	// HealthUnknown means that no primary was found, but a replica that refuses
 	// the credential or has another certificate authority may know one.
@@ -42,7 +43,7 @@ type ClusterStatus struct {
 	ClusterID wire.ClusterID `json:"cluster_id"`
 	Time      time.Time      `json:"time"`
 	Health    Health         `json:"health"`
-	// Primary is nil if the cluster is unavailable. View, CommitOp and
+	// Primary is nil if no primary has a majority. View, CommitOp and
 	// SessionCount then come from the replica with the highest commit op.
 	Primary      *config.NodeID `json:"primary"`
 	View         uint64         `json:"view"`
@@ -56,13 +57,16 @@ type ClusterStatus struct {
 	Gateways   []NodeReport `json:"gateways"`
 	// Problems says what is wrong and what to do, most urgent first.
 	Problems []string `json:"problems"`
+
+	// localRegistry is nil unless the caller's machine has a registry.
+	localRegistry *credentials.RegistryVersion
 }
 
 // NodeReport is the status of one node, or the reason why there is none.
 type NodeReport struct {
 	Node         config.NodeID `json:"node"`
 	AdminAddress string        `json:"admin_address"`
-	// Role is "primary", "backup", "gateway", "unreachable", "unknown" after a
+	// Role is "primary", "backup", "gateway", "unreachable", "starting", "unknown" after a
 	// credential error, or the state of a replica that is not in normal status.
 	Role string `json:"role"`
 	// DiskState is "verified", "unverified" or "error" for a replica that answers.
@@ -72,10 +76,14 @@ type NodeReport struct {
 	Error  string      `json:"error,omitempty"`
 	Status *NodeStatus `json:"status,omitempty"`
 
-	isAccessDenied bool
+	isAccessDenied, isStarting bool
 }
 
-// GetClusterStatus asks all nodes concurrently and evaluates their answers.
+func (r NodeReport) hasProgress() bool {
+	return r.Status != nil && r.Status.Probe != nil && r.Status.Probe.HasProgress
+}
+
+// GetClusterStatus asks all nodes concurrently, each of which probes its gateway, and evaluates their answers.
 func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 	ids := c.cluster.GetNodeIDs()
 	reports := make([]NodeReport, len(ids))
@@ -83,17 +91,18 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 	for position, id := range ids {
 		group.Go(func() {
 			node, _ := c.cluster.GetNode(id)
-			status, err := c.GetStatus(ctx, id)
+			status, err := c.GetProbedStatus(ctx, id)
 			reports[position] = NodeReport{Node: id, AdminAddress: node.AdminAddress, Status: status}
 			if err != nil {
 				reports[position].Error = strings.TrimPrefix(err.Error(), id.String()+": ")
 			}
-			reports[position].isAccessDenied = isCredentialError(err)
+			reports[position].isAccessDenied, reports[position].isStarting = isCredentialError(err), isStartupError(err)
 		})
 	}
 	group.Wait()
 	replicaCount := len(c.cluster.Replicas)
 	status := &ClusterStatus{ClusterID: c.cluster.ClusterID, Time: time.Now(), Replicas: reports[:replicaCount], Gateways: reports[replicaCount:]}
+	status.localRegistry = c.credential.GetRegistryVersion()
 	status.evaluate()
 	return status
 }
@@ -146,12 +155,19 @@ func (s *ClusterStatus) evaluate() {
 		s.Primary = &s.Replicas[primaryIndex].Node
 		s.View, s.SessionCount = statuses[primaryIndex].View, statuses[primaryIndex].SessionCount
 	case isAccessDenied:
-		s.addProblem("A replica refuses this credential, or belongs to another cluster. Check --config, and pass a consumer or admin credential with --credential.")
+		s.addProblem("A replica refuses this credential, or belongs to another cluster. Check --config, and pass a monitor or admin credential with --credential.")
 	default:
 		s.addProblem("%s", s.explainUnavailability())
 	}
 	s.checkLinkVersions()
+	hasProgress := slices.ContainsFunc(slices.Concat(s.Replicas, s.Gateways), NodeReport.hasProgress)
+	if s.Primary != nil && !hasProgress {
+		s.addProblem("%s has a majority, but no gateway receives results. It has applied op %d of %d. After a restart, "+
+			"wait for the replay; otherwise check its disk and its log.",
+			s.Primary, statuses[primaryIndex].AppliedOp, statuses[primaryIndex].HeadOp)
+	}
 	s.compareStateHashes(statuses)
+	s.compareRegistries()
 	for _, reports := range [][]NodeReport{s.Replicas, s.Gateways} {
 		for index := range reports {
 			s.evaluateNode(&reports[index])
@@ -163,7 +179,7 @@ func (s *ClusterStatus) evaluate() {
 	switch {
 	case s.Primary == nil && isAccessDenied:
 		s.Health = HealthUnknown
-	case s.Primary == nil:
+	case s.Primary == nil || !hasProgress:
 		s.Health = HealthUnavailable
 	case len(s.Problems) > 0:
 		s.Health = HealthDegraded
@@ -180,9 +196,11 @@ func (s *ClusterStatus) explainUnavailability() string {
 	if problem := s.explainHistoryProblem(); problem != "" {
 		return problem
 	}
-	var unreachable, unverified, failed []string
+	var starting, unreachable, unverified, failed []string
 	for _, report := range s.Replicas {
 		switch {
+		case report.isStarting:
+			starting = append(starting, report.Node.String())
 		case report.Status == nil:
 			unreachable = append(unreachable, report.Node.String())
 		case report.Status.Replica.StorageError != "":
@@ -195,6 +213,8 @@ func (s *ClusterStatus) explainUnavailability() string {
 	switch answerCount := len(s.Replicas) - len(unreachable); {
 	case answerCount < s.QuorumSize:
 		return fmt.Sprintf("%s Start %s, or restore the network path. If the disks of a majority are lost, see 'packlog restore --help'.", summary, strings.Join(unreachable, ", "))
+	case len(starting) > 0:
+		return fmt.Sprintf("%s Wait for the start of %s.", summary, strings.Join(starting, ", "))
 	case len(failed) > 0:
 		return fmt.Sprintf("%s Repair or free the disk of %s.", summary, strings.Join(failed, ", "))
 	case len(unverified) > 0 && len(unreachable) > 0:
@@ -227,6 +247,8 @@ func (s *ClusterStatus) evaluateNode(report *NodeReport) {
 		report.Role = "unreachable"
 		if report.isAccessDenied {
 			report.Role = "unknown"
+		} else if report.isStarting {
+			report.Role = "starting"
 		}
 		s.addProblem("%s gives no status: %s", report.Node, report.Error)
 		return
@@ -242,11 +264,21 @@ func (s *ClusterStatus) evaluateNode(report *NodeReport) {
 	case s.Primary != nil && status.Replica != nil && status.Replica.View != s.View:
 		s.addProblem("%s is in view %d, not %d: check its network path to the primary.", report.Node, status.Replica.View, s.View)
 	}
+	if probe := status.Probe; probe != nil && probe.HasProgress && probe.Error != "" {
+		s.addProblem("%s is overloaded: it receives results, but a test write failed: %s", report.Node, probe.Error)
+	}
+	if limit := status.ConnectionLimit; limit > 0 && status.Gateway.ConnectionCount >= limit {
+		s.addProblem("%s refuses new clients at its limit of %d connections. Raise the limit, or add a gateway.",
+			report.Node, limit)
+	}
 	if status.Replica != nil && status.Replica.LogMaintenanceError != "" {
 		s.addProblem("%s cannot archive or recycle its log, which grows meanwhile: %s", report.Node, status.Replica.LogMaintenanceError)
 	}
 	if status.Disk != nil && status.Disk.AvailableBytes < minHealthyAvailableBytes {
 		s.addProblem("%s has only %d MiB of free disk space. Free space or lower retention_bytes.", report.Node, status.Disk.AvailableBytes>>20)
+	}
+	if status.ReloadError != "" {
+		s.addProblem("%s ignores a changed file, and could not start with it: %s", report.Node, status.ReloadError)
 	}
 	if expiry := status.CertificateExpiry; !expiry.IsZero() && expiry.Sub(s.Time) < minCertificateValidity {
 		s.addProblem("The certificate of %s expires at %s. Run 'packlog credentials renew %[1]s'.", report.Node, expiry.UTC().Format(time.RFC3339))

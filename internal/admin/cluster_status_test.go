@@ -14,6 +14,7 @@ func newHealthyNodeStatus(index int) *NodeStatus {
 	return &NodeStatus{
 		Node:    config.NewReplicaID(index),
 		Gateway: gateway.Statistics{HasPrimary: true},
+		Probe:   &ProbeResult{HasProgress: true},
 		Disk:    &DiskUsage{AvailableBytes: 1 << 40},
 		Replica: &replica.Status{
 			State: stateNormal, View: 4, IsPrimary: index == 0, IsVerified: true, ConnectedPeerCount: 3,
@@ -41,9 +42,20 @@ func TestEvaluationOfFourReplicas(t *testing.T) {
 			nodes[1].Replica.StorageError, nodes[2].Replica.StorageError = "full", "full"
 		},
 			HealthUnavailable, "free the disk of replica-1, replica-2"},
-		"backup cut off":       {func(nodes []*NodeStatus) { nodes[2].Replica.WaitingReason = "no working primary" }, HealthDegraded, "replica-2 is not ready"},
-		"backup not heard":     {func(nodes []*NodeStatus) { nodes[0].Replica.ConnectedPeerCount = 2 }, HealthDegraded, "hears only 2 of its 3 peers"},
-		"lag":                  {func(nodes []*NodeStatus) { nodes[1].Replica.IsCatchingUp = true }, HealthDegraded, "replica-1 is not ready: it is catching up"},
+		"backup cut off":   {func(nodes []*NodeStatus) { nodes[2].Replica.WaitingReason = "no working primary" }, HealthDegraded, "replica-2 is not ready"},
+		"backup not heard": {func(nodes []*NodeStatus) { nodes[0].Replica.ConnectedPeerCount = 2 }, HealthDegraded, "hears only 2 of its 3 peers"},
+		"lag":              {func(nodes []*NodeStatus) { nodes[1].Replica.IsCatchingUp = true }, HealthDegraded, "replica-1 is not ready: it is catching up"},
+		"no execution": {func(nodes []*NodeStatus) {
+			for _, node := range nodes {
+				node.Probe = &ProbeResult{Error: "no result"}
+			}
+		}, HealthUnavailable, "no gateway receives results"},
+		"one gateway hangs": {func(nodes []*NodeStatus) { nodes[2].Probe = &ProbeResult{Error: "no result"} },
+			HealthDegraded, "replica-2 is not ready: a test write"},
+		"overload": {func(nodes []*NodeStatus) { nodes[2].Probe.Error = "its queue is full" },
+			HealthDegraded, "replica-2 is overloaded"},
+		"connection limit": {func(nodes []*NodeStatus) { nodes[2].Gateway.ConnectionCount, nodes[2].ConnectionLimit = 9, 9 },
+			HealthDegraded, "replica-2 refuses new clients"},
 		"diverged state":       {func(nodes []*NodeStatus) { nodes[1].Replica.StateHash = "bb" }, HealthDegraded, "differs from a peer's"},
 		"older checkpoint":     {func(nodes []*NodeStatus) { nodes[1].Replica.CheckpointOp, nodes[1].Replica.StateHash = 5, "bb" }, HealthOK, ""},
 		"little disk space":    {func(nodes []*NodeStatus) { nodes[1].Disk.AvailableBytes = 5 << 20 }, HealthDegraded, "only 5 MiB"},

@@ -21,6 +21,9 @@ const (
 	transferPrimaryPath = "/v1/transfer-primary"
 	trustDiskPath       = "/v1/trust-disk"
 
+	// probeParameter makes statusPath report a new probe.
+	probeParameter = "probe"
+
 	// targetHeader names the cluster and node that the caller means to reach, so
 	// that an outdated cluster file cannot operate the wrong node. Calls that
 	// change state require it, which also stops cross-site requests of browsers.
@@ -42,6 +45,8 @@ type HandlerOptions struct {
 	// Credentials is nil for a cluster without TLS.
 	Credentials *credentials.Node
 	GetStatus   func() *NodeStatus
+	// ProbeCommit returns once a write without effect through the node's gateway is executed.
+	ProbeCommit func(context.Context) error
 	// Queries executes read-only events.
 	Queries client.Submitter
 	// Replica is nil on a standalone gateway.
@@ -60,17 +65,25 @@ type Handler struct {
 // NewHandler returns the handler with all routes.
 func NewHandler(options HandlerOptions) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux()}
-	h.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, true) })
+	prober := &prober{getStatus: options.GetStatus, probeCommit: options.ProbeCommit}
+	h.mux.HandleFunc("GET "+livenessPath, func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, true) })
 	h.mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		writeHealth(writer, options.GetStatus().GetUnreadyReason() == "")
+		writeHealth(writer, prober.getStatusWithSharedProbe().GetUnreadyReason() == "")
 	})
 
-	canRead, isAdmin := credentials.Role.CanReadLog, credentials.Role.IsPrivileged
-	h.AddRoute("GET "+statusPath, canRead, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, options.GetStatus()) })
-	h.AddRoute("GET /v1/cluster", canRead, h.serveClusterStatus)
-	h.AddRoute("GET /v1/shows/{show}/sections", canRead, h.serveSections)
-	h.AddRoute("GET /metrics", canRead, newMetricsHandler(options.GetStatus, len(options.Cluster.Replicas)).ServeHTTP)
-	h.addPageRoutes(canRead)
+	canMonitor, isAdmin := credentials.Role.CanMonitor, credentials.Role.IsPrivileged
+	h.AddRoute("GET "+statusPath, canMonitor, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has(probeParameter) {
+			writeJSON(writer, prober.getStatusWithNewProbe())
+		} else {
+			writeJSON(writer, options.GetStatus())
+		}
+	})
+	h.AddRoute("GET /v1/cluster", canMonitor, h.serveClusterStatus)
+	h.AddRoute("GET /v1/shows/{show}/sections", canMonitor, h.serveSections)
+	metricsHandler := newMetricsHandler(prober.getStatusWithSharedProbe, len(options.Cluster.Replicas))
+	h.AddRoute("GET /metrics", canMonitor, metricsHandler.ServeHTTP)
+	h.addPageRoutes(canMonitor)
 
 	if replica := options.Replica; replica != nil {
 		h.addOperation(checkpointPath, func(context.Context) error { return replica.RequestCheckpoint() })
@@ -88,18 +101,22 @@ func NewHandler(options HandlerOptions) *Handler {
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	setDefaultHeaders(writer)
+	h.mux.ServeHTTP(writer, request)
+}
+
+func setDefaultHeaders(writer http.ResponseWriter) {
 	// Only an authorized request keeps its connection; see AddRoute.
 	writer.Header().Set("Connection", "close")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
-	h.mux.ServeHTTP(writer, request)
 }
 
 // AddRoute serves an http.ServeMux pattern to the roles that isPermitted accepts.
 func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bool, serve http.HandlerFunc) {
 	ownTarget := formatTarget(h.options.Cluster.ClusterID, h.options.Node)
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		principal, err := h.options.Credentials.Authenticate([]byte(getToken(request)))
+		principal, err := h.authenticate(request)
 		target := request.Header.Get(targetHeader)
 		switch {
 		case err != nil:
@@ -117,6 +134,14 @@ func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bo
 			serve(revocableWriter{writer, h.options.Credentials, principal}, request)
 		}
 	})
+}
+
+func (h *Handler) authenticate(request *http.Request) (credentials.Principal, error) {
+	token := getToken(request)
+	if token == "" && request.TLS != nil && len(request.TLS.PeerCertificates) > 0 {
+		return h.options.Credentials.AuthenticateNode(request.TLS.PeerCertificates[0])
+	}
+	return h.options.Credentials.Authenticate([]byte(token))
 }
 
 // revocableWriter fails once its principal is revoked, because a response can be an endless stream.
@@ -144,9 +169,9 @@ func (h *Handler) addOperation(path string, operate func(context.Context) error)
 	})
 }
 
-// serveClusterStatus asks the other nodes with the caller's own token.
+// serveClusterStatus asks the other nodes with this node's certificate.
 func (h *Handler) serveClusterStatus(writer http.ResponseWriter, request *http.Request) {
-	adminClient := NewClient(h.options.Cluster.GetCurrent(), h.options.Credentials.NewDelegatedClient(getToken(request)))
+	adminClient := NewClient(h.options.Cluster.GetCurrent(), h.options.Credentials.NewMonitorClient())
 	defer adminClient.Close()
 	writeJSON(writer, adminClient.GetClusterStatus(request.Context()))
 }

@@ -43,6 +43,14 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if !status.CertificateExpiry.IsZero() {
 		writer.writeGauge("certificate_expiry_timestamp_seconds", "End of the validity of the node's certificate.", uint64(status.CertificateExpiry.Unix()))
 	}
+	if status.Registry != nil {
+		writer.writeGauge("registry_revision", "Revision of the registry.toml in effect.", status.Registry.Revision)
+	}
+	writer.writeFlag("reload_error", "1 while the cluster file or the credentials cannot be loaded.", status.ReloadError != "")
+	writer.writeCounter("dropped_log_lines_total", "Log lines that standard error did not take.", status.DroppedLogLineCount)
+	writer.writeFlag("gateway_probe_success", "1 if a test write through the gateway was executed in time.",
+		status.Probe != nil && status.Probe.Error == "")
+	writer.writeGauge("gateway_connection_limit", "Client connections that the gateway accepts.", uint64(status.ConnectionLimit))
 	writer.writeGatewayMetrics(&status.Gateway)
 	if status.Replica != nil {
 		writer.writeGauge("replica_quorum_size", "Replicas that a commit needs.", uint64(c.replicaCount/2+1))

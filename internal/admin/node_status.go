@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/replica"
 	"github.com/palomar-seats/packlog/internal/wire"
@@ -23,10 +24,20 @@ type NodeStatus struct {
 	LinkVersions wire.LinkVersionRange `json:"link_versions"`
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
+	// Registry is the version of registry.toml that the node enforces, or nil without TLS.
+	Registry *credentials.RegistryVersion `json:"registry,omitempty"`
+	// ReloadError is the current failure to load the cluster file or the credentials again.
+	ReloadError string `json:"reload_error,omitempty"`
 	// IsStopping is true during a graceful shutdown.
 	IsStopping bool `json:"is_stopping"`
 	// Gateway describes the standalone or embedded gateway.
 	Gateway gateway.Statistics `json:"gateway"`
+	// ConnectionLimit is the number of client connections that the gateway accepts.
+	ConnectionLimit int `json:"connection_limit"`
+	// Probe is nil if the caller asked for none, or if the node is not ready for another reason.
+	Probe *ProbeResult `json:"probe,omitempty"`
+	// DroppedLogLineCount counts the lines that a closed or blocked standard error did not take.
+	DroppedLogLineCount uint64 `json:"dropped_log_line_count"`
 	// Replica and Disk are nil on a standalone gateway.
 	Replica *replica.Status `json:"replica,omitempty"`
 	Disk    *DiskUsage      `json:"disk,omitempty"`
@@ -49,6 +60,8 @@ func (s *NodeStatus) GetUnreadyReason() string {
 		return fmt.Sprintf("it is catching up, %d MiB of log behind", s.Replica.LagBytes>>20)
 	case !s.Gateway.HasPrimary:
 		return "it reaches no primary"
+	case s.Probe != nil && !s.Probe.HasProgress:
+		return "a test write through its gateway failed: " + s.Probe.Error
 	default:
 		return ""
 	}

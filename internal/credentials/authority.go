@@ -40,24 +40,33 @@ const (
 	publicFileMode = 0o644
 )
 
+var nodeKeyUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+
 // Initialize fills cluster.CredentialsDirectory with a new authority, a
 // certificate for each node, and one client credential per role, named after
-// the role. It refuses a directory that already has an authority.
-func Initialize(cluster *config.Cluster) error {
+// the role. It refuses a directory that already has an authority. The authority
+// is valid only for the nodes' hosts and for furtherHosts (see addNameConstraints).
+func Initialize(cluster *config.Cluster, furtherHosts ...string) error {
 	directory := cluster.CredentialsDirectory
 	if _, err := os.Stat(GetAuthorityCertificatePath(directory)); err == nil {
 		return fmt.Errorf("%s already contains a certificate authority", directory)
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	certificate, key, err := createCertificate(&x509.Certificate{
+	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "packlog " + cluster.ClusterID.String()},
 		KeyUsage:              x509.KeyUsageCertSign,
+		ExtKeyUsage:           nodeKeyUsages,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
-	}, authorityValidity, nil)
+	}
+	hosts := append(getHosts(slices.Concat(cluster.Replicas, cluster.Gateways)...), furtherHosts...)
+	if err := addNameConstraints(template, hosts); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	certificate, key, err := createCertificate(template, authorityValidity, nil)
 	if err != nil {
 		return err
 	}
@@ -73,7 +82,7 @@ func Initialize(cluster *config.Cluster) error {
 			return err
 		}
 	}
-	for role := RoleConsumer; role <= RoleAdmin; role++ {
+	for role := RoleConsumer; role < roleLimit; role++ {
 		if err := AddClient(directory, role.String(), role); err != nil {
 			return err
 		}
@@ -92,8 +101,18 @@ func GetNodePath(directory string, id config.NodeID) string {
 	return filepath.Join(directory, id.String()+".pem")
 }
 
+func loadNodeCertificate(directory string, id config.NodeID) (tls.Certificate, error) {
+	path := GetNodePath(directory, id)
+	certificate, err := tls.LoadX509KeyPair(path, path)
+	if err != nil {
+		return certificate, fmt.Errorf("%s: %w", path, err)
+	}
+	return certificate, nil
+}
+
 // issueNodeCertificate writes a new key and certificate for a node. The
-// certificate also lists the node's hosts, for browsers and other HTTP clients.
+// certificate also lists the node's hosts that the authority permits, for browsers
+// and other HTTP clients.
 func issueNodeCertificate(cluster *config.Cluster, id config.NodeID, validity time.Duration) error {
 	node, err := cluster.GetNode(id)
 	if err != nil {
@@ -110,15 +129,14 @@ func issueNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 		Subject:     pkix.Name{CommonName: id.String()},
 		DNSNames:    []string{ServerName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		ExtKeyUsage: nodeKeyUsages,
 	}
-	for _, address := range node.GetAddresses() {
-		host, _, _ := net.SplitHostPort(address)
-		if ip := net.ParseIP(host); ip != nil {
-			if !slices.ContainsFunc(template.IPAddresses, ip.Equal) {
-				template.IPAddresses = append(template.IPAddresses, ip)
-			}
-		} else if !slices.Contains(template.DNSNames, host) {
+	for _, host := range getHosts(node) {
+		switch ip := net.ParseIP(host); {
+		case !isHostPermitted(authority.Leaf, host):
+		case ip != nil:
+			template.IPAddresses = append(template.IPAddresses, ip)
+		default:
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -26,8 +27,13 @@ type Client struct {
 	Token string `json:"token"`
 	// Authority is the PEM certificate that signs the nodes' certificates.
 	Authority string `json:"authority"`
+	// RevokedCertificates has the serial numbers of the node certificates to which Token must not be sent.
+	RevokedCertificates []string `json:"revoked_certificates,omitempty"`
 
-	authorities *x509.CertPool
+	authorities     *x509.CertPool
+	registryVersion *RegistryVersion
+	// nodeCertificates replaces Token in the result of Node.NewMonitorClient.
+	nodeCertificates []tls.Certificate
 }
 
 // GetClientPath returns the path at which AddClient writes a credential.
@@ -53,28 +59,49 @@ func LoadClient(path string) (*Client, error) {
 }
 
 // LoadClientForCluster reads the credential at path or, if path is empty, the
-// cluster's admin credential. It returns nil if the cluster has no TLS.
+// cluster's admin credential. It returns nil if the cluster has no TLS. The
+// credential also refuses the certificates that this machine's registry revokes.
 func LoadClientForCluster(cluster *config.Cluster, path string) (*Client, error) {
 	if cluster.CredentialsDirectory == "" {
 		return nil, nil
 	}
-	if path != "" {
-		return LoadClient(path)
-	}
-	client, err := LoadClient(GetClientPath(cluster.CredentialsDirectory, AdminClientName))
-	if errors.Is(err, fs.ErrNotExist) {
+	client, err := LoadClient(cmp.Or(path, GetClientPath(cluster.CredentialsDirectory, AdminClientName)))
+	if path == "" && errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; pass --credential, or run this command on the machine that ran 'packlog init'", err)
+	} else if err != nil {
+		return nil, err
 	}
-	return client, err
+	registry, err := LoadRegistry(cluster.CredentialsDirectory)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return client, nil
+	} else if err != nil {
+		return nil, err
+	}
+	client.RevokedCertificates = append(client.RevokedCertificates, registry.RevokedCertificates...)
+	client.registryVersion = new(registry.GetVersion())
+	return client, nil
 }
 
-// NewTLSConfig returns a configuration that accepts any node of the cluster,
-// or nil if c is nil.
+// GetRegistryVersion returns the version of the registry that LoadClientForCluster found, or nil.
+func (c *Client) GetRegistryVersion() *RegistryVersion {
+	if c == nil {
+		return nil
+	}
+	return c.registryVersion
+}
+
+// NewTLSConfig returns a configuration that accepts any node of the cluster
+// whose certificate is not revoked, or nil if c is nil.
 func (c *Client) NewTLSConfig() *tls.Config {
 	if c == nil {
 		return nil
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: c.authorities, ServerName: ServerName}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: c.authorities, ServerName: ServerName, Certificates: c.nodeCertificates,
+		VerifyConnection: func(connection tls.ConnectionState) error {
+			return checkRevocation(connection.PeerCertificates[0], c.RevokedCertificates)
+		},
+	}
 }
 
 // GetToken returns the token, or "" if c is nil.

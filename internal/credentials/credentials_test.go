@@ -200,7 +200,7 @@ func TestSecretsAreConfinedToPrivateFiles(t *testing.T) {
 		}
 		return nil
 	}))
-	if expectedCount := 1 + len(cluster.GetNodeIDs()) + 3; secretCount != expectedCount {
+	if expectedCount := 1 + len(cluster.GetNodeIDs()) + 4; secretCount != expectedCount {
 		t.Errorf("%d files contain a secret, expected %d", secretCount, expectedCount)
 	}
 	if formatted := fmt.Sprintf("%v %+v", client, client); strings.Contains(formatted, client.Token) {

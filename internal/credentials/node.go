@@ -23,6 +23,8 @@ type Principal struct {
 	Role Role
 
 	tokenHash string
+	// isNode marks a result of AuthenticateNode, which lasts for one short response.
+	isNode bool
 }
 
 // Node holds the credentials of one running replica or gateway. It is safe for
@@ -44,6 +46,7 @@ type nodeState struct {
 	authorities         *x509.CertPool
 	principals          map[string]Principal
 	revokedCertificates []string
+	registryVersion     RegistryVersion
 }
 
 // LoadNode reads the credentials of a node. It returns nil if directory is empty.
@@ -58,65 +61,83 @@ func LoadNode(directory string, id config.NodeID) (*Node, error) {
 	return node, nil
 }
 
-// Reload reads the files again if any has changed, and reports whether it did.
-// After an error the previous credentials stay in effect.
+// Reload reads the files again if any has changed, and reports whether the credentials changed. After
+// an error the previous ones stay in effect, except that a valid registry always takes effect: a node
+// whose own certificate is unusable must still refuse what is revoked.
 func (n *Node) Reload() (hasChanged bool, err error) {
 	n.reloadMutex.Lock()
 	defer n.reloadMutex.Unlock()
 	var fileInfos []os.FileInfo
 	for _, path := range []string{GetNodePath(n.directory, n.id), GetAuthorityCertificatePath(n.directory), GetRegistryPath(n.directory)} {
-		info, err := os.Stat(path)
-		if err != nil {
-			return false, fmt.Errorf("load the credentials of %s: %w", n.id, err)
-		}
+		info, _ := os.Stat(path) // loadState reports a missing file.
 		fileInfos = append(fileInfos, info)
 	}
 	if slices.EqualFunc(fileInfos, n.fileInfos, isSameVersion) {
 		return false, nil
 	}
-	state, err := n.loadState()
-	if err != nil {
-		return false, fmt.Errorf("load the credentials of %s: %w", n.id, err)
+	previous := n.state.Load()
+	state, err := n.loadState(previous)
+	if err == nil {
+		n.fileInfos = fileInfos
+	} else {
+		n.fileInfos, err = nil, fmt.Errorf("load the credentials of %s: %w", n.id, err)
 	}
-	if previous := n.state.Load(); previous != nil {
+	if state == nil {
+		return false, err
+	}
+	if previous != nil {
 		state.generation = previous.generation + 1
 	}
 	n.state.Store(state)
-	n.fileInfos = fileInfos
-	return true, nil
+	return true, err
 }
 
 func isSameVersion(a, b os.FileInfo) bool {
-	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+	return a != nil && b != nil && os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
 }
 
-func (n *Node) loadState() (*nodeState, error) {
+// loadState returns both a state and an error if only a new registry could be loaded.
+func (n *Node) loadState(previous *nodeState) (*nodeState, error) {
 	registry, err := LoadRegistry(n.directory)
 	if err != nil {
 		return nil, err
 	}
-	state := &nodeState{principals: map[string]Principal{}, revokedCertificates: registry.RevokedCertificates}
+	state := &nodeState{
+		principals: map[string]Principal{}, revokedCertificates: registry.RevokedCertificates,
+		registryVersion: registry.GetVersion(),
+	}
 	for _, entry := range registry.Clients {
 		state.principals[entry.TokenHash] = Principal{Name: entry.Name, Role: entry.Role, tokenHash: entry.TokenHash}
 	}
+	if err := n.loadCertificates(state); err != nil {
+		if previous == nil || previous.registryVersion == state.registryVersion {
+			return nil, err
+		}
+		state.authorities, state.certificate = previous.authorities, previous.certificate
+		return state, err
+	}
+	return state, nil
+}
+
+func (n *Node) loadCertificates(state *nodeState) error {
 	authorityPath := GetAuthorityCertificatePath(n.directory)
 	authority, err := os.ReadFile(authorityPath)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if state.authorities, err = parseAuthorities(authority); err != nil {
-		return nil, fmt.Errorf("%s: %w", authorityPath, err)
+		return fmt.Errorf("%s: %w", authorityPath, err)
+	}
+	if state.certificate, err = loadNodeCertificate(n.directory, n.id); err != nil {
+		return err
 	}
 	path := GetNodePath(n.directory, n.id)
-	if state.certificate, err = tls.LoadX509KeyPair(path, path); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
 	if id, err := state.verifyNode(state.certificate.Leaf); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", path, err)
 	} else if id != n.id {
-		return nil, fmt.Errorf("%s is the certificate of %s", path, id)
+		return fmt.Errorf("%s is the certificate of %s", path, id)
 	}
-	return state, nil
+	return nil
 }
 
 // verifyNode checks a certificate against the authority and the revocations.
@@ -124,11 +145,14 @@ func (s *nodeState) verifyNode(certificate *x509.Certificate) (config.NodeID, er
 	if _, err := certificate.Verify(x509.VerifyOptions{Roots: s.authorities, DNSName: ServerName}); err != nil {
 		return config.NodeID{}, err
 	}
-	if slices.Contains(s.revokedCertificates, formatSerialNumber(certificate)) {
-		return config.NodeID{}, fmt.Errorf("the certificate of %s is revoked", certificate.Subject.CommonName)
+	if err := checkRevocation(certificate, s.revokedCertificates); err != nil {
+		return config.NodeID{}, err
 	}
 	return config.ParseNodeID(certificate.Subject.CommonName)
 }
+
+// GetRegistryVersion returns the version of the registry that is in effect.
+func (n *Node) GetRegistryVersion() RegistryVersion { return n.state.Load().registryVersion }
 
 // GetGeneration returns a number that increases with each effective Reload. It
 // costs one atomic load. When it changes, the owner of open connections checks
@@ -158,7 +182,7 @@ func (n *Node) Authenticate(token []byte) (Principal, error) {
 // IsValid reports whether a result of Authenticate is still registered with
 // the same role.
 func (n *Node) IsValid(principal Principal) bool {
-	return n == nil || (principal.Role != 0 && n.state.Load().principals[principal.tokenHash] == principal)
+	return n == nil || principal.isNode || (principal.Role != 0 && n.state.Load().principals[principal.tokenHash] == principal)
 }
 
 // VerifyPeer returns the identity in the certificate of a peer connection. The
@@ -171,11 +195,24 @@ func (n *Node) VerifyPeer(certificate *x509.Certificate) (config.NodeID, error) 
 	return n.state.Load().verifyNode(certificate)
 }
 
-// NewDelegatedClient returns a credential with which the node calls the cluster
-// on behalf of the holder of token. It returns nil if n is nil.
-func (n *Node) NewDelegatedClient(token string) *Client {
+// AuthenticateNode returns the principal of another node's NewMonitorClient. n must not be nil.
+func (n *Node) AuthenticateNode(certificate *x509.Certificate) (Principal, error) {
+	id, err := n.VerifyPeer(certificate)
+	if err != nil {
+		return Principal{}, err
+	}
+	return Principal{Name: id.String(), Role: RoleMonitor, isNode: true}, nil
+}
+
+// NewMonitorClient returns a credential with which the node reads the status of the others. It presents
+// the node's certificate, so no node ever passes on a caller's token. It returns nil if n is nil.
+func (n *Node) NewMonitorClient() *Client {
 	if n == nil {
 		return nil
 	}
-	return &Client{Token: token, authorities: n.state.Load().authorities}
+	state := n.state.Load()
+	return &Client{
+		Name: n.id.String(), Role: RoleMonitor, RevokedCertificates: state.revokedCertificates,
+		authorities: state.authorities, nodeCertificates: []tls.Certificate{state.certificate},
+	}
 }

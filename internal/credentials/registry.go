@@ -3,7 +3,6 @@ package credentials
 import (
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
 	"errors"
@@ -27,11 +26,25 @@ var clientNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 // Registry lists the valid client credentials and the revoked node
 // certificates. It contains no secret.
 type Registry struct {
+	Revision            uint64   `toml:"revision" comment:"Increases with each change, so that 'packlog status' finds outdated copies."`
 	RevokedCertificates []string `toml:"revoked_certificates" comment:"Serial numbers of revoked node certificates."`
 	// ClientCount exposes a file that is still being copied, which would
 	// otherwise revoke the clients that it lacks.
 	ClientCount int             `toml:"client_count" comment:"The number of [[clients]] entries, to detect a partial copy."`
 	Clients     []RegistryEntry `toml:"clients,omitempty"`
+}
+
+// RegistryVersion identifies the content of a registry.
+type RegistryVersion struct {
+	Revision uint64 `json:"revision"`
+	// Checksum tells apart copies that have one revision, as after an edit by hand.
+	Checksum string `json:"checksum"`
+}
+
+// GetVersion returns the registry's version.
+func (r *Registry) GetVersion() RegistryVersion {
+	hash := sha256.Sum256(fmt.Append(nil, r.RevokedCertificates, r.Clients))
+	return RegistryVersion{Revision: r.Revision, Checksum: hex.EncodeToString(hash[:8])}
 }
 
 // RegistryEntry describes one client credential.
@@ -58,7 +71,7 @@ func LoadRegistry(directory string) (*Registry, error) {
 		return nil, fmt.Errorf("%s is incomplete: client_count is missing or differs from its %d clients", GetRegistryPath(directory), len(registry.Clients))
 	}
 	for _, entry := range registry.Clients {
-		if entry.Role < RoleConsumer || entry.Role > RoleAdmin || len(entry.TokenHash) != 2*sha256.Size {
+		if !entry.Role.isValid() || len(entry.TokenHash) != 2*sha256.Size {
 			return nil, fmt.Errorf("%s: client %q needs a role and a token_sha256 of 64 hexadecimal digits", GetRegistryPath(directory), entry.Name)
 		}
 	}
@@ -66,6 +79,7 @@ func LoadRegistry(directory string) (*Registry, error) {
 }
 
 func (r *Registry) save(directory string) error {
+	r.Revision++
 	r.ClientCount = len(r.Clients)
 	content, err := toml.Marshal(r)
 	if err != nil {
@@ -113,7 +127,10 @@ func AddClient(directory, name string, role Role) error {
 		if registry.findClient(name) >= 0 {
 			return fmt.Errorf("client %q already exists", name)
 		}
-		client := &Client{Name: name, Role: role, Token: rand.Text(), Authority: string(authority)}
+		client := &Client{
+			Name: name, Role: role, Token: rand.Text(), Authority: string(authority),
+			RevokedCertificates: registry.RevokedCertificates,
+		}
 		registry.Clients = append(registry.Clients, RegistryEntry{Name: name, Role: role, TokenHash: hashToken([]byte(client.Token))})
 		return client.save(GetClientPath(directory, name))
 	})
@@ -139,7 +156,8 @@ func RevokeClient(directory, name string) error {
 }
 
 // RenewNodeCertificate writes a new key and certificate for a node. With
-// revokesOld it then lists the replaced certificate as revoked.
+// revokesOld it then lists the replaced certificate as revoked, in the registry
+// and in the client credentials of the directory.
 func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity time.Duration, revokesOld bool) error {
 	if validity <= 0 {
 		return fmt.Errorf("validity is %v, expected a positive duration", validity)
@@ -147,15 +165,39 @@ func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 	if !revokesOld {
 		return issueNodeCertificate(cluster, id, validity)
 	}
-	return updateRegistry(cluster.CredentialsDirectory, func(registry *Registry) error {
-		path := GetNodePath(cluster.CredentialsDirectory, id)
-		old, err := tls.LoadX509KeyPair(path, path)
+	err := updateRegistry(cluster.CredentialsDirectory, func(registry *Registry) error {
+		old, err := loadNodeCertificate(cluster.CredentialsDirectory, id)
 		if err != nil {
 			return fmt.Errorf("load the certificate of %s to revoke it: %w", id, err)
 		}
 		registry.RevokedCertificates = append(registry.RevokedCertificates, formatSerialNumber(old.Leaf))
 		return issueNodeCertificate(cluster, id, validity)
 	})
+	if err != nil {
+		return err
+	}
+	return copyRevocationsToClients(cluster.CredentialsDirectory)
+}
+
+// copyRevocationsToClients skips the credentials that were moved out of the directory.
+func copyRevocationsToClients(directory string) error {
+	registry, err := LoadRegistry(directory)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	for _, entry := range registry.Clients {
+		path := GetClientPath(directory, entry.Name)
+		client, err := LoadClient(path)
+		if err == nil {
+			client.RevokedCertificates = registry.RevokedCertificates
+			err = client.save(path)
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			failures = append(failures, err)
+		}
+	}
+	return errors.Join(failures...)
 }
 
 // hashToken needs no salt or stretching, because a token has 128 random bits.
@@ -166,4 +208,11 @@ func hashToken(token []byte) string {
 
 func formatSerialNumber(certificate *x509.Certificate) string {
 	return certificate.SerialNumber.Text(16)
+}
+
+func checkRevocation(certificate *x509.Certificate, revokedCertificates []string) error {
+	if slices.Contains(revokedCertificates, formatSerialNumber(certificate)) {
+		return fmt.Errorf("the certificate of %s is revoked", certificate.Subject.CommonName)
+	}
+	return nil
 }

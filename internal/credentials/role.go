@@ -11,7 +11,7 @@
 //	authority.key             secret; needed only to issue node certificates
 //	registry.toml             token hashes and revoked certificates; every node needs it
 //	replica-0.pem, ...        secret; certificate and key of one node
-//	clients/NAME.credential   secret; the token of one client and authority.crt
+//	clients/NAME.credential   secret; one token, authority.crt and the revoked certificates
 package credentials
 
 import "fmt"
@@ -28,23 +28,31 @@ const (
 	RoleSales
 	// RoleAdmin may do everything, including privileged events and operator calls.
 	RoleAdmin
+	// RoleMonitor reads status, metrics and the status page, which hold no customer data.
+	RoleMonitor
+
+	roleLimit
 )
 
-var roleNames = [...]string{RoleConsumer: "consumer", RoleSales: "sales", RoleAdmin: "admin"}
+var roleNames = [roleLimit]string{
+	RoleConsumer: "consumer", RoleSales: "sales", RoleAdmin: "admin", RoleMonitor: "monitor",
+}
 
 // ParseRole is the inverse of Role.String.
 func ParseRole(name string) (Role, error) {
-	for role := RoleConsumer; role <= RoleAdmin; role++ {
+	for role := RoleConsumer; role < roleLimit; role++ {
 		if roleNames[role] == name {
 			return role, nil
 		}
 	}
-	return 0, fmt.Errorf("role is %q, expected sales, consumer or admin", name)
+	return 0, fmt.Errorf("role is %q, expected sales, consumer, monitor or admin", name)
 }
+
+func (r Role) isValid() bool { return r >= RoleConsumer && r < roleLimit }
 
 // String returns the role's name.
 func (r Role) String() string {
-	if r < RoleConsumer || r > RoleAdmin {
+	if !r.isValid() {
 		return fmt.Sprintf("role(%d)", uint8(r))
 	}
 	return roleNames[r]
@@ -62,7 +70,13 @@ func (r *Role) UnmarshalText(text []byte) (err error) {
 // CanSendRequests reports whether the role may open a session and send requests.
 func (r Role) CanSendRequests() bool { return r == RoleSales || r == RoleAdmin }
 
-// CanReadLog reports whether the role may read the log, status and metrics.
+// CanLookUp reports whether the role may look up seats and reservations.
+func (r Role) CanLookUp() bool { return r.CanSendRequests() || r.CanReadLog() }
+
+// CanMonitor reports whether the role may read status, metrics and the status page.
+func (r Role) CanMonitor() bool { return r == RoleMonitor || r.CanReadLog() }
+
+// CanReadLog reports whether the role may read the change feed.
 func (r Role) CanReadLog() bool { return r == RoleConsumer || r == RoleAdmin }
 
 // IsPrivileged reports whether the role may send privileged events and make

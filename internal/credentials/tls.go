@@ -8,8 +8,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/config"
 )
 
-// NewClientListenerTLSConfig returns the configuration of the client, HTTP and
-// admin listeners, which ask for no certificate. Like the other configurations
+// NewClientListenerTLSConfig returns the configuration of the client and HTTP
+// listeners, which ask for no certificate. Like the other configurations
 // of a Node, it follows Reload, and it is nil if n is nil.
 func (n *Node) NewClientListenerTLSConfig() *tls.Config {
 	if n == nil {
@@ -22,6 +22,23 @@ func (n *Node) NewClientListenerTLSConfig() *tls.Config {
 		},
 		DynamicRecordSizingDisabled: true,
 	}
+}
+
+// NewAdminListenerTLSConfig also asks for the optional certificate that AuthenticateNode checks. It asks
+// only callers that name ServerName, because a browser would prompt its user.
+func (n *Node) NewAdminListenerTLSConfig() *tls.Config {
+	if n == nil {
+		return nil
+	}
+	tlsConfig, nodeConfig := n.NewClientListenerTLSConfig(), n.NewClientListenerTLSConfig()
+	nodeConfig.ClientAuth = tls.RequestClientCert
+	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if hello.ServerName == ServerName {
+			return nodeConfig, nil
+		}
+		return nil, nil
+	}
+	return tlsConfig
 }
 
 // NewPeerListenerTLSConfig returns the configuration of a replica's peer

@@ -27,7 +27,7 @@ type Statistics struct {
 	// ForcedDisconnectCount connections were closed with an error frame, for any reason.
 	ForcedDisconnectCount uint64 `json:"forced_disconnect_count"`
 
-	// RequestCount counts every packed batch, also those that open or close a session.
+	// RequestCount counts every packed batch, also probes and those that open or close a session.
 	RequestCount uint64 `json:"request_count"`
 	EventCount   uint64 `json:"event_count"`
 	// PauseCount and RefusalCount say how often a full queue paused a client or refused a request.
@@ -95,6 +95,9 @@ func (s *Statistics) Add(other *Statistics) {
 }
 
 func (s *Statistics) countReply(kind multibatch.Kind, reply *multibatch.Reply) {
+	if kind == multibatch.KindCloseSession && reply.Status == multibatch.StatusUnknownSession {
+		return // A probe, or another batch without effect.
+	}
 	s.ReplyCounts[reply.Status]++
 	if reply.Status == multibatch.StatusApplied && kind != multibatch.KindOpenSession && kind != multibatch.KindCloseSession {
 		for offset := 0; offset < len(reply.Results); offset += multibatch.ResultSize {

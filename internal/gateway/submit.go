@@ -46,6 +46,10 @@ func (g *Gateway) Submit(now time.Duration, batch multibatch.Batch, complete fun
 	if err := g.validateBatch(&batch); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotAccepted, err)
 	}
+	return g.enqueueSubmission(batch, complete)
+}
+
+func (g *Gateway) enqueueSubmission(batch multibatch.Batch, complete func(multibatch.Reply, error)) error {
 	size := multibatch.PackHeaderSize + multibatch.BatchEntrySize + len(batch.Events)
 	switch {
 	case g.isDraining:

@@ -96,6 +96,10 @@ func (h *handler) serveRoute(route route, writer http.ResponseWriter, request *h
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		return nil, newAPIError(http.StatusUnauthorized, "unauthenticated", "the bearer token in the Authorization header is missing, unknown or revoked")
 	}
+	if !principal.Role.CanLookUp() {
+		return nil, newAPIError(http.StatusForbidden, "forbidden",
+			"credential %q has role %s, which may not use the HTTP API", principal.Name, principal.Role)
+	}
 	delete(writer.Header(), "Connection")
 	if request.Method != route.method {
 		writer.Header().Set("Allow", route.method)

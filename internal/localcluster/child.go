@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/logging"
 	"github.com/palomar-seats/packlog/internal/server"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/transport"
@@ -57,7 +58,15 @@ func runChild(encodedSpecification string) error {
 		return err
 	}
 	index := specification.Node.Index
-	processOptions := server.ProcessOptions{Cluster: cluster, Index: index, HasProfiler: true, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	logQueue := logging.NewQueue(os.Stderr)
+	defer logQueue.Close()
+	logger, err := logQueue.NewLogger("text", slog.LevelInfo)
+	if err != nil {
+		return err
+	}
+	processOptions := server.ProcessOptions{
+		Cluster: cluster, Index: index, HasProfiler: true, Logger: logger, LogQueue: logQueue,
+	}
 	faults, err := openFaultTable(specification.Directory)
 	if err != nil {
 		return err

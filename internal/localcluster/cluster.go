@@ -209,7 +209,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, ids ...config.NodeID) erro
 	}
 	return c.retryWhileRunning(ctx, ids, func(ctx context.Context) error {
 		for _, id := range ids {
-			status, err := c.Admin.GetStatus(ctx, id)
+			status, err := c.Admin.GetProbedStatus(ctx, id)
 			if err != nil {
 				return err
 			}

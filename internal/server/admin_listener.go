@@ -24,6 +24,7 @@ const (
 	maxAdminHeaderSize = 8 << 10
 )
 
+// startAdminListener serves only the liveness check until addAdminRoutes.
 func (p *process) startAdminListener() error {
 	listener, err := net.Listen("tcp", p.addresses.GetListenAddress(p.addresses.AdminAddress))
 	if err != nil {
@@ -31,21 +32,10 @@ func (p *process) startAdminListener() error {
 	}
 	listener = netutil.LimitListener(listener, maxAdminConnectionCount)
 	if p.credentials != nil {
-		listener = tls.NewListener(listener, p.credentials.NewClientListenerTLSConfig())
-	}
-	options := admin.HandlerOptions{
-		Cluster: p.Cluster, Node: p.id, Credentials: p.credentials, GetStatus: p.getStatus,
-		Queries: httpapi.NewQuerySubmitter(p.gateway), HasProfiler: p.HasProfiler, Logger: p.Logger,
-	}
-	if p.replica != nil {
-		options.Replica = p.replica
-	}
-	handler := admin.NewHandler(options)
-	if p.replica != nil {
-		addHistoryRoutes(handler, p.replica)
+		listener = tls.NewListener(listener, p.credentials.NewAdminListenerTLSConfig())
 	}
 	httpServer := &http.Server{
-		Handler:     httpapi.RestrictHost(handler, p.getRequiredHostName(p.addresses.AdminAddress)),
+		Handler:     httpapi.RestrictHost(&p.adminHandler, p.getRequiredHostName(p.addresses.AdminAddress)),
 		ReadTimeout: adminReadTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: maxAdminHeaderSize,
 		// Callers provoke these messages, for example with a failed handshake.
 		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
@@ -59,11 +49,28 @@ func (p *process) startAdminListener() error {
 	return nil
 }
 
+func (p *process) addAdminRoutes() {
+	options := admin.HandlerOptions{
+		Cluster: p.Cluster, Node: p.id, Credentials: p.credentials, GetStatus: p.getStatus,
+		ProbeCommit: p.gateway.ProbeCommit,
+		Queries:     httpapi.NewQuerySubmitter(p.gateway), HasProfiler: p.HasProfiler, Logger: p.Logger,
+	}
+	if p.replica != nil {
+		options.Replica = p.replica
+	}
+	handler := admin.NewHandler(options)
+	if p.replica != nil {
+		addHistoryRoutes(handler, p.replica)
+	}
+	p.adminHandler.SetHandler(handler)
+}
+
 func (p *process) getStatus() *admin.NodeStatus {
 	status := &admin.NodeStatus{
 		Node: p.id, ClusterID: p.Cluster.ClusterID, Version: admin.GetVersion(), StartTime: p.startTime,
 		LinkVersions: wire.GetSupportedLinkVersions(),
-		Gateway:      p.gateway.GetStatistics(),
+		Gateway:      p.gateway.GetStatistics(), ConnectionLimit: p.gateway.connectionLimit,
+		DroppedLogLineCount: p.LogQueue.GetDroppedLineCount(),
 	}
 	select {
 	case <-p.stopping:
@@ -72,6 +79,10 @@ func (p *process) getStatus() *admin.NodeStatus {
 	}
 	if p.credentials != nil {
 		status.CertificateExpiry = p.credentials.GetCertificateExpiry()
+		status.Registry = new(p.credentials.GetRegistryVersion())
+	}
+	if reloadError := p.reloadError.Load(); reloadError != nil {
+		status.ReloadError = *reloadError
 	}
 	if p.replica != nil {
 		status.Replica, status.Disk = new(p.replica.GetStatus()), new(p.measureDisk())

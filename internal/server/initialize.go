@@ -23,6 +23,8 @@ type InitializeOptions struct {
 	// DataDirectory is relative to Directory unless it is absolute.
 	DataDirectory string
 	HasTLS        bool
+	// FurtherHosts is the parameter of credentials.Initialize.
+	FurtherHosts []string
 	// Overrides are key=value assignments for the cluster file.
 	Overrides []string
 }
@@ -60,7 +62,7 @@ func InitializeCluster(options InitializeOptions) (*config.Cluster, error) {
 		return nil, err
 	}
 	if resolved.CredentialsDirectory != "" {
-		if err := credentials.Initialize(resolved); err != nil {
+		if err := credentials.Initialize(resolved, options.FurtherHosts...); err != nil {
 			return nil, err
 		}
 	}

@@ -8,12 +8,15 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/admin"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/httpapi"
+	"github.com/palomar-seats/packlog/internal/logging"
 )
 
 const (
@@ -38,6 +41,8 @@ type ProcessOptions struct {
 	// to investigate CPU or memory use (journal/081-admin-listener.md).
 	HasProfiler bool
 	Logger      *slog.Logger
+	// LogQueue, if set, is the output of Logger, whose dropped lines the status reports.
+	LogQueue *logging.Queue
 }
 
 // GatewayOptions configures RunGateway.
@@ -55,6 +60,9 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 		return err
 	}
 	defer p.close()
+	if err := p.startAdminListener(); err != nil {
+		return err
+	}
 	return p.serve(ctx, options.IsNullServer)
 }
 
@@ -66,10 +74,13 @@ type process struct {
 	credentials *credentials.Node
 	startTime   time.Time
 
-	gateway *GatewayNode
+	adminHandler admin.StartupHandler
+	gateway      *GatewayNode
 	// replica and measureDisk are nil in a standalone gateway.
 	replica     *ReplicaNode
 	measureDisk func() admin.DiskUsage
+	// reloadError joins the current errors of the reloaders.
+	reloadError atomic.Pointer[string]
 	// failures receives the result of each part that has stopped.
 	failures chan error
 	// stopping is the Done channel of the process's context.
@@ -134,9 +145,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		return err
 	}
 	p.superviseNode(p.gateway)
-	if err := p.startAdminListener(); err != nil {
-		return err
-	}
+	p.addAdminRoutes()
 	closeHTTPAPI, err := p.startHTTPAPI()
 	if err != nil {
 		return err
@@ -189,9 +198,14 @@ func (p *process) waitForStop() error {
 		case err := <-p.failures:
 			return fmt.Errorf("%s failed: %w", p.id, err)
 		case <-ticks:
+			var reloadErrors []string
 			for _, r := range reloaders {
 				r.checkFiles(p.Logger)
+				if r.lastError != "" {
+					reloadErrors = append(reloadErrors, r.lastError)
+				}
 			}
+			p.reloadError.Store(new(strings.Join(reloadErrors, "; ")))
 		}
 	}
 }

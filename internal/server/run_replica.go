@@ -60,6 +60,9 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 	if nodeOptions.Watermark, err = p.openWatermark(); err != nil {
 		return err
 	}
+	if err := p.startAdminListener(); err != nil {
+		return err
+	}
 	if p.replica, err = StartReplicaNode(nodeOptions); err != nil {
 		return err
 	}

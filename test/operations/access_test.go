@@ -23,9 +23,14 @@ import (
 // callAdminListener sends a request to replica-0 and returns the status code and the body.
 func (d *deployment) callAdminListener(method, path string, header http.Header) (int, string) {
 	d.t.Helper()
+	return d.callListener(d.cluster.Replicas[0].AdminAddress, method, path, header)
+}
+
+func (d *deployment) callListener(address, method, path string, header http.Header) (int, string) {
+	d.t.Helper()
 	transport := &http.Transport{TLSClientConfig: d.loadCredential("admin").NewTLSConfig()}
 	defer transport.CloseIdleConnections()
-	request, err := http.NewRequestWithContext(d.t.Context(), method, "https://"+d.cluster.Replicas[0].AdminAddress+path, nil)
+	request, err := http.NewRequestWithContext(d.t.Context(), method, "https://"+address+path, nil)
 	require.NoError(d.t, err)
 	request.Header = header
 	response, err := transport.RoundTrip(request)

@@ -30,7 +30,7 @@ func findTool(t *testing.T, name string) string {
 }
 
 func (d *deployment) scrapeMetrics() string {
-	_, body := d.callAdminListener(http.MethodGet, "/metrics", http.Header{"Authorization": {"Bearer " + d.loadCredential("consumer").Token}})
+	_, body := d.callAdminListener(http.MethodGet, "/metrics", d.getBearerHeader("monitor"))
 	return body
 }
 
@@ -75,6 +75,7 @@ func TestOverloadedGatewayIsRelievedByAddingOne(t *testing.T) {
 	load := d.startLoad()
 	_, err := client.Connect(t.Context(), d.getClientConfig("sales"))
 	requireText(t, fmt.Sprint(err), "connections")
+	d.waitForStatusText(exitCodeDegraded, "gateway-0 refuses new clients")
 
 	d.cluster.AddNodes(nil, []string{allocateHost()}, config.DefaultBasePort)
 	d.cluster.DataDirectory, d.cluster.CredentialsDirectory = "data", "credentials"
@@ -84,7 +85,12 @@ func TestOverloadedGatewayIsRelievedByAddingOne(t *testing.T) {
 	d.runCommand(0, "credentials", "renew", added.String())
 	d.provisionMachine(added)
 	d.startNode(added)
-	d.waitUntilHealthy()
+	waitUntil(t, func() error {
+		if problems := d.getStatus().Problems; len(problems) != 1 || !strings.HasPrefix(problems[0], "gateway-0 refuses") {
+			return fmt.Errorf("the problems are %q, expected only the connection limit of gateway-0", problems)
+		}
+		return nil
+	})
 	load.stopAndVerify()
 }
 
@@ -106,7 +112,7 @@ func TestStatusPageRendersInBrowser(t *testing.T) {
 		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(),
 		"--ignore-certificate-errors-spki-list=" + base64.StdEncoding.EncodeToString(keyHash[:]),
 		"--virtual-time-budget=20000", "--dump-dom",
-		fmt.Sprintf("https://viewer:%s@%s/", d.loadCredential("consumer").Token, d.cluster.Replicas[0].AdminAddress),
+		fmt.Sprintf("https://viewer:%s@%s/", d.loadCredential("monitor").Token, d.cluster.Replicas[0].AdminAddress),
 	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")

@@ -101,7 +101,15 @@ func TestReplicaRejoinsWhileClientsExceedTheConnectionLimit(t *testing.T) {
 		return err
 	})
 	d.startNode(backup)
-	d.waitUntilHealthy()
+	// Every gateway is full, which is the only problem that may remain.
+	waitUntil(t, func() error {
+		status := d.getStatus()
+		limitCount := strings.Count(strings.Join(status.Problems, "\n"), "refuses new clients")
+		if status.VoterCount != 3 || limitCount != 3 || len(status.Problems) != limitCount {
+			return fmt.Errorf("%d replicas vote, with the problems %q", status.VoterCount, status.Problems)
+		}
+		return nil
+	})
 	d.compareStateHashes()
 }
 

@@ -39,11 +39,12 @@ async function fetchJSON(path) {
   return response.json();
 }
 
+const computeSum = (counts) => counts.reduce((sum, count) => sum + count, 0);
 const getReports = (cluster) => [...cluster.replicas, ...cluster.gateways];
 
 // Interpolates linearly inside the bucket, as Prometheus does.
 function computeQuantileMs(counts, quantile) {
-  let rank = quantile * counts.reduce((sum, count) => sum + count, 0);
+  let rank = quantile * computeSum(counts);
   for (const [index, count] of counts.entries()) {
     if (count > 0 && rank <= count) {
       const upperBound = FIRST_BUCKET_MS * 2 ** index;
@@ -57,7 +58,8 @@ function computeQuantileMs(counts, quantile) {
 
 function computeSample(cluster, previous) {
   const time = Date.parse(cluster.time);
-  const sample = { time, rate: cluster.primary ? null : 0, packing: null };
+  const sample = { time, rate: 0, packing: null };
+  const elapsedSeconds = (time - Date.parse(previous.time)) / 1000;
   const latencyCounts = [];
   const previousReports = getReports(previous);
   for (const [index, { node, status }] of getReports(cluster).entries()) {
@@ -66,10 +68,11 @@ function computeSample(cluster, previous) {
     status.gateway.latency.counts.forEach((count, bucket) => {
       latencyCounts[bucket] = (latencyCounts[bucket] ?? 0) + count - before.gateway.latency.counts[bucket];
     });
+    // Replies exclude the probes of this page and the replay of the log.
+    sample.rate += (computeSum(status.gateway.reply_counts) - computeSum(before.gateway.reply_counts)) / elapsedSeconds;
     if (node === cluster.primary) {
       const requestCount = status.replica.request_count - before.replica.request_count;
       const prepareCount = status.replica.prepare_count - before.replica.prepare_count;
-      sample.rate = (1000 * requestCount) / (time - Date.parse(previous.time));
       sample.packing = prepareCount > 0 ? requestCount / prepareCount : null;
     }
   }

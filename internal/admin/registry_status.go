@@ -1,0 +1,22 @@
+package admin
+
+import "slices"
+
+// compareRegistries names each node that does not enforce the newest known registry.
+func (s *ClusterStatus) compareRegistries() {
+	reports := slices.DeleteFunc(slices.Concat(s.Replicas, s.Gateways), func(report NodeReport) bool {
+		return report.Status == nil || report.Status.Registry == nil
+	})
+	newest, owner := s.localRegistry, "this machine"
+	for _, report := range reports {
+		if registry := report.Status.Registry; newest == nil || registry.Revision > newest.Revision {
+			newest, owner = registry, report.Node.String()
+		}
+	}
+	for _, report := range reports {
+		if registry := report.Status.Registry; registry.Checksum != newest.Checksum {
+			s.addProblem("%s may accept revoked credentials: its registry.toml (revision %d) differs from that of %s "+
+				"(revision %d). Copy the newest one to it.", report.Node, registry.Revision, owner, newest.Revision)
+		}
+	}
+}
