@@ -132,7 +132,8 @@ func (m *replicaMonitor) run(ctx context.Context) {
 
 // waitForAnswer repeats pollReplicas until timeout, unless the replicas fail sooner than statusTimeout.
 func (m *replicaMonitor) waitForAnswer(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	// The timeout limits the retries; the first poll always has its whole statusTimeout.
+	ctx, cancel := context.WithTimeout(ctx, max(timeout, statusTimeout))
 	defer cancel()
 	// Half of the timeout remains for the replicas whose names resolve.
 	lookupCtx, cancelLookups := context.WithTimeout(ctx, timeout/2)
