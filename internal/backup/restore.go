@@ -186,17 +186,7 @@ func (o *RestoreOptions) writeDirectory(ctx context.Context, directory string, r
 		return wire.Checksum{}, err
 	}
 	defer target.Close()
-	writer, err := target.Checkpoints.Begin(head)
-	if err != nil {
-		return wire.Checksum{}, err
-	}
-	defer writer.Abort()
-	snapshot := state.Store.BeginSnapshot()
-	defer snapshot.Finish(false) // The chunks stay dirty for the next directory.
-	if err := snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error { return errors.Join(ctx.Err(), writer.WriteChunk(id, data)) }); err != nil {
-		return wire.Checksum{}, err
-	}
-	manifest, err := writer.Commit()
+	manifest, err := WriteCheckpoint(ctx, target, state, head)
 	if err != nil {
 		return wire.Checksum{}, err
 	}
@@ -205,4 +195,24 @@ func (o *RestoreOptions) writeDirectory(ctx context.Context, directory string, r
 	}
 	historyID := wire.ComputeRestoredHistoryID(o.Cluster.ClusterID, head.Checksum, manifest.StateHash)
 	return manifest.StateHash, target.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: historyID})
+}
+
+// WriteCheckpoint stores all of a state from RebuildState as the checkpoint at head.
+func WriteCheckpoint(
+	ctx context.Context, target *storage.Storage, state *replay.State, head wire.PrepareHeader,
+) (*storage.Manifest, error) {
+	writer, err := target.Checkpoints.Begin(head)
+	if err != nil {
+		return nil, err
+	}
+	defer writer.Abort()
+	snapshot := state.Store.BeginSnapshot()
+	defer snapshot.Finish(false) // The chunks stay dirty for the next directory.
+	err = snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
+		return errors.Join(ctx.Err(), writer.WriteChunk(id, data))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return writer.Commit()
 }

@@ -40,6 +40,7 @@ const (
 	CounterDetectedDamage
 	CounterReopen
 	CounterArchivedPrepare
+	CounterRestore
 	CounterTrustedDisk
 	CounterMajorityOnly
 	counterCount
@@ -49,7 +50,7 @@ var counterNames = [counterCount]string{
 	"op", "acknowledged_request", "keyed_request", "unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
 	"reply_cache_full", "table_full", "view_change", "truncation", "rollback", "repaired_prepare", "checkpoint", "state_transfer",
 	"recovery", "missing_copy", "crash_in_storage_call", "failed_sync", "old_disk", "empty_disk", "former_machine",
-	"detected_damage", "reopen", "archived_prepare", "trusted_disk", "majority_only",
+	"detected_damage", "reopen", "archived_prepare", "restore", "trusted_disk", "majority_only",
 }
 
 // String returns the name of the counter in snake case.

@@ -57,6 +57,9 @@ type simulation struct {
 	plan         faultPlan
 	isInjecting  bool
 
+	// backups holds the content of each backup file.
+	backups [][]byte
+
 	oracle   *oracle
 	counters Counters
 	// scratch holds a frame while it is encoded.
@@ -103,6 +106,7 @@ func (s *simulation) catchFailure(run func()) (err error) {
 func (s *simulation) runPhases() {
 	s.startServers()
 	s.startFaults()
+	s.runArchiveTimer()
 	for _, client := range s.clients {
 		client.start()
 		client.runWorkload()

@@ -1,0 +1,120 @@
+package simulator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/backup"
+	"github.com/palomar-seats/packlog/internal/replay"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	meanArchiveInterval = 100 * time.Millisecond
+	maxBackupCount      = 3
+)
+
+// runArchiveTimer stands in for the archiver goroutines of the replicas, and for an operator who
+// takes backups during the faults. It also makes the archive unwritable at times.
+func (s *simulation) runArchiveTimer() {
+	archive, hasArchive := s.parameters.storage.Archive.(*storage.MemoryFileSystem)
+	if !hasArchive {
+		return
+	}
+	s.schedule(s.drawDelay(meanArchiveInterval), s.runArchiveTimer)
+	archive.SetCapacity(0)
+	if s.isInjecting && s.drawChance(0.2) {
+		archive.SetCapacity(archive.GetUsedBytes() + 1 + s.random.IntN(1024))
+	}
+	node := s.replicas[s.random.IntN(len(s.replicas))]
+	if node.core == nil {
+		return
+	}
+	node.storage.Log.FlushArchive()
+	if len(s.backups) < maxBackupCount && s.drawChance(0.05) {
+		s.takeBackup(node)
+	}
+}
+
+// takeBackup may fail only on a disk that has lost data, or while node replaces its log.
+func (s *simulation) takeBackup(node *replicaNode) {
+	source := &replay.Source{ClusterID: clusterID, Storage: node.storage}
+	source.GetCommittedRange = func() (firstOp, lastOp uint64, err error) {
+		firstOp, lastOp = node.core.GetCommittedRange()
+		return firstOp, lastOp, nil
+	}
+	var output bytes.Buffer
+	err := backup.Write(context.Background(), source, 0, &output)
+	s.tracef("backup of %s: %d bytes, error %v", node.name, output.Len(), err)
+	switch {
+	case err == nil:
+		s.backups = append(s.backups, output.Bytes())
+	case !errors.Is(err, storage.ErrNotRetained) && node.disk.damageCount == 0 && !node.disk.HasCrashed():
+		failf("the backup of %s fails: %v", node.name, err)
+	}
+}
+
+// waitUntilArchived waits until the archive ends with the last executed op, which no later op
+// proves committed. Every acknowledged request is at or before that op.
+func (s *simulation) waitUntilArchived() {
+	s.waitUntil("the last op is archived", func() bool {
+		var archivedOp uint64
+		for _, node := range s.replicas {
+			if node.core != nil {
+				archivedOp = max(archivedOp, node.storage.Log.GetStatus().ArchivedOp)
+			}
+		}
+		return archivedOp == uint64(len(s.oracle.log))
+	})
+}
+
+// checkRestores requires that each backup and the archive restore every executed op, and the state
+// of the cluster's last checkpoint. Only lost data on a disk excuses a gap, which must be reported.
+func (s *simulation) checkRestores(files []storage.ArchiveFile, hasLostData bool) {
+	var archiveFiles []backup.ArchiveFile
+	for _, file := range files {
+		archiveFiles = append(archiveFiles, backup.ArchiveFile{ArchiveFile: file, Directory: s.parameters.storage.Archive})
+	}
+	expectedHead, checkpointOp := s.oracle.log[len(s.oracle.log)-1].prepare.PrepareHeader, s.replicas[0].disk.checkpointOp
+	for index, content := range s.backups {
+		state, summary, err := s.restoreState(content, archiveFiles, 0)
+		if errors.Is(err, backup.ErrArchiveGap) && hasLostData {
+			continue
+		}
+		requireNoError(err, "restore a backup and the archive")
+		if state.Head != expectedHead {
+			failf("backup %d and the archive restore op %d, expected op %d", index, state.Head.Op, expectedHead.Op)
+		}
+		if summary.Checkpoint.Op > checkpointOp {
+			continue
+		}
+		state, _, err = s.restoreState(content, archiveFiles, checkpointOp)
+		requireNoError(err, "restore up to the last checkpoint")
+		if actual, expected := computeStateHash(state), s.oracle.stateHashes[checkpointOp]; actual != expected {
+			failf("backup %d restores state hash %s at op %d, expected %s", index, actual, checkpointOp, expected)
+		}
+		s.counters[CounterRestore]++
+	}
+}
+
+func (s *simulation) restoreState(
+	content []byte, files []backup.ArchiveFile, lastOp uint64,
+) (*replay.State, *backup.Summary, error) {
+	state := &replay.State{}
+	state.Store, state.Executor = s.parameters.newExecutor()
+	stopPoint := backup.StopPoint{LastOp: lastOp}
+	summary, err := backup.RebuildState(context.Background(), state, bytes.NewReader(content), files, stopPoint)
+	return state, summary, err
+}
+
+// computeStateHash writes the checkpoint that a restore would write.
+func computeStateHash(state *replay.State) wire.Checksum {
+	target, err := storage.Open(storage.NewMemoryFileSystem(32, 0), storage.Identity{}, storage.Options{Secret: 1})
+	requireNoError(err, "open the restored directory")
+	manifest, err := backup.WriteCheckpoint(context.Background(), target, state, state.Head)
+	requireNoError(err, "write the restored checkpoint")
+	return manifest.StateHash
+}
