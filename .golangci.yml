@@ -45,6 +45,7 @@ linters:
             - "${config-path}/internal/fifo/**"
             - "${config-path}/internal/logging/**"
             - "${config-path}/internal/resolver/**"
+            - "${config-path}/internal/socketowner/**"
             - "${config-path}/internal/require/**"
             - "!$test"
           deny:

@@ -26,10 +26,12 @@ func newDevCommand() *cobra.Command {
 		Long: `Run a local cluster, one process per node, with a sample venue, until interrupted.
 
 The data stays in the directory, and the next run continues with it. The other
-commands find the default directory without a flag.`,
+commands find the default directory without a flag. Without --tls, the nodes
+accept connections only from the user that runs this command.`,
 		Example: "  packlog dev\n  packlog dev --replicas 5 --gateways 2 --tls --data-dir /tmp/trial",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			options.Overrides = append([]string{"owner_only=true"}, options.Overrides...)
 			cluster, err := localcluster.Start(command.Context(), options)
 			if err != nil {
 				return err
@@ -67,7 +69,7 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster, needsConfi
 	pageURL, _ := cluster.Admin.GetURL(config.NewReplicaID(0), "/")
 	fmt.Fprintf(table, "\nStatus page: %s\n", pageURL)
 	if cluster.Credential != nil {
-		fmt.Fprintf(table, "  Its password is the token in %s\n", credentials.GetClientPath(cluster.Config.CredentialsDirectory, credentials.RoleConsumer.String()))
+		fmt.Fprintf(table, "  Its password is the token in %s\n", credentials.GetClientPath(cluster.Config.CredentialsDirectory, credentials.RoleMonitor.String()))
 	}
 	fmt.Fprintln(table, "\nShow 1 is on sale. In another terminal, in this directory, try:")
 	if needsConfigPath {

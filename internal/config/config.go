@@ -42,6 +42,11 @@ type Cluster struct {
 	// or a benchmark (journal/165-bootstrap-and-history.md).
 	AllowVolatileDataDirectory bool `toml:"allow_volatile_data_directory,omitempty"`
 
+	// OwnerOnly makes a node without credentials close the connections of every user but its own. It is
+	// off because applications commonly run as other users than the nodes; "packlog dev" turns it on
+	// (journal/183-access-and-revocation.md).
+	OwnerOnly bool `toml:"owner_only,omitempty" comment:"Without credentials, accept only the user that runs the node."`
+
 	Replicas []Node `toml:"replicas" comment:"The position in this list is the replica index. Addresses may change; the count and the order may not."`
 	Gateways []Node `toml:"gateways,omitempty" comment:"Standalone gateways. Each replica also runs an embedded gateway."`
 
@@ -78,6 +83,9 @@ func NewDefault() *Cluster {
 		Gateway:        NewDefaultGatewayTuning(),
 	}
 }
+
+// IsRestrictedToOwner reports whether OwnerOnly applies.
+func (c *Cluster) IsRestrictedToOwner() bool { return c.OwnerOnly && c.CredentialsDirectory == "" }
 
 // GetListenAddress returns the address to bind for one of the node's addresses.
 func (n Node) GetListenAddress(address string) string {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
@@ -26,7 +25,7 @@ const (
 
 // startAdminListener serves only the liveness check until addAdminRoutes.
 func (p *process) startAdminListener() error {
-	listener, err := net.Listen("tcp", p.addresses.GetListenAddress(p.addresses.AdminAddress))
+	listener, err := p.listen(p.addresses.AdminAddress)
 	if err != nil {
 		return fmt.Errorf("admin_address: %w", err)
 	}

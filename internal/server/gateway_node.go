@@ -94,6 +94,7 @@ func (n *GatewayNode) createLoops() (err error) {
 		SocketOptions:      transport.SocketOptions{SendBufferSize: clientSendBufferSize},
 		TLS:                n.options.Credentials.NewClientListenerTLSConfig(),
 		HandshakeTimeout:   time.Duration(tuning.HelloTimeout),
+		IsPermitted:        newOwnerFilter(n.options.Cluster, n.options.Logger),
 		MaxConnectionCount: n.connectionLimit + refusalConnectionCount,
 	}
 	for index := range loopCount {

@@ -17,6 +17,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/httpapi"
 	"github.com/palomar-seats/packlog/internal/logging"
+	"github.com/palomar-seats/packlog/internal/socketowner"
 )
 
 const (
@@ -99,6 +100,12 @@ func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err e
 	}
 	if p.credentials, err = credentials.LoadNode(p.Cluster.CredentialsDirectory, p.id); err != nil {
 		return nil, err
+	}
+	if p.Cluster.IsRestrictedToOwner() {
+		if err := socketowner.CheckSupport(); err != nil {
+			return nil, fmt.Errorf("this kernel does not support owner_only; use 'packlog dev --tls', "+
+				"or --set owner_only=false to admit every local user: %w", err)
+		}
 	}
 	if p.credentials == nil && !p.IsInsecure {
 		if err := checkLoopbackOnly(p.addresses); err != nil {
@@ -236,7 +243,7 @@ func (p *process) startHTTPAPI() (func(), error) {
 	if p.addresses.HTTPAddress == "" {
 		return func() {}, nil
 	}
-	listener, err := net.Listen("tcp", p.addresses.GetListenAddress(p.addresses.HTTPAddress))
+	listener, err := p.listen(p.addresses.HTTPAddress)
 	if err != nil {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}

@@ -84,6 +84,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 	_, err = h.loop.Listen(node.GetListenAddress(node.PeerAddress), transport.ListenOptions{
 		TLS:                options.Credentials.NewPeerListenerTLSConfig(),
 		HandshakeTimeout:   linkHelloTimeout,
+		IsPermitted:        newOwnerFilter(cluster, options.Logger),
 		MaxConnectionCount: maxInboundLinkCount,
 	}, h.acceptLink)
 	return h, err

@@ -27,6 +27,8 @@ type ListenOptions struct {
 	HandshakeTimeout time.Duration
 	// MaxConnectionCount, if positive, limits the open connections. Further ones are closed at once.
 	MaxConnectionCount int
+	// IsPermitted, if set, runs on the listening loop for each new connection, which is closed on false.
+	IsPermitted func(local, remote netip.AddrPort) bool
 	// Loops receive the accepted connections in turn. The default is the listening loop alone.
 	Loops []*Loop
 }
@@ -123,7 +125,7 @@ func (l *Listener) acceptPending() {
 
 func (l *Listener) dispatch(fd int, address netip.AddrPort) {
 	count := int(l.connectionCount.Add(1))
-	if l.options.MaxConnectionCount > 0 && count > l.options.MaxConnectionCount {
+	if l.options.MaxConnectionCount > 0 && count > l.options.MaxConnectionCount || !l.isPermitted(fd, address) {
 		l.discard(fd)
 		return
 	}
@@ -134,6 +136,14 @@ func (l *Listener) dispatch(fd int, address netip.AddrPort) {
 	} else if !loop.Post(func() { l.adopt(loop, fd, address, count) }) {
 		l.discard(fd)
 	}
+}
+
+func (l *Listener) isPermitted(fd int, remote netip.AddrPort) bool {
+	if l.options.IsPermitted == nil {
+		return true
+	}
+	local, err := unix.Getsockname(fd)
+	return err == nil && l.options.IsPermitted(fromSockaddr(local), remote)
 }
 
 func (l *Listener) discard(fd int) {
