@@ -1,5 +1,7 @@
 package replica
 
+import "fmt"
+
 // An unverified replica logs what it waits for after historyLogDelayTicks, and then every historyLogIntervalTicks.
 const (
 	historyLogDelayTicks    = 200
@@ -15,5 +17,18 @@ func (r *Replica) logHistoryWait() {
 	}
 	if reason := r.protocol.DescribeHistoryWait(); reason != "" {
 		r.Logger.Warn("this replica cannot join a history", "reason", reason)
+	}
+}
+
+// reportLostVerification logs a superseded generation, and stops a replica whose committed log has diverged.
+func (r *Replica) reportLostVerification() {
+	if count := r.protocol.GetStatistics().SupersededCount; count != r.status.SupersededCount {
+		r.status.SupersededCount = count
+		r.Logger.Error("the peers know a later generation of this replica, so it has been started elsewhere; " +
+			"this process no longer votes until it has recovered; stop it if it has been replaced")
+	}
+	if err := r.protocol.GetDivergence(); err != nil {
+		r.fail(fmt.Errorf("%w: %w; this data directory holds acknowledged requests that the cluster has lost: "+
+			"move it away for reconciliation, and start the replica with an empty one", ErrDiverged, err))
 	}
 }

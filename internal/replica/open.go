@@ -35,9 +35,11 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	if watermark, exists := r.Watermark.Load(); exists && reachesWatermark(recovered, watermark, r.Index) {
-		disk.HasWatermark = true
-	} else {
+	watermark, hasWatermark := r.Watermark.Load()
+	isSealed := recovered.Metadata.Seal != wire.Seal{}
+	disk.HasSeal = isSealed && reachesPosition(recovered, recovered.Metadata.Seal.Durable)
+	disk.HasWatermark = hasWatermark && !isSealed && reachesWatermark(recovered, watermark, r.Index)
+	if !disk.HasWatermark {
 		r.Watermark.Delete()
 	}
 	recovered.Headers = nil
@@ -61,6 +63,7 @@ func (r *Replica) readDiskState(recovered *storage.Recovered) (vsr.DiskState, er
 			Lost:        wire.Position{View: metadata.LostView, Op: metadata.LostOp},
 			Generations: metadata.Generations,
 			HistoryID:   metadata.HistoryID,
+			Seal:        metadata.Seal,
 		},
 		Committed: r.execution.applied,
 	}
@@ -99,19 +102,27 @@ func wrapReadError(op uint64, err error) error {
 // higher view and a shorter log. A disk of a later generation may be an old copy from another machine.
 func reachesWatermark(recovered *storage.Recovered, watermark storage.Watermark, replicaIndex int) bool {
 	metadata := recovered.Metadata
-	if !metadata.WasVerified || metadata.LostOp != 0 || metadata.View < watermark.View {
+	if metadata.View < watermark.View {
 		return false
 	}
 	if metadata.Generations[replicaIndex] != watermark.Generations[replicaIndex] || !metadata.Generations.Covers(&watermark.Generations) {
+		return false
+	}
+	return reachesPosition(recovered, wire.Position{View: watermark.LogView, Op: watermark.Op, Checksum: watermark.Checksum})
+}
+
+// reachesPosition reports whether the disk is undamaged, and holds the prepare at position or a checkpoint after it.
+func reachesPosition(recovered *storage.Recovered, position wire.Position) bool {
+	if !recovered.Metadata.WasVerified || recovered.Metadata.LostOp != 0 {
 		return false
 	}
 	var checkpointOp uint64
 	if recovered.Checkpoint != nil {
 		checkpointOp = recovered.Checkpoint.Head.Op
 	}
-	if watermark.Op <= checkpointOp {
+	if position.Op <= checkpointOp {
 		return true
 	}
-	index := watermark.Op - checkpointOp - 1
-	return index < uint64(len(recovered.Headers)) && recovered.Headers[index].Checksum == watermark.Checksum
+	index := position.Op - checkpointOp - 1
+	return index < uint64(len(recovered.Headers)) && recovered.Headers[index].Checksum == position.Checksum
 }

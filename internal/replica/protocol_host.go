@@ -157,6 +157,7 @@ func (h protocolHost) WriteMetadata(metadata vsr.Metadata, done func()) {
 			LostOp:      metadata.Lost.Op,
 			Generations: metadata.Generations,
 			HistoryID:   metadata.HistoryID,
+			Seal:        metadata.Seal,
 		})
 	}, done)
 }
@@ -167,10 +168,7 @@ func (h protocolHost) StoreWatermark(metadata *vsr.Metadata, durable wire.Positi
 	})
 }
 
-func (h protocolHost) DeleteWatermark() {
-	h.Logger.Warn("the peers know a later generation of this replica, so it has been started elsewhere; deleting the watermark")
-	h.Watermark.Delete()
-}
+func (h protocolHost) DeleteWatermark() { h.Watermark.Delete() }
 
 func (h protocolHost) ReadLog(first, last uint64, maxBytes int, done func([]*wire.Prepare)) {
 	if first <= h.disk.unreadableOp {

@@ -58,6 +58,7 @@ type Replica struct {
 // HandlePeerMessage takes a message from a peer, and keeps its slices.
 func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 	isAccepted := r.protocol.HandleMessage(message)
+	r.reportLostVerification()
 	if !isAccepted {
 		return
 	}

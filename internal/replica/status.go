@@ -74,8 +74,11 @@ type Status struct {
 	RepairedPrepareCount uint64 `json:"repaired_prepare_count"`
 	// RollbackCount counts the times that a later log replaced prepares that this replica had executed.
 	RollbackCount uint64 `json:"rollback_count"`
-	// RecoveryCount is 1 if the peers verified the disk, rather than the watermark.
-	RecoveryCount uint64 `json:"recovery_count"`
+	// RecoveryCount counts the verifications of the disk by the peers, and SealedStartCount those by a seal.
+	RecoveryCount    uint64 `json:"recovery_count"`
+	SealedStartCount uint64 `json:"sealed_start_count"`
+	// SupersededCount counts the times that this process found that the replica had been started elsewhere.
+	SupersededCount uint64 `json:"superseded_count"`
 	// MissingCopyCount counts the prepares for which this backup had to ask the primary for packs.
 	MissingCopyCount uint64 `json:"missing_copy_count"`
 	// PrepareCount, RequestCount, EventCount and DuplicateCount count what was executed.
@@ -144,6 +147,7 @@ func (r *Replica) GetStatus() Status {
 	protocol := r.protocol.GetStatistics()
 	status.ViewChangeCount, status.TruncationCount = protocol.ViewChangeCount, protocol.TruncationCount
 	status.RepairedPrepareCount, status.RecoveryCount = protocol.RepairedPrepareCount, protocol.RecoveryCount
+	status.SealedStartCount = protocol.SealedStartCount
 
 	executed := &r.execution.statistics
 	status.Tables = executed.Tables.CopyEntries()

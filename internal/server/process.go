@@ -168,6 +168,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		return err
 	}
 	p.Logger.Info("stopping")
+	p.announceStop()
 	p.handOverPrimary()
 	closeHTTPAPI()
 	drainCtx, cancel := context.WithTimeout(context.Background(), drainTimeout)
@@ -177,6 +178,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	}
 	// A view change during the drain can have made this replica the primary.
 	p.handOverPrimary()
+	p.sealDataDirectory()
 	return nil
 }
 

@@ -37,6 +37,9 @@ const (
 	CounterOldDisk
 	CounterEmptyDisk
 	CounterFormerMachine
+	CounterResumedOldProcess
+	CounterFencedOldProcess
+	CounterSealedStart
 	CounterDetectedDamage
 	CounterReopen
 	CounterArchivedPrepare
@@ -50,6 +53,7 @@ var counterNames = [counterCount]string{
 	"op", "acknowledged_request", "keyed_request", "unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
 	"reply_cache_full", "table_full", "view_change", "truncation", "rollback", "repaired_prepare", "checkpoint", "state_transfer",
 	"recovery", "missing_copy", "crash_in_storage_call", "failed_sync", "old_disk", "empty_disk", "former_machine",
+	"resumed_old_process", "fenced_old_process", "sealed_start",
 	"detected_damage", "reopen", "archived_prepare", "restore", "trusted_disk", "majority_only",
 }
 

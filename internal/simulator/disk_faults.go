@@ -27,7 +27,7 @@ func (s *simulation) fillDisk(node *replicaNode) {
 func (s *simulation) reserveDiskFault(node *replicaNode) bool {
 	count := 0
 	for _, other := range s.replicas {
-		if other == node || other.disk.isFaulty() || !other.disk.wasVerified {
+		if other == node || other.disk.isFaulty() || !other.disk.wasVerified || other.oldProcess.node != nil {
 			count++
 		}
 	}

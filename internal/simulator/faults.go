@@ -57,6 +57,8 @@ var allFaults = []fault{
 	{"old disk", targetRecovery, (*simulation).restoreOldDisk},
 	{"empty disk", targetRecovery, (*simulation).eraseDisk},
 	{"move", targetRecovery, (*simulation).moveReplica},
+	{"replace paused process", targetRecovery, (*simulation).replacePausedReplica},
+	{"recreate container", targetRecovery, (*simulation).recreateContainer},
 	{"forget acknowledgement", targetRecovery, (*simulation).forgetAcknowledgement},
 	{"trust disk", 0, (*simulation).trustDisk},
 	{"gateway", 0, (*simulation).injectGatewayFault},

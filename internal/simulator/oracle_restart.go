@@ -21,6 +21,10 @@ type commitments struct {
 	highestGeneration uint64
 	// verifiedGeneration is the latest in which it was verified and had a watermark.
 	verifiedGeneration uint64
+	// lastVerifiedGeneration is that of its last message as a verified replica, and startGeneration the
+	// value of that when it last started.
+	lastVerifiedGeneration, startGeneration uint64
+	hasStoppedGracefully                    bool
 	// generations is what its latest message has announced.
 	generations wire.Generations
 	// historyID is the first history that it has announced.
@@ -50,6 +54,7 @@ func (n *replicaNode) recordGeneration(message *wire.PeerMessage) {
 	if generation < commitments.verifiedGeneration {
 		failf("%s is verified in generation %#x, which generation %#x has superseded", n.name, generation, commitments.verifiedGeneration)
 	}
+	commitments.lastVerifiedGeneration = generation
 	if message.HasFlag(wire.StateWatermark) {
 		commitments.verifiedGeneration = generation
 	}

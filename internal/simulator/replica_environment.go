@@ -21,7 +21,7 @@ func (n *replicaNode) GetTime() (time.Duration, int64) {
 // SendToPeer implements replica.Environment.
 func (n *replicaNode) SendToPeer(index int, message *wire.PeerMessage) {
 	n.oracle.checkMessage(n, message)
-	n.sendPeerMessage(n, n.replicas[index], message)
+	n.sendPeerMessage(n, n.selectReceiver(index), message)
 	n.triggerFault(n, n.replicas[index], message.Type)
 }
 

@@ -30,6 +30,9 @@ type replicaNode struct {
 	// isTrustRepeated makes the operator vouch for the disk again after a restart, which discards the trust.
 	isTrustRepeated bool
 	commitments     commitments
+	// isReplaced marks an old process. It is no longer among simulation.replicas.
+	isReplaced bool
+	oldProcess oldProcess
 
 	incarnation
 }
@@ -43,7 +46,8 @@ type incarnation struct {
 	laneTimes, completionTimes [replica.LaneCount]time.Duration
 	gatewayLinks               map[uint64]*endpoint
 	isFlushScheduled           bool
-	isTrusted                  bool
+	isTrusted, isStopping      bool
+	recoveryCount              uint64
 	// hasWatermark is the last observed state. isWatermarkExpected says that no peer can refute it.
 	hasWatermark, isWatermarkExpected bool
 	// sentResults holds the result packs of the prepare whose execution is being completed.
@@ -75,7 +79,7 @@ func (n *replicaNode) start() {
 		}
 	}
 	n.recordSyncedState()
-	n.commitments.startView = n.oracle.highestView
+	n.commitments.startView, n.commitments.startGeneration = n.oracle.highestView, n.commitments.lastVerifiedGeneration
 	n.observeRole()
 	if n.isTrustRepeated {
 		n.trustDisk(n)
@@ -261,11 +265,27 @@ func (n *replicaNode) observeRole() {
 	}
 	n.role = role
 	n.tracef("%s has status %s in view %d, primary %t", n.name, role.Status, role.View, role.IsPrimary)
-	if role.Status != wire.StatusRecovering && previous.Status <= wire.StatusRecovering {
-		n.disk.markVerified()
-		n.oracle.checkVerification(n, !n.hasWatermark)
-		n.oracle.checkDurability()
+	switch wasVerified := previous.Status > wire.StatusRecovering; {
+	case role.Status != wire.StatusRecovering && !wasVerified:
+		n.observeVerification()
+	case role.Status == wire.StatusRecovering && wasVerified:
+		n.observeLostVerification()
 	}
+}
+
+func (n *replicaNode) observeVerification() {
+	recoveryCount := n.core.GetStatus().RecoveryCount
+	hasRecovered := recoveryCount > n.recoveryCount
+	n.recoveryCount = recoveryCount
+	if !hasRecovered && !n.hasWatermark {
+		n.oracle.checkSealedStart(n)
+	}
+	if hasRecovered && n.isTrusted {
+		n.discardSealedCopies()
+	}
+	n.disk.markVerified()
+	n.oracle.checkVerification(n, hasRecovered)
+	n.oracle.checkDurability()
 }
 
 func (n *replicaNode) observeExecution(prepare *wire.Prepare) {

@@ -126,6 +126,9 @@ func (s *simulation) runPhases() {
 		s.waitForProgress()
 		s.stopFaults()
 	}
+	if s.drawChance(0.2) {
+		s.runWithRecreatedContainers()
+	}
 	if s.drawChance(0.3) {
 		s.stopReplicas(stopPowerLoss)
 		s.startServers()
@@ -163,6 +166,10 @@ func (s *simulation) stopFaults() {
 	for _, node := range s.replicas {
 		node.isKeptStopped, node.isTrustRepeated = false, false
 		node.disk.CancelFaults()
+		node.stopOldProcess()
+		if node.isStopping {
+			node.stop(stopKill)
+		}
 	}
 }
 

@@ -47,6 +47,8 @@ type testNode struct {
 	diskQueue         []func()
 	isDiskPaused      bool
 	isWatermarkStored bool
+	// isDiverged exempts the node from checkCommitted.
+	isDiverged bool
 	// clockOffset and monotonicOffset are the errors of the node's clocks.
 	clockOffset, monotonicOffset time.Duration
 }
@@ -76,12 +78,13 @@ func newEmptyCluster(t *testing.T, replicaCount int) *testCluster {
 func (n *testNode) start() {
 	n.cluster.startCount++
 	n.diskQueue, n.isDiskPaused = nil, false
+	isSealed := n.disk.metadata.Seal != wire.Seal{}
 	n.Replica = NewReplica(Config{
 		Index:        n.index,
 		ReplicaCount: len(n.cluster.nodes),
 		Limits:       GetDefaultLimits(),
 		Random:       rand.New(rand.NewPCG(1, n.cluster.startCount)),
-	}, DiskState{Metadata: n.disk.metadata, Suffix: slices.Clone(n.disk.log), HasWatermark: n.isWatermarkStored}, n)
+	}, DiskState{Metadata: n.disk.metadata, Suffix: slices.Clone(n.disk.log), HasWatermark: n.isWatermarkStored && !isSealed, HasSeal: isSealed}, n)
 }
 
 func (n *testNode) kill() { n.Replica = nil }
@@ -187,7 +190,7 @@ func (c *testCluster) release(matches func(envelope) bool) {
 // checkCommitted fails if the node commits another op than its peers.
 func (c *testCluster) checkCommitted(node *testNode) {
 	c.t.Helper()
-	for op := uint64(1); op <= node.commit; op++ {
+	for op := uint64(1); op <= node.commit && !node.isDiverged; op++ {
 		checksum := node.log.getHeader(op).Checksum
 		if expected, exists := c.committed[op]; exists && expected != checksum {
 			c.t.Fatalf("replica %d commits %s at op %d, but %s is committed", node.index, checksum, op, expected)

@@ -88,6 +88,8 @@ type Metadata struct {
 	Generations wire.Generations
 	// HistoryID is zero until the disk has joined a history (history.go).
 	HistoryID wire.HistoryID
+	// Seal is set from a graceful stop until the next claim of a generation (seal.go).
+	Seal wire.Seal
 }
 
 // DiskState is what a replica found on its disk.
@@ -98,6 +100,8 @@ type DiskState struct {
 	Suffix    []*wire.Prepare
 	// HasWatermark says that the disk reaches the watermark, so it has forgotten nothing of its generation.
 	HasWatermark bool
+	// HasSeal says that the disk is sealed and reaches Metadata.Seal. It excludes HasWatermark.
+	HasSeal bool
 }
 
 // Host is the outside world of a Replica. No method calls the Replica before it returns. Disk

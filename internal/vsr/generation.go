@@ -4,49 +4,116 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// A watermark proves that the disk holds all that the replica has announced on this machine. It says
-// nothing of what the replica has done on another machine since. There it had to recover, so:
+// A watermark proves that the disk holds all that the replica has announced on this machine, and a
+// running process has forgotten nothing either. Neither says what the replica has done on another
+// machine since. There it had to recover, so:
 //
 //  1. Each recovery claims a generation above every earlier one of that replica. It polls only peers
 //     whose disks record the claim. Every message carries the sender's durable wire.Generations, and
 //     every receiver merges them into its own, so a peer that recovers learns them again.
-//  2. A replica whose disk reaches its watermark is verified once it forms a majority in which no
-//     member knows a later generation of another. It needs that majority to do anything, so the
-//     confirmation costs a round trip and no availability.
+//  2. No majority counts a member of which another member knows a later generation: not for a commit,
+//     a view change or a recovery. A process that hears of a later generation of its own is unverified.
+//  3. A replica whose disk reaches its watermark is verified once it forms such a majority. It needs
+//     one to do anything, so the confirmation costs a round trip and no availability.
 //
-// The peers of step 1 intersect those of step 2. If several members of the majority are superseded,
-// take the one that was superseded first: the member in its intersection was still current then, so
-// it has recorded the later generation.
+// The peers of step 1 intersect every majority. If several members of a majority are superseded, take
+// the one that was superseded first: the member in its intersection was still current then. That member
+// has either recorded the later generation, or made its promise before it answered that recovery.
 
 // generationRandomBits of a generation tell apart the claims that follow the same generation.
 const generationRandomBits = 32
 
-// claimGeneration starts a generation above previous, which has no watermark yet.
-func (r *Replica) claimGeneration(previous uint64) {
-	r.metadata.Generations[r.Index] = (previous>>generationRandomBits+1)<<generationRandomBits | uint64(r.Random.Uint32())
+// canClaimGeneration reports whether a recovery could finish. A claim fences the replica's other
+// process, so one that is started by mistake, and which the peers do not address, must make none.
+func (r *Replica) canClaimGeneration() bool {
+	contactCount, verifiedCount := 0, 0
+	for _, contact := range r.iterateContacts {
+		if contact.historyID == r.GetHistoryID() && !contact.isRefused {
+			contactCount++
+		}
+	}
+	for _, peer := range r.iterateLivePeers {
+		if peer.state.Status != wire.StatusRecovering {
+			verifiedCount++
+		}
+	}
+	return contactCount == r.ReplicaCount-1 || verifiedCount >= r.getVerifiedQuorum() ||
+		r.recovery.isTrusted || r.areSealWitnessesVerified()
+}
+
+// claimGeneration starts a generation above every known one, which has no watermark yet.
+func (r *Replica) claimGeneration() {
+	counter := r.getLatestOwnGeneration()>>generationRandomBits + 1
+	r.metadata.Generations[r.Index] = counter<<generationRandomBits | uint64(r.Random.Uint32())
+	r.metadata.Seal, r.recovery.hasClaimed = wire.Seal{}, true
+}
+
+func (r *Replica) getLatestOwnGeneration() uint64 {
+	return max(r.metadata.Generations[r.Index], r.recovery.supersedingGeneration)
 }
 
 func (r *Replica) mergeGenerations(generations *wire.Generations) {
-	own := &r.metadata.Generations
 	for index := range r.iteratePeers {
-		own[index] = max(own[index], generations[index])
+		if generations[index] > r.metadata.Generations[index] {
+			r.recordPeerGeneration(index, generations[index])
+		}
 	}
-	// To a verified replica, a later generation is the claim of a recovery that never finished. That
-	// claim would refute its watermark at the next start, so it takes a later one now, and stays verified.
-	if generations[r.Index] <= own[r.Index] {
-		return
+	if generations[r.Index] > r.getLatestOwnGeneration() {
+		r.abandonGeneration(generations[r.Index])
 	}
-	if r.hasWatermark {
-		// The operator's word, if any, was given without knowledge of the later generation.
-		r.hasWatermark, r.recovery.isTrusted = false, false
-		r.host.DeleteWatermark()
-	}
-	r.claimGeneration(generations[r.Index])
 }
 
-// hasRecordedGeneration reports whether the disk of a peer records the generation of this replica.
+// recordPeerGeneration discards what the earlier generations of a peer have promised.
+func (r *Replica) recordPeerGeneration(index int, generation uint64) {
+	peer := &r.peers[index]
+	peer.previousGeneration = r.metadata.Generations[index]
+	if r.status == wire.StatusRecovering {
+		peer.previousGeneration = generation // An unverified disk may have forgotten one in between.
+	}
+	r.metadata.Generations[index] = generation
+	r.primary.acknowledgedOps[index] = 0
+	if reply := r.poll.replies[index]; reply != nil && reply.Status != wire.StatusRecovering {
+		r.poll.replies[index] = nil
+	}
+	if peer.state.Status > wire.StatusRecovering {
+		peer.isDisconnected = true
+	}
+}
+
+// abandonGeneration makes the replica recover, because another process of it has claimed generation.
+// That claim may never have finished, but the replica cannot tell.
+func (r *Replica) abandonGeneration(generation uint64) {
+	if r.hasWatermark || r.status != wire.StatusRecovering {
+		// The operator's word, if any, was given without knowledge of the later generation.
+		r.recovery.isTrusted = false
+		r.statistics.SupersededCount++
+		r.revokeVerification()
+	}
+	r.recovery.supersedingGeneration, r.recovery.hasClaimed = generation, false
+	r.recovery.seal, r.metadata.Seal = startSeal{}, wire.Seal{}
+}
+
+// revokeVerification ends all voting and acknowledging, and deletes the watermark.
+func (r *Replica) revokeVerification() {
+	r.status, r.viewChange, r.poll = wire.StatusRecovering, viewChangeState{}, poll{}
+	r.hasWatermark = false
+	r.host.DeleteWatermark()
+}
+
+// isFenced reports whether message comes from a superseded process and must be ignored. An unverified
+// one promises nothing, so it is ignored only while it would hide the state of its successor.
+func (r *Replica) isFenced(message *wire.PeerMessage) bool {
+	sender := int(message.Sender)
+	if r.isLatestGeneration(sender, &message.ReplicaState) {
+		return false
+	}
+	peer := &r.peers[sender]
+	return message.Status != wire.StatusRecovering || r.isLive(peer) && peer.state.Generations[sender] > message.Generations[sender]
+}
+
+// hasRecordedGeneration reports whether the disk of a peer records the claim of this replica.
 func (r *Replica) hasRecordedGeneration(state *wire.ReplicaState) bool {
-	return state.Generations[r.Index] == r.metadata.Generations[r.Index]
+	return r.recovery.hasClaimed && state.Generations[r.Index] == r.metadata.Generations[r.Index]
 }
 
 // isLatestGeneration reports whether state comes from the latest known generation of the peer at index.
@@ -54,29 +121,34 @@ func (r *Replica) isLatestGeneration(index int, state *wire.ReplicaState) bool {
 	return state.Generations[index] >= r.metadata.Generations[index]
 }
 
-// isWatermarkConfirmed is step 2. A reply that names a later generation of this replica has deleted
-// the watermark already. Peers with unconfirmed watermarks count, since all may have restarted.
+// isWatermarkConfirmed is step 3. A reply that names a later generation of this replica has deleted
+// the watermark already. Peers with unconfirmed watermarks count, since all may have restarted. A sealed
+// peer counts together with its witnesses, which alone know whether a copy of it has been started.
 func (r *Replica) isWatermarkConfirmed() bool {
-	count := 1
+	memberMask, count := uint8(1)<<r.Index, 1
 	for index, reply := range r.poll.iterateReplies {
-		if reply.Status != wire.StatusRecovering || reply.HasFlag(wire.StateWatermark) && r.isLatestGeneration(index, reply) {
+		if r.isLatestGeneration(index, reply) && (reply.Status != wire.StatusRecovering || reply.HasFlag(wire.StateWatermark)) {
+			memberMask |= 1 << index
+			count++
+		}
+	}
+	for index, reply := range r.poll.iterateReplies {
+		if mask := reply.SealWitnessMask; mask != 0 && mask&memberMask == mask && r.isLatestGeneration(index, reply) {
 			count++
 		}
 	}
 	return count >= r.getMajority()
 }
 
-// createDeferredWatermark serves a replica that is verified in a generation without step 1: by the
-// operator's word, or since it has superseded an unfinished claim. It gets a watermark once a majority
-// records its generation, so that every later claim is higher.
+// createDeferredWatermark serves a replica that is verified by the operator's word, without step 1. It
+// gets a watermark once a majority records its generation, so that every later claim is higher.
 func (r *Replica) createDeferredWatermark() {
 	if r.hasWatermark || r.status == wire.StatusRecovering {
 		return
 	}
 	count := 1
-	for index, peer := range r.iterateLivePeers {
-		state := &peer.state
-		if state.Status != wire.StatusRecovering && r.isLatestGeneration(index, state) && state.Generations[r.Index] >= r.metadata.Generations[r.Index] {
+	for _, peer := range r.iterateLivePeers {
+		if peer.state.Status != wire.StatusRecovering && r.hasRecordedGeneration(&peer.state) {
 			count++
 		}
 	}

@@ -178,12 +178,15 @@ func TestTrustDoesNotVerifyASupersededWatermark(t *testing.T) {
 	c.expectConvergence()
 }
 
-// A process that was started by mistake on another machine announces a claim, and never gets a reply.
+// A process that was started by mistake on another machine hears the peers, announces a claim, and is killed.
 func TestUnfinishedClaimElsewhereDoesNotTurnALaterRestartIntoARecovery(t *testing.T) {
 	for replicaCount := 3; replicaCount <= 6; replicaCount++ {
 		c := newTestCluster(t, replicaCount)
 		duplicate := &testNode{cluster: c, index: 0, disk: c.nodes[0].disk.clone()}
 		duplicate.start()
+		for _, peer := range c.nodes[1:] {
+			duplicate.HandleMessage(peer.NewMessage(wire.PeerHeartbeat))
+		}
 		duplicate.Flush()
 		duplicate.diskQueue[0]()
 		c.expectConvergence()

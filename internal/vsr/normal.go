@@ -76,8 +76,9 @@ func (r *Replica) handlePrepareOK(replica int, durable wire.Position) {
 		return
 	}
 	if !r.log.contains(durable.Op, durable.Checksum) {
-		panic(fmt.Sprintf("replica %d acknowledges op %d of view %d with checksum %s, which primary %d did not prepare",
-			replica, durable.Op, r.view, durable.Checksum, r.Index))
+		// The sender has diverged in a view of the same number. A later view tells the logs apart (divergence.go).
+		r.Abdicate()
+		return
 	}
 	r.primary.acknowledgedOps[replica] = durable.Op
 	acknowledgedOps := r.primary.acknowledgedOps

@@ -17,6 +17,9 @@ type peer struct {
 	// request is the peer's unanswered poll request.
 	request pollRequest
 	contact peerContact
+	// previousGeneration is the highest generation of the peer, below the latest, that this replica
+	// may have known. If that is uncertain, it is the latest.
+	previousGeneration uint64
 }
 
 func (r *Replica) iteratePeers(yield func(int, *peer) bool) {

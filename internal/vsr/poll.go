@@ -19,6 +19,8 @@ type poll struct {
 	nonce        uint64
 	incarnations incarnationSet
 	replies      [wire.MaxReplicaCount]*wire.ReplicaState
+	// previousGenerations holds the peer.previousGeneration that each reply reports for this replica.
+	previousGenerations wire.Generations
 }
 
 // pollRequest is a peer's request, held until the reply can report synced state.
@@ -59,7 +61,7 @@ func (p *poll) recordReply(message *wire.PeerMessage) {
 		return
 	}
 	if previous := p.replies[message.Sender]; previous == nil || previous.Sequence < message.Sequence {
-		p.replies[message.Sender] = &message.ReplicaState
+		p.replies[message.Sender], p.previousGenerations[message.Sender] = &message.ReplicaState, message.First
 	}
 }
 
@@ -108,7 +110,7 @@ func (r *Replica) answerPollRequests() {
 		if request.replyType != 0 && isSynced {
 			peer.request = pollRequest{}
 			reply := r.NewMessage(request.replyType)
-			reply.Nonce = request.nonce
+			reply.Nonce, reply.First = request.nonce, peer.previousGeneration
 			r.host.Send(index, reply)
 		}
 	}

@@ -19,6 +19,11 @@ type recoveryState struct {
 	// isTrusted is the operator's word, given at trustTick. It lasts until normal operation.
 	isTrusted bool
 	trustTick int
+	// hasClaimed says that the replica's generation is its own claim, and that it knows of no later one.
+	hasClaimed bool
+	// supersedingGeneration is the highest claim of another process of this replica, or 0.
+	supersedingGeneration uint64
+	seal                  startSeal
 }
 
 // TrustDisk records that the operator vouches for this replica's disk. An unverified replica then
@@ -37,6 +42,9 @@ func (r *Replica) isTrustEffective() bool {
 func (r *Replica) continueRecovery() {
 	if r.status != wire.StatusRecovering || r.GetHistoryID().IsZero() {
 		return
+	}
+	if !r.hasWatermark && !r.recovery.hasClaimed && r.canClaimGeneration() {
+		r.claimGeneration()
 	}
 	var incarnations incarnationSet
 	for index, peer := range r.iterateReachablePeers {
@@ -67,11 +75,17 @@ func (r *Replica) hasRecoveryTarget() bool {
 }
 
 func (r *Replica) becomeVerified() {
-	if !r.hasWatermark {
+	switch {
+	case r.hasWatermark:
+	case r.isSealAccepted():
+		r.statistics.SealedStartCount++
+		r.hasWatermark = true
+	default:
 		r.statistics.RecoveryCount++
 		replyCount, _ := r.poll.summarizeReplies()
 		r.hasWatermark = replyCount == r.ReplicaCount-1 || r.hasVerifiedQuorum()
 	}
+	r.recovery.seal = startSeal{}
 	r.status = wire.StatusViewChange
 	r.recovery.verifiedView = r.view
 	r.viewChange = viewChangeState{startTick: r.tick}
@@ -98,6 +112,10 @@ func (r *Replica) findRecoveryObstacle() recoveryObstacle {
 	}
 	replyCount, latest := r.poll.summarizeReplies()
 	switch {
+	case !r.recovery.hasClaimed:
+		return obstacleReplies
+	case r.isSealAccepted():
+		return obstacleNone
 	case r.isTrustEffective() || r.hasVerifiedQuorum():
 	case replyCount < r.ReplicaCount-1:
 		return obstacleReplies
@@ -156,8 +174,12 @@ func (r *Replica) hasMajorityLostItsLog(latest wire.Position) bool {
 // DescribeWait says what the replica waits for, or returns "" in normal operation.
 func (r *Replica) DescribeWait() string {
 	switch {
+	case r.isHalted:
+		return "the replica has stopped voting and is about to exit"
 	case r.status == wire.StatusRecovering:
 		return cmp.Or(r.DescribeHistoryWait(), r.describeRecovery())
+	case r.status == wire.StatusNormal && !r.viewChange.isVoting && r.log.getHead().View < r.view:
+		return fmt.Sprintf("its log ends at op %d, before the start of view %d, so it acknowledges nothing yet", r.log.getHead().Op, r.view)
 	case r.status == wire.StatusNormal && !r.viewChange.isVoting:
 		return ""
 	case r.viewChange.isVoting:
@@ -173,12 +195,12 @@ func (r *Replica) describeRecovery() string {
 			"to confirm that this replica has not run on another machine since", r.getMajority()-1)
 	case obstacleReplies:
 		var silent []int
-		for index := range r.iteratePeers {
-			if r.poll.replies[index] == nil {
+		for index, peer := range r.iteratePeers {
+			if r.poll.replies[index] == nil && (r.recovery.hasClaimed || !r.isLive(peer)) {
 				silent = append(silent, index)
 			}
 		}
-		return fmt.Sprintf("the disk is unverified and needs replies from all peers, or from %d verified peers including the primary; "+
+		return r.describeSeal() + fmt.Sprintf("the disk is unverified and needs replies from all peers, or from %d verified peers including the primary; "+
 			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk", r.getVerifiedQuorum(), silent)
 	case obstacleEmptyMajority:
 		return "a majority of the disks is empty or damaged, so acknowledged requests may be missing from the others; " +

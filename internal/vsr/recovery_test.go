@@ -41,8 +41,8 @@ func TestReplyFromBeforeThePrimaryRestartedDoesNotCount(t *testing.T) {
 		return m.from == b.index && m.to == a.index || m.to == a.index && m.Type.IsBulk()
 	}
 	c.release(func(m envelope) bool { return m.to == b.index || m.Type == wire.PeerPrepareOK })
-	c.expectCommitted(prepare, true)
-	primary.start() // It has not synced the op, and now answers without it.
+	c.expectCommitted(prepare, false) // The claim of A has fenced its delayed acknowledgement.
+	primary.start()                   // It has not synced the op, and now answers without it.
 	c.advance(10)
 	c.expectStatus(a.index, wire.StatusRecovering)
 	c.expectConvergence()

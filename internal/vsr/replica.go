@@ -12,8 +12,12 @@ type Statistics struct {
 	TruncationCount uint64 `json:"truncation_count"`
 	// RepairedPrepareCount counts the prepares in repair responses.
 	RepairedPrepareCount uint64 `json:"repaired_prepare_count"`
-	// RecoveryCount is 1 once the replica was verified by its peers rather than by its watermark.
+	// RecoveryCount counts the verifications by the peers rather than by a watermark or a seal.
 	RecoveryCount uint64 `json:"recovery_count"`
+	// SealedStartCount is 1 once the replica was verified by its seal.
+	SealedStartCount uint64 `json:"sealed_start_count"`
+	// SupersededCount counts the times that a later generation of this replica ended its verification or watermark.
+	SupersededCount uint64 `json:"superseded_count"`
 }
 
 // Replica is one member of a replica group. After each call or series of calls of its Handle
@@ -38,7 +42,11 @@ type Replica struct {
 	isWritingMetadata         bool
 	// hasWatermark says that the watermark follows the disk. In StatusRecovering it awaits confirmation.
 	hasWatermark bool
+	// isHalted is final: the replica handles no message, and writes only its metadata.
+	isHalted   bool
+	divergence error
 
+	stop       stopState
 	primary    primaryState
 	viewChange viewChangeState
 	recovery   recoveryState
@@ -66,9 +74,15 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 	r.repair = newRepairState(r.log.getHead().Op)
 	monotonic, _ := host.GetTime()
 	r.estimateOffset = r.log.getHead().Timestamp - int64(monotonic)
-	if r.storeWatermark(); !r.hasWatermark {
-		r.claimGeneration(disk.Metadata.Generations[r.Index])
+	for index, peer := range r.iteratePeers {
+		peer.previousGeneration = disk.Metadata.Generations[index]
 	}
+	if disk.HasSeal {
+		r.recovery.seal = startSeal{witnessMask: disk.Metadata.Seal.WitnessMask, generation: disk.Metadata.Generations[r.Index]}
+	} else {
+		r.metadata.Seal = wire.Seal{}
+	}
+	r.storeWatermark()
 	return r
 }
 
@@ -113,15 +127,22 @@ func (r *Replica) getMajority() int { return r.ReplicaCount/2 + 1 }
 // ignore the message too.
 func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 	sender := int(message.Sender)
-	if sender >= r.ReplicaCount || sender == r.Index {
+	if sender >= r.ReplicaCount || sender == r.Index || r.isHalted {
 		return false
 	}
 	hasSameHistory := r.recordContact(message)
 	if !hasSameHistory {
 		return false
 	}
-	r.observePeer(sender, &message.ReplicaState)
 	r.mergeGenerations(&message.Generations)
+	if r.isFenced(message) {
+		return false
+	}
+	r.detectDivergence(message)
+	if r.isHalted {
+		return false
+	}
+	r.observePeer(sender, &message.ReplicaState)
 	if message.View > r.view {
 		r.enterView(message.View)
 	}
@@ -163,6 +184,11 @@ func (r *Replica) Tick() {
 
 // Flush acts on everything that happened since the last Flush.
 func (r *Replica) Flush() {
+	r.continueStop()
+	if r.isHalted {
+		r.writeMetadata()
+		return
+	}
 	r.joinHistory()
 	r.continueRepair()
 	r.continueRecovery()
@@ -172,6 +198,12 @@ func (r *Replica) Flush() {
 	r.writeMetadata()
 	r.writeLog()
 	r.log.evict(r.commit, r.Limits.CacheBytes, r.host)
+}
+
+// halt ends this incarnation's part in the protocol.
+func (r *Replica) halt() {
+	r.revokeVerification()
+	r.isHalted = true
 }
 
 // NewMessage returns a message that carries the replica's present state.
@@ -191,6 +223,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 		Generations: r.durableMetadata.Generations,
 		HistoryID:   r.durableMetadata.HistoryID,
 	}
+	message.SealWitnessMask, message.StoppingMask = r.getUnconsumedWitnessMask(), r.getStoppingMask()
 	committed := r.GetCommittedHeader()
 	message.CommitView, message.CommitChecksum = committed.View, committed.Checksum
 	message.HeadRulesVersion, message.MaxRulesVersion = r.log.getHead().RulesVersion, r.Limits.RulesVersions.Max

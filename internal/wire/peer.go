@@ -19,7 +19,7 @@ const (
 	PeerRequestDoViewChange                 // Nonce
 	PeerDoViewChange                        // round two: Nonce, Durable
 	PeerRecovery                            // Nonce
-	PeerRecoveryResponse                    // Nonce, Durable, Lost
+	PeerRecoveryResponse                    // Nonce, Durable, Lost; First is the requester's previous generation
 	PeerRequestPrepares                     // Nonce, ops First to Last
 	PeerRequestManifest                     // Nonce
 	PeerRequestChunks                       // Nonce, checkpoint op in First, chunk indexes in Body
@@ -88,8 +88,6 @@ const (
 	StateWatermark
 	// StateGatewayOutage says that a gateway has told the sender recently that it reaches no primary.
 	StateGatewayOutage
-	// StateStopping says that the sender has begun a graceful stop.
-	StateStopping
 )
 
 // CheckpointSummary identifies a replica's latest durable checkpoint.
@@ -109,6 +107,8 @@ type ReplicaState struct {
 	HeardMask uint8
 	// SealWitnessMask is the Seal.WitnessMask of a sender that has not consumed its seal yet, or 0.
 	SealWitnessMask uint8
+	// StoppingMask has bit i set if the sender knows that replica i, perhaps itself, has begun a graceful stop.
+	StoppingMask uint8
 	// Incarnation is drawn at random when the replica starts.
 	Incarnation uint64
 	// Sequence orders the messages of one incarnation.
@@ -168,7 +168,7 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 		size += len(prepare.Bytes)
 	}
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
-	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.HeardMask, m.SealWitnessMask, 0, 0)
+	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.HeardMask, m.SealWitnessMask, m.StoppingMask, 0)
 	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset, uint64(m.Clock), uint64(m.TimeEstimate))
 	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
 	buffer = append(appendUint64s(buffer, m.Checkpoint.Op, m.Checkpoint.Offset), m.Checkpoint.StateHash[:]...)
@@ -206,6 +206,7 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 			Flags:           StateFlags(prefix[3]),
 			HeardMask:       prefix[4],
 			SealWitnessMask: prefix[5],
+			StoppingMask:    prefix[6],
 			Incarnation:     input.readUint64(),
 			Sequence:        input.readUint64(),
 			View:            input.readUint64(),

@@ -1,0 +1,18 @@
+package replica
+
+// BeginStop tells the peers that a graceful stop has begun. The replica keeps serving.
+func (r *Replica) BeginStop() { r.protocol.BeginStop() }
+
+// FinishStop seals the data directory if the next start may need that, after which the replica no
+// longer votes. The caller runs the replica until IsStopComplete.
+func (r *Replica) FinishStop() {
+	// On a full disk the seal would cost the watermark, and perhaps never be written.
+	if r.disk.spaceError == nil {
+		r.protocol.FinishStop()
+	} else {
+		r.protocol.BeginStop()
+	}
+}
+
+// IsStopComplete reports whether FinishStop has nothing left to do.
+func (r *Replica) IsStopComplete() bool { return r.protocol.IsStopComplete() }

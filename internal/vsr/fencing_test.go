@@ -1,0 +1,147 @@
+package vsr
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// replacePausedNode starts the replica at index on a new machine, and returns its paused process.
+func (c *testCluster) replacePausedNode(index int) (paused *testNode) {
+	paused, c.nodes[index] = c.nodes[index], &testNode{cluster: c, index: index}
+	c.nodes[index].start()
+	c.waitForVerification(index)
+	return paused
+}
+
+func TestResumedOldProcessFormsNoViewWithLaggingReplicas(t *testing.T) {
+	for replicaCount := 3; replicaCount <= 6; replicaCount++ {
+		for movedIndex := range replicaCount {
+			c := newTestCluster(t, replicaCount)
+			paused := c.replacePausedNode(movedIndex)
+			c.expectConvergence()
+			// The first replicas after the moved one stop, and the others commit with the replacement.
+			peers := slices.Concat(c.nodes[movedIndex+1:], c.nodes[:movedIndex])
+			lagging, current := peers[:(replicaCount-1)/2], peers[(replicaCount-1)/2:]
+			for _, node := range lagging {
+				node.kill()
+			}
+			acknowledged := c.waitForPrimary().prepare()
+			c.expectCommitted(acknowledged, true)
+			for _, node := range current {
+				node.kill()
+			}
+			c.nodes[movedIndex] = paused
+			for _, node := range lagging {
+				node.start()
+			}
+			c.advance(500)
+			c.expectStatus(movedIndex, wire.StatusRecovering)
+			if primary := c.findPrimary(); primary != nil || paused.isWatermarkStored {
+				t.Fatalf("%d replicas: the old process of replica %d keeps its watermark, or there is a primary", replicaCount, movedIndex)
+			}
+			for _, node := range current {
+				node.start()
+			}
+			c.expectCommittedSurvives(acknowledged)
+		}
+	}
+}
+
+// The old process never hears that it is superseded, so only the receivers can fence it.
+func TestPrimaryCountsNoAcknowledgementOfASupersededGeneration(t *testing.T) {
+	c := newTestCluster(t, 3)
+	paused, primary := c.replacePausedNode(0), c.nodes[1]
+	c.isolate(1)
+	header := primary.prepare()
+	acknowledgement := paused.NewMessage(wire.PeerPrepareOK)
+	acknowledgement.Durable = header.GetPosition()
+	primary.HandleMessage(acknowledgement)
+	c.runUntilIdle()
+	c.expectCommitted(header, false)
+}
+
+func TestLaterGenerationDiscardsAnAcknowledgementThatWasCounted(t *testing.T) {
+	c := newTestCluster(t, 5)
+	primary := c.nodes[1]
+	c.isolate(0, 1)
+	header := primary.prepare()
+	acknowledgement := c.nodes[2].NewMessage(wire.PeerPrepareOK)
+	acknowledgement.Durable = header.GetPosition()
+	acknowledgement.Generations[0]++
+	primary.HandleMessage(acknowledgement)
+	c.runUntilIdle()
+	c.expectCommitted(header, false)
+}
+
+func TestLaterGenerationDiscardsADoViewChangeThatWasCounted(t *testing.T) {
+	c := newTestCluster(t, 5)
+	c.nodes[1].kill()
+	c.shouldHold = func(m envelope) bool { return m.Type == wire.PeerDoViewChange && m.from != 0 }
+	c.waitUntil("a do_view_change of replica 0", func() bool { return c.nodes[2].poll.replies[0] != nil && len(c.held) > 0 })
+	vote := *c.held[len(c.held)-1].PeerMessage
+	vote.Generations[0]++
+	c.nodes[2].HandleMessage(&vote)
+	c.nodes[2].Flush()
+	c.expectStatus(2, wire.StatusViewChange)
+}
+
+// A process that is started by mistake on another machine sends messages, but the peers do not address it.
+func TestProcessThatHearsNoPeerDoesNotFenceABareMajority(t *testing.T) {
+	for replicaCount := 3; replicaCount <= 6; replicaCount++ {
+		c := newTestCluster(t, replicaCount)
+		for _, node := range c.nodes[replicaCount/2+1:] {
+			node.kill()
+		}
+		duplicate := &testNode{cluster: c, index: 0, disk: c.nodes[0].disk.clone()}
+		duplicate.start()
+		for range 100 {
+			duplicate.Tick()
+			duplicate.Flush()
+			if c.advance(1); len(duplicate.diskQueue) > 0 {
+				t.Fatalf("%d replicas: the duplicate process writes a claim", replicaCount)
+			}
+		}
+		acknowledged := c.waitForPrimary().prepare()
+		c.nodes[0].start()
+		c.waitForVerification(0)
+		c.expectCommittedSurvives(acknowledged)
+	}
+}
+
+// The operator vouches for an old disk, so the cluster loses lostCount ops that replica 1 has committed.
+func TestReplicaWithAConflictingCommittedLogHalts(t *testing.T) {
+	for _, counts := range []struct{ lostCount, newCount int }{{2, 0}, {2, 1}, {2, 30}, {30, 1}} {
+		for _, isRestarted := range []bool{false, true} {
+			c := newTestCluster(t, 3)
+			survivor, oldDisk := c.nodes[1], c.nodes[0].disk.clone()
+			c.isolate(2)
+			for range counts.lostCount {
+				survivor.prepare()
+			}
+			c.nodes[1] = &testNode{cluster: c, index: 1}
+			c.shouldHold, c.committed = nil, map[uint64]wire.Checksum{}
+			c.nodes[0].reboot(oldDisk)
+			c.nodes[0].TrustDisk()
+			for range counts.newCount {
+				c.waitForPrimary().prepare()
+			}
+			c.expectConvergence()
+
+			c.nodes[1], survivor.isDiverged = survivor, true
+			if isRestarted {
+				commit := survivor.commit
+				survivor.start()
+				survivor.advanceCommit(commit)
+			}
+			c.waitUntil("the divergence to be detected", func() bool { return survivor.GetDivergence() != nil })
+			c.expectStatus(1, wire.StatusRecovering)
+			if survivor.isWatermarkStored {
+				t.Fatalf("%+v: the diverged replica keeps its watermark", counts)
+			}
+			survivor.kill()
+			c.expectConvergence()
+		}
+	}
+}
