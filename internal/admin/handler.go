@@ -35,6 +35,7 @@ type ReplicaControl interface {
 	RequestCheckpoint() error
 	TransferPrimary(ctx context.Context) error
 	TrustDisk() error
+	CorrectTime() error
 	Bootstrap() error
 }
 
@@ -89,6 +90,7 @@ func NewHandler(options HandlerOptions) *Handler {
 		h.addOperation(checkpointPath, func(context.Context) error { return replica.RequestCheckpoint() })
 		h.addOperation(transferPrimaryPath, replica.TransferPrimary)
 		h.addOperation(trustDiskPath, func(context.Context) error { return replica.TrustDisk() })
+		h.addOperation(correctTimePath, func(context.Context) error { return replica.CorrectTime() })
 		h.addOperation(bootstrapPath, func(context.Context) error { return replica.Bootstrap() })
 	}
 	if options.HasProfiler {

@@ -55,8 +55,10 @@ type Summary struct {
 	Size             int64
 }
 
-// GetLoggedTime returns the time of a prepare.
-func GetLoggedTime(header wire.PrepareHeader) time.Time { return time.Unix(0, header.Timestamp).UTC() }
+// GetLoggedTime returns the calendar time of a prepare.
+func GetLoggedTime(header wire.PrepareHeader) time.Time {
+	return time.Unix(0, header.GetCalendarTime()).UTC()
+}
 
 func writeFrame(output io.Writer, payload []byte) error {
 	checksum := wire.ComputeChecksum(payload)

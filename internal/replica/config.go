@@ -88,6 +88,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Buffers belongs to the replica's thread. It may be nil.
 	Buffers *wire.BufferPool
+	// BootID is vsr.Config.BootID.
+	BootID uint64
 
 	Storage   *storage.Storage
 	Watermark storage.WatermarkStore

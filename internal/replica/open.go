@@ -49,6 +49,7 @@ func Open(config Config, environment Environment) (*Replica, error) {
 		Limits:       r.Limits.Protocol,
 		Buffers:      r.Buffers,
 		Random:       r.Random,
+		BootID:       r.BootID,
 	}, disk, protocolHost{r})
 	return r, nil
 }

@@ -103,7 +103,7 @@ func (r *Replica) observeCommitLatency(now time.Duration) {
 func (r *Replica) isPrepareDue(now time.Duration) bool {
 	queue := &r.queue
 	if len(queue.packs) == 0 {
-		return r.isCheckpointDue() || r.isExpiryDue() || r.protocol.IsRulesChangeDue()
+		return r.isCheckpointDue() || r.isExpiryDue() || r.protocol.IsRulesChangeDue() || r.protocol.IsTimeCorrectionDue()
 	}
 	depth := len(queue.prepareTimes)
 	return depth < r.Limits.PipelineDepth || now-queue.prepareTimes[depth-1] >= r.Limits.PipelineInterval ||
@@ -118,7 +118,7 @@ func (r *Replica) isCheckpointDue() bool {
 // isExpiryDue reports whether an idle log needs an empty prepare to advance logged time.
 func (r *Replica) isExpiryDue() bool {
 	head, deadline := r.protocol.GetHead(), r.execution.deadline
-	return deadline != 0 && head.Op == r.execution.applied.Op && max(r.protocol.GetClusterTime(), head.Timestamp) >= deadline
+	return deadline != 0 && head.Op == r.execution.applied.Op && max(r.protocol.GetLoggedTime(), head.Timestamp) >= deadline
 }
 
 // prepareNext prepares as many queued packs as fit.

@@ -159,6 +159,12 @@ func (r *Replica) HandOver() error {
 // TrustDisk records that the operator vouches for this replica's disk.
 func (r *Replica) TrustDisk() { r.protocol.TrustDisk() }
 
+// CorrectTime sets calendar time to the wall clocks of a majority. It reports false, and has no effect, on a backup.
+func (r *Replica) CorrectTime() bool {
+	r.protocol.CorrectCalendarTime()
+	return r.protocol.IsServing()
+}
+
 // GetCommittedRange returns the ops that the log on disk holds and will never replace.
 func (r *Replica) GetCommittedRange() (firstOp, lastOp uint64) {
 	return max(r.Storage.Log.GetOldestOp(), r.disk.unreadableOp+1), min(r.protocol.GetCommit(), r.protocol.GetDurableOp())

@@ -57,6 +57,11 @@ type Status struct {
 	RulesVersion    wire.RulesVersion `json:"rules_version"`
 	MaxRulesVersion wire.RulesVersion `json:"max_rules_version"`
 
+	// ClockSkewSeconds is how far the wall clocks of a majority are ahead of the cluster's calendar time, and
+	// WallClockErrorSeconds how far that of this replica is. Each is 0 while it is unknown.
+	ClockSkewSeconds      float64 `json:"clock_skew_seconds"`
+	WallClockErrorSeconds float64 `json:"wall_clock_error_seconds"`
+
 	CheckpointOp uint64 `json:"checkpoint_op"`
 	// StateHash is the hexadecimal hash of the replicated state at CheckpointOp.
 	StateHash            string `json:"state_hash"`
@@ -141,7 +146,10 @@ func (r *Replica) GetStatus() Status {
 	status.CommitOp, status.AppliedOp = r.protocol.GetCommit(), r.execution.applied.Op
 	status.CheckpointOp, status.StateHash = r.checkpoints.latest.Op, r.checkpoints.latest.StateHash.String()
 
-	status.RulesVersion = r.protocol.GetCommittedHeader().RulesVersion
+	committed := r.protocol.GetCommittedHeader()
+	status.ClockSkewSeconds = r.protocol.GetClockSkew(committed.CalendarOffset).Seconds()
+	status.WallClockErrorSeconds = r.protocol.GetWallClockError(committed.CalendarOffset).Seconds()
+	status.RulesVersion = committed.RulesVersion
 	status.MaxRulesVersion = r.Limits.Protocol.RulesVersions.Max
 
 	protocol := r.protocol.GetStatistics()

@@ -29,6 +29,7 @@ type replicaHost struct {
 	*laneSet
 	options           ReplicaNodeOptions
 	configurationHash uint64
+	clock             *bootClock
 	loop              *transport.Loop
 	storage           *storage.Storage
 	store             *statestore.Store
@@ -56,6 +57,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 	cluster := options.Cluster
 	h := &replicaHost{
 		options:           options,
+		clock:             newBootClock(),
 		configurationHash: cluster.Limits.ComputeHash() + uint64(len(cluster.Replicas)),
 		peers:             make([]peerLinks, len(cluster.Replicas)),
 		links:             map[linkKey]*inboundLink{},
@@ -118,6 +120,7 @@ func (h *replicaHost) openCore() (err error) {
 		Random:         rand.New(rand.NewChaCha8(seed)),
 		Logger:         options.Logger,
 		Buffers:        &h.buffers,
+		BootID:         h.clock.id,
 		Storage:        h.storage,
 		Watermark:      options.Watermark,
 		Store:          h.store,
@@ -208,5 +211,9 @@ func (h *replicaHost) tryStartAppend(prepares []*wire.Prepare) bool {
 
 // GetTime implements replica.Environment.
 func (h *replicaHost) GetTime() (time.Duration, int64) {
-	return transport.ReadClock(), time.Now().UnixNano()
+	monotonic, wall := h.clock.getTime()
+	if h.options.GetWallClockError != nil {
+		wall += int64(h.options.GetWallClockError())
+	}
+	return monotonic, wall
 }

@@ -39,6 +39,8 @@ type ReplicaNodeOptions struct {
 	Logger *slog.Logger
 	// DropMessage, if set, discards the messages between replicas for which it returns true.
 	DropMessage func(from, to int) bool
+	// GetWallClockError, if set, is added to the wall clock.
+	GetWallClockError func() time.Duration
 	// LinkVersions defaults to those of the build. Tests set it to run a rolling upgrade.
 	LinkVersions wire.LinkVersionRange
 }
@@ -150,8 +152,15 @@ func (n *ReplicaNode) GetStatus() (status replica.Status) {
 
 // RequestCheckpoint makes all replicas checkpoint at one of the next ops, or returns ErrNotPrimary.
 func (n *ReplicaNode) RequestCheckpoint() error {
+	return n.callPrimary((*replica.Replica).RequestCheckpoint)
+}
+
+// CorrectTime starts a correction of calendar time, or returns ErrNotPrimary.
+func (n *ReplicaNode) CorrectTime() error { return n.callPrimary((*replica.Replica).CorrectTime) }
+
+func (n *ReplicaNode) callPrimary(operate func(*replica.Replica) (isAccepted bool)) error {
 	isAccepted := false
-	if err := n.callCore(func(core *replica.Replica) { isAccepted = core.RequestCheckpoint() }); err != nil || isAccepted {
+	if err := n.callCore(func(core *replica.Replica) { isAccepted = operate(core) }); err != nil || isAccepted {
 		return err
 	}
 	return ErrNotPrimary

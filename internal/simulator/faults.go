@@ -8,10 +8,6 @@ import (
 )
 
 const (
-	// maxClockError bounds the error of a right clock.
-	maxClockError = 5 * time.Millisecond
-	// wrongClockOffset bounds the error of a wrong clock, and so the largest step of logged time.
-	wrongClockOffset = 24 * time.Hour
 	// maxTriggerCount bounds a chain in which each fault causes several of the messages that trigger one.
 	maxTriggerCount = 200
 )
@@ -63,6 +59,8 @@ var allFaults = []fault{
 	{"trust disk", 0, (*simulation).trustDisk},
 	{"gateway", 0, (*simulation).injectGatewayFault},
 	{"wrong clock", 0, (*simulation).setWrongClock},
+	{"step all clocks", 0, (*simulation).stepAllClocks},
+	{"correct time", 0, (*simulation).correctTime},
 	{"handover", targetBoth, (*simulation).handOver},
 	{"checkpoint", 0, func(s *simulation, _ *replicaNode) { s.requestCheckpoint() }},
 }
@@ -182,16 +180,6 @@ func (s *simulation) injectGatewayFault(*replicaNode) {
 	}
 	gateway.stop(s.drawChance(0.3))
 	s.scheduleUndo(gateway.start)
-}
-
-func (s *simulation) setWrongClock(*replicaNode) {
-	node := s.replicas[drawOneOf(s.random, s.plan.wrongClockIndexes...)]
-	node.wallOffset = drawOneOf(s.random, -wrongClockOffset, -time.Second, time.Second, wrongClockOffset)
-	s.scheduleUndo(node.correctClock)
-}
-
-func (n *replicaNode) correctClock() {
-	n.wallOffset = time.Duration(n.random.Int64N(2*int64(maxClockError))) - maxClockError
 }
 
 func (s *simulation) handOver(*replicaNode) {

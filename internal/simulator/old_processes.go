@@ -27,7 +27,7 @@ func (s *simulation) replacePausedReplica(node *replicaNode) {
 	node.disk.CancelFaults()
 	replacement := &replicaNode{
 		process: process{simulation: s, name: node.name, node: node.node},
-		index:   node.index, disk: node.disk, wallOffset: node.wallOffset, commitments: node.commitments,
+		index:   node.index, disk: node.disk, machineClocks: machineClocks{wallOffset: node.wallOffset}, commitments: node.commitments,
 		formerMachines: slices.Clone(node.formerMachines), oldProcess: oldProcess{node: node},
 	}
 	replacement.disk.MemoryFileSystem, replacement.disk.syncedLog, replacement.disk.images = s.newFileSystem(), nil, nil

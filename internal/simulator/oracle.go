@@ -3,7 +3,6 @@ package simulator
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/palomar-seats/packlog/internal/executor"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -26,6 +25,7 @@ type oracle struct {
 	// checks them against the reference model.
 	executor *executor.Executor
 	history  history
+	time     timeOracle
 }
 
 type logEntry struct {
@@ -73,14 +73,7 @@ func (o *oracle) recordPrepare(prepare *wire.Prepare) {
 	if limit := o.parameters.replica.PrepareBytes; rawSize > limit {
 		failf("F1: op %d has %d decoded bytes, expected at most %d", prepare.Op, rawSize, limit)
 	}
-	// Each op may add a nanosecond to keep the timestamps increasing.
-	lead := time.Duration(prepare.Timestamp) - startWallTime - o.now
-	if rawSize > wire.PrepareHeaderSize && lead < -wrongClockOffset-time.Hour {
-		failf("op %d has requests and timestamp %d, which comes from no clock", prepare.Op, prepare.Timestamp)
-	}
-	if lead > maxClockError+time.Duration(prepare.Op) {
-		failf("op %d has a timestamp %v ahead of the true time, although a majority of the clocks is right", prepare.Op, lead)
-	}
+	o.time.recordPrepare(prepare, o.now)
 }
 
 // clonePrepare returns a prepare that stays valid when the replica recycles the original.
@@ -99,6 +92,7 @@ func (o *oracle) checkExecution(node *replicaNode, prepare *wire.Prepare, sentRe
 		o.log = append(o.log, entry)
 		o.counters[CounterOp]++
 		o.checkDurability()
+		o.time.checkCommitted(prepare)
 		o.history.checkPrepare(prepare, entry.results)
 	}
 	if prepare.Op > uint64(len(o.log)) || prepare.Checksum != o.log[prepare.Op-1].prepare.Checksum {

@@ -13,11 +13,6 @@ import (
 // startWallTime is the true wall clock at simulated time 0, as a distance from the Unix epoch.
 const startWallTime = 1_800_000_000 * time.Second
 
-// GetTime implements replica.Environment.
-func (n *replicaNode) GetTime() (time.Duration, int64) {
-	return n.now + n.monotonicOffset, int64(startWallTime + n.now + n.wallOffset)
-}
-
 // SendToPeer implements replica.Environment.
 func (n *replicaNode) SendToPeer(index int, message *wire.PeerMessage) {
 	n.oracle.checkMessage(n, message)

@@ -23,8 +23,7 @@ type replicaNode struct {
 	watermark storage.MemoryWatermarkStore
 	// formerMachines are those that the replica has moved away from, the latest last.
 	formerMachines []machine
-	// wallOffset and monotonicOffset are the machine's clocks minus the simulated time.
-	wallOffset, monotonicOffset time.Duration
+	machineClocks
 	// isKeptStopped prevents restarts.
 	isKeptStopped bool
 	// isTrustRepeated makes the operator vouch for the disk again after a restart, which discards the trust.
@@ -63,7 +62,7 @@ func (n *replicaNode) start() {
 	watermark, hadWatermark := n.watermark.Load()
 	n.isRunning = true
 	n.disk.markOpened()
-	n.monotonicOffset = time.Duration(n.random.Int64N(int64(time.Hour)))
+	n.startMonotonicClock()
 	if err := n.openCore(); err != nil || n.disk.HasCrashed() {
 		n.handleFailure(err)
 		return
@@ -109,6 +108,7 @@ func (n *replicaNode) openCore() (err error) {
 		Random:           rand.New(rand.NewPCG(n.random.Uint64(), 0)),
 		Logger:           n.newLogger(),
 		Buffers:          &n.buffers,
+		BootID:           n.bootID,
 		Storage:          n.storage,
 		Watermark:        &n.watermark,
 		ObserveExecution: n.observeExecution,
@@ -159,6 +159,7 @@ func (n *replicaNode) stop(kind stopKind) {
 	n.terminate(kind == stopPowerLoss)
 	n.incarnation = incarnation{}
 	if kind == stopPowerLoss {
+		n.bootID = 0
 		n.disk.LosePower()
 		n.watermark.Delete()
 	} else {

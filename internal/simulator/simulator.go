@@ -56,6 +56,8 @@ type simulation struct {
 	keyedBatches []multibatch.Batch
 	plan         faultPlan
 	isInjecting  bool
+	// commonClockOffset is an error of all wall clocks.
+	commonClockOffset time.Duration
 
 	// backups holds the content of each backup file.
 	backups [][]byte
@@ -134,6 +136,9 @@ func (s *simulation) runPhases() {
 		s.startServers()
 		s.waitForProgress()
 		s.waitForConvergence()
+	}
+	if s.oracle.time.hadCommonClockError {
+		s.repairClocks()
 	}
 	s.checkArchive()
 	s.stopReplicas(stopClose)

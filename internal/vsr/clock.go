@@ -1,63 +1,119 @@
 package vsr
 
 import (
-	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// If a minority of the wall clocks is wrong, the true time lies between the latest time that a
-// majority has reached and the earliest that a majority has not passed. While replicas are down, one
-// wrong clock can hold those bounds far apart. The lower one alone would lag and later jump, which
-// shortens the timeouts that began meanwhile. So each replica also keeps an estimate: a past lower
-// bound, advanced by its monotonic clock. Between the bounds a majority decides, each replica by the
-// later of its wall clock and its estimate. On a machine with right clocks, neither is ahead.
+// Logged time advances with the monotonic clock of the primary, so no step of a wall clock ends or
+// prolongs a timeout. Backups follow the primary's time, and the next primary continues from their
+// estimates (clock_start.go). The monotonic clocks of a majority correct the primary's rate. The wall
+// clocks only remove small errors slowly, and determine calendar time (calendar.go).
+
+// maxClockDelay is the delay beyond which a message says nothing of a clock. It bounds each correction.
+const maxClockDelay = int64(250 * time.Millisecond)
+
+// loggedClock is a replica's estimate of logged time.
+type loggedClock struct {
+	// offset is the estimate minus the monotonic time.
+	offset int64
+	// view is the last one whose primary set offset. It is 0 if the replica has no estimate.
+	view uint64
+	// calendarOffset and calendarLag go into the primary's next prepare.
+	calendarOffset wire.CalendarOffset
+	calendarLag    time.Duration
+}
 
 // peerClocks holds the clocks of a peer minus the local monotonic time. The delay of its last message
 // makes them underestimates.
 type peerClocks struct {
 	wallOffset, estimateOffset int64
+	rate                       rateSample
 }
 
-// GetClusterTime returns a time that each of a majority has reached by its wall clock or its estimate,
-// so that a minority of wrong clocks expires nothing early. It is 0 without a live majority.
-func (r *Replica) GetClusterTime() int64 {
+// rateSample is the primary's last comparison of a backup's monotonic clock with its own.
+type rateSample struct {
+	view, incarnation uint64
+	tick              int
+	monotonicOffset   int64
+	// lead is how much further the backup's clock has advanced than logged time, up to maxClockDelay.
+	lead int64
+}
+
+// GetLoggedTime returns the present logged time. On a backup it is an estimate.
+func (r *Replica) GetLoggedTime() int64 {
+	monotonic, _ := r.host.GetTime()
+	return r.clock.offset + int64(monotonic)
+}
+
+// stampPrepare sets the time of the primary's next prepare.
+func (r *Replica) stampPrepare(header, parent *wire.PrepareHeader) {
+	monotonic, _ := r.host.GetTime()
+	header.Timestamp = max(r.clock.offset+int64(monotonic), parent.Timestamp+1)
+	header.PrepareClock = wire.PrepareClock{
+		CalendarOffset: r.clock.calendarOffset,
+		CalendarLag:    r.clock.calendarLag,
+		BootID:         r.BootID,
+		Monotonic:      monotonic,
+	}
+}
+
+func (r *Replica) describeClocks(state *wire.ReplicaState) {
 	monotonic, wall := r.host.GetTime()
-	lower, upper, isComplete := r.getTimeBounds(int64(monotonic), wall)
-	if isComplete || lower == upper {
-		return lower
-	}
-	offsets := append(make([]int64, 0, wire.MaxReplicaCount), max(wall-int64(monotonic), r.estimateOffset))
-	for _, peer := range r.iterateLivePeers {
-		offsets = append(offsets, max(peer.clocks.wallOffset, peer.clocks.estimateOffset))
-	}
-	return min(selectReached(offsets, r.getMajority())+int64(monotonic), upper)
+	state.Clock, state.Monotonic = wall, monotonic
+	state.TimeEstimate, state.TimeView = r.clock.offset+int64(monotonic), r.clock.view
 }
 
-// getTimeBounds returns zeros without a live majority. isComplete says that every replica is live.
-func (r *Replica) getTimeBounds(monotonic, wall int64) (lower, upper int64, isComplete bool) {
-	clocks := append(make([]int64, 0, wire.MaxReplicaCount), wall)
-	for _, peer := range r.iterateLivePeers {
-		clocks = append(clocks, peer.clocks.wallOffset+monotonic)
+// observeClocks takes the latest state of the peer at index.
+func (r *Replica) observeClocks(index int, state *wire.ReplicaState) {
+	monotonic, _ := r.host.GetTime()
+	clocks := &r.peers[index].clocks
+	clocks.wallOffset, clocks.estimateOffset = state.Clock-int64(monotonic), state.TimeEstimate-int64(monotonic)
+	// A backup's estimate is the primary's time less one delay, so on the primary this is a round trip.
+	isLate := state.TimeView == r.clock.view && r.clock.offset-clocks.estimateOffset > maxClockDelay
+	if isLate || state.TimeView == 0 || state.TimeView < r.clock.view {
+		return
 	}
-	if len(clocks) < r.getMajority() {
-		return 0, 0, false
+	if state.TimeView == state.View && state.Status == wire.StatusNormal && index == r.getPrimaryOfView(state.View) {
+		r.clock.offset, r.clock.view = clocks.estimateOffset, state.View
+	} else if r.IsPrimary() && state.TimeView == r.view && clocks.rate.tick != r.tick {
+		r.sampleRate(&r.peers[index], int64(state.Monotonic-monotonic))
+		r.correctRate()
 	}
-	slices.Sort(clocks)
-	return clocks[len(clocks)-r.getMajority()], clocks[r.getMajority()-1], len(clocks) == r.ReplicaCount
 }
 
-// updateTimeEstimate raises the estimate to the lower bound and to the last timestamp in the log. It
-// also lowers the estimate while every replica is live, so that no drift accumulates. A replica with a
-// slow wall clock does not: a late message lowers the bound, and that replica may never regain it.
-func (r *Replica) updateTimeEstimate() {
-	monotonic, wall := r.host.GetTime()
-	estimate, _, isComplete := r.getTimeBounds(int64(monotonic), wall)
-	// A primary advances its peers' clocks by its own for up to margin, so a timestamp can be that far
-	// ahead. If the estimate adopted it, the next timestamp would add to the error.
-	margin := int64(r.Limits.FailureTicks+1) * int64(TickInterval)
-	if !isComplete || wall < estimate-margin {
-		estimate = max(estimate, r.estimateOffset+int64(monotonic), r.log.getHead().Timestamp-margin)
-	}
-	r.estimateOffset = estimate - int64(monotonic)
+func (r *Replica) hasRateSample(peer *peer) bool {
+	sample := &peer.clocks.rate
+	return sample.view == r.view && sample.incarnation == peer.state.Incarnation &&
+		r.tick-sample.tick <= r.Limits.FailureTicks
 }
+
+func (r *Replica) sampleRate(peer *peer, monotonicOffset int64) {
+	sample := rateSample{view: r.view, incarnation: peer.state.Incarnation, tick: r.tick, monotonicOffset: monotonicOffset}
+	if previous := &peer.clocks.rate; r.hasRateSample(peer) {
+		sample.lead = clamp(previous.lead+monotonicOffset-previous.monotonicOffset, -maxClockDelay, maxClockDelay)
+	}
+	peer.clocks.rate = sample
+}
+
+// correctRate makes logged time advance as far as the monotonic clocks of a majority have. A correction
+// forward also needs the wall clocks, because a message that is less delayed than the last looks the same.
+func (r *Replica) correctRate() {
+	leads := make([]int64, 1, wire.MaxReplicaCount)
+	for _, peer := range r.iteratePeers {
+		if r.hasRateSample(peer) {
+			leads = append(leads, peer.clocks.rate.lead)
+		}
+	}
+	correction := selectReached(leads, r.getMajority())
+	if correction > 0 {
+		correction = clamp(int64(r.GetClockSkew(r.clock.calendarOffset)), 0, correction)
+	}
+	r.clock.offset += correction
+	for _, peer := range r.iteratePeers {
+		peer.clocks.rate.lead -= correction
+	}
+}
+
+func clamp(value, low, high int64) int64 { return min(max(value, low), high) }

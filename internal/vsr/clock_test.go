@@ -63,19 +63,6 @@ func TestFastMonotonicClockInABareMajorityExpiresNothingEarly(t *testing.T) {
 	})
 }
 
-func TestLoggedTimeAdvancesAfterARestartWithASlowClockInABareMajority(t *testing.T) {
-	runWithBareMajority(t, func(c *testCluster, wrong *testNode, stopMinority func()) {
-		wrong.clockOffset = -time.Hour
-		stopMinority()
-		c.expectTimestampError(0, 0)
-		wrong.kill()
-		c.advance(100)
-		wrong.start()
-		c.advance(1000)
-		c.expectTimestampError(-time.Second-2*TickInterval, 0) // The downtime is not counted yet.
-	})
-}
-
 func TestTimePassesAcrossARestartOfAllProcesses(t *testing.T) {
 	runWithBareMajority(t, func(c *testCluster, _ *testNode, stopMinority func()) {
 		stopMinority()

@@ -51,6 +51,7 @@ type testNode struct {
 	isDiverged bool
 	// clockOffset and monotonicOffset are the errors of the node's clocks.
 	clockOffset, monotonicOffset time.Duration
+	bootCount                    uint64
 }
 
 // newTestCluster returns a cluster in normal status in view 1, whose primary is node 1.
@@ -84,6 +85,7 @@ func (n *testNode) start() {
 		ReplicaCount: len(n.cluster.nodes),
 		Limits:       GetDefaultLimits(),
 		Random:       rand.New(rand.NewPCG(1, n.cluster.startCount)),
+		BootID:       1 + n.bootCount,
 	}, DiskState{Metadata: n.disk.metadata, Suffix: slices.Clone(n.disk.log), HasWatermark: n.isWatermarkStored && !isSealed, HasSeal: isSealed}, n)
 }
 
@@ -92,6 +94,7 @@ func (n *testNode) kill() { n.Replica = nil }
 // reboot restarts the node from disk, without its watermark.
 func (n *testNode) reboot(disk testDisk) {
 	n.disk, n.isWatermarkStored = disk.clone(), false
+	n.bootCount++
 	n.start()
 }
 
@@ -100,7 +103,7 @@ func (n *testNode) Send(to int, message *wire.PeerMessage) {
 }
 
 func (n *testNode) GetTime() (time.Duration, int64) {
-	return n.cluster.now + n.monotonicOffset, int64(startWallTime + n.cluster.now + n.clockOffset)
+	return n.cluster.now + n.monotonicOffset + time.Duration(n.bootCount)*time.Hour, int64(startWallTime + n.cluster.now + n.clockOffset)
 }
 
 func (n *testNode) DescribeState(state *wire.ReplicaState) { state.OldestOp = 1 }

@@ -75,6 +75,8 @@ type Config struct {
 	Random *rand.Rand
 	// Buffers, which may be nil, provides the memory of new prepares.
 	Buffers *wire.BufferPool
+	// BootID identifies the monotonic clock of Host.GetTime across restarts. 0 says that the clock is new.
+	BootID uint64
 }
 
 // Metadata is the protocol state that is stored beside the log.

@@ -22,10 +22,9 @@ func (r *Replica) IsPrimary() bool {
 // IsServing reports whether the replica is a primary that expects to commit what it prepares.
 func (r *Replica) IsServing() bool { return r.IsPrimary() && !r.viewChange.isVoting }
 
-// CanPrepare reports whether Prepare may be called. Without a live majority there is no cluster
-// time, and the next timestamp would expire whatever the prepare creates at a stale one.
+// CanPrepare reports whether Prepare may be called.
 func (r *Replica) CanPrepare() bool {
-	return r.IsServing() && r.log.getUnsyncedBytes() < r.Limits.UnsyncedBytes && r.GetClusterTime() != 0
+	return r.IsServing() && r.log.getUnsyncedBytes() < r.Limits.UnsyncedBytes && r.hasLiveMajority()
 }
 
 // Prepare appends packs, whose decoded size is rawSize, to the log as one prepare. The primary
@@ -42,16 +41,17 @@ func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags) 
 	if interval := r.Limits.CheckpointIntervalBytes; offset/interval != parent.Offset/interval {
 		flags |= wire.PrepareCheckpoint
 	}
-	prepare := r.Buffers.NewPrepare(wire.PrepareHeader{
+	header := wire.PrepareHeader{
 		Parent:       parent.Checksum,
 		View:         r.view,
 		Op:           parent.Op + 1,
 		Commit:       r.commit,
-		Timestamp:    max(r.GetClusterTime(), parent.Timestamp+1),
 		Offset:       offset,
 		Flags:        flags,
 		RulesVersion: r.selectRulesVersion(),
-	}, packs)
+	}
+	r.stampPrepare(&header, parent)
+	prepare := r.Buffers.NewPrepare(header, packs)
 	r.log.append(prepare)
 	r.repair.matchOp = prepare.Op
 	message := r.NewMessage(wire.PeerPrepare)

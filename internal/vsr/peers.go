@@ -48,6 +48,14 @@ func (r *Replica) iterateReachablePeers(yield func(int, *peer) bool) {
 	}
 }
 
+func (r *Replica) hasLiveMajority() bool {
+	liveCount := 1
+	for range r.iterateLivePeers {
+		liveCount++
+	}
+	return liveCount >= r.getMajority()
+}
+
 func (r *Replica) isLive(peer *peer) bool { return peer.state.Incarnation != 0 && !r.hasFailed(peer) }
 
 // hasFailed is not the negation of isLive: just after the start, a peer is neither.
@@ -61,9 +69,8 @@ func (r *Replica) observePeer(index int, state *wire.ReplicaState) {
 	if isSameIncarnation && state.Sequence <= peer.state.Sequence {
 		return
 	}
-	monotonic, _ := r.host.GetTime()
 	peer.state, peer.heardTick, peer.isDisconnected = *state, r.tick, false
-	peer.clocks = peerClocks{wallOffset: state.Clock - int64(monotonic), estimateOffset: state.TimeEstimate - int64(monotonic)}
+	r.observeClocks(index, state)
 }
 
 // GetPeerState returns the latest state of a peer, and whether the peer is live.

@@ -34,8 +34,7 @@ type Replica struct {
 	commit uint64
 	log    logSuffix
 	peers  []peer
-	// estimateOffset is the estimate of the time (clock.go) minus the monotonic time.
-	estimateOffset int64
+	clock  loggedClock
 
 	// metadata is what the disk should hold, and durableMetadata what it does hold.
 	metadata, durableMetadata Metadata
@@ -72,8 +71,7 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 	r.view = max(disk.Metadata.View, r.log.getHead().View)
 	r.metadata.View = r.view
 	r.repair = newRepairState(r.log.getHead().Op)
-	monotonic, _ := host.GetTime()
-	r.estimateOffset = r.log.getHead().Timestamp - int64(monotonic)
+	r.restoreClock()
 	for index, peer := range r.iteratePeers {
 		peer.previousGeneration = disk.Metadata.Generations[index]
 	}
@@ -115,7 +113,9 @@ func (r *Replica) GetDurableOp() uint64 { return r.log.durable.Op }
 func (r *Replica) GetPrepare(op uint64) *wire.Prepare { return r.log.getPrepare(op) }
 
 // GetPrimaryIndex returns the primary of the current view.
-func (r *Replica) GetPrimaryIndex() int { return int(r.view % uint64(r.ReplicaCount)) }
+func (r *Replica) GetPrimaryIndex() int { return r.getPrimaryOfView(r.view) }
+
+func (r *Replica) getPrimaryOfView(view uint64) int { return int(view % uint64(r.ReplicaCount)) }
 
 // GetStatistics returns the event counts.
 func (r *Replica) GetStatistics() Statistics { return r.statistics }
@@ -172,7 +172,7 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 // Tick advances the timeouts by TickInterval.
 func (r *Replica) Tick() {
 	r.tick++
-	r.updateTimeEstimate()
+	r.slewClock()
 	if r.tick%r.Limits.HeartbeatTicks == 0 {
 		r.broadcast(wire.PeerHeartbeat)
 		if !r.hasRecoveryTarget() || r.tick%(slowPollFactor*r.Limits.HeartbeatTicks) == 0 {
@@ -230,8 +230,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 	for index := range r.iterateLivePeers {
 		message.HeardMask |= 1 << index
 	}
-	monotonic, wall := r.host.GetTime()
-	message.Clock, message.TimeEstimate = wall, r.estimateOffset+int64(monotonic)
+	r.describeClocks(&message.ReplicaState)
 	r.host.DescribeState(&message.ReplicaState)
 	return message
 }

@@ -154,6 +154,10 @@ func (r *Replica) collectDoViewChanges() {
 		r.pollJoinedPeers()
 		return
 	}
+	if !r.hasLiveMajority() {
+		return // The time of the first op needs their clocks.
+	}
+	r.startClock()
 	r.enterNormalStatus()
 	r.primary = primaryState{progressTick: r.tick}
 	r.repair = newRepairState(r.log.getHead().Op)

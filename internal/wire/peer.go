@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"time"
 )
 
 // MaxReplicaCount is the size of the largest cluster.
@@ -121,8 +122,11 @@ type ReplicaState struct {
 	ExecutedOffset uint64
 	// Clock is the sender's wall clock in Unix nanoseconds.
 	Clock int64
-	// TimeEstimate is a time that a majority had reached, advanced by the sender's monotonic clock.
+	// TimeEstimate is the logged time of the primary of TimeView, advanced by the sender's clock Monotonic.
+	// TimeView is 0 if the sender has no estimate.
 	TimeEstimate int64
+	TimeView     uint64
+	Monotonic    time.Duration
 	// Head is the end of the sender's log, and Durable the end of its synced part.
 	Head, Durable Position
 	// Lost is the end of a log that the sender once synced and can no longer read, or zero.
@@ -158,7 +162,7 @@ type PeerMessage struct {
 	Body        []byte
 }
 
-const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 16 + 24 + 2*2 + 3*8
+const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 16 + 24 + 2*2 + 2*8 + 3*8
 
 // AppendPeerMessageHeader appends the frame up to the slices of GetPayloads, which the caller
 // writes next.
@@ -176,6 +180,7 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 	buffer = append(buffer, m.HistoryID[:]...)
 	buffer = append(appendUint64s(buffer, m.CommitView), m.CommitChecksum[:]...)
 	buffer = appendUint16s(buffer, uint16(m.HeadRulesVersion), uint16(m.MaxRulesVersion))
+	buffer = appendUint64s(buffer, m.TimeView, uint64(m.Monotonic))
 	return appendUint64s(buffer, m.Nonce, m.First, m.Last)
 }
 
@@ -226,6 +231,8 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 
 			HeadRulesVersion: RulesVersion(input.readUint16()),
 			MaxRulesVersion:  RulesVersion(input.readUint16()),
+			TimeView:         input.readUint64(),
+			Monotonic:        time.Duration(input.readUint64()),
 		},
 		Nonce: input.readUint64(),
 		First: input.readUint64(),

@@ -46,6 +46,7 @@ type PrepareHeader struct {
 	Flags PrepareFlags
 	// RulesVersion selects the rules by which every replica, and every later replay, executes the prepare.
 	RulesVersion RulesVersion
+	PrepareClock
 }
 
 // GetPosition returns the position of a log that ends with this prepare.
@@ -63,6 +64,7 @@ func AppendPrepareHeader(buffer []byte, header *PrepareHeader) []byte {
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(header.Flags))
 	buffer = binary.LittleEndian.AppendUint16(buffer, prepareFormatVersion)
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(header.RulesVersion))
+	buffer = appendPrepareClock(buffer, &header.PrepareClock)
 	return append(buffer, make([]byte, end-len(buffer))...)
 }
 
@@ -88,6 +90,7 @@ func ParsePrepareHeader(data []byte) (PrepareHeader, error) {
 		return PrepareHeader{}, fmt.Errorf("prepare has format version %d, expected %d", version, prepareFormatVersion)
 	}
 	header.RulesVersion = RulesVersion(input.readUint16())
+	header.PrepareClock = input.readPrepareClock()
 	if header.Op != 0 && (header.Size < PrepareHeaderSize || header.Size > MaxPrepareSize) {
 		return PrepareHeader{}, fmt.Errorf("prepare size %d is outside %d to %d", header.Size, PrepareHeaderSize, MaxPrepareSize)
 	}

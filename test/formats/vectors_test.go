@@ -64,7 +64,10 @@ func newVectors() map[string]vector {
 		id := multibatch.PackID{Gateway: 6, Sequence: uint64(7 + index)}
 		packs = append(packs, addPackVectors(vectors, name, id, index == 1))
 	}
-	prepare := wire.NewPrepare(wire.PrepareHeader{Parent: wire.Checksum{1}, View: 2, Op: 4, Commit: 3, Timestamp: 5, Offset: 6, Flags: wire.PrepareCheckpoint}, packs)
+	prepare := wire.NewPrepare(wire.PrepareHeader{
+		Parent: wire.Checksum{1}, View: 2, Op: 4, Commit: 3, Timestamp: 5, Offset: 6, Flags: wire.PrepareCheckpoint,
+		RulesVersion: 1, PrepareClock: wire.PrepareClock{CalendarOffset: -7, CalendarLag: 8, BootID: 9, Monotonic: 10},
+	}, packs)
 	bodies := map[wire.PeerMessageType][]byte{
 		wire.PeerRequestChunks:  wire.AppendIndex(wire.AppendIndex(nil, 1), 258),
 		wire.PeerRequestPacks:   wire.AppendIndex(nil, 1),
@@ -78,7 +81,7 @@ func newVectors() map[string]vector {
 			Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, TimeEstimate: 31, Head: newPosition(13), Durable: newPosition(16), Lost: newPosition(19),
 			Checkpoint: wire.CheckpointSummary{Op: 22, Offset: 23, StateHash: wire.Checksum{24}}, Generations: wire.Generations{25, 26, 27, 28, 29, 30},
 			SealWitnessMask: 32, StoppingMask: 36, HistoryID: wire.HistoryID{33}, CommitView: 34, CommitChecksum: wire.Checksum{35},
-			HeadRulesVersion: 36, MaxRulesVersion: 37,
+			HeadRulesVersion: 36, MaxRulesVersion: 37, TimeView: 38, Monotonic: 39,
 		}}
 		if messageType == wire.PeerPrepare || messageType == wire.PeerRepairResponse {
 			message.Prepares = []*wire.Prepare{prepare}

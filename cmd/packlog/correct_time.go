@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/admin"
+)
+
+func init() { registerCommand(groupOperate, newCorrectTimeCommand) }
+
+func newCorrectTimeCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{
+		Use:   "correct-time",
+		Short: "Set the cluster's time to the wall clocks of its replicas",
+		Long: `A running cluster does not follow a step of the wall clocks. Once those of a
+majority of the replicas are right, this command moves the cluster's time to
+them, forward or back. That changes the expiry times that later results show and
+the times of later changes. Every hold, session and idempotency key keeps its
+remaining duration.`,
+		Example: "  packlog correct-time",
+	}, func(ctx context.Context, output io.Writer, client *admin.Client) error {
+		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
+		defer cancel()
+		correction, err := client.CorrectTime(ctx)
+		switch {
+		case err != nil:
+			return err
+		case correction == 0:
+			fmt.Fprintln(output, "The cluster's time agrees with the wall clocks of the replicas. Nothing has changed.")
+		case correction > 0:
+			fmt.Fprintf(output, "The cluster's time moved forward by %s.\n", correction)
+		default:
+			fmt.Fprintf(output, "The cluster's time moved back by %s.\n", -correction)
+		}
+		return nil
+	})
+}

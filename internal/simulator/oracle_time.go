@@ -1,0 +1,67 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	// maxTimeoutShortening is by how much a timeout may end early, in true time.
+	maxTimeoutShortening = 500 * time.Millisecond
+	// maxTimeoutProlongation is by how much it may end late if the primary stays the same.
+	maxTimeoutProlongation = time.Second
+)
+
+// timeOracle compares logged time with true time. Every hold, session and key expires after a fixed
+// interval of logged time, so a bound on all intervals between committed ops bounds them all.
+type timeOracle struct {
+	// leads holds, for each prepare, its logged time minus the true time of its creation.
+	leads map[wire.Checksum]time.Duration
+	// minLead is the lowest lead of a committed op, and maxViewLead the highest of one in view.
+	minLead, maxViewLead time.Duration
+	view                 uint64
+	// hadCommonClockError says that a majority of the wall clocks has been wrong.
+	hadCommonClockError bool
+}
+
+// recordPrepare takes a prepare that is created at the simulated time now.
+func (o *timeOracle) recordPrepare(prepare *wire.Prepare, now time.Duration) {
+	if o.leads == nil {
+		o.leads = map[wire.Checksum]time.Duration{}
+	}
+	o.leads[prepare.Checksum] = time.Duration(prepare.Timestamp) - startWallTime - now
+	if o.hadCommonClockError {
+		return
+	}
+	// Each op may add a nanosecond to keep the timestamps increasing, and a correction is rounded to seconds.
+	maxLead := maxClockError + time.Duration(prepare.Op)
+	if prepare.CalendarOffset != 0 {
+		maxLead += time.Second / 2
+	}
+	lead := time.Duration(prepare.GetCalendarTime()) - startWallTime - now
+	if lead < -wrongClockOffset-time.Hour {
+		failf("op %d has calendar time %d, which comes from no clock", prepare.Op, prepare.GetCalendarTime())
+	}
+	if lead > maxLead {
+		failf("op %d is %v ahead of the true time, although a majority of the clocks is right", prepare.Op, lead)
+	}
+}
+
+// checkCommitted takes the committed prepares in order.
+func (o *timeOracle) checkCommitted(prepare *wire.Prepare) {
+	lead := o.leads[prepare.Checksum]
+	if prepare.Op == 1 {
+		o.minLead = lead
+	}
+	if prepare.View != o.view {
+		o.view, o.maxViewLead = prepare.View, lead
+	}
+	o.minLead, o.maxViewLead = min(o.minLead, lead), max(o.maxViewLead, lead)
+	if lead-o.minLead > maxTimeoutShortening {
+		failf("logged time has gained %v on the true time by op %d, so timeouts end early", lead-o.minLead, prepare.Op)
+	}
+	if o.maxViewLead-lead > maxTimeoutProlongation {
+		failf("logged time has lost %v in view %d by op %d, so timeouts end late", o.maxViewLead-lead, o.view, prepare.Op)
+	}
+}
