@@ -19,7 +19,7 @@ func (e *Executor) Admit(task *Task) {
 	for index := range min(len(batches), sessionPrefetchDistance) {
 		e.sessions.PrefetchSession(batches[index].Session)
 	}
-	e.sessions.BeginPrepare(task.timestamp)
+	e.sessions.BeginPrepare(task.timestamp, task.rulesVersion)
 	for index := range batches {
 		if ahead := index + sessionPrefetchDistance; ahead < len(batches) {
 			e.sessions.PrefetchSession(batches[ahead].Session)

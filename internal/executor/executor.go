@@ -30,6 +30,10 @@ type StateMachine interface {
 	Prefetch(commands []byte)
 	// Execute applies one batch and overwrites every byte of results, one result per event.
 	Execute(commands, results []byte, privileged bool)
+	// IsRefusable reports whether one batch's commands may be refused because the key table is full.
+	IsRefusable(commands []byte) bool
+	// HasSuccess reports whether one batch's results say that any of its events has succeeded.
+	HasSuccess(results []byte) bool
 	// GetNextDeadline returns the time from which BeginPrepare has work to do, or 0.
 	GetNextDeadline() int64
 	// Reload rebuilds derived state after the store was reset or loaded.
@@ -101,7 +105,7 @@ func (e *Executor) Execute(prepare *wire.Prepare, hasReplies bool) []ResultPack 
 // Apply is the third stage: it executes an admitted prepare and leaves its results in task.
 func (e *Executor) Apply(task *Task) {
 	e.prefetchStart(task)
-	e.keys.BeginPrepare(task.timestamp)
+	e.keys.BeginPrepare(task.timestamp, task.rulesVersion)
 	e.stateMachine.BeginPrepare(task.op, task.timestamp, task.rulesVersion)
 
 	commandsStart, resultsOffset, openings := uint32(0), 0, task.openings
@@ -138,9 +142,10 @@ func (e *Executor) applyBatch(batch *decodedBatch, commands, results []byte) {
 	case batch.status == multibatch.StatusDuplicate:
 		batch.status = e.replies.Read(batch.location, &batch.Request, results)
 	case batch.kind == multibatch.KindKeyedRequest:
-		if batch.status = e.keys.Admit(&batch.Request, results); batch.status == multibatch.StatusApplied {
+		batch.status = e.keys.Admit(&batch.Request, results, e.stateMachine.IsRefusable(commands))
+		if batch.status == multibatch.StatusApplied {
 			e.executeCommands(batch, commands, results)
-			e.keys.Record(&batch.Request, results)
+			e.keys.Record(&batch.Request, results, e.stateMachine.HasSuccess(results))
 		}
 	case batch.kind == multibatch.KindQuery:
 		e.executeCommands(batch, commands, results)

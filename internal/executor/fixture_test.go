@@ -42,6 +42,9 @@ func (*counterMachine) AppendTableUsages(usages []statestore.TableUsage) []state
 func (m *counterMachine) GetNextDeadline() int64 { return m.deadline }
 func (m *counterMachine) Reload()                {}
 
+func (m *counterMachine) IsRefusable([]byte) bool { return true }
+func (m *counterMachine) HasSuccess([]byte) bool  { return true }
+
 func (m *counterMachine) Execute(events, results []byte, privileged bool) {
 	executeCounter(m.counter.Mutate(0), m.timestamp, events, results, privileged)
 }
@@ -102,6 +105,7 @@ type fixture struct {
 	stateMachine  executor.StateMachine
 	op            uint64
 	now           int64
+	rulesVersion  wire.RulesVersion
 	maxBatchCount int // Per pack.
 }
 
@@ -127,7 +131,7 @@ func (f *fixture) advanceTime(duration time.Duration) { f.now += int64(duration)
 
 func (f *fixture) newPrepare(packs [][]byte) *wire.Prepare {
 	f.op++
-	return wire.NewPrepare(wire.PrepareHeader{Op: f.op, Timestamp: f.now}, packs)
+	return wire.NewPrepare(wire.PrepareHeader{Op: f.op, Timestamp: f.now, RulesVersion: f.rulesVersion}, packs)
 }
 
 // executePacks executes one prepare and returns the replies of all its packs.

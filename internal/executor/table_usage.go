@@ -21,10 +21,12 @@ func (u *TableUsages) CopyEntries() []statestore.TableUsage { return slices.Clon
 
 // collectTableUsages fills statistics.Tables from the other fields and from the state machine.
 func (e *Executor) collectTableUsages(statistics *Statistics) {
+	overflowKeyBytes, maxOverflowKeyBytes := e.keys.GetOverflowBytes()
 	usages := append(statistics.Tables.entries[:0],
 		newTableUsage("sessions", int64(statistics.SessionCount), int64(e.limits.MaxSessionCount)),
 		newTableUsage("reply_cache_bytes", statistics.ReplyCacheBytes, e.limits.ReplyCacheBytes),
 		newTableUsage("idempotency_key_bytes", statistics.KeyTableBytes, e.limits.KeyTableBytes),
+		newTableUsage("overflow_key_bytes", overflowKeyBytes, maxOverflowKeyBytes),
 	)
 	statistics.Tables.count = len(e.stateMachine.AppendTableUsages(usages))
 }

@@ -57,7 +57,7 @@ func New(t Scope) *Cluster {
 	c := &Cluster{
 		executor: executor.New(store, session.NewDefaultLimits(), inventory.New(store, inventory.Limits{MaxSeatCount: 1 << 20})),
 		builder:  multibatch.NewPackBuilder(multibatch.MaxPackSize),
-		header:   wire.PrepareHeader{Timestamp: StartTime.UnixNano()},
+		header:   wire.PrepareHeader{Timestamp: StartTime.UnixNano(), RulesVersion: wire.LatestRulesVersion},
 	}
 	for index, event := range newVenueEvents(t) {
 		batch := multibatch.NewKeyedBatch("", fmt.Sprint(index), eventview.ViewEventBytes([]reservation.Event{event}))
@@ -107,8 +107,11 @@ func (c *Cluster) Execute(batch multibatch.Batch) multibatch.Reply {
 	return reply
 }
 
-// Submit is Execute with the signature of a gateway node.
+// Submit is Execute with the signature of a gateway node. It logs each batch once, so a request needs no session.
 func (c *Cluster) Submit(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
+	if batch.Kind == multibatch.KindRequest {
+		batch.Kind = multibatch.KindQuery
+	}
 	complete(c.Execute(batch), nil)
 }
 

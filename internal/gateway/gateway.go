@@ -53,6 +53,7 @@ type Gateway struct {
 	unauthenticatedCount int
 	waiting              fifo.Queue[*Client] // paused until the queue has room
 	submissionSize       int
+	pool                 sessionPool
 	isDraining           bool
 
 	packer  packer
@@ -89,6 +90,7 @@ func (g *Gateway) Poll(now time.Duration) (deadline time.Duration) {
 		g.nextMaintenanceTime = now + g.options.MaintenanceInterval
 		g.checkReplicas()
 		g.sweepClients()
+		g.closeIdleSessions()
 	}
 	deadline = min(g.sendPacks(), g.nextMaintenanceTime)
 	if g.admitWaitingClients() {
@@ -101,6 +103,9 @@ func (g *Gateway) Poll(now time.Duration) (deadline time.Duration) {
 // its accepted requests are answered.
 func (g *Gateway) BeginDrain() {
 	g.isDraining = true
+	for len(g.pool.idle) > 0 {
+		g.closeOldestIdleSession()
+	}
 	for index := len(g.clients) - 1; index >= 0; index-- {
 		g.pauseClient(g.clients[index], pauseDraining)
 		g.closeIfDrained(g.clients[index])

@@ -43,7 +43,7 @@ type pack struct {
 	// openTime is when the first batch was added, and sendTime when the pack was last sent.
 	openTime, sendTime time.Duration
 	sendCount          int
-	hasExpired         bool // withdrawExpiredKeyedBatches has run
+	hasExpired         bool // withdrawExpiredWrites has run
 }
 
 // packer holds the open pack and the finished ones, which have consecutive sequences.
@@ -144,7 +144,7 @@ func (g *Gateway) sendPacks() (deadline time.Duration) {
 			if !g.hasWindowRoom(next.rawSize) {
 				return noDeadline
 			}
-			g.withdrawExpiredKeyedBatches(next)
+			g.withdrawExpiredWrites(next)
 			g.sendPack(next)
 		}
 		p.sentCount++
@@ -235,7 +235,7 @@ func (g *Gateway) handleResultPack(resultPack []byte) error {
 		if route.client != nil {
 			g.routeReply(route, reply)
 		} else {
-			g.completeSubmission(route.submission, *reply, nil)
+			g.routeSubmissionReply(route, reply, answered.sendCount)
 		}
 	}
 	if len(p.spares) < maxSparePackCount {

@@ -296,7 +296,7 @@ func TestKeyedRequestIsNotResentAfterItsKeyCouldExpire(t *testing.T) {
 	client.sendRequests(2, 2)
 	h.poll()
 	h.setStatus(0, wire.GatewayStatus{})
-	h.advance(maxKeyedBatchAge)
+	h.advance(maxSubmittedWriteAge)
 	h.setStatus(1, wire.GatewayStatus{View: 1, IsPrimary: true})
 	h.poll()
 	requireEqual(t, "outcome", outcome, ErrAborted)

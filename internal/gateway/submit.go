@@ -12,9 +12,9 @@ import (
 // maxSubmissionOutage is the primary outage beyond which Submit refuses instead of queueing.
 const maxSubmissionOutage = 2 * time.Second
 
-// maxKeyedBatchAge is the age after which a keyed request is no longer transmitted. The cluster
-// remembers a key for at least twice as long, so no transmitted copy finds its key forgotten.
-const maxKeyedBatchAge = 5 * time.Minute
+// maxSubmittedWriteAge is the age after which a submitted write is no longer transmitted. Its caller has
+// timed out by then, and a later copy could find its key evicted or overtake the caller's next requests.
+const maxSubmittedWriteAge = 15 * time.Second
 
 // ErrNotAccepted is wrapped by every error of Submit. The batch was not packed, so it is not applied.
 var ErrNotAccepted = errors.New("the gateway did not accept the request")
@@ -26,21 +26,28 @@ var (
 	ErrShuttingDown = fmt.Errorf("%w: it is shutting down", ErrNotAccepted)
 )
 
-// ErrAborted completes a submission whose gateway stopped, or gave it up after maxKeyedBatchAge.
+// ErrAborted completes a submission whose gateway stopped, or gave it up after maxSubmittedWriteAge.
 // Its outcome is unknown.
 var ErrAborted = errors.New("the gateway gave up the request before its reply arrived")
 
 // submission is a batch that has no connection.
 type submission struct {
-	complete func(multibatch.Reply, error)
-	size     int
+	complete   func(multibatch.Reply, error)
+	size       int
+	batch      multibatch.Batch
+	submitTime time.Duration
 }
 
-// Submit packs a keyed request or a query together with the clients' requests. Unless it returns an
-// error, complete is called exactly once, from a later call of the core, and owns the reply.
+// Submit packs a query, a keyed request or a request together with the clients' requests. For a request
+// the gateway chooses the session and the sequence, and verifies the reply's checksum. Unless Submit returns
+// an error, complete is called exactly once, from a later call of the core, and owns the reply.
 func (g *Gateway) Submit(now time.Duration, batch multibatch.Batch, complete func(multibatch.Reply, error)) error {
 	g.now = now
-	if batch.Kind != multibatch.KindKeyedRequest && batch.Kind != multibatch.KindQuery {
+	switch batch.Kind {
+	case multibatch.KindKeyedRequest, multibatch.KindQuery:
+	case multibatch.KindRequest:
+		batch.Sequence, batch.LowestUnanswered = multibatch.FirstSequence, multibatch.FirstSequence // For validateBatch.
+	default:
 		return fmt.Errorf("%w: batch kind %d needs a client connection", ErrNotAccepted, batch.Kind)
 	}
 	if err := g.validateBatch(&batch); err != nil {
@@ -61,8 +68,25 @@ func (g *Gateway) enqueueSubmission(batch multibatch.Batch, complete func(multib
 		return ErrOverloaded
 	}
 	g.submissionSize += size
-	g.addBatch(batch, route{submission: &submission{complete: complete, size: size}})
+	accepted := &submission{complete: complete, size: size, batch: batch, submitTime: g.now}
+	if batch.Kind == multibatch.KindRequest {
+		g.sendPooledRequest(accepted)
+	} else {
+		g.addBatch(batch, route{submission: accepted, kind: batch.Kind})
+	}
 	return nil
+}
+
+// routeSubmissionReply handles the reply to a submission's batch, whose pack was transmitted sendCount times.
+func (g *Gateway) routeSubmissionReply(route *route, reply *multibatch.Reply, sendCount int) {
+	switch route.kind {
+	case multibatch.KindOpenSession:
+		g.handlePooledRegistration(route.submission, reply)
+	case multibatch.KindRequest:
+		g.handlePooledReply(route.submission, reply, sendCount)
+	default:
+		g.completeSubmission(route.submission, *reply, nil)
+	}
 }
 
 // AbortSubmissions completes every unanswered submission with ErrAborted.
@@ -80,13 +104,16 @@ func (g *Gateway) AbortSubmissions() {
 	abortRoutes(g.packer.routes)
 }
 
-// withdrawExpiredKeyedBatches aborts the keyed requests of a pack that is older than
-// maxKeyedBatchAge, and rebuilds the pack with a batch without effect at each of their indexes.
-func (g *Gateway) withdrawExpiredKeyedBatches(pack *pack) {
-	if pack.hasExpired || g.now-pack.openTime < maxKeyedBatchAge {
+// withdrawExpiredWrites aborts the submitted writes of a pack that is older than
+// maxSubmittedWriteAge, and rebuilds the pack with a batch without effect at each of their indexes.
+func (g *Gateway) withdrawExpiredWrites(pack *pack) {
+	if pack.hasExpired || g.now-pack.openTime < maxSubmittedWriteAge {
 		return
 	}
 	pack.hasExpired = true
+	if !slices.ContainsFunc(pack.routes, isSubmittedWrite) {
+		return
+	}
 	var decoder multibatch.PackDecoder
 	header, batches, err := decoder.Decode(pack.data)
 	if err != nil {
@@ -94,7 +121,7 @@ func (g *Gateway) withdrawExpiredKeyedBatches(pack *pack) {
 	}
 	builder := multibatch.NewPackBuilder(g.options.MaxPackSize)
 	for index, batch := range batches {
-		if batch.Kind == multibatch.KindKeyedRequest {
+		if isSubmittedWrite(pack.routes[index]) {
 			g.completeSubmission(pack.routes[index].submission, multibatch.Reply{}, ErrAborted)
 			batch = multibatch.Batch{Kind: multibatch.KindCloseSession} // no session has ID 0
 		}
@@ -102,6 +129,10 @@ func (g *Gateway) withdrawExpiredKeyedBatches(pack *pack) {
 	}
 	// pack.rawSize keeps its value, as an upper bound.
 	pack.data = builder.Finish(header.ID, !g.options.DisableCompression)
+}
+
+func isSubmittedWrite(route route) bool {
+	return route.submission != nil && route.kind != multibatch.KindQuery && route.kind != multibatch.KindCloseSession
 }
 
 func (g *Gateway) completeSubmission(submission *submission, reply multibatch.Reply, err error) {

@@ -17,7 +17,8 @@ var errKeyConflict = errors.New("the Idempotency-Key was used with a different r
 // Backend is the gateway: it packs a batch together with those of all other clients.
 type Backend interface {
 	// Submit calls complete exactly once, with the committed reply or an error. Only an error that
-	// wraps gateway.ErrNotAccepted proves that the batch is not applied.
+	// wraps gateway.ErrNotAccepted proves that the batch is not applied. The backend gives a batch of
+	// multibatch.KindRequest its session and sequence, and so verifies the checksum of its reply.
 	Submit(batch multibatch.Batch, complete func(multibatch.Reply, error))
 }
 
@@ -41,14 +42,15 @@ func submitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 	reply, err := awaitReply(ctx, backend, batch)
 	switch {
 	case err != nil:
-	case reply.Status == multibatch.StatusConflict:
+	case reply.Status == multibatch.StatusConflict && batch.Kind == multibatch.KindKeyedRequest:
 		err = errKeyConflict
 	case reply.Status == multibatch.StatusTableFull:
-		err = errors.New("the cluster has reached limits.idempotency_key_bytes")
+		err = errors.New("the cluster has reached limits.idempotency_key_bytes and takes new holds only without a key")
 	case !reply.Status.HasResults():
 		err = fmt.Errorf("the cluster answered with status %v", reply.Status)
-	case len(reply.Results) != batch.GetEventCount()*multibatch.ResultSize ||
-		reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence, batch.Events, reply.Results):
+	case len(reply.Results) != batch.GetEventCount()*multibatch.ResultSize,
+		batch.Kind != multibatch.KindRequest &&
+			reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence, batch.Events, reply.Results):
 		err = client.ErrInvalidReply
 	default:
 		results := make([]reservation.Result, batch.GetEventCount())

@@ -48,7 +48,9 @@ func newCaller(t testing.TB, backend Backend) caller {
 func (c caller) send(methodAndPath, key, body string) *httptest.ResponseRecorder {
 	method, path, _ := strings.Cut(methodAndPath, " ")
 	request := httptest.NewRequestWithContext(c.t.Context(), method, path, strings.NewReader(body))
-	request.Header.Set("Idempotency-Key", key)
+	if key != "" {
+		request.Header.Set("Idempotency-Key", key)
+	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	response := httptest.NewRecorder()
 	c.handler.ServeHTTP(response, request)
@@ -107,6 +109,13 @@ func TestRetryThroughAnotherGatewayReturnsTheFirstResult(t *testing.T) {
 	other.expect(200, "GET /v1/shows/1/sections/Stalls", "", "", `"held":0`)
 }
 
+func TestWriteWithoutKeyFollowsTheRulesOfANewSession(t *testing.T) {
+	c := newCaller(t, fakecluster.New(t))
+	c.expect(200, holdPath, "", seatsBody, `"status":"ok"`)
+	c.expect(200, holdPath, "", seatsBody, `"status":"repeated"`)
+	c.expect(200, "POST /v1/operations/set_sale_state", "", `{"show":1,"sale_state":"paused"}`)
+}
+
 func TestQuotedAndBareKeysAreOneKey(t *testing.T) {
 	c := newCaller(t, fakecluster.New(t))
 	for quoted, bare := range map[string]string{`"k1"`: `k1`, `"k\"\\2"`: `k"\2`} {
@@ -163,7 +172,7 @@ func TestBadInputIsNamed(t *testing.T) {
 	} {
 		c.expect(test.statusCode, holdPath, reservation.NewID().String(), strings.Replace(seatsBody, test.old, test.new, 1), test.expected)
 	}
-	c.expect(400, holdPath, "", seatsBody, "Idempotency-Key")
+	c.expect(400, holdPath, strings.Repeat("k", maxKeySize+1), seatsBody, "Idempotency-Key")
 	c.expect(400, "POST /v1/requests", "1", `{"events":[]}`, "0 events")
 	c.expect(400, "POST /v1/requests", "1", `{"events":[{"operation":"lookup_show"},{}]}`, "events[0]")
 	c.expect(400, "POST /v1/requests", "1", `{"events":[{}],"Events":[]}`, "appears twice")

@@ -16,11 +16,14 @@ var (
 	structuredStringEscapes = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
 )
 
-// parseIdempotencyKey returns the key of a write. The quoted and the bare form name the same key.
+// parseIdempotencyKey returns the key of a write, or "" if it has none. The quoted and the bare form name the same key.
 func parseIdempotencyKey(header http.Header) (string, error) {
 	values := header.Values("Idempotency-Key")
-	if len(values) != 1 {
-		return "", jsonapi.NewInputError("the request has %d Idempotency-Key headers, expected 1", len(values))
+	if len(values) == 0 {
+		return "", nil
+	}
+	if len(values) > 1 {
+		return "", jsonapi.NewInputError("the request has %d Idempotency-Key headers, expected at most 1", len(values))
 	}
 	key := values[0]
 	if structuredStringPattern.MatchString(key) {

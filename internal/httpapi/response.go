@@ -67,7 +67,7 @@ func convertError(err error) *apiError {
 	converted := newAPIError(statusCode, code, "%v", err)
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		converted.Outcome = outcomeUnknown
-		converted.Message += "; retry with the same Idempotency-Key"
+		converted.Message += "; repeat the request, with the same Idempotency-Key if it had one"
 	}
 	return converted
 }

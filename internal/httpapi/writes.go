@@ -70,10 +70,12 @@ func (h *handler) execute(ctx context.Context, request *http.Request, principal 
 		return nil, err
 	}
 	batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(encoded)}
-	if isWrite {
+	if key != "" {
 		batch = multibatch.NewKeyedBatch(principal.Name, key, batch.Events)
-		batch.Privileged = principal.Role.IsPrivileged()
+	} else if isWrite {
+		batch.Kind = multibatch.KindRequest
 	}
+	batch.Privileged = isWrite && principal.Role.IsPrivileged()
 	binaryResults, err := submitBatch(ctx, h.options.Backend, batch)
 	if err != nil {
 		return nil, err

@@ -194,7 +194,7 @@ func (n *GatewayNode) GetStatistics() gateway.Statistics {
 	return snapshots[0]
 }
 
-// Submit packs a keyed request or a query together with the clients' requests. batch.Events must
+// Submit packs a query or a request, keyed or not, together with the clients' requests. batch.Events must
 // stay unchanged until complete is called. complete is called exactly once, possibly on an event
 // loop, so it must not block; it owns the reply. An error that wraps gateway.ErrNotAccepted proves
 // that the batch is not applied. After gateway.ErrAborted its outcome is unknown.

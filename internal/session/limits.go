@@ -4,8 +4,12 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
 )
 
 const (
@@ -15,6 +19,16 @@ const (
 	MaxTableBytes = 64 << 30
 	// MaxDuration is the largest value of Limits.IdleTimeout and Limits.KeyWindow.
 	MaxDuration = 365 * 24 * time.Hour
+
+	// DefaultOverflowSessionCount is the default of Limits.OverflowSessionCount.
+	DefaultOverflowSessionCount = 1 << 16
+	// DefaultOverflowKeyBytes is the default of Limits.OverflowKeyBytes.
+	DefaultOverflowKeyBytes = 256 << 20
+	// minOverflowKeyBytes holds the largest entry.
+	minOverflowKeyBytes = (1 + multibatch.MaxEventCount) * keyCellSize
+
+	// endOfTime is later than any expiry.
+	endOfTime = math.MaxInt64
 )
 
 // Array IDs in the state store. They are part of the checkpoint format.
@@ -32,9 +46,17 @@ const (
 	arrayInlineReplies
 )
 
+// These arrays are written only from wire.RulesVersion1 on.
+const (
+	arrayOverflowSessions uint32 = iota + 120
+	arrayOverflowKeyHeader
+	arrayOverflowKeyCells
+	arrayOverflowKeyBuckets
+)
+
 // Limits affect execution results, so every replica needs the same values.
 type Limits struct {
-	// MaxSessionCount is the capacity of the session table.
+	// MaxSessionCount is the number of sessions that are never evicted.
 	MaxSessionCount int
 	// IdleTimeout is the logged time without a batch after which a session expires.
 	IdleTimeout time.Duration
@@ -44,8 +66,22 @@ type Limits struct {
 	// KeyWindow is the logged time for which an idempotency key is remembered.
 	KeyWindow time.Duration
 	// KeyTableBytes bounds the remembered keyed requests. Each takes 32 bytes plus 32
-	// per event. Zero refuses every keyed request.
+	// per event. Zero refuses every refusable keyed request.
 	KeyTableBytes int64
+
+	// OverflowSessionCount and OverflowKeyBytes bound the sessions and the keys beyond the limits above,
+	// which can be evicted. Zero selects the default, which is part of the rules; tests choose smaller ones.
+	OverflowSessionCount int
+	OverflowKeyBytes     int64
+}
+
+func (l Limits) getOverflowSessionCount() int {
+	return cmp.Or(l.OverflowSessionCount, DefaultOverflowSessionCount)
+}
+
+// getSlotCount returns the number of sessions that the table can hold, overflow sessions included.
+func (l Limits) getSlotCount() int {
+	return min(l.MaxSessionCount+l.getOverflowSessionCount(), MaxSessionCount)
 }
 
 // NewDefaultLimits returns the limits of a production cluster.
@@ -72,6 +108,10 @@ func (l Limits) Validate() error {
 		return fmt.Errorf("KeyWindow %v is outside 0s to %v", l.KeyWindow, MaxDuration)
 	case l.KeyTableBytes < 0 || l.KeyTableBytes > MaxTableBytes:
 		return fmt.Errorf("KeyTableBytes %d is outside 0 to %d", l.KeyTableBytes, int64(MaxTableBytes))
+	case l.OverflowSessionCount < 0 || l.OverflowSessionCount%overflowSetSize != 0:
+		return fmt.Errorf("OverflowSessionCount %d is not a multiple of %d", l.OverflowSessionCount, overflowSetSize)
+	case l.OverflowKeyBytes != 0 && l.OverflowKeyBytes < minOverflowKeyBytes:
+		return fmt.Errorf("OverflowKeyBytes %d is below %d", l.OverflowKeyBytes, minOverflowKeyBytes)
 	}
 	return nil
 }

@@ -54,10 +54,10 @@ func newReplyCache(store *statestore.Store, limits Limits) replyCache {
 	maxChargedCount := int(limits.ReplyCacheBytes / segmentSize)
 	return replyCache{
 		headers:        statestore.NewArray[cacheHeader](store, arrayCacheHeader, 1),
-		segmentHeaders: statestore.NewArray[segmentHeader](store, arraySegmentHeaders, maxChargedCount+limits.MaxSessionCount),
+		segmentHeaders: statestore.NewArray[segmentHeader](store, arraySegmentHeaders, maxChargedCount+limits.getSlotCount()),
 		replies: Replies{
-			inlineAreas: statestore.NewArray[[inlineAreaSize]byte](store, arrayInlineReplies, limits.MaxSessionCount),
-			segments:    statestore.NewArray[[segmentSize]byte](store, arraySegments, maxChargedCount+limits.MaxSessionCount),
+			inlineAreas: statestore.NewArray[[inlineAreaSize]byte](store, arrayInlineReplies, limits.getSlotCount()),
+			segments:    statestore.NewArray[[segmentSize]byte](store, arraySegments, maxChargedCount+limits.getSlotCount()),
 		},
 		maxChargedCount: uint32(maxChargedCount),
 	}

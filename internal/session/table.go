@@ -5,6 +5,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // A session ID is a registration serial number, from 1, above the index of its slot.
@@ -50,30 +51,35 @@ type Request struct {
 
 // Table is the session table. BeginPrepare precedes the other calls of each prepare.
 type Table struct {
-	idleTimeout int64
-	headers     *statestore.Array[tableHeader]
-	records     *statestore.Array[record]
-	secrets     *statestore.Array[multibatch.SecretHash]
-	buckets     *statestore.Array[link] // By secret hash.
-	cache       replyCache
-	now         int64
+	maxSessionCount int
+	idleTimeout     int64
+	headers         *statestore.Array[tableHeader]
+	records         *statestore.Array[record]
+	secrets         *statestore.Array[multibatch.SecretHash]
+	buckets         *statestore.Array[link] // By secret hash.
+	cache           replyCache
+	overflowIDs     *statestore.Array[uint64]
+	now             int64
+	hasOverflow     bool // False under wire.RulesVersion0.
 }
 
 // NewTable adds the arrays of a session table to store. The limits must be valid.
 func NewTable(store *statestore.Store, limits Limits) *Table {
 	return &Table{
-		idleTimeout: int64(limits.IdleTimeout),
-		headers:     statestore.NewArray[tableHeader](store, arrayTableHeader, 1),
-		records:     statestore.NewArray[record](store, arraySessions, limits.MaxSessionCount),
-		secrets:     statestore.NewArray[multibatch.SecretHash](store, arraySecrets, limits.MaxSessionCount),
-		buckets:     statestore.NewArray[link](store, arraySecretBuckets, limits.MaxSessionCount),
-		cache:       newReplyCache(store, limits),
+		maxSessionCount: limits.MaxSessionCount,
+		idleTimeout:     int64(limits.IdleTimeout),
+		headers:         statestore.NewArray[tableHeader](store, arrayTableHeader, 1),
+		records:         statestore.NewArray[record](store, arraySessions, limits.getSlotCount()),
+		secrets:         statestore.NewArray[multibatch.SecretHash](store, arraySecrets, limits.getSlotCount()),
+		buckets:         statestore.NewArray[link](store, arraySecretBuckets, limits.MaxSessionCount),
+		cache:           newReplyCache(store, limits),
+		overflowIDs:     statestore.NewArray[uint64](store, arrayOverflowSessions, limits.getOverflowSessionCount()),
 	}
 }
 
 // BeginPrepare sets the logged time, in Unix nanoseconds, and reclaims a bounded number of expired sessions.
-func (t *Table) BeginPrepare(timestamp int64) {
-	t.now = timestamp
+func (t *Table) BeginPrepare(timestamp int64, rulesVersion wire.RulesVersion) {
+	t.now, t.hasOverflow = timestamp, rulesVersion >= wire.RulesVersion1
 	t.sweepExpired()
 	t.cache.expectSessions(t.GetSessionCount())
 }
@@ -104,7 +110,7 @@ func (t *Table) Open(id uint64, secretHash multibatch.SecretHash) (uint64, multi
 			break
 		}
 	}
-	return t.insertSession(&secretHash)
+	return t.registerSession(&secretHash)
 }
 
 // Close removes session id and its cached replies.
@@ -186,11 +192,27 @@ func (t *Table) getBucketIndex(secretHash *multibatch.SecretHash) int {
 	return int(binary.LittleEndian.Uint64(secretHash[:]) % uint64(t.buckets.GetMaxLength()))
 }
 
-func (t *Table) insertSession(secretHash *multibatch.SecretHash) (uint64, multibatch.Status) {
-	header := t.headers.Mutate(0)
-	if int(header.sessionCount) == t.records.GetMaxLength() || header.lastSerial == maxSerial {
+func (t *Table) registerSession(secretHash *multibatch.SecretHash) (uint64, multibatch.Status) {
+	// A session ID has 24 bits for the slot, so the largest limits leave the overflow sessions their share.
+	protectedCount := min(t.maxSessionCount, MaxSessionCount-t.overflowIDs.GetMaxLength())
+	header := t.headers.Get(0)
+	switch {
+	case header.lastSerial == maxSerial, !t.hasOverflow && t.GetSessionCount() >= t.maxSessionCount:
 		return 0, multibatch.StatusTableFull
+	case !t.hasOverflow || t.GetSessionCount() < protectedCount:
+		return t.insertSession(secretHash), multibatch.StatusApplied
 	}
+	entry := t.allocateOverflowEntry(header.lastSerial)
+	if t.GetSessionCount() == t.records.GetMaxLength() {
+		return 0, multibatch.StatusTableFull // Only wire.RulesVersion0 can have filled the last slots.
+	}
+	*entry = t.insertSession(secretHash)
+	return *entry, multibatch.StatusApplied
+}
+
+// insertSession returns the ID of a new session. The table must have a free slot.
+func (t *Table) insertSession(secretHash *multibatch.SecretHash) uint64 {
+	header := t.headers.Mutate(0)
 	slot := header.firstFree
 	if slot != 0 {
 		header.firstFree = t.records.Get(slot.getIndex()).next
@@ -217,7 +239,7 @@ func (t *Table) insertSession(secretHash *multibatch.SecretHash) (uint64, multib
 	}
 	*t.secrets.Mutate(slot.getIndex()) = *secretHash
 	*bucket = slot
-	return id, multibatch.StatusApplied
+	return id
 }
 
 // removeSession frees an occupied slot and returns the number of cache segments that it released.

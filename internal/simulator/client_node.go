@@ -164,6 +164,8 @@ func (c *clientNode) runWorkload() {
 		c.sendDuplicate()
 	case percentile < 14:
 		c.submitKeyedRequest()
+	case percentile >= 92:
+		c.submitKeylessRequest()
 	case percentile < 18:
 		for range c.random.IntN(c.parameters.maxBurstCount) {
 			c.submitRandomRequest()

@@ -16,6 +16,7 @@ const (
 	CounterOp Counter = iota
 	CounterAcknowledgedRequest
 	CounterKeyedRequest
+	CounterKeylessRequest
 	CounterUnknownOutcome
 	CounterNotApplied
 	CounterDuplicate
@@ -50,7 +51,8 @@ const (
 )
 
 var counterNames = [counterCount]string{
-	"op", "acknowledged_request", "keyed_request", "unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
+	"op", "acknowledged_request", "keyed_request", "keyless_request",
+	"unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
 	"reply_cache_full", "table_full", "view_change", "truncation", "rollback", "repaired_prepare", "checkpoint", "state_transfer",
 	"recovery", "missing_copy", "crash_in_storage_call", "failed_sync", "old_disk", "empty_disk", "former_machine",
 	"resumed_old_process", "fenced_old_process", "sealed_start",

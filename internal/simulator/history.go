@@ -18,7 +18,9 @@ type history struct {
 	model         *model.Model
 	sessions      map[uint64]*sessionRecord
 	keyedRequests map[requestKey]*requestRecord
-	counters      *Counters
+	// keylessRequests is indexed by the bytes of the events.
+	keylessRequests map[string]*requestRecord
+	counters        *Counters
 
 	packDecoder   multibatch.PackDecoder
 	resultDecoder multibatch.ResultDecoder
@@ -43,10 +45,11 @@ type requestRecord struct {
 
 func newHistory(limits inventory.Limits, counters *Counters) history {
 	return history{
-		model:         model.New(limits.ExpiredRetentionSeconds),
-		sessions:      map[uint64]*sessionRecord{},
-		keyedRequests: map[requestKey]*requestRecord{},
-		counters:      counters,
+		model:           model.New(limits.ExpiredRetentionSeconds),
+		sessions:        map[uint64]*sessionRecord{},
+		keyedRequests:   map[requestKey]*requestRecord{},
+		keylessRequests: map[string]*requestRecord{},
+		counters:        counters,
 	}
 }
 
@@ -81,7 +84,11 @@ func (h *history) checkBatch(op uint64, batch *multibatch.Batch, reply *multibat
 	h.counters.addStatus(reply.Status)
 	switch batch.Kind {
 	case multibatch.KindRequest:
-		h.checkRequest(op, batch, reply)
+		if h.sessions[batch.Session] == nil && h.keylessRequests[string(batch.Events)] != nil {
+			h.checkKeylessRequest(op, batch, reply)
+		} else {
+			h.checkRequest(op, batch, reply)
+		}
 	case multibatch.KindKeyedRequest:
 		h.checkKeyedRequest(op, batch, reply)
 	case multibatch.KindQuery:

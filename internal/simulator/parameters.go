@@ -89,7 +89,9 @@ func drawParameters(random *rand.Rand) parameters {
 	}
 	p.session = session.Limits{
 		MaxSessionCount: 48, IdleTimeout: time.Hour, ReplyCacheBytes: drawOneOf[int64](random, 0, 3, 64) << 10,
-		KeyWindow: 2 * wrongClockOffset, KeyTableBytes: drawOneOf[int64](random, 1, 8) << 10,
+		KeyWindow: 2 * wrongClockOffset, KeyTableBytes: drawOneOf[int64](random, 0, 1, 8) << 10,
+		// The oracle expects that no key is evicted.
+		OverflowSessionCount: 16, OverflowKeyBytes: 1 << 20,
 	}
 	if p.hasExpiringSessions {
 		p.session.MaxSessionCount = p.clientCount + random.IntN(3)

@@ -25,7 +25,11 @@ func (s *simulation) submitKeyedRequest() {
 	batch, gateway := s.keyedBatches[index], drawOneOf(s.random, s.gateways...)
 	gateway.dispatch(func() {
 		// A gateway that is overloaded or has no primary refuses the batch.
-		_ = gateway.core.Submit(s.now, batch, func(reply multibatch.Reply, _ error) { history.checkKeyedReply(&batch, &reply) })
+		_ = gateway.core.Submit(s.now, batch, func(reply multibatch.Reply, err error) {
+			if err == nil { // Otherwise the gateway has given up, and the outcome is unknown.
+				history.checkKeyedReply(&batch, &reply)
+			}
+		})
 		gateway.poll()
 	})
 }

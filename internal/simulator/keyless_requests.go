@@ -1,0 +1,60 @@
+package simulator
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/eventview"
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+)
+
+// submitKeylessRequest acts like an HTTP caller without an idempotency key. The gateway chooses the
+// session, so the history recognizes the request by its events.
+func (s *simulation) submitKeylessRequest() {
+	history := &s.oracle.history
+	events := eventview.ViewEventBytes(s.generator.GenerateRequest())
+	if history.keylessRequests[string(events)] != nil {
+		return
+	}
+	request := &requestRecord{events: events}
+	history.keylessRequests[string(events)] = request
+	complete := func(reply multibatch.Reply, err error) { checkKeylessCompletion(request, &reply, err) }
+	node := drawOneOf(s.random, s.gateways...)
+	node.dispatch(func() {
+		if err := node.core.Submit(s.now, multibatch.Batch{Kind: multibatch.KindRequest, Events: events}, complete); err != nil {
+			complete(multibatch.Reply{}, err)
+		}
+		node.poll()
+	})
+}
+
+// checkKeylessRequest checks one logged copy.
+func (h *history) checkKeylessRequest(op uint64, batch *multibatch.Batch, reply *multibatch.Reply) {
+	request := h.keylessRequests[string(batch.Events)]
+	if reply.Status == multibatch.StatusApplied {
+		if request.results != nil {
+			failf("P4: op %d applies a keyless request in session %#x, which op %d has applied", op, batch.Session, request.op)
+		}
+		h.applyRequest(op, batch, request)
+		h.counters[CounterKeylessRequest]++
+	}
+	checkKeylessCompletion(request, reply, nil)
+}
+
+func checkKeylessCompletion(request *requestRecord, reply *multibatch.Reply, err error) {
+	switch {
+	case errors.Is(err, gateway.ErrNotAccepted):
+		if request.results != nil {
+			failf("a keyless request that op %d has applied fails with %q", request.op, err)
+		}
+		request.outcome = clientcore.OutcomeNotApplied
+	case errors.Is(err, gateway.ErrAborted):
+	case err != nil, reply.Status == multibatch.StatusGap, reply.Status == multibatch.StatusBusy:
+		failf("a keyless request gets status %s and error %v", reply.Status, err)
+	case reply.Status.HasResults() && !bytes.Equal(reply.Results, request.results):
+		failf("P3: a keyless request gets status %s and results\n%+v, but the model gives\n%+v", reply.Status,
+			eventview.ViewResults(reply.Results), eventview.ViewResults(request.results))
+	}
+}
