@@ -31,6 +31,7 @@ func TestOperationsFollowTheLifeOfASeat(t *testing.T) {
 	expectState(reservation.SeatSold)(c.Confirm(ctx, seats, order))
 	expectState(reservation.SeatSold)(c.Transfer(ctx, seats, order, gift, gift))
 	expectState(reservation.SeatFree)(c.Refund(ctx, seats, gift))
+	order = reservation.ID{3} // The transfer has ended the first order.
 	expectState(reservation.SeatHeld)(c.HoldBestAvailable(ctx, fakecluster.Show, section, 2, order, order, 60))
 	expectState(reservation.SeatFree)(c.Release(ctx, getSeats(0, 1), order))
 	expectState(reservation.SeatHeld)(c.Lookup(ctx, fakecluster.Show, section, 1))

@@ -24,9 +24,10 @@ import (
 )
 
 const (
-	orderID   = "0b5e0c7a9d2f4e51a3c86f1d2b7e4a90"
-	holdPath  = "POST /v1/operations/hold"
-	seatsBody = `{"show":1,"section":"Stalls","row":"B","seat":"3","quantity":2,"reservation_id":"` + orderID + `"}`
+	orderID     = "0b5e0c7a9d2f4e51a3c86f1d2b7e4a90"
+	nextOrderID = "7c1f3e9b5a2d4c60b8e7f4a1d3c29e05"
+	holdPath    = "POST /v1/operations/hold"
+	seatsBody   = `{"show":1,"section":"Stalls","row":"B","seat":"3","quantity":2,"reservation_id":"` + orderID + `"}`
 )
 
 type backendFunc func(multibatch.Batch, func(multibatch.Reply, error))
@@ -80,8 +81,8 @@ func TestSaleWithLabels(t *testing.T) {
 	c.expect(200, "GET /v1/shows/1/section-ids/0/seats?first_seat_index=23&limit=70", "", "",
 		`"seats":[{"seat_index":23,"row":"B","seat":"4","state":"sold"},{"seat_index":24,"row":"B","seat":"5","state":"free"}`, `"next_seat_index":93`)
 	c.expect(200, "POST /v1/operations/refund", "4", seatsBody, `"state":"free"`)
-	c.expect(200, "POST /v1/operations/hold_best_available", "5", `{"show":1,"section":"Stalls","reservation_id":"`+orderID+`"}`, `"seats":[{"row":"A","seat":"1"}]`)
-	c.expect(200, holdPath, "6", `{"show":1,"section":"Lawn","seat_index":0,"quantity":4,"reservation_id":"`+orderID+`"}`)
+	c.expect(200, "POST /v1/operations/hold_best_available", "5", `{"show":1,"section":"Stalls","reservation_id":"`+nextOrderID+`"}`, `"seats":[{"row":"A","seat":"1"}]`)
+	c.expect(200, holdPath, "6", `{"show":1,"section":"Lawn","seat_index":0,"quantity":4,"reservation_id":"`+nextOrderID+`"}`)
 	c.expect(200, "GET /v1/shows/1/sections/Lawn", "", "", `"held":4`, `"is_pool":true`)
 }
 
