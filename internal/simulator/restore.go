@@ -61,13 +61,16 @@ func (s *simulation) takeBackup(node *replicaNode) {
 // proves committed. Every acknowledged request is at or before that op.
 func (s *simulation) waitUntilArchived() {
 	s.waitUntil("the last op is archived", func() bool {
-		var archivedOp uint64
+		var archivedOp, committedOp uint64
 		for _, node := range s.replicas {
 			if node.core != nil {
 				archivedOp = max(archivedOp, node.storage.Log.GetStatus().ArchivedOp)
+				_, lastOp := node.core.GetCommittedRange()
+				committedOp = max(committedOp, lastOp)
 			}
 		}
-		return archivedOp == uint64(len(s.oracle.log))
+		// A backup can hold a committed op that the oracle learns only when a replica executes it.
+		return archivedOp == uint64(len(s.oracle.log)) && committedOp <= archivedOp
 	})
 }
 
