@@ -3,6 +3,7 @@ import { X509Certificate } from 'node:crypto';
 import { createSecureContext, type SecureContext } from 'node:tls';
 import { getErrorMessage, PacklogError } from './errors.js';
 import { MAX_TOKEN_SIZE } from './frames.js';
+import { Resolver } from './resolver.js';
 import type { ClientConfig, Credential } from './types.js';
 import { checkInteger, createValueError, MAX_TIMEOUT_MS, parseId } from './values.js';
 
@@ -21,6 +22,8 @@ export interface Address {
 export interface Settings {
   addresses: Address[];
   secureContext: SecureContext | undefined;
+  revokedCertificates: ReadonlySet<bigint>;
+  resolver: Resolver;
   token: string;
   clusterId: string | undefined;
   requestTimeoutMs: number;
@@ -38,6 +41,8 @@ export async function loadSettings(config: ClientConfig): Promise<Settings> {
     return {
       addresses: [...new Set(addresses)].map(parseAddress),
       secureContext: credential && createSecureContext({ ca: credential.authority, minVersion: 'TLSv1.3' }),
+      revokedCertificates: new Set(credential?.revoked_certificates?.map((serial) => BigInt(`0x${serial}`))),
+      resolver: new Resolver(),
       token: credential?.token ?? '',
       clusterId: config.clusterId === undefined ? undefined : parseId('clusterId', config.clusterId),
       requestTimeoutMs: checkInteger(
@@ -76,7 +81,7 @@ async function loadCredential({ credential, credentialFile }: ClientConfig): Pro
 }
 
 function checkCredential(name: string, content: unknown): Credential {
-  const { authority, token } = (content ?? {}) as Record<string, unknown>;
+  const { authority, token, revoked_certificates = [] } = (content ?? {}) as Record<string, unknown>;
   if (typeof authority !== 'string' || typeof token !== 'string') {
     throw new Error(`${name} lacks the string authority or token`);
   }
@@ -86,5 +91,9 @@ function checkCredential(name: string, content: unknown): Credential {
   } catch (error) {
     throw new Error(`the authority of ${name} is not a PEM certificate`, { cause: error });
   }
-  return { authority, token };
+  const isSerialNumber = (value: unknown): value is string => typeof value === 'string' && /^[\da-f]+$/i.test(value);
+  if (!Array.isArray(revoked_certificates) || !revoked_certificates.every(isSerialNumber)) {
+    throw createValueError(`revoked_certificates of ${name}`, revoked_certificates, 'hexadecimal serial numbers');
+  }
+  return { authority, token, revoked_certificates };
 }

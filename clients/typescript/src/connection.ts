@@ -1,10 +1,13 @@
 import { connect as connectTcp, type Socket } from 'node:net';
-import { connect as connectTls, type SecureContext } from 'node:tls';
-import type { Address } from './config.js';
+import { checkServerIdentity, connect as connectTls, type PeerCertificate } from 'node:tls';
+import type { Address, Settings } from './config.js';
 import { encodePing, FrameReader, type GatewayFrame } from './frames.js';
+import type { Resolver } from './resolver.js';
 
 const SERVER_NAME = 'node.packlog.internal';
 const TICK_INTERVAL_MS = 100;
+/** Precedes CONNECT_TIMEOUT_MS. It is longer than the 5 s after which a resolver asks its second name server. */
+const LOOKUP_TIMEOUT_MS = 8000;
 const CONNECT_TIMEOUT_MS = 3000;
 const PING_DELAY_MS = 500;
 const PING_TIMEOUT_MS = 1500;
@@ -21,14 +24,25 @@ export interface ConnectionHandler {
   isAwaitingFrame(): boolean;
 }
 
+function checkCertificate(certificate: PeerCertificate, revokedCertificates: ReadonlySet<bigint>): Error | undefined {
+  if (revokedCertificates.has(BigInt(`0x${certificate.serialNumber}`))) {
+    return new Error(`the certificate of ${String(certificate.subject.CN)} is revoked`);
+  }
+  return checkServerIdentity(SERVER_NAME, certificate);
+}
+
 /** One TCP or TLS connection to a gateway, with its framing and liveness check. */
 export class Connection {
   /** The time of the connection attempt, from performance.now. */
   readonly startTime = performance.now();
   readonly #handler: ConnectionHandler;
+  readonly #host: string;
+  readonly #resolver: Resolver;
   readonly #socket: Socket;
   readonly #reader = new FrameReader();
   readonly #tickTimer = setInterval(() => this.#checkLiveness(), TICK_INTERVAL_MS);
+  /** The end of the lookup, or startTime. */
+  #dialTime = this.startTime;
   #isConnected = false;
   #isDestroyed = false;
   #silenceStartTime = 0;
@@ -37,16 +51,26 @@ export class Connection {
   /** Connects, and sends hello once the gateway's certificate is verified. */
   constructor(
     { host, port }: Address,
-    secureContext: SecureContext | undefined,
+    { secureContext, revokedCertificates, resolver }: Settings,
     hello: Buffer,
     handler: ConnectionHandler,
   ) {
     this.#handler = handler;
+    this.#host = host;
+    this.#resolver = resolver;
+    const target = { host, port, lookup: resolver.lookUp, autoSelectFamily: true };
     this.#socket = secureContext
-      ? connectTls({ host, port, secureContext, servername: SERVER_NAME, rejectUnauthorized: true })
-      : connectTcp({ host, port });
+      ? connectTls({
+          ...target,
+          secureContext,
+          servername: SERVER_NAME,
+          rejectUnauthorized: true,
+          checkServerIdentity: (_name, certificate) => checkCertificate(certificate, revokedCertificates),
+        })
+      : connectTcp(target);
     this.#socket
       .setNoDelay(true)
+      .once('lookup', () => (this.#dialTime = performance.now()))
       .once(secureContext ? 'secureConnect' : 'connect', () => {
         this.#isConnected = true;
         this.#silenceStartTime = performance.now();
@@ -102,7 +126,10 @@ export class Connection {
   #checkLiveness(): void {
     const now = performance.now();
     if (!this.#isConnected) {
-      if (now - this.startTime >= CONNECT_TIMEOUT_MS) {
+      const pendingLookup = this.#resolver.describePendingLookup(this.#host);
+      if (pendingLookup !== undefined) {
+        if (now - this.startTime >= LOOKUP_TIMEOUT_MS) this.#reportFailure(new Error(pendingLookup));
+      } else if (now - this.#dialTime >= CONNECT_TIMEOUT_MS) {
         this.#reportFailure(new Error(`not connected within ${CONNECT_TIMEOUT_MS} ms`));
       }
       return;

@@ -73,7 +73,8 @@ export class Session implements ConnectionHandler {
 
   /** Returns the error for a wait that lasted timeoutMs. It names the last connection failure. */
   createTimeoutError(timeoutMs: number): PacklogError {
-    const suffix = this.#lastFailure === undefined ? '' : `; last failure: ${this.#lastFailure}`;
+    const failure = this.#settings.resolver.describePendingLookup(this.#failover.address.host) ?? this.#lastFailure;
+    const suffix = failure === undefined ? '' : `; last failure: ${failure}`;
     return new PacklogError('timeout', `no reply within ${timeoutMs} ms${suffix}`);
   }
 
@@ -270,9 +271,9 @@ export class Session implements ConnectionHandler {
   }
 
   #openConnection(): void {
-    const { token, secureContext } = this.#settings;
+    const { token } = this.#settings;
     const hello = encodeHello({ clusterId: this.#clusterId, session: this.#id, secret: this.#secret, token });
-    this.#connection = new Connection(this.#failover.address, secureContext, hello, this);
+    this.#connection = new Connection(this.#failover.address, this.#settings, hello, this);
   }
 
   #dropConnection(): void {

@@ -70,6 +70,8 @@ export interface Credential {
   /** The PEM certificate of the cluster's authority. */
   authority: string;
   token: string;
+  /** The hexadecimal serial numbers of the node certificates to which the token must not be sent. */
+  revoked_certificates?: readonly string[] | undefined;
 }
 
 /** The settings of a Client. */

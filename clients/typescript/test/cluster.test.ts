@@ -1,5 +1,7 @@
 import assert from 'node:assert/strict';
+import { X509Certificate } from 'node:crypto';
 import { readFile } from 'node:fs/promises';
+import { join } from 'node:path';
 import { rootCertificates } from 'node:tls';
 import { after, before, describe, it, type TestContext } from 'node:test';
 import {
@@ -228,6 +230,18 @@ for (const usesTls of [false, true]) {
           PacklogError,
           'unreachable',
           /certificate/,
+        );
+        const revoked_certificates = await Promise.all(
+          [0, 1].map(async (index) => {
+            const path = join(cluster.directory, `packlog-data/credentials/gateway-${index}.pem`);
+            return new X509Certificate(await readFile(path)).serialNumber.toLowerCase();
+          }),
+        );
+        await assertFailure(
+          Client.connect({ addresses, credential: { ...credential, revoked_certificates } }),
+          PacklogError,
+          'unreachable',
+          /the certificate of gateway-\d is revoked/,
         );
         await assertFailure(Client.connect({ addresses }), PacklogError, 'unreachable', /credentialFile/);
         await cluster.runCommand('credentials', 'revoke', 'sales');
