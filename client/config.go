@@ -95,7 +95,7 @@ func newTCPDialer(addresses []string) func(context.Context, string) (net.Conn, e
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		timer := time.AfterFunc(slowLookupDuration, func() {
 			if resolver.Default.CheckPending(address) != nil {
-				resolver.Default.WaitForAddresses(ctx, addresses)
+				resolver.Default.StartLookups(addresses...)
 			}
 		})
 		defer timer.Stop()

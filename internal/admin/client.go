@@ -37,6 +37,9 @@ type Client struct {
 
 // NewClient returns a client. credential is nil for a cluster without TLS.
 func NewClient(cluster *config.Cluster, credential *credentials.Client) *Client {
+	for _, node := range cluster.Replicas {
+		resolver.Default.StartLookups(node.AdminAddress)
+	}
 	return &Client{cluster: cluster, credential: credential, httpClient: &http.Client{Transport: &http.Transport{
 		DialContext:         resolver.Default.NewDialFunc(&net.Dialer{Timeout: connectTimeout}),
 		TLSClientConfig:     credential.NewTLSConfig(),

@@ -141,15 +141,28 @@ func (r *Resolver) runLookup(host string, entry *hostEntry) {
 	entry.lookupDone = nil
 }
 
+// StartLookups starts the lookups of the hosts of addresses, so that a caller that dials one after
+// the other waits for slow DNS only once.
+func (r *Resolver) StartLookups(addresses ...string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, address := range addresses {
+		host, _, _ := net.SplitHostPort(address)
+		if _, isLiteral := parseLiteral(host); !isLiteral {
+			r.startLookup(host)
+		}
+	}
+}
+
 // WaitForAddresses looks up the hosts of addresses concurrently, and returns when each has a result
 // or ctx ends. Callers run it before a step whose timeout is shorter than a slow lookup.
 func (r *Resolver) WaitForAddresses(ctx context.Context, addresses []string) {
-	var lookups sync.WaitGroup
+	r.StartLookups(addresses...)
 	for _, address := range addresses {
-		// A later Dial reports the failure.
-		lookups.Go(func() { _, _ = r.ResolveAddress(ctx, address) })
+		if r.CheckPending(address) != nil {
+			_, _ = r.ResolveAddress(ctx, address) // A later Dial reports the failure.
+		}
 	}
-	lookups.Wait()
 }
 
 // CheckPending returns an error that names DNS if the host of address waits for its first result.

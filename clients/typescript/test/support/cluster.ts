@@ -124,6 +124,7 @@ export class Cluster {
     for (const kind of ['replica', 'gateway'] as const) {
       for (let index = 0; index < NODE_COUNTS[kind]; index++) this.startNode(kind, index);
     }
+    await this.runCommand('bootstrap');
     await this.waitUntilHealthy();
   }
 }
