@@ -19,7 +19,7 @@ func newHoldCommand() *cobra.Command {
 		Short: "Hold seats for a reservation",
 		Long: `Hold all the named seats or none. Without --seat and --seat-index, hold the best
 available adjacent seats of the section, or tickets of a pool. Repeating the
-command with the same --reservation takes nothing twice.`,
+same command with the same --reservation takes nothing twice.`,
 		Example: `  packlog hold --show 1 --section Stalls --row A --seat 1,2 --reservation 0b5e0c7a9d2f4e51a3c86f1d2b7e4a90
   packlog hold --show 1 --section Stalls --quantity 4 --hold-timeout 5m
   packlog hold --show 1 --section-id 0 --seat-index 17`,
@@ -29,10 +29,12 @@ command with the same --reservation takes nothing twice.`,
 	flags.addRangeFlags(command)
 	requireSection(command)
 	addTextFlag(command, &event.ReservationID, "reservation", "reservation `ID`: 32 hexadecimal digits or a UUID (default: random)")
-	addTextFlag(command, &event.CustomerID, "customer", "customer `ID`, to which the show's limit applies (default: all zeros)")
+	addTextFlag(command, &event.CustomerID, "customer", "customer `ID`, to which the show's limit applies (default: a customer of its own)")
 	addSecondsFlag(command, &event.TimeoutSeconds, "hold-timeout", "`duration` of the hold (default 15m, or the show's hold limit)")
 	addTextFlag(command, &event.UserData, "user-data", "up to 32 bytes in `hex`, stored with each seat")
 	addNumberFlag(command, &event.LineIndex, "line-index", "`number` that tells apart several best-available groups of one reservation in one section")
+	command.Flags().BoolVar(&event.IsExclusiveLine, "exclusive-line", false,
+		"fail if the reservation has this line in another section; use it to try one section after another")
 
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
 		if event.ReservationID == nil {

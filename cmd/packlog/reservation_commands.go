@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -73,14 +74,28 @@ the command addresses the whole reservation; the seat flags select a part.`,
 	addTextFlag(command, &flags.event.ReservationID, "reservation", "reservation `ID`")
 	requireFlags(command, "reservation")
 	flags.addRangeFlags(command)
+	if operation != reservation.OperationTransfer {
+		addTextFlag(command, &flags.event.CustomerID, "customer", "fail unless the reservation belongs to this customer `ID`")
+	}
+	var isExpiredOnly bool
+	if operation == reservation.OperationRelease {
+		command.Flags().BoolVar(&isExpiredOnly, "expired", false, "remove only the expired holds, so that the rest can be confirmed")
+	}
 	if addFlags != nil {
 		addFlags(command, &flags.event)
 	}
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
-		if flags.hasLocation() || command.Flags().Changed("row") {
+		hasLocation := flags.hasLocation() || command.Flags().Changed("row")
+		expand := session.service.ExpandReservation
+		switch {
+		case hasLocation && isExpiredOnly:
+			return errors.New("--expired excludes the show, section and seat flags")
+		case hasLocation:
 			return session.applyEvents(ctx, flags.getEvents()...)
+		case isExpiredOnly:
+			expand = session.service.ExpandExpiredHolds
 		}
-		events, err := session.service.ExpandReservation(ctx, flags.event)
+		events, err := expand(ctx, flags.event)
 		if err != nil {
 			return err
 		}

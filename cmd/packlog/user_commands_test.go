@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -93,6 +94,22 @@ func TestUserCommandsNameBadInput(t *testing.T) {
 	s.expect(1, "confirm ORDER --show 1", "needs section")
 	s.expect(1, "lookup ORDER --show 1", "excludes")
 	s.expect(exitCodeRejected, "hold --show 1 --section Stall", `section "Stall" of show 1`)
+}
+
+func TestOrderWithAnExpiredHoldIsSoldInPartOnlyOnPurpose(t *testing.T) {
+	cluster := fakecluster.New(t)
+	s := userShell{t, cluster.StartGateway(t, fakecluster.GatewayOptions{}).Address}
+	s.expect(0, "hold ORDER --show 1 --section Stalls --row A --seat 1 --hold-timeout 1m")
+	s.expect(0, "hold ORDER --show 1 --section Stalls --row A --seat 2 --hold-timeout 24h")
+	s.expect(exitCodeRejected, "release ORDER --expired", "no expired hold")
+	for range 3 {
+		cluster.AdvanceTime(62 * time.Minute)
+		s.expect(exitCodeRejected, "confirm ORDER", "hold_expired")
+		s.expect(exitCodeRejected, "extend ORDER --hold-timeout 48h", "hold_expired")
+	}
+	s.expect(0, "release ORDER --expired", "A-1 expired")
+	s.expect(exitCodeRejected, "confirm ORDER --customer GIFT", "customer_mismatch")
+	s.expect(0, "confirm ORDER", "A-2 sold")
 }
 
 func TestAmbiguousFlagsChangeNothing(t *testing.T) {

@@ -28,6 +28,8 @@ type Event struct {
 	// Quantity counts consecutive seat indexes, within Row if Seat is set. The default is 1.
 	Quantity  *uint16 `json:"quantity,omitempty"`
 	LineIndex *uint32 `json:"line_index,omitempty"`
+	// IsExclusiveLine makes LineIndex unique among the show's sections.
+	IsExclusiveLine bool `json:"exclusive_line,omitempty"`
 
 	ReservationID       *reservation.ID `json:"reservation_id,omitempty"`
 	CustomerID          *reservation.ID `json:"customer_id,omitempty"`
@@ -112,10 +114,10 @@ func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros16
 var operationFields = [256]struct{ required, optional fieldSet }{
 	reservation.OperationHold:               {fieldsOfTicket, fieldQuantity | fieldCustomerID | fieldTimeout | fieldUserData},
 	reservation.OperationHoldBestAvailable:  {fieldsOfSection | fieldReservationID, fieldQuantity | fieldLineIndex | fieldCustomerID | fieldTimeout | fieldUserData},
-	reservation.OperationConfirm:            {fieldsOfTicket, fieldQuantity | fieldUserData},
-	reservation.OperationRelease:            {fieldsOfTicket, fieldQuantity},
-	reservation.OperationExtend:             {fieldsOfTicket | fieldTimeout, fieldQuantity},
-	reservation.OperationRefund:             {fieldsOfTicket, fieldQuantity},
+	reservation.OperationConfirm:            {fieldsOfTicket, fieldQuantity | fieldCustomerID | fieldUserData},
+	reservation.OperationRelease:            {fieldsOfTicket, fieldQuantity | fieldCustomerID},
+	reservation.OperationExtend:             {fieldsOfTicket | fieldTimeout, fieldQuantity | fieldCustomerID},
+	reservation.OperationRefund:             {fieldsOfTicket, fieldQuantity | fieldCustomerID},
 	reservation.OperationTransfer:           {fieldsOfTicket | fieldTargetReservationID | fieldCustomerID, fieldQuantity | fieldUserData},
 	reservation.OperationLookup:             {fieldsOfSeat, 0},
 	reservation.OperationLookupAvailability: {fieldsOfSection, 0},
@@ -165,6 +167,8 @@ func (e *Event) validate() error {
 		return NewInputError("section and section_id exclude each other")
 	case e.Seat != "" && e.SeatIndex != nil:
 		return NewInputError("seat and seat_index exclude each other")
+	case e.IsExclusiveLine && e.Operation != reservation.OperationHoldBestAvailable:
+		return NewInputError("%v does not take exclusive_line", e.Operation)
 	case e.Row != "" && e.Seat == "":
 		return NewInputError("row needs seat")
 	case e.Operation == reservation.OperationCreateShow && e.SaleState == reservation.SaleClosed:
@@ -192,6 +196,9 @@ func (e *Event) encode() reservation.Event {
 		event.Value = uint32(e.SaleState)
 	} else if e.SaleState == reservation.SalePaused {
 		event.Flags |= reservation.FlagPaused
+	}
+	if e.IsExclusiveLine {
+		event.Flags |= reservation.FlagExclusiveLine
 	}
 	if e.IsLinked {
 		event.Flags |= reservation.FlagLinked

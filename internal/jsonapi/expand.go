@@ -3,29 +3,58 @@ package jsonapi
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// ExpandReservation returns template once per range of consecutive seats of its reservation, which
-// must be set. A release or an extension addresses the held seats, and a refund or a transfer the
-// sold ones. If there are none, it addresses all, so that the cluster's status says why.
-// A confirmation always addresses all, so an order with an expired hold is not sold in part.
+// addressedStates has the states of the seats that an operation on a whole reservation addresses. A
+// confirmation and an extension include expired holds, so they fail rather than cover a part of the order.
+var addressedStates = map[reservation.Operation][]reservation.SeatState{
+	reservation.OperationConfirm:  {reservation.SeatHeld, reservation.SeatExpired, reservation.SeatSold},
+	reservation.OperationExtend:   {reservation.SeatHeld, reservation.SeatExpired},
+	reservation.OperationRelease:  {reservation.SeatHeld, reservation.SeatExpired},
+	reservation.OperationRefund:   {reservation.SeatSold},
+	reservation.OperationTransfer: {reservation.SeatSold},
+}
+
+// ExpandReservation returns template once per range of consecutive seats of its reservation, which must be
+// set. If no seat is in one of the operation's addressedStates, it addresses all, so that the cluster's
+// status says why.
 func (s *Service) ExpandReservation(ctx context.Context, template Event) ([]Event, error) {
 	seats, err := s.reads.GetReservation(ctx, *template.ReservationID)
 	if err != nil {
 		return nil, err
 	}
-	if template.Operation != reservation.OperationConfirm {
-		state := reservation.SeatHeld
-		if template.Operation == reservation.OperationRefund || template.Operation == reservation.OperationTransfer {
-			state = reservation.SeatSold
-		}
-		if selected := slices.DeleteFunc(slices.Clone(seats), func(seat reservation.ReservedSeat) bool { return seat.State != state }); len(selected) > 0 {
-			seats = selected
-		}
+	if selected := selectSeats(seats, addressedStates[template.Operation]...); len(selected) > 0 {
+		seats = selected
 	}
+	return buildRangeEvents(template, seats), nil
+}
+
+// ExpandExpiredHolds is ExpandReservation for only the expired holds, of which there must be one.
+func (s *Service) ExpandExpiredHolds(ctx context.Context, template Event) ([]Event, error) {
+	seats, err := s.reads.GetReservation(ctx, *template.ReservationID)
+	if err != nil {
+		return nil, err
+	}
+	seats = selectSeats(seats, reservation.SeatExpired)
+	if len(seats) == 0 {
+		return nil, fmt.Errorf("reservation %v has no expired hold: %w", template.ReservationID,
+			&client.RejectionError{Operation: template.Operation, Status: reservation.StatusReservationNotFound})
+	}
+	return buildRangeEvents(template, seats), nil
+}
+
+func selectSeats(seats []reservation.ReservedSeat, states ...reservation.SeatState) []reservation.ReservedSeat {
+	return slices.DeleteFunc(slices.Clone(seats), func(seat reservation.ReservedSeat) bool {
+		return !slices.Contains(states, seat.State)
+	})
+}
+
+func buildRangeEvents(template Event, seats []reservation.ReservedSeat) []Event {
 	slices.SortFunc(seats, func(a, b reservation.ReservedSeat) int {
 		return cmp.Or(cmp.Compare(a.Show, b.Show), cmp.Compare(a.Section, b.Section), cmp.Compare(a.Seat, b.Seat))
 	})
@@ -38,7 +67,7 @@ func (s *Service) ExpandReservation(ctx context.Context, template Event) ([]Even
 		template.Show, template.SectionID, template.SeatIndex, template.Quantity = &seat.Show, &seat.Section, &seat.Seat, new(uint16(1))
 		events = append(events, template)
 	}
-	return events, nil
+	return events
 }
 
 func isNextSeat(previous, seat reservation.ReservedSeat) bool {
