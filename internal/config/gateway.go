@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// DefaultMaxHTTPConnectionCount fits into the descriptors that a gateway leaves to its process.
-const DefaultMaxHTTPConnectionCount = 512
-
 // GatewayTuning is the [gateway] table. It applies to standalone and embedded
 // gateways, and its values may differ between nodes and between restarts.
 // docs/configuration.md explains them.
@@ -17,7 +14,7 @@ type GatewayTuning struct {
 	// something else occupies. Turn it on if the process has CPUs of its own (journal/004-thread-placement.md).
 	PinLoops                bool     `toml:"pin_loops" comment:"Bind each loop of a standalone gateway to one CPU. Only for a process that has its CPUs to itself."`
 	MaxConnectionCount      int      `toml:"max_connection_count" comment:"0 selects the descriptor limit minus a reserve for peers and files."`
-	MaxHTTPConnectionCount  int      `toml:"max_http_connection_count" comment:"Connections of the HTTP API. Each above the default replaces one client connection."`
+	MaxHTTPConnectionCount  int      `toml:"max_http_connection_count" comment:"Connections of the HTTP API. Beyond 512 they share descriptors with client connections."`
 	MaxUnauthenticatedCount int      `toml:"max_unauthenticated_count"`
 	AcceptDatagrams         bool     `toml:"accept_datagrams" comment:"Also serve clients over UDP, on the port number of client_address."`
 	HelloTimeout            Duration `toml:"hello_timeout"`
@@ -37,7 +34,7 @@ type GatewayTuning struct {
 // NewDefaultGatewayTuning returns the default [gateway] table.
 func NewDefaultGatewayTuning() GatewayTuning {
 	return GatewayTuning{
-		MaxHTTPConnectionCount:  DefaultMaxHTTPConnectionCount,
+		MaxHTTPConnectionCount:  10_000,
 		MaxUnauthenticatedCount: 4096,
 		AcceptDatagrams:         true,
 		HelloTimeout:            Duration(10 * time.Second),

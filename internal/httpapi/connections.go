@@ -1,25 +1,109 @@
 package httpapi
 
 import (
+	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
-	"sync/atomic"
+	"sync"
 )
 
-// connectionTracker limits the connections of one server.
-type connectionTracker struct {
-	maxCount int64
-	count    atomic.Int64
+// MaxRefusedConnectionCount connections beyond the limit are open at a time, each to get one response with
+// status 503. Further ones wait in the listen backlog.
+const MaxRefusedConnectionCount = 256
+
+// ConnectionBudget decides how many connections a server serves. It must be safe for concurrent use.
+type ConnectionBudget interface {
+	// TryAcquire reports whether one more connection may be served. If so, Release follows its closing.
+	TryAcquire() bool
+	Release()
 }
 
-func (t *connectionTracker) observeState(connection net.Conn, state http.ConnState) {
-	if state == http.StateClosed {
-		t.count.Add(-1)
+// budgetListener marks the connections that the budget does not admit.
+type budgetListener struct {
+	net.Listener
+	budget       ConnectionBudget
+	refusalSlots chan struct{}
+	closed       chan struct{}
+	signalClosed func()
+}
+
+func newBudgetListener(listener net.Listener, budget ConnectionBudget) *budgetListener {
+	closed := make(chan struct{})
+	return &budgetListener{
+		Listener: listener, budget: budget, refusalSlots: make(chan struct{}, MaxRefusedConnectionCount),
+		closed: closed, signalClosed: sync.OnceFunc(func() { close(closed) }),
 	}
-	if state != http.StateNew {
-		return
+}
+
+// Accept implements net.Listener. It takes a refusal slot first, in case the connection needs one.
+func (l *budgetListener) Accept() (net.Conn, error) {
+	select {
+	case l.refusalSlots <- struct{}{}:
+	case <-l.closed:
+		return nil, net.ErrClosed
 	}
-	if t.count.Add(1) > t.maxCount {
-		_ = connection.Close() // Nothing was written, so no data is lost.
+	releaseRefusalSlot := func() { <-l.refusalSlots }
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		releaseRefusalSlot()
+		return nil, err
 	}
+	if !l.budget.TryAcquire() {
+		return &budgetConnection{Conn: connection, isRefused: true, release: sync.OnceFunc(releaseRefusalSlot)}, nil
+	}
+	releaseRefusalSlot()
+	return &budgetConnection{Conn: connection, release: sync.OnceFunc(l.budget.Release)}, nil
+}
+
+// Close implements net.Listener.
+func (l *budgetListener) Close() error {
+	l.signalClosed()
+	return l.Listener.Close()
+}
+
+type budgetConnection struct {
+	net.Conn
+	isRefused bool
+	release   func()
+}
+
+// Close implements net.Conn.
+func (c *budgetConnection) Close() error {
+	defer c.release()
+	return c.Conn.Close()
+}
+
+// CloseWrite lets net/http deliver a response before it closes a connection with unread input.
+func (c *budgetConnection) CloseWrite() error {
+	if connection, isTCP := c.Conn.(*net.TCPConn); isTCP {
+		return connection.CloseWrite()
+	}
+	return nil
+}
+
+type refusedConnectionKey struct{}
+
+// markRefusedConnection is the ConnContext of a server on a budgetListener.
+func markRefusedConnection(ctx context.Context, connection net.Conn) context.Context {
+	if tlsConnection, hasTLS := connection.(*tls.Conn); hasTLS {
+		connection = tlsConnection.NetConn()
+	}
+	if connection.(*budgetConnection).isRefused {
+		return context.WithValue(ctx, refusedConnectionKey{}, true)
+	}
+	return ctx
+}
+
+// answerRefusedConnections gives the one request of each refused connection status 503.
+func answerRefusedConnections(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Context().Value(refusedConnectionKey{}) == nil {
+			handler.ServeHTTP(writer, request)
+			return
+		}
+		writer.Header()["Connection"] = closeConnection
+		writeResponse(writer, nil, newAPIError(http.StatusServiceUnavailable, "overloaded",
+			"the node is at its connection limit (gateway.max_http_connection_count or the descriptor limit)"))
+	})
 }

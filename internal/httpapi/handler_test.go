@@ -15,11 +15,15 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/fakecluster"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -115,6 +119,16 @@ func TestWriteWithoutKeyFollowsTheRulesOfANewSession(t *testing.T) {
 	c.expect(200, holdPath, "", seatsBody, `"status":"ok"`)
 	c.expect(200, holdPath, "", seatsBody, `"status":"repeated"`)
 	c.expect(200, "POST /v1/operations/set_sale_state", "", `{"show":1,"sale_state":"paused"}`)
+}
+
+func TestExclusiveLineAndCustomerCheck(t *testing.T) {
+	c := newCaller(t, fakecluster.New(t))
+	c.expect(200, "POST /v1/operations/create_section", "", `{"show":1,"section_id":2,"capacity":10}`)
+	const event = `{"operation":"hold_best_available","show":1,"section_id":%d,"exclusive_line":true,"reservation_id":"%s"}`
+	body := `{"events":[` + fmt.Sprintf(event, 2, orderID) + "," + fmt.Sprintf(event, 0, orderID) + "]}"
+	c.expect(200, "POST /v1/requests", "", body, `"status":"ok","show":1,"section_id":2`, "reservation_conflict")
+	c.expect(409, "POST /v1/operations/confirm", "",
+		`{"show":1,"section_id":2,"seat_index":0,"reservation_id":"`+orderID+`","customer_id":"`+orderID+`"}`, "customer_mismatch")
 }
 
 func TestQuotedAndBareKeysAreOneKey(t *testing.T) {
@@ -236,27 +250,46 @@ func TestRoles(t *testing.T) {
 	callAs("admin").expect(200, pausePath, "1", pauseBody)
 }
 
-func TestServerUsesTLSAndLimitsConnections(t *testing.T) {
+type fixedBudget struct{ *semaphore.Weighted }
+
+func (b fixedBudget) TryAcquire() bool { return b.Weighted.TryAcquire(1) }
+func (b fixedBudget) Release()         { b.Weighted.Release(1) }
+
+func TestServerAnswersEveryConnectionBeyondItsLimit(t *testing.T) {
 	directory, node := fakecluster.NewCredentials(t)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer StartServer(listener, Options{Backend: fakecluster.New(t), Credentials: node}, 1, slog.New(slog.DiscardHandler)).Close()
-	for index := range 2 {
-		transport := &http.Transport{TLSClientConfig: loadCredential(t, directory, "sales").NewTLSConfig()}
-		defer transport.CloseIdleConnections()
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("https://%s/v1/shows/1", listener.Addr()), nil)
-		request.Header.Set("Authorization", "Bearer "+loadCredential(t, directory, "sales").Token)
+	require.NoError(t, err)
+	options, budget := Options{Backend: fakecluster.New(t), Credentials: node}, fixedBudget{semaphore.NewWeighted(1)}
+	defer StartServer(listener, options, budget, slog.New(slog.DiscardHandler)).Close()
+	credential := loadCredential(t, directory, "sales")
+	expectStatus := func(transport *http.Transport, expected int) error {
+		url := fmt.Sprintf("https://%s/v1/operations/hold", listener.Addr())
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(seatsBody))
+		request.Header.Set("Authorization", "Bearer "+credential.Token)
 		response, err := transport.RoundTrip(request)
-		if err == nil {
-			_, err = io.Copy(io.Discard, response.Body)
-			response.Body.Close()
+		if err != nil {
+			return err
 		}
-		if (err == nil) != (index == 0) {
-			t.Errorf("connection %d with a limit of 1 has error %v", index+1, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if response.StatusCode != expected {
+			return fmt.Errorf("response is %s %s, expected status %d", response.Status, body, expected)
 		}
+		return err
 	}
+	admitted := &http.Transport{TLSClientConfig: credential.NewTLSConfig(), MaxConnsPerHost: 1}
+	require.NoError(t, expectStatus(admitted, http.StatusOK))
+	var group errgroup.Group
+	group.SetLimit(16)
+	for range 2 * MaxRefusedConnectionCount {
+		group.Go(func() error {
+			return expectStatus(&http.Transport{TLSClientConfig: credential.NewTLSConfig()}, http.StatusServiceUnavailable)
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.NoError(t, expectStatus(admitted, http.StatusOK))
+	admitted.CloseIdleConnections()
+	require.NoError(t, budget.Acquire(t.Context(), 1)) // Returns once the server has released the connection.
 }
 
 func listJSONFields(structType reflect.Type) (names []string) {

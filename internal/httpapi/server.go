@@ -26,23 +26,24 @@ type Server struct {
 	done   chan struct{}
 }
 
-// StartServer serves the API on listener, with TLS if options has credentials. It closes connections
-// beyond maxConnectionCount at once. It speaks HTTP/1.1 only, so that count also bounds the
-// concurrent requests.
-func StartServer(listener net.Listener, options Options, maxConnectionCount int, logger *slog.Logger) *Server {
+// StartServer serves the API on listener, with TLS if options has credentials. It speaks HTTP/1.1 only,
+// so budget also bounds the concurrent requests.
+func StartServer(listener net.Listener, options Options, budget ConnectionBudget, logger *slog.Logger) *Server {
+	listener = newBudgetListener(listener, budget)
 	if tlsConfig := options.Credentials.NewClientListenerTLSConfig(); tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	s := &Server{done: make(chan struct{}), server: &http.Server{
-		Handler: RestrictHost(NewHandler(options), options.HostName), Protocols: &protocols,
+		Handler:           answerRefusedConnections(RestrictHost(NewHandler(options), options.HostName)),
+		Protocols:         &protocols,
 		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: transferTimeout, IdleTimeout: idleTimeout,
 		WriteTimeout:   2*transferTimeout + options.RequestTimeout,
 		MaxHeaderBytes: maxHeaderSize,
 		// Callers provoke these messages, for example with a failed handshake.
-		ErrorLog:  slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-		ConnState: (&connectionTracker{maxCount: int64(maxConnectionCount)}).observeState,
+		ErrorLog:    slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ConnContext: markRefusedConnection,
 	}}
 	go func() {
 		defer close(s.done)

@@ -61,7 +61,9 @@ type GatewayNode struct {
 	loops           []*gatewayLoop
 	listener        *transport.Listener
 	connectionLimit int
-	group           errgroup.Group
+	// spareDescriptorCount is what gateway.max_connection_count leaves of the clients' descriptors.
+	spareDescriptorCount int
+	group                errgroup.Group
 }
 
 // StartGatewayNode listens for clients, starts to connect to the replicas, and returns.
@@ -86,9 +88,12 @@ func StartGatewayNode(options GatewayNodeOptions) (*GatewayNode, error) {
 func (n *GatewayNode) createLoops() (err error) {
 	tuning := n.options.Cluster.Gateway
 	loopCount := cmp.Or(tuning.LoopCount, getDefaultGatewayLoopCount(n.options.IsEmbedded))
-	if n.connectionLimit, err = computeConnectionLimit(tuning, n.options.IsEmbedded); err != nil {
+	descriptorCount, err := countClientDescriptors(n.options.IsEmbedded)
+	if err != nil {
 		return err
 	}
+	n.connectionLimit = min(descriptorCount, cmp.Or(tuning.MaxConnectionCount, descriptorCount))
+	n.spareDescriptorCount = descriptorCount - n.connectionLimit
 	loopsByTransport := make(map[*transport.Loop]*gatewayLoop)
 	listenOptions := transport.ListenOptions{
 		SocketOptions:      transport.SocketOptions{SendBufferSize: clientSendBufferSize},
@@ -135,8 +140,8 @@ func (n *GatewayNode) shouldPinLoops(loopCount int) bool {
 	return !n.options.IsEmbedded && (n.options.Cluster.Gateway.PinLoops || loopCount == runtime.NumCPU())
 }
 
-// computeConnectionLimit returns the number of clients that the process serves.
-func computeConnectionLimit(tuning config.GatewayTuning, isEmbedded bool) (int, error) {
+// countClientDescriptors returns the number of descriptors that the process can give to clients.
+func countClientDescriptors(isEmbedded bool) (int, error) {
 	descriptorLimit, err := transport.GetDescriptorLimit()
 	if err != nil {
 		return 0, err
@@ -145,12 +150,7 @@ func computeConnectionLimit(tuning config.GatewayTuning, isEmbedded bool) (int, 
 	if isEmbedded {
 		reserve = embeddedDescriptorReserve
 	}
-	limit := descriptorLimit - min(reserve, descriptorLimit/2)
-	limit -= max(0, tuning.MaxHTTPConnectionCount-config.DefaultMaxHTTPConnectionCount)
-	if limit < 1 {
-		return 0, fmt.Errorf("gateway.max_http_connection_count is %d, which leaves none of the %d descriptors to clients", tuning.MaxHTTPConnectionCount, descriptorLimit)
-	}
-	return min(limit, cmp.Or(tuning.MaxConnectionCount, limit)), nil
+	return descriptorLimit - min(reserve, descriptorLimit/2), nil
 }
 
 func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {

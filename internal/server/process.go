@@ -250,7 +250,7 @@ func (p *process) startHTTPAPI() (func(), error) {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}
 	options := httpapi.Options{Backend: p.gateway, Credentials: p.credentials, HostName: p.getRequiredHostName(p.addresses.HTTPAddress)}
-	return httpapi.StartServer(listener, options, p.Cluster.Gateway.MaxHTTPConnectionCount, p.Logger).Close, nil
+	return httpapi.StartServer(listener, options, p.gateway.newHTTPConnectionBudget(), p.Logger).Close, nil
 }
 
 func (p *process) close() {

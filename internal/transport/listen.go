@@ -93,6 +93,12 @@ func (l *Listener) openSocket(address string) error {
 // GetAddress returns the bound address. It is safe to call from any goroutine.
 func (l *Listener) GetAddress() netip.AddrPort { return l.address }
 
+// AdjustConnectionCount counts delta descriptors that the process uses elsewhere as connections, and returns
+// the new count. It is safe to call from any goroutine.
+func (l *Listener) AdjustConnectionCount(delta int) int {
+	return int(l.connectionCount.Add(int64(delta)))
+}
+
 // Close stops listening. Accepted connections stay open.
 func (l *Listener) Close() {
 	if l.fd >= 0 {
