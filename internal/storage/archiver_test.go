@@ -1,0 +1,148 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+func openArchivedStorage(t *testing.T, archive FileSystem, useGoroutines bool) *Storage {
+	options := Options{SegmentSize: 1 << 20, RetentionBytes: 1 << 30, Archive: archive, UseGoroutines: useGoroutines}
+	storage := openStorage(t, NewMemoryFileSystem(testBlockSize, 1), options)
+	t.Cleanup(func() { closeFile(storage) })
+	return storage
+}
+
+func commitAndArchive(t *testing.T, storage *Storage, prepares []*wire.Prepare) {
+	for _, prepare := range prepares {
+		require.NoError(t, storage.Log.Append([]*wire.Prepare{prepare}))
+		storage.Log.MarkCommitted(prepare.GetPosition())
+		storage.Log.FlushArchive()
+	}
+}
+
+func listArchive(t *testing.T, archive FileSystem) []ArchiveFile {
+	files, err := ListArchive(archive)
+	require.NoError(t, err)
+	return files
+}
+
+func TestLastOpIsArchivedOnlyOnceItIsCommitted(t *testing.T) {
+	storage := openArchivedStorage(t, NewMemoryFileSystem(testBlockSize, 1), false)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3)
+	appendEach(t, storage, prepares)
+	for _, step := range []struct {
+		committed  wire.Position
+		expectedOp uint64
+	}{
+		// Another view's op 3, and an op that has not arrived, say nothing about this log's op 3.
+		{wire.Position{View: 2, Op: 3}, 2}, {wire.Position{View: 1, Op: 4}, 2}, {prepares[2].GetPosition(), 3},
+	} {
+		storage.Log.MarkCommitted(step.committed)
+		storage.Log.FlushArchive()
+		if actual := storage.Log.GetStatus().ArchivedOp; actual != step.expectedOp {
+			t.Fatalf("archived op is %d after the commit of %+v, expected %d", actual, step.committed, step.expectedOp)
+		}
+	}
+}
+
+func TestLightLoadExtendsOneArchiveFile(t *testing.T) {
+	archive := NewMemoryFileSystem(testBlockSize, 1)
+	storage := openArchivedStorage(t, archive, false)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 50)
+	commitAndArchive(t, storage, prepares[:10])
+	replaced := listArchive(t, archive)[0]
+	commitAndArchive(t, storage, prepares[10:])
+	if files := listArchive(t, archive); len(files) != 1 || files[0].FirstOp != 1 || files[0].LastOp != 50 {
+		t.Fatalf("archive is %+v, expected one file with ops 1 to 50", files)
+	}
+	actual, err := replaced.Read(archive)
+	if err != nil || !slices.Equal(getHeaders(actual), getHeaders(prepares[:10])) {
+		t.Fatalf("the replaced file has %d prepares and error %v, expected 10", len(actual), err)
+	}
+}
+
+// appendOnlyFileSystem refuses to delete archive files.
+type appendOnlyFileSystem struct{ FileSystem }
+
+func (f appendOnlyFileSystem) Remove(name string) error {
+	if _, isArchiveFile := ParseArchiveName(name); isArchiveFile {
+		return fs.ErrPermission
+	}
+	return f.FileSystem.Remove(name)
+}
+
+func TestArchiveThatRefusesDeletionGetsOneOverlap(t *testing.T) {
+	archive := appendOnlyFileSystem{NewMemoryFileSystem(testBlockSize, 1)}
+	commitAndArchive(t, openArchivedStorage(t, archive, false), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 20))
+	var storedCount uint64
+	for _, file := range listArchive(t, archive) {
+		storedCount += file.LastOp - file.FirstOp + 1
+	}
+	if storedCount != 21 {
+		t.Fatalf("the archive stores %d prepares, expected 21", storedCount)
+	}
+}
+
+func TestSecondHistoryIsArchivedSeparately(t *testing.T) {
+	archive := NewMemoryFileSystem(testBlockSize, 1)
+	commitAndArchive(t, openArchivedStorage(t, archive, false), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 9))
+	second, secondID := openArchivedStorage(t, archive, false), wire.HistoryID{9}
+	require.NoError(t, second.WriteMetadata(Metadata{HistoryID: secondID}))
+	commitAndArchive(t, second, buildChain(newRandom(2), wire.PrepareHeader{}, 1, 2))
+	expected := []ArchiveFile{{testHistoryID, 1, 9, 1}, {secondID, 1, 2, 1}}
+	if files := listArchive(t, archive); !slices.Equal(files, expected) {
+		t.Fatalf("archive is %+v, expected %+v", files, expected)
+	}
+}
+
+func TestArchiveDirectoryIsCreatedOncePossible(t *testing.T) {
+	obstacle := filepath.Join(t.TempDir(), "volume")
+	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
+	archive := NewArchiveFileSystem(filepath.Join(obstacle, "replica-1"))
+	storage := openArchivedStorage(t, archive, false)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 9)
+	commitAndArchive(t, storage, prepares[:3])
+	require.ErrorText(t, errors.New(storage.Log.GetStatus().ArchiveError), "not a directory")
+
+	// The second pass finds that the directory has vanished, and archives the retained log again.
+	for _, next := range [][]*wire.Prepare{prepares[3:6], prepares[6:]} {
+		require.NoError(t, os.RemoveAll(obstacle))
+		commitAndArchive(t, storage, next)
+		files := listArchive(t, archive)
+		if len(files) != 1 || files[0].FirstOp != 1 || files[0].LastOp != next[2].Op {
+			t.Fatalf("archive is %+v, expected one file with ops 1 to %d", files, next[2].Op)
+		}
+	}
+}
+
+// stalledFileSystem blocks like an unreachable network file system until resume is closed.
+type stalledFileSystem struct {
+	FileSystem
+	resume chan struct{}
+}
+
+func (f stalledFileSystem) SyncDirectory() error {
+	<-f.resume
+	return f.FileSystem.SyncDirectory()
+}
+
+func TestStalledArchiveDelaysNothingAndShowsAsLag(t *testing.T) {
+	archive := stalledFileSystem{NewMemoryFileSystem(testBlockSize, 1), make(chan struct{})}
+	storage := openArchivedStorage(t, archive, true)
+	commitAndArchive(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3))
+	if status := storage.Log.GetStatus(); status.ArchiveLag == 0 || status.ArchivedOp != 0 {
+		t.Errorf("status is %+v, expected a lag", status)
+	}
+	close(archive.resume)
+	waitUntil(t, "op 3 is archived", func() bool {
+		status := storage.Log.GetStatus()
+		return status.ArchivedOp == 3 && status.ArchiveLag == 0
+	})
+}

@@ -1,0 +1,84 @@
+package storage
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/seccomptest"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// newUnlistedFileSystem returns a directory on tmpfs, which like FUSE is neither ext4 nor XFS.
+func newUnlistedFileSystem(t *testing.T) *OSFileSystem {
+	directory, err := os.MkdirTemp(DefaultWatermarkDirectory, "packlog-test-")
+	if err != nil {
+		t.Skipf("no writable tmpfs: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	fileSystem, err := NewOSFileSystem(directory)
+	require.NoError(t, err)
+	return fileSystem
+}
+
+func TestAppendSyncsExplicitlyOnUnlistedFileSystem(t *testing.T) {
+	storage := openStorage(t, newUnlistedFileSystem(t), Options{SegmentSize: 64 << 10, RetentionBytes: 1 << 30})
+	defer closeFile(storage)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 1)
+	eventFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(eventFD)
+	if appender, err := NewAsyncAppender(eventFD); err == nil {
+		defer appender.Close()
+		storage.Log.writtenSize = 64 << 10 // As in a prefilled file.
+		if appender.TryStart(storage.Log, prepares) {
+			t.Fatal("TryStart has started a write that relies on RWF_DSYNC")
+		}
+	}
+	seccomptest.RefuseSystemCalls(t, unix.EIO, unix.SYS_FDATASYNC)
+	require.ErrorIs(t, storage.Log.Append(prepares), unix.EIO, "sync")
+	require.ErrorIs(t, storage.WriteMetadata(Metadata{View: 1}), unix.EIO, "sync")
+}
+
+func TestAppendNeedsNoSecondCallOnExt4AndXFS(t *testing.T) {
+	directory := t.TempDir()
+	var status unix.Statfs_t
+	require.NoError(t, unix.Statfs(directory, &status))
+	if magic := uint32(status.Type); magic != unix.EXT4_SUPER_MAGIC && magic != unix.XFS_SUPER_MAGIC {
+		t.Skipf("the temporary directory has file system type %#x", magic)
+	}
+	fileSystem, err := NewOSFileSystem(directory)
+	require.NoError(t, err)
+	storage := openStorage(t, fileSystem, Options{SegmentSize: 64 << 10, RetentionBytes: 1 << 30})
+	defer closeFile(storage)
+	seccomptest.RefuseSystemCalls(t, unix.EIO, unix.SYS_FDATASYNC)
+	appendEach(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3))
+}
+
+// An unaligned transfer stands in for a file system that refuses every direct one with EINVAL.
+func TestRefusedDirectTransferUsesThePageCache(t *testing.T) {
+	directory, expected := t.TempDir(), []byte("unaligned")
+	openFile := func() File {
+		fileSystem, err := NewOSFileSystem(directory)
+		require.NoError(t, err)
+		file, err := fileSystem.Open("file", true)
+		require.NoError(t, err)
+		t.Cleanup(func() { closeFile(file) })
+		return file
+	}
+	require.NoError(t, openFile().WriteDurably(expected, 1))
+	actual := make([]byte, len(expected))
+	if _, err := openFile().Read(actual, 1); err != nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("content %q and error %v, expected %q", actual, err, expected)
+	}
+}
+
+func TestAsyncAppenderIsRefusedWithoutCompletions(t *testing.T) {
+	seccomptest.RefuseSystemCalls(t, unix.EPERM, unix.SYS_IO_GETEVENTS)
+	if _, err := NewAsyncAppender(-1); err == nil {
+		t.Fatal("NewAsyncAppender succeeds although io_getevents is refused")
+	}
+}
