@@ -42,12 +42,17 @@ type crashDriver struct {
 	committedOp  uint64
 	view         uint64
 	hasInstalled bool
+	// mayHaveCorruptOldOps excuses unreadable ops in the archive and before the checkpoint.
+	mayHaveCorruptOldOps bool
+	// reopen is openAndCheck unless another driver replaces it.
+	reopen func() error
 }
 
 func newCrashDriver(t *testing.T, operationSeed, faultSeed uint64) *crashDriver {
 	random := newRandom(operationSeed)
 	blockSize := 32 << random.IntN(5)
 	d := &crashDriver{t: t, random: random, view: 1, fileSystem: NewMemoryFileSystem(blockSize, faultSeed)}
+	d.reopen = d.openAndCheck
 	d.options = Options{SegmentSize: 512 << random.IntN(4), RetentionBytes: int64(random.IntN(8192))}
 	if random.IntN(2) == 0 {
 		d.archive = NewMemoryFileSystem(blockSize, faultSeed)
@@ -99,14 +104,31 @@ func (d *crashDriver) runOperation() error {
 		}
 	default:
 		require.NoError(d.t, d.storage.Close())
-		return d.openAndCheck()
+		return d.reopen()
 	}
 	if err == nil {
 		d.state, d.alternatives = next, nil
 		d.committedOp = max(d.committedOp, next.checkpointHead.Op)
 		d.storage.Log.SetReclaimableOp(next.checkpointHead.Op)
+		d.archiveCommitted()
 	}
 	return err
+}
+
+// archiveCommitted sometimes runs a pass of the archiver, and sometimes interrupts it by a crash of the archive.
+func (d *crashDriver) archiveCommitted() {
+	if d.archive == nil || d.committedOp == 0 || d.random.IntN(2) == 0 {
+		return
+	}
+	if d.random.IntN(4) == 0 {
+		d.archive.CrashAtCall(1 + d.random.IntN(8))
+	}
+	d.storage.Log.MarkCommitted(d.state.log[d.committedOp-1].GetPosition())
+	d.storage.Log.FlushArchive()
+	if d.archive.HasCrashed() {
+		d.archive.LosePower()
+	}
+	d.archive.CancelFaults()
 }
 
 func (d *crashDriver) appendPrepares(next modelState) (modelState, error) {
@@ -136,6 +158,10 @@ func (d *crashDriver) openAndCheck() (err error) {
 	if d.storage, err = Open(d.fileSystem, testIdentity, d.options); err != nil {
 		return err
 	}
+	return d.checkRecovered()
+}
+
+func (d *crashDriver) checkRecovered() error {
 	recovered := d.storage.Recovered
 	var checkpointHead wire.PrepareHeader
 	if recovered.Checkpoint != nil {
@@ -159,7 +185,11 @@ func (d *crashDriver) openAndCheck() (err error) {
 	if oldestOp > checkpointHead.Op+1 {
 		d.t.Fatalf("the oldest op is %d, but the checkpoint is at op %d", oldestOp, checkpointHead.Op)
 	}
-	requireReadable(d.t, d.storage.Log, d.state.log[oldestOp-1:])
+	if d.mayHaveCorruptOldOps {
+		requireReadable(d.t, d.storage.Log, d.state.log[checkpointHead.Op:])
+	} else {
+		requireReadable(d.t, d.storage.Log, d.state.log[oldestOp-1:])
+	}
 	requireChunks(d.t, d.storage, recovered.Checkpoint, d.state.chunks)
 	d.checkArchive(oldestOp)
 	return nil
@@ -175,12 +205,14 @@ func (d *crashDriver) checkArchive(oldestOp uint64) {
 	nextOp := uint64(1)
 	for _, file := range files {
 		prepares, err := file.Read(d.archive)
-		require.NoError(d.t, err)
-		if file.LastOp > d.committedOp || !slices.Equal(getHeaders(prepares), getHeaders(d.state.log[file.FirstOp-1:file.LastOp])) {
+		if !d.mayHaveCorruptOldOps || !errors.Is(err, ErrCorrupt) {
+			require.NoError(d.t, err)
+		}
+		if file.LastOp > d.committedOp || !slices.Equal(getHeaders(prepares), getHeaders(d.state.log[file.FirstOp-1:][:len(prepares)])) {
 			d.t.Fatalf("archive file %s does not hold the committed ops", file.GetName())
 		}
-		if file.FirstOp == nextOp {
-			nextOp = file.LastOp + 1
+		if file.FirstOp <= nextOp {
+			nextOp = max(nextOp, file.LastOp+1)
 		}
 	}
 	if nextOp < oldestOp && !d.hasInstalled {
@@ -190,7 +222,7 @@ func (d *crashDriver) checkArchive(oldestOp uint64) {
 
 // runOperations opens the directory and runs operations until one fails.
 func (d *crashDriver) runOperations(count int) {
-	err := d.openAndCheck()
+	err := d.reopen()
 	for ; err == nil && count > 0; count-- {
 		err = d.runOperation()
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ type mirroredFile struct {
 	sequence uint64
 	// intactCopy is the copy that holds the value; write overwrites it last.
 	intactCopy int
+	// intactSequence is the sequence of intactCopy. It is below sequence after a failed write.
+	intactSequence uint64
 	// failure is a write error other than ErrNoSpace; it is final.
 	failure error
 
@@ -66,7 +69,7 @@ func readMirroredFile(fileSystem FileSystem, name string, kind envelopeKind) (*m
 		m.areCopiesEqual = m.hasValue && sequence == m.sequence
 		if !m.hasValue || sequence > m.sequence {
 			m.hasValue, m.value, m.sequence = true, parsed.payload[sequenceSize:], sequence
-			m.clusterID, m.intactCopy = parsed.clusterID, index
+			m.clusterID, m.intactCopy, m.intactSequence = parsed.clusterID, index, sequence
 		}
 	}
 	return m, nil
@@ -77,22 +80,57 @@ func (m *mirroredFile) write(value []byte) error {
 	if m.failure != nil {
 		return m.failure
 	}
+	err := m.writeCopies(value)
+	if err != nil && !errors.Is(err, ErrNoSpace) {
+		m.failure = err
+	}
+	return err
+}
+
+// writeCopies overwrites a copy only after it has read the other one back. If the disk had lost or
+// corrupted the write of that other copy, a torn write would bring back an older value, or none.
+func (m *mirroredFile) writeCopies(value []byte) error {
+	if !m.isCopyCurrent(m.intactCopy) && m.isCopyCurrent(1-m.intactCopy) {
+		m.intactCopy = 1 - m.intactCopy
+	}
 	m.sequence++
 	encoded := encodeEnvelope(m.kind, m.clusterID, append(binary.LittleEndian.AppendUint64(nil, m.sequence), value...))
 	buffer := AllocateBuffer(len(encoded), m.fileSystem.GetBlockSize())
 	copy(buffer, encoded)
-	for range 2 {
-		index := 1 - m.intactCopy
-		if err := m.writeCopy(index, buffer); err != nil {
-			if !errors.Is(err, ErrNoSpace) {
-				m.failure = err
-			}
-			return err
-		}
-		m.intactCopy = index
+	first := 1 - m.intactCopy
+	if err := m.writeVerifiedCopy(first, buffer); err != nil {
+		return err
+	}
+	m.intactCopy, m.intactSequence = first, m.sequence
+	if err := m.writeVerifiedCopy(1-first, buffer); err != nil {
+		return err
 	}
 	m.areCopiesEqual = true
 	return nil
+}
+
+func (m *mirroredFile) writeVerifiedCopy(index int, buffer []byte) error {
+	const maxAttemptCount = 2
+	for range maxAttemptCount {
+		if err := m.writeCopy(index, buffer); err != nil {
+			return err
+		}
+		data, err := ReadFile(m.fileSystem, getCopyName(m.name, index), nil)
+		if err != nil || bytes.HasPrefix(data, buffer) {
+			return err
+		}
+	}
+	return fmt.Errorf("%s differs from what was written, after %d attempts", getCopyName(m.name, index), maxAttemptCount)
+}
+
+// isCopyCurrent reports whether a copy is readable and has intactSequence.
+func (m *mirroredFile) isCopyCurrent(index int) bool {
+	data, err := ReadFile(m.fileSystem, getCopyName(m.name, index), nil)
+	if err != nil {
+		return false
+	}
+	parsed, err := parseEnvelope(m.kind, data)
+	return err == nil && len(parsed.payload) >= sequenceSize && binary.LittleEndian.Uint64(parsed.payload) == m.intactSequence
 }
 
 func (m *mirroredFile) writeCopy(index int, buffer []byte) error {

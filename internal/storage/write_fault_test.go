@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-var writeFaultSeedCount = flag.Uint64("write-fault-seed-count", 1000, "number of seeds of TestOneFaultyLogWrite")
+var writeFaultSeedCount = flag.Uint64("write-fault-seed-count", 1000, "number of seeds of each search for a faulty write")
 
 const (
 	faultLost = iota
@@ -63,17 +64,24 @@ func (f faultyFile) WriteDurably(data []byte, offset int64) error {
 		return f.File.WriteDurably(data, offset)
 	}
 	d.isFaultUnseen, d.faultKind, d.appendCount = true, d.random.IntN(faultKindCount), 0
-	switch d.faultKind {
+	return writeFaultily(d.faultKind, d.random, d.fileSystem, data, func(data []byte) error {
+		return f.File.WriteDurably(data, offset)
+	})
+}
+
+// writeFaultily loses, misdirects or corrupts the write of data to a file of fileSystem.
+func writeFaultily(kind int, random *rand.Rand, fileSystem *MemoryFileSystem, data []byte, write func([]byte) error) error {
+	switch kind {
 	case faultLost:
 		return nil
 	case faultMisdirected:
-		d.fileSystem.MisdirectNextWrite()
-		defer func() { d.fileSystem.faults.misdirectNextWrite = false }()
+		fileSystem.MisdirectNextWrite()
+		defer func() { fileSystem.faults.misdirectNextWrite = false }()
 	case faultCorrupt:
 		data = slices.Clone(data)
-		data[d.random.IntN(len(data))] ^= 1
+		data[random.IntN(len(data))] ^= 1
 	}
-	return f.File.WriteDurably(data, offset)
+	return write(data)
 }
 
 // extendState returns state with up to 4 more prepares, and those prepares.
