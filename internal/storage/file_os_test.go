@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 
@@ -81,4 +82,20 @@ func TestAsyncAppenderIsRefusedWithoutCompletions(t *testing.T) {
 	if _, err := NewAsyncAppender(-1); err == nil {
 		t.Fatal("NewAsyncAppender succeeds although io_getevents is refused")
 	}
+}
+
+func TestUnwritableWatermarkDirectoryIsRefusedOnlyWithAWatermark(t *testing.T) {
+	directory := newUnlistedFileSystem(t).String()
+	store, err := OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	t.Run("read-only", func(t *testing.T) {
+		seccomptest.RefuseSystemCalls(t, unix.EROFS, unix.SYS_OPENAT)
+		for index, isSafeWithout := range []bool{false, true} {
+			_, err := OpenWatermarkStore(directory, testIdentity.ClusterID, index)
+			if !errors.Is(err, unix.EROFS) || errors.Is(err, ErrWatermarkUnavailable) != isSafeWithout {
+				t.Errorf("replica %d has error %v, expected ErrWatermarkUnavailable to be %t", index, err, isSafeWithout)
+			}
+		}
+	})
 }

@@ -107,18 +107,25 @@ func IsMemoryBacked(directory string) (bool, error) {
 
 // OpenWatermarkStore maps and locks the replica's watermark file, which it
 // creates if it is missing. directory is normally DefaultWatermarkDirectory. It
-// returns ErrWatermarkUnavailable if directory is missing, full or not memory-backed.
+// returns ErrWatermarkUnavailable if directory is missing, full, unwritable or not memory-backed.
 // After any other error the replica must not run: a watermark that it cannot
 // raise might later verify an old disk.
 func OpenWatermarkStore(directory string, clusterID wire.ClusterID, replicaIndex int) (*MappedWatermarkStore, error) {
 	if err := checkMemoryBacked(directory); err != nil {
 		return nil, err
 	}
-	store, err := mapWatermarkFile(GetWatermarkPath(directory, clusterID, replicaIndex), clusterID, replicaIndex)
-	if errors.Is(convertError(err), ErrNoSpace) {
+	path := GetWatermarkPath(directory, clusterID, replicaIndex)
+	store, err := mapWatermarkFile(path, clusterID, replicaIndex)
+	if errors.Is(convertError(err), ErrNoSpace) || isCreationRefused(path, err) {
 		return nil, fmt.Errorf("%w: %w", ErrWatermarkUnavailable, err)
 	}
 	return store, err
+}
+
+// isCreationRefused reports that err comes from a read-only or forbidden directory without a watermark.
+func isCreationRefused(path string, err error) bool {
+	_, statErr := os.Lstat(path)
+	return errors.Is(statErr, os.ErrNotExist) && (errors.Is(err, unix.EROFS) || errors.Is(err, os.ErrPermission))
 }
 
 func mapWatermarkFile(path string, clusterID wire.ClusterID, replicaIndex int) (_ *MappedWatermarkStore, err error) {
