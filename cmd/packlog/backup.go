@@ -111,6 +111,7 @@ Without --index it creates every replica's directory on this machine.`,
 	command.MarkFlagsMutuallyExclusive("archive", "no-archive")
 	command.Flags().Uint64Var(&options.LastOp, "to-op", 0, "last `op` to restore (default: the last available)")
 	command.Flags().TimeVar(&options.LastTime, "to-time", time.Time{}, []string{time.RFC3339Nano}, "last logged `time` to restore, as 2027-01-06T09:30:00Z")
+	rejectAmbiguousFlags(command)
 	return command
 }
 

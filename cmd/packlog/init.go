@@ -61,6 +61,7 @@ the data directory on this machine. The cluster file may be edited afterwards.`,
 		"`domains`, IP addresses or prefixes of future nodes, for which the authority is valid besides the nodes' hosts")
 	flags.BoolVar(&hasNoTLS, "no-tls", false, "write no credentials; nodes then need --insecure to listen beyond loopback")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "set a value of the cluster file, as `key=value`; repeatable")
+	rejectAmbiguousFlags(command)
 	return command
 }
 
@@ -71,8 +72,13 @@ func parseHosts(flagName, value string) ([]string, error) {
 		}
 		return slices.Repeat([]string{config.LoopbackHost}, count), nil
 	}
-	hosts := strings.Split(strings.ReplaceAll(value, " ", ""), ",")
-	for _, host := range hosts {
+	hosts := strings.Split(value, ",")
+	for index, host := range hosts {
+		host = strings.TrimSpace(host)
+		hosts[index] = host
+		if len(strings.Fields(host)) != 1 {
+			return nil, fmt.Errorf("%s contains %q, expected hosts separated by commas", flagName, host)
+		}
 		if strings.Contains(host, ":") && net.ParseIP(host) == nil {
 			return nil, fmt.Errorf("%s contains %q, expected a host without a port (see --base-port)", flagName, host)
 		}

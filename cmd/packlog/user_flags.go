@@ -50,6 +50,9 @@ func (f *userFlags) connect(ctx context.Context) (*client.Client, error) {
 	if f.timeout <= 0 {
 		return nil, fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
 	}
+	for index, address := range f.addresses {
+		f.addresses[index] = strings.TrimSpace(address)
+	}
 	config := client.Config{Addresses: f.addresses, RequestTimeout: f.timeout}
 	if len(f.addresses) > 0 {
 		config.CredentialFile = f.credentialPath

@@ -77,6 +77,12 @@ func (c *Cluster) ApplyOverrides(overrides []string) error {
 		if table, _, _ := strings.Cut(key, "."); table == "replicas" || table == "gateways" {
 			return fmt.Errorf("override %q: %s can be changed only in the cluster file", override, table)
 		}
+		if strings.HasPrefix(value, "~/") {
+			return fmt.Errorf("override %q: the shell has not expanded ~; write the full path", override)
+		}
+		if number, err := strconv.Atoi(value); err == nil && number != 0 && isDurationKey(key) {
+			return fmt.Errorf("override %q: the duration has no unit, expected a value such as 250ms", override)
+		}
 		if !strings.Contains(value, "\n") && DecodeStrict([]byte(key+"="+value), c) == nil {
 			continue
 		}
@@ -85,6 +91,12 @@ func (c *Cluster) ApplyOverrides(overrides []string) error {
 		}
 	}
 	return nil
+}
+
+// isDurationKey reports whether key takes a duration. The decoder would read a bare integer as nanoseconds.
+func isDurationKey(key string) bool {
+	accepts := func(value string) bool { return DecodeStrict([]byte(key+"="+value), NewDefault()) == nil }
+	return accepts(`"1s"`) && accepts("1")
 }
 
 // Save writes the configuration to path, with every default spelled out.
@@ -96,13 +108,16 @@ func (c *Cluster) Save(path string) error {
 	return WriteFileAtomically(path, content, 0o644)
 }
 
+// TrimByteOrderMark removes the mark with which some Windows editors start a UTF-8 file.
+func TrimByteOrderMark(content []byte) []byte { return bytes.TrimPrefix(content, []byte("\ufeff")) }
+
 // typeMismatchPattern matches the decoder's message that names Go struct fields.
 var typeMismatchPattern = regexp.MustCompile(`cannot decode TOML (.+) into struct field \S+ of type (\S+)`)
 
 // DecodeStrict decodes TOML into target. Its errors name the line and the key,
 // and an unknown key is an error.
 func DecodeStrict(content []byte, target any) error {
-	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(target)
+	err := toml.NewDecoder(bytes.NewReader(TrimByteOrderMark(content))).DisallowUnknownFields().Decode(target)
 	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
 		problems := make([]error, len(unknown.Errors))
 		for index, problem := range unknown.Errors {

@@ -47,7 +47,7 @@ func LoadClient(path string) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the client credential: %w", err)
 	}
-	client := &Client{}
+	client, content := &Client{}, config.TrimByteOrderMark(content)
 	// The decoder's error is dropped because it can quote part of the token.
 	if json.Unmarshal(content, client) != nil || client.Token == "" || len(client.Token) > MaxTokenSize {
 		return nil, fmt.Errorf("%s is not a client credential: expected JSON with name, role, token and authority", path)

@@ -19,9 +19,10 @@ var (
 
 // rejectAmbiguousFlags makes the flags of command refuse a second value, which would silently replace the
 // first, and an empty one, which is usually an unset shell variable and would select a wider default.
+// It also refuses a path that the shell has not expanded, and an integer that pflag would read as octal.
 func rejectAmbiguousFlags(command *cobra.Command) {
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
-		if flag.Value.Type() != "bool" && flag.Name != "addresses" {
+		if _, isList := flag.Value.(pflag.SliceValue); !isList && flag.Value.Type() != "bool" {
 			flag.Value = guardedValue{flag.Value, flag}
 		}
 	})
@@ -39,6 +40,12 @@ func (v guardedValue) Set(text string) error {
 	}
 	if v.flag.Changed && !slices.Contains(repeatableFlags, v.flag.Name) {
 		return fmt.Errorf("--%s is given twice, expected one value", v.flag.Name)
+	}
+	if strings.HasPrefix(text, "~/") {
+		return errors.New("the shell has not expanded ~: write the full path")
+	}
+	if strings.Contains(v.Type(), "int") && len(text) > 1 && text[0] == '0' {
+		return errors.New("expected a decimal integer without leading zeros")
 	}
 	return v.Value.Set(text)
 }
