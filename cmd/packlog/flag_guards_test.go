@@ -13,7 +13,6 @@ func TestMistypedOperatorFlagsAreRefused(t *testing.T) {
 		"--to-op is given":      {"restore", "backup", "--to-op", "5", "--to-op", "9"},
 		"--gateways is given":   {"init", "--gateways", "gw1", "--gateways", "gw2"},
 		`"gw1 gw2"`:             {"init", "--gateways", "gw1 gw2"},
-		`contains ""`:           {"init", "--gateways", "gw1,"},
 		"has not expanded":      {"init", "--data-dir=~/data"},
 		"write the full path":   {"init", "--set=archive_directory=~/archive"},
 		"has no unit":           {"init", "--set", "gateway.fill_delay=5"},

@@ -76,7 +76,7 @@ func parseHosts(flagName, value string) ([]string, error) {
 	for index, host := range hosts {
 		host = strings.TrimSpace(host)
 		hosts[index] = host
-		if len(strings.Fields(host)) != 1 {
+		if len(strings.Fields(host)) > 1 {
 			return nil, fmt.Errorf("%s contains %q, expected hosts separated by commas", flagName, host)
 		}
 		if strings.Contains(host, ":") && net.ParseIP(host) == nil {

@@ -130,10 +130,13 @@ func dialHTTP(b *testing.B, cluster *localcluster.Cluster) *httpConnection {
 	return &httpConnection{socket: socket, reader: bufio.NewReader(socket), token: cluster.Credential.GetToken()}
 }
 
-// post fails unless the response has expectedCount results with status ok.
+// post sends no Idempotency-Key if key is empty. It fails unless the response has expectedCount results with status ok.
 func (c *httpConnection) post(key, body string, expectedCount int) error {
-	c.request = fmt.Appendf(c.request[:0], "POST /v1/requests HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
-		c.token, key, len(body), body)
+	c.request = fmt.Appendf(c.request[:0], "POST /v1/requests HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n", c.token)
+	if key != "" {
+		c.request = fmt.Appendf(c.request, "Idempotency-Key: %s\r\n", key)
+	}
+	c.request = fmt.Appendf(c.request, "Content-Length: %d\r\n\r\n%s", len(body), body)
 	if _, err := c.socket.Write(c.request); err != nil {
 		return err
 	}
@@ -157,16 +160,22 @@ func BenchmarkHTTP(b *testing.B) {
 			for _, shape := range []struct {
 				connectionCount, eventCount int
 				seatFormat                  string
-			}{{1, 1, byIndex}, {1, 64, byIndex}, {512, 1, byIndex}, {512, 1, byLabel}, {64, 64, byIndex}} {
-				b.Run(fmt.Sprintf("connections=%d/events=%d/labels=%v", shape.connectionCount, shape.eventCount, shape.seatFormat == byLabel), func(b *testing.B) {
-					runHTTPLoad(b, cluster, shape.connectionCount, shape.eventCount, shape.seatFormat)
+				hasKeys                     bool
+			}{
+				{1, 1, byIndex, true}, {1, 64, byIndex, true}, {512, 1, byIndex, true}, {512, 1, byLabel, true},
+				{64, 64, byIndex, true}, {512, 1, byIndex, false}, {10_000, 1, byIndex, false},
+			} {
+				name := fmt.Sprintf("connections=%d/events=%d/labels=%v/keys=%v",
+					shape.connectionCount, shape.eventCount, shape.seatFormat == byLabel, shape.hasKeys)
+				b.Run(name, func(b *testing.B) {
+					runHTTPLoad(b, cluster, shape.connectionCount, shape.eventCount, shape.seatFormat, shape.hasKeys)
 				})
 			}
 		})
 	}
 }
 
-func runHTTPLoad(b *testing.B, cluster *localcluster.Cluster, connectionCount, eventCount int, seatFormat string) {
+func runHTTPLoad(b *testing.B, cluster *localcluster.Cluster, connectionCount, eventCount int, seatFormat string, hasKeys bool) {
 	connections := make([]*httpConnection, connectionCount)
 	for index := range connections {
 		connections[index] = dialHTTP(b, cluster)
@@ -179,7 +188,11 @@ func runHTTPLoad(b *testing.B, cluster *localcluster.Cluster, connectionCount, e
 		for index := range events {
 			events[index] = fmt.Sprintf(eventFormat, operation, arenaShow, idText, worker*eventCount+index)
 		}
-		return connections[worker].post(operation.String()+idText, `{"events":[`+strings.Join(events, ",")+`]}`, eventCount)
+		var key string
+		if hasKeys {
+			key = operation.String() + idText
+		}
+		return connections[worker].post(key, `{"events":[`+strings.Join(events, ",")+`]}`, eventCount)
 	})
 	b.ReportMetric(float64((cluster.GetUsage(gatewayID).CPUTime-startCPUTime).Microseconds())/float64(b.N), "gateway-cpu-us/op")
 }
