@@ -3,6 +3,43 @@
 groups:
   - name: packlog
     rules:
+      - alert: PacklogOutage
+        # A node that is down exports nothing, and service discovery may remove its target.
+        expr: |
+          count by (job) (up{job=~"packlog.*"}) unless count by (job) (packlog_ready == 1)
+          or absent(up{job=~"packlog.*"})
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: No node is known to receive results.
+          runbook: docs/operations.md#no-results
+
+      - alert: PacklogNoGateway
+        expr: |
+          count by (job) (last_over_time(packlog_build_info{node=~"gateway-.*"}[1d]))
+          unless count by (job) (packlog_ready == 1 and on (job, instance) packlog_build_info{node=~"gateway-.*"})
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: No standalone gateway receives results.
+          runbook: docs/operations.md#no-results
+
+      - alert: PacklogWritesFail
+        expr: packlog_gateway_probe_success == 0 and packlog_ready == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: Test writes through the gateway are refused or take more than 1.5 s.
+          runbook: docs/operations.md#overload
+
+      - alert: PacklogNeedsBootstrap
+        expr: max by (job) (packlog_replica_needs_bootstrap) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The data directories are empty. Unless the cluster is new, do not bootstrap it.
+          runbook: docs/operations.md#empty-cluster
+
       - alert: PacklogNoMajority
         expr: |
           sum by (job) (packlog_replica_voting) < max by (job) (packlog_replica_quorum_size)
@@ -53,6 +90,75 @@ groups:
           summary: The data file system is almost full.
           runbook: docs/operations.md#full-disk
 
+      - alert: PacklogLogNotRecycled
+        expr: packlog_replica_log_maintenance_error == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The log cannot be recycled, so it grows.
+          runbook: docs/operations.md#full-disk
+
+      - alert: PacklogArchiveFailing
+        expr: packlog_replica_archive_error == 1 or packlog_replica_archive_lag_seconds > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica's archive fails or lags, so its log grows.
+          runbook: docs/operations.md#the-archive-fails-or-lags
+
+      - alert: PacklogNoArchive
+        expr: min by (job) (packlog_replica_archive_lag_seconds) > 300
+        labels: {severity: critical}
+        annotations:
+          summary: No replica has archived the last 5 minutes, so a restore would lack them.
+          runbook: docs/operations.md#the-archive-fails-or-lags
+
+      - alert: PacklogTableAlmostFull
+        expr: max by (job, table) (packlog_replica_table_used / (packlog_replica_table_limit > 0)) >= 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A replicated table is at least 80% full.
+          runbook: docs/operations.md#a-table-is-full
+
+      - alert: PacklogTableFull
+        # The excluded tables refuse no request when they are full.
+        expr: |
+          max by (job, table) (
+            packlog_replica_table_used{table!~"sessions|reply_cache_bytes|overflow_key_bytes"}
+            / (packlog_replica_table_limit > 0)
+          ) >= 0.98
+        labels: {severity: critical}
+        annotations:
+          summary: A replicated table refuses writes, or soon will.
+          runbook: docs/operations.md#a-table-is-full
+
+      - alert: PacklogClockSkew
+        expr: max by (job) (abs(packlog_replica_clock_skew_seconds)) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The clocks of a majority differ from the cluster's time.
+          runbook: docs/operations.md#the-cluster-time-is-wrong
+
+      - alert: PacklogWrongClock
+        expr: |
+          abs(packlog_replica_wall_clock_error_seconds) > 5
+          and abs(packlog_replica_wall_clock_error_seconds - packlog_replica_clock_skew_seconds) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The machine's clock differs from the other replicas' clocks.
+          runbook: docs/operations.md#the-cluster-time-is-wrong
+
+      - alert: PacklogConnectionLimit
+        expr: packlog_gateway_connections >= 0.9 * packlog_gateway_connection_limit
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The gateway uses at least 90% of its client connections.
+          runbook: docs/operations.md#overload
+
       - alert: PacklogHighLatency
         expr: histogram_quantile(0.99, sum by (job, le) (rate(packlog_gateway_request_duration_seconds_bucket[1m]))) > 0.1
         for: 1m
@@ -82,3 +188,26 @@ groups:
         annotations:
           summary: The node's certificate expires within 30 days.
           runbook: docs/operations.md#renew-certificates
+
+      - alert: PacklogRegistryOutdated
+        expr: packlog_registry_revision < on (job) group_left max by (job) (packlog_registry_revision)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node has an old registry.toml, so it may accept revoked credentials.
+          runbook: docs/operations.md#revoke-a-credential
+
+      - alert: PacklogReloadFailing
+        expr: packlog_reload_error == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node ignores a changed cluster or credential file, and could not start with it.
+          runbook: docs/operations.md#a-file-is-not-reloaded
+
+      - alert: PacklogLogLinesDropped
+        expr: increase(packlog_dropped_log_lines_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The node's standard error is closed or blocked.
+          runbook: docs/operations.md#log-lines-are-dropped

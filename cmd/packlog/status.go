@@ -80,6 +80,7 @@ func printClusterStatus(output io.Writer, status *admin.ClusterStatus) error {
 		}
 	}
 	printVersions(table, status)
+	printTables(table, status)
 	if len(status.Problems) > 0 {
 		fmt.Fprintln(table)
 	}
@@ -87,6 +88,17 @@ func printClusterStatus(output io.Writer, status *admin.ClusterStatus) error {
 		fmt.Fprintln(table, "*", problem)
 	}
 	return table.Flush()
+}
+
+// printTables lists the replicated tables that are at least 1% full.
+func printTables(output io.Writer, status *admin.ClusterStatus) {
+	header := "\nTABLE\tUSED\tLIMIT\tFULL\n"
+	for _, table := range status.Tables {
+		if percent := admin.GetUsedPercent(table); percent > 0 {
+			fmt.Fprintf(output, "%s%s\t%d\t%d\t%d%%\n", header, table.Name, table.Used, table.Limit, percent)
+			header = ""
+		}
+	}
 }
 
 func formatNodeColumns(report admin.NodeReport) string {

@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -33,11 +34,6 @@ const (
 	HealthUnknown Health = "unknown"
 )
 
-const (
-	minHealthyAvailableBytes = 1 << 30
-	minCertificateValidity   = 14 * 24 * time.Hour
-)
-
 // ClusterStatus combines the answers of all nodes.
 type ClusterStatus struct {
 	ClusterID wire.ClusterID `json:"cluster_id"`
@@ -51,10 +47,11 @@ type ClusterStatus struct {
 	SessionCount uint64         `json:"session_count"`
 	// VoterCount is the number of replicas that acknowledge the primary's
 	// prepares, including the primary. QuorumSize of them are needed.
-	VoterCount int          `json:"voter_count"`
-	QuorumSize int          `json:"quorum_size"`
-	Replicas   []NodeReport `json:"replicas"`
-	Gateways   []NodeReport `json:"gateways"`
+	VoterCount int                     `json:"voter_count"`
+	QuorumSize int                     `json:"quorum_size"`
+	Replicas   []NodeReport            `json:"replicas"`
+	Gateways   []NodeReport            `json:"gateways"`
+	Tables     []statestore.TableUsage `json:"tables"`
 	// Problems says what is wrong and what to do, most urgent first.
 	Problems []string `json:"problems"`
 
@@ -167,6 +164,7 @@ func (s *ClusterStatus) evaluate() {
 			s.Primary, statuses[primaryIndex].AppliedOp, statuses[primaryIndex].HeadOp)
 	}
 	s.compareStateHashes(statuses)
+	s.evaluateTables(statuses)
 	s.compareRegistries()
 	for _, reports := range [][]NodeReport{s.Replicas, s.Gateways} {
 		for index := range reports {
@@ -238,73 +236,5 @@ func (s *ClusterStatus) compareStateHashes(statuses []*replica.Status) {
 		if hasMismatch {
 			s.addProblem("replica-%d has state hash %s at op %d, which differs from a peer's. Save the data directories, then erase the replica that is in the minority.", index, status.StateHash, status.CheckpointOp)
 		}
-	}
-}
-
-func (s *ClusterStatus) evaluateNode(report *NodeReport) {
-	status := report.Status
-	if status == nil {
-		report.Role = "unreachable"
-		if report.isAccessDenied {
-			report.Role = "unknown"
-		} else if report.isStarting {
-			report.Role = "starting"
-		}
-		s.addProblem("%s gives no status: %s", report.Node, report.Error)
-		return
-	}
-	report.Role = string(config.KindGateway)
-	if status.Replica != nil {
-		report.Role, report.Lag = getReplicaRole(status.Replica), s.CommitOp-min(status.Replica.AppliedOp, s.CommitOp)
-		report.DiskState = getDiskState(status.Replica)
-	}
-	switch reason := status.GetUnreadyReason(); {
-	case reason != "":
-		s.addProblem("%s is not ready: %s", report.Node, reason)
-	case s.Primary != nil && status.Replica != nil && status.Replica.View != s.View:
-		s.addProblem("%s is in view %d, not %d: check its network path to the primary.", report.Node, status.Replica.View, s.View)
-	}
-	if probe := status.Probe; probe != nil && probe.HasProgress && probe.Error != "" {
-		s.addProblem("%s is overloaded: it receives results, but a test write failed: %s", report.Node, probe.Error)
-	}
-	if limit := status.ConnectionLimit; limit > 0 && status.Gateway.ConnectionCount >= limit {
-		s.addProblem("%s refuses new clients at its limit of %d connections. Raise the limit, or add a gateway.",
-			report.Node, limit)
-	}
-	if status.Replica != nil && status.Replica.LogMaintenanceError != "" {
-		s.addProblem("%s cannot archive or recycle its log, which grows meanwhile: %s", report.Node, status.Replica.LogMaintenanceError)
-	}
-	if status.Disk != nil && status.Disk.AvailableBytes < minHealthyAvailableBytes {
-		s.addProblem("%s has only %d MiB of free disk space. Free space or lower retention_bytes.", report.Node, status.Disk.AvailableBytes>>20)
-	}
-	if status.ReloadError != "" {
-		s.addProblem("%s ignores a changed file, and could not start with it: %s", report.Node, status.ReloadError)
-	}
-	if expiry := status.CertificateExpiry; !expiry.IsZero() && expiry.Sub(s.Time) < minCertificateValidity {
-		s.addProblem("The certificate of %s expires at %s. Run 'packlog credentials renew %[1]s'.", report.Node, expiry.UTC().Format(time.RFC3339))
-	}
-}
-
-func getReplicaRole(status *replica.Status) string {
-	switch {
-	case status.IsPrimary:
-		return "primary"
-	case status.State == stateNormal:
-		return "backup"
-	default:
-		return status.State
-	}
-}
-
-func getDiskState(status *replica.Status) string {
-	switch {
-	case status.StorageError != "":
-		return "error"
-	case status.IsVerified:
-		return "verified"
-	case status.IsUnconfirmed:
-		return "unconfirmed"
-	default:
-		return "unverified"
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/statestore"
 )
 
 func newHealthyNodeStatus(index int) *NodeStatus {
@@ -56,6 +57,25 @@ func TestEvaluationOfFourReplicas(t *testing.T) {
 			HealthDegraded, "replica-2 is overloaded"},
 		"connection limit": {func(nodes []*NodeStatus) { nodes[2].Gateway.ConnectionCount, nodes[2].ConnectionLimit = 9, 9 },
 			HealthDegraded, "replica-2 refuses new clients"},
+		"table almost full": {func(nodes []*NodeStatus) {
+			nodes[3].Replica.Tables = []statestore.TableUsage{{Name: "off"}, {Name: "tickets", Used: 90, Limit: 100}}
+		}, HealthDegraded, "The table tickets is 90% full"},
+		"table freed since the op of one replica": {func(nodes []*NodeStatus) {
+			nodes[0].Replica.Tables = []statestore.TableUsage{{Name: "tickets", Used: 89, Limit: 100}}
+			nodes[3].Replica.Tables = []statestore.TableUsage{{Name: "tickets", Used: 100, Limit: 100}}
+			nodes[3].Replica.AppliedOp--
+		}, HealthOK, ""},
+		"archive fails": {func(nodes []*NodeStatus) { nodes[1].Replica.ArchiveError = "read-only" },
+			HealthDegraded, "replica-1 cannot archive its log"},
+		"archive hangs": {func(nodes []*NodeStatus) { nodes[1].Replica.ArchiveLagSeconds = 61 },
+			HealthDegraded, "The archive of replica-1 is 61 s behind"},
+		"wrong cluster time": {func(nodes []*NodeStatus) {
+			for _, node := range nodes {
+				node.Replica.ClockSkewSeconds, node.Replica.WallClockErrorSeconds = -60, -60
+			}
+		}, HealthDegraded, "by -60 s. If the clocks are right"},
+		"one wrong clock": {func(nodes []*NodeStatus) { nodes[2].Replica.WallClockErrorSeconds = 6 },
+			HealthDegraded, "The clock of replica-2 differs"},
 		"diverged state":       {func(nodes []*NodeStatus) { nodes[1].Replica.StateHash = "bb" }, HealthDegraded, "differs from a peer's"},
 		"older checkpoint":     {func(nodes []*NodeStatus) { nodes[1].Replica.CheckpointOp, nodes[1].Replica.StateHash = 5, "bb" }, HealthOK, ""},
 		"little disk space":    {func(nodes []*NodeStatus) { nodes[1].Disk.AvailableBytes = 5 << 20 }, HealthDegraded, "only 5 MiB"},

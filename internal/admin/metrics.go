@@ -68,7 +68,18 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeFlag("replica_voting", "1 if the replica is verified, hears the primary and can write.", isVoting(status))
 	w.writeFlag("replica_storage_error", "1 while a storage error keeps the replica out of the quorum.", status.StorageError != "")
 	w.writeFlag("replica_state_hash_mismatch", "1 if a peer reported another state hash for the same op.", status.HasStateHashMismatch)
-	w.writeFlag("replica_log_maintenance_error", "1 while log segments cannot be archived, recycled or prepared.", status.LogMaintenanceError != "")
+	w.writeFlag("replica_log_maintenance_error", "1 while log segments cannot be recycled or prepared.", status.LogMaintenanceError != "")
+	w.writeFlag("replica_needs_bootstrap", "1 while this replica and its peers are empty.", status.NeedsBootstrap)
+	w.writeFlag("replica_archive_error", "1 while the log cannot be archived.", status.ArchiveError != "")
+	w.writeSeconds("replica_archive_lag_seconds", "Age of the oldest committed op that is not archived.", status.ArchiveLagSeconds)
+	w.writeSeconds("replica_clock_skew_seconds", "Wall clocks of a majority minus the cluster's time.", status.ClockSkewSeconds)
+	w.writeSeconds("replica_wall_clock_error_seconds", "This wall clock minus the cluster's time.", status.WallClockErrorSeconds)
+	w.writeGauge("replica_retention_bytes", "Log size that this replica keeps.", uint64(status.RetentionBytes))
+	for _, table := range status.Tables {
+		labels := prometheus.Labels{"table": table.Name}
+		w.writeValue(prometheus.GaugeValue, "replica_table_used", "Entries or bytes in a replicated table.", table.Used, labels)
+		w.writeValue(prometheus.GaugeValue, "replica_table_limit", "Limit of a replicated table.", table.Limit, labels)
+	}
 	w.writeGauge("replica_archived_op", "Last op in this replica's archive.", status.ArchivedOp)
 	w.writeGauge("replica_view", "Current view number.", status.View)
 	w.writeGauge("replica_oldest_op", "Oldest op in the retained log.", status.OldestOp)
@@ -135,6 +146,10 @@ func (w metricWriter) writeFlag(name, help string, isSet bool) {
 
 func (w metricWriter) writeGauge(name, help string, value uint64) {
 	w.writeValue(prometheus.GaugeValue, name, help, value, nil)
+}
+
+func (w metricWriter) writeSeconds(name, help string, seconds float64) {
+	w <- prometheus.MustNewConstMetric(newDescription(name, help, nil), prometheus.GaugeValue, seconds)
 }
 
 func (w metricWriter) writeCounter(name, help string, value uint64) {

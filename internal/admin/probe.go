@@ -55,7 +55,9 @@ func (p *prober) getStatusWithSharedProbe() *NodeStatus {
 func (p *prober) getProbedStatus(probe func(before *NodeStatus) *ProbeResult) *NodeStatus {
 	status := p.getStatus()
 	if status.GetUnreadyReason() == "" {
-		status.Probe = probe(status)
+		result := probe(status)
+		status = p.getStatus() // The replica may have replayed its log meanwhile.
+		status.Probe = result
 	}
 	return status
 }

@@ -101,10 +101,14 @@ func (f *injector) requireService() {
 }
 
 // recordOutage keeps the current condition, in which nothing may be acknowledged, for several failure timeouts.
+// "packlog status" must report it.
 func (f *injector) recordOutage() {
 	start := f.load.getTime()
 	sleepFor(f.ctx, 1200*time.Millisecond)
 	f.sleepUpTo(time.Second)
+	if status := f.getStatus(); status.Health != "unavailable" && f.ctx.Err() == nil {
+		f.setError(fmt.Errorf("status says %q during an outage:\n%s", status.Health, status.text))
+	}
 	outage := interval{f.name, start, f.load.getTime()}
 	f.load.updateRecord(func(history *record) { history.Outages = append(history.Outages, outage) })
 }

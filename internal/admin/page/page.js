@@ -2,7 +2,7 @@
 // computed here from the difference between two consecutive answers.
 
 const POLL_INTERVAL_MS = 1000;
-const FETCH_TIMEOUT_MS = 5000;
+const FETCH_TIMEOUT_MS = 10_000;
 const PLOT_WINDOW_MS = 60_000;
 // Upper bound of the first bucket of metrics.Histogram; each further one doubles.
 const FIRST_BUCKET_MS = 0.016;
@@ -122,6 +122,7 @@ function createNodeRow({ node, role, admin_address, disk_state, lag, status }) {
 function renderHealth(health, problems) {
   getElement("health").textContent = health;
   getElement("health").className = `badge ${health}`;
+  document.body.classList.toggle("stale", health === "disconnected");
   getElement("problems").hidden = problems.length === 0;
   getElement("problems").replaceChildren(...problems.map((text) => createElement("li", "", text)));
 }
@@ -137,6 +138,7 @@ async function refreshCluster() {
     `${formatNumber(cluster.session_count)} sessions`,
   ].join(" · ");
   getElement("nodes").replaceChildren(...getReports(cluster).map(createNodeRow));
+  getElement("tables").replaceChildren(...cluster.tables.map(createTableBar));
   if (previousCluster) {
     samples.push(computeSample(cluster, previousCluster));
     while (samples.at(-1).time - samples[0].time > PLOT_WINDOW_MS) samples.shift();
@@ -145,18 +147,26 @@ async function refreshCluster() {
   previousCluster = cluster;
 }
 
-function createSectionBar(section) {
-  const states = ["sold", "held", "blocked", "free"];
-  const segments = states.map((state) => {
-    const segment = createElement("div", state);
-    segment.style.flexGrow = section[state];
+// counts maps the class of each segment to its size.
+function createBar(name, percent, counts, caption) {
+  const segments = Object.entries(counts).map(([className, count]) => {
+    const segment = createElement("div", className);
+    segment.style.flexGrow = count;
     return segment;
   });
-  const takenPercent = Math.floor((100 * (section.capacity - section.free)) / Math.max(section.capacity, 1));
-  const label = createElement("div", "section-label", createElement("span", "", section.name), createElement("span", "muted", `${takenPercent}%`));
-  const element = createElement("div", "section", label, createElement("div", "bar", ...segments));
-  element.title = `${section.name}: ${states.map((state) => `${formatNumber(section[state])} ${state}`).join(", ")}`;
-  return element;
+  const label = createElement("div", "section-label", createElement("span", "", name), createElement("span", "muted", `${Math.floor(percent)}%`));
+  return createElement("div", "section", label, createElement("div", "bar", ...segments), createElement("div", "muted", caption));
+}
+
+function createSectionBar({ name, capacity, sold, held, blocked, free }) {
+  const counts = { sold, held, blocked, free };
+  const captions = Object.entries(counts).filter(([, count]) => count > 0).map(([state, count]) => `${formatNumber(count)} ${state}`);
+  return createBar(name, (100 * (capacity - free)) / Math.max(capacity, 1), counts, captions.join(", "));
+}
+
+function createTableBar({ name, used, limit }) {
+  const counts = { sold: used, free: Math.max(limit - used, 0) };
+  return createBar(name, limit > 0 ? (100 * used) / limit : 0, counts, `${formatNumber(used)} of ${formatNumber(limit)}`);
 }
 
 async function refreshShow() {
@@ -176,7 +186,8 @@ async function pollForever(refresh, renderError) {
 }
 
 getElement("show").value = new URLSearchParams(location.search).get("show") ?? 1;
-pollForever(refreshCluster, (error) => renderHealth("disconnected", [`This node gives no status: ${error.message}`]));
+getElement("show").addEventListener("input", ({ target }) => history.replaceState(null, "", `?show=${Number(target.value)}`));
+pollForever(refreshCluster, (error) => renderHealth("disconnected", [`This node gives no status, so the data below is old: ${error.message}`]));
 pollForever(refreshShow, (error) => {
   getElement("show-summary").textContent = error.message;
   getElement("sections").replaceChildren();

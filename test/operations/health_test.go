@@ -1,0 +1,111 @@
+package operations_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/admin"
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// logExpensiveRequests leaves a log whose replay takes much longer than a view change.
+func (d *deployment) logExpensiveRequests() {
+	const requestCount, quantity = 6000, 64
+	session := d.connectClient("admin")
+	_, err := session.ApplyAll(d.t.Context(), reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, quantity))
+	require.NoError(d.t, err)
+	var calls []*client.Call
+	for range requestCount {
+		var events []reservation.Event
+		for range client.MaxEventCount / 2 {
+			id, seats := reservation.NewID(), reservation.Seats{Show: 1, Quantity: quantity}
+			events = append(events, reservation.NewHold(seats, id, id, 0), reservation.NewRelease(seats, id))
+		}
+		calls = append(calls, session.SubmitAsync(d.t.Context(), events...))
+	}
+	for _, call := range calls {
+		results, err := call.Wait()
+		if err != nil || results[0].Status != reservation.StatusOK {
+			d.t.Fatalf("a request has the results %v and the error %v", results, err)
+		}
+	}
+}
+
+func TestHealthWaitsForTheReplayAfterARestartOfAllReplicas(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, "retention_bytes=1GiB")
+	d.logExpensiveRequests()
+	commitOp := d.getStatus().CommitOp
+	adminClient := admin.NewClient(d.cluster, d.loadCredential("admin"))
+	defer adminClient.Close()
+	ids := d.cluster.GetNodeIDs()
+	waitUntilReady := func() {
+		waitUntil(t, func() error {
+			body, err := adminClient.OpenStream(t.Context(), ids[0], http.MethodGet, "/readyz")
+			if err != nil {
+				return err
+			}
+			return body.Close()
+		})
+	}
+	for name, waitForHealth := range map[string]func(){"status --wait": d.waitUntilHealthy, "/readyz": waitUntilReady} {
+		for _, id := range ids {
+			d.killNode(id)
+		}
+		for _, id := range ids {
+			d.startNode(id)
+		}
+		waitForHealth()
+		var appliedOp uint64
+		for _, id := range ids {
+			if status, err := adminClient.GetStatus(t.Context(), id); err == nil {
+				appliedOp = max(appliedOp, status.Replica.AppliedOp)
+			}
+		}
+		if appliedOp < commitOp {
+			t.Errorf("%s succeeded at applied op %d, but no request is answered before op %d", name, appliedOp, commitOp)
+		}
+	}
+}
+
+func TestStatusReportsATableBeforeItRefusesWrites(t *testing.T) {
+	t.Parallel()
+	const ticketLimit = 1000
+	d := deployCluster(t, 3, 0, fmt.Sprintf("limits.max_seat_count=%d", ticketLimit))
+	session := d.connectClient("admin")
+	_, err := session.ApplyAll(t.Context(), reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 2*ticketLimit))
+	require.NoError(t, err)
+	for heldCount := 0; ; heldCount += 50 {
+		health := d.getStatus().Health
+		id := reservation.NewID()
+		if _, err := session.Hold(t.Context(), reservation.Seats{Show: 1, Quantity: 50}, id, id, 3600); err != nil {
+			if client.GetRejectionStatus(err) != reservation.StatusStateFull || health == admin.HealthOK {
+				t.Fatalf("with %d tickets the cluster is %s and a hold returns %v", heldCount, health, err)
+			}
+			break
+		}
+	}
+	d.waitForStatusText(exitCodeDegraded, "The table tickets is 100% full")
+	requireText(t, d.scrapeMetrics(), `packlog_replica_table_limit{table="tickets"} 1000`)
+}
+
+func TestStatusReportsAFailingArchive(t *testing.T) {
+	t.Parallel()
+	d := initializeCluster(t, 3, 0, "archive_directory=archive")
+	obstaclePath := filepath.Join(d.machines[config.NewReplicaID(0)].directory, "archive")
+	require.NoError(t, os.WriteFile(obstaclePath, nil, 0o600))
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.startNode(id)
+	}
+	d.runCommand(0, "bootstrap")
+	d.waitForStatusText(exitCodeDegraded, "replica-0 cannot archive its log")
+	requireText(t, d.scrapeMetrics(), "packlog_replica_archive_error 1")
+	require.NoError(t, os.Remove(obstaclePath))
+	d.waitUntilHealthy()
+}
