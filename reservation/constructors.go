@@ -116,12 +116,23 @@ func NewScanSeats(seats Seats) Event { return newSeatsEvent(OperationScanSeats, 
 
 // NewCreateShow creates a show with an open sale (see FlagPaused). customerLimit (Event.Value)
 // limits the held plus sold seats of one customer; 0 is unlimited. Event.TimeoutSeconds is the
-// initial hold limit. If the show exists, the status is StatusRepeated and nothing changes.
+// initial hold limit. If the show exists, nothing changes: the status is StatusRepeated if it has these
+// settings, and otherwise StatusShowConflict.
 func NewCreateShow(show, customerLimit uint32) Event {
 	return Event{Operation: OperationCreateShow, Show: show, Value: customerLimit}
 }
 
-// NewCreateSection creates a section of seatCount (Event.Value) free seats in constant time.
+// NewDeleteShow deletes a show with its sections, labels and tickets. Its ID can be created again at
+// once. Without isForced (Event.Value 1), a held or sold seat causes StatusShowInUse.
+func NewDeleteShow(show uint32, isForced bool) Event {
+	event := Event{Operation: OperationDeleteShow, Show: show}
+	if isForced {
+		event.Value = 1
+	}
+	return event
+}
+
+// NewCreateSection creates a section of seatCount (Event.Value) free seats.
 // Event.Quantity may be set to the number of seats per row; 0 makes all seats one row.
 func NewCreateSection(show, section, seatCount uint32) Event {
 	return Event{Operation: OperationCreateSection, Show: show, Section: section, Value: seatCount}

@@ -106,6 +106,8 @@ const (
 	OperationUnblock
 	OperationSetSectionLabel
 	OperationSetSeatLabel
+	OperationDeleteShow
+	OperationRaiseLimit
 )
 
 const (

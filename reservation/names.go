@@ -56,6 +56,8 @@ var operationNames = nameTable{
 	OperationUnblock:             "unblock",
 	OperationSetSectionLabel:     "set_section_label",
 	OperationSetSeatLabel:        "set_seat_label",
+	OperationDeleteShow:          "delete_show",
+	OperationRaiseLimit:          "raise_limit",
 }
 
 // String returns the snake_case name of the operation, or its number if it is undefined.
@@ -87,6 +89,9 @@ var statusNames = nameTable{
 	StatusSeatNotFound:           "seat_not_found",
 	StatusWrongSectionKind:       "wrong_section_kind",
 	StatusLabelNotFound:          "label_not_found",
+	StatusLimitOutOfRange:        "limit_out_of_range",
+	StatusWorkLimitExceeded:      "work_limit_exceeded",
+	StatusShowConflict:           "show_conflict",
 	StatusLinkedEventFailed:      "linked_event_failed",
 	StatusSeatHeld:               "seat_held",
 	StatusSeatSold:               "seat_sold",

@@ -10,7 +10,8 @@ import (
 const PayloadSize = len(ID{})
 
 // Result is the outcome of one event. Its memory layout is its little-endian wire layout.
-// A rejection sets Status and Sequence only.
+// A rejection sets Status and Sequence only, except that StatusStateFull also names its table; see
+// [Result.GetFullTable].
 type Result struct {
 	Status Status // Offset 0.
 	// State is the state of the first addressed seat after the event. Offset 1.
@@ -107,8 +108,8 @@ func (result *Result) GetAvailability() Availability {
 	}
 }
 
-// Show is the result of OperationLookupShow: Result.Quantity is SaleState, and the other
-// fields are 32-bit payload words.
+// Show is the result of OperationLookupShow: Result.Quantity is SaleState, Result.Seat is
+// Incarnation, and the other fields are 32-bit payload words.
 type Show struct {
 	SaleState        SaleState `json:"sale_state"`
 	CustomerLimit    uint32    `json:"customer_limit"`
@@ -116,12 +117,15 @@ type Show struct {
 	SectionCount     uint32    `json:"section_count"`
 	// SectionIDEnd is one more than the highest section ID, or 0 if there is no section.
 	SectionIDEnd uint32 `json:"section_id_end"`
+	// Incarnation differs from that of every deleted show with the same ID. Whoever caches a show's
+	// labels or sections compares it.
+	Incarnation uint32 `json:"incarnation"`
 }
 
 // EncodeResult returns the successful result that carries the show.
 func (show Show) EncodeResult() Result {
 	result := newPayloadResult(show.CustomerLimit, show.HoldLimitSeconds, show.SectionCount, show.SectionIDEnd)
-	result.Quantity = uint16(show.SaleState)
+	result.Quantity, result.Seat = uint16(show.SaleState), show.Incarnation
 	return result
 }
 
@@ -130,6 +134,7 @@ func (result *Result) GetShow() Show {
 	return Show{
 		SaleState: SaleState(result.Quantity), CustomerLimit: result.getWord(0),
 		HoldLimitSeconds: result.getWord(1), SectionCount: result.getWord(2), SectionIDEnd: result.getWord(3),
+		Incarnation: result.Seat,
 	}
 }
 

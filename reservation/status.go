@@ -28,6 +28,16 @@ const (
 	StatusLabelNotFound
 )
 
+// StatusLimitOutOfRange is the validation error of OperationRaiseLimit.
+const StatusLimitOutOfRange Status = 40
+
+// Rejections that depend on the load of the cluster or on the settings of a show.
+const (
+	// StatusWorkLimitExceeded is transient: send the event again in a new request.
+	StatusWorkLimitExceeded Status = iota + 100
+	StatusShowConflict
+)
+
 // Rejections that depend on the state of the sale.
 const (
 	StatusLinkedEventFailed Status = iota + 64
@@ -86,6 +96,9 @@ var statusDescriptions = [256]string{
 	StatusSeatNotFound:           "a seat index is outside the section",
 	StatusWrongSectionKind:       "the operation needs a seated section, and the section is a pool",
 	StatusLabelNotFound:          "the label does not exist",
+	StatusLimitOutOfRange:        "the limit is below the table's current limit or above its ceiling",
+	StatusWorkLimitExceeded:      "the request has used its work budget, and the event can be sent again",
+	StatusShowConflict:           "the show exists with another sale state, customer limit or hold limit",
 	StatusLinkedEventFailed:      "another event of the linked chain was rejected",
 	StatusSeatHeld:               "a seat is held by another reservation",
 	StatusSeatSold:               "a seat is sold to another reservation",
@@ -108,7 +121,7 @@ var statusDescriptions = [256]string{
 	StatusCapacityInUse:          "the capacity would exclude held or sold seats",
 	StatusSectionConflict:        "the section exists with another kind, capacity or row length",
 	StatusLabelConflict:          "the label names something else, or the section or seat has another label",
-	StatusShowInUse:              "an unlimited show with held or sold seats cannot get a customer limit",
-	StatusStateFull:              "a cluster-wide limit on shows, sections, seats, tickets or labels is reached",
+	StatusShowInUse:              "held or sold seats prevent a first customer limit, or a deletion without force",
+	StatusStateFull:              "a table of the cluster has reached its limit",
 	StatusReservationEnded:       "a refund or a transfer has taken these seats, or all seats, from the reservation",
 }

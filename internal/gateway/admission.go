@@ -33,7 +33,8 @@ func (g *Gateway) admitFrame(client *Client, frame wire.ClientFrame) bool {
 	case client.pauseReasons != 0:
 	case client.link.IsWriteBlocked():
 		g.pauseClient(client, pauseWriteBlocked)
-	case int(client.inFlightCount) >= g.options.MaxClientInFlightCount:
+	case int(client.inFlightCount) >= g.options.MaxClientInFlightCount,
+		int(client.inFlightWeight) >= g.options.MaxInFlightWeight:
 		g.pauseClient(client, pauseInFlightLimit)
 	case !g.hasQueueRoom(size) || (g.waiting.GetLength() > 0 && client.grantedSize <= 0):
 		g.pauseClient(client, pauseQueueFull)

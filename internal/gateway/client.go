@@ -27,8 +27,9 @@ type Client struct {
 	// frameTime is when the last whole frame arrived, or the connection if there was none.
 	frameTime time.Duration
 	// writeTime is when the last frame was sent.
-	writeTime     time.Duration
-	inFlightCount int32
+	writeTime      time.Duration
+	inFlightCount  int32
+	inFlightWeight int32 // See computeWeight.
 	// grantedSize is what remains of the client's turn while other clients wait.
 	grantedSize  int32
 	state        clientState
@@ -158,8 +159,13 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 }
 
 func (g *Gateway) addClientBatch(client *Client, batch multibatch.Batch) {
+	var weight int32
+	if batch.Kind == multibatch.KindRequest {
+		weight = computeWeight(batch.Events)
+	}
 	client.inFlightCount++
-	g.addBatch(batch, route{client: client, sequence: batch.Sequence, kind: batch.Kind})
+	client.inFlightWeight += weight
+	g.addBatch(batch, route{client: client, sequence: batch.Sequence, weight: weight, kind: batch.Kind})
 }
 
 // routeReply sends the committed reply for one batch to the client that sent it.
@@ -169,6 +175,7 @@ func (g *Gateway) routeReply(route *route, reply *multibatch.Reply) {
 		return
 	}
 	client.inFlightCount--
+	client.inFlightWeight -= route.weight
 	switch route.kind {
 	case multibatch.KindOpenSession:
 		g.handleOpenSessionReply(client, reply)

@@ -54,6 +54,8 @@ type Gateway struct {
 	waiting              fifo.Queue[*Client] // paused until the queue has room
 	submissionSize       int
 	pool                 sessionPool
+	heavySubmissions     fifo.Queue[*submission] // not yet packed
+	submissionWeight     int32                   // of the packed and unanswered heavy submissions
 	isDraining           bool
 
 	packer  packer
@@ -92,6 +94,7 @@ func (g *Gateway) Poll(now time.Duration) (deadline time.Duration) {
 		g.sweepClients()
 		g.closeIdleSessions()
 	}
+	g.admitHeavySubmissions()
 	deadline = min(g.sendPacks(), g.nextMaintenanceTime)
 	if g.admitWaitingClients() {
 		return now

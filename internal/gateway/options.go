@@ -62,6 +62,9 @@ type Options struct {
 	// MaxClientInFlightCount bounds the unanswered batches of a connection. The default, 128, leaves
 	// room for one duplicate of each request of a full session window.
 	MaxClientInFlightCount int
+	// MaxInFlightWeight is the weight (work.go) of a connection's unanswered requests from which it is not
+	// read. Default 9,000.
+	MaxInFlightWeight int
 	// MaxUnauthenticatedCount bounds the connections that have not sent a valid hello. Default 4096.
 	MaxUnauthenticatedCount int
 
@@ -108,6 +111,7 @@ func (o *Options) applyDefaults() error {
 		setDefault("MaxWindowSize", &o.MaxWindowSize, 32<<20, 1),
 		setDefault("FairShareSize", &o.FairShareSize, 16<<10, 1),
 		setDefault("MaxClientInFlightCount", &o.MaxClientInFlightCount, 2*wire.ClientMaxInFlight, 1),
+		setDefault("MaxInFlightWeight", &o.MaxInFlightWeight, defaultMaxInFlightWeight, 1),
 		setDefault("MaxUnauthenticatedCount", &o.MaxUnauthenticatedCount, 4096, 1),
 		setDefault("HelloTimeout", &o.HelloTimeout, 10*time.Second, 1),
 		setDefault("StallTimeout", &o.StallTimeout, 30*time.Second, 1),

@@ -36,6 +36,7 @@ type submission struct {
 	size       int
 	batch      multibatch.Batch
 	submitTime time.Duration
+	weight     int32 // Its part of Gateway.submissionWeight.
 }
 
 // Submit packs a query, a keyed request or a request together with the clients' requests. For a request
@@ -68,13 +69,16 @@ func (g *Gateway) enqueueSubmission(batch multibatch.Batch, complete func(multib
 		return ErrOverloaded
 	}
 	g.submissionSize += size
-	accepted := &submission{complete: complete, size: size, batch: batch, submitTime: g.now}
-	if batch.Kind == multibatch.KindRequest {
-		g.sendPooledRequest(accepted)
-	} else {
-		g.addBatch(batch, route{submission: accepted, kind: batch.Kind})
-	}
+	g.admitSubmission(&submission{complete: complete, size: size, batch: batch, submitTime: g.now})
 	return nil
+}
+
+func (g *Gateway) packSubmission(submission *submission) {
+	if kind := submission.batch.Kind; kind == multibatch.KindRequest {
+		g.sendPooledRequest(submission)
+	} else {
+		g.addBatch(submission.batch, route{submission: submission, kind: kind})
+	}
 }
 
 // routeSubmissionReply handles the reply to a submission's batch, whose pack was transmitted sendCount times.
@@ -102,6 +106,9 @@ func (g *Gateway) AbortSubmissions() {
 		abortRoutes(pack.routes)
 	}
 	abortRoutes(g.packer.routes)
+	for g.heavySubmissions.GetLength() > 0 {
+		g.completeSubmission(g.heavySubmissions.Pop(), multibatch.Reply{}, ErrShuttingDown)
+	}
 }
 
 // withdrawExpiredWrites aborts the submitted writes of a pack that is older than
@@ -139,6 +146,7 @@ func (g *Gateway) completeSubmission(submission *submission, reply multibatch.Re
 	if complete := submission.complete; complete != nil {
 		submission.complete = nil
 		g.submissionSize -= submission.size
+		g.submissionWeight -= submission.weight
 		reply.Results = slices.Clone(reply.Results)
 		complete(reply, err)
 	}

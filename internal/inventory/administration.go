@@ -2,8 +2,10 @@ package inventory
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -23,29 +25,46 @@ func (m *Machine) executeAdministration(event *reservation.Event) reservation.St
 		return m.setSectionLabel(event)
 	case reservation.OperationSetSeatLabel:
 		return m.setSeatLabel(event)
+	case reservation.OperationDeleteShow:
+		return m.deleteShow(event)
+	case reservation.OperationRaiseLimit:
+		return m.raiseLimit(event)
 	default:
 		return m.configureShow(event)
 	}
 }
 
 func (m *Machine) createShow(event *reservation.Event) reservation.Status {
-	switch {
-	case event.Value > reservation.MaxCustomerLimit || event.TimeoutSeconds > reservation.MaxTimeoutSeconds:
+	if event.Value > reservation.MaxCustomerLimit || event.TimeoutSeconds > reservation.MaxTimeoutSeconds {
 		return reservation.StatusInvalidValue
-	case m.findShow(event.Show) != 0:
-		return reservation.StatusRepeated
-	case m.shows.isFull():
-		return reservation.StatusStateFull
 	}
-	_, h := m.shows.insert(m.hashKey(uint64(event.Show)))
-	*h = show{
+	created := show{
 		ID: event.Show, SaleState: uint32(reservation.SaleOpen), CustomerLimit: event.Value,
 		HoldLimitSeconds: cmp.Or(event.TimeoutSeconds, reservation.MaxTimeoutSeconds),
 	}
 	if event.Flags&reservation.FlagPaused != 0 {
-		h.SaleState = uint32(reservation.SalePaused)
+		created.SaleState = uint32(reservation.SalePaused)
+	}
+	if index := m.findShow(event.Show); index != 0 {
+		if m.shows.entries.get(index).hasSettingsOf(&created) || m.rulesVersion == wire.RulesVersion0 {
+			return reservation.StatusRepeated
+		}
+		return reservation.StatusShowConflict
+	}
+	if !m.hasRoom(reservation.TableShows, 1) {
+		return m.rejectAsFull(reservation.TableShows)
+	}
+	index, entry := m.shows.insert(m.hashKey(uint64(event.Show)))
+	*entry = created
+	if deletionCount := m.capacity.get(0).DeletionCount; deletionCount != 0 {
+		m.showExtensions.mutate(index).Incarnation = deletionCount
 	}
 	return reservation.StatusOK
+}
+
+func (s *show) hasSettingsOf(other *show) bool {
+	return s.SaleState == other.SaleState && s.CustomerLimit == other.CustomerLimit &&
+		s.HoldLimitSeconds == other.HoldLimitSeconds
 }
 
 // configureShow sets the sale state, the customer limit or the hold limit.
@@ -70,8 +89,10 @@ func (m *Machine) configureShow(event *reservation.Event) reservation.Status {
 		if event.Value > reservation.MaxCustomerLimit {
 			return reservation.StatusInvalidValue
 		}
-		if updated.CustomerLimit == 0 && event.Value != 0 && m.hasTickets(&updated) {
-			return reservation.StatusShowInUse
+		if updated.CustomerLimit == 0 && event.Value != 0 {
+			if status := m.checkShowUnused(index); status != reservation.StatusOK {
+				return status
+			}
 		}
 		updated.CustomerLimit = event.Value
 	}
@@ -96,15 +117,24 @@ func (m *Machine) PauseOpenSales() (showIDs []uint32) {
 	return showIDs
 }
 
-// hasTickets reports whether the show has a held or sold seat.
-func (m *Machine) hasTickets(h *show) bool {
-	for _, index := range m.sectionIndexes.getRange(h.FirstSectionIndex, h.SectionIDEnd) {
+// checkShowUnused returns StatusOK if the show has no held or sold seat.
+func (m *Machine) checkShowUnused(showIndex uint32) reservation.Status {
+	isReserved := m.reserveAdministrationWork(int64(m.shows.entries.get(showIndex).SectionIndexCount))
+	if !isReserved {
+		return reservation.StatusWorkLimitExceeded
+	}
+	for index := range m.iterateSections(showIndex) {
+		s := m.sections.get(index)
+		isReserved = m.reserveAdministrationWork(workPerSection + m.estimateRefreshWork(s))
+		if !isReserved {
+			return reservation.StatusWorkLimitExceeded
+		}
 		m.refreshSection(index)
-		if s := m.sections.get(index); s.HeldCount+s.SoldCount != 0 {
-			return true
+		if s.HeldCount+s.SoldCount != 0 {
+			return reservation.StatusShowInUse
 		}
 	}
-	return false
+	return reservation.StatusOK
 }
 
 func isValidCapacity(capacity uint32, isPool bool) bool {
@@ -131,69 +161,10 @@ func (m *Machine) createSection(event *reservation.Event) reservation.Status {
 		}
 		return reservation.StatusSectionConflict
 	}
-	h, header := m.shows.entries.mutate(created.Show), m.header.mutate(0)
-	if int(header.SectionCount) == m.limits.MaxSectionCount || !m.allocateSectionIndexes(h, event.Section+1) ||
-		!created.IsPool && !m.allocateSlots(&created, created.Capacity) {
-		return reservation.StatusStateFull
+	if m.rulesVersion == wire.RulesVersion0 {
+		return m.insertSectionVersion0(created)
 	}
-	header.SectionCount++
-	*m.sections.mutate(header.SectionCount) = created
-	*m.sectionIndexes.mutate(h.FirstSectionIndex + event.Section) = header.SectionCount
-	h.SectionCount++
-	h.SectionIDEnd = max(h.SectionIDEnd, event.Section+1)
-	return reservation.StatusOK
-}
-
-// allocateSectionIndexes makes room for the section IDs below count in the mutable show h, or
-// reports false.
-func (m *Machine) allocateSectionIndexes(h *show, count uint32) bool {
-	if count <= h.SectionIndexCount {
-		return true
-	}
-	count, first := max(count, 2*h.SectionIndexCount), m.header.get(0).SectionIndexEnd
-	if int(first+count) > len(m.sectionIndexes.elements) {
-		return false
-	}
-	m.header.mutate(0).SectionIndexEnd += count
-	moveElements(&m.sectionIndexes, first, h.FirstSectionIndex, h.SectionIDEnd)
-	h.FirstSectionIndex, h.SectionIndexCount = first, count
-	return true
-}
-
-// allocateSlots makes room for capacity seats in the mutable section s, or reports false. A section
-// that outgrows its slots moves to at least twice as many, so the abandoned slots are bounded.
-func (m *Machine) allocateSlots(s *section, capacity uint32) bool {
-	if capacity <= s.SlotCount {
-		return true
-	}
-	slotCount := max(roundUp(capacity, groupSize), min(2*s.SlotCount, reservation.MaxSectionCapacity))
-	firstSlot := m.header.get(0).SlotEnd
-	if int(firstSlot+slotCount) > len(m.slots.elements) {
-		return false
-	}
-	m.header.mutate(0).SlotEnd += slotCount
-	m.slots.prefaultAfter(firstSlot+slotCount, false)
-	moveElements(&m.slots, firstSlot, s.FirstSlot, s.SlotCount)
-	moveElements(&m.slotLabels, firstSlot, s.FirstSlot, s.SlotCount)
-	moveElements(&m.slotGroups, firstSlot/groupSize, s.FirstSlot/groupSize, s.SlotCount/groupSize)
-	if rowLength := uint32(s.RowLength); rowLength != 0 {
-		for seat := roundUp(s.SlotCount, rowLength); seat < slotCount; seat += rowLength {
-			m.slotGroups.mutate((firstSlot + seat) / groupSize).GapBefore |= 1 << (seat % groupSize)
-		}
-	}
-	s.FirstSlot, s.SlotCount = firstSlot, slotCount
-	return true
-}
-
-// moveElements moves count elements to a range of zeros, and leaves zeros behind.
-func moveElements[T comparable](t *table[T], to, from, count uint32) {
-	var zero T
-	for offset, element := range t.getRange(from, count) {
-		if element != zero {
-			*t.mutate(to + uint32(offset)) = element
-			*t.mutate(from + uint32(offset)) = zero
-		}
-	}
+	return m.insertSection(created)
 }
 
 func (m *Machine) setCapacity(event *reservation.Event) reservation.Status {
@@ -207,27 +178,42 @@ func (m *Machine) setCapacity(event *reservation.Event) reservation.Status {
 	case capacity == s.Capacity:
 		return reservation.StatusRepeated
 	}
+	isReserved := m.reserveAdministrationWork(m.estimateRefreshWork(s) + estimateResizeWork(s, capacity))
+	if !isReserved {
+		return reservation.StatusWorkLimitExceeded
+	}
 	m.refreshSection(m.lastSection)
 	s = m.sections.mutate(m.lastSection)
 	switch {
 	case capacity < s.HeldCount+s.SoldCount:
-		return reservation.StatusCapacityInUse
+		status = reservation.StatusCapacityInUse
 	case s.IsPool:
-	case capacity > s.Capacity:
-		if !m.allocateSlots(s, capacity) {
-			return reservation.StatusStateFull
-		}
+	case capacity < s.Capacity:
+		status = m.shrinkSection(s, capacity)
+	case m.rulesVersion == wire.RulesVersion0:
+		status = m.allocateSlotsVersion0(s, capacity)
 	default:
-		// Expired holds of removed seats stay in their slots until the sweep visits them.
-		for _, seatSlot := range m.slots.getRange(s.FirstSlot+capacity, s.Capacity-capacity) {
-			if seatSlot.Ticket != 0 && seatSlot.Expiry > m.now {
-				return reservation.StatusCapacityInUse
-			}
-		}
-		m.unblockRange(s, capacity, s.Capacity-capacity)
+		status = m.growSection(s, capacity)
 	}
-	s.Capacity = capacity
-	m.resetSearchHints(s, 0, s.SlotCount)
+	if status == reservation.StatusOK {
+		s.Capacity = capacity
+		m.resetSearchHints(s, 0, s.SlotCount)
+	}
+	return status
+}
+
+// shrinkSection removes the seats from capacity onwards from the mutable seated section s. Expired holds
+// of those seats stay in their slots until the sweep visits them, and their labels stay too.
+func (m *Machine) shrinkSection(s *section, capacity uint32) reservation.Status {
+	for _, seatSlot := range m.slots.getRange(s.FirstSlot+capacity, s.Capacity-capacity) {
+		if seatSlot.Ticket != 0 && seatSlot.Expiry > m.now {
+			return reservation.StatusCapacityInUse
+		}
+	}
+	m.unblockRange(s, capacity, s.Capacity-capacity)
+	if m.rulesVersion != wire.RulesVersion0 {
+		m.changeSeatCount(s.Show, s.Capacity, capacity)
+	}
 	return reservation.StatusOK
 }
 
@@ -268,11 +254,29 @@ func (m *Machine) unblockSeats(event *reservation.Event) reservation.Status {
 	return reservation.StatusOK
 }
 
+// unblockRange frees the blocked ones among count seats of the mutable section s, one group at a time.
 func (m *Machine) unblockRange(s *section, firstSeat, count uint32) {
-	for offset, seatSlot := range m.slots.getRange(s.FirstSlot+firstSeat, count) {
-		if seatSlot.Expiry == expiryBlocked {
-			m.setSlot(s, firstSeat+uint32(offset), slot{})
-			s.BlockedCount--
-		}
+	for seat, end := firstSeat, firstSeat+count; seat < end && s.BlockedCount != 0; {
+		groupSeat, groupEnd := seat&^(groupSize-1), min(end, seat|(groupSize-1)+1)
+		rangeBits := ^uint64(0) >> (groupSize - (groupEnd - seat)) << (seat - groupSeat)
+		m.unblockInGroup(s, groupSeat, rangeBits&m.findExpiryBits(s.FirstSlot+groupSeat, expiryBlocked-1, expiryBlocked))
+		seat = groupEnd
+	}
+}
+
+// unblockInGroup frees the seats of blockedBits in the group that starts at groupSeat.
+func (m *Machine) unblockInGroup(s *section, groupSeat uint32, blockedBits uint64) {
+	if blockedBits == 0 {
+		return
+	}
+	slots := m.slots.mutateRange(s.FirstSlot+groupSeat, groupSize)
+	for remaining := blockedBits; remaining != 0; remaining &= remaining - 1 {
+		slots[bits.TrailingZeros64(remaining)] = slot{}
+	}
+	s.BlockedCount -= uint32(bits.OnesCount64(blockedBits))
+	if s.HasTakenBits {
+		m.slotGroups.mutate((s.FirstSlot + groupSeat) / groupSize).Taken &^= blockedBits
+		first, end := uint32(bits.TrailingZeros64(blockedBits)), uint32(bits.Len64(blockedBits))
+		m.resetSearchHints(s, groupSeat+first, end-first)
 	}
 }

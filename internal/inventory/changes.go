@@ -3,7 +3,8 @@ package inventory
 import "github.com/palomar-seats/packlog/reservation"
 
 // Change is one committed change. The changes of a prepare, and their order, are the same on
-// every replica. The expiry of a hold precedes the next change of its seat.
+// every replica. The expiry of a hold precedes the next change of its seat. The deletion of a show is one
+// administrative change that ends all of its seats, and no change of them follows.
 type Change struct {
 	// Event is the event itself for an administrative change. For a sales operation it describes
 	// one seat: Operation (0 for an expiry), Show, Section, Seat, Quantity 1, and the seat's
@@ -57,6 +58,9 @@ func (m *Machine) ForEachTicket(visit func(*Change)) {
 	var change Change
 	for index := range m.header.get(0).TicketEnd {
 		t, operation := m.tickets.get(index+1), reservation.OperationHold
+		if m.isTicketDeleted(t) {
+			continue
+		}
 		if t.State == reservation.SeatSold {
 			operation = reservation.OperationConfirm
 		} else if t.State != reservation.SeatHeld {

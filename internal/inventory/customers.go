@@ -53,7 +53,10 @@ func (m *Machine) fitsCustomerLimit(showIndex uint32, id *reservation.ID, reserv
 	}
 	entry := m.customers.entries.get(m.findCustomer(showIndex, id))
 	if entry.TicketCount+quantity > limit && m.isSweepDue() {
-		for index := entry.FirstTicket; index != 0; {
+		// RulesVersion0 expires every due ticket of the customer, although fewer may make room.
+		isExhaustive := m.rulesVersion == wire.RulesVersion0
+		for index := entry.FirstTicket; index != 0 && (isExhaustive || entry.TicketCount+quantity > limit); {
+			m.work.scanWork += workPerCustomerTicket
 			next := m.customerLinks.get(index).Links.Next
 			m.expireIfDue(index)
 			index = next

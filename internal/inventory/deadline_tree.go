@@ -70,3 +70,49 @@ func (t *deadlineTree) setLeaf(index, deadline uint32) {
 		}
 	}
 }
+
+// extendedDeadlineArrayID is the array of deadlineIndex.extended.
+const extendedDeadlineArrayID = 149
+
+// deadlineIndex covers the ticket table with two trees. The layout of a tree depends on its size, and
+// that of the first is fixed by the configured limits. The second covers the tickets of raised limits.
+type deadlineIndex struct {
+	configured, extended deadlineTree
+	configuredLeafCount  uint32
+}
+
+func newDeadlineIndex(factory *tableFactory, configuredLeafCount, leafCount int) deadlineIndex {
+	extendedFactory := &tableFactory{store: factory.store, undo: factory.undo, lastID: extendedDeadlineArrayID - 1}
+	return deadlineIndex{
+		configured:          newDeadlineTree(factory, configuredLeafCount),
+		extended:            newDeadlineTree(extendedFactory, leafCount-configuredLeafCount),
+		configuredLeafCount: uint32(configuredLeafCount),
+	}
+}
+
+func (d *deadlineIndex) getEarliest() uint32 {
+	return getEarlier(d.configured.getEarliest(), d.extended.getEarliest())
+}
+
+func (d *deadlineIndex) addDeadline(ticketIndex, deadline uint32) {
+	if firstExtended := d.configuredLeafCount * deadlineFanOut; ticketIndex < firstExtended {
+		d.configured.addDeadline(ticketIndex, deadline)
+	} else {
+		d.extended.addDeadline(ticketIndex-firstExtended, deadline)
+	}
+}
+
+func (d *deadlineIndex) findDueLeaf(second uint32) uint32 {
+	if isAtOrBefore(d.configured.getEarliest(), second) {
+		return d.configured.findDueLeaf(second)
+	}
+	return d.configuredLeafCount + d.extended.findDueLeaf(second)
+}
+
+func (d *deadlineIndex) setLeaf(index, deadline uint32) {
+	if index < d.configuredLeafCount {
+		d.configured.setLeaf(index, deadline)
+	} else {
+		d.extended.setLeaf(index-d.configuredLeafCount, deadline)
+	}
+}

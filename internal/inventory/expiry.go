@@ -11,6 +11,9 @@ import (
 // visited once to expire and once to be forgotten.
 const sweepSharePerHold = 3
 
+// listStepsPerSweepUnit charges the sweep for the walks of findRetainingExpiry.
+const listStepsPerSweepUnit = 4
+
 // isSweepDue reports whether a ticket may be past its deadline. If not, all counters are exact.
 func (m *Machine) isSweepDue() bool { return isAtOrBefore(m.deadlines.getEarliest(), m.now) }
 
@@ -36,6 +39,9 @@ func (m *Machine) isRemembered(t *ticket) bool {
 	return m.isWithinRetention(t) || m.findRetainingExpiry(t.Reservation) != 0
 }
 
+// retention is a result of findRetainingExpiry.
+type retention struct{ reservationIndex, expiry uint32 }
+
 // findRetainingExpiry returns the expiry time of a live hold of the reservation, or 0 if it has none. Such a
 // hold retains the reservation's expired tickets, so that the rest of an order never looks like all of it.
 func (m *Machine) findRetainingExpiry(reservationIndex uint32) uint32 {
@@ -43,8 +49,11 @@ func (m *Machine) findRetainingExpiry(reservationIndex uint32) uint32 {
 	if m.rulesVersion == wire.RulesVersion0 || entry.TicketCount == entry.ExpiredCount {
 		return 0
 	}
-	for index := entry.FirstTicket; index != 0; index = m.getNextTicket(index) {
-		if t := m.tickets.get(index); t.State == reservation.SeatHeld && t.Expiry > m.now {
+	if m.retention.reservationIndex == reservationIndex {
+		return m.retention.expiry
+	}
+	for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
+		if t := m.tickets.get(index); t.State == reservation.SeatHeld && t.Expiry > m.now && !m.isTicketDeleted(t) {
 			return t.Expiry
 		}
 	}
@@ -63,6 +72,7 @@ func (m *Machine) sweepExpired() {
 		firstIndex := leaf * deadlineFanOut
 		m.prefetchDueTickets(firstIndex)
 		var earliest uint32
+		initialStepCount := m.work.listStepCount
 		for index := firstIndex; index < firstIndex+deadlineFanOut; index++ {
 			if m.expireIfDue(index) {
 				budget--
@@ -74,7 +84,7 @@ func (m *Machine) sweepExpired() {
 			earliest = getEarlier(earliest, m.getDeadline(t))
 		}
 		m.deadlines.setLeaf(leaf, earliest)
-		budget--
+		budget -= 1 + int(m.work.listStepCount-initialStepCount)/listStepsPerSweepUnit
 	}
 }
 
@@ -83,6 +93,10 @@ func (m *Machine) sweepExpired() {
 func (m *Machine) expireIfDue(index uint32) bool {
 	if !isAtOrBefore(m.getDeadline(m.tickets.get(index)), m.now) {
 		return false
+	}
+	if m.hasDeletedShows() && m.isTicketDeleted(m.tickets.get(index)) {
+		m.reclaimTicket(index)
+		return true
 	}
 	t := m.tickets.mutate(index)
 	var owner ticketOwner
@@ -127,11 +141,16 @@ func (m *Machine) expireSlots(firstSlot, count uint32) {
 // findRefreshedReservation is findReservation after the due transitions of the reservation's
 // tickets, which may delete it.
 func (m *Machine) findRefreshedReservation(id *reservation.ID) uint32 {
+	if m.hasDeletedShows() {
+		m.dropDeletedTickets(id)
+	}
 	reservationIndex := m.findReservation(id)
 	if !m.isSweepDue() && m.reservations.entries.get(reservationIndex).ExpiredCount == 0 {
 		return reservationIndex
 	}
-	isRetaining := m.findRetainingExpiry(reservationIndex) != 0
+	// Without the cached result, each due ticket would walk the reservation again.
+	m.retention = retention{reservationIndex, m.findRetainingExpiry(reservationIndex)}
+	isRetaining := m.retention.expiry != 0
 	for index := m.getFirstTicket(reservationIndex); index != 0; {
 		t, next := m.tickets.get(index), m.getNextTicket(index)
 		if t.State == reservation.SeatExpired && t.HeldAt > m.now && !isRetaining {
@@ -142,16 +161,22 @@ func (m *Machine) findRefreshedReservation(id *reservation.ID) uint32 {
 		m.expireIfDue(index)
 		index = next
 	}
+	m.retention = retention{}
 	return m.findReservation(id)
 }
 
 // refreshSection makes the section's held count and taken bits exact without visiting a ticket.
 // It does work only while the sweep lags, and then at most once per section and second.
 func (m *Machine) refreshSection(sectionIndex uint32) {
-	if s := m.sections.get(sectionIndex); s.HeldCount == 0 || s.RefreshedAt == m.now || !m.isSweepDue() {
+	s := m.sections.get(sectionIndex)
+	if s.RefreshedAt == m.now || !m.isSweepDue() {
 		return
 	}
-	s := m.sections.mutate(sectionIndex)
+	// An empty pool advances RefreshedAt too, or its next refresh would probe each second of the whole lag.
+	if s.HeldCount == 0 && (!s.IsPool || m.rulesVersion == wire.RulesVersion0) {
+		return
+	}
+	s = m.sections.mutate(sectionIndex)
 	if s.IsPool {
 		m.refreshPool(sectionIndex, s)
 	} else {
@@ -161,6 +186,7 @@ func (m *Machine) refreshSection(sectionIndex uint32) {
 }
 
 func (m *Machine) refreshSeats(s *section) {
+	m.work.scanWork += int64(s.Capacity) * workPerScannedSeat
 	for seat := uint32(0); seat < s.Capacity; seat += groupSize {
 		expiredBits := m.findExpiryBits(s.FirstSlot+seat, s.RefreshedAt, m.now)
 		s.HeldCount -= uint32(bits.OnesCount64(expiredBits))
@@ -182,6 +208,7 @@ func (m *Machine) findExpiryBits(firstSlot, low, high uint32) (expiryBits uint64
 // refreshPool probes one counter for each second by which the sweep lags.
 func (m *Machine) refreshPool(sectionIndex uint32, s *section) {
 	for second := max(s.RefreshedAt+1, m.deadlines.getEarliest()); second <= m.now && s.HeldCount > 0; second++ {
+		m.work.scanWork += workPerPoolSecond
 		if index := m.findPoolExpiry(makeKey(sectionIndex, second)); index != 0 {
 			s.HeldCount -= uint32(m.poolExpiries.entries.get(index).TicketCount)
 			m.poolExpiries.remove(index)

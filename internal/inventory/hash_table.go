@@ -65,8 +65,6 @@ func (t *hashTable[T]) prefault(expectsGrowth bool) {
 
 func (h *hashIndex) getEntryCount() int { return int(h.header.get(0).EntryCount) }
 
-func (h *hashIndex) isFull() bool { return h.getEntryCount() == len(h.nodes.elements)-1 }
-
 func (h *hashIndex) getBucket(hash uint32) uint32 {
 	lastBucket := h.header.elements[0].LastBucket
 	mask := uint32(uint64(1)<<bits.Len32(lastBucket) - 1)
@@ -111,6 +109,13 @@ func (h *hashIndex) insertNode(hash uint32) uint32 {
 	*node = hashNode{Hash: hash, Next: *bucket}
 	*bucket = index
 	return index
+}
+
+// changeHash moves an entry to the bucket of another hash. It keeps its index, which heads the free
+// list in between.
+func (h *hashIndex) changeHash(index, hash uint32) {
+	h.removeNode(index)
+	h.insertNode(hash)
 }
 
 // splitBucket appends a bucket and redistributes the one that shared its low bits.

@@ -83,11 +83,11 @@ func (m *Machine) checkLimits(
 	if !m.fitsCustomerLimit(s.Show, customerID, reservationIndex, quantity) {
 		return reservation.StatusCustomerLimitExceeded
 	}
-	// The expired tickets beyond their own limit, which live holds retain, count as tickets.
-	header := m.header.get(0)
-	ticketCount := int(header.TicketCount+quantity) - min(int(header.ExpiredCount), m.limits.MaxExpiredTicketCount)
-	if ticketCount > m.limits.MaxTicketCount || !m.hasTombstoneCapacity(1) {
-		return reservation.StatusStateFull
+	if m.countLimitedTickets()+uint64(quantity) > m.tableLimits[reservation.TableTickets] {
+		return m.rejectAsFull(reservation.TableTickets)
+	}
+	if !m.hasTombstoneCapacity(1) {
+		return m.rejectAsFull(reservation.TableTombstones)
 	}
 	return reservation.StatusOK
 }

@@ -32,8 +32,11 @@ func (m *Machine) bindLabel(event *reservation.Event, scope, target, currentInde
 		return 0, reservation.StatusRepeated
 	case currentIndex != 0 || m.findLabel(scope, &label) != 0:
 		return 0, reservation.StatusLabelConflict
-	case m.labels.isFull():
-		return 0, reservation.StatusStateFull
+	case !m.hasRoom(reservation.TableLabels, 1):
+		return 0, m.rejectAsFull(reservation.TableLabels)
+	}
+	if m.isReclamationDue() {
+		m.capacity.mutate(0).NewLabelCount++
 	}
 	index, entry := m.labels.insert(m.hashLabel(scope, &label))
 	*entry = labelEntry{Label: label, Scope: scope, Target: target}

@@ -1,13 +1,20 @@
 package inventory
 
-import "cmp"
+import (
+	"cmp"
 
-// Limits bounds the state. It affects results, so all replicas of a cluster need the same
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// Limits bounds the state until a logged event raises a limit. It affects results, so all replicas of a cluster need the same
 // values. A zero field selects its default. Limits reserve address space, not memory.
 type Limits struct {
-	// MaxSeatCount bounds the seats of all seated sections. A section that grows beyond its
-	// allocation counts again. The default is 2^25, and the largest value is 2^30.
+	// MaxSeatCount bounds the capacity of all seated sections. The default is 2^25, and the largest
+	// value is 2^30.
 	MaxSeatCount int
+	// SeatCountCeiling is the highest value to which MaxSeatCount can be raised, and determines the
+	// ceilings of the other tables. By default no limit can be raised. See [GetSeatCountCeiling].
+	SeatCountCeiling int
 	// MaxSectionCount bounds the sections, and separately the shows. The default is
 	// MaxSeatCount/16, between 64 and 2^20.
 	MaxSectionCount int
@@ -26,10 +33,21 @@ type Limits struct {
 // ApplyDefaults returns the limits with every zero field replaced by its default.
 func (limits Limits) ApplyDefaults() Limits {
 	limits.MaxSeatCount = cmp.Or(limits.MaxSeatCount, 1<<25)
-	limits.MaxSectionCount = cmp.Or(limits.MaxSectionCount, min(max(limits.MaxSeatCount/16, 64), 1<<20))
+	limits.MaxSectionCount = cmp.Or(limits.MaxSectionCount, getDefaultSectionCount(limits.MaxSeatCount))
 	limits.MaxTicketCount = cmp.Or(limits.MaxTicketCount, limits.MaxSeatCount)
 	limits.MaxExpiredTicketCount = cmp.Or(limits.MaxExpiredTicketCount, min(limits.MaxTicketCount, 1<<21))
 	limits.ExpiredRetentionSeconds = cmp.Or(limits.ExpiredRetentionSeconds, 3600)
 	limits.SweepBudget = cmp.Or(limits.SweepBudget, 2048)
 	return limits
+}
+
+func getDefaultSectionCount(seatCount int) int { return min(max(seatCount/16, 64), 1<<20) }
+
+// GetSeatCountCeiling returns the Limits.SeatCountCeiling of a cluster. Each seat of it reserves about
+// 500 bytes of address space. It determines the layout of checkpoints, so it never changes.
+func GetSeatCountCeiling(maxSeatCount int) int { return min(max(4*maxSeatCount, 1<<28), 1<<30) }
+
+// getSectionIndexCount returns the length of state.sectionIndexes.
+func (limits *Limits) getSectionIndexCount() int {
+	return limits.MaxSectionCount*sectionIndexesPerSection + 2*reservation.MaxSectionID
 }

@@ -57,11 +57,12 @@ func (m *Machine) lookUpReservation(event *reservation.Event, result *reservatio
 	if event.ReservationID.IsZero() {
 		return reservation.StatusInvalidReservationID
 	}
-	entry := m.reservations.entries.get(m.findRefreshedReservation(&event.ReservationID))
+	reservationIndex := m.findRefreshedReservation(&event.ReservationID)
+	entry := m.reservations.entries.get(reservationIndex)
 	if event.Value >= uint32(entry.TicketCount) {
 		return reservation.StatusReservationNotFound
 	}
-	index := entry.FirstTicket
+	index := m.getFirstTicket(reservationIndex)
 	for range uint32(entry.TicketCount) - 1 - event.Value {
 		index = m.getNextTicket(index)
 	}
@@ -95,6 +96,7 @@ func (m *Machine) lookUpShow(event *reservation.Event, result *reservation.Resul
 	*result = reservation.Show{
 		SaleState: reservation.SaleState(h.SaleState), CustomerLimit: h.CustomerLimit,
 		HoldLimitSeconds: h.HoldLimitSeconds, SectionCount: h.SectionCount, SectionIDEnd: h.SectionIDEnd,
+		Incarnation: m.showExtensions.get(index).Incarnation,
 	}.EncodeResult()
 	return reservation.StatusOK
 }

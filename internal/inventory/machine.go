@@ -24,11 +24,17 @@ const maxSecond = 1<<32 - 1<<26
 // Machine executes events. It implements executor.StateMachine. One goroutine uses it.
 type Machine struct {
 	state
-	limits Limits
-	undo   undoLog
+	capacityState
+	limits                Limits // As configured. tableLimits has the current ones.
+	tableLimits, ceilings tableLimits
+	fullTable             reservation.Table // See rejectAsFull.
+	work                  workMeter
+	retention             retention // See findRefreshedReservation.
+	undo                  undoLog
 
 	rulesVersion wire.RulesVersion // Of the current prepare.
 
+	timestamp  int64  // The prepare's timestamp in Unix nanoseconds.
 	now        uint32 // The prepare's timestamp in Unix seconds, rounded down.
 	nowCeiling uint32 // The same, rounded up.
 	hashSeed   uint64
@@ -52,8 +58,12 @@ type Machine struct {
 
 // New adds the inventory's arrays to store and returns an empty inventory.
 func New(store *statestore.Store, limits Limits) *Machine {
-	m := &Machine{limits: limits.ApplyDefaults()}
-	m.state = newState(store, &m.undo, m.limits)
+	limits = limits.ApplyDefaults()
+	m := &Machine{limits: limits, ceilings: computeCeilings(&limits)}
+	m.undo.oldBytes = store.ReserveScratch(maxUndoSize)
+	m.state = newState(store, &m.undo, m.limits, &m.ceilings)
+	m.capacityState = newCapacityState(store, &m.undo, &m.state, &m.ceilings)
+	m.loadLimits()
 	return m
 }
 
@@ -61,10 +71,12 @@ func New(store *statestore.Store, limits Limits) *Machine {
 func (m *Machine) Reload() {
 	m.hashSeed = m.header.get(0).HashSeed
 	m.changes = m.changes[:0]
+	m.lastSection = 0 // In another state it may be a section of a deleted show.
+	m.loadLimits()
 }
 
 // BeginPrepare advances the time to timestamp, in Unix nanoseconds, which must not decrease.
-// It frees a bounded number of expired holds.
+// It frees a bounded number of expired holds and of records of deleted shows.
 func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.RulesVersion) {
 	m.rulesVersion = rulesVersion
 	timestamp = min(max(timestamp, 0), maxSecond*int64(time.Second))
@@ -74,6 +86,11 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.Rule
 		m.header.mutate(0).HashSeed = uint64(timestamp+1)*0x9e3779b97f4a7c15 | 1
 	}
 	m.Reload()
+	if rulesVersion != wire.RulesVersion0 && m.capacity.get(0).HasSeatCounts == 0 {
+		m.countSeats()
+	}
+	m.repayWorkDebt(timestamp)
+	m.reclaimDeleted()
 	m.sweepExpired()
 	// Seats are first written when their sale opens, which is the worst time for page faults.
 	slotEnd := m.header.get(0).SlotEnd
@@ -88,8 +105,11 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.Rule
 }
 
 // GetNextDeadline returns the time, in Unix nanoseconds, from which BeginPrepare may have
-// expired holds to free, or 0 if there is none. It is in the past while the sweep lags.
+// records to free, or 0 if there is none. It is in the past while the sweep lags.
 func (m *Machine) GetNextDeadline() int64 {
+	if m.isReclamationDue() {
+		return 1
+	}
 	return int64(m.deadlines.getEarliest()) * int64(time.Second)
 }
 
@@ -98,6 +118,7 @@ func (m *Machine) GetNextDeadline() int64 {
 func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
 	results, eventCount := eventview.ViewResults(resultBytes), 0
 	m.sequence = uint32(m.header.get(0).EventCount)
+	m.work.beginRequest()
 	for len(commands) > 0 {
 		header := viewCommandHeader(commands)
 		command, commandResults := commands[:header.size], results[eventCount:][:header.eventCount]
@@ -109,6 +130,9 @@ func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
 		commands, eventCount = commands[len(command):], eventCount+len(commandResults)
 	}
 	m.header.mutate(0).EventCount += uint64(eventCount)
+	if m.work.scanWork > requestScanAllowance {
+		m.chargeWorkDebt()
+	}
 }
 
 func (m *Machine) executeEvents(events []reservation.Event, results []reservation.Result, isPrivileged bool) {
@@ -132,7 +156,7 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 		}
 		length++
 	}
-	m.prepareSearches(events[:length])
+	m.prepareChain(events[:length])
 	changeCount := len(m.changes)
 	m.undo.isActive = true
 	m.chain = events[:length]
@@ -141,6 +165,7 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 		m.executeEvent(&events[index], &results[index], isPrivileged)
 		if status := results[index].Status; !status.IsSuccess() {
 			m.undo.rollBack()
+			m.loadLimits()
 			m.changes = m.changes[:changeCount]
 			m.rejectChain(results[:length], index, status)
 			break
@@ -156,6 +181,7 @@ func (m *Machine) rejectChain(results []reservation.Result, failedIndex int, sta
 		results[index] = reservation.Result{Status: reservation.StatusLinkedEventFailed, Sequence: m.sequence}
 	}
 	results[failedIndex].Status = status
+	m.describeFullTable(&results[failedIndex])
 }
 
 func (m *Machine) getKnownFlags() reservation.Flags {
@@ -175,12 +201,14 @@ func hasReservedBytes(event *reservation.Event) bool {
 func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Result, isPrivileged bool) {
 	*result = reservation.Result{}
 	switch operation := event.Operation; {
-	case !operation.IsValid():
+	case !operation.IsValid() || m.rulesVersion == wire.RulesVersion0 && !isVersion0Operation(operation):
 		result.Status = reservation.StatusInvalidOperation
 	case event.Flags&^m.getKnownFlags() != 0:
 		result.Status = reservation.StatusInvalidFlags
 	case hasReservedBytes(event):
 		result.Status = reservation.StatusInvalidReservedBytes
+	case !operation.IsPrivileged() && !m.canAffordScans(event):
+		result.Status = reservation.StatusWorkLimitExceeded
 	case operation.IsReadOnly():
 		result.Status = m.executeLookup(event, result)
 	case !operation.IsPrivileged():
@@ -193,6 +221,7 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 			m.changes = append(m.changes, Change{Event: *event})
 		}
 	}
+	m.describeFullTable(result)
 	result.Sequence = m.sequence
 }
 
@@ -216,7 +245,7 @@ func (m *Machine) GetStatistics() Statistics {
 	return Statistics{
 		EventCount:         header.EventCount,
 		ShowCount:          m.shows.getEntryCount(),
-		SectionCount:       int(header.SectionCount),
+		SectionCount:       int(m.getUsedCount(reservation.TableSections)),
 		ReservationCount:   m.reservations.getEntryCount(),
 		TicketCount:        int(header.TicketCount - header.ExpiredCount),
 		ExpiredTicketCount: int(header.ExpiredCount),

@@ -50,31 +50,6 @@ func TestMassExpiryIsFreeAtOnceAndSweptInSteps(t *testing.T) {
 	})
 }
 
-func TestClusterLimitsRejectWithoutEffect(t *testing.T) {
-	h := newHarness(t, Limits{MaxSeatCount: 64, MaxSectionCount: 2, MaxTicketCount: 3, MaxExpiredTicketCount: 1})
-	h.reference = nil
-	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateShow(1, 0))
-	h.expectStatus(reservation.StatusStateFull, reservation.NewCreateShow(2, 0))
-	h.expectStatus(reservation.StatusStateFull, reservation.NewCreateSection(0, seatedSection, 1000))
-	h.expectOK(reservation.NewCreateSection(0, seatedSection, 100), reservation.NewCreatePool(0, reservation.MaxSectionID, 10))
-	h.expectStatus(reservation.StatusStateFull, reservation.NewCreatePool(0, otherPool, 10))
-	h.expectStatus(reservation.StatusStateFull, reservation.NewSetCapacity(0, seatedSection, 129))
-	for seat := range uint32(66) {
-		h.expectOK(reservation.NewSetSeatLabel(0, seatedSection, seat, reservation.Label{byte(seat + 1)}, false))
-	}
-	h.expectStatus(reservation.StatusStateFull, reservation.NewSetSeatLabel(0, seatedSection, 66, reservation.Label{99}, false))
-	for round := range uint32(3) {
-		h.expectOK(newHold(selectSeats(seatedSection, 0, 3), makeID(round)))
-		h.expectStatus(reservation.StatusStateFull, newHold(selectSeats(seatedSection, 3, 1), makeID(99)))
-		h.expectCounts(seatedSection, 97, 3, 0)
-		h.advanceTime(time.Minute)
-	}
-	if statistics := h.machine.GetStatistics(); statistics.ExpiredTicketCount != 1 || statistics.TicketCount != 0 {
-		t.Fatalf("statistics = %+v, expected 1 expired ticket and no other", statistics)
-	}
-	h.verifyNoLeak()
-}
-
 // With 200,000 keys, several pairs share a 32-bit hash.
 func TestKeysWithEqualHashesStayDistinct(t *testing.T) {
 	const keyCount = 200_000

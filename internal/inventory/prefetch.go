@@ -148,7 +148,7 @@ func (m *Machine) prefetchSectionIndexes(runs []prefetchRun, positions []uint32)
 	for index := range runs {
 		run := &runs[index]
 		h := m.shows.entries.get(m.findShow(run.show))
-		positions[index] = h.FirstSectionIndex + run.section&-toBit(run.section < h.SectionIDEnd)
+		positions[index] = h.FirstSectionIndex + run.section&-toBit(run.section < h.SectionIndexCount)
 	}
 	m.sectionIndexes.prefetchAll(positions)
 }

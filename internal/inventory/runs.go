@@ -29,7 +29,7 @@ func (m *Machine) executeRun(command []byte, results []reservation.Result) {
 // may be 0.
 func (m *Machine) executeRunPrefix(first *reservation.Event, holdData []byte, results []reservation.Result) int {
 	s, _ := m.findSection(first)
-	if s == nil || s.IsPool || first.Seat >= s.Capacity {
+	if s == nil || s.IsPool || first.Seat >= s.Capacity || !m.canAffordScans(first) {
 		return 0
 	}
 	slots := m.slots.getRange(s.FirstSlot+first.Seat, min(uint32(len(results)), s.Capacity-first.Seat))

@@ -30,6 +30,7 @@ func (m *Machine) buildTakenBits(sectionIndex uint32) {
 		return
 	}
 	s := m.sections.mutate(sectionIndex)
+	m.work.scanWork += int64(s.Capacity) * workPerScannedSeat
 	for slotIndex := s.FirstSlot; slotIndex < s.FirstSlot+s.Capacity; slotIndex += groupSize {
 		if takenBits := m.findExpiryBits(slotIndex, m.now, expirySold); takenBits != 0 {
 			m.slotGroups.mutate(slotIndex / groupSize).Taken = takenBits
@@ -62,10 +63,12 @@ func (m *Machine) resetSearchHints(s *section, firstSeat, count uint32) {
 func (m *Machine) findAdjacentSeats(s *section, quantity uint) (firstSeat uint32, isFound bool) {
 	bitmap, hints, quantityBit := m.getSeatBitmap(s), m.getSearchHints(s), uint64(1)<<(quantity-1)
 	for fit := range blockFitCount {
+		m.work.scanWork += int64(len(hints))
 		for span := range hints {
 			if hints[span].FailedQuantities[fit]&quantityBit != 0 {
 				continue
 			}
+			m.work.scanWork += getSpanSearchWork(quantity)
 			if firstSeat, isFound = bitmap.findBlock(span, quantity, fit); isFound {
 				return firstSeat, true
 			}

@@ -11,7 +11,7 @@ func (m *Machine) findShow(id uint32) uint32 {
 		return *cached
 	}
 	index := m.shows.findFirst(m.hashKey(uint64(id)))
-	for index != 0 && m.shows.entries.get(index).ID != id {
+	for index != 0 && (m.shows.entries.get(index).ID != id || m.isShowDeleted(index)) {
 		index = m.shows.findNext(index)
 	}
 	*cached = index
@@ -25,14 +25,14 @@ func (m *Machine) findSection(event *reservation.Event) (*section, reservation.S
 		return s, reservation.StatusOK
 	}
 	showIndex := m.findShow(event.Show)
-	h := m.shows.entries.get(showIndex)
-	switch {
-	case showIndex == 0:
+	if showIndex == 0 {
 		return nil, reservation.StatusShowNotFound
-	case event.Section >= h.SectionIDEnd || *m.sectionIndexes.get(h.FirstSectionIndex + event.Section) == 0:
+	}
+	sectionIndex := m.findSectionIndex(showIndex, event.Section)
+	if sectionIndex == 0 {
 		return nil, reservation.StatusSectionNotFound
 	}
-	m.lastSection = *m.sectionIndexes.get(h.FirstSectionIndex + event.Section)
+	m.lastSection = sectionIndex
 	return m.sections.get(m.lastSection), reservation.StatusOK
 }
 

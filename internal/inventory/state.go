@@ -19,7 +19,7 @@ type header struct {
 	TicketCount     uint32 // Allocated tickets, including remembered expired ones.
 	ExpiredCount    uint32 // Tickets in the state SeatExpired.
 	NewHoldCount    uint32 // Tickets allocated since the last sweep.
-	SectionCount    uint32
+	SectionCount    uint32 // The highest section index ever allocated.
 	SectionIndexEnd uint32 // The number of allocated elements of sectionIndexes.
 	Padding         uint32
 }
@@ -29,7 +29,7 @@ func (h *header) getFreeTicketCount() uint32 { return h.TicketEnd - h.TicketCoun
 
 type show struct {
 	ID               uint32
-	SaleState        uint32
+	SaleState        uint32 // 0 in a deleted show.
 	CustomerLimit    uint32
 	HoldLimitSeconds uint32
 	SectionCount     uint32
@@ -57,7 +57,8 @@ type section struct {
 	// HasTakenBits is set by the section's first search for adjacent seats. Until then no
 	// operation spends a cache miss on slotGroup.Taken.
 	HasTakenBits bool
-	Padding      [16]byte
+	NextFree     uint32 // Only in a free entry.
+	Padding      [12]byte
 }
 
 // makeKey combines a show ID and a section ID, or a section index and a time.
@@ -166,7 +167,7 @@ type state struct {
 	slotLabels     table[uint32]
 	tickets        table[ticket]
 	customerLinks  table[customerLink]
-	deadlines      deadlineTree
+	deadlines      deadlineIndex
 	shows          hashTable[show]
 	reservations   hashTable[reservationEntry]
 	customers      hashTable[customerEntry]
@@ -185,33 +186,35 @@ const sectionIndexesPerSection = 64
 const firstTombstoneArrayID = 90
 
 // newState creates the tables. Their order determines their array IDs in checkpoints.
-func newState(store *statestore.Store, undo *undoLog, limits Limits) state {
+func newState(store *statestore.Store, undo *undoLog, limits Limits, ceilings *tableLimits) state {
 	factory := &tableFactory{store: store, undo: undo}
 	tombstoneFactory := &tableFactory{store: store, undo: undo, lastID: firstTombstoneArrayID - 1}
-	slotCount := limits.MaxSeatCount + limits.MaxSectionCount*groupSize
-	ticketCount := limits.MaxTicketCount + limits.MaxExpiredTicketCount
+	slotCount := int(ceilings[reservation.TableSeatSlots])
+	ticketCount := int(ceilings[reservation.TableTickets]) + limits.MaxExpiredTicketCount
+	configuredLeafCount := roundUp(limits.MaxTicketCount+limits.MaxExpiredTicketCount+1, deadlineFanOut) / deadlineFanOut
 	ticketTableLength := roundUp(ticketCount+1, deadlineFanOut)
 	return state{
 		header:         newTable[header](factory, 1),
-		sections:       newTable[section](factory, limits.MaxSectionCount+1),
-		sectionIndexes: newTable[uint32](factory, limits.MaxSectionCount*sectionIndexesPerSection+2*reservation.MaxSectionID),
+		sections:       newTable[section](factory, int(ceilings[reservation.TableSections])+1),
+		sectionIndexes: newTable[uint32](factory, limits.getSectionIndexCount()),
 		slots:          newTable[slot](factory, slotCount),
 		slotGroups:     newTable[slotGroup](factory, slotCount/groupSize),
 		slotLabels:     newTable[uint32](factory, slotCount),
 		tickets:        newTable[ticket](factory, ticketTableLength),
 		customerLinks:  newTable[customerLink](factory, ticketTableLength),
-		deadlines:      newDeadlineTree(factory, ticketTableLength/deadlineFanOut),
-		shows:          newHashTable[show](factory, limits.MaxSectionCount),
+		deadlines:      newDeadlineIndex(factory, configuredLeafCount, ticketTableLength/deadlineFanOut),
+		shows:          newHashTable[show](factory, int(ceilings[reservation.TableShows])),
 		// A transfer creates the target entries before it deletes the source entries.
 		reservations: newHashTable[reservationEntry](factory, ticketCount+1),
 		customers:    newHashTable[customerEntry](factory, ticketCount+1),
 		poolExpiries: newHashTable[poolExpiry](factory, ticketCount),
-		labels:       newHashTable[labelEntry](factory, limits.MaxSeatCount+limits.MaxSectionCount),
+		labels:       newHashTable[labelEntry](factory, int(ceilings[reservation.TableLabels])),
 		searchHints:  newTable[searchHint](factory, slotCount/groupSize),
 		freeTickets:  newTable[uint32](factory, ticketTableLength),
 
-		tombstones:      newHashTable[tombstone](tombstoneFactory, 2*limits.MaxTicketCount),
-		tombstoneCounts: newTable[uint32](tombstoneFactory, limits.MaxSectionCount+1),
+		// Beyond the limit of tombstones there is one entry for each ticket, so a refund is never rejected.
+		tombstones:      newHashTable[tombstone](tombstoneFactory, 2*int(ceilings[reservation.TableTickets])),
+		tombstoneCounts: newTable[uint32](tombstoneFactory, int(ceilings[reservation.TableShows])+1),
 	}
 }
 

@@ -54,11 +54,39 @@ func (t *table[T]) mutate(index uint32) *T {
 // mutateRange is mutate for count > 0 consecutive elements.
 func (t *table[T]) mutateRange(firstIndex, count uint32) []T {
 	if t.undo.isActive || !t.guard.IsRangeWritable(int(firstIndex), int(firstIndex+count-1)) {
-		for offset := range count {
-			t.prepareWrite(firstIndex + offset)
-		}
+		t.prepareRangeWrite(firstIndex, count)
 	}
 	return t.getRange(firstIndex, count)
+}
+
+func (t *table[T]) prepareRangeWrite(firstIndex, count uint32) {
+	elements := t.array.MutateRange(int(firstIndex), int(count))
+	if t.undo.isActive {
+		t.undo.saveBytes(viewBytes(elements))
+	}
+}
+
+// mutateZeroRange is mutateRange for elements that have been zero since the current chain started. A
+// rollback needs no copy of them.
+func (t *table[T]) mutateZeroRange(firstIndex, count uint32) []T {
+	elements := t.array.MutateRange(int(firstIndex), int(count))
+	if t.undo.isActive {
+		t.undo.zeroTargets = append(t.undo.zeroTargets, viewBytes(elements))
+	}
+	return elements
+}
+
+// clearElement sets an element to zero, without a write if it is zero.
+func clearElement[T comparable](t *table[T], index uint32) {
+	var zero T
+	if *t.get(index) != zero {
+		*t.mutate(index) = zero
+	}
+}
+
+func viewBytes[T any](elements []T) []byte {
+	var element T
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), len(elements)*int(unsafe.Sizeof(element)))
 }
 
 // callUnlessWritable takes the slow path as a parameter, which lets the compiler inline mutate.
@@ -94,12 +122,19 @@ func (t *table[T]) prefaultAfter(index uint32, expectsGrowth bool) {
 	}
 }
 
+// maxUndoSize bounds the undo log of a chain under wire.RulesVersion1 (FuzzRequestCost).
+const maxUndoSize = 32 << 20
+
 // undoLog holds the old bytes of the elements that the current linked chain has modified. Its
 // buffers are reused, so it allocates only when a chain is larger than all earlier ones.
 type undoLog struct {
 	isActive bool
 	targets  [][]byte
 	oldBytes []byte
+	// zeroTargets were zero before the chain.
+	zeroTargets [][]byte
+	// peakSize is the largest size in bytes that a chain has needed.
+	peakSize int
 }
 
 func (log *undoLog) saveBytes(target []byte) {
@@ -114,8 +149,14 @@ func (log *undoLog) rollBack() {
 		end -= len(target)
 		copy(target, log.oldBytes[end:])
 	}
+	for _, target := range log.zeroTargets {
+		clear(target)
+	}
 }
 
 func (log *undoLog) reset() {
+	entryCount := len(log.targets) + len(log.zeroTargets)
+	log.peakSize = max(log.peakSize, len(log.oldBytes)+entryCount*int(unsafe.Sizeof(log.oldBytes)))
 	log.isActive, log.targets, log.oldBytes = false, log.targets[:0], log.oldBytes[:0]
+	log.zeroTargets = log.zeroTargets[:0]
 }

@@ -1,18 +1,60 @@
 package inventory
 
-import "github.com/palomar-seats/packlog/internal/statestore"
+import (
+	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// getUsedCount returns what counts against the limit of a table.
+func (m *Machine) getUsedCount(table reservation.Table) uint64 {
+	switch header := m.header.get(0); table {
+	case reservation.TableShows:
+		return uint64(m.shows.getEntryCount())
+	case reservation.TableSections:
+		return uint64(header.SectionCount - m.capacity.get(0).FreeSectionCount)
+	case reservation.TableSeats:
+		return uint64(m.capacity.get(0).SeatCount)
+	case reservation.TableSeatSlots:
+		return uint64(header.SlotEnd - m.groupAllocator.getFreeCount()*groupSize)
+	case reservation.TableTickets:
+		return m.countLimitedTickets()
+	case reservation.TableLabels:
+		return uint64(m.labels.getEntryCount())
+	default:
+		return uint64(m.tombstones.getEntryCount())
+	}
+}
+
+// countLimitedTickets includes the expired tickets beyond their own limit, which live holds retain.
+func (m *Machine) countLimitedTickets() uint64 {
+	header := m.header.get(0)
+	return uint64(int(header.TicketCount) - min(int(header.ExpiredCount), m.limits.MaxExpiredTicketCount))
+}
+
+// hasRoom reports whether the table's limit allows count more entries.
+func (m *Machine) hasRoom(table reservation.Table, count uint32) bool {
+	return m.getUsedCount(table)+uint64(count) <= m.tableLimits[table]
+}
+
+// rejectAsFull returns StatusStateFull, and makes the result of the current event name the table.
+func (m *Machine) rejectAsFull(table reservation.Table) reservation.Status {
+	m.fullTable = table
+	return reservation.StatusStateFull
+}
+
+// describeFullTable completes a result whose status is set.
+func (m *Machine) describeFullTable(result *reservation.Result) {
+	if result.Status == reservation.StatusStateFull && m.rulesVersion != wire.RulesVersion0 {
+		result.Quantity = uint16(m.fullTable)
+	}
+}
 
 // AppendTableUsages appends the use and the limit of each table that can cause StatusStateFull.
 func (m *Machine) AppendTableUsages(usages []statestore.TableUsage) []statestore.TableUsage {
-	header, limits := m.header.get(0), &m.limits
-	add := func(name string, used, limit int) {
-		usages = append(usages, statestore.TableUsage{Name: name, Used: uint64(used), Limit: uint64(limit)})
+	for table := reservation.TableShows; table <= lastTable; table++ {
+		usage := statestore.TableUsage{Name: table.String(), Used: m.getUsedCount(table), Limit: m.tableLimits[table]}
+		usages = append(usages, usage)
 	}
-	add("shows", m.shows.getEntryCount(), limits.MaxSectionCount)
-	add("sections", int(header.SectionCount), limits.MaxSectionCount)
-	add("seat_slots", int(header.SlotEnd), len(m.slots.elements))
-	add("tickets", int(header.TicketCount-header.ExpiredCount), limits.MaxTicketCount)
-	add("tombstones", m.tombstones.getEntryCount(), limits.MaxTicketCount)
-	add("labels", m.labels.getEntryCount(), limits.MaxSeatCount+limits.MaxSectionCount)
 	return usages
 }

@@ -24,10 +24,15 @@ func (m *Machine) createReservation(id, customerID *reservation.ID) uint32 {
 
 // getFirstTicket returns the newest ticket of a reservation, and 0 for reservation index 0.
 func (m *Machine) getFirstTicket(reservationIndex uint32) uint32 {
-	return m.reservations.entries.get(reservationIndex).FirstTicket
+	entry := m.reservations.entries.get(reservationIndex)
+	if entry.TicketCount > maxUnmeteredTicketCount {
+		m.chargeReservationWalk(reservationIndex)
+	}
+	return entry.FirstTicket
 }
 
 func (m *Machine) getNextTicket(ticketIndex uint32) uint32 {
+	m.work.listStepCount++
 	return m.tickets.get(ticketIndex).Links.Next
 }
 

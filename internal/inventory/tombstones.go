@@ -89,10 +89,9 @@ func (m *Machine) addTombstoneBits(id *reservation.ID, showIndex, key uint32, ad
 	m.tombstones.entries.mutate(index).Bits |= addedBits
 }
 
-// hasTombstoneCapacity reports whether a hold or a transfer may add count tombstones. The table has
-// MaxTicketCount more entries, one for each ticket, so a refund is never rejected.
+// hasTombstoneCapacity reports whether a hold or a transfer may add count tombstones.
 func (m *Machine) hasTombstoneCapacity(count int) bool {
-	return m.tombstones.getEntryCount()+count <= m.limits.MaxTicketCount
+	return uint64(m.tombstones.getEntryCount()+count) <= m.tableLimits[reservation.TableTombstones]
 }
 
 // addTicketTombstone records that the reservation loses the sold ticket t. It names the ticket as its

@@ -146,7 +146,7 @@ func (m *Machine) moveTickets(
 	case !isSameCustomer && !m.fitsCustomerLimit(showIndex, &event.CustomerID, targetIndex, uint32(event.Quantity)):
 		return reservation.StatusCustomerLimitExceeded
 	case !m.hasTombstoneCapacity(2*len(selected)) && m.rulesVersion != wire.RulesVersion0:
-		return reservation.StatusStateFull
+		return m.rejectAsFull(reservation.TableTombstones)
 	}
 	if targetIndex == 0 {
 		targetIndex = m.createReservation(&event.TargetReservationID, &event.CustomerID)

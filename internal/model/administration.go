@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -26,6 +27,10 @@ func (m *Model) executeAdministration(event reservation.Event) reservation.Statu
 		return bindLabel(m.sectionLabels, getSectionKey(event), event.GetLabel(), func(key sectionKey) bool { return key.show == event.Show })
 	case reservation.OperationSetSeatLabel:
 		return m.setSeatLabel(event)
+	case reservation.OperationDeleteShow:
+		return m.deleteShow(event)
+	case reservation.OperationRaiseLimit:
+		return raiseLimit(event)
 	default:
 		return m.configureShow(event)
 	}
@@ -35,9 +40,6 @@ func (m *Model) createShow(event reservation.Event) reservation.Status {
 	if event.Value > reservation.MaxCustomerLimit || event.TimeoutSeconds > reservation.MaxTimeoutSeconds {
 		return reservation.StatusInvalidValue
 	}
-	if _, exists := m.shows[event.Show]; exists {
-		return reservation.StatusRepeated
-	}
 	show := reservation.Show{
 		SaleState: reservation.SaleOpen, CustomerLimit: event.Value,
 		HoldLimitSeconds: cmp.Or(event.TimeoutSeconds, reservation.MaxTimeoutSeconds),
@@ -45,8 +47,63 @@ func (m *Model) createShow(event reservation.Event) reservation.Status {
 	if event.Flags&reservation.FlagPaused != 0 {
 		show.SaleState = reservation.SalePaused
 	}
+	if existing, exists := m.shows[event.Show]; exists {
+		existing.SectionCount, existing.SectionIDEnd, existing.Incarnation = 0, 0, 0
+		if existing != show {
+			return reservation.StatusShowConflict
+		}
+		return reservation.StatusRepeated
+	}
+	show.Incarnation = m.deletionCount
 	m.shows[event.Show] = show
 	return reservation.StatusOK
+}
+
+func (m *Model) isShowInUse(show uint32) bool {
+	return len(m.findTickets(func(t *ticket) bool { return t.show == show && t.isLive() })) > 0
+}
+
+func (m *Model) deleteShow(event reservation.Event) reservation.Status {
+	switch _, exists := m.shows[event.Show]; {
+	case event.Value > 1:
+		return reservation.StatusInvalidValue
+	case !exists:
+		return reservation.StatusShowNotFound
+	case event.Value == 0 && m.isShowInUse(event.Show):
+		return reservation.StatusShowInUse
+	}
+	m.deletionCount++
+	delete(m.shows, event.Show)
+	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return t.show == event.Show })
+	m.lostTickets = slices.DeleteFunc(m.lostTickets, func(t ticket) bool { return t.show == event.Show })
+	m.exchanges = slices.DeleteFunc(m.exchanges, func(e exchange) bool { return e.show == event.Show })
+	deleteKeysOfShow(m.transfers, event.Show)
+	deleteKeysOfShow(m.sections, event.Show)
+	deleteKeysOfShow(m.isBlocked, event.Show)
+	deleteKeysOfShow(m.hasGapBefore, event.Show)
+	deleteKeysOfShow(m.sectionLabels, event.Show)
+	deleteKeysOfShow(m.seatLabels, event.Show)
+	return reservation.StatusOK
+}
+
+// showKey is a map key that belongs to a show.
+type showKey interface {
+	comparable
+	getShow() uint32
+}
+
+func (key sectionKey) getShow() uint32 { return key.show }
+
+func deleteKeysOfShow[Key showKey, Value any](entries map[Key]Value, show uint32) {
+	maps.DeleteFunc(entries, func(key Key, _ Value) bool { return key.getShow() == show })
+}
+
+// raiseLimit rejects every limit, because each is below that of the model's unbounded tables.
+func raiseLimit(event reservation.Event) reservation.Status {
+	if table, _ := event.GetRaisedLimit(); table == 0 {
+		return reservation.StatusInvalidValue
+	}
+	return reservation.StatusLimitOutOfRange
 }
 
 func (m *Model) configureShow(event reservation.Event) reservation.Status {
@@ -63,13 +120,12 @@ func (m *Model) configureShow(event reservation.Event) reservation.Status {
 		show.CustomerLimit = event.Value
 		isValid = event.Value <= reservation.MaxCustomerLimit
 	}
-	isInUse := len(m.findTickets(func(t *ticket) bool { return t.show == event.Show && t.isLive() })) > 0
 	switch {
 	case !exists:
 		return reservation.StatusShowNotFound
 	case !isValid:
 		return reservation.StatusInvalidValue
-	case before.CustomerLimit == 0 && show.CustomerLimit != 0 && isInUse:
+	case before.CustomerLimit == 0 && show.CustomerLimit != 0 && m.isShowInUse(event.Show):
 		return reservation.StatusShowInUse
 	}
 	m.shows[event.Show] = show

@@ -67,18 +67,40 @@ func makeID(number uint32) (id reservation.ID) {
 func (g *Generator) GenerateSetup() []reservation.Event {
 	var events []reservation.Event
 	for show := range uint32(g.options.ShowCount) {
-		events = append(events, reservation.NewCreateShow(show, g.drawCustomerLimit()))
-		for section := range uint32(g.options.SectionsPerShow) {
-			event := reservation.NewCreateSection(show, section, uint32(g.options.SeatsPerSection))
-			if section%3 == 2 {
-				event.Operation = reservation.OperationCreatePool
-			} else if g.drawChance(50) {
-				event.Quantity = uint16(g.drawBelow(g.options.SeatsPerSection))
-			}
-			events = append(events, event)
-		}
+		events = append(events, g.generateShow(show)...)
 	}
 	return events
+}
+
+func (g *Generator) generateShow(show uint32) []reservation.Event {
+	events := []reservation.Event{reservation.NewCreateShow(show, g.drawCustomerLimit())}
+	for section := range uint32(g.options.SectionsPerShow) {
+		event := reservation.NewCreateSection(show, section, uint32(g.options.SeatsPerSection))
+		if section%3 == 2 {
+			event.Operation = reservation.OperationCreatePool
+		} else if g.drawChance(50) {
+			event.Quantity = uint16(g.drawBelow(g.options.SeatsPerSection))
+		}
+		events = append(events, event)
+	}
+	return events
+}
+
+// generateShowReplacement deletes a show, creates it again, or both. Some of these requests are a chain,
+// which its last event may roll back.
+func (g *Generator) generateShowReplacement() []reservation.Event {
+	show := g.drawBelow(g.options.ShowCount)
+	events := append([]reservation.Event{reservation.NewDeleteShow(show, g.drawChance(70))}, g.generateShow(show)...)
+	switch {
+	case g.drawChance(10):
+		events = events[:1]
+	case g.drawChance(50):
+		events = events[1:]
+	case g.drawChance(50):
+		events = append(events, g.generateEvent())
+		return reservation.LinkEvents(events[:min(len(events), g.options.MaxEventCount)])
+	}
+	return events[:min(len(events), g.options.MaxEventCount)]
 }
 
 func (g *Generator) drawCustomerLimit() uint32 {
@@ -90,6 +112,9 @@ func (g *Generator) drawCustomerLimit() uint32 {
 
 // GenerateRequest returns the events of one request. Some of them need the administrator role.
 func (g *Generator) GenerateRequest() []reservation.Event {
+	if g.drawChance(3) {
+		return g.generateShowReplacement()
+	}
 	if len(g.requests) > 0 && g.drawChance(15) {
 		return slices.Clone(g.requests[g.drawBelow(len(g.requests))])
 	}
@@ -255,6 +280,10 @@ func (g *Generator) drawArguments(event *reservation.Event) {
 		if g.drawChance(60) {
 			event.Value = event.Value/2 + g.drawBelow(2*g.options.SeatsPerSection)
 		}
+	case reservation.OperationDeleteShow:
+		event.Show, event.Value = uint32(g.options.ShowCount), g.drawBelow(2) // A show outside the setup.
+	case reservation.OperationRaiseLimit:
+		*event = reservation.NewRaiseLimit(reservation.Table(g.drawBelow(4)), 0)
 	case reservation.OperationSetSaleState:
 		event.Value = uint32(reservation.SaleOpen)
 		if g.drawChance(15) {

@@ -67,13 +67,14 @@ type state struct {
 	lostTickets   []ticket               // Refunded or transferred, as they were before.
 	transfers     map[transferKey]uint32 // The seat's index in the target.
 	exchanges     []exchange             // Those that added seats.
+	deletionCount uint32                 // Of shows.
 }
 
 func (s state) clone() state {
 	return state{
 		maps.Clone(s.shows), maps.Clone(s.sections), slices.Clone(s.tickets), maps.Clone(s.isBlocked),
 		maps.Clone(s.hasGapBefore), maps.Clone(s.sectionLabels), maps.Clone(s.seatLabels),
-		slices.Clone(s.lostTickets), maps.Clone(s.transfers), slices.Clone(s.exchanges),
+		slices.Clone(s.lostTickets), maps.Clone(s.transfers), slices.Clone(s.exchanges), s.deletionCount,
 	}
 }
 

@@ -27,7 +27,10 @@ type State struct {
 // NewState returns the state at op 0. The caller must Close it.
 func NewState(limits config.Limits) *State {
 	store := statestore.New(statestore.Options{})
-	machine := inventory.New(store, inventory.Limits{MaxSeatCount: limits.MaxSeatCount})
+	machine := inventory.New(store, inventory.Limits{
+		MaxSeatCount:     limits.MaxSeatCount,
+		SeatCountCeiling: inventory.GetSeatCountCeiling(limits.MaxSeatCount),
+	})
 	return &State{Store: store, Inventory: machine, Executor: executor.New(store, session.Limits{
 		MaxSessionCount: limits.MaxSessionCount,
 		IdleTimeout:     time.Duration(limits.SessionIdleTimeout),

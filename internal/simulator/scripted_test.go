@@ -74,6 +74,7 @@ func TestHalfReplicatedPrepareSurvivesWholeOrNotAtAll(t *testing.T) {
 				t.Parallel()
 				p := newScriptedParameters(5, 100)
 				p.replica.FanOut, p.gateway.MaxPackSize, p.gateway.FillDelay = isFanOut, wire.MaxPackSize, 5*time.Millisecond
+				p.gateway.MaxInFlightWeight = 1 << 30 // Admits 50 requests per client, whatever their events are.
 				runScript(t, p, scenario.run)
 			})
 		}

@@ -16,8 +16,8 @@ type Array[T any] struct {
 }
 
 // NewArray adds an array of maxLength elements to store. The id is part of the
-// checkpoint format and must be unique in the store: 1 to 99 belong to the state
-// machine, 100 to 199 to the sessions. T must contain neither pointers nor
+// checkpoint format and must be unique in the store: 100 to 129 belong to the
+// sessions, the others to the state machine. T must contain neither pointers nor
 // implicit padding. NewArray panics if the address space cannot be reserved.
 func NewArray[T any](store *Store, id uint32, maxLength int) *Array[T] {
 	store.requireNoSnapshot("NewArray")
@@ -68,6 +68,19 @@ func (a *Array[T]) Mutate(index int) *T {
 	element := &a.elements[index]
 	a.callUnlessWritable((*region).prepareWrite, index)
 	return element
+}
+
+// MutateRange is Mutate for count consecutive elements. Outside a snapshot it takes one step per chunk.
+func (a *Array[T]) MutateRange(firstIndex, count int) []T {
+	elements := a.GetRange(firstIndex, count)
+	for index := firstIndex; index < firstIndex+count; index++ {
+		if a.IsWritable(index) {
+			index |= 1<<a.chunkShift - 1 // The last element of the chunk.
+		} else {
+			a.prepareWrite(index)
+		}
+	}
+	return elements
 }
 
 // callUnlessWritable takes the slow path as a parameter because the compiler charges

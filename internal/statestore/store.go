@@ -59,6 +59,8 @@ type Store struct {
 	copyBuffer                  snapshotBuffer // Only the snapshot reader accesses its content.
 	copySlotCount, copySlotSize int
 
+	scratchBuffers [][]byte
+
 	hasPendingChunks atomic.Bool
 	undoLogWaitCount atomic.Uint64
 }
@@ -115,6 +117,17 @@ func (s *Store) LoadChunk(id uint64, data []byte) error {
 // MarkChunkDirty makes the next snapshot include a chunk of an earlier one, modified or not.
 func (s *Store) MarkChunkDirty(id uint64) { s.regions[uint32(id>>32)].markDirty(int(uint32(id))) }
 
+// ReserveScratch returns an empty buffer that is not part of the state and is valid until Close. Unlike
+// the Go heap it uses huge pages, so its first use takes few page faults. With Options.UseHeap it is nil.
+func (s *Store) ReserveScratch(capacity int) []byte {
+	if s.options.UseHeap {
+		return nil
+	}
+	buffer := mapMemory(capacity)
+	s.scratchBuffers = append(s.scratchBuffers, buffer)
+	return buffer[:0]
+}
+
 // Close releases all memory. No array and no snapshot may be in use, then or later.
 func (s *Store) Close() {
 	s.prefaulter.cancelAll()
@@ -122,6 +135,10 @@ func (s *Store) Close() {
 		s.options.release(region.mapping)
 	}
 	clear(s.regions)
+	for _, buffer := range s.scratchBuffers {
+		unmapMemory(buffer)
+	}
+	s.scratchBuffers = nil
 	s.options.release(s.undoLog.memory)
 	s.options.release(s.copyBuffer.memory)
 	s.undoLog.memory, s.copyBuffer.memory = nil, nil

@@ -1,0 +1,216 @@
+package inventory
+
+import "github.com/palomar-seats/packlog/reservation"
+
+// A deleted show is gone at once for every rule: findShow no longer returns it, and a reservation
+// drops its tickets when it is next read (findRefreshedReservation). Its records are freed by passes
+// that BeginPrepare advances within a budget. A pass frees the tickets and the tombstones first,
+// because they refer to the indexes of sections and shows, which are reused afterwards.
+
+// The budget of a pass counts steps. A step reads about one cache line in sequence.
+const (
+	stepsPerRemoval = 8 // The removal of a record from a hash table misses the CPU cache.
+	stepsPerGroup   = 12
+	// stepsPerSweepUnit converts Limits.SweepBudget into the steps of each prepare.
+	stepsPerSweepUnit = 4
+	// Further steps for each new record keep the passes ahead of continuous imports and sales.
+	stepsPerNewLabel = 2 * stepsPerRemoval
+	stepsPerNewHold  = stepsPerRemoval
+)
+
+func (m *Machine) deleteShow(event *reservation.Event) reservation.Status {
+	if event.Value > 1 {
+		return reservation.StatusInvalidValue
+	}
+	index := m.findShow(event.Show)
+	if index == 0 {
+		return reservation.StatusShowNotFound
+	}
+	if isForced := event.Value == 1; !isForced {
+		if status := m.checkShowUnused(index); status != reservation.StatusOK {
+			return status
+		}
+	}
+	m.shows.entries.mutate(index).SaleState = 0
+	// Any other hash will do. It keeps the deleted shows of one ID out of that ID's bucket.
+	m.shows.changeHash(index, m.hashKey(makeKey(1, index)))
+	m.lastSection = 0
+
+	capacity, extension := m.capacity.mutate(0), m.showExtensions.mutate(index)
+	capacity.DeletionCount++
+	capacity.SeatCount -= extension.SeatCount
+	extension.NextDeleted, capacity.Reclamation.WaitingShow = capacity.Reclamation.WaitingShow, index
+	return reservation.StatusOK
+}
+
+func (m *Machine) isShowDeleted(showIndex uint32) bool {
+	return m.shows.entries.get(showIndex).SaleState == 0
+}
+
+// hasDeletedShows reports whether a record of a deleted show may exist.
+func (m *Machine) hasDeletedShows() bool {
+	pass := &m.capacity.get(0).Reclamation
+	return pass.WaitingShow|pass.CurrentShow != 0
+}
+
+func (m *Machine) isReclamationDue() bool {
+	return m.hasDeletedShows() || m.capacity.get(0).RetiredRangeCount != 0
+}
+
+// isTicketDeleted reports whether the ticket exists and belongs to a deleted show.
+func (m *Machine) isTicketDeleted(t *ticket) bool {
+	return t.State != 0 && m.isShowDeleted(m.sections.get(t.Section).Show)
+}
+
+// reclaimTicket frees a ticket of a deleted show. It records no change: that of the show covers it.
+func (m *Machine) reclaimTicket(index uint32) {
+	t := m.tickets.mutate(index)
+	var owner ticketOwner
+	m.openOwner(&owner, t.Section, t.Reservation)
+	if t.State != reservation.SeatExpired {
+		m.returnInventory(owner.section, index, t)
+	}
+	m.deleteTicket(&owner, index, t)
+}
+
+// dropDeletedTickets frees the tickets that a reservation has in deleted shows.
+func (m *Machine) dropDeletedTickets(id *reservation.ID) {
+	for index := m.getFirstTicket(m.findReservation(id)); index != 0; {
+		next := m.getNextTicket(index)
+		if m.isTicketDeleted(m.tickets.get(index)) {
+			m.reclaimTicket(index)
+		}
+		index = next
+	}
+}
+
+// reclaimDeleted frees a bounded number of records. It precedes sweepExpired, which resets NewHoldCount.
+func (m *Machine) reclaimDeleted() {
+	newLabelCount := m.capacity.get(0).NewLabelCount
+	if newLabelCount != 0 {
+		m.capacity.mutate(0).NewLabelCount = 0
+	}
+	budget := m.limits.SweepBudget*stepsPerSweepUnit +
+		int(newLabelCount)*stepsPerNewLabel + int(m.header.get(0).NewHoldCount)*stepsPerNewHold
+	for budget > 0 && m.isReclamationDue() {
+		budget -= m.advanceReclamation(m.capacity.mutate(0))
+	}
+}
+
+// advanceReclamation does the next unit of work and returns its steps.
+func (m *Machine) advanceReclamation(capacity *capacityHeader) (stepCount int) {
+	switch pass := &capacity.Reclamation; {
+	case capacity.RetiredRangeCount != 0:
+		return m.reclaimRetiredGroup(capacity)
+	case pass.CurrentShow == 0:
+		*pass = reclamation{
+			CurrentShow:   pass.WaitingShow,
+			LastTicket:    m.header.get(0).TicketEnd,
+			LastTombstone: m.tombstones.header.get(0).EntryEnd,
+		}
+		return 1
+	case pass.LastTicket != 0:
+		return m.reclaimLastTickets(pass)
+	case pass.LastTombstone != 0:
+		return m.reclaimLastTombstone(pass)
+	default:
+		return m.reclaimFromShow(pass)
+	}
+}
+
+func (m *Machine) reclaimRetiredGroup(capacity *capacityHeader) (stepCount int) {
+	groups := m.retiredRanges.mutate(capacity.RetiredRangeCount - 1)
+	m.releaseLastGroup(*groups)
+	groups.Count--
+	if groups.Count == 0 {
+		*groups = groupRange{}
+		capacity.RetiredRangeCount--
+	}
+	return stepsPerGroup
+}
+
+// reclaimLastTickets visits tickets up to the next one of a deleted show, and at most groupSize.
+func (m *Machine) reclaimLastTickets(pass *reclamation) (stepCount int) {
+	for ; pass.LastTicket != 0 && stepCount < groupSize; stepCount++ {
+		index := pass.LastTicket
+		pass.LastTicket--
+		if m.isTicketDeleted(m.tickets.get(index)) {
+			m.reclaimTicket(index)
+			return stepCount + stepsPerRemoval
+		}
+	}
+	return stepCount
+}
+
+func (m *Machine) reclaimLastTombstone(pass *reclamation) (stepCount int) {
+	index := pass.LastTombstone
+	pass.LastTombstone--
+	if showIndex := m.tombstones.entries.get(index).Show; showIndex == 0 || !m.isShowDeleted(showIndex) {
+		return 1
+	}
+	m.deleteTombstone(index)
+	return stepsPerRemoval
+}
+
+// reclaimFromShow frees a part of the first show of the pass: its sparse sections, then its range of
+// sectionIndexes from the end, then the show.
+func (m *Machine) reclaimFromShow(pass *reclamation) (stepCount int) {
+	showIndex := pass.CurrentShow
+	deleted, extension := m.shows.entries.mutate(showIndex), m.showExtensions.mutate(showIndex)
+	switch {
+	case extension.FirstSparseSection != 0:
+		entry := *m.sparseSections.entries.get(extension.FirstSparseSection)
+		if m.sections.get(entry.Section).SlotCount != 0 {
+			return m.reclaimLastSeats(entry.Section)
+		}
+		m.reclaimSection(entry.Section)
+		m.sparseSections.remove(extension.FirstSparseSection)
+		extension.FirstSparseSection = entry.Next
+		return 2 * stepsPerRemoval
+	case deleted.SectionIndexCount != 0:
+		return m.reclaimLastSectionIndex(deleted)
+	default:
+		pass.CurrentShow = extension.NextDeleted
+		*extension = showExtension{}
+		m.shows.remove(showIndex)
+		return stepsPerRemoval
+	}
+}
+
+func (m *Machine) reclaimLastSectionIndex(deleted *show) (stepCount int) {
+	last := deleted.FirstSectionIndex + deleted.SectionIndexCount - 1
+	if sectionIndex := *m.sectionIndexes.get(last); sectionIndex != 0 {
+		if m.sections.get(sectionIndex).SlotCount != 0 {
+			return m.reclaimLastSeats(sectionIndex)
+		}
+		m.reclaimSection(sectionIndex)
+		*m.sectionIndexes.mutate(last) = 0
+		stepCount += stepsPerRemoval
+	}
+	header := m.header.mutate(0)
+	header.SectionIndexEnd = m.sectionAllocator.release(last, 1, header.SectionIndexEnd)
+	deleted.SectionIndexCount--
+	return stepCount + 2
+}
+
+// reclaimLastSeats frees the last slot group of a section, with its labels.
+func (m *Machine) reclaimLastSeats(sectionIndex uint32) (stepCount int) {
+	s := m.sections.mutate(sectionIndex)
+	for _, labelIndex := range m.slotLabels.getRange(s.FirstSlot+s.SlotCount-groupSize, groupSize) {
+		if labelIndex != 0 {
+			m.labels.remove(labelIndex)
+			stepCount += stepsPerRemoval
+		}
+	}
+	m.releaseLastGroup(groupRange{First: s.FirstSlot / groupSize, Count: s.SlotCount / groupSize})
+	s.SlotCount -= groupSize
+	return stepCount + stepsPerGroup
+}
+
+// reclaimSection frees a section that has no slots.
+func (m *Machine) reclaimSection(sectionIndex uint32) {
+	if labelIndex := m.sections.get(sectionIndex).Label; labelIndex != 0 {
+		m.labels.remove(labelIndex)
+	}
+	m.releaseSection(sectionIndex)
+}
