@@ -60,11 +60,18 @@ func (e *RequestError) getOutcome() error {
 type RejectionError struct {
 	Operation reservation.Operation
 	Status    reservation.Status
+	// FullTable is the table that has caused StatusStateFull, and otherwise 0.
+	FullTable reservation.Table
+}
+
+// NewRejectionError returns the error for the result of a rejected event.
+func NewRejectionError(operation reservation.Operation, result *reservation.Result) *RejectionError {
+	return &RejectionError{Operation: operation, Status: result.Status, FullTable: result.GetFullTable()}
 }
 
 // Error implements the error interface.
 func (e *RejectionError) Error() string {
-	return fmt.Sprintf("%v rejected with %v: %s", e.Operation, e.Status, e.Status.GetDescription())
+	return fmt.Sprintf("%v rejected with %v: %s", e.Operation, e.Status, e.Status.Describe(e.FullTable))
 }
 
 // Unwrap returns ErrNotApplied.

@@ -47,7 +47,7 @@ func checkResult(event *reservation.Event, result *reservation.Result) error {
 	if result.Status.IsSuccess() {
 		return nil
 	}
-	return &RejectionError{Operation: event.Operation, Status: result.Status}
+	return NewRejectionError(event.Operation, result)
 }
 
 // Hold holds seats for a reservation. A timeoutSeconds of 0 selects the default.
@@ -106,5 +106,12 @@ func (o Operations) Transfer(ctx context.Context, seats reservation.Seats, reser
 // SetSaleState opens, pauses or closes the sale of a show. It needs the admin role.
 func (o Operations) SetSaleState(ctx context.Context, show uint32, state reservation.SaleState) error {
 	_, err := o.Apply(ctx, reservation.NewSetSaleState(show, state))
+	return err
+}
+
+// DeleteShow deletes a show with its sections, labels and tickets. While it has a held or sold seat, that
+// needs isForced. It needs the admin role.
+func (o Operations) DeleteShow(ctx context.Context, show uint32, isForced bool) error {
+	_, err := o.Apply(ctx, reservation.NewDeleteShow(show, isForced))
 	return err
 }

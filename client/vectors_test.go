@@ -36,6 +36,7 @@ func TestProtocolVectors(t *testing.T) {
 		"exchanges":      newExchangeVectors(t),
 		"operations":     listNames[reservation.Operation](reservation.Operation.IsValid),
 		"event_statuses": listNames[reservation.Status](func(status reservation.Status) bool { return status.GetDescription() != "" }),
+		"tables":         listNames[reservation.Table](reservation.Table.IsValid),
 		"reply_statuses": listNames[multibatch.Status](multibatch.Status.IsValid),
 	}, "", "  ")
 	expected = append(expected, '\n')
@@ -155,6 +156,10 @@ func newExampleRequests() [][]reservation.Event {
 			reservation.NewSetSectionLabel(2, 5, sectionLabel), reservation.NewSetSeatLabel(2, 5, 9, seatLabel, true),
 		},
 		append(append(sectionParts[:], seatParts[:]...), reservation.NewResolveSectionLabel(2, sectionLabel), reservation.NewResolveSeatLabel(2, 5, seatLabel)),
+		{
+			reservation.NewDeleteShow(2, true), reservation.NewCreateShow(2, 0), reservation.NewLookupShow(2),
+			reservation.NewCreateSection(2, 0, reservation.MaxSectionCapacity), reservation.NewRaiseLimit(reservation.TableSeats, 1<<20),
+		},
 	}
 }
 

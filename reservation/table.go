@@ -64,6 +64,15 @@ func (event *Event) GetRaisedLimit() (table Table, limit uint64) {
 	return table, binary.LittleEndian.Uint64(event.UserData[:])
 }
 
+// Describe is [Status.GetDescription] with the name of the table that has caused StatusStateFull, if
+// fullTable is not 0.
+func (status Status) Describe(fullTable Table) string {
+	if fullTable == 0 {
+		return status.GetDescription()
+	}
+	return "the cluster's table " + fullTable.String() + " has reached its limit; delete a show or raise the limit"
+}
+
 // GetFullTable returns the table (Result.Quantity) that has caused StatusStateFull, and otherwise 0.
 func (result *Result) GetFullTable() Table {
 	if result.Status != StatusStateFull {

@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -12,12 +14,14 @@ import (
 func init() { registerCommand(groupUse, newInventoryCommand) }
 
 func newInventoryCommand() *cobra.Command {
-	return newParentCommand("inventory", "Create shows and sections, change capacity, block seats (admin role)",
+	return newParentCommand("inventory", "Create and delete shows, change sections and limits, block seats (admin role)",
 		newCreateShowCommand(),
+		newDeleteShowCommand(),
 		newCreateSectionCommand(),
 		newSetCapacityCommand(),
 		newBlockCommand(reservation.OperationBlock, "Withdraw free seats from sale"),
 		newBlockCommand(reservation.OperationUnblock, "Return blocked seats to sale"),
+		newRaiseLimitCommand(),
 	)
 }
 
@@ -36,6 +40,49 @@ func newCreateShowCommand() *cobra.Command {
 			flags.event.SaleState = reservation.SalePaused
 		}
 		return session.applyEvents(ctx, flags.event)
+	})
+}
+
+func newDeleteShowCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "delete-show", Short: "Delete a show with its sections, labels and tickets",
+		Example: "  packlog inventory delete-show --show 2",
+	}
+	flags := seatFlags{event: jsonapi.Event{Operation: reservation.OperationDeleteShow}}
+	flags.addShowFlag(command)
+	command.Flags().BoolVar(&flags.event.IsForced, "force", false, "delete held and sold seats too")
+	requireFlags(command, "show")
+	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		err := session.applyEvents(ctx, flags.event)
+		if client.GetRejectionStatus(err) == reservation.StatusShowInUse {
+			return fmt.Errorf("%w; --force deletes them for good", err)
+		}
+		return err
+	})
+}
+
+func newRaiseLimitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "raise-limit", Short: "Raise the limit of a table; 'packlog status' lists the tables",
+		Example: "  packlog inventory raise-limit --table seats --limit 67108864",
+	}
+	var table *reservation.Table
+	addTextFlag(command, &table, "table", "`name` of the table, such as seats or tickets")
+	limit := command.Flags().Uint64("limit", 0, "the new limit; it can never be lowered")
+	requireFlags(command, "table", "limit")
+	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		if !table.IsValid() {
+			return jsonapi.NewInputError("--table is %v, expected the name of a table", *table)
+		}
+		result, err := session.client.Apply(ctx, reservation.NewRaiseLimit(*table, *limit))
+		if err != nil {
+			return err
+		}
+		value := map[string]any{"status": result.Status, "table": table, "limit": limit}
+		return session.printValue(value, func(output *userTable) {
+			output.headers = []string{"STATUS", "TABLE", "LIMIT"}
+			output.rows = [][]string{{result.Status.String(), table.String(), fmt.Sprint(*limit)}}
+		})
 	})
 }
 

@@ -55,7 +55,10 @@ func (e *ChangeEncoder) appendChange(output []byte, change *client.Change, isSna
 	if event.Operation != 0 {
 		operation = event.Operation.String()
 	}
-	output = appendNumber(appendName(output, "operation", operation), "show", event.Show)
+	output = appendName(output, "operation", operation)
+	if event.Operation != reservation.OperationRaiseLimit {
+		output = appendNumber(output, "show", event.Show)
+	}
 	if change.State == 0 {
 		return append(appendAdministration(output, event), "}\n"...)
 	}
@@ -90,6 +93,11 @@ func appendAdministration(output []byte, event *reservation.Event) []byte {
 		return appendNumber(output, "customer_limit", event.Value)
 	case reservation.OperationSetHoldLimit:
 		return appendNumber(output, "hold_limit_seconds", event.TimeoutSeconds)
+	case reservation.OperationDeleteShow:
+		return strconv.AppendBool(appendKey(output, "force"), event.Value != 0)
+	case reservation.OperationRaiseLimit:
+		table, limit := event.GetRaisedLimit()
+		return strconv.AppendUint(appendKey(appendName(output, "table", table.String()), "limit"), limit, 10)
 	case reservation.OperationSetSectionLabel:
 		return appendLabel(appendNumber(output, "section_id", event.Section), "section", event.GetLabel().String())
 	case reservation.OperationSetSeatLabel:

@@ -42,6 +42,8 @@ type Event struct {
 	CustomerLimit    *uint32               `json:"customer_limit,omitempty"`
 	HoldLimitSeconds *uint32               `json:"hold_limit_seconds,omitempty"`
 	SaleState        reservation.SaleState `json:"sale_state,omitempty"`
+	// IsForced lets delete_show delete held and sold seats.
+	IsForced bool `json:"force,omitempty"`
 }
 
 // UserData is the opaque data of a seat. Its text form is up to 64 hexadecimal digits; shorter
@@ -77,7 +79,7 @@ func NewInputError(format string, arguments ...any) error {
 }
 
 // fieldSet has one bit per field of Event, or per pair of alternatives.
-type fieldSet uint16
+type fieldSet uint32
 
 const (
 	fieldShow fieldSet = 1 << iota
@@ -95,6 +97,7 @@ const (
 	fieldCustomerLimit
 	fieldHoldLimit
 	fieldSaleState
+	fieldForce
 
 	fieldsOfSection = fieldShow | fieldSection
 	fieldsOfSeat    = fieldsOfSection | fieldSeat
@@ -104,10 +107,10 @@ const (
 var fieldNames = [...]string{
 	"show", "section or section_id", "seat or seat_index", "quantity", "line_index", "reservation_id",
 	"customer_id", "target_reservation_id", "timeout_seconds", "user_data", "capacity", "row_length",
-	"customer_limit", "hold_limit_seconds", "sale_state",
+	"customer_limit", "hold_limit_seconds", "sale_state", "force",
 }
 
-func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros16(uint16(s))] }
+func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(s))] }
 
 // operationFields lists the operations that have a JSON form. The others are served by Service's
 // lookups and by the manifest import.
@@ -128,6 +131,7 @@ var operationFields = [256]struct{ required, optional fieldSet }{
 	reservation.OperationSetSaleState:       {fieldShow | fieldSaleState, 0},
 	reservation.OperationSetCustomerLimit:   {fieldShow | fieldCustomerLimit, 0},
 	reservation.OperationSetHoldLimit:       {fieldShow | fieldHoldLimit, 0},
+	reservation.OperationDeleteShow:         {fieldShow, fieldForce},
 	reservation.OperationBlock:              {fieldsOfSeat, fieldQuantity},
 	reservation.OperationUnblock:            {fieldsOfSeat, fieldQuantity},
 }
@@ -143,7 +147,7 @@ func (e *Event) getFields() fieldSet {
 		e.Show != nil, e.Section != "" || e.SectionID != nil, e.Seat != "" || e.SeatIndex != nil,
 		e.Quantity != nil, e.LineIndex != nil, e.ReservationID != nil, e.CustomerID != nil,
 		e.TargetReservationID != nil, e.TimeoutSeconds != nil, e.UserData != nil, e.Capacity != nil,
-		e.RowLength != nil, e.CustomerLimit != nil, e.HoldLimitSeconds != nil, e.SaleState != 0,
+		e.RowLength != nil, e.CustomerLimit != nil, e.HoldLimitSeconds != nil, e.SaleState != 0, e.IsForced,
 	} {
 		if isPresent {
 			fields |= 1 << bit
@@ -199,6 +203,9 @@ func (e *Event) encode() reservation.Event {
 	}
 	if e.IsExclusiveLine {
 		event.Flags |= reservation.FlagExclusiveLine
+	}
+	if e.IsForced {
+		event.Value = 1
 	}
 	if e.IsLinked {
 		event.Flags |= reservation.FlagLinked

@@ -43,6 +43,8 @@ type Result struct {
 	Status    reservation.Status    `json:"status"`
 	// Message explains a rejection.
 	Message string `json:"message,omitempty"`
+	// Table is the table that has caused the status state_full.
+	Table reservation.Table `json:"table,omitempty"`
 
 	Show      uint32  `json:"show"`
 	SectionID *uint32 `json:"section_id,omitempty"`
@@ -147,7 +149,8 @@ func DecodeResults(events []reservation.Event, results []reservation.Result) []R
 		}
 		switch {
 		case !result.Status.IsSuccess():
-			output.Message = result.Status.GetDescription()
+			output.Table = result.GetFullTable()
+			output.Message = result.Status.Describe(output.Table)
 			if fields&fieldSeat != 0 {
 				output.SeatIndex, output.Quantity = &event.Seat, event.Quantity
 			}

@@ -140,19 +140,19 @@ func submitAll[T any](ctx context.Context, im *importer, step string, items []T,
 }
 
 // checkStatus returns nil for a success, and otherwise an error that names the section.
-func (plan *sectionPlan) checkStatus(operation reservation.Operation, status reservation.Status) error {
-	if status.IsSuccess() {
+func (plan *sectionPlan) checkStatus(operation reservation.Operation, result *reservation.Result) error {
+	if result.Status.IsSuccess() {
 		return nil
 	}
-	return &LineError{plan.Line, fmt.Errorf("section %q: %w", plan.Label, &client.RejectionError{Operation: operation, Status: status})}
+	return &LineError{plan.Line, fmt.Errorf("section %q: %w", plan.Label, client.NewRejectionError(operation, result))}
 }
 
 // checkStatus returns nil for a success, and otherwise an error that names the seat.
-func (r seatReference) checkStatus(operation reservation.Operation, status reservation.Status) error {
-	if status.IsSuccess() {
+func (r seatReference) checkStatus(operation reservation.Operation, result *reservation.Result) error {
+	if result.Status.IsSuccess() {
 		return nil
 	}
-	seat, rejection := r.getSeat(), &client.RejectionError{Operation: operation, Status: status}
+	seat, rejection := r.getSeat(), client.NewRejectionError(operation, result)
 	return &LineError{int(seat.Line), fmt.Errorf("section %q %s: %w", r.plan.Label, seat.formatName(), rejection)}
 }
 
@@ -184,7 +184,7 @@ func (im *importer) findSections(ctx context.Context) error {
 				return nil
 			}
 			plan.id, plan.exists = result.Seat, true
-			return plan.checkStatus(reservation.OperationResolveSectionLabel, result.Status)
+			return plan.checkStatus(reservation.OperationResolveSectionLabel, result)
 		})
 	if err != nil {
 		return err
@@ -210,7 +210,7 @@ func (im *importer) readCapacities(ctx context.Context) error {
 			plan.oldCapacity = availability.Capacity
 			switch takenCount := int(availability.Held + availability.Sold); {
 			case !result.Status.IsSuccess():
-				return plan.checkStatus(reservation.OperationLookupAvailability, result.Status)
+				return plan.checkStatus(reservation.OperationLookupAvailability, result)
 			case availability.IsPool != plan.IsPool:
 				return &LineError{plan.Line, fmt.Errorf("section %q cannot change between a pool and a seated section", plan.Label)}
 			case plan.IsPool && plan.Capacity < takenCount:
@@ -235,9 +235,9 @@ func (im *importer) findSeats(ctx context.Context) error {
 			case result.Status == reservation.StatusLabelNotFound:
 				return nil
 			case result.Status == reservation.StatusSeatNotFound:
-				return fmt.Errorf("%w; raise the section's capacity to restore the seat", r.checkStatus(reservation.OperationResolveSeatLabel, result.Status))
+				return fmt.Errorf("%w; raise the section's capacity to restore the seat", r.checkStatus(reservation.OperationResolveSeatLabel, result))
 			case !result.Status.IsSuccess():
-				return r.checkStatus(reservation.OperationResolveSeatLabel, result.Status)
+				return r.checkStatus(reservation.OperationResolveSeatLabel, result)
 			case result.Seat >= r.plan.oldCapacity:
 				return errors.New("another import is changing the show: repeat this one afterwards")
 			}
@@ -268,7 +268,7 @@ func (im *importer) findUnlistedSeats(ctx context.Context) error {
 			}
 			r.plan.isLabeled[r.index] = true
 			r.plan.unlistedIndexes = append(r.plan.unlistedIndexes, uint32(r.index))
-			return r.plan.checkStatus(reservation.OperationLookupSeatLabel, result.Status)
+			return r.plan.checkStatus(reservation.OperationLookupSeatLabel, result)
 		})
 }
 

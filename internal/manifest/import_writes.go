@@ -12,6 +12,10 @@ import (
 // maxStagedSeatCount is the number of seats that one chain can block besides creating and labeling a section.
 const maxStagedSeatCount = (client.MaxEventCount - 2) * reservation.MaxQuantity
 
+// maxBatchedCapacity is the capacity up to which a full request of resizes fits the cluster's work
+// budget. A larger section is resized in a request of its own.
+const maxBatchedCapacity = 1 << 14
+
 // isStaging reports whether the new seats of plan are created blocked, because buyers could otherwise
 // hold them before their aisles and blocks are set.
 func (im *importer) isStaging(plan *sectionPlan) bool {
@@ -22,6 +26,15 @@ func (im *importer) isStaging(plan *sectionPlan) bool {
 type sectionRequest struct {
 	events []reservation.Event
 	plans  []*sectionPlan
+}
+
+func (plan *sectionPlan) needsOwnRequest() bool {
+	return plan.exists && !plan.IsPool && plan.newCapacity > maxBatchedCapacity
+}
+
+func (r *sectionRequest) hasRoomFor(plan *sectionPlan, chain []reservation.Event) bool {
+	return len(r.events) == 0 ||
+		len(r.events)+len(chain) <= client.MaxEventCount && !plan.needsOwnRequest() && !r.plans[0].needsOwnRequest()
 }
 
 // writeSections creates and resizes the sections. It sends one request at a time, so that after an
@@ -35,7 +48,7 @@ func (im *importer) writeSections(ctx context.Context) error {
 			im.report.ResizedPoolCount++
 		}
 		for _, chain := range im.buildSectionChains(plan) {
-			if len(request.events)+len(chain) > client.MaxEventCount {
+			if !request.hasRoomFor(plan, chain) {
 				if err := im.submitSectionRequest(ctx, request); err != nil {
 					return err
 				}
@@ -58,7 +71,7 @@ func (im *importer) submitSectionRequest(ctx context.Context, request sectionReq
 	}
 	for index, result := range results {
 		if !result.Status.IsSuccess() && result.Status != reservation.StatusLinkedEventFailed {
-			return request.plans[index].checkStatus(request.events[index].Operation, result.Status)
+			return request.plans[index].checkStatus(request.events[index].Operation, &result)
 		}
 	}
 	return nil
@@ -113,7 +126,7 @@ func (im *importer) blockSeats(ctx context.Context) error {
 				im.report.TakenBlockedSeatCount++
 				return nil
 			}
-			return r.checkStatus(reservation.OperationBlock, result.Status)
+			return r.checkStatus(reservation.OperationBlock, result)
 		})
 }
 
@@ -141,7 +154,7 @@ func (im *importer) labelSeats(ctx context.Context) error {
 	seats := im.filterSeats(func(r seatReference) bool { return !im.needsUnblocking(r) })
 	return submitAll(ctx, im, "writing seats", seats, im.buildLabelEvent,
 		func(r seatReference, result *reservation.Result) error {
-			return r.checkStatus(reservation.OperationSetSeatLabel, result.Status)
+			return r.checkStatus(reservation.OperationSetSeatLabel, result)
 		})
 }
 
@@ -164,6 +177,6 @@ func (im *importer) labelStagedSeats(ctx context.Context) error {
 			if result.Status == reservation.StatusLinkedEventFailed {
 				return nil // The other event of the pair has the reason.
 			}
-			return item.checkStatus(item.event.Operation, result.Status)
+			return item.checkStatus(item.event.Operation, result)
 		})
 }

@@ -27,6 +27,8 @@ export const OPERATION_CODES = {
   unblock: 72,
   set_section_label: 73,
   set_seat_label: 74,
+  delete_show: 75,
+  raise_limit: 76,
 } as const;
 
 /** The code of each event status. docs/reservations.md has their meanings. */
@@ -48,6 +50,7 @@ export const STATUS_CODES = {
   seat_not_found: 28,
   wrong_section_kind: 29,
   label_not_found: 30,
+  limit_out_of_range: 40,
   linked_event_failed: 64,
   seat_held: 65,
   seat_sold: 66,
@@ -73,6 +76,19 @@ export const STATUS_CODES = {
   show_in_use: 86,
   state_full: 87,
   reservation_ended: 88,
+  work_limit_exceeded: 100,
+  show_conflict: 101,
+} as const;
+
+/** The code of each table with a limit: Event.value of raise_limit, and Result.quantity of state_full. */
+export const TABLE_CODES = {
+  shows: 1,
+  sections: 2,
+  seats: 3,
+  seat_slots: 4,
+  tickets: 5,
+  labels: 6,
+  tombstones: 7,
 } as const;
 
 /** The code of each status of a whole request. */

@@ -49,8 +49,10 @@ export class RejectionError extends NotAppliedError {
     readonly operation: Operation,
     readonly status: Status,
     readonly eventIndex: number,
+    /** The table that has caused the status state_full. */
+    readonly fullTable?: string,
   ) {
-    super('rejected', `${operation} rejected with ${status}`);
+    super('rejected', `${operation} rejected with ${status}${fullTable === undefined ? '' : ` of table ${fullTable}`}`);
   }
 }
 

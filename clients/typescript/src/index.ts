@@ -1,5 +1,5 @@
 export { Client } from './client.js';
-export { EVENT_FLAGS, OPERATION_CODES, STATUS_CODES } from './codes.js';
+export { EVENT_FLAGS, OPERATION_CODES, STATUS_CODES, TABLE_CODES } from './codes.js';
 export { type ErrorCode, NotAppliedError, OutcomeUnknownError, PacklogError, RejectionError } from './errors.js';
 export * from './operations.js';
 export type * from './types.js';

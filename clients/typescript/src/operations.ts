@@ -1,5 +1,5 @@
 import { isDeepStrictEqual } from 'node:util';
-import { createNameLookup, EVENT_FLAGS, SALE_STATE_CODES, type UnknownName } from './codes.js';
+import { createNameLookup, EVENT_FLAGS, SALE_STATE_CODES, TABLE_CODES, type UnknownName } from './codes.js';
 import { NotAppliedError, RejectionError } from './errors.js';
 import { getSeatStateName, MAX_EVENT_COUNT } from './events.js';
 import type { Event, Id, RequestOptions, Result, SaleState, SeatKey, Seats, SeatState, SectionKey } from './types.js';
@@ -8,6 +8,7 @@ const SEAT_LABEL_SEPARATOR = '\x1f';
 const INITIAL_RESERVATION_READ_COUNT = 8;
 
 const getSaleStateName = createNameLookup(SALE_STATE_CODES);
+const getTableName = createNameLookup(TABLE_CODES);
 
 /** Seats of one reservation. */
 export interface ReservedSeats extends Seats {
@@ -80,6 +81,8 @@ export interface Show {
   sectionCount: number;
   /** The highest section ID plus 1. */
   sectionIdLimit: number;
+  /** Differs from that of every deleted show with the same ID. Compare it before you trust cached labels. */
+  incarnation: number;
 }
 
 /** Returns whether the event of result was applied, or its effect was already in place. */
@@ -107,7 +110,9 @@ function checkResults(events: readonly Event[], results: readonly Result[]): voi
   const index = results.findIndex((result) => !isSuccess(result) && result.status !== 'linked_event_failed');
   const event = events[index];
   const result = results[index];
-  if (event !== undefined && result !== undefined) throw new RejectionError(event.operation, result.status, index);
+  if (event === undefined || result === undefined) return;
+  const fullTable = result.status === 'state_full' ? getTableName(result.quantity) : undefined;
+  throw new RejectionError(event.operation, result.status, index, fullTable);
 }
 
 function describeSeats({ show, section, reservationId }: ReservedSeats, result: Result): SeatsResult {
@@ -201,6 +206,15 @@ export abstract class Operations {
     await this.apply({ operation: 'set_sale_state', show, value: SALE_STATE_CODES[state] }, options);
   }
 
+  /**
+   * Deletes a show with its sections, labels and tickets. While it has a held or sold seat, that needs
+   * force. It needs the admin role.
+   */
+  async deleteShow({ show, force }: { show: number; force?: boolean }, options?: RequestOptions): Promise<void> {
+    checkTypes('number', { show });
+    await this.apply({ operation: 'delete_show', show, value: force === true ? 1 : 0 }, options);
+  }
+
   /** Reads one seat of a seated section. */
   async getSeat({ show, section, seat }: SeatKey, options?: RequestOptions): Promise<SeatDetails> {
     checkTypes('number', { show, section, seat });
@@ -252,6 +266,7 @@ export abstract class Operations {
       holdLimitSeconds,
       sectionCount,
       sectionIdLimit,
+      incarnation: result.seat,
     };
   }
 
@@ -285,7 +300,7 @@ export abstract class Operations {
     }
   }
 
-  /** Returns the ID of the section with label. Labels never change, so the result can be cached. */
+  /** Returns the ID of the section with label. It can be cached until the show is deleted. */
   async resolveSection(show: number, label: string, options?: RequestOptions): Promise<number> {
     checkTypes('number', { show });
     return (await this.apply({ operation: 'resolve_section_label', show, label }, options)).seat;

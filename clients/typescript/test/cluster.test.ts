@@ -173,7 +173,26 @@ for (const usesTls of [false, true]) {
         holdLimitSeconds: 3600,
         sectionCount: 1,
         sectionIdLimit: 4,
+        incarnation: 0,
       });
+    });
+
+    it('deletes a show, and names a full table', async (context) => {
+      const client = await connectClient(context, cluster.getClientConfig());
+      const section = { show: 77, section: 0 };
+      const creations = Array.from({ length: 63 }, (_, index) => ({
+        operation: 'create_section' as const,
+        show: 77,
+        section: index,
+        value: 1 << 20,
+      }));
+      await client.apply({ operation: 'create_show', show: 77 });
+      await assert.rejects(client.applyAll(creations), { status: 'state_full', fullTable: 'seats' });
+      await client.apply({ operation: 'create_section', ...section, value: 10 });
+      await client.hold({ ...section, seat: 0, quantity: 1, ...createOrder() });
+      await assert.rejects(client.deleteShow({ show: 77 }), { status: 'show_in_use' });
+      await client.deleteShow({ show: 77, force: true });
+      await assert.rejects(client.getShow(77), { status: 'show_not_found' });
     });
 
     it('numbers the tickets of a pool within each reservation', async (context) => {

@@ -3,7 +3,14 @@ import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { it } from 'node:test';
 import { ReplyHasher } from '../src/checksum.js';
-import { createNameLookup, OPERATION_CODES, REPLY_STATUS_CODES, SEAT_STATE_CODES, STATUS_CODES } from '../src/codes.js';
+import {
+  createNameLookup,
+  OPERATION_CODES,
+  REPLY_STATUS_CODES,
+  SEAT_STATE_CODES,
+  STATUS_CODES,
+  TABLE_CODES,
+} from '../src/codes.js';
 import { decodeResults, encodeEvents } from '../src/events.js';
 import { encodeClose, encodeHello, encodePing, encodeRequest, FrameReader, type GatewayFrame } from '../src/frames.js';
 import type { Event, Operation } from '../src/index.js';
@@ -16,6 +23,7 @@ const vectors = JSON.parse(readFileSync(join(REPOSITORY_DIRECTORY, 'testdata/pro
   operations: unknown;
   event_statuses: unknown;
   reply_statuses: unknown;
+  tables: unknown;
   xxh3: { size: number; hash: string }[];
   frames: { type: string; bytes: string; fields: Fields }[];
   exchanges: (Record<'session' | 'sequence' | 'checksum' | 'request_frame' | 'reply_frame', string> &
@@ -102,6 +110,7 @@ it('has the codes of the vectors', () => {
   assert.equal(vectors.format_version, 1);
   assert.deepEqual(OPERATION_CODES, vectors.operations);
   assert.deepEqual(STATUS_CODES, vectors.event_statuses);
+  assert.deepEqual(TABLE_CODES, vectors.tables);
   assert.deepEqual(REPLY_STATUS_CODES, vectors.reply_statuses);
 });
 
