@@ -56,6 +56,7 @@ func (m *Machine) createShow(event *reservation.Event) reservation.Status {
 	}
 	index, entry := m.shows.insert(m.hashKey(uint64(event.Show)))
 	*entry = created
+	m.addReclamationShare(stepsPerNewSection)
 	if deletionCount := m.capacity.get(0).DeletionCount; deletionCount != 0 {
 		m.showExtensions.mutate(index).Incarnation = deletionCount
 	}

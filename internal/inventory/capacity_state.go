@@ -21,7 +21,7 @@ type capacityHeader struct {
 	// FreeSection is the head of the list of free sections, linked by section.NextFree.
 	FreeSection, FreeSectionCount uint32
 	RetiredRangeCount             uint32 // The valid elements of retiredRanges.
-	NewLabelCount                 uint32 // Labels created during a pass since the last reclaimDeleted.
+	ReclamationShare              uint32 // Further steps for the next reclaimDeleted.
 	DeletionCount                 uint32 // Shows ever deleted, modulo 2^32.
 	Reclamation                   reclamation
 }
@@ -76,6 +76,6 @@ func newCapacityState(store *statestore.Store, undo *undoLog, s *state, ceilings
 		sparseSections:   newHashTable[sparseSection](factory, int(ceilings[reservation.TableSections])),
 		retiredRanges:    newTable[groupRange](factory, groupCount),
 		groupAllocator:   newRangeAllocator(factory, groupCount),
-		sectionAllocator: newRangeAllocator(factory, len(s.sectionIndexes.elements)),
+		sectionAllocator: newRangeAllocator(factory, len(s.sectionIndexes.elements)/sectionIndexesPerUnit),
 	}
 }

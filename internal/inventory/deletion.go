@@ -14,8 +14,9 @@ const (
 	// stepsPerSweepUnit converts Limits.SweepBudget into the steps of each prepare.
 	stepsPerSweepUnit = 4
 	// Further steps for each new record keep the passes ahead of continuous imports and sales.
-	stepsPerNewLabel = 2 * stepsPerRemoval
-	stepsPerNewHold  = stepsPerRemoval
+	stepsPerNewSection = 8 * stepsPerRemoval // Or show.
+	stepsPerNewLabel   = 2 * stepsPerRemoval
+	stepsPerNewHold    = stepsPerRemoval
 )
 
 func (m *Machine) deleteShow(event *reservation.Event) reservation.Status {
@@ -84,14 +85,19 @@ func (m *Machine) dropDeletedTickets(id *reservation.ID) {
 	}
 }
 
+func (m *Machine) addReclamationShare(stepCount uint32) {
+	if m.isReclamationDue() {
+		m.capacity.mutate(0).ReclamationShare += stepCount
+	}
+}
+
 // reclaimDeleted frees a bounded number of records. It precedes sweepExpired, which resets NewHoldCount.
 func (m *Machine) reclaimDeleted() {
-	newLabelCount := m.capacity.get(0).NewLabelCount
-	if newLabelCount != 0 {
-		m.capacity.mutate(0).NewLabelCount = 0
+	share := m.capacity.get(0).ReclamationShare
+	if share != 0 {
+		m.capacity.mutate(0).ReclamationShare = 0
 	}
-	budget := m.limits.SweepBudget*stepsPerSweepUnit +
-		int(newLabelCount)*stepsPerNewLabel + int(m.header.get(0).NewHoldCount)*stepsPerNewHold
+	budget := m.limits.SweepBudget*stepsPerSweepUnit + int(share) + int(m.header.get(0).NewHoldCount)*stepsPerNewHold
 	for budget > 0 && m.isReclamationDue() {
 		budget -= m.advanceReclamation(m.capacity.mutate(0))
 	}
@@ -152,8 +158,8 @@ func (m *Machine) reclaimLastTombstone(pass *reclamation) (stepCount int) {
 	return stepsPerRemoval
 }
 
-// reclaimFromShow frees a part of the first show of the pass: its sparse sections, then its range of
-// sectionIndexes from the end, then the show.
+// reclaimFromShow frees a part of the first show of the pass: its sparse sections, then the others
+// from the highest ID, then the show.
 func (m *Machine) reclaimFromShow(pass *reclamation) (stepCount int) {
 	showIndex := pass.CurrentShow
 	deleted, extension := m.shows.entries.mutate(showIndex), m.showExtensions.mutate(showIndex)
@@ -167,18 +173,20 @@ func (m *Machine) reclaimFromShow(pass *reclamation) (stepCount int) {
 		m.sparseSections.remove(extension.FirstSparseSection)
 		extension.FirstSparseSection = entry.Next
 		return 2 * stepsPerRemoval
-	case deleted.SectionIndexCount != 0:
+	case min(deleted.SectionIDEnd, deleted.SectionIndexCount) != 0:
 		return m.reclaimLastSectionIndex(deleted)
 	default:
 		pass.CurrentShow = extension.NextDeleted
 		*extension = showExtension{}
+		m.releaseSectionIndexes(deleted)
 		m.shows.remove(showIndex)
 		return stepsPerRemoval
 	}
 }
 
 func (m *Machine) reclaimLastSectionIndex(deleted *show) (stepCount int) {
-	last := deleted.FirstSectionIndex + deleted.SectionIndexCount - 1
+	id := min(deleted.SectionIDEnd, deleted.SectionIndexCount) - 1
+	last := deleted.FirstSectionIndex + id
 	if sectionIndex := *m.sectionIndexes.get(last); sectionIndex != 0 {
 		if m.sections.get(sectionIndex).SlotCount != 0 {
 			return m.reclaimLastSeats(sectionIndex)
@@ -187,10 +195,8 @@ func (m *Machine) reclaimLastSectionIndex(deleted *show) (stepCount int) {
 		*m.sectionIndexes.mutate(last) = 0
 		stepCount += stepsPerRemoval
 	}
-	header := m.header.mutate(0)
-	header.SectionIndexEnd = m.sectionAllocator.release(last, 1, header.SectionIndexEnd)
-	deleted.SectionIndexCount--
-	return stepCount + 2
+	deleted.SectionIDEnd = id
+	return stepCount + 1
 }
 
 // reclaimLastSeats frees the last slot group of a section, with its labels.

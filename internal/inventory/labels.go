@@ -35,9 +35,7 @@ func (m *Machine) bindLabel(event *reservation.Event, scope, target, currentInde
 	case !m.hasRoom(reservation.TableLabels, 1):
 		return 0, m.rejectAsFull(reservation.TableLabels)
 	}
-	if m.isReclamationDue() {
-		m.capacity.mutate(0).NewLabelCount++
-	}
+	m.addReclamationShare(stepsPerNewLabel)
 	index, entry := m.labels.insert(m.hashLabel(scope, &label))
 	*entry = labelEntry{Label: label, Scope: scope, Target: target}
 	return index, reservation.StatusOK

@@ -12,8 +12,9 @@ import (
 const (
 	// A show's range of sectionIndexes covers at most sectionIndexesPerSection IDs for each of its
 	// sections, and at most maxDenseIDCount. A higher ID costs a hash lookup.
-	minDenseIDCount = 16
 	maxDenseIDCount = 4096
+	// sectionIndexesPerUnit is the unit of capacityState.sectionAllocator.
+	sectionIndexesPerUnit = 16
 )
 
 // countSeats initializes the seat counts of the shows that wire.RulesVersion0 has created.
@@ -43,6 +44,7 @@ func (m *Machine) insertSection(created section) reservation.Status {
 			return status
 		}
 	}
+	m.addReclamationShare(stepsPerNewSection)
 	index := m.allocateSection()
 	*m.sections.mutate(index) = created
 	m.registerSection(created.Show, uint32(created.Key), index)
@@ -74,7 +76,7 @@ func (m *Machine) registerSection(showIndex, id, sectionIndex uint32) {
 	owner.SectionCount++
 	owner.SectionIDEnd = max(owner.SectionIDEnd, id+1)
 	if id >= owner.SectionIndexCount && id < min(maxDenseIDCount, owner.SectionCount*sectionIndexesPerSection) {
-		m.growSectionIndexes(owner, max(minDenseIDCount, uint32(1)<<bits.Len32(id)))
+		m.growSectionIndexes(owner, max(sectionIndexesPerUnit, uint32(1)<<bits.Len32(id)))
 	}
 	if id < owner.SectionIndexCount {
 		*m.sectionIndexes.mutate(owner.FirstSectionIndex + id) = sectionIndex
@@ -86,20 +88,38 @@ func (m *Machine) registerSection(showIndex, id, sectionIndex uint32) {
 	extension.FirstSparseSection = index
 }
 
+func countUnits(indexCount uint32) uint32 {
+	return (indexCount + sectionIndexesPerUnit - 1) / sectionIndexesPerUnit
+}
+
 // growSectionIndexes moves the mutable show's range to one of count elements, if there is room.
 func (m *Machine) growSectionIndexes(owner *show, count uint32) {
-	first, end, isAllocated := m.sectionAllocator.allocate(count, m.header.get(0).SectionIndexEnd)
+	endUnit := countUnits(m.header.get(0).SectionIndexEnd)
+	firstUnit, endUnit, isAllocated := m.sectionAllocator.allocate(count/sectionIndexesPerUnit, endUnit)
 	if !isAllocated {
 		return
 	}
+	m.header.mutate(0).SectionIndexEnd = endUnit * sectionIndexesPerUnit
+	first := firstUnit * sectionIndexesPerUnit
 	if oldCount := owner.SectionIndexCount; oldCount != 0 {
 		oldIndexes := m.sectionIndexes.mutateRange(owner.FirstSectionIndex, oldCount)
 		copy(m.sectionIndexes.mutateRange(first, oldCount), oldIndexes)
 		clear(oldIndexes)
-		end = m.sectionAllocator.release(owner.FirstSectionIndex, oldCount, end)
+		m.releaseSectionIndexes(owner)
 	}
-	m.header.mutate(0).SectionIndexEnd = end
 	owner.FirstSectionIndex, owner.SectionIndexCount = first, count
+}
+
+// releaseSectionIndexes frees the whole units of a show's range, which is zero. Only the ranges of
+// wire.RulesVersion0 have partial units.
+func (m *Machine) releaseSectionIndexes(owner *show) {
+	firstUnit := countUnits(owner.FirstSectionIndex)
+	unitEnd := (owner.FirstSectionIndex + owner.SectionIndexCount) / sectionIndexesPerUnit
+	if firstUnit < unitEnd {
+		header := m.header.mutate(0)
+		usedUnitCount := m.sectionAllocator.release(firstUnit, unitEnd-firstUnit, countUnits(header.SectionIndexEnd))
+		header.SectionIndexEnd = usedUnitCount * sectionIndexesPerUnit
+	}
 }
 
 // findSectionIndex returns the index of a show's section, or 0.

@@ -61,7 +61,7 @@ func drawParameters(random *rand.Rand) parameters {
 		blockSize: drawOneOf(random, 128, 512),
 		chunkSize: drawOneOf(random, 256, 1024, 4096),
 		storage:   storage.Options{SegmentSize: drawOneOf(random, 1, 4, 16) << 10, RetentionBytes: drawOneOf[int64](random, 0, 8, 32, 1024) << 10},
-		inventory: inventory.Limits{MaxSeatCount: 4096, MaxSectionCount: 16, MaxTicketCount: 1024, ExpiredRetentionSeconds: 1 + random.IntN(3), SweepBudget: 1 + random.IntN(8)},
+		inventory: inventory.Limits{MaxSeatCount: 4096, MaxSectionCount: 128, MaxTicketCount: 1024, ExpiredRetentionSeconds: 1 + random.IntN(3), SweepBudget: 1 + random.IntN(8)},
 
 		generator:           model.NewRandomGeneratorOptions(random),
 		maxBurstCount:       drawOneOf(random, 2, 8, 8, 70),
