@@ -70,7 +70,16 @@ func (s *simulation) scheduleStaleCopy(node *replicaNode) {
 // runWithRecreatedContainers requires that a bare majority of a converged cluster resumes by itself
 // while its members, one after another, stop gracefully and lose their watermarks.
 func (s *simulation) runWithRecreatedContainers() {
-	indexes := s.random.Perm(len(s.replicas))
+	// A corruption can stay undetected until a start, and a bare majority with a damaged disk must wait.
+	var indexes, faultyIndexes []int
+	for _, index := range s.random.Perm(len(s.replicas)) {
+		if s.replicas[index].disk.isFaulty() {
+			faultyIndexes = append(faultyIndexes, index)
+		} else {
+			indexes = append(indexes, index)
+		}
+	}
+	indexes = append(indexes, faultyIndexes...)
 	majorityIndexes := indexes[:len(s.replicas)/2+1]
 	for _, index := range indexes[len(majorityIndexes):] {
 		s.replicas[index].stop(drawOneOf(s.random, stopKill, stopPowerLoss))
