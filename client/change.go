@@ -12,10 +12,11 @@ import (
 // Offset is a position in the change feed. It is the same on every replica. Store it in its text
 // form, such as "5f3a9c01-1042-7".
 type Offset struct {
-	// Cluster is the start of the cluster ID. A restored cluster has another ID and another history,
-	// so it refuses the offsets of the original.
+	// Cluster is the start of the ID of the cluster's history. A restored or newly bootstrapped cluster
+	// has another history, so it refuses the offsets of the original.
 	Cluster [4]byte
 	// Op is the position of a prepare in the log, and Index that of a change among the prepare's.
+	// Inside a snapshot Op is 0 and Index is positive.
 	Op    uint64
 	Index uint32
 }
@@ -26,7 +27,7 @@ func ParseOffset(text string) (Offset, error) {
 		cluster, clusterErr := hex.DecodeString(parts[0])
 		op, opErr := strconv.ParseUint(parts[1], 10, 63)
 		index, indexErr := strconv.ParseUint(parts[2], 10, 31)
-		if clusterErr == nil && opErr == nil && indexErr == nil && len(cluster) == len(Offset{}.Cluster) && op > 0 {
+		if clusterErr == nil && opErr == nil && indexErr == nil && len(cluster) == len(Offset{}.Cluster) && op+index > 0 {
 			return Offset{Cluster: [4]byte(cluster), Op: op, Index: uint32(index)}, nil
 		}
 	}
@@ -35,6 +36,10 @@ func ParseOffset(text string) (Offset, error) {
 
 // GetNext returns the offset from which a subscription delivers the changes after this one.
 func (o Offset) GetNext() Offset { return Offset{Cluster: o.Cluster, Op: o.Op, Index: o.Index + 1} }
+
+// IsInSnapshot reports whether the offset lies before the end of a snapshot. A consumer that has saved such an
+// offset holds only a part of that snapshot, so Subscribe refuses it with ErrSnapshotInterrupted.
+func (o Offset) IsInSnapshot() bool { return o.Op == 0 && o.Index > 0 }
 
 // String returns the text form.
 func (o Offset) String() string {
@@ -60,14 +65,14 @@ func (o *Offset) UnmarshalText(text []byte) (err error) {
 // Change is one committed change: of one seat, or an administrative event that took effect.
 // Rejected and repeated events change nothing and do not appear.
 type Change struct {
-	// Offset is zero in a snapshot.
+	// Offset.IsInSnapshot is true in a snapshot.
 	Offset Offset
 	// Timestamp is the logged time in Unix nanoseconds.
 	Timestamp int64
-	// Event is the event itself for an administrative change. For a seat it has Operation (0 for an
-	// expiry), Show, Section, Seat, and the seat's ReservationID, CustomerID and UserData. In a
-	// transfer, CustomerID and TargetReservationID are the recipient's, and Value is 1 + the number
-	// that a pool ticket has in the target if that differs from Seat, or 0.
+	// Event is the event itself for an administrative change. For a seat it has Operation
+	// (OperationExpire for an expiry), Show, Section, Seat, and the seat's ReservationID, CustomerID and
+	// UserData. In a transfer, CustomerID and TargetReservationID are the recipient's, and Value is 1 + the
+	// new number of a renumbered pool ticket, or 0.
 	Event reservation.Event
 	// State is the seat's new state, SeatExpired for an expiry, and 0 for an administrative change.
 	State reservation.SeatState
@@ -80,7 +85,7 @@ type ChangeBatch struct {
 	Changes []Change
 	// IsSnapshot marks the batches that list the held and sold seats.
 	IsSnapshot bool
-	// NextOffset is the From that resumes after this batch. It is zero in every batch of a snapshot
-	// but the last.
+	// NextOffset is the From that resumes after this batch. It is never zero. In every batch of a
+	// snapshot but the last, NextOffset.IsInSnapshot is true.
 	NextOffset Offset
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"strconv"
 	"sync"
 	"time"
@@ -18,10 +19,10 @@ import (
 // Errors that end a subscription.
 var (
 	// ErrOffsetNotRetained means that no reachable replica can deliver the next change, or that the
-	// offset belongs to another cluster. The consumer has to start again from a snapshot.
+	// offset belongs to another history. The consumer has to start again from a snapshot.
 	ErrOffsetNotRetained = errors.New("the offset is not retained")
-	// ErrSnapshotInterrupted means that a replica failed while it sent the snapshot. The consumer
-	// discards what it has received and subscribes again.
+	// ErrSnapshotInterrupted means that no replica can finish the snapshot, or that From lies inside one.
+	// The consumer discards what it has received and subscribes again with StartSnapshot.
 	ErrSnapshotInterrupted = errors.New("the snapshot was interrupted")
 )
 
@@ -32,7 +33,8 @@ type Start int
 const (
 	// StartOldest begins at the oldest change that a reachable replica has.
 	StartOldest Start = iota
-	// StartLatest begins with the changes that are committed after Subscribe.
+	// StartLatest begins after the last change that a reachable replica has executed, so it includes
+	// every change that is committed after Subscribe.
 	StartLatest
 	// StartSnapshot begins with every held and sold seat, and continues with the later changes.
 	StartSnapshot
@@ -61,7 +63,13 @@ type SubscribeConfig struct {
 	From  Offset
 	Start Start
 	// StopsAtEnd makes Receive return io.EOF after the changes that were acknowledged before Subscribe.
+	// Subscribe then needs the answers of a majority of the replicas.
 	StopsAtEnd bool
+	// AllowsStaleEnd lets StopsAtEnd take the end from any replica. It may then miss the last changes.
+	AllowsStaleEnd bool
+	// ConsumerName, if set, makes the replicas track this consumer's offset, also while it is stopped, and
+	// report its lag. A batch counts as processed at the next call of Receive.
+	ConsumerName string
 	// Timeout is how long the subscription retries while no replica serves it. The default is
 	// DefaultRequestTimeout.
 	Timeout time.Duration
@@ -74,66 +82,47 @@ type Subscription struct {
 	monitor    *replicaMonitor
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
+	closeOnce  sync.Once
 	// batches is closed after err is set.
 	batches chan ChangeBatch
 	err     error
 
+	// receivedOp is the op of the NextOffset that Receive has last returned, or 0.
+	receivedOp uint64
+
 	// The reading goroutine owns the remaining fields.
-	// nextOffset is zero until a replica has finished the snapshot.
+	// nextOffset.Op is 0 until a replica has finished the snapshot.
 	nextOffset Offset
+	// snapshotPosition holds the op of an unfinished snapshot and the number of its delivered changes.
+	snapshotPosition Offset
 	// startSources are the replicas that had the first change of StartOldest, until it is delivered.
 	startSources []int
 	// startStatuses are those from which that change was chosen.
-	startStatuses      map[int]*changestream.Status
-	endOp              uint64
-	hasSnapshotStarted bool
-	reader             blockReader
+	startStatuses map[int]*changestream.Status
+	endOp         uint64
+	reader        blockReader
 }
 
 // Subscribe starts a subscription to the change feed. It fails if no replica answers. ctx has no
 // effect on the returned subscription, which the caller must Close.
 func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, error) {
-	access := Config{Addresses: config.AdminAddresses, CredentialFile: config.CredentialFile, TLSConfig: config.TLSConfig, Token: config.Token, RequestTimeout: config.Timeout}
-	if err := access.normalize(); err != nil {
+	access, err := config.getAccess()
+	if err != nil {
 		return nil, err
 	}
-	switch {
-	case len(access.Addresses) == 0:
-		return nil, errors.New("AdminAddresses is empty")
-	case config.Start < StartOldest || config.Start > StartSnapshot:
-		return nil, fmt.Errorf("the Start is %d, expected StartOldest, StartLatest or StartSnapshot", config.Start)
-	case config.From != Offset{} && (config.From.Op == 0 || config.Start != StartOldest):
-		return nil, fmt.Errorf("the From offset is %s, expected a positive Op and no Start", config.From)
+	if err := config.checkStart(); err != nil {
+		return nil, err
 	}
 	config.Timeout = access.RequestTimeout
-	s := &Subscription{config: config, monitor: newReplicaMonitor(access, config.ClusterID), batches: make(chan ChangeBatch, batchQueueLength), nextOffset: config.From}
-	if err := s.monitor.waitForAnswer(ctx, config.Timeout); err != nil {
+	s := &Subscription{
+		config:     config,
+		monitor:    newReplicaMonitor(access, config.ClusterID),
+		batches:    make(chan ChangeBatch, batchQueueLength),
+		nextOffset: config.From,
+	}
+	s.monitor.from, s.monitor.consumerName = config.From, config.ConsumerName
+	if err := s.resolveRange(ctx); err != nil {
 		return nil, fmt.Errorf("subscribe: %w", err)
-	}
-	cluster := [4]byte(s.monitor.clusterID[:])
-	if config.From != (Offset{}) && config.From.Cluster != cluster {
-		return nil, fmt.Errorf("%w: %s belongs to another cluster than %s, which may be a restored one", ErrOffsetNotRetained, config.From, s.monitor.clusterID)
-	}
-	statuses := s.monitor.getStatuses()
-	startsAtOldest := config.From == (Offset{}) && config.Start == StartOldest
-	if startsAtOldest || config.StopsAtEnd {
-		// A replica that has missed one call may have a longer or a later history.
-		maps.Copy(statuses, s.monitor.fetchStatuses(ctx, func(index int) bool { return statuses[index] == nil }))
-		if err := ctx.Err(); err != nil {
-			return nil, fmt.Errorf("subscribe: %w", err)
-		}
-	}
-	for _, status := range statuses {
-		s.endOp = max(s.endOp, status.Op)
-	}
-	if config.StopsAtEnd {
-		s.monitor.requiredOp = s.endOp
-	}
-	if startsAtOldest {
-		s.nextOffset.Cluster = cluster
-		s.resolveOldest(statuses)
-	} else if config.Start == StartLatest {
-		s.nextOffset = Offset{Cluster: cluster, Op: s.endOp + 1}
 	}
 	ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.goroutines.Go(func() { s.monitor.run(ctx) })
@@ -145,24 +134,96 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 	return s, nil
 }
 
+func (c *SubscribeConfig) getAccess() (Config, error) {
+	access := Config{
+		Addresses: c.AdminAddresses, CredentialFile: c.CredentialFile, TLSConfig: c.TLSConfig, Token: c.Token,
+		RequestTimeout: c.Timeout,
+	}
+	err := access.normalize()
+	if err == nil && len(access.Addresses) == 0 {
+		err = errors.New("AdminAddresses is empty")
+	}
+	if err == nil && c.ConsumerName != "" {
+		err = changestream.CheckConsumerName(c.ConsumerName)
+	}
+	return access, err
+}
+
+func (c *SubscribeConfig) checkStart() error {
+	switch {
+	case c.Start < StartOldest || c.Start > StartSnapshot:
+		return fmt.Errorf("the Start is %d, expected StartOldest, StartLatest or StartSnapshot", c.Start)
+	case c.From.IsInSnapshot():
+		return fmt.Errorf("%w: offset %s lies inside it; discard its changes and start from a new snapshot",
+			ErrSnapshotInterrupted, c.From)
+	case c.From != Offset{} && (c.From.Op == 0 || c.Start != StartOldest):
+		return fmt.Errorf("the From offset is %s, expected a positive Op and no Start", c.From)
+	}
+	return nil
+}
+
+// resolveRange asks the replicas where the subscription starts and ends.
+func (s *Subscription) resolveRange(ctx context.Context) error {
+	config, monitor := &s.config, s.monitor
+	if err := monitor.waitForAnswer(ctx, config.Timeout); err != nil {
+		return err
+	}
+	statuses := monitor.getStatuses()
+	startsAtOldest := config.From == (Offset{}) && config.Start == StartOldest
+	if startsAtOldest || config.StopsAtEnd {
+		// A replica that has missed one call may have a longer or a later history.
+		maps.Copy(statuses, monitor.fetchStatuses(ctx, func(index int) bool { return statuses[index] == nil }))
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	if config.StopsAtEnd && !config.AllowsStaleEnd {
+		if err := monitor.confirmEnd(ctx, statuses); err != nil {
+			return err
+		}
+	}
+	s.endOp, s.nextOffset.Cluster = findHighestOp(statuses), [4]byte(monitor.historyID[:])
+	if config.StopsAtEnd {
+		monitor.requiredOp = s.endOp
+	}
+	if startsAtOldest {
+		s.resolveOldest(statuses)
+	} else if config.Start == StartLatest {
+		s.nextOffset.Op = s.endOp + 1
+	}
+	if config.ConsumerName == "" {
+		return nil
+	}
+	monitor.consumerOp.Store(cmp.Or(s.nextOffset.Op, s.endOp+1))
+	return monitor.registerConsumer(ctx, statuses)
+}
+
 // Receive returns the next batch, which the caller owns. After an error of ctx it may be called again;
 // every other error is final.
 func (s *Subscription) Receive(ctx context.Context) (ChangeBatch, error) {
+	if s.receivedOp > 0 {
+		s.monitor.consumerOp.Store(s.receivedOp)
+	}
 	select {
 	case batch, ok := <-s.batches:
 		if !ok {
 			return ChangeBatch{}, s.err
 		}
+		s.receivedOp = batch.NextOffset.Op
 		return batch, nil
 	case <-ctx.Done():
 		return ChangeBatch{}, ctx.Err()
 	}
 }
 
-// Close ends the subscription. No goroutine of it survives the call.
+// Close ends the subscription. No goroutine of it survives the call. A named consumer first reports its
+// offset, which takes at most a second.
 func (s *Subscription) Close() {
 	s.cancel(ErrClosed)
 	s.goroutines.Wait()
+	if s.config.ConsumerName != "" {
+		s.closeOnce.Do(func() { s.monitor.fetchStatuses(context.Background(), func(int) bool { return true }) })
+	}
 }
 
 func (s *Subscription) isAtEnd() bool { return s.config.StopsAtEnd && s.nextOffset.Op > s.endOp }
@@ -184,8 +245,6 @@ func (s *Subscription) readUntilFailure(ctx context.Context) error {
 				return io.EOF
 			case ctx.Err() != nil:
 				return context.Cause(ctx)
-			case s.hasSnapshotStarted && s.nextOffset.Op == 0:
-				return fmt.Errorf("%w: %v", ErrSnapshotInterrupted, err.Error())
 			case wasServed:
 				lastServedTime = time.Now()
 			case errors.Is(err, ErrOffsetNotRetained):
@@ -197,8 +256,13 @@ func (s *Subscription) readUntilFailure(ctx context.Context) error {
 		if time.Since(lastServedTime) <= s.config.Timeout && s.advanceExpiredStart(ctx, notRetaining) {
 			continue
 		}
-		if isFinal && len(failures) == len(s.config.AdminAddresses) || time.Since(lastServedTime) > s.config.Timeout {
-			return fmt.Errorf("no replica serves the change feed: %w", cmp.Or(errors.Join(append(failures, s.monitor.getFailure())...), errReplicaStalled))
+		isFinal = isFinal && len(failures) == len(s.config.AdminAddresses) || s.monitor.hasOnlyOtherHistories()
+		if isFinal || time.Since(lastServedTime) > s.config.Timeout {
+			err := cmp.Or(errors.Join(append(failures, s.monitor.getFailure())...), errReplicaStalled)
+			if s.nextOffset.IsInSnapshot() {
+				return fmt.Errorf("%w: %s", ErrSnapshotInterrupted, err.Error())
+			}
+			return fmt.Errorf("no replica serves the change feed: %w", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -208,27 +272,40 @@ func (s *Subscription) readUntilFailure(ctx context.Context) error {
 	}
 }
 
+// getStreamStart returns the value of changestream.FromParameter, and the first change to deliver.
+func (s *Subscription) getStreamStart() (from string, position Offset) {
+	switch {
+	case s.nextOffset.IsInSnapshot():
+		return changestream.FromSnapshotAtPrefix + strconv.FormatUint(s.snapshotPosition.Op, 10), s.snapshotPosition
+	case s.nextOffset.Op == 0:
+		return changestream.FromSnapshot, s.nextOffset
+	}
+	return strconv.FormatUint(s.nextOffset.Op, 10), s.nextOffset
+}
+
 // readFromReplica delivers the batches of one stream, and returns why it ended.
 func (s *Subscription) readFromReplica(ctx context.Context, index int) (wasServed bool, err error) {
-	from := strconv.FormatUint(s.nextOffset.Op, 10)
-	if s.nextOffset.Op == 0 {
-		from = changestream.FromSnapshot
-	}
+	from, position := s.getStreamStart()
+	isSnapshot := s.nextOffset.Op == 0
 	streamContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s.monitor.watchStream(index, cancel)
-	body, err := s.monitor.sendRequest(streamContext, index, changestream.StreamPath+"?"+changestream.FromParameter+"="+from)
+	path := changestream.StreamPath + "?" + changestream.FromParameter + "=" + from + "&" + s.monitor.getHistoryQuery()
+	body, err := s.monitor.sendRequest(streamContext, http.MethodGet, index, path)
 	if err != nil {
 		return false, err
 	}
 	defer body.Close()
-	s.reader.startStream(body, s.monitor.clusterID, s.nextOffset, from == changestream.FromSnapshot)
+	s.reader.startStream(body, s.monitor.clusterID, position, isSnapshot)
+	// A snapshot never waits for a commit, so only its progress shows that the replica serves it.
+	wasServed = !isSnapshot
 	for !s.isAtEnd() {
 		batch, err := s.reader.readBatch()
 		if err != nil {
-			return true, cmp.Or(context.Cause(streamContext), err)
+			return wasServed, cmp.Or(context.Cause(streamContext), err)
 		}
-		s.nextOffset, s.startSources, s.hasSnapshotStarted = batch.NextOffset, nil, s.hasSnapshotStarted || batch.IsSnapshot
+		s.nextOffset, s.snapshotPosition, s.startSources = batch.NextOffset, s.reader.getPosition(), nil
+		wasServed = wasServed || s.snapshotPosition != position
 		select {
 		case s.batches <- batch:
 		case <-ctx.Done():

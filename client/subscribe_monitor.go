@@ -11,8 +11,10 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/changestream"
@@ -46,8 +48,14 @@ type replicaHealth struct {
 type replicaMonitor struct {
 	access     Config
 	httpClient *http.Client
-	// clusterID is constant after the first successful poll.
+	// clusterID and historyID are constant after the first successful poll.
 	clusterID wire.ClusterID
+	historyID wire.HistoryID
+	// from, if not zero, restricts the first poll to the replicas with its history.
+	from Offset
+	// consumerName, if not empty, is reported with consumerOp once that is positive.
+	consumerName string
+	consumerOp   atomic.Uint64
 	// requiredOp, which is set before run, makes a replica that stays below it count as stalled.
 	requiredOp uint64
 
@@ -71,17 +79,21 @@ func newReplicaMonitor(access Config, clusterID wire.ClusterID) *replicaMonitor 
 }
 
 // sendRequest returns the body of a successful response.
-func (m *replicaMonitor) sendRequest(ctx context.Context, index int, path string) (io.ReadCloser, error) {
+func (m *replicaMonitor) sendRequest(ctx context.Context, method string, index int, path string) (io.ReadCloser, error) {
 	scheme := "http://"
 	if m.access.TLSConfig != nil {
 		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+m.access.Addresses[index]+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, scheme+m.access.Addresses[index]+path, nil)
 	if err != nil {
 		return nil, err
 	}
 	if m.access.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+m.access.Token)
+	}
+	if op := m.consumerOp.Load(); m.consumerName != "" && op > 0 {
+		request.Header.Set(changestream.ConsumerNameHeader, m.consumerName)
+		request.Header.Set(changestream.ConsumerOpHeader, strconv.FormatUint(op, 10))
 	}
 	response, err := m.httpClient.Do(request)
 	if err != nil {
@@ -106,7 +118,7 @@ func (m *replicaMonitor) sendRequest(ctx context.Context, index int, path string
 func (m *replicaMonitor) fetchStatus(ctx context.Context, index int) (status changestream.Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	body, err := m.sendRequest(ctx, index, changestream.StatusPath)
+	body, err := m.sendRequest(ctx, http.MethodGet, index, changestream.StatusPath+"?"+m.getHistoryQuery())
 	if err != nil {
 		return status, err
 	}
@@ -115,6 +127,39 @@ func (m *replicaMonitor) fetchStatus(ctx context.Context, index int) (status cha
 		return status, fmt.Errorf("read the status: %v", err.Error())
 	}
 	return status, nil
+}
+
+// getHistoryQuery returns the query parameter that names the subscription's history, once that is known.
+func (m *replicaMonitor) getHistoryQuery() string {
+	if m.historyID.IsZero() {
+		return ""
+	}
+	return changestream.HistoryParameter + "=" + m.historyID.String()
+}
+
+// checkIdentity returns an error unless the replica with status can serve the subscription.
+func (m *replicaMonitor) checkIdentity(status *changestream.Status) error {
+	switch historyID := status.GetHistoryID(); {
+	case m.clusterID != (wire.ClusterID{}) && status.ClusterID != m.clusterID:
+		return fmt.Errorf("it belongs to cluster %s, not to cluster %s", status.ClusterID, m.clusterID)
+	case historyID.IsZero():
+		return errors.New("it has not joined a history yet; a new cluster waits for packlog bootstrap")
+	case !m.historyID.IsZero() && historyID != m.historyID:
+		return fmt.Errorf("%w: the replica has history %s, not %s", ErrOffsetNotRetained, historyID, m.historyID)
+	case m.from != (Offset{}) && m.from.Cluster != [4]byte(historyID[:]):
+		return fmt.Errorf("%w: %s belongs to another cluster or history than %s, which may be a restored one",
+			ErrOffsetNotRetained, m.from, historyID)
+	}
+	return nil
+}
+
+// hasOnlyOtherHistories reports whether every replica has answered the latest poll with another history.
+func (m *replicaMonitor) hasOnlyOtherHistories() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !slices.ContainsFunc(m.replicas, func(replica replicaHealth) bool {
+		return !errors.Is(replica.err, ErrOffsetNotRetained)
+	})
 }
 
 func (m *replicaMonitor) run(ctx context.Context) {
@@ -161,11 +206,12 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 	hasAnswer := false
 	for index := range replicas {
 		replica, previous := &replicas[index], m.replicas[index]
-		if replica.err == nil && m.clusterID == (wire.ClusterID{}) {
-			m.clusterID = replica.status.ClusterID
-		}
-		if replica.err == nil && replica.status.ClusterID != m.clusterID {
-			*replica = replicaHealth{err: fmt.Errorf("it belongs to cluster %s, not to cluster %s", replica.status.ClusterID, m.clusterID)}
+		if replica.err == nil {
+			if err := m.checkIdentity(&replica.status); err != nil {
+				*replica = replicaHealth{err: err}
+			} else if m.historyID.IsZero() {
+				m.clusterID, m.historyID = replica.status.ClusterID, replica.status.GetHistoryID()
+			}
 		}
 		replica.isStalled = replica.err == nil && replica.status.Op == previous.status.Op && replica.status.Op < previousHighestOp
 		hasAnswer = hasAnswer || replica.err == nil
@@ -220,7 +266,7 @@ func (m *replicaMonitor) fetchStatuses(ctx context.Context, isSelected func(inde
 			continue
 		}
 		calls.Go(func() {
-			if status, err := m.fetchStatus(ctx, index); err == nil && status.ClusterID == m.clusterID {
+			if status, err := m.fetchStatus(ctx, index); err == nil && m.checkIdentity(&status) == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				statuses[index] = &status

@@ -33,7 +33,7 @@ type blockReader struct {
 
 func (r *blockReader) startStream(input io.Reader, clusterID wire.ClusterID, from Offset, startsWithSnapshot bool) {
 	r.input, r.clusterID, r.from, r.isInSnapshot = bufio.NewReaderSize(input, streamBufferSize), clusterID, from, startsWithSnapshot
-	r.expected = Offset{Cluster: [4]byte(clusterID[:]), Op: from.Op}
+	r.expected = Offset{Cluster: from.Cluster, Op: from.Op}
 }
 
 // readBatch waits for one block, and adds those that have already arrived.
@@ -48,13 +48,22 @@ func (r *blockReader) readBatch() (ChangeBatch, error) {
 		}
 	}
 	batch.Changes = slices.Clone(r.changes)
-	if !r.isInSnapshot {
-		if batch.NextOffset = r.expected; r.expected.Op == r.from.Op {
-			batch.NextOffset.Index = max(r.expected.Index, r.from.Index)
-		}
+	if batch.NextOffset = r.getPosition(); r.isInSnapshot {
+		batch.NextOffset = r.getSnapshotOffset()
 	}
 	return batch, nil
 }
+
+// getPosition returns the from with which another stream continues this one, also inside a snapshot.
+func (r *blockReader) getPosition() Offset {
+	position := r.expected
+	if position.Op == r.from.Op {
+		position.Index = max(position.Index, r.from.Index)
+	}
+	return position
+}
+
+func (r *blockReader) getSnapshotOffset() Offset { return Offset{Cluster: r.from.Cluster, Index: 1} }
 
 func (r *blockReader) hasBufferedBlock() bool {
 	buffered, _ := r.input.Peek(r.input.Buffered())
@@ -94,7 +103,7 @@ func (r *blockReader) readBlock() error {
 			change := &r.changes[len(r.changes)-1]
 			change.State, change.ExpiresAt = r.decoder.GetChange(index, &change.Event)
 			if change.Offset, change.Timestamp = r.expected, header.Timestamp; r.isInSnapshot {
-				change.Offset = Offset{}
+				change.Offset = r.getSnapshotOffset()
 			}
 		}
 		r.expected.Index++

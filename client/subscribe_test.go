@@ -119,7 +119,7 @@ func TestSubscriptionErrors(t *testing.T) {
 		{SubscribeConfig{AdminAddresses: []string{gone, whole}}, io.EOF, ""},
 		{SubscribeConfig{AdminAddresses: []string{gone, gone}}, ErrOffsetNotRetained, "gone"},
 		{SubscribeConfig{AdminAddresses: []string{whole}, From: Offset{Op: 1}}, ErrOffsetNotRetained, "another cluster"},
-		{SubscribeConfig{AdminAddresses: []string{interrupted, whole}, Start: StartSnapshot}, ErrSnapshotInterrupted, ""},
+		{SubscribeConfig{AdminAddresses: []string{interrupted, whole}, Start: StartSnapshot, Timeout: time.Millisecond}, ErrSnapshotInterrupted, ""},
 		{SubscribeConfig{AdminAddresses: []string{busy}, Timeout: time.Millisecond}, nil, "busy"},
 		{SubscribeConfig{AdminAddresses: []string{whole}, ClusterID: [16]byte{9}}, nil, "belongs to cluster 0102"},
 		{SubscribeConfig{AdminAddresses: []string{whole}, Start: 7}, nil, "Start is 7"},

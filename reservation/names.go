@@ -60,14 +60,28 @@ var operationNames = nameTable{
 	OperationRaiseLimit:          "raise_limit",
 }
 
+// OperationExpire is the operation of an expiry in the change feed. It is not valid in a request.
+const OperationExpire Operation = 0
+
+const expireName = "expire"
+
 // String returns the snake_case name of the operation, or its number if it is undefined.
-func (operation Operation) String() string { return operationNames.getName(uint8(operation)) }
+func (operation Operation) String() string {
+	if operation == OperationExpire {
+		return expireName
+	}
+	return operationNames.getName(uint8(operation))
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (operation Operation) MarshalText() ([]byte, error) { return []byte(operation.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (operation *Operation) UnmarshalText(text []byte) error {
+	if string(text) == expireName {
+		*operation = OperationExpire
+		return nil
+	}
 	return parseName(&operationNames, "operation", text, operation)
 }
 

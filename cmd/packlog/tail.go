@@ -19,10 +19,11 @@ const exitCodeNotRetained exitCodeError = 2
 
 type tailFlags struct {
 	accessFlags
-	adminAddresses []string
-	from, after    string
-	follows        bool
-	timeout        time.Duration
+	adminAddresses              []string
+	from, after                 string
+	consumerName, forgottenName string
+	follows, allowsStale        bool
+	timeout                     time.Duration
 }
 
 func newTailCommand() *cobra.Command {
@@ -35,20 +36,27 @@ is held, sold, released, refunded, transferred or expired, and every
 administrative change. Offsets are the same on every replica, and the command
 continues across a failover with no gap and no duplicate.
 
-The exit status is 2 if the offset is no longer retained; start again with
---from snapshot, which first lists every held and sold seat.`,
+With --consumer the replicas track the offset under that name, also after the
+command has ended, and "packlog status" and the alerts show its lag.
+
+The exit status is 2 if the offset is no longer retained or a snapshot cannot be
+finished; start again with --from snapshot, which first lists every held and
+sold seat.`,
 		Example: `  packlog tail
   packlog tail --from latest --follow
-  packlog tail --after 5f3a9c01-1042-7 --follow
+  packlog tail --after 5f3a9c01-1042-7 --follow --consumer billing
   packlog tail --from snapshot | jq -c 'select(.state == "sold")'`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := flags.buildConfig()
+			if err == nil && command.Flags().Changed("forget") {
+				return forgetConsumer(command, config, flags.forgottenName)
+			}
 			if err == nil {
 				err = printChanges(command.Context(), config, command.OutOrStdout())
 			}
 			switch {
-			case errors.Is(err, client.ErrOffsetNotRetained):
+			case errors.Is(err, client.ErrOffsetNotRetained) || errors.Is(err, client.ErrSnapshotInterrupted):
 				command.PrintErrln("packlog:", err)
 				return exitCodeNotRetained
 			case errors.Is(err, io.EOF) || flags.follows && command.Context().Err() != nil:
@@ -64,11 +72,21 @@ The exit status is 2 if the offset is no longer retained; start again with
 	command.Flags().BoolVarP(&flags.follows, "follow", "f", false, "wait for new changes instead of exiting at the end")
 	command.Flags().StringSliceVar(&flags.adminAddresses, "admin-addresses", nil, "admin `addresses` of all replicas, instead of a cluster file")
 	command.Flags().DurationVar(&flags.timeout, "timeout", client.DefaultRequestTimeout, "how long to retry while no replica serves the feed")
+	command.Flags().BoolVar(&flags.allowsStale, "allow-stale", false,
+		"without a majority, exit at the end that the reachable replicas know")
+	command.Flags().StringVar(&flags.consumerName, "consumer", "", "report the offset and the lag under this `name`")
+	command.Flags().StringVar(&flags.forgottenName, "forget", "", "stop tracking the consumer with this `name`, and exit")
+	for _, name := range []string{"from", "after", "follow", "consumer"} {
+		command.MarkFlagsMutuallyExclusive("forget", name)
+	}
 	return command
 }
 
 func (f *tailFlags) buildConfig() (config client.SubscribeConfig, err error) {
-	config = client.SubscribeConfig{AdminAddresses: f.adminAddresses, StopsAtEnd: !f.follows, Timeout: f.timeout}
+	config = client.SubscribeConfig{
+		AdminAddresses: f.adminAddresses, StopsAtEnd: !f.follows, AllowsStaleEnd: f.allowsStale,
+		ConsumerName: f.consumerName, Timeout: f.timeout,
+	}
 	start, isNamed := map[string]client.Start{"oldest": client.StartOldest, "latest": client.StartLatest, "snapshot": client.StartSnapshot}[f.from]
 	switch {
 	case f.after != "":
@@ -96,6 +114,19 @@ func (f *tailFlags) buildConfig() (config client.SubscribeConfig, err error) {
 	}
 	config.ClusterID, config.TLSConfig, config.Token = cluster.ClusterID, credential.NewTLSConfig(), credential.GetToken()
 	return config, nil
+}
+
+func forgetConsumer(command *cobra.Command, config client.SubscribeConfig, name string) error {
+	config.ConsumerName = name
+	wasTracked, err := client.ForgetConsumer(command.Context(), config)
+	switch {
+	case err != nil:
+		return err
+	case !wasTracked:
+		return fmt.Errorf("no replica tracks a consumer named %q", name)
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "The replicas no longer track consumer %s.\n", name)
+	return err
 }
 
 // printChanges returns io.EOF at the end of a subscription that stops there.

@@ -36,13 +36,25 @@ type fixture struct {
 	t              *testing.T
 	retentionBytes int64
 	feed           *Feed
+	// archive is nil, or the archive of the replica.
+	archive              storage.FileSystem
+	now                  time.Time
+	availableMemoryBytes int64
 	// reference executes each op once and always records; expected holds its blocks by op-1.
 	reference *replay.State
 	expected  [][]byte
 }
 
 func newFixture(t *testing.T, seed uint64, retentionBytes int64) *fixture {
-	f := &fixture{Replica: replaytest.NewReplica(t, seed, storage.Options{SegmentSize: 8 << 10, RetentionBytes: retentionBytes}), t: t, retentionBytes: retentionBytes}
+	return newArchivingFixture(t, seed, retentionBytes, nil)
+}
+
+func newArchivingFixture(t *testing.T, seed uint64, retentionBytes int64, archive storage.FileSystem) *fixture {
+	options := storage.Options{SegmentSize: 8 << 10, RetentionBytes: retentionBytes, Archive: archive}
+	f := &fixture{
+		Replica: replaytest.NewReplica(t, seed, options), t: t, retentionBytes: retentionBytes, archive: archive,
+		now: time.Unix(1, 0), availableMemoryBytes: 1 << 40,
+	}
 	f.reference = replay.NewState(f.Cluster.Limits)
 	f.reference.Inventory.SetChangeRecording(true)
 	t.Cleanup(f.reference.Close)
@@ -54,7 +66,8 @@ func (f *fixture) openFeed() {
 	var err error
 	f.feed, err = Open(Options{
 		Source: f.Source, FileSystem: f.FileSystem, RetentionBytes: f.retentionBytes, Inventory: f.State.Inventory,
-		Logger: slog.New(slog.DiscardHandler), idleTimeout: time.Nanosecond,
+		Logger: slog.New(slog.DiscardHandler), Archive: f.archive,
+		GetTime: func() time.Time { return f.now }, MeasureAvailableBytes: func() int64 { return f.availableMemoryBytes },
 	})
 	require.NoError(f.t, err)
 }
@@ -76,8 +89,13 @@ func (f *fixture) commitPrepares(count int) {
 }
 
 func (f *fixture) writeCheckpoint() {
-	f.feed.FlushChanges()
+	f.flushChanges()
 	f.WriteCheckpoint()
+}
+
+func (f *fixture) flushChanges() {
+	f.t.Helper()
+	require.NoError(f.t, f.feed.FlushChanges())
 }
 
 func (f *fixture) restartAfterPowerLoss() {
@@ -146,14 +164,14 @@ func TestOffsetsSurviveRestartsAndRecycling(t *testing.T) {
 			f, random := newFixture(t, seed, retentionBytes), rand.New(rand.NewPCG(seed, 0))
 			f.feed.RegisterConsumer()
 			f.commitPrepares(20)
-			f.feed.FlushChanges()
+			f.flushChanges()
 			for round := 0; round < 80 || f.feed.GetOldestOp() == 1; round++ {
 				f.commitPrepares(1 + random.IntN(8))
 				switch random.IntN(4) {
 				case 0:
 					f.writeCheckpoint()
 				case 1:
-					f.feed.FlushChanges()
+					f.flushChanges()
 				case 2:
 					f.restartAfterPowerLoss()
 				}
@@ -206,7 +224,7 @@ func TestFullDiskDelaysTheFilesButNotExecution(t *testing.T) {
 	f.feed.RegisterConsumer()
 	f.commitPrepares(20)
 	f.FileSystem.SetCapacity(1)
-	if err := f.feed.flushAndLogError(); !errors.Is(err, storage.ErrNoSpace) {
+	if err := f.feed.FlushChanges(); !errors.Is(err, storage.ErrNoSpace) {
 		t.Fatalf("error is %v, expected %v", err, storage.ErrNoSpace)
 	}
 	f.requireStream(1)
@@ -221,10 +239,11 @@ func TestFullDiskDelaysTheFilesButNotExecution(t *testing.T) {
 func TestRecordingStopsOnlyWhenNoOffsetRemains(t *testing.T) {
 	f := newFixture(t, 1, 256<<10)
 	f.feed.RegisterConsumer()
+	f.now = f.now.Add(2 * consumerIdleTimeout)
 	for f.feed.stopUnconsumedRecording(); f.feed.isRecording; f.feed.stopUnconsumedRecording() {
 		f.commitPrepares(1)
-		f.feed.FlushChanges()
-		if firstOp, _ := f.feed.files.getLastRun(); firstOp == 1 && f.feed.unconsumedBytes > f.feed.files.sizeLimit {
+		f.flushChanges()
+		if firstOp, _ := f.feed.files.getLastRun(); firstOp == 1 && f.feed.unconsumedBytes > f.feed.budget.getShareBytes() {
 			t.Fatal("recording is about to stop although op 1 is retained")
 		}
 	}
@@ -358,7 +377,7 @@ func TestDiscardedPrepareIsNeitherPublishedNorAStartOffset(t *testing.T) {
 		if op := f.feed.RegisterConsumer(); op != committedOp {
 			t.Fatalf("RegisterConsumer() = %d, expected the committed op %d", op, committedOp)
 		}
-		if found, progress := f.feed.findRecent(uncommitted.Op); len(found.data) != 0 || progress == nil {
+		if blocks, err := f.readToEnd(strconv.FormatUint(uncommitted.Op, 10)); len(blocks) != 0 || err != nil {
 			t.Fatalf("op %d is served before its commit", uncommitted.Op)
 		}
 	}
@@ -369,7 +388,7 @@ func TestRollbackNeitherLowersTheStartOffsetNorDelaysConsumers(t *testing.T) {
 	f.commitPrepares(3)
 	committedOp := f.State.Head.Op
 	f.feed.BeginApply(&wire.PrepareHeader{Op: committedOp + 5}) // A view change discards it.
-	f.feed.prolongRecording()
+	f.feed.ProlongRecording()
 	replayed := wire.PrepareHeader{Op: 1}
 	f.feed.BeginApply(&replayed)
 	f.feed.PublishChanges(&replayed, f.feed.FinishApply(&replayed))
@@ -379,7 +398,7 @@ func TestRollbackNeitherLowersTheStartOffsetNorDelaysConsumers(t *testing.T) {
 	if op := f.feed.RegisterConsumer(); op != committedOp {
 		t.Errorf("RegisterConsumer() = %d, expected the committed op %d", op, committedOp)
 	}
-	if _, progress := f.feed.findRecent(committedOp); progress != nil {
+	if f.feed.getProgressChannel(committedOp) != nil {
 		t.Errorf("a consumer of the committed op %d waits for the replay", committedOp)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sort"
 	"sync"
 
@@ -51,7 +52,7 @@ func (c *changeFile) getNextOp() uint64 {
 type fileSet struct {
 	fileSystem storage.FileSystem
 	clusterID  wire.ClusterID
-	sizeLimit  int64
+	budget     *diskBudget
 
 	// The writer owns these fields. output is nil or the last of files.
 	output       storage.File
@@ -63,12 +64,12 @@ type fileSet struct {
 	files []*changeFile
 }
 
-func openFileSet(fileSystem storage.FileSystem, clusterID wire.ClusterID, sizeLimit int64) (*fileSet, error) {
+func openFileSet(fileSystem storage.FileSystem, clusterID wire.ClusterID, budget *diskBudget) (*fileSet, error) {
 	names, err := fileSystem.List()
 	if err != nil {
 		return nil, err
 	}
-	s := &fileSet{fileSystem: fileSystem, clusterID: clusterID, sizeLimit: sizeLimit}
+	s := &fileSet{fileSystem: fileSystem, clusterID: clusterID, budget: budget}
 	for _, name := range names {
 		file := &changeFile{}
 		if _, err := fmt.Sscanf(name, fileNameFormat, &file.firstOp, &file.runStartOp); err != nil || file.getName() != name {
@@ -111,7 +112,7 @@ func (s *fileSet) indexPages(data []byte, firstOp uint64) []pageLocation {
 			offset += blockSize - offset%blockSize
 			continue
 		}
-		if last := len(pages) - 1; last < 0 || pages[last].offset+int64(pages[last].size) != int64(offset) || pages[last].size >= pageSize {
+		if last := len(pages) - 1; last < 0 || pages[last].offset+int64(pages[last].size) != int64(offset) || pages[last].size >= defaultPageSize {
 			pages = append(pages, pageLocation{offset: int64(offset)})
 		}
 		nextOp, offset = nextOp+1, offset+size
@@ -160,6 +161,24 @@ func (s *fileSet) getTotalSize() (total int64) {
 	}
 	return total
 }
+
+// getBytesFrom returns the size of the files that hold op and the later ops.
+func (s *fileSet) getBytesFrom(op uint64) (total int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range slices.Backward(s.files) {
+		total += file.size
+		if file.firstOp <= op {
+			break
+		}
+	}
+	return total
+}
+
+func (s *fileSet) getFileSize() int64 { return min(s.budget.getShareBytes()/minFileCount, maxFileSize) }
+
+// getGuaranteedBytes returns the total size up to which no file is recycled.
+func (s *fileSet) getGuaranteedBytes() int64 { return s.budget.getShareBytes() - s.getFileSize() }
 
 // readFrom returns the verified blocks from op to the end of its page, or an
 // empty page if op is missing or unreadable.
@@ -211,7 +230,7 @@ func skipToOp(data []byte, op uint64) []byte {
 }
 
 func (s *fileSet) writePage(next page) error {
-	fileSize := min(s.sizeLimit/minFileCount, maxFileSize)
+	fileSize := s.getFileSize()
 	if s.output == nil || next.firstOp != s.getNextOp() || s.outputOffset > 0 && s.outputOffset+int64(len(next.data)) > fileSize {
 		if err := s.startFile(next.firstOp, fileSize); err != nil {
 			return err
@@ -241,7 +260,7 @@ func (s *fileSet) startFile(firstOp uint64, fileSize int64) error {
 	if runStartOp, nextOp := s.getLastRun(); nextOp == firstOp {
 		file.runStartOp = runStartOp
 	}
-	for total := s.getTotalSize(); total > 0 && total+fileSize > s.sizeLimit; total = s.getTotalSize() {
+	for total := s.getTotalSize(); total > 0 && total+fileSize > s.budget.getShareBytes(); total = s.getTotalSize() {
 		oldest := s.popOldestFile()
 		if err := s.fileSystem.Rename(oldest.getName(), file.getName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -274,7 +293,12 @@ func (s *fileSet) syncOutput() error {
 		return nil
 	}
 	s.isUnsynced = false
-	return s.output.Sync()
+	err := s.output.Sync()
+	if errors.Is(err, storage.ErrNoSpace) {
+		// Unlike a write, a sync cannot be repeated: the kernel may have dropped the data.
+		return fmt.Errorf("sync the recorded changes: %s", err.Error())
+	}
+	return err
 }
 
 func (s *fileSet) closeOutput() {

@@ -1,82 +1,94 @@
 package feed
 
 import (
-	"sort"
-	"time"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/palomar-seats/packlog/internal/storage"
 )
 
-func (f *Feed) runWriter() {
-	ticker := time.NewTicker(flushInterval)
-	defer ticker.Stop()
-	hasFailed := false
-	for {
-		select {
-		case <-f.ctx.Done():
-			return
-		case <-f.wake:
-			if !hasFailed {
-				hasFailed = f.writePages(false) != nil
-			}
-		case <-ticker.C:
-			f.stopUnconsumedRecording()
-			hasFailed = f.flushAndLogError() != nil
-		}
-	}
+// writerState belongs to the goroutine that copies pages to the files.
+type writerState struct {
+	mutex  sync.Mutex
+	buffer []byte
+	// failure is final, because the content of a file is unknown after a failed write or sync.
+	failure error
+	// hasRefusedCheckpoint is set from when a full disk has failed FlushChanges until a write succeeds.
+	hasRefusedCheckpoint bool
+	lastError            sharedError
 }
 
-// FlushChanges implements replica.ChangeRecorder. A failure only leaves a
-// gap in this replica's files, so it does not fail the checkpoint.
-func (f *Feed) FlushChanges() { _ = f.flushAndLogError() }
-
-func (f *Feed) flushAndLogError() error {
-	f.mutex.Lock()
-	f.sealOpenPage()
-	f.mutex.Unlock()
+// FlushChanges implements replica.ChangeRecorder. A full disk fails only one call in a row: refusing every
+// checkpoint would keep the log from being recycled. The changes then stay in memory, and GetStatus reports it.
+func (f *Feed) FlushChanges() error {
 	err := f.writePages(true)
-	if err != nil {
-		f.options.Logger.Warn("writing the change feed", "error", err)
+	f.writer.mutex.Lock()
+	if errors.Is(err, storage.ErrNoSpace) {
+		if f.writer.hasRefusedCheckpoint {
+			f.options.Logger.Error("a restart may lose recorded changes, because the disk stays full", "error", err)
+			err = nil
+		}
+		f.writer.hasRefusedCheckpoint = true
 	}
-	return err
+	f.writer.mutex.Unlock()
+	if err != nil {
+		return fmt.Errorf("write the change feed: %w", err)
+	}
+	f.logFailure("retaining a checkpoint", f.bases.retainLatestIfDue())
+	return nil
 }
 
-// writePages writes the sealed pages that are not in the files yet.
+// writePages writes the complete pages that are not in the files yet. With shouldSync it makes all published
+// changes durable.
 func (f *Feed) writePages(shouldSync bool) error {
-	f.flushMutex.Lock()
-	defer f.flushMutex.Unlock()
-	nextOp := f.files.getNextOp()
-	f.mutex.Lock()
-	firstIndex := sort.Search(len(f.recentPages), func(index int) bool { return f.recentPages[index].firstOp >= nextOp })
-	pages := append([]page(nil), f.recentPages[firstIndex:]...)
-	f.mutex.Unlock()
+	writer := &f.writer
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if writer.failure != nil {
+		return writer.failure
+	}
 	defer f.shareRetention()
-	for _, next := range pages {
+	if shouldSync {
+		f.encodePublished()
+	}
+	err := f.copyPagesToFiles(shouldSync)
+	if err == nil && shouldSync {
+		err = f.files.syncOutput()
+	}
+	switch {
+	case err == nil:
+		writer.hasRefusedCheckpoint = false
+	case !errors.Is(err, storage.ErrNoSpace):
+		writer.failure = err
+	}
+	return writer.lastError.set(err)
+}
+
+// copyPagesToFiles ends at the ops that are cached when it begins, however fast later ones arrive.
+func (f *Feed) copyPagesToFiles(includesOpenPage bool) error {
+	_, endOp := f.pages.getLastRun()
+	for nextOp := f.files.getNextOp(); nextOp < endOp; nextOp = f.files.getNextOp() {
+		next, isComplete := f.pages.copyFrom(nextOp, f.writer.buffer)
+		f.writer.buffer = next.data
+		if len(next.data) == 0 || !isComplete && !includesOpenPage {
+			return nil
+		}
 		if err := f.files.writePage(next); err != nil {
 			return err
 		}
 	}
-	if shouldSync {
-		return f.files.syncOutput()
-	}
 	return nil
-}
-
-// shareRetention leaves the log what the files do not use.
-func (f *Feed) shareRetention() {
-	f.options.Source.Storage.Log.SetRetentionBytes(f.options.RetentionBytes - f.files.getTotalSize())
 }
 
 // stopUnconsumedRecording stops once the files have lost every offset that a
 // consumer has seen: nobody can resume from them any more.
 func (f *Feed) stopUnconsumedRecording() {
-	f.flushMutex.Lock()
-	defer f.flushMutex.Unlock()
-	f.mutex.Lock()
-	shouldStop := f.isRecording && f.unconsumedBytes > f.files.sizeLimit && time.Since(f.lastConsumerTime) > f.options.idleTimeout
-	if shouldStop {
-		f.isRecording, f.openPage, f.recentPages, f.recentBytes = false, page{}, nil, 0
-	}
-	f.mutex.Unlock()
-	if shouldStop {
-		f.options.Logger.Info("the change feed has no consumer; recording stops", "error", f.files.removeAll())
+	f.writer.mutex.Lock()
+	defer f.writer.mutex.Unlock()
+	hasStopped := f.tryStopRecording(f.budget.getShareBytes())
+	if hasStopped {
+		err := f.files.removeAll()
+		f.options.Logger.Info("the change feed has no consumer; recording stops", "error", err)
 	}
 }

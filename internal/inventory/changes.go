@@ -26,6 +26,12 @@ func (m *Machine) SetChangeRecording(isRecording bool) { m.isRecording = isRecor
 // BeginPrepare overwrites them.
 func (m *Machine) GetChanges() []Change { return m.changes }
 
+// SwapChanges is GetChanges without a copy: the caller keeps the result, and the Machine reuses spare.
+func (m *Machine) SwapChanges(spare []Change) (changes []Change) {
+	changes, m.changes = m.changes, spare[:0]
+	return changes
+}
+
 func (m *Machine) recordChange(operation reservation.Operation, ticketIndex uint32, state reservation.SeatState) {
 	if m.isRecording {
 		m.appendChange(operation, ticketIndex, state)

@@ -36,7 +36,7 @@ func (e *ChangeEncoder) AppendBatch(output []byte, batch client.ChangeBatch) []b
 	for index := range batch.Changes {
 		output = e.appendChange(output, &batch.Changes[index], batch.IsSnapshot)
 	}
-	if batch.IsSnapshot && batch.NextOffset != (client.Offset{}) {
+	if batch.IsSnapshot && batch.NextOffset.Op > 0 {
 		output = append(output, `{"snapshot":true,"next_offset":"`+batch.NextOffset.String()+"\"}\n"...)
 	}
 	return output
@@ -51,11 +51,7 @@ func (e *ChangeEncoder) appendChange(output []byte, change *client.Change, isSna
 		output = append(output, `","time":"`...)
 	}
 	output = append(e.loggedTime.appendTime(output, change.Timestamp), '"')
-	operation := "expire"
-	if event.Operation != 0 {
-		operation = event.Operation.String()
-	}
-	output = appendName(output, "operation", operation)
+	output = appendName(output, "operation", event.Operation.String())
 	if event.Operation != reservation.OperationRaiseLimit {
 		output = appendNumber(output, "show", event.Show)
 	}

@@ -90,7 +90,9 @@ func (r *Replica) storeSnapshot(head wire.PrepareHeader, snapshot *statestore.Sn
 		return nil, err
 	}
 	if r.ChangeRecorder != nil {
-		r.ChangeRecorder.FlushChanges()
+		if err := r.ChangeRecorder.FlushChanges(); err != nil {
+			return nil, err
+		}
 	}
 	return writer.Commit()
 }

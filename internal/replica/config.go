@@ -110,14 +110,16 @@ type Config struct {
 // ChangeRecorder is the change feed's view of execution.
 type ChangeRecorder interface {
 	// BeginApply and FinishApply enclose the execution of each prepare, on the executor's thread.
-	// The prepare may be uncommitted, so FinishApply only returns its encoded changes.
+	// The prepare may be uncommitted, so FinishApply only returns its changes.
 	BeginApply(header *wire.PrepareHeader)
-	FinishApply(header *wire.PrepareHeader) (changes []byte)
+	FinishApply(header *wire.PrepareHeader) (changes any)
 	// PublishChanges takes those changes back, on the replica's thread, once the prepare is committed.
-	PublishChanges(header *wire.PrepareHeader, changes []byte)
+	PublishChanges(header *wire.PrepareHeader, changes any)
 	// FlushChanges blocks until the changes so far are durable. It precedes the commit of each
-	// checkpoint, after which a restart no longer executes them again.
-	FlushChanges()
+	// checkpoint, after which a restart no longer executes them again. Its error fails that checkpoint.
+	FlushChanges() error
+	// HasActiveConsumer reports whether a consumer may be waiting for changes. It does not block.
+	HasActiveConsumer() bool
 }
 
 // Lane is a worker that runs the stages given to it one at a time, in order.

@@ -65,7 +65,7 @@ type executionOutcome struct {
 	results []executor.ResultPack
 	// resultBuffer is from Config.Buffers, and holds results as far as they fit.
 	resultBuffer []byte
-	changes      []byte
+	changes      any
 	snapshot     *statestore.Snapshot
 	deadline     int64
 	statistics   executor.Statistics

@@ -42,6 +42,9 @@ type Replica struct {
 	copies      copyCache
 	outlines    []*pendingOutline
 
+	// announcedCommit is the last commit that announceCommit has handled.
+	announcedCommit uint64
+
 	disk        diskState
 	execution   executionState
 	checkpoints checkpointState
@@ -132,6 +135,7 @@ func (r *Replica) Flush() {
 	r.publishCommitted()
 	r.preparePacks()
 	r.protocol.Flush()
+	r.announceCommit()
 	r.announceRole()
 	r.executePrepares()
 	r.reloadState()

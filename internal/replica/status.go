@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"github.com/palomar-seats/packlog/internal/changestream"
 	"github.com/palomar-seats/packlog/internal/metrics"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/statestore"
@@ -70,6 +71,9 @@ type Status struct {
 	// Tables lists the use and the limit of each bounded table of the replicated state at AppliedOp.
 	Tables []statestore.TableUsage `json:"tables"`
 
+	// Feed is added by the owner of the change feed.
+	Feed changestream.FeedStatus `json:"feed"`
+
 	SessionCount       uint64 `json:"session_count"`
 	ViewChangeCount    uint64 `json:"view_change_count"`
 	CheckpointCount    uint64 `json:"checkpoint_count"`
@@ -113,6 +117,9 @@ type Role struct {
 func (r *Replica) GetRole() Role {
 	return Role{Status: r.protocol.GetStatus(), View: r.protocol.GetView(), IsPrimary: r.protocol.IsPrimary()}
 }
+
+// GetHeadOp returns the last op of the log, which may be uncommitted and unsynced.
+func (r *Replica) GetHeadOp() uint64 { return r.protocol.GetHead().Op }
 
 // GetPrepare returns the prepare at op if it is in memory, and otherwise nil. Its Bytes are valid until
 // the next Flush.

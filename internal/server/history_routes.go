@@ -20,13 +20,20 @@ import (
 	"github.com/palomar-seats/packlog/internal/replay"
 	"github.com/palomar-seats/packlog/internal/replica"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // streamWriteTimeout ends a stream whose receiver has stopped reading, which
 // releases its pinned checkpoint or its copy of the state.
 const streamWriteTimeout = time.Minute
 
-var errBackupInProgress = errors.New("this replica is already sending a backup")
+// archivedCheckpointBytesPerSecond leaves most of the disk to the log.
+const archivedCheckpointBytesPerSecond = 64 << 20
+
+var (
+	errBackupInProgress = errors.New("this replica is already sending a backup")
+	errNoHistory        = errors.New("this replica has not joined a history yet")
+)
 
 func (h *replicaHost) openFeed(machine *inventory.Machine) (err error) {
 	cluster := h.options.Cluster
@@ -37,17 +44,24 @@ func (h *replicaHost) openFeed(machine *inventory.Machine) (err error) {
 			return firstOp, lastOp, err
 		},
 	}
-	h.feed, err = feed.Open(feed.Options{
+	options := feed.Options{
 		Source: h.history, FileSystem: h.options.FileSystem, RetentionBytes: int64(cluster.RetentionBytes),
 		Inventory: machine, Logger: h.options.Logger,
-	})
+		Archive: h.options.ArchiveFileSystem, ArchiveBytesPerSecond: archivedCheckpointBytesPerSecond,
+	}
+	for index := range cluster.Replicas {
+		if directory := cluster.GetArchiveDirectory(index); directory != "" && index != h.options.Index {
+			options.PeerArchives = append(options.PeerArchives, storage.NewArchiveFileSystem(directory))
+		}
+	}
+	h.feed, err = feed.Open(options)
 	return err
 }
 
 // addHistoryRoutes serves the change feed and backups.
 func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
-	addRoute := func(path string, isPermitted func(credentials.Role) bool, serve func(*replicaHost, *http.Request, io.Writer) error) {
-		handler.AddRoute("GET "+path, isPermitted, func(writer http.ResponseWriter, request *http.Request) {
+	addRoute := func(pattern string, isPermitted func(credentials.Role) bool, serve func(*replicaHost, *http.Request, io.Writer) error) {
+		handler.AddRoute(pattern, isPermitted, func(writer http.ResponseWriter, request *http.Request) {
 			output := &streamWriter{writer: writer}
 			host, err := node.getHost()
 			if err == nil {
@@ -58,22 +72,15 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 			case !output.hasStarted:
 				http.Error(writer, err.Error(), getHistoryStatusCode(err))
 			case request.Context().Err() == nil:
-				node.options.Logger.Warn("a stream ended", "path", path, "remote_address", request.RemoteAddr, "error", err)
+				node.options.Logger.Warn("a stream ended", "path", request.URL.Path, "remote_address", request.RemoteAddr, "error", err)
 			}
 		})
 	}
-	addRoute(changestream.StatusPath, credentials.Role.CanReadLog, func(host *replicaHost, _ *http.Request, output io.Writer) error {
-		status := changestream.Status{ClusterID: host.history.ClusterID, Op: host.feed.RegisterConsumer(), OldestOp: host.feed.GetOldestOp()}
-		if err := host.callCore(func(core *replica.Replica) { status.IsPrimary = core.GetRole().IsPrimary }); err != nil {
-			return err
-		}
-		return json.NewEncoder(output).Encode(status)
-	})
-	addRoute(changestream.StreamPath, credentials.Role.CanReadLog, func(host *replicaHost, request *http.Request, output io.Writer) error {
-		return host.feed.Stream(request.Context(), request.URL.Query().Get(changestream.FromParameter), output)
-	})
+	addRoute("GET "+changestream.StatusPath, credentials.Role.CanReadLog, (*replicaHost).serveFeedStatus)
+	addRoute("GET "+changestream.StreamPath, credentials.Role.CanReadLog, (*replicaHost).serveFeedStream)
+	addRoute("DELETE "+changestream.ConsumersPath+"{name}", credentials.Role.CanReadLog, (*replicaHost).forgetConsumer)
 	var backupMutex sync.Mutex
-	addRoute(backup.Path, credentials.Role.IsPrivileged, func(host *replicaHost, request *http.Request, output io.Writer) error {
+	addRoute("GET "+backup.Path, credentials.Role.IsPrivileged, func(host *replicaHost, request *http.Request, output io.Writer) error {
 		minOp, err := strconv.ParseUint(cmp.Or(request.URL.Query().Get(backup.MinOpParameter), "0"), 10, 64)
 		if err != nil {
 			return fmt.Errorf("%s: %w", backup.MinOpParameter, err)
@@ -84,6 +91,67 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 		defer backupMutex.Unlock()
 		return backup.Write(request.Context(), host.history, minOp, output)
 	})
+}
+
+func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) error {
+	historyID := h.storage.GetHistoryID()
+	status := changestream.Status{
+		ClusterID: h.history.ClusterID, HistoryID: &historyID,
+		ReplicaIndex: h.options.Index, ReplicaCount: len(h.options.Cluster.Replicas),
+	}
+	if err := h.callCore(func(core *replica.Replica) {
+		role := core.GetRole()
+		status.IsPrimary, status.IsRecovering = role.IsPrimary, role.Status == wire.StatusRecovering
+		status.HeadOp = core.GetHeadOp()
+	}); err != nil {
+		return err
+	}
+	status.Op, status.OldestOp = h.feed.RegisterConsumer(), h.feed.GetOldestOp()
+	if name := request.Header.Get(changestream.ConsumerNameHeader); name != "" {
+		if err := h.reportConsumer(name, request); err != nil {
+			status.ConsumerError = err.Error()
+		}
+	}
+	return json.NewEncoder(output).Encode(status)
+}
+
+func (h *replicaHost) reportConsumer(name string, request *http.Request) error {
+	if err := h.checkHistory(request); err != nil {
+		return err
+	}
+	text := request.Header.Get(changestream.ConsumerOpHeader)
+	nextOp, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || nextOp == 0 {
+		return fmt.Errorf("%s is %.30q, expected a positive op", changestream.ConsumerOpHeader, text)
+	}
+	return h.feed.ReportConsumer(name, nextOp)
+}
+
+// checkHistory refuses a request whose ops count in another history than this replica's.
+func (h *replicaHost) checkHistory(request *http.Request) error {
+	own, requested := h.storage.GetHistoryID(), request.URL.Query().Get(changestream.HistoryParameter)
+	switch {
+	case own.IsZero():
+		return errNoHistory
+	case requested != "" && requested != own.String():
+		return fmt.Errorf("history %.40q is %w: this replica has history %s", requested, storage.ErrNotRetained, own)
+	}
+	return nil
+}
+
+func (h *replicaHost) serveFeedStream(request *http.Request, output io.Writer) error {
+	if err := h.checkHistory(request); err != nil {
+		return err
+	}
+	return h.feed.Stream(request.Context(), request.URL.Query().Get(changestream.FromParameter), output)
+}
+
+func (h *replicaHost) forgetConsumer(request *http.Request, output io.Writer) error {
+	existed, err := h.feed.ForgetConsumer(request.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(output).Encode(existed)
 }
 
 func getHistoryStatusCode(err error) int {

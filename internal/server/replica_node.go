@@ -147,6 +147,9 @@ func (n *ReplicaNode) GetStatus() (status replica.Status) {
 	if err := n.callCore(func(core *replica.Replica) { status = core.GetStatus() }); err != nil {
 		return replica.Status{State: wire.StatusRecovering.String(), WaitingReason: "the data directory is closed", StorageError: err.Error()}
 	}
+	if host, err := n.getHost(); err == nil {
+		status.Feed = host.feed.GetStatus()
+	}
 	return status
 }
 

@@ -32,7 +32,8 @@ type Checkpoints struct {
 	mutex  sync.Mutex
 	latest *Manifest
 	// pinned has one element per Pin call.
-	pinned []*Manifest
+	pinned   []*Manifest
+	retained retainedCheckpoints
 	// unconfirmed holds the manifests of failed commits, which a restart might find.
 	unconfirmed []*Manifest
 	isWriting   bool
@@ -55,7 +56,15 @@ func openCheckpoints(fileSystem FileSystem, clusterID wire.ClusterID, options Op
 		closeFile(file)
 		return nil, err
 	}
-	return &Checkpoints{fileSystem: fileSystem, clusterID: clusterID, options: options, file: file, manifestFile: manifestFile, latest: latest}, nil
+	c := &Checkpoints{
+		fileSystem: fileSystem, clusterID: clusterID, options: options,
+		file: file, manifestFile: manifestFile, latest: latest,
+	}
+	if err := c.loadRetained(); err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
 }
 
 func (c *Checkpoints) close() { closeFile(c.file) }

@@ -71,6 +71,7 @@ type chunkWriter struct {
 var errWriterFinished = errors.New("the checkpoint was already committed or aborted")
 
 func (c *Checkpoints) beginWriting(bytesPerSecond int64) (*chunkWriter, error) {
+	c.releaseRetainedOnFullDisk()
 	c.mutex.Lock()
 	if c.failure != nil || c.isWriting {
 		defer c.mutex.Unlock()
@@ -153,5 +154,6 @@ func (w *chunkWriter) abort() {
 	if w.err != nil && !errors.Is(w.err, ErrNoSpace) {
 		c.failure = fmt.Errorf("checkpoints are unusable after a failed write: %w", w.err)
 	}
+	c.retained.isDiskFull.Store(errors.Is(w.err, ErrNoSpace))
 	c.isWriting, w.err = false, errWriterFinished
 }

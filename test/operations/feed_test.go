@@ -101,7 +101,7 @@ func TestChangeFeedContinuesAcrossFailuresOfEveryReplica(t *testing.T) {
 		if replica := d.getStatus().Replicas[index].Status.Replica; status.OldestOp > replica.OldestOp {
 			t.Fatalf("the feed of %s starts at op %d, after the start of its log at op %d", node.AdminAddress, status.OldestOp, replica.OldestOp)
 		}
-		subscription := d.subscribe(client.SubscribeConfig{AdminAddresses: []string{node.AdminAddress}, StopsAtEnd: true})
+		subscription := d.subscribe(client.SubscribeConfig{AdminAddresses: []string{node.AdminAddress}, StopsAtEnd: true, AllowsStaleEnd: true})
 		var holds []client.Change
 		for batch, err := subscription.Receive(t.Context()); !errors.Is(err, io.EOF); batch, err = subscription.Receive(t.Context()) {
 			require.NoError(t, err)

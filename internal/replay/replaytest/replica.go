@@ -94,7 +94,9 @@ func (r *Replica) LogPrepare() *wire.Prepare {
 		parent = r.Prepares[len(r.Prepares)-1].PrepareHeader
 	}
 	header := wire.PrepareHeader{Parent: parent.Checksum, Op: parent.Op + 1, Commit: parent.Op, Timestamp: parent.Timestamp + int64(time.Second)}
-	prepare := wire.NewPrepare(header, [][]byte{builder.Finish(multibatch.PackID{Gateway: 1, Sequence: header.Op}, true)})
+	pack := builder.Finish(multibatch.PackID{Gateway: 1, Sequence: header.Op}, true)
+	header.Offset = parent.Offset + uint64(wire.PrepareHeaderSize+len(pack))
+	prepare := wire.NewPrepare(header, [][]byte{pack})
 	require.NoError(r.t, r.Source.Storage.Log.Append([]*wire.Prepare{prepare}))
 	r.Prepares = append(r.Prepares, prepare)
 	return prepare

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/palomar-seats/packlog/internal/changestream"
+)
+
+// registerConsumer makes the first report of a named consumer to the replicas in statuses. It fails if all
+// that answer refuse the name.
+func (m *replicaMonitor) registerConsumer(ctx context.Context, statuses map[int]*changestream.Status) (err error) {
+	for index, status := range m.fetchStatuses(ctx, func(index int) bool { return statuses[index] != nil }) {
+		if status.ConsumerError == "" {
+			return nil
+		}
+		err = fmt.Errorf("%s: %s", m.access.Addresses[index], status.ConsumerError)
+	}
+	return err
+}
+
+// ForgetConsumer makes every replica stop tracking config.ConsumerName, which ends its alerts. Stop the consumer
+// first. It fails if a replica does not answer, and may then be repeated. wasTracked is false for an unknown name.
+func ForgetConsumer(ctx context.Context, config SubscribeConfig) (wasTracked bool, err error) {
+	if err := changestream.CheckConsumerName(config.ConsumerName); err != nil {
+		return false, err
+	}
+	access, err := config.getAccess()
+	if err != nil {
+		return false, err
+	}
+	monitor := newReplicaMonitor(access, config.ClusterID)
+	for index, address := range access.Addresses {
+		existed, deleteErr := monitor.deleteConsumer(ctx, index, config.ConsumerName)
+		if deleteErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s may still track %s: %w", address, config.ConsumerName, deleteErr))
+		}
+		wasTracked = wasTracked || existed
+	}
+	return wasTracked, err
+}
+
+func (m *replicaMonitor) deleteConsumer(ctx context.Context, index int, name string) (existed bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, m.access.RequestTimeout)
+	defer cancel()
+	body, err := m.sendRequest(ctx, http.MethodDelete, index, changestream.ConsumersPath+name)
+	if err != nil {
+		return false, err
+	}
+	defer body.Close()
+	_, err = fmt.Fscan(io.LimitReader(body, maxStatusBodySize), &existed)
+	return existed, err
+}

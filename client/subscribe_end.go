@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/changestream"
+)
+
+const (
+	// The delay between two rounds of status calls doubles from minEndRetryDelay to streamRetryDelay.
+	minEndRetryDelay = 2 * time.Millisecond
+	unknownOp        = math.MaxUint64
+)
+
+// confirmEnd calls the replicas until one has executed every op that was acknowledged before the first
+// of statuses was requested, and adds the answers to statuses. No single replica can vouch for that: a
+// backup may lag, and a primary may have been replaced.
+func (m *replicaMonitor) confirmEnd(ctx context.Context, statuses map[int]*changestream.Status) error {
+	if majority := getMajority(statuses); len(m.access.Addresses) < majority {
+		return fmt.Errorf("the end of the feed needs the answers of %d replicas, but AdminAddresses has %d; list all "+
+			"replicas, or set AllowsStaleEnd (--allow-stale)", majority, len(m.access.Addresses))
+	}
+	deadline := time.Now().Add(m.access.RequestTimeout)
+	requiredOp := findMajorityHeadOp(statuses)
+	for delay := minEndRetryDelay; findHighestOp(statuses) < requiredOp; delay = min(2*delay, streamRetryDelay) {
+		if time.Now().After(deadline) {
+			return errors.Join(errors.New("no majority of the replicas confirms the end of the feed; AllowsStaleEnd "+
+				"(--allow-stale) accepts that the last acknowledged changes may be missing"), m.getFailure())
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(delay):
+		}
+		// The ops in flight usually commit at once, so the first rounds do not wait for a silent replica.
+		isQuick := requiredOp != unknownOp && delay < streamRetryDelay
+		maps.Copy(statuses, m.fetchStatuses(ctx, func(index int) bool { return !isQuick || statuses[index] != nil }))
+		// A view change may have discarded the ops at the end of a log.
+		requiredOp = min(requiredOp, findMajorityHeadOp(statuses))
+	}
+	return nil
+}
+
+func getMajority(statuses map[int]*changestream.Status) (majority int) {
+	for _, status := range statuses {
+		majority = max(majority, status.ReplicaCount/2+1)
+	}
+	return majority
+}
+
+// findMajorityHeadOp returns the lowest op that no log of some majority exceeds, or unknownOp. Every
+// majority includes a replica that has acknowledged the last committed op.
+func findMajorityHeadOp(statuses map[int]*changestream.Status) uint64 {
+	// Two addresses may lead to the same replica.
+	headOps := map[int]uint64{}
+	for _, status := range statuses {
+		if !status.IsRecovering {
+			headOps[status.ReplicaIndex] = max(headOps[status.ReplicaIndex], status.HeadOp)
+		}
+	}
+	majority := getMajority(statuses)
+	if len(headOps) == 0 || len(headOps) < majority {
+		return unknownOp
+	}
+	return slices.Sorted(maps.Values(headOps))[majority-1]
+}
+
+func findHighestOp(statuses map[int]*changestream.Status) (highestOp uint64) {
+	for _, status := range statuses {
+		highestOp = max(highestOp, status.Op)
+	}
+	return highestOp
+}
