@@ -34,6 +34,8 @@ type archiver struct {
 
 	// historyID names the files. It is zero until the directory has joined a history.
 	historyID wire.HistoryID
+	// directoryID changes if a volume is mounted over the archive, which hides the files so far.
+	directoryID [2]uint64
 	// isListed reports that archivedOp was derived from the archive after the last failure.
 	isListed bool
 	// shortFile is the last file if it is below minArchiveFileSize, and otherwise zero.
@@ -120,13 +122,15 @@ func (l *Log) archiveCommitted(isPartialAllowed bool) {
 }
 
 func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
-	if historyID := l.getHistoryID(); historyID != l.archiver.historyID {
-		l.archiver.historyID, l.archiver.isListed, l.archiver.shortFile = historyID, false, ArchiveFile{}
+	a := &l.archiver
+	historyID, directoryID := l.getHistoryID(), getDirectoryID(l.options.Archive)
+	if historyID != a.historyID || directoryID != a.directoryID {
+		a.historyID, a.directoryID, a.isListed, a.shortFile = historyID, directoryID, false, ArchiveFile{}
 	}
-	if l.archiver.historyID.IsZero() {
+	if historyID.IsZero() {
 		return nil
 	}
-	if !l.archiver.isListed {
+	if !a.isListed {
 		if err := l.findArchivedOp(); err != nil {
 			return fmt.Errorf("open archive directory %s: %w", l.options.Archive, err)
 		}

@@ -116,8 +116,8 @@ func TestArchiveDirectoryIsCreatedOncePossible(t *testing.T) {
 		require.NoError(t, os.RemoveAll(obstacle))
 		commitAndArchive(t, storage, next)
 		files := listArchive(t, archive)
-		if len(files) != 1 || files[0].FirstOp != 1 || files[0].LastOp != next[2].Op {
-			t.Fatalf("archive is %+v, expected one file with ops 1 to %d", files, next[2].Op)
+		if files[0].FirstOp != 1 || files[len(files)-1].LastOp != next[2].Op {
+			t.Fatalf("archive is %+v, expected ops 1 to %d", files, next[2].Op)
 		}
 	}
 }
@@ -145,4 +145,19 @@ func TestStalledArchiveDelaysNothingAndShowsAsLag(t *testing.T) {
 		status := storage.Log.GetStatus()
 		return status.ArchivedOp == 3 && status.ArchiveLag == 0
 	})
+}
+
+func TestReplacedArchiveDirectoryGetsTheRetainedLog(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "replica-1")
+	archive := NewArchiveFileSystem(directory)
+	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30, Archive: archive}
+	storage := openStorage(t, NewMemoryFileSystem(testBlockSize, 1), options)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 30)
+	commitAndArchive(t, storage, prepares[:29])
+	// This is what the replica sees when a volume is mounted late.
+	require.NoError(t, errors.Join(os.Rename(directory, directory+"-hidden"), os.Mkdir(directory, 0o700)))
+	commitAndArchive(t, storage, prepares[29:])
+	if files := listArchive(t, archive); files[0].FirstOp != 1 || files[len(files)-1].LastOp != 30 {
+		t.Fatalf("archive is %+v, expected ops 1 to 30", files)
+	}
 }
