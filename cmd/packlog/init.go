@@ -31,7 +31,8 @@ one client credential per role (admin, sales, consumer, monitor).
 The first node on a host gets the base port for peers, +1 for clients, +2 for
 the admin listener and +3 for the HTTP API. Each further node on that host gets
 ports 10 higher. retention_bytes becomes half of the space that is free under
-the data directory on this machine. The cluster file may be edited afterwards.`,
+the data directory on this machine; a replica with a smaller disk keeps less.
+The cluster file may be edited afterwards.`,
 		Example: `  packlog init --replicas db1,db2,db3 --gateways gw1,gw2 --data-dir /var/lib/packlog --set retention_bytes=400GiB
   packlog init --dir trial --replicas 5 --gateways 2    # all on this machine`,
 		Args: cobra.NoArgs,
@@ -87,7 +88,7 @@ func parseHosts(flagName, value string) ([]string, error) {
 }
 
 func printNextSteps(output io.Writer, cluster *config.Cluster, path string) {
-	fmt.Fprintf(output, "Wrote %s: cluster %s, %v of log per replica.\n", path, cluster.ClusterID, cluster.RetentionBytes)
+	fmt.Fprintf(output, "Wrote %s: cluster %s, up to %v of log per replica.\n", path, cluster.ClusterID, cluster.RetentionBytes)
 	if directory := cluster.CredentialsDirectory; directory != "" {
 		fmt.Fprintf(output, "Wrote credentials to %s.\n", directory)
 		fmt.Fprintf(output, "  Each node needs %s, and from credentials/: authority.crt, registry.toml and its own NODE.pem.\n", config.FileName)

@@ -132,3 +132,14 @@ func TestRestoreIgnoresAnotherHistoryOfTheCluster(t *testing.T) {
 	_, err := restoreNewCluster(t, options)
 	require.ErrorText(t, err, "has no archive file of history")
 }
+
+func TestArchiveThatEndsBeforeTheBackupIsRefused(t *testing.T) {
+	options := createRestoreOptions(t)
+	for _, file := range listFiles(t, options) {
+		if file.LastOp >= 30 {
+			require.NoError(t, os.Remove(getPath(file)))
+		}
+	}
+	_, err := restoreNewCluster(t, options)
+	require.ErrorText(t, err, "the archive ends before the backup's op 30")
+}

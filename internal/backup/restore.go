@@ -129,8 +129,8 @@ func (o *RestoreOptions) selectDirectories(result *RestoreResult) error {
 	return nil
 }
 
-// findArchiveFiles returns the archive files of the backup's history. It fails if there are none
-// although the options, the cluster file or the backup indicate an archive.
+// findArchiveFiles returns the archive files of the backup's history. It fails if none reaches
+// the backup although the options, the cluster file or the backup indicate an archive.
 func (o *RestoreOptions) findArchiveFiles(header Header) ([]ArchiveFile, error) {
 	if o.SkipsArchive {
 		return nil, nil
@@ -151,14 +151,19 @@ func (o *RestoreOptions) findArchiveFiles(header Header) ([]ArchiveFile, error) 
 	}
 	files, err := ListArchives(directories)
 	files = slices.DeleteFunc(files, isForeign)
+	reachesBackup := slices.ContainsFunc(files, func(file ArchiveFile) bool { return file.LastOp >= header.LastOp })
 	// An op within the backup needs no archive.
-	if err != nil || len(files) > 0 || o.LastOp != 0 && o.LastOp <= header.LastOp {
+	if err != nil || reachesBackup || o.LastOp != 0 && o.LastOp <= header.LastOp {
 		return files, err
 	}
 	const hint = "name its archive with --archive, or pass --no-archive to omit every op after the backup"
 	switch {
+	case len(files) > 0:
+		return nil, fmt.Errorf("the archive ends before the backup's op %d, so it is an old copy or had failed; %s",
+			header.LastOp, hint)
 	case configured != "":
-		return nil, fmt.Errorf("archive_directory %s has no archive file of history %s; %s", configured, header.HistoryID, hint)
+		return nil, fmt.Errorf("archive_directory %s has no archive file of history %s; %s",
+			configured, header.HistoryID, hint)
 	case header.HasArchive:
 		return nil, fmt.Errorf("cluster %s archived its log; %s", header.ClusterID, hint)
 	}
