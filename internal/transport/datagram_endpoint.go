@@ -166,6 +166,7 @@ func (e *DatagramEndpoint) receivePackets() {
 			return
 		}
 	}
+	e.loop.poller.isSaturated = true
 	e.continueTimer = e.loop.ScheduleAfter(0, e.receivePackets)
 }
 

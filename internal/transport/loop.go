@@ -88,6 +88,7 @@ type Loop struct {
 	generation int32
 	timers     timerHeap
 	outputPool outputPool
+	delays delayMeter
 
 	readBuffer       []byte
 	plaintextBuffer  []byte
@@ -126,7 +127,7 @@ func NewLoop(options LoopOptions) (*Loop, error) {
 		return nil, fmt.Errorf("create epoll instance: %w", err)
 	}
 	loop := &Loop{
-		poller:        poller{epollFD: epollFD, coalescingInterval: options.CoalescingInterval},
+		poller:        poller{epollFD: epollFD, lastPollTime: ReadClock(), coalescingInterval: options.CoalescingInterval},
 		now:           ReadClock(),
 		maxFlushCount: cmp.Or(options.MaxFlushCount, math.MaxInt),
 		readBuffer:    make([]byte, sharedReadBufferSize),
@@ -203,9 +204,6 @@ func (l *Loop) Run() error {
 		l.closeQueue.drain((*Conn).reportClose)
 		deadline = min(l.runHook(), l.releaseDelayedWrites())
 		l.flushConnections()
-		for _, endpoint := range l.endpoints {
-			endpoint.flushOutput()
-		}
 		deadline = min(deadline, l.timers.getNextDeadline())
 	}
 	return nil
@@ -234,6 +232,7 @@ func (l *Loop) Close() {
 		l.closeQueue.drain((*Conn).reportClose)
 	}
 	l.pin.Release()
+	l.delays.close()
 	closeDescriptor(l.wakeFD)
 	closeDescriptor(l.poller.epollFD)
 }
@@ -247,9 +246,12 @@ func (l *Loop) pollEvents(deadline time.Duration) error {
 	if l.hasPosted.Load() {
 		deadline = l.now
 	}
+	wasInputDrained, previousPollTime := !l.poller.isSaturated, l.poller.lastPollTime
 	events, err := l.poller.wait(deadline)
 	l.isSleeping.Store(false)
 	l.now = l.poller.lastPollTime
+	l.delays.observePoll(l.now, l.poller.waitDuration, wasInputDrained, previousPollTime)
+	l.delays.sampleCPUWait(l.now)
 	l.prefetchEvents(events)
 	for _, event := range events {
 		if entry := l.table[event.Fd]; entry.owner != nil && entry.generation == event.Pad {
@@ -275,6 +277,12 @@ func (l *Loop) flushConnections() {
 		}
 	}
 	clear(conns)
+	for _, endpoint := range l.endpoints {
+		endpoint.flushOutput()
+	}
+	if len(conns) > 0 {
+		l.delays.observeFlush(l.now, l.flushQueue.isEmpty())
+	}
 }
 
 func (l *Loop) runPosted() {

@@ -26,6 +26,8 @@ type poller struct {
 	epollFD            int
 	coalescingInterval time.Duration
 	lastPollTime       time.Duration
+	// waitDuration is the time for which the last poll has waited for events, up to its timeout.
+	waitDuration time.Duration
 	// hasMillisecondTimeout is set on kernels before 5.11, which lack epoll_pwait2.
 	hasMillisecondTimeout bool
 
@@ -55,12 +57,14 @@ func (p *poller) waitForCoalescing() (isCoalescing bool) {
 
 // wait returns the ready events, blocking until deadline if there is none.
 func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
-	timeout := min(max(deadline-ReadClock(), 0), maxWait)
+	startTime := ReadClock()
+	timeout := min(max(deadline-startTime, 0), maxWait)
 	if timeout > defaultTimerSlack {
 		timeout -= defaultTimerSlack // The kernel adds it again.
 	}
 	count, errno := p.callEpollWait(timeout)
 	p.lastPollTime = ReadClock()
+	p.waitDuration = min(p.lastPollTime-startTime, timeout+defaultTimerSlack)
 	if errno != 0 {
 		count = 0
 		switch {

@@ -34,6 +34,16 @@ func sendVectors(fd int, vectors []unix.Iovec) (int, unix.Errno) {
 	return int(count), errno
 }
 
+// readStart reads a file that never blocks from offset 0, and returns 0 on failure.
+func readStart(fd int, buffer []byte) int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(fd),
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(count)
+}
+
 func signalEventFD(fd int) {
 	increment := uint64(1)
 	// The write fails only when the counter overflows, after 2^64 wake-ups.
