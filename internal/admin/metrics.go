@@ -125,6 +125,7 @@ func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics) {
 	writeStatusCounters[reservation.Status](w, "gateway_results_total", "Results of applied events by status.", statistics.ResultCounts[:])
 	w.writeHistogram("gateway_queue_delay_seconds", "Time from a request's arrival to its first transmission.", &statistics.QueueDelay)
 	w.writeHistogram("gateway_request_duration_seconds", "Time from a request's arrival to its result.", &statistics.Latency)
+	w.writeStageMetrics(&statistics.Stages)
 }
 
 // writeStatusCounters writes one series per status that has occurred.
@@ -160,14 +161,28 @@ func (w metricWriter) writeValue(valueType prometheus.ValueType, name, help stri
 	w <- prometheus.MustNewConstMetric(newDescription(name, help, labels), valueType, float64(value))
 }
 
+func (w metricWriter) writeStageMetrics(statistics *metrics.StageStatistics) {
+	for stage := range metrics.StageCount {
+		labels := prometheus.Labels{"stage": stage.String()}
+		description := newDescription("gateway_stage_seconds_total", "Time that requests have spent in each stage.", labels)
+		w <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, statistics.SumSeconds[stage])
+		w.writeLabeledHistogram("gateway_latency_by_stage_seconds", "Latency of requests by their longest stage.",
+			&statistics.Latencies[stage], labels)
+	}
+}
+
 func (w metricWriter) writeHistogram(name, help string, histogram *metrics.Histogram) {
+	w.writeLabeledHistogram(name, help, histogram, nil)
+}
+
+func (w metricWriter) writeLabeledHistogram(name, help string, histogram *metrics.Histogram, labels prometheus.Labels) {
 	buckets := map[float64]uint64{}
 	var cumulativeCount uint64
 	for index, count := range histogram.Counts[:metrics.BucketCount-1] {
 		cumulativeCount += count
 		buckets[metrics.GetUpperBound(index).Seconds()] = cumulativeCount
 	}
-	w <- prometheus.MustNewConstHistogram(newDescription(name, help, nil), histogram.GetCount(), histogram.SumSeconds, buckets)
+	w <- prometheus.MustNewConstHistogram(newDescription(name, help, labels), histogram.GetCount(), histogram.SumSeconds, buckets)
 }
 
 func newDescription(name, help string, labels prometheus.Labels) *prometheus.Desc {

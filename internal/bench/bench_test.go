@@ -24,6 +24,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/bench/workload"
 	"github.com/palomar-seats/packlog/internal/checker"
 	"github.com/palomar-seats/packlog/internal/localcluster"
+	"github.com/palomar-seats/packlog/internal/metrics"
 )
 
 func TestMain(m *testing.M) {
@@ -119,7 +120,11 @@ func TestDelaysReachTheClients(t *testing.T) {
 			w.PassCriteria = []workload.Criterion{
 				{Metric: workload.MetricLatencyP50Ms, IntervalS: []float64{0, 10}, Min: new(float64(delayMs))},
 			}
-			requireEveryCheck(t, requirePass(t, Options{Workload: w}))
+			result := requirePass(t, Options{Workload: w})
+			requireEveryCheck(t, result)
+			if sync := result.Stages[metrics.StageSync]; sync.Over16MsCount == 0 {
+				t.Errorf("the stages are %+v, expected slow requests under %s", result.Stages, sync.Name)
+			}
 		})
 	}
 }

@@ -36,6 +36,7 @@ type workloadRun struct {
 }
 
 func (c *coordinator) runWorkload(ctx context.Context) error {
+	getStages := c.cluster.measureStages(ctx)
 	run := &workloadRun{coordinator: c, origin: c.getNextStartTime(), windows: map[scope]*measure.Window{}}
 	run.injector = newFaultInjector(run)
 	run.addWindow(run.getWholeScope())
@@ -62,6 +63,7 @@ func (c *coordinator) runWorkload(ctx context.Context) error {
 	background.Wait()
 	if err == nil {
 		run.fillReport()
+		c.report.Stages = getStages()
 	}
 	return err
 }

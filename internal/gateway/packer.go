@@ -43,6 +43,8 @@ type pack struct {
 	rawSize int
 	// openTime is when the first batch was added, and sendTime when the pack was last sent.
 	openTime, sendTime time.Duration
+	firstSendTime      time.Duration
+	arrivals           packArrivals
 	sendCount          int
 	hasExpired         bool // withdrawExpiredWrites has run
 }
@@ -52,6 +54,7 @@ type packer struct {
 	builder  *multibatch.PackBuilder
 	routes   []route
 	openTime time.Duration
+	stages   stageRecorder
 	// spares are answered packs whose arrays are reused, so that steady traffic allocates nothing.
 	spares []pack
 
@@ -99,6 +102,7 @@ func (g *Gateway) addBatch(batch multibatch.Batch, route route) {
 		p.openTime = g.now
 	}
 	p.routes = append(p.routes, route)
+	g.observeArrival()
 	g.statistics.RequestCount++
 	g.statistics.EventCount += uint64(batch.GetEventCount())
 	if len(p.routes) >= g.options.MaxPackBatchCount {
@@ -114,7 +118,7 @@ func (g *Gateway) finishPack() {
 		spare, p.spares = p.spares[lastIndex], p.spares[:lastIndex]
 	}
 	data := p.builder.FinishInto(spare.data, multibatch.PackID{Gateway: g.options.GatewayID, Sequence: p.nextSequence}, !g.options.DisableCompression)
-	p.packs.Push(pack{data: data, routes: p.routes, rawSize: rawSize, openTime: p.openTime})
+	p.packs.Push(pack{data: data, routes: p.routes, rawSize: rawSize, openTime: p.openTime, arrivals: p.stages.arrivals})
 	p.nextSequence++
 	p.unsentSize += rawSize
 	p.routes = spare.routes[:0]
@@ -184,6 +188,7 @@ func (g *Gateway) sendPack(pack *pack) {
 	p := &g.packer
 	if pack.sendCount == 0 {
 		p.unsentSize -= pack.rawSize
+		pack.firstSendTime = g.now
 		g.statistics.QueueDelay.ObserveMany(g.now-pack.openTime, uint64(len(pack.routes)))
 	} else {
 		g.statistics.ResentPackCount++
@@ -228,6 +233,7 @@ func (g *Gateway) handleResultPack(resultPack []byte) error {
 			header.ID.Sequence, len(replies), len(answered.routes), answered.sendCount)
 	}
 	g.retirePack(index)
+	g.observeResult(&answered)
 	g.statistics.Latency.ObserveMany(g.now-answered.openTime, uint64(len(replies)))
 	for replyIndex := range replies {
 		prefetch.LoadValue(answered.routes[min(replyIndex+routeLookahead, len(replies)-1)].client)

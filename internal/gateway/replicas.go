@@ -83,7 +83,13 @@ func (g *Gateway) HandleReplicaData(now time.Duration, replicaIndex int, data []
 func (g *Gateway) handleLinkFrame(replicaIndex int, frame wire.LinkFrame) error {
 	switch frame.Type {
 	case wire.LinkFrameResult:
-		return g.handleResultPack(frame.Payload)
+		err := g.handleResultPack(frame.Payload)
+		g.packer.stages.primaryTiming = wire.PackTiming{}
+		return err
+	case wire.LinkFrameTiming:
+		timing, err := wire.ParsePackTiming(frame.Payload)
+		g.packer.stages.primaryTiming = timing
+		return err
 	case wire.LinkFrameStatus:
 		status, err := wire.ParseGatewayStatus(frame.Payload)
 		if err == nil {

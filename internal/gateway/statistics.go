@@ -47,8 +47,9 @@ type Statistics struct {
 
 	// QueueDelay ends at the first transmission and Latency at the result. Both attribute the time
 	// of a pack's oldest request to all of its requests.
-	QueueDelay metrics.Histogram `json:"queue_delay"`
-	Latency    metrics.Histogram `json:"latency"`
+	QueueDelay metrics.Histogram       `json:"queue_delay"`
+	Latency    metrics.Histogram       `json:"latency"`
+	Stages     metrics.StageStatistics `json:"stages"`
 }
 
 // GetStatistics returns the statistics as of the last input.
@@ -92,6 +93,7 @@ func (s *Statistics) Add(other *Statistics) {
 	s.PrimaryChangeCount = max(s.PrimaryChangeCount, other.PrimaryChangeCount)
 	s.QueueDelay.Add(&other.QueueDelay)
 	s.Latency.Add(&other.Latency)
+	s.Stages.Add(&other.Stages)
 }
 
 func (s *Statistics) countReply(kind multibatch.Kind, reply *multibatch.Reply) {

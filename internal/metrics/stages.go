@@ -73,6 +73,17 @@ func (s *StageStatistics) Add(other *StageStatistics) {
 	}
 }
 
+// Subtract removes an earlier value of s from s.
+func (s *StageStatistics) Subtract(earlier *StageStatistics) {
+	for stage := range StageCount {
+		s.SumSeconds[stage] -= earlier.SumSeconds[stage]
+		s.Latencies[stage].SumSeconds -= earlier.Latencies[stage].SumSeconds
+		for index, count := range earlier.Latencies[stage].Counts {
+			s.Latencies[stage].Counts[index] -= count
+		}
+	}
+}
+
 // LoopDelays describes how far an event loop is behind.
 type LoopDelays struct {
 	// Input bounds the time for which the input of the current iteration has waited in its sockets.

@@ -103,6 +103,8 @@ type Config struct {
 	// TryStartAppend, if set, may start an append to the log without a lane. If it returns true, the
 	// result is later passed to Replica.CompleteWrite.
 	TryStartAppend func(prepares []*wire.Prepare) bool
+	// StageReporter may be nil.
+	StageReporter StageReporter
 	// ChangeRecorder, if set, records the changes that Executor makes.
 	ChangeRecorder ChangeRecorder
 }

@@ -223,6 +223,7 @@ func (r *Replica) publishCommitted() {
 			r.ChangeRecorder.PublishChanges(header, outcome.changes)
 		}
 		for _, result := range outcome.results {
+			r.reportTiming(result.ID)
 			delete(r.queue.unanswered, result.ID)
 			r.environment.SendResult(result.ID.Gateway, result.Bytes)
 		}

@@ -16,18 +16,18 @@ type packQueue struct {
 	packs   []queuedPack
 	rawSize int
 	// unanswered holds the queued and the prepared packs, so that a resent one is not logged twice.
-	unanswered map[multibatch.PackID]struct{}
-	// prepareTimes holds the creation times of the uncommitted prepares, the head's last.
-	prepareTimes []time.Duration
+	unanswered map[multibatch.PackID]unansweredPack
+	// prepareTimes describes the uncommitted prepares, the head last.
+	prepareTimes []*prepareTimes
 
 	isCheckpointRequested bool
 }
 
 type queuedPack struct {
-	bytes       []byte
-	rawSize     int
-	copyMask    uint8
-	arrivalTime time.Duration
+	bytes    []byte
+	rawSize  int
+	copyMask uint8
+	id       multibatch.PackID
 }
 
 // HandlePack takes a pack from a gateway, and does not keep message.Pack. It returns an error for a
@@ -58,8 +58,8 @@ func (r *Replica) HandlePack(message wire.PackMessage) error {
 	if !r.protocol.IsServing() || isDuplicate || queue.rawSize > 2*r.Limits.WindowBytes {
 		return nil
 	}
-	queue.unanswered[header.ID] = struct{}{}
-	queue.packs = append(queue.packs, queuedPack{r.Buffers.Clone(message.Pack), header.RawSize, message.CopyMask, r.getMonotonicTime()})
+	queue.unanswered[header.ID] = r.newUnansweredPack()
+	queue.packs = append(queue.packs, queuedPack{r.Buffers.Clone(message.Pack), header.RawSize, message.CopyMask, header.ID})
 	queue.rawSize += header.RawSize
 	return nil
 }
@@ -74,7 +74,7 @@ func (r *Replica) RequestCheckpoint() bool {
 
 func (r *Replica) resetQueueOfOldView() {
 	if view := r.protocol.GetView(); r.queue.view != view || r.queue.unanswered == nil {
-		r.queue = packQueue{view: view, unanswered: map[multibatch.PackID]struct{}{}}
+		r.queue = packQueue{view: view, unanswered: map[multibatch.PackID]unansweredPack{}}
 	}
 }
 
@@ -95,7 +95,8 @@ func (r *Replica) preparePacks() {
 func (r *Replica) observeCommitLatency(now time.Duration) {
 	queue := &r.queue
 	for uint64(len(queue.prepareTimes)) > r.protocol.GetHead().Op-r.protocol.GetCommit() {
-		r.status.CommitLatency.Observe(now - queue.prepareTimes[0])
+		queue.prepareTimes[0].commitTime = now
+		r.status.CommitLatency.Observe(now - queue.prepareTimes[0].creationTime)
 		queue.prepareTimes = queue.prepareTimes[1:]
 	}
 }
@@ -106,7 +107,7 @@ func (r *Replica) isPrepareDue(now time.Duration) bool {
 		return r.isCheckpointDue() || r.isExpiryDue() || r.protocol.IsRulesChangeDue() || r.protocol.IsTimeCorrectionDue()
 	}
 	depth := len(queue.prepareTimes)
-	return depth < r.Limits.PipelineDepth || now-queue.prepareTimes[depth-1] >= r.Limits.PipelineInterval ||
+	return depth < r.Limits.PipelineDepth || now-queue.prepareTimes[depth-1].creationTime >= r.Limits.PipelineInterval ||
 		wire.PrepareHeaderSize+queue.rawSize >= r.Limits.PrepareBytes
 }
 
@@ -126,17 +127,23 @@ func (r *Replica) prepareNext(now time.Duration) {
 	queue := &r.queue
 	packs, rawSize := make([][]byte, 0, min(len(queue.packs), 64)), 0
 	r.copyMasks = r.copyMasks[:0]
+	times := &prepareTimes{creationTime: now}
 	for _, pack := range queue.packs {
 		if wire.PrepareHeaderSize+rawSize+pack.rawSize > r.Limits.PrepareBytes {
 			break
 		}
 		packs, rawSize = append(packs, pack.bytes), rawSize+pack.rawSize
 		r.copyMasks = append(r.copyMasks, pack.copyMask)
-		r.status.QueueDelay.Observe(now - pack.arrivalTime)
+		// The result of a copy that an earlier view has logged may have removed the entry.
+		if unanswered, exists := queue.unanswered[pack.id]; exists {
+			unanswered.prepare = times
+			queue.unanswered[pack.id] = unanswered
+			r.status.QueueDelay.Observe(now - unanswered.arrivalTime)
+		}
 	}
 	clear(queue.packs[:len(packs)])
 	queue.packs, queue.rawSize = queue.packs[len(packs):], queue.rawSize-rawSize
-	queue.prepareTimes = append(queue.prepareTimes, now)
+	queue.prepareTimes = append(queue.prepareTimes, times)
 	var flags wire.PrepareFlags
 	if r.isCheckpointDue() {
 		flags, queue.isCheckpointRequested = wire.PrepareCheckpoint, false

@@ -61,6 +61,7 @@ func newGatewayLoop(node *GatewayNode, index int, isPinned bool, options gateway
 	if err != nil {
 		return nil, err
 	}
+	l.core.SetDelaySource(l.loop.GetDelays)
 	l.loop.SetIterationHook(l.poll)
 	return l, nil
 }

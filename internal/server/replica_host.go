@@ -125,6 +125,7 @@ func (h *replicaHost) openCore() (err error) {
 		Watermark:      options.Watermark,
 		Store:          h.store,
 		Executor:       state.Executor,
+		StageReporter:  h,
 		ChangeRecorder: h.feed,
 		TryStartAppend: h.tryStartAppend,
 	}, h)

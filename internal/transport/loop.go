@@ -88,7 +88,7 @@ type Loop struct {
 	generation int32
 	timers     timerHeap
 	outputPool outputPool
-	delays delayMeter
+	delays     delayMeter
 
 	readBuffer       []byte
 	plaintextBuffer  []byte

@@ -36,6 +36,7 @@ const (
 	LinkFrameOutage                              // empty, gateway to replica: the gateway reaches no primary
 	LinkFrameAcceptance                          // LinkAcceptance
 	LinkFrameKeepAlive                           // empty, in both directions
+	LinkFrameTiming                              // PackTiming, replica to gateway
 )
 
 // LinkFrame is one parsed frame.

@@ -50,6 +50,7 @@ type Report struct {
 	SearchSteps []SearchStep              `json:"search_steps,omitempty"`
 	Timeline    []measure.TimelinePoint   `json:"timeline"`
 	Percentiles []measure.PercentilePoint `json:"percentiles"`
+	Stages      []Stage                   `json:"stages,omitempty"`
 	Stalls      []measure.Stall           `json:"longest_stalls"`
 }
 

@@ -179,7 +179,7 @@ func (report *Report) getTables() []Table {
 			report.getPhaseTable("CPU time per acknowledged request, in µs", cpuColumns),
 			Table{totalsTitle, [][]string{appendColumnNames(nil, totalColumns), appendColumnValues(nil, totalColumns, report.Metrics)}})
 	}
-	for _, table := range []Table{report.getStallTable(), report.getCheckTable(), faults, criteria} {
+	for _, table := range []Table{report.getStageTable(), report.getStallTable(), report.getCheckTable(), faults, criteria} {
 		if len(table.Rows) > 1 {
 			tables = append(tables, table)
 		}
