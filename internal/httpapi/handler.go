@@ -37,7 +37,7 @@ type Options struct {
 
 type handler struct {
 	options Options
-	service *jsonapi.Service
+	service *jsonapi.Service // Used only through BeginRequest.
 }
 
 // endpoint computes the body of a response. The body's status code is 200 unless it is a statusBody.

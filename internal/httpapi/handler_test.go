@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -19,9 +20,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/fakecluster"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/internal/manifest"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/reservation"
@@ -131,6 +134,28 @@ func TestExclusiveLineAndCustomerCheck(t *testing.T) {
 		`{"show":1,"section_id":2,"seat_index":0,"reservation_id":"`+orderID+`","customer_id":"`+orderID+`"}`, "customer_mismatch")
 }
 
+func TestLabelsOfADeletedShowAreNotReused(t *testing.T) {
+	cluster := fakecluster.New(t)
+	c := newCaller(t, cluster)
+	c.expect(200, holdPath, "", seatsBody, `"section_id":0`, `"seat_index":22`)
+	c.expect(200, "POST /v1/operations/delete_show", "", `{"show":1,"force":true}`)
+	c.expect(404, holdPath, "", seatsBody, "show_not_found")
+
+	venue, err := manifest.Parse(strings.NewReader("section,row,seat,last_seat\nBox,B,1,30\nStalls,B,3,4\n"), manifest.ParseOptions{})
+	require.NoError(t, err)
+	_, err = manifest.Import(t.Context(), adminSubmitter{cluster}, venue, manifest.ImportOptions{Show: 1})
+	require.NoError(t, err)
+	c.expect(200, holdPath, "", strings.Replace(seatsBody, orderID, nextOrderID, 1), `"section_id":1,"section":"Stalls","seat_index":0`)
+	c.expect(200, "GET /v1/shows/1/section-ids/0/seat?seat_index=22", "", "", `"section":"Box"`, `"seat":"23"`)
+}
+
+type adminSubmitter struct{ backend Backend }
+
+func (s adminSubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
+	batch := multibatch.Batch{Kind: multibatch.KindRequest, Privileged: true, Events: eventview.ViewEventBytes(events)}
+	return submitBatch(ctx, s.backend, batch)
+}
+
 func TestQuotedAndBareKeysAreOneKey(t *testing.T) {
 	c := newCaller(t, fakecluster.New(t))
 	for quoted, bare := range map[string]string{`"k1"`: `k1`, `"k\"\\2"`: `k"\2`} {
@@ -222,7 +247,7 @@ func TestFailuresStateTheOutcome(t *testing.T) {
 		Backend: backendFunc(func(multibatch.Batch, func(multibatch.Reply, error)) {}), RequestTimeout: time.Millisecond,
 	})}
 	silent.expect(504, holdPath, "1", body, `"outcome":"unknown"`)
-	silent.expect(504, holdPath, "1", seatsBody, "resolve_section_label", outcomeNotApplied)
+	silent.expect(504, holdPath, "1", seatsBody, "lookup_show", outcomeNotApplied)
 }
 
 func loadCredential(t *testing.T, directory, name string) *credentials.Client {

@@ -24,7 +24,7 @@ func (h *handler) getReservation(ctx context.Context, request *http.Request, _ c
 	if _, err := parseQuery(request); err != nil {
 		return nil, err
 	}
-	return h.service.GetReservation(ctx, reservationID)
+	return h.service.BeginRequest().GetReservation(ctx, reservationID)
 }
 
 func (h *handler) getShow(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
@@ -32,7 +32,7 @@ func (h *handler) getShow(ctx context.Context, request *http.Request, _ credenti
 	if err != nil {
 		return nil, err
 	}
-	return h.service.GetShow(ctx, *selector.Show)
+	return h.service.BeginRequest().GetShow(ctx, *selector.Show)
 }
 
 func (h *handler) getSection(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
@@ -40,7 +40,7 @@ func (h *handler) getSection(ctx context.Context, request *http.Request, _ crede
 	if err != nil {
 		return nil, err
 	}
-	return h.service.GetSection(ctx, selector)
+	return h.service.BeginRequest().GetSection(ctx, selector)
 }
 
 func (h *handler) getSeatPage(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
@@ -50,7 +50,7 @@ func (h *handler) getSeatPage(ctx context.Context, request *http.Request, _ cred
 	if err := errors.Join(err, firstIndexError, limitError); err != nil {
 		return nil, err
 	}
-	return h.service.GetSeatPage(ctx, selector, *firstIndex, *limit)
+	return h.service.BeginRequest().GetSeatPage(ctx, selector, *firstIndex, *limit)
 }
 
 func (h *handler) getSeat(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
@@ -62,7 +62,7 @@ func (h *handler) getSeat(ctx context.Context, request *http.Request, _ credenti
 	if selector.SeatIndex, err = parseNumber("seat_index", query.Get("seat_index"), nil); err != nil {
 		return nil, err
 	}
-	return h.service.GetSeat(ctx, selector)
+	return h.service.BeginRequest().GetSeat(ctx, selector)
 }
 
 // parseQuery rejects query parameters that are repeated or not in parameterNames.

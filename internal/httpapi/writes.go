@@ -65,7 +65,8 @@ func (h *handler) execute(ctx context.Context, request *http.Request, principal 
 			return nil, err
 		}
 	}
-	encoded, err := h.service.EncodeEvents(ctx, events)
+	service := h.service.BeginRequest()
+	encoded, err := service.EncodeEvents(ctx, events)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +83,7 @@ func (h *handler) execute(ctx context.Context, request *http.Request, principal 
 	}
 	results := jsonapi.DecodeResults(encoded, binaryResults)
 	if slices.ContainsFunc(events, func(event jsonapi.Event) bool { return event.Section != "" || event.Seat != "" }) {
-		h.service.AddLabels(ctx, results)
+		service.AddLabels(ctx, results)
 	}
 	return results, nil
 }

@@ -3,14 +3,12 @@ package jsonapi
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
 )
-
-// maxCachedLabelCount bounds the label cache at about 60 MB.
-const maxCachedLabelCount = 1 << 18
 
 // location identifies a section or, with isSeat, one of its seats.
 type location struct {
@@ -48,51 +46,61 @@ func (k labelKey) String() string {
 	return fmt.Sprintf("row %q, seat %q in section ID %d of show %d", row, seat, k.section, k.show)
 }
 
-// labelCache translates between labels and locations. A label never changes and a section never
-// changes its kind, so entries need no invalidation. An absent label is not cached, because an
-// import can add it.
-type labelCache struct {
+// labelReader translates between labels and locations for one request or command, which sees one
+// incarnation of each show.
+type labelReader struct {
 	reads client.Operations
+	cache *labelCache
 
-	mutex     sync.RWMutex
-	locations map[labelKey]location
-	labels    map[location]reservation.Label
-	pools     map[location]bool
+	mutex        sync.Mutex
+	incarnations map[uint32]incarnation // By show.
 }
 
-func newLabelCache(reads client.Operations) *labelCache {
-	return &labelCache{
-		reads: reads, locations: map[labelKey]location{},
-		labels: map[location]reservation.Label{}, pools: map[location]bool{},
+// readIncarnations returns the incarnation of the show of each of count items. It reads those that it
+// has not read before, so no label of a deleted show is used.
+func (r *labelReader) readIncarnations(ctx context.Context, count int, getShow func(index int) uint32) ([]incarnation, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var events []reservation.Event
+	for index := range count {
+		event := reservation.NewLookupShow(getShow(index))
+		if _, isKnown := r.incarnations[event.Show]; !isKnown && !slices.Contains(events, event) {
+			events = append(events, event)
+		}
 	}
-}
-
-func (c *labelCache) addLabel(at location, label reservation.Label) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.labels) >= maxCachedLabelCount {
-		clear(c.labels)
-		clear(c.locations)
+	results, err := r.reads.Read(ctx, events)
+	if err != nil {
+		return nil, err
 	}
-	c.labels[at], c.locations[newLabelKey(at, label)] = label, at
-}
-
-// addPool records that the seats of a section have no labels. The cluster bounds the section count.
-func (c *labelCache) addPool(section location) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.pools[section] = true
+	if r.incarnations == nil {
+		r.incarnations = map[uint32]incarnation{}
+	}
+	for index := range results {
+		r.incarnations[events[index].Show] = missingShow
+		if results[index].Status.IsSuccess() {
+			r.incarnations[events[index].Show] = incarnation(results[index].GetShow().Incarnation)
+		}
+	}
+	incarnations := make([]incarnation, count)
+	for index := range incarnations {
+		incarnations[index] = r.incarnations[getShow(index)]
+	}
+	return incarnations, nil
 }
 
 // resolveLabels returns the location of each key. It reads all cache misses together.
-func (c *labelCache) resolveLabels(ctx context.Context, keys []labelKey) ([]location, error) {
+func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]location, error) {
+	incarnations, err := r.readIncarnations(ctx, len(keys), func(index int) uint32 { return keys[index].show })
+	if err != nil {
+		return nil, err
+	}
 	locations := make([]location, len(keys))
 	var missIndexes []int
 	var events []reservation.Event
-	c.mutex.RLock()
 	for index, key := range keys {
 		var isCached bool
-		if locations[index], isCached = c.locations[key]; isCached {
+		locations[index], isCached = r.cache.findLocation(incarnations[index], key)
+		if isCached {
 			continue
 		}
 		event := reservation.NewResolveSectionLabel(key.show, key.label)
@@ -101,9 +109,8 @@ func (c *labelCache) resolveLabels(ctx context.Context, keys []labelKey) ([]loca
 		}
 		missIndexes, events = append(missIndexes, index), append(events, event)
 	}
-	c.mutex.RUnlock()
 
-	results, err := c.reads.Read(ctx, events)
+	results, err := r.reads.Read(ctx, events)
 	if err != nil {
 		return nil, err
 	}
@@ -113,21 +120,25 @@ func (c *labelCache) resolveLabels(ctx context.Context, keys []labelKey) ([]loca
 			return nil, fmt.Errorf("%v: %w", key, &client.RejectionError{Operation: events[position].Operation, Status: result.Status})
 		}
 		locations[index] = key.newLocation(result.Seat)
-		c.addLabel(locations[index], key.label)
+		r.cache.addLabel(incarnations[index], locations[index], key.label)
 	}
 	return locations, nil
 }
 
 // getLabels returns the label of each location, or the zero label if it has none.
-// After an error it still returns the cached labels.
-func (c *labelCache) getLabels(ctx context.Context, locations []location) ([]reservation.Label, error) {
+// After an error it still returns one element per location.
+func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]reservation.Label, error) {
 	labels := make([]reservation.Label, len(locations))
+	incarnations, err := r.readIncarnations(ctx, len(locations), func(index int) uint32 { return locations[index].show })
+	if err != nil {
+		return labels, err
+	}
 	var missIndexes []int
 	var events []reservation.Event
-	c.mutex.RLock()
 	for index, at := range locations {
 		var isCached bool
-		if labels[index], isCached = c.labels[at]; isCached || at.isSeat && c.pools[location{show: at.show, section: at.section}] {
+		labels[index], isCached = r.cache.findLabel(incarnations[index], at)
+		if isCached {
 			continue
 		}
 		parts := reservation.NewLookupSectionLabel(at.show, at.section)
@@ -136,9 +147,8 @@ func (c *labelCache) getLabels(ctx context.Context, locations []location) ([]res
 		}
 		missIndexes, events = append(missIndexes, index), append(events, parts[:]...)
 	}
-	c.mutex.RUnlock()
 
-	results, err := c.reads.Read(ctx, events)
+	results, err := r.reads.Read(ctx, events)
 	if err != nil {
 		return labels, err
 	}
@@ -147,9 +157,9 @@ func (c *labelCache) getLabels(ctx context.Context, locations []location) ([]res
 		at, parts := locations[index], results[position*reservation.LabelPartCount:]
 		if parts[0].Status.IsSuccess() {
 			labels[index] = reservation.JoinLabel(parts)
-			c.addLabel(at, labels[index])
+			r.cache.addLabel(incarnations[index], at, labels[index])
 		} else if parts[0].Status == reservation.StatusWrongSectionKind {
-			c.addPool(location{show: at.show, section: at.section})
+			r.cache.addPool(incarnations[index], at)
 		}
 	}
 	return labels, nil

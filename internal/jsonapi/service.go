@@ -10,17 +10,22 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// Service converts between the JSON and the binary forms and runs lookups.
-// It is safe for concurrent use.
+// Service converts between the JSON and the binary forms and runs lookups, for one request or
+// command: it does not notice that a show is deleted and created again. It is safe for concurrent use.
 type Service struct {
 	reads  client.Operations
-	labels *labelCache
+	labels *labelReader
 }
 
 // NewService returns a service that submits only read-only events to reader.
 func NewService(reader client.Submitter) *Service {
 	reads := client.NewOperations(readSubmitter{reader})
-	return &Service{reads: reads, labels: newLabelCache(reads)}
+	return &Service{reads: reads, labels: &labelReader{reads: reads, cache: newLabelCache()}}
+}
+
+// BeginRequest returns the service for another request, which shares the label cache of s.
+func (s *Service) BeginRequest() *Service {
+	return &Service{reads: s.reads, labels: &labelReader{reads: s.reads, cache: s.labels.cache}}
 }
 
 // readSubmitter reports every failure as not applied: a lookup has no effect, and a write that
