@@ -9,8 +9,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/replica"
 )
 
-// sealTimeout, added to the failure timeout in which a silent peer is recognized, bounds the seal.
-const sealTimeout = 2 * time.Second
+// sealTimeout bounds the wait for the witnesses and for one write of the metadata.
+const sealTimeout = 5 * time.Second
 
 // announceStop does nothing in a standalone gateway, or while the data directory is closed.
 func (p *process) announceStop() {
@@ -24,7 +24,7 @@ func (p *process) sealDataDirectory() {
 	if p.id.Kind != config.KindReplica {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(p.Cluster.Replica.FailureTimeout)+sealTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), sealTimeout)
 	defer cancel()
 	if err := p.replica.finishStop(ctx); err != nil {
 		p.Logger.Warn("stopping without a seal; a start without the watermark will need a recovery", "error", err)

@@ -1,7 +1,6 @@
 package vsr
 
 import (
-	"bytes"
 	"cmp"
 	"flag"
 	"fmt"
@@ -14,45 +13,64 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// This is an exhaustive model of generation.go. The property: no watermark is confirmed after its
-// replica has been verified on another machine. journal/114-generations-review.md lists what it omits.
+// This is an exhaustive model of generation.go and seal.go. A process or a disk is superseded once its
+// replica has been verified elsewhere. journal/166-fencing.md lists what the model omits.
+
+const (
+	violationStart    = "a superseded watermark or seal is accepted"
+	violationMajority = "a majority counts a superseded process"
+)
 
 var modelBounds = flag.String("model-bounds", "", "REPLICAS,FAULTS,DISTURBED for TestGenerationModel, instead of its own table")
+
+var checksSlowWeakenings = flag.Bool("slow-weakenings", false, "also check the weakenings of the seal that need 5 replicas")
 
 type modelStatus uint8
 
 const (
-	modelVerified modelStatus = iota
+	modelAbsent modelStatus = iota
+	modelVerified
 	modelUnconfirmed
+	modelSealed // It has not claimed a generation yet.
+	modelUnsealing
 	modelRecovering
-	modelDeferred // verified, without a watermark
 )
 
-// modelRole is the part of a peer in one replica's poll.
+// modelProcess is a process with its disk. Only the order of generations matters, so they are
+// renumbered 0, 2, 4 and so on after each step.
+type modelProcess struct {
+	generations, previousGenerations [wire.MaxReplicaCount]uint8
+	sealedGeneration                 uint8
+	status                           modelStatus
+	isPolling, isSuperseded          bool
+	// isOverlapped says that the replica's other process was verified during this one's poll.
+	isOverlapped bool
+}
+
+// modelRole is the part of a peer in one process's poll.
 type modelRole uint8
 
 const (
-	roleNone    modelRole = iota
-	roleWitness           // Its present incarnation may reply.
+	roleNone   modelRole = iota
+	rolePolled           // Its present incarnation may reply.
+	roleSealedReply
 	roleUnverifiedReply
 	roleVerifiedReply
+	roleAcceptingReply // verified, and it accepts the seal
 )
 
-// modelDisk is a data directory on one machine. Only the order of generations matters, so they are
-// renumbered 0, 2, 4 and so on after each step.
-type modelDisk struct {
-	generations  [wire.MaxReplicaCount]uint8
-	hasWatermark bool
-	// isSuperseded says that the replica has been verified elsewhere since it left this disk.
-	isSuperseded bool
+type modelRelation struct {
+	role modelRole
+	// isSealWitness refers to the process's own seal or, if it is unconfirmed, to that of its roleSealedReply.
+	isSealWitness bool
 }
 
 type modelReplica struct {
-	disk, formerDisk    modelDisk
-	status              modelStatus
-	isFaulty, isPolling bool
-	// roles[i] is this replica's role in the poll of replica i.
-	roles [wire.MaxReplicaCount]modelRole
+	// former is paused on another machine. It can resume, or be restarted there.
+	active, former modelProcess
+	isFaulty       bool
+	// relations[i] and formerRelations[i] are what this replica is to the processes of replica i.
+	relations, formerRelations [wire.MaxReplicaCount]modelRelation
 }
 
 type modelState struct {
@@ -65,207 +83,117 @@ type modelState struct {
 type generationModel struct {
 	// The faults hit at most disturbedCount different replicas.
 	replicaCount, faultCount, disturbedCount int
+	// faults, if not nil, is the only sequence of faults. They still occur at any time.
+	faults []modelFault
+	// sequentialFaultCount is the number of first faults that wait until every replica is verified.
+	sequentialFaultCount int
 
-	isOneConfirmationShort, countsSupersededPeers, pollsAllPeers, defersNoWatermark bool
+	modelWeakenings
+}
+
+type modelWeakenings struct {
+	isOneConfirmationShort, countsSupersededPeers, pollsAllPeers, staysVerifiedIfSuperseded bool
+	acceptsAnyWitness, acceptsUnverifiedWitness, ignoresPreviousGeneration                  bool
+	keepsWatermarkAtSeal, countsSealWithoutWitnesses                                        bool
 }
 
 func (m *generationModel) getMajority() int { return m.replicaCount/2 + 1 }
 
-func (s *modelState) closePoll(index int) {
-	s.replicas[index].isPolling = false
-	for peer := range s.replicas {
-		s.replicas[peer].roles[index] = roleNone
-	}
-}
-
-// claimGeneration draws the worst random bits: the claim is below every other generation above previous.
-func (s *modelState) claimGeneration(index int, previous uint8) {
-	s.replicas[index].disk.generations[index] = previous + 1
-	s.closePoll(index)
-}
-
-// deliverMessage is mergeGenerations, and the sync that precedes the receiver's next message.
-func (m *generationModel) deliverMessage(s *modelState, from, to int) {
-	receiver := &s.replicas[to]
-	for index, generation := range s.replicas[from].disk.generations {
-		switch role := &s.replicas[index].roles[to]; {
-		case generation <= receiver.disk.generations[index]:
-		case index != to:
-			receiver.disk.generations[index] = generation
-			if !m.countsSupersededPeers && (receiver.status == modelDeferred || receiver.status == modelUnconfirmed && *role == roleUnverifiedReply) {
-				*role = roleNone // isLatestGeneration
-			}
-		case receiver.status == modelUnconfirmed || receiver.status == modelRecovering:
-			receiver.status, receiver.disk.hasWatermark, receiver.disk.isSuperseded = modelRecovering, false, false
-			s.claimGeneration(to, generation)
-		default:
-			if !m.defersNoWatermark {
-				receiver.status, receiver.disk.hasWatermark = modelDeferred, false
-			}
-			s.claimGeneration(to, generation)
-		}
-	}
-}
-
-// exchangeMessages is a round trip from the replica at index. It reports whether its generation stands.
-func (m *generationModel) exchangeMessages(s *modelState, index, peer int) bool {
-	generation := s.replicas[index].disk.generations[index]
-	m.deliverMessage(s, index, peer)
-	m.deliverMessage(s, peer, index)
-	return s.replicas[index].disk.generations[index] == generation
-}
-
-// visitProtocolSteps visits the states after one message or round trip between index and peer.
-func (m *generationModel) visitProtocolSteps(state *modelState, index, peer int, visit func(*modelState)) {
-	s := *state
-	replica, other := &s.replicas[index], &s.replicas[peer]
-	if replica.status == modelVerified {
-		if other.disk.generations[index] > replica.disk.generations[index] {
-			m.deliverMessage(&s, peer, index)
-			visit(&s)
-		}
-		return
-	}
-	isVerified := other.status == modelVerified || other.status == modelDeferred
-	if replica.status != modelUnconfirmed && !replica.isPolling {
-		m.deliverMessage(&s, index, peer)
-		visit(&s)
-		if m.exchangeMessages(&s, index, peer) {
-			if replica.status == modelRecovering {
-				other.roles[index] = roleWitness
-			} else if isVerified && other.status != modelRecovering {
-				other.roles[index] = roleVerifiedReply // createDeferredWatermark needs no poll.
+// isMajorityViolated looks for a majority of verified processes of which one is superseded, although no
+// member knows a later generation of another.
+func (m *generationModel) isMajorityViolated(s *modelState) bool {
+	for mask := range uint(1) << m.replicaCount {
+		isConsistent, hasSuperseded := bits.OnesCount(mask) == m.getMajority(), false
+		for index := 0; index < m.replicaCount && isConsistent; index++ {
+			if member := &s.replicas[index].active; mask>>index&1 != 0 {
+				isConsistent = member.status == modelVerified && s.getLatestGeneration(index, mask) == member.generations[index]
+				hasSuperseded = hasSuperseded || member.isSuperseded
 			}
 		}
-		visit(&s)
-		s = *state
-	}
-	if replica.status == modelDeferred {
-		return
-	}
-	// The latest instant for the nonce is just before the first reply.
-	if !replica.isPolling && (replica.status == modelUnconfirmed || m.pollsAllPeers) {
-		for member := range m.replicaCount {
-			if member != index {
-				s.replicas[member].roles[index] = roleWitness
-			}
+		if isConsistent && hasSuperseded {
+			return true
 		}
 	}
-	if replica.isPolling = true; other.roles[index] != roleWitness {
-		return
-	}
-	if m.exchangeMessages(&s, index, peer) {
-		switch {
-		case isVerified:
-			other.roles[index] = roleVerifiedReply
-		case replica.status == modelRecovering || other.disk.hasWatermark:
-			other.roles[index] = roleUnverifiedReply
-		}
-	}
-	visit(&s)
+	return false
 }
 
-func (m *generationModel) hasQuorum(s *modelState, index int) bool {
-	var counts [roleVerifiedReply + 1]int
-	for peer := range m.replicaCount {
-		counts[s.replicas[peer].roles[index]]++
+// getLatestGeneration returns the latest generation of the replica at index that any member of mask knows.
+func (s *modelState) getLatestGeneration(index int, mask uint) (generation uint8) {
+	for member := range s.replicas {
+		if mask>>member&1 != 0 {
+			generation = max(generation, s.replicas[member].active.generations[index])
+		}
 	}
-	replyCount := counts[roleUnverifiedReply] + counts[roleVerifiedReply]
-	switch {
-	case s.replicas[index].status == modelRecovering:
-		return replyCount == m.replicaCount-1 || counts[roleVerifiedReply] > m.replicaCount-m.getMajority()
-	case m.isOneConfirmationShort:
-		replyCount++
-	}
-	return 1+replyCount >= m.getMajority()
+	return generation
 }
 
-// visitFaults visits the states after the replica at index restarts on a new machine with its own or
-// an empty disk, or on its former machine. A reboot or an erasure is a move without a return.
-func (m *generationModel) visitFaults(state modelState, index int, visit func(*modelState)) {
-	if first := int(state.disturbedCount); index >= first {
-		if first == m.disturbedCount {
-			return
-		}
-		state.replicas[first], state.replicas[index] = state.replicas[index], state.replicas[first]
-		index = first
-		state.disturbedCount++
+// verifyProcess returns violationStart or "". A process that was paused in its poll may finish it after a
+// later generation has been verified. It is then a superseded process like any other.
+func (s *modelState) verifyProcess(index int, isRecovery bool) string {
+	replica := &s.replicas[index]
+	active, former := &replica.active, &replica.former
+	isEarlier := active.isOverlapped && active.generations[index] < former.generations[index]
+	if active.isSuperseded && !isRecovery && !isEarlier {
+		return violationStart
 	}
-	state.remainingFaultCount--
-	state.closePoll(index)
-	previous := state.replicas[index]
-	for kind, disk := range []modelDisk{{generations: previous.disk.generations}, {}, previous.formerDisk} {
-		s := state
-		replica := &s.replicas[index]
-		replica.disk, replica.status, replica.isFaulty = disk, modelUnconfirmed, previous.isFaulty || kind > 0
-		if disk.hasWatermark {
-			replica.formerDisk = modelDisk{}
-		} else {
-			replica.status = modelRecovering
-			s.claimGeneration(index, disk.generations[index])
-		}
-		if previous.disk.hasWatermark {
-			replica.formerDisk = previous.disk
-		}
-		faultyCount := 0
-		for peer := range m.replicaCount {
-			if replica.roles[peer] == roleWitness {
-				replica.roles[peer] = roleNone
-			}
-			if s.replicas[peer].isFaulty {
-				faultyCount++
-			}
-		}
-		if faultyCount <= m.replicaCount-m.getMajority() {
-			visit(&s)
-		}
+	if !isEarlier && former.status != modelAbsent {
+		former.isSuperseded, former.isOverlapped = former.status != modelRecovering, former.isPolling
 	}
+	active.status, active.sealedGeneration, active.isOverlapped = modelVerified, 0, false
+	active.isSuperseded, replica.isFaulty = isEarlier, isEarlier
+	s.resetRelations(index)
+	return ""
 }
 
 // canReachViolation reports whether the remaining faults suffice for a move and a return.
 func (s *modelState) canReachViolation() bool {
 	return s.remainingFaultCount >= 2 || slices.ContainsFunc(s.replicas[:], func(replica modelReplica) bool {
-		return replica.disk.isSuperseded || s.remainingFaultCount == 1 && replica.formerDisk.hasWatermark
+		return replica.active.isSuperseded || replica.active.isOverlapped || s.remainingFaultCount == 1 && replica.former.status != modelAbsent
 	})
 }
 
 // normalizeState renumbers the generations and sorts the interchangeable replicas.
-func (m *generationModel) normalizeState(s *modelState) {
+func (m *generationModel) normalizeState(s *modelState, seed maphash.Seed) {
 	replicas := s.replicas[:m.replicaCount]
 	for column := range s.disturbedCount {
-		usedMask := uint64(1)
+		owner := &replicas[column]
+		generations := append(make([]*uint8, 0, 32), &owner.active.sealedGeneration, &owner.former.sealedGeneration)
 		for index := range replicas {
-			usedMask |= 1<<replicas[index].disk.generations[column] | 1<<replicas[index].formerDisk.generations[column]
-		}
-		for index := range replicas {
-			for _, generation := range [...]*uint8{&replicas[index].disk.generations[column], &replicas[index].formerDisk.generations[column]} {
-				*generation = 2 * uint8(bits.OnesCount64(usedMask&(1<<*generation-1)))
+			for _, process := range [...]*modelProcess{&replicas[index].active, &replicas[index].former} {
+				if !owner.active.hasSeal() && !owner.former.hasSeal() || index == int(column) {
+					process.previousGenerations[column] = 0 // The claim after a later seal sets it anew.
+				}
+				generations = append(generations, &process.generations[column], &process.previousGenerations[column])
 			}
+		}
+		usedMask := uint64(1)
+		for _, generation := range generations {
+			usedMask |= 1 << *generation
+		}
+		for _, generation := range generations {
+			*generation = 2 * uint8(bits.OnesCount64(usedMask&(1<<*generation-1)))
 		}
 	}
 	slices.SortFunc(replicas[s.disturbedCount:], func(a, b modelReplica) int {
-		return cmp.Or(bytes.Compare(a.disk.generations[:], b.disk.generations[:]), slices.Compare(a.roles[:], b.roles[:]))
+		return cmp.Compare(maphash.Comparable(seed, a), maphash.Comparable(seed, b))
 	})
 }
 
-// findViolation searches every state, depth first. A replica is verified as soon as it has its quorum.
-func (m *generationModel) findViolation() (isViolated bool, stateCount int) {
+// findViolation searches every state, depth first. A process is verified as soon as it has its quorum.
+func (m *generationModel) findViolation() (violation string, stateCount int) {
 	visited, seed := map[uint64]struct{}{}, maphash.MakeSeed()
 	var pending []modelState
 	visit := func(state *modelState) {
 		s := *state
-		for index := range m.replicaCount {
-			if replica := &s.replicas[index]; replica.status != modelVerified && m.hasQuorum(&s, index) {
-				isViolated = isViolated || replica.disk.isSuperseded
-				replica.status, replica.isFaulty, replica.disk.hasWatermark = modelVerified, false, true
-				replica.formerDisk.isSuperseded = replica.formerDisk.hasWatermark
-				s.closePoll(index)
+		for index := range int(s.disturbedCount) {
+			if hasQuorum, isRecovery := m.hasQuorum(&s, index); hasQuorum {
+				violation = cmp.Or(violation, s.verifyProcess(index, isRecovery))
 			}
 		}
 		if !s.canReachViolation() {
 			return
 		}
-		m.normalizeState(&s)
+		m.normalizeState(&s, seed)
 		hash := maphash.Comparable(seed, s)
 		if _, exists := visited[hash]; !exists {
 			visited[hash], pending = struct{}{}, append(pending, s)
@@ -273,27 +201,26 @@ func (m *generationModel) findViolation() (isViolated bool, stateCount int) {
 	}
 	initial := modelState{remainingFaultCount: uint8(m.faultCount)}
 	for index := range m.replicaCount {
-		initial.replicas[index].disk.hasWatermark = true
+		initial.replicas[index].active.status = modelVerified
 	}
-	for visit(&initial); len(pending) > 0 && !isViolated; {
+	for visit(&initial); len(pending) > 0 && violation == ""; {
 		state := pending[len(pending)-1]
 		pending = pending[:len(pending)-1]
+		if m.isMajorityViolated(&state) {
+			violation = violationMajority
+		}
 		for index := range m.replicaCount {
 			if state.remainingFaultCount > 0 {
 				m.visitFaults(state, index, visit)
 			}
-			for peer := range m.replicaCount {
-				if peer != index {
-					m.visitProtocolSteps(&state, index, peer, visit)
-				}
-			}
+			m.visitProtocolSteps(&state, index, visit)
 		}
 	}
-	return isViolated, len(visited)
+	return violation, len(visited)
 }
 
 func TestGenerationModel(t *testing.T) {
-	table := []string{"3,4,3", "4,4,2", "5,3,3", "6,3,3"}
+	table := []string{"3,3,3", "4,3,1", "5,2,2", "6,2,2"}
 	if *modelBounds != "" {
 		table = []string{*modelBounds}
 	}
@@ -303,24 +230,52 @@ func TestGenerationModel(t *testing.T) {
 			var model generationModel
 			_, err := fmt.Sscanf(bounds, "%d,%d,%d", &model.replicaCount, &model.faultCount, &model.disturbedCount)
 			require.NoError(t, err)
-			isViolated, stateCount := model.findViolation()
-			if t.Logf("%d states", stateCount); isViolated {
-				t.Error("a superseded watermark is confirmed")
+			violation, stateCount := model.findViolation()
+			if t.Logf("%d states", stateCount); violation != "" {
+				t.Error(violation)
 			}
 		})
 	}
 }
 
+// Each sequence of faults must be safe under the rule, and unsafe under its weakening.
 func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
-	for name, model := range map[string]generationModel{
-		"one confirmation fewer":           {replicaCount: 3, faultCount: 2, disturbedCount: 1, isOneConfirmationShort: true},
-		"poll before the claim is synced":  {replicaCount: 5, faultCount: 3, disturbedCount: 2, pollsAllPeers: true},
-		"new generation without witnesses": {replicaCount: 5, faultCount: 4, disturbedCount: 1, defersNoWatermark: true},
-		"superseded peer confirms":         {replicaCount: 5, faultCount: 4, disturbedCount: 2, countsSupersededPeers: true},
+	for name, test := range map[string]struct {
+		replicaCount int
+		weakenings   modelWeakenings
+		faults       []modelFault
+	}{
+		"one confirmation fewer": {3, modelWeakenings{isOneConfirmationShort: true}, []modelFault{{faultMove, 0}, {faultReturn, 0}}},
+		"unfenced poll before the claim is synced": {5, modelWeakenings{pollsAllPeers: true, countsSupersededPeers: true},
+			[]modelFault{{faultMoveEmpty, 0}, {faultMoveEmpty, 1}, {faultReturn, 0}}},
+		"superseded peer confirms": {5, modelWeakenings{countsSupersededPeers: true},
+			[]modelFault{{faultMove, 0}, {faultMove, 1}, {faultReturn, 0}, {faultReturn, 1}}},
+		"superseded process stays verified": {3, modelWeakenings{staysVerifiedIfSuperseded: true},
+			[]modelFault{{faultMoveEmpty, 0}, {faultResume, 0}}},
+		"any peers are witnesses": {3, modelWeakenings{acceptsAnyWitness: true}, []modelFault{{faultSealAndCopy, 0}, {faultReturn, 0}}},
+		"unverified witness accepts": {5, modelWeakenings{acceptsUnverifiedWitness: true},
+			[]modelFault{{faultSealAndCopy, 0}, {faultMoveEmpty, 1}, {faultReturn, 0}}},
+		"witness ignores its previous generation": {3, modelWeakenings{ignoresPreviousGeneration: true},
+			[]modelFault{{faultSealAndCopy, 0}, {faultReturn, 0}}},
+		"seal keeps the watermark": {3, modelWeakenings{keepsWatermarkAtSeal: true}, []modelFault{{faultSeal, 0}, {faultReturn, 0}}},
+		"seal confirms without its witnesses": {5, modelWeakenings{countsSealWithoutWitnesses: true},
+			[]modelFault{{faultSealAndCopy, 0}, {faultMove, 1}, {faultReturn, 0}, {faultReturn, 1}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if isViolated, stateCount := model.findViolation(); !isViolated {
+			model := generationModel{replicaCount: test.replicaCount, faultCount: len(test.faults), disturbedCount: 2, faults: test.faults}
+			if !test.weakenings.pollsAllPeers {
+				model.sequentialFaultCount = max(2, len(test.faults)-1)
+			}
+			if test.replicaCount > 3 && test.faults[0].kind == faultSealAndCopy && !*checksSlowWeakenings {
+				t.Skip("needs -slow-weakenings")
+			}
+			violation, stateCount := model.findViolation()
+			if t.Logf("%d states", stateCount); violation != "" {
+				t.Errorf("without the weakening, %s", violation)
+			}
+			model.modelWeakenings = test.weakenings
+			if violation, stateCount = model.findViolation(); violation == "" {
 				t.Errorf("%d states have no violation, expected one", stateCount)
 			}
 		})

@@ -18,10 +18,14 @@ import (
 //
 // A majority without the witnesses would not know of such a start, so the seal replaces the watermark.
 
+// witnessWaitTicks bounds the wait for peers that have not seen the stop, or are not verified at the moment.
+const witnessWaitTicks = 50
+
 type stopState struct {
 	// isStopping is announced to the peers, so that they do not name this replica as a witness.
 	isStopping      bool
 	isSealRequested bool
+	requestTick     int
 }
 
 // startSeal is the seal that the replica found on its disk, or zero.
@@ -41,7 +45,7 @@ func (r *Replica) BeginStop() {
 // FinishStop seals the disk if the next start may need that. The owner runs the replica until IsStopComplete.
 func (r *Replica) FinishStop() {
 	r.BeginStop()
-	r.stop.isSealRequested = true
+	r.stop.isSealRequested, r.stop.requestTick = true, r.tick
 }
 
 // IsStopComplete reports whether the seal is durable, or FinishStop has found that none is needed or possible.
@@ -64,17 +68,18 @@ func (r *Replica) continueStop() {
 			}
 		}
 	}
-	witnessCount := r.getMajority() - 1
+	informedCount, witnessCount := bits.OnesCount8(informedMask), r.getMajority()-1
+	hasTimedOut := r.tick-r.stop.requestTick > witnessWaitTicks
 	switch {
-	case r.status == wire.StatusRecovering || !r.hasWatermark || bits.OnesCount8(candidateMask) < witnessCount:
-		r.stop.isSealRequested = false
-	case bits.OnesCount8(informedMask) > witnessCount:
-		r.stop.isSealRequested = false // The peers are a majority, from which the next start can recover.
-	case informedMask == candidateMask:
-		r.stop.isSealRequested = false
+	case r.status == wire.StatusRecovering || !r.hasWatermark:
+	case informedCount > witnessCount: // The peers are a majority, from which the next start can recover.
+	case informedCount == witnessCount && (informedMask == candidateMask || hasTimedOut):
 		r.halt()
 		r.metadata.Seal = wire.Seal{WitnessMask: informedMask, Durable: r.log.durable.GetPosition()}
+	case !hasTimedOut:
+		return
 	}
+	r.stop.isSealRequested = false
 }
 
 func (r *Replica) getStoppingMask() (mask uint8) {

@@ -76,6 +76,21 @@ func TestOldCopyOfASealedDiskIsNeverVerifiedByItsSeal(t *testing.T) {
 	}
 }
 
+// The other replica was cut off, so it is verified and knows nothing of the first start.
+func TestVerifiedPeerThatIsNoWitnessAcceptsNoSeal(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.isolate(2)
+	c.advance(100)
+	oldCopy := c.nodes[0].stopGracefully()
+	c.nodes[0].reboot(oldCopy)
+	c.waitForVerification(0)
+	c.expectCommitted(c.waitForPrimary().prepare(), true)
+	c.isolate(1)
+	c.nodes[0].reboot(oldCopy)
+	c.expectNoVerification(0, 2)
+	c.expectConvergence()
+}
+
 // The claim of the second copy is the higher one, and reaches the witness after the first copy has served.
 func TestDelayedClaimOfASecondCopyDoesNotConsumeTheSealAgain(t *testing.T) {
 	c, _ := newBareMajority(t, 3)
@@ -131,6 +146,17 @@ func TestStopSealsNothingBesideAMajorityOrDuringAStopOfAll(t *testing.T) {
 			expectWatermark(node)
 		}
 	}
+}
+
+func TestStopWaitsForAWitnessWhoseStateIsOutdated(t *testing.T) {
+	c, _ := newBareMajority(t, 3)
+	acknowledged := c.nodes[1].prepare()
+	delayed := c.nodes[1].NewMessage(wire.PeerHeartbeat)
+	delayed.Status, delayed.Incarnation = wire.StatusRecovering, delayed.Incarnation+2
+	c.nodes[0].HandleMessage(delayed)
+	c.nodes[0].reboot(c.nodes[0].stopGracefully())
+	c.waitForVerification(0)
+	c.expectCommittedSurvives(acknowledged)
 }
 
 func TestTrustVerifiesASealedDiskWhoseWitnessIsGone(t *testing.T) {

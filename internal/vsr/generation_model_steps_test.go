@@ -1,0 +1,303 @@
+package vsr
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// These are the transitions of the model of generation_model_test.go.
+
+type modelFaultKind uint8
+
+const (
+	faultRestart     modelFaultKind = iota // The process restarts in place.
+	faultMove                              // It is paused, and a copy of its disk starts on a new machine.
+	faultMoveEmpty                         // The same with an empty disk. Without a return, these are a reboot and an erasure.
+	faultResume                            // It is paused, and the process on the former machine resumes.
+	faultReturn                            // The same, but that process restarts.
+	faultSeal                              // It stops gracefully with any witnesses, and starts.
+	faultSealAndCopy                       // The same, and a copy of the sealed disk replaces the former machine.
+)
+
+type modelFault struct {
+	kind  modelFaultKind
+	index int
+}
+
+func (p *modelProcess) hasSeal() bool { return p.status == modelSealed || p.status == modelUnsealing }
+
+func (s *modelState) resetRelations(index int) {
+	s.replicas[index].active.isPolling = false
+	for peer := range s.replicas {
+		s.replicas[peer].relations[index] = modelRelation{}
+	}
+}
+
+// beginRecovery draws the worst random bits: the claim is below every other generation above previous.
+func (s *modelState) beginRecovery(index int, previous uint8) {
+	active := &s.replicas[index].active
+	*active = modelProcess{
+		generations: active.generations, previousGenerations: active.previousGenerations, status: modelRecovering,
+	}
+	active.generations[index] = previous + 1
+	s.resetRelations(index)
+}
+
+// deliverMessage is mergeGenerations, and the sync that precedes the receiver's next message.
+func (m *generationModel) deliverMessage(s *modelState, from, to int) {
+	receiver := &s.replicas[to].active
+	for index, generation := range s.replicas[from].active.generations {
+		switch role := &s.replicas[index].relations[to].role; {
+		case generation <= receiver.generations[index]:
+		case index != to:
+			receiver.previousGenerations[index] = generation
+			if receiver.status == modelVerified || m.acceptsUnverifiedWitness {
+				receiver.previousGenerations[index] = receiver.generations[index]
+			}
+			receiver.generations[index] = generation
+			if !m.countsSupersededPeers && (*role >= roleVerifiedReply || *role > rolePolled && receiver.status == modelUnconfirmed) {
+				*role = roleNone
+			}
+		case receiver.status == modelVerified && m.staysVerifiedIfSuperseded:
+			receiver.generations[to] = generation + 1
+		default:
+			s.beginRecovery(to, generation)
+		}
+	}
+}
+
+// exchangeMessages is a round trip from the replica at index. It reports whether its generation stands.
+func (m *generationModel) exchangeMessages(s *modelState, index, peer int) bool {
+	generation := s.replicas[index].active.generations[index]
+	m.deliverMessage(s, index, peer)
+	m.deliverMessage(s, peer, index)
+	return s.replicas[index].active.generations[index] == generation
+}
+
+// visitProtocolSteps visits the states after one step of the active process at index.
+func (m *generationModel) visitProtocolSteps(state *modelState, index int, visit func(*modelState)) {
+	process := &state.replicas[index].active
+	if process.status == modelSealed {
+		// The claim is the lowest or the highest of those that follow the sealed generation.
+		for _, claim := range []uint8{process.sealedGeneration + 1, 63} {
+			s := *state
+			s.replicas[index].active.status, s.replicas[index].active.generations[index] = modelUnsealing, claim
+			visit(&s)
+		}
+	}
+	for peer := range m.replicaCount {
+		switch {
+		case peer == index:
+		case process.status != modelVerified && process.status != modelSealed:
+			m.visitPollSteps(state, index, peer, visit)
+		case state.replicas[peer].active.generations[index] > process.generations[index]:
+			s := *state
+			m.deliverMessage(&s, peer, index)
+			visit(&s)
+		}
+	}
+}
+
+// visitPollSteps visits the states after one message or round trip from the unverified process at index to peer.
+func (m *generationModel) visitPollSteps(state *modelState, index, peer int, visit func(*modelState)) {
+	s := *state
+	process, relation := &s.replicas[index].active, &s.replicas[peer].relations[index]
+	if process.status != modelUnconfirmed && !process.isPolling {
+		m.deliverMessage(&s, index, peer)
+		visit(&s)
+		if m.exchangeMessages(&s, index, peer) {
+			relation.role = rolePolled
+		}
+		visit(&s)
+		s = *state
+	}
+	// The latest instant for the nonce is just before the first reply.
+	if !process.isPolling && (process.status == modelUnconfirmed || m.pollsAllPeers) {
+		for member := range m.replicaCount {
+			if member != index {
+				s.replicas[member].relations[index].role = rolePolled
+			}
+		}
+	}
+	process.isPolling = true
+	if relation.role != rolePolled {
+		return
+	}
+	if m.exchangeMessages(&s, index, peer) {
+		m.recordReply(&s, index, peer)
+	}
+	visit(&s)
+}
+
+func (m *generationModel) recordReply(s *modelState, index, peer int) {
+	process, replier, role := &s.replicas[index].active, &s.replicas[peer].active, &s.replicas[peer].relations[index].role
+	isDirectSuccessor := replier.previousGenerations[index] <= process.sealedGeneration || m.ignoresPreviousGeneration
+	switch {
+	case process.status == modelUnsealing && isDirectSuccessor && (replier.status == modelVerified || m.acceptsUnverifiedWitness):
+		*role = roleAcceptingReply
+	case replier.status == modelVerified:
+		*role = roleVerifiedReply
+	case process.status != modelUnconfirmed || replier.status == modelUnconfirmed:
+		*role = roleUnverifiedReply
+	case replier.status == modelSealed:
+		// One sealed peer and its witnesses are a majority, so this reply replaces any other sealed one.
+		for member := range m.replicaCount {
+			relations := &s.replicas[member].relations
+			relations[index].isSealWitness = relations[peer].isSealWitness && member != index
+			if relations[index].role == roleSealedReply {
+				relations[index].role = roleNone
+			}
+		}
+		*role = roleSealedReply
+	}
+}
+
+// hasQuorum also reports whether it is that of a recovery, which does not rely on the disk.
+func (m *generationModel) hasQuorum(s *modelState, index int) (hasQuorum, isRecovery bool) {
+	var counts [roleAcceptingReply + 1]int
+	haveWitnessesReplied, haveWitnessesAccepted := true, true
+	for peer := range m.replicaCount {
+		relation := s.replicas[peer].relations[index]
+		counts[relation.role]++
+		haveWitnessesReplied = haveWitnessesReplied && (!relation.isSealWitness || relation.role >= roleUnverifiedReply)
+		haveWitnessesAccepted = haveWitnessesAccepted && (!relation.isSealWitness || relation.role == roleAcceptingReply)
+	}
+	verifiedCount := counts[roleVerifiedReply] + counts[roleAcceptingReply]
+	replyCount := verifiedCount + counts[roleUnverifiedReply]
+	switch s.replicas[index].active.status {
+	case modelUnconfirmed:
+		if m.isOneConfirmationShort || counts[roleSealedReply] > 0 && (haveWitnessesReplied || m.countsSealWithoutWitnesses) {
+			replyCount++
+		}
+		return 1+replyCount >= m.getMajority(), false
+	case modelUnsealing:
+		if haveWitnessesAccepted || m.acceptsAnyWitness && 1+counts[roleAcceptingReply] >= m.getMajority() {
+			return true, false
+		}
+	case modelRecovering:
+	default:
+		return false, false
+	}
+	return replyCount == m.replicaCount-1 || verifiedCount > m.replicaCount-m.getMajority(), true
+}
+
+// swapProcesses pauses the active process at index, and resumes the former one.
+func (s *modelState) swapProcesses(index int) {
+	replica := &s.replicas[index]
+	replica.active, replica.former = replica.former, replica.active
+	for peer := range s.replicas {
+		other := &s.replicas[peer]
+		other.relations[index], other.formerRelations[index] = other.formerRelations[index], other.relations[index]
+	}
+}
+
+// copyToFormerMachine leaves the active process at index, as it is now, on the former machine.
+func (s *modelState) copyToFormerMachine(index int) {
+	s.replicas[index].former = s.replicas[index].active
+	for peer := range s.replicas {
+		s.replicas[peer].formerRelations[index] = s.replicas[peer].relations[index]
+	}
+}
+
+// restartProcess starts a new process at index from the disk of the active one.
+func (s *modelState) restartProcess(index int, keepsWatermark bool) {
+	active := &s.replicas[index].active
+	active.previousGenerations, active.isOverlapped = active.generations, false
+	switch {
+	case active.status == modelSealed:
+	case keepsWatermark && (active.status == modelVerified || active.status == modelUnconfirmed):
+		active.status = modelUnconfirmed
+		s.resetRelations(index)
+	default:
+		s.beginRecovery(index, active.generations[index])
+	}
+}
+
+// visitFaults visits the states after the active process at index is stopped or paused.
+func (m *generationModel) visitFaults(state modelState, index int, visit func(*modelState)) {
+	if first := int(state.disturbedCount); index >= first {
+		if first == m.disturbedCount {
+			return
+		}
+		state.replicas[first], state.replicas[index] = state.replicas[index], state.replicas[first]
+		index = first
+		state.disturbedCount++
+	}
+	isUnverified := func(replica modelReplica) bool { return replica.active.status > modelVerified }
+	if m.faultCount-int(state.remainingFaultCount) < m.sequentialFaultCount && slices.ContainsFunc(state.replicas[:], isUnverified) {
+		return
+	}
+	state.remainingFaultCount--
+	for peer := range m.replicaCount {
+		for _, relation := range [...]*modelRelation{&state.replicas[index].relations[peer], &state.replicas[index].formerRelations[peer]} {
+			if relation.role == rolePolled {
+				relation.role = roleNone
+			}
+		}
+	}
+	visitIfPermitted := func(s *modelState, kind modelFaultKind) {
+		if m.faults != nil && m.faults[m.faultCount-int(s.remainingFaultCount)-1] != (modelFault{kind, index}) {
+			return
+		}
+		faultyCount := 0
+		for peer := range m.replicaCount {
+			if s.replicas[peer].isFaulty {
+				faultyCount++
+			}
+		}
+		if faultyCount <= m.replicaCount-m.getMajority() {
+			visit(s)
+		}
+	}
+	m.visitMoves(&state, index, visitIfPermitted)
+	m.visitSeals(&state, index, visitIfPermitted)
+}
+
+func (m *generationModel) visitMoves(state *modelState, index int, visit func(*modelState, modelFaultKind)) {
+	s := *state
+	replica := &s.replicas[index]
+	s.restartProcess(index, true)
+	visit(&s, faultRestart)
+	for _, kind := range []modelFaultKind{faultMove, faultMoveEmpty} {
+		s = *state
+		if replica.active.status != modelRecovering || replica.active.isPolling {
+			s.copyToFormerMachine(index)
+		}
+		if kind == faultMoveEmpty {
+			replica.active, replica.isFaulty = modelProcess{}, true
+		}
+		s.restartProcess(index, false)
+		visit(&s, kind)
+	}
+	if s = *state; replica.former.status != modelAbsent {
+		s.swapProcesses(index)
+		replica.isFaulty = true
+		visit(&s, faultResume)
+		s.restartProcess(index, true)
+		visit(&s, faultReturn)
+	}
+}
+
+func (m *generationModel) visitSeals(state *modelState, index int, visit func(*modelState, modelFaultKind)) {
+	if state.replicas[index].active.status != modelVerified {
+		return
+	}
+	for mask := range uint(1) << m.replicaCount {
+		if mask>>index&1 != 0 || bits.OnesCount(mask) != m.getMajority()-1 {
+			continue
+		}
+		s := *state
+		if m.keepsWatermarkAtSeal {
+			s.restartProcess(index, true)
+			s.copyToFormerMachine(index)
+		}
+		active := &s.replicas[index].active
+		active.status, active.sealedGeneration, active.previousGenerations = modelSealed, active.generations[index], active.generations
+		for peer := range m.replicaCount {
+			s.replicas[peer].relations[index].isSealWitness = mask>>peer&1 != 0
+		}
+		visit(&s, faultSeal)
+		s.copyToFormerMachine(index)
+		visit(&s, faultSealAndCopy)
+	}
+}
