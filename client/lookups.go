@@ -63,7 +63,8 @@ func (o Operations) GetReservation(ctx context.Context, reservationID reservatio
 }
 
 // Read submits any number of read-only events, in concurrent requests of MaxEventCount, and returns
-// one result per event. Only the events of one request see the same state.
+// one result per event. Only the events of one request see the same state. A lookup that exceeds the
+// cluster's work limit is sent again in a later request, a bounded number of times.
 func (o Operations) Read(ctx context.Context, events []reservation.Event) ([]reservation.Result, error) {
 	for index := range events {
 		if operation := events[index].Operation; !operation.IsReadOnly() {
@@ -74,14 +75,14 @@ func (o Operations) Read(ctx context.Context, events []reservation.Event) ([]res
 		return nil, nil
 	}
 	if len(events) <= MaxEventCount {
-		return o.submitter.Submit(ctx, events...)
+		return o.submitLookups(ctx, events)
 	}
 	results := make([]reservation.Result, len(events))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReadCount)
 	for start := 0; start < len(events); start += MaxEventCount {
 		group.Go(func() error {
-			requestResults, err := o.submitter.Submit(ctx, events[start:min(start+MaxEventCount, len(events))]...)
+			requestResults, err := o.submitLookups(ctx, events[start:min(start+MaxEventCount, len(events))])
 			copy(results[start:], requestResults)
 			return err
 		})

@@ -27,6 +27,7 @@ Further cases that the search found:
 | `import` exited 0 although a seat to block was held; it went on sale again at the expiry. | `TestImportReportsWhatItDidNotDo` |
 | A query string on a write was ignored, and a repeated query parameter kept its first value. | `TestBadInputIsNamed` |
 | TypeScript encoded an undefined show, seat, timeout or recipient as 0. `getReservation` could omit a seat of more than 64. | `operations.test.ts` |
+| A show's listing took every failed section lookup for an absent section, which includes the new `work_limit_exceeded`. | `TestShowNeverOmitsASectionThatExceededTheWorkLimit` |
 | Once a show can be deleted and imported again, a cached label names another seat. | `TestLabelsOfADeletedShowAreNotReused` |
 
 The Go client's operations take positional arguments and reread a large reservation; the search found nothing there.

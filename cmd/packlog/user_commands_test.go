@@ -70,6 +70,7 @@ func TestUserCommandsRunASale(t *testing.T) {
 func TestAdminCommands(t *testing.T) {
 	s := newUserShell(t, fakecluster.GatewayOptions{})
 	s.expect(0, "inventory create-show --show 2 --customer-limit 2 --paused")
+	s.expect(exitCodeRejected, "inventory create-show --show 1 --customer-limit 2 --paused", "show_conflict")
 	s.expect(0, "inventory create-section --show 2 --section-id 0 --capacity 10 --row-length 5")
 	s.expect(0, "inventory create-section --show 2 --section-id 4 --capacity 10 --pool")
 	s.expect(0, "inventory set-capacity --show 2 --section-id 4 --capacity 30")

@@ -88,6 +88,8 @@ func (s *Service) GetShow(ctx context.Context, showID uint32) (Show, error) {
 		if result := &results[sectionID]; result.Status.IsSuccess() {
 			show.Sections = append(show.Sections, Section{SectionID: sectionID, Availability: result.GetAvailability()})
 			locations = append(locations, location{show: showID, section: sectionID})
+		} else if result.Status != reservation.StatusSectionNotFound {
+			return Show{}, client.NewRejectionError(reservation.OperationLookupAvailability, result)
 		}
 	}
 	labels, err := s.labels.getLabels(ctx, locations)
