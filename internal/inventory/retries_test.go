@@ -87,7 +87,8 @@ func TestRedeliveredTransferDoesNotUndoItsReturn(t *testing.T) {
 	h.sellSeats(seats, alice)
 	h.expectOK(reservation.NewTransfer(seats, alice, bob, bob), reservation.NewTransfer(seats, bob, alice, alice))
 	h.expectStatus(reservation.StatusReservationEnded, reservation.NewTransfer(seats, alice, bob, bob))
-	h.expectOK(reservation.NewTransfer(seats, alice, carol, bob))
+	h.expectOK(reservation.NewTransfer(seats, alice, carol, bob), reservation.NewTransfer(seats, carol, bob, bob))
+	h.expectStatus(reservation.StatusNotOwner, reservation.NewTransfer(seats, alice, bob, bob))
 }
 
 func TestOtherCustomerCannotUseAReservation(t *testing.T) {

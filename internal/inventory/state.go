@@ -100,7 +100,7 @@ type ticket struct {
 	// ticket's leaf of the deadline tree is due, which saves the next hold a cache miss.
 	Expiry uint32
 	// HeldAt is the start of a hold in Unix seconds. An expired ticket is not deleted before it, which
-	// findRetainingExpiry uses. In a sold ticket, see originHasUserDataHash.
+	// findRetainingExpiry uses. In a sold ticket, see originTransfer and originHasUserDataHash.
 	HeldAt    uint32
 	State     reservation.SeatState // 0 in a free ticket.
 	IsCounted bool                  // The ticket has a customerLink.
@@ -113,7 +113,7 @@ const (
 	originLineMask        = 1<<9 - 1 // 1 + the order line index of a best available hold, or 0.
 	originJoinsPrevious   = 1 << 9   // The same event held the previous seat.
 	originJoinsNext       = 1 << 10  // The same event held the next seat.
-	originTransfer        = 1 << 11  // A transfer, not a hold.
+	originTransfer        = 1 << 11  // A transfer, not a hold. HeldAt is its hashTransfer.
 	originHasUserDataHash = 1 << 12  // HeldAt is a hash of the hold's user data.
 )
 

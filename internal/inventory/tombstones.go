@@ -164,6 +164,11 @@ func computeTransferDigest(event *reservation.Event, seat uint32) reservation.ID
 	return computeDigest(binary.LittleEndian.AppendUint64(data, makeKey(event.Section, seat)))
 }
 
+func hashTransfer(event *reservation.Event, seat uint32) uint32 {
+	digest := computeTransferDigest(event, seat)
+	return binary.LittleEndian.Uint32(digest[:])
+}
+
 // findTransferredSeat returns the index that seat got in the target, if it was ever transferred there
 // from the event's source.
 func (m *Machine) findTransferredSeat(event *reservation.Event, showIndex, seat uint32) (uint32, bool) {

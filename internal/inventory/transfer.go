@@ -76,8 +76,14 @@ func (m *Machine) selectReceivedTickets(event *reservation.Event, s *section) []
 		}
 	}
 	selected, targetCount := m.selectTickets(&received, s, &event.TargetReservationID)
-	if targetCount != len(selected) || !m.areAllInState(selected, reservation.SeatSold) {
+	if targetCount != len(selected) {
 		return nil
+	}
+	for offset, index := range selected {
+		// The target may have lost the ticket, and got its seat again in another way.
+		if t := m.tickets.get(index); t.Origin != originTransfer || t.HeldAt != hashTransfer(event, event.Seat+uint32(offset)) {
+			return nil
+		}
 	}
 	return selected
 }
@@ -166,7 +172,7 @@ func (m *Machine) moveTicket(event *reservation.Event, source, target *ticketOwn
 	if m.rulesVersion != wire.RulesVersion0 {
 		m.addTicketTombstone(source, t)
 		m.addTransferTombstone(event, showIndex, sourceSeat, targetSeat)
-		origin = originTransfer
+		origin, t.HeldAt = originTransfer, hashTransfer(event, sourceSeat)
 	}
 	m.unlinkFromReservation(source, t.Links, 1)
 	m.linkToReservation(target, index, t)

@@ -42,6 +42,7 @@ type ticket struct {
 	// The hold that created the ticket. holdQuantity is 0 after a transfer.
 	holdSeat, holdQuantity uint32
 	holdUserData           [32]byte
+	transfer               transferKey // The one that brought the ticket, if any.
 }
 
 // transferKey is the transfer of one seat.

@@ -25,7 +25,7 @@ func (m *Model) findReceived(event reservation.Event) []*ticket {
 	}
 	event.Seat = targetSeats[0]
 	received := m.findOwned(event, event.TargetReservationID)
-	isReceived := func(t *ticket, seat uint32) bool { return t.seat == seat && t.state == reservation.SeatSold }
+	isReceived := func(t *ticket, seat uint32) bool { return t.seat == seat && t.transfer.sourceID == event.ReservationID }
 	if !slices.EqualFunc(received, targetSeats, isReceived) {
 		return nil
 	}
@@ -84,9 +84,10 @@ func (m *Model) transferSeats(event reservation.Event) reservation.Result {
 		copied.reservationID, copied.customerID = event.TargetReservationID, event.CustomerID
 		copied.seat, copied.line, copied.holdQuantity = renumbered.Seat+uint32(offset), noLine, 0
 		copied.replaceUserData(event)
+		copied.transfer = transferKey{t.seatKey, event.ReservationID, event.TargetReservationID}
 		moved = append(moved, copied)
 		m.lostTickets = append(m.lostTickets, *t)
-		m.transfers[transferKey{t.seatKey, event.ReservationID, event.TargetReservationID}] = copied.seat
+		m.transfers[copied.transfer] = copied.seat
 	}
 	m.deleteTickets(event, event.ReservationID)
 	m.deleteTickets(renumbered, event.TargetReservationID)
