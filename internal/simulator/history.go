@@ -9,6 +9,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/inventory"
 	"github.com/palomar-seats/packlog/internal/model"
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/saleaudit"
+	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -16,6 +18,7 @@ import (
 // the results of the reference model, and what the client was told.
 type history struct {
 	model         *model.Model
+	auditor       *saleaudit.Auditor
 	sessions      map[uint64]*sessionRecord
 	keyedRequests map[requestKey]*requestRecord
 	// keylessRequests is indexed by the bytes of the events.
@@ -44,8 +47,10 @@ type requestRecord struct {
 }
 
 func newHistory(limits inventory.Limits, counters *Counters) history {
+	auditStore := statestore.New(statestore.Options{ChunkSize: 1024, UseHeap: true})
 	return history{
 		model:           model.New(limits.ExpiredRetentionSeconds),
+		auditor:         saleaudit.New(inventory.New(auditStore, limits)),
 		sessions:        map[uint64]*sessionRecord{},
 		keyedRequests:   map[requestKey]*requestRecord{},
 		keylessRequests: map[string]*requestRecord{},
@@ -64,6 +69,7 @@ func (h *history) registerSession(session *sessionRecord, id uint64) {
 // checkPrepare checks the replies to every batch of a newly committed prepare.
 func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.ResultPack) {
 	h.model.SetTime(prepare.Timestamp)
+	h.auditor.BeginPrepare(prepare.Op, prepare.Timestamp, prepare.RulesVersion)
 	packIndex := 0
 	for _, pack := range prepare.Packs() {
 		header, batches, err := h.packDecoder.Decode(pack)
@@ -134,6 +140,21 @@ func (h *history) applyRequest(op uint64, batch *multibatch.Batch, request *requ
 		failf("op %d applies request %#x/%d, which its client reported as not applied", op, batch.Session, batch.Sequence)
 	}
 	request.op, request.results = op, eventview.ViewResultBytes(h.model.Execute(eventview.ViewEvents(request.events), batch.Privileged))
+	h.auditRequest(op, request, batch.Privileged)
+}
+
+// auditRequest checks the results by properties that, unlike the model, do not depend on the rules.
+func (h *history) auditRequest(op uint64, request *requestRecord, isPrivileged bool) {
+	results, violations := h.auditor.Execute(eventview.ViewEvents(request.events), isPrivileged)
+	if len(violations) > 0 {
+		failf("op %d: %v", op, violations[0])
+	}
+	for index, expected := range eventview.ViewResults(request.results) {
+		results[index].Sequence = expected.Sequence
+		if results[index] != expected {
+			failf("op %d: the audited result of event %d is %+v, but the model gives %+v", op, index, results[index], expected)
+		}
+	}
 }
 
 // checkCompletion checks what a client reports for a request of session.
