@@ -183,16 +183,23 @@ func BenchmarkOnSale(b *testing.B) {
 		showCount, requestCount int
 		customerLimit           uint32
 		isRecording             bool
+		refundCount             int
 	}{
 		{name: "seats=1M", showCount: 10, requestCount: 500},
 		{name: "seats=10M", showCount: 100, requestCount: 500},
 		{name: "small_prepares", showCount: 100, requestCount: 50},
 		{name: "customer_limit", showCount: 100, requestCount: 500, customerLimit: reservation.MaxCustomerLimit},
 		{name: "recording", showCount: 100, requestCount: 500, isRecording: true},
+		{name: "tombstones", showCount: 100, requestCount: 500, refundCount: 1_000_000},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			traffic := newOnSaleTraffic(b, c.showCount, c.customerLimit)
 			traffic.SetChangeRecording(c.isRecording)
+			for index := range c.refundCount {
+				seats, id := reservation.Seats{Show: uint32(index % c.showCount), Quantity: 1}, traffic.drawID()
+				traffic.addRequest(newHold(seats, id), reservation.NewConfirm(seats, id), reservation.NewRefund(seats, id))
+				traffic.executePrepare()
+			}
 			for range 2000 {
 				traffic.executeRandomPrepare(500)
 			}
