@@ -32,7 +32,7 @@ func buySeats(ctx context.Context, addresses []string) error {
 	if err != nil {
 		return err
 	}
-	// Store the order ID before the hold: repeating a step with it never takes seats twice.
+	// Store the order ID before the hold: repeating the same call with it takes no seats twice.
 	order, customer := reservation.NewID(), reservation.NewID()
 	held, err := c.HoldBestAvailable(ctx, 2, section, 2, order, customer, 600)
 	if err != nil {
