@@ -127,6 +127,12 @@ func (a *Auditor) checkAdministration(event reservation.Event) string {
 	hasHoldLimit := show.HoldLimitSeconds == cmp.Or(event.TimeoutSeconds, reservation.MaxTimeoutSeconds)
 	isInState := true
 	switch event.Operation {
+	case reservation.OperationCreateShow:
+		saleState := reservation.SaleOpen
+		if event.Flags&reservation.FlagPaused != 0 {
+			saleState = reservation.SalePaused
+		}
+		isInState = show.SaleState == saleState && show.CustomerLimit == event.Value && hasHoldLimit
 	case reservation.OperationSetSaleState:
 		isInState = uint32(show.SaleState) == event.Value
 	case reservation.OperationSetCustomerLimit:
