@@ -107,7 +107,7 @@ func (c *Cursor) Read() (blocks []byte, mustWait bool, err error) {
 	f.encodePublished()
 	found := f.readRecorded(c.nextOp, &c.buffer)
 	if len(found.data) == 0 {
-		return c.readReplayed()
+		return c.readReplayed(completedOp)
 	}
 	c.stopReplay()
 	c.nextOp = found.nextOp
@@ -144,15 +144,15 @@ func (c *Cursor) advanceReplay() (hasArrived, mustWait bool, err error) {
 	return false, false, nil
 }
 
-// readReplayed executes about one page of changes again.
-func (c *Cursor) readReplayed() (blocks []byte, mustWait bool, err error) {
+// readReplayed executes about one page of changes again, up to completedOp.
+func (c *Cursor) readReplayed(completedOp uint64) (blocks []byte, mustWait bool, err error) {
 	if hasArrived, mustWait, err := c.advanceReplay(); !hasArrived {
 		return nil, mustWait, err
 	}
 	state, options := c.replayer.state, &c.feed.options
 	c.buffer = c.buffer[:0]
 	// Stopping at the end of a read delivers every op before one that is unreadable.
-	for len(c.buffer) == 0 || len(c.buffer) < options.PageSize && len(c.replayer.unapplied) > 0 {
+	for len(c.buffer) == 0 || len(c.buffer) < options.PageSize && len(c.replayer.unapplied) > 0 && c.nextOp <= completedOp {
 		if isApplied, err := c.replayer.applyNext(true); !isApplied || err != nil {
 			return nil, true, err
 		}
@@ -188,14 +188,16 @@ func (c *Cursor) readSnapshotBlocks(completedOp uint64) (blocks []byte, mustWait
 func (c *Cursor) encodeSnapshot(yield func([]byte) bool) {
 	state, options := c.replayer.state, &c.feed.options
 	c.encoder.Begin(changestream.Header{
-		ClusterID: options.Source.ClusterID, Op: state.Head.Op, Timestamp: state.Head.Timestamp, IsSnapshot: true,
+		ClusterID: options.Source.ClusterID, Op: state.Head.Op, Timestamp: state.Head.GetCalendarTime(),
+		IsSnapshot: true,
 	})
 	blocks, isReading := c.buffer[:0], true
 	state.Inventory.ForEachTicket(func(change *inventory.Change) {
 		if !isReading {
 			return
 		}
-		blocks = c.encoder.AppendChange(blocks, &change.Event, change.State, change.ExpiresAt)
+		expiresAt := state.Head.CalendarOffset.ConvertExpiry(change.ExpiresAt)
+		blocks = c.encoder.AppendChange(blocks, &change.Event, change.State, expiresAt)
 		if len(blocks) >= options.PageSize {
 			isReading, blocks = yield(blocks), blocks[:0]
 		}

@@ -149,10 +149,10 @@ func appendChanges(
 	output []byte, encoder *changestream.Encoder, clusterID wire.ClusterID, header *wire.PrepareHeader,
 	changes []inventory.Change,
 ) []byte {
-	encoder.Begin(changestream.Header{ClusterID: clusterID, Op: header.Op, Timestamp: header.Timestamp})
+	encoder.Begin(changestream.Header{ClusterID: clusterID, Op: header.Op, Timestamp: header.GetCalendarTime()})
 	for index := range changes {
 		change := &changes[index]
-		output = encoder.AppendChange(output, &change.Event, change.State, change.ExpiresAt)
+		output = encoder.AppendChange(output, &change.Event, change.State, header.CalendarOffset.ConvertExpiry(change.ExpiresAt))
 	}
 	return encoder.Finish(output)
 }

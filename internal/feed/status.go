@@ -25,7 +25,7 @@ func (f *Feed) GetStatus() changestream.FeedStatus {
 			consumer.LagOpCount = completed.Op + 1 - record.NextOp
 			consumer.RetentionUsedPercent = f.computeRetentionUsedPercent(record.NextOp)
 			if record.Timestamp != 0 {
-				consumer.LagSeconds = uint64(max(completed.Timestamp-record.Timestamp, 0) / int64(time.Second))
+				consumer.LagSeconds = uint64(max(completed.GetCalendarTime()-record.Timestamp, 0) / int64(time.Second))
 			}
 		}
 		// Until the archive is listed, an offset that only the archive has would look lost.
@@ -73,5 +73,5 @@ func (f *Feed) findTimestamp(op uint64) (timestamp int64, exists bool) {
 	if err != nil {
 		return 0, false
 	}
-	return prepares[0].Timestamp, true
+	return prepares[0].GetCalendarTime(), true
 }
