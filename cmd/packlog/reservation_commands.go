@@ -79,7 +79,8 @@ the command addresses the whole reservation; the seat flags select a part.`,
 	}
 	var isExpiredOnly bool
 	if operation == reservation.OperationRelease {
-		command.Flags().BoolVar(&isExpiredOnly, "expired", false, "remove only the expired holds, so that the rest can be confirmed")
+		command.Flags().BoolVar(&isExpiredOnly, "expired", false,
+			"remove only the expired holds, so that the rest can be confirmed")
 	}
 	if addFlags != nil {
 		addFlags(command, &flags.event)

@@ -20,7 +20,8 @@ func newFullTableFixture(t *testing.T) *fixture {
 	f := newFixture(t, limits, newInventory)
 	f.rulesVersion = wire.RulesVersion1
 	events := []reservation.Event{reservation.NewCreateShow(1, 0), reservation.NewCreateSection(1, 0, 1000)}
-	f.executeBatches(multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true, Events: eventview.ViewEventBytes(events)})
+	setup := multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true, Events: eventview.ViewEventBytes(events)}
+	f.executeBatches(setup)
 	return f
 }
 
@@ -78,7 +79,8 @@ func TestFullKeyTableRefusesOnlyHolds(t *testing.T) {
 	for _, event := range []reservation.Event{
 		reservation.NewExtend(newSeat(0), id, 3600), reservation.NewConfirm(newSeat(0), id),
 		reservation.NewConfirm(newSeat(1), id), reservation.NewRelease(newSeat(2), id), reservation.NewRefund(newSeat(0), id),
-		reservation.NewTransfer(newSeat(1), id, reservation.ID{2}, id), reservation.NewSetSaleState(1, reservation.SalePaused),
+		reservation.NewTransfer(newSeat(1), id, reservation.ID{2}, id),
+		reservation.NewSetSaleState(1, reservation.SalePaused),
 	} {
 		batch := newKeyedEvents(fmt.Sprint("finish", len(batches)), event)
 		batches, replies = append(batches, batch), append(replies, f.requireSuccess(batch))
@@ -89,7 +91,8 @@ func TestFullKeyTableRefusesOnlyHolds(t *testing.T) {
 
 	// The first overflow key lasts until exactly overflowEntryCount later ones have followed it.
 	for index := len(batches); index < overflowEntryCount; index++ {
-		f.requireStatus(newKeyedEvents(fmt.Sprint("later", index), reservation.NewRelease(newSeat(2), id)), multibatch.StatusApplied)
+		later := newKeyedEvents(fmt.Sprint("later", index), reservation.NewRelease(newSeat(2), id))
+		f.requireStatus(later, multibatch.StatusApplied)
 	}
 	for index, batch := range batches {
 		f.requireDuplicate(batch, replies[index])

@@ -119,7 +119,7 @@ func TestSessionPoolGrowsToTheConcurrencyAndShrinks(t *testing.T) {
 			outcomes = append(outcomes, h.submitKeyless())
 		}
 		h.answerAllPacks(0)
-		hasFailure := slices.ContainsFunc(outcomes, func(outcome *submissionOutcome) bool { return *outcome != appliedOutcome })
+		hasFailure := slices.ContainsFunc(outcomes, func(o *submissionOutcome) bool { return *o != appliedOutcome })
 		requireEqual(t, "a request has failed", hasFailure, false)
 	}
 	requireEqual(t, "registration count", h.gateway.pool.registrationCount, concurrency)

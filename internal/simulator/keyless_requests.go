@@ -23,7 +23,8 @@ func (s *simulation) submitKeylessRequest() {
 	complete := func(reply multibatch.Reply, err error) { checkKeylessCompletion(request, &reply, err) }
 	node := drawOneOf(s.random, s.gateways...)
 	node.dispatch(func() {
-		if err := node.core.Submit(s.now, multibatch.Batch{Kind: multibatch.KindRequest, Events: events}, complete); err != nil {
+		err := node.core.Submit(s.now, multibatch.Batch{Kind: multibatch.KindRequest, Events: events}, complete)
+		if err != nil {
 			complete(multibatch.Reply{}, err)
 		}
 		node.poll()

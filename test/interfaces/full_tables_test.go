@@ -35,7 +35,8 @@ func startOperationCaller(t *testing.T, overrides ...string) operationCaller {
 
 // post returns the response's body. An empty key sends no Idempotency-Key.
 func (c operationCaller) post(operation, key string, seatIndex int, id reservation.ID) (string, error) {
-	body := fmt.Sprintf(`{"show":%d,"section_id":0,"seat_index":%d,"reservation_id":"%v"}`, localcluster.SampleShow, seatIndex, id)
+	body := fmt.Sprintf(`{"show":%d,"section_id":0,"seat_index":%d,"reservation_id":"%v"}`,
+		localcluster.SampleShow, seatIndex, id)
 	url := "http://" + c.cluster.Config.Gateways[0].HTTPAddress + "/v1/operations/" + operation
 	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, url, strings.NewReader(body))
 	if err != nil {
