@@ -21,6 +21,11 @@ const (
 	TableLabels
 	// TableTombstones counts the records of sales that have ended.
 	TableTombstones
+	// TableSessions, TableReplyCacheBytes and TableIdempotencyKeyBytes are the tables of docs/sessions.md.
+	// They never cause StatusStateFull.
+	TableSessions
+	TableReplyCacheBytes
+	TableIdempotencyKeyBytes
 )
 
 var tableNames = nameTable{
@@ -31,6 +36,10 @@ var tableNames = nameTable{
 	TableTickets:    "tickets",
 	TableLabels:     "labels",
 	TableTombstones: "tombstones",
+
+	TableSessions:            "sessions",
+	TableReplyCacheBytes:     "reply_cache_bytes",
+	TableIdempotencyKeyBytes: "idempotency_key_bytes",
 }
 
 // IsValid reports whether the table is defined.
@@ -49,7 +58,7 @@ func (table *Table) UnmarshalText(text []byte) error {
 
 // NewRaiseLimit raises the limit of a table (Event.Value) to limit (the first 8 bytes of
 // Event.UserData). A limit below the current one, or above the table's ceiling, is rejected with
-// StatusLimitOutOfRange.
+// StatusLimitOutOfRange. For TableSessions and the later tables it must be the only event of its request.
 func NewRaiseLimit(table Table, limit uint64) Event {
 	event := Event{Operation: OperationRaiseLimit, Value: uint32(table)}
 	binary.LittleEndian.PutUint64(event.UserData[:], limit)

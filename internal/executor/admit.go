@@ -4,12 +4,18 @@ import "github.com/palomar-seats/packlog/internal/multibatch"
 
 // sessionSummary describes the session table after a prepare.
 type sessionSummary struct {
-	sessionCount              int
-	replyCacheBytes, deadline int64
+	sessionCount                        int
+	replyCacheBytes, deadline           int64
+	maxSessionCount, maxReplyCacheBytes int64
 }
 
 func (e *Executor) summarizeSessions() sessionSummary {
-	return sessionSummary{e.sessions.GetSessionCount(), e.sessions.GetReplyCacheBytes(), e.sessions.GetNextDeadline()}
+	summary := sessionSummary{
+		sessionCount: e.sessions.GetSessionCount(), replyCacheBytes: e.sessions.GetReplyCacheBytes(),
+		deadline: e.sessions.GetNextDeadline(),
+	}
+	summary.maxSessionCount, summary.maxReplyCacheBytes = e.sessions.GetLimits()
+	return summary
 }
 
 // Admit is the second stage: it applies the session rules to a decoded prepare, which decides the
@@ -30,6 +36,9 @@ func (e *Executor) Admit(task *Task) {
 		switch batch := &batches[index]; batch.kind {
 		case multibatch.KindRequest:
 			batch.status, batch.location = e.sessions.Admit(&batch.Request, batch.getResultsSize())
+			if task.isLimitRaise(index) {
+				e.admitLimitRaise(task.raises[index])
+			}
 		case multibatch.KindOpenSession:
 			openings[0].session, batch.status = e.sessions.Open(batch.Session, openings[0].secretHash)
 			openings = openings[1:]

@@ -30,6 +30,11 @@ type StateMachine interface {
 	Prefetch(commands []byte)
 	// Execute applies one batch and overwrites every byte of results, one result per event.
 	Execute(commands, results []byte, privileged bool)
+	// ParseLimitRaise returns the limit that one batch's events raise and its new value, or 0. It belongs to
+	// the Decode stage.
+	ParseLimitRaise(events []byte) (session.Limit, uint64)
+	// ExecuteLimitRaise replaces Execute for such a batch of a privileged session.
+	ExecuteLimitRaise(commands, results []byte, outcome session.RaiseOutcome)
 	// IsRefusable reports whether one batch's commands may be refused because the key table is full.
 	IsRefusable(commands []byte) bool
 	// HasSuccess reports whether one batch's results say that any of its events has succeeded.
@@ -62,7 +67,6 @@ type Statistics struct {
 // Executor applies prepares in log order. Each stage allows one caller at a time. GetNextDeadline and
 // GetStatistics belong to the Apply stage.
 type Executor struct {
-	limits       session.Limits
 	sessions     *session.Table
 	replies      session.Replies
 	keys         *session.KeyTable
@@ -84,13 +88,14 @@ func New(store *statestore.Store, limits session.Limits, stateMachine StateMachi
 		panic(fmt.Sprintf("executor: invalid session limits: %v", err))
 	}
 	sessions := session.NewTable(store, limits)
-	return &Executor{
-		limits:       limits,
+	e := &Executor{
 		sessions:     sessions,
 		replies:      sessions.GetReplies(),
 		keys:         session.NewKeyTable(store, limits),
 		stateMachine: stateMachine,
 	}
+	e.appliedSessions = e.summarizeSessions()
+	return e
 }
 
 // Execute runs all stages of a prepare. With hasReplies it returns one result pack per
@@ -114,11 +119,14 @@ func (e *Executor) Apply(task *Task) {
 		batch := &task.batches[index]
 		size := batch.getResultsSize()
 		results := task.results[resultsOffset:][:size:size]
-		if batch.kind == multibatch.KindOpenSession {
+		switch commands := task.commands[commandsStart:batch.commandsEnd]; {
+		case batch.kind == multibatch.KindOpenSession:
 			multibatch.PutOpenSessionResult(results, openings[0].session)
 			openings = openings[1:]
-		} else {
-			e.applyBatch(batch, task.commands[commandsStart:batch.commandsEnd], results)
+		case task.isLimitRaise(index):
+			e.applyLimitRaise(batch, task.raises[index], commands, results)
+		default:
+			e.applyBatch(batch, commands, results)
 		}
 		if task.hasReplies && batch.status.HasResults() {
 			resultsOffset += size
@@ -170,6 +178,7 @@ func (e *Executor) GetNextDeadline() int64 {
 // Reload must be called after the store was reset or loaded, while no stage runs.
 func (e *Executor) Reload() {
 	e.appliedSessions = e.summarizeSessions()
+	e.keys.Reload()
 	e.stateMachine.Reload()
 }
 

@@ -35,6 +35,11 @@ func (m *counterMachine) BeginPrepare(_ uint64, timestamp int64, _ wire.RulesVer
 }
 func (m *counterMachine) Compile(commands, events []byte) []byte { return append(commands, events...) }
 func (m *counterMachine) Prefetch([]byte)                        {}
+
+func (*counterMachine) ParseLimitRaise([]byte) (session.Limit, uint64) { return 0, 0 }
+
+func (*counterMachine) ExecuteLimitRaise([]byte, []byte, session.RaiseOutcome) {}
+
 func (*counterMachine) AppendTableUsages(usages []statestore.TableUsage) []statestore.TableUsage {
 	return usages
 }

@@ -23,9 +23,9 @@ func (u *TableUsages) CopyEntries() []statestore.TableUsage { return slices.Clon
 func (e *Executor) collectTableUsages(statistics *Statistics) {
 	overflowKeyBytes, maxOverflowKeyBytes := e.keys.GetOverflowBytes()
 	usages := append(statistics.Tables.entries[:0],
-		newTableUsage("sessions", int64(statistics.SessionCount), int64(e.limits.MaxSessionCount)),
-		newTableUsage("reply_cache_bytes", statistics.ReplyCacheBytes, e.limits.ReplyCacheBytes),
-		newTableUsage("idempotency_key_bytes", statistics.KeyTableBytes, e.limits.KeyTableBytes),
+		newTableUsage("sessions", int64(statistics.SessionCount), e.appliedSessions.maxSessionCount),
+		newTableUsage("reply_cache_bytes", statistics.ReplyCacheBytes, e.appliedSessions.maxReplyCacheBytes),
+		newTableUsage("idempotency_key_bytes", statistics.KeyTableBytes, e.keys.GetLimit()),
 		newTableUsage("overflow_key_bytes", overflowKeyBytes, maxOverflowKeyBytes),
 	)
 	statistics.Tables.count = len(e.stateMachine.AppendTableUsages(usages))

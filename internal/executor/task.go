@@ -25,9 +25,10 @@ type Task struct {
 	hasReplies          bool
 	packs               []decodedPack
 	malformedBatchCount int
-	batches             []decodedBatch   // Of the well-formed packs.
-	commands            []byte           // The compiled events of all batches.
-	openings            []sessionOpening // One per batch of multibatch.KindOpenSession.
+	batches             []decodedBatch      // Of the well-formed packs.
+	commands            []byte              // The compiled events of all batches.
+	openings            []sessionOpening    // One per batch of multibatch.KindOpenSession.
+	raises              map[int]*limitRaise // By index in batches. It is nil in nearly every task.
 	sessions            sessionSummary
 	// results holds those of the batches whose status has results, without gaps. Without hasReplies,
 	// each batch overwrites those of the previous one.
@@ -100,6 +101,9 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch) {
 		decoded.Session, decoded.Sequence, decoded.LowestUnanswered = batch.Session, batch.Sequence, batch.LowestUnanswered
 		decoded.Digest, decoded.commandsEnd = multibatch.ComputeEventsDigest(batch.Events), uint32(len(commands))
 		decoded.kind, decoded.eventCount, decoded.isPrivileged = batch.Kind, uint8(batch.GetEventCount()), batch.Privileged
+		if batch.Privileged && decoded.eventCount == 1 {
+			e.decodeLimitRaise(task, firstIndex+index, batch)
+		}
 	}
 	task.commands = commands
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/eventview"
+	"github.com/palomar-seats/packlog/internal/session"
 	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -27,7 +28,8 @@ type Machine struct {
 	capacityState
 	limits                Limits // As configured. tableLimits has the current ones.
 	tableLimits, ceilings tableLimits
-	fullTable             reservation.Table // See rejectAsFull.
+	fullTable             reservation.Table    // See rejectAsFull.
+	raiseOutcome          session.RaiseOutcome // See ExecuteLimitRaise.
 	work                  workMeter
 	retention             retention // See findRefreshedReservation.
 	undo                  undoLog

@@ -57,6 +57,8 @@ func (m *Machine) raiseLimit(event *reservation.Event) reservation.Status {
 	switch {
 	case table == 0:
 		return reservation.StatusInvalidValue
+	case table > lastTable:
+		return raiseStatuses[m.raiseOutcome]
 	case limit < m.tableLimits[table] || limit > m.ceilings[table]:
 		return reservation.StatusLimitOutOfRange
 	case limit == m.tableLimits[table]:

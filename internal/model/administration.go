@@ -98,9 +98,10 @@ func deleteKeysOfShow[Key showKey, Value any](entries map[Key]Value, show uint32
 	maps.DeleteFunc(entries, func(key Key, _ Value) bool { return key.getShow() == show })
 }
 
-// raiseLimit rejects every limit, because each is below that of the model's unbounded tables.
+// raiseLimit rejects every limit, because each is below that of the model's unbounded tables. The
+// limits of the session tables belong to the executor.
 func raiseLimit(event reservation.Event) reservation.Status {
-	if table, _ := event.GetRaisedLimit(); table == 0 {
+	if table, _ := event.GetRaisedLimit(); table == 0 || table >= reservation.TableSessions {
 		return reservation.StatusInvalidValue
 	}
 	return reservation.StatusLimitOutOfRange

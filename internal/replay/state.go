@@ -37,6 +37,7 @@ func NewState(limits config.Limits) *State {
 		ReplyCacheBytes: int64(limits.ReplyCacheBytes),
 		KeyWindow:       time.Duration(limits.IdempotencyKeyWindow),
 		KeyTableBytes:   int64(limits.IdempotencyKeyBytes),
+		IsRaisable:      true,
 	}, machine)}
 }
 

@@ -41,19 +41,27 @@ type keyRing struct {
 	headers *statestore.Array[keyHeader]
 	cells   *statestore.Array[keyCell]
 	buckets *statestore.Array[uint64] // Position of the newest entry plus one.
+	// The ring's part of those arrays.
+	headerIndex              int
+	firstCell, cellCount     int
+	firstBucket, bucketCount int
 }
 
-func newKeyRing(store *statestore.Store, headerID, cellsID, bucketsID uint32, byteCount int64) keyRing {
+func countKeyBuckets(cellCount int) int { return max(1, cellCount/cellsPerBucket) }
+
+// newKeyRing creates arrays that ringCount rings with byteCount in all can share. The ring has all of them.
+func newKeyRing(store *statestore.Store, arrayIDs [3]uint32, byteCount int64, ringCount int) keyRing {
 	cellCount := int(byteCount / keyCellSize)
 	return keyRing{
-		headers: statestore.NewArray[keyHeader](store, headerID, 1),
-		cells:   statestore.NewArray[keyCell](store, cellsID, cellCount),
-		buckets: statestore.NewArray[uint64](store, bucketsID, max(1, cellCount/cellsPerBucket)),
+		headers:   statestore.NewArray[keyHeader](store, arrayIDs[0], ringCount),
+		cells:     statestore.NewArray[keyCell](store, arrayIDs[1], cellCount),
+		buckets:   statestore.NewArray[uint64](store, arrayIDs[2], countKeyBuckets(cellCount)+ringCount-1),
+		cellCount: cellCount, bucketCount: countKeyBuckets(cellCount),
 	}
 }
 
 func (r *keyRing) getUsedCellCount() int {
-	header := r.headers.Get(0)
+	header := r.headers.Get(r.headerIndex)
 	return int(header.end - header.oldest)
 }
 
@@ -61,7 +69,7 @@ func getEntryCellCount(results []byte) int { return 1 + len(results)/keyCellSize
 
 // getMissingCellCount is positive if an entry with results does not fit.
 func (r *keyRing) getMissingCellCount(results []byte) int {
-	return r.getUsedCellCount() + getEntryCellCount(results) - r.cells.GetMaxLength()
+	return r.getUsedCellCount() + getEntryCellCount(results) - r.cellCount
 }
 
 // readEntry fills results and returns StatusDuplicate, unless the entry at position had other events.
@@ -78,7 +86,7 @@ func (r *keyRing) readEntry(position uint64, request *Request, results []byte) m
 
 // appendEntry adds an entry that fits.
 func (r *keyRing) appendEntry(request *Request, results []byte, expirySeconds uint32) {
-	header, bucket := r.headers.Mutate(0), r.buckets.Mutate(r.getBucketIndex(request))
+	header, bucket := r.headers.Mutate(r.headerIndex), r.buckets.Mutate(r.getBucketIndex(request))
 	entry := keyCell{
 		key:           [2]uint64{request.Session, request.Sequence},
 		fingerprint:   computeFingerprint(request, results),
@@ -100,18 +108,18 @@ func computeFingerprint(request *Request, results []byte) uint64 {
 }
 
 func (r *keyRing) getBucketIndex(request *Request) int {
-	return int(request.Session % uint64(r.buckets.GetMaxLength()))
+	return r.firstBucket + int(request.Session%uint64(r.bucketCount))
 }
 
 func (r *keyRing) getCellIndex(position uint64) int {
-	return int(position % uint64(r.cells.GetMaxLength()))
+	return r.firstCell + int(position%uint64(r.cellCount))
 }
 
 func (c *keyCell) isExpired(now int64) bool { return int64(c.expirySeconds)*int64(time.Second) <= now }
 
 // findEntry returns the position of the unexpired entry with the key of request.
 func (r *keyRing) findEntry(request *Request, now int64) (position uint64, exists bool) {
-	oldest := r.headers.Get(0).oldest
+	oldest := r.headers.Get(r.headerIndex).oldest
 	for next := *r.buckets.Get(r.getBucketIndex(request)); next > oldest; {
 		entry := r.cells.Get(r.getCellIndex(next - 1))
 		if entry.key == [2]uint64{request.Session, request.Sequence} {
@@ -128,14 +136,14 @@ func (r *keyRing) findEntry(request *Request, now int64) (position uint64, exist
 // evictEntries removes the entries that are expired at now until it has freed minCellCount cells or
 // none is left. It zeroes them: checkpoints omit zero chunks.
 func (r *keyRing) evictEntries(minCellCount int, now int64) {
-	for header := r.headers.Get(0); minCellCount > 0 && header.oldest < header.end; {
+	for header := r.headers.Get(r.headerIndex); minCellCount > 0 && header.oldest < header.end; {
 		entry := r.cells.Get(r.getCellIndex(header.oldest))
 		if !entry.isExpired(now) {
 			break
 		}
 		for range 1 + int(uint8(entry.fingerprint)) {
 			*r.cells.Mutate(r.getCellIndex(header.oldest)) = keyCell{}
-			r.headers.Mutate(0).oldest++
+			r.headers.Mutate(r.headerIndex).oldest++
 			minCellCount--
 		}
 	}

@@ -52,6 +52,12 @@ const (
 	arrayOverflowKeyHeader
 	arrayOverflowKeyCells
 	arrayOverflowKeyBuckets
+	arrayRaisedLimits
+	arrayExtendedSecretBuckets
+	arrayKeyRaises
+	arrayExtensionKeyHeaders
+	arrayExtensionKeyCells
+	arrayExtensionKeyBuckets
 )
 
 // Limits affect execution results, so every replica needs the same values.
@@ -73,6 +79,10 @@ type Limits struct {
 	// which can be evicted. Zero selects the default, which is part of the rules; tests choose smaller ones.
 	OverflowSessionCount int
 	OverflowKeyBytes     int64
+
+	// IsRaisable reserves the address space to raise MaxSessionCount, ReplyCacheBytes and KeyTableBytes. A
+	// cluster sets it. It is off by default because the simulator keeps its arrays on the heap.
+	IsRaisable bool
 }
 
 func (l Limits) getOverflowSessionCount() int {

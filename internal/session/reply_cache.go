@@ -50,16 +50,15 @@ type replyCache struct {
 	maxChargedCount   uint32
 }
 
-func newReplyCache(store *statestore.Store, limits Limits) replyCache {
-	maxChargedCount := int(limits.ReplyCacheBytes / segmentSize)
+func newReplyCache(store *statestore.Store, ceilings Limits) replyCache {
+	segmentCount := int(ceilings.ReplyCacheBytes/segmentSize) + ceilings.getSlotCount()
 	return replyCache{
 		headers:        statestore.NewArray[cacheHeader](store, arrayCacheHeader, 1),
-		segmentHeaders: statestore.NewArray[segmentHeader](store, arraySegmentHeaders, maxChargedCount+limits.getSlotCount()),
+		segmentHeaders: statestore.NewArray[segmentHeader](store, arraySegmentHeaders, segmentCount),
 		replies: Replies{
-			inlineAreas: statestore.NewArray[[inlineAreaSize]byte](store, arrayInlineReplies, limits.getSlotCount()),
-			segments:    statestore.NewArray[[segmentSize]byte](store, arraySegments, maxChargedCount+limits.getSlotCount()),
+			inlineAreas: statestore.NewArray[[inlineAreaSize]byte](store, arrayInlineReplies, ceilings.getSlotCount()),
+			segments:    statestore.NewArray[[segmentSize]byte](store, arraySegments, segmentCount),
 		},
-		maxChargedCount: uint32(maxChargedCount),
 	}
 }
 

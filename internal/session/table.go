@@ -51,12 +51,16 @@ type Request struct {
 
 // Table is the session table. BeginPrepare precedes the other calls of each prepare.
 type Table struct {
-	maxSessionCount int
+	limits          Limits // As configured.
+	raisedLimits    *statestore.Array[raisedLimits]
+	maxSessionCount int // The current limit.
 	idleTimeout     int64
 	headers         *statestore.Array[tableHeader]
 	records         *statestore.Array[record]
 	secrets         *statestore.Array[multibatch.SecretHash]
 	buckets         *statestore.Array[link] // By secret hash.
+	// extendedBuckets replaces buckets, whose number is fixed, for the slots of a raised limit.
+	extendedBuckets *statestore.Array[link]
 	cache           replyCache
 	overflowIDs     *statestore.Array[uint64]
 	now             int64
@@ -65,14 +69,18 @@ type Table struct {
 
 // NewTable adds the arrays of a session table to store. The limits must be valid.
 func NewTable(store *statestore.Store, limits Limits) *Table {
+	ceilings := limits.getCeilings()
+	extendedSlotCount := max(1, ceilings.getSlotCount()-limits.getSlotCount())
 	return &Table{
-		maxSessionCount: limits.MaxSessionCount,
+		limits:          limits,
+		raisedLimits:    statestore.NewArray[raisedLimits](store, arrayRaisedLimits, 1),
+		extendedBuckets: statestore.NewArray[link](store, arrayExtendedSecretBuckets, extendedSlotCount),
 		idleTimeout:     int64(limits.IdleTimeout),
 		headers:         statestore.NewArray[tableHeader](store, arrayTableHeader, 1),
-		records:         statestore.NewArray[record](store, arraySessions, limits.getSlotCount()),
-		secrets:         statestore.NewArray[multibatch.SecretHash](store, arraySecrets, limits.getSlotCount()),
+		records:         statestore.NewArray[record](store, arraySessions, ceilings.getSlotCount()),
+		secrets:         statestore.NewArray[multibatch.SecretHash](store, arraySecrets, ceilings.getSlotCount()),
 		buckets:         statestore.NewArray[link](store, arraySecretBuckets, limits.MaxSessionCount),
-		cache:           newReplyCache(store, limits),
+		cache:           newReplyCache(store, ceilings),
 		overflowIDs:     statestore.NewArray[uint64](store, arrayOverflowSessions, limits.getOverflowSessionCount()),
 	}
 }
@@ -80,6 +88,7 @@ func NewTable(store *statestore.Store, limits Limits) *Table {
 // BeginPrepare sets the logged time, in Unix nanoseconds, and reclaims a bounded number of expired sessions.
 func (t *Table) BeginPrepare(timestamp int64, rulesVersion wire.RulesVersion) {
 	t.now, t.hasOverflow = timestamp, rulesVersion >= wire.RulesVersion1
+	t.loadLimits()
 	t.sweepExpired()
 	t.cache.expectSessions(t.GetSessionCount())
 }
@@ -101,14 +110,11 @@ func (t *Table) Open(id uint64, secretHash multibatch.SecretHash) (uint64, multi
 		}
 		return id, multibatch.StatusApplied
 	}
-	for slot := *t.buckets.Get(t.getBucketIndex(&secretHash)); slot != 0; slot = t.records.Get(slot.getIndex()).next {
-		if *t.secrets.Get(slot.getIndex()) == secretHash {
-			if id = t.records.Get(slot.getIndex()).id; t.refreshSession(id) != nil {
-				return id, multibatch.StatusDuplicate
-			}
-			t.removeSession(slot.getIndex())
-			break
+	if slot := t.findSecret(&secretHash); slot != 0 {
+		if id = t.records.Get(slot.getIndex()).id; t.refreshSession(id) != nil {
+			return id, multibatch.StatusDuplicate
 		}
+		t.removeSession(slot.getIndex())
 	}
 	return t.registerSession(&secretHash)
 }
@@ -188,8 +194,34 @@ func (t *Table) getSecret(id uint64) *multibatch.SecretHash {
 	return t.secrets.Get(min(int(id&slotMask), t.secrets.GetMaxLength()-1))
 }
 
-func (t *Table) getBucketIndex(secretHash *multibatch.SecretHash) int {
-	return int(binary.LittleEndian.Uint64(secretHash[:]) % uint64(t.buckets.GetMaxLength()))
+func getBucketIndex(buckets *statestore.Array[link], secretHash *multibatch.SecretHash) int {
+	return int(binary.LittleEndian.Uint64(secretHash[:]) % uint64(buckets.GetMaxLength()))
+}
+
+// findSecret returns the slot with secretHash, or 0.
+func (t *Table) findSecret(secretHash *multibatch.SecretHash) link {
+	slot := t.findSecretIn(t.buckets, secretHash)
+	if slot == 0 && int(t.headers.Get(0).usedSlotCount) > t.limits.getSlotCount() {
+		return t.findSecretIn(t.extendedBuckets, secretHash)
+	}
+	return slot
+}
+
+func (t *Table) findSecretIn(buckets *statestore.Array[link], secretHash *multibatch.SecretHash) link {
+	slot := *buckets.Get(getBucketIndex(buckets, secretHash))
+	for slot != 0 && *t.secrets.Get(slot.getIndex()) != *secretHash {
+		slot = t.records.Get(slot.getIndex()).next
+	}
+	return slot
+}
+
+// mutateBucket returns the head of the chain for the session in the slot with this index.
+func (t *Table) mutateBucket(index int, secretHash *multibatch.SecretHash) *link {
+	buckets := t.buckets
+	if index >= t.limits.getSlotCount() {
+		buckets = t.extendedBuckets
+	}
+	return buckets.Mutate(getBucketIndex(buckets, secretHash))
 }
 
 func (t *Table) registerSession(secretHash *multibatch.SecretHash) (uint64, multibatch.Status) {
@@ -229,7 +261,7 @@ func (t *Table) insertSession(secretHash *multibatch.SecretHash) uint64 {
 	header.sessionCount++
 	header.lastSerial++
 	id := header.lastSerial<<slotBits | uint64(slot.getIndex())
-	bucket := t.buckets.Mutate(t.getBucketIndex(secretHash))
+	bucket := t.mutateBucket(slot.getIndex(), secretHash)
 	*t.records.Mutate(slot.getIndex()) = record{
 		id:             id,
 		nextSequence:   multibatch.FirstSequence,
@@ -246,7 +278,7 @@ func (t *Table) insertSession(secretHash *multibatch.SecretHash) uint64 {
 func (t *Table) removeSession(index int) int {
 	session, secretHash := t.records.Mutate(index), t.secrets.Mutate(index)
 	segmentCount := t.cache.releaseBelow(&session.replies, session.nextSequence)
-	previous := t.buckets.Mutate(t.getBucketIndex(secretHash))
+	previous := t.mutateBucket(index, secretHash)
 	for previous.getIndex() != index {
 		previous = &t.records.Mutate(previous.getIndex()).next
 	}

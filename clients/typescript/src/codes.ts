@@ -89,6 +89,9 @@ export const TABLE_CODES = {
   tickets: 5,
   labels: 6,
   tombstones: 7,
+  sessions: 8,
+  reply_cache_bytes: 9,
+  idempotency_key_bytes: 10,
 } as const;
 
 /** The code of each status of a whole request. */

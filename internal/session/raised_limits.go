@@ -1,0 +1,139 @@
+package session
+
+// Limit identifies a field of Limits that a logged request can raise.
+type Limit uint8
+
+// The limits. The value 0 is none.
+const (
+	LimitSessionCount Limit = iota + 1
+	LimitReplyCacheBytes
+	LimitKeyTableBytes
+)
+
+// RaiseOutcome is the result of an attempt to raise a limit.
+type RaiseOutcome uint8
+
+// The outcomes.
+const (
+	RaiseApplied RaiseOutcome = iota + 1
+	// RaiseRepeated means that the limit already has the value.
+	RaiseRepeated
+	// RaiseOutOfRange means that the value is below the current limit or above the ceiling.
+	RaiseOutOfRange
+)
+
+// A ceiling is ceilingFactor times the configured limit, and at least its minimum. The arrays reserve
+// address space for it, and the buckets of sessions depend on it, so these values never change.
+const (
+	ceilingFactor          = 4
+	minSessionCountCeiling = 1 << 22
+	minTableBytesCeiling   = 4 << 30
+)
+
+// getCeilings returns the highest values to which the limits can be raised.
+func (l Limits) getCeilings() Limits {
+	if !l.IsRaisable {
+		return l
+	}
+	sessionCount := max(ceilingFactor*l.MaxSessionCount, minSessionCountCeiling)
+	l.MaxSessionCount = max(l.MaxSessionCount, min(sessionCount, MaxSessionCount-l.getOverflowSessionCount()))
+	l.ReplyCacheBytes = min(max(ceilingFactor*l.ReplyCacheBytes, minTableBytesCeiling), MaxTableBytes)
+	l.KeyTableBytes = min(max(ceilingFactor*l.KeyTableBytes, minTableBytesCeiling), MaxTableBytes)
+	return l
+}
+
+func decideRaise(value uint64, currentLimit, ceiling int64) RaiseOutcome {
+	switch {
+	case value == uint64(currentLimit):
+		return RaiseRepeated
+	case value < uint64(currentLimit) || value > uint64(ceiling):
+		return RaiseOutOfRange
+	default:
+		return RaiseApplied
+	}
+}
+
+// raisedLimits has 0 for a limit that was never raised.
+type raisedLimits struct{ sessionCount, replyCacheBytes int64 }
+
+// GetLimits returns the current values of Limits.MaxSessionCount and Limits.ReplyCacheBytes.
+func (t *Table) GetLimits() (sessionCount, replyCacheBytes int64) {
+	raised := t.raisedLimits.Get(0)
+	return max(int64(t.limits.MaxSessionCount), raised.sessionCount), max(t.limits.ReplyCacheBytes, raised.replyCacheBytes)
+}
+
+func (t *Table) loadLimits() {
+	sessionCount, replyCacheBytes := t.GetLimits()
+	t.maxSessionCount, t.cache.maxChargedCount = int(sessionCount), uint32(replyCacheBytes/segmentSize)
+}
+
+// RaiseSessionCount raises Limits.MaxSessionCount.
+func (t *Table) RaiseSessionCount(value uint64) RaiseOutcome {
+	currentLimit, _ := t.GetLimits()
+	outcome := decideRaise(value, currentLimit, int64(t.limits.getCeilings().MaxSessionCount))
+	if outcome == RaiseApplied {
+		t.raisedLimits.Mutate(0).sessionCount = int64(value)
+		t.loadLimits()
+	}
+	return outcome
+}
+
+// RaiseReplyCacheBytes raises Limits.ReplyCacheBytes.
+func (t *Table) RaiseReplyCacheBytes(value uint64) RaiseOutcome {
+	_, currentLimit := t.GetLimits()
+	outcome := decideRaise(value, currentLimit, t.limits.getCeilings().ReplyCacheBytes)
+	if outcome == RaiseApplied {
+		t.raisedLimits.Mutate(0).replyCacheBytes = int64(value)
+		t.loadLimits()
+	}
+	return outcome
+}
+
+// maxKeyRaiseCount bounds the raises of Limits.KeyTableBytes. A ring cannot grow while it has wrapped, so
+// each raise adds a ring, and each keyed request searches all of them.
+const maxKeyRaiseCount = 16
+
+// keyRaises lists the values to which Limits.KeyTableBytes was raised, in order.
+type keyRaises struct {
+	count  int64
+	limits [maxKeyRaiseCount]int64
+}
+
+// GetLimit returns the current value of Limits.KeyTableBytes.
+func (t *KeyTable) GetLimit() int64 {
+	if raises := t.raises.Get(0); raises.count != 0 {
+		return raises.limits[raises.count-1]
+	}
+	return t.limits.KeyTableBytes
+}
+
+// RaiseLimit raises Limits.KeyTableBytes.
+func (t *KeyTable) RaiseLimit(value uint64) RaiseOutcome {
+	outcome := decideRaise(value, t.GetLimit(), t.limits.getCeilings().KeyTableBytes)
+	if outcome != RaiseApplied {
+		return outcome
+	}
+	if t.raises.Get(0).count == maxKeyRaiseCount {
+		return RaiseOutOfRange
+	}
+	raises := t.raises.Mutate(0)
+	raises.limits[raises.count] = int64(value)
+	raises.count++
+	t.Reload()
+	return RaiseApplied
+}
+
+// Reload derives the rings of the raised limits from the state.
+func (t *KeyTable) Reload() {
+	t.rings = t.rings[:1]
+	raises, previousLimit := t.raises.Get(0), t.limits.KeyTableBytes
+	ring := t.extension
+	for index, limit := range raises.limits[:raises.count] {
+		ring.headerIndex, ring.cellCount = index, int(limit/keyCellSize-previousLimit/keyCellSize)
+		ring.bucketCount = countKeyBuckets(ring.cellCount)
+		t.rings = append(t.rings, ring)
+		ring.firstCell += ring.cellCount
+		ring.firstBucket += ring.bucketCount
+		previousLimit = limit
+	}
+}
