@@ -25,7 +25,8 @@ files to the nodes, which reload them within a second, without a restart.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newAddCredentialCommand(), newRevokeCredentialCommand(), newListCredentialsCommand(), newRenewCertificateCommand())
+	command.AddCommand(newAddCredentialCommand(), newRevokeCredentialCommand(), newListCredentialsCommand(),
+		newRenewCertificateCommand(), newReplaceAuthorityCommand())
 	return command
 }
 
@@ -132,7 +133,8 @@ func newRenewCertificateCommand() *cobra.Command {
 			}
 			for _, host := range unlistedHosts {
 				fmt.Fprintf(output, "  The authority is not valid for %s. Browsers and other HTTP callers must reach this "+
-					"node as %s; packlog's own programs and clients do.\n", host, credentials.ServerName)
+					"node as %s; packlog's own programs and clients do. To add the host, see "+
+					"'packlog credentials replace-authority --help'.\n", host, credentials.ServerName)
 			}
 		}
 		if revokesOld {
@@ -144,4 +146,45 @@ func newRenewCertificateCommand() *cobra.Command {
 	command.Flags().DurationVar(&validity, "validity", credentials.DefaultCertificateValidity, "lifetime of the new certificate")
 	command.Flags().BoolVar(&revokesOld, "revoke-old", false, "revoke the certificate that is being replaced")
 	return command
+}
+
+func newReplaceAuthorityCommand() *cobra.Command {
+	var furtherHosts []string
+	var isFinishing bool
+	command := completeCredentialsCommand(&cobra.Command{
+		Use:   "replace-authority",
+		Short: "Replace the certificate authority of a running cluster",
+		Long: `Replace the certificate authority of a running cluster, after a leak of its key
+or to make it valid for new hosts. Complete each step before the next:
+
+1. Run this command. Copy authority.crt and the files in clients/ to their
+   holders, which then trust both authorities. Restart the applications.
+2. Run 'packlog credentials renew' for every node, and copy the certificates.
+3. Run this command with --finish, and copy the files of step 1 again.`,
+		Example: `  packlog credentials replace-authority --permit-hosts seats.example.com
+  packlog credentials replace-authority --finish`,
+		Args: cobra.NoArgs,
+	}, func(output io.Writer, cluster *config.Cluster, _ []string) (err error) {
+		nextStep := "Then renew every node's certificate, and run this command with --finish."
+		if isFinishing {
+			nextStep, err = "They then refuse the old authority.", credentials.RemoveOldAuthorities(cluster)
+		} else {
+			err = credentials.AddAuthority(cluster, furtherHosts...)
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "Copy %s to every node and HTTP caller, and the files in clients/ to their holders.\n%s\n",
+			credentials.GetAuthorityCertificatePath(cluster.CredentialsDirectory), nextStep)
+		return nil
+	})
+	addPermitHostsFlag(command, &furtherHosts)
+	command.Flags().BoolVar(&isFinishing, "finish", false, "remove the old authority")
+	command.MarkFlagsMutuallyExclusive("permit-hosts", "finish")
+	return command
+}
+
+func addPermitHostsFlag(command *cobra.Command, hosts *[]string) {
+	command.Flags().StringSliceVar(hosts, "permit-hosts", nil,
+		"`domains`, IP addresses or prefixes of future nodes, for which the authority is valid besides the nodes' hosts")
 }

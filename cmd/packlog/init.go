@@ -58,8 +58,7 @@ The cluster file may be edited afterwards.`,
 	flags.StringVar(&gateways, "gateways", "0", "comma-separated `hosts` of standalone gateways, or a count of them on loopback")
 	flags.IntVar(&options.BasePort, "base-port", config.DefaultBasePort, "first `port` on each host")
 	flags.StringVar(&options.DataDirectory, "data-dir", "data", "data `directory` on the replicas' machines; relative to the cluster file unless absolute")
-	flags.StringSliceVar(&options.FurtherHosts, "permit-hosts", nil,
-		"`domains`, IP addresses or prefixes of future nodes, for which the authority is valid besides the nodes' hosts")
+	addPermitHostsFlag(command, &options.FurtherHosts)
 	flags.BoolVar(&hasNoTLS, "no-tls", false, "write no credentials; nodes then need --insecure to listen beyond loopback")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "set a value of the cluster file, as `key=value`; repeatable")
 	rejectAmbiguousFlags(command)

@@ -36,6 +36,8 @@ const (
 	authorityCertificateFileName = "authority.crt"
 	authorityKeyFileName         = "authority.key"
 
+	operatorMachineHint = "run this command on the machine that ran 'packlog init', not on a node"
+
 	secretFileMode = 0o600
 	publicFileMode = 0o644
 )
@@ -51,30 +53,10 @@ func Initialize(cluster *config.Cluster, furtherHosts ...string) error {
 	if _, err := os.Stat(GetAuthorityCertificatePath(directory)); err == nil {
 		return fmt.Errorf("%s already contains a certificate authority", directory)
 	}
-	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "packlog " + cluster.ClusterID.String()},
-		KeyUsage:              x509.KeyUsageCertSign,
-		ExtKeyUsage:           nodeKeyUsages,
-		IsCA:                  true,
-		BasicConstraintsValid: true,
-		MaxPathLenZero:        true,
-	}
-	hosts := append(getHosts(slices.Concat(cluster.Replicas, cluster.Gateways)...), furtherHosts...)
-	if err := addNameConstraints(template, hosts); err != nil {
+	if err := writeAuthority(cluster, furtherHosts, nil); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	certificate, key, err := createCertificate(template, authorityValidity, nil)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(
-		config.WriteFileAtomically(filepath.Join(directory, authorityKeyFileName), key, secretFileMode),
-		config.WriteFileAtomically(GetAuthorityCertificatePath(directory), certificate, publicFileMode),
-		(&Registry{}).save(directory),
-	); err != nil {
+	if err := (&Registry{}).save(directory); err != nil {
 		return err
 	}
 	for _, id := range cluster.GetNodeIDs() {
@@ -88,6 +70,51 @@ func Initialize(cluster *config.Cluster, furtherHosts ...string) error {
 		}
 	}
 	return nil
+}
+
+// writeAuthority creates an authority. Its certificate precedes oldCertificates in the file.
+func writeAuthority(cluster *config.Cluster, furtherHosts []string, oldCertificates []byte) error {
+	template := &x509.Certificate{
+		// Some TLS libraries select an issuer by its name alone, so that of each authority is unique.
+		Subject:               pkix.Name{CommonName: "packlog " + cluster.ClusterID.String(), SerialNumber: rand.Text()},
+		KeyUsage:              x509.KeyUsageCertSign,
+		ExtKeyUsage:           nodeKeyUsages,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}
+	hosts := append(getHosts(slices.Concat(cluster.Replicas, cluster.Gateways)...), furtherHosts...)
+	if err := addNameConstraints(template, hosts); err != nil {
+		return err
+	}
+	certificate, key, err := createCertificate(template, authorityValidity, nil)
+	if err != nil {
+		return err
+	}
+	directory := cluster.CredentialsDirectory
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := config.WriteFileAtomically(getAuthorityKeyPath(directory), key, secretFileMode); err != nil {
+		return err
+	}
+	certificates := append(certificate, oldCertificates...)
+	return config.WriteFileAtomically(GetAuthorityCertificatePath(directory), certificates, publicFileMode)
+}
+
+// loadAuthority returns the newest authority with its key.
+func loadAuthority(directory string) (tls.Certificate, error) {
+	authority, err := tls.LoadX509KeyPair(GetAuthorityCertificatePath(directory), getAuthorityKeyPath(directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return authority, fmt.Errorf("load the certificate authority: %w; %s", err, operatorMachineHint)
+	} else if err != nil {
+		return authority, fmt.Errorf("load the certificate authority: %w", err)
+	}
+	return authority, nil
+}
+
+func getAuthorityKeyPath(directory string) string {
+	return filepath.Join(directory, authorityKeyFileName)
 }
 
 // GetAuthorityCertificatePath returns the path of the authority's certificate.
@@ -119,11 +146,9 @@ func issueNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 		return err
 	}
 	directory := cluster.CredentialsDirectory
-	authority, err := tls.LoadX509KeyPair(GetAuthorityCertificatePath(directory), filepath.Join(directory, authorityKeyFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("load the certificate authority: %w; run this command on the machine that ran 'packlog init', not on a node", err)
-	} else if err != nil {
-		return fmt.Errorf("load the certificate authority: %w", err)
+	authority, err := loadAuthority(directory)
+	if err != nil {
+		return err
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: id.String()},

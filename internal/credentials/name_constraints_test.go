@@ -1,11 +1,9 @@
 package credentials
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"net"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -24,8 +22,7 @@ func createClusterOnHosts(t *testing.T, hosts []string, furtherHosts ...string) 
 
 // verifyCertificateForHost signs a certificate for host with the authority's key, and verifies it.
 func verifyCertificateForHost(t *testing.T, cluster *config.Cluster, host string) error {
-	directory := cluster.CredentialsDirectory
-	authority, err := tls.LoadX509KeyPair(GetAuthorityCertificatePath(directory), filepath.Join(directory, authorityKeyFileName))
+	authority, err := loadAuthority(cluster.CredentialsDirectory)
 	require.NoError(t, err)
 	template := &x509.Certificate{DNSNames: []string{host}}
 	if ip := net.ParseIP(host); ip != nil {

@@ -176,12 +176,17 @@ func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 	if err != nil {
 		return err
 	}
-	return copyRevocationsToClients(cluster.CredentialsDirectory)
+	return refreshClients(cluster.CredentialsDirectory)
 }
 
-// copyRevocationsToClients skips the credentials that were moved out of the directory.
-func copyRevocationsToClients(directory string) error {
+// refreshClients copies the authorities and the revoked certificates into the client credentials. It skips
+// those that were moved out of the directory.
+func refreshClients(directory string) error {
 	registry, err := LoadRegistry(directory)
+	if err != nil {
+		return err
+	}
+	authority, err := os.ReadFile(GetAuthorityCertificatePath(directory))
 	if err != nil {
 		return err
 	}
@@ -190,7 +195,7 @@ func copyRevocationsToClients(directory string) error {
 		path := GetClientPath(directory, entry.Name)
 		client, err := LoadClient(path)
 		if err == nil {
-			client.RevokedCertificates = registry.RevokedCertificates
+			client.Authority, client.RevokedCertificates = string(authority), registry.RevokedCertificates
 			err = client.save(path)
 		}
 		if !errors.Is(err, fs.ErrNotExist) {

@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -127,7 +129,7 @@ func (d *deployment) replaceWithRecorder(id config.NodeID) *requestRecorder {
 		listener, err := net.Listen("tcp", address)
 		require.NoError(d.t, err)
 		server := &httptest.Server{
-			Listener: listener, Config: &http.Server{Handler: recorder},
+			Listener: listener, Config: &http.Server{Handler: recorder, ErrorLog: log.New(io.Discard, "", 0)},
 			TLS: &tls.Config{Certificates: []tls.Certificate{certificate}},
 		}
 		server.StartTLS()
@@ -164,5 +166,41 @@ func TestNoTokenIsSentToANodeWithARevokedCertificate(t *testing.T) {
 	require.ErrorText(t, err, expectedText)
 	if authorizations := recorder.takeAuthorizations(); len(authorizations) > 0 {
 		t.Errorf("the revoked node received %d requests, expected none", len(authorizations))
+	}
+}
+
+func TestAuthorityIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	ids := d.cluster.GetNodeIDs()
+	oldConfig := d.getClientConfig("sales")
+	copyAndWaitForReload := func() {
+		const record = "reloaded the credentials"
+		for _, id := range ids {
+			previousCount := strings.Count(d.machines[id].readLog(), record)
+			d.copyFiles(id)
+			waitUntil(t, func() error {
+				if strings.Count(d.machines[id].readLog(), record) == previousCount {
+					return fmt.Errorf("%s has not reloaded its credentials", id)
+				}
+				return nil
+			})
+		}
+		d.waitUntilHealthy()
+	}
+	d.runCommand(0, "credentials", "replace-authority", "--permit-hosts", "seats.test")
+	copyAndWaitForReload()
+	load := d.startLoad()
+	requireText(t, d.runCommand(1, "credentials", "replace-authority", "--finish"), "renew replica-0")
+	d.runCommand(0, "credentials", "renew", "replica-0", "replica-1", "replica-2", "gateway-0")
+	copyAndWaitForReload()
+	d.runCommand(0, "credentials", "replace-authority", "--finish")
+	copyAndWaitForReload()
+	load.stopAndVerify()
+
+	_, err := client.Connect(t.Context(), oldConfig)
+	require.ErrorText(t, err, "unknown authority")
+	if count := strings.Count(d.loadCredential("sales").Authority, "BEGIN CERTIFICATE"); count != 1 {
+		t.Errorf("a client trusts %d authorities, expected 1", count)
 	}
 }

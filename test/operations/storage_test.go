@@ -126,8 +126,9 @@ func TestLowerRetentionFreesSpaceOnAnIdleCluster(t *testing.T) {
 	d.waitForReplicaStatuses(func(status *replica.Status) bool { return status.OldestOp > 1 })
 }
 
+// The test is not parallel: its thread exits with it, and Pdeathsig then kills the nodes that other tests
+// have started from that thread.
 func TestClusterServesUnderARestrictiveSeccompProfile(t *testing.T) {
-	t.Parallel()
 	d := initializeCluster(t, 3, 0, "archive_directory="+t.TempDir())
 	seccomptest.RefuseSystemCalls(t, unix.EPERM,
 		unix.SYS_IO_SETUP, unix.SYS_IO_URING_SETUP, unix.SYS_PWRITEV2, unix.SYS_EPOLL_PWAIT2, unix.SYS_FALLOCATE,
