@@ -39,6 +39,8 @@ type StateMachine interface {
 	IsRefusable(commands []byte) bool
 	// HasSuccess reports whether one batch's results say that any of its events has succeeded.
 	HasSuccess(results []byte) bool
+	// ConvertResultTimes converts the times in the results of Execute to calendar time.
+	ConvertResultTimes(results []byte, offset wire.CalendarOffset)
 	// GetNextDeadline returns the time from which BeginPrepare has work to do, or 0.
 	GetNextDeadline() int64
 	// Reload rebuilds derived state after the store was reset or loaded.
@@ -78,6 +80,7 @@ type Executor struct {
 	_               cpu.CacheLinePad
 	statistics      Statistics
 	appliedSessions sessionSummary
+	calendarOffset  wire.CalendarOffset
 	_               cpu.CacheLinePad
 	builder         multibatch.ResultBuilder
 }
@@ -111,6 +114,7 @@ func (e *Executor) Execute(prepare *wire.Prepare, hasReplies bool) []ResultPack 
 func (e *Executor) Apply(task *Task) {
 	e.prefetchStart(task)
 	e.keys.BeginPrepare(task.timestamp, task.rulesVersion)
+	e.calendarOffset = task.calendarOffset
 	e.stateMachine.BeginPrepare(task.op, task.timestamp, task.rulesVersion)
 
 	commandsStart, resultsOffset, openings := uint32(0), 0, task.openings
@@ -162,6 +166,9 @@ func (e *Executor) applyBatch(batch *decodedBatch, commands, results []byte) {
 
 func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte) {
 	e.stateMachine.Execute(commands, results, batch.isPrivileged)
+	if e.calendarOffset != 0 {
+		e.stateMachine.ConvertResultTimes(results, e.calendarOffset)
+	}
 	e.statistics.EventCount += uint64(batch.eventCount)
 }
 

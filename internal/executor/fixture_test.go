@@ -44,6 +44,8 @@ func (*counterMachine) AppendTableUsages(usages []statestore.TableUsage) []state
 	return usages
 }
 
+func (*counterMachine) ConvertResultTimes([]byte, wire.CalendarOffset) {}
+
 func (m *counterMachine) GetNextDeadline() int64 { return m.deadline }
 func (m *counterMachine) Reload()                {}
 

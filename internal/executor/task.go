@@ -21,6 +21,7 @@ type ResultPack struct {
 type Task struct {
 	op                  uint64
 	timestamp           int64
+	calendarOffset      wire.CalendarOffset
 	rulesVersion        wire.RulesVersion
 	hasReplies          bool
 	packs               []decodedPack
@@ -70,7 +71,7 @@ func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 	*task = Task{
 		op: prepare.Op, timestamp: prepare.Timestamp, rulesVersion: prepare.RulesVersion, hasReplies: hasReplies,
 		packs: task.packs[:0], batches: task.batches[:0], commands: task.commands[:0],
-		openings: task.openings[:0], results: task.results[:0],
+		openings: task.openings[:0], results: task.results[:0], calendarOffset: prepare.CalendarOffset,
 	}
 	resultsSize := multibatch.MaxEventCount * multibatch.ResultSize
 	for header, pack := range prepare.Packs() {

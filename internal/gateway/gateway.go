@@ -63,6 +63,7 @@ type Gateway struct {
 
 	replicas     [wire.MaxReplicaCount]replicaState
 	primaryIndex int
+	forwarding   forwardingState
 	// primaryContactTime is when a primary was last heard while packs were reaching it.
 	primaryContactTime time.Duration
 

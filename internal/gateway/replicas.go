@@ -20,8 +20,9 @@ type replicaState struct {
 	heardTime time.Duration
 	// sentPackCount counts the pack messages on link. deliveryTime is when the replica last confirmed
 	// further ones, or when the first unconfirmed one was sent, whichever is later.
-	sentPackCount uint64
-	deliveryTime  time.Duration
+	sentPackCount    uint64
+	deliveryTime     time.Duration
+	confirmationTime time.Duration
 }
 
 // getDeliveryDelay returns for how long packs have been underway without any arriving. A replica
@@ -69,8 +70,7 @@ func (g *Gateway) HandleReplicaData(now time.Duration, replicaIndex int, data []
 		if err == nil && size > 0 {
 			err = g.handleLinkFrame(replicaIndex, frame)
 		}
-		// A confirmation takes a round trip and a heartbeat interval, so it gets twice the time.
-		if g.primaryIndex == replicaIndex && replica.getDeliveryDelay(now) < 2*g.options.ReplicaSilenceTimeout {
+		if g.primaryIndex == replicaIndex && g.isRouteWorking() {
 			g.primaryContactTime = now
 		}
 		if err != nil || size == 0 {
@@ -107,32 +107,15 @@ func (g *Gateway) handleLinkFrame(replicaIndex int, frame wire.LinkFrame) error 
 	}
 }
 
-// handleStatus follows the replica that claims to be primary in the highest view. Replicas repeat
-// their status, so a claim that is ignored now is considered again later.
 func (g *Gateway) handleStatus(replicaIndex int, status wire.GatewayStatus) {
-	switch {
-	case !status.IsPrimary:
-		if g.primaryIndex == replicaIndex {
-			g.primaryIndex = noPrimary
-		}
-	case g.primaryIndex == noPrimary || status.View > g.replicas[g.primaryIndex].status.View:
-		g.primaryIndex, g.packer.resendExponent = replicaIndex, 0
-		g.statistics.PrimaryChangeCount++
-		g.rewindPacks()
-	}
+	g.selectRoute(replicaIndex, status)
 	replica := &g.replicas[replicaIndex]
 	if status.ReceivedPackCount != replica.status.ReceivedPackCount {
-		replica.deliveryTime = g.now
+		replica.deliveryTime, replica.confirmationTime = g.now, g.now
 	}
 	// A surplus of confirmations would hide as many undelivered packs.
 	replica.sentPackCount = max(replica.sentPackCount, status.ReceivedPackCount)
 	replica.status, replica.hasStatus = status, true
-	if !status.IsPrimary && g.getPrimaryOutage() >= 2*g.options.ReplicaSilenceTimeout {
-		// The replicas may reach a primary that the gateways do not.
-		g.frame = wire.AppendLinkFrameHeader(g.frame[:0], wire.LinkFrameOutage, 0)
-		replica.link.Write(g.frame)
-		replica.link.Flush()
-	}
 }
 
 func (g *Gateway) getWindowSize() int {
@@ -153,7 +136,7 @@ func (g *Gateway) getPrimaryOutage() time.Duration {
 func (g *Gateway) transmitPack(data []byte, isFirstTransmission bool) {
 	primary := &g.replicas[g.primaryIndex]
 	var copyMask uint8
-	if primary.status.FanOut && isFirstTransmission {
+	if primary.status.FanOut && isFirstTransmission && !g.forwarding.isActive {
 		for index := range g.options.ReplicaCount {
 			backup := &g.replicas[index]
 			if backup != primary && backup.hasStatus && g.now-backup.heardTime < g.options.ReplicaSilenceTimeout &&
@@ -163,7 +146,7 @@ func (g *Gateway) transmitPack(data []byte, isFirstTransmission bool) {
 			}
 		}
 	}
-	g.writePackMessage(primary, wire.PackMessage{CopyMask: copyMask, Pack: data})
+	g.writePackMessage(primary, wire.PackMessage{CopyMask: copyMask, ShouldForward: g.forwarding.isActive, Pack: data})
 }
 
 func (g *Gateway) writePackMessage(replica *replicaState, message wire.PackMessage) {

@@ -11,6 +11,8 @@ type Statistics struct {
 	// HasPrimary is true if a primary is reachable. View is that primary's view.
 	HasPrimary bool   `json:"has_primary"`
 	View       uint64 `json:"view"`
+	// IsForwarding is true if the packs reach that primary only through a backup.
+	IsForwarding bool `json:"is_forwarding"`
 
 	ConnectionCount int `json:"connection_count"`
 	// WaitingClientCount clients are paused until the queue has room.
@@ -57,6 +59,7 @@ func (g *Gateway) GetStatistics() Statistics {
 	statistics := g.statistics
 	if g.getPrimaryOutage() == 0 {
 		statistics.HasPrimary, statistics.View = true, g.replicas[g.primaryIndex].status.View
+		statistics.IsForwarding = g.forwarding.isActive
 	}
 	statistics.ConnectionCount, statistics.WaitingClientCount = len(g.clients), g.waiting.GetLength()
 	statistics.QueueBytes, statistics.InFlightBytes = g.packer.getQueueSize(), g.packer.inFlightSize
@@ -66,6 +69,7 @@ func (g *Gateway) GetStatistics() Statistics {
 // Add merges the statistics of another core of the same process into s.
 func (s *Statistics) Add(other *Statistics) {
 	s.HasPrimary = s.HasPrimary && other.HasPrimary
+	s.IsForwarding = s.IsForwarding || other.IsForwarding
 	s.View = max(s.View, other.View)
 	s.ConnectionCount += other.ConnectionCount
 	s.WaitingClientCount += other.WaitingClientCount

@@ -29,10 +29,6 @@ type Limits struct {
 	// WindowBytes is shared equally among the gateways for their unanswered packs, down to
 	// MinWindowBytes each.
 	WindowBytes, MinWindowBytes int
-	// GatewayOutageTicks is how long a primary may receive no pack while a gateway reaches only backups.
-	GatewayOutageTicks int
-	// HandOverIntervalTicks is the least time between two such hand-overs by one replica.
-	HandOverIntervalTicks int
 
 	// SpeculativeExecution makes the primary execute a prepare before it is committed.
 	SpeculativeExecution bool
@@ -58,22 +54,20 @@ type Limits struct {
 // GetDefaultLimits returns the production limits.
 func GetDefaultLimits() Limits {
 	return Limits{
-		Protocol:              vsr.GetDefaultLimits(),
-		PrepareBytes:          wire.MaxPrepareSize,
-		PipelineDepth:         4,
-		PipelineInterval:      500 * time.Microsecond,
-		PipelineBytes:         32 << 20,
-		WindowBytes:           64 << 20,
-		MinWindowBytes:        256 << 10,
-		GatewayOutageTicks:    200,
-		HandOverIntervalTicks: 60_000,
-		SpeculativeExecution:  true,
-		InlineExecutionBytes:  16 << 10,
-		StagedExecutionBytes:  1 << 20,
-		CopyBytes:             64 << 20,
-		CopyDelay:             3 * time.Millisecond,
-		TransferTicks:         200,
-		TransferChunkCount:    16,
+		Protocol:             vsr.GetDefaultLimits(),
+		PrepareBytes:         wire.MaxPrepareSize,
+		PipelineDepth:        4,
+		PipelineInterval:     500 * time.Microsecond,
+		PipelineBytes:        32 << 20,
+		WindowBytes:          64 << 20,
+		MinWindowBytes:       256 << 10,
+		SpeculativeExecution: true,
+		InlineExecutionBytes: 16 << 10,
+		StagedExecutionBytes: 1 << 20,
+		CopyBytes:            64 << 20,
+		CopyDelay:            3 * time.Millisecond,
+		TransferTicks:        200,
+		TransferChunkCount:   16,
 	}
 }
 

@@ -225,7 +225,7 @@ func (r *Replica) publishCommitted() {
 		for _, result := range outcome.results {
 			r.reportTiming(result.ID)
 			delete(r.queue.unanswered, result.ID)
-			r.environment.SendResult(result.ID.Gateway, result.Bytes)
+			r.sendResult(result.ID.Gateway, result.Bytes, 0)
 		}
 		r.Buffers.Release(outcome.resultBuffer)
 		if outcome.snapshot != nil {

@@ -12,12 +12,6 @@ type gatewayTable struct {
 	status wire.GatewayStatus
 	// receivedPackCounts has an entry for each of ids.
 	receivedPackCounts map[uint64]uint64
-	// outageEndTick is when the last report of an outage lapses.
-	outageEndTick int
-	// unreachedTickCount is for how long this primary has received no pack while a backup reported an outage.
-	unreachedTickCount int
-	// nextHandOverTick is the earliest tick at which this replica hands over for an outage again.
-	nextHandOverTick int
 }
 
 // HandleGatewayConnect reports a new link from the gateway whose packs carry id.
@@ -41,7 +35,6 @@ func (r *Replica) HandleGatewayDisconnect(id uint64) {
 
 // countPack records a pack message from the gateway id, and reports whether that gateway has a link.
 func (t *gatewayTable) countPack(id uint64) (isConnected bool) {
-	t.unreachedTickCount = 0
 	count, isConnected := t.receivedPackCounts[id]
 	if isConnected {
 		t.receivedPackCounts[id] = count + 1
@@ -49,36 +42,12 @@ func (t *gatewayTable) countPack(id uint64) (isConnected bool) {
 	return isConnected
 }
 
-// HandleGatewayOutage reports that a gateway reaches no primary. It repeats that after each status.
-func (r *Replica) HandleGatewayOutage() { r.gateways.outageEndTick = r.tick + outageReportTicks }
-
-// handOverIfUnreached runs at each tick. A primary that receives any pack keeps its role, so a gateway
-// with a fault of its own disturbs no client. On an idle cluster, HandOverIntervalTicks bounds the
-// view changes that such a gateway causes.
-func (r *Replica) handOverIfUnreached() {
-	isReported := false
-	for index := range r.ReplicaCount {
-		state, isLive := r.protocol.GetPeerState(index)
-		isReported = isReported || isLive && state.Status == wire.StatusNormal && state.HasFlag(wire.StateGatewayOutage)
-	}
-	if !isReported || !r.protocol.IsServing() {
-		r.gateways.unreachedTickCount = 0
-		return
-	}
-	if r.gateways.unreachedTickCount++; r.gateways.unreachedTickCount >= r.Limits.GatewayOutageTicks && r.tick >= r.gateways.nextHandOverTick {
-		r.gateways.unreachedTickCount = 0
-		r.Logger.Warn("no pack arrives and a gateway reaches only backups; handing over", "error", r.HandOver())
-		if r.protocol.HasAbdicated() {
-			r.gateways.nextHandOverTick = r.tick + r.Limits.HandOverIntervalTicks
-		}
-	}
-}
-
 func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 	return wire.GatewayStatus{
 		View:        r.protocol.GetView(),
 		WindowBytes: uint32(max(r.Limits.WindowBytes/max(len(r.gateways.ids), 1), r.Limits.MinWindowBytes)),
 		IsPrimary:   r.protocol.IsServing(),
+		CanForward:  r.forwarding.canForward(),
 		FanOut:      r.Limits.FanOut,
 		LaggingMask: r.laggingMask,
 	}

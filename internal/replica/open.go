@@ -12,7 +12,7 @@ import (
 // Open loads the checkpoint and the end of the log that config.Storage has found. It blocks on
 // that storage. The replica executes the log after the checkpoint once it runs.
 func Open(config Config, environment Environment) (*Replica, error) {
-	r := &Replica{Config: config, environment: environment}
+	r := &Replica{Config: config, environment: environment, forwarding: forwardingState{routes: map[uint64]gatewayRoute{}}}
 	if err := r.checkRecoveredRules(&r.Storage.Recovered); err != nil {
 		return nil, err
 	}

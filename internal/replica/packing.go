@@ -33,15 +33,9 @@ type queuedPack struct {
 // HandlePack takes a pack from a gateway, and does not keep message.Pack. It returns an error for a
 // malformed pack, after which the link should be closed.
 func (r *Replica) HandlePack(message wire.PackMessage) error {
-	if err := multibatch.VerifyPack(message.Pack); err != nil {
-		return err
-	}
-	header, err := multibatch.ParsePackHeader(message.Pack)
+	header, err := r.verifyPack(message.Pack)
 	if err != nil {
 		return err
-	}
-	if limit := r.Limits.PrepareBytes - wire.PrepareHeaderSize; header.RawSize > limit {
-		return fmt.Errorf("pack has raw size %d, expected at most %d", header.RawSize, limit)
 	}
 	isConnected := r.gateways.countPack(header.ID.Gateway)
 	if message.IsCopy {
@@ -51,17 +45,38 @@ func (r *Replica) HandlePack(message wire.PackMessage) error {
 		}
 		return nil
 	}
+	delete(r.forwarding.routes, header.ID.Gateway)
+	if r.protocol.IsServing() {
+		r.queuePack(header, message)
+	} else if message.ShouldForward {
+		r.forwardPack(message.Pack, 0)
+	}
+	return nil
+}
+
+func (r *Replica) verifyPack(pack []byte) (multibatch.PackHeader, error) {
+	if err := multibatch.VerifyPack(pack); err != nil {
+		return multibatch.PackHeader{}, err
+	}
+	header, err := multibatch.ParsePackHeader(pack)
+	if limit := r.Limits.PrepareBytes - wire.PrepareHeaderSize; err == nil && header.RawSize > limit {
+		err = fmt.Errorf("pack has raw size %d, expected at most %d", header.RawSize, limit)
+	}
+	return header, err
+}
+
+// queuePack takes a verified pack on the serving primary.
+func (r *Replica) queuePack(header multibatch.PackHeader, message wire.PackMessage) {
 	r.resetQueueOfOldView()
 	queue := &r.queue
 	// Only gateways that are many or exceed their windows fill the queue. They resend after a timeout.
 	_, isDuplicate := queue.unanswered[header.ID]
-	if !r.protocol.IsServing() || isDuplicate || queue.rawSize > 2*r.Limits.WindowBytes {
-		return nil
+	if isDuplicate || queue.rawSize > 2*r.Limits.WindowBytes {
+		return
 	}
 	queue.unanswered[header.ID] = r.newUnansweredPack()
 	queue.packs = append(queue.packs, queuedPack{r.Buffers.Clone(message.Pack), header.RawSize, message.CopyMask, header.ID})
 	queue.rawSize += header.RawSize
-	return nil
 }
 
 // RequestCheckpoint makes all replicas checkpoint at one of the next ops. It reports false, and has

@@ -119,9 +119,7 @@ func (h protocolHost) GetTime() (time.Duration, int64) { return h.environment.Ge
 func (h protocolHost) DescribeState(state *wire.ReplicaState) {
 	state.OldestOp, _ = h.GetCommittedRange()
 	state.ExecutedOffset = h.getExecutedOffset()
-	if h.tick < h.gateways.outageEndTick {
-		state.Flags |= wire.StateGatewayOutage
-	}
+	state.PrimaryPathLength = h.forwarding.primaryPathLength
 	if len(h.checkpoints.damagedChunkIDs) == 0 {
 		state.Checkpoint = h.checkpoints.latest
 	}

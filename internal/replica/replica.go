@@ -10,12 +10,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-const (
-	// gatewayHeartbeatTicks is the longest time without a status message to each gateway.
-	gatewayHeartbeatTicks = 5
-	// outageReportTicks is how long a gateway's report of an outage lasts.
-	outageReportTicks = 6 * gatewayHeartbeatTicks
-)
+// gatewayHeartbeatTicks is the longest time without a status message to each gateway.
+const gatewayHeartbeatTicks = 5
 
 var (
 	// ErrReopen marks a failure that a new Replica on the same storage repairs from its peers.
@@ -33,8 +29,9 @@ type Replica struct {
 	tick        int
 	failure     error
 
-	gateways gatewayTable
-	queue    packQueue
+	gateways   gatewayTable
+	forwarding forwardingState
+	queue      packQueue
 	// copyMasks holds the wire.PackMessage.CopyMask of each pack of the prepare that is being sent.
 	copyMasks []uint8
 	// laggingMask is wire.GatewayStatus.LaggingMask.
@@ -84,6 +81,10 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 		r.handleRequestChunks(message)
 	case wire.PeerChunks:
 		r.handleChunks(message)
+	case wire.PeerForwardedPack:
+		r.handleForwardedPack(message)
+	case wire.PeerForwardedResult:
+		r.sendResult(message.First, message.Body, message.Last)
 	default:
 	}
 	r.assembleOutlines()
@@ -109,10 +110,10 @@ func (r *Replica) Tick() {
 	r.tick++
 	r.protocol.Tick()
 	r.updateLaggingMask()
+	r.updateForwarding()
 	if r.tick%gatewayHeartbeatTicks == 0 {
 		r.broadcastGatewayStatus()
 	}
-	r.handOverIfUnreached()
 	r.retryWriteOnFullDisk()
 	r.expireLeases()
 	r.releaseLog()

@@ -105,9 +105,6 @@ func (l *inboundLink) handleFrame(frame wire.LinkFrame) error {
 			return err
 		}
 		return l.host.core.HandlePack(message)
-	case isGateway && frame.Type == wire.LinkFrameOutage:
-		l.host.core.HandleGatewayOutage()
-		return nil
 	case l.key.kind != 0 && !isGateway && frame.Type == wire.LinkFramePeer:
 		return l.handlePeerMessage(frame.Payload)
 	case l.key.kind != 0 && frame.Type == wire.LinkFrameKeepAlive:

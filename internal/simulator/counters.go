@@ -33,6 +33,7 @@ const (
 	CounterStateTransfer
 	CounterRecovery
 	CounterMissingCopy
+	CounterForwardedResult
 	CounterCrashInStorageCall
 	CounterFailedSync
 	CounterOldDisk
@@ -54,7 +55,8 @@ var counterNames = [counterCount]string{
 	"op", "acknowledged_request", "keyed_request", "keyless_request",
 	"unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
 	"reply_cache_full", "table_full", "view_change", "truncation", "rollback", "repaired_prepare", "checkpoint", "state_transfer",
-	"recovery", "missing_copy", "crash_in_storage_call", "failed_sync", "old_disk", "empty_disk", "former_machine",
+	"recovery", "missing_copy", "forwarded_result",
+	"crash_in_storage_call", "failed_sync", "old_disk", "empty_disk", "former_machine",
 	"resumed_old_process", "fenced_old_process", "sealed_start",
 	"detected_damage", "reopen", "archived_prepare", "restore", "trusted_disk", "majority_only",
 }

@@ -58,6 +58,7 @@ var allFaults = []fault{
 	{"forget acknowledgement", targetRecovery, (*simulation).forgetAcknowledgement},
 	{"trust disk", 0, (*simulation).trustDisk},
 	{"gateway", 0, (*simulation).injectGatewayFault},
+	{"block gateway links", 0, (*simulation).blockRandomGatewayLinks},
 	{"wrong clock", 0, (*simulation).setWrongClock},
 	{"step all clocks", 0, (*simulation).stepAllClocks},
 	{"correct time", 0, (*simulation).correctTime},

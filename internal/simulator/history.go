@@ -17,6 +17,9 @@ import (
 // history compares three records of each request: what its client sent, what the log applied, with
 // the results of the reference model, and what the client was told.
 type history struct {
+	// calendarOffset is that of the prepare that is being checked.
+	calendarOffset wire.CalendarOffset
+
 	model         *model.Model
 	auditor       *saleaudit.Auditor
 	sessions      map[uint64]*sessionRecord
@@ -69,6 +72,7 @@ func (h *history) registerSession(session *sessionRecord, id uint64) {
 // checkPrepare checks the replies to every batch of a newly committed prepare.
 func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.ResultPack) {
 	h.model.SetTime(prepare.Timestamp)
+	h.calendarOffset = prepare.CalendarOffset
 	h.auditor.BeginPrepare(prepare.Op, prepare.Timestamp, prepare.RulesVersion)
 	packIndex := 0
 	for _, pack := range prepare.Packs() {
@@ -141,6 +145,10 @@ func (h *history) applyRequest(op uint64, batch *multibatch.Batch, request *requ
 	}
 	request.op, request.results = op, eventview.ViewResultBytes(h.model.Execute(eventview.ViewEvents(request.events), batch.Privileged))
 	h.auditRequest(op, request, batch.Privileged)
+	results := eventview.ViewResults(request.results)
+	for index := range results {
+		results[index].ExpiresAt = h.calendarOffset.ConvertExpiry(results[index].ExpiresAt)
+	}
 }
 
 // auditRequest checks the results by properties that, unlike the model, do not depend on the rules.

@@ -40,6 +40,16 @@ func (s *simulation) blockGatewayLinks(node *replicaNode, gateways []*gatewayNod
 	}
 }
 
+// blockRandomGatewayLinks cuts most paths between the gateways and node, long enough for forwarding to begin.
+func (s *simulation) blockRandomGatewayLinks(node *replicaNode) {
+	for _, gateway := range s.gateways {
+		if s.drawChance(0.8) {
+			s.blockGatewayLinks(node, []*gatewayNode{gateway}, drawOneOf(s.random, 1, 2, 3))
+		}
+	}
+	s.scheduleWhileInjecting(s.drawDelay(2*time.Second), func() { s.blockGatewayLinks(node, s.gateways, 0) })
+}
+
 func (s *simulation) splitCluster(*replicaNode) {
 	sides, isOneWay := s.random.Uint64(), s.drawChance(0.3)
 	nodeCount := len(s.replicas) + s.random.IntN(2)*len(s.gateways)

@@ -29,6 +29,7 @@ func (s *simulation) replacePausedReplica(node *replicaNode) {
 		process: process{simulation: s, name: node.name, node: node.node},
 		index:   node.index, disk: node.disk, machineClocks: machineClocks{wallOffset: node.wallOffset}, commitments: node.commitments,
 		formerMachines: slices.Clone(node.formerMachines), oldProcess: oldProcess{node: node},
+		maxRulesVersion: node.maxRulesVersion,
 	}
 	replacement.disk.MemoryFileSystem, replacement.disk.syncedLog, replacement.disk.images = s.newFileSystem(), nil, nil
 	if s.drawChance(0.3) {

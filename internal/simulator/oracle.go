@@ -73,6 +73,7 @@ func (o *oracle) recordPrepare(prepare *wire.Prepare) {
 	if limit := o.parameters.replica.PrepareBytes; rawSize > limit {
 		failf("F1: op %d has %d decoded bytes, expected at most %d", prepare.Op, rawSize, limit)
 	}
+	o.checkRulesVersion(prepare)
 	o.time.recordPrepare(prepare, o.now)
 }
 

@@ -45,6 +45,9 @@ type parameters struct {
 	laneStallProbability      float64
 	lateFlushProbability      float64
 
+	// upgradeProbability is that of a later build at each start of a replica.
+	upgradeProbability float64
+
 	// injectionDuration is the time for which faults are injected.
 	injectionDuration time.Duration
 	meanFaultInterval time.Duration
@@ -157,22 +160,20 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 			RepairResponseBytes:     repairResponseBytes,
 			RepairBufferBytes:       repairResponseBytes * drawOneOf(random, 1, 4, 64),
 		},
-		PrepareBytes:          prepareBytes,
-		PipelineDepth:         drawOneOf(random, 1, 4, 16),
-		PipelineInterval:      drawOneOf(random, 500*time.Microsecond, time.Second),
-		PipelineBytes:         drawOneOf[uint64](random, 2, 16, 1024) << 10,
-		WindowBytes:           drawOneOf(random, 4, 64) << 10,
-		MinWindowBytes:        1 << 10,
-		GatewayOutageTicks:    drawOneOf(random, 50, 200),
-		HandOverIntervalTicks: 1000,
-		InlineExecutionBytes:  drawOneOf[uint64](random, 0, 1, 128) << 10,
-		StagedExecutionBytes:  drawOneOf[uint64](random, 0, 2, 1024) << 10,
-		FanOut:                random.IntN(2) == 0,
-		CopyBytes:             drawOneOf(random, 4, 256) << 10,
-		CopyDelay:             drawOneOf(random, 100*time.Microsecond, 3*time.Millisecond),
-		TransferTicks:         drawOneOf(random, 8, 40),
-		TransferChunkCount:    drawOneOf(random, 1, 4, 16),
-		SpeculativeExecution:  random.IntN(4) != 0,
+		PrepareBytes:         prepareBytes,
+		PipelineDepth:        drawOneOf(random, 1, 4, 16),
+		PipelineInterval:     drawOneOf(random, 500*time.Microsecond, time.Second),
+		PipelineBytes:        drawOneOf[uint64](random, 2, 16, 1024) << 10,
+		WindowBytes:          drawOneOf(random, 4, 64) << 10,
+		MinWindowBytes:       1 << 10,
+		InlineExecutionBytes: drawOneOf[uint64](random, 0, 1, 128) << 10,
+		StagedExecutionBytes: drawOneOf[uint64](random, 0, 2, 1024) << 10,
+		FanOut:               random.IntN(2) == 0,
+		CopyBytes:            drawOneOf(random, 4, 256) << 10,
+		CopyDelay:            drawOneOf(random, 100*time.Microsecond, 3*time.Millisecond),
+		TransferTicks:        drawOneOf(random, 8, 40),
+		TransferChunkCount:   drawOneOf(random, 1, 4, 16),
+		SpeculativeExecution: random.IntN(4) != 0,
 	}
 }
 

@@ -16,6 +16,10 @@ const startWallTime = 1_800_000_000 * time.Second
 // SendToPeer implements replica.Environment.
 func (n *replicaNode) SendToPeer(index int, message *wire.PeerMessage) {
 	n.oracle.checkMessage(n, message)
+	if message.Type == wire.PeerForwardedResult {
+		n.counters[CounterForwardedResult]++
+		n.sentResults = append(n.sentResults, message.Body)
+	}
 	n.sendPeerMessage(n, n.selectReceiver(index), message)
 	n.triggerFault(n, n.replicas[index], message.Type)
 }
@@ -90,10 +94,6 @@ func (n *replicaNode) acceptGatewayLink(link *endpoint) {
 			consumedCount += size
 			if frame.Type == wire.LinkFrameHello {
 				gatewayID = n.handleGatewayHello(link, frame.Payload)
-				continue
-			}
-			if frame.Type == wire.LinkFrameOutage {
-				n.core.HandleGatewayOutage()
 				continue
 			}
 			message, err := wire.ParsePackMessage(frame.Payload)

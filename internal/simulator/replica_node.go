@@ -24,6 +24,8 @@ type replicaNode struct {
 	// formerMachines are those that the replica has moved away from, the latest last.
 	formerMachines []machine
 	machineClocks
+	// maxRulesVersion, if not 0, is that of an injected build.
+	maxRulesVersion wire.RulesVersion
 	// isKeptStopped prevents restarts.
 	isKeptStopped bool
 	// isTrustRepeated makes the operator vouch for the disk again after a restart, which discards the trust.
@@ -63,6 +65,7 @@ func (n *replicaNode) start() {
 	n.isRunning = true
 	n.disk.markOpened()
 	n.startMonotonicClock()
+	n.upgradeBuild()
 	if err := n.openCore(); err != nil || n.disk.HasCrashed() {
 		n.handleFailure(err)
 		return
@@ -113,6 +116,7 @@ func (n *replicaNode) openCore() (err error) {
 		Watermark:        &n.watermark,
 		ObserveExecution: n.observeExecution,
 	}
+	config.Limits.Protocol.RulesVersions.Max = n.getMaxRulesVersion()
 	config.Store, config.Executor = parameters.newExecutor()
 	n.gatewayLinks = map[uint64]*endpoint{}
 	n.core, err = replica.Open(config, n)
@@ -192,6 +196,7 @@ func (n *replicaNode) handleFailure(err error) {
 	case errors.Is(err, storage.ErrSyncFailed):
 		n.counters[CounterFailedSync]++
 	case errors.Is(err, storage.ErrNoSpace) && n.core == nil:
+	case errors.Is(err, wire.ErrUnknownRules) && n.isReplaced:
 	case errors.Is(err, replica.ErrReopen) && n.disk.isFaulty():
 		n.counters[CounterReopen]++
 	default:
@@ -217,6 +222,7 @@ func (n *replicaNode) handlePeerFrame(data []byte) {
 		n.tracef("%s receives %s", n.name, describeMessage(message))
 	}
 	n.core.HandlePeerMessage(message)
+	n.sentResults = n.sentResults[:0] // A relayed result belongs to no execution here. Its client checks it.
 	n.finishCall()
 }
 

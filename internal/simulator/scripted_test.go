@@ -271,19 +271,6 @@ func TestClientsLeaveAGatewayThatCannotSend(t *testing.T) {
 	}
 }
 
-func TestPrimaryThatNoGatewayReachesHandsOver(t *testing.T) {
-	for directions := 1; directions <= 3; directions++ {
-		runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
-			s.blockGatewayLinks(s.findPrimary(), s.gateways, directions)
-			s.waitForProgress()
-			view := s.findPrimary().role.View
-			if s.runFor(10 * time.Second); s.findPrimary().role.View != view {
-				failf("the idle cluster has left view %d, although every gateway reaches its primary", view)
-			}
-		})
-	}
-}
-
 func TestPrimaryThatReceivesPacksKeepsItsRole(t *testing.T) {
 	runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
 		role := s.findPrimary().role
@@ -296,25 +283,6 @@ func TestPrimaryThatReceivesPacksKeepsItsRole(t *testing.T) {
 			failf("the primary is in view %d, expected %d", actual.View, role.View)
 		}
 	})
-}
-
-// The gateway's fault follows the role, like a path that drops large packets: no hand-over helps.
-func TestGatewayThatReachesNoPrimaryCausesOneHandOverPerReplica(t *testing.T) {
-	for _, replicaCount := range []int{3, 6} {
-		runScript(t, newScriptedParameters(replicaCount, 10), func(s *simulation) {
-			firstView := s.findPrimary().role.View
-			for endTime := s.now + time.Minute; s.now < endTime; s.runFor(pollInterval) {
-				if primary := s.findPrimary(); primary != nil {
-					s.network.unblockAll()
-					s.blockGatewayLinks(primary, s.gateways[:1], 3)
-				}
-			}
-			s.waitForProgress()
-			if count := s.findPrimary().role.View - firstView; count > uint64(replicaCount) {
-				failf("one gateway has caused %d view changes, expected at most %d", count, replicaCount)
-			}
-		})
-	}
 }
 
 func (s *simulation) blockGatewayOutput(gateway *gatewayNode) {

@@ -113,7 +113,7 @@ type Host interface {
 	Send(replica int, message *wire.PeerMessage)
 	// GetTime returns a monotonic time and the wall clock in Unix nanoseconds.
 	GetTime() (monotonic time.Duration, wall int64)
-	// DescribeState sets OldestOp, ExecutedOffset, Checkpoint and wire.StateGatewayOutage.
+	// DescribeState sets OldestOp, ExecutedOffset, Checkpoint and PrimaryPathLength.
 	DescribeState(state *wire.ReplicaState)
 	// AppendLog writes and syncs consecutive prepares, which replace any logged from their first op on.
 	AppendLog(prepares []*wire.Prepare, done func())

@@ -10,6 +10,8 @@ type PackMessage struct {
 	// IsCopy marks a pack that is sent to a backup ahead of the prepare that will refer to it.
 	// Otherwise the gateway asks the receiver, as primary, to log the pack.
 	IsCopy bool
+	// ShouldForward asks a receiver that is not the primary to forward the pack, and later its result.
+	ShouldForward bool
 	// CopyMask has bit i set if the gateway has sent replica i a copy.
 	CopyMask uint8
 	Pack     []byte
@@ -20,7 +22,7 @@ const packMessageHeaderSize = 8
 // AppendPackMessageHeader appends the frame up to message.Pack, which the caller writes next.
 func AppendPackMessageHeader(buffer []byte, message PackMessage) []byte {
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePack, packMessageHeaderSize+len(message.Pack))
-	return append(buffer, encodeBool(message.IsCopy), message.CopyMask, 0, 0, 0, 0, 0, 0)
+	return append(buffer, encodeBool(message.IsCopy), message.CopyMask, encodeBool(message.ShouldForward), 0, 0, 0, 0, 0)
 }
 
 // ParsePackMessage parses the payload of a LinkFramePack. It does not inspect the pack.
@@ -28,7 +30,9 @@ func ParsePackMessage(payload []byte) (PackMessage, error) {
 	if len(payload) < packMessageHeaderSize {
 		return PackMessage{}, fmt.Errorf("pack message has %d bytes, expected at least %d", len(payload), packMessageHeaderSize)
 	}
-	return PackMessage{IsCopy: payload[0] != 0, CopyMask: payload[1], Pack: payload[packMessageHeaderSize:]}, nil
+	return PackMessage{
+		IsCopy: payload[0] != 0, CopyMask: payload[1], ShouldForward: payload[2] != 0, Pack: payload[packMessageHeaderSize:],
+	}, nil
 }
 
 // GatewayStatus is a replica's heartbeat to a gateway. The replica sends it when the link opens,
@@ -44,6 +48,8 @@ type GatewayStatus struct {
 	// majority. Packs that reach a replica at any other time are dropped, so a gateway resends its
 	// unanswered packs whenever a replica starts to claim this or claims it for a new view.
 	IsPrimary bool
+	// CanForward says that the sender has a path to the primary of View: see PackMessage.ShouldForward.
+	CanForward bool
 	// FanOut, from the primary, asks the gateway to send a copy of each pack to the backups.
 	FanOut bool
 	// LaggingMask, from the primary, has bit i set if replica i is too far behind to use copies. It
@@ -51,14 +57,15 @@ type GatewayStatus struct {
 	LaggingMask uint8
 }
 
-const gatewayStatusSize = 22
+const gatewayStatusSize = 23
 
 // AppendGatewayStatus appends status as a whole frame.
 func AppendGatewayStatus(buffer []byte, status GatewayStatus) []byte {
 	buffer = AppendLinkFrameHeader(buffer, LinkFrameStatus, gatewayStatusSize)
 	buffer = appendUint64s(buffer, status.View, status.ReceivedPackCount)
 	buffer = binary.LittleEndian.AppendUint32(buffer, status.WindowBytes)
-	return append(buffer, encodeBool(status.IsPrimary), encodeBool(status.FanOut)|status.LaggingMask<<1)
+	return append(buffer, encodeBool(status.IsPrimary), encodeBool(status.FanOut)|status.LaggingMask<<1,
+		encodeBool(status.CanForward))
 }
 
 // ParseGatewayStatus parses the payload of a LinkFrameStatus.
@@ -75,5 +82,6 @@ func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
 	}
 	fanOutBits := input.readUint8()
 	status.FanOut, status.LaggingMask = fanOutBits&1 != 0, fanOutBits>>1
+	status.CanForward = input.readUint8() != 0
 	return status, nil
 }

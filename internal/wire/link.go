@@ -33,7 +33,6 @@ const (
 	LinkFramePack                                // PackMessage, gateway to replica
 	LinkFrameResult                              // one result pack, replica to gateway
 	LinkFrameStatus                              // GatewayStatus, replica to gateway
-	LinkFrameOutage                              // empty, gateway to replica: the gateway reaches no primary
 	LinkFrameAcceptance                          // LinkAcceptance
 	LinkFrameKeepAlive                           // empty, in both directions
 	LinkFrameTiming                              // PackTiming, replica to gateway

@@ -31,12 +31,14 @@ const (
 	PeerRepairResponse                      // Nonce, Prepares
 	PeerManifest                            // Nonce, Body
 	PeerChunks                              // Nonce, Body
+	PeerForwardedPack                       // hop count in Last, one pack in Body
+	PeerForwardedResult                     // gateway ID in First, hop count in Last, one result pack in Body
 )
 
 var peerMessageNames = [...]string{
 	"unknown", "heartbeat", "prepare_ok", "start_view_change", "join_view", "request_do_view_change", "do_view_change",
 	"recovery", "recovery_response", "request_prepares", "request_manifest", "request_chunks", "request_packs",
-	"prepare", "prepare_outline", "packs", "repair_response", "manifest", "chunks",
+	"prepare", "prepare_outline", "packs", "repair_response", "manifest", "chunks", "forwarded_pack", "forwarded_result",
 }
 
 // String returns the name of the type in snake case.
@@ -87,8 +89,6 @@ const (
 	StateTrusted
 	// StateWatermark says that the sender's disk reaches its watermark.
 	StateWatermark
-	// StateGatewayOutage says that a gateway has told the sender recently that it reaches no primary.
-	StateGatewayOutage
 )
 
 // CheckpointSummary identifies a replica's latest durable checkpoint.
@@ -110,6 +110,9 @@ type ReplicaState struct {
 	SealWitnessMask uint8
 	// StoppingMask has bit i set if the sender knows that replica i, perhaps itself, has begun a graceful stop.
 	StoppingMask uint8
+	// PrimaryPathLength counts the replicas on the sender's shortest path to the serving primary of View, both
+	// ends included. It is 0 without a path.
+	PrimaryPathLength uint8
 	// Incarnation is drawn at random when the replica starts.
 	Incarnation uint64
 	// Sequence orders the messages of one incarnation.
@@ -172,7 +175,8 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 		size += len(prepare.Bytes)
 	}
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
-	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.HeardMask, m.SealWitnessMask, m.StoppingMask, 0)
+	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.HeardMask)
+	buffer = append(buffer, m.SealWitnessMask, m.StoppingMask, m.PrimaryPathLength)
 	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset, uint64(m.Clock), uint64(m.TimeEstimate))
 	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
 	buffer = append(appendUint64s(buffer, m.Checkpoint.Op, m.Checkpoint.Offset), m.Checkpoint.StateHash[:]...)
@@ -229,17 +233,18 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 			CommitView:      input.readUint64(),
 			CommitChecksum:  input.readChecksum(),
 
-			HeadRulesVersion: RulesVersion(input.readUint16()),
-			MaxRulesVersion:  RulesVersion(input.readUint16()),
-			TimeView:         input.readUint64(),
-			Monotonic:        time.Duration(input.readUint64()),
+			PrimaryPathLength: prefix[7],
+			HeadRulesVersion:  RulesVersion(input.readUint16()),
+			MaxRulesVersion:   RulesVersion(input.readUint16()),
+			TimeView:          input.readUint64(),
+			Monotonic:         time.Duration(input.readUint64()),
 		},
 		Nonce: input.readUint64(),
 		First: input.readUint64(),
 		Last:  input.readUint64(),
 	}
 	switch {
-	case m.Type < PeerHeartbeat || m.Type > PeerChunks:
+	case m.Type < PeerHeartbeat || m.Type > PeerForwardedResult:
 		return nil, fmt.Errorf("peer message has unknown type %d", m.Type)
 	case m.Status < StatusRecovering || m.Status > StatusNormal:
 		return nil, fmt.Errorf("peer message has unknown status %d", m.Status)

@@ -49,7 +49,7 @@ func newVectors() map[string]vector {
 	hello := wire.LinkHello{ClusterID: wire.ClusterID{1, 15: 2}, ConfigurationHash: 3, Sender: 4, Kind: wire.LinkGateway, Target: 5}
 	hello.Versions, hello.Incarnation = wire.LinkVersionRange{Min: 2, Max: 6}, 7
 	acceptance := wire.LinkAcceptance{Version: 2, Incarnation: 3}
-	status := wire.GatewayStatus{View: 1, ReceivedPackCount: 3, WindowBytes: 2, IsPrimary: true}
+	status := wire.GatewayStatus{View: 1, ReceivedPackCount: 3, WindowBytes: 2, IsPrimary: true, CanForward: true}
 	vectors := map[string]vector{
 		"hello":          newFrameVector(hello, wire.AppendLinkHello(nil, hello), wire.LinkFrameHello, wire.ParseLinkHello),
 		"gateway_status": newFrameVector(status, wire.AppendGatewayStatus(nil, status), wire.LinkFrameStatus, wire.ParseGatewayStatus),
@@ -75,13 +75,13 @@ func newVectors() map[string]vector {
 		wire.PeerPacks:          packs[1],
 		wire.PeerChunks:         wire.AppendChunk(nil, []byte("chunk")),
 	}
-	for messageType := wire.PeerHeartbeat; messageType <= wire.PeerChunks; messageType++ {
+	for messageType := wire.PeerHeartbeat; messageType <= wire.PeerForwardedResult; messageType++ {
 		message := &wire.PeerMessage{Type: messageType, Sender: 5, Nonce: 1, First: 2, Last: 3, ReplicaState: wire.ReplicaState{
 			Status: wire.StatusNormal, Flags: wire.StateViewDurable | wire.StateTrusted, HeardMask: 4, Incarnation: 6, Sequence: 7, View: 8,
 			Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, TimeEstimate: 31, Head: newPosition(13), Durable: newPosition(16), Lost: newPosition(19),
 			Checkpoint: wire.CheckpointSummary{Op: 22, Offset: 23, StateHash: wire.Checksum{24}}, Generations: wire.Generations{25, 26, 27, 28, 29, 30},
 			SealWitnessMask: 32, StoppingMask: 36, HistoryID: wire.HistoryID{33}, CommitView: 34, CommitChecksum: wire.Checksum{35},
-			HeadRulesVersion: 36, MaxRulesVersion: 37, TimeView: 38, Monotonic: 39,
+			HeadRulesVersion: 36, MaxRulesVersion: 37, TimeView: 38, Monotonic: 39, PrimaryPathLength: 40,
 		}}
 		if messageType == wire.PeerPrepare || messageType == wire.PeerRepairResponse {
 			message.Prepares = []*wire.Prepare{prepare}

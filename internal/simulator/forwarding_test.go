@@ -1,0 +1,79 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+)
+
+// expectProgressWithoutViewChange bounds the stall in simulated time.
+func (s *simulation) expectProgressWithoutViewChange(view uint64) {
+	startTime := s.now
+	s.waitForProgress()
+	if stall := s.now - startTime; stall > 2*time.Second {
+		failf("the requests took %v, expected at most 2 s", stall)
+	}
+	if actual := s.findPrimary().role.View; actual != view {
+		failf("the primary is in view %d, expected %d", actual, view)
+	}
+}
+
+func TestEachSuccessivePrimaryServesWithoutALinkToAnyGateway(t *testing.T) {
+	for directions := 1; directions <= 3; directions++ {
+		p := newScriptedParameters(3, 10)
+		p.replica.FanOut = directions != 2
+		runScript(t, p, func(s *simulation) {
+			for range 8 {
+				primary := s.findPrimary()
+				view := primary.role.View
+				s.network.unblockAll()
+				s.blockGatewayLinks(primary, s.gateways, directions)
+				s.expectProgressWithoutViewChange(view)
+				s.runFor(10 * time.Second)
+				s.expectProgressWithoutViewChange(view)
+				s.handOver(nil)
+				s.waitUntil("a new view has started", func() bool { return s.findPrimary() != nil && s.findPrimary() != primary })
+			}
+		})
+	}
+}
+
+func TestGatewaysReturnToThePrimary(t *testing.T) {
+	for directions := 1; directions <= 3; directions++ {
+		runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
+			s.blockGatewayLinks(s.findPrimary(), s.gateways, directions)
+			s.waitForProgress()
+			s.waitUntil("the gateway forwards", func() bool { return s.gateways[0].core.GetStatistics().IsForwarding })
+			s.stopFaults()
+			s.waitUntil("the gateway does not forward", func() bool { return !s.gateways[0].core.GetStatistics().IsForwarding })
+			s.expectProgressWithoutViewChange(s.findPrimary().role.View)
+		})
+	}
+}
+
+// The gateways reach one replica of five, which reaches only a backup.
+func TestPacksCrossSeveralBackups(t *testing.T) {
+	runScript(t, newScriptedParameters(5, 10), func(s *simulation) {
+		primary := s.findPrimary()
+		entry, neighbor := s.getBackup(primary, 1), s.getBackup(primary, 2)
+		for _, node := range s.replicas {
+			if node != entry {
+				s.blockGatewayLinks(node, s.gateways, 3)
+			}
+			isBlocked := node != entry && node != neighbor
+			s.network.isBlocked[entry.node][node.node], s.network.isBlocked[node.node][entry.node] = isBlocked, isBlocked
+		}
+		s.expectProgressWithoutViewChange(primary.role.View)
+	})
+}
+
+// The gateway's fault follows the role, like a path that drops large packets.
+func TestGatewayThatReachesNoPrimaryCausesNoViewChange(t *testing.T) {
+	for _, replicaCount := range []int{3, 6} {
+		runScript(t, newScriptedParameters(replicaCount, 10), func(s *simulation) {
+			view := s.findPrimary().role.View
+			s.blockGatewayLinks(s.findPrimary(), s.gateways[:1], 3)
+			s.runFor(20 * time.Second)
+			s.expectProgressWithoutViewChange(view)
+		})
+	}
+}

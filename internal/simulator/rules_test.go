@@ -1,0 +1,94 @@
+package simulator
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const futureRulesVersion = wire.LatestRulesVersion + 1
+
+func (s *simulation) expectRulesVersion(expected wire.RulesVersion) {
+	s.waitForProgress()
+	if actual := s.oracle.log[len(s.oracle.log)-1].prepare.RulesVersion; actual != expected {
+		failf("the last op has rules version %d, expected %d", actual, expected)
+	}
+}
+
+func (s *simulation) replaceBuild(node *replicaNode, maxRulesVersion wire.RulesVersion) {
+	node.stop(stopClose)
+	node.maxRulesVersion = maxRulesVersion
+	node.start()
+}
+
+func TestNewRulesStartAfterTheLastReplicaOfARollingUpgrade(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 4), func(s *simulation) {
+		// The first two replicas are upgraded, reverted and upgraded again.
+		for _, version := range []wire.RulesVersion{futureRulesVersion, wire.LatestRulesVersion, futureRulesVersion} {
+			for _, node := range s.replicas[:2] {
+				s.replaceBuild(node, version)
+				s.waitForConvergence()
+				s.expectRulesVersion(wire.LatestRulesVersion)
+			}
+		}
+		s.replicas[2].stop(stopKill)
+		s.expectRulesVersion(wire.LatestRulesVersion)
+		s.replaceBuild(s.replicas[2], futureRulesVersion)
+		s.waitUntil("the idle cluster has the new rules", func() bool {
+			return s.replicas[0].core.GetStatus().RulesVersion == futureRulesVersion
+		})
+		s.waitForConvergence()
+		s.findPrimary().stop(stopKill)
+		s.expectRulesVersion(futureRulesVersion)
+	})
+}
+
+func TestOldBuildRefusesLaterRules(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 4), func(s *simulation) {
+		for _, node := range s.replicas {
+			s.replaceBuild(node, futureRulesVersion)
+			s.waitForConvergence()
+		}
+		node := s.getBackup(s.findPrimary(), 1)
+		node.stop(stopClose)
+		node.maxRulesVersion = wire.LatestRulesVersion
+		if err := node.openCore(); !errors.Is(err, wire.ErrUnknownRules) {
+			failf("opening the data directory gives error %v, expected %v", err, wire.ErrUnknownRules)
+		}
+		s.replaceBuild(node, futureRulesVersion)
+		s.waitForConvergence()
+
+		// With an empty disk it learns of the rules from its peers.
+		s.eraseDisk(node)
+		s.replaceBuild(node, wire.LatestRulesVersion)
+		err := s.catchFailure(func() { s.runFor(time.Second) })
+		if err == nil || !strings.Contains(err.Error(), wire.ErrUnknownRules.Error()) || node.core.GetStatus().AppliedOp != 0 {
+			failf("the old build ends with error %v at op %d, expected %v at op 0",
+				err, node.core.GetStatus().AppliedOp, wire.ErrUnknownRules)
+		}
+	})
+}
+
+// Each restart of a replica may upgrade it. The oracle checks when the new rules start.
+func TestRollingUpgradeUnderFaults(t *testing.T) {
+	upgradeCount := 0
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		p := drawParameters(random)
+		p.upgradeProbability, p.storage.Archive = 0.5, nil
+		s := newSimulation(p, random, nil)
+		if err := s.catchFailure(s.runPhases); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		if s.oracle.log[len(s.oracle.log)-1].prepare.RulesVersion == futureRulesVersion {
+			upgradeCount++
+		}
+	}
+	if upgradeCount == 0 {
+		t.Fatal("no seed has started the new rules")
+	}
+}
