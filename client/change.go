@@ -67,7 +67,7 @@ func (o *Offset) UnmarshalText(text []byte) (err error) {
 type Change struct {
 	// Offset.IsInSnapshot is true in a snapshot.
 	Offset Offset
-	// Timestamp is the logged time in Unix nanoseconds.
+	// Timestamp is the time of the op in Unix nanoseconds.
 	Timestamp int64
 	// Event is the event itself for an administrative change. For a seat it has Operation
 	// (OperationExpire for an expiry), Show, Section, Seat, and the seat's ReservationID, CustomerID and

@@ -38,7 +38,7 @@ const (
 type Header struct {
 	ClusterID wire.ClusterID
 	Op        uint64
-	// Timestamp is the logged time of Op in Unix nanoseconds.
+	// Timestamp is the calendar time of Op in Unix nanoseconds.
 	Timestamp int64
 	// FirstIndex is the number of changes in the earlier blocks of Op.
 	FirstIndex uint32

@@ -26,7 +26,7 @@ type consumerRecord struct {
 	Name       string    `json:"name"`
 	NextOp     uint64    `json:"next_op"`
 	ReportTime time.Time `json:"report_time"`
-	// Timestamp is the logged time of TimestampOp, which is NextOp or an earlier offset of the consumer.
+	// Timestamp is the calendar time of TimestampOp, which is NextOp or an earlier offset of the consumer.
 	// It is 0 while that is unknown.
 	Timestamp   int64  `json:"timestamp"`
 	TimestampOp uint64 `json:"timestamp_op"`
@@ -138,7 +138,7 @@ func (t *consumerTable) store(minInterval time.Duration) error {
 	return t.lastError.set(err)
 }
 
-// resolveTimestamps looks up the logged time of each consumer's next op, while that is easy to read.
+// resolveTimestamps looks up the calendar time of each consumer's next op, while that is easy to read.
 func (t *consumerTable) resolveTimestamps(findTimestamp func(op uint64) (timestamp int64, exists bool)) {
 	for _, record := range t.list() {
 		if record.TimestampOp == record.NextOp {

@@ -63,7 +63,7 @@ func (f *Feed) computeRetentionUsedPercent(op uint64) uint64 {
 	return uint64(percent)
 }
 
-// findTimestamp returns the logged time of op, if the recording or the log has it.
+// findTimestamp returns the calendar time of op, if the recording or the log has it.
 func (f *Feed) findTimestamp(op uint64) (timestamp int64, exists bool) {
 	var buffer []byte
 	if header, err := changestream.ParseHeader(f.readRecorded(op, &buffer).data); err == nil {

@@ -25,6 +25,8 @@ type ReplicaOptions struct {
 	// flag, environment variable or configuration key does.
 	FileSystem  storage.FileSystem
 	DropMessage func(from, to int) bool
+	// GetWallClockError is that of ReplicaNodeOptions. Only tests set it.
+	GetWallClockError func() time.Duration
 }
 
 // RunReplica runs a replica and its embedded gateway until one fails, or until
@@ -44,7 +46,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) error {
 func (p *process) startReplica(options ReplicaOptions) (err error) {
 	nodeOptions := ReplicaNodeOptions{
 		Cluster: p.Cluster, Index: p.Index, Credentials: p.credentials, Logger: p.Logger,
-		FileSystem: options.FileSystem, DropMessage: options.DropMessage,
+		FileSystem: options.FileSystem, DropMessage: options.DropMessage, GetWallClockError: options.GetWallClockError,
 	}
 	if nodeOptions.FileSystem == nil {
 		if nodeOptions.FileSystem, err = storage.NewOSFileSystem(p.Cluster.GetDataDirectory(p.Index)); err != nil {

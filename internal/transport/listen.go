@@ -70,6 +70,18 @@ func (l *Listener) openSocket(address string) error {
 	if err != nil {
 		return err
 	}
+	// As in package net, either wildcard address means every address family that the kernel has.
+	if resolved.Addr().IsUnspecified() {
+		err = l.listenAt(netip.AddrPortFrom(netip.IPv6Unspecified(), resolved.Port()))
+		if !errors.Is(err, unix.EAFNOSUPPORT) && !errors.Is(err, unix.EADDRNOTAVAIL) {
+			return err
+		}
+		resolved = netip.AddrPortFrom(netip.IPv4Unspecified(), resolved.Port())
+	}
+	return l.listenAt(resolved)
+}
+
+func (l *Listener) listenAt(resolved netip.AddrPort) (err error) {
 	// Accepted sockets inherit the options of the listening socket.
 	if l.fd, err = createSocket(resolved.Addr(), unix.SOCK_STREAM, l.options.SocketOptions); err != nil {
 		return err

@@ -73,6 +73,9 @@ func createSocket(address netip.Addr, socketType int, options SocketOptions) (in
 		err = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 		selectCongestionControl(fd)
 	}
+	if err == nil && address == netip.IPv6Unspecified() {
+		err = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0)
+	}
 	if err == nil && options.ReceiveBufferSize > 0 {
 		err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, options.ReceiveBufferSize)
 	}

@@ -108,11 +108,7 @@ type machine struct {
 // deployCluster starts an encrypted cluster and waits until it is healthy.
 func deployCluster(t *testing.T, replicaCount, gatewayCount int, overrides ...string) *deployment {
 	d := initializeCluster(t, replicaCount, gatewayCount, overrides...)
-	for _, id := range d.cluster.GetNodeIDs() {
-		d.startNode(id)
-	}
-	d.runCommand(0, "bootstrap")
-	d.waitUntilHealthy()
+	d.startAllNodes()
 	return d
 }
 

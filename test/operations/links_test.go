@@ -1,0 +1,159 @@
+package operations_test
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/require"
+)
+
+func (d *deployment) startAllNodes() {
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.startNode(id)
+	}
+	d.runCommand(0, "bootstrap")
+	d.waitUntilHealthy()
+}
+
+func (d *deployment) createSeats() {
+	d.runCommand(0, "inventory", "create-show", "--show", "1")
+	d.runCommand(0, "inventory", "create-section", "--show", "1", "--section-id", "0", "--capacity", "100")
+}
+
+func (d *deployment) holdSeat(seatIndex int, flags ...string) string {
+	d.t.Helper()
+	return d.runCommand(0, append([]string{"hold", "--show", "1", "--section-id", "0", "--seat-index", strconv.Itoa(seatIndex)}, flags...)...)
+}
+
+func (f *firewall) waitForFlowCount(t *testing.T, expected int) {
+	t.Helper()
+	waitUntil(t, func() error {
+		if count := len(f.getFlows()); count != expected {
+			return fmt.Errorf("%s has %d flows, expected %d", f.address, count, expected)
+		}
+		return nil
+	})
+}
+
+func TestServiceSurvivesAnIdlePeriodBehindAFirewall(t *testing.T) {
+	t.Parallel()
+	const idleTimeout = 1500 * time.Millisecond
+	d := initializeCluster(t, 3, 1)
+	d.installFirewalls(idleTimeout)
+	d.startAllNodes()
+	d.createSeats()
+	time.Sleep(2 * idleTimeout) // The idle period is the fault.
+	d.holdSeat(1)
+	d.waitUntilHealthy()
+}
+
+// A firewall that restarts forgets some flows. The others to the same peer keep working.
+func TestEachForgottenFlowIsReplaced(t *testing.T) {
+	t.Parallel()
+	d := initializeCluster(t, 3, 1)
+	firewalls := d.installFirewalls(time.Hour)
+	d.startAllNodes()
+	d.createSeats()
+	for parity := range 2 {
+		for _, nodeFirewalls := range firewalls {
+			for _, f := range nodeFirewalls {
+				for index, flow := range f.getFlows() {
+					flow.isForgotten.Store(index%2 == parity)
+				}
+			}
+		}
+		waitUntil(t, func() error {
+			for id, nodeFirewalls := range firewalls {
+				for index, f := range nodeFirewalls {
+					if slices.ContainsFunc(f.getFlows(), func(flow *flow) bool { return flow.isForgotten.Load() }) {
+						return fmt.Errorf("%s keeps a dead link to replica %d", id, index)
+					}
+				}
+			}
+			return nil
+		})
+		d.holdSeat(parity)
+	}
+}
+
+func TestLinksToAnOldAddressClose(t *testing.T) {
+	t.Parallel()
+	d := initializeCluster(t, 3, 1)
+	firewalls := d.installFirewalls(time.Hour)
+	d.startAllNodes()
+	for _, id := range []config.NodeID{config.NewReplicaID(1), config.NewGatewayID(0)} {
+		d.setPeerAddress(id, 0, d.cluster.Replicas[0].PeerAddress)
+		firewalls[id][0].waitForFlowCount(t, 0)
+	}
+	d.waitUntilHealthy()
+}
+
+func TestGatewayServesWhileItIsCutFromEachSuccessivePrimary(t *testing.T) {
+	t.Parallel()
+	d := initializeCluster(t, 3, 1)
+	firewalls := d.installFirewalls(time.Hour)[config.NewGatewayID(0)]
+	d.startAllNodes()
+	d.createSeats()
+	for cutCount := range 5 {
+		primary := d.waitForPrimary()[0]
+		for index, f := range firewalls {
+			f.isBlocked.Store(index == primary.Index)
+		}
+		d.holdSeat(cutCount, "--addresses", d.cluster.Gateways[0].ClientAddress, "--credential", d.getCredentialPath("sales"))
+		d.runCommand(0, "transfer-primary")
+	}
+}
+
+func TestFailureTimeoutAboveTwoSecondsIsHonored(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1, "replica.failure_timeout=30s")
+	load := d.startLoad()
+	ids, view := d.waitForPrimary(), d.getStatus().View
+	// Each pause exceeds the timeouts of the links at the default failure_timeout.
+	for _, pausedIDs := range [][]config.NodeID{ids[:1], ids[1:]} {
+		for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
+			for _, id := range pausedIDs {
+				require.NoError(t, d.machines[id].process.Process.Signal(signal))
+			}
+			if signal == syscall.SIGSTOP {
+				time.Sleep(4 * time.Second)
+			}
+		}
+		load.waitForProgress()
+	}
+	if actual := d.getStatus().View; actual != view {
+		t.Errorf("the view is %d after the pauses, expected %d", actual, view)
+	}
+	load.stopAndVerify()
+}
+
+func TestIPv6AddressesWithAnIPv4WildcardListenHost(t *testing.T) {
+	t.Parallel()
+	d := initializeCluster(t, 3, 0)
+	var reservations []net.Listener
+	for index := range d.cluster.Replicas {
+		node := &d.cluster.Replicas[index]
+		node.ListenHost = "0.0.0.0"
+		for _, address := range []*string{&node.PeerAddress, &node.ClientAddress, &node.AdminAddress, &node.HTTPAddress} {
+			listener, err := net.Listen("tcp", "[::1]:0")
+			if err != nil {
+				t.Skipf("this machine has no IPv6 loopback address: %v", err)
+			}
+			*address, reservations = listener.Addr().String(), append(reservations, listener)
+		}
+	}
+	require.NoError(t, d.cluster.Save(d.getConfigPath()))
+	d.copyFiles(d.cluster.GetNodeIDs()...)
+	for _, listener := range reservations {
+		require.NoError(t, listener.Close())
+	}
+	d.startAllNodes()
+	d.createSeats()
+	d.holdSeat(1)
+}
