@@ -23,7 +23,7 @@ type Result struct {
 	// Sequence is the number of events that the cluster executed before this event's request,
 	// modulo 2^32. It orders the results of different clients. Offset 8.
 	Sequence uint32
-	// ExpiresAt is the expiry time of the first addressed seat in Unix seconds of logged time,
+	// ExpiresAt is the expiry time of the first addressed seat in Unix seconds,
 	// or 0 if the seat is not held. Offset 12.
 	ExpiresAt uint32
 	// ReservationID is the owner of a held or sold seat. Only OperationLookup sets it. Offset 16.

@@ -25,8 +25,8 @@ type gatewayLink struct {
 	// keepAliveTimer is nil until the first frame from the replica.
 	keepAliveTimer *transport.Timer
 	redialDelay    time.Duration
-	// isFailureLogged suppresses further log records until the link has worked again.
-	isFailureLogged bool
+	// loggedReason suppresses equal log records until the link has worked again.
+	loggedReason string
 }
 
 func (l *gatewayLink) dial() {
@@ -71,7 +71,7 @@ func (l *gatewayLink) HandleData(conn *transport.Conn, data []byte) int {
 	if err != nil {
 		conn.CloseWithReason(err)
 	} else if consumedCount > 0 {
-		l.redialDelay, l.isFailureLogged = 0, false
+		l.redialDelay, l.loggedReason = 0, ""
 		if l.keepAliveTimer == nil {
 			l.keepAliveTimer = l.owner.loop.ScheduleAfter(keepAliveInterval, l.maintainConnection)
 		}
@@ -93,8 +93,8 @@ func (l *gatewayLink) HandleClose(_ *transport.Conn, reason error) {
 	}
 	l.redialDelay = min(max(2*l.redialDelay, minGatewayRedialDelay), maxGatewayRedialDelay)
 	// A replica that starts a moment after the gateway causes no record.
-	if !l.isFailureLogged && l.redialDelay == maxGatewayRedialDelay && l.owner.index == 0 {
-		l.isFailureLogged = true
+	if reason.Error() != l.loggedReason && l.redialDelay == maxGatewayRedialDelay && l.owner.index == 0 {
+		l.loggedReason = reason.Error()
 		l.owner.node.options.Logger.Warn("gateway has no link to a replica and keeps retrying", "replica", l.replicaIndex, "reason", reason)
 	}
 	l.owner.loop.ScheduleAfter(l.redialDelay/2+rand.N(l.redialDelay/2), l.dial)
