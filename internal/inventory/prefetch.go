@@ -30,6 +30,7 @@ type prefetcher struct {
 	runs     [maxPrefetchedRunCount]prefetchRun
 	// Each pass replaces the indexes in a buffer by those of the next table.
 	sections, chains, slots, tickets, scratch [maxPrefetchedRunCount * maxSeatsPerRun]uint32
+	tombstones                                [maxPrefetchedRunCount]uint32
 }
 
 // toBit compiles without a branch.
@@ -90,24 +91,24 @@ func (m *Machine) prefetchAnnounced() {
 		chains[index] = m.reservations.getBucket(runs[index].reservationHash)
 	}
 	m.reservations.buckets.prefetchAll(chains)
+	tombstones := m.prefetchTombstoneBuckets(runs)
 
 	for index, position := range sections {
 		sections[index] = m.sectionIndexes.elements[position]
 	}
 	m.sections.prefetchAll(sections)
 	chains = m.reservations.prefetchChainHeads(chains)
+	tombstones = m.tombstones.prefetchChainHeads(tombstones)
 
 	slots := m.prefetchSlots(runs, sections)
 	chains = m.reservations.prefetchNextNodes(chains)
+	m.tombstones.prefetchNextNodes(tombstones)
 
 	tickets := m.prefetchTickets(runs, slots)
 	m.reservations.prefetchNextNodes(chains)
 
 	m.prefetchFreeTickets(runs)
 	m.prefetchOwners(tickets)
-	if m.tombstones.getEntryCount() != 0 {
-		m.prefetchTombstones(runs, sections)
-	}
 	if m.customers.getEntryCount() != 0 {
 		m.prefetchCustomers(runs, sections, tickets)
 	}
@@ -212,17 +213,19 @@ func (m *Machine) prefetchOwners(tickets []uint32) {
 	m.tickets.prefetchAll(neighbors[:count])
 }
 
-// prefetchTombstones prefetches what Machine.hasTombstone reads for each hold.
-func (m *Machine) prefetchTombstones(runs []prefetchRun, sections []uint32) {
-	chains := m.prefetcher.chains[:0]
-	for index := range runs {
-		if showIndex := m.sections.get(sections[index]).Show; runs[index].isHold && *m.tombstoneCounts.get(showIndex) != 0 {
-			hash := m.hashTombstone(runs[index].reservationHash, showIndex, keyFlagFirst)
-			chains = append(chains, m.tombstones.getBucket(hash))
-		}
+// prefetchTombstoneBuckets returns the buckets that Machine.hasTombstone reads for the holds.
+func (m *Machine) prefetchTombstoneBuckets(runs []prefetchRun) []uint32 {
+	if m.tombstones.getEntryCount() == 0 {
+		return nil
 	}
-	m.tombstones.buckets.prefetchAll(chains)
-	m.tombstones.prefetchNextNodes(m.tombstones.prefetchChainHeads(chains))
+	buckets, count := &m.prefetcher.tombstones, uint32(0)
+	for index := range runs {
+		showIndex := m.findShow(runs[index].show)
+		buckets[count] = m.tombstones.getBucket(m.hashTombstone(runs[index].reservationHash, showIndex, keyFlagFirst))
+		count += toBit(runs[index].isHold) & toBit(*m.tombstoneCounts.get(showIndex) != 0)
+	}
+	m.tombstones.buckets.prefetchAll(buckets[:count])
+	return buckets[:count]
 }
 
 // prefetchCustomers prefetches what holds and releases need in a show with a customer limit.
