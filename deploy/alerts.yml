@@ -133,6 +133,30 @@ groups:
           summary: A replicated table refuses writes, or soon will.
           runbook: docs/operations.md#a-table-is-full
 
+      - alert: PacklogConsumerLag
+        expr: min by (job, consumer) (packlog_feed_consumer_retention_used_percent) >= 50
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: A consumer of the change feed is behind by half of the retained changes.
+          runbook: docs/operations.md#a-consumer-lags
+
+      - alert: PacklogConsumerOffsetLost
+        expr: min by (job, consumer) (packlog_feed_consumer_retention_used_percent) == 100
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No replica retains the consumer's next change.
+          runbook: docs/operations.md#a-consumer-lags
+
+      - alert: PacklogFeedError
+        expr: packlog_feed_error == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica cannot store its change feed.
+          runbook: docs/operations.md#full-disk
+
       - alert: PacklogClockSkew
         expr: max by (job) (abs(packlog_replica_clock_skew_seconds)) > 5
         for: 1m
@@ -150,6 +174,14 @@ groups:
         annotations:
           summary: The machine's clock differs from the other replicas' clocks.
           runbook: docs/operations.md#the-cluster-time-is-wrong
+
+      - alert: PacklogGatewayForwarding
+        expr: packlog_gateway_forwarding == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The gateway reaches the primary only through a backup.
+          runbook: docs/operations.md#a-gateway-does-not-reach-the-primary
 
       - alert: PacklogConnectionLimit
         expr: packlog_gateway_connections >= 0.9 * packlog_gateway_connection_limit

@@ -210,3 +210,32 @@ tests:
           - {labels: '{alertname="PacklogRegistryOutdated"}', value: 1}
           - {labels: '{alertname="PacklogReloadFailing"}', value: 1}
           - {labels: '{alertname="PacklogLogLinesDropped"}', value: 1}
+
+  - name: consumers fall behind
+    interval: 1m
+    input_series:
+      - {series: 'up{job="packlog", instance="a"}', values: 1x9}
+      - {series: 'packlog_ready{job="packlog", instance="a"}', values: 1x9}
+      - {series: 'packlog_feed_error{job="packlog", instance="a"}', values: 1x9}
+      - {series: 'packlog_feed_consumer_retention_used_percent{job="packlog", instance="a", consumer="x"}', values: 100x9}
+      - {series: 'packlog_feed_consumer_retention_used_percent{job="packlog", instance="a", consumer="y"}', values: 100x9}
+      - {series: 'packlog_feed_consumer_retention_used_percent{job="packlog", instance="b", consumer="y"}', values: 50x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="PacklogConsumerLag"}', value: 2}
+          - {labels: '{alertname="PacklogConsumerOffsetLost"}', value: 1}
+          - {labels: '{alertname="PacklogFeedError"}', value: 1}
+
+  - name: a gateway is cut off from the primary
+    interval: 1m
+    input_series:
+      - {series: 'up{job="packlog", instance="a"}', values: 1x9}
+      - {series: 'packlog_ready{job="packlog", instance="a"}', values: 1x9}
+      - {series: 'packlog_gateway_forwarding{job="packlog", instance="a"}', values: 1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="PacklogGatewayForwarding"}', value: 1}

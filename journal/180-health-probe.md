@@ -35,4 +35,4 @@ The probe starts inside the node, so it does not test the network between applic
 
 ## Tests
 
-`TestHealthWaitsForTheReplayAfterARestartOfAllReplicas`, `TestStatusReportsATableBeforeItRefusesWrites`, `TestStatusReportsAFailingArchive`, `TestLivenessCheckSucceedsWhileTheDataDirectoryLoads`, `TestEvaluationOfFourReplicas`, `TestEveryAlertHasARunbookAndATest`, `deploy/alerts_test.yml`. The promise checker requires `unavailable` in every outage that it records.
+`TestHealthWaitsForTheReplayAfterARestartOfAllReplicas`, `TestStatusReportsATableBeforeItRefusesWrites`, `TestStatusReportsAFailingArchive`, `TestStatusReportsAStoppedConsumer`, `TestLivenessCheckSucceedsWhileTheDataDirectoryLoads`, `TestEvaluationOfFourReplicas`, `TestEveryAlertHasARunbookAndATest`, `deploy/alerts_test.yml`. The promise checker requires `unavailable` in every outage that it records.

@@ -81,6 +81,7 @@ func printClusterStatus(output io.Writer, status *admin.ClusterStatus) error {
 	}
 	printVersions(table, status)
 	printTables(table, status)
+	printConsumers(table, status)
 	if len(status.Problems) > 0 {
 		fmt.Fprintln(table)
 	}
@@ -98,6 +99,16 @@ func printTables(output io.Writer, status *admin.ClusterStatus) {
 			fmt.Fprintf(output, "%s%s\t%d\t%d\t%d%%\n", header, table.Name, table.Used, table.Limit, percent)
 			header = ""
 		}
+	}
+}
+
+func printConsumers(output io.Writer, status *admin.ClusterStatus) {
+	if len(status.Consumers) > 0 {
+		fmt.Fprintln(output, "\nCONSUMER\tNEXT OP\tLAG\tLAG TIME\tRETENTION USED")
+	}
+	for _, consumer := range status.Consumers {
+		fmt.Fprintf(output, "%s\t%d\t%d\t%d s\t%d%%\n",
+			consumer.Name, consumer.NextOp, consumer.LagOpCount, consumer.LagSeconds, consumer.RetentionUsedPercent)
 	}
 }
 

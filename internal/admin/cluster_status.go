@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/changestream"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/replica"
@@ -47,11 +48,12 @@ type ClusterStatus struct {
 	SessionCount uint64         `json:"session_count"`
 	// VoterCount is the number of replicas that acknowledge the primary's
 	// prepares, including the primary. QuorumSize of them are needed.
-	VoterCount int                     `json:"voter_count"`
-	QuorumSize int                     `json:"quorum_size"`
-	Replicas   []NodeReport            `json:"replicas"`
-	Gateways   []NodeReport            `json:"gateways"`
-	Tables     []statestore.TableUsage `json:"tables"`
+	VoterCount int                           `json:"voter_count"`
+	QuorumSize int                           `json:"quorum_size"`
+	Replicas   []NodeReport                  `json:"replicas"`
+	Gateways   []NodeReport                  `json:"gateways"`
+	Tables     []statestore.TableUsage       `json:"tables"`
+	Consumers  []changestream.ConsumerStatus `json:"consumers"`
 	// Problems says what is wrong and what to do, most urgent first.
 	Problems []string `json:"problems"`
 
@@ -165,6 +167,7 @@ func (s *ClusterStatus) evaluate() {
 	}
 	s.compareStateHashes(statuses)
 	s.evaluateTables(statuses)
+	s.evaluateConsumers(statuses)
 	s.compareRegistries()
 	for _, reports := range [][]NodeReport{s.Replicas, s.Gateways} {
 		for index := range reports {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/changestream"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/replica"
@@ -76,6 +77,17 @@ func TestEvaluationOfFourReplicas(t *testing.T) {
 		}, HealthDegraded, "by -60 s. If the clocks are right"},
 		"one wrong clock": {func(nodes []*NodeStatus) { nodes[2].Replica.WallClockErrorSeconds = 6 },
 			HealthDegraded, "The clock of replica-2 differs"},
+		"consumer lags": {func(nodes []*NodeStatus) {
+			nodes[1].Replica.Feed.Consumers = []changestream.ConsumerStatus{{Name: "billing", RetentionUsedPercent: 50}}
+		}, HealthDegraded, "The consumer billing is 0 s behind, which is 50%"},
+		"one replica retains the offset": {func(nodes []*NodeStatus) {
+			nodes[1].Replica.Feed.Consumers = []changestream.ConsumerStatus{{Name: "a", RetentionUsedPercent: 100, IsLost: true}}
+			nodes[2].Replica.Feed.Consumers = []changestream.ConsumerStatus{{Name: "a", RetentionUsedPercent: 49}}
+		}, HealthOK, ""},
+		"feed fails": {func(nodes []*NodeStatus) { nodes[1].Replica.Feed.Error = "no space" },
+			HealthDegraded, "replica-1 cannot store its change feed"},
+		"forwarding": {func(nodes []*NodeStatus) { nodes[1].Gateway.IsForwarding = true },
+			HealthDegraded, "replica-1 reaches the primary only through a backup"},
 		"diverged state":       {func(nodes []*NodeStatus) { nodes[1].Replica.StateHash = "bb" }, HealthDegraded, "differs from a peer's"},
 		"older checkpoint":     {func(nodes []*NodeStatus) { nodes[1].Replica.CheckpointOp, nodes[1].Replica.StateHash = 5, "bb" }, HealthOK, ""},
 		"little disk space":    {func(nodes []*NodeStatus) { nodes[1].Disk.AvailableBytes = 5 << 20 }, HealthDegraded, "only 5 MiB"},

@@ -57,6 +57,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		writer.writeGauge("replica_disk_used_bytes", "Size of the data directory.", uint64(status.Disk.UsedBytes))
 		writer.writeGauge("replica_disk_available_bytes", "Free space of the data file system.", uint64(status.Disk.AvailableBytes))
 		writer.writeReplicaMetrics(status.Replica)
+		writer.writeFeedMetrics(&status.Replica.Feed)
 	}
 }
 
@@ -106,6 +107,7 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 
 func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics) {
 	w.writeFlag("gateway_has_primary", "1 if the gateway reaches a primary.", statistics.HasPrimary)
+	w.writeFlag("gateway_forwarding", "1 while the gateway reaches the primary only through a backup.", statistics.IsForwarding)
 	w.writeGauge("gateway_connections", "Open client connections.", uint64(statistics.ConnectionCount))
 	w.writeGauge("gateway_waiting_clients", "Clients that are paused until the queue has room.", uint64(statistics.WaitingClientCount))
 	w.writeGauge("gateway_queue_bytes", "Requests that wait for their first transmission.", uint64(statistics.QueueBytes))

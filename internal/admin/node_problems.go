@@ -45,6 +45,9 @@ func (s *ClusterStatus) checkGateway(id config.NodeID, status *NodeStatus) {
 	if probe := status.Probe; probe != nil && probe.HasProgress && probe.Error != "" {
 		s.addProblem("%s is overloaded: it receives results, but a test write failed: %s", id, probe.Error)
 	}
+	if status.Gateway.IsForwarding {
+		s.addProblem("%s reaches the primary only through a backup. Check its path to the primary's peer_address.", id)
+	}
 	if limit := status.ConnectionLimit; limit > 0 && status.Gateway.ConnectionCount >= limit {
 		s.addProblem("%s refuses new clients at its limit of %d connections. Raise the limit, or add a gateway.", id, limit)
 	}
@@ -59,6 +62,9 @@ func (s *ClusterStatus) checkStorage(id config.NodeID, status *NodeStatus) {
 	}
 	if status.Replica.LogMaintenanceError != "" {
 		s.addProblem("%s cannot recycle its log, which grows meanwhile: %s", id, status.Replica.LogMaintenanceError)
+	}
+	if status.Replica.Feed.Error != "" {
+		s.addProblem("%s cannot store its change feed: %s", id, status.Replica.Feed.Error)
 	}
 	if status.Disk != nil && status.Disk.AvailableBytes < minHealthyAvailableBytes {
 		s.addProblem("%s has only %d MiB of free disk space. Free space or lower retention_bytes.",

@@ -86,6 +86,7 @@ func TestWrongClocksAndTheirCorrectionEndNoHold(t *testing.T) {
 	for index, offset := range []time.Duration{year, 0} {
 		clockError.Store(int64(offset))
 		d.waitForClockSkew(offset - previous)
+		d.waitForStatusText(exitCodeDegraded, "run 'packlog correct-time'")
 		d.runCommand(0, "transfer-primary")
 		expectHold(previous)
 		requireText(t, d.runCommand(0, "correct-time"), " by 8760h0m0s")

@@ -109,3 +109,15 @@ func TestStatusReportsAFailingArchive(t *testing.T) {
 	require.NoError(t, os.Remove(obstaclePath))
 	d.waitUntilHealthy()
 }
+
+func TestStatusReportsAStoppedConsumer(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, "retention_bytes=1MiB")
+	d.runCommand(0, "tail", "--consumer", "billing")
+	d.waitForStatusText(0, "\nbilling ")
+	d.logExpensiveRequests()
+	d.waitForStatusText(exitCodeDegraded, "consumer billing")
+	requireText(t, d.scrapeMetrics(), `packlog_feed_consumer_retention_used_percent{consumer="billing"}`)
+	d.runCommand(0, "tail", "--forget", "billing")
+	d.waitUntilHealthy()
+}

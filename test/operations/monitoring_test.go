@@ -40,6 +40,7 @@ func TestMetricsMatchAlertRulesAndDocumentation(t *testing.T) {
 	// Only replica-0 is scraped, so its own gateway must get a request.
 	d.runCommand(2, "lookup", "--show", "9", "--addresses", d.cluster.Replicas[0].ClientAddress,
 		"--credential", credentials.GetClientPath(d.cluster.CredentialsDirectory, "sales"))
+	d.runCommand(0, "tail", "--consumer", "billing")
 	metrics := d.scrapeMetrics()
 	requireText(t, metrics, `packlog_gateway_results_total{status="show_not_found"} 1`)
 
@@ -52,7 +53,7 @@ func TestMetricsMatchAlertRulesAndDocumentation(t *testing.T) {
 	}
 	documentation, err := os.ReadFile("../../docs/monitoring.md")
 	require.NoError(t, err)
-	for _, match := range regexp.MustCompile(`# TYPE packlog_(?:replica_|gateway_)?(\w+)`).FindAllStringSubmatch(metrics, -1) {
+	for _, match := range regexp.MustCompile(`# TYPE packlog_(?:replica_|gateway_|feed_)?(\w+)`).FindAllStringSubmatch(metrics, -1) {
 		if !strings.Contains(string(documentation), "`"+match[1]+"`") {
 			t.Errorf("docs/monitoring.md does not list %s", match[1])
 		}

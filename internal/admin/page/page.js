@@ -138,7 +138,7 @@ async function refreshCluster() {
     `${formatNumber(cluster.session_count)} sessions`,
   ].join(" · ");
   getElement("nodes").replaceChildren(...getReports(cluster).map(createNodeRow));
-  getElement("tables").replaceChildren(...cluster.tables.map(createTableBar));
+  getElement("tables").replaceChildren(...cluster.tables.map(createTableBar), ...cluster.consumers.map(createConsumerBar));
   if (previousCluster) {
     samples.push(computeSample(cluster, previousCluster));
     while (samples.at(-1).time - samples[0].time > PLOT_WINDOW_MS) samples.shift();
@@ -167,6 +167,10 @@ function createSectionBar({ name, capacity, sold, held, blocked, free }) {
 function createTableBar({ name, used, limit }) {
   const counts = { sold: used, free: Math.max(limit - used, 0) };
   return createBar(name, limit > 0 ? (100 * used) / limit : 0, counts, `${formatNumber(used)} of ${formatNumber(limit)}`);
+}
+
+function createConsumerBar({ name, lag_seconds, retention_used_percent: percent }) {
+  return createBar(`consumer ${name}`, percent, { held: percent, free: 100 - percent }, `${formatNumber(lag_seconds)} s behind`);
 }
 
 async function refreshShow() {
