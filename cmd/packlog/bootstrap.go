@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -34,6 +35,8 @@ script that ran it would turn missing volumes into an empty cluster.`,
 		defer cancel()
 		result, err := client.Bootstrap(ctx)
 		switch {
+		case errors.Is(err, admin.ErrRestored):
+			fmt.Fprintln(output, "The cluster has restored data and needs no bootstrap. Nothing was changed.")
 		case err != nil:
 			return err
 		case result.IsNew:

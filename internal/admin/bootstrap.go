@@ -14,6 +14,9 @@ import (
 
 const bootstrapPath = "/v1/bootstrap"
 
+// ErrRestored means that a replica has a log but no history yet, so the cluster is not new.
+var ErrRestored = errors.New("the data directory holds a log, such as a restored one, which needs no bootstrap")
+
 // BootstrapResult is the outcome of Client.Bootstrap.
 type BootstrapResult struct {
 	HistoryID wire.HistoryID
@@ -31,6 +34,8 @@ func (c *Client) Bootstrap(ctx context.Context) (BootstrapResult, error) {
 		err := c.AttemptBootstrap(ctx, &result)
 		if isCredentialError(err) {
 			cancel(errors.New("the credential is refused"))
+		} else if errors.Is(err, ErrRestored) {
+			cancel(ErrRestored)
 		}
 		return err
 	})
@@ -71,6 +76,8 @@ func (c *Client) findHistoryID(ctx context.Context) (wire.HistoryID, error) {
 			failures = errors.Join(failures, fmt.Errorf("replica-%d reports no replica status", index))
 		case !status.Replica.HistoryID.IsZero():
 			return status.Replica.HistoryID, nil
+		case status.Replica.HeadOp > 0:
+			failures = errors.Join(failures, fmt.Errorf("replica-%d: %w", index, ErrRestored))
 		}
 	}
 	return wire.HistoryID{}, failures
@@ -79,7 +86,7 @@ func (c *Client) findHistoryID(ctx context.Context) (wire.HistoryID, error) {
 // explainHistoryProblem says why replicas without a common history do not serve, or returns "".
 func (s *ClusterStatus) explainHistoryProblem() string {
 	var historyIDs []wire.HistoryID
-	answerCount, emptyCount := 0, 0
+	answerCount, emptyCount, hasRestoredLog := 0, 0, false
 	for _, report := range s.Replicas {
 		if report.Status == nil {
 			continue
@@ -88,6 +95,7 @@ func (s *ClusterStatus) explainHistoryProblem() string {
 		if report.Status.Replica.NeedsBootstrap {
 			emptyCount++
 		}
+		hasRestoredLog = hasRestoredLog || !report.Status.Replica.IsVerified && report.Status.Replica.HeadOp > 0
 		if id := report.Status.Replica.HistoryID; !id.IsZero() && !slices.Contains(historyIDs, id) {
 			historyIDs = append(historyIDs, id)
 		}
@@ -98,6 +106,8 @@ func (s *ClusterStatus) explainHistoryProblem() string {
 			"Run it only if the cluster is new. If it had data, mount the volumes or correct data_directory, and restart the replicas."
 	case len(historyIDs) > 1:
 		return fmt.Sprintf("The replicas have %d different histories and refuse each other. The reasons follow.", len(historyIDs))
+	case len(historyIDs) == 0 && hasRestoredLog && answerCount == len(s.Replicas):
+		return "The replicas have not agreed on a history. The reasons follow."
 	default:
 		return ""
 	}

@@ -199,8 +199,8 @@ func (o *RestoreOptions) writeDirectory(ctx context.Context, directory string, r
 	if err := target.Log.Reset(head); err != nil {
 		return wire.Checksum{}, err
 	}
-	historyID := wire.ComputeRestoredHistoryID(o.Cluster.ClusterID, head.Checksum, manifest.StateHash)
-	return manifest.StateHash, target.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: historyID})
+	// The replicas draw the history ID at their first start, once they have compared their heads.
+	return manifest.StateHash, target.WriteMetadata(storage.Metadata{WasVerified: true})
 }
 
 // WriteCheckpoint stores all of a state from RebuildState as the checkpoint at head.

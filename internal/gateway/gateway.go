@@ -66,6 +66,8 @@ type Gateway struct {
 	forwarding   forwardingState
 	// primaryContactTime is when a primary was last heard while packs were reaching it.
 	primaryContactTime time.Duration
+	// historyID is that of the first route to a primary, or zero.
+	historyID wire.HistoryID
 
 	nextMaintenanceTime  time.Duration
 	sweepIndex           int

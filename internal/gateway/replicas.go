@@ -93,6 +93,9 @@ func (g *Gateway) handleLinkFrame(replicaIndex int, frame wire.LinkFrame) error 
 	case wire.LinkFrameStatus:
 		status, err := wire.ParseGatewayStatus(frame.Payload)
 		if err == nil {
+			err = g.checkHistory(replicaIndex, status)
+		}
+		if err == nil {
 			g.handleStatus(replicaIndex, status)
 		}
 		return err

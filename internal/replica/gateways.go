@@ -50,6 +50,7 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		CanForward:  r.forwarding.canForward(),
 		FanOut:      r.Limits.FanOut,
 		LaggingMask: r.laggingMask,
+		HistoryID:   r.protocol.GetHistoryID(),
 	}
 }
 

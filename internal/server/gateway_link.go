@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/transport"
 )
 
@@ -68,6 +69,10 @@ func (l *gatewayLink) HandleOpen(conn *transport.Conn) {
 
 func (l *gatewayLink) HandleData(conn *transport.Conn, data []byte) int {
 	consumedCount, err := l.owner.core.HandleReplicaData(l.owner.loop.GetTime(), l.replicaIndex, data)
+	if errors.Is(err, gateway.ErrHistoryChanged) {
+		l.owner.failure = err
+		l.owner.loop.Stop()
+	}
 	if err != nil {
 		conn.CloseWithReason(err)
 	} else if consumedCount > 0 {

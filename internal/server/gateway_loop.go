@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -38,6 +39,8 @@ type gatewayLoop struct {
 	credentialGeneration uint64
 	drained              chan struct{}
 	signalDrained        func()
+	// failure is why the loop was stopped, or nil.
+	failure error
 }
 
 func newGatewayLoop(node *GatewayNode, index int, isPinned bool, options gateway.Options) (*gatewayLoop, error) {
@@ -83,7 +86,8 @@ func (l *gatewayLoop) run() error {
 			link.dial()
 		}
 	}
-	return l.loop.Run()
+	err := l.loop.Run()
+	return errors.Join(err, l.failure)
 }
 
 func (l *gatewayLoop) poll(now time.Duration) (deadline time.Duration) {

@@ -93,5 +93,6 @@ func checkIdentity(actual, expected Identity) error {
 }
 
 // GetHistoryID returns the history of the directory, or zero until the replica has joined one, which it
-// does before it writes a log or a checkpoint. It may be called from any goroutine.
+// does before it writes a log or a checkpoint; a restore writes one earlier.
+// It may be called from any goroutine.
 func (s *Storage) GetHistoryID() wire.HistoryID { return *s.historyID.Load() }

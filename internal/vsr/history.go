@@ -9,9 +9,10 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// Empty disks cannot tell a new cluster from one whose volumes are not mounted, so only Bootstrap
-// begins a history. Every message names the history that its sender has synced. A replica handles only
-// messages of its own history, and one without a history handles none until it has joined its peers'.
+// Empty disks cannot tell a new cluster from one whose volumes are not mounted, so a history begins
+// only with Bootstrap, or at the first start after a restore. Its ID is random in both cases, so a repeated
+// restore begins another. Every message names the history that its sender has synced. A replica handles
+// only messages of its own history, and one without a history handles none until it has joined its peers'.
 
 // BootstrapIndex is the only replica that begins a history, so concurrent calls cannot begin two.
 const BootstrapIndex = 0
@@ -21,7 +22,7 @@ type peerContact struct {
 	exists      bool
 	receiveTick int
 	historyID   wire.HistoryID
-	headOp      uint64
+	head        wire.Position
 	// isRefused says that the sender has another history than this replica.
 	isRefused bool
 }
@@ -50,7 +51,7 @@ func (r *Replica) Bootstrap() error {
 // NeedsBootstrap reports whether this replica and every peer that it hears are empty.
 func (r *Replica) NeedsBootstrap() bool {
 	for _, contact := range r.iterateContacts {
-		if !contact.historyID.IsZero() || contact.headOp > 0 {
+		if !contact.historyID.IsZero() || contact.head.Op > 0 {
 			return false
 		}
 	}
@@ -66,17 +67,30 @@ func (r *Replica) beginHistory() {
 func (r *Replica) recordContact(message *wire.PeerMessage) (hasSameHistory bool) {
 	ownID := r.GetHistoryID()
 	areBothSet := !ownID.IsZero() && !message.HistoryID.IsZero()
-	isRefused := areBothSet && (message.HistoryID != ownID || areDifferentRestores(r.log.getHead().GetPosition(), message.Head))
+	isRefused := areBothSet && message.HistoryID != ownID || areDifferentRestores(r.log.getHead().GetPosition(), message.Head)
 	r.peers[message.Sender].contact = peerContact{
-		exists: true, receiveTick: r.tick, historyID: message.HistoryID, headOp: message.Head.Op, isRefused: isRefused,
+		exists: true, receiveTick: r.tick, historyID: message.HistoryID, head: message.Head, isRefused: isRefused,
 	}
 	return areBothSet && !isRefused
 }
 
-// areDifferentRestores tells apart the restores of a release without history IDs, which all have the
-// cluster ID. Only a restore writes an op in view 0.
+// isRestoredHead relies on the first primary having view 1, so that only a restore writes an op in view 0.
+func isRestoredHead(head wire.Position) bool { return head.View == 0 && head.Op > 0 }
+
 func areDifferentRestores(first, second wire.Position) bool {
-	return first.View == 0 && second.View == 0 && first.Op > 0 && second.Op > 0 && first != second
+	return isRestoredHead(first) && isRestoredHead(second) && first != second
+}
+
+// haveAllSameRestore reports whether every replica is connected, and is empty or restored to one head,
+// and at least one is restored.
+func (r *Replica) haveAllSameRestore() bool {
+	heads := []wire.Position{r.log.getHead().GetPosition()}
+	for _, contact := range r.iterateContacts {
+		heads = append(heads, contact.head)
+	}
+	isEveryReplicaConnected := len(heads) == r.ReplicaCount
+	heads = slices.Compact(slices.DeleteFunc(heads, func(head wire.Position) bool { return head.Op == 0 }))
+	return isEveryReplicaConnected && len(heads) == 1 && isRestoredHead(heads[0])
 }
 
 func (r *Replica) isInContact(peer *peer) bool {
@@ -121,8 +135,10 @@ func (r *Replica) joinHistory() {
 		r.metadata.HistoryID = historyIDs[quorumIndex]
 	case len(peerCounts) == 1 && (len(r.findSilentPeers()) == 0 || r.recovery.isTrusted):
 		r.metadata.HistoryID = historyIDs[0]
+	case len(peerCounts) == 0 && r.Index == BootstrapIndex && r.haveAllSameRestore():
+		r.beginHistory()
 	case len(peerCounts) == 0 && r.log.getHead().Op > 0 && r.isTrustEffective():
-		r.beginHistory() // The log has outlived every copy of the metadata.
+		r.beginHistory() // The log is restored while a replica is missing, or has outlived every copy of the metadata.
 	}
 }
 
@@ -131,16 +147,21 @@ func (r *Replica) DescribeHistoryWait() string {
 	if r.status != wire.StatusRecovering {
 		return ""
 	}
+	const remedy = "so they refuse each other; stop the replicas that have the wrong history, move their data directories away, "
+	head := r.log.getHead().GetPosition()
+	for index, contact := range r.iterateContacts {
+		switch {
+		case areDifferentRestores(head, contact.head):
+			// A restore appends one op of its own.
+			return fmt.Sprintf("this replica and replica %d were restored to different ops or from different backups (op %d and op %d), "+
+				remedy+"and restore them with the same arguments as the others", index, head.Op-1, contact.head.Op-1)
+		case contact.isRefused:
+			return fmt.Sprintf("this replica has history %s up to op %d and replica %d has history %s up to op %d, "+
+				remedy+"and start them empty", r.metadata.HistoryID, head.Op, index, contact.historyID, contact.head.Op)
+		}
+	}
 	if r.metadata.HistoryID.IsZero() {
 		return r.describeMissingHistory()
-	}
-	for index, contact := range r.iterateContacts {
-		if contact.isRefused {
-			return fmt.Sprintf("this replica has history %s up to op %d and replica %d has another, %s up to op %d, so they refuse "+
-				"each other; they were restored to different ops or bootstrapped separately; stop the replicas that have the "+
-				"wrong history, move their data directories away, and start them empty or restore them to the same op",
-				r.metadata.HistoryID, r.log.getHead().Op, index, contact.historyID, contact.headOp)
-		}
 	}
 	return ""
 }
@@ -153,6 +174,6 @@ func (r *Replica) describeMissingHistory() string {
 		return fmt.Sprintf("the disk has no history, and joins that of all peers or of %d of them; replicas %v have not replied; "+
 			"if they are gone for good, run packlog recover --trust-disk", r.getVerifiedQuorum(), silentIndexes)
 	}
-	return "the disk has no history, and the peers do not agree on one; if every replica has lost its metadata files, " +
-		"run packlog recover --trust-disk for one that has a log"
+	return "the disk has no history, and the peers do not agree on one; see their reasons; if every replica has lost its " +
+		"metadata files, run packlog recover --trust-disk for one that has a log"
 }

@@ -72,12 +72,12 @@ func TestBootstrapChangesNoExistingHistory(t *testing.T) {
 }
 
 func TestReplicasRestoredToDifferentOpsRefuseEachOther(t *testing.T) {
-	for name, laterID := range map[string]wire.HistoryID{"with history IDs": {2}, "restored by the first release": {1}} {
+	for name, historyID := range map[string]wire.HistoryID{"by this release": {}, "by the first release": {1}} {
 		t.Run(name, func(t *testing.T) {
 			c := newEmptyCluster(t, 3)
-			c.nodes[0].reboot(newRestoredDisk(wire.HistoryID{1}, 9))
-			c.nodes[1].reboot(newRestoredDisk(wire.HistoryID{1}, 9))
-			c.nodes[2].reboot(newRestoredDisk(laterID, 23))
+			for index, opCount := range []int{9, 9, 23} {
+				c.nodes[index].reboot(newRestoredDisk(historyID, opCount))
+			}
 			c.advance(500)
 			for index := range c.nodes {
 				c.expectStatus(index, wire.StatusRecovering)
@@ -90,6 +90,34 @@ func TestReplicasRestoredToDifferentOpsRefuseEachOther(t *testing.T) {
 			c.expectConvergence()
 		})
 	}
+}
+
+func TestEachStartOfRestoredDisksBeginsAnotherHistory(t *testing.T) {
+	c := newEmptyCluster(t, 3)
+	historyIDs := map[wire.HistoryID]bool{}
+	restored := newRestoredDisk(wire.HistoryID{}, 9)
+	for round, disks := range [][]testDisk{{restored, restored, restored}, {restored, restored, restored}, {{}, restored, restored}} {
+		clear(c.committed)
+		for index, disk := range disks {
+			c.nodes[index].reboot(disk)
+		}
+		c.expectCommittedSurvives(&restored.log[8].PrepareHeader)
+		if historyIDs[c.nodes[0].GetHistoryID()] = true; len(historyIDs) != round+1 {
+			t.Fatalf("start %d continues an earlier history", round)
+		}
+	}
+}
+
+func TestRestoredMajorityServesAfterTrustWhileAReplicaIsMissing(t *testing.T) {
+	c := newEmptyCluster(t, 3)
+	restored := newRestoredDisk(wire.HistoryID{}, 9)
+	c.nodes[0].kill()
+	for _, node := range c.nodes[1:] {
+		node.reboot(restored)
+		node.TrustDisk()
+		c.advance(5)
+	}
+	c.expectCommittedSurvives(&restored.log[8].PrepareHeader)
 }
 
 func TestReplicaOfAnotherHistoryNeitherDisturbsNorCapturesAnEmptyOne(t *testing.T) {

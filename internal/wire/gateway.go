@@ -55,15 +55,18 @@ type GatewayStatus struct {
 	// LaggingMask, from the primary, has bit i set if replica i is too far behind to use copies. It
 	// shares a byte with FanOut, above that bit.
 	LaggingMask uint8
+	// HistoryID is the sender's history, or zero. Session IDs have a meaning only within one.
+	HistoryID HistoryID
 }
 
-const gatewayStatusSize = 23
+const gatewayStatusSize = 39
 
 // AppendGatewayStatus appends status as a whole frame.
 func AppendGatewayStatus(buffer []byte, status GatewayStatus) []byte {
 	buffer = AppendLinkFrameHeader(buffer, LinkFrameStatus, gatewayStatusSize)
 	buffer = appendUint64s(buffer, status.View, status.ReceivedPackCount)
 	buffer = binary.LittleEndian.AppendUint32(buffer, status.WindowBytes)
+	buffer = append(buffer, status.HistoryID[:]...)
 	return append(buffer, encodeBool(status.IsPrimary), encodeBool(status.FanOut)|status.LaggingMask<<1,
 		encodeBool(status.CanForward))
 }
@@ -78,6 +81,7 @@ func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
 		View:              input.readUint64(),
 		ReceivedPackCount: input.readUint64(),
 		WindowBytes:       input.readUint32(),
+		HistoryID:         HistoryID(input.readChecksum()),
 		IsPrimary:         input.readUint8() != 0,
 	}
 	fanOutBits := input.readUint8()

@@ -1,20 +1,11 @@
 package wire
 
-import (
-	"encoding/hex"
-	"slices"
-)
+import "encoding/hex"
 
 // HistoryID identifies one log from its start. One cluster ID has several histories if the cluster is
 // bootstrapped or restored more than once. Zero means that a data directory has joined none.
 // A history that began before this ID existed has the value of its ClusterID.
 type HistoryID [16]byte
-
-// ComputeRestoredHistoryID returns the ID of the history that a restore begins in the given cluster.
-// Separate restores agree on it only if they produce the same head and state.
-func ComputeRestoredHistoryID(clusterID ClusterID, headChecksum, stateHash Checksum) HistoryID {
-	return HistoryID(ComputeChecksum(slices.Concat(clusterID[:], headChecksum[:], stateHash[:])))
-}
 
 // IsZero reports whether id names no history.
 func (id HistoryID) IsZero() bool { return id == HistoryID{} }

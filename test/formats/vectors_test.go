@@ -50,6 +50,7 @@ func newVectors() map[string]vector {
 	hello.Versions, hello.Incarnation = wire.LinkVersionRange{Min: 2, Max: 6}, 7
 	acceptance := wire.LinkAcceptance{Version: 2, Incarnation: 3}
 	status := wire.GatewayStatus{View: 1, ReceivedPackCount: 3, WindowBytes: 2, IsPrimary: true, CanForward: true}
+	status.HistoryID = wire.HistoryID{4}
 	vectors := map[string]vector{
 		"hello":          newFrameVector(hello, wire.AppendLinkHello(nil, hello), wire.LinkFrameHello, wire.ParseLinkHello),
 		"gateway_status": newFrameVector(status, wire.AppendGatewayStatus(nil, status), wire.LinkFrameStatus, wire.ParseGatewayStatus),

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -113,7 +114,7 @@ func TestReplicasRestoredToDifferentOpsFormNoCluster(t *testing.T) {
 		d.startNode(id)
 	}
 	d.waitForStatusText(exitCodeUnavailable, "restored to different ops")
-	requireText(t, d.runCommand(exitCodeUnavailable, "status", "--wait", "1s"), "2 different histories")
+	requireText(t, d.runCommand(exitCodeUnavailable, "status", "--wait", "1s"), "have not agreed on a history")
 	requireText(t, d.runCommand(0, "bootstrap"), "Nothing was changed")
 
 	later := config.NewReplicaID(2)
@@ -137,4 +138,54 @@ func TestDataDirectoryOnTmpfsIsRefusedUnlessAllowed(t *testing.T) {
 	requireText(t, d.runCommand(1, "replica", "--index", "0", "--set", "allow_volatile_data_directory=false"), "is on tmpfs")
 	d.startNode(id)
 	d.waitForStatusText(exitCodeUnavailable, "waits for 'packlog bootstrap'")
+}
+
+// Both histories give their first client the same session ID.
+func TestGatewayCarriesNoSessionIntoASecondHistory(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	gateway := config.NodeID{Kind: config.KindGateway}
+	clientConfig := d.getClientConfig("admin")
+	clientConfig.Addresses = []string{d.cluster.Gateways[0].ClientAddress}
+	session, err := client.Connect(t.Context(), clientConfig)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = session.Shutdown(t.Context()) })
+
+	d.unmountVolumes()
+	d.runCommand(0, "bootstrap")
+	d.waitForLogText(gateway, "the cluster has begun another history")
+	if err := d.machines[gateway].process.Wait(); err == nil {
+		t.Fatal("the gateway has exit code 0, expected 1")
+	}
+	d.startNode(gateway)
+	d.waitUntilHealthy()
+}
+
+func TestOffsetsAndArchivesOfOneHistoryAreNotAcceptedByAnother(t *testing.T) {
+	t.Parallel()
+	archiveDirectory := t.TempDir()
+	d := deployCluster(t, 3, 0, "archive_directory="+archiveDirectory)
+	firstLoad := d.startLoad()
+	firstLoad.waitForProgress()
+	firstLoad.stopAndVerify()
+	consumer := &holdConsumer{subscription: d.subscribe(client.SubscribeConfig{Start: client.StartOldest})}
+	consumer.receiveHolds(t, firstLoad.getAcknowledgedCounts())
+	offset := consumer.holds[0].Offset.String()
+	consumer.subscription.Close()
+
+	d.unmountVolumes()
+	d.runCommand(0, "bootstrap")
+	d.waitUntilHealthy()
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	d.runCommand(0, "backup", backupPath)
+	secondLoad := d.startLoad()
+	secondLoad.stopAndVerify()
+	requireText(t, d.runCommand(exitCodeNotRetained, "tail", "--after", offset), offset[:8])
+
+	// The second history's log is only in the archive, beside the first's files for the same ops.
+	for _, id := range d.getReplicaIDs() {
+		d.terminateNode(id)
+	}
+	secondLoad.deployment = restoreCluster(t, backupPath, "--archive", archiveDirectory)
+	secondLoad.verifySeats()
 }

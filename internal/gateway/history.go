@@ -1,0 +1,29 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// ErrHistoryChanged means that the cluster now serves another history. That history gives the session IDs
+// of this gateway's clients to other clients, so the driver must discard the gateway with all its state.
+var ErrHistoryChanged = errors.New("the cluster has begun another history")
+
+// checkHistory binds the gateway to the history of the first replica that offers a route to a primary.
+func (g *Gateway) checkHistory(replicaIndex int, status wire.GatewayStatus) error {
+	isServing := status.IsPrimary || status.CanForward
+	if g.historyID.IsZero() && isServing {
+		g.historyID = status.HistoryID
+	}
+	switch {
+	case g.historyID.IsZero() || status.HistoryID.IsZero() || status.HistoryID == g.historyID:
+		return nil
+	case isServing:
+		return fmt.Errorf("%w: replica %d serves history %s, but the sessions of this gateway belong to history %s; "+
+			"start the gateway again", ErrHistoryChanged, replicaIndex, status.HistoryID, g.historyID)
+	default:
+		return fmt.Errorf("replica %d has history %s, expected %s", replicaIndex, status.HistoryID, g.historyID)
+	}
+}
