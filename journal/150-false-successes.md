@@ -19,6 +19,7 @@ The ticket had no spare byte, so the evidence reuses two fields.
 
 Tickets from before the upgrade have none of this. Each counts as a hold of one seat, and a sold one matches any hold's
 user data, so a retry across the upgrade still succeeds. A transfer from before it is not `repeated`, but rejected.
+Tests: `TestPurchaseOfRulesVersion0IsRepeatedAndCounted`, `TestRandomStateOfRulesVersion0LeaksNothing`.
 
 Two transfers of pool ticket 0 into one reservation conflicted. The ticket now gets another number, which the result and
 the feed report. Taking the lowest *free* number would let a redelivered refund of ticket 0 free a ticket that arrived
@@ -54,7 +55,7 @@ all executions of the same chain have taken. The generator redelivers 15% of its
 
 | Rules | Seeds of 1,000 requests | Violations |
 | --- | --- | --- |
-| 0 | 100 | Effect: hold 1,829, confirm 811, best available 179, transfer 130, release 9, refund 5, extend 3, `create_show` 1,903. Retry: hold 159, best available 51, transfer 3. |
+| 0 | 100 | Effect: hold 1,705, confirm 827, best available 166, transfer 160, refund 9, release 6, extend 5, `create_show` 3,610. Retry: hold 195, best available 56, transfer 7. |
 | 1 | 10,000 | None |
 
 `TestRulesVersion0EqualsTheRelease` compares digests of the results, changes and state with those of the released code.

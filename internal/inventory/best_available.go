@@ -54,7 +54,8 @@ func (m *Machine) isInLine(t *ticket, event *reservation.Event) bool {
 		return false
 	}
 	return t.Section == m.lastSection ||
-		event.Flags&reservation.FlagExclusiveLine != 0 && m.sections.get(t.Section).Show == m.sections.get(m.lastSection).Show
+		event.Flags&reservation.FlagExclusiveLine != 0 &&
+			m.sections.get(t.Section).Show == m.sections.get(m.lastSection).Show
 }
 
 // selectOrderLine reports whether the event's order line has a held or sold ticket. It returns the tickets by

@@ -57,7 +57,8 @@ func (g *frozenGenerator) generateEvent() reservation.Event {
 		Quantity: uint16(1 + g.drawBelow(4)), ReservationID: reservation.ID{byte(number + 1)},
 		CustomerID: reservation.ID{byte(number % 4)},
 	}
-	event.Operation = []reservation.Operation{1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 5, 5, 6, 6, 7, 7, 32, 33, 34}[g.drawBelow(19)]
+	operations := []reservation.Operation{1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 5, 5, 6, 6, 7, 7, 32, 33, 34}
+	event.Operation = operations[g.drawBelow(19)]
 	isHold := event.Operation == 1 || event.Operation == 7
 	if recent := g.recentEvents[g.drawBelow(16)]; g.drawBelow(10) < 2 || !isHold && g.drawBelow(10) < 9 {
 		recent.Operation, recent.Flags = event.Operation, 0

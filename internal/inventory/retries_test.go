@@ -1,10 +1,13 @@
 package inventory
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/model"
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -31,7 +34,9 @@ func (h *harness) expectChain(expected reservation.Status, events ...reservation
 }
 
 func newExchange(returned, taken reservation.Seats, id reservation.ID) []reservation.Event {
-	return []reservation.Event{reservation.NewRefund(returned, id), newHold(taken, id), reservation.NewConfirm(taken, id)}
+	return []reservation.Event{
+		reservation.NewRefund(returned, id), newHold(taken, id), reservation.NewConfirm(taken, id),
+	}
 }
 
 func TestTransferOfNothingIsRejected(t *testing.T) {
@@ -55,7 +60,8 @@ func TestPoolTransfersIntoOneReservationAreRenumbered(t *testing.T) {
 	h.sellSeats(first, bob)
 	for _, status := range []reservation.Status{reservation.StatusOK, reservation.StatusRepeated} {
 		for expected, source := range []reservation.ID{alice, bob} {
-			if seat := h.expectStatus(status, reservation.NewTransfer(first, source, carol, carol)).Seat; int(seat) != expected {
+			seat := h.expectStatus(status, reservation.NewTransfer(first, source, carol, carol)).Seat
+			if int(seat) != expected {
 				t.Fatalf("ticket number = %d, expected %d", seat, expected)
 			}
 		}
@@ -94,7 +100,8 @@ func TestRedeliveredTransferDoesNotUndoItsReturn(t *testing.T) {
 func TestOtherCustomerCannotUseAReservation(t *testing.T) {
 	forEachKind(t, func(t *testing.T, section uint32) {
 		h, seats := newVenue(t, 4), selectSeats(section, 0, 1)
-		confirmation, bestAvailable := reservation.NewConfirm(seats, alice), reservation.NewHoldBestAvailable(0, 0, 2, alice, alice, 60)
+		confirmation := reservation.NewConfirm(seats, alice)
+		bestAvailable := reservation.NewHoldBestAvailable(0, 0, 2, alice, alice, 60)
 		h.expectOK(newHold(seats, alice), bestAvailable)
 		for _, event := range []reservation.Event{
 			newHold(seats, alice), bestAvailable, confirmation,
@@ -104,7 +111,9 @@ func TestOtherCustomerCannotUseAReservation(t *testing.T) {
 		}
 		h.expectStatus(reservation.StatusCustomerMismatch, setCustomer(newHold(seats, alice), reservation.ID{}))
 		h.expectOK(setCustomer(confirmation, alice))
-		for _, event := range []reservation.Event{newHold(seats, alice), confirmation, reservation.NewRefund(seats, alice)} {
+		for _, event := range []reservation.Event{
+			newHold(seats, alice), confirmation, reservation.NewRefund(seats, alice),
+		} {
 			h.expectStatus(reservation.StatusCustomerMismatch, setCustomer(event, bob))
 		}
 	})
@@ -149,7 +158,8 @@ func TestRedeliveredPurchaseNeverSellsAgain(t *testing.T) {
 		h.expectOK(reservation.NewRefund(selectSeats(section, 62, 2), alice))
 		h.advanceTime(1000 * time.Hour)
 		h.restartMachine()
-		h.expectChain(reservation.StatusReservationEnded, newHold(refunded, alice), reservation.NewConfirm(refunded, alice))
+		h.expectChain(reservation.StatusReservationEnded,
+			newHold(refunded, alice), reservation.NewConfirm(refunded, alice))
 		h.expectStatus(reservation.StatusReservationEnded, newHold(transferred, bob))
 		h.expectStatus(reservation.StatusReservationEnded, newHold(selectSeats(section, 0, 1), bob))
 		h.expectCounts(section, 199, 0, 1)
@@ -216,11 +226,13 @@ func TestExpiredLineStaysUntilItIsReleased(t *testing.T) {
 		h.sellSeats(short, bob)
 		h.expectOK(reservation.NewExtend(long, alice, 48*3600))
 		h.advanceTime(30 * time.Hour)
-		if result := h.expectStatus(reservation.StatusOK, reservation.NewLookupReservation(alice, 0)); result.Quantity != 2 {
+		result := h.expectStatus(reservation.StatusOK, reservation.NewLookupReservation(alice, 0))
+		if result.Quantity != 2 {
 			t.Fatalf("the reservation has %d seats, expected 2", result.Quantity)
 		}
 		h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirm(selectSeats(section, 0, 2), alice))
-		if state := h.expectStatus(reservation.StatusOK, reservation.NewRelease(short, alice)).State; state != reservation.SeatExpired {
+		state := h.expectStatus(reservation.StatusOK, reservation.NewRelease(short, alice)).State
+		if state != reservation.SeatExpired {
 			t.Fatalf("state = %v, expected expired", state)
 		}
 		h.expectStatus(reservation.StatusReservationNotFound, reservation.NewLookupReservation(alice, 1))
@@ -256,7 +268,8 @@ func TestReservationWithoutCustomerHasItsOwnLimit(t *testing.T) {
 	for index, id := range []reservation.ID{alice, bob, carol} {
 		seats := selectSeats(seatedSection, 2*uint32(index), 2)
 		h.expectOK(reservation.NewHold(seats, id, reservation.ID{}, 60), reservation.NewConfirm(seats, id))
-		h.expectStatus(reservation.StatusCustomerLimitExceeded, reservation.NewHold(selectSeats(poolSection, 0, 1), id, reservation.ID{}, 60))
+		h.expectStatus(reservation.StatusCustomerLimitExceeded,
+			reservation.NewHold(selectSeats(poolSection, 0, 1), id, reservation.ID{}, 60))
 	}
 	transfer := reservation.NewTransfer(selectSeats(seatedSection, 0, 1), alice, bob, reservation.ID{})
 	h.expectStatus(reservation.StatusCustomerLimitExceeded, transfer)
@@ -274,4 +287,48 @@ func TestExclusiveLineTakesSeatsInOneSection(t *testing.T) {
 	h.expectCounts(seatedSection, 2, 0, 0)
 	// Without the flag, the same line in two sections is one order.
 	h.expectOK(reservation.NewHoldBestAvailable(0, seatedSection, 2, alice, alice, 60))
+}
+
+// beginVersion0Prepare replaces the current prepare by one of release 2d8a5a7, which the model cannot follow.
+func (h *harness) beginVersion0Prepare(duration time.Duration) {
+	h.applyChanges()
+	h.reference = nil
+	h.now += duration
+	h.machine.BeginPrepare(0, int64(h.now), wire.RulesVersion0)
+}
+
+func TestPurchaseOfRulesVersion0IsRepeatedAndCounted(t *testing.T) {
+	h, seats := newVenue(t, 10), selectSeats(seatedSection, 0, 2)
+	hold := setUserData(reservation.NewHold(seats, alice, reservation.ID{}, 60), "cart")
+	confirmation := setUserData(reservation.NewConfirm(seats, alice), "payment-A")
+	h.beginVersion0Prepare(0)
+	h.expectOK(reservation.NewSetCustomerLimit(0, 2), hold, confirmation)
+	h.advanceTime(0)
+	h.expectChain(reservation.StatusRepeated, hold, confirmation)
+	h.expectStatus(reservation.StatusAlreadyConfirmed, setUserData(confirmation, "payment-B"))
+	poolTicket := selectSeats(poolSection, 0, 1)
+	h.expectStatus(reservation.StatusCustomerLimitExceeded, reservation.NewHold(poolTicket, alice, reservation.ID{}, 60))
+	h.expectOK(reservation.NewHold(poolTicket, bob, reservation.ID{}, 60), reservation.NewRefund(seats, alice))
+	h.expectStatus(reservation.StatusReservationEnded, hold)
+	h.verifyNoLeak()
+}
+
+func TestRandomStateOfRulesVersion0LeaksNothing(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		generator := model.NewGenerator(random, model.NewRandomGeneratorOptions(random))
+		h := newHarness(t, Limits{MaxSeatCount: 8192, ExpiredRetentionSeconds: 2, SweepBudget: 1})
+		events := generator.GenerateSetup()
+		for round := range 400 {
+			if duration := time.Duration(random.IntN(4)/3) * time.Second; round < 200 {
+				h.beginVersion0Prepare(duration)
+			} else {
+				h.advanceTime(duration)
+			}
+			generator.ObserveResults(events, h.executeRequest(events, true))
+			events = generator.GenerateRequest()
+		}
+		h.verifyChanges()
+		h.verifyNoLeak()
+	}
 }

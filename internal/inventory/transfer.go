@@ -71,7 +71,8 @@ func (m *Machine) selectReceivedTickets(event *reservation.Event, s *section) []
 	received := *event
 	received.Seat, _ = m.findTransferredSeat(event, s.Show, event.Seat)
 	for offset := range uint32(event.Quantity) {
-		if seat, isFound := m.findTransferredSeat(event, s.Show, event.Seat+offset); !isFound || seat != received.Seat+offset {
+		seat, isFound := m.findTransferredSeat(event, s.Show, event.Seat+offset)
+		if !isFound || seat != received.Seat+offset {
 			return nil
 		}
 	}
@@ -81,7 +82,8 @@ func (m *Machine) selectReceivedTickets(event *reservation.Event, s *section) []
 	}
 	for offset, index := range selected {
 		// The target may have lost the ticket, and got its seat again in another way.
-		if t := m.tickets.get(index); t.Origin != originTransfer || t.HeldAt != hashTransfer(event, event.Seat+uint32(offset)) {
+		t := m.tickets.get(index)
+		if t.Origin != originTransfer || t.HeldAt != hashTransfer(event, event.Seat+uint32(offset)) {
 			return nil
 		}
 	}

@@ -10,7 +10,8 @@ import (
 // transferred to it.
 func (m *Model) listTransferredSeats(event reservation.Event) (targetSeats []uint32) {
 	for _, seat := range listSeats(event) {
-		if targetSeat, exists := m.transfers[transferKey{seat, event.ReservationID, event.TargetReservationID}]; exists {
+		key := transferKey{seat, event.ReservationID, event.TargetReservationID}
+		if targetSeat, exists := m.transfers[key]; exists {
 			targetSeats = append(targetSeats, targetSeat)
 		}
 	}
@@ -25,7 +26,9 @@ func (m *Model) findReceived(event reservation.Event) []*ticket {
 	}
 	event.Seat = targetSeats[0]
 	received := m.findOwned(event, event.TargetReservationID)
-	isReceived := func(t *ticket, seat uint32) bool { return t.seat == seat && t.transfer.sourceID == event.ReservationID }
+	isReceived := func(t *ticket, seat uint32) bool {
+		return t.seat == seat && t.transfer.sourceID == event.ReservationID
+	}
 	if !slices.EqualFunc(received, targetSeats, isReceived) {
 		return nil
 	}

@@ -35,7 +35,8 @@ type Violation struct {
 }
 
 func (v Violation) Error() string {
-	return fmt.Sprintf("%s property: %v is %v, but %s; event %+v", v.Property, v.Event.Operation, v.Result.Status, v.Reason, v.Event)
+	return fmt.Sprintf("%s property: %v is %v, but %s; event %+v",
+		v.Property, v.Event.Operation, v.Result.Status, v.Reason, v.Event)
 }
 
 // ticketKey names a ticket, of a pool too.
@@ -124,7 +125,8 @@ func (a *Auditor) auditChain(chain []reservation.Event, results []reservation.Re
 		return
 	}
 	if reason := a.checkRetry(chain, taken); reason != "" {
-		a.violations = append(a.violations, Violation{PropertyRetry, taken[0].event, reservation.Result{Status: reservation.StatusOK}, reason})
+		result := reservation.Result{Status: reservation.StatusOK}
+		a.violations = append(a.violations, Violation{PropertyRetry, taken[0].event, result, reason})
 	}
 }
 

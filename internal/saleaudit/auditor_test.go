@@ -61,7 +61,8 @@ func TestRulesVersion0HasEachKindOfViolation(t *testing.T) {
 	t.Log(counts)
 	for _, kind := range []string{
 		"effect hold", "effect hold_best_available", "effect confirm", "effect transfer", "effect release",
-		"effect refund", "effect extend", "effect create_show", "retry hold", "retry hold_best_available", "retry transfer",
+		"effect refund", "effect extend", "effect create_show",
+		"retry hold", "retry hold_best_available", "retry transfer",
 	} {
 		if counts[kind] == 0 {
 			t.Errorf("no violation of kind %q, expected some", kind)

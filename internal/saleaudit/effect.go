@@ -102,7 +102,8 @@ func (a *Auditor) checkTicket(event reservation.Event, result reservation.Result
 	if isHold(event) && seat.State == reservation.SeatSold {
 		// The confirmation may have replaced the user data of this hold.
 		record := a.tickets[key]
-		setsUserData = result.Status != reservation.StatusOK && (record == nil || record.event.UserData != event.UserData)
+		setsUserData = result.Status != reservation.StatusOK &&
+			(record == nil || record.event.UserData != event.UserData)
 	}
 	switch {
 	case seat.State != reservation.SeatSold && (seat.State != reservation.SeatHeld || !isHold(event) && !isExtension):
@@ -120,9 +121,9 @@ func (a *Auditor) checkTicket(event reservation.Event, result reservation.Result
 }
 
 func (a *Auditor) checkAdministration(event reservation.Event) string {
+	seats := reservation.Seats{Show: event.Show, Section: event.Section, Seat: event.Seat, Quantity: event.Quantity}
 	results := a.executeEvents(false, reservation.NewLookupShow(event.Show),
-		reservation.NewLookupAvailability(event.Show, event.Section),
-		reservation.NewScanSeats(reservation.Seats{Show: event.Show, Section: event.Section, Seat: event.Seat, Quantity: event.Quantity}))
+		reservation.NewLookupAvailability(event.Show, event.Section), reservation.NewScanSeats(seats))
 	show, availability := results[0].GetShow(), results[1].GetAvailability()
 	hasHoldLimit := show.HoldLimitSeconds == cmp.Or(event.TimeoutSeconds, reservation.MaxTimeoutSeconds)
 	isInState := true
@@ -140,7 +141,8 @@ func (a *Auditor) checkAdministration(event reservation.Event) string {
 	case reservation.OperationSetHoldLimit:
 		isInState = hasHoldLimit
 	case reservation.OperationCreateSection, reservation.OperationCreatePool:
-		isInState = availability.Capacity == event.Value && availability.IsPool == (event.Operation == reservation.OperationCreatePool)
+		isInState = availability.Capacity == event.Value &&
+			availability.IsPool == (event.Operation == reservation.OperationCreatePool)
 	case reservation.OperationSetCapacity:
 		isInState = availability.Capacity == event.Value
 	case reservation.OperationBlock, reservation.OperationUnblock:
@@ -163,7 +165,8 @@ func (a *Auditor) lookUpTicket(key ticketKey) reservation.ReservedSeat {
 		if result.Status != reservation.StatusOK {
 			return reservation.ReservedSeat{}
 		}
-		if seat := result.GetReservedSeat(); seat.Show == key.show && seat.Section == key.section && seat.Seat == key.seat {
+		seat := result.GetReservedSeat()
+		if seat.Show == key.show && seat.Section == key.section && seat.Seat == key.seat {
 			return seat
 		}
 	}
