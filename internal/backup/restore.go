@@ -91,7 +91,7 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		Parent: state.Head.Checksum, Op: state.Head.Op + 1, Commit: state.Head.Op,
 		Timestamp: state.Head.Timestamp + 1, Offset: state.Head.Offset + wire.PrepareHeaderSize,
 		RulesVersion: state.Head.RulesVersion,
-		PrepareClock: wire.PrepareClock{CalendarOffset: state.Head.CalendarOffset, CalendarLag: state.Head.CalendarLag},
+		PrepareClock: wire.PrepareClock{CalendarOffset: state.Head.CalendarOffset, WallClockLead: state.Head.WallClockLead},
 	}, nil).PrepareHeader
 	for position, directory := range result.Directories {
 		if result.StateHash, err = options.writeDirectory(ctx, directory, options.ReplicaIndexes[position], state, head); err != nil {

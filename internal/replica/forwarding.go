@@ -62,7 +62,9 @@ func (r *Replica) forwardPack(pack []byte, hopCount uint64) {
 }
 
 // sendForwarded copies body. hopCount is the number of peer links that it has crossed, which ends any loop.
-func (r *Replica) sendForwarded(peer int, messageType wire.PeerMessageType, gateway uint64, body []byte, hopCount uint64) {
+func (r *Replica) sendForwarded(
+	peer int, messageType wire.PeerMessageType, gateway uint64, body []byte, hopCount uint64,
+) {
 	if hopCount >= uint64(r.ReplicaCount) {
 		return
 	}

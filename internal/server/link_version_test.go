@@ -116,10 +116,12 @@ func TestHandshakeSelectsTheHighestCommonVersionOrNamesTheOlderEnd(t *testing.T)
 			t.Errorf("versions %s get version %d and error %v, expected version %d", offered, acceptance.Version, err, expected)
 		}
 	}
-	for offered, olderEnd := range map[wire.LinkVersionRange]string{{Min: 2, Max: 2}: "dialer", {Min: 6, Max: 7}: "replica"} {
+	olderEnds := map[wire.LinkVersionRange]string{{Min: 2, Max: 2}: "dialer", {Min: 6, Max: 7}: "replica"}
+	for offered, olderEnd := range olderEnds {
 		frame, expected := f.exchangeHello(offered), "the "+olderEnd+" runs an older release"
 		if frame.Type != wire.LinkFrameRefusal || !strings.Contains(string(frame.Payload), expected) {
-			t.Errorf("versions %s get frame %d with %q, expected a refusal with %q", offered, frame.Type, frame.Payload, expected)
+			t.Errorf("versions %s get frame %d with %q, expected a refusal with %q",
+				offered, frame.Type, frame.Payload, expected)
 		}
 	}
 }

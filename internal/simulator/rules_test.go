@@ -66,7 +66,8 @@ func TestOldBuildRefusesLaterRules(t *testing.T) {
 		s.eraseDisk(node)
 		s.replaceBuild(node, wire.LatestRulesVersion)
 		err := s.catchFailure(func() { s.runFor(time.Second) })
-		if err == nil || !strings.Contains(err.Error(), wire.ErrUnknownRules.Error()) || node.core.GetStatus().AppliedOp != 0 {
+		isRefused := err != nil && strings.Contains(err.Error(), wire.ErrUnknownRules.Error())
+		if !isRefused || node.core.GetStatus().AppliedOp != 0 {
 			failf("the old build ends with error %v at op %d, expected %v at op 0",
 				err, node.core.GetStatus().AppliedOp, wire.ErrUnknownRules)
 		}

@@ -65,12 +65,17 @@ func (r *Replica) slewClock() {
 	if skew := r.GetClockSkew(r.clock.calendarOffset); skew.Abs() <= MaxTrustedSkew {
 		r.clock.offset += clamp(int64(skew), -maxSlewPerTick, maxSlewPerTick)
 	}
-	r.updateCalendarLag()
+	r.updateWallClockLead()
 }
 
-// updateCalendarLag ignores a negative skew, which delayed messages also cause.
-func (r *Replica) updateCalendarLag() {
-	r.clock.calendarLag = max(r.GetClockSkew(r.clock.calendarOffset), 0)
+// updateWallClockLead errs toward a late time, so that a gap which starts there is never overestimated. The
+// replica's own clock counts too, because delayed messages lower the bounds.
+func (r *Replica) updateWallClockLead() {
+	monotonic, wall := r.host.GetTime()
+	if bounds, hasLiveMajority := r.getWallBounds(monotonic, wall); hasLiveMajority {
+		calendarTime := r.clock.calendarOffset.ConvertTimestamp(r.clock.offset + int64(monotonic))
+		r.clock.wallClockLead = time.Duration(max(bounds.upper, wall) - calendarTime)
+	}
 }
 
 // CorrectCalendarTime makes the primary's next prepare set calendar time to the wall clocks of a majority.
@@ -78,7 +83,7 @@ func (r *Replica) updateCalendarLag() {
 func (r *Replica) CorrectCalendarTime() {
 	if r.IsPrimary() {
 		r.clock.calendarOffset += roundToSeconds(r.GetClockSkew(r.clock.calendarOffset))
-		r.updateCalendarLag()
+		r.updateWallClockLead()
 	}
 }
 

@@ -20,9 +20,9 @@ type loggedClock struct {
 	offset int64
 	// view is the last one whose primary set offset. It is 0 if the replica has no estimate.
 	view uint64
-	// calendarOffset and calendarLag go into the primary's next prepare.
+	// calendarOffset and wallClockLead go into the primary's next prepare.
 	calendarOffset wire.CalendarOffset
-	calendarLag    time.Duration
+	wallClockLead  time.Duration
 }
 
 // peerClocks holds the clocks of a peer minus the local monotonic time. The delay of its last message
@@ -53,7 +53,7 @@ func (r *Replica) stampPrepare(header, parent *wire.PrepareHeader) {
 	header.Timestamp = max(r.clock.offset+int64(monotonic), parent.Timestamp+1)
 	header.PrepareClock = wire.PrepareClock{
 		CalendarOffset: r.clock.calendarOffset,
-		CalendarLag:    r.clock.calendarLag,
+		WallClockLead:  r.clock.wallClockLead,
 		BootID:         r.BootID,
 		Monotonic:      monotonic,
 	}

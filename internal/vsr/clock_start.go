@@ -23,13 +23,13 @@ func (r *Replica) startClock() {
 	startTime, calendarOffset := bounds.lower, head.CalendarOffset
 	if estimates := r.collectEstimates(monotonic); len(estimates) > 0 {
 		// The wall clocks only choose among the estimates.
-		wallTime := bounds.lower - calendarOffset.ConvertTimestamp(int64(head.CalendarLag))
+		wallTime := bounds.lower - calendarOffset.ConvertTimestamp(int64(head.WallClockLead))
 		startTime = max(clamp(wallTime, slices.Min(estimates), slices.Max(estimates)), head.Timestamp)
 	} else if head.Timestamp != 0 {
 		startTime, calendarOffset = bridgeUnmeasuredGap(head, bounds)
 	}
 	r.clock = loggedClock{offset: startTime - int64(monotonic), view: r.view, calendarOffset: calendarOffset}
-	r.updateCalendarLag()
+	r.updateWallClockLead()
 }
 
 // collectEstimates omits those from before the view of the last op, which may have left a gap uncounted.
@@ -50,9 +50,8 @@ func (r *Replica) collectEstimates(monotonic time.Duration) (estimates []int64) 
 // machines, a restore or an upgrade from release 2d8a5a7. A long gap cannot be told from wall clocks that are
 // wrong, so it moves only calendar time, and every timeout keeps what remained of it at head.
 func bridgeUnmeasuredGap(head *wire.PrepareHeader, bounds wallBounds) (int64, wire.CalendarOffset) {
-	skew := bounds.getSkew(head.GetCalendarTime())
-	if gap := skew - head.CalendarLag; gap.Abs() <= MaxTrustedSkew {
+	if gap := time.Duration(bounds.lower-head.GetCalendarTime()) - head.WallClockLead; gap.Abs() <= MaxTrustedSkew {
 		return head.Timestamp + int64(max(gap, 0)), head.CalendarOffset
 	}
-	return head.Timestamp, head.CalendarOffset + roundToSeconds(skew)
+	return head.Timestamp, head.CalendarOffset + roundToSeconds(bounds.getSkew(head.GetCalendarTime()))
 }

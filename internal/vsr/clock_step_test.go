@@ -100,6 +100,8 @@ func TestRebootOfAllMachinesCountsOnlyAShortGap(t *testing.T) {
 		"clocks jump ahead":      {offsetAfter: year, downtime: time.Second, expectedCalendarError: year},
 		"clocks jump back":       {offsetAfter: -time.Hour, downtime: time.Second, expectedCalendarError: -time.Hour},
 		"clocks were ahead":      {offsetBefore: year, downtime: time.Second},
+		"clocks were behind":     {offsetBefore: -year, downtime: 10 * time.Second},
+		"clocks stay behind":     {offsetBefore: -year, offsetAfter: -year, downtime: time.Second, expectedLogged: time.Second},
 		"clocks stay ahead":      {offsetBefore: year, offsetAfter: year, downtime: time.Second, expectedLogged: time.Second},
 		"clocks stay 30 s ahead": {offsetBefore: 30 * time.Second, offsetAfter: 30 * time.Second},
 	} {
@@ -116,6 +118,22 @@ func TestRebootOfAllMachinesCountsOnlyAShortGap(t *testing.T) {
 			}
 			c.expectCalendarError(test.expectedCalendarError)
 		})
+	}
+}
+
+// A slow clock in a bare majority hides an outage, which the next gap must not add to the later timeouts.
+func TestUncountedGapIsNotCountedAtTheNextReboot(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.nodes[0].clockOffset = -time.Hour
+	c.nodes[2].kill()
+	c.now += 30 * time.Second
+	for _, node := range c.nodes[:2] {
+		node.bootCount++
+		node.start()
+	}
+	logged, elapsed := c.measureLoggedTime(func() { c.restartAll(time.Second, true) })
+	if logged > elapsed {
+		t.Fatalf("logged time advanced by %s in %s", logged, elapsed)
 	}
 }
 
@@ -142,7 +160,8 @@ func TestLogThatAnOldReleaseDroveAheadGetsTheRightCalendarTime(t *testing.T) {
 	c := newTestCluster(t, 3)
 	head := c.waitForPrimary().prepare()
 	legacy := wire.NewPrepare(wire.PrepareHeader{
-		Parent: head.Checksum, View: head.View, Op: head.Op + 1, Timestamp: head.Timestamp + int64(year), Offset: head.Offset + 1,
+		Parent: head.Checksum, View: head.View, Op: head.Op + 1,
+		Timestamp: head.Timestamp + int64(year), Offset: head.Offset + 1,
 	}, nil)
 	for _, node := range c.nodes {
 		node.disk.log = append(node.disk.log, legacy)

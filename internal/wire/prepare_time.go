@@ -10,8 +10,8 @@ import (
 type PrepareClock struct {
 	// CalendarOffset is calendar time minus logged time, in seconds. A correction changes nothing else.
 	CalendarOffset CalendarOffset
-	// CalendarLag is how far calendar time was behind the wall clocks of a majority, or 0.
-	CalendarLag time.Duration
+	// WallClockLead is an upper bound of the wall clocks of a majority, minus calendar time.
+	WallClockLead time.Duration
 	// BootID identifies the monotonic clock of the primary, and Monotonic is its value.
 	BootID    uint64
 	Monotonic time.Duration
@@ -40,13 +40,13 @@ func (h *PrepareHeader) GetCalendarTime() int64 {
 
 func appendPrepareClock(buffer []byte, clock *PrepareClock) []byte {
 	return appendUint64s(buffer,
-		uint64(clock.CalendarOffset), uint64(clock.CalendarLag), clock.BootID, uint64(clock.Monotonic))
+		uint64(clock.CalendarOffset), uint64(clock.WallClockLead), clock.BootID, uint64(clock.Monotonic))
 }
 
 func (c *cursor) readPrepareClock() PrepareClock {
 	return PrepareClock{
 		CalendarOffset: CalendarOffset(c.readUint64()),
-		CalendarLag:    time.Duration(c.readUint64()),
+		WallClockLead:  time.Duration(c.readUint64()),
 		BootID:         c.readUint64(),
 		Monotonic:      time.Duration(c.readUint64()),
 	}

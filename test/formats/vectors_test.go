@@ -67,7 +67,7 @@ func newVectors() map[string]vector {
 	}
 	prepare := wire.NewPrepare(wire.PrepareHeader{
 		Parent: wire.Checksum{1}, View: 2, Op: 4, Commit: 3, Timestamp: 5, Offset: 6, Flags: wire.PrepareCheckpoint,
-		RulesVersion: 1, PrepareClock: wire.PrepareClock{CalendarOffset: -7, CalendarLag: 8, BootID: 9, Monotonic: 10},
+		RulesVersion: 1, PrepareClock: wire.PrepareClock{CalendarOffset: -7, WallClockLead: 8, BootID: 9, Monotonic: 10},
 	}, packs)
 	bodies := map[wire.PeerMessageType][]byte{
 		wire.PeerRequestChunks:  wire.AppendIndex(wire.AppendIndex(nil, 1), 258),

@@ -28,7 +28,8 @@ func (d *deployment) createSeats() {
 
 func (d *deployment) holdSeat(seatIndex int, flags ...string) string {
 	d.t.Helper()
-	return d.runCommand(0, append([]string{"hold", "--show", "1", "--section-id", "0", "--seat-index", strconv.Itoa(seatIndex)}, flags...)...)
+	arguments := []string{"hold", "--show", "1", "--section-id", "0", "--seat-index", strconv.Itoa(seatIndex)}
+	return d.runCommand(0, append(arguments, flags...)...)
 }
 
 func (f *firewall) waitForFlowCount(t *testing.T, expected int) {
