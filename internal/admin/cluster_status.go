@@ -154,7 +154,8 @@ func (s *ClusterStatus) evaluate() {
 		s.Primary = &s.Replicas[primaryIndex].Node
 		s.View, s.SessionCount = statuses[primaryIndex].View, statuses[primaryIndex].SessionCount
 	case isAccessDenied:
-		s.addProblem("A replica refuses this credential, or belongs to another cluster. Check --config, and pass a monitor or admin credential with --credential.")
+		s.addProblem("A replica refuses this credential, or belongs to another cluster. Check --config, " +
+			"and pass a monitor or admin credential with --credential.")
 	default:
 		s.addProblem("%s", s.explainUnavailability())
 	}

@@ -46,11 +46,14 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if status.Registry != nil {
 		writer.writeGauge("registry_revision", "Revision of the registry.toml in effect.", status.Registry.Revision)
 	}
-	writer.writeFlag("reload_error", "1 while the cluster file or the credentials cannot be loaded.", status.ReloadError != "")
-	writer.writeCounter("dropped_log_lines_total", "Log lines that standard error did not take.", status.DroppedLogLineCount)
+	writer.writeFlag("reload_error", "1 while the cluster file or the credentials cannot be loaded.",
+		status.ReloadError != "")
+	writer.writeCounter("dropped_log_lines_total", "Log lines that standard error did not take.",
+		status.DroppedLogLineCount)
 	writer.writeFlag("gateway_probe_success", "1 if a test write through the gateway was executed in time.",
 		status.Probe != nil && status.Probe.Error == "")
-	writer.writeGauge("gateway_connection_limit", "Client connections that the gateway accepts.", uint64(status.ConnectionLimit))
+	writer.writeGauge("gateway_connection_limit", "Client connections that the gateway accepts.",
+		uint64(status.ConnectionLimit))
 	writer.writeGatewayMetrics(&status.Gateway)
 	if status.Replica != nil {
 		writer.writeGauge("replica_quorum_size", "Replicas that a commit needs.", uint64(c.replicaCount/2+1))
@@ -69,16 +72,21 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeFlag("replica_voting", "1 if the replica is verified, hears the primary and can write.", isVoting(status))
 	w.writeFlag("replica_storage_error", "1 while a storage error keeps the replica out of the quorum.", status.StorageError != "")
 	w.writeFlag("replica_state_hash_mismatch", "1 if a peer reported another state hash for the same op.", status.HasStateHashMismatch)
-	w.writeFlag("replica_log_maintenance_error", "1 while log segments cannot be recycled or prepared.", status.LogMaintenanceError != "")
+	w.writeFlag("replica_log_maintenance_error", "1 while log segments cannot be recycled or prepared.",
+		status.LogMaintenanceError != "")
 	w.writeFlag("replica_needs_bootstrap", "1 while this replica and its peers are empty.", status.NeedsBootstrap)
 	w.writeFlag("replica_archive_error", "1 while the log cannot be archived.", status.ArchiveError != "")
-	w.writeSeconds("replica_archive_lag_seconds", "Age of the oldest committed op that is not archived.", status.ArchiveLagSeconds)
-	w.writeSeconds("replica_clock_skew_seconds", "Wall clocks of a majority minus the cluster's time.", status.ClockSkewSeconds)
-	w.writeSeconds("replica_wall_clock_error_seconds", "This wall clock minus the cluster's time.", status.WallClockErrorSeconds)
+	w.writeSeconds("replica_archive_lag_seconds", "Age of the oldest committed op that is not archived.",
+		status.ArchiveLagSeconds)
+	w.writeSeconds("replica_clock_skew_seconds", "Wall clocks of a majority minus the cluster's time.",
+		status.ClockSkewSeconds)
+	w.writeSeconds("replica_wall_clock_error_seconds", "This wall clock minus the cluster's time.",
+		status.WallClockErrorSeconds)
 	w.writeGauge("replica_retention_bytes", "Log size that this replica keeps.", uint64(status.RetentionBytes))
 	for _, table := range status.Tables {
 		labels := prometheus.Labels{"table": table.Name}
-		w.writeValue(prometheus.GaugeValue, "replica_table_used", "Entries or bytes in a replicated table.", table.Used, labels)
+		w.writeValue(prometheus.GaugeValue, "replica_table_used", "Entries or bytes in a replicated table.",
+			table.Used, labels)
 		w.writeValue(prometheus.GaugeValue, "replica_table_limit", "Limit of a replicated table.", table.Limit, labels)
 	}
 	w.writeGauge("replica_archived_op", "Last op in this replica's archive.", status.ArchivedOp)
@@ -107,7 +115,8 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 
 func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics) {
 	w.writeFlag("gateway_has_primary", "1 if the gateway reaches a primary.", statistics.HasPrimary)
-	w.writeFlag("gateway_forwarding", "1 while the gateway reaches the primary only through a backup.", statistics.IsForwarding)
+	w.writeFlag("gateway_forwarding", "1 while the gateway reaches the primary only through a backup.",
+		statistics.IsForwarding)
 	w.writeGauge("gateway_connections", "Open client connections.", uint64(statistics.ConnectionCount))
 	w.writeGauge("gateway_waiting_clients", "Clients that are paused until the queue has room.", uint64(statistics.WaitingClientCount))
 	w.writeGauge("gateway_queue_bytes", "Requests that wait for their first transmission.", uint64(statistics.QueueBytes))

@@ -33,7 +33,8 @@ func verifyCertificateForHost(t *testing.T, cluster *config.Cluster, host string
 	block, _ := pem.Decode(content)
 	certificate, err := x509.ParseCertificate(block.Bytes)
 	require.NoError(t, err)
-	_, err = certificate.Verify(x509.VerifyOptions{Roots: loadClient(t, cluster, AdminClientName).authorities, DNSName: host})
+	roots := loadClient(t, cluster, AdminClientName).authorities
+	_, err = certificate.Verify(x509.VerifyOptions{Roots: roots, DNSName: host})
 	return err
 }
 
@@ -42,7 +43,7 @@ func TestAuthorityIsValidOnlyForItsHosts(t *testing.T) {
 	mixed := createClusterOnHosts(t, []string{"db1", "127.0.0.2", "::1"}, "seats.test", "127.5.0.0/16")
 	for cluster, hosts := range map[*config.Cluster]map[string]bool{
 		named: {ServerName: true, "db1": true, "db2.seats.test": true, "seats.test": false, "127.0.0.2": false, "::1": false},
-		mixed: {"db9.seats.test": true, "127.5.1.1": true, "::1": true, "other.test": false, "127.0.0.3": false, "::2": false},
+		mixed: {"db9.seats.test": true, "127.5.1.1": true, "::1": true, "x.test": false, "127.0.0.3": false, "::2": false},
 	} {
 		for host, isExpectedValid := range hosts {
 			if err := verifyCertificateForHost(t, cluster, host); (err == nil) != isExpectedValid {

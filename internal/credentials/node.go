@@ -182,7 +182,10 @@ func (n *Node) Authenticate(token []byte) (Principal, error) {
 // IsValid reports whether a result of Authenticate is still registered with
 // the same role.
 func (n *Node) IsValid(principal Principal) bool {
-	return n == nil || principal.isNode || (principal.Role != 0 && n.state.Load().principals[principal.tokenHash] == principal)
+	if n == nil || principal.isNode {
+		return true
+	}
+	return principal.Role != 0 && n.state.Load().principals[principal.tokenHash] == principal
 }
 
 // VerifyPeer returns the identity in the certificate of a peer connection. The

@@ -26,7 +26,7 @@ var clientNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 // Registry lists the valid client credentials and the revoked node
 // certificates. It contains no secret.
 type Registry struct {
-	Revision            uint64   `toml:"revision" comment:"Increases with each change, so that 'packlog status' finds outdated copies."`
+	Revision            uint64   `toml:"revision" comment:"Increases with each change, to detect outdated copies."`
 	RevokedCertificates []string `toml:"revoked_certificates" comment:"Serial numbers of revoked node certificates."`
 	// ClientCount exposes a file that is still being copied, which would
 	// otherwise revoke the clients that it lacks.

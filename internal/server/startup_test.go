@@ -50,9 +50,12 @@ func TestLivenessCheckSucceedsWhileTheDataDirectoryLoads(t *testing.T) {
 
 	client, id := admin.NewClient(cluster, nil), config.NewReplicaID(0)
 	defer client.Close()
-	require.NoError(t, admin.RetryUntilSuccess(ctx, func() error { return client.Call(ctx, id, http.MethodGet, "/healthz", nil) }))
+	require.NoError(t, admin.RetryUntilSuccess(ctx, func() error {
+		return client.Call(ctx, id, http.MethodGet, "/healthz", nil)
+	}))
 	require.ErrorText(t, client.Call(ctx, id, http.MethodGet, "/readyz", nil), "it is starting")
-	if status := client.GetClusterStatus(ctx); status.Replicas[0].Role != "starting" || status.Health != admin.HealthUnavailable {
-		t.Errorf("the cluster is %s and the replica is %s, expected unavailable and starting", status.Health, status.Replicas[0].Role)
+	status := client.GetClusterStatus(ctx)
+	if role := status.Replicas[0].Role; role != "starting" || status.Health != admin.HealthUnavailable {
+		t.Errorf("the cluster is %s and the replica is %s, expected unavailable and starting", status.Health, role)
 	}
 }

@@ -76,7 +76,9 @@ func CheckSupport() error {
 
 func querySocket(source, destination netip.AddrPort) (response diagnosticResponse, err error) {
 	request := diagnosticRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: allStates}
-	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
+	request.Header = unix.NlMsghdr{
+		Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST,
+	}
 	if source.Addr().Is4() {
 		request.Family = unix.AF_INET
 	}

@@ -79,7 +79,8 @@ func TestStatusReportsATableBeforeItRefusesWrites(t *testing.T) {
 	const ticketLimit = 1000
 	d := deployCluster(t, 3, 0, fmt.Sprintf("limits.max_seat_count=%d", ticketLimit))
 	session := d.connectClient("admin")
-	_, err := session.ApplyAll(t.Context(), reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 2*ticketLimit))
+	_, err := session.ApplyAll(t.Context(),
+		reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 2*ticketLimit))
 	require.NoError(t, err)
 	for heldCount := 0; ; heldCount += 50 {
 		health := d.getStatus().Health

@@ -47,7 +47,8 @@ func TestFailoverNeedsNoReaderOfStandardError(t *testing.T) {
 			}
 			d.runCommand(0, "bootstrap")
 			d.waitUntilHealthy()
-			if metrics := d.scrapeMetrics(); condition == "closed" && !regexp.MustCompile(`dropped_log_lines_total [1-9]`).MatchString(metrics) {
+			metrics := d.scrapeMetrics()
+			if condition == "closed" && !regexp.MustCompile(`dropped_log_lines_total [1-9]`).MatchString(metrics) {
 				t.Errorf("no dropped line is counted:\n%s", metrics)
 			}
 			load := d.startLoad()
