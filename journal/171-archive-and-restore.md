@@ -37,6 +37,7 @@ Not detectable: the deletion of the newest archive files of every replica. A rec
 
 Runs with an archive now take backups during the faults, and make the archive unwritable at times. At the end the archive must reach the last executed op,
 and each backup must restore that op and the cluster's state hash. The first version of the check had a race: a backup can hold a committed op that no replica has executed yet.
+It also waited for only one replica, whose archive may have a gap from a state transfer (seed 500350 at 548599c).
 
 Tests: `TestLastOpIsArchivedOnlyOnceItIsCommitted`, `TestRestoreHasTheLastSaleOfAnIdleClusterAndNamesThePausedSales`, `TestVerifyFindsEveryDeletedFile`,
 and the rest of `storage/archiver_test.go` and `backup/omission_test.go`.

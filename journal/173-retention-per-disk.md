@@ -10,7 +10,7 @@
 | Four fifths of log plus free space, measured at each maintenance step | Chosen. The sum is constant while the log grows, so the limit does not oscillate. |
 
 A lower limit frees nothing without a checkpoint, and the primary marks those by its own configuration and only under load. So a replica checkpoints by itself
-when that would make three quarters of its retention reclaimable. The regular interval is at most half, so a replica whose disk fits never does.
+when that would make three quarters of its retention reclaimable. The regular interval is at most half, so a replica whose disk fits rarely does.
 Such a checkpoint needs no majority, and has no peer to compare its hash with.
 
 Further case: after a lower retention, four recycled files of the old segment size, up to 512 MiB, stayed as spares. They are now deleted.

@@ -9,12 +9,12 @@ import (
 // checkArchive requires that the shared archive holds only committed prepares. Unless a disk has
 // lost data, it must also hold every executed op. It then restores the backups.
 func (s *simulation) checkArchive() {
-	archive := s.parameters.storage.Archive
-	if archive == nil {
+	archive, hasArchive := s.parameters.storage.Archive.(*storage.MemoryFileSystem)
+	if !hasArchive {
 		return
 	}
 	s.takeBackup(s.replicas[0])
-	s.waitUntilArchived()
+	s.waitUntilArchived(archive)
 	files, err := storage.ListArchive(archive)
 	requireNoError(err, "list the archive")
 	hasLostData := slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.disk.damageCount > 0 })

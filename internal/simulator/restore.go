@@ -57,20 +57,23 @@ func (s *simulation) takeBackup(node *replicaNode) {
 	}
 }
 
-// waitUntilArchived waits until the archive ends with the last executed op, which no later op
-// proves committed. Every acknowledged request is at or before that op.
-func (s *simulation) waitUntilArchived() {
+// waitUntilArchived waits until every replica has archived the last executed op, which no later op
+// proves committed. Every acknowledged request is at or before that op. One replica is not enough,
+// because its archive has a gap where it installed a checkpoint.
+func (s *simulation) waitUntilArchived(archive *storage.MemoryFileSystem) {
+	archive.SetCapacity(0)
 	s.waitUntil("the last op is archived", func() bool {
-		var archivedOp, committedOp uint64
+		lastOp, isArchived := uint64(len(s.oracle.log)), true
 		for _, node := range s.replicas {
-			if node.core != nil {
-				archivedOp = max(archivedOp, node.storage.Log.GetStatus().ArchivedOp)
-				_, lastOp := node.core.GetCommittedRange()
-				committedOp = max(committedOp, lastOp)
+			if node.core == nil {
+				return false
 			}
+			node.storage.Log.FlushArchive()
+			status := node.core.GetStatus()
+			// A backup can hold a committed op that the oracle learns only when a replica executes it.
+			isArchived = isArchived && status.CommitOp == lastOp && (status.ArchivedOp == lastOp || status.OldestOp > lastOp)
 		}
-		// A backup can hold a committed op that the oracle learns only when a replica executes it.
-		return archivedOp == uint64(len(s.oracle.log)) && committedOp <= archivedOp
+		return isArchived
 	})
 }
 
