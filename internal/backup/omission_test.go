@@ -121,7 +121,8 @@ func TestVerifyFindsContradictingArchives(t *testing.T) {
 func TestRestoreIgnoresAnotherHistoryOfTheCluster(t *testing.T) {
 	options := createRestoreOptions(t)
 	files, directory := listFiles(t, options), filepath.Join(options.ArchiveDirectories[0], "other")
-	other := replaytest.NewReplica(t, 2, storage.Options{SegmentSize: 16 << 10, Archive: storage.NewArchiveFileSystem(directory)})
+	archive := storage.NewArchiveFileSystem(directory)
+	other := replaytest.NewReplica(t, 2, storage.Options{SegmentSize: 16 << 10, Archive: archive})
 	require.NoError(t, other.Source.Storage.WriteMetadata(storage.Metadata{HistoryID: wire.HistoryID{9}}))
 	executePrepares(t, other, 200)
 	if !slices.ContainsFunc(listFiles(t, options), func(file ArchiveFile) bool { return file.LastOp > 150 }) {

@@ -130,7 +130,8 @@ func (m *mirroredFile) isCopyCurrent(index int) bool {
 		return false
 	}
 	parsed, err := parseEnvelope(m.kind, data)
-	return err == nil && len(parsed.payload) >= sequenceSize && binary.LittleEndian.Uint64(parsed.payload) == m.intactSequence
+	return err == nil && len(parsed.payload) >= sequenceSize &&
+		binary.LittleEndian.Uint64(parsed.payload) == m.intactSequence
 }
 
 func (m *mirroredFile) writeCopy(index int, buffer []byte) error {

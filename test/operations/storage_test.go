@@ -98,7 +98,7 @@ func TestRestoreHasTheLastSaleOfAnIdleClusterAndNamesThePausedSales(t *testing.T
 	list, err := os.ReadFile(filepath.Join(restored.getDataDirectory(config.NewReplicaID(0)), backup.PausedShowsFileName))
 	require.NoError(t, err)
 	requireText(t, output, "--show "+string(list))
-	restored.runCommand(0, strings.Fields(regexp.MustCompile("packlog (sale open --show .*)").FindStringSubmatch(output)[1])...)
+	restored.runCommand(0, strings.Fields(regexp.MustCompile("sale open --show .*").FindString(output))...)
 	for show, expectedState := range map[string]string{"1": "open", "2": "paused", "7": "open"} {
 		requireText(t, restored.runCommand(0, "lookup", "--show", show, "--json"), strconv.Quote(expectedState))
 	}

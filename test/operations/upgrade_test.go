@@ -216,7 +216,8 @@ func (d *deployment) requireNewRules(record *releaseRecord) {
 			statuses = append(statuses, fmt.Sprint(result.(map[string]any)["status"]))
 		}
 		index := map[string]int{
-			"other-customer": 2, "second-payment": 2, "transfer-of-nothing": 2, "smaller-pool-hold": 1, "purchase-after-refund": 3,
+			"other-customer": 2, "second-payment": 2, "transfer-of-nothing": 2,
+			"smaller-pool-hold": 1, "purchase-after-refund": 3,
 		}[kind]
 		if len(statuses) <= index || statuses[index] == "ok" || statuses[index] == "repeated" {
 			d.t.Errorf("%s returns %v, expected a rejection of event %d", kind, response, index)
@@ -234,6 +235,12 @@ func (d *deployment) requireRestoredHash(expected opAndHash, arguments ...string
 	requireText(d.t, output, fmt.Sprintf("up to op %d (", expected.Op))
 	requireText(d.t, output, "State hash: "+expected.StateHash)
 	requireText(d.t, output, "sale open --show 1,2\n")
+}
+
+func (d *deployment) verifyReleaseFiles() {
+	d.t.Helper()
+	d.runCommand(0, "verify", d.getReleasePath("backup.packlog"), d.cluster.ArchiveDirectory,
+		d.cluster.GetDataDirectory(0), d.cluster.GetDataDirectory(1), d.cluster.GetDataDirectory(2))
 }
 
 func TestKilledClusterOfTheFirstReleaseUpgrades(t *testing.T) {
@@ -259,7 +266,7 @@ func TestKilledClusterOfTheFirstReleaseUpgrades(t *testing.T) {
 			d.waitForReplicaStatuses(isFullyArchived)
 			d.killAllNodes()
 			d.requireRestoredHash(record.RestoredHead, "--to-op", strconv.FormatUint(record.RestoredHead.Op, 10))
-			d.runCommand(0, "verify", d.getReleasePath("backup.packlog"), d.cluster.ArchiveDirectory, d.cluster.GetDataDirectory(2))
+			d.verifyReleaseFiles()
 		})
 	}
 }
@@ -267,7 +274,7 @@ func TestKilledClusterOfTheFirstReleaseUpgrades(t *testing.T) {
 func TestBackupAndArchiveOfTheFirstReleaseRestore(t *testing.T) {
 	t.Parallel()
 	d, record := extractRelease(t)
-	d.runCommand(0, "verify", d.getReleasePath("backup.packlog"), d.cluster.ArchiveDirectory, d.cluster.GetDataDirectory(0))
+	d.verifyReleaseFiles()
 	d.requireRestoredHash(record.RestoredBackup, "--no-archive")
 	d.requireRestoredHash(record.RestoredArchive)
 
