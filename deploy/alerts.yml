@@ -184,11 +184,11 @@ groups:
           runbook: docs/operations.md#a-gateway-does-not-reach-the-primary
 
       - alert: PacklogConnectionLimit
-        expr: packlog_gateway_connections >= 0.9 * packlog_gateway_connection_limit
+        expr: packlog_gateway_pool_used >= 0.9 * packlog_gateway_pool_limit
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: The gateway uses at least 90% of its client connections.
+          summary: The gateway uses at least 90% of one kind of its connections.
           runbook: docs/operations.md#overload
 
       - alert: PacklogHighLatency

@@ -156,8 +156,8 @@ tests:
       - {series: 'up{job="packlog", instance="a"}', values: 1x9}
       - {series: 'packlog_ready{job="packlog", instance="a"}', values: 1x9}
       - {series: 'packlog_gateway_probe_success{job="packlog", instance="a"}', values: 0x9}
-      - {series: 'packlog_gateway_connections{job="packlog", instance="a"}', values: 90x9}
-      - {series: 'packlog_gateway_connection_limit{job="packlog", instance="a"}', values: 100x9}
+      - {series: 'packlog_gateway_pool_used{job="packlog", instance="a"}', values: 90x9}
+      - {series: 'packlog_gateway_pool_limit{job="packlog", instance="a"}', values: 100x9}
       - {series: 'packlog_gateway_request_duration_seconds_bucket{job="packlog", le="0.131072", instance="a"}', values: 0+90x40}
       - {series: 'packlog_gateway_request_duration_seconds_bucket{job="packlog", le="+Inf", instance="a"}', values: 0+100x40}
       - {series: 'packlog_gateway_rejected_connections_total{job="packlog", instance="a"}', values: 0+5x40}

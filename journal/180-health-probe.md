@@ -23,7 +23,7 @@ The primary used to hand over only if it received no pack at all. Probes from it
 
 ## Further cases
 
-- A gateway at its connection limit refuses new clients and was `healthy`. Two tests waited for `healthy` in that state; they now require that the limit is the only problem.
+- A gateway at its connection limit refuses new clients and was `healthy`. Two tests waited for `healthy` in that state; they now require that the limit is the only problem. The first version compared all clients with the descriptor limit, which would have called a gateway with 20,000 datagram clients full; TCP, HTTP and datagram connections are now three pools.
 - A node that could not reload a file only logged it, and its next start would fail.
 - Every critical alert needed a metric of a running node. `PacklogOutage` uses `up` and `absent`. `PacklogNoGateway` covers a cluster whose replicas are ready while no standalone gateway is.
 - The page computed its request rate from executed batches, which include the replay. It now counts replies, and dims its data when the serving node stops answering.

@@ -56,8 +56,9 @@ func TestEvaluationOfFourReplicas(t *testing.T) {
 			HealthDegraded, "replica-2 is not ready: a test write"},
 		"overload": {func(nodes []*NodeStatus) { nodes[2].Probe.Error = "its queue is full" },
 			HealthDegraded, "replica-2 is overloaded"},
-		"connection limit": {func(nodes []*NodeStatus) { nodes[2].Gateway.ConnectionCount, nodes[2].ConnectionLimit = 9, 9 },
-			HealthDegraded, "replica-2 refuses new clients"},
+		"connection limit": {func(nodes []*NodeStatus) {
+			nodes[2].ConnectionPools = []ConnectionPool{{Name: "client", Used: 9, Limit: 9}}
+		}, HealthDegraded, "replica-2 refuses new clients"},
 		"table almost full": {func(nodes []*NodeStatus) {
 			nodes[3].Replica.Tables = []statestore.TableUsage{{Name: "off"}, {Name: "tickets", Used: 90, Limit: 100}}
 		}, HealthDegraded, "The table tickets is 90% full"},

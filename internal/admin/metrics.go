@@ -52,8 +52,11 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		status.DroppedLogLineCount)
 	writer.writeFlag("gateway_probe_success", "1 if a test write through the gateway was executed in time.",
 		status.Probe != nil && status.Probe.Error == "")
-	writer.writeGauge("gateway_connection_limit", "Client connections that the gateway accepts.",
-		uint64(status.ConnectionLimit))
+	for _, pool := range status.ConnectionPools {
+		labels := prometheus.Labels{"pool": pool.Name}
+		writer.writeValue(prometheus.GaugeValue, "gateway_pool_used", "Open connections.", uint64(pool.Used), labels)
+		writer.writeValue(prometheus.GaugeValue, "gateway_pool_limit", "Connection limit.", uint64(pool.Limit), labels)
+	}
 	writer.writeGatewayMetrics(&status.Gateway)
 	if status.Replica != nil {
 		writer.writeGauge("replica_quorum_size", "Replicas that a commit needs.", uint64(c.replicaCount/2+1))

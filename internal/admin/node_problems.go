@@ -48,8 +48,11 @@ func (s *ClusterStatus) checkGateway(id config.NodeID, status *NodeStatus) {
 	if status.Gateway.IsForwarding {
 		s.addProblem("%s reaches the primary only through a backup. Check its path to the primary's peer_address.", id)
 	}
-	if limit := status.ConnectionLimit; limit > 0 && status.Gateway.ConnectionCount >= limit {
-		s.addProblem("%s refuses new clients at its limit of %d connections. Raise the limit, or add a gateway.", id, limit)
+	for _, pool := range status.ConnectionPools {
+		if pool.Used >= pool.Limit {
+			s.addProblem("%s refuses new clients at its limit of %d %s connections. Raise the limit, or add a gateway.",
+				id, pool.Limit, pool.Name)
+		}
 	}
 }
 

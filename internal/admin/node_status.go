@@ -31,9 +31,8 @@ type NodeStatus struct {
 	// IsStopping is true during a graceful shutdown.
 	IsStopping bool `json:"is_stopping"`
 	// Gateway describes the standalone or embedded gateway.
-	Gateway gateway.Statistics `json:"gateway"`
-	// ConnectionLimit is the number of client connections that the gateway accepts.
-	ConnectionLimit int `json:"connection_limit"`
+	Gateway         gateway.Statistics `json:"gateway"`
+	ConnectionPools []ConnectionPool   `json:"connection_pools"`
 	// Probe is nil if the caller asked for none, or if the node is not ready for another reason.
 	Probe *ProbeResult `json:"probe,omitempty"`
 	// DroppedLogLineCount counts the lines that a closed or blocked standard error did not take.
@@ -41,6 +40,14 @@ type NodeStatus struct {
 	// Replica and Disk are nil on a standalone gateway.
 	Replica *replica.Status `json:"replica,omitempty"`
 	Disk    *DiskUsage      `json:"disk,omitempty"`
+}
+
+// ConnectionPool is one kind of connection, of which a node refuses those beyond Limit.
+type ConnectionPool struct {
+	// Name is "client", "http" or "datagram".
+	Name  string `json:"name"`
+	Used  int    `json:"used"`
+	Limit int    `json:"limit"`
 }
 
 // DiskUsage describes a replica's data directory and its file system.

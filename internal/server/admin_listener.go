@@ -67,10 +67,11 @@ func (p *process) addAdminRoutes() {
 func (p *process) getStatus() *admin.NodeStatus {
 	status := &admin.NodeStatus{
 		Node: p.id, ClusterID: p.Cluster.ClusterID, Version: admin.GetVersion(), StartTime: p.startTime,
-		LinkVersions: wire.GetSupportedLinkVersions(),
-		Gateway:      p.gateway.GetStatistics(), ConnectionLimit: p.gateway.connectionLimit,
+		LinkVersions:        wire.GetSupportedLinkVersions(),
+		Gateway:             p.gateway.GetStatistics(),
 		DroppedLogLineCount: p.LogQueue.GetDroppedLineCount(),
 	}
+	status.ConnectionPools = p.getConnectionPools(status.Gateway.ConnectionCount)
 	select {
 	case <-p.stopping:
 		status.IsStopping = true

@@ -117,7 +117,7 @@ func (n *GatewayNode) createLoops() (err error) {
 	if err != nil || !tuning.AcceptDatagrams {
 		return err
 	}
-	datagramLimit := cmp.Or(tuning.MaxConnectionCount, defaultDatagramConnectionLimit)
+	datagramLimit := n.getDatagramLimit()
 	endpoints, err := transport.ListenDatagrams(n.listener.GetAddress(), listenOptions.Loops, (datagramLimit+loopCount-1)/loopCount)
 	for index, endpoint := range endpoints {
 		n.loops[index].endpoint = endpoint

@@ -77,6 +77,7 @@ type process struct {
 
 	adminHandler admin.StartupHandler
 	gateway      *GatewayNode
+	httpBudget   *httpConnectionBudget
 	// replica and measureDisk are nil in a standalone gateway.
 	replica     *ReplicaNode
 	measureDisk func() admin.DiskUsage
@@ -152,11 +153,12 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		return err
 	}
 	p.superviseNode(p.gateway)
-	p.addAdminRoutes()
+	p.httpBudget = p.gateway.newHTTPConnectionBudget()
 	closeHTTPAPI, err := p.startHTTPAPI()
 	if err != nil {
 		return err
 	}
+	p.addAdminRoutes()
 	p.Logger.Info("started", "version", admin.GetVersion(), "cluster_id", p.Cluster.ClusterID.String(), "tls", p.credentials != nil,
 		"client_address", p.addresses.ClientAddress, "admin_address", p.addresses.AdminAddress)
 
@@ -250,7 +252,7 @@ func (p *process) startHTTPAPI() (func(), error) {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}
 	options := httpapi.Options{Backend: p.gateway, Credentials: p.credentials, HostName: p.getRequiredHostName(p.addresses.HTTPAddress)}
-	return httpapi.StartServer(listener, options, p.gateway.newHTTPConnectionBudget(), p.Logger).Close, nil
+	return httpapi.StartServer(listener, options, p.httpBudget, p.Logger).Close, nil
 }
 
 func (p *process) close() {

@@ -122,3 +122,31 @@ func TestStatusReportsAStoppedConsumer(t *testing.T) {
 	d.runCommand(0, "tail", "--forget", "billing")
 	d.waitUntilHealthy()
 }
+
+func TestStatusReportsEachConnectionLimit(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1, "gateway.max_connection_count=2", "gateway.max_http_connection_count=1")
+	datagramConfig := d.getClientConfig("sales")
+	datagramConfig.UseDatagrams = true
+	connectWithDatagrams := func() {
+		session, err := client.Connect(t.Context(), datagramConfig)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = session.Shutdown(t.Context()) })
+	}
+	connectWithDatagrams()
+	d.connectClient("sales")
+	d.waitUntilHealthy()
+	connectWithDatagrams()
+	d.waitForStatusText(exitCodeDegraded, "limit of 2 datagram connections")
+
+	transport := &http.Transport{TLSClientConfig: datagramConfig.TLSConfig}
+	defer transport.CloseIdleConnections()
+	url := "https://" + d.cluster.Gateways[0].HTTPAddress + "/v1/shows/1"
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	require.NoError(t, err)
+	request.Header = d.getBearerHeader("sales")
+	response, err := transport.RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	d.waitForStatusText(exitCodeDegraded, "limit of 1 http connections")
+}
