@@ -26,7 +26,10 @@ func newReplicaCommand() *cobra.Command {
 The same command serves the first start, a restart, and a start with an empty
 or old disk. On SIGTERM or SIGINT a primary hands over its role, and the
 gateway answers the accepted requests and moves its clients, before the
-process exits.`,
+process exits. If the running majority needs this replica, it then seals its
+data directory, so that it can resume in a new container or after a reboot.
+
+A new cluster serves only after 'packlog bootstrap'.`,
 		Example: "  packlog replica --config /etc/packlog/cluster.toml --index 0",
 	}, func(command *cobra.Command, options server.ProcessOptions) error {
 		return server.RunReplica(command.Context(), server.ReplicaOptions{ProcessOptions: options})
