@@ -202,7 +202,7 @@ func (s *modelState) copyToFormerMachine(index int) {
 // restartProcess starts a new process at index from the disk of the active one.
 func (s *modelState) restartProcess(index int, keepsWatermark bool) {
 	active := &s.replicas[index].active
-	active.previousGenerations, active.isOverlapped = active.generations, false
+	active.previousGenerations, active.overlappingGeneration = active.generations, 0
 	switch {
 	case active.status == modelSealed:
 	case keepsWatermark && (active.status == modelVerified || active.status == modelUnconfirmed):

@@ -43,8 +43,8 @@ type modelProcess struct {
 	sealedGeneration                 uint8
 	status                           modelStatus
 	isPolling, isSuperseded          bool
-	// isOverlapped says that the replica's other process was verified during this one's poll.
-	isOverlapped bool
+	// overlappingGeneration is that in which the replica's other process was verified during this one's poll, or 0.
+	overlappingGeneration uint8
 }
 
 // modelRole is the part of a peer in one process's poll.
@@ -132,14 +132,17 @@ func (s *modelState) getLatestGeneration(index int, mask uint) (generation uint8
 func (s *modelState) verifyProcess(index int, isRecovery bool) string {
 	replica := &s.replicas[index]
 	active, former := &replica.active, &replica.former
-	isEarlier := active.isOverlapped && active.generations[index] < former.generations[index]
+	isEarlier := active.generations[index] < active.overlappingGeneration
 	if active.isSuperseded && !isRecovery && !isEarlier {
 		return violationStart
 	}
 	if !isEarlier && former.status != modelAbsent {
-		former.isSuperseded, former.isOverlapped = former.status != modelRecovering, former.isPolling
+		former.isSuperseded = former.status != modelRecovering
+		if former.isPolling {
+			former.overlappingGeneration = active.generations[index]
+		}
 	}
-	active.status, active.sealedGeneration, active.isOverlapped = modelVerified, 0, false
+	active.status, active.sealedGeneration, active.overlappingGeneration = modelVerified, 0, 0
 	active.isSuperseded, replica.isFaulty = isEarlier, isEarlier
 	s.resetRelations(index)
 	return ""
@@ -148,7 +151,8 @@ func (s *modelState) verifyProcess(index int, isRecovery bool) string {
 // canReachViolation reports whether the remaining faults suffice for a move and a return.
 func (s *modelState) canReachViolation() bool {
 	return s.remainingFaultCount >= 2 || slices.ContainsFunc(s.replicas[:], func(replica modelReplica) bool {
-		return replica.active.isSuperseded || replica.active.isOverlapped || s.remainingFaultCount == 1 && replica.former.status != modelAbsent
+		return replica.active.isSuperseded || replica.active.overlappingGeneration > 0 ||
+			s.remainingFaultCount == 1 && replica.former.status != modelAbsent
 	})
 }
 
@@ -157,7 +161,8 @@ func (m *generationModel) normalizeState(s *modelState, seed maphash.Seed) {
 	replicas := s.replicas[:m.replicaCount]
 	for column := range s.disturbedCount {
 		owner := &replicas[column]
-		generations := append(make([]*uint8, 0, 32), &owner.active.sealedGeneration, &owner.former.sealedGeneration)
+		generations := append(make([]*uint8, 0, 32), &owner.active.sealedGeneration, &owner.former.sealedGeneration,
+			&owner.active.overlappingGeneration, &owner.former.overlappingGeneration)
 		for index := range replicas {
 			for _, process := range [...]*modelProcess{&replicas[index].active, &replicas[index].former} {
 				if !owner.active.hasSeal() && !owner.former.hasSeal() || index == int(column) {
