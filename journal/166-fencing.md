@@ -53,7 +53,6 @@ counts a superseded one. A fault is a restart, a move with a copied or empty dis
 | 4 | 3 | any | 591,713 |
 | 5 | 3 | any | 14,525,025 |
 | 6 | 3 | 1 | 4,699,952 |
-MORE_ROWS
 
 ```sh
 go test ./internal/vsr -v -run 'TestGenerationModel$' -model-bounds 5,3,3

@@ -38,20 +38,44 @@ func (d *deployment) waitForLogText(id config.NodeID, expected string) {
 	})
 }
 
+// replacePausedReplica pauses a replica, starts it empty at a new address, and returns its old machine.
+func (d *deployment) replacePausedReplica(id config.NodeID) *machine {
+	oldMachine := d.machines[id]
+	require.NoError(d.t, errors.Join(oldMachine.process.Process.Signal(syscall.SIGSTOP), server.DeleteWatermark(d.cluster, id.Index)))
+	d.changeHost(id)
+	d.provisionMachine(id)
+	d.copyFiles(d.cluster.GetNodeIDs()...)
+	d.startNode(id)
+	d.waitUntilHealthy()
+	return oldMachine
+}
+
+func TestBareMajorityServesBesideAResumedOldProcess(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	load := d.startLoad()
+	ids := d.waitForPrimary()
+	oldMachine := d.replacePausedReplica(ids[0])
+	d.killNode(ids[1])
+	require.NoError(t, oldMachine.process.Process.Signal(syscall.SIGCONT))
+	for range 20 {
+		load.waitForProgress()
+	}
+	load.stopAndVerify()
+	if count := d.getStatus().Replicas[ids[0].Index].Status.Replica.SupersededCount; count != 0 {
+		t.Fatalf("the old process has superseded its replacement %d times", count)
+	}
+}
+
 func TestResumedOldProcessOfAMovedReplicaDoesNotVote(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
 	load := d.startLoad()
 	ids := d.waitForPrimary()
 	moved, current, lagging := ids[0], ids[1], ids[2]
-	oldMachine := d.machines[moved]
 	oldConfig, err := os.ReadFile(d.getConfigPath())
-	require.NoError(t, errors.Join(err, oldMachine.process.Process.Signal(syscall.SIGSTOP), server.DeleteWatermark(d.cluster, moved.Index)))
-	d.changeHost(moved)
-	d.provisionMachine(moved)
-	d.copyFiles(d.cluster.GetNodeIDs()...)
-	d.startNode(moved)
-	d.waitUntilHealthy()
+	require.NoError(t, err)
+	oldMachine := d.replacePausedReplica(moved)
 
 	// From here on, only the replacement and current have the acknowledged requests.
 	d.killNode(lagging)
