@@ -1,6 +1,9 @@
 package simulator
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// maxClockError bounds the error of a right clock.
@@ -8,6 +11,8 @@ const (
 	// wrongClockOffset bounds the error of a wrong clock in a minority.
 	wrongClockOffset = 24 * time.Hour
 	year             = 365 * 24 * time.Hour
+
+	stepAllClocksName = "step all clocks"
 )
 
 // machineClocks are the clocks of one machine.
@@ -32,7 +37,13 @@ func (n *replicaNode) startMonotonicClock() {
 
 func (s *simulation) setWrongClock(*replicaNode) {
 	node := s.replicas[drawOneOf(s.random, s.plan.wrongClockIndexes...)]
-	node.wallOffset = drawOneOf(s.random, -wrongClockOffset, -time.Second, time.Second, wrongClockOffset)
+	// Together with a step of all clocks, a small error can put a majority less than vsr.MaxTrustedSkew ahead
+	// during a reboot of all machines. No rule can tell that from a longer outage.
+	smallError := time.Second
+	if slices.ContainsFunc(s.plan.faults, func(planned fault) bool { return planned.name == stepAllClocksName }) {
+		smallError = 17 * time.Minute
+	}
+	node.wallOffset = drawOneOf(s.random, -wrongClockOffset, -smallError, smallError, wrongClockOffset)
 	if s.drawChance(0.3) {
 		s.restartReplica(node, drawOneOf(s.random, stopKill, stopPowerLoss))
 	}

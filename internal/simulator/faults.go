@@ -60,7 +60,7 @@ var allFaults = []fault{
 	{"gateway", 0, (*simulation).injectGatewayFault},
 	{"block gateway links", 0, (*simulation).blockRandomGatewayLinks},
 	{"wrong clock", 0, (*simulation).setWrongClock},
-	{"step all clocks", 0, (*simulation).stepAllClocks},
+	{stepAllClocksName, 0, (*simulation).stepAllClocks},
 	{"correct time", 0, (*simulation).correctTime},
 	{"handover", targetBoth, (*simulation).handOver},
 	{"checkpoint", 0, func(s *simulation, _ *replicaNode) { s.requestCheckpoint() }},
