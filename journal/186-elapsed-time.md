@@ -43,6 +43,7 @@ A build of 2d8a5a7 with a settable clock was driven a year ahead and killed. Aft
   A backup's estimate is an echo of the primary's time, so it gives the round trip, and samples above 250 ms are ignored.
 - **Recording only a positive skew in the prepare.** 2 of 8,000 seeds gained 0.5 to 0.7 s: logged time lagged while the wall clocks were behind or
   disagreed, and the next reboot made up for it. The prepare now records an upper bound of the wall clocks, signed.
+- **Using a small negative lead,** in that fix: the errors of two right clocks added up, and 9 of 5,000 seeds were ahead of the true time.
 - With clock faults made frequent, 1 of 4,000 seeds combined a step of all clocks with errors of 1 s into a majority that was 1 s ahead at a reboot of
   all machines. That is the stated limit, so runs with common steps now use 17 minutes as their small error.
 

@@ -50,7 +50,11 @@ func (r *Replica) collectEstimates(monotonic time.Duration) (estimates []int64) 
 // machines, a restore or an upgrade from release 2d8a5a7. A long gap cannot be told from wall clocks that are
 // wrong, so it moves only calendar time, and every timeout keeps what remained of it at head.
 func bridgeUnmeasuredGap(head *wire.PrepareHeader, bounds wallBounds) (int64, wire.CalendarOffset) {
-	if gap := time.Duration(bounds.lower-head.GetCalendarTime()) - head.WallClockLead; gap.Abs() <= MaxTrustedSkew {
+	lead := head.WallClockLead
+	if lead >= -MaxTrustedSkew {
+		lead = max(lead, 0) // Calendar time that was slightly ahead of the wall clocks does not stay ahead.
+	}
+	if gap := time.Duration(bounds.lower-head.GetCalendarTime()) - lead; gap.Abs() <= MaxTrustedSkew {
 		return head.Timestamp + int64(max(gap, 0)), head.CalendarOffset
 	}
 	return head.Timestamp, head.CalendarOffset + roundToSeconds(bounds.getSkew(head.GetCalendarTime()))
