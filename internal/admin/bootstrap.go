@@ -103,9 +103,11 @@ func (s *ClusterStatus) explainHistoryProblem() string {
 	switch {
 	case emptyCount > 0 && emptyCount == answerCount:
 		return "The cluster waits for 'packlog bootstrap': every running replica has an empty data directory. " +
-			"Run it only if the cluster is new. If it had data, mount the volumes or correct data_directory, and restart the replicas."
+			"Run it only if the cluster is new. If it had data, " +
+			"mount the volumes or correct data_directory, and restart the replicas."
 	case len(historyIDs) > 1:
-		return fmt.Sprintf("The replicas have %d different histories and refuse each other. The reasons follow.", len(historyIDs))
+		return fmt.Sprintf("The replicas have %d different histories and refuse each other. The reasons follow.",
+			len(historyIDs))
 	case len(historyIDs) == 0 && hasRestoredLog && answerCount == len(s.Replicas):
 		return "The replicas have not agreed on a history. The reasons follow."
 	default:

@@ -91,7 +91,9 @@ func (s *simulation) runWithRecreatedContainers() {
 		s.waitUntil(node.name+" has stopped", func() bool { return !node.isRunning })
 		node.start()
 		s.waitUntil("the majority is in normal status", func() bool {
-			return !slices.ContainsFunc(majorityIndexes, func(index int) bool { return s.replicas[index].role.Status != wire.StatusNormal })
+			return !slices.ContainsFunc(majorityIndexes, func(index int) bool {
+				return s.replicas[index].role.Status != wire.StatusNormal
+			})
 		})
 	}
 	s.waitForProgress()

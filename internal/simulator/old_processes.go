@@ -27,7 +27,8 @@ func (s *simulation) replacePausedReplica(node *replicaNode) {
 	node.disk.CancelFaults()
 	replacement := &replicaNode{
 		process: process{simulation: s, name: node.name, node: node.node},
-		index:   node.index, disk: node.disk, machineClocks: machineClocks{wallOffset: node.wallOffset}, commitments: node.commitments,
+		index:   node.index, disk: node.disk, machineClocks: machineClocks{wallOffset: node.wallOffset},
+		commitments:    node.commitments,
 		formerMachines: slices.Clone(node.formerMachines), oldProcess: oldProcess{node: node},
 		maxRulesVersion: node.maxRulesVersion,
 	}

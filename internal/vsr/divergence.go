@@ -19,8 +19,9 @@ func (r *Replica) detectDivergence(message *wire.PeerMessage) {
 		message.HasFlag(wire.StateViewFailed) || !r.hasCommitConflict(message) {
 		return
 	}
-	r.divergence = fmt.Errorf("the log is committed up to op %d of view %d, and conflicts with the log that replica %d and "+
-		"a majority have committed up to op %d of view %d", r.commit, r.GetCommittedHeader().View, message.Sender, message.Commit, message.View)
+	r.divergence = fmt.Errorf("the log is committed up to op %d of view %d, and conflicts with the log "+
+		"that replica %d and a majority have committed up to op %d of view %d",
+		r.commit, r.GetCommittedHeader().View, message.Sender, message.Commit, message.View)
 	r.halt()
 }
 

@@ -39,7 +39,8 @@ func TestResumedOldProcessFormsNoViewWithLaggingReplicas(t *testing.T) {
 			c.advance(500)
 			c.expectStatus(movedIndex, wire.StatusRecovering)
 			if primary := c.findPrimary(); primary != nil || paused.isWatermarkStored {
-				t.Fatalf("%d replicas: the old process of replica %d keeps its watermark, or there is a primary", replicaCount, movedIndex)
+				t.Fatalf("%d replicas: the old process of replica %d keeps its watermark, or there is a primary",
+					replicaCount, movedIndex)
 			}
 			for _, node := range current {
 				node.start()
@@ -79,7 +80,8 @@ func TestLaterGenerationDiscardsADoViewChangeThatWasCounted(t *testing.T) {
 	c := newTestCluster(t, 5)
 	c.nodes[1].kill()
 	c.shouldHold = func(m envelope) bool { return m.Type == wire.PeerDoViewChange && m.from != 0 }
-	c.waitUntil("a do_view_change of replica 0", func() bool { return c.nodes[2].poll.replies[0] != nil && len(c.held) > 0 })
+	c.waitUntil("a do_view_change of replica 0",
+		func() bool { return c.nodes[2].poll.replies[0] != nil && len(c.held) > 0 })
 	vote := *c.held[len(c.held)-1].PeerMessage
 	vote.Generations[0]++
 	c.nodes[2].HandleMessage(&vote)

@@ -108,7 +108,8 @@ func (r *Replica) isFenced(message *wire.PeerMessage) bool {
 		return false
 	}
 	peer := &r.peers[sender]
-	return message.Status != wire.StatusRecovering || r.isLive(peer) && peer.state.Generations[sender] > message.Generations[sender]
+	return message.Status != wire.StatusRecovering ||
+		r.isLive(peer) && peer.state.Generations[sender] > message.Generations[sender]
 }
 
 // hasRecordedGeneration reports whether the disk of a peer records the claim of this replica.
@@ -127,7 +128,8 @@ func (r *Replica) isLatestGeneration(index int, state *wire.ReplicaState) bool {
 func (r *Replica) isWatermarkConfirmed() bool {
 	memberMask, count := uint8(1)<<r.Index, 1
 	for index, reply := range r.poll.iterateReplies {
-		if r.isLatestGeneration(index, reply) && (reply.Status != wire.StatusRecovering || reply.HasFlag(wire.StateWatermark)) {
+		if r.isLatestGeneration(index, reply) &&
+			(reply.Status != wire.StatusRecovering || reply.HasFlag(wire.StateWatermark)) {
 			memberMask |= 1 << index
 			count++
 		}

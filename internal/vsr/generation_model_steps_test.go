@@ -12,7 +12,7 @@ type modelFaultKind uint8
 const (
 	faultRestart     modelFaultKind = iota // The process restarts in place.
 	faultMove                              // It is paused, and a copy of its disk starts on a new machine.
-	faultMoveEmpty                         // The same with an empty disk. Without a return, these are a reboot and an erasure.
+	faultMoveEmpty                         // The same with an empty disk. Without a return, these reboot and erase.
 	faultResume                            // It is paused, and the process on the former machine resumes.
 	faultReturn                            // The same, but that process restarts.
 	faultSeal                              // It stops gracefully with any witnesses, and starts.
@@ -55,7 +55,8 @@ func (m *generationModel) deliverMessage(s *modelState, from, to int) {
 				receiver.previousGenerations[index] = receiver.generations[index]
 			}
 			receiver.generations[index] = generation
-			if !m.countsSupersededPeers && (*role >= roleVerifiedReply || *role > rolePolled && receiver.status == modelUnconfirmed) {
+			if !m.countsSupersededPeers &&
+				(*role >= roleVerifiedReply || *role > rolePolled && receiver.status == modelUnconfirmed) {
 				*role = roleNone
 			}
 		case receiver.status == modelVerified && m.staysVerifiedIfSuperseded:
@@ -133,7 +134,8 @@ func (m *generationModel) recordReply(s *modelState, index, peer int) {
 	process, replier, role := &s.replicas[index].active, &s.replicas[peer].active, &s.replicas[peer].relations[index].role
 	isDirectSuccessor := replier.previousGenerations[index] <= process.sealedGeneration || m.ignoresPreviousGeneration
 	switch {
-	case process.status == modelUnsealing && isDirectSuccessor && (replier.status == modelVerified || m.acceptsUnverifiedWitness):
+	case process.status == modelUnsealing && isDirectSuccessor &&
+		(replier.status == modelVerified || m.acceptsUnverifiedWitness):
 		*role = roleAcceptingReply
 	case replier.status == modelVerified:
 		*role = roleVerifiedReply
@@ -224,12 +226,14 @@ func (m *generationModel) visitFaults(state modelState, index int, visit func(*m
 		state.disturbedCount++
 	}
 	isUnverified := func(replica modelReplica) bool { return replica.active.status > modelVerified }
-	if m.faultCount-int(state.remainingFaultCount) < m.sequentialFaultCount && slices.ContainsFunc(state.replicas[:], isUnverified) {
+	if m.faultCount-int(state.remainingFaultCount) < m.sequentialFaultCount &&
+		slices.ContainsFunc(state.replicas[:], isUnverified) {
 		return
 	}
 	state.remainingFaultCount--
 	for peer := range m.replicaCount {
-		for _, relation := range [...]*modelRelation{&state.replicas[index].relations[peer], &state.replicas[index].formerRelations[peer]} {
+		replica := &state.replicas[index]
+		for _, relation := range [...]*modelRelation{&replica.relations[peer], &replica.formerRelations[peer]} {
 			if relation.role == rolePolled {
 				relation.role = roleNone
 			}
@@ -292,7 +296,8 @@ func (m *generationModel) visitSeals(state *modelState, index int, visit func(*m
 			s.copyToFormerMachine(index)
 		}
 		active := &s.replicas[index].active
-		active.status, active.sealedGeneration, active.previousGenerations = modelSealed, active.generations[index], active.generations
+		active.status, active.sealedGeneration = modelSealed, active.generations[index]
+		active.previousGenerations = active.generations
 		for peer := range m.replicaCount {
 			s.replicas[peer].relations[index].isSealWitness = mask>>peer&1 != 0
 		}

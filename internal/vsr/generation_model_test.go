@@ -21,9 +21,11 @@ const (
 	violationMajority = "a majority counts a superseded process"
 )
 
-var modelBounds = flag.String("model-bounds", "", "REPLICAS,FAULTS,DISTURBED for TestGenerationModel, instead of its own table")
+var modelBounds = flag.String("model-bounds", "",
+	"REPLICAS,FAULTS,DISTURBED for TestGenerationModel, instead of its own table")
 
-var checksSlowWeakenings = flag.Bool("slow-weakenings", false, "also check the weakenings of the seal that need 5 replicas")
+var checksSlowWeakenings = flag.Bool("slow-weakenings", false,
+	"also check the weakenings of the seal that need 5 replicas")
 
 type modelStatus uint8
 
@@ -250,25 +252,29 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 		weakenings   modelWeakenings
 		faults       []modelFault
 	}{
-		"one confirmation fewer": {3, modelWeakenings{isOneConfirmationShort: true}, []modelFault{{faultMove, 0}, {faultReturn, 0}}},
+		"one confirmation fewer": {3, modelWeakenings{isOneConfirmationShort: true},
+			[]modelFault{{faultMove, 0}, {faultReturn, 0}}},
 		"unfenced poll before the claim is synced": {5, modelWeakenings{pollsAllPeers: true, countsSupersededPeers: true},
 			[]modelFault{{faultMoveEmpty, 0}, {faultMoveEmpty, 1}, {faultReturn, 0}}},
 		"superseded peer confirms": {5, modelWeakenings{countsSupersededPeers: true},
 			[]modelFault{{faultMove, 0}, {faultMove, 1}, {faultReturn, 0}, {faultReturn, 1}}},
 		"superseded process stays verified": {3, modelWeakenings{staysVerifiedIfSuperseded: true},
 			[]modelFault{{faultMoveEmpty, 0}, {faultResume, 0}}},
-		"any peers are witnesses": {3, modelWeakenings{acceptsAnyWitness: true}, []modelFault{{faultSealAndCopy, 0}, {faultReturn, 0}}},
+		"any peers are witnesses": {3, modelWeakenings{acceptsAnyWitness: true},
+			[]modelFault{{faultSealAndCopy, 0}, {faultReturn, 0}}},
 		"unverified witness accepts": {5, modelWeakenings{acceptsUnverifiedWitness: true},
 			[]modelFault{{faultSealAndCopy, 0}, {faultMoveEmpty, 1}, {faultReturn, 0}}},
 		"witness ignores its previous generation": {3, modelWeakenings{ignoresPreviousGeneration: true},
 			[]modelFault{{faultSealAndCopy, 0}, {faultReturn, 0}}},
-		"seal keeps the watermark": {3, modelWeakenings{keepsWatermarkAtSeal: true}, []modelFault{{faultSeal, 0}, {faultReturn, 0}}},
+		"seal keeps the watermark": {3, modelWeakenings{keepsWatermarkAtSeal: true},
+			[]modelFault{{faultSeal, 0}, {faultReturn, 0}}},
 		"seal confirms without its witnesses": {5, modelWeakenings{countsSealWithoutWitnesses: true},
 			[]modelFault{{faultSealAndCopy, 0}, {faultMove, 1}, {faultReturn, 0}, {faultReturn, 1}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			model := generationModel{replicaCount: test.replicaCount, faultCount: len(test.faults), disturbedCount: 2, faults: test.faults}
+			model := generationModel{replicaCount: test.replicaCount, faultCount: len(test.faults), disturbedCount: 2}
+			model.faults = test.faults
 			if !test.weakenings.pollsAllPeers {
 				model.sequentialFaultCount = max(2, len(test.faults)-1)
 			}

@@ -67,7 +67,8 @@ func (r *Replica) beginHistory() {
 func (r *Replica) recordContact(message *wire.PeerMessage) (hasSameHistory bool) {
 	ownID := r.GetHistoryID()
 	areBothSet := !ownID.IsZero() && !message.HistoryID.IsZero()
-	isRefused := areBothSet && message.HistoryID != ownID || areDifferentRestores(r.log.getHead().GetPosition(), message.Head)
+	isRefused := areBothSet && message.HistoryID != ownID ||
+		areDifferentRestores(r.log.getHead().GetPosition(), message.Head)
 	r.peers[message.Sender].contact = peerContact{
 		exists: true, receiveTick: r.tick, historyID: message.HistoryID, head: message.Head, isRefused: isRefused,
 	}
@@ -129,7 +130,8 @@ func (r *Replica) joinHistory() {
 			peerCounts[id]++
 		}
 	}
-	quorumIndex := slices.IndexFunc(historyIDs, func(id wire.HistoryID) bool { return peerCounts[id] >= r.getVerifiedQuorum() })
+	hasQuorum := func(id wire.HistoryID) bool { return peerCounts[id] >= r.getVerifiedQuorum() }
+	quorumIndex := slices.IndexFunc(historyIDs, hasQuorum)
 	switch {
 	case quorumIndex >= 0:
 		r.metadata.HistoryID = historyIDs[quorumIndex]
@@ -147,13 +149,15 @@ func (r *Replica) DescribeHistoryWait() string {
 	if r.status != wire.StatusRecovering {
 		return ""
 	}
-	const remedy = "so they refuse each other; stop the replicas that have the wrong history, move their data directories away, "
+	const remedy = "so they refuse each other; stop the replicas that have the wrong history, " +
+		"move their data directories away, "
 	head := r.log.getHead().GetPosition()
 	for index, contact := range r.iterateContacts {
 		switch {
 		case areDifferentRestores(head, contact.head):
 			// A restore appends one op of its own.
-			return fmt.Sprintf("this replica and replica %d were restored to different ops or from different backups (op %d and op %d), "+
+			return fmt.Sprintf("this replica and replica %d were restored to different ops or from different backups "+
+				"(op %d and op %d), "+
 				remedy+"and restore them with the same arguments as the others", index, head.Op-1, contact.head.Op-1)
 		case contact.isRefused:
 			return fmt.Sprintf("this replica has history %s up to op %d and replica %d has history %s up to op %d, "+
@@ -171,9 +175,10 @@ func (r *Replica) describeMissingHistory() string {
 		return "the data directory is empty and no peer with data is connected; if the cluster is new, run packlog bootstrap"
 	}
 	if silentIndexes := r.findSilentPeers(); len(silentIndexes) > 0 {
-		return fmt.Sprintf("the disk has no history, and joins that of all peers or of %d of them; replicas %v have not replied; "+
-			"if they are gone for good, run packlog recover --trust-disk", r.getVerifiedQuorum(), silentIndexes)
+		return fmt.Sprintf("the disk has no history, and joins that of all peers or of %d of them; "+
+			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk", r.getVerifiedQuorum(), silentIndexes)
 	}
-	return "the disk has no history, and the peers do not agree on one; see their reasons; if every replica has lost its " +
-		"metadata files, run packlog recover --trust-disk for one that has a log"
+	return "the disk has no history, and the peers do not agree on one; see their reasons; " +
+		"if every replica has lost its metadata files, " +
+		"run packlog recover --trust-disk for one that has a log"
 }

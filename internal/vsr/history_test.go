@@ -96,9 +96,9 @@ func TestEachStartOfRestoredDisksBeginsAnotherHistory(t *testing.T) {
 	c := newEmptyCluster(t, 3)
 	historyIDs := map[wire.HistoryID]bool{}
 	restored := newRestoredDisk(wire.HistoryID{}, 9)
-	for round, disks := range [][]testDisk{{restored, restored, restored}, {restored, restored, restored}, {{}, restored, restored}} {
+	for round, firstDisk := range []testDisk{restored, restored, {}} {
 		clear(c.committed)
-		for index, disk := range disks {
+		for index, disk := range []testDisk{firstDisk, restored, restored} {
 			c.nodes[index].reboot(disk)
 		}
 		c.expectCommittedSurvives(&restored.log[8].PrepareHeader)

@@ -179,7 +179,8 @@ func (r *Replica) DescribeWait() string {
 	case r.status == wire.StatusRecovering:
 		return cmp.Or(r.DescribeHistoryWait(), r.describeRecovery())
 	case r.status == wire.StatusNormal && !r.viewChange.isVoting && r.log.getHead().View < r.view:
-		return fmt.Sprintf("its log ends at op %d, before the start of view %d, so it acknowledges nothing yet", r.log.getHead().Op, r.view)
+		return fmt.Sprintf("its log ends at op %d, before the start of view %d, so it acknowledges nothing yet",
+			r.log.getHead().Op, r.view)
 	case r.status == wire.StatusNormal && !r.viewChange.isVoting:
 		return ""
 	case r.viewChange.isVoting:
@@ -200,7 +201,8 @@ func (r *Replica) describeRecovery() string {
 				silent = append(silent, index)
 			}
 		}
-		return r.describeSeal() + fmt.Sprintf("the disk is unverified and needs replies from all peers, or from %d verified peers including the primary; "+
+		return r.describeSeal() + fmt.Sprintf("the disk is unverified and needs replies from all peers, "+
+			"or from %d verified peers including the primary; "+
 			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk", r.getVerifiedQuorum(), silent)
 	case obstacleEmptyMajority:
 		return "a majority of the disks is empty or damaged, so acknowledged requests may be missing from the others; " +

@@ -76,7 +76,7 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 		peer.previousGeneration = disk.Metadata.Generations[index]
 	}
 	if disk.HasSeal {
-		r.recovery.seal = startSeal{witnessMask: disk.Metadata.Seal.WitnessMask, generation: disk.Metadata.Generations[r.Index]}
+		r.recovery.seal = startSeal{witnessMask: r.metadata.Seal.WitnessMask, generation: r.metadata.Generations[r.Index]}
 	} else {
 		r.metadata.Seal = wire.Seal{}
 	}

@@ -137,5 +137,6 @@ func (r *Replica) describeSeal() string {
 	if len(indexes) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("the disk was sealed at a graceful stop and waits for its witnesses, replicas %v, to be verified; without them ", indexes)
+	return fmt.Sprintf("the disk was sealed at a graceful stop and waits for its witnesses, replicas %v, "+
+		"to be verified; without them ", indexes)
 }

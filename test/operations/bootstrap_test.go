@@ -133,9 +133,11 @@ func TestDataDirectoryOnTmpfsIsRefusedUnlessAllowed(t *testing.T) {
 	directory, err := os.MkdirTemp(storage.DefaultWatermarkDirectory, "packlog-test-")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
-	d := initializeCluster(t, 3, 0, "data_directory="+directory, "retention_bytes=4MiB", "allow_volatile_data_directory=true")
+	d := initializeCluster(t, 3, 0, "data_directory="+directory, "retention_bytes=4MiB",
+		"allow_volatile_data_directory=true")
 	id := config.NewReplicaID(0)
-	requireText(t, d.runCommand(1, "replica", "--index", "0", "--set", "allow_volatile_data_directory=false"), "is on tmpfs")
+	requireText(t, d.runCommand(1, "replica", "--index", "0", "--set", "allow_volatile_data_directory=false"),
+		"is on tmpfs")
 	d.startNode(id)
 	d.waitForStatusText(exitCodeUnavailable, "waits for 'packlog bootstrap'")
 }

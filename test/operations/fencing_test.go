@@ -1,7 +1,6 @@
 package operations_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -41,7 +40,8 @@ func (d *deployment) waitForLogText(id config.NodeID, expected string) {
 // replacePausedReplica pauses a replica, starts it empty at a new address, and returns its old machine.
 func (d *deployment) replacePausedReplica(id config.NodeID) *machine {
 	oldMachine := d.machines[id]
-	require.NoError(d.t, errors.Join(oldMachine.process.Process.Signal(syscall.SIGSTOP), server.DeleteWatermark(d.cluster, id.Index)))
+	require.NoError(d.t, oldMachine.process.Process.Signal(syscall.SIGSTOP))
+	require.NoError(d.t, server.DeleteWatermark(d.cluster, id.Index))
 	d.changeHost(id)
 	d.provisionMachine(id)
 	d.copyFiles(d.cluster.GetNodeIDs()...)
