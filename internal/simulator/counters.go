@@ -48,6 +48,10 @@ const (
 	CounterRestore
 	CounterTrustedDisk
 	CounterMajorityOnly
+	CounterDeliveredChange
+	CounterSnapshot
+	CounterResumedSnapshot
+	CounterLostOffset
 	counterCount
 )
 
@@ -59,6 +63,7 @@ var counterNames = [counterCount]string{
 	"crash_in_storage_call", "failed_sync", "old_disk", "empty_disk", "former_machine",
 	"resumed_old_process", "fenced_old_process", "sealed_start",
 	"detected_damage", "reopen", "archived_prepare", "restore", "trusted_disk", "majority_only",
+	"delivered_change", "snapshot", "resumed_snapshot", "lost_offset",
 }
 
 // String returns the name of the counter in snake case.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/executor"
+	"github.com/palomar-seats/packlog/internal/inventory"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -24,6 +25,7 @@ type oracle struct {
 	// executor never restarts, so its replies are those that every replica must give. The history
 	// checks them against the reference model.
 	executor *executor.Executor
+	machine  *inventory.Machine
 	history  history
 	time     timeOracle
 }
@@ -31,6 +33,7 @@ type oracle struct {
 type logEntry struct {
 	prepare *wire.Prepare
 	results []executor.ResultPack
+	changes []inventory.Change
 }
 
 func newOracle(s *simulation) *oracle {
@@ -41,7 +44,9 @@ func newOracle(s *simulation) *oracle {
 		stateHashes: map[uint64]wire.Checksum{},
 		history:     newHistory(s.parameters.inventory, &s.counters),
 	}
-	_, o.executor = s.parameters.newExecutor()
+	state := s.parameters.newState()
+	o.executor, o.machine = state.Executor, state.Inventory
+	o.machine.SetChangeRecording(true)
 	return o
 }
 
@@ -90,6 +95,7 @@ func (o *oracle) checkExecution(node *replicaNode, prepare *wire.Prepare, sentRe
 			failf("P2: %s executes op %d, whose parent is not the committed op before it", node.name, prepare.Op)
 		}
 		entry := logEntry{prepare: prepare, results: o.executor.Execute(prepare, true)}
+		entry.changes = o.machine.SwapChanges(nil)
 		o.log = append(o.log, entry)
 		o.counters[CounterOp]++
 		o.checkDurability()

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/inventory"
 	"github.com/palomar-seats/packlog/internal/model"
+	"github.com/palomar-seats/packlog/internal/replay"
 	"github.com/palomar-seats/packlog/internal/replica"
 	"github.com/palomar-seats/packlog/internal/session"
 	"github.com/palomar-seats/packlog/internal/statestore"
@@ -177,8 +178,9 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 	}
 }
 
-// newExecutor returns an executor with an empty state, and its store, which needs no Close.
-func (p *parameters) newExecutor() (*statestore.Store, *executor.Executor) {
+// newState returns an empty state, which needs no Close.
+func (p *parameters) newState() *replay.State {
 	store := statestore.New(statestore.Options{ChunkSize: p.chunkSize, CopyBufferLimit: 16 << 10, UseHeap: true})
-	return store, executor.New(store, p.session, inventory.New(store, p.inventory))
+	machine := inventory.New(store, p.inventory)
+	return &replay.State{Store: store, Inventory: machine, Executor: executor.New(store, p.session, machine)}
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/feed"
 	"github.com/palomar-seats/packlog/internal/replica"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/vsr"
@@ -42,6 +43,7 @@ type replicaNode struct {
 type incarnation struct {
 	core    *replica.Replica
 	storage *storage.Storage
+	feed    *feed.Feed
 	role    replica.Role
 	// laneTimes and completionTimes keep the stages and the completions of each lane in order.
 	laneTimes, completionTimes [replica.LaneCount]time.Duration
@@ -117,7 +119,11 @@ func (n *replicaNode) openCore() (err error) {
 		ObserveExecution: n.observeExecution,
 	}
 	config.Limits.Protocol.RulesVersions.Max = n.getMaxRulesVersion()
-	config.Store, config.Executor = parameters.newExecutor()
+	state := parameters.newState()
+	if err := n.openFeed(state.Inventory); err != nil {
+		return err
+	}
+	config.Store, config.Executor, config.ChangeRecorder = state.Store, state.Executor, n.feed
 	n.gatewayLinks = map[uint64]*endpoint{}
 	n.core, err = replica.Open(config, n)
 	return err
@@ -151,6 +157,9 @@ func (n *replicaNode) stop(kind stopKind) {
 	n.tracef("%s stops: %s", n.name, kind)
 	if n.core != nil {
 		n.counters.addReplicaStatus(n.core.GetStatus())
+	}
+	if kind == stopClose && n.feed != nil {
+		n.feed.Close()
 	}
 	if kind == stopClose && n.storage != nil {
 		_ = n.storage.Close() // An injected fault may fail it.

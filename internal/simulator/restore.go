@@ -109,8 +109,7 @@ func (s *simulation) checkRestores(files []storage.ArchiveFile, hasLostData bool
 func (s *simulation) restoreState(
 	content []byte, files []backup.ArchiveFile, lastOp uint64,
 ) (*replay.State, *backup.Summary, error) {
-	state := &replay.State{}
-	state.Store, state.Executor = s.parameters.newExecutor()
+	state := s.parameters.newState()
 	stopPoint := backup.StopPoint{LastOp: lastOp}
 	summary, err := backup.RebuildState(context.Background(), state, bytes.NewReader(content), files, stopPoint)
 	return state, summary, err

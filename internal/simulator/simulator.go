@@ -50,6 +50,7 @@ type simulation struct {
 	replicas   []*replicaNode
 	gateways   []*gatewayNode
 	clients    []*clientNode
+	consumers  []*consumer
 
 	generator    *model.Generator
 	setupEvents  []reservation.Event
@@ -109,6 +110,7 @@ func (s *simulation) runPhases() {
 	s.startServers()
 	s.startFaults()
 	s.runArchiveTimer()
+	s.startConsumers()
 	for _, client := range s.clients {
 		client.start()
 		client.runWorkload()
@@ -140,6 +142,7 @@ func (s *simulation) runPhases() {
 	if s.oracle.time.hadCommonClockError {
 		s.repairClocks()
 	}
+	s.finishConsumers()
 	s.checkArchive()
 	s.stopReplicas(stopClose)
 }
