@@ -1,0 +1,44 @@
+package client
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/changestream"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// BenchmarkReadBatches decodes a stream of orders of 1 to 8 adjacent seats.
+func BenchmarkReadBatches(b *testing.B) {
+	const opCount, orderCount = 100, 130
+	random := rand.NewChaCha8([32]byte{})
+	var encoder changestream.Encoder
+	var data []byte
+	changeCount := 0
+	for op := range uint64(opCount) {
+		encoder.Begin(changestream.Header{ClusterID: feedClusterID, Op: op + 1})
+		for range orderCount {
+			value := uint32(random.Uint64())
+			event := reservation.Event{Operation: reservation.OperationHold, Show: value % 100, Seat: value >> 16 % 500}
+			for _, field := range [][]byte{event.ReservationID[:], event.CustomerID[:], event.UserData[:]} {
+				_, _ = random.Read(field) // It never fails.
+			}
+			for range 1 + value>>28%8 {
+				data = encoder.AppendChange(data, &event, reservation.SeatHeld, 1)
+				event.Seat++
+				changeCount++
+			}
+		}
+		data = encoder.Finish(data)
+	}
+	b.ReportAllocs()
+	var reader blockReader
+	for b.Loop() {
+		reader.startStream(bytes.NewReader(data), feedClusterID, Offset{Op: 1}, false)
+		for err := error(nil); err == nil; {
+			_, err = reader.readBatch()
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*changeCount), "ns/change")
+}
