@@ -119,6 +119,7 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 		monitor:    newReplicaMonitor(access, config.ClusterID),
 		batches:    make(chan ChangeBatch, batchQueueLength),
 		nextOffset: config.From,
+		reader:     blockReader{spareBuffers: make(chan []Change, batchQueueLength+2)},
 	}
 	s.monitor.from, s.monitor.consumerName = config.From, config.ConsumerName
 	if err := s.resolveRange(ctx); err != nil {
@@ -213,6 +214,15 @@ func (s *Subscription) Receive(ctx context.Context) (ChangeBatch, error) {
 		return batch, nil
 	case <-ctx.Done():
 		return ChangeBatch{}, ctx.Err()
+	}
+}
+
+// Release lets the subscription reuse the memory of batch.Changes, which the caller must no longer use or
+// release again. It is optional, and saves a fast consumer most of its CPU time.
+func (s *Subscription) Release(batch ChangeBatch) {
+	select {
+	case s.reader.spareBuffers <- batch.Changes:
+	default:
 	}
 }
 

@@ -32,13 +32,17 @@ func BenchmarkReadBatches(b *testing.B) {
 		}
 		data = encoder.Finish(data)
 	}
-	b.ReportAllocs()
-	var reader blockReader
-	for b.Loop() {
-		reader.startStream(bytes.NewReader(data), feedClusterID, Offset{Op: 1}, false)
-		for err := error(nil); err == nil; {
-			_, err = reader.readBatch()
-		}
+	for name, spareCount := range map[string]int{"kept": 0, "released": 1} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			s := Subscription{reader: blockReader{spareBuffers: make(chan []Change, spareCount)}}
+			for b.Loop() {
+				s.reader.startStream(bytes.NewReader(data), feedClusterID, Offset{Op: 1}, false)
+				for batch, err := s.reader.readBatch(); err == nil; batch, err = s.reader.readBatch() {
+					s.Release(batch)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*changeCount), "ns/change")
+		})
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*changeCount), "ns/change")
 }

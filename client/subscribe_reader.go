@@ -27,8 +27,8 @@ type blockReader struct {
 	// expected is the position of the next block. Its Op is 0 if the replica chooses it.
 	expected     Offset
 	isInSnapshot bool
-	// changes is reused; each batch gets a copy of the exact size.
-	changes []Change
+	// spareBuffers receives the Changes of released batches.
+	spareBuffers chan []Change
 }
 
 func (r *blockReader) startStream(input io.Reader, clusterID wire.ClusterID, from Offset, startsWithSnapshot bool) {
@@ -37,21 +37,34 @@ func (r *blockReader) startStream(input io.Reader, clusterID wire.ClusterID, fro
 }
 
 // readBatch waits for one block, and adds those that have already arrived.
-func (r *blockReader) readBatch() (ChangeBatch, error) {
-	batch := ChangeBatch{IsSnapshot: r.isInSnapshot}
-	r.changes = r.changes[:0]
-	for isFirst := true; isFirst || r.isInSnapshot == batch.IsSnapshot && len(r.changes) < batchChangeCount && r.hasBufferedBlock(); isFirst = false {
-		if err := r.readBlock(); errors.Is(err, io.EOF) {
-			return ChangeBatch{}, errors.New("the replica ended the stream")
-		} else if err != nil {
+func (r *blockReader) readBatch() (batch ChangeBatch, err error) {
+	blockCount, changeCount, err := r.waitForBlocks()
+	if errors.Is(err, io.EOF) {
+		return ChangeBatch{}, errors.New("the replica ended the stream")
+	} else if err != nil {
+		return ChangeBatch{}, err
+	}
+	batch = ChangeBatch{IsSnapshot: r.isInSnapshot, Changes: r.acquireBuffer(changeCount)}
+	for range blockCount {
+		if batch.Changes, err = r.readBlock(batch.Changes); err != nil {
 			return ChangeBatch{}, err
 		}
 	}
-	batch.Changes = slices.Clone(r.changes)
-	if batch.NextOffset = r.getPosition(); r.isInSnapshot {
+	batch.NextOffset = r.getPosition()
+	if r.isInSnapshot {
 		batch.NextOffset = r.getSnapshotOffset()
 	}
 	return batch, nil
+}
+
+// acquireBuffer returns an empty slice with capacity for changeCount changes.
+func (r *blockReader) acquireBuffer(changeCount int) []Change {
+	select {
+	case spare := <-r.spareBuffers:
+		return slices.Grow(spare[:0], changeCount)
+	default:
+		return make([]Change, 0, changeCount)
+	}
 }
 
 // getPosition returns the from with which another stream continues this one, also inside a snapshot.
@@ -65,51 +78,63 @@ func (r *blockReader) getPosition() Offset {
 
 func (r *blockReader) getSnapshotOffset() Offset { return Offset{Cluster: r.from.Cluster, Index: 1} }
 
-func (r *blockReader) hasBufferedBlock() bool {
-	buffered, _ := r.input.Peek(r.input.Buffered())
-	if len(buffered) < changestream.HeaderSize {
-		return false
-	}
-	header, err := changestream.ParseHeader(buffered)
-	return err == nil && header.Size <= len(buffered)
-}
-
-func (r *blockReader) readBlock() error {
+// waitForBlocks buffers at least one block, and counts the buffered blocks and changes of the next batch.
+func (r *blockReader) waitForBlocks() (blockCount, changeCount int, err error) {
 	data, err := r.input.Peek(changestream.HeaderSize)
 	if err != nil {
-		return err
+		return 0, 0, err
 	}
 	header, err := changestream.ParseHeader(data)
 	if err != nil {
-		return err
+		return 0, 0, err
 	}
-	if data, err = r.input.Peek(header.Size); err != nil {
-		return err
+	if _, err := r.input.Peek(header.Size); err != nil {
+		return 0, 0, err
 	}
-	if _, err := r.decoder.Decode(data); err != nil {
-		return err
+	data, _ = r.input.Peek(r.input.Buffered()) // It cannot fail.
+	for {
+		blockCount, changeCount, data = blockCount+1, changeCount+header.ChangeCount, data[header.Size:]
+		if header.IsSnapshot && header.IsLast || changeCount >= batchChangeCount || len(data) < changestream.HeaderSize {
+			return blockCount, changeCount, nil
+		}
+		// The next batch reports a malformed header.
+		if header, err = changestream.ParseHeader(data); err != nil || header.Size > len(data) {
+			return blockCount, changeCount, nil
+		}
 	}
-	_, _ = r.input.Discard(header.Size) // Peek has buffered these bytes.
+}
+
+// readBlock appends the changes of the first buffered block to changes, which has the capacity for them.
+func (r *blockReader) readBlock(changes []Change) ([]Change, error) {
+	data, _ := r.input.Peek(r.input.Buffered()) // It cannot fail.
+	header, err := r.decoder.Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	_, _ = r.input.Discard(header.Size) // These bytes are buffered.
 	if r.expected.Op == 0 {
 		r.expected.Op = header.Op
 	}
-	if header.ClusterID != r.clusterID || header.Op != r.expected.Op || header.FirstIndex != r.expected.Index || header.IsSnapshot != r.isInSnapshot {
-		return fmt.Errorf("the stream has op %d, index %d of cluster %s, expected %s", header.Op, header.FirstIndex, header.ClusterID, r.expected)
+	if header.ClusterID != r.clusterID || header.Op != r.expected.Op || header.FirstIndex != r.expected.Index ||
+		header.IsSnapshot != r.isInSnapshot {
+		return nil, fmt.Errorf("the stream has op %d, index %d of cluster %s, expected %s",
+			header.Op, header.FirstIndex, header.ClusterID, r.expected)
 	}
-	r.changes = slices.Grow(r.changes, header.ChangeCount)
-	for index := range header.ChangeCount {
-		if r.expected.Op != r.from.Op || r.expected.Index >= r.from.Index {
-			r.changes = r.changes[:len(r.changes)+1]
-			change := &r.changes[len(r.changes)-1]
-			change.State, change.ExpiresAt = r.decoder.GetChange(index, &change.Event)
-			if change.Offset, change.Timestamp = r.expected, header.Timestamp; r.isInSnapshot {
-				change.Offset = r.getSnapshotOffset()
-			}
-		}
-		r.expected.Index++
+	offset, indexStep := r.getPosition(), uint32(1)
+	skippedCount := int(offset.Index - r.expected.Index)
+	if r.isInSnapshot {
+		offset, indexStep = r.getSnapshotOffset(), 0
 	}
+	for index := skippedCount; index < header.ChangeCount; index++ {
+		changes = changes[:len(changes)+1]
+		change := &changes[len(changes)-1]
+		change.Offset, change.Timestamp = offset, header.Timestamp
+		change.State, change.ExpiresAt = r.decoder.GetChange(index, &change.Event)
+		offset.Index += indexStep
+	}
+	r.expected.Index += uint32(header.ChangeCount)
 	if header.IsLast {
 		r.expected.Op, r.expected.Index, r.isInSnapshot = header.Op+1, 0, false
 	}
-	return nil
+	return changes, nil
 }

@@ -73,6 +73,7 @@ func receiveSeats(t *testing.T, config SubscribeConfig) (seats []uint32, err err
 		for _, change := range batch.Changes {
 			seats = append(seats, change.Event.Seat)
 		}
+		subscription.Release(batch)
 	}
 }
 

@@ -35,6 +35,7 @@ func WriteChanges(ctx context.Context, subscription *client.Subscription, output
 				return
 			}
 			lines = encoder.AppendBatch(lines[:0], batch)
+			subscription.Release(batch)
 			formatted <- lines
 		}
 	}()
