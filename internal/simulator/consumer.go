@@ -35,6 +35,9 @@ type consumer struct {
 
 // startConsumers starts up to three consumers at random times, so the recording may begin late or never.
 func (s *simulation) startConsumers() {
+	if s.parameters.upgradeProbability > 0 {
+		return // A replay runs the real build, which refuses the rules of the simulated later one.
+	}
 	for range s.random.IntN(4) {
 		s.addConsumer(s.drawDelay(s.parameters.injectionDuration/3), s.drawChance(0.3))
 	}
