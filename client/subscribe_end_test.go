@@ -77,7 +77,8 @@ func TestEndWithoutAMajorityIsAnErrorUnlessAllowed(t *testing.T) {
 }
 
 func TestOffsetOfAnotherHistoryIsRefused(t *testing.T) {
-	first, second := changestream.Status{HistoryID: &wire.HistoryID{7}, Op: 1}, changestream.Status{HistoryID: &wire.HistoryID{8}, Op: 1}
+	first := changestream.Status{HistoryID: &wire.HistoryID{7}, Op: 1}
+	second := changestream.Status{HistoryID: &wire.HistoryID{8}, Op: 1}
 	address := startScriptedReplica(t, 0, first, second)
 	subscription, err := Subscribe(t.Context(), SubscribeConfig{AdminAddresses: []string{address}})
 	if err != nil {
@@ -94,7 +95,13 @@ func TestOffsetOfAnotherHistoryIsRefused(t *testing.T) {
 	if !errors.Is(err, ErrOffsetNotRetained) || saved.Cluster != [4]byte{7} {
 		t.Fatalf("the running subscription ends at %s with %v, expected %v", saved, err, ErrOffsetNotRetained)
 	}
-	if _, err = Subscribe(t.Context(), SubscribeConfig{AdminAddresses: []string{address}, From: saved}); !errors.Is(err, ErrOffsetNotRetained) {
+	config := SubscribeConfig{AdminAddresses: []string{address}, From: saved}
+	if _, err = Subscribe(t.Context(), config); !errors.Is(err, ErrOffsetNotRetained) {
 		t.Fatalf("error of a new subscription is %v, expected %v", err, ErrOffsetNotRetained)
+	}
+	config.From = Offset{Cluster: [4]byte(feedClusterID[:]), Op: 1}
+	_, err = Subscribe(t.Context(), config)
+	if !errors.Is(err, ErrOffsetNotRetained) || !strings.Contains(err.Error(), "use 08000000-1-0") {
+		t.Fatalf("error for an offset with the cluster ID is %v, expected one with the offset in this history", err)
 	}
 }

@@ -147,10 +147,21 @@ func (m *replicaMonitor) checkIdentity(status *changestream.Status) error {
 	case !m.historyID.IsZero() && historyID != m.historyID:
 		return fmt.Errorf("%w: the replica has history %s, not %s", ErrOffsetNotRetained, historyID, m.historyID)
 	case m.from != (Offset{}) && m.from.Cluster != [4]byte(historyID[:]):
-		return fmt.Errorf("%w: %s belongs to another cluster or history than %s, which may be a restored one",
-			ErrOffsetNotRetained, m.from, historyID)
+		return describeForeignOffset(m.from, status.ClusterID, historyID)
 	}
 	return nil
+}
+
+// describeForeignOffset returns the error for an offset that does not start with historyID.
+func describeForeignOffset(offset Offset, clusterID wire.ClusterID, historyID wire.HistoryID) error {
+	err := fmt.Errorf("%w: %s belongs to another cluster or history than %s, which may be a restored one",
+		ErrOffsetNotRetained, offset, historyID)
+	if offset.Cluster != [4]byte(clusterID[:]) {
+		return err
+	}
+	// The client of the first release puts the cluster ID into the offsets of any history.
+	offset.Cluster = [4]byte(historyID[:])
+	return fmt.Errorf("%w; if an older client saved it after the last bootstrap or restore, use %s", err, offset)
 }
 
 // hasOnlyOtherHistories reports whether every replica has answered the latest poll with another history.

@@ -96,7 +96,8 @@ func (a *archive) list() *archiveListing {
 		}
 		for _, file := range checkpoints {
 			if file.HistoryID == listing.historyID {
-				listed.bases = append(listed.bases, replayBase{op: file.Op, archived: &archivedCheckpoint{file, directory}})
+				base := replayBase{op: file.Op, archived: &archivedCheckpoint{file, directory}}
+				listed.bases = append(listed.bases, base)
 			}
 		}
 	}

@@ -73,7 +73,7 @@ func tryAcquire(semaphore chan struct{}) bool {
 	}
 }
 
-// Close releases the cursor's replay and its place among the streams.
+// Close releases the cursor's replay and its stream slot.
 func (c *Cursor) Close() {
 	c.stopReplay()
 	<-c.feed.streamSlots
@@ -151,13 +151,16 @@ func (c *Cursor) readReplayed(completedOp uint64) (blocks []byte, mustWait bool,
 	}
 	state, options := c.replayer.state, &c.feed.options
 	c.buffer = c.buffer[:0]
-	// Stopping at the end of a read delivers every op before one that is unreadable.
-	for len(c.buffer) == 0 || len(c.buffer) < options.PageSize && len(c.replayer.unapplied) > 0 && c.nextOp <= completedOp {
+	for len(c.buffer) < options.PageSize && c.nextOp <= completedOp {
 		if isApplied, err := c.replayer.applyNext(true); !isApplied || err != nil {
 			return nil, true, err
 		}
-		c.buffer = appendChanges(c.buffer, &c.encoder, options.Source.ClusterID, &state.Head, state.Inventory.GetChanges())
+		changes := state.Inventory.GetChanges()
+		c.buffer = appendChanges(c.buffer, &c.encoder, options.Source.ClusterID, &state.Head, changes)
 		c.nextOp++
+		if len(c.replayer.unapplied) == 0 {
+			break // The ops so far are delivered even if the next read fails.
+		}
 	}
 	return c.buffer, false, nil
 }

@@ -130,9 +130,9 @@ func (r *recorder) encodePublished() {
 	backlog := r.backlog
 	r.backlog, r.backlogCost = r.spareBacklog, 0
 	r.mutex.Unlock()
-	byteCount := 0
+	byteCount, clusterID := 0, r.options.Source.ClusterID
 	for _, prepare := range backlog {
-		r.scratch = appendChanges(r.scratch[:0], &r.encoder, r.options.Source.ClusterID, &prepare.header, prepare.changes)
+		r.scratch = appendChanges(r.scratch[:0], &r.encoder, clusterID, &prepare.header, prepare.changes)
 		r.pages.addBlocks(prepare.header.Op, r.scratch)
 		byteCount += len(r.scratch)
 		r.idlePrepares.Put(prepare)
@@ -152,7 +152,8 @@ func appendChanges(
 	encoder.Begin(changestream.Header{ClusterID: clusterID, Op: header.Op, Timestamp: header.GetCalendarTime()})
 	for index := range changes {
 		change := &changes[index]
-		output = encoder.AppendChange(output, &change.Event, change.State, header.CalendarOffset.ConvertExpiry(change.ExpiresAt))
+		expiresAt := header.CalendarOffset.ConvertExpiry(change.ExpiresAt)
+		output = encoder.AppendChange(output, &change.Event, change.State, expiresAt)
 	}
 	return encoder.Finish(output)
 }

@@ -46,7 +46,8 @@ func TestRetainedLogIsServedWithoutARecordingAndWithinTheDiskBound(t *testing.T)
 			continue
 		}
 		checkedCount++
-		if servedBytes, logBytes := log.GetBytesFrom(f.feed.GetOldestOp()), log.GetStatus().Bytes; servedBytes < logBytes/2 {
+		servedBytes, logBytes := log.GetBytesFrom(f.feed.GetOldestOp()), log.GetStatus().Bytes
+		if servedBytes < logBytes/2 {
 			t.Fatalf("the feed serves %d of the log's %d bytes, expected at least half", servedBytes, logBytes)
 		}
 		_, stateBytes := f.Source.Storage.Checkpoints.GetLatest().SumChunkSizes()
@@ -159,7 +160,8 @@ func TestReplayRespectsTheAvailableMemory(t *testing.T) {
 	f.commitCheckpoints(2)
 	f.availableMemoryBytes = reservedMemoryBytes
 	for _, from := range []string{"1", changestream.FromSnapshot} {
-		if _, err := f.readToEnd(from); !errors.Is(err, ErrBusy) || !strings.Contains(err.Error(), "cgroup has 256 MiB") {
+		_, err := f.readToEnd(from)
+		if !errors.Is(err, ErrBusy) || !strings.Contains(err.Error(), "cgroup has 256 MiB") {
 			t.Fatalf("error from %s is %v, expected one about the memory", from, err)
 		}
 	}
@@ -213,7 +215,8 @@ func TestStoppedConsumerIsReportedBeforeItsOffsetIsLost(t *testing.T) {
 				break
 			}
 			// The fixture logs one prepare per second.
-			if expected := f.State.Head.Op + 1 - nextOp; consumer.LagOpCount != expected || consumer.LagSeconds != max(expected, 1)-1 {
+			expected := f.State.Head.Op + 1 - nextOp
+			if consumer.LagOpCount != expected || consumer.LagSeconds != max(expected, 1)-1 {
 				t.Fatalf("the status is %+v, expected a lag of %d ops", consumer, expected)
 			}
 			percents = append(percents, consumer.RetentionUsedPercent)
@@ -222,7 +225,7 @@ func TestStoppedConsumerIsReportedBeforeItsOffsetIsLost(t *testing.T) {
 		f.requireNotRetained(nextOp)
 		alertIndex := slices.IndexFunc(percents, func(percent uint64) bool { return percent >= 50 })
 		if alertIndex < 1 || alertIndex > len(percents)*3/4 {
-			t.Fatalf("RetentionUsedPercent was %v before the loss, expected 50 after the start and well before the end", percents)
+			t.Fatalf("RetentionUsedPercent was %v before the loss, expected 50 well before it", percents)
 		}
 	}
 }

@@ -16,7 +16,8 @@ func (f *Feed) GetStatus() changestream.FeedStatus {
 	completed := f.getCompleted()
 	f.encodePublished()
 	status := changestream.FeedStatus{OldestOp: f.findOldestOp()}
-	if err := errors.Join(f.writer.lastError.get(), f.archive.lastError.get(), f.consumers.lastError.get()); err != nil {
+	err := errors.Join(f.writer.lastError.get(), f.archive.lastError.get(), f.consumers.lastError.get())
+	if err != nil {
 		status.Error = err.Error()
 	}
 	for _, record := range f.consumers.list() {

@@ -26,7 +26,7 @@ func TestBackupsExecuteAnIdleCommitWithoutAHeartbeat(t *testing.T) {
 				s.runFor(5 * time.Millisecond)
 				for _, node := range s.replicas {
 					if appliedOp := node.core.GetStatus().AppliedOp; appliedOp < op {
-						failf("%s has executed op %d, expected op %d within 5 ms of its commit", node.name, appliedOp, op)
+						failf("%s has executed op %d, expected op %d after 5 ms", node.name, appliedOp, op)
 					}
 				}
 				s.runFor(7 * time.Millisecond)

@@ -35,7 +35,8 @@ func ListArchivedCheckpoints(archive FileSystem) ([]ArchivedCheckpoint, error) {
 	for _, name := range names {
 		var file ArchivedCheckpoint
 		var historyID []byte
-		_, err := fmt.Sscanf(name, archivedCheckpointNameFormat, &historyID, &file.Op, &file.LogOffset, &file.ReplicaIndex)
+		_, err := fmt.Sscanf(name, archivedCheckpointNameFormat,
+			&historyID, &file.Op, &file.LogOffset, &file.ReplicaIndex)
 		if err == nil && file.HistoryID.UnmarshalText(historyID) == nil && file.GetName() == name {
 			checkpoints = append(checkpoints, file)
 		}
@@ -97,7 +98,8 @@ func (a ArchivedCheckpoint) Load(
 	var unread, buffer []byte
 	for _, chunk := range manifest.Chunks {
 		if len(unread) < int(chunk.StoredSize) {
-			if unread, err = ReadRange(archive, a.GetName(), offset, max(int(chunk.StoredSize), archiveIOSize)); err != nil {
+			unread, err = ReadRange(archive, a.GetName(), offset, max(int(chunk.StoredSize), archiveIOSize))
+			if err != nil {
 				return err
 			}
 		}
