@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -68,20 +69,21 @@ func newRaiseLimitCommand() *cobra.Command {
 	}
 	var table *reservation.Table
 	addTextFlag(command, &table, "table", "`name` of the table, such as seats or tickets")
-	limit := command.Flags().Uint64("limit", 0, "the new limit; it can never be lowered")
+	var limit *config.ByteSize
+	addTextFlag(command, &limit, "limit", "the new `limit`, such as 5000000 or 1GiB; it can never be lowered")
 	requireFlags(command, "table", "limit")
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
 		if !table.IsValid() {
 			return jsonapi.NewInputError("--table is %v, expected the name of a table", *table)
 		}
-		result, err := session.client.Apply(ctx, reservation.NewRaiseLimit(*table, *limit))
+		result, err := session.client.Apply(ctx, reservation.NewRaiseLimit(*table, uint64(*limit)))
 		if err != nil {
 			return err
 		}
-		value := map[string]any{"status": result.Status, "table": table, "limit": limit}
+		value := map[string]any{"status": result.Status, "table": table, "limit": uint64(*limit)}
 		return session.printValue(value, func(output *userTable) {
 			output.headers = []string{"STATUS", "TABLE", "LIMIT"}
-			output.rows = [][]string{{result.Status.String(), table.String(), fmt.Sprint(*limit)}}
+			output.rows = [][]string{{result.Status.String(), table.String(), fmt.Sprint(uint64(*limit))}}
 		})
 	})
 }
