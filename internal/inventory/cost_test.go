@@ -207,6 +207,9 @@ func TestExpiryOfAFullReservationIsLinear(t *testing.T) {
 	h.advanceTime(0)
 	h.advanceTime(time.Hour)
 	h.executeMetered([]reservation.Event{reservation.NewLookupReservation(makeID(15), 0)}, false)
+	h.executeMetered([]reservation.Event{newHold(selectSeats(0, 2048, 64), makeID(99))}, false)
+	h.verifyChanges()
+	h.verifyNoLeak()
 }
 
 // costGenerator draws events that address the largest sections, reservations and customers.
@@ -271,7 +274,7 @@ func FuzzRequestCost(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, steps []byte) {
 		g := costGenerator{rand.New(rand.NewPCG(seed, 0))}
-		h := newLargeHarness(t, Limits{MaxSeatCount: 1 << 24, SweepBudget: 1})
+		h := newLargeHarness(t, Limits{MaxSeatCount: 1 << 24, SweepBudget: 1, ExpiredRetentionSeconds: 2})
 		h.expectOK(reservation.NewCreateShow(0, reservation.MaxCustomerLimit), reservation.NewCreatePool(0, 0, 1<<30))
 		for section := range uint32(costSectionCount - 1) {
 			h.expectOK(newLargestSection(section+1, uint16(g.drawExtreme(63))))

@@ -58,7 +58,7 @@ func (m *Machine) fitsCustomerLimit(showIndex uint32, id *reservation.ID, reserv
 		for index := entry.FirstTicket; index != 0 && (isExhaustive || entry.TicketCount+quantity > limit); {
 			m.work.scanWork += workPerCustomerTicket
 			next := m.customerLinks.get(index).Links.Next
-			m.expireIfDue(index)
+			m.returnSeatIfDue(index)
 			index = next
 		}
 	}

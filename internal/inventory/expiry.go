@@ -118,6 +118,23 @@ func (m *Machine) expireIfDue(index uint32) bool {
 	return true
 }
 
+// returnSeatIfDue is expireIfDue for an event that needs the seat of another reservation's ticket. The
+// ticket of a large reservation stays expired until the sweep decides whether a live hold retains it,
+// because that walk for each of 64 seats would dwarf the event.
+func (m *Machine) returnSeatIfDue(index uint32) {
+	t := m.tickets.get(index)
+	isLarge := m.reservations.entries.get(t.Reservation).TicketCount > maxUnmeteredTicketCount
+	if !isLarge || m.rulesVersion == wire.RulesVersion0 {
+		m.expireIfDue(index)
+	} else if t.State == reservation.SeatHeld && t.Expiry <= m.now {
+		var owner ticketOwner
+		m.openOwner(&owner, t.Section, t.Reservation)
+		m.recordChange(0, index, reservation.SeatExpired)
+		m.returnInventory(owner.section, index, m.tickets.mutate(index))
+		owner.markExpired(m.tickets.mutate(index))
+	}
+}
+
 func (owner *ticketOwner) markExpired(t *ticket) {
 	if t.State != reservation.SeatExpired {
 		t.State = reservation.SeatExpired
@@ -133,7 +150,7 @@ func (m *Machine) expireSlots(firstSlot, count uint32) {
 	}
 	for _, seatSlot := range m.slots.getRange(firstSlot, count) {
 		if seatSlot.Ticket != 0 && seatSlot.Expiry <= m.now {
-			m.expireIfDue(seatSlot.Ticket)
+			m.returnSeatIfDue(seatSlot.Ticket)
 		}
 	}
 }
