@@ -93,8 +93,8 @@ func (o Operations) Read(ctx context.Context, events []reservation.Event) ([]res
 	return results, nil
 }
 
-// ResolveSection returns the ID of the section with this name. Labels never change, so callers may
-// cache the result.
+// ResolveSection returns the ID of the section with this name. Callers may cache the result until the
+// show is deleted; see reservation.Show.Incarnation.
 func (o Operations) ResolveSection(ctx context.Context, show uint32, name string) (uint32, error) {
 	label, err := reservation.NewSectionLabel(name)
 	if err != nil {

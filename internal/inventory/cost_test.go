@@ -261,8 +261,9 @@ func (g costGenerator) generateRequest(pattern []byte, isPrivileged bool) []rese
 	})
 }
 
-// FuzzRequestCost searches for requests that exceed a bound on work or memory. Each 5 bytes of steps
-// select the time that passes, the role, the chains and three operations.
+// FuzzRequestCost searches for requests that exceed a bound on work or memory. An input takes 0.1 s, so
+// run it with -fuzzminimizetime 0. Each 5 bytes of steps select the time that passes, the role, the
+// chains and three operations.
 func FuzzRequestCost(f *testing.F) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for seed := range uint64(6) {

@@ -99,10 +99,14 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.Rule
 	isLarge := slotEnd >= largeInventorySlotCount
 	m.slots.prefaultAfter(slotEnd, false)
 	m.slotGroups.prefaultAfter(slotEnd/groupSize, isLarge)
+	m.searchHints.prefaultAfter(slotEnd/groupSize, false)
 	m.tickets.prefaultAfter(m.header.get(0).TicketEnd, isLarge)
 	m.freeTickets.prefaultAfter(m.header.get(0).getFreeTicketCount(), isLarge)
 	m.reservations.prefault(isLarge)
 	m.labels.prefault(false)
+	if m.labels.getEntryCount() != 0 { // One request could otherwise fault in 64 huge pages.
+		m.slotLabels.prefaultAfter(slotEnd, false)
+	}
 	m.tombstones.prefault(false)
 }
 

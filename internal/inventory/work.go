@@ -16,7 +16,7 @@ const (
 	// requestScanAllowance is the scan work that every request may do.
 	requestScanAllowance = 96 << 10
 	// maxWorkDebt is the scan work beyond their allowances that all requests together may do at once.
-	maxWorkDebt = 4 << 20
+	maxWorkDebt = 2 << 20
 	// nanosecondsPerRepaidUnit limits that work to a quarter of the logged time.
 	nanosecondsPerRepaidUnit = 4
 	// administrationBudget is the scan work of the administration events of one request. It exceeds the
