@@ -2,6 +2,7 @@ package executor_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -117,7 +118,8 @@ func TestRaisedReplyCacheAppliesFromTheNextRequest(t *testing.T) {
 	var prepares []*wire.Prepare
 	for _, batch := range []multibatch.Batch{
 		newRequest(id, 1, 1, events), newRequest(id, 2, 1, events),
-		f.newAdminRequest(reservation.NewRaiseLimit(reservation.TableReplyCacheBytes, 1<<20)), newRequest(id, 2, 1, events),
+		f.newAdminRequest(reservation.NewRaiseLimit(reservation.TableReplyCacheBytes, 1<<20)),
+		newRequest(id, 2, 1, events),
 	} {
 		prepares = append(prepares, f.newPrepare(buildPacks([]multibatch.Batch{batch}, 1)))
 	}
@@ -126,7 +128,8 @@ func TestRaisedReplyCacheAppliesFromTheNextRequest(t *testing.T) {
 		statuses = append(statuses, f.decodeReplies(prepares[index], resultPacks)[0].Status)
 	}
 	const applied = multibatch.StatusApplied
-	if expected := []multibatch.Status{applied, multibatch.StatusBusy, applied, applied}; !slices.Equal(statuses, expected) {
+	expected := []multibatch.Status{applied, multibatch.StatusBusy, applied, applied}
+	if !slices.Equal(statuses, expected) {
 		t.Fatalf("statuses = %v, expected %v", statuses, expected)
 	}
 }
@@ -134,11 +137,13 @@ func TestRaisedReplyCacheAppliesFromTheNextRequest(t *testing.T) {
 func TestRaisedKeyTableKeepsItsKeysAndTakesMore(t *testing.T) {
 	const entrySize, initialBytes, raiseCount = 64, 1 << 12, 16
 	f := newRaiseFixture(t)
-	f.requireEventStatus(f.newAdminRequest(reservation.NewCreateShow(0, 0), reservation.NewCreatePool(0, 0, 1<<20)), reservation.StatusOK)
+	setup := f.newAdminRequest(reservation.NewCreateShow(0, 0), reservation.NewCreatePool(0, 0, 1<<20))
+	f.requireEventStatus(setup, reservation.StatusOK)
 	newKeyedHold := func(number int) multibatch.Batch {
-		hold := reservation.NewHold(reservation.Seats{Quantity: 1}, reservation.ID{1, byte(number), byte(number >> 8)}, reservation.ID{}, 3600)
+		id := reservation.ID{1, byte(number), byte(number >> 8)}
+		hold := reservation.NewHold(reservation.Seats{Quantity: 1}, id, id, 3600)
 		events := eventview.ViewEventBytes([]reservation.Event{hold})
-		return multibatch.Batch{Kind: multibatch.KindKeyedRequest, Session: uint64(1 + number), Sequence: 1, Events: events}
+		return multibatch.NewKeyedBatch("", strconv.Itoa(number), events)
 	}
 	var replies []multibatch.Reply
 	for limit := initialBytes; limit <= (1+raiseCount)*initialBytes; limit += initialBytes {

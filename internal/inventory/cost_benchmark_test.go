@@ -55,7 +55,8 @@ var worstCases = map[string]worstCase{
 	},
 	"availability_in_mass_expiry": func(b *testing.B) (*harness, [][]reservation.Event) {
 		return newMassExpiry(b, 32), buildRequests(64, func(uint32) []reservation.Event {
-			return buildFailingChains(func(index uint32) reservation.Event { return reservation.NewLookupAvailability(0, index) })
+			return buildFailingChains(
+				func(index uint32) reservation.Event { return reservation.NewLookupAvailability(0, index) })
 		})
 	},
 	"failing_searches_in_mass_expiry": func(b *testing.B) (*harness, [][]reservation.Event) {

@@ -42,10 +42,10 @@ func (h *harness) executeMetered(events []reservation.Event, isPrivileged bool) 
 }
 
 // executeBurst executes a session's window of sales requests and returns their results and scan work.
-func (h *harness) executeBurst(generateRequest func(index int) []reservation.Event) (all []reservation.Result, total int64) {
+func (h *harness) executeBurst(generateRequest func() []reservation.Event) (all []reservation.Result, total int64) {
 	h.Helper()
-	for index := range wire.ClientMaxInFlight {
-		results, scanWork := h.executeMetered(generateRequest(index), false)
+	for range wire.ClientMaxInFlight {
+		results, scanWork := h.executeMetered(generateRequest(), false)
 		all, total = append(all, results...), total+scanWork
 	}
 	if total > maxBurstScanWork {
@@ -147,7 +147,8 @@ func TestResizingStaysWithinTheAdministrationBudget(t *testing.T) {
 	for seat := uint32(64); seat < reservation.MaxSectionCapacity; seat += 64 {
 		h.expectOK(reservation.NewBlock(selectSeats(0, seat, 64)))
 	}
-	h.executeMetered(buildFailingChains(func(uint32) reservation.Event { return reservation.NewSetCapacity(0, 0, 8) }), true)
+	shrinking := buildFailingChains(func(uint32) reservation.Event { return reservation.NewSetCapacity(0, 0, 8) })
+	h.executeMetered(shrinking, true)
 	h.expectCounts(0, 63, 1, 0)
 	h.expectOK(reservation.NewSetCapacity(0, 0, 8))
 	h.expectCounts(0, 7, 1, 0)
@@ -155,7 +156,7 @@ func TestResizingStaysWithinTheAdministrationBudget(t *testing.T) {
 
 func TestFailingChainsDoNotRepeatARefresh(t *testing.T) {
 	h := newMassExpiry(t, 1)
-	results, scanWork := h.executeBurst(func(int) []reservation.Event {
+	results, scanWork := h.executeBurst(func() []reservation.Event {
 		return buildFailingChains(func(uint32) reservation.Event { return reservation.NewLookupAvailability(0, 0) })
 	})
 	if scanWork != reservation.MaxSectionCapacity || countStatus(results, reservation.StatusWorkLimitExceeded) != 0 {
@@ -170,13 +171,14 @@ func TestScansBeyondTheSharedBudgetAreRejectedUntilTimeRepaysIt(t *testing.T) {
 	lookups := buildRequest(func(index uint32) reservation.Event {
 		return reservation.NewLookupAvailability(0, index%sectionCount)
 	})
-	results, _ := h.executeBurst(func(int) []reservation.Event { return lookups })
+	results, _ := h.executeBurst(func() []reservation.Event { return lookups })
 	if countStatus(results, reservation.StatusWorkLimitExceeded) == 0 {
 		t.Fatal("no lookup got work_limit_exceeded")
 	}
 	h.restartMachine() // The debt is replicated state.
 	h.expectStatus(reservation.StatusWorkLimitExceeded, lookups[sectionCount-1])
-	h.expectOK(reservation.NewHoldBestAvailable(0, smallSection, 4, bob, bob, 60), newHold(selectSeats(20, 500, 2), bob))
+	h.expectOK(reservation.NewHoldBestAvailable(0, smallSection, 4, bob, bob, 60))
+	h.expectOK(newHold(selectSeats(20, 500, 2), bob))
 	h.advanceTime(10 * time.Millisecond)
 	h.expectCounts(sectionCount-1, reservation.MaxSectionCapacity, 0, 0)
 }
@@ -192,7 +194,8 @@ func TestPoolRefreshAfterALongOutageProbesNoIdleSeconds(t *testing.T) {
 	h.advanceTime(365 * 24 * time.Hour)
 	h.expectOK(newHold(selectSeats(poolSection, 0, 1), alice))
 	h.advanceTime(time.Second)
-	if _, work := h.executeMetered([]reservation.Event{reservation.NewLookupAvailability(0, poolSection)}, false); work != workPerPoolSecond {
+	_, work := h.executeMetered([]reservation.Event{reservation.NewLookupAvailability(0, poolSection)}, false)
+	if work != workPerPoolSecond {
 		t.Fatalf("scan work = %d, expected that of one second", work)
 	}
 }
@@ -224,7 +227,8 @@ func (g costGenerator) drawExtreme(limit uint32) uint32 {
 func (g costGenerator) generateEvent(operation reservation.Operation) reservation.Event {
 	id := makeID(g.random.Uint32N(48))
 	event := reservation.Event{
-		Operation: operation, Section: g.random.Uint32N(costSectionCount), ReservationID: id, CustomerID: reservation.ID{id[0] % 8},
+		Operation: operation, Section: g.random.Uint32N(costSectionCount),
+		ReservationID: id, CustomerID: reservation.ID{id[0] % 8},
 		Quantity: uint16(max(1, g.drawExtreme(reservation.MaxQuantity))), Seat: g.random.Uint32N(4) * 64,
 		TimeoutSeconds: 1 + g.drawExtreme(3), TargetReservationID: makeID(g.random.Uint32N(48)),
 	}
@@ -245,7 +249,8 @@ func (g costGenerator) generateEvent(operation reservation.Operation) reservatio
 func (g costGenerator) generateRequest(pattern []byte, isPrivileged bool) []reservation.Event {
 	var operations []reservation.Operation
 	for value := range 256 {
-		if operation := reservation.Operation(value); operation.IsValid() && (isPrivileged || !operation.IsPrivileged()) {
+		operation := reservation.Operation(value)
+		if operation.IsValid() && (isPrivileged || !operation.IsPrivileged()) {
 			operations = append(operations, operation)
 		}
 	}
@@ -287,7 +292,7 @@ func FuzzRequestCost(f *testing.F) {
 			if isPrivileged := step[0]&4 != 0; isPrivileged {
 				h.executeMetered(g.generateRequest(step[1:], true), true)
 			} else {
-				h.executeBurst(func(int) []reservation.Event { return g.generateRequest(step[1:], false) })
+				h.executeBurst(func() []reservation.Event { return g.generateRequest(step[1:], false) })
 			}
 		}
 		h.verifyChanges()

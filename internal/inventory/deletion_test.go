@@ -51,7 +51,9 @@ func (h *harness) verifyDeletionFreesEverything() {
 	if slices.Max(counts) != 0 {
 		h.Fatalf("counts of the internal tables = %v, expected zeros", counts)
 	}
-	slotBytes := [][]byte{viewBytes(m.slots.elements), viewBytes(m.slotLabels.elements), viewBytes(m.slotGroups.elements)}
+	slotBytes := [][]byte{
+		viewBytes(m.slots.elements), viewBytes(m.slotLabels.elements), viewBytes(m.slotGroups.elements),
+	}
 	for index, data := range slotBytes {
 		if slices.Max(data) != 0 {
 			h.Fatalf("slot table %d is not zero after the deletion of every show", index)
@@ -91,14 +93,16 @@ func TestDeletionKeepsTheSeatsOfAReservationInOtherShows(t *testing.T) {
 	h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreateSection(1, 0, 10))
 	h.sellSeats(selectSeats(seatedSection, 0, 2), alice)
 	h.sellSeats(otherSeats, alice)
-	h.expectOK(reservation.NewDeleteShow(0, true), reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, 5))
+	h.expectOK(reservation.NewDeleteShow(0, true))
+	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, 5))
 	if result := h.expectStatus(reservation.StatusOK, reservation.NewLookupShow(0)); result.GetShow().Incarnation == 0 {
 		t.Fatal("the new show has the incarnation of the deleted one")
 	}
 	h.sellSeats(selectSeats(seatedSection, 0, 1), bob)
 	h.finishReclamation()
 	h.expectCounts(seatedSection, 4, 0, 1)
-	if result := h.expectStatus(reservation.StatusOK, reservation.NewLookupReservation(alice, 0)); result.Quantity != 3 {
+	result := h.expectStatus(reservation.StatusOK, reservation.NewLookupReservation(alice, 0))
+	if result.Quantity != 3 {
 		t.Fatalf("the reservation has %d seats, expected 3", result.Quantity)
 	}
 	h.verifyDeletionFreesEverything()

@@ -180,7 +180,8 @@ func (m *Machine) moveSlots(s *section, slotCount uint32) bool {
 	if !m.hasRoom(reservation.TableSeatSlots, slotCount) {
 		return false
 	}
-	firstGroup, endGroup, isAllocated := m.groupAllocator.allocate(slotCount/groupSize, m.header.get(0).SlotEnd/groupSize)
+	endGroup := m.header.get(0).SlotEnd / groupSize
+	firstGroup, endGroup, isAllocated := m.groupAllocator.allocate(slotCount/groupSize, endGroup)
 	if !isAllocated {
 		return false
 	}

@@ -25,7 +25,8 @@ func TestClusterLimitsRejectWithoutEffect(t *testing.T) {
 	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateShow(1, 0))
 	h.expectFull(reservation.TableShows, reservation.NewCreateShow(2, 0))
 	h.expectFull(reservation.TableSeats, reservation.NewCreateSection(0, seatedSection, 101))
-	h.expectOK(reservation.NewCreateSection(0, seatedSection, 100), reservation.NewCreatePool(0, reservation.MaxSectionID, 10))
+	h.expectOK(reservation.NewCreateSection(0, seatedSection, 100))
+	h.expectOK(reservation.NewCreatePool(0, reservation.MaxSectionID, 10))
 	h.expectFull(reservation.TableSections, reservation.NewCreatePool(0, otherPool, 10))
 	h.expectFull(reservation.TableSeats, reservation.NewSetCapacity(0, seatedSection, 101))
 	for round := range uint32(3) {
@@ -119,7 +120,7 @@ func TestEveryTableCanBeRaisedToItsCeiling(t *testing.T) {
 	h = newLargeHarness(t, Limits{SeatCountCeiling: GetSeatCountCeiling(1 << 25)})
 	for table := lastTable; table >= reservation.TableShows; table-- {
 		ceiling := h.machine.ceilings[table]
-		h.executeRequest([]reservation.Event{reservation.NewRaiseLimit(table, ceiling)}, true) // It may have followed another.
+		h.executeRequest([]reservation.Event{reservation.NewRaiseLimit(table, ceiling)}, true)
 		if usage := h.getUsage(table); usage.Limit != ceiling {
 			t.Fatalf("usage = %+v, expected the limit %d", usage, ceiling)
 		}
@@ -155,7 +156,8 @@ func TestRangeAllocatorNeverOverlapsAndMergesEverything(t *testing.T) {
 		clear(isUsed[released.First+released.Count:][:length])
 		ranges = slices.DeleteFunc(ranges, func(r groupRange) bool { return r.Count == 0 })
 		if end-allocator.getFreeCount() != usedCount {
-			t.Fatalf("step %d: end %d with %d free units, expected %d used", step, end, allocator.getFreeCount(), usedCount)
+			t.Fatalf("step %d: end %d with %d free units, expected %d used",
+				step, end, allocator.getFreeCount(), usedCount)
 		}
 	}
 	if end != 0 {

@@ -59,7 +59,8 @@ type raisedLimits struct{ sessionCount, replyCacheBytes int64 }
 // GetLimits returns the current values of Limits.MaxSessionCount and Limits.ReplyCacheBytes.
 func (t *Table) GetLimits() (sessionCount, replyCacheBytes int64) {
 	raised := t.raisedLimits.Get(0)
-	return max(int64(t.limits.MaxSessionCount), raised.sessionCount), max(t.limits.ReplyCacheBytes, raised.replyCacheBytes)
+	return max(int64(t.limits.MaxSessionCount), raised.sessionCount),
+		max(t.limits.ReplyCacheBytes, raised.replyCacheBytes)
 }
 
 func (t *Table) loadLimits() {
