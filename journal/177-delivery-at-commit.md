@@ -27,6 +27,9 @@ At 4.5 million changes/s, a bound for 1,000,000 requests/s, a consumer decodes w
 `packlog bench --workload workloads/deployed.json --share-cpus --clients 400`, one run each on that machine, had a feed lag p99 of 3.0 ms at 200
 requests/s and 8.9 ms at 40,000, where the requests' own p99 was 7 and 22 ms.
 
+The buffers were first kept in a `sync.Pool` inside the recorder. The runtime's list of pools then kept each simulated cluster reachable for two
+collections, so the heap of a run of many seeds grew without bound, to 14 GB within a minute. A bounded channel replaced it.
+
 ## Not chosen
 
 | Option | Why not |

@@ -58,7 +58,7 @@ func BenchmarkHandOver(b *testing.B) {
 		header.Op++
 		recorder.BeginApply(&header)
 		recorder.PublishChanges(&header, recorder.FinishApply(&header))
-		recorder.idlePrepares.Put(recorder.backlog[0])
+		recorder.releasePrepare(recorder.backlog[0])
 		recorder.backlog, recorder.backlogCost = recorder.backlog[:0], 0
 	}
 	reportPerChange(b)

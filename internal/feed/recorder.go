@@ -17,6 +17,9 @@ const (
 	maxBacklogCost = 512 << 10
 	// prepareCost is the cost of a prepare, in addition to 1 for each of its changes.
 	prepareCost = 8
+	// maxIdlePrepareCount buffers of up to maxIdleChangeCount changes are reused.
+	maxIdlePrepareCount = 32
+	maxIdleChangeCount  = 16 << 10
 )
 
 // recordedPrepare holds the changes of one execution of a prepare.
@@ -31,8 +34,8 @@ type recorder struct {
 	options     *Options
 	pages       *pageCache
 	encoderWake chan struct{}
-	// idlePrepares holds values of type *recordedPrepare.
-	idlePrepares sync.Pool
+	// idlePrepares is not a sync.Pool, which would keep the whole replica reachable for two collections.
+	idlePrepares chan *recordedPrepare
 
 	// The executing goroutine owns isRecordingPrepare.
 	isRecordingPrepare bool
@@ -68,7 +71,7 @@ func newRecorder(options *Options, nextOp uint64) *recorder {
 		options:          options,
 		pages:            newPageCache(options.PageSize),
 		encoderWake:      make(chan struct{}, 1),
-		idlePrepares:     sync.Pool{New: func() any { return &recordedPrepare{} }},
+		idlePrepares:     make(chan *recordedPrepare, maxIdlePrepareCount),
 		isRecording:      nextOp > 0,
 		recordedOp:       max(nextOp, 1) - 1,
 		lastConsumerTime: options.GetTime(),
@@ -93,9 +96,28 @@ func (r *recorder) FinishApply(header *wire.PrepareHeader) (changes any) {
 	if !r.isRecordingPrepare {
 		return nil
 	}
-	prepare, _ := r.idlePrepares.Get().(*recordedPrepare)
+	prepare := r.acquirePrepare()
 	prepare.header, prepare.changes = *header, r.options.Inventory.SwapChanges(prepare.changes)
 	return prepare
+}
+
+func (r *recorder) acquirePrepare() *recordedPrepare {
+	select {
+	case prepare := <-r.idlePrepares:
+		return prepare
+	default:
+		return &recordedPrepare{}
+	}
+}
+
+func (r *recorder) releasePrepare(prepare *recordedPrepare) {
+	if cap(prepare.changes) > maxIdleChangeCount {
+		return
+	}
+	select {
+	case r.idlePrepares <- prepare:
+	default:
+	}
 }
 
 // PublishChanges implements replica.ChangeRecorder.
@@ -135,7 +157,7 @@ func (r *recorder) encodePublished() {
 		r.scratch = appendChanges(r.scratch[:0], &r.encoder, clusterID, &prepare.header, prepare.changes)
 		r.pages.addBlocks(prepare.header.Op, r.scratch)
 		byteCount += len(r.scratch)
-		r.idlePrepares.Put(prepare)
+		r.releasePrepare(prepare)
 	}
 	clear(backlog)
 	r.spareBacklog = backlog[:0]
