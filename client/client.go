@@ -64,6 +64,7 @@ func New(config Config) (*Client, error) {
 	}
 	group, err := clientcore.NewGroup(clientcore.Config{
 		GatewayCount: len(config.Addresses), ClusterID: config.ClusterID, Token: []byte(config.Token),
+		Transport: config.Transport,
 	}, mathrand.Uint64())
 	if err != nil {
 		return nil, err

@@ -41,11 +41,9 @@ type Config struct {
 	// MaxPendingCount bounds the requests that are queued or in flight. Further submissions block.
 	// The default is DefaultMaxPendingCount.
 	MaxPendingCount int
-	// UseDatagrams moves each connection to UDP after its TCP and TLS handshakes, with the same
-	// guarantees. It saves CPU time for clients that send few requests each, and the gateway needs no
-	// descriptor for them. It is off by default because the network must pass UDP to the gateways'
-	// client ports, and because TCP is faster for a client with many requests in flight. Turn it on
-	// for large fleets of small clients (journal/053-datagram-transport.md).
+	// Transport is TransportAuto by default, or TransportTCP if Dial is set.
+	Transport Transport
+	// UseDatagrams is the same as a Transport of TransportUDP.
 	UseDatagrams bool
 	// Dial opens a connection below TLS. The default dials TCP, and tries every address of a host name.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
@@ -67,7 +65,14 @@ func (c *Config) normalize() error {
 	}
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, DefaultRequestTimeout)
 	c.MaxPendingCount = cmp.Or(c.MaxPendingCount, DefaultMaxPendingCount)
+	if c.UseDatagrams {
+		if cmp.Or(c.Transport, TransportUDP) != TransportUDP {
+			return fmt.Errorf("UseDatagrams contradicts Transport %q", c.Transport)
+		}
+		c.Transport = TransportUDP
+	}
 	if c.Dial == nil {
+		c.Transport = cmp.Or(c.Transport, TransportAuto)
 		c.Dial = newTCPDialer(c.Addresses)
 	}
 	if c.CredentialFile != "" {

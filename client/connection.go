@@ -10,7 +10,6 @@ import (
 	"syscall"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
-	"github.com/palomar-seats/packlog/internal/datagram"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -24,8 +23,9 @@ const (
 // connection is one attempt to reach a gateway. It has a reading and a writing goroutine, so no
 // caller ever blocks on the network, and frames queued during a write leave in the next single write.
 type connection struct {
-	client  *Client
-	address string
+	client        *Client
+	address       string
+	usesDatagrams bool
 	// ctx ends when the session has left the connection.
 	ctx   context.Context
 	close context.CancelFunc
@@ -37,7 +37,7 @@ type connection struct {
 }
 
 func startConnection(client *Client, address string) *connection {
-	c := &connection{client: client, address: address, wake: make(chan struct{}, 1)}
+	c := &connection{client: client, address: address, usesDatagrams: client.session.ShouldUseDatagrams(), wake: make(chan struct{}, 1)}
 	c.ctx, c.close = context.WithCancel(context.Background())
 	client.goroutines.Go(func() {
 		err := c.run()
@@ -63,6 +63,11 @@ func (c *connection) callSession(action func(*clientcore.Session)) {
 
 // run dials and then reads until the connection fails or is closed.
 func (c *connection) run() error {
+	if c.usesDatagrams && c.client.config.Transport == TransportAuto {
+		if err := checkRecentFallback(c.address); err != nil {
+			return err
+		}
+	}
 	socket, err := c.client.config.Dial(c.ctx, c.address)
 	if err != nil {
 		return err
@@ -84,10 +89,10 @@ func (c *connection) run() error {
 		}
 		stream, control = tlsStream, tlsStream
 	}
-	if c.client.config.UseDatagrams {
-		datagrams, err := datagram.Upgrade(c.ctx, control, c.isAwaitingInput)
+	if c.usesDatagrams {
+		datagrams, err := c.upgradeToDatagrams(c.ctx, control)
 		if err != nil {
-			return fmt.Errorf("switch to UDP: %w", err)
+			return err
 		}
 		_ = socket.Close()
 		defer datagrams.Close()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/bench"
 	"github.com/palomar-seats/packlog/internal/bench/report"
 	"github.com/palomar-seats/packlog/internal/bench/workload"
@@ -62,7 +63,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.IsNullServer, "null-server", false, "measure the ceiling: gateways that answer at once, with no log behind them")
 	flags.BoolVar(&options.HasTLS, "tls", true, "encrypt and authenticate every connection of the local cluster")
 	flags.BoolVar(&f.hasNoTLS, "no-tls", false, "the same as --tls=false")
-	flags.StringVar(&options.Transport, "transport", bench.TransportTCP, "`protocol` of the clients, tcp or udp")
+	flags.StringVar((*string)(&options.Transport), "transport", string(client.TransportAuto), "`protocol` of the clients: auto, tcp or udp")
 	flags.BoolVar(&options.FindMaxRate, "find-max-rate", false, fmt.Sprintf("search for the highest rate with p99 <= %d ms", report.MaxSearchP99Ms))
 	flags.BoolVar(&options.HasRandomFaults, "random-faults", false, "replace the workload's faults and criteria with a fault schedule drawn from the seed")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "override a value of the local cluster's file, as `key=value`; repeatable")

@@ -54,6 +54,8 @@ func (f *userFlags) connect(ctx context.Context) (*client.Client, error) {
 		f.addresses[index] = strings.TrimSpace(address)
 	}
 	config := client.Config{Addresses: f.addresses, RequestTimeout: f.timeout}
+	// A command sends too few requests, or too many at once, to gain from UDP.
+	config.Transport = client.TransportTCP
 	if len(f.addresses) > 0 {
 		config.CredentialFile = f.credentialPath
 		return client.Connect(ctx, config)

@@ -72,6 +72,7 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 		return nil, err
 	}
 	// The run adjusts its own copy of the workload.
+	options.Transport = cmp.Or(options.Transport, client.TransportAuto)
 	options.Workload = new(*options.Workload)
 	c := &coordinator{
 		options: &options, workload: options.Workload, samples: measure.NewSamples(),
@@ -166,7 +167,7 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 		Seed: w.Seed, ReplicaCount: len(c.cluster.getReplicaIndexes()), GatewayCount: len(c.cluster.addresses),
 		ClientCount: w.Clients.Count, SeatCount: w.Inventory.GetSeatCount(), WorkerCount: p.workerCount, ThreadCount: c.workers.getThreadCount(),
 		CPUCount: runtime.NumCPU(), IsNullServer: options.IsNullServer, HasTLS: c.cluster.credentialPath != "", Overrides: options.Overrides,
-		Transport: cmp.Or(options.Transport, TransportTCP), Replication: c.cluster.replication,
+		Transport: string(options.Transport), Replication: c.cluster.replication,
 		ConsumerCount: options.getConsumerCount(),
 	}
 	c.printProgress("Setting up %s: %s", w.Name, c.report.Setup.Describe())
@@ -215,7 +216,10 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 	if err := c.startConsumers(ctx, layout); err != nil {
 		return err
 	}
-	config := client.Config{Addresses: c.cluster.addresses, CredentialFile: c.cluster.credentialPath, RequestTimeout: agreementTimeout}
+	config := client.Config{
+		Addresses: c.cluster.addresses, CredentialFile: c.cluster.credentialPath, RequestTimeout: agreementTimeout,
+		Transport: client.TransportTCP,
+	}
 	if c.venue, err = venue.Connect(ctx, config, layout, uint32(streamIndex), c.pipeline.addChunk); err != nil || c.options.IsNullServer {
 		return err
 	}
@@ -228,7 +232,7 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 func (c *coordinator) connectClients(ctx context.Context, layout venue.Layout) error {
 	assignment := generator.Assignment{
 		Seed: c.workload.Seed, Clients: c.workload.Clients, Layout: layout, Addresses: c.cluster.addresses,
-		HasLoopbackSources: c.cluster.local != nil, IsNullServer: c.options.IsNullServer, UseDatagrams: c.options.Transport == TransportUDP,
+		HasLoopbackSources: c.cluster.local != nil, IsNullServer: c.options.IsNullServer, Transport: c.options.Transport,
 		FlushInterval: localFlushInterval, CoalescingInterval: generatorCoalescingInterval,
 	}
 	if c.options.WorkerListener != nil {
@@ -285,6 +289,7 @@ func (c *coordinator) runSchedule(ctx context.Context, start time.Duration, phas
 // runFinalChecks ends the history with a read of every seat and compares the replicas.
 func (c *coordinator) runFinalChecks(ctx context.Context) error {
 	c.samplers.stopTasks()
+	c.report.Setup.FallbackCount = c.pipeline.aggregator.GetFallbackCount()
 	c.report.Setup.ClockErrorMs = float64(c.pipeline.maxClockError.Load()) / float64(time.Millisecond)
 	result, skipReasons := &checker.Result{}, map[checker.Check]string{}
 	defer func() {

@@ -18,6 +18,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/bench/control"
 	"github.com/palomar-seats/packlog/internal/bench/worker"
 	"github.com/palomar-seats/packlog/internal/bench/workload"
+	"github.com/palomar-seats/packlog/internal/clientcore"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/server"
 	"github.com/palomar-seats/packlog/internal/transport"
@@ -25,12 +26,6 @@ import (
 
 // MaxWorkerCount bounds Options.WorkerCount.
 const MaxWorkerCount = 16_384
-
-// The values of Options.Transport.
-const (
-	TransportTCP = "tcp"
-	TransportUDP = "udp"
-)
 
 // Options describes one run. Only Workload is required.
 type Options struct {
@@ -42,8 +37,8 @@ type Options struct {
 	// HasRandomFaults replaces the workload's faults with a schedule drawn from its seed, and its
 	// criteria, which assume its own faults, with none.
 	HasRandomFaults bool
-	// Transport is that of the load's clients. Empty means TransportTCP.
-	Transport string
+	// Transport is that of the load's clients. Empty means the default of the Go client.
+	Transport clientcore.Transport
 	// IsNullServer selects gateways that answer at once. Their results cannot be checked.
 	IsNullServer bool
 
@@ -89,8 +84,8 @@ func (options *Options) hasRunningCluster() bool {
 
 func (options *Options) validate() error {
 	switch {
-	case options.Transport != "" && options.Transport != TransportTCP && options.Transport != TransportUDP:
-		return fmt.Errorf("transport is %q, expected %s or %s", options.Transport, TransportTCP, TransportUDP)
+	case !options.Transport.IsValid():
+		return fmt.Errorf("transport is %q, expected auto, tcp or udp", options.Transport)
 	case options.WorkerCount < 0 || options.WorkerCount > MaxWorkerCount:
 		return fmt.Errorf("worker count is %d, expected 1 to %d", options.WorkerCount, MaxWorkerCount)
 	case options.ThreadCount < 0 || options.ThreadCount > control.MaxThreadCount:

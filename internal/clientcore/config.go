@@ -17,7 +17,8 @@ type Config struct {
 	// ClusterID is the expected cluster. If it is all zero, any cluster is accepted.
 	ClusterID [16]byte
 	// Token is the credential that every hello carries.
-	Token []byte
+	Token     []byte
+	Transport Transport
 
 	// ConnectTimeout bounds the dial, and separately the wait for the welcome. It doubles after
 	// consecutive failures, up to four times its value. Default 3 s.
@@ -55,6 +56,9 @@ type Group struct {
 func NewGroup(config Config, seed uint64) (*Group, error) {
 	if config.GatewayCount < 1 {
 		return nil, errors.New("no gateway address is configured")
+	}
+	if !config.Transport.IsValid() {
+		return nil, fmt.Errorf("transport is %q, expected auto, tcp or udp", config.Transport)
 	}
 	if len(config.Token) > wire.ClientMaxTokenSize {
 		return nil, fmt.Errorf("credential token has %d bytes, the limit is %d", len(config.Token), wire.ClientMaxTokenSize)

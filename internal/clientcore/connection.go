@@ -33,6 +33,11 @@ func (s *Session) OnDisconnected(now time.Duration, reason error) {
 		return
 	}
 	s.forgetConnection()
+	if s.IsFallback(reason) {
+		s.fallbackEndTime = now + FallbackDuration
+		s.connect(now)
+		return
+	}
 	config := &s.group.config
 	step := 1
 	if s.failureCount == 0 && config.GatewayCount > 2 {
@@ -180,6 +185,7 @@ func (s *Session) handleError(frame wire.ClientFrame) error {
 
 func (s *Session) connect(now time.Duration) {
 	s.state, s.stateDeadline = StateConnecting, now+s.getConnectTimeout()
+	s.selectTransport(now)
 	s.driver.Connect(int(s.gatewayIndex))
 }
 

@@ -39,6 +39,8 @@ type Session struct {
 	keepAliveInterval time.Duration
 	// outageDeadline is when the session leaves a gateway that reports no primary, or 0.
 	outageDeadline time.Duration
+	// fallbackEndTime is when TransportAuto tries UDP again.
+	fallbackEndTime time.Duration
 
 	secret       [16]byte
 	gatewayIndex int32
@@ -54,6 +56,7 @@ type Session struct {
 	hasEpochDuplicate bool
 	isClosing         bool
 	isCloseSent       bool
+	usesDatagrams     bool
 }
 
 // NewSession returns a session that registers under secret, which must be random and never reused.

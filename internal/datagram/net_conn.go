@@ -1,15 +1,19 @@
 package datagram
 
 import (
+	"cmp"
 	"context"
 	"crypto/cipher"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // ClientConn is the client's end of a connection on a blocking socket of the standard library, for
@@ -29,22 +33,24 @@ type ClientConn struct {
 	hasRoom    sync.Cond
 	stream     Stream
 	sendBuffer [MaxPacketSize]byte
-	isTimerSet bool
-	isClosed   bool
+	// timerDeadline is the socket's read deadline, or 0.
+	timerDeadline time.Duration
+	isClosed      bool
 }
 
-// Upgrade turns a new TCP or TLS connection to a gateway into a datagram connection. The caller
-// closes control afterwards, and earlier to cancel. isAwaitingInput reports whether the application
-// expects data; it is called from Read.
-func Upgrade(ctx context.Context, control net.Conn, isAwaitingInput func() bool) (*ClientConn, error) {
-	if _, err := io.WriteString(control, UpgradeRequest); err != nil {
-		return nil, err
-	}
-	grant := make([]byte, GrantSize)
-	if _, err := io.ReadFull(control, grant); err != nil {
-		return nil, err
-	}
-	connectionID, err := ParseGrant(grant)
+// UpgradeOptions configures Upgrade.
+type UpgradeOptions struct {
+	// IsAwaitingInput reports whether the application expects data. It is called from Read.
+	IsAwaitingInput func() bool
+	// LimitsPacketRate is Stream.LimitPacketRate.
+	LimitsPacketRate bool
+}
+
+// Upgrade turns a new TCP or TLS connection to a gateway into a datagram connection, and checks that
+// packets pass. The caller closes control afterwards, and earlier to cancel.
+func Upgrade(ctx context.Context, control net.Conn, options UpgradeOptions) (*ClientConn, error) {
+	startTime := time.Now()
+	connectionID, err := requestGrant(control)
 	var aead cipher.AEAD
 	if tlsConn, isTLS := control.(*tls.Conn); isTLS && err == nil {
 		aead, err = ExportCipher(tlsConn.ConnectionState())
@@ -52,13 +58,73 @@ func Upgrade(ctx context.Context, control net.Conn, isAwaitingInput func() bool)
 	if err != nil {
 		return nil, err
 	}
+	check := NewPathCheck(time.Since(startTime))
 	socket, err := new(net.Dialer).DialContext(ctx, "udp", control.RemoteAddr().String())
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrPathBlocked, err)
 	}
-	c := &ClientConn{socket: socket, isAwaitingInput: isAwaitingInput, startTime: time.Now(), stream: NewStream(connectionID, aead, true)}
+	c := &ClientConn{
+		socket: socket, isAwaitingInput: options.IsAwaitingInput, startTime: startTime,
+		stream: NewStream(connectionID, aead, true),
+	}
 	c.hasRoom.L = &c.mutex
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	if err := c.checkPath(check); err != nil {
+		_ = c.Close()
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	if options.LimitsPacketRate {
+		c.stream.LimitPacketRate()
+	}
 	return c, nil
+}
+
+func requestGrant(control net.Conn) (connectionID uint64, err error) {
+	_, err = io.WriteString(control, UpgradeRequest)
+	answer := make([]byte, 0, wire.ClientMaxFrameSize)
+	for err == nil && !IsAnswerComplete(answer) {
+		var count int
+		count, err = control.Read(answer[len(answer):cap(answer)])
+		answer = answer[:len(answer)+count]
+	}
+	if !IsAnswerComplete(answer) {
+		return 0, err
+	}
+	return ParseGrant(answer)
+}
+
+func (c *ClientConn) checkPath(check PathCheck) error {
+	for !c.stream.HasReceivedPacket() {
+		if err := check.QueueProbe(&c.stream); err != nil {
+			return err
+		}
+		err := errors.Join(c.sendPackets(), c.socket.SetReadDeadline(time.Now().Add(check.Interval)))
+		for err == nil && !c.stream.HasReceivedPacket() {
+			err = c.receivePathAnswer()
+		}
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return fmt.Errorf("%w: %w", ErrPathBlocked, err)
+		}
+	}
+	return c.socket.SetReadDeadline(time.Time{})
+}
+
+// receivePathAnswer keeps for Read what a server that closes the connection at once sends instead.
+func (c *ClientConn) receivePathAnswer() error {
+	size, err := c.socket.Read(c.receiveBuffer[:])
+	if err != nil {
+		return err
+	}
+	payload, err := c.stream.HandlePacket(time.Since(c.startTime), c.receiveBuffer[:size])
+	switch {
+	case errors.Is(err, ErrDiscarded):
+		return nil
+	case !c.stream.HasReceivedPacket():
+		return err
+	default:
+		c.payload, c.readError = payload, err
+		return nil
+	}
 }
 
 // Read implements io.Reader.
@@ -85,7 +151,7 @@ func (c *ClientConn) receivePacket() (payload []byte, err error) {
 	defer c.mutex.Unlock()
 	if now := time.Since(c.startTime); isTimeout {
 		c.stream.CheckTimeout(now, isAwaitingInput)
-		c.isTimerSet, err = false, c.socket.SetReadDeadline(time.Time{})
+		c.timerDeadline, err = 0, c.socket.SetReadDeadline(time.Time{})
 	} else if payload, err = c.stream.HandlePacket(now, c.receiveBuffer[:size]); errors.Is(err, ErrDiscarded) {
 		err = nil
 	}
@@ -116,15 +182,15 @@ func (c *ClientConn) Write(data []byte) (int, error) {
 	return len(data), err
 }
 
-// sendPackets sends the packets that are due and sets the read deadline if the timer has started.
+// sendPackets sends the packets that are due and sets the read deadline if the timer has started or moved forward.
 func (c *ClientConn) sendPackets() error {
 	for c.stream.HasPacket() {
 		if _, err := c.socket.Write(c.stream.BuildPacket(c.sendBuffer[:])); err != nil {
 			return err
 		}
 	}
-	if deadline, isRunning := c.stream.GetProbeDeadline(); isRunning && !c.isTimerSet {
-		c.isTimerSet = true
+	if deadline, isRunning := c.stream.GetProbeDeadline(); isRunning && (c.timerDeadline == 0 || deadline < c.timerDeadline) {
+		c.timerDeadline = deadline
 		return c.socket.SetReadDeadline(c.startTime.Add(deadline))
 	}
 	return nil

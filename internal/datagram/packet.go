@@ -16,6 +16,8 @@ import (
 	"fmt"
 	"reflect"
 	"unsafe"
+
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // A packet is little-endian. With TLS, everything from offset 12 is sealed with AES-128-GCM.
@@ -42,9 +44,12 @@ const (
 )
 
 const (
-	flagProbe = 1 << iota // the client's timer expired: answer, and resend what is unacknowledged
-	flagGap               // a payload arrived out of order: resend from the acknowledged offset
-	flagClose             // the sender has discarded the connection
+	flagProbe     = 1 << iota // the client's timer expired: answer, and resend what is unacknowledged
+	flagGap                   // a payload arrived out of order: resend from the acknowledged offset
+	flagClose                 // the sender has discarded the connection
+	flagPathProbe             // the payload is padding up to MaxPacketSize; the server answers in kind
+	flagLossSeen              // from the client: a packet of the server was lost
+	flagLossyPath             // from the server: many of its clients lose packets, and it has time for early probes
 )
 
 // The client sends UpgradeRequest as its first bytes on TCP. The server answers with a grant: the
@@ -66,10 +71,27 @@ func AppendGrant(buffer []byte, connectionID uint64) []byte {
 
 // ParseGrant returns the connection ID in the answer to an upgrade request.
 func ParseGrant(data []byte) (connectionID uint64, err error) {
-	if len(data) != GrantSize || !bytes.HasPrefix(data, []byte(UpgradeRequest)) {
-		return 0, fmt.Errorf("the gateway does not offer the udp transport (gateway.accept_datagrams): it answered %q", data[:min(len(data), 128)])
+	if len(data) == GrantSize && bytes.HasPrefix(data, []byte(UpgradeRequest)) {
+		return binary.LittleEndian.Uint64(data[len(UpgradeRequest):]), nil
 	}
-	return binary.LittleEndian.Uint64(data[len(UpgradeRequest):]), nil
+	if frame, _ := wire.SplitClientFrame(data); frame != nil && frame.GetType() == wire.ClientFrameError {
+		refusal, _ := wire.ParseClientError(frame) // An oversized frame leaves code 0.
+		switch refusal.Code {
+		case wire.ClientErrorTooManyConnections, wire.ClientErrorShuttingDown:
+			return 0, refusal // It applies to TCP too.
+		case wire.ClientErrorUnavailable:
+			return 0, fmt.Errorf("%w: %s", ErrUseTCP, refusal.Text)
+		default:
+		}
+	}
+	return 0, fmt.Errorf("%w: the gateway does not offer it (gateway.accept_datagrams), and answered %q",
+		ErrUseTCP, data[:min(len(data), 128)])
+}
+
+// IsAnswerComplete reports whether data holds the whole answer to an upgrade request.
+func IsAnswerComplete(data []byte) bool {
+	frame, err := wire.SplitClientFrame(data)
+	return frame != nil || err != nil && len(data) >= GrantSize
 }
 
 // ParseConnectionID returns the connection ID of a packet, or false if it is too short to be one.

@@ -38,6 +38,8 @@ var (
 	ErrDiscarded = errors.New("datagram discarded")
 )
 
+var padding [maxPayloadSize]byte
+
 // Stream is one end of a connection. Loss recovery is go-back-N under an additive-increase,
 // multiplicative-decrease congestion window. It is not safe for concurrent use.
 type Stream struct {
@@ -47,6 +49,11 @@ type Stream struct {
 	sendStart  int
 	// progressTime is the start of the probe timeout.
 	progressTime time.Duration
+	// exchangeTime is the smoothed time that a client waits for input.
+	exchangeTime time.Duration
+	// bucketEmptyTime and countedNumber, the last sent packet in the bucket, belong to LimitPacketRate.
+	bucketEmptyTime time.Duration
+	countedNumber   uint32
 
 	sentNumber, receivedNumber uint32
 
@@ -63,8 +70,12 @@ type Stream struct {
 	isAcknowledgementDue bool
 	isGapReported        bool
 	isTimerRunning       bool
+	isIdle               bool // the last input acknowledged all output, so the next output restarts the timer
 	hasProbed            bool // since the last progress
 	probeExponent        uint8
+	// earlyProbeCount counts the probes since the last input that preceded the usual timeout.
+	earlyProbeCount                        uint8
+	hasSeenLoss, isPathLossy, hasRateLimit bool
 }
 
 // NewStream returns one end of connection connectionID. A nil aead disables encryption.
@@ -80,8 +91,8 @@ func (s *Stream) GetConnectionID() uint64 { return s.codec.connectionID }
 
 // Write queues a copy of data. The caller bounds it with GetUnsentByteCount.
 func (s *Stream) Write(now time.Duration, data []byte) {
-	if !s.isTimerRunning {
-		s.isTimerRunning, s.progressTime = true, now
+	if !s.isTimerRunning || s.isIdle {
+		s.isTimerRunning, s.isIdle, s.progressTime = true, false, now
 	}
 	if s.sendStart > 0 && len(s.sendBuffer)+len(data) > cap(s.sendBuffer) {
 		s.sendBuffer, s.sendStart = s.sendBuffer[:copy(s.sendBuffer, s.sendBuffer[s.sendStart:])], 0
@@ -133,19 +144,24 @@ func (s *Stream) HasPacket() bool {
 func (s *Stream) BuildPacket(buffer []byte) []byte {
 	sendableCount := s.getSendableByteCount()
 	payload := s.sendBuffer[s.sendStart+int(s.sendOffset-s.acknowledgedOffset):][:min(sendableCount, maxPayloadSize)]
-	flags := s.pendingFlags
+	flags, offset := s.pendingFlags, s.sendOffset
 	if len(payload) < sendableCount {
 		flags &^= flagClose
+	}
+	sentCount := uint32(len(payload))
+	if flags&flagPathProbe != 0 {
+		// The offset marks the padding as a duplicate, which a server of release 2d8a5a7 acknowledges too.
+		flags, offset, payload, sentCount = flagPathProbe, s.acknowledgedOffset-maxPayloadSize, padding[:], 0
 	}
 	s.sentNumber++
 	s.reportedOffset, s.reportedLimit = s.receiveOffset, s.getReceiveLimit()
 	packet := s.codec.encodePacket(buffer, header{
-		number: s.sentNumber, flags: flags, offset: s.sendOffset,
+		number: s.sentNumber, flags: flags | s.takeLossFlags(), offset: offset,
 		acknowledged: s.reportedOffset, window: uint16(s.reportedLimit - s.reportedOffset),
 	}, payload)
 	s.pendingFlags &^= flags
 	s.isAcknowledgementDue = false
-	if s.sendOffset += uint32(len(payload)); int32(s.sendOffset-s.highestSentOffset) > 0 {
+	if s.sendOffset += sentCount; int32(s.sendOffset-s.highestSentOffset) > 0 {
 		s.highestSentOffset = s.sendOffset
 	}
 	return packet
@@ -162,6 +178,7 @@ func (s *Stream) HandlePacket(now time.Duration, packet []byte) (payload []byte,
 	if !isValid || h.number <= s.receivedNumber || h.acknowledged-s.acknowledgedOffset > s.highestSentOffset-s.acknowledgedOffset {
 		return nil, ErrDiscarded
 	}
+	s.observeLoss(&h)
 	s.receivedNumber, s.peerWindow = h.number, int32(h.window)
 	hasProgress := s.handleAcknowledgement(h.acknowledged)
 	if h.flags&(flagProbe|flagGap) != 0 {
@@ -170,14 +187,28 @@ func (s *Stream) HandlePacket(now time.Duration, packet []byte) (payload []byte,
 	if h.flags&flagProbe != 0 {
 		s.isAcknowledgementDue, s.isGapReported = true, false
 	}
-	if payload = s.acceptPayload(h.offset, payload); hasProgress || len(payload) > 0 {
-		s.recordProgress(now)
+	if h.flags&flagPathProbe != 0 {
+		if !s.codec.isClient && len(payload) == maxPayloadSize {
+			s.pendingFlags |= flagPathProbe
+		}
+		payload = nil
 	}
+	payload = s.acceptPayload(h.offset, payload)
+	if len(payload) > 0 && !s.isIdle && !s.hasProbed && s.earlyProbeCount == 0 {
+		s.observeExchange(now - s.progressTime)
+	}
+	if hasProgress || len(payload) > 0 {
+		s.recordProgress(now, len(payload) > 0)
+	}
+	isBulk := s.hasRateLimit && s.countPackets(now, 1+s.sentNumber-s.countedNumber)
+	s.countedNumber = s.sentNumber
 	switch {
 	case h.flags&flagClose != 0:
 		return payload, io.EOF
 	case max(s.sentNumber, s.receivedNumber) >= maxPacketNumber-1:
 		return payload, ErrKeyExhausted
+	case isBulk:
+		return payload, ErrBulkTraffic
 	default:
 		return payload, nil
 	}
@@ -239,17 +270,20 @@ func (s *Stream) rewind() {
 
 // recordProgress restarts the probe timeout. The backoff is undone only by progress that is fast in
 // relation to it, so the timeout settles above the time that the path and the server take.
-func (s *Stream) recordProgress(now time.Duration) {
+func (s *Stream) recordProgress(now time.Duration, hasInput bool) {
 	if s.probeExponent > 0 && !s.hasProbed && now-s.progressTime < (minProbeTimeout<<s.probeExponent)/4 {
 		s.probeExponent--
 	}
 	s.isTimerRunning, s.hasProbed, s.progressTime = true, false, now
+	if hasInput {
+		s.isIdle, s.earlyProbeCount = len(s.sendBuffer) == 0, 0
+	}
 }
 
 // GetProbeDeadline returns the time at which a client calls CheckTimeout at the latest, or false
 // if the timer is not running. Write and HandlePacket can start it.
 func (s *Stream) GetProbeDeadline() (time.Duration, bool) {
-	return s.progressTime + minProbeTimeout<<s.probeExponent, s.isTimerRunning
+	return s.progressTime + s.getProbeTimeout(), s.isTimerRunning
 }
 
 // CheckTimeout is the client's timer, and reports whether it is still running. The server has no
@@ -260,8 +294,12 @@ func (s *Stream) CheckTimeout(now time.Duration, isAwaitingInput bool) (isRunnin
 	} else if now >= deadline {
 		s.rewind()
 		s.pendingFlags |= flagProbe
-		s.probeExponent = min(s.probeExponent+1, maxProbeExponent)
-		s.progressTime, s.hasProbed, s.isGapReported = now, true, false
+		if s.getProbeTimeout() < minProbeTimeout<<s.probeExponent {
+			s.earlyProbeCount++
+		} else {
+			s.probeExponent, s.hasProbed = min(s.probeExponent+1, maxProbeExponent), true
+		}
+		s.progressTime, s.isGapReported = now, false
 	}
 	return s.isTimerRunning
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"sync"
 
@@ -89,6 +90,9 @@ func (g *Gateway) serveConnection(ctx context.Context, socket net.Conn) {
 		if _, err := stream.Write(state.handleFrame(scanner.Bytes())); err != nil {
 			return
 		}
+	}
+	if errors.Is(scanner.Err(), wire.ErrClientFrame) {
+		_, _ = stream.Write(state.failConnection(wire.ClientErrorMalformed, scanner.Err()))
 	}
 }
 

@@ -61,10 +61,10 @@ func (g *Gateway) AddClient(now time.Duration, link ClientLink, isOverLimit bool
 	return client
 }
 
-// RejectClient closes the connection with ClientErrorTooManyConnections and the text reason.
+// RejectClient closes the connection with ClientErrorUnavailable and the text reason.
 func (g *Gateway) RejectClient(client *Client, reason string) {
 	if client.state != clientClosed {
-		g.failClient(client, wire.ClientErrorTooManyConnections, reason)
+		g.failClient(client, wire.ClientErrorUnavailable, reason)
 	}
 }
 

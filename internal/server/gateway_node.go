@@ -117,8 +117,7 @@ func (n *GatewayNode) createLoops() (err error) {
 	if err != nil || !tuning.AcceptDatagrams {
 		return err
 	}
-	datagramLimit := n.getDatagramLimit()
-	endpoints, err := transport.ListenDatagrams(n.listener.GetAddress(), listenOptions.Loops, (datagramLimit+loopCount-1)/loopCount)
+	endpoints, err := transport.ListenDatagrams(n.listener.GetAddress(), listenOptions.Loops, n.getDatagramLimit())
 	for index, endpoint := range endpoints {
 		n.loops[index].endpoint = endpoint
 	}

@@ -92,7 +92,7 @@ func runOnEveryClientTransport(t *testing.T, test func(*gatewayFixture)) {
 			f := startGatewayFixture(t, strings.HasSuffix(name, "tls"), func(tuning *config.GatewayTuning) {
 				tuning.MaxPackBytes, tuning.MaxQueueBytes = 16<<10, 32<<10
 			})
-			f.clientConfig.UseDatagrams = strings.HasPrefix(name, "udp")
+			f.clientConfig.Transport = client.Transport(strings.TrimSuffix(name, "_tls"))
 			test(f)
 		})
 	}
@@ -130,6 +130,7 @@ func TestGatewayClosesARevokedClient(t *testing.T) {
 
 func TestGatewayExplainsItsConnectionLimitAndKeepsServing(t *testing.T) {
 	f := startGatewayFixture(t, true, func(tuning *config.GatewayTuning) { tuning.MaxConnectionCount = 1 })
+	f.clientConfig.Transport = client.TransportTCP
 	first := f.connectClient()
 	if _, err := client.Connect(t.Context(), f.clientConfig); err == nil || !strings.Contains(err.Error(), "connection limit") {
 		t.Fatalf("Connect beyond the limit returned %v, expected it to name the connection limit", err)

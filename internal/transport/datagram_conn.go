@@ -3,7 +3,6 @@ package transport
 import (
 	"crypto/cipher"
 	"errors"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -35,7 +34,10 @@ type datagramSession struct {
 	peer          rawAddress
 	hasPeer       bool
 	isInProbeList bool
-	sourceControl []byte
+	// earlyProbeTimer replaces the probe list on a lossy path, where the timeout is shorter than a scan.
+	earlyProbeTimer *Timer
+	earlyProbeTime  time.Duration
+	sourceControl   []byte
 }
 
 // IsDatagram reports whether the connection has switched to datagrams.
@@ -58,11 +60,20 @@ func (c *Conn) switchToDatagrams(session *datagramSession) {
 
 func (s *datagramSession) handlePacket(packet []byte, source *rawAddress) {
 	conn := s.conn
+	isFirstPacket := !s.stream.HasReceivedPacket()
 	payload, err := s.stream.HandlePacket(conn.loop.now, packet)
 	if errors.Is(err, datagram.ErrDiscarded) {
 		return
 	}
 	s.peer, s.hasPeer = *source, true
+	if s.endpoint != nil {
+		s.endpoint.losses.ObservePacket(conn.loop.now, &s.stream)
+	} else if isFirstPacket && s.stream.HasReceivedPacket() {
+		conn.handler.(*upgradeHandler).finishUpgrade(conn)
+	}
+	if conn.state == stateClosed {
+		return
+	}
 	if len(payload) > 0 && len(conn.input) > 0 {
 		conn.input = append(conn.input, payload...)
 		conn.deliverInput(conn.input, true)
@@ -116,7 +127,7 @@ func (s *datagramSession) sendPackets() error {
 	if endpoint := s.endpoint; endpoint != nil {
 		for s.hasPeer && s.stream.HasPacket() {
 			packet := s.stream.BuildPacket(endpoint.output.getNextBuffer())
-			endpoint.output.addPacket(endpoint.fd, len(packet), &s.peer, s.sourceControl)
+			endpoint.output.addPacket(endpoint.sockets[0].fd, len(packet), &s.peer, s.sourceControl)
 		}
 		return nil
 	}
@@ -163,7 +174,14 @@ func (l *Loop) getReceiveBatch() *datagramBatch {
 // watchProbeTimer adds a dialed connection to the list that the loop scans. One list and one timer
 // per loop cost less than a timer operation per request.
 func (s *datagramSession) watchProbeTimer() {
-	if s.endpoint != nil || s.isInProbeList {
+	if s.endpoint != nil {
+		return
+	}
+	if s.stream.IsPathLossy() {
+		s.setEarlyProbeTimer()
+		return
+	}
+	if s.isInProbeList {
 		return
 	}
 	loop := s.conn.loop
@@ -172,6 +190,20 @@ func (s *datagramSession) watchProbeTimer() {
 	}
 	s.isInProbeList = true
 	loop.probeList.push(s)
+}
+
+func (s *datagramSession) setEarlyProbeTimer() {
+	deadline, isRunning := s.stream.GetProbeDeadline()
+	if !isRunning || s.earlyProbeTimer != nil && s.earlyProbeTime <= deadline {
+		return
+	}
+	loop := s.conn.loop
+	s.earlyProbeTimer.Cancel()
+	s.earlyProbeTime = deadline
+	s.earlyProbeTimer = loop.ScheduleAfter(deadline-loop.now, func() {
+		s.earlyProbeTimer = nil
+		s.checkProbeTimer()
+	})
 }
 
 func (l *Loop) scheduleProbeScan() {
@@ -189,6 +221,7 @@ func (l *Loop) checkProbeTimers() {
 	for group := range slices.Chunk(sessions, datagramBatchSize) {
 		l.prefetchSessions(group)
 		for _, session := range group {
+			session.isInProbeList = false
 			session.checkProbeTimer()
 		}
 	}
@@ -196,7 +229,6 @@ func (l *Loop) checkProbeTimers() {
 }
 
 func (s *datagramSession) checkProbeTimer() {
-	s.isInProbeList = false
 	if s.conn.state == stateClosed {
 		return
 	}
@@ -204,63 +236,4 @@ func (s *datagramSession) checkProbeTimer() {
 	if s.stream.CheckTimeout(s.conn.loop.now, isAwaiter && awaiter.IsAwaitingInput()) {
 		s.scheduleOutput()
 	}
-}
-
-// upgradeHandler performs the client's side of the switch to datagrams, then yields to handler.
-type upgradeHandler struct {
-	handler Handler
-	options DialOptions
-}
-
-func (u *upgradeHandler) HandleOpen(conn *Conn) {
-	conn.startOpenTimer(u.options.Timeout)
-	conn.Write([]byte(datagram.UpgradeRequest))
-}
-
-func (u *upgradeHandler) HandleData(conn *Conn, data []byte) int {
-	if len(data) < datagram.GrantSize {
-		return 0
-	}
-	if err := u.switchToDatagrams(conn, data); err != nil {
-		conn.abort(err)
-	} else {
-		conn.handler = u.handler
-		conn.markOpen()
-	}
-	return len(data)
-}
-
-func (u *upgradeHandler) HandleClose(conn *Conn, reason error) { u.handler.HandleClose(conn, reason) }
-
-func (u *upgradeHandler) switchToDatagrams(conn *Conn, grant []byte) error {
-	connectionID, err := datagram.ParseGrant(grant)
-	if err != nil {
-		return err
-	}
-	aead, err := conn.exportCipher()
-	if err != nil {
-		return err
-	}
-	// The receive window limits a datagram connection, so the socket keeps its default buffers.
-	fd, err := createSocket(conn.remoteAddress.Addr(), unix.SOCK_DGRAM, SocketOptions{})
-	if err != nil {
-		return err
-	}
-	if source := u.options.SourceAddress; source.IsValid() {
-		err = unix.Bind(fd, toSockaddr(netip.AddrPortFrom(source, 0)))
-	}
-	if err == nil {
-		err = unix.Connect(fd, toSockaddr(conn.remoteAddress))
-	}
-	if err == nil {
-		err = conn.loop.register(fd, unix.EPOLLIN, conn)
-	}
-	if err != nil {
-		closeDescriptor(fd)
-		return err
-	}
-	conn.disableLinger()
-	conn.switchToDatagrams(&datagramSession{stream: datagram.NewStream(connectionID, aead, true)})
-	conn.fd = int32(fd)
-	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -12,54 +13,76 @@ import (
 	"github.com/palomar-seats/packlog/internal/datagram"
 )
 
-// A connection ID holds the endpoint index in its first byte, which the kernel uses to select the
+// A connection ID holds a socket index in its first byte, which the kernel uses to select the
 // socket, then a 24-bit slot index and 32 random bits.
 const (
-	maxEndpointCount = 1 << 8
-	maxSlotCount     = 1 << 24
-	// endpointBufferSize is requested for both socket buffers. The kernel caps it at
+	maxSocketCount = 1 << 8
+	maxSlotCount   = 1 << 24
+	// endpointBufferSize is requested for the buffers of each socket. The kernel caps it at
 	// net.core.rmem_max and wmem_max.
 	endpointBufferSize = 16 << 20
-	// maxBatchesPerIteration keeps a flood of packets from starving the rest of the loop.
-	maxBatchesPerIteration = 4
+	// minEndpointBufferSize holds about 100 ms of a busy loop's input. If the kernel grants a socket
+	// less, an endpoint takes several sockets.
+	minEndpointBufferSize = 8 << 20
+	// maxBatchesPerIteration keeps a flood of packets from starving the rest of the loop. It is high,
+	// because a packet that overflows the socket costs its client a timeout.
+	maxBatchesPerIteration = 32
 )
 
-// ErrDatagramLimit means that an endpoint has its maximum number of connections.
+// ErrDatagramLimit means that the endpoints of an address have their maximum number of connections.
 var ErrDatagramLimit = errors.New("datagram connection limit reached")
 
-// DatagramEndpoint is the UDP socket that the accepted datagram connections of one loop share.
+// DatagramEndpoint holds the UDP sockets that the accepted datagram connections of one loop share.
 type DatagramEndpoint struct {
-	loop       *Loop
-	fd         int
-	index      int
-	isWildcard bool
-	output     *datagramBatch
+	loop *Loop
+	// sockets have consecutive indexes from firstSocketIndex. The first one sends all packets.
+	sockets          []*datagramSocket
+	firstSocketIndex int
+	isWildcard       bool
+	output           *datagramBatch
+	losses           datagram.LossMeter
 
-	sessions           []*datagramSession
-	freeSlots          []int
-	maxConnectionCount int
-	continueTimer      *Timer
+	sessions  []*datagramSession
+	freeSlots []int
+	// remainingCount, which the endpoints of an address share, is the number of further connections.
+	remainingCount *atomic.Int64
 }
 
-// ListenDatagrams binds one socket per loop to address, whose port must not be 0. Each endpoint
-// takes up to maxConnectionCount connections. The loops must not be running yet.
+type datagramSocket struct {
+	endpoint      *DatagramEndpoint
+	fd            int
+	continueTimer *Timer
+}
+
+// ListenDatagrams binds an endpoint for each loop to address, whose port must not be 0. Together they
+// take up to maxConnectionCount connections. The loops must not be running yet.
 func ListenDatagrams(address netip.AddrPort, loops []*Loop, maxConnectionCount int) ([]*DatagramEndpoint, error) {
-	if len(loops) > maxEndpointCount {
-		return nil, fmt.Errorf("listen on udp %s: %d loops exceed the limit of %d", address, len(loops), maxEndpointCount)
+	return listenDatagrams(address, loops, maxConnectionCount, endpointBufferSize)
+}
+
+func listenDatagrams(address netip.AddrPort, loops []*Loop, maxConnectionCount, bufferSize int) ([]*DatagramEndpoint, error) {
+	if len(loops) > maxSocketCount {
+		return nil, fmt.Errorf("listen on udp %s: %d loops exceed the limit of %d", address, len(loops), maxSocketCount)
 	}
 	if err := checkDatagramPortFree(address); err != nil {
 		return nil, fmt.Errorf("listen on udp %s: %w", address, err)
 	}
-	endpoints := make([]*DatagramEndpoint, len(loops))
+	endpoints, remainingCount, socketIndex := make([]*DatagramEndpoint, len(loops)), new(atomic.Int64), 0
+	remainingCount.Store(int64(min(maxConnectionCount, maxSlotCount)))
 	for index, loop := range loops {
-		endpoints[index] = &DatagramEndpoint{
-			loop: loop, index: index, isWildcard: address.Addr().IsUnspecified(),
-			output: newDatagramBatch(), maxConnectionCount: min(maxConnectionCount, maxSlotCount),
+		endpoint := &DatagramEndpoint{
+			loop: loop, firstSocketIndex: socketIndex, isWildcard: address.Addr().IsUnspecified(),
+			output: newDatagramBatch(), remainingCount: remainingCount,
 		}
-		if err := endpoints[index].openSocket(address); err != nil {
-			return nil, fmt.Errorf("listen on udp %s: %w", address, err)
+		for totalSize := 0; totalSize < minEndpointBufferSize && len(endpoint.sockets) < maxSocketCount/len(loops); {
+			grantedSize, err := endpoint.addSocket(address, bufferSize)
+			if err != nil {
+				return nil, fmt.Errorf("listen on udp %s: %w", address, err)
+			}
+			totalSize += grantedSize
 		}
-		loop.endpoints = append(loop.endpoints, endpoints[index])
+		socketIndex += len(endpoint.sockets)
+		endpoints[index], loop.endpoints = endpoint, append(loop.endpoints, endpoint)
 	}
 	return endpoints, nil
 }
@@ -78,36 +101,52 @@ func checkDatagramPortFree(address netip.AddrPort) error {
 	return unix.Bind(fd, toSockaddr(address))
 }
 
-func (e *DatagramEndpoint) openSocket(address netip.AddrPort) (err error) {
-	buffers := SocketOptions{ReceiveBufferSize: endpointBufferSize, SendBufferSize: endpointBufferSize}
-	if e.fd, err = createSocket(address.Addr(), unix.SOCK_DGRAM, buffers); err != nil {
-		return err
+// addSocket returns the size of the new socket's receive buffer.
+func (e *DatagramEndpoint) addSocket(address netip.AddrPort, bufferSize int) (grantedSize int, err error) {
+	fd, err := createSocket(address.Addr(), unix.SOCK_DGRAM, SocketOptions{ReceiveBufferSize: bufferSize, SendBufferSize: bufferSize})
+	if err != nil {
+		return 0, err
 	}
+	socket := &datagramSocket{endpoint: e, fd: fd}
 	// The program returns the first byte of the packet: the index of a socket in order of binding.
 	program := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS}, {Code: unix.BPF_RET | unix.BPF_A}}
 	err = errors.Join(
-		unix.SetsockoptInt(e.fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
-		unix.Bind(e.fd, toSockaddr(address)))
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
+		unix.Bind(fd, toSockaddr(address)))
 	if err == nil {
-		err = unix.SetsockoptSockFprog(e.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
+		err = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
 			&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 	}
 	if err == nil {
-		err = e.loop.register(e.fd, unix.EPOLLIN, e)
+		grantedSize, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+	}
+	if err == nil {
+		err = e.loop.register(fd, unix.EPOLLIN, socket)
 	}
 	if err != nil {
-		closeDescriptor(e.fd)
+		closeDescriptor(fd)
+		return 0, err
 	}
-	return err
+	e.sockets = append(e.sockets, socket)
+	return grantedSize, nil
 }
 
 // Upgrade answers the datagram.UpgradeRequest of an accepted connection of the endpoint's loop. The
 // connection releases its descriptor and continues over datagrams with the same handler.
-func (e *DatagramEndpoint) Upgrade(conn *Conn) error {
+func (e *DatagramEndpoint) Upgrade(conn *Conn) (err error) {
+	if e.remainingCount.Add(-1) < 0 {
+		err = ErrDatagramLimit
+	} else {
+		err = e.addSession(conn)
+	}
+	if err != nil {
+		e.remainingCount.Add(1)
+	}
+	return err
+}
+
+func (e *DatagramEndpoint) addSession(conn *Conn) error {
 	if len(e.freeSlots) == 0 {
-		if len(e.sessions) >= e.maxConnectionCount {
-			return ErrDatagramLimit
-		}
 		e.freeSlots, e.sessions = append(e.freeSlots, len(e.sessions)), append(e.sessions, nil)
 	}
 	aead, err := conn.exportCipher()
@@ -115,7 +154,7 @@ func (e *DatagramEndpoint) Upgrade(conn *Conn) error {
 		return err
 	}
 	slot := e.freeSlots[len(e.freeSlots)-1]
-	connectionID := uint64(e.index) | uint64(slot)<<8 | uint64(rand.Uint32())<<32
+	connectionID := uint64(e.firstSocketIndex+slot%len(e.sockets)) | uint64(slot)<<8 | uint64(rand.Uint32())<<32
 	session := &datagramSession{endpoint: e, stream: datagram.NewStream(connectionID, aead, false)}
 	if e.isWildcard {
 		// The client accepts packets only from the address that it dialed.
@@ -131,6 +170,11 @@ func (e *DatagramEndpoint) Upgrade(conn *Conn) error {
 	}
 	e.sessions[slot], e.freeSlots = session, e.freeSlots[:len(e.freeSlots)-1]
 	conn.switchToDatagrams(session)
+	e.loop.ScheduleAfter(datagram.PathTimeout, func() {
+		if !session.hasPeer {
+			conn.abort(datagram.ErrPathBlocked)
+		}
+	})
 	return nil
 }
 
@@ -147,15 +191,18 @@ func (e *DatagramEndpoint) getSlotOwner(connectionID uint64) *datagramSession {
 func (e *DatagramEndpoint) removeSession(session *datagramSession) {
 	slot := getSlot(session.stream.GetConnectionID())
 	e.sessions[slot], e.freeSlots = nil, append(e.freeSlots, slot)
+	e.remainingCount.Add(1)
 }
 
-func (e *DatagramEndpoint) handleEvents(uint32) { e.receivePackets() }
+func (s *datagramSocket) handleEvents(uint32) { s.receivePackets() }
 
-func (e *DatagramEndpoint) receivePackets() {
-	e.continueTimer.Cancel()
+func (s *datagramSocket) receivePackets() {
+	s.continueTimer.Cancel()
+	e := s.endpoint
+	e.losses.ObserveDelay(e.loop.now, e.loop.delays.input)
 	batch := e.loop.getReceiveBatch()
 	for range maxBatchesPerIteration {
-		count, _ := batch.receivePackets(e.fd) // an unconnected socket reports only EAGAIN
+		count, _ := batch.receivePackets(s.fd) // an unconnected socket reports only EAGAIN
 		// One epoll event stands for many packets.
 		e.loop.poller.windowEventCount += max(count-1, 0)
 		e.prefetchPackets(batch, count)
@@ -167,7 +214,7 @@ func (e *DatagramEndpoint) receivePackets() {
 		}
 	}
 	e.loop.poller.isSaturated = true
-	e.continueTimer = e.loop.ScheduleAfter(0, e.receivePackets)
+	s.continueTimer = e.loop.ScheduleAfter(0, s.receivePackets)
 }
 
 // routePacket passes a packet to its connection. Data is sent only to the host that completed the
@@ -179,20 +226,22 @@ func (e *DatagramEndpoint) routePacket(packet []byte, source *rawAddress) {
 	}
 	session := e.getSlotOwner(connectionID)
 	if session == nil || session.stream.GetConnectionID() != connectionID {
-		e.output.addPacket(e.fd, copy(e.output.getNextBuffer(), packet[:datagram.ResetSize]), source, nil)
+		e.output.addPacket(e.sockets[0].fd, copy(e.output.getNextBuffer(), packet[:datagram.ResetSize]), source, nil)
 	} else if (session.hasPeer && session.peer == *source) || source.getHost() == session.conn.remoteAddress.Addr() {
 		session.handlePacket(packet, source)
 	}
 }
 
-func (e *DatagramEndpoint) flushOutput() { e.output.sendPackets(e.fd) }
+func (e *DatagramEndpoint) flushOutput() { e.output.sendPackets(e.sockets[0].fd) }
 
-func (e *DatagramEndpoint) handleLoopStop() {
+// handleLoopStop closes the endpoint's connections before the first of its sockets.
+func (s *datagramSocket) handleLoopStop() {
+	e := s.endpoint
 	for _, session := range e.sessions {
 		if session != nil {
 			session.conn.handleLoopStop()
 		}
 	}
 	e.flushOutput()
-	e.loop.release(e.fd)
+	e.loop.release(s.fd)
 }

@@ -38,8 +38,11 @@ func startDatagramEcho(t *testing.T, host string, configuration *tls.Config) (po
 	}
 	listener, err := loops[0].Listen(host+":0", ListenOptions{TLS: configuration, Loops: loops}, func(*Conn) Handler { return handler })
 	require.NoError(t, err)
-	created, err := ListenDatagrams(listener.GetAddress(), loops, 2)
+	created, err := listenDatagrams(listener.GetAddress(), loops, 4, 212_992) // A common net.core.rmem_max.
 	require.NoError(t, err)
+	if socketCount := len(created[1].sockets); socketCount < 2 {
+		t.Fatalf("an endpoint with small buffers has %d sockets, expected several", socketCount)
+	}
 	for index, loop := range loops {
 		endpoints[loop] = created[index]
 		created[index].isWildcard = index == 1 // sets the source address of each packet
@@ -88,7 +91,8 @@ func TestDatagramConnectionsEchoOnEveryLoop(t *testing.T) {
 func TestBlockingDatagramClient(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, configuration *tls.Config) {
 		port, _, loops := startDatagramEcho(t, "127.0.0.1", configuration)
-		conn, err := datagram.Upgrade(t.Context(), dialBlocking(t, formatAddress("127.0.0.1", port), configuration), func() bool { return true })
+		conn, err := datagram.Upgrade(t.Context(), dialBlocking(t, formatAddress("127.0.0.1", port), configuration),
+			datagram.UpgradeOptions{IsAwaitingInput: func() bool { return true }})
 		require.NoError(t, err)
 		defer conn.Close()
 		expected := generateBytes(1 << 20)

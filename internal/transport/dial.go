@@ -31,6 +31,8 @@ type DialOptions struct {
 	// Datagram switches the connection to UDP before HandleOpen, which must precede the first Write.
 	// The handler should implement InputAwaiter.
 	Datagram bool
+	// LimitsPacketRate is datagram.Stream.LimitPacketRate.
+	LimitsPacketRate bool
 }
 
 // Dial starts to connect to "host:port" and returns at once. handler gets HandleOpen on success

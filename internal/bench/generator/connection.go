@@ -85,7 +85,9 @@ func (c *client) Connect(gatewayIndex int) {
 	if c.misbehavior != nil {
 		c.misbehavior.forgetConnection()
 	}
-	c.conn = c.stream.loop.Dial(c.stream.assignment.Addresses[gatewayIndex], c.group.dialOptions, c)
+	options := c.group.dialOptions
+	options.Datagram = c.session.ShouldUseDatagrams()
+	c.conn = c.stream.loop.Dial(c.stream.assignment.Addresses[gatewayIndex], options, c)
 }
 
 // Send implements clientcore.Driver.
@@ -199,7 +201,9 @@ func (c *client) HandleClose(conn *transport.Conn, reason error) {
 		return
 	}
 	s.now = transport.ReadClock()
-	if c.isConnectionOpen {
+	if c.session.IsFallback(reason) {
+		s.recordIncident(c, history.IncidentFallback, s.now)
+	} else if c.isConnectionOpen {
 		s.recordIncident(c, history.IncidentForcedDisconnect, s.now)
 	}
 	c.conn, c.isConnectionOpen = nil, false

@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/bench/venue"
 	"github.com/palomar-seats/packlog/internal/bench/workload"
 	"github.com/palomar-seats/packlog/internal/checker/history"
+	"github.com/palomar-seats/packlog/internal/clientcore"
 )
 
 // Assignment is one process's share of a run. Client c belongs to stream c modulo TotalStreamCount.
@@ -27,8 +28,8 @@ type Assignment struct {
 	Addresses []string `json:"addresses"`
 	// HasLoopbackSources gives each stream its own loopback source address, and so its own port range.
 	HasLoopbackSources bool `json:"has_loopback_sources"`
-	// UseDatagrams moves every connection to UDP. Each client still has its own socket.
-	UseDatagrams bool `json:"use_datagrams"`
+	// Transport applies to every client, which has its own socket in each case.
+	Transport clientcore.Transport `json:"transport"`
 	// IsNullServer means that results are meaningless. Every valid hold then counts as successful.
 	IsNullServer bool `json:"is_null_server"`
 

@@ -145,7 +145,8 @@ func (s *stream) configureGroup(g *group, description workload.Group) (err error
 	g.MaxInFlight = min(g.MaxInFlight, wire.ClientMaxInFlight)
 	g.isNormal = g.Behavior == workload.BehaviorNormal
 	g.expectsReplies = g.Behavior != workload.BehaviorNonReader && g.Behavior != workload.BehaviorMalformedRequest
-	g.dialOptions.TLS, g.dialOptions.Datagram = s.environment.TLS, s.assignment.UseDatagrams
+	g.dialOptions.TLS = s.environment.TLS
+	g.dialOptions.LimitsPacketRate = s.assignment.Transport == clientcore.TransportAuto
 	if s.assignment.HasLoopbackSources {
 		g.dialOptions.SourceAddress = netip.AddrFrom4([4]byte{127, 1, byte(s.index / 250), byte(1 + s.index%250)})
 	}
@@ -154,6 +155,7 @@ func (s *stream) configureGroup(g *group, description workload.Group) (err error
 	}
 	config := clientcore.Config{
 		GatewayCount: len(s.assignment.Addresses),
+		Transport:    s.assignment.Transport,
 		Token:        []byte(s.environment.Token),
 		RetryTimeout: workload.ConvertMilliseconds(s.assignment.Clients.RetryTimeoutMs),
 	}

@@ -23,7 +23,8 @@ type Aggregator struct {
 	watermarks      *history.Watermarks
 	watermark       time.Duration
 	// recent holds the requests of the normal groups that were added since the last TakeProgress.
-	recent *latencyDistribution
+	recent        *latencyDistribution
+	fallbackCount int
 }
 
 // NewAggregator returns an aggregator without windows.
@@ -114,6 +115,9 @@ func (aggregator *Aggregator) AddChunk(chunk *history.Chunk) {
 				window.addIncident(incident)
 			}
 		}
+		if incident.Kind == history.IncidentFallback {
+			aggregator.fallbackCount++
+		}
 		if incident.Kind == history.IncidentDropped && aggregator.normalGroupMask&groupBit != 0 {
 			aggregator.recent.infiniteCount++
 		}
@@ -151,6 +155,13 @@ func (aggregator *Aggregator) addRequest(request *history.Request, events []hist
 	default:
 		aggregator.recent.infiniteCount++
 	}
+}
+
+// GetFallbackCount returns how often a client has moved from UDP to TCP, also before the first window.
+func (aggregator *Aggregator) GetFallbackCount() int {
+	aggregator.mutex.Lock()
+	defer aggregator.mutex.Unlock()
+	return aggregator.fallbackCount
 }
 
 // Progress describes the requests that were recently recorded.

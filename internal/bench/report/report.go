@@ -68,6 +68,8 @@ type Setup struct {
 	IsNullServer bool   `json:"null_server"`
 	HasTLS       bool   `json:"tls"`
 	Transport    string `json:"transport"`
+	// FallbackCount says how often a client of transport auto has moved from UDP to TCP.
+	FallbackCount int `json:"tcp_fallback_count"`
 	// Replication is empty for a running cluster without a cluster file.
 	Replication   config.Replication `json:"replication,omitempty"`
 	ConsumerCount int                `json:"consumer_count"`

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/bench/measure"
 	"github.com/palomar-seats/packlog/internal/bench/workload"
+	"github.com/palomar-seats/packlog/internal/clientcore"
 )
 
 // FormatNumber formats a measurement with thousands separators and at least three significant digits.
@@ -225,7 +226,9 @@ func (setup Setup) Describe() string {
 	} else if setup.ReplicaCount == 0 {
 		servers = "running cluster, "
 	}
-	if setup.Transport != "" {
+	if setup.Transport == string(clientcore.TransportAuto) {
+		servers += fmt.Sprintf("UDP with %s to TCP, ", formatQuantity(setup.FallbackCount, "fallback"))
+	} else if setup.Transport != "" {
 		servers += strings.ToUpper(setup.Transport) + ", "
 	}
 	if setup.HasTLS {

@@ -108,6 +108,8 @@ const (
 	IncidentSessionLost
 	// IncidentExtraCopy is a transmission of a request after its first.
 	IncidentExtraCopy
+	// IncidentFallback is a client that has moved from UDP to TCP.
+	IncidentFallback
 )
 
 // Incident records something that happened to a client, other than a submitted request.

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/datagram"
+)
+
+// Transport is the protocol that a connection uses after its TCP and TLS handshakes. The guarantees are
+// the same for all.
+type Transport = clientcore.Transport
+
+// The transports.
+const (
+	// TransportAuto uses UDP, which costs less CPU time for a client that sends a request now and then.
+	// It moves to TCP if the network or the gateway does not pass UDP, and above about 500 requests/s.
+	TransportAuto = clientcore.TransportAuto
+	// TransportTCP never uses UDP.
+	TransportTCP = clientcore.TransportTCP
+	// TransportUDP fails to connect where UDP does not work.
+	TransportUDP = clientcore.TransportUDP
+)
+
+// fallbackTimes maps a gateway address to the time.Time of its last failed upgrade. It saves a process
+// that opens many clients from waiting for that failure each time.
+var fallbackTimes sync.Map
+
+// checkRecentFallback returns datagram.ErrUseTCP if an upgrade at address has recently failed.
+func checkRecentFallback(address string) error {
+	if failureTime, exists := fallbackTimes.Load(address); exists && time.Since(failureTime.(time.Time)) < clientcore.FallbackDuration {
+		return datagram.ErrUseTCP
+	}
+	return nil
+}
+
+func (c *connection) upgradeToDatagrams(ctx context.Context, control net.Conn) (*datagram.ClientConn, error) {
+	datagrams, err := datagram.Upgrade(ctx, control, datagram.UpgradeOptions{
+		IsAwaitingInput: c.isAwaitingInput, LimitsPacketRate: c.client.config.Transport == TransportAuto,
+	})
+	if errors.Is(err, datagram.ErrUseTCP) {
+		fallbackTimes.Store(c.address, time.Now())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("switch to UDP: %w", err)
+	}
+	return datagrams, nil
+}

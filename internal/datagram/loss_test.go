@@ -1,0 +1,110 @@
+package datagram
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// lossyExchanges simulates clients of one server that send one request at a time.
+type lossyExchanges struct {
+	random          *rand.Rand
+	lossProbability float64
+	serviceTime     time.Duration
+	serverDelay     time.Duration
+
+	now         time.Duration
+	meter       LossMeter
+	packetCount int
+}
+
+// transmit returns the size of the payloads that receiver accepts from sender.
+func (e *lossyExchanges) transmit(sender, receiver *Stream) (payloadSize int) {
+	for _, packet := range collectPackets(sender) {
+		e.packetCount++
+		if e.random.Float64() < e.lossProbability {
+			continue
+		}
+		payload, _ := receiver.HandlePacket(e.now, packet)
+		receiver.SetUnconsumedByteCount(0)
+		payloadSize += len(payload)
+		if sender.codec.isClient {
+			e.meter.ObserveDelay(e.now, e.serverDelay)
+			e.meter.ObservePacket(e.now, receiver)
+		}
+	}
+	return payloadSize
+}
+
+func (e *lossyExchanges) measureExchange(client, server *Stream) time.Duration {
+	startTime, replyTime := e.now, time.Duration(-1)
+	for client.Write(e.now, make([]byte, 600)); ; e.now += 100 * time.Microsecond {
+		client.CheckTimeout(e.now, true)
+		if e.transmit(client, server) > 0 {
+			replyTime = e.now + e.serviceTime
+		}
+		if e.now == replyTime {
+			server.Write(e.now, make([]byte, 150))
+		}
+		if e.transmit(server, client) > 0 {
+			return e.now - startTime
+		}
+	}
+}
+
+func (e *lossyExchanges) measureP99(t *testing.T, exchangeCount int) time.Duration {
+	var clients, servers [20]*Stream
+	for index := range clients {
+		clients[index], servers[index] = newStreamPair(t, false)
+	}
+	latencies := make([]time.Duration, exchangeCount)
+	for index := range latencies {
+		latencies[index] = e.measureExchange(clients[index%len(clients)], servers[index%len(servers)])
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)*99/100]
+}
+
+func TestEarlyProbesHideLossAndCostNothingOtherwise(t *testing.T) {
+	const exchangeCount, serviceTime = 20_000, 2 * time.Millisecond
+	for name, test := range map[string]struct {
+		exchanges      lossyExchanges
+		expectedP99    time.Duration
+		maxPacketCount int
+	}{
+		"loss":         {lossyExchanges{lossProbability: 0.01, serviceTime: serviceTime}, 3 * serviceTime, 2.1 * exchangeCount},
+		"slow cluster": {lossyExchanges{serviceTime: 20 * time.Millisecond}, 20 * time.Millisecond, 2 * exchangeCount},
+		"loss on a busy server": {
+			lossyExchanges{lossProbability: 0.01, serviceTime: serviceTime, serverDelay: maxServerDelay},
+			minProbeTimeout + serviceTime, 2.1 * exchangeCount,
+		},
+	} {
+		exchanges := test.exchanges
+		exchanges.random = rand.New(rand.NewPCG(1, 0))
+		if p99 := exchanges.measureP99(t, exchangeCount); p99 != test.expectedP99 || exchanges.packetCount > test.maxPacketCount {
+			t.Errorf("%s: simulated p99 %v with %d packets, expected %v with at most %d",
+				name, p99, exchanges.packetCount, test.expectedP99, test.maxPacketCount)
+		}
+	}
+}
+
+func TestPathProbeIsAnsweredAtFullSizeAndDeliversNothing(t *testing.T) {
+	client, server := newStreamPair(t, true)
+	check := NewPathCheck(0)
+	if err := check.QueueProbe(client); err != nil {
+		t.Fatal(err)
+	}
+	for _, direction := range [][2]*Stream{{client, server}, {server, client}} {
+		packets := collectPackets(direction[0])
+		if len(packets) != 1 || len(packets[0]) != MaxPacketSize {
+			t.Fatalf("got %d packets, expected one of %d bytes", len(packets), MaxPacketSize)
+		}
+		if payload, err := direction[1].HandlePacket(0, packets[0]); len(payload) != 0 || err != nil {
+			t.Fatalf("the probe delivered %d bytes with error %v", len(payload), err)
+		}
+	}
+	if !client.HasReceivedPacket() || client.HasPacket() {
+		t.Fatal("the answer has not ended the exchange")
+	}
+}
