@@ -53,7 +53,10 @@ func TestMain(m *testing.M) {
 // allocateHost returns a loopback address that depends on the process ID, so
 // that concurrent runs can all use the default ports.
 func allocateHost() string {
-	return fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()>>8%254, os.Getpid()&255, 1+hostCount.Add(1)%254)
+	const hostsPerSubnet, subnetsPerProcess = 254, 16
+	hostIndex := int(hostCount.Add(1))
+	subnet := os.Getpid()*subnetsPerProcess + hostIndex/hostsPerSubnet%subnetsPerProcess
+	return fmt.Sprintf("127.%d.%d.%d", 2+subnet>>8%252, subnet&255, 1+hostIndex%hostsPerSubnet)
 }
 
 func requireText(t *testing.T, actual, expected string) {

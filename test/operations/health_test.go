@@ -126,20 +126,20 @@ func TestStatusReportsAStoppedConsumer(t *testing.T) {
 func TestStatusReportsEachConnectionLimit(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1, "gateway.max_connection_count=2", "gateway.max_http_connection_count=1")
-	datagramConfig := d.getClientConfig("sales")
-	datagramConfig.UseDatagrams = true
-	connectWithDatagrams := func() {
-		session, err := client.Connect(t.Context(), datagramConfig)
+	clientConfig := d.getClientConfig("sales")
+	connectClient := func(transport client.Transport) {
+		clientConfig.Transport = transport
+		session, err := client.Connect(t.Context(), clientConfig)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = session.Shutdown(t.Context()) })
 	}
-	connectWithDatagrams()
-	d.connectClient("sales")
+	connectClient(client.TransportUDP)
+	connectClient(client.TransportTCP)
 	d.waitUntilHealthy()
-	connectWithDatagrams()
+	connectClient(client.TransportUDP)
 	d.waitForStatusText(exitCodeDegraded, "limit of 2 datagram connections")
 
-	transport := &http.Transport{TLSClientConfig: datagramConfig.TLSConfig}
+	transport := &http.Transport{TLSClientConfig: clientConfig.TLSConfig}
 	defer transport.CloseIdleConnections()
 	url := "https://" + d.cluster.Gateways[0].HTTPAddress + "/v1/shows/1"
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)

@@ -3,6 +3,7 @@ package operations_test
 import (
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"syscall"
@@ -134,6 +135,18 @@ func TestFailureTimeoutAboveTwoSecondsIsHonored(t *testing.T) {
 	load.stopAndVerify()
 }
 
+// listenOutsideEphemeralRange takes a port that the kernel gives to no outgoing connection once it is closed.
+func listenOutsideEphemeralRange(host string) (listener net.Listener, err error) {
+	const firstPort, portCount, attemptCount = 2000, 4000, 100
+	for attempt := range attemptCount {
+		port := firstPort + (os.Getpid()*attemptCount+attempt)%portCount
+		if listener, err = net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port))); err == nil {
+			break
+		}
+	}
+	return listener, err
+}
+
 func TestIPv6AddressesWithAnIPv4WildcardListenHost(t *testing.T) {
 	t.Parallel()
 	d := initializeCluster(t, 3, 0)
@@ -142,7 +155,7 @@ func TestIPv6AddressesWithAnIPv4WildcardListenHost(t *testing.T) {
 		node := &d.cluster.Replicas[index]
 		node.ListenHost = "0.0.0.0"
 		for _, address := range []*string{&node.PeerAddress, &node.ClientAddress, &node.AdminAddress, &node.HTTPAddress} {
-			listener, err := net.Listen("tcp", "[::1]:0")
+			listener, err := listenOutsideEphemeralRange("::1")
 			if err != nil {
 				t.Skipf("this machine has no IPv6 loopback address: %v", err)
 			}

@@ -72,7 +72,8 @@ func TestMetricsMatchAlertRulesAndDocumentation(t *testing.T) {
 func TestOverloadedGatewayIsRelievedByAddingOne(t *testing.T) {
 	t.Parallel()
 	// The load opens one more connection than it has clients.
-	d := deployCluster(t, 3, 1, fmt.Sprintf("gateway.max_connection_count=%d", loadClientCount+1))
+	d := deployCluster(t, 3, 1, fmt.Sprintf("gateway.max_connection_count=%d", loadClientCount+1),
+		"gateway.accept_datagrams=false")
 	load := d.startLoad()
 	_, err := client.Connect(t.Context(), d.getClientConfig("sales"))
 	requireText(t, fmt.Sprint(err), "connections")

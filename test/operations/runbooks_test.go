@@ -86,7 +86,9 @@ func TestReplicaRejoinsWhileClientsExceedTheConnectionLimit(t *testing.T) {
 	d.killNode(backup)
 	// The clients that are refused keep reconnecting, also to the restarted replica.
 	for range 5 * connectionLimit {
-		session, err := client.New(d.getClientConfig("sales"))
+		descriptorConfig := d.getClientConfig("sales")
+		descriptorConfig.Transport = client.TransportTCP
+		session, err := client.New(descriptorConfig)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = session.Shutdown(t.Context()) })
 		session.SubmitAsync(t.Context(), reservation.NewLookupShow(loadShow))

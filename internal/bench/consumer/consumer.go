@@ -50,6 +50,7 @@ func RecordChanges(ctx context.Context, subscription *client.Subscription, assig
 			var batch client.ChangeBatch
 			batch, err = subscription.Receive(flushContext)
 			appendChanges(chunk, &assignment.Layout, batch.Changes, transport.ReadClock()+clockOffset)
+			subscription.Release(batch)
 		}
 		isFlushDue := flushContext.Err() != nil && ctx.Err() == nil
 		cancel()
