@@ -149,6 +149,9 @@ func (c *Conn) Close() { c.CloseWithReason(ErrClosed) }
 // CloseWithReason is Close with the reason that HandleClose receives.
 func (c *Conn) CloseWithReason(reason error) {
 	c.Flush()
+	if c.tls != nil {
+		c.tls.sendClosingAlert(reason)
+	}
 	c.abort(reason)
 }
 

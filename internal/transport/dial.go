@@ -44,12 +44,12 @@ func (l *Loop) Dial(address string, options DialOptions, handler Handler) *Conn 
 		conn.handler = &upgradeHandler{handler: handler, options: options}
 	}
 	if options.TLS != nil {
-		configuration := cloneTLSConfiguration(options.TLS)
+		configuration := options.TLS.Clone()
 		if configuration.ServerName == "" {
 			// A malformed address is reported by the resolution below.
 			configuration.ServerName, _, _ = net.SplitHostPort(address)
 		}
-		conn.tls = newTLSSession(conn, configuration, dialHandshakeSlots, tls.Client)
+		conn.tls = newTLSSession(conn, configuration, dialHandshakeSlots, true)
 	}
 	connect := func(resolved netip.AddrPort, err error) {
 		delete(l.resolving, conn)

@@ -73,6 +73,8 @@ func (c *Conn) readInput() {
 		buffer, keptCount = c.input[:cap(c.input)], len(c.input)
 	} else if c.tls == nil {
 		keptCount = copy(buffer, c.input)
+	} else {
+		keptCount = copy(buffer, c.tls.partialRecord)
 	}
 	space := buffer[keptCount:min(len(buffer), keptCount+int(c.readSize))]
 	count, errno := receiveBytes(int(c.fd), space)
@@ -92,7 +94,7 @@ func (c *Conn) readInput() {
 		return
 	case c.tls != nil:
 		c.isReadable = count == len(space) || c.hasPeerClosed
-		c.tls.handleCiphertext(space[:count])
+		c.tls.handleCiphertext(buffer[:keptCount+count])
 	default:
 		c.isReadable = count == len(space) || c.hasPeerClosed
 		c.deliverInput(buffer[:keptCount+count], isOwnBuffer)

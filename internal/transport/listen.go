@@ -55,9 +55,6 @@ func (l *Loop) Listen(address string, options ListenOptions, accept AcceptFunc) 
 	if len(options.Loops) == 0 {
 		options.Loops = []*Loop{l}
 	}
-	if options.TLS != nil {
-		options.TLS = cloneTLSConfiguration(options.TLS)
-	}
 	listener := &Listener{loop: l, options: options, accept: accept, handshakeSlots: newHandshakeSlots()}
 	if err := listener.openSocket(address); err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", address, err)
@@ -179,7 +176,7 @@ func (l *Listener) adopt(loop *Loop, fd int, address netip.AddrPort, connectionC
 	conn.fd, conn.listener, conn.remoteAddress, conn.state = int32(fd), l, address, stateHandshaking
 	conn.acceptedCount = int32(connectionCount)
 	if l.options.TLS != nil {
-		conn.tls = newTLSSession(conn, l.options.TLS, l.handshakeSlots, tls.Server)
+		conn.tls = newTLSSession(conn, l.options.TLS, l.handshakeSlots, false)
 		conn.startOpenTimer(l.options.HandshakeTimeout)
 	}
 	if conn.handler = l.accept(conn); conn.handler == nil {

@@ -81,6 +81,17 @@ func (q *outputQueue) fillVectors(vectors []unix.Iovec) []unix.Iovec {
 	return used
 }
 
+// moveBytes removes the first bytes, at most maxSize, and appends them to buffer.
+func (q *outputQueue) moveBytes(buffer []byte, maxSize int) []byte {
+	size := min(q.byteCount, maxSize)
+	for index, end := q.headIndex, len(buffer)+size; len(buffer) < end; index++ {
+		segment := q.segments[index]
+		buffer = append(buffer, segment[:min(len(segment), end-len(buffer))]...)
+	}
+	q.discard(size)
+	return buffer
+}
+
 // discard removes the first size bytes.
 func (q *outputQueue) discard(size int) {
 	q.byteCount -= size

@@ -29,7 +29,7 @@ func (c *Conn) prefetchInputState() {
 	if c.datagram != nil {
 		c.datagram.stream.Prefetch()
 	} else if c.tls != nil {
-		c.tls.prefetchForInput()
+		prefetch.LoadSlice(c.tls.records.input.aeadMemory)
 	}
 }
 
@@ -37,7 +37,7 @@ func (c *Conn) prefetchOutputState() {
 	if c.datagram != nil {
 		c.datagram.stream.Prefetch()
 	} else if c.tls != nil {
-		c.tls.prefetchForOutput()
+		prefetch.LoadSlice(c.tls.records.output.aeadMemory)
 	}
 }
 

@@ -4,52 +4,35 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"net"
-	"os"
-	"slices"
-	"time"
 )
 
-const (
-	maxRecordPlaintextSize = 16 << 10
-	// maxEncryptionBatchSize bounds the ciphertext that is produced ahead of one socket write.
-	maxEncryptionBatchSize = 128 << 10
-)
+// maxEncryptionBatchSize bounds the ciphertext that is produced ahead of one socket write.
+const maxEncryptionBatchSize = 128 << 10
 
-// errNoCiphertext is a temporary net.Error, so crypto/tls keeps the connection usable after it.
-var errNoCiphertext error = os.ErrDeadlineExceeded
-
-// tlsSession is the in-memory net.Conn under a tls.Conn. The loop performs all socket I/O. During
-// the handshake a goroutine drives the tls.Conn; afterwards the loop does, and nothing blocks.
+// tlsSession connects a Conn to TLS 1.3. The loop performs all socket I/O. A goroutine runs the
+// handshake with crypto/tls; afterwards the loop uses records, and nothing blocks.
 type tlsSession struct {
-	conn         *Conn
-	records      *tls.Conn
-	handshake    *tlsHandshake // nil after the handshake
-	ciphertext   []byte        // received and not yet read by records
-	output       *outputQueue  // ciphertext not yet sent
-	isEncrypting bool          // in encryptBatch
-	memory       tlsMemory
+	conn      *Conn
+	handshake *tlsHandshake        // nil after the handshake
+	state     *tls.ConnectionState // nil until then
+	output    *outputQueue         // ciphertext not yet sent
+	// partialRecord is received ciphertext that precedes the next read.
+	partialRecord []byte
+	records       recordLayer
 }
 
-func cloneTLSConfiguration(configuration *tls.Config) *tls.Config {
-	configuration = configuration.Clone()
-	configuration.DynamicRecordSizingDisabled = true
-	return configuration
-}
-
-func newTLSSession(conn *Conn, configuration *tls.Config, slots *handshakeSlots, wrap func(net.Conn, *tls.Config) *tls.Conn) *tlsSession {
+func newTLSSession(conn *Conn, configuration *tls.Config, slots *handshakeSlots, isClient bool) *tlsSession {
 	session := &tlsSession{conn: conn}
-	session.records = wrap(session, configuration)
-	session.handshake = newTLSHandshake(session, slots)
+	session.handshake = newTLSHandshake(session, configuration, slots, isClient)
 	return session
 }
 
 // GetTLSState returns the state of a completed TLS handshake, or false if there is none.
 func (c *Conn) GetTLSState() (tls.ConnectionState, bool) {
-	if c.tls == nil || c.tls.handshake != nil {
+	if c.tls == nil || c.tls.state == nil {
 		return tls.ConnectionState{}, false
 	}
-	return c.tls.records.ConnectionState(), true
+	return *c.tls.state, true
 }
 
 // GetPeerCertificate returns the leaf certificate that the peer presented, or nil.
@@ -61,6 +44,7 @@ func (c *Conn) GetPeerCertificate() *x509.Certificate {
 }
 
 // handleCiphertext decrypts all complete records and presents the plaintext to the handler.
+// ciphertext starts with partialRecord.
 func (s *tlsSession) handleCiphertext(ciphertext []byte) {
 	if s.handshake != nil {
 		s.handshake.addInput(ciphertext)
@@ -73,16 +57,8 @@ func (s *tlsSession) handleCiphertext(ciphertext []byte) {
 		plaintext = append(conn.loop.plaintextBuffer[:0], conn.input...)
 	}
 	keptCount := len(plaintext)
-	s.ciphertext = ciphertext
-	var err error
-	for err == nil {
-		var count int
-		plaintext = slices.Grow(plaintext, maxRecordPlaintextSize)
-		count, err = s.records.Read(plaintext[len(plaintext):cap(plaintext)])
-		plaintext = plaintext[:len(plaintext)+count]
-	}
-	s.ciphertext = nil
-	s.memory.updateInputBuffer()
+	plaintext, partialRecord, err := s.records.openRecords(plaintext, ciphertext)
+	s.partialRecord = append(s.partialRecord[:0], partialRecord...)
 	if isOwnBuffer {
 		conn.input = plaintext
 	} else {
@@ -91,14 +67,9 @@ func (s *tlsSession) handleCiphertext(ciphertext []byte) {
 	if len(plaintext) > keptCount {
 		conn.deliverInput(plaintext, isOwnBuffer)
 	}
-	switch {
-	case conn.tls == nil: // the handler has switched to datagrams
-	case !errors.Is(err, errNoCiphertext):
+	// The handler may have switched to datagrams.
+	if err != nil && conn.tls != nil {
 		conn.CloseWithReason(err)
-	case s.output.getByteCount() > 4*maxEncryptionBatchSize:
-		conn.abort(errors.New("peer requests TLS key updates without reading the responses"))
-	case s.output != nil:
-		conn.Flush()
 	}
 }
 
@@ -124,16 +95,21 @@ func (s *tlsSession) writeOutput() bool {
 
 // encryptBatch consumes plaintext. The result is in the loop's buffer, and valid until the next call.
 func (s *tlsSession) encryptBatch(plaintext *outputQueue) (ciphertext []byte, err error) {
-	loop := s.conn.loop
-	loop.ciphertextBuffer, s.isEncrypting = loop.ciphertextBuffer[:0], true
-	for err == nil && plaintext.byteCount > 0 && len(loop.ciphertextBuffer) < maxEncryptionBatchSize {
-		segment := plaintext.segments[plaintext.headIndex]
-		var count int
-		count, err = s.records.Write(segment[:min(len(segment), maxEncryptionBatchSize)])
-		plaintext.discard(count)
+	ciphertext = s.conn.loop.ciphertextBuffer[:0]
+	for err == nil && plaintext.byteCount > 0 && len(ciphertext) < maxEncryptionBatchSize {
+		ciphertext, err = s.records.sealData(ciphertext, plaintext)
 	}
-	s.isEncrypting = false
-	return loop.ciphertextBuffer, err
+	s.conn.loop.ciphertextBuffer = ciphertext
+	return ciphertext, err
+}
+
+// sendClosingAlert sends the alert that reason wraps, or close_notify, unless output is being dropped.
+// The socket must be closed next.
+func (s *tlsSession) sendClosingAlert(reason error) {
+	if conn := s.conn; conn.state == stateOpen && conn.GetBufferedByteCount() == 0 {
+		alert, _ := errors.AsType[tls.AlertError](reason) // The zero value is close_notify.
+		_, _ = sendBytes(int(conn.fd), s.records.sealAlert(conn.loop.ciphertextBuffer[:0], alert))
+	}
 }
 
 func (s *tlsSession) queueCiphertext(ciphertext []byte) {
@@ -146,34 +122,3 @@ func (s *tlsSession) abort() {
 		s.handshake.cancel()
 	}
 }
-
-func (s *tlsSession) Read(buffer []byte) (int, error) {
-	if s.handshake != nil {
-		return s.handshake.read(buffer)
-	}
-	if len(s.ciphertext) == 0 {
-		return 0, errNoCiphertext
-	}
-	count := copy(buffer, s.ciphertext)
-	s.ciphertext = s.ciphertext[count:]
-	return count, nil
-}
-
-func (s *tlsSession) Write(ciphertext []byte) (int, error) {
-	switch {
-	case s.handshake != nil:
-		s.handshake.write(ciphertext)
-	case s.isEncrypting:
-		s.conn.loop.ciphertextBuffer = append(s.conn.loop.ciphertextBuffer, ciphertext...)
-	default:
-		s.queueCiphertext(ciphertext)
-	}
-	return len(ciphertext), nil
-}
-
-func (s *tlsSession) RemoteAddr() net.Addr           { return net.TCPAddrFromAddrPort(s.conn.remoteAddress) }
-func (*tlsSession) LocalAddr() net.Addr              { return &net.TCPAddr{} }
-func (*tlsSession) Close() error                     { return nil }
-func (*tlsSession) SetDeadline(time.Time) error      { return nil }
-func (*tlsSession) SetReadDeadline(time.Time) error  { return nil }
-func (*tlsSession) SetWriteDeadline(time.Time) error { return nil }
