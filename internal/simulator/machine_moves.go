@@ -33,7 +33,8 @@ func (s *simulation) scheduleReturn(node *replicaNode) {
 // them. The replica finds the data directory of that machine, or sometimes a copy of its own. Like
 // any old disk, that directory is faulty until the replica is verified.
 func (s *simulation) switchMachine(node *replicaNode, index int) (hasMoved bool) {
-	if !s.reserveDiskFault(node) {
+	// The former machines of an old process belong to its replacement, and two processes cannot share a disk.
+	if node.isReplaced || !s.reserveDiskFault(node) {
 		return false
 	}
 	s.restartReplica(node, drawOneOf(s.random, stopKill, stopClose))
