@@ -30,14 +30,6 @@ func (o *Options) release(memory []byte) {
 	}
 }
 
-func (o *Options) clearMapping(memory []byte) {
-	if o.UseHeap {
-		clear(memory)
-	} else {
-		zeroMemory(memory)
-	}
-}
-
 // mapMemory reserves at least size bytes of zeros that become resident when touched.
 func mapMemory(size int) []byte {
 	isLarge := size >= minLargeMappingSize

@@ -24,6 +24,7 @@ type region struct {
 	prefaultedBitsSize int
 
 	isDirty   []bool   // Per chunk: listed in store.dirtyChunks.
+	isUsed    []bool   // Per chunk: loaded or written since the last reset.
 	isPending []uint32 // Per chunk: 1 until the snapshot reader has copied it. Accessed atomically.
 	undoHeads []uint64 // Per pending chunk: the offset of its newest undo entry, or 0.
 	savedBits []byte   // Per element: it has an undo entry. Valid only in chunks that have one.
@@ -50,6 +51,7 @@ func newRegion(store *Store, id uint32, elementSize, maxLength int) region {
 		elementSize: elementSize,
 		chunkSize:   elementSize << chunkShift,
 		isDirty:     make([]bool, chunkCount),
+		isUsed:      make([]bool, chunkCount),
 		isPending:   make([]uint32, chunkCount),
 		undoHeads:   make([]uint64, chunkCount),
 	}
@@ -69,15 +71,29 @@ func (r *region) getSavedBits(chunkIndex int) []byte {
 func (r *region) getChunk(index int) []byte { return r.memory[index*r.chunkSize:][:r.chunkSize] }
 
 func (r *region) reset() {
-	r.store.options.clearMapping(r.mapping)
+	if r.store.options.UseHeap {
+		r.clearUsedChunks()
+	} else {
+		zeroMemory(r.mapping)
+	}
+	clear(r.isUsed)
 	clear(r.isWritable)
 	clear(r.isDirty)
 	r.prefaultedSize, r.prefaultedBitsSize = 0, 0
 }
 
+// clearUsedChunks leaves savedBits, which prepareWrite clears before each use.
+func (r *region) clearUsedChunks() {
+	for index, isUsed := range r.isUsed {
+		if isUsed {
+			clear(r.getChunk(index))
+		}
+	}
+}
+
 func (r *region) markDirty(chunkIndex int) {
 	if !r.isDirty[chunkIndex] {
-		r.isDirty[chunkIndex] = true
+		r.isDirty[chunkIndex], r.isUsed[chunkIndex] = true, true
 		r.store.writerMutex.Lock()
 		defer r.store.writerMutex.Unlock()
 		r.store.dirtyChunks = append(r.store.dirtyChunks, chunkReference{r, chunkIndex})

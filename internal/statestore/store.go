@@ -111,6 +111,7 @@ func (s *Store) LoadChunk(id uint64, data []byte) error {
 			index, arrayID, len(data), len(region.isWritable), region.chunkSize)
 	}
 	copy(region.getChunk(index), data)
+	region.isUsed[index] = true
 	return nil
 }
 
