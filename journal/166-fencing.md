@@ -49,10 +49,10 @@ counts a superseded one. A fault is a restart, a move with a copied or empty dis
 
 | Replicas | Faults | Replicas that they hit | States |
 | --- | --- | --- | --- |
-| 3 | 4 | any | 14,013,156 |
-| 4 | 3 | any | 591,713 |
-| 5 | 3 | any | 14,525,025 |
-| 6 | 3 | 1 | 4,699,952 |
+| 3 | 4 | any | 13,984,857 |
+| 4 | 3 | any | 591,682 |
+| 5 | 3 | any | 14,524,379 |
+| 6 | 3 | 1 | 4,699,306 |
 
 ```sh
 go test ./internal/vsr -v -run 'TestGenerationModel$' -model-bounds 5,3,3

@@ -27,13 +27,16 @@ A sealed replica needs its witnesses even if the watermark would have survived, 
 1 and 2 in turn, and start only 0 and 1: that served before, and now waits for 2. To 0 and 1 it looks exactly like a copy of 1
 that has served with 2. Stopping all at once seals nothing, because a stopping peer is no witness.
 
-A stop waits until its candidates have seen it stop, usually one heartbeat. That excludes a peer that has just lost power, and two
+A stop waits until its candidates have seen it stop, one round trip. That excludes a peer that has just lost power, and two
 replicas that would name each other. A sealed disk confirms the watermarks of its restarted witnesses, or both would wait.
 
 ## What failed
 
 - The stop first gave up at once if it saw too few verified peers. In the simulator, a delayed message of a witness's earlier
   incarnation hid that witness for a heartbeat. It now waits up to 500 ms (`TestStopWaitsForAWitnessWhoseStateIsOutdated`).
+- Peers first acknowledged a stop with a bit in their state. A delayed message of a dead peer, from an earlier stop, then made
+  the peers look like a majority, in 1 of about 30,000 seeds. The acknowledgement now echoes the incarnation
+  (`TestDelayedAcknowledgementOfAnEarlierStopDoesNotPreventTheSeal`).
 - "Any peer is a witness" passed every scripted test and 1,000 seeds, since the other replica was never verified in them.
   `TestVerifiedPeerThatIsNoWitnessAcceptsNoSeal` covers it now.
 

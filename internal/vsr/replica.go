@@ -154,6 +154,8 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 		}
 	}
 	switch message.Type {
+	case wire.PeerHeartbeat:
+		r.handleStopHeartbeat(message)
 	case wire.PeerPrepare:
 		r.receivePrepares(message)
 	case wire.PeerRequestDoViewChange, wire.PeerRecovery:
@@ -223,7 +225,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 		Generations: r.durableMetadata.Generations,
 		HistoryID:   r.durableMetadata.HistoryID,
 	}
-	message.SealWitnessMask, message.StoppingMask = r.getUnconsumedWitnessMask(), r.getStoppingMask()
+	message.SealWitnessMask = r.getUnconsumedWitnessMask()
 	committed := r.GetCommittedHeader()
 	message.CommitView, message.CommitChecksum = committed.View, committed.Checksum
 	message.HeadRulesVersion, message.MaxRulesVersion = r.log.getHead().RulesVersion, r.Limits.RulesVersions.Max
@@ -251,6 +253,9 @@ func (r *Replica) getFlags() wire.StateFlags {
 	}
 	if r.hasWatermark {
 		flags |= wire.StateWatermark
+	}
+	if r.stop.isStopping {
+		flags |= wire.StateStopping
 	}
 	return flags
 }

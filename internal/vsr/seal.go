@@ -26,6 +26,8 @@ type stopState struct {
 	isStopping      bool
 	isSealRequested bool
 	requestTick     int
+	// informedMask has bit i set if replica i has acknowledged the stop since requestTick.
+	informedMask uint8
 }
 
 // startSeal is the seal that the replica found on its disk, or zero.
@@ -36,16 +38,14 @@ type startSeal struct {
 
 // BeginStop announces a graceful stop. The replica keeps serving until FinishStop.
 func (r *Replica) BeginStop() {
-	if !r.stop.isStopping {
-		r.stop.isStopping = true
-		r.broadcast(wire.PeerHeartbeat)
-	}
+	r.stop.isStopping = true
+	r.broadcast(wire.PeerHeartbeat)
 }
 
 // FinishStop seals the disk if the next start may need that. The owner runs the replica until IsStopComplete.
 func (r *Replica) FinishStop() {
+	r.stop = stopState{isSealRequested: true, requestTick: r.tick}
 	r.BeginStop()
-	r.stop.isSealRequested, r.stop.requestTick = true, r.tick
 }
 
 // IsStopComplete reports whether the seal is durable, or FinishStop has found that none is needed or possible.
@@ -59,15 +59,13 @@ func (r *Replica) continueStop() {
 	if !r.stop.isSealRequested {
 		return
 	}
-	var candidateMask, informedMask uint8
+	var candidateMask uint8
 	for index, peer := range r.iterateLivePeers {
-		if state := &peer.state; state.Status != wire.StatusRecovering && state.StoppingMask&(1<<index) == 0 {
+		if peer.state.Status != wire.StatusRecovering && !peer.state.HasFlag(wire.StateStopping) {
 			candidateMask |= 1 << index
-			if state.StoppingMask&(1<<r.Index) != 0 {
-				informedMask |= 1 << index
-			}
 		}
 	}
+	informedMask := candidateMask & r.stop.informedMask
 	informedCount, witnessCount := bits.OnesCount8(informedMask), r.getMajority()-1
 	hasTimedOut := r.tick-r.stop.requestTick > witnessWaitTicks
 	switch {
@@ -82,14 +80,17 @@ func (r *Replica) continueStop() {
 	r.stop.isSealRequested = false
 }
 
-func (r *Replica) getStoppingMask() (mask uint8) {
-	if r.stop.isStopping {
-		mask = 1 << r.Index
+// handleStopHeartbeat acknowledges a peer's stop, or takes a peer's acknowledgement. That echoes the
+// incarnation, so a delayed one for an earlier stop does not count.
+func (r *Replica) handleStopHeartbeat(message *wire.PeerMessage) {
+	switch {
+	case message.Nonce == r.incarnation && !message.HasFlag(wire.StateStopping):
+		r.stop.informedMask |= 1 << message.Sender
+	case message.Nonce == 0 && message.HasFlag(wire.StateStopping):
+		reply := r.NewMessage(wire.PeerHeartbeat)
+		reply.Nonce = message.Incarnation
+		r.host.Send(int(message.Sender), reply)
 	}
-	for index, peer := range r.iteratePeers {
-		mask |= peer.state.StoppingMask & (1 << index)
-	}
-	return mask
 }
 
 // getUnconsumedWitnessMask returns the witnesses of the seal until the replica claims a generation, and then 0.

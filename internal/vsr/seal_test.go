@@ -159,6 +159,23 @@ func TestStopWaitsForAWitnessWhoseStateIsOutdated(t *testing.T) {
 	c.expectCommittedSurvives(acknowledged)
 }
 
+func TestDelayedAcknowledgementOfAnEarlierStopDoesNotPreventTheSeal(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.shouldHold = func(m envelope) bool { return m.from == 2 && m.to == 0 }
+	c.nodes[0].BeginStop()
+	c.advance(10)
+	c.nodes[2].kill()
+	c.nodes[0].start()
+	c.waitForVerification(0)
+	acknowledged := c.waitForPrimary().prepare()
+	c.nodes[0].FinishStop()
+	c.release(func(envelope) bool { return true })
+	c.waitUntil("the stop", c.nodes[0].IsStopComplete)
+	c.nodes[0].reboot(c.nodes[0].disk)
+	c.waitForVerification(0)
+	c.expectCommittedSurvives(acknowledged)
+}
+
 func TestTrustVerifiesASealedDiskWhoseWitnessIsGone(t *testing.T) {
 	c, _ := newBareMajority(t, 3)
 	acknowledged := c.nodes[1].prepare()

@@ -13,26 +13,26 @@ type PeerMessageType uint8
 
 // The messages between replicas. The comments name the fields that each one uses.
 const (
-	PeerHeartbeat           PeerMessageType = iota + 1
-	PeerPrepareOK                           // Durable is the acknowledgement
-	PeerStartViewChange                     // StateViewFailed is the vote
-	PeerJoinView                            // round one of a view change: Incarnation
-	PeerRequestDoViewChange                 // Nonce
-	PeerDoViewChange                        // round two: Nonce, Durable
-	PeerRecovery                            // Nonce
-	PeerRecoveryResponse                    // Nonce, Durable, Lost; First is the requester's previous generation
-	PeerRequestPrepares                     // Nonce, ops First to Last
-	PeerRequestManifest                     // Nonce
-	PeerRequestChunks                       // Nonce, checkpoint op in First, chunk indexes in Body
-	PeerRequestPacks                        // op in First, pack indexes in Body
-	PeerPrepare                             // Prepares
-	PeerPrepareOutline                      // Body: a prepare whose packs may be references
-	PeerPacks                               // op in First, whole packs in Body
-	PeerRepairResponse                      // Nonce, Prepares
-	PeerManifest                            // Nonce, Body
-	PeerChunks                              // Nonce, Body
-	PeerForwardedPack                       // hop count in Last, one pack in Body
-	PeerForwardedResult                     // gateway ID in First, hop count in Last, one result pack in Body
+	PeerHeartbeat           PeerMessageType = iota + 1 // Nonce: 0, or the Incarnation of a stopping receiver
+	PeerPrepareOK                                      // Durable is the acknowledgement
+	PeerStartViewChange                                // StateViewFailed is the vote
+	PeerJoinView                                       // round one of a view change: Incarnation
+	PeerRequestDoViewChange                            // Nonce
+	PeerDoViewChange                                   // round two: Nonce, Durable
+	PeerRecovery                                       // Nonce
+	PeerRecoveryResponse                               // Nonce, Durable, Lost; First is the requester's previous generation
+	PeerRequestPrepares                                // Nonce, ops First to Last
+	PeerRequestManifest                                // Nonce
+	PeerRequestChunks                                  // Nonce, checkpoint op in First, chunk indexes in Body
+	PeerRequestPacks                                   // op in First, pack indexes in Body
+	PeerPrepare                                        // Prepares
+	PeerPrepareOutline                                 // Body: a prepare whose packs may be references
+	PeerPacks                                          // op in First, whole packs in Body
+	PeerRepairResponse                                 // Nonce, Prepares
+	PeerManifest                                       // Nonce, Body
+	PeerChunks                                         // Nonce, Body
+	PeerForwardedPack                                  // hop count in Last, one pack in Body
+	PeerForwardedResult                                // gateway ID in First, hop count in Last, one result pack in Body
 )
 
 var peerMessageNames = [...]string{
@@ -89,6 +89,8 @@ const (
 	StateTrusted
 	// StateWatermark says that the sender's disk reaches its watermark.
 	StateWatermark
+	// StateStopping says that the sender has begun a graceful stop.
+	StateStopping
 )
 
 // CheckpointSummary identifies a replica's latest durable checkpoint.
@@ -108,8 +110,6 @@ type ReplicaState struct {
 	HeardMask uint8
 	// SealWitnessMask is the Seal.WitnessMask of a sender that has not consumed its seal yet, or 0.
 	SealWitnessMask uint8
-	// StoppingMask has bit i set if the sender knows that replica i, perhaps itself, has begun a graceful stop.
-	StoppingMask uint8
 	// PrimaryPathLength counts the replicas on the sender's shortest path to the serving primary of View, both
 	// ends included. It is 0 without a path.
 	PrimaryPathLength uint8
@@ -176,7 +176,7 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 	}
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
 	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.HeardMask)
-	buffer = append(buffer, m.SealWitnessMask, m.StoppingMask, m.PrimaryPathLength)
+	buffer = append(buffer, m.SealWitnessMask, 0, m.PrimaryPathLength)
 	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset, uint64(m.Clock), uint64(m.TimeEstimate))
 	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
 	buffer = append(appendUint64s(buffer, m.Checkpoint.Op, m.Checkpoint.Offset), m.Checkpoint.StateHash[:]...)
@@ -215,7 +215,6 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 			Flags:           StateFlags(prefix[3]),
 			HeardMask:       prefix[4],
 			SealWitnessMask: prefix[5],
-			StoppingMask:    prefix[6],
 			Incarnation:     input.readUint64(),
 			Sequence:        input.readUint64(),
 			View:            input.readUint64(),

@@ -81,7 +81,7 @@ func newVectors() map[string]vector {
 			Status: wire.StatusNormal, Flags: wire.StateViewDurable | wire.StateTrusted, HeardMask: 4, Incarnation: 6, Sequence: 7, View: 8,
 			Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, TimeEstimate: 31, Head: newPosition(13), Durable: newPosition(16), Lost: newPosition(19),
 			Checkpoint: wire.CheckpointSummary{Op: 22, Offset: 23, StateHash: wire.Checksum{24}}, Generations: wire.Generations{25, 26, 27, 28, 29, 30},
-			SealWitnessMask: 32, StoppingMask: 36, HistoryID: wire.HistoryID{33}, CommitView: 34, CommitChecksum: wire.Checksum{35},
+			SealWitnessMask: 32, HistoryID: wire.HistoryID{33}, CommitView: 34, CommitChecksum: wire.Checksum{35},
 			HeadRulesVersion: 36, MaxRulesVersion: 37, TimeView: 38, Monotonic: 39, PrimaryPathLength: 40,
 		}}
 		if messageType == wire.PeerPrepare || messageType == wire.PeerRepairResponse {
