@@ -59,7 +59,11 @@ go test ./internal/vsr -v -run 'TestGenerationModel$' -model-bounds 5,3,3
 go test ./internal/vsr -v -run Weakening -slow-weakenings
 ```
 
-It is larger than entry 114's model, so it reaches fewer faults. It finds a violation for each of nine weakenings on a given
+It is larger than entry 114's model, so it reaches fewer faults: `4,4,2` and `6,3,2` did not finish in 28 and about 25 minutes.
+A first run of `4,4,2` reported a violation after 71 million states. Its trace showed a defect of the model, which ordered two
+overlapping polls by a later, unfinished claim. That was corrected and the table was run again.
+
+The model finds a violation for each of nine weakenings on a given
 sequence of up to four faults. It omits the log and views, so that a witness's earlier promise reaches the replacement is argued,
 not checked. It also omits `--trust-disk`, a third machine, gossip between verified replicas, and a reply from a peer that was
 paused during the poll.
