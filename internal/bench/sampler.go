@@ -93,6 +93,7 @@ func (c *coordinator) sampleStatus(ctx context.Context, id config.NodeID) {
 		Time: transport.ReadClock(), ProcessStart: status.StartTime,
 		View: replica.View, CommitOp: replica.CommitOp, AppliedOp: replica.AppliedOp,
 		CheckpointCount: replica.CheckpointCount, PrepareCount: replica.PrepareCount, RequestCount: replica.RequestCount,
+		ViewChangeCount: replica.ViewChangeCount,
 	})
 }
 

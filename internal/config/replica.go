@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -41,7 +42,8 @@ func isRemoteAddress(address string) bool {
 // ReplicaTuning is the [replica] table. Its values may differ between replicas
 // and between restarts.
 type ReplicaTuning struct {
-	FailureTimeout          Duration `toml:"failure_timeout" comment:"Silence after which a replica counts as failed."`
+	FailureTimeout          Duration `toml:"failure_timeout" comment:"Longest silence after which a replica counts as failed."`
+	MinFailureTimeout       Duration `toml:"min_failure_timeout" comment:"Shortest silence after which a primary is replaced. 0 is failure_timeout less 230 ms, and at least 50 ms."`
 	CheckpointIntervalBytes ByteSize `toml:"checkpoint_interval_bytes" comment:"Decoded log bytes between checkpoints; at most half of retention_bytes is used."`
 	PipelineDepth           int      `toml:"pipeline_depth" comment:"Uncommitted prepares from which the primary accumulates packs."`
 	// PinExecution cuts the executions above 2 ms to a third. It is off because the thread cannot leave a CPU
@@ -62,6 +64,13 @@ func NewDefaultReplicaTuning() ReplicaTuning {
 	}
 }
 
+// GetMinFailureTimeout resolves the default of MinFailureTimeout. It follows FailureTimeout, because an operator
+// who has raised that expects shorter pauses to cause no view change.
+func (t ReplicaTuning) GetMinFailureTimeout() Duration {
+	const defaultMinTimeout, defaultRange = Duration(50 * time.Millisecond), Duration(230 * time.Millisecond)
+	return cmp.Or(t.MinFailureTimeout, max(t.FailureTimeout-defaultRange, defaultMinTimeout))
+}
+
 func (t ReplicaTuning) validate() error {
 	var replicationErr error
 	if t.Replication != ReplicationAuto && t.Replication != ReplicationStar && t.Replication != ReplicationFanOut {
@@ -69,6 +78,7 @@ func (t ReplicaTuning) validate() error {
 	}
 	return errors.Join(
 		checkRange("replica.failure_timeout", t.FailureTimeout, Duration(100*time.Millisecond), Duration(time.Minute)),
+		checkRange("replica.min_failure_timeout", t.GetMinFailureTimeout(), Duration(30*time.Millisecond), t.FailureTimeout),
 		checkRange("replica.checkpoint_interval_bytes", t.CheckpointIntervalBytes, 64<<10, 1<<40),
 		checkRange("replica.pipeline_depth", t.PipelineDepth, 1, 1024),
 		replicationErr,

@@ -39,6 +39,8 @@ type Replica struct {
 	copies      copyCache
 	outlines    []*pendingOutline
 
+	// handOverView is the last view that this replica has decided to end as its primary.
+	handOverView uint64
 	// announcedCommit is the last commit that announceCommit has handled.
 	announcedCommit uint64
 
@@ -134,6 +136,7 @@ func (r *Replica) Flush() {
 	}
 	r.assembleOutlines()
 	r.publishCommitted()
+	r.continueHandOver()
 	r.preparePacks()
 	r.protocol.Flush()
 	r.announceCommit()
@@ -141,24 +144,6 @@ func (r *Replica) Flush() {
 	r.executePrepares()
 	r.reloadState()
 	r.rewriteDamagedChunks()
-}
-
-// HandOver makes a primary start a view change. It has no effect on a backup, or while every backup
-// is catching up and would forfeit the view. It returns an error if no backup is in normal status.
-func (r *Replica) HandOver() error {
-	if !r.protocol.IsServing() {
-		return nil
-	}
-	err := errors.New("no backup is in normal status")
-	for index := range r.ReplicaCount {
-		if state, isLive := r.protocol.GetPeerState(index); isLive && state.Status == wire.StatusNormal {
-			err = nil
-			if state.ExecutedOffset+r.Limits.Protocol.ForfeitLagBytes >= r.execution.applied.Offset {
-				r.protocol.Abdicate()
-			}
-		}
-	}
-	return err
 }
 
 // TrustDisk records that the operator vouches for this replica's disk.

@@ -9,15 +9,16 @@ import "github.com/palomar-seats/packlog/internal/wire"
 // canSpeculate reports whether uncommitted prepares may execute. A view that has committed nothing is
 // too likely to fail, and the repair of a checkpoint needs a committed state.
 func (r *Replica) canSpeculate() bool {
-	return r.Limits.SpeculativeExecution && r.protocol.IsServing() &&
+	return r.Limits.SpeculativeExecution && r.protocol.IsServing() && !r.isHandingOver() &&
 		r.protocol.GetCommittedHeader().View == r.protocol.GetView() && len(r.checkpoints.damagedChunkIDs) == 0
 }
 
 // findNextSpeculative returns the uncommitted prepare after execution.submitted, or nil if that must
-// commit first: a checkpoint holds only committed state, and no client waits for an empty prepare.
+// commit first: a checkpoint holds only committed state, and no client waits for an empty prepare. A primary
+// that has been paused may have been replaced, so it waits until it has heard otherwise.
 func (r *Replica) findNextSpeculative() *wire.Prepare {
 	prepare := r.protocol.GetPrepare(r.execution.submitted.Op + 1)
-	if r.isCheckpointOp(prepare) || len(prepare.Bytes) == wire.PrepareHeaderSize {
+	if r.isCheckpointOp(prepare) || len(prepare.Bytes) == wire.PrepareHeaderSize || !r.protocol.IsViewCurrent() {
 		return nil
 	}
 	return prepare

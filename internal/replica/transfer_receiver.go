@@ -165,7 +165,9 @@ func (r *Replica) expireTransferRequests() {
 	if transfer == nil || transfer.isEnding {
 		return
 	}
-	if transfer.jobCount == 0 && r.tick-transfer.progressTick > r.Limits.TransferTicks {
+	silentTicks := r.tick - transfer.progressTick
+	hasSourceFailed := !r.protocol.IsPeerResponsive(transfer.source) && silentTicks > r.Limits.Protocol.FailureTicks
+	if transfer.jobCount == 0 && (hasSourceFailed || silentTicks > r.Limits.TransferTicks) {
 		r.abortStateTransfer(fmt.Errorf("%w: replica %d does not answer", errTransferObsolete, transfer.source))
 		return
 	}
@@ -197,7 +199,7 @@ func (r *Replica) abortStateTransfer(cause error) {
 
 func (r *Replica) endStateTransfer() {
 	r.transfer, r.checkpoints.isBusy = nil, false
-	r.transferRetryTick = r.tick + r.Limits.Protocol.HeartbeatTicks
+	r.transferRetryTick = r.tick + r.Limits.Protocol.RetryTicks
 }
 
 // commitStateTransfer makes the checkpoint durable, lets repair continue after it, and then loads it.

@@ -136,6 +136,7 @@ func getReplicaLimits(cluster *config.Cluster) replica.Limits {
 	tuning, limits := cluster.Replica, replica.GetDefaultLimits()
 	failureTicks := int(time.Duration(tuning.FailureTimeout) / vsr.TickInterval)
 	limits.Protocol.FailureTicks = failureTicks
+	limits.Protocol.MinFailureTicks = int(time.Duration(tuning.GetMinFailureTimeout()) / vsr.TickInterval)
 	limits.Protocol.ViewChangeTicks = max(limits.Protocol.ViewChangeTicks, 2*failureTicks)
 	limits.Protocol.StallTicks = max(limits.Protocol.StallTicks, 2*failureTicks)
 	limits.Protocol.CheckpointIntervalBytes = uint64(min(tuning.CheckpointIntervalBytes, cluster.RetentionBytes/2))

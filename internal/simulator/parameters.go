@@ -140,13 +140,15 @@ func (p *parameters) drawGatewayAndClientOptions(random *rand.Rand) {
 }
 
 func (p *parameters) drawReplicaLimits(random *rand.Rand) {
-	heartbeatTicks := drawOneOf(random, 2, 4)
-	failureTicks := heartbeatTicks * drawOneOf(random, 3, 7)
+	retryTicks := drawOneOf(random, 2, 4)
+	failureTicks := retryTicks * drawOneOf(random, 3, 7)
 	prepareBytes := wire.PrepareHeaderSize + p.gateway.MaxPackSize*drawOneOf(random, 1, 2, 4)
 	repairResponseBytes := prepareBytes * drawOneOf(random, 1, 4)
 	p.replica = replica.Limits{
 		Protocol: vsr.Limits{
-			HeartbeatTicks:          heartbeatTicks,
+			HeartbeatTicks:          drawOneOf(random, 1, 2, retryTicks),
+			RetryTicks:              retryTicks,
+			MinFailureTicks:         drawOneOf(random, 3, 5, 5, failureTicks),
 			FailureTicks:            failureTicks,
 			ViewChangeTicks:         failureTicks * drawOneOf(random, 1, 2),
 			StallTicks:              drawOneOf(random, 30, 100),

@@ -65,9 +65,8 @@ func (r *Replica) describeClocks(state *wire.ReplicaState) {
 	state.TimeEstimate, state.TimeView = r.clock.offset+int64(monotonic), r.clock.view
 }
 
-// observeClocks takes the latest state of the peer at index.
-func (r *Replica) observeClocks(index int, state *wire.ReplicaState) {
-	monotonic, _ := r.host.GetTime()
+// observeClocks takes the latest state of the peer at index, which arrived at the local time monotonic.
+func (r *Replica) observeClocks(index int, state *wire.ReplicaState, monotonic time.Duration) {
 	clocks := &r.peers[index].clocks
 	clocks.wallOffset, clocks.estimateOffset = state.Clock-int64(monotonic), state.TimeEstimate-int64(monotonic)
 	// A backup's estimate is the primary's time less one delay, so on the primary this is a round trip.

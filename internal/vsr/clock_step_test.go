@@ -151,7 +151,8 @@ func TestEstimateFromBeforeAnUncountedGapIsNotUsed(t *testing.T) {
 		c.waitForPrimary().kill()
 		c.nodes[0].Replica = paused
 	})
-	if logged > elapsed {
+	// The first primary slews its time for one tick.
+	if logged > elapsed+time.Duration(maxSlewPerTick) {
 		t.Fatalf("logged time advanced by %s in %s", logged, elapsed)
 	}
 }
@@ -190,7 +191,7 @@ func TestLateMessagesDoNotHoldLoggedTimeBack(t *testing.T) {
 	primary := c.waitForPrimary()
 	c.shouldHold = func(envelope) bool { return true }
 	c.advance(primary.Limits.HeartbeatTicks)
-	c.now += time.Minute
+	c.now += MaxTrustedSkew + TickInterval
 	c.shouldHold = nil
 	c.release(func(envelope) bool { return true })
 	c.expectTimestampError(0, 0)

@@ -14,10 +14,13 @@ const TickInterval = 10 * time.Millisecond
 // Limits are the timeouts and memory bounds of a Replica. Byte counts are differences of
 // wire.PrepareHeader.Offset unless stated otherwise.
 type Limits struct {
-	// HeartbeatTicks is the longest time without a message to each peer, and the retry interval.
+	// HeartbeatTicks is the longest time without a message to each peer.
 	HeartbeatTicks int
-	// FailureTicks is the silence after which a peer counts as failed.
-	FailureTicks int
+	// RetryTicks is the interval at which an unanswered request is repeated.
+	RetryTicks int
+	// FailureTicks is the silence after which a peer counts as failed. A primary that is usually prompt is
+	// replaced sooner, but not within MinFailureTicks (silence.go).
+	MinFailureTicks, FailureTicks int
 	// ViewChangeTicks bounds a view change. It grows with each one that times out.
 	ViewChangeTicks int
 	// StallTicks is how long a primary may fail to commit before it abdicates.
@@ -49,7 +52,9 @@ type Limits struct {
 // GetDefaultLimits returns the production limits.
 func GetDefaultLimits() Limits {
 	return Limits{
-		HeartbeatTicks:          4,
+		HeartbeatTicks:          1,
+		RetryTicks:              4,
+		MinFailureTicks:         5,
 		FailureTicks:            28,
 		ViewChangeTicks:         50,
 		StallTicks:              300,

@@ -44,7 +44,10 @@ func (r *Replica) writeLog() {
 	if prepares == nil {
 		return
 	}
+	r.latency.writeStartTime, _ = r.host.GetTime()
 	r.host.AppendLog(prepares, func() {
+		now, _ := r.host.GetTime()
+		r.latency.syncs.observe(now - r.latency.writeStartTime)
 		r.log.finishWrite()
 		r.storeWatermark()
 		r.acknowledgeDurablePrepares()

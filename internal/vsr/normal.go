@@ -12,6 +12,11 @@ type primaryState struct {
 	acknowledgedOps [wire.MaxReplicaCount]uint64
 	// progressTick is when the commit last advanced or the pipeline was last empty.
 	progressTick int
+
+	startTick int
+	// slowTickCount is how long a backup has been clearly faster. It stays 0 while isOnProbation (successor.go).
+	slowTickCount int
+	isOnProbation bool
 }
 
 // IsPrimary reports whether the replica is the primary in normal status.

@@ -13,6 +13,8 @@ type peer struct {
 	heardTick int
 	// isDisconnected is set when a link closes, and cleared by the next message.
 	isDisconnected bool
+	silence        peerSilence
+	roundTrip      latencyFloor
 	clocks         peerClocks
 	// request is the peer's unanswered poll request.
 	request pollRequest
@@ -69,8 +71,10 @@ func (r *Replica) observePeer(index int, state *wire.ReplicaState) {
 	if isSameIncarnation && state.Sequence <= peer.state.Sequence {
 		return
 	}
+	now, _ := r.host.GetTime()
+	r.observeEcho(peer, state, now)
 	peer.state, peer.heardTick, peer.isDisconnected = *state, r.tick, false
-	r.observeClocks(index, state)
+	r.observeClocks(index, state, now)
 }
 
 // GetPeerState returns the latest state of a peer, and whether the peer is live.
@@ -85,7 +89,7 @@ func (r *Replica) HandleConnect(index int) { r.host.Send(index, r.NewMessage(wir
 func (r *Replica) HandleDisconnect(index int) { r.peers[index].isDisconnected = true }
 
 // selectReached returns the highest value that count of the values reach, or 0 if there are fewer.
-func selectReached[T int64 | uint64](values []T, count int) T {
+func selectReached[T ~int64 | uint64](values []T, count int) T {
 	if len(values) < count {
 		return 0
 	}

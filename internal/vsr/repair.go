@@ -97,11 +97,11 @@ func (r *Replica) continueRepair() {
 	}
 }
 
-// findLatestLog returns the latest log among the reachable peers that is later than the local one, or zero.
+// findLatestLog returns the latest log among the responsive peers that is later than the local one, or zero.
 func (r *Replica) findLatestLog() wire.Position {
 	var latest wire.Position
 	head := r.log.getHead().GetPosition()
-	for _, peer := range r.iterateReachablePeers {
+	for _, peer := range r.iterateResponsivePeers {
 		if candidate := peer.state.Head; head.IsBefore(candidate) && latest.IsBefore(candidate) && candidate.Op > r.commit {
 			latest = candidate
 		}
@@ -113,7 +113,7 @@ func (r *Replica) findLatestLog() wire.Position {
 func (r *Replica) requestStateTransfer(latest wire.Position) bool {
 	source, isRetained, nextOp := -1, false, r.repair.matchOp+1
 	var checkpoint wire.CheckpointSummary
-	for index, peer := range r.iterateReachablePeers {
+	for index, peer := range r.iterateResponsivePeers {
 		state := &peer.state
 		isRetained = isRetained || r.canServeOp(state, min(nextOp, latest.Op), latest)
 		// The primary's disk and link are the busiest, so a backup wins a tie.
@@ -182,13 +182,16 @@ func (r *Replica) canServeOp(state *wire.ReplicaState, op uint64, latest wire.Po
 // selectRepairSource returns the least loaded peer that can serve the first op of the request, or -1.
 func (r *Replica) selectRepairSource(request repairRequest, latest wire.Position) int {
 	source, lowestLoad := -1, 0
-	for index, peer := range r.iterateReachablePeers {
+	for index, peer := range r.iterateResponsivePeers {
 		if !r.canServeOp(&peer.state, request.first, latest) || r.tick < r.repair.retryTicks[index] {
 			continue
 		}
 		load := 0
 		if index == r.GetPrimaryIndex() {
 			load++
+		}
+		if isClearlySlower(peer.state.LatencyEstimate, r.latency.estimate) {
+			load += 2 * maxRepairRequestCount
 		}
 		for _, other := range r.repair.requests {
 			if other.source == index {
@@ -231,9 +234,9 @@ func (r *Replica) expireRepairRequests() {
 	repair.requests = slices.DeleteFunc(repair.requests, func(request repairRequest) bool {
 		isOverdue := r.tick-request.tick > r.Limits.RepairTicks
 		if isOverdue {
-			repair.retryTicks[request.source] = r.tick + r.Limits.HeartbeatTicks
+			repair.retryTicks[request.source] = r.tick + r.Limits.RetryTicks
 		}
-		return isOverdue || request.last <= r.commit || r.hasFailed(&r.peers[request.source])
+		return isOverdue || request.last <= r.commit || !r.IsPeerResponsive(request.source)
 	})
 	if r.tick%r.Limits.RepairTicks == 0 {
 		repair.discardBuffered(func(op uint64) bool { return op <= r.commit })

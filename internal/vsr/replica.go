@@ -36,6 +36,8 @@ type Replica struct {
 	peers  []peer
 	clock  loggedClock
 
+	latency latencyState
+
 	// metadata is what the disk should hold, and durableMetadata what it does hold.
 	metadata, durableMetadata Metadata
 	isWritingMetadata         bool
@@ -72,7 +74,10 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 	r.metadata.View = r.view
 	r.repair = newRepairState(r.log.getHead().Op)
 	r.restoreClock()
+	now, _ := host.GetTime()
+	r.latency = newLatencyState(now)
 	for index, peer := range r.iteratePeers {
+		peer.silence.gaps, peer.roundTrip = newSampleWindow(gapSampleCount, gapRank), newLatencyFloor()
 		peer.previousGeneration = disk.Metadata.Generations[index]
 	}
 	if disk.HasSeal {
@@ -175,11 +180,13 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 func (r *Replica) Tick() {
 	r.tick++
 	r.slewClock()
+	r.countSilence()
+	r.measureLatency()
 	if r.tick%r.Limits.HeartbeatTicks == 0 {
 		r.broadcast(wire.PeerHeartbeat)
-		if !r.hasRecoveryTarget() || r.tick%(slowPollFactor*r.Limits.HeartbeatTicks) == 0 {
-			r.resendPoll()
-		}
+	}
+	if r.tick%r.Limits.RetryTicks == 0 && (!r.hasRecoveryTarget() || r.tick%(slowPollFactor*r.Limits.RetryTicks) == 0) {
+		r.resendPoll()
 	}
 	r.expireRepairRequests()
 }
@@ -232,7 +239,9 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 	for index := range r.iterateLivePeers {
 		message.HeardMask |= 1 << index
 	}
+	message.LatencyEstimate = r.latency.estimate
 	r.describeClocks(&message.ReplicaState)
+	r.describeEchoes(&message.ReplicaState)
 	r.host.DescribeState(&message.ReplicaState)
 	return message
 }

@@ -8,7 +8,7 @@ import (
 //
 //  1. start_view_change. A replica that finds the view failed says so. The vote binds it to nothing
 //     and lapses with its cause. The view advances only on the votes of a majority, so one replica
-//     that cannot hear the primary disturbs nobody.
+//     that cannot hear the primary disturbs nobody. Views with an unsuitable primary are skipped.
 //  2. join_view. Each replica records the new view on disk and announces its incarnation.
 //  3. do_view_change. The new primary polls a majority of those incarnations for their logs.
 //  4. start_view. It repairs its log up to the latest of them and prepares an empty op.
@@ -66,7 +66,7 @@ func (r *Replica) continueViewChange() {
 		r.recovery.isTrusted = false
 	}
 	if r.countVotes() >= r.getMajority() {
-		r.enterView(r.view + 1)
+		r.enterView(r.selectNextView())
 		r.viewChange.isVoting = r.hasViewFailed()
 		r.broadcast(wire.PeerStartViewChange)
 	}
@@ -108,7 +108,7 @@ func (r *Replica) hasViewFailed() bool {
 		return r.mustAbdicate()
 	}
 	primary := &r.peers[r.GetPrimaryIndex()]
-	return r.hasFailed(primary) || primary.state.Status == wire.StatusRecovering ||
+	return r.hasFailed(primary) || r.isUnresponsive(primary) || primary.state.Status == wire.StatusRecovering ||
 		primary.state.View == r.view && primary.state.HasFlag(wire.StateViewFailed)
 }
 
@@ -159,7 +159,7 @@ func (r *Replica) collectDoViewChanges() {
 	}
 	r.startClock()
 	r.enterNormalStatus()
-	r.primary = primaryState{progressTick: r.tick}
+	r.primary = primaryState{progressTick: r.tick, startTick: r.tick, isOnProbation: r.hasReplacedSlowPrimary()}
 	r.repair = newRepairState(r.log.getHead().Op)
 	r.Prepare(nil, 0, 0)
 }

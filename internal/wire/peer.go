@@ -101,6 +101,12 @@ type CheckpointSummary struct {
 	StateHash Checksum
 }
 
+// Echo describes the last message that a replica has received from a peer.
+type Echo struct {
+	// SendTime is the ReplicaState.Monotonic of that message, and HoldTime the time since its arrival.
+	SendTime, HoldTime time.Duration
+}
+
 // ReplicaState is what a replica says of itself in every message, so any message that arrives
 // replaces the heartbeats, acknowledgements and votes that were lost before it.
 type ReplicaState struct {
@@ -130,6 +136,10 @@ type ReplicaState struct {
 	TimeEstimate int64
 	TimeView     uint64
 	Monotonic    time.Duration
+	// Echoes has a zero entry for the sender, and for each peer that it has never heard.
+	Echoes [MaxReplicaCount]Echo
+	// LatencyEstimate is the latency that the sender would add as the primary.
+	LatencyEstimate time.Duration
 	// Head is the end of the sender's log, and Durable the end of its synced part.
 	Head, Durable Position
 	// Lost is the end of a log that the sender once synced and can no longer read, or zero.
@@ -165,7 +175,8 @@ type PeerMessage struct {
 	Body        []byte
 }
 
-const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 16 + 24 + 2*2 + 2*8 + 3*8
+const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 16 + 24 + 2*2 + 2*8 + 3*8 +
+	MaxReplicaCount*16 + 8
 
 // AppendPeerMessageHeader appends the frame up to the slices of GetPayloads, which the caller
 // writes next.
@@ -185,7 +196,11 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 	buffer = append(appendUint64s(buffer, m.CommitView), m.CommitChecksum[:]...)
 	buffer = appendUint16s(buffer, uint16(m.HeadRulesVersion), uint16(m.MaxRulesVersion))
 	buffer = appendUint64s(buffer, m.TimeView, uint64(m.Monotonic))
-	return appendUint64s(buffer, m.Nonce, m.First, m.Last)
+	buffer = appendUint64s(buffer, m.Nonce, m.First, m.Last)
+	for _, echo := range m.Echoes {
+		buffer = appendUint64s(buffer, uint64(echo.SendTime), uint64(echo.HoldTime))
+	}
+	return appendUint64s(buffer, uint64(m.LatencyEstimate))
 }
 
 // GetPayloads iterates over the immutable slices that follow the header.
@@ -242,6 +257,10 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 		First: input.readUint64(),
 		Last:  input.readUint64(),
 	}
+	for index := range m.Echoes {
+		m.Echoes[index] = Echo{SendTime: time.Duration(input.readUint64()), HoldTime: time.Duration(input.readUint64())}
+	}
+	m.LatencyEstimate = time.Duration(input.readUint64())
 	switch {
 	case m.Type < PeerHeartbeat || m.Type > PeerForwardedResult:
 		return nil, fmt.Errorf("peer message has unknown type %d", m.Type)

@@ -50,6 +50,7 @@ type StatusSample struct {
 	ProcessStart                                time.Time
 	View, CommitOp, AppliedOp                   uint64
 	CheckpointCount, PrepareCount, RequestCount uint64
+	ViewChangeCount                             uint64
 }
 
 // Samples holds what was sampled from the processes of a run. It is safe for concurrent use.
@@ -243,15 +244,29 @@ func (samples *Samples) countViewChanges(start, end time.Duration) float64 {
 	if len(samples.statuses) == 0 {
 		return math.NaN()
 	}
-	var startView, endView uint64
+	// A view change may skip view numbers. The replicas count those that fall between two samples.
+	var startView uint64
+	countsByView := map[uint64]uint64{}
 	for _, series := range samples.statuses {
-		for index, sample := range series[:max(1, countUpTo(series, end))] {
-			if endView = max(endView, sample.View); index == 0 || sample.Time <= start {
-				startView = max(startView, sample.View)
+		startView = max(startView, series[max(0, countUpTo(series, start)-1)].View)
+		for index := 1; index < countUpTo(series, end); index++ {
+			previous, sample := series[index-1], series[index]
+			if sample.View > previous.View {
+				count := uint64(1)
+				if sample.ProcessStart.Equal(previous.ProcessStart) {
+					count = max(count, min(sample.View-previous.View, sample.ViewChangeCount-previous.ViewChangeCount))
+				}
+				countsByView[sample.View] = max(countsByView[sample.View], count)
 			}
 		}
 	}
-	return float64(endView - startView)
+	var total uint64
+	for view, count := range countsByView {
+		if view > startView {
+			total += count
+		}
+	}
+	return float64(total)
 }
 
 // getCatchUpS returns infinity if target does not catch up by end.

@@ -1,0 +1,100 @@
+package vsr
+
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	// minSlowTicks, plus its latency estimate, is how long a primary must be clearly slower than a backup. By then
+	// the backups have reported a slowdown that they share.
+	minSlowTicks = 30
+	// The role itself may make a replica slow. So one that has replaced a slow primary is compared only once it
+	// has been fast after probationTicks, or after maxProbationTicks.
+	probationTicks    = pauseSampleCount * samplePeriodTicks
+	maxProbationTicks = 3000
+	// successorLagDivisor gives the part of Limits.ForfeitLagBytes by which a candidate's execution may lag.
+	successorLagDivisor = 4
+)
+
+// candidateSet holds the replicas that could replace the primary of the view at once.
+type candidateSet struct {
+	mask      uint8
+	latencies [wire.MaxReplicaCount]time.Duration
+	// lowestLatency is valid if mask is not 0.
+	lowestLatency time.Duration
+}
+
+// findCandidates finds none on a replica that is itself cut off from the majority.
+func (r *Replica) findCandidates() (candidates candidateSet) {
+	own := wire.ReplicaState{Status: r.status, View: r.view, LatencyEstimate: r.latency.estimate}
+	r.host.DescribeState(&own)
+	var states [wire.MaxReplicaCount]*wire.ReplicaState
+	states[r.Index] = &own
+	executedOffset, knownCount := own.ExecutedOffset, 1
+	for index, peer := range r.iterateResponsivePeers {
+		states[index], executedOffset = &peer.state, max(executedOffset, peer.state.ExecutedOffset)
+		knownCount++
+	}
+	if knownCount < r.getMajority() {
+		return candidateSet{}
+	}
+	excludedMask := r.getStoppingMask() | 1<<r.GetPrimaryIndex()
+	for index, state := range states {
+		if state == nil || excludedMask&(1<<index) != 0 || state.Status == wire.StatusRecovering || state.View != r.view ||
+			state.ExecutedOffset+r.Limits.ForfeitLagBytes/successorLagDivisor < executedOffset {
+			continue
+		}
+		if candidates.mask == 0 || state.LatencyEstimate < candidates.lowestLatency {
+			candidates.lowestLatency = state.LatencyEstimate
+		}
+		candidates.mask |= 1 << index
+		candidates.latencies[index] = state.LatencyEstimate
+	}
+	return candidates
+}
+
+// selectNextView returns the first later view whose primary is a candidate and not clearly slower than another.
+// If replicas select different views, the highest prevails. After a view without a commit it returns the next one,
+// so that every replica gets its turn whatever the estimates say.
+func (r *Replica) selectNextView() uint64 {
+	if r.GetCommittedHeader().View != r.view {
+		return r.view + 1
+	}
+	candidates := r.findCandidates()
+	for view := r.view + 1; view < r.view+uint64(r.ReplicaCount); view++ {
+		index := r.getPrimaryOfView(view)
+		if candidates.mask&(1<<index) != 0 && !isClearlySlower(candidates.latencies[index], candidates.lowestLatency) {
+			return view
+		}
+	}
+	return r.view + 1
+}
+
+// hasReplacedSlowPrimary requires that the log ends with a prepare of the previous primary.
+func (r *Replica) hasReplacedSlowPrimary() bool {
+	previous := &r.peers[r.getPrimaryOfView(r.log.getHead().View)]
+	return r.isLive(previous) && isClearlySlower(previous.state.LatencyEstimate, r.latency.estimate)
+}
+
+// compareWithBackups runs at the end of each sample period.
+func (r *Replica) compareWithBackups() {
+	if !r.IsServing() {
+		return
+	}
+	primary, candidates := &r.primary, r.findCandidates()
+	isSlow := candidates.mask != 0 && isClearlySlower(r.latency.estimate, candidates.lowestLatency)
+	if tenure := r.tick - primary.startTick; !isSlow && tenure >= probationTicks || tenure >= maxProbationTicks {
+		primary.isOnProbation = false
+	}
+	primary.slowTickCount += samplePeriodTicks
+	if !isSlow || primary.isOnProbation {
+		primary.slowTickCount = 0
+	}
+}
+
+// IsSlowPrimary reports whether this replica should hand its role to a backup that would clearly be faster.
+func (r *Replica) IsSlowPrimary() bool {
+	return r.IsPrimary() && r.primary.slowTickCount > minSlowTicks+int(r.latency.estimate/TickInterval)
+}
