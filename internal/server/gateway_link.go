@@ -34,8 +34,9 @@ func (l *gatewayLink) dial() {
 	options := &l.owner.node.options
 	l.address = l.getCurrentAddress()
 	l.conn = l.owner.loop.Dial(l.address, transport.DialOptions{
-		TLS:     options.Credentials.NewPeerDialerTLSConfig(l.replicaIndex),
-		Timeout: gatewayLinkDialTimeout,
+		SocketOptions: transport.SocketOptions{IsNodeLink: true},
+		TLS:           options.Credentials.NewPeerDialerTLSConfig(l.replicaIndex),
+		Timeout:       gatewayLinkDialTimeout,
 	}, l)
 }
 

@@ -84,6 +84,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 	h.loop.SetIterationHook(h.runIteration)
 	node := cluster.Replicas[options.Index]
 	_, err = h.loop.Listen(node.GetListenAddress(node.PeerAddress), transport.ListenOptions{
+		SocketOptions:      transport.SocketOptions{IsNodeLink: true},
 		TLS:                options.Credentials.NewPeerListenerTLSConfig(),
 		HandshakeTimeout:   linkHelloTimeout,
 		IsPermitted:        newOwnerFilter(cluster, options.Logger),

@@ -137,8 +137,9 @@ func (l *outboundLink) dial(now time.Duration) {
 	options := &l.host.options
 	l.dialTime, l.address = now, l.getCurrentAddress()
 	l.conn = l.host.loop.Dial(l.address, transport.DialOptions{
-		TLS:     options.Credentials.NewPeerDialerTLSConfig(l.peer),
-		Timeout: peerDialTimeout,
+		SocketOptions: transport.SocketOptions{IsNodeLink: true},
+		TLS:           options.Credentials.NewPeerDialerTLSConfig(l.peer),
+		Timeout:       peerDialTimeout,
 	}, l)
 	l.conn.Write(wire.AppendLinkHello(nil, wire.LinkHello{
 		ClusterID:         options.Cluster.ClusterID,

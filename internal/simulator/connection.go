@@ -72,7 +72,7 @@ func (e *endpoint) sendFrame(frame []byte) {
 func (e *endpoint) sendSegment(data []byte) {
 	s := e.owner.simulation
 	e.segments, e.transitSize = append(e.segments, data), e.transitSize+len(data)
-	e.lastArrivalTime = max(e.lastArrivalTime, s.now+s.drawDelay(s.network.meanDelay))
+	e.lastArrivalTime = max(e.lastArrivalTime, s.now+e.owner.slowdown.outputDelay+s.drawDelay(s.network.meanDelay))
 	s.schedule(e.lastArrivalTime-s.now, e.deliverSegment)
 }
 

@@ -39,6 +39,7 @@ var allFaults = []fault{
 	{"delay link", targetRecovery, (*simulation).delayLink},
 	{"reset connection", 0, (*simulation).resetConnection},
 	{"pause", 0, func(s *simulation, node *replicaNode) { s.pauseProcess(&node.process) }},
+	{"slow down", targetViewChange, (*simulation).slowDownReplica},
 	{"stop", targetBoth, func(s *simulation, node *replicaNode) {
 		s.restartReplica(node, drawOneOf(s.random, stopKill, stopKill, stopClose))
 	}},

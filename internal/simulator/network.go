@@ -47,7 +47,7 @@ func (s *simulation) sendDatagram(sender, receiver *process, minDelay time.Durat
 		return
 	}
 	for isDue := true; isDue; isDue = s.drawChance(network.duplicateProbability) {
-		delay := minDelay + s.drawDelay(network.meanDelay)
+		delay := minDelay + sender.slowdown.outputDelay + s.drawDelay(network.meanDelay)
 		if s.drawChance(network.longDelayProbability) {
 			delay += s.drawDelay(meanLongDelay)
 		}

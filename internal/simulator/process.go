@@ -18,6 +18,9 @@ type process struct {
 	// deferred holds the events that became due during a pause.
 	deferred  []func()
 	endpoints []*endpoint
+	// slowdownNumber changes with slowdown, which ends its pauses.
+	slowdown       slowdown
+	slowdownNumber int
 }
 
 // post runs function in this process after delay, unless the process has stopped by then.

@@ -47,7 +47,11 @@ func (n *replicaNode) SendStatus(gateway uint64, status wire.GatewayStatus) {
 // follows later, so a crash can fall before, inside (disk.CrashAtCall) or after the stage.
 func (n *replicaNode) Submit(done func(), stages ...replica.Stage) {
 	lane := stages[0].Lane
-	n.postInOrder(&n.laneTimes[lane], n.drawLaneDelay(lane), func() {
+	delay := n.drawLaneDelay(lane)
+	if lane == replica.LaneLog {
+		delay += n.slowdown.syncDelay
+	}
+	n.postInOrder(&n.laneTimes[lane], delay, func() {
 		stages[0].Run()
 		if n.disk.HasCrashed() {
 			n.handleFailure(storage.ErrCrashed)

@@ -174,6 +174,7 @@ func (s *simulation) stopFaults() {
 	for _, node := range s.replicas {
 		node.isKeptStopped, node.isTrustRepeated = false, false
 		node.disk.CancelFaults()
+		node.setSlowdown(slowdown{})
 		node.stopOldProcess()
 		if node.isStopping {
 			node.stop(stopKill)

@@ -57,6 +57,8 @@ func closeDescriptor(fd int) { _ = unix.Close(fd) }
 type SocketOptions struct {
 	// ReceiveBufferSize and SendBufferSize set SO_RCVBUF and SO_SNDBUF. Zero keeps auto-tuning.
 	ReceiveBufferSize, SendBufferSize int
+	// IsNodeLink marks TCP connections between nodes, which retransmit sooner.
+	IsNodeLink bool
 }
 
 // createSocket creates a non-blocking socket of socketType for the family of address.
@@ -72,6 +74,9 @@ func createSocket(address netip.Addr, socketType int, options SocketOptions) (in
 	if socketType == unix.SOCK_STREAM {
 		err = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 		selectCongestionControl(fd)
+	}
+	if options.IsNodeLink {
+		lowerMinRetransmissionTimeout(fd)
 	}
 	if err == nil && address == netip.IPv6Unspecified() {
 		err = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0)

@@ -28,7 +28,7 @@ type candidateSet struct {
 
 // findCandidates finds none on a replica that is itself cut off from the majority.
 func (r *Replica) findCandidates() (candidates candidateSet) {
-	own := wire.ReplicaState{Status: r.status, View: r.view, LatencyEstimate: r.latency.estimate}
+	own := wire.ReplicaState{Status: r.status, Flags: r.getFlags(), View: r.view, LatencyEstimate: r.latency.estimate}
 	r.host.DescribeState(&own)
 	var states [wire.MaxReplicaCount]*wire.ReplicaState
 	states[r.Index] = &own
@@ -40,9 +40,9 @@ func (r *Replica) findCandidates() (candidates candidateSet) {
 	if knownCount < r.getMajority() {
 		return candidateSet{}
 	}
-	excludedMask := r.getStoppingMask() | 1<<r.GetPrimaryIndex()
 	for index, state := range states {
-		if state == nil || excludedMask&(1<<index) != 0 || state.Status == wire.StatusRecovering || state.View != r.view ||
+		if state == nil || index == r.GetPrimaryIndex() || state.View != r.view ||
+			state.Status == wire.StatusRecovering || state.HasFlag(wire.StateStopping) ||
 			state.ExecutedOffset+r.Limits.ForfeitLagBytes/successorLagDivisor < executedOffset {
 			continue
 		}
