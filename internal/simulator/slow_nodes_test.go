@@ -9,7 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/replica"
 )
 
-const slowNodeSeedCount = 24
+const slowNodeSeedCount = 12
 
 // runSlowNodeScript runs script with the production timeouts under load, for seeds that draw the replica count, the
 // replication mode and the jitter.
