@@ -23,6 +23,8 @@ const (
 	// roundTripWeight is the reciprocal of a sample's weight in the smoothed round-trip time.
 	roundTripWeight   = 8
 	maxSparePackCount = 32
+	// fullPipelinePackInterval keeps a primary that becomes slow from costing a request two round trips.
+	fullPipelinePackInterval = 10 * time.Millisecond
 	// routeLookahead is the distance at which the client of a later reply is prefetched.
 	routeLookahead = 4
 )
@@ -167,7 +169,7 @@ func (g *Gateway) getOpenPackDueTime() time.Duration {
 	case p.inFlightCount == 0:
 		return g.now
 	case p.inFlightCount >= options.PipelineDepth:
-		return noDeadline
+		return p.lastSendTime + fullPipelinePackInterval
 	default:
 		return p.lastSendTime + max(g.getPackInterval(), options.MinPackInterval)
 	}

@@ -331,3 +331,15 @@ func TestSteadyTrafficAllocatesOnlyInTheReplica(t *testing.T) {
 	requireEqual(t, "allocations per pack (the replica's result pack is one)", allocationCount, 1)
 	requireEqual(t, "request count", gateway.GetStatistics().RequestCount, 1+101*50)
 }
+
+func TestFullPipelineHoldsARequestBackBriefly(t *testing.T) {
+	h := newHarness(t, Options{PipelineDepth: 1})
+	client := h.openSession("")
+	for range 2 {
+		client.sendRequests(1, 1)
+		h.poll()
+	}
+	requireEqual(t, "pack count before the interval", len(h.replicas[0].messages), 1)
+	h.advance(fullPipelinePackInterval)
+	requireEqual(t, "pack count after the interval", len(h.replicas[0].messages), 2)
+}
