@@ -10,9 +10,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxReadSize bounds what one reader puts into the disk's queue ahead of a log write, also that of
-// another replica on the same disk (journal/005-replica-latency.md).
+// maxReadSize bounds what the readers of a file system together put into the disk's queue ahead of a log
+// write, also that of another replica on the same disk (journal/209-slow-backups.md).
 const maxReadSize = 1 << 20
+
+// getReadSize returns one reader's share of maxReadSize.
+func (f *osFile) getReadSize() int {
+	return alignUp(maxReadSize/int(f.fileSystem.readerCount.Load()), osBlockSize)
+}
 
 // osFile is a File of an OSFileSystem.
 type osFile struct {
@@ -70,12 +75,14 @@ func (f *osFile) disableDirectIO() error {
 }
 
 func (f *osFile) Read(buffer []byte, offset int64) (int, error) {
+	f.fileSystem.readerCount.Add(1)
+	defer f.fileSystem.readerCount.Add(-1)
 	total := 0
 	// A direct read ends at an unaligned count only at the end of the file,
 	// where reading on would be refused as misaligned.
 	for total < len(buffer) && (total%osBlockSize == 0 || f.isBuffered.Load()) {
 		byteCount, err := f.transferBytes(func() (int, error) {
-			return unix.Pread(f.getDescriptor(), buffer[total:min(total+maxReadSize, len(buffer))], offset+int64(total))
+			return unix.Pread(f.getDescriptor(), buffer[total:min(total+f.getReadSize(), len(buffer))], offset+int64(total))
 		})
 		if err != nil || byteCount == 0 {
 			return total, f.wrapError("read", err)

@@ -20,6 +20,8 @@ const osBlockSize = 4096
 type OSFileSystem struct {
 	directory  string
 	isBuffered atomic.Bool
+	// readerCount counts the calls of File.Read in progress.
+	readerCount atomic.Int32
 }
 
 // NewOSFileSystem returns the file system rooted at directory, which it
