@@ -107,6 +107,7 @@ func (c *Conn) readInput() {
 // deliverInput presents data, which starts with the unconsumed input, and keeps what the handler
 // leaves. isOwnBuffer is true if data is in the array of c.input.
 func (c *Conn) deliverInput(data []byte, isOwnBuffer bool) {
+	c.loop.inputCount++
 	consumedCount := 0
 	if !c.isPaused {
 		consumedCount = c.handler.HandleData(c, data)

@@ -34,6 +34,9 @@ const (
 	// flushBacklogDivisor keeps output up with input. A fixed count per iteration would let a few busy
 	// connections, which make the iterations long, limit the rate of writes to all others.
 	flushBacklogDivisor = 8
+	// flushesPerInput makes output outpace input, so that a busy loop keeps no standing queue of
+	// replies (journal/211-reply-plateau.md).
+	flushesPerInput = 2
 )
 
 // ErrLoopStopped is the close reason of the connections that were open when their loop stopped.
@@ -59,7 +62,8 @@ type LoopOptions struct {
 	// IsPinned binds the loop to the first CPU of the process that no other loop is bound to, if any.
 	IsPinned bool
 	// MaxFlushCount, if positive, bounds the connections that one iteration writes to, unless an eighth of
-	// those with output are more. Input is then handled between the parts of a burst of output.
+	// those with output, or twice those that it has read from, are more. Input is then handled between the
+	// parts of a burst of output.
 	MaxFlushCount int
 }
 
@@ -105,6 +109,8 @@ type Loop struct {
 	readQueue     workQueue[*Conn]
 	flushQueue    workQueue[*Conn]
 	maxFlushCount int
+	// inputCount counts the deliveries of input since the last flush.
+	inputCount    int
 	closeQueue    workQueue[*Conn]
 	delayedWrites []delayedWrite
 	// resolving holds dialed connections that have no descriptor yet.
@@ -264,7 +270,9 @@ func (l *Loop) pollEvents(deadline time.Duration) error {
 // flushConnections writes the queued output, and loads each connection's state while the two before
 // it are written.
 func (l *Loop) flushConnections() {
-	conns := l.flushQueue.takePrefix(max(l.maxFlushCount, len(l.flushQueue.items)/flushBacklogDivisor))
+	flushCount := max(l.maxFlushCount, flushesPerInput*l.inputCount, len(l.flushQueue.items)/flushBacklogDivisor)
+	conns := l.flushQueue.takePrefix(flushCount)
+	l.inputCount = 0
 	for index := -2; index < len(conns); index++ {
 		if index+2 < len(conns) {
 			conns[index+2].prefetchSession()

@@ -355,3 +355,25 @@ func TestBoundedFlushKeepsUpWithAnyOutputRate(t *testing.T) {
 		}
 	}
 }
+
+// Each iteration of a busy gateway reads more requests than MaxFlushCount, and gets as many replies.
+func TestBusyLoopKeepsNoStandingQueueOfOutput(t *testing.T) {
+	const maxFlushCount, requestsPerIteration, burstSize = 4, 40, 300
+	loop, err := NewLoop(LoopOptions{MaxFlushCount: maxFlushCount})
+	require.NoError(t, err)
+	defer loop.Close()
+	for range burstSize {
+		newConn(loop).Write([]byte{1})
+	}
+	for range 10 {
+		for range requestsPerIteration {
+			conn := newConn(loop)
+			conn.handler = newEchoHandler()
+			conn.deliverInput([]byte{1}, false)
+		}
+		loop.flushConnections()
+	}
+	if backlog := len(loop.flushQueue.items); backlog != 0 {
+		t.Fatalf("%d connections wait for a flush after 10 iterations, expected 0", backlog)
+	}
+}
