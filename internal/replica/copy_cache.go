@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // copyOverheadBytes is what a copy costs beyond its bytes. It bounds the number of small ones.
@@ -26,31 +27,35 @@ type copyArrival struct {
 	time     time.Duration
 }
 
-func (c *copyCache) add(id multibatch.PackID, pack []byte, maxSize int) {
+// add stores a copy of pack in a buffer from buffers, and releases those of the copies that it evicts.
+func (c *copyCache) add(id multibatch.PackID, pack []byte, maxSize int, buffers *wire.BufferPool) {
 	if _, exists := c.packs[id]; exists {
 		return
 	}
 	if c.packs == nil {
 		c.packs = map[multibatch.PackID][]byte{}
 	}
-	c.packs[id] = pack
+	c.packs[id] = buffers.Clone(pack)
 	c.order = append(c.order, id)
-	c.size += len(pack) + copyOverheadBytes
+	c.size += cap(c.packs[id]) + copyOverheadBytes
 	for len(c.order) > 0 {
 		// The length is bounded too: behind a copy that nothing refers to, removed IDs accumulate.
 		if _, exists := c.packs[c.order[0]]; exists && max(c.size, len(c.order)*copyOverheadBytes) <= maxSize {
 			return
 		}
-		c.remove(c.order[0])
+		buffers.Release(c.take(c.order[0]))
 		c.order = c.order[1:]
 	}
 }
 
-func (c *copyCache) remove(id multibatch.PackID) {
-	if pack, exists := c.packs[id]; exists {
-		c.size -= len(pack) + copyOverheadBytes
+// take removes a copy and returns it, or nil. The caller owns its buffer.
+func (c *copyCache) take(id multibatch.PackID) []byte {
+	pack, exists := c.packs[id]
+	if exists {
+		c.size -= cap(pack) + copyOverheadBytes
 		delete(c.packs, id)
 	}
+	return pack
 }
 
 // recordArrival notes that the copy id came from its gateway.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 func TestUnreferencedCopyDoesNotRetainTheLaterIDs(t *testing.T) {
@@ -12,9 +13,9 @@ func TestUnreferencedCopyDoesNotRetainTheLaterIDs(t *testing.T) {
 	var cache copyCache
 	for sequence := range uint64(100) {
 		id := multibatch.PackID{Gateway: 1, Sequence: sequence}
-		cache.add(id, []byte{1}, maxCopyCount*copyOverheadBytes)
+		cache.add(id, []byte{1}, maxCopyCount*copyOverheadBytes, nil)
 		if sequence > 0 {
-			cache.remove(id)
+			cache.take(id)
 		}
 		if len(cache.order) > maxCopyCount {
 			t.Fatalf("cache orders %d IDs, expected at most %d", len(cache.order), maxCopyCount)
@@ -41,5 +42,22 @@ func TestCopyIsExpectedWhileItsLinkDeliversEarlierOnes(t *testing.T) {
 		if actual := cache.isExpected(test.id, test.minTime); actual != test.expected {
 			t.Errorf("%s: isExpected is %t, expected %t", name, actual, test.expected)
 		}
+	}
+}
+
+func TestEvictedCopiesAreReusedAndTakenOnesAreNot(t *testing.T) {
+	const packSize, maxSize = 4096, 2 * (4096 + copyOverheadBytes)
+	var cache copyCache
+	var buffers wire.BufferPool
+	pack, arrays := make([]byte, packSize), map[*byte]bool{}
+	cache.add(multibatch.PackID{}, pack, maxSize, &buffers)
+	taken := cache.take(multibatch.PackID{})
+	for sequence := range uint64(100) {
+		id := multibatch.PackID{Gateway: 1, Sequence: sequence}
+		cache.add(id, pack, maxSize, &buffers)
+		arrays[&cache.packs[id][0]] = true
+	}
+	if len(arrays) != 3 || arrays[&taken[0]] {
+		t.Fatalf("100 copies use %d buffers, expected 3 that exclude the taken one", len(arrays))
 	}
 }

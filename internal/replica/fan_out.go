@@ -35,6 +35,8 @@ type pendingOutline struct {
 	entries     []wire.OutlineEntry
 	arrivalTime time.Duration
 	isRequested bool
+	// copies holds the packs of entries that were taken from the copyCache.
+	copies [][]byte
 }
 
 // sendPrepare replaces the packs of which the backup has a copy by references.
@@ -99,7 +101,10 @@ func (r *Replica) assembleOutlines() {
 			r.protocol.StartRepair(outline.header.Op)
 		}
 		for _, entry := range outline.entries {
-			r.copies.remove(entry.ID)
+			r.Buffers.Release(r.copies.take(entry.ID))
+		}
+		for _, pack := range outline.copies {
+			r.Buffers.Release(pack)
 		}
 		r.outlines[0], r.outlines = nil, r.outlines[1:]
 	}
@@ -124,10 +129,12 @@ func (r *Replica) resolveReferences(outline *pendingOutline) (missingIndexes []b
 	for index := range outline.entries {
 		entry := &outline.entries[index]
 		if entry.Pack == nil {
-			entry.Pack = r.copies.packs[entry.ID]
-		}
-		if entry.Pack == nil {
-			missingIndexes = wire.AppendIndex(missingIndexes, index)
+			entry.Pack = r.copies.take(entry.ID)
+			if entry.Pack == nil {
+				missingIndexes = wire.AppendIndex(missingIndexes, index)
+			} else {
+				outline.copies = append(outline.copies, entry.Pack)
+			}
 		}
 	}
 	return missingIndexes

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -39,7 +38,7 @@ func (r *Replica) HandlePack(message wire.PackMessage) error {
 	}
 	isConnected := r.gateways.countPack(header.ID.Gateway)
 	if message.IsCopy {
-		r.copies.add(header.ID, bytes.Clone(message.Pack), r.Limits.CopyBytes)
+		r.copies.add(header.ID, message.Pack, r.Limits.CopyBytes, r.Buffers)
 		if isConnected {
 			r.copies.recordArrival(header.ID, r.getMonotonicTime())
 		}
