@@ -65,6 +65,7 @@ func closeIfRevoked(conn *transport.Conn, nodeCredentials *credentials.Node) {
 }
 
 func (l *gatewayLink) HandleOpen(conn *transport.Conn) {
+	conn.PrioritizeInput()
 	l.owner.core.AddReplicaLink(l.owner.loop.GetTime(), l.replicaIndex, conn)
 }
 

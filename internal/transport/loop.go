@@ -113,6 +113,8 @@ type Loop struct {
 	inputCount    int
 	closeQueue    workQueue[*Conn]
 	delayedWrites []delayedWrite
+	// priorityConns holds the connections of Conn.PrioritizeInput. Each call removes the closed ones.
+	priorityConns []*Conn
 	// resolving holds dialed connections that have no descriptor yet.
 	resolving map[*Conn]struct{}
 
@@ -263,6 +265,9 @@ func (l *Loop) pollEvents(deadline time.Duration) error {
 		if entry := l.table[event.Fd]; entry.owner != nil && entry.generation == event.Pad {
 			entry.owner.handleEvents(event.Events)
 		}
+	}
+	if l.poller.isSaturated {
+		l.queuePriorityReads()
 	}
 	return err
 }
