@@ -210,7 +210,31 @@ func (s *logScan) followChain(checkpointHead wire.PrepareHeader, useGoroutines b
 		}
 	}
 	s.isDamaged = syncedOp > s.head.Op && !isDiverged
+	s.discardTornWrite(findIntactOp(segments, contents, syncedOp), checkpointHead)
 	return nil
+}
+
+// findIntactOp returns the op before the first one above syncedOp whose prepare is missing or torn.
+func findIntactOp(segments []*segment, contents []segmentContent, syncedOp uint64) uint64 {
+	intactOp := syncedOp
+	for index, content := range contents {
+		for _, header := range content.headers {
+			if header.Op == intactOp+1 && header.Op <= segments[index].lastOp {
+				intactOp++
+			}
+		}
+	}
+	return intactOp
+}
+
+// discardTornWrite ends the log at intactOp if the checkpoint is ahead of it. A checkpoint does not wait for
+// the log, so it can cover ops of a torn write. The chain from checkpointHead does not pass through those,
+// and the log would offer them to the archive, the change feed and peers.
+func (s *logScan) discardTornWrite(intactOp uint64, checkpointHead wire.PrepareHeader) {
+	if intactOp < checkpointHead.Op {
+		s.head, s.headers, s.isConnected = checkpointHead.GetPosition(), nil, false
+		s.committedOp = min(s.committedOp, intactOp)
+	}
 }
 
 // readSegments reads and verifies whole segments.
