@@ -64,16 +64,17 @@ func (m *Machine) answerRepeatedHold(
 
 // isSameHold reports whether the tickets are whole holds of their reservation with the event's user data.
 func (m *Machine) isSameHold(event *reservation.Event, tickets []uint32) bool {
-	first, last := m.tickets.get(tickets[0]), m.tickets.get(tickets[len(tickets)-1])
-	if first.Origin&originJoinsPrevious != 0 || last.Origin&originJoinsNext != 0 {
-		return false
-	}
+	// Neighbors that join each other are from one hold: a second hold of both would have replaced both.
+	isJoinExpected := false
 	for _, index := range tickets {
-		if t := m.tickets.get(index); t.Origin&originTransfer != 0 || !m.matchesHoldUserData(t, &event.UserData) {
+		t := m.tickets.get(index)
+		joinsPrevious := t.Origin&originJoinsPrevious != 0
+		if joinsPrevious != isJoinExpected || t.Origin&originTransfer != 0 || !m.matchesHoldUserData(t, &event.UserData) {
 			return false
 		}
+		isJoinExpected = t.Origin&originJoinsNext != 0
 	}
-	return true
+	return !isJoinExpected
 }
 
 // hasOtherSale reports whether one of the tickets is sold with other user data than the event sets.

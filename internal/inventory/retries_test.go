@@ -145,6 +145,21 @@ func TestSmallerHoldIsNotARetry(t *testing.T) {
 	})
 }
 
+func TestRestOfALargerHoldIsNotPartOfARetry(t *testing.T) {
+	forEachKind(t, func(t *testing.T, section uint32) {
+		// Of a hold of seats 0 to 2 one end remains, and seat 1 is held again on its own.
+		for _, firstSeats := range []struct{ released, retried uint32 }{{1, 0}, {0, 1}} {
+			h := newVenue(t, 10)
+			h.expectOK(newHold(selectSeats(section, 0, 3), alice),
+				reservation.NewRelease(selectSeats(section, firstSeats.released, 2), alice),
+				newHold(selectSeats(section, 1, 1), alice))
+			h.expectStatus(reservation.StatusReservationConflict,
+				newHold(selectSeats(section, firstSeats.retried, 2), alice))
+			h.expectStatus(reservation.StatusRepeated, newHold(selectSeats(section, 1, 1), alice))
+		}
+	})
+}
+
 func TestRedeliveredPurchaseNeverSellsAgain(t *testing.T) {
 	forEachKind(t, func(t *testing.T, section uint32) {
 		// The two orders lie on both sides of a boundary of the tombstones' 64-seat words.

@@ -239,7 +239,7 @@ func (m *Model) holdSeats(event reservation.Event) reservation.Result {
 func answerRepeatedHold(event reservation.Event, owned []*ticket) reservation.Result {
 	first, last := owned[0], owned[len(owned)-1]
 	isWhole := len(owned) == int(event.Quantity) && last.seat-first.seat+1 == uint32(event.Quantity) &&
-		first.seat == first.holdSeat && last.seat == last.holdSeat+last.holdQuantity-1
+		consistsOfWholeHolds(owned)
 	isDifferent := slices.ContainsFunc(owned, func(t *ticket) bool {
 		hasUserData := t.userData == event.UserData || t.holdUserData == event.UserData
 		return t.holdQuantity == 0 || t.sectionKey != getSectionKey(event) || !hasUserData
@@ -251,6 +251,17 @@ func answerRepeatedHold(event reservation.Event, owned []*ticket) reservation.Re
 		return newResult(reservation.StatusReservationConflict)
 	}
 	return describeTickets(reservation.StatusRepeated, first, event.Quantity)
+}
+
+// consistsOfWholeHolds reports whether tickets has every ticket of each hold that created one of them.
+func consistsOfWholeHolds(tickets []*ticket) bool {
+	ticketCounts := map[[2]uint32]uint32{}
+	for _, t := range tickets {
+		ticketCounts[[2]uint32{t.holdSeat, t.holdQuantity}]++
+	}
+	return !slices.ContainsFunc(tickets, func(t *ticket) bool {
+		return ticketCounts[[2]uint32{t.holdSeat, t.holdQuantity}] != t.holdQuantity
+	})
 }
 
 // isEnded reports whether the hold's reservation has lost what the hold names, or its last ticket.
