@@ -179,3 +179,18 @@ func (target *targetCluster) waitForStableMemory(ctx context.Context) {
 		lastBytes = totalBytes
 	}
 }
+
+// waitForLogReserves lets local replicas finish preparing disk space for their sessions, as they would
+// in the minutes before a real sale opens.
+func (target *targetCluster) waitForLogReserves(ctx context.Context) {
+	const interval, timeout = 200 * time.Millisecond, 15 * time.Second
+	isIncomplete := func(index int) bool {
+		status, err := target.admin.GetStatus(ctx, config.NewReplicaID(index))
+		return err == nil && status.Replica != nil && status.Replica.IsReserveIncomplete
+	}
+	for start := time.Now(); target.local != nil && time.Since(start) < timeout; time.Sleep(interval) {
+		if !slices.ContainsFunc(target.getReplicaIndexes(), isIncomplete) {
+			return
+		}
+	}
+}

@@ -180,6 +180,7 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 		return err
 	}
 	c.cluster.waitForStableMemory(ctx)
+	c.cluster.waitForLogReserves(ctx)
 	return nil
 }
 

@@ -13,6 +13,9 @@ import (
 // gatewayHeartbeatTicks is the longest time without a status message to each gateway.
 const gatewayHeartbeatTicks = 5
 
+// expectedBytesPerSession is what a client logs in half a minute of an on-sale.
+const expectedBytesPerSession = 64 << 10
+
 var (
 	// ErrReopen marks a failure that a new Replica on the same storage repairs from its peers.
 	ErrReopen = errors.New("the replica's own data is damaged")
@@ -119,6 +122,7 @@ func (r *Replica) Tick() {
 	r.retryWriteOnFullDisk()
 	r.expireLeases()
 	r.releaseLog()
+	r.Storage.Log.SetExpectedBytes(int64(r.execution.statistics.SessionCount) * expectedBytesPerSession)
 	r.Storage.Log.MarkCommitted(r.protocol.GetCommittedHeader().GetPosition())
 	r.checkpointForSpace()
 	r.expireTransferRequests()

@@ -36,6 +36,8 @@ type Status struct {
 	// LogMaintenanceError is the current failure to recycle or prepare a log segment. The
 	// replica keeps voting, but its log may grow beyond the retention.
 	LogMaintenanceError string `json:"log_maintenance_error,omitempty"`
+	// IsReserveIncomplete says that the log has yet to prepare space for a burst of its sessions.
+	IsReserveIncomplete bool `json:"is_reserve_incomplete"`
 	// ArchivedOp is the last op in this replica's archive, or 0.
 	ArchivedOp uint64 `json:"archived_op"`
 	// ArchiveError is the current failure to archive. The log keeps every unarchived op meanwhile.
@@ -146,6 +148,7 @@ func (r *Replica) GetStatus() Status {
 	status.ConnectedGatewayCount = len(r.gateways.ids)
 
 	log := r.Storage.Log.GetStatus()
+	status.IsReserveIncomplete = log.IsReserveIncomplete
 	status.LogMaintenanceError, status.ArchivedOp = log.MaintenanceError, log.ArchivedOp
 	status.ArchiveError, status.ArchiveLagSeconds = log.ArchiveError, log.ArchiveLag.Seconds()
 	status.RetentionBytes = log.RetentionBytes

@@ -73,6 +73,8 @@ type LogStatus struct {
 	DiskLimitBytes int64 `json:"disk_limit_bytes"`
 	// RetentionBytes is the lower of the configured retention and DiskLimitBytes.
 	RetentionBytes int64 `json:"retention_bytes"`
+	// IsReserveIncomplete reports that the log lacks part of the space for SetExpectedBytes.
+	IsReserveIncomplete bool `json:"is_reserve_incomplete"`
 	// MaintenanceError is the current failure to recycle or prepare a segment, or "".
 	MaintenanceError string `json:"maintenance_error,omitempty"`
 }
@@ -376,6 +378,8 @@ func (l *Log) GetStatus() LogStatus {
 		ArchiveLag:     l.getArchiveLag(),
 		DiskLimitBytes: l.diskLimitBytes,
 		RetentionBytes: l.getRetentionBytes(),
+
+		IsReserveIncomplete: l.maintenance.reserve.isGrowing,
 	}
 	if err := l.archiver.lastError; err != nil {
 		status.ArchiveError = err.Error()

@@ -38,6 +38,7 @@ type logMaintenance struct {
 	lastFileNumber     uint32
 	lastError          error
 	prefill            prefillState
+	reserve            logReserve
 	// extentFile holds recordedExtent. Only the maintenance uses them.
 	extentFile     *mirroredFile
 	recordedExtent logExtent
@@ -52,6 +53,11 @@ func (l *Log) initializeMaintenance(scan *logScan) (err error) {
 		return err
 	}
 	l.maintenance.extentFile.clusterID = l.identity.ClusterID
+	if l.options.UseGoroutines {
+		if err := l.adoptReserve(); err != nil {
+			return err
+		}
+	}
 	// Reusing a file lets a replica start on a full disk.
 	_, err = l.eraseRetiredFile()
 	return err
@@ -91,6 +97,7 @@ func (l *Log) stopMaintenance() {
 		closeFile(spare.file)
 	}
 	m.spareFiles = nil
+	closeFile(m.reserve.partialFile)
 }
 
 func (l *Log) isStopping() bool {
@@ -130,6 +137,9 @@ func (l *Log) runMaintenance() {
 		hasProgressed, err = l.eraseRetiredFile()
 		if !hasProgressed && err == nil && l.options.UseGoroutines {
 			hasProgressed, err = l.addSpareFile()
+		}
+		if !hasProgressed && err == nil && l.options.UseGoroutines {
+			hasProgressed, err = l.resizeReserve()
 		}
 		if !hasProgressed && err == nil && l.options.UseGoroutines {
 			hasProgressed, err = l.prefillSpareFile()
@@ -188,7 +198,11 @@ func (l *Log) addSpareFile() (bool, error) {
 	if hasEnough {
 		return false, nil
 	}
-	spare, err := l.createSpareFile()
+	obtainSpareFile := l.createSpareFile
+	if len(m.reserve.names) > 0 {
+		obtainSpareFile = l.takeReserveFile
+	}
+	spare, err := obtainSpareFile()
 	if err != nil {
 		return false, err
 	}
@@ -198,11 +212,15 @@ func (l *Log) addSpareFile() (bool, error) {
 	return true, nil
 }
 
-func (l *Log) createSpareFile() (spareFile, error) {
+func (l *Log) allocateFileNumber() uint32 {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.maintenance.lastFileNumber++
-	number := l.maintenance.lastFileNumber
-	l.mutex.Unlock()
+	return l.maintenance.lastFileNumber
+}
+
+func (l *Log) createSpareFile() (spareFile, error) {
+	number := l.allocateFileNumber()
 	file, err := l.fileSystem.Open(getSegmentName(number), true)
 	if err != nil {
 		return spareFile{}, err

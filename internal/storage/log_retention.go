@@ -18,7 +18,7 @@ func (l *Log) updateDiskLimit() {
 		l.diskLimitBytes = 0
 		return
 	}
-	usableBytes := availableBytes + l.sumSegmentSizes()
+	usableBytes := availableBytes + l.sumSegmentSizes() + l.getReserveBytes()
 	for _, spare := range l.maintenance.spareFiles {
 		usableBytes += spare.size
 	}
