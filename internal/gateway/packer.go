@@ -16,10 +16,9 @@ const (
 	minPackSize = multibatch.PackHeaderSize + multibatch.BatchEntrySize + multibatch.EventSize
 	// maxPackInterval keeps one slow round trip from delaying the packs after it.
 	maxPackInterval = 4 * time.Millisecond
-	// With fan-out a pack costs packets at every replica, and their rate sets the round-trip time. So
-	// fewer, larger packs are answered sooner (journal/007-packet-rate.md).
-	fanOutPacksPerRoundTrip = 2
-	maxFanOutPackInterval   = 6 * time.Millisecond
+	// With fan-out a pack costs packets at every replica, and their rate lengthens the time on the links. So
+	// packs are at least that time apart (journal/194-pack-interval.md).
+	maxFanOutPackInterval = 6 * time.Millisecond
 	// roundTripWeight is the reciprocal of a sample's weight in the smoothed round-trip time.
 	roundTripWeight   = 8
 	maxSparePackCount = 32
@@ -69,8 +68,9 @@ type packer struct {
 	// inFlightCount and inFlightSize describe the unanswered packs among the first sentCount.
 	inFlightCount, inFlightSize int
 
-	lastSendTime  time.Duration
-	roundTripTime time.Duration
+	lastSendTime time.Duration
+	// roundTripTime is smoothed, and linkTime is its part outside the primary.
+	roundTripTime, linkTime time.Duration
 	// progressTime is when the oldest pack was sent or became the oldest.
 	progressTime   time.Duration
 	resendExponent int
@@ -176,10 +176,11 @@ func (g *Gateway) getOpenPackDueTime() time.Duration {
 }
 
 func (g *Gateway) getPackInterval() time.Duration {
+	interval := min(g.packer.roundTripTime/time.Duration(g.options.PipelineDepth), maxPackInterval)
 	if g.replicas[g.primaryIndex].status.FanOut {
-		return min(g.packer.roundTripTime/fanOutPacksPerRoundTrip, maxFanOutPackInterval)
+		return max(interval, min(g.packer.linkTime, maxFanOutPackInterval))
 	}
-	return min(g.packer.roundTripTime/time.Duration(g.options.PipelineDepth), maxPackInterval)
+	return interval
 }
 
 func (g *Gateway) hasWindowRoom(size int) bool {
@@ -262,7 +263,9 @@ func (g *Gateway) retirePack(index int) {
 		p.inFlightCount--
 		p.inFlightSize -= retired.rawSize
 		if retired.sendCount == 1 {
-			p.roundTripTime += (g.now - retired.sendTime - p.roundTripTime) / roundTripWeight
+			roundTripTime := g.now - retired.sendTime
+			p.roundTripTime += (roundTripTime - p.roundTripTime) / roundTripWeight
+			p.linkTime += (max(roundTripTime-p.stages.primaryTiming.GetTotal(), 0) - p.linkTime) / roundTripWeight
 		}
 	}
 	*retired = pack{}

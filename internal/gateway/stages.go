@@ -51,11 +51,10 @@ func (g *Gateway) observeArrival() {
 func (g *Gateway) observeResult(answered *pack) {
 	recorder := &g.packer.stages
 	primary, delays, requestCount := recorder.primaryTiming, recorder.readDelays(), time.Duration(len(answered.routes))
-	primaryTime := primary.PrepareWait + primary.Sync + primary.Execution
 	g.statistics.Stages.ObserveMany(&metrics.StageDurations{
 		metrics.StageSocket:      answered.arrivals.socketWait / requestCount,
 		metrics.StagePackWait:    answered.firstSendTime - answered.openTime - answered.arrivals.offset/requestCount,
-		metrics.StageLink:        max(g.now-answered.firstSendTime-primaryTime, 0),
+		metrics.StageLink:        max(g.now-answered.firstSendTime-primary.GetTotal(), 0),
 		metrics.StagePrepareWait: primary.PrepareWait,
 		metrics.StageSync:        primary.Sync,
 		metrics.StageExecution:   primary.Execution,

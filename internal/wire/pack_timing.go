@@ -11,6 +11,9 @@ type PackTiming struct {
 	PrepareWait, Sync, Execution, CPUWait time.Duration
 }
 
+// GetTotal returns the time from the arrival of the pack to its result.
+func (t PackTiming) GetTotal() time.Duration { return t.PrepareWait + t.Sync + t.Execution }
+
 const packTimingSize = 32
 
 // AppendPackTiming appends timing as a whole frame.
