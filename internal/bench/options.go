@@ -110,8 +110,8 @@ func (options *Options) validate() error {
 // Sizing of the local processes. A request costs the generator and the gateway about the same CPU
 // time, nearly all of it in the kernel's socket code. journal/071-generator-cpu.md has the figures.
 const (
-	// requestsPerSPerThread leaves an event loop about half idle.
-	requestsPerSPerThread = 35_000
+	// These rates leave an event loop about a third idle.
+	requestsPerSPerThread, requestsPerSPerTCPThread = 40_000, 33_000
 	// minClientsPerThread applies to few, deeply pipelined clients. More threads would only make
 	// smaller writes, and take the cores from the replicas.
 	minClientsPerThread = 32
@@ -146,16 +146,29 @@ func roundUpProcessCount(minCount, threadCount int) int {
 	return minCount
 }
 
+// estimateThreadCount returns the loops that the peak needs in the generator, and again in the gateways.
+func (options *Options) estimateThreadCount() float64 {
+	if options.FindMaxRate || slices.ContainsFunc(options.Workload.Phases, hasSimultaneousArrivals) {
+		return math.Inf(1)
+	}
+	ratePerThread := float64(requestsPerSPerThread)
+	if options.Transport == clientcore.TransportTCP {
+		ratePerThread = requestsPerSPerTCPThread
+	}
+	threadCount := math.Ceil(options.Workload.GetPeakRate() / ratePerThread)
+	if threadCount > minPinnedLoopCount/2 {
+		return max(threadCount, minPinnedLoopCount)
+	}
+	return threadCount
+}
+
 func (options *Options) makePlan() (plan, error) {
 	maxClientsPerProcess, err := worker.GetMaxClientCount()
 	if err != nil {
 		return plan{}, err
 	}
 	clientCount := options.Workload.Clients.Count
-	neededThreadCount := math.Ceil(options.Workload.GetPeakRate() / requestsPerSPerThread)
-	if options.FindMaxRate || slices.ContainsFunc(options.Workload.Phases, hasSimultaneousArrivals) {
-		neededThreadCount = math.Inf(1)
-	}
+	neededThreadCount := options.estimateThreadCount()
 	threadCount := max(1, int(min(neededThreadCount, float64(transport.GetCoreCount())*maxThreadsPerCore, float64(clientCount/minClientsPerThread))))
 
 	p := plan{workerCount: options.WorkerCount}

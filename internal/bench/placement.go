@@ -13,6 +13,9 @@ const (
 	// execution and log are then all busy (journal/141-overload.md).
 	stagedRate     = 1_000_000
 	stagedCPUCount = 4
+	// Each replica gets CPUs of its own if it can have minOwnCPUCount, and the coordinator and the consumers
+	// coordinatorCPUCount.
+	minOwnCPUCount, coordinatorCPUCount = 3, 3
 	// minPinnedLoopCount is the number of generator threads from which the loops get their own CPUs.
 	// Below it most CPUs are idle, and two benchmarks on one machine would compete for the same ones.
 	minPinnedLoopCount = 8
@@ -24,7 +27,7 @@ const (
 type placement struct {
 	nodeCPUs   map[config.NodeID][]int
 	workerCPUs map[int][]int
-	// sharedCPUs are those of the replicas and the coordinator.
+	// sharedCPUs are those of the coordinator, the consumers and the replicas that have none of their own.
 	sharedCPUs []int
 }
 
@@ -60,8 +63,13 @@ func assignCPUs(allCPUs []int, p plan, replicaCount int, peakRate float64) place
 	if len(cpus) < minReplicaCPUCount || peakRate > stagedRate && len(cpus) < replicaCount*stagedCPUCount {
 		cpus = allCPUs
 	}
+	ownCPUCount := (len(cpus) - coordinatorCPUCount) / replicaCount
+	hasOwnCPUs := len(cpus) < len(allCPUs) && ownCPUCount >= minOwnCPUCount && peakRate <= stagedRate
 	for index := range replicaCount {
 		result.nodeCPUs[config.NewReplicaID(index)] = cpus
+		if hasOwnCPUs {
+			result.nodeCPUs[config.NewReplicaID(index)] = takeCPUs(ownCPUCount)
+		}
 	}
 	result.sharedCPUs = cpus
 	return result

@@ -18,6 +18,7 @@ func TestAssignCPUs(t *testing.T) {
 		peakRate                                float64
 		expectedReplicaCPUs                     []int
 	}{
+		{"each replica has its own CPUs", 10, 10, 3, 400_000, []int{20, 21, 22}},
 		{"replicas share the remaining CPUs", 12, 12, 6, 400_000, cpus[24:]},
 		{"too few CPUs remain", 13, 16, 3, 400_000, cpus},
 		{"too few remain for the rate", 12, 12, 3, 2_000_000, cpus},
