@@ -166,6 +166,9 @@ func TestOffsetsSurviveRestartsAndRecycling(t *testing.T) {
 			f.commitPrepares(20)
 			f.flushChanges()
 			for round := 0; round < 80 || f.feed.GetOldestOp() == 1; round++ {
+				if round == 400 {
+					t.Fatalf("op 1 is still retained after %d rounds, expected it to be recycled", round)
+				}
 				f.commitPrepares(1 + random.IntN(8))
 				switch random.IntN(4) {
 				case 0:

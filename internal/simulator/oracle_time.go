@@ -18,33 +18,47 @@ const (
 type timeOracle struct {
 	// leads holds, for each prepare, its logged time minus the true time of its creation.
 	leads map[wire.Checksum]time.Duration
+	// calendarOffsets holds the offset of each prepare.
+	calendarOffsets map[wire.Checksum]wire.CalendarOffset
 	// minLead is the lowest lead of a committed op, and maxViewLead the highest of one in view.
 	minLead, maxViewLead time.Duration
 	view                 uint64
 	// hadCommonClockError says that a majority of the wall clocks has been wrong.
 	hadCommonClockError bool
+	// hasAdoptedCommonError says that a prepare may have taken its time from those clocks since.
+	hasAdoptedCommonError bool
 }
 
 // recordPrepare takes a prepare that is created at the simulated time now.
 func (o *timeOracle) recordPrepare(prepare *wire.Prepare, now time.Duration) {
 	if o.leads == nil {
-		o.leads = map[wire.Checksum]time.Duration{}
+		o.leads, o.calendarOffsets = map[wire.Checksum]time.Duration{}, map[wire.Checksum]wire.CalendarOffset{}
 	}
-	o.leads[prepare.Checksum] = time.Duration(prepare.Timestamp) - startWallTime - now
-	if o.hadCommonClockError {
+	trueTime := startWallTime + now
+	lead := time.Duration(prepare.Timestamp) - trueTime
+	o.leads[prepare.Checksum], o.calendarOffsets[prepare.Checksum] = lead, prepare.CalendarOffset
+	// Only the first op and a change of the offset take the time from the wall clocks.
+	if o.hadCommonClockError && (prepare.Op == 1 || prepare.CalendarOffset != o.calendarOffsets[prepare.Parent]) {
+		o.hasAdoptedCommonError = true
+	}
+	if o.hasAdoptedCommonError {
 		return
 	}
-	// Each op may add a nanosecond to keep the timestamps increasing, and a correction is rounded to seconds.
+	// Each op may add a nanosecond to keep the timestamps increasing.
 	maxLead := maxClockError + time.Duration(prepare.Op)
-	if prepare.CalendarOffset != 0 {
-		maxLead += time.Second / 2
+	if lead > maxLead {
+		failf("op %d has a timestamp %v ahead of the true time, which no majority of clocks has set", prepare.Op, lead)
 	}
-	lead := time.Duration(prepare.GetCalendarTime()) - startWallTime - now
-	if lead < -wrongClockOffset-time.Hour {
+	if prepare.CalendarOffset != 0 {
+		maxLead += time.Second / 2 // The offset is rounded to seconds.
+	}
+	calendarLead := time.Duration(prepare.GetCalendarTime()) - trueTime
+	if calendarLead < -wrongClockOffset-time.Hour {
 		failf("op %d has calendar time %d, which comes from no clock", prepare.Op, prepare.GetCalendarTime())
 	}
-	if lead > maxLead {
-		failf("op %d is %v ahead of the true time, although a majority of the clocks is right", prepare.Op, lead)
+	if calendarLead > maxLead {
+		failf("op %d has a calendar time %v ahead of the true time, which no majority of clocks has set",
+			prepare.Op, calendarLead)
 	}
 }
 

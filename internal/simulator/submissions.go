@@ -2,11 +2,17 @@ package simulator
 
 import (
 	"bytes"
+	"errors"
 	"strconv"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/eventview"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 )
+
+// minAbortAge is below the gateway's 15 s, which count from the first batch of the pack.
+const minAbortAge = 10 * time.Second
 
 // requestKey is the Session and Sequence of a keyed batch.
 type requestKey [2]uint64
@@ -22,16 +28,27 @@ func (s *simulation) submitKeyedRequest() {
 		s.keyedBatches = append(s.keyedBatches, batch)
 		history.keyedRequests[requestKey{batch.Session, batch.Sequence}] = &requestRecord{events: batch.Events}
 	}
-	batch, gateway := s.keyedBatches[index], drawOneOf(s.random, s.gateways...)
-	gateway.dispatch(func() {
+	batch, node := s.keyedBatches[index], drawOneOf(s.random, s.gateways...)
+	node.dispatch(func() {
 		// A gateway that is overloaded or has no primary refuses the batch.
-		_ = gateway.core.Submit(s.now, batch, func(reply multibatch.Reply, err error) {
-			if err == nil { // Otherwise the gateway has given up, and the outcome is unknown.
-				history.checkKeyedReply(&batch, &reply)
+		submitTime := s.now
+		_ = node.core.Submit(s.now, batch, func(reply multibatch.Reply, err error) {
+			if err != nil {
+				checkAbortedSubmission(err, s.now-submitTime)
+				return
 			}
+			history.checkKeyedReply(&batch, &reply)
 		})
-		gateway.poll()
+		node.poll()
 	})
+}
+
+// checkAbortedSubmission allows a refusal at any age, and an unknown outcome only after minAbortAge.
+func checkAbortedSubmission(err error, age time.Duration) {
+	isLateAbort := errors.Is(err, gateway.ErrAborted) && age >= minAbortAge
+	if !isLateAbort && !errors.Is(err, gateway.ErrNotAccepted) {
+		failf("a keyed write fails after %v with %q, expected a refusal, or an abort after %v", age, err, minAbortAge)
+	}
 }
 
 // checkKeyedRequest checks one logged copy. No key expires within a run.

@@ -208,7 +208,11 @@ func (d *crashDriver) checkArchive(oldestOp uint64) {
 		if !d.mayHaveCorruptOldOps || !errors.Is(err, ErrCorrupt) {
 			require.NoError(d.t, err)
 		}
-		if file.LastOp > d.committedOp || !slices.Equal(getHeaders(prepares), getHeaders(d.state.log[file.FirstOp-1:][:len(prepares)])) {
+		lastOp := file.LastOp
+		if err != nil {
+			lastOp = file.FirstOp + uint64(len(prepares)) - 1 // The prepares before the corruption.
+		}
+		if file.LastOp > d.committedOp || !slices.Equal(getHeaders(prepares), getHeaders(d.state.log[file.FirstOp-1:lastOp])) {
 			d.t.Fatalf("archive file %s does not hold the committed ops", file.GetName())
 		}
 		if file.FirstOp <= nextOp {
