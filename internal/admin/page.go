@@ -79,8 +79,11 @@ func (h *Handler) readShow(ctx context.Context, show uint32) (report *showReport
 	}
 	for section := range len(results) / eventsPerSection {
 		sectionResults := results[section*eventsPerSection:]
-		if sectionResults[0].Status != reservation.StatusOK {
+		if sectionResults[0].Status == reservation.StatusSectionNotFound {
 			continue
+		}
+		if status := sectionResults[0].Status; status != reservation.StatusOK {
+			return nil, fmt.Errorf("the lookup of section %d of show %d has status %s", section, show, status)
 		}
 		name := fmt.Sprintf("Section %d", section)
 		if sectionResults[1].Status == reservation.StatusOK {
