@@ -57,6 +57,8 @@ func TestErrorNamesTheBadValue(t *testing.T) {
 		{content: "retention_bytes = 5\n" + minimalFile, expectedError: "retention_bytes is 5, expected at least 1MiB"},
 		{content: minimalFile + "[limits]\nsession_idle_timeout = \"soon\"", expectedError: `"soon" is not a duration`},
 		{content: minimalFile + "[limits]\nsession_idle_timeout = 60", expectedError: "session_idle_timeout"},
+		{content: minimalFile + "[gateway]\nfill_delay = 5", expectedError: "fill_delay is 5: the duration has no unit"},
+		{content: minimalFile, override: "gateway.fill_delay=5_000", expectedError: "the duration has no unit"},
 		{content: minimalFile + "[limits]\nmax_session_count = \"many\"", expectedError: "limits.max_session_count"},
 		{content: "", expectedError: "the number of replicas is 0, expected 3 to 6"},
 		{content: replaceText("0123456789abcdef", ""), expectedError: "is not a cluster ID"},

@@ -54,6 +54,9 @@ func Parse(content []byte, overrides ...string) (*Cluster, error) {
 	if err := DecodeStrict(content, cluster); err != nil {
 		return nil, err
 	}
+	if err := checkDurationUnits(content); err != nil {
+		return nil, err
+	}
 	if err := cluster.ApplyOverrides(overrides); err != nil {
 		return nil, err
 	}
@@ -80,8 +83,8 @@ func (c *Cluster) ApplyOverrides(overrides []string) error {
 		if strings.HasPrefix(value, "~/") {
 			return fmt.Errorf("override %q: the shell has not expanded ~; write the full path", override)
 		}
-		if number, err := strconv.Atoi(value); err == nil && number != 0 && isDurationKey(key) {
-			return fmt.Errorf("override %q: the duration has no unit, expected a value such as 250ms", override)
+		if err := checkDurationUnits([]byte(override)); err != nil {
+			return fmt.Errorf("override %q: %w", override, err)
 		}
 		if !strings.Contains(value, "\n") && DecodeStrict([]byte(key+"="+value), c) == nil {
 			continue
@@ -93,7 +96,24 @@ func (c *Cluster) ApplyOverrides(overrides []string) error {
 	return nil
 }
 
-// isDurationKey reports whether key takes a duration. The decoder would read a bare integer as nanoseconds.
+// checkDurationUnits rejects a duration that is a bare integer other than 0, which the decoder reads as nanoseconds.
+// Only tables have durations. Invalid TOML is left to DecodeStrict.
+func checkDurationUnits(content []byte) error {
+	var document map[string]any
+	_ = toml.Unmarshal(TrimByteOrderMark(content), &document)
+	for tableName, value := range document {
+		table, _ := value.(map[string]any)
+		for name, value := range table {
+			key := tableName + "." + name
+			if number, _ := value.(int64); number != 0 && isDurationKey(key) {
+				return fmt.Errorf("%s is %d: the duration has no unit, expected a value such as \"250ms\"", key, number)
+			}
+		}
+	}
+	return nil
+}
+
+// isDurationKey reports whether key takes a duration.
 func isDurationKey(key string) bool {
 	accepts := func(value string) bool { return DecodeStrict([]byte(key+"="+value), NewDefault()) == nil }
 	return accepts(`"1s"`) && accepts("1")

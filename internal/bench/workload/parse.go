@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/palomar-seats/packlog/internal/config"
 )
 
 // The profiles with a defined meaning. A workload file may use other names too.
@@ -76,6 +78,7 @@ func Parse(data []byte, profile string) (*Workload, error) {
 }
 
 func parseDocument(data []byte) (map[string]any, error) {
+	data = config.TrimByteOrderMark(data)
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
 	var document any
@@ -93,7 +96,32 @@ func parseDocument(data []byte) (map[string]any, error) {
 	if !ok {
 		return nil, errors.New("the top-level JSON value must be an object")
 	}
-	return object, nil
+	return object, checkUniqueKeys(json.NewDecoder(bytes.NewReader(data)), "")
+}
+
+// checkUniqueKeys reads the valid JSON value at path, and rejects a repeated key, of which Decode keeps the last value.
+func checkUniqueKeys(decoder *json.Decoder, path string) error {
+	token, err := decoder.Token()
+	if _, isContainer := token.(json.Delim); !isContainer {
+		return err
+	}
+	seenPaths := map[string]bool{}
+	for index := 0; decoder.More(); index++ {
+		elementPath := fmt.Sprintf("%s[%d]", path, index)
+		if token == json.Delim('{') {
+			key, _ := decoder.Token()
+			elementPath = strings.TrimPrefix(fmt.Sprint(path, ".", key), ".")
+		}
+		if seenPaths[elementPath] {
+			return fmt.Errorf("%s appears twice, expected each key at most once", elementPath)
+		}
+		seenPaths[elementPath] = true
+		if err := checkUniqueKeys(decoder, elementPath); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.Token()
+	return err
 }
 
 // inheritTraffic replaces each phase's traffic overrides with the complete traffic of that phase.

@@ -101,12 +101,19 @@ func TestErrorNamesTheField(t *testing.T) {
 		{`"stall_ms"`, `"catch_up_s"`, "pass_criteria[0] needs a target"},
 		{`"phase": "first"`, `"phase": "third"`, `pass_criteria[0].phase "third"`},
 		{`"phase": "first"`, `"interval_s": [2, 1]`, "pass_criteria[0].interval_s"},
+		{`"max": 5}]`, `"max": 5, "max": 6}]`, "].max appears twice"},
 		{`"max": 5}]`, `"max": 5},]`, "invalid JSON on line 19"},
 	} {
 		_, err := Parse([]byte(strings.Replace(testDocument, test.original, test.replacement, 1)), ProfileSingleMachine)
 		if err == nil || !strings.Contains(err.Error(), test.expectedText) {
 			t.Errorf("%s gave error %v, expected one with %s", test.replacement, err, test.expectedText)
 		}
+	}
+}
+
+func TestWorkloadMayStartWithAByteOrderMark(t *testing.T) {
+	if _, err := Parse([]byte("\ufeff"+testDocument), ProfileSingleMachine); err != nil {
+		t.Fatal(err)
 	}
 }
 
