@@ -45,6 +45,10 @@ func TestReplyFromBeforeThePrimaryRestartedDoesNotCount(t *testing.T) {
 	primary.start()                   // It has not synced the op, and now answers without it.
 	c.advance(10)
 	c.expectStatus(a.index, wire.StatusRecovering)
+	// The held bulk messages alone would keep A recovering, so the status does not show which replies count.
+	if a.poll.replies[b.index] != nil {
+		t.Fatal("A counts the reply that B sent before the primary restarted")
+	}
 	c.expectConvergence()
 }
 
