@@ -14,9 +14,10 @@ func (s sectionStatuses) Submit(_ context.Context, events ...reservation.Event) 
 	results := make([]reservation.Result, len(events))
 	for index, event := range events {
 		results[index].Status = reservation.StatusOK
-		if event.Operation == reservation.OperationLookupAvailability {
+		switch event.Operation {
+		case reservation.OperationLookupAvailability:
 			results[index].Status = s[event.Section]
-		} else if event.Operation == reservation.OperationLookupShow {
+		case reservation.OperationLookupShow:
 			results[index] = reservation.Show{SectionIDEnd: uint32(len(s))}.EncodeResult()
 			results[index].Status = reservation.StatusOK
 		}

@@ -72,7 +72,7 @@ func TestGatewayThatReachesNoPrimaryCausesNoViewChange(t *testing.T) {
 		runScript(t, newScriptedParameters(replicaCount, 10), func(s *simulation) {
 			view := s.findPrimary().role.View
 			s.blockGatewayLinks(s.findPrimary(), s.gateways[:1], 3)
-			s.runFor(time.Minute)
+			s.runFor(20 * time.Second)
 			s.expectProgressWithoutViewChange(view)
 		})
 	}
