@@ -19,6 +19,8 @@ type delayMeter struct {
 	input, output time.Duration
 	// inputDrainTime is that of the last poll after which no input was left unread.
 	inputDrainTime time.Duration
+	// markerTime is when the loop has signaled its own eventfd, or 0 unless that event is outstanding.
+	markerTime time.Duration
 	// outputStartTime is when the flush queue ceased to be empty, or 0 while it is empty.
 	outputStartTime time.Duration
 
@@ -44,6 +46,20 @@ func (m *delayMeter) observePoll(now, waitDuration time.Duration, wasInputDraine
 		m.inputDrainTime = previousPollTime
 	}
 	m.input = max(now-m.inputDrainTime-waitDuration, 0)
+}
+
+// sendMarker follows a poll that has left events unreported. The kernel reports events in order, so all input
+// from before the marker has been read when it arrives. Otherwise the input delay of a saturated loop
+// would be the duration of the saturation.
+func (m *delayMeter) sendMarker(now time.Duration, wakeFD int) {
+	if m.markerTime == 0 {
+		m.markerTime = now
+		signalEventFD(wakeFD)
+	}
+}
+
+func (m *delayMeter) observeMarker() {
+	m.inputDrainTime, m.markerTime = max(m.inputDrainTime, m.markerTime), 0
 }
 
 func (m *delayMeter) observeFlush(startTime time.Duration, isDrained bool) {

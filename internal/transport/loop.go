@@ -264,9 +264,12 @@ func (l *Loop) pollEvents(deadline time.Duration) error {
 	for _, event := range events {
 		if entry := l.table[event.Fd]; entry.owner != nil && entry.generation == event.Pad {
 			entry.owner.handleEvents(event.Events)
+		} else if int(event.Fd) == l.wakeFD {
+			l.delays.observeMarker()
 		}
 	}
 	if l.poller.isSaturated {
+		l.delays.sendMarker(l.now, l.wakeFD)
 		l.queuePriorityReads()
 	}
 	return err
