@@ -65,7 +65,6 @@ func closeIfRevoked(conn *transport.Conn, nodeCredentials *credentials.Node) {
 }
 
 func (l *gatewayLink) HandleOpen(conn *transport.Conn) {
-	conn.PrioritizeInput()
 	l.owner.core.AddReplicaLink(l.owner.loop.GetTime(), l.replicaIndex, conn)
 }
 

@@ -39,21 +39,6 @@ func (c *Conn) ResumeReading() {
 	}
 }
 
-// PrioritizeInput makes every iteration read this open TCP connection, also while more sockets are ready than
-// one poll returns. The kernel reports them in order, so its input would wait for that of all others.
-func (c *Conn) PrioritizeInput() {
-	c.loop.priorityConns = append(slices.DeleteFunc(c.loop.priorityConns, (*Conn).isClosed), c)
-}
-
-func (c *Conn) isClosed() bool { return c.state == stateClosed }
-
-func (l *Loop) queuePriorityReads() {
-	for _, conn := range l.priorityConns {
-		conn.isReadable = true
-		conn.queueRead()
-	}
-}
-
 func (c *Conn) queueRead() {
 	if !c.isReadQueued {
 		c.isReadQueued = true

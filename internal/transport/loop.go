@@ -113,8 +113,6 @@ type Loop struct {
 	inputCount    int
 	closeQueue    workQueue[*Conn]
 	delayedWrites []delayedWrite
-	// priorityConns holds the connections of Conn.PrioritizeInput. Each call removes the closed ones.
-	priorityConns []*Conn
 	// resolving holds dialed connections that have no descriptor yet.
 	resolving map[*Conn]struct{}
 
@@ -270,7 +268,6 @@ func (l *Loop) pollEvents(deadline time.Duration) error {
 	}
 	if l.poller.isSaturated {
 		l.delays.sendMarker(l.now, l.wakeFD)
-		l.queuePriorityReads()
 	}
 	return err
 }

@@ -377,34 +377,3 @@ func TestBusyLoopKeepsNoStandingQueueOfOutput(t *testing.T) {
 		t.Fatalf("%d connections wait for a flush after 10 iterations, expected 0", backlog)
 	}
 }
-
-func TestPrioritizedInputOvertakesABacklog(t *testing.T) {
-	const connectionCount = 2*maxEventsPerWait + 1
-	loop, handler, opened := startLoop(t), newTestHandler(), make(chan *Conn, 1)
-	readOrder := make(chan *Conn, connectionCount)
-	handler.onOpen = func(conn *Conn) { opened <- conn }
-	handler.onData = func(conn *Conn, data []byte) int {
-		readOrder <- conn
-		return len(data)
-	}
-	address := startListener(t, loop, ListenOptions{}, handler)
-	var clients []net.Conn
-	var last *Conn
-	for range connectionCount {
-		clients = append(clients, dialBlocking(t, address, nil))
-		last = receiveValue(t, opened)
-	}
-	runOnLoop(t, loop, func() {
-		last.PrioritizeInput()
-		for _, client := range clients {
-			_, _ = client.Write([]byte{1})
-		}
-		_, _ = unix.Poll([]unix.PollFd{{Fd: last.fd, Events: unix.POLLIN}}, int(testTimeout.Milliseconds()))
-	})
-	for range maxEventsPerWait + 1 {
-		if receiveValue(t, readOrder) == last {
-			return
-		}
-	}
-	t.Fatalf("the prioritized connection is not among the first %d reads", maxEventsPerWait+1)
-}
