@@ -139,6 +139,20 @@ func TestUniformSlowdownCausesNoViewChange(t *testing.T) {
 	})
 }
 
+func TestUniformlySlowDisksOfAnIdleClusterCauseNoViewChange(t *testing.T) {
+	runSlowNodeScript(t, func(s *simulation) {
+		view := s.findPrimary().role.View
+		for round := range 16 {
+			for _, node := range s.replicas {
+				node.setSlowdown(slowdown{syncDelay: time.Duration(1-round/4%2) * 60 * time.Millisecond})
+			}
+			s.waitForProgress()
+			s.runFor(500*time.Millisecond + s.drawDelay(50*time.Millisecond))
+		}
+		s.expectProgressWithoutViewChange(view)
+	})
+}
+
 func TestSlowMajorityCausesNoFlapping(t *testing.T) {
 	runSlowNodeScript(t, func(s *simulation) {
 		primary := s.findPrimary()

@@ -80,9 +80,15 @@ func (r *Replica) measureLatency() {
 	if !latency.syncs.hasSample && r.log.isWriting {
 		latency.syncs.observe(now - latency.writeStartTime)
 	}
+	hasWritten := latency.syncs.hasSample
 	latency.syncs.finishPeriod()
-	latency.estimate = r.measureMajorityRoundTrip() + latency.pauses.value/pauseDivisor + latency.syncs.value/syncDivisor
-	r.compareWithBackups()
+	withoutDisk := r.measureMajorityRoundTrip() + latency.pauses.value/pauseDivisor
+	latency.estimate = withoutDisk + latency.syncs.value/syncDivisor
+	if hasWritten {
+		r.compareWithBackups(latency.estimate)
+	} else {
+		r.compareWithBackups(withoutDisk) // Without writes, the backups cannot report a slow disk that they share.
+	}
 }
 
 // measureMajorityRoundTrip returns the round trip to the farthest peer of the nearest majority. Without

@@ -79,12 +79,12 @@ func (r *Replica) hasReplacedSlowPrimary() bool {
 }
 
 // compareWithBackups runs at the end of each sample period.
-func (r *Replica) compareWithBackups() {
+func (r *Replica) compareWithBackups(latency time.Duration) {
 	if !r.IsServing() {
 		return
 	}
 	primary, candidates := &r.primary, r.findCandidates()
-	isSlow := candidates.mask != 0 && isClearlySlower(r.latency.estimate, candidates.lowestLatency)
+	isSlow := candidates.mask != 0 && isClearlySlower(latency, candidates.lowestLatency)
 	if tenure := r.tick - primary.startTick; !isSlow && tenure >= probationTicks || tenure >= maxProbationTicks {
 		primary.isOnProbation = false
 	}
