@@ -40,6 +40,7 @@ type Client struct {
 	group      *clientcore.Group
 	session    *clientcore.Session
 	connection *connection
+	standby    *connection       // It is nil or closed while the session has no standby connection.
 	queue      fifo.Queue[*Call] // The calls that wait for space in the session's window.
 	// inFlight holds the calls that the session has accepted, by sequence modulo its length.
 	inFlight [wire.ClientMaxInFlight]*Call
@@ -63,8 +64,8 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	group, err := clientcore.NewGroup(clientcore.Config{
-		GatewayCount: len(config.Addresses), ClusterID: config.ClusterID, Token: []byte(config.Token),
-		Transport: config.Transport,
+		Addresses: config.Addresses, ClusterID: config.ClusterID, Token: []byte(config.Token),
+		Transport: config.Transport, LearnsGateways: config.canLearnGateways(),
 	}, mathrand.Uint64())
 	if err != nil {
 		return nil, err
@@ -155,6 +156,9 @@ func (c *Client) openSession(gatewayIndex int) {
 	var secret [16]byte
 	_, _ = rand.Read(secret[:]) // crypto/rand.Read never fails.
 	c.session = c.group.NewSession((*sessionDriver)(c), secret, gatewayIndex)
+	if !c.config.DisableStandby {
+		c.session.EnableStandby((*sessionDriver)(c))
+	}
 	c.session.Start(c.getTime())
 }
 
@@ -173,6 +177,9 @@ func (c *Client) unlock() {
 	}
 	if c.connection != nil {
 		c.connection.wakeWriter()
+	}
+	if c.standby != nil {
+		c.standby.wakeWriter()
 	}
 	c.mutex.Unlock()
 }

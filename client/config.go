@@ -27,6 +27,13 @@ const (
 type Config struct {
 	// Addresses lists the client addresses (host:port) of the gateways. The client starts at a random one.
 	Addresses []string
+	// DisableDiscovery restricts the client to Addresses. Otherwise it also uses the other gateways that the
+	// cluster lists, provided that the list has the address at which the client has reached the cluster.
+	DisableDiscovery bool
+	// DisableStandby saves the client's second connection, to another gateway. It is off because a slow or
+	// paused gateway then delays requests by seconds; turn it on for a tool that needs one particular gateway
+	// or has too few descriptors (journal/200-hedging.md). It implies DisableDiscovery.
+	DisableStandby bool
 	// CredentialFile is a file written by "packlog init". It supplies TLSConfig and Token.
 	CredentialFile string
 	// TLSConfig enables TLS. It must be nil if CredentialFile is set.
@@ -89,6 +96,11 @@ func (c *Config) normalize() error {
 		return errors.New("a Token needs a TLSConfig, because it must not travel unencrypted")
 	}
 	return nil
+}
+
+// canLearnGateways is false if TLS would verify a learned gateway only against the learned name, or not at all.
+func (c *Config) canLearnGateways() bool {
+	return !c.DisableDiscovery && (c.TLSConfig == nil || c.TLSConfig.ServerName != "" && !c.TLSConfig.InsecureSkipVerify)
 }
 
 // newTCPDialer returns the default of Config.Dial. If DNS is slow, it looks up all of addresses

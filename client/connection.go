@@ -36,15 +36,15 @@ type connection struct {
 	isWriterActive bool
 }
 
-func startConnection(client *Client, address string) *connection {
-	c := &connection{client: client, address: address, usesDatagrams: client.session.ShouldUseDatagrams(), wake: make(chan struct{}, 1)}
+func startConnection(client *Client, address string, usesDatagrams bool) *connection {
+	c := &connection{client: client, address: address, usesDatagrams: usesDatagrams, wake: make(chan struct{}, 1)}
 	c.ctx, c.close = context.WithCancel(context.Background())
 	client.goroutines.Go(func() {
 		err := c.run()
 		if client.config.TLSConfig == nil && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
 			err = fmt.Errorf("%w (the gateway has stopped, or it expects TLS and a credential)", err)
 		}
-		c.callSession(func(session *clientcore.Session) {
+		c.callSession(func(session clientcore.ConnectionEvents) {
 			c.close()
 			session.OnDisconnected(client.getTime(), err)
 		})
@@ -53,11 +53,11 @@ func startConnection(client *Client, address string) *connection {
 }
 
 // callSession runs action under the mutex unless the session has left this connection.
-func (c *connection) callSession(action func(*clientcore.Session)) {
+func (c *connection) callSession(action func(clientcore.ConnectionEvents)) {
 	c.client.mutex.Lock()
 	defer c.client.unlock()
 	if c.ctx.Err() == nil {
-		action(c.client.session)
+		action(c.client.session.GetConnectionEvents(c == c.client.standby))
 	}
 }
 
@@ -100,12 +100,12 @@ func (c *connection) run() error {
 		stream = datagrams
 	}
 	c.client.goroutines.Go(func() { c.writeFrames(stream) })
-	c.callSession(func(session *clientcore.Session) { session.OnConnected(c.client.getTime()) })
+	c.callSession(func(session clientcore.ConnectionEvents) { session.OnConnected(c.client.getTime()) })
 	return c.readFrames(stream)
 }
 
 func (c *connection) isAwaitingInput() (isAwaiting bool) {
-	c.callSession(func(session *clientcore.Session) { isAwaiting = session.IsWaiting() })
+	c.callSession(func(session clientcore.ConnectionEvents) { isAwaiting = session.IsWaiting() })
 	return isAwaiting
 }
 
@@ -115,7 +115,9 @@ func (c *connection) readFrames(stream io.Reader) error {
 		readSize, err := stream.Read(buffer[size:])
 		size += readSize
 		consumed := size
-		c.callSession(func(session *clientcore.Session) { consumed = session.Receive(c.client.getTime(), buffer[:size]) })
+		c.callSession(func(session clientcore.ConnectionEvents) {
+			consumed = session.Receive(c.client.getTime(), buffer[:size])
+		})
 		size = copy(buffer, buffer[consumed:size])
 		if err != nil {
 			return err

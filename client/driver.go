@@ -17,12 +17,22 @@ import (
 type sessionDriver Client
 
 func (d *sessionDriver) Connect(gatewayIndex int) {
-	d.connection = startConnection((*Client)(d), d.config.Addresses[gatewayIndex])
+	d.connection = startConnection((*Client)(d), d.group.GetAddress(gatewayIndex), d.session.ShouldUseDatagrams())
 }
 
 func (d *sessionDriver) Send(frame []byte) { d.connection.queueFrame(frame) }
 
 func (d *sessionDriver) Disconnect() { d.connection.close() }
+
+func (d *sessionDriver) ConnectStandby(gatewayIndex int, shouldUseDatagrams bool) {
+	d.standby = startConnection((*Client)(d), d.group.GetAddress(gatewayIndex), shouldUseDatagrams)
+}
+
+func (d *sessionDriver) SendStandby(frame []byte) { d.standby.queueFrame(frame) }
+
+func (d *sessionDriver) DisconnectStandby() { d.standby.close() }
+
+func (d *sessionDriver) SwapConnections() { d.connection, d.standby = d.standby, d.connection }
 
 func (d *sessionDriver) OnExtraReply(wire.ClientReply) {}
 

@@ -162,6 +162,13 @@ func (options *Options) estimateThreadCount() float64 {
 	return threadCount
 }
 
+// countProcesses returns the number of processes that hold the clients' connections. Standby connections
+// add processes only up to threadCount, since further ones would take the replicas' CPUs.
+func countProcesses(clientCount, connectionsPerProcess, threadCount int) int {
+	countWithStandbys := divideRoundingUp(2*clientCount, connectionsPerProcess)
+	return max(divideRoundingUp(clientCount, connectionsPerProcess), min(countWithStandbys, threadCount))
+}
+
 func (options *Options) makePlan() (plan, error) {
 	maxClientsPerProcess, err := worker.GetMaxClientCount()
 	if err != nil {
@@ -174,12 +181,16 @@ func (options *Options) makePlan() (plan, error) {
 	p := plan{workerCount: options.WorkerCount}
 	if p.workerCount == 0 {
 		// The margin covers the rounding of the clients per thread.
-		p.workerCount = divideRoundingUp(clientCount, max(1, maxClientsPerProcess-maxClientsPerProcess/64))
+		p.workerCount = countProcesses(clientCount, max(1, maxClientsPerProcess-maxClientsPerProcess/64), threadCount)
 		p.workerCount = roundUpProcessCount(p.workerCount, threadCount)
 	}
 	p.threadsPerWorker = divideRoundingUp(cmp.Or(options.ThreadCount, threadCount), p.workerCount)
 
-	p.gatewayCount = divideRoundingUp(clientCount, int(float64(maxClientsPerProcess)*gatewayFillFraction))
+	clientsPerGateway := int(float64(maxClientsPerProcess) * gatewayFillFraction)
+	p.gatewayCount = divideRoundingUp(clientCount, clientsPerGateway)
+	if options.Transport == clientcore.TransportTCP { // A datagram connection needs no descriptor in a gateway.
+		p.gatewayCount = countProcesses(clientCount, clientsPerGateway, threadCount)
+	}
 	// The clients of the gateways that fail must fit the others.
 	if failingCount := options.Workload.CountFailingGateways(); failingCount > 0 || options.HasRandomFaults {
 		p.gatewayCount = max(p.gatewayCount+max(failingCount, 1), options.Workload.GetMinimumGatewayCount())

@@ -12,8 +12,13 @@ import (
 
 // Config holds the settings of a Group. A zero duration selects the default given in its comment.
 type Config struct {
-	// GatewayCount is the number of gateways. Driver.Connect receives an index below it.
+	// GatewayCount is the number of configured gateways, which have the first indexes. Addresses, if
+	// not empty, names them and replaces GatewayCount.
 	GatewayCount int
+	Addresses    []string
+	// LearnsGateways adds the gateways that the cluster lists to Addresses. The driver must verify a learned
+	// gateway as strictly as a configured one, whatever its address.
+	LearnsGateways bool
 	// ClusterID is the expected cluster. If it is all zero, any cluster is accepted.
 	ClusterID [16]byte
 	// Token is the credential that every hello carries.
@@ -42,18 +47,23 @@ type Config struct {
 	RetryTimeout time.Duration
 	// GapDelay is the delay before a resend after a committed "not applied yet" status. Default 2 ms.
 	GapDelay time.Duration
+	// StandbyInterval scales the times at which a standby connection is opened, checked and replaced.
+	// Default 10 s.
+	StandbyInterval time.Duration
 }
 
-// Group holds what the sessions of one thread share: settings, randomness and a frame buffer.
+// Group holds what the sessions of one thread share: settings, gateways, randomness and a frame buffer.
 // A Group and its sessions are not safe for concurrent use.
 type Group struct {
-	config Config
-	random *rand.Rand
-	frame  []byte
+	config    Config
+	random    *rand.Rand
+	frame     []byte
+	directory directory
 }
 
 // NewGroup validates config and returns a Group that draws its jitter from seed.
 func NewGroup(config Config, seed uint64) (*Group, error) {
+	config.GatewayCount = cmp.Or(len(config.Addresses), config.GatewayCount)
 	if config.GatewayCount < 1 {
 		return nil, errors.New("no gateway address is configured")
 	}
@@ -76,13 +86,14 @@ func NewGroup(config Config, seed uint64) (*Group, error) {
 		{"PrimaryOutageTimeout", &config.PrimaryOutageTimeout, 1500 * time.Millisecond},
 		{"RetryTimeout", &config.RetryTimeout, 5 * time.Second},
 		{"GapDelay", &config.GapDelay, 2 * time.Millisecond},
+		{"StandbyInterval", &config.StandbyInterval, 10 * time.Second},
 	} {
 		if *setting.value < 0 || *setting.value > maxConfiguredDuration {
 			return nil, fmt.Errorf("%s is %v, expected 0 to %v", setting.name, *setting.value, maxConfiguredDuration)
 		}
 		*setting.value = cmp.Or(*setting.value, setting.defaultValue)
 	}
-	return &Group{config: config, random: rand.New(rand.NewPCG(seed, 0))}, nil
+	return &Group{config: config, random: rand.New(rand.NewPCG(seed, 0)), directory: newDirectory(&config)}, nil
 }
 
 // maxConfiguredDuration keeps every backoff multiple far from overflow.

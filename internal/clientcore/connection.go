@@ -20,14 +20,23 @@ func (s *Session) OnConnected(now time.Duration) {
 	}
 	s.state = StateHandshaking
 	s.silenceTime, s.stateDeadline = now, now+s.getConnectTimeout()
+	s.send(wire.AppendClientHello(s.getFrameBuffer(), s.buildHello(false)))
+}
+
+func (s *Session) buildHello(isStandby bool) wire.ClientHello {
 	config := &s.group.config
-	s.send(wire.AppendClientHello(s.getFrameBuffer(), wire.ClientHello{
+	hello := wire.ClientHello{
 		ClusterID: config.ClusterID, Session: s.id, Secret: s.secret, Token: config.Token,
-	}))
+		AcceptsGateways: s.standby.driver != nil, IsStandby: isStandby,
+	}
+	if isStandby || s.group.isLearned(s.gatewayIndex) {
+		hello.ClusterID = s.group.directory.clusterID
+	}
+	return hello
 }
 
 // OnDisconnected reports that the connection or the attempt has failed and is closed.
-// The session tries another gateway after a random delay.
+// The session continues on its standby connection, or tries another gateway after a random delay.
 func (s *Session) OnDisconnected(now time.Duration, reason error) {
 	if s.state == StateDisconnected || s.state == StateFinished {
 		return
@@ -38,18 +47,29 @@ func (s *Session) OnDisconnected(now time.Duration, reason error) {
 		s.connect(now)
 		return
 	}
-	config := &s.group.config
-	step := 1
-	if s.failureCount == 0 && config.GatewayCount > 2 {
-		// The clients of a failed gateway spread over all others; later attempts visit each in turn.
-		step += s.group.random.IntN(config.GatewayCount - 1)
+	if s.replaceLostConnection(now) {
+		return
 	}
-	s.gatewayIndex = int32((int(s.gatewayIndex) + step) % config.GatewayCount)
+	config := &s.group.config
+	s.gatewayIndex = s.selectNextGateway()
 	// Trying each gateway once costs no backoff.
 	exponent := max(0, int(s.failureCount)+1-min(config.GatewayCount, maxFailureExponent/2))
 	s.stateDeadline = now + s.group.drawDelay(min(config.ReconnectDelay<<exponent, config.MaxReconnectDelay))
 	incrementUpTo(&s.failureCount, maxFailureExponent)
 	s.driver.OnStateChange(StateDisconnected, reason)
+}
+
+// selectNextGateway spreads the clients of a failed gateway over all others. Later attempts visit each in turn.
+func (s *Session) selectNextGateway() int32 {
+	if s.failureCount == 0 {
+		gatewayIndex := s.group.drawGateway(func(index int32, entry gatewayEntry) bool {
+			return index != s.gatewayIndex && entry.isReachable
+		})
+		if gatewayIndex != noGateway {
+			return gatewayIndex
+		}
+	}
+	return s.group.directory.getNextGateway(s.gatewayIndex)
 }
 
 // ResetConnection drops the connection, even with requests in flight, and at once resumes the
@@ -105,6 +125,8 @@ func (s *Session) handleFrame(now time.Duration, frame wire.ClientFrame) error {
 		return s.handleWelcome(now, frame)
 	case frameType == wire.ClientFramePong:
 		return s.handlePong(now, frame)
+	case frameType == wire.ClientFrameGateways:
+		return s.handleGateways(frame)
 	case frameType == wire.ClientFrameError:
 		return s.handleError(frame)
 	case frameType == wire.ClientFrameClose && s.isClosing && s.window.pendingCount == 0:
@@ -115,22 +137,31 @@ func (s *Session) handleFrame(now time.Duration, frame wire.ClientFrame) error {
 	}
 }
 
-func (s *Session) handleWelcome(now time.Duration, frame wire.ClientFrame) error {
+func (s *Session) parseWelcome(frame wire.ClientFrame) (wire.ClientWelcome, error) {
 	welcome, err := wire.ParseClientWelcome(frame)
-	if err != nil {
+	if err == nil && s.id != 0 && welcome.Session != s.id {
+		err = fmt.Errorf("%w: welcome names session %d, expected %d", wire.ErrClientFrame, welcome.Session, s.id)
+	}
+	return welcome, err
+}
+
+// restartTimeouts begins the timeouts of the requests on a connection that has become active.
+func (s *Session) restartTimeouts(now time.Duration) {
+	s.progressTime, s.outageDeadline, s.hedging.nextProbeTime, s.retryCount = now, 0, 0, 0
+	s.window.restartClocks(now)
+}
+
+func (s *Session) handleWelcome(now time.Duration, frame wire.ClientFrame) error {
+	welcome, err := s.parseWelcome(frame)
+	if err != nil || s.state == StateReady {
 		return err
 	}
-	if s.id != 0 && welcome.Session != s.id {
-		return fmt.Errorf("%w: welcome names session %d, expected %d", wire.ErrClientFrame, welcome.Session, s.id)
-	}
-	if s.state == StateReady {
-		return nil
-	}
-	s.id, s.state = welcome.Session, StateReady
+	s.id, s.state, s.group.directory.clusterID = welcome.Session, StateReady, welcome.ClusterID
 	// The jitter keeps clients that connected together from refreshing together.
 	s.keepAliveInterval = welcome.KeepAliveInterval - s.group.drawDelay(welcome.KeepAliveInterval/4)
-	s.progressTime, s.refreshTime, s.outageDeadline = now, now, 0
-	s.outageCount, s.retryCount = 0, 0
+	s.refreshTime, s.outageCount = now, 0
+	s.restartTimeouts(now)
+	s.scheduleFirstStandby(now)
 	if s.window.pendingCount == 0 {
 		s.failureCount = 0 // Otherwise the first reply resets it.
 	}
@@ -159,10 +190,13 @@ func (s *Session) handlePong(now time.Duration, frame wire.ClientFrame) error {
 		}
 		s.outageDeadline = max(now+timeout, 1)
 	}
-	if now < s.outageDeadline || config.GatewayCount == 1 {
+	if now < s.outageDeadline || s.group.directory.getNextGateway(s.gatewayIndex) == s.gatewayIndex {
 		return nil
 	}
 	incrementUpTo(&s.outageCount, maxOutageExponent)
+	if s.state == StateReady && s.stayThroughOutage(now) {
+		return nil
+	}
 	return ErrNoPrimary
 }
 
@@ -171,7 +205,8 @@ func (s *Session) handleError(frame wire.ClientFrame) error {
 	switch {
 	case err != nil:
 		return err
-	case clientError.Code.IsTransient():
+	case clientError.Code.IsTransient(),
+		clientError.Code == wire.ClientErrorWrongCluster && s.group.isLearned(s.gatewayIndex):
 		return clientError
 	case clientError.Code != wire.ClientErrorSessionExpired:
 		s.finish(clientError)
@@ -185,7 +220,7 @@ func (s *Session) handleError(frame wire.ClientFrame) error {
 
 func (s *Session) connect(now time.Duration) {
 	s.state, s.stateDeadline = StateConnecting, now+s.getConnectTimeout()
-	s.selectTransport(now)
+	s.usesDatagrams, s.standby.isSupported = s.canUseDatagrams(now), false
 	s.driver.Connect(int(s.gatewayIndex))
 }
 

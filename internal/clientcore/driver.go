@@ -77,6 +77,14 @@ type Completion struct {
 	Err error
 }
 
+// ConnectionEvents is the part of a Session to which a driver reports one connection.
+type ConnectionEvents interface {
+	OnConnected(now time.Duration)
+	OnDisconnected(now time.Duration, reason error)
+	Receive(now time.Duration, data []byte) int
+	IsWaiting() bool
+}
+
 // Driver performs the I/O of one Session and receives its notifications.
 //
 // A connection must deliver frames in order and at most once: the proof that a refused request was

@@ -33,7 +33,7 @@ func (s *Session) Submit(now time.Duration, request Request) (uint64, error) {
 		return 0, ErrWindowFull
 	}
 	s.startWaiting(now)
-	sequence := s.window.add(request)
+	sequence := s.window.add(now, request)
 	s.transmit()
 	return sequence, nil
 }
@@ -167,6 +167,7 @@ func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
 		if reply.Sequence >= s.retryEnd {
 			s.retryCount = 0
 		}
+		s.observeLatency(now, now-s.window.getEntry(reply.Sequence).startTime)
 		s.completeRequest(reply)
 	case multibatch.StatusGap, multibatch.StatusBusy, multibatch.StatusMalformed:
 		s.handleRetryStatus(now, reply.Sequence, status)

@@ -4,7 +4,8 @@
 // the monotonic time, and calls Tick when GetNextDeadline has passed. Any call can move that
 // deadline. The session keeps up to 64 requests in order, resends them under their original
 // identity after a refusal, a gap or a reconnection, verifies each reply against its request, and
-// allocates nothing per request.
+// allocates nothing per request. With a StandbyDriver it keeps a connection to a second gateway, and
+// moves there when that gateway is clearly faster.
 package clientcore
 
 import (
@@ -41,6 +42,10 @@ type Session struct {
 	outageDeadline time.Duration
 	// fallbackEndTime is when TransportAuto tries UDP again.
 	fallbackEndTime time.Duration
+	// standbyDeadline is when the standby connection is opened, checked or given up.
+	standbyDeadline time.Duration
+	hedging         hedging
+	standby         standby
 
 	secret       [16]byte
 	gatewayIndex int32
@@ -60,13 +65,20 @@ type Session struct {
 }
 
 // NewSession returns a session that registers under secret, which must be random and never reused.
-// It first tries gatewayIndex (modulo the gateway count). Start begins the connection.
+// It first tries gatewayIndex (modulo the number of known gateways). Start begins the connection.
 func (g *Group) NewSession(driver Driver, secret [16]byte, gatewayIndex int) *Session {
+	firstIndex := int32(gatewayIndex % len(g.directory.entries))
 	return &Session{
 		group: g, driver: driver, secret: secret,
-		gatewayIndex:  int32(gatewayIndex % g.config.GatewayCount),
+		gatewayIndex:  firstIndex,
 		window:        newWindow(),
 		stateDeadline: NoDeadline,
+
+		standbyDeadline: NoDeadline,
+		standby: standby{
+			gatewayIndex: noGateway, preferredIndex: firstIndex,
+			knownGatewayCount: max(int32(g.config.GatewayCount), firstIndex+1),
+		},
 	}
 }
 
@@ -103,7 +115,7 @@ func (s *Session) GetNextDeadline() time.Duration {
 	case StateFinished:
 		return NoDeadline
 	case StateReady:
-		return min(deadline, s.getLivenessDeadline(), s.getResendDeadline())
+		return min(deadline, s.getLivenessDeadline(), s.getResendDeadline(), s.getProbeDeadline(), s.standbyDeadline)
 	case StateHandshaking:
 		return min(deadline, s.getLivenessDeadline(), s.stateDeadline)
 	default:
@@ -128,6 +140,12 @@ func (s *Session) Tick(now time.Duration) {
 	case StateReady:
 		if now >= s.getResendDeadline() {
 			s.resend(now)
+		}
+		if now >= s.standbyDeadline {
+			s.maintainStandby(now)
+		}
+		if now >= s.getProbeDeadline() {
+			s.probeForLateRequest(now)
 		}
 	case StateFinished:
 	}
@@ -159,6 +177,7 @@ func (s *Session) finish(reason error) {
 	if s.state != StateDisconnected {
 		s.driver.Disconnect()
 	}
+	s.closeStandby()
 	s.connectionNumber++
 	s.state = StateFinished
 	for s.window.pendingCount > 0 {

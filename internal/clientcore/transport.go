@@ -29,13 +29,15 @@ func (t Transport) IsValid() bool {
 // ShouldUseDatagrams tells Driver.Connect the protocol of the connection that it starts.
 func (s *Session) ShouldUseDatagrams() bool { return s.usesDatagrams }
 
-func (s *Session) selectTransport(now time.Duration) {
+func (s *Session) canUseDatagrams(now time.Duration) bool {
 	transport := s.group.config.Transport
-	s.usesDatagrams = transport == TransportUDP || transport == TransportAuto && now >= s.fallbackEndTime
+	return transport == TransportUDP || transport == TransportAuto && now >= s.fallbackEndTime
 }
 
 // IsFallback reports whether OnDisconnected with reason reconnects at once to the same gateway, over
 // TCP, instead of reporting a failure.
-func (s *Session) IsFallback(reason error) bool {
-	return s.usesDatagrams && s.group.config.Transport == TransportAuto && errors.Is(reason, datagram.ErrUseTCP)
+func (s *Session) IsFallback(reason error) bool { return s.isFallback(s.usesDatagrams, reason) }
+
+func (s *Session) isFallback(usesDatagrams bool, reason error) bool {
+	return usesDatagrams && s.group.config.Transport == TransportAuto && errors.Is(reason, datagram.ErrUseTCP)
 }

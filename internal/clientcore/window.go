@@ -16,7 +16,9 @@ type entry struct {
 	events   []byte
 	tag      uint64
 	deadline time.Duration
-	state    entryState
+	// startTime is when the request was submitted, or when the current connection became active.
+	startTime time.Duration
+	state     entryState
 	// hasEarlierCopy is set once a copy other than the one that the cursor accounts for may exist.
 	hasEarlierCopy bool
 	// unansweredCopyCount counts the copies whose reply is still expected on this connection.
@@ -35,7 +37,9 @@ type window struct {
 	serialEnd uint64
 	// earliestDeadline is a lower bound of the deadlines of the pending requests.
 	earliestDeadline time.Duration
-	pendingCount     int32
+	// lowestStartTime is the startTime of lowest, so that timers need not load its entry.
+	lowestStartTime time.Duration
+	pendingCount    int32
 }
 
 func newWindow() window {
@@ -51,7 +55,7 @@ func (w *window) isPending(sequence uint64) bool {
 }
 
 // add appends a request and returns its sequence.
-func (w *window) add(request Request) uint64 {
+func (w *window) add(now time.Duration, request Request) uint64 {
 	if int(w.next-w.lowest) == len(w.entries) {
 		w.grow()
 	}
@@ -59,7 +63,10 @@ func (w *window) add(request Request) uint64 {
 	if deadline == 0 {
 		deadline = NoDeadline
 	}
-	*w.getEntry(w.next) = entry{events: request.Events, tag: request.Tag, deadline: deadline}
+	*w.getEntry(w.next) = entry{events: request.Events, tag: request.Tag, deadline: deadline, startTime: now}
+	if w.pendingCount == 0 {
+		w.lowestStartTime = now
+	}
 	w.earliestDeadline = min(w.earliestDeadline, deadline)
 	w.pendingCount++
 	w.next++
@@ -83,6 +90,16 @@ func (w *window) remove(sequence uint64, state entryState) {
 	w.cursor = max(w.cursor, w.lowest)
 	if w.pendingCount--; w.pendingCount == 0 {
 		w.earliestDeadline = NoDeadline
+	} else {
+		w.lowestStartTime = w.getEntry(w.lowest).startTime
+	}
+}
+
+// restartClocks sets the startTime of every request to now.
+func (w *window) restartClocks(now time.Duration) {
+	w.lowestStartTime = now
+	for sequence := w.lowest; sequence < w.next; sequence++ {
+		w.getEntry(sequence).startTime = now
 	}
 }
 

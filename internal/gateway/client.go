@@ -37,6 +37,10 @@ type Client struct {
 	isPrivileged bool
 	isRefreshing bool
 	isOverLimit  bool
+	// isStandby is set from a hello or a ping with that flag until the next request.
+	isStandby          bool
+	acceptsGateways    bool
+	gatewaysGeneration uint32
 
 	// partialFrameTime and blockedTime are when a frame was first seen incomplete and the socket
 	// first seen full, or 0.
@@ -154,6 +158,7 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 	if err := g.validateBatch(&batch); err != nil {
 		return err
 	}
+	client.isStandby = false
 	g.addClientBatch(client, batch)
 	return nil
 }

@@ -69,6 +69,12 @@ type Gateway struct {
 	// historyID is that of the first route to a primary, or zero.
 	historyID wire.HistoryID
 
+	peakLatency peakLatency
+	// gatewaysFrame is nil, and gatewaysGeneration is 0, until SetGatewayAddresses is called.
+	gatewaysFrame      []byte
+	gatewaysGeneration uint32
+	mayHaveStandby     bool
+
 	nextMaintenanceTime  time.Duration
 	sweepIndex           int
 	pausedCount          int

@@ -32,6 +32,9 @@ type Options struct {
 	// SessionIdleTimeout is the cluster's limit. Clients refresh their session four times within
 	// it, and a connection that is silent for longer is closed. Zero disables both.
 	SessionIdleTimeout time.Duration
+	// IsNearLimit, if not nil, reports whether the connection limit that applies to link is nearly
+	// reached. Standby connections are then refused and closed.
+	IsNearLimit func(link ClientLink) bool
 
 	// MaxPackSize bounds the raw size of a pack. It must fit into a prepare. Default 256 KiB.
 	MaxPackSize int

@@ -21,6 +21,9 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 	}
 	client.credentialGeneration = g.options.Authenticator.GetGeneration()
 	client.principal, err = g.options.Authenticator.Authenticate(hello.Token)
+	if err == nil && !hello.IsStandby {
+		g.evictStandbysFor(client)
+	}
 	switch clusterID := wire.ClusterID(hello.ClusterID); {
 	case clusterID != wire.ClusterID{} && clusterID != g.options.ClusterID:
 		g.failClient(client, wire.ClientErrorWrongCluster,
@@ -33,13 +36,18 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 	case hello.Secret == [multibatch.SecretSize]byte{}:
 		// Registration is idempotent by secret, so all clients with this defect would share one session.
 		return fmt.Errorf("%w: the secret of the hello is all zero, expected %d random bytes", wire.ErrClientFrame, multibatch.SecretSize)
+	case hello.IsStandby && (client.isOverLimit || g.isNearLimit(client)):
+		g.evictStandby(client)
 	case client.isOverLimit:
 		g.failClient(client, wire.ClientErrorTooManyConnections,
 			"the gateway is at its connection limit (gateway.max_connection_count or the descriptor limit)")
 	default:
 		g.unauthenticatedCount--
 		client.state, client.secret = clientOpeningSession, hello.Secret
-		client.isPrivileged = client.principal.Role.IsPrivileged()
+		client.isPrivileged, client.acceptsGateways = client.principal.Role.IsPrivileged(), hello.AcceptsGateways
+		if hello.IsStandby {
+			g.markStandby(client)
+		}
 		g.addClientBatch(client, multibatch.NewOpenSessionBatch(hello.Session, hello.Secret))
 	}
 	return nil
@@ -54,7 +62,14 @@ func (g *Gateway) handlePing(client *Client, frame wire.ClientFrame) error {
 		client.isRefreshing = true
 		g.addClientBatch(client, multibatch.NewOpenSessionBatch(client.session, client.secret))
 	}
-	g.sendPong(client)
+	if !ping.IsStandby {
+		g.sendPong(client)
+		return nil
+	}
+	g.markStandby(client)
+	g.sendFrame(client, wire.AppendClientPong(g.frame[:0], wire.ClientPong{
+		PrimaryOutage: g.getPrimaryOutage(), RecentLatency: g.getRecentLatency(), HasLatency: true,
+	}))
 	return nil
 }
 
@@ -71,6 +86,7 @@ func (g *Gateway) handleOpenSessionReply(client *Client, reply *multibatch.Reply
 		g.failClient(client, wire.ClientErrorUnavailable, fmt.Sprintf("opening the session ended with status %s", reply.Status))
 	case client.state == clientOpeningSession:
 		client.state, client.session = clientReady, session
+		g.sendGatewaysIfChanged(client)
 		g.sendWelcome(client)
 	}
 }

@@ -49,6 +49,7 @@ func (g *Gateway) observeArrival() {
 
 // observeResult records the mean request of the answered pack once for each of its requests.
 func (g *Gateway) observeResult(answered *pack) {
+	g.peakLatency.observeLatency(g.now, g.now-answered.openTime)
 	recorder := &g.packer.stages
 	primary, delays, requestCount := recorder.primaryTiming, recorder.readDelays(), time.Duration(len(answered.routes))
 	g.statistics.Stages.ObserveMany(&metrics.StageDurations{

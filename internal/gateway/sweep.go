@@ -60,6 +60,8 @@ func (g *Gateway) checkClient(client *Client, credentialGeneration uint64) {
 	case client.state != clientAwaitingHello && client.credentialGeneration != credentialGeneration &&
 		!options.Authenticator.IsValid(client.principal):
 		g.failClient(client, wire.ClientErrorUnauthenticated, fmt.Sprintf("credential %q is revoked", client.principal.Name))
+	case g.shouldEvictStandby(client):
+		g.evictStandby(client)
 	case client.pauseReasons != 0:
 		client.credentialGeneration = credentialGeneration
 		if client.blockedTime == 0 && g.now-client.writeTime >= fastSweepPeriod {
@@ -70,5 +72,6 @@ func (g *Gateway) checkClient(client *Client, credentialGeneration uint64) {
 		g.failClient(client, wire.ClientErrorTimeout, fmt.Sprintf("no frame for %s", silence))
 	default:
 		client.credentialGeneration = credentialGeneration
+		g.sendGatewaysIfChanged(client)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/datagram"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/multibatch"
@@ -36,6 +37,8 @@ type gatewayLoop struct {
 	links       []*gatewayLink
 	endpoint    *transport.DatagramEndpoint // nil unless datagrams are accepted
 
+	// listedCluster is the configuration whose gateways the core lists.
+	listedCluster        *config.Cluster
 	credentialGeneration uint64
 	drained              chan struct{}
 	signalDrained        func()
@@ -46,7 +49,7 @@ type gatewayLoop struct {
 func newGatewayLoop(node *GatewayNode, index int, isPinned bool, options gateway.Options) (*gatewayLoop, error) {
 	l := &gatewayLoop{node: node, index: index, drained: make(chan struct{})}
 	l.signalDrained = sync.OnceFunc(func() { close(l.drained) })
-	options.GatewayID = rand.Uint64()
+	options.GatewayID, options.IsNearLimit = rand.Uint64(), l.isNearLimit
 	if node.options.NullServer {
 		l.nullReplica = &gateway.NullReplica{FillResults: fillNullResults}
 		options.ReplicaCount, options.DisableCompression = 1, true
@@ -97,6 +100,7 @@ func (l *gatewayLoop) poll(now time.Duration) (deadline time.Duration) {
 			closeIfRevoked(link.conn, l.node.options.Credentials)
 		}
 	}
+	l.updateGatewayAddresses()
 	if l.nullReplica != nil {
 		deadline = l.nullReplica.Poll(now, l.core)
 	} else {

@@ -21,7 +21,7 @@ const (
 // InputAwaiter is implemented by the Handler of a dialed datagram connection. Input that is lost is
 // requested again only while IsAwaitingInput is true, or when later packets reveal the loss.
 type InputAwaiter interface {
-	IsAwaitingInput() bool
+	IsAwaitingInput(conn *Conn) bool
 }
 
 // datagramSession is the state of a Conn that has switched to datagrams. A dialed one has its own
@@ -233,7 +233,7 @@ func (s *datagramSession) checkProbeTimer() {
 		return
 	}
 	awaiter, isAwaiter := s.conn.handler.(InputAwaiter)
-	if s.stream.CheckTimeout(s.conn.loop.now, isAwaiter && awaiter.IsAwaitingInput()) {
+	if s.stream.CheckTimeout(s.conn.loop.now, isAwaiter && awaiter.IsAwaitingInput(s.conn)) {
 		s.scheduleOutput()
 	}
 }

@@ -145,6 +145,9 @@ func (e *DatagramEndpoint) Upgrade(conn *Conn) (err error) {
 	return err
 }
 
+// GetRemainingCount returns the number of further connections that the endpoints of the address accept.
+func (e *DatagramEndpoint) GetRemainingCount() int { return int(e.remainingCount.Load()) }
+
 func (e *DatagramEndpoint) addSession(conn *Conn) error {
 	if len(e.freeSlots) == 0 {
 		e.freeSlots, e.sessions = append(e.freeSlots, len(e.sessions)), append(e.sessions, nil)

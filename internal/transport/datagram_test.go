@@ -59,7 +59,7 @@ func formatAddress(host string, port uint16) string {
 
 type awaitingHandler struct{ *testHandler }
 
-func (awaitingHandler) IsAwaitingInput() bool { return true }
+func (awaitingHandler) IsAwaitingInput(*Conn) bool { return true }
 
 func TestDatagramConnectionsEchoOnEveryLoop(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, configuration *tls.Config) {

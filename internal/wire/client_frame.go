@@ -13,7 +13,7 @@ import (
 //
 //	offset 0  uint32  frame size in bytes, header included
 //	offset 4  uint8   ClientFrameType
-//	offset 5  uint8   code: reply status, error code or ping flags; otherwise 0
+//	offset 5  uint8   code: reply status, error code, hello flags or ping flags; otherwise 0
 //	offset 6  uint16  epoch of a request or a refusal; otherwise 0
 const (
 	// ClientFormatVersion is the version of the client protocol that this build implements.
@@ -41,9 +41,13 @@ const (
 	ClientFramePing    ClientFrameType = 7 // client to gateway
 	ClientFramePong    ClientFrameType = 8 // gateway to client
 	ClientFrameClose   ClientFrameType = 9 // both directions
+	// ClientFrameGateways goes to a client whose hello has AcceptsGateways.
+	ClientFrameGateways ClientFrameType = 10
 )
 
-var clientFrameNames = [...]string{"", "hello", "welcome", "request", "reply", "refusal", "error", "ping", "pong", "close"}
+var clientFrameNames = [...]string{
+	"", "hello", "welcome", "request", "reply", "refusal", "error", "ping", "pong", "close", "gateways",
+}
 
 // String returns the name of the frame type.
 func (t ClientFrameType) String() string {
@@ -71,7 +75,7 @@ func SplitClientFrame(data []byte) (ClientFrame, error) {
 		return nil, fmt.Errorf("%w: size %d is outside %d..%d bytes (a request has at most %d events)",
 			ErrClientFrame, size, ClientHeaderSize, ClientMaxFrameSize, multibatch.MaxEventCount)
 	}
-	if frameType := ClientFrameType(data[4]); frameType < ClientFrameHello || frameType > ClientFrameClose {
+	if frameType := ClientFrameType(data[4]); frameType < ClientFrameHello || frameType > ClientFrameGateways {
 		return nil, fmt.Errorf("%w: unknown frame type %d", ErrClientFrame, data[4])
 	}
 	if len(data) < int(size) {

@@ -21,7 +21,13 @@ const (
 	clientHelloFixedSize = ClientHeaderSize + 48
 	clientWelcomeSize    = ClientHeaderSize + 28
 	clientPongSize       = ClientHeaderSize + 4
-	clientPingRefresh    = 1
+	// clientLatencyPongSize is the size of a pong with RecentLatency.
+	clientLatencyPongSize = clientPongSize + 4
+
+	// The flags of a hello and of a ping. A gateway ignores those that it does not know.
+	clientHelloAcceptsGateways = 1
+	clientPingRefresh          = 1
+	clientFlagStandby          = 2
 )
 
 // ErrClientVersion is wrapped by the error for a hello of another format version.
@@ -37,11 +43,17 @@ type ClientHello struct {
 	Secret [16]byte
 	// Token is the client's credential. It is empty on a listener without authentication.
 	Token []byte
+	// AcceptsGateways asks for a gateways frame before the welcome and after each change.
+	AcceptsGateways bool
+	// IsStandby marks a connection that the gateway may refuse or close in favor of others, until it
+	// carries a request.
+	IsStandby bool
 }
 
 // AppendClientHello appends the frame of hello to buffer.
 func AppendClientHello(buffer []byte, hello ClientHello) []byte {
-	buffer = appendClientHeader(buffer, clientHelloFixedSize+len(hello.Token), ClientFrameHello, 0, 0)
+	flags := encodeBool(hello.AcceptsGateways)*clientHelloAcceptsGateways | encodeBool(hello.IsStandby)*clientFlagStandby
+	buffer = appendClientHeader(buffer, clientHelloFixedSize+len(hello.Token), ClientFrameHello, flags, 0)
 	buffer = append(buffer, clientMagic...)
 	buffer = binary.LittleEndian.AppendUint32(buffer, ClientFormatVersion)
 	buffer = append(buffer, hello.ClusterID[:]...)
@@ -66,6 +78,9 @@ func ParseClientHello(frame ClientFrame) (ClientHello, error) {
 		Session:   binary.LittleEndian.Uint64(frame[32:]),
 		Secret:    [16]byte(frame[40:]),
 		Token:     frame[clientHelloFixedSize:],
+
+		AcceptsGateways: frame.getCode()&clientHelloAcceptsGateways != 0,
+		IsStandby:       frame.getCode()&clientFlagStandby != 0,
 	}, nil
 }
 
@@ -106,20 +121,21 @@ type ClientPing struct {
 	// RefreshSession also asks the gateway to log a resumption of the session, which restarts its
 	// idle timeout. The gateway reports only a failure, as ClientErrorSessionExpired.
 	RefreshSession bool
+	// IsStandby has the meaning of ClientHello.IsStandby, and asks for ClientPong.RecentLatency.
+	IsStandby bool
 }
 
 // AppendClientPing appends the frame of ping to buffer.
 func AppendClientPing(buffer []byte, ping ClientPing) []byte {
-	var flags uint8
-	if ping.RefreshSession {
-		flags = clientPingRefresh
-	}
+	flags := encodeBool(ping.RefreshSession)*clientPingRefresh | encodeBool(ping.IsStandby)*clientFlagStandby
 	return appendClientHeader(buffer, ClientHeaderSize, ClientFramePing, flags, 0)
 }
 
 // ParseClientPing decodes a ping frame.
 func ParseClientPing(frame ClientFrame) (ClientPing, error) {
-	return ClientPing{RefreshSession: frame.getCode()&clientPingRefresh != 0}, frame.checkSize(ClientHeaderSize, ClientHeaderSize)
+	flags := frame.getCode()
+	ping := ClientPing{RefreshSession: flags&clientPingRefresh != 0, IsStandby: flags&clientFlagStandby != 0}
+	return ping, frame.checkSize(ClientHeaderSize, ClientHeaderSize)
 }
 
 // ClientPong shows that the gateway is alive.
@@ -127,20 +143,33 @@ type ClientPong struct {
 	// PrimaryOutage is the time for which the gateway has had no contact with a primary, or 0.
 	// A client stays during a view change and moves to another gateway after a long outage.
 	PrimaryOutage time.Duration
+	// RecentLatency is the longest time for which the gateway has held a request that is unanswered or was
+	// answered in the last 50 to 100 ms, or 0 without any. It is present if HasLatency is set.
+	RecentLatency time.Duration
+	HasLatency    bool
 }
 
 // AppendClientPong appends the frame of pong to buffer.
 func AppendClientPong(buffer []byte, pong ClientPong) []byte {
-	buffer = appendClientHeader(buffer, clientPongSize, ClientFramePong, 0, 0)
-	return appendClientDuration(buffer, pong.PrimaryOutage, time.Millisecond)
+	if !pong.HasLatency {
+		buffer = appendClientHeader(buffer, clientPongSize, ClientFramePong, 0, 0)
+		return appendClientDuration(buffer, pong.PrimaryOutage, time.Millisecond)
+	}
+	buffer = appendClientHeader(buffer, clientLatencyPongSize, ClientFramePong, 0, 0)
+	buffer = appendClientDuration(buffer, pong.PrimaryOutage, time.Millisecond)
+	return appendClientDuration(buffer, pong.RecentLatency, time.Microsecond)
 }
 
 // ParseClientPong decodes a pong frame.
 func ParseClientPong(frame ClientFrame) (ClientPong, error) {
-	if err := frame.checkSize(clientPongSize, clientPongSize); err != nil {
+	pong := ClientPong{HasLatency: len(frame) == clientLatencyPongSize}
+	if pong.HasLatency {
+		pong.RecentLatency = parseClientDuration(frame[12:], time.Microsecond)
+	} else if err := frame.checkSize(clientPongSize, clientPongSize); err != nil {
 		return ClientPong{}, err
 	}
-	return ClientPong{PrimaryOutage: parseClientDuration(frame[8:], time.Millisecond)}, nil
+	pong.PrimaryOutage = parseClientDuration(frame[8:], time.Millisecond)
+	return pong, nil
 }
 
 // AppendClientClose appends a close frame, which has no body. From a client it asks to delete the

@@ -29,6 +29,8 @@ type client struct {
 	group   *group
 	session *clientcore.Session
 	conn    *transport.Conn
+	// standbyConn is nil while the session has no standby connection.
+	standbyConn *transport.Conn
 	// timerDeadline is the deadline of the client's valid entry in stream.timers, or never.
 	timerDeadline time.Duration
 	// spareDeadline is that of an entry that an earlier one has replaced, or never. An idle client
@@ -44,6 +46,7 @@ type client struct {
 	isInBacklog       bool
 	isReplacing       bool
 	hasBeenReady      bool
+	isSetUp           bool
 	isConnectionOpen  bool
 	customerID        reservation.ID
 
@@ -122,6 +125,9 @@ func (c *client) canSend() bool { return !c.isReplacing && c.hasSendCapacity() }
 func (c *client) continueSending() {
 	if c.stream.isFinished {
 		return
+	}
+	if !c.isSetUp {
+		c.continueSetup()
 	}
 	if c.isReplacing {
 		c.continueSessionReplacement()

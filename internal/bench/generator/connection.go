@@ -19,11 +19,14 @@ const reconnectDelay = time.Second
 // openSession starts a new session. The previous one, if any, has finished.
 func (c *client) openSession() {
 	// Consecutive clients of a stream use consecutive gateways, so every stream uses all of them.
-	gatewayIndex := int(c.localIndex) + c.stream.index
+	gatewayIndex := (int(c.localIndex) + c.stream.index) % len(c.stream.assignment.Addresses)
 	if c.session != nil {
 		gatewayIndex = c.session.GetGatewayIndex()
 	}
 	c.session = c.group.sessions.NewSession(c, reservation.NewID(), gatewayIndex)
+	if c.misbehavior == nil && c.localIndex < c.stream.maxStandbyCount {
+		c.session.EnableStandby(c)
+	}
 	clear(c.recentReplies)
 	c.highestSentSequence = 0
 	if c.misbehavior != nil {
@@ -47,7 +50,7 @@ func (c *client) armTimer() {
 	deadline := c.getSessionDeadline()
 	switch {
 	case deadline >= c.timerDeadline-timerResolution:
-	case c.spareDeadline <= deadline:
+	case c.spareDeadline-timerResolution <= deadline:
 		c.timerDeadline, c.spareDeadline = c.spareDeadline, c.timerDeadline
 	default:
 		if c.timerDeadline != never {
@@ -85,9 +88,13 @@ func (c *client) Connect(gatewayIndex int) {
 	if c.misbehavior != nil {
 		c.misbehavior.forgetConnection()
 	}
+	c.conn = c.dialGateway(gatewayIndex, c.session.ShouldUseDatagrams())
+}
+
+func (c *client) dialGateway(gatewayIndex int, shouldUseDatagrams bool) *transport.Conn {
 	options := c.group.dialOptions
-	options.Datagram = c.session.ShouldUseDatagrams()
-	c.conn = c.stream.loop.Dial(c.stream.assignment.Addresses[gatewayIndex], options, c)
+	options.Datagram = shouldUseDatagrams
+	return c.stream.loop.Dial(c.group.sessions.GetAddress(gatewayIndex), options, c)
 }
 
 // Send implements clientcore.Driver.
@@ -145,8 +152,8 @@ func (c *client) handleReady() {
 	}
 	if !c.hasBeenReady {
 		c.hasBeenReady = true
-		c.stream.setup.readyCount++
-		c.stream.continueConnecting()
+		c.session.OpenStandby(c.stream.now)
+		c.continueSetup()
 	}
 }
 
@@ -167,17 +174,17 @@ func (c *client) handleSessionEnd(reason error) {
 }
 
 // HandleOpen implements transport.Handler.
-func (c *client) HandleOpen(*transport.Conn) {
+func (c *client) HandleOpen(conn *transport.Conn) {
 	c.stream.now = transport.ReadClock()
-	c.isConnectionOpen = true
-	c.session.OnConnected(c.stream.now)
+	c.isConnectionOpen = c.isConnectionOpen || conn == c.conn
+	c.session.GetConnectionEvents(conn == c.standbyConn).OnConnected(c.stream.now)
 	c.armTimer()
 }
 
 // HandleData implements transport.Handler.
 func (c *client) HandleData(conn *transport.Conn, data []byte) int {
 	c.stream.now = transport.ReadClock()
-	consumedCount := c.session.Receive(c.stream.now, data)
+	consumedCount := c.session.GetConnectionEvents(conn == c.standbyConn).Receive(c.stream.now, data)
 	if c.misbehavior != nil && conn == c.conn {
 		c.limitReading(len(data), consumedCount)
 	}
@@ -186,7 +193,9 @@ func (c *client) HandleData(conn *transport.Conn, data []byte) int {
 }
 
 // IsAwaitingInput implements transport.InputAwaiter.
-func (c *client) IsAwaitingInput() bool { return c.session.IsWaiting() }
+func (c *client) IsAwaitingInput(conn *transport.Conn) bool {
+	return c.session.GetConnectionEvents(conn == c.standbyConn).IsWaiting()
+}
 
 // HandleDrain implements transport.DrainHandler.
 func (c *client) HandleDrain(*transport.Conn) {
@@ -197,10 +206,16 @@ func (c *client) HandleDrain(*transport.Conn) {
 // HandleClose implements transport.Handler.
 func (c *client) HandleClose(conn *transport.Conn, reason error) {
 	s := c.stream
-	if conn != c.conn || errors.Is(reason, transport.ErrLoopStopped) {
+	if conn != c.conn && conn != c.standbyConn || errors.Is(reason, transport.ErrLoopStopped) {
 		return
 	}
 	s.now = transport.ReadClock()
+	if conn == c.standbyConn {
+		c.standbyConn = nil
+		c.session.GetConnectionEvents(true).OnDisconnected(s.now, reason)
+		c.continueSending()
+		return
+	}
 	if c.session.IsFallback(reason) {
 		s.recordIncident(c, history.IncidentFallback, s.now)
 	} else if c.isConnectionOpen {
@@ -208,5 +223,5 @@ func (c *client) HandleClose(conn *transport.Conn, reason error) {
 	}
 	c.conn, c.isConnectionOpen = nil, false
 	c.session.OnDisconnected(s.now, reason)
-	c.armTimer()
+	c.continueSending()
 }

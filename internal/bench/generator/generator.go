@@ -58,6 +58,9 @@ type Environment struct {
 	Token string
 	// ClockOffset is added to transport.ReadClock to get the coordinator's time.
 	ClockOffset time.Duration
+	// MaxConnectionCount is the number of descriptors for clients. Those that the first connections leave
+	// are for standby connections.
+	MaxConnectionCount int
 	// PinsLoops is transport.LoopOptions.IsPinned.
 	PinsLoops bool
 	// Emit receives each chunk and calls release when it no longer needs it. It is called on the

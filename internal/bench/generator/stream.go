@@ -70,6 +70,8 @@ type stream struct {
 	queueTimeout time.Duration
 	// backlog lists the clients whose queue was not empty at some time since the last flush.
 	backlog []*client
+	// maxStandbyCount is the number of clients for which the process has a second descriptor.
+	maxStandbyCount uint32
 	// awaitedCount is the number of requests that the drain waits for.
 	awaitedCount int
 
@@ -100,6 +102,7 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 	if err := s.createClients(); err != nil {
 		return nil, err
 	}
+	s.maxStandbyCount = uint32(max(environment.MaxConnectionCount/assignment.StreamCount-len(s.clients), 0))
 	var err error
 	if s.loop, err = transport.NewLoop(transport.LoopOptions{CoalescingInterval: assignment.CoalescingInterval, IsPinned: environment.PinsLoops}); err != nil {
 		return nil, err
@@ -154,10 +157,11 @@ func (s *stream) configureGroup(g *group, description workload.Group) (err error
 		g.dialOptions.ReceiveBufferSize = smallReceiveBufferSize
 	}
 	config := clientcore.Config{
-		GatewayCount: len(s.assignment.Addresses),
-		Transport:    s.assignment.Transport,
-		Token:        []byte(s.environment.Token),
-		RetryTimeout: workload.ConvertMilliseconds(s.assignment.Clients.RetryTimeoutMs),
+		Addresses:      s.assignment.Addresses,
+		LearnsGateways: true,
+		Transport:      s.assignment.Transport,
+		Token:          []byte(s.environment.Token),
+		RetryTimeout:   workload.ConvertMilliseconds(s.assignment.Clients.RetryTimeoutMs),
 	}
 	if !g.isNormal {
 		// Such a client delays its own frames, and must not mistake that for a dead gateway.

@@ -305,8 +305,13 @@ func (w *worker) executeCommands(ctx context.Context) error {
 func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assignment) (*generator.Generator, error) {
 	debug.SetGCPercent(garbageCollectionPercent)
 	runtime.GOMAXPROCS(w.options.ThreadCount) // Starting the loops adds the spare processors.
+	maxConnectionCount, err := GetMaxClientCount()
+	if err != nil {
+		return nil, err
+	}
 	load, err := generator.New(assignment, generator.Environment{
-		TLS: w.credential.NewTLSConfig(), Token: w.credential.GetToken(), ClockOffset: w.estimator.offset, PinsLoops: len(w.options.CPUs) > 0,
+		MaxConnectionCount: maxConnectionCount,
+		TLS:                w.credential.NewTLSConfig(), Token: w.credential.GetToken(), ClockOffset: w.estimator.offset, PinsLoops: len(w.options.CPUs) > 0,
 		Emit: func(chunk *history.Chunk, release func()) {
 			w.enqueueMessage(ctx, outgoingMessage{control.Message{Chunk: chunk}, release})
 		},

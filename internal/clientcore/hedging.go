@@ -1,0 +1,123 @@
+package clientcore
+
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// A session compares a late request with the latency that the standby gateway reports for its own clients.
+// Only if that is clearly lower does it move, so a slow cluster causes no copies (journal/200-hedging.md).
+const (
+	// A request is late after twice the usual latency. Most late replies still arrive within probeMargin,
+	// and need no ping.
+	probeMargin = 12 * time.Millisecond
+	// minLatencyGain is the least gain for which a session moves.
+	minLatencyGain = time.Millisecond
+	// probeBackoffFactor is the growth of a request's age from one ping to the next.
+	probeBackoffFactor = 3
+	// minSilenceForConnect is the wait after which a session without a standby connection opens one.
+	minSilenceForConnect = 100 * time.Millisecond
+	// usualLatencyWeight is the reciprocal of a sample's weight in the usual latency.
+	usualLatencyWeight = 4
+	// lateReplyMemory is the number of replies within which a second late one causes a ping.
+	lateReplyMemory = 8
+	// Each reply earns one unit of credit, and each copy costs copyCost, which bounds the copies to 4%.
+	copyCost      = 25
+	maxCopyCredit = 8 * copyCost
+)
+
+// hedging is what a session knows about its latency.
+type hedging struct {
+	usualLatency time.Duration
+	// nextProbeTime is the earliest time of the next ping for a late request.
+	nextProbeTime time.Duration
+	// lateReplyLatency is the latency of the reply that caused the unanswered ping, or 0.
+	lateReplyLatency time.Duration
+	// copyDebt is the credit that has been spent and not yet earned again.
+	copyDebt int32
+	// lateReplyCountdown is 0 unless one of the last lateReplyMemory replies was late.
+	lateReplyCountdown uint8
+}
+
+// getProbeDeadline returns when the lowest unanswered request causes the next ping.
+func (s *Session) getProbeDeadline() time.Duration {
+	if !s.standby.isSupported || s.window.pendingCount == 0 {
+		return NoDeadline
+	}
+	return max(s.window.lowestStartTime+2*s.hedging.usualLatency+probeMargin, s.hedging.nextProbeTime)
+}
+
+// getLateness returns the age of the lowest unanswered request if it is late, and otherwise 0.
+func (s *Session) getLateness(now time.Duration) time.Duration {
+	if age := now - s.window.lowestStartTime; s.window.pendingCount > 0 && age >= 2*s.hedging.usualLatency+probeMargin {
+		return age
+	}
+	return 0
+}
+
+// probeForLateRequest handles the probe timer.
+func (s *Session) probeForLateRequest(now time.Duration) {
+	standby, lateness := &s.standby, s.getLateness(now)
+	s.hedging.nextProbeTime = now + min((probeBackoffFactor-1)*lateness, s.group.config.PongTimeout)
+	switch {
+	case standby.state == StateReady && !s.isStandbySilent(now):
+		s.pingStandby(now)
+	case standby.state == StateConnecting || standby.state == StateHandshaking || standby.failureCount > 0:
+	case s.pongDeadline == 0:
+		// A handshake is expensive, so it needs evidence that the gateway is at fault.
+		s.checkLiveness(now)
+	case now-s.silenceTime >= minSilenceForConnect:
+		s.replaceStandby(now)
+	}
+}
+
+// observeLatency records the latency of a request that has its results.
+func (s *Session) observeLatency(now, latency time.Duration) {
+	h := &s.hedging
+	h.copyDebt = max(h.copyDebt-1, 0)
+	usual := h.usualLatency
+	if usual == 0 {
+		h.usualLatency = latency
+		return
+	}
+	// The bounds keep one stall from hiding the next, and let the estimate fall at once after an overload.
+	h.usualLatency = min(usual+(min(latency, 2*usual)-usual)/usualLatencyWeight, 3*latency)
+	if latency < 2*usual+minLatencyGain {
+		h.lateReplyCountdown -= min(h.lateReplyCountdown, 1)
+		h.nextProbeTime = min(h.nextProbeTime, now+probeMargin)
+		return
+	}
+	// A short stall of the cluster delays one reply of every client, and must not cause a ping from each.
+	if h.lateReplyCountdown > 0 && now >= h.nextProbeTime && s.standby.state == StateReady && s.standby.pingTime == 0 {
+		h.lateReplyLatency, h.nextProbeTime = latency, now+max(latency, probeMargin)
+		s.pingStandby(now)
+	}
+	h.lateReplyCountdown = lateReplyMemory
+}
+
+// compareGateways handles the answer to a ping on the standby connection.
+func (s *Session) compareGateways(now time.Duration, pong wire.ClientPong) {
+	standby, h := &s.standby, &s.hedging
+	standbyLatency := now - standby.pingTime + pong.RecentLatency
+	activeLatency := max(s.getLateness(now), h.lateReplyLatency)
+	if pong.RecentLatency > 0 {
+		// This finds a gateway that has been slow from the start. An idle gateway has no latency to compare.
+		activeLatency = max(activeLatency, h.usualLatency)
+	}
+	standby.pingTime, standby.hasOutage, h.lateReplyLatency = 0, pong.PrimaryOutage > 0, 0
+	if s.state != StateReady || standby.hasOutage || s.isCloseSent {
+		return
+	}
+	isFaster := activeLatency > standbyLatency+standbyLatency/2+minLatencyGain
+	canReturn := s.shouldReturn(now) && standby.gatewayIndex == standby.preferredIndex && h.copyDebt == 0 &&
+		(h.usualLatency == 0 || standbyLatency < 2*h.usualLatency+minLatencyGain)
+	if !isFaster && !canReturn || s.window.pendingCount > 0 && h.copyDebt >= maxCopyCredit {
+		return
+	}
+	h.copyDebt += s.window.pendingCount * copyCost
+	h.lateReplyCountdown = 0
+	s.swapConnections(now)
+	s.transmit()
+	s.pingStandby(now) // It tells the previous gateway its new role, and shows later whether it has recovered.
+}

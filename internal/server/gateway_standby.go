@@ -1,0 +1,27 @@
+package server
+
+import (
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/transport"
+)
+
+// standbyReserveDivisor gives the part of each connection limit that standby connections leave free. It
+// takes the new clients that arrive while a sweep closes standby connections.
+const standbyReserveDivisor = 8
+
+// isNearLimit is gateway.Options.IsNearLimit.
+func (l *gatewayLoop) isNearLimit(link gateway.ClientLink) bool {
+	if conn, isConn := link.(*transport.Conn); isConn && conn.IsDatagram() {
+		return l.endpoint.GetRemainingCount() <= l.node.getDatagramLimit()/standbyReserveDivisor
+	}
+	limit := l.node.connectionLimit
+	return limit-l.node.listener.AdjustConnectionCount(0) <= limit/standbyReserveDivisor
+}
+
+// updateGatewayAddresses follows the reloads of the cluster file.
+func (l *gatewayLoop) updateGatewayAddresses() {
+	if current := l.node.options.Cluster.GetCurrent(); current != l.listedCluster {
+		l.listedCluster = current
+		l.core.SetGatewayAddresses(current.GetClientAddresses())
+	}
+}
