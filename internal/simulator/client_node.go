@@ -19,16 +19,19 @@ type clientNode struct {
 	group   *clientcore.Group
 	session *clientcore.Session
 	record  *sessionRecord
-	// connection is nil unless the session is connected. dialNumber cancels a connection attempt.
-	connection *endpoint
-	dialNumber int
-	tickTimer  timer
+	// connection and standby are the latest attempts in each role, or nil.
+	connection, standby *clientConnection
+	// observeLatency, if not nil, receives the latency of each applied request.
+	observeLatency func(time.Duration)
+	tickTimer      timer
 	// acknowledgedTag is the highest Request.Tag, a submission time, among the applied requests.
 	acknowledgedTag uint64
 }
 
 func (c *clientNode) start() {
-	group, err := clientcore.NewGroup(c.parameters.client, c.random.Uint64())
+	config := c.parameters.client
+	config.Addresses, config.LearnsGateways = c.getGatewayAddresses()[:config.GatewayCount], true
+	group, err := clientcore.NewGroup(config, c.random.Uint64())
 	requireNoError(err, "start "+c.name)
 	c.group, c.isRunning = group, true
 	c.openSession()
@@ -37,7 +40,10 @@ func (c *clientNode) start() {
 func (c *clientNode) openSession() {
 	var secret [multibatch.SecretSize]byte
 	binary.LittleEndian.PutUint64(secret[:], c.random.Uint64())
-	c.session, c.record = c.group.NewSession(c, secret, c.random.IntN(len(c.gateways))), &sessionRecord{}
+	c.session, c.record = c.group.NewSession(c, secret, c.random.IntN(c.parameters.client.GatewayCount)), &sessionRecord{}
+	if c.drawChance(c.parameters.standbyProbability) {
+		c.session.EnableStandby(c)
+	}
 	c.session.Start(c.now)
 	c.setTickTimer()
 }
@@ -65,49 +71,6 @@ func (c *clientNode) submit(events []reservation.Event, deadline time.Duration) 
 	c.setTickTimer()
 }
 
-// Connect implements clientcore.Driver.
-func (c *clientNode) Connect(gatewayIndex int) {
-	dialNumber, gateway := c.dialNumber, c.gateways[gatewayIndex]
-	c.post(c.drawDelay(c.network.meanDelay), func() {
-		switch {
-		case dialNumber != c.dialNumber:
-		case canDial(&c.process, &gateway.process):
-			c.openConnection(gateway)
-		case !gateway.isRunning:
-			c.session.OnDisconnected(c.now, errors.New("connection refused"))
-		}
-		c.setTickTimer()
-	})
-}
-
-func (c *clientNode) openConnection(gateway *gatewayNode) {
-	connection, accepted := connect(&c.process, &gateway.process, false)
-	gateway.acceptClient(accepted)
-	connection.handleData = func(data []byte) int {
-		defer c.setTickTimer()
-		return c.session.Receive(c.now, data)
-	}
-	connection.handleClose = func() {
-		c.connection = nil
-		c.session.OnDisconnected(c.now, errors.New("connection closed"))
-		c.setTickTimer()
-	}
-	c.connection = connection
-	c.session.OnConnected(c.now)
-}
-
-// Send implements clientcore.Driver.
-func (c *clientNode) Send(frame []byte) { c.connection.sendFrame(frame) }
-
-// Disconnect implements clientcore.Driver.
-func (c *clientNode) Disconnect() {
-	c.dialNumber++
-	if c.connection != nil {
-		c.connection.Close()
-		c.connection = nil
-	}
-}
-
 // OnComplete implements clientcore.Driver.
 func (c *clientNode) OnComplete(completion clientcore.Completion) {
 	if c.trace != nil {
@@ -118,6 +81,9 @@ func (c *clientNode) OnComplete(completion clientcore.Completion) {
 	}
 	c.oracle.history.checkCompletion(c.record, &completion)
 	if completion.Outcome == clientcore.OutcomeApplied {
+		if c.observeLatency != nil {
+			c.observeLatency(c.now - time.Duration(completion.Tag))
+		}
 		c.acknowledgedTag = max(c.acknowledgedTag, completion.Tag)
 		c.generator.ObserveResults(eventview.ViewEvents(completion.Events), eventview.ViewResults(c.record.requests[completion.Sequence-1].results))
 	}

@@ -17,6 +17,8 @@ const (
 	CounterAcknowledgedRequest
 	CounterKeyedRequest
 	CounterKeylessRequest
+	CounterGatewaySwitch
+	CounterHedgedRequest
 	CounterUnknownOutcome
 	CounterNotApplied
 	CounterDuplicate
@@ -56,7 +58,7 @@ const (
 )
 
 var counterNames = [counterCount]string{
-	"op", "acknowledged_request", "keyed_request", "keyless_request",
+	"op", "acknowledged_request", "keyed_request", "keyless_request", "gateway_switch", "hedged_request",
 	"unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
 	"reply_cache_full", "table_full", "view_change", "truncation", "rollback", "repaired_prepare", "checkpoint", "state_transfer",
 	"recovery", "missing_copy", "forwarded_result",

@@ -59,6 +59,7 @@ var allFaults = []fault{
 	{"forget acknowledgement", targetRecovery, (*simulation).forgetAcknowledgement},
 	{"trust disk", 0, (*simulation).trustDisk},
 	{"gateway", 0, (*simulation).injectGatewayFault},
+	{"slow gateway", 0, (*simulation).slowDownGateway},
 	{"block gateway links", 0, (*simulation).blockRandomGatewayLinks},
 	{"wrong clock", 0, (*simulation).setWrongClock},
 	{stepAllClocksName, 0, (*simulation).stepAllClocks},

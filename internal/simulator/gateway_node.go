@@ -26,6 +26,7 @@ func (g *gatewayNode) start() {
 	options.GatewayID = g.random.Uint64()
 	core, err := gateway.New(options, g.now)
 	requireNoError(err, "start "+g.name)
+	core.SetGatewayAddresses(g.getGatewayAddresses())
 	g.core, g.isRunning, g.pollTimer, g.links = core, true, timer{}, make([]*endpoint, len(g.replicas))
 	g.dialReplicas()
 }

@@ -37,6 +37,8 @@ type parameters struct {
 	meanRequestInterval time.Duration
 	maxBurstCount       int
 	deadlineProbability float64
+	// standbyProbability is that of a session keeping a standby connection.
+	standbyProbability float64
 	// hasExpiringSessions says that the idle timeout is shorter than the run.
 	hasExpiringSessions bool
 
@@ -127,8 +129,11 @@ func (p *parameters) drawGatewayAndClientOptions(random *rand.Rand) {
 		ResendTimeout:          drawOneOf(random, 20*millisecond, 100*millisecond),
 		LinkTimeout:            drawOneOf(random, 200*millisecond, 600*millisecond),
 	}
+	p.standbyProbability = drawOneOf(random, 0, 0.5, 1, 1)
 	p.client = clientcore.Config{
-		GatewayCount:         p.gatewayCount,
+		// The clients learn the other gateways.
+		GatewayCount:         drawOneOf(random, p.gatewayCount, p.gatewayCount, 1+random.IntN(p.gatewayCount)),
+		StandbyInterval:      drawOneOf(random, 30*millisecond, 300*millisecond),
 		ConnectTimeout:       drawOneOf(random, 100*millisecond, 400*millisecond),
 		ReconnectDelay:       10 * millisecond,
 		MaxReconnectDelay:    100 * millisecond,

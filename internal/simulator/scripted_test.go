@@ -26,7 +26,7 @@ func newScriptedParameters(replicaCount, clientCount int) parameters {
 	p.session.MaxSessionCount, p.session.IdleTimeout, p.session.ReplyCacheBytes = 2*clientCount, time.Hour, 4<<20
 	p.generator.MaxEventCount = 1
 	p.network, p.hasUnreliableGatewayLinks = networkConditions{meanDelay: 50 * time.Microsecond}, false
-	p.lateFlushProbability = 0
+	p.lateFlushProbability, p.standbyProbability = 0, 0
 	return p
 }
 

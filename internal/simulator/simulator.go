@@ -171,6 +171,9 @@ func (s *simulation) stopFaults() {
 	s.isInjecting, s.network.filters = false, nil
 	s.network.networkConditions = networkConditions{meanDelay: s.network.meanDelay, meanBulkDelay: s.network.meanBulkDelay}
 	s.network.unblockAll()
+	for _, gateway := range s.gateways {
+		gateway.outputDelay = 0
+	}
 	for _, node := range s.replicas {
 		node.isKeptStopped, node.isTrustRepeated = false, false
 		node.disk.CancelFaults()
