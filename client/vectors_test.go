@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,6 +112,9 @@ func newPatternID(first byte) (id reservation.ID) {
 	return id
 }
 
+// gatewayList has the addresses of a gateways frame, separated by spaces.
+type gatewayList struct{ Addresses string }
+
 func newFrameVectors() []object {
 	const session = 0xfedcba9876543210
 	clusterID, secret := newPatternID(0xc0), newPatternID(0x50)
@@ -125,6 +129,13 @@ func newFrameVectors() []object {
 		describeFrame(wire.ClientPing{}, wire.AppendClientPing),
 		describeFrame(wire.ClientPing{RefreshSession: true}, wire.AppendClientPing),
 		describeFrame(wire.ClientPong{PrimaryOutage: 1500 * time.Millisecond}, wire.AppendClientPong),
+		describeFrame(wire.ClientHello{ClusterID: clusterID, Session: session, Secret: secret, AcceptsGateways: true, IsStandby: true},
+			wire.AppendClientHello),
+		describeFrame(wire.ClientPing{IsStandby: true}, wire.AppendClientPing),
+		describeFrame(wire.ClientPong{RecentLatency: 2500 * time.Microsecond, HasLatency: true}, wire.AppendClientPong),
+		describeFrame(gatewayList{"gateway-0:7401 [::1]:7411"}, func(buffer []byte, list gatewayList) []byte {
+			return wire.AppendClientGateways(buffer, strings.Fields(list.Addresses))
+		}),
 		describeFrame(struct{}{}, func(buffer []byte, _ struct{}) []byte { return wire.AppendClientClose(buffer) }),
 	}
 }

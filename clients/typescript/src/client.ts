@@ -15,7 +15,7 @@ function createAbortError(signal: AbortSignal): PacklogError {
 }
 
 /**
- * One session on one connection. Concurrent requests are pipelined and applied in the order of the calls.
+ * One session. Concurrent requests are pipelined and applied in the order of the calls.
  * It resends through lost connections, gateway failures and view changes. It keeps the process alive until close.
  */
 export class Client extends Operations {

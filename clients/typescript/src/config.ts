@@ -28,6 +28,8 @@ export interface Settings {
   clusterId: string | undefined;
   requestTimeoutMs: number;
   maxPendingCount: number;
+  disableStandby: boolean;
+  disableDiscovery: boolean;
 }
 
 /** Validates config and reads its credential. It throws a PacklogError with the code invalid_config. */
@@ -52,13 +54,16 @@ export async function loadSettings(config: ClientConfig): Promise<Settings> {
         MAX_TIMEOUT_MS,
       ),
       maxPendingCount: checkInteger('maxPendingCount', maxPendingCount ?? DEFAULT_MAX_PENDING_COUNT, 1, 2 ** 20),
+      disableStandby: config.disableStandby === true,
+      disableDiscovery: config.disableDiscovery === true,
     };
   } catch (error) {
     throw new PacklogError('invalid_config', getErrorMessage(error), { cause: error });
   }
 }
 
-function parseAddress(text: string): Address {
+/** Parses host:port. */
+export function parseAddress(text: string): Address {
   const match = ADDRESS_PATTERN.exec(text);
   const host = match?.[1] ?? match?.[2];
   if (host === undefined) throw createValueError('an address', text, 'host:port');

@@ -16,10 +16,10 @@ const PING_TIMEOUT_MS = 1500;
 export interface ConnectionHandler {
   handleFrame(frame: GatewayFrame): void;
   /** The socket accepts writes again. */
-  handleDrain(): void;
+  handleDrain?(): void;
   handleFailure(error: Error): void;
   /** Runs periodically once the socket is connected. */
-  handleTick(now: number): void;
+  handleTick?(now: number): void;
   /** Whether a frame is expected, which makes silence a reason to ping. */
   isAwaitingFrame(): boolean;
 }
@@ -35,7 +35,8 @@ function checkCertificate(certificate: PeerCertificate, revokedCertificates: Rea
 export class Connection {
   /** The time of the connection attempt, from performance.now. */
   readonly startTime = performance.now();
-  readonly #handler: ConnectionHandler;
+  /** It changes with the role of the connection. */
+  handler: ConnectionHandler;
   readonly #host: string;
   readonly #resolver: Resolver;
   readonly #socket: Socket;
@@ -55,7 +56,7 @@ export class Connection {
     hello: Buffer,
     handler: ConnectionHandler,
   ) {
-    this.#handler = handler;
+    this.handler = handler;
     this.#host = host;
     this.#resolver = resolver;
     const target = { host, port, lookup: resolver.lookUp, autoSelectFamily: true };
@@ -77,7 +78,7 @@ export class Connection {
         this.writeBytes(hello);
       })
       .on('data', (chunk: Buffer) => this.#readFrames(chunk))
-      .on('drain', () => handler.handleDrain())
+      .on('drain', () => this.handler.handleDrain?.())
       .on('error', (error) => this.#reportFailure(error))
       .on('close', () => this.#reportFailure(new Error('the gateway closed the connection')));
   }
@@ -87,15 +88,20 @@ export class Connection {
     return !this.#socket.writableNeedDrain;
   }
 
+  /** The time since the unanswered ping in ms, or undefined without one. */
+  get pingAgeMs(): number | undefined {
+    return this.#pingTime === undefined ? undefined : performance.now() - this.#pingTime;
+  }
+
   /** Sends whole frames. */
   writeBytes(bytes: Buffer): void {
     this.#socket.write(bytes);
   }
 
   /** Sends a ping. The connection fails unless a frame follows in time. */
-  sendPing(refreshesSession: boolean): void {
+  sendPing(flags: number): void {
     this.#pingTime ??= performance.now();
-    this.writeBytes(encodePing(refreshesSession));
+    this.writeBytes(encodePing(flags));
   }
 
   /** Closes the socket without calling the handler. */
@@ -108,7 +114,7 @@ export class Connection {
   #reportFailure(error: Error): void {
     if (this.#isDestroyed) return;
     this.destroy();
-    this.#handler.handleFailure(error);
+    this.handler.handleFailure(error);
   }
 
   #readFrames(chunk: Buffer): void {
@@ -119,7 +125,7 @@ export class Connection {
       const frame = this.#reader.readFrame();
       if (frame === undefined) return;
       if (frame instanceof Error) this.#reportFailure(frame);
-      else this.#handler.handleFrame(frame);
+      else this.handler.handleFrame(frame);
     }
   }
 
@@ -135,12 +141,12 @@ export class Connection {
       return;
     }
     if (this.#pingTime === undefined) {
-      if (!this.#handler.isAwaitingFrame()) this.#silenceStartTime = now;
-      else if (now - this.#silenceStartTime >= PING_DELAY_MS) this.sendPing(false);
+      if (!this.handler.isAwaitingFrame()) this.#silenceStartTime = now;
+      else if (now - this.#silenceStartTime >= PING_DELAY_MS) this.sendPing(0);
     } else if (now - this.#pingTime >= PING_TIMEOUT_MS) {
       this.#reportFailure(new Error(`no frame within ${PING_TIMEOUT_MS} ms after a ping`));
       return;
     }
-    this.#handler.handleTick(now);
+    this.handler.handleTick?.(now);
   }
 }

@@ -1,5 +1,6 @@
 import { randomInt } from 'node:crypto';
 import type { Address } from './config.js';
+import type { GatewayDirectory } from './directory.js';
 
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1000;
@@ -8,7 +9,7 @@ const MAX_OUTAGE_WAIT_MS = 12_000;
 
 /** Chooses the gateway of each connection, and when to change it. */
 export class FailoverPolicy {
-  readonly #addresses: readonly Address[];
+  readonly #directory: GatewayDirectory;
   /** The addresses that this round has not tried. A round tries each address once, in random order. */
   #untried: Address[];
   #failureCount = 0;
@@ -16,10 +17,19 @@ export class FailoverPolicy {
   /** The address of the current or next connection. */
   address: Address;
 
-  constructor(addresses: readonly Address[]) {
-    this.#addresses = addresses;
-    this.#untried = [...addresses];
+  constructor(directory: GatewayDirectory) {
+    this.#directory = directory;
+    this.#untried = directory.listReachable();
     this.address = this.#takeAddress(undefined);
+  }
+
+  get #addresses(): Address[] {
+    return this.#directory.listReachable();
+  }
+
+  /** Whether an outage has lasted beyond more than one timeout. */
+  get hasRepeatedOutage(): boolean {
+    return this.#outageWaitMs > OUTAGE_THRESHOLD_MS;
   }
 
   /** Whether every address has failed twice since the last welcome. */
@@ -49,7 +59,7 @@ export class FailoverPolicy {
   }
 
   #takeAddress(previous: Address | undefined): Address {
-    if (this.#untried.length === 0) this.#untried = [...this.#addresses];
+    if (this.#untried.length === 0) this.#untried = this.#addresses;
     let index = randomInt(this.#untried.length);
     if (this.#untried[index] === previous) index = (index + 1) % this.#untried.length;
     return this.#untried.splice(index, 1)[0] as Address;

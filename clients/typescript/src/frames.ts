@@ -11,7 +11,13 @@ export const FRAME_TYPES = {
   ping: 7,
   pong: 8,
   close: 9,
+  gateways: 10,
 } as const;
+
+/** The flags of a hello. */
+export const HELLO_FLAGS = { acceptsGateways: 1, standby: 2 } as const;
+/** The flags of a ping. */
+export const PING_FLAGS = { refreshSession: 1, standby: 2 } as const;
 
 /** The largest token of a hello, in bytes. */
 export const MAX_TOKEN_SIZE = 512;
@@ -19,6 +25,7 @@ export const MAX_TOKEN_SIZE = 512;
 const FORMAT_VERSION = 1;
 const HEADER_SIZE = 8;
 const REPLY_HEADER_SIZE = 24;
+const MAX_FRAME_SIZE = 8216;
 const MAX_ERROR_TEXT_SIZE = 1024;
 
 /** The fields of a hello frame. */
@@ -28,6 +35,8 @@ export interface Hello {
   session: bigint;
   secret: Uint8Array;
   token: string;
+  /** A combination of HELLO_FLAGS. */
+  flags: number;
 }
 
 /** One copy of a request. */
@@ -44,8 +53,12 @@ export type GatewayFrame =
   | { type: 'reply'; status: number; sequence: number; checksum: bigint; results: Buffer }
   | { type: 'refusal'; epoch: number; sequence: number; retryDelayMs: number }
   | { type: 'error'; code: number; text: string }
-  | { type: 'pong'; outageMs: number }
+  | { type: 'pong'; outageMs: number; recentLatencyMs?: number }
+  | { type: 'gateways'; addresses: string[] }
   | { type: 'close' };
+
+/** The GatewayFrame of one type. */
+export type FrameOfType<Type> = Extract<GatewayFrame, { type: Type }>;
 
 /** Returns a zeroed frame with its header. */
 export function createFrame(type: number, size = HEADER_SIZE, code = 0, epoch = 0): Buffer {
@@ -59,7 +72,7 @@ export function createFrame(type: number, size = HEADER_SIZE, code = 0, epoch = 
 
 /** Encodes the first frame of a connection. */
 export function encodeHello(hello: Hello): Buffer {
-  const frame = createFrame(FRAME_TYPES.hello, 56 + Buffer.byteLength(hello.token));
+  const frame = createFrame(FRAME_TYPES.hello, 56 + Buffer.byteLength(hello.token), hello.flags);
   frame.write('PKLG', 8);
   frame.writeUInt32LE(FORMAT_VERSION, 12);
   frame.write(hello.clusterId ?? '', 16, 'hex');
@@ -78,9 +91,9 @@ export function encodeRequest({ epoch, sequence, lowestUnanswered, events }: Tra
   return frame;
 }
 
-/** Encodes a ping, which also restarts the session's idle time if refreshesSession is set. */
-export function encodePing(refreshesSession: boolean): Buffer {
-  return createFrame(FRAME_TYPES.ping, HEADER_SIZE, refreshesSession ? 1 : 0);
+/** Encodes a ping with a combination of PING_FLAGS. */
+export function encodePing(flags: number): Buffer {
+  return createFrame(FRAME_TYPES.ping, HEADER_SIZE, flags);
 }
 
 /** Encodes the frame that ends a session. */
@@ -101,7 +114,9 @@ function isValidHeader(type: number, size: number): boolean {
     case FRAME_TYPES.error:
       return size >= HEADER_SIZE && size <= HEADER_SIZE + MAX_ERROR_TEXT_SIZE;
     case FRAME_TYPES.pong:
-      return size === 12;
+      return size === 12 || size === 16;
+    case FRAME_TYPES.gateways:
+      return size >= HEADER_SIZE && size <= MAX_FRAME_SIZE;
     default:
       return type === FRAME_TYPES.close && size === HEADER_SIZE;
   }
@@ -135,7 +150,13 @@ function decodeFrame(frame: Buffer): GatewayFrame {
     case FRAME_TYPES.error:
       return { type: 'error', code: frame.readUInt8(5), text: frame.toString('utf8', HEADER_SIZE) };
     case FRAME_TYPES.pong:
-      return { type: 'pong', outageMs: frame.readUInt32LE(8) };
+      return {
+        type: 'pong',
+        outageMs: frame.readUInt32LE(8),
+        ...(frame.length > 12 && { recentLatencyMs: frame.readUInt32LE(12) / 1000 }),
+      };
+    case FRAME_TYPES.gateways:
+      return { type: 'gateways', addresses: frame.toString('utf8', HEADER_SIZE).split('\n').slice(0, -1) };
     default:
       return { type: 'close' };
   }

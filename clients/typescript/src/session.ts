@@ -1,23 +1,34 @@
 import { randomBytes } from 'node:crypto';
 import type { ReplyHasher } from './checksum.js';
 import { createNameLookup, ERROR_CODES, FIRST_TRANSIENT_ERROR_CODE, REPLY_STATUS_CODES } from './codes.js';
-import type { Settings } from './config.js';
+import type { Address, Settings } from './config.js';
 import { Connection, type ConnectionHandler } from './connection.js';
+import { GatewayDirectory } from './directory.js';
 import { getErrorMessage, NotAppliedError, OutcomeUnknownError, PacklogError } from './errors.js';
 import { decodeResults, EVENT_SIZE, RESULT_SIZE } from './events.js';
 import { FailoverPolicy } from './failover.js';
-import { encodeClose, encodeHello, encodeRequest, type GatewayFrame } from './frames.js';
+import {
+  encodeClose,
+  encodeHello,
+  encodeRequest,
+  type FrameOfType,
+  type GatewayFrame,
+  HELLO_FLAGS,
+  PING_FLAGS,
+} from './frames.js';
+import { HedgingPolicy } from './hedging.js';
+import { Standby, type StandbyOwner } from './standby.js';
 import type { Result } from './types.js';
 import { RequestWindow, WindowEntry } from './window.js';
 
 const SECRET_SIZE = 16;
 const REWIND_PAUSE_MS = 2;
 const MAX_RETRY_DELAY_MS = 5000;
+/** The silence after a ping from which a session without a standby connection opens one. */
+const MIN_SILENCE_FOR_CONNECT_MS = 80;
 
 const getReplyStatusName = createNameLookup(REPLY_STATUS_CODES);
 const getErrorCodeName = createNameLookup(ERROR_CODES);
-
-type FrameOfType<Type> = Extract<GatewayFrame, { type: Type }>;
 
 /** A pending request, with the function that receives its outcome exactly once. */
 export class Request extends WindowEntry {
@@ -30,7 +41,7 @@ export class Request extends WindowEntry {
 }
 
 /** Keeps a session open across connections, replaces it when it expires, and delivers its requests. */
-export class Session implements ConnectionHandler {
+export class Session implements ConnectionHandler, StandbyOwner {
   /** Set once the session accepts no more requests. */
   stopReason: PacklogError | undefined;
   /** Receives undefined for each welcome, and an error when connecting has failed. */
@@ -38,7 +49,10 @@ export class Session implements ConnectionHandler {
 
   readonly #settings: Settings;
   readonly #hasher: ReplyHasher;
+  readonly #directory: GatewayDirectory;
   readonly #failover: FailoverPolicy;
+  readonly #hedging = new HedgingPolicy();
+  readonly #standby: Standby;
   #clusterId: string | undefined;
   #id = 0n;
   #secret = randomBytes(SECRET_SIZE);
@@ -50,6 +64,11 @@ export class Session implements ConnectionHandler {
 
   #reconnectTimer: NodeJS.Timeout | undefined;
   #pauseTimer: NodeJS.Timeout | undefined;
+  #probeTimer: NodeJS.Timeout | undefined;
+  /** When #probeTimer fires, or Infinity. */
+  #probeTime = Infinity;
+  /** When the session last stayed with a gateway despite its outage. */
+  #stayTime = 0;
   #isFlushScheduled = false;
   #keepAliveIntervalMs = 0;
   /** The last welcome, reply or refresh ping. */
@@ -62,13 +81,32 @@ export class Session implements ConnectionHandler {
     this.#settings = settings;
     this.#hasher = hasher;
     this.#clusterId = settings.clusterId;
-    this.#failover = new FailoverPolicy(settings.addresses);
+    this.#directory = new GatewayDirectory(settings.addresses);
+    this.#failover = new FailoverPolicy(this.#directory);
+    this.#standby = new Standby(this, this.#directory);
     this.#openConnection();
   }
 
   /** The number of queued and in-flight requests. */
   get pendingCount(): number {
     return this.#window.pendingCount;
+  }
+
+  get id(): bigint {
+    return this.#id;
+  }
+
+  get activeAddress(): Address {
+    return this.#failover.address;
+  }
+
+  get isLate(): boolean {
+    return this.#requestAge >= this.#hedging.lateAge;
+  }
+
+  get #requestAge(): number {
+    const startTime = this.#window.lowestStartTime;
+    return startTime === undefined ? 0 : performance.now() - startTime;
   }
 
   /** Returns the error for a wait that lasted timeoutMs. It names the last connection failure. */
@@ -109,6 +147,7 @@ export class Session implements ConnectionHandler {
   stop(reason: PacklogError): void {
     this.stopReason = reason;
     this.#dropConnection();
+    this.#standby.close();
     this.#phase = 'stopped';
     this.#failAllRequests(reason);
     this.onConnect?.(reason);
@@ -130,6 +169,11 @@ export class Session implements ConnectionHandler {
     }
     this.#lastFailure = `${this.#failover.address.text}: ${getErrorMessage(error)}`;
     this.#dropConnection();
+    if (this.#standby.isUsable) {
+      this.#activateStandby();
+      return;
+    }
+    this.#standby.close();
     this.#reconnectTimer = setTimeout(() => this.#openConnection(), this.#failover.recordFailure());
     this.#scheduleFlush();
     if (this.#failover.isExhausted) {
@@ -141,11 +185,12 @@ export class Session implements ConnectionHandler {
 
   handleTick(now: number): void {
     if (this.#phase !== 'ready') return;
+    if (!this.isLate) this.#standby.maintainConnection(now);
     // A pending request refreshes the session before a ping that follows it on the connection could.
     if (this.pendingCount === 0) {
       if (this.#keepAliveIntervalMs === 0 || now - this.#refreshTime < this.#keepAliveIntervalMs) return;
       this.#refreshTime = now;
-      this.#connection?.sendPing(true);
+      this.#connection?.sendPing(PING_FLAGS.refreshSession);
     } else if (now - this.#progressTime >= this.#window.resendTimeoutMs) {
       this.#progressTime = now;
       this.#window.recordResendTimeout();
@@ -157,11 +202,80 @@ export class Session implements ConnectionHandler {
     const phase = this.#phase;
     if (frame.type === 'error') this.#handleError(frame);
     else if (frame.type === 'pong') this.#handlePong(frame);
+    else if (frame.type === 'gateways') this.#handleGateways(frame);
     else if (frame.type === 'welcome' && phase === 'connecting') this.#handleWelcome(frame);
-    else if (frame.type === 'reply' && phase !== 'connecting') this.#handleReply(frame);
+    else if (frame.type === 'reply' && phase !== 'connecting') this.handleReply(frame);
     else if (frame.type === 'refusal' && phase !== 'connecting') this.#handleRefusal(frame);
     else if (frame.type === 'close' && phase === 'closing' && this.stopReason !== undefined) this.stop(this.stopReason);
     else this.handleFailure(new Error(`unexpected ${frame.type} frame`));
+  }
+
+  openStandbyConnection(address: Address): Connection {
+    return new Connection(address, this.#settings, this.#encodeHello(HELLO_FLAGS.standby), this.#standby);
+  }
+
+  compareGateways(roundTrip: number, recentLatency: number, isReturn: boolean): void {
+    const { inFlightCount } = this.#window;
+    const comparison = { roundTrip, recentLatency, requestAge: this.#requestAge, inFlightCount, isReturn };
+    if (this.#phase === 'ready' && this.#hedging.decideMove(comparison)) this.#activateStandby();
+  }
+
+  /** Resends the pending requests on the standby connection. The cluster applies the copy that it logs first. */
+  #activateStandby(): void {
+    const [connection, address] = this.#standby.exchangeConnection(this.#connection);
+    this.#connection = undefined;
+    this.#dropConnection();
+    connection.handler = this;
+    this.#connection = connection;
+    this.#failover.address = address;
+    this.#startSending();
+  }
+
+  #startSending(): void {
+    this.#phase = 'ready';
+    this.#failover.recordWelcome();
+    this.#hedging.recordConnection();
+    this.#progressTime = performance.now();
+    this.#lastFailure = undefined;
+    this.#scheduleFlush();
+  }
+
+  /** The timer only moves earlier, so a busy client rarely touches it. */
+  #armProbeTimer(): void {
+    const startTime = this.#window.lowestStartTime;
+    if (startTime === undefined || this.#settings.disableStandby) return;
+    const probeTime = this.#hedging.getProbeTime(startTime);
+    if (probeTime >= this.#probeTime) return;
+    clearTimeout(this.#probeTimer);
+    this.#probeTime = probeTime;
+    this.#probeTimer = setTimeout(() => this.#handleProbeTimer(), Math.max(probeTime - performance.now(), 1));
+  }
+
+  #handleProbeTimer(): void {
+    const now = performance.now();
+    this.#probeTime = Infinity;
+    if (now >= this.#hedging.getProbeTime(this.#window.lowestStartTime ?? Infinity)) {
+      this.#hedging.recordProbe(now, this.#requestAge);
+      if (this.#standby.canOpen) this.#openStandbyIfSilent();
+      else this.#standby.sendPing();
+    }
+    this.#armProbeTimer();
+  }
+
+  /** A handshake is expensive, so it needs evidence that the gateway is at fault. */
+  #openStandbyIfSilent(): void {
+    const pingAgeMs = this.#connection?.pingAgeMs;
+    if (pingAgeMs === undefined) this.#connection?.sendPing(0);
+    else if (pingAgeMs >= MIN_SILENCE_FOR_CONNECT_MS) this.#standby.replaceConnection();
+  }
+
+  #handleGateways({ addresses }: FrameOfType<'gateways'>): void {
+    try {
+      const texts = this.#settings.disableDiscovery ? [] : addresses;
+      this.#standby.recordGateways(this.#directory.learnGateways(texts, this.activeAddress));
+    } catch (error) {
+      this.handleFailure(new Error(`invalid gateways frame: ${getErrorMessage(error)}`));
+    }
   }
 
   #handleWelcome({ clusterId, session, keepAliveIntervalMs }: FrameOfType<'welcome'>): void {
@@ -172,15 +286,13 @@ export class Session implements ConnectionHandler {
     }
     this.#id = session;
     this.#clusterId = clusterId;
-    this.#phase = 'ready';
     this.#keepAliveIntervalMs = keepAliveIntervalMs;
-    this.#failover.recordWelcome();
     this.#recordProgress();
-    this.#scheduleFlush();
+    this.#startSending();
     this.onConnect?.();
   }
 
-  #handleReply({ status, sequence, checksum, results }: FrameOfType<'reply'>): void {
+  handleReply({ status, sequence, checksum, results }: FrameOfType<'reply'>): void {
     // While the gateway answers earlier copies, a resend or a refresh would only lengthen its queue.
     this.#recordProgress();
     const request = this.#window.recordReply(sequence);
@@ -189,6 +301,7 @@ export class Session implements ConnectionHandler {
       case REPLY_STATUS_CODES.applied:
       case REPLY_STATUS_CODES.duplicate:
         this.#window.recordResults(request);
+        this.#recordLatency(request);
         this.#deliverResults(request, checksum, results);
         break;
       case REPLY_STATUS_CODES.gap:
@@ -203,6 +316,11 @@ export class Session implements ConnectionHandler {
       default:
         this.#rejectReply(request, `has the status ${getReplyStatusName(status)}`);
     }
+  }
+
+  #recordLatency({ startTime }: Request): void {
+    const now = this.#progressTime;
+    if (startTime !== undefined && this.#hedging.recordLatency(now, now - startTime)) this.#standby.sendPing();
   }
 
   #deliverResults(request: Request, checksum: bigint, results: Buffer): void {
@@ -228,13 +346,16 @@ export class Session implements ConnectionHandler {
     if (outageMs === 0 || this.#connection === undefined) return;
     const error = new Error(`the gateway has had no primary for ${outageMs} ms`);
     this.#lastFailure = `${this.#failover.address.text}: ${error.message}`;
-    if (this.#failover.recordOutage(outageMs, performance.now() - this.#connection.startTime))
-      this.handleFailure(error);
+    const now = performance.now();
+    if (!this.#failover.recordOutage(outageMs, now - Math.max(this.#connection.startTime, this.#stayTime))) return;
+    this.#stayTime = now;
+    if (!this.#standby.stayThroughOutage(!this.#failover.hasRepeatedOutage)) this.handleFailure(error);
   }
 
   #handleError({ code, text }: FrameOfType<'error'>): void {
     const message = `${getErrorCodeName(code)}: ${text}`;
-    if (code >= FIRST_TRANSIENT_ERROR_CODE) {
+    const isWrongAddress = code === ERROR_CODES.wrong_cluster && this.#directory.isLearned(this.activeAddress);
+    if (code >= FIRST_TRANSIENT_ERROR_CODE || isWrongAddress) {
       this.handleFailure(new Error(message));
     } else if (code === ERROR_CODES.session_expired) {
       this.#replaceSession();
@@ -249,6 +370,7 @@ export class Session implements ConnectionHandler {
   #replaceSession(): void {
     const reason = new PacklogError('session_expired', `session ${this.#id} has expired`);
     this.#failAllRequests(reason);
+    this.#standby.close();
     this.#id = 0n;
     this.#secret = randomBytes(SECRET_SIZE);
     this.#window = new RequestWindow();
@@ -270,16 +392,22 @@ export class Session implements ConnectionHandler {
     for (const request of this.#window.listEntries()) this.failRequest(request, reason);
   }
 
+  #encodeHello(roleFlags: number): Buffer {
+    const { token, disableStandby } = this.#settings;
+    const flags = disableStandby ? roleFlags : roleFlags | HELLO_FLAGS.acceptsGateways;
+    return encodeHello({ clusterId: this.#clusterId, session: this.#id, secret: this.#secret, token, flags });
+  }
+
   #openConnection(): void {
-    const { token } = this.#settings;
-    const hello = encodeHello({ clusterId: this.#clusterId, session: this.#id, secret: this.#secret, token });
-    this.#connection = new Connection(this.#failover.address, this.#settings, hello, this);
+    this.#connection = new Connection(this.#failover.address, this.#settings, this.#encodeHello(0), this);
   }
 
   #dropConnection(): void {
     this.#connection?.destroy();
     clearTimeout(this.#reconnectTimer);
     clearTimeout(this.#pauseTimer);
+    clearTimeout(this.#probeTimer);
+    this.#probeTime = Infinity;
     this.#connection = this.#pauseTimer = undefined;
     this.#phase = 'connecting';
     this.#window.recordDisconnect();
@@ -312,8 +440,9 @@ export class Session implements ConnectionHandler {
       this.#phase = 'closing';
       this.#connection.writeBytes(encodeClose());
     } else if (this.#pauseTimer === undefined && this.#connection.isWritable) {
-      const frames = this.#window.takeTransmissions().map(encodeRequest);
+      const frames = this.#window.takeTransmissions(performance.now()).map(encodeRequest);
       if (frames.length > 0) this.#connection.writeBytes(Buffer.concat(frames));
     }
+    this.#armProbeTimer();
   }
 }

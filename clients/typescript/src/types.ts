@@ -88,4 +88,8 @@ export interface ClientConfig {
   requestTimeoutMs?: number | undefined;
   /** The limit of queued plus in-flight requests; further ones fail with queue_full. The default is 16,384. */
   maxPendingCount?: number | undefined;
+  /** Use only addresses, and none of the other gateways that the cluster lists. */
+  disableDiscovery?: boolean;
+  /** Keep no connection to a second gateway, so a slow one delays requests by seconds. It implies disableDiscovery. */
+  disableStandby?: boolean;
 }

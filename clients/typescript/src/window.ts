@@ -15,6 +15,8 @@ export class WindowEntry {
   copyEpochs: number[] = [];
   /** Whether a copy that is no longer in copyEpochs may have reached the log. */
   hasUnrefusedCopy = false;
+  /** The time of the first transmission on the current connection. */
+  startTime: number | undefined;
 
   constructor(readonly events: Buffer) {}
 
@@ -51,6 +53,16 @@ export class RequestWindow<Entry extends WindowEntry> {
     return this.#queued.size + this.#inFlight.size;
   }
 
+  /** The number of transmitted requests that are unanswered. */
+  get inFlightCount(): number {
+    return this.#inFlight.size;
+  }
+
+  /** The startTime of the lowest unanswered request. */
+  get lowestStartTime(): number | undefined {
+    return this.#inFlight.get(this.#lowestUnanswered)?.startTime;
+  }
+
   /** Returns all pending requests in the order of submission. */
   listEntries(): Entry[] {
     return [...this.#inFlight.values(), ...this.#queued];
@@ -72,7 +84,7 @@ export class RequestWindow<Entry extends WindowEntry> {
   }
 
   /** Returns the copies to transmit now, and counts them as transmitted. */
-  takeTransmissions(): Transmission[] {
+  takeTransmissions(now = 0): Transmission[] {
     const transmissions = this.#takeTimeoutCopies();
     const lowestUnanswered = this.#lowestUnanswered;
     const queued = this.#queued.values();
@@ -87,6 +99,7 @@ export class RequestWindow<Entry extends WindowEntry> {
         this.#queued.delete(entry);
         this.#inFlight.set(sequence, entry);
       }
+      entry.startTime ??= now;
       entry.copyEpochs.push(this.#epoch);
       transmissions.push(this.#createTransmission(entry));
     }
@@ -161,6 +174,7 @@ export class RequestWindow<Entry extends WindowEntry> {
     for (const entry of this.#inFlight.values()) {
       entry.hasUnrefusedCopy = entry.mayBeApplied;
       entry.copyEpochs = [];
+      entry.startTime = undefined;
     }
     this.#resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;
     this.rewindCursor();

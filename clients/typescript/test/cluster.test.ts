@@ -287,6 +287,17 @@ for (const usesTls of [false, true]) {
       cluster.startNode('replica', primary);
     });
 
+    it('leaves its only configured gateway when that pauses, and returns when the other does', async (context) => {
+      await cluster.waitUntilHealthy();
+      const addresses = [cluster.getAddress('gateway', 0)];
+      const client = await connectClient(context, { ...cluster.getClientConfig(), addresses });
+      const faults = [0, 1].flatMap((index) => [
+        () => cluster.signalNode('gateway', index, 'SIGSTOP'),
+        () => cluster.signalNode('gateway', index, 'SIGCONT'),
+      ]);
+      await runWithFaults(client, 17, faults);
+    });
+
     // The client starts at a random gateway, so each test interrupts both in turn.
     for (const [show, signal] of [
       [4, 'SIGKILL'],

@@ -12,7 +12,16 @@ import {
   TABLE_CODES,
 } from '../src/codes.js';
 import { decodeResults, encodeEvents } from '../src/events.js';
-import { encodeClose, encodeHello, encodePing, encodeRequest, FrameReader, type GatewayFrame } from '../src/frames.js';
+import {
+  encodeClose,
+  encodeHello,
+  encodePing,
+  encodeRequest,
+  FrameReader,
+  type GatewayFrame,
+  HELLO_FLAGS,
+  PING_FLAGS,
+} from '../src/frames.js';
 import type { Event, Operation } from '../src/index.js';
 import { createRandom, REPOSITORY_DIRECTORY } from './support/helpers.js';
 
@@ -72,6 +81,7 @@ const encoders: Record<string, (fields: Fields) => Buffer> = {
       session: BigInt(fields.Session ?? 0),
       secret: getBytes(fields.Secret),
       token: getBytes(fields.Token).toString(),
+      flags: (fields.AcceptsGateways ? HELLO_FLAGS.acceptsGateways : 0) | (fields.IsStandby ? HELLO_FLAGS.standby : 0),
     }),
   request: (fields) =>
     encodeRequest({
@@ -80,7 +90,8 @@ const encoders: Record<string, (fields: Fields) => Buffer> = {
       lowestUnanswered: getNumber(fields.LowestUnanswered),
       events: getBytes(fields.Events),
     }),
-  ping: (fields) => encodePing(fields.RefreshSession === true),
+  ping: (fields) =>
+    encodePing((fields.RefreshSession ? PING_FLAGS.refreshSession : 0) | (fields.IsStandby ? PING_FLAGS.standby : 0)),
   close: encodeClose,
 };
 
@@ -102,7 +113,11 @@ const expectedFields: Record<string, (fields: Fields) => object> = {
     retryDelayMs: getNumber(fields.RetryDelayMicroseconds) / 1000,
   }),
   error: (fields) => ({ code: fields.Code, text: fields.Text }),
-  pong: (fields) => ({ outageMs: getNumber(fields.PrimaryOutageMicroseconds) / 1000 }),
+  pong: (fields) => ({
+    outageMs: getNumber(fields.PrimaryOutageMicroseconds) / 1000,
+    ...(fields.HasLatency === true && { recentLatencyMs: getNumber(fields.RecentLatencyMicroseconds) / 1000 }),
+  }),
+  gateways: (fields) => ({ addresses: String(fields.Addresses).split(' ') }),
   close: () => ({}),
 };
 

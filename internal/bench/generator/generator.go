@@ -92,6 +92,7 @@ func New(assignment *Assignment, environment Environment) (*Generator, error) {
 			generator.Close()
 			return nil, err
 		}
+		s.maxStandbyCount = uint32(max(environment.MaxConnectionCount/assignment.StreamCount-len(s.clients), 0))
 		generator.streams = append(generator.streams, s)
 		generator.loops.Go(func() {
 			err := s.loop.Run()

@@ -102,7 +102,6 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 	if err := s.createClients(); err != nil {
 		return nil, err
 	}
-	s.maxStandbyCount = uint32(max(environment.MaxConnectionCount/assignment.StreamCount-len(s.clients), 0))
 	var err error
 	if s.loop, err = transport.NewLoop(transport.LoopOptions{CoalescingInterval: assignment.CoalescingInterval, IsPinned: environment.PinsLoops}); err != nil {
 		return nil, err

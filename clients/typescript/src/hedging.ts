@@ -1,0 +1,89 @@
+/** A request is late after twice the usual latency. Most late replies still arrive within this margin. */
+const PROBE_MARGIN_MS = 12;
+const MIN_LATENCY_GAIN_MS = 1;
+const PROBE_BACKOFF_FACTOR = 3;
+const MAX_PROBE_INTERVAL_MS = 1500;
+const USUAL_LATENCY_WEIGHT = 4;
+/** The number of replies within which a second late one causes a ping. */
+const LATE_REPLY_MEMORY = 8;
+/** Each reply earns one unit of credit, so copies are at most 4% of the requests. */
+const COPY_COST = 25;
+const MAX_COPY_CREDIT = 8 * COPY_COST;
+
+/** What a pong on the standby connection is compared with. All times are in ms. */
+export interface Comparison {
+  roundTrip: number;
+  /** The latency that the standby gateway reports. */
+  recentLatency: number;
+  /** The age of the lowest unanswered request, or 0. */
+  requestAge: number;
+  inFlightCount: number;
+  /** Whether the session would return to the standby gateway at equal latency. */
+  isReturn: boolean;
+}
+
+/** Decides when to ask the standby gateway, and whether to move there. It has no I/O and no clock. */
+export class HedgingPolicy {
+  #usualLatency = 0;
+  #nextProbeTime = 0;
+  #lateReplyLatency = 0;
+  #lateReplyCountdown = 0;
+  #copyDebt = 0;
+
+  /** The age from which an unanswered request is late. */
+  get lateAge(): number {
+    return 2 * this.#usualLatency + PROBE_MARGIN_MS;
+  }
+
+  /** Returns when a request that was transmitted at startTime causes the next ping. */
+  getProbeTime(startTime: number): number {
+    return Math.max(startTime + this.lateAge, this.#nextProbeTime);
+  }
+
+  /** Records a ping for a request of requestAge. */
+  recordProbe(now: number, requestAge: number): void {
+    this.#nextProbeTime = now + Math.min((PROBE_BACKOFF_FACTOR - 1) * requestAge, MAX_PROBE_INTERVAL_MS);
+  }
+
+  /** Records that another connection has become active. */
+  recordConnection(): void {
+    this.#nextProbeTime = this.#lateReplyLatency = this.#lateReplyCountdown = 0;
+  }
+
+  /** Records the latency of a request with results. Returns whether to ping the standby gateway. */
+  recordLatency(now: number, latency: number): boolean {
+    this.#copyDebt = Math.max(this.#copyDebt - 1, 0);
+    const usual = this.#usualLatency || latency;
+    // The bounds keep one stall from hiding the next, and let the estimate fall at once after an overload.
+    this.#usualLatency = Math.min(usual + (Math.min(latency, 2 * usual) - usual) / USUAL_LATENCY_WEIGHT, 3 * latency);
+    if (latency < 2 * usual + MIN_LATENCY_GAIN_MS) {
+      this.#lateReplyCountdown = Math.max(this.#lateReplyCountdown - 1, 0);
+      this.#nextProbeTime = Math.min(this.#nextProbeTime, now + PROBE_MARGIN_MS);
+      return false;
+    }
+    // A short stall of the cluster delays one reply of every client, and must not cause a ping from each.
+    const shouldPing = this.#lateReplyCountdown > 0 && now >= this.#nextProbeTime;
+    this.#lateReplyCountdown = LATE_REPLY_MEMORY;
+    if (shouldPing) {
+      this.#lateReplyLatency = latency;
+      this.#nextProbeTime = now + Math.max(latency, PROBE_MARGIN_MS);
+    }
+    return shouldPing;
+  }
+
+  /** Returns whether to move to the standby gateway, and if so charges the copies. */
+  decideMove({ roundTrip, recentLatency, requestAge, inFlightCount, isReturn }: Comparison): boolean {
+    const usual = this.#usualLatency;
+    const standbyLatency = roundTrip + recentLatency;
+    const lateness = requestAge >= this.lateAge ? requestAge : 0;
+    // An idle gateway has no latency to compare with the usual one.
+    const activeLatency = Math.max(lateness, this.#lateReplyLatency, recentLatency > 0 ? usual : 0);
+    this.#lateReplyLatency = 0;
+    const isFaster = activeLatency > 1.5 * standbyLatency + MIN_LATENCY_GAIN_MS;
+    const canReturn =
+      isReturn && this.#copyDebt === 0 && (usual === 0 || standbyLatency < 2 * usual + MIN_LATENCY_GAIN_MS);
+    if (!(isFaster || canReturn) || (inFlightCount > 0 && this.#copyDebt >= MAX_COPY_CREDIT)) return false;
+    this.#copyDebt += inFlightCount * COPY_COST;
+    return true;
+  }
+}
