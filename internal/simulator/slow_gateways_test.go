@@ -140,8 +140,8 @@ func TestSlowClusterCausesNoCopies(t *testing.T) {
 			delayedCount := l.requestCount - requestCountBefore
 			l.startServers()
 			l.runFor(time.Second)
-			// A request that was delayed from the first moment can precede every pack of its standby gateway.
-			if copyCount := int(l.counters[CounterHedgedRequest] - countBefore); copyCount > 5 {
+			// The first requests can precede every pack of their standby gateway, and gateways recover at different times.
+			if copyCount := int(l.counters[CounterHedgedRequest] - countBefore); copyCount > 3+delayedCount/100 {
 				t.Errorf("a pause of %v delayed %d requests and caused %d copies", pauseDuration, delayedCount, copyCount)
 			}
 		}

@@ -18,6 +18,8 @@ func newSampleClientFrames() [][]byte {
 		AppendClientError(nil, ClientError{Code: ClientErrorTimeout, Text: strings.Repeat("x", 2*ClientMaxErrorTextSize)}),
 		AppendClientPing(nil, ClientPing{RefreshSession: true}),
 		AppendClientPong(nil, ClientPong{PrimaryOutage: time.Second}),
+		AppendClientPong(nil, ClientPong{RecentLatency: time.Millisecond, HasLatency: true}),
+		AppendClientGateways(nil, []string{"gateway-0:7401", "[::1]:7411"}),
 		AppendClientClose(nil),
 	}
 }
@@ -49,6 +51,8 @@ func reencodeClientFrame(data []byte) ([]byte, error) {
 		return reencodeClientValue(frame, ParseClientPing, AppendClientPing)
 	case ClientFramePong:
 		return reencodeClientValue(frame, ParseClientPong, AppendClientPong)
+	case ClientFrameGateways:
+		return reencodeClientValue(frame, ParseClientGateways, AppendClientGateways)
 	default:
 		return AppendClientClose(nil), nil
 	}
