@@ -61,13 +61,13 @@ func (s *Session) probeForLateRequest(now time.Duration) {
 	standby, lateness := &s.standby, s.getLateness(now)
 	s.hedging.nextProbeTime = now + min((probeBackoffFactor-1)*lateness, s.group.config.PongTimeout)
 	switch {
-	case standby.state == StateReady && !s.isStandbySilent(now):
+	case standby.state == StateReady:
 		s.pingStandby(now)
-	case standby.state == StateConnecting || standby.state == StateHandshaking || standby.failureCount > 0:
+	case standby.state != StateDisconnected || standby.failureCount > 0:
 	case s.pongDeadline == 0:
 		// A handshake is expensive, so it needs evidence that the gateway is at fault.
 		s.checkLiveness(now)
-	case now-s.silenceTime >= minSilenceForConnect:
+	case now-s.silenceTime >= minSilenceForConnect+4*s.hedging.usualLatency:
 		s.replaceStandby(now)
 	}
 }
@@ -111,7 +111,11 @@ func (s *Session) compareGateways(now time.Duration, pong wire.ClientPong) {
 	}
 	isFaster := activeLatency > standbyLatency+standbyLatency/2+minLatencyGain
 	canReturn := s.shouldReturn(now) && standby.gatewayIndex == standby.preferredIndex && h.copyDebt == 0 &&
-		(h.usualLatency == 0 || standbyLatency < 2*h.usualLatency+minLatencyGain)
+		s.getLateness(now) == 0 && (h.usualLatency == 0 || standbyLatency < 2*h.usualLatency+minLatencyGain)
+	if !isFaster {
+		// Both gateways are slow. Pings add to an overload, so they stop at once and not after many replies.
+		h.usualLatency = max(h.usualLatency, min(activeLatency, standbyLatency))
+	}
 	if !isFaster && !canReturn || s.window.pendingCount > 0 && h.copyDebt >= maxCopyCredit {
 		return
 	}

@@ -229,6 +229,9 @@ func (s *Session) maintainStandby(now time.Duration) {
 		s.scheduleStandby(now, replacementDelay)
 	case standby.state == StateConnecting || standby.state == StateHandshaking:
 		s.failStandby(now, ErrConnectTimeout)
+	case s.getLateness(now) > 0:
+		// A handshake would add to an overload.
+		s.scheduleStandby(now, replacementDelay)
 	case standby.state == StateDisconnected, s.isStandbySilent(now),
 		s.shouldReturn(now) && standby.gatewayIndex != standby.preferredIndex:
 		s.replaceStandby(now)
@@ -239,7 +242,7 @@ func (s *Session) maintainStandby(now time.Duration) {
 }
 
 func (s *Session) isStandbySilent(now time.Duration) bool {
-	return s.standby.pingTime != 0 && now-s.standby.pingTime >= s.group.config.PongTimeout
+	return s.standby.pingTime != 0 && now-s.standby.pingTime >= s.group.config.PongTimeout+2*s.hedging.usualLatency
 }
 
 func (s *Session) shouldReturn(now time.Duration) bool {

@@ -15,8 +15,6 @@ type process struct {
 	generation int
 	isRunning  bool
 	isPaused   bool
-	// outputDelay is added to the delay of each segment that the process sends on a connection.
-	outputDelay time.Duration
 	// deferred holds the events that became due during a pause.
 	deferred  []func()
 	endpoints []*endpoint

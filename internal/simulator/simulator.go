@@ -172,7 +172,7 @@ func (s *simulation) stopFaults() {
 	s.network.networkConditions = networkConditions{meanDelay: s.network.meanDelay, meanBulkDelay: s.network.meanBulkDelay}
 	s.network.unblockAll()
 	for _, gateway := range s.gateways {
-		gateway.outputDelay = 0
+		gateway.setSlowdown(slowdown{})
 	}
 	for _, node := range s.replicas {
 		node.isKeptStopped, node.isTrustRepeated = false, false

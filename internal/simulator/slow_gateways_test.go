@@ -73,11 +73,11 @@ func (s *simulation) countClientsByGateway() []int {
 var gatewayFaults = map[string]func(*gatewayNode) func(){
 	"pause":      func(g *gatewayNode) func() { g.pause(); return g.resume },
 	"kill":       func(g *gatewayNode) func() { g.stop(false); return g.start },
-	"delay 5ms":  newDelayFault(5 * time.Millisecond),
-	"delay 25ms": newDelayFault(25 * time.Millisecond),
+	"delay 5ms":  newSlowdownFault(slowdown{outputDelay: 5 * time.Millisecond}),
+	"delay 25ms": newSlowdownFault(slowdown{outputDelay: 25 * time.Millisecond}),
 
-	"stutter 20ms": newStutterFault(20 * time.Millisecond),
-	"stutter 60ms": newStutterFault(60 * time.Millisecond),
+	"stutter 20ms": newSlowdownFault(newStutter(20 * time.Millisecond)),
+	"stutter 60ms": newSlowdownFault(newStutter(60 * time.Millisecond)),
 	"no primary": func(g *gatewayNode) func() {
 		for _, replica := range g.replicas {
 			g.network.isBlocked[g.node][replica.node] = true
@@ -86,18 +86,10 @@ var gatewayFaults = map[string]func(*gatewayNode) func(){
 	},
 }
 
-func newDelayFault(delay time.Duration) func(*gatewayNode) func() {
+func newSlowdownFault(description slowdown) func(*gatewayNode) func() {
 	return func(g *gatewayNode) func() {
-		g.outputDelay = delay
-		return func() { g.outputDelay = 0 }
-	}
-}
-
-func newStutterFault(pauseDuration time.Duration) func(*gatewayNode) func() {
-	return func(g *gatewayNode) func() {
-		isActive := true
-		g.pausePeriodically(pauseDuration, 3*pauseDuration, func() bool { return isActive })
-		return func() { isActive = false }
+		g.setSlowdown(description)
+		return func() { g.setSlowdown(slowdown{}) }
 	}
 }
 

@@ -41,7 +41,7 @@ export async function loadSettings(config: ClientConfig): Promise<Settings> {
     }
     const credential = await loadCredential(config);
     return {
-      addresses: [...new Set(addresses)].map(parseAddress),
+      addresses: addresses.map(parseAddress),
       secureContext: credential && createSecureContext({ ca: credential.authority, minVersion: 'TLSv1.3' }),
       revokedCertificates: new Set(credential?.revoked_certificates?.map((serial) => BigInt(`0x${serial}`))),
       resolver: new Resolver(),

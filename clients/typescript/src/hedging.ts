@@ -81,7 +81,12 @@ export class HedgingPolicy {
     this.#lateReplyLatency = 0;
     const isFaster = activeLatency > 1.5 * standbyLatency + MIN_LATENCY_GAIN_MS;
     const canReturn =
-      isReturn && this.#copyDebt === 0 && (usual === 0 || standbyLatency < 2 * usual + MIN_LATENCY_GAIN_MS);
+      isReturn &&
+      lateness === 0 &&
+      this.#copyDebt === 0 &&
+      (usual === 0 || standbyLatency < 2 * usual + MIN_LATENCY_GAIN_MS);
+    // Pings add to an overload, so they stop at once if both gateways are slow, and not after many replies.
+    if (!isFaster) this.#usualLatency = Math.max(usual, Math.min(activeLatency, standbyLatency));
     if (!(isFaster || canReturn) || (inFlightCount > 0 && this.#copyDebt >= MAX_COPY_CREDIT)) return false;
     this.#copyDebt += inFlightCount * COPY_COST;
     return true;

@@ -266,7 +266,7 @@ export class Session implements ConnectionHandler, StandbyOwner {
   #openStandbyIfSilent(): void {
     const pingAgeMs = this.#connection?.pingAgeMs;
     if (pingAgeMs === undefined) this.#connection?.sendPing(0);
-    else if (pingAgeMs >= MIN_SILENCE_FOR_CONNECT_MS) this.#standby.replaceConnection();
+    else if (pingAgeMs >= MIN_SILENCE_FOR_CONNECT_MS + this.#hedging.lateAge) this.#standby.replaceConnection();
   }
 
   #handleGateways({ addresses }: FrameOfType<'gateways'>): void {

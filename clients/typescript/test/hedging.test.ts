@@ -7,12 +7,12 @@ import { HedgingPolicy } from '../src/hedging.js';
 const LATE_REQUEST = { roundTrip: 1, recentLatency: 3, requestAge: 50, inFlightCount: 1, isReturn: false };
 
 it('moves a late request only to a gateway that is clearly faster', () => {
-  const policy = new HedgingPolicy();
-  policy.recordLatency(0, 3);
-  assert.equal(policy.decideMove({ ...LATE_REQUEST, recentLatency: 45 }), false);
-  assert.equal(policy.decideMove({ ...LATE_REQUEST, roundTrip: 40 }), false);
-  assert.equal(policy.decideMove({ ...LATE_REQUEST, requestAge: 5 }), false);
-  assert.equal(policy.decideMove(LATE_REQUEST), true);
+  const decisions = [{ recentLatency: 45 }, { roundTrip: 40 }, { requestAge: 5 }, {}].map((change) => {
+    const policy = new HedgingPolicy();
+    policy.recordLatency(0, 3);
+    return policy.decideMove({ ...LATE_REQUEST, ...change });
+  });
+  assert.deepEqual(decisions, [false, false, false, true]);
 });
 
 it('pings after the second late reply, and moves without a pending request', () => {

@@ -23,6 +23,8 @@ const (
 	connectTimeout = 30 * time.Second
 	// timerResolution lets one wake-up serve the session timers of many clients.
 	timerResolution = time.Millisecond
+	// maxTimerDeferral bounds the time for which session timers wait behind unread input.
+	maxTimerDeferral = 100 * time.Millisecond
 	// A wait of at least minAnticipatedWait ends with polling for anticipation.
 	minAnticipatedWait, anticipation = 2 * time.Millisecond, 200 * time.Microsecond
 	// smallReceiveBufferSize is the socket receive buffer of slow readers and non-readers.
@@ -215,7 +217,9 @@ func (s *stream) getNextWakeUp(deadline time.Duration) time.Duration {
 }
 
 func (s *stream) runSessionTimers() {
-	for len(s.timers) > 0 && s.timers[0].deadline <= s.now {
+	// The reply that a timer guards may be among the input that the loop has not read yet.
+	dueTime := s.now - min(s.loop.GetDelays().Input, maxTimerDeferral)
+	for len(s.timers) > 0 && s.timers[0].deadline <= dueTime {
 		timer := s.timers.pop()
 		if c := &s.clients[timer.localIndex]; c.disarmTimer(timer) {
 			c.tickSession()
