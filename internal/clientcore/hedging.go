@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/wire"
@@ -25,6 +26,13 @@ const (
 	// Each reply earns one unit of credit, and each copy costs copyCost, which bounds the copies to 4%.
 	copyCost      = 25
 	maxCopyCredit = 8 * copyCost
+	// Likewise a late request whose ping has found no faster gateway costs pingCost. Without credit, only a
+	// request that exceeds sparingProbeMargin causes a ping, so pings add little to a cluster near saturation.
+	pingCost           = 25
+	maxPingCredit      = 2 * pingCost
+	sparingProbeMargin = 72 * time.Millisecond
+	// initialLatency stands for the usual latency until the first reply.
+	initialLatency = 20 * time.Millisecond
 )
 
 // hedging is what a session knows about its latency.
@@ -34,10 +42,32 @@ type hedging struct {
 	nextProbeTime time.Duration
 	// lateReplyLatency is the latency of the reply that caused the unanswered ping, or 0.
 	lateReplyLatency time.Duration
-	// copyDebt is the credit that has been spent and not yet earned again.
-	copyDebt int32
+	// copyDebt and pingDebt are the credit that has been spent and not yet earned again.
+	copyDebt, pingDebt int32
+	// hasPaidForPing is set from a ping that has found no faster gateway until the next reply.
+	hasPaidForPing bool
 	// lateReplyCountdown is 0 unless one of the last lateReplyMemory replies was late.
 	lateReplyCountdown uint8
+}
+
+func (h *hedging) hasPingCredit() bool { return h.pingDebt <= maxPingCredit-pingCost }
+
+// getLateAge returns the age from which an unanswered request is late.
+func (h *hedging) getLateAge() time.Duration {
+	age := 2 * cmp.Or(h.usualLatency, initialLatency)
+	if h.hasPingCredit() {
+		return age + probeMargin
+	}
+	return age + sparingProbeMargin
+}
+
+// recordSlowStandby follows a ping for a late request or reply, when the standby gateway is about as slow.
+func (h *hedging) recordSlowStandby(latency time.Duration) {
+	// Pings add to an overload, so the estimate rises at once and not over many replies.
+	h.usualLatency = max(h.usualLatency, latency)
+	if !h.hasPaidForPing {
+		h.pingDebt, h.hasPaidForPing = min(h.pingDebt+pingCost, maxPingCredit), true
+	}
 }
 
 // getProbeDeadline returns when the lowest unanswered request causes the next ping.
@@ -45,12 +75,12 @@ func (s *Session) getProbeDeadline() time.Duration {
 	if !s.standby.isSupported || s.window.pendingCount == 0 {
 		return NoDeadline
 	}
-	return max(s.window.lowestStartTime+2*s.hedging.usualLatency+probeMargin, s.hedging.nextProbeTime)
+	return max(s.window.lowestStartTime+s.hedging.getLateAge(), s.hedging.nextProbeTime)
 }
 
 // getLateness returns the age of the lowest unanswered request if it is late, and otherwise 0.
 func (s *Session) getLateness(now time.Duration) time.Duration {
-	if age := now - s.window.lowestStartTime; s.window.pendingCount > 0 && age >= 2*s.hedging.usualLatency+probeMargin {
+	if age := now - s.window.lowestStartTime; s.window.pendingCount > 0 && age >= s.hedging.getLateAge() {
 		return age
 	}
 	return 0
@@ -75,7 +105,7 @@ func (s *Session) probeForLateRequest(now time.Duration) {
 // observeLatency records the latency of a request that has its results.
 func (s *Session) observeLatency(now, latency time.Duration) {
 	h := &s.hedging
-	h.copyDebt = max(h.copyDebt-1, 0)
+	h.copyDebt, h.pingDebt, h.hasPaidForPing = max(h.copyDebt-1, 0), max(h.pingDebt-1, 0), false
 	usual := h.usualLatency
 	if usual == 0 {
 		h.usualLatency = latency
@@ -89,7 +119,8 @@ func (s *Session) observeLatency(now, latency time.Duration) {
 		return
 	}
 	// A short stall of the cluster delays one reply of every client, and must not cause a ping from each.
-	if h.lateReplyCountdown > 0 && now >= h.nextProbeTime && s.standby.state == StateReady && s.standby.pingTime == 0 {
+	shouldPing := h.lateReplyCountdown > 0 && now >= h.nextProbeTime && h.hasPingCredit()
+	if shouldPing && s.standby.state == StateReady && s.standby.pingTime == 0 {
 		h.lateReplyLatency, h.nextProbeTime = latency, now+max(latency, probeMargin)
 		s.pingStandby(now)
 	}
@@ -112,9 +143,8 @@ func (s *Session) compareGateways(now time.Duration, pong wire.ClientPong) {
 	isFaster := activeLatency > standbyLatency+standbyLatency/2+minLatencyGain
 	canReturn := s.shouldReturn(now) && standby.gatewayIndex == standby.preferredIndex && h.copyDebt == 0 &&
 		s.getLateness(now) == 0 && (h.usualLatency == 0 || standbyLatency < 2*h.usualLatency+minLatencyGain)
-	if !isFaster {
-		// Both gateways are slow. Pings add to an overload, so they stop at once and not after many replies.
-		h.usualLatency = max(h.usualLatency, min(activeLatency, standbyLatency))
+	if !isFaster && activeLatency > h.usualLatency {
+		h.recordSlowStandby(min(activeLatency, standbyLatency))
 	}
 	if !isFaster && !canReturn || s.window.pendingCount > 0 && h.copyDebt >= maxCopyCredit {
 		return

@@ -9,6 +9,12 @@ const LATE_REPLY_MEMORY = 8;
 /** Each reply earns one unit of credit, so copies are at most 4% of the requests. */
 const COPY_COST = 25;
 const MAX_COPY_CREDIT = 8 * COPY_COST;
+/** Likewise for a late request whose ping finds no faster gateway. Without credit the longer margin applies. */
+const PING_COST = 25;
+const MAX_PING_CREDIT = 2 * PING_COST;
+const SPARING_PROBE_MARGIN_MS = 72;
+/** Stands for the usual latency until the first reply. */
+const INITIAL_LATENCY_MS = 20;
 
 /** What a pong on the standby connection is compared with. All times are in ms. */
 export interface Comparison {
@@ -29,10 +35,18 @@ export class HedgingPolicy {
   #lateReplyLatency = 0;
   #lateReplyCountdown = 0;
   #copyDebt = 0;
+  #pingDebt = 0;
+  #hasPaidForPing = false;
+
+  get #hasPingCredit(): boolean {
+    return this.#pingDebt <= MAX_PING_CREDIT - PING_COST;
+  }
 
   /** The age from which an unanswered request is late. */
   get lateAge(): number {
-    return 2 * this.#usualLatency + PROBE_MARGIN_MS;
+    return (
+      2 * (this.#usualLatency || INITIAL_LATENCY_MS) + (this.#hasPingCredit ? PROBE_MARGIN_MS : SPARING_PROBE_MARGIN_MS)
+    );
   }
 
   /** Returns when a request that was transmitted at startTime causes the next ping. */
@@ -53,6 +67,8 @@ export class HedgingPolicy {
   /** Records the latency of a request with results. Returns whether to ping the standby gateway. */
   recordLatency(now: number, latency: number): boolean {
     this.#copyDebt = Math.max(this.#copyDebt - 1, 0);
+    this.#pingDebt = Math.max(this.#pingDebt - 1, 0);
+    this.#hasPaidForPing = false;
     const usual = this.#usualLatency || latency;
     // The bounds keep one stall from hiding the next, and let the estimate fall at once after an overload.
     this.#usualLatency = Math.min(usual + (Math.min(latency, 2 * usual) - usual) / USUAL_LATENCY_WEIGHT, 3 * latency);
@@ -62,7 +78,7 @@ export class HedgingPolicy {
       return false;
     }
     // A short stall of the cluster delays one reply of every client, and must not cause a ping from each.
-    const shouldPing = this.#lateReplyCountdown > 0 && now >= this.#nextProbeTime;
+    const shouldPing = this.#lateReplyCountdown > 0 && now >= this.#nextProbeTime && this.#hasPingCredit;
     this.#lateReplyCountdown = LATE_REPLY_MEMORY;
     if (shouldPing) {
       this.#lateReplyLatency = latency;
@@ -85,10 +101,16 @@ export class HedgingPolicy {
       lateness === 0 &&
       this.#copyDebt === 0 &&
       (usual === 0 || standbyLatency < 2 * usual + MIN_LATENCY_GAIN_MS);
-    // Pings add to an overload, so they stop at once if both gateways are slow, and not after many replies.
-    if (!isFaster) this.#usualLatency = Math.max(usual, Math.min(activeLatency, standbyLatency));
+    if (!isFaster && activeLatency > usual) this.#recordSlowStandby(Math.min(activeLatency, standbyLatency));
     if (!(isFaster || canReturn) || (inFlightCount > 0 && this.#copyDebt >= MAX_COPY_CREDIT)) return false;
     this.#copyDebt += inFlightCount * COPY_COST;
     return true;
+  }
+
+  #recordSlowStandby(latency: number): void {
+    // Pings add to an overload, so the estimate rises at once and not over many replies.
+    this.#usualLatency = Math.max(this.#usualLatency, latency);
+    if (!this.#hasPaidForPing) this.#pingDebt = Math.min(this.#pingDebt + PING_COST, MAX_PING_CREDIT);
+    this.#hasPaidForPing = true;
   }
 }
