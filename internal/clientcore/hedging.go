@@ -46,6 +46,8 @@ type hedging struct {
 	copyDebt, pingDebt int32
 	// hasPaidForPing is set from a ping that has found no faster gateway until the next reply.
 	hasPaidForPing bool
+	// isRoutinePing says that the standby timer has caused the unanswered ping.
+	isRoutinePing bool
 	// lateReplyCountdown is 0 unless one of the last lateReplyMemory replies was late.
 	lateReplyCountdown uint8
 }
@@ -132,11 +134,11 @@ func (s *Session) compareGateways(now time.Duration, pong wire.ClientPong) {
 	standby, h := &s.standby, &s.hedging
 	standbyLatency := now - standby.pingTime + pong.RecentLatency
 	activeLatency := max(s.getLateness(now), h.lateReplyLatency)
-	if pong.RecentLatency > 0 {
+	if h.isRoutinePing && pong.RecentLatency > 0 {
 		// This finds a gateway that has been slow from the start. An idle gateway has no latency to compare.
 		activeLatency = max(activeLatency, h.usualLatency)
 	}
-	standby.pingTime, standby.hasOutage, h.lateReplyLatency = 0, pong.PrimaryOutage > 0, 0
+	standby.pingTime, standby.hasOutage, h.lateReplyLatency, h.isRoutinePing = 0, pong.PrimaryOutage > 0, 0, false
 	if s.state != StateReady || standby.hasOutage || s.isCloseSent {
 		return
 	}
@@ -150,7 +152,7 @@ func (s *Session) compareGateways(now time.Duration, pong wire.ClientPong) {
 		return
 	}
 	h.copyDebt += s.window.pendingCount * copyCost
-	h.lateReplyCountdown = 0
+	h.lateReplyCountdown, h.usualLatency = 0, min(h.usualLatency, 2*standbyLatency+probeMargin)
 	s.swapConnections(now)
 	s.transmit()
 	s.pingStandby(now) // It tells the previous gateway its new role, and shows later whether it has recovered.

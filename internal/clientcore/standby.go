@@ -237,6 +237,7 @@ func (s *Session) maintainStandby(now time.Duration) {
 		s.replaceStandby(now)
 	default:
 		s.scheduleStandby(now, checkDelay)
+		s.hedging.isRoutinePing = true
 		s.pingStandby(now)
 	}
 }
@@ -304,6 +305,7 @@ func (s *Session) forgetStandby() {
 	standby := &s.standby
 	standby.state, standby.pingTime, standby.hasOutage = StateDisconnected, 0, false
 	standby.closeCount++
+	s.hedging.lateReplyLatency, s.hedging.isRoutinePing = 0, false
 }
 
 func (s *Session) pingStandby(now time.Duration) {

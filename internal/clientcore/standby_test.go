@@ -105,6 +105,18 @@ func TestEquallySlowStandbyGetsNoCopyAndFewPings(t *testing.T) {
 	}
 }
 
+func TestHighUsualLatencyCausesOneMoveAndNoFlapping(t *testing.T) {
+	h := newReadyStandbyHarness(t)
+	h.submit(1, 0)
+	h.now += 30 * time.Millisecond
+	h.reply(1, multibatch.StatusApplied)
+	h.runNextTimer()
+	for range 4 {
+		h.receiveOnStandby(newLatencyPong(time.Millisecond))
+		h.expectGateway(1)
+	}
+}
+
 func TestCopiesStayWithinTheirBudget(t *testing.T) {
 	const requestCount = 2000
 	h := newReadyStandbyHarness(t)

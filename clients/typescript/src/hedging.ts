@@ -26,6 +26,8 @@ export interface Comparison {
   inFlightCount: number;
   /** Whether the session would return to the standby gateway at equal latency. */
   isReturn: boolean;
+  /** Whether the periodic check has caused the ping. */
+  isRoutine: boolean;
 }
 
 /** Decides when to ask the standby gateway, and whether to move there. It has no I/O and no clock. */
@@ -88,12 +90,12 @@ export class HedgingPolicy {
   }
 
   /** Returns whether to move to the standby gateway, and if so charges the copies. */
-  decideMove({ roundTrip, recentLatency, requestAge, inFlightCount, isReturn }: Comparison): boolean {
+  decideMove({ roundTrip, recentLatency, requestAge, inFlightCount, isReturn, isRoutine }: Comparison): boolean {
     const usual = this.#usualLatency;
     const standbyLatency = roundTrip + recentLatency;
     const lateness = requestAge >= this.lateAge ? requestAge : 0;
-    // An idle gateway has no latency to compare with the usual one.
-    const activeLatency = Math.max(lateness, this.#lateReplyLatency, recentLatency > 0 ? usual : 0);
+    // The usual latency reveals a gateway that has been slow from the start. An idle gateway has none to compare.
+    const activeLatency = Math.max(lateness, this.#lateReplyLatency, isRoutine && recentLatency > 0 ? usual : 0);
     this.#lateReplyLatency = 0;
     const isFaster = activeLatency > 1.5 * standbyLatency + MIN_LATENCY_GAIN_MS;
     const canReturn =
@@ -104,6 +106,7 @@ export class HedgingPolicy {
     if (!isFaster && activeLatency > usual) this.#recordSlowStandby(Math.min(activeLatency, standbyLatency));
     if (!(isFaster || canReturn) || (inFlightCount > 0 && this.#copyDebt >= MAX_COPY_CREDIT)) return false;
     this.#copyDebt += inFlightCount * COPY_COST;
+    this.#usualLatency = Math.min(usual, 2 * standbyLatency + PROBE_MARGIN_MS);
     return true;
   }
 

@@ -16,7 +16,7 @@ import {
   HELLO_FLAGS,
   PING_FLAGS,
 } from './frames.js';
-import { HedgingPolicy } from './hedging.js';
+import { type Comparison, HedgingPolicy } from './hedging.js';
 import { Standby, type StandbyOwner } from './standby.js';
 import type { Result } from './types.js';
 import { RequestWindow, WindowEntry } from './window.js';
@@ -214,9 +214,9 @@ export class Session implements ConnectionHandler, StandbyOwner {
     return new Connection(address, this.#settings, this.#encodeHello(HELLO_FLAGS.standby), this.#standby);
   }
 
-  compareGateways(roundTrip: number, recentLatency: number, isReturn: boolean): void {
+  compareGateways(pong: Omit<Comparison, 'requestAge' | 'inFlightCount'>): void {
     const { inFlightCount } = this.#window;
-    const comparison = { roundTrip, recentLatency, requestAge: this.#requestAge, inFlightCount, isReturn };
+    const comparison = { ...pong, requestAge: this.#requestAge, inFlightCount };
     if (this.#phase === 'ready' && this.#hedging.decideMove(comparison)) this.#activateStandby();
   }
 

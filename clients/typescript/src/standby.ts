@@ -3,6 +3,7 @@ import type { Address } from './config.js';
 import type { Connection, ConnectionHandler } from './connection.js';
 import { drawElement, type GatewayDirectory } from './directory.js';
 import { type FrameOfType, type GatewayFrame, PING_FLAGS } from './frames.js';
+import type { Comparison } from './hedging.js';
 
 // Each delay is drawn from 0.25 to 1.25 times its value, so that the clients of a gateway never connect together.
 const FIRST_CONNECT_DELAY_MS = 500;
@@ -21,8 +22,8 @@ export interface StandbyOwner {
   /** Whether a request is late. */
   readonly isLate: boolean;
   openStandbyConnection(address: Address): Connection;
-  /** Receives a pong that reports a primary. isReturn says that the standby gateway is the preferred one. */
-  compareGateways(roundTrip: number, recentLatency: number, isReturn: boolean): void;
+  /** Receives a pong that reports a primary. */
+  compareGateways(pong: Omit<Comparison, 'requestAge' | 'inFlightCount'>): void;
   handleReply(reply: FrameOfType<'reply'>): void;
 }
 
@@ -36,6 +37,7 @@ export class Standby implements ConnectionHandler {
   #preferredAddress: Address;
   #isReady = false;
   #hasOutage = false;
+  #isRoutinePing = false;
   #pingTime: number | undefined;
   /** Infinity until a gateway has shown that it tells standby connections from working ones. */
   #maintenanceTime = Infinity;
@@ -73,7 +75,7 @@ export class Standby implements ConnectionHandler {
     this.#maintenanceTime = drawTime(CHECK_DELAY_MS);
     if (this.#owner.activeAddress === this.#preferredAddress && this.#departureCount > 0) this.#departureCount--;
     if (!this.#isReady || (this.#shouldReturn() && this.#address !== this.#preferredAddress)) this.replaceConnection();
-    else this.sendPing();
+    else this.sendPing(true);
   }
 
   /** Closes the connection, if any, and opens one to the best other gateway. */
@@ -86,13 +88,13 @@ export class Standby implements ConnectionHandler {
     this.#connection = this.#owner.openStandbyConnection(address);
   }
 
-  /** Asks the gateway for its latency, unless a ping is unanswered. Returns false without a ready connection. */
-  sendPing(): boolean {
+  /** Asks the gateway for its latency, unless a ping is unanswered. */
+  sendPing(isRoutine = false): void {
     if (this.#isReady && this.#pingTime === undefined) {
       this.#pingTime = performance.now();
+      this.#isRoutinePing = isRoutine;
       this.#connection?.sendPing(PING_FLAGS.standby);
     }
-    return this.#isReady;
   }
 
   /** Returns the ready connection and its address, and keeps previous, the active one so far, instead. */
@@ -164,7 +166,13 @@ export class Standby implements ConnectionHandler {
     this.#pingTime = undefined;
     this.#hasOutage = outageMs > 0;
     const isReturn = this.#shouldReturn() && this.#address === this.#preferredAddress;
-    if (!this.#hasOutage) this.#owner.compareGateways(roundTrip, recentLatencyMs, isReturn);
+    if (!this.#hasOutage)
+      this.#owner.compareGateways({
+        roundTrip,
+        recentLatency: recentLatencyMs,
+        isReturn,
+        isRoutine: this.#isRoutinePing,
+      });
   }
 
   #selectAddress(): Address | undefined {

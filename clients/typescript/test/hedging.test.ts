@@ -4,7 +4,14 @@ import { parseAddress } from '../src/config.js';
 import { GatewayDirectory } from '../src/directory.js';
 import { HedgingPolicy } from '../src/hedging.js';
 
-const LATE_REQUEST = { roundTrip: 1, recentLatency: 3, requestAge: 50, inFlightCount: 1, isReturn: false };
+const LATE_REQUEST = {
+  roundTrip: 1,
+  recentLatency: 3,
+  requestAge: 50,
+  inFlightCount: 1,
+  isReturn: false,
+  isRoutine: false,
+};
 
 it('moves a late request only to a gateway that is clearly faster', () => {
   const decisions = [{ recentLatency: 45 }, { roundTrip: 40 }, { requestAge: 5 }, {}].map((change) => {
