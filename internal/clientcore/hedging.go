@@ -18,7 +18,7 @@ const (
 	// probeBackoffFactor is the growth of a request's age from one ping to the next.
 	probeBackoffFactor = 3
 	// minSilenceForConnect is the wait after which a session without a standby connection opens one.
-	minSilenceForConnect = 100 * time.Millisecond
+	minSilenceForConnect = 50 * time.Millisecond
 	// usualLatencyWeight is the reciprocal of a sample's weight in the usual latency.
 	usualLatencyWeight = 4
 	// lateReplyMemory is the number of replies within which a second late one causes a ping.
@@ -92,15 +92,18 @@ func (s *Session) getLateness(now time.Duration) time.Duration {
 func (s *Session) probeForLateRequest(now time.Duration) {
 	standby, lateness := &s.standby, s.getLateness(now)
 	s.hedging.nextProbeTime = now + min((probeBackoffFactor-1)*lateness, s.group.config.PongTimeout)
+	connectTime := s.silenceTime + minSilenceForConnect + 4*s.hedging.usualLatency
 	switch {
 	case standby.state == StateReady:
 		s.pingStandby(now)
-	case standby.state != StateDisconnected || standby.failureCount > 0:
+	case !s.canOpenStandby():
 	case s.pongDeadline == 0:
 		// A handshake is expensive, so it needs evidence that the gateway is at fault.
 		s.checkLiveness(now)
-	case now-s.silenceTime >= minSilenceForConnect+4*s.hedging.usualLatency:
+	case now >= connectTime:
 		s.replaceStandby(now)
+	default:
+		s.hedging.nextProbeTime = min(s.hedging.nextProbeTime, connectTime)
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	// The exponents bound the backoff of replacementDelay and of returnDelay.
 	maxStandbyFailureExponent = 6
 	maxDepartureExponent      = 4
+	// maxEarlyAttemptCount is the number of consecutive failures after which only the timer opens a connection.
+	maxEarlyAttemptCount = 3
 )
 
 // StandbyDriver is a Driver that can hold a second connection, the standby. Its methods must not call
@@ -84,9 +86,20 @@ func (events *standbyEvents) IsWaiting() bool {
 
 // OpenStandby starts the standby connection without the usual delay, if the session can have one.
 func (s *Session) OpenStandby(now time.Duration) {
-	if s.state == StateReady && s.standby.isSupported && s.standby.state == StateDisconnected {
+	if s.canOpenStandby() {
 		s.replaceStandby(now)
 	}
+}
+
+func (s *Session) canOpenStandby() bool {
+	standby := &s.standby
+	return s.state == StateReady && standby.isSupported && standby.state == StateDisconnected &&
+		standby.failureCount < maxEarlyAttemptCount
+}
+
+// scheduleReplacement backs off from the second consecutive failure on.
+func (s *Session) scheduleReplacement(now time.Duration) {
+	s.scheduleStandby(now, replacementDelay*float64(int(1)<<(max(s.standby.failureCount, 1)-1)))
 }
 
 func (events *standbyEvents) OnConnected(now time.Duration) {
@@ -118,7 +131,7 @@ func (events *standbyEvents) OnDisconnected(now time.Duration, reason error) {
 	if isErrorFrame && clientError.Code == wire.ClientErrorTooManyConnections {
 		standby.failureCount = maxStandbyFailureExponent
 	}
-	s.scheduleStandby(now, replacementDelay*float64(int(1)<<standby.failureCount))
+	s.scheduleReplacement(now)
 }
 
 func (s *Session) recordStandbyFailure(now time.Duration) {
@@ -127,7 +140,6 @@ func (s *Session) recordStandbyFailure(now time.Duration) {
 	if standby.gatewayIndex != standby.preferredIndex {
 		return
 	}
-	standby.failureCount = 0 // It says nothing about the other gateways.
 	s.postponeReturn(now)
 	if !s.group.directory.entries[standby.gatewayIndex].isReachable && standby.departureCount == maxDepartureExponent {
 		standby.preferredIndex = s.gatewayIndex
@@ -333,7 +345,7 @@ func (s *Session) scheduleFirstStandby(now time.Duration) {
 	case s.standbyDeadline == NoDeadline:
 		s.scheduleStandby(now, firstConnectDelay)
 	default:
-		s.scheduleStandby(now, replacementDelay*float64(int(1)<<s.standby.failureCount))
+		s.scheduleReplacement(now)
 	}
 }
 

@@ -25,7 +25,7 @@ const SECRET_SIZE = 16;
 const REWIND_PAUSE_MS = 2;
 const MAX_RETRY_DELAY_MS = 5000;
 /** The silence after a ping from which a session without a standby connection opens one. */
-const MIN_SILENCE_FOR_CONNECT_MS = 80;
+const MIN_SILENCE_FOR_CONNECT_MS = 15;
 
 const getReplyStatusName = createNameLookup(REPLY_STATUS_CODES);
 const getErrorCodeName = createNameLookup(ERROR_CODES);

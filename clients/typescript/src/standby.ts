@@ -12,6 +12,7 @@ const CHECK_DELAY_MS = 20_000;
 const RETURN_DELAY_MS = 20_000;
 const MAX_FAILURE_EXPONENT = 6;
 const MAX_DEPARTURE_EXPONENT = 4;
+const MAX_EARLY_ATTEMPT_COUNT = 3;
 
 const drawTime = (delayMs: number): number => performance.now() + delayMs * (0.25 + Math.random());
 
@@ -56,9 +57,13 @@ export class Standby implements ConnectionHandler {
     return this.#isReady && !this.#hasOutage;
   }
 
-  /** Whether there is no connection, and no attempt has failed. */
+  /** Whether there is no connection, and few attempts have failed. */
   get canOpen(): boolean {
-    return this.#maintenanceTime !== Infinity && this.#connection === undefined && this.#failureCount === 0;
+    return (
+      this.#maintenanceTime !== Infinity &&
+      this.#connection === undefined &&
+      this.#failureCount < MAX_EARLY_ATTEMPT_COUNT
+    );
   }
 
   /** Records a gateways frame. Each added gateway becomes the preferred one of an equal share of the clients. */
@@ -144,9 +149,9 @@ export class Standby implements ConnectionHandler {
 
   handleFailure(): void {
     if (!this.#isReady && this.#address === this.#preferredAddress) this.#postponeReturn();
-    else if (!this.#isReady) this.#failureCount = Math.min(this.#failureCount + 1, MAX_FAILURE_EXPONENT);
+    if (!this.#isReady) this.#failureCount = Math.min(this.#failureCount + 1, MAX_FAILURE_EXPONENT);
     this.close();
-    this.#maintenanceTime = drawTime(REPLACEMENT_DELAY_MS * 2 ** this.#failureCount);
+    this.#maintenanceTime = drawTime(REPLACEMENT_DELAY_MS * 2 ** Math.max(this.#failureCount - 1, 0));
   }
 
   isAwaitingFrame(): boolean {

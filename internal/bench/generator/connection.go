@@ -152,7 +152,6 @@ func (c *client) handleReady() {
 	}
 	if !c.hasBeenReady {
 		c.hasBeenReady = true
-		c.session.OpenStandby(c.stream.now)
 		c.continueSetup()
 	}
 }

@@ -21,11 +21,14 @@ func (c *client) SwapConnections() {
 	c.conn, c.standbyConn, c.isConnectionOpen = c.standbyConn, c.conn, true
 }
 
-// continueSetup counts the client as ready once its first standby connection has succeeded or failed, so
+// continueSetup counts the client as ready once it has a standby connection or cannot get one, so
 // that the load starts with clients that have been running for a while.
 func (c *client) continueSetup() {
-	state := c.session.GetStandbyState()
-	if c.hasBeenReady && (state == clientcore.StateReady || state == clientcore.StateDisconnected) {
+	if !c.hasBeenReady {
+		return
+	}
+	c.session.OpenStandby(c.stream.now)
+	if state := c.session.GetStandbyState(); state == clientcore.StateReady || state == clientcore.StateDisconnected {
 		c.isSetUp = true
 		c.stream.setup.readyCount++
 		c.stream.continueConnecting()
