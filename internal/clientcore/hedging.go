@@ -142,6 +142,9 @@ func (s *Session) compareGateways(now time.Duration, pong wire.ClientPong) {
 		activeLatency = max(activeLatency, h.usualLatency)
 	}
 	standby.pingTime, standby.hasOutage, h.lateReplyLatency, h.isRoutinePing = 0, pong.PrimaryOutage > 0, 0, false
+	if standby.hasOutage {
+		s.scheduleStandby(now, outageCheckDelay)
+	}
 	if s.state != StateReady || standby.hasOutage || s.isCloseSent {
 		return
 	}

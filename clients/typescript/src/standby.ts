@@ -9,6 +9,7 @@ import type { Comparison } from './hedging.js';
 const FIRST_CONNECT_DELAY_MS = 500;
 const REPLACEMENT_DELAY_MS = 10_000;
 const CHECK_DELAY_MS = 20_000;
+const OUTAGE_CHECK_DELAY_MS = 2000;
 const RETURN_DELAY_MS = 20_000;
 const MAX_FAILURE_EXPONENT = 6;
 const MAX_DEPARTURE_EXPONENT = 4;
@@ -171,7 +172,8 @@ export class Standby implements ConnectionHandler {
     this.#pingTime = undefined;
     this.#hasOutage = outageMs > 0;
     const isReturn = this.#shouldReturn() && this.#address === this.#preferredAddress;
-    if (!this.#hasOutage)
+    if (this.#hasOutage) this.#maintenanceTime = drawTime(OUTAGE_CHECK_DELAY_MS);
+    else
       this.#owner.compareGateways({
         roundTrip,
         recentLatency: recentLatencyMs,
