@@ -129,8 +129,9 @@ func newFrameVectors() []object {
 		describeFrame(wire.ClientPing{}, wire.AppendClientPing),
 		describeFrame(wire.ClientPing{RefreshSession: true}, wire.AppendClientPing),
 		describeFrame(wire.ClientPong{PrimaryOutage: 1500 * time.Millisecond}, wire.AppendClientPong),
-		describeFrame(wire.ClientHello{ClusterID: clusterID, Session: session, Secret: secret, AcceptsGateways: true, IsStandby: true},
-			wire.AppendClientHello),
+		describeFrame(wire.ClientHello{
+			ClusterID: clusterID, Session: session, Secret: secret, AcceptsGateways: true, IsStandby: true,
+		}, wire.AppendClientHello),
 		describeFrame(wire.ClientPing{IsStandby: true}, wire.AppendClientPing),
 		describeFrame(wire.ClientPong{RecentLatency: 2500 * time.Microsecond, HasLatency: true}, wire.AppendClientPong),
 		describeFrame(gatewayList{"gateway-0:7401 [::1]:7411"}, func(buffer []byte, list gatewayList) []byte {

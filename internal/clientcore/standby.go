@@ -287,7 +287,8 @@ func (s *Session) selectStandbyGateway(now time.Duration) int32 {
 	}
 	// Every second attempt avoids the learned gateways that have never answered.
 	gatewayIndex := s.group.drawGateway(func(index int32, entry gatewayEntry) bool {
-		return index != s.gatewayIndex && index != standby.gatewayIndex && (entry.isReachable || standby.failureCount%2 == 0)
+		isOther := index != s.gatewayIndex && index != standby.gatewayIndex
+		return isOther && (entry.isReachable || standby.failureCount%2 == 0)
 	})
 	if gatewayIndex != noGateway {
 		return gatewayIndex

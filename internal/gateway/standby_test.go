@@ -64,7 +64,8 @@ func TestStandbyConnectionsYieldToWorkingOnes(t *testing.T) {
 func TestOnlyClientsThatAskGetTheGatewayList(t *testing.T) {
 	h := newHarness(t, Options{})
 	h.gateway.SetGatewayAddresses([]string{"a:1"})
-	released, current := h.connectClient(wire.ClientHello{}, false), h.connectClient(wire.ClientHello{AcceptsGateways: true}, false)
+	released := h.connectClient(wire.ClientHello{}, false)
+	current := h.connectClient(wire.ClientHello{AcceptsGateways: true}, false)
 	requireEqual(t, "type of the first frame", current.frames[0].GetType(), wire.ClientFrameGateways)
 	expected := []string{"a:1", "b:2"}
 	h.gateway.SetGatewayAddresses(expected)

@@ -40,7 +40,8 @@ func (c *clientNode) start() {
 func (c *clientNode) openSession() {
 	var secret [multibatch.SecretSize]byte
 	binary.LittleEndian.PutUint64(secret[:], c.random.Uint64())
-	c.session, c.record = c.group.NewSession(c, secret, c.random.IntN(c.parameters.client.GatewayCount)), &sessionRecord{}
+	gatewayIndex := c.random.IntN(c.parameters.client.GatewayCount)
+	c.session, c.record = c.group.NewSession(c, secret, gatewayIndex), &sessionRecord{}
 	if c.drawChance(c.parameters.standbyProbability) {
 		c.session.EnableStandby(c)
 	}

@@ -112,7 +112,8 @@ func TestOneSlowGatewayDoesNotSetTheP99(t *testing.T) {
 					copyCount := int(l.counters[CounterHedgedRequest])
 					t.Logf("p99: healthy %v, worst second %v, from 2 s %v; %d copies", healthy, worst, late, copyCount)
 					if worst > healthy+100*time.Millisecond || late > 2*healthy || copyCount > l.requestCount/20 {
-						t.Errorf("expected at most the healthy p99 + 100 ms, twice the healthy p99, and 5%% of %d requests", l.requestCount)
+						t.Errorf("expected at most healthy + 100 ms, twice healthy, and 5%% of %d requests",
+							l.requestCount)
 					}
 				})
 			})
@@ -132,9 +133,11 @@ func TestSlowClusterCausesNoCopies(t *testing.T) {
 			delayedCount := l.requestCount - requestCountBefore
 			l.startServers()
 			l.runFor(time.Second)
-			// The first requests can precede every pack of their standby gateway, and gateways recover at different times.
+			// The first requests can precede every pack of their standby gateway, and gateways
+			// recover at different times.
 			if copyCount := int(l.counters[CounterHedgedRequest] - countBefore); copyCount > 3+delayedCount/100 {
-				t.Errorf("a pause of %v delayed %d requests and caused %d copies", pauseDuration, delayedCount, copyCount)
+				t.Errorf("a pause of %v delayed %d requests and caused %d copies",
+					pauseDuration, delayedCount, copyCount)
 			}
 		}
 	})

@@ -310,8 +310,8 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 		return nil, err
 	}
 	load, err := generator.New(assignment, generator.Environment{
-		MaxConnectionCount: maxConnectionCount,
-		TLS:                w.credential.NewTLSConfig(), Token: w.credential.GetToken(), ClockOffset: w.estimator.offset, PinsLoops: len(w.options.CPUs) > 0,
+		TLS: w.credential.NewTLSConfig(), Token: w.credential.GetToken(), ClockOffset: w.estimator.offset,
+		MaxConnectionCount: maxConnectionCount, PinsLoops: len(w.options.CPUs) > 0,
 		Emit: func(chunk *history.Chunk, release func()) {
 			w.enqueueMessage(ctx, outgoingMessage{control.Message{Chunk: chunk}, release})
 		},
