@@ -136,6 +136,8 @@ func (s *Session) observeLatency(now, latency time.Duration) {
 func (s *Session) compareGateways(now time.Duration, pong wire.ClientPong) {
 	standby, h := &s.standby, &s.hedging
 	standbyLatency := now - standby.pingTime + pong.RecentLatency
+	// The answer to a ping from before the late request may have waited for a fault that has ended.
+	isStale := s.getLateness(now) > 0 && standby.pingTime < s.window.lowestStartTime
 	activeLatency := max(s.getLateness(now), h.lateReplyLatency)
 	if h.isRoutinePing && pong.RecentLatency > 0 {
 		// This finds a gateway that has been slow from the start. An idle gateway has no latency to compare.
@@ -143,7 +145,7 @@ func (s *Session) compareGateways(now time.Duration, pong wire.ClientPong) {
 	}
 	standby.pingTime, standby.hasOutage, h.lateReplyLatency, h.isRoutinePing = 0, pong.PrimaryOutage > 0, 0, false
 	if standby.hasOutage {
-		s.scheduleStandby(now, outageCheckDelay)
+		s.scheduleStandby(now, recheckDelay)
 	}
 	if s.state != StateReady || standby.hasOutage || s.isCloseSent {
 		return
@@ -152,7 +154,13 @@ func (s *Session) compareGateways(now time.Duration, pong wire.ClientPong) {
 	canReturn := s.shouldReturn(now) && standby.gatewayIndex == standby.preferredIndex && h.copyDebt == 0 &&
 		s.getLateness(now) == 0 && (h.usualLatency == 0 || standbyLatency < 2*h.usualLatency+minLatencyGain)
 	if !isFaster && activeLatency > h.usualLatency {
+		if isStale {
+			s.pingStandby(now)
+			return
+		}
 		h.recordSlowStandby(min(activeLatency, standbyLatency))
+		// With the raised estimate nothing is late, also if only the standby gateway recovers.
+		s.standbyDeadline = min(s.standbyDeadline, now+s.group.drawStandbyDelay(recheckDelay))
 	}
 	if !isFaster && !canReturn || s.window.pendingCount > 0 && h.copyDebt >= maxCopyCredit {
 		return

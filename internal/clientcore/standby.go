@@ -16,7 +16,7 @@ const (
 	firstConnectDelay = 0.05
 	replacementDelay  = 1.0
 	checkDelay        = 2.0
-	outageCheckDelay  = 0.2
+	recheckDelay      = 0.1
 	returnDelay       = 2.0
 	// The exponents bound the backoff of replacementDelay and of returnDelay.
 	maxStandbyFailureExponent = 6

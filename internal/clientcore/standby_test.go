@@ -117,6 +117,21 @@ func TestHighUsualLatencyCausesOneMoveAndNoFlapping(t *testing.T) {
 	}
 }
 
+func TestSessionMovesSoonAfterOnlyTheStandbyGatewayHasRecovered(t *testing.T) {
+	const latency = 200 * time.Millisecond
+	h := newReadyStandbyHarness(t)
+	h.submit(1, 0)
+	h.runNextTimer()
+	h.now = latency
+	h.receiveOnStandby(newLatencyPong(time.Second))
+	h.reply(1, multibatch.StatusApplied)
+	h.runNextTimer()
+	h.receiveOnStandby(newLatencyPong(time.Millisecond))
+	if h.expectGateway(1); h.now > 2*time.Second {
+		t.Errorf("the session moves at %v, expected at most 2 s", h.now)
+	}
+}
+
 func TestCopiesStayWithinTheirBudget(t *testing.T) {
 	const requestCount = 2000
 	h := newReadyStandbyHarness(t)

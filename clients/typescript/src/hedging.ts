@@ -40,6 +40,11 @@ export class HedgingPolicy {
   #pingDebt = 0;
   #hasPaidForPing = false;
 
+  /** Whether a ping since the last reply has found the standby gateway slow too. */
+  get hasFoundSlowStandby(): boolean {
+    return this.#hasPaidForPing;
+  }
+
   get #hasPingCredit(): boolean {
     return this.#pingDebt <= MAX_PING_CREDIT - PING_COST;
   }

@@ -217,7 +217,10 @@ export class Session implements ConnectionHandler, StandbyOwner {
   compareGateways(pong: Omit<Comparison, 'requestAge' | 'inFlightCount'>): void {
     const { inFlightCount } = this.#window;
     const comparison = { ...pong, requestAge: this.#requestAge, inFlightCount };
-    if (this.#phase === 'ready' && this.#hedging.decideMove(comparison)) this.#activateStandby();
+    if (this.#phase !== 'ready') return;
+    if (this.#hedging.decideMove(comparison)) this.#activateStandby();
+    // With a raised usual latency nothing is late, also if only the standby gateway recovers.
+    else if (this.#hedging.hasFoundSlowStandby) this.#standby.scheduleRecheck();
   }
 
   /** Resends the pending requests on the standby connection. The cluster applies the copy that it logs first. */

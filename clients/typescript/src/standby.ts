@@ -9,7 +9,7 @@ import type { Comparison } from './hedging.js';
 const FIRST_CONNECT_DELAY_MS = 500;
 const REPLACEMENT_DELAY_MS = 10_000;
 const CHECK_DELAY_MS = 20_000;
-const OUTAGE_CHECK_DELAY_MS = 2000;
+const RECHECK_DELAY_MS = 1000;
 const RETURN_DELAY_MS = 20_000;
 const MAX_FAILURE_EXPONENT = 6;
 const MAX_DEPARTURE_EXPONENT = 4;
@@ -82,6 +82,11 @@ export class Standby implements ConnectionHandler {
     if (this.#owner.activeAddress === this.#preferredAddress && this.#departureCount > 0) this.#departureCount--;
     if (!this.#isReady || (this.#shouldReturn() && this.#address !== this.#preferredAddress)) this.replaceConnection();
     else this.sendPing(true);
+  }
+
+  /** Advances the periodic check. */
+  scheduleRecheck(): void {
+    this.#maintenanceTime = Math.min(this.#maintenanceTime, drawTime(RECHECK_DELAY_MS));
   }
 
   /** Closes the connection, if any, and opens one to the best other gateway. */
@@ -172,7 +177,7 @@ export class Standby implements ConnectionHandler {
     this.#pingTime = undefined;
     this.#hasOutage = outageMs > 0;
     const isReturn = this.#shouldReturn() && this.#address === this.#preferredAddress;
-    if (this.#hasOutage) this.#maintenanceTime = drawTime(OUTAGE_CHECK_DELAY_MS);
+    if (this.#hasOutage) this.scheduleRecheck();
     else
       this.#owner.compareGateways({
         roundTrip,
