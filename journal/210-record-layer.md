@@ -32,7 +32,7 @@ Null server, 12,000 clients, 80,000 requests/s, three loops; µs per request, tw
 
 The gateway gains 1.7 µs and the generator 4.1. What remains is +1.7 and -2.5 µs at the gateway: these runs cannot resolve 1 µs.
 A profile of `pipelined` can. Sealing and opening take a gateway about 0.8 µs per request with its three links, the generator
-0.75 and a replica 0.1. Nine tenths of that is AES-GCM, which Go runs at 1.2 to 2.7 GB/s here.
+0.8 and a replica 0.1. Most of that is AES-GCM, which Go runs at 1.2 to 2.7 GB/s here.
 
 Not built: AES-GCM with 512-bit instructions. It could save 1 µs of the 13 that a pipelined request costs the whole machine, on none
 of the threads that bound the rate ([212](212-pipelined-rate.md)), and would be a cipher of our own in assembly.
