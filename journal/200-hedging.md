@@ -71,15 +71,18 @@ In the simulator, 100 clients on 4 gateways, p99 in ms of simulated time, as wor
 | Delay of 5 ms | 13 / 3.6 | 31 / 30 |
 | Kill | 3.8 / 3.6 | 25 / 24 |
 
-On real processes the host was noisy, and each figure is from one run. 40,000 clients, 166,000 requests/s, 4 gateways, faults 1 s apart, before the last
-fix above; the healthy seconds had a p99 of 14 to 55 ms. Copies were 1.6% of the requests.
+On real processes each figure is from one run: 40,000 clients, 166,000 requests/s, 4 gateways, faults 1 s apart, healthy p99 3.4 ms.
+Copies were 1.6% of the requests. A few clients still waited 2.8 s for the paused gateway; the cause was not traced.
 
 | Fault | p99 of its first second | From 2 s |
 | --- | --- | --- |
-| Pause | 38 | 37 |
-| Delay of 100 ms, 1 s after the pause ended | 208: some standby connections still waited for their retransmission | 16 |
-| Pauses of 60 in every 180 ms | 44 | 17 |
-| Kill | 30 | 8.7 |
+| Pause | 20 | 10.8 |
+| Delay of 100 ms | 27 | 4.3 |
+| Pauses of 60 in every 180 ms | 21 | 3.8 |
+| Kill | 20 | 19.2 |
+
+Both misses begin 2 to 3 s after the fault, when the replacements of standby connections began, then spread over 2.5 to 12.5 s. They are now spread over
+5 to 25 s, which halves the rate of handshakes and needs none for a pause below 5 s. That was not measured, and a longer fault will still show them.
 
 | | Before | After |
 | --- | --- | --- |
@@ -87,6 +90,9 @@ fix above; the healthy seconds had a p99 of 14 to 55 ms. Copies were 1.6% of the
 | `overload.json`, shortened: acknowledged/s, mean and worst second | 1,037,000 and 915,000 | 1,039,000 and 821,000. Copies are 0.07%. |
 | Its p99 before and after the overload, ms | 36 and 13 | 13 and 21 |
 | Its CPU time per request at 400,000/s, generator and gateways, µs | 18.8 and 15.4 | 19.5 and 16.4; the replicas, which did not change, 8.1 and 8.8 |
+
+`misbehaving_clients.json` meets its criteria. In `soak.json` the 13 workers have descriptors for only about 2% of the standby connections; 6 s of it had a
+p99 of 90 ms, without a comparison.
 
 A client costs a second connection and handshake, one logged hello, and a ping every 15 s.
 

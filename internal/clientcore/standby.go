@@ -14,7 +14,7 @@ const (
 	// The delays of a standby connection, in units of Config.StandbyInterval. Each is drawn from a range,
 	// so that the clients of one gateway never make their handshakes together.
 	firstConnectDelay = 0.05
-	replacementDelay  = 1.0
+	replacementDelay  = 2.0
 	checkDelay        = 2.0
 	recheckDelay      = 0.1
 	returnDelay       = 2.0

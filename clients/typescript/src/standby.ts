@@ -7,7 +7,7 @@ import type { Comparison } from './hedging.js';
 
 // Each delay is drawn from 0.25 to 1.25 times its value, so that the clients of a gateway never connect together.
 const FIRST_CONNECT_DELAY_MS = 500;
-const REPLACEMENT_DELAY_MS = 10_000;
+const REPLACEMENT_DELAY_MS = 20_000;
 const CHECK_DELAY_MS = 20_000;
 const RECHECK_DELAY_MS = 1000;
 const RETURN_DELAY_MS = 20_000;
