@@ -4,6 +4,10 @@
 requests/s in one search. The target of 2.5 million is missed.** Saturated, the cluster acknowledges 1.7 to 1.9 million while the log extends
 its files and 2.0 to 2.2 million once it recycles them. The host was noisy: in one run saturation was at 0.85 to 1.35 million.
 
+Steps between 1.43 and 1.66 million failed with a p50 of 4 to 5 ms and a p99 of 35 to 98, so on pauses. In a steady run at 1.5 million
+the last six seconds had a p99 of 6 to 16 ms. The eight before had 30 ms or more, and in each the generator, on its own CPUs, lagged by
+5 ms or more. That points to other work on the machine or its host, but the cause was not established.
+
 ## Roofline
 
 From profiles of a saturated cluster on tmpfs (2.0 million), and a probe of three synced writers.
