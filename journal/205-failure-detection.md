@@ -32,6 +32,10 @@ margin is gone; that was only simulated.
 The host of these runs paused a primary's event loop for 93 and 112 ms when it was contended, and each pause caused a view change. The one under
 load took 170 ms from the first vote to the first result, because the disk and the successor were stalled too. Overload caused none: the longest pause of the primary was 17 ms.
 
+With 5 replicas at 400,000 requests/s the stalls were 63 (killed) and 71 ms (paused). That run was short of CPU from its start (p99 above 1 s), every replica paused for
+60 to 175 ms, and the role moved four times in one second. So a replaced primary that answers again now raises all timeouts to twice its pause for 2 s.
+That was only simulated: one view change in place of three (`TestShortPausesOfSuccessivePrimariesCauseOneViewChange`).
+
 Heartbeats at every tick showed two clock tests one slew step of 5 µs that their phase had hidden. One now allows that step, and the other
 delays its messages beyond `MaxTrustedSkew` explicitly.
 

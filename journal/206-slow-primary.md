@@ -40,7 +40,9 @@ One machine, 3 replicas, 250,000 requests/s from 20,000 clients over datagrams, 
 | Pause for 60 of 180 ms | 60 ms | the timeout (205) | 71 | 5.7 |
 | 50 ms more per sync | 0.6 s | the estimate | 6.9 | 5.4 |
 
-The last hand-over took 7 ms from the first vote to the first result. Not detected: a primary that is slow only toward the gateways, or only in its apply thread.
+With 5 replicas, on a noisier host, the three rows gave 159 / 24, 98 / 48 and 12 / 7.1 ms, with three view changes. The misses were not traced.
+
+The last hand-over with 3 replicas took 7 ms from the first vote to the first result. Not detected: a primary that is slow only toward the gateways, or only in its apply thread.
 
 Tests: `TestSlowPrimaryLosesItsRole`, `TestSlowPrimaryHandsOverOncePastASlowSuccessor`, `TestSlowMajorityCausesNoFlapping`,
 `TestRoleThatMakesEveryReplicaSlowMovesOnce`, `TestUniformlySlowDisksOfAnIdleClusterCauseNoViewChange`, `TestFullPipelineHoldsARequestBackBriefly`.

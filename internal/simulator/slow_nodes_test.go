@@ -165,6 +165,18 @@ func TestSlowMajorityCausesNoFlapping(t *testing.T) {
 	})
 }
 
+func TestShortPausesOfSuccessivePrimariesCauseOneViewChange(t *testing.T) {
+	runSlowNodeScript(t, func(s *simulation) {
+		for round := range 3 {
+			primary := s.findPrimary()
+			primary.pause()
+			s.schedule(130*time.Millisecond, primary.resume)
+			expectedCount := max(1-round, 0)
+			s.expectViewChanges(400*time.Millisecond, expectedCount, expectedCount)
+		}
+	})
+}
+
 func TestRoleThatMakesEveryReplicaSlowMovesOnce(t *testing.T) {
 	runScript(t, newScriptedParameters(3, 2), func(s *simulation) {
 		s.findPrimary().setSlowdown(slowdown{outputDelay: 20 * time.Millisecond})

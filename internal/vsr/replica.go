@@ -37,6 +37,7 @@ type Replica struct {
 	clock  loggedClock
 
 	latency latencyState
+	backoff timeoutBackoff
 
 	// metadata is what the disk should hold, and durableMetadata what it does hold.
 	metadata, durableMetadata Metadata

@@ -15,7 +15,15 @@ const (
 	// The timeout exceeds the gapRank-th longest gap of the last gapSampleCount sample periods by half.
 	gapSampleCount = 50
 	gapRank        = 3
+	// backoffTicks is how long a timeoutBackoff lasts.
+	backoffTicks = 200
 )
+
+// timeoutBackoff raises all timeouts after a primary was replaced for a short pause, whose cause may affect
+// its successors too.
+type timeoutBackoff struct {
+	timeoutTicks, endTick int
+}
 
 // peerSilence counts local ticks, so a pause of this replica adds nothing.
 type peerSilence struct {
@@ -24,6 +32,8 @@ type peerSilence struct {
 	// longestGapTicks belongs to the current sample period.
 	longestGapTicks int
 	gaps            sampleWindow
+	// failedView is the view that the peer has led when its present silence exceeded the timeout, or 0.
+	failedView uint64
 	// receiveTime is when peer.state arrived.
 	receiveTime time.Duration
 }
@@ -47,15 +57,22 @@ func (r *Replica) observeEcho(peer *peer, state *wire.ReplicaState, now time.Dur
 	}
 	if silence.tickCount <= r.Limits.FailureTicks { // An outage says nothing of the jitter.
 		silence.longestGapTicks = max(silence.longestGapTicks, silence.tickCount)
+		if silence.failedView != 0 && silence.failedView < max(r.view, state.View) {
+			r.backoff = timeoutBackoff{timeoutTicks: 2 * silence.tickCount, endTick: r.tick + backoffTicks}
+		}
 	}
-	silence.tickCount, silence.blamedTickCount = 0, 0
+	silence.tickCount, silence.blamedTickCount, silence.failedView = 0, 0, 0
 	peer.roundTrip.observe(now - echo.SendTime - echo.HoldTime)
 }
 
 // getTimeoutTicks returns the silence after which a peer counts as unresponsive.
 func (r *Replica) getTimeoutTicks(peer *peer) int {
 	gapTicks := int(peer.silence.gaps.value / TickInterval)
-	return min(max(gapTicks+gapTicks/2, r.Limits.MinFailureTicks), r.Limits.FailureTicks)
+	timeoutTicks := max(gapTicks+gapTicks/2, r.Limits.MinFailureTicks)
+	if r.tick < r.backoff.endTick {
+		timeoutTicks = max(timeoutTicks, r.backoff.timeoutTicks)
+	}
+	return min(timeoutTicks, r.Limits.FailureTicks)
 }
 
 // countSilence runs at each tick. A silence that a majority shares is a fault of this replica or of the whole
@@ -73,9 +90,12 @@ func (r *Replica) countSilence() {
 			silence.longestGapTicks = 0
 		}
 	}
-	for _, peer := range r.iteratePeers {
+	for index, peer := range r.iteratePeers {
 		if answeringCount >= r.getMajority() {
 			peer.silence.blamedTickCount++
+		}
+		if index == r.GetPrimaryIndex() && r.isUnresponsive(peer) {
+			peer.silence.failedView = r.view
 		}
 	}
 }
