@@ -22,7 +22,8 @@ func TestSlowPrimaryLosesItsRole(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			// No slowdown reaches this timeout, so only a hand-over can move the role.
-			f := startFixture(t, Options{GatewayCount: 1, HasSlowDisks: true, Overrides: []string{"replica.failure_timeout=10s"}})
+			overrides := []string{"replica.failure_timeout=10s"}
+			f := startFixture(t, Options{GatewayCount: 1, HasSlowDisks: true, Overrides: overrides})
 			slowID := config.NewReplicaID(f.waitForPrimary())
 			require.NoError(t, slowDown(f.Cluster, slowID))
 			require.NoError(t, admin.RetryUntilSuccess(f.ctx, func() error {

@@ -32,7 +32,8 @@ func (r *Replica) isHandingOver() bool {
 // rollback. Until then the primary serves without speculation.
 func (r *Replica) continueHandOver() {
 	if r.protocol.IsSlowPrimary() && !r.isHandingOver() {
-		r.Logger.Warn("handing the primary role to a faster replica", "latency_estimate", r.protocol.GetLatencyEstimate())
+		r.Logger.Warn("handing the primary role to a faster replica",
+			"latency_estimate", r.protocol.GetLatencyEstimate())
 		r.handOverView = r.protocol.GetView()
 	}
 	if r.isHandingOver() && r.execution.submitted.Op <= r.protocol.GetCommit() {

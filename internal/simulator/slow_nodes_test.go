@@ -94,7 +94,8 @@ func TestFailedPrimaryStallsWritesBriefly(t *testing.T) {
 			runSlowNodeScript(t, func(s *simulation) {
 				s.waitForProgress()
 				inject(s, s.findPrimary())
-				if stall, limit := s.measureLongestWait(time.Second), 80*time.Millisecond+25*s.network.meanDelay; stall > limit {
+				limit := 80*time.Millisecond + 25*s.network.meanDelay
+				if stall := s.measureLongestWait(time.Second); stall > limit {
 					failf("a request took %v, expected at most %v", stall, limit)
 				}
 			})

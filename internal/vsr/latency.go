@@ -61,7 +61,9 @@ type latencyState struct {
 }
 
 func newLatencyState(now time.Duration) latencyState {
-	return latencyState{lastTickTime: now, pauses: newSampleWindow(pauseSampleCount, pauseRank), syncs: newLatencyFloor()}
+	return latencyState{
+		lastTickTime: now, pauses: newSampleWindow(pauseSampleCount, pauseRank), syncs: newLatencyFloor(),
+	}
 }
 
 func isClearlySlower(latency, other time.Duration) bool { return latency > 2*other+latencyMargin }
