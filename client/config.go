@@ -48,7 +48,8 @@ type Config struct {
 	// MaxPendingCount bounds the requests that are queued or in flight. Further submissions block.
 	// The default is DefaultMaxPendingCount.
 	MaxPendingCount int
-	// Transport is TransportAuto by default, or TransportTCP if Dial is set.
+	// Transport is TransportAuto by default. Without TLS, or if Dial is set, the default is TransportTCP,
+	// because datagrams would bypass a tunnel or a proxy that protects the TCP connection.
 	Transport Transport
 	// UseDatagrams is the same as a Transport of TransportUDP.
 	UseDatagrams bool
@@ -79,7 +80,9 @@ func (c *Config) normalize() error {
 		c.Transport = TransportUDP
 	}
 	if c.Dial == nil {
-		c.Transport = cmp.Or(c.Transport, TransportAuto)
+		if c.TLSConfig != nil || c.CredentialFile != "" {
+			c.Transport = cmp.Or(c.Transport, TransportAuto)
+		}
 		c.Dial = newTCPDialer(c.Addresses)
 	}
 	if c.CredentialFile != "" {

@@ -89,6 +89,9 @@ func NewStream(connectionID uint64, aead cipher.AEAD, isClient bool) Stream {
 // GetConnectionID returns the ID that every packet of the connection starts with.
 func (s *Stream) GetConnectionID() uint64 { return s.codec.connectionID }
 
+// IsEncrypted reports whether packets are encrypted and authenticated.
+func (s *Stream) IsEncrypted() bool { return s.codec.aead != nil }
+
 // Write queues a copy of data. The caller bounds it with GetUnsentByteCount.
 func (s *Stream) Write(now time.Duration, data []byte) {
 	if !s.isTimerRunning || s.isIdle {

@@ -58,7 +58,7 @@ func TestDefaultClientFallsBackToTCP(t *testing.T) {
 			return startGatewayFixture(t, true, func(tuning *config.GatewayTuning) { tuning.AcceptDatagrams = false })
 		},
 		"closed port": func(t *testing.T) *gatewayFixture {
-			f := startGatewayFixture(t, false, keepGatewayDefaults)
+			f := startGatewayFixture(t, true, keepGatewayDefaults)
 			f.clientConfig.Addresses = []string{f.startTCPForwarder()}
 			return f
 		},
@@ -85,7 +85,7 @@ func TestDefaultClientFallsBackToTCP(t *testing.T) {
 }
 
 func TestDefaultClientUsesTCPBeyondTheDatagramLimit(t *testing.T) {
-	f := startGatewayFixture(t, false, func(tuning *config.GatewayTuning) { tuning.MaxConnectionCount = 1 })
+	f := startGatewayFixture(t, true, func(tuning *config.GatewayTuning) { tuning.MaxConnectionCount = 1 })
 	f.connectClient()
 	f.connectClient()
 	f.requireConnectionHistory(3, 2)

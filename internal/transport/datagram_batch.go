@@ -23,6 +23,8 @@ func (a *rawAddress) getHost() netip.Addr {
 	return netip.AddrFrom16([16]byte(a[8:])).Unmap()
 }
 
+func (a *rawAddress) getPort() uint16 { return binary.BigEndian.Uint16(a[2:]) }
+
 // messageHeader is struct mmsghdr.
 type messageHeader struct {
 	unix.Msghdr

@@ -27,10 +27,15 @@ const (
 	// maxBatchesPerIteration keeps a flood of packets from starving the rest of the loop. It is high,
 	// because a packet that overflows the socket costs its client a timeout.
 	maxBatchesPerIteration = 32
+	// minResetPort is the lowest source port that gets a reset. Services on lower ports, such as chargen,
+	// answer any packet, so one packet with their address as its source would start an endless exchange.
+	minResetPort = 1024
 )
 
 // ErrDatagramLimit means that the endpoints of an address have their maximum number of connections.
 var ErrDatagramLimit = errors.New("datagram connection limit reached")
+
+var errAlreadyUpgraded = errors.New("the connection has already switched to datagrams")
 
 // DatagramEndpoint holds the UDP sockets that the accepted datagram connections of one loop share.
 type DatagramEndpoint struct {
@@ -149,6 +154,10 @@ func (e *DatagramEndpoint) Upgrade(conn *Conn) (err error) {
 func (e *DatagramEndpoint) GetRemainingCount() int { return int(e.remainingCount.Load()) }
 
 func (e *DatagramEndpoint) addSession(conn *Conn) error {
+	if conn.IsDatagram() {
+		// The connection no longer has the TLS state, so a second session would be unencrypted.
+		return errAlreadyUpgraded
+	}
 	if len(e.freeSlots) == 0 {
 		e.freeSlots, e.sessions = append(e.freeSlots, len(e.sessions)), append(e.sessions, nil)
 	}
@@ -220,19 +229,28 @@ func (s *datagramSocket) receivePackets() {
 	s.continueTimer = e.loop.ScheduleAfter(0, s.receivePackets)
 }
 
-// routePacket passes a packet to its connection. Data is sent only to the host that completed the
-// TCP handshake; any other source gets at most a reset, which is smaller than its packet.
+// routePacket passes a packet to its connection. A source that the connection does not accept gets the same
+// answer as an unknown connection ID, so it cannot search for valid IDs: a reset, which is smaller than its packet.
 func (e *DatagramEndpoint) routePacket(packet []byte, source *rawAddress) {
 	connectionID, isPacket := datagram.ParseConnectionID(packet)
 	if !isPacket {
 		return
 	}
 	session := e.getSlotOwner(connectionID)
-	if session == nil || session.stream.GetConnectionID() != connectionID {
-		e.output.addPacket(e.sockets[0].fd, copy(e.output.getNextBuffer(), packet[:datagram.ResetSize]), source, nil)
-	} else if (session.hasPeer && session.peer == *source) || source.getHost() == session.conn.remoteAddress.Addr() {
+	if session != nil && session.stream.GetConnectionID() == connectionID && session.acceptsSource(source) {
 		session.handlePacket(packet, source)
+	} else if source.getPort() >= minResetPort {
+		e.output.addPacket(e.sockets[0].fd, copy(e.output.getNextBuffer(), packet[:datagram.ResetSize]), source, nil)
 	}
+}
+
+// acceptsSource is true only for the host that completed the TCP handshake. Without encryption the port is
+// fixed by the first packet, because nothing else distinguishes the client from other users of its host.
+func (s *datagramSession) acceptsSource(source *rawAddress) bool {
+	if s.hasPeer && s.peer == *source {
+		return true
+	}
+	return (!s.hasPeer || s.stream.IsEncrypted()) && source.getHost() == s.conn.remoteAddress.Addr()
 }
 
 func (e *DatagramEndpoint) flushOutput() { e.output.sendPackets(e.sockets[0].fd) }
