@@ -20,20 +20,27 @@ const (
 	// maxServerDelay is the input delay from which a server asks for no early probes, for overloadTimeout.
 	maxServerDelay  = 4 * time.Millisecond
 	overloadTimeout = 20 * time.Millisecond
+	// saturationDelay is the input delay from which a server asks for fewer packets, for saturationTimeout.
+	saturationDelay   = 20 * time.Millisecond
+	saturationTimeout = 200 * time.Millisecond
 )
 
-// LossMeter decides for all streams of one server loop whether their paths are lossy.
+// LossMeter decides for all streams of one server loop whether their paths are lossy or the loop is saturated.
 type LossMeter struct {
 	// The counts of the current window are at index 0, and those of the previous one at index 1.
 	packetCounts, lossCounts [2]int
 	windowStart              time.Duration
 	overloadEndTime          time.Duration
+	saturationEndTime        time.Duration
 }
 
 // ObserveDelay takes the time for which the packets that follow have waited for the server.
 func (m *LossMeter) ObserveDelay(now, inputDelay time.Duration) {
 	if inputDelay >= maxServerDelay {
 		m.overloadEndTime = now + overloadTimeout
+	}
+	if inputDelay >= saturationDelay {
+		m.saturationEndTime = now + saturationTimeout
 	}
 	if now-m.windowStart >= lossWindow {
 		m.windowStart = now
@@ -50,6 +57,7 @@ func (m *LossMeter) ObservePacket(now time.Duration, stream *Stream) {
 	lossCount := m.lossCounts[0] + m.lossCounts[1]
 	isLossy := lossCount >= max(minLossCount, (m.packetCounts[0]+m.packetCounts[1])/lossyPacketCount)
 	stream.hasSeenLoss, stream.isPathLossy = false, isLossy && now >= m.overloadEndTime
+	stream.isServerSaturated = now < m.saturationEndTime
 }
 
 // IsPathLossy reports whether the client's probe timeout is shorter than usual.
@@ -59,7 +67,7 @@ func (s *Stream) IsPathLossy() bool { return s.isPathLossy }
 func (s *Stream) observeLoss(h *header) {
 	s.hasSeenLoss = s.hasSeenLoss || h.number != s.receivedNumber+1 || h.flags&flagLossSeen != 0
 	if s.codec.isClient {
-		s.isPathLossy = h.flags&flagLossyPath != 0
+		s.isPathLossy, s.isServerSaturated = h.flags&flagLossyPath != 0, h.flags&flagSaturated != 0
 	}
 }
 
@@ -69,6 +77,8 @@ func (s *Stream) takeLossFlags() uint8 {
 	case s.codec.isClient && s.hasSeenLoss:
 		s.hasSeenLoss = false
 		return flagLossSeen
+	case !s.codec.isClient && s.isServerSaturated:
+		return flagSaturated
 	case !s.codec.isClient && s.isPathLossy:
 		return flagLossyPath
 	default:

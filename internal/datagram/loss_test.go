@@ -108,3 +108,29 @@ func TestPathProbeIsAnsweredAtFullSizeAndDeliversNothing(t *testing.T) {
 		t.Fatal("the answer has not ended the exchange")
 	}
 }
+
+func TestClientOfASaturatedServerCoalescesItsRequests(t *testing.T) {
+	client, server := newStreamPair(t, false)
+	exchanges := lossyExchanges{random: rand.New(rand.NewPCG(1, 1)), serviceTime: time.Millisecond}
+	// The first of five requests is sent at once. The others follow it, or its reply.
+	countPackets := func(serverDelay time.Duration) int {
+		exchanges.now, exchanges.serverDelay = exchanges.now+time.Second, serverDelay
+		exchanges.measureExchange(client, server)
+		exchanges.packetCount = 0
+		receivedSize := 0
+		for range 5 {
+			client.Write(exchanges.now, make([]byte, 100))
+			receivedSize += exchanges.transmit(client, server)
+		}
+		server.Write(exchanges.now, make([]byte, 50))
+		exchanges.transmit(server, client)
+		if receivedSize += exchanges.transmit(client, server); receivedSize != 500 || client.IsWriteBlocked() {
+			t.Fatalf("the server received %d bytes, expected 500", receivedSize)
+		}
+		return exchanges.packetCount - 1
+	}
+	counts := []int{countPackets(0), countPackets(saturationDelay), countPackets(0)}
+	if expected := []int{5, 2, 5}; !slices.Equal(counts, expected) {
+		t.Fatalf("the client sent %v packets before, during and after saturation, expected %v", counts, expected)
+	}
+}

@@ -50,6 +50,7 @@ const (
 	flagPathProbe             // the payload is padding up to MaxPacketSize; the server answers in kind
 	flagLossSeen              // from the client: a packet of the server was lost
 	flagLossyPath             // from the server: many of its clients lose packets, and it has time for early probes
+	flagSaturated             // from the server: packets wait long in its socket, so send fewer and larger ones
 )
 
 // The client sends UpgradeRequest as its first bytes on TCP. The server answers with a grant: the

@@ -76,6 +76,7 @@ type Stream struct {
 	// earlyProbeCount counts the probes since the last input that preceded the usual timeout.
 	earlyProbeCount                        uint8
 	hasSeenLoss, isPathLossy, hasRateLimit bool
+	isServerSaturated                      bool
 }
 
 // NewStream returns one end of connection connectionID. A nil aead disables encryption.
@@ -132,7 +133,18 @@ func (s *Stream) getReceiveLimit() uint32 {
 // Close makes the last packet tell the peer that the connection is discarded.
 func (s *Stream) Close() { s.pendingFlags |= flagClose }
 
+// IsWriteBlocked reports whether output waits for a window. It follows the packets that are due.
+func (s *Stream) IsWriteBlocked() bool { return s.GetUnsentByteCount() > 0 && !s.isCoalescing() }
+
+// isCoalescing is Nagle's algorithm for the clients of a saturated server, whose cost is per packet.
+func (s *Stream) isCoalescing() bool {
+	return s.codec.isClient && s.isServerSaturated && s.sendOffset != s.acknowledgedOffset && s.GetUnsentByteCount() < maxPayloadSize
+}
+
 func (s *Stream) getSendableByteCount() int {
+	if s.isCoalescing() {
+		return 0
+	}
 	allowedCount := min(s.peerWindow, s.congestionWindow) - int32(s.sendOffset-s.acknowledgedOffset)
 	return max(min(s.GetUnsentByteCount(), int(allowedCount)), 0)
 }

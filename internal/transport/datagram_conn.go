@@ -117,7 +117,7 @@ func (s *datagramSession) flush() {
 		s.watchProbeTimer()
 	}
 	err := s.sendPackets()
-	conn.isWriteBlocked = s.stream.GetUnsentByteCount() > 0
+	conn.isWriteBlocked = s.stream.IsWriteBlocked()
 	if err != nil {
 		conn.abort(err)
 	}
