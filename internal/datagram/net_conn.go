@@ -167,7 +167,7 @@ func (c *ClientConn) receivePacket() (payload []byte, err error) {
 func (c *ClientConn) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for !c.isClosed && c.stream.GetUnsentByteCount() > 0 {
+	for !c.isClosed && c.stream.IsWriteBlocked() {
 		c.hasRoom.Wait()
 	}
 	if c.isClosed {
