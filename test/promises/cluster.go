@@ -216,6 +216,10 @@ func (c *cluster) pauseNodes(indexes ...int) {
 // crashMachines kills replicas and deletes the watermarks that a reboot loses (docs/storage.md).
 func (c *cluster) crashMachines(indexes ...int) {
 	c.stopNodes(syscall.SIGKILL, indexes...)
+	c.deleteWatermarks(indexes...)
+}
+
+func (c *cluster) deleteWatermarks(indexes ...int) {
 	for _, index := range indexes {
 		c.setError(os.Remove(c.getWatermarkPath(index)))
 	}
@@ -238,6 +242,7 @@ func (c *cluster) restoreLinks() {
 	for _, source := range c.nodes {
 		for index := range source.links {
 			source.links[index].isCut.Store(false)
+			source.links[index].delay.Store(0)
 		}
 	}
 }

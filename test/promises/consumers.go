@@ -23,6 +23,7 @@ func (w *workload) getSubscribeConfig(replicaIndex int, from client.Offset, star
 }
 
 // receiveBatches passes the seat changes of the run's show to handleBatch until that returns false.
+// handleBatch must copy the changes that it keeps.
 func (w *workload) receiveBatches(ctx context.Context, config client.SubscribeConfig, handleBatch func(client.ChangeBatch) bool) error {
 	subscription, err := client.Subscribe(ctx, config)
 	if err != nil {
@@ -38,6 +39,7 @@ func (w *workload) receiveBatches(ctx context.Context, config client.SubscribeCo
 		if !handleBatch(batch) {
 			return nil
 		}
+		subscription.Release(batch)
 	}
 }
 
@@ -93,7 +95,7 @@ func (w *workload) takeSnapshots(ctx context.Context) {
 		var taken snapshot
 		err := w.receiveBatches(ctx, w.getSubscribeConfig(replicaIndex, client.Offset{}, client.StartSnapshot), func(batch client.ChangeBatch) bool {
 			taken.Seats, taken.Next, taken.End = append(taken.Seats, batch.Changes...), batch.NextOffset, w.getTime()
-			return taken.Next == client.Offset{}
+			return taken.Next.IsInSnapshot()
 		})
 		if err == nil {
 			w.updateRecord(func(history *record) { history.Snapshots = append(history.Snapshots, taken) })

@@ -50,6 +50,16 @@ var randomFaults = map[string]func(*injector){
 	"return_witness":       (*injector).returnWitnesses,
 	"reinstate_primary":    (*injector).reinstatePrimary,
 	"kill_during_rollback": (*injector).killDuringRollback,
+	"stutter_primary":      func(f *injector) { f.stutterNodes(f.replicas[0]) },
+	"stutter_gateway":      func(f *injector) { f.stutterNodes(f.drawGateway()) },
+	"stutter_all":          (*injector).stutterAllNodes,
+	"slow_primary":         func(f *injector) { f.delayNodeLinks(f.replicas[0]) },
+	"slow_gateway":         func(f *injector) { f.delayNodeLinks(f.drawGateway()) },
+	"kill_forwarder":       (*injector).cutPrimaryFromGateways,
+	"recreate_each":        (*injector).recreateEachReplica,
+	"recreate_all":         (*injector).recreateAllReplicas,
+	"recreate_needed":      (*injector).recreateNeededReplicas,
+	"restore_sealed_copy":  (*injector).restoreSealedCopy,
 }
 
 func (f *injector) injectFault(name string, inject func(*injector)) {

@@ -47,7 +47,7 @@ func runCommandLine() error {
 	flag.DurationVar(&settings.duration, "duration", time.Minute, "duration of the random faults, or of the load with -cluster")
 	flag.DurationVar(&settings.snapshotInterval, "snapshot-interval", defaultSnapshotInterval, "pause between two snapshots of the feed")
 	flag.BoolVar(&settings.usesTLS, "tls", false, "use TLS and credentials")
-	flag.BoolVar(&settings.usesDatagrams, "datagrams", true, "use UDP in every fourth client")
+	flag.BoolVar(&settings.usesDatagrams, "datagrams", true, "let clients use UDP, as they do by default")
 	flag.StringVar(&settings.binaryPath, "packlog", "", "`path` of the packlog binary (default: build it)")
 	names := slices.Concat(slices.Sorted(maps.Keys(randomFaults)), slices.Sorted(maps.Keys(scenarios)))
 	flag.Func("faults", "comma-separated `names` to run once each instead of random faults: "+strings.Join(names, ", "), func(text string) error {

@@ -51,13 +51,14 @@ func runAndCheck(t *testing.T, settings options) *record {
 func TestThreeReplicas(t *testing.T) {
 	t.Parallel()
 	history := runAndCheck(t, newTestOptions(1, 3, "kill_primary", "drop_replies", "isolate_primary", "roll_back_witness", "pause_majority",
-		"reinstate_primary", "return_witness"))
+		"reinstate_primary", "return_witness", "restore_sealed_copy", "stutter_gateway"))
 	testCorruptedRecords(t, history)
 }
 
 func TestFiveReplicasWithTLS(t *testing.T) {
 	t.Parallel()
-	settings := newTestOptions(2, 5, "pause_primary", "erase_minority", "gateway_cannot_send", "kill_gateway", "reboot_all", "move_and_return")
+	settings := newTestOptions(2, 5, "pause_primary", "erase_minority", "gateway_cannot_send", "kill_gateway", "reboot_all", "move_and_return",
+		"recreate_needed")
 	settings.usesTLS = true
 	runAndCheck(t, settings)
 }

@@ -8,7 +8,10 @@ import (
 )
 
 // link is the direction from one node to another.
-type link struct{ isCut atomic.Bool }
+type link struct {
+	isCut atomic.Bool
+	delay atomic.Int64 // Nanoseconds before each write, which also limits the bandwidth.
+}
 
 // proxy carries the connections that one node dials to one replica. A cut link delivers nothing,
 // not even the end of the stream, and delivers the delayed bytes when it is restored.
@@ -67,6 +70,7 @@ func (l *link) copyStream(ctx context.Context, destination, source net.Conn) {
 	buffer := make([]byte, 64<<10)
 	for {
 		byteCount, err := source.Read(buffer)
+		time.Sleep(time.Duration(l.delay.Load()))
 		if !l.waitUntilRestored(ctx) || err != nil {
 			return
 		}

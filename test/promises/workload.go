@@ -99,7 +99,24 @@ func (w *workload) dialConnection(ctx context.Context, address string) (net.Conn
 
 func (w *workload) getClientConfig() client.Config {
 	target := w.endpoints.Load()
-	return client.Config{Addresses: target.clientAddresses, CredentialFile: target.credentialFile, Dial: w.dialConnection, RequestTimeout: recoveryTimeout}
+	config := client.Config{
+		Addresses: target.clientAddresses, CredentialFile: target.credentialFile, RequestTimeout: recoveryTimeout,
+	}
+	if !w.options.usesDatagrams {
+		config.Transport = client.TransportTCP
+	}
+	return config
+}
+
+// getWriterConfig gives one writer in 4 a TCP connection that can lose replies, and one in 8 only UDP.
+func (w *workload) getWriterConfig(clientIndex int) client.Config {
+	config := w.getClientConfig()
+	if clientIndex%4 == 2 {
+		config.Dial = w.dialConnection
+	} else if clientIndex%8 == 3 && w.options.usesDatagrams {
+		config.Transport = client.TransportUDP
+	}
+	return config
 }
 
 // startWorkload creates a new show and starts the consumers and the load. After an error nothing runs.
@@ -177,9 +194,7 @@ func classifyError(err error) outcome {
 // runWriter submits pipelined bursts without waiting for replies. Some timeouts are so short that
 // requests are abandoned in the queue and in flight.
 func (w *workload) runWriter(ctx context.Context, clientIndex int, events *generator) {
-	config := w.getClientConfig()
-	config.UseDatagrams = w.options.usesDatagrams && clientIndex%4 == 3
-	session, err := client.New(config)
+	session, err := client.New(w.getWriterConfig(clientIndex))
 	if err != nil {
 		w.addFailure(err)
 		return
