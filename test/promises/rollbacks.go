@@ -10,16 +10,15 @@ import (
 // maxRollbackAttemptCount allows for partitions that begin at a prepare which is not executed before its commit.
 const maxRollbackAttemptCount = 10
 
-// deposePrimary cuts primaryIndex off from the other replicas while gateways keep sending to it, and
-// returns the index of its successor with the links still cut.
-func (f *injector) deposePrimary(primaryIndex int) (successorIndex int) {
+// deposePrimary cuts primaryIndex off from the other replicas, while gateways keep sending to it, until its
+// successor has acknowledged a request. After a longer partition a state transfer would replace the rollback.
+func (f *injector) deposePrimary(primaryIndex int) {
 	f.partitionNodes([]int{primaryIndex}, f.replicas)
-	f.setError(waitUntil(f.ctx, fmt.Sprintf("replica-%d is deposed", primaryIndex), func() bool {
-		successorIndex = f.findNode(f.getStatus().Primary)
-		return f.err != nil || successorIndex >= 0 && successorIndex != primaryIndex
+	cutTime := f.load.getTime()
+	f.setError(waitUntil(f.ctx, fmt.Sprintf("the successor of replica-%d serves", primaryIndex), func() bool {
+		return time.Duration(f.load.acknowledgedStartTime.Load()) > cutTime
 	}))
-	f.requireService()
-	return max(0, successorIndex)
+	f.restoreLinks()
 }
 
 // reinstatePrimary makes a primary roll back, and then makes it the primary again, so that clients
@@ -29,7 +28,6 @@ func (f *injector) reinstatePrimary() {
 		primaryIndex := f.waitUntilHealthy()
 		initialCount := f.nodes[primaryIndex].rollbackCount
 		f.deposePrimary(primaryIndex)
-		f.restoreLinks()
 		f.waitUntilHealthy()
 		f.requireService()
 		f.waitUntilHealthy()
@@ -52,10 +50,9 @@ func (f *injector) reinstatePrimary() {
 // killDuringRollback kills a minority with the new primary as the old one rejoins, so that every
 // majority needs the replica that rolls back.
 func (f *injector) killDuringRollback() {
-	successorIndex := f.deposePrimary(f.replicas[0])
+	f.deposePrimary(f.replicas[0])
+	successorIndex := max(0, f.findNode(f.getStatus().Primary))
 	others := slices.DeleteFunc(slices.Clone(f.replicas[1:]), func(index int) bool { return index == successorIndex })
-	f.restoreLinks()
-	f.sleepUpTo(100 * time.Millisecond)
 	f.stopNodes(syscall.SIGKILL, append(others[:f.getMinorityCount()-1], successorIndex)...)
 	f.requireService()
 }

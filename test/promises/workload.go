@@ -50,6 +50,8 @@ type workload struct {
 	acknowledgedCounts []atomic.Int64 // Per Go client.
 	expiredCount       atomic.Int64   // Requests that failed with ErrSessionExpired.
 	dropsReplies       atomic.Bool
+	// acknowledgedStartTime is the submission time of the request that was acknowledged last.
+	acknowledgedStartTime atomic.Int64
 
 	stopLoad, stopConsumers context.CancelFunc
 	load, consumers         sync.WaitGroup
@@ -169,6 +171,8 @@ func (w *workload) submitRequest(ctx context.Context, session *client.Client, cl
 		sent.End, sent.Results, sent.Outcome = w.getTime(), results, classifyError(err)
 		if err != nil {
 			sent.Error = err.Error()
+		} else {
+			w.acknowledgedStartTime.Store(int64(sent.Start))
 		}
 		if errors.Is(err, client.ErrSessionExpired) {
 			w.expiredCount.Add(1)
