@@ -249,9 +249,10 @@ func (c *cluster) restoreLinks() {
 
 // clusterStatus is the output of "packlog status --json".
 type clusterStatus struct {
-	Health   string
-	Primary  string
-	Replicas []struct {
+	Health     string
+	Primary    string
+	VoterCount int `json:"voter_count"`
+	Replicas   []struct {
 		Status struct {
 			Replica struct {
 				HeadOp               uint64 `json:"head_op"`

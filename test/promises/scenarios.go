@@ -80,7 +80,11 @@ func (f *injector) restartAtConnectionLimit() {
 	}
 	f.stopNodes(syscall.SIGKILL, f.replicas[0])
 	f.startNodes(f.replicas[0])
-	f.waitUntilHealthy()
+	// The status is degraded as long as a node refuses clients.
+	f.setError(waitUntil(f.ctx, "every replica votes", func() bool {
+		status := f.getStatus()
+		return status.VoterCount == f.replicaCount && status.Primary != ""
+	}))
 	f.requireService()
 }
 
@@ -283,7 +287,8 @@ func (f *injector) fillDisks() {
 	}
 }
 
-// cutGatewaysFromPrimary leaves a primary that its backups reach and no client does. It must hand over.
+// cutGatewaysFromPrimary leaves a primary that its backups reach and no client does. The gateways must
+// forward through the backups.
 func (f *injector) cutGatewaysFromPrimary() {
 	isOneWay := f.random.IntN(2) == 0
 	for index := range gatewayCount {
@@ -294,9 +299,7 @@ func (f *injector) cutGatewaysFromPrimary() {
 		}
 	}
 	f.requireService()
-	if primaryName := f.getStatus().Primary; f.findNode(primaryName) == f.replicas[0] {
-		f.setError(fmt.Errorf("%s is still the primary although no gateway reaches it", primaryName))
-	}
+	f.requireSustainedService()
 }
 
 // cutGatewayOutput leaves a gateway that hears the primary but cannot reach it, as behind a path MTU
