@@ -9,6 +9,10 @@ const (
 	// minEarlyProbeTimeout bounds the timeout on a lossy path, which is earlyProbeFactor exchanges.
 	minEarlyProbeTimeout = 2 * time.Millisecond
 	earlyProbeFactor     = 2
+	// Congestion causes loss and delay too, and early probes would sustain it. So each adds earlyProbeCost to
+	// a debt, each input takes 1 from it, and there are none from maxEarlyProbeDebt on.
+	earlyProbeCost    = 8
+	maxEarlyProbeDebt = 3 * earlyProbeCost
 	// exchangeTimeWeight is the reciprocal of a sample's weight in the smoothed time of an exchange.
 	exchangeTimeWeight = 4
 
@@ -98,7 +102,7 @@ func (s *Stream) observeExchange(duration time.Duration) {
 
 func (s *Stream) getProbeTimeout() time.Duration {
 	timeout := minProbeTimeout << s.probeExponent
-	if s.isPathLossy {
+	if s.isPathLossy && s.earlyProbeDebt < maxEarlyProbeDebt {
 		return min(timeout, max(earlyProbeFactor*s.exchangeTime, minEarlyProbeTimeout)<<s.earlyProbeCount)
 	}
 	return timeout

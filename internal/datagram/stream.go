@@ -74,7 +74,7 @@ type Stream struct {
 	hasProbed            bool // since the last progress
 	probeExponent        uint8
 	// earlyProbeCount counts the probes since the last input that preceded the usual timeout.
-	earlyProbeCount                        uint8
+	earlyProbeCount, earlyProbeDebt        uint8
 	hasSeenLoss, isPathLossy, hasRateLimit bool
 	isServerSaturated                      bool
 }
@@ -284,14 +284,17 @@ func (s *Stream) rewind() {
 }
 
 // recordProgress restarts the probe timeout. The backoff is undone only by progress that is fast in
-// relation to it, so the timeout settles above the time that the path and the server take.
+// relation to it, so the timeout settles above the time that the path and the server take. While output is
+// unacknowledged, the time since the last progress is only the gap between pipelined exchanges.
 func (s *Stream) recordProgress(now time.Duration, hasInput bool) {
-	if s.probeExponent > 0 && !s.hasProbed && now-s.progressTime < (minProbeTimeout<<s.probeExponent)/4 {
+	isExchangeComplete := hasInput && len(s.sendBuffer) == 0
+	if s.probeExponent > 0 && isExchangeComplete && !s.hasProbed && now-s.progressTime < (minProbeTimeout<<s.probeExponent)/4 {
 		s.probeExponent--
 	}
 	s.isTimerRunning, s.hasProbed, s.progressTime = true, false, now
 	if hasInput {
 		s.isIdle, s.earlyProbeCount = len(s.sendBuffer) == 0, 0
+		s.earlyProbeDebt -= min(s.earlyProbeDebt, 1)
 	}
 }
 
@@ -311,6 +314,7 @@ func (s *Stream) CheckTimeout(now time.Duration, isAwaitingInput bool) (isRunnin
 		s.pendingFlags |= flagProbe
 		if s.getProbeTimeout() < minProbeTimeout<<s.probeExponent {
 			s.earlyProbeCount++
+			s.earlyProbeDebt += earlyProbeCost
 		} else {
 			s.probeExponent, s.hasProbed = min(s.probeExponent+1, maxProbeExponent), true
 		}
