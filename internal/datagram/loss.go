@@ -27,6 +27,8 @@ const (
 	// saturationDelay is the input delay from which a server asks for fewer packets, for saturationTimeout.
 	saturationDelay   = 20 * time.Millisecond
 	saturationTimeout = 200 * time.Millisecond
+	// saturatedProbeTimeout exceeds the time that a packet can wait in the server's socket.
+	saturatedProbeTimeout = 400 * time.Millisecond
 )
 
 // LossMeter decides for all streams of one server loop whether their paths are lossy or the loop is saturated.
@@ -102,6 +104,9 @@ func (s *Stream) observeExchange(duration time.Duration) {
 
 func (s *Stream) getProbeTimeout() time.Duration {
 	timeout := minProbeTimeout << s.probeExponent
+	if s.isServerSaturated {
+		return max(timeout, saturatedProbeTimeout)
+	}
 	if s.isPathLossy && s.earlyProbeDebt < maxEarlyProbeDebt {
 		return min(timeout, max(earlyProbeFactor*s.exchangeTime, minEarlyProbeTimeout)<<s.earlyProbeCount)
 	}
