@@ -107,7 +107,11 @@ func (r *Replica) correctRate() {
 	}
 	correction := selectReached(leads, r.getMajority())
 	if correction > 0 {
-		correction = clamp(int64(r.GetClockSkew(r.clock.calendarOffset)), 0, correction)
+		skew := r.GetClockSkew(r.clock.calendarOffset)
+		if skew > MaxTrustedSkew {
+			skew = 0 // Wall clocks that have stepped ahead would confirm every correction.
+		}
+		correction = clamp(int64(skew), 0, correction)
 	}
 	r.clock.offset += correction
 	for _, peer := range r.iteratePeers {
