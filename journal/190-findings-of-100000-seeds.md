@@ -40,3 +40,13 @@ Test: `TestDelayedAcknowledgementOfAnEarlierStopDoesNotPreventTheSeal`.
 
 An error of the simulator: it moved an old process to a former machine that its replacement also used. Stopping one process
 then failed the storage calls of the other. An old process no longer moves.
+
+## Logged time up to 30 ms ahead while all wall clocks are ahead (7 of a further 100,000 seeds)
+
+The time oracle had been off after a step of all clocks. Once it stayed on, it found two causes.
+
+- A message that is less delayed than the last looks like a slow primary clock, so a correction forward needs the wall clocks' consent.
+  Clocks that had stepped ahead always gave it. Now only those within a minute do. This fixes seeds 1038001, 1057793, 1082105, 1086215 and 1087665.
+- After a reboot of all machines, the gap is the difference of two readings of wall clocks, each up to 5 ms off. With right clocks
+  the errors cannot add up, and with stepped ones they can. No rule avoids that, so the oracle now allows the first op of a view to gain 10 ms
+  after a step (seeds 1010183 and 1039136). Its bound of 0.5 s on the whole run is unchanged.

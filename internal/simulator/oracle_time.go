@@ -27,6 +27,10 @@ type timeOracle struct {
 	hadCommonClockError bool
 	// hasAdoptedCommonError says that a prepare may have taken its time from those clocks since.
 	hasAdoptedCommonError bool
+	// gapError is what new views may have gained since by measuring a gap with two readings of those clocks.
+	gapError time.Duration
+	// preparedView is the highest view of a prepare.
+	preparedView uint64
 }
 
 // recordPrepare takes a prepare that is created at the simulated time now.
@@ -44,8 +48,14 @@ func (o *timeOracle) recordPrepare(prepare *wire.Prepare, now time.Duration) {
 	if o.hasAdoptedCommonError {
 		return
 	}
+	if prepare.View > o.preparedView {
+		o.preparedView = prepare.View
+		if o.hadCommonClockError {
+			o.gapError += min(max(lead-o.leads[prepare.Parent], 0), 2*maxClockError)
+		}
+	}
 	// Each op may add a nanosecond to keep the timestamps increasing.
-	maxLead := maxClockError + time.Duration(prepare.Op)
+	maxLead := maxClockError + o.gapError + time.Duration(prepare.Op)
 	if lead > maxLead {
 		failf("op %d has a timestamp %v ahead of the true time, which no majority of clocks has set", prepare.Op, lead)
 	}
