@@ -135,7 +135,7 @@ func TestSlowClusterCausesNoCopies(t *testing.T) {
 			l.runFor(time.Second)
 			// The first requests can precede every pack of their standby gateway, and gateways
 			// recover at different times.
-			if copyCount := int(l.counters[CounterHedgedRequest] - countBefore); copyCount > 3+delayedCount/100 {
+			if copyCount := int(l.counters[CounterHedgedRequest] - countBefore); copyCount > 5 {
 				t.Errorf("a pause of %v delayed %d requests and caused %d copies",
 					pauseDuration, delayedCount, copyCount)
 			}

@@ -150,6 +150,8 @@ func TestEstimateFromBeforeAnUncountedGapIsNotUsed(t *testing.T) {
 	logged, elapsed := c.measureLoggedTime(func() {
 		c.waitForPrimary().kill()
 		c.nodes[0].Replica = paused
+		// These wall clocks select the latest of the estimates that are used.
+		c.setAllClocks(2 * time.Hour)
 	})
 	// The first primary slews its time for one tick.
 	if logged > elapsed+time.Duration(maxSlewPerTick) {
