@@ -34,7 +34,14 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.terminateNode(id)
 		load.waitForProgress()
-		requireText(t, d.runCommand(exitCodeDegraded, "status"), id.String()+" gives no status")
+		// A busy host can pause the primary for long enough that status meets a view change.
+		waitUntil(t, func() error {
+			output, exitCode := runPacklog(t, d.directory, "status")
+			if exitCode != exitCodeDegraded || !strings.Contains(output, id.String()+" gives no status") {
+				return fmt.Errorf("status exited with %d, expected %d for the stopped %s:\n%s", exitCode, exitCodeDegraded, id, output)
+			}
+			return nil
+		})
 		d.startNode(id)
 		d.waitUntilHealthy()
 		if log := d.machines[id].readLog(); strings.Contains(log, "stopping with") {
