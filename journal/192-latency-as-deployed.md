@@ -38,3 +38,15 @@ Other designs of the commit path were not built, and T9 was not run.
 
 In one run with 147 s of waiting for the host, d89690d had a p99 of 1,067 ms and a view change. 3e80a47, before standby connections and adaptive
 timeouts, had 15 ms with 63 s of waiting. Whether those changes amplify contention is not known.
+
+## `on_sale` against the release
+
+03700a4 has a higher p99 than 2d8a5a7 in all six alternating pairs of `on_sale --duration 5s`. At 96a73d8, before standby connections, adaptive
+timeouts and the record layer, it was no slower. Cells are p50 / p99 in ms.
+
+| | Seconds of waiting for the host | Unencrypted TCP, star | Encrypted, fan-out, default transport |
+| --- | --- | --- | --- |
+| 2d8a5a7 | 64, 80, 146 | 7.0 / 17, 8.9 / 21, 24 / 99 | 69 / 235, 21 / 102, 35 / 311 |
+| 03700a4 | 257, 159, 11 | 33 / 358, 13 / 61, 3.5 / 198 | 96 / 604, 26 / 233, 2.9 / 409 |
+
+Contention does not explain the last run. The handshakes of standby connections may fall into so short a phase; that was not verified.
