@@ -12,11 +12,14 @@ type RulesVersion uint16
 const (
 	// RulesVersion0 is that of release 2d8a5a7, whose prepares have zeros in place of the field.
 	RulesVersion0 RulesVersion = iota
-	// RulesVersion1 reports a success only for an effect that is in the state, and bounds each request's cost.
+	// RulesVersion1 is that of release 2924e55. It reports a success only for an effect that is in the state,
+	// and bounds each request's cost.
 	RulesVersion1
+	// RulesVersion2 recognizes a repeated write by its identity, and never reuses the ID of a show.
+	RulesVersion2
 
 	// LatestRulesVersion is the highest version that this build can execute.
-	LatestRulesVersion = RulesVersion1
+	LatestRulesVersion = RulesVersion2
 )
 
 // ErrUnknownRules means that a log needs a later build.
