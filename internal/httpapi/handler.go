@@ -83,10 +83,11 @@ func NewHandler(options Options) http.Handler {
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		writeResponse(writer, nil, newAPIError(http.StatusNotFound, "unknown_path", "path %q does not exist; see /v1/openapi.json", request.URL.Path))
 	})
+	protectedMux := refuseCrossOriginWrites(mux)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// Only an authenticated caller may keep its connection; serveRoute removes this header.
 		writer.Header()["Connection"] = closeConnection
-		mux.ServeHTTP(writer, request)
+		protectedMux.ServeHTTP(writer, request)
 	})
 }
 
