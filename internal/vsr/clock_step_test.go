@@ -173,8 +173,8 @@ func TestLogThatAnOldReleaseDroveAheadGetsTheRightCalendarTime(t *testing.T) {
 	c.advance(1000)
 	c.expectCalendarError(0)
 	c.expectTimestampError(year-time.Second, year)
-	if version := c.waitForPrimary().GetPrepare(legacy.Op + 1).RulesVersion; version != wire.RulesVersion1 {
-		t.Fatalf("the first op after the upgrade has rules version %d, expected 1", version)
+	if version := c.waitForPrimary().GetPrepare(legacy.Op + 1).RulesVersion; version != wire.LatestRulesVersion {
+		t.Fatalf("the first op after the upgrade has rules version %d, expected %d", version, wire.LatestRulesVersion)
 	}
 }
 
