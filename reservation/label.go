@@ -141,3 +141,7 @@ func JoinLabel(results []Result) Label {
 	}
 	return label
 }
+
+// HasGapBefore reports, for a result of NewLookupSeatLabel, that the seat is not adjacent to the seat with the
+// previous index. It is always false before rules version 2.
+func (r *Result) HasGapBefore() bool { return r.Quantity == 1 }

@@ -24,6 +24,7 @@ type importFlags struct {
 	parseOptions manifest.ParseOptions
 	isDryRun     bool
 	isPaused     bool
+	unblocks     bool
 }
 
 func newImportCommand() *cobra.Command {
@@ -47,6 +48,7 @@ complete; after an interrupted import it stays paused.` + exitCodeHelp,
 	flags.show.addShowFlag(command)
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "check the file and print its sections, without a cluster")
 	command.Flags().BoolVar(&flags.isPaused, "paused", false, "reject holds until 'packlog sale open'")
+	command.Flags().BoolVar(&flags.unblocks, "unblock", false, "put blocked seats on sale if their line has blocked=no")
 	addLimitFlags(command, &flags.show.event)
 	command.Flags().Func("column", "read a column from another header, as `column=header`; repeatable", flags.addColumns)
 	command.Flags().BoolVar(&flags.parseOptions.HasLiteralLabels, "literal-labels", false,
@@ -86,8 +88,8 @@ func (f *importFlags) runImport(command *cobra.Command, path string) error {
 		command.PrintErrf("ignored columns: %s\n", quoteUnprintable(strings.Join(parsed.IgnoredColumns, ", ")))
 	}
 	if lines := parsed.InferredAisleLines; len(lines) > 0 {
-		command.PrintErrf("jumps in seat numbers that are read as aisles: %d, the first on line %d (aisle_before=no overrides)\n",
-			len(lines), lines[0])
+		command.PrintErrf("jumps in seat names that are read as aisles: %d, the first on line %d "+
+			"(aisle_before=no overrides)\n", len(lines), lines[0])
 	}
 	output := userSession{command: command, isJSON: f.isJSON}
 	if f.isDryRun {
@@ -99,12 +101,25 @@ func (f *importFlags) runImport(command *cobra.Command, path string) error {
 		return err
 	}
 	err = output.printValue(report, func(table *userTable) { table.title = formatImportReport(*f.show.event.Show, report) })
-	if err != nil || report.TakenBlockedSeatCount == 0 {
+	if err != nil {
 		return err
 	}
-	command.PrintErrf("packlog: seats that the manifest blocks, but that are held or sold: %d; "+
-		"release or refund them and repeat the import\n", report.TakenBlockedSeatCount)
-	return exitCodeRejected
+	return reportBlockConflicts(command, report)
+}
+
+// reportBlockConflicts returns exitCodeRejected if a seat's state contradicts its blocked cell.
+func reportBlockConflicts(command *cobra.Command, report manifest.Report) (err error) {
+	if report.TakenBlockedSeatCount > 0 {
+		command.PrintErrf("packlog: seats that the manifest blocks, but that are held or sold: %d; "+
+			"release or refund them and repeat the import\n", report.TakenBlockedSeatCount)
+		err = exitCodeRejected
+	}
+	if report.BlockConflictCount > 0 {
+		command.PrintErrf("packlog: seats with blocked=no that stay blocked: %d, the first on line %d; "+
+			"repeat the import with --unblock to put them on sale\n", report.BlockConflictCount, report.FirstBlockConflictLine)
+		err = exitCodeRejected
+	}
+	return err
 }
 
 func (f *importFlags) readManifest(command *cobra.Command, path string) (*manifest.Manifest, error) {
@@ -132,7 +147,7 @@ func (f *importFlags) importManifest(ctx context.Context, command *cobra.Command
 	defer connection.Close()
 	lastReportTime := time.Now()
 	return manifest.Import(ctx, connection, parsed, manifest.ImportOptions{
-		Show: *f.show.event.Show, IsPaused: f.isPaused,
+		Show: *f.show.event.Show, IsPaused: f.isPaused, Unblocks: f.unblocks,
 		CustomerLimit: f.show.event.CustomerLimit, HoldLimitSeconds: f.show.event.HoldLimitSeconds,
 		ReportProgress: func(step string, doneCount, totalCount int) {
 			if time.Since(lastReportTime) >= importProgressInterval {
@@ -166,6 +181,17 @@ func formatImportReport(show uint32, report manifest.Report) string {
 		show, action, report.CreatedSectionCount, report.CreatedSeatCount, report.ExistingSeatCount, report.ResizedPoolCount)
 	if report.UnlistedSeatCount > 0 {
 		text += fmt.Sprintf("\nseats kept although the manifest omits them: %d (withdraw them with 'packlog inventory block')", report.UnlistedSeatCount)
+	}
+	if count := report.UnblockedSeatCount; count > 0 {
+		text += fmt.Sprintf("\nunblocked seats: %d", count)
+	}
+	if count := report.KeptBlockedSeatCount; count > 0 {
+		text += fmt.Sprintf("\nseats that stay blocked because their blocked cell is empty: %d "+
+			"(write blocked=no and pass --unblock)", count)
+	}
+	if count := report.SeparatedNeighborCount; count > 0 {
+		text += fmt.Sprintf("\npairs of adjacent seats that best available does not hold together: %d "+
+			"(an earlier import has fixed another order; a new show would have that of the file)", count)
 	}
 	if report.IsSalePaused {
 		text += fmt.Sprintf("\nthe sale is paused; open it with 'packlog sale open --show %d'", show)

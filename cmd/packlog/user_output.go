@@ -121,21 +121,36 @@ func (t *userTable) addSeat(seat jsonapi.SeatDetail) {
 
 func formatSection(label string, id uint32) string { return cmp.Or(label, "#"+fmt.Sprint(id)) }
 
-// formatSeatRange prints labels as row-seat and indexes with a leading #.
+// formatSeatRange lists the seats of result: labels as row-seat, and indexes with a leading #. It abbreviates
+// only consecutive numbers, because consecutive indexes may have any labels.
 func formatSeatRange(result jsonapi.Result) string {
 	if result.SeatIndex == nil {
 		return ""
 	}
+	labels := make([]jsonapi.SeatLabel, max(result.Quantity, 1))
+	copy(labels, result.Seats)
 	formatSeat := func(offset int) string {
-		if offset >= len(result.Seats) || result.Seats[offset].Seat == "" {
+		if labels[offset].Seat == "" {
 			return "#" + strconv.Itoa(int(*result.SeatIndex)+offset)
 		}
-		return strings.TrimPrefix(result.Seats[offset].Row+"-"+result.Seats[offset].Seat, "-")
+		return strings.TrimPrefix(labels[offset].Row+"-"+labels[offset].Seat, "-")
 	}
-	if result.Quantity <= 1 {
-		return formatSeat(0)
+	continuesRange := func(offset int) bool {
+		previous, label := labels[offset-1], labels[offset]
+		return previous.Seat == "" && label.Seat == "" || label.HasNumberAfter(previous)
 	}
-	return fmt.Sprintf("%s to %s", formatSeat(0), formatSeat(int(result.Quantity)-1))
+	var ranges []string
+	for start, end := 0, 1; start < len(labels); start, end = end, end+1 {
+		for end < len(labels) && continuesRange(end) {
+			end++
+		}
+		text := formatSeat(start)
+		if end-start > 1 {
+			text += " to " + formatSeat(end-1)
+		}
+		ranges = append(ranges, text)
+	}
+	return strings.Join(ranges, ", ")
 }
 
 func formatUnlessZero[T reservation.SeatState | reservation.ID](value T) string {

@@ -3,6 +3,7 @@ package inventory
 import (
 	"github.com/zeebo/xxh3"
 
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -91,7 +92,11 @@ func (m *Machine) lookUpLabel(event *reservation.Event, result *reservation.Resu
 		if s == nil {
 			return status
 		}
-		index = *m.slotLabels.get(s.FirstSlot + event.Seat)
+		slotIndex := s.FirstSlot + event.Seat
+		index = *m.slotLabels.get(slotIndex)
+		if index != 0 && m.rulesVersion >= wire.RulesVersion2 {
+			result.Quantity = uint16(m.slotGroups.get(slotIndex/groupSize).GapBefore >> (slotIndex % groupSize) & 1)
+		}
 	}
 	if index == 0 {
 		return reservation.StatusLabelNotFound

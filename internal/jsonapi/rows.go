@@ -3,35 +3,92 @@ package jsonapi
 import (
 	"context"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// checkRowEnds rejects an event that names its first seat by label and whose quantity leaves that seat's
-// row. A range of seat indexes may cross rows.
-func (s *Service) checkRowEnds(ctx context.Context, events []Event, encoded []reservation.Event) error {
+// HasNumberAfter reports whether l and previous differ only in a final number, which is higher by 1 in l.
+func (l SeatLabel) HasNumberAfter(previous SeatLabel) bool {
+	prefix, number, isNumbered := splitFinalNumber(l.Seat)
+	previousPrefix, previousNumber, isPreviousNumbered := splitFinalNumber(previous.Seat)
+	return isNumbered && isPreviousNumbered && l.Row == previous.Row && prefix == previousPrefix &&
+		number == previousNumber+1
+}
+
+func splitFinalNumber(name string) (prefix string, number int, isNumbered bool) {
+	prefix = strings.TrimRight(name, "0123456789")
+	number, err := strconv.Atoi(name[len(prefix):])
+	return prefix, number, err == nil
+}
+
+// rangeSeat is the seat at offset within the index range of event.
+type rangeSeat struct {
+	event           *Event
+	offset          uint32
+	previous, label SeatLabel
+}
+
+// newRangeError says that the range has to end before r, at boundary.
+func (r *rangeSeat) newRangeError(boundary, advice string) error {
+	return fmt.Errorf("quantity is %d, but the maximum from seat %q %s is %d%s: %w",
+		*r.event.Quantity, r.event.Seat, boundary, r.offset, advice,
+		&client.RejectionError{Operation: r.event.Operation, Status: reservation.StatusSeatNotFound})
+}
+
+// checkSeatRanges rejects an event that names its first seat by label, unless its consecutive seat indexes are
+// consecutive seats of that row. An import that adds seats to a row gives them indexes at the end of the section.
+// A range from a seat index may have any seats.
+func (s *Service) checkSeatRanges(ctx context.Context, events []Event, encoded []reservation.Event) error {
 	var locations []location
-	var eventIndexes []int
+	var seats []rangeSeat
 	for index, event := range encoded {
 		if events[index].Seat == "" || event.Quantity > reservation.MaxQuantity {
 			continue // The cluster rejects an invalid quantity.
 		}
 		for offset := uint32(1); offset < uint32(event.Quantity); offset++ {
 			locations = append(locations, location{event.Show, event.Section, event.Seat + offset, true})
-			eventIndexes = append(eventIndexes, index)
+			seats = append(seats, rangeSeat{event: &events[index], offset: offset})
 		}
 	}
 	labels, err := s.labels.getLabels(ctx, locations)
 	if err != nil {
 		return err
 	}
-	for labelIndex, label := range labels {
-		event, target := &events[eventIndexes[labelIndex]], &encoded[eventIndexes[labelIndex]]
-		if row, seat := label.SplitRowAndSeat(); seat == "" || row != event.Row {
-			return fmt.Errorf("quantity is %d, but the maximum from seat %q to the end of row %q is %d: %w",
-				target.Quantity, event.Seat, event.Row, locations[labelIndex].seat-target.Seat,
-				&client.RejectionError{Operation: event.Operation, Status: reservation.StatusSeatNotFound})
+	var doubtfulSeats []*rangeSeat
+	var gapLookups []reservation.Event
+	for index, at := range locations {
+		seat := &seats[index]
+		seat.label = newSeatLabel(labels[index])
+		seat.previous = SeatLabel{Row: seat.event.Row, Seat: seat.event.Seat}
+		if seat.offset > 1 {
+			seat.previous = seats[index-1].label
+		}
+		switch {
+		case seat.label.Seat == "" || seat.label.Row != seat.event.Row:
+			return seat.newRangeError(fmt.Sprintf("to the end of row %q", seat.event.Row),
+				"; name seats that a later import has added one by one")
+		case !seat.label.HasNumberAfter(seat.previous):
+			doubtfulSeats = append(doubtfulSeats, seat)
+			gapLookups = append(gapLookups, reservation.NewLookupSeatLabel(at.show, at.section, at.seat)[0])
+		}
+	}
+	return s.checkGaps(ctx, doubtfulSeats, gapLookups)
+}
+
+// checkGaps rejects the first of seats whose lookup shows a gap. Gaps are not cached, because an import changes them.
+func (s *Service) checkGaps(ctx context.Context, seats []*rangeSeat, lookups []reservation.Event) error {
+	results, err := s.readAll(ctx, lookups)
+	if err != nil {
+		return err
+	}
+	for index, seat := range seats {
+		if results[index].HasGapBefore() {
+			return seat.newRangeError(fmt.Sprintf("in row %q", seat.event.Row), fmt.Sprintf(
+				"; at the next index, seat %q is not next to seat %q, so name the seats one by one",
+				seat.label.Seat, seat.previous.Seat))
 		}
 	}
 	return nil

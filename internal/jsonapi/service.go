@@ -99,7 +99,7 @@ func (s *Service) EncodeEvents(ctx context.Context, events []Event) ([]reservati
 		err = s.resolveLabels(ctx, events, encoded, true)
 	}
 	if err == nil {
-		err = s.checkRowEnds(ctx, events, encoded)
+		err = s.checkSeatRanges(ctx, events, encoded)
 	}
 	if err != nil {
 		return nil, err

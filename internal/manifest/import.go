@@ -24,6 +24,9 @@ type ImportOptions struct {
 	HoldLimitSeconds *uint32
 	// IsPaused pauses the sale before the first change, and leaves it paused.
 	IsPaused bool
+	// Unblocks puts existing blocked seats on sale if their line has blocked=no. It is off by default, because
+	// a repeated import would then undo the blocks that operators have set since.
+	Unblocks bool
 	// ReportProgress, if not nil, is called after each request of a step, one call at a time.
 	ReportProgress func(step string, doneCount, totalCount int)
 }
@@ -40,6 +43,16 @@ type Report struct {
 	UnlistedSeatCount int `json:"unlisted_seat_count"`
 	// TakenBlockedSeatCount counts the seats that the manifest blocks, but that stay held or sold.
 	TakenBlockedSeatCount int `json:"taken_blocked_seat_count"`
+	// UnblockedSeatCount counts the existing seats that ImportOptions.Unblocks has put on sale. Without that
+	// option, BlockConflictCount counts them, and FirstBlockConflictLine is the line of the first.
+	UnblockedSeatCount     int `json:"unblocked_seat_count"`
+	BlockConflictCount     int `json:"block_conflict_count"`
+	FirstBlockConflictLine int `json:"first_block_conflict_line,omitempty"`
+	// KeptBlockedSeatCount counts the blocked seats whose line has no value for blocked.
+	KeptBlockedSeatCount int `json:"kept_blocked_seat_count"`
+	// SeparatedNeighborCount counts the pairs of seats that are adjacent in the manifest, but not for best
+	// available, because an earlier import has fixed their indexes.
+	SeparatedNeighborCount int `json:"separated_neighbor_count"`
 	// IsSalePaused reports that the show still rejects holds.
 	IsSalePaused bool `json:"is_sale_paused"`
 }
@@ -52,6 +65,7 @@ type sectionPlan struct {
 	oldCapacity uint32
 	newCapacity uint32
 	isLabeled   []bool   // By seat index, up to oldCapacity.
+	wasBlocked  []bool   // As isLabeled. It is false for a seat without a label.
 	seatIndexes []uint32 // By position in Seats.
 	// unlistedIndexes has the labeled seats that the manifest omits.
 	unlistedIndexes []uint32
@@ -91,8 +105,9 @@ func Import(ctx context.Context, submitter client.Submitter, manifest *Manifest,
 	}
 	for _, runStep := range []func(context.Context) error{
 		im.findShow, im.findSections, im.checkSectionSpellings, im.readCapacities,
-		im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings, im.assignSeatIndexes,
-		im.configureShow, im.writeSections, im.blockSeats, im.labelSeats, im.labelStagedSeats, im.openSale,
+		im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings, im.assignSeatIndexes, im.findBlockedSeats,
+		im.configureShow, im.writeSections, im.blockSeats, im.separateReplacedNeighbors,
+		im.labelSeats, im.labelStagedSeats, im.unblockSeats, im.openSale,
 	} {
 		if err := runStep(ctx); err != nil {
 			return im.report, err

@@ -22,6 +22,17 @@ func (im *importer) readLabels(ctx context.Context, lookups []reservation.Event)
 	return labels, err
 }
 
+func (im *importer) readSeatLabels(
+	ctx context.Context, plan *sectionPlan, seatIndexes []uint32,
+) ([]reservation.Label, error) {
+	var lookups []reservation.Event
+	for _, index := range seatIndexes {
+		parts := reservation.NewLookupSeatLabel(im.Show, plan.id, index)
+		lookups = append(lookups, parts[:]...)
+	}
+	return im.readLabels(ctx, lookups)
+}
+
 func newSpellingError(line int, newName, existingName string) error {
 	return &LineError{line, fmt.Errorf("%s is new, but the show has %s, which the file omits: "+
 		"restore that spelling, or pass --literal-labels to add it anyway", newName, existingName)}
@@ -76,12 +87,7 @@ func (im *importer) checkSeatSpellings(ctx context.Context) error {
 		if len(newSeats) == 0 {
 			continue
 		}
-		var lookups []reservation.Event
-		for _, index := range plan.unlistedIndexes {
-			parts := reservation.NewLookupSeatLabel(im.Show, plan.id, index)
-			lookups = append(lookups, parts[:]...)
-		}
-		labels, err := im.readLabels(ctx, lookups)
+		labels, err := im.readSeatLabels(ctx, plan, plan.unlistedIndexes)
 		if err != nil {
 			return err
 		}

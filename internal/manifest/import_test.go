@@ -34,11 +34,15 @@ type localInventory struct {
 }
 
 func newLocalInventory(t *testing.T) *localInventory {
+	return newLocalInventoryWithRules(t, wire.LatestRulesVersion)
+}
+
+func newLocalInventoryWithRules(t *testing.T, rulesVersion wire.RulesVersion) *localInventory {
 	store := statestore.New(statestore.Options{})
 	t.Cleanup(store.Close)
 	local := &localInventory{t: t, machine: inventory.New(store, inventory.Limits{MaxSeatCount: 1 << 16})}
 	local.Operations = client.NewOperations(local)
-	local.machine.BeginPrepare(1, 1, wire.LatestRulesVersion)
+	local.machine.BeginPrepare(1, 1, rulesVersion)
 	return local
 }
 
@@ -226,5 +230,18 @@ func BenchmarkParse(b *testing.B) {
 	}
 	for b.Loop() {
 		mustParse(b, text.String(), ParseOptions{})
+	}
+}
+
+// The result of a lookup in a session is part of the replicated state.
+func TestLabelLookupShowsAGapOnlyFromRulesVersion2(t *testing.T) {
+	for version, expectedQuantity := range map[wire.RulesVersion]uint16{wire.RulesVersion1: 0, wire.RulesVersion2: 1} {
+		local := newLocalInventoryWithRules(t, version)
+		requireValue(local.importText(header + "Stalls,A,1,2\nStalls,A,3,4\n"))
+		results := local.execute(
+			reservation.NewLookupSeatLabel(testShow, 0, 1)[0], reservation.NewLookupSeatLabel(testShow, 0, 2)[0])
+		if results[0].Quantity != 0 || results[1].Quantity != expectedQuantity {
+			t.Errorf("rules version %d: results = %+v, expected the quantities 0 and %d", version, results, expectedQuantity)
+		}
 	}
 }

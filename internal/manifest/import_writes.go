@@ -117,19 +117,6 @@ func (im *importer) locateSeat(r seatReference) reservation.Seats {
 	return reservation.Seats{Show: im.Show, Section: r.plan.id, Seat: r.plan.seatIndexes[r.index], Quantity: 1}
 }
 
-func (im *importer) blockSeats(ctx context.Context) error {
-	blocked := im.filterSeats(func(r seatReference) bool { return r.getSeat().IsBlocked })
-	return submitAll(ctx, im, "blocking seats", blocked,
-		func(r seatReference) reservation.Event { return reservation.NewBlock(im.locateSeat(r)) },
-		func(r seatReference, result *reservation.Result) error {
-			if result.Status == reservation.StatusSeatHeld || result.Status == reservation.StatusSeatSold {
-				im.report.TakenBlockedSeatCount++
-				return nil
-			}
-			return r.checkStatus(reservation.OperationBlock, result)
-		})
-}
-
 // needsUnblocking reports whether a seat is new, for sale, and possibly staged: by this import, or by
 // an interrupted one that left it without a label.
 func (im *importer) needsUnblocking(r seatReference) bool {

@@ -24,7 +24,7 @@ type Manifest struct {
 	Sections []*Section // In order of first appearance.
 	// IgnoredColumns names the header's columns that have no meaning to the import.
 	IgnoredColumns []string
-	// InferredAisleLines has the line of each seat whose number jumps, so that it starts a block of adjacent seats.
+	// InferredAisleLines has the line of each seat whose name does not show it to be next to the previous one.
 	InferredAisleLines []int
 
 	hasLiteralLabels bool
@@ -48,7 +48,8 @@ type Seat struct {
 	Line  int32
 	// HasGapBefore is true if the seat starts a row, or follows an aisle or a jump in the numbers.
 	HasGapBefore bool
-	IsBlocked    bool
+	// IsBlocked stands for blocked=yes and IsForSale for blocked=no. An empty cell sets neither.
+	IsBlocked, IsForSale bool
 }
 
 func (seat *Seat) formatName() string {

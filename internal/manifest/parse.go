@@ -260,6 +260,7 @@ func (b *builder) addSeats(s *sectionBuilder, cells *record, line int) error {
 	}
 	for index, name := range names {
 		seat := Seat{Line: int32(line), HasGapBefore: hasGapBefore && index == 0, IsBlocked: isBlocked}
+		seat.IsForSale = !isBlocked && cells[columnBlocked] != ""
 		if seat.Label, err = reservation.NewSeatLabel(cells[columnRow], name); err != nil {
 			return err
 		}

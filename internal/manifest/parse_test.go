@@ -133,8 +133,8 @@ func FuzzParse(f *testing.F) {
 
 func TestAdjacencyFollowsSeatNumbers(t *testing.T) {
 	for _, expected := range []string{
-		"|1 2 3|21 22 23", "|3 2 1", "|1 3 5 7", "|8 6 4", "|5 3 1 2 4 6", "|1 3 5 6 4 2", "|1 3 5|2 4 6", "|1 3|7 9",
-		"|1 2|4 5", "|11 12|14", "|5 3 1|101 102 103|2 4 6", "|A1 A2|A9", "|R1S1 R1S2|R1S9", "|1 2 2A 3W|7", "|L2 L1 R1 R2",
+		"|1 2 3|21 22 23", "|3 2 1", "|1 3 5 7", "|8 6 4", "|5 3 1 2 4 6", "|1 3 5 6 4 2", "|1 3 5|2 4 6", "|1|3|7|9",
+		"|1 2|4 5", "|11 12|14", "|5 3 1|101 102 103|2 4 6", "|A1 A2|A9", "|R1S1 R1S2|R1S9", "|1 2 2A|3W|7", "|L2 L1|R1 R2",
 		"|X Y Z",
 	} {
 		names := strings.Fields(strings.ReplaceAll(expected, "|", " "))

@@ -23,12 +23,21 @@ func (m *Model) executeLookup(event reservation.Event) reservation.Result {
 	case reservation.OperationLookupSectionLabel:
 		return readLabel(event, m.checkSection(event), m.sectionLabels[getSectionKey(event)])
 	case reservation.OperationLookupSeatLabel:
-		return readLabel(event, m.checkSeats(event, 1), m.seatLabels[seatKey{getSectionKey(event), event.Seat}])
+		return m.lookUpSeatLabel(event)
 	case reservation.OperationResolveSectionLabel:
 		return m.resolveSectionLabel(event)
 	default:
 		return m.resolveSeatLabel(event)
 	}
+}
+
+func (m *Model) lookUpSeatLabel(event reservation.Event) reservation.Result {
+	seat := seatKey{getSectionKey(event), event.Seat}
+	result := readLabel(event, m.checkSeats(event, 1), m.seatLabels[seat])
+	if result.Status == reservation.StatusOK && m.hasGap(seat) {
+		result.Quantity = 1
+	}
+	return result
 }
 
 func (m *Model) lookUpSeat(event reservation.Event) reservation.Result {
