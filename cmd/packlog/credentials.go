@@ -138,13 +138,13 @@ func newRenewCertificateCommand() *cobra.Command {
 			}
 		}
 		if revokesOld {
-			fmt.Fprintln(output, "The files in clients/ now refuse the old certificate. Copy them to their holders.")
+			fmt.Fprintln(output, "The files in clients/ now refuse the old certificates. Copy them to their holders.")
 			printRegistryReminder(output, cluster)
 		}
 		return nil
 	})
 	command.Flags().DurationVar(&validity, "validity", credentials.DefaultCertificateValidity, "lifetime of the new certificate")
-	command.Flags().BoolVar(&revokesOld, "revoke-old", false, "revoke the certificate that is being replaced")
+	command.Flags().BoolVar(&revokesOld, "revoke-old", false, "revoke all earlier certificates of the node")
 	return command
 }
 

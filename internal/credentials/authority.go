@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -83,8 +84,8 @@ func writeAuthority(cluster *config.Cluster, furtherHosts []string, oldCertifica
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
 	}
-	hosts := append(getHosts(slices.Concat(cluster.Replicas, cluster.Gateways)...), furtherHosts...)
-	if err := addNameConstraints(template, hosts); err != nil {
+	nodeHosts := getHosts(slices.Concat(cluster.Replicas, cluster.Gateways)...)
+	if err := addNameConstraints(template, nodeHosts, furtherHosts); err != nil {
 		return err
 	}
 	certificate, key, err := createCertificate(template, authorityValidity, nil)
@@ -152,6 +153,7 @@ func issueNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: id.String()},
+		NotBefore:   selectNotBefore(directory, id),
 		DNSNames:    []string{ServerName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: nodeKeyUsages,
@@ -172,6 +174,20 @@ func issueNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 	return config.WriteFileAtomically(GetNodePath(directory, id), append(certificate, key...), secretFileMode)
 }
 
+// selectNotBefore orders the certificates of a node for revocation, even within a second or after a clock step.
+// It ignores a certificate that is not valid yet, so that a renewal can replace it.
+func selectNotBefore(directory string, id config.NodeID) time.Time {
+	now := time.Now()
+	candidates := []time.Time{now.Add(-clockSkewAllowance)}
+	if old, err := loadNodeCertificate(directory, id); err == nil && old.Leaf.NotBefore.Before(now) {
+		candidates = append(candidates, old.Leaf.NotBefore.Add(time.Second))
+	}
+	if registry, err := LoadRegistry(directory); err == nil {
+		candidates = append(candidates, findMinNotBefore(id.String(), registry.RevokedCertificates))
+	}
+	return slices.MaxFunc(candidates, time.Time.Compare)
+}
+
 // createCertificate returns a PEM certificate and its new PEM key. With a nil
 // issuer the certificate is self-signed.
 func createCertificate(template *x509.Certificate, validity time.Duration, issuer *tls.Certificate) (certificatePEM, keyPEM []byte, err error) {
@@ -181,7 +197,8 @@ func createCertificate(template *x509.Certificate, validity time.Duration, issue
 		return nil, nil, err
 	}
 	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-clockSkewAllowance), now.Add(validity)
+	template.NotBefore = cmp.Or(template.NotBefore, now.Add(-clockSkewAllowance))
+	template.NotAfter = now.Add(validity)
 	parent, signer := template, any(key)
 	if issuer != nil {
 		parent, signer = issuer.Leaf, issuer.PrivateKey

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/config"
 )
@@ -29,6 +30,8 @@ type Client struct {
 	Authority string `json:"authority"`
 	// RevokedCertificates has the serial numbers of the node certificates to which Token must not be sent.
 	RevokedCertificates []string `json:"revoked_certificates,omitempty"`
+	// RevokedRanges has the other revocations, which a TypeScript client of 2924e55 refuses in RevokedCertificates.
+	RevokedRanges []string `json:"revoked_ranges,omitempty"`
 
 	authorities     *x509.CertPool
 	registryVersion *RegistryVersion
@@ -55,6 +58,9 @@ func LoadClient(path string) (*Client, error) {
 	if client.authorities, err = parseAuthorities([]byte(client.Authority)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	if err := validateRevocations(client.RevokedRanges); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	return client, nil
 }
 
@@ -77,7 +83,7 @@ func LoadClientForCluster(cluster *config.Cluster, path string) (*Client, error)
 	} else if err != nil {
 		return nil, err
 	}
-	client.RevokedCertificates = append(client.RevokedCertificates, registry.RevokedCertificates...)
+	client.addRevocations(registry.RevokedCertificates)
 	client.registryVersion = new(registry.GetVersion())
 	return client, nil
 }
@@ -99,7 +105,7 @@ func (c *Client) NewTLSConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: c.authorities, ServerName: ServerName, Certificates: c.nodeCertificates,
 		VerifyConnection: func(connection tls.ConnectionState) error {
-			return checkRevocation(connection.PeerCertificates[0], c.RevokedCertificates)
+			return checkRevocation(connection.PeerCertificates[0], slices.Concat(c.RevokedCertificates, c.RevokedRanges))
 		},
 	}
 }

@@ -9,23 +9,30 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/net/publicsuffix"
+
 	"github.com/palomar-seats/packlog/internal/config"
 )
 
 var domainPattern = regexp.MustCompile(`^[a-z0-9_-]{1,63}(\.[a-z0-9_-]{1,63})*$`)
 
-// addNameConstraints restricts an authority to ServerName and hosts, so that its key cannot impersonate
-// another site to a browser that trusts it. A host is a domain, which includes its subdomains, an IP
-// address or an IP prefix.
-func addNameConstraints(authority *x509.Certificate, hosts []string) error {
+// addNameConstraints restricts an authority to ServerName and the hosts, so that its key cannot impersonate
+// another site to a browser that trusts it. A host is a domain, which includes its subdomains unless it is a
+// public suffix, an IP address or an IP prefix.
+func addNameConstraints(authority *x509.Certificate, nodeHosts, furtherHosts []string) error {
 	authority.PermittedDNSDomainsCritical, authority.PermittedDNSDomains = true, []string{ServerName}
-	for _, host := range hosts {
+	for _, host := range slices.Concat(nodeHosts, furtherHosts) {
 		if prefix, isIP := parsePrefix(host); isIP {
 			authority.PermittedIPRanges = append(authority.PermittedIPRanges, convertPrefix(prefix))
 		} else if domainPattern.MatchString(normalizeHost(host)) {
 			authority.PermittedDNSDomains = append(authority.PermittedDNSDomains, normalizeHost(host))
 		} else {
 			return fmt.Errorf("host is %q, expected a domain, an IP address or a prefix such as 10.0.0.0/8", host)
+		}
+	}
+	for _, domain := range slices.Clone(authority.PermittedDNSDomains) {
+		if isPublicSuffix(domain, slices.Contains(nodeHosts, domain)) {
+			excludeSubdomains(authority, domain)
 		}
 	}
 	// A type of name without any constraint would be unrestricted.
@@ -35,6 +42,25 @@ func addNameConstraints(authority *x509.Certificate, hosts []string) error {
 		}
 	}
 	return nil
+}
+
+// isPublicSuffix reports whether others can register names below domain. A node's host of one label counts even if
+// it is no top-level domain yet, but a permitted domain such as "lan" does not.
+func isPublicSuffix(domain string, isNodeHost bool) bool {
+	suffix, isICANN := publicsuffix.PublicSuffix(domain)
+	return suffix == domain && (isICANN || isNodeHost || strings.Contains(domain, "."))
+}
+
+// excludeSubdomains limits a permitted domain to its own name. An exclusion overrides every permission, so the
+// domain is removed instead if another permitted one is below it.
+func excludeSubdomains(authority *x509.Certificate, domain string) {
+	isSubdomain := func(other string) bool { return strings.HasSuffix(other, "."+domain) }
+	if slices.ContainsFunc(authority.PermittedDNSDomains, isSubdomain) {
+		isDomain := func(other string) bool { return other == domain }
+		authority.PermittedDNSDomains = slices.DeleteFunc(authority.PermittedDNSDomains, isDomain)
+		return
+	}
+	authority.ExcludedDNSDomains = append(authority.ExcludedDNSDomains, "."+domain)
 }
 
 func parsePrefix(host string) (prefix netip.Prefix, isIP bool) {
@@ -58,6 +84,10 @@ func isHostPermitted(authority *x509.Certificate, host string) bool {
 		return slices.ContainsFunc(authority.PermittedIPRanges, func(permitted *net.IPNet) bool {
 			return permitted.Contains(ip)
 		})
+	}
+	isExcludedBy := func(suffix string) bool { return strings.HasSuffix(host, suffix) }
+	if slices.ContainsFunc(authority.ExcludedDNSDomains, isExcludedBy) {
+		return false
 	}
 	return slices.ContainsFunc(authority.PermittedDNSDomains, func(domain string) bool {
 		return host == domain || strings.HasSuffix(host, "."+domain)

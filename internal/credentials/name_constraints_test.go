@@ -70,3 +70,26 @@ func TestNodeOnAnotherHostGetsAValidCertificate(t *testing.T) {
 		}
 	}
 }
+
+func TestAuthorityIsNotValidBelowAPublicSuffix(t *testing.T) {
+	plain := createClusterOnHosts(t, []string{"tickets", "co.uk", "db1"}, "shop", "lan")
+	nested := createClusterOnHosts(t, []string{"tickets", "db2.tickets", "internal"})
+	for cluster, hosts := range map[*config.Cluster]map[string]bool{
+		plain: {
+			"tickets": true, "other.tickets": false, "a.other.tickets": false, "co.uk": true, "example.co.uk": false,
+			"db1": true, "other.db1": false, "shop": true, "other.shop": false, "gw1.lan": true,
+		},
+		nested: {"db2.tickets": true, "other.tickets": false, ServerName: true, "other.internal": false},
+	} {
+		for host, isExpectedValid := range hosts {
+			if err := verifyCertificateForHost(t, cluster, host); (err == nil) != isExpectedValid {
+				t.Errorf("verifying %s returned %v, expected validity %v", host, err, isExpectedValid)
+			}
+		}
+		cluster.AddNodes(nil, []string{"gw1.tickets"}, config.DefaultBasePort)
+		require.NoError(t, RenewNodeCertificate(cluster, config.NewGatewayID(0), time.Hour, false))
+		for _, id := range cluster.GetNodeIDs() {
+			loadNode(t, cluster, id)
+		}
+	}
+}

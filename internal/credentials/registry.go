@@ -3,7 +3,6 @@ package credentials
 import (
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -27,7 +26,7 @@ var clientNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 // certificates. It contains no secret.
 type Registry struct {
 	Revision            uint64   `toml:"revision" comment:"Increases with each change, to detect outdated copies."`
-	RevokedCertificates []string `toml:"revoked_certificates" comment:"Serial numbers of revoked node certificates."`
+	RevokedCertificates []string `toml:"revoked_certificates" comment:"Serial numbers, or NODE before TIME."`
 	// ClientCount exposes a file that is still being copied, which would
 	// otherwise revoke the clients that it lacks.
 	ClientCount int             `toml:"client_count" comment:"The number of [[clients]] entries, to detect a partial copy."`
@@ -74,6 +73,9 @@ func LoadRegistry(directory string) (*Registry, error) {
 		if !entry.Role.isValid() || len(entry.TokenHash) != 2*sha256.Size {
 			return nil, fmt.Errorf("%s: client %q needs a role and a token_sha256 of 64 hexadecimal digits", GetRegistryPath(directory), entry.Name)
 		}
+	}
+	if err := validateRevocations(registry.RevokedCertificates); err != nil {
+		return nil, fmt.Errorf("%s: %w", GetRegistryPath(directory), err)
 	}
 	return registry, nil
 }
@@ -127,10 +129,8 @@ func AddClient(directory, name string, role Role) error {
 		if registry.findClient(name) >= 0 {
 			return fmt.Errorf("client %q already exists", name)
 		}
-		client := &Client{
-			Name: name, Role: role, Token: rand.Text(), Authority: string(authority),
-			RevokedCertificates: registry.RevokedCertificates,
-		}
+		client := &Client{Name: name, Role: role, Token: rand.Text(), Authority: string(authority)}
+		client.addRevocations(registry.RevokedCertificates)
 		registry.Clients = append(registry.Clients, RegistryEntry{Name: name, Role: role, TokenHash: hashToken([]byte(client.Token))})
 		return client.save(GetClientPath(directory, name))
 	})
@@ -156,7 +156,7 @@ func RevokeClient(directory, name string) error {
 }
 
 // RenewNodeCertificate writes a new key and certificate for a node. With
-// revokesOld it then lists the replaced certificate as revoked, in the registry
+// revokesOld it then revokes all its earlier certificates, in the registry
 // and in the client credentials of the directory.
 func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity time.Duration, revokesOld bool) error {
 	if validity <= 0 {
@@ -170,8 +170,17 @@ func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 		if err != nil {
 			return fmt.Errorf("load the certificate of %s to revoke it: %w", id, err)
 		}
-		registry.RevokedCertificates = append(registry.RevokedCertificates, formatSerialNumber(old.Leaf))
-		return issueNodeCertificate(cluster, id, validity)
+		if err := issueNodeCertificate(cluster, id, validity); err != nil {
+			return err
+		}
+		renewed, err := loadNodeCertificate(cluster.CredentialsDirectory, id)
+		if err != nil {
+			return err
+		}
+		// Nodes and clients of earlier releases know only the serial number.
+		registry.RevokedCertificates = append(registry.RevokedCertificates,
+			formatSerialNumber(old.Leaf), formatRangeBefore(renewed.Leaf))
+		return nil
 	})
 	if err != nil {
 		return err
@@ -195,7 +204,8 @@ func refreshClients(directory string) error {
 		path := GetClientPath(directory, entry.Name)
 		client, err := LoadClient(path)
 		if err == nil {
-			client.Authority, client.RevokedCertificates = string(authority), registry.RevokedCertificates
+			client.Authority, client.RevokedCertificates, client.RevokedRanges = string(authority), nil, nil
+			client.addRevocations(registry.RevokedCertificates)
 			err = client.save(path)
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
@@ -209,15 +219,4 @@ func refreshClients(directory string) error {
 func hashToken(token []byte) string {
 	hash := sha256.Sum256(token)
 	return hex.EncodeToString(hash[:])
-}
-
-func formatSerialNumber(certificate *x509.Certificate) string {
-	return certificate.SerialNumber.Text(16)
-}
-
-func checkRevocation(certificate *x509.Certificate, revokedCertificates []string) error {
-	if slices.Contains(revokedCertificates, formatSerialNumber(certificate)) {
-		return fmt.Errorf("the certificate of %s is revoked", certificate.Subject.CommonName)
-	}
-	return nil
 }

@@ -4,6 +4,7 @@ import { createSecureContext, type SecureContext } from 'node:tls';
 import { getErrorMessage, PacklogError } from './errors.js';
 import { MAX_TOKEN_SIZE } from './frames.js';
 import { Resolver } from './resolver.js';
+import { Revocations } from './revocations.js';
 import type { ClientConfig, Credential } from './types.js';
 import { checkInteger, createValueError, MAX_TIMEOUT_MS, parseId } from './values.js';
 
@@ -22,7 +23,7 @@ export interface Address {
 export interface Settings {
   addresses: Address[];
   secureContext: SecureContext | undefined;
-  revokedCertificates: ReadonlySet<bigint>;
+  revocations: Revocations | undefined;
   resolver: Resolver;
   token: string;
   clusterId: string | undefined;
@@ -30,6 +31,10 @@ export interface Settings {
   maxPendingCount: number;
   disableStandby: boolean;
   disableDiscovery: boolean;
+}
+
+interface CheckedCredential extends Pick<Credential, 'authority' | 'token'> {
+  revocations: Revocations;
 }
 
 /** Validates config and reads its credential. It throws a PacklogError with the code invalid_config. */
@@ -43,7 +48,7 @@ export async function loadSettings(config: ClientConfig): Promise<Settings> {
     return {
       addresses: addresses.map(parseAddress),
       secureContext: credential && createSecureContext({ ca: credential.authority, minVersion: 'TLSv1.3' }),
-      revokedCertificates: new Set(credential?.revoked_certificates?.map((serial) => BigInt(`0x${serial}`))),
+      revocations: credential?.revocations,
       resolver: new Resolver(),
       token: credential?.token ?? '',
       clusterId: config.clusterId === undefined ? undefined : parseId('clusterId', config.clusterId),
@@ -70,7 +75,7 @@ export function parseAddress(text: string): Address {
   return { text, host, port: checkInteger(`the port of ${text}`, Number(match?.[3]), 1, 0xffff) };
 }
 
-async function loadCredential({ credential, credentialFile }: ClientConfig): Promise<Credential | undefined> {
+async function loadCredential({ credential, credentialFile }: ClientConfig): Promise<CheckedCredential | undefined> {
   if (credentialFile === undefined)
     return credential === undefined ? undefined : checkCredential('credential', credential);
   if (credential !== undefined) throw new Error('credential and credentialFile are both set; expected at most one');
@@ -85,8 +90,8 @@ async function loadCredential({ credential, credentialFile }: ClientConfig): Pro
   return checkCredential(`credentialFile ${credentialFile}`, content);
 }
 
-function checkCredential(name: string, content: unknown): Credential {
-  const { authority, token, revoked_certificates = [] } = (content ?? {}) as Record<string, unknown>;
+function checkCredential(name: string, content: unknown): CheckedCredential {
+  const { authority, token, revoked_certificates, revoked_ranges } = (content ?? {}) as Record<string, unknown>;
   if (typeof authority !== 'string' || typeof token !== 'string') {
     throw new Error(`${name} lacks the string authority or token`);
   }
@@ -96,9 +101,5 @@ function checkCredential(name: string, content: unknown): Credential {
   } catch (error) {
     throw new Error(`the authority of ${name} is not a PEM certificate`, { cause: error });
   }
-  const isSerialNumber = (value: unknown): value is string => typeof value === 'string' && /^[\da-f]+$/i.test(value);
-  if (!Array.isArray(revoked_certificates) || !revoked_certificates.every(isSerialNumber)) {
-    throw createValueError(`revoked_certificates of ${name}`, revoked_certificates, 'hexadecimal serial numbers');
-  }
-  return { authority, token, revoked_certificates };
+  return { authority, token, revocations: new Revocations(name, revoked_certificates, revoked_ranges) };
 }

@@ -24,8 +24,8 @@ export interface ConnectionHandler {
   isAwaitingFrame(): boolean;
 }
 
-function checkCertificate(certificate: PeerCertificate, revokedCertificates: ReadonlySet<bigint>): Error | undefined {
-  if (revokedCertificates.has(BigInt(`0x${certificate.serialNumber}`))) {
+function checkCertificate(certificate: PeerCertificate, revocations: Settings['revocations']): Error | undefined {
+  if (revocations?.isRevoked(certificate)) {
     return new Error(`the certificate of ${String(certificate.subject.CN)} is revoked`);
   }
   return checkServerIdentity(SERVER_NAME, certificate);
@@ -52,7 +52,7 @@ export class Connection {
   /** Connects, and sends hello once the gateway's certificate is verified. */
   constructor(
     { host, port }: Address,
-    { secureContext, revokedCertificates, resolver }: Settings,
+    { secureContext, revocations, resolver }: Settings,
     hello: Buffer,
     handler: ConnectionHandler,
   ) {
@@ -66,7 +66,7 @@ export class Connection {
           secureContext,
           servername: SERVER_NAME,
           rejectUnauthorized: true,
-          checkServerIdentity: (_name, certificate) => checkCertificate(certificate, revokedCertificates),
+          checkServerIdentity: (_name, certificate) => checkCertificate(certificate, revocations),
         })
       : connectTcp(target);
     this.#socket

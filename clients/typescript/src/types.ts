@@ -72,6 +72,8 @@ export interface Credential {
   token: string;
   /** The hexadecimal serial numbers of the node certificates to which the token must not be sent. */
   revoked_certificates?: readonly string[] | undefined;
+  /** Entries of the form "NODE before TIME", which revoke the node's certificates with an earlier start of validity. */
+  revoked_ranges?: readonly string[] | undefined;
 }
 
 /** The settings of a Client. */

@@ -268,6 +268,18 @@ for (const usesTls of [false, true]) {
           'unreachable',
           /the certificate of gateway-\d is revoked/,
         );
+        const connectWithRanges = async (offsetMs: number) => {
+          const revoked_ranges = await Promise.all(
+            ['gateway-0', 'gateway-1'].map(async (name) => {
+              const content = await readFile(join(cluster.directory, `packlog-data/credentials/${name}.pem`));
+              const end = new Date(Date.parse(new X509Certificate(content).validFrom) + offsetMs);
+              return `${name} before ${end.toISOString()}`;
+            }),
+          );
+          return Client.connect({ addresses, credential: { ...credential, revoked_ranges } });
+        };
+        await assertFailure(connectWithRanges(1000), PacklogError, 'unreachable', /gateway-\d is revoked/);
+        await (await connectWithRanges(0)).close();
         await assertFailure(Client.connect({ addresses }), PacklogError, 'unreachable', /credentialFile/);
         await cluster.runCommand('credentials', 'revoke', 'sales');
         await waitUntil('the revocation takes effect', () =>
