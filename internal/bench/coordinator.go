@@ -179,6 +179,7 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 	if err := c.connectClients(ctx, layout); err != nil {
 		return err
 	}
+	c.report.Setup.MissingStandbyCount = int(c.workers.missingStandbyCount.Load())
 	c.cluster.waitForStableMemory(ctx)
 	c.cluster.waitForLogReserves(ctx)
 	return nil

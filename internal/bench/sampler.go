@@ -54,6 +54,7 @@ func (c *coordinator) startSampling(ctx context.Context) {
 	c.samplers.addTask(ctx, localUsageInterval, func(context.Context) {
 		sample := measure.SampleOwnUsage()
 		sample.Time = transport.ReadClock()
+		sample.StealTime, _ = measure.ReadStealTime() // It stays 0 without /proc/stat.
 		c.samples.AddUsage(measure.RoleCoordinator, 0, sample)
 	})
 	usageInterval := remoteUsageInterval
@@ -93,7 +94,7 @@ func (c *coordinator) sampleStatus(ctx context.Context, id config.NodeID) {
 		Time: transport.ReadClock(), ProcessStart: status.StartTime,
 		View: replica.View, CommitOp: replica.CommitOp, AppliedOp: replica.AppliedOp,
 		CheckpointCount: replica.CheckpointCount, PrepareCount: replica.PrepareCount, RequestCount: replica.RequestCount,
-		ViewChangeCount: replica.ViewChangeCount,
+		ViewChangeCount: replica.ViewChangeCount, ReceivedMessageCount: replica.ReceivedMessageCount,
 	})
 }
 

@@ -28,7 +28,8 @@ type workerPool struct {
 	samples       *measure.Samples
 	abortRun      context.CancelCauseFunc
 	// sink is set before any worker gets its assignment.
-	sink atomic.Pointer[chunkSink]
+	sink                atomic.Pointer[chunkSink]
+	missingStandbyCount atomic.Int64
 	// completions receives one value for each registration and each Done.
 	completions chan struct{}
 	goroutines  sync.WaitGroup
@@ -177,6 +178,7 @@ func (pool *workerPool) handleMessage(handle *workerHandle) error {
 	case message.Ping != nil:
 		return handle.conn.Send(control.Message{Pong: &control.Pong{WorkerTime: *message.Ping, CoordinatorTime: transport.ReadClock()}})
 	case message.Done:
+		pool.missingStandbyCount.Add(int64(message.MissingStandbyCount))
 		select {
 		case pool.completions <- struct{}{}:
 		default:

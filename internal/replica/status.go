@@ -75,6 +75,8 @@ type Status struct {
 
 	// Feed is added by the owner of the change feed.
 	Feed changestream.FeedStatus `json:"feed"`
+	// ReceivedMessageCount, which the owner of the links adds, counts the frames from gateways and peers.
+	ReceivedMessageCount uint64 `json:"received_message_count"`
 
 	SessionCount       uint64 `json:"session_count"`
 	ViewChangeCount    uint64 `json:"view_change_count"`

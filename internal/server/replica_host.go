@@ -4,6 +4,7 @@ import (
 	"cmp"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/config"
@@ -48,6 +49,7 @@ type replicaHost struct {
 	nextKeepAliveTime      time.Duration
 	credentialsGeneration  uint64
 	lastRefusal            string
+	receivedMessageCount   atomic.Uint64
 	scratch                []byte
 	buffers                wire.BufferPool
 }

@@ -95,6 +95,7 @@ func (l *inboundLink) refuse(reason error) {
 }
 
 func (l *inboundLink) handleFrame(frame wire.LinkFrame) error {
+	l.host.receivedMessageCount.Add(1)
 	isGateway := l.key.kind == wire.LinkGateway
 	switch {
 	case l.key.kind == 0 && frame.Type == wire.LinkFrameHello:

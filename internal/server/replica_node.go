@@ -149,6 +149,7 @@ func (n *ReplicaNode) GetStatus() (status replica.Status) {
 	}
 	if host, err := n.getHost(); err == nil {
 		status.Feed = host.feed.GetStatus()
+		status.ReceivedMessageCount = host.receivedMessageCount.Load()
 	}
 	return status
 }

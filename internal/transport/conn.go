@@ -206,6 +206,7 @@ func (c *Conn) sendQueue(slot **outputQueue) bool {
 		switch errno {
 		case 0:
 			(*slot).discard(sentCount)
+			c.loop.sentPacketCount.Add(1)
 		case unix.EINTR:
 		case unix.EAGAIN:
 			return false

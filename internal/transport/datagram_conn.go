@@ -11,12 +11,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/datagram"
 )
 
-// The probe timers of dialed datagram connections are scanned at an interval that grows with their
-// number, which bounds the share of the loop's time that scans and probes take.
-const (
-	minProbeScanInterval        = 20 * time.Millisecond
-	probeScanIntervalPerSession = 20 * time.Microsecond
-)
+// probeScanInterval is the resolution of the probe timers of dialed datagram connections.
+const probeScanInterval = 20 * time.Millisecond
 
 // InputAwaiter is implemented by the Handler of a dialed datagram connection. Input that is lost is
 // requested again only while IsAwaitingInput is true, or when later packets reveal the loss.
@@ -132,6 +128,7 @@ func (s *datagramSession) sendPackets() error {
 		return nil
 	}
 	for buffer := s.conn.loop.packetBuffer[:]; s.stream.HasPacket(); {
+		s.conn.loop.sentPacketCount.Add(1)
 		// A packet that a full socket refuses counts as lost.
 		if _, errno := sendBytes(int(s.conn.fd), s.stream.BuildPacket(buffer)); errno != 0 && errno != unix.EAGAIN && errno != unix.ENOBUFS {
 			return errno
@@ -207,17 +204,11 @@ func (s *datagramSession) setEarlyProbeTimer() {
 }
 
 func (l *Loop) scheduleProbeScan() {
-	l.ScheduleAfter(max(minProbeScanInterval, time.Duration(l.probeScanSize)*probeScanIntervalPerSession), l.checkProbeTimers)
+	l.ScheduleAfter(probeScanInterval, l.checkProbeTimers)
 }
 
 func (l *Loop) checkProbeTimers() {
-	if l.poller.isSaturated {
-		// The awaited packets may be among the events that the loop has not read yet.
-		l.scheduleProbeScan()
-		return
-	}
 	sessions := l.probeList.takeAll()
-	l.probeScanSize = len(sessions)
 	for group := range slices.Chunk(sessions, datagramBatchSize) {
 		l.prefetchSessions(group)
 		for _, session := range group {
@@ -233,7 +224,7 @@ func (s *datagramSession) checkProbeTimer() {
 		return
 	}
 	awaiter, isAwaiter := s.conn.handler.(InputAwaiter)
-	if s.stream.CheckTimeout(s.conn.loop.now, isAwaiter && awaiter.IsAwaitingInput(s.conn)) {
+	if s.stream.CheckTimeout(s.conn.loop.GetInputHorizon(), isAwaiter && awaiter.IsAwaitingInput(s.conn)) {
 		s.scheduleOutput()
 	}
 }

@@ -40,6 +40,15 @@ func (l *Loop) GetDelays() metrics.LoopDelays {
 // It is safe to call from any goroutine.
 func (l *Loop) GetCPUWait() time.Duration { return time.Duration(l.delays.cpuWait.Load()) }
 
+// GetInputHorizon returns a time up to which the loop has read all input that had arrived. A timeout that is
+// later may guard a reply that is still in a socket.
+func (l *Loop) GetInputHorizon() time.Duration {
+	if l.poller.isSaturated {
+		return l.delays.inputDrainTime
+	}
+	return l.poller.lastPollTime
+}
+
 // observePoll follows a poll that returned at now and has waited for events for waitDuration.
 func (m *delayMeter) observePoll(now, waitDuration time.Duration, wasInputDrained bool, previousPollTime time.Duration) {
 	if wasInputDrained {

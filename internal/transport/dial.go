@@ -19,6 +19,9 @@ import (
 // DefaultOpenTimeout is the default limit on name resolution, connection and TLS handshake together.
 const DefaultOpenTimeout = 10 * time.Second
 
+// controlSegmentCount counts a dialer's SYN, its first ACK, and its FIN or RST.
+const controlSegmentCount = 3
+
 // DialOptions configures Dial. The zero value is valid.
 type DialOptions struct {
 	SocketOptions
@@ -114,6 +117,7 @@ func (c *Conn) startConnect(address netip.AddrPort, options DialOptions) error {
 		return err
 	}
 	c.fd = int32(fd)
+	c.loop.sentPacketCount.Add(controlSegmentCount)
 	return nil
 }
 

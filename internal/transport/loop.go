@@ -100,11 +100,10 @@ type Loop struct {
 	prefetchList     [maxEventsPerWait]*Conn
 	vectors          [maxVectorCount]unix.Iovec
 
-	endpoints     []*DatagramEndpoint
-	receiveBatch  *datagramBatch
-	packetBuffer  [datagram.MaxPacketSize]byte
-	probeScanSize int
-	probeList     workQueue[*datagramSession]
+	endpoints    []*DatagramEndpoint
+	receiveBatch *datagramBatch
+	packetBuffer [datagram.MaxPacketSize]byte
+	probeList    workQueue[*datagramSession]
 
 	readQueue     workQueue[*Conn]
 	flushQueue    workQueue[*Conn]
@@ -115,6 +114,8 @@ type Loop struct {
 	delayedWrites []delayedWrite
 	// resolving holds dialed connections that have no descriptor yet.
 	resolving map[*Conn]struct{}
+
+	sentPacketCount atomic.Uint64
 
 	isSleeping atomic.Bool
 	hasPosted  atomic.Bool
@@ -162,6 +163,10 @@ func (l *Loop) SetIterationHook(hook IterationHook) { l.hook = hook }
 
 // GetTime returns the ReadClock time cached after the last poll or before the last hook call.
 func (l *Loop) GetTime() time.Duration { return l.now }
+
+// GetSentPacketCount returns the number of TCP writes, datagrams of dialed connections, and segments that open and
+// close dialed TCP connections. It is safe to call from any goroutine.
+func (l *Loop) GetSentPacketCount() uint64 { return l.sentPacketCount.Load() }
 
 // Post queues function to run on the loop, in call order. It is safe to call from any goroutine
 // and makes a system call only if the loop is asleep. It returns false, and function never runs,

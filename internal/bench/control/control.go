@@ -33,7 +33,7 @@ import (
 
 const (
 	// Version changes whenever a message or the history encoding does.
-	Version = 2
+	Version = 3
 	// MaxThreadCount bounds the streams of one worker.
 	MaxThreadCount = 256
 
@@ -49,6 +49,8 @@ type Message struct {
 	Usage *measure.UsageSample `json:"usage,omitempty"`
 	// Done reports that the last Assignment, Schedule or Finish is complete.
 	Done bool `json:"done,omitempty"`
+	// MissingStandbyCount accompanies the Done of an Assignment.
+	MissingStandbyCount int `json:"missing_standby_count,omitempty"`
 	// Error is the reason why the sender ends the run.
 	Error string `json:"error,omitempty"`
 

@@ -78,8 +78,11 @@ func (c *client) initialize(s *stream, g *group, localIndex uint32) {
 	}
 }
 
-// scheduleRequest sends a new request or queues it.
+// scheduleRequest sends a new request or queues it. A client that has not started yet has none.
 func (c *client) scheduleRequest(scheduled time.Duration) {
+	if c.session == nil {
+		return
+	}
 	s := c.stream
 	s.markScheduled(c, scheduled)
 	next := arrival{scheduled, uint32(min((s.now - scheduled).Microseconds(), math.MaxUint32))}
@@ -126,9 +129,7 @@ func (c *client) continueSending() {
 	if c.stream.isFinished {
 		return
 	}
-	if !c.isSetUp {
-		c.continueSetup()
-	}
+	c.continueSetup()
 	if c.isReplacing {
 		c.continueSessionReplacement()
 	}
@@ -228,6 +229,9 @@ func (c *client) OnExtraReply(reply wire.ClientReply) {
 }
 
 func (c *client) startSessionReplacement() {
+	if c.session == nil {
+		return
+	}
 	c.isReplacing = true
 	c.continueSending()
 }

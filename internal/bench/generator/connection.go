@@ -71,14 +71,17 @@ func (c *client) disarmTimer(timer sessionTimer) (wasValid bool) {
 	return wasValid
 }
 
-func (c *client) tickSession() {
-	if c.getSessionDeadline() <= c.stream.now {
+func (c *client) tickSession(dueTime time.Duration) {
+	if c.getSessionDeadline() <= dueTime {
 		c.session.Tick(c.stream.now)
 	}
 	c.continueSending()
 }
 
 func (c *client) resetConnection() {
+	if c.session == nil {
+		return
+	}
 	c.session.ResetConnection(c.stream.now)
 	c.armTimer()
 }

@@ -137,6 +137,22 @@ func (generator *Generator) Connect() error {
 	return nil
 }
 
+// CountMissingStandbys returns the number of normal clients that Connect has left without a standby connection.
+func (generator *Generator) CountMissingStandbys() (count int) {
+	for _, s := range generator.streams {
+		count += s.setup.missingStandbyCount
+	}
+	return count
+}
+
+// CountSentPackets sums transport.Loop.GetSentPacketCount. It may be called at any time, from any goroutine.
+func (generator *Generator) CountSentPackets() (count uint64) {
+	for _, s := range generator.streams {
+		count += s.loop.GetSentPacketCount()
+	}
+	return count
+}
+
 // Run offers the load of a schedule. When it returns, every request of it has been emitted.
 func (generator *Generator) Run(schedule Schedule) error {
 	models := make([]*trafficModel, len(schedule.Phases))

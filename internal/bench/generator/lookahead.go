@@ -19,7 +19,9 @@ func (s *stream) takeNextSender() *client {
 		}
 		prefetch.LoadValue(next[2])
 		next[1].prefetchSessionAndConnection()
-		next[0].session.PrefetchWindow()
+		if session := next[0].session; session != nil {
+			session.PrefetchWindow()
+		}
 		return sender
 	}
 }

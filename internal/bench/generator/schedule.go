@@ -7,8 +7,11 @@ import (
 )
 
 const (
-	// maxArrivalsPerIteration keeps a burst or a backlog of arrivals from delaying replies and writes.
-	maxArrivalsPerIteration = 512
+	// maxArrivalsPerIteration keeps a burst or a backlog of arrivals from delaying replies and writes. It is a
+	// quarter of the sockets that one iteration reads, so that unread replies do not accumulate.
+	maxArrivalsPerIteration = 64
+	// maxPipelinedArrivalsPerIteration applies to a stream with so few clients that it writes to no more sockets.
+	maxPipelinedArrivalsPerIteration = 512
 	// A stream whose lag exceeds saturatedLag takes more, so that each write carries several requests.
 	// Otherwise it would limit an overload before the cluster does (journal/141-overload.md).
 	saturatedLag                     = 100 * time.Millisecond
@@ -44,6 +47,7 @@ func (s *stream) startSchedule(schedule Schedule, models []*trafficModel, done f
 		nextPhaseStart: max(schedule.Start-s.environment.ClockOffset, s.run.idleSince),
 		requests:       idle, reconnects: idle, replacements: idle,
 	}
+	s.scheduleConnections(s.run.nextPhaseStart, schedule.Phases[0].InitialRequestsPerClient)
 }
 
 // getNextScheduledTime returns a lower bound of the scheduled time of every future request.
@@ -88,6 +92,8 @@ func (s *stream) scheduleRequests() {
 	budget := maxArrivalsPerIteration
 	if run.requests.next < s.now-saturatedLag {
 		budget = maxSaturatedArrivalsPerIteration
+	} else if len(s.clients) <= maxArrivalsPerIteration {
+		budget = maxPipelinedArrivalsPerIteration
 	}
 	for ; budget > 0 && run.initialRequestCount > 0; budget-- {
 		run.initialRequestCount--

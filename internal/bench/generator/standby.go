@@ -24,12 +24,15 @@ func (c *client) SwapConnections() {
 // continueSetup counts the client as ready once it has a standby connection or cannot get one, so
 // that the load starts with clients that have been running for a while.
 func (c *client) continueSetup() {
-	if !c.hasBeenReady {
+	if !c.hasBeenReady || c.isSetUp {
 		return
 	}
 	c.session.OpenStandby(c.stream.now)
 	if state := c.session.GetStandbyState(); state == clientcore.StateReady || state == clientcore.StateDisconnected {
 		c.isSetUp = true
+		if state != clientcore.StateReady && c.group.isNormal {
+			c.stream.setup.missingStandbyCount++
+		}
 		c.stream.setup.readyCount++
 		c.stream.continueConnecting()
 	}

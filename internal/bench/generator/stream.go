@@ -23,8 +23,6 @@ const (
 	connectTimeout = 30 * time.Second
 	// timerResolution lets one wake-up serve the session timers of many clients.
 	timerResolution = time.Millisecond
-	// maxTimerDeferral bounds the time for which session timers wait behind unread input.
-	maxTimerDeferral = 100 * time.Millisecond
 	// A wait of at least minAnticipatedWait ends with polling for anticipation.
 	minAnticipatedWait, anticipation = 2 * time.Millisecond, 200 * time.Microsecond
 	// smallReceiveBufferSize is the socket receive buffer of slow readers and non-readers.
@@ -87,8 +85,10 @@ type stream struct {
 // connectionSetup is the progress of Generator.Connect.
 type connectionSetup struct {
 	startedCount, readyCount int
-	lastError                error
-	done                     func()
+	// missingStandbyCount counts the ready normal clients that have no standby connection.
+	missingStandbyCount int
+	lastError           error
+	done                func()
 }
 
 func newStream(assignment *Assignment, environment Environment, index int) (*stream, error) {
@@ -218,11 +218,11 @@ func (s *stream) getNextWakeUp(deadline time.Duration) time.Duration {
 
 func (s *stream) runSessionTimers() {
 	// The reply that a timer guards may be among the input that the loop has not read yet.
-	dueTime := s.now - min(s.loop.GetDelays().Input, maxTimerDeferral)
+	dueTime := s.loop.GetInputHorizon()
 	for len(s.timers) > 0 && s.timers[0].deadline <= dueTime {
 		timer := s.timers.pop()
 		if c := &s.clients[timer.localIndex]; c.disarmTimer(timer) {
-			c.tickSession()
+			c.tickSession(dueTime)
 		}
 	}
 }
@@ -243,6 +243,10 @@ func (s *stream) fail(err error) {
 }
 
 func (s *stream) startConnecting(done func()) {
+	if s.assignment.Clients.ConnectDurationS > 0 {
+		done()
+		return
+	}
 	s.now = transport.ReadClock()
 	s.setup.done = done
 	s.continueConnecting()
@@ -259,6 +263,26 @@ func (s *stream) continueConnecting() {
 	if setup.readyCount == len(s.clients) && setup.done != nil {
 		setup.done()
 		setup.done = nil
+	}
+}
+
+// scheduleConnections starts each client that setup has left out at a uniform time within
+// clients.connect_duration_s from startTime.
+func (s *stream) scheduleConnections(startTime time.Duration, initialRequestCount int) {
+	duration := workload.ConvertSeconds(s.assignment.Clients.ConnectDurationS)
+	for ; s.setup.startedCount < len(s.clients); s.setup.startedCount++ {
+		c := &s.clients[s.setup.startedCount]
+		c.isSetUp = true
+		connectTime := startTime + time.Duration(s.distributions.Float64()*float64(duration))
+		s.scheduleAfter(connectTime-s.loop.GetTime(), func() {
+			if s.isFinished || s.run.done == nil {
+				return
+			}
+			c.openSession()
+			for range initialRequestCount {
+				c.scheduleRequest(s.now)
+			}
+		})
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"runtime/pprof"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // SampleOwnUsage returns the CPU time and the peak RSS of this process, without a Time.
@@ -15,6 +17,16 @@ func SampleOwnUsage() UsageSample {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
 	peakRSSBytes := usage.Maxrss << 10
 	return UsageSample{CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), RSSBytes: peakRSSBytes, PeakRSSBytes: peakRSSBytes}
+}
+
+// ReadStealTime returns the CPU time that the host has taken from this machine since its boot.
+func ReadStealTime() (time.Duration, error) {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	stat, err := fileSystem.Stat()
+	return time.Duration(stat.CPUTotal.Steal * float64(time.Second)), err
 }
 
 // StartCPUProfile writes a CPU profile of this process to path until stop is called.

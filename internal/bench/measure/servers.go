@@ -42,6 +42,10 @@ type UsageSample struct {
 	Time                              time.Duration
 	CPUTime                           time.Duration
 	RSSBytes, PeakRSSBytes, DiskBytes int64
+	// StealTime, which only the coordinator samples, is the CPU time that the host has taken from the machine.
+	StealTime time.Duration
+	// SentPacketCount is 0 unless the process is a generator.
+	SentPacketCount uint64
 }
 
 // StatusSample is the status of one replica. Its counts start at zero with each ProcessStart.
@@ -50,7 +54,7 @@ type StatusSample struct {
 	ProcessStart                                time.Time
 	View, CommitOp, AppliedOp                   uint64
 	CheckpointCount, PrepareCount, RequestCount uint64
-	ViewChangeCount                             uint64
+	ViewChangeCount, ReceivedMessageCount       uint64
 }
 
 // Samples holds what was sampled from the processes of a run. It is safe for concurrent use.
@@ -113,6 +117,7 @@ func (samples *Samples) AddMetrics(summary Summary, target int) {
 	samples.mutex.Lock()
 	defer samples.mutex.Unlock()
 	samples.addCPUMetrics(summary)
+	samples.addStealAndPacketMetrics(summary)
 	samples.addMemoryMetrics(summary, target)
 	samples.addStatusMetrics(summary, target)
 	if target != NoTarget && len(samples.statuses) > 0 {
@@ -120,15 +125,34 @@ func (samples *Samples) AddMetrics(summary Summary, target int) {
 	}
 }
 
-// interpolateCPUTime returns the CPU time in microseconds at instant.
-func interpolateCPUTime(series []UsageSample, instant time.Duration) float64 {
-	count := countUpTo(series, instant)
-	before, after := series[max(count-1, 0)], series[min(count, len(series)-1)]
-	cpuTime := float64(before.CPUTime)
-	if after.Time > before.Time {
-		cpuTime += float64(after.CPUTime-before.CPUTime) * float64(instant-before.Time) / float64(after.Time-before.Time)
+// interpolateIncrease returns the increase of an accumulated value during the interval of summary.
+func interpolateIncrease(series []UsageSample, summary Summary, getValue func(UsageSample) float64) float64 {
+	interpolateValue := func(instant time.Duration) float64 {
+		count := countUpTo(series, instant)
+		before, after := series[max(count-1, 0)], series[min(count, len(series)-1)]
+		value := getValue(before)
+		if after.Time > before.Time {
+			value += (getValue(after) - value) * float64(instant-before.Time) / float64(after.Time-before.Time)
+		}
+		return value
 	}
-	return cpuTime / float64(time.Microsecond)
+	return interpolateValue(summary.End) - interpolateValue(summary.Start)
+}
+
+func (sample UsageSample) getCPUMicroseconds() float64 { return sample.CPUTime.Seconds() * 1e6 }
+func (sample UsageSample) getStealSeconds() float64    { return sample.StealTime.Seconds() }
+func (sample UsageSample) getSentPacketCount() float64 { return float64(sample.SentPacketCount) }
+
+func (samples *Samples) addStealAndPacketMetrics(summary Summary) {
+	metrics := summary.Metrics
+	for _, series := range samples.usage[RoleCoordinator] {
+		metrics.Set(workload.MetricStealCPUS, interpolateIncrease(series, summary, UsageSample.getStealSeconds))
+	}
+	packetCount := 0.0
+	for _, series := range samples.usage[RoleGenerator] {
+		packetCount += interpolateIncrease(series, summary, UsageSample.getSentPacketCount)
+		metrics.Set(workload.MetricClientPacketsPerRequest, packetCount/metrics.Get(MetricScheduledCount))
+	}
 }
 
 func (samples *Samples) addCPUMetrics(summary Summary) {
@@ -140,7 +164,7 @@ func (samples *Samples) addCPUMetrics(summary Summary) {
 		MetricConsumerCPUUsPerRequest,
 	} {
 		for _, series := range samples.usage[role] {
-			perRequest := (interpolateCPUTime(series, summary.End) - interpolateCPUTime(series, summary.Start)) / acknowledgementCount
+			perRequest := interpolateIncrease(series, summary, UsageSample.getCPUMicroseconds) / acknowledgementCount
 			totals[role] += perRequest
 			highest[role] = max(highest[role], perRequest)
 			metrics.Set(metric, totals[role])
@@ -212,6 +236,15 @@ func sumIncrease(series []StatusSample, getCount func(StatusSample) uint64) floa
 	return float64(increase)
 }
 
+// getMessageRate returns the messages per second from the first to the last sample, or NaN without two samples.
+func getMessageRate(series []StatusSample) float64 {
+	if len(series) < 2 {
+		return math.NaN()
+	}
+	messageCount := sumIncrease(series, func(sample StatusSample) uint64 { return sample.ReceivedMessageCount })
+	return messageCount / (series[len(series)-1].Time - series[0].Time).Seconds()
+}
+
 func (samples *Samples) addStatusMetrics(summary Summary, target int) {
 	if len(samples.statuses) == 0 {
 		return
@@ -223,6 +256,7 @@ func (samples *Samples) addStatusMetrics(summary Summary, target int) {
 		prepareCount += sumIncrease(series, func(sample StatusSample) uint64 { return sample.PrepareCount })
 		requestCount += sumIncrease(series, func(sample StatusSample) uint64 { return sample.RequestCount })
 		if target == NoTarget || index == target {
+			summary.Metrics.raiseMetric(workload.MetricReplicaMessagesPerS, getMessageRate(series))
 			checkpointCount = min(checkpointCount, sumIncrease(series, func(sample StatusSample) uint64 { return sample.CheckpointCount }))
 		}
 	}

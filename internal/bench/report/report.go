@@ -70,6 +70,8 @@ type Setup struct {
 	Transport    string `json:"transport"`
 	// FallbackCount says how often a client of transport auto has moved from UDP to TCP.
 	FallbackCount int `json:"tcp_fallback_count"`
+	// MissingStandbyCount is the number of normal clients that setup has connected without a standby connection.
+	MissingStandbyCount int `json:"missing_standby_count"`
 	// Replication is empty for a running cluster without a cluster file.
 	Replication   config.Replication `json:"replication,omitempty"`
 	ConsumerCount int                `json:"consumer_count"`

@@ -70,6 +70,8 @@ var cpuColumns = []metricColumn{
 	{"consumers", measure.MetricConsumerCPUUsPerRequest},
 	{"checks", measure.MetricCoordinatorCPUUsPerRequest},
 	{"requests/prepare", workload.MetricRequestsPerPrepare},
+	{"packets/request", workload.MetricClientPacketsPerRequest},
+	{"replica messages/s", workload.MetricReplicaMessagesPerS},
 }
 
 var totalColumns = []metricColumn{
@@ -82,6 +84,7 @@ var totalColumns = []metricColumn{
 	{"checkpoints", workload.MetricCheckpointCount},
 	{"replica RSS MiB", workload.MetricPeakRSSMiB},
 	{"disk MiB", workload.MetricPeakDiskMiB},
+	{"steal CPU s", workload.MetricStealCPUS},
 }
 
 func appendColumnNames(row []string, columns []metricColumn) []string {

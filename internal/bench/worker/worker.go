@@ -92,6 +92,8 @@ type worker struct {
 	// outbox keeps Done behind the chunks that precede it.
 	outbox chan outgoingMessage
 
+	// load is nil before the assignment and in a consumer.
+	load atomic.Pointer[generator.Generator]
 	// isFinished is set once the last chunks are in the outbox.
 	isFinished atomic.Bool
 
@@ -254,6 +256,9 @@ func (w *worker) sendPings(ctx context.Context) error {
 func (w *worker) sampleUsage() *measure.UsageSample {
 	usage := measure.SampleOwnUsage()
 	usage.Time = transport.ReadClock() + w.estimator.offset
+	if load := w.load.Load(); load != nil {
+		usage.SentPacketCount = load.CountSentPackets()
+	}
 	return &usage
 }
 
@@ -275,10 +280,14 @@ func (w *worker) executeCommands(ctx context.Context) error {
 		case command = <-w.commands:
 		}
 		var err error
+		done := control.Message{Done: true}
 		switch {
 		case command.Assignment != nil && load == nil:
 			if load, err = w.startGenerator(ctx, command.Assignment); load != nil {
 				defer load.Close() //nolint:gocritic // The loop gets here once.
+			}
+			if err == nil {
+				done.MissingStandbyCount = load.CountMissingStandbys()
 			}
 		case command.Consumer != nil && load == nil:
 			return w.runConsumer(ctx, command.Consumer)
@@ -298,7 +307,8 @@ func (w *worker) executeCommands(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		w.enqueueMessage(ctx, outgoingMessage{Message: control.Message{Usage: w.sampleUsage(), Done: true}})
+		done.Usage = w.sampleUsage()
+		w.enqueueMessage(ctx, outgoingMessage{Message: done})
 	}
 }
 
@@ -319,6 +329,7 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 	if err != nil {
 		return nil, err
 	}
+	w.load.Store(load)
 	context.AfterFunc(ctx, load.Close)
 	err = load.Connect()
 	runtime.GC() // The garbage of the handshakes would otherwise start a collection during the load.

@@ -29,6 +29,9 @@ const (
 	MetricSchedulingLagP99Ms           Metric = "scheduling_lag_p99_ms"
 	MetricFeedLagP99Ms                 Metric = "feed_lag_p99_ms"
 	MetricExtraRequestFraction         Metric = "extra_request_fraction"
+	MetricStealCPUS                    Metric = "steal_cpu_s"
+	MetricClientPacketsPerRequest      Metric = "client_packets_per_request"
+	MetricReplicaMessagesPerS          Metric = "replica_messages_per_s"
 )
 
 var knownMetrics = []Metric{
@@ -39,4 +42,5 @@ var knownMetrics = []Metric{
 	MetricCheckpointCount, MetricCatchUpS, MetricHoldSuccessFraction, MetricPeakRSSMiB,
 	MetricPeakDiskMiB, MetricRSSGrowthRatio, MetricRequestsPerPrepare,
 	MetricServerCPUUsPerRequest, MetricSchedulingLagP99Ms, MetricFeedLagP99Ms, MetricExtraRequestFraction,
+	MetricStealCPUS, MetricClientPacketsPerRequest, MetricReplicaMessagesPerS,
 }

@@ -95,6 +95,7 @@ func (workload *Workload) Validate() error {
 		return v.err
 	}
 	v.requireRange("the sum of phases[].duration_s", workload.GetDuration().Seconds(), 0, MaxDurationS)
+	v.requireRange("clients.connect_duration_s", workload.Clients.ConnectDurationS, 0, workload.GetDuration().Seconds())
 	for index, fault := range workload.Faults {
 		v.validateFault(fmt.Sprintf("faults[%d]", index), fault)
 	}

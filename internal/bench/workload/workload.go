@@ -45,6 +45,8 @@ func (inventory Inventory) GetSeatCount() int {
 // Clients describes the client population. Each client has its own session and connection.
 type Clients struct {
 	Count int `json:"count"`
+	// ConnectDurationS, if not 0, makes the clients connect within that time from the start of the first phase.
+	ConnectDurationS float64 `json:"connect_duration_s,omitempty"`
 	// RetryTimeoutMs is the client library's resend timeout; 0 keeps its default.
 	RetryTimeoutMs float64 `json:"retry_timeout_ms,omitempty"`
 	// QueueTimeoutMs is how long a request may stay unsent before it is dropped.
