@@ -147,3 +147,25 @@ func TestReplicaWithAConflictingCommittedLogHalts(t *testing.T) {
 		}
 	}
 }
+
+// With six replicas, two recovery quorums need not intersect: the replacement of replica 2 recovers from 0, 1 and 3,
+// and the erased replica 0 reaches the old process, 4 and 5. Only the need for the primary's reply stops it.
+func TestErasedReplicaDoesNotRecoverFromAnOldProcessAndLaggingPeers(t *testing.T) {
+	c := newTestCluster(t, 6)
+	lagging := slices.Clone(c.nodes[4:])
+	c.nodes[4], c.nodes[5] = &testNode{}, &testNode{}
+	paused := c.replacePausedNode(2)
+	acknowledged := c.waitForPrimary().prepare()
+	c.waitUntil("the commit", func() bool { return c.committed[acknowledged.Op] == acknowledged.Checksum })
+
+	c.isolate(1, 3)
+	c.nodes[2], c.nodes[4], c.nodes[5] = paused, lagging[0], lagging[1]
+	c.nodes[0].reboot(testDisk{})
+	c.advance(500)
+	c.expectStatus(0, wire.StatusRecovering)
+	if replyCount, _ := c.nodes[0].poll.summarizeReplies(); replyCount != c.nodes[0].getVerifiedQuorum() {
+		t.Fatalf("replica 0 has %d replies, expected %d", replyCount, c.nodes[0].getVerifiedQuorum())
+	}
+	c.shouldHold = nil
+	c.expectCommittedSurvives(acknowledged)
+}

@@ -17,6 +17,7 @@ const (
 	faultReturn                            // The same, but that process restarts.
 	faultSeal                              // It stops gracefully with any witnesses, and starts.
 	faultSealAndCopy                       // The same, and a copy of the sealed disk replaces the former machine.
+	faultTrust                             // Its machine reboots, and the operator rightly vouches for its disk.
 )
 
 type modelFault struct {
@@ -25,6 +26,10 @@ type modelFault struct {
 }
 
 func (p *modelProcess) hasSeal() bool { return p.status == modelSealed || p.status == modelUnsealing }
+
+func (p *modelProcess) isVerified() bool {
+	return p.status == modelVerified || p.status == modelDeferred
+}
 
 func (s *modelState) resetRelations(index int) {
 	s.replicas[index].active.isPolling = false
@@ -51,7 +56,7 @@ func (m *generationModel) deliverMessage(s *modelState, from, to int) {
 		case generation <= receiver.generations[index]:
 		case index != to:
 			receiver.previousGenerations[index] = generation
-			if receiver.status == modelVerified || m.acceptsUnverifiedWitness {
+			if receiver.isVerified() || m.acceptsUnverifiedWitness {
 				receiver.previousGenerations[index] = receiver.generations[index]
 			}
 			receiver.generations[index] = generation
@@ -76,40 +81,56 @@ func (m *generationModel) exchangeMessages(s *modelState, index, peer int) bool 
 }
 
 // visitProtocolSteps visits the states after one step of the active process at index.
-func (m *generationModel) visitProtocolSteps(state *modelState, index int, visit func(*modelState)) {
+func (m *generationModel) visitProtocolSteps(state *modelState, index int, visit func(modelState)) {
 	process := &state.replicas[index].active
 	if process.status == modelSealed {
 		// The claim is the lowest or the highest of those that follow the sealed generation.
 		for _, claim := range []uint8{process.sealedGeneration + 1, 63} {
 			s := *state
 			s.replicas[index].active.status, s.replicas[index].active.generations[index] = modelUnsealing, claim
-			visit(&s)
+			visit(s)
 		}
 	}
 	for peer := range m.replicaCount {
 		switch {
 		case peer == index:
+		case process.status == modelDeferred:
+			m.visitDeferredSteps(state, index, peer, visit)
 		case process.status != modelVerified && process.status != modelSealed:
 			m.visitPollSteps(state, index, peer, visit)
 		case state.replicas[peer].active.generations[index] > process.generations[index]:
 			s := *state
 			m.deliverMessage(&s, peer, index)
-			visit(&s)
+			visit(s)
 		}
 	}
 }
 
+// visitDeferredSteps is createDeferredWatermark, which counts messages of any age without a poll.
+func (m *generationModel) visitDeferredSteps(state *modelState, index, peer int, visit func(modelState)) {
+	s := *state
+	m.deliverMessage(&s, index, peer)
+	oneWay := s
+	if m.exchangeMessages(&s, index, peer) && s.replicas[peer].active.isVerified() {
+		s.replicas[peer].relations[index].role = roleVerifiedReply
+	}
+	visit(oneWay)
+	visit(s)
+}
+
 // visitPollSteps visits the states after one message or round trip from the unverified process at index to peer.
-func (m *generationModel) visitPollSteps(state *modelState, index, peer int, visit func(*modelState)) {
+func (m *generationModel) visitPollSteps(state *modelState, index, peer int, visit func(modelState)) {
 	s := *state
 	process, relation := &s.replicas[index].active, &s.replicas[peer].relations[index]
 	if process.status != modelUnconfirmed && !process.isPolling {
 		m.deliverMessage(&s, index, peer)
-		visit(&s)
+		if !m.isRoundTripEquivalent(&s, index, peer) {
+			visit(s)
+		}
 		if m.exchangeMessages(&s, index, peer) {
 			relation.role = rolePolled
 		}
-		visit(&s)
+		visit(s)
 		s = *state
 	}
 	// The latest instant for the nonce is just before the first reply.
@@ -127,7 +148,7 @@ func (m *generationModel) visitPollSteps(state *modelState, index, peer int, vis
 	if m.exchangeMessages(&s, index, peer) {
 		m.recordReply(&s, index, peer)
 	}
-	visit(&s)
+	visit(s)
 }
 
 func (m *generationModel) recordReply(s *modelState, index, peer int) {
@@ -135,9 +156,9 @@ func (m *generationModel) recordReply(s *modelState, index, peer int) {
 	isDirectSuccessor := replier.previousGenerations[index] <= process.sealedGeneration || m.ignoresPreviousGeneration
 	switch {
 	case process.status == modelUnsealing && isDirectSuccessor &&
-		(replier.status == modelVerified || m.acceptsUnverifiedWitness):
+		(replier.isVerified() || m.acceptsUnverifiedWitness):
 		*role = roleAcceptingReply
-	case replier.status == modelVerified:
+	case replier.isVerified():
 		*role = roleVerifiedReply
 	case process.status != modelUnconfirmed || replier.status == modelUnconfirmed:
 		*role = roleUnverifiedReply
@@ -156,6 +177,9 @@ func (m *generationModel) recordReply(s *modelState, index, peer int) {
 
 // hasQuorum also reports whether it is that of a recovery, which does not rely on the disk.
 func (m *generationModel) hasQuorum(s *modelState, index int) (hasQuorum, isRecovery bool) {
+	if s.replicas[index].active.status == modelVerified {
+		return false, false
+	}
 	var counts [roleAcceptingReply + 1]int
 	haveWitnessesReplied, haveWitnessesAccepted := true, true
 	for peer := range m.replicaCount {
@@ -176,11 +200,14 @@ func (m *generationModel) hasQuorum(s *modelState, index int) (hasQuorum, isReco
 		if haveWitnessesAccepted || m.acceptsAnyWitness && 1+counts[roleAcceptingReply] >= m.getMajority() {
 			return true, false
 		}
+	case modelDeferred:
+		return 1+verifiedCount >= m.getMajority(), false
 	case modelRecovering:
 	default:
 		return false, false
 	}
-	return replyCount == m.replicaCount-1 || verifiedCount > m.replicaCount-m.getMajority(), true
+	hasVerifiedQuorum := verifiedCount > m.replicaCount-m.getMajority() && s.hasPrimaryReply(index)
+	return replyCount == m.replicaCount-1 || hasVerifiedQuorum, true
 }
 
 // swapProcesses pauses the active process at index, and resumes the former one.
@@ -201,6 +228,13 @@ func (s *modelState) copyToFormerMachine(index int) {
 	}
 }
 
+func (s *modelState) discardFormerProcess(index int) {
+	s.replicas[index].former = modelProcess{}
+	for peer := range s.replicas {
+		s.replicas[peer].formerRelations[index] = modelRelation{}
+	}
+}
+
 // restartProcess starts a new process at index from the disk of the active one.
 func (s *modelState) restartProcess(index int, keepsWatermark bool) {
 	active := &s.replicas[index].active
@@ -216,7 +250,7 @@ func (s *modelState) restartProcess(index int, keepsWatermark bool) {
 }
 
 // visitFaults visits the states after the active process at index is stopped or paused.
-func (m *generationModel) visitFaults(state modelState, index int, visit func(*modelState)) {
+func (m *generationModel) visitFaults(state modelState, index int, visit func(modelState)) {
 	if first := int(state.disturbedCount); index >= first {
 		if first == m.disturbedCount {
 			return
@@ -225,9 +259,9 @@ func (m *generationModel) visitFaults(state modelState, index int, visit func(*m
 		index = first
 		state.disturbedCount++
 	}
-	isUnverified := func(replica modelReplica) bool { return replica.active.status > modelVerified }
+	isUnverified := func(replica modelReplica) bool { return !replica.active.isVerified() }
 	if m.faultCount-int(state.remainingFaultCount) < m.sequentialFaultCount &&
-		slices.ContainsFunc(state.replicas[:], isUnverified) {
+		slices.ContainsFunc(state.replicas[:m.replicaCount], isUnverified) {
 		return
 	}
 	state.remainingFaultCount--
@@ -239,7 +273,7 @@ func (m *generationModel) visitFaults(state modelState, index int, visit func(*m
 			}
 		}
 	}
-	visitIfPermitted := func(s *modelState, kind modelFaultKind) {
+	visitIfPermitted := func(s modelState, kind modelFaultKind) {
 		if m.faults != nil && m.faults[m.faultCount-int(s.remainingFaultCount)-1] != (modelFault{kind, index}) {
 			return
 		}
@@ -255,34 +289,61 @@ func (m *generationModel) visitFaults(state modelState, index int, visit func(*m
 	}
 	m.visitMoves(&state, index, visitIfPermitted)
 	m.visitSeals(&state, index, visitIfPermitted)
+	m.visitTrust(&state, index, visitIfPermitted)
 }
 
-func (m *generationModel) visitMoves(state *modelState, index int, visit func(*modelState, modelFaultKind)) {
+// visitTrust verifies a claim that no peer has recorded. The operator vouches only for the latest disk, and
+// only if no process on the former machine is as recent.
+func (m *generationModel) visitTrust(state *modelState, index int, visit func(modelState, modelFaultKind)) {
+	s := *state
+	replica := &s.replicas[index]
+	if replica.isFaulty {
+		return
+	}
+	if !replica.former.isSuperseded {
+		s.discardFormerProcess(index)
+	}
+	s.beginRecovery(index, replica.active.generations[index])
+	replica.active.status = modelDeferred
+	if m.defersNoWatermark {
+		replica.active.status = modelVerified
+	}
+	replica.active.previousGenerations = replica.active.generations
+	visit(s, faultTrust)
+}
+
+// visitMoves ends a modelDeferred process instead of pausing it. No majority knows its claim, so a recovery
+// may claim a lower generation and cannot fence it.
+func (m *generationModel) visitMoves(state *modelState, index int, visit func(modelState, modelFaultKind)) {
 	s := *state
 	replica := &s.replicas[index]
 	s.restartProcess(index, true)
-	visit(&s, faultRestart)
+	visit(s, faultRestart)
 	for _, kind := range []modelFaultKind{faultMove, faultMoveEmpty} {
 		s = *state
-		if replica.active.status != modelRecovering || replica.active.isPolling {
+		status := replica.active.status
+		if status != modelRecovering && status != modelDeferred || replica.active.isPolling {
 			s.copyToFormerMachine(index)
 		}
 		if kind == faultMoveEmpty {
 			replica.active, replica.isFaulty = modelProcess{}, true
 		}
 		s.restartProcess(index, false)
-		visit(&s, kind)
+		visit(s, kind)
 	}
 	if s = *state; replica.former.status != modelAbsent {
 		s.swapProcesses(index)
+		if replica.former.status == modelDeferred {
+			s.discardFormerProcess(index)
+		}
 		replica.isFaulty = true
-		visit(&s, faultResume)
+		visit(s, faultResume)
 		s.restartProcess(index, true)
-		visit(&s, faultReturn)
+		visit(s, faultReturn)
 	}
 }
 
-func (m *generationModel) visitSeals(state *modelState, index int, visit func(*modelState, modelFaultKind)) {
+func (m *generationModel) visitSeals(state *modelState, index int, visit func(modelState, modelFaultKind)) {
 	if state.replicas[index].active.status != modelVerified {
 		return
 	}
@@ -301,8 +362,8 @@ func (m *generationModel) visitSeals(state *modelState, index int, visit func(*m
 		for peer := range m.replicaCount {
 			s.replicas[peer].relations[index].isSealWitness = mask>>peer&1 != 0
 		}
-		visit(&s, faultSeal)
+		visit(s, faultSeal)
 		s.copyToFormerMachine(index)
-		visit(&s, faultSealAndCopy)
+		visit(s, faultSealAndCopy)
 	}
 }

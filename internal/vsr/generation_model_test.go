@@ -1,12 +1,10 @@
 package vsr
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
-	"hash/maphash"
 	"math/bits"
-	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/require"
@@ -14,7 +12,7 @@ import (
 )
 
 // This is an exhaustive model of generation.go and seal.go. A process or a disk is superseded once its
-// replica has been verified elsewhere. journal/166-fencing.md lists what the model omits.
+// replica has been verified elsewhere. Journal entries 166 and 266 list what the model omits.
 
 const (
 	violationStart    = "a superseded watermark or seal is accepted"
@@ -22,10 +20,7 @@ const (
 )
 
 var modelBounds = flag.String("model-bounds", "",
-	"REPLICAS,FAULTS,DISTURBED for TestGenerationModel, instead of its own table")
-
-var checksSlowWeakenings = flag.Bool("slow-weakenings", false,
-	"also check the weakenings of the seal that need 5 replicas")
+	"a space-separated list of REPLICAS,FAULTS,DISTURBED for TestGenerationModel, instead of its own table")
 
 type modelStatus uint8
 
@@ -36,6 +31,7 @@ const (
 	modelSealed // It has not claimed a generation yet.
 	modelUnsealing
 	modelRecovering
+	modelDeferred // It is verified by TrustDisk, and has no watermark yet.
 )
 
 // modelProcess is a process with its disk. Only the order of generations matters, so they are
@@ -47,6 +43,8 @@ type modelProcess struct {
 	isPolling, isSuperseded          bool
 	// overlappingGeneration is that in which the replica's other process was verified during this one's poll, or 0.
 	overlappingGeneration uint8
+	// laterPrimaryMask has the replicas that knew this process's claim when they recovered. See hasPrimaryReply.
+	laterPrimaryMask uint8
 }
 
 // modelRole is the part of a peer in one process's poll.
@@ -71,6 +69,8 @@ type modelReplica struct {
 	// former is paused on another machine. It can resume, or be restarted there.
 	active, former modelProcess
 	isFaulty       bool
+	// recoveredGeneration is the claim of the latest recovery. It stays 0 unless the model needsPrimaryReply.
+	recoveredGeneration uint8
 	// relations[i] and formerRelations[i] are what this replica is to the processes of replica i.
 	relations, formerRelations [wire.MaxReplicaCount]modelRelation
 }
@@ -89,30 +89,75 @@ type generationModel struct {
 	faults []modelFault
 	// sequentialFaultCount is the number of first faults that wait until every replica is verified.
 	sequentialFaultCount int
+	// isUnreduced disables the reductions of generation_model_reduction_test.go.
+	isUnreduced bool
+	// checksOnlyStarts disables violationMajority.
+	checksOnlyStarts bool
 
 	modelWeakenings
 }
 
 type modelWeakenings struct {
+	recoversWithoutPrimary                                                                  bool
 	isOneConfirmationShort, countsSupersededPeers, pollsAllPeers, staysVerifiedIfSuperseded bool
 	acceptsAnyWitness, acceptsUnverifiedWitness, ignoresPreviousGeneration                  bool
-	keepsWatermarkAtSeal, countsSealWithoutWitnesses                                        bool
+	keepsWatermarkAtSeal, countsSealWithoutWitnesses, defersNoWatermark                     bool
 }
 
 func (m *generationModel) getMajority() int { return m.replicaCount/2 + 1 }
 
+// needsPrimaryReply is true only for the cluster size that is unsafe without that condition of a recovery.
+func (m *generationModel) needsPrimaryReply() bool {
+	return m.replicaCount == 6 && !m.recoversWithoutPrimary
+}
+
+// hasPrimaryReply reports whether a reply to the process at index can be that of the primary. The model has no views,
+// so it uses their consequence: of two recoveries, the one with the later reply of a primary learns the other's claim.
+// That primary has recorded the claim, or was elected by a majority of which a member had.
+func (s *modelState) hasPrimaryReply(index int) bool {
+	process := &s.replicas[index].active
+	for peer := range int(s.disturbedCount) {
+		isClaimKnown := process.generations[peer] >= s.replicas[peer].recoveredGeneration
+		if peer != index && !isClaimKnown && process.laterPrimaryMask>>peer&1 == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// recordRecovery sets the fields that hasPrimaryReply reads.
+func (s *modelState) recordRecovery(index int) {
+	recovered := &s.replicas[index]
+	recovered.recoveredGeneration = recovered.active.generations[index]
+	for peer := range int(s.disturbedCount) {
+		for _, process := range [...]*modelProcess{&s.replicas[peer].active, &s.replicas[peer].former} {
+			hasClaim := process.status == modelRecovering || process.status == modelUnsealing
+			if peer != index && hasClaim && recovered.active.generations[peer] >= process.generations[peer] {
+				process.laterPrimaryMask |= 1 << index
+			}
+		}
+	}
+}
+
 // isMajorityViolated looks for a majority of verified processes of which one is superseded, although no
 // member knows a later generation of another.
 func (m *generationModel) isMajorityViolated(s *modelState) bool {
-	for mask := range uint(1) << m.replicaCount {
-		isConsistent, hasSuperseded := bits.OnesCount(mask) == m.getMajority(), false
-		for index := 0; index < m.replicaCount && isConsistent; index++ {
-			if member := &s.replicas[index].active; mask>>index&1 != 0 {
-				isConsistent = member.status == modelVerified && s.getLatestGeneration(index, mask) == member.generations[index]
-				hasSuperseded = hasSuperseded || member.isSuperseded
+	var verifiedMask, supersededMask uint
+	for index := range m.replicaCount {
+		if process := &s.replicas[index].active; process.status == modelVerified {
+			verifiedMask |= 1 << index
+			if process.isSuperseded {
+				supersededMask |= 1 << index
 			}
 		}
-		if isConsistent && hasSuperseded {
+	}
+	for mask := verifiedMask; mask != 0 && supersededMask != 0; mask = (mask - 1) & verifiedMask {
+		isConsistent := bits.OnesCount(mask) == m.getMajority() && mask&supersededMask != 0
+		for index := 0; index < m.replicaCount && isConsistent; index++ {
+			isConsistent = mask>>index&1 == 0 ||
+				s.getLatestGeneration(index, mask) == s.replicas[index].active.generations[index]
+		}
+		if isConsistent {
 			return true
 		}
 	}
@@ -145,91 +190,25 @@ func (s *modelState) verifyProcess(index int, isRecovery bool) string {
 		}
 	}
 	active.status, active.sealedGeneration, active.overlappingGeneration = modelVerified, 0, 0
-	active.isSuperseded, replica.isFaulty = isEarlier, isEarlier
+	active.isSuperseded, replica.isFaulty, active.laterPrimaryMask = isEarlier, isEarlier, 0
 	s.resetRelations(index)
 	return ""
 }
 
-// canReachViolation reports whether the remaining faults suffice for a move and a return.
-func (s *modelState) canReachViolation() bool {
-	return s.remainingFaultCount >= 2 || slices.ContainsFunc(s.replicas[:], func(replica modelReplica) bool {
-		return replica.active.isSuperseded || replica.active.overlappingGeneration > 0 ||
-			s.remainingFaultCount == 1 && replica.former.status != modelAbsent
-	})
+func (m *generationModel) requireNoViolation(t *testing.T) {
+	t.Helper()
+	violation, stateCount := m.findViolation()
+	t.Logf("%d states", stateCount)
+	if violation != "" {
+		t.Error(violation)
+	}
 }
 
-// normalizeState renumbers the generations and sorts the interchangeable replicas.
-func (m *generationModel) normalizeState(s *modelState, seed maphash.Seed) {
-	replicas := s.replicas[:m.replicaCount]
-	for column := range s.disturbedCount {
-		owner := &replicas[column]
-		generations := append(make([]*uint8, 0, 32), &owner.active.sealedGeneration, &owner.former.sealedGeneration,
-			&owner.active.overlappingGeneration, &owner.former.overlappingGeneration)
-		for index := range replicas {
-			for _, process := range [...]*modelProcess{&replicas[index].active, &replicas[index].former} {
-				if !owner.active.hasSeal() && !owner.former.hasSeal() || index == int(column) {
-					process.previousGenerations[column] = 0 // The claim after a later seal sets it anew.
-				}
-				generations = append(generations, &process.generations[column], &process.previousGenerations[column])
-			}
-		}
-		usedMask := uint64(1)
-		for _, generation := range generations {
-			usedMask |= 1 << *generation
-		}
-		for _, generation := range generations {
-			*generation = 2 * uint8(bits.OnesCount64(usedMask&(1<<*generation-1)))
-		}
-	}
-	slices.SortFunc(replicas[s.disturbedCount:], func(a, b modelReplica) int {
-		return cmp.Compare(maphash.Comparable(seed, a), maphash.Comparable(seed, b))
-	})
-}
-
-// findViolation searches every state, depth first. A process is verified as soon as it has its quorum.
-func (m *generationModel) findViolation() (violation string, stateCount int) {
-	visited, seed := map[uint64]struct{}{}, maphash.MakeSeed()
-	var pending []modelState
-	visit := func(state *modelState) {
-		s := *state
-		for index := range int(s.disturbedCount) {
-			if hasQuorum, isRecovery := m.hasQuorum(&s, index); hasQuorum {
-				violation = cmp.Or(violation, s.verifyProcess(index, isRecovery))
-			}
-		}
-		if !s.canReachViolation() {
-			return
-		}
-		m.normalizeState(&s, seed)
-		hash := maphash.Comparable(seed, s)
-		if _, exists := visited[hash]; !exists {
-			visited[hash], pending = struct{}{}, append(pending, s)
-		}
-	}
-	initial := modelState{remainingFaultCount: uint8(m.faultCount)}
-	for index := range m.replicaCount {
-		initial.replicas[index].active.status = modelVerified
-	}
-	for visit(&initial); len(pending) > 0 && violation == ""; {
-		state := pending[len(pending)-1]
-		pending = pending[:len(pending)-1]
-		if m.isMajorityViolated(&state) {
-			violation = violationMajority
-		}
-		for index := range m.replicaCount {
-			if state.remainingFaultCount > 0 {
-				m.visitFaults(state, index, visit)
-			}
-			m.visitProtocolSteps(&state, index, visit)
-		}
-	}
-	return violation, len(visited)
-}
-
+// .ci/run passes larger bounds, which reach the counterexamples of the weakenings.
 func TestGenerationModel(t *testing.T) {
-	table := []string{"3,3,3", "4,3,1", "5,2,2", "6,2,2"}
+	table := []string{"3,3,3", "4,3,3", "5,2,2", "5,3,1", "6,2,2", "6,3,1"}
 	if *modelBounds != "" {
-		table = []string{*modelBounds}
+		table = strings.Fields(*modelBounds)
 	}
 	for _, bounds := range table {
 		t.Run(bounds, func(t *testing.T) {
@@ -237,9 +216,11 @@ func TestGenerationModel(t *testing.T) {
 			var model generationModel
 			_, err := fmt.Sscanf(bounds, "%d,%d,%d", &model.replicaCount, &model.faultCount, &model.disturbedCount)
 			require.NoError(t, err)
-			violation, stateCount := model.findViolation()
-			if t.Logf("%d states", stateCount); violation != "" {
-				t.Error(violation)
+			model.requireNoViolation(t)
+			if model.needsPrimaryReply() {
+				// Watermarks and seals must not depend on the argument of hasPrimaryReply.
+				model.recoversWithoutPrimary, model.checksOnlyStarts = true, true
+				model.requireNoViolation(t)
 			}
 		})
 	}
@@ -260,6 +241,10 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			[]modelFault{{faultMove, 0}, {faultMove, 1}, {faultReturn, 0}, {faultReturn, 1}}},
 		"superseded process stays verified": {3, modelWeakenings{staysVerifiedIfSuperseded: true},
 			[]modelFault{{faultMoveEmpty, 0}, {faultResume, 0}}},
+		"watermark is not deferred": {5, modelWeakenings{defersNoWatermark: true},
+			[]modelFault{{faultTrust, 0}, {faultMoveEmpty, 0}, {faultReturn, 0}}},
+		"recovery without the primary": {6, modelWeakenings{recoversWithoutPrimary: true},
+			[]modelFault{{faultMove, 0}, {faultMoveEmpty, 1}, {faultResume, 0}}},
 		"any peers are witnesses": {3, modelWeakenings{acceptsAnyWitness: true},
 			[]modelFault{{faultSealAndCopy, 0}, {faultReturn, 0}}},
 		"unverified witness accepts": {5, modelWeakenings{acceptsUnverifiedWitness: true},
@@ -278,16 +263,11 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			if !test.weakenings.pollsAllPeers {
 				model.sequentialFaultCount = max(2, len(test.faults)-1)
 			}
-			if test.replicaCount > 3 && test.faults[0].kind == faultSealAndCopy && !*checksSlowWeakenings {
-				t.Skip("needs -slow-weakenings")
-			}
-			violation, stateCount := model.findViolation()
-			if t.Logf("%d states", stateCount); violation != "" {
-				t.Errorf("without the weakening, %s", violation)
-			}
+			model.requireNoViolation(t)
 			model.modelWeakenings = test.weakenings
-			if violation, stateCount = model.findViolation(); violation == "" {
-				t.Errorf("%d states have no violation, expected one", stateCount)
+			violation, stateCount := model.findViolation()
+			if violation != violationStart && violation != violationMajority {
+				t.Errorf("the result of %d states is %q, expected a violation", stateCount, violation)
 			}
 		})
 	}
