@@ -72,7 +72,8 @@ func TestGatewayThatReachesNoPrimaryCausesNoViewChange(t *testing.T) {
 		runScript(t, newScriptedParameters(replicaCount, 10), func(s *simulation) {
 			view := s.findPrimary().role.View
 			s.blockGatewayLinks(s.findPrimary(), s.gateways[:1], 3)
-			s.runFor(20 * time.Second)
+			s.maxEventCount *= 2 // The heartbeats of six replicas exceed the default within a minute.
+			s.runFor(time.Minute)
 			s.expectProgressWithoutViewChange(view)
 		})
 	}

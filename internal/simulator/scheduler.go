@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// maxEventCount ends a run in which events follow each other without any time passing.
-const maxEventCount = 2_000_000
+// defaultMaxEventCount ends a run in which events follow each other without any time passing.
+const defaultMaxEventCount = 2_000_000
 
 // event is a function that runs at a simulated time. It belongs to one generation of a process, or
 // to the simulator itself if process is nil.
@@ -29,9 +29,10 @@ type scheduler struct {
 	random *rand.Rand
 	now    time.Duration
 	// events is a binary heap. container/heap would allocate for each event.
-	events       []event
-	lastSequence uint64
-	traceHash    uint64
+	events        []event
+	lastSequence  uint64
+	maxEventCount uint64
+	traceHash     uint64
 	// trace is nil unless the run is traced.
 	trace io.Writer
 }
@@ -72,8 +73,8 @@ func (s *scheduler) popEvent() event {
 func (s *scheduler) runFor(duration time.Duration) {
 	endTime := s.now + duration
 	for len(s.events) > 0 && s.events[0].time <= endTime {
-		if s.lastSequence > maxEventCount {
-			failf("liveness: more than %d events", maxEventCount)
+		if s.lastSequence > s.maxEventCount {
+			failf("liveness: more than %d events", s.maxEventCount)
 		}
 		next := s.popEvent()
 		s.now = next.time

@@ -71,6 +71,7 @@ type simulation struct {
 
 func newSimulation(parameters parameters, random *rand.Rand, trace io.Writer) *simulation {
 	s := &simulation{scheduler: scheduler{random: random, trace: trace}, parameters: parameters}
+	s.maxEventCount = defaultMaxEventCount
 	s.tracef("parameters %+v", parameters)
 	s.network.networkConditions = parameters.network
 	s.generator = model.NewGenerator(random, parameters.generator)
