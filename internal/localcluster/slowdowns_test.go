@@ -8,7 +8,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/admin"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 func TestSlowPrimaryLosesItsRole(t *testing.T) {
@@ -25,14 +24,10 @@ func TestSlowPrimaryLosesItsRole(t *testing.T) {
 			// No slowdown reaches this timeout, so only a hand-over can move the role.
 			overrides := []string{"replica.failure_timeout=10s"}
 			f := startFixture(t, Options{GatewayCount: 1, HasSlowDisks: true, Overrides: overrides})
-			f.holdSeat()
 			slowID := config.NewReplicaID(f.waitForPrimary())
 			require.NoError(t, slowDown(f.Cluster, slowID))
 			require.NoError(t, admin.RetryUntilSuccess(f.ctx, func() error {
-				// A primary on probation keeps its role for 30 s, which would exhaust the seats. A refused hold is logged too.
-				id := reservation.NewID()
-				_, err := f.session.Submit(f.ctx, reservation.NewHold(reservation.Seats{Show: SampleShow, Seat: 1, Quantity: 1}, id, id, 0))
-				require.NoError(t, err)
+				f.holdSeat()
 				if f.waitForPrimary() == slowID.Index {
 					return fmt.Errorf("%s is still the primary", slowID)
 				}

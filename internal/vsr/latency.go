@@ -93,8 +93,7 @@ func (r *Replica) measureLatency() {
 	}
 }
 
-// measureMajorityRoundTrip returns the round trip to the farthest peer of the nearest majority. Without
-// a majority it returns Limits.FailureTicks.
+// measureMajorityRoundTrip returns the round trip to the farthest peer of the nearest majority.
 func (r *Replica) measureMajorityRoundTrip() time.Duration {
 	roundTrips := make([]time.Duration, 1, wire.MaxReplicaCount)
 	for _, peer := range r.iteratePeers {
@@ -104,10 +103,14 @@ func (r *Replica) measureMajorityRoundTrip() time.Duration {
 		}
 	}
 	if len(roundTrips) < r.getMajority() {
-		return time.Duration(r.Limits.FailureTicks) * TickInterval
+		return r.getRoundTripWithoutMajority()
 	}
 	slices.Sort(roundTrips)
 	return roundTrips[r.getMajority()-1]
+}
+
+func (r *Replica) getRoundTripWithoutMajority() time.Duration {
+	return time.Duration(r.Limits.FailureTicks) * TickInterval
 }
 
 // GetLatencyEstimate returns the latency that this replica would add as the primary.

@@ -13,10 +13,9 @@ type primaryState struct {
 	// progressTick is when the commit last advanced or the pipeline was last empty.
 	progressTick int
 
-	startTick int
-	// slowTickCount is how long a backup has been clearly faster. It stays 0 while isOnProbation (successor.go).
+	// slowTickCount is how long a backup has been clearly faster (successor.go).
 	slowTickCount int
-	isOnProbation bool
+	probation     probation
 }
 
 // IsPrimary reports whether the replica is the primary in normal status.

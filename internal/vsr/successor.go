@@ -10,10 +10,11 @@ const (
 	// minSlowTicks, plus its latency estimate, is how long a primary must be clearly slower than a backup. By then
 	// the backups have reported a slowdown that they share.
 	minSlowTicks = 30
-	// The role itself may make a replica slow. So one that has replaced a slow primary is compared only once it
-	// has been fast after probationTicks, or after maxProbationTicks.
-	probationTicks    = pauseSampleCount * samplePeriodTicks
-	maxProbationTicks = 3000
+	// The role itself may make a replica slow. So a new primary is on probation: it counts as slow only if it is
+	// also clearly slower than its predecessor. That ends once it has been fast after probationTicks, or after
+	// maxProbationDuration, which is not in ticks because a paused process misses them.
+	probationTicks       = pauseSampleCount * samplePeriodTicks
+	maxProbationDuration = 30 * time.Second
 	// successorLagDivisor gives the part of Limits.ForfeitLagBytes by which a candidate's execution may lag.
 	successorLagDivisor = 4
 )
@@ -72,10 +73,22 @@ func (r *Replica) selectNextView() uint64 {
 	return r.view + 1
 }
 
-// hasReplacedSlowPrimary requires that the log ends with a prepare of the previous primary.
-func (r *Replica) hasReplacedSlowPrimary() bool {
+// probation is zero once it has ended.
+type probation struct {
+	predecessorLatency time.Duration
+	startTick          int
+	startTime          time.Duration
+}
+
+// newProbation requires that the log ends with a prepare of the previous primary. A replica that had no majority
+// at its last sample, as at every start of the cluster, has measured nothing about the role.
+func (r *Replica) newProbation() probation {
 	previous := &r.peers[r.getPrimaryOfView(r.log.getHead().View)]
-	return r.isLive(previous) && isClearlySlower(previous.state.LatencyEstimate, r.latency.estimate)
+	if !r.isLive(previous) || previous.state.LatencyEstimate >= r.getRoundTripWithoutMajority() {
+		return probation{}
+	}
+	now, _ := r.host.GetTime()
+	return probation{predecessorLatency: previous.state.LatencyEstimate, startTick: r.tick, startTime: now}
 }
 
 // compareWithBackups runs at the end of each sample period.
@@ -85,11 +98,12 @@ func (r *Replica) compareWithBackups(latency time.Duration) {
 	}
 	primary, candidates := &r.primary, r.findCandidates()
 	isSlow := candidates.mask != 0 && isClearlySlower(latency, candidates.lowestLatency)
-	if tenure := r.tick - primary.startTick; !isSlow && tenure >= probationTicks || tenure >= maxProbationTicks {
-		primary.isOnProbation = false
+	hasBeenFast := !isSlow && r.tick-primary.probation.startTick >= probationTicks
+	if hasBeenFast || r.latency.lastTickTime-primary.probation.startTime >= maxProbationDuration {
+		primary.probation = probation{}
 	}
 	primary.slowTickCount += samplePeriodTicks
-	if !isSlow || primary.isOnProbation {
+	if !isSlow || !isClearlySlower(latency, primary.probation.predecessorLatency) {
 		primary.slowTickCount = 0
 	}
 }

@@ -159,7 +159,7 @@ func (r *Replica) collectDoViewChanges() {
 	}
 	r.startClock()
 	r.enterNormalStatus()
-	r.primary = primaryState{progressTick: r.tick, startTick: r.tick, isOnProbation: r.hasReplacedSlowPrimary()}
+	r.primary = primaryState{progressTick: r.tick, probation: r.newProbation()}
 	r.repair = newRepairState(r.log.getHead().Op)
 	r.Prepare(nil, 0, 0)
 }
