@@ -38,7 +38,7 @@ func TestProtocolVectors(t *testing.T) {
 		"operations":     listNames[reservation.Operation](reservation.Operation.IsValid),
 		"event_statuses": listNames[reservation.Status](func(status reservation.Status) bool { return status.GetDescription() != "" }),
 		"tables":         listNames[reservation.Table](reservation.Table.IsValid),
-		"reply_statuses": listNames[multibatch.Status](multibatch.Status.IsValid),
+		"reply_statuses": listNames[multibatch.Status](multibatch.Status.IsSentToClients),
 	}, "", "  ")
 	expected = append(expected, '\n')
 	if err == nil && *shouldRewriteVectors {

@@ -35,7 +35,7 @@ func (e *Executor) Admit(task *Task) {
 		}
 		switch batch := &batches[index]; batch.kind {
 		case multibatch.KindRequest:
-			batch.status, batch.location = e.sessions.Admit(&batch.Request, batch.getResultsSize())
+			batch.status, batch.location = e.sessions.Admit(&batch.Request, batch.getResultsSize(), batch.isExpired)
 			if task.isLimitRaise(index) {
 				e.admitLimitRaise(task.raises[index])
 			}

@@ -35,9 +35,10 @@ type StateMachine interface {
 	ParseLimitRaise(events []byte) (session.Limit, uint64)
 	// ExecuteLimitRaise replaces Execute for such a batch of a privileged session.
 	ExecuteLimitRaise(commands, results []byte, outcome session.RaiseOutcome)
-	// IsRefusable reports whether one batch's commands may be refused because the key table is full.
-	IsRefusable(commands []byte) bool
-	// HasSuccess reports whether one batch's results say that any of its events has succeeded.
+	// ClassifyRequest returns the class of a keyed request with one batch's commands.
+	ClassifyRequest(commands []byte, privileged bool) session.KeyClass
+	// HasSuccess reports whether one batch's results say that any of its events has succeeded. A batch
+	// without a success must have no effect.
 	HasSuccess(results []byte) bool
 	// ConvertResultTimes converts the times in the results of Execute to calendar time.
 	ConvertResultTimes(results []byte, offset wire.CalendarOffset)
@@ -154,14 +155,20 @@ func (e *Executor) applyBatch(batch *decodedBatch, commands, results []byte) {
 	case batch.status == multibatch.StatusDuplicate:
 		batch.status = e.replies.Read(batch.location, &batch.Request, results)
 	case batch.kind == multibatch.KindKeyedRequest:
-		batch.status = e.keys.Admit(&batch.Request, results, e.stateMachine.IsRefusable(commands))
-		if batch.status == multibatch.StatusApplied {
-			e.executeCommands(batch, commands, results)
-			e.keys.Record(&batch.Request, results, e.stateMachine.HasSuccess(results))
-		}
+		batch.status = e.applyKeyedBatch(batch, commands, results)
 	case batch.kind == multibatch.KindQuery:
 		e.executeCommands(batch, commands, results)
 	}
+}
+
+func (e *Executor) applyKeyedBatch(batch *decodedBatch, commands, results []byte) multibatch.Status {
+	class := e.stateMachine.ClassifyRequest(commands, batch.isPrivileged)
+	status := e.keys.Admit(&batch.Request, results, class, batch.isExpired)
+	if status != multibatch.StatusApplied {
+		return status
+	}
+	e.executeCommands(batch, commands, results)
+	return e.keys.Record(&batch.Request, results, class, e.stateMachine.HasSuccess(results))
 }
 
 func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte) {
@@ -174,12 +181,14 @@ func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte
 
 // GetNextDeadline returns the logged time, in Unix nanoseconds, from which a prepare
 // has expiry work to do, or 0. It stays in the past while bounded work remains.
-func (e *Executor) GetNextDeadline() int64 {
-	sessionDeadline, stateMachineDeadline := e.appliedSessions.deadline, e.stateMachine.GetNextDeadline()
-	if sessionDeadline == 0 || stateMachineDeadline == 0 {
-		return max(sessionDeadline, stateMachineDeadline)
+func (e *Executor) GetNextDeadline() (earliest int64) {
+	deadlines := [...]int64{e.appliedSessions.deadline, e.keys.GetNextDeadline(), e.stateMachine.GetNextDeadline()}
+	for _, deadline := range deadlines {
+		if deadline != 0 && (earliest == 0 || deadline < earliest) {
+			earliest = deadline
+		}
 	}
-	return min(sessionDeadline, stateMachineDeadline)
+	return earliest
 }
 
 // Reload must be called after the store was reset or loaded, while no stage runs.

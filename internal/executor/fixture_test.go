@@ -49,8 +49,9 @@ func (*counterMachine) ConvertResultTimes([]byte, wire.CalendarOffset) {}
 func (m *counterMachine) GetNextDeadline() int64 { return m.deadline }
 func (m *counterMachine) Reload()                {}
 
-func (m *counterMachine) IsRefusable([]byte) bool { return true }
-func (m *counterMachine) HasSuccess([]byte) bool  { return true }
+func (*counterMachine) ClassifyRequest([]byte, bool) session.KeyClass { return session.KeyClassLow }
+
+func (m *counterMachine) HasSuccess([]byte) bool { return true }
 
 func (m *counterMachine) Execute(events, results []byte, privileged bool) {
 	executeCounter(m.counter.Mutate(0), m.timestamp, events, results, privileged)
@@ -121,6 +122,9 @@ func newFixture(t testing.TB, limits session.Limits, newStateMachine func(*state
 }
 
 func newFixtureWithStore(t testing.TB, options statestore.Options, limits session.Limits, newStateMachine func(*statestore.Store) executor.StateMachine) *fixture {
+	if options.UseHeap {
+		limits.CriticalKeyBytes = 1 << 16 // The default would allocate 2 GiB.
+	}
 	store := statestore.New(options)
 	t.Cleanup(store.Close)
 	stateMachine := newStateMachine(store)

@@ -7,7 +7,7 @@ import (
 )
 
 // maxTableCount bounds the tables of the executor and the state machine together.
-const maxTableCount = 16
+const maxTableCount = 24
 
 // TableUsages lists the bounded tables of the replicated state. It is a value, so that the statistics
 // of each prepare are copied without an allocation.
@@ -21,13 +21,12 @@ func (u *TableUsages) CopyEntries() []statestore.TableUsage { return slices.Clon
 
 // collectTableUsages fills statistics.Tables from the other fields and from the state machine.
 func (e *Executor) collectTableUsages(statistics *Statistics) {
-	overflowKeyBytes, maxOverflowKeyBytes := e.keys.GetOverflowBytes()
 	usages := append(statistics.Tables.entries[:0],
 		newTableUsage("sessions", int64(statistics.SessionCount), e.appliedSessions.maxSessionCount),
 		newTableUsage("reply_cache_bytes", statistics.ReplyCacheBytes, e.appliedSessions.maxReplyCacheBytes),
 		newTableUsage("idempotency_key_bytes", statistics.KeyTableBytes, e.keys.GetLimit()),
-		newTableUsage("overflow_key_bytes", overflowKeyBytes, maxOverflowKeyBytes),
 	)
+	usages = e.keys.AppendReserveUsages(usages)
 	statistics.Tables.count = len(e.stateMachine.AppendTableUsages(usages))
 }
 

@@ -55,6 +55,7 @@ type decodedBatch struct {
 	kind         multibatch.Kind
 	eventCount   uint8
 	isPrivileged bool
+	isExpired    bool              // The deadline of its pack has passed.
 	status       multibatch.Status // Admit sets it, and Apply corrects it for a duplicate or a key.
 }
 
@@ -84,12 +85,12 @@ func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 		if hasReplies {
 			resultsSize += header.EventCount * multibatch.ResultSize
 		}
-		e.compileBatches(task, batches)
+		e.compileBatches(task, batches, header.Deadline.HasPassed(prepare.Timestamp))
 	}
 	task.results = slices.Grow(task.results, resultsSize)[:resultsSize]
 }
 
-func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch) {
+func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpired bool) {
 	firstIndex, commands := len(task.batches), task.commands
 	task.batches = slices.Grow(task.batches, len(batches))[:firstIndex+len(batches)]
 	for index := range batches {
@@ -102,6 +103,7 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch) {
 		decoded.Session, decoded.Sequence, decoded.LowestUnanswered = batch.Session, batch.Sequence, batch.LowestUnanswered
 		decoded.Digest, decoded.commandsEnd = multibatch.ComputeEventsDigest(batch.Events), uint32(len(commands))
 		decoded.kind, decoded.eventCount, decoded.isPrivileged = batch.Kind, uint8(batch.GetEventCount()), batch.Privileged
+		decoded.isExpired = isExpired
 		if batch.Privileged && decoded.eventCount == 1 {
 			e.decodeLimitRaise(task, firstIndex+index, batch)
 		}

@@ -189,7 +189,8 @@ func (g *Gateway) routeReply(route *route, reply *multibatch.Reply) {
 		g.closeClient(client)
 	default:
 		g.sendFrame(client, wire.AppendClientReply(g.frame[:0], wire.ClientReply{
-			Sequence: route.sequence, Status: uint8(reply.Status), Checksum: reply.Checksum, Results: reply.Results,
+			Sequence: route.sequence, Status: getClientStatus(reply.Status),
+			Checksum: reply.Checksum, Results: reply.Results,
 		}))
 	}
 	if client.pauseReasons != 0 {

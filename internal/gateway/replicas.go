@@ -119,6 +119,9 @@ func (g *Gateway) handleStatus(replicaIndex int, status wire.GatewayStatus) {
 	// A surplus of confirmations would hide as many undelivered packs.
 	replica.sentPackCount = max(replica.sentPackCount, status.ReceivedPackCount)
 	replica.status, replica.hasStatus = status, true
+	if replicaIndex == g.primaryIndex {
+		g.updatePackDeadline(status.LoggedTime)
+	}
 }
 
 func (g *Gateway) getWindowSize() int {

@@ -13,7 +13,7 @@ import (
 const maxSubmissionOutage = 2 * time.Second
 
 // maxSubmittedWriteAge is the age after which a submitted write is no longer transmitted. Its caller has
-// timed out by then, and a later copy could find its key evicted or overtake the caller's next requests.
+// timed out by then. The deadline of the pack bounds the age of the copies that were transmitted before.
 const maxSubmittedWriteAge = 15 * time.Second
 
 // ErrNotAccepted is wrapped by every error of Submit. The batch was not packed, so it is not applied.
@@ -127,6 +127,7 @@ func (g *Gateway) withdrawExpiredWrites(pack *pack) {
 		panic(fmt.Sprintf("gateway: its own pack does not decode: %v", err))
 	}
 	builder := multibatch.NewPackBuilder(g.options.MaxPackSize)
+	builder.SetDeadline(header.Deadline)
 	for index, batch := range batches {
 		if isSubmittedWrite(pack.routes[index]) {
 			g.completeSubmission(pack.routes[index].submission, multibatch.Reply{}, ErrAborted)

@@ -44,8 +44,8 @@ func submitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 	case err != nil:
 	case reply.Status == multibatch.StatusConflict && batch.Kind == multibatch.KindKeyedRequest:
 		err = errKeyConflict
-	case reply.Status == multibatch.StatusTableFull:
-		err = errors.New("the cluster has reached limits.idempotency_key_bytes and takes new holds only without a key")
+	case reply.Status == multibatch.StatusTableFull, reply.Status == multibatch.StatusUnrecorded:
+		err = errors.New("the cluster has reached limits.idempotency_key_bytes and takes this write only without a key")
 	case !reply.Status.HasResults():
 		err = fmt.Errorf("the cluster answered with status %v", reply.Status)
 	case len(reply.Results) != batch.GetEventCount()*multibatch.ResultSize,

@@ -82,23 +82,26 @@ func (c *budgetConnection) CloseWrite() error {
 	return nil
 }
 
-type refusedConnectionKey struct{}
+type connectionKey struct{}
 
-// markRefusedConnection is the ConnContext of a server on a budgetListener.
-func markRefusedConnection(ctx context.Context, connection net.Conn) context.Context {
+// attachConnection is the ConnContext of a server on a budgetListener.
+func attachConnection(ctx context.Context, connection net.Conn) context.Context {
 	if tlsConnection, hasTLS := connection.(*tls.Conn); hasTLS {
 		connection = tlsConnection.NetConn()
 	}
-	if connection.(*budgetConnection).isRefused {
-		return context.WithValue(ctx, refusedConnectionKey{}, true)
-	}
-	return ctx
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// getConnection returns the connection of the request with ctx, or nil if no Server serves it.
+func getConnection(ctx context.Context) *budgetConnection {
+	connection, _ := ctx.Value(connectionKey{}).(*budgetConnection)
+	return connection
 }
 
 // answerRefusedConnections gives the one request of each refused connection status 503.
 func answerRefusedConnections(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Context().Value(refusedConnectionKey{}) == nil {
+		if !getConnection(request.Context()).isRefused {
 			handler.ServeHTTP(writer, request)
 			return
 		}

@@ -43,7 +43,7 @@ func StartServer(listener net.Listener, options Options, budget ConnectionBudget
 		MaxHeaderBytes: maxHeaderSize,
 		// Callers provoke these messages, for example with a failed handshake.
 		ErrorLog:    slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-		ConnContext: markRefusedConnection,
+		ConnContext: attachConnection,
 	}}
 	go func() {
 		defer close(s.done)

@@ -4,33 +4,39 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/eventview"
+	"github.com/palomar-seats/packlog/internal/session"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// IsRefusable reports whether a request's commands write nothing but new holds. Any other request finishes
-// a reservation or administers a show, and must be served when a table is full.
-func (*Machine) IsRefusable(commands []byte) bool {
+// ClassifyRequest returns the highest class of the events in a request's commands.
+func (*Machine) ClassifyRequest(commands []byte, privileged bool) (class session.KeyClass) {
 	for len(commands) > 0 {
 		header := viewCommandHeader(commands)
-		if header.operation != 0 && !isRefusableOperation(header.operation) {
-			return false
-		}
-		if header.operation == 0 {
+		if header.operation != 0 {
+			class = max(class, classifyOperation(header.operation, privileged))
+		} else {
 			events := eventview.ViewEvents(commands[commandHeaderSize:header.size])
 			for index := range events {
-				if !isRefusableOperation(events[index].Operation) {
-					return false
-				}
+				class = max(class, classifyOperation(events[index].Operation, privileged))
 			}
 		}
 		commands = commands[header.size:]
 	}
-	return true
+	return class
 }
 
-func isRefusableOperation(operation reservation.Operation) bool {
-	return operation == reservation.OperationHold || operation == reservation.OperationHoldBestAvailable ||
-		operation.IsReadOnly()
+func classifyOperation(operation reservation.Operation, privileged bool) session.KeyClass {
+	switch {
+	case operation == reservation.OperationHold, operation == reservation.OperationHoldBestAvailable,
+		operation.IsReadOnly():
+		return session.KeyClassLow
+	case operation == reservation.OperationConfirm, operation == reservation.OperationRefund:
+		return session.KeyClassCritical
+	case operation.IsPrivileged() && privileged:
+		return session.KeyClassAdmin
+	default:
+		return session.KeyClassNormal
+	}
 }
 
 // HasSuccess reports whether any event of a request has succeeded.

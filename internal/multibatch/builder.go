@@ -14,6 +14,7 @@ type builder struct {
 	elements   []byte
 	trailer    []byte
 	compressed []byte
+	deadline   Deadline
 }
 
 // IsEmpty reports whether nothing was added since the last Finish or Reset.
@@ -50,6 +51,7 @@ func (b *builder) finish(f *format, buffer []byte, id PackID, compress bool) []b
 		RawSize:    b.GetRawSize(),
 		BatchCount: len(b.trailer) / f.entrySize,
 		EventCount: len(b.elements) / f.elementSize,
+		Deadline:   b.deadline,
 	})
 	b.Reset()
 	return data
@@ -70,6 +72,12 @@ func NewPackBuilder(maxRawSize int) *PackBuilder {
 
 // GetBatchCount returns the number of batches added since the last Finish or Reset.
 func (b *PackBuilder) GetBatchCount() int { return len(b.trailer) / BatchEntrySize }
+
+// GetDeadline returns the deadline that Finish writes.
+func (b *PackBuilder) GetDeadline() Deadline { return b.deadline }
+
+// SetDeadline sets the deadline of the unfinished pack and of all later ones.
+func (b *PackBuilder) SetDeadline(deadline Deadline) { b.deadline = deadline }
 
 // TryAdd copies batch into the pack, or returns false if the size limit would be
 // exceeded. The caller must have checked untrusted input with Batch.Validate:

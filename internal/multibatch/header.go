@@ -20,8 +20,9 @@ const (
 	// the smallest size limit under which every valid batch can be packed.
 	MinPackSizeLimit = PackHeaderSize + MaxEventCount*EventSize + BatchEntrySize
 
-	formatVersion = 1
-	checksumSize  = 8
+	formatVersion  = 1
+	checksumSize   = 8
+	deadlineOffset = 44
 )
 
 // PackID identifies a pack. A resent pack keeps its ID, and its result pack carries it too.
@@ -46,6 +47,8 @@ type PackHeader struct {
 	BatchCount int
 	// EventCount is the number of events or results.
 	EventCount int
+	// Deadline applies to every write in a pack. A result pack has none.
+	Deadline Deadline
 }
 
 // format holds what distinguishes a pack from a result pack.
@@ -72,7 +75,7 @@ func (f *format) parseHeader(data []byte) (PackHeader, error) {
 	if len(data) < PackHeaderSize {
 		return PackHeader{}, fmt.Errorf("%s has %d bytes, expected a header of %d", f.name, len(data), PackHeaderSize)
 	}
-	if typeWord := binary.LittleEndian.Uint64(data[40:]); typeWord != f.getTypeWord() {
+	if typeWord := binary.LittleEndian.Uint32(data[40:]); typeWord != f.getTypeWord() {
 		return PackHeader{}, fmt.Errorf("%s has tag, version and reserved bytes %#x, expected %#x (format version %d)",
 			f.name, typeWord, f.getTypeWord(), formatVersion)
 	}
@@ -93,6 +96,7 @@ func (f *format) parseHeader(data []byte) (PackHeader, error) {
 		RawSize:    int(rawSize),
 		BatchCount: int(batchCount),
 		EventCount: int(eventCount),
+		Deadline:   Deadline(binary.LittleEndian.Uint32(data[deadlineOffset:])),
 	}, nil
 }
 
@@ -116,7 +120,7 @@ func (f *format) verifyChecksum(data []byte) error {
 	return nil
 }
 
-func (f *format) getTypeWord() uint64 { return uint64(f.tag) | formatVersion<<8 }
+func (f *format) getTypeWord() uint32 { return uint32(f.tag) | formatVersion<<8 }
 
 // writeHeader fills in the header of data, whose body and trailer are complete.
 // It derives Size and Checksum from data.
@@ -127,6 +131,12 @@ func (f *format) writeHeader(data []byte, header PackHeader) {
 	binary.LittleEndian.PutUint64(data[24:], header.ID.Sequence)
 	binary.LittleEndian.PutUint32(data[32:], uint32(header.BatchCount))
 	binary.LittleEndian.PutUint32(data[36:], uint32(header.EventCount))
-	binary.LittleEndian.PutUint64(data[40:], f.getTypeWord())
+	binary.LittleEndian.PutUint32(data[40:], f.getTypeWord())
+	SetPackDeadline(data, header.Deadline)
+}
+
+// SetPackDeadline writes deadline into exactly one pack, and then the pack's checksum.
+func SetPackDeadline(data []byte, deadline Deadline) {
+	binary.LittleEndian.PutUint32(data[deadlineOffset:], uint32(deadline))
 	binary.LittleEndian.PutUint64(data, xxh3.Hash(data[checksumSize:]))
 }

@@ -33,6 +33,11 @@ const (
 	StatusConflict
 	// StatusMalformed means that the pack could not be decoded. The reply's checksum is 0.
 	StatusMalformed
+	// StatusExpired means that the write was logged at or after the Deadline of its pack. No client receives it.
+	StatusExpired
+	// StatusUnrecorded means that a keyed request was executed, every event was rejected, and the key table
+	// had no space for the results. They are withheld, because a retry could get others. No client receives it.
+	StatusUnrecorded
 	// StatusLimit is one more than the largest status.
 	StatusLimit
 )
@@ -47,10 +52,15 @@ var statusNames = [StatusLimit]string{
 	StatusTableFull:      "table_full",
 	StatusConflict:       "conflict",
 	StatusMalformed:      "malformed",
+	StatusExpired:        "expired",
+	StatusUnrecorded:     "unrecorded",
 }
 
 // IsValid reports whether s is a defined status.
 func (s Status) IsValid() bool { return s >= StatusApplied && s < StatusLimit }
+
+// IsSentToClients reports whether s is part of the client protocol.
+func (s Status) IsSentToClients() bool { return s >= StatusApplied && s <= StatusMalformed }
 
 // HasResults reports whether a reply with this status has one result per event. Other replies have none.
 func (s Status) HasResults() bool { return s == StatusApplied || s == StatusDuplicate }

@@ -51,6 +51,7 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		FanOut:      r.Limits.FanOut,
 		LaggingMask: r.laggingMask,
 		HistoryID:   r.protocol.GetHistoryID(),
+		LoggedTime:  r.getDeadlineBaseTime(),
 	}
 }
 

@@ -28,3 +28,13 @@ func (r *Replica) checkPeerRules(message *wire.PeerMessage) error {
 	}
 	return nil
 }
+
+// getDeadlineBaseTime returns wire.GatewayStatus.LoggedTime. Before wire.RulesVersion2 a replica may run
+// release 2924e55, which cannot parse a pack with a deadline.
+func (r *Replica) getDeadlineBaseTime() int64 {
+	head := r.protocol.GetHead()
+	if head.RulesVersion < wire.RulesVersion2 {
+		return 0
+	}
+	return max(r.protocol.GetLoggedTime(), head.Timestamp)
+}

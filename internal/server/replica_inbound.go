@@ -38,6 +38,7 @@ type inboundLink struct {
 	conn *transport.Conn
 	// key is zero until the hello has been accepted.
 	key             linkKey
+	version         wire.LinkVersion
 	helloTimer      *transport.Timer
 	lastReceiveTick int
 	hasTimedOut     bool
@@ -151,7 +152,7 @@ func (l *inboundLink) handleHello(payload []byte) error {
 		previous.conn.Close()
 	}
 	l.stopWaitingForHello()
-	l.key, h.links[key] = key, l
+	l.key, l.version, h.links[key] = key, version, l
 	acceptance := wire.LinkAcceptance{Version: version, Incarnation: h.core.GetIncarnation()}
 	l.conn.Write(wire.AppendLinkAcceptance(nil, acceptance))
 	if key.kind == wire.LinkGateway {
@@ -277,6 +278,9 @@ func (h *replicaHost) SendResult(gateway uint64, resultPack []byte) {
 // SendStatus implements replica.Environment.
 func (h *replicaHost) SendStatus(gateway uint64, status wire.GatewayStatus) {
 	if conn := h.getGatewayConn(gateway); conn != nil {
+		if h.links[linkKey{kind: wire.LinkGateway, sender: gateway}].version < wire.LinkVersion3 {
+			status.LoggedTime = 0
+		}
 		h.scratch = wire.AppendGatewayStatus(h.scratch[:0], status)
 		conn.Write(h.scratch)
 	}

@@ -65,6 +65,22 @@ func (r *keyRing) getUsedCellCount() int {
 	return int(header.end - header.oldest)
 }
 
+// getOldestExpiry returns the logged time at which the oldest entry expires. The ring must have one.
+func (r *keyRing) getOldestExpiry() int64 {
+	oldest := r.cells.Get(r.getCellIndex(r.headers.Get(r.headerIndex).oldest))
+	return int64(oldest.expirySeconds) * int64(time.Second)
+}
+
+// splitRing returns a ring of the first cellCount cells of r, and advances the start of r past them.
+func (r *keyRing) splitRing(cellCount int) keyRing {
+	part := *r
+	part.cellCount, part.bucketCount = cellCount, countKeyBuckets(cellCount)
+	r.headerIndex++
+	r.firstCell += part.cellCount
+	r.firstBucket += part.bucketCount
+	return part
+}
+
 func getEntryCellCount(results []byte) int { return 1 + len(results)/keyCellSize }
 
 // getMissingCellCount is positive if an entry with results does not fit.

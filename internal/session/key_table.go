@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
@@ -9,24 +8,23 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// KeyTable remembers the results of keyed requests. The main rings keep each entry for Limits.KeyWindow.
-// The overflow ring takes what they have no space for, and evicts its oldest entries when it is full
-// itself, so it never refuses. BeginPrepare precedes the other calls of each prepare.
+// KeyTable remembers the results of keyed writes until they expire. The reserves (key_reserves.go) take what
+// the main rings have no space for. BeginPrepare precedes the other calls of each prepare.
 type KeyTable struct {
 	limits Limits // As configured.
 	raises *statestore.Array[keyRaises]
 	// rings are the main rings: that of the configured limit, and a part of extension for each raise.
-	rings               []keyRing
-	extension, overflow keyRing
-	window, now         int64
-	hasOverflow         bool // False under wire.RulesVersion0.
+	rings        []keyRing
+	extension    keyRing
+	reserves     [reserveCount]keyRing
+	window, now  int64
+	rulesVersion wire.RulesVersion
 }
 
 // NewKeyTable adds the arrays of a key table to store. The limits must be valid.
 func NewKeyTable(store *statestore.Store, limits Limits) *KeyTable {
 	mainIDs := [3]uint32{arrayKeyHeader, arrayKeyCells, arrayKeyBuckets}
 	extensionIDs := [3]uint32{arrayExtensionKeyHeaders, arrayExtensionKeyCells, arrayExtensionKeyBuckets}
-	overflowIDs := [3]uint32{arrayOverflowKeyHeader, arrayOverflowKeyCells, arrayOverflowKeyBuckets}
 	extensionBytes := limits.getCeilings().KeyTableBytes - limits.KeyTableBytes/keyCellSize*keyCellSize
 	return &KeyTable{
 		limits:    limits,
@@ -34,17 +32,41 @@ func NewKeyTable(store *statestore.Store, limits Limits) *KeyTable {
 		window:    int64(limits.KeyWindow),
 		rings:     []keyRing{newKeyRing(store, mainIDs, limits.KeyTableBytes, 1)},
 		extension: newKeyRing(store, extensionIDs, extensionBytes, maxKeyRaiseCount),
-		overflow:  newKeyRing(store, overflowIDs, cmp.Or(limits.OverflowKeyBytes, DefaultOverflowKeyBytes), 1),
+		reserves:  newKeyReserves(store, limits),
+	}
+}
+
+// iterateRings yields the main rings and the reserves that have entries.
+func (t *KeyTable) iterateRings(yield func(*keyRing) bool) {
+	for _, rings := range [][]keyRing{t.rings, t.reserves[:]} {
+		for index := range rings {
+			if rings[index].getUsedCellCount() > 0 && !yield(&rings[index]) {
+				return
+			}
+		}
 	}
 }
 
 // BeginPrepare sets the logged time, in Unix nanoseconds, and clears a bounded number of expired entries.
 func (t *KeyTable) BeginPrepare(timestamp int64, rulesVersion wire.RulesVersion) {
-	t.now, t.hasOverflow = timestamp, rulesVersion >= wire.RulesVersion1
-	for index := range t.rings {
-		t.rings[index].evictEntries(keyEvictionLimit, t.now)
+	t.now, t.rulesVersion = timestamp, rulesVersion
+	t.removeExpiredEntries(keyEvictionLimit)
+}
+
+func (t *KeyTable) removeExpiredEntries(cellCountPerRing int) {
+	for ring := range t.iterateRings {
+		ring.evictEntries(cellCountPerRing, t.now)
 	}
-	t.overflow.evictEntries(keyEvictionLimit, t.now)
+}
+
+// GetNextDeadline returns the logged time from which BeginPrepare has entries to clear, or 0.
+func (t *KeyTable) GetNextDeadline() (deadline int64) {
+	for ring := range t.iterateRings {
+		if expiry := ring.getOldestExpiry(); deadline == 0 || expiry < deadline {
+			deadline = expiry
+		}
+	}
+	return deadline
 }
 
 // GetUsedBytes returns the part of GetLimit that is in use.
@@ -55,39 +77,56 @@ func (t *KeyTable) GetUsedBytes() (usedBytes int64) {
 	return usedBytes
 }
 
-// GetOverflowBytes returns the used and the total size of the overflow ring.
-func (t *KeyTable) GetOverflowBytes() (usedBytes, maxBytes int64) {
-	return int64(t.overflow.getUsedCellCount()) * keyCellSize, int64(t.overflow.cellCount) * keyCellSize
-}
-
 // PrefetchKey starts to load the buckets of a keyed request.
 func (t *KeyTable) PrefetchKey(request *Request) {
-	for index := range t.rings {
-		t.rings[index].buckets.Prefetch(t.rings[index].getBucketIndex(request))
+	for ring := range t.iterateRings {
+		ring.buckets.Prefetch(ring.getBucketIndex(request))
 	}
-	t.overflow.buckets.Prefetch(t.overflow.getBucketIndex(request))
 }
 
 // Admit decides the outcome of a keyed request. After StatusApplied the caller must execute the events
 // and call Record before any other method. With StatusDuplicate, results holds the cached results.
-// Only a request with isRefusable gets StatusTableFull.
-func (t *KeyTable) Admit(request *Request, results []byte, isRefusable bool) multibatch.Status {
-	for index := range t.rings {
-		if position, exists := t.rings[index].findEntry(request, t.now); exists {
-			return t.rings[index].readEntry(position, request, results)
+// With isExpired the request is not applied.
+func (t *KeyTable) Admit(request *Request, results []byte, class KeyClass, isExpired bool) multibatch.Status {
+	for ring := range t.iterateRings {
+		if position, exists := ring.findEntry(request, t.now); exists {
+			return ring.readEntry(position, request, results)
 		}
 	}
-	if position, exists := t.overflow.findEntry(request, t.now); exists {
-		return t.overflow.readEntry(position, request, results)
+	switch {
+	case isExpired:
+		return multibatch.StatusExpired
+	case t.rulesVersion < wire.RulesVersion2:
+		return t.admitByReleasedRules(results, class)
 	}
-	for index := range t.rings {
-		t.rings[index].evictEntries(t.rings[index].getMissingCellCount(results), t.now)
-	}
-	if t.findRingWithSpace(results) == nil && (isRefusable || !t.hasOverflow) {
+	t.removeExpiredEntries(getEntryCellCount(results))
+	if t.selectRingForSuccess(results, class) == nil {
 		return multibatch.StatusTableFull
 	}
 	return multibatch.StatusApplied
 }
+
+// Record stores the results of the keyed request that Admit has just accepted, and returns its final status.
+func (t *KeyTable) Record(request *Request, results []byte, class KeyClass, hasSuccess bool) multibatch.Status {
+	var ring *keyRing
+	switch {
+	case t.rulesVersion < wire.RulesVersion2:
+		t.recordByReleasedRules(request, results, hasSuccess)
+		return multibatch.StatusApplied
+	case hasSuccess:
+		ring = t.selectRingForSuccess(results, class)
+	default:
+		ring = t.selectRingForRejection(results, class)
+	}
+	if ring == nil {
+		return multibatch.StatusUnrecorded
+	}
+	// A retry that a gateway accepts at the end of the window must find the key until its deadline.
+	ring.appendEntry(request, results, computeExpirySeconds(t.now+t.window+int64(multibatch.MaxWriteAge)))
+	return multibatch.StatusApplied
+}
+
+func computeExpirySeconds(lastTime int64) uint32 { return uint32(lastTime/int64(time.Second) + 1) }
 
 // findRingWithSpace returns the first main ring that an entry with results fits, or nil.
 func (t *KeyTable) findRingWithSpace(results []byte) *keyRing {
@@ -99,14 +138,7 @@ func (t *KeyTable) findRingWithSpace(results []byte) *keyRing {
 	return nil
 }
 
-// Record stores the results of the keyed request that Admit has just accepted. Requests without
-// hasSuccess may fill only half of the main rings, so a flood of rejections causes no refusal.
-func (t *KeyTable) Record(request *Request, results []byte, hasSuccess bool) {
-	ring := t.findRingWithSpace(results)
-	isHalfFull := t.GetUsedBytes()/keyCellSize+int64(getEntryCellCount(results)) > t.GetLimit()/keyCellSize/2
-	if t.hasOverflow && (ring == nil || isHalfFull && !hasSuccess) {
-		ring = &t.overflow
-		ring.evictEntries(ring.getMissingCellCount(results), endOfTime)
-	}
-	ring.appendEntry(request, results, uint32((t.now+t.window)/int64(time.Second)+1))
+// exceedsHalfLimit reports whether an entry with results would fill more than half of the main rings.
+func (t *KeyTable) exceedsHalfLimit(results []byte) bool {
+	return t.GetUsedBytes()/keyCellSize+int64(getEntryCellCount(results)) > t.GetLimit()/keyCellSize/2
 }

@@ -24,6 +24,9 @@ const (
 	DefaultOverflowSessionCount = 1 << 16
 	// DefaultOverflowKeyBytes is the default of Limits.OverflowKeyBytes.
 	DefaultOverflowKeyBytes = 256 << 20
+	// DefaultCriticalKeyBytes is the default of Limits.CriticalKeyBytes. It holds 53,000 one-event requests per
+	// second for the default Limits.KeyWindow.
+	DefaultCriticalKeyBytes = 2 << 30
 	// minOverflowKeyBytes holds the largest entry.
 	minOverflowKeyBytes = (1 + multibatch.MaxEventCount) * keyCellSize
 
@@ -60,6 +63,14 @@ const (
 	arrayExtensionKeyBuckets
 )
 
+// These arrays are written only from wire.RulesVersion2 on.
+const (
+	arrayWideSecretBuckets uint32 = iota + 111
+	arrayReserveKeyHeaders
+	arrayReserveKeyCells
+	arrayReserveKeyBuckets
+)
+
 // Limits affect execution results, so every replica needs the same values.
 type Limits struct {
 	// MaxSessionCount is the number of sessions that are never evicted.
@@ -72,13 +83,14 @@ type Limits struct {
 	// KeyWindow is the logged time for which an idempotency key is remembered.
 	KeyWindow time.Duration
 	// KeyTableBytes bounds the remembered keyed requests. Each takes 32 bytes plus 32
-	// per event. Zero refuses every refusable keyed request.
+	// per event. Zero refuses every request of KeyClassLow.
 	KeyTableBytes int64
 
-	// OverflowSessionCount and OverflowKeyBytes bound the sessions and the keys beyond the limits above,
-	// which can be evicted. Zero selects the default, which is part of the rules; tests choose smaller ones.
+	// These bound the sessions (overflow.go) and the keys (key_reserves.go) beyond the limits above. Zero
+	// selects the default, which is part of the rules; tests choose smaller ones.
 	OverflowSessionCount int
 	OverflowKeyBytes     int64
+	CriticalKeyBytes     int64
 
 	// IsRaisable reserves the address space to raise MaxSessionCount, ReplyCacheBytes and KeyTableBytes. A
 	// cluster sets it. It is off by default because the simulator keeps its arrays on the heap.
@@ -122,6 +134,8 @@ func (l Limits) Validate() error {
 		return fmt.Errorf("OverflowSessionCount %d is not a multiple of %d", l.OverflowSessionCount, overflowSetSize)
 	case l.OverflowKeyBytes != 0 && l.OverflowKeyBytes < minOverflowKeyBytes:
 		return fmt.Errorf("OverflowKeyBytes %d is below %d", l.OverflowKeyBytes, minOverflowKeyBytes)
+	case l.CriticalKeyBytes < 0 || l.CriticalKeyBytes > MaxTableBytes:
+		return fmt.Errorf("CriticalKeyBytes %d is outside 0 to %d", l.CriticalKeyBytes, int64(MaxTableBytes))
 	}
 	return nil
 }

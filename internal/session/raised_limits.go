@@ -128,13 +128,9 @@ func (t *KeyTable) RaiseLimit(value uint64) RaiseOutcome {
 func (t *KeyTable) Reload() {
 	t.rings = t.rings[:1]
 	raises, previousLimit := t.raises.Get(0), t.limits.KeyTableBytes
-	ring := t.extension
-	for index, limit := range raises.limits[:raises.count] {
-		ring.headerIndex, ring.cellCount = index, int(limit/keyCellSize-previousLimit/keyCellSize)
-		ring.bucketCount = countKeyBuckets(ring.cellCount)
-		t.rings = append(t.rings, ring)
-		ring.firstCell += ring.cellCount
-		ring.firstBucket += ring.bucketCount
+	unused := t.extension
+	for _, limit := range raises.limits[:raises.count] {
+		t.rings = append(t.rings, unused.splitRing(int(limit/keyCellSize-previousLimit/keyCellSize)))
 		previousLimit = limit
 	}
 }

@@ -1,8 +1,6 @@
 package session
 
 import (
-	"encoding/binary"
-
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/internal/wire"
@@ -34,12 +32,13 @@ type record struct {
 }
 
 type tableHeader struct {
-	lastSerial    uint64
-	sweep         sweep
-	usedSlotCount uint32 // Slots from here on were never used.
-	sessionCount  uint32
-	firstFree     link
-	_             uint32
+	lastSerial     uint64
+	sweep          sweep
+	usedSlotCount  uint32 // Slots from here on were never used.
+	sessionCount   uint32
+	firstFree      link
+	hasWideBuckets bool // Table.wideBuckets has replaced Table.buckets.
+	_              [3]byte
 }
 
 // Request identifies a batch of events. For a keyed request, Session and Sequence hold the key.
@@ -59,6 +58,8 @@ type Table struct {
 	records         *statestore.Array[record]
 	secrets         *statestore.Array[multibatch.SecretHash]
 	buckets         *statestore.Array[link] // By secret hash.
+	// wideBuckets replaces buckets if that has fewer entries than there are overflow sessions.
+	wideBuckets *statestore.Array[link]
 	// extendedBuckets replaces buckets, whose number is fixed, for the slots of a raised limit.
 	extendedBuckets *statestore.Array[link]
 	cache           replyCache
@@ -80,6 +81,7 @@ func NewTable(store *statestore.Store, limits Limits) *Table {
 		records:         statestore.NewArray[record](store, arraySessions, ceilings.getSlotCount()),
 		secrets:         statestore.NewArray[multibatch.SecretHash](store, arraySecrets, ceilings.getSlotCount()),
 		buckets:         statestore.NewArray[link](store, arraySecretBuckets, limits.MaxSessionCount),
+		wideBuckets:     statestore.NewArray[link](store, arrayWideSecretBuckets, 2*limits.getOverflowSessionCount()),
 		cache:           newReplyCache(store, ceilings),
 		overflowIDs:     statestore.NewArray[uint64](store, arrayOverflowSessions, limits.getOverflowSessionCount()),
 	}
@@ -88,6 +90,9 @@ func NewTable(store *statestore.Store, limits Limits) *Table {
 // BeginPrepare sets the logged time, in Unix nanoseconds, and reclaims a bounded number of expired sessions.
 func (t *Table) BeginPrepare(timestamp int64, rulesVersion wire.RulesVersion) {
 	t.now, t.hasOverflow = timestamp, rulesVersion >= wire.RulesVersion1
+	if rulesVersion >= wire.RulesVersion2 {
+		t.widenBuckets()
+	}
 	t.loadLimits()
 	t.sweepExpired()
 	t.cache.expectSessions(t.GetSessionCount())
@@ -130,7 +135,8 @@ func (t *Table) Close(id uint64) multibatch.Status {
 
 // Admit decides the outcome of a request whose results have replySize bytes. With StatusApplied the
 // caller must execute the events and call Replies.Write, and with StatusDuplicate Replies.Read.
-func (t *Table) Admit(request *Request, replySize int) (multibatch.Status, ReplyLocation) {
+// With isExpired the request is not applied.
+func (t *Table) Admit(request *Request, replySize int, isExpired bool) (multibatch.Status, ReplyLocation) {
 	session, slot := t.refreshSession(request.Session), uint32(request.Session&slotMask)
 	if session == nil {
 		return multibatch.StatusUnknownSession, ReplyLocation{}
@@ -141,6 +147,8 @@ func (t *Table) Admit(request *Request, replySize int) (multibatch.Status, Reply
 		session.nextSequence = max(session.nextSequence, lowest)
 	}
 	switch sequence := request.Sequence; {
+	case sequence >= session.nextSequence && isExpired:
+		return multibatch.StatusExpired, ReplyLocation{}
 	case sequence == session.nextSequence:
 		if !t.cache.hasSpace(&session.replies, replySize) {
 			return multibatch.StatusBusy, ReplyLocation{}
@@ -192,36 +200,6 @@ func (t *Table) refreshSession(id uint64) *record {
 // getSecret returns the secret hash in the slot of id, or that of another slot if id has none.
 func (t *Table) getSecret(id uint64) *multibatch.SecretHash {
 	return t.secrets.Get(min(int(id&slotMask), t.secrets.GetMaxLength()-1))
-}
-
-func getBucketIndex(buckets *statestore.Array[link], secretHash *multibatch.SecretHash) int {
-	return int(binary.LittleEndian.Uint64(secretHash[:]) % uint64(buckets.GetMaxLength()))
-}
-
-// findSecret returns the slot with secretHash, or 0.
-func (t *Table) findSecret(secretHash *multibatch.SecretHash) link {
-	slot := t.findSecretIn(t.buckets, secretHash)
-	if slot == 0 && int(t.headers.Get(0).usedSlotCount) > t.limits.getSlotCount() {
-		return t.findSecretIn(t.extendedBuckets, secretHash)
-	}
-	return slot
-}
-
-func (t *Table) findSecretIn(buckets *statestore.Array[link], secretHash *multibatch.SecretHash) link {
-	slot := *buckets.Get(getBucketIndex(buckets, secretHash))
-	for slot != 0 && *t.secrets.Get(slot.getIndex()) != *secretHash {
-		slot = t.records.Get(slot.getIndex()).next
-	}
-	return slot
-}
-
-// mutateBucket returns the head of the chain for the session in the slot with this index.
-func (t *Table) mutateBucket(index int, secretHash *multibatch.SecretHash) *link {
-	buckets := t.buckets
-	if index >= t.limits.getSlotCount() {
-		buckets = t.extendedBuckets
-	}
-	return buckets.Mutate(getBucketIndex(buckets, secretHash))
 }
 
 func (t *Table) registerSession(secretHash *multibatch.SecretHash) (uint64, multibatch.Status) {

@@ -96,8 +96,8 @@ func drawParameters(random *rand.Rand) parameters {
 	p.session = session.Limits{
 		MaxSessionCount: 48, IdleTimeout: time.Hour, ReplyCacheBytes: drawOneOf[int64](random, 0, 3, 64) << 10,
 		KeyWindow: 2 * wrongClockOffset, KeyTableBytes: drawOneOf[int64](random, 0, 1, 8) << 10,
-		// The oracle expects that no key is evicted.
-		OverflowSessionCount: 16, OverflowKeyBytes: 1 << 20,
+		// The oracle expects that wire.RulesVersion1 evicts no key.
+		OverflowSessionCount: 16, OverflowKeyBytes: 1 << 20, CriticalKeyBytes: 16 << 10,
 	}
 	if p.hasExpiringSessions {
 		p.session.MaxSessionCount = p.clientCount + random.IntN(3)

@@ -65,7 +65,8 @@ func (h *history) checkKeyedRequest(op uint64, batch *multibatch.Batch, reply *m
 
 func (h *history) checkKeyedReply(batch *multibatch.Batch, reply *multibatch.Reply) {
 	request := h.keyedRequests[requestKey{batch.Session, batch.Sequence}]
-	if reply.Status != multibatch.StatusTableFull && (request.results == nil || !bytes.Equal(reply.Results, request.results)) {
+	isRefused := reply.Status == multibatch.StatusTableFull || reply.Status == multibatch.StatusExpired
+	if !isRefused && (request.results == nil || !bytes.Equal(reply.Results, request.results)) {
 		failf("P3: the request with key %#x gets status %s and results\n%+v, but the model gives\n%+v", batch.Session, reply.Status,
 			eventview.ViewResults(reply.Results), eventview.ViewResults(request.results))
 	}

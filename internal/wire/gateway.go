@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 )
 
@@ -57,24 +58,39 @@ type GatewayStatus struct {
 	LaggingMask uint8
 	// HistoryID is the sender's history, or zero. Session IDs have a meaning only within one.
 	HistoryID HistoryID
+	// LoggedTime is the sender's logged time in Unix nanoseconds, from which the gateway derives the deadlines
+	// of its packs. It is 0, and not encoded, below LinkVersion3 and below RulesVersion2.
+	LoggedTime int64
 }
 
-const gatewayStatusSize = 39
+const (
+	gatewayStatusSize         = 39
+	gatewayStatusWithTimeSize = gatewayStatusSize + 8
+)
 
 // AppendGatewayStatus appends status as a whole frame.
 func AppendGatewayStatus(buffer []byte, status GatewayStatus) []byte {
-	buffer = AppendLinkFrameHeader(buffer, LinkFrameStatus, gatewayStatusSize)
+	size := gatewayStatusSize
+	if status.LoggedTime != 0 {
+		size = gatewayStatusWithTimeSize
+	}
+	buffer = AppendLinkFrameHeader(buffer, LinkFrameStatus, size)
 	buffer = appendUint64s(buffer, status.View, status.ReceivedPackCount)
 	buffer = binary.LittleEndian.AppendUint32(buffer, status.WindowBytes)
 	buffer = append(buffer, status.HistoryID[:]...)
-	return append(buffer, encodeBool(status.IsPrimary), encodeBool(status.FanOut)|status.LaggingMask<<1,
+	buffer = append(buffer, encodeBool(status.IsPrimary), encodeBool(status.FanOut)|status.LaggingMask<<1,
 		encodeBool(status.CanForward))
+	if status.LoggedTime != 0 {
+		buffer = appendUint64s(buffer, uint64(status.LoggedTime))
+	}
+	return buffer
 }
 
 // ParseGatewayStatus parses the payload of a LinkFrameStatus.
 func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
-	if len(payload) != gatewayStatusSize {
-		return GatewayStatus{}, fmt.Errorf("gateway status has %d bytes, expected %d", len(payload), gatewayStatusSize)
+	if len(payload) != gatewayStatusSize && len(payload) != gatewayStatusWithTimeSize {
+		return GatewayStatus{}, fmt.Errorf("gateway status has %d bytes, expected %d or %d",
+			len(payload), gatewayStatusSize, gatewayStatusWithTimeSize)
 	}
 	input := cursor(payload)
 	status := GatewayStatus{
@@ -87,5 +103,11 @@ func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
 	fanOutBits := input.readUint8()
 	status.FanOut, status.LaggingMask = fanOutBits&1 != 0, fanOutBits>>1
 	status.CanForward = input.readUint8() != 0
+	if len(input) > 0 {
+		status.LoggedTime = int64(input.readUint64())
+		if status.LoggedTime == 0 {
+			return GatewayStatus{}, errors.New("gateway status encodes the logged time 0")
+		}
+	}
 	return status, nil
 }

@@ -13,6 +13,9 @@ import (
 // LinkVersion identifies the frames and messages that follow the handshake.
 type LinkVersion uint8
 
+// LinkVersion3 extends version 2, which is that of release 2924e55.
+const LinkVersion3 LinkVersion = 3
+
 // LinkVersionRange holds the link versions from Min to Max.
 type LinkVersionRange struct {
 	Min LinkVersion `json:"min"`
@@ -20,7 +23,7 @@ type LinkVersionRange struct {
 }
 
 // GetSupportedLinkVersions returns the link versions of this build.
-func GetSupportedLinkVersions() LinkVersionRange { return LinkVersionRange{Min: 2, Max: 2} }
+func GetSupportedLinkVersions() LinkVersionRange { return LinkVersionRange{Min: 2, Max: LinkVersion3} }
 
 // GetLegacyLinkVersions returns the link versions of release 2d8a5a7, which announces none.
 func GetLegacyLinkVersions() LinkVersionRange { return LinkVersionRange{Min: 1, Max: 1} }

@@ -1,0 +1,72 @@
+package operations_test
+
+import (
+	"fmt"
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// The writes wait in the primary's socket: as packs from a gateway, and as HTTP requests.
+func TestWritesThatWaitedForPausedReplicasDoNotApply(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	session := d.connectClient("admin")
+	_, err := session.ApplyAll(t.Context(), reservation.NewCreateShow(1, 0), reservation.NewCreateSection(1, 0, 10),
+		reservation.NewCreateSection(1, 1, 10))
+	require.NoError(t, err)
+	addresses := []string{d.cluster.Gateways[0].HTTPAddress, d.cluster.Replicas[d.waitForPrimary()[0].Index].HTTPAddress}
+
+	var delayedWrites []func() error
+	for _, address := range addresses {
+		for _, key := range []string{"", address} {
+			caller, seats := d.newHTTPCaller(), reservation.Seats{Show: 1, Seat: uint32(len(delayedWrites))}
+			// This write opens the connection and the gateway's session.
+			_, body, err := caller.postOperation(t.Context(), address, "hold", "", formatSeatBody(seats))
+			require.NoError(t, err)
+			requireText(t, body, `"status":"ok"`)
+			seats.Section = 1
+			delayedWrites = append(delayedWrites, func() error {
+				code, body, err := caller.postOperation(t.Context(), address, "hold", key, formatSeatBody(seats))
+				if err == nil && code != http.StatusGatewayTimeout {
+					return fmt.Errorf("the write with key %q to %s got %d %s, expected 504", key, address, code, body)
+				}
+				return err
+			})
+		}
+	}
+	signalReplicas := func(signal syscall.Signal) {
+		for index := range d.cluster.Replicas {
+			require.NoError(t, d.machines[config.NewReplicaID(index)].process.Process.Signal(signal))
+		}
+	}
+	signalReplicas(syscall.SIGSTOP)
+	for index := range d.cluster.Replicas {
+		_, err := syscall.Wait4(d.machines[config.NewReplicaID(index)].process.Process.Pid, nil, syscall.WUNTRACED, nil)
+		require.NoError(t, err)
+	}
+	var group errgroup.Group
+	for _, write := range delayedWrites {
+		group.Go(write)
+	}
+	time.Sleep(multibatch.MaxWriteAge + time.Second)
+	signalReplicas(syscall.SIGCONT)
+	if err := group.Wait(); err != nil {
+		t.Error(err)
+	}
+
+	d.waitUntilHealthy()
+	availability, err := session.GetAvailability(t.Context(), 1, 1)
+	require.NoError(t, err)
+	if availability.Held != 0 {
+		t.Fatalf("%d of %d delayed writes were applied, expected none", availability.Held, len(delayedWrites))
+	}
+}
