@@ -263,6 +263,10 @@ func (s *Subscription) readUntilFailure(ctx context.Context) error {
 			failures = append(failures, fmt.Errorf("%s: %w", s.config.AdminAddresses[index], err))
 			isFinal = isFinal && (errors.Is(err, ErrOffsetNotRetained) || errors.Is(err, errAccessRefused))
 		}
+		hasAdvanced := s.skipEmptyOps(ctx, notRetaining)
+		if hasAdvanced {
+			continue
+		}
 		if time.Since(lastServedTime) <= s.config.Timeout && s.advanceExpiredStart(ctx, notRetaining) {
 			continue
 		}

@@ -9,6 +9,9 @@ const (
 	// StreamPath streams blocks without end. It answers 410 Gone if the start is
 	// not retained, and 503 if the replica has no capacity for the stream.
 	StreamPath = "/v1/changes"
+	// SkipPath, followed by OP/INDEX, returns a later op if the replica knows that no change lies between
+	// that position and the op's start, and otherwise OP. It also answers for recycled ops.
+	SkipPath = "/v1/changes/skip/"
 	// ConsumersPath, followed by a name, accepts DELETE to stop the tracking of that consumer. It answers
 	// whether it was tracked, as true or false.
 	ConsumersPath = "/v1/changes/consumers/"

@@ -36,8 +36,10 @@ type Cursor struct {
 	stopSnapshot func()
 	// replayer is nil while the recording has the changes.
 	replayer *replayer
-	encoder  changestream.Encoder
-	buffer   []byte
+	// replayedRange follows the last replayed change.
+	replayedRange emptyRange
+	encoder       changestream.Encoder
+	buffer        []byte
 }
 
 // OpenCursor starts at from, a value of changestream.FromParameter. The caller must Close the result.
@@ -157,11 +159,13 @@ func (c *Cursor) readReplayed(completedOp uint64) (blocks []byte, mustWait bool,
 		}
 		changes := state.Inventory.GetChanges()
 		c.buffer = appendChanges(c.buffer, &c.encoder, options.Source.ClusterID, &state.Head, changes)
+		c.replayedRange = c.replayedRange.advance(c.nextOp, len(changes))
 		c.nextOp++
 		if len(c.replayer.unapplied) == 0 {
 			break // The ops so far are delivered even if the next read fails.
 		}
 	}
+	c.feed.emptyRanges.addReplayedRange(c.replayedRange)
 	return c.buffer, false, nil
 }
 

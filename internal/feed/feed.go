@@ -83,6 +83,8 @@ type Feed struct {
 	bases     *baseRetention
 	archive   *archive
 	consumers *consumerTable
+	// emptyRangeFile belongs to Maintain.
+	emptyRangeFile *emptyRangeFile
 
 	// ctx ends at Close.
 	ctx        context.Context
@@ -111,6 +113,8 @@ func Open(options Options) (*Feed, error) {
 	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget}
 	f.archive = &archive{options: &f.options}
 	f.consumers = loadConsumerTable(&f.options)
+	f.emptyRangeFile = loadEmptyRangeFile(&f.options)
+	f.recoverEmptyRanges(f.emptyRangeFile.stored)
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	return f, nil
 }
@@ -129,6 +133,7 @@ func (f *Feed) Close() {
 	f.goroutines.Wait()
 	f.logFailure("writing the change feed", f.writePages(true))
 	f.logFailure("storing the consumers' offsets", f.consumers.store(0))
+	f.logFailure("storing the empty ranges", f.emptyRangeFile.store(f.pruneEmptyRanges(), 0))
 	f.files.closeOutput()
 }
 
@@ -185,6 +190,7 @@ func (f *Feed) Maintain() {
 	f.shareRetention()
 	f.consumers.resolveTimestamps(f.findTimestamp)
 	f.logFailure("storing the consumers' offsets", f.consumers.store(consumerStoreInterval))
+	f.logFailure("storing the empty ranges", f.emptyRangeFile.store(f.pruneEmptyRanges(), emptyRangeStoreInterval))
 }
 
 // MaintainArchive does the periodic work on the archive.

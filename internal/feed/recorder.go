@@ -33,6 +33,7 @@ type recordedPrepare struct {
 type recorder struct {
 	options     *Options
 	pages       *pageCache
+	emptyRanges emptyRangeTable
 	encoderWake chan struct{}
 	// idlePrepares is not a sync.Pool, which would keep the whole replica reachable for two collections.
 	idlePrepares chan *recordedPrepare
@@ -156,7 +157,10 @@ func (r *recorder) encodePublished() {
 	for _, prepare := range backlog {
 		r.scratch = appendChanges(r.scratch[:0], &r.encoder, clusterID, &prepare.header, prepare.changes)
 		r.pages.addBlocks(prepare.header.Op, r.scratch)
-		byteCount += len(r.scratch)
+		r.emptyRanges.addOp(prepare.header.Op, len(prepare.changes))
+		if len(prepare.changes) > 0 {
+			byteCount += len(r.scratch) // An op without changes costs no consumer its offset.
+		}
 		r.releasePrepare(prepare)
 	}
 	clear(backlog)

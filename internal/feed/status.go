@@ -22,16 +22,19 @@ func (f *Feed) GetStatus() changestream.FeedStatus {
 	}
 	for _, record := range f.consumers.list() {
 		consumer := changestream.ConsumerStatus{Name: record.Name, NextOp: record.NextOp, ReportTime: record.ReportTime}
+		neededOp := f.emptyRanges.findEndOp(record.NextOp, 0)
+		if neededOp <= completed.Op {
+			consumer.RetentionUsedPercent = f.computeRetentionUsedPercent(neededOp)
+		}
 		if record.NextOp <= completed.Op {
 			consumer.LagOpCount = completed.Op + 1 - record.NextOp
-			consumer.RetentionUsedPercent = f.computeRetentionUsedPercent(record.NextOp)
 			if record.Timestamp != 0 {
 				consumer.LagSeconds = uint64(max(completed.GetCalendarTime()-record.Timestamp, 0) / int64(time.Second))
 			}
 		}
 		// Until the archive is listed, an offset that only the archive has would look lost.
 		isListed := f.options.Archive == nil || !f.archive.getListing().time.IsZero()
-		if record.NextOp < status.OldestOp && isListed {
+		if neededOp < status.OldestOp && isListed {
 			consumer.RetentionUsedPercent, consumer.IsLost = lostPercent, true
 		}
 		status.Consumers = append(status.Consumers, consumer)

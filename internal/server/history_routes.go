@@ -78,6 +78,7 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 	}
 	addRoute("GET "+changestream.StatusPath, credentials.Role.CanReadLog, (*replicaHost).serveFeedStatus)
 	addRoute("GET "+changestream.StreamPath, credentials.Role.CanReadLog, (*replicaHost).serveFeedStream)
+	addRoute("GET "+changestream.SkipPath+"{op}/{index}", credentials.Role.CanReadLog, (*replicaHost).serveFeedSkip)
 	addRoute("DELETE "+changestream.ConsumersPath+"{name}", credentials.Role.CanReadLog, (*replicaHost).forgetConsumer)
 	var backupMutex sync.Mutex
 	addRoute("GET "+backup.Path, credentials.Role.IsPrivileged, func(host *replicaHost, request *http.Request, output io.Writer) error {
@@ -144,6 +145,15 @@ func (h *replicaHost) serveFeedStream(request *http.Request, output io.Writer) e
 		return err
 	}
 	return h.feed.Stream(request.Context(), request.URL.Query().Get(changestream.FromParameter), output)
+}
+
+func (h *replicaHost) serveFeedSkip(request *http.Request, output io.Writer) error {
+	op, opErr := strconv.ParseUint(request.PathValue("op"), 10, 63)
+	index, indexErr := strconv.ParseUint(request.PathValue("index"), 10, 32)
+	if err := cmp.Or(opErr, indexErr, h.checkHistory(request)); err != nil {
+		return err
+	}
+	return json.NewEncoder(output).Encode(h.feed.SkipEmptyOps(op, index))
 }
 
 func (h *replicaHost) forgetConsumer(request *http.Request, output io.Writer) error {

@@ -22,6 +22,9 @@ const blockSize = 512
 
 // Replica logs random requests, each of which commits at once.
 type Replica struct {
+	// HasOnlyLookups replaces the random requests with lookups.
+	HasOnlyLookups bool
+
 	Cluster    *config.Cluster
 	FileSystem *storage.MemoryFileSystem
 	Source     *replay.Source
@@ -87,6 +90,10 @@ func (r *Replica) LogPrepare() *wire.Prepare {
 		addRequest(r.setup[:1])
 	}
 	for range 8 {
+		if r.HasOnlyLookups {
+			addRequest([]reservation.Event{reservation.NewLookupShow(1)})
+			continue
+		}
 		addRequest(r.generator.GenerateRequest())
 	}
 	var parent wire.PrepareHeader
