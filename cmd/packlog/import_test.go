@@ -45,8 +45,9 @@ func TestOutputNamesTheSeatsOfAnIndexRange(t *testing.T) {
 	s := newUserShell(t, fakecluster.GatewayOptions{})
 	s.importManifest(rangeHeader + "S,A,3,6\nS,A,9,10\n")
 	s.importManifest(rangeHeader + "S,A,1,12\nS,B,13,14\n")
-	s.expect(0, "hold ORDER --show 2 --section S --seat-index 6 --quantity 7", "A-1 to A-2, A-7 to A-8, A-11 to A-12, B-13")
-	s.expect(0, "confirm ORDER", "A-1 to A-2, A-7 to A-8, A-11 to A-12, B-13 sold")
+	const expectedSeats = "A-1 to A-2, A-7 to A-8, A-11 to A-12, B-13"
+	s.expect(0, "hold ORDER --show 2 --section S --seat-index 6 --quantity 7", expectedSeats+" held")
+	s.expect(0, "confirm ORDER", expectedSeats+" sold")
 }
 
 func TestImportReportsNeighborsThatBestAvailableSeparates(t *testing.T) {
