@@ -24,8 +24,9 @@ volumes may only be unmounted. This command says that the cluster is new. It
 waits for every replica, begins an empty history, and returns when that serves.
 
 It is safe to repeat, and changes nothing if any replica has a history. An
-upgraded or restored cluster does not need it. Run it once, by hand: a start
-script that ran it would turn missing volumes into an empty cluster.`,
+upgraded or restored cluster does not need it. It refuses empty replicas if it
+finds a trace of an earlier history. Run it once, by hand: without such a trace,
+a start script that ran it would turn missing volumes into an empty cluster.`,
 		Example: "  packlog bootstrap --config /etc/packlog/cluster.toml",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) error {
 		if waitTimeout <= 0 {
@@ -37,12 +38,16 @@ script that ran it would turn missing volumes into an empty cluster.`,
 		switch {
 		case errors.Is(err, admin.ErrRestored):
 			fmt.Fprintln(output, "The cluster has restored data and needs no bootstrap. Nothing was changed.")
+			return nil
 		case err != nil:
 			return err
 		case result.IsNew:
 			fmt.Fprintf(output, "The cluster has begun history %s and serves requests.\n", result.HistoryID)
 		default:
 			fmt.Fprintf(output, "The cluster already has history %s. Nothing was changed.\n", result.HistoryID)
+		}
+		if err := client.WriteBootstrapRecord(result.HistoryID); err != nil {
+			fmt.Fprintf(output, "The record that prevents a second bootstrap was not written: %v\n", err)
 		}
 		return nil
 	})

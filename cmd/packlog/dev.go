@@ -23,7 +23,8 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster with a sample venue until interrupted",
-		Long: `Run a local cluster, one process per node, with a sample venue, until interrupted.
+		Long: `Run a local cluster, one process per node, until interrupted. A new cluster gets
+a sample venue.
 
 The data stays in the directory, and the next run continues with it. The other
 commands find the default directory without a flag. Without --tls, the nodes
@@ -37,8 +38,10 @@ accept connections only from the user that runs this command.`,
 				return err
 			}
 			defer func() { err = errors.Join(err, cluster.Close()) }()
-			if err := cluster.CreateSampleVenue(command.Context()); err != nil {
-				return err
+			if cluster.History.IsNew {
+				if err := cluster.CreateSampleVenue(command.Context()); err != nil {
+					return err
+				}
 			}
 			// A lasting problem, such as little disk space, must not prevent the start.
 			cluster.Admin.WaitUntilHealthy(command.Context(), devHealthTimeout)
@@ -71,11 +74,16 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster, needsConfi
 	if cluster.Credential != nil {
 		fmt.Fprintf(table, "  Its password is the token in %s\n", credentials.GetClientPath(cluster.Config.CredentialsDirectory, credentials.RoleMonitor.String()))
 	}
-	fmt.Fprintln(table, "\nShow 1 is on sale. In another terminal, in this directory, try:")
+	state, suggestions := "The data of the last run is kept.", "  packlog tail\n"
+	if cluster.History.IsNew {
+		state = "Show 1 is on sale."
+		suggestions = "  packlog lookup --show 1\n  packlog hold --show 1 --section Stalls --row A --seat 1,2\n"
+	}
+	fmt.Fprintf(table, "\n%s In another terminal, in this directory, try:\n", state)
 	if needsConfigPath {
 		fmt.Fprintf(table, "  export PACKLOG_CONFIG=%s\n", cluster.ConfigPath)
 	}
-	fmt.Fprintln(table, "  packlog lookup --show 1\n  packlog hold --show 1 --section Stalls --row A --seat 1,2\n  packlog status\n\nPress Ctrl-C to stop.")
+	fmt.Fprintln(table, suggestions+"  packlog status\n\nPress Ctrl-C to stop.")
 	return table.Flush()
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/vsr"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -26,6 +27,7 @@ type BootstrapResult struct {
 
 // Bootstrap waits until every replica runs with an empty data directory, begins their history, and waits
 // for its first primary. As soon as a replica reports an earlier history, it returns that and changes nothing.
+// It returns ErrEarlierHistory if the replicas are empty, but a trace of a history exists.
 func (c *Client) Bootstrap(ctx context.Context) (BootstrapResult, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -36,9 +38,14 @@ func (c *Client) Bootstrap(ctx context.Context) (BootstrapResult, error) {
 			cancel(errors.New("the credential is refused"))
 		} else if errors.Is(err, ErrRestored) {
 			cancel(ErrRestored)
+		} else if errors.Is(err, ErrEarlierHistory) {
+			cancel(err)
 		}
 		return err
 	})
+	if cause := context.Cause(ctx); errors.Is(cause, ErrEarlierHistory) {
+		return result, cause
+	}
 	if err != nil {
 		return result, fmt.Errorf("wait for every replica to accept the bootstrap: %w", err)
 	}
@@ -51,16 +58,43 @@ func (c *Client) Bootstrap(ctx context.Context) (BootstrapResult, error) {
 }
 
 // AttemptBootstrap is one step of Bootstrap, which updates result. It returns nil once a replica has synced a history.
-func (c *Client) AttemptBootstrap(ctx context.Context, result *BootstrapResult) (err error) {
+// knownTraces describes traces of an earlier history that the caller has found.
+func (c *Client) AttemptBootstrap(ctx context.Context, result *BootstrapResult, knownTraces ...string) (err error) {
 	result.HistoryID, err = c.findHistoryID(ctx)
 	if err != nil || !result.HistoryID.IsZero() {
 		return err
+	}
+	traces, err := c.findHistoryTraces(ctx)
+	if err != nil {
+		return err
+	}
+	if refusal := checkHistoryTraces(append(traces, knownTraces...)); refusal != nil {
+		// The traces may be those of a history that has begun meanwhile.
+		result.HistoryID, err = c.findHistoryID(ctx)
+		if err != nil || !result.HistoryID.IsZero() {
+			return err
+		}
+		return refusal
 	}
 	if err := c.Call(ctx, config.NewReplicaID(vsr.BootstrapIndex), http.MethodPost, bootstrapPath, nil); err != nil {
 		return err
 	}
 	result.IsNew = true
 	return fmt.Errorf("replica-%d has not synced the new history", vsr.BootstrapIndex)
+}
+
+func (h *Handler) addBootstrapRoutes(replica ReplicaControl) {
+	h.AddRoute("GET "+bootstrapPath, credentials.Role.IsPrivileged, func(writer http.ResponseWriter, _ *http.Request) {
+		writeJSON(writer, replica.FindHistoryTraces())
+	})
+	h.addOperation(bootstrapPath, func(context.Context) error {
+		// The command of an earlier release does not ask for the traces.
+		refusal := checkHistoryTraces(replica.FindHistoryTraces())
+		if refusal != nil && h.options.GetStatus().Replica.HistoryID.IsZero() {
+			return refusal
+		}
+		return replica.Bootstrap()
+	})
 }
 
 // findHistoryID returns the history of any replica that has one. It returns zero without an error only

@@ -37,6 +37,7 @@ type ReplicaControl interface {
 	TrustDisk() error
 	CorrectTime() error
 	Bootstrap() error
+	FindHistoryTraces() []string
 }
 
 // HandlerOptions describes the node that a handler serves.
@@ -91,7 +92,7 @@ func NewHandler(options HandlerOptions) *Handler {
 		h.addOperation(transferPrimaryPath, replica.TransferPrimary)
 		h.addOperation(trustDiskPath, func(context.Context) error { return replica.TrustDisk() })
 		h.addOperation(correctTimePath, func(context.Context) error { return replica.CorrectTime() })
-		h.addOperation(bootstrapPath, func(context.Context) error { return replica.Bootstrap() })
+		h.addBootstrapRoutes(replica)
 	}
 	if options.HasProfiler {
 		h.AddRoute("GET /debug/pprof/", isAdmin, pprof.Index)

@@ -13,6 +13,14 @@ type source struct {
 	current   atomic.Pointer[Cluster]
 }
 
+// GetPath returns the path from which Load made c, or "".
+func (c *Cluster) GetPath() string {
+	if c.source == nil {
+		return ""
+	}
+	return c.source.path
+}
+
 // GetCurrent returns c with the node addresses of the latest ReloadAddresses.
 // Whoever dials a node reads its address from here at each attempt.
 func (c *Cluster) GetCurrent() *Cluster {

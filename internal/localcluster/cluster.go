@@ -60,11 +60,15 @@ type Cluster struct {
 	Credential *credentials.Client
 	// Admin reads the status of the nodes and makes operator calls.
 	Admin *admin.Client
+	// History says whether Start has begun the history. It is zero for a null server.
+	History admin.BootstrapResult
 
 	options   Options
 	directory string
 	ports     portReservations
 	faults    *faultTable
+	// previousConfig is the content of an existing cluster file that writeConfig has replaced.
+	previousConfig []byte
 
 	mutex           sync.Mutex
 	nodes           map[config.NodeID]*node
@@ -76,7 +80,7 @@ type Cluster struct {
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{options: options, nodes: map[config.NodeID]*node{}}
 	if err := c.start(ctx); err != nil {
-		return nil, errors.Join(err, c.Close())
+		return nil, errors.Join(err, c.Close(), c.restoreConfig())
 	}
 	return c, nil
 }
@@ -95,12 +99,16 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	for _, id := range c.GetNodeIDs() {
 		c.nodes[id] = &node{id: id}
 	}
+	var logTraces []string
+	if c.previousConfig != nil {
+		logTraces = c.findLogTraces()
+	}
 	if err := c.Restart(c.GetNodeIDs()...); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if err := c.bootstrap(ctx); err != nil {
+	if err := c.bootstrap(ctx, logTraces); err != nil {
 		return err
 	}
 	return c.WaitUntilReady(ctx)
@@ -145,6 +153,7 @@ func (c *Cluster) writeConfig() error {
 	if err := cluster.Save(c.ConfigPath); err != nil {
 		return err
 	}
+	c.previousConfig = content
 	if c.Config, err = config.Load(c.ConfigPath); err != nil {
 		return err
 	}
@@ -152,6 +161,14 @@ func (c *Cluster) writeConfig() error {
 		return credentials.Initialize(c.Config)
 	}
 	return nil
+}
+
+// restoreConfig undoes the changes of writeConfig to an existing cluster file.
+func (c *Cluster) restoreConfig() error {
+	if c.previousConfig == nil {
+		return nil
+	}
+	return config.WriteFileAtomically(c.ConfigPath, c.previousConfig, 0o644)
 }
 
 func (c *Cluster) newConfig() (*config.Cluster, error) {
@@ -184,7 +201,7 @@ func (c *Cluster) parseExistingConfig(content []byte) (*config.Cluster, error) {
 	case c.options.HasTLS && cluster.CredentialsDirectory == "":
 		return nil, fmt.Errorf("%s describes a cluster without TLS; use another directory", c.ConfigPath)
 	}
-	return cluster, nil
+	return cluster, c.checkReplicasAreStopped()
 }
 
 // GetNodeIDs returns the nodes that have a process: all, or only the gateways
@@ -262,7 +279,9 @@ func (c *Cluster) Close() error {
 	if len(c.nodes) > 0 {
 		problems = append(problems, c.Kill(c.GetNodeIDs()...))
 		for index := range c.Config.Replicas {
-			problems = append(problems, server.DeleteWatermark(c.Config, index))
+			if !isReplicaRunning(c.Config, index) { // Somebody may have restarted it by hand.
+				problems = append(problems, server.DeleteWatermark(c.Config, index))
+			}
 		}
 		c.Admin.Close()
 	}

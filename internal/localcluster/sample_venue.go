@@ -29,7 +29,7 @@ func (c *Cluster) Connect(ctx context.Context) (*client.Client, error) {
 }
 
 // CreateSampleVenue creates SampleShow with its sale open. Repeating it changes
-// nothing.
+// nothing while the show has its initial settings.
 func (c *Cluster) CreateSampleVenue(ctx context.Context) error {
 	events, err := buildSampleVenue()
 	if err != nil {

@@ -33,6 +33,8 @@ type ReplicaNodeOptions struct {
 	// ArchiveFileSystem, if set, receives each log segment before it is recycled.
 	ArchiveFileSystem storage.FileSystem
 	Watermark         storage.WatermarkStore
+	// HasEarlierWatermark says that an earlier process has stored a value in Watermark.
+	HasEarlierWatermark bool
 	// Credentials, if nil, disables TLS and authentication.
 	Credentials *credentials.Node
 	// Logger defaults to slog.Default().

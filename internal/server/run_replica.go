@@ -62,6 +62,9 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 	if nodeOptions.Watermark, err = p.openWatermark(); err != nil {
 		return err
 	}
+	if mapped, isMapped := nodeOptions.Watermark.(*storage.MappedWatermarkStore); isMapped {
+		nodeOptions.HasEarlierWatermark = mapped.WasEverStored()
+	}
 	if err := p.startAdminListener(); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -225,6 +226,11 @@ func (s *MappedWatermarkStore) Store(watermark Watermark) {
 
 // Delete implements WatermarkStore.
 func (s *MappedWatermarkStore) Delete() { s.getSelector().Store(0) }
+
+// WasEverStored reports whether Store has been called on the file, even if Delete has followed.
+func (s *MappedWatermarkStore) WasEverStored() bool {
+	return slices.Max(s.memory[watermarkSlotSize:]) != 0
+}
 
 // Close unmaps and unlocks the file, and leaves the watermark in it.
 func (s *MappedWatermarkStore) Close() error {

@@ -79,7 +79,7 @@ func TestSecondHistoryRefusesAReplicaOfTheFirst(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 0)
 	d.startLoad().stopAndVerify()
-	volumes := d.unmountVolumes()
+	volumes := d.eraseHistory()
 	requireText(t, d.runCommand(0, "bootstrap"), "has begun history")
 	d.waitUntilHealthy()
 
@@ -153,8 +153,12 @@ func TestGatewayCarriesNoSessionIntoASecondHistory(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = session.Shutdown(t.Context()) })
 
-	d.unmountVolumes()
-	d.runCommand(0, "bootstrap")
+	d.eraseHistory()
+	// The command must not reach the gateway, which is a trace of the first history.
+	withoutGateway, path := *d.cluster, filepath.Join(t.TempDir(), config.FileName)
+	withoutGateway.Gateways = nil
+	require.NoError(t, withoutGateway.Save(path))
+	d.runCommand(0, "bootstrap", "--config", path)
 	d.waitForLogText(gateway, "the cluster has begun another history")
 	if err := d.machines[gateway].process.Wait(); err == nil {
 		t.Fatal("the gateway has exit code 0, expected 1")
@@ -175,8 +179,16 @@ func TestOffsetsAndArchivesOfOneHistoryAreNotAcceptedByAnother(t *testing.T) {
 	offset := consumer.holds[0].Offset.String()
 	consumer.subscription.Close()
 
-	d.unmountVolumes()
+	d.eraseHistory()
+	archivePaths, err := filepath.Glob(filepath.Join(archiveDirectory, "*", "*"))
+	require.NoError(t, err)
+	for _, path := range archivePaths {
+		require.NoError(t, os.Rename(path, path+".hidden"))
+	}
 	d.runCommand(0, "bootstrap")
+	for _, path := range archivePaths {
+		require.NoError(t, os.Rename(path+".hidden", path))
+	}
 	d.waitUntilHealthy()
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	d.runCommand(0, "backup", backupPath)

@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"os"
 	"os/exec"
@@ -15,19 +16,31 @@ import (
 // startDevCluster runs "packlog dev" on free ports until the test ends.
 func startDevCluster(t *testing.T) *deployment {
 	d := &deployment{t: t, directory: t.TempDir()}
-	dev := newCommand(t.Context(), d.directory, "dev", "--base-port", "0")
+	d.startDev()
+	return d
+}
+
+// startDev runs "packlog dev" on free ports until the test ends or calls stopDev.
+func (d *deployment) startDev() (stopDev func()) {
+	t := d.t
+	ctx, cancel := context.WithCancel(t.Context())
+	dev := newCommand(ctx, d.directory, "dev", "--base-port", "0")
 	dev.Stderr = t.Output()
 	dev.Cancel = func() error { return dev.Process.Signal(os.Interrupt) }
 	output, err := dev.StdoutPipe()
 	require.NoError(t, errors.Join(err, dev.Start()))
-	t.Cleanup(func() { _ = dev.Wait() }) // The error is the cancellation.
+	stopDev = func() {
+		cancel()
+		_ = dev.Wait() // The error is the cancellation.
+	}
+	t.Cleanup(stopDev)
 	for lines := bufio.NewScanner(output); !strings.Contains(lines.Text(), "Ctrl-C"); {
 		if !lines.Scan() {
 			t.Fatal("packlog dev exited")
 		}
 	}
 	d.loadCluster()
-	return d
+	return stopDev
 }
 
 func TestDevAnswersOnlyItsOwnUser(t *testing.T) {

@@ -1,0 +1,78 @@
+package operations_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/require"
+)
+
+const bootstrapRecordPattern = "bootstrapped-*"
+
+// removeOperatorFiles removes the files that match pattern in the directory of the operator's cluster file.
+func (d *deployment) removeOperatorFiles(pattern string) {
+	paths, err := filepath.Glob(filepath.Join(filepath.Dir(d.getConfigPath()), pattern))
+	require.NoError(d.t, err)
+	for _, path := range paths {
+		require.NoError(d.t, os.RemoveAll(path))
+	}
+}
+
+func (d *deployment) rebootMachines(ids ...config.NodeID) {
+	for _, id := range ids {
+		d.powerOffMachine(id)
+		d.startNode(id)
+	}
+}
+
+// eraseHistory leaves no trace of the history, except in an archive or a standalone gateway.
+func (d *deployment) eraseHistory() (volumes map[config.NodeID]string) {
+	volumes = d.unmountVolumes()
+	d.rebootMachines(d.getReplicaIDs()...)
+	d.removeOperatorFiles(bootstrapRecordPattern)
+	return volumes
+}
+
+func (d *deployment) requireRefusedBootstrap(expectedTrace string) {
+	d.t.Helper()
+	requireText(d.t, d.runCommand(1, "bootstrap"), expectedTrace)
+	d.waitForStatusText(exitCodeUnavailable, "waits for 'packlog bootstrap'")
+}
+
+func TestSecondBootstrapIsRefusedByTheRecordOfTheFirst(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	d.unmountVolumes()
+	d.rebootMachines(d.getReplicaIDs()...)
+	d.requireRefusedBootstrap("bootstrapped-" + d.cluster.ClusterID.String())
+}
+
+func TestSecondBootstrapIsRefusedByAWatermark(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	ids := d.getReplicaIDs()
+	d.unmountVolumes()
+	d.removeOperatorFiles(bootstrapRecordPattern)
+	d.rebootMachines(ids[:2]...)
+	d.requireRefusedBootstrap("replica-2 has a watermark")
+	d.terminateNode(ids[2])
+	d.startNode(ids[2])
+	d.requireRefusedBootstrap("replica-2 has a watermark")
+}
+
+func TestSecondBootstrapIsRefusedByAGateway(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	d.eraseHistory()
+	d.requireRefusedBootstrap("gateway-0 has served")
+}
+
+func TestSecondBootstrapIsRefusedByAnArchive(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, "archive_directory="+t.TempDir())
+	d.startLoad().stopAndVerify()
+	d.eraseHistory()
+	d.requireRefusedBootstrap("has an archive")
+}
