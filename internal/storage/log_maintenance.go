@@ -198,11 +198,7 @@ func (l *Log) addSpareFile() (bool, error) {
 	if hasEnough {
 		return false, nil
 	}
-	obtainSpareFile := l.createSpareFile
-	if len(m.reserve.names) > 0 {
-		obtainSpareFile = l.takeReserveFile
-	}
-	spare, err := obtainSpareFile()
+	spare, err := l.obtainSpareFile()
 	if err != nil {
 		return false, err
 	}
@@ -232,7 +228,7 @@ func (l *Log) createSpareFile() (spareFile, error) {
 	return spareFile{number: number, file: file}, nil
 }
 
-// takeSpareFile returns the largest spare file. It creates one if the
+// takeSpareFile returns the largest spare file. It obtains one if the
 // maintenance has fallen behind.
 func (l *Log) takeSpareFile() (spareFile, error) {
 	l.mutex.Lock()
@@ -241,7 +237,7 @@ func (l *Log) takeSpareFile() (spareFile, error) {
 	if ok {
 		return spare, nil
 	}
-	return l.createSpareFile()
+	return l.obtainSpareFile()
 }
 
 // removeLargestSpare removes the largest spare file that is smaller than sizeLimit.

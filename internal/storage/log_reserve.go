@@ -23,12 +23,12 @@ const (
 
 // logReserve belongs to the maintenance, except for the fields that Log.mutex guards.
 type logReserve struct {
-	// expectedBytes and isGrowing are guarded by Log.mutex.
+	// expectedBytes, isGrowing and names are guarded by Log.mutex.
 	expectedBytes int64
 	isGrowing     bool
-
 	// names are those of the complete files.
 	names []string
+
 	// partialFile, if not nil, has partialName and partialSize bytes.
 	partialFile File
 	partialName string
@@ -89,11 +89,24 @@ func (l *Log) getReserveBytes() int64 {
 	return int64(len(reserve.names))*int64(l.options.SegmentSize) + reserve.partialSize
 }
 
-// takeReserveFile turns a complete file of the reserve into a spare file.
-func (l *Log) takeReserveFile() (spareFile, error) {
+func (l *Log) popReserveName() (name string, exists bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	reserve := &l.maintenance.reserve
-	name, number := reserve.names[0], l.allocateFileNumber()
-	reserve.names = reserve.names[1:]
+	if len(reserve.names) == 0 {
+		return "", false
+	}
+	name, reserve.names = reserve.names[0], reserve.names[1:]
+	return name, true
+}
+
+// obtainSpareFile turns a complete file of the reserve into a spare file, or creates an empty one.
+func (l *Log) obtainSpareFile() (spareFile, error) {
+	name, exists := l.popReserveName()
+	if !exists {
+		return l.createSpareFile()
+	}
+	number := l.allocateFileNumber()
 	if err := l.fileSystem.Rename(name, getSegmentName(number)); err != nil {
 		return spareFile{}, err
 	}
@@ -120,11 +133,13 @@ func (l *Log) resizeReserve() (hasProgressed bool, err error) {
 	isGrowing := len(reserve.names) < min(maxCount, int(reserve.expectedBytes/segmentSize))
 	reserve.isGrowing = isGrowing
 	l.mutex.Unlock()
+	if surplusCount > 0 {
+		name, exists := l.popReserveName()
+		if exists {
+			return true, l.fileSystem.Remove(name)
+		}
+	}
 	switch {
-	case surplusCount > 0 && len(reserve.names) > 0:
-		name := reserve.names[0]
-		reserve.names = reserve.names[1:]
-		return true, l.fileSystem.Remove(name)
 	case !isGrowing:
 		return false, l.discardPartialReserveFile()
 	case time.Since(reserve.busyTime) < reserveIdleDuration:
@@ -152,6 +167,8 @@ func (l *Log) extendReserve() (err error) {
 	reserve.partialSize = end
 	if end == segmentSize {
 		closeFile(reserve.partialFile)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
 		reserve.names, reserve.partialFile, reserve.partialSize = append(reserve.names, reserve.partialName), nil, 0
 	}
 	return nil

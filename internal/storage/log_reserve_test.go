@@ -10,16 +10,12 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-func countReserveFiles(names []string) int {
-	return strings.Count(strings.Join(names, " "), reservePrefix)
-}
-
 func waitForReserveCount(t *testing.T, fileSystem FileSystem, isExpected func(fileCount int) bool) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; runtime.Gosched() {
 		names, err := fileSystem.List()
 		require.NoError(t, err)
-		if isExpected(countReserveFiles(names)) {
+		if isExpected(strings.Count(strings.Join(names, " "), reservePrefix)) {
 			return
 		} else if time.Now().After(deadline) {
 			t.Fatalf("timeout while waiting for the reserve; the files are %v", names)
@@ -39,18 +35,13 @@ func TestReserveBecomesTheLogAndStaysWithinTheRetention(t *testing.T) {
 		t.Fatalf("the directory has %d bytes, expected at most %d", usedBytes, options.RetentionBytes)
 	}
 
-	names, err := fileSystem.List()
-	require.NoError(t, err)
-	// The last file may be incomplete.
-	completeCount := countReserveFiles(names) - 1
-
 	// The next process expects no burst, and still uses the files.
 	storage = openStorage(t, fileSystem, options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 300)
 	for _, prepare := range prepares {
 		require.NoError(t, storage.Log.Append([]*wire.Prepare{prepare}))
 	}
-	waitForReserveCount(t, fileSystem, func(count int) bool { return count > 0 && count < completeCount })
+	waitForReserveCount(t, fileSystem, func(count int) bool { return count > 0 && count < retainedCount-maxSpareCount-4 })
 	storage.Log.SetRetentionBytes(4 * segmentSize)
 	waitForReserveCount(t, fileSystem, func(count int) bool { return count == 0 })
 	require.NoError(t, storage.Close())
