@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -41,7 +42,16 @@ func startGatewayFixture(t *testing.T, hasTLS bool, configure func(*config.Gatew
 	}
 	nodeCredentials, err := credentials.LoadNode(cluster.CredentialsDirectory, config.NewGatewayID(0))
 	require.NoError(f.t, err)
-	f.node, err = StartGatewayNode(GatewayNodeOptions{Cluster: cluster, ListenAddress: "127.0.0.1:0", Credentials: nodeCredentials, NullServer: true})
+	// The kernel selects a port that is free for TCP, which any UDP socket on the machine may have.
+	const maxPortCount = 100
+	for range maxPortCount {
+		f.node, err = StartGatewayNode(GatewayNodeOptions{
+			Cluster: cluster, ListenAddress: "127.0.0.1:0", Credentials: nodeCredentials, NullServer: true,
+		})
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			break
+		}
+	}
 	require.NoError(f.t, err)
 	t.Cleanup(func() { require.NoError(f.t, f.node.Close()) })
 	f.clientConfig.Addresses = []string{f.node.GetAddress()}

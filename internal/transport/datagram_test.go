@@ -36,10 +36,7 @@ func startDatagramEcho(t *testing.T, host string, configuration *tls.Config) (po
 		conn.GetLoop().Post(conn.ResumeReading)
 		return size
 	}
-	listener, err := loops[0].Listen(host+":0", ListenOptions{TLS: configuration, Loops: loops}, func(*Conn) Handler { return handler })
-	require.NoError(t, err)
-	created, err := listenDatagrams(listener.GetAddress(), loops, 4, 212_992) // A common net.core.rmem_max.
-	require.NoError(t, err)
+	listener, created := listenOnBothTransports(t, host, ListenOptions{TLS: configuration, Loops: loops}, handler)
 	if socketCount := len(created[1].sockets); socketCount < 2 {
 		t.Fatalf("an endpoint with small buffers has %d sockets, expected several", socketCount)
 	}
@@ -51,6 +48,26 @@ func startDatagramEcho(t *testing.T, host string, configuration *tls.Config) (po
 		runLoop(t, loop)
 	}
 	return listener.GetAddress().Port(), handler, loops
+}
+
+// listenOnBothTransports finds a port that is free for TCP and UDP. The kernel selects it for TCP alone, so any
+// UDP socket on the machine may have the same ephemeral port.
+func listenOnBothTransports(
+	t *testing.T, host string, options ListenOptions, handler Handler,
+) (*Listener, []*DatagramEndpoint) {
+	const maxPortCount = 100
+	for range maxPortCount {
+		listener, err := options.Loops[0].Listen(host+":0", options, func(*Conn) Handler { return handler })
+		require.NoError(t, err)
+		endpoints, err := listenDatagrams(listener.GetAddress(), options.Loops, 4, 212_992) // A common net.core.rmem_max.
+		if !errors.Is(err, unix.EADDRINUSE) {
+			require.NoError(t, err)
+			return listener, endpoints
+		}
+		listener.Close()
+	}
+	t.Fatalf("none of %d ports of %s is free for UDP", maxPortCount, host)
+	return nil, nil
 }
 
 func formatAddress(host string, port uint16) string {
