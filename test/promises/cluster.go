@@ -252,7 +252,15 @@ type clusterStatus struct {
 	Health     string
 	Primary    string
 	VoterCount int `json:"voter_count"`
-	Replicas   []struct {
+	Problems   []string
+	Gateways   []struct {
+		Status struct {
+			Gateway struct {
+				IsForwarding bool `json:"is_forwarding"`
+			}
+		}
+	}
+	Replicas []struct {
 		Status struct {
 			Replica struct {
 				HeadOp               uint64 `json:"head_op"`

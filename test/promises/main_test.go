@@ -63,6 +63,11 @@ func TestFiveReplicasWithTLS(t *testing.T) {
 	runAndCheck(t, settings)
 }
 
+func TestKillDuringRollback(t *testing.T) {
+	t.Parallel()
+	runAndCheck(t, newTestOptions(4, 3, "kill_during_rollback"))
+}
+
 func TestExternalCluster(t *testing.T) {
 	t.Parallel()
 	settings := newTestOptions(3, 4)

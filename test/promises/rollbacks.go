@@ -10,15 +10,18 @@ import (
 // maxRollbackAttemptCount allows for partitions that begin at a prepare which is not executed before its commit.
 const maxRollbackAttemptCount = 10
 
-// deposePrimary cuts primaryIndex off from the other replicas, while gateways keep sending to it, until its
-// successor has acknowledged a request. After a longer partition a state transfer would replace the rollback.
+var errNoRollback = fmt.Errorf("no rollback in %d partitions of the primary; is replica.speculative_execution off?",
+	maxRollbackAttemptCount)
+
+// deposePrimary cuts primaryIndex off from the other replicas, while gateways keep sending to it. It returns,
+// with the links still cut, once its successor has acknowledged a request. After a long partition a state transfer
+// would replace the rollback.
 func (f *injector) deposePrimary(primaryIndex int) {
 	f.partitionNodes([]int{primaryIndex}, f.replicas)
 	cutTime := f.load.getTime()
 	f.setError(waitUntil(f.ctx, fmt.Sprintf("the successor of replica-%d serves", primaryIndex), func() bool {
 		return time.Duration(f.load.acknowledgedStartTime.Load()) > cutTime
 	}))
-	f.restoreLinks()
 }
 
 // reinstatePrimary makes a primary roll back, and then makes it the primary again, so that clients
@@ -28,6 +31,7 @@ func (f *injector) reinstatePrimary() {
 		primaryIndex := f.waitUntilHealthy()
 		initialCount := f.nodes[primaryIndex].rollbackCount
 		f.deposePrimary(primaryIndex)
+		f.restoreLinks()
 		f.waitUntilHealthy()
 		f.requireService()
 		f.waitUntilHealthy()
@@ -44,15 +48,29 @@ func (f *injector) reinstatePrimary() {
 		f.requireService()
 		return
 	}
-	f.setError(fmt.Errorf("no rollback in %d partitions of the primary; is replica.speculative_execution off?", maxRollbackAttemptCount))
+	f.setError(errNoRollback)
 }
 
 // killDuringRollback kills a minority with the new primary as the old one rejoins, so that every
 // majority needs the replica that rolls back.
 func (f *injector) killDuringRollback() {
-	f.deposePrimary(f.replicas[0])
-	successorIndex := max(0, f.findNode(f.getStatus().Primary))
-	others := slices.DeleteFunc(slices.Clone(f.replicas[1:]), func(index int) bool { return index == successorIndex })
-	f.stopNodes(syscall.SIGKILL, append(others[:f.getMinorityCount()-1], successorIndex)...)
-	f.requireService()
+	for range maxRollbackAttemptCount {
+		primaryIndex := f.waitUntilHealthy()
+		initialCount := f.nodes[primaryIndex].rollbackCount
+		f.deposePrimary(primaryIndex)
+		successorIndex := max(0, f.findNode(f.getStatus().Primary))
+		others := slices.DeleteFunc(slices.Clone(f.replicas), func(index int) bool {
+			return index == primaryIndex || index == successorIndex
+		})
+		f.restoreLinks()
+		f.sleepUpTo(100 * time.Millisecond)
+		f.stopNodes(syscall.SIGKILL, append(others[:f.getMinorityCount()-1], successorIndex)...)
+		f.requireService()
+		f.getStatus()
+		if f.err != nil || f.nodes[primaryIndex].rollbackCount > initialCount {
+			return
+		}
+		f.startStoppedNodes()
+	}
+	f.setError(errNoRollback)
 }

@@ -81,9 +81,11 @@ func (f *injector) restartAtConnectionLimit() {
 	f.stopNodes(syscall.SIGKILL, f.replicas[0])
 	f.startNodes(f.replicas[0])
 	// The status is degraded as long as a node refuses clients.
-	f.setError(waitUntil(f.ctx, "every replica votes", func() bool {
+	f.setError(waitUntil(f.ctx, "every replica votes, and connection limits are the only problems", func() bool {
 		status := f.getStatus()
-		return status.VoterCount == f.replicaCount && status.Primary != ""
+		f.verifyProcesses()
+		limitCount := strings.Count(strings.Join(status.Problems, "\n"), "refuses new clients")
+		return status.VoterCount == f.replicaCount && len(status.Problems) == limitCount || f.err != nil
 	}))
 	f.requireService()
 }
@@ -300,6 +302,16 @@ func (f *injector) cutGatewaysFromPrimary() {
 	}
 	f.requireService()
 	f.requireSustainedService()
+	status, forwardingCount := f.getStatus(), 0
+	for _, gateway := range status.Gateways {
+		if gateway.Status.Gateway.IsForwarding {
+			forwardingCount++
+		}
+	}
+	if f.findNode(status.Primary) != f.replicas[0] || forwardingCount != gatewayCount || status.Health != "degraded" {
+		f.setError(fmt.Errorf("status is %q, %d gateways forward and the primary is %q; expected degraded, %d and replica-%d",
+			status.Health, forwardingCount, status.Primary, gatewayCount, f.replicas[0]))
+	}
 }
 
 // cutGatewayOutput leaves a gateway that hears the primary but cannot reach it, as behind a path MTU
