@@ -25,10 +25,6 @@ func TestDevRunsTheCommandsThatItSuggests(t *testing.T) {
 	commandCount := 0
 	for lines := bufio.NewScanner(output); lines.Scan() && !strings.Contains(lines.Text(), "Ctrl-C"); {
 		if arguments, isCommand := strings.CutPrefix(lines.Text(), "  packlog "); isCommand {
-			// On a busy machine a view change can follow any command.
-			if arguments == "status" {
-				arguments += " --wait " + waitTimeout.String()
-			}
 			d.runCommand(0, strings.Fields(arguments)...)
 			commandCount++
 		}

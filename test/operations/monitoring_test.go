@@ -71,10 +71,23 @@ func TestMetricsMatchAlertRulesAndDocumentation(t *testing.T) {
 
 func TestOverloadedGatewayIsRelievedByAddingOne(t *testing.T) {
 	t.Parallel()
+	t.Run("TCP", func(t *testing.T) { relieveOverloadedGateway(t, false) })
+	t.Run("default transport", func(t *testing.T) { relieveOverloadedGateway(t, true) })
+}
+
+func relieveOverloadedGateway(t *testing.T, acceptsDatagrams bool) {
+	t.Parallel()
 	// The load opens one more connection than it has clients.
-	d := deployCluster(t, 3, 1, fmt.Sprintf("gateway.max_connection_count=%d", loadClientCount+1),
-		"gateway.accept_datagrams=false")
+	const connectionLimit = loadClientCount + 1
+	d := deployCluster(t, 3, 1, fmt.Sprintf("gateway.max_connection_count=%d", connectionLimit),
+		fmt.Sprintf("gateway.accept_datagrams=%t", acceptsDatagrams))
 	load := d.startLoad()
+	if acceptsDatagrams {
+		// The limit applies to each transport, and these clients fall back to TCP.
+		for range connectionLimit {
+			d.connectClient("sales")
+		}
+	}
 	_, err := client.Connect(t.Context(), d.getClientConfig("sales"))
 	requireText(t, fmt.Sprint(err), "connections")
 	d.waitForStatusText(exitCodeDegraded, "gateway-0 refuses new clients")
@@ -87,12 +100,8 @@ func TestOverloadedGatewayIsRelievedByAddingOne(t *testing.T) {
 	d.runCommand(0, "credentials", "renew", added.String())
 	d.provisionMachine(added)
 	d.startNode(added)
-	waitUntil(t, func() error {
-		if problems := d.getStatus().Problems; len(problems) != 1 || !strings.HasPrefix(problems[0], "gateway-0 refuses") {
-			return fmt.Errorf("the problems are %q, expected only the connection limit of gateway-0", problems)
-		}
-		return nil
-	})
+	d.waitForConnectionLimits(connectionLimit, config.NewGatewayID(0))
+	d.connectClient("sales")
 	load.stopAndVerify()
 }
 

@@ -34,14 +34,7 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.terminateNode(id)
 		load.waitForProgress()
-		// A busy host can pause the primary for long enough that status meets a view change.
-		waitUntil(t, func() error {
-			output, exitCode := runPacklog(t, d.directory, "status")
-			if exitCode != exitCodeDegraded || !strings.Contains(output, id.String()+" gives no status") {
-				return fmt.Errorf("status exited with %d, expected %d for the stopped %s:\n%s", exitCode, exitCodeDegraded, id, output)
-			}
-			return nil
-		})
+		requireText(t, d.runCommand(exitCodeDegraded, "status"), id.String()+" gives no status")
 		d.startNode(id)
 		d.waitUntilHealthy()
 		if log := d.machines[id].readLog(); strings.Contains(log, "stopping with") {
@@ -87,15 +80,43 @@ func TestEveryReplicaRestartsAtANewAddress(t *testing.T) {
 
 func TestReplicaRejoinsWhileClientsExceedTheConnectionLimit(t *testing.T) {
 	t.Parallel()
+	t.Run("TCP", func(t *testing.T) { rejoinAtConnectionLimit(t, client.TransportTCP, 1) })
+	t.Run("default transport", func(t *testing.T) { rejoinAtConnectionLimit(t, client.Config{}.Transport, 2) })
+}
+
+// waitForConnectionLimits waits until every replica votes, and the only problems are connection limits of ids.
+// Each of those must be at its limit of TCP clients, where it refuses clients of every transport.
+func (d *deployment) waitForConnectionLimits(limit int, ids ...config.NodeID) {
+	d.t.Helper()
+	waitUntil(d.t, func() error {
+		status, explainedCount := d.getStatus(), 0
+		problems := strings.Join(status.Problems, "\n")
+		for _, id := range ids {
+			prefix := fmt.Sprintf("%s refuses new clients at its limit of %d ", id, limit)
+			if !strings.Contains(problems, prefix+"client connections") {
+				return fmt.Errorf("the problems are %q, expected the connection limit of %s", status.Problems, id)
+			}
+			explainedCount += strings.Count(problems, prefix)
+		}
+		if status.VoterCount != len(d.cluster.Replicas) || len(status.Problems) != explainedCount {
+			return fmt.Errorf("%d replicas vote, with the problems %q", status.VoterCount, status.Problems)
+		}
+		return nil
+	})
+}
+
+// rejoinAtConnectionLimit overloads transportCount transports, to each of which the limit applies.
+func rejoinAtConnectionLimit(t *testing.T, transport client.Transport, transportCount int) {
+	t.Parallel()
 	const connectionLimit = 4
 	d := deployCluster(t, 3, 0, "gateway.max_connection_count="+strconv.Itoa(connectionLimit))
 	backup := d.waitForPrimary()[1]
 	d.killNode(backup)
 	// The clients that are refused keep reconnecting, also to the restarted replica.
-	for range 5 * connectionLimit {
-		descriptorConfig := d.getClientConfig("sales")
-		descriptorConfig.Transport = client.TransportTCP
-		session, err := client.New(descriptorConfig)
+	for range 5 * connectionLimit * transportCount {
+		clientConfig := d.getClientConfig("sales")
+		clientConfig.Transport = transport
+		session, err := client.New(clientConfig)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = session.Shutdown(t.Context()) })
 		session.SubmitAsync(t.Context(), reservation.NewLookupShow(loadShow))
@@ -110,15 +131,7 @@ func TestReplicaRejoinsWhileClientsExceedTheConnectionLimit(t *testing.T) {
 		return err
 	})
 	d.startNode(backup)
-	// Every gateway is full, which is the only problem that may remain.
-	waitUntil(t, func() error {
-		status := d.getStatus()
-		limitCount := strings.Count(strings.Join(status.Problems, "\n"), "refuses new clients")
-		if status.VoterCount != 3 || limitCount != 3 || len(status.Problems) != limitCount {
-			return fmt.Errorf("%d replicas vote, with the problems %q", status.VoterCount, status.Problems)
-		}
-		return nil
-	})
+	d.waitForConnectionLimits(connectionLimit, d.cluster.GetNodeIDs()...)
 	d.compareStateHashes()
 }
 
