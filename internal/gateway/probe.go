@@ -4,11 +4,26 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
+
+// probePaddingSize exceeds a jumbo frame, so a path that drops large packets blocks a probe as it blocks a pack.
+const probePaddingSize = 10 << 10
 
 // SubmitProbe sends a batch without events or effect along the whole path of a write: the queue, the
 // primary, a majority of the disks and the executor. Its results are those of Submit.
 func (g *Gateway) SubmitProbe(now time.Duration, complete func(multibatch.Reply, error)) error {
 	g.now = now
+	if g.primaryIndex != noPrimary {
+		g.sendPadding(g.replicas[g.primaryIndex].link)
+	}
 	return g.enqueueSubmission(multibatch.Batch{Kind: multibatch.KindCloseSession}, complete) // No session has ID 0.
+}
+
+// sendPadding uses a keep-alive frame, whose payload a replica ignores.
+func (g *Gateway) sendPadding(link ReplicaLink) {
+	g.frame = wire.AppendLinkFrameHeader(g.frame[:0], wire.LinkFrameKeepAlive, probePaddingSize)
+	g.frame = append(g.frame, make([]byte, probePaddingSize)...)
+	link.Write(g.frame)
+	link.Flush()
 }

@@ -12,9 +12,11 @@ const directRetryFactor = 3
 
 // forwardingState is zero while the gateway sends its packs straight to the primary.
 type forwardingState struct {
-	// isActive says that Gateway.primaryIndex is a backup, which forwards packs and results.
+	// isActive says that Gateway.primaryIndex is a backup, which forwards packs and results. It stays set
+	// when that backup withdraws its offer, and the gateway then accepts the next offer without a delay.
 	isActive bool
-	// directRetryTime is the earliest return to the primary of the same view.
+	view     uint64
+	// directRetryTime is the earliest return to the primary of view.
 	directRetryTime time.Duration
 	// startTime is when the gateway selected the backup.
 	startTime time.Duration
@@ -32,23 +34,34 @@ func (g *Gateway) selectRoute(replicaIndex int, status wire.GatewayStatus) {
 			g.setRoute(replicaIndex, forwardingState{})
 		}
 	case isCurrent && g.forwarding.isActive && status.CanForward:
-		if status.View != g.replicas[replicaIndex].status.View {
-			g.setRoute(replicaIndex, forwardingState{isActive: true, startTime: g.forwarding.startTime})
+		if status.View != g.forwarding.view {
+			g.setRoute(replicaIndex, forwardingState{isActive: true, view: status.View, startTime: g.forwarding.startTime})
 		}
 	case isCurrent:
 		g.primaryIndex = noPrimary
-	case status.CanForward && g.isDelivering(replicaIndex) && g.hasRouteFailed():
-		forwarding := forwardingState{isActive: true, startTime: g.now}
-		if g.primaryIndex != noPrimary && g.now-g.replicas[g.primaryIndex].heardTime < g.options.ReplicaSilenceTimeout {
-			forwarding.directRetryTime = g.now + directRetryFactor*g.options.LinkTimeout
-		}
-		g.setRoute(replicaIndex, forwarding)
+	case status.CanForward && g.isDelivering(replicaIndex) && (g.isAwaitingForwarder() || g.hasRouteFailed()):
+		g.startForwarding(replicaIndex, status.View)
 	}
+}
+
+func (g *Gateway) isAwaitingForwarder() bool {
+	return g.forwarding.isActive && g.primaryIndex == noPrimary
+}
+
+func (g *Gateway) startForwarding(replicaIndex int, view uint64) {
+	forwarding := forwardingState{isActive: true, view: view, startTime: g.now}
+	switch {
+	case g.forwarding.isActive && g.forwarding.view == view:
+		forwarding.directRetryTime = g.forwarding.directRetryTime
+	case g.primaryIndex != noPrimary && g.now-g.replicas[g.primaryIndex].heardTime < g.options.ReplicaSilenceTimeout:
+		forwarding.directRetryTime = g.now + directRetryFactor*g.options.LinkTimeout
+	}
+	g.setRoute(replicaIndex, forwarding)
 }
 
 func (g *Gateway) shouldFollowPrimary(replicaIndex int, view uint64) bool {
 	if g.primaryIndex == noPrimary {
-		return true
+		return view != g.forwarding.view || g.now >= g.forwarding.directRetryTime || g.hasRouteFailed()
 	}
 	currentView := g.replicas[g.primaryIndex].status.View
 	if view != currentView || !g.forwarding.isActive {

@@ -8,8 +8,8 @@ import (
 )
 
 // A gateway that does not reach the primary sends its packs to another replica. They travel from peer to
-// peer toward the primary, and their results return along the same path. The primary keeps its role, so a
-// gateway with a fault of its own disturbs no other.
+// peer toward the primary, and their results return along the same path. The primary keeps its role unless a
+// majority of the replicas cannot deliver them either, so a gateway with a fault of its own disturbs no other.
 
 const (
 	// maxRouteCount bounds the gateways for which a replica forwards.
@@ -19,11 +19,20 @@ const (
 )
 
 type forwardingState struct {
-	// primaryPathLength is wire.ReplicaState.PrimaryPathLength. nextPeer is on that path if it exceeds 1.
-	primaryPathLength uint8
-	nextPeer          int
+	path  primaryPath
+	links [wire.MaxReplicaCount]forwardingLink
+	// linkView is the view at the last call of checkForwardingLinks.
+	linkView uint64
 	// routes has an entry for each gateway whose last pack came from a peer.
 	routes map[uint64]gatewayRoute
+}
+
+// primaryPath leads from a backup to the primary of view. It is zero if there is none.
+type primaryPath struct {
+	view uint64
+	// length is wire.ReplicaState.PrimaryPathLength.
+	length   uint8
+	nextPeer int
 }
 
 type gatewayRoute struct {
@@ -31,33 +40,55 @@ type gatewayRoute struct {
 	lastPackTick int
 }
 
-func (f *forwardingState) canForward() bool { return f.primaryPathLength > 1 }
+func (r *Replica) getPrimaryPathLength() uint8 {
+	switch {
+	case r.protocol.IsServing():
+		return 1
+	case r.forwarding.path.view == r.protocol.GetView():
+		return r.forwarding.path.length
+	default:
+		return 0
+	}
+}
 
-// updateForwarding runs at each tick, and selects the shortest path over links that work in both directions.
+func (r *Replica) canForward() bool { return r.getPrimaryPathLength() > 1 }
+
+// updateForwarding runs at each tick.
 func (r *Replica) updateForwarding() {
 	f := &r.forwarding
 	if r.tick%routeTicks == 0 {
 		maps.DeleteFunc(f.routes, func(_ uint64, route gatewayRoute) bool { return r.tick-route.lastPackTick > routeTicks })
 	}
-	f.primaryPathLength = 0
-	if r.protocol.IsServing() {
-		f.primaryPathLength = 1
-		return
+	r.checkForwardingLinks()
+	r.protocol.SetPrimaryLinkFailed(r.hasForwardingLinkFailed(r.protocol.GetPrimaryIndex()))
+	path := r.findPrimaryPath()
+	if r.canForward() && path != f.path {
+		// Packs may be lost on the old path. A tick without a path makes the gateways resend them.
+		path = primaryPath{}
+	}
+	f.path = path
+}
+
+// findPrimaryPath returns the shortest path over links that work in both directions.
+func (r *Replica) findPrimaryPath() (path primaryPath) {
+	if r.protocol.GetPrimaryIndex() == r.Index {
+		return primaryPath{}
 	}
 	for index := range r.ReplicaCount {
-		state, isLive := r.protocol.GetPeerState(index)
-		isUsable := isLive && state.HeardMask&(1<<r.Index) != 0 && state.View == r.protocol.GetView() &&
+		state, _ := r.protocol.GetPeerState(index)
+		isUsable := r.isPeerReachable(index) && !r.hasForwardingLinkFailed(index) && state.View == r.protocol.GetView() &&
 			state.PrimaryPathLength != 0 && int(state.PrimaryPathLength) < r.ReplicaCount
-		if isUsable && (f.primaryPathLength == 0 || state.PrimaryPathLength+1 < f.primaryPathLength) {
-			f.primaryPathLength, f.nextPeer = state.PrimaryPathLength+1, index
+		if isUsable && (path.length == 0 || state.PrimaryPathLength+1 < path.length) {
+			path = primaryPath{view: state.View, length: state.PrimaryPathLength + 1, nextPeer: index}
 		}
 	}
+	return path
 }
 
 // forwardPack drops pack if there is no path. The gateway resends it.
 func (r *Replica) forwardPack(pack []byte, hopCount uint64) {
-	if r.forwarding.canForward() {
-		r.sendForwarded(r.forwarding.nextPeer, wire.PeerForwardedPack, 0, pack, hopCount)
+	if r.canForward() {
+		r.sendForwarded(r.forwarding.path.nextPeer, wire.PeerForwardedPack, 0, pack, hopCount)
 	}
 }
 
@@ -70,7 +101,17 @@ func (r *Replica) sendForwarded(
 	}
 	message := r.protocol.NewMessage(messageType)
 	message.First, message.Last, message.Body = gateway, hopCount+1, bytes.Clone(body)
+	r.forwarding.links[peer].outbound.sentSequence = message.Sequence
 	r.environment.SendToPeer(peer, message)
+}
+
+func (r *Replica) handleForwardedMessage(message *wire.PeerMessage) {
+	r.forwarding.links[message.Sender].inbound.recordArrival(message.Sequence)
+	if message.Type == wire.PeerForwardedPack {
+		r.handleForwardedPack(message)
+	} else {
+		r.sendResult(message.First, message.Body, message.Last)
+	}
 }
 
 func (r *Replica) handleForwardedPack(message *wire.PeerMessage) {

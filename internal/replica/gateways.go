@@ -47,7 +47,7 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		View:        r.protocol.GetView(),
 		WindowBytes: uint32(max(r.Limits.WindowBytes/max(len(r.gateways.ids), 1), r.Limits.MinWindowBytes)),
 		IsPrimary:   r.protocol.IsServing(),
-		CanForward:  r.forwarding.canForward(),
+		CanForward:  r.canForward(),
 		FanOut:      r.Limits.FanOut,
 		LaggingMask: r.laggingMask,
 		HistoryID:   r.protocol.GetHistoryID(),
@@ -55,9 +55,10 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 	}
 }
 
-// announceRole tells the gateways at once that the replica has become or ceased to be the primary.
+// announceRole tells the gateways at once that the view has changed, or whether the replica accepts their packs.
 func (r *Replica) announceRole() {
-	if told := r.gateways.status; told.IsPrimary != r.protocol.IsServing() || told.View != r.protocol.GetView() {
+	sent := &r.gateways.status
+	if sent.View != r.protocol.GetView() || sent.IsPrimary != r.protocol.IsServing() || sent.CanForward != r.canForward() {
 		r.broadcastGatewayStatus()
 	}
 }

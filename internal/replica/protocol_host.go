@@ -107,9 +107,12 @@ func (r *Replica) submitPeerRead(done, read func()) {
 type protocolHost struct{ *Replica }
 
 func (h protocolHost) Send(index int, message *wire.PeerMessage) {
-	if message.Type == wire.PeerPrepare {
+	switch message.Type {
+	case wire.PeerPrepare:
 		h.sendPrepare(index, message)
-	} else {
+	case wire.PeerHeartbeat:
+		h.environment.SendToPeer(index, h.forwarding.links[index].addDeliveryProgress(message))
+	default:
 		h.environment.SendToPeer(index, message)
 	}
 }
@@ -119,7 +122,7 @@ func (h protocolHost) GetTime() (time.Duration, int64) { return h.environment.Ge
 func (h protocolHost) DescribeState(state *wire.ReplicaState) {
 	state.OldestOp, _ = h.GetCommittedRange()
 	state.ExecutedOffset = h.getExecutedOffset()
-	state.PrimaryPathLength = h.forwarding.primaryPathLength
+	state.PrimaryPathLength = h.getPrimaryPathLength()
 	if len(h.checkpoints.damagedChunkIDs) == 0 {
 		state.Checkpoint = h.checkpoints.latest
 	}

@@ -86,10 +86,10 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 		r.handleRequestChunks(message)
 	case wire.PeerChunks:
 		r.handleChunks(message)
-	case wire.PeerForwardedPack:
-		r.handleForwardedPack(message)
-	case wire.PeerForwardedResult:
-		r.sendResult(message.First, message.Body, message.Last)
+	case wire.PeerForwardedPack, wire.PeerForwardedResult:
+		r.handleForwardedMessage(message)
+	case wire.PeerHeartbeat:
+		r.handleDeliveryProgress(message)
 	default:
 	}
 	r.assembleOutlines()

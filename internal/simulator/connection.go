@@ -78,7 +78,9 @@ func (e *endpoint) sendSegment(data []byte) {
 
 func (e *endpoint) deliverSegment() {
 	s := e.owner.simulation
-	if s.network.isBlocked[e.owner.node][e.peer.owner.node] && !e.peer.isClosed {
+	isBlocked := s.network.isBlocked[e.owner.node][e.peer.owner.node] ||
+		s.network.isPacketTooLarge(e.owner, e.peer.owner, len(e.segments[0]))
+	if isBlocked && !e.peer.isClosed {
 		s.schedule(retransmitInterval, e.deliverSegment)
 		return
 	}

@@ -61,6 +61,7 @@ var allFaults = []fault{
 	{"gateway", 0, (*simulation).injectGatewayFault},
 	{"slow gateway", 0, (*simulation).slowDownGateway},
 	{"block gateway links", 0, (*simulation).blockRandomGatewayLinks},
+	{"drop large packets", 0, (*simulation).dropRandomLargePackets},
 	{"wrong clock", 0, (*simulation).setWrongClock},
 	{stepAllClocksName, 0, (*simulation).stepAllClocks},
 	{"correct time", 0, (*simulation).correctTime},

@@ -1,8 +1,13 @@
 package simulator
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 // expectProgressWithoutViewChange bounds the stall in simulated time.
@@ -77,4 +82,84 @@ func TestGatewayThatReachesNoPrimaryCausesNoViewChange(t *testing.T) {
 			s.expectProgressWithoutViewChange(view)
 		})
 	}
+}
+
+// expectLargeRequestsWithin submits a request per client whose pack and result exceed maxSmallPacketSize.
+func (s *simulation) expectLargeRequestsWithin(timeout time.Duration) {
+	for _, client := range s.clients {
+		var events []reservation.Event
+		for len(events) < multibatch.MaxEventCount {
+			events = append(events, s.generator.GenerateRequest()[0])
+		}
+		client.submit(events, 0)
+	}
+	s.runFor(timeout)
+	if slices.ContainsFunc(s.clients, func(client *clientNode) bool { return client.session.GetPendingCount() > 0 }) {
+		failf("a large request has no result after %v", timeout)
+	}
+}
+
+func TestPrimaryThatLosesLargePacketsIsReplaced(t *testing.T) {
+	for _, replicaCount := range []int{3, 6} {
+		for directions := 1; directions <= 3; directions++ {
+			for _, isFanOut := range []bool{false, true} {
+				name := fmt.Sprintf("%d replicas, directions %02b, fan-out %t", replicaCount, directions, isFanOut)
+				t.Run(name, func(t *testing.T) {
+					p := newScriptedParameters(replicaCount, 10)
+					p.replica.FanOut = isFanOut
+					runScript(t, p, func(s *simulation) {
+						s.dropLargePacketsOfReplica(s.findPrimary(), directions)
+						s.expectLargeRequestsWithin(4 * time.Second)
+						view := s.findPrimary().role.View
+						for range 30 {
+							s.expectLargeRequestsWithin(500 * time.Millisecond)
+						}
+						s.expectProgressWithoutViewChange(view)
+					})
+				})
+			}
+		}
+	}
+}
+
+// The gateways reach one backup, whose own path to the primary drops large packets.
+func TestPacksAvoidAPeerLinkThatLosesLargePackets(t *testing.T) {
+	for directions := 1; directions <= 3; directions++ {
+		runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
+			primary := s.findPrimary()
+			view := primary.role.View
+			s.blockGatewayLinks(primary, s.gateways, 3)
+			s.blockGatewayLinks(s.getBackup(primary, 2), s.gateways, 3)
+			s.dropLargePackets(&primary.process, &s.getBackup(primary, 1).process, directions)
+			for range 10 {
+				s.expectLargeRequestsWithin(2 * time.Second)
+			}
+			s.expectProgressWithoutViewChange(view)
+		})
+	}
+}
+
+func TestGatewayThatLosesLargePacketsCausesNoViewChange(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
+		view := s.findPrimary().role.View
+		for _, node := range s.replicas {
+			s.dropLargePackets(&node.process, &s.gateways[0].process, 3)
+		}
+		s.expectLargeRequestsWithin(20 * time.Second)
+		s.expectProgressWithoutViewChange(view)
+	})
+}
+
+func TestViewChangeDoesNotStallAForwardingGateway(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
+		primary := s.findPrimary()
+		s.blockGatewayLinks(primary, s.gateways, 3)
+		s.blockGatewayLinks(s.getBackup(primary, 1), s.gateways, 3)
+		s.expectProgressWithoutViewChange(primary.role.View)
+		s.handOver(nil)
+		s.expectLargeRequestsWithin(100 * time.Millisecond)
+		if actual := s.findPrimary(); actual != s.getBackup(primary, 1) {
+			failf("%s is the primary, expected the replica that the gateways do not reach", actual.name)
+		}
+	})
 }

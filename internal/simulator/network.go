@@ -32,12 +32,15 @@ type network struct {
 	isBlocked [][]bool
 	// filters holds nil in place of those that have ended.
 	filters []messageFilter
+	// bulkResetTimes has an entry for each path that drops large packets: the time until which its bulk link is blocked.
+	bulkResetTimes map[path]time.Duration
 }
 
 func (n *network) unblockAll() {
 	for _, row := range n.isBlocked {
 		clear(row)
 	}
+	n.bulkResetTimes = nil
 }
 
 // sendDatagram calls deliver any number of times, after independent delays of at least minDelay.
@@ -75,6 +78,10 @@ func (s *simulation) sendPeerMessage(sender, receiver *replicaNode, message *wir
 	s.addToTraceHash(xxh3.Hash(s.scratch))
 	for payload := range message.GetPayloads {
 		s.scratch = append(s.scratch, payload...)
+	}
+	isDelivered := s.sendOnPeerLink(&sender.process, &receiver.process, message.Type, len(s.scratch))
+	if !isDelivered {
+		return
 	}
 	data := append([]byte(nil), s.scratch...)
 	handle := func() { receiver.handlePeerFrame(data) }

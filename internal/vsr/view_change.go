@@ -21,7 +21,9 @@ type viewChangeState struct {
 	isVoting bool
 	// hasAbdicated stays set until the view changes.
 	hasAbdicated bool
-	startTick    int
+	// hasPrimaryLinkFailed is the last argument of SetPrimaryLinkFailed in this view.
+	hasPrimaryLinkFailed bool
+	startTick            int
 	// timeoutCount counts the view changes that timed out since the last normal status.
 	timeoutCount int
 }
@@ -35,6 +37,10 @@ func (r *Replica) Abdicate() {
 
 // HasAbdicated reports whether Abdicate has taken effect in the current view.
 func (r *Replica) HasAbdicated() bool { return r.viewChange.hasAbdicated }
+
+// SetPrimaryLinkFailed makes a backup vote against a primary that answers heartbeats, but with which it cannot
+// exchange packs.
+func (r *Replica) SetPrimaryLinkFailed(hasFailed bool) { r.viewChange.hasPrimaryLinkFailed = hasFailed }
 
 // enterView moves to a view that a majority has voted for.
 func (r *Replica) enterView(view uint64) {
@@ -109,7 +115,7 @@ func (r *Replica) hasViewFailed() bool {
 	}
 	primary := &r.peers[r.GetPrimaryIndex()]
 	return r.hasFailed(primary) || r.isUnresponsive(primary) || primary.state.Status == wire.StatusRecovering ||
-		primary.state.View == r.view && primary.state.HasFlag(wire.StateViewFailed)
+		primary.state.View == r.view && primary.state.HasFlag(wire.StateViewFailed) || r.viewChange.hasPrimaryLinkFailed
 }
 
 // mustAbdicate reports whether this replica, the primary of the view, cannot or should not lead it.

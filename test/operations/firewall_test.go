@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"path/filepath"
@@ -19,10 +20,20 @@ type firewall struct {
 	address     string
 	idleTimeout time.Duration
 	isBlocked   atomic.Bool
+	// dropsLargePackets ends each flow at its first TLS record above maxSmallPacketSize.
+	dropsLargePackets atomic.Bool
 
 	mutex sync.Mutex
 	// flows holds the connections that the dialer has not closed.
 	flows []*flow
+}
+
+const maxSmallPacketSize = 4000
+
+// startsWithLargeRecord ignores small records that one read has combined.
+func startsWithLargeRecord(data []byte) bool {
+	const lengthOffset = 3
+	return len(data) > maxSmallPacketSize && binary.BigEndian.Uint16(data[lengthOffset:]) > maxSmallPacketSize
 }
 
 type flow struct {
@@ -95,7 +106,8 @@ func (f *firewall) copyPackets(current *flow, source, destination net.Conn) {
 	for {
 		size, readErr := source.Read(buffer)
 		now := time.Now().UnixNano()
-		if time.Duration(now-current.lastPacketTime.Swap(now)) > f.idleTimeout || f.isBlocked.Load() {
+		isDropped := f.isBlocked.Load() || f.dropsLargePackets.Load() && startsWithLargeRecord(buffer[:size])
+		if time.Duration(now-current.lastPacketTime.Swap(now)) > f.idleTimeout || isDropped {
 			current.isForgotten.Store(true)
 		}
 		if !current.isForgotten.Load() {

@@ -10,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/admin"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 func (d *deployment) startAllNodes() {
@@ -109,6 +112,35 @@ func TestGatewayServesWhileItIsCutFromEachSuccessivePrimary(t *testing.T) {
 		}
 		d.holdSeat(cutCount, "--addresses", d.cluster.Gateways[0].ClientAddress, "--credential", d.getCredentialPath("sales"))
 		d.runCommand(0, "transfer-primary")
+	}
+}
+
+func TestPrimaryThatLosesLargePacketsIsReportedAndReplaced(t *testing.T) {
+	t.Parallel()
+	d := initializeCluster(t, 3, 1)
+	firewalls := d.installFirewalls(time.Hour)
+	d.startAllNodes()
+	d.createSeats()
+	session, primary := d.connectClient("sales"), d.waitForPrimary()[0]
+	firewalls[config.NewGatewayID(0)][primary.Index].dropsLargePackets.Store(true)
+	if status := d.getStatus(); status.Health == admin.HealthOK && *status.Primary == primary {
+		t.Errorf("the cluster is %s, although large packs of the gateway do not reach %s", status.Health, primary)
+	}
+	for _, nodeFirewalls := range firewalls {
+		nodeFirewalls[primary.Index].dropsLargePackets.Store(true)
+	}
+	var calls []*client.Call
+	for range 32 {
+		var events []reservation.Event
+		for range client.MaxEventCount {
+			seats := reservation.Seats{Show: 1, Quantity: 1}
+			events = append(events, reservation.NewHold(seats, reservation.NewID(), reservation.NewID(), 60))
+		}
+		calls = append(calls, session.SubmitAsync(t.Context(), events...))
+	}
+	for _, call := range calls {
+		_, err := call.Wait()
+		require.NoError(t, err)
 	}
 }
 
