@@ -15,15 +15,15 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// The writes wait in the primary's socket: as packs from a gateway, and as HTTP requests.
-func TestWritesThatWaitedForPausedReplicasDoNotApply(t *testing.T) {
+// The writes wait in sockets: as packs of gateway 0 at the primary, and as HTTP requests at gateway 1.
+func TestWritesThatWaitedForPausedNodesDoNotApply(t *testing.T) {
 	t.Parallel()
-	d := deployCluster(t, 3, 1)
+	d := deployCluster(t, 3, 2)
 	session := d.connectClient("admin")
 	_, err := session.ApplyAll(t.Context(), reservation.NewCreateShow(1, 0), reservation.NewCreateSection(1, 0, 10),
 		reservation.NewCreateSection(1, 1, 10))
 	require.NoError(t, err)
-	addresses := []string{d.cluster.Gateways[0].HTTPAddress, d.cluster.Replicas[d.waitForPrimary()[0].Index].HTTPAddress}
+	addresses := []string{d.cluster.Gateways[0].HTTPAddress, d.cluster.Gateways[1].HTTPAddress}
 
 	var delayedWrites []func() error
 	for _, address := range addresses {
@@ -43,22 +43,24 @@ func TestWritesThatWaitedForPausedReplicasDoNotApply(t *testing.T) {
 			})
 		}
 	}
-	signalReplicas := func(signal syscall.Signal) {
-		for index := range d.cluster.Replicas {
-			require.NoError(t, d.machines[config.NewReplicaID(index)].process.Process.Signal(signal))
-		}
-	}
-	signalReplicas(syscall.SIGSTOP)
-	for index := range d.cluster.Replicas {
-		_, err := syscall.Wait4(d.machines[config.NewReplicaID(index)].process.Process.Pid, nil, syscall.WUNTRACED, nil)
+	pausedIDs := append([]config.NodeID{config.NewGatewayID(1)}, d.waitForPrimary()...)
+	for _, id := range pausedIDs {
+		process := d.machines[id].process.Process
+		require.NoError(t, process.Signal(syscall.SIGSTOP))
+		_, err := syscall.Wait4(process.Pid, nil, syscall.WUNTRACED, nil)
 		require.NoError(t, err)
+		if id.Kind == config.KindGateway {
+			time.Sleep(200 * time.Millisecond) // The gateway resumes with heartbeats of the primary in its socket.
+		}
 	}
 	var group errgroup.Group
 	for _, write := range delayedWrites {
 		group.Go(write)
 	}
 	time.Sleep(multibatch.MaxWriteAge + time.Second)
-	signalReplicas(syscall.SIGCONT)
+	for _, id := range pausedIDs {
+		require.NoError(t, d.machines[id].process.Process.Signal(syscall.SIGCONT))
+	}
 	if err := group.Wait(); err != nil {
 		t.Error(err)
 	}
