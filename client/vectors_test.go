@@ -154,7 +154,11 @@ func newExampleRequests() [][]reservation.Event {
 		{hold},
 		{hold, reservation.NewHold(getSeats(22, 1), gift, gift, 0), reservation.NewExtend(getSeats(21, 3), order, 900)},
 		reservation.LinkEvents([]reservation.Event{reservation.NewConfirm(getSeats(21, 2), order), reservation.NewRelease(getSeats(23, 1), order)}),
-		{reservation.NewTransfer(getSeats(21, 1), order, gift, gift), reservation.NewRefund(getSeats(21, 1), gift), reservation.NewHoldBestAvailable(show, stalls, 2, order, customer, 60)},
+		{
+			reservation.NewTransfer(getSeats(21, 1), order, gift, gift),
+			reservation.NewRefund(getSeats(21, 1), gift).WithOperationID(order),
+			reservation.NewHoldBestAvailable(show, stalls, 2, order, customer, 60),
+		},
 		{
 			reservation.NewLookup(show, stalls, 22), reservation.NewLookupField(show, stalls, 22, reservation.SeatFieldUserDataHigh),
 			reservation.NewLookupReservation(order, 1), reservation.NewLookupAvailability(show, stalls),

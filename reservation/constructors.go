@@ -18,7 +18,7 @@ func newSeatsEvent(operation Operation, seats Seats, reservationID ID) Event {
 
 // NewHold holds seats for timeoutSeconds (0 selects DefaultTimeoutSeconds, or the show's hold
 // limit if that is shorter). If the reservation already has the seats from a hold with the same
-// customer, quantity and user data, the status is StatusRepeated and nothing changes.
+// customer, quantity and user data, and at least this timeout, the status is StatusRepeated and nothing changes.
 func NewHold(seats Seats, reservationID, customerID ID, timeoutSeconds uint32) Event {
 	event := newSeatsEvent(OperationHold, seats, reservationID)
 	event.CustomerID = customerID

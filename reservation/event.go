@@ -29,8 +29,18 @@ type Event struct {
 	UserData [32]byte
 	// TargetReservationID is the recipient's reservation in a transfer. Offset 88.
 	TargetReservationID ID
-	// Reserved must be zero. Offset 104.
-	Reserved [24]byte
+	// OperationID optionally identifies a confirmation, a refund or a transfer. A reservation applies each
+	// of these operations once per ID, in one event or one linked chain; later ones get
+	// StatusAlreadyApplied. In the other operations it must be zero. Offset 104.
+	OperationID ID
+	// Reserved must be zero. Offset 120.
+	Reserved [8]byte
+}
+
+// WithOperationID returns the event with its OperationID set to id.
+func (event Event) WithOperationID(id ID) Event {
+	event.OperationID = id
+	return event
 }
 
 // Flags modify an event.
@@ -122,6 +132,11 @@ func (operation Operation) IsReadOnly() bool {
 
 // IsPrivileged reports whether the operation needs the administrator role.
 func (operation Operation) IsPrivileged() bool { return operation >= firstPrivilegedOperation }
+
+// TakesOperationID reports whether Event.OperationID may be set.
+func (operation Operation) TakesOperationID() bool {
+	return operation == OperationConfirm || operation == OperationRefund || operation == OperationTransfer
+}
 
 // IsValid reports whether the operation is defined.
 func (operation Operation) IsValid() bool { return operationNames[operation] != "" }

@@ -131,6 +131,9 @@ var statusNames = nameTable{
 	StatusShowInUse:              "show_in_use",
 	StatusStateFull:              "state_full",
 	StatusReservationEnded:       "reservation_ended",
+	StatusAlreadyApplied:         "already_applied",
+	StatusOperationIDRequired:    "operation_id_required",
+	StatusOperationIDConflict:    "operation_id_conflict",
 }
 
 // String returns the snake_case name of the status, or its number if it is undefined.

@@ -13,11 +13,12 @@ func TestFieldsHaveTheirDocumentedOffsets(t *testing.T) {
 	actual := [...]uintptr{
 		unsafe.Offsetof(e.Flags), unsafe.Offsetof(e.Quantity), unsafe.Offsetof(e.Seat), unsafe.Offsetof(e.Show), unsafe.Offsetof(e.Section),
 		unsafe.Offsetof(e.TimeoutSeconds), unsafe.Offsetof(e.Value), unsafe.Offsetof(e.ReservationID), unsafe.Offsetof(e.CustomerID),
-		unsafe.Offsetof(e.UserData), unsafe.Offsetof(e.TargetReservationID), unsafe.Offsetof(e.Reserved),
+		unsafe.Offsetof(e.UserData), unsafe.Offsetof(e.TargetReservationID), unsafe.Offsetof(e.OperationID),
+		unsafe.Offsetof(e.Reserved),
 		unsafe.Offsetof(r.State), unsafe.Offsetof(r.Quantity), unsafe.Offsetof(r.Seat), unsafe.Offsetof(r.Sequence),
 		unsafe.Offsetof(r.ExpiresAt), unsafe.Offsetof(r.ReservationID),
 	}
-	if expected := [...]uintptr{1, 2, 4, 8, 12, 16, 20, 24, 40, 56, 88, 104, 1, 2, 4, 8, 12, 16}; actual != expected {
+	if expected := [...]uintptr{1, 2, 4, 8, 12, 16, 20, 24, 40, 56, 88, 104, 120, 1, 2, 4, 8, 12, 16}; actual != expected {
 		t.Fatalf("offsets = %v, expected %v", actual, expected)
 	}
 }

@@ -65,6 +65,9 @@ const (
 	StatusShowInUse
 	StatusStateFull
 	StatusReservationEnded
+	StatusAlreadyApplied
+	StatusOperationIDRequired
+	StatusOperationIDConflict
 )
 
 // IsSuccess reports whether the event's effect is in place: StatusOK or StatusRepeated.
@@ -83,7 +86,7 @@ var statusDescriptions = [256]string{
 	StatusRepeated:               "the event's effect was already in place, and nothing changed",
 	StatusInvalidOperation:       "the operation is not defined",
 	StatusInvalidFlags:           "an undefined flag is set",
-	StatusInvalidReservedBytes:   "a reserved byte is not zero",
+	StatusInvalidReservedBytes:   "a reserved byte is not zero, or the operation takes no operation ID",
 	StatusInvalidQuantity:        "the quantity is not between 1 and 64",
 	StatusInvalidReservationID:   "a reservation ID is zero, or a transfer's target equals its source",
 	StatusInvalidTimeout:         "the timeout exceeds the show's hold limit",
@@ -124,4 +127,7 @@ var statusDescriptions = [256]string{
 	StatusShowInUse:              "held or sold seats prevent a first customer limit, or a deletion without force",
 	StatusStateFull:              "a table of the cluster has reached its limit",
 	StatusReservationEnded:       "a refund or a transfer has taken these seats, or all seats, from the reservation",
+	StatusAlreadyApplied:         "an earlier request has applied this event with its operation ID, and nothing changed",
+	StatusOperationIDRequired:    "the reservation has done this with these seats before; to do it again, set an operation ID",
+	StatusOperationIDConflict:    "the reservation has used the operation ID with other arguments",
 }

@@ -77,6 +77,9 @@ the command addresses the whole reservation; the seat flags select a part.`,
 	if operation != reservation.OperationTransfer {
 		addTextFlag(command, &flags.event.CustomerID, "customer", "fail unless the reservation belongs to this customer `ID`")
 	}
+	if operation.TakesOperationID() {
+		addTextFlag(command, &flags.event.OperationID, "operation-id", "`ID` under which the reservation applies this once")
+	}
 	var isExpiredOnly bool
 	if operation == reservation.OperationRelease {
 		command.Flags().BoolVar(&isExpiredOnly, "expired", false,

@@ -64,6 +64,11 @@ func TestUserCommandsRunASale(t *testing.T) {
 	s.expect(0, "transfer ORDER --to-reservation GIFT --to-customer GIFT")
 	s.expect(exitCodeRejected, "lookup ORDER", "reservation_not_found")
 	s.expect(0, "lookup --reservation GIFT", "Stalls B 3 22 sold")
+	s.expect(0, "transfer --reservation GIFT --to-reservation "+strings.Repeat("8", 32)+" --to-customer GIFT")
+	giveBack := "transfer --reservation " + strings.Repeat("8", 32) + " --to-reservation GIFT --to-customer GIFT" +
+		" --operation-id GIFT"
+	s.expect(0, giveBack)
+	s.expect(exitCodeRejected, giveBack+" --show 1 --section Stalls --row B --seat 3 --quantity 2", "already_applied")
 	s.expect(0, "refund --reservation GIFT", "B-3 to B-4 free")
 }
 

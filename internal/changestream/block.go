@@ -29,7 +29,7 @@ const (
 	checksumSize  = 8
 	flagLast      = 1
 	flagSnapshot  = 2
-	// A change is stored as its event, whose reserved bytes hold the other fields.
+	// A change is stored as its event, whose OperationID holds the other fields.
 	stateOffset     = 0
 	expiresAtOffset = 4
 )
@@ -71,8 +71,8 @@ func (e *Encoder) AppendChange(output []byte, event *reservation.Event, state re
 	record := &e.records[e.header.ChangeCount]
 	e.header.ChangeCount++
 	*record = *event
-	record.Reserved[stateOffset] = byte(state)
-	binary.LittleEndian.PutUint32(record.Reserved[expiresAtOffset:], expiresAt)
+	record.OperationID[stateOffset] = byte(state)
+	binary.LittleEndian.PutUint32(record.OperationID[expiresAtOffset:], expiresAt)
 	return output
 }
 
@@ -167,6 +167,6 @@ func (d *Decoder) Decode(data []byte) (Header, error) {
 func (d *Decoder) GetChange(index int, event *reservation.Event) (state reservation.SeatState, expiresAt uint32) {
 	record := &d.records[:d.count][index]
 	*event = *record
-	clear(event.Reserved[:])
-	return reservation.SeatState(record.Reserved[stateOffset]), binary.LittleEndian.Uint32(record.Reserved[expiresAtOffset:])
+	clear(event.OperationID[:])
+	return reservation.SeatState(record.OperationID[stateOffset]), binary.LittleEndian.Uint32(record.OperationID[expiresAtOffset:])
 }

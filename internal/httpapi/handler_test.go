@@ -93,6 +93,16 @@ func TestSaleWithLabels(t *testing.T) {
 	c.expect(200, "GET /v1/shows/1/sections/Lawn", "", "", `"held":4`, `"is_pool":true`)
 }
 
+func TestOperationIDAppliesOnce(t *testing.T) {
+	c := newCaller(t, fakecluster.New(t))
+	body := strings.Replace(seatsBody, "{", `{"operation_id":"`+nextOrderID+`",`, 1)
+	c.expect(200, holdPath, "1", seatsBody)
+	c.expect(200, "POST /v1/operations/confirm", "2", body)
+	c.expect(200, "POST /v1/operations/refund", "3", body)
+	c.expect(409, "POST /v1/operations/refund", "4", body, "already_applied")
+	c.expect(400, holdPath, "5", body, "hold does not take operation_id")
+}
+
 func TestRequestHasOneResultPerEvent(t *testing.T) {
 	c := newCaller(t, fakecluster.New(t))
 	c.expect(200, "POST /v1/requests", "1", `{"events":[

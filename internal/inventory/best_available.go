@@ -31,7 +31,7 @@ func (m *Machine) holdBestAvailable(event *reservation.Event, result *reservatio
 	if !isFound {
 		return reservation.StatusNoAdjacentSeats
 	}
-	return m.createHolds(event, result, s, firstSeat, uint16(event.Seat+1))
+	return m.createHolds(event, result, s, m.avoidLostSeats(event, s, firstSeat), uint16(event.Seat+1))
 }
 
 // prepareSearches does the work that is linear in a section's size for the best available events of

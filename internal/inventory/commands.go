@@ -70,7 +70,8 @@ func (*Machine) Compile(commands, eventBytes []byte) []byte {
 
 func canStartRun(event *reservation.Event) bool {
 	const runOperations = 1<<reservation.OperationHold | 1<<reservation.OperationRelease | 1<<reservation.OperationLookup
-	return uint64(runOperations)>>event.Operation&1 != 0 && event.Flags == 0 && event.Quantity == 1 && !hasReservedBytes(event)
+	return uint64(runOperations)>>event.Operation&1 != 0 && event.Flags == 0 && event.Quantity == 1 &&
+		!hasExtendedFields(event)
 }
 
 // countRun returns the length of the run that the first event of eventBytes starts.

@@ -152,7 +152,10 @@ func (h *harness) verifyNoLeak() {
 	h.applyChanges()
 	for key := range h.seats {
 		seats := reservation.Seats{Show: key.show, Section: key.section, Seat: key.seat, Quantity: 1}
-		h.executeRequest([]reservation.Event{reservation.NewRefund(seats, key.reservationID)}, false)
+		refund := reservation.NewRefund(seats, key.reservationID)
+		if h.executeRequest([]reservation.Event{refund}, false)[0].Status == reservation.StatusOperationIDRequired {
+			h.executeRequest([]reservation.Event{refund.WithOperationID(computeDigest(fmt.Append(nil, key)))}, false)
+		}
 	}
 	h.advanceTime(2 * reservation.MaxTimeoutSeconds * time.Second)
 	for h.machine.GetNextDeadline() != 0 {

@@ -5,6 +5,10 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
+func isHold(operation reservation.Operation) bool {
+	return operation == reservation.OperationHold || operation == reservation.OperationHoldBestAvailable
+}
+
 func (m *Machine) computeExpiry(event *reservation.Event, holdLimitSeconds uint32) uint32 {
 	if event.TimeoutSeconds == 0 {
 		return m.nowCeiling + min(reservation.DefaultTimeoutSeconds, holdLimitSeconds)
@@ -86,7 +90,7 @@ func (m *Machine) checkLimits(
 	if m.countLimitedTickets()+uint64(quantity) > m.tableLimits[reservation.TableTickets] {
 		return m.rejectAsFull(reservation.TableTickets)
 	}
-	if !m.hasTombstoneCapacity(1) {
+	if !m.fitsTombstoneQuota(s.Show, holdQuotaDivisor, 1) {
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
 	return reservation.StatusOK
@@ -105,10 +109,10 @@ func (m *Machine) createHolds(event *reservation.Event, result *reservation.Resu
 	if status != reservation.StatusOK {
 		return status
 	}
-	if !m.admitHold(event, s.Show, reservationIndex) {
+	if !m.admitHold(event, s.Show, reservationIndex, firstSeat) {
 		return reservation.StatusReservationEnded
 	}
-	order := holdOrder{line: line}
+	order := holdOrder{origin: line}
 	m.beginOrder(&order, event, reservationIndex)
 	m.createTickets(&order, event, firstSeat, quantity, event.UserData[:], 0)
 	m.joinTickets(m.newTickets[:quantity])
@@ -121,7 +125,7 @@ func (m *Machine) createHolds(event *reservation.Event, result *reservation.Resu
 type holdOrder struct {
 	ticketOwner
 	expiry    uint32
-	line      uint16
+	origin    uint16
 	isLimited bool
 }
 
@@ -134,6 +138,9 @@ func (m *Machine) beginOrder(order *holdOrder, event *reservation.Event, reserva
 	m.openOwner(&order.ticketOwner, m.lastSection, reservationIndex)
 	order.expiry = m.computeExpiry(event, m.shows.entries.get(order.section.Show).HoldLimitSeconds)
 	order.isLimited = m.needsCustomerLink(order.section.Show, &event.CustomerID)
+	if m.rulesVersion >= wire.RulesVersion2 {
+		order.origin |= originHasJoins
+	}
 }
 
 // createTickets holds count > 0 free seats from firstSeat. Their user data are dataStride bytes apart in data.
@@ -156,7 +163,7 @@ func (m *Machine) createTickets(order *holdOrder, event *reservation.Event, firs
 		}
 		t.Section, t.Seat, t.Reservation = order.sectionIndex, firstSeat+uint32(offset), order.reservationIndex
 		t.Links, t.Expiry, t.HeldAt = listLinks{Next: next, Previous: previous}, expiry, m.nowCeiling
-		t.State, t.Origin = reservation.SeatHeld, order.line
+		t.State, t.Origin = reservation.SeatHeld, order.origin
 		t.UserData = userData(data[offset*dataStride:])
 		if offset < len(slots) {
 			slots[offset] = slot{Ticket: index, Expiry: expiry}

@@ -197,9 +197,15 @@ func (m *Machine) getKnownFlags() reservation.Flags {
 	return reservation.KnownFlags
 }
 
-func hasReservedBytes(event *reservation.Event) bool {
-	return binary.LittleEndian.Uint64(event.Reserved[:])|binary.LittleEndian.Uint64(event.Reserved[8:])|
-		binary.LittleEndian.Uint64(event.Reserved[16:]) != 0
+// hasExtendedFields reports whether one of the bytes that wire.RulesVersion1 reserves is set.
+func hasExtendedFields(event *reservation.Event) bool {
+	return binary.LittleEndian.Uint64(event.OperationID[:])|binary.LittleEndian.Uint64(event.OperationID[8:])|
+		binary.LittleEndian.Uint64(event.Reserved[:]) != 0
+}
+
+func (m *Machine) acceptsExtendedFields(event *reservation.Event) bool {
+	return m.rulesVersion >= wire.RulesVersion2 && event.Operation.TakesOperationID() &&
+		event.Reserved == [len(event.Reserved)]byte{}
 }
 
 // executeEvent clears result and dispatches. A handler returns the status, and writes the other
@@ -211,10 +217,12 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 		result.Status = reservation.StatusInvalidOperation
 	case event.Flags&^m.getKnownFlags() != 0:
 		result.Status = reservation.StatusInvalidFlags
-	case hasReservedBytes(event):
+	case hasExtendedFields(event) && !m.acceptsExtendedFields(event):
 		result.Status = reservation.StatusInvalidReservedBytes
 	case !operation.IsPrivileged() && !m.canAffordScans(event):
 		result.Status = reservation.StatusWorkLimitExceeded
+	case !event.OperationID.IsZero():
+		result.Status = m.executeIdentifiedSale(event, result)
 	case operation.IsReadOnly():
 		result.Status = m.executeLookup(event, result)
 	case !operation.IsPrivileged():

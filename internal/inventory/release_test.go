@@ -18,12 +18,19 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// releaseDigests were computed by release 2d8a5a7 from this file. They never change, and neither does
+// releaseDigests were computed by releases 2d8a5a7 and 2924e55 from this file. They never change, and neither does
 // frozenGenerator: a difference means that a log of that release no longer replays as it did.
-var releaseDigests = map[string]string{
-	"results": "a597d2f31086cb10f375800eeaa149ae42c54580ec20b3de702699bd02e39422",
-	"changes": "6cb7d1a0d699f62915aad1ce15942c032fe53716175efb28e251fafc8be63227",
-	"state":   "80f479e743782382f76200de955aad448e06571e3c17394182ba0ad9ba7d97b9",
+var releaseDigests = map[wire.RulesVersion]map[string]string{
+	wire.RulesVersion0: {
+		"results": "a597d2f31086cb10f375800eeaa149ae42c54580ec20b3de702699bd02e39422",
+		"changes": "6cb7d1a0d699f62915aad1ce15942c032fe53716175efb28e251fafc8be63227",
+		"state":   "80f479e743782382f76200de955aad448e06571e3c17394182ba0ad9ba7d97b9",
+	},
+	wire.RulesVersion1: {
+		"results": "7afbe261051f5ff35bd5e27ac250e6fb805c21a384e685e667aa18f58c927147",
+		"changes": "116a03a4ea66e8f40c8a078989ae3991e168237810294b999d533af7f03f63ee",
+		"state":   "789d29323937203d9e551c51bb002633a70f4f13dab90b9f80a9e06f67731cb7",
+	},
 }
 
 // frozenGenerator draws requests from numeric operations and flags, so that its output does not depend
@@ -136,7 +143,7 @@ func digestState(t *testing.T, digest hash.Hash, store *statestore.Store, chunks
 	}
 }
 
-func replayFrozenTraffic(t *testing.T, seed uint64, digests map[string]hash.Hash) {
+func replayFrozenTraffic(t *testing.T, seed uint64, rulesVersion wire.RulesVersion, digests map[string]hash.Hash) {
 	g := &frozenGenerator{random: rand.NewPCG(seed, 0)}
 	g.seatCount, g.reservationCount = 4+g.drawBelow(150), 2+g.drawBelow(100)
 	limits := Limits{MaxSeatCount: 8192, ExpiredRetentionSeconds: int(1 + seed%6), SweepBudget: int(1 + seed%7)}
@@ -150,7 +157,7 @@ func replayFrozenTraffic(t *testing.T, seed uint64, digests map[string]hash.Hash
 	events := g.generateSetup()
 	for op := range uint64(600) {
 		now += time.Duration(g.drawBelow(4)/2*g.drawBelow(8)) * time.Second / 4
-		machine.BeginPrepare(op, int64(now), wire.RulesVersion0)
+		machine.BeginPrepare(op, int64(now), rulesVersion)
 		for range 1 + g.drawBelow(8) {
 			results := make([]reservation.Result, len(events))
 			commands := machine.Compile(nil, eventview.ViewEventBytes(events))
@@ -169,12 +176,16 @@ func replayFrozenTraffic(t *testing.T, seed uint64, digests map[string]hash.Hash
 	}
 }
 
-func TestRulesVersion0EqualsTheRelease(t *testing.T) {
+func TestRulesVersion0EqualsTheRelease(t *testing.T) { verifyReleaseDigests(t, wire.RulesVersion0) }
+
+func TestRulesVersion1EqualsTheRelease(t *testing.T) { verifyReleaseDigests(t, wire.RulesVersion1) }
+
+func verifyReleaseDigests(t *testing.T, rulesVersion wire.RulesVersion) {
 	digests := map[string]hash.Hash{"results": sha256.New(), "changes": sha256.New(), "state": sha256.New()}
 	for seed := range uint64(100) {
-		replayFrozenTraffic(t, seed, digests)
+		replayFrozenTraffic(t, seed, rulesVersion, digests)
 	}
-	for name, expected := range releaseDigests {
+	for name, expected := range releaseDigests[rulesVersion] {
 		if actual := fmt.Sprintf("%x", digests[name].Sum(nil)); actual != expected {
 			t.Errorf("digest of the %s = %s, expected %s", name, actual, expected)
 		}

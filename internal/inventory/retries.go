@@ -55,7 +55,7 @@ func (m *Machine) answerRepeatedHold(
 			return reservation.StatusReservationConflict
 		}
 	}
-	if tickets == nil {
+	if tickets == nil || m.rulesVersion >= wire.RulesVersion2 && m.mayBeAnotherHold(event, tickets) {
 		return reservation.StatusReservationConflict
 	}
 	m.describeTicket(result, tickets[0], event.Quantity)
@@ -75,6 +75,31 @@ func (m *Machine) isSameHold(event *reservation.Event, tickets []uint32) bool {
 		isJoinExpected = t.Origin&originJoinsNext != 0
 	}
 	return !isJoinExpected
+}
+
+// mayBeAnotherHold reports whether one of the tickets is held for less than the event's timeout, or whether they
+// may be a part of a larger hold of RulesVersion0, which recorded no joins.
+func (m *Machine) mayBeAnotherHold(event *reservation.Event, tickets []uint32) bool {
+	first, quantity := m.tickets.get(tickets[0]), uint32(len(tickets))
+	holdLimitSeconds := m.shows.entries.get(m.sections.get(first.Section).Show).HoldLimitSeconds
+	timeoutSeconds := m.computeExpiry(event, holdLimitSeconds) - m.nowCeiling
+	for _, index := range tickets {
+		if t := m.tickets.get(index); t.State == reservation.SeatHeld && t.Expiry-t.HeldAt < timeoutSeconds {
+			return true
+		}
+	}
+	if first.Origin != 0 {
+		return false
+	}
+	for index := m.getFirstTicket(first.Reservation); index != 0; index = m.getNextTicket(index) {
+		t := m.tickets.get(index)
+		isNeighbor := t.Section == first.Section && (t.Seat+1 == first.Seat || t.Seat == first.Seat+quantity)
+		isHeld := t.State == reservation.SeatHeld && t.Expiry > m.now
+		if isNeighbor && isHeld && t.Origin == 0 && t.HeldAt == first.HeldAt && t.UserData == event.UserData {
+			return true
+		}
+	}
+	return false
 }
 
 // hasOtherSale reports whether one of the tickets is sold with other user data than the event sets.

@@ -92,7 +92,7 @@ func TestRedeliveredTransferDoesNotUndoItsReturn(t *testing.T) {
 	h, seats := newVenue(t, 4), selectSeats(seatedSection, 0, 1)
 	h.sellSeats(seats, alice)
 	h.expectOK(reservation.NewTransfer(seats, alice, bob, bob), reservation.NewTransfer(seats, bob, alice, alice))
-	h.expectStatus(reservation.StatusReservationEnded, reservation.NewTransfer(seats, alice, bob, bob))
+	h.expectStatus(reservation.StatusOperationIDRequired, reservation.NewTransfer(seats, alice, bob, bob))
 	h.expectOK(reservation.NewTransfer(seats, alice, carol, bob), reservation.NewTransfer(seats, carol, bob, bob))
 	h.expectStatus(reservation.StatusNotOwner, reservation.NewTransfer(seats, alice, bob, bob))
 }
@@ -188,6 +188,7 @@ func TestRedeliveredBestAvailablePurchaseNeverSellsAgain(t *testing.T) {
 	h.expectOK(hold, reservation.NewConfirm(seats, alice), reservation.NewRefund(seats, alice))
 	h.expectStatus(reservation.StatusReservationEnded, hold)
 	hold.Seat++
+	seats.Seat = 2 // The search avoids the refunded seats.
 	h.expectOK(hold, reservation.NewConfirm(seats, alice))
 	hold.Quantity = 4
 	h.expectChain(reservation.StatusOK, reservation.NewRefund(seats, alice), hold)
@@ -197,17 +198,19 @@ func TestLinkedExchangeKeepsWorking(t *testing.T) {
 	forEachKind(t, func(t *testing.T, section uint32) {
 		h, first, second := newVenue(t, 10), selectSeats(section, 0, 2), selectSeats(section, 4, 2)
 		h.sellSeats(first, alice)
-		for range 2 {
-			h.expectChain(reservation.StatusOK, newExchange(first, second, alice)...)
+		for round := range uint32(2) {
+			h.expectChain(reservation.StatusOK, identifyExchange(newExchange(first, second, alice), 3*round)...)
 			h.expectChain(reservation.StatusReservationNotFound, newExchange(first, second, alice)...)
 			h.expectStatus(reservation.StatusReservationEnded, newHold(first, alice))
-			h.expectChain(reservation.StatusOK, newExchange(second, first, alice)...)
-			h.expectChain(reservation.StatusOK, newExchange(first, first, alice)...)
+			h.expectChain(reservation.StatusOK, identifyExchange(newExchange(second, first, alice), 3*round+1)...)
+			h.expectChain(reservation.StatusOperationIDRequired, newExchange(first, first, alice)...)
+			h.expectChain(reservation.StatusOK, identifyExchange(newExchange(first, first, alice), 3*round+2)...)
 		}
 		larger := selectSeats(section, 0, 3)
-		h.expectChain(reservation.StatusOK, newExchange(first, larger, alice)...)
+		h.expectChain(reservation.StatusOK, identifyExchange(newExchange(first, larger, alice), 6)...)
 		h.expectOK(reservation.NewRefund(selectSeats(section, 2, 1), alice))
-		h.expectChain(reservation.StatusReservationEnded, newExchange(first, larger, alice)...)
+		h.expectChain(reservation.StatusAlreadyApplied, identifyExchange(newExchange(first, larger, alice), 6)...)
+		h.expectChain(reservation.StatusOperationIDRequired, newExchange(first, larger, alice)...)
 		h.expectCounts(section, 8, 0, 2)
 	})
 }
@@ -215,19 +218,19 @@ func TestLinkedExchangeKeepsWorking(t *testing.T) {
 func TestFullTombstoneTableStillRefunds(t *testing.T) {
 	h, seats := newHarness(t, Limits{MaxSeatCount: 64, MaxTicketCount: 4}), selectSeats(0, 0, 1)
 	h.reference = nil
-	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreatePool(0, 0, 10))
-	for number := range uint32(7) {
-		h.sellSeats(seats, makeID(number))
-		if number < 3 {
-			h.expectOK(reservation.NewRefund(seats, makeID(number)))
-		}
+	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, 10))
+	h.sellSeats(seats, makeID(4))
+	h.expectOK(reservation.NewRefund(seats, makeID(4)))
+	for number := range uint32(4) { // Each refund of these takes two tombstones.
+		h.expectOK(reservation.NewHoldBestAvailable(0, 0, 1, makeID(number), bob, 60),
+			reservation.NewConfirm(selectSeats(0, number, 1), makeID(number)))
 	}
-	h.expectStatus(reservation.StatusStateFull, reservation.NewTransfer(seats, makeID(3), makeID(8), bob))
+	h.expectStatus(reservation.StatusStateFull, reservation.NewTransfer(seats, makeID(0), makeID(8), bob))
 	for number := range uint32(4) {
-		h.expectOK(reservation.NewRefund(seats, makeID(3+number)))
+		h.expectOK(reservation.NewRefund(selectSeats(0, number, 1), makeID(number)))
 	}
 	h.expectStatus(reservation.StatusStateFull, newHold(seats, makeID(9)))
-	for index := range uint32(7) {
+	for index := range uint32(9) {
 		h.machine.deleteTombstone(index + 1)
 	}
 	h.sellSeats(seats, makeID(0))

@@ -34,13 +34,13 @@ func (m *Machine) executeSale(event *reservation.Event, result *reservation.Resu
 	case reservation.OperationHold:
 		return m.holdSeats(event, result, s)
 	case reservation.OperationRelease:
-		status = m.freeSeats(event, result, s, reservation.SeatHeld, reservation.StatusAlreadyConfirmed)
+		status = m.releaseSeats(event, result, s)
 		if status == reservation.StatusHoldExpired && m.rulesVersion != wire.RulesVersion0 {
 			return m.releaseExpiredSeats(event, result)
 		}
 		return status
 	case reservation.OperationRefund:
-		return m.freeSeats(event, result, s, reservation.SeatSold, reservation.StatusNotConfirmed)
+		return m.refundSeats(event, result, s)
 	case reservation.OperationConfirm:
 		return m.confirmSeats(event, result, s)
 	case reservation.OperationExtend:
@@ -115,25 +115,37 @@ func (m *Machine) areAllInState(ticketIndexes []uint32, state reservation.SeatSt
 	return true
 }
 
-// freeSeats executes a release or a refund. It returns wrongStateStatus unless every seat is in
-// expectedState.
-func (m *Machine) freeSeats(event *reservation.Event, result *reservation.Result, s *section,
-	expectedState reservation.SeatState, wrongStateStatus reservation.Status,
-) reservation.Status {
+func (m *Machine) releaseSeats(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
 	selected, status := m.selectOwnedTickets(event, s)
 	if selected == nil {
 		return status
 	}
-	if !m.areAllInState(selected, expectedState) {
-		return wrongStateStatus
+	if !m.areAllInState(selected, reservation.SeatHeld) {
+		return reservation.StatusAlreadyConfirmed
 	}
 	var owner ticketOwner
 	m.openOwner(&owner, m.lastSection, m.tickets.get(selected[0]).Reservation)
 	for _, index := range selected {
-		if expectedState == reservation.SeatSold && m.rulesVersion != wire.RulesVersion0 {
-			m.addTicketTombstone(&owner, m.tickets.get(index))
-		}
-		m.freeTicket(&owner, index, event.Operation)
+		m.freeTicket(&owner, index, reservation.OperationRelease)
+	}
+	result.State, result.Quantity, result.Seat = reservation.SeatFree, event.Quantity, event.Seat
+	return reservation.StatusOK
+}
+
+func (m *Machine) refundSeats(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
+	selected, status := m.selectSoldTickets(event, s)
+	if selected == nil {
+		return status
+	}
+	kind := m.getRefundKind(&event.ReservationID)
+	if m.isAmbiguousRefund(event, s, kind) {
+		return reservation.StatusOperationIDRequired
+	}
+	var owner ticketOwner
+	m.openOwner(&owner, m.lastSection, m.tickets.get(selected[0]).Reservation)
+	for _, index := range selected {
+		m.recordLoss(&owner, m.tickets.get(index), kind)
+		m.freeTicket(&owner, index, reservation.OperationRefund)
 	}
 	result.State, result.Quantity, result.Seat = reservation.SeatFree, event.Quantity, event.Seat
 	return reservation.StatusOK
@@ -182,6 +194,9 @@ func (m *Machine) confirmSeats(event *reservation.Event, result *reservation.Res
 	}
 	if m.hasOtherSale(event, selected) {
 		return reservation.StatusAlreadyConfirmed
+	}
+	if m.isAmbiguousConfirmation(event, s, selected) {
+		return reservation.StatusOperationIDRequired
 	}
 	status = reservation.StatusRepeated
 	for _, index := range selected {

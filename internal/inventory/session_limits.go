@@ -28,7 +28,7 @@ func (*Machine) ParseLimitRaise(eventBytes []byte) (session.Limit, uint64) {
 	if len(events) != 1 || events[0].Operation != reservation.OperationRaiseLimit {
 		return 0, 0
 	}
-	if events[0].Flags != 0 || hasReservedBytes(&events[0]) {
+	if events[0].Flags != 0 || hasExtendedFields(&events[0]) {
 		return 0, 0
 	}
 	table, value := events[0].GetRaisedLimit()

@@ -115,6 +115,7 @@ const (
 	originJoinsNext       = 1 << 10  // The same event held the next seat.
 	originTransfer        = 1 << 11  // A transfer, not a hold. HeldAt is its hashTransfer.
 	originHasUserDataHash = 1 << 12  // HeldAt is a hash of the hold's user data.
+	originHasJoins        = 1 << 13  // Held under RulesVersion2 or later, so the absence of a join is exact.
 )
 
 type listLinks struct{ Next, Previous uint32 }
@@ -178,17 +179,24 @@ type state struct {
 	freeTickets     table[uint32]
 	tombstones      hashTable[tombstone]
 	tombstoneCounts table[uint32] // By show index.
+	tombstoneKinds  table[tombstoneKinds]
 }
 
 // sectionIndexesPerSection allows for unused section IDs and for the ranges that shows outgrow.
 const sectionIndexesPerSection = 64
 
-const firstTombstoneArrayID = 90
+const (
+	firstTombstoneArrayID = 90
+	firstVersion2ArrayID  = 220
+)
 
 // newState creates the tables. Their order determines their array IDs in checkpoints.
 func newState(store *statestore.Store, undo *undoLog, limits Limits, ceilings *tableLimits) state {
 	factory := &tableFactory{store: store, undo: undo}
 	tombstoneFactory := &tableFactory{store: store, undo: undo, lastID: firstTombstoneArrayID - 1}
+	version2Factory := &tableFactory{store: store, undo: undo, lastID: firstVersion2ArrayID - 1}
+	// Beyond the limit of tombstones there are two entries for each ticket, so a refund is never rejected.
+	tombstoneCount := min(3*int(ceilings[reservation.TableTickets]), math.MaxInt32)
 	slotCount := int(ceilings[reservation.TableSeatSlots])
 	ticketCount := int(ceilings[reservation.TableTickets]) + limits.MaxExpiredTicketCount
 	configuredLeafCount := roundUp(limits.MaxTicketCount+limits.MaxExpiredTicketCount+1, deadlineFanOut) / deadlineFanOut
@@ -212,9 +220,9 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits, ceilings *t
 		searchHints:  newTable[searchHint](factory, slotCount/groupSize),
 		freeTickets:  newTable[uint32](factory, ticketTableLength),
 
-		// Beyond the limit of tombstones there is one entry for each ticket, so a refund is never rejected.
-		tombstones:      newHashTable[tombstone](tombstoneFactory, 2*int(ceilings[reservation.TableTickets])),
+		tombstones:      newHashTable[tombstone](tombstoneFactory, tombstoneCount),
 		tombstoneCounts: newTable[uint32](tombstoneFactory, int(ceilings[reservation.TableShows])+1),
+		tombstoneKinds:  newTable[tombstoneKinds](version2Factory, tombstoneCount+1),
 	}
 }
 

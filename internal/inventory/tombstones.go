@@ -3,9 +3,7 @@ package inventory
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math/bits"
 
-	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -14,7 +12,7 @@ import (
 // event cannot take it again. It stays until its show is deleted. See journal/151-tombstones.md.
 
 // tombstone has a bit for each of 64 consecutive seats of a section, or order lines of a show. With
-// keyDigest, it records one transfer or exchange instead.
+// keyDigest, it records one transfer or exchange instead, and with keyOperation one event with an operation ID.
 type tombstone struct {
 	ID   reservation.ID // A reservation ID, or a digest.
 	Bits uint64
@@ -22,11 +20,29 @@ type tombstone struct {
 	Key  uint32
 }
 
+// lossKind is the way in which a reservation has lost a seat.
+type lossKind int
+
+const (
+	lossRefund   lossKind = iota
+	lossExchange          // A refund in a chain that also holds seats for the reservation.
+	// lossAny matches every loss in a search. It is recorded for a transfer and for an order line.
+	lossAny
+)
+
+// tombstoneKinds has the index of its tombstone.
+type tombstoneKinds struct {
+	// UnusedBits has those of tombstone.Bits that were never lost by a kind. wire.RulesVersion1 set none, so
+	// its losses count as every kind.
+	UnusedBits [lossAny]uint64
+}
+
 // The values of tombstone.Key. Below keyLines, it is a section ID and a seat index divided by 64.
 const (
 	keySectionShift = 14
 	keyLines        = 1 << 30 // Plus an order line index divided by 64.
 	keyDigest       = keyLines + 64
+	keyOperation    = keyDigest + 1
 	// keyFlagFirst marks the first tombstone of an ID and a show. It is hashed without its key, so one
 	// probe shows that a reservation has none, and no hash chain grows with a reservation's history.
 	keyFlagFirst = 1 << 31
@@ -78,7 +94,8 @@ func (m *Machine) getTombstoneBits(id *reservation.ID, showIndex, key uint32) ui
 	return m.tombstones.entries.get(index).Bits
 }
 
-func (m *Machine) addTombstoneBits(id *reservation.ID, showIndex, key uint32, addedBits uint64) {
+// ensureTombstone returns the index of a tombstone, which it creates without bits if necessary.
+func (m *Machine) ensureTombstone(id *reservation.ID, showIndex, key uint32) uint32 {
 	index, hashedKey := m.findTombstone(id, showIndex, key)
 	if index == 0 {
 		var entry *tombstone
@@ -86,55 +103,83 @@ func (m *Machine) addTombstoneBits(id *reservation.ID, showIndex, key uint32, ad
 		*entry = tombstone{ID: *id, Show: showIndex, Key: key | hashedKey}
 		*m.tombstoneCounts.mutate(showIndex)++
 	}
-	m.tombstones.entries.mutate(index).Bits |= addedBits
+	return index
 }
 
-// hasTombstoneCapacity reports whether a hold or a transfer may add count tombstones.
-func (m *Machine) hasTombstoneCapacity(count int) bool {
-	return uint64(m.tombstones.getEntryCount()+count) <= m.tableLimits[reservation.TableTombstones]
+func (m *Machine) setTombstoneBits(id *reservation.ID, showIndex, key uint32, bits uint64) {
+	m.tombstones.entries.mutate(m.ensureTombstone(id, showIndex, key)).Bits = bits
 }
 
-// addTicketTombstone records that the reservation loses the sold ticket t. It names the ticket as its
-// hold did: by its order line or by its seat.
-func (m *Machine) addTicketTombstone(owner *ticketOwner, t *ticket) {
-	key, bitIndex := makeSeatKey(uint32(owner.section.Key), t.Seat), t.Seat
-	if line := uint32(t.getLine()); line != 0 {
-		key, bitIndex = makeLineKey(line-1), line-1
-	}
-	m.addTombstoneBits(&owner.entry.ID, owner.section.Show, key, 1<<(bitIndex%64))
-}
+// A hold may use all of its show's quota of tombstones. A transfer may use half, so transfers never stop holds.
+const (
+	holdQuotaDivisor     = 1
+	transferQuotaDivisor = 2
+)
 
-// addressesTombstone reports whether a hold names a seat or an order line that its reservation has lost.
-func (m *Machine) addressesTombstone(event *reservation.Event, showIndex uint32) bool {
-	id := &event.ReservationID
-	if event.Operation == reservation.OperationHoldBestAvailable {
-		return m.getTombstoneBits(id, showIndex, makeLineKey(event.Seat))>>(event.Seat%64)&1 != 0
-	}
-	lastSeat := event.Seat + uint32(event.Quantity) - 1
-	highBits, lowBits := bits.Mul64(1<<event.Quantity-1, 1<<(event.Seat%64))
-	return m.getTombstoneBits(id, showIndex, makeSeatKey(event.Section, event.Seat))&lowBits != 0 ||
-		m.getTombstoneBits(id, showIndex, makeSeatKey(event.Section, lastSeat))&highBits != 0
-}
-
-// admitHold reports whether the tombstones allow a hold that passes every other check. reservationIndex
-// is 0 if the reservation has no ticket. It records an exchange that adds seats, because the refund of
-// such an exchange may succeed a second time.
-func (m *Machine) admitHold(event *reservation.Event, showIndex, reservationIndex uint32) bool {
-	isEnded := m.hasTombstone(&event.ReservationID, showIndex) &&
-		(reservationIndex == 0 || m.addressesTombstone(event, showIndex))
-	refundedCount, heldCount := m.countExchangedSeats(&event.ReservationID)
-	if refundedCount == 0 {
-		return !isEnded
-	}
-	if heldCount <= refundedCount || m.rulesVersion == wire.RulesVersion0 {
-		return true
-	}
-	digest := computeDigest(eventview.ViewEventBytes(m.chain[:m.chainIndex+1]))
-	if isEnded && m.getTombstoneBits(&digest, showIndex, keyDigest) != 0 {
+// fitsTombstoneQuota reports whether a show may add count tombstones. Half of the table is divided equally among
+// the shows. Beyond its part, a show may have as many as remain unused of the other half.
+func (m *Machine) fitsTombstoneQuota(showIndex uint32, quotaDivisor, count uint64) bool {
+	limit, totalCount := m.tableLimits[reservation.TableTombstones], uint64(m.tombstones.getEntryCount())
+	if totalCount+count > limit {
 		return false
 	}
-	m.addTombstoneBits(&digest, showIndex, keyDigest, 1)
-	return true
+	weightedCount := uint64(*m.tombstoneCounts.get(showIndex)) * quotaDivisor
+	return 2*(weightedCount+totalCount) < limit || 2*weightedCount*uint64(m.shows.getEntryCount()) < limit ||
+		m.rulesVersion < wire.RulesVersion2
+}
+
+// recordLoss records that the reservation loses the sold ticket t, and with it a seat of its order line.
+func (m *Machine) recordLoss(owner *ticketOwner, t *ticket, kind lossKind) {
+	if m.rulesVersion == wire.RulesVersion0 {
+		return
+	}
+	line := uint32(t.getLine())
+	if line != 0 {
+		m.addLostBit(owner, makeLineKey(line-1), line-1, lossAny)
+	}
+	if line == 0 || m.rulesVersion >= wire.RulesVersion2 {
+		m.addLostBit(owner, makeSeatKey(uint32(owner.section.Key), t.Seat), t.Seat, kind)
+	}
+}
+
+func (m *Machine) addLostBit(owner *ticketOwner, key, bitIndex uint32, kind lossKind) {
+	index, bit := m.ensureTombstone(&owner.entry.ID, owner.section.Show, key), uint64(1)<<(bitIndex%64)
+	entry := m.tombstones.entries.mutate(index)
+	if m.rulesVersion >= wire.RulesVersion2 {
+		unusedBits := &m.tombstoneKinds.mutate(index).UnusedBits
+		for otherKind := range unusedBits {
+			unusedBits[otherKind] |= bit &^ entry.Bits
+		}
+		if kind != lossAny {
+			unusedBits[kind] &^= bit
+		}
+	}
+	entry.Bits |= bit
+}
+
+// getLostBits returns the bits of a tombstone that may have been lost by kind.
+func (m *Machine) getLostBits(id *reservation.ID, showIndex, key uint32, kind lossKind) uint64 {
+	index, _ := m.findTombstone(id, showIndex, key)
+	lostBits := m.tombstones.entries.get(index).Bits
+	if kind == lossAny {
+		return lostBits
+	}
+	return lostBits &^ m.tombstoneKinds.get(index).UnusedBits[kind]
+}
+
+// findLostSeats returns a bit for each of event.Quantity seats from firstSeat that the event's reservation may
+// have lost by kind.
+func (m *Machine) findLostSeats(event *reservation.Event, showIndex, firstSeat uint32, kind lossKind) uint64 {
+	lastSeat, shift := firstSeat+uint32(event.Quantity)-1, firstSeat%64
+	lowBits := m.getLostBits(&event.ReservationID, showIndex, makeSeatKey(event.Section, firstSeat), kind)
+	highBits := m.getLostBits(&event.ReservationID, showIndex, makeSeatKey(event.Section, lastSeat), kind)
+	return (lowBits>>shift | highBits<<(64-shift)) & (1<<event.Quantity - 1)
+}
+
+// hasLostLine reports whether the event is a best available hold whose order line has lost a seat.
+func (m *Machine) hasLostLine(event *reservation.Event, showIndex uint32) bool {
+	return event.Operation == reservation.OperationHoldBestAvailable &&
+		m.getTombstoneBits(&event.ReservationID, showIndex, makeLineKey(event.Seat))>>(event.Seat%64)&1 != 0
 }
 
 // countExchangedSeats returns the seats that the current chain has refunded from reservation id so far,
@@ -145,7 +190,7 @@ func (m *Machine) countExchangedSeats(id *reservation.ID) (refundedCount, heldCo
 		case event.ReservationID != *id:
 		case event.Operation == reservation.OperationRefund && index < m.chainIndex:
 			refundedCount += int(event.Quantity)
-		case event.Operation == reservation.OperationHold || event.Operation == reservation.OperationHoldBestAvailable:
+		case isHold(event.Operation):
 			heldCount += int(event.Quantity)
 		}
 	}
@@ -179,11 +224,12 @@ func (m *Machine) findTransferredSeat(event *reservation.Event, showIndex, seat 
 
 func (m *Machine) addTransferTombstone(event *reservation.Event, showIndex, seat, targetSeat uint32) {
 	digest := computeTransferDigest(event, seat)
-	m.addTombstoneBits(&digest, showIndex, keyDigest, uint64(targetSeat)+1)
+	m.setTombstoneBits(&digest, showIndex, keyDigest, uint64(targetSeat)+1)
 }
 
 // deleteTombstone frees a tombstone of a deleted show.
 func (m *Machine) deleteTombstone(index uint32) {
 	*m.tombstoneCounts.mutate(m.tombstones.entries.get(index).Show)--
+	clearElement(&m.tombstoneKinds, index)
 	m.tombstones.remove(index)
 }

@@ -21,16 +21,32 @@ func (m *Machine) transferSeats(event *reservation.Event, result *reservation.Re
 	if selected == nil {
 		return status
 	}
-	for offset := range uint32(event.Quantity) {
-		if _, wasTransferred := m.findTransferredSeat(event, s.Show, event.Seat+offset); wasTransferred {
-			return reservation.StatusReservationEnded
-		}
+	if status := m.checkTransferIsNew(event, s.Show); status != reservation.StatusOK {
+		return status
 	}
 	targetSeat, isFound := m.chooseTargetSeat(event, s)
 	if !isFound {
 		return reservation.StatusReservationFull
 	}
 	return m.moveTickets(event, result, selected, targetSeat)
+}
+
+// checkTransferIsNew returns StatusOK unless the event may be the redelivery of a transfer whose seats have
+// returned to the source.
+func (m *Machine) checkTransferIsNew(event *reservation.Event, showIndex uint32) reservation.Status {
+	var transferredCount uint16
+	for offset := range uint32(event.Quantity) {
+		if _, wasTransferred := m.findTransferredSeat(event, showIndex, event.Seat+offset); wasTransferred {
+			transferredCount++
+		}
+	}
+	switch {
+	case m.rulesVersion == wire.RulesVersion1 && transferredCount != 0:
+		return reservation.StatusReservationEnded
+	case transferredCount == event.Quantity && m.mayBeRedelivered(event, showIndex):
+		return reservation.StatusOperationIDRequired
+	}
+	return reservation.StatusOK
 }
 
 // transferSeatsVersion0 takes the target's tickets for the result of an earlier transfer, whatever
@@ -153,7 +169,8 @@ func (m *Machine) moveTickets(
 	switch {
 	case !isSameCustomer && !m.fitsCustomerLimit(showIndex, &event.CustomerID, targetIndex, uint32(event.Quantity)):
 		return reservation.StatusCustomerLimitExceeded
-	case !m.hasTombstoneCapacity(2*len(selected)) && m.rulesVersion != wire.RulesVersion0:
+	case m.rulesVersion != wire.RulesVersion0 &&
+		!m.fitsTombstoneQuota(showIndex, transferQuotaDivisor, 2*uint64(event.Quantity)):
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
 	if targetIndex == 0 {
@@ -172,7 +189,7 @@ func (m *Machine) moveTicket(event *reservation.Event, source, target *ticketOwn
 	t, showIndex := m.tickets.mutate(index), source.section.Show
 	sourceSeat, origin := t.Seat, uint16(0)
 	if m.rulesVersion != wire.RulesVersion0 {
-		m.addTicketTombstone(source, t)
+		m.recordLoss(source, t, lossAny)
 		m.addTransferTombstone(event, showIndex, sourceSeat, targetSeat)
 		origin, t.HeldAt = originTransfer, hashTransfer(event, sourceSeat)
 	}

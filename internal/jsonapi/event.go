@@ -34,6 +34,7 @@ type Event struct {
 	ReservationID       *reservation.ID `json:"reservation_id,omitempty"`
 	CustomerID          *reservation.ID `json:"customer_id,omitempty"`
 	TargetReservationID *reservation.ID `json:"target_reservation_id,omitempty"`
+	OperationID         *reservation.ID `json:"operation_id,omitempty"`
 	TimeoutSeconds      *uint32         `json:"timeout_seconds,omitempty"`
 	UserData            *UserData       `json:"user_data,omitempty"`
 
@@ -98,16 +99,19 @@ const (
 	fieldHoldLimit
 	fieldSaleState
 	fieldForce
+	fieldOperationID
 
 	fieldsOfSection = fieldShow | fieldSection
 	fieldsOfSeat    = fieldsOfSection | fieldSeat
 	fieldsOfTicket  = fieldsOfSeat | fieldReservationID
+	// fieldsOfSale are optional in the operations that start or end a sale.
+	fieldsOfSale = fieldQuantity | fieldCustomerID | fieldOperationID
 )
 
 var fieldNames = [...]string{
 	"show", "section or section_id", "seat or seat_index", "quantity", "line_index", "reservation_id",
 	"customer_id", "target_reservation_id", "timeout_seconds", "user_data", "capacity", "row_length",
-	"customer_limit", "hold_limit_seconds", "sale_state", "force",
+	"customer_limit", "hold_limit_seconds", "sale_state", "force", "operation_id",
 }
 
 func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(s))] }
@@ -117,11 +121,11 @@ func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32
 var operationFields = [256]struct{ required, optional fieldSet }{
 	reservation.OperationHold:               {fieldsOfTicket, fieldQuantity | fieldCustomerID | fieldTimeout | fieldUserData},
 	reservation.OperationHoldBestAvailable:  {fieldsOfSection | fieldReservationID, fieldQuantity | fieldLineIndex | fieldCustomerID | fieldTimeout | fieldUserData},
-	reservation.OperationConfirm:            {fieldsOfTicket, fieldQuantity | fieldCustomerID | fieldUserData},
+	reservation.OperationConfirm:            {fieldsOfTicket, fieldsOfSale | fieldUserData},
 	reservation.OperationRelease:            {fieldsOfTicket, fieldQuantity | fieldCustomerID},
 	reservation.OperationExtend:             {fieldsOfTicket | fieldTimeout, fieldQuantity | fieldCustomerID},
-	reservation.OperationRefund:             {fieldsOfTicket, fieldQuantity | fieldCustomerID},
-	reservation.OperationTransfer:           {fieldsOfTicket | fieldTargetReservationID | fieldCustomerID, fieldQuantity | fieldUserData},
+	reservation.OperationRefund:             {fieldsOfTicket, fieldsOfSale},
+	reservation.OperationTransfer:           {fieldsOfTicket | fieldTargetReservationID | fieldCustomerID, fieldsOfSale | fieldUserData},
 	reservation.OperationLookup:             {fieldsOfSeat, 0},
 	reservation.OperationLookupAvailability: {fieldsOfSection, 0},
 	reservation.OperationCreateShow:         {fieldShow, fieldCustomerLimit | fieldHoldLimit | fieldSaleState},
@@ -148,6 +152,7 @@ func (e *Event) getFields() fieldSet {
 		e.Quantity != nil, e.LineIndex != nil, e.ReservationID != nil, e.CustomerID != nil,
 		e.TargetReservationID != nil, e.TimeoutSeconds != nil, e.UserData != nil, e.Capacity != nil,
 		e.RowLength != nil, e.CustomerLimit != nil, e.HoldLimitSeconds != nil, e.SaleState != 0, e.IsForced,
+		e.OperationID != nil,
 	} {
 		if isPresent {
 			fields |= 1 << bit
@@ -173,6 +178,8 @@ func (e *Event) validate() error {
 		return NewInputError("seat and seat_index exclude each other")
 	case e.IsExclusiveLine && e.Operation != reservation.OperationHoldBestAvailable:
 		return NewInputError("%v does not take exclusive_line", e.Operation)
+	case e.OperationID != nil && e.OperationID.IsZero():
+		return NewInputError("operation_id is zero, expected another ID or no field")
 	case e.Row != "" && e.Seat == "":
 		return NewInputError("row needs seat")
 	case e.Operation == reservation.OperationCreateShow && e.SaleState == reservation.SaleClosed:
@@ -192,6 +199,7 @@ func (e *Event) encode() reservation.Event {
 		Value:          getValue(e.Capacity) + getValue(e.CustomerLimit),
 		ReservationID:  getValue(e.ReservationID), CustomerID: getValue(e.CustomerID),
 		TargetReservationID: getValue(e.TargetReservationID), UserData: getValue(e.UserData),
+		OperationID: getValue(e.OperationID),
 	}
 	if e.Quantity == nil && addressesSeats(e.Operation) {
 		event.Quantity = 1

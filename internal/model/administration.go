@@ -76,7 +76,7 @@ func (m *Model) deleteShow(event reservation.Event) reservation.Status {
 	delete(m.shows, event.Show)
 	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return t.show == event.Show })
 	m.lostTickets = slices.DeleteFunc(m.lostTickets, func(t ticket) bool { return t.show == event.Show })
-	m.exchanges = slices.DeleteFunc(m.exchanges, func(e exchange) bool { return e.show == event.Show })
+	m.operations = slices.DeleteFunc(m.operations, func(e reservation.Event) bool { return e.Show == event.Show })
 	deleteKeysOfShow(m.transfers, event.Show)
 	deleteKeysOfShow(m.sections, event.Show)
 	deleteKeysOfShow(m.isBlocked, event.Show)

@@ -127,8 +127,21 @@ func (g *Generator) GenerateRequest() []reservation.Event {
 	} else {
 		events = g.generateEvents()
 	}
+	if g.drawChance(25) {
+		g.addOperationID(events)
+	}
 	g.requests = append(g.requests[max(0, len(g.requests)+1-rememberedRequestCount):], slices.Clone(events))
 	return events
+}
+
+// addOperationID gives one of a few IDs to all events that take one.
+func (g *Generator) addOperationID(events []reservation.Event) {
+	id := makeID(g.drawBelow(4))
+	for index := range events {
+		if events[index].Operation.TakesOperationID() || g.drawChance(1) {
+			events[index].OperationID = id
+		}
+	}
 }
 
 // generatePurchase returns a hold and its confirmation, or an exchange that starts with a refund.
@@ -261,13 +274,16 @@ func (g *Generator) drawArguments(event *reservation.Event) {
 	case reservation.OperationHoldBestAvailable:
 		event.Seat, event.Flags = g.drawBelow(2), reservation.FlagExclusiveLine*reservation.Flags(g.drawBelow(2))
 	case reservation.OperationTransfer:
-		event.TargetReservationID, event.CustomerID = g.drawOwner()
+		if event.TargetReservationID.IsZero() { // Otherwise a transfer has brought the seats, and they return.
+			event.TargetReservationID, event.CustomerID = g.drawOwner()
+		}
 		if len(g.holds) > 0 && g.drawChance(30) {
 			recipient := g.holds[g.drawBelow(len(g.holds))]
 			event.TargetReservationID, event.CustomerID = recipient.ReservationID, recipient.CustomerID
 		}
-		g.rememberHold(*event)
-		g.holds[len(g.holds)-1].ReservationID = event.TargetReservationID
+		received := *event
+		received.ReservationID, received.TargetReservationID = event.TargetReservationID, event.ReservationID
+		g.rememberHold(received)
 	case reservation.OperationLookup, reservation.OperationLookupReservation,
 		reservation.OperationLookupSectionLabel, reservation.OperationLookupSeatLabel:
 		event.Value = g.drawBelow(4)

@@ -43,18 +43,13 @@ type ticket struct {
 	holdSeat, holdQuantity uint32
 	holdUserData           [32]byte
 	transfer               transferKey // The one that brought the ticket, if any.
+	lostBy                 lossKind    // Only in state.lostTickets.
 }
 
 // transferKey is the transfer of one seat.
 type transferKey struct {
 	seatKey
 	sourceID, targetID reservation.ID
-}
-
-// exchange is a linked chain up to one of its holds.
-type exchange struct {
-	show   uint32
-	events []reservation.Event
 }
 
 type state struct {
@@ -67,7 +62,7 @@ type state struct {
 	seatLabels    map[seatKey]reservation.Label
 	lostTickets   []ticket               // Refunded or transferred, as they were before.
 	transfers     map[transferKey]uint32 // The seat's index in the target.
-	exchanges     []exchange             // Those that added seats.
+	operations    []reservation.Event    // The successful events with an operation ID.
 	deletionCount uint32                 // Of shows.
 }
 
@@ -75,7 +70,7 @@ func (s state) clone() state {
 	return state{
 		maps.Clone(s.shows), maps.Clone(s.sections), slices.Clone(s.tickets), maps.Clone(s.isBlocked),
 		maps.Clone(s.hasGapBefore), maps.Clone(s.sectionLabels), maps.Clone(s.seatLabels),
-		slices.Clone(s.lostTickets), maps.Clone(s.transfers), slices.Clone(s.exchanges), s.deletionCount,
+		slices.Clone(s.lostTickets), maps.Clone(s.transfers), slices.Clone(s.operations), s.deletionCount,
 	}
 }
 
@@ -196,8 +191,11 @@ func (m *Model) executeEvent(event reservation.Event, isPrivileged bool) reserva
 		return newResult(reservation.StatusInvalidOperation)
 	case event.Flags&^reservation.KnownFlags != 0:
 		return newResult(reservation.StatusInvalidFlags)
-	case event.Reserved != reservation.Event{}.Reserved:
+	case event.Reserved != reservation.Event{}.Reserved,
+		!event.OperationID.IsZero() && !event.Operation.TakesOperationID():
 		return newResult(reservation.StatusInvalidReservedBytes)
+	case !event.OperationID.IsZero():
+		return m.executeIdentifiedSale(event)
 	case event.Operation.IsPrivileged() && !isPrivileged:
 		return newResult(reservation.StatusPermissionDenied)
 	case event.Operation.IsPrivileged():

@@ -123,6 +123,8 @@ func (m *Model) updateTickets(event reservation.Event) reservation.Result {
 		return newResult(reservation.StatusCustomerMismatch)
 	case operation == reservation.OperationConfirm && hasOtherSale(event, owned):
 		return newResult(reservation.StatusAlreadyConfirmed)
+	case operation == reservation.OperationConfirm && m.isAmbiguousConfirmation(event, owned):
+		return newResult(reservation.StatusOperationIDRequired)
 	case operation == reservation.OperationConfirm:
 		for _, t := range owned {
 			if t.state == reservation.SeatHeld {
@@ -133,6 +135,8 @@ func (m *Model) updateTickets(event reservation.Event) reservation.Result {
 		return describeTickets(getChangeStatus(hasHeld), owned[0], event.Quantity)
 	case operation == reservation.OperationRefund && hasHeld:
 		return newResult(reservation.StatusNotConfirmed)
+	case operation == reservation.OperationRefund && m.isAmbiguousRefund(event):
+		return newResult(reservation.StatusOperationIDRequired)
 	case operation != reservation.OperationRefund && hasSold:
 		return newResult(reservation.StatusAlreadyConfirmed)
 	case operation == reservation.OperationExtend:
@@ -159,6 +163,7 @@ func (m *Model) freeTickets(event reservation.Event, owned []*ticket) reservatio
 	}
 	for _, t := range owned {
 		if t.state == reservation.SeatSold {
+			t.lostBy = m.getRefundKind(event)
 			m.lostTickets = append(m.lostTickets, *t)
 		}
 	}
@@ -223,7 +228,7 @@ func (m *Model) holdSeats(event reservation.Event) reservation.Result {
 	owned := m.findOwned(event, event.ReservationID)
 	switch status := m.checkSale(event, isPool); {
 	case len(owned) > 0:
-		return answerRepeatedHold(event, owned)
+		return m.answerRepeatedHold(event, owned)
 	case status != reservation.StatusOK:
 		return newResult(status)
 	}
@@ -236,13 +241,14 @@ func (m *Model) holdSeats(event reservation.Event) reservation.Result {
 }
 
 // answerRepeatedHold answers a hold that finds the tickets owned, by seat, in its reservation.
-func answerRepeatedHold(event reservation.Event, owned []*ticket) reservation.Result {
+func (m *Model) answerRepeatedHold(event reservation.Event, owned []*ticket) reservation.Result {
 	first, last := owned[0], owned[len(owned)-1]
 	isWhole := len(owned) == int(event.Quantity) && last.seat-first.seat+1 == uint32(event.Quantity) &&
 		consistsOfWholeHolds(owned)
 	isDifferent := slices.ContainsFunc(owned, func(t *ticket) bool {
 		hasUserData := t.userData == event.UserData || t.holdUserData == event.UserData
-		return t.holdQuantity == 0 || t.sectionKey != getSectionKey(event) || !hasUserData
+		isShorter := t.state == reservation.SeatHeld && t.expiresAt-t.heldAt < m.computeExpiry(event)-m.nowCeiling
+		return t.holdQuantity == 0 || t.sectionKey != getSectionKey(event) || !hasUserData || isShorter
 	})
 	switch {
 	case first.customerID != event.CustomerID:
@@ -264,45 +270,11 @@ func consistsOfWholeHolds(tickets []*ticket) bool {
 	})
 }
 
-// isEnded reports whether the hold's reservation has lost what the hold names, or its last ticket.
-func (m *Model) isEnded(event reservation.Event, line int) bool {
-	isEmpty := len(m.findTickets(func(t *ticket) bool { return t.reservationID == event.ReservationID })) == 0
-	seats := listSeats(event)
-	return slices.ContainsFunc(m.lostTickets, func(t ticket) bool {
-		isNamed := t.line == line && (line != noLine || slices.Contains(seats, t.seatKey))
-		return t.reservationID == event.ReservationID && t.show == event.Show && (isEmpty || isNamed)
-	})
-}
-
-// admitHold reports whether earlier refunds and transfers allow the hold, and records an exchange that adds seats.
-func (m *Model) admitHold(event reservation.Event, line int) bool {
-	countSeats := func(events []reservation.Event, operations ...reservation.Operation) (count int) {
-		for _, other := range events {
-			if other.ReservationID == event.ReservationID && slices.Contains(operations, other.Operation) {
-				count += int(other.Quantity)
-			}
-		}
-		return count
-	}
-	prefix := m.chain[:m.chainIndex+1]
-	refundedCount := countSeats(prefix, reservation.OperationRefund)
-	switch {
-	case refundedCount == 0:
-		return !m.isEnded(event, line)
-	case countSeats(m.chain, reservation.OperationHold, reservation.OperationHoldBestAvailable) <= refundedCount:
-		return true
-	case m.isEnded(event, line) && slices.ContainsFunc(m.exchanges, func(e exchange) bool { return slices.Equal(e.events, prefix) }):
-		return false
-	}
-	m.exchanges = append(m.exchanges, exchange{event.Show, slices.Clone(prefix)})
-	return true
-}
-
 func (m *Model) createHolds(event reservation.Event, line int) reservation.Result {
 	if status := m.checkRecipient(event, event.ReservationID, int(event.Quantity)); status != reservation.StatusOK {
 		return newResult(status)
 	}
-	if !m.admitHold(event, line) {
+	if m.isEnded(event, line) {
 		return newResult(reservation.StatusReservationEnded)
 	}
 	m.deleteTickets(event, event.ReservationID)
@@ -323,7 +295,7 @@ func (t *ticket) isInLine(event reservation.Event, line int) bool {
 }
 
 func (m *Model) holdBestAvailable(event reservation.Event) reservation.Result {
-	key, line, quantity := getSectionKey(event), int(event.Seat), uint32(event.Quantity)
+	key, line := getSectionKey(event), int(event.Seat)
 	owned := m.findTickets(func(t *ticket) bool { return t.isInLine(event, line) && t.isLive() && t.sectionKey == key })
 	if len(owned) == 0 {
 		owned = m.findTickets(func(t *ticket) bool { return t.isInLine(event, line) && t.isLive() })
@@ -331,25 +303,40 @@ func (m *Model) holdBestAvailable(event reservation.Event) reservation.Result {
 	slices.SortFunc(owned, compareSeats)
 	switch status := m.checkSale(event, true); {
 	case len(owned) > 0:
-		return answerRepeatedHold(event, owned)
+		return m.answerRepeatedHold(event, owned)
 	case status != reservation.StatusOK:
 		return newResult(status)
 	}
-	blocks := slices.DeleteFunc(m.listFreeBlocks(key), func(block []uint32) bool { return len(block) < int(quantity) })
-	if len(blocks) == 0 {
+	var isFound bool
+	event.Seat, isFound = m.findAdjacentSeats(event, nil)
+	if !isFound {
 		return newResult(reservation.StatusNoAdjacentSeats)
 	}
-	preferredIndex := slices.IndexFunc(blocks, func(block []uint32) bool { return len(block) != int(quantity)+1 })
-	event.Seat = blocks[max(preferredIndex, 0)][0]
+	if otherSeat, isFound := m.findAdjacentSeats(event, m.listAvoidedSeats(event)); isFound {
+		event.Seat = otherSeat
+	}
 	return m.createHolds(event, line)
 }
 
-// listFreeBlocks returns the maximal ranges of adjacent free seats.
-func (m *Model) listFreeBlocks(key sectionKey) [][]uint32 {
+func (m *Model) findAdjacentSeats(event reservation.Event, excluded []uint32) (firstSeat uint32, isFound bool) {
+	quantity := int(event.Quantity)
+	blocks := slices.DeleteFunc(m.listFreeBlocks(event, excluded), func(block []uint32) bool {
+		return len(block) < quantity
+	})
+	if len(blocks) == 0 {
+		return 0, false
+	}
+	preferredIndex := slices.IndexFunc(blocks, func(block []uint32) bool { return len(block) != quantity+1 })
+	return blocks[max(preferredIndex, 0)][0], true
+}
+
+// listFreeBlocks returns the maximal ranges of adjacent free seats of the event's section that are not excluded.
+func (m *Model) listFreeBlocks(event reservation.Event, excluded []uint32) [][]uint32 {
+	key := getSectionKey(event)
 	var blocks [][]uint32
 	isInBlock := false
 	for seat := range m.sections[key].capacity {
-		if m.getSeatState(seatKey{key, seat}) != reservation.SeatFree {
+		if m.getSeatState(seatKey{key, seat}) != reservation.SeatFree || slices.Contains(excluded, seat) {
 			isInBlock = false
 			continue
 		}

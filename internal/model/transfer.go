@@ -69,8 +69,8 @@ func (m *Model) transferSeats(event reservation.Event) reservation.Result {
 		return newResult(status)
 	case containsState(source, reservation.SeatHeld):
 		return newResult(reservation.StatusNotConfirmed)
-	case len(m.listTransferredSeats(event)) > 0:
-		return newResult(reservation.StatusReservationEnded)
+	case len(m.listTransferredSeats(event)) == len(source) && !m.isKnownToBeNew(event):
+		return newResult(reservation.StatusOperationIDRequired)
 	case !hasNumbers:
 		return newResult(reservation.StatusReservationFull)
 	}

@@ -12,11 +12,17 @@ import (
 	"github.com/palomar-seats/packlog/internal/saleaudit"
 	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 // history compares three records of each request: what its client sent, what the log applied, with
 // the results of the reference model, and what the client was told.
 type history struct {
+	rulesVersion wire.RulesVersion // Of the current prepare.
+	// hasEarlierRules is set once a request has executed under rules that the model does not implement.
+	hasEarlierRules bool
+	eventCount      uint32
+
 	// calendarOffset is that of the prepare that is being checked.
 	calendarOffset wire.CalendarOffset
 
@@ -73,6 +79,7 @@ func (h *history) registerSession(session *sessionRecord, id uint64) {
 func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.ResultPack) {
 	h.model.SetTime(prepare.Timestamp)
 	h.calendarOffset = prepare.CalendarOffset
+	h.rulesVersion = prepare.RulesVersion
 	h.auditor.BeginPrepare(prepare.Op, prepare.Timestamp, prepare.RulesVersion)
 	packIndex := 0
 	for _, pack := range prepare.Packs() {
@@ -143,26 +150,34 @@ func (h *history) applyRequest(op uint64, batch *multibatch.Batch, request *requ
 	if request.outcome == clientcore.OutcomeNotApplied {
 		failf("op %d applies request %#x/%d, which its client reported as not applied", op, batch.Session, batch.Sequence)
 	}
-	request.op, request.results = op, eventview.ViewResultBytes(h.model.Execute(eventview.ViewEvents(request.events), batch.Privileged))
-	h.auditRequest(op, request, batch.Privileged)
-	results := eventview.ViewResults(request.results)
+	results := h.computeResults(op, eventview.ViewEvents(request.events), batch.Privileged)
+	request.op, request.results = op, eventview.ViewResultBytes(results)
 	for index := range results {
 		results[index].ExpiresAt = h.calendarOffset.ConvertExpiry(results[index].ExpiresAt)
 	}
 }
 
-// auditRequest checks the results by properties that, unlike the model, do not depend on the rules.
-func (h *history) auditRequest(op uint64, request *requestRecord, isPrivileged bool) {
-	results, violations := h.auditor.Execute(eventview.ViewEvents(request.events), isPrivileged)
+// computeResults returns the expected results of a request. The auditor checks them by properties that, unlike
+// the model, do not depend on the rules.
+func (h *history) computeResults(op uint64, events []reservation.Event, isPrivileged bool) []reservation.Result {
+	results, violations := h.auditor.Execute(events, isPrivileged)
 	if len(violations) > 0 {
 		failf("op %d: %v", op, violations[0])
 	}
-	for index, expected := range eventview.ViewResults(request.results) {
-		results[index].Sequence = expected.Sequence
+	for index := range results {
+		results[index].Sequence = h.eventCount
+	}
+	h.eventCount += uint32(len(events))
+	h.hasEarlierRules = h.hasEarlierRules || h.rulesVersion < wire.LatestRulesVersion
+	if h.hasEarlierRules {
+		return results
+	}
+	for index, expected := range h.model.Execute(events, isPrivileged) {
 		if results[index] != expected {
 			failf("op %d: the audited result of event %d is %+v, but the model gives %+v", op, index, results[index], expected)
 		}
 	}
+	return results
 }
 
 // checkCompletion checks what a client reports for a request of session.

@@ -54,13 +54,17 @@ type model struct {
 	// chainHistories holds the changes of the current chain until it succeeds.
 	chainHistories map[reservation.ID]reservationHistory
 	chainRefunds   map[reservation.ID]bool
+	chain          []reservation.Event
 }
 
 // reservationHistory is what earlier events of a reservation still determine.
 type reservationHistory struct {
+	heldAt     uint32 // The start of its latest hold.
 	expiredAt  uint32 // Of its hold, or 0.
 	isEnded    bool   // By a refund or a transfer.
 	isReceived bool   // Its tickets come from a transfer.
+	// Whether it has had a refund outside an exchange, and one in an exchange.
+	wasRefunded, wasExchanged bool
 }
 
 const expiredRetentionSeconds = 3600
@@ -116,6 +120,7 @@ func (m *model) executeChain(events []reservation.Event) []expectation {
 		m.tickets = maps.Clone(m.tickets)
 	}
 	m.chainHistories, m.chainRefunds = map[reservation.ID]reservationHistory{}, map[reservation.ID]bool{}
+	m.chain = events
 	var expectations []expectation
 	for index, event := range events {
 		expected := m.executeEvent(event)
@@ -151,7 +156,8 @@ func (m *model) executeEvent(event reservation.Event) expectation {
 	case event.Operation == reservation.OperationHold:
 		return m.executeHold(event)
 	case isExpired && event.Operation == reservation.OperationRelease:
-		m.chainHistories[event.ReservationID] = reservationHistory{isEnded: history.isEnded}
+		history.expiredAt = 0
+		m.chainHistories[event.ReservationID] = history
 		return expectSuccess(reservation.StatusOK, event, ticket{state: reservation.SeatExpired})
 	case isExpired:
 		return expectRejection(reservation.StatusHoldExpired)
@@ -185,17 +191,20 @@ func (m *model) executeHold(event reservation.Event) expectation {
 	if history.isEnded && !m.chainRefunds[event.ReservationID] {
 		return expectRejection(reservation.StatusReservationEnded)
 	}
-	if history != (reservationHistory{}) {
-		m.chainHistories[event.ReservationID] = reservationHistory{isEnded: history.isEnded}
-	}
-	return m.setTickets(event, ticket{reservation.SeatHeld, event.ReservationID, m.getExpiry(event)})
+	expiry := m.getExpiry(event)
+	history.heldAt, history.expiredAt = expiry-event.TimeoutSeconds, 0
+	m.chainHistories[event.ReservationID] = history
+	return m.setTickets(event, ticket{reservation.SeatHeld, event.ReservationID, expiry})
 }
 
 func (m *model) executeOwnerEvent(event reservation.Event, current ticket) expectation {
 	isSold := current.state == reservation.SeatSold
+	isShorter := !isSold && current.expiresAt-m.getHistory(current.owner).heldAt < event.TimeoutSeconds
 	switch operation := event.Operation; {
-	case operation == reservation.OperationHold && m.getHistory(current.owner).isReceived:
+	case operation == reservation.OperationHold && (isShorter || m.getHistory(current.owner).isReceived):
 		return expectRejection(reservation.StatusReservationConflict)
+	case m.isAmbiguous(event, isSold):
+		return expectRejection(reservation.StatusOperationIDRequired)
 	case operation == reservation.OperationHold, operation == reservation.OperationConfirm && isSold:
 		return expectSuccess(reservation.StatusRepeated, event, current)
 	case operation == reservation.OperationConfirm:
@@ -209,16 +218,51 @@ func (m *model) executeOwnerEvent(event reservation.Event, current ticket) expec
 	case operation == reservation.OperationRelease && !isSold:
 		return m.setTickets(event, freeTicket)
 	case operation == reservation.OperationRefund && isSold:
-		m.chainHistories[current.owner], m.chainRefunds[current.owner] = reservationHistory{isEnded: true}, true
+		m.endSale(event)
 		return m.setTickets(event, freeTicket)
 	case operation == reservation.OperationTransfer && isSold:
-		m.chainHistories[current.owner] = reservationHistory{isEnded: true}
+		m.endSale(event)
 		m.chainHistories[event.TargetReservationID] = reservationHistory{isReceived: true}
 		return m.setTickets(event, ticket{state: reservation.SeatSold, owner: event.TargetReservationID})
 	case isSold:
 		return expectRejection(reservation.StatusAlreadyConfirmed)
 	}
 	return expectRejection(reservation.StatusNotConfirmed)
+}
+
+func (m *model) isExchange(id reservation.ID) bool {
+	return slices.ContainsFunc(m.chain, func(event reservation.Event) bool {
+		return event.Operation == reservation.OperationHold && event.ReservationID == id
+	})
+}
+
+// isAmbiguous reports whether an event of the seats' owner may be a redelivery.
+func (m *model) isAmbiguous(event reservation.Event, isSold bool) bool {
+	switch history := m.getHistory(event.ReservationID); {
+	case m.chainRefunds[event.ReservationID]:
+		return false
+	case event.Operation == reservation.OperationConfirm:
+		return !isSold && history.isEnded
+	case event.Operation != reservation.OperationRefund || !isSold:
+		return false
+	case m.isExchange(event.ReservationID):
+		return history.wasExchanged
+	default:
+		return history.wasRefunded
+	}
+}
+
+// endSale records a refund or a transfer.
+func (m *model) endSale(event reservation.Event) {
+	id := event.ReservationID
+	history := m.getHistory(id)
+	history.isEnded, history.isReceived = true, false
+	if event.Operation == reservation.OperationRefund {
+		m.chainRefunds[id] = true
+		history.wasExchanged = history.wasExchanged || m.isExchange(id)
+		history.wasRefunded = history.wasRefunded || !m.isExchange(id)
+	}
+	m.chainHistories[id] = history
 }
 
 func (m *model) getExpiry(event reservation.Event) uint32 {

@@ -76,6 +76,9 @@ export const STATUS_CODES = {
   show_in_use: 86,
   state_full: 87,
   reservation_ended: 88,
+  already_applied: 89,
+  operation_id_required: 90,
+  operation_id_conflict: 91,
   work_limit_exceeded: 100,
   show_conflict: 101,
 } as const;

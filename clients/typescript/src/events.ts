@@ -47,6 +47,7 @@ function writeEvent(bytes: Buffer, offset: number, event: Event): void {
   writeId(bytes, offset + 24, 'reservationId', event.reservationId);
   writeId(bytes, offset + 40, 'customerId', event.customerId);
   writeId(bytes, offset + 88, 'targetReservationId', event.targetReservationId);
+  writeId(bytes, offset + 104, 'operationId', event.operationId);
   const { userData, label } = event;
   if (userData !== undefined) {
     if (!(userData instanceof Uint8Array))

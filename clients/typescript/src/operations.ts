@@ -30,8 +30,14 @@ export interface BestAvailableArguments extends Omit<HoldArguments, 'seat'> {
   orderLine?: number;
 }
 
+/** The arguments that confirm, refund and transfer share. */
+export interface SaleArguments extends ReservedSeats {
+  /** The reservation applies the operation once per ID. A later call throws already_applied. */
+  operationId?: Id;
+}
+
 /** The arguments of transfer. */
-export interface TransferArguments extends ReservedSeats {
+export interface TransferArguments extends SaleArguments {
   targetReservationId: Id;
   /** The recipient. */
   customerId: Id;
@@ -173,7 +179,7 @@ export abstract class Operations {
   }
 
   /** Sells held seats. User data that is not all zero replaces the hold's. */
-  confirm(seats: ReservedSeats & { userData?: Uint8Array }, options?: RequestOptions): Promise<SeatsResult> {
+  confirm(seats: SaleArguments & { userData?: Uint8Array }, options?: RequestOptions): Promise<SeatsResult> {
     return this.#changeSeats('confirm', seats, options);
   }
 
@@ -189,7 +195,7 @@ export abstract class Operations {
   }
 
   /** Frees sold seats. */
-  refund(seats: ReservedSeats, options?: RequestOptions): Promise<SeatsResult> {
+  refund(seats: SaleArguments, options?: RequestOptions): Promise<SeatsResult> {
     return this.#changeSeats('refund', seats, options);
   }
 

@@ -139,7 +139,9 @@ for (const usesTls of [false, true]) {
         targetReservationId: createId(),
         customerId: createId(),
       });
-      assert.equal((await client.refund(moved)).state, 'free');
+      const refund = { ...moved, operationId: createId() };
+      assert.equal((await client.refund(refund)).state, 'free');
+      await assert.rejects(client.refund(refund), { status: 'already_applied' });
       assert.deepEqual(await client.getReservation(order.reservationId), [
         { ...section, seat: 11, state: 'sold', expiresAt: 0 },
       ]);

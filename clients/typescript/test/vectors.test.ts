@@ -71,6 +71,7 @@ function convertEvent(fields: Fields): Event {
     customerId: getId(fields.CustomerID),
     userData: getBytes(fields.UserData),
     targetReservationId: getId(fields.TargetReservationID),
+    operationId: getId(fields.OperationID),
   };
 }
 
