@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/backup"
@@ -23,9 +25,9 @@ import (
 var outputDirectory = flag.String("output-directory", "", "write this version's fixture to a new `directory`")
 
 const (
+	deliveryOp   = 3
 	checkpointOp = 4
 	backupOp     = 5
-	archiveOp    = 6
 	headOp       = 7
 
 	startTime  = 1_800_000_000e9
@@ -62,7 +64,7 @@ func newKeyedHoldBatch() multibatch.Batch {
 
 // TestWriteFixture writes the fixture of a new format version:
 //
-//	go test ./test/formats -run WriteFixture -output-directory testdata/v2
+//	go test ./test/formats -run WriteFixture -output-directory testdata/v3
 func TestWriteFixture(t *testing.T) {
 	directory := *outputDirectory
 	if directory == "" {
@@ -71,6 +73,7 @@ func TestWriteFixture(t *testing.T) {
 	require.NoError(t, os.Mkdir(directory, 0o755))
 	cluster := replaytest.NewCluster(wire.ClusterID{1})
 	cluster.Replicas, cluster.ArchiveDirectory = nil, "archive"
+	cluster.Limits.IdempotencyKeyBytes = 2 << 10
 	cluster.AddNodes([]string{"db1", "db2", "db3"}, nil, 7400)
 	require.NoError(t, cluster.Save(filepath.Join(directory, "cluster.toml")))
 	cluster, err := cluster.ResolvePaths(directory)
@@ -81,12 +84,19 @@ func TestWriteFixture(t *testing.T) {
 	r := openReplica(t, cluster, storage.Options{Archive: archive, Secret: 1})
 	require.NoError(t, r.Storage.WriteMetadata(fixtureMetadata))
 	r.state.Head.View = fixtureMetadata.View
+	r.state.Head.RulesVersion = wire.LatestRulesVersion
 	expected := expectedState{Session: r.commitSale(), PausedStateHashes: map[uint64]wire.Checksum{}}
 	generator := model.NewGenerator(rand.New(rand.NewPCG(1, 1)), model.GeneratorOptions{
 		ShowCount: 2, SectionsPerShow: 3, SeatsPerSection: 20, ReservationCount: 30, CustomerCount: 4, MaxQuantity: 3, MaxTimeoutSeconds: 3, MaxEventCount: 4,
 	})
+	deliveries, redeliveries := newScenarioBatches()
 	for batches := []multibatch.Batch{newQueryBatch(generator.GenerateSetup()...)}; r.state.Head.Op < headOp; batches = nil {
-		for range 8 {
+		if r.state.Head.Op+1 == deliveryOp {
+			batches = slices.Concat(deliveries, newOverflowBatches(), batches)
+		} else if r.state.Head.Op >= checkpointOp {
+			batches = slices.Concat(redeliveries, newOverflowBatches()[:4])
+		}
+		for range 60 {
 			batches = append(batches, newQueryBatch(generator.GenerateRequest()...))
 		}
 		r.commitBatches(batches...)
@@ -99,6 +109,8 @@ func TestWriteFixture(t *testing.T) {
 			require.NoError(t, os.WriteFile(filepath.Join(directory, backupName), output.Bytes(), 0o644))
 		}
 	}
+	results := strings.Join(r.describeResults(), "\n") + "\n"
+	require.NoError(t, os.WriteFile(filepath.Join(directory, resultsName), []byte(results), 0o644))
 	require.NoError(t, r.Storage.Close())
 
 	for _, archiveDirectories := range [][]string{nil, {cluster.ArchiveDirectory}} {

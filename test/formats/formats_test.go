@@ -1,12 +1,14 @@
-// Package formats_test opens files and frames that the first release wrote. Every later release must
-// pass these tests with testdata/v1 unchanged; a new format version adds a directory beside it.
+// Package formats_test opens files and frames that releases wrote. Every later release must pass these
+// tests with those files unchanged, and adds a directory beside them.
 package formats_test
 
 import (
 	"encoding/json"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/backup"
@@ -20,21 +22,30 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-const fixtureDirectory = "testdata/v1"
+const (
+	fixtureDirectory       = "testdata/v1" // Release 2d8a5a7.
+	secondFixtureDirectory = "testdata/v2" // Release 2924e55.
+)
+
+func runWithEachFixture(t *testing.T, test func(t *testing.T, source string)) {
+	for _, source := range []string{fixtureDirectory, secondFixtureDirectory} {
+		t.Run(filepath.Base(source), func(t *testing.T) { test(t, source) })
+	}
+}
 
 // expectedState is the content of expected.json.
 type expectedState struct {
 	Session uint64
 	// HeadChecksum and StateHash are those at headOp.
 	HeadChecksum, StateHash wire.Checksum
-	// PausedStateHashes are those of a restore up to backupOp and up to archiveOp.
+	// PausedStateHashes are those of a restore up to backupOp and up to the end of the archive.
 	PausedStateHashes map[uint64]wire.Checksum
 }
 
 // copyFixture returns a writable copy of the fixture, its cluster file and its expected state.
-func copyFixture(t *testing.T) (directory string, cluster *config.Cluster, expected expectedState) {
+func copyFixture(t *testing.T, source string) (directory string, cluster *config.Cluster, expected expectedState) {
 	directory = t.TempDir()
-	require.NoError(t, os.CopyFS(directory, os.DirFS(fixtureDirectory)))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(source)))
 	cluster, err := config.Load(filepath.Join(directory, config.FileName))
 	require.NoError(t, err)
 	data, err := os.ReadFile(filepath.Join(directory, "expected.json"))
@@ -87,7 +98,8 @@ func (r *replica) commitBatches(batches ...multibatch.Batch) []multibatch.Reply 
 	}
 	header := wire.PrepareHeader{
 		Parent: head.Checksum, View: head.View, Op: head.Op + 1, Commit: head.Op, Timestamp: max(head.Timestamp, startTime) + 1e9,
-		Offset: head.Offset + uint64(wire.PrepareHeaderSize+builder.GetRawSize()),
+		RulesVersion: head.RulesVersion,
+		Offset:       head.Offset + uint64(wire.PrepareHeaderSize+builder.GetRawSize()),
 	}
 	prepare := wire.NewPrepare(header, [][]byte{builder.Finish(multibatch.PackID{Gateway: 1, Sequence: head.Op + 1}, head.Op%4 != 3)})
 	require.NoError(r.t, r.Storage.Log.Append([]*wire.Prepare{prepare}))
@@ -131,8 +143,10 @@ func (r *replica) verifySale(session uint64) {
 	}
 }
 
-func TestEveryFileIsIntact(t *testing.T) {
-	directory, cluster, _ := copyFixture(t)
+func TestEveryFileIsIntact(t *testing.T) { runWithEachFixture(t, testEveryFileIsIntact) }
+
+func testEveryFileIsIntact(t *testing.T, source string) {
+	directory, cluster, _ := copyFixture(t, source)
 	for _, path := range []string{cluster.GetDataDirectory(0), cluster.ArchiveDirectory, filepath.Join(directory, backupName)} {
 		if report, err := backup.VerifyPath(path); err != nil || len(report.Problems) > 0 {
 			t.Errorf("%s has report %+v and error %v", path, report, err)
@@ -140,8 +154,10 @@ func TestEveryFileIsIntact(t *testing.T) {
 	}
 }
 
-func TestDataDirectoryOpensWhole(t *testing.T) {
-	_, cluster, expected := copyFixture(t)
+func TestDataDirectoryOpensWhole(t *testing.T) { runWithEachFixture(t, testDataDirectoryOpensWhole) }
+
+func testDataDirectoryOpensWhole(t *testing.T, source string) {
+	_, cluster, expected := copyFixture(t, source)
 	r := openReplica(t, cluster, storage.Options{})
 	recovered := r.Storage.Recovered
 	if recovered.Metadata != fixtureMetadata || recovered.Checkpoint.Head.Op != checkpointOp || r.state.Head.Op != headOp || r.state.Head.Checksum != expected.HeadChecksum {
@@ -151,11 +167,15 @@ func TestDataDirectoryOpensWhole(t *testing.T) {
 		t.Fatalf("state hash is %s, expected %s", stateHash, expected.StateHash)
 	}
 	r.verifySale(expected.Session)
+	r.state.Head.RulesVersion = wire.LatestRulesVersion
+	r.verifySale(expected.Session)
 }
 
 // A replica that replays an old log must reach the state of a peer that loads an old checkpoint.
-func TestLogExecutesAsItDid(t *testing.T) {
-	_, cluster, expected := copyFixture(t)
+func TestLogExecutesAsItDid(t *testing.T) { runWithEachFixture(t, testLogExecutesAsItDid) }
+
+func testLogExecutesAsItDid(t *testing.T, source string) {
+	_, cluster, expected := copyFixture(t, source)
 	r := openReplica(t, cluster, storage.Options{})
 	r.state = r.replayLogFrom(1)
 	if stateHash := r.writeCheckpoint(); stateHash != expected.StateHash {
@@ -175,7 +195,12 @@ func restoreFixture(t *testing.T, directory string, cluster *config.Cluster, arc
 }
 
 func TestBackupAndArchiveRestoreWhole(t *testing.T) {
-	directory, cluster, expected := copyFixture(t)
+	runWithEachFixture(t, testBackupAndArchiveRestoreWhole)
+}
+
+func testBackupAndArchiveRestoreWhole(t *testing.T, source string) {
+	directory, cluster, expected := copyFixture(t, source)
+	archiveOp := slices.Max(slices.Collect(maps.Keys(expected.PausedStateHashes)))
 	for expectedOp, archiveDirectories := range map[uint64][]string{backupOp: nil, archiveOp: {cluster.ArchiveDirectory}} {
 		restored, result := restoreFixture(t, directory, cluster, archiveDirectories...)
 		if result.Head.Op != expectedOp || result.StateHash != expected.PausedStateHashes[expectedOp] {

@@ -74,7 +74,7 @@ func waitUntil(t *testing.T, check func() error) {
 }
 
 func newCommand(ctx context.Context, directory string, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, binaryPath, arguments...)
+	command := exec.CommandContext(ctx, selectBinary(directory), arguments...)
 	command.Dir, command.SysProcAttr = directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PACKLOG_") })
 	return command
@@ -117,7 +117,13 @@ func deployCluster(t *testing.T, replicaCount, gatewayCount int, overrides ...st
 
 // initializeCluster creates an encrypted cluster and its machines, and starts nothing.
 func initializeCluster(t *testing.T, replicaCount, gatewayCount int, overrides ...string) *deployment {
-	d := &deployment{t: t, directory: t.TempDir(), machines: map[config.NodeID]*machine{}}
+	return initializeClusterIn(t, t.TempDir(), replicaCount, gatewayCount, overrides...)
+}
+
+func initializeClusterIn(
+	t *testing.T, directory string, replicaCount, gatewayCount int, overrides ...string,
+) *deployment {
+	d := &deployment{t: t, directory: directory, machines: map[config.NodeID]*machine{}}
 	allocateHosts := func(count int) string {
 		hosts := make([]string, count)
 		for index := range hosts {

@@ -1,0 +1,65 @@
+package formats_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/eventview"
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/replay"
+	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/storage"
+)
+
+const resultsName = "results.txt"
+
+// describeResults executes the whole log, and returns one line per batch. The line's checksum covers every
+// byte of the results.
+func (r *replica) describeResults() (lines []string) {
+	state := replay.NewState(r.Limits)
+	defer state.Close()
+	for op := uint64(1); op <= headOp; op++ {
+		prepares, err := r.ReadCommitted(r.t.Context(), op, op)
+		require.NoError(r.t, err)
+		_, replies, err := new(multibatch.ResultDecoder).Decode(state.Executor.Execute(prepares[0], true)[0].Bytes)
+		require.NoError(r.t, err)
+		for _, pack := range prepares[0].Packs() {
+			_, batches, err := new(multibatch.PackDecoder).Decode(pack)
+			require.NoError(r.t, err)
+			for index := range batches {
+				lines = append(lines, fmt.Sprintf("%d/%d %s", op, index, describeReply(batches[index], replies[index])))
+			}
+		}
+	}
+	return lines
+}
+
+func describeReply(batch multibatch.Batch, reply multibatch.Reply) string {
+	line := fmt.Appendf(nil, "%016x %v", reply.Checksum, reply.Status)
+	if batch.Kind != multibatch.KindOpenSession {
+		events := eventview.ViewEvents(batch.Events)
+		for index, result := range eventview.ViewResults(reply.Results) {
+			line = fmt.Appendf(line, " %d:%v", events[index].Operation, result.Status)
+		}
+	}
+	return string(line)
+}
+
+func TestLogReplaysToTheResultsThatItGave(t *testing.T) {
+	directory, cluster, _ := copyFixture(t, secondFixtureDirectory)
+	content, err := os.ReadFile(filepath.Join(directory, resultsName))
+	require.NoError(t, err)
+	expected := strings.Split(strings.TrimSpace(string(content)), "\n")
+	actual := openReplica(t, cluster, storage.Options{}).describeResults()
+	if len(actual) != len(expected) {
+		t.Fatalf("the log has %d batches, expected %d", len(actual), len(expected))
+	}
+	for index := range expected {
+		if actual[index] != expected[index] {
+			t.Fatalf("a batch replays as\n%s, expected\n%s", actual[index], expected[index])
+		}
+	}
+}

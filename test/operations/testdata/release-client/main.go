@@ -1,0 +1,55 @@
+// Command release-client is built in the source tree of release 2924e55, and so uses that release's Go client. It
+// holds the seats of section 0 of a show in order until its standard input ends, and prints their number.
+//
+// Usage: release-client CREDENTIAL_FILE SHOW ADDRESS...
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func exitOnError(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func main() {
+	credential, err := credentials.LoadClient(os.Args[1])
+	exitOnError(err)
+	show, err := strconv.Atoi(os.Args[2])
+	exitOnError(err)
+	ctx := context.Background()
+	session, err := client.Connect(ctx,
+		client.Config{Addresses: os.Args[3:], TLSConfig: credential.NewTLSConfig(), Token: credential.Token})
+	exitOnError(err)
+
+	var isStopping atomic.Bool
+	go func() {
+		_, err := io.Copy(io.Discard, os.Stdin)
+		exitOnError(err)
+		isStopping.Store(true)
+	}()
+	seats := reservation.Seats{Show: uint32(show), Quantity: 1}
+	for ticks := time.Tick(5 * time.Millisecond); !isStopping.Load(); seats.Seat++ {
+		<-ticks
+		id := reservation.NewID()
+		result, err := session.Hold(ctx, seats, id, id, 3600)
+		exitOnError(err)
+		if result.Status != reservation.StatusOK {
+			log.Fatalf("the hold of seat %d has status %v, expected ok", seats.Seat, result.Status)
+		}
+	}
+	fmt.Print(seats.Seat)
+}
