@@ -93,8 +93,7 @@ func (o Operations) Read(ctx context.Context, events []reservation.Event) ([]res
 	return results, nil
 }
 
-// ResolveSection returns the ID of the section with this name. Callers may cache the result until the
-// show is deleted; see reservation.Show.Incarnation.
+// ResolveSection returns the ID of the section with this name. Callers may cache the result.
 func (o Operations) ResolveSection(ctx context.Context, show uint32, name string) (uint32, error) {
 	label, err := reservation.NewSectionLabel(name)
 	if err != nil {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -60,23 +59,6 @@ func (o Operations) HoldBestAvailable(ctx context.Context, show, section uint32,
 	return o.Apply(ctx, reservation.NewHoldBestAvailable(show, section, quantity, reservationID, customerID, timeoutSeconds))
 }
 
-// HoldBestAvailableInSections holds quantity adjacent seats in the first of 1 to 64 sections that has
-// them, and returns that section. A retry returns the same seats. If every section is rejected, the error
-// is the first one's.
-func (o Operations) HoldBestAvailableInSections(
-	ctx context.Context, show uint32, sections []uint32, quantity uint16,
-	reservationID, customerID reservation.ID, timeoutSeconds uint32,
-) (section uint32, result reservation.Result, err error) {
-	events := reservation.NewHoldBestAvailableInSections(show, sections, quantity, reservationID, customerID, timeoutSeconds)
-	results, err := o.submitter.Submit(ctx, events...)
-	if err != nil {
-		return 0, reservation.Result{}, err
-	}
-	index := slices.IndexFunc(results, func(result reservation.Result) bool { return result.Status.IsSuccess() })
-	index = max(index, 0)
-	return sections[index], results[index], checkResult(&events[index], &results[index])
-}
-
 // Confirm sells seats that the reservation holds.
 func (o Operations) Confirm(ctx context.Context, seats reservation.Seats, reservationID reservation.ID) (reservation.Result, error) {
 	return o.Apply(ctx, reservation.NewConfirm(seats, reservationID))
@@ -109,8 +91,8 @@ func (o Operations) SetSaleState(ctx context.Context, show uint32, state reserva
 	return err
 }
 
-// DeleteShow deletes a show with its sections, labels and tickets. While it has a held or sold seat, that
-// needs isForced. It needs the admin role.
+// DeleteShow deletes a show whose sale is closed, with its sections, labels and tickets. Its ID cannot be used
+// again. While it has a held or sold seat, that needs isForced. It needs the admin role.
 func (o Operations) DeleteShow(ctx context.Context, show uint32, isForced bool) error {
 	_, err := o.Apply(ctx, reservation.NewDeleteShow(show, isForced))
 	return err

@@ -173,8 +173,10 @@ func newExampleRequests() [][]reservation.Event {
 		},
 		append(append(sectionParts[:], seatParts[:]...), reservation.NewResolveSectionLabel(2, sectionLabel), reservation.NewResolveSeatLabel(2, 5, seatLabel)),
 		{
-			reservation.NewDeleteShow(2, true), reservation.NewCreateShow(2, 0), reservation.NewLookupShow(2),
-			reservation.NewCreateSection(2, 0, reservation.MaxSectionCapacity), reservation.NewRaiseLimit(reservation.TableSeats, 1<<20),
+			reservation.NewListShows(0, 1), reservation.NewListSections(2, 0, 1), reservation.NewDeleteShow(2, true),
+			reservation.NewSetSaleState(2, reservation.SaleClosed), reservation.NewDeleteShow(2, true),
+			reservation.NewCreateShow(2, 0), reservation.NewCreateShow(3, 0), reservation.NewLookupShow(3),
+			reservation.NewCreateSection(3, 0, reservation.MaxSectionCapacity), reservation.NewRaiseLimit(reservation.TableSeats, 1<<20),
 		},
 	}
 }

@@ -122,8 +122,8 @@ func NewCreateShow(show, customerLimit uint32) Event {
 	return Event{Operation: OperationCreateShow, Show: show, Value: customerLimit}
 }
 
-// NewDeleteShow deletes a show with its sections, labels and tickets. Its ID can be created again at
-// once. Without isForced (Event.Value 1), a held or sold seat causes StatusShowInUse.
+// NewDeleteShow deletes a show whose sale is closed, with its sections, labels and tickets. Its ID cannot be
+// used again. Without isForced (Event.Value 1), a held or sold seat causes StatusShowInUse.
 func NewDeleteShow(show uint32, isForced bool) Event {
 	event := Event{Operation: OperationDeleteShow, Show: show}
 	if isForced {

@@ -101,6 +101,8 @@ const (
 	OperationLookupSeatLabel
 	OperationResolveSectionLabel
 	OperationResolveSeatLabel
+	OperationListShows
+	OperationListSections
 )
 
 // Operations that need the administrator role.

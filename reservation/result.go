@@ -117,8 +117,8 @@ type Show struct {
 	SectionCount     uint32    `json:"section_count"`
 	// SectionIDEnd is one more than the highest section ID, or 0 if there is no section.
 	SectionIDEnd uint32 `json:"section_id_end"`
-	// Incarnation differs from that of every deleted show with the same ID. Whoever caches a show's
-	// labels or sections compares it.
+	// Incarnation differs from that of every deleted show with the same ID. Only the IDs that release 2924e55
+	// deleted can be used again.
 	Incarnation uint32 `json:"incarnation"`
 }
 
@@ -145,7 +145,7 @@ type ReservedSeat struct {
 	Section uint32    `json:"section"`
 	Seat    uint32    `json:"seat"`
 	State   SeatState `json:"state"`
-	// ExpiresAt is in Unix seconds. It is 0 for a sold seat.
+	// ExpiresAt is in Unix seconds. It is 0 for a sold seat, and for an expired hold of a deleted show.
 	ExpiresAt uint32 `json:"expires_at,omitempty"`
 }
 

@@ -31,11 +31,13 @@ const (
 // StatusLimitOutOfRange is the validation error of OperationRaiseLimit.
 const StatusLimitOutOfRange Status = 40
 
-// Rejections that depend on the load of the cluster or on the settings of a show.
+// Rejections that depend on the earlier events of the request or on the settings of a show.
 const (
 	// StatusWorkLimitExceeded is transient: send the event again in a new request.
 	StatusWorkLimitExceeded Status = iota + 100
 	StatusShowConflict
+	StatusSaleNotClosed
+	StatusShowDeleted
 )
 
 // Rejections that depend on the state of the sale.
@@ -102,6 +104,8 @@ var statusDescriptions = [256]string{
 	StatusLimitOutOfRange:        "the limit is below the table's current limit or above its ceiling",
 	StatusWorkLimitExceeded:      "the request has used its work budget, and the event can be sent again",
 	StatusShowConflict:           "the show exists with another sale state, customer limit or hold limit",
+	StatusSaleNotClosed:          "the deletion of a show needs a closed sale",
+	StatusShowDeleted:            "the ID belongs to a deleted show and cannot be used again",
 	StatusLinkedEventFailed:      "another event of the linked chain was rejected",
 	StatusSeatHeld:               "a seat is held by another reservation",
 	StatusSeatSold:               "a seat is sold to another reservation",

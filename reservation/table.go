@@ -7,7 +7,8 @@ type Table uint8
 
 // The tables. The value 0 is no table.
 const (
-	// TableShows counts shows, including deleted ones whose records are not yet freed.
+	// TableShows counts shows, including deleted ones whose records are not yet freed, and one entry for
+	// each range of 64 IDs that has a deleted show.
 	TableShows Table = iota + 1
 	// TableSections counts seated sections and pools.
 	TableSections

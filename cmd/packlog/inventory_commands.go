@@ -46,8 +46,8 @@ func newCreateShowCommand() *cobra.Command {
 
 func newDeleteShowCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "delete-show", Short: "Delete a show with its sections, labels and tickets",
-		Example: "  packlog inventory delete-show --show 2",
+		Use: "delete-show", Short: "Delete a show whose sale is closed; its ID cannot be used again",
+		Example: "  packlog sale close --show 2\n  packlog inventory delete-show --show 2",
 	}
 	flags := seatFlags{event: jsonapi.Event{Operation: reservation.OperationDeleteShow}}
 	flags.addShowFlag(command)
@@ -55,10 +55,14 @@ func newDeleteShowCommand() *cobra.Command {
 	requireFlags(command, "show")
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
 		err := session.applyEvents(ctx, flags.event)
-		if client.GetRejectionStatus(err) == reservation.StatusShowInUse {
-			return fmt.Errorf("%w; --force deletes them for good", err)
+		switch client.GetRejectionStatus(err) {
+		case reservation.StatusSaleNotClosed:
+			return fmt.Errorf("%w; check the ID with 'packlog list shows', then run 'packlog sale close'", err)
+		case reservation.StatusShowInUse:
+			return fmt.Errorf("%w; --force deletes them permanently", err)
+		default:
+			return err
 		}
-		return err
 	})
 }
 

@@ -128,12 +128,8 @@ func (s *userSession) printShow(ctx context.Context, showID uint32) error {
 		return err
 	}
 	return s.printValue(show, func(table *userTable) {
-		customerLimit := "none"
-		if show.CustomerLimit != 0 {
-			customerLimit = fmt.Sprint(show.CustomerLimit)
-		}
-		table.title = fmt.Sprintf("Show %d: sale %v, customer limit %s, hold limit %v",
-			show.Show, show.SaleState, customerLimit, time.Duration(show.HoldLimitSeconds)*time.Second)
+		table.title = fmt.Sprintf("Show %d: sale %v, customer limit %s, hold limit %v", show.Show, show.SaleState,
+			formatCustomerLimit(show.CustomerLimit), time.Duration(show.HoldLimitSeconds)*time.Second)
 		table.addSections(show.Sections...)
 	})
 }

@@ -189,3 +189,20 @@ func TestEveryUserCommandHasAnExample(t *testing.T) {
 		}
 	}
 }
+
+func TestOrderThatSpansADeletedShowIsNotSoldInPart(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	s.expect(0, "inventory create-show --show 2")
+	s.expect(0, "inventory create-section --show 2 --section-id 0 --capacity 10")
+	s.expect(0, "hold ORDER --show 1 --section Stalls --quantity 2")
+	s.expect(0, "hold ORDER --show 2 --section-id 0 --quantity 2")
+	s.expect(exitCodeRejected, "inventory delete-show --show 2 --force", "sale_not_closed", "packlog sale close")
+	s.expect(0, "sale close --show 2")
+	s.expect(0, "list shows", "1 open 2 none 168h0m0s 2 closed 1")
+	s.expect(0, "inventory delete-show --show 2 --force")
+	s.expect(exitCodeRejected, "inventory create-show --show 2", "show_deleted")
+	s.expect(exitCodeRejected, "confirm ORDER", "show_not_found")
+	s.expect(0, "lookup ORDER", "held", "expired")
+	s.expect(0, "release ORDER --expired")
+	s.expect(0, "confirm ORDER", "sold")
+}

@@ -65,6 +65,8 @@ type Statistics struct {
 	KeyTableBytes   int64 `json:"key_table_bytes"`
 
 	Tables TableUsages `json:"-"`
+	// LargeSectionMask is wire.GatewayStatus.LargeSectionMask.
+	LargeSectionMask uint64 `json:"-"`
 }
 
 // Executor applies prepares in log order. Each stage allows one caller at a time. GetNextDeadline and

@@ -19,6 +19,9 @@ type TableUsages struct {
 // CopyEntries returns the tables in a new slice.
 func (u *TableUsages) CopyEntries() []statestore.TableUsage { return slices.Clone(u.entries[:u.count]) }
 
+// largeSectionReporter is an optional part of StateMachine.
+type largeSectionReporter interface{ GetLargeSectionMask() uint64 }
+
 // collectTableUsages fills statistics.Tables from the other fields and from the state machine.
 func (e *Executor) collectTableUsages(statistics *Statistics) {
 	usages := append(statistics.Tables.entries[:0],
@@ -28,6 +31,9 @@ func (e *Executor) collectTableUsages(statistics *Statistics) {
 	)
 	usages = e.keys.AppendReserveUsages(usages)
 	statistics.Tables.count = len(e.stateMachine.AppendTableUsages(usages))
+	if reporter, isReporter := e.stateMachine.(largeSectionReporter); isReporter {
+		statistics.LargeSectionMask = reporter.GetLargeSectionMask()
+	}
 }
 
 func newTableUsage(name string, used, limit int64) statestore.TableUsage {

@@ -51,13 +51,16 @@ type Cluster struct {
 }
 
 // New returns a cluster with the sample venue. It is released when the test ends.
-func New(t Scope) *Cluster {
+func New(t Scope) *Cluster { return NewWithRules(t, wire.LatestRulesVersion) }
+
+// NewWithRules is New for a cluster that has not started the latest rules.
+func NewWithRules(t Scope, rulesVersion wire.RulesVersion) *Cluster {
 	store := statestore.New(statestore.Options{})
 	t.Cleanup(store.Close)
 	c := &Cluster{
 		executor: executor.New(store, session.NewDefaultLimits(), inventory.New(store, inventory.Limits{MaxSeatCount: 1 << 20})),
 		builder:  multibatch.NewPackBuilder(multibatch.MaxPackSize),
-		header:   wire.PrepareHeader{Timestamp: StartTime.UnixNano(), RulesVersion: wire.LatestRulesVersion},
+		header:   wire.PrepareHeader{Timestamp: StartTime.UnixNano(), RulesVersion: rulesVersion},
 	}
 	for index, event := range newVenueEvents(t) {
 		batch := multibatch.NewKeyedBatch("", fmt.Sprint(index), eventview.ViewEventBytes([]reservation.Event{event}))

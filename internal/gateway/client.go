@@ -166,7 +166,7 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 func (g *Gateway) addClientBatch(client *Client, batch multibatch.Batch) {
 	var weight int32
 	if batch.Kind == multibatch.KindRequest {
-		weight = computeWeight(batch.Events)
+		weight = g.weigher.ComputeWeight(g.now, batch.Events)
 	}
 	client.inFlightCount++
 	client.inFlightWeight += weight

@@ -56,6 +56,7 @@ type Gateway struct {
 	pool                 sessionPool
 	heavySubmissions     fifo.Queue[*submission] // not yet packed
 	submissionWeight     int32                   // of the packed and unanswered heavy submissions
+	weigher              Weigher
 	isDraining           bool
 
 	packer  packer

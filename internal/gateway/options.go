@@ -114,7 +114,7 @@ func (o *Options) applyDefaults() error {
 		setDefault("MaxWindowSize", &o.MaxWindowSize, 32<<20, 1),
 		setDefault("FairShareSize", &o.FairShareSize, 16<<10, 1),
 		setDefault("MaxClientInFlightCount", &o.MaxClientInFlightCount, 2*wire.ClientMaxInFlight, 1),
-		setDefault("MaxInFlightWeight", &o.MaxInFlightWeight, defaultMaxInFlightWeight, 1),
+		setDefault("MaxInFlightWeight", &o.MaxInFlightWeight, DefaultMaxInFlightWeight, 1),
 		setDefault("MaxUnauthenticatedCount", &o.MaxUnauthenticatedCount, 4096, 1),
 		setDefault("HelloTimeout", &o.HelloTimeout, 10*time.Second, 1),
 		setDefault("StallTimeout", &o.StallTimeout, 30*time.Second, 1),

@@ -121,6 +121,7 @@ func (g *Gateway) handleStatus(replicaIndex int, status wire.GatewayStatus) {
 	replica.status, replica.hasStatus = status, true
 	if replicaIndex == g.primaryIndex {
 		g.updatePackDeadline(status.LoggedTime)
+		g.weigher.LargeSectionMask = status.LargeSectionMask
 	}
 }
 

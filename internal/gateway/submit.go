@@ -32,11 +32,12 @@ var ErrAborted = errors.New("the gateway gave up the request before its reply ar
 
 // submission is a batch that has no connection.
 type submission struct {
-	complete   func(multibatch.Reply, error)
-	size       int
-	batch      multibatch.Batch
-	submitTime time.Duration
-	weight     int32 // Its part of Gateway.submissionWeight.
+	complete     func(multibatch.Reply, error)
+	size         int
+	batch        multibatch.Batch
+	submitTime   time.Duration
+	weight       int32 // Its part of Gateway.submissionWeight.
+	queuedWeight int32 // becomes weight when a heavy submission is packed
 }
 
 // Submit packs a query, a keyed request or a request together with the clients' requests. For a request

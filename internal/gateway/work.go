@@ -12,8 +12,8 @@ import (
 // for them. So admission also counts their weight: an estimate from the events alone, in units of about
 // the time to hold one seat. See journal/155-request-cost.md.
 const (
-	// defaultMaxInFlightWeight allows a full session window of requests with 8 one-seat sales events each.
-	defaultMaxInFlightWeight = 9000
+	// DefaultMaxInFlightWeight allows a full session window of requests with 8 one-seat sales events each.
+	DefaultMaxInFlightWeight = 9000
 	// maxLightSubmissionWeight is the weight up to which a submission is packed at once. The heavier ones
 	// share one Options.MaxInFlightWeight, because they have no connection.
 	maxLightSubmissionWeight = 256
@@ -23,6 +23,8 @@ const (
 	baseEventWeight = 2
 	// reservationWeight covers the visits to a reservation's tickets.
 	reservationWeight = 16
+	// furtherReservationWeight covers the cache misses in each reservation of a request after the first.
+	furtherReservationWeight = 32
 	// transferWeightFactor covers the digests and the tombstones of a transferred seat.
 	transferWeightFactor = 4
 	// seatsPerCreationWeight covers the row starts of a new section.
@@ -39,6 +41,9 @@ func computeWeight(eventBytes []byte) (weight int32) {
 		} else {
 			weight += reservationWeight + computeSeatWeight(event)
 		}
+		if index > 0 && event.ReservationID != events[index-1].ReservationID {
+			weight += furtherReservationWeight
+		}
 	}
 	return weight
 }
@@ -54,8 +59,10 @@ func computeSeatWeight(event *reservation.Event) int32 {
 
 func computeNonSalesWeight(event *reservation.Event) int32 {
 	switch event.Operation {
-	case reservation.OperationLookupReservation:
+	case reservation.OperationLookupReservation, reservation.OperationLookupAvailability:
 		return reservationWeight
+	case reservation.OperationListShows, reservation.OperationListSections:
+		return baseEventWeight + int32(min(event.Value, reservation.MaxListPosition))
 	case reservation.OperationScanSeats:
 		return 2 * baseEventWeight
 	case reservation.OperationBlock, reservation.OperationUnblock:
@@ -65,7 +72,7 @@ func computeNonSalesWeight(event *reservation.Event) int32 {
 	case reservation.OperationCreatePool:
 		return reservationWeight
 	case reservation.OperationSetCapacity, reservation.OperationSetCustomerLimit, reservation.OperationDeleteShow:
-		return defaultMaxInFlightWeight // The request may use the state machine's whole budget for administration.
+		return DefaultMaxInFlightWeight // The request may use the state machine's whole budget for administration.
 	default:
 		return baseEventWeight
 	}
@@ -73,10 +80,12 @@ func computeNonSalesWeight(event *reservation.Event) int32 {
 
 // admitSubmission packs a light submission, and queues a heavy one.
 func (g *Gateway) admitSubmission(submission *submission) {
-	if computeWeight(submission.batch.Events) <= maxLightSubmissionWeight {
+	weight := g.weigher.ComputeWeight(g.now, submission.batch.Events)
+	if weight <= maxLightSubmissionWeight {
 		g.packSubmission(submission)
 		return
 	}
+	submission.queuedWeight = weight
 	g.heavySubmissions.Push(submission)
 }
 
@@ -89,7 +98,7 @@ func (g *Gateway) admitHeavySubmissions() {
 			g.completeSubmission(next, multibatch.Reply{}, ErrOverloaded)
 			continue
 		}
-		next.weight = computeWeight(next.batch.Events)
+		next.weight = next.queuedWeight
 		g.submissionWeight += next.weight
 		g.packSubmission(next)
 	}

@@ -88,3 +88,27 @@ func TestHeavySubmissionsWaitAndLightOnesPass(t *testing.T) {
 	requireEqual(t, "submission size", h.gateway.submissionSize, 0)
 	requireEqual(t, "submission weight", h.gateway.submissionWeight, 0)
 }
+
+func TestFirstScanOfALargeSectionIsAloneInFlight(t *testing.T) {
+	h := newHarness(t, Options{})
+	mask := uint64(1) << wire.GetSectionBitIndex(1, 7)
+	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, WindowBytes: 1 << 20, LoggedTime: 1, LargeSectionMask: mask})
+	countAdmitted := func(section uint32) uint64 {
+		client := h.openSession("")
+		initialCount := h.gateway.GetStatistics().RequestCount
+		hold := reservation.NewHoldBestAvailable(1, section, 2, reservation.ID{1}, reservation.ID{1}, 0)
+		for sequence := range uint64(10) {
+			request := wire.ClientRequest{Sequence: sequence + 1, LowestUnanswered: 1}
+			request.Events = eventview.ViewEventBytes(repeatEvent(hold, 1))
+			client.send(wire.AppendClientRequest(nil, request))
+		}
+		h.poll()
+		admittedCount := h.gateway.GetStatistics().RequestCount - initialCount
+		h.answerAllPacks(0)
+		requireEqual(t, "reply count", client.getReplyCount(), 10)
+		return admittedCount
+	}
+	requireEqual(t, "admitted count of a small section", countAdmitted(6), 10)
+	requireEqual(t, "admitted count of the first scan", countAdmitted(7), 1)
+	requireEqual(t, "admitted count of a repeated scan", countAdmitted(7), 10)
+}

@@ -55,6 +55,7 @@ func (h *handler) getRoutes() []route {
 		{http.MethodPost, "/v1/requests", h.postRequest},
 		{http.MethodPost, "/v1/operations/{operation}", h.postOperation},
 		{http.MethodGet, "/v1/reservations/{reservation_id}", h.getReservation},
+		{http.MethodGet, "/v1/shows", h.listShows},
 		{http.MethodGet, "/v1/shows/{show}", h.getShow},
 		{http.MethodGet, section, h.getSection},
 		{http.MethodGet, section + "/seats", h.getSeatPage},

@@ -27,6 +27,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/manifest"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -145,7 +146,7 @@ func TestExclusiveLineAndCustomerCheck(t *testing.T) {
 }
 
 func TestLabelsOfADeletedShowAreNotReused(t *testing.T) {
-	cluster := fakecluster.New(t)
+	cluster := fakecluster.NewWithRules(t, wire.RulesVersion1)
 	c := newCaller(t, cluster)
 	c.expect(200, holdPath, "", seatsBody, `"section_id":0`, `"seat_index":22`)
 	c.expect(200, "POST /v1/operations/delete_show", "", `{"show":1,"force":true}`)

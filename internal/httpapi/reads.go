@@ -14,7 +14,20 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-const defaultSeatPageSize = 1024
+const (
+	defaultSeatPageSize = 1024
+	defaultListPageSize = 100
+)
+
+func (h *handler) listShows(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	query, err := parseQuery(request, "cursor", "limit")
+	cursor, cursorError := parseNumber("cursor", query.Get("cursor"), new(uint32(0)))
+	limit, limitError := parseNumber("limit", query.Get("limit"), new(uint32(defaultListPageSize)))
+	if err := errors.Join(err, cursorError, limitError); err != nil {
+		return nil, err
+	}
+	return h.service.BeginRequest().ListShows(ctx, *cursor, *limit)
+}
 
 func (h *handler) getReservation(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
 	reservationID, err := reservation.ParseID(request.PathValue("reservation_id"))

@@ -51,11 +51,15 @@ func (m *Machine) createShow(event *reservation.Event) reservation.Status {
 		}
 		return reservation.StatusShowConflict
 	}
+	if m.containsID(deletedShowIDs, event.Show) {
+		return reservation.StatusShowDeleted
+	}
 	if !m.hasRoom(reservation.TableShows, 1) {
 		return m.rejectAsFull(reservation.TableShows)
 	}
 	index, entry := m.shows.insert(m.hashKey(uint64(event.Show)))
 	*entry = created
+	m.indexNewID(showIDs, event.Show)
 	m.addReclamationShare(stepsPerNewSection)
 	if deletionCount := m.capacity.get(0).DeletionCount; deletionCount != 0 {
 		m.showExtensions.mutate(index).Incarnation = deletionCount
@@ -106,16 +110,16 @@ func (m *Machine) configureShow(event *reservation.Event) reservation.Status {
 
 // PauseOpenSales pauses every open sale and returns the sorted show IDs. It is not an event: it is for a
 // state that no replica is executing, such as a restored one.
-func (m *Machine) PauseOpenSales() (showIDs []uint32) {
+func (m *Machine) PauseOpenSales() (pausedIDs []uint32) {
 	for index := range m.shows.header.get(0).EntryEnd {
 		if m.shows.entries.get(index+1).SaleState == uint32(reservation.SaleOpen) {
 			m.shows.entries.mutate(index + 1).SaleState = uint32(reservation.SalePaused)
-			showIDs = append(showIDs, m.shows.entries.get(index+1).ID)
+			pausedIDs = append(pausedIDs, m.shows.entries.get(index+1).ID)
 		}
 	}
 	m.undo.reset()
-	slices.Sort(showIDs)
-	return showIDs
+	slices.Sort(pausedIDs)
+	return pausedIDs
 }
 
 // checkShowUnused returns StatusOK if the show has no held or sold seat.

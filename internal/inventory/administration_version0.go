@@ -5,11 +5,6 @@ import "github.com/palomar-seats/packlog/reservation"
 // This file allocates sections as wire.RulesVersion0 does: from the end of each table, without reuse.
 // Only the replay of a log of that version runs it.
 
-// isVersion0Operation reports whether wire.RulesVersion0 defines a valid operation.
-func isVersion0Operation(operation reservation.Operation) bool {
-	return operation < reservation.OperationDeleteShow
-}
-
 func (m *Machine) insertSectionVersion0(created section) reservation.Status {
 	owner, header, id := m.shows.entries.mutate(created.Show), m.header.mutate(0), uint32(created.Key)
 	if int(header.SectionCount) == m.limits.MaxSectionCount || !m.allocateSectionIndexesVersion0(owner, id+1) {

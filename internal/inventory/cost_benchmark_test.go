@@ -7,11 +7,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palomar-seats/packlog/internal/eventview"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// worstCase prepares a state and returns the requests that a gateway admits from one connection at once.
+// worstCase prepares a state and returns the requests of one connection.
 type worstCase func(b *testing.B) (*harness, [][]reservation.Event)
 
 func buildRequests(count uint32, build func(index uint32) []reservation.Event) (requests [][]reservation.Event) {
@@ -50,17 +53,19 @@ var worstCases = map[string]worstCase{
 			func(uint32) reservation.Event { return reservation.NewSetCapacity(0, 0, 0) })}
 	},
 	"linked_deletion_of_65536_sections": func(b *testing.B) (*harness, [][]reservation.Event) {
-		return newShowWithSections(b, 1<<16, 1), [][]reservation.Event{buildFailingChains(
+		h := newShowWithSections(b, 1<<16, 1)
+		h.expectOK(reservation.NewSetSaleState(0, reservation.SaleClosed))
+		return h, [][]reservation.Event{buildFailingChains(
 			func(uint32) reservation.Event { return reservation.NewDeleteShow(0, false) })}
 	},
 	"availability_in_mass_expiry": func(b *testing.B) (*harness, [][]reservation.Event) {
-		return newMassExpiry(b, 32), buildRequests(64, func(uint32) []reservation.Event {
+		return newMassExpiry(b, 32, wire.LatestRulesVersion), buildRequests(64, func(uint32) []reservation.Event {
 			return buildFailingChains(
 				func(index uint32) reservation.Event { return reservation.NewLookupAvailability(0, index) })
 		})
 	},
 	"failing_searches_in_mass_expiry": func(b *testing.B) (*harness, [][]reservation.Event) {
-		return newMassExpiry(b, 32), buildRequests(64, func(index uint32) []reservation.Event {
+		return newMassExpiry(b, 32, wire.LatestRulesVersion), buildRequests(64, func(index uint32) []reservation.Event {
 			return []reservation.Event{reservation.NewHoldBestAvailable(0, index%32, 64, bob, bob, 60)}
 		})
 	},
@@ -101,9 +106,12 @@ func BenchmarkWorstRequests(b *testing.B) {
 			var total time.Duration
 			for range b.N {
 				h, requests := prepare(b)
+				weigher := gateway.Weigher{LargeSectionMask: h.machine.GetLargeSectionMask()}
 				startTime := readThreadTime(b)
-				for _, events := range requests {
-					h.executeRequest(events, true)
+				for weight := int32(0); len(requests) > 0 && weight < gateway.DefaultMaxInFlightWeight; {
+					weight += weigher.ComputeWeight(h.now, eventview.ViewEventBytes(requests[0]))
+					h.executeRequest(requests[0], true)
+					requests = requests[1:]
 				}
 				total += readThreadTime(b) - startTime
 				h.store.Close()

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/eventview"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -42,14 +44,24 @@ func (h *harness) executeMetered(events []reservation.Event, isPrivileged bool) 
 }
 
 // executeBurst executes a session's window of sales requests and returns their results and scan work.
+// From wire.RulesVersion2 on, the bound applies to each part that a gateway has in flight at once.
 func (h *harness) executeBurst(generateRequest func() []reservation.Event) (all []reservation.Result, total int64) {
 	h.Helper()
+	weigher := gateway.Weigher{LargeSectionMask: h.machine.GetLargeSectionMask()}
+	var inFlightWeight int32
+	var inFlightWork int64
 	for range wire.ClientMaxInFlight {
-		results, scanWork := h.executeMetered(generateRequest(), false)
+		if inFlightWeight >= gateway.DefaultMaxInFlightWeight && h.machine.rulesVersion >= wire.RulesVersion2 {
+			inFlightWeight, inFlightWork = 0, 0
+		}
+		events := generateRequest()
+		results, scanWork := h.executeMetered(events, false)
 		all, total = append(all, results...), total+scanWork
-	}
-	if total > maxBurstScanWork {
-		h.Fatalf("scan work of a burst = %d, expected at most %d", total, maxBurstScanWork)
+		inFlightWeight += weigher.ComputeWeight(h.now, eventview.ViewEventBytes(events))
+		inFlightWork += scanWork
+		if inFlightWork > maxBurstScanWork {
+			h.Fatalf("scan work of a burst = %d, expected at most %d", inFlightWork, maxBurstScanWork)
+		}
 	}
 	return all, total
 }
@@ -87,15 +99,23 @@ func countStatus(results []reservation.Result, status reservation.Status) (count
 }
 
 func newLargeHarness(t testing.TB, limits Limits) *harness {
-	h := newHarnessWithChunkSize(t, limits, 0)
-	h.reference = nil
+	return newHarnessWithRules(t, limits, wire.LatestRulesVersion)
+}
+
+// newHarnessWithRules returns a harness without the model, which has only the latest rules.
+func newHarnessWithRules(t testing.TB, limits Limits, rulesVersion wire.RulesVersion) *harness {
+	h := &harness{TB: t, now: startTime, chunks: map[uint64][]byte{}, seats: map[seatOfReservation]Change{}}
+	h.rulesVersion = rulesVersion
+	h.openMachine(limits)
+	t.Cleanup(func() { h.store.Close() })
+	h.advanceTime(0)
 	return h
 }
 
 // newMassExpiry returns sectionCount of the largest sections in rows of 63, each with expired holds
 // that the sweep has not visited.
-func newMassExpiry(t testing.TB, sectionCount uint32) *harness {
-	h := newLargeHarness(t, Limits{SweepBudget: 1})
+func newMassExpiry(t testing.TB, sectionCount uint32, rulesVersion wire.RulesVersion) *harness {
+	h := newHarnessWithRules(t, Limits{SweepBudget: 1}, rulesVersion)
 	h.expectOK(reservation.NewCreateShow(0, 0))
 	for section := range sectionCount {
 		h.expectOK(newLargestSection(section, 63))
@@ -155,7 +175,7 @@ func TestResizingStaysWithinTheAdministrationBudget(t *testing.T) {
 }
 
 func TestFailingChainsDoNotRepeatARefresh(t *testing.T) {
-	h := newMassExpiry(t, 1)
+	h := newMassExpiry(t, 1, wire.LatestRulesVersion)
 	results, scanWork := h.executeBurst(func() []reservation.Event {
 		return buildFailingChains(func(uint32) reservation.Event { return reservation.NewLookupAvailability(0, 0) })
 	})
@@ -166,7 +186,7 @@ func TestFailingChainsDoNotRepeatARefresh(t *testing.T) {
 
 func TestScansBeyondTheSharedBudgetAreRejectedUntilTimeRepaysIt(t *testing.T) {
 	const sectionCount, smallSection = 30, 100
-	h := newMassExpiry(t, sectionCount)
+	h := newMassExpiry(t, sectionCount, wire.RulesVersion1)
 	h.expectOK(reservation.NewCreateSection(0, smallSection, 50_000))
 	lookups := buildRequest(func(index uint32) reservation.Event {
 		return reservation.NewLookupAvailability(0, index%sectionCount)
@@ -181,6 +201,24 @@ func TestScansBeyondTheSharedBudgetAreRejectedUntilTimeRepaysIt(t *testing.T) {
 	h.expectOK(newHold(selectSeats(20, 500, 2), bob))
 	h.advanceTime(10 * time.Millisecond)
 	h.expectCounts(sectionCount-1, reservation.MaxSectionCapacity, 0, 0)
+}
+
+func TestScansOfOtherRequestsRejectNoEvent(t *testing.T) {
+	const sectionCount = 30
+	h := newMassExpiry(t, sectionCount, wire.LatestRulesVersion)
+	results, _ := h.executeMetered(buildRequest(func(index uint32) reservation.Event {
+		return reservation.NewLookupAvailability(0, index%sectionCount)
+	}), false)
+	if countStatus(results, reservation.StatusWorkLimitExceeded) == 0 {
+		t.Fatal("no lookup exceeded the budget of its own request")
+	}
+	h.expectOK(reservation.NewHoldBestAvailable(0, sectionCount-1, 4, bob, bob, 60))
+	h.expectCounts(sectionCount-2, reservation.MaxSectionCapacity, 0, 0)
+	h.closeAndDeleteShow(0)
+	h.finishReclamation()
+	if mask := h.machine.GetLargeSectionMask(); mask != 0 {
+		t.Fatalf("mask of the large sections = %#x after their deletion, expected 0", mask)
+	}
 }
 
 func TestPoolRefreshAfterALongOutageProbesNoIdleSeconds(t *testing.T) {
@@ -279,22 +317,27 @@ func FuzzRequestCost(f *testing.F) {
 		f.Add(seed, steps)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, steps []byte) {
-		g := costGenerator{rand.New(rand.NewPCG(seed, 0))}
-		h := newLargeHarness(t, Limits{MaxSeatCount: 1 << 24, SweepBudget: 1, ExpiredRetentionSeconds: 2})
-		h.expectOK(reservation.NewCreateShow(0, reservation.MaxCustomerLimit), reservation.NewCreatePool(0, 0, 1<<30))
-		for section := range uint32(costSectionCount - 1) {
-			h.expectOK(newLargestSection(section+1, uint16(g.drawExtreme(63))))
-		}
-		for step := range slices.Chunk(steps[:min(len(steps), 60)/5*5], 5) {
-			h.executeMetered(g.generateRequest([]byte{0, 0, 0, 0}, false), false) // Holds, which expire later.
-			h.advanceTime(0)
-			h.advanceTime([]time.Duration{0, time.Millisecond, time.Second, 5 * time.Second}[step[0]%4])
-			if isPrivileged := step[0]&4 != 0; isPrivileged {
-				h.executeMetered(g.generateRequest(step[1:], true), true)
-			} else {
-				h.executeBurst(func() []reservation.Event { return g.generateRequest(step[1:], false) })
-			}
-		}
-		h.verifyChanges()
+		verifyRequestCost(t, wire.RulesVersion1, seed, steps)
+		verifyRequestCost(t, wire.LatestRulesVersion, seed, steps)
 	})
+}
+
+func verifyRequestCost(t *testing.T, rulesVersion wire.RulesVersion, seed uint64, steps []byte) {
+	g := costGenerator{rand.New(rand.NewPCG(seed, 0))}
+	h := newHarnessWithRules(t, Limits{MaxSeatCount: 1 << 24, SweepBudget: 1, ExpiredRetentionSeconds: 2}, rulesVersion)
+	h.expectOK(reservation.NewCreateShow(0, reservation.MaxCustomerLimit), reservation.NewCreatePool(0, 0, 1<<30))
+	for section := range uint32(costSectionCount - 1) {
+		h.expectOK(newLargestSection(section+1, uint16(g.drawExtreme(63))))
+	}
+	for step := range slices.Chunk(steps[:min(len(steps), 60)/5*5], 5) {
+		h.executeMetered(g.generateRequest([]byte{0, 0, 0, 0}, false), false) // Holds, which expire later.
+		h.advanceTime(0)
+		h.advanceTime([]time.Duration{0, time.Millisecond, time.Second, 5 * time.Second}[step[0]%4])
+		if isPrivileged := step[0]&4 != 0; isPrivileged {
+			h.executeMetered(g.generateRequest(step[1:], true), true)
+		} else {
+			h.executeBurst(func() []reservation.Event { return g.generateRequest(step[1:], false) })
+		}
+	}
+	h.verifyChanges()
 }

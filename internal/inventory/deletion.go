@@ -1,6 +1,9 @@
 package inventory
 
-import "github.com/palomar-seats/packlog/reservation"
+import (
+	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
 
 // A deleted show is gone at once for every rule: findShow no longer returns it, and a reservation
 // drops its tickets when it is next read (findRefreshedReservation). Its records are freed by passes
@@ -27,10 +30,17 @@ func (m *Machine) deleteShow(event *reservation.Event) reservation.Status {
 	if index == 0 {
 		return reservation.StatusShowNotFound
 	}
+	isClosed := m.shows.entries.get(index).SaleState >= uint32(reservation.SaleClosed)
+	if !isClosed && m.rulesVersion >= wire.RulesVersion2 {
+		return reservation.StatusSaleNotClosed
+	}
 	if isForced := event.Value == 1; !isForced {
 		if status := m.checkShowUnused(index); status != reservation.StatusOK {
 			return status
 		}
+	}
+	if m.rulesVersion >= wire.RulesVersion2 {
+		m.retireShowID(event.Show)
 	}
 	m.shows.entries.mutate(index).SaleState = 0
 	// Any other hash will do. It keeps the deleted shows of one ID out of that ID's bucket.
@@ -42,6 +52,16 @@ func (m *Machine) deleteShow(event *reservation.Event) reservation.Status {
 	capacity.SeatCount -= extension.SeatCount
 	extension.NextDeleted, capacity.Reclamation.WaitingShow = capacity.Reclamation.WaitingShow, index
 	return reservation.StatusOK
+}
+
+// retireShowID prevents another show with this ID. It is never rejected, because the show's own entry of
+// reservation.TableShows is about to be freed.
+func (m *Machine) retireShowID(id uint32) {
+	m.removeID(showIDs, id)
+	if m.getIDBits(deletedShowIDs, 0, id) == 0 {
+		m.idHeader.mutate(0).DeletedNodeCount++
+	}
+	m.insertID(deletedShowIDs, id)
 }
 
 func (m *Machine) isShowDeleted(showIndex uint32) bool {
@@ -58,12 +78,12 @@ func (m *Machine) isReclamationDue() bool {
 	return m.hasDeletedShows() || m.capacity.get(0).RetiredRangeCount != 0
 }
 
-// isTicketDeleted reports whether the ticket exists and belongs to a deleted show.
+// isTicketDeleted reports whether the ticket belongs to a deleted show and is neither free nor detached.
 func (m *Machine) isTicketDeleted(t *ticket) bool {
-	return t.State != 0 && m.isShowDeleted(m.sections.get(t.Section).Show)
+	return t.Section != 0 && m.isShowDeleted(m.sections.get(t.Section).Show)
 }
 
-// reclaimTicket frees a ticket of a deleted show. It records no change: that of the show covers it.
+// reclaimTicket frees or detaches a ticket of a deleted show. It records no change: that of the show covers it.
 func (m *Machine) reclaimTicket(index uint32) {
 	t := m.tickets.mutate(index)
 	var owner ticketOwner
@@ -71,10 +91,14 @@ func (m *Machine) reclaimTicket(index uint32) {
 	if t.State != reservation.SeatExpired {
 		m.returnInventory(owner.section, index, t)
 	}
+	if t.State != reservation.SeatSold && m.rulesVersion >= wire.RulesVersion2 {
+		m.detachTicket(&owner, index, t)
+		return
+	}
 	m.deleteTicket(&owner, index, t)
 }
 
-// dropDeletedTickets frees the tickets that a reservation has in deleted shows.
+// dropDeletedTickets reclaims the tickets that a reservation has in deleted shows.
 func (m *Machine) dropDeletedTickets(id *reservation.ID) {
 	for index := m.getFirstTicket(m.findReservation(id)); index != 0; {
 		next := m.getNextTicket(index)
@@ -209,14 +233,18 @@ func (m *Machine) reclaimLastSeats(sectionIndex uint32) (stepCount int) {
 		}
 	}
 	m.releaseLastGroup(groupRange{First: s.FirstSlot / groupSize, Count: s.SlotCount / groupSize})
+	m.countLargeSection(s, -1)
 	s.SlotCount -= groupSize
+	m.countLargeSection(s, 1)
 	return stepCount + stepsPerGroup
 }
 
 // reclaimSection frees a section that has no slots.
 func (m *Machine) reclaimSection(sectionIndex uint32) {
-	if labelIndex := m.sections.get(sectionIndex).Label; labelIndex != 0 {
-		m.labels.remove(labelIndex)
+	s := m.sections.get(sectionIndex)
+	if s.Label != 0 {
+		m.labels.remove(s.Label)
 	}
+	m.removeID(getSectionIDs(s.Show), uint32(s.Key))
 	m.releaseSection(sectionIndex)
 }

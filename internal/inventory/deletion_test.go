@@ -31,13 +31,21 @@ func (h *harness) verifyDeletionFreesEverything() {
 	m := h.machine
 	for index := range m.shows.header.get(0).EntryEnd {
 		if !m.isShowDeleted(index + 1) {
-			h.expectOK(reservation.NewDeleteShow(m.shows.entries.get(index+1).ID, true))
+			h.closeAndDeleteShow(m.shows.entries.get(index + 1).ID)
 		}
 	}
 	h.verifyChanges()
 	h.finishReclamation()
+	h.advanceTime(2 * reservation.MaxTimeoutSeconds * time.Second)
+	for m.isSweepDue() { // It frees the detached tickets.
+		h.advanceTime(0)
+	}
 	h.verifyChanges()
+	deletedNodeCount := int(m.idHeader.get(0).DeletedNodeCount)
 	for _, usage := range m.AppendTableUsages(nil) {
+		if usage.Name == reservation.TableShows.String() {
+			usage.Used -= uint64(deletedNodeCount)
+		}
 		if usage.Used != 0 {
 			h.Fatalf("table %s has %d entries after the deletion of every show", usage.Name, usage.Used)
 		}
@@ -46,7 +54,7 @@ func (h *harness) verifyDeletionFreesEverything() {
 	counts := []int{
 		int(header.TicketCount), int(header.ExpiredCount), int(header.SlotEnd), int(header.SectionIndexEnd),
 		m.reservations.getEntryCount(), m.customers.getEntryCount(), m.poolExpiries.getEntryCount(),
-		m.sparseSections.getEntryCount(),
+		m.sparseSections.getEntryCount(), m.idNodes.getEntryCount() - deletedNodeCount,
 	}
 	if slices.Max(counts) != 0 {
 		h.Fatalf("counts of the internal tables = %v, expected zeros", counts)
@@ -68,7 +76,7 @@ func (h *harness) getUsage(table reservation.Table) statestore.TableUsage {
 func TestDeletionNeedsForceWhileSeatsAreHeldOrSold(t *testing.T) {
 	forEachKind(t, func(t *testing.T, section uint32) {
 		h, seats := newVenue(t, 10), selectSeats(section, 0, 2)
-		h.expectOK(newHold(seats, alice))
+		h.expectOK(newHold(seats, alice), reservation.NewSetSaleState(0, reservation.SaleClosed))
 		h.expectStatus(reservation.StatusShowInUse, reservation.NewDeleteShow(0, false))
 		h.advanceTime(time.Minute) // An expired hold needs no force.
 		h.expectOK(reservation.NewDeleteShow(0, false))
@@ -76,6 +84,7 @@ func TestDeletionNeedsForceWhileSeatsAreHeldOrSold(t *testing.T) {
 
 		h = newVenue(t, 10)
 		h.sellSeats(seats, alice)
+		h.expectOK(reservation.NewSetSaleState(0, reservation.SaleClosed))
 		h.expectStatus(reservation.StatusShowInUse, reservation.NewDeleteShow(0, false))
 		results := h.executeRequest([]reservation.Event{reservation.NewDeleteShow(0, true)}, false)
 		if results[0].Status != reservation.StatusPermissionDenied {
@@ -93,14 +102,11 @@ func TestDeletionKeepsTheSeatsOfAReservationInOtherShows(t *testing.T) {
 	h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreateSection(1, 0, 10))
 	h.sellSeats(selectSeats(seatedSection, 0, 2), alice)
 	h.sellSeats(otherSeats, alice)
-	h.expectOK(reservation.NewDeleteShow(0, true))
-	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, 5))
-	if result := h.expectStatus(reservation.StatusOK, reservation.NewLookupShow(0)); result.GetShow().Incarnation == 0 {
-		t.Fatal("the new show has the incarnation of the deleted one")
-	}
-	h.sellSeats(selectSeats(seatedSection, 0, 1), bob)
+	h.closeAndDeleteShow(0)
+	h.expectOK(reservation.NewCreateShow(2, 0), reservation.NewCreateSection(2, 0, 5))
+	h.sellSeats(reservation.Seats{Show: 2, Quantity: 1}, bob)
 	h.finishReclamation()
-	h.expectCounts(seatedSection, 4, 0, 1)
+	h.expectOK(reservation.NewLookupAvailability(2, 0)) // The model checks the counts.
 	result := h.expectStatus(reservation.StatusOK, reservation.NewLookupReservation(alice, 0))
 	if result.Quantity != 3 {
 		t.Fatalf("the reservation has %d seats, expected 3", result.Quantity)
@@ -170,6 +176,7 @@ func TestClusterHasNoEndOfLife(t *testing.T) {
 	for show := range uint32(*lifetimeShowCount) {
 		events = appendStadiumLife(events[:0], show, seatCount)
 		if show >= liveShowCount {
+			events = append(events, reservation.NewSetSaleState(show-liveShowCount, reservation.SaleClosed))
 			events = append(events, reservation.NewDeleteShow(show-liveShowCount, true))
 		}
 		h.executeInPrepares(events)
@@ -190,7 +197,7 @@ func TestClusterHasNoEndOfLife(t *testing.T) {
 func TestDeletionIsSpreadOverPrepares(t *testing.T) {
 	const seatCount, sweepBudget = 20_000, 100
 	h := newLargeHarness(t, Limits{MaxSeatCount: seatCount, SweepBudget: sweepBudget})
-	h.executeInPrepares(appendStadiumLife(nil, 0, seatCount))
+	h.executeInPrepares(append(appendStadiumLife(nil, 0, seatCount), reservation.NewSetSaleState(0, reservation.SaleClosed)))
 	h.expectOK(reservation.NewDeleteShow(0, true))
 	if changes := h.machine.GetChanges(); len(changes) != 1 || changes[0].Event != reservation.NewDeleteShow(0, true) {
 		t.Fatalf("changes = %+v, expected the deletion", changes)
@@ -231,9 +238,12 @@ func TestShowsOfRulesVersion0CanBeDeleted(t *testing.T) {
 		t.Fatalf("usage = %+v, expected the 1400 seats that the old rules admitted", usage)
 	}
 	h.expectStatus(reservation.StatusStateFull, reservation.NewCreateSection(1, 3, 1))
-	h.expectOK(reservation.NewDeleteShow(0, true))
+	h.closeAndDeleteShow(0)
 	h.finishReclamation()
-	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, 300))
-	h.expectCounts(0, 300, 0, 0)
+	h.expectOK(reservation.NewCreateShow(2, 0), reservation.NewCreateSection(2, 0, 300))
+	result := h.expectStatus(reservation.StatusOK, reservation.NewLookupAvailability(2, 0))
+	if availability := result.GetAvailability(); availability != (reservation.Availability{Capacity: 300, Free: 300}) {
+		t.Fatalf("availability = %+v, expected 300 free seats", availability)
+	}
 	h.expectOK(reservation.NewRefund(reservation.Seats{Show: 1, Section: 2, Seat: 690, Quantity: 4}, alice))
 }

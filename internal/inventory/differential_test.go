@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -26,6 +27,8 @@ type harness struct {
 	machine   *Machine
 	reference *model.Model // nil if the inventory is too large for the model.
 	now       time.Duration
+	// rulesVersion is that of the next prepare. 0 selects the latest.
+	rulesVersion wire.RulesVersion
 	// chunks is the latest checkpoint, and seats is the state that the recorded changes imply.
 	chunks map[uint64][]byte
 	seats  map[seatOfReservation]Change
@@ -60,7 +63,7 @@ func (h *harness) openMachine(limits Limits) {
 func (h *harness) advanceTime(duration time.Duration) {
 	h.applyChanges()
 	h.now += duration
-	h.machine.BeginPrepare(0, int64(h.now), wire.LatestRulesVersion)
+	h.machine.BeginPrepare(0, int64(h.now), cmp.Or(h.rulesVersion, wire.LatestRulesVersion))
 	if h.reference != nil {
 		h.reference.SetTime(int64(h.now))
 	}

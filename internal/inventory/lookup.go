@@ -12,6 +12,8 @@ func (m *Machine) executeLookup(event *reservation.Event, result *reservation.Re
 		return m.lookUpAvailability(event, result)
 	case reservation.OperationLookupShow:
 		return m.lookUpShow(event, result)
+	case reservation.OperationListShows, reservation.OperationListSections:
+		return m.executeListing(event, result)
 	case reservation.OperationScanSeats:
 		return m.scanSeats(event, result)
 	case reservation.OperationLookupSectionLabel, reservation.OperationLookupSeatLabel:
@@ -67,10 +69,13 @@ func (m *Machine) lookUpReservation(event *reservation.Event, result *reservatio
 		index = m.getNextTicket(index)
 	}
 	t := m.tickets.get(index)
-	key := m.sections.get(t.Section).Key
+	key := m.getSectionKey(t)
 	*result = reservation.ReservedSeat{
 		Show: uint32(key >> 32), Section: uint32(key), Seat: t.Seat, State: t.State, ExpiresAt: t.getHoldExpiry(),
 	}.EncodeResult(int(entry.TicketCount))
+	if t.Section == 0 {
+		result.ExpiresAt = 0 // A detached ticket has no expiry time.
+	}
 	return reservation.StatusOK
 }
 
@@ -92,13 +97,17 @@ func (m *Machine) lookUpShow(event *reservation.Event, result *reservation.Resul
 	if index == 0 {
 		return reservation.StatusShowNotFound
 	}
+	*result = m.describeShow(index)
+	return reservation.StatusOK
+}
+
+func (m *Machine) describeShow(index uint32) reservation.Result {
 	h := m.shows.entries.get(index)
-	*result = reservation.Show{
+	return reservation.Show{
 		SaleState: reservation.SaleState(h.SaleState), CustomerLimit: h.CustomerLimit,
 		HoldLimitSeconds: h.HoldLimitSeconds, SectionCount: h.SectionCount, SectionIDEnd: h.SectionIDEnd,
 		Incarnation: m.showExtensions.get(index).Incarnation,
 	}.EncodeResult()
-	return reservation.StatusOK
 }
 
 func (m *Machine) scanSeats(event *reservation.Event, result *reservation.Result) reservation.Status {

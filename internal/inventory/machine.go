@@ -26,6 +26,7 @@ const maxSecond = 1<<32 - 1<<26
 type Machine struct {
 	state
 	capacityState
+	idSetState
 	limits                Limits // As configured. tableLimits has the current ones.
 	tableLimits, ceilings tableLimits
 	fullTable             reservation.Table    // See rejectAsFull.
@@ -65,6 +66,8 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	m.undo.oldBytes = store.ReserveScratch(maxUndoSize)
 	m.state = newState(store, &m.undo, m.limits, &m.ceilings)
 	m.capacityState = newCapacityState(store, &m.undo, &m.state, &m.ceilings)
+	m.idSetState = newIDSetState(&tableFactory{store: store, undo: &m.undo, lastID: firstIDSetArrayID - 1},
+		int(m.ceilings[reservation.TableShows]), int(m.ceilings[reservation.TableSections]))
 	m.loadLimits()
 	return m
 }
@@ -90,6 +93,9 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.Rule
 	m.Reload()
 	if rulesVersion != wire.RulesVersion0 && m.capacity.get(0).HasSeatCounts == 0 {
 		m.countSeats()
+	}
+	if rulesVersion >= wire.RulesVersion2 && m.idHeader.get(0).HasIndexedIDs == 0 {
+		m.indexIDs()
 	}
 	m.repayWorkDebt(timestamp)
 	m.reclaimDeleted()
@@ -190,6 +196,20 @@ func (m *Machine) rejectChain(results []reservation.Result, failedIndex int, sta
 	m.describeFullTable(&results[failedIndex])
 }
 
+// getFirstRulesVersion returns the first rules that define a valid operation.
+func getFirstRulesVersion(operation reservation.Operation) wire.RulesVersion {
+	switch {
+	case operation <= reservation.OperationHoldBestAvailable,
+		operation.IsReadOnly() && operation <= reservation.OperationResolveSeatLabel,
+		operation.IsPrivileged() && operation <= reservation.OperationSetSeatLabel:
+		return wire.RulesVersion0
+	case operation.IsPrivileged() && operation <= reservation.OperationRaiseLimit:
+		return wire.RulesVersion1
+	default:
+		return wire.RulesVersion2
+	}
+}
+
 func (m *Machine) getKnownFlags() reservation.Flags {
 	if m.rulesVersion == wire.RulesVersion0 {
 		return reservation.FlagLinked | reservation.FlagPaused | reservation.FlagGapBefore
@@ -213,7 +233,7 @@ func (m *Machine) acceptsExtendedFields(event *reservation.Event) bool {
 func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Result, isPrivileged bool) {
 	*result = reservation.Result{}
 	switch operation := event.Operation; {
-	case !operation.IsValid() || m.rulesVersion == wire.RulesVersion0 && !isVersion0Operation(operation):
+	case !operation.IsValid() || m.rulesVersion < getFirstRulesVersion(operation):
 		result.Status = reservation.StatusInvalidOperation
 	case event.Flags&^m.getKnownFlags() != 0:
 		result.Status = reservation.StatusInvalidFlags
@@ -227,6 +247,10 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 		result.Status = m.executeLookup(event, result)
 	case !operation.IsPrivileged():
 		result.Status = m.executeSale(event, result)
+		if result.Status == reservation.StatusShowNotFound && operation == reservation.OperationRelease &&
+			m.rulesVersion >= wire.RulesVersion2 {
+			result.Status = m.releaseDetachedTickets(event, result)
+		}
 	case !isPrivileged:
 		result.Status = reservation.StatusPermissionDenied
 	default:

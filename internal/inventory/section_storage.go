@@ -74,6 +74,7 @@ func (m *Machine) releaseSection(index uint32) {
 func (m *Machine) registerSection(showIndex, id, sectionIndex uint32) {
 	owner := m.shows.entries.mutate(showIndex)
 	owner.SectionCount++
+	m.indexNewID(getSectionIDs(showIndex), id)
 	owner.SectionIDEnd = max(owner.SectionIDEnd, id+1)
 	if id >= owner.SectionIndexCount && id < min(maxDenseIDCount, owner.SectionCount*sectionIndexesPerSection) {
 		m.growSectionIndexes(owner, max(sectionIndexesPerUnit, uint32(1)<<bits.Len32(id)))
@@ -203,7 +204,9 @@ func (m *Machine) moveSlots(s *section, slotCount uint32) bool {
 // each row in the slots that it gains.
 func (m *Machine) extendRows(s *section, firstSlot, slotCount uint32) {
 	oldSlotCount, rowLength := s.SlotCount, uint32(s.RowLength)
+	m.countLargeSection(s, -1)
 	s.FirstSlot, s.SlotCount = firstSlot, slotCount
+	m.countLargeSection(s, 1)
 	if rowLength == 0 {
 		return
 	}

@@ -10,7 +10,7 @@ import (
 func (m *Machine) getUsedCount(table reservation.Table) uint64 {
 	switch header := m.header.get(0); table {
 	case reservation.TableShows:
-		return uint64(m.shows.getEntryCount())
+		return uint64(m.shows.getEntryCount()) + uint64(m.idHeader.get(0).DeletedNodeCount)
 	case reservation.TableSections:
 		return uint64(header.SectionCount - m.capacity.get(0).FreeSectionCount)
 	case reservation.TableSeats:

@@ -10,9 +10,12 @@ import (
 // This file bounds the scans: the work whose size depends on a section, a show, a customer or a large
 // reservation and not on the event. The rest of an event's work is bounded by its quantity, and
 // gateways limit it per connection. A work unit is about a nanosecond.
-// See journal/155-request-cost.md.
+// Each request has requestScanBudget to itself. Under wire.RulesVersion1 all requests shared the part of it
+// above requestScanAllowance, as a debt. See journal/155-request-cost.md and journal/231-request-work-budget.md.
 
 const (
+	// requestScanBudget is the scan work after which a request starts no further scan.
+	requestScanBudget = requestScanAllowance + maxWorkDebt
 	// requestScanAllowance is the scan work that every request may do.
 	requestScanAllowance = 96 << 10
 	// maxWorkDebt is the scan work beyond their allowances that all requests together may do at once.
@@ -77,8 +80,10 @@ func (m *Machine) updateScanWorkLimit() {
 	switch debt := m.capacity.get(0).WorkDebt; {
 	case m.rulesVersion == wire.RulesVersion0:
 		m.work.scanWorkLimit = math.MaxInt64
+	case m.rulesVersion >= wire.RulesVersion2:
+		m.work.scanWorkLimit = requestScanBudget
 	case debt < maxWorkDebt:
-		m.work.scanWorkLimit = requestScanAllowance + maxWorkDebt - debt
+		m.work.scanWorkLimit = requestScanBudget - debt
 	default:
 		m.work.scanWorkLimit = 0
 	}
@@ -86,7 +91,7 @@ func (m *Machine) updateScanWorkLimit() {
 
 // chargeWorkDebt ends a request that has exceeded its allowance.
 func (m *Machine) chargeWorkDebt() {
-	if m.rulesVersion == wire.RulesVersion0 {
+	if m.rulesVersion != wire.RulesVersion1 {
 		return
 	}
 	capacity := m.capacity.mutate(0)

@@ -71,9 +71,13 @@ func (s *Service) GetShow(ctx context.Context, showID uint32) (Show, error) {
 	if err != nil {
 		return Show{}, err
 	}
-	events := make([]reservation.Event, settings.SectionIDEnd)
-	for sectionID := range settings.SectionIDEnd {
-		events[sectionID] = reservation.NewLookupAvailability(showID, sectionID)
+	sectionIDs, err := s.listCandidateSections(ctx, showID, settings)
+	if err != nil {
+		return Show{}, err
+	}
+	events := make([]reservation.Event, len(sectionIDs))
+	for index, sectionID := range sectionIDs {
+		events[index] = reservation.NewLookupAvailability(showID, sectionID)
 	}
 	results, err := s.reads.Read(ctx, events)
 	if err != nil {
@@ -84,8 +88,8 @@ func (s *Service) GetShow(ctx context.Context, showID uint32) (Show, error) {
 		HoldLimitSeconds: settings.HoldLimitSeconds, Sections: []Section{},
 	}
 	var locations []location
-	for sectionID := range settings.SectionIDEnd {
-		if result := &results[sectionID]; result.Status.IsSuccess() {
+	for index, sectionID := range sectionIDs {
+		if result := &results[index]; result.Status.IsSuccess() {
 			show.Sections = append(show.Sections, Section{SectionID: sectionID, Availability: result.GetAvailability()})
 			locations = append(locations, location{show: showID, section: sectionID})
 		} else if result.Status != reservation.StatusSectionNotFound {
@@ -119,8 +123,8 @@ func (s *Service) GetSection(ctx context.Context, selector Event) (Section, erro
 // GetSeatPage reads up to limit seats of a section from firstIndex on; selector is as for GetSection.
 // The states of one page are read atomically. A pool has no seats.
 func (s *Service) GetSeatPage(ctx context.Context, selector Event, firstIndex, limit uint32) (SeatPage, error) {
-	if limit < 1 || limit > MaxSeatPageSize {
-		return SeatPage{}, NewInputError("limit is %d, expected 1 to %d", limit, MaxSeatPageSize)
+	if err := checkPageSize(limit, MaxSeatPageSize); err != nil {
+		return SeatPage{}, err
 	}
 	section, err := s.GetSection(ctx, selector)
 	page := SeatPage{Section: section, Seats: []Seat{}}

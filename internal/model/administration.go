@@ -54,7 +54,10 @@ func (m *Model) createShow(event reservation.Event) reservation.Status {
 		}
 		return reservation.StatusRepeated
 	}
-	show.Incarnation = m.deletionCount
+	if slices.Contains(m.deletedShows, event.Show) {
+		return reservation.StatusShowDeleted
+	}
+	show.Incarnation = uint32(len(m.deletedShows))
 	m.shows[event.Show] = show
 	return reservation.StatusOK
 }
@@ -64,17 +67,24 @@ func (m *Model) isShowInUse(show uint32) bool {
 }
 
 func (m *Model) deleteShow(event reservation.Event) reservation.Status {
-	switch _, exists := m.shows[event.Show]; {
+	switch show, exists := m.shows[event.Show]; {
 	case event.Value > 1:
 		return reservation.StatusInvalidValue
 	case !exists:
 		return reservation.StatusShowNotFound
+	case show.SaleState == reservation.SaleOpen || show.SaleState == reservation.SalePaused:
+		return reservation.StatusSaleNotClosed
 	case event.Value == 0 && m.isShowInUse(event.Show):
 		return reservation.StatusShowInUse
 	}
-	m.deletionCount++
+	m.deletedShows = append(m.deletedShows, event.Show)
 	delete(m.shows, event.Show)
-	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return t.show == event.Show })
+	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool {
+		return t.show == event.Show && t.state == reservation.SeatSold
+	})
+	for _, t := range m.findTickets(func(t *ticket) bool { return t.show == event.Show }) {
+		t.state, t.expiresAt = reservation.SeatExpired, 0
+	}
 	m.lostTickets = slices.DeleteFunc(m.lostTickets, func(t ticket) bool { return t.show == event.Show })
 	m.operations = slices.DeleteFunc(m.operations, func(e reservation.Event) bool { return e.Show == event.Show })
 	deleteKeysOfShow(m.transfers, event.Show)
@@ -84,6 +94,23 @@ func (m *Model) deleteShow(event reservation.Event) reservation.Status {
 	deleteKeysOfShow(m.sectionLabels, event.Show)
 	deleteKeysOfShow(m.seatLabels, event.Show)
 	return reservation.StatusOK
+}
+
+// releaseHoldsOfDeletedShow executes a valid release whose show does not exist.
+func (m *Model) releaseHoldsOfDeletedShow(event reservation.Event) reservation.Result {
+	isAddressed := func(t *ticket) bool {
+		return t.reservationID == event.ReservationID && slices.Contains(listSeats(event), t.seatKey)
+	}
+	switch tickets := m.findTickets(isAddressed); {
+	case len(tickets) < int(event.Quantity):
+		return newResult(reservation.StatusShowNotFound)
+	case !event.CustomerID.IsZero() && event.CustomerID != tickets[0].customerID:
+		return newResult(reservation.StatusCustomerMismatch)
+	}
+	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return isAddressed(&t) })
+	return reservation.Result{
+		Status: reservation.StatusOK, State: reservation.SeatExpired, Quantity: event.Quantity, Seat: event.Seat,
+	}
 }
 
 // showKey is a map key that belongs to a show.

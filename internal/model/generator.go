@@ -47,11 +47,18 @@ type Generator struct {
 	requests [][]reservation.Event
 	// firstReservation advances, because refunds end reservations.
 	firstReservation uint32
+	// showIDs has the ID of each show of the setup, and of one more. An observed deletion advances it.
+	showIDs            []uint32
+	hasObservedResults bool
 }
 
 // NewGenerator returns a generator that draws from random.
 func NewGenerator(random *rand.Rand, options GeneratorOptions) *Generator {
-	return &Generator{random: random, options: options}
+	g := &Generator{random: random, options: options}
+	for id := range uint32(options.ShowCount + 1) {
+		g.showIDs = append(g.showIDs, id)
+	}
+	return g
 }
 
 func (g *Generator) drawBelow(limit int) uint32 { return uint32(g.random.IntN(limit)) }
@@ -86,16 +93,21 @@ func (g *Generator) generateShow(show uint32) []reservation.Event {
 	return events
 }
 
-// generateShowReplacement deletes a show, creates it again, or both. Some of these requests are a chain,
-// which its last event may roll back.
+// getNextShowID returns the ID of the show that replaces a deleted one. The IDs spread over several ranges of 64.
+func (g *Generator) getNextShowID(id uint32) uint32 { return id + 13*uint32(len(g.showIDs)) }
+
+// generateShowReplacement deletes a show, creates its successor, or both. Some of these requests are a chain,
+// which its last event may roll back. Without results the current IDs are unknown, so it deletes nothing.
 func (g *Generator) generateShowReplacement() []reservation.Event {
-	show := g.drawBelow(g.options.ShowCount)
-	events := append([]reservation.Event{reservation.NewDeleteShow(show, g.drawChance(70))}, g.generateShow(show)...)
+	show := g.showIDs[g.drawBelow(g.options.ShowCount)]
+	events := reservation.LinkEvents(append([]reservation.Event{
+		reservation.NewSetSaleState(show, reservation.SaleClosed), reservation.NewDeleteShow(show, g.drawChance(70)),
+	}, g.generateShow(g.getNextShowID(show))...))
 	switch {
-	case g.drawChance(10):
-		events = events[:1]
-	case g.drawChance(50):
-		events = events[1:]
+	case !g.hasObservedResults || g.drawChance(45):
+		events = g.generateShow(show)
+	case g.drawChance(7):
+		events = reservation.LinkEvents(events[:2])
 	case g.drawChance(50):
 		events = append(events, g.generateEvent())
 		return reservation.LinkEvents(events[:min(len(events), g.options.MaxEventCount)])
@@ -191,9 +203,15 @@ func (g *Generator) generateEvents() []reservation.Event {
 	return events
 }
 
-// ObserveResults is optional. It makes later events refer to best available seats too.
+// ObserveResults is optional. It makes later events refer to best available seats too, and replace shows.
 func (g *Generator) ObserveResults(events []reservation.Event, results []reservation.Result) {
+	g.hasObservedResults = true
 	for index, event := range events {
+		isDeleted := results[index].Status == reservation.StatusShowDeleted ||
+			event.Operation == reservation.OperationDeleteShow && results[index].Status == reservation.StatusOK
+		if position := slices.Index(g.showIDs, event.Show); isDeleted && position >= 0 {
+			g.showIDs[position] = g.getNextShowID(event.Show)
+		}
 		if event.Operation == reservation.OperationHoldBestAvailable && results[index].Status == reservation.StatusOK {
 			event.Seat = results[index].Seat
 			g.rememberHold(event)
@@ -249,7 +267,7 @@ func (g *Generator) generateEvent() reservation.Event {
 func (g *Generator) drawAddress() reservation.Event {
 	quantity := 1 + g.drawBelow(min(g.options.MaxQuantity, g.options.SeatsPerSection))
 	event := reservation.Event{
-		Show: g.drawBelow(g.options.ShowCount), Section: g.drawBelow(g.options.SectionsPerShow),
+		Show: g.showIDs[g.drawBelow(g.options.ShowCount)], Section: g.drawBelow(g.options.SectionsPerShow),
 		Seat: g.drawBelow(g.options.SeatsPerSection - int(quantity) + 1), Quantity: uint16(quantity),
 	}
 	event.ReservationID, event.CustomerID = g.drawOwner()
@@ -288,7 +306,10 @@ func (g *Generator) drawArguments(event *reservation.Event) {
 		reservation.OperationLookupSectionLabel, reservation.OperationLookupSeatLabel:
 		event.Value = g.drawBelow(4)
 	case reservation.OperationCreateShow:
-		event.Show, event.Value = g.drawBelow(g.options.ShowCount+1), g.drawCustomerLimit()
+		event.Show, event.Value = g.showIDs[g.drawBelow(len(g.showIDs))], g.drawCustomerLimit()
+		if g.drawChance(20) {
+			event.Show = 0 // It may be deleted.
+		}
 		event.Flags = reservation.FlagPaused * reservation.Flags(g.drawBelow(2))
 	case reservation.OperationCreateSection, reservation.OperationCreatePool, reservation.OperationSetCapacity:
 		event.Section = g.drawBelow(g.options.SectionsPerShow + 1)
@@ -297,7 +318,9 @@ func (g *Generator) drawArguments(event *reservation.Event) {
 			event.Value = event.Value/2 + g.drawBelow(2*g.options.SeatsPerSection)
 		}
 	case reservation.OperationDeleteShow:
-		event.Show, event.Value = uint32(g.options.ShowCount), g.drawBelow(2) // A show outside the setup.
+		event.Show, event.Value = g.showIDs[g.options.ShowCount], g.drawBelow(2) // A show outside the setup.
+	case reservation.OperationListShows, reservation.OperationListSections:
+		event.Value = g.drawBelow(3)
 	case reservation.OperationRaiseLimit:
 		*event = reservation.NewRaiseLimit(reservation.Table(g.drawBelow(4)), 0)
 	case reservation.OperationSetSaleState:

@@ -18,6 +18,10 @@ func (m *Model) executeLookup(event reservation.Event) reservation.Result {
 			return show.EncodeResult()
 		}
 		return newResult(reservation.StatusShowNotFound)
+	case reservation.OperationListShows:
+		return m.listShow(event)
+	case reservation.OperationListSections:
+		return m.listSection(event)
 	case reservation.OperationScanSeats:
 		return m.scanSeats(event)
 	case reservation.OperationLookupSectionLabel:

@@ -63,14 +63,14 @@ type state struct {
 	lostTickets   []ticket               // Refunded or transferred, as they were before.
 	transfers     map[transferKey]uint32 // The seat's index in the target.
 	operations    []reservation.Event    // The successful events with an operation ID.
-	deletionCount uint32                 // Of shows.
+	deletedShows  []uint32
 }
 
 func (s state) clone() state {
 	return state{
 		maps.Clone(s.shows), maps.Clone(s.sections), slices.Clone(s.tickets), maps.Clone(s.isBlocked),
 		maps.Clone(s.hasGapBefore), maps.Clone(s.sectionLabels), maps.Clone(s.seatLabels),
-		slices.Clone(s.lostTickets), maps.Clone(s.transfers), slices.Clone(s.operations), s.deletionCount,
+		slices.Clone(s.lostTickets), maps.Clone(s.transfers), slices.Clone(s.operations), slices.Clone(s.deletedShows),
 	}
 }
 
@@ -202,9 +202,12 @@ func (m *Model) executeEvent(event reservation.Event, isPrivileged bool) reserva
 		return newResult(m.executeAdministration(event))
 	case event.Operation.IsReadOnly():
 		return m.executeLookup(event)
-	default:
-		return m.executeSale(event)
 	}
+	result := m.executeSale(event)
+	if result.Status == reservation.StatusShowNotFound && event.Operation == reservation.OperationRelease {
+		return m.releaseHoldsOfDeletedShow(event)
+	}
+	return result
 }
 
 func getSectionKey(event reservation.Event) sectionKey { return sectionKey{event.Show, event.Section} }

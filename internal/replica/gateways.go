@@ -52,6 +52,8 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		LaggingMask: r.laggingMask,
 		HistoryID:   r.protocol.GetHistoryID(),
 		LoggedTime:  r.getDeadlineBaseTime(),
+
+		LargeSectionMask: r.execution.statistics.LargeSectionMask,
 	}
 }
 

@@ -61,11 +61,14 @@ type GatewayStatus struct {
 	// LoggedTime is the sender's logged time in Unix nanoseconds, from which the gateway derives the deadlines
 	// of its packs. It is 0, and not encoded, below LinkVersion3 and below RulesVersion2.
 	LoggedTime int64
+	// LargeSectionMask has the GetSectionBitIndex of each section whose scans the gateway must delay. It is
+	// encoded only with LoggedTime.
+	LargeSectionMask uint64
 }
 
 const (
 	gatewayStatusSize         = 39
-	gatewayStatusWithTimeSize = gatewayStatusSize + 8
+	gatewayStatusWithTimeSize = gatewayStatusSize + 16
 )
 
 // AppendGatewayStatus appends status as a whole frame.
@@ -81,7 +84,7 @@ func AppendGatewayStatus(buffer []byte, status GatewayStatus) []byte {
 	buffer = append(buffer, encodeBool(status.IsPrimary), encodeBool(status.FanOut)|status.LaggingMask<<1,
 		encodeBool(status.CanForward))
 	if status.LoggedTime != 0 {
-		buffer = appendUint64s(buffer, uint64(status.LoggedTime))
+		buffer = appendUint64s(buffer, uint64(status.LoggedTime), status.LargeSectionMask)
 	}
 	return buffer
 }
@@ -105,6 +108,7 @@ func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
 	status.CanForward = input.readUint8() != 0
 	if len(input) > 0 {
 		status.LoggedTime = int64(input.readUint64())
+		status.LargeSectionMask = input.readUint64()
 		if status.LoggedTime == 0 {
 			return GatewayStatus{}, errors.New("gateway status encodes the logged time 0")
 		}

@@ -16,6 +16,8 @@ export const OPERATION_CODES = {
   lookup_seat_label: 38,
   resolve_section_label: 39,
   resolve_seat_label: 40,
+  list_shows: 41,
+  list_sections: 42,
   create_show: 64,
   create_section: 65,
   create_pool: 66,
@@ -81,6 +83,8 @@ export const STATUS_CODES = {
   operation_id_conflict: 91,
   work_limit_exceeded: 100,
   show_conflict: 101,
+  sale_not_closed: 102,
+  show_deleted: 103,
 } as const;
 
 /** The code of each table with a limit: Event.value of raise_limit, and Result.quantity of state_full. */

@@ -87,8 +87,13 @@ export interface Show {
   sectionCount: number;
   /** The highest section ID plus 1. */
   sectionIdLimit: number;
-  /** Differs from that of every deleted show with the same ID. Compare it before you trust cached labels. */
+  /** Differs from that of every deleted show with the same ID. Only release 2924e55 left such IDs reusable. */
   incarnation: number;
+}
+
+/** One result of listShows. */
+export interface ListedShow extends Omit<Show, 'incarnation'> {
+  show: number;
 }
 
 /** Returns whether the event of result was applied, or its effect was already in place. */
@@ -114,11 +119,34 @@ function checkTypes(expectedType: 'number' | 'string', values: Record<string, un
 /** Throws for the first rejection that is not merely the consequence of another one. */
 function checkResults(events: readonly Event[], results: readonly Result[]): void {
   const index = results.findIndex((result) => !isSuccess(result) && result.status !== 'linked_event_failed');
+  checkResult(events, results, index);
+}
+
+function checkResult(events: readonly Event[], results: readonly Result[], index: number): void {
   const event = events[index];
   const result = results[index];
-  if (event === undefined || result === undefined) return;
+  if (event === undefined || result === undefined || isSuccess(result)) return;
   const fullTable = result.status === 'state_full' ? getTableName(result.quantity) : undefined;
   throw new RejectionError(event.operation, result.status, index, fullTable);
+}
+
+/** The rejections that say nothing about the other sections, the most useful first. */
+const SECTION_REJECTIONS = ['reservation_conflict', 'temporarily_held', 'no_adjacent_seats', 'sold_out'];
+
+/** Returns the index of the result that describes a best available hold over several sections. */
+function selectDecisiveResult(results: readonly Result[]): number {
+  const ranks = results.map((result) => {
+    if (isSuccess(result)) return 0;
+    if (result.status === 'work_limit_exceeded') return 1;
+    return SECTION_REJECTIONS.includes(result.status) ? 3 + SECTION_REJECTIONS.indexOf(result.status) : 2;
+  });
+  return ranks.indexOf(Math.min(...ranks));
+}
+
+function decodeShow(result: Result): Omit<Show, 'incarnation'> {
+  const [customerLimit, holdLimitSeconds, sectionCount, sectionIdLimit] = decodeWords(result);
+  const saleState = getSaleStateName(result.quantity);
+  return { saleState, customerLimit, holdLimitSeconds, sectionCount, sectionIdLimit };
 }
 
 function describeSeats({ show, section, reservationId }: ReservedSeats, result: Result): SeatsResult {
@@ -161,7 +189,7 @@ export abstract class Operations {
 
   /**
    * Holds the best adjacent seats in the first of 1 to 64 sections that has them. A retry returns the same
-   * seats. If every section is rejected, it throws the first one's rejection.
+   * seats. If every section is rejected, the rejection describes all of them: it is sold_out only if each is.
    */
   async holdBestAvailableInSections(
     { sections, orderLine = 0, ...hold }: Omit<BestAvailableArguments, 'section'> & { sections: readonly number[] },
@@ -173,8 +201,14 @@ export abstract class Operations {
       return { ...hold, operation: 'hold_best_available', flags, section, seat: orderLine } as const;
     });
     const results = await this.submit(events, options);
-    const index = results.findIndex(isSuccess);
-    if (index < 0) checkResults(events, results);
+    let index = selectDecisiveResult(results);
+    // Further requests search the sections that the work budget of one request did not reach.
+    for (let searchedCount = 0; results[index]?.status === 'work_limit_exceeded' && index > searchedCount;) {
+      searchedCount = index;
+      results.splice(index, Infinity, ...(await this.submit(events.slice(index), options)));
+      index = selectDecisiveResult(results);
+    }
+    checkResult(events, results, index);
     return describeSeats(events[index] as ReservedSeats, results[index] as Result);
   }
 
@@ -213,8 +247,8 @@ export abstract class Operations {
   }
 
   /**
-   * Deletes a show with its sections, labels and tickets. While it has a held or sold seat, that needs
-   * force. It needs the admin role.
+   * Deletes a show whose sale is closed, with its sections, labels and tickets. Its ID cannot be used again.
+   * While it has a held or sold seat, that needs force. It needs the admin role.
    */
   async deleteShow({ show, force }: { show: number; force?: boolean }, options?: RequestOptions): Promise<void> {
     checkTypes('number', { show });
@@ -265,15 +299,22 @@ export abstract class Operations {
   async getShow(show: number, options?: RequestOptions): Promise<Show> {
     checkTypes('number', { show });
     const result = await this.apply({ operation: 'lookup_show', show }, options);
-    const [customerLimit, holdLimitSeconds, sectionCount, sectionIdLimit] = decodeWords(result);
-    return {
-      saleState: getSaleStateName(result.quantity),
-      customerLimit,
-      holdLimitSeconds,
-      sectionCount,
-      sectionIdLimit,
-      incarnation: result.seat,
-    };
+    return { ...decodeShow(result), incarnation: result.seat };
+  }
+
+  /** Yields the shows with an ID of at least firstShow, in ascending order. options applies to each request. */
+  async *listShows(firstShow = 0, options?: RequestOptions): AsyncGenerator<ListedShow> {
+    const createEvent = (show: number): Event => ({ operation: 'list_shows', show });
+    for await (const result of this.#readList(firstShow, createEvent, 'show_not_found', options)) {
+      yield { show: result.seat, ...decodeShow(result) };
+    }
+  }
+
+  /** Yields the section IDs of a show in ascending order. */
+  async *listSections(show: number, options?: RequestOptions): AsyncGenerator<number> {
+    checkTypes('number', { show });
+    const createEvent = (section: number): Event => ({ operation: 'list_sections', show, section });
+    for await (const result of this.#readList(0, createEvent, 'section_not_found', options)) yield result.seat;
   }
 
   /**
@@ -322,6 +363,24 @@ export abstract class Operations {
     checkTypes('number', { show, section });
     const label = row + SEAT_LABEL_SEPARATOR + seatName;
     return (await this.apply({ operation: 'resolve_seat_label', show, section, label }, options)).seat;
+  }
+
+  async *#readList(
+    firstId: number,
+    createEvent: (firstId: number) => Event,
+    endStatus: Result['status'],
+    options: RequestOptions | undefined,
+  ): AsyncGenerator<Result> {
+    for (let nextId = firstId; nextId !== 2 ** 32;) {
+      const events = Array.from({ length: MAX_EVENT_COUNT }, (_, value) => ({ ...createEvent(nextId), value }));
+      const results = await this.submit(events, options);
+      for (const [index, result] of results.entries()) {
+        if (result.status === endStatus) return;
+        checkResult(events, results, index);
+        yield result;
+        nextId = result.seat + 1;
+      }
+    }
   }
 
   async #submitChecked(events: readonly Event[], options: RequestOptions | undefined): Promise<Result[]> {

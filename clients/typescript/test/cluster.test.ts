@@ -198,9 +198,16 @@ for (const usesTls of [false, true]) {
       await assert.rejects(client.applyAll(creations), { status: 'state_full', fullTable: 'seats' });
       await client.apply({ operation: 'create_section', ...section, value: 10 });
       await client.hold({ ...section, seat: 0, quantity: 1, ...createOrder() });
+      await assert.rejects(client.deleteShow({ show: 77, force: true }), { status: 'sale_not_closed' });
+      await client.setSaleState(77, 'closed');
+      const listed = [];
+      for await (const { show, saleState } of client.listShows(77)) if (show === 77) listed.push(saleState);
+      for await (const sectionId of client.listSections(77)) listed.push(sectionId);
+      assert.deepEqual(listed, ['closed', section.section]);
       await assert.rejects(client.deleteShow({ show: 77 }), { status: 'show_in_use' });
       await client.deleteShow({ show: 77, force: true });
       await assert.rejects(client.getShow(77), { status: 'show_not_found' });
+      await assert.rejects(client.apply({ operation: 'create_show', show: 77 }), { status: 'show_deleted' });
     });
 
     it('numbers the tickets of a pool within each reservation', async (context) => {

@@ -30,7 +30,43 @@ class OneReservation extends Operations {
   }
 }
 
+/** Has the status of each section. The work budget of a request covers two sections. */
+class SectionStatuses extends Operations {
+  constructor(readonly statuses: Result['status'][]) {
+    super();
+  }
+
+  submit(events: readonly Event[]): Promise<Result[]> {
+    const results = events.map(({ section = 0 }, index): Result => {
+      const status = index < 2 ? this.statuses[section] : undefined;
+      return { ...EMPTY_RESULT, status: status ?? 'work_limit_exceeded' };
+    });
+    return Promise.resolve(results);
+  }
+}
+
 describe('operations', () => {
+  it('reports the decisive result of a hold over several sections', async () => {
+    const holdInSections = (...statuses: Result['status'][]) =>
+      new SectionStatuses(statuses).holdBestAvailableInSections({
+        show: 1,
+        sections: [...statuses.keys()],
+        quantity: 2,
+        reservationId: createId(),
+        customerId: createId(),
+      });
+    for (const [first, status] of [
+      ['sold_out', 'temporarily_held'],
+      ['sold_out', 'no_adjacent_seats'],
+      ['no_adjacent_seats', 'work_limit_exceeded'],
+      ['temporarily_held', 'customer_limit_exceeded'],
+      ['reservation_conflict', 'customer_mismatch'],
+    ] as const) {
+      await assert.rejects(holdInSections(first, status), { status });
+    }
+    assert.equal((await holdInSections('sold_out', 'sold_out', 'sold_out', 'sold_out', 'ok')).section, 4);
+  });
+
   it('sends nothing for an absent argument', async () => {
     const operations = new OneReservation();
     const absent = undefined as unknown as number;

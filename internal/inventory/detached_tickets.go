@@ -1,0 +1,57 @@
+package inventory
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// A hold in a deleted show becomes a detached ticket: an expired ticket without a section and without an
+// expiry time. Like any expired ticket beyond the retention time, it stays while its reservation holds
+// another seat, so the rest of an order never looks like all of it.
+
+// detachTicket detaches the mutable ticket t, which takes no inventory.
+func (m *Machine) detachTicket(owner *ticketOwner, index uint32, t *ticket) {
+	owner.markExpired(t)
+	t.Section, t.HeldAt, t.UserData = 0, 0, userData{}
+	// The retention time ends now. refreshPool would probe each second since an earlier deadline.
+	t.Expiry = m.now - min(m.now, uint32(m.limits.ExpiredRetentionSeconds))
+	binary.LittleEndian.PutUint64(t.UserData[:], owner.section.Key)
+	m.deadlines.addDeadline(index, m.getDeadline(t))
+}
+
+// getSectionKey returns the section.Key of a ticket's section, also if the ticket is detached.
+func (m *Machine) getSectionKey(t *ticket) uint64 {
+	if t.Section == 0 {
+		return binary.LittleEndian.Uint64(t.UserData[:])
+	}
+	return m.sections.get(t.Section).Key
+}
+
+// releaseDetachedTickets executes a valid release whose show does not exist.
+func (m *Machine) releaseDetachedTickets(event *reservation.Event, result *reservation.Result) reservation.Status {
+	reservationIndex := m.findRefreshedReservation(&event.ReservationID)
+	selected := m.selected[:event.Quantity]
+	clear(selected)
+	for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
+		t := m.tickets.get(index)
+		isInSection := m.getSectionKey(t) == makeKey(event.Show, event.Section)
+		if isInSection && t.isInRange(0, event.Seat, uint32(event.Quantity)) {
+			selected[t.Seat-event.Seat] = index
+		}
+	}
+	if slices.Contains(selected, 0) {
+		return reservation.StatusShowNotFound
+	}
+	if m.namesOtherCustomer(event, reservationIndex) {
+		return reservation.StatusCustomerMismatch
+	}
+	var owner ticketOwner
+	m.openOwner(&owner, 0, reservationIndex)
+	for _, index := range selected {
+		m.deleteTicket(&owner, index, m.tickets.mutate(index))
+	}
+	result.State, result.Quantity, result.Seat = reservation.SeatExpired, event.Quantity, event.Seat
+	return reservation.StatusOK
+}
