@@ -67,6 +67,7 @@ func (c *Client) startCall(ctx context.Context, events []reservation.Event, shou
 	call := &Call{done: make(chan struct{}), client: c, events: events, deadline: c.getTime() + c.config.RequestTimeout}
 	hasWaited, err := c.acquireSlot(ctx, call)
 	if err != nil {
+		c.failedCallCount.Add(1)
 		call.err = &RequestError{Cause: err}
 		close(call.done)
 		return call
@@ -151,6 +152,7 @@ func (call *Call) fail(isOutcomeUnknown bool, cause error) {
 	if cause = convertCoreError(cause); errors.Is(cause, context.DeadlineExceeded) {
 		cause = call.client.addConnectionState(cause)
 	}
+	call.client.failedCallCount.Add(1)
 	call.finish(&RequestError{IsOutcomeUnknown: isOutcomeUnknown, Cause: cause})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// connectRoundCount is how often Connect tries each address.
+	// connectRoundCount is how often Connect tries an address at which no gateway of the cluster listens.
 	connectRoundCount = 2
 	// closeTimeout bounds Close.
 	closeTimeout = 2 * time.Second
@@ -34,13 +35,13 @@ type Client struct {
 	// should give up, and when the client has stopped for good.
 	ready, unreachable, finished chan struct{}
 	goroutines                   sync.WaitGroup
+	failedCallCount              atomic.Uint64
 
 	// mutex guards the remaining fields and every call of session. Release it with unlock.
 	mutex      sync.Mutex
 	group      *clientcore.Group
 	session    *clientcore.Session
-	connection *connection
-	standby    *connection       // It is nil or closed while the session has no standby connection.
+	connection *connection       // It is the last active one, or nil.
 	queue      fifo.Queue[*Call] // The calls that wait for space in the session's window.
 	// inFlight holds the calls that the session has accepted, by sequence modulo its length.
 	inFlight [wire.ClientMaxInFlight]*Call
@@ -51,6 +52,7 @@ type Client struct {
 	// connectionError is the reason of the last disconnection, until the next welcome.
 	connectionError error
 	failureCount    int
+	latency         LatencyHistogram
 	// stopReason is the error of new calls once the client is closing or has failed.
 	stopReason error
 	// finishError is nil if the session was closed cleanly.
@@ -84,8 +86,9 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-// Connect returns a client whose session is registered. It fails when a gateway refuses the client
-// permanently, when every address has failed twice, after RequestTimeout, or when ctx ends.
+// Connect returns a client whose session is registered. It retries through an overload or an outage until
+// RequestTimeout has passed or ctx ends. It fails earlier if the gateways refuse the client permanently, or if
+// every address has twice shown a wrong configuration, such as a closed port or another certificate.
 // ctx has no effect on the returned client.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	c, err := New(config)
@@ -152,12 +155,14 @@ func (c *Client) Close() error {
 
 func (c *Client) getTime() time.Duration { return time.Since(c.startTime) }
 
+func (c *Client) getGatewayAddress() string { return c.group.GetAddress(c.session.GetGatewayIndex()) }
+
 func (c *Client) openSession(gatewayIndex int) {
 	var secret [16]byte
 	_, _ = rand.Read(secret[:]) // crypto/rand.Read never fails.
 	c.session = c.group.NewSession((*sessionDriver)(c), secret, gatewayIndex)
 	if !c.config.DisableStandby {
-		c.session.EnableStandby((*sessionDriver)(c))
+		c.session.EnableStandby()
 	}
 	c.session.Start(c.getTime())
 }
@@ -175,12 +180,6 @@ func (c *Client) unlock() {
 		c.timerDeadline = deadline
 		c.timer.Reset(deadline - c.getTime())
 	}
-	if c.connection != nil {
-		c.connection.wakeWriter()
-	}
-	if c.standby != nil {
-		c.standby.wakeWriter()
-	}
 	c.mutex.Unlock()
 }
 
@@ -193,8 +192,10 @@ func (c *Client) handleTimer() {
 
 // addConnectionState explains a timeout with the reason for which the client has no session.
 func (c *Client) addConnectionState(err error) error {
-	dnsError := resolver.Default.CheckPending(c.connection.address)
-	switch {
+	dnsError := resolver.Default.CheckPending(c.getGatewayAddress())
+	switch failure := c.session.GetActiveFailure(); {
+	case failure != nil:
+		return fmt.Errorf("%w (last failure: gateway %s: %w)", err, c.getGatewayAddress(), failure)
 	case dnsError != nil:
 		return fmt.Errorf("%w (%w)", err, dnsError)
 	case c.connectionError != nil:

@@ -73,7 +73,7 @@ func TestRequestsApplyOnceInOrderDespiteFaults(t *testing.T) {
 	options := fakecluster.GatewayOptions{ChooseFault: func(wire.ClientRequest) fakecluster.Fault {
 		mutex.Lock()
 		defer mutex.Unlock()
-		return map[int]fakecluster.Fault{0: fakecluster.FaultDisconnect, 1: fakecluster.FaultRefuse}[random.IntN(400)]
+		return map[int]fakecluster.Fault{0: fakecluster.FaultDisconnect, 1: fakecluster.FaultDamage}[random.IntN(400)]
 	}}
 	cluster := fakecluster.New(t)
 	shared := connect(t, client.Config{MaxPendingCount: 100}, cluster.StartGateway(t, options), cluster.StartGateway(t, options))

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/datagram"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -24,6 +25,7 @@ const (
 // caller ever blocks on the network, and frames queued during a write leave in the next single write.
 type connection struct {
 	client        *Client
+	events        *clientcore.Connection
 	address       string
 	usesDatagrams bool
 	// ctx ends when the session has left the connection.
@@ -36,28 +38,36 @@ type connection struct {
 	isWriterActive bool
 }
 
-func startConnection(client *Client, address string, usesDatagrams bool) *connection {
-	c := &connection{client: client, address: address, usesDatagrams: usesDatagrams, wake: make(chan struct{}, 1)}
+func startConnection(client *Client, events *clientcore.Connection) *connection {
+	c := &connection{
+		client: client, events: events, address: events.GetAddress(), usesDatagrams: events.UsesDatagrams(),
+		wake: make(chan struct{}, 1),
+	}
 	c.ctx, c.close = context.WithCancel(context.Background())
 	client.goroutines.Go(func() {
 		err := c.run()
-		if client.config.TLSConfig == nil && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
+		if client.config.TLSConfig == nil && isClosedByPeer(err) {
 			err = fmt.Errorf("%w (the gateway has stopped, or it expects TLS and a credential)", err)
 		}
-		c.callSession(func(session clientcore.ConnectionEvents) {
+		c.callSession(func() {
 			c.close()
-			session.OnDisconnected(client.getTime(), err)
+			c.events.OnDisconnected(client.getTime(), err)
 		})
 	})
 	return c
 }
 
+func isClosedByPeer(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, datagram.ErrReset) ||
+		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}
+
 // callSession runs action under the mutex unless the session has left this connection.
-func (c *connection) callSession(action func(clientcore.ConnectionEvents)) {
+func (c *connection) callSession(action func()) {
 	c.client.mutex.Lock()
 	defer c.client.unlock()
 	if c.ctx.Err() == nil {
-		action(c.client.session.GetConnectionEvents(c == c.client.standby))
+		action()
 	}
 }
 
@@ -100,12 +110,12 @@ func (c *connection) run() error {
 		stream = datagrams
 	}
 	c.client.goroutines.Go(func() { c.writeFrames(stream) })
-	c.callSession(func(session clientcore.ConnectionEvents) { session.OnConnected(c.client.getTime()) })
+	c.callSession(func() { c.events.OnConnected(c.client.getTime()) })
 	return c.readFrames(stream)
 }
 
 func (c *connection) isAwaitingInput() (isAwaiting bool) {
-	c.callSession(func(session clientcore.ConnectionEvents) { isAwaiting = session.IsWaiting() })
+	c.callSession(func() { isAwaiting = c.events.IsWaiting() })
 	return isAwaiting
 }
 
@@ -115,8 +125,8 @@ func (c *connection) readFrames(stream io.Reader) error {
 		readSize, err := stream.Read(buffer[size:])
 		size += readSize
 		consumed := size
-		c.callSession(func(session clientcore.ConnectionEvents) {
-			consumed = session.Receive(c.client.getTime(), buffer[:size])
+		c.callSession(func() {
+			consumed = c.events.Receive(c.client.getTime(), buffer[:size])
 		})
 		size = copy(buffer, buffer[consumed:size])
 		if err != nil {
@@ -125,15 +135,16 @@ func (c *connection) readFrames(stream io.Reader) error {
 	}
 }
 
-func (c *connection) queueFrame(frame []byte) {
+// Close implements clientcore.Link.
+func (c *connection) Close() { c.close() }
+
+// Send implements clientcore.Link.
+func (c *connection) Send(frame []byte) {
 	// A gateway that reads this backlog sees the dropped frames as a gap, which the session repairs.
 	if len(c.output) < maxOutputSize {
 		c.output = append(c.output, frame...)
 	}
-}
-
-func (c *connection) wakeWriter() {
-	if len(c.output) > 0 && !c.isWriterActive {
+	if !c.isWriterActive {
 		c.isWriterActive = true
 		c.wake <- struct{}{}
 	}

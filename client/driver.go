@@ -16,23 +16,11 @@ import (
 // public API. The core calls them with the mutex held.
 type sessionDriver Client
 
-func (d *sessionDriver) Connect(gatewayIndex int) {
-	d.connection = startConnection((*Client)(d), d.group.GetAddress(gatewayIndex), d.session.ShouldUseDatagrams())
+func (d *sessionDriver) Dial(events *clientcore.Connection) clientcore.Link {
+	return startConnection((*Client)(d), events)
 }
 
-func (d *sessionDriver) Send(frame []byte) { d.connection.queueFrame(frame) }
-
-func (d *sessionDriver) Disconnect() { d.connection.close() }
-
-func (d *sessionDriver) ConnectStandby(gatewayIndex int, shouldUseDatagrams bool) {
-	d.standby = startConnection((*Client)(d), d.group.GetAddress(gatewayIndex), shouldUseDatagrams)
-}
-
-func (d *sessionDriver) SendStandby(frame []byte) { d.standby.queueFrame(frame) }
-
-func (d *sessionDriver) DisconnectStandby() { d.standby.close() }
-
-func (d *sessionDriver) SwapConnections() { d.connection, d.standby = d.standby, d.connection }
+func (d *sessionDriver) OnActivate(link clientcore.Link) { d.connection = link.(*connection) }
 
 func (d *sessionDriver) OnExtraReply(wire.ClientReply) {}
 
@@ -44,6 +32,7 @@ func (d *sessionDriver) OnComplete(completion clientcore.Completion) {
 	case completion.Outcome == clientcore.OutcomeApplied:
 		call.results = make([]reservation.Result, len(call.events))
 		copy(eventview.ViewResultBytes(call.results), completion.Results)
+		d.latency.addLatency((*Client)(d).getTime() - (call.deadline - d.config.RequestTimeout))
 		call.finish(nil)
 	case completion.Outcome == clientcore.OutcomeNotApplied && errors.Is(completion.Err, ErrSessionExpired):
 		d.untransmitted = append(d.untransmitted, call)
@@ -65,17 +54,33 @@ func (d *sessionDriver) OnStateChange(state clientcore.State, reason error) {
 	}
 }
 
-// recordFailure does not count an attempt that ended before DNS answered, since it reached no gateway.
+// recordFailure makes Connect give up after consecutive failures that show a wrong address or configuration. An
+// attempt that ended before DNS answered has reached no gateway.
 func (d *sessionDriver) recordFailure(reason error) {
-	dnsError := resolver.Default.CheckPending(d.connection.address)
-	d.connectionError = fmt.Errorf("gateway %s: %w", d.connection.address, cmp.Or(dnsError, reason))
-	if dnsError != nil {
-		return
+	address := (*Client)(d).getGatewayAddress()
+	dnsError := resolver.Default.CheckPending(address)
+	d.connectionError = fmt.Errorf("gateway %s: %w", address, cmp.Or(dnsError, reason))
+	switch {
+	case dnsError != nil:
+	case d.isTransientFailure(reason):
+		d.failureCount = 0
+	default:
+		d.failureCount++
 	}
-	d.failureCount++
 	if d.failureCount == connectRoundCount*len(d.config.Addresses) {
-		close(d.unreachable)
+		closeOnce(d.unreachable)
 	}
+}
+
+// isTransientFailure reports whether an overloaded or recovering gateway explains reason. Such a gateway closes
+// connections during the TLS handshake. Without TLS, that is how a gateway that expects TLS answers.
+func (d *sessionDriver) isTransientFailure(reason error) bool {
+	clientError, isErrorFrame := errors.AsType[wire.ClientError](reason)
+	if isErrorFrame {
+		return clientError.Code == wire.ClientErrorTooManyConnections || clientError.Code == wire.ClientErrorTimeout
+	}
+	return errors.Is(reason, clientcore.ErrConnectTimeout) || errors.Is(reason, clientcore.ErrNoPrimary) ||
+		d.config.TLSConfig != nil && isClosedByPeer(reason)
 }
 
 func (d *sessionDriver) handleFinishedSession(reason error) {

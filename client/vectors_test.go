@@ -115,6 +115,28 @@ func newPatternID(first byte) (id reservation.ID) {
 // gatewayList has the addresses of a gateways frame, separated by spaces.
 type gatewayList struct{ Addresses string }
 
+// topologyFields has each gateway as address/zone, or as its address if it has no zone.
+type topologyFields struct {
+	ConnectionCount  uint32
+	Sender, Gateways string
+}
+
+func parseGatewayList(text string) (gateways []wire.ClientGateway) {
+	for field := range strings.FieldsSeq(text) {
+		address, zone, _ := strings.Cut(field, "/")
+		gateways = append(gateways, wire.ClientGateway{Address: address, Zone: zone})
+	}
+	return gateways
+}
+
+func appendTopology(buffer []byte, fields topologyFields) []byte {
+	return wire.AppendClientTopology(buffer, wire.ClientTopology{
+		ConnectionCount: fields.ConnectionCount,
+		Sender:          parseGatewayList(fields.Sender)[0],
+		Gateways:        parseGatewayList(fields.Gateways),
+	})
+}
+
 func newFrameVectors() []object {
 	const session = 0xfedcba9876543210
 	clusterID, secret := newPatternID(0xc0), newPatternID(0x50)
@@ -122,9 +144,8 @@ func newFrameVectors() []object {
 		describeFrame(wire.ClientHello{Secret: secret}, wire.AppendClientHello),
 		describeFrame(wire.ClientHello{ClusterID: clusterID, Session: session, Secret: secret, Token: []byte("example-token")}, wire.AppendClientHello),
 		describeFrame(wire.ClientWelcome{ClusterID: clusterID, Session: session, KeepAliveInterval: 15 * time.Minute}, wire.AppendClientWelcome),
-		describeFrame(wire.ClientRequest{Epoch: 258, Sequence: 70, LowestUnanswered: 7, Events: eventview.ViewEventBytes([]reservation.Event{lookupEvent})}, wire.AppendClientRequest),
+		describeFrame(wire.ClientRequest{Sequence: 70, LowestUnanswered: 7, Events: eventview.ViewEventBytes([]reservation.Event{lookupEvent})}, wire.AppendClientRequest),
 		describeFrame(wire.ClientReply{Sequence: 70, Status: uint8(multibatch.StatusGap), Checksum: 1 << 63}, wire.AppendClientReply),
-		describeFrame(wire.ClientRefusal{Epoch: 258, Sequence: 70, RetryDelay: 2500 * time.Microsecond}, wire.AppendClientRefusal),
 		describeFrame(wire.ClientError{Code: wire.ClientErrorShuttingDown, Text: "the gateway is shutting down"}, wire.AppendClientError),
 		describeFrame(wire.ClientPing{}, wire.AppendClientPing),
 		describeFrame(wire.ClientPing{RefreshSession: true}, wire.AppendClientPing),
@@ -135,8 +156,10 @@ func newFrameVectors() []object {
 		describeFrame(wire.ClientPing{IsStandby: true}, wire.AppendClientPing),
 		describeFrame(wire.ClientPong{RecentLatency: 2500 * time.Microsecond, HasLatency: true}, wire.AppendClientPong),
 		describeFrame(gatewayList{"gateway-0:7401 [::1]:7411"}, func(buffer []byte, list gatewayList) []byte {
-			return wire.AppendClientGateways(buffer, strings.Fields(list.Addresses))
+			return wire.AppendClientGateways(buffer, parseGatewayList(list.Addresses))
 		}),
+		describeFrame(wire.ClientHello{Secret: secret, AcceptsGateways: true, AcceptsTopology: true}, wire.AppendClientHello),
+		describeFrame(topologyFields{4000, "gateway-0:7401/west", "gateway-0:7401/west [::1]:7411"}, appendTopology),
 		describeFrame(struct{}{}, func(buffer []byte, _ struct{}) []byte { return wire.AppendClientClose(buffer) }),
 	}
 }

@@ -29,7 +29,7 @@ type Config struct {
 	// consecutive failures, up to four times its value. Default 3 s.
 	ConnectTimeout time.Duration
 	// ReconnectDelay is the upper bound of the random delay before the first reconnection.
-	// It doubles after each failure, up to MaxReconnectDelay. Default 50 ms.
+	// It quadruples after each round of failures, up to MaxReconnectDelay. Default 50 ms.
 	ReconnectDelay time.Duration
 	// MaxReconnectDelay defaults to 1 s.
 	MaxReconnectDelay time.Duration
@@ -47,18 +47,20 @@ type Config struct {
 	RetryTimeout time.Duration
 	// GapDelay is the delay before a resend after a committed "not applied yet" status. Default 2 ms.
 	GapDelay time.Duration
-	// StandbyInterval scales the times at which a standby connection is opened, checked and replaced.
-	// Default 10 s.
-	StandbyInterval time.Duration
+	// CheckInterval scales the time between two checks of a session's connections, which is drawn from 0.25 to
+	// 1.25 times its value. Default 20 s.
+	CheckInterval time.Duration
 }
 
 // Group holds what the sessions of one thread share: settings, gateways, randomness and a frame buffer.
 // A Group and its sessions are not safe for concurrent use.
 type Group struct {
-	config    Config
-	random    *rand.Rand
-	frame     []byte
-	directory directory
+	config Config
+	// drawFraction returns a uniform number from 0 to below 1.
+	drawFraction func() float64
+	statistics   Statistics
+	frame        []byte
+	directory    directory
 }
 
 // NewGroup validates config and returns a Group that draws its jitter from seed.
@@ -86,23 +88,41 @@ func NewGroup(config Config, seed uint64) (*Group, error) {
 		{"PrimaryOutageTimeout", &config.PrimaryOutageTimeout, 1500 * time.Millisecond},
 		{"RetryTimeout", &config.RetryTimeout, 5 * time.Second},
 		{"GapDelay", &config.GapDelay, 2 * time.Millisecond},
-		{"StandbyInterval", &config.StandbyInterval, 10 * time.Second},
+		{"CheckInterval", &config.CheckInterval, 20 * time.Second},
 	} {
 		if *setting.value < 0 || *setting.value > maxConfiguredDuration {
 			return nil, fmt.Errorf("%s is %v, expected 0 to %v", setting.name, *setting.value, maxConfiguredDuration)
 		}
 		*setting.value = cmp.Or(*setting.value, setting.defaultValue)
 	}
-	return &Group{config: config, random: rand.New(rand.NewPCG(seed, 0)), directory: newDirectory(&config)}, nil
+	random := rand.New(rand.NewPCG(seed, 0))
+	return &Group{config: config, drawFraction: random.Float64, directory: newDirectory(&config)}, nil
 }
+
+// Statistics counts what the sessions of a Group have sent beyond one copy of each request.
+type Statistics struct {
+	// MoveCount counts the changes from one open connection to another.
+	MoveCount, ResendCount, PingCount, DialCount uint64
+}
+
+// GetStatistics returns the counts since NewGroup.
+func (g *Group) GetStatistics() Statistics { return g.statistics }
 
 // maxConfiguredDuration keeps every backoff multiple far from overflow.
 const maxConfiguredDuration = 24 * time.Hour
 
 // drawDelay returns a uniform duration from 0 to limit.
 func (g *Group) drawDelay(limit time.Duration) time.Duration {
-	return time.Duration(g.random.Int64N(int64(limit) + 1))
+	return time.Duration(g.drawFraction() * float64(limit))
 }
+
+// drawSpreadDelay returns a uniform duration from 0.25 to 1.25 times spread.
+func (g *Group) drawSpreadDelay(spread time.Duration) time.Duration {
+	return spread/4 + g.drawDelay(spread)
+}
+
+// drawOneIn returns true with the probability 1 / count.
+func (g *Group) drawOneIn(count int) bool { return g.drawFraction()*float64(count) < 1 }
 
 // addJitter returns a uniform duration from delay to 1.5 times delay.
 func (g *Group) addJitter(delay time.Duration) time.Duration {

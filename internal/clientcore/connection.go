@@ -4,131 +4,137 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 const (
-	maxFailureExponent        = 10
 	maxConnectTimeoutExponent = 2
 	maxOutageExponent         = 3
 )
 
-// OnConnected reports that the attempt that Driver.Connect started has succeeded.
-func (s *Session) OnConnected(now time.Duration) {
-	if s.state != StateConnecting {
-		return
-	}
-	s.state = StateHandshaking
-	s.silenceTime, s.stateDeadline = now, now+s.getConnectTimeout()
-	s.send(wire.AppendClientHello(s.getFrameBuffer(), s.buildHello(false)))
+// Connection is one connection of a Session, to which a driver reports the events of its Link. It is the
+// session's candidate until its welcome, and then the active or the standby connection. It ignores events
+// once it is closed.
+type Connection struct {
+	session *Session
+	link    Link
+	// silenceTime is when the last frame arrived or the wait for one began.
+	silenceTime time.Duration
+	// deadline ends the wait for the dial, the welcome or a pong. It is NoDeadline without such a wait.
+	deadline time.Duration
+	// pingTime is when the unanswered ping was sent, or 0.
+	pingTime time.Duration
+	// outageDeadline is 0 unless the last pong has reported no primary. From then on such a pong is a failure.
+	outageDeadline time.Duration
+	gatewayIndex   int32
+	state          State
+	health         health
+	usesDatagrams  bool
+	// hasServed is set by results, or by a welcome that no request has waited for.
+	hasServed bool
+	// supportsStandby says that the gateway tells standby connections from working ones.
+	supportsStandby bool
+
+	// gateway is how the gateway names itself, also behind a load balancer. It is zero for an older gateway.
+	gateway wire.ClientGateway
+	// handshakeSpread is the time over which the clients of this gateway spread their optional handshakes.
+	handshakeSpread time.Duration
 }
 
-func (s *Session) buildHello(isStandby bool) wire.ClientHello {
-	config := &s.group.config
-	hello := wire.ClientHello{
-		ClusterID: config.ClusterID, Session: s.id, Secret: s.secret, Token: config.Token,
-		AcceptsGateways: s.standby.driver != nil, IsStandby: isStandby,
+// health says whether an open connection is expected to serve requests.
+type health uint8
+
+const (
+	healthGood health = iota
+	healthSilent
+	healthNoPrimary
+)
+
+var healthErrors = [...]error{healthSilent: ErrGatewaySilent, healthNoPrimary: ErrNoPrimary}
+
+// GetGatewayIndex returns the gateway that the driver must dial.
+func (c *Connection) GetGatewayIndex() int { return int(c.gatewayIndex) }
+
+// GetAddress returns the address of that gateway.
+func (c *Connection) GetAddress() string { return c.session.group.GetAddress(int(c.gatewayIndex)) }
+
+// UsesDatagrams reports whether the driver must switch the connection to UDP.
+func (c *Connection) UsesDatagrams() bool { return c.usesDatagrams }
+
+// IsWaiting reports whether the session expects a frame on this connection.
+func (c *Connection) IsWaiting() bool {
+	return c.state == StateHandshaking || c.pingTime != 0 || c == c.session.active && c.session.isWaiting()
+}
+
+// OnConnected reports that the dial has succeeded.
+func (c *Connection) OnConnected(now time.Duration) {
+	if c.state != StateConnecting {
+		return
 	}
-	if isStandby || s.group.isLearned(s.gatewayIndex) {
+	s := c.session
+	c.state, c.silenceTime, c.deadline = StateHandshaking, now, now+s.getConnectTimeout()
+	hello := wire.ClientHello{
+		ClusterID: s.group.config.ClusterID, Session: s.id, Secret: s.secret, Token: s.group.config.Token,
+		AcceptsGateways: s.isStandbyEnabled, AcceptsTopology: s.isStandbyEnabled, IsStandby: s.hasService(),
+	}
+	if s.active != nil || s.group.isLearned(c.gatewayIndex) {
 		hello.ClusterID = s.group.directory.clusterID
 	}
-	return hello
+	c.sendFrame(wire.AppendClientHello(s.getFrameBuffer(), hello))
 }
 
-// OnDisconnected reports that the connection or the attempt has failed and is closed.
-// The session continues on its standby connection, or tries another gateway after a random delay.
-func (s *Session) OnDisconnected(now time.Duration, reason error) {
-	if s.state == StateDisconnected || s.state == StateFinished {
-		return
+// OnDisconnected reports that the connection or the dial has failed. The driver has closed the Link.
+func (c *Connection) OnDisconnected(now time.Duration, reason error) {
+	if c.state != StateDisconnected {
+		c.state = StateDisconnected
+		c.session.handleLostConnection(now, c, reason)
 	}
-	s.forgetConnection()
-	if s.IsFallback(reason) {
-		s.fallbackEndTime = now + FallbackDuration
-		s.connect(now)
-		return
-	}
-	if s.replaceLostConnection(now) {
-		return
-	}
-	config := &s.group.config
-	s.gatewayIndex = s.selectNextGateway()
-	// Trying each gateway once costs no backoff.
-	exponent := max(0, int(s.failureCount)+1-min(config.GatewayCount, maxFailureExponent/2))
-	s.stateDeadline = now + s.group.drawDelay(min(config.ReconnectDelay<<exponent, config.MaxReconnectDelay))
-	incrementUpTo(&s.failureCount, maxFailureExponent)
-	s.driver.OnStateChange(StateDisconnected, reason)
-}
-
-// selectNextGateway spreads the clients of a failed gateway over all others. Later attempts visit each in turn.
-func (s *Session) selectNextGateway() int32 {
-	if s.failureCount == 0 {
-		gatewayIndex := s.group.drawGateway(func(index int32, entry gatewayEntry) bool {
-			return index != s.gatewayIndex && entry.isReachable
-		})
-		if gatewayIndex != noGateway {
-			return gatewayIndex
-		}
-	}
-	return s.group.directory.getNextGateway(s.gatewayIndex)
-}
-
-// ResetConnection drops the connection, even with requests in flight, and at once resumes the
-// session on a new connection to the same gateway. It has no effect without a connection.
-func (s *Session) ResetConnection(now time.Duration) {
-	if !s.isConnected() {
-		return
-	}
-	s.driver.Disconnect()
-	s.forgetConnection()
-	s.connect(now)
 }
 
 // Receive processes the whole frames at the start of data and returns their size in bytes.
 // The driver passes the remainder again when more has arrived. If the connection ends during the
 // call, the result is len(data).
-func (s *Session) Receive(now time.Duration, data []byte) int {
-	consumed := 0
-	for connectionNumber := s.connectionNumber; s.isConnected() && s.connectionNumber == connectionNumber; {
-		frame, err := wire.SplitClientFrame(data[consumed:])
+func (c *Connection) Receive(now time.Duration, data []byte) int {
+	consumedCount := 0
+	for c.state == StateHandshaking || c.state == StateReady {
+		frame, err := wire.SplitClientFrame(data[consumedCount:])
 		if err == nil {
 			if frame == nil {
-				return consumed
+				return consumedCount
 			}
-			consumed += len(frame)
-			s.silenceTime, s.pongDeadline = now, 0
-			err = s.handleFrame(now, frame)
+			consumedCount += len(frame)
+			err = c.handleFrame(now, frame)
 		}
 		if err != nil {
-			s.leaveGateway(now, err)
+			c.closeWithError(now, err)
 		}
 	}
 	return len(data)
 }
 
-// handleFrame returns an error if the session must leave the gateway.
-func (s *Session) handleFrame(now time.Duration, frame wire.ClientFrame) error {
-	isReady := s.state == StateReady
+// handleFrame returns an error if the connection must close.
+func (c *Connection) handleFrame(now time.Duration, frame wire.ClientFrame) error {
+	s := c.session
+	c.silenceTime = now
+	if c == s.active {
+		c.endPing() // Any frame shows that the gateway is alive.
+	}
 	switch frameType := frame.GetType(); {
-	case frameType == wire.ClientFrameReply && isReady:
-		reply, err := wire.ParseClientReply(frame)
-		if err == nil {
-			s.handleReply(now, reply)
-		}
-		return err
-	case frameType == wire.ClientFrameRefusal && isReady:
-		refusal, err := wire.ParseClientRefusal(frame)
-		if err == nil {
-			s.handleRefusal(now, refusal)
-		}
-		return err
+	case frameType == wire.ClientFrameReply && c.state == StateReady:
+		return c.handleReply(now, frame)
 	case frameType == wire.ClientFrameWelcome:
-		return s.handleWelcome(now, frame)
+		return c.handleWelcome(now, frame)
 	case frameType == wire.ClientFramePong:
-		return s.handlePong(now, frame)
-	case frameType == wire.ClientFrameGateways:
-		return s.handleGateways(frame)
+		return c.handlePong(now, frame)
+	case frameType == wire.ClientFrameGateways || frameType == wire.ClientFrameTopology:
+		return c.handleTopology(frame)
 	case frameType == wire.ClientFrameError:
-		return s.handleError(frame)
+		clientError, err := wire.ParseClientError(frame)
+		if err != nil {
+			return err
+		}
+		return clientError
 	case frameType == wire.ClientFrameClose && s.isClosing && s.window.pendingCount == 0:
 		s.finish(nil)
 		return nil
@@ -137,140 +143,153 @@ func (s *Session) handleFrame(now time.Duration, frame wire.ClientFrame) error {
 	}
 }
 
-func (s *Session) parseWelcome(frame wire.ClientFrame) (wire.ClientWelcome, error) {
+func (c *Connection) handleReply(now time.Duration, frame wire.ClientFrame) error {
+	reply, err := wire.ParseClientReply(frame)
+	if err != nil {
+		return err
+	}
+	hasResults := multibatch.Status(reply.Status).HasResults()
+	if hasResults {
+		c.hasServed, c.health, c.outageDeadline = true, healthGood, 0
+	}
+	// The standby answers the copies from the time when it was active. Only results matter among those.
+	if hasResults || c == c.session.active {
+		c.session.handleReply(now, reply)
+	}
+	return nil
+}
+
+func (c *Connection) handleWelcome(now time.Duration, frame wire.ClientFrame) error {
+	s := c.session
 	welcome, err := wire.ParseClientWelcome(frame)
 	if err == nil && s.id != 0 && welcome.Session != s.id {
 		err = fmt.Errorf("%w: welcome names session %d, expected %d", wire.ErrClientFrame, welcome.Session, s.id)
 	}
-	return welcome, err
-}
-
-// restartTimeouts begins the timeouts of the requests on a connection that has become active.
-func (s *Session) restartTimeouts(now time.Duration) {
-	s.progressTime, s.outageDeadline, s.hedging.nextProbeTime, s.retryCount = now, 0, 0, 0
-	s.window.restartClocks(now)
-}
-
-func (s *Session) handleWelcome(now time.Duration, frame wire.ClientFrame) error {
-	welcome, err := s.parseWelcome(frame)
-	if err != nil || s.state == StateReady {
+	if err != nil || c.state == StateReady {
 		return err
 	}
-	s.id, s.state, s.group.directory.clusterID = welcome.Session, StateReady, welcome.ClusterID
-	// The jitter keeps clients that connected together from refreshing together.
-	s.keepAliveInterval = welcome.KeepAliveInterval - s.group.drawDelay(welcome.KeepAliveInterval/4)
-	s.refreshTime, s.outageCount = now, 0
-	s.restartTimeouts(now)
-	s.scheduleFirstStandby(now)
-	if s.window.pendingCount == 0 {
-		s.failureCount = 0 // Otherwise the first reply resets it.
-	}
-	s.transmit()
-	s.driver.OnStateChange(StateReady, nil)
+	c.state, c.outageDeadline, c.hasServed = StateReady, 0, s.hasService() || s.window.pendingCount == 0
+	c.endPing()
+	s.id = welcome.Session
+	s.group.directory.recordWelcome(c.gatewayIndex, welcome.ClusterID)
+	s.refreshTime, s.keepAliveInterval = now, welcome.KeepAliveInterval
+	s.promoteCandidate(now)
 	return nil
 }
 
-func (s *Session) handlePong(now time.Duration, frame wire.ClientFrame) error {
+func (c *Connection) handlePong(now time.Duration, frame wire.ClientFrame) error {
 	pong, err := wire.ParseClientPong(frame)
 	if err != nil {
 		return err
 	}
-	if pong.PrimaryOutage == 0 || !s.IsWaiting() {
-		s.outageDeadline = 0
-		return nil
-	}
-	// The gateway holds the hello until it has a primary again.
-	s.stateDeadline = now + s.getConnectTimeout()
-	config := &s.group.config
-	if s.outageDeadline == 0 {
-		timeout := s.group.addJitter(config.PrimaryOutageTimeout << s.outageCount)
-		if s.outageCount == 0 {
-			// After a first move the outage is probably cluster-wide, and its age is no reason to move.
-			timeout -= pong.PrimaryOutage
-		}
-		s.outageDeadline = max(now+timeout, 1)
-	}
-	if now < s.outageDeadline || s.group.directory.getNextGateway(s.gatewayIndex) == s.gatewayIndex {
-		return nil
-	}
-	incrementUpTo(&s.outageCount, maxOutageExponent)
-	if s.state == StateReady && s.stayThroughOutage(now) {
-		return nil
-	}
-	return ErrNoPrimary
-}
-
-func (s *Session) handleError(frame wire.ClientFrame) error {
-	clientError, err := wire.ParseClientError(frame)
+	s := c.session
+	c.observeOutage(now, pong.PrimaryOutage)
+	isOutageTooLong := c.outageDeadline != 0 && now >= c.outageDeadline
 	switch {
-	case err != nil:
-		return err
-	case clientError.Code.IsTransient(),
-		clientError.Code == wire.ClientErrorWrongCluster && s.group.isLearned(s.gatewayIndex):
-		return clientError
-	case clientError.Code != wire.ClientErrorSessionExpired:
-		s.finish(clientError)
-	case s.isClosing && s.window.pendingCount == 0:
-		s.finish(nil) // The close frame of an earlier connection was committed.
-	default:
-		s.finish(ErrSessionExpired)
+	case c == s.candidate && isOutageTooLong && s.group.directory.countChoices() > 1:
+		return ErrNoPrimary
+	case c == s.candidate:
+		// The gateway holds the hello until it has a primary and room in its queue.
+		c.pingTime, c.deadline = 0, now+s.getConnectTimeout()
+	case c == s.active && isOutageTooLong && s.isWaiting():
+		s.handleUnhealthyActive(now, healthNoPrimary)
+	case c == s.standby && pong.HasLatency && c.pingTime != 0:
+		roundTrip := now - c.pingTime
+		c.endPing()
+		// A reply during the standby's outage shows that the cluster has a primary. A check replaces the standby.
+		if isOutageTooLong && now-s.refreshTime < pong.PrimaryOutage/2 {
+			c.health = healthNoPrimary
+		}
+		s.compareGateways(now, roundTrip, pong)
 	}
 	return nil
 }
 
-func (s *Session) connect(now time.Duration) {
-	s.state, s.stateDeadline = StateConnecting, now+s.getConnectTimeout()
-	s.usesDatagrams, s.standby.isSupported = s.canUseDatagrams(now), false
-	s.driver.Connect(int(s.gatewayIndex))
-}
-
-func (s *Session) getConnectTimeout() time.Duration {
-	return s.group.config.ConnectTimeout << min(int(s.failureCount)/s.group.config.GatewayCount, maxConnectTimeoutExponent)
-}
-
-func (s *Session) leaveGateway(now time.Duration, reason error) {
-	s.driver.Disconnect()
-	s.OnDisconnected(now, reason)
-}
-
-func (s *Session) forgetConnection() {
-	s.state = StateDisconnected
-	s.connectionNumber++
-	s.resumeTime, s.pongDeadline, s.outageDeadline = 0, 0, 0
-	s.startEpoch(s.window.lowest, false)
-	s.window.forgetCopies(s.window.lowest)
-}
-
-// getRefreshDeadline is NoDeadline while a request is pending: that request refreshes the session
-// before a ping that follows it on the connection could.
-func (s *Session) getRefreshDeadline() time.Duration {
-	if s.state != StateReady || s.keepAliveInterval == 0 || s.window.pendingCount > 0 {
-		return NoDeadline
-	}
-	return s.refreshTime + s.keepAliveInterval
-}
-
-// getLivenessDeadline returns when the next ping or its timeout is due.
-func (s *Session) getLivenessDeadline() time.Duration {
+func (c *Connection) observeOutage(now, outage time.Duration) {
+	s := c.session
 	switch {
-	case s.pongDeadline != 0:
-		return s.pongDeadline
-	case s.IsWaiting():
-		return min(s.silenceTime+s.group.config.PingDelay, s.getRefreshDeadline())
+	case outage == 0:
+		c.health, c.outageDeadline = healthGood, 0
+	case c.outageDeadline != 0:
+	case c == s.candidate && s.dialer.failureCount > 0:
+		// After another gateway has failed the outage is probably cluster-wide, and its age is no reason to move.
+		exponent := min(s.dialer.failureCount, maxOutageExponent)
+		c.outageDeadline = now + s.group.addJitter(s.group.config.PrimaryOutageTimeout<<exponent)
 	default:
-		return s.getRefreshDeadline()
+		c.outageDeadline = max(now+s.group.addJitter(s.group.config.PrimaryOutageTimeout)-outage, 1)
 	}
 }
 
-func (s *Session) checkLiveness(now time.Duration) {
-	if s.pongDeadline != 0 {
-		s.leaveGateway(now, ErrGatewaySilent)
+// handleTopology handles the frame that precedes a welcome or follows a change of the cluster file.
+func (c *Connection) handleTopology(frame wire.ClientFrame) error {
+	topology, err := wire.ParseClientTopology(frame)
+	if err != nil {
+		return err
+	}
+	group := c.session.group
+	c.supportsStandby, c.gateway = c.session.isStandbyEnabled, topology.Sender
+	c.handshakeSpread = group.getHandshakeSpread(topology.ConnectionCount)
+	group.learnGateways(topology.Gateways, c.gatewayIndex)
+	return nil
+}
+
+// sendPing does nothing while a ping is unanswered, because a connection loses no frame.
+func (c *Connection) sendPing(now time.Duration, ping wire.ClientPing) {
+	if c.pingTime != 0 {
 		return
 	}
-	ping := wire.ClientPing{RefreshSession: now >= s.getRefreshDeadline()}
-	if ping.RefreshSession {
-		s.refreshTime = now
+	group := c.session.group
+	c.pingTime = max(now, 1)
+	if c.state == StateReady {
+		c.deadline = now + group.addJitter(group.config.PongTimeout)
 	}
-	s.pongDeadline = now + s.group.addJitter(s.group.config.PongTimeout)
-	s.send(wire.AppendClientPing(s.getFrameBuffer(), ping))
+	group.statistics.PingCount++
+	c.sendFrame(wire.AppendClientPing(c.session.getFrameBuffer(), ping))
+}
+
+func (c *Connection) endPing() {
+	c.pingTime, c.deadline = 0, NoDeadline
+	if c.health == healthSilent {
+		c.health = healthGood
+	}
+}
+
+// getPingDeadline returns when the connection will have been silent for delay, or NoDeadline while a ping is
+// unanswered.
+func (c *Connection) getPingDeadline(delay time.Duration) time.Duration {
+	if c.pingTime != 0 {
+		return NoDeadline
+	}
+	return c.silenceTime + delay
+}
+
+// isResponsive is false for a nil connection, and for one whose pong is overdue.
+func (c *Connection) isResponsive(now time.Duration) bool {
+	return c != nil && c.health != healthSilent && now < c.deadline
+}
+
+func (c *Connection) sharesGateway(other *Connection) bool {
+	if c.gateway.Address == "" || other.gateway.Address == "" {
+		return c.gatewayIndex == other.gatewayIndex
+	}
+	return c.gateway.Address == other.gateway.Address
+}
+
+// sendFrame sends a frame that was appended to Session.getFrameBuffer.
+func (c *Connection) sendFrame(frame []byte) {
+	c.session.group.frame = frame
+	c.link.Send(frame)
+}
+
+// closeLink may be called on a nil or a closed connection.
+func (c *Connection) closeLink() {
+	if c != nil && c.state != StateDisconnected {
+		c.state = StateDisconnected
+		c.link.Close()
+	}
+}
+
+func (c *Connection) closeWithError(now time.Duration, reason error) {
+	c.closeLink()
+	c.session.handleLostConnection(now, c, reason)
 }

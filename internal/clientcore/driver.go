@@ -39,7 +39,7 @@ type State uint8
 // The states. A session starts in StateDisconnected and ends in StateFinished.
 const (
 	StateDisconnected State = iota // waiting for the next connection attempt
-	StateConnecting                // Driver.Connect is in progress
+	StateConnecting                // Driver.Dial is in progress
 	StateHandshaking               // the hello is sent
 	StateReady                     // the welcome has arrived
 	StateFinished                  // closed, aborted, expired or refused permanently
@@ -77,37 +77,28 @@ type Completion struct {
 	Err error
 }
 
-// ConnectionEvents is the part of a Session to which a driver reports one connection.
-type ConnectionEvents interface {
-	OnConnected(now time.Duration)
-	OnDisconnected(now time.Duration, reason error)
-	Receive(now time.Duration, data []byte) int
-	IsWaiting() bool
+// Link is the driver's side of a Connection. It must deliver frames in order. Its methods must not call the Session.
+type Link interface {
+	// Send queues one whole frame, which is valid only during the call.
+	Send(frame []byte)
+	// Close closes the connection or cancels the dial.
+	Close()
 }
 
 // Driver performs the I/O of one Session and receives its notifications.
 //
-// A connection must deliver frames in order and at most once: the proof that a refused request was
-// not applied depends on it.
-//
-// Connect, Send and Disconnect must not call the Session. The On methods may call any of its
-// methods except Receive.
+// Dial and OnActivate must not change the Session. The other methods may call any of its methods.
 type Driver interface {
-	// Connect starts to connect to a gateway. The driver later calls Session.OnConnected or
-	// Session.OnDisconnected.
-	Connect(gatewayIndex int)
-	// Send queues one whole frame, which is valid only during the call.
-	Send(frame []byte)
-	// Disconnect closes the connection or cancels the attempt. The driver reports nothing more
-	// about that connection.
-	Disconnect()
-
+	// Dial starts to connect to a gateway. The driver later calls OnConnected or OnDisconnected of connection.
+	Dial(connection *Connection) Link
+	// OnActivate reports the link that carries the requests from now on.
+	OnActivate(link Link)
 	// OnComplete reports the end of a request.
 	OnComplete(completion Completion)
 	// OnExtraReply reports an unverified reply to a request that has already completed: the answer
 	// to a resend or to SendDuplicate.
 	OnExtraReply(reply wire.ClientReply)
-	// OnStateChange reports StateReady, StateDisconnected with its reason, and StateFinished with
-	// its reason, which is nil after a successful Close.
+	// OnStateChange reports StateReady for each active connection, StateDisconnected with its reason, and
+	// StateFinished with its reason, which is nil after a successful Close.
 	OnStateChange(state State, reason error)
 }

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -20,14 +21,32 @@ type harness struct {
 
 	connections  []int
 	sent         []wire.ClientFrame
+	standbySent  []wire.ClientFrame
 	completions  []Completion
 	extraReplies []wire.ClientReply
 	reason       error
 }
 
-func (h *harness) Connect(gatewayIndex int) { h.connections = append(h.connections, gatewayIndex) }
-func (h *harness) Send(frame []byte)        { h.sent = append(h.sent, slices.Clone(frame)) }
-func (h *harness) Disconnect()              {}
+// recordingLink records the frames of the active connection in sent, and those of others in standbySent.
+type recordingLink struct {
+	*harness
+	connection *Connection
+}
+
+func (l recordingLink) Close() {}
+func (l recordingLink) Send(frame []byte) {
+	if l.session.active == nil || l.session.active == l.connection {
+		l.sent = append(l.sent, slices.Clone(frame))
+	} else {
+		l.standbySent = append(l.standbySent, slices.Clone(frame))
+	}
+}
+
+func (h *harness) Dial(connection *Connection) Link {
+	h.connections = append(h.connections, connection.GetGatewayIndex())
+	return recordingLink{h, connection}
+}
+func (h *harness) OnActivate(Link) {}
 func (h *harness) OnComplete(completion Completion) {
 	h.completions = append(h.completions, completion)
 }
@@ -56,11 +75,22 @@ func newReadyHarness(t testing.TB, config Config) *harness {
 }
 
 func (h *harness) completeHandshake(keepAliveInterval time.Duration) {
-	h.session.OnConnected(h.now)
+	h.session.candidate.OnConnected(h.now)
 	h.receive(wire.AppendClientWelcome(nil, wire.ClientWelcome{Session: testSessionID, KeepAliveInterval: keepAliveInterval}))
 }
 
-func (h *harness) receive(data []byte) { h.session.Receive(h.now, data) }
+func newWelcome() []byte {
+	return wire.AppendClientWelcome(nil, wire.ClientWelcome{Session: testSessionID, ClusterID: [16]byte{9}})
+}
+
+// getConnection returns the connection that carries the requests, or will.
+func (h *harness) getConnection() *Connection { return cmp.Or(h.session.active, h.session.candidate) }
+
+func (h *harness) receive(data []byte) {
+	if c := h.getConnection(); c != nil {
+		c.Receive(h.now, data)
+	}
+}
 
 // runNextTimer advances the clock to the next deadline.
 func (h *harness) runNextTimer() {
@@ -100,10 +130,6 @@ func newReply(sequence uint64, status multibatch.Status) wire.ClientReply {
 
 func (h *harness) reply(sequence uint64, status multibatch.Status) {
 	h.receive(wire.AppendClientReply(nil, newReply(sequence, status)))
-}
-
-func (h *harness) refuse(sequence uint64, epoch uint16) {
-	h.receive(wire.AppendClientRefusal(nil, wire.ClientRefusal{Sequence: sequence, Epoch: epoch, RetryDelay: 10 * time.Millisecond}))
 }
 
 // expectRequests checks the sequences of the requests sent since the last call and returns them.

@@ -8,166 +8,190 @@ import (
 )
 
 // A session compares a late request with the latency that the standby gateway reports for its own clients.
-// Only if that is clearly lower does it move, so a slow cluster causes no copies (journal/200-hedging.md).
+// Only if that is clearly lower does it move, so a slow cluster causes no copies (journal/280-client-policy.md).
 const (
-	// A request is late after twice the usual latency. Most late replies still arrive within probeMargin,
-	// and need no ping.
-	probeMargin = 12 * time.Millisecond
-	// minLatencyGain is the least gain for which a session moves.
+	// budgetTokenCount is the size of the token bucket from which each probe takes one token.
+	budgetTokenCount = 6
+	// refillFactor times Config.PingDelay is the time in which the bucket gains one token.
+	refillFactor = 4
+	// A request is late after twice the smoothed latency plus a margin. Each session draws its margin from 1 to 2
+	// times minProbeMargin, and each token that the bucket lacks doubles it.
+	minProbeMargin = 20 * time.Millisecond
+	// minLatencyGain is the least difference of latencies that counts.
 	minLatencyGain = time.Millisecond
-	// probeBackoffFactor is the growth of a request's age from one ping to the next.
-	probeBackoffFactor = 3
-	// minSilenceForConnect is the wait after which a session without a standby connection opens one.
-	minSilenceForConnect = 50 * time.Millisecond
-	// usualLatencyWeight is the reciprocal of a sample's weight in the usual latency.
-	usualLatencyWeight = 4
-	// lateReplyMemory is the number of replies within which a second late one causes a ping.
-	lateReplyMemory = 8
-	// Each reply earns one unit of credit, and each copy costs copyCost, which bounds the copies to 4%.
-	copyCost      = 25
-	maxCopyCredit = 8 * copyCost
-	// Likewise a late request whose ping has found no faster gateway costs pingCost. Without credit, only a
-	// request that exceeds sparingProbeMargin causes a ping, so pings add little to a cluster near saturation.
-	pingCost           = 25
-	maxPingCredit      = 2 * pingCost
-	sparingProbeMargin = 72 * time.Millisecond
-	// initialLatency stands for the usual latency until the first reply.
-	initialLatency = 20 * time.Millisecond
+	// smoothingDivisor is the reciprocal of a sample's weight in the smoothed latency.
+	smoothingDivisor = 4
+	// lateReplyWindow is the number of replies within which a second late one causes a probe.
+	lateReplyWindow = 8
 )
 
-// hedging is what a session knows about its latency.
+// hedging is the latency estimate and the budget of a session.
 type hedging struct {
-	usualLatency time.Duration
-	// nextProbeTime is the earliest time of the next ping for a late request.
+	// smoothedLatency is 0 until the first reply.
+	smoothedLatency time.Duration
+	probeMargin     time.Duration
+	// refillTime is when the token bucket will be full.
+	refillTime time.Duration
+	// nextProbeTime is the earliest time of a probe for a late request or reply.
 	nextProbeTime time.Duration
-	// lateReplyLatency is the latency of the reply that caused the unanswered ping, or 0.
-	lateReplyLatency time.Duration
-	// copyDebt and pingDebt are the credit that has been spent and not yet earned again.
-	copyDebt, pingDebt int32
-	// hasPaidForPing is set from a ping that has found no faster gateway until the next reply.
-	hasPaidForPing bool
-	// isRoutinePing says that the standby timer has caused the unanswered ping.
-	isRoutinePing bool
-	// lateReplyCountdown is 0 unless one of the last lateReplyMemory replies was late.
+	// commonLatency is 0 unless, since the last reply, the standby gateway has been about as slow as a late request.
+	commonLatency time.Duration
+	// recheckTime, unless it is NoDeadline, is when a probe finds out whether only the standby gateway has recovered.
+	recheckTime time.Duration
+	// lateReplyCountdown is 0 unless one of the last lateReplyWindow replies was late.
 	lateReplyCountdown uint8
+	// cause belongs to the unanswered ping of the standby.
+	cause probeCause
 }
 
-func (h *hedging) hasPingCredit() bool { return h.pingDebt <= maxPingCredit-pingCost }
-
-// getLateAge returns the age from which an unanswered request is late.
-func (h *hedging) getLateAge() time.Duration {
-	age := 2 * cmp.Or(h.usualLatency, initialLatency)
-	if h.hasPingCredit() {
-		return age + probeMargin
-	}
-	return age + sparingProbeMargin
+// probeCause is what the standby's pong is compared with, besides the age of a late request.
+type probeCause struct {
+	// latency has been observed on the active connection, or is 0.
+	latency time.Duration
+	// isRoutine says that latency is no recent sample, but the smoothed latency.
+	isRoutine bool
+	// shouldReturn makes the session move to its preferred gateway unless that is slower.
+	shouldReturn bool
 }
 
-// recordSlowStandby follows a ping for a late request or reply, when the standby gateway is about as slow.
-func (h *hedging) recordSlowStandby(latency time.Duration) {
-	// Pings add to an overload, so the estimate rises at once and not over many replies.
-	h.usualLatency = max(h.usualLatency, latency)
-	if !h.hasPaidForPing {
-		h.pingDebt, h.hasPaidForPing = min(h.pingDebt+pingCost, maxPingCredit), true
-	}
+func (g *Group) getRefillInterval() time.Duration { return refillFactor * g.config.PingDelay }
+
+// hasSpareBudget reports whether the bucket lacks less than one token. Optional traffic waits for that.
+func (s *Session) hasSpareBudget(now time.Duration) bool {
+	return s.hedging.refillTime-now < s.group.getRefillInterval()
 }
 
-// getProbeDeadline returns when the lowest unanswered request causes the next ping.
-func (s *Session) getProbeDeadline() time.Duration {
-	if !s.standby.isSupported || s.window.pendingCount == 0 {
+// getLateTime returns when the lowest unanswered request becomes late, or NoDeadline without one.
+func (s *Session) getLateTime() time.Duration {
+	if s.window.pendingCount == 0 {
 		return NoDeadline
 	}
-	return max(s.window.lowestStartTime+s.hedging.getLateAge(), s.hedging.nextProbeTime)
+	h, startTime := &s.hedging, s.window.lowestStartTime
+	margin := h.probeMargin
+	if !s.hasSpareBudget(startTime) {
+		margin <<= min((h.refillTime-startTime)/s.group.getRefillInterval(), budgetTokenCount-1)
+	}
+	return startTime + 2*cmp.Or(h.smoothedLatency, minProbeMargin) + margin
 }
 
-// getLateness returns the age of the lowest unanswered request if it is late, and otherwise 0.
-func (s *Session) getLateness(now time.Duration) time.Duration {
-	if age := now - s.window.lowestStartTime; s.window.pendingCount > 0 && age >= s.hedging.getLateAge() {
-		return age
+// getActivePingDeadline is later with a standby, since only the failure of both gateways then depends on that ping.
+func (s *Session) getActivePingDeadline() time.Duration {
+	if s.standby != nil {
+		return s.active.getPingDeadline(s.group.config.PongTimeout)
 	}
-	return 0
+	return s.active.getPingDeadline(s.group.config.PingDelay)
 }
 
-// probeForLateRequest handles the probe timer.
-func (s *Session) probeForLateRequest(now time.Duration) {
-	standby, lateness := &s.standby, s.getLateness(now)
-	s.hedging.nextProbeTime = now + min((probeBackoffFactor-1)*lateness, s.group.config.PongTimeout)
-	connectTime := s.silenceTime + minSilenceForConnect + 4*s.hedging.usualLatency
-	switch {
-	case standby.state == StateReady:
-		s.pingStandby(now)
-	case !s.canOpenStandby():
-	case s.pongDeadline == 0:
-		// A handshake is expensive, so it needs evidence that the gateway is at fault.
-		s.checkLiveness(now)
-	case now >= connectTime:
-		s.replaceStandby(now)
-	default:
-		s.hedging.nextProbeTime = min(s.hedging.nextProbeTime, connectTime)
+// getProbeDeadline returns when a waiting session sends its next probe.
+func (s *Session) getProbeDeadline() time.Duration {
+	if !s.isWaiting() {
+		return NoDeadline
 	}
+	deadline := s.getActivePingDeadline()
+	if s.standby != nil && s.standby.pingTime == 0 {
+		deadline = min(deadline, s.getLateTime())
+	}
+	tokenTime := s.hedging.refillTime - (budgetTokenCount-1)*s.group.getRefillInterval()
+	return max(deadline, tokenTime, s.hedging.nextProbeTime)
+}
+
+// sendProbe takes a token. It pings the standby, and also the active connection if that has been silent.
+func (s *Session) sendProbe(now time.Duration, cause probeCause) {
+	h := &s.hedging
+	h.refillTime = max(h.refillTime, now) + s.group.getRefillInterval()
+	if s.standby != nil && s.standby.pingTime == 0 {
+		h.cause = cause
+		s.standby.sendPing(now, wire.ClientPing{IsStandby: true})
+	}
+	if now >= s.getActivePingDeadline() {
+		s.active.sendPing(now, wire.ClientPing{})
+	}
+}
+
+// recheckStandby follows a raise of the estimate, after which no request is late any more.
+func (s *Session) recheckStandby(now time.Duration) {
+	h := &s.hedging
+	if !s.hasSpareBudget(now) {
+		h.recheckTime = h.refillTime
+		return
+	}
+	h.recheckTime = NoDeadline
+	s.sendProbe(now, probeCause{latency: h.smoothedLatency, isRoutine: true})
+}
+
+// raiseEstimate returns the estimate with which latency is compared. Probes would prolong the backlog of a common
+// stall, so the estimate then rises at once, and the recheck waits while the latency is falling.
+func (s *Session) raiseEstimate(now, latency time.Duration) time.Duration {
+	h := &s.hedging
+	if s.standby != nil && s.standby.pingTime != 0 {
+		h.commonLatency = max(h.commonLatency, now-s.standby.pingTime)
+	}
+	previous, common := h.smoothedLatency, min(h.commonLatency, latency)
+	isFalling := latency < previous-previous/(2*smoothingDivisor)
+	estimate := cmp.Or(max(previous, common), latency)
+	if estimate < h.probeMargin {
+		h.recheckTime = NoDeadline
+	} else if common > previous || isFalling && h.recheckTime != NoDeadline {
+		h.recheckTime = now + s.group.addJitter(s.group.getRefillInterval()/2)
+	}
+	h.commonLatency = 0
+	return estimate
 }
 
 // observeLatency records the latency of a request that has its results.
 func (s *Session) observeLatency(now, latency time.Duration) {
 	h := &s.hedging
-	h.copyDebt, h.pingDebt, h.hasPaidForPing = max(h.copyDebt-1, 0), max(h.pingDebt-1, 0), false
-	usual := h.usualLatency
-	if usual == 0 {
-		h.usualLatency = latency
-		return
-	}
+	smoothed := s.raiseEstimate(now, latency)
 	// The bounds keep one stall from hiding the next, and let the estimate fall at once after an overload.
-	h.usualLatency = min(usual+(min(latency, 2*usual)-usual)/usualLatencyWeight, 3*latency)
-	if latency < 2*usual+minLatencyGain {
+	h.smoothedLatency = min(smoothed+(min(latency, 2*smoothed)-smoothed)/smoothingDivisor, 3*latency)
+	if latency < 2*smoothed+minLatencyGain {
 		h.lateReplyCountdown -= min(h.lateReplyCountdown, 1)
-		h.nextProbeTime = min(h.nextProbeTime, now+probeMargin)
 		return
 	}
-	// A short stall of the cluster delays one reply of every client, and must not cause a ping from each.
-	shouldPing := h.lateReplyCountdown > 0 && now >= h.nextProbeTime && h.hasPingCredit()
-	if shouldPing && s.standby.state == StateReady && s.standby.pingTime == 0 {
-		h.lateReplyLatency, h.nextProbeTime = latency, now+max(latency, probeMargin)
-		s.pingStandby(now)
+	// A short stall of the cluster delays one reply of every client, and must not cause a probe from each.
+	canProbe := s.active != nil && s.standby != nil && now >= h.nextProbeTime
+	if h.lateReplyCountdown > 0 && canProbe && s.hasSpareBudget(now) {
+		s.sendProbe(now, probeCause{latency: latency})
 	}
-	h.lateReplyCountdown = lateReplyMemory
+	h.lateReplyCountdown = lateReplyWindow
 }
 
-// compareGateways handles the answer to a ping on the standby connection.
-func (s *Session) compareGateways(now time.Duration, pong wire.ClientPong) {
-	standby, h := &s.standby, &s.hedging
-	standbyLatency := now - standby.pingTime + pong.RecentLatency
-	// The answer to a ping from before the late request may have waited for a fault that has ended.
-	isStale := s.getLateness(now) > 0 && standby.pingTime < s.window.lowestStartTime
-	activeLatency := max(s.getLateness(now), h.lateReplyLatency)
-	if h.isRoutinePing && pong.RecentLatency > 0 {
-		// This finds a gateway that has been slow from the start. An idle gateway has no latency to compare.
-		activeLatency = max(activeLatency, h.usualLatency)
+// compareGateways handles the pong of the standby.
+func (s *Session) compareGateways(now, roundTrip time.Duration, pong wire.ClientPong) {
+	h, cause := &s.hedging, s.hedging.cause
+	activeLatency, standbyLatency := cause.latency, roundTrip+pong.RecentLatency
+	if cause.isRoutine && pong.RecentLatency == 0 {
+		activeLatency = 0 // An idle gateway has no latency to compare.
 	}
-	standby.pingTime, standby.hasOutage, h.lateReplyLatency, h.isRoutinePing = 0, pong.PrimaryOutage > 0, 0, false
-	if standby.hasOutage {
-		s.scheduleStandby(now, recheckDelay)
+	// A request that has followed the ping was not the reason for it.
+	isLate := s.window.pendingCount > 0 && now-roundTrip-s.window.lowestStartTime >= 2*h.smoothedLatency+h.probeMargin/2
+	if isLate {
+		activeLatency = max(activeLatency, now-s.window.lowestStartTime)
 	}
-	if s.state != StateReady || standby.hasOutage || s.isCloseSent {
-		return
-	}
+	canMove := pong.PrimaryOutage == 0 && s.active != nil && !s.isCloseSent
 	isFaster := activeLatency > standbyLatency+standbyLatency/2+minLatencyGain
-	canReturn := s.shouldReturn(now) && standby.gatewayIndex == standby.preferredIndex && h.copyDebt == 0 &&
-		s.getLateness(now) == 0 && (h.usualLatency == 0 || standbyLatency < 2*h.usualLatency+minLatencyGain)
-	if !isFaster && activeLatency > h.usualLatency {
-		if isStale {
-			s.pingStandby(now)
-			return
-		}
-		h.recordSlowStandby(min(activeLatency, standbyLatency))
-		// With the raised estimate nothing is late, also if only the standby gateway recovers.
-		s.standbyDeadline = min(s.standbyDeadline, now+s.group.drawStandbyDelay(recheckDelay))
+	canReturn := cause.shouldReturn && s.standby.gatewayIndex == s.dialer.preferredIndex && !isLate &&
+		standbyLatency < 2*cmp.Or(h.smoothedLatency, standbyLatency)+minProbeMargin
+	switch {
+	case canMove && (isFaster || s.active.health == healthSilent):
+		// All clients of a slow gateway move together, and may overload the next. They must not move on together.
+		h.nextProbeTime = now + s.group.drawDelay(s.group.getRefillInterval())
+		s.moveToStandby(now, standbyLatency)
+	case canMove && canReturn:
+		s.moveToStandby(now, standbyLatency)
+	case isLate:
+		// A stall is expected to last as long again, and one without a primary twice as long.
+		delay := min(pong.RecentLatency+pong.PrimaryOutage, s.group.getRefillInterval())
+		h.commonLatency, h.nextProbeTime = standbyLatency, max(h.nextProbeTime, now+delay)
 	}
-	if !isFaster && !canReturn || s.window.pendingCount > 0 && h.copyDebt >= maxCopyCredit {
-		return
-	}
-	h.copyDebt += s.window.pendingCount * copyCost
-	h.lateReplyCountdown, h.usualLatency = 0, min(h.usualLatency, 2*standbyLatency+probeMargin)
-	s.swapConnections(now)
-	s.transmit()
-	s.pingStandby(now) // It tells the previous gateway its new role, and shows later whether it has recovered.
+}
+
+func (s *Session) moveToStandby(now, standbyLatency time.Duration) {
+	h := &s.hedging
+	h.lateReplyCountdown, h.cause = 0, probeCause{}
+	h.smoothedLatency = min(h.smoothedLatency, 2*standbyLatency+minProbeMargin)
+	// The ping tells the previous gateway its new role, and shows later whether it has recovered.
+	s.active.pingTime = 0
+	s.active.sendPing(now, wire.ClientPing{IsStandby: true})
+	s.activateConnection(now, s.standby)
 }

@@ -10,12 +10,11 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// randomRun plays a gateway and a cluster that refuse, lose, delay and repeat requests.
+// randomRun plays a gateway and a cluster that lose, delay and repeat requests.
 type randomRun struct {
 	*harness
-	random       *rand.Rand
-	hasFaults    bool
-	refusedEpoch int
+	random    *rand.Rand
+	hasFaults bool
 	// accepted holds the requests that wait for their commit, also those of earlier connections.
 	accepted     []wire.ClientRequest
 	answers      [][]byte
@@ -37,10 +36,9 @@ func (r *randomRun) receiveFrame() {
 	switch request, err := wire.ParseClientRequest(frame); {
 	case err != nil:
 		r.t.Fatal(err)
-	case int(request.Epoch) == r.refusedEpoch, r.drawFault(40):
+	case r.drawFault(40):
 	case r.drawFault(10):
-		r.refusedEpoch = int(request.Epoch)
-		r.answers = append(r.answers, wire.AppendClientRefusal(nil, wire.ClientRefusal{Epoch: request.Epoch, Sequence: request.Sequence}))
+		r.answers = append(r.answers, wire.AppendClientReply(nil, newReply(request.Sequence, multibatch.StatusBusy)))
 	default:
 		r.accepted = append(r.accepted, request)
 	}
@@ -69,7 +67,7 @@ func (r *randomRun) runStep() {
 	session := r.session
 	switch choice := r.random.IntN(8); {
 	case session.GetState() == StateConnecting:
-		r.sent, r.answers, r.refusedEpoch = nil, nil, -1
+		r.sent, r.answers = nil, nil
 		r.completeHandshake(0)
 	case choice == 0 && r.hasFaults && session.CanSubmit():
 		r.submit(1, time.Duration(r.random.IntN(2))*(r.now+time.Duration(1+r.random.IntN(20))*time.Millisecond))
@@ -80,8 +78,8 @@ func (r *randomRun) runStep() {
 	case choice <= 6 && len(r.answers) > 0:
 		r.receive(r.answers[0])
 		r.answers = r.answers[1:]
-	case r.drawFault(200):
-		session.OnDisconnected(r.now, errors.New("reset"))
+	case r.drawFault(200) && r.getConnection() != nil:
+		r.getConnection().OnDisconnected(r.now, errors.New("reset"))
 	case r.drawFault(50) && session.GetPendingCount() > 0:
 		session.SendDuplicate(session.window.lowest, newEvents(session.window.lowest))
 	default:

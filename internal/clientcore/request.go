@@ -11,22 +11,21 @@ import (
 const (
 	maxRetryExponent = 3
 	maxPauseExponent = 3
-	// maxPause bounds the retry delay that a gateway can impose.
-	maxPause = 5 * time.Second
 )
 
 // CanSubmit reports whether Submit would accept a valid request.
 func (s *Session) CanSubmit() bool {
-	return s.window.next-s.window.lowest < wire.ClientMaxInFlight && !s.isClosing && s.state != StateFinished
+	return s.window.next-s.window.lowest < wire.ClientMaxInFlight && !s.isClosing && !s.isFinished
 }
 
 // Submit gives the request the next sequence, which it returns, and transmits it if the session is
 // ready. It fails with ErrEventSize, ErrWindowFull or ErrClosed.
 func (s *Session) Submit(now time.Duration, request Request) (uint64, error) {
-	if size := len(request.Events); size == 0 || size%multibatch.EventSize != 0 || size > multibatch.MaxEventCount*multibatch.EventSize {
+	size := len(request.Events)
+	if size == 0 || size%multibatch.EventSize != 0 || size > multibatch.MaxEventCount*multibatch.EventSize {
 		return 0, fmt.Errorf("%w, got %d bytes", ErrEventSize, size)
 	}
-	if s.isClosing || s.state == StateFinished {
+	if s.isClosing || s.isFinished {
 		return 0, ErrClosed
 	}
 	if !s.CanSubmit() {
@@ -60,16 +59,13 @@ func (s *Session) SendDuplicate(sequence uint64, events []byte) bool {
 		return false
 	}
 	if s.window.isPending(sequence) {
-		request := s.window.getEntry(sequence)
-		request.hasEarlierCopy = true
-		request.unansweredCopyCount++
+		s.window.getEntry(sequence).unansweredCopyCount++
 	}
-	s.hasEpochDuplicate = true
 	s.sendRequest(sequence, events)
 	return true
 }
 
-func (s *Session) canTransmit() bool { return s.state == StateReady && s.resumeTime == 0 }
+func (s *Session) canTransmit() bool { return s.active != nil && s.resumeTime == 0 }
 
 // transmit sends the requests from the cursor on, and the close frame when it is due.
 func (s *Session) transmit() {
@@ -92,29 +88,34 @@ func (s *Session) transmit() {
 	}
 	if s.isClosing && !s.isCloseSent && s.window.pendingCount == 0 {
 		s.isCloseSent = true
-		s.send(wire.AppendClientClose(s.getFrameBuffer()))
+		s.active.sendFrame(wire.AppendClientClose(s.getFrameBuffer()))
 	}
 }
 
-// startEpoch moves the cursor back to sequence, so that the next transmission resends from there.
-func (s *Session) startEpoch(sequence uint64, areCopiesDropped bool) {
-	s.window.rewind(sequence, areCopiesDropped)
-	s.epoch++
-	s.hasEpochDuplicate = false
-	s.isCloseSent = false
+func (s *Session) sendRequest(sequence uint64, events []byte) {
+	w := &s.window
+	if sequence < w.transmittedEnd {
+		s.group.statistics.ResendCount++
+	}
+	w.transmittedEnd = max(w.transmittedEnd, sequence+1)
+	s.active.sendFrame(wire.AppendClientRequest(s.getFrameBuffer(), wire.ClientRequest{
+		Sequence: sequence, LowestUnanswered: min(w.lowest, sequence), Events: events,
+	}))
 }
 
-// pause suspends transmission. The delay grows while the session makes no progress.
-func (s *Session) pause(now, delay time.Duration) {
-	s.resumeTime = max(s.resumeTime, now+s.group.addJitter(min(delay<<s.pauseCount, maxPause)), 1)
-	incrementUpTo(&s.pauseCount, maxPauseExponent)
+// restartTransmission sends the pending requests on a connection that has become active, and restarts their timeouts.
+func (s *Session) restartTransmission(now time.Duration) {
+	s.active.silenceTime, s.progressTime = now, now
+	s.resumeTime, s.retryCount, s.isCloseSent = 0, 0, false
+	s.window.restart(now)
+	s.transmit()
 }
 
 func (s *Session) getResendDeadline() time.Duration {
 	switch {
 	case s.resumeTime != 0:
 		return s.resumeTime
-	case s.IsWaiting():
+	case s.isWaiting():
 		return s.progressTime + s.group.config.RetryTimeout<<s.retryCount
 	default:
 		return NoDeadline
@@ -141,17 +142,6 @@ func (s *Session) handleRetryTimeout() {
 	}
 }
 
-func (s *Session) handleRefusal(now time.Duration, refusal wire.ClientRefusal) {
-	if refusal.Epoch != s.epoch {
-		return // The requests of that epoch are already resent or scheduled.
-	}
-	// Within an epoch the frames are in sequence order, so the gateway has dropped exactly the
-	// copies from the refused sequence on.
-	s.startEpoch(refusal.Sequence, !s.hasEpochDuplicate)
-	s.window.forgetCopies(refusal.Sequence)
-	s.pause(now, max(refusal.RetryDelay, s.group.config.GapDelay))
-}
-
 func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
 	// While the gateway works through earlier copies, a resend would only lengthen its queue. So
 	// would a refresh: every logged copy restarts the session's idle timeout.
@@ -162,8 +152,7 @@ func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
 	}
 	switch status := multibatch.Status(reply.Status); status {
 	case multibatch.StatusApplied, multibatch.StatusDuplicate:
-		s.outageDeadline = 0
-		s.failureCount, s.outageCount, s.pauseCount = 0, 0, 0
+		s.pauseCount = 0
 		if reply.Sequence >= s.retryEnd {
 			s.retryCount = 0
 		}
@@ -174,7 +163,8 @@ func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
 	case multibatch.StatusUnknownSession:
 		s.finish(ErrSessionExpired)
 	default:
-		s.rejectReply(reply.Sequence, fmt.Errorf("%w: unanswered sequence %d has status %v", ErrInvalidReply, reply.Sequence, status))
+		s.rejectReply(reply.Sequence,
+			fmt.Errorf("%w: unanswered sequence %d has status %v", ErrInvalidReply, reply.Sequence, status))
 	}
 	s.transmit()
 }
@@ -193,8 +183,9 @@ func (s *Session) handleRetryStatus(now time.Duration, sequence uint64, status m
 	if sequence >= w.cursor || request.unansweredCopyCount > 0 {
 		return
 	}
-	s.startEpoch(w.lowest, false)
-	s.pause(now, s.group.config.GapDelay)
+	// The pause grows while the session makes no progress.
+	w.cursor, s.resumeTime = w.lowest, now+s.group.addJitter(s.group.config.GapDelay<<s.pauseCount)
+	incrementUpTo(&s.pauseCount, maxPauseExponent)
 }
 
 // VerifyReply reports whether reply carries the results of the request with these events.
@@ -206,7 +197,8 @@ func VerifyReply(sessionID uint64, events []byte, reply wire.ClientReply) bool {
 func (s *Session) completeRequest(reply wire.ClientReply) {
 	request := s.window.getEntry(reply.Sequence)
 	if !VerifyReply(s.id, request.events, reply) {
-		s.rejectReply(reply.Sequence, fmt.Errorf("%w: checksum or result count of session %d, sequence %d", ErrInvalidReply, s.id, reply.Sequence))
+		s.rejectReply(reply.Sequence,
+			fmt.Errorf("%w: checksum or result count of session %d, sequence %d", ErrInvalidReply, s.id, reply.Sequence))
 		return
 	}
 	completion := Completion{
@@ -217,9 +209,9 @@ func (s *Session) completeRequest(reply wire.ClientReply) {
 	s.driver.OnComplete(completion)
 }
 
-// rejectReply fails a request whose reply is wrong. Such a gateway's refusals prove nothing either.
+// rejectReply fails a request whose reply is wrong, with an unknown outcome.
 func (s *Session) rejectReply(sequence uint64, reason error) {
-	s.window.getEntry(sequence).hasEarlierCopy = true
+	s.window.transmittedEnd = max(s.window.transmittedEnd, sequence+1)
 	s.failRequest(sequence, reason)
 }
 

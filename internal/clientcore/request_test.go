@@ -106,34 +106,16 @@ func TestRetryTimeoutResendsTheCloseFrame(t *testing.T) {
 	}
 }
 
-func TestRefusalResendsItsSuffixAfterTheDelay(t *testing.T) {
-	h := newReadyHarness(t, Config{})
-	h.submit(3, 0)
-	epoch := h.expectRequests(1, 2, 3)[0].Epoch
-	h.refuse(2, epoch)
-	h.runNextTimer()
-	if resent := h.expectRequests(2, 3); h.now < 10*time.Millisecond || resent[0].Epoch == epoch {
-		t.Fatalf("resend has time %v and epoch %d", h.now, resent[0].Epoch)
-	}
-	h.refuse(3, epoch)
-	h.submit(1, 0)
-	h.expectRequests(4)
-}
-
 func TestNotAppliedNeedsProof(t *testing.T) {
 	for name, test := range map[string]struct {
 		prepare  func(*harness)
 		expected []Outcome
 	}{
-		"transmitted":  {func(*harness) {}, []Outcome{OutcomeUnknown, OutcomeUnknown}},
-		"refused":      {func(h *harness) { h.refuse(2, h.session.epoch) }, []Outcome{OutcomeUnknown, OutcomeNotApplied}},
-		"gap":          {func(h *harness) { h.reply(2, multibatch.StatusGap) }, []Outcome{OutcomeUnknown, OutcomeUnknown}},
-		"refused copy": {func(h *harness) { h.session.SendDuplicate(1, newEvents(1)); h.refuse(1, h.session.epoch) }, []Outcome{OutcomeUnknown, OutcomeUnknown}},
-		"refused after reconnection": {func(h *harness) {
+		"transmitted": {func(*harness) {}, []Outcome{OutcomeUnknown, OutcomeUnknown}},
+		"gap":         {func(h *harness) { h.reply(2, multibatch.StatusGap) }, []Outcome{OutcomeUnknown, OutcomeUnknown}},
+		"submitted during a reconnection": {func(h *harness) {
 			h.session.ResetConnection(0)
-			h.completeHandshake(0)
 			h.submit(1, 0)
-			h.refuse(1, h.session.epoch)
 		}, []Outcome{OutcomeUnknown, OutcomeUnknown, OutcomeNotApplied}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -208,12 +190,13 @@ func TestRetryTimeoutDoubles(t *testing.T) {
 type discardingDriver struct{ harness }
 
 func (*discardingDriver) Send([]byte)           {}
+func (*discardingDriver) Close()                {}
 func (*discardingDriver) OnComplete(Completion) {}
 
 // newRoundTrip returns a function that submits one request of 4 events and answers it.
 func newRoundTrip(t testing.TB) func() {
 	session := newReadyHarness(t, Config{}).session
-	session.driver = &discardingDriver{}
+	session.driver, session.active.link = &discardingDriver{}, &discardingDriver{}
 	events, results := make([]byte, 4*multibatch.EventSize), make([]byte, 4*multibatch.ResultSize)
 	digest := multibatch.ComputeEventsDigest(events)
 	var frame []byte
@@ -223,7 +206,7 @@ func newRoundTrip(t testing.TB) func() {
 			Sequence: sequence, Status: uint8(multibatch.StatusApplied), Results: results,
 			Checksum: multibatch.ComputeReplyChecksumFromDigest(testSessionID, sequence, digest, results),
 		})
-		if session.Receive(0, frame); err != nil || session.GetNextDeadline() != NoDeadline {
+		if session.active.Receive(0, frame); err != nil || session.GetNextDeadline() != NoDeadline {
 			t.Fatalf("request is still pending, error %v", err)
 		}
 	}

@@ -1,11 +1,11 @@
-// Package clientcore is the retry logic of one client session, without I/O, clock or goroutine.
+// Package clientcore is the retry and connection policy of one client session, without I/O, clock or goroutine.
+// docs/client-policy.md explains it.
 //
 // A driver (the public client, the load generator or the simulator) passes in received bytes and
 // the monotonic time, and calls Tick when GetNextDeadline has passed. Any call can move that
 // deadline. The session keeps up to 64 requests in order, resends them under their original
-// identity after a refusal, a gap or a reconnection, verifies each reply against its request, and
-// allocates nothing per request. With a StandbyDriver it keeps a connection to a second gateway, and
-// moves there when that gateway is clearly faster.
+// identity after a gap or a change of connection, verifies each reply against its request, and
+// allocates nothing per request.
 package clientcore
 
 import (
@@ -22,46 +22,36 @@ type Session struct {
 	id     uint64
 	window window
 
-	// resumeTime is the end of the pause after a refusal or a gap, or 0 if sending is not paused.
+	// active carries the requests, and standby only pings. candidate has no welcome yet. Each may be nil.
+	active, standby, candidate *Connection
+
+	// resumeTime is the end of the pause after a gap, or 0 if sending is not paused.
 	resumeTime time.Duration
 	// progressTime is the start of the retry timeout: the last reply, resend or end of idleness.
 	progressTime time.Duration
 	// retryEnd was the next sequence at the last retry timeout. Only results from it on reset
 	// retryCount: otherwise replies that are further apart than RetryTimeout would each cause a copy.
 	retryEnd uint64
-	// silenceTime is when the last frame arrived or the wait for one began.
-	silenceTime time.Duration
-	// pongDeadline is 0 unless a ping is unanswered.
-	pongDeadline time.Duration
-	// stateDeadline ends the reconnection delay, the dial or the handshake.
-	stateDeadline time.Duration
 	// refreshTime is the last time that the session's idle timeout was restarted.
 	refreshTime       time.Duration
 	keepAliveInterval time.Duration
-	// outageDeadline is when the session leaves a gateway that reports no primary, or 0.
-	outageDeadline time.Duration
+	hedging           hedging
+	dialer            dialer
 	// fallbackEndTime is when TransportAuto tries UDP again.
 	fallbackEndTime time.Duration
-	// standbyDeadline is when the standby connection is opened, checked or given up.
-	standbyDeadline time.Duration
-	hedging         hedging
-	standby         standby
+	// refusal is the last permanent error that a gateway has sent.
+	refusal error
 
-	secret       [16]byte
+	secret [16]byte
+	// gatewayIndex is the gateway of the active connection, or else of the last attempt.
 	gatewayIndex int32
-	// connectionNumber changes whenever a connection ends, so that Receive can stop in the middle.
-	connectionNumber uint32
-	epoch            uint16
-	state            State
-
 	// Backoff exponents.
-	failureCount, outageCount, retryCount, pauseCount uint8
+	retryCount, pauseCount uint8
 
-	// hasEpochDuplicate is set if the frames of this epoch are not in sequence order.
-	hasEpochDuplicate bool
-	isClosing         bool
-	isCloseSent       bool
-	usesDatagrams     bool
+	isStandbyEnabled bool
+	isClosing        bool
+	isCloseSent      bool
+	isFinished       bool
 }
 
 // NewSession returns a session that registers under secret, which must be random and never reused.
@@ -69,28 +59,29 @@ type Session struct {
 func (g *Group) NewSession(driver Driver, secret [16]byte, gatewayIndex int) *Session {
 	firstIndex := int32(gatewayIndex % len(g.directory.entries))
 	return &Session{
-		group: g, driver: driver, secret: secret,
-		gatewayIndex:  firstIndex,
-		window:        newWindow(),
-		stateDeadline: NoDeadline,
-
-		standbyDeadline: NoDeadline,
-		standby: standby{
-			gatewayIndex: noGateway, preferredIndex: firstIndex,
+		group: g, driver: driver, secret: secret, gatewayIndex: firstIndex, window: newWindow(),
+		hedging: hedging{probeMargin: minProbeMargin + g.drawDelay(minProbeMargin), recheckTime: NoDeadline},
+		dialer: dialer{
+			checkTime: NoDeadline, preferredIndex: firstIndex,
 			knownGatewayCount: max(int32(g.config.GatewayCount), firstIndex+1),
 		},
 	}
 }
 
+// EnableStandby makes the session keep a standby connection. It must precede Start.
+func (s *Session) EnableStandby() { s.isStandbyEnabled = true }
+
 // Start makes the first connection attempt. Requests may be submitted before it succeeds.
 func (s *Session) Start(now time.Duration) {
-	if s.state == StateDisconnected {
-		s.connect(now)
+	if s.GetState() == StateDisconnected {
+		s.dialGateway(now, s.gatewayIndex)
 	}
 }
 
-// PrefetchWindow starts to load the entry of the next request.
+// PrefetchWindow starts to load the entry and the connections of the next request.
 func (s *Session) PrefetchWindow() {
+	prefetch.LoadValue(s.active)
+	prefetch.LoadValue(s.standby)
 	if len(s.window.entries) > 0 {
 		prefetch.LoadValue(s.window.getEntry(s.window.next))
 	}
@@ -99,10 +90,36 @@ func (s *Session) PrefetchWindow() {
 // GetID returns the session ID, or 0 before the first welcome.
 func (s *Session) GetID() uint64 { return s.id }
 
-// GetState returns the connection state.
-func (s *Session) GetState() State { return s.state }
+// GetState returns the state of the connection that carries the requests, or will.
+func (s *Session) GetState() State {
+	switch {
+	case s.active != nil:
+		return StateReady
+	case s.candidate != nil:
+		return s.candidate.state
+	case s.isFinished:
+		return StateFinished
+	default:
+		return StateDisconnected
+	}
+}
 
-// GetGatewayIndex returns the gateway of the current or next connection.
+// HasStandby reports whether the session has a standby connection.
+func (s *Session) HasStandby() bool { return s.standby != nil }
+
+// IsDialing reports whether a connection waits for its welcome.
+func (s *Session) IsDialing() bool { return s.candidate != nil }
+
+// GetActiveFailure returns ErrGatewaySilent or ErrNoPrimary while the session tries to replace its active
+// connection, and otherwise nil.
+func (s *Session) GetActiveFailure() error {
+	if s.active == nil {
+		return nil
+	}
+	return healthErrors[s.active.health]
+}
+
+// GetGatewayIndex returns the gateway of the active connection, or else of the last attempt.
 func (s *Session) GetGatewayIndex() int { return int(s.gatewayIndex) }
 
 // GetPendingCount returns the number of submitted requests that have not completed.
@@ -110,17 +127,12 @@ func (s *Session) GetPendingCount() int { return int(s.window.pendingCount) }
 
 // GetNextDeadline returns the time of the next Tick, or NoDeadline. It takes constant time.
 func (s *Session) GetNextDeadline() time.Duration {
-	deadline := s.window.earliestDeadline
-	switch s.state {
-	case StateFinished:
-		return NoDeadline
-	case StateReady:
-		return min(deadline, s.getLivenessDeadline(), s.getResendDeadline(), s.getProbeDeadline(), s.standbyDeadline)
-	case StateHandshaking:
-		return min(deadline, s.getLivenessDeadline(), s.stateDeadline)
-	default:
-		return min(deadline, s.stateDeadline)
+	deadline := min(s.window.earliestDeadline, s.getDialDeadline())
+	if s.active == nil {
+		return deadline
 	}
+	deadline = min(deadline, s.getProbeDeadline(), s.hedging.recheckTime)
+	return min(deadline, s.getPongDeadline(), s.getResendDeadline(), s.getRefreshDeadline())
 }
 
 // Tick runs the timers that are due. An early call has no effect.
@@ -128,36 +140,73 @@ func (s *Session) Tick(now time.Duration) {
 	if now >= s.window.earliestDeadline {
 		s.abandonOverdueRequests(now)
 	}
-	switch s.state {
-	case StateDisconnected:
-		if now >= s.stateDeadline {
-			s.connect(now)
-		}
-	case StateConnecting, StateHandshaking:
-		if now >= s.stateDeadline {
-			s.leaveGateway(now, ErrConnectTimeout)
-		}
-	case StateReady:
-		if now >= s.getResendDeadline() {
-			s.resend(now)
-		}
-		if now >= s.standbyDeadline {
-			s.maintainStandby(now)
-		}
-		if now >= s.getProbeDeadline() {
-			s.probeForLateRequest(now)
-		}
-	case StateFinished:
+	if s.active != nil && now >= s.getPongDeadline() {
+		s.handleUnhealthyActive(now, healthSilent)
 	}
-	if s.isConnected() && now >= s.getLivenessDeadline() {
-		s.checkLiveness(now)
+	if s.active != nil {
+		s.runActiveTimers(now)
 	}
+	switch {
+	case now < s.getDialDeadline():
+	case s.candidate == nil:
+		s.checkConnections(now)
+	case now >= s.candidate.deadline:
+		s.candidate.closeWithError(now, ErrConnectTimeout)
+	default:
+		s.candidate.sendPing(now, wire.ClientPing{})
+	}
+}
+
+func (s *Session) runActiveTimers(now time.Duration) {
+	if now >= s.getResendDeadline() {
+		s.resend(now)
+	}
+	if now >= s.getProbeDeadline() {
+		s.sendProbe(now, probeCause{})
+	}
+	if now >= s.hedging.recheckTime {
+		s.recheckStandby(now)
+	}
+	if now >= s.getRefreshDeadline() {
+		s.refreshTime = now
+		s.active.sendPing(now, wire.ClientPing{RefreshSession: true})
+	}
+}
+
+// getDialDeadline returns the time of the next check or, during a dial, of its ping or timeout. The ping, which
+// only a session without service sends, tells a gateway that holds the hello from a dead one.
+func (s *Session) getDialDeadline() time.Duration {
+	switch c := s.candidate; {
+	case c == nil:
+		return s.dialer.checkTime
+	case c.state == StateHandshaking && !s.hasService():
+		exponent := min(s.dialer.failureCount, maxConnectTimeoutExponent)
+		return min(c.deadline, c.getPingDeadline(s.group.config.PingDelay<<exponent))
+	default:
+		return c.deadline
+	}
+}
+
+func (s *Session) getPongDeadline() time.Duration {
+	if s.active.health == healthSilent {
+		return NoDeadline
+	}
+	return s.active.deadline
+}
+
+// getRefreshDeadline is NoDeadline while a request is pending: that request refreshes the session
+// before a ping that follows it on the connection could.
+func (s *Session) getRefreshDeadline() time.Duration {
+	if s.keepAliveInterval == 0 || s.window.pendingCount > 0 || s.active.pingTime != 0 {
+		return NoDeadline
+	}
+	return s.refreshTime + s.keepAliveInterval
 }
 
 // Close waits for the pending requests, deletes the session in the cluster and then reports
 // StateFinished. It retries without limit: call Abort to give up.
 func (s *Session) Close(now time.Duration) {
-	if s.isClosing || s.state == StateFinished {
+	if s.isClosing || s.isFinished {
 		return
 	}
 	s.startWaiting(now)
@@ -171,45 +220,32 @@ func (s *Session) Abort() { s.finish(ErrClosed) }
 
 // finish ends the session and completes every pending request with reason.
 func (s *Session) finish(reason error) {
-	if s.state == StateFinished {
+	if s.isFinished {
 		return
 	}
-	if s.state != StateDisconnected {
-		s.driver.Disconnect()
+	for _, c := range [...]*Connection{s.active, s.standby, s.candidate} {
+		c.closeLink()
 	}
-	s.closeStandby()
-	s.connectionNumber++
-	s.state = StateFinished
+	s.active, s.standby, s.candidate = nil, nil, nil
+	s.isFinished, s.dialer.checkTime = true, NoDeadline
 	for s.window.pendingCount > 0 {
 		s.failRequest(s.window.lowest, reason)
 	}
 	s.driver.OnStateChange(StateFinished, reason)
 }
 
-func (s *Session) isConnected() bool { return s.state == StateHandshaking || s.state == StateReady }
-
-// IsWaiting reports whether the session expects a frame from its gateway.
-func (s *Session) IsWaiting() bool {
-	return s.window.pendingCount > 0 || s.isClosing || s.state == StateHandshaking
-}
+// isWaiting reports whether the session expects a reply or a close frame.
+func (s *Session) isWaiting() bool { return s.window.pendingCount > 0 || s.isClosing }
 
 // startWaiting starts the silence and retry timers unless they are running.
 func (s *Session) startWaiting(now time.Duration) {
-	if !s.IsWaiting() {
-		s.silenceTime, s.progressTime = now, now
+	if s.isWaiting() {
+		return
+	}
+	s.progressTime = now
+	if s.active != nil {
+		s.active.silenceTime = now
 	}
 }
 
-// send passes a frame that was appended to getFrameBuffer to the driver.
-func (s *Session) send(frame []byte) {
-	s.group.frame = frame
-	s.driver.Send(frame)
-}
-
 func (s *Session) getFrameBuffer() []byte { return s.group.frame[:0] }
-
-func (s *Session) sendRequest(sequence uint64, events []byte) {
-	s.send(wire.AppendClientRequest(s.getFrameBuffer(), wire.ClientRequest{
-		Epoch: s.epoch, Sequence: sequence, LowestUnanswered: min(s.window.lowest, sequence), Events: events,
-	}))
-}

@@ -26,9 +26,6 @@ func (t Transport) IsValid() bool {
 	return t == "" || t == TransportAuto || t == TransportTCP || t == TransportUDP
 }
 
-// ShouldUseDatagrams tells Driver.Connect the protocol of the connection that it starts.
-func (s *Session) ShouldUseDatagrams() bool { return s.usesDatagrams }
-
 func (s *Session) canUseDatagrams(now time.Duration) bool {
 	transport := s.group.config.Transport
 	return transport == TransportUDP || transport == TransportAuto && now >= s.fallbackEndTime
@@ -36,8 +33,6 @@ func (s *Session) canUseDatagrams(now time.Duration) bool {
 
 // IsFallback reports whether OnDisconnected with reason reconnects at once to the same gateway, over
 // TCP, instead of reporting a failure.
-func (s *Session) IsFallback(reason error) bool { return s.isFallback(s.usesDatagrams, reason) }
-
-func (s *Session) isFallback(usesDatagrams bool, reason error) bool {
-	return usesDatagrams && s.group.config.Transport == TransportAuto && errors.Is(reason, datagram.ErrUseTCP)
+func (c *Connection) IsFallback(reason error) bool {
+	return c.usesDatagrams && c.session.group.config.Transport == TransportAuto && errors.Is(reason, datagram.ErrUseTCP)
 }

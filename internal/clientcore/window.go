@@ -19,8 +19,6 @@ type entry struct {
 	// startTime is when the request was submitted, or when the current connection became active.
 	startTime time.Duration
 	state     entryState
-	// hasEarlierCopy is set once a copy other than the one that the cursor accounts for may exist.
-	hasEarlierCopy bool
 	// unansweredCopyCount counts the copies whose reply is still expected on this connection.
 	unansweredCopyCount uint16
 }
@@ -33,6 +31,8 @@ type window struct {
 	// cursor is the next sequence to transmit. Each pending request below it has a copy under way.
 	cursor uint64
 	next   uint64
+	// No request from transmittedEnd on has ever been transmitted.
+	transmittedEnd uint64
 	// Requests below serialEnd are transmitted one at a time, because the reply cache was full.
 	serialEnd uint64
 	// earliestDeadline is a lower bound of the deadlines of the pending requests.
@@ -95,35 +95,18 @@ func (w *window) remove(sequence uint64, state entryState) {
 	}
 }
 
-// restartClocks sets the startTime of every request to now.
-func (w *window) restartClocks(now time.Duration) {
-	w.lowestStartTime = now
+// restart prepares the pending requests for their transmission on another connection.
+func (w *window) restart(now time.Duration) {
+	w.cursor, w.lowestStartTime = w.lowest, now
 	for sequence := w.lowest; sequence < w.next; sequence++ {
-		w.getEntry(sequence).startTime = now
-	}
-}
-
-// rewind moves the cursor back to sequence. Unless areCopiesDropped, the copies that were
-// transmitted from there on can still be applied.
-func (w *window) rewind(sequence uint64, areCopiesDropped bool) {
-	for w.cursor > max(sequence, w.lowest) {
-		w.cursor--
-		if !areCopiesDropped {
-			w.getEntry(w.cursor).hasEarlierCopy = true
-		}
-	}
-}
-
-// forgetCopies stops expecting replies to the copies from sequence on.
-func (w *window) forgetCopies(sequence uint64) {
-	for sequence = max(sequence, w.lowest); sequence < w.next; sequence++ {
-		w.getEntry(sequence).unansweredCopyCount = 0
+		request := w.getEntry(sequence)
+		request.startTime, request.unansweredCopyCount = now, 0
 	}
 }
 
 // getFailureOutcome returns what is known about a pending request that ends without a reply.
 func (w *window) getFailureOutcome(sequence uint64) Outcome {
-	if sequence < w.cursor || w.getEntry(sequence).hasEarlierCopy {
+	if sequence < w.transmittedEnd {
 		return OutcomeUnknown
 	}
 	return OutcomeNotApplied

@@ -71,6 +71,8 @@ type Node struct {
 	HTTPAddress string `toml:"http_address,omitempty"`
 	// ListenHost, if set, replaces the host of each address when binding.
 	ListenHost string `toml:"listen_host,omitempty"`
+	// Zone, if set, names the failure domain. A client keeps its two connections in different zones.
+	Zone string `toml:"zone,omitempty"`
 }
 
 // NewDefault returns a configuration with every default and no nodes.
@@ -159,6 +161,7 @@ func (c *Cluster) Validate() error {
 	return errors.Join(append(problems,
 		checkNodeCounts(len(c.Replicas), len(c.Gateways)),
 		c.validateAddresses(),
+		c.validateZones(),
 		c.Limits.validate(),
 		c.Replica.validate(),
 		c.Gateway.validate(),

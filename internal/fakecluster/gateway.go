@@ -23,7 +23,7 @@ const (
 	FaultDropReply          // execute without answering
 	FaultDisconnect         // execute, then close the connection without answering
 	FaultCorruptReply       // execute, then flip a bit of the results
-	FaultRefuse             // refuse the request and the rest of its epoch
+	FaultDamage             // answer with StatusMalformed, as if the pack were damaged
 )
 
 // GatewayOptions configures StartGateway.
@@ -85,7 +85,7 @@ func (g *Gateway) serveConnection(ctx context.Context, socket net.Conn) {
 		frame, err := wire.SplitClientFrame(data)
 		return len(frame), frame, err
 	})
-	state := connection{Gateway: g, refusedEpoch: -1}
+	state := connection{Gateway: g}
 	for !state.isClosed && scanner.Scan() {
 		if _, err := stream.Write(state.handleFrame(scanner.Bytes())); err != nil {
 			return
@@ -100,7 +100,6 @@ type connection struct {
 	*Gateway
 	session      uint64
 	isPrivileged bool
-	refusedEpoch int
 	isClosed     bool
 }
 
@@ -151,12 +150,12 @@ func (c *connection) handleRequest(frame wire.ClientFrame) []byte {
 	if c.options.ChooseFault != nil {
 		fault = c.options.ChooseFault(request)
 	}
-	if fault == FaultDropRequest || int(request.Epoch) == c.refusedEpoch {
+	if fault == FaultDropRequest {
 		return nil
 	}
-	if fault == FaultRefuse {
-		c.refusedEpoch = int(request.Epoch)
-		return wire.AppendClientRefusal(nil, wire.ClientRefusal{Epoch: request.Epoch, Sequence: request.Sequence})
+	if fault == FaultDamage {
+		reply := wire.ClientReply{Sequence: request.Sequence, Status: uint8(multibatch.StatusMalformed)}
+		return wire.AppendClientReply(nil, reply)
 	}
 	reply := c.cluster.Execute(multibatch.Batch{
 		Kind: multibatch.KindRequest, Session: c.session, Sequence: request.Sequence,

@@ -40,6 +40,7 @@ type Client struct {
 	// isStandby is set from a hello or a ping with that flag until the next request.
 	isStandby          bool
 	acceptsGateways    bool
+	acceptsTopology    bool
 	gatewaysGeneration uint32
 
 	// partialFrameTime and blockedTime are when a frame was first seen incomplete and the socket

@@ -71,8 +71,8 @@ type Gateway struct {
 	historyID wire.HistoryID
 
 	peakLatency peakLatency
-	// gatewaysFrame is nil, and gatewaysGeneration is 0, until SetGatewayAddresses is called.
-	gatewaysFrame      []byte
+	topology    wire.ClientTopology
+	// gatewaysGeneration is 0 until SetTopology is called.
 	gatewaysGeneration uint32
 	mayHaveStandby     bool
 
@@ -98,6 +98,7 @@ func New(options Options, now time.Duration) (*Gateway, error) {
 // the time at which it must be called again.
 func (g *Gateway) Poll(now time.Duration) (deadline time.Duration) {
 	g.now = now
+	g.observeLoopDelay()
 	if now >= g.nextMaintenanceTime {
 		g.nextMaintenanceTime = now + g.options.MaintenanceInterval
 		g.checkReplicas()

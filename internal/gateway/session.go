@@ -44,7 +44,8 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 	default:
 		g.unauthenticatedCount--
 		client.state, client.secret = clientOpeningSession, hello.Secret
-		client.isPrivileged, client.acceptsGateways = client.principal.Role.IsPrivileged(), hello.AcceptsGateways
+		client.isPrivileged = client.principal.Role.IsPrivileged()
+		client.acceptsGateways, client.acceptsTopology = hello.AcceptsGateways, hello.AcceptsTopology
 		if hello.IsStandby {
 			g.markStandby(client)
 		}

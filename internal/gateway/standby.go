@@ -11,6 +11,9 @@ import (
 // late now, so it has to cover only the delay of that client's ping.
 const latencyPeriod = 50 * time.Millisecond
 
+// minReportedLoopDelay exceeds the delays of an idle loop, which must report a latency of 0.
+const minReportedLoopDelay = time.Millisecond
+
 // peakLatency is the highest latency of the packs that were answered in the current and the previous period.
 type peakLatency struct {
 	period            time.Duration
@@ -28,8 +31,16 @@ func (p *peakLatency) observeLatency(now, latency time.Duration) {
 	p.current = max(p.current, latency)
 }
 
+// observeLoopDelay makes a gateway that lacks CPU time report a high latency, although its packs are answered fast.
+func (g *Gateway) observeLoopDelay() {
+	if delays := g.packer.stages.readDelays(); delays.Input+delays.Output >= minReportedLoopDelay {
+		g.peakLatency.observeLatency(g.now, delays.Input+delays.Output)
+	}
+}
+
 // getRecentLatency returns wire.ClientPong.RecentLatency.
 func (g *Gateway) getRecentLatency() time.Duration {
+	g.observeLoopDelay()
 	g.peakLatency.observeLatency(g.now, 0)
 	latency := max(g.peakLatency.current, g.peakLatency.previous)
 	if p := &g.packer; p.packs.GetLength() > 0 {
@@ -40,18 +51,25 @@ func (g *Gateway) getRecentLatency() time.Duration {
 	return latency
 }
 
-// SetGatewayAddresses sets the list that clients get before their welcome. Connected clients get it
-// within one sweep.
-func (g *Gateway) SetGatewayAddresses(addresses []string) {
-	g.gatewaysFrame = wire.AppendClientGateways(nil, addresses)
+// SetTopology sets what clients learn before their welcome: this gateway and the list of all. Connected clients
+// learn it within one sweep.
+func (g *Gateway) SetTopology(self wire.ClientGateway, gateways []wire.ClientGateway) {
+	g.topology = wire.ClientTopology{Sender: self, Gateways: gateways}
 	g.gatewaysGeneration++
 }
 
 func (g *Gateway) sendGatewaysIfChanged(client *Client) {
-	if client.acceptsGateways && client.gatewaysGeneration != g.gatewaysGeneration {
-		client.gatewaysGeneration = g.gatewaysGeneration
-		client.link.Write(g.gatewaysFrame)
+	if !client.acceptsGateways || client.gatewaysGeneration == g.gatewaysGeneration {
+		return
 	}
+	client.gatewaysGeneration = g.gatewaysGeneration
+	if client.acceptsTopology {
+		g.topology.ConnectionCount = uint32(len(g.clients))
+		g.frame = wire.AppendClientTopology(g.frame[:0], g.topology)
+	} else {
+		g.frame = wire.AppendClientGateways(g.frame[:0], g.topology.Gateways)
+	}
+	client.link.Write(g.frame)
 }
 
 func (g *Gateway) markStandby(client *Client) { client.isStandby, g.mayHaveStandby = true, true }
@@ -82,8 +100,10 @@ func (g *Gateway) evictStandbysFor(client *Client) {
 		return
 	}
 	index := slices.IndexFunc(g.clients, g.shouldEvictStandby)
-	if g.mayHaveStandby = index >= 0; g.mayHaveStandby {
-		g.evictStandby(g.clients[index])
-		client.isOverLimit = false
+	if index < 0 {
+		g.mayHaveStandby = false
+		return
 	}
+	g.evictStandby(g.clients[index])
+	client.isOverLimit = false
 }

@@ -63,18 +63,18 @@ func TestStandbyConnectionsYieldToWorkingOnes(t *testing.T) {
 
 func TestOnlyClientsThatAskGetTheGatewayList(t *testing.T) {
 	h := newHarness(t, Options{})
-	h.gateway.SetGatewayAddresses([]string{"a:1"})
+	h.gateway.SetTopology(wire.ClientGateway{Address: "a:1"}, []wire.ClientGateway{{Address: "a:1"}})
 	released := h.connectClient(wire.ClientHello{}, false)
 	current := h.connectClient(wire.ClientHello{AcceptsGateways: true}, false)
 	requireEqual(t, "type of the first frame", current.frames[0].GetType(), wire.ClientFrameGateways)
-	expected := []string{"a:1", "b:2"}
-	h.gateway.SetGatewayAddresses(expected)
+	expected := []wire.ClientGateway{{Address: "a:1"}, {Address: "b:2"}}
+	h.gateway.SetTopology(expected[0], []wire.ClientGateway{{Address: "a:1"}, {Address: "b:2", Zone: "west"}})
 	h.advance(2 * h.gateway.getSweepPeriod())
 
 	requireEqual(t, "list count of a released client", len(released.getFrames(wire.ClientFrameGateways)), 0)
 	lists := current.getFrames(wire.ClientFrameGateways)
 	requireEqual(t, "list count", len(lists), 2)
-	if addresses, err := wire.ParseClientGateways(lists[1]); err != nil || !slices.Equal(addresses, expected) {
-		t.Errorf("the list is %v with error %v, expected %v", addresses, err, expected)
+	if topology, err := wire.ParseClientTopology(lists[1]); err != nil || !slices.Equal(topology.Gateways, expected) {
+		t.Errorf("the list is %v with error %v, expected %v", topology.Gateways, err, expected)
 	}
 }

@@ -180,6 +180,7 @@ func (c *Cluster) newConfig() (*config.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	cluster.AssignZones("a", "b", "c")
 	if c.options.HasTLS {
 		cluster.CredentialsDirectory = "credentials"
 	}

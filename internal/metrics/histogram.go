@@ -24,13 +24,18 @@ type Histogram struct {
 // GetUpperBound returns the inclusive upper bound of a bucket other than the last.
 func GetUpperBound(bucketIndex int) time.Duration { return firstUpperBound << bucketIndex }
 
+// GetBucketIndex returns the bucket that counts duration.
+func GetBucketIndex(duration time.Duration) int {
+	return min(bits.Len64(uint64((max(duration, 1)-1)/firstUpperBound)), BucketCount-1)
+}
+
 // Observe records one duration.
 func (h *Histogram) Observe(duration time.Duration) { h.ObserveMany(duration, 1) }
 
 // ObserveMany records count equal durations.
 func (h *Histogram) ObserveMany(duration time.Duration, count uint64) {
 	duration = max(duration, 1)
-	h.Counts[min(bits.Len64(uint64((duration-1)/firstUpperBound)), BucketCount-1)] += count
+	h.Counts[GetBucketIndex(duration)] += count
 	h.SumSeconds += float64(duration) * float64(count) * 1e-9
 }
 

@@ -42,6 +42,8 @@ type GatewayNodeOptions struct {
 	Cluster *config.Cluster
 	// ListenAddress is the "host:port" for clients. Port 0 selects a free port.
 	ListenAddress string
+	// ClientAddress is the node's client_address in the cluster file. It defaults to the listener's address.
+	ClientAddress string
 	// Credentials, if nil, disables TLS and authentication.
 	Credentials *credentials.Node
 	// IsEmbedded says that a replica shares the process, and so its descriptors.

@@ -1,8 +1,11 @@
 package server
 
 import (
+	"cmp"
+
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/transport"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // standbyReserveDivisor gives the part of each connection limit that standby connections leave free. It
@@ -22,6 +25,10 @@ func (l *gatewayLoop) isNearLimit(link gateway.ClientLink) bool {
 func (l *gatewayLoop) updateGatewayAddresses() {
 	if current := l.node.options.Cluster.GetCurrent(); current != l.listedCluster {
 		l.listedCluster = current
-		l.core.SetGatewayAddresses(current.GetClientAddresses())
+		var gateways []wire.ClientGateway
+		for _, address := range current.GetClientAddresses() {
+			gateways = append(gateways, current.DescribeGateway(address))
+		}
+		l.core.SetTopology(current.DescribeGateway(cmp.Or(l.node.options.ClientAddress, l.node.GetAddress())), gateways)
 	}
 }

@@ -147,7 +147,8 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	p.stopping = ctx.Done()
 	p.gateway, err = StartGatewayNode(GatewayNodeOptions{
 		Cluster: p.Cluster, ListenAddress: p.addresses.GetListenAddress(p.addresses.ClientAddress),
-		Credentials: p.credentials, IsEmbedded: p.replica != nil, NullServer: isNullServer, Logger: p.Logger,
+		ClientAddress: p.addresses.ClientAddress,
+		Credentials:   p.credentials, IsEmbedded: p.replica != nil, NullServer: isNullServer, Logger: p.Logger,
 	})
 	if err != nil {
 		return err

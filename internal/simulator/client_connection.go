@@ -5,17 +5,24 @@ import (
 	"fmt"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // clientConnection is one attempt of a client to reach a gateway.
 type clientConnection struct {
+	events *clientcore.Connection
 	// endpoint is nil until the attempt succeeds.
 	endpoint *endpoint
 	isClosed bool
 }
 
-func (c *clientConnection) close() {
-	if c.isClosed = true; c.endpoint != nil {
+// Send implements clientcore.Link.
+func (c *clientConnection) Send(frame []byte) { c.endpoint.sendFrame(frame) }
+
+// Close implements clientcore.Link.
+func (c *clientConnection) Close() {
+	c.isClosed = true
+	if c.endpoint != nil {
 		c.endpoint.Close()
 	}
 }
@@ -27,24 +34,27 @@ func (s *simulation) getGatewayAddresses() (addresses []string) {
 	return addresses
 }
 
-// dialGateway relies on the gateways being learned in the order of their indexes.
-func (c *clientNode) dialGateway(gatewayIndex int) *clientConnection {
-	connection, gateway := &clientConnection{}, c.gateways[gatewayIndex]
+func (s *simulation) describeGateways() (gateways []wire.ClientGateway) {
+	for _, address := range s.getGatewayAddresses() {
+		gateways = append(gateways, wire.ClientGateway{Address: address})
+	}
+	return gateways
+}
+
+// Dial implements clientcore.Driver. It relies on the gateways being learned in the order of their indexes.
+func (c *clientNode) Dial(events *clientcore.Connection) clientcore.Link {
+	connection, gateway := &clientConnection{events: events}, c.gateways[events.GetGatewayIndex()]
 	c.post(c.drawDelay(c.network.meanDelay), func() {
 		switch {
 		case connection.isClosed:
 		case canDial(&c.process, &gateway.process):
 			c.openConnection(connection, gateway)
 		case !gateway.isRunning:
-			c.getEvents(connection).OnDisconnected(c.now, errors.New("connection refused"))
+			events.OnDisconnected(c.now, errors.New("connection refused"))
 		}
 		c.setTickTimer()
 	})
 	return connection
-}
-
-func (c *clientNode) getEvents(connection *clientConnection) clientcore.ConnectionEvents {
-	return c.session.GetConnectionEvents(connection == c.standby)
 }
 
 func (c *clientNode) openConnection(connection *clientConnection, gateway *gatewayNode) {
@@ -52,40 +62,22 @@ func (c *clientNode) openConnection(connection *clientConnection, gateway *gatew
 	gateway.acceptClient(accepted)
 	dialed.handleData = func(data []byte) int {
 		defer c.setTickTimer()
-		return c.getEvents(connection).Receive(c.now, data)
+		return connection.events.Receive(c.now, data)
 	}
 	dialed.handleClose = func() {
-		c.getEvents(connection).OnDisconnected(c.now, errors.New("connection closed"))
+		connection.events.OnDisconnected(c.now, errors.New("connection closed"))
 		c.setTickTimer()
 	}
 	connection.endpoint = dialed
-	c.getEvents(connection).OnConnected(c.now)
+	connection.events.OnConnected(c.now)
 }
 
-// Connect implements clientcore.Driver.
-func (c *clientNode) Connect(gatewayIndex int) { c.connection = c.dialGateway(gatewayIndex) }
-
-// Send implements clientcore.Driver.
-func (c *clientNode) Send(frame []byte) { c.connection.endpoint.sendFrame(frame) }
-
-// Disconnect implements clientcore.Driver.
-func (c *clientNode) Disconnect() { c.connection.close() }
-
-// ConnectStandby implements clientcore.StandbyDriver.
-func (c *clientNode) ConnectStandby(gatewayIndex int, _ bool) {
-	c.standby = c.dialGateway(gatewayIndex)
-}
-
-// SendStandby implements clientcore.StandbyDriver.
-func (c *clientNode) SendStandby(frame []byte) { c.standby.endpoint.sendFrame(frame) }
-
-// DisconnectStandby implements clientcore.StandbyDriver.
-func (c *clientNode) DisconnectStandby() { c.standby.close() }
-
-// SwapConnections implements clientcore.StandbyDriver.
-func (c *clientNode) SwapConnections() {
-	c.tracef("%s moves to gateway-%d", c.name, c.session.GetGatewayIndex())
-	c.counters[CounterGatewaySwitch]++
-	c.counters[CounterHedgedRequest] += uint64(c.session.GetPendingCount())
-	c.connection, c.standby = c.standby, c.connection
+// OnActivate implements clientcore.Driver.
+func (c *clientNode) OnActivate(clientcore.Link) {
+	if moveCount := c.group.GetStatistics().MoveCount; moveCount != c.moveCount {
+		c.moveCount = moveCount
+		c.tracef("%s moves to gateway-%d", c.name, c.session.GetGatewayIndex())
+		c.counters[CounterGatewaySwitch]++
+		c.counters[CounterHedgedRequest] += uint64(c.session.GetPendingCount())
+	}
 }

@@ -19,8 +19,8 @@ type clientNode struct {
 	group   *clientcore.Group
 	session *clientcore.Session
 	record  *sessionRecord
-	// connection and standby are the latest attempts in each role, or nil.
-	connection, standby *clientConnection
+	// moveCount is the last clientcore.Statistics.MoveCount of group.
+	moveCount uint64
 	// observeLatency, if not nil, receives the latency of each applied request.
 	observeLatency func(time.Duration)
 	tickTimer      timer
@@ -43,7 +43,7 @@ func (c *clientNode) openSession() {
 	gatewayIndex := c.random.IntN(c.parameters.client.GatewayCount)
 	c.session, c.record = c.group.NewSession(c, secret, gatewayIndex), &sessionRecord{}
 	if c.drawChance(c.parameters.standbyProbability) {
-		c.session.EnableStandby(c)
+		c.session.EnableStandby()
 	}
 	c.session.Start(c.now)
 	c.setTickTimer()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 const redialInterval = 30 * time.Millisecond
@@ -26,7 +27,7 @@ func (g *gatewayNode) start() {
 	options.GatewayID = g.random.Uint64()
 	core, err := gateway.New(options, g.now)
 	requireNoError(err, "start "+g.name)
-	core.SetGatewayAddresses(g.getGatewayAddresses())
+	core.SetTopology(wire.ClientGateway{Address: g.name + ":1"}, g.describeGateways())
 	g.core, g.isRunning, g.pollTimer, g.links = core, true, timer{}, make([]*endpoint, len(g.replicas))
 	g.dialReplicas()
 }

@@ -133,7 +133,7 @@ func (p *parameters) drawGatewayAndClientOptions(random *rand.Rand) {
 	p.client = clientcore.Config{
 		// The clients learn the other gateways.
 		GatewayCount:         drawOneOf(random, p.gatewayCount, p.gatewayCount, 1+random.IntN(p.gatewayCount)),
-		StandbyInterval:      drawOneOf(random, 30*millisecond, 300*millisecond),
+		CheckInterval:        drawOneOf(random, 60*millisecond, 600*millisecond),
 		ConnectTimeout:       drawOneOf(random, 100*millisecond, 400*millisecond),
 		ReconnectDelay:       10 * millisecond,
 		MaxReconnectDelay:    100 * millisecond,

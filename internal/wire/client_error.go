@@ -66,7 +66,7 @@ func (e ClientError) Error() string {
 // AppendClientError appends the frame of clientError to buffer.
 func AppendClientError(buffer []byte, clientError ClientError) []byte {
 	text := clientError.Text[:min(len(clientError.Text), ClientMaxErrorTextSize)]
-	buffer = appendClientHeader(buffer, ClientHeaderSize+len(text), ClientFrameError, uint8(clientError.Code), 0)
+	buffer = appendClientHeader(buffer, ClientHeaderSize+len(text), ClientFrameError, uint8(clientError.Code))
 	return append(buffer, text...)
 }
 

@@ -14,7 +14,7 @@ import (
 //	offset 0  uint32  frame size in bytes, header included
 //	offset 4  uint8   ClientFrameType
 //	offset 5  uint8   code: reply status, error code, hello flags or ping flags; otherwise 0
-//	offset 6  uint16  epoch of a request or a refusal; otherwise 0
+//	offset 6  uint16  reserved; a receiver ignores it
 const (
 	// ClientFormatVersion is the version of the client protocol that this build implements.
 	ClientFormatVersion = 1
@@ -30,28 +30,29 @@ var ErrClientFrame = errors.New("malformed frame")
 // ClientFrameType identifies the body of a client frame.
 type ClientFrameType uint8
 
-// The frame types. The zero value is invalid.
+// The frame types. The zero value is invalid, and 5 is not in use.
 const (
 	ClientFrameHello   ClientFrameType = 1 // client to gateway
 	ClientFrameWelcome ClientFrameType = 2 // gateway to client
 	ClientFrameRequest ClientFrameType = 3 // client to gateway
 	ClientFrameReply   ClientFrameType = 4 // gateway to client
-	ClientFrameRefusal ClientFrameType = 5 // gateway to client
 	ClientFrameError   ClientFrameType = 6 // gateway to client
 	ClientFramePing    ClientFrameType = 7 // client to gateway
 	ClientFramePong    ClientFrameType = 8 // gateway to client
 	ClientFrameClose   ClientFrameType = 9 // both directions
 	// ClientFrameGateways goes to a client whose hello has AcceptsGateways.
 	ClientFrameGateways ClientFrameType = 10
+	// ClientFrameTopology replaces it for a client whose hello has AcceptsTopology too.
+	ClientFrameTopology ClientFrameType = 11
 )
 
 var clientFrameNames = [...]string{
-	"", "hello", "welcome", "request", "reply", "refusal", "error", "ping", "pong", "close", "gateways",
+	"", "hello", "welcome", "request", "reply", "", "error", "ping", "pong", "close", "gateways", "topology",
 }
 
 // String returns the name of the frame type.
 func (t ClientFrameType) String() string {
-	if t == 0 || int(t) >= len(clientFrameNames) {
+	if int(t) >= len(clientFrameNames) || clientFrameNames[t] == "" {
 		return fmt.Sprintf("type %d", uint8(t))
 	}
 	return clientFrameNames[t]
@@ -75,7 +76,7 @@ func SplitClientFrame(data []byte) (ClientFrame, error) {
 		return nil, fmt.Errorf("%w: size %d is outside %d..%d bytes (a request has at most %d events)",
 			ErrClientFrame, size, ClientHeaderSize, ClientMaxFrameSize, multibatch.MaxEventCount)
 	}
-	if frameType := ClientFrameType(data[4]); frameType < ClientFrameHello || frameType > ClientFrameGateways {
+	if frameType := ClientFrameType(data[4]); frameType < ClientFrameHello || frameType > ClientFrameTopology {
 		return nil, fmt.Errorf("%w: unknown frame type %d", ErrClientFrame, data[4])
 	}
 	if len(data) < int(size) {
@@ -84,14 +85,11 @@ func SplitClientFrame(data []byte) (ClientFrame, error) {
 	return ClientFrame(data[:size:size]), nil
 }
 
-func appendClientHeader(buffer []byte, size int, frameType ClientFrameType, code uint8, epoch uint16) []byte {
-	return binary.LittleEndian.AppendUint64(buffer,
-		uint64(size)|uint64(frameType)<<32|uint64(code)<<40|uint64(epoch)<<48)
+func appendClientHeader(buffer []byte, size int, frameType ClientFrameType, code uint8) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, uint64(size)|uint64(frameType)<<32|uint64(code)<<40)
 }
 
 func (f ClientFrame) getCode() uint8 { return f[5] }
-
-func (f ClientFrame) getEpoch() uint16 { return binary.LittleEndian.Uint16(f[6:]) }
 
 func (f ClientFrame) checkSize(minSize, maxSize int) error {
 	if len(f) < minSize || len(f) > maxSize {

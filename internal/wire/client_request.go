@@ -3,7 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
 )
@@ -15,15 +14,11 @@ const (
 	ClientReplyHeaderSize = ClientHeaderSize + 16
 	// ClientMaxInFlight bounds Sequence - LowestUnanswered + 1 of a request.
 	ClientMaxInFlight = multibatch.MaxInFlight
-
-	clientRefusalSize = ClientHeaderSize + 12
 )
 
 // ClientRequest carries one request of the session that the welcome bound to the connection.
 // A client sends requests only after the welcome.
 type ClientRequest struct {
-	// Epoch is a counter that the client increments each time it starts to resend. See ClientRefusal.
-	Epoch uint16
 	// Sequence numbers the requests of a session, from 1.
 	Sequence uint64
 	// LowestUnanswered is the lowest sequence whose reply the client still needs.
@@ -34,7 +29,7 @@ type ClientRequest struct {
 
 // AppendClientRequest appends the frame of request to buffer. It does not validate request.
 func AppendClientRequest(buffer []byte, request ClientRequest) []byte {
-	buffer = appendClientHeader(buffer, ClientRequestHeaderSize+len(request.Events), ClientFrameRequest, 0, request.Epoch)
+	buffer = appendClientHeader(buffer, ClientRequestHeaderSize+len(request.Events), ClientFrameRequest, 0)
 	buffer = binary.LittleEndian.AppendUint64(buffer, request.Sequence)
 	buffer = binary.LittleEndian.AppendUint64(buffer, request.LowestUnanswered)
 	return append(buffer, request.Events...)
@@ -54,7 +49,7 @@ func ParseClientRequest(frame ClientFrame) (ClientRequest, error) {
 			ErrClientFrame, sequence, lowest, ClientMaxInFlight)
 	}
 	return ClientRequest{
-		Epoch: frame.getEpoch(), Sequence: sequence, LowestUnanswered: lowest,
+		Sequence: sequence, LowestUnanswered: lowest,
 		Events: frame[ClientRequestHeaderSize:],
 	}, nil
 }
@@ -72,7 +67,7 @@ type ClientReply struct {
 
 // AppendClientReply appends the frame of reply to buffer.
 func AppendClientReply(buffer []byte, reply ClientReply) []byte {
-	buffer = appendClientHeader(buffer, ClientReplyHeaderSize+len(reply.Results), ClientFrameReply, reply.Status, 0)
+	buffer = appendClientHeader(buffer, ClientReplyHeaderSize+len(reply.Results), ClientFrameReply, reply.Status)
 	buffer = binary.LittleEndian.AppendUint64(buffer, reply.Sequence)
 	buffer = binary.LittleEndian.AppendUint64(buffer, reply.Checksum)
 	return append(buffer, reply.Results...)
@@ -90,37 +85,5 @@ func ParseClientReply(frame ClientFrame) (ClientReply, error) {
 		Status:   frame.getCode(),
 		Checksum: binary.LittleEndian.Uint64(frame[16:]),
 		Results:  frame[ClientReplyHeaderSize:],
-	}, nil
-}
-
-// ClientRefusal reports that the gateway dropped a request without packing it.
-//
-// The gateway then silently drops every further request of the connection that has the same Epoch.
-// One refusal therefore covers all requests that followed the refused one, and proves that those
-// copies are never applied. The client resumes under the next epoch.
-type ClientRefusal struct {
-	// Epoch and Sequence are those of the refused request.
-	Epoch    uint16
-	Sequence uint64
-	// RetryDelay is the time that the client waits before it resends. The client adds jitter.
-	RetryDelay time.Duration
-}
-
-// AppendClientRefusal appends the frame of refusal to buffer.
-func AppendClientRefusal(buffer []byte, refusal ClientRefusal) []byte {
-	buffer = appendClientHeader(buffer, clientRefusalSize, ClientFrameRefusal, 0, refusal.Epoch)
-	buffer = binary.LittleEndian.AppendUint64(buffer, refusal.Sequence)
-	return appendClientDuration(buffer, refusal.RetryDelay, time.Microsecond)
-}
-
-// ParseClientRefusal decodes a refusal frame.
-func ParseClientRefusal(frame ClientFrame) (ClientRefusal, error) {
-	if err := frame.checkSize(clientRefusalSize, clientRefusalSize); err != nil {
-		return ClientRefusal{}, err
-	}
-	return ClientRefusal{
-		Epoch:      frame.getEpoch(),
-		Sequence:   binary.LittleEndian.Uint64(frame[8:]),
-		RetryDelay: parseClientDuration(frame[16:], time.Microsecond),
 	}, nil
 }

@@ -28,6 +28,7 @@ const (
 	clientHelloAcceptsGateways = 1
 	clientPingRefresh          = 1
 	clientFlagStandby          = 2
+	clientHelloAcceptsTopology = 4
 )
 
 // ErrClientVersion is wrapped by the error for a hello of another format version.
@@ -45,6 +46,8 @@ type ClientHello struct {
 	Token []byte
 	// AcceptsGateways asks for a gateways frame before the welcome and after each change.
 	AcceptsGateways bool
+	// AcceptsTopology asks for a topology frame instead of each gateways frame.
+	AcceptsTopology bool
 	// IsStandby marks a connection that the gateway may refuse or close in favor of others, until it
 	// carries a request.
 	IsStandby bool
@@ -52,8 +55,9 @@ type ClientHello struct {
 
 // AppendClientHello appends the frame of hello to buffer.
 func AppendClientHello(buffer []byte, hello ClientHello) []byte {
-	flags := encodeBool(hello.AcceptsGateways)*clientHelloAcceptsGateways | encodeBool(hello.IsStandby)*clientFlagStandby
-	buffer = appendClientHeader(buffer, clientHelloFixedSize+len(hello.Token), ClientFrameHello, flags, 0)
+	flags := encodeBool(hello.AcceptsGateways)*clientHelloAcceptsGateways |
+		encodeBool(hello.IsStandby)*clientFlagStandby | encodeBool(hello.AcceptsTopology)*clientHelloAcceptsTopology
+	buffer = appendClientHeader(buffer, clientHelloFixedSize+len(hello.Token), ClientFrameHello, flags)
 	buffer = append(buffer, clientMagic...)
 	buffer = binary.LittleEndian.AppendUint32(buffer, ClientFormatVersion)
 	buffer = append(buffer, hello.ClusterID[:]...)
@@ -80,6 +84,7 @@ func ParseClientHello(frame ClientFrame) (ClientHello, error) {
 		Token:     frame[clientHelloFixedSize:],
 
 		AcceptsGateways: frame.getCode()&clientHelloAcceptsGateways != 0,
+		AcceptsTopology: frame.getCode()&clientHelloAcceptsTopology != 0,
 		IsStandby:       frame.getCode()&clientFlagStandby != 0,
 	}, nil
 }
@@ -95,7 +100,7 @@ type ClientWelcome struct {
 
 // AppendClientWelcome appends the frame of welcome to buffer.
 func AppendClientWelcome(buffer []byte, welcome ClientWelcome) []byte {
-	buffer = appendClientHeader(buffer, clientWelcomeSize, ClientFrameWelcome, 0, 0)
+	buffer = appendClientHeader(buffer, clientWelcomeSize, ClientFrameWelcome, 0)
 	buffer = append(buffer, welcome.ClusterID[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, welcome.Session)
 	return appendClientDuration(buffer, welcome.KeepAliveInterval, time.Millisecond)
@@ -128,7 +133,7 @@ type ClientPing struct {
 // AppendClientPing appends the frame of ping to buffer.
 func AppendClientPing(buffer []byte, ping ClientPing) []byte {
 	flags := encodeBool(ping.RefreshSession)*clientPingRefresh | encodeBool(ping.IsStandby)*clientFlagStandby
-	return appendClientHeader(buffer, ClientHeaderSize, ClientFramePing, flags, 0)
+	return appendClientHeader(buffer, ClientHeaderSize, ClientFramePing, flags)
 }
 
 // ParseClientPing decodes a ping frame.
@@ -144,7 +149,7 @@ type ClientPong struct {
 	// A client stays during a view change and moves to another gateway after a long outage.
 	PrimaryOutage time.Duration
 	// RecentLatency is the longest time for which the gateway has held a request that is unanswered or was
-	// answered in the last 50 to 100 ms, or 0 without any. It is present if HasLatency is set.
+	// answered in the last 50 to 100 ms, or has left its sockets waiting. It is present if HasLatency is set.
 	RecentLatency time.Duration
 	HasLatency    bool
 }
@@ -152,10 +157,10 @@ type ClientPong struct {
 // AppendClientPong appends the frame of pong to buffer.
 func AppendClientPong(buffer []byte, pong ClientPong) []byte {
 	if !pong.HasLatency {
-		buffer = appendClientHeader(buffer, clientPongSize, ClientFramePong, 0, 0)
+		buffer = appendClientHeader(buffer, clientPongSize, ClientFramePong, 0)
 		return appendClientDuration(buffer, pong.PrimaryOutage, time.Millisecond)
 	}
-	buffer = appendClientHeader(buffer, clientLatencyPongSize, ClientFramePong, 0, 0)
+	buffer = appendClientHeader(buffer, clientLatencyPongSize, ClientFramePong, 0)
 	buffer = appendClientDuration(buffer, pong.PrimaryOutage, time.Millisecond)
 	return appendClientDuration(buffer, pong.RecentLatency, time.Microsecond)
 }
@@ -175,7 +180,7 @@ func ParseClientPong(frame ClientFrame) (ClientPong, error) {
 // AppendClientClose appends a close frame, which has no body. From a client it asks to delete the
 // session. The gateway answers with a close frame after the commit and closes the connection.
 func AppendClientClose(buffer []byte) []byte {
-	return appendClientHeader(buffer, ClientHeaderSize, ClientFrameClose, 0, 0)
+	return appendClientHeader(buffer, ClientHeaderSize, ClientFrameClose, 0)
 }
 
 // appendClientDuration appends duration as a saturating uint32 count of unit, rounded up.

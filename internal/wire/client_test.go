@@ -12,14 +12,17 @@ func newSampleClientFrames() [][]byte {
 	return [][]byte{
 		AppendClientHello(nil, ClientHello{ClusterID: [16]byte{1}, Session: 2, Secret: [16]byte{3}, Token: []byte("token")}),
 		AppendClientWelcome(nil, ClientWelcome{ClusterID: [16]byte{1}, Session: 2, KeepAliveInterval: time.Minute}),
-		AppendClientRequest(nil, ClientRequest{Epoch: 1, Sequence: 70, LowestUnanswered: 7, Events: make([]byte, 64*128)}),
+		AppendClientRequest(nil, ClientRequest{Sequence: 70, LowestUnanswered: 7, Events: make([]byte, 64*128)}),
 		AppendClientReply(nil, ClientReply{Sequence: 70, Status: 1, Checksum: 9, Results: make([]byte, 64)}),
-		AppendClientRefusal(nil, ClientRefusal{Epoch: 1, Sequence: 70, RetryDelay: time.Millisecond}),
 		AppendClientError(nil, ClientError{Code: ClientErrorTimeout, Text: strings.Repeat("x", 2*ClientMaxErrorTextSize)}),
 		AppendClientPing(nil, ClientPing{RefreshSession: true}),
 		AppendClientPong(nil, ClientPong{PrimaryOutage: time.Second}),
 		AppendClientPong(nil, ClientPong{RecentLatency: time.Millisecond, HasLatency: true}),
-		AppendClientGateways(nil, []string{"gateway-0:7401", "[::1]:7411"}),
+		AppendClientGateways(nil, []ClientGateway{{Address: "gateway-0:7401"}, {Address: "[::1]:7411"}}),
+		AppendClientTopology(nil, ClientTopology{
+			ConnectionCount: 9, Sender: ClientGateway{"a:1", "west"},
+			Gateways: []ClientGateway{{"a:1", "west"}, {Address: "[::1]:7411"}},
+		}),
 		AppendClientClose(nil),
 	}
 }
@@ -43,8 +46,6 @@ func reencodeClientFrame(data []byte) ([]byte, error) {
 		return reencodeClientValue(frame, ParseClientRequest, AppendClientRequest)
 	case ClientFrameReply:
 		return reencodeClientValue(frame, ParseClientReply, AppendClientReply)
-	case ClientFrameRefusal:
-		return reencodeClientValue(frame, ParseClientRefusal, AppendClientRefusal)
 	case ClientFrameError:
 		return reencodeClientValue(frame, ParseClientError, AppendClientError)
 	case ClientFramePing:
@@ -52,7 +53,11 @@ func reencodeClientFrame(data []byte) ([]byte, error) {
 	case ClientFramePong:
 		return reencodeClientValue(frame, ParseClientPong, AppendClientPong)
 	case ClientFrameGateways:
-		return reencodeClientValue(frame, ParseClientGateways, AppendClientGateways)
+		return reencodeClientValue(frame, ParseClientTopology, func(buffer []byte, topology ClientTopology) []byte {
+			return AppendClientGateways(buffer, topology.Gateways)
+		})
+	case ClientFrameTopology:
+		return reencodeClientValue(frame, ParseClientTopology, AppendClientTopology)
 	default:
 		return AppendClientClose(nil), nil
 	}

@@ -5,6 +5,7 @@ import { getErrorMessage, NotAppliedError, PacklogError } from './errors.js';
 import { encodeEvents } from './events.js';
 import { Operations } from './operations.js';
 import { Request, Session } from './session.js';
+import type { Statistics } from './statistics.js';
 import type { ClientConfig, Event, RequestOptions, Result } from './types.js';
 import { checkInteger, createValueError, MAX_TIMEOUT_MS } from './values.js';
 
@@ -35,8 +36,9 @@ export class Client extends Operations {
   }
 
   /**
-   * Returns a client once its session is registered. It throws a PacklogError at once for a refused credential,
-   * after every address has failed twice, or at the timeout.
+   * Returns a client once its session is registered. It retries through an overload or an outage until the timeout.
+   * It throws a PacklogError earlier for a refused credential, or if every address has twice shown a wrong
+   * configuration, such as a closed port or another certificate.
    */
   static async connect(config: ClientConfig, options: RequestOptions = {}): Promise<Client> {
     const client = await Client.create(config);
@@ -95,6 +97,11 @@ export class Client extends Operations {
    */
   async close(timeoutMs = DEFAULT_CLOSE_TIMEOUT_MS): Promise<void> {
     await (this.#closePromise ??= this.#session.close(checkInteger('timeoutMs', timeoutMs, 0, MAX_TIMEOUT_MS)));
+  }
+
+  /** Returns the latency that the callers have seen, and what the client has done to hide faults. */
+  getStatistics(): Statistics {
+    return this.#session.getStatistics();
   }
 
   /** Returns the timeout of options, or throws if they are invalid or aborted. */

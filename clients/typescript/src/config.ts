@@ -1,6 +1,7 @@
 import { readFile } from 'node:fs/promises';
 import { X509Certificate } from 'node:crypto';
 import { createSecureContext, type SecureContext } from 'node:tls';
+import { type Address, parseAddress } from './address.js';
 import { getErrorMessage, PacklogError } from './errors.js';
 import { MAX_TOKEN_SIZE } from './frames.js';
 import { Resolver } from './resolver.js';
@@ -10,14 +11,6 @@ import { checkInteger, createValueError, MAX_TIMEOUT_MS, parseId } from './value
 
 const DEFAULT_REQUEST_TIMEOUT_MS = 30_000;
 const DEFAULT_MAX_PENDING_COUNT = 16_384;
-const ADDRESS_PATTERN = /^(?:\[([^\]]+)\]|([^\s:/]+)):(\d+)$/;
-
-/** The client address of one gateway. */
-export interface Address {
-  text: string;
-  host: string;
-  port: number;
-}
 
 /** A validated ClientConfig with its defaults. */
 export interface Settings {
@@ -65,14 +58,6 @@ export async function loadSettings(config: ClientConfig): Promise<Settings> {
   } catch (error) {
     throw new PacklogError('invalid_config', getErrorMessage(error), { cause: error });
   }
-}
-
-/** Parses host:port. */
-export function parseAddress(text: string): Address {
-  const match = ADDRESS_PATTERN.exec(text);
-  const host = match?.[1] ?? match?.[2];
-  if (host === undefined) throw createValueError('an address', text, 'host:port');
-  return { text, host, port: checkInteger(`the port of ${text}`, Number(match?.[3]), 1, 0xffff) };
 }
 
 async function loadCredential({ credential, credentialFile }: ClientConfig): Promise<CheckedCredential | undefined> {

@@ -1,3 +1,5 @@
+import { parseAddress } from './address.js';
+import { getErrorMessage } from './errors.js';
 import { MAX_EVENT_COUNT, RESULT_SIZE } from './events.js';
 
 /** The code of each frame type. */
@@ -6,16 +8,16 @@ export const FRAME_TYPES = {
   welcome: 2,
   request: 3,
   reply: 4,
-  refusal: 5,
   error: 6,
   ping: 7,
   pong: 8,
   close: 9,
   gateways: 10,
+  topology: 11,
 } as const;
 
 /** The flags of a hello. */
-export const HELLO_FLAGS = { acceptsGateways: 1, standby: 2 } as const;
+export const HELLO_FLAGS = { acceptsGateways: 1, standby: 2, acceptsTopology: 4 } as const;
 /** The flags of a ping. */
 export const PING_FLAGS = { refreshSession: 1, standby: 2 } as const;
 
@@ -25,6 +27,7 @@ export const MAX_TOKEN_SIZE = 512;
 const FORMAT_VERSION = 1;
 const HEADER_SIZE = 8;
 const REPLY_HEADER_SIZE = 24;
+const TOPOLOGY_HEADER_SIZE = 12;
 const MAX_FRAME_SIZE = 8216;
 const MAX_ERROR_TEXT_SIZE = 1024;
 
@@ -41,32 +44,35 @@ export interface Hello {
 
 /** One copy of a request. */
 export interface Transmission {
-  epoch: number;
   sequence: number;
   lowestUnanswered: number;
   events: Buffer;
 }
 
-/** A frame that a gateway sends. */
+/** A gateway as the cluster file describes it. zone is empty unless the file names one. */
+export interface Gateway {
+  address: string;
+  zone: string;
+}
+
+/** A frame that a gateway sends. The gateways frame of an older gateway is a topology without a sender. */
 export type GatewayFrame =
   | { type: 'welcome'; clusterId: string; session: bigint; keepAliveIntervalMs: number }
   | { type: 'reply'; status: number; sequence: number; checksum: bigint; results: Buffer }
-  | { type: 'refusal'; epoch: number; sequence: number; retryDelayMs: number }
   | { type: 'error'; code: number; text: string }
   | { type: 'pong'; outageMs: number; recentLatencyMs?: number }
-  | { type: 'gateways'; addresses: string[] }
+  | { type: 'topology'; connectionCount: number; sender: Gateway | undefined; gateways: Gateway[] }
   | { type: 'close' };
 
 /** The GatewayFrame of one type. */
 export type FrameOfType<Type> = Extract<GatewayFrame, { type: Type }>;
 
 /** Returns a zeroed frame with its header. */
-export function createFrame(type: number, size = HEADER_SIZE, code = 0, epoch = 0): Buffer {
+export function createFrame(type: number, size = HEADER_SIZE, code = 0): Buffer {
   const frame = Buffer.allocUnsafe(size).fill(0);
   frame.writeUInt32LE(size, 0);
   frame[4] = type;
   frame[5] = code;
-  frame.writeUInt16LE(epoch, 6);
   return frame;
 }
 
@@ -83,8 +89,8 @@ export function encodeHello(hello: Hello): Buffer {
 }
 
 /** Encodes a request frame. */
-export function encodeRequest({ epoch, sequence, lowestUnanswered, events }: Transmission): Buffer {
-  const frame = createFrame(FRAME_TYPES.request, 24 + events.length, 0, epoch);
+export function encodeRequest({ sequence, lowestUnanswered, events }: Transmission): Buffer {
+  const frame = createFrame(FRAME_TYPES.request, 24 + events.length);
   frame.writeBigUInt64LE(BigInt(sequence), 8);
   frame.writeBigUInt64LE(BigInt(lowestUnanswered), 16);
   frame.set(events, 24);
@@ -109,17 +115,26 @@ function isValidHeader(type: number, size: number): boolean {
       const resultCount = (size - REPLY_HEADER_SIZE) / RESULT_SIZE;
       return Number.isInteger(resultCount) && resultCount >= 0 && resultCount <= MAX_EVENT_COUNT;
     }
-    case FRAME_TYPES.refusal:
-      return size === 20;
     case FRAME_TYPES.error:
       return size >= HEADER_SIZE && size <= HEADER_SIZE + MAX_ERROR_TEXT_SIZE;
     case FRAME_TYPES.pong:
       return size === 12 || size === 16;
     case FRAME_TYPES.gateways:
       return size >= HEADER_SIZE && size <= MAX_FRAME_SIZE;
+    case FRAME_TYPES.topology:
+      return size > TOPOLOGY_HEADER_SIZE && size <= MAX_FRAME_SIZE;
     default:
       return type === FRAME_TYPES.close && size === HEADER_SIZE;
   }
+}
+
+/** It throws for an invalid address. */
+function decodeGateways(frame: Buffer, offset: number): Gateway[] {
+  const lines = frame.toString('utf8', offset).split('\n').slice(0, -1);
+  return lines.map((line) => {
+    const [address = '', zone = ''] = line.split(' ');
+    return { address: parseAddress(address).text, zone };
+  });
 }
 
 // A sequence above 2^53 is rounded, and matches no request either way.
@@ -140,13 +155,6 @@ function decodeFrame(frame: Buffer): GatewayFrame {
         checksum: frame.readBigUInt64LE(16),
         results: frame.subarray(REPLY_HEADER_SIZE),
       };
-    case FRAME_TYPES.refusal:
-      return {
-        type: 'refusal',
-        epoch: frame.readUInt16LE(6),
-        sequence: Number(frame.readBigUInt64LE(8)),
-        retryDelayMs: frame.readUInt32LE(16) / 1000,
-      };
     case FRAME_TYPES.error:
       return { type: 'error', code: frame.readUInt8(5), text: frame.toString('utf8', HEADER_SIZE) };
     case FRAME_TYPES.pong:
@@ -156,7 +164,11 @@ function decodeFrame(frame: Buffer): GatewayFrame {
         ...(frame.length > 12 && { recentLatencyMs: frame.readUInt32LE(12) / 1000 }),
       };
     case FRAME_TYPES.gateways:
-      return { type: 'gateways', addresses: frame.toString('utf8', HEADER_SIZE).split('\n').slice(0, -1) };
+      return { type: 'topology', connectionCount: 0, sender: undefined, gateways: decodeGateways(frame, HEADER_SIZE) };
+    case FRAME_TYPES.topology: {
+      const [sender, ...gateways] = decodeGateways(frame, TOPOLOGY_HEADER_SIZE);
+      return { type: 'topology', connectionCount: frame.readUInt32LE(8), sender, gateways };
+    }
     default:
       return { type: 'close' };
   }
@@ -174,7 +186,7 @@ export class FrameReader {
     this.#offset = 0;
   }
 
-  /** Returns the next frame, undefined if it is incomplete, or an error if its header is invalid. */
+  /** Returns the next frame, undefined if it is incomplete, or an error if it is invalid. */
   readFrame(): GatewayFrame | Error | undefined {
     const start = this.#offset;
     if (this.#bytes.length - start < HEADER_SIZE) return undefined;
@@ -183,6 +195,10 @@ export class FrameReader {
     if (!isValidHeader(type, size)) return new Error(`invalid frame header with type ${type} and size ${size}`);
     if (this.#bytes.length - start < size) return undefined;
     this.#offset += size;
-    return decodeFrame(this.#bytes.subarray(start, this.#offset));
+    try {
+      return decodeFrame(this.#bytes.subarray(start, this.#offset));
+    } catch (error) {
+      return new Error(`invalid frame with type ${type}: ${getErrorMessage(error)}`);
+    }
   }
 }

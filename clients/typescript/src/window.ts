@@ -3,7 +3,6 @@ import type { Transmission } from './frames.js';
 /** The most requests that a session has in flight. */
 export const WINDOW_SIZE = 64;
 
-const EPOCH_MASK = 0xffff;
 const MIN_RESEND_TIMEOUT_MS = 5000;
 const MAX_RESEND_TIMEOUT_MS = 40_000;
 
@@ -11,18 +10,16 @@ const MAX_RESEND_TIMEOUT_MS = 40_000;
 export class WindowEntry {
   /** 0 until the first transmission, so that abandoning a queued request leaves no gap. */
   sequence = 0;
-  /** The epochs of the copies that await a reply on the current connection, oldest first. */
-  copyEpochs: number[] = [];
-  /** Whether a copy that is no longer in copyEpochs may have reached the log. */
-  hasUnrefusedCopy = false;
+  /** The number of copies that await a reply on the current connection. */
+  unansweredCopyCount = 0;
   /** The time of the first transmission on the current connection. */
   startTime: number | undefined;
 
   constructor(readonly events: Buffer) {}
 
-  /** False only if no copy was transmitted, or refusals covered all of them. */
+  /** False only if no copy was transmitted. */
   get mayBeApplied(): boolean {
-    return this.hasUnrefusedCopy || this.copyEpochs.length > 0;
+    return this.sequence !== 0;
   }
 }
 
@@ -34,14 +31,15 @@ export class RequestWindow<Entry extends WindowEntry> {
   /** Equal to #nextSequence if nothing is in flight. */
   #lowestUnanswered = 1;
   #cursor = 1;
-  /** Does not wrap; frames carry its low 16 bits. */
-  #epoch = 0;
   /** Sequences below this one are transmitted one at a time. */
   #firstPipelinedSequence = 0;
   #resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;
   /** The next sequence at the last resend timeout. Only results from it on reset the backoff. */
   #backoffEndSequence = 0;
   #isLowestResendDue = false;
+
+  /** counts receives the number of copies beyond the first of each request. */
+  constructor(readonly counts = { resendCount: 0 }) {}
 
   /** The time without any reply after which to call recordResendTimeout. */
   get resendTimeoutMs(): number {
@@ -51,11 +49,6 @@ export class RequestWindow<Entry extends WindowEntry> {
   /** The number of queued and in-flight requests. */
   get pendingCount(): number {
     return this.#queued.size + this.#inFlight.size;
-  }
-
-  /** The number of transmitted requests that are unanswered. */
-  get inFlightCount(): number {
-    return this.#inFlight.size;
   }
 
   /** The startTime of the lowest unanswered request. */
@@ -94,14 +87,14 @@ export class RequestWindow<Entry extends WindowEntry> {
       const entry = sequence < this.#nextSequence ? this.#inFlight.get(sequence) : queued.next().value;
       // The queue is empty, or the sequence was removed and the cursor waits until it is below the lowest one.
       if (entry === undefined) break;
-      if (entry.sequence === 0) {
+      const isResend = entry.mayBeApplied;
+      if (!isResend) {
         entry.sequence = this.#nextSequence++;
         this.#queued.delete(entry);
         this.#inFlight.set(sequence, entry);
       }
       entry.startTime ??= now;
-      entry.copyEpochs.push(this.#epoch);
-      transmissions.push(this.#createTransmission(entry));
+      transmissions.push(this.#createTransmission(entry, isResend));
     }
     return transmissions;
   }
@@ -111,14 +104,13 @@ export class RequestWindow<Entry extends WindowEntry> {
     const lowest = this.#isLowestResendDue ? this.#inFlight.get(this.#lowestUnanswered) : undefined;
     this.#isLowestResendDue = false;
     if (lowest === undefined || lowest.sequence >= this.#cursor) return [];
-    // This copy is out of sequence order, so a refusal of its epoch proves nothing about the earlier copies.
-    for (const entry of this.#inFlight.values()) entry.hasUnrefusedCopy = entry.mayBeApplied;
-    lowest.hasUnrefusedCopy = true;
-    return [this.#createTransmission(lowest)];
+    return [this.#createTransmission(lowest, true)];
   }
 
-  #createTransmission({ sequence, events }: Entry): Transmission {
-    return { epoch: this.#epoch & EPOCH_MASK, sequence, lowestUnanswered: this.#lowestUnanswered, events };
+  #createTransmission(entry: Entry, isResend: boolean): Transmission {
+    entry.unansweredCopyCount++;
+    if (isResend) this.counts.resendCount++;
+    return { sequence: entry.sequence, lowestUnanswered: this.#lowestUnanswered, events: entry.events };
   }
 
   /** Schedules a copy of the lowest request only, because each copy adds to the load of a slow cluster. */
@@ -136,44 +128,27 @@ export class RequestWindow<Entry extends WindowEntry> {
   /** Records a reply to the oldest copy of sequence. Returns its request if that is pending. */
   recordReply(sequence: number): Entry | undefined {
     const entry = this.#inFlight.get(sequence);
-    if (entry !== undefined) {
-      entry.copyEpochs.shift();
-      entry.hasUnrefusedCopy = true;
-    }
+    if (entry !== undefined) entry.unansweredCopyCount = Math.max(entry.unansweredCopyCount - 1, 0);
     return entry;
   }
 
   /** Handles a gap, busy or malformed reply to entry. Returns whether the cursor moved back. */
   requestResend(entry: Entry, isBusy: boolean): boolean {
     if (isBusy) this.#firstPipelinedSequence = this.#nextSequence;
-    if (entry.sequence >= this.#cursor || entry.copyEpochs.length > 0) return false;
+    if (entry.sequence >= this.#cursor || entry.unansweredCopyCount > 0) return false;
     this.rewindCursor();
     return true;
   }
 
-  /** Forgets the copies that the gateway dropped. Returns whether the refusal has the current epoch. */
-  recordRefusal(sequence: number, frameEpoch: number): boolean {
-    const epoch = this.#epoch - ((this.#epoch - frameEpoch) & EPOCH_MASK);
-    for (const entry of this.#inFlight.values()) {
-      if (entry.sequence >= sequence) entry.copyEpochs = entry.copyEpochs.filter((copyEpoch) => copyEpoch !== epoch);
-    }
-    if (epoch !== this.#epoch) return false;
-    this.#epoch++;
-    this.#cursor = Math.max(this.#lowestUnanswered, Math.min(this.#cursor, sequence));
-    return true;
-  }
-
-  /** Starts a new epoch at the lowest unanswered sequence. */
+  /** Makes the next transmission start at the lowest unanswered sequence. */
   rewindCursor(): void {
-    this.#epoch++;
     this.#cursor = this.#lowestUnanswered;
   }
 
-  /** Records that the copies on the lost connection will get neither a reply nor a refusal. */
+  /** Records that the copies on the previous connection may get no reply. */
   recordDisconnect(): void {
     for (const entry of this.#inFlight.values()) {
-      entry.hasUnrefusedCopy = entry.mayBeApplied;
-      entry.copyEpochs = [];
+      entry.unansweredCopyCount = 0;
       entry.startTime = undefined;
     }
     this.#resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;

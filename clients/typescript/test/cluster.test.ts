@@ -356,7 +356,10 @@ describe('a cluster with a minimal reply cache and a short session timeout', () 
 
   it('replaces a session that expired while its gateway was down', async (context) => {
     const observer = await connectClient(context, { addresses: [cluster.getAddress('gateway', 1)] });
-    const client = await connectClient(context, { addresses: [cluster.getAddress('gateway', 0)] });
+    const client = await connectClient(context, {
+      addresses: [cluster.getAddress('gateway', 0)],
+      disableDiscovery: true,
+    });
     const pool = { show: 2, section: 0 };
     await client.applyAll([
       { operation: 'create_show', show: 2 },

@@ -43,6 +43,7 @@ describe('a client of scripted gateways', { concurrency: true }, () => {
   const failures: Record<string, (connection: MockConnection) => void> = {
     'a disconnect': (connection) => connection.socket.resetAndDestroy(),
     'a transient error': (connection) => connection.sendError(ERROR_CODES.shutting_down),
+    'a refusal by one gateway': (connection) => connection.sendError(ERROR_CODES.unauthenticated),
     'an invalid frame': (connection) => connection.socket.write('HTTP/1.1 400 Bad Request\r\n'),
     'an unexpected frame': (connection) => connection.socket.write(encodeClose()),
     silence: (connection) => (connection.outageMs = undefined),
@@ -82,30 +83,6 @@ describe('a client of scripted gateways', { concurrency: true }, () => {
     connection.sendReply(await connection.readRequest(1, 1));
     connection.sendReply(await connection.readRequest(2, 2));
     await Promise.all(requests);
-  });
-
-  it('resends a refused request in a new epoch', async (context) => {
-    const { connection, client } = await startClient(context);
-    const request = client.submit(EVENTS);
-    const refused = await connection.readRequest(1, 1);
-    connection.sendRefusal(refused, 1);
-    const resent = await connection.readRequest(1, 1);
-    assert.notEqual(resent.readUInt16LE(6), refused.readUInt16LE(6));
-    connection.sendReply(resent);
-    await request;
-  });
-
-  it('reports a refused request as not applied', async (context) => {
-    const { connection, client } = await startClient(context);
-    const controller = new AbortController();
-    const accepted = client.submit(EVENTS);
-    const refused = client.submit(EVENTS, { signal: controller.signal });
-    const first = await connection.readRequest(1, 1);
-    connection.sendRefusal(await connection.readRequest(2, 1), 5000);
-    connection.sendReply(first);
-    await accepted;
-    controller.abort();
-    await assertFailure(refused, NotAppliedError, 'aborted');
   });
 
   it('never delivers an invalid reply', async (context) => {
@@ -204,11 +181,36 @@ describe('a client of scripted gateways', { concurrency: true }, () => {
   it('fails to connect after every address has failed twice, or at the timeout', async (context) => {
     const gateways = await MockGateways.start(context);
     const { addresses } = gateways;
-    const check = assertFailure(Client.connect({ addresses }), PacklogError, 'unreachable', /too_many_connections/);
+    const check = assertFailure(Client.connect({ addresses }), PacklogError, 'unreachable', /session_table_full/);
     for (let count = 0; count < 4; count++)
-      (await gateways.acceptConnection()).sendError(ERROR_CODES.too_many_connections);
+      (await gateways.acceptConnection()).sendError(ERROR_CODES.session_table_full);
     await check;
     await assertFailure(Client.connect({ addresses }, { timeoutMs: 20 }), PacklogError, 'timeout');
+  });
+
+  it('keeps connecting while the gateways are overloaded', async (context) => {
+    const gateways = await MockGateways.start(context);
+    const connecting = Client.connect({ addresses: gateways.addresses });
+    for (let count = 0; count < 5; count++)
+      (await gateways.acceptConnection()).sendError(ERROR_CODES.too_many_connections);
+    await (await gateways.acceptConnection()).acceptHello();
+    await (await connecting).close(0);
+  });
+
+  it('reports its latencies, resends and connection', async (context) => {
+    const { gateways, connection, client } = await startClient(context);
+    const request = client.submit(EVENTS);
+    await connection.readRequest(1, 1);
+    const before = client.getStatistics();
+    connection.sendError(ERROR_CODES.shutting_down);
+    const next = await gateways.acceptConnection();
+    await next.acceptHello();
+    next.sendReply(await next.readRequest(1, 1));
+    await request;
+    const { gateway, transport, resendCount, dialCount, latency } = client.getStatistics();
+    assert.deepEqual([gateway, transport, resendCount, dialCount], [`127.0.0.1:${next.socket.localPort}`, 'tcp', 1, 2]);
+    assert.deepEqual([before.latency.getCount(), latency.getCount()], [0, 1]);
+    assert.ok(latency.maxMs > 0 && latency.getQuantileMs(0.99) === latency.maxMs);
   });
 
   it('names the invalid value of a request', async (context) => {

@@ -14,13 +14,13 @@ const KEEP_ALIVE_INTERVAL_MS = 60_000;
 async function startSession(context: TestContext) {
   let now = 0;
   context.mock.method(performance, 'now', () => now);
-  context.mock.timers.enable({ apis: ['setInterval'] });
+  context.mock.method(globalThis, 'setTimeout', () => undefined);
   const gateways = await MockGateways.start(context);
   const session = new Session(await loadSettings({ addresses: gateways.addresses }), await ReplyHasher.create());
   context.after(() => session.stop(new PacklogError('closed', 'the test has ended')));
   const connection = await gateways.acceptConnection();
   await connection.acceptHello(7n, KEEP_ALIVE_INTERVAL_MS);
-  await waitUntil('the session is ready', () => !session.isAwaitingFrame());
+  await waitUntil('the session is ready', () => session.getStatistics().gateway !== undefined);
   return {
     connection,
     advanceTime: (durationMs: number) => session.handleTick((now += durationMs)),
@@ -28,7 +28,7 @@ async function startSession(context: TestContext) {
       new Promise((resolve) => session.addRequest(new Request(encodeEvents([{ operation: 'lookup_show' }]), resolve))),
     /** Delivers a reply without the socket, so that it is handled before the next call. */
     deliverExtraReply: (sequence: number) =>
-      session.handleFrame({ type: 'reply', status: 2, sequence, checksum: 0n, results: Buffer.alloc(0) }),
+      session.handleReply({ type: 'reply', status: 2, sequence, checksum: 0n, results: Buffer.alloc(0) }),
   };
 }
 

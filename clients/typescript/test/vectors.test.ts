@@ -23,7 +23,7 @@ import {
   PING_FLAGS,
 } from '../src/frames.js';
 import type { Event, Operation } from '../src/index.js';
-import { createRandom, REPOSITORY_DIRECTORY } from './support/helpers.js';
+import { createRandom, parseGateway, REPOSITORY_DIRECTORY } from './support/helpers.js';
 
 type Fields = Record<string, string | number | boolean | undefined>;
 
@@ -82,11 +82,13 @@ const encoders: Record<string, (fields: Fields) => Buffer> = {
       session: BigInt(fields.Session ?? 0),
       secret: getBytes(fields.Secret),
       token: getBytes(fields.Token).toString(),
-      flags: (fields.AcceptsGateways ? HELLO_FLAGS.acceptsGateways : 0) | (fields.IsStandby ? HELLO_FLAGS.standby : 0),
+      flags:
+        (fields.AcceptsGateways ? HELLO_FLAGS.acceptsGateways : 0) |
+        (fields.AcceptsTopology ? HELLO_FLAGS.acceptsTopology : 0) |
+        (fields.IsStandby ? HELLO_FLAGS.standby : 0),
     }),
   request: (fields) =>
     encodeRequest({
-      epoch: getNumber(fields.Epoch),
       sequence: getNumber(fields.Sequence),
       lowestUnanswered: getNumber(fields.LowestUnanswered),
       events: getBytes(fields.Events),
@@ -108,17 +110,22 @@ const expectedFields: Record<string, (fields: Fields) => object> = {
     checksum: BigInt(fields.Checksum ?? 0),
     results: getBytes(fields.Results),
   }),
-  refusal: (fields) => ({
-    epoch: fields.Epoch,
-    sequence: getNumber(fields.Sequence),
-    retryDelayMs: getNumber(fields.RetryDelayMicroseconds) / 1000,
-  }),
   error: (fields) => ({ code: fields.Code, text: fields.Text }),
   pong: (fields) => ({
     outageMs: getNumber(fields.PrimaryOutageMicroseconds) / 1000,
     ...(fields.HasLatency === true && { recentLatencyMs: getNumber(fields.RecentLatencyMicroseconds) / 1000 }),
   }),
-  gateways: (fields) => ({ addresses: String(fields.Addresses).split(' ') }),
+  gateways: (fields) => ({
+    type: 'topology',
+    connectionCount: 0,
+    sender: undefined,
+    gateways: String(fields.Addresses).split(' ').map(parseGateway),
+  }),
+  topology: (fields) => ({
+    connectionCount: fields.ConnectionCount,
+    sender: parseGateway(String(fields.Sender)),
+    gateways: String(fields.Gateways).split(' ').map(parseGateway),
+  }),
   close: () => ({}),
 };
 
@@ -151,7 +158,7 @@ it('reproduces every exchange', () => {
     const sequence = Number(exchange.sequence);
     const events = encodeEvents(exchange.events.map(convertEvent));
     assert.equal(
-      encodeRequest({ epoch: 0, sequence, lowestUnanswered: sequence, events }).toString('hex'),
+      encodeRequest({ sequence, lowestUnanswered: sequence, events }).toString('hex'),
       exchange.request_frame,
     );
     const [reply] = readFrames(getBytes(exchange.reply_frame));

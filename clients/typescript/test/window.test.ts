@@ -4,11 +4,11 @@ import type { Transmission } from '../src/frames.js';
 import { RequestWindow, WINDOW_SIZE, WindowEntry } from '../src/window.js';
 import { createRandom } from './support/helpers.js';
 
-type Response = { kind: 'results' | 'gap' | 'busy' | 'stale' | 'refusal'; copy: Transmission };
+type Response = { kind: 'results' | 'gap' | 'busy' | 'stale'; copy: Transmission };
 
 const FAULT_STEP_COUNT = 1500;
 
-/** A window, a gateway that refuses and disconnects, and the session table of docs/sessions.md. */
+/** A window, a gateway that disconnects, and the session table of docs/sessions.md. */
 class Simulation {
   readonly window = new RequestWindow<WindowEntry>();
   /** The submission indexes of requests, by outcome. */
@@ -21,7 +21,6 @@ class Simulation {
   /** The copies of lost connections, which can reach the log at any later time. */
   readonly #delayedCopies: Transmission[] = [];
   #responses: Response[] = [];
-  #refusedEpoch: number | undefined;
   #lowestSequence = 1;
   #nextSequence = 1;
 
@@ -40,10 +39,9 @@ class Simulation {
       if (!entry.mayBeApplied) this.notApplied.push(Number(entry.events.toString()));
       this.window.removeEntry(entry);
     } else if (choice === 16) {
-      this.#delayedCopies.push(...this.#copies.filter((copy) => copy.epoch !== this.#refusedEpoch));
+      this.#delayedCopies.push(...this.#copies);
       this.#copies = [];
       this.#responses = [];
-      this.#refusedEpoch = undefined;
       this.window.recordDisconnect();
     } else if (choice === 17) {
       this.window.rewindCursor();
@@ -62,13 +60,7 @@ class Simulation {
     }
     const isActive = this.#copies.length + this.#responses.length > 0;
     for (const copy of this.#copies.splice(0, this.#getRandom(8))) {
-      if (copy.epoch === this.#refusedEpoch) continue;
-      const isRefused = hasFaults && this.#getRandom(40) === 0;
-      if (isRefused) this.#refusedEpoch = copy.epoch;
-      this.#responses.push({
-        kind: isRefused ? 'refusal' : this.#executeCopy(copy, hasFaults && this.#getRandom(40) === 0),
-        copy,
-      });
+      this.#responses.push({ kind: this.#executeCopy(copy, hasFaults && this.#getRandom(20) === 0), copy });
     }
     for (const response of this.#responses.splice(0, this.#getRandom(8))) this.#handleResponse(response);
     return isActive;
@@ -88,10 +80,6 @@ class Simulation {
   }
 
   #handleResponse({ kind, copy }: Response): void {
-    if (kind === 'refusal') {
-      this.window.recordRefusal(copy.sequence, copy.epoch);
-      return;
-    }
     const entry = this.window.recordReply(copy.sequence);
     if (entry === undefined) return;
     assert.notEqual(kind, 'stale');
@@ -130,30 +118,6 @@ it('applies requests at most once and in order, and completes them without the r
   }
 });
 
-it('matches a refusal after the epoch has wrapped', () => {
-  const window = new RequestWindow();
-  const entry = new WindowEntry(Buffer.alloc(0));
-  window.addEntry(entry);
-  for (let count = 0; count < 70_000; count++) {
-    const [copy] = window.takeTransmissions();
-    assert.equal(copy?.epoch, count % 65_536);
-    assert.ok(window.recordRefusal(copy.sequence, copy.epoch));
-  }
-  assert.equal(entry.mayBeApplied, false);
-});
-
-it('resends after a gap although an earlier copy was refused in an old epoch', () => {
-  const window = new RequestWindow();
-  const entry = new WindowEntry(Buffer.alloc(0));
-  window.addEntry(entry);
-  window.takeTransmissions();
-  window.rewindCursor();
-  window.takeTransmissions();
-  assert.equal(window.recordRefusal(1, 0), false);
-  window.recordReply(1);
-  assert.ok(window.requestResend(entry, false));
-});
-
 it('keeps the outcome unknown after a gap, because the gateway may log that copy again', () => {
   const window = new RequestWindow();
   const entry = new WindowEntry(Buffer.alloc(0));
@@ -161,8 +125,6 @@ it('keeps the outcome unknown after a gap, because the gateway may log that copy
   window.takeTransmissions();
   window.recordReply(1);
   window.requestResend(entry, false);
-  window.takeTransmissions();
-  assert.ok(window.recordRefusal(1, 1));
   assert.ok(entry.mayBeApplied);
 });
 
@@ -194,14 +156,6 @@ it('keeps the backoff until a request that follows the resend timeout has result
   takeSequences();
   window.recordResults(later);
   assert.equal(window.resendTimeoutMs, 5000);
-});
-
-it('keeps outcomes unknown when only the copy of a resend timeout is refused', () => {
-  const { window, entries, takeSequences } = createWindow(3);
-  window.recordResendTimeout();
-  takeSequences();
-  window.recordRefusal(1, 0);
-  assert.ok(entries.every((entry) => entry.mayBeApplied));
 });
 
 it('transmits one request at a time after a busy reply that causes no rewind itself', () => {

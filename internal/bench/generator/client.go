@@ -23,14 +23,16 @@ import (
 const maxDuplicateDelay = 50 * time.Millisecond
 
 // client is one simulated application server. This file handles its requests; connection.go
-// handles its session and its socket.
+// handles its session, and link.go its sockets.
 type client struct {
 	stream  *stream
 	group   *group
 	session *clientcore.Session
-	conn    *transport.Conn
-	// standbyConn is nil while the session has no standby connection.
-	standbyConn *transport.Conn
+	// conn is the socket of the session's active connection, or nil.
+	conn         *transport.Conn
+	activeEvents *clientcore.Connection
+	// links has room for the active connection, the standby and the candidate.
+	links [3]link
 	// timerDeadline is the deadline of the client's valid entry in stream.timers, or never.
 	timerDeadline time.Duration
 	// spareDeadline is that of an entry that an earlier one has replaced, or never. An idle client
@@ -41,14 +43,14 @@ type client struct {
 	misbehavior *misbehavior
 
 	// index is the client's number in the whole workload.
-	index, localIndex uint32
-	lastOrdinal       uint32
-	isInBacklog       bool
-	isReplacing       bool
-	hasBeenReady      bool
-	isSetUp           bool
-	isConnectionOpen  bool
-	customerID        reservation.ID
+	index, localIndex   uint32
+	lastOrdinal         uint32
+	isInBacklog         bool
+	isReplacing         bool
+	hasBeenReady        bool
+	isSetUp             bool
+	standbyAttemptCount uint8
+	customerID          reservation.ID
 
 	lastRequest *request
 	queue       queue[arrival]

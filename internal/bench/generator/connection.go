@@ -7,7 +7,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/checker/history"
 	"github.com/palomar-seats/packlog/internal/clientcore"
-	"github.com/palomar-seats/packlog/internal/transport"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -15,6 +14,9 @@ import (
 // reconnectDelay precedes the reconnection of a client that is not normal, and the replacement of
 // a session that the cluster has ended.
 const reconnectDelay = time.Second
+
+// maxStandbyAttemptCount bounds the dials for a client's standby connection during setup.
+const maxStandbyAttemptCount = 3
 
 // openSession starts a new session. The previous one, if any, has finished.
 func (c *client) openSession() {
@@ -25,7 +27,7 @@ func (c *client) openSession() {
 	}
 	c.session = c.group.sessions.NewSession(c, reservation.NewID(), gatewayIndex)
 	if c.misbehavior == nil && c.localIndex < c.stream.maxStandbyCount {
-		c.session.EnableStandby(c)
+		c.session.EnableStandby()
 	}
 	clear(c.recentReplies)
 	c.highestSentSequence = 0
@@ -86,29 +88,6 @@ func (c *client) resetConnection() {
 	c.armTimer()
 }
 
-// Connect implements clientcore.Driver.
-func (c *client) Connect(gatewayIndex int) {
-	if c.misbehavior != nil {
-		c.misbehavior.forgetConnection()
-	}
-	c.conn = c.dialGateway(gatewayIndex, c.session.ShouldUseDatagrams())
-}
-
-func (c *client) dialGateway(gatewayIndex int, shouldUseDatagrams bool) *transport.Conn {
-	options := c.group.dialOptions
-	options.Datagram = shouldUseDatagrams
-	return c.stream.loop.Dial(c.group.sessions.GetAddress(gatewayIndex), options, c)
-}
-
-// Send implements clientcore.Driver.
-func (c *client) Send(frame []byte) {
-	c.countCopy(frame)
-	if c.misbehavior != nil && c.queueSlowWrite(frame) {
-		return
-	}
-	c.conn.Write(frame)
-}
-
 // countCopy records an incident if frame is a request that the session has transmitted before.
 func (c *client) countCopy(frame wire.ClientFrame) {
 	if frame.GetType() != wire.ClientFrameRequest {
@@ -119,12 +98,6 @@ func (c *client) countCopy(frame wire.ClientFrame) {
 		c.stream.recordIncident(c, history.IncidentExtraCopy, c.stream.now)
 	}
 	c.highestSentSequence = max(c.highestSentSequence, request.Sequence)
-}
-
-// Disconnect implements clientcore.Driver.
-func (c *client) Disconnect() {
-	c.conn.Reset()
-	c.conn, c.isConnectionOpen = nil, false
 }
 
 // OnStateChange implements clientcore.Driver.
@@ -175,55 +148,23 @@ func (c *client) handleSessionEnd(reason error) {
 	})
 }
 
-// HandleOpen implements transport.Handler.
-func (c *client) HandleOpen(conn *transport.Conn) {
-	c.stream.now = transport.ReadClock()
-	c.isConnectionOpen = c.isConnectionOpen || conn == c.conn
-	c.session.GetConnectionEvents(conn == c.standbyConn).OnConnected(c.stream.now)
-	c.armTimer()
-}
-
-// HandleData implements transport.Handler.
-func (c *client) HandleData(conn *transport.Conn, data []byte) int {
-	c.stream.now = transport.ReadClock()
-	consumedCount := c.session.GetConnectionEvents(conn == c.standbyConn).Receive(c.stream.now, data)
-	if c.misbehavior != nil && conn == c.conn {
-		c.limitReading(len(data), consumedCount)
-	}
-	c.continueSending()
-	return consumedCount
-}
-
-// IsAwaitingInput implements transport.InputAwaiter.
-func (c *client) IsAwaitingInput(conn *transport.Conn) bool {
-	return c.session.GetConnectionEvents(conn == c.standbyConn).IsWaiting()
-}
-
-// HandleDrain implements transport.DrainHandler.
-func (c *client) HandleDrain(*transport.Conn) {
-	c.stream.now = transport.ReadClock()
-	c.continueSending()
-}
-
-// HandleClose implements transport.Handler.
-func (c *client) HandleClose(conn *transport.Conn, reason error) {
-	s := c.stream
-	if conn != c.conn && conn != c.standbyConn || errors.Is(reason, transport.ErrLoopStopped) {
+// continueSetup counts the client as ready once it has a standby connection or cannot get one, so
+// that the load starts with clients that have been running for a while.
+func (c *client) continueSetup() {
+	if c.isSetUp || !c.hasBeenReady {
 		return
 	}
-	s.now = transport.ReadClock()
-	if conn == c.standbyConn {
-		c.standbyConn = nil
-		c.session.GetConnectionEvents(true).OnDisconnected(s.now, reason)
-		c.continueSending()
+	if !c.session.IsDialing() && c.standbyAttemptCount < maxStandbyAttemptCount {
+		c.standbyAttemptCount++
+		c.session.OpenStandby(c.stream.now)
+	}
+	if c.session.IsDialing() {
 		return
 	}
-	if c.session.IsFallback(reason) {
-		s.recordIncident(c, history.IncidentFallback, s.now)
-	} else if c.isConnectionOpen {
-		s.recordIncident(c, history.IncidentForcedDisconnect, s.now)
+	c.isSetUp = true
+	if c.group.isNormal && !c.session.HasStandby() {
+		c.stream.setup.missingStandbyCount++
 	}
-	c.conn, c.isConnectionOpen = nil, false
-	c.session.OnDisconnected(s.now, reason)
-	c.continueSending()
+	c.stream.setup.readyCount++
+	c.stream.continueConnecting()
 }

@@ -38,6 +38,7 @@ func (c *client) prefetchSessionAndConnection() {
 func (c *client) Prefetch() {
 	prefetch.LoadValue(c)
 	prefetch.LoadValue(c.session)
+	prefetch.LoadValue(c.activeEvents)
 	prefetch.LoadSlice(c.recentReplies[:min(len(c.recentReplies), 32)])
 	if elements := c.holds.elements; len(elements) > 0 {
 		prefetch.LoadValue(&elements[(c.holds.head+c.holds.length)&uint32(len(elements)-1)])

@@ -3,6 +3,7 @@ import { execFile } from 'node:child_process';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
+import type { Gateway } from '../../src/frames.js';
 import type { ErrorCode, PacklogError } from '../../src/index.js';
 
 /** The directory of package.json. This file runs from build/test/support. */
@@ -44,4 +45,10 @@ export function createRandom(seed: number): (limit: number) => number {
     state ^= state << 5;
     return (state >>> 0) % limit;
   };
+}
+
+/** Parses address/zone, as the vectors name a gateway. */
+export function parseGateway(text: string): Gateway {
+  const [address = '', zone = ''] = text.split('/');
+  return { address, zone };
 }

@@ -77,13 +77,6 @@ export class MockConnection {
     this.socket.write(this.createReply(request, status));
   }
 
-  sendRefusal(request: Buffer, retryDelayMs: number): void {
-    const frame = createFrame(FRAME_TYPES.refusal, 20, 0, request.readUInt16LE(6));
-    request.copy(frame, 8, 8, 16);
-    frame.writeUInt32LE(retryDelayMs * 1000, 16);
-    this.socket.write(frame);
-  }
-
   sendError(code: number): void {
     this.socket.end(createFrame(FRAME_TYPES.error, 8, code));
   }

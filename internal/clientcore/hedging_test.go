@@ -10,57 +10,51 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// standbyHarness adds a StandbyDriver to harness.
-type standbyHarness struct {
-	*harness
-	standbyConnections []int
-	standbySent        []wire.ClientFrame
+func newGatewaysFrame(addresses ...string) []byte {
+	var gateways []wire.ClientGateway
+	for _, address := range addresses {
+		gateways = append(gateways, wire.ClientGateway{Address: address})
+	}
+	return wire.AppendClientGateways(nil, gateways)
 }
 
-func (h *standbyHarness) ConnectStandby(gatewayIndex int, _ bool) {
-	h.standbyConnections = append(h.standbyConnections, gatewayIndex)
+// welcomeCandidate completes the dial. gatewaysFrame, which may be empty, precedes the welcome.
+func (h *harness) welcomeCandidate(gatewaysFrame []byte) {
+	c := h.session.candidate
+	c.OnConnected(h.now)
+	c.Receive(h.now, append(gatewaysFrame, newWelcome()...))
 }
-
-func (h *standbyHarness) SendStandby(frame []byte) {
-	h.standbySent = append(h.standbySent, slices.Clone(frame))
-}
-func (h *standbyHarness) DisconnectStandby() {}
-func (h *standbyHarness) SwapConnections()   {}
 
 // newStandbyHarness returns a session whose gateway, "a:1", has sent listed. Without any it is a released one.
-func newStandbyHarness(t *testing.T, listed ...string) *standbyHarness {
-	h := &standbyHarness{harness: newHarness(t, Config{Addresses: []string{"a:1"}, LearnsGateways: true}, 1)}
-	h.session.EnableStandby(h)
-	h.session.OnConnected(h.now)
+func newStandbyHarness(t *testing.T, listed ...string) *harness {
+	h := newHarness(t, Config{Addresses: []string{"a:1"}, LearnsGateways: true}, 1)
+	h.session.EnableStandby()
 	if len(listed) > 0 {
-		h.receive(wire.AppendClientGateways(nil, listed))
+		h.welcomeCandidate(newGatewaysFrame(listed...))
+	} else {
+		h.welcomeCandidate(nil)
 	}
-	h.receive(newWelcome())
 	h.session.OpenStandby(h.now)
 	return h
 }
 
-func newReadyStandbyHarness(t *testing.T) *standbyHarness {
+func newReadyStandbyHarness(t *testing.T) *harness {
 	h := newStandbyHarness(t, "a:1", "b:1")
-	h.session.GetConnectionEvents(true).OnConnected(h.now)
-	h.receiveOnStandby(newWelcome())
+	h.welcomeCandidate(newGatewaysFrame("a:1", "b:1"))
+	h.session.dialer.knownGatewayCount = 2 // The session keeps its preferred gateway.
 	h.sent, h.standbySent = nil, nil
 	return h
-}
-
-func newWelcome() []byte {
-	return wire.AppendClientWelcome(nil, wire.ClientWelcome{Session: testSessionID, ClusterID: [16]byte{9}})
 }
 
 func newLatencyPong(latency time.Duration) []byte {
 	return wire.AppendClientPong(nil, wire.ClientPong{RecentLatency: latency, HasLatency: true})
 }
 
-func (h *standbyHarness) receiveOnStandby(data []byte) int {
-	return h.session.GetConnectionEvents(true).Receive(h.now, data)
+func (h *harness) receiveOnStandby(data []byte) int {
+	return h.session.standby.Receive(h.now, data)
 }
 
-func (h *standbyHarness) expectGateway(expected int) {
+func (h *harness) expectGateway(expected int) {
 	h.t.Helper()
 	if gatewayIndex := h.session.GetGatewayIndex(); gatewayIndex != expected {
 		h.t.Fatalf("the session uses gateway %d, expected %d", gatewayIndex, expected)
@@ -84,8 +78,6 @@ func TestLateRequestsMoveInOrderAndEitherReplyCompletesThem(t *testing.T) {
 	h.receiveOnStandby(wire.AppendClientReply(nil, newReply(1, multibatch.StatusApplied)))
 	h.expectRequests()
 
-	// The previous gateway still holds a copy, so a refusal of the new one proves nothing.
-	h.refuse(3, h.session.epoch)
 	h.session.Abandon(3, ErrDeadline)
 	h.expectOutcomes(OutcomeApplied, OutcomeApplied, OutcomeUnknown)
 }
@@ -135,20 +127,21 @@ func TestSessionMovesSoonAfterOnlyTheStandbyGatewayHasRecovered(t *testing.T) {
 func TestCopiesStayWithinTheirBudget(t *testing.T) {
 	const requestCount = 2000
 	h := newReadyStandbyHarness(t)
-	copyCount := 0
 	for sequence := uint64(1); sequence <= requestCount; sequence++ {
 		h.submit(1, 0)
-		if h.sent = nil; sequence%5 == 0 {
+		if sequence%5 == 0 {
 			h.now += 100 * time.Millisecond
 			h.session.Tick(h.now)
 			h.receiveOnStandby(newLatencyPong(0))
 			h.receiveOnStandby(newLatencyPong(time.Hour))
-			copyCount += len(h.sent)
 		}
 		h.reply(sequence, multibatch.StatusApplied)
 	}
-	if copyCount < requestCount/50 || copyCount > requestCount/20 {
-		t.Errorf("%d requests have %d copies, expected 2 to 5%%", requestCount, copyCount)
+	refillCount := int(h.now / h.session.group.getRefillInterval())
+	copyCount := int(h.session.group.statistics.ResendCount)
+	if copyCount < refillCount/2 || copyCount > budgetTokenCount+refillCount {
+		t.Errorf("%d requests in %v have %d copies, expected %d to %d",
+			requestCount, h.now, copyCount, refillCount/2, budgetTokenCount+refillCount)
 	}
 }
 
@@ -156,7 +149,7 @@ func TestLostConnectionContinuesOnTheStandby(t *testing.T) {
 	h := newReadyStandbyHarness(t)
 	h.submit(2, 0)
 	h.expectRequests(1, 2)
-	h.session.OnDisconnected(h.now, errors.New("reset"))
+	h.getConnection().OnDisconnected(h.now, errors.New("reset"))
 	h.expectGateway(1)
 	h.expectRequests(1, 2)
 }
@@ -167,24 +160,31 @@ func TestNoStandbyWithAReleasedGatewayOrAForeignList(t *testing.T) {
 		for h.submit(1, 0); h.now < time.Minute; h.runNextTimer() {
 			h.receive(wire.AppendClientPong(nil, wire.ClientPong{}))
 		}
-		if len(h.standbyConnections) > 0 {
-			t.Errorf("the list %v causes standby connections to %v", listed, h.standbyConnections)
+		if len(h.connections) > 1 {
+			t.Errorf("the list %v causes standby connections to %v", listed, h.connections[1:])
 		}
 	}
 }
 
 func TestLearnedGatewayOfAnotherClusterIsNeverUsed(t *testing.T) {
-	h := newStandbyHarness(t, "a:1", "b:1")
-	h.session.GetConnectionEvents(true).OnConnected(h.now)
-	if hello, err := wire.ParseClientHello(h.standbySent[0]); err != nil || hello.ClusterID != [16]byte{9} {
-		t.Fatalf("the standby hello is %+v with error %v, expected the cluster ID of the welcome", hello, err)
+	h := newStandbyHarness(t, "a:1", "b:1", "c:1")
+	h.session.active.OnDisconnected(h.now, errors.New("reset"))
+	for range 30 {
+		h.waitForDial()
+		c := h.session.candidate
+		if c.GetGatewayIndex() == 0 {
+			c.OnDisconnected(h.now, errors.New("refused"))
+			continue
+		}
+		h.sent = nil
+		c.OnConnected(h.now)
+		if hello, err := wire.ParseClientHello(h.sent[0]); err != nil || hello.ClusterID != [16]byte{9} {
+			t.Fatalf("the hello is %+v with error %v, expected the cluster ID of the welcome", hello, err)
+		}
+		h.receive(newErrorFrame(wire.ClientErrorWrongCluster))
 	}
-	h.receiveOnStandby(wire.AppendClientError(nil, wire.ClientError{Code: wire.ClientErrorWrongCluster}))
-	for range 5 {
-		h.session.OnDisconnected(h.now, errors.New("refused"))
-		h.runNextTimer()
-	}
-	if expected := make([]int, 6); !slices.Equal(h.connections, expected) {
-		t.Errorf("the session connects to %v, expected %v", h.connections, expected)
+	if h.session.GetState() != StateDisconnected || !slices.Contains(h.connections[25:], 0) {
+		t.Errorf("the state is %d after dials to %v, expected further attempts at gateway 0",
+			h.session.GetState(), h.connections)
 	}
 }

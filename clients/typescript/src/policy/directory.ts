@@ -1,0 +1,85 @@
+import type { Gateway } from '../frames.js';
+import type { Jitter } from './timing.js';
+
+/** Bounds a round: the attempts, each at another gateway, after which the backoff grows. */
+export const MAX_ROUND_SIZE = 8;
+const MAX_LEARNED_COUNT = 2048;
+
+/** Reasons to avoid a gateway. Each outweighs all lower ones. */
+export const PENALTIES = { notPreferred: 1, unverified: 2, sameZone: 4, recentFailure: 8, connected: 16, excluded: 32 };
+
+/** A configured or a learned gateway. */
+export interface GatewayEntry extends Gateway {
+  isLearned: boolean;
+  /** False for a learned gateway that the cluster no longer lists. */
+  isCurrent: boolean;
+  /** False for a learned gateway until it has sent a welcome. This host may not reach it. */
+  isVerified: boolean;
+}
+
+/** The configured gateways, followed by those that the cluster has listed. */
+export class GatewayDirectory {
+  readonly entries: GatewayEntry[];
+  hasSeenWelcome = false;
+  readonly #maxEntryCount: number;
+  #listed: Gateway[] = [];
+  /** Whether #listed lacks the address that was dialed: a load balancer, a proxy or NAT is in between. */
+  #isProxied = false;
+
+  constructor(
+    addresses: readonly string[],
+    learnsGateways: boolean,
+    readonly jitter: Jitter,
+  ) {
+    const configured = { zone: '', isLearned: false, isCurrent: true, isVerified: true };
+    this.entries = addresses.map((address) => ({ address, ...configured }));
+    this.#maxEntryCount = addresses.length + (learnsGateways ? MAX_LEARNED_COUNT : 0);
+  }
+
+  /** Whether two connections to one address may reach different gateways. */
+  get mayBeBalanced(): boolean {
+    return this.#isProxied && this.#listed.length > 1;
+  }
+
+  get hasSeveralZones(): boolean {
+    return this.#listed.some(({ zone }) => zone !== this.#listed[0]?.zone);
+  }
+
+  /** Returns the number of gateways that a dial may reach. A load balancer may select one several times. */
+  countChoices(): number {
+    const count = this.entries.filter(({ isCurrent }) => isCurrent).length;
+    return this.mayBeBalanced ? Math.max(count, MAX_ROUND_SIZE) : count;
+  }
+
+  /** Adopts the list that source has sent. Behind a proxy, its addresses may be unreachable or name other hosts. */
+  learnGateways(listed: Gateway[], source: GatewayEntry): void {
+    this.#listed = listed;
+    this.#isProxied = !listed.some(({ address }) => address === source.address);
+    if (this.#isProxied) return;
+    for (const entry of this.entries) entry.isCurrent = !entry.isLearned;
+    for (const gateway of listed) {
+      const entry = this.entries.find(({ address }) => address === gateway.address);
+      if (entry !== undefined) {
+        entry.zone = gateway.zone;
+        entry.isCurrent = true;
+      } else if (this.entries.length < this.#maxEntryCount) {
+        this.entries.push({ ...gateway, isLearned: true, isCurrent: true, isVerified: false });
+      }
+    }
+  }
+
+  /** Returns a random one of the current gateways with the lowest penalty, or undefined if all are excluded. */
+  drawGateway(getPenalty: (entry: GatewayEntry) => number): GatewayEntry | undefined {
+    let selected: GatewayEntry | undefined;
+    let lowest = PENALTIES.excluded - 1;
+    let tieCount = 0;
+    for (const entry of this.entries) {
+      const penalty = getPenalty(entry);
+      if (!entry.isCurrent || penalty > lowest) continue;
+      tieCount = penalty < lowest ? 1 : tieCount + 1;
+      lowest = penalty;
+      if (this.jitter.drawOneIn(tieCount)) selected = entry;
+    }
+    return selected;
+  }
+}

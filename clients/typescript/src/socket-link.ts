@@ -1,0 +1,97 @@
+import { connect as connectTcp, type Socket } from 'node:net';
+import { checkServerIdentity, connect as connectTls, type PeerCertificate } from 'node:tls';
+import type { Address } from './address.js';
+import type { Settings } from './config.js';
+import { encodePing, FrameReader, type GatewayFrame } from './frames.js';
+import type { Link } from './policy/connection.js';
+
+const SERVER_NAME = 'node.packlog.internal';
+
+/** Receives the events of a SocketLink, until it is closed. */
+export interface LinkHandler {
+  /** The gateway's certificate, if any, is verified. */
+  handleConnected(): void;
+  handleFrame(frame: GatewayFrame): void;
+  /** The socket accepts writes again. */
+  handleDrain(): void;
+  handleFailure(error: Error): void;
+  encodeHello(isStandby: boolean): Buffer;
+}
+
+function checkCertificate(certificate: PeerCertificate, revocations: Settings['revocations']): Error | undefined {
+  if (revocations?.isRevoked(certificate)) {
+    return new Error(`the certificate of ${String(certificate.subject.CN)} is revoked`);
+  }
+  return checkServerIdentity(SERVER_NAME, certificate);
+}
+
+/** One TCP or TLS connection to a gateway, with its framing. */
+export class SocketLink implements Link {
+  readonly #handler: LinkHandler;
+  readonly #socket: Socket;
+  readonly #reader = new FrameReader();
+  #isClosed = false;
+
+  /** Starts to connect. */
+  constructor({ host, port }: Address, { secureContext, revocations, resolver }: Settings, handler: LinkHandler) {
+    this.#handler = handler;
+    const target = { host, port, lookup: resolver.lookUp, autoSelectFamily: true };
+    this.#socket = secureContext
+      ? connectTls({
+          ...target,
+          secureContext,
+          servername: SERVER_NAME,
+          rejectUnauthorized: true,
+          checkServerIdentity: (_name, certificate) => checkCertificate(certificate, revocations),
+        })
+      : connectTcp(target);
+    this.#socket
+      .setNoDelay(true)
+      .once(secureContext ? 'secureConnect' : 'connect', () => handler.handleConnected())
+      .on('data', (chunk: Buffer) => this.#readFrames(chunk))
+      .on('drain', () => handler.handleDrain())
+      .on('error', (error) => this.#reportFailure(error))
+      .on('close', () => {
+        this.#reportFailure(Object.assign(new Error('the gateway closed the connection'), { code: 'ECONNRESET' }));
+      });
+  }
+
+  /** False while the send buffer is full. handleDrain follows. */
+  get isWritable(): boolean {
+    return !this.#socket.writableNeedDrain;
+  }
+
+  /** Sends whole frames. */
+  writeBytes(bytes: Buffer): void {
+    this.#socket.write(bytes);
+  }
+
+  sendHello(isStandby: boolean): void {
+    this.writeBytes(this.#handler.encodeHello(isStandby));
+  }
+
+  sendPing(flags: number): void {
+    this.writeBytes(encodePing(flags));
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    this.#socket.destroy();
+  }
+
+  #reportFailure(error: Error): void {
+    if (this.#isClosed) return;
+    this.close();
+    this.#handler.handleFailure(error);
+  }
+
+  #readFrames(chunk: Buffer): void {
+    this.#reader.appendChunk(chunk);
+    while (!this.#isClosed) {
+      const frame = this.#reader.readFrame();
+      if (frame === undefined) return;
+      if (frame instanceof Error) this.#reportFailure(frame);
+      else this.#handler.handleFrame(frame);
+    }
+  }
+}
