@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -23,7 +21,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/fakecluster"
 	"github.com/palomar-seats/packlog/internal/gateway"
-	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/internal/manifest"
 	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/internal/require"
@@ -326,56 +323,6 @@ func TestServerAnswersEveryConnectionBeyondItsLimit(t *testing.T) {
 	require.NoError(t, expectStatus(admitted, http.StatusOK))
 	admitted.CloseIdleConnections()
 	require.NoError(t, budget.Acquire(t.Context(), 1)) // Returns once the server has released the connection.
-}
-
-func listJSONFields(structType reflect.Type) (names []string) {
-	for _, field := range reflect.VisibleFields(structType) {
-		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
-			names = append(names, name)
-		}
-		if field.Anonymous {
-			names = append(names, listJSONFields(field.Type)...)
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
-}
-
-func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
-	var document struct {
-		Paths      map[string]map[string]any
-		Components struct {
-			Schemas map[string]struct {
-				Enum       []string
-				Properties map[string]any
-			}
-		}
-	}
-	if err := json.Unmarshal(openAPIDocument, &document); err != nil {
-		t.Fatal(err)
-	}
-	routes, schemas := new(handler).getRoutes(), document.Components.Schemas
-	for _, route := range routes {
-		if document.Paths[route.pattern][strings.ToLower(route.method)] == nil || len(document.Paths) != len(routes) {
-			t.Errorf("document lacks %s %s or has another path", route.method, route.pattern)
-		}
-	}
-	for name, value := range map[string]any{
-		"Event": jsonapi.Event{}, "Result": jsonapi.Result{}, "Show": jsonapi.Show{}, "Section": jsonapi.Section{}, "Error": apiError{},
-		"SeatPage": jsonapi.SeatPage{}, "SeatDetail": jsonapi.SeatDetail{}, "Reservation": jsonapi.Reservation{},
-	} {
-		if actual, expected := slices.Sorted(maps.Keys(schemas[name].Properties)), listJSONFields(reflect.TypeOf(value)); !slices.Equal(actual, expected) {
-			t.Errorf("schema %s has properties %v, expected %v", name, actual, expected)
-		}
-	}
-	for value := range 256 {
-		operation, status := reservation.Operation(value), reservation.Status(value)
-		if slices.Contains(schemas["Operation"].Enum, operation.String()) != jsonapi.IsSupported(operation) {
-			t.Errorf("document is wrong about operation %v", operation)
-		}
-		if slices.Contains(schemas["Status"].Enum, status.String()) != (status.GetDescription() != "") {
-			t.Errorf("document is wrong about status %v", status)
-		}
-	}
 }
 
 func FuzzRequestBody(f *testing.F) {

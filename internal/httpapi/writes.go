@@ -16,7 +16,7 @@ type requestBody struct {
 	Events []jsonapi.Event `json:"events"`
 }
 
-type resultsBody struct {
+type apiResults struct {
 	Results []jsonapi.Result `json:"results"`
 }
 
@@ -27,7 +27,7 @@ func (h *handler) postRequest(ctx context.Context, request *http.Request, princi
 		return nil, err
 	}
 	results, err := h.execute(ctx, request, principal, body.Events)
-	return resultsBody{results}, err
+	return apiResults{results}, err
 }
 
 // postOperation runs one event. The status code of the response reflects its result.
