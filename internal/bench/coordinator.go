@@ -207,10 +207,17 @@ func (c *coordinator) startWorkers(ctx context.Context, p plan) error {
 func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err error) {
 	// The coordinator's own requests are the last stream.
 	streamIndex := c.workers.getThreadCount()
-	c.pipeline, err = newPipeline(c.options, history.Shape{
+	shape := history.Shape{
 		SeatCount: int(layout.GetSeatCount()), ClientCount: c.workload.Clients.Count, StreamCount: streamIndex + 1,
 		IsExclusive: c.cluster.local != nil || c.options.IsExclusive,
-	}, c.restoreCPUs != nil)
+	}
+	for _, phase := range c.workload.Phases {
+		shape.HasExpiry = shape.HasExpiry || phase.Traffic.HoldTimeoutS != 0
+		if phase.Traffic.OperationMix.HoldBestAvailable > 0 {
+			shape.SeatsPerSection = int(layout.SeatsPerSection)
+		}
+	}
+	c.pipeline, err = newPipeline(c.options, shape, c.restoreCPUs != nil)
 	if err != nil {
 		return err
 	}

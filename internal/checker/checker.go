@@ -71,7 +71,7 @@ func New(shape history.Shape) *Checker {
 		lastSent:            acknowledgedRequest{earliestSent: math.MinInt64},
 		lastOrdinals:        make([]uint32, shape.ClientCount),
 	}
-	checker.seats = newSeatModel(shape.SeatCount, &checker.result)
+	checker.seats = newSeatModel(shape, &checker.result)
 	return checker
 }
 
@@ -136,7 +136,7 @@ func (checker *Checker) addRequest(request *history.Request, events []history.Ev
 	case history.OutcomeUnknown:
 		checker.result.UnknownOutcomeCount++
 		checker.unexplainedEventBudget += uint64(len(events))
-		checker.seats.addUnknownWrite(request.Operation, request.Sent-clockError, events)
+		checker.seats.addUnknownWrite(request, request.Sent-clockError, events)
 		checker.feed.addUnknownWrite(request, events)
 	case history.OutcomeNotApplied:
 	}
@@ -215,9 +215,20 @@ func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
 		}
 		*lastOrdinal = request.Ordinal
 	}
+	if checker.shape.HasExpiry {
+		checker.seats.observeTime(acknowledged)
+	}
 	for index := range acknowledged.events {
-		if checker.checkResult(request, index, &acknowledged.events[index]) {
-			checker.seats.applyEvent(acknowledged, &acknowledged.events[index])
+		event := &acknowledged.events[index]
+		hasSeat := checker.checkResult(request, index, event)
+		switch {
+		case !hasSeat:
+		case request.Operation == reservation.OperationHoldBestAvailable:
+			checker.seats.applySearch(acknowledged, event)
+		case checker.shape.HasExpiry && reportsExpiry(request.Operation, event):
+			checker.seats.applyLateEvent(request, event)
+		default:
+			checker.seats.applyEvent(acknowledged, event)
 		}
 	}
 	if request.Operation != reservation.OperationLookup {

@@ -36,6 +36,10 @@ type consumerState struct {
 	received []receivedChange
 	// optional holds the changes that writes with unknown outcome may cause and that have not arrived.
 	optional map[change]bool
+	// unknownSearches holds the owners of the best available holds with unknown outcome.
+	unknownSearches map[uint32]bool
+	// lastChanges has the seats whose last change is a hold or an expiry, if Shape.HasExpiry is set.
+	lastChanges map[uint32]receivedChange
 	// hasFailed ends the comparison, because all later changes would be out of step.
 	hasFailed bool
 }
@@ -52,7 +56,9 @@ type feedChecker struct {
 func (checker *Checker) ExpectConsumers(consumerCount int, reportLags func([]history.FeedLag)) {
 	checker.feed = feedChecker{result: &checker.result, reportLags: reportLags}
 	for range consumerCount {
-		checker.feed.consumers = append(checker.feed.consumers, consumerState{optional: map[change]bool{}})
+		checker.feed.consumers = append(checker.feed.consumers, consumerState{
+			optional: map[change]bool{}, unknownSearches: map[uint32]bool{}, lastChanges: map[uint32]receivedChange{},
+		})
 	}
 }
 
@@ -63,6 +69,12 @@ func (checker *Checker) AddConsumerChunk(chunk *history.Chunk) {
 	for request, events := range chunk.IterateRequests() {
 		for _, event := range events {
 			received := receivedChange{change{event.Seat, event.Owner, request.Operation}, request.Completed}
+			if checker.shape.HasExpiry {
+				checker.feed.followHolds(int(chunk.StreamIndex), received)
+				if received.operation == reservation.OperationExpire {
+					continue
+				}
+			}
 			consumer.received = append(consumer.received, received)
 		}
 	}
@@ -72,7 +84,7 @@ func (checker *Checker) AddConsumerChunk(chunk *history.Chunk) {
 // CountUndeliveredChanges returns the changes of replayed writes that consumers have yet to receive.
 func (checker *Checker) CountUndeliveredChanges() (changeCount int) {
 	for _, consumer := range checker.feed.consumers {
-		changeCount += len(consumer.expected)
+		changeCount += len(consumer.expected) + consumer.countMissingExpiries(checker.seats)
 	}
 	return changeCount
 }
@@ -92,6 +104,11 @@ func (checker *Checker) FinishFeedCheck() {
 			feed.result.AddViolation(CheckFeed, "consumer %d received %v after the last change of an applied write",
 				index, consumer.received[0].change)
 		}
+		missingCount := consumer.countMissingExpiries(checker.seats)
+		if earlyCount := consumer.countEarlyExpiries(checker.seats); missingCount+earlyCount > 0 {
+			feed.result.AddViolation(CheckFeed, "consumer %d lacks %d expiries, and received %d too early",
+				index, missingCount, earlyCount)
+		}
 	}
 }
 
@@ -100,8 +117,11 @@ func (feed *feedChecker) addAppliedWrite(request *history.Request, events []hist
 		consumer := &feed.consumers[index]
 		previousCount := len(consumer.expected)
 		for _, event := range events {
-			if event.Status == reservation.StatusOK {
-				expected := expectedChange{change: change{event.Seat, event.Owner, request.Operation}}
+			if event.Status != reservation.StatusOK || event.State == reservation.SeatExpired {
+				continue
+			}
+			for offset := range request.GetSeatsPerEvent() {
+				expected := expectedChange{change: change{event.Seat + offset, event.Owner, request.GetSeatOperation()}}
 				consumer.expected = append(consumer.expected, expected)
 			}
 		}
@@ -114,7 +134,9 @@ func (feed *feedChecker) addAppliedWrite(request *history.Request, events []hist
 func (feed *feedChecker) addUnknownWrite(request *history.Request, events []history.Event) {
 	for _, consumer := range feed.consumers {
 		for _, event := range events {
-			if event.Flags&history.EventInvalid == 0 {
+			if request.Operation == reservation.OperationHoldBestAvailable {
+				consumer.unknownSearches[event.Owner] = true
+			} else if event.Flags&history.EventInvalid == 0 {
 				consumer.optional[change{event.Seat, event.Owner, request.Operation}] = true
 			}
 		}
@@ -124,7 +146,7 @@ func (feed *feedChecker) addUnknownWrite(request *history.Request, events []hist
 func (consumer *consumerState) takeOptional(received change) (isOptional bool) {
 	isOptional = consumer.optional[received]
 	delete(consumer.optional, received)
-	return isOptional
+	return isOptional || received.operation == reservation.OperationHold && consumer.unknownSearches[received.owner]
 }
 
 // compareChanges judges a received change only while a later applied write is known. Every write with

@@ -20,7 +20,8 @@ type LinearizabilityResult struct {
 	SeatCount int `json:"seat_count"`
 	// IllegalSeats lists the seats whose history has no linearization, in no particular order.
 	IllegalSeats []uint32 `json:"illegal_seats"`
-	// UndecidedSeatCount is the number of seats whose search reached the timeout.
+	// UndecidedSeatCount is the number of seats whose search reached the timeout, or that are illegal unless
+	// a best available hold with unknown outcome has taken them.
 	UndecidedSeatCount int `json:"undecided_seat_count"`
 }
 
@@ -30,13 +31,27 @@ type seatOperation struct {
 	event            history.Event
 	operation        reservation.Operation
 	isAcknowledged   bool
+	timeoutSeconds   uint16
 }
 
-var seatSpecification = porcupine.Model{
-	Init: func() any { return seatValue{} },
-	Step: func(state, input, _ any) (bool, any) {
-		return input.(*seatOperation).applyTo(state.(seatValue))
-	},
+// seatState is the state of the specification.
+type seatState struct {
+	value seatValue
+	// earliestExpiry is the time from which the seat's hold may end, or 0 if it has none that expires.
+	earliestExpiry time.Duration
+}
+
+func newSeatSpecification(hasExpiry bool) porcupine.Model {
+	return porcupine.Model{
+		Init: func() any { return seatState{} },
+		Step: func(state, input, _ any) (bool, any) {
+			if hasExpiry {
+				return input.(*seatOperation).applyWithExpiry(state.(seatState))
+			}
+			isLegal, value := input.(*seatOperation).applyTo(state.(seatState).value)
+			return isLegal, seatState{value: value}
+		},
+	}
 }
 
 func (operation *seatOperation) applyTo(value seatValue) (bool, seatValue) {
@@ -51,12 +66,39 @@ func (operation *seatOperation) applyTo(value seatValue) (bool, seatValue) {
 	return isLegal, value
 }
 
+// applyWithExpiry lets a hold expire only if the operation requires that.
+func (operation *seatOperation) applyWithExpiry(state seatState) (bool, seatState) {
+	event := &operation.event
+	mayExpire := state.earliestExpiry != 0 && operation.latest >= state.earliestExpiry
+	if operation.isAcknowledged && reportsExpiry(operation.operation, event) {
+		if state.value == newOwnedSeatValue(reservation.SeatHeld, event.Owner) {
+			return mayExpire, seatState{}
+		}
+		return true, state
+	}
+	isUnknownHold := !operation.isAcknowledged && operation.operation == reservation.OperationHold
+	isLegal, value := operation.applyTo(state.value)
+	if mayExpire && (!isLegal || isUnknownHold) {
+		isLegal, value = operation.applyTo(seatValue{})
+	}
+	if value == state.value {
+		return isLegal, state
+	}
+	state = seatState{value: value}
+	if isUnknownHold || operation.timeoutSeconds != 0 {
+		timeout := time.Duration(operation.timeoutSeconds) * time.Second
+		state.earliestExpiry = max(operation.earliest+timeout-timeout/driftDivisor-clockTolerance, 1)
+	}
+	return isLegal, state
+}
+
 // CheckLinearizability searches for a linearization of each seat's events with porcupine. It uses
 // only send times, acknowledgement times and results, and needs 32 bytes of memory per event.
 // The search is exponential in the worst case, so each seat gets at most seatTimeout.
 func CheckLinearizability(ctx context.Context, shape history.Shape, chunks []*history.Chunk, seatTimeout time.Duration) (LinearizabilityResult, error) {
 	const seatsPerTask = 256
 	operations, offsets := groupOperationsBySeat(shape.SeatCount, chunks)
+	specification, isSearched := newSeatSpecification(shape.HasExpiry), findUnknownSearchSections(shape, chunks)
 	var (
 		result   LinearizabilityResult
 		mutex    sync.Mutex
@@ -74,7 +116,10 @@ func CheckLinearizability(ctx context.Context, shape history.Shape, chunks []*hi
 					if offsets[seat] == offsets[seat+1] {
 						continue
 					}
-					outcome := checkSeat(operations[offsets[seat]:offsets[seat+1]], seatTimeout)
+					outcome := checkSeat(specification, operations[offsets[seat]:offsets[seat+1]], seatTimeout)
+					if outcome == porcupine.Illegal && len(isSearched) > 0 && isSearched[seat/shape.SeatsPerSection] {
+						outcome = porcupine.Unknown
+					}
 					mutex.Lock()
 					result.addOutcome(uint32(seat), outcome)
 					mutex.Unlock()
@@ -97,7 +142,19 @@ func (result *LinearizabilityResult) addOutcome(seat uint32, outcome porcupine.C
 	}
 }
 
-func checkSeat(operations []seatOperation, timeout time.Duration) porcupine.CheckResult {
+func findUnknownSearchSections(shape history.Shape, chunks []*history.Chunk) map[int]bool {
+	sections := map[int]bool{}
+	for _, chunk := range chunks {
+		for request, events := range chunk.IterateRequests() {
+			if request.Quantity != 0 && request.Outcome != history.OutcomeAcknowledged {
+				sections[int(events[0].Seat)/shape.SeatsPerSection] = true
+			}
+		}
+	}
+	return sections
+}
+
+func checkSeat(specification porcupine.Model, operations []seatOperation, timeout time.Duration) porcupine.CheckResult {
 	if len(operations) == 1 { // Most seats have only their final read.
 		if isLegal, _ := operations[0].applyTo(seatValue{}); isLegal {
 			return porcupine.Ok
@@ -109,7 +166,7 @@ func checkSeat(operations []seatOperation, timeout time.Duration) porcupine.Chec
 		operation := &operations[index]
 		calls[index] = porcupine.Operation{Input: operation, Call: int64(operation.earliest), Return: int64(operation.latest)}
 	}
-	return porcupine.CheckOperationsTimeout(seatSpecification, calls, timeout)
+	return porcupine.CheckOperationsTimeout(specification, calls, timeout)
 }
 
 // groupOperationsBySeat is a counting sort. Seat s has the operations from offsets[s] to offsets[s+1].
@@ -133,7 +190,8 @@ func visitOperations(chunks []*history.Chunk, visit func(seatOperation)) {
 		for request, events := range chunk.IterateRequests() {
 			operation := seatOperation{
 				earliest: request.Sent - chunk.ClockError, latest: request.Completed + chunk.ClockError,
-				operation: request.Operation, isAcknowledged: request.Outcome == history.OutcomeAcknowledged,
+				operation: request.GetSeatOperation(), isAcknowledged: request.Outcome == history.OutcomeAcknowledged,
+				timeoutSeconds: request.TimeoutSeconds,
 			}
 			if !operation.isAcknowledged {
 				if request.Outcome == history.OutcomeNotApplied || request.Operation == reservation.OperationLookup {
@@ -142,9 +200,14 @@ func visitOperations(chunks []*history.Chunk, visit func(seatOperation)) {
 				operation.latest = math.MaxInt64 // A write that is linearized last is a write that was never applied.
 			}
 			for _, event := range events {
-				if event.Flags&history.EventInvalid == 0 {
-					operation.event = event
+				hasNoSeat := request.Quantity != 0 && event.Status != reservation.StatusOK
+				if event.Flags&history.EventInvalid != 0 || hasNoSeat {
+					continue
+				}
+				operation.event = event
+				for range request.GetSeatsPerEvent() {
 					visit(operation)
+					operation.event.Seat++
 				}
 			}
 		}

@@ -35,6 +35,11 @@ func (value seatValue) isCompatible(other seatValue) bool {
 	return value.stateOffset == other.stateOffset && (value.owner == other.owner || !value.hasOwner || !other.hasOwner)
 }
 
+// implies reports whether value has all that observed reveals.
+func (value seatValue) implies(observed seatValue) bool {
+	return value.isCompatible(observed) && (value.hasOwner || !observed.hasOwner)
+}
+
 func (value seatValue) String() string {
 	if value.hasOwner {
 		return fmt.Sprintf("%v by %08x", value.getState(), value.owner)
@@ -113,27 +118,41 @@ type uncertainSeat struct {
 type seatModel struct {
 	values []seatValue
 	// isUncertain has one bit per seat, so that the common case needs no map lookup.
-	isUncertain    []uint64
+	isUncertain    seatSet
 	uncertainSeats map[uint32]*uncertainSeat
 	// latestCompletion is an upper bound of the time of every replayed event.
 	latestCompletion time.Duration
 	result           *Result
+	expiryModel
+	searchModel
 }
 
-func newSeatModel(seatCount int, result *Result) *seatModel {
-	return &seatModel{
-		values:         make([]seatValue, seatCount),
-		isUncertain:    make([]uint64, (seatCount+63)/64),
+func newSeatModel(shape history.Shape, result *Result) *seatModel {
+	model := &seatModel{
+		values:         make([]seatValue, shape.SeatCount),
+		isUncertain:    newSeatSet(shape.SeatCount),
 		uncertainSeats: map[uint32]*uncertainSeat{},
 		result:         result,
 	}
+	if shape.HasExpiry {
+		model.expiries = make([]uint32, shape.SeatCount)
+	}
+	if shape.SeatsPerSection != 0 {
+		model.searchModel = searchModel{
+			seatsPerSection: uint32(shape.SeatsPerSection),
+			sections:        make([]sectionState, shape.SeatCount/shape.SeatsPerSection),
+			takenSeats:      newSeatSet(shape.SeatCount),
+		}
+	}
+	return model
 }
 
 func (model *seatModel) getUncertainSeats() []uint32 {
 	return slices.Sorted(maps.Keys(model.uncertainSeats))
 }
 
-func (model *seatModel) addUnknownWrite(operation reservation.Operation, earliestSent time.Duration, events []history.Event) {
+func (model *seatModel) addUnknownWrite(request *history.Request, earliestSent time.Duration, events []history.Event) {
+	operation := request.Operation
 	if operation == reservation.OperationLookup {
 		return
 	}
@@ -142,12 +161,22 @@ func (model *seatModel) addUnknownWrite(operation reservation.Operation, earlies
 		if event.Flags&history.EventInvalid != 0 {
 			continue
 		}
+		if model.sections != nil {
+			model.getSection(event.Seat).isUncertain = true
+		}
+		if operation == reservation.OperationHoldBestAvailable {
+			model.addUnknownSearch(&event, request.Quantity)
+			continue
+		}
+		if model.expiries != nil { // Any of the holds may have expired, so one event says nothing of the others.
+			write = &unknownWrite{operation: operation, earliestSent: earliestSent}
+		}
 		write.events = append(write.events, event)
 		seat := model.uncertainSeats[event.Seat]
 		if seat == nil {
 			seat = &uncertainSeat{latestRelease: model.latestCompletion}
 			model.uncertainSeats[event.Seat] = seat
-			model.isUncertain[event.Seat/64] |= 1 << (event.Seat % 64)
+			model.isUncertain.setMembership(event.Seat, true)
 		}
 		seat.writes = append(seat.writes, write)
 	}
@@ -155,7 +184,7 @@ func (model *seatModel) addUnknownWrite(operation reservation.Operation, earlies
 
 func (model *seatModel) applyEvent(acknowledged *acknowledgedRequest, event *history.Event) {
 	request := acknowledged.request
-	observed, isExpectedStatus := interpretResult(request.Operation, event)
+	observed, isExpectedStatus := interpretResult(request.GetSeatOperation(), event)
 	value := &model.values[event.Seat]
 	if !isExpectedStatus {
 		check := CheckSeatState
@@ -167,20 +196,35 @@ func (model *seatModel) applyEvent(acknowledged *acknowledgedRequest, event *his
 	}
 	model.latestCompletion = acknowledged.latestCompletion
 	var seat *uncertainSeat
-	if model.isUncertain[event.Seat/64]&(1<<(event.Seat%64)) != 0 {
+	if model.isUncertain.contains(event.Seat) {
 		seat = model.uncertainSeats[event.Seat]
-		model.applyUnknownWrites(event.Seat, seat, observed)
 	}
-	if !value.isCompatible(observed) || (observed.hasOwner && !value.hasOwner) {
+	if !value.implies(observed) {
+		model.applyUnseenChanges(event.Seat, seat, observed)
+	}
+	if !value.implies(observed) {
 		model.reportMismatch(request, event.Seat, seat, observed)
-		*value = observed // Later results are compared with what the cluster claims, so one fault counts once.
+		// Later results are compared with what the cluster claims, so one fault counts once.
+		model.setValue(event.Seat, nil, observed)
 	}
 	if request.Operation != reservation.OperationLookup && event.Status == reservation.StatusOK {
-		model.setValue(event.Seat, seat, getWrittenValue(request.Operation, event.Owner))
+		model.setValue(event.Seat, seat, getWrittenValue(request.GetSeatOperation(), event.Owner))
+		if model.expiries != nil {
+			model.setExpiry(event.Seat, request.TimeoutSeconds)
+		}
 	}
 }
 
 func (model *seatModel) setValue(seatIndex uint32, seat *uncertainSeat, value seatValue) {
+	if model.sections != nil {
+		model.updateSection(seatIndex, model.values[seatIndex], value)
+	}
+	if model.expiries != nil {
+		model.expiries[seatIndex] = 0
+		if value.getState() == reservation.SeatHeld {
+			model.expiries[seatIndex] = unknownExpiry
+		}
+	}
 	model.values[seatIndex] = value
 	if seat != nil {
 		seat.isPartOfAppliedWrite = false
@@ -201,10 +245,10 @@ func (model *seatModel) reportMismatch(request *history.Request, seatIndex uint3
 		describeRequest(request), seatIndex, observed, model.values[seatIndex], explanation)
 }
 
-// applyUnknownWrites moves the seat toward observed. At most two writes apply: a confirmation or a
-// release by the current owner, and then a hold. Nothing follows that hold, because its client never
-// learns that it owns the seat.
-func (model *seatModel) applyUnknownWrites(seatIndex uint32, seat *uncertainSeat, observed seatValue) {
+// applyUnseenChanges moves the seat toward observed. At most two changes apply: a confirmation, a release
+// or an expiry of the current hold, and then a hold. No write follows that hold, because its client never
+// learns that it owns the seat. seat may be nil.
+func (model *seatModel) applyUnseenChanges(seatIndex uint32, seat *uncertainSeat, observed seatValue) {
 	value := &model.values[seatIndex]
 	if value.getState() == reservation.SeatHeld && value.hasOwner && !value.isCompatible(observed) {
 		operation := reservation.OperationRelease
@@ -215,6 +259,9 @@ func (model *seatModel) applyUnknownWrites(seatIndex uint32, seat *uncertainSeat
 			model.markApplied(write)
 		}
 	}
+	if model.expiries != nil && !value.isCompatible(observed) {
+		model.claimExpiry(seatIndex, seat)
+	}
 	isAvailable := *value == seatValue{} || (*value == newSeatValue(reservation.SeatHeld) && observed.hasOwner)
 	if isAvailable && observed.getState() == reservation.SeatHeld {
 		if write := model.findUnknownWrite(seatIndex, seat, reservation.OperationHold, observed); write != nil {
@@ -222,12 +269,17 @@ func (model *seatModel) applyUnknownWrites(seatIndex uint32, seat *uncertainSeat
 			if observed.hasOwner {
 				model.markApplied(write)
 			}
+		} else if isExplained := model.takeUnknownSearchSeat(seatIndex, observed); isExplained {
+			model.setValue(seatIndex, seat, observed)
 		}
 	}
 }
 
 // findUnknownWrite returns a write of the seat that was sent in time and whose owner matches that of held.
 func (model *seatModel) findUnknownWrite(seatIndex uint32, seat *uncertainSeat, operation reservation.Operation, held seatValue) *unknownWrite {
+	if seat == nil {
+		return nil
+	}
 	for _, write := range seat.writes {
 		if write.operation != operation || write.earliestSent > model.latestCompletion {
 			continue

@@ -66,6 +66,12 @@ type Result struct {
 	UnknownOutcomeCount int `json:"unknown_outcome_count"`
 	// RepeatedReplyCount is the number of second replies that were compared with the first.
 	RepeatedReplyCount int `json:"compared_reply_count"`
+	// SearchCount counts the best available holds that were compared with the model's search. UndecidedSearchCount
+	// counts those in a section with a write of unknown outcome, of which only the taken seats were checked.
+	SearchCount          int `json:"checked_search_count,omitzero"`
+	UndecidedSearchCount int `json:"undecided_search_count,omitzero"`
+	// LateEventCount counts the confirms and releases that found their hold expired.
+	LateEventCount int `json:"late_event_count,omitzero"`
 }
 
 // AddViolation counts one violation of check.

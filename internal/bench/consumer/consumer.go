@@ -71,9 +71,13 @@ func appendChanges(chunk *history.Chunk, layout *venue.Layout, changes []client.
 		if isAdministrative || event.Show-layout.FirstShow >= layout.ShowCount {
 			continue
 		}
-		if record == nil || record.Operation != event.Operation || record.EventCount == history.MaxEventCount {
+		operation := event.Operation
+		if operation == reservation.OperationHoldBestAvailable {
+			operation = reservation.OperationHold
+		}
+		if record == nil || record.Operation != operation || record.EventCount == history.MaxEventCount {
 			chunk.Requests = append(chunk.Requests,
-				history.Request{Completed: arrival, Operation: event.Operation, Outcome: history.OutcomeAcknowledged})
+				history.Request{Completed: arrival, Operation: operation, Outcome: history.OutcomeAcknowledged})
 			record = &chunk.Requests[len(chunk.Requests)-1]
 		}
 		record.EventCount++

@@ -185,8 +185,8 @@ func (c *client) OnComplete(completion clientcore.Completion) {
 	case completion.Outcome == clientcore.OutcomeApplied:
 		*c.getReplyDigest(completion.Sequence) = newReplyDigest(completion.Sequence, completion.Results)
 		records := s.recordRequest(r, history.OutcomeAcknowledged, eventview.ViewResults(completion.Results))
-		if r.events[0].Operation == reservation.OperationHold {
-			c.addHolds(getReservationSeed(&r.events[0]), records)
+		if isHold := r.events[0].TimeoutSeconds != 0; isHold {
+			c.addHolds(&r.events[0], records)
 		}
 	case errors.Is(completion.Err, clientcore.ErrInvalidReply):
 		s.recordRequest(r, history.OutcomeInvalidReply, nil)
@@ -197,10 +197,12 @@ func (c *client) OnComplete(completion clientcore.Completion) {
 	s.requests.release(r)
 }
 
-func (c *client) addHolds(reservationSeed uint64, records []history.Event) {
+func (c *client) addHolds(firstEvent *reservation.Event, records []history.Event) {
 	for _, record := range records {
 		if record.Flags&history.EventInvalid == 0 && (record.Status == reservation.StatusOK || c.stream.assignment.IsNullServer) {
-			c.holds.push(hold{reservationSeed, record.Seat})
+			for offset := range uint32(firstEvent.Quantity) {
+				c.holds.push(hold{getReservationSeed(firstEvent), record.Seat + offset})
+			}
 		}
 	}
 }

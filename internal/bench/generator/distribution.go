@@ -88,7 +88,7 @@ func (compiler *trafficCompiler) compileTraffic(traffic workload.Traffic) *traff
 	return &trafficModel{
 		Traffic:     traffic,
 		eventCounts: newAliasTable(eventCountWeights),
-		operations:  newAliasTable([]float64{mix.Hold, mix.Confirm, mix.Release, mix.Lookup}),
+		operations:  newAliasTable([]float64{mix.Hold, mix.Confirm, mix.Release, mix.Lookup, mix.HoldBestAvailable}),
 		sections:    compiler.sectionTables[traffic.Skew],
 	}
 }

@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 var operationsByIndex = [...]reservation.Operation{
 	reservation.OperationHold, reservation.OperationConfirm, reservation.OperationRelease, reservation.OperationLookup,
+	reservation.OperationHoldBestAvailable,
 }
 
 // arrival is a request that is scheduled and has no content yet. The content is drawn when the
@@ -93,6 +95,9 @@ func (c *client) drawRequest() *request {
 		}
 	}
 
+	if operation == reservation.OperationHoldBestAvailable {
+		return c.buildBestAvailableRequest(eventCount, invalidMask&1)
+	}
 	if operation == reservation.OperationConfirm || operation == reservation.OperationRelease {
 		if eventCount-bits.OnesCount64(invalidMask) <= int(c.holds.length) {
 			return c.buildHoldConsumingRequest(operation, eventCount, invalidMask)
@@ -127,7 +132,7 @@ func (c *client) buildSeatRangeRequest(operation reservation.Operation, eventCou
 	var timeoutSeconds uint32
 	if operation == reservation.OperationHold {
 		c.setReservationID(&reservationID, s.idRandom.Uint64())
-		timeoutSeconds = venue.HoldTimeoutSeconds
+		timeoutSeconds = s.getHoldTimeoutSeconds()
 	}
 	r := s.requests.acquire(eventCount)
 	r.invalidMask = invalidMask
@@ -139,6 +144,27 @@ func (c *client) buildSeatRangeRequest(operation reservation.Operation, eventCou
 		c.initializeEvent(event, operation, show, section, seat)
 		event.ReservationID, event.TimeoutSeconds = reservationID, timeoutSeconds
 	}
+	return r
+}
+
+func (s *stream) getHoldTimeoutSeconds() uint32 {
+	return uint32(cmp.Or(s.run.traffic.HoldTimeoutS, venue.HoldTimeoutSeconds))
+}
+
+// buildBestAvailableRequest builds one event. An invalid one names a nonexistent section.
+func (c *client) buildBestAvailableRequest(quantity int, invalidMask uint64) *request {
+	s := c.stream
+	layout := &s.assignment.Layout
+	show, section := layout.LocateSection(s.run.traffic.sections.drawIndex(&s.random))
+	if invalidMask != 0 {
+		section += layout.SectionsPerShow
+	}
+	r := s.requests.acquire(1)
+	r.invalidMask = invalidMask
+	event := &r.events[0]
+	c.initializeEvent(event, reservation.OperationHoldBestAvailable, show, section, 0)
+	c.setReservationID(&event.ReservationID, s.idRandom.Uint64())
+	event.Quantity, event.TimeoutSeconds = uint16(min(quantity, int(layout.SeatsPerSection))), s.getHoldTimeoutSeconds()
 	return r
 }
 

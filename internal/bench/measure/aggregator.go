@@ -132,7 +132,7 @@ func (aggregator *Aggregator) AddChunk(chunk *history.Chunk) {
 
 func (aggregator *Aggregator) addRequest(request *history.Request, events []history.Event) {
 	var validHoldCount, successfulHoldCount int64
-	if request.Operation == reservation.OperationHold {
+	if request.GetSeatOperation() == reservation.OperationHold {
 		for index := range events {
 			if events[index].Flags&history.EventInvalid == 0 {
 				validHoldCount++

@@ -56,7 +56,10 @@ func (layout *Layout) RecordRequest(chunk *history.Chunk, request history.Reques
 	if results != nil {
 		request.Position = results[0].Sequence
 	}
-	chunk.Requests = append(chunk.Requests, request)
+	isSearch := request.Operation == reservation.OperationHoldBestAvailable
+	if isSearch {
+		request.Quantity = uint8(events[0].Quantity)
+	}
 	firstIndex := len(chunk.Events)
 	for index := range events {
 		event := &events[index]
@@ -70,8 +73,18 @@ func (layout *Layout) RecordRequest(chunk *history.Chunk, request history.Reques
 			if request.Operation == reservation.OperationLookup {
 				record.Owner = history.GetOwner(&result.ReservationID)
 			}
-			if result.Status == reservation.StatusOK && result.Seat != event.Seat {
+			switch {
+			case result.Status != reservation.StatusOK:
+			case isSearch && result.Quantity == event.Quantity &&
+				result.Seat <= layout.SeatsPerSection-uint32(event.Quantity):
+				record.Seat += result.Seat
+			case isSearch || result.Seat != event.Seat:
 				record.Flags |= history.EventWrongSeat
+			}
+			mayExpire := event.TimeoutSeconds != 0 && event.TimeoutSeconds <= workload.MaxHoldTimeoutS
+			if result.Status == reservation.StatusOK && mayExpire {
+				request.TimeoutSeconds = uint16(event.TimeoutSeconds)
+				request.StartSecond = uint16(result.ExpiresAt - event.TimeoutSeconds)
 			}
 			if result.Sequence != request.Position {
 				record.Flags |= history.EventWrongPosition
@@ -79,5 +92,6 @@ func (layout *Layout) RecordRequest(chunk *history.Chunk, request history.Reques
 		}
 		chunk.Events = append(chunk.Events, record)
 	}
+	chunk.Requests = append(chunk.Requests, request)
 	return chunk.Events[firstIndex:]
 }

@@ -94,7 +94,12 @@ type Traffic struct {
 	DuplicateRequestFraction       float64            `json:"duplicate_request_fraction"`
 	ReconnectFractionPerS          float64            `json:"reconnect_fraction_per_s"`
 	SessionReplacementFractionPerS float64            `json:"session_replacement_fraction_per_s"`
+	// HoldTimeoutS is 0 if holds outlast the run.
+	HoldTimeoutS int `json:"hold_timeout_s"`
 }
+
+// MaxHoldTimeoutS is the largest value of Traffic.HoldTimeoutS.
+const MaxHoldTimeoutS = 12 * 60 * 60
 
 // OperationMix is the probability of each operation per request.
 type OperationMix struct {
@@ -102,6 +107,8 @@ type OperationMix struct {
 	Confirm float64 `json:"confirm"`
 	Release float64 `json:"release"`
 	Lookup  float64 `json:"lookup"`
+	// HoldBestAvailable is one event, for as many seats as the drawn event count.
+	HoldBestAvailable float64 `json:"hold_best_available"`
 }
 
 // Skew describes how requests are distributed over sections.

@@ -28,6 +28,9 @@ type Shape struct {
 	// IsExclusive is set if the cluster received no request other than those of the history, from
 	// the first recorded request on.
 	IsExclusive bool `json:"is_exclusive"`
+	// SeatsPerSection is set if the history may have best available holds, and HasExpiry if holds may expire.
+	SeatsPerSection int  `json:"seats_per_section,omitzero"`
+	HasExpiry       bool `json:"has_expiry,omitzero"`
 }
 
 // Validate returns an error if a count is outside its limits.
@@ -36,6 +39,10 @@ func (shape Shape) Validate() error {
 		shape.StreamCount < 1 || shape.StreamCount > 1<<24 {
 		return fmt.Errorf("history has %d seats, %d clients and %d streams; expected 1 to 2^30, 2^24 and 2^24",
 			shape.SeatCount, shape.ClientCount, shape.StreamCount)
+	}
+	if shape.SeatsPerSection < 0 || shape.SeatCount%max(shape.SeatsPerSection, 1) != 0 {
+		return fmt.Errorf("history has %d seats per section, expected a divisor of its %d seats",
+			shape.SeatsPerSection, shape.SeatCount)
 	}
 	return nil
 }
@@ -105,7 +112,11 @@ func (chunk *Chunk) validate(shape Shape) error {
 	for index := range chunk.Requests {
 		request := &chunk.Requests[index]
 		isKnownOperation := request.Operation == reservation.OperationHold || request.Operation == reservation.OperationConfirm ||
-			request.Operation == reservation.OperationRelease || request.Operation == reservation.OperationLookup
+			request.Operation == reservation.OperationRelease || request.Operation == reservation.OperationLookup ||
+			request.Operation == reservation.OperationExpire && shape.HasExpiry
+		if request.Quantity != 0 {
+			isKnownOperation = request.Operation == reservation.OperationHoldBestAvailable && shape.SeatsPerSection != 0
+		}
 		isKnownClient := int(request.Client) < shape.ClientCount || request.Client >= ClientFinalRead
 		if !isKnownOperation || !isKnownClient || request.EventCount < 1 || request.EventCount > MaxEventCount ||
 			request.Outcome < OutcomeAcknowledged || request.Outcome > OutcomeInvalidReply {
@@ -119,6 +130,15 @@ func (chunk *Chunk) validate(shape Shape) error {
 	for index := range chunk.Events {
 		if seat := chunk.Events[index].Seat; int(seat) >= shape.SeatCount {
 			return fmt.Errorf("event %d names seat %d of %d", index, seat, shape.SeatCount)
+		}
+	}
+	if shape.SeatsPerSection != 0 {
+		for request, events := range chunk.IterateRequests() {
+			for _, event := range events {
+				if int(event.Seat+request.GetSeatsPerEvent()) > shape.SeatCount {
+					return fmt.Errorf("%d seats from seat %d exceed %d", request.Quantity, event.Seat, shape.SeatCount)
+				}
+			}
 		}
 	}
 	for index := range chunk.Incidents {

@@ -57,7 +57,22 @@ type Request struct {
 	Operation       reservation.Operation
 	Outcome         Outcome
 	EventCount      uint8
-	_               [5]uint8
+	// Quantity is the number of seats of a best available hold, and otherwise 0.
+	Quantity uint8
+	// TimeoutSeconds is set if the request has held a seat with a timeout that can end during the run.
+	// StartSecond is then the result's expiry time minus that timeout, modulo 2^16.
+	TimeoutSeconds, StartSecond uint16
+}
+
+// GetSeatsPerEvent returns the number of consecutive seats, from Event.Seat, of each successful event.
+func (request *Request) GetSeatsPerEvent() uint32 { return max(uint32(request.Quantity), 1) }
+
+// GetSeatOperation returns the operation that a successful event applies to each of its seats.
+func (request *Request) GetSeatOperation() reservation.Operation {
+	if request.Operation == reservation.OperationHoldBestAvailable {
+		return reservation.OperationHold
+	}
+	return request.Operation
 }
 
 // EventFlags describe an Event.
@@ -76,6 +91,7 @@ const (
 // Event records one event and, if its request was acknowledged, its result.
 type Event struct {
 	// Seat is the index of the seat among all seats of the workload. It is 0 for an invalid event.
+	// A best available hold has the first seat of its result or, if it has none, of its section.
 	Seat uint32
 	// Owner is GetOwner of the event's reservation for a write, and of the result's for a lookup.
 	Owner  uint32
