@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/metrics"
 	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -77,4 +78,27 @@ func TestOnlyClientsThatAskGetTheGatewayList(t *testing.T) {
 	if topology, err := wire.ParseClientTopology(lists[1]); err != nil || !slices.Equal(topology.Gateways, expected) {
 		t.Errorf("the list is %v with error %v, expected %v", topology.Gateways, err, expected)
 	}
+}
+
+func TestTopologyNamesTheSenderAndItsConnectionCount(t *testing.T) {
+	h := newHarness(t, Options{})
+	gateways := []wire.ClientGateway{{Address: "a:1", Zone: "east"}, {Address: "b:1", Zone: "west"}}
+	h.gateway.SetTopology(gateways[1], gateways)
+	h.connectClient(wire.ClientHello{}, false)
+	client := h.connectClient(wire.ClientHello{AcceptsGateways: true, AcceptsTopology: true}, false)
+	topology, err := wire.ParseClientTopology(client.frames[0])
+	require.NoError(t, err)
+	if topology.ConnectionCount != 2 || topology.Sender != gateways[1] || !slices.Equal(topology.Gateways, gateways) {
+		t.Errorf("the topology is %+v, expected 2 connections at the second of %v", topology, gateways)
+	}
+}
+
+func TestStandbyPongReportsTheWaitInTheSockets(t *testing.T) {
+	h := newHarness(t, Options{})
+	standby := h.connectClient(wire.ClientHello{IsStandby: true}, false)
+	delays := metrics.LoopDelays{Input: 60 * time.Millisecond}
+	h.gateway.SetDelaySource(func() metrics.LoopDelays { return delays })
+	h.poll()
+	delays.Input = 0
+	requireEqual(t, "latency just after a pause", h.queryRecentLatency(standby), 60*time.Millisecond)
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/transport"
@@ -31,4 +32,31 @@ func (l *gatewayLoop) updateGatewayAddresses() {
 		}
 		l.core.SetTopology(current.DescribeGateway(cmp.Or(l.node.options.ClientAddress, l.node.GetAddress())), gateways)
 	}
+}
+
+// ShedClients stops accepting connections, and returns when it has gradually sent the clients to other gateways,
+// except those that always had unanswered requests. Drain follows it.
+func (n *GatewayNode) ShedClients() {
+	n.loops[0].loop.Post(n.listener.Close)
+	completions := make([]chan struct{}, len(n.loops))
+	for index, l := range n.loops {
+		completed := make(chan struct{})
+		completions[index] = completed
+		l.loop.Post(func() { l.continueShedding(l.core.BeginShedding(l.loop.GetTime()), completed) })
+	}
+	for index, l := range n.loops {
+		select {
+		case <-completions[index]:
+		case <-l.drained: // The loop has stopped.
+		}
+	}
+}
+
+func (l *gatewayLoop) continueShedding(shedder gateway.Shedder, completed chan<- struct{}) {
+	const stepInterval = 2 * time.Millisecond
+	if shedder.CloseDueClients(l.loop.GetTime()) {
+		close(completed)
+		return
+	}
+	l.loop.ScheduleAfter(stepInterval, func() { l.continueShedding(shedder, completed) })
 }

@@ -174,6 +174,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	p.announceStop()
 	p.handOverPrimary()
 	closeHTTPAPI()
+	p.gateway.ShedClients()
 	drainCtx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	if err := p.gateway.Drain(drainCtx); err != nil {
