@@ -123,6 +123,7 @@ var statusNames = nameTable{
 	StatusReservationNotFound:    "reservation_not_found",
 	StatusNotOwner:               "not_owner",
 	StatusHoldExpired:            "hold_expired",
+	StatusHoldSuspended:          "hold_suspended",
 	StatusAlreadyConfirmed:       "already_confirmed",
 	StatusNotConfirmed:           "not_confirmed",
 	StatusExtensionLimitExceeded: "extension_limit_exceeded",

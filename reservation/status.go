@@ -72,6 +72,10 @@ const (
 	StatusOperationIDConflict
 )
 
+// StatusHoldSuspended means that a long outage of the cluster may have ended the hold. It can only be released,
+// unless the operator's correction of the time resumes it.
+const StatusHoldSuspended Status = 120
+
 // IsSuccess reports whether the event's effect is in place: StatusOK or StatusRepeated.
 func (status Status) IsSuccess() bool { return status == StatusOK || status == StatusRepeated }
 
@@ -119,6 +123,7 @@ var statusDescriptions = [256]string{
 	StatusReservationNotFound:    "the reservation does not have the seat",
 	StatusNotOwner:               "a seat belongs to another reservation",
 	StatusHoldExpired:            "the hold has expired",
+	StatusHoldSuspended:          "a long outage may have ended the hold, so it can only be released",
 	StatusAlreadyConfirmed:       "a seat is sold, and the operation needs a hold or has other user data",
 	StatusNotConfirmed:           "a seat is only held, and the operation needs a sale",
 	StatusExtensionLimitExceeded: "the hold would last longer than the show's hold limit",

@@ -20,7 +20,10 @@ func newCorrectTimeCommand() *cobra.Command {
 majority of the replicas are right, this command moves the cluster's time to
 them, forward or back. That changes the expiry times that later results show and
 the times of later changes. Every hold, session and idempotency key keeps its
-remaining duration.`,
+remaining duration.
+
+The command also settles the length of a long outage of all replicas: it ends
+the suspended holds that have expired by these clocks, and resumes the others.`,
 		Example: "  packlog correct-time",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) error {
 		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
@@ -29,12 +32,15 @@ remaining duration.`,
 		switch {
 		case err != nil:
 			return err
-		case correction == 0:
+		case correction == admin.TimeCorrection{}:
 			fmt.Fprintln(output, "The cluster's time agrees with the wall clocks of the replicas. Nothing has changed.")
-		case correction > 0:
-			fmt.Fprintf(output, "The cluster's time moved forward by %s.\n", correction)
-		default:
-			fmt.Fprintf(output, "The cluster's time moved back by %s.\n", -correction)
+		case correction.Step > 0:
+			fmt.Fprintf(output, "The cluster's time moved forward by %s.\n", correction.Step)
+		case correction.Step < 0:
+			fmt.Fprintf(output, "The cluster's time moved back by %s.\n", -correction.Step)
+		}
+		if correction.HasSettledGap {
+			fmt.Fprintln(output, "The holds from before the outage now expire by the wall clocks. None is suspended.")
 		}
 		return nil
 	})

@@ -23,6 +23,10 @@ type StateMachine interface {
 	// BeginPrepare is called once per prepare, also for an empty one, before its batches.
 	// rulesVersion applies until the next call.
 	BeginPrepare(op uint64, timestamp int64, rulesVersion wire.RulesVersion)
+	// ApplyCalendarStep follows BeginPrepare if the prepare has a step.
+	ApplyCalendarStep(step wire.CalendarStep)
+	// HasUnsettledGap reports whether a wire.StepUncountedGap still affects the state.
+	HasUnsettledGap() bool
 	// Compile appends what Prefetch and Execute need of one batch's events to commands, in any form.
 	// It belongs to the Decode stage, so it must not use the state.
 	Compile(commands, events []byte) []byte
@@ -63,6 +67,8 @@ type Statistics struct {
 	SessionCount    int   `json:"session_count"`
 	ReplyCacheBytes int64 `json:"reply_cache_bytes"`
 	KeyTableBytes   int64 `json:"key_table_bytes"`
+
+	HasUnsettledGap bool `json:"has_unsettled_gap"`
 
 	Tables TableUsages `json:"-"`
 	// LargeSectionMask is wire.GatewayStatus.LargeSectionMask.
@@ -119,6 +125,9 @@ func (e *Executor) Apply(task *Task) {
 	e.keys.BeginPrepare(task.timestamp, task.rulesVersion)
 	e.calendarOffset = task.calendarOffset
 	e.stateMachine.BeginPrepare(task.op, task.timestamp, task.rulesVersion)
+	if task.calendarStep.Cause != 0 {
+		e.stateMachine.ApplyCalendarStep(task.calendarStep)
+	}
 
 	commandsStart, resultsOffset, openings := uint32(0), 0, task.openings
 	for index := range task.batches {
@@ -206,6 +215,7 @@ func (e *Executor) GetStatistics() Statistics {
 	statistics.SessionCount = e.appliedSessions.sessionCount
 	statistics.ReplyCacheBytes = e.appliedSessions.replyCacheBytes
 	statistics.KeyTableBytes = e.keys.GetUsedBytes()
+	statistics.HasUnsettledGap = e.stateMachine.HasUnsettledGap()
 	e.collectTableUsages(statistics)
 	return *statistics
 }

@@ -46,6 +46,10 @@ func (*counterMachine) AppendTableUsages(usages []statestore.TableUsage) []state
 
 func (*counterMachine) ConvertResultTimes([]byte, wire.CalendarOffset) {}
 
+func (*counterMachine) ApplyCalendarStep(wire.CalendarStep) {}
+
+func (*counterMachine) HasUnsettledGap() bool { return false }
+
 func (m *counterMachine) GetNextDeadline() int64 { return m.deadline }
 func (m *counterMachine) Reload()                {}
 

@@ -22,6 +22,7 @@ type Task struct {
 	op                  uint64
 	timestamp           int64
 	calendarOffset      wire.CalendarOffset
+	calendarStep        wire.CalendarStep
 	rulesVersion        wire.RulesVersion
 	hasReplies          bool
 	packs               []decodedPack
@@ -73,6 +74,7 @@ func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 		op: prepare.Op, timestamp: prepare.Timestamp, rulesVersion: prepare.RulesVersion, hasReplies: hasReplies,
 		packs: task.packs[:0], batches: task.batches[:0], commands: task.commands[:0],
 		openings: task.openings[:0], results: task.results[:0], calendarOffset: prepare.CalendarOffset,
+		calendarStep: prepare.CalendarStep,
 	}
 	resultsSize := multibatch.MaxEventCount * multibatch.ResultSize
 	for header, pack := range prepare.Packs() {

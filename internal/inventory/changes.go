@@ -40,16 +40,19 @@ func (m *Machine) recordChange(operation reservation.Operation, ticketIndex uint
 
 func (m *Machine) appendChange(operation reservation.Operation, ticketIndex uint32, state reservation.SeatState) {
 	m.changes = append(m.changes, Change{})
-	m.describeChange(&m.changes[len(m.changes)-1], operation, m.tickets.get(ticketIndex), state)
+	m.describeChange(&m.changes[len(m.changes)-1], operation, ticketIndex, state)
 }
 
 // describeChange fills a zero change.
-func (m *Machine) describeChange(change *Change, operation reservation.Operation, t *ticket, state reservation.SeatState) {
+func (m *Machine) describeChange(
+	change *Change, operation reservation.Operation, ticketIndex uint32, state reservation.SeatState,
+) {
+	t := m.tickets.get(ticketIndex)
 	key := m.sections.get(t.Section).Key
 	owner := m.reservations.entries.get(t.Reservation)
 	change.State = state
 	if state == reservation.SeatHeld || state == reservation.SeatExpired {
-		change.ExpiresAt = t.Expiry
+		change.ExpiresAt = m.getHoldExpiry(ticketIndex)
 	}
 	event := &change.Event
 	event.Operation, event.Quantity = operation, 1
@@ -73,7 +76,7 @@ func (m *Machine) ForEachTicket(visit func(*Change)) {
 			continue
 		}
 		change = Change{}
-		m.describeChange(&change, operation, t, t.State)
+		m.describeChange(&change, operation, index+1, t.State)
 		visit(&change)
 	}
 }

@@ -176,7 +176,7 @@ func (h *harness) verifyNoLeak() {
 
 func TestMachineMatchesModel(t *testing.T) {
 	statusCounts := map[reservation.Status]int{}
-	for seed := range uint64(400) {
+	for seed := range uint64(500) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			options := model.NewRandomGeneratorOptions(random)
@@ -193,6 +193,9 @@ func TestMachineMatchesModel(t *testing.T) {
 				if random.IntN(8) == 0 {
 					h.advanceTime(0) // Uses up the sweep's share for the previous holds.
 					h.advanceTime(time.Duration(random.IntN(8)) * time.Second / 4)
+				}
+				if seed >= 400 && random.IntN(15) == 0 {
+					h.stepCalendar(wire.StepUncountedGap+wire.StepCause(random.IntN(2)), random.Int64N(6)-2)
 				}
 				if random.IntN(150) == 0 {
 					h.restartMachine()

@@ -71,7 +71,7 @@ func (m *Machine) lookUpReservation(event *reservation.Event, result *reservatio
 	t := m.tickets.get(index)
 	key := m.getSectionKey(t)
 	*result = reservation.ReservedSeat{
-		Show: uint32(key >> 32), Section: uint32(key), Seat: t.Seat, State: t.State, ExpiresAt: t.getHoldExpiry(),
+		Show: uint32(key >> 32), Section: uint32(key), Seat: t.Seat, State: t.State, ExpiresAt: m.getHoldExpiry(index),
 	}.EncodeResult(int(entry.TicketCount))
 	if t.Section == 0 {
 		result.ExpiresAt = 0 // A detached ticket has no expiry time.

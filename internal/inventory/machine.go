@@ -27,6 +27,7 @@ type Machine struct {
 	state
 	capacityState
 	idSetState
+	timeGaps              table[timeGapList]
 	limits                Limits // As configured. tableLimits has the current ones.
 	tableLimits, ceilings tableLimits
 	fullTable             reservation.Table    // See rejectAsFull.
@@ -68,6 +69,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	m.capacityState = newCapacityState(store, &m.undo, &m.state, &m.ceilings)
 	m.idSetState = newIDSetState(&tableFactory{store: store, undo: &m.undo, lastID: firstIDSetArrayID - 1},
 		int(m.ceilings[reservation.TableShows]), int(m.ceilings[reservation.TableSections]))
+	m.timeGaps = newTimeGapTable(store, &m.undo)
 	m.loadLimits()
 	return m
 }
@@ -100,6 +102,7 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.Rule
 	m.repayWorkDebt(timestamp)
 	m.reclaimDeleted()
 	m.sweepExpired()
+	m.advanceTimeGaps()
 	// Seats are first written when their sale opens, which is the worst time for page faults.
 	slotEnd := m.header.get(0).SlotEnd
 	isLarge := slotEnd >= largeInventorySlotCount
@@ -119,7 +122,7 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.Rule
 // GetNextDeadline returns the time, in Unix nanoseconds, from which BeginPrepare may have
 // records to free, or 0 if there is none. It is in the past while the sweep lags.
 func (m *Machine) GetNextDeadline() int64 {
-	if m.isReclamationDue() {
+	if m.isReclamationDue() || m.timeGaps.get(0).NextTicket != 0 {
 		return 1
 	}
 	return int64(m.deadlines.getEarliest()) * int64(time.Second)

@@ -20,6 +20,9 @@ func (m *Machine) executeSale(event *reservation.Event, result *reservation.Resu
 	if s == nil {
 		return status
 	}
+	if m.HasUnsettledGap() && m.needsSuspendedHold(event) {
+		return reservation.StatusHoldSuspended
+	}
 	if event.Operation == reservation.OperationHoldBestAvailable {
 		return m.holdBestAvailable(event, result, s)
 	}
@@ -53,7 +56,8 @@ func (m *Machine) executeSale(event *reservation.Event, result *reservation.Resu
 // describeTicket fills the result of a sales operation from its first ticket.
 func (m *Machine) describeTicket(result *reservation.Result, ticketIndex uint32, quantity uint16) {
 	t := m.tickets.get(ticketIndex)
-	result.State, result.Quantity, result.Seat, result.ExpiresAt = t.State, quantity, t.Seat, t.getHoldExpiry()
+	result.State, result.Quantity, result.Seat = t.State, quantity, t.Seat
+	result.ExpiresAt = m.getHoldExpiry(ticketIndex)
 }
 
 // selectTickets finds the held or sold tickets of reservation id for the event's seats. It returns
@@ -236,15 +240,16 @@ func (m *Machine) extendHolds(event *reservation.Event, result *reservation.Resu
 	if !m.areAllInState(selected, reservation.SeatHeld) {
 		return reservation.StatusAlreadyConfirmed
 	}
-	expiry := m.computeExpiry(event, holdLimit)
+	shownExpiry := m.computeExpiry(event, holdLimit)
 	for _, index := range selected {
+		expiry := shownExpiry + m.getUncountedSeconds(index)
 		if t := m.tickets.get(index); expiry > t.Expiry && expiry-t.HeldAt > holdLimit {
 			return reservation.StatusExtensionLimitExceeded
 		}
 	}
 	status = reservation.StatusRepeated
 	for _, index := range selected {
-		if expiry > m.tickets.get(index).Expiry {
+		if expiry := shownExpiry + m.getUncountedSeconds(index); expiry > m.tickets.get(index).Expiry {
 			status = reservation.StatusOK
 			m.setTicketExpiry(s, m.tickets.mutate(index), expiry)
 			m.recordChange(event.Operation, index, reservation.SeatHeld)

@@ -41,14 +41,6 @@ func (t *ticket) isInRange(sectionIndex, firstSeat, quantity uint32) bool {
 	return t.Section == sectionIndex && t.Seat-firstSeat < quantity
 }
 
-// getHoldExpiry returns the expiry time, or 0 for a sold ticket.
-func (t *ticket) getHoldExpiry() uint32 {
-	if t.State == reservation.SeatSold {
-		return 0
-	}
-	return t.Expiry
-}
-
 // ticketOwner holds the mutable records that account for the tickets of one reservation in one
 // section, so that a change of several tickets looks them up once. It lasts for one event or run.
 type ticketOwner struct {

@@ -71,7 +71,8 @@ func (m *Model) lookUpReservation(event reservation.Event) reservation.Result {
 		return newResult(reservation.StatusReservationNotFound)
 	}
 	t := tickets[event.Value]
-	seat := reservation.ReservedSeat{Show: t.show, Section: t.section, Seat: t.seat, State: t.state, ExpiresAt: t.expiresAt}
+	seat := reservation.ReservedSeat{Show: t.show, Section: t.section, Seat: t.seat, State: t.state}
+	seat.ExpiresAt = t.getShownExpiry()
 	return seat.EncodeResult(len(tickets))
 }
 

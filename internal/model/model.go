@@ -39,6 +39,9 @@ type ticket struct {
 	heldAt        uint32
 	expiresAt     uint32 // 0 if the ticket is sold.
 	line          int    // The order line of a best available hold, or noLine.
+	// gapSeconds sums the steps of calendar time since the first unsettled gap that the hold precedes.
+	precedesGap bool
+	gapSeconds  int64
 	// The hold that created the ticket. holdQuantity is 0 after a transfer.
 	holdSeat, holdQuantity uint32
 	holdUserData           [32]byte
@@ -80,6 +83,7 @@ type Model struct {
 	state
 	retentionSeconds uint32
 	nowCeiling       uint32
+	minHeldAt        uint32 // The earliest start of a hold after the last gap, or 0.
 	now              uint32
 	eventCount       uint32
 	chain            []reservation.Event
@@ -106,6 +110,7 @@ func (m *Model) SetTime(timestamp int64) {
 	if timestamp%int64(time.Second) != 0 {
 		m.nowCeiling++
 	}
+	m.nowCeiling = max(m.nowCeiling, m.minHeldAt)
 	for index := range m.tickets {
 		if t := &m.tickets[index]; t.state == reservation.SeatHeld && t.expiresAt <= now {
 			t.state = reservation.SeatExpired

@@ -37,6 +37,8 @@ func (m *Model) validateSale(event reservation.Event) reservation.Status {
 		return reservation.StatusInvalidReservationID
 	case status != reservation.StatusOK:
 		return status
+	case m.needsSuspendedHold(event):
+		return reservation.StatusHoldSuspended
 	case isBestAvailable && s.isPool:
 		return reservation.StatusWrongSectionKind
 	case isBestAvailable && event.Seat > reservation.MaxLineIndex:
@@ -53,7 +55,9 @@ func (m *Model) validateSale(event reservation.Event) reservation.Status {
 }
 
 func describeTickets(status reservation.Status, first *ticket, quantity uint16) reservation.Result {
-	return reservation.Result{Status: status, State: first.state, Quantity: quantity, Seat: first.seat, ExpiresAt: first.expiresAt}
+	return reservation.Result{
+		Status: status, State: first.state, Quantity: quantity, Seat: first.seat, ExpiresAt: first.getShownExpiry(),
+	}
 }
 
 // findOwned returns the held or sold tickets that reservation id has among the event's seats, by seat.
@@ -173,14 +177,14 @@ func (m *Model) freeTickets(event reservation.Event, owned []*ticket) reservatio
 
 func (m *Model) extendHolds(event reservation.Event, owned []*ticket) reservation.Result {
 	expiry := m.computeExpiry(event)
-	extended := slices.DeleteFunc(slices.Clone(owned), func(t *ticket) bool { return t.expiresAt >= expiry })
+	extended := slices.DeleteFunc(slices.Clone(owned), func(t *ticket) bool { return t.getShownExpiry() >= expiry })
 	for _, t := range extended {
-		if expiry > t.heldAt+m.shows[event.Show].HoldLimitSeconds {
+		if expiry+t.getUncountedSeconds() > t.heldAt+m.shows[event.Show].HoldLimitSeconds {
 			return newResult(reservation.StatusExtensionLimitExceeded)
 		}
 	}
 	for _, t := range extended {
-		t.expiresAt = expiry
+		t.expiresAt = expiry + t.getUncountedSeconds()
 	}
 	return describeTickets(getChangeStatus(len(extended) > 0), owned[0], event.Quantity)
 }

@@ -39,6 +39,9 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	isSealed := recovered.Metadata.Seal != wire.Seal{}
 	disk.HasSeal = isSealed && reachesPosition(recovered, recovered.Metadata.Seal.Durable)
 	disk.HasWatermark = hasWatermark && !isSealed && reachesWatermark(recovered, watermark, r.Index)
+	if hasWatermark {
+		disk.WatermarkView = watermark.View
+	}
 	if !disk.HasWatermark {
 		r.Watermark.Delete()
 	}

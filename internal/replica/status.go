@@ -64,6 +64,8 @@ type Status struct {
 	// WallClockErrorSeconds how far that of this replica is. Each is 0 while it is unknown.
 	ClockSkewSeconds      float64 `json:"clock_skew_seconds"`
 	WallClockErrorSeconds float64 `json:"wall_clock_error_seconds"`
+	// HasUnsettledGap says that holds from before a long outage are suspended instead of expiring.
+	HasUnsettledGap bool `json:"has_unsettled_gap"`
 
 	CheckpointOp uint64 `json:"checkpoint_op"`
 	// StateHash is the hexadecimal hash of the replicated state at CheckpointOp.
@@ -170,6 +172,7 @@ func (r *Replica) GetStatus() Status {
 	status.SealedStartCount = protocol.SealedStartCount
 
 	executed := &r.execution.statistics
+	status.HasUnsettledGap = executed.HasUnsettledGap
 	status.Tables = executed.Tables.CopyEntries()
 	status.SessionCount, status.DuplicateCount = uint64(executed.SessionCount), executed.StatusCounts[multibatch.StatusDuplicate]
 	status.PrepareCount, status.RequestCount, status.EventCount = executed.PrepareCount, executed.BatchCount, executed.EventCount

@@ -78,6 +78,9 @@ func (a *Auditor) BeginPrepare(op uint64, timestamp int64, rulesVersion wire.Rul
 	a.machine.BeginPrepare(op, timestamp, rulesVersion)
 }
 
+// ApplyCalendarStep has the argument of inventory.Machine.ApplyCalendarStep.
+func (a *Auditor) ApplyCalendarStep(step wire.CalendarStep) { a.machine.ApplyCalendarStep(step) }
+
 // Execute applies a request one chain at a time, and inspects the state after each.
 func (a *Auditor) Execute(events []reservation.Event, isPrivileged bool) ([]reservation.Result, []Violation) {
 	var results []reservation.Result

@@ -37,13 +37,14 @@ func (n *replicaNode) startMonotonicClock() {
 
 func (s *simulation) setWrongClock(*replicaNode) {
 	node := s.replicas[drawOneOf(s.random, s.plan.wrongClockIndexes...)]
-	// Together with a step of all clocks, a small error can put a majority less than vsr.MaxTrustedSkew ahead
+	// Together with a step of all clocks, a small error can put a majority less than vsr.MaxTrustedGap ahead
 	// during a reboot of all machines. No rule can tell that from a longer outage.
 	smallError := time.Second
 	if slices.ContainsFunc(s.plan.faults, func(planned fault) bool { return planned.name == stepAllClocksName }) {
 		smallError = 17 * time.Minute
 	}
 	node.wallOffset = drawOneOf(s.random, -wrongClockOffset, -smallError, smallError, wrongClockOffset)
+	s.oracle.time.hadWrongClock = true
 	if s.drawChance(0.3) {
 		s.restartReplica(node, drawOneOf(s.random, stopKill, stopPowerLoss))
 	}
@@ -67,7 +68,8 @@ func (s *simulation) stepAllClocks(node *replicaNode) {
 
 func (s *simulation) setCommonClockOffset(offset time.Duration) {
 	s.tracef("all wall clocks are off by %v", offset)
-	s.commonClockOffset, s.oracle.time.hadCommonClockError = offset, true
+	s.commonClockOffset = offset
+	s.oracle.time.hadWrongClock, s.oracle.time.hadCommonClockError = true, true
 }
 
 // correctTime is an operator who does not check the wall clocks first.

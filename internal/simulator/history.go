@@ -81,6 +81,7 @@ func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.Res
 	h.calendarOffset = prepare.CalendarOffset
 	h.rulesVersion = prepare.RulesVersion
 	h.auditor.BeginPrepare(prepare.Op, prepare.Timestamp, prepare.RulesVersion)
+	h.applyCalendarStep(prepare.CalendarStep)
 	packIndex := 0
 	for _, pack := range prepare.Packs() {
 		header, batches, err := h.packDecoder.Decode(pack)

@@ -9,7 +9,7 @@ import (
 const (
 	// maxTimeoutShortening is by how much a timeout may end early, in true time.
 	maxTimeoutShortening = 500 * time.Millisecond
-	// maxTimeoutProlongation is by how much it may end late if the primary stays the same.
+	// maxTimeoutProlongation is by how much it may end late if the primary stays the same or no clock is wrong.
 	maxTimeoutProlongation = time.Second
 )
 
@@ -20,17 +20,13 @@ type timeOracle struct {
 	leads map[wire.Checksum]time.Duration
 	// calendarOffsets holds the offset of each prepare.
 	calendarOffsets map[wire.Checksum]wire.CalendarOffset
-	// minLead is the lowest lead of a committed op, and maxViewLead the highest of one in view.
-	minLead, maxViewLead time.Duration
-	view                 uint64
-	// hadCommonClockError says that a majority of the wall clocks has been wrong.
-	hadCommonClockError bool
+	// minLead is the lowest lead of a committed op, and maxLead the highest: with hadWrongClock, of those in view.
+	minLead, maxLead time.Duration
+	view             uint64
+	// hadWrongClock says that any wall clock has been wrong, and hadCommonClockError that a majority has.
+	hadWrongClock, hadCommonClockError bool
 	// hasAdoptedCommonError says that a prepare may have taken its time from those clocks since.
 	hasAdoptedCommonError bool
-	// gapError is what new views may have gained since by measuring a gap with two readings of those clocks.
-	gapError time.Duration
-	// preparedView is the highest view of a prepare.
-	preparedView uint64
 }
 
 // recordPrepare takes a prepare that is created at the simulated time now.
@@ -48,14 +44,8 @@ func (o *timeOracle) recordPrepare(prepare *wire.Prepare, now time.Duration) {
 	if o.hasAdoptedCommonError {
 		return
 	}
-	if prepare.View > o.preparedView {
-		o.preparedView = prepare.View
-		if o.hadCommonClockError {
-			o.gapError += min(max(lead-o.leads[prepare.Parent], 0), 2*maxClockError)
-		}
-	}
 	// Each op may add a nanosecond to keep the timestamps increasing.
-	maxLead := maxClockError + o.gapError + time.Duration(prepare.Op)
+	maxLead := maxClockError + time.Duration(prepare.Op)
 	if lead > maxLead {
 		failf("op %d has a timestamp %v ahead of the true time, which no majority of clocks has set", prepare.Op, lead)
 	}
@@ -76,16 +66,30 @@ func (o *timeOracle) recordPrepare(prepare *wire.Prepare, now time.Duration) {
 func (o *timeOracle) checkCommitted(prepare *wire.Prepare) {
 	lead := o.leads[prepare.Checksum]
 	if prepare.Op == 1 {
-		o.minLead = lead
+		o.minLead, o.maxLead = lead, lead
 	}
-	if prepare.View != o.view {
-		o.view, o.maxViewLead = prepare.View, lead
+	if prepare.View != o.view && o.hadWrongClock {
+		o.maxLead = lead
 	}
-	o.minLead, o.maxViewLead = min(o.minLead, lead), max(o.maxViewLead, lead)
+	o.view = prepare.View
+	o.minLead, o.maxLead = min(o.minLead, lead), max(o.maxLead, lead)
 	if lead-o.minLead > maxTimeoutShortening {
 		failf("logged time has gained %v on the true time by op %d, so timeouts end early", lead-o.minLead, prepare.Op)
 	}
-	if o.maxViewLead-lead > maxTimeoutProlongation {
-		failf("logged time has lost %v in view %d by op %d, so timeouts end late", o.maxViewLead-lead, o.view, prepare.Op)
+	if o.maxLead-lead > maxTimeoutProlongation {
+		failf("logged time has lost %v in view %d by op %d, so timeouts end late", o.maxLead-lead, o.view, prepare.Op)
 	}
+}
+
+// applyCalendarStep gives the step of a committed prepare to the model and to the auditor.
+func (h *history) applyCalendarStep(step wire.CalendarStep) {
+	switch step.Cause {
+	case wire.StepUncountedGap:
+		h.model.ApplyUncountedGap(int64(step.Seconds))
+	case wire.StepCorrection:
+		h.model.SettleGaps(int64(step.Seconds))
+	default:
+		return
+	}
+	h.auditor.ApplyCalendarStep(step)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxTrustedSkew is the largest difference from the wall clocks that logged time ever makes up for.
+	// MaxTrustedSkew is the largest difference from the wall clocks that the slew makes up for.
 	MaxTrustedSkew = time.Minute
 	// maxSlewPerTick is 500 ppm, the rate of the kernel's own slew: 0.45 s of a hold of 15 minutes.
 	maxSlewPerTick = int64(TickInterval / 2000)
@@ -79,17 +79,20 @@ func (r *Replica) updateWallClockLead() {
 }
 
 // CorrectCalendarTime makes the primary's next prepare set calendar time to the wall clocks of a majority.
-// Logged time does not change, so every timeout keeps its duration.
+// Logged time does not change, so every timeout keeps its duration. The prepare also settles the uncounted gaps.
 func (r *Replica) CorrectCalendarTime() {
 	if r.IsPrimary() {
-		r.clock.calendarOffset += roundToSeconds(r.GetClockSkew(r.clock.calendarOffset))
+		seconds := roundToSeconds(r.GetClockSkew(r.clock.calendarOffset))
+		r.clock.calendarOffset += seconds
+		r.clock.calendarStep.Cause = wire.StepCorrection
+		r.clock.calendarStep.Seconds += seconds
 		r.updateWallClockLead()
 	}
 }
 
 // IsTimeCorrectionDue reports whether the primary has a correction that no prepare holds yet.
 func (r *Replica) IsTimeCorrectionDue() bool {
-	return r.IsPrimary() && r.clock.calendarOffset != r.log.getHead().CalendarOffset
+	return r.IsPrimary() && r.clock.calendarStep.Cause == wire.StepCorrection
 }
 
 func roundToSeconds(skew time.Duration) wire.CalendarOffset {

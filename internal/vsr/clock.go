@@ -8,11 +8,8 @@ import (
 
 // Logged time advances with the monotonic clock of the primary, so no step of a wall clock ends or
 // prolongs a timeout. Backups follow the primary's time, and the next primary continues from their
-// estimates (clock_start.go). The monotonic clocks of a majority correct the primary's rate. The wall
-// clocks only remove small errors slowly, and determine calendar time (calendar.go).
-
-// maxClockDelay is the delay beyond which a message says nothing of a clock. It bounds each correction.
-const maxClockDelay = int64(250 * time.Millisecond)
+// estimates (clock_start.go). The monotonic clocks of a majority correct the primary's rate (clock_rate.go).
+// The wall clocks only remove small errors slowly, and determine calendar time (calendar.go).
 
 // loggedClock is a replica's estimate of logged time.
 type loggedClock struct {
@@ -20,8 +17,11 @@ type loggedClock struct {
 	offset int64
 	// view is the last one whose primary set offset. It is 0 if the replica has no estimate.
 	view uint64
-	// calendarOffset and wallClockLead go into the primary's next prepare.
+	// omitsGap says that this replica has started view with an uncounted gap.
+	omitsGap bool
+	// calendarOffset, calendarStep and wallClockLead go into the primary's next prepare.
 	calendarOffset wire.CalendarOffset
+	calendarStep   wire.CalendarStep
 	wallClockLead  time.Duration
 }
 
@@ -29,16 +29,9 @@ type loggedClock struct {
 // makes them underestimates.
 type peerClocks struct {
 	wallOffset, estimateOffset int64
-	rate                       rateSample
-}
-
-// rateSample is the primary's last comparison of a backup's monotonic clock with its own.
-type rateSample struct {
-	view, incarnation uint64
-	tick              int
-	monotonicOffset   int64
-	// lead is how much further the backup's clock has advanced than logged time, up to maxClockDelay.
-	lead int64
+	// isPrompt says that the round trip was at most half of the failure timeout. Only then is the estimate used.
+	isPrompt bool
+	rate     rateSample
 }
 
 // GetLoggedTime returns the present logged time. On a backup it is an estimate.
@@ -57,66 +50,56 @@ func (r *Replica) stampPrepare(header, parent *wire.PrepareHeader) {
 		BootID:         r.BootID,
 		Monotonic:      monotonic,
 	}
+	if header.RulesVersion >= wire.RulesVersion2 {
+		header.CalendarStep = r.clock.calendarStep
+	}
+	r.clock.calendarStep = wire.CalendarStep{}
+}
+
+// getTimeView returns the view of the estimate that a new primary may use, or 0. An estimate that omits a gap is
+// usable once the prepare with the gap's wire.CalendarStep is committed.
+func (r *Replica) getTimeView() uint64 {
+	if r.clock.omitsGap && r.GetCommittedHeader().View < r.clock.view {
+		return 0
+	}
+	return r.clock.view
 }
 
 func (r *Replica) describeClocks(state *wire.ReplicaState) {
 	monotonic, wall := r.host.GetTime()
 	state.Clock, state.Monotonic = wall, monotonic
-	state.TimeEstimate, state.TimeView = r.clock.offset+int64(monotonic), r.clock.view
+	state.TimeEstimate, state.TimeView = r.clock.offset+int64(monotonic), r.getTimeView()
 }
 
 // observeClocks takes the latest state of the peer at index, which arrived at the local time monotonic.
 func (r *Replica) observeClocks(index int, state *wire.ReplicaState, monotonic time.Duration) {
 	clocks := &r.peers[index].clocks
 	clocks.wallOffset, clocks.estimateOffset = state.Clock-int64(monotonic), state.TimeEstimate-int64(monotonic)
-	// A backup's estimate is the primary's time less one delay, so on the primary this is a round trip.
-	isLate := state.TimeView == r.clock.view && r.clock.offset-clocks.estimateOffset > maxClockDelay
-	if isLate || state.TimeView == 0 || state.TimeView < r.clock.view {
+	// The delay of the message is between 0 and the round trip, so each offset is known within that interval.
+	echo := state.Echoes[r.Index]
+	roundTrip := int64(max(monotonic-echo.SendTime-echo.HoldTime, 0))
+	clocks.isPrompt = echo != (wire.Echo{}) && echo.SendTime <= monotonic &&
+		roundTrip <= int64(r.Limits.FailureTicks)*int64(TickInterval)/2
+	if !clocks.isPrompt || state.TimeView != state.View || state.TimeView < max(r.clock.view, 1) {
 		return
 	}
-	if state.TimeView == state.View && state.Status == wire.StatusNormal && index == r.getPrimaryOfView(state.View) {
-		r.clock.offset, r.clock.view = clocks.estimateOffset, state.View
+	if state.Status == wire.StatusNormal && index == r.getPrimaryOfView(state.View) {
+		r.followPrimaryClock(state.View, clocks.estimateOffset, clocks.estimateOffset+roundTrip)
 	} else if r.IsPrimary() && state.TimeView == r.view && clocks.rate.tick != r.tick {
-		r.sampleRate(&r.peers[index], int64(state.Monotonic-monotonic))
+		minOffset := int64(state.Monotonic - monotonic)
+		r.sampleRate(&r.peers[index], minOffset, minOffset+roundTrip)
 		r.correctRate()
 	}
 }
 
-func (r *Replica) hasRateSample(peer *peer) bool {
-	sample := &peer.clocks.rate
-	return sample.view == r.view && sample.incarnation == peer.state.Incarnation &&
-		r.tick-sample.tick <= r.Limits.FailureTicks
-}
-
-func (r *Replica) sampleRate(peer *peer, monotonicOffset int64) {
-	sample := rateSample{view: r.view, incarnation: peer.state.Incarnation, tick: r.tick, monotonicOffset: monotonicOffset}
-	if previous := &peer.clocks.rate; r.hasRateSample(peer) {
-		sample.lead = clamp(previous.lead+monotonicOffset-previous.monotonicOffset, -maxClockDelay, maxClockDelay)
+// followPrimaryClock changes the estimate only if it is outside the bounds that a message from the primary of view
+// gives, so a delayed message does not set it back.
+func (r *Replica) followPrimaryClock(view uint64, minOffset, maxOffset int64) {
+	offset := clamp(r.clock.offset, minOffset, maxOffset)
+	if r.clock.view == 0 || r.clock.view != view && offset != r.clock.offset {
+		offset = minOffset
 	}
-	peer.clocks.rate = sample
-}
-
-// correctRate makes logged time advance as far as the monotonic clocks of a majority have. A correction
-// forward also needs the wall clocks, because a message that is less delayed than the last looks the same.
-func (r *Replica) correctRate() {
-	leads := make([]int64, 1, wire.MaxReplicaCount)
-	for _, peer := range r.iteratePeers {
-		if r.hasRateSample(peer) {
-			leads = append(leads, peer.clocks.rate.lead)
-		}
-	}
-	correction := selectReached(leads, r.getMajority())
-	if correction > 0 {
-		skew := r.GetClockSkew(r.clock.calendarOffset)
-		if skew > MaxTrustedSkew {
-			skew = 0 // Wall clocks that have stepped ahead would confirm every correction.
-		}
-		correction = clamp(int64(skew), 0, correction)
-	}
-	r.clock.offset += correction
-	for _, peer := range r.iteratePeers {
-		peer.clocks.rate.lead -= correction
-	}
+	r.clock = loggedClock{offset: offset, view: view}
 }
 
 func clamp(value, low, high int64) int64 { return min(max(value, low), high) }

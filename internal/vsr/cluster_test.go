@@ -80,13 +80,20 @@ func (n *testNode) start() {
 	n.cluster.startCount++
 	n.diskQueue, n.isDiskPaused = nil, false
 	isSealed := n.disk.metadata.Seal != wire.Seal{}
+	disk := DiskState{
+		Metadata: n.disk.metadata, Suffix: slices.Clone(n.disk.log),
+		HasWatermark: n.isWatermarkStored && !isSealed, HasSeal: isSealed,
+	}
+	if n.isWatermarkStored {
+		disk.WatermarkView = n.disk.metadata.View
+	}
 	n.Replica = NewReplica(Config{
 		Index:        n.index,
 		ReplicaCount: len(n.cluster.nodes),
 		Limits:       GetDefaultLimits(),
 		Random:       rand.New(rand.NewPCG(1, n.cluster.startCount)),
 		BootID:       1 + n.bootCount,
-	}, DiskState{Metadata: n.disk.metadata, Suffix: slices.Clone(n.disk.log), HasWatermark: n.isWatermarkStored && !isSealed, HasSeal: isSealed}, n)
+	}, disk, n)
 }
 
 func (n *testNode) kill() { n.Replica = nil }

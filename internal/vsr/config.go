@@ -107,6 +107,8 @@ type DiskState struct {
 	Suffix    []*wire.Prepare
 	// HasWatermark says that the disk reaches the watermark, so it has forgotten nothing of its generation.
 	HasWatermark bool
+	// WatermarkView is the view of this machine's watermark, also if the disk is sealed, or 0.
+	WatermarkView uint64
 	// HasSeal says that the disk is sealed and reaches Metadata.Seal. It excludes HasWatermark.
 	HasSeal bool
 }

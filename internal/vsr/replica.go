@@ -74,7 +74,7 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 	r.view = max(disk.Metadata.View, r.log.getHead().View)
 	r.metadata.View = r.view
 	r.repair = newRepairState(r.log.getHead().Op)
-	r.restoreClock()
+	r.restoreClock(disk.WatermarkView)
 	now, _ := host.GetTime()
 	r.latency = newLatencyState(now)
 	for index, peer := range r.iteratePeers {

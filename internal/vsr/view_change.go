@@ -26,6 +26,8 @@ type viewChangeState struct {
 	startTick            int
 	// timeoutCount counts the view changes that timed out since the last normal status.
 	timeoutCount int
+	// clockDeadlineTick ends the wait of awaitClocks, and is 0 before it.
+	clockDeadlineTick int
 }
 
 // Abdicate makes the primary of the current view ask for the next view.
@@ -160,8 +162,9 @@ func (r *Replica) collectDoViewChanges() {
 		r.pollJoinedPeers()
 		return
 	}
-	if !r.hasLiveMajority() {
-		return // The time of the first op needs their clocks.
+	mustWait := r.awaitClocks()
+	if mustWait {
+		return
 	}
 	r.startClock()
 	r.enterNormalStatus()

@@ -18,9 +18,8 @@ import (
 
 const year = 365 * 24 * time.Hour
 
-// runReplicasInProcess returns the error of all wall clocks, which no flag of a replica can set.
-func (d *deployment) runReplicasInProcess() *atomic.Int64 {
-	clockError := &atomic.Int64{}
+// runReplicasInProcess runs the replicas with clockError in all wall clocks, which no flag of a replica can set.
+func (d *deployment) runReplicasInProcess(clockError *atomic.Int64) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var replicas sync.WaitGroup
 	d.t.Cleanup(func() {
@@ -40,9 +39,6 @@ func (d *deployment) runReplicasInProcess() *atomic.Int64 {
 			}
 		})
 	}
-	d.runCommand(0, "bootstrap")
-	d.waitUntilHealthy()
-	return clockError
 }
 
 func (d *deployment) waitForClockSkew(expected time.Duration) {
@@ -63,7 +59,10 @@ func (d *deployment) waitForClockSkew(expected time.Duration) {
 func TestWrongClocksAndTheirCorrectionEndNoHold(t *testing.T) {
 	t.Parallel()
 	d := initializeCluster(t, 3, 0)
-	clockError := d.runReplicasInProcess()
+	clockError := &atomic.Int64{}
+	d.runReplicasInProcess(clockError)
+	d.runCommand(0, "bootstrap")
+	d.waitUntilHealthy()
 	d.createSeats()
 	d.holdSeat(0)
 	session := d.connectClient("sales")
@@ -108,4 +107,39 @@ func TestWrongClocksAndTheirCorrectionEndNoHold(t *testing.T) {
 		})
 	}
 	d.waitUntilHealthy()
+}
+
+func TestLongOutageSuspendsHoldsUntilTheTimeIsCorrected(t *testing.T) {
+	t.Parallel()
+	for finalClockError, expected := range map[time.Duration]reservation.Status{
+		0: reservation.StatusOK, time.Hour: reservation.StatusHoldExpired,
+	} {
+		d := initializeCluster(t, 3, 0)
+		d.startAndBootstrap()
+		d.createSeats()
+		seats, id := reservation.Seats{Show: 1, Quantity: 1}, reservation.ID{1}
+		expectStatus := func(event reservation.Event, expected reservation.Status) {
+			t.Helper()
+			results, err := d.connectClient("sales").Submit(t.Context(), event)
+			require.NoError(t, err)
+			if results[0].Status != expected {
+				t.Fatalf("%s has status %s, expected %s", event.Operation, results[0].Status, expected)
+			}
+		}
+		expectStatus(reservation.NewHold(seats, id, id, 900), reservation.StatusOK)
+		for _, replicaID := range d.getReplicaIDs() {
+			d.powerOffMachine(replicaID)
+		}
+		clockError := &atomic.Int64{}
+		clockError.Store(int64(time.Hour))
+		d.runReplicasInProcess(clockError)
+		d.waitUntilHealthy()
+		expectStatus(reservation.NewConfirm(seats, id), reservation.StatusHoldSuspended)
+		expectStatus(reservation.NewHold(seats, reservation.ID{2}, id, 900), reservation.StatusSeatHeld)
+
+		clockError.Store(int64(finalClockError))
+		d.waitForClockSkew(finalClockError - time.Hour)
+		requireText(t, d.runCommand(0, "correct-time"), "None is suspended")
+		expectStatus(reservation.NewConfirm(seats, id), expected)
+	}
 }

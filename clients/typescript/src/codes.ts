@@ -66,6 +66,7 @@ export const STATUS_CODES = {
   reservation_not_found: 74,
   not_owner: 75,
   hold_expired: 76,
+  hold_suspended: 120,
   already_confirmed: 77,
   not_confirmed: 78,
   extension_limit_exceeded: 79,
