@@ -78,7 +78,8 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeFlag("replica_log_maintenance_error", "1 while log segments cannot be recycled or prepared.",
 		status.LogMaintenanceError != "")
 	w.writeFlag("replica_needs_bootstrap", "1 while this replica and its peers are empty.", status.NeedsBootstrap)
-	w.writeFlag("replica_archive_error", "1 while the log cannot be archived.", status.ArchiveError != "")
+	w.writeFlag("replica_archive_error", "1 while the log cannot be archived, or after a gap in the archive.",
+		status.ArchiveError != "" || status.ArchiveGap != "")
 	w.writeSeconds("replica_archive_lag_seconds", "Age of the oldest committed op that is not archived.",
 		status.ArchiveLagSeconds)
 	w.writeSeconds("replica_clock_skew_seconds", "Wall clocks of a majority minus the cluster's time.",

@@ -63,6 +63,10 @@ func (s *ClusterStatus) checkStorage(id config.NodeID, status *NodeStatus) {
 	case lagSeconds > maxArchiveLagSeconds:
 		s.addProblem("The archive of %s is %.0f s behind. Check its archive_directory.", id, lagSeconds)
 	}
+	if gap := status.Replica.ArchiveGap; gap != "" {
+		s.addProblem("%s has recycled %s without archiving them, because its disk was nearly full. "+
+			"Repair the archive, take a new backup, and restart the replica to clear this problem.", id, gap)
+	}
 	if status.Replica.LogMaintenanceError != "" {
 		s.addProblem("%s cannot recycle its log, which grows meanwhile: %s", id, status.Replica.LogMaintenanceError)
 	}

@@ -79,7 +79,10 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err != nil {
 		return nil, err
 	}
-	state := replay.NewState(options.Cluster.Limits)
+	state, err := replay.NewState(options.Cluster.Limits)
+	if err != nil {
+		return nil, err
+	}
 	defer state.Close()
 	if result.Backup, err = RebuildState(ctx, state, file, archiveFiles, options.StopPoint); err != nil {
 		return nil, fmt.Errorf("restore %s: %w", options.BackupPath, err)

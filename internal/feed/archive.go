@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,9 +45,10 @@ type archiveListing struct {
 
 // archive reads the log from the archives of all replicas, and stores checkpoints in that of this one.
 type archive struct {
-	options   *Options
-	listing   atomic.Pointer[archiveListing]
-	listMutex sync.Mutex
+	options *Options
+	listing atomic.Pointer[archiveListing]
+	// listSlot is a semaphore of capacity 1.
+	listSlot  chan struct{}
 	lastError sharedError
 }
 
@@ -60,19 +60,38 @@ func (a *archive) getListing() *archiveListing {
 	return &archiveListing{}
 }
 
-func (a *archive) listOnce() {
-	if a.listing.Load() == nil {
-		a.list()
+// addTimeouts precedes any concurrent use. ctx ends when the feed is closed.
+func (a *archive) addTimeouts(ctx context.Context) {
+	options := a.options
+	if options.Archive == nil {
+		return
+	}
+	options.Archive = &timeoutFileSystem{FileSystem: options.Archive, ctx: ctx}
+	for index, directory := range options.PeerArchives {
+		options.PeerArchives[index] = &timeoutFileSystem{FileSystem: directory, ctx: ctx}
 	}
 }
 
-// list replaces the listing. An unreadable directory counts as empty, and is reported in the listing's err.
-func (a *archive) list() *archiveListing {
-	if a.options.Archive == nil {
-		return a.getListing()
+// tryListOnce reports whether the content of the archives is known. It does not wait for a listing in progress.
+func (a *archive) tryListOnce() (isListed bool) {
+	if a.options.Archive == nil || a.listing.Load() != nil {
+		return true
 	}
-	a.listMutex.Lock()
-	defer a.listMutex.Unlock()
+	if len(a.listSlot) > 0 {
+		return false
+	}
+	_, err := a.list()
+	return err == nil
+}
+
+// list replaces the listing, unless it returns errArchiveStalled. An unreadable directory counts as empty, and is
+// reported in the listing's err.
+func (a *archive) list() (*archiveListing, error) {
+	if a.options.Archive == nil {
+		return a.getListing(), nil
+	}
+	a.listSlot <- struct{}{}
+	defer func() { <-a.listSlot }()
 	store := a.options.Source.Storage
 	listing := &archiveListing{
 		time: a.options.GetTime(), historyID: store.GetHistoryID(), latest: store.Checkpoints.GetLatest(),
@@ -85,6 +104,9 @@ func (a *archive) list() *archiveListing {
 	for _, directory := range append([]storage.FileSystem{a.options.Archive}, a.options.PeerArchives...) {
 		logs, logErr := storage.ListArchive(directory)
 		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
+		if err := errors.Join(logErr, checkpointErr); errors.Is(err, errArchiveStalled) {
+			return nil, cmp.Or(checkpointErr, logErr)
+		}
 		if err := cmp.Or(logErr, checkpointErr); !errors.Is(err, fs.ErrNotExist) {
 			listing.err = errors.Join(listing.err, err)
 		}
@@ -103,7 +125,7 @@ func (a *archive) list() *archiveListing {
 	}
 	listing.coverage = listed.join(coverage{})
 	a.listing.Store(listing)
-	return listing
+	return listing, nil
 }
 
 // readPrepares returns at least one archived prepare from firstOp on, or storage.ErrNotRetained.
@@ -112,7 +134,11 @@ func (a *archive) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 	if len(prepares) > 0 {
 		return prepares, nil
 	}
-	return a.list().readPrepares(firstOp)
+	listing, err := a.list()
+	if err != nil {
+		return nil, err
+	}
+	return listing.readPrepares(firstOp)
 }
 
 func (l *archiveListing) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
@@ -122,6 +148,9 @@ func (l *archiveListing) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 			continue
 		}
 		prepares, err := file.Read(file.directory)
+		if errors.Is(err, errArchiveStalled) {
+			return nil, err
+		}
 		if index := slices.IndexFunc(prepares, func(p *wire.Prepare) bool { return p.Op == firstOp }); index >= 0 {
 			return prepares[index:], nil
 		}
@@ -141,7 +170,11 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 	isOld := a.options.GetTime().Sub(listing.time) >= archiveListingInterval
 	isOutdated := listing.time.IsZero() || listing.latest != latest || listing.historyID != store.GetHistoryID()
 	if isOutdated || isOld && (isListingUsed || listing.err != nil) {
-		listing = a.list()
+		var err error
+		listing, err = a.list()
+		if err != nil {
+			return a.lastError.set(err)
+		}
 	}
 	if latest == nil || listing.historyID.IsZero() || !listing.needsCheckpoint(latest) {
 		return a.lastError.set(nil)
@@ -149,8 +182,8 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 	if err := store.ArchiveCheckpoint(ctx, latest, a.options.Archive, a.options.ArchiveBytesPerSecond); err != nil {
 		return a.lastError.set(fmt.Errorf("archive the checkpoint at op %d: %w", latest.Head.Op, err))
 	}
-	a.list()
-	return a.lastError.set(nil)
+	_, err := a.list()
+	return a.lastError.set(err)
 }
 
 // needsCheckpoint reports whether a replay of the op after latest would be long or impossible without the

@@ -82,8 +82,12 @@ func (c coverage) getOldestOp() uint64 {
 }
 
 // GetOldestOp returns the first op from which every later one is available. The first call may list the archive.
+// Until that has succeeded the result is 1, so that no consumer starts after ops that the archive has.
 func (f *Feed) GetOldestOp() uint64 {
-	f.archive.listOnce()
+	isListed := f.archive.tryListOnce()
+	if !isListed {
+		return 1
+	}
 	f.encodePublished()
 	return f.findOldestOp()
 }

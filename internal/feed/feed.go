@@ -52,7 +52,7 @@ type Options struct {
 
 	// Tests and the simulator set the remaining fields.
 	PageSize              int
-	NewState              func() *replay.State
+	NewState              func() (*replay.State, error)
 	GetTime               func() time.Time
 	MeasureAvailableBytes func() int64
 }
@@ -62,7 +62,7 @@ func (o *Options) applyDefaults() {
 		o.PageSize = defaultPageSize
 	}
 	if source := o.Source; o.NewState == nil {
-		o.NewState = func() *replay.State { return replay.NewState(source.Limits) }
+		o.NewState = func() (*replay.State, error) { return replay.NewState(source.Limits) }
 	}
 	if o.GetTime == nil {
 		o.GetTime = time.Now
@@ -111,7 +111,7 @@ func Open(options Options) (*Feed, error) {
 	}
 	f.recorder = newRecorder(&f.options, files.getNextOp())
 	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget}
-	f.archive = &archive{options: &f.options}
+	f.archive = &archive{options: &f.options, listSlot: make(chan struct{}, 1)}
 	f.consumers = loadConsumerTable(&f.options)
 	f.emptyRangeFile = loadEmptyRangeFile(&f.options)
 	f.recoverEmptyRanges(f.emptyRangeFile.stored)
@@ -122,6 +122,7 @@ func Open(options Options) (*Feed, error) {
 // Start begins the background work, once the replica has opened its storage for good. An archive may
 // block for long, and a disk for a moment, so each has its own goroutine.
 func (f *Feed) Start() {
+	f.archive.addTimeouts(f.ctx)
 	f.goroutines.Go(f.runEncoder)
 	f.goroutines.Go(f.runWriter)
 	f.goroutines.Go(f.runArchiver)

@@ -55,7 +55,9 @@ func newArchivingFixture(t *testing.T, seed uint64, retentionBytes int64, archiv
 		Replica: replaytest.NewReplica(t, seed, options), t: t, retentionBytes: retentionBytes, archive: archive,
 		now: time.Unix(1, 0), availableMemoryBytes: 1 << 40,
 	}
-	f.reference = replay.NewState(f.Cluster.Limits)
+	var err error
+	f.reference, err = replay.NewState(f.Cluster.Limits)
+	require.NoError(t, err)
 	f.reference.Inventory.SetChangeRecording(true)
 	t.Cleanup(f.reference.Close)
 	f.openFeed()

@@ -58,7 +58,9 @@ type fileSet struct {
 	output       storage.File
 	outputOffset int64
 	isUnsynced   bool
-	buffer       []byte
+	// syncedPageCount pages at the start of output are durable.
+	syncedPageCount int
+	buffer          []byte
 
 	mutex sync.Mutex
 	files []*changeFile
@@ -75,23 +77,19 @@ func openFileSet(fileSystem storage.FileSystem, clusterID wire.ClusterID, budget
 		if _, err := fmt.Sscanf(name, fileNameFormat, &file.firstOp, &file.runStartOp); err != nil || file.getName() != name {
 			continue
 		}
-		if file.size, err = storage.GetFileSize(fileSystem, name); err != nil {
-			return nil, err
-		}
+		file.size, _ = storage.GetFileSize(fileSystem, name) // An unreadable file is a gap.
 		s.files = append(s.files, file)
 	}
 	for len(s.files) > 0 {
 		last := s.files[len(s.files)-1]
 		// Recording resumes after this file, so what it shows must be durable.
 		data, err := storage.ReadSyncedFile(fileSystem, last.getName(), nil)
-		if err != nil {
-			return nil, err
-		}
-		if last.pages, last.isIndexed = s.indexPages(data, last.firstOp), true; len(last.pages) > 0 {
-			break
-		}
-		if err := fileSystem.Remove(last.getName()); err != nil {
-			return nil, err
+		if err == nil {
+			last.pages, last.isIndexed = s.indexPages(data, last.firstOp), true
+			if len(last.pages) > 0 {
+				break
+			}
+			_ = fileSystem.Remove(last.getName()) // The next start tries again.
 		}
 		s.files = s.files[:len(s.files)-1]
 	}
@@ -271,7 +269,7 @@ func (s *fileSet) startFile(firstOp uint64, fileSize int64) error {
 	if err != nil {
 		return err
 	}
-	s.output, s.outputOffset = output, 0
+	s.output, s.outputOffset, s.syncedPageCount = output, 0, 0
 	s.mutex.Lock()
 	s.files = append(s.files, file)
 	s.mutex.Unlock()
@@ -294,11 +292,33 @@ func (s *fileSet) syncOutput() error {
 	}
 	s.isUnsynced = false
 	err := s.output.Sync()
+	if err == nil {
+		s.syncedPageCount = len(s.files[len(s.files)-1].pages)
+	}
 	if errors.Is(err, storage.ErrNoSpace) {
 		// Unlike a write, a sync cannot be repeated: the kernel may have dropped the data.
 		return fmt.Errorf("sync the recorded changes: %s", err.Error())
 	}
 	return err
+}
+
+// discardUnsyncedPages follows a failed write or sync, after which the content of output is unknown. The next
+// write stores those pages in a new file if they are still cached, and otherwise leaves a gap.
+func (s *fileSet) discardUnsyncedPages() {
+	if s.output == nil {
+		return
+	}
+	s.closeOutput()
+	s.mutex.Lock()
+	last := s.files[len(s.files)-1]
+	last.pages = last.pages[:s.syncedPageCount]
+	if s.syncedPageCount == 0 {
+		s.files = s.files[:len(s.files)-1]
+	}
+	s.mutex.Unlock()
+	if s.syncedPageCount == 0 {
+		_ = s.fileSystem.Remove(last.getName()) // If it remains, the next start verifies its pages.
+	}
 }
 
 func (s *fileSet) closeOutput() {

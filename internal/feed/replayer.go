@@ -40,7 +40,7 @@ func (f *Feed) startReplay(op uint64) (*replayer, error) {
 	r := &replayer{feed: f}
 	err := r.loadLatestBase(f.getLocalCoverage(), op)
 	if errors.Is(err, storage.ErrNotRetained) && f.options.Archive != nil {
-		err = r.loadLatestBase(f.getLocalCoverage().join(f.archive.list().coverage), op)
+		err = r.loadLatestArchivedBase(op)
 	}
 	if err != nil {
 		<-f.replaySlots
@@ -54,17 +54,29 @@ func (r *replayer) close() {
 	<-r.feed.replaySlots
 }
 
+func (r *replayer) loadLatestArchivedBase(op uint64) error {
+	listing, err := r.feed.archive.list()
+	if err != nil {
+		return err
+	}
+	return r.loadLatestBase(r.feed.getLocalCoverage().join(listing.coverage), op)
+}
+
 // loadLatestBase skips the bases that are damaged or have been released meanwhile.
 func (r *replayer) loadLatestBase(stored coverage, op uint64) error {
 	failure := fmt.Errorf("op %d is %w: the changes start at op %d", op, storage.ErrNotRetained, r.feed.findOldestOp())
 	for _, base := range slices.Backward(stored.findBases(op)) {
-		r.state = r.feed.options.NewState()
-		err := r.loadBase(base)
+		state, err := r.feed.options.NewState()
+		if err != nil {
+			return fmt.Errorf("%w: a replay needs a second copy of the state: %w", ErrBusy, err)
+		}
+		r.state = state
+		err = r.loadBase(base)
 		if err == nil {
 			return nil
 		}
 		r.state.Close()
-		if errors.Is(err, ErrBusy) {
+		if errors.Is(err, ErrBusy) || errors.Is(err, errArchiveStalled) {
 			return err
 		}
 		if errors.Is(err, storage.ErrCorrupt) && base.manifest != nil {

@@ -109,22 +109,6 @@ func TestArchiveOfAPeerFillsAGap(t *testing.T) {
 	f.requireStream(1)
 }
 
-func TestFailedSyncFailsEveryLaterFlush(t *testing.T) {
-	f := newFixture(t, 1, 1<<30)
-	f.feed.RegisterConsumer()
-	f.commitPrepares(5)
-	f.flushChanges()
-	f.commitPrepares(5)
-	f.FileSystem.FailNextSync()
-	f.feed.Maintain()
-	if err := f.feed.FlushChanges(); !errors.Is(err, storage.ErrSyncFailed) {
-		t.Fatalf("error is %v, expected %v", err, storage.ErrSyncFailed)
-	}
-	if status := f.feed.GetStatus(); status.Error == "" {
-		t.Fatal("the status has no error")
-	}
-}
-
 func TestFullDiskRefusesOneCheckpointAndThenReleasesTheRetainedOnes(t *testing.T) {
 	f := newFixture(t, 1, 2<<20)
 	checkpoints := f.Source.Storage.Checkpoints

@@ -12,21 +12,19 @@ import (
 type writerState struct {
 	mutex  sync.Mutex
 	buffer []byte
-	// failure is final, because the content of a file is unknown after a failed write or sync.
-	failure error
-	// hasRefusedCheckpoint is set from when a full disk has failed FlushChanges until a write succeeds.
+	// hasRefusedCheckpoint is set from when FlushChanges has failed until a sync succeeds.
 	hasRefusedCheckpoint bool
 	lastError            sharedError
 }
 
-// FlushChanges implements replica.ChangeRecorder. A full disk fails only one call in a row: refusing every
+// FlushChanges implements replica.ChangeRecorder. An error fails only one call in a row: refusing every
 // checkpoint would keep the log from being recycled. The changes then stay in memory, and GetStatus reports it.
 func (f *Feed) FlushChanges() error {
 	err := f.writePages(true)
 	f.writer.mutex.Lock()
-	if errors.Is(err, storage.ErrNoSpace) {
+	if err != nil {
 		if f.writer.hasRefusedCheckpoint {
-			f.options.Logger.Error("a restart may lose recorded changes, because the disk stays full", "error", err)
+			f.options.Logger.Error("a restart may lose recorded changes, because their files cannot be written", "error", err)
 			err = nil
 		}
 		f.writer.hasRefusedCheckpoint = true
@@ -45,9 +43,6 @@ func (f *Feed) writePages(shouldSync bool) error {
 	writer := &f.writer
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	if writer.failure != nil {
-		return writer.failure
-	}
 	defer f.shareRetention()
 	if shouldSync {
 		f.encodePublished()
@@ -57,10 +52,10 @@ func (f *Feed) writePages(shouldSync bool) error {
 		err = f.files.syncOutput()
 	}
 	switch {
-	case err == nil:
+	case err == nil && shouldSync:
 		writer.hasRefusedCheckpoint = false
-	case !errors.Is(err, storage.ErrNoSpace):
-		writer.failure = err
+	case err != nil && !errors.Is(err, storage.ErrNoSpace):
+		f.files.discardUnsyncedPages()
 	}
 	return writer.lastError.set(err)
 }

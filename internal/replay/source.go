@@ -65,9 +65,12 @@ func (s *Source) LoadStateBefore(op uint64) (*State, error) {
 		if s.Storage.Log.GetOldestOp() > 1 {
 			return nil, fmt.Errorf("the state before op %d is %w", op, storage.ErrNotRetained)
 		}
-		return NewState(s.Limits), nil
+		return NewState(s.Limits)
 	}
-	state := NewState(s.Limits)
+	state, err := NewState(s.Limits)
+	if err != nil {
+		return nil, err
+	}
 	if err := checkpoints.Load(manifest, state.Store.LoadChunk); err != nil {
 		state.Close()
 		return nil, err

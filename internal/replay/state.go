@@ -24,9 +24,14 @@ type State struct {
 	Head wire.PrepareHeader
 }
 
-// NewState returns the state at op 0. The caller must Close it.
-func NewState(limits config.Limits) *State {
+// NewState returns the state at op 0, or statestore.ErrAddressSpace. The caller must Close it.
+func NewState(limits config.Limits) (state *State, err error) {
 	store := statestore.New(statestore.Options{})
+	err = store.Reserve(func() { state = newStateInStore(store, limits) })
+	return state, err
+}
+
+func newStateInStore(store *statestore.Store, limits config.Limits) *State {
 	machine := inventory.New(store, inventory.Limits{
 		MaxSeatCount:     limits.MaxSeatCount,
 		SeatCountCeiling: inventory.GetSeatCountCeiling(limits.MaxSeatCount),

@@ -91,7 +91,7 @@ func (r *Replica) storeSnapshot(head wire.PrepareHeader, snapshot *statestore.Sn
 	}
 	if r.ChangeRecorder != nil {
 		if err := r.ChangeRecorder.FlushChanges(); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w: %w", errCheckpointCanceled, err)
 		}
 	}
 	return writer.Commit()

@@ -112,7 +112,7 @@ type ChangeRecorder interface {
 	// PublishChanges takes those changes back, on the replica's thread, once the prepare is committed.
 	PublishChanges(header *wire.PrepareHeader, changes any)
 	// FlushChanges blocks until the changes so far are durable. It precedes the commit of each
-	// checkpoint, after which a restart no longer executes them again. Its error fails that checkpoint.
+	// checkpoint, after which a restart no longer executes them again. Its error cancels that checkpoint.
 	FlushChanges() error
 	// HasActiveConsumer reports whether a consumer may be waiting for changes. It does not block.
 	HasActiveConsumer() bool

@@ -40,8 +40,10 @@ type Status struct {
 	IsReserveIncomplete bool `json:"is_reserve_incomplete"`
 	// ArchivedOp is the last op in this replica's archive, or 0.
 	ArchivedOp uint64 `json:"archived_op"`
-	// ArchiveError is the current failure to archive. The log keeps every unarchived op meanwhile.
+	// ArchiveError is the current failure to archive. The log keeps the unarchived ops while the disk has space.
 	ArchiveError string `json:"archive_error,omitempty"`
+	// ArchiveGap is storage.LogStatus.ArchiveGap.
+	ArchiveGap string `json:"archive_gap,omitempty"`
 	// ArchiveLagSeconds bounds the time for which a committed op has been missing from this replica's archive.
 	ArchiveLagSeconds float64 `json:"archive_lag_seconds"`
 	// RetentionBytes is the log's share of retention_bytes, lowered to fit this replica's disk.
@@ -154,6 +156,7 @@ func (r *Replica) GetStatus() Status {
 	log := r.Storage.Log.GetStatus()
 	status.IsReserveIncomplete = log.IsReserveIncomplete
 	status.LogMaintenanceError, status.ArchivedOp = log.MaintenanceError, log.ArchivedOp
+	status.ArchiveGap = log.ArchiveGap
 	status.ArchiveError, status.ArchiveLagSeconds = log.ArchiveError, log.ArchiveLag.Seconds()
 	status.RetentionBytes = log.RetentionBytes
 	status.OldestOp, status.HeadOp = log.OldestOp, r.protocol.GetHead().Op

@@ -97,6 +97,15 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 
 func (h *replicaHost) openCore() (err error) {
 	options := h.options
+	// storage.Open converts the directory of an earlier release, so it follows what the environment may refuse.
+	state, err := replay.NewState(options.Cluster.Limits)
+	if err != nil {
+		return err
+	}
+	if err := state.Store.Reserve(state.Store.ExpectSnapshots); err != nil {
+		return err
+	}
+	h.store = state.Store
 	if h.storage, err = storage.Open(options.FileSystem, replay.GetIdentity(options.Cluster, options.Index), storage.Options{
 		RetentionBytes:           int64(options.Cluster.RetentionBytes),
 		Archive:                  options.ArchiveFileSystem,
@@ -107,9 +116,6 @@ func (h *replicaHost) openCore() (err error) {
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
-	state := replay.NewState(options.Cluster.Limits)
-	h.store = state.Store
-	h.store.ExpectSnapshots()
 	if err := h.openFeed(state.Inventory); err != nil {
 		return err
 	}

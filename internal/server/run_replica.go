@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"time"
 
@@ -68,11 +69,30 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 	if err := p.startAdminListener(); err != nil {
 		return err
 	}
+	if err := p.checkListenAddresses(); err != nil {
+		return err
+	}
 	if p.replica, err = StartReplicaNode(nodeOptions); err != nil {
 		return err
 	}
 	p.superviseNode(p.replica)
 	p.measureDisk = admin.NewDiskMeter(p.Cluster.GetDataDirectory(p.Index))
+	return nil
+}
+
+// checkListenAddresses finds an unusable address before the data directory is opened, and perhaps converted.
+func (p *process) checkListenAddresses() error {
+	node := p.addresses
+	for _, address := range []string{node.PeerAddress, node.ClientAddress, node.HTTPAddress} {
+		if address == "" {
+			continue
+		}
+		listener, err := net.Listen("tcp", node.GetListenAddress(address))
+		if err != nil {
+			return err
+		}
+		_ = listener.Close() // It has no connection.
+	}
 	return nil
 }
 

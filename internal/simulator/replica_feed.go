@@ -32,7 +32,7 @@ func (n *replicaNode) openFeed(machine *inventory.Machine) (err error) {
 		Logger:         n.newLogger(),
 		Archive:        n.parameters.storage.Archive,
 		PageSize:       feedPageSize,
-		NewState:       n.parameters.newState,
+		NewState:       func() (*replay.State, error) { return n.parameters.newState(), nil },
 		GetTime:        func() time.Time { return time.Unix(1, int64(n.now)) },
 		MeasureAvailableBytes: func() int64 {
 			if n.isInjecting && n.drawChance(memoryShortageProbability) {

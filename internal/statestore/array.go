@@ -18,7 +18,7 @@ type Array[T any] struct {
 // NewArray adds an array of maxLength elements to store. The id is part of the
 // checkpoint format and must be unique in the store: 100 to 129 belong to the
 // sessions, the others to the state machine. T must contain neither pointers nor
-// implicit padding. NewArray panics if the address space cannot be reserved.
+// implicit padding. See Store.Reserve for a lack of address space.
 func NewArray[T any](store *Store, id uint32, maxLength int) *Array[T] {
 	store.requireNoSnapshot("NewArray")
 	elementType := reflect.TypeFor[T]()

@@ -36,9 +36,9 @@ func mapMemory(size int) []byte {
 	if isLarge {
 		size = roundUp(size, hugePageSize) // The kernel aligns such a mapping to a huge page.
 	}
-	memory, err := unix.Mmap(-1, 0, max(size, 1), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	memory, err := reserveAddressSpace(max(size, 1))
 	if err != nil {
-		panic(fmt.Sprintf("statestore: cannot reserve %d bytes of address space (check vm.overcommit_memory and ulimit -v): %v", size, err))
+		panic(err) // See Store.Reserve.
 	}
 	if isLarge {
 		_ = unix.Madvise(memory, selectHugePageAdvice()) // A kernel without huge pages is only slower.

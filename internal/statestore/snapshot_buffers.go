@@ -44,7 +44,10 @@ func (s *Store) replaceBuffer(buffer *snapshotBuffer, size int) {
 
 // ExpectSnapshots makes the memory that snapshots need resident in advance. Without it they take page
 // faults, and a store that never takes one saves up to CopyBufferLimit bytes.
-func (s *Store) ExpectSnapshots() { s.expectsSnapshots = true }
+func (s *Store) ExpectSnapshots() {
+	s.expectsSnapshots = true
+	s.reserveSnapshotBuffers()
+}
 
 // prefaultSnapshotBuffers makes resident what a snapshot of the dirty and the announced chunks probably uses.
 func (s *Store) prefaultSnapshotBuffers() {

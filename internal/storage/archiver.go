@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,8 @@ const (
 	// archiveCloseTimeout bounds the last pass, which a backlog or a stalled archive could prolong
 	// without limit. The next Open resumes it.
 	archiveCloseTimeout = 5 * time.Second
+	// maxArchiveLag is the lag from which an archive counts as stalled.
+	maxArchiveLag = 10 * time.Second
 	// minArchiveFileSize is the size below which a pass replaces the last file by a longer one, so
 	// that a light load does not create a file per archiveInterval.
 	minArchiveFileSize = 1 << 20
@@ -31,6 +34,8 @@ type archiver struct {
 	// completePassTime is the start of the last pass that archived all ops that were committed then.
 	completePassTime time.Time
 	isAbandoned      bool
+	// gapFirstOp and gapLastOp enclose the ops that were recycled without being archived, or are 0.
+	gapFirstOp, gapLastOp uint64
 
 	// historyID names the files. It is zero until the directory has joined a history.
 	historyID wire.HistoryID
@@ -45,6 +50,17 @@ type archiver struct {
 
 	// The channels are nil unless a goroutine runs the passes.
 	stop, done chan struct{}
+}
+
+func (a *archiver) recordGap(recycled *segment) {
+	a.gapFirstOp, a.gapLastOp = cmp.Or(a.gapFirstOp, max(recycled.firstOp, a.archivedOp+1)), recycled.lastOp
+}
+
+func (a *archiver) describeGap() string {
+	if a.gapFirstOp == 0 {
+		return ""
+	}
+	return fmt.Sprintf("ops %d to %d", a.gapFirstOp, a.gapLastOp)
 }
 
 func (l *Log) startArchiver() {

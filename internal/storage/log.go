@@ -66,6 +66,8 @@ type LogStatus struct {
 	HasArchive bool `json:"has_archive"`
 	// ArchiveError is the current failure to archive, or "".
 	ArchiveError string `json:"archive_error,omitempty"`
+	// ArchiveGap names the ops that were recycled without being archived since Open, or is "".
+	ArchiveGap string `json:"archive_gap,omitempty"`
 	// ArchiveLag bounds the time for which a committed op has been missing from the archive.
 	// It is 0 without Options.UseGoroutines.
 	ArchiveLag time.Duration `json:"archive_lag"`
@@ -79,23 +81,28 @@ type LogStatus struct {
 	MaintenanceError string `json:"maintenance_error,omitempty"`
 }
 
-// openLog continues a scanned log in a new segment, which voids everything
-// after the recovered head for good.
-func (s *Storage) openLog(scan *logScan) (*Log, error) {
-	fileSystem, options := s.fileSystem, s.options
+func (s *Storage) newLog(scan *logScan) *Log {
 	l := &Log{
-		fileSystem:     fileSystem,
+		fileSystem:     s.fileSystem,
 		identity:       s.identity,
 		getHistoryID:   s.GetHistoryID,
 		secret:         s.secret,
-		options:        options,
-		retentionBytes: options.RetentionBytes,
+		options:        s.options,
+		retentionBytes: s.options.RetentionBytes,
 		lastSequence:   scan.lastSequence,
 		segments:       scan.segments,
 		head:           scan.head,
 		committedOp:    min(scan.committedOp, scan.head.Op),
 	}
 	l.updateDiskLimit()
+	return l
+}
+
+// openLog continues a scanned log in a new segment, which voids everything
+// after the recovered head for good.
+func (s *Storage) openLog(scan *logScan) (*Log, error) {
+	fileSystem, options := s.fileSystem, s.options
+	l := s.newLog(scan)
 	l.options.selectSegmentSize(l.getRetentionBytes(), fileSystem.GetBlockSize())
 	if options.UseGoroutines {
 		l.buffer = growWriteBuffer(nil, minHugeBufferSize, fileSystem.GetBlockSize()) // Takes the page fault before any load.
@@ -375,6 +382,7 @@ func (l *Log) GetStatus() LogStatus {
 		Bytes:          l.sumSegmentSizes(),
 		ArchivedOp:     l.archiver.archivedOp,
 		HasArchive:     l.options.Archive != nil,
+		ArchiveGap:     l.archiver.describeGap(),
 		ArchiveLag:     l.getArchiveLag(),
 		DiskLimitBytes: l.diskLimitBytes,
 		RetentionBytes: l.getRetentionBytes(),

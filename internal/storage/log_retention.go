@@ -1,5 +1,7 @@
 package storage
 
+import "cmp"
+
 // diskReserveDivisor leaves a fifth of the space that the log could use to checkpoints, to the
 // change feed and to the log's growth while a checkpoint is written.
 const diskReserveDivisor = 5
@@ -60,8 +62,11 @@ func (l *Log) retireSegments() {
 	for total > l.getRetentionBytes() && len(l.segments) > 1 {
 		oldest := l.segments[0]
 		needsArchiving := l.options.Archive != nil && oldest.lastOp >= max(oldest.firstOp, l.archiver.archivedOp+1)
-		if oldest.lastOp > l.reclaimableOp || needsArchiving {
+		if oldest.lastOp > l.reclaimableOp || needsArchiving && !l.mustSkipArchiving(total) {
 			break
+		}
+		if needsArchiving {
+			l.archiver.recordGap(oldest)
 		}
 		total -= oldest.size
 		l.segments[0] = nil
@@ -73,4 +78,39 @@ func (l *Log) retireSegments() {
 			segment.index, segment.isIndexed = nil, false
 		}
 	}
+}
+
+// mustSkipArchiving reports whether a log of totalBytes that waits for its archive would soon fill the disk.
+// All replicas may share that archive, so this would stop the cluster. The caller holds mutex.
+func (l *Log) mustSkipArchiving(totalBytes int64) bool {
+	isArchiveFailing := l.archiver.lastError != nil || l.getArchiveLag() > maxArchiveLag
+	return isArchiveFailing && l.diskLimitBytes != 0 && totalBytes > l.diskLimitBytes
+}
+
+// deleteExcessSegments applies the retention before the log is open. It writes nothing, because a full
+// copy-on-write file system cannot even overwrite a block.
+func (s *Storage) deleteExcessSegments() error {
+	state, err := readDirectory(s.fileSystem, &s.identity, s.options.UseGoroutines, false)
+	if err != nil {
+		return err
+	}
+	l := s.newLog(state.log)
+	l.maintenance.retiredFileNumbers = state.log.unusedFileNumbers
+	if state.Damage != nil {
+		return nil // The unused files are its only evidence.
+	}
+	if state.Checkpoint != nil {
+		l.reclaimableOp = state.Checkpoint.Head.Op
+	}
+	if s.options.Archive != nil {
+		l.archiver.historyID = state.Metadata.HistoryID
+		_ = l.findArchivedOp() // Without it no segment counts as archived.
+	}
+	l.retireSegments()
+	for _, number := range l.maintenance.retiredFileNumbers {
+		if err := cmp.Or(s.fileSystem.Remove(getSegmentName(number)), s.fileSystem.SyncDirectory()); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"io/fs"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/require"
@@ -57,5 +59,78 @@ func TestLowerRetentionDeletesLargeFiles(t *testing.T) {
 	storage.Log.runMaintenance()
 	if usedBytes := fileSystem.GetUsedBytes(); usedBytes > 8<<20 || storage.Log.NeedsCheckpoint(head.Op, head.Op) {
 		t.Fatalf("the directory has %d bytes, expected at most the retention and no further checkpoint", usedBytes)
+	}
+}
+
+type unreadableArchive struct{ FileSystem }
+
+func (unreadableArchive) List() ([]string, error) { return nil, fs.ErrPermission }
+
+func TestFailingArchiveLeavesAReportedGapInsteadOfAFullDisk(t *testing.T) {
+	disk := &smallDisk{NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
+	archive := unreadableArchive{NewMemoryFileSystem(testBlockSize, 2)}
+	log := openStorage(t, disk, Options{SegmentSize: 4096, RetentionBytes: 16 << 10, Archive: archive}).Log
+	for _, prepare := range buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3000) {
+		require.NoError(t, log.Append([]*wire.Prepare{prepare}))
+		log.SetReclaimableOp(prepare.Op)
+		if status := log.GetStatus(); status.OldestOp > 1 && status.Bytes < int64(disk.capacity)/2 {
+			t.Fatalf("status is %+v, expected every unarchived op while the disk has space", status)
+		}
+	}
+	if text := log.GetStatus().ArchiveGap; !strings.Contains(text, "ops 1 to ") {
+		t.Fatalf("the archive gap is %q, expected the recycled ops", text)
+	}
+}
+
+// fullCopyOnWriteDisk cannot even overwrite a block until a file has been removed.
+type fullCopyOnWriteDisk struct {
+	FileSystem
+	hasSpace bool
+}
+
+type copyOnWriteFile struct {
+	File
+	disk *fullCopyOnWriteDisk
+}
+
+func (d *fullCopyOnWriteDisk) Open(name string, create bool) (File, error) {
+	file, err := d.FileSystem.Open(name, create)
+	if err != nil {
+		return nil, err
+	}
+	return copyOnWriteFile{file, d}, nil
+}
+
+func (d *fullCopyOnWriteDisk) Remove(name string) error {
+	size, _ := GetFileSize(d, name)
+	d.hasSpace = d.hasSpace || size > 0
+	return d.FileSystem.Remove(name)
+}
+
+func (f copyOnWriteFile) WriteDurably(data []byte, offset int64) error {
+	if !f.disk.hasSpace {
+		return ErrNoSpace
+	}
+	return f.File.WriteDurably(data, offset)
+}
+
+func TestStartOnAFullCopyOnWriteDiskAppliesALowerRetention(t *testing.T) {
+	disk := NewMemoryFileSystem(testBlockSize, 1)
+	storage := openStorage(t, disk, Options{SegmentSize: 4096, RetentionBytes: 1 << 30})
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 200)
+	require.NoError(t, storage.Log.Append(prepares))
+	writer, err := storage.Checkpoints.Begin(prepares[149].PrepareHeader)
+	require.NoError(t, err)
+	_, err = writer.Commit()
+	require.NoError(t, err)
+	require.NoError(t, storage.Close())
+	fullBytes := disk.GetUsedBytes()
+
+	storage = openStorage(t, &fullCopyOnWriteDisk{FileSystem: disk}, Options{SegmentSize: 4096, RetentionBytes: 4096})
+	if recovered := storage.Recovered; recovered.Damage != nil || len(recovered.Headers) != 50 {
+		t.Errorf("found damage %v and %d ops after the checkpoint, expected 50", recovered.Damage, len(recovered.Headers))
+	}
+	if usedBytes := disk.GetUsedBytes(); usedBytes > fullBytes/2 {
+		t.Errorf("the directory has %d of its %d bytes, expected at most half", usedBytes, fullBytes)
 	}
 }

@@ -127,7 +127,14 @@ func Open(fileSystem FileSystem, identity Identity, options Options) (*Storage, 
 		return nil, err
 	}
 	s := &Storage{fileSystem: fileSystem, identity: identity, options: options, lock: lock}
-	if err := s.recoverDirectory(false); err != nil {
+	err = s.recoverDirectory(false)
+	if errors.Is(err, ErrNoSpace) {
+		err = s.deleteExcessSegments()
+		if err == nil {
+			err = s.recoverDirectory(false)
+		}
+	}
+	if err != nil {
 		closeFile(lock)
 		return nil, fmt.Errorf("open data directory %s: %w", fileSystem, err)
 	}

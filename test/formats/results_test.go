@@ -19,7 +19,8 @@ const resultsName = "results.txt"
 // describeResults executes the whole log, and returns one line per batch. The line's checksum covers every
 // byte of the results.
 func (r *replica) describeResults() (lines []string) {
-	state := replay.NewState(r.Limits)
+	state, err := replay.NewState(r.Limits)
+	require.NoError(r.t, err)
 	defer state.Close()
 	for op := uint64(1); op <= headOp; op++ {
 		prepares, err := r.ReadCommitted(r.t.Context(), op, op)

@@ -1,0 +1,69 @@
+package operations_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/require"
+)
+
+// expectRefusedStart runs replica 0 after shellCommand, and expects an error before it has written its directory.
+func (d *deployment) expectRefusedStart(shellCommand, expectedText string) {
+	id := config.NewReplicaID(0)
+	replica := newCommand(d.t.Context(), d.machines[id].directory, getNodeArguments(id)...)
+	arguments := append([]string{"-c", shellCommand + ` && exec "$@"`, "sh"}, replica.Args...)
+	shell := exec.CommandContext(d.t.Context(), "sh", arguments...)
+	shell.Dir, shell.Env = replica.Dir, replica.Env
+	output, _ := shell.CombinedOutput()
+	if exitCode := shell.ProcessState.ExitCode(); exitCode != 1 {
+		d.t.Errorf("the replica exited with %d, expected 1", exitCode)
+	}
+	if entries, _ := os.ReadDir(d.getDataDirectory(id)); len(entries) > 0 {
+		d.t.Errorf("the replica has written %v before it failed", entries)
+	}
+	requireText(d.t, string(output), expectedText)
+}
+
+func TestReplicaWithoutAddressSpaceDoesNotChangeItsDirectory(t *testing.T) {
+	t.Parallel()
+	initializeCluster(t, 3, 0).expectRefusedStart(fmt.Sprint("ulimit -v ", 16<<20), "RLIMIT_AS is 16 GiB")
+}
+
+func TestReplicaWithoutItsPortDoesNotChangeItsDirectory(t *testing.T) {
+	t.Parallel()
+	d := initializeCluster(t, 3, 0)
+	listener, err := net.Listen("tcp", d.cluster.Replicas[0].PeerAddress)
+	require.NoError(t, err)
+	defer listener.Close()
+	d.expectRefusedStart("true", "address already in use")
+}
+
+func TestReplayWithoutAddressSpaceStopsNoReplica(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	for _, m := range d.machines {
+		pid := m.process.Process.Pid
+		limit := measureAddressSpace(t, pid) + 64<<30
+		require.NoError(t, unix.Prlimit(pid, unix.RLIMIT_AS, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+	}
+	requireText(t, d.runCommand(1, "tail", "--from", "snapshot", "--timeout", "2s"), "RLIMIT_AS")
+	load := d.startLoad()
+	load.waitForProgress()
+	load.stopAndVerify()
+	d.compareStateHashes()
+}
+
+func measureAddressSpace(t *testing.T, pid int) uint64 {
+	statistics, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	require.NoError(t, err)
+	var pageCount uint64
+	_, err = fmt.Sscan(string(statistics), &pageCount)
+	require.NoError(t, err)
+	return pageCount * uint64(os.Getpagesize())
+}
