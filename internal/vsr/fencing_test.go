@@ -169,3 +169,34 @@ func TestErasedReplicaDoesNotRecoverFromAnOldProcessAndLaggingPeers(t *testing.T
 	c.shouldHold = nil
 	c.expectCommittedSurvives(acknowledged)
 }
+
+// Of the witnesses 0 and 1, only the replacement of replica 0 learns of the recovery of replica 2. Its old process
+// records the claim of a second copy of the sealed disk first, and must not vouch for that after its own recovery.
+func TestSupersededWitnessDoesNotAcceptASealAfterItsRecovery(t *testing.T) {
+	c := newTestCluster(t, 5)
+	oldProcess := c.replacePausedNode(0)
+	c.expectConvergence()
+	c.nodes[3].kill()
+	c.nodes[4].kill()
+	delayed, witness := c.nodes[2], c.nodes[1]
+	sealedDisk := delayed.stopGracefully()
+	c.shouldHold = func(m envelope) bool { return m.from == 2 && m.SealWitnessMask == 0 }
+	delayed.reboot(sealedDisk)
+	c.waitUntil("the claim", func() bool { return delayed.recovery.hasClaimed })
+	delayed.metadata.Generations[2] |= 1<<generationRandomBits - 1
+
+	c.nodes[1], c.nodes[2], c.shouldHold = &testNode{}, &testNode{cluster: c, index: 2}, nil
+	c.nodes[3].start()
+	c.nodes[4].start()
+	c.nodes[2].reboot(sealedDisk)
+	c.waitForVerification(2)
+
+	c.nodes[0], c.nodes[1], c.nodes[2] = oldProcess, witness, delayed
+	c.isolate(3, 4)
+	c.advance(100)
+	c.shouldHold = func(m envelope) bool { return min(m.from, m.to) == 2 }
+	c.waitForVerification(0)
+	c.advance(500)
+	c.expectStatus(2, wire.StatusRecovering)
+	c.expectConvergence()
+}

@@ -98,6 +98,10 @@ func (r *Replica) revokeVerification() {
 	r.status, r.viewChange, r.poll = wire.StatusRecovering, viewChangeState{}, poll{}
 	r.hasWatermark = false
 	r.host.DeleteWatermark()
+	for index, peer := range r.iteratePeers {
+		// The replica's other process may have recorded a generation in between.
+		peer.previousGeneration = r.metadata.Generations[index]
+	}
 }
 
 // isFenced reports whether message comes from a superseded process and must be ignored. An unverified

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxModelStateCount bounds the memory of one search, at up to 36 bytes per state.
-	maxModelStateCount  = 200_000_000
+	// maxModelStateCount bounds the memory of one search, at about 40 bytes per state.
+	maxModelStateCount  = 400_000_000
 	violationStateLimit = "the search exceeds maxModelStateCount"
 	visitedShardCount   = 4096
 	// minSplitStateCount is the size from which a worker gives half of its stack to a new worker.

@@ -50,7 +50,7 @@ func (s *modelState) beginRecovery(index int, previous uint8) {
 
 // deliverMessage is mergeGenerations, and the sync that precedes the receiver's next message.
 func (m *generationModel) deliverMessage(s *modelState, from, to int) {
-	receiver := &s.replicas[to].active
+	receiver, isAbandoned := &s.replicas[to].active, false
 	for index, generation := range s.replicas[from].active.generations {
 		switch role := &s.replicas[index].relations[to].role; {
 		case generation <= receiver.generations[index]:
@@ -68,7 +68,11 @@ func (m *generationModel) deliverMessage(s *modelState, from, to int) {
 			receiver.generations[to] = generation + 1
 		default:
 			s.beginRecovery(to, generation)
+			isAbandoned = true
 		}
+	}
+	if isAbandoned && !m.keepsPreviousGenerations {
+		receiver.previousGenerations = receiver.generations
 	}
 }
 

@@ -98,7 +98,7 @@ type generationModel struct {
 }
 
 type modelWeakenings struct {
-	recoversWithoutPrimary                                                                  bool
+	recoversWithoutPrimary, keepsPreviousGenerations                                        bool
 	isOneConfirmationShort, countsSupersededPeers, pollsAllPeers, staysVerifiedIfSuperseded bool
 	acceptsAnyWitness, acceptsUnverifiedWitness, ignoresPreviousGeneration                  bool
 	keepsWatermarkAtSeal, countsSealWithoutWitnesses, defersNoWatermark                     bool
@@ -251,6 +251,8 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			[]modelFault{{faultSealAndCopy, 0}, {faultMoveEmpty, 1}, {faultReturn, 0}}},
 		"witness ignores its previous generation": {3, modelWeakenings{ignoresPreviousGeneration: true},
 			[]modelFault{{faultSealAndCopy, 0}, {faultReturn, 0}}},
+		"superseded witness keeps its previous generations": {5, modelWeakenings{keepsPreviousGenerations: true},
+			[]modelFault{{faultMove, 0}, {faultSealAndCopy, 1}, {faultResume, 0}, {faultReturn, 1}}},
 		"seal keeps the watermark": {3, modelWeakenings{keepsWatermarkAtSeal: true},
 			[]modelFault{{faultSeal, 0}, {faultReturn, 0}}},
 		"seal confirms without its witnesses": {5, modelWeakenings{countsSealWithoutWitnesses: true},
