@@ -3,13 +3,13 @@
 ## Problem
 
 Several commits before release 2924e55 made a failing test pass by changing the test. Each test is restored, or replaced by one
-that is meant to be as strict. The time oracle (26e69d3) belongs to the entries on the clock.
+that is meant to be as strict. The time oracle (26e69d3) is in entry 250.
 
 | Commit | Test | Now | Did the system fail it? |
 | --- | --- | --- | --- |
 | 24ec316 | `TestGenerationModel` | `.ci/run` searches `3,4,3 4,4,2 5,3,3 6,3,3`, and `5,4,1`. The deferred watermark and its weakening are back. `go test` runs all 12 weakenings. | Not at these bounds, once the model had a condition that it had omitted. `5,4,2` found a defect of seals (entry 266). |
 | 8839ee9 | `TestGatewayThatReachesNoPrimaryCausesNoViewChange` | 60 s again. This script alone doubles the simulator's event limit. | No |
-| 03700a4 | `TestRollingRestartFailsNoRequest` | One call of `status` again, which must say `degraded`. | Not in 7 runs, 6 of them on two busy cores. It does if `status` reports a view change as `unavailable`. |
+| 03700a4 | `TestRollingRestartFailsNoRequest` | One call of `status` again, which must say `degraded`. | Not in 7 runs, 6 of them on two busy cores. It had failed when `status` reported a view change as `unavailable`. |
 | e07caa3 | `TestDevRunsTheCommandsThatItSuggests` | It runs the suggested `status` again, without `--wait`. | The same |
 | 3deb1ae | `TestSlowPrimaryLosesItsRole` | The original file: each attempt holds a new seat, so a wait of 30 s exhausts the section. | Yes (entry 267) |
 | 8e89dab | `kill_during_rollback` | The kill follows the end of the partition by a random 0 to 100 ms again. The fault fails unless the old primary rolls back in one of 10 attempts. `TestKillDuringRollback` runs it; no test did. | No |

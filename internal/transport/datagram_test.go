@@ -56,10 +56,11 @@ func listenOnBothTransports(
 	t *testing.T, host string, options ListenOptions, handler Handler,
 ) (*Listener, []*DatagramEndpoint) {
 	const maxPortCount = 100
+	const bufferSize = 212_992 // A common net.core.rmem_max.
 	for range maxPortCount {
 		listener, err := options.Loops[0].Listen(host+":0", options, func(*Conn) Handler { return handler })
 		require.NoError(t, err)
-		endpoints, err := listenDatagrams(listener.GetAddress(), options.Loops, 4, 212_992) // A common net.core.rmem_max.
+		endpoints, err := listenDatagrams(listener.GetAddress(), options.Loops, 4, bufferSize)
 		if !errors.Is(err, unix.EADDRINUSE) {
 			require.NoError(t, err)
 			return listener, endpoints

@@ -105,7 +105,8 @@ func (m *generationModel) renumberGenerations(s *modelState) {
 		usedMask := owner.active.getOwnGenerationMask() | owner.former.getOwnGenerationMask()
 		usedMask |= 1 | 1<<owner.recoveredGeneration
 		for index := range replicas {
-			usedMask |= replicas[index].active.getGenerationMask(column) | replicas[index].former.getGenerationMask(column)
+			usedMask |= replicas[index].active.getGenerationMask(column)
+			usedMask |= replicas[index].former.getGenerationMask(column)
 		}
 		const evenBits = 0x5555555555555555
 		if usedMask == evenBits&(1<<bits.Len64(usedMask)-1) {

@@ -25,8 +25,6 @@ type modelFault struct {
 	index int
 }
 
-func (p *modelProcess) hasSeal() bool { return p.status == modelSealed || p.status == modelUnsealing }
-
 func (p *modelProcess) isVerified() bool {
 	return p.status == modelVerified || p.status == modelDeferred
 }

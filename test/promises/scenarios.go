@@ -309,7 +309,7 @@ func (f *injector) cutGatewaysFromPrimary() {
 		}
 	}
 	if f.findNode(status.Primary) != f.replicas[0] || forwardingCount != gatewayCount || status.Health != "degraded" {
-		f.setError(fmt.Errorf("status is %q, %d gateways forward and the primary is %q; expected degraded, %d and replica-%d",
+		f.setError(fmt.Errorf("status is %q, %d gateways forward to %q; expected degraded, %d and replica-%d",
 			status.Health, forwardingCount, status.Primary, gatewayCount, f.replicas[0]))
 	}
 }
