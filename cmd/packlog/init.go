@@ -75,6 +75,9 @@ func parseHosts(flagName, value string) ([]string, error) {
 	hosts := strings.Split(value, ",")
 	for index, host := range hosts {
 		host = strings.TrimSpace(host)
+		if address := strings.Trim(host, "[]"); host == "["+address+"]" && net.ParseIP(address) != nil {
+			host = address
+		}
 		hosts[index] = host
 		if len(strings.Fields(host)) > 1 {
 			return nil, fmt.Errorf("%s contains %q, expected hosts separated by commas", flagName, host)

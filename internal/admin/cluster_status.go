@@ -82,8 +82,38 @@ func (r NodeReport) hasProgress() bool {
 	return r.Status != nil && r.Status.Probe != nil && r.Status.Probe.HasProgress
 }
 
-// GetClusterStatus asks all nodes concurrently, each of which probes its gateway, and evaluates their answers.
+// GetClusterStatus returns the health of the cluster. A view change only delays writes, so it waits for one
+// before it reports HealthUnavailable.
 func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
+	status := c.fetchClusterStatus(ctx)
+	deadline := time.Now().Add(c.getViewChangeTimeout())
+	for status.mayBeChangingView() && time.Now().Before(deadline) && ctx.Err() == nil {
+		time.Sleep(pollInterval)
+		status = c.fetchClusterStatus(ctx)
+	}
+	if status.Health == HealthUnavailable && status.hasProgress() {
+		status.Health = HealthDegraded
+		status.Problems[0] = "Test writes succeed, but too few replicas report a primary. Check their admin_address."
+	}
+	return status
+}
+
+func (s *ClusterStatus) hasProgress() bool {
+	return slices.ContainsFunc(slices.Concat(s.Replicas, s.Gateways), NodeReport.hasProgress)
+}
+
+func (s *ClusterStatus) mayBeChangingView() bool {
+	verifiedCount := 0
+	for _, report := range s.Replicas {
+		if report.DiskState == diskStateVerified {
+			verifiedCount++
+		}
+	}
+	return s.Health == HealthUnavailable && (verifiedCount >= s.QuorumSize || s.hasProgress())
+}
+
+// fetchClusterStatus asks all nodes concurrently, each of which probes its gateway, and evaluates their answers.
+func (c *Client) fetchClusterStatus(ctx context.Context) *ClusterStatus {
 	ids := c.cluster.GetNodeIDs()
 	reports := make([]NodeReport, len(ids))
 	var group sync.WaitGroup
@@ -160,7 +190,7 @@ func (s *ClusterStatus) evaluate() {
 		s.addProblem("%s", s.explainUnavailability())
 	}
 	s.checkLinkVersions()
-	hasProgress := slices.ContainsFunc(slices.Concat(s.Replicas, s.Gateways), NodeReport.hasProgress)
+	hasProgress := s.hasProgress()
 	if s.Primary != nil && !hasProgress {
 		s.addProblem("%s has a majority, but no gateway receives results. It has applied op %d of %d. After a restart, "+
 			"wait for the replay; otherwise check its disk and its log.",

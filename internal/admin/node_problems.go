@@ -120,12 +120,14 @@ func getRole(report *NodeReport) string {
 	}
 }
 
+const diskStateVerified = "verified"
+
 func getDiskState(status *replica.Status) string {
 	switch {
 	case status.StorageError != "":
 		return "error"
 	case status.IsVerified:
-		return "verified"
+		return diskStateVerified
 	case status.IsUnconfirmed:
 		return "unconfirmed"
 	default:

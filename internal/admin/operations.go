@@ -102,10 +102,27 @@ func (c *Client) WaitForPrimary(ctx context.Context) (primaryIndex int, err erro
 	return primaryIndex, err
 }
 
+// getViewChangeTimeout covers the detection of a failure and a view change that times out once.
+func (c *Client) getViewChangeTimeout() time.Duration {
+	return time.Second + 3*time.Duration(c.cluster.Replica.FailureTimeout)
+}
+
+// FindPrimaryAfterViewChange is WaitForPrimary for as long as a view change may take.
+func (c *Client) FindPrimaryAfterViewChange(ctx context.Context) (primaryIndex int, err error) {
+	primaryIndex, err = c.FindPrimary(ctx)
+	if err == nil {
+		return primaryIndex, nil
+	}
+	timeout := c.getViewChangeTimeout()
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("waited %v for a view change", timeout))
+	defer cancel()
+	return c.WaitForPrimary(ctx)
+}
+
 // TransferPrimary makes the current primary hand over its role, and returns the
 // indexes of the old and the new primary.
 func (c *Client) TransferPrimary(ctx context.Context) (oldIndex, newIndex int, err error) {
-	if oldIndex, err = c.FindPrimary(ctx); err != nil {
+	if oldIndex, err = c.FindPrimaryAfterViewChange(ctx); err != nil {
 		return 0, 0, err
 	}
 	if err := c.Call(ctx, config.NewReplicaID(oldIndex), http.MethodPost, transferPrimaryPath, nil); err != nil {
@@ -123,7 +140,7 @@ func (c *Client) TransferPrimary(ctx context.Context) (oldIndex, newIndex int, e
 // TrustDisk makes an unverified replica accept its own disk as up to date. It
 // refuses while the cluster has a majority, which verifies the replica safely.
 func (c *Client) TrustDisk(ctx context.Context, replicaIndex int) error {
-	if primaryIndex, err := c.FindPrimary(ctx); err == nil {
+	if primaryIndex, err := c.FindPrimaryAfterViewChange(ctx); err == nil {
 		return fmt.Errorf("refusing to trust a disk: replica-%d is the primary of a majority, which verifies replica-%d without that risk", primaryIndex, replicaIndex)
 	}
 	id := config.NewReplicaID(replicaIndex)

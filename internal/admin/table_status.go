@@ -3,6 +3,7 @@ package admin
 import (
 	"github.com/palomar-seats/packlog/internal/replica"
 	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 const maxHealthyTablePercent = 90
@@ -25,9 +26,19 @@ func (s *ClusterStatus) evaluateTables(statuses []*replica.Status) {
 		}
 	}
 	for _, table := range s.Tables {
-		if percent := GetUsedPercent(table); percent >= maxHealthyTablePercent {
-			s.addProblem("The table %s is %d%% full (%d of %d). docs/operations.md says how to free it or raise its limit.",
-				table.Name, percent, table.Used, table.Limit)
-		}
+		s.checkTable(table)
+	}
+}
+
+func (s *ClusterStatus) checkTable(table statestore.TableUsage) {
+	const remedy = "docs/operations.md says how to free it or raise its limit."
+	switch percent := GetUsedPercent(table); {
+	case percent >= maxHealthyTablePercent:
+		s.addProblem("The table %s is %d%% full (%d of %d). %s", table.Name, percent, table.Used, table.Limit, remedy)
+	case table.HasRecentRejection:
+		s.addProblem("The table %s has rejected a write with state_full in the last minute, at %d of %d. %s",
+			table.Name, table.Used, table.Limit, remedy)
+	case table.Limit == 0 && table.Name == reservation.TableIdempotencyKeyBytes.String():
+		s.addProblem("The limit %s is 0, so HTTP holds with an Idempotency-Key get 503. Raise it.", table.Name)
 	}
 }

@@ -51,7 +51,7 @@ func Download(ctx context.Context, options DownloadOptions) (*DownloadResult, er
 			return nil, err
 		}
 	}
-	primaryIndex, primaryErr := options.Admin.FindPrimary(ctx)
+	primaryIndex, primaryErr := options.Admin.FindPrimaryAfterViewChange(ctx)
 	result := &DownloadResult{}
 	type candidate struct {
 		index, primaryRank int

@@ -103,17 +103,22 @@ func ParseConnectionID(packet []byte) (uint64, bool) {
 	return binary.LittleEndian.Uint64(packet), true
 }
 
-// ExportCipher derives the AEAD of a connection from its completed TLS handshake.
+// ExportCipher derives the AEAD of a connection from its completed TLS handshake. It returns ErrUseTCP with
+// tls.Config.Renegotiation, which disables the export, and with GODEBUG=fips140=only.
 func ExportCipher(state tls.ConnectionState) (cipher.AEAD, error) {
 	key, err := state.ExportKeyingMaterial(keyExportLabel, nil, 16)
 	if err != nil {
-		return nil, fmt.Errorf("export the datagram key: %w", err)
+		return nil, fmt.Errorf("%w: export the datagram key: %w", ErrUseTCP, err)
 	}
 	block, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err
 	}
-	return cipher.NewGCM(block)
+	aead, err := cipher.NewGCM(block)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUseTCP, err)
+	}
+	return aead, nil
 }
 
 // header is the part of a packet that follows the connection ID.

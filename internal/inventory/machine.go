@@ -30,6 +30,7 @@ type Machine struct {
 	timeGaps              table[timeGapList]
 	limits                Limits // As configured. tableLimits has the current ones.
 	tableLimits, ceilings tableLimits
+	tableRejections       [lastTable + 1]tableRejection
 	fullTable             reservation.Table    // See rejectAsFull.
 	raiseOutcome          session.RaiseOutcome // See ExecuteLimitRaise.
 	work                  workMeter

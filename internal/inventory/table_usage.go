@@ -37,9 +37,25 @@ func (m *Machine) hasRoom(table reservation.Table, count uint32) bool {
 	return m.getUsedCount(table)+uint64(count) <= m.tableLimits[table]
 }
 
+// rejectionReportSeconds is for how long the table usage reports a rejection.
+const rejectionReportSeconds = 60
+
+// tableRejection describes the last StatusStateFull of a table. It is not replicated, and no result depends on it.
+type tableRejection struct {
+	time             uint32
+	usedCount, limit uint64
+}
+
+func (m *Machine) hasRecentRejection(table reservation.Table) bool {
+	rejection := &m.tableRejections[table]
+	return rejection.limit == m.tableLimits[table] && m.now-rejection.time < rejectionReportSeconds &&
+		m.getUsedCount(table) >= rejection.usedCount
+}
+
 // rejectAsFull returns StatusStateFull, and makes the result of the current event name the table.
 func (m *Machine) rejectAsFull(table reservation.Table) reservation.Status {
 	m.fullTable = table
+	m.tableRejections[table] = tableRejection{time: m.now, usedCount: m.getUsedCount(table), limit: m.tableLimits[table]}
 	return reservation.StatusStateFull
 }
 
@@ -54,6 +70,7 @@ func (m *Machine) describeFullTable(result *reservation.Result) {
 func (m *Machine) AppendTableUsages(usages []statestore.TableUsage) []statestore.TableUsage {
 	for table := reservation.TableShows; table <= lastTable; table++ {
 		usage := statestore.TableUsage{Name: table.String(), Used: m.getUsedCount(table), Limit: m.tableLimits[table]}
+		usage.HasRecentRejection = m.hasRecentRejection(table)
 		usages = append(usages, usage)
 	}
 	return usages

@@ -6,4 +6,6 @@ type TableUsage struct {
 	Name  string `json:"name"`
 	Used  uint64 `json:"used"`
 	Limit uint64 `json:"limit"`
+	// HasRecentRejection says that a write has not fit in the last minute, and that no space was added since.
+	HasRecentRejection bool `json:"has_recent_rejection,omitempty"`
 }

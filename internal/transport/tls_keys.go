@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/fips140"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/sha512"
@@ -34,12 +35,15 @@ var cipherSuites = map[uint16]*cipherSuite{
 	tls.TLS_CHACHA20_POLY1305_SHA256: {sha256.New, chacha20poly1305.New, 32},
 }
 
-func newAESGCM(key []byte) (cipher.AEAD, error) {
+// newAESGCM is exempt from GODEBUG=fips140=only, which refuses every nonce that a caller supplies. computeNonce
+// builds the nonces of TLS 1.3, as crypto/tls does in that mode.
+func newAESGCM(key []byte) (aead cipher.AEAD, err error) {
 	block, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err
 	}
-	return cipher.NewGCM(block)
+	fips140.WithoutEnforcement(func() { aead, err = cipher.NewGCM(block) })
+	return aead, err
 }
 
 // expandLabel is HKDF-Expand-Label with an empty context (RFC 8446, section 7.1).

@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/require"
 )
@@ -66,4 +68,32 @@ func measureAddressSpace(t *testing.T, pid int) uint64 {
 	_, err = fmt.Sscan(string(statistics), &pageCount)
 	require.NoError(t, err)
 	return pageCount * uint64(os.Getpagesize())
+}
+
+func TestFIPSOnlyMode(t *testing.T) {
+	for _, modes := range []struct{ nodes, client string }{{"only", "only"}, {"only", "off"}, {"off", "only"}} {
+		t.Run(fmt.Sprintf("%+v", modes), func(t *testing.T) {
+			t.Setenv("GODEBUG", "fips140="+modes.nodes)
+			d := deployCluster(t, 3, 1)
+			t.Setenv("GODEBUG", "fips140="+modes.client)
+			d.createSeats()
+			d.holdSeat(1)
+			d.runCommand(0, "tail")
+		})
+	}
+}
+
+func TestClientWhoseTLSConfigAllowsRenegotiation(t *testing.T) {
+	t.Parallel()
+	clientConfig := deployCluster(t, 3, 0).getClientConfig("sales")
+	clientConfig.TLSConfig.Renegotiation = tls.RenegotiateFreelyAsClient
+	session, err := client.Connect(t.Context(), clientConfig)
+	require.NoError(t, err)
+	require.NoError(t, session.Shutdown(t.Context()))
+}
+
+func TestInitAcceptsIPv6AddressesInBrackets(t *testing.T) {
+	t.Parallel()
+	output, _ := runPacklog(t, t.TempDir(), "init", "--replicas", "[::1],[::1],::1")
+	requireText(t, output, "clients: [::1]:7421")
 }

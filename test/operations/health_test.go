@@ -96,6 +96,29 @@ func TestStatusReportsATableBeforeItRefusesWrites(t *testing.T) {
 	requireText(t, d.scrapeMetrics(), `packlog_replica_table_limit{table="tickets"} 1000`)
 }
 
+func TestStatusReportsARejectionByATableThatIsNotNearlyFull(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, "limits.max_seat_count=120")
+	d.createSeats()
+	d.runCommand(0, "status")
+	output, _ := runPacklog(t, d.directory,
+		"inventory", "create-section", "--show", "1", "--section-id", "1", "--capacity", "100")
+	requireText(t, output, "state_full")
+	requireText(t, d.runCommand(exitCodeDegraded, "status"), "The table seats has rejected a write")
+	d.runCommand(0, "inventory", "raise-limit", "--table", "seats", "--limit", "1000")
+	d.runCommand(0, "status")
+}
+
+func TestStatusReportsAKeyTableWithoutSpace(t *testing.T) {
+	t.Parallel()
+	d := initializeCluster(t, 3, 0, "limits.idempotency_key_bytes=0")
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.startNode(id)
+	}
+	d.runCommand(0, "bootstrap")
+	d.waitForStatusText(exitCodeDegraded, "idempotency_key_bytes is 0")
+}
+
 func TestStatusReportsAFailingArchive(t *testing.T) {
 	t.Parallel()
 	d := initializeCluster(t, 3, 0, "archive_directory=archive")
