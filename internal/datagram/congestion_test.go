@@ -30,7 +30,7 @@ type congestedPath struct {
 
 	now         time.Duration
 	connections [congestedClientCount]congestedConnection
-	meter       LossMeter
+	meter       LoadMeter
 	queue       []queuedPacket
 	sentCount   int
 }

@@ -17,13 +17,10 @@ var (
 )
 
 const (
-	// A client checks the path with pathProbeCount probes, which are pathProbeRoundTripCount times the
-	// duration of the upgrade apart, within these bounds.
-	pathProbeCount                             = 4
-	pathProbeRoundTripCount                    = 4
-	minPathProbeInterval, maxPathProbeInterval = 100 * time.Millisecond, 400 * time.Millisecond
+	// pathProbeCount is the number of unanswered path probes after which a client gives up.
+	pathProbeCount = 3
 	// PathTimeout is how long a server keeps a connection on which no packet has arrived.
-	PathTimeout = (pathProbeCount + 1) * maxPathProbeInterval
+	PathTimeout = pathProbeCount * maxProbeTimeout
 
 	// A client that exchanges more than one packet per bulkPacketInterval, beyond a burst of
 	// bulkBurstPacketCount, has traffic that TCP puts into fewer packets.
@@ -31,39 +28,50 @@ const (
 	bulkBurstPacketCount = 256
 )
 
-// PathCheck paces the probes that precede the first frame of a client.
-type PathCheck struct {
-	// Interval is the time to wait for an answer after each probe.
-	Interval   time.Duration
-	probeCount int
+// StartPathCheck makes a client send path probes until a packet arrives or CheckTimeout returns ErrPathBlocked.
+// upgradeDuration, the time from the upgrade request to its grant, is the first estimate of the round trip.
+func (s *Stream) StartPathCheck(now, upgradeDuration time.Duration) {
+	s.roundTrip.setInitialValue(upgradeDuration)
+	s.isCheckingPath, s.isTimerRunning, s.timerStartTime = true, true, now
+	s.pendingFlags |= flagPathProbe
 }
 
-// NewPathCheck takes the time from the upgrade request to its grant.
-func NewPathCheck(upgradeDuration time.Duration) PathCheck {
-	return PathCheck{Interval: min(max(pathProbeRoundTripCount*upgradeDuration, minPathProbeInterval), maxPathProbeInterval)}
-}
+// IsCheckingPath reports whether the path check has started and no packet has arrived.
+func (s *Stream) IsCheckingPath() bool { return s.isCheckingPath }
 
-// QueueProbe makes the next probe due on stream, or returns ErrPathBlocked after the last.
-func (c *PathCheck) QueueProbe(stream *Stream) error {
-	if c.probeCount == pathProbeCount {
+func (s *Stream) queuePathProbe() error {
+	if s.probeCount >= pathProbeCount {
 		return ErrPathBlocked
 	}
-	c.probeCount++
-	stream.pendingFlags |= flagPathProbe
+	s.pendingFlags |= flagPathProbe
 	return nil
 }
 
-// HasSentPacket reports whether a packet was built.
-func (s *Stream) HasSentPacket() bool { return s.sentNumber > 0 }
-
-// HasReceivedPacket reports whether an authentic packet has arrived.
-func (s *Stream) HasReceivedPacket() bool { return s.receivedNumber > 0 }
+// WrapPathError returns the error of a connection that has ended with reason during its path check.
+func WrapPathError(reason error) error {
+	if errors.Is(reason, ErrPathBlocked) {
+		return reason
+	}
+	return fmt.Errorf("%w: %w", ErrPathBlocked, reason)
+}
 
 // LimitPacketRate makes HandlePacket return ErrBulkTraffic once the client has that kind of traffic.
-func (s *Stream) LimitPacketRate() { s.hasRateLimit = true }
+func (s *Stream) LimitPacketRate() { s.rateLimit.isEnabled = true }
 
-// countPackets is a leaky bucket. It reports whether packetCount more packets exceed the limit.
-func (s *Stream) countPackets(now time.Duration, packetCount uint32) (isExceeded bool) {
-	s.bucketEmptyTime = max(s.bucketEmptyTime, now) + time.Duration(packetCount)*bulkPacketInterval
-	return s.bucketEmptyTime-now > bulkBurstPacketCount*bulkPacketInterval
+// rateLimit is a leaky bucket of the packets in both directions.
+type rateLimit struct {
+	emptyTime time.Duration
+	// countedNumber is the last sent packet in the bucket.
+	countedNumber uint32
+	isEnabled     bool
+}
+
+// countPackets adds one received packet, and the sent ones up to sentNumber.
+func (l *rateLimit) countPackets(now time.Duration, sentNumber uint32) {
+	l.emptyTime = max(l.emptyTime, now) + time.Duration(1+sentNumber-l.countedNumber)*bulkPacketInterval
+	l.countedNumber = sentNumber
+}
+
+func (l *rateLimit) isExceeded(now time.Duration) bool {
+	return l.isEnabled && l.emptyTime-now > bulkBurstPacketCount*bulkPacketInterval
 }

@@ -15,7 +15,7 @@ type lossyExchanges struct {
 	serverDelay     time.Duration
 
 	now         time.Duration
-	meter       LossMeter
+	meter       LoadMeter
 	packetCount int
 }
 
@@ -70,31 +70,32 @@ func TestEarlyProbesHideLossAndCostNothingOtherwise(t *testing.T) {
 	const exchangeCount, serviceTime = 20_000, 2 * time.Millisecond
 	for name, test := range map[string]struct {
 		exchanges      lossyExchanges
-		expectedP99    time.Duration
+		maxP99         time.Duration
 		maxPacketCount int
 	}{
 		"loss":         {lossyExchanges{lossProbability: 0.01, serviceTime: serviceTime}, 3 * serviceTime, 2.1 * exchangeCount},
 		"slow cluster": {lossyExchanges{serviceTime: 20 * time.Millisecond}, 20 * time.Millisecond, 2 * exchangeCount},
 		"loss on a busy server": {
-			lossyExchanges{lossProbability: 0.01, serviceTime: serviceTime, serverDelay: maxServerDelay},
-			minProbeTimeout + serviceTime, 2.1 * exchangeCount,
+			lossyExchanges{lossProbability: 0.01, serviceTime: serviceTime, serverDelay: saturationDelay},
+			(maxAcknowledgementDelay + 2*serviceTime) * 5 / 4, 2.1 * exchangeCount,
 		},
 	} {
 		exchanges := test.exchanges
 		exchanges.random = rand.New(rand.NewPCG(1, 0))
-		if p99 := exchanges.measureP99(t, exchangeCount); p99 != test.expectedP99 || exchanges.packetCount > test.maxPacketCount {
-			t.Errorf("%s: simulated p99 %v with %d packets, expected %v with at most %d",
-				name, p99, exchanges.packetCount, test.expectedP99, test.maxPacketCount)
+		p99 := exchanges.measureP99(t, exchangeCount)
+		if exchanges.serverDelay > 0 && p99 < maxAcknowledgementDelay {
+			t.Errorf("%s: simulated p99 is %v, so the clients have probed early", name, p99)
+		}
+		if p99 > test.maxP99 || exchanges.packetCount > test.maxPacketCount {
+			t.Errorf("%s: simulated p99 %v with %d packets, expected at most %v and %d",
+				name, p99, exchanges.packetCount, test.maxP99, test.maxPacketCount)
 		}
 	}
 }
 
 func TestPathProbeIsAnsweredAtFullSizeAndDeliversNothing(t *testing.T) {
 	client, server := newStreamPair(t, true)
-	check := NewPathCheck(0)
-	if err := check.QueueProbe(client); err != nil {
-		t.Fatal(err)
-	}
+	client.StartPathCheck(0, 0)
 	for _, direction := range [][2]*Stream{{client, server}, {server, client}} {
 		packets := collectPackets(direction[0])
 		if len(packets) != 1 || len(packets[0]) != MaxPacketSize {
@@ -104,8 +105,17 @@ func TestPathProbeIsAnsweredAtFullSizeAndDeliversNothing(t *testing.T) {
 			t.Fatalf("the probe delivered %d bytes with error %v", len(payload), err)
 		}
 	}
-	if !client.HasReceivedPacket() || client.HasPacket() {
+	if client.IsCheckingPath() || client.HasPacket() {
 		t.Fatal("the answer has not ended the exchange")
+	}
+}
+
+func TestLargeRequestToASaturatedServerIsSentWhole(t *testing.T) {
+	client, server := newStreamPair(t, false)
+	client.serverFlags = flagSaturated
+	client.Write(0, make([]byte, maxPayloadSize+1))
+	if input := transferPackets(t, server, collectPackets(client)...); len(input) != maxPayloadSize+1 {
+		t.Fatalf("the server received %d bytes, expected %d", len(input), maxPayloadSize+1)
 	}
 }
 

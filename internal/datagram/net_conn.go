@@ -25,9 +25,10 @@ type ClientConn struct {
 	startTime       time.Time
 
 	// Only Read uses these fields.
-	receiveBuffer [MaxPacketSize]byte
-	payload       []byte
-	readError     error
+	receiveBuffer   [MaxPacketSize]byte
+	payload         []byte
+	readError       error
+	isRepeatingRead bool
 
 	mutex      sync.Mutex
 	hasRoom    sync.Cond
@@ -58,7 +59,7 @@ func Upgrade(ctx context.Context, control net.Conn, options UpgradeOptions) (*Cl
 	if err != nil {
 		return nil, err
 	}
-	check := NewPathCheck(time.Since(startTime))
+	upgradeDuration := time.Since(startTime)
 	socket, err := new(net.Dialer).DialContext(ctx, "udp", control.RemoteAddr().String())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrPathBlocked, err)
@@ -69,7 +70,7 @@ func Upgrade(ctx context.Context, control net.Conn, options UpgradeOptions) (*Cl
 	}
 	c.hasRoom.L = &c.mutex
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	if err := c.checkPath(check); err != nil {
+	if err := c.checkPath(upgradeDuration); err != nil {
 		_ = c.Close()
 		return nil, cmp.Or(ctx.Err(), err)
 	}
@@ -93,38 +94,17 @@ func requestGrant(control net.Conn) (connectionID uint64, err error) {
 	return ParseGrant(answer)
 }
 
-func (c *ClientConn) checkPath(check PathCheck) error {
-	for !c.stream.HasReceivedPacket() {
-		if err := check.QueueProbe(&c.stream); err != nil {
-			return err
-		}
-		err := errors.Join(c.sendPackets(), c.socket.SetReadDeadline(time.Now().Add(check.Interval)))
-		for err == nil && !c.stream.HasReceivedPacket() {
-			err = c.receivePathAnswer()
-		}
-		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			return fmt.Errorf("%w: %w", ErrPathBlocked, err)
-		}
+// checkPath keeps for Read what a server that closes the connection at once sends instead of an answer.
+func (c *ClientConn) checkPath(upgradeDuration time.Duration) error {
+	c.stream.StartPathCheck(time.Since(c.startTime), upgradeDuration)
+	c.readError = c.sendPackets()
+	for c.readError == nil && c.stream.IsCheckingPath() {
+		c.payload, c.readError = c.receivePacket()
 	}
-	return c.socket.SetReadDeadline(time.Time{})
-}
-
-// receivePathAnswer keeps for Read what a server that closes the connection at once sends instead.
-func (c *ClientConn) receivePathAnswer() error {
-	size, err := c.socket.Read(c.receiveBuffer[:])
-	if err != nil {
-		return err
+	if c.stream.IsCheckingPath() {
+		return WrapPathError(c.readError)
 	}
-	payload, err := c.stream.HandlePacket(time.Since(c.startTime), c.receiveBuffer[:size])
-	switch {
-	case errors.Is(err, ErrDiscarded):
-		return nil
-	case !c.stream.HasReceivedPacket():
-		return err
-	default:
-		c.payload, c.readError = payload, err
-		return nil
-	}
+	return nil
 }
 
 // Read implements io.Reader.
@@ -142,18 +122,17 @@ func (c *ClientConn) Read(buffer []byte) (int, error) {
 
 func (c *ClientConn) receivePacket() (payload []byte, err error) {
 	size, err := c.socket.Read(c.receiveBuffer[:])
-	isTimeout := errors.Is(err, os.ErrDeadlineExceeded)
-	if err != nil && !isTimeout {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, c.handleTimeout(c.isAwaitingInput())
+	}
+	if err != nil {
 		return nil, err
 	}
-	isAwaitingInput := isTimeout && c.isAwaitingInput()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now := time.Since(c.startTime); isTimeout {
-		c.stream.CheckTimeout(now, isAwaitingInput)
-		c.timerDeadline, err = 0, c.socket.SetReadDeadline(time.Time{})
-	} else if payload, err = c.stream.HandlePacket(now, c.receiveBuffer[:size]); errors.Is(err, ErrDiscarded) {
-		err = nil
+	payload, err = c.stream.HandlePacket(time.Since(c.startTime), c.receiveBuffer[:size])
+	if errors.Is(err, ErrDiscarded) {
+		return nil, nil
 	}
 	c.stream.SetUnconsumedByteCount(0)
 	if err == nil {
@@ -161,6 +140,23 @@ func (c *ClientConn) receivePacket() (payload []byte, err error) {
 	}
 	c.hasRoom.Signal()
 	return payload, err
+}
+
+// handleTimeout follows a read that has reached its deadline. Such a read ignores the packets in the socket. So
+// if the process has been stalled beyond the deadline, the timer is checked only after one more read.
+func (c *ClientConn) handleTimeout(isAwaitingInput bool) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Since(c.startTime)
+	c.isRepeatingRead = !c.isRepeatingRead && isAwaitingInput && now-c.timerDeadline > 2*timerGranularity
+	if c.isRepeatingRead {
+		return c.socket.SetReadDeadline(time.Now().Add(timerGranularity))
+	}
+	c.timerDeadline = 0
+	if err := cmp.Or(c.socket.SetReadDeadline(time.Time{}), c.stream.CheckTimeout(now, isAwaitingInput)); err != nil {
+		return err
+	}
+	return c.sendPackets()
 }
 
 // Write implements io.Writer. It blocks while earlier data waits for the peer's window.
@@ -189,7 +185,8 @@ func (c *ClientConn) sendPackets() error {
 			return err
 		}
 	}
-	if deadline, isRunning := c.stream.GetProbeDeadline(); isRunning && (c.timerDeadline == 0 || deadline < c.timerDeadline) {
+	deadline, isRunning := c.stream.GetProbeDeadline()
+	if isRunning && (c.timerDeadline == 0 || deadline < c.timerDeadline) {
 		c.timerDeadline = deadline
 		return c.socket.SetReadDeadline(c.startTime.Add(deadline))
 	}

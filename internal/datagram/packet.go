@@ -14,9 +14,8 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
-	"reflect"
-	"unsafe"
 
+	"github.com/palomar-seats/packlog/internal/prefetch"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -44,13 +43,14 @@ const (
 )
 
 const (
-	flagProbe     = 1 << iota // the client's timer expired: answer, and resend what is unacknowledged
-	flagGap                   // a payload arrived out of order: resend from the acknowledged offset
+	flagProbe     = 1 << iota // answer at once; bytes that are missing before the offset are lost
+	flagGap                   // retransmit from the acknowledged offset
 	flagClose                 // the sender has discarded the connection
 	flagPathProbe             // the payload is padding up to MaxPacketSize; the server answers in kind
 	flagLossSeen              // from the client: a packet of the server was lost
-	flagLossyPath             // from the server: many of its clients lose packets, and it has time for early probes
+	flagLossyPath             // from the server: many of its clients lose packets, and it has time for probes
 	flagSaturated             // from the server: packets wait long in its socket, so send fewer and larger ones
+	flagGapEnd                // with flagGap: the offset field is the end of the bytes to retransmit
 )
 
 // The client sends UpgradeRequest as its first bytes on TCP. The server answers with a grant: the
@@ -132,20 +132,15 @@ type header struct {
 type codec struct {
 	connectionID uint64
 	aead         cipher.AEAD // nil without TLS
-	// keySchedule and keyScheduleSize locate the memory of aead, only in order to prefetch it.
-	keySchedule     unsafe.Pointer
-	keyScheduleSize uintptr
+	// keySchedule is the memory of aead. It serves only as a prefetch hint.
+	keySchedule []byte
 	// nonce is the packet number and the direction, so that one key serves both directions.
 	nonce    [12]byte
 	isClient bool
 }
 
 func newCodec(connectionID uint64, aead cipher.AEAD, isClient bool) codec {
-	c := codec{connectionID: connectionID, aead: aead, isClient: isClient}
-	if value := reflect.ValueOf(aead); value.Kind() == reflect.Pointer {
-		c.keySchedule, c.keyScheduleSize = value.UnsafePointer(), value.Type().Elem().Size()
-	}
-	return c
+	return codec{connectionID: connectionID, aead: aead, keySchedule: prefetch.GetObjectMemory(aead), isClient: isClient}
 }
 
 func (c *codec) buildNonce(number uint32, isFromClient bool) []byte {

@@ -53,8 +53,11 @@ func TestEchoSurvivesLossDuplicationReorderingAndSlowConsumers(t *testing.T) {
 		client.stream, server.stream = newStreamPair(t, seed%3 == 0)
 		for _, s := range []*Stream{client.stream, server.stream} {
 			const start = math.MaxUint32 - 50_000 // The offsets wrap around during the transfer.
-			s.acknowledgedOffset, s.sendOffset, s.highestSentOffset = start, start, start
-			s.receiveOffset, s.reportedOffset, s.reportedLimit = start, start, start+WindowSize
+			s.sender.acknowledgedOffset, s.sender.nextOffset, s.sender.highestOffset = start, start, start
+			s.receiver = receiver{
+				offset: start, lossEnd: start, requestedEnd: start,
+				reportedOffset: start, reportedLimit: start + WindowSize,
+			}
 		}
 		expected := make([]byte, 150_000)
 		_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(expected)
@@ -130,28 +133,103 @@ func TestRequestAndReplyTakeTwoPackets(t *testing.T) {
 				t.Fatalf("round %d: %d packets, %d bytes, error %v; expected one packet and no acknowledgement", round, len(packets), len(payload), err)
 			}
 		}
-		if client.CheckTimeout(now+time.Second, false) || client.HasPacket() {
+		err := client.CheckTimeout(now+time.Second, false)
+		if _, isRunning := client.GetProbeDeadline(); err != nil || isRunning || client.HasPacket() {
 			t.Fatalf("round %d: the timer of an idle client is running", round)
 		}
 	}
 }
 
-func TestProbesBackOff(t *testing.T) {
-	client, _ := newStreamPair(t, false)
-	client.Write(0, make([]byte, 100_000))
-	collectPackets(client)
-	var probeTimes []time.Duration
-	for now := time.Duration(0); now < 5*time.Second; now += 10 * time.Millisecond {
-		client.CheckTimeout(now, true)
-		if packets := collectPackets(client); len(packets) > 0 {
-			probeTimes = append(probeTimes, now/time.Millisecond)
+func TestProbesBackOffWithJitterAndWithoutPayload(t *testing.T) {
+	firstProbeTimes := map[time.Duration]bool{}
+	for connectionID := range uint64(20) {
+		client := new(NewStream(connectionID<<32, nil, true))
+		client.Write(0, make([]byte, 100_000))
+		collectPackets(client)
+		now := time.Duration(0)
+		for index, expected := range []time.Duration{101, 202, 404, 808, 1000, 1000} {
+			expected *= time.Millisecond
+			deadline, _ := client.GetProbeDeadline()
+			if timeout := deadline - now; timeout < expected || timeout > expected+expected/4 {
+				t.Fatalf("timeout %d is %v, expected %v plus at most a quarter", index, timeout, expected)
+			}
+			now = deadline
+			err := client.CheckTimeout(now, true)
+			if packets := collectPackets(client); err != nil || len(packets) != 1 || len(packets[0]) != headerSize {
+				t.Fatalf("timeout %d sent %x with error %v, expected one header", index, packets, err)
+			}
+			if index == 0 {
+				firstProbeTimes[now] = true
+			}
 		}
 	}
-	if expected := []time.Duration{100, 300, 700, 1500, 3100, 4700}; !slices.Equal(probeTimes, expected) {
-		t.Fatalf("probes at %d ms, expected %d", probeTimes, expected)
+	if len(firstProbeTimes) < 15 {
+		t.Fatalf("20 clients probed at %d distinct times, expected at least 15", len(firstProbeTimes))
 	}
-	if client.congestionWindow != minCongestionWindow {
-		t.Fatalf("congestion window is %d, expected %d", client.congestionWindow, minCongestionWindow)
+}
+
+// transferPackets returns the input that receiver gets from packets.
+func transferPackets(t *testing.T, receiver *Stream, packets ...[]byte) (input []byte) {
+	t.Helper()
+	for _, packet := range packets {
+		payload, err := receiver.HandlePacket(0, packet)
+		if err != nil {
+			t.Fatal(err)
+		}
+		input = append(input, payload...)
+	}
+	return input
+}
+
+func TestOnlyTheLostPacketIsRetransmitted(t *testing.T) {
+	// A loss among the last reorderingThreshold packets needs a probe.
+	for lostIndex := range 6 {
+		client, server := newStreamPair(t, true)
+		client.Write(0, make([]byte, 6*maxPayloadSize))
+		input := transferPackets(t, server, slices.Delete(collectPackets(client), lostIndex, lostIndex+1)...)
+		if lostIndex >= 6-reorderingThreshold {
+			_ = client.CheckTimeout(time.Second, true)
+			transferPackets(t, server, collectPackets(client)...)
+		}
+		transferPackets(t, client, collectPackets(server)...)
+		packets := collectPackets(client)
+		input = append(input, transferPackets(t, server, packets...)...)
+		if len(packets) != 1 || len(input) != 6*maxPayloadSize {
+			t.Errorf("lostIndex %d: %d packets were retransmitted, and %d bytes arrived", lostIndex, len(packets), len(input))
+		}
+		if window := client.sender.congestionWindow; window > initialCongestionWindow*6/10 {
+			t.Errorf("lostIndex %d: congestionWindow is %d, expected it to halve", lostIndex, window)
+		}
+	}
+}
+
+func TestProbeAnswerWithoutGapReportCausesARetransmission(t *testing.T) {
+	client, server := newStreamPair(t, true)
+	client.Write(0, []byte("lost"))
+	collectPackets(client)
+	_ = client.CheckTimeout(time.Second, true)
+	collectPackets(client)
+	server.receiver.isAcknowledgementDue = true // The reaction of release 2924e55 to the probe.
+	transferPackets(t, client, collectPackets(server)...)
+	if input := transferPackets(t, server, collectPackets(client)...); string(input) != "lost" {
+		t.Fatalf("the server received %q, expected the lost payload", input)
+	}
+}
+
+func TestReplayWindowAcceptsEachRecentNumberOnce(t *testing.T) {
+	random, isSeen := rand.New(rand.NewPCG(1, 0)), map[uint32]bool{0: true}
+	var window replayWindow
+	for range 100_000 {
+		highest := int(window.highestNumber)
+		number := max(highest-80+random.IntN(85)+random.IntN(100)/99*random.IntN(200), 0)
+		expected := !isSeen[uint32(number)] && number > highest-replayWindowSize
+		if window.isNew(uint32(number)) != expected {
+			t.Fatalf("isNew(%d) is %v after number %d", number, !expected, highest)
+		}
+		if expected {
+			window.addNumber(uint32(number))
+			isSeen[uint32(number)] = true
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"net/netip"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -61,6 +62,7 @@ type Conn struct {
 	isReadQueued   bool
 	isFlushQueued  bool
 	isWriteBlocked bool
+	flushQueueTime time.Duration
 
 	listener      *Listener
 	acceptedCount int32
@@ -170,7 +172,7 @@ func (c *Conn) disableLinger() {
 
 func (c *Conn) queueFlush() {
 	if !c.isFlushQueued {
-		c.isFlushQueued = true
+		c.isFlushQueued, c.flushQueueTime = true, c.loop.now
 		c.loop.flushQueue.push(c)
 	}
 }

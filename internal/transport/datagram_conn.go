@@ -3,16 +3,12 @@ package transport
 import (
 	"crypto/cipher"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/datagram"
 )
-
-// probeScanInterval is the resolution of the probe timers of dialed datagram connections.
-const probeScanInterval = 20 * time.Millisecond
 
 // InputAwaiter is implemented by the Handler of a dialed datagram connection. Input that is lost is
 // requested again only while IsAwaitingInput is true, or when later packets reveal the loss.
@@ -30,10 +26,12 @@ type datagramSession struct {
 	peer          rawAddress
 	hasPeer       bool
 	isInProbeList bool
-	// earlyProbeTimer replaces the probe list on a lossy path, where the timeout is shorter than a scan.
-	earlyProbeTimer *Timer
-	earlyProbeTime  time.Duration
-	sourceControl   []byte
+	// silentSweepCount counts the keep-alive sweeps since the last packet of an accepted connection.
+	silentSweepCount uint8
+	// probeTimer runs at probeTime. It is set only for a deadline that precedes the next scan of the probe list.
+	probeTimer    *Timer
+	probeTime     time.Duration
+	sourceControl []byte
 }
 
 // IsDatagram reports whether the connection has switched to datagrams.
@@ -56,15 +54,18 @@ func (c *Conn) switchToDatagrams(session *datagramSession) {
 
 func (s *datagramSession) handlePacket(packet []byte, source *rawAddress) {
 	conn := s.conn
-	isFirstPacket := !s.stream.HasReceivedPacket()
+	previousNumber := s.stream.GetReceivedNumber()
 	payload, err := s.stream.HandlePacket(conn.loop.now, packet)
 	if errors.Is(err, datagram.ErrDiscarded) {
 		return
 	}
-	s.peer, s.hasPeer = *source, true
+	isNewest := s.stream.GetReceivedNumber() > previousNumber
+	if isNewest {
+		s.peer, s.hasPeer, s.silentSweepCount = *source, true, 0
+	}
 	if s.endpoint != nil {
-		s.endpoint.losses.ObservePacket(conn.loop.now, &s.stream)
-	} else if isFirstPacket && s.stream.HasReceivedPacket() {
+		s.endpoint.load.ObservePacket(conn.loop.now, &s.stream)
+	} else if isNewest && previousNumber == 0 {
 		conn.handler.(*upgradeHandler).finishUpgrade(conn)
 	}
 	if conn.state == stateClosed {
@@ -166,65 +167,4 @@ func (l *Loop) getReceiveBatch() *datagramBatch {
 		l.receiveBatch = newDatagramBatch()
 	}
 	return l.receiveBatch
-}
-
-// watchProbeTimer adds a dialed connection to the list that the loop scans. One list and one timer
-// per loop cost less than a timer operation per request.
-func (s *datagramSession) watchProbeTimer() {
-	if s.endpoint != nil {
-		return
-	}
-	if s.stream.IsPathLossy() {
-		s.setEarlyProbeTimer()
-		return
-	}
-	if s.isInProbeList {
-		return
-	}
-	loop := s.conn.loop
-	if loop.probeList.isEmpty() {
-		loop.scheduleProbeScan()
-	}
-	s.isInProbeList = true
-	loop.probeList.push(s)
-}
-
-func (s *datagramSession) setEarlyProbeTimer() {
-	deadline, isRunning := s.stream.GetProbeDeadline()
-	if !isRunning || s.earlyProbeTimer != nil && s.earlyProbeTime <= deadline {
-		return
-	}
-	loop := s.conn.loop
-	s.earlyProbeTimer.Cancel()
-	s.earlyProbeTime = deadline
-	s.earlyProbeTimer = loop.ScheduleAfter(deadline-loop.now, func() {
-		s.earlyProbeTimer = nil
-		s.checkProbeTimer()
-	})
-}
-
-func (l *Loop) scheduleProbeScan() {
-	l.ScheduleAfter(probeScanInterval, l.checkProbeTimers)
-}
-
-func (l *Loop) checkProbeTimers() {
-	sessions := l.probeList.takeAll()
-	for group := range slices.Chunk(sessions, datagramBatchSize) {
-		l.prefetchSessions(group)
-		for _, session := range group {
-			session.isInProbeList = false
-			session.checkProbeTimer()
-		}
-	}
-	clear(sessions)
-}
-
-func (s *datagramSession) checkProbeTimer() {
-	if s.conn.state == stateClosed {
-		return
-	}
-	awaiter, isAwaiter := s.conn.handler.(InputAwaiter)
-	if s.stream.CheckTimeout(s.conn.loop.GetInputHorizon(), isAwaiter && awaiter.IsAwaitingInput(s.conn)) {
-		s.scheduleOutput()
-	}
 }

@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"errors"
-	"fmt"
 	"net/netip"
 	"time"
 
@@ -16,7 +14,6 @@ type upgradeHandler struct {
 	handler     Handler
 	options     DialOptions
 	requestTime time.Duration
-	check       datagram.PathCheck
 }
 
 func (u *upgradeHandler) HandleOpen(conn *Conn) {
@@ -33,22 +30,11 @@ func (u *upgradeHandler) HandleData(conn *Conn, data []byte) int {
 		conn.abort(err)
 		return len(data)
 	}
-	u.check = datagram.NewPathCheck(conn.loop.now - u.requestTime)
 	conn.openTimer.Cancel()
-	u.probePath(conn)
-	return len(data)
-}
-
-func (u *upgradeHandler) probePath(conn *Conn) {
-	// The answer may be among the events that a saturated loop has not read yet.
-	if !conn.datagram.stream.HasSentPacket() || !conn.loop.poller.isSaturated {
-		if err := u.check.QueueProbe(&conn.datagram.stream); err != nil {
-			conn.abort(err)
-			return
-		}
-	}
+	conn.datagram.stream.StartPathCheck(conn.loop.now, conn.loop.now-u.requestTime)
 	conn.queueFlush()
-	conn.openTimer = conn.loop.ScheduleAfter(u.check.Interval, func() { u.probePath(conn) })
+	conn.datagram.watchProbeTimer()
+	return len(data)
 }
 
 // finishUpgrade follows the first packet from the server.
@@ -61,8 +47,8 @@ func (u *upgradeHandler) finishUpgrade(conn *Conn) {
 }
 
 func (u *upgradeHandler) HandleClose(conn *Conn, reason error) {
-	if conn.datagram != nil && !errors.Is(reason, datagram.ErrPathBlocked) {
-		reason = fmt.Errorf("%w: %w", datagram.ErrPathBlocked, reason)
+	if conn.datagram != nil {
+		reason = datagram.WrapPathError(reason)
 	}
 	u.handler.HandleClose(conn, reason)
 }

@@ -45,7 +45,7 @@ type DatagramEndpoint struct {
 	firstSocketIndex int
 	isWildcard       bool
 	output           *datagramBatch
-	losses           datagram.LossMeter
+	load             datagram.LoadMeter
 
 	sessions  []*datagramSession
 	freeSlots []int
@@ -86,6 +86,7 @@ func listenDatagrams(address netip.AddrPort, loops []*Loop, maxConnectionCount, 
 			}
 			totalSize += grantedSize
 		}
+		endpoint.scheduleSweep(0)
 		socketIndex += len(endpoint.sockets)
 		endpoints[index], loop.endpoints = endpoint, append(loop.endpoints, endpoint)
 	}
@@ -211,7 +212,7 @@ func (s *datagramSocket) handleEvents(uint32) { s.receivePackets() }
 func (s *datagramSocket) receivePackets() {
 	s.continueTimer.Cancel()
 	e := s.endpoint
-	e.losses.ObserveDelay(e.loop.now, e.loop.delays.input)
+	e.load.ObserveDelay(e.loop.now, max(e.loop.delays.input, e.loop.delays.output))
 	batch := e.loop.getReceiveBatch()
 	for range maxBatchesPerIteration {
 		count, _ := batch.receivePackets(s.fd) // an unconnected socket reports only EAGAIN
@@ -226,6 +227,7 @@ func (s *datagramSocket) receivePackets() {
 		}
 	}
 	e.loop.poller.isSaturated = true
+	e.load.ObserveBacklog(e.loop.now)
 	s.continueTimer = e.loop.ScheduleAfter(0, s.receivePackets)
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,5 +96,68 @@ func TestSecondUpgradeIsRefused(t *testing.T) {
 	err := new(DatagramEndpoint).addSession(&Conn{datagram: new(datagramSession)})
 	if !errors.Is(err, errAlreadyUpgraded) {
 		t.Fatalf("error is %v, expected errAlreadyUpgraded", err)
+	}
+}
+
+// newUnboundSessions returns accepted connections of an endpoint without a socket, on a loop that does not run.
+func newUnboundSessions(t *testing.T, count int) *DatagramEndpoint {
+	loop := createLoop(t)
+	t.Cleanup(loop.Close)
+	endpoint := &DatagramEndpoint{
+		loop: loop, sockets: []*datagramSocket{{fd: -1}}, output: newDatagramBatch(), remainingCount: new(atomic.Int64),
+	}
+	for slot := range uint64(count) {
+		session := &datagramSession{endpoint: endpoint, stream: datagram.NewStream(slot<<8, nil, false), hasPeer: true}
+		conn := newConn(loop)
+		conn.state, conn.handler = stateOpen, newTestHandler()
+		conn.switchToDatagrams(session)
+		endpoint.sessions = append(endpoint.sessions, session)
+	}
+	return endpoint
+}
+
+func TestOnlyAClientThatAnswersKeepAlivesKeepsItsConnection(t *testing.T) {
+	for _, isAlive := range []bool{false, true} {
+		endpoint, client := newUnboundSessions(t, 1), datagram.NewStream(0, nil, true)
+		session := endpoint.sessions[0]
+		for range maxKeepAliveCount + 2 {
+			endpoint.sweepSessions(0)
+			session.flush()
+			if isAlive && endpoint.output.count > 0 {
+				_, err := client.HandlePacket(0, endpoint.output.packets[0][:endpoint.output.vectors[0].Len])
+				require.NoError(t, err)
+			}
+			for client.HasPacket() {
+				session.handlePacket(client.BuildPacket(make([]byte, datagram.MaxPacketSize)), &session.peer)
+			}
+			endpoint.flushOutput()
+		}
+		if session.conn.IsOpen() != isAlive || (endpoint.GetRemainingCount() == 0) != isAlive {
+			t.Errorf("isAlive is %v, but the close reason is %v", isAlive, session.conn.closeReason)
+		}
+	}
+}
+
+func TestRepliesSharePacketsWhileInputExceedsTheFlushLimit(t *testing.T) {
+	const iterationCount = 20
+	endpoint := newUnboundSessions(t, maxBatchesPerIteration*datagramBatchSize)
+	loop := endpoint.loop
+	loop.maxFlushCount = 1
+	flushCount := 0
+	for range iterationCount {
+		for _, session := range endpoint.sessions {
+			loop.inputCount++
+			session.conn.Write([]byte{1})
+		}
+		loop.flushConnections()
+		flushCount += len(endpoint.sessions) - len(loop.flushQueue.items)
+	}
+	if replyCount := iterationCount * len(endpoint.sessions); flushCount > replyCount/4 {
+		t.Errorf("%d replies took %d packets, expected at most a quarter", replyCount, flushCount)
+	}
+	for slot, session := range endpoint.sessions {
+		if count := session.conn.GetBufferedByteCount(); count >= 4 {
+			t.Fatalf("slot %d has %d unsent replies, expected service in round-robin order", slot, count)
+		}
 	}
 }

@@ -21,8 +21,6 @@ type delayMeter struct {
 	inputDrainTime time.Duration
 	// markerTime is when the loop has signaled its own eventfd, or 0 unless that event is outstanding.
 	markerTime time.Duration
-	// outputStartTime is when the flush queue ceased to be empty, or 0 while it is empty.
-	outputStartTime time.Duration
 
 	cpuWait        atomic.Int64
 	nextSampleTime time.Duration
@@ -69,16 +67,6 @@ func (m *delayMeter) sendMarker(now time.Duration, wakeFD int) {
 
 func (m *delayMeter) observeMarker() {
 	m.inputDrainTime, m.markerTime = max(m.inputDrainTime, m.markerTime), 0
-}
-
-func (m *delayMeter) observeFlush(startTime time.Duration, isDrained bool) {
-	if m.outputStartTime == 0 {
-		m.outputStartTime = startTime
-	}
-	m.output = ReadClock() - m.outputStartTime
-	if isDrained {
-		m.outputStartTime = 0
-	}
 }
 
 // sampleCPUWait omits the interval in which the runtime has moved the loop to another thread.

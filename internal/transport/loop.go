@@ -37,6 +37,10 @@ const (
 	// flushesPerInput makes output outpace input, so that a busy loop keeps no standing queue of
 	// replies (journal/211-reply-plateau.md).
 	flushesPerInput = 2
+	// maxBacklogFlushCount gives input priority in an overload. The backlog then forms in the flush queue, where
+	// the replies of a client share one packet, and not in a datagram socket, which would drop requests
+	// (journal/291-saturated-gateway.md).
+	maxBacklogFlushCount = flushesPerInput * maxEventsPerWait
 )
 
 // ErrLoopStopped is the close reason of the connections that were open when their loop stopped.
@@ -280,8 +284,8 @@ func (l *Loop) pollEvents(deadline time.Duration) error {
 // flushConnections writes the queued output, and loads each connection's state while the two before
 // it are written.
 func (l *Loop) flushConnections() {
-	flushCount := max(l.maxFlushCount, flushesPerInput*l.inputCount, len(l.flushQueue.items)/flushBacklogDivisor)
-	conns := l.flushQueue.takePrefix(flushCount)
+	backlogCount := max(flushesPerInput*l.inputCount, len(l.flushQueue.items)/flushBacklogDivisor)
+	conns := l.flushQueue.takePrefix(max(l.maxFlushCount, min(backlogCount, maxBacklogFlushCount)))
 	l.inputCount = 0
 	for index := -2; index < len(conns); index++ {
 		if index+2 < len(conns) {
@@ -294,13 +298,13 @@ func (l *Loop) flushConnections() {
 			conns[index].flushQueued()
 		}
 	}
-	clear(conns)
 	for _, endpoint := range l.endpoints {
 		endpoint.flushOutput()
 	}
 	if len(conns) > 0 {
-		l.delays.observeFlush(l.now, l.flushQueue.isEmpty())
+		l.delays.output = ReadClock() - conns[0].flushQueueTime
 	}
+	clear(conns)
 }
 
 func (l *Loop) runPosted() {
