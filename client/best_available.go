@@ -28,7 +28,7 @@ func (o Operations) ApplyFirst(ctx context.Context, events ...reservation.Event)
 	results, err := o.submitter.Submit(ctx, events...)
 	// Further requests search the sections that the work budget of one request did not reach.
 	for searchedCount := 0; err == nil; {
-		index := selectDecisiveResult(results)
+		index := SelectDecisiveResult(results)
 		if results[index].Status != reservation.StatusWorkLimitExceeded || index == searchedCount {
 			return index, results[index], checkResult(&events[index], &results[index])
 		}
@@ -47,8 +47,8 @@ var sectionRejections = []reservation.Status{
 	reservation.StatusSoldOut,
 }
 
-// selectDecisiveResult returns the index of the first result with the lowest rank.
-func selectDecisiveResult(results []reservation.Result) (selectedIndex int) {
+// SelectDecisiveResult returns the index of the result that [Operations.ApplyFirst] reports.
+func SelectDecisiveResult(results []reservation.Result) (selectedIndex int) {
 	for index := range results {
 		if rankStatus(results[index].Status) < rankStatus(results[selectedIndex].Status) {
 			selectedIndex = index

@@ -172,6 +172,9 @@ func newExampleRequests() [][]reservation.Event {
 	copy(hold.UserData[:], "opaque data of exactly 32 bytes.")
 	sectionLabel, _ := reservation.NewSectionLabel("Balcony")
 	seatLabel, _ := reservation.NewSeatLabel("AA", "101")
+	class := reservation.Class{
+		Allocation: reservation.ClassName{'f', 'a', 'n'}, PriceLevel: reservation.ClassName{'A'}, IsAccessible: true,
+	}
 	sectionParts, seatParts := reservation.NewLookupSectionLabel(2, 5), reservation.NewLookupSeatLabel(2, 5, 9)
 	return [][]reservation.Event{
 		{hold},
@@ -200,6 +203,17 @@ func newExampleRequests() [][]reservation.Event {
 			reservation.NewSetSaleState(2, reservation.SaleClosed), reservation.NewDeleteShow(2, true),
 			reservation.NewCreateShow(2, 0), reservation.NewCreateShow(3, 0), reservation.NewLookupShow(3),
 			reservation.NewCreateSection(3, 0, reservation.MaxSectionCapacity), reservation.NewRaiseLimit(reservation.TableSeats, 1<<20),
+		},
+		{
+			reservation.NewSetSeatClass(getSeats(100, 4), class, true),
+			reservation.NewSetAllocationState(show, class.Allocation, reservation.SaleOpen),
+			reservation.NewSetAllocationCapacity(show, fakecluster.Lawn, class.Allocation, 10),
+			reservation.NewHoldBestAvailable(show, stalls, 2, customer, customer, 60).WithClass(class),
+			reservation.NewMoveAllocation(show, stalls, class.Allocation, reservation.PublicAllocation),
+			reservation.NewSetLimitScope(3, reservation.LimitScope{Group: 7, CountsTransfers: true}),
+			reservation.NewLookupSaleSettings(3), reservation.NewLookupAllocation(show, 1),
+			reservation.NewLookupPriceLevel(show, 1), reservation.NewScanClasses(getSeats(99, 8)),
+			reservation.NewLookupAvailability(show, stalls).WithClass(class),
 		},
 	}
 }

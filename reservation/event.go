@@ -56,13 +56,18 @@ const (
 	// FlagGapBefore makes OperationSetSeatLabel record that the seat is not adjacent to the
 	// previous index, because it starts a row or follows an aisle.
 	FlagGapBefore
+	// FlagAccessible is Class.IsAccessible; see [Event.WithClass].
+	FlagAccessible
 	// FlagExclusiveLine makes the order line of OperationHoldBestAvailable one line of the show, not
 	// of the section. If the reservation has that line in another section, the status is
 	// StatusReservationConflict, so of several such events at most one takes seats.
-	FlagExclusiveLine Flags = 1 << 4
+	FlagExclusiveLine
+	// FlagClass says that the event has the names of a Class. They occupy TargetReservationID and
+	// OperationID in a hold, and otherwise UserData.
+	FlagClass
 
 	// KnownFlags is the union of all flags.
-	KnownFlags = FlagLinked | FlagPaused | FlagGapBefore | FlagExclusiveLine
+	KnownFlags = FlagLinked | FlagPaused | FlagGapBefore | FlagAccessible | FlagExclusiveLine | FlagClass
 )
 
 // LinkEvents makes events one all-or-nothing chain and returns the same slice.
@@ -105,6 +110,14 @@ const (
 	OperationListSections
 )
 
+// Read-only operations of classes.
+const (
+	OperationLookupSaleSettings Operation = iota + 48
+	OperationLookupAllocation
+	OperationLookupPriceLevel
+	OperationScanClasses
+)
+
 // Operations that need the administrator role.
 const (
 	OperationCreateShow Operation = iota + firstPrivilegedOperation
@@ -120,6 +133,11 @@ const (
 	OperationSetSeatLabel
 	OperationDeleteShow
 	OperationRaiseLimit
+	OperationSetSeatClass
+	OperationSetAllocationState
+	OperationSetAllocationCapacity
+	OperationMoveAllocation
+	OperationSetLimitScope
 )
 
 const (
@@ -134,6 +152,11 @@ func (operation Operation) IsReadOnly() bool {
 
 // IsPrivileged reports whether the operation needs the administrator role.
 func (operation Operation) IsPrivileged() bool { return operation >= firstPrivilegedOperation }
+
+// IsHold reports whether the operation is OperationHold or OperationHoldBestAvailable.
+func (operation Operation) IsHold() bool {
+	return operation == OperationHold || operation == OperationHoldBestAvailable
+}
 
 // TakesOperationID reports whether Event.OperationID may be set.
 func (operation Operation) TakesOperationID() bool {

@@ -60,6 +60,16 @@ var operationNames = nameTable{
 	OperationSetSeatLabel:        "set_seat_label",
 	OperationDeleteShow:          "delete_show",
 	OperationRaiseLimit:          "raise_limit",
+
+	OperationLookupSaleSettings:    "lookup_sale_settings",
+	OperationLookupAllocation:      "lookup_allocation",
+	OperationLookupPriceLevel:      "lookup_price_level",
+	OperationScanClasses:           "scan_classes",
+	OperationSetSeatClass:          "set_seat_class",
+	OperationSetAllocationState:    "set_allocation_state",
+	OperationSetAllocationCapacity: "set_allocation_capacity",
+	OperationMoveAllocation:        "move_allocation",
+	OperationSetLimitScope:         "set_limit_scope",
 }
 
 // OperationExpire is the operation of an expiry in the change feed. It is not valid in a request.
@@ -139,6 +149,9 @@ var statusNames = nameTable{
 	StatusAlreadyApplied:         "already_applied",
 	StatusOperationIDRequired:    "operation_id_required",
 	StatusOperationIDConflict:    "operation_id_conflict",
+	StatusClassNotFound:          "class_not_found",
+	StatusClassLimitExceeded:     "class_limit_exceeded",
+	StatusClassMismatch:          "class_mismatch",
 }
 
 // String returns the snake_case name of the status, or its number if it is undefined.

@@ -31,6 +31,12 @@ const (
 // StatusLimitOutOfRange is the validation error of OperationRaiseLimit.
 const StatusLimitOutOfRange Status = 40
 
+// Validation errors of classes.
+const (
+	StatusClassNotFound Status = iota + 41
+	StatusClassLimitExceeded
+)
+
 // Rejections that depend on the earlier events of the request or on the settings of a show.
 const (
 	// StatusWorkLimitExceeded is transient: send the event again in a new request.
@@ -70,6 +76,7 @@ const (
 	StatusAlreadyApplied
 	StatusOperationIDRequired
 	StatusOperationIDConflict
+	StatusClassMismatch
 )
 
 // StatusHoldSuspended means that a long outage of the cluster may have ended the hold. It can only be released,
@@ -103,7 +110,7 @@ var statusDescriptions = [256]string{
 	StatusShowNotFound:           "the show does not exist",
 	StatusSectionNotFound:        "the section does not exist",
 	StatusSeatNotFound:           "a seat index is outside the section",
-	StatusWrongSectionKind:       "the operation needs a seated section, and the section is a pool",
+	StatusWrongSectionKind:       "the operation needs a seated section and the section is a pool, or the reverse",
 	StatusLabelNotFound:          "the label does not exist",
 	StatusLimitOutOfRange:        "the limit is below the table's current limit or above its ceiling",
 	StatusWorkLimitExceeded:      "the request has used its work budget, and the event can be sent again",
@@ -130,7 +137,7 @@ var statusDescriptions = [256]string{
 	StatusReservationConflict:    "the reservation has some of the seats, or the order line, from a different event",
 	StatusCustomerMismatch:       "the reservation belongs to another customer",
 	StatusReservationFull:        "the reservation would have more than 256 seats",
-	StatusCapacityInUse:          "the capacity would exclude held or sold seats",
+	StatusCapacityInUse:          "the capacity would exclude held, sold or allocated seats, or exceed the free public ones",
 	StatusSectionConflict:        "the section exists with another kind, capacity or row length",
 	StatusLabelConflict:          "the label names something else, or the section or seat has another label",
 	StatusShowInUse:              "held or sold seats prevent a first customer limit, or a deletion without force",
@@ -139,4 +146,7 @@ var statusDescriptions = [256]string{
 	StatusAlreadyApplied:         "an earlier request has applied this event with its operation ID, and nothing changed",
 	StatusOperationIDRequired:    "the reservation has done this with these seats before; to do it again, set an operation ID",
 	StatusOperationIDConflict:    "the reservation has used the operation ID with other arguments",
+	StatusClassNotFound:          "the show has no allocation or price level with this name",
+	StatusClassLimitExceeded:     "the show would have more than 16 allocations or 63 price levels",
+	StatusClassMismatch:          "a seat has another allocation, price level or accessibility",
 }

@@ -10,7 +10,7 @@ const (
 	// TableShows counts shows, including deleted ones whose records are not yet freed, and one entry for
 	// each range of 64 IDs that has a deleted show.
 	TableShows Table = iota + 1
-	// TableSections counts seated sections and pools.
+	// TableSections counts seated sections, pools, their allocations, and the names of classes.
 	TableSections
 	// TableSeats counts the capacity of all seated sections.
 	TableSeats

@@ -22,6 +22,8 @@ func newInventoryCommand() *cobra.Command {
 		newSetCapacityCommand(),
 		newBlockCommand(reservation.OperationBlock, "Withdraw free seats from sale"),
 		newBlockCommand(reservation.OperationUnblock, "Return blocked seats to sale"),
+		newSetClassCommand(),
+		newMoveAllocationCommand(),
 		newRaiseLimitCommand(),
 	)
 }
@@ -124,7 +126,13 @@ func newSetCapacityCommand() *cobra.Command {
 	addNumberFlag(command, &flags.event.Capacity, "capacity", "`number` of seats or tickets")
 	requireSection(command)
 	requireFlags(command, "capacity")
-	return addEventAction(command, flags)
+	addAllocationFlag(command, &flags.event, "set the part of a pool for this allocation `name`; public has the rest")
+	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		if flags.event.Allocation != nil {
+			flags.event.Operation = reservation.OperationSetAllocationCapacity
+		}
+		return session.applyEvents(ctx, flags.event)
+	})
 }
 
 func newBlockCommand(operation reservation.Operation, summary string) *cobra.Command {

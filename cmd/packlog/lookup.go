@@ -34,10 +34,17 @@ func newLookupCommand() *cobra.Command {
 	addTextFlag(command, &reservationID, "reservation", "reservation `ID`")
 	flags.addSeatFlags(command)
 	command.Flags().BoolVar(&isSeatMap, "all-seats", false, "list every seat of the section")
+	addAllocationFlag(command, &flags.event, "count only the section's seats of this allocation `name`")
+	addTextFlag(command, &flags.event.PriceLevel, "price-level", "count only the allocation's seats of this level `name`")
+	addAccessibleFlag(command, &flags.event, "count only the allocation's accessible seats")
 	command.MarkFlagsOneRequired("reservation", "show")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if reservationID != nil && (flags.hasLocation() || isSeatMap) {
 			return errors.New("--reservation excludes the show, section and seat flags")
+		}
+		hasClass := flags.event.Allocation != nil || flags.event.PriceLevel != nil || flags.event.IsAccessible != nil
+		if hasClass && (isSeatMap || !flags.hasSection()) {
+			return errors.New("--allocation, --price-level and --accessible need a section, without --all-seats")
 		}
 		if isSeatMap && flags.hasSeat() {
 			return errors.New("--all-seats excludes --row, --seat and --seat-index")
@@ -53,7 +60,7 @@ func newLookupCommand() *cobra.Command {
 		case isSeatMap:
 			return session.printSeatMap(ctx, flags.getSectionSelector())
 		case flags.hasSection():
-			return session.printSection(ctx, flags.getSectionSelector())
+			return session.printSection(ctx, flags.event)
 		default:
 			return session.printShow(ctx, *flags.event.Show)
 		}
@@ -130,6 +137,7 @@ func (s *userSession) printShow(ctx context.Context, showID uint32) error {
 	return s.printValue(show, func(table *userTable) {
 		table.title = fmt.Sprintf("Show %d: sale %v, customer limit %s, hold limit %v", show.Show, show.SaleState,
 			formatCustomerLimit(show.CustomerLimit), time.Duration(show.HoldLimitSeconds)*time.Second)
+		table.title += formatSaleSettings(show.SaleSettings)
 		table.addSections(show.Sections...)
 	})
 }

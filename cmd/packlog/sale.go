@@ -4,13 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -23,6 +21,7 @@ func newSaleCommand() *cobra.Command {
 		newSaleStateCommand("pause", "Reject new holds for now; every other operation continues", reservation.SalePaused),
 		newSaleStateCommand("close", "Reject new holds; confirm, release and refund continue", reservation.SaleClosed),
 		newSaleLimitsCommand(),
+		newLimitScopeCommand(),
 	)
 }
 
@@ -59,13 +58,13 @@ func newSaleStateCommand(name, summary string, state reservation.SaleState) *cob
 		return nil
 	})
 	requireFlags(command, "show")
+	var allocation *reservation.ClassName
+	addTextFlag(command, &allocation, "allocation", "change only the allocation with this `name`, such as public")
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
-		for request := range slices.Chunk(events, client.MaxEventCount) {
-			if err := session.applyEvents(ctx, request...); err != nil {
-				return err
-			}
+		for index := 0; index < len(events) && allocation != nil; index++ {
+			events[index].Operation, events[index].Allocation = reservation.OperationSetAllocationState, allocation
 		}
-		return nil
+		return session.applyInRequests(ctx, events)
 	})
 }
 
@@ -94,6 +93,19 @@ func newSaleLimitsCommand() *cobra.Command {
 		}
 		return session.applyEvents(ctx, events...)
 	})
+}
+
+func newLimitScopeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "set-limit-scope", Short: "Choose what the customer limit counts, before the show's first hold",
+		Example: "  packlog sale set-limit-scope --show 2 --limit-group 7 --count-transfers",
+	}
+	flags := &seatFlags{event: jsonapi.Event{Operation: reservation.OperationSetLimitScope}}
+	flags.addShowFlag(command)
+	addNumberFlag(command, &flags.event.LimitGroup, "limit-group", "count the tickets of all shows with this group `ID`")
+	command.Flags().BoolVar(&flags.event.CountsTransfers, "count-transfers", false, "count transferred tickets too")
+	requireFlags(command, "show")
+	return addEventAction(command, flags)
 }
 
 // addEventAction makes command apply the events that its flags describe.

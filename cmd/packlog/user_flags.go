@@ -128,7 +128,11 @@ func (s *userSession) applyEvents(ctx context.Context, events ...jsonapi.Event) 
 	if binaryResults == nil {
 		return applyError
 	}
-	results := jsonapi.DecodeResults(encoded, binaryResults)
+	return s.printResults(ctx, jsonapi.DecodeResults(encoded, binaryResults), applyError)
+}
+
+// printResults prints results with their labels, and returns applyError with any error of its own.
+func (s *userSession) printResults(ctx context.Context, results []jsonapi.Result, applyError error) error {
 	s.service.AddLabels(ctx, results)
 	printError := s.printValue(map[string]any{"results": results}, func(table *userTable) { table.addResults(results) })
 	return errors.Join(applyError, printError)

@@ -13,7 +13,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/palomar-seats/packlog/internal/jsonapi"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 // printValue prints value as JSON, or else the table that fillTable builds.
@@ -107,7 +106,10 @@ func (t *userTable) addSections(sections ...jsonapi.Section) {
 }
 
 func (t *userTable) addSeat(seat jsonapi.SeatDetail) {
-	t.headers = []string{"SHOW", "SECTION", "ROW", "SEAT", "INDEX", "STATE", "EXPIRES", "RESERVATION", "CUSTOMER", "USER DATA"}
+	t.headers = []string{
+		"SHOW", "SECTION", "ROW", "SEAT", "INDEX", "STATE", "EXPIRES", "RESERVATION", "CUSTOMER", "USER DATA",
+		"ALLOCATION", "PRICE LEVEL", "ACCESSIBLE",
+	}
 	var userData string
 	if seat.UserData != (jsonapi.UserData{}) {
 		userData = fmt.Sprintf("%x", seat.UserData[:])
@@ -116,6 +118,7 @@ func (t *userTable) addSeat(seat jsonapi.SeatDetail) {
 		fmt.Sprint(seat.Show), formatSection(seat.Section, seat.SectionID), seat.Row, seat.SeatLabel.Seat,
 		fmt.Sprint(seat.SeatIndex), seat.State.String(), formatExpiry(seat.ExpiresAt),
 		formatUnlessZero(seat.ReservationID), formatUnlessZero(seat.CustomerID), userData,
+		seat.Allocation.String(), seat.PriceLevel.String(), formatUnlessZero(seat.IsAccessible),
 	})
 }
 
@@ -153,7 +156,7 @@ func formatSeatRange(result jsonapi.Result) string {
 	return strings.Join(ranges, ", ")
 }
 
-func formatUnlessZero[T reservation.SeatState | reservation.ID](value T) string {
+func formatUnlessZero[T comparable](value T) string {
 	if value == *new(T) {
 		return ""
 	}

@@ -82,18 +82,20 @@ func (f *seatFlags) addSeatFlags(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("seat", "seat-index")
 }
 
-// addSeatLabels appends the labels of one --seat flag, in which CSV quoting protects a comma.
-func (f *seatFlags) addSeatLabels(list string) error {
+func (f *seatFlags) addSeatLabels(list string) error { return appendLabels(&f.seatLabels, list) }
+
+// appendLabels appends the labels of one flag, in which CSV quoting protects a comma, to target.
+func appendLabels(target *[]string, list string) error {
 	labels, err := csv.NewReader(strings.NewReader(list)).Read()
 	if err != nil {
 		return fmt.Errorf("expected labels separated by commas: %w", err)
 	}
 	for _, label := range labels {
 		label = strings.TrimSpace(label)
-		if label == "" || slices.Contains(f.seatLabels, label) {
+		if label == "" || slices.Contains(*target, label) {
 			return fmt.Errorf("label %q is empty or repeated", label)
 		}
-		f.seatLabels = append(f.seatLabels, label)
+		*target = append(*target, label)
 	}
 	return nil
 }

@@ -63,15 +63,17 @@ func computeNonSalesWeight(event *reservation.Event) int32 {
 		return reservationWeight
 	case reservation.OperationListShows, reservation.OperationListSections:
 		return baseEventWeight + int32(min(event.Value, reservation.MaxListPosition))
-	case reservation.OperationScanSeats:
+	case reservation.OperationScanSeats, reservation.OperationScanClasses:
 		return 2 * baseEventWeight
 	case reservation.OperationBlock, reservation.OperationUnblock:
 		return baseEventWeight + computeSeatWeight(event)
 	case reservation.OperationCreateSection:
 		return reservationWeight + int32(min(event.Value, reservation.MaxSectionCapacity)/seatsPerCreationWeight)
-	case reservation.OperationCreatePool:
+	case reservation.OperationCreatePool, reservation.OperationSetSeatClass:
 		return reservationWeight
-	case reservation.OperationSetCapacity, reservation.OperationSetCustomerLimit, reservation.OperationDeleteShow:
+	case reservation.OperationSetCapacity, reservation.OperationSetCustomerLimit, reservation.OperationDeleteShow,
+		reservation.OperationSetAllocationCapacity, reservation.OperationMoveAllocation,
+		reservation.OperationSetLimitScope:
 		return DefaultMaxInFlightWeight // The request may use the state machine's whole budget for administration.
 	default:
 		return baseEventWeight

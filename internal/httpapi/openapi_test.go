@@ -19,7 +19,8 @@ var shouldRewrite = flag.Bool("rewrite", false, "generate openapi.json from the 
 
 // parameterValues has a value of the type of each parameter that is not a string.
 var parameterValues = map[string]any{
-	"show": uint32(0), "section_id": uint32(0), "seat_index": uint32(0), "first_seat_index": uint32(0),
+	"accessible": false,
+	"show":       uint32(0), "section_id": uint32(0), "seat_index": uint32(0), "first_seat_index": uint32(0),
 	"limit": uint32(0), "reservation_id": reservation.ID{},
 }
 
@@ -36,7 +37,7 @@ func (b documentBuilder) addReads() {
 	b.addRoute("GET "+show, "getShow", jsonapi.Show{})
 	for suffix, section := range map[string]string{"": "/sections/{section}", "ByID": "/section-ids/{section_id}"} {
 		prefix := "GET " + show + section
-		b.addRoute(prefix, "getSection"+suffix, jsonapi.Section{})
+		b.addRoute(prefix, "getSection"+suffix, jsonapi.Section{}, "allocation", "price_level", "accessible")
 		b.addRoute(prefix+"/seats", "getSeatPage"+suffix, jsonapi.SeatPage{}, "first_seat_index", "limit")
 		b.addRoute(prefix+"/seat", "getSeat"+suffix, jsonapi.SeatDetail{}, "row", "seat", "seat_index")
 	}

@@ -49,11 +49,24 @@ func (h *handler) getShow(ctx context.Context, request *http.Request, _ credenti
 }
 
 func (h *handler) getSection(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
-	selector, _, err := parseSelector(request)
-	if err != nil {
+	selector, query, err := parseSelector(request, "allocation", "price_level", "accessible")
+	allocation, allocationError := parseClassName(query, "allocation")
+	priceLevel, priceLevelError := parseClassName(query, "price_level")
+	isAccessible, accessibleError := parseBool(query, "accessible", false)
+	if err := errors.Join(err, allocationError, priceLevelError, accessibleError); err != nil {
 		return nil, err
 	}
+	selector.Allocation, selector.PriceLevel, selector.IsAccessible = allocation, priceLevel, &isAccessible
 	return h.service.BeginRequest().GetSection(ctx, selector)
+}
+
+// parseClassName returns an empty name for an absent parameter.
+func parseClassName(query url.Values, parameterName string) (*reservation.ClassName, error) {
+	name, err := reservation.NewClassName(query.Get(parameterName))
+	if err != nil && query.Has(parameterName) {
+		return nil, jsonapi.NewInputError("%s: %v", parameterName, err)
+	}
+	return &name, nil
 }
 
 func (h *handler) getSeatPage(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
@@ -116,4 +129,15 @@ func parseNumber(name, text string, defaultValue *uint32) (*uint32, error) {
 		return nil, jsonapi.NewInputError("%s is %q, expected an integer from 0 to %d", name, text, uint32(math.MaxUint32))
 	}
 	return new(uint32(number)), nil
+}
+
+func parseBool(query url.Values, name string, defaultValue bool) (bool, error) {
+	switch text := query.Get(name); text {
+	case "":
+		return defaultValue, nil
+	case "true", "false":
+		return text == "true", nil
+	default:
+		return false, jsonapi.NewInputError("%s is %q, expected true or false", name, text)
+	}
 }

@@ -79,7 +79,7 @@ func getStatusCode(status reservation.Status) int {
 		return http.StatusOK
 	case status == reservation.StatusShowNotFound, status == reservation.StatusSectionNotFound,
 		status == reservation.StatusSeatNotFound, status == reservation.StatusLabelNotFound,
-		status == reservation.StatusReservationNotFound:
+		status == reservation.StatusReservationNotFound, status == reservation.StatusClassNotFound:
 		return http.StatusNotFound
 	case status.IsValidationError():
 		return http.StatusBadRequest

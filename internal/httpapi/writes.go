@@ -65,6 +65,11 @@ func (h *handler) execute(ctx context.Context, request *http.Request, principal 
 			return nil, err
 		}
 	}
+	alternatives, err := jsonapi.ExpandAlternatives(events)
+	if err != nil {
+		return nil, err
+	}
+	events = alternatives.Events
 	service := h.service.BeginRequest()
 	encoded, err := service.EncodeEvents(ctx, events)
 	if err != nil {
@@ -85,7 +90,7 @@ func (h *handler) execute(ctx context.Context, request *http.Request, principal 
 	if err != nil {
 		return nil, err
 	}
-	results := jsonapi.DecodeResults(encoded, binaryResults)
+	results := alternatives.DecodeResults(encoded, binaryResults)
 	if slices.ContainsFunc(events, func(event jsonapi.Event) bool { return event.Section != "" || event.Seat != "" }) {
 		service.AddLabels(ctx, results)
 	}

@@ -29,6 +29,16 @@ func (m *Machine) executeAdministration(event *reservation.Event) reservation.St
 		return m.deleteShow(event)
 	case reservation.OperationRaiseLimit:
 		return m.raiseLimit(event)
+	case reservation.OperationSetSeatClass:
+		return m.setSeatClass(event)
+	case reservation.OperationSetAllocationState:
+		return m.setAllocationState(event)
+	case reservation.OperationSetAllocationCapacity:
+		return m.setAllocationCapacity(event)
+	case reservation.OperationMoveAllocation:
+		return m.moveAllocation(event)
+	case reservation.OperationSetLimitScope:
+		return m.setLimitScope(event)
 	default:
 		return m.configureShow(event)
 	}
@@ -178,7 +188,7 @@ func (m *Machine) setCapacity(event *reservation.Event) reservation.Status {
 	switch {
 	case s == nil:
 		return status
-	case !isValidCapacity(capacity, s.IsPool):
+	case !isValidCapacity(capacity, s.IsPool), s.HasClasses && !s.IsPool && capacity > reservation.MaxClassifiedCapacity:
 		return reservation.StatusInvalidValue
 	case capacity == s.Capacity:
 		return reservation.StatusRepeated
@@ -190,7 +200,7 @@ func (m *Machine) setCapacity(event *reservation.Event) reservation.Status {
 	m.refreshSection(m.lastSection)
 	s = m.sections.mutate(m.lastSection)
 	switch {
-	case capacity < s.HeldCount+s.SoldCount:
+	case capacity < s.HeldCount+s.SoldCount, s.IsPool && capacity < s.Capacity-m.countPoolAllocation(s, 0).Free:
 		status = reservation.StatusCapacityInUse
 	case s.IsPool:
 	case capacity < s.Capacity:

@@ -17,21 +17,40 @@ func (m *Machine) holdBestAvailable(event *reservation.Event, result *reservatio
 	case event.TimeoutSeconds > h.HoldLimitSeconds:
 		return reservation.StatusInvalidTimeout
 	}
+	filter, exists := m.resolveFilter(event, s)
+	if !exists {
+		return reservation.StatusClassNotFound
+	}
 	if tickets, exists := m.selectOrderLine(event); exists {
-		return m.answerRepeatedHold(event, result, tickets)
+		return m.answerRepeatedHold(event, result, tickets, filter)
 	}
-	if status := h.getSaleStatus(); status != reservation.StatusOK {
+	order := holdOrder{origin: uint16(event.Seat + 1), allocation: filter.code.GetAllocationNumber()}
+	if status := m.getSaleStatus(s.Show, order.allocation); status != reservation.StatusOK {
 		return status
 	}
-	if status := m.checkFreeCount(s, event.Quantity); status != reservation.StatusOK {
+	firstSeat, status := m.findBestSeats(s, event.Quantity, filter)
+	if status != reservation.StatusOK {
 		return status
 	}
-	m.buildTakenBits(m.lastSection)
-	firstSeat, isFound := m.findAdjacentSeats(s, uint(event.Quantity))
-	if !isFound {
-		return reservation.StatusNoAdjacentSeats
+	return m.createHolds(event, result, s, m.avoidLostSeats(event, s, firstSeat, filter), &order)
+}
+
+// findBestSeats searches section m.lastSection. Only a rejection pays for a count of the filter's seats.
+func (m *Machine) findBestSeats(s *section, quantity uint16, filter classFilter) (uint32, reservation.Status) {
+	status := m.checkFreeCount(s, quantity, classFilter{})
+	if status == reservation.StatusOK {
+		m.buildTakenBits(m.lastSection)
+		if firstSeat, isFound := m.findSelectedBlock(s, uint(quantity), filter); isFound {
+			return firstSeat, reservation.StatusOK
+		}
 	}
-	return m.createHolds(event, result, s, m.avoidLostSeats(event, s, firstSeat), uint16(event.Seat+1))
+	if status != reservation.StatusSoldOut {
+		status = m.checkFreeCount(s, quantity, filter)
+	}
+	if status == reservation.StatusOK {
+		return 0, reservation.StatusNoAdjacentSeats
+	}
+	return 0, status
 }
 
 // prepareSearches does the work that is linear in a section's size for the best available events of

@@ -9,17 +9,18 @@ import (
 // longer than reservation.MaxCustomerLimit.
 
 func (m *Machine) hashCustomer(showIndex uint32, id *reservation.ID) uint32 {
-	return hashWords(m.hashSeed, uint64(hashID(m.hashSeed, id)), uint64(showIndex))
+	return hashWords(m.hashSeed, uint64(hashID(m.hashSeed, id)), uint64(m.getScopeKey(showIndex)))
 }
 
 // findCustomer returns the index of a customer's entry for a show, or 0.
 func (m *Machine) findCustomer(showIndex uint32, id *reservation.ID) uint32 {
-	if entry := m.customers.entries.get(m.lastCustomer); entry.Show == showIndex && entry.ID == *id {
+	scopeKey := m.getScopeKey(showIndex)
+	if entry := m.customers.entries.get(m.lastCustomer); entry.ScopeKey == scopeKey && entry.ID == *id {
 		return m.lastCustomer
 	}
 	index := m.customers.findFirst(m.hashCustomer(showIndex, id))
 	for ; index != 0; index = m.customers.findNext(index) {
-		if entry := m.customers.entries.get(index); entry.Show == showIndex && entry.ID == *id {
+		if entry := m.customers.entries.get(index); entry.ScopeKey == scopeKey && entry.ID == *id {
 			break
 		}
 	}
@@ -39,30 +40,46 @@ func (m *Machine) needsCustomerLink(showIndex uint32, id *reservation.ID) bool {
 
 // fitsCustomerLimit reports whether the customer may take quantity more seats of a show into a reservation,
 // whose index is 0 if it is new.
-func (m *Machine) fitsCustomerLimit(showIndex uint32, id *reservation.ID, reservationIndex, quantity uint32) bool {
+func (m *Machine) fitsCustomerLimit(
+	showIndex uint32, id, reservationID *reservation.ID, reservationIndex, quantity uint32,
+) bool {
 	limit := m.shows.entries.get(showIndex).CustomerLimit
 	if limit == 0 {
 		return true
 	}
+	if m.saleSettings.get(showIndex).CountsTransfers {
+		transferredCount, _ := m.countTransferredTickets(showIndex, id, reservationID)
+		quantity += transferredCount
+	}
 	if m.isAnonymous(id) {
 		for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
 			t := m.tickets.get(index)
-			quantity += toBit(t.Expiry > m.now && m.sections.get(t.Section).Show == showIndex)
+			quantity += toBit(t.Expiry > m.now && m.getScopeKey(m.sections.get(t.Section).Show) == m.getScopeKey(showIndex))
 		}
 		return quantity <= limit
 	}
 	entry := m.customers.entries.get(m.findCustomer(showIndex, id))
-	if entry.TicketCount+quantity > limit && m.isSweepDue() {
+	if entry.TicketCount+quantity > limit && m.mayOvercountCustomers(showIndex) {
 		// RulesVersion0 expires every due ticket of the customer, although fewer may make room.
 		isExhaustive := m.rulesVersion == wire.RulesVersion0
 		for index := entry.FirstTicket; index != 0 && (isExhaustive || entry.TicketCount+quantity > limit); {
 			m.work.scanWork += workPerCustomerTicket
 			next := m.customerLinks.get(index).Links.Next
-			m.returnSeatIfDue(index)
+			if m.isTicketDeleted(m.tickets.get(index)) {
+				m.reclaimTicket(index)
+			} else {
+				m.returnSeatIfDue(index)
+			}
 			index = next
 		}
 	}
 	return entry.TicketCount+quantity <= limit // A removed entry is zero.
+}
+
+// mayOvercountCustomers reports whether a customerEntry of the show may include an expired hold, or a ticket of a
+// deleted show of its group.
+func (m *Machine) mayOvercountCustomers(showIndex uint32) bool {
+	return m.isSweepDue() || m.hasDeletedShows() && m.saleSettings.get(showIndex).LimitGroup != 0
 }
 
 func (m *Machine) linkToCustomer(index uint32, t *ticket, showIndex uint32, id *reservation.ID) {
@@ -75,7 +92,8 @@ func (m *Machine) linkToCustomer(index uint32, t *ticket, showIndex uint32, id *
 	if entry.FirstTicket != 0 {
 		m.customerLinks.mutate(entry.FirstTicket).Links.Previous = index
 	}
-	*entry = customerEntry{ID: *id, Show: showIndex, FirstTicket: index, TicketCount: entry.TicketCount + 1}
+	entry.ID, entry.ScopeKey, entry.FirstTicket = *id, m.getScopeKey(showIndex), index
+	entry.TicketCount++
 	t.IsCounted = true
 }
 

@@ -204,7 +204,7 @@ func (m *Machine) reclaimFromShow(pass *reclamation) (stepCount int) {
 		*extension = showExtension{}
 		m.releaseSectionIndexes(deleted)
 		m.shows.remove(showIndex)
-		return stepsPerRemoval
+		return stepsPerRemoval + m.reclaimSaleSettings(showIndex)
 	}
 }
 
@@ -246,5 +246,8 @@ func (m *Machine) reclaimSection(sectionIndex uint32) {
 		m.labels.remove(s.Label)
 	}
 	m.removeID(getSectionIDs(s.Show), uint32(s.Key))
+	for allocation := range iterateAllocations(m.sections.get(sectionIndex).AllocationMask) {
+		m.poolAllocations.remove(m.findPoolAllocation(sectionIndex, allocation))
+	}
 	m.releaseSection(sectionIndex)
 }

@@ -61,6 +61,7 @@ func (h *harness) verifyDeletionFreesEverything() {
 	}
 	slotBytes := [][]byte{
 		viewBytes(m.slots.elements), viewBytes(m.slotLabels.elements), viewBytes(m.slotGroups.elements),
+		viewBytes(m.classGroups.elements), viewBytes(m.saleSettings.elements),
 	}
 	for index, data := range slotBytes {
 		if slices.Max(data) != 0 {

@@ -222,13 +222,17 @@ func (m *Machine) findExpiryBits(firstSlot, low, high uint32) (expiryBits uint64
 	return expiryBits
 }
 
-// refreshPool probes one counter for each second by which the sweep lags.
+// refreshPool probes one counter for each allocation and each second by which the sweep lags.
 func (m *Machine) refreshPool(sectionIndex uint32, s *section) {
 	for second := max(s.RefreshedAt+1, m.deadlines.getEarliest()); second <= m.now && s.HeldCount > 0; second++ {
-		m.work.scanWork += workPerPoolSecond
-		if index := m.findPoolExpiry(makeKey(sectionIndex, second)); index != 0 {
-			s.HeldCount -= uint32(m.poolExpiries.entries.get(index).TicketCount)
-			m.poolExpiries.remove(index)
+		for allocation := range iterateAllocations(s.AllocationMask | 1) {
+			m.work.scanWork += workPerPoolSecond
+			if index := m.findPoolExpiry(makeKey(makePoolKey(sectionIndex, allocation), second)); index != 0 {
+				ticketCount := m.poolExpiries.entries.get(index).TicketCount
+				s.HeldCount -= uint32(ticketCount)
+				m.addPoolCounts(sectionIndex, allocation, -int(ticketCount), 0)
+				m.poolExpiries.remove(index)
+			}
 		}
 	}
 }
@@ -241,8 +245,15 @@ func (m *Machine) findPoolExpiry(key uint64) uint32 {
 	return index
 }
 
-func (m *Machine) addPoolExpiry(sectionIndex, second uint32) {
-	key := makeKey(sectionIndex, second)
+// addPoolTicket counts a pool ticket under its allocation and its expiry, which may be expirySold.
+func (m *Machine) addPoolTicket(ticketIndex, expiry uint32) {
+	sectionIndex, allocation := m.tickets.get(ticketIndex).Section, m.getTicketClass(ticketIndex).GetAllocationNumber()
+	if expiry == expirySold {
+		m.addPoolCounts(sectionIndex, allocation, 0, 1)
+		return
+	}
+	m.addPoolCounts(sectionIndex, allocation, 1, 0)
+	key := makeKey(makePoolKey(sectionIndex, allocation), expiry)
 	index := m.findPoolExpiry(key)
 	if index == 0 {
 		index, _ = m.poolExpiries.insert(m.hashKey(key))
@@ -252,8 +263,15 @@ func (m *Machine) addPoolExpiry(sectionIndex, second uint32) {
 	entry.TicketCount++
 }
 
-func (m *Machine) removePoolExpiry(sectionIndex, second uint32) {
-	index := m.findPoolExpiry(makeKey(sectionIndex, second))
+// removePoolTicket is the inverse of addPoolTicket.
+func (m *Machine) removePoolTicket(ticketIndex, expiry uint32) {
+	sectionIndex, allocation := m.tickets.get(ticketIndex).Section, m.getTicketClass(ticketIndex).GetAllocationNumber()
+	if expiry == expirySold {
+		m.addPoolCounts(sectionIndex, allocation, 0, -1)
+		return
+	}
+	m.addPoolCounts(sectionIndex, allocation, -1, 0)
+	index := m.findPoolExpiry(makeKey(makePoolKey(sectionIndex, allocation), expiry))
 	entry := m.poolExpiries.entries.mutate(index)
 	if entry.TicketCount--; entry.TicketCount == 0 {
 		m.poolExpiries.remove(index)

@@ -5,10 +5,6 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-func isHold(operation reservation.Operation) bool {
-	return operation == reservation.OperationHold || operation == reservation.OperationHoldBestAvailable
-}
-
 func (m *Machine) computeExpiry(event *reservation.Event, holdLimitSeconds uint32) uint32 {
 	if event.TimeoutSeconds == 0 {
 		return m.nowCeiling + min(reservation.DefaultTimeoutSeconds, holdLimitSeconds)
@@ -16,9 +12,10 @@ func (m *Machine) computeExpiry(event *reservation.Event, holdLimitSeconds uint3
 	return m.nowCeiling + event.TimeoutSeconds
 }
 
-// getSaleStatus returns StatusOK if the show accepts new holds.
-func (h *show) getSaleStatus() reservation.Status {
-	switch reservation.SaleState(h.SaleState) {
+// getSaleStatus returns StatusOK if an allocation of a show accepts new holds.
+func (m *Machine) getSaleStatus(showIndex, allocation uint32) reservation.Status {
+	showState := reservation.SaleState(m.shows.entries.get(showIndex).SaleState)
+	switch max(showState, m.getAllocationState(showIndex, allocation)) {
 	case reservation.SaleOpen:
 		return reservation.StatusOK
 	case reservation.SalePaused:
@@ -28,13 +25,13 @@ func (h *show) getSaleStatus() reservation.Status {
 	}
 }
 
-// checkFreeCount returns StatusOK if section m.lastSection has quantity free seats.
-func (m *Machine) checkFreeCount(s *section, quantity uint16) reservation.Status {
+// checkFreeCount returns StatusOK if filter selects quantity free seats of section m.lastSection.
+func (m *Machine) checkFreeCount(s *section, quantity uint16, filter classFilter) reservation.Status {
 	m.refreshSection(m.lastSection)
-	switch {
-	case s.getFreeCount() >= uint32(quantity):
+	switch counts := m.countSelectedSeats(s, filter); {
+	case counts.Free >= uint32(quantity):
 		return reservation.StatusOK
-	case s.getFreeCount()+s.HeldCount >= uint32(quantity):
+	case counts.Free+counts.Held >= uint32(quantity):
 		return reservation.StatusTemporarilyHeld
 	default:
 		return reservation.StatusSoldOut
@@ -56,35 +53,43 @@ func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result
 	if event.TimeoutSeconds > h.HoldLimitSeconds {
 		return reservation.StatusInvalidTimeout
 	}
+	filter, exists := m.resolveFilter(event, s)
+	if !exists {
+		return reservation.StatusClassNotFound
+	}
 	var status reservation.Status
 	if s.IsPool {
-		status = m.checkFreeCount(s, event.Quantity)
+		status = m.checkFreeCount(s, event.Quantity, filter)
 	} else {
 		status = m.checkSeatsFree(event, s)
 	}
 	// A retry is recognized before any other rejection. Free seats cannot be the reservation's.
 	if (s.IsPool || status != reservation.StatusOK) && m.findReservation(&event.ReservationID) != 0 {
 		if selected, foundCount := m.selectTickets(event, s, &event.ReservationID); foundCount == len(selected) {
-			return m.answerRepeatedHold(event, result, selected)
+			return m.answerRepeatedHold(event, result, selected, filter)
 		} else if foundCount != 0 {
-			return m.answerRepeatedHold(event, result, nil)
+			return m.answerRepeatedHold(event, result, nil, filter)
 		}
 	}
-	if saleStatus := h.getSaleStatus(); saleStatus != reservation.StatusOK {
+	if filter.mask != 0 && !m.areSeatsSelected(s, event.Seat, uint32(event.Quantity), filter) {
+		return reservation.StatusClassMismatch
+	}
+	order := holdOrder{allocation: filter.code.GetAllocationNumber()}
+	if saleStatus := m.getSaleStatus(s.Show, order.allocation); saleStatus != reservation.StatusOK {
 		return saleStatus
 	}
 	if status != reservation.StatusOK {
 		return status
 	}
-	return m.createHolds(event, result, s, event.Seat, 0)
+	return m.createHolds(event, result, s, event.Seat, &order)
 }
 
 // checkLimits returns StatusOK if the customer and the cluster can take quantity more seats of s.
 // reservationIndex is 0 for a new reservation.
 func (m *Machine) checkLimits(
-	s *section, customerID *reservation.ID, reservationIndex, quantity uint32,
+	s *section, event *reservation.Event, reservationIndex, quantity uint32,
 ) reservation.Status {
-	if !m.fitsCustomerLimit(s.Show, customerID, reservationIndex, quantity) {
+	if !m.fitsCustomerLimit(s.Show, &event.CustomerID, &event.ReservationID, reservationIndex, quantity) {
 		return reservation.StatusCustomerLimitExceeded
 	}
 	if m.countLimitedTickets()+uint64(quantity) > m.tableLimits[reservation.TableTickets] {
@@ -97,14 +102,16 @@ func (m *Machine) checkLimits(
 }
 
 // createHolds holds free seats from firstSeat, if the reservation and the customer may take them.
-func (m *Machine) createHolds(event *reservation.Event, result *reservation.Result, s *section, firstSeat uint32, line uint16) reservation.Status {
+func (m *Machine) createHolds(
+	event *reservation.Event, result *reservation.Result, s *section, firstSeat uint32, order *holdOrder,
+) reservation.Status {
 	quantity := uint32(event.Quantity)
 	if !s.IsPool {
 		m.expireSlots(s.FirstSlot+firstSeat, quantity)
 	}
 	reservationIndex, status := m.checkReservation(event, &event.ReservationID, firstSeat)
 	if status == reservation.StatusOK {
-		status = m.checkLimits(s, &event.CustomerID, reservationIndex, quantity)
+		status = m.checkLimits(s, event, reservationIndex, quantity)
 	}
 	if status != reservation.StatusOK {
 		return status
@@ -112,9 +119,8 @@ func (m *Machine) createHolds(event *reservation.Event, result *reservation.Resu
 	if !m.admitHold(event, s.Show, reservationIndex, firstSeat) {
 		return reservation.StatusReservationEnded
 	}
-	order := holdOrder{origin: line}
-	m.beginOrder(&order, event, reservationIndex)
-	m.createTickets(&order, event, firstSeat, quantity, event.UserData[:], 0)
+	m.beginOrder(order, event, reservationIndex)
+	m.createTickets(order, event, firstSeat, quantity, event.UserData[:], 0)
 	m.joinTickets(m.newTickets[:quantity])
 	m.deleteReplacedTickets(order.reservationIndex, event, firstSeat)
 	result.State, result.Quantity, result.Seat, result.ExpiresAt = reservation.SeatHeld, event.Quantity, firstSeat, order.expiry
@@ -124,9 +130,10 @@ func (m *Machine) createHolds(event *reservation.Event, result *reservation.Resu
 // holdOrder is what the holds of one event or run share.
 type holdOrder struct {
 	ticketOwner
-	expiry    uint32
-	origin    uint16
-	isLimited bool
+	expiry     uint32
+	origin     uint16
+	allocation uint32
+	isLimited  bool
 }
 
 // beginOrder prepares holds in section m.lastSection. It creates the reservation if
@@ -177,7 +184,7 @@ func (m *Machine) createTickets(order *holdOrder, event *reservation.Event, firs
 	if s.HasTakenBits {
 		m.setTakenBits(s, firstSeat, count, true)
 	}
-	if s.IsPool || order.isLimited || m.isRecording {
+	if s.IsPool || s.HasClasses || order.isLimited || m.isRecording {
 		m.registerTickets(order, event, indexes[:count])
 	}
 }
@@ -185,8 +192,11 @@ func (m *Machine) createTickets(order *holdOrder, event *reservation.Event, firs
 // registerTickets does what only some new tickets need.
 func (m *Machine) registerTickets(order *holdOrder, event *reservation.Event, indexes []uint32) {
 	for _, index := range indexes {
+		if order.section.HasClasses {
+			m.recordTicketClass(order, index)
+		}
 		if order.section.IsPool {
-			m.addPoolExpiry(order.sectionIndex, order.expiry)
+			m.addPoolTicket(index, order.expiry)
 		}
 		if order.isLimited {
 			m.linkToCustomer(index, m.tickets.mutate(index), order.section.Show, &event.CustomerID)

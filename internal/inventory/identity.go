@@ -84,9 +84,8 @@ func (m *Machine) checkOperationUnused(event *reservation.Event, digest *reserva
 
 // addOperationTombstone hashes the tombstone without its show, so that an operation ID is unique in all shows.
 func (m *Machine) addOperationTombstone(event *reservation.Event, digest *reservation.ID, showIndex uint32) {
-	_, entry := m.tombstones.insert(hashID(m.hashSeed, digest))
-	*entry = tombstone{ID: *digest, Bits: hashArguments(event), Show: showIndex, Key: keyOperation}
-	*m.tombstoneCounts.mutate(showIndex)++
+	entry := tombstone{ID: *digest, Bits: hashArguments(event), Show: showIndex, Key: keyOperation}
+	m.insertTombstone(entry, hashID(m.hashSeed, digest))
 }
 
 // mayBeRedelivered reports whether only the tombstones can show that the event has not applied before.
@@ -122,7 +121,7 @@ func (m *Machine) mayHaveLostSeats(event *reservation.Event, s *section, kind lo
 // getRefundKind returns lossExchange if the current chain holds a seat for reservation id.
 func (m *Machine) getRefundKind(id *reservation.ID) lossKind {
 	for index := range m.chain {
-		if event := &m.chain[index]; isHold(event.Operation) && event.ReservationID == *id {
+		if event := &m.chain[index]; event.Operation.IsHold() && event.ReservationID == *id {
 			return lossExchange
 		}
 	}
@@ -152,7 +151,7 @@ func (m *Machine) admitHold(event *reservation.Event, showIndex, reservationInde
 
 // avoidLostSeats repeats a search whose result, firstSeat, includes a seat that admitHold would refuse. The second
 // search excludes the reservation's lost seats in the slot groups of that result. If it fails, the result stays.
-func (m *Machine) avoidLostSeats(event *reservation.Event, s *section, firstSeat uint32) uint32 {
+func (m *Machine) avoidLostSeats(event *reservation.Event, s *section, firstSeat uint32, filter classFilter) uint32 {
 	if m.rulesVersion < wire.RulesVersion2 || !m.hasTombstone(&event.ReservationID, s.Show) ||
 		m.followsRefund(&event.ReservationID) || m.findLostSeats(event, s.Show, firstSeat, lossAny) == 0 {
 		return firstSeat
@@ -167,7 +166,7 @@ func (m *Machine) avoidLostSeats(event *reservation.Event, s *section, firstSeat
 		groups[offset].Taken |= m.getTombstoneBits(&event.ReservationID, s.Show, key)
 	}
 	m.resetSearchHints(s, firstGroup*groupSize, groupCount*groupSize)
-	otherSeat, isFound := m.findAdjacentSeats(s, uint(event.Quantity))
+	otherSeat, isFound := m.findSelectedBlock(s, uint(event.Quantity), filter)
 	copy(groups, savedGroups[:])
 	m.resetSearchHints(s, firstGroup*groupSize, groupCount*groupSize)
 	if !isFound {

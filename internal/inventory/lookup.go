@@ -14,6 +14,11 @@ func (m *Machine) executeLookup(event *reservation.Event, result *reservation.Re
 		return m.lookUpShow(event, result)
 	case reservation.OperationListShows, reservation.OperationListSections:
 		return m.executeListing(event, result)
+	case reservation.OperationLookupSaleSettings, reservation.OperationLookupAllocation,
+		reservation.OperationLookupPriceLevel:
+		return m.lookUpSaleSettings(event, result)
+	case reservation.OperationScanClasses:
+		return m.scanClasses(event, result)
 	case reservation.OperationScanSeats:
 		return m.scanSeats(event, result)
 	case reservation.OperationLookupSectionLabel, reservation.OperationLookupSeatLabel:
@@ -84,11 +89,15 @@ func (m *Machine) lookUpAvailability(event *reservation.Event, result *reservati
 	if s == nil {
 		return status
 	}
+	filter, exists := classFilter{}, true
+	if selectsClass(event) {
+		filter, exists = m.resolveFilter(event, s)
+	}
+	if !exists {
+		return reservation.StatusClassNotFound
+	}
 	m.refreshSection(m.lastSection)
-	*result = reservation.Availability{
-		Capacity: s.Capacity, Free: s.getFreeCount(), Held: s.HeldCount, Sold: s.SoldCount,
-		Blocked: s.BlockedCount, IsPool: s.IsPool,
-	}.EncodeResult()
+	*result = m.countSelectedSeats(s, filter).EncodeResult()
 	return reservation.StatusOK
 }
 

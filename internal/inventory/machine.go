@@ -26,6 +26,7 @@ const maxSecond = 1<<32 - 1<<26
 type Machine struct {
 	state
 	capacityState
+	classState
 	idSetState
 	timeGaps              table[timeGapList]
 	limits                Limits // As configured. tableLimits has the current ones.
@@ -59,6 +60,8 @@ type Machine struct {
 	prefetcher  prefetcher
 	changes     []Change
 	isRecording bool
+
+	filteredGroups [reservation.MaxClassifiedCapacity / groupSize]slotGroup // See findSelectedBlock.
 }
 
 // New adds the inventory's arrays to store and returns an empty inventory.
@@ -68,6 +71,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	m.undo.oldBytes = store.ReserveScratch(maxUndoSize)
 	m.state = newState(store, &m.undo, m.limits, &m.ceilings)
 	m.capacityState = newCapacityState(store, &m.undo, &m.state, &m.ceilings)
+	m.classState = newClassState(store, &m.undo, &m.state, &m.ceilings)
 	m.idSetState = newIDSetState(&tableFactory{store: store, undo: &m.undo, lastID: firstIDSetArrayID - 1},
 		int(m.ceilings[reservation.TableShows]), int(m.ceilings[reservation.TableSections]))
 	m.timeGaps = newTimeGapTable(store, &m.undo)
@@ -215,10 +219,15 @@ func getFirstRulesVersion(operation reservation.Operation) wire.RulesVersion {
 }
 
 func (m *Machine) getKnownFlags() reservation.Flags {
-	if m.rulesVersion == wire.RulesVersion0 {
-		return reservation.FlagLinked | reservation.FlagPaused | reservation.FlagGapBefore
+	const version0Flags = reservation.FlagLinked | reservation.FlagPaused | reservation.FlagGapBefore
+	switch m.rulesVersion {
+	case wire.RulesVersion0:
+		return version0Flags
+	case wire.RulesVersion1:
+		return version0Flags | reservation.FlagExclusiveLine
+	default:
+		return reservation.KnownFlags
 	}
-	return reservation.KnownFlags
 }
 
 // hasExtendedFields reports whether one of the bytes that wire.RulesVersion1 reserves is set.
@@ -228,7 +237,8 @@ func hasExtendedFields(event *reservation.Event) bool {
 }
 
 func (m *Machine) acceptsExtendedFields(event *reservation.Event) bool {
-	return m.rulesVersion >= wire.RulesVersion2 && event.Operation.TakesOperationID() &&
+	hasClassNames := event.Operation.IsHold() && event.Flags&reservation.FlagClass != 0
+	return m.rulesVersion >= wire.RulesVersion2 && (event.Operation.TakesOperationID() || hasClassNames) &&
 		event.Reserved == [len(event.Reserved)]byte{}
 }
 
@@ -245,7 +255,7 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 		result.Status = reservation.StatusInvalidReservedBytes
 	case !operation.IsPrivileged() && !m.canAffordScans(event):
 		result.Status = reservation.StatusWorkLimitExceeded
-	case !event.OperationID.IsZero():
+	case !event.OperationID.IsZero() && operation.TakesOperationID():
 		result.Status = m.executeIdentifiedSale(event, result)
 	case operation.IsReadOnly():
 		result.Status = m.executeLookup(event, result)

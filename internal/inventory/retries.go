@@ -45,13 +45,13 @@ func (m *Machine) matchesHoldUserData(t *ticket, data *userData) bool {
 // answerRepeatedHold answers a hold whose reservation already has some of its seats, or its order line.
 // tickets is in the order of the seats, and nil unless all of them are there.
 func (m *Machine) answerRepeatedHold(
-	event *reservation.Event, result *reservation.Result, tickets []uint32,
+	event *reservation.Event, result *reservation.Result, tickets []uint32, filter classFilter,
 ) reservation.Status {
 	if m.rulesVersion != wire.RulesVersion0 {
 		if m.reservations.entries.get(m.findReservation(&event.ReservationID)).CustomerID != event.CustomerID {
 			return reservation.StatusCustomerMismatch
 		}
-		if tickets != nil && !m.isSameHold(event, tickets) {
+		if tickets != nil && !m.isSameHold(event, tickets, filter) {
 			return reservation.StatusReservationConflict
 		}
 	}
@@ -62,14 +62,15 @@ func (m *Machine) answerRepeatedHold(
 	return reservation.StatusRepeated
 }
 
-// isSameHold reports whether the tickets are whole holds of their reservation with the event's user data.
-func (m *Machine) isSameHold(event *reservation.Event, tickets []uint32) bool {
+// isSameHold reports whether the tickets are whole holds of their reservation with the event's user data and class.
+func (m *Machine) isSameHold(event *reservation.Event, tickets []uint32, filter classFilter) bool {
 	// Neighbors that join each other are from one hold: a second hold of both would have replaced both.
 	isJoinExpected := false
 	for _, index := range tickets {
 		t := m.tickets.get(index)
 		joinsPrevious := t.Origin&originJoinsPrevious != 0
-		if joinsPrevious != isJoinExpected || t.Origin&originTransfer != 0 || !m.matchesHoldUserData(t, &event.UserData) {
+		if joinsPrevious != isJoinExpected || t.Origin&originTransfer != 0 ||
+			!m.matchesHoldUserData(t, &event.UserData) || !filter.matches(m.getTicketClass(index)) {
 			return false
 		}
 		isJoinExpected = t.Origin&originJoinsNext != 0

@@ -62,12 +62,15 @@ func (m *Machine) lookUpRun(first *reservation.Event, slots []slot, results []re
 // holdRun executes a run that starts a reservation, so that every taken seat is another's.
 func (m *Machine) holdRun(first *reservation.Event, holdData []byte, slots []slot, results []reservation.Result, s *section) int {
 	h := m.shows.entries.get(s.Show)
-	if first.TimeoutSeconds > h.HoldLimitSeconds || h.getSaleStatus() != reservation.StatusOK ||
+	if first.TimeoutSeconds > h.HoldLimitSeconds || m.getSaleStatus(s.Show, 0) != reservation.StatusOK ||
 		m.findReservation(&first.ReservationID) != 0 || m.hasTombstone(&first.ReservationID, s.Show) {
 		return 0
 	}
+	if s.HasClasses && !m.areSeatsSelected(s, first.Seat, uint32(len(slots)), selectAllocation(0)) {
+		return 0
+	}
 	m.expireSlots(s.FirstSlot+first.Seat, uint32(len(slots)))
-	if m.checkLimits(s, &first.CustomerID, 0, uint32(len(slots))) != reservation.StatusOK {
+	if m.checkLimits(s, first, 0, uint32(len(slots))) != reservation.StatusOK {
 		return 0
 	}
 	var order holdOrder

@@ -212,7 +212,7 @@ func (m *Machine) confirmSeats(event *reservation.Event, result *reservation.Res
 		s = m.sections.mutate(t.Section)
 		s.HeldCount--
 		s.SoldCount++
-		m.setTicketExpiry(s, t, expirySold)
+		m.setTicketExpiry(s, index, expirySold)
 		t.State = reservation.SeatSold
 		m.saveHoldUserData(t)
 		t.replaceUserData(event)
@@ -251,7 +251,7 @@ func (m *Machine) extendHolds(event *reservation.Event, result *reservation.Resu
 	for _, index := range selected {
 		if expiry := shownExpiry + m.getUncountedSeconds(index); expiry > m.tickets.get(index).Expiry {
 			status = reservation.StatusOK
-			m.setTicketExpiry(s, m.tickets.mutate(index), expiry)
+			m.setTicketExpiry(s, index, expiry)
 			m.recordChange(event.Operation, index, reservation.SeatHeld)
 		}
 	}

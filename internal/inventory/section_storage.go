@@ -192,6 +192,9 @@ func (m *Machine) moveSlots(s *section, slotCount uint32) bool {
 		copy(m.slots.mutateZeroRange(firstSlot, s.SlotCount), m.slots.getRange(s.FirstSlot, s.SlotCount))
 		copy(m.slotLabels.mutateZeroRange(firstSlot, s.SlotCount), m.slotLabels.getRange(s.FirstSlot, s.SlotCount))
 		copy(m.slotGroups.mutateZeroRange(firstGroup, old.Count), m.slotGroups.getRange(old.First, old.Count))
+		if s.HasClasses {
+			copy(m.classGroups.mutateZeroRange(firstGroup, old.Count), m.classGroups.getRange(old.First, old.Count))
+		}
 		capacity := m.capacity.mutate(0)
 		*m.retiredRanges.mutate(capacity.RetiredRangeCount) = old
 		capacity.RetiredRangeCount++
@@ -237,6 +240,7 @@ func (m *Machine) releaseLastGroup(groups groupRange) {
 		clear(m.slotLabels.mutateRange(group*groupSize, groupSize))
 	}
 	clearElement(&m.slotGroups, group)
+	clearElement(&m.classGroups, group)
 	clearElement(&m.searchHints, group)
 	header := m.header.mutate(0)
 	header.SlotEnd = m.groupAllocator.release(group, 1, header.SlotEnd/groupSize) * groupSize

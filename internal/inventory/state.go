@@ -56,9 +56,12 @@ type section struct {
 	IsPool       bool
 	// HasTakenBits is set by the section's first search for adjacent seats. Until then no
 	// operation spends a cache miss on slotGroup.Taken.
-	HasTakenBits bool
-	NextFree     uint32 // Only in a free entry.
-	Padding      [12]byte
+	HasTakenBits   bool
+	NextFree       uint32                // Only in a free entry.
+	PoolClass      reservation.ClassCode // Without an allocation.
+	AllocationMask uint16                // The allocations that have a poolAllocation.
+	HasClasses     bool                  // Until it is set, every seat has class 0 and no operation reads classState.
+	Padding        [7]byte
 }
 
 // makeKey combines a show ID and a section ID, or a section index and a time.
@@ -116,6 +119,7 @@ const (
 	originTransfer        = 1 << 11  // A transfer, not a hold. HeldAt is its hashTransfer.
 	originHasUserDataHash = 1 << 12  // HeldAt is a hash of the hold's user data.
 	originHasJoins        = 1 << 13  // Held under RulesVersion2 or later, so the absence of a join is exact.
+	originHasClass        = 1 << 14  // See classState.ticketClasses.
 )
 
 type listLinks struct{ Next, Previous uint32 }
@@ -132,7 +136,7 @@ type reservationEntry struct {
 // customerEntry exists while a customer has a held or sold ticket of a show with a limit.
 type customerEntry struct {
 	ID          reservation.ID
-	Show        uint32
+	ScopeKey    uint32 // See getScopeKey.
 	FirstTicket uint32
 	TicketCount uint32
 }

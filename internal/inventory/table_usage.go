@@ -12,7 +12,8 @@ func (m *Machine) getUsedCount(table reservation.Table) uint64 {
 	case reservation.TableShows:
 		return uint64(m.shows.getEntryCount()) + uint64(m.idHeader.get(0).DeletedNodeCount)
 	case reservation.TableSections:
-		return uint64(header.SectionCount - m.capacity.get(0).FreeSectionCount)
+		classEntryCount := m.classNames.getEntryCount() + m.poolAllocations.getEntryCount()
+		return uint64(header.SectionCount-m.capacity.get(0).FreeSectionCount) + uint64(classEntryCount)
 	case reservation.TableSeats:
 		return uint64(m.capacity.get(0).SeatCount)
 	case reservation.TableSeatSlots:

@@ -135,25 +135,23 @@ func (m *Machine) returnInventory(s *section, index uint32, t *ticket) {
 		s.SoldCount--
 	} else if t.Expiry > s.RefreshedAt {
 		s.HeldCount--
-		if s.IsPool {
-			m.removePoolExpiry(t.Section, t.Expiry)
-		}
 	}
 	if !s.IsPool {
 		m.setSlot(s, t.Seat, slot{})
+	} else if t.Expiry > s.RefreshedAt {
+		m.removePoolTicket(index, t.Expiry)
 	}
 	if t.IsCounted {
 		m.unlinkFromCustomer(index, t)
 	}
 }
 
-// setTicketExpiry changes the expiry time of the mutable, unexpired, held ticket t.
-func (m *Machine) setTicketExpiry(s *section, t *ticket, expiry uint32) {
+// setTicketExpiry changes the expiry time of an unexpired, held ticket.
+func (m *Machine) setTicketExpiry(s *section, index, expiry uint32) {
+	t := m.tickets.mutate(index)
 	if s.IsPool {
-		m.removePoolExpiry(t.Section, t.Expiry)
-		if expiry != expirySold {
-			m.addPoolExpiry(t.Section, expiry)
-		}
+		m.removePoolTicket(index, t.Expiry)
+		m.addPoolTicket(index, expiry)
 	} else {
 		m.slots.mutate(s.FirstSlot + t.Seat).Expiry = expiry
 	}

@@ -156,7 +156,7 @@ func (m *Machine) settleTicket(index uint32) {
 	var owner ticketOwner
 	m.openOwner(&owner, t.Section, t.Reservation)
 	if t.Expiry-seconds > m.now {
-		m.setTicketExpiry(owner.section, t, t.Expiry-seconds)
+		m.setTicketExpiry(owner.section, index, t.Expiry-seconds)
 	} else {
 		m.recordChange(0, index, reservation.SeatExpired)
 		m.returnInventory(owner.section, index, t)

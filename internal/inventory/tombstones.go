@@ -39,10 +39,12 @@ type tombstoneKinds struct {
 
 // The values of tombstone.Key. Below keyLines, it is a section ID and a seat index divided by 64.
 const (
-	keySectionShift = 14
-	keyLines        = 1 << 30 // Plus an order line index divided by 64.
-	keyDigest       = keyLines + 64
-	keyOperation    = keyDigest + 1
+	keySectionShift      = 14
+	keyLines             = 1 << 30 // Plus an order line index divided by 64.
+	keyDigest            = keyLines + 64
+	keyOperation         = keyDigest + 1
+	keyCustomer          = keyDigest + 2 // See makeTransferCounter.
+	keyAnonymousCustomer = keyDigest + 3
 	// keyFlagFirst marks the first tombstone of an ID and a show. It is hashed without its key, so one
 	// probe shows that a reservation has none, and no hash chain grows with a reservation's history.
 	keyFlagFirst = 1 << 31
@@ -97,12 +99,17 @@ func (m *Machine) getTombstoneBits(id *reservation.ID, showIndex, key uint32) ui
 // ensureTombstone returns the index of a tombstone, which it creates without bits if necessary.
 func (m *Machine) ensureTombstone(id *reservation.ID, showIndex, key uint32) uint32 {
 	index, hashedKey := m.findTombstone(id, showIndex, key)
-	if index == 0 {
-		var entry *tombstone
-		index, entry = m.tombstones.insert(m.hashTombstone(hashID(m.hashSeed, id), showIndex, hashedKey))
-		*entry = tombstone{ID: *id, Show: showIndex, Key: key | hashedKey}
-		*m.tombstoneCounts.mutate(showIndex)++
+	if index != 0 {
+		return index
 	}
+	hash := m.hashTombstone(hashID(m.hashSeed, id), showIndex, hashedKey)
+	return m.insertTombstone(tombstone{ID: *id, Show: showIndex, Key: key | hashedKey}, hash)
+}
+
+func (m *Machine) insertTombstone(created tombstone, hash uint32) uint32 {
+	index, entry := m.tombstones.insert(hash)
+	*entry = created
+	*m.tombstoneCounts.mutate(created.Show)++
 	return index
 }
 
@@ -190,7 +197,7 @@ func (m *Machine) countExchangedSeats(id *reservation.ID) (refundedCount, heldCo
 		case event.ReservationID != *id:
 		case event.Operation == reservation.OperationRefund && index < m.chainIndex:
 			refundedCount += int(event.Quantity)
-		case isHold(event.Operation):
+		case event.Operation.IsHold():
 			heldCount += int(event.Quantity)
 		}
 	}

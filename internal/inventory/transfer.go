@@ -99,7 +99,7 @@ func (m *Machine) selectReceivedTickets(event *reservation.Event, s *section) []
 	for offset, index := range selected {
 		// The target may have lost the ticket, and got its seat again in another way.
 		t := m.tickets.get(index)
-		if t.Origin != originTransfer || t.HeldAt != hashTransfer(event, event.Seat+uint32(offset)) {
+		if t.Origin&originTransfer == 0 || t.HeldAt != hashTransfer(event, event.Seat+uint32(offset)) {
 			return nil
 		}
 	}
@@ -167,11 +167,15 @@ func (m *Machine) moveTickets(
 	showIndex := source.section.Show
 	isSameCustomer := source.entry.CustomerID == event.CustomerID && !m.isAnonymous(&event.CustomerID)
 	switch {
-	case !isSameCustomer && !m.fitsCustomerLimit(showIndex, &event.CustomerID, targetIndex, uint32(event.Quantity)):
+	case !isSameCustomer &&
+		!m.fitsCustomerLimit(showIndex, &event.CustomerID, &event.TargetReservationID, targetIndex, uint32(event.Quantity)):
 		return reservation.StatusCustomerLimitExceeded
 	case m.rulesVersion != wire.RulesVersion0 &&
 		!m.fitsTombstoneQuota(showIndex, transferQuotaDivisor, 2*uint64(event.Quantity)):
 		return m.rejectAsFull(reservation.TableTombstones)
+	}
+	if !isSameCustomer && m.saleSettings.get(showIndex).CountsTransfers {
+		m.addTransferredTickets(showIndex, source.entry, event.Quantity)
 	}
 	if targetIndex == 0 {
 		targetIndex = m.createReservation(&event.TargetReservationID, &event.CustomerID)
@@ -201,7 +205,7 @@ func (m *Machine) moveTicket(event *reservation.Event, source, target *ticketOwn
 	if m.needsCustomerLink(showIndex, &event.CustomerID) {
 		m.linkToCustomer(index, t, showIndex, &event.CustomerID)
 	}
-	t.Seat, t.Origin = targetSeat, origin
+	t.Seat, t.Origin = targetSeat, origin|t.Origin&originHasClass
 	t.replaceUserData(event)
 	m.recordTransfer(index, &event.ReservationID, sourceSeat)
 }

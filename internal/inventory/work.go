@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -123,6 +124,9 @@ func (m *Machine) estimateScanWork(event *reservation.Event) (work int64) {
 	}
 	if needsExactCounts(event, s) {
 		work += m.estimateRefreshWork(s)
+		if s.HasClasses && !s.IsPool {
+			work += 3 * int64(s.Capacity) * workPerScannedSeat // A filtered search and a count.
+		}
 	}
 	if event.Operation == reservation.OperationHoldBestAvailable && !s.IsPool {
 		spanCount := int64(len(m.getSearchHints(s)))
@@ -131,7 +135,7 @@ func (m *Machine) estimateScanWork(event *reservation.Event) (work int64) {
 			work += int64(s.Capacity) * workPerScannedSeat
 		}
 	}
-	if takesSeats(event) && m.shows.entries.get(s.Show).CustomerLimit != 0 && m.isSweepDue() {
+	if takesSeats(event) && m.shows.entries.get(s.Show).CustomerLimit != 0 && m.mayOvercountCustomers(s.Show) {
 		customer := m.customers.entries.get(m.findCustomer(s.Show, &event.CustomerID))
 		work += int64(customer.TicketCount) * workPerCustomerTicket
 	}
@@ -161,7 +165,7 @@ func (m *Machine) estimateRefreshWork(s *section) int64 {
 		return 0
 	case s.IsPool:
 		lagSeconds := m.now + 1 - min(max(s.RefreshedAt+1, m.deadlines.getEarliest()), m.now)
-		return int64(lagSeconds) * workPerPoolSecond
+		return int64(lagSeconds) * workPerPoolSecond * int64(bits.OnesCount16(s.AllocationMask|1))
 	default:
 		return int64(s.Capacity) * workPerScannedSeat
 	}

@@ -90,10 +90,14 @@ func appendAdministration(output []byte, event *reservation.Event) []byte {
 	case reservation.OperationSetHoldLimit:
 		return appendNumber(output, "hold_limit_seconds", event.TimeoutSeconds)
 	case reservation.OperationDeleteShow:
-		return strconv.AppendBool(appendKey(output, "force"), event.Value != 0)
+		return appendBool(output, "force", event.Value != 0)
 	case reservation.OperationRaiseLimit:
 		table, limit := event.GetRaisedLimit()
 		return strconv.AppendUint(appendKey(appendName(output, "table", table.String()), "limit"), limit, 10)
+	case reservation.OperationSetSeatClass, reservation.OperationSetAllocationState,
+		reservation.OperationSetAllocationCapacity, reservation.OperationMoveAllocation,
+		reservation.OperationSetLimitScope:
+		return appendClassChange(output, event)
 	case reservation.OperationSetSectionLabel:
 		return appendLabel(appendNumber(output, "section_id", event.Section), "section", event.GetLabel().String())
 	case reservation.OperationSetSeatLabel:
@@ -114,6 +118,10 @@ func appendKey(output []byte, key string) []byte {
 
 func appendNumber(output []byte, key string, value uint32) []byte {
 	return strconv.AppendUint(appendKey(output, key), uint64(value), 10)
+}
+
+func appendBool(output []byte, key string, value bool) []byte {
+	return strconv.AppendBool(appendKey(output, key), value)
 }
 
 // appendName appends a string that needs no escaping.

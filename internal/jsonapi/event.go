@@ -31,6 +31,15 @@ type Event struct {
 	// IsExclusiveLine makes LineIndex unique among the show's sections.
 	IsExclusiveLine bool `json:"exclusive_line,omitempty"`
 
+	Allocation       *reservation.ClassName `json:"allocation,omitempty"`
+	PriceLevel       *reservation.ClassName `json:"price_level,omitempty"`
+	IsAccessible     *bool                  `json:"accessible,omitempty"`
+	TargetAllocation *reservation.ClassName `json:"target_allocation,omitempty"`
+	// Sections, SectionIDs and PriceLevels are in the order of preference; see [ExpandAlternatives].
+	Sections    []string                `json:"sections,omitempty"`
+	SectionIDs  []*uint32               `json:"section_ids,omitempty"`
+	PriceLevels []reservation.ClassName `json:"price_levels,omitempty"`
+
 	ReservationID       *reservation.ID `json:"reservation_id,omitempty"`
 	CustomerID          *reservation.ID `json:"customer_id,omitempty"`
 	TargetReservationID *reservation.ID `json:"target_reservation_id,omitempty"`
@@ -43,6 +52,8 @@ type Event struct {
 	CustomerLimit    *uint32               `json:"customer_limit,omitempty"`
 	HoldLimitSeconds *uint32               `json:"hold_limit_seconds,omitempty"`
 	SaleState        reservation.SaleState `json:"sale_state,omitempty"`
+	LimitGroup       *uint32               `json:"limit_group,omitempty"`
+	CountsTransfers  bool                  `json:"count_transfers,omitempty"`
 	// IsForced lets delete_show delete held and sold seats.
 	IsForced bool `json:"force,omitempty"`
 }
@@ -100,10 +111,18 @@ const (
 	fieldSaleState
 	fieldForce
 	fieldOperationID
+	fieldAllocation
+	fieldPriceLevel
+	fieldAccessible
+	fieldTargetAllocation
+	fieldLimitGroup
+	fieldCountTransfers
 
 	fieldsOfSection = fieldShow | fieldSection
 	fieldsOfSeat    = fieldsOfSection | fieldSeat
 	fieldsOfTicket  = fieldsOfSeat | fieldReservationID
+	fieldsOfClass   = fieldAllocation | fieldPriceLevel | fieldAccessible
+	fieldsOfHold    = fieldQuantity | fieldCustomerID | fieldTimeout | fieldUserData | fieldsOfClass
 	// fieldsOfSale are optional in the operations that start or end a sale.
 	fieldsOfSale = fieldQuantity | fieldCustomerID | fieldOperationID
 )
@@ -112,6 +131,7 @@ var fieldNames = [...]string{
 	"show", "section or section_id", "seat or seat_index", "quantity", "line_index", "reservation_id",
 	"customer_id", "target_reservation_id", "timeout_seconds", "user_data", "capacity", "row_length",
 	"customer_limit", "hold_limit_seconds", "sale_state", "force", "operation_id",
+	"allocation", "price_level", "accessible", "target_allocation", "limit_group", "count_transfers",
 }
 
 func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(s))] }
@@ -119,15 +139,15 @@ func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32
 // operationFields lists the operations that have a JSON form. The others are served by Service's
 // lookups and by the manifest import.
 var operationFields = [256]struct{ required, optional fieldSet }{
-	reservation.OperationHold:               {fieldsOfTicket, fieldQuantity | fieldCustomerID | fieldTimeout | fieldUserData},
-	reservation.OperationHoldBestAvailable:  {fieldsOfSection | fieldReservationID, fieldQuantity | fieldLineIndex | fieldCustomerID | fieldTimeout | fieldUserData},
+	reservation.OperationHold:               {fieldsOfTicket, fieldsOfHold},
+	reservation.OperationHoldBestAvailable:  {fieldsOfSection | fieldReservationID, fieldsOfHold | fieldLineIndex},
 	reservation.OperationConfirm:            {fieldsOfTicket, fieldsOfSale | fieldUserData},
 	reservation.OperationRelease:            {fieldsOfTicket, fieldQuantity | fieldCustomerID},
 	reservation.OperationExtend:             {fieldsOfTicket | fieldTimeout, fieldQuantity | fieldCustomerID},
 	reservation.OperationRefund:             {fieldsOfTicket, fieldsOfSale},
 	reservation.OperationTransfer:           {fieldsOfTicket | fieldTargetReservationID | fieldCustomerID, fieldsOfSale | fieldUserData},
 	reservation.OperationLookup:             {fieldsOfSeat, 0},
-	reservation.OperationLookupAvailability: {fieldsOfSection, 0},
+	reservation.OperationLookupAvailability: {fieldsOfSection, fieldsOfClass},
 	reservation.OperationCreateShow:         {fieldShow, fieldCustomerLimit | fieldHoldLimit | fieldSaleState},
 	reservation.OperationCreateSection:      {fieldsOfSection | fieldCapacity, fieldRowLength},
 	reservation.OperationCreatePool:         {fieldsOfSection | fieldCapacity, 0},
@@ -138,6 +158,12 @@ var operationFields = [256]struct{ required, optional fieldSet }{
 	reservation.OperationDeleteShow:         {fieldShow, fieldForce},
 	reservation.OperationBlock:              {fieldsOfSeat, fieldQuantity},
 	reservation.OperationUnblock:            {fieldsOfSeat, fieldQuantity},
+
+	reservation.OperationSetSeatClass:          {fieldsOfSeat, fieldQuantity | fieldsOfClass},
+	reservation.OperationSetAllocationState:    {fieldShow | fieldAllocation | fieldSaleState, 0},
+	reservation.OperationSetAllocationCapacity: {fieldsOfSection | fieldAllocation | fieldCapacity, 0},
+	reservation.OperationMoveAllocation:        {fieldsOfSection | fieldAllocation | fieldTargetAllocation, 0},
+	reservation.OperationSetLimitScope:         {fieldShow, fieldLimitGroup | fieldCountTransfers},
 }
 
 // IsSupported reports whether an operation has a JSON form.
@@ -152,7 +178,8 @@ func (e *Event) getFields() fieldSet {
 		e.Quantity != nil, e.LineIndex != nil, e.ReservationID != nil, e.CustomerID != nil,
 		e.TargetReservationID != nil, e.TimeoutSeconds != nil, e.UserData != nil, e.Capacity != nil,
 		e.RowLength != nil, e.CustomerLimit != nil, e.HoldLimitSeconds != nil, e.SaleState != 0, e.IsForced,
-		e.OperationID != nil,
+		e.OperationID != nil, e.Allocation != nil, e.PriceLevel != nil, e.IsAccessible != nil,
+		e.TargetAllocation != nil, e.LimitGroup != nil, e.CountsTransfers,
 	} {
 		if isPresent {
 			fields |= 1 << bit
@@ -180,6 +207,8 @@ func (e *Event) validate() error {
 		return NewInputError("%v does not take exclusive_line", e.Operation)
 	case e.OperationID != nil && e.OperationID.IsZero():
 		return NewInputError("operation_id is zero, expected another ID or no field")
+	case e.Operation == reservation.OperationSetSeatClass && fields&fieldsOfClass == 0:
+		return NewInputError("%v needs allocation, price_level or accessible", e.Operation)
 	case e.Row != "" && e.Seat == "":
 		return NewInputError("row needs seat")
 	case e.Operation == reservation.OperationCreateShow && e.SaleState == reservation.SaleClosed:
@@ -215,6 +244,7 @@ func (e *Event) encode() reservation.Event {
 	if e.IsForced {
 		event.Value = 1
 	}
+	event = e.encodeClass(event)
 	if e.IsLinked {
 		event.Flags |= reservation.FlagLinked
 	}

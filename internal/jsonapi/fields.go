@@ -1,6 +1,7 @@
 package jsonapi
 
 import (
+	"math/bits"
 	"strings"
 
 	"github.com/palomar-seats/packlog/reservation"
@@ -22,7 +23,9 @@ func ListFields(operation reservation.Operation) (required [][]string, optional 
 		optional = append(optional, "row")
 	}
 	if operation == reservation.OperationHoldBestAvailable {
-		optional = append(optional, "exclusive_line")
+		optional = append(optional, "exclusive_line", "price_levels")
+		sectionIndex := bits.OnesCount32(uint32(rule.required & (fieldSection - 1)))
+		required[sectionIndex] = append(required[sectionIndex], "sections", "section_ids")
 	}
 	return required, optional
 }

@@ -1,6 +1,7 @@
 package jsonapi
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -18,6 +19,7 @@ type Show struct {
 	CustomerLimit    uint32                `json:"customer_limit"`
 	HoldLimitSeconds uint32                `json:"hold_limit_seconds"`
 	Sections         []Section             `json:"sections"`
+	client.SaleSettings
 }
 
 // Section is the availability of one section.
@@ -32,6 +34,8 @@ type Seat struct {
 	SeatIndex uint32 `json:"seat_index"`
 	SeatLabel
 	State reservation.SeatState `json:"state"`
+	// Class is set in a SeatPage and a SeatDetail, if the show has classes.
+	reservation.Class
 }
 
 // SeatPage is a range of the seats of a section.
@@ -87,6 +91,10 @@ func (s *Service) GetShow(ctx context.Context, showID uint32) (Show, error) {
 		Show: showID, SaleState: settings.SaleState, CustomerLimit: settings.CustomerLimit,
 		HoldLimitSeconds: settings.HoldLimitSeconds, Sections: []Section{},
 	}
+	show.SaleSettings, err = s.reads.GetSaleSettings(ctx, showID)
+	if ignoreEarlierRules(err) != nil {
+		return Show{}, err
+	}
 	var locations []location
 	for index, sectionID := range sectionIDs {
 		if result := &results[index]; result.Status.IsSuccess() {
@@ -104,7 +112,7 @@ func (s *Service) GetShow(ctx context.Context, showID uint32) (Show, error) {
 }
 
 // GetSection reads the availability of the section that the Show and Section or SectionID of
-// selector name.
+// selector name. The class fields of selector restrict it.
 func (s *Service) GetSection(ctx context.Context, selector Event) (Section, error) {
 	selector.Operation = reservation.OperationLookupAvailability
 	events, err := s.EncodeEvents(ctx, []Event{selector})
@@ -112,12 +120,12 @@ func (s *Service) GetSection(ctx context.Context, selector Event) (Section, erro
 		return Section{}, err
 	}
 	show, sectionID := events[0].Show, events[0].Section
-	availability, err := s.reads.GetAvailability(ctx, show, sectionID)
+	result, err := s.reads.Apply(ctx, events[0])
 	if err != nil {
 		return Section{}, err
 	}
 	labels, err := s.labels.getLabels(ctx, []location{{show: show, section: sectionID}})
-	return Section{SectionID: sectionID, Section: labels[0].String(), Availability: availability}, err
+	return Section{SectionID: sectionID, Section: labels[0].String(), Availability: result.GetAvailability()}, err
 }
 
 // GetSeatPage reads up to limit seats of a section from firstIndex on; selector is as for GetSection.
@@ -142,7 +150,7 @@ func (s *Service) GetSeatPage(ctx context.Context, selector Event, firstIndex, l
 			Quantity: uint16(min(reservation.MaxQuantity, endIndex-index)),
 		}))
 	}
-	results, err := s.readAll(ctx, events)
+	results, err := s.reads.ReadAll(ctx, events)
 	if err != nil {
 		return page, err
 	}
@@ -151,6 +159,9 @@ func (s *Service) GetSeatPage(ctx context.Context, selector Event, firstIndex, l
 		state := results[offset/reservation.MaxQuantity].GetScannedState(offset % reservation.MaxQuantity)
 		page.Seats = append(page.Seats, Seat{SeatIndex: firstIndex + uint32(offset), State: state})
 		locations = append(locations, location{*selector.Show, section.SectionID, firstIndex + uint32(offset), true})
+	}
+	if err := s.addClasses(ctx, *selector.Show, section.SectionID, page.Seats); err != nil {
+		return page, err
 	}
 	if section.Section == "" {
 		return page, nil // An import labels a section before its seats.
@@ -173,13 +184,15 @@ func (s *Service) GetSeat(ctx context.Context, selector Event) (SeatDetail, erro
 	for field := reservation.SeatFieldCustomerID; field <= reservation.SeatFieldUserDataHigh; field++ {
 		events = append(events, reservation.NewLookupField(seat.Show, seat.Section, seat.Seat, field))
 	}
-	results, err := s.readAll(ctx, events)
+	results, err := s.reads.ReadAll(ctx, events)
 	if err != nil {
 		return SeatDetail{}, err
 	}
 	seats, err := s.locateSeats(ctx, []reservation.ReservedSeat{{
 		Show: seat.Show, Section: seat.Section, Seat: seat.Seat, State: results[0].State, ExpiresAt: results[0].ExpiresAt,
 	}})
+	classes, classError := s.reads.GetSeatClasses(ctx, seat.Show, seat.Section, seat.Seat, 1)
+	seats[0].Class, err = classes[0], cmp.Or(err, ignoreEarlierRules(classError))
 	detail := SeatDetail{
 		LocatedSeat: seats[0], ReservationID: results[reservation.SeatFieldReservationID].ReservationID,
 		CustomerID: results[reservation.SeatFieldCustomerID].ReservationID,
@@ -215,15 +228,4 @@ func (s *Service) locateSeats(ctx context.Context, seats []reservation.ReservedS
 		}
 	}
 	return located, err
-}
-
-// readAll is Read with the first rejection as an error.
-func (s *Service) readAll(ctx context.Context, events []reservation.Event) ([]reservation.Result, error) {
-	results, err := s.reads.Read(ctx, events)
-	for index := range results {
-		if status := results[index].Status; !status.IsSuccess() {
-			return nil, &client.RejectionError{Operation: events[index].Operation, Status: status}
-		}
-	}
-	return results, err
 }

@@ -18,6 +18,8 @@ func (s *limitedShow) Submit(_ context.Context, events ...reservation.Event) ([]
 		case event.Operation == reservation.OperationLookupShow:
 			results[index] = reservation.Show{SaleState: reservation.SaleOpen, SectionCount: 3, SectionIDEnd: 3}.EncodeResult()
 			results[index].Status = reservation.StatusOK
+		case event.Operation == reservation.OperationLookupSaleSettings: // As under rules version 1.
+			results[index].Status = reservation.StatusInvalidOperation
 		case event.Operation != reservation.OperationLookupAvailability:
 			results[index].Status = reservation.StatusLabelNotFound
 		case event.Section == 1 && s.limitedCount > 0:

@@ -80,7 +80,7 @@ func (s *Service) checkSeatRanges(ctx context.Context, events []Event, encoded [
 
 // checkGaps rejects the first of seats whose lookup shows a gap. Gaps are not cached, because an import changes them.
 func (s *Service) checkGaps(ctx context.Context, seats []*rangeSeat, lookups []reservation.Event) error {
-	results, err := s.readAll(ctx, lookups)
+	results, err := s.reads.ReadAll(ctx, lookups)
 	if err != nil {
 		return err
 	}

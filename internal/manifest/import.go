@@ -69,6 +69,7 @@ type sectionPlan struct {
 	seatIndexes []uint32 // By position in Seats.
 	// unlistedIndexes has the labeled seats that the manifest omits.
 	unlistedIndexes []uint32
+	poolParts       []*poolPartPlan
 }
 
 const unassigned = ^uint32(0)
@@ -104,9 +105,9 @@ func Import(ctx context.Context, submitter client.Submitter, manifest *Manifest,
 		im.plans = append(im.plans, &sectionPlan{Section: section})
 	}
 	for _, runStep := range []func(context.Context) error{
-		im.findShow, im.findSections, im.checkSectionSpellings, im.readCapacities,
+		im.findShow, im.findSections, im.checkSectionSpellings, im.readCapacities, im.readPoolParts,
 		im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings, im.assignSeatIndexes, im.findBlockedSeats,
-		im.configureShow, im.writeSections, im.blockSeats, im.separateReplacedNeighbors,
+		im.configureShow, im.writeSections, im.blockSeats, im.classifySeats, im.separateReplacedNeighbors,
 		im.labelSeats, im.labelStagedSeats, im.unblockSeats, im.openSale,
 	} {
 		if err := runStep(ctx); err != nil {

@@ -80,6 +80,9 @@ func (im *importer) submitSectionRequest(ctx context.Context, request sectionReq
 // buildSectionChains returns the steps to plan's new capacity. Each is linked, so no section lacks its
 // label and no staged seat is ever free. A step that is not the last leaves no room in its request.
 func (im *importer) buildSectionChains(plan *sectionPlan) (chains [][]reservation.Event) {
+	if plan.IsPool {
+		return [][]reservation.Event{im.buildPoolChain(plan)}
+	}
 	for exists, capacity := plan.exists, plan.oldCapacity; !exists || capacity != plan.newCapacity; exists = true {
 		nextCapacity := plan.newCapacity
 		var blocks []reservation.Event

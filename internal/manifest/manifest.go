@@ -40,6 +40,9 @@ type Section struct {
 	RowCount int
 	// Seats has the rows in order of first appearance, and each row's seats in file order.
 	Seats []Seat
+	// PoolClass has no allocation. PoolParts is empty, or adds up to Capacity.
+	PoolClass ClassChange
+	PoolParts []PoolPart
 }
 
 // Seat is one seat of a seated section.
@@ -50,6 +53,8 @@ type Seat struct {
 	HasGapBefore bool
 	// IsBlocked stands for blocked=yes and IsForSale for blocked=no. An empty cell sets neither.
 	IsBlocked, IsForSale bool
+	// Class is nil if the line has no class cell.
+	Class *ClassChange
 }
 
 func (seat *Seat) formatName() string {

@@ -41,7 +41,7 @@ func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
 		return nil, err
 	}
 	b := builder{
-		hasLiteralLabels: options.HasLiteralLabels, checkedNames: map[string]bool{},
+		hasLiteralLabels: options.HasLiteralLabels, checkedNames: map[string]bool{}, classParser: newClassParser(),
 		sectionsByName: map[string]*sectionBuilder{}, sectionsByFoldedName: map[string]*sectionBuilder{},
 	}
 	var lineErrors []error
@@ -79,6 +79,7 @@ func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
 }
 
 type builder struct {
+	classParser
 	sections             []*sectionBuilder
 	sectionsByName       map[string]*sectionBuilder
 	sectionsByFoldedName map[string]*sectionBuilder
@@ -94,6 +95,7 @@ type sectionBuilder struct {
 	rowIndexes       map[string]int
 	rowsByFoldedName map[string]firstUse
 	linesBySeat      map[reservation.Label]int32
+	hasClasses       bool
 }
 
 // firstUse is the spelling and the line with which a name first appeared.
@@ -130,17 +132,21 @@ func (b *builder) addRecord(cells *record, line int) error {
 	if err := b.checkLabels(cells); err != nil {
 		return err
 	}
+	class, err := b.parseClass(cells, line)
+	if err != nil {
+		return err
+	}
 	isPool := cells[columnCapacity] != ""
 	section, err := b.getSection(cells[columnSection], line, isPool)
 	switch {
 	case err != nil:
 		return err
 	case isPool:
-		return section.setPoolCapacity(cells, line)
+		return section.parsePoolLine(cells, class, line)
 	case section.IsPool:
 		return fmt.Errorf("section %q is a pool on line %d, so it has no seats", section.Label, section.Line)
 	default:
-		return b.addSeats(section, cells, line)
+		return b.addSeats(section, cells, class, line)
 	}
 }
 
@@ -216,10 +222,7 @@ func (s *sectionBuilder) checkNewRow(name string, line int) error {
 	return nil
 }
 
-func (s *sectionBuilder) setPoolCapacity(cells *record, line int) (err error) {
-	if s.Line != line {
-		return fmt.Errorf("section %q already appears on line %d, and a pool has exactly one line", s.Label, s.Line)
-	}
+func (s *sectionBuilder) parsePoolLine(cells *record, class *ClassChange, line int) error {
 	for c := columnRow; c < columnCapacity; c++ {
 		if cells[c] != "" {
 			return fmt.Errorf("%v is %q and capacity is %q: a line has either seats or a capacity", c, cells[c], cells[columnCapacity])
@@ -228,11 +231,14 @@ func (s *sectionBuilder) setPoolCapacity(cells *record, line int) (err error) {
 	if isBlocked, err := parseBoolean(cells, columnBlocked, false); isBlocked || err != nil {
 		return cmp.Or(err, errors.New("a pool cannot be blocked: reduce its capacity"))
 	}
-	s.Capacity, err = parseCount(cells, columnCapacity, 0, reservation.MaxPoolCapacity)
-	return err
+	capacity, err := parseCount(cells, columnCapacity, 0, reservation.MaxPoolCapacity)
+	if err != nil {
+		return err
+	}
+	return s.addPoolLine(class, capacity, line)
 }
 
-func (b *builder) addSeats(s *sectionBuilder, cells *record, line int) error {
+func (b *builder) addSeats(s *sectionBuilder, cells *record, class *ClassChange, line int) error {
 	names, isRange, err := listSeatNames(cells)
 	if err != nil {
 		return err
@@ -240,11 +246,14 @@ func (b *builder) addSeats(s *sectionBuilder, cells *record, line int) error {
 	// Nothing says that two ranges of a row are adjacent, unless aisle_before does.
 	hasGapBefore, aisleError := parseBoolean(cells, columnAisleBefore, isRange)
 	isBlocked, blockedError := parseBoolean(cells, columnBlocked, false)
+	s.hasClasses = s.hasClasses || class != nil
 	switch {
 	case aisleError != nil || blockedError != nil:
 		return cmp.Or(aisleError, blockedError)
 	case s.Capacity+len(names) > reservation.MaxSectionCapacity:
 		return fmt.Errorf("section %q exceeds the limit of %d seats", s.Label, reservation.MaxSectionCapacity)
+	case s.hasClasses && s.Capacity+len(names) > reservation.MaxClassifiedCapacity:
+		return fmt.Errorf("section %q exceeds the limit of %d seats with classes", s.Label, reservation.MaxClassifiedCapacity)
 	case b.seatCount+len(names) > MaxSeatCount:
 		return fmt.Errorf("the manifest exceeds the limit of %d seats", MaxSeatCount)
 	}
@@ -259,7 +268,7 @@ func (b *builder) addSeats(s *sectionBuilder, cells *record, line int) error {
 		s.rows, s.rowIndexes[cells[columnRow]] = append(s.rows, nil), rowIndex
 	}
 	for index, name := range names {
-		seat := Seat{Line: int32(line), HasGapBefore: hasGapBefore && index == 0, IsBlocked: isBlocked}
+		seat := Seat{Line: int32(line), HasGapBefore: hasGapBefore && index == 0, IsBlocked: isBlocked, Class: class}
 		seat.IsForSale = !isBlocked && cells[columnBlocked] != ""
 		if seat.Label, err = reservation.NewSeatLabel(cells[columnRow], name); err != nil {
 			return err

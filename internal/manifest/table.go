@@ -33,6 +33,9 @@ const (
 	columnCapacity
 	columnAisleBefore
 	columnBlocked
+	columnAllocation
+	columnPriceLevel
+	columnAccessible
 	columnCount
 )
 
@@ -48,6 +51,9 @@ var columnNames = [columnCount][]string{
 	columnCapacity:      {"capacity"},
 	columnAisleBefore:   {"aisle_before"},
 	columnBlocked:       {"blocked"},
+	columnAllocation:    {"allocation"},
+	columnPriceLevel:    {"price_level"},
+	columnAccessible:    {"accessible"},
 }
 
 func (c column) String() string { return columnNames[c][0] }

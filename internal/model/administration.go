@@ -31,6 +31,16 @@ func (m *Model) executeAdministration(event reservation.Event) reservation.Statu
 		return m.deleteShow(event)
 	case reservation.OperationRaiseLimit:
 		return raiseLimit(event)
+	case reservation.OperationSetSeatClass:
+		return m.setSeatClass(event)
+	case reservation.OperationSetAllocationState:
+		return m.setAllocationState(event)
+	case reservation.OperationSetAllocationCapacity:
+		return m.setAllocationCapacity(event)
+	case reservation.OperationMoveAllocation:
+		return m.moveAllocation(event)
+	case reservation.OperationSetLimitScope:
+		return m.setLimitScope(event)
 	default:
 		return m.configureShow(event)
 	}
@@ -196,9 +206,10 @@ func (m *Model) setCapacity(event reservation.Event) reservation.Status {
 	switch status := m.checkSection(event); {
 	case status != reservation.StatusOK:
 		return status
-	case !s.hasValidCapacity():
+	case !s.hasValidCapacity(), m.isClassified[key] && !s.isPool && s.capacity > reservation.MaxClassifiedCapacity:
 		return reservation.StatusInvalidValue
-	case len(taken) > int(s.capacity) || !s.isPool && len(removed) > 0:
+	case len(taken) > int(s.capacity) || !s.isPool && len(removed) > 0,
+		s.isPool && s.capacity+m.countAllocation(key, reservation.PublicAllocation).Free < before.capacity:
 		return reservation.StatusCapacityInUse
 	}
 	m.sections[key] = s

@@ -10,7 +10,7 @@ import (
 )
 
 // GeneratorOptions sizes the inventory and the key spaces. Small values cause more conflicts.
-// Every field must be at least 1.
+// Every count must be at least 1.
 type GeneratorOptions struct {
 	ShowCount         int
 	SectionsPerShow   int // Every third section is a pool.
@@ -20,6 +20,8 @@ type GeneratorOptions struct {
 	MaxQuantity       int
 	MaxTimeoutSeconds int
 	MaxEventCount     int // Per request.
+	// HasClasses makes operations on classes frequent. Without it only their lookups occur.
+	HasClasses bool
 }
 
 // NewRandomGeneratorOptions draws the options of a tiny inventory. It has at most 2 shows of
@@ -28,7 +30,7 @@ func NewRandomGeneratorOptions(random *rand.Rand) GeneratorOptions {
 	return GeneratorOptions{
 		ShowCount: 1 + random.IntN(2), SectionsPerShow: 1 + random.IntN(3), SeatsPerSection: 2 + random.IntN(20),
 		ReservationCount: 2 + random.IntN(30), CustomerCount: 1 + random.IntN(4), MaxQuantity: 1 + random.IntN(5),
-		MaxTimeoutSeconds: 1 + random.IntN(8), MaxEventCount: 8,
+		MaxTimeoutSeconds: 1 + random.IntN(8), MaxEventCount: 8, HasClasses: random.IntN(3) == 0,
 	}
 }
 
@@ -134,9 +136,12 @@ func (g *Generator) GenerateRequest() []reservation.Event {
 		g.firstReservation++
 	}
 	var events []reservation.Event
-	if g.options.MaxEventCount >= 3 && g.drawChance(15) {
+	switch {
+	case g.options.HasClasses && len(g.requests) < g.options.ShowCount: // A scope must precede the show's first hold.
+		events = append(events, g.generateLimitScope(g.showIDs[len(g.requests)]))
+	case g.options.MaxEventCount >= 3 && g.drawChance(15):
 		events = g.generatePurchase()
-	} else {
+	default:
 		events = g.generateEvents()
 	}
 	if g.drawChance(25) {
@@ -243,9 +248,11 @@ var operationPool = func() (pool []reservation.Operation) {
 
 func (g *Generator) generateEvent() reservation.Event {
 	operation := operationPool[g.drawBelow(len(operationPool))]
-	isHold := operation == reservation.OperationHold || operation == reservation.OperationHoldBestAvailable
+	if g.options.HasClasses && g.drawChance(10) {
+		operation = classOperations[g.drawBelow(len(classOperations))]
+	}
 	event := g.drawAddress()
-	if len(g.holds) > 0 && (g.drawChance(10) || !isHold && g.drawChance(85)) {
+	if len(g.holds) > 0 && (g.drawChance(10) || !operation.IsHold() && g.drawChance(85)) {
 		event = g.holds[g.drawBelow(len(g.holds))]
 		if g.drawChance(25) {
 			event.Quantity = uint16(1 + g.drawBelow(int(event.Quantity)))
@@ -261,6 +268,7 @@ func (g *Generator) generateEvent() reservation.Event {
 		g.rememberHold(event)
 	}
 	g.drawArguments(&event)
+	g.drawClassArguments(&event)
 	return event
 }
 

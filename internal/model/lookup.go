@@ -9,10 +9,12 @@ func (m *Model) executeLookup(event reservation.Event) reservation.Result {
 	case reservation.OperationLookupReservation:
 		return m.lookUpReservation(event)
 	case reservation.OperationLookupAvailability:
-		if status := m.checkSection(event); status != reservation.StatusOK {
-			return newResult(status)
-		}
-		return m.getAvailability(getSectionKey(event)).EncodeResult()
+		return m.lookUpAvailability(event)
+	case reservation.OperationLookupSaleSettings, reservation.OperationLookupAllocation,
+		reservation.OperationLookupPriceLevel:
+		return m.lookUpSaleSettings(event)
+	case reservation.OperationScanClasses:
+		return m.scanClasses(event)
 	case reservation.OperationLookupShow:
 		if show, exists := m.shows[event.Show]; exists {
 			return show.EncodeResult()

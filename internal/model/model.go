@@ -45,8 +45,10 @@ type ticket struct {
 	// The hold that created the ticket. holdQuantity is 0 after a transfer.
 	holdSeat, holdQuantity uint32
 	holdUserData           [32]byte
-	transfer               transferKey // The one that brought the ticket, if any.
-	lostBy                 lossKind    // Only in state.lostTickets.
+	transfer               transferKey       // The one that brought the ticket, if any.
+	lostBy                 lossKind          // Only in state.lostTickets.
+	class                  reservation.Class // At the time of the hold.
+	isCounted              bool              // Its show had a customer limit when its customer got it.
 }
 
 // transferKey is the transfer of one seat.
@@ -56,6 +58,7 @@ type transferKey struct {
 }
 
 type state struct {
+	classState
 	shows         map[uint32]reservation.Show
 	sections      map[sectionKey]section
 	tickets       []ticket // Oldest first.
@@ -71,6 +74,7 @@ type state struct {
 
 func (s state) clone() state {
 	return state{
+		s.cloneClasses(),
 		maps.Clone(s.shows), maps.Clone(s.sections), slices.Clone(s.tickets), maps.Clone(s.isBlocked),
 		maps.Clone(s.hasGapBefore), maps.Clone(s.sectionLabels), maps.Clone(s.seatLabels),
 		slices.Clone(s.lostTickets), maps.Clone(s.transfers), slices.Clone(s.operations), slices.Clone(s.deletedShows),
@@ -95,7 +99,8 @@ func New(expiredRetentionSeconds int) *Model {
 	return &Model{
 		retentionSeconds: uint32(expiredRetentionSeconds),
 		state: state{
-			shows: map[uint32]reservation.Show{}, sections: map[sectionKey]section{},
+			classState: newClassState(),
+			shows:      map[uint32]reservation.Show{}, sections: map[sectionKey]section{},
 			isBlocked: map[seatKey]bool{}, hasGapBefore: map[seatKey]bool{},
 			sectionLabels: map[sectionKey]reservation.Label{}, seatLabels: map[seatKey]reservation.Label{},
 			transfers: map[transferKey]uint32{},
@@ -197,9 +202,10 @@ func (m *Model) executeEvent(event reservation.Event, isPrivileged bool) reserva
 	case event.Flags&^reservation.KnownFlags != 0:
 		return newResult(reservation.StatusInvalidFlags)
 	case event.Reserved != reservation.Event{}.Reserved,
-		!event.OperationID.IsZero() && !event.Operation.TakesOperationID():
+		!event.OperationID.IsZero() && !event.Operation.TakesOperationID() &&
+			(!event.Operation.IsHold() || event.Flags&reservation.FlagClass == 0):
 		return newResult(reservation.StatusInvalidReservedBytes)
-	case !event.OperationID.IsZero():
+	case !event.OperationID.IsZero() && event.Operation.TakesOperationID():
 		return m.executeIdentifiedSale(event)
 	case event.Operation.IsPrivileged() && !isPrivileged:
 		return newResult(reservation.StatusPermissionDenied)

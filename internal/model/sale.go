@@ -47,6 +47,8 @@ func (m *Model) validateSale(event reservation.Event) reservation.Status {
 		return reservation.StatusSeatNotFound
 	case hasTimeout && event.TimeoutSeconds > m.shows[event.Show].HoldLimitSeconds:
 		return reservation.StatusInvalidTimeout
+	case event.Operation.IsHold() && !m.hasClass(event.Show, getSelection(event)):
+		return reservation.StatusClassNotFound
 	case event.Operation == reservation.OperationTransfer &&
 		(event.TargetReservationID.IsZero() || event.TargetReservationID == event.ReservationID):
 		return reservation.StatusInvalidReservationID
@@ -195,17 +197,13 @@ func (m *Model) checkRecipient(event reservation.Event, id reservation.ID, added
 	seats := listSeats(event)
 	existing := m.findTickets(func(t *ticket) bool { return t.reservationID == id })
 	kept := m.findTickets(func(t *ticket) bool { return t.reservationID == id && !slices.Contains(seats, t.seatKey) })
-	counted := m.findTickets(func(t *ticket) bool {
-		isSameCustomer := t.customerID == event.CustomerID && (!t.customerID.IsZero() || t.reservationID == id)
-		return isSameCustomer && t.show == event.Show && t.isLive()
-	})
 	limit := int(m.shows[event.Show].CustomerLimit)
 	switch {
 	case len(existing) > 0 && existing[0].customerID != event.CustomerID:
 		return reservation.StatusCustomerMismatch
 	case len(kept)+len(seats) > reservation.MaxReservationSeatCount:
 		return reservation.StatusReservationFull
-	case limit != 0 && addedCount > 0 && len(counted)+addedCount > limit:
+	case limit != 0 && addedCount > 0 && m.countCustomerTickets(event, id)+addedCount > limit:
 		return reservation.StatusCustomerLimitExceeded
 	}
 	return reservation.StatusOK
@@ -213,8 +211,9 @@ func (m *Model) checkRecipient(event reservation.Event, id reservation.ID, added
 
 // checkSale returns StatusOK if the sale is open and, if needsCount, enough seats are free.
 func (m *Model) checkSale(event reservation.Event, needsCount bool) reservation.Status {
-	availability := m.getAvailability(getSectionKey(event))
-	switch saleState := m.shows[event.Show].SaleState; {
+	availability := m.countSelectedSeats(event)
+	allocationState := m.getAllocationState(event.Show, getSelection(event).Allocation)
+	switch saleState := max(m.shows[event.Show].SaleState, allocationState); {
 	case saleState == reservation.SalePaused:
 		return reservation.StatusSalePaused
 	case saleState == reservation.SaleClosed:
@@ -233,6 +232,8 @@ func (m *Model) holdSeats(event reservation.Event) reservation.Result {
 	switch status := m.checkSale(event, isPool); {
 	case len(owned) > 0:
 		return m.answerRepeatedHold(event, owned)
+	case slices.ContainsFunc(listSeats(event), func(seat seatKey) bool { return !m.isSeatSelected(event, seat) }):
+		return newResult(reservation.StatusClassMismatch)
 	case status != reservation.StatusOK:
 		return newResult(status)
 	}
@@ -252,7 +253,8 @@ func (m *Model) answerRepeatedHold(event reservation.Event, owned []*ticket) res
 	isDifferent := slices.ContainsFunc(owned, func(t *ticket) bool {
 		hasUserData := t.userData == event.UserData || t.holdUserData == event.UserData
 		isShorter := t.state == reservation.SeatHeld && t.expiresAt-t.heldAt < m.computeExpiry(event)-m.nowCeiling
-		return t.holdQuantity == 0 || t.sectionKey != getSectionKey(event) || !hasUserData || isShorter
+		return t.holdQuantity == 0 || t.sectionKey != getSectionKey(event) || !hasUserData || isShorter ||
+			!isSelected(event, t.class)
 	})
 	switch {
 	case first.customerID != event.CustomerID:
@@ -288,6 +290,7 @@ func (m *Model) createHolds(event reservation.Event, line int) reservation.Resul
 			seatKey: seat, state: reservation.SeatHeld, reservationID: event.ReservationID, customerID: event.CustomerID,
 			userData: event.UserData, heldAt: m.nowCeiling, expiresAt: m.computeExpiry(event), line: line,
 			holdSeat: event.Seat, holdQuantity: uint32(event.Quantity), holdUserData: event.UserData,
+			class: m.getTicketClass(event, seat), isCounted: m.shows[event.Show].CustomerLimit != 0,
 		})
 	}
 	return describeTickets(reservation.StatusOK, &m.tickets[len(m.tickets)-int(event.Quantity)], event.Quantity)
@@ -340,7 +343,8 @@ func (m *Model) listFreeBlocks(event reservation.Event, excluded []uint32) [][]u
 	var blocks [][]uint32
 	isInBlock := false
 	for seat := range m.sections[key].capacity {
-		if m.getSeatState(seatKey{key, seat}) != reservation.SeatFree || slices.Contains(excluded, seat) {
+		if m.getSeatState(seatKey{key, seat}) != reservation.SeatFree || slices.Contains(excluded, seat) ||
+			!m.isSeatSelected(event, seatKey{key, seat}) {
 			isInBlock = false
 			continue
 		}

@@ -88,7 +88,11 @@ func (m *Model) transferSeats(event reservation.Event) reservation.Result {
 		copied.seat, copied.line, copied.holdQuantity = renumbered.Seat+uint32(offset), noLine, 0
 		copied.replaceUserData(event)
 		copied.transfer = transferKey{t.seatKey, event.ReservationID, event.TargetReservationID}
+		copied.isCounted = m.shows[event.Show].CustomerLimit != 0
 		moved = append(moved, copied)
+		if scope := m.limitScopes[event.Show]; scope.CountsTransfers && addedCount != 0 {
+			m.countedTransfers = append(m.countedTransfers, countedTransfer{*t, scope.Group})
+		}
 		m.lostTickets = append(m.lostTickets, *t)
 		m.transfers[copied.transfer] = copied.seat
 	}

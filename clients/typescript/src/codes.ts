@@ -18,6 +18,10 @@ export const OPERATION_CODES = {
   resolve_seat_label: 40,
   list_shows: 41,
   list_sections: 42,
+  lookup_sale_settings: 48,
+  lookup_allocation: 49,
+  lookup_price_level: 50,
+  scan_classes: 51,
   create_show: 64,
   create_section: 65,
   create_pool: 66,
@@ -31,6 +35,11 @@ export const OPERATION_CODES = {
   set_seat_label: 74,
   delete_show: 75,
   raise_limit: 76,
+  set_seat_class: 77,
+  set_allocation_state: 78,
+  set_allocation_capacity: 79,
+  move_allocation: 80,
+  set_limit_scope: 81,
 } as const;
 
 /** The code of each event status. docs/reservations.md has their meanings. */
@@ -53,6 +62,8 @@ export const STATUS_CODES = {
   wrong_section_kind: 29,
   label_not_found: 30,
   limit_out_of_range: 40,
+  class_not_found: 41,
+  class_limit_exceeded: 42,
   linked_event_failed: 64,
   seat_held: 65,
   seat_sold: 66,
@@ -82,6 +93,7 @@ export const STATUS_CODES = {
   already_applied: 89,
   operation_id_required: 90,
   operation_id_conflict: 91,
+  class_mismatch: 92,
   work_limit_exceeded: 100,
   show_conflict: 101,
   sale_not_closed: 102,
@@ -140,7 +152,14 @@ export const SEAT_STATE_CODES = { none: 0, free: 1, held: 2, sold: 3, blocked: 4
 export const SALE_STATE_CODES = { open: 1, paused: 2, closed: 3 } as const;
 
 /** The bits of Event.flags. */
-export const EVENT_FLAGS = { linked: 1, createPaused: 2, gapBeforeSeat: 4, exclusiveLine: 16 } as const;
+export const EVENT_FLAGS = {
+  linked: 1,
+  createPaused: 2,
+  gapBeforeSeat: 4,
+  accessible: 8,
+  exclusiveLine: 16,
+  classNames: 32,
+} as const;
 
 /** The name of a code that a newer server defines. */
 export type UnknownName = `unknown_${number}`;

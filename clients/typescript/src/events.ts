@@ -1,4 +1,4 @@
-import { createNameLookup, OPERATION_CODES, SEAT_STATE_CODES, STATUS_CODES } from './codes.js';
+import { createNameLookup, EVENT_FLAGS, OPERATION_CODES, SEAT_STATE_CODES, STATUS_CODES } from './codes.js';
 import type { Event, Result } from './types.js';
 import { checkInteger, createValueError, parseId } from './values.js';
 
@@ -11,6 +11,16 @@ export const MAX_EVENT_COUNT = 64;
 
 const USER_DATA_SIZE = 32;
 const LABEL_SIZE = 48;
+const CLASS_NAME_SIZE = 16;
+const CLASS_NAME_OFFSETS = new Map([
+  ['hold', 88],
+  ['hold_best_available', 88],
+  ['lookup_availability', 56],
+  ['set_seat_class', 56],
+  ['set_allocation_state', 56],
+  ['set_allocation_capacity', 56],
+  ['move_allocation', 56],
+]);
 const MAX_U32 = 0xffff_ffff;
 const ZERO_PAYLOAD = '0'.repeat(32);
 
@@ -63,6 +73,28 @@ function writeEvent(bytes: Buffer, offset: number, event: Event): void {
       throw createValueError('label', label, `at most ${LABEL_SIZE} bytes of UTF-8 without a zero byte`);
     }
     bytes.write(label, offset + 56);
+  }
+  if (event.accessible === true) bytes[offset + 1] = bytes.readUInt8(offset + 1) | EVENT_FLAGS.accessible;
+  if (event.accessible !== undefined && event.operation === 'set_seat_class') bytes.writeUInt32LE(1, offset + 20);
+  const secondName = event.targetAllocation ?? event.priceLevel;
+  if (event.allocation !== undefined || secondName !== undefined) {
+    writeClassNames(bytes, offset, event.operation, [event.allocation, secondName]);
+  }
+}
+
+/** Ignores the names in an operation that takes none, so that a hold's arguments can be passed to its confirm. */
+function writeClassNames(bytes: Buffer, offset: number, operation: string, names: (string | undefined)[]): void {
+  const namesOffset = CLASS_NAME_OFFSETS.get(operation);
+  if (namesOffset === undefined) return;
+  bytes[offset + 1] = bytes.readUInt8(offset + 1) | EVENT_FLAGS.classNames;
+  for (const [index, name] of names.entries()) {
+    const start = offset + namesOffset + index * CLASS_NAME_SIZE;
+    bytes.fill(0, start, start + CLASS_NAME_SIZE);
+    if (name === undefined) continue;
+    if (name === '' || Buffer.byteLength(name) > CLASS_NAME_SIZE || name.includes('\0')) {
+      throw createValueError('a class name', name, `1 to ${CLASS_NAME_SIZE} bytes of UTF-8 without a zero byte`);
+    }
+    bytes.write(name, start);
   }
 }
 

@@ -2,9 +2,21 @@ import { isDeepStrictEqual } from 'node:util';
 import { createNameLookup, EVENT_FLAGS, SALE_STATE_CODES, TABLE_CODES, type UnknownName } from './codes.js';
 import { NotAppliedError, RejectionError } from './errors.js';
 import { getSeatStateName, MAX_EVENT_COUNT } from './events.js';
-import type { Event, Id, RequestOptions, Result, SaleState, SeatKey, Seats, SeatState, SectionKey } from './types.js';
+import type {
+  Event,
+  Id,
+  RequestOptions,
+  Result,
+  SaleState,
+  SeatClass,
+  SeatKey,
+  Seats,
+  SeatState,
+  SectionKey,
+} from './types.js';
 
 const SEAT_LABEL_SEPARATOR = '\x1f';
+const CLASS_SCAN_SIZE = 8;
 const INITIAL_RESERVATION_READ_COUNT = 8;
 
 const getSaleStateName = createNameLookup(SALE_STATE_CODES);
@@ -16,7 +28,7 @@ export interface ReservedSeats extends Seats {
 }
 
 /** The arguments of hold. */
-export interface HoldArguments extends ReservedSeats {
+export interface HoldArguments extends ReservedSeats, SeatClass {
   customerId: Id;
   /** The lifetime of the hold. The default is 15 minutes, or the show's hold limit if that is shorter. */
   timeoutSeconds?: number;
@@ -28,6 +40,13 @@ export interface HoldArguments extends ReservedSeats {
 export interface BestAvailableArguments extends Omit<HoldArguments, 'seat'> {
   /** Distinguishes several groups of one reservation in one section, from 0 (the default) to 255. */
   orderLine?: number;
+}
+
+/** The arguments of holdBestAvailableInSections. The product of the lengths of the lists is at most 64. */
+export interface SearchArguments extends Omit<BestAvailableArguments, 'section'> {
+  sections: readonly number[];
+  /** Replaces priceLevel. The levels are tried in order within each section. */
+  priceLevels?: readonly string[];
 }
 
 /** The arguments that confirm, refund and transfer share. */
@@ -94,6 +113,15 @@ export interface Show {
 /** One result of listShows. */
 export interface ListedShow extends Omit<Show, 'incarnation'> {
   show: number;
+}
+
+/** The allocations and price levels of a show in the order of their creation, and what its customer limit counts. */
+export interface SaleSettings {
+  allocations: { allocation: string; saleState: SaleState | UnknownName }[];
+  priceLevels: string[];
+  /** 0 means no group. */
+  limitGroup: number;
+  countsTransfers: boolean;
 }
 
 /** Returns whether the event of result was applied, or its effect was already in place. */
@@ -192,13 +220,14 @@ export abstract class Operations {
    * seats. If every section is rejected, the rejection describes all of them: it is sold_out only if each is.
    */
   async holdBestAvailableInSections(
-    { sections, orderLine = 0, ...hold }: Omit<BestAvailableArguments, 'section'> & { sections: readonly number[] },
+    { sections, priceLevels, orderLine = 0, ...hold }: SearchArguments,
     options?: RequestOptions,
   ): Promise<SeatsResult> {
-    const events = sections.map((section) => {
+    const events = sections.flatMap((section) => {
       checkTypes('number', { show: hold.show, section });
       const flags = EVENT_FLAGS.exclusiveLine;
-      return { ...hold, operation: 'hold_best_available', flags, section, seat: orderLine } as const;
+      const event = { ...hold, operation: 'hold_best_available', flags, section, seat: orderLine } as const;
+      return priceLevels?.map((priceLevel) => ({ ...event, priceLevel })) ?? [event];
     });
     const results = await this.submit(events, options);
     let index = selectDecisiveResult(results);
@@ -246,6 +275,18 @@ export abstract class Operations {
     await this.apply({ operation: 'set_sale_state', show, value: SALE_STATE_CODES[state] }, options);
   }
 
+  /** Opens, pauses or closes the sale of an allocation. It needs the admin role. */
+  async setAllocationState(
+    show: number,
+    allocation: string,
+    state: SaleState,
+    options?: RequestOptions,
+  ): Promise<void> {
+    checkTypes('number', { show });
+    checkTypes('string', { allocation });
+    await this.apply({ operation: 'set_allocation_state', show, allocation, value: SALE_STATE_CODES[state] }, options);
+  }
+
   /**
    * Deletes a show whose sale is closed, with its sections, labels and tickets. Its ID cannot be used again.
    * While it has a held or sold seat, that needs force. It needs the admin role.
@@ -287,10 +328,56 @@ export abstract class Operations {
     );
   }
 
-  /** Reads the seat counts of a section. */
-  async getAvailability({ show, section }: SectionKey, options?: RequestOptions): Promise<Availability> {
+  /** Reads the classes of 1 to 512 seats. */
+  async getSeatClasses({ show, section, seat, quantity }: Seats, options?: RequestOptions): Promise<SeatClass[]> {
+    checkTypes('number', { show, section, seat });
+    const events: Event[] = [];
+    for (let offset = 0; offset < quantity && events.length <= MAX_EVENT_COUNT; offset += CLASS_SCAN_SIZE) {
+      const scanned = { seat: seat + offset, quantity: Math.min(CLASS_SCAN_SIZE, quantity - offset) };
+      events.push({ operation: 'scan_classes', show, section, ...scanned });
+    }
+    const results = await this.#submitChecked(events, options);
+    const codes = Buffer.from(results.map((result) => result.payload).join(''), 'hex');
+    const { allocations, priceLevels } = await this.getSaleSettings(show, options);
+    return Array.from({ length: quantity }, (_, index) => {
+      const code = codes.readUInt16LE(2 * index);
+      const priceLevel = priceLevels[((code >> 4) & 63) - 1];
+      const seatClass = { allocation: allocations[code & 15]?.allocation ?? '', accessible: (code & 1024) !== 0 };
+      return priceLevel === undefined ? seatClass : { ...seatClass, priceLevel };
+    });
+  }
+
+  /** Reads the allocations, the price levels and the limit scope of a show. */
+  async getSaleSettings(show: number, options?: RequestOptions): Promise<SaleSettings> {
+    checkTypes('number', { show });
+    const result = await this.apply({ operation: 'lookup_sale_settings', show }, options);
+    const [allocationCount, priceLevelCount, limitGroup] = decodeWords(result);
+    const readNames = async (operation: Event['operation'], firstNumber: number, length: number) => {
+      const events = Array.from({ length }, (_, index) => ({ operation, show, value: firstNumber + index }));
+      return length === 0 ? [] : this.#submitChecked(events, options);
+    };
+    const decodeName = ({ payload }: Result) => Buffer.from(payload, 'hex').toString().replace(/\0+$/, '');
+    const [allocations, priceLevels] = await Promise.all([
+      readNames('lookup_allocation', 0, allocationCount),
+      readNames('lookup_price_level', 1, priceLevelCount),
+    ]);
+    return {
+      allocations: allocations.map((entry) => ({
+        allocation: decodeName(entry),
+        saleState: getSaleStateName(entry.quantity),
+      })),
+      priceLevels: priceLevels.map(decodeName),
+      limitGroup,
+      countsTransfers: result.quantity === 1,
+    };
+  }
+
+  /** Reads the seat counts of a section, or of the seats that a class selects in it. */
+  async getAvailability(selection: SectionKey & SeatClass, options?: RequestOptions): Promise<Availability> {
+    const { show, section, allocation, priceLevel, accessible } = selection;
     checkTypes('number', { show, section });
-    const result = await this.apply({ operation: 'lookup_availability', show, section }, options);
+    const event = { operation: 'lookup_availability', show, section, allocation, priceLevel, accessible } as Event;
+    const result = await this.apply(event, options);
     const [free, held, sold, blocked] = decodeWords(result);
     return { isPool: result.quantity === 1, capacity: result.seat, free, held, sold, blocked };
   }

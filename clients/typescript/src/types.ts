@@ -27,8 +27,18 @@ export interface Seats extends SeatKey {
   quantity: number;
 }
 
+/** Describes a seat, or selects seats. A name has 1 to 16 bytes of UTF-8. */
+export interface SeatClass {
+  /** A selection without it takes the public allocation. */
+  allocation?: string;
+  /** A selection without it takes every price level. */
+  priceLevel?: string;
+  /** Selects only accessible seats. Without it, best available selects none of them. */
+  accessible?: boolean;
+}
+
 /** One operation with its arguments. An absent field is zero. */
-export interface Event extends Partial<Seats> {
+export interface Event extends Partial<Seats>, SeatClass {
   operation: Operation;
   /** A combination of EVENT_FLAGS. */
   flags?: number;
@@ -43,6 +53,8 @@ export interface Event extends Partial<Seats> {
   operationId?: Id;
   /** At most 48 bytes of UTF-8. It occupies the bytes of userData and targetReservationId. */
   label?: string;
+  /** The target of move_allocation. */
+  targetAllocation?: string;
 }
 
 /** The result of one event. A rejection sets only status and sequence. */

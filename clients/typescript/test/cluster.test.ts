@@ -210,6 +210,31 @@ for (const usesTls of [false, true]) {
       await assert.rejects(client.apply({ operation: 'create_show', show: 77 }), { status: 'show_deleted' });
     });
 
+    it('runs a presale by price level', async (context) => {
+      const client = await connectClient(context, cluster.getClientConfig());
+      const show = 40;
+      const seats = { show, section: 1, seat: 0, quantity: 10 };
+      await client.applyAll([
+        { operation: 'create_show', show },
+        { operation: 'create_section', show, section: 0, value: 10 },
+        { operation: 'create_section', show, section: 1, value: 10 },
+        { operation: 'set_seat_class', ...seats, allocation: 'presale', priceLevel: 'Silver' },
+        { operation: 'set_seat_class', ...seats, quantity: 2, priceLevel: 'Gold', accessible: true },
+      ]);
+      const selection = { sections: [0, 1], allocation: 'presale', priceLevels: ['Gold', 'Silver'] };
+      const search = { show, ...selection, ...createOrder(), quantity: 2 };
+      await assert.rejects(client.holdBestAvailableInSections(search), { status: 'sale_paused' });
+      await client.setAllocationState(show, 'presale', 'open');
+      const held = await client.holdBestAvailableInSections(search);
+      assert.deepEqual([held.section, held.seat], [1, 2]);
+      assert.deepEqual(await client.holdBestAvailableInSections(search), { ...held, status: 'repeated' });
+      await assert.rejects(client.hold({ ...seats, quantity: 1, ...createOrder() }), { status: 'class_mismatch' });
+      assert.equal((await client.getAvailability({ ...seats, allocation: 'presale', priceLevel: 'Silver' })).free, 6);
+      const classes = await client.getSeatClasses(seats);
+      assert.deepEqual(classes[1], { allocation: 'presale', priceLevel: 'Gold', accessible: true });
+      assert.deepEqual(classes[9], { allocation: 'presale', priceLevel: 'Silver', accessible: false });
+    });
+
     it('numbers the tickets of a pool within each reservation', async (context) => {
       const client = await connectClient(context, cluster.getClientConfig());
       const pool = { show: 2, section: 0 };

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/fakecluster"
+	"github.com/palomar-seats/packlog/internal/require"
+)
+
+func TestPresaleFromAManifest(t *testing.T) {
+	s, path := newUserShell(t, fakecluster.GatewayOptions{}), filepath.Join(t.TempDir(), "venue.csv")
+	importLines := func(expectedCode exitCodeError, lines string, parts ...string) {
+		t.Helper()
+		const header = "section,row,first_seat,last_seat,capacity,allocation,price_level,accessible\n"
+		require.NoError(t, os.WriteFile(path, []byte(header+lines), 0o600))
+		s.expect(expectedCode, "import --show 2 --customer-limit 8 "+path, parts...)
+	}
+	importLines(0, "Stalls,A,1,2,,presale,Gold,yes\nStalls,B,1,4,,,Gold,\nCircle,A,1,4,,presale,Silver,\n"+
+		"Pit,,,,70,Public,Standing,\nPit,,,,30,presale,Standing,\n")
+	s.expect(0, "sale set-limit-scope --show 2 --limit-group 7 --count-transfers")
+	s.expect(0, "sale pause --show 2 --allocation public")
+	s.expect(0, "sale open --show 2 --allocation presale")
+	s.expect(0, "lookup --show 2", "public: sale paused", "presale: sale open", "Limit group 7", "Pit 2 pool 100")
+	s.expect(exitCodeRejected, "hold --show 2 --section Stalls", "sale_paused")
+	const search = "hold ORDER --show 2 --sections Stalls,Circle --quantity 2 --allocation presale"
+	s.expect(0, search+" --price-level Gold,Silver", "ok 2 Circle A-1 to A-2")
+	s.expect(0, search+" --price-level Gold,Silver", "repeated 2 Circle A-1 to A-2")
+	s.expect(0, search+" --line-index 1 --accessible", "ok 2 Stalls A-1 to A-2")
+	s.expect(exitCodeRejected, search+" --line-index 2 --price-level gold", "class_not_found")
+	s.expect(1, search+" --row A --seat 1", "does not take seat")
+	s.expect(0, "hold --show 2 --section Pit --quantity 5 --allocation presale --price-level Standing")
+	s.expect(0, "inventory set-capacity --show 2 --section Pit --allocation presale --capacity 90")
+	s.expect(0, "lookup --show 2 --section Pit --allocation public", "pool 10 10 0")
+
+	importLines(0, "Pit,,,,40,artist,,\nPit,,,,20,presale,,\n")
+	s.expect(0, "lookup --show 2 --section Pit --allocation presale", "pool 20 15 5")
+	importLines(1, "Pit,,,,100,public,,\nPit,,,,4,presale,,\n", "5 tickets are held or sold")
+	importLines(1, "Pit,,,,1,presale,,\nPit,,,,1,presale,,\n", "one per allocation")
+	importLines(1, "Box,A,1,2,,,Gold,\nBox,B,1,2,,,GOLD,\n", "use one spelling")
+
+	s.expect(0, "inventory move-allocation --show 2 --from presale --to public")
+	s.expect(0, "inventory set-class --show 2 --section Circle --price-level Bronze")
+	s.expect(0, "inventory set-class --show 2 --section Stalls --row A --seat 2 --accessible=false")
+	s.expect(0, "lookup --show 2 --section Circle --all-seats", "held presale Bronze", "A 3 2 free public Bronze")
+	s.expect(0, "lookup --show 2 --section Stalls --all-seats", "0 held presale Gold true", "1 held presale Gold -")
+	s.expect(0, "lookup --show 2 --section Pit --allocation public", "pool 15 15 0")
+}

@@ -1,0 +1,35 @@
+package httpapi
+
+import (
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/fakecluster"
+)
+
+func TestBestAvailableTakesListsOfSectionsAndPriceLevels(t *testing.T) {
+	c := newCaller(t, fakecluster.New(t))
+	c.expect(200, "POST /v1/requests", "", `{"events":[
+		{"operation":"create_section","show":1,"section_id":5,"capacity":10,"linked":true},
+		{"operation":"set_seat_class","show":1,"section_id":5,"seat_index":0,"price_level":"Gold","linked":true},
+		{"operation":"set_seat_class","show":1,"section":"Stalls","row":"B","seat":"1","quantity":4,
+			"allocation":"fans","price_level":"Silver","linked":true},
+		{"operation":"set_allocation_state","show":1,"allocation":"fans","sale_state":"open"}]}`, `"status":"ok"`)
+	const path = "POST /v1/operations/hold_best_available"
+	body := `{"show":1,"quantity":2,"allocation":"fans","reservation_id":"` + orderID + `",`
+	for _, status := range []string{`"status":"ok"`, `"status":"repeated"`} {
+		c.expect(200, path, "", body+`"section_ids":[5,0],"price_levels":["Gold","Silver"]}`,
+			status, `"section_id":0`, `"seat_index":20`)
+	}
+	for _, invalidFields := range []string{
+		`"sections":[]}`, `"section_ids":[null]}`, `"sections":["Stalls"],"section_id":5}`,
+		`"section_id":0,"price_levels":[null]}`, `"section_id":0,"price_level":"17 bytes of name."}`,
+		`"sections":["Stalls"],"linked":true}`,
+	} {
+		c.expect(400, path, "", body+invalidFields)
+	}
+	c.expect(409, holdPath, "", seatsBody, "class_mismatch")
+	c.expect(200, "GET /v1/shows/1", "", "", `{"allocation":"fans","sale_state":"open"}`, `["Gold","Silver"]`)
+	c.expect(200, "GET /v1/shows/1/sections/Stalls?allocation=fans", "", "", `"capacity":4,"free":2,"held":2`)
+	c.expect(404, "GET /v1/shows/1/sections/Stalls?allocation=band", "", "", "class_not_found")
+	c.expect(200, "GET /v1/shows/1/sections/Stalls/seat?seat_index=23", "", "", `"price_level":"Silver"`)
+}
