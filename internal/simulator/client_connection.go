@@ -59,6 +59,9 @@ func (c *clientNode) Dial(events *clientcore.Connection) clientcore.Link {
 
 func (c *clientNode) openConnection(connection *clientConnection, gateway *gatewayNode) {
 	dialed, accepted := connect(&c.process, &gateway.process, false)
+	if c.hasDatagrams && c.drawChance(datagramProbability) {
+		dialed.switchToDatagrams(connection.events.IsWaiting)
+	}
 	gateway.acceptClient(accepted)
 	dialed.handleData = func(data []byte) int {
 		defer c.setTickTimer()

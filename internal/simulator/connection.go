@@ -15,6 +15,8 @@ type endpoint struct {
 	peer  *endpoint
 	// isUnreliable makes each flush a datagram, which may be lost, duplicated or reordered.
 	isUnreliable bool
+	// datagrams is nil unless the connection has switched to the datagram transport.
+	datagrams *datagramEnd
 	// handleData returns the number of bytes that it has consumed.
 	handleData  func(data []byte) int
 	handleClose func()
@@ -70,6 +72,10 @@ func (e *endpoint) sendFrame(frame []byte) {
 }
 
 func (e *endpoint) sendSegment(data []byte) {
+	if e.datagrams != nil {
+		e.datagrams.sendSegment(data)
+		return
+	}
 	s := e.owner.simulation
 	e.segments, e.transitSize = append(e.segments, data), e.transitSize+len(data)
 	e.lastArrivalTime = max(e.lastArrivalTime, s.now+e.owner.slowdown.outputDelay+s.drawDelay(s.network.meanDelay))
@@ -112,6 +118,9 @@ func (e *endpoint) receiveSegment(data []byte) {
 func (e *endpoint) presentInput() {
 	if !e.isClosed && !e.isReadingPaused && len(e.input) > 0 {
 		e.input = e.input[e.handleData(e.input):]
+	}
+	if !e.isClosed && e.datagrams != nil {
+		e.datagrams.sendPackets()
 	}
 }
 

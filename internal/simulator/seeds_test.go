@@ -60,6 +60,8 @@ func TestFixedSeeds(t *testing.T) {
 	}
 }
 
+func TestDatagramSeeds(t *testing.T) { runSeeds(t, firstDatagramSeed, fixedSeedCount/4) }
+
 // regressionSeeds have failed at some commit (journal/096-simulator-findings.md). A change of the
 // code changes what a seed does, so each bug also has a scripted test.
 var regressionSeeds = []uint64{

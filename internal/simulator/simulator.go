@@ -36,6 +36,7 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := newSimulation(drawParameters(random), random, trace)
+	s.hasDatagrams = seed >= firstDatagramSeed
 	if err = s.catchFailure(s.runPhases); err != nil {
 		err = fmt.Errorf("seed %d: %w\nreplay: go test ./internal/simulator -run TestSeedRange -seed %d [-trace-file FILE]", seed, err, seed)
 	}
@@ -51,6 +52,7 @@ type simulation struct {
 	gateways   []*gatewayNode
 	clients    []*clientNode
 	consumers  []*consumer
+	datagramNetwork
 
 	generator    *model.Generator
 	setupEvents  []reservation.Event
