@@ -28,24 +28,34 @@ const (
 )
 
 // fallbackTimes maps a gateway address to the time.Time of its last failed upgrade. It saves a process
-// that opens many clients from waiting for that failure each time.
+// that opens many clients from waiting for that failure each time. The zero time marks an address at which an
+// upgrade has succeeded. A failure there is more likely that of the gateway, and affects no other client.
 var fallbackTimes sync.Map
 
 // checkRecentFallback returns datagram.ErrUseTCP if an upgrade at address has recently failed.
 func checkRecentFallback(address string) error {
-	if failureTime, exists := fallbackTimes.Load(address); exists && time.Since(failureTime.(time.Time)) < clientcore.FallbackDuration {
+	failureTime, exists := fallbackTimes.Load(address)
+	if exists && time.Since(failureTime.(time.Time)) < clientcore.FallbackDuration {
 		return datagram.ErrUseTCP
 	}
 	return nil
+}
+
+func recordUpgrade(address string, err error) {
+	failureTime, exists := fallbackTimes.Load(address)
+	hasSucceeded := exists && failureTime.(time.Time).IsZero()
+	if err == nil {
+		fallbackTimes.Store(address, time.Time{})
+	} else if errors.Is(err, datagram.ErrUseTCP) && !hasSucceeded {
+		fallbackTimes.Store(address, time.Now())
+	}
 }
 
 func (c *connection) upgradeToDatagrams(ctx context.Context, control net.Conn) (*datagram.ClientConn, error) {
 	datagrams, err := datagram.Upgrade(ctx, control, datagram.UpgradeOptions{
 		IsAwaitingInput: c.isAwaitingInput, LimitsPacketRate: c.client.config.Transport == TransportAuto,
 	})
-	if errors.Is(err, datagram.ErrUseTCP) {
-		fallbackTimes.Store(c.address, time.Now())
-	}
+	recordUpgrade(c.address, err)
 	if err != nil {
 		return nil, fmt.Errorf("switch to UDP: %w", err)
 	}

@@ -31,6 +31,10 @@ type Connection struct {
 	state          State
 	health         health
 	usesDatagrams  bool
+	// frameCount counts the received frames up to shortFlowFrameCount.
+	frameCount uint8
+	// followsSilentShortFlow is Session.hasSilentShortFlow at the dial.
+	followsSilentShortFlow bool
 	// hasServed is set by results, or by a welcome that no request has waited for.
 	hasServed bool
 	// supportsStandby says that the gateway tells standby connections from working ones.
@@ -117,6 +121,7 @@ func (c *Connection) Receive(now time.Duration, data []byte) int {
 func (c *Connection) handleFrame(now time.Duration, frame wire.ClientFrame) error {
 	s := c.session
 	c.silenceTime = now
+	c.countFrame()
 	if c == s.active {
 		c.endPing() // Any frame shows that the gateway is alive.
 	}

@@ -52,6 +52,7 @@ func (s *Session) dialGateway(now time.Duration, gatewayIndex int32) {
 	s.candidate = &Connection{
 		session: s, gatewayIndex: gatewayIndex, state: StateConnecting,
 		usesDatagrams: s.canUseDatagrams(now), deadline: now + s.getConnectTimeout(),
+		followsSilentShortFlow: s.hasSilentShortFlow,
 	}
 	s.group.statistics.DialCount++
 	s.candidate.link = s.driver.Dial(s.candidate)

@@ -47,6 +47,8 @@ type Session struct {
 	gatewayIndex int32
 	// Backoff exponents.
 	retryCount, pauseCount uint8
+	// hasSilentShortFlow says that a datagram connection has fallen silent early, and none has lasted since.
+	hasSilentShortFlow bool
 
 	isStandbyEnabled bool
 	isClosing        bool
@@ -141,6 +143,7 @@ func (s *Session) Tick(now time.Duration) {
 		s.abandonOverdueRequests(now)
 	}
 	if s.active != nil && now >= s.getPongDeadline() {
+		s.active.observeSilence(now)
 		s.handleUnhealthyActive(now, healthSilent)
 	}
 	if s.active != nil {
@@ -151,7 +154,7 @@ func (s *Session) Tick(now time.Duration) {
 	case s.candidate == nil:
 		s.checkConnections(now)
 	case now >= s.candidate.deadline:
-		s.candidate.closeWithError(now, ErrConnectTimeout)
+		s.candidate.closeWithError(now, s.candidate.getTimeoutError())
 	default:
 		s.candidate.sendPing(now, wire.ClientPing{})
 	}
