@@ -111,7 +111,7 @@ func (t *table[T]) prefetchAll(indexes []uint32) { t.array.PrefetchAll(indexes) 
 const prefaultMargin = 4 << 20
 
 // largeInventorySlotCount is the size from which the tables that a sale fills are prefaulted in advance.
-const largeInventorySlotCount = 1 << 17
+const largeInventorySlotCount = 1 << 14
 
 // prefaultAfter keeps the page faults of a table that is filled in index order off this thread.
 // A small table is left alone unless expectsGrowth is set.
