@@ -27,10 +27,13 @@ type Call struct {
 	client   *Client
 	events   []reservation.Event
 	deadline time.Duration
+	// slots is Client.pendingSlots or Client.urgentSlots.
+	slots   chan struct{}
+	isAsync bool
 	// sequence is 0 unless the session holds the request.
 	sequence    uint64
 	stopContext func() bool
-	// deadlineTimer is nil unless the call has waited for a slot.
+	// deadlineTimer is nil unless the call has waited for a slot or was overtaken.
 	deadlineTimer *time.Timer
 }
 
@@ -63,8 +66,12 @@ func (c *Client) SubmitAsync(ctx context.Context, events ...reservation.Event) *
 	return c.startCall(ctx, slices.Clone(events), true)
 }
 
-func (c *Client) startCall(ctx context.Context, events []reservation.Event, shouldWatchContext bool) *Call {
+func (c *Client) startCall(ctx context.Context, events []reservation.Event, isAsync bool) *Call {
 	call := &Call{done: make(chan struct{}), client: c, events: events, deadline: c.getTime() + c.config.RequestTimeout}
+	call.slots, call.isAsync = c.pendingSlots, isAsync
+	if eventview.IsUrgent(events) {
+		call.slots = c.urgentSlots
+	}
 	hasWaited, err := c.acquireSlot(ctx, call)
 	if err != nil {
 		c.failedCallCount.Add(1)
@@ -79,15 +86,35 @@ func (c *Client) startCall(ctx context.Context, events []reservation.Event, shou
 		return call
 	}
 	// The session expires the calls in flight, which admits and expires the queued ones in order. Only
-	// a call that has waited for a slot can be due before those ahead of it.
+	// a call that has waited for a slot, or was overtaken, can be due before those ahead of it.
 	if hasWaited {
-		call.deadlineTimer = time.AfterFunc(call.deadline-c.getTime(), func() { call.cancel(clientcore.ErrDeadline) })
+		call.startDeadlineTimer()
 	}
-	c.queue.Push(call)
-	if shouldWatchContext && ctx.Done() != nil {
+	c.enqueueCall(call)
+	if isAsync && ctx.Done() != nil {
 		call.stopContext = context.AfterFunc(ctx, func() { call.cancel(ctx.Err()) })
 	}
 	return call
+}
+
+// enqueueCall lets an urgent call overtake the blocking calls at the end of the queue. Those are concurrent
+// with it, so no caller can rely on their order.
+func (c *Client) enqueueCall(call *Call) {
+	calls := c.queue.GetItems()
+	index := len(calls)
+	if call.slots == c.urgentSlots {
+		for ; index > 0 && !calls[index-1].isAsync && calls[index-1].slots != c.urgentSlots; index-- {
+			calls[index-1].startDeadlineTimer()
+		}
+	}
+	c.queue.InsertAt(index, call)
+}
+
+func (call *Call) startDeadlineTimer() {
+	if call.deadlineTimer == nil {
+		timeout := call.deadline - call.client.getTime()
+		call.deadlineTimer = time.AfterFunc(timeout, func() { call.cancel(clientcore.ErrDeadline) })
+	}
 }
 
 func (c *Client) acquireSlot(ctx context.Context, call *Call) (hasWaited bool, err error) {
@@ -98,14 +125,14 @@ func (c *Client) acquireSlot(ctx context.Context, call *Call) (hasWaited bool, e
 		return false, err
 	}
 	select {
-	case c.pendingSlots <- struct{}{}:
+	case call.slots <- struct{}{}:
 		return false, nil
 	default:
 	}
 	timeout := time.NewTimer(call.deadline - c.getTime())
 	defer timeout.Stop()
 	select {
-	case c.pendingSlots <- struct{}{}:
+	case call.slots <- struct{}{}:
 		return true, nil
 	case <-ctx.Done():
 		return true, ctx.Err()
@@ -164,6 +191,6 @@ func (call *Call) finish(err error) {
 	if call.deadlineTimer != nil {
 		call.deadlineTimer.Stop()
 	}
-	<-call.client.pendingSlots
+	<-call.slots
 	close(call.done)
 }

@@ -29,8 +29,8 @@ type Client struct {
 
 	config    Config
 	startTime time.Time
-	// pendingSlots is a semaphore with one element per incomplete call.
-	pendingSlots chan struct{}
+	// pendingSlots is a semaphore with one element per incomplete call. Urgent calls use urgentSlots instead.
+	pendingSlots, urgentSlots chan struct{}
 	// ready, unreachable and finished are each closed once: at the first welcome, when Connect
 	// should give up, and when the client has stopped for good.
 	ready, unreachable, finished chan struct{}
@@ -75,6 +75,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{
 		config: config, startTime: time.Now(), group: group,
 		pendingSlots: make(chan struct{}, config.MaxPendingCount),
+		urgentSlots:  make(chan struct{}, config.MaxPendingCount),
 		ready:        make(chan struct{}), unreachable: make(chan struct{}), finished: make(chan struct{}),
 		timerDeadline: clientcore.NoDeadline,
 	}

@@ -46,7 +46,7 @@ type Config struct {
 	// its context has a later deadline. The default is DefaultRequestTimeout.
 	RequestTimeout time.Duration
 	// MaxPendingCount bounds the requests that are queued or in flight. Further submissions block.
-	// The default is DefaultMaxPendingCount.
+	// Confirms and extends have a separate bound of the same size. The default is DefaultMaxPendingCount.
 	MaxPendingCount int
 	// Transport is TransportAuto by default. Without TLS, or if Dial is set, the default is TransportTCP,
 	// because datagrams would bypass a tunnel or a proxy that protects the TCP connection.

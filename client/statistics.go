@@ -15,6 +15,8 @@ type Statistics struct {
 	Transport Transport
 	// HasStandby says that the client has a connection to a second gateway.
 	HasStandby bool
+	// PendingCount is the number of requests that are queued or in flight.
+	PendingCount int
 
 	// Latency holds the time from the submission to the results of each request that got results.
 	Latency LatencyHistogram
@@ -74,6 +76,7 @@ func (c *Client) GetStatistics() Statistics {
 		HasStandby: c.session.HasStandby(), Latency: c.latency, FailedCount: c.failedCallCount.Load(),
 		MoveCount: counts.MoveCount, ResendCount: counts.ResendCount,
 		PingCount: counts.PingCount, DialCount: counts.DialCount,
+		PendingCount: c.queue.GetLength() + c.session.GetPendingCount(),
 	}
 	if c.session.GetState() == clientcore.StateReady {
 		statistics.Gateway, statistics.Transport = c.connection.address, TransportTCP

@@ -15,6 +15,11 @@ func (q *Queue[T]) Push(item T) { q.items = append(q.items, item) }
 // Prepend inserts items before the oldest.
 func (q *Queue[T]) Prepend(items []T) { q.items = slices.Insert(q.items, q.headIndex, items...) }
 
+// InsertAt inserts item at an index of GetItems. Its cost is proportional to the number of later items.
+func (q *Queue[T]) InsertAt(index int, item T) {
+	q.items = slices.Insert(q.items, q.headIndex+index, item)
+}
+
 // GetLength returns the number of queued items.
 func (q *Queue[T]) GetLength() int { return len(q.items) - q.headIndex }
 

@@ -65,7 +65,7 @@ func (g *Gateway) enqueueSubmission(batch multibatch.Batch, complete func(multib
 		return ErrShuttingDown
 	case g.getPrimaryOutage() > maxSubmissionOutage:
 		return ErrNoPrimary
-	case g.submissionSize > 0 && g.submissionSize+size > g.options.MaxQueueSize/2:
+	case g.submissionSize > 0 && g.submissionSize+size > g.getSubmissionSizeLimit(batch.Events):
 		g.statistics.RefusalCount++
 		return ErrOverloaded
 	}

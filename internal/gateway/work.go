@@ -95,7 +95,7 @@ func (g *Gateway) admitSubmission(submission *submission) {
 func (g *Gateway) admitHeavySubmissions() {
 	for g.heavySubmissions.GetLength() > 0 && int(g.submissionWeight) < g.options.MaxInFlightWeight {
 		next := g.heavySubmissions.Pop()
-		if g.now-next.submitTime > maxHeavySubmissionWait {
+		if g.now-next.submitTime > getMaxSubmissionWait(next.batch.Events) {
 			g.statistics.RefusalCount++
 			g.completeSubmission(next, multibatch.Reply{}, ErrOverloaded)
 			continue

@@ -4,6 +4,7 @@ import { loadSettings, type Settings } from './config.js';
 import { getErrorMessage, NotAppliedError, PacklogError } from './errors.js';
 import { encodeEvents } from './events.js';
 import { Operations } from './operations.js';
+import { isUrgent } from './overload.js';
 import { Request, Session } from './session.js';
 import type { Statistics } from './statistics.js';
 import type { ClientConfig, Event, RequestOptions, Result } from './types.js';
@@ -71,8 +72,8 @@ export class Client extends Operations {
     let timeoutMs: number;
     try {
       timeoutMs = this.#checkOptions(options);
-      this.#checkCapacity();
       bytes = encodeEvents(events);
+      this.#checkCapacity(bytes);
     } catch (error) {
       const { code, cause } =
         error instanceof PacklogError ? error : { code: 'invalid_request' as const, cause: error };
@@ -113,11 +114,14 @@ export class Client extends Operations {
     return checkInteger('timeoutMs', Math.ceil(timeoutMs), 1, MAX_TIMEOUT_MS);
   }
 
-  #checkCapacity(): void {
+  #checkCapacity(events: Buffer): void {
     const { stopReason, pendingCount } = this.#session;
     if (stopReason !== undefined) throw stopReason;
-    if (pendingCount >= this.#settings.maxPendingCount) {
-      throw new PacklogError('queue_full', `${pendingCount} requests are pending, which is maxPendingCount`);
+    if (pendingCount >= this.#settings.maxPendingCount * (isUrgent(events) ? 2 : 1)) {
+      throw new PacklogError(
+        'queue_full',
+        `${pendingCount} requests are pending, and maxPendingCount is ${this.#settings.maxPendingCount}`,
+      );
     }
   }
 

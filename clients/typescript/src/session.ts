@@ -375,6 +375,9 @@ export class Session implements PolicyOwner {
       else if (!this.isCloseSent) link.writeBytes(encodeClose());
       this.isCloseSent = true;
     } else if (this.#pauseTimer === undefined && link?.isWritable === true) {
+      for (const request of this.#window.selectEntriesToShed()) {
+        this.failRequest(request, new PacklogError('queue_full', 'a confirm or an extend is overdue behind it'));
+      }
       const frames = this.#window.takeTransmissions(this.#getTime()).map(encodeRequest);
       if (frames.length > 0) link.writeBytes(Buffer.concat(frames));
     }

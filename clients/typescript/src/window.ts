@@ -1,4 +1,5 @@
 import type { Transmission } from './frames.js';
+import { LoadShedder } from './overload.js';
 
 /** The most requests that a session has in flight. */
 export const WINDOW_SIZE = 64;
@@ -27,6 +28,7 @@ export class WindowEntry {
 export class RequestWindow<Entry extends WindowEntry> {
   readonly #queued = new Set<Entry>();
   readonly #inFlight = new Map<number, Entry>();
+  readonly #shedder = new LoadShedder<Entry>();
   #nextSequence = 1;
   /** Equal to #nextSequence if nothing is in flight. */
   #lowestUnanswered = 1;
@@ -64,10 +66,17 @@ export class RequestWindow<Entry extends WindowEntry> {
   /** Queues a request. */
   addEntry(entry: Entry): void {
     this.#queued.add(entry);
+    this.#shedder.addEntry(entry);
+  }
+
+  /** Returns the queued requests that must fail, because an urgent one has waited for too long behind them. */
+  selectEntriesToShed(): Entry[] {
+    return this.#shedder.selectEntriesToShed(this.#queued);
   }
 
   /** Removes a request that is answered or abandoned. */
   removeEntry(entry: Entry): void {
+    this.#shedder.removeEntry(entry);
     if (entry.sequence === 0) this.#queued.delete(entry);
     else this.#inFlight.delete(entry.sequence);
     while (this.#lowestUnanswered < this.#nextSequence && !this.#inFlight.has(this.#lowestUnanswered)) {
@@ -92,6 +101,7 @@ export class RequestWindow<Entry extends WindowEntry> {
         entry.sequence = this.#nextSequence++;
         this.#queued.delete(entry);
         this.#inFlight.set(sequence, entry);
+        this.#shedder.recordTransmission(entry, now);
       }
       entry.startTime ??= now;
       transmissions.push(this.#createTransmission(entry, isResend));

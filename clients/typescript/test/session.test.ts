@@ -170,6 +170,16 @@ describe('a client of scripted gateways', { concurrency: true }, () => {
     await Promise.all([client.close(1), check]);
   });
 
+  it('accepts a confirm beyond maxPendingCount', async (context) => {
+    const { connection, client } = await startClient(context, { maxPendingCount: 1 });
+    const confirm: Event = { operation: 'confirm', show: 1, section: 0, seat: 0, reservationId: createId() };
+    const requests = [client.submit(EVENTS), client.submit([confirm])];
+    await assertFailure(client.submit([confirm]), NotAppliedError, 'queue_full');
+    connection.sendReply(await connection.readRequest(1, 1));
+    connection.sendReply(await connection.readRequest(2, 1));
+    await Promise.all(requests);
+  });
+
   it('limits the pending requests', async (context) => {
     const { connection, client } = await startClient(context, { maxPendingCount: 1 });
     const request = client.submit(EVENTS);

@@ -1,0 +1,79 @@
+import { OPERATION_CODES } from './codes.js';
+import { EVENT_SIZE } from './events.js';
+import type { WindowEntry } from './window.js';
+
+/** How long an urgent request waits in the queue of a client that is being served. */
+export const MAX_URGENT_WAIT_MS = 1000;
+/** A longer time without a transmission is an outage, and counts only this much toward that wait. */
+const MAX_COUNTED_GAP_MS = 250;
+
+function listOperations(events: Buffer): number[] {
+  return Array.from({ length: events.length / EVENT_SIZE }, (_, index) => events.readUInt8(index * EVENT_SIZE));
+}
+
+function isHold(operation: number): boolean {
+  return operation === OPERATION_CODES.hold || operation === OPERATION_CODES.hold_best_available;
+}
+
+function isRead(operation: number): boolean {
+  return operation >= OPERATION_CODES.lookup && operation < OPERATION_CODES.create_show;
+}
+
+/** Whether a request loses seats if it is delayed: it confirms or extends holds, and begins none. */
+export function isUrgent(events: Buffer): boolean {
+  let hasUrgentEvent = false;
+  for (let offset = 0; offset < events.length; offset += EVENT_SIZE) {
+    const operation = events.readUInt8(offset);
+    if (isHold(operation)) return false;
+    hasUrgentEvent ||= operation === OPERATION_CODES.confirm || operation === OPERATION_CODES.extend;
+  }
+  return hasUrgentEvent;
+}
+
+function isSheddable(events: Buffer): boolean {
+  const operations = listOperations(events);
+  return operations.some(isHold) || operations.every(isRead);
+}
+
+/**
+ * Bounds the time for which urgent requests are queued. Requests are applied in the order of the calls, so none may
+ * overtake another. Instead the holds and reads before an overdue request fail.
+ */
+export class LoadShedder<Entry extends WindowEntry> {
+  /** The queued urgent requests, oldest first, with the #serviceTime at which each was added. */
+  readonly #urgentEntries = new Map<Entry, number>();
+  #serviceTime = 0;
+  #lastTransmissionTime = 0;
+
+  /** Records that entry was queued. */
+  addEntry(entry: Entry): void {
+    if (isUrgent(entry.events)) this.#urgentEntries.set(entry, this.#serviceTime);
+  }
+
+  /** Records that entry has left the queue. */
+  removeEntry(entry: Entry): void {
+    this.#urgentEntries.delete(entry);
+  }
+
+  /** Records the first transmission of entry. */
+  recordTransmission(entry: Entry, now: number): void {
+    this.removeEntry(entry);
+    this.#serviceTime += Math.min(now - this.#lastTransmissionTime, MAX_COUNTED_GAP_MS);
+    this.#lastTransmissionTime = now;
+  }
+
+  /** Returns the requests of queue, which is in order, that must fail now. */
+  selectEntriesToShed(queue: Iterable<Entry>): Entry[] {
+    let lastOverdue: Entry | undefined;
+    for (const [entry, addTime] of this.#urgentEntries) {
+      if (this.#serviceTime - addTime <= MAX_URGENT_WAIT_MS) break;
+      lastOverdue = entry;
+    }
+    const entries: Entry[] = [];
+    for (const entry of queue) {
+      if (lastOverdue === undefined || entry === lastOverdue) break;
+      if (isSheddable(entry.events)) entries.push(entry);
+    }
+    return entries;
+  }
+}
