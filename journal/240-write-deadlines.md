@@ -20,7 +20,8 @@ The replica's status carries its logged time, and the gateway adds 30 s, the cli
 extrapolate with its own clock: a stale value only makes the deadline earlier. It finishes the open pack when the deadline
 changes, once per second, so that a new write never joins a pack from before an outage.
 
-A retry at the very end of the key window has a deadline 30 s beyond it, so keys are kept 30 s longer.
+A retry at the very end of the key window has a deadline 30 s beyond it. A first version kept keys 30 s longer, which missed the time before
+packing: up to 10 s each in the socket, for label lookups and in the queue of heavy requests. Keys are kept 60 s longer.
 
 Release 2924e55 refuses a pack with non-zero reserved bytes. So replicas announce their time only once rules version 2 is in
 force, and only on link version 3. Execution needs no condition on the version, because no earlier log has a deadline.

@@ -24,9 +24,9 @@ them as applied twice.
 
 ## Size
 
-100,000 HTTP writes/s have at most 50,000 confirms/s, because each needs a hold. A one-event key takes 64 bytes for 631 s:
-1,926 MiB. The default of `idempotency_key_bytes` is part of the hash that identifies a data directory, so it stays at
-256 MiB, and the reserve for confirms and refunds has 2 GiB. Together they hold 59,800 per second. The reserve is address
+100,000 HTTP writes/s have at most 50,000 confirms/s, because each needs a hold. A one-event key takes 64 bytes for 661 s:
+2,017 MiB. The default of `idempotency_key_bytes` is part of the hash that identifies a data directory, so it stays at
+256 MiB, and the reserve for confirms and refunds has 2 GiB. Together they hold 57,100 per second. The reserve is address
 space until the main ring is full.
 
 The limits on rejections count expired keys until they are cleared, so an idle primary now logs empty prepares to clear them.
@@ -35,3 +35,6 @@ The limits on rejections count expired keys until they are cleared, so an idle p
 
 On 2924e55, `TestFloodNeitherEvictsKeysNorBlocksSalesOrAdministration` failed for four of its seven floods: the retry of the
 pause was `applied` instead of `duplicate`.
+
+`TestDefaultLimitsKeepTheKeysOf50000ConfirmsPerSecond` runs 15 minutes of logged time at a twentieth of the rate and the sizes.
+`BenchmarkHTTPSale` offers the real load.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/session"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -146,7 +147,7 @@ func TestRetryWithinTheKeyWindowNeverAppliesAfterAnyDelay(t *testing.T) {
 		for age := retryDelay; age < 2*window; age += 500 * time.Millisecond {
 			f.now = startTime + int64(age)
 			expected := multibatch.StatusDuplicate
-			if age >= window+multibatch.MaxWriteAge+time.Second {
+			if age >= window+session.KeyRetentionMargin+time.Second {
 				expected = multibatch.StatusExpired
 			}
 			f.executeWithDeadline(batch, startTime+int64(retryDelay), expected)

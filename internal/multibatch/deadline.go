@@ -2,8 +2,8 @@ package multibatch
 
 import "time"
 
-// MaxWriteAge bounds the logged time from a gateway's acceptance of a write to its execution. Idempotency keys
-// are kept this much longer than their window, so the value is part of the rules.
+// MaxWriteAge bounds the logged time from a gateway's packing of a write to its execution. The expiry of
+// idempotency keys depends on it, so the value is part of the rules.
 const MaxWriteAge = 30 * time.Second
 
 // Deadline is the logged time, in Unix seconds, from which the writes of a pack are not executed. Zero means none.

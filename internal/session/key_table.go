@@ -8,6 +8,10 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
+// KeyRetentionMargin is added to Limits.KeyWindow, so that a retry that arrives at the end of the window finds
+// its key until its deadline. A gateway spends at most multibatch.MaxWriteAge on it before it sets that deadline.
+const KeyRetentionMargin = 2 * multibatch.MaxWriteAge
+
 // KeyTable remembers the results of keyed writes until they expire. The reserves (key_reserves.go) take what
 // the main rings have no space for. BeginPrepare precedes the other calls of each prepare.
 type KeyTable struct {
@@ -121,8 +125,7 @@ func (t *KeyTable) Record(request *Request, results []byte, class KeyClass, hasS
 	if ring == nil {
 		return multibatch.StatusUnrecorded
 	}
-	// A retry that a gateway accepts at the end of the window must find the key until its deadline.
-	ring.appendEntry(request, results, computeExpirySeconds(t.now+t.window+int64(multibatch.MaxWriteAge)))
+	ring.appendEntry(request, results, computeExpirySeconds(t.now+t.window+int64(KeyRetentionMargin)))
 	return multibatch.StatusApplied
 }
 

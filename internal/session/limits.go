@@ -24,7 +24,7 @@ const (
 	DefaultOverflowSessionCount = 1 << 16
 	// DefaultOverflowKeyBytes is the default of Limits.OverflowKeyBytes.
 	DefaultOverflowKeyBytes = 256 << 20
-	// DefaultCriticalKeyBytes is the default of Limits.CriticalKeyBytes. It holds 53,000 one-event requests per
+	// DefaultCriticalKeyBytes is the default of Limits.CriticalKeyBytes. It holds 50,000 one-event requests per
 	// second for the default Limits.KeyWindow.
 	DefaultCriticalKeyBytes = 2 << 30
 	// minOverflowKeyBytes holds the largest entry.

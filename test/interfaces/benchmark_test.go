@@ -118,8 +118,8 @@ type httpConnection struct {
 	request []byte
 }
 
-func dialHTTP(b *testing.B, cluster *localcluster.Cluster) *httpConnection {
-	socket, err := new(net.Dialer).DialContext(b.Context(), "tcp", cluster.Config.Gateways[0].HTTPAddress)
+func dialHTTP(b *testing.B, cluster *localcluster.Cluster, gatewayIndex int) *httpConnection {
+	socket, err := new(net.Dialer).DialContext(b.Context(), "tcp", cluster.Config.Gateways[gatewayIndex].HTTPAddress)
 	require.NoError(b, err)
 	if tlsConfig := cluster.Credential.NewTLSConfig(); tlsConfig != nil {
 		tlsSocket := tls.Client(socket, tlsConfig)
@@ -178,7 +178,7 @@ func BenchmarkHTTP(b *testing.B) {
 func runHTTPLoad(b *testing.B, cluster *localcluster.Cluster, connectionCount, eventCount int, seatFormat string, hasKeys bool) {
 	connections := make([]*httpConnection, connectionCount)
 	for index := range connections {
-		connections[index] = dialHTTP(b, cluster)
+		connections[index] = dialHTTP(b, cluster, 0)
 	}
 	eventFormat := `{"operation":"%v","show":%d,"reservation_id":"%s",` + seatFormat + `}`
 	gatewayID := config.NewGatewayID(0)
