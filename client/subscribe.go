@@ -87,6 +87,7 @@ type Subscription struct {
 	batches chan ChangeBatch
 	err     error
 
+	startOffset Offset // See GetStartOffset.
 	// receivedOp is the op of the NextOffset that Receive has last returned, or 0.
 	receivedOp uint64
 
@@ -124,6 +125,9 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 	s.monitor.from, s.monitor.consumerName = config.From, config.ConsumerName
 	if err := s.resolveRange(ctx); err != nil {
 		return nil, fmt.Errorf("subscribe: %w", err)
+	}
+	if config.Start == StartLatest || config.From != (Offset{}) {
+		s.startOffset = s.nextOffset
 	}
 	ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.goroutines.Go(func() { s.monitor.run(ctx) })
@@ -198,6 +202,9 @@ func (s *Subscription) resolveRange(ctx context.Context) error {
 	monitor.consumerOp.Store(cmp.Or(s.nextOffset.Op, s.endOp+1))
 	return monitor.registerConsumer(ctx, statuses)
 }
+
+// GetStartOffset returns the From that resumes before the first batch. It is zero for StartOldest and StartSnapshot.
+func (s *Subscription) GetStartOffset() Offset { return s.startOffset }
 
 // Receive returns the next batch, which the caller owns. After an error of ctx it may be called again;
 // every other error is final.

@@ -8,13 +8,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 func init() { registerCommand(groupUse, newListCommand) }
 
 func newListCommand() *cobra.Command {
-	return newParentCommand("list", "List the shows", newListShowsCommand())
+	return newParentCommand("list", "List the shows, the reservations of a show or the tickets of a customer",
+		newListShowsCommand(), newListReservationsCommand(), newListTicketsCommand())
 }
 
 func newListShowsCommand() *cobra.Command {
@@ -34,6 +37,63 @@ func newListShowsCommand() *cobra.Command {
 				})
 			}
 		})
+	})
+}
+
+func newListReservationsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "reservations", Short: "List the reservations with their tickets in a show (consumer or admin role)",
+		Example: "  packlog list reservations --show 1",
+	}
+	var flags seatFlags
+	flags.addShowFlag(command)
+	requireFlags(command, "show")
+	return addHTTPAction(command, func(ctx context.Context, reader *client.HTTPClient, output *userSession) error {
+		return output.printPages(func(cursor string) (*reservation.Page, error) {
+			return reader.ListReservations(ctx, *flags.event.Show, cursor, jsonapi.MaxListPageSize)
+		})
+	})
+}
+
+func newListTicketsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "tickets", Short: "List the held and sold tickets of a customer",
+		Example: "  packlog list tickets --customer 5d8a2b6f1c3e4a79b0d4e8f2a6c1b357",
+	}
+	var customerID *reservation.ID
+	addTextFlag(command, &customerID, "customer", "customer `ID`")
+	requireFlags(command, "customer")
+	return addHTTPAction(command, func(ctx context.Context, reader *client.HTTPClient, output *userSession) error {
+		return output.printPages(func(cursor string) (*reservation.Page, error) {
+			return reader.ListTickets(ctx, *customerID, cursor, jsonapi.MaxListPageSize)
+		})
+	})
+}
+
+// printPages prints all pages of a list as one.
+func (s *userSession) printPages(readPage func(cursor string) (*reservation.Page, error)) error {
+	all, err := readPage("")
+	if err != nil {
+		return err
+	}
+	for all.NextCursor != "" {
+		page, err := readPage(all.NextCursor)
+		if err != nil {
+			return err
+		}
+		all.Reservations, all.NextCursor = append(all.Reservations, page.Reservations...), page.NextCursor
+	}
+	return s.printValue(all, func(table *userTable) {
+		table.headers = []string{"RESERVATION", "CUSTOMER", "SHOW", "SECTION", "ROW", "SEAT", "INDEX", "STATE", "EXPIRES"}
+		for _, listed := range all.Reservations {
+			for _, ticket := range listed.Tickets {
+				table.rows = append(table.rows, []string{
+					listed.ReservationID.String(), formatUnlessZero(listed.CustomerID), fmt.Sprint(ticket.Show),
+					formatSection(ticket.Section, ticket.SectionID), ticket.Row, ticket.Seat,
+					fmt.Sprint(ticket.SeatIndex), ticket.State.String(), formatExpiry(ticket.ExpiresAt),
+				})
+			}
+		}
 	})
 }
 

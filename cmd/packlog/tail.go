@@ -87,19 +87,8 @@ func (f *tailFlags) buildConfig() (config client.SubscribeConfig, err error) {
 		AdminAddresses: f.adminAddresses, StopsAtEnd: !f.follows, AllowsStaleEnd: f.allowsStale,
 		ConsumerName: f.consumerName, Timeout: f.timeout,
 	}
-	start, isNamed := map[string]client.Start{"oldest": client.StartOldest, "latest": client.StartLatest, "snapshot": client.StartSnapshot}[f.from]
-	switch {
-	case f.after != "":
-		if config.From, err = client.ParseOffset(f.after); err != nil {
-			return config, fmt.Errorf("--after: %w", err)
-		}
-		config.From = config.From.GetNext()
-	case isNamed:
-		config.Start = start
-	default:
-		if config.From, err = client.ParseOffset(f.from); err != nil {
-			return config, fmt.Errorf("--from is not oldest, latest or snapshot: %w", err)
-		}
+	if err := jsonapi.SetStart(&config, f.from, f.after); err != nil {
+		return config, fmt.Errorf("--%w", err)
 	}
 	if len(f.adminAddresses) > 0 {
 		config.CredentialFile = f.credentialPath

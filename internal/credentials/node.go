@@ -204,18 +204,18 @@ func (n *Node) AuthenticateNode(certificate *x509.Certificate) (Principal, error
 	if err != nil {
 		return Principal{}, err
 	}
-	return Principal{Name: id.String(), Role: RoleMonitor, isNode: true}, nil
+	return Principal{Name: id.String(), Role: RoleConsumer, isNode: true}, nil
 }
 
-// NewMonitorClient returns a credential with which the node reads the status of the others. It presents
-// the node's certificate, so no node ever passes on a caller's token. It returns nil if n is nil.
+// NewMonitorClient returns a credential with which the node reads the status, state and feed of the others.
+// It presents the node's certificate, so no node ever passes on a caller's token. It returns nil if n is nil.
 func (n *Node) NewMonitorClient() *Client {
 	if n == nil {
 		return nil
 	}
 	state := n.state.Load()
 	return &Client{
-		Name: n.id.String(), Role: RoleMonitor, RevokedCertificates: state.revokedCertificates,
+		Name: n.id.String(), Role: RoleConsumer, RevokedCertificates: state.revokedCertificates,
 		authorities: state.authorities, nodeCertificates: []tls.Certificate{state.certificate},
 	}
 }

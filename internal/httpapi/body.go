@@ -90,8 +90,8 @@ func unescapeName(quoted []byte) []byte {
 }
 
 func convertDecodeError(err error) error {
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return newAPIError(http.StatusRequestEntityTooLarge, "body_too_large", "body exceeds %d bytes", maxBodySize)
+	if sizeError, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return newAPIError(http.StatusRequestEntityTooLarge, "body_too_large", "body exceeds %d bytes", sizeError.Limit)
 	}
 	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		if typeError.Field == "" {

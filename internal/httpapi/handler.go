@@ -10,10 +10,15 @@ import (
 	_ "embed"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/internal/stateread"
 )
 
 // DefaultRequestTimeout is the default of Options.RequestTimeout.
@@ -27,6 +32,10 @@ var closeConnection = []string{"close"}
 // Options configures the API.
 type Options struct {
 	Backend Backend
+	// ReadState serves seat maps and lists of reservations.
+	ReadState stateread.Source
+	// Subscribe is client.Subscribe with the addresses of the replicas and the credential of the node.
+	Subscribe func(context.Context, client.SubscribeConfig) (*client.Subscription, error)
 	// Credentials authenticates bearer tokens. If it is nil, every caller is an admin.
 	Credentials *credentials.Node
 	// HostName is the parameter of RestrictHost.
@@ -36,11 +45,17 @@ type Options struct {
 }
 
 type handler struct {
-	options Options
-	service *jsonapi.Service // Used only through BeginRequest.
+	options  Options
+	service  *jsonapi.Service // Used only through BeginRequest.
+	seatMaps *showCache[seatMapVersion]
+	layouts  *showCache[cachedBody]
+
+	streamSlots *semaphore.Weighted
+	importMutex sync.Mutex
 }
 
 // endpoint computes the body of a response. The body's status code is 200 unless it is a statusBody.
+// A body that is an http.Handler writes its own response.
 type endpoint func(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error)
 
 type route struct {
@@ -54,9 +69,15 @@ func (h *handler) getRoutes() []route {
 	return []route{
 		{http.MethodPost, "/v1/requests", h.postRequest},
 		{http.MethodPost, "/v1/operations/{operation}", h.postOperation},
+		{http.MethodPost, "/v1/shows/{show}/manifest", h.postManifest},
+		{http.MethodGet, "/v1/changes", h.getChanges},
 		{http.MethodGet, "/v1/reservations/{reservation_id}", h.getReservation},
 		{http.MethodGet, "/v1/shows", h.listShows},
 		{http.MethodGet, "/v1/shows/{show}", h.getShow},
+		{http.MethodGet, "/v1/shows/{show}/seat-map", h.getSeatMap},
+		{http.MethodGet, "/v1/shows/{show}/layout", h.getLayout},
+		{http.MethodGet, "/v1/shows/{show}/reservations", h.listReservations},
+		{http.MethodGet, "/v1/customers/{customer_id}/tickets", h.listTickets},
 		{http.MethodGet, section, h.getSection},
 		{http.MethodGet, section + "/seats", h.getSeatPage},
 		{http.MethodGet, section + "/seat", h.getSeat},
@@ -70,10 +91,16 @@ func (h *handler) getRoutes() []route {
 func NewHandler(options Options) http.Handler {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
 	h := &handler{options: options, service: jsonapi.NewService(querySubmitter{options.Backend})}
+	h.createShowCaches()
+	h.streamSlots = semaphore.NewWeighted(maxChangeStreamCount)
 	mux := http.NewServeMux()
 	for _, route := range h.getRoutes() {
 		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			body, err := h.serveRoute(route, writer, request)
+			if responder, isHandler := body.(http.Handler); isHandler && err == nil {
+				responder.ServeHTTP(writer, request)
+				return
+			}
 			writeResponse(writer, body, err)
 		})
 	}

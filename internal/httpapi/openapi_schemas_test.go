@@ -38,6 +38,8 @@ var annotations = map[string]object{
 	"force":              {"description": "Lets delete_show delete held and sold seats."},
 	"table":              {"description": "The table that has caused the status state_full."},
 	"next_seat_index":    {"description": "first_seat_index of the next page. Absent on the last page."},
+	"states":             {"description": "Two bits per seat, lowest first: 0 free, 1 held, 2 sold, 3 blocked."},
+	"since":              {"description": "The offset of an earlier map, to which the changed sections apply."},
 	"next_cursor":        {"description": "cursor of the next page. Absent on the last page."},
 	"error":              {"description": "A code of docs/http-api.md, or the Status of a rejected lookup."},
 	"outcome": {

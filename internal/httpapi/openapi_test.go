@@ -19,9 +19,10 @@ var shouldRewrite = flag.Bool("rewrite", false, "generate openapi.json from the 
 
 // parameterValues has a value of the type of each parameter that is not a string.
 var parameterValues = map[string]any{
-	"accessible": false,
-	"show":       uint32(0), "section_id": uint32(0), "seat_index": uint32(0), "first_seat_index": uint32(0),
-	"limit": uint32(0), "reservation_id": reservation.ID{},
+	"show": uint32(0), "section_id": uint32(0), "seat_index": uint32(0), "first_seat_index": uint32(0),
+	"limit": uint32(0), "reservation_id": reservation.ID{}, "customer_id": reservation.ID{},
+	"follow": false, "labels": false, "dry_run": false, "paused": false, "unblock": false, "literal_labels": false,
+	"customer_limit": uint32(0), "hold_limit_seconds": uint32(0), "accessible": false,
 }
 
 // documentBuilder generates the OpenAPI document.
@@ -35,11 +36,26 @@ func (b documentBuilder) addReads() {
 	b.addRoute("GET /v1/reservations/{reservation_id}", "getReservation", jsonapi.Reservation{})
 	b.addRoute("GET /v1/shows", "listShows", jsonapi.ShowPage{}, "cursor", "limit")
 	b.addRoute("GET "+show, "getShow", jsonapi.Show{})
+	b.addRoute("GET "+show+"/seat-map", "getSeatMap", reservation.SeatMap{}, "since")
+	b.addRoute("GET "+show+"/layout", "getLayout", reservation.Layout{})
+	b.addRoute("GET "+show+"/reservations", "listReservations", reservation.Page{}, "cursor", "limit")
+	b.addRoute("GET /v1/customers/{customer_id}/tickets", "listTickets", reservation.Page{}, "cursor", "limit")
 	for suffix, section := range map[string]string{"": "/sections/{section}", "ByID": "/section-ids/{section_id}"} {
 		prefix := "GET " + show + section
 		b.addRoute(prefix, "getSection"+suffix, jsonapi.Section{}, "allocation", "price_level", "accessible")
 		b.addRoute(prefix+"/seats", "getSeatPage"+suffix, jsonapi.SeatPage{}, "first_seat_index", "limit")
 		b.addRoute(prefix+"/seat", "getSeat"+suffix, jsonapi.SeatDetail{}, "row", "seat", "seat_index")
+	}
+}
+
+// addTextRoutes adds the routes with a body that is not one JSON value.
+func (b documentBuilder) addTextRoutes() {
+	text := object{"schema": object{"type": "string"}}
+	call := b.addRoute("POST /v1/shows/{show}/manifest", "importManifest", apiImport{}, importParameters...)
+	call["requestBody"] = object{"required": true, "content": object{"text/csv": text}}
+	call = b.addRoute("GET /v1/changes", "getChanges", "", "from", "after", "follow", "show", "labels", "consumer")
+	call["responses"].(object)["200"] = object{
+		"description": "See docs/change-feed.md.", "content": object{"application/jsonl": text, eventStreamType: text},
 	}
 }
 
@@ -123,6 +139,7 @@ func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
 	b := documentBuilder{schemaSet{}, map[string]object{}}
 	b.addReads()
 	b.addWrites()
+	b.addTextRoutes()
 	for _, route := range new(handler).getRoutes() {
 		if b.paths[strings.Replace(route.pattern, "{operation}", "hold", 1)][strings.ToLower(route.method)] == nil {
 			t.Errorf("document lacks %s %s", route.method, route.pattern)

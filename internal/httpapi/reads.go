@@ -14,20 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-const (
-	defaultSeatPageSize = 1024
-	defaultListPageSize = 100
-)
-
-func (h *handler) listShows(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
-	query, err := parseQuery(request, "cursor", "limit")
-	cursor, cursorError := parseNumber("cursor", query.Get("cursor"), new(uint32(0)))
-	limit, limitError := parseNumber("limit", query.Get("limit"), new(uint32(defaultListPageSize)))
-	if err := errors.Join(err, cursorError, limitError); err != nil {
-		return nil, err
-	}
-	return h.service.BeginRequest().ListShows(ctx, *cursor, *limit)
-}
+const defaultSeatPageSize = 1024
 
 func (h *handler) getReservation(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
 	reservationID, err := reservation.ParseID(request.PathValue("reservation_id"))
@@ -140,4 +127,14 @@ func parseBool(query url.Values, name string, defaultValue bool) (bool, error) {
 	default:
 		return false, jsonapi.NewInputError("%s is %q, expected true or false", name, text)
 	}
+}
+
+// checkNoEmptyValue rejects a parameter whose value a script has lost, where its default would do harm.
+func checkNoEmptyValue(query url.Values) error {
+	for name := range query {
+		if query.Get(name) == "" {
+			return jsonapi.NewInputError("query parameter %q is empty", name)
+		}
+	}
+	return nil
 }

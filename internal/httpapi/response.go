@@ -59,6 +59,10 @@ func convertError(err error) *apiError {
 		statusCode, code = getStatusCode(status), status.String()
 	case errors.Is(err, errKeyConflict):
 		statusCode, code = http.StatusUnprocessableEntity, "idempotency_key_conflict"
+	case errors.Is(err, client.ErrSnapshotInterrupted):
+		statusCode, code = http.StatusGone, "snapshot_interrupted"
+	case errors.Is(err, client.ErrOffsetNotRetained):
+		statusCode, code = http.StatusGone, "offset_not_retained"
 	case errors.Is(err, gateway.ErrOverloaded):
 		code = "overloaded"
 	case errors.Is(err, context.DeadlineExceeded):

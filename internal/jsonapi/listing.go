@@ -21,7 +21,8 @@ type ShowPage struct {
 	NextCursor uint32 `json:"next_cursor,omitempty,string"`
 }
 
-func checkPageSize(limit, maxLimit uint32) error {
+// CheckPageSize returns an *InputError unless limit is from 1 to maxLimit.
+func CheckPageSize(limit, maxLimit uint32) error {
 	if limit < 1 || limit > maxLimit {
 		return NewInputError("limit is %d, expected 1 to %d", limit, maxLimit)
 	}
@@ -30,9 +31,6 @@ func checkPageSize(limit, maxLimit uint32) error {
 
 // ListShows reads up to limit shows with an ID of at least cursor.
 func (s *Service) ListShows(ctx context.Context, cursor, limit uint32) (ShowPage, error) {
-	if err := checkPageSize(limit, MaxListPageSize); err != nil {
-		return ShowPage{}, err
-	}
 	shows, err := s.reads.ListShows(ctx, cursor, int(limit)+1)
 	if len(shows) > int(limit) {
 		return ShowPage{Shows: shows[:limit], NextCursor: shows[limit].ID}, err

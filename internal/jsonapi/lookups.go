@@ -131,7 +131,7 @@ func (s *Service) GetSection(ctx context.Context, selector Event) (Section, erro
 // GetSeatPage reads up to limit seats of a section from firstIndex on; selector is as for GetSection.
 // The states of one page are read atomically. A pool has no seats.
 func (s *Service) GetSeatPage(ctx context.Context, selector Event, firstIndex, limit uint32) (SeatPage, error) {
-	if err := checkPageSize(limit, MaxSeatPageSize); err != nil {
+	if err := CheckPageSize(limit, MaxSeatPageSize); err != nil {
 		return SeatPage{}, err
 	}
 	section, err := s.GetSection(ctx, selector)

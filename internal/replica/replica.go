@@ -36,7 +36,9 @@ type Replica struct {
 	forwarding forwardingState
 	queue      packQueue
 	// copyMasks holds the wire.PackMessage.CopyMask of each pack of the prepare that is being sent.
-	copyMasks []uint8
+	copyMasks        []uint8
+	stateReads       []*stateRead
+	runningReadCount int
 	// laggingMask is wire.GatewayStatus.LaggingMask.
 	laggingMask uint8
 	copies      copyCache
@@ -146,6 +148,7 @@ func (r *Replica) Flush() {
 	r.announceCommit()
 	r.announceRole()
 	r.executePrepares()
+	r.advanceStateReads()
 	r.reloadState()
 	r.rewriteDamagedChunks()
 }

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
 	"golang.org/x/net/netutil"
 
 	"github.com/palomar-seats/packlog/internal/admin"
+	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/httpapi"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -37,7 +39,8 @@ func (p *process) startAdminListener() error {
 		Handler:     httpapi.RestrictHost(&p.adminHandler, p.getRequiredHostName(p.addresses.AdminAddress)),
 		ReadTimeout: adminReadTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: maxAdminHeaderSize,
 		// Callers provoke these messages, for example with a failed handshake.
-		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
+		ErrorLog:  slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
+		ConnState: p.countAdminConnection,
 	}
 	go func() {
 		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -46,6 +49,16 @@ func (p *process) startAdminListener() error {
 	}()
 	p.closers = append(p.closers, func() { _ = httpServer.Close() })
 	return nil
+}
+
+func (p *process) countAdminConnection(_ net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		p.adminConnectionCount.Add(1)
+	case http.StateClosed:
+		p.adminConnectionCount.Add(-1)
+	default:
+	}
 }
 
 func (p *process) addAdminRoutes() {
@@ -60,6 +73,7 @@ func (p *process) addAdminRoutes() {
 	handler := admin.NewHandler(options)
 	if p.replica != nil {
 		addHistoryRoutes(handler, p.replica)
+		handler.AddRoute("GET "+stateReadPath, credentials.Role.CanReadLog, p.serveStateRead)
 	}
 	p.adminHandler.SetHandler(handler)
 }

@@ -37,6 +37,7 @@ var (
 
 func (h *replicaHost) openFeed(machine *inventory.Machine) (err error) {
 	cluster := h.options.Cluster
+	h.inventory = machine
 	h.history = &replay.Source{
 		ClusterID: cluster.ClusterID, Limits: cluster.Limits, Storage: h.storage,
 		GetCommittedRange: func() (firstOp, lastOp uint64, err error) {

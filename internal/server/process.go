@@ -75,9 +75,12 @@ type process struct {
 	credentials *credentials.Node
 	startTime   time.Time
 
-	adminHandler admin.StartupHandler
-	gateway      *GatewayNode
-	httpBudget   *httpConnectionBudget
+	adminHandler  admin.StartupHandler
+	gateway       *GatewayNode
+	httpBudget    *httpConnectionBudget
+	replicaReader *replicaReader
+	// adminConnectionCount counts the open connections of the admin listener.
+	adminConnectionCount atomic.Int32
 	// replica and measureDisk are nil in a standalone gateway.
 	replica     *ReplicaNode
 	measureDisk func() admin.DiskUsage
@@ -113,6 +116,7 @@ func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err e
 			return nil, err
 		}
 	}
+	p.replicaReader = newReplicaReader(p)
 	return p, nil
 }
 
@@ -253,7 +257,10 @@ func (p *process) startHTTPAPI() (func(), error) {
 	if err != nil {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}
-	options := httpapi.Options{Backend: p.gateway, Credentials: p.credentials, HostName: p.getRequiredHostName(p.addresses.HTTPAddress)}
+	options := httpapi.Options{
+		Backend: p.gateway, Credentials: p.credentials, HostName: p.getRequiredHostName(p.addresses.HTTPAddress),
+		ReadState: p.replicaReader.readState, Subscribe: p.subscribeToChanges,
+	}
 	return httpapi.StartServer(listener, options, p.httpBudget, p.Logger).Close, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/feed"
+	"github.com/palomar-seats/packlog/internal/inventory"
 	"github.com/palomar-seats/packlog/internal/replay"
 	"github.com/palomar-seats/packlog/internal/replica"
 	"github.com/palomar-seats/packlog/internal/statestore"
@@ -37,6 +38,8 @@ type replicaHost struct {
 	core              *replica.Replica
 	history           *replay.Source
 	feed              *feed.Feed
+	// inventory may be read only through core.ReadState.
+	inventory *inventory.Machine
 	// appender is nil if the kernel offers no AIO.
 	appender     *storage.AsyncAppender
 	nextTickTime time.Duration

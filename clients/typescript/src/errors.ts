@@ -13,6 +13,8 @@ export type ErrorCode =
   | 'incompatible'
   | 'unreachable'
   | 'invalid_config'
+  | 'offset_not_retained'
+  | 'snapshot_interrupted'
   | 'closed';
 
 /** The base of the client's errors. A request fails only with NotAppliedError or OutcomeUnknownError. */

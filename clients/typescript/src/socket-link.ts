@@ -1,11 +1,10 @@
 import { connect as connectTcp, type Socket } from 'node:net';
-import { checkServerIdentity, connect as connectTls, type PeerCertificate } from 'node:tls';
+import { connect as connectTls } from 'node:tls';
 import type { Address } from './address.js';
 import type { Settings } from './config.js';
 import { encodePing, FrameReader, type GatewayFrame } from './frames.js';
 import type { Link } from './policy/connection.js';
-
-const SERVER_NAME = 'node.packlog.internal';
+import { createTlsOptions } from './tls.js';
 
 /** Receives the events of a SocketLink, until it is closed. */
 export interface LinkHandler {
@@ -18,13 +17,6 @@ export interface LinkHandler {
   encodeHello(isStandby: boolean): Buffer;
 }
 
-function checkCertificate(certificate: PeerCertificate, revocations: Settings['revocations']): Error | undefined {
-  if (revocations?.isRevoked(certificate)) {
-    return new Error(`the certificate of ${String(certificate.subject.CN)} is revoked`);
-  }
-  return checkServerIdentity(SERVER_NAME, certificate);
-}
-
 /** One TCP or TLS connection to a gateway, with its framing. */
 export class SocketLink implements Link {
   readonly #handler: LinkHandler;
@@ -33,18 +25,11 @@ export class SocketLink implements Link {
   #isClosed = false;
 
   /** Starts to connect. */
-  constructor({ host, port }: Address, { secureContext, revocations, resolver }: Settings, handler: LinkHandler) {
+  constructor({ host, port }: Address, settings: Settings, handler: LinkHandler) {
+    const { secureContext, resolver } = settings;
     this.#handler = handler;
     const target = { host, port, lookup: resolver.lookUp, autoSelectFamily: true };
-    this.#socket = secureContext
-      ? connectTls({
-          ...target,
-          secureContext,
-          servername: SERVER_NAME,
-          rejectUnauthorized: true,
-          checkServerIdentity: (_name, certificate) => checkCertificate(certificate, revocations),
-        })
-      : connectTcp(target);
+    this.#socket = secureContext ? connectTls({ ...target, ...createTlsOptions(settings) }) : connectTcp(target);
     this.#socket
       .setNoDelay(true)
       .once(secureContext ? 'secureConnect' : 'connect', () => handler.handleConnected())

@@ -12,6 +12,7 @@ import { REPOSITORY_DIRECTORY, runProgram } from './helpers.js';
 
 const NODE_COUNTS = { replica: 3, gateway: 2 };
 const WATERMARK_DIRECTORY = '/dev/shm';
+const HTTP_PORT_OFFSET = 3;
 
 type NodeKind = keyof typeof NODE_COUNTS;
 
@@ -46,10 +47,10 @@ export class Cluster {
     return join(this.directory, 'packlog');
   }
 
-  /** Returns the client address of a node. */
-  getAddress(kind: NodeKind, index: number): string {
+  /** Returns the client address of a node, or with portOffset another of its addresses. */
+  getAddress(kind: NodeKind, index: number, portOffset = 1): string {
     const position = kind === 'replica' ? index : NODE_COUNTS.replica + index;
-    return `${this.#host}:${this.#basePort + 10 * position + 1}`;
+    return `${this.#host}:${this.#basePort + 10 * position + portOffset}`;
   }
 
   /** Returns the configuration of a client of both gateways. */
@@ -59,6 +60,12 @@ export class Cluster {
       addresses: [this.getAddress('gateway', 0), this.getAddress('gateway', 1)],
       credentialFile: this.usesTls ? credentialFile : undefined,
     };
+  }
+
+  /** Is getClientConfig for an HttpClient. */
+  getHttpConfig(credentialName = 'admin'): ClientConfig {
+    const addresses = [0, 1].map((index) => this.getAddress('gateway', index, HTTP_PORT_OFFSET));
+    return { ...this.getClientConfig(credentialName), addresses };
   }
 
   /** Runs a packlog command against this cluster, and returns its output. */

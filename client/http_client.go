@@ -1,0 +1,117 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// maxHTTPResponseSize exceeds the layout of reservation.MaxSeatMapSeatCount seats.
+const maxHTTPResponseSize = 128 << 20
+
+// HTTPClient reads what only the HTTP API serves: seat maps and lists of reservations. It needs no session, and
+// is safe for concurrent use.
+type HTTPClient struct {
+	config     Config
+	httpClient *http.Client
+	// addressIndex is the address that answered last.
+	addressIndex atomic.Int64
+}
+
+// NewHTTPClient returns a client for the nodes whose http_address values are config.Addresses. It also uses
+// CredentialFile, TLSConfig, Token, RequestTimeout and Dial.
+func NewHTTPClient(config Config) (*HTTPClient, error) {
+	if err := config.normalize(); err != nil {
+		return nil, err
+	}
+	if len(config.Addresses) == 0 {
+		return nil, errors.New("no address is set, expected the http_address of at least one node")
+	}
+	c := &HTTPClient{config: config, httpClient: &http.Client{Transport: &http.Transport{
+		DialContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) },
+		TLSClientConfig: config.TLSConfig, MaxIdleConnsPerHost: maxConcurrentReadCount,
+		MaxConnsPerHost: maxConcurrentReadCount,
+	}}}
+	c.addressIndex.Store(rand.Int64N(int64(len(config.Addresses))))
+	return c, nil
+}
+
+// Close closes the idle connections.
+func (c *HTTPClient) Close() { c.httpClient.CloseIdleConnections() }
+
+// fetchJSON decodes the response to a GET of path. It tries each address once, within RequestTimeout.
+func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout)
+	defer cancel()
+	var failures []error
+	firstIndex := int(c.addressIndex.Load())
+	for offset := 0; offset < len(c.config.Addresses) && ctx.Err() == nil; offset++ {
+		index, value := (firstIndex+offset)%len(c.config.Addresses), new(T)
+		isFinal, err := c.callNode(ctx, c.config.Addresses[index], path, value)
+		if err == nil {
+			c.addressIndex.Store(int64(index))
+			return value, nil
+		}
+		if isFinal {
+			return nil, &RequestError{Cause: err}
+		}
+		failures = append(failures, err)
+	}
+	return nil, &RequestError{Cause: cmp.Or(errors.Join(failures...), ctx.Err())}
+}
+
+// callNode reports with isFinal that another node would return the same error.
+func (c *HTTPClient) callNode(ctx context.Context, address, path string, value any) (isFinal bool, err error) {
+	// A node that does not answer leaves time for two others.
+	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout/time.Duration(min(len(c.config.Addresses), 3)))
+	defer cancel()
+	scheme := "http://"
+	if c.config.TLSConfig != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+address+path, nil)
+	if err != nil {
+		return true, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.config.Token)
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return false, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxHTTPResponseSize))
+	switch {
+	case err != nil:
+		return false, err
+	case response.StatusCode == http.StatusOK:
+		return false, json.Unmarshal(body, value)
+	default:
+		return convertHTTPError(address, response.StatusCode, body)
+	}
+}
+
+func convertHTTPError(address string, statusCode int, body []byte) (isFinal bool, err error) {
+	var failure struct{ Error, Message string }
+	_ = json.Unmarshal(body, &failure) // A proxy's error has only its status code.
+	err = fmt.Errorf("%s answered with status %d: %s", address, statusCode, failure.Message)
+	var status reservation.Status
+	isRejection := status.UnmarshalText([]byte(failure.Error)) == nil
+	switch {
+	case isRejection:
+		return true, fmt.Errorf("%w (%w)", err, &RejectionError{Operation: reservation.OperationLookupShow, Status: status})
+	case statusCode == http.StatusUnauthorized || statusCode == http.StatusForbidden:
+		return false, fmt.Errorf("%w: %w", ErrAccessDenied, err)
+	default:
+		return statusCode == http.StatusBadRequest, err
+	}
+}

@@ -1,0 +1,116 @@
+import { Agent, get as getHttp, type IncomingMessage } from 'node:http';
+import { Agent as TlsAgent, get as getHttps } from 'node:https';
+import { pipeline } from 'node:stream';
+import { json } from 'node:stream/consumers';
+import { createGunzip } from 'node:zlib';
+import { STATUS_CODES } from './codes.js';
+import type { Settings } from './config.js';
+import { type ErrorCode, getErrorMessage, NotAppliedError, PacklogError, RejectionError } from './errors.js';
+import { createTlsOptions } from './tls.js';
+import type { RequestOptions, Status } from './types.js';
+
+const MAX_SOCKET_COUNT = 32;
+/** A node that does not answer leaves time for two others. */
+const TIMED_ATTEMPT_COUNT = 3;
+
+const ERROR_CODES: Partial<Record<string, ErrorCode>> = {
+  invalid_request: 'invalid_request',
+  unauthenticated: 'access_denied',
+  forbidden: 'access_denied',
+  offset_not_retained: 'offset_not_retained',
+  snapshot_interrupted: 'snapshot_interrupted',
+};
+
+/** Returns the error for an error body of the HTTP API. */
+export function convertErrorBody({ error = '', message = error }: { error?: string; message?: string }): PacklogError {
+  if (Object.hasOwn(STATUS_CODES, error)) return new RejectionError('lookup_show', error as Status, 0);
+  return new NotAppliedError(ERROR_CODES[error] ?? 'unreachable', message);
+}
+
+/** Returns a caught value as a PacklogError, and throws it if another node would fail in the same way. */
+export function requireNodeFailure(error: unknown, signal: AbortSignal | undefined): PacklogError {
+  if (signal?.aborted) throw new NotAppliedError('aborted', 'the read was aborted', { cause: signal.reason });
+  if (!(error instanceof PacklogError))
+    return new NotAppliedError('unreachable', getErrorMessage(error), { cause: error });
+  if (error.code !== 'unreachable' && error.code !== 'access_denied') throw error;
+  return error;
+}
+
+/** Sends GET requests to one node at a time. */
+export class HttpTransport {
+  readonly #agent: Agent;
+  #addressIndex: number;
+  #isClosed = false;
+
+  constructor(readonly settings: Settings) {
+    const options = { keepAlive: true, maxSockets: MAX_SOCKET_COUNT, lookup: settings.resolver.lookUp };
+    this.#agent = settings.secureContext
+      ? new TlsAgent({ ...options, ...createTlsOptions(settings) })
+      : new Agent(options);
+    this.#addressIndex = Math.floor(Math.random() * settings.addresses.length);
+  }
+
+  /** The node that the next request uses. */
+  get addressIndex(): number {
+    return this.#addressIndex;
+  }
+
+  /** Makes later requests use the node after failedIndex. */
+  leaveNode(failedIndex: number): void {
+    this.#addressIndex = (failedIndex + 1) % this.settings.addresses.length;
+  }
+
+  /** Closes every connection. */
+  close(): void {
+    this.#isClosed = true;
+    this.#agent.destroy();
+  }
+
+  /** Returns the body of a successful response. It tries each node once. */
+  async fetchJson(path: string, { signal, timeoutMs }: RequestOptions = {}): Promise<unknown> {
+    const { addresses, requestTimeoutMs } = this.settings;
+    const totalMs = timeoutMs ?? requestTimeoutMs;
+    const deadline = performance.now() + totalMs;
+    for (let attemptCount = 1; ; attemptCount++) {
+      const index = this.#addressIndex;
+      const attemptMs = Math.min(
+        totalMs / Math.min(addresses.length, TIMED_ATTEMPT_COUNT),
+        deadline - performance.now(),
+      );
+      const controller = new AbortController();
+      const timer = setTimeout(() => controller.abort(), Math.ceil(attemptMs) + 1);
+      try {
+        const response = await this.openResponse(
+          path,
+          signal ? AbortSignal.any([signal, controller.signal]) : controller.signal,
+        );
+        const isCompressed = response.headers['content-encoding'] === 'gzip';
+        return await json(isCompressed ? pipeline(response, createGunzip(), () => undefined) : response);
+      } catch (error) {
+        const failure = requireNodeFailure(error, signal);
+        this.leaveNode(index);
+        if (performance.now() >= deadline) throw new NotAppliedError('timeout', `no answer within ${totalMs} ms`);
+        if (attemptCount === addresses.length) throw failure;
+      } finally {
+        clearTimeout(timer);
+      }
+    }
+  }
+
+  /** Returns a response with the status 200 from the current node. */
+  async openResponse(path: string, signal: AbortSignal): Promise<IncomingMessage> {
+    if (this.#isClosed) throw new NotAppliedError('closed', 'the client is closed');
+    const { addresses, secureContext, token } = this.settings;
+    const address = addresses[this.#addressIndex];
+    const headers = { authorization: `Bearer ${token}`, 'accept-encoding': 'gzip' };
+    const options = { host: address?.host, port: address?.port, path, headers, signal, agent: this.#agent };
+    const response = await new Promise<IncomingMessage>((resolve, reject) => {
+      (secureContext ? getHttps : getHttp)(options, resolve).on('error', reject);
+    });
+    if (response.statusCode === 200) return response;
+    const body = await json(response).catch(() => undefined);
+    throw convertErrorBody(
+      body ?? { message: `${String(address?.text)} answered with status ${String(response.statusCode)}` },
+    );
+  }
+}

@@ -1,0 +1,130 @@
+import { setTimeout as sleep } from 'node:timers/promises';
+import { NotAppliedError } from './errors.js';
+import { convertErrorBody, type HttpTransport, requireNodeFailure } from './http-transport.js';
+import type { Id, Operation, SeatState } from './types.js';
+
+/** A node sends a line every second, and needs up to two seconds to replace a failed replica. */
+const SILENCE_TIMEOUT_MS = 5000;
+const RETRY_DELAY_MS = 200;
+
+/** The arguments of subscribe. */
+export interface SubscribeOptions {
+  /** oldest (the default), latest, snapshot, or a ChangeBatch.nextOffset. */
+  from?: string;
+  /** Selects the changes of one show. */
+  show?: number;
+  /** Adds section, row and seat to the changes of seats. */
+  labels?: boolean;
+  /** With false, the subscription ends after the changes that were acknowledged before it began. */
+  follow?: boolean;
+  /** The name under which the replicas report this consumer's lag. */
+  consumer?: string;
+  signal?: AbortSignal;
+}
+
+/** One line of the change feed. An administrative change has no state, and the fields of its event. */
+export interface Change {
+  /** Absent in a snapshot. */
+  offset?: string;
+  snapshot?: true;
+  time: string;
+  operation: Operation | 'expire';
+  show?: number;
+  section_id?: number;
+  seat_index?: number;
+  section?: string;
+  row?: string;
+  seat?: string;
+  state?: SeatState;
+  expires_at?: string;
+  reservation_id?: Id;
+  customer_id?: Id;
+  target_reservation_id?: Id;
+  target_seat_index?: number;
+  user_data?: string;
+  [field: string]: unknown;
+}
+
+/** Consecutive changes. A batch may be empty and only advance nextOffset. */
+export interface ChangeBatch {
+  changes: Change[];
+  /** The from that resumes after this batch. It is undefined until the end of a snapshot. */
+  nextOffset: string | undefined;
+}
+
+type Line = Partial<Change> & { next_offset?: string; end?: true; error?: string; message?: string };
+
+function getOffsetAfter(offset: string): string {
+  return offset.replace(/\d+$/, (index) => String(Number(index) + 1));
+}
+
+/** Yields the complete lines of each chunk. Only the wait for the node counts toward SILENCE_TIMEOUT_MS. */
+async function* readLines(transport: HttpTransport, path: string, signal?: AbortSignal): AsyncGenerator<Line[]> {
+  const controller = new AbortController();
+  const startTimer = () => setTimeout(() => controller.abort(), SILENCE_TIMEOUT_MS);
+  let timer = startTimer();
+  try {
+    const response = await transport.openResponse(
+      path,
+      AbortSignal.any([controller.signal, signal ?? controller.signal]),
+    );
+    let partialLine = '';
+    for await (const chunk of response.setEncoding('utf8')) {
+      clearTimeout(timer);
+      const lines = (partialLine + String(chunk)).split('\n');
+      partialLine = lines.pop() ?? '';
+      yield lines.map((line) => JSON.parse(line) as Line);
+      timer = startTimer();
+    }
+    throw new Error('the node has closed the stream');
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/** Implements HttpClient.subscribe. */
+export async function* readChanges(
+  transport: HttpTransport,
+  { from = 'oldest', follow = true, labels = false, show, consumer, signal }: SubscribeOptions,
+): AsyncGenerator<ChangeBatch> {
+  const query = new URLSearchParams({ follow: String(follow), labels: String(labels) });
+  if (show !== undefined) query.set('show', String(show));
+  if (consumer !== undefined) query.set('consumer', consumer);
+  let nextOffset: string | undefined;
+  let hasYielded = false;
+  let firstFailureTime: number | undefined;
+  let denialCount = 0;
+  for (;;) {
+    const addressIndex = transport.addressIndex;
+    query.set('from', nextOffset ?? from);
+    try {
+      for await (const lines of readLines(transport, `/v1/changes?${query.toString()}`, signal)) {
+        const changes = lines.filter((line): line is Change => line.operation !== undefined);
+        const position = lines.findLast((line) => (line.offset ?? line.next_offset) !== undefined);
+        const offset =
+          position?.offset === undefined ? (position?.next_offset ?? nextOffset) : getOffsetAfter(position.offset);
+        if (changes.length > 0 || offset !== nextOffset) {
+          nextOffset = offset;
+          hasYielded = true;
+          yield { changes, nextOffset };
+        }
+        const last = lines.at(-1);
+        if (last?.end) return;
+        if (last?.error !== undefined) throw convertErrorBody(last);
+        firstFailureTime = undefined;
+        denialCount = 0;
+      }
+    } catch (error) {
+      const failure = requireNodeFailure(error, signal);
+      transport.leaveNode(addressIndex);
+      if (hasYielded && nextOffset === undefined) {
+        throw new NotAppliedError('snapshot_interrupted', `the snapshot was interrupted: ${failure.message}`);
+      }
+      firstFailureTime ??= performance.now();
+      if (failure.code === 'access_denied') denialCount++;
+      const { addresses, requestTimeoutMs } = transport.settings;
+      if (denialCount >= addresses.length || performance.now() - firstFailureTime > requestTimeoutMs) throw failure;
+      await sleep(RETRY_DELAY_MS * (1 + Math.random()));
+    }
+  }
+}

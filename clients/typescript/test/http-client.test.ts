@@ -1,0 +1,105 @@
+import assert from 'node:assert/strict';
+import { after, before, describe, it } from 'node:test';
+import { type Change, Client, createId, getSeatState, HttpClient } from '../src/index.js';
+import { Cluster } from './support/cluster.js';
+
+async function collectItems<T>(items: AsyncIterable<T>): Promise<T[]> {
+  const collected: T[] = [];
+  for await (const item of items) collected.push(item);
+  return collected;
+}
+
+describe('HttpClient', { timeout: 120_000 }, () => {
+  let cluster: Cluster;
+  let client: Client;
+  let reader: HttpClient;
+
+  const createShow = async (show: number) => {
+    await client.apply({ operation: 'create_show', show });
+    await client.apply({ operation: 'create_section', show, section: 0, value: 50_000 });
+    await client.apply({ operation: 'set_section_label', show, section: 0, label: 'Stalls' });
+  };
+  const holdSeat = (show: number, seat: number, customerId = createId()) =>
+    client.hold({ show, section: 0, seat, quantity: 1, reservationId: createId(), customerId });
+
+  before(async () => {
+    cluster = await Cluster.start(true);
+    client = await Client.connect({
+      ...cluster.getClientConfig(),
+      addresses: [cluster.getAddress('replica', 0)],
+      disableStandby: true,
+    });
+    reader = await HttpClient.create(cluster.getHttpConfig());
+  });
+
+  after(async () => {
+    reader.close();
+    await client.close();
+    await cluster.stop();
+  });
+
+  it('refreshes a seat map without modifying the earlier one', async () => {
+    await createShow(1);
+    const first = await reader.getSeatMap(1);
+    await holdSeat(1, 49_999);
+    let latest = first;
+    while (latest.sections[0]?.held !== 1) latest = await reader.refreshSeatMap(latest);
+    const getStates = (seat: number) =>
+      [...first.sections, ...latest.sections].map((section) => getSeatState(section, seat));
+    assert.deepEqual([49_998, 49_999, 50_000].flatMap(getStates), ['free', 'free', 'free', 'held', 'none', 'none']);
+    assert.deepEqual((await reader.getLayout(1)).sections[0]?.blocks, [{ seat_index: 0, seat_count: 50_000 }]);
+    await assert.rejects(reader.getSeatMap(99), { status: 'show_not_found' });
+    await assert.rejects(reader.getSeatMap(-1), { code: 'invalid_request' });
+  });
+
+  it('lists reservations over several pages', async () => {
+    await createShow(2);
+    const customerId = createId();
+    await Promise.all(
+      Array.from({ length: 2500 }, (_, seat) => holdSeat(2, seat, seat === 7 ? customerId : createId())),
+    );
+    const listed = await collectItems(reader.listReservations(2));
+    assert.equal(new Set(listed.map((reservation) => reservation.reservation_id)).size, 2500);
+    const owned = await collectItems(reader.listTickets(customerId));
+    assert.deepEqual(
+      owned.flatMap(({ tickets }) => tickets.map((ticket) => [ticket.section, ticket.seat_index])),
+      [['Stalls', 7]],
+    );
+  });
+
+  it('reads a snapshot, and refuses another history and a sales credential', async () => {
+    await createShow(3);
+    await holdSeat(3, 5);
+    const batches = await collectItems(reader.subscribe({ from: 'snapshot', show: 3, labels: true, follow: false }));
+    const seats = batches.flatMap(({ changes }) => changes).filter(({ state }) => state !== undefined);
+    assert.deepEqual(
+      seats.map((change) => [change.section, change.seat_index]),
+      [['Stalls', 5]],
+    );
+    assert.notEqual(batches.at(-1)?.nextOffset, undefined);
+    await assert.rejects(collectItems(reader.subscribe({ from: '00000000-1-0' })), { code: 'offset_not_retained' });
+    const seller = await HttpClient.create(cluster.getHttpConfig('sales'));
+    await assert.rejects(collectItems(seller.subscribe()), { code: 'access_denied' });
+    seller.close();
+  });
+
+  it('subscribes without a gap or a duplicate while each gateway dies', async () => {
+    await createShow(4);
+    const changes: Change[] = [];
+    let heldCount = 0;
+    for await (const batch of reader.subscribe({ from: 'latest', show: 4 })) {
+      changes.push(...batch.changes.filter(({ state }) => state !== undefined));
+      if (changes.length >= 30) break;
+      if (changes.length < heldCount) continue;
+      if (heldCount === 10 || heldCount === 20) {
+        await cluster.signalNode('gateway', heldCount / 10 - 1, 'SIGKILL');
+        cluster.startNode('gateway', heldCount / 10 - 1);
+      }
+      await holdSeat(4, heldCount++);
+    }
+    assert.deepEqual(
+      changes.map((change) => change.seat_index),
+      [...Array(30).keys()],
+    );
+  });
+});

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/client"
+)
+
+// httpFlags holds the flags of every command that reads through the HTTP API.
+type httpFlags struct {
+	accessFlags
+	addresses []string
+	timeout   time.Duration
+	isJSON    bool
+}
+
+func (f *httpFlags) newClient() (*client.HTTPClient, error) {
+	config := client.Config{Addresses: f.addresses, RequestTimeout: f.timeout}
+	if len(f.addresses) > 0 {
+		config.CredentialFile = f.credentialPath
+		return client.NewHTTPClient(config)
+	}
+	cluster, credential, err := f.loadAccess()
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range slices.Concat(cluster.Gateways, cluster.Replicas) {
+		if node.HTTPAddress != "" {
+			config.Addresses = append(config.Addresses, node.HTTPAddress)
+		}
+	}
+	config.TLSConfig, config.Token = credential.NewTLSConfig(), credential.GetToken()
+	return client.NewHTTPClient(config)
+}
+
+// httpAction runs a command. output has no connection.
+type httpAction func(ctx context.Context, reader *client.HTTPClient, output *userSession) error
+
+// addHTTPAction is addUserAction for a command that reads through the HTTP API.
+func addHTTPAction(command *cobra.Command, action httpAction) *cobra.Command {
+	var flags httpFlags
+	flags.addFlags(command)
+	command.Flags().StringSliceVar(&flags.addresses, "http-addresses", nil,
+		"HTTP `addresses` of nodes, instead of a cluster file")
+	command.Flags().DurationVar(&flags.timeout, "timeout", 10*time.Second, "time limit of each request")
+	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
+	command.Flags().SortFlags = false
+	rejectAmbiguousFlags(command)
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		reader, err := flags.newClient()
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		output := &userSession{command: command, isJSON: flags.isJSON}
+		return reportRequestError(command, action(command.Context(), reader, output))
+	}
+	return command
+}

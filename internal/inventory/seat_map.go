@@ -1,0 +1,106 @@
+package inventory
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// The reads of this file and of reservation_scan.go run between two prepares on one replica, without an
+// event. They must not change the state, so they compare expiry times and refresh nothing.
+
+// ReadSeatMap returns the map of a show without its offset. The status is StatusShowNotFound, or
+// StatusWorkLimitExceeded above reservation.MaxSeatMapSeatCount.
+func (m *Machine) ReadSeatMap(showID uint32) (*reservation.SeatMap, reservation.Status) {
+	if m.showExtensions.get(m.findShow(showID)).SeatCount > reservation.MaxSeatMapSeatCount {
+		return nil, reservation.StatusWorkLimitExceeded
+	}
+	return m.readSections(showID, true)
+}
+
+// ReadSectionCounts is ReadSeatMap without the states, for a show of any size. A hold counts until the sweep
+// has expired it.
+func (m *Machine) ReadSectionCounts(showID uint32) (*reservation.SeatMap, reservation.Status) {
+	return m.readSections(showID, false)
+}
+
+func (m *Machine) readSections(showID uint32, hasStates bool) (*reservation.SeatMap, reservation.Status) {
+	showIndex := m.findShow(showID)
+	if showIndex == 0 {
+		return nil, reservation.StatusShowNotFound
+	}
+	owner := m.shows.entries.get(showIndex)
+	sections := make([]reservation.SectionMap, 0, owner.SectionCount)
+	for sectionIndex := range m.iterateSections(showIndex) {
+		s := m.sections.get(sectionIndex)
+		sections = append(sections, reservation.SectionMap{
+			SectionID: uint32(s.Key), Section: m.labels.entries.get(s.Label).Label.String(),
+			Availability: m.countSelectedSeats(s, classFilter{}),
+		})
+		if hasStates && !s.IsPool {
+			m.readSeatStates(s, &sections[len(sections)-1])
+		}
+	}
+	slices.SortFunc(sections, func(a, b reservation.SectionMap) int { return cmp.Compare(a.SectionID, b.SectionID) })
+	saleState := reservation.SaleState(owner.SaleState)
+	return &reservation.SeatMap{Show: showID, SaleState: saleState, Sections: sections}, reservation.StatusOK
+}
+
+// readSeatStates sets the states of a seated section, and corrects its counts for the holds that have expired.
+func (m *Machine) readSeatStates(s *section, sectionMap *reservation.SectionMap) {
+	const seatsPerWord, lowBits = 32, 0x5555555555555555
+	states := make([]byte, 0, roundUp(s.Capacity, seatsPerWord)/4)
+	now, heldCount := m.now, uint32(0)
+	for slots := range slices.Chunk(m.slots.getRange(s.FirstSlot, s.Capacity), seatsPerWord) {
+		var word uint64
+		for _, seatSlot := range slices.Backward(slots) {
+			// getSlotState without its branches, which a sale makes unpredictable.
+			expiry := seatSlot.Expiry
+			word = word<<2 | uint64(toBit(expiry > now)+toBit(expiry >= expiryBlocked)+toBit(expiry == expiryBlocked))
+		}
+		heldCount += uint32(bits.OnesCount64(word &^ (word >> 1) & lowBits))
+		states = binary.LittleEndian.AppendUint64(states, word)
+	}
+	sectionMap.States = states[:roundUp(s.Capacity, 4)/4]
+	sectionMap.Free += sectionMap.Held - heldCount
+	sectionMap.Held = heldCount
+}
+
+// AppendSeatBlocks extends the blocks of a seated section's layout by the seats from firstSeat below endSeat.
+func (m *Machine) AppendSeatBlocks(
+	showID uint32, layout *reservation.SectionLayout, firstSeat, endSeat uint32,
+) reservation.Status {
+	s, status := m.findSection(&reservation.Event{Show: showID, Section: layout.SectionID})
+	if s == nil {
+		return status
+	}
+	for seat := firstSeat; seat < min(endSeat, s.SlotCount); seat++ {
+		row, name := m.getSeatLabel(s, seat)
+		hasGap := m.slotGroups.get((s.FirstSlot+seat)/groupSize).GapBefore>>(seat%groupSize)&1 != 0
+		if hasGap || !canExtendLastBlock(layout.Blocks, row, name != "") {
+			layout.Blocks = append(layout.Blocks, reservation.SeatBlock{SeatIndex: seat, Row: row})
+		}
+		block := &layout.Blocks[len(layout.Blocks)-1]
+		block.SeatCount++
+		if name != "" {
+			block.Seats = append(block.Seats, name)
+		}
+	}
+	return reservation.StatusOK
+}
+
+func canExtendLastBlock(blocks []reservation.SeatBlock, row string, hasLabel bool) bool {
+	last := len(blocks) - 1
+	return last >= 0 && blocks[last].Row == row && (blocks[last].Seats != nil) == hasLabel
+}
+
+// getSeatLabel returns empty names for a seat without a label, and for a ticket of a pool.
+func (m *Machine) getSeatLabel(s *section, seat uint32) (row, name string) {
+	if s.IsPool || *m.slotLabels.get(s.FirstSlot + seat) == 0 {
+		return "", ""
+	}
+	return m.labels.entries.get(*m.slotLabels.get(s.FirstSlot + seat)).Label.SplitRowAndSeat()
+}

@@ -1,0 +1,67 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+// checkStateRead starts a read, and requires that it succeeds only with a committed state of at least minOp.
+func (s *simulation) checkStateRead(node *replicaNode, minOp uint64, mustSucceed bool, pendingCount *int) {
+	const maxPendingCount = 8 // Each node has a bounded number of reads in flight.
+	if *pendingCount == maxPendingCount {
+		return
+	}
+	*pendingCount++
+	var head wire.PrepareHeader
+	core := node.core
+	core.ReadState(func(readHead wire.PrepareHeader) {
+		head = readHead
+		isFirstExecution := core.GetStatus().RollbackCount == 0 && core.GetStatus().StateTransferCount == 0
+		if count := core.Executor.GetStatistics().PrepareCount; isFirstExecution && count != head.Op {
+			failf("%s reads at op %d after the execution of %d prepares", node.name, head.Op, count)
+		}
+	}, func(err error) {
+		*pendingCount--
+		if mustSucceed {
+			requireNoError(err, "read the state of "+node.name)
+		}
+		if err != nil {
+			return
+		}
+		if head.Op < minOp || head.Op > uint64(len(s.oracle.log)) || head != s.oracle.log[head.Op-1].prepare.PrepareHeader {
+			failf("%s has read op %d of view %d, expected a committed op from %d", node.name, head.Op, head.View, minOp)
+		}
+	})
+	node.finishCall()
+}
+
+func TestStateReadsAreCommittedAndRecentWhileThePrimaryIsCutOff(t *testing.T) {
+	const interval = 5 * time.Millisecond
+	for _, stagedExecutionBytes := range []uint64{1, 1 << 20} {
+		p := newScriptedParameters(3, 10)
+		p.replica.SpeculativeExecution, p.replica.StagedExecutionBytes = true, stagedExecutionBytes
+		runScript(t, p, func(s *simulation) {
+			s.waitForProgress()
+			primary, pendingCounts := s.findPrimary(), make([]int, len(s.replicas))
+			committedOps := make([]uint64, 2*replica.MaxReadLag/interval)
+			for step := range 600 {
+				if step == 100 {
+					s.network.filters = []messageFilter{func(receiver int, m *wire.PeerMessage) (time.Duration, bool) {
+						return 0, receiver == primary.index || int(m.Sender) == primary.index
+					}}
+				}
+				s.clients[step%len(s.clients)].submit(s.generator.GenerateRequest(), 0)
+				s.runFor(time.Duration(step%10) * interval / 10)
+				for _, node := range s.replicas {
+					s.checkStateRead(node, committedOps[step], step >= 300 && node != primary, &pendingCounts[node.index])
+				}
+				s.runFor(time.Duration(10-step%10) * interval / 10)
+				committedOps = append(committedOps, uint64(len(s.oracle.log)))
+			}
+			s.runFor(time.Second)
+		})
+	}
+}

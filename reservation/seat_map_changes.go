@@ -1,0 +1,91 @@
+package reservation
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"slices"
+)
+
+// stateBytesPerRun is the size of SectionMap.States whose JSON form is as long as that of one SeatRun.
+const stateBytesPerRun = 36
+
+// ComputeChanges returns the map with Since that turns the full map earlier into the full map m.
+func (m *SeatMap) ComputeChanges(earlier *SeatMap) *SeatMap {
+	changes := *m
+	changes.Since, changes.Sections = earlier.Offset, []SectionMap{}
+	for _, section := range m.Sections {
+		index, exists := earlier.findSection(section.SectionID)
+		if exists && reflect.DeepEqual(section, earlier.Sections[index]) {
+			continue
+		}
+		if exists && section.Capacity == earlier.Sections[index].Capacity {
+			if runs := section.findChangedRuns(&earlier.Sections[index]); runs != nil {
+				section.States, section.Changes = nil, runs
+			}
+		}
+		changes.Sections = append(changes.Sections, section)
+	}
+	return &changes
+}
+
+// findChangedRuns returns nil if the runs would be longer than s.States.
+func (s *SectionMap) findChangedRuns(earlier *SectionMap) (runs []SeatRun) {
+	for seat := range min(s.Capacity, 4*uint32(len(s.States))) {
+		state, last := s.GetState(seat), len(runs)-1
+		switch {
+		case state == earlier.GetState(seat):
+		case last >= 0 && runs[last].State == state && runs[last].SeatIndex+runs[last].SeatCount == seat:
+			runs[last].SeatCount++
+		case len(runs) == len(s.States)/stateBytesPerRun:
+			return nil
+		default:
+			runs = append(runs, SeatRun{SeatIndex: seat, SeatCount: 1, State: state})
+		}
+	}
+	return runs
+}
+
+// ApplyChanges is the inverse of ComputeChanges on the earlier map m, which it does not modify.
+func (m *SeatMap) ApplyChanges(changes *SeatMap) (*SeatMap, error) {
+	if changes.Since != m.Offset || changes.Show != m.Show {
+		return nil, fmt.Errorf("the changes are for show %d at offset %q, expected show %d at offset %q",
+			changes.Show, changes.Since, m.Show, m.Offset)
+	}
+	updated := *changes
+	updated.Since, updated.Sections = "", slices.Clone(m.Sections)
+	for _, section := range changes.Sections {
+		index, exists := updated.findSection(section.SectionID)
+		if !exists {
+			updated.Sections = slices.Insert(updated.Sections, index, section)
+		}
+		if section.Changes != nil {
+			section.States = slices.Clone(updated.Sections[index].States)
+		}
+		if err := section.applyRuns(); err != nil {
+			return nil, err
+		}
+		updated.Sections[index] = section
+	}
+	return &updated, nil
+}
+
+// applyRuns moves s.Changes into s.States.
+func (s *SectionMap) applyRuns() error {
+	for _, run := range s.Changes {
+		if uint64(run.SeatIndex)+uint64(run.SeatCount) > 4*uint64(len(s.States)) {
+			return fmt.Errorf("the change %+v is outside section %d", run, s.SectionID)
+		}
+		for seat := run.SeatIndex; seat < run.SeatIndex+run.SeatCount; seat++ {
+			s.States[seat/4] ^= byte((s.GetState(seat)-SeatFree)^(run.State-SeatFree)) << (seat % 4 * 2)
+		}
+	}
+	s.Changes = nil
+	return nil
+}
+
+func (m *SeatMap) findSection(id uint32) (index int, exists bool) {
+	return slices.BinarySearchFunc(m.Sections, id, func(section SectionMap, id uint32) int {
+		return cmp.Compare(section.SectionID, id)
+	})
+}
