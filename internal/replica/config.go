@@ -45,6 +45,8 @@ type Limits struct {
 	// CopyDelay is how long a backup waits for a copy before it asks the primary for it.
 	CopyDelay time.Duration
 
+	// SpoolBytes bounds Config.SpoolFile.
+	SpoolBytes int64
 	// TransferTicks bounds the wait for a response during state transfer.
 	TransferTicks int
 	// TransferChunkCount is the number of checkpoint chunks in one request.
@@ -66,6 +68,7 @@ func GetDefaultLimits() Limits {
 		StagedExecutionBytes: 1 << 20,
 		CopyBytes:            64 << 20,
 		CopyDelay:            3 * time.Millisecond,
+		SpoolBytes:           4 << 30,
 		TransferTicks:        200,
 		TransferChunkCount:   16,
 	}
@@ -87,6 +90,7 @@ type Config struct {
 
 	Storage   *storage.Storage
 	Watermark storage.WatermarkStore
+	SpoolFile SpoolFile
 	// Store is empty, and holds all the state of Executor.
 	Store    *statestore.Store
 	Executor *executor.Executor
@@ -129,6 +133,7 @@ const (
 	LaneApply
 	LaneEncode
 	LaneCheckpoint
+	LaneSpool
 	LaneCount
 )
 

@@ -41,11 +41,18 @@ type pendingOutline struct {
 
 // sendPrepare replaces the packs of which the backup has a copy by references.
 func (r *Replica) sendPrepare(backup int, message *wire.PeerMessage) {
-	if r.laggingMask&(1<<backup) != 0 {
+	hasCopy := func(mask uint8) bool { return mask&(1<<backup) != 0 }
+	copyCount := 0
+	for _, mask := range r.copyMasks {
+		if hasCopy(mask) {
+			copyCount++
+		}
+	}
+	// Until most gateways reach a lagging backup, its packs would compete with the results for the primary's link.
+	if r.Limits.FanOut && r.laggingMask&(1<<backup) != 0 && 2*copyCount < len(r.copyMasks) {
 		return
 	}
-	hasCopy := func(mask uint8) bool { return mask&(1<<backup) != 0 }
-	if slices.ContainsFunc(r.copyMasks, hasCopy) {
+	if copyCount > 0 {
 		outline := *message
 		outline.Type, outline.Prepares = wire.PeerPrepareOutline, nil
 		outline.Body = wire.EncodeOutline(message.Prepares[0], func(packIndex int) bool { return hasCopy(r.copyMasks[packIndex]) })
@@ -54,9 +61,7 @@ func (r *Replica) sendPrepare(backup int, message *wire.PeerMessage) {
 	r.environment.SendToPeer(backup, message)
 }
 
-// updateLaggingMask selects the backups that get neither live prepares nor copies. They could not
-// buffer them until their logs reach them, and need the bandwidth for repair or state transfer. The
-// mask stays empty if every majority includes such a backup.
+// updateLaggingMask leaves the mask empty if every majority includes a backup that is far behind.
 func (r *Replica) updateLaggingMask() {
 	var mask uint8
 	for index := range r.ReplicaCount {
@@ -69,10 +74,7 @@ func (r *Replica) updateLaggingMask() {
 	if !r.protocol.IsPrimary() || bits.OnesCount8(mask) > (r.ReplicaCount-1)/2 {
 		mask = 0
 	}
-	if mask != r.laggingMask {
-		r.laggingMask = mask
-		r.broadcastGatewayStatus()
-	}
+	r.laggingMask = mask
 }
 
 func (r *Replica) handleOutline(message *wire.PeerMessage) {
@@ -152,7 +154,7 @@ func (r *Replica) deliverOutline(outline *pendingOutline) bool {
 	if prepare := r.Buffers.NewPrepare(outline.header, packs); prepare.PrepareHeader == outline.header {
 		message := *outline.message
 		message.Type, message.Body, message.Prepares = wire.PeerPrepare, nil, []*wire.Prepare{prepare}
-		r.protocol.HandleMessage(&message)
+		r.deliverMessage(&message)
 	}
 	return true
 }

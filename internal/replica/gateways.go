@@ -49,7 +49,6 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		IsPrimary:   r.protocol.IsServing(),
 		CanForward:  r.canForward(),
 		FanOut:      r.Limits.FanOut,
-		LaggingMask: r.laggingMask,
 		HistoryID:   r.protocol.GetHistoryID(),
 		LoggedTime:  r.getDeadlineBaseTime(),
 

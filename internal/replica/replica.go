@@ -39,10 +39,11 @@ type Replica struct {
 	copyMasks        []uint8
 	stateReads       []*stateRead
 	runningReadCount int
-	// laggingMask is wire.GatewayStatus.LaggingMask.
+	// laggingMask has a bit for each backup that is far behind and that no commit needs.
 	laggingMask uint8
 	copies      copyCache
 	outlines    []*pendingOutline
+	spool       spoolState
 
 	// handOverView is the last view that this replica has decided to end as its primary.
 	handOverView uint64
@@ -64,7 +65,7 @@ type Replica struct {
 
 // HandlePeerMessage takes a message from a peer, and keeps its slices.
 func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
-	isAccepted := r.protocol.HandleMessage(message)
+	isAccepted := r.deliverMessage(message)
 	r.reportLostVerification()
 	if !isAccepted {
 		return
@@ -141,6 +142,7 @@ func (r *Replica) Flush() {
 		r.protocol.Abdicate()
 	}
 	r.assembleOutlines()
+	r.continueSpool()
 	r.publishCommitted()
 	r.continueHandOver()
 	r.preparePacks()

@@ -96,6 +96,8 @@ type Status struct {
 	SealedStartCount uint64 `json:"sealed_start_count"`
 	// SupersededCount counts the times that this process found that the replica had been started elsewhere.
 	SupersededCount uint64 `json:"superseded_count"`
+	// SpooledPrepareCount counts the live prepares that were queued in the spool while the replica caught up.
+	SpooledPrepareCount uint64 `json:"spooled_prepare_count"`
 	// MissingCopyCount counts the prepares for which this backup had to ask the primary for packs.
 	MissingCopyCount uint64 `json:"missing_copy_count"`
 	// PrepareCount, RequestCount, EventCount and DuplicateCount count what was executed.

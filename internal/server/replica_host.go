@@ -34,6 +34,7 @@ type replicaHost struct {
 	clock             *bootClock
 	loop              *transport.Loop
 	storage           *storage.Storage
+	spoolFile         *storage.TemporaryFile
 	store             *statestore.Store
 	core              *replica.Replica
 	history           *replay.Source
@@ -63,6 +64,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 	h := &replicaHost{
 		options:           options,
 		clock:             newBootClock(),
+		spoolFile:         storage.NewTemporaryFile(cluster.GetDataDirectory(options.Index)),
 		configurationHash: cluster.Limits.ComputeHash() + uint64(len(cluster.Replicas)),
 		peers:             make([]peerLinks, len(cluster.Replicas)),
 		links:             map[linkKey]*inboundLink{},
@@ -135,6 +137,7 @@ func (h *replicaHost) openCore() (err error) {
 		BootID:         h.clock.id,
 		Storage:        h.storage,
 		Watermark:      options.Watermark,
+		SpoolFile:      h.spoolFile,
 		Store:          h.store,
 		Executor:       state.Executor,
 		StageReporter:  h,
@@ -177,6 +180,7 @@ func (h *replicaHost) close() {
 	if h.laneSet != nil {
 		h.stop()
 	}
+	h.spoolFile.Clear()
 	if h.appender != nil {
 		h.appender.Close()
 	}

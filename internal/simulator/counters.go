@@ -35,6 +35,8 @@ const (
 	CounterStateTransfer
 	CounterRecovery
 	CounterMissingCopy
+	CounterSpooledPrepare
+	CounterSpoolRead
 	CounterForwardedResult
 	CounterCrashInStorageCall
 	CounterFailedSync
@@ -61,7 +63,7 @@ var counterNames = [counterCount]string{
 	"op", "acknowledged_request", "keyed_request", "keyless_request", "gateway_switch", "hedged_request",
 	"unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
 	"reply_cache_full", "table_full", "view_change", "truncation", "rollback", "repaired_prepare", "checkpoint", "state_transfer",
-	"recovery", "missing_copy", "forwarded_result",
+	"recovery", "missing_copy", "spooled_prepare", "spool_read", "forwarded_result",
 	"crash_in_storage_call", "failed_sync", "old_disk", "empty_disk", "former_machine",
 	"resumed_old_process", "fenced_old_process", "sealed_start",
 	"detected_damage", "reopen", "archived_prepare", "restore", "trusted_disk", "majority_only",
@@ -98,6 +100,7 @@ func (c *Counters) addReplicaStatus(status replica.Status) {
 	c[CounterCheckpoint] += status.CheckpointCount
 	c[CounterStateTransfer] += status.StateTransferCount
 	c[CounterRecovery] += status.RecoveryCount
+	c[CounterSpooledPrepare] += status.SpooledPrepareCount
 	c[CounterMissingCopy] += status.MissingCopyCount
 }
 

@@ -90,9 +90,10 @@ func drawParameters(random *rand.Rand) parameters {
 	}
 	p.meanFaultDuration = p.meanFaultInterval * drawOneOf[time.Duration](random, 1, 2, 4, 8) / 2
 	p.meanRequestInterval = p.injectionDuration * time.Duration(p.clientCount) / drawOneOf[time.Duration](random, 40, 120, 250)
-	for lane := range p.meanLaneDelays {
+	for lane := range replica.LaneSpool {
 		p.meanLaneDelays[lane] = drawOneOf(random, 10*microsecond, 300*microsecond, 3*millisecond)
 	}
+	p.meanLaneDelays[replica.LaneSpool] = p.meanLaneDelays[replica.LaneRead]
 	p.session = session.Limits{
 		MaxSessionCount: 48, IdleTimeout: time.Hour, ReplyCacheBytes: drawOneOf[int64](random, 0, 3, 64) << 10,
 		KeyWindow: 2 * wrongClockOffset, KeyTableBytes: drawOneOf[int64](random, 0, 1, 8) << 10,
@@ -179,6 +180,7 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 		FanOut:               random.IntN(2) == 0,
 		CopyBytes:            drawOneOf(random, 4, 256) << 10,
 		CopyDelay:            drawOneOf(random, 100*time.Microsecond, 3*time.Millisecond),
+		SpoolBytes:           int64(4 * repairResponseBytes),
 		TransferTicks:        drawOneOf(random, 8, 40),
 		TransferChunkCount:   drawOneOf(random, 1, 4, 16),
 		SpeculativeExecution: random.IntN(4) != 0,

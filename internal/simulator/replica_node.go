@@ -116,6 +116,7 @@ func (n *replicaNode) openCore() (err error) {
 		BootID:           n.bootID,
 		Storage:          n.storage,
 		Watermark:        &n.watermark,
+		SpoolFile:        n.newSpoolFile(),
 		ObserveExecution: n.observeExecution,
 	}
 	config.Limits.Protocol.RulesVersions.Max = n.getMaxRulesVersion()

@@ -39,6 +39,7 @@ type repairState struct {
 	// streamOp is the next live prepare, which is expected until streamDeadlineTick.
 	streamOp           uint64
 	streamDeadlineTick int
+	spoolStart         SpoolStart
 	// retryTicks holds, for each peer, the tick before which it is not asked again.
 	retryTicks [wire.MaxReplicaCount]int
 }
@@ -121,12 +122,19 @@ func (r *Replica) requestStateTransfer(latest wire.Position) bool {
 			source, checkpoint = index, state.Checkpoint
 		}
 	}
-	isFarAhead := checkpoint.Offset > r.log.getHead().Offset+stateTransferIntervalCount*r.Limits.CheckpointIntervalBytes
-	if checkpoint.Op < nextOp || isRetained && !isFarAhead {
+	if checkpoint.Op < nextOp || isRetained && !r.isCheckpointCheaper(checkpoint.Offset) {
 		return false
 	}
 	r.host.RequestStateTransfer(source)
 	return true
+}
+
+// isCheckpointCheaper reports whether a checkpoint at offset saves enough of the log. While the spool grows, time matters
+// more than a complete log, and the checkpoint need only save half an interval of the gap before the spool.
+func (r *Replica) isCheckpointCheaper(offset uint64) bool {
+	headOffset, interval := r.log.getHead().Offset, r.Limits.CheckpointIntervalBytes
+	return offset > headOffset+stateTransferIntervalCount*interval ||
+		min(offset, r.repair.spoolStart.Offset) > headOffset+interval/2+uint64(r.Limits.RepairBufferBytes)
 }
 
 func (r *Replica) requestMissingRanges(latest wire.Position) {
@@ -137,6 +145,9 @@ func (r *Replica) requestMissingRanges(latest wire.Position) {
 	endOp := latest.Op + 1
 	if r.status == wire.StatusNormal && r.tick < repair.streamDeadlineTick {
 		endOp = min(endOp, repair.streamOp)
+	}
+	if repair.spoolStart.Op != 0 {
+		endOp = min(endOp, repair.spoolStart.Op)
 	}
 	lastOp := repair.getHorizon()
 	if repair.bufferedBytes+r.Limits.RepairResponseBytes > r.Limits.RepairBufferBytes {
