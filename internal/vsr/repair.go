@@ -12,6 +12,9 @@ import (
 const (
 	// maxRepairRequestCount bounds the requests in flight.
 	maxRepairRequestCount = 8
+	// A request counts as lost once maxOvertakenCount later ones are answered. The requests reach twice as far ahead of
+	// the log, so one that is lost or on a slow link stalls no other.
+	maxOvertakenCount = 2 * maxRepairRequestCount
 	// maxRepairOpCount bounds the ops in one request.
 	maxRepairOpCount = 1024
 	// repairDelayTicks is how long a peer may be ahead before its prepares count as lost. Heartbeats
@@ -45,10 +48,11 @@ type repairState struct {
 }
 
 type repairRequest struct {
-	nonce       uint64
-	source      int
-	first, last uint64
-	tick        int
+	nonce          uint64
+	source         int
+	first, last    uint64
+	tick           int
+	overtakenCount int
 }
 
 func newRepairState(headOp uint64) repairState {
@@ -56,7 +60,7 @@ func newRepairState(headOp uint64) repairState {
 }
 
 // getHorizon returns the last op that is worth requesting now.
-func (s *repairState) getHorizon() uint64 { return s.matchOp + 2*maxRepairRequestCount*s.opCount }
+func (s *repairState) getHorizon() uint64 { return s.matchOp + 2*maxOvertakenCount*s.opCount }
 
 // ExpectPrepare reports that the prepares from op on are in transit from the primary. Repair leaves
 // them out: under load some peer is always ahead, so it would never end and double the traffic.
@@ -129,12 +133,12 @@ func (r *Replica) requestStateTransfer(latest wire.Position) bool {
 	return true
 }
 
-// isCheckpointCheaper reports whether a checkpoint at offset saves enough of the log. While the spool grows, time matters
-// more than a complete log, and the checkpoint need only save half an interval of the gap before the spool.
+// isCheckpointCheaper reports whether a checkpoint at offset saves enough of the log. While the spool grows, it need
+// only save a quarter interval of the gap before the receive buffer and the spool.
 func (r *Replica) isCheckpointCheaper(offset uint64) bool {
 	headOffset, interval := r.log.getHead().Offset, r.Limits.CheckpointIntervalBytes
 	return offset > headOffset+stateTransferIntervalCount*interval ||
-		min(offset, r.repair.spoolStart.Offset) > headOffset+interval/2+uint64(r.Limits.RepairBufferBytes)
+		min(offset, r.repair.spoolStart.Offset) > headOffset+interval/4+uint64(r.Limits.RepairBufferBytes)
 }
 
 func (r *Replica) requestMissingRanges(latest wire.Position) {
@@ -220,7 +224,7 @@ func (r *Replica) handleRepairResponse(message *wire.PeerMessage) {
 	repair := &r.repair
 	index := slices.IndexFunc(repair.requests, func(request repairRequest) bool { return request.nonce == message.Nonce })
 	if index >= 0 {
-		repair.requests = slices.Delete(repair.requests, index, index+1)
+		repair.removeAnswered(index)
 	}
 	size := 0
 	for _, prepare := range message.Prepares {
@@ -237,6 +241,16 @@ func (r *Replica) handleRepairResponse(message *wire.PeerMessage) {
 	if size == 0 || message.Prepares[0].Op == previousMatchOp+1 && repair.matchOp == previousMatchOp {
 		repair.retryTicks[message.Sender] = r.tick + 1 // Asking again at once would give the same.
 	}
+}
+
+// removeAnswered removes the request at index, and the earlier ones that now count as lost.
+func (s *repairState) removeAnswered(index int) {
+	for earlier := range index {
+		s.requests[earlier].overtakenCount++
+	}
+	s.requests = slices.DeleteFunc(slices.Delete(s.requests, index, index+1), func(request repairRequest) bool {
+		return request.overtakenCount >= maxOvertakenCount
+	})
 }
 
 // expireRepairRequests gives up the requests whose source has failed or not answered.

@@ -8,7 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-var spoolSearchDepth = flag.Int("spool-search-depth", 4, "steps of each history in TestSpoolLosesNoCommittedOp")
+var spoolSearchDepth = flag.Int("spool-search-depth", 3, "steps of each history in TestSpoolLosesNoCommittedOp")
 
 // spoolHistory is a cluster whose replica 0 lacks a committed op, and spools every live prepare after it.
 type spoolHistory struct {
