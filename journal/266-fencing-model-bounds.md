@@ -22,9 +22,10 @@ one error in the reductions: under the weakening that lets any peer be a witness
 
 | Replicas, faults, replicas hit | States before | Now, with one more kind of fault | CPU time |
 | --- | --- | --- | --- |
-| `3,4,3` | 13,984,857 | 2,821,707 | 19 s |
-| `4,4,2` | Did not finish | 9,046,682 | 48 s |
+| `3,4,3` | 13,984,857 | 2,817,662 | 19 s |
+| `4,4,2` | Did not finish | 8,956,143 | 48 s |
 | `5,3,3` | 14,524,379 | 1,022,673 | |
+| `5,4,1` | Not run | 67,133 | |
 | `6,3,3` | `6,3,2` did not finish | 9,719,293 and 7,181,613 | 450 s |
 
 ```sh
@@ -56,6 +57,9 @@ but keeps that record. Both witnesses then accept the copy, which is verified wi
 
 A process that loses its verification now forgets its peers' previous generations, as a restarted one does.
 `TestSupersededWitnessDoesNotAcceptASealAfterItsRecovery` failed before, and the old rule is a weakening of the model.
+
+With the fix, `5,4,2` was stopped after 37 CPU minutes and 12 GB without a violation. It has not finished, so `.ci/run` omits it. The
+five searches above take 8 CPU minutes and 0.5 GB.
 
 ## The deferred watermark
 

@@ -204,7 +204,7 @@ func (m *generationModel) requireNoViolation(t *testing.T) {
 	}
 }
 
-// .ci/run passes larger bounds, which reach the counterexamples of the weakenings.
+// .ci/run passes larger bounds in -model-bounds.
 func TestGenerationModel(t *testing.T) {
 	table := []string{"3,3,3", "4,3,3", "5,2,2", "5,3,1", "6,2,2", "6,3,1"}
 	if *modelBounds != "" {
