@@ -94,6 +94,7 @@ func (c *Config) normalize() error {
 			return err
 		}
 		c.TLSConfig, c.Token = credential.NewTLSConfig(), credential.GetToken()
+		c.TLSConfig.ClientSessionCache = tls.NewLRUClientSessionCache(sessionCacheSize)
 	}
 	if c.Token != "" && c.TLSConfig == nil {
 		return errors.New("a Token needs a TLSConfig, because it must not travel unencrypted")

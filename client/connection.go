@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"syscall"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
@@ -28,6 +27,7 @@ type connection struct {
 	events        *clientcore.Connection
 	address       string
 	usesDatagrams bool
+	isOptional    bool
 	// ctx ends when the session has left the connection.
 	ctx   context.Context
 	close context.CancelFunc
@@ -41,7 +41,7 @@ type connection struct {
 func startConnection(client *Client, events *clientcore.Connection) *connection {
 	c := &connection{
 		client: client, events: events, address: events.GetAddress(), usesDatagrams: events.UsesDatagrams(),
-		wake: make(chan struct{}, 1),
+		isOptional: events.IsOptional(), wake: make(chan struct{}, 1),
 	}
 	c.ctx, c.close = context.WithCancel(context.Background())
 	client.goroutines.Go(func() {
@@ -89,11 +89,7 @@ func (c *connection) run() error {
 	var stream io.ReadWriter = socket
 	control := socket
 	if config := c.client.config.TLSConfig; config != nil {
-		if config.ServerName == "" {
-			config = config.Clone()
-			config.ServerName, _, _ = net.SplitHostPort(c.address)
-		}
-		tlsStream := tls.Client(socket, config)
+		tlsStream := tls.Client(socket, buildConnectionTLSConfig(config, c.address, c.isOptional))
 		if err := tlsStream.HandshakeContext(c.ctx); err != nil {
 			return fmt.Errorf("TLS handshake: %w", err)
 		}

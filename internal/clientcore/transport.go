@@ -36,6 +36,9 @@ func (s *Session) canUseDatagrams(now time.Duration) bool {
 	return transport == TransportUDP || transport == TransportAuto && now >= s.fallbackEndTime
 }
 
+// IsOptional reports whether the session has service without this connection, which is being dialed.
+func (c *Connection) IsOptional() bool { return c.session.hasService() }
+
 // IsFallback reports whether OnDisconnected with reason reconnects at once to the same gateway, over
 // TCP, instead of reporting a failure.
 func (c *Connection) IsFallback(reason error) bool {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/resolver"
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // DefaultOpenTimeout is the default limit on name resolution, connection and TLS handshake together.
@@ -27,6 +28,8 @@ type DialOptions struct {
 	SocketOptions
 	// TLS enables TLS. An empty ServerName is taken from the address.
 	TLS *tls.Config
+	// IsStandby lets the server defer the TLS handshake behind all others.
+	IsStandby bool
 	// Timeout replaces DefaultOpenTimeout.
 	Timeout time.Duration
 	// SourceAddress, if valid, is the local address. Each source address has its own port range.
@@ -52,7 +55,10 @@ func (l *Loop) Dial(address string, options DialOptions, handler Handler) *Conn 
 			// A malformed address is reported by the resolution below.
 			configuration.ServerName, _, _ = net.SplitHostPort(address)
 		}
-		conn.tls = newTLSSession(conn, configuration, dialHandshakeSlots, true)
+		if options.IsStandby {
+			configuration.NextProtos = []string{wire.ClientStandbyProtocol}
+		}
+		conn.tls = newTLSSession(conn, configuration, true)
 	}
 	connect := func(resolved netip.AddrPort, err error) {
 		delete(l.resolving, conn)
@@ -136,7 +142,7 @@ func (c *Conn) finishConnect() {
 		c.abort(fmt.Errorf("connect to %s: %w", c.remoteAddress, err))
 	case c.tls != nil:
 		c.state = stateHandshaking
-		c.tls.handshake.start()
+		c.tls.handshake.queueStep()
 	default:
 		c.markOpen()
 	}

@@ -1,74 +1,87 @@
 package transport
 
 import (
+	"container/list"
 	"crypto/tls"
 	"fmt"
 	"io"
+	"iter"
 	"net"
-	"sync"
+	"slices"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // maxHandshakeInputSize bounds the bytes that are read from a peer before its handshake is done.
 const maxHandshakeInputSize = 64 << 10
 
-// dialHandshakeSlots is shared by the dialed connections of this process.
-var dialHandshakeSlots = newHandshakeSlots()
-
-// tlsHandshake runs one TLS handshake on a goroutine and exchanges its bytes with the loop. It is the
-// in-memory net.Conn under the tls.Conn, which is dropped after the handshake.
+// tlsHandshake runs one TLS handshake as a coroutine of the loop. It is the in-memory net.Conn under the
+// tls.Conn, which is dropped after the handshake.
 type tlsHandshake struct {
 	session       *tlsSession
 	configuration *tls.Config
 	isClient      bool
-	slots         *handshakeSlots
-	isStarted     bool
-	receivedCount int
-	inputSignal   chan struct{}
-	// connectionClosed withdraws a handshake that has not got its first slot.
-	connectionClosed chan struct{}
 
-	mutex      sync.Mutex
-	input      []byte
-	isInputEnd bool
+	priority     handshakePriority
+	queueElement *list.Element
+	queueTime    time.Duration
 
-	// The goroutine owns these until it calls finish.
+	// These are the functions of iter.Pull, or nil before the first step.
+	resume func() (struct{}, bool)
+	stop   func()
+	yield  func(struct{}) bool
+
+	input            []byte
+	receivedCount    int
+	isInputEnd       bool
 	unreadRecordSize int // the rest of the record that is being read
 	output           []byte
-	state            tls.ConnectionState
-	records          recordLayer
+
+	state   tls.ConnectionState
+	records recordLayer
+	err     error
 }
 
-func newTLSHandshake(
-	session *tlsSession, configuration *tls.Config, slots *handshakeSlots, isClient bool,
-) *tlsHandshake {
-	return &tlsHandshake{
-		session: session, configuration: configuration, isClient: isClient, slots: slots,
-		inputSignal: make(chan struct{}, 1), connectionClosed: make(chan struct{}),
+func newTLSHandshake(session *tlsSession, configuration *tls.Config, isClient bool) *tlsHandshake {
+	h := &tlsHandshake{session: session, configuration: configuration, isClient: isClient, priority: priorityAccepting}
+	if isClient {
+		h.priority = priorityDialing
+	}
+	return h
+}
+
+// queueStep is first called when a client has connected, or a server has input.
+func (h *tlsHandshake) queueStep() {
+	loop := h.session.conn.loop
+	loop.handshakes.addHandshake(loop.now, h)
+}
+
+// runStep computes until the handshake ends or needs more input.
+func (h *tlsHandshake) runStep() {
+	if h.resume == nil {
+		h.resume, h.stop = iter.Pull(func(yield func(struct{}) bool) {
+			h.yield = yield
+			h.err = h.runCoroutine()
+		})
+	}
+	h.priority = priorityResuming
+	sentCount := len(h.output)
+	_, isSuspended := h.resume()
+	if len(h.output) > sentCount {
+		h.session.queueCiphertext(h.output[sentCount:])
+		h.session.conn.Flush()
+	}
+	if !isSuspended {
+		h.finishHandshake()
 	}
 }
 
-// start starts the goroutine once. A server calls it when the first bytes arrive.
-func (h *tlsHandshake) start() {
-	if h.isStarted {
-		return
-	}
-	h.isStarted = true
-	go func() {
-		if !h.slots.acquire(&h.slots.starting, h.connectionClosed) {
-			return
-		}
-		err := h.run()
-		h.slots.release()
-		h.session.conn.loop.Post(func() { h.finish(err) })
-	}()
-}
-
-// run runs on the handshake goroutine.
-func (h *tlsHandshake) run() (err error) {
+func (h *tlsHandshake) runCoroutine() (err error) {
 	var secrets trafficSecrets
 	configuration := h.configuration.Clone()
 	configuration.MinVersion, configuration.KeyLogWriter = tls.VersionTLS13, &secrets
+	configuration.GetConfigForClient = h.deferStandby
 	// A clone would have its own ticket keys, and no session could be resumed.
 	configuration.WrapSession = h.configuration.EncryptTicket
 	configuration.UnwrapSession = h.configuration.DecryptTicket
@@ -85,80 +98,69 @@ func (h *tlsHandshake) run() (err error) {
 	return err
 }
 
-// addInput runs on the loop.
+// deferStandby runs in the coroutine, between the parsing of the client hello and the key exchange.
+func (h *tlsHandshake) deferStandby(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if slices.Contains(hello.SupportedProtos, wire.ClientStandbyProtocol) {
+		h.priority = priorityBackground
+		h.queueStep()
+		if isResumed := h.yield(struct{}{}); !isResumed {
+			return nil, net.ErrClosed
+		}
+	}
+	if h.session.conn.hasPeerClosed {
+		return nil, io.ErrUnexpectedEOF // The client has given up while the handshake was queued.
+	}
+	return nil, nil
+}
+
 func (h *tlsHandshake) addInput(ciphertext []byte) {
-	h.mutex.Lock()
 	h.input = append(h.input, ciphertext...)
-	h.mutex.Unlock()
-	h.signalInput()
+	h.receivedCount += len(ciphertext)
 	// The excess may be application data behind the last handshake message, so it is not an error.
-	if h.receivedCount += len(ciphertext); h.receivedCount >= maxHandshakeInputSize {
-		h.endInput()
-	}
+	h.isInputEnd = h.receivedCount >= maxHandshakeInputSize
+	h.queueStep()
 }
 
-// endInput runs on the loop. The handshake fails if it needs more input than it has received.
+// endInput makes the handshake fail if it needs more input than it has received.
 func (h *tlsHandshake) endInput() {
-	h.mutex.Lock()
 	h.isInputEnd = true
-	h.mutex.Unlock()
-	h.signalInput()
+	// The remaining step is short, and frees the descriptor of a client that has given up.
+	h.session.conn.loop.handshakes.removeHandshake(h)
+	h.priority = priorityResuming
+	h.queueStep()
 }
 
-// cancel runs on the loop when the connection closes, which it does once.
-func (h *tlsHandshake) cancel() {
-	close(h.connectionClosed)
-	h.mutex.Lock()
+// cancelHandshake is called when the connection closes.
+func (h *tlsHandshake) cancelHandshake() {
+	h.session.conn.loop.handshakes.removeHandshake(h)
 	h.input = nil
-	h.mutex.Unlock()
-	h.endInput()
-}
-
-func (h *tlsHandshake) signalInput() {
-	if h.session.conn.state != stateClosed {
-		h.start()
-	}
-	select {
-	case h.inputSignal <- struct{}{}:
-	default:
+	if h.stop != nil {
+		h.stop()
 	}
 }
 
-// Read runs on the handshake goroutine, which holds a slot except while it waits. It stops at the end of a
-// record, so that the records behind the handshake remain in input.
+// Read runs in the coroutine. It stops at the end of a record, so that the records behind the handshake remain
+// in input.
 func (h *tlsHandshake) Read(buffer []byte) (int, error) {
-	for {
-		h.mutex.Lock()
+	for isResumed := true; isResumed; isResumed = h.yield(struct{}{}) {
 		if h.unreadRecordSize == 0 && len(h.input) >= recordHeaderSize {
 			h.unreadRecordSize = getRecordSize(h.input)
 		}
 		count := copy(buffer, h.input[:min(len(h.input), h.unreadRecordSize)])
 		h.input, h.unreadRecordSize = h.input[count:], h.unreadRecordSize-count
-		isInputEnd := h.isInputEnd
-		h.mutex.Unlock()
 		if count > 0 {
 			return count, nil
 		}
-		if isInputEnd {
-			return 0, io.ErrUnexpectedEOF
+		if h.isInputEnd {
+			break
 		}
-		h.slots.release()
-		<-h.inputSignal
-		h.slots.acquire(&h.slots.resuming, nil)
 	}
+	return 0, io.ErrUnexpectedEOF
 }
 
-// Write runs on the handshake goroutine.
+// Write runs in the coroutine.
 func (h *tlsHandshake) Write(ciphertext []byte) (int, error) {
 	h.output = append(h.output, ciphertext...)
-	ciphertext = h.output[len(h.output)-len(ciphertext):]
-	conn := h.session.conn
-	conn.loop.Post(func() {
-		if conn.state != stateClosed {
-			h.session.queueCiphertext(ciphertext)
-			conn.Flush()
-		}
-	})
 	return len(ciphertext), nil
 }
 
@@ -172,11 +174,10 @@ func (*tlsHandshake) SetDeadline(time.Time) error      { return nil }
 func (*tlsHandshake) SetReadDeadline(time.Time) error  { return nil }
 func (*tlsHandshake) SetWriteDeadline(time.Time) error { return nil }
 
-// finish runs on the loop after the goroutine has stopped using the session.
-func (h *tlsHandshake) finish(err error) {
+func (h *tlsHandshake) finishHandshake() {
 	conn := h.session.conn
-	if err != nil {
-		conn.abort(fmt.Errorf("TLS handshake with %s: %w", conn.remoteAddress, err))
+	if h.err != nil {
+		conn.abort(fmt.Errorf("TLS handshake with %s: %w", conn.remoteAddress, h.err))
 	}
 	if conn.state == stateClosed {
 		return

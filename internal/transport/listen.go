@@ -21,7 +21,7 @@ const (
 // ListenOptions configures Listen. The zero value is valid.
 type ListenOptions struct {
 	SocketOptions
-	// TLS enables TLS.
+	// TLS enables TLS. Its callbacks run on the loop and must not block. GetConfigForClient is ignored.
 	TLS *tls.Config
 	// HandshakeTimeout replaces DefaultOpenTimeout.
 	HandshakeTimeout time.Duration
@@ -44,7 +44,6 @@ type Listener struct {
 	address         netip.AddrPort
 	options         ListenOptions
 	accept          AcceptFunc
-	handshakeSlots  *handshakeSlots
 	nextLoopIndex   int
 	retryTimer      *Timer
 	connectionCount atomic.Int64
@@ -55,7 +54,7 @@ func (l *Loop) Listen(address string, options ListenOptions, accept AcceptFunc) 
 	if len(options.Loops) == 0 {
 		options.Loops = []*Loop{l}
 	}
-	listener := &Listener{loop: l, options: options, accept: accept, handshakeSlots: newHandshakeSlots()}
+	listener := &Listener{loop: l, options: options, accept: accept}
 	if err := listener.openSocket(address); err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", address, err)
 	}
@@ -176,7 +175,7 @@ func (l *Listener) adopt(loop *Loop, fd int, address netip.AddrPort, connectionC
 	conn.fd, conn.listener, conn.remoteAddress, conn.state = int32(fd), l, address, stateHandshaking
 	conn.acceptedCount = int32(connectionCount)
 	if l.options.TLS != nil {
-		conn.tls = newTLSSession(conn, l.options.TLS, l.handshakeSlots, false)
+		conn.tls = newTLSSession(conn, l.options.TLS, false)
 		conn.startOpenTimer(l.options.HandshakeTimeout)
 	}
 	if conn.handler = l.accept(conn); conn.handler == nil {

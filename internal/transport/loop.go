@@ -97,6 +97,7 @@ type Loop struct {
 	timers     timerHeap
 	outputPool outputPool
 	delays     delayMeter
+	handshakes handshakeScheduler
 
 	readBuffer       []byte
 	plaintextBuffer  []byte
@@ -219,6 +220,10 @@ func (l *Loop) Run() error {
 		l.closeQueue.drain((*Conn).reportClose)
 		deadline = min(l.runHook(), l.releaseDelayedWrites())
 		l.flushConnections()
+		if l.handshakes.queuedCount > 0 {
+			deadline = l.now // A step may call handlers, after which the hook must run.
+		}
+		l.runHandshakes()
 		deadline = min(deadline, l.timers.getNextDeadline())
 	}
 	return nil

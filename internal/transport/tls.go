@@ -9,7 +9,7 @@ import (
 // maxEncryptionBatchSize bounds the ciphertext that is produced ahead of one socket write.
 const maxEncryptionBatchSize = 128 << 10
 
-// tlsSession connects a Conn to TLS 1.3. The loop performs all socket I/O. A goroutine runs the
+// tlsSession connects a Conn to TLS 1.3. The loop performs all socket I/O. A coroutine runs the
 // handshake with crypto/tls; afterwards the loop uses records, and nothing blocks.
 type tlsSession struct {
 	conn      *Conn
@@ -21,9 +21,9 @@ type tlsSession struct {
 	records       recordLayer
 }
 
-func newTLSSession(conn *Conn, configuration *tls.Config, slots *handshakeSlots, isClient bool) *tlsSession {
+func newTLSSession(conn *Conn, configuration *tls.Config, isClient bool) *tlsSession {
 	session := &tlsSession{conn: conn}
-	session.handshake = newTLSHandshake(session, configuration, slots, isClient)
+	session.handshake = newTLSHandshake(session, configuration, isClient)
 	return session
 }
 
@@ -119,6 +119,6 @@ func (s *tlsSession) queueCiphertext(ciphertext []byte) {
 func (s *tlsSession) abort() {
 	s.conn.loop.outputPool.release(&s.output)
 	if s.handshake != nil {
-		s.handshake.cancel()
+		s.handshake.cancelHandshake()
 	}
 }

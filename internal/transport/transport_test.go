@@ -223,7 +223,7 @@ func TestDialResolvesHostNameAndExposesPeerCertificate(t *testing.T) {
 func TestStalledHandshakesDelayNobody(t *testing.T) {
 	configuration := newTLSConfiguration(t)
 	address := startListener(t, startLoop(t), ListenOptions{TLS: configuration, HandshakeTimeout: time.Hour}, newEchoHandler())
-	for range 2*getHandshakeSlotCount() + 1 {
+	for range GetCoreCount()/2 + 3 {
 		_, err := dialBlocking(t, address, nil).Write([]byte{22, 3})
 		require.NoError(t, err)
 	}

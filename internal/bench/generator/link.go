@@ -28,7 +28,7 @@ func (c *client) findLink(conn *transport.Conn) *link {
 // Dial implements clientcore.Driver.
 func (c *client) Dial(events *clientcore.Connection) clientcore.Link {
 	options := c.group.dialOptions
-	options.Datagram = events.UsesDatagrams()
+	options.Datagram, options.IsStandby = events.UsesDatagrams(), events.IsOptional()
 	unused := c.findLink(nil)
 	*unused = link{client: c, conn: c.stream.loop.Dial(events.GetAddress(), options, c), events: events}
 	return unused
