@@ -215,6 +215,10 @@ func newExampleRequests() [][]reservation.Event {
 			reservation.NewLookupPriceLevel(show, 1), reservation.NewScanClasses(getSeats(99, 8)),
 			reservation.NewLookupAvailability(show, stalls).WithClass(class),
 		},
+		{
+			reservation.NewExtendReservation(customer, 900), reservation.NewConfirmReservation(customer),
+			reservation.NewReleaseReservation(customer), reservation.NewRefundReservation(customer).WithShow(show),
+		},
 	}
 }
 

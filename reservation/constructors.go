@@ -148,7 +148,7 @@ func NewSetCapacity(show, section, capacity uint32) Event {
 	return Event{Operation: OperationSetCapacity, Show: show, Section: section, Value: capacity}
 }
 
-// NewSetSaleState opens, pauses or closes a show's sale (Event.Value).
+// NewSetSaleState opens, pauses or closes a show's sale, or cancels the show (Event.Value).
 func NewSetSaleState(show uint32, state SaleState) Event {
 	return Event{Operation: OperationSetSaleState, Show: show, Value: uint32(state)}
 }

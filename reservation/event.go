@@ -65,9 +65,11 @@ const (
 	// FlagClass says that the event has the names of a Class. They occupy TargetReservationID and
 	// OperationID in a hold, and otherwise UserData.
 	FlagClass
+	// FlagOneShow restricts an operation on a whole reservation to Event.Show.
+	FlagOneShow
 
 	// KnownFlags is the union of all flags.
-	KnownFlags = FlagLinked | FlagPaused | FlagGapBefore | FlagAccessible | FlagExclusiveLine | FlagClass
+	KnownFlags = FlagLinked | FlagPaused | FlagGapBefore | FlagAccessible | FlagExclusiveLine | FlagClass | FlagOneShow
 )
 
 // LinkEvents makes events one all-or-nothing chain and returns the same slice.
@@ -93,6 +95,10 @@ const (
 	OperationRefund
 	OperationTransfer
 	OperationHoldBestAvailable
+	OperationConfirmReservation
+	OperationReleaseReservation
+	OperationExtendReservation
+	OperationRefundReservation
 )
 
 // Read-only operations.
@@ -160,6 +166,7 @@ func (operation Operation) IsHold() bool {
 
 // TakesOperationID reports whether Event.OperationID may be set.
 func (operation Operation) TakesOperationID() bool {
+	operation = operation.GetSeatOperation()
 	return operation == OperationConfirm || operation == OperationRefund || operation == OperationTransfer
 }
 

@@ -70,6 +70,10 @@ var operationNames = nameTable{
 	OperationSetAllocationCapacity: "set_allocation_capacity",
 	OperationMoveAllocation:        "move_allocation",
 	OperationSetLimitScope:         "set_limit_scope",
+	OperationConfirmReservation:    "confirm_reservation",
+	OperationReleaseReservation:    "release_reservation",
+	OperationExtendReservation:     "extend_reservation",
+	OperationRefundReservation:     "refund_reservation",
 }
 
 // OperationExpire is the operation of an expiry in the change feed. It is not valid in a request.
@@ -152,6 +156,7 @@ var statusNames = nameTable{
 	StatusClassNotFound:          "class_not_found",
 	StatusClassLimitExceeded:     "class_limit_exceeded",
 	StatusClassMismatch:          "class_mismatch",
+	StatusShowCancelled:          "show_cancelled",
 }
 
 // String returns the snake_case name of the status, or its number if it is undefined.
@@ -185,9 +190,10 @@ func (state *SeatState) UnmarshalText(text []byte) error {
 }
 
 var saleStateNames = nameTable{
-	SaleOpen:   "open",
-	SalePaused: "paused",
-	SaleClosed: "closed",
+	SaleOpen:      "open",
+	SalePaused:    "paused",
+	SaleClosed:    "closed",
+	SaleCancelled: "cancelled",
 }
 
 // String returns the snake_case name of the sale state, or its number if it is undefined.

@@ -56,7 +56,7 @@ const (
 	SeatExpired
 )
 
-// SaleState says whether a show accepts new holds. It restricts no other operation.
+// SaleState says whether a show or an allocation accepts new holds.
 type SaleState uint8
 
 // The sale states.
@@ -64,6 +64,8 @@ const (
 	SaleOpen SaleState = iota + 1
 	SalePaused
 	SaleClosed
+	// SaleCancelled also rejects confirmations, extensions and transfers. Only a show can have it.
+	SaleCancelled
 )
 
 func (result *Result) getWord(index int) uint32 {

@@ -77,6 +77,7 @@ const (
 	StatusOperationIDRequired
 	StatusOperationIDConflict
 	StatusClassMismatch
+	StatusShowCancelled
 )
 
 // StatusHoldSuspended means that a long outage of the cluster may have ended the hold. It can only be released,
@@ -149,4 +150,5 @@ var statusDescriptions = [256]string{
 	StatusClassNotFound:          "the show has no allocation or price level with this name",
 	StatusClassLimitExceeded:     "the show would have more than 16 allocations or 63 price levels",
 	StatusClassMismatch:          "a seat has another allocation, price level or accessibility",
+	StatusShowCancelled:          "the show is cancelled",
 }

@@ -47,3 +47,18 @@ func TestPresaleFromAManifest(t *testing.T) {
 	s.expect(0, "lookup --show 2 --section Stalls --all-seats", "0 held presale Gold true", "1 held presale Gold -")
 	s.expect(0, "lookup --show 2 --section Pit --allocation public", "pool 15 15 0")
 }
+
+func TestCancelledShowIsRefundedByReservation(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	s.expect(0, "inventory create-show --show 2")
+	s.expect(0, "inventory create-section --show 2 --section-id 0 --capacity 10")
+	s.expect(0, "hold ORDER --show 1 --section Stalls --quantity 2")
+	s.expect(0, "confirm ORDER", "confirm ok 1 Stalls A-1 to A-2 sold")
+	s.expect(0, "hold ORDER --show 2 --section-id 0")
+	s.expect(exitCodeRejected, "confirm ORDER", "operation_id_required")
+	s.expect(0, "confirm ORDER --operation-id GIFT", "#0 sold")
+	s.expect(0, "sale cancel --show 2")
+	s.expect(exitCodeRejected, "transfer ORDER --to-reservation GIFT --to-customer GIFT", "show_cancelled")
+	s.expect(0, "refund ORDER --show 2", "refund ok 2 #0 #0 free")
+	s.expect(0, "lookup ORDER", "Stalls A 2 1 sold")
+}

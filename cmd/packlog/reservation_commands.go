@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -67,7 +68,7 @@ func newReservationCommand(operation reservation.Operation, summary, exampleFlag
 		Use:   operation.String(),
 		Short: summary,
 		Long: summary + `, all or none. With only --reservation
-the command addresses the whole reservation; the seat flags select a part.`,
+the command addresses the whole reservation; --show or the seat flags select a part.`,
 		Example: example + exampleFlags + "\n" + example + " --show 1 --section Stalls --row A --seat 2" + exampleFlags,
 	}
 	flags := &seatFlags{event: jsonapi.Event{Operation: operation}}
@@ -89,15 +90,17 @@ the command addresses the whole reservation; the seat flags select a part.`,
 		addFlags(command, &flags.event)
 	}
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
-		hasLocation := flags.hasLocation() || command.Flags().Changed("row")
+		hasLocation := flags.hasSection() || flags.hasSeat() || flags.event.Quantity != nil || command.Flags().Changed("row")
 		expand := session.service.ExpandReservation
 		switch {
-		case hasLocation && isExpiredOnly:
+		case (hasLocation || flags.event.Show != nil) && isExpiredOnly:
 			return errors.New("--expired excludes the show, section and seat flags")
 		case hasLocation:
 			return session.applyEvents(ctx, flags.getEvents()...)
 		case isExpiredOnly:
 			expand = session.service.ExpandExpiredHolds
+		case operation != reservation.OperationTransfer:
+			return session.applyToReservation(ctx, flags.event)
 		}
 		events, err := expand(ctx, flags.event)
 		if err != nil {
@@ -105,4 +108,48 @@ the command addresses the whole reservation; the seat flags select a part.`,
 		}
 		return session.applyEvents(ctx, events...)
 	})
+}
+
+var wholeReservationOperations = map[reservation.Operation]reservation.Operation{
+	reservation.OperationConfirm: reservation.OperationConfirmReservation,
+	reservation.OperationRelease: reservation.OperationReleaseReservation,
+	reservation.OperationExtend:  reservation.OperationExtendReservation,
+	reservation.OperationRefund:  reservation.OperationRefundReservation,
+}
+
+// applyToReservation applies event to its whole reservation. The result has only a count, so the output lists the
+// seats of a preceding lookup if their number agrees.
+func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Event) error {
+	ranges, lookupError := s.service.ExpandReservation(ctx, event)
+	if lookupError != nil && client.GetRejectionStatus(lookupError) != reservation.StatusReservationNotFound {
+		return lookupError
+	}
+	event.Operation = wholeReservationOperations[event.Operation]
+	encoded, err := s.service.EncodeEvents(ctx, []jsonapi.Event{event})
+	if err != nil {
+		return err
+	}
+	binaryResults, applyError := s.client.ApplyAll(ctx, encoded...)
+	if binaryResults == nil {
+		return applyError
+	}
+	if binaryResults[0].Status == reservation.StatusInvalidOperation { // The cluster still has rules version 1.
+		if lookupError != nil {
+			return lookupError
+		}
+		return s.applyEvents(ctx, ranges...)
+	}
+	total := jsonapi.DecodeResults(encoded, binaryResults)[0]
+	var results []jsonapi.Result
+	var seatCount uint16
+	for _, seats := range ranges {
+		result := total
+		result.Operation, result.Show, result.SectionID = seats.Operation, seats.Show, seats.SectionID
+		result.SeatIndex, result.Quantity = seats.SeatIndex, *seats.Quantity
+		results, seatCount = append(results, result), seatCount+result.Quantity
+	}
+	if applyError != nil || seatCount != total.Quantity {
+		results = []jsonapi.Result{total}
+	}
+	return s.printResults(ctx, results, applyError)
 }

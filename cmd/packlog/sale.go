@@ -16,10 +16,11 @@ import (
 func init() { registerCommand(groupUse, newSaleCommand) }
 
 func newSaleCommand() *cobra.Command {
-	return newParentCommand("sale", "Open, pause or close a sale, or set its limits (admin role)",
+	return newParentCommand("sale", "Open, pause, close or cancel a sale, or set its limits (admin role)",
 		newSaleStateCommand("open", "Accept new holds", reservation.SaleOpen),
 		newSaleStateCommand("pause", "Reject new holds for now; every other operation continues", reservation.SalePaused),
 		newSaleStateCommand("close", "Reject new holds; confirm, release and refund continue", reservation.SaleClosed),
+		newSaleStateCommand("cancel", "Reject every sales operation except release and refund", reservation.SaleCancelled),
 		newSaleLimitsCommand(),
 		newLimitScopeCommand(),
 	)
@@ -59,7 +60,9 @@ func newSaleStateCommand(name, summary string, state reservation.SaleState) *cob
 	})
 	requireFlags(command, "show")
 	var allocation *reservation.ClassName
-	addTextFlag(command, &allocation, "allocation", "change only the allocation with this `name`, such as public")
+	if state != reservation.SaleCancelled {
+		addTextFlag(command, &allocation, "allocation", "change only the allocation with this `name`, such as public")
+	}
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
 		for index := 0; index < len(events) && allocation != nil; index++ {
 			events[index].Operation, events[index].Allocation = reservation.OperationSetAllocationState, allocation

@@ -97,7 +97,7 @@ func TestUserCommandsNameBadInput(t *testing.T) {
 	s.expect(1, "hold --show 1 --section Stalls --hold-timeout 600", "--hold-timeout", "15m")
 	s.expect(1, "hold --show 1 --section Stalls --row B", "seat")
 	s.expect(1, "confirm --reservation order-1", "order-1")
-	s.expect(1, "confirm ORDER --show 1", "needs section")
+	s.expect(1, "confirm ORDER --show 1 --seat-index 0", "needs section")
 	s.expect(1, "lookup ORDER --show 1", "excludes")
 	s.expect(exitCodeRejected, "hold --show 1 --section Stall", `section "Stall" of show 1`)
 }
@@ -201,7 +201,7 @@ func TestOrderThatSpansADeletedShowIsNotSoldInPart(t *testing.T) {
 	s.expect(0, "list shows", "1 open 2 none 168h0m0s 2 closed 1")
 	s.expect(0, "inventory delete-show --show 2 --force")
 	s.expect(exitCodeRejected, "inventory create-show --show 2", "show_deleted")
-	s.expect(exitCodeRejected, "confirm ORDER", "show_not_found")
+	s.expect(exitCodeRejected, "confirm ORDER", "hold_expired")
 	s.expect(0, "lookup ORDER", "held", "expired")
 	s.expect(0, "release ORDER --expired")
 	s.expect(0, "confirm ORDER", "sold")

@@ -80,12 +80,15 @@ func isTerminalControl(character rune) bool {
 func (t *userTable) addResults(results []jsonapi.Result) {
 	t.headers = []string{"OPERATION", "STATUS", "SHOW", "SECTION", "SEATS", "STATE", "RESERVATION", "EXPIRES"}
 	for _, result := range results {
-		var section string
+		var show, section string
+		if result.Show != nil {
+			show = fmt.Sprint(*result.Show)
+		}
 		if result.SectionID != nil {
 			section = formatSection(result.Section, *result.SectionID)
 		}
 		t.rows = append(t.rows, []string{
-			result.Operation.String(), result.Status.String(), fmt.Sprint(result.Show), section, formatSeatRange(result),
+			result.Operation.String(), result.Status.String(), show, section, formatSeatRange(result),
 			formatUnlessZero(result.State), formatUnlessZero(result.ReservationID), formatExpiry(result.ExpiresAt),
 		})
 	}
@@ -128,7 +131,7 @@ func formatSection(label string, id uint32) string { return cmp.Or(label, "#"+fm
 // only consecutive numbers, because consecutive indexes may have any labels.
 func formatSeatRange(result jsonapi.Result) string {
 	if result.SeatIndex == nil {
-		return ""
+		return formatUnlessZero(result.Quantity)
 	}
 	labels := make([]jsonapi.SeatLabel, max(result.Quantity, 1))
 	copy(labels, result.Seats)

@@ -91,7 +91,8 @@ func (m *Machine) configureShow(event *reservation.Event) reservation.Status {
 	updated := *m.shows.entries.get(index)
 	switch event.Operation {
 	case reservation.OperationSetSaleState:
-		if event.Value < uint32(reservation.SaleOpen) || event.Value > uint32(reservation.SaleClosed) {
+		if event.Value < uint32(reservation.SaleOpen) || event.Value > uint32(reservation.SaleCancelled) ||
+			event.Value == uint32(reservation.SaleCancelled) && m.rulesVersion < wire.RulesVersion2 {
 			return reservation.StatusInvalidValue
 		}
 		updated.SaleState = event.Value

@@ -26,7 +26,7 @@ func (*Machine) ClassifyRequest(commands []byte, privileged bool) (class session
 }
 
 func classifyOperation(operation reservation.Operation, privileged bool) session.KeyClass {
-	switch {
+	switch operation := operation.GetSeatOperation(); {
 	case operation == reservation.OperationHold, operation == reservation.OperationHoldBestAvailable,
 		operation.IsReadOnly():
 		return session.KeyClassLow

@@ -20,6 +20,8 @@ func (m *Machine) getSaleStatus(showIndex, allocation uint32) reservation.Status
 		return reservation.StatusOK
 	case reservation.SalePaused:
 		return reservation.StatusSalePaused
+	case reservation.SaleCancelled:
+		return reservation.StatusShowCancelled
 	default:
 		return reservation.StatusSaleClosed
 	}

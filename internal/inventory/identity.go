@@ -14,9 +14,8 @@ import (
 
 // executeIdentifiedSale executes a sales event that has an operation ID.
 func (m *Machine) executeIdentifiedSale(event *reservation.Event, result *reservation.Result) reservation.Status {
-	digest := computeOperationDigest(event)
 	if !m.continuesOperation(event) {
-		if status := m.checkOperationUnused(event, &digest); status != reservation.StatusOK {
+		if status := m.checkOperationUnused(event); status != reservation.StatusOK {
 			return status
 		}
 	}
@@ -33,7 +32,7 @@ func (m *Machine) executeIdentifiedSale(event *reservation.Event, result *reserv
 		*result = reservation.Result{}
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
-	m.addOperationTombstone(event, &digest, showIndex)
+	m.addOperationTombstones(event, showIndex)
 	return status
 }
 
@@ -46,8 +45,11 @@ func (m *Machine) continuesOperation(event *reservation.Event) bool {
 }
 
 func computeOperationDigest(event *reservation.Event) reservation.ID {
-	data := append(make([]byte, 0, 33), event.ReservationID[:]...)
+	data := append(make([]byte, 0, 48), event.ReservationID[:]...)
 	data = append(data, event.OperationID[:]...)
+	if event.OperationID.IsZero() { // The show of a normalized operation on a whole reservation.
+		data = binary.LittleEndian.AppendUint64(data, makeKey(event.Show, uint32(event.Quantity)))
+	}
 	return computeDigest(append(data, byte(event.Operation)))
 }
 
@@ -66,12 +68,12 @@ func hashArguments(event *reservation.Event) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-// checkOperationUnused returns StatusOK unless a show has recorded the operation with this digest.
-func (m *Machine) checkOperationUnused(event *reservation.Event, digest *reservation.ID) reservation.Status {
-	status := reservation.StatusOK
-	for index := m.tombstones.findFirst(hashID(m.hashSeed, digest)); index != 0; index = m.tombstones.findNext(index) {
+// checkOperationUnused returns StatusOK unless a show has recorded the event's identity.
+func (m *Machine) checkOperationUnused(event *reservation.Event) reservation.Status {
+	digest, status := computeOperationDigest(event), reservation.StatusOK
+	for index := m.tombstones.findFirst(hashID(m.hashSeed, &digest)); index != 0; index = m.tombstones.findNext(index) {
 		entry := m.tombstones.entries.get(index)
-		if entry.ID != *digest || entry.Key != keyOperation || m.isShowDeleted(entry.Show) {
+		if entry.ID != digest || entry.Key != keyOperation || m.isShowDeleted(entry.Show) {
 			continue
 		}
 		if entry.Bits == hashArguments(event) {
@@ -82,10 +84,13 @@ func (m *Machine) checkOperationUnused(event *reservation.Event, digest *reserva
 	return status
 }
 
-// addOperationTombstone hashes the tombstone without its show, so that an operation ID is unique in all shows.
-func (m *Machine) addOperationTombstone(event *reservation.Event, digest *reservation.ID, showIndex uint32) {
-	entry := tombstone{ID: *digest, Bits: hashArguments(event), Show: showIndex, Key: keyOperation}
-	m.insertTombstone(entry, hashID(m.hashSeed, digest))
+// addOperationTombstones hashes the tombstones without their shows, so that an operation ID is unique in all shows.
+func (m *Machine) addOperationTombstones(event *reservation.Event, showIndexes ...uint32) {
+	entry := tombstone{ID: computeOperationDigest(event), Bits: hashArguments(event), Key: keyOperation}
+	for _, showIndex := range showIndexes {
+		entry.Show = showIndex
+		m.insertTombstone(entry, hashID(m.hashSeed, &entry.ID))
+	}
 }
 
 // mayBeRedelivered reports whether only the tombstones can show that the event has not applied before.

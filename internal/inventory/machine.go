@@ -62,6 +62,8 @@ type Machine struct {
 	isRecording bool
 
 	filteredGroups [reservation.MaxClassifiedCapacity / groupSize]slotGroup // See findSelectedBlock.
+	orderTickets   [reservation.MaxReservationSeatCount]uint32              // See selectOrderTickets.
+	orderShows     [reservation.MaxReservationSeatCount]uint32              // See recordOrderIdentity.
 }
 
 // New adds the inventory's arrays to store and returns an empty inventory.
@@ -255,6 +257,8 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 		result.Status = reservation.StatusInvalidReservedBytes
 	case !operation.IsPrivileged() && !m.canAffordScans(event):
 		result.Status = reservation.StatusWorkLimitExceeded
+	case operation.IsWholeReservation():
+		result.Status = m.executeOrder(event, result)
 	case !event.OperationID.IsZero() && operation.TakesOperationID():
 		result.Status = m.executeIdentifiedSale(event, result)
 	case operation.IsReadOnly():

@@ -199,26 +199,48 @@ func (m *Machine) confirmSeats(event *reservation.Event, result *reservation.Res
 	if m.hasOtherSale(event, selected) {
 		return reservation.StatusAlreadyConfirmed
 	}
+	if m.shows.entries.get(s.Show).isCancelled() && m.hasCancelledHold(selected) {
+		return reservation.StatusShowCancelled
+	}
 	if m.isAmbiguousConfirmation(event, s, selected) {
 		return reservation.StatusOperationIDRequired
 	}
-	status = reservation.StatusRepeated
-	for _, index := range selected {
+	status = m.sellTickets(event, selected)
+	m.describeTicket(result, selected[0], event.Quantity)
+	return status
+}
+
+func (s *show) isCancelled() bool { return s.SaleState == uint32(reservation.SaleCancelled) }
+
+func (m *Machine) getTicketShow(ticketIndex uint32) *show {
+	return m.shows.entries.get(m.sections.get(m.tickets.get(ticketIndex).Section).Show)
+}
+
+// hasCancelledHold reports whether one of the tickets is held in a cancelled show.
+func (m *Machine) hasCancelledHold(tickets []uint32) bool {
+	return slices.ContainsFunc(tickets, func(index uint32) bool {
+		return m.tickets.get(index).State == reservation.SeatHeld && m.getTicketShow(index).isCancelled()
+	})
+}
+
+// sellTickets sells those of the tickets that are held.
+func (m *Machine) sellTickets(event *reservation.Event, tickets []uint32) reservation.Status {
+	status := reservation.StatusRepeated
+	for _, index := range tickets {
 		if m.tickets.get(index).State == reservation.SeatSold {
 			continue
 		}
 		status = reservation.StatusOK
 		t := m.tickets.mutate(index)
-		s = m.sections.mutate(t.Section)
+		s := m.sections.mutate(t.Section)
 		s.HeldCount--
 		s.SoldCount++
 		m.setTicketExpiry(s, index, expirySold)
 		t.State = reservation.SeatSold
 		m.saveHoldUserData(t)
 		t.replaceUserData(event)
-		m.recordChange(event.Operation, index, reservation.SeatSold)
+		m.recordChange(reservation.OperationConfirm, index, reservation.SeatSold)
 	}
-	m.describeTicket(result, selected[0], event.Quantity)
 	return status
 }
 
@@ -229,8 +251,7 @@ func (t *ticket) replaceUserData(event *reservation.Event) {
 }
 
 func (m *Machine) extendHolds(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
-	holdLimit := m.shows.entries.get(s.Show).HoldLimitSeconds
-	if event.TimeoutSeconds > holdLimit {
+	if event.TimeoutSeconds > m.shows.entries.get(s.Show).HoldLimitSeconds {
 		return reservation.StatusInvalidTimeout
 	}
 	selected, status := m.selectOwnedTickets(event, s)
@@ -240,21 +261,34 @@ func (m *Machine) extendHolds(event *reservation.Event, result *reservation.Resu
 	if !m.areAllInState(selected, reservation.SeatHeld) {
 		return reservation.StatusAlreadyConfirmed
 	}
-	shownExpiry := m.computeExpiry(event, holdLimit)
-	for _, index := range selected {
-		expiry := shownExpiry + m.getUncountedSeconds(index)
-		if t := m.tickets.get(index); expiry > t.Expiry && expiry-t.HeldAt > holdLimit {
+	status = m.extendTickets(event, selected)
+	if status.IsSuccess() {
+		m.describeTicket(result, selected[0], event.Quantity)
+	}
+	return status
+}
+
+// extendTickets extends all of the held tickets, or none.
+func (m *Machine) extendTickets(event *reservation.Event, tickets []uint32) reservation.Status {
+	if m.hasCancelledHold(tickets) {
+		return reservation.StatusShowCancelled
+	}
+	getNewExpiry := func(index uint32) uint32 {
+		return m.computeExpiry(event, m.getTicketShow(index).HoldLimitSeconds) + m.getUncountedSeconds(index)
+	}
+	for _, index := range tickets {
+		t, expiry := m.tickets.get(index), getNewExpiry(index)
+		if expiry > t.Expiry && expiry-t.HeldAt > m.getTicketShow(index).HoldLimitSeconds {
 			return reservation.StatusExtensionLimitExceeded
 		}
 	}
-	status = reservation.StatusRepeated
-	for _, index := range selected {
-		if expiry := shownExpiry + m.getUncountedSeconds(index); expiry > m.tickets.get(index).Expiry {
+	status := reservation.StatusRepeated
+	for _, index := range tickets {
+		if t, expiry := m.tickets.get(index), getNewExpiry(index); expiry > t.Expiry {
 			status = reservation.StatusOK
-			m.setTicketExpiry(s, index, expiry)
-			m.recordChange(event.Operation, index, reservation.SeatHeld)
+			m.setTicketExpiry(m.sections.get(t.Section), index, expiry)
+			m.recordChange(reservation.OperationExtend, index, reservation.SeatHeld)
 		}
 	}
-	m.describeTicket(result, selected[0], event.Quantity)
 	return status
 }

@@ -26,7 +26,8 @@ type lossKind int
 const (
 	lossRefund   lossKind = iota
 	lossExchange          // A refund in a chain that also holds seats for the reservation.
-	// lossAny matches every loss in a search. It is recorded for a transfer and for an order line.
+	// lossAny matches every loss in a search. It is recorded for an order line, and for the operations
+	// whose identity has its own tombstone: a transfer, and the refund of a whole reservation.
 	lossAny
 )
 
@@ -197,6 +198,8 @@ func (m *Machine) countExchangedSeats(id *reservation.ID) (refundedCount, heldCo
 		case event.ReservationID != *id:
 		case event.Operation == reservation.OperationRefund && index < m.chainIndex:
 			refundedCount += int(event.Quantity)
+		case event.Operation == reservation.OperationRefundReservation && index < m.chainIndex:
+			refundedCount++ // The rules that have this operation only compare the count with 0.
 		case event.Operation.IsHold():
 			heldCount += int(event.Quantity)
 		}

@@ -21,6 +21,9 @@ func (m *Machine) transferSeats(event *reservation.Event, result *reservation.Re
 	if selected == nil {
 		return status
 	}
+	if m.shows.entries.get(s.Show).isCancelled() {
+		return reservation.StatusShowCancelled
+	}
 	if status := m.checkTransferIsNew(event, s.Show); status != reservation.StatusOK {
 		return status
 	}

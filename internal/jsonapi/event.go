@@ -123,6 +123,7 @@ const (
 	fieldsOfTicket  = fieldsOfSeat | fieldReservationID
 	fieldsOfClass   = fieldAllocation | fieldPriceLevel | fieldAccessible
 	fieldsOfHold    = fieldQuantity | fieldCustomerID | fieldTimeout | fieldUserData | fieldsOfClass
+	fieldsOfOrder   = fieldShow | fieldCustomerID
 	// fieldsOfSale are optional in the operations that start or end a sale.
 	fieldsOfSale = fieldQuantity | fieldCustomerID | fieldOperationID
 )
@@ -164,6 +165,11 @@ var operationFields = [256]struct{ required, optional fieldSet }{
 	reservation.OperationSetAllocationCapacity: {fieldsOfSection | fieldAllocation | fieldCapacity, 0},
 	reservation.OperationMoveAllocation:        {fieldsOfSection | fieldAllocation | fieldTargetAllocation, 0},
 	reservation.OperationSetLimitScope:         {fieldShow, fieldLimitGroup | fieldCountTransfers},
+
+	reservation.OperationConfirmReservation: {fieldReservationID, fieldsOfOrder | fieldOperationID | fieldUserData},
+	reservation.OperationReleaseReservation: {fieldReservationID, fieldsOfOrder},
+	reservation.OperationExtendReservation:  {fieldReservationID | fieldTimeout, fieldsOfOrder},
+	reservation.OperationRefundReservation:  {fieldReservationID, fieldsOfOrder | fieldOperationID},
 }
 
 // IsSupported reports whether an operation has a JSON form.
@@ -211,8 +217,8 @@ func (e *Event) validate() error {
 		return NewInputError("%v needs allocation, price_level or accessible", e.Operation)
 	case e.Row != "" && e.Seat == "":
 		return NewInputError("row needs seat")
-	case e.Operation == reservation.OperationCreateShow && e.SaleState == reservation.SaleClosed:
-		return NewInputError("sale_state of a new show is closed, expected open or paused")
+	case e.Operation == reservation.OperationCreateShow && e.SaleState > reservation.SalePaused:
+		return NewInputError("sale_state of a new show is %v, expected open or paused", e.SaleState)
 	}
 	return nil
 }
@@ -245,6 +251,9 @@ func (e *Event) encode() reservation.Event {
 		event.Value = 1
 	}
 	event = e.encodeClass(event)
+	if e.Operation.IsWholeReservation() && e.Show != nil {
+		event = event.WithShow(*e.Show)
+	}
 	if e.IsLinked {
 		event.Flags |= reservation.FlagLinked
 	}

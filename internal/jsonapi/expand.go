@@ -22,11 +22,17 @@ var addressedStates = map[reservation.Operation][]reservation.SeatState{
 
 // ExpandReservation returns template once per range of consecutive seats of its reservation, which must be
 // set. If no seat is in one of the operation's addressedStates, it addresses all, so that the cluster's
-// status says why.
+// status says why. A Show in template selects its seats.
 func (s *Service) ExpandReservation(ctx context.Context, template Event) ([]Event, error) {
 	seats, err := s.reads.GetReservation(ctx, *template.ReservationID)
 	if err != nil {
 		return nil, err
+	}
+	if template.Show != nil {
+		seats = slices.DeleteFunc(seats, func(seat reservation.ReservedSeat) bool { return seat.Show != *template.Show })
+	}
+	if len(seats) == 0 {
+		return nil, &client.RejectionError{Operation: template.Operation, Status: reservation.StatusReservationNotFound}
 	}
 	if selected := selectSeats(seats, addressedStates[template.Operation]...); len(selected) > 0 {
 		seats = selected

@@ -51,7 +51,8 @@ type Result struct {
 	// Table is the table that has caused the status state_full.
 	Table reservation.Table `json:"table,omitempty"`
 
-	Show      uint32  `json:"show"`
+	// Show is absent for an operation on a reservation's seats in all shows.
+	Show      *uint32 `json:"show,omitempty"`
 	SectionID *uint32 `json:"section_id,omitempty"`
 	Section   string  `json:"section,omitempty"`
 	// SeatIndex is the first of Quantity consecutive seats.
@@ -147,7 +148,10 @@ func DecodeResults(events []reservation.Event, results []reservation.Result) []R
 	decoded := make([]Result, len(results))
 	for index := range results {
 		event, result, output := &events[index], &results[index], &decoded[index]
-		*output = Result{Operation: event.Operation, Status: result.Status, Show: event.Show, ReservationID: event.ReservationID}
+		*output = Result{Operation: event.Operation, Status: result.Status, ReservationID: event.ReservationID}
+		if !event.Operation.IsWholeReservation() || event.Flags&reservation.FlagOneShow != 0 {
+			output.Show = &event.Show
+		}
 		fields := operationFields[event.Operation].required
 		if fields&fieldSection != 0 {
 			output.SectionID = &event.Section
@@ -161,6 +165,8 @@ func DecodeResults(events []reservation.Event, results []reservation.Result) []R
 			}
 		case event.Operation == reservation.OperationLookupAvailability:
 			output.Availability = new(result.GetAvailability())
+		case event.Operation.IsWholeReservation():
+			output.Quantity, output.State, output.ExpiresAt = result.Quantity, result.State, result.GetExpiryTime()
 		case addressesSeats(event.Operation):
 			output.SeatIndex, output.Quantity = &result.Seat, result.Quantity
 			output.State, output.ExpiresAt = result.State, result.GetExpiryTime()
@@ -179,10 +185,10 @@ func (s *Service) AddLabels(ctx context.Context, results []Result) {
 	for index := range results {
 		result := &results[index]
 		if result.SectionID != nil {
-			locations = append(locations, location{show: result.Show, section: *result.SectionID})
+			locations = append(locations, location{show: *result.Show, section: *result.SectionID})
 		}
 		for offset := range result.getLabelledSeatCount() {
-			locations = append(locations, location{result.Show, *result.SectionID, *result.SeatIndex + offset, true})
+			locations = append(locations, location{*result.Show, *result.SectionID, *result.SeatIndex + offset, true})
 		}
 	}
 	labels, _ := s.labels.getLabels(ctx, locations)

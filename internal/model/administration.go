@@ -96,7 +96,7 @@ func (m *Model) deleteShow(event reservation.Event) reservation.Status {
 		t.state, t.expiresAt = reservation.SeatExpired, 0
 	}
 	m.lostTickets = slices.DeleteFunc(m.lostTickets, func(t ticket) bool { return t.show == event.Show })
-	m.operations = slices.DeleteFunc(m.operations, func(e reservation.Event) bool { return e.Show == event.Show })
+	m.operations = slices.DeleteFunc(m.operations, func(o appliedOperation) bool { return o.show == event.Show })
 	deleteKeysOfShow(m.transfers, event.Show)
 	deleteKeysOfShow(m.sections, event.Show)
 	deleteKeysOfShow(m.isBlocked, event.Show)
@@ -150,7 +150,7 @@ func (m *Model) configureShow(event reservation.Event) reservation.Status {
 	switch event.Operation {
 	case reservation.OperationSetSaleState:
 		show.SaleState = reservation.SaleState(event.Value)
-		isValid = event.Value >= uint32(reservation.SaleOpen) && event.Value <= uint32(reservation.SaleClosed)
+		isValid = event.Value >= uint32(reservation.SaleOpen) && event.Value <= uint32(reservation.SaleCancelled)
 	case reservation.OperationSetHoldLimit:
 		show.HoldLimitSeconds = cmp.Or(event.TimeoutSeconds, reservation.MaxTimeoutSeconds)
 		isValid = event.TimeoutSeconds <= reservation.MaxTimeoutSeconds

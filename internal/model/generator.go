@@ -235,6 +235,8 @@ var operationPool = func() (pool []reservation.Operation) {
 		reservation.OperationRelease: 12, reservation.OperationRefund: 20, reservation.OperationTransfer: 8,
 		reservation.OperationExtend: 6, reservation.OperationLookup: 6, reservation.OperationLookupReservation: 4,
 		reservation.OperationLookupAvailability: 4, reservation.OperationUnblock: 3,
+		reservation.OperationConfirmReservation: 5, reservation.OperationRefundReservation: 4,
+		reservation.OperationReleaseReservation: 2, reservation.OperationExtendReservation: 2,
 	}
 	for value, weight := range weights {
 		for range max(weight, 1) {
@@ -269,6 +271,9 @@ func (g *Generator) generateEvent() reservation.Event {
 	}
 	g.drawArguments(&event)
 	g.drawClassArguments(&event)
+	if operation.IsWholeReservation() && g.drawChance(30) {
+		event = event.WithShow(event.Show)
+	}
 	return event
 }
 
@@ -334,7 +339,7 @@ func (g *Generator) drawArguments(event *reservation.Event) {
 	case reservation.OperationSetSaleState:
 		event.Value = uint32(reservation.SaleOpen)
 		if g.drawChance(15) {
-			event.Value += 1 + g.drawBelow(2)
+			event.Value += 1 + g.drawBelow(3)
 		}
 	case reservation.OperationSetCustomerLimit:
 		event.Value = g.drawCustomerLimit()

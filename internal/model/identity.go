@@ -10,7 +10,7 @@ import (
 type lossKind int
 
 const (
-	lossTransfer lossKind = iota
+	lossOther lossKind = iota // A transfer, or the refund of a whole reservation.
 	lossRefund
 	lossExchange
 )
@@ -27,20 +27,38 @@ func hasSameArguments(first, second reservation.Event) bool {
 		(first.Operation != reservation.OperationConfirm || first.UserData == second.UserData)
 }
 
+// appliedOperation is an event whose identity a show has recorded.
+type appliedOperation struct {
+	show  uint32
+	event reservation.Event
+}
+
+func (m *Model) checkOperationID(event reservation.Event) reservation.Status {
+	continuesChain := slices.ContainsFunc(m.chain[:m.chainIndex], func(other reservation.Event) bool {
+		return hasSameIdentity(event, other)
+	})
+	isSameOperation := func(other appliedOperation) bool { return hasSameIdentity(event, other.event) }
+	isSameEvent := func(other appliedOperation) bool {
+		return isSameOperation(other) && hasSameArguments(event, other.event)
+	}
+	switch {
+	case continuesChain:
+	case slices.ContainsFunc(m.operations, isSameEvent):
+		return reservation.StatusAlreadyApplied
+	case slices.ContainsFunc(m.operations, isSameOperation):
+		return reservation.StatusOperationIDConflict
+	}
+	return reservation.StatusOK
+}
+
 // executeIdentifiedSale executes a sales event that has an operation ID.
 func (m *Model) executeIdentifiedSale(event reservation.Event) reservation.Result {
-	isSameOperation := func(other reservation.Event) bool { return hasSameIdentity(event, other) }
-	isSameEvent := func(other reservation.Event) bool { return isSameOperation(other) && hasSameArguments(event, other) }
-	switch {
-	case slices.ContainsFunc(m.chain[:m.chainIndex], isSameOperation):
-	case slices.ContainsFunc(m.operations, isSameEvent):
-		return newResult(reservation.StatusAlreadyApplied)
-	case slices.ContainsFunc(m.operations, isSameOperation):
-		return newResult(reservation.StatusOperationIDConflict)
+	if status := m.checkOperationID(event); status != reservation.StatusOK {
+		return newResult(status)
 	}
 	result := m.executeSale(event)
 	if result.Status.IsSuccess() {
-		m.operations = append(m.operations, event)
+		m.operations = append(m.operations, appliedOperation{event.Show, event})
 	}
 	return result
 }
@@ -53,7 +71,8 @@ func containsOperation(events []reservation.Event, id reservation.ID, operations
 
 // followsRefund reports whether the current chain has refunded a seat of the event's reservation.
 func (m *Model) followsRefund(event reservation.Event) bool {
-	return containsOperation(m.chain[:m.chainIndex], event.ReservationID, reservation.OperationRefund)
+	return containsOperation(m.chain[:m.chainIndex], event.ReservationID,
+		reservation.OperationRefund, reservation.OperationRefundReservation)
 }
 
 func (m *Model) isKnownToBeNew(event reservation.Event) bool {

@@ -68,7 +68,7 @@ type state struct {
 	seatLabels    map[seatKey]reservation.Label
 	lostTickets   []ticket               // Refunded or transferred, as they were before.
 	transfers     map[transferKey]uint32 // The seat's index in the target.
-	operations    []reservation.Event    // The successful events with an operation ID.
+	operations    []appliedOperation
 	deletedShows  []uint32
 }
 
@@ -205,6 +205,8 @@ func (m *Model) executeEvent(event reservation.Event, isPrivileged bool) reserva
 		!event.OperationID.IsZero() && !event.Operation.TakesOperationID() &&
 			(!event.Operation.IsHold() || event.Flags&reservation.FlagClass == 0):
 		return newResult(reservation.StatusInvalidReservedBytes)
+	case event.Operation.IsWholeReservation():
+		return m.executeOrder(event)
 	case !event.OperationID.IsZero() && event.Operation.TakesOperationID():
 		return m.executeIdentifiedSale(event)
 	case event.Operation.IsPrivileged() && !isPrivileged:

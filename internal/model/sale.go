@@ -129,6 +129,8 @@ func (m *Model) updateTickets(event reservation.Event) reservation.Result {
 		return newResult(reservation.StatusCustomerMismatch)
 	case operation == reservation.OperationConfirm && hasOtherSale(event, owned):
 		return newResult(reservation.StatusAlreadyConfirmed)
+	case operation == reservation.OperationConfirm && m.hasCancelledHold(owned):
+		return newResult(reservation.StatusShowCancelled)
 	case operation == reservation.OperationConfirm && m.isAmbiguousConfirmation(event, owned):
 		return newResult(reservation.StatusOperationIDRequired)
 	case operation == reservation.OperationConfirm:
@@ -178,15 +180,21 @@ func (m *Model) freeTickets(event reservation.Event, owned []*ticket) reservatio
 }
 
 func (m *Model) extendHolds(event reservation.Event, owned []*ticket) reservation.Result {
-	expiry := m.computeExpiry(event)
-	extended := slices.DeleteFunc(slices.Clone(owned), func(t *ticket) bool { return t.getShownExpiry() >= expiry })
+	switch {
+	case slices.ContainsFunc(owned, func(t *ticket) bool { return event.TimeoutSeconds > m.shows[t.show].HoldLimitSeconds }):
+		return newResult(reservation.StatusInvalidTimeout)
+	case m.hasCancelledHold(owned):
+		return newResult(reservation.StatusShowCancelled)
+	}
+	getExpiry := func(t *ticket) uint32 { return m.computeExpiry(event.WithShow(t.show)) }
+	extended := slices.DeleteFunc(slices.Clone(owned), func(t *ticket) bool { return t.getShownExpiry() >= getExpiry(t) })
 	for _, t := range extended {
-		if expiry+t.getUncountedSeconds() > t.heldAt+m.shows[event.Show].HoldLimitSeconds {
+		if getExpiry(t)+t.getUncountedSeconds() > t.heldAt+m.shows[t.show].HoldLimitSeconds {
 			return newResult(reservation.StatusExtensionLimitExceeded)
 		}
 	}
 	for _, t := range extended {
-		t.expiresAt = expiry + t.getUncountedSeconds()
+		t.expiresAt = getExpiry(t) + t.getUncountedSeconds()
 	}
 	return describeTickets(getChangeStatus(len(extended) > 0), owned[0], event.Quantity)
 }
@@ -216,6 +224,8 @@ func (m *Model) checkSale(event reservation.Event, needsCount bool) reservation.
 	switch saleState := max(m.shows[event.Show].SaleState, allocationState); {
 	case saleState == reservation.SalePaused:
 		return reservation.StatusSalePaused
+	case saleState == reservation.SaleCancelled:
+		return reservation.StatusShowCancelled
 	case saleState == reservation.SaleClosed:
 		return reservation.StatusSaleClosed
 	case needsCount && availability.Free+availability.Held < uint32(event.Quantity):

@@ -38,11 +38,14 @@ func (t *ticket) getUncountedSeconds() uint32 {
 
 func (t *ticket) getShownExpiry() uint32 { return t.expiresAt - t.getUncountedSeconds() }
 
+func (m *Model) isSuspended(t *ticket) bool {
+	return t.state == reservation.SeatHeld && t.precedesGap && (t.gapSeconds <= 0 || t.getShownExpiry() <= m.now)
+}
+
 func (m *Model) needsSuspendedHold(event reservation.Event) bool {
 	seats := listSeats(event)
 	return event.Operation != reservation.OperationRelease && slices.ContainsFunc(m.tickets, func(t ticket) bool {
-		isSuspended := t.state == reservation.SeatHeld && t.precedesGap && (t.gapSeconds <= 0 || t.getShownExpiry() <= m.now)
-		return isSuspended && t.reservationID == event.ReservationID &&
+		return m.isSuspended(&t) && t.reservationID == event.ReservationID &&
 			(event.Operation == reservation.OperationHoldBestAvailable || slices.Contains(seats, t.seatKey))
 	})
 }

@@ -69,6 +69,8 @@ func (m *Model) transferSeats(event reservation.Event) reservation.Result {
 		return newResult(status)
 	case containsState(source, reservation.SeatHeld):
 		return newResult(reservation.StatusNotConfirmed)
+	case m.shows[event.Show].SaleState == reservation.SaleCancelled:
+		return newResult(reservation.StatusShowCancelled)
 	case len(m.listTransferredSeats(event)) == len(source) && !m.isKnownToBeNew(event):
 		return newResult(reservation.StatusOperationIDRequired)
 	case !hasNumbers:

@@ -32,7 +32,7 @@ func (a *Auditor) checkProvenance(event reservation.Event, result reservation.Re
 	isTransfer := event.Operation == reservation.OperationTransfer
 	takesSeats := isHold(event) || isTransfer
 	switch {
-	case event.Operation.IsPrivileged():
+	case event.Operation.IsPrivileged() || event.Operation.IsWholeReservation():
 		return ""
 	case result.Quantity != event.Quantity:
 		return fmt.Sprintf("its result has quantity %d", result.Quantity)
@@ -73,6 +73,9 @@ func (a *Auditor) checkState(event reservation.Event, result reservation.Result)
 	operation := event.Operation
 	if operation.IsPrivileged() {
 		return a.checkAdministration(event)
+	}
+	if operation.IsWholeReservation() {
+		return a.checkOrderState(event)
 	}
 	if operation == reservation.OperationRelease || operation == reservation.OperationRefund ||
 		operation == reservation.OperationTransfer {

@@ -64,11 +64,15 @@ func buildAlphabet(section uint32) []*step {
 		newStep("transfer 0", reservation.NewTransfer(first, buyer, friend, friend)),
 		newStep("exchange 0 for 1", newRefund(first), newHold(second), newConfirm(second)),
 		newStep("exchange 0 for 0-1", newRefund(first), newHold(both), newConfirm(both)),
+		newStep("refund all", reservation.NewRefundReservation(buyer)),
 	}
 	for index, original := range steps {
 		steps = append(steps, original.withOperationID(byte(index+1)))
 	}
 	steps = append(steps, expiryStep, upgradeStep,
+		newStep("confirm all", reservation.NewConfirmReservation(buyer)),
+		newStep("exchange all for 0", reservation.NewRefundReservation(buyer).WithShow(0), newHold(first),
+			reservation.NewConfirmReservation(buyer)),
 		newStep("hold 0", newHold(first)),
 		newStep("hold 1", newHold(second)),
 		newStep("release 0", reservation.NewRelease(first, buyer)),

@@ -7,6 +7,10 @@ export const OPERATION_CODES = {
   refund: 5,
   transfer: 6,
   hold_best_available: 7,
+  confirm_reservation: 8,
+  release_reservation: 9,
+  extend_reservation: 10,
+  refund_reservation: 11,
   lookup: 32,
   lookup_reservation: 33,
   lookup_availability: 34,
@@ -94,6 +98,7 @@ export const STATUS_CODES = {
   operation_id_required: 90,
   operation_id_conflict: 91,
   class_mismatch: 92,
+  show_cancelled: 93,
   work_limit_exceeded: 100,
   show_conflict: 101,
   sale_not_closed: 102,
@@ -149,7 +154,7 @@ export const FIRST_TRANSIENT_ERROR_CODE = 128;
 export const SEAT_STATE_CODES = { none: 0, free: 1, held: 2, sold: 3, blocked: 4, expired: 5 } as const;
 
 /** The code of each sale state. */
-export const SALE_STATE_CODES = { open: 1, paused: 2, closed: 3 } as const;
+export const SALE_STATE_CODES = { open: 1, paused: 2, closed: 3, cancelled: 4 } as const;
 
 /** The bits of Event.flags. */
 export const EVENT_FLAGS = {
@@ -159,6 +164,7 @@ export const EVENT_FLAGS = {
   accessible: 8,
   exclusiveLine: 16,
   classNames: 32,
+  oneShow: 64,
 } as const;
 
 /** The name of a code that a newer server defines. */

@@ -73,6 +73,18 @@ export interface SeatsResult extends ReservedSeats {
   expiresAt: number;
 }
 
+/** The arguments of an operation on a whole reservation. */
+export interface ReservationArguments {
+  reservationId: Id;
+  /** Restricts the operation to the seats of this show. */
+  show?: number;
+  /** The operation fails unless the reservation belongs to this customer. */
+  customerId?: Id;
+}
+
+/** The outcome of an operation on a whole reservation. quantity counts its seats, and expiresAt is the earliest. */
+export type ReservationResult = Pick<SeatsResult, 'status' | 'state' | 'quantity' | 'expiresAt'>;
+
 /** One seat of a reservation. */
 export interface Ticket extends SeatKey {
   state: SeatState;
@@ -269,7 +281,37 @@ export abstract class Operations {
     return { ...(await this.#changeSeats('transfer', transfer, options)), reservationId };
   }
 
-  /** Opens, pauses or closes a sale. It needs the admin role. */
+  /** Sells all seats of a reservation, or none. A second confirmation, after further holds, needs operationId. */
+  confirmReservation(
+    order: ReservationArguments & { operationId?: Id; userData?: Uint8Array },
+    options?: RequestOptions,
+  ): Promise<ReservationResult> {
+    return this.#changeReservation('confirm_reservation', order, options);
+  }
+
+  /** Frees the held seats of a reservation, and removes its expired holds. */
+  releaseReservation(order: ReservationArguments, options?: RequestOptions): Promise<ReservationResult> {
+    return this.#changeReservation('release_reservation', order, options);
+  }
+
+  /** Makes all held seats of a reservation expire timeoutSeconds from now, or none. */
+  async extendReservation(
+    order: ReservationArguments & { timeoutSeconds: number },
+    options?: RequestOptions,
+  ): Promise<ReservationResult> {
+    checkTypes('number', { timeoutSeconds: order.timeoutSeconds });
+    return this.#changeReservation('extend_reservation', order, options);
+  }
+
+  /** Frees the sold seats of a reservation. A second refund needs operationId. */
+  refundReservation(
+    order: ReservationArguments & { operationId?: Id },
+    options?: RequestOptions,
+  ): Promise<ReservationResult> {
+    return this.#changeReservation('refund_reservation', order, options);
+  }
+
+  /** Opens, pauses, closes or cancels a sale. It needs the admin role. */
   async setSaleState(show: number, state: SaleState, options?: RequestOptions): Promise<void> {
     checkTypes('number', { show });
     await this.apply({ operation: 'set_sale_state', show, value: SALE_STATE_CODES[state] }, options);
@@ -474,6 +516,17 @@ export abstract class Operations {
     const results = await this.submit(events, options);
     checkResults(events, results);
     return results;
+  }
+
+  async #changeReservation(
+    operation: Event['operation'],
+    order: ReservationArguments,
+    options: RequestOptions | undefined,
+  ): Promise<ReservationResult> {
+    if ('show' in order) checkTypes('number', { show: order.show });
+    const flags = 'show' in order ? EVENT_FLAGS.oneShow : 0;
+    const { status, state, quantity, expiresAt } = await this.apply({ ...order, operation, flags }, options);
+    return { status: status as ReservationResult['status'], state, quantity, expiresAt };
   }
 
   async #changeSeats(

@@ -235,6 +235,35 @@ for (const usesTls of [false, true]) {
       assert.deepEqual(classes[9], { allocation: 'presale', priceLevel: 'Silver', accessible: false });
     });
 
+    it('changes a whole reservation, and refunds its cancelled show', async (context) => {
+      const client = await connectClient(context, cluster.getClientConfig());
+      const order = createOrder();
+      for (const show of [41, 42, 43]) {
+        await client.applyAll([
+          { operation: 'create_show', show },
+          { operation: 'create_pool', show, section: 0, value: 10 },
+          { operation: 'hold', show, section: 0, seat: 0, quantity: 2, ...order },
+        ]);
+      }
+      assert.equal((await client.releaseReservation({ ...order, show: 43 })).quantity, 2);
+      assert.equal((await client.extendReservation({ ...order, timeoutSeconds: 3600 })).quantity, 4);
+      assert.deepEqual(await client.confirmReservation(order), {
+        status: 'ok',
+        state: 'sold',
+        quantity: 4,
+        expiresAt: 0,
+      });
+      await client.setSaleState(42, 'cancelled');
+      await assert.rejects(client.hold({ show: 42, section: 0, seat: 2, quantity: 1, ...order }), {
+        status: 'show_cancelled',
+      });
+      assert.equal((await client.refundReservation({ ...order, show: 42 })).quantity, 2);
+      assert.deepEqual(
+        (await client.getReservation(order.reservationId)).map(({ show }) => show),
+        [41, 41],
+      );
+    });
+
     it('numbers the tickets of a pool within each reservation', async (context) => {
       const client = await connectClient(context, cluster.getClientConfig());
       const pool = { show: 2, section: 0 };

@@ -1,0 +1,170 @@
+package inventory
+
+import (
+	"math"
+	"slices"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// This file executes the operations on a whole reservation. Each checks every ticket before it changes one.
+// See journal/223-whole-reservations.md.
+
+// normalizeOrderEvent returns the event without the fields that it does not use, which hashArguments reads.
+// Quantity 1 distinguishes show 0 from all shows.
+func normalizeOrderEvent(event *reservation.Event) reservation.Event {
+	normalized := *event
+	normalized.Section, normalized.Seat, normalized.Quantity = 0, 0, 1
+	if event.Flags&reservation.FlagOneShow == 0 {
+		normalized.Show, normalized.Quantity = 0, 0
+	}
+	return normalized
+}
+
+func (m *Machine) executeOrder(original *reservation.Event, result *reservation.Result) reservation.Status {
+	event := normalizeOrderEvent(original)
+	if event.ReservationID.IsZero() {
+		return reservation.StatusInvalidReservationID
+	}
+	if !event.OperationID.IsZero() && !m.continuesOperation(&event) {
+		if status := m.checkOperationUnused(&event); status != reservation.StatusOK {
+			return status
+		}
+	}
+	tickets, status := m.selectOrderTickets(&event)
+	if status != reservation.StatusOK {
+		return status
+	}
+	state := reservation.SeatFree
+	switch event.Operation {
+	case reservation.OperationConfirmReservation:
+		state, status = reservation.SeatSold, m.confirmOrder(&event, tickets)
+	case reservation.OperationExtendReservation:
+		state, status = reservation.SeatHeld, m.extendOrder(&event, result, tickets)
+	case reservation.OperationRefundReservation:
+		status = m.recordOrderIdentity(&event, tickets)
+	default:
+	}
+	if !status.IsSuccess() {
+		return status
+	}
+	if state == reservation.SeatFree {
+		m.freeOrderTickets(event.Operation.GetSeatOperation(), tickets)
+	}
+	result.State, result.Quantity = state, uint16(len(tickets))
+	return status
+}
+
+// selectOrderTickets returns the tickets that the event addresses, oldest first.
+func (m *Machine) selectOrderTickets(event *reservation.Event) ([]uint32, reservation.Status) {
+	reservationIndex := m.findRefreshedReservation(&event.ReservationID)
+	isRefund := event.Operation == reservation.OperationRefundReservation
+	tickets, hasTicket := m.orderTickets[:0], false
+	for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
+		t := m.tickets.get(index)
+		if event.Flags&reservation.FlagOneShow != 0 && uint32(m.getSectionKey(t)>>32) != event.Show {
+			continue
+		}
+		hasTicket = true
+		if event.Operation == reservation.OperationConfirmReservation || (t.State == reservation.SeatSold) == isRefund {
+			tickets = append(tickets, index)
+		}
+	}
+	switch {
+	case !hasTicket:
+		return nil, reservation.StatusReservationNotFound
+	case m.namesOtherCustomer(event, reservationIndex):
+		return nil, reservation.StatusCustomerMismatch
+	case len(tickets) == 0 && isRefund:
+		return nil, reservation.StatusNotConfirmed
+	case len(tickets) == 0:
+		return nil, reservation.StatusAlreadyConfirmed
+	}
+	slices.Reverse(tickets)
+	return tickets, reservation.StatusOK
+}
+
+// checkHoldsValid returns StatusOK unless one of the tickets is expired or suspended.
+func (m *Machine) checkHoldsValid(tickets []uint32) reservation.Status {
+	isExpired := func(index uint32) bool { return m.tickets.get(index).State == reservation.SeatExpired }
+	switch {
+	case slices.ContainsFunc(tickets, isExpired):
+		return reservation.StatusHoldExpired
+	case m.HasUnsettledGap() && slices.ContainsFunc(tickets, m.isSuspended):
+		return reservation.StatusHoldSuspended
+	}
+	return reservation.StatusOK
+}
+
+func (m *Machine) confirmOrder(event *reservation.Event, tickets []uint32) reservation.Status {
+	switch status := m.checkHoldsValid(tickets); {
+	case status != reservation.StatusOK:
+		return status
+	case m.hasOtherSale(event, tickets):
+		return reservation.StatusAlreadyConfirmed
+	case m.hasCancelledHold(tickets):
+		return reservation.StatusShowCancelled
+	case m.areAllInState(tickets, reservation.SeatSold):
+		return reservation.StatusRepeated
+	}
+	status := m.recordOrderIdentity(event, tickets)
+	if status != reservation.StatusOK {
+		return status
+	}
+	return m.sellTickets(event, tickets)
+}
+
+func (m *Machine) extendOrder(event *reservation.Event, result *reservation.Result, tickets []uint32) reservation.Status {
+	if status := m.checkHoldsValid(tickets); status != reservation.StatusOK {
+		return status
+	}
+	exceedsHoldLimit := func(index uint32) bool { return event.TimeoutSeconds > m.getTicketShow(index).HoldLimitSeconds }
+	if slices.ContainsFunc(tickets, exceedsHoldLimit) {
+		return reservation.StatusInvalidTimeout
+	}
+	status := m.extendTickets(event, tickets)
+	if status.IsSuccess() {
+		result.ExpiresAt = math.MaxUint32
+		for _, index := range tickets {
+			result.ExpiresAt = min(result.ExpiresAt, m.getHoldExpiry(index))
+		}
+	}
+	return status
+}
+
+// recordOrderIdentity records a confirmation or a refund that passes every other check, in each show of its
+// tickets. It names no seats, so without an operation ID it is recorded under the zero ID.
+func (m *Machine) recordOrderIdentity(event *reservation.Event, tickets []uint32) reservation.Status {
+	if event.OperationID.IsZero() && !m.followsRefund(&event.ReservationID) &&
+		m.checkOperationUnused(event) != reservation.StatusOK {
+		return reservation.StatusOperationIDRequired
+	}
+	showIndexes := m.orderShows[:0]
+	for _, index := range tickets {
+		showIndexes = append(showIndexes, m.sections.get(m.tickets.get(index).Section).Show)
+	}
+	slices.Sort(showIndexes)
+	showIndexes = slices.Compact(showIndexes)
+	if !m.hasRoom(reservation.TableTombstones, uint32(len(showIndexes))) {
+		return m.rejectAsFull(reservation.TableTombstones)
+	}
+	m.addOperationTombstones(event, showIndexes...)
+	return reservation.StatusOK
+}
+
+func (m *Machine) freeOrderTickets(operation reservation.Operation, tickets []uint32) {
+	for _, index := range tickets {
+		t := m.tickets.mutate(index)
+		var owner ticketOwner
+		m.openOwner(&owner, t.Section, t.Reservation)
+		switch t.State {
+		case reservation.SeatExpired:
+			m.deleteTicket(&owner, index, t)
+		case reservation.SeatSold:
+			m.recordLoss(&owner, t, lossAny)
+			m.freeTicket(&owner, index, operation)
+		default:
+			m.freeTicket(&owner, index, operation)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package inventory
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+var otherShowSeats = reservation.Seats{Show: 1, Quantity: 3}
+
+// newOrderOfTwoShows holds 2 seats of show 0 for 60 s, and 3 tickets of show 1 for 600 s.
+func newOrderOfTwoShows(t *testing.T) *harness {
+	h := newVenue(t, 10)
+	h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 300), reservation.NewSetHoldLimit(1, 900),
+		newHold(selectSeats(seatedSection, 0, 2), alice), reservation.NewHold(otherShowSeats, alice, alice, 600))
+	return h
+}
+
+func (h *harness) expectSeatCount(expected uint16, event reservation.Event) {
+	h.Helper()
+	if actual := h.expectStatus(reservation.StatusOK, event).Quantity; actual != expected {
+		h.Fatalf("%v addressed %d seats, expected %d", event.Operation, actual, expected)
+	}
+}
+
+func TestOrderChangesWhollyOrNotAtAll(t *testing.T) {
+	h := newOrderOfTwoShows(t)
+	h.advanceTime(time.Second)
+	h.expectStatus(reservation.StatusExtensionLimitExceeded, reservation.NewExtendReservation(alice, 900))
+	h.advanceTime(time.Minute)
+	h.expectStatus(reservation.StatusHoldExpired, reservation.NewExtendReservation(alice, 700))
+	h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirmReservation(alice))
+	h.expectStatus(reservation.StatusNotConfirmed, reservation.NewRefundReservation(alice))
+	h.expectSeatCount(2, reservation.NewReleaseReservation(alice).WithShow(0))
+	for seat := uint32(3); seat < reservation.MaxReservationSeatCount; seat++ {
+		h.expectOK(newHold(reservation.Seats{Show: 1, Seat: seat, Quantity: 1}, alice))
+	}
+	h.expectSeatCount(reservation.MaxReservationSeatCount, reservation.NewExtendReservation(alice, 700))
+	h.expectSeatCount(reservation.MaxReservationSeatCount, reservation.NewConfirmReservation(alice))
+	h.expectStatus(reservation.StatusRepeated, reservation.NewConfirmReservation(alice))
+	h.verifyChanges()
+	h.expectSeatCount(reservation.MaxReservationSeatCount, reservation.NewRefundReservation(alice))
+	h.verifyDeletionFreesEverything()
+}
+
+func TestRedeliveredOrderOperationLeavesLaterSeats(t *testing.T) {
+	h := newOrderOfTwoShows(t)
+	confirmation, refund := reservation.NewConfirmReservation(alice), reservation.NewRefundReservation(alice).WithShow(0)
+	h.expectOK(confirmation, refund, newHold(selectSeats(seatedSection, 5, 1), alice))
+	for _, event := range []reservation.Event{confirmation, refund} {
+		h.expectStatus(reservation.StatusOperationIDRequired, event)
+		h.expectOK(event.WithOperationID(carol))
+		h.expectStatus(reservation.StatusAlreadyApplied, event.WithOperationID(carol))
+	}
+	h.expectSeatCount(3, refund.WithShow(1))
+}
+
+func TestCancelledShowOnlyReleasesAndRefunds(t *testing.T) {
+	h := newOrderOfTwoShows(t)
+	h.sellSeats(otherShowSeats, bob)
+	h.expectOK(reservation.NewSetSaleState(1, reservation.SaleCancelled))
+	for _, event := range []reservation.Event{
+		newHold(otherShowSeats, carol), reservation.NewTransfer(otherShowSeats, bob, carol, carol),
+		reservation.NewConfirm(otherShowSeats, alice), reservation.NewExtend(otherShowSeats, alice, 700),
+		reservation.NewConfirmReservation(alice), reservation.NewExtendReservation(alice, 700),
+	} {
+		h.expectStatus(reservation.StatusShowCancelled, event)
+	}
+	h.expectCounts(seatedSection, 8, 2, 0)
+	h.expectStatus(reservation.StatusRepeated, reservation.NewConfirm(otherShowSeats, bob))
+	h.expectOK(reservation.NewRefundReservation(bob), reservation.NewReleaseReservation(alice).WithShow(1),
+		reservation.NewConfirmReservation(alice), reservation.NewDeleteShow(1, false))
+}

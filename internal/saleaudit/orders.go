@@ -1,0 +1,31 @@
+package saleaudit
+
+import (
+	"fmt"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// checkOrderState returns what lookups lack of the effect of a successful operation on a whole reservation, or "".
+// It records the sales of a confirmation, whose event names no seat.
+func (a *Auditor) checkOrderState(event reservation.Event) string {
+	for index := uint32(0); ; index++ {
+		result := a.executeEvents(false, reservation.NewLookupReservation(event.ReservationID, index))[0]
+		if result.Status != reservation.StatusOK {
+			return ""
+		}
+		seat := result.GetReservedSeat()
+		if event.Flags&reservation.FlagOneShow != 0 && seat.Show != event.Show {
+			continue
+		}
+		isSold := seat.State == reservation.SeatSold
+		isExtended := event.Operation == reservation.OperationExtendReservation &&
+			seat.State == reservation.SeatHeld && seat.ExpiresAt >= a.nowSeconds+event.TimeoutSeconds
+		if isSold == (event.Operation == reservation.OperationRefundReservation) && !isExtended {
+			return fmt.Sprintf("the reservation has seat %+v", seat)
+		}
+		if record := a.tickets[ticketKey{event.ReservationID, seat.Show, seat.Section, seat.Seat}]; record != nil {
+			record.wasSold = record.wasSold || isSold
+		}
+	}
+}
