@@ -51,6 +51,10 @@ type ReplicaTuning struct {
 	PinExecution         bool        `toml:"pin_execution" comment:"Reserve the first CPU of the process for execution. Only if no other process uses that CPU."`
 	SpeculativeExecution bool        `toml:"speculative_execution" comment:"The primary executes a prepare while it replicates it. A deposed primary may then have to replay its log."`
 	Replication          Replication `toml:"replication" comment:"auto, star or fan_out."`
+	// KeepWatermarkAtStop lets a replica that stops in a bare majority restart with any other replica. It is off
+	// because a reboot or a new container then needs all peers. Turn it on if replicas are stopped far more often
+	// than their machines (journal/273-divergence-and-seals.md).
+	KeepWatermarkAtStop bool `toml:"keep_watermark_at_stop,omitempty" comment:"Never seal the data directory at a stop."`
 }
 
 // NewDefaultReplicaTuning returns the default [replica] table.

@@ -11,6 +11,20 @@ const (
 // Bootstrap begins the history of a new cluster. It does nothing if this replica has a history.
 func (r *Replica) Bootstrap() error { return r.protocol.Bootstrap() }
 
+// logCommitConflicts names each peer whose committed log conflicts with that of this replica, once.
+func (r *Replica) logCommitConflicts() {
+	for index := range r.ReplicaCount {
+		commit := r.protocol.GetConflictingCommit(index)
+		if commit.Op == 0 || r.loggedConflictMask&(1<<index) != 0 {
+			continue
+		}
+		r.loggedConflictMask |= 1 << index
+		r.Logger.Error("ignoring a peer whose committed log conflicts with that of this replica, as after a wrong "+
+			"--trust-disk; the one that disagrees with a majority exits once that majority runs",
+			"peer", index, "peer_commit_op", commit.Op, "commit_op", r.protocol.GetCommit())
+	}
+}
+
 func (r *Replica) logHistoryWait() {
 	if r.tick%historyLogIntervalTicks != historyLogDelayTicks {
 		return

@@ -49,6 +49,8 @@ type Replica struct {
 	handOverView uint64
 	// announcedCommit is the last commit that announceCommit has handled.
 	announcedCommit uint64
+	// loggedConflictMask has bit i set if logCommitConflicts has named replica i.
+	loggedConflictMask uint8
 
 	disk        diskState
 	execution   executionState
@@ -131,6 +133,7 @@ func (r *Replica) Tick() {
 	r.expireTransferRequests()
 	r.compareStateHashes()
 	r.logHistoryWait()
+	r.logCommitConflicts()
 }
 
 // Flush acts on everything that happened since the last Flush.

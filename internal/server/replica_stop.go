@@ -21,7 +21,7 @@ func (p *process) announceStop() {
 
 // sealDataDirectory is the last step of a graceful stop.
 func (p *process) sealDataDirectory() {
-	if p.id.Kind != config.KindReplica {
+	if p.id.Kind != config.KindReplica || p.Cluster.Replica.KeepWatermarkAtStop {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), sealTimeout)

@@ -48,7 +48,8 @@ type testNode struct {
 	isDiskPaused      bool
 	isWatermarkStored bool
 	// isDiverged exempts the node from checkCommitted.
-	isDiverged bool
+	isDiverged     bool
+	executedOffset uint64
 	// clockOffset and monotonicOffset are the errors of the node's clocks.
 	clockOffset, monotonicOffset time.Duration
 	bootCount                    uint64
@@ -113,7 +114,9 @@ func (n *testNode) GetTime() (time.Duration, int64) {
 	return n.cluster.now + n.monotonicOffset + time.Duration(n.bootCount)*time.Hour, int64(startWallTime + n.cluster.now + n.clockOffset)
 }
 
-func (n *testNode) DescribeState(state *wire.ReplicaState) { state.OldestOp = 1 }
+func (n *testNode) DescribeState(state *wire.ReplicaState) {
+	state.OldestOp, state.ExecutedOffset = 1, n.executedOffset
+}
 
 func (n *testNode) AppendLog(prepares []*wire.Prepare, done func()) {
 	n.diskQueue = append(n.diskQueue, func() {

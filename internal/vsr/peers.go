@@ -19,6 +19,8 @@ type peer struct {
 	// request is the peer's unanswered poll request.
 	request pollRequest
 	contact peerContact
+	// conflictingCommit is the result of GetConflictingCommit.
+	conflictingCommit wire.Position
 	// previousGeneration is the highest generation of the peer, below the latest, that this replica
 	// may have known. If that is uncertain, it is the latest.
 	previousGeneration uint64

@@ -148,10 +148,13 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 	if r.isHalted {
 		return false
 	}
-	r.observePeer(sender, &message.ReplicaState)
 	if message.View > r.view {
 		r.enterView(message.View)
 	}
+	if r.isExcluded(message) {
+		return false
+	}
+	r.observePeer(sender, &message.ReplicaState)
 	if message.View == r.view && message.Status == wire.StatusNormal {
 		if sender == r.GetPrimaryIndex() {
 			r.handlePrimaryState(&message.ReplicaState)

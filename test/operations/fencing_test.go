@@ -184,3 +184,16 @@ func TestOldCopyOfASealedDirectoryDoesNotVote(t *testing.T) {
 	d.waitUntilHealthy()
 	load.stopAndVerify()
 }
+
+func TestAnyMajorityResumesAfterStopsInTurnThatKeepTheWatermark(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, "replica.keep_watermark_at_stop=true")
+	d.createSeats()
+	ids := d.cluster.GetNodeIDs()
+	for _, id := range ids {
+		d.terminateNode(id)
+	}
+	d.startNode(ids[0])
+	d.startNode(ids[1])
+	d.holdSeat(1)
+}
