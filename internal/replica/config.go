@@ -32,9 +32,6 @@ type Limits struct {
 
 	// SpeculativeExecution makes the primary execute a prepare before it is committed.
 	SpeculativeExecution bool
-	// InlineExecutionBytes is the largest prepare that an idle primary executes on its own thread,
-	// which saves two thread wake-ups.
-	InlineExecutionBytes uint64
 	// StagedExecutionBytes is the execution backlog from which each stage has its own thread.
 	StagedExecutionBytes uint64
 
@@ -64,7 +61,6 @@ func GetDefaultLimits() Limits {
 		WindowBytes:          64 << 20,
 		MinWindowBytes:       256 << 10,
 		SpeculativeExecution: true,
-		InlineExecutionBytes: 16 << 10,
 		StagedExecutionBytes: 1 << 20,
 		CopyBytes:            64 << 20,
 		CopyDelay:            3 * time.Millisecond,

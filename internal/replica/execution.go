@@ -127,14 +127,12 @@ func (r *Replica) executePrepares() {
 		}
 		execution.laneCount = laneCount
 		job := r.newExecutionJob(prepare)
-		switch {
-		case laneCount > 1:
-			r.submit(job.complete, []Stage{{LaneDecode, job.decodeAndAdmit}, {LaneApply, job.apply}, {LaneEncode, job.encode}}[:laneCount]...)
-		case job.isReplying && execution.jobCount == 1 && backlogBytes <= r.Limits.InlineExecutionBytes:
-			job.runAllStages()
-			job.complete()
-		default:
+		// Even a small prepare may take longer than the peers' timeout, so none runs on the replica's thread.
+		if laneCount == 1 {
 			r.submit(job.complete, Stage{LaneApply, job.runAllStages})
+		} else {
+			stages := []Stage{{LaneDecode, job.decodeAndAdmit}, {LaneApply, job.apply}, {LaneEncode, job.encode}}
+			r.submit(job.complete, stages[:laneCount]...)
 		}
 	}
 }

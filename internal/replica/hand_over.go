@@ -33,7 +33,8 @@ func (r *Replica) isHandingOver() bool {
 func (r *Replica) continueHandOver() {
 	if r.protocol.IsSlowPrimary() && !r.isHandingOver() {
 		r.Logger.Warn("handing the primary role to a faster replica",
-			"latency_estimate", r.protocol.GetLatencyEstimate())
+			"latency_estimate", r.protocol.GetLatencyEstimate(),
+			"applied_op", r.execution.applied.Op, "commit_op", r.protocol.GetCommit())
 		r.handOverView = r.protocol.GetView()
 	}
 	if r.isHandingOver() && r.execution.submitted.Op <= r.protocol.GetCommit() {

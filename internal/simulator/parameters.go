@@ -175,7 +175,6 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 		PipelineBytes:        drawOneOf[uint64](random, 2, 16, 1024) << 10,
 		WindowBytes:          drawOneOf(random, 4, 64) << 10,
 		MinWindowBytes:       1 << 10,
-		InlineExecutionBytes: drawOneOf[uint64](random, 0, 1, 128) << 10,
 		StagedExecutionBytes: drawOneOf[uint64](random, 0, 2, 1024) << 10,
 		FanOut:               random.IntN(2) == 0,
 		CopyBytes:            drawOneOf(random, 4, 256) << 10,

@@ -57,7 +57,8 @@ type latencyState struct {
 	pauses       sampleWindow
 	syncs        latencyFloor
 	// writeStartTime belongs to the log write in flight.
-	writeStartTime time.Duration
+	writeStartTime  time.Duration
+	executedOffsets executionHistory
 }
 
 func newLatencyState(now time.Duration) latencyState {
@@ -77,6 +78,7 @@ func (r *Replica) measureLatency() {
 	if r.tick%samplePeriodTicks != 0 {
 		return
 	}
+	r.sampleExecution()
 	latency.pauses.addSample(latency.longestPause)
 	latency.longestPause = 0
 	if !latency.syncs.hasSample && r.log.isWriting {

@@ -12,6 +12,8 @@ type primaryState struct {
 	acknowledgedOps [wire.MaxReplicaCount]uint64
 	// progressTick is when the commit last advanced or the pipeline was last empty.
 	progressTick int
+	// isExecutionLagging says that a backup could answer clients much sooner (execution_lag.go).
+	isExecutionLagging bool
 
 	// slowTickCount is how long a backup has been clearly faster (successor.go).
 	slowTickCount int

@@ -44,7 +44,8 @@ func (r *Replica) findCandidates() (candidates candidateSet) {
 	for index, state := range states {
 		if state == nil || index == r.GetPrimaryIndex() || state.View != r.view ||
 			state.Status == wire.StatusRecovering || state.HasFlag(wire.StateStopping) ||
-			state.ExecutedOffset+r.Limits.ForfeitLagBytes/successorLagDivisor < executedOffset {
+			state.ExecutedOffset+r.Limits.ForfeitLagBytes/successorLagDivisor < executedOffset ||
+			state.ExecutedOffset < min(executedOffset, r.latency.executedOffsets[maxCandidateLagSampleCount]) {
 			continue
 		}
 		if candidates.mask == 0 || state.LatencyEstimate < candidates.lowestLatency {
@@ -97,6 +98,7 @@ func (r *Replica) compareWithBackups(latency time.Duration) {
 		return
 	}
 	primary, candidates := &r.primary, r.findCandidates()
+	primary.isExecutionLagging = candidates.mask != 0 && r.isPrimaryExecutionLagging()
 	isSlow := candidates.mask != 0 && isClearlySlower(latency, candidates.lowestLatency)
 	hasBeenFast := !isSlow && r.tick-primary.probation.startTick >= probationTicks
 	if hasBeenFast || r.latency.lastTickTime-primary.probation.startTime >= maxProbationDuration {
@@ -110,5 +112,6 @@ func (r *Replica) compareWithBackups(latency time.Duration) {
 
 // IsSlowPrimary reports whether this replica should hand its role to a backup that would clearly be faster.
 func (r *Replica) IsSlowPrimary() bool {
-	return r.IsPrimary() && r.primary.slowTickCount > minSlowTicks+int(r.latency.estimate/TickInterval)
+	hasHighLatency := r.primary.slowTickCount > minSlowTicks+int(r.latency.estimate/TickInterval)
+	return r.IsPrimary() && (hasHighLatency || r.primary.isExecutionLagging)
 }

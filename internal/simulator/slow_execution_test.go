@@ -1,0 +1,57 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/replica"
+)
+
+// stallExecution delays the next prepare that the node executes.
+func (n *replicaNode) stallExecution(duration time.Duration) {
+	n.laneTimes[replica.LaneApply] = n.now + duration
+}
+
+func TestPrimaryWhoseExecutionLagsByFewBytesHandsOver(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
+		s.findPrimary().stallExecution(20 * time.Second)
+		s.expectLargeRequestsWithin(1500 * time.Millisecond)
+	})
+}
+
+func TestFailoverSkipsABackupWhoseExecutionLagsByFewBytes(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
+		primary := s.findPrimary()
+		s.getBackup(primary, 1).stallExecution(20 * time.Second)
+		s.expectLargeRequestsWithin(500 * time.Millisecond)
+		primary.stop(stopKill)
+		s.expectLargeRequestsWithin(200 * time.Millisecond)
+	})
+}
+
+// The delay of the lane stands for an expensive request or for page faults. A result before it would mean that
+// the event loop has done that work, and has sent no heartbeat meanwhile.
+func TestSmallPrepareDoesNotExecuteOnTheEventLoop(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 1), func(s *simulation) {
+		const executionTime = 500 * time.Millisecond
+		startTime, view := s.now, s.findPrimary().role.View
+		for _, node := range s.replicas {
+			node.stallExecution(executionTime)
+		}
+		s.expectProgressWithoutViewChange(view)
+		if duration := s.now - startTime; duration < executionTime {
+			failf("the request took %v, so it was not executed on the lane", duration)
+		}
+	})
+}
+
+func TestSlowExecutionOnAllReplicasCausesNoViewChange(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
+		view := s.findPrimary().role.View
+		for _, node := range s.replicas {
+			node.stallExecution(5 * time.Second)
+		}
+		s.expectLargeRequestsWithin(7 * time.Second)
+		s.expectProgressWithoutViewChange(view)
+	})
+}
