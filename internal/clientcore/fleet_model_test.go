@@ -79,6 +79,7 @@ type fleet struct {
 	uplink     queueServer
 	// Nothing commits from stallStart to stallEnd.
 	stallStart, stallEnd time.Duration
+	extraCommitDelay     time.Duration
 	gateways             []*fleetGateway
 	clients              []*fleetClient
 	requests             []fleetRequest
@@ -379,7 +380,7 @@ func (g *fleetGateway) sendAfterCommit(link *fleetLink, data []byte) {
 	if g.isolationTime != 0 {
 		return
 	}
-	f.scheduleAt(max(f.now, f.stallEnd)+commitDelay, func() {
+	f.scheduleAt(max(f.now, f.stallEnd)+commitDelay+f.extraCommitDelay, func() {
 		g.runOnCPU(packetCPUTime, func() {
 			g.observeLatency(f.now - g.acceptTimes[0])
 			g.acceptTimes = g.acceptTimes[1:]

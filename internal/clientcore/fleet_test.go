@@ -72,6 +72,14 @@ func TestOutageOfAllReplicasCausesFewHandshakes(t *testing.T) {
 	expectAtMost(t, "handshake count", handshakeCount, f.clientCount/10)
 }
 
+func TestSlowerClusterCausesAboutOneProbePerClient(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, fleetOptions{gatewayCount: 2, clientCount: 500})
+	f.extraCommitDelay = 15 * time.Millisecond
+	extraFraction, _ := f.measureExtraTraffic(10 * time.Second)
+	expectAtMost(t, "extra frames per request", extraFraction, 0.04)
+}
+
 func TestClientsDoNotOscillateBetweenThrottledGateways(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, busyFleet)

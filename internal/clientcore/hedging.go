@@ -34,7 +34,7 @@ type hedging struct {
 	refillTime time.Duration
 	// nextProbeTime is the earliest time of a probe for a late request or reply.
 	nextProbeTime time.Duration
-	// commonLatency is 0 unless, since the last reply, the standby gateway has been about as slow as a late request.
+	// commonLatency is 0 unless, since the last reply, the standby gateway has been about as slow as the active one.
 	commonLatency time.Duration
 	// recheckTime, unless it is NoDeadline, is when a probe finds out whether only the standby gateway has recovered.
 	recheckTime time.Duration
@@ -149,11 +149,13 @@ func (s *Session) observeLatency(now, latency time.Duration) {
 		return
 	}
 	// A short stall of the cluster delays one reply of every client, and must not cause a probe from each.
-	canProbe := s.active != nil && s.standby != nil && now >= h.nextProbeTime
-	if h.lateReplyCountdown > 0 && canProbe && s.hasSpareBudget(now) {
-		s.sendProbe(now, probeCause{latency: latency})
-	}
+	needsProbe := h.lateReplyCountdown > 0 && s.active != nil && s.standby != nil
 	h.lateReplyCountdown = lateReplyWindow
+	if needsProbe && now >= h.nextProbeTime && s.hasSpareBudget(now) {
+		s.sendProbe(now, probeCause{latency: latency})
+	} else if needsProbe {
+		h.smoothedLatency = smoothed // Such replies stay late until the budget allows the probe.
+	}
 }
 
 // compareGateways handles the pong of the standby.
@@ -183,6 +185,8 @@ func (s *Session) compareGateways(now, roundTrip time.Duration, pong wire.Client
 		// A stall is expected to last as long again, and one without a primary twice as long.
 		delay := min(pong.RecentLatency+pong.PrimaryOutage, s.group.getRefillInterval())
 		h.commonLatency, h.nextProbeTime = standbyLatency, max(h.nextProbeTime, now+delay)
+	case activeLatency > h.smoothedLatency:
+		h.commonLatency = standbyLatency
 	}
 }
 

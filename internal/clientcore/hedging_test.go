@@ -124,6 +124,24 @@ func TestSessionMovesSoonAfterOnlyTheStandbyGatewayHasRecovered(t *testing.T) {
 	}
 }
 
+func TestRepliesStayLateUntilTheBudgetAllowsAProbe(t *testing.T) {
+	h := newReadyStandbyHarness(t)
+	h.session.hedging.refillTime = 2 * h.session.group.getRefillInterval()
+	h.submit(1, 0)
+	h.now += 2 * time.Millisecond
+	h.reply(1, multibatch.StatusApplied)
+	for sequence := uint64(2); len(h.standbySent) == 0; sequence++ {
+		if h.now > 3*time.Second {
+			t.Fatal("no probe has followed a rise of the latency from 2 to 15 ms within 3 s")
+		}
+		h.submit(1, 0)
+		h.now += 15 * time.Millisecond
+		h.reply(sequence, multibatch.StatusApplied)
+	}
+	h.receiveOnStandby(newLatencyPong(3 * time.Millisecond))
+	h.expectGateway(1)
+}
+
 func TestCopiesStayWithinTheirBudget(t *testing.T) {
 	const requestCount = 2000
 	h := newReadyStandbyHarness(t)

@@ -36,7 +36,7 @@ export class Hedging {
   #smoothedLatency = 0;
   /** The earliest time of a probe for a late request or reply. */
   #nextProbeTime = 0;
-  /** 0 unless, since the last reply, the standby gateway has been about as slow as a late request. */
+  /** 0 unless, since the last reply, the standby gateway has been about as slow as the active one. */
   #commonLatency = 0;
   /** When a probe finds out whether only the standby gateway has recovered. */
   #recheckTime = Infinity;
@@ -94,9 +94,10 @@ export class Hedging {
       return;
     }
     // A short stall of the cluster delays one reply of every client, and must not cause a probe from each.
-    const canProbe = active !== undefined && standby !== undefined && now >= this.#nextProbeTime;
-    if (this.#lateReplyCountdown > 0 && canProbe && this.hasSpareBudget(now)) this.sendProbe(now, { latency });
+    const needsProbe = this.#lateReplyCountdown > 0 && active !== undefined && standby !== undefined;
     this.#lateReplyCountdown = LATE_REPLY_WINDOW;
+    if (needsProbe && now >= this.#nextProbeTime && this.hasSpareBudget(now)) this.sendProbe(now, { latency });
+    else if (needsProbe) this.#smoothedLatency = smoothed; // Such replies stay late until the budget allows the probe.
   }
 
   /** Handles the pong of the standby. */
@@ -121,6 +122,8 @@ export class Hedging {
       // A stall is expected to last as long again, and one without a primary twice as long.
       this.#commonLatency = standbyLatency;
       this.#nextProbeTime = Math.max(this.#nextProbeTime, now + Math.min(recentLatency + outage, REFILL_INTERVAL_MS));
+    } else if (activeLatency > this.#smoothedLatency) {
+      this.#commonLatency = standbyLatency;
     }
   }
 
