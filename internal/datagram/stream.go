@@ -89,10 +89,12 @@ func (s *Stream) Write(now time.Duration, data []byte) {
 	s.isOverdue = s.probeCount == 0 && now-s.timerStartTime > s.roundTrip.getUpperBound()
 }
 
-// Prefetch starts to load the start of the send buffer and the key schedule.
-func (s *Stream) Prefetch() {
+// PrefetchKey starts to load the key schedule.
+func (s *Stream) PrefetchKey() { prefetch.LoadSlice(s.codec.keySchedule) }
+
+// PrefetchSendBuffer starts to load the start of the send buffer.
+func (s *Stream) PrefetchSendBuffer() {
 	prefetch.LoadSlice(s.sender.buffer[:min(cap(s.sender.buffer), prefetchSize)])
-	prefetch.LoadSlice(s.codec.keySchedule)
 }
 
 // GetUnsentByteCount returns the number of queued bytes that wait for transmission.

@@ -15,6 +15,10 @@ const (
 	gatewayBallastSize = 128 << 20
 )
 
+// gatewayHugeHeapSize covers the heap of a gateway with about 30,000 connections. Each request touches the state of
+// another one, and would miss the TLB several times.
+const gatewayHugeHeapSize = 384 << 20
+
 const (
 	// minPrefaultSessionCount sessions announce a load for which a replica keeps its heap resident.
 	minPrefaultSessionCount = 128
@@ -29,7 +33,9 @@ func allocateBallast(isReplica bool) []byte {
 	if isReplica {
 		return make([]byte, replicaBallastSize)
 	}
-	return make([]byte, gatewayBallastSize)
+	ballast := make([]byte, gatewayBallastSize)
+	heap.AdviseHugePages(gatewayHugeHeapSize)
+	return ballast
 }
 
 // prefaultSchedule selects the times at which a replica has many sessions and little traffic, as before a sale.

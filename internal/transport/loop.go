@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,7 +62,8 @@ type LoopOptions struct {
 	// CoalescingInterval is the minimum time between two polls of a loop that is under sustained
 	// load. Events and deadlines in between wake no thread and are handled together, which saves CPU
 	// time in the sender and the receiver and adds up to this much latency. A lightly loaded loop
-	// is never delayed. A value of at most 50 µs disables coalescing.
+	// is never delayed, and a very busy one multiplies it and MaxFlushCount by up to maxBatchScale.
+	// A value of at most 50 µs disables coalescing.
 	CoalescingInterval time.Duration
 	// IsPinned binds the loop to the first CPU of the process that no other loop is bound to, if any.
 	IsPinned bool
@@ -141,7 +143,7 @@ func NewLoop(options LoopOptions) (*Loop, error) {
 	loop := &Loop{
 		poller:        poller{epollFD: epollFD, lastPollTime: ReadClock(), coalescingInterval: options.CoalescingInterval},
 		now:           ReadClock(),
-		maxFlushCount: cmp.Or(options.MaxFlushCount, math.MaxInt),
+		maxFlushCount: cmp.Or(options.MaxFlushCount, math.MaxInt32),
 		readBuffer:    make([]byte, sharedReadBufferSize),
 		resolving:     make(map[*Conn]struct{}),
 	}
@@ -286,21 +288,16 @@ func (l *Loop) pollEvents(deadline time.Duration) error {
 	return err
 }
 
-// flushConnections writes the queued output, and loads each connection's state while the two before
-// it are written.
+// flushConnections writes the queued output.
 func (l *Loop) flushConnections() {
 	backlogCount := max(flushesPerInput*l.inputCount, len(l.flushQueue.items)/flushBacklogDivisor)
-	conns := l.flushQueue.takePrefix(max(l.maxFlushCount, min(backlogCount, maxBacklogFlushCount)))
+	flushCount := max(scaleBatchSize(&l.poller, l.maxFlushCount), min(backlogCount, maxBacklogFlushCount))
+	conns := l.flushQueue.takePrefix(flushCount)
 	l.inputCount = 0
-	for index := -2; index < len(conns); index++ {
-		if index+2 < len(conns) {
-			conns[index+2].prefetchSession()
-		}
-		if index+1 >= 0 && index+1 < len(conns) {
-			conns[index+1].prefetchOutputState()
-		}
-		if index >= 0 {
-			conns[index].flushQueued()
+	for group := range slices.Chunk(conns, flushGroupSize) {
+		prefetchOutput(group)
+		for _, conn := range group {
+			conn.flushQueued()
 		}
 	}
 	for _, endpoint := range l.endpoints {

@@ -11,6 +11,9 @@ import (
 // arrives, and it is a chain of pointers. The loop therefore walks all connections of a poll one
 // link at a time, so that the misses of one step overlap (journal/052-gateway-cpu.md).
 
+// flushGroupSize is the number of connections whose state is loaded together for output.
+const flushGroupSize = 16
+
 // Prefetcher is optionally implemented by a Handler. Prefetch is called shortly before HandleData
 // and must have no effect but to start loading the handler's state.
 type Prefetcher interface {
@@ -27,7 +30,7 @@ func (c *Conn) prefetchSession() {
 
 func (c *Conn) prefetchInputState() {
 	if c.datagram != nil {
-		c.datagram.stream.Prefetch()
+		c.datagram.stream.PrefetchKey()
 	} else if c.tls != nil {
 		prefetch.LoadSlice(c.tls.records.input.aeadMemory)
 	}
@@ -35,7 +38,8 @@ func (c *Conn) prefetchInputState() {
 
 func (c *Conn) prefetchOutputState() {
 	if c.datagram != nil {
-		c.datagram.stream.Prefetch()
+		c.datagram.stream.PrefetchKey()
+		c.datagram.stream.PrefetchSendBuffer()
 	} else if c.tls != nil {
 		prefetch.LoadSlice(c.tls.records.output.aeadMemory)
 	}
@@ -63,6 +67,18 @@ func prefetchConnections(conns []*Conn) {
 	}
 	for _, conn := range conns {
 		conn.prefetchInputState()
+	}
+}
+
+func prefetchOutput(conns []*Conn) {
+	for _, conn := range conns {
+		conn.Prefetch()
+	}
+	for _, conn := range conns {
+		conn.prefetchSession()
+	}
+	for _, conn := range conns {
+		conn.prefetchOutputState()
 	}
 }
 
