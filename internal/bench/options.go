@@ -115,8 +115,9 @@ const (
 	// minClientsPerThread applies to few, deeply pipelined clients. More threads would only make
 	// smaller writes, and take the cores from the replicas.
 	minClientsPerThread = 32
-	// The generator and the gateways each get at most this fraction of the cores.
-	maxThreadsPerCore = 3.0 / 8
+	// The generator and the gateways each get at most this fraction of the cores. With datagrams a gateway saves
+	// more CPU time than the generator, which then gets datagramCoreShift more and the gateways as much less.
+	maxThreadsPerCore, datagramCoreShift = 3.0 / 8, 1.0 / 16
 	// gatewayFillFraction of a descriptor limit covers a gateway's reserve and uneven reconnections.
 	gatewayFillFraction = 0.8
 )
@@ -162,6 +163,16 @@ func (options *Options) estimateThreadCount() float64 {
 	return threadCount
 }
 
+// countLoops returns the numbers of generator threads and gateway loops on coreCount cores.
+func (options *Options) countLoops(coreCount int) (threadCount, loopCount int) {
+	neededCount := min(options.estimateThreadCount(), float64(options.Workload.Clients.Count/minClientsPerThread))
+	maxCount, shift := float64(coreCount)*maxThreadsPerCore, math.Floor(float64(coreCount)*datagramCoreShift)
+	if options.Transport == clientcore.TransportTCP {
+		shift = 0
+	}
+	return max(1, int(min(neededCount, maxCount+shift))), max(1, int(min(neededCount, maxCount-shift)))
+}
+
 // countProcesses returns the number of processes that hold the clients' connections. Standby connections
 // add processes only up to threadCount, since further ones would take the replicas' CPUs.
 func countProcesses(clientCount, connectionsPerProcess, threadCount int) int {
@@ -175,8 +186,7 @@ func (options *Options) makePlan() (plan, error) {
 		return plan{}, err
 	}
 	clientCount := options.Workload.Clients.Count
-	neededThreadCount := options.estimateThreadCount()
-	threadCount := max(1, int(min(neededThreadCount, float64(transport.GetCoreCount())*maxThreadsPerCore, float64(clientCount/minClientsPerThread))))
+	threadCount, loopCount := options.countLoops(transport.GetCoreCount())
 
 	p := plan{workerCount: options.WorkerCount}
 	if p.workerCount == 0 {
@@ -189,18 +199,18 @@ func (options *Options) makePlan() (plan, error) {
 	clientsPerGateway := int(float64(maxClientsPerProcess) * gatewayFillFraction)
 	p.gatewayCount = divideRoundingUp(clientCount, clientsPerGateway)
 	if options.Transport == clientcore.TransportTCP { // A datagram connection needs no descriptor in a gateway.
-		p.gatewayCount = countProcesses(clientCount, clientsPerGateway, threadCount)
+		p.gatewayCount = countProcesses(clientCount, clientsPerGateway, loopCount)
 	}
 	// The clients of the gateways that fail must fit the others.
 	if failingCount := options.Workload.CountFailingGateways(); failingCount > 0 || options.HasRandomFaults {
 		p.gatewayCount = max(p.gatewayCount+max(failingCount, 1), options.Workload.GetMinimumGatewayCount())
 	}
-	p.gatewayCount = max(p.gatewayCount, divideRoundingUp(threadCount, server.MaxDefaultGatewayLoopCount))
-	p.gatewayCount = roundUpProcessCount(p.gatewayCount, threadCount)
+	p.gatewayCount = max(p.gatewayCount, divideRoundingUp(loopCount, server.MaxDefaultGatewayLoopCount))
+	p.gatewayCount = roundUpProcessCount(p.gatewayCount, loopCount)
 	if options.GatewayCount != nil {
 		p.gatewayCount = *options.GatewayCount
 	}
-	p.loopsPerGateway = divideRoundingUp(threadCount, cmp.Or(p.gatewayCount, options.Workload.ReplicaCount))
+	p.loopsPerGateway = divideRoundingUp(loopCount, cmp.Or(p.gatewayCount, options.Workload.ReplicaCount))
 	p.placement, err = options.makePlacement(p)
 	return p, err
 }

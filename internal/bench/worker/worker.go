@@ -40,6 +40,8 @@ const (
 	garbageCollectionPercent = 400
 	// heapBytesPerClient covers the holds and the requests that a client gathers in its first seconds.
 	heapBytesPerClient = 2 << 10
+	// hugeHeapBytesPerClient also covers its connections and the garbage of their handshakes.
+	hugeHeapBytesPerClient = 32 << 10
 )
 
 // Options configures a worker.
@@ -319,6 +321,8 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 	if err != nil {
 		return nil, err
 	}
+	clientCount := assignment.Clients.Count * assignment.StreamCount / assignment.TotalStreamCount
+	heap.AdviseHugePages(hugeHeapBytesPerClient * clientCount)
 	load, err := generator.New(assignment, generator.Environment{
 		TLS: w.credential.NewTLSConfig(), Token: w.credential.GetToken(), ClockOffset: w.estimator.offset,
 		MaxConnectionCount: maxConnectionCount, PinsLoops: len(w.options.CPUs) > 0,
@@ -333,7 +337,7 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 	context.AfterFunc(ctx, load.Close)
 	err = load.Connect()
 	runtime.GC() // The garbage of the handshakes would otherwise start a collection during the load.
-	heap.Prefault(heapBytesPerClient * assignment.Clients.Count * assignment.StreamCount / assignment.TotalStreamCount)
+	heap.Prefault(heapBytesPerClient * clientCount)
 	return load, err
 }
 
