@@ -8,10 +8,7 @@ import (
 )
 
 // Allocation is a part of a show's seats with its own sale state.
-type Allocation struct {
-	Name      reservation.ClassName `json:"allocation"`
-	SaleState reservation.SaleState `json:"sale_state"`
-}
+type Allocation = reservation.Allocation
 
 // SaleSettings is a show's allocations and price levels, in the order of their creation, and its limit scope.
 type SaleSettings struct {
@@ -60,7 +57,8 @@ func (o Operations) GetSaleSettings(ctx context.Context, show uint32) (SaleSetti
 	settings := SaleSettings{LimitScope: counts.LimitScope}
 	for index, result := range slices.Concat(results[1:], names) {
 		if name := reservation.ClassName(*result.GetPayload()); index < int(counts.AllocationCount) {
-			settings.Allocations = append(settings.Allocations, Allocation{name, reservation.SaleState(result.Quantity)})
+			allocation := Allocation{Name: name, SaleState: reservation.SaleState(result.Quantity)}
+			settings.Allocations = append(settings.Allocations, allocation)
 		} else {
 			settings.PriceLevels = append(settings.PriceLevels, name)
 		}

@@ -13,6 +13,8 @@ type SeatMap struct {
 	MaxStalenessMs uint32 `json:"max_staleness_ms"`
 	// Since, if set, is the Offset of an earlier map. Sections then has only those that differ from it.
 	Since string `json:"since,omitempty"`
+	// Allocations is empty if the show has only an open public allocation.
+	Allocations []Allocation `json:"allocations,omitempty"`
 	// Sections are in ascending order of their IDs.
 	Sections []SectionMap `json:"sections"`
 }
@@ -22,10 +24,24 @@ type SectionMap struct {
 	SectionID uint32 `json:"section_id"`
 	Section   string `json:"section,omitempty"`
 	Availability
+	// Allocations divides the counts of a pool that has several.
+	Allocations []PoolAllocation `json:"allocations,omitempty"`
 	// States has two bits per seat, lowest first: the state minus SeatFree.
 	States []byte `json:"states,omitempty"`
 	// Changes may replace States in a map with Since.
 	Changes []SeatRun `json:"changes,omitempty"`
+}
+
+// Allocation is a part of a show's seats with its own sale state.
+type Allocation struct {
+	Name      ClassName `json:"allocation"`
+	SaleState SaleState `json:"sale_state"`
+}
+
+// PoolAllocation has the counts of one allocation of a pool.
+type PoolAllocation struct {
+	Name ClassName `json:"allocation"`
+	Availability
 }
 
 // SeatRun is a range of seat indexes with one state.
@@ -54,6 +70,15 @@ type SectionLayout struct {
 	IsPool    bool   `json:"is_pool"`
 	// Blocks cover the seats of a seated section in index order.
 	Blocks []SeatBlock `json:"blocks,omitempty"`
+	// Classes omits the seats that are public, have no price level and are not accessible.
+	Classes []ClassRun `json:"classes,omitempty"`
+}
+
+// ClassRun is a range of seat indexes with one class. That of a pool covers all tickets and has no allocation.
+type ClassRun struct {
+	SeatIndex uint32 `json:"seat_index"`
+	SeatCount uint32 `json:"seat_count"`
+	Class
 }
 
 // SeatBlock is a range of adjacent seats in one row.

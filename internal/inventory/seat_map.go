@@ -38,15 +38,17 @@ func (m *Machine) readSections(showID uint32, hasStates bool) (*reservation.Seat
 		s := m.sections.get(sectionIndex)
 		sections = append(sections, reservation.SectionMap{
 			SectionID: uint32(s.Key), Section: m.labels.entries.get(s.Label).Label.String(),
-			Availability: m.countSelectedSeats(s, classFilter{}),
+			Availability: m.countSelectedSeats(s, classFilter{}), Allocations: m.readPoolAllocations(sectionIndex),
 		})
 		if hasStates && !s.IsPool {
 			m.readSeatStates(s, &sections[len(sections)-1])
 		}
 	}
 	slices.SortFunc(sections, func(a, b reservation.SectionMap) int { return cmp.Compare(a.SectionID, b.SectionID) })
-	saleState := reservation.SaleState(owner.SaleState)
-	return &reservation.SeatMap{Show: showID, SaleState: saleState, Sections: sections}, reservation.StatusOK
+	return &reservation.SeatMap{
+		Show: showID, SaleState: reservation.SaleState(owner.SaleState), Allocations: m.readAllocations(showIndex),
+		Sections: sections,
+	}, reservation.StatusOK
 }
 
 // readSeatStates sets the states of a seated section, and corrects its counts for the holds that have expired.
@@ -69,7 +71,7 @@ func (m *Machine) readSeatStates(s *section, sectionMap *reservation.SectionMap)
 	sectionMap.Held = heldCount
 }
 
-// AppendSeatBlocks extends the blocks of a seated section's layout by the seats from firstSeat below endSeat.
+// AppendSeatBlocks extends a section's layout by the seats from firstSeat below endSeat.
 func (m *Machine) AppendSeatBlocks(
 	showID uint32, layout *reservation.SectionLayout, firstSeat, endSeat uint32,
 ) reservation.Status {
@@ -77,7 +79,11 @@ func (m *Machine) AppendSeatBlocks(
 	if s == nil {
 		return status
 	}
+	if s.IsPool {
+		m.appendClassRun(layout, s, firstSeat, endSeat-firstSeat)
+	}
 	for seat := firstSeat; seat < min(endSeat, s.SlotCount); seat++ {
+		m.appendClassRun(layout, s, seat, 1)
 		row, name := m.getSeatLabel(s, seat)
 		hasGap := m.slotGroups.get((s.FirstSlot+seat)/groupSize).GapBefore>>(seat%groupSize)&1 != 0
 		if hasGap || !canExtendLastBlock(layout.Blocks, row, name != "") {

@@ -128,16 +128,20 @@ type layoutCursor struct {
 func (c *layoutCursor) readStep(machine *inventory.Machine) reservation.Status {
 	for budget := uint32(layoutStepSeatCount); budget > 0 && len(c.remaining) > 0; {
 		section := &c.remaining[0]
-		if section.IsPool || c.nextSeat == section.Capacity {
+		if c.nextSeat == section.Capacity {
 			c.remaining, c.nextSeat = c.remaining[1:], 0
 			continue
 		}
-		seatCount := min(budget, section.Capacity-c.nextSeat)
-		if status := machine.AppendSeatBlocks(c.show, section, c.nextSeat, c.nextSeat+seatCount); !status.IsSuccess() {
+		cost := min(budget, section.Capacity-c.nextSeat)
+		endSeat := c.nextSeat + cost
+		if section.IsPool {
+			cost, endSeat = 1, section.Capacity
+		}
+		if status := machine.AppendSeatBlocks(c.show, section, c.nextSeat, endSeat); !status.IsSuccess() {
 			return status
 		}
-		c.nextSeat += seatCount
-		budget -= seatCount
+		c.nextSeat = endSeat
+		budget -= cost
 	}
 	return reservation.StatusOK
 }

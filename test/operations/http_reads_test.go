@@ -75,6 +75,16 @@ func TestManifestListsAndFeedOverHTTP(t *testing.T) {
 	d.callHTTP(400, "consumer", "GET /v1/changes?after=", "")
 	d.callHTTP(410, "consumer", "GET /v1/changes?from=00000000-1-0", "")
 
+	d.callHTTP(200, "admin", "POST /v1/shows/4/manifest", "section,row,first_seat,last_seat,capacity,allocation,"+
+		"price_level\nStalls,A,1,4,,,\nStalls,B,1,4,,presale,Gold\nPit,,,,70,public,Floor\nPit,,,,30,presale,Floor\n")
+	layout := d.callHTTP(200, "sales", "GET /v1/shows/4/layout", "")
+	requireText(t, layout, `"classes":[{"seat_index":4,"seat_count":4,"allocation":"presale","price_level":"Gold"}]`)
+	requireText(t, layout, `"classes":[{"seat_index":0,"seat_count":100,"price_level":"Floor"}]`)
+	seatMap := d.callHTTP(200, "sales", "GET /v1/shows/4/seat-map", "")
+	requireText(t, seatMap, `{"allocation":"presale","sale_state":"paused"}`)
+	requireText(t, seatMap, `[{"allocation":"public","capacity":70,"free":70,`)
+	requireText(t, seatMap, `{"allocation":"presale","capacity":30,"free":30,`)
+
 	const eventsPath = "GET /v1/changes?show=1&labels=true&follow=false"
 	events := d.callHTTP(200, "consumer", eventsPath, "", "Accept", "text/event-stream")
 	holds := regexp.MustCompile(`id: (.*)\ndata: .*"state":"held".*"row":"B","seat":"(.)"}\n\n`)

@@ -12,6 +12,8 @@ export interface SeatMap {
   offset: string;
   /** Bounds the age of an acknowledged write that the map does not reflect. */
   max_staleness_ms: number;
+  /** Absent if the show has only an open public allocation. */
+  allocations?: { allocation: string; sale_state: SaleState }[];
   /** In ascending order of their IDs. */
   sections: SectionMap[];
 }
@@ -26,6 +28,8 @@ export interface SectionMap {
   held: number;
   sold: number;
   blocked: number;
+  /** Divides the counts of a pool that has several allocations. */
+  allocations?: { allocation: string; capacity: number; free: number; held: number; sold: number }[];
   /** Two bits per seat; see getSeatState. It is empty in a pool. */
   states: Uint8Array;
 }
@@ -39,10 +43,22 @@ export interface SeatBlock {
   seats?: string[];
 }
 
+/** A range of seats with one class. A seat in no range is public, has no price level and is not accessible. */
+export interface ClassRun {
+  seat_index: number;
+  seat_count: number;
+  allocation?: string;
+  price_level?: string;
+  accessible?: true;
+}
+
 /** The rows, aisles and labels of a show. */
 export interface Layout {
   show: number;
-  sections: (Pick<SectionMap, 'section_id' | 'section' | 'is_pool' | 'capacity'> & { blocks?: SeatBlock[] })[];
+  sections: (Pick<SectionMap, 'section_id' | 'section' | 'is_pool' | 'capacity'> & {
+    blocks?: SeatBlock[];
+    classes?: ClassRun[];
+  })[];
 }
 
 interface SeatRun {
