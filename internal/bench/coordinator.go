@@ -119,10 +119,13 @@ func (c *coordinator) releaseResources() (err error) {
 		c.consumers.close()
 	}
 	if c.venue != nil {
+		if c.cluster.local == nil {
+			err = c.venue.DeleteShows(context.Background())
+		}
 		c.venue.Close()
 	}
 	if c.pipeline != nil {
-		err = c.pipeline.close()
+		err = errors.Join(err, c.pipeline.close())
 	}
 	if c.cluster != nil {
 		err = errors.Join(err, c.saveNodeLogs(), c.cluster.close())

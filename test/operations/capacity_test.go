@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/config"
@@ -72,4 +73,16 @@ func TestFullTableIsRelievedByADeletionOrARaise(t *testing.T) {
 	restored.waitForTable(statestore.TableUsage{Name: "seats", Used: 1200, Limit: 5000})
 	restored.waitForTable(statestore.TableUsage{Name: "idempotency_key_bytes", Limit: 1 << 30})
 	restored.runCommand(0, "import", manifestPath, "--show", "3")
+}
+
+func TestBenchmarkDeletesOnlyItsOwnShows(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	d.runCommand(0, "inventory", "create-show", "--show", "1")
+	output, _ := runPacklog(t, d.directory, // The exit code depends on the latency.
+		"bench", "--config", d.getConfigPath(), "--rate", "100", "--clients", "10", "--duration", "1s")
+	requireText(t, d.runCommand(0, "tail")+output, `"operation":"delete_show"`)
+	if shows := d.runCommand(0, "list", "shows", "--json"); strings.Count(shows, `"show":`) != 1 {
+		t.Errorf("shows after the benchmark = %s, expected only show 1", shows)
+	}
 }

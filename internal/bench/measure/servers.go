@@ -21,6 +21,7 @@ const (
 	MetricPeakGatewayRSSMiB          workload.Metric = "peak_gateway_rss_mib"
 	MetricPeakGeneratorRSSMiB        workload.Metric = "peak_generator_rss_mib"
 	MetricPeakCoordinatorRSSMiB      workload.Metric = "peak_coordinator_rss_mib"
+	MetricPeakConsumerRSSMiB         workload.Metric = "peak_consumer_rss_mib"
 )
 
 // Role is the job of a process.
@@ -204,6 +205,7 @@ func (samples *Samples) addMemoryMetrics(summary Summary, target int) {
 	quarter := (end - start) / 4
 	for role, metric := range [roleCount]workload.Metric{
 		workload.MetricPeakRSSMiB, MetricPeakGatewayRSSMiB, MetricPeakGeneratorRSSMiB, MetricPeakCoordinatorRSSMiB,
+		MetricPeakConsumerRSSMiB,
 	} {
 		for index, series := range samples.usage[role] {
 			isReplica := Role(role) == RoleReplica

@@ -106,7 +106,7 @@ func (report *Report) getPercentilePlot() plot {
 	return plot{
 		title: title, xLabel: "percentile", yLabel: latencyAxisLabel, hasLogarithmicY: true, series: []series{latency},
 		formatX: func(nineCount float64) string {
-			return strconv.FormatFloat(100-100/math.Pow(10, nineCount), 'f', max(0, int(nineCount)-2), 64)
+			return strconv.FormatFloat(100-100/math.Pow(10, nineCount), 'g', 8, 64)
 		},
 	}
 }

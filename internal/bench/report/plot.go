@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -131,13 +132,19 @@ func (a axis) layOutTicks(format func(float64) string) (labels []axisLabel) {
 	return labels
 }
 
+// layOutMarkers puts each label into the first row in which it overlaps no other, or else omits it.
 func (a axis) layOutMarkers(markers []marker) (labels []axisLabel) {
-	const rowCount, rowHeight, maxLabelCount, labelWidth = 3, 12, 16, 60
-	for index, m := range markers {
-		label := axisLabel{Position: a.getPosition(m.value), Row: plotTop + float64(index%rowCount+1)*rowHeight}
-		label.IsNearEnd = label.Position > plotRight-labelWidth
-		if len(markers) <= maxLabelCount {
-			label.Label = m.label
+	const rowCount, rowHeight, characterWidth, margin = 6, 12, 7, 8
+	var rowEnds [rowCount]float64
+	for _, m := range markers {
+		label := axisLabel{Position: a.getPosition(m.value)}
+		start, width := label.Position, float64(len(m.label)*characterWidth+margin)
+		label.IsNearEnd = start+width > plotRight
+		if label.IsNearEnd {
+			start -= width
+		}
+		if row := slices.IndexFunc(rowEnds[:], func(end float64) bool { return end <= start }); row >= 0 {
+			label.Label, label.Row, rowEnds[row] = m.label, plotTop+float64(row+1)*rowHeight, start+width
 		}
 		labels = append(labels, label)
 	}
@@ -166,12 +173,12 @@ func (p *plot) draw() drawing {
 		XMarkers: xAxis.layOutMarkers(p.xMarkers), YMarkers: yAxis.layOutMarkers(p.yMarkers),
 	}
 	for _, s := range p.series {
-		result.Lines = append(result.Lines, s.draw(xAxis, yAxis))
+		result.Lines = append(result.Lines, s.draw(xAxis, yAxis, formatX))
 	}
 	return result
 }
 
-func (s *series) draw(xAxis, yAxis axis) drawnLine {
+func (s *series) draw(xAxis, yAxis axis, formatX func(float64) string) drawnLine {
 	line := drawnLine{Name: s.name}
 	var path strings.Builder
 	command := 'M'
@@ -184,7 +191,8 @@ func (s *series) draw(xAxis, yAxis axis) drawnLine {
 		fmt.Fprintf(&path, "%c%g %g", command, x, y)
 		command = 'L'
 		if s.hasDots || len(s.points) == 1 || math.IsInf(point.y, 1) {
-			line.Dots = append(line.Dots, drawnDot{x, y, fmt.Sprintf("%s at %s: %s", s.name, FormatNumber(point.x), FormatNumber(point.y))})
+			tooltip := fmt.Sprintf("%s at %s: %s", s.name, formatX(point.x), FormatNumber(point.y))
+			line.Dots = append(line.Dots, drawnDot{x, y, tooltip})
 		}
 	}
 	line.Path = path.String()

@@ -32,6 +32,8 @@ type Manager struct {
 	streamIndex uint32
 	emit        func(*history.Chunk)
 	sessions    []*client.Client
+	// hasCreatedShows is false if one of the IDs may belong to a show of someone else.
+	hasCreatedShows bool
 }
 
 // Connect opens the sessions of a Manager. emit receives the chunks of stream streamIndex and must
@@ -73,10 +75,26 @@ func (manager *Manager) CreateShows(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	manager.hasCreatedShows = true
 	return manager.submitForEach(ctx, unrecorded, iterateRange(layout.GetSectionCount()), func(index uint32) reservation.Event {
 		show, section := layout.LocateSection(index)
 		return reservation.NewCreateSection(show, section, layout.SeatsPerSection)
 	})
+}
+
+// DeleteShows deletes the shows that CreateShows has created.
+func (manager *Manager) DeleteShows(ctx context.Context) error {
+	if !manager.hasCreatedShows {
+		return nil
+	}
+	var events []reservation.Event
+	for index := range manager.layout.ShowCount {
+		show := manager.layout.FirstShow + index
+		events = append(events, reservation.NewSetSaleState(show, reservation.SaleClosed))
+		events = append(events, reservation.NewDeleteShow(show, true))
+	}
+	requests := slices.Collect(slices.Chunk(events, client.MaxEventCount))
+	return manager.submitRequests(ctx, manager.sessions[0], unrecorded, requests, nil)
 }
 
 // SellSeats sells each seat with probability fraction. The choice depends only on seed.
