@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -82,11 +83,12 @@ func printClusterStatus(output io.Writer, status *admin.ClusterStatus) error {
 	printVersions(table, status)
 	printTables(table, status)
 	printConsumers(table, status)
-	if len(status.Problems) > 0 {
+	lines := slices.Concat(status.Problems, status.Notices)
+	if len(lines) > 0 {
 		fmt.Fprintln(table)
 	}
-	for _, problem := range status.Problems {
-		fmt.Fprintln(table, "*", problem)
+	for _, line := range lines {
+		fmt.Fprintln(table, "*", line)
 	}
 	return table.Flush()
 }

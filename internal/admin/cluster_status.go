@@ -56,6 +56,8 @@ type ClusterStatus struct {
 	Consumers  []changestream.ConsumerStatus `json:"consumers"`
 	// Problems says what is wrong and what to do, most urgent first.
 	Problems []string `json:"problems"`
+	// Notices do not affect Health, so they do not block a rolling restart.
+	Notices []string `json:"notices,omitempty"`
 
 	// localRegistry is nil unless the caller's machine has a registry.
 	localRegistry *credentials.RegistryVersion

@@ -9,9 +9,9 @@ import (
 	"net/http/pprof"
 	"strings"
 
-	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/stateread"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -49,8 +49,7 @@ type HandlerOptions struct {
 	GetStatus   func() *NodeStatus
 	// ProbeCommit returns once a write without effect through the node's gateway is executed.
 	ProbeCommit func(context.Context) error
-	// Queries executes read-only events.
-	Queries client.Submitter
+	ReadState   stateread.Source
 	// Replica is nil on a standalone gateway.
 	Replica ReplicaControl
 	// HasProfiler serves net/http/pprof to admins.

@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/config"
@@ -92,6 +94,10 @@ func (s *ClusterStatus) checkClocks(id config.NodeID, status *replica.Status) {
 }
 
 func (s *ClusterStatus) checkFiles(id config.NodeID, status *NodeStatus) {
+	if len(status.PendingChanges) > 0 {
+		s.Notices = append(s.Notices,
+			fmt.Sprintf("%s needs a restart to apply the changed %s.", id, strings.Join(status.PendingChanges, ", ")))
+	}
 	if status.ReloadError != "" {
 		s.addProblem("%s ignores a changed file, and could not start with it: %s", id, status.ReloadError)
 	}

@@ -20,6 +20,8 @@ type NodeStatus struct {
 	ClusterID wire.ClusterID `json:"cluster_id"`
 	Version   string         `json:"version"`
 	StartTime time.Time      `json:"start_time"`
+	// UptimeSeconds is the time at which the counters were read.
+	UptimeSeconds float64 `json:"uptime_seconds"`
 	// LinkVersions is read through GetLinkVersions.
 	LinkVersions wire.LinkVersionRange `json:"link_versions"`
 	// CertificateExpiry is zero without TLS.
@@ -28,6 +30,8 @@ type NodeStatus struct {
 	Registry *credentials.RegistryVersion `json:"registry,omitempty"`
 	// ReloadError is the current failure to load the cluster file or the credentials again.
 	ReloadError string `json:"reload_error,omitempty"`
+	// PendingChanges has the changed keys of the cluster file that need a restart of this node.
+	PendingChanges []string `json:"pending_changes,omitempty"`
 	// IsStopping is true during a graceful shutdown.
 	IsStopping bool `json:"is_stopping"`
 	// Gateway describes the standalone or embedded gateway.

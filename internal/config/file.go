@@ -27,7 +27,7 @@ func Load(path string, overrides ...string) (*Cluster, error) {
 	if cluster, err = cluster.ResolvePaths(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	cluster.source = &source{path: path, overrides: overrides}
+	cluster.source = &source{path: path, overrides: overrides, initial: *cluster}
 	cluster.source.current.Store(cluster)
 	return cluster, nil
 }
@@ -119,13 +119,10 @@ func isDurationKey(key string) bool {
 	return accepts(`"1s"`) && accepts("1")
 }
 
-// Save writes the configuration to path, with every default spelled out.
+// Save writes the configuration to path. The defaults of the tuning tables are comments, so the file follows a
+// later release that changes or removes one.
 func (c *Cluster) Save(path string) error {
-	content, err := toml.Marshal(c)
-	if err != nil {
-		return fmt.Errorf("encode the cluster file: %w", err)
-	}
-	return WriteFileAtomically(path, content, 0o644)
+	return WriteFileAtomically(path, commentOutDefaults(encodeCluster(c)), 0o644)
 }
 
 // TrimByteOrderMark removes the mark with which some Windows editors start a UTF-8 file.

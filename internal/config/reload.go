@@ -11,6 +11,9 @@ type source struct {
 	path      string
 	overrides []string
 	current   atomic.Pointer[Cluster]
+	// initial is the file at the start, and reloaded the last valid one since.
+	initial  Cluster
+	reloaded atomic.Pointer[Cluster]
 }
 
 // GetPath returns the path from which Load made c, or "".
@@ -45,6 +48,7 @@ func (c *Cluster) ReloadAddresses() (hasChanged bool, err error) {
 		return false, fmt.Errorf("%s now describes cluster %s with %d replicas, expected cluster %s with %d",
 			c.source.path, loaded.ClusterID, len(loaded.Replicas), c.ClusterID, len(c.Replicas))
 	}
+	c.source.reloaded.Store(loaded)
 	current := *c.GetCurrent()
 	if slices.Equal(loaded.Replicas, current.Replicas) && slices.Equal(loaded.Gateways, current.Gateways) {
 		return false, nil

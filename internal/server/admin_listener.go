@@ -65,7 +65,7 @@ func (p *process) addAdminRoutes() {
 	options := admin.HandlerOptions{
 		Cluster: p.Cluster, Node: p.id, Credentials: p.credentials, GetStatus: p.getStatus,
 		ProbeCommit: p.gateway.ProbeCommit,
-		Queries:     httpapi.NewQuerySubmitter(p.gateway), HasProfiler: p.HasProfiler, Logger: p.Logger,
+		ReadState:   p.replicaReader.readState, HasProfiler: p.HasProfiler, Logger: p.Logger,
 	}
 	if p.replica != nil {
 		options.Replica = p.replica
@@ -83,7 +83,9 @@ func (p *process) getStatus() *admin.NodeStatus {
 		Node: p.id, ClusterID: p.Cluster.ClusterID, Version: admin.GetVersion(), StartTime: p.startTime,
 		LinkVersions:        wire.GetSupportedLinkVersions(),
 		Gateway:             p.gateway.GetStatistics(),
+		UptimeSeconds:       time.Since(p.startTime).Seconds(),
 		DroppedLogLineCount: p.LogQueue.GetDroppedLineCount(),
+		PendingChanges:      p.Cluster.GetPendingChanges(p.id),
 	}
 	status.ConnectionPools = p.getConnectionPools(status.Gateway.ConnectionCount)
 	select {

@@ -7,10 +7,13 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
@@ -118,20 +121,9 @@ func TestStatusPageRendersInBrowser(t *testing.T) {
 	certificate, err := tls.LoadX509KeyPair(path, path)
 	require.NoError(t, err)
 	keyHash := sha256.Sum256(certificate.Leaf.RawSubjectPublicKeyInfo)
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--no-proxy-server", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(),
-		"--ignore-certificate-errors-spki-list=" + base64.StdEncoding.EncodeToString(keyHash[:]),
-		"--virtual-time-budget=20000", "--dump-dom",
-		fmt.Sprintf("https://viewer:%s@%s/", d.loadCredential("monitor").Token, d.cluster.Replicas[0].AdminAddress),
-	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
-	defer cancel()
-	page, err := exec.CommandContext(ctx, chromium, arguments...).Output()
-	require.NoError(t, err)
+	page := renderPage(t, chromium,
+		"--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(keyHash[:]),
+		fmt.Sprintf("https://viewer:%s@%s/", d.loadCredential("monitor").Token, d.cluster.Replicas[0].AdminAddress))
 	for _, expectedText := range []string{
 		`class="badge degraded"`, "replica-2 gives no status", `<tr class="primary">`, `<tr class="unreachable">`, `<tr class="gateway">`,
 		"held of 800,000", "Section 7",
@@ -142,4 +134,54 @@ func TestStatusPageRendersInBrowser(t *testing.T) {
 		t.Errorf("%d plots have data, expected 3:\n%s", plotCount, page)
 	}
 	load.stopAndVerify()
+}
+
+// renderPage returns the DOM after 20 s of the browser's virtual time.
+func renderPage(t *testing.T, chromium string, arguments ...string) []byte {
+	arguments = append(arguments, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--no-proxy-server",
+		"--disable-background-networking", "--disable-component-update", "--disable-sync",
+		"--user-data-dir="+t.TempDir(), "--virtual-time-budget=20000", "--dump-dom")
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
+	defer cancel()
+	page, err := exec.CommandContext(ctx, chromium, arguments...).Output()
+	require.NoError(t, err)
+	return page
+}
+
+func TestStatusPageOfAnIdleClusterAfterItsNodeDies(t *testing.T) {
+	t.Parallel()
+	chromium := findTool(t, "chromium")
+	d := deployCluster(t, 3, 0)
+	d.runCommand(0, "inventory", "create-show", "--show", "1")
+	d.runCommand(0, "inventory", "create-section", "--show", "1", "--section-id", "65535", "--capacity", "10")
+	primary, credential := d.waitForPrimary()[0], d.loadCredential("monitor")
+
+	// The proxy kills the node at the page's fourth request for the status.
+	var statusCount atomic.Int32
+	proxy := httptest.NewServer(&httputil.ReverseProxy{
+		Transport: &http.Transport{TLSClientConfig: credential.NewTLSConfig()},
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.Out.URL.Scheme, request.Out.URL.Host = "https", d.cluster.Replicas[primary.Index].AdminAddress
+			request.Out.SetBasicAuth("viewer", credential.Token)
+			if request.In.URL.Path != "/v1/cluster" {
+				return
+			}
+			count := statusCount.Add(1)
+			if count == 4 {
+				d.killNode(primary)
+			}
+		},
+		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
+	})
+	defer proxy.Close()
+	page := string(renderPage(t, chromium, proxy.URL))
+	for _, expectedText := range []string{
+		`class="badge disconnected"`, "This node does not answer. The data below is old.", `id="summary">last status at`,
+		"Requests per second <b>0</b>", "p99 at the gateways, ms <b>–</b>", "Section 65535",
+	} {
+		requireText(t, page, expectedText)
+	}
 }

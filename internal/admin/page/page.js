@@ -3,12 +3,24 @@
 
 const POLL_INTERVAL_MS = 1000;
 const FETCH_TIMEOUT_MS = 10_000;
+// A healthy cluster answers within HEALTHY_ANSWER_MS, and one with a paused node within DEGRADED_ANSWER_MS.
+const HEALTHY_ANSWER_MS = 1000;
+const DEGRADED_ANSWER_MS = 5000;
+const MAX_SECTION_BAR_COUNT = 1024;
+const FAILURE_TEXTS = {
+  401: "The credential is unknown or revoked.",
+  403: "The credential lacks the monitor role.",
+  404: "There is no such show.",
+  503: "The cluster cannot answer yet.",
+};
 const PLOT_WINDOW_MS = 60_000;
 // Upper bound of the first bucket of metrics.Histogram; each further one doubles.
 const FIRST_BUCKET_MS = 0.016;
 
 const samples = [];
 let previousCluster = null;
+let lastStatusTime = null;
+let renderedShow = null;
 
 const getElement = (id) => document.getElementById(id);
 
@@ -34,10 +46,33 @@ function createShape(tag, attributes, text = "") {
 async function fetchJSON(path) {
   // The URL of the page can contain a password, which fetch refuses.
   const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  const response = await fetch(url, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) }).catch(() => null);
+  const body = response?.ok ? await response.json().catch(() => null) : null;
+  if (body === null) throw new Error(FAILURE_TEXTS[response?.status] ?? "This node does not answer.");
+  return body;
 }
+
+// Is replaceChildren, but keeps the existing nodes, and with them the text selection.
+function updateChildren(parent, ...children) {
+  for (const [index, child] of children.entries()) {
+    const [existing, node] = [parent.childNodes[index], child instanceof Node ? child : new Text(child)];
+    if (existing === undefined) {
+      parent.append(node);
+    } else if (existing.nodeName !== node.nodeName) {
+      existing.replaceWith(node);
+    } else if (node instanceof Text) {
+      if (existing.data !== node.data) existing.data = node.data;
+    } else {
+      // The content security policy refuses a style attribute.
+      for (const { name, value } of node.attributes) if (name !== "style") existing.setAttribute(name, value);
+      if (node.style.length > 0) existing.style.cssText = node.style.cssText;
+      updateChildren(existing, ...node.childNodes);
+    }
+  }
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+const updateElement = (id, ...children) => updateChildren(getElement(id), ...children);
 
 const computeSum = (counts) => counts.reduce((sum, count) => sum + count, 0);
 const getReports = (cluster) => [...cluster.replicas, ...cluster.gateways];
@@ -59,7 +94,6 @@ function computeQuantileMs(counts, quantile) {
 function computeSample(cluster, previous) {
   const time = Date.parse(cluster.time);
   const sample = { time, rate: 0, packing: null };
-  const elapsedSeconds = (time - Date.parse(previous.time)) / 1000;
   const latencyCounts = [];
   const previousReports = getReports(previous);
   for (const [index, { node, status }] of getReports(cluster).entries()) {
@@ -68,6 +102,8 @@ function computeSample(cluster, previous) {
     status.gateway.latency.counts.forEach((count, bucket) => {
       latencyCounts[bucket] = (latencyCounts[bucket] ?? 0) + count - before.gateway.latency.counts[bucket];
     });
+    // The nodes answer at different times. Release 2924e55 reports no uptime.
+    const elapsedSeconds = status.uptime_seconds - before.uptime_seconds || (time - Date.parse(previous.time)) / 1000;
     // Replies exclude the probes of this page and the replay of the log.
     sample.rate += (computeSum(status.gateway.reply_counts) - computeSum(before.gateway.reply_counts)) / elapsedSeconds;
     if (node === cluster.primary) {
@@ -76,8 +112,9 @@ function computeSample(cluster, previous) {
       sample.packing = prepareCount > 0 ? requestCount / prepareCount : null;
     }
   }
-  sample.latency = computeQuantileMs(latencyCounts, 0.99);
-  return sample;
+  // Without requests, the latency and the packing would be those of the probes.
+  if (sample.rate === 0) return { time, rate: 0, latency: null, packing: null };
+  return { ...sample, latency: computeQuantileMs(latencyCounts, 0.99) };
 }
 
 function renderPlot(name) {
@@ -99,7 +136,7 @@ function renderPlot(name) {
     createShape("line", { x1: left, x2: right, y1: getY(value), y2: getY(value) }),
     createShape("text", { x: left - 6, y: getY(value) + 4, "text-anchor": "end" }, formatNumber(value)),
   ]);
-  getElement(name).querySelector("b").textContent = formatNumber(latest[name]);
+  updateChildren(getElement(name).querySelector("b"), formatNumber(latest[name]));
   getElement(name).querySelector("svg").replaceChildren(
     ...gridShapes,
     createShape("text", { x: left, y: 107 }, `${PLOT_WINDOW_MS / 1000} s ago`),
@@ -119,32 +156,46 @@ function createNodeRow({ node, role, admin_address, disk_state, lag, status }) {
   return createElement("tr", role, ...cells.map((text) => createElement("td", "", text)));
 }
 
-function renderHealth(health, problems) {
-  getElement("health").textContent = health;
+function renderHealth(health, problems, isStale) {
+  updateElement("health", health);
   getElement("health").className = `badge ${health}`;
-  document.body.classList.toggle("stale", health === "disconnected");
+  document.body.classList.toggle("stale", isStale);
   getElement("problems").hidden = problems.length === 0;
-  getElement("problems").replaceChildren(...problems.map((text) => createElement("li", "", text)));
+  updateElement("problems", ...problems.map((text) => createElement("li", "", text)));
+}
+
+function renderMissingStatus(health, reason) {
+  renderHealth(health, [`${reason} The data below is old.`], true);
+  updateElement("summary", lastStatusTime ? `last status at ${lastStatusTime.toLocaleTimeString()}` : "");
+}
+
+function addSample(cluster) {
+  const time = Date.parse(cluster.time);
+  const isAfterGap = previousCluster === null || time - Date.parse(previousCluster.time) > FETCH_TIMEOUT_MS;
+  samples.push(isAfterGap ? { time, rate: null, latency: null, packing: null } : computeSample(cluster, previousCluster));
+  previousCluster = cluster;
+  while (time - samples[0].time > PLOT_WINDOW_MS) samples.shift();
+  ["rate", "latency", "packing"].forEach(renderPlot);
 }
 
 async function refreshCluster() {
-  const cluster = await fetchJSON("v1/cluster");
-  renderHealth(cluster.health, cluster.problems);
-  getElement("cluster-id").textContent = `cluster ${cluster.cluster_id}`;
-  getElement("summary").textContent = [
+  const timer = setTimeout(
+    () => renderMissingStatus("waiting", "This node or one of its peers is not answering."),
+    previousCluster?.health === "healthy" ? HEALTHY_ANSWER_MS : DEGRADED_ANSWER_MS,
+  );
+  const cluster = await fetchJSON("v1/cluster").finally(() => clearTimeout(timer));
+  lastStatusTime = new Date();
+  renderHealth(cluster.health, [...cluster.problems, ...(cluster.notices ?? [])], false);
+  updateElement("cluster-id", `cluster ${cluster.cluster_id}`);
+  updateElement("summary", [
     cluster.primary ? `primary ${cluster.primary}` : "no primary",
     `view ${cluster.view}`,
     `commit op ${formatNumber(cluster.commit_op)}`,
     `${formatNumber(cluster.session_count)} sessions`,
-  ].join(" · ");
-  getElement("nodes").replaceChildren(...getReports(cluster).map(createNodeRow));
-  getElement("tables").replaceChildren(...cluster.tables.map(createTableBar), ...cluster.consumers.map(createConsumerBar));
-  if (previousCluster) {
-    samples.push(computeSample(cluster, previousCluster));
-    while (samples.at(-1).time - samples[0].time > PLOT_WINDOW_MS) samples.shift();
-    ["rate", "latency", "packing"].forEach(renderPlot);
-  }
-  previousCluster = cluster;
+  ].join(" · "));
+  updateElement("nodes", ...getReports(cluster).map(createNodeRow));
+  updateElement("tables", ...cluster.tables.map(createTableBar), ...cluster.consumers.map(createConsumerBar));
+  addSample(cluster);
 }
 
 // counts maps the class of each segment to its size.
@@ -158,7 +209,7 @@ function createBar(name, percent, counts, caption) {
   return createElement("div", "section", label, createElement("div", "bar", ...segments), createElement("div", "muted", caption));
 }
 
-function createSectionBar({ name, capacity, sold, held, blocked, free }) {
+function createSectionBar({ section_id, section: name = `Section ${section_id}`, capacity, sold, held, blocked, free }) {
   const counts = { sold, held, blocked, free };
   const captions = Object.entries(counts).filter(([, count]) => count > 0).map(([state, count]) => `${formatNumber(count)} ${state}`);
   return createBar(name, (100 * (capacity - free)) / Math.max(capacity, 1), counts, captions.join(", "));
@@ -174,12 +225,14 @@ function createConsumerBar({ name, lag_seconds, retention_used_percent: percent 
 }
 
 async function refreshShow() {
+  if (!getElement("show").checkValidity()) throw new Error("Enter a show ID from 0 to 4,294,967,295.");
   const show = await fetchJSON(`v1/shows/${Number(getElement("show").value)}/sections`);
+  renderedShow = String(show.show);
   const formatTotal = (field) => formatNumber(show.sections.reduce((sum, section) => sum + section[field], 0));
-  getElement("show-summary").textContent =
-    `sale ${show.sale_state} · ${formatTotal("sold")} sold and ${formatTotal("held")} held of ${formatTotal("capacity")}` +
-    (show.sections.length < show.section_count ? ` in the first ${show.sections.length} of ${show.section_count} sections` : "");
-  getElement("sections").replaceChildren(...show.sections.map(createSectionBar));
+  const note = show.sections.length > MAX_SECTION_BAR_COUNT ? ` · first ${MAX_SECTION_BAR_COUNT} sections drawn` : "";
+  const totals = `${formatTotal("sold")} sold and ${formatTotal("held")} held of ${formatTotal("capacity")}`;
+  updateElement("show-summary", `sale ${show.sale_state} · ${totals}${note}`);
+  updateElement("sections", ...show.sections.slice(0, MAX_SECTION_BAR_COUNT).map(createSectionBar));
 }
 
 async function pollForever(refresh, renderError) {
@@ -191,8 +244,11 @@ async function pollForever(refresh, renderError) {
 
 getElement("show").value = new URLSearchParams(location.search).get("show") ?? 1;
 getElement("show").addEventListener("input", ({ target }) => history.replaceState(null, "", `?show=${Number(target.value)}`));
-pollForever(refreshCluster, (error) => renderHealth("disconnected", [`This node gives no status, so the data below is old: ${error.message}`]));
+pollForever(refreshCluster, (error) => {
+  previousCluster = null;
+  renderMissingStatus("disconnected", error.message);
+});
 pollForever(refreshShow, (error) => {
-  getElement("show-summary").textContent = error.message;
-  getElement("sections").replaceChildren();
+  updateElement("show-summary", error.message);
+  if (getElement("show").value !== renderedShow || error.message === FAILURE_TEXTS[404]) updateElement("sections");
 });
