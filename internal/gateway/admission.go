@@ -48,7 +48,7 @@ func (g *Gateway) admitFrame(client *Client, frame wire.ClientFrame) bool {
 }
 
 func (g *Gateway) hasQueueRoom(size int) bool {
-	queueSize := g.packer.getQueueSize()
+	queueSize := g.getQueueSize()
 	return queueSize == 0 || queueSize+size <= g.options.MaxQueueSize
 }
 

@@ -167,7 +167,7 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 func (g *Gateway) addClientBatch(client *Client, batch multibatch.Batch) {
 	var weight int32
 	if batch.Kind == multibatch.KindRequest {
-		weight = g.weigher.ComputeWeight(g.now, batch.Events)
+		weight = g.computeRequestWeight(batch.Events)
 	}
 	client.inFlightCount++
 	client.inFlightWeight += weight

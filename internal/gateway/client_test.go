@@ -247,7 +247,7 @@ func FuzzReplicaData(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		h := newHarness(t, Options{})
 		h.sendHello("")
-		if consumedCount, _ := h.gateway.HandleReplicaData(h.now, 1, data); consumedCount > len(data) {
+		if consumedCount, _ := h.gateway.uplink.HandleReplicaData(h.now, 1, data); consumedCount > len(data) {
 			t.Fatalf("consumed %d of %d bytes", consumedCount, len(data))
 		}
 		h.poll()

@@ -1,34 +1,46 @@
 package gateway
 
-import "github.com/palomar-seats/packlog/internal/multibatch"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+)
 
 // A transmitted pack can wait in a socket or a queue for any time, so only its execution can bound its age.
 // Its deadline derives from the last logged time that the gateway knew when it accepted the pack's batches.
 // A delayed status therefore makes a deadline earlier, never later.
 
-// updatePackDeadline takes wire.GatewayStatus.LoggedTime of the replica to which the gateway sends its packs.
-func (g *Gateway) updatePackDeadline(loggedTime int64) {
-	builder := g.packer.builder
-	deadline := multibatch.ComputeDeadline(loggedTime)
-	if loggedTime == 0 || deadline == builder.GetDeadline() {
-		return
+func (u *Uplink) computeGroupDeadline(group *batchGroup) multibatch.Deadline {
+	if group.loggedTime != 0 {
+		return multibatch.ComputeDeadline(group.loggedTime)
 	}
-	if !builder.IsEmpty() {
-		g.finishPack()
+	if loggedTime := u.loggedTime.Load(); loggedTime != 0 {
+		return multibatch.ComputeDeadline(loggedTime - int64(max(u.now-group.openTime, 0)))
 	}
-	if builder.GetDeadline() == 0 {
-		g.setUnsentPackDeadlines(loggedTime)
-	}
-	builder.SetDeadline(deadline)
+	return 0
 }
 
-// setUnsentPackDeadlines covers the packs that were built before the gateway knew any logged time.
-func (g *Gateway) setUnsentPackDeadlines(loggedTime int64) {
-	for _, pack := range g.packer.packs.GetItems() {
+// updateLoggedTime takes wire.GatewayStatus.LoggedTime of the replica to which the gateway sends its packs. The
+// first one also gives a deadline to the packs that were built before it.
+func (u *Uplink) updateLoggedTime(loggedTime int64) {
+	if loggedTime == 0 {
+		return
+	}
+	previous := u.loggedTime.Swap(loggedTime)
+	if previous != 0 {
+		return
+	}
+	u.finishPack()
+	for _, pack := range u.packer.packs.GetItems() {
 		if pack.data != nil && pack.sendCount == 0 {
-			multibatch.SetPackDeadline(pack.data, multibatch.ComputeDeadline(loggedTime-int64(g.now-pack.openTime)))
+			multibatch.SetPackDeadline(pack.data, u.computeGroupDeadline(findOldestGroup(pack.groups)))
 		}
 	}
+}
+
+func findOldestGroup(groups []*batchGroup) *batchGroup {
+	return slices.MinFunc(groups, func(a, b *batchGroup) int { return cmp.Compare(a.openTime, b.openTime) })
 }
 
 // getClientStatus makes a client resend an expired request if it still waits for the reply.

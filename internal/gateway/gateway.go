@@ -1,16 +1,18 @@
 // Package gateway is the core of a gateway: it authenticates clients, packs their requests, sends
 // the packs to the primary and routes each reply to its client. docs/gateway.md describes it.
 //
-// The core has no I/O, clock or goroutine. Its driver reports input with the current monotonic
-// time, calls Poll after each group of inputs and at the deadline that Poll returns, and receives
-// output through ClientLink and ReplicaLink. No method of a link may call back into the core.
+// A process has one Uplink, and one Gateway core for each event loop. Neither has I/O, a clock or a
+// goroutine. The driver reports input with the current monotonic time, calls Poll after each series of
+// inputs and at the deadline that Poll returns, and receives output through ClientLink and ReplicaLink.
+// No method of a link may call back into this package.
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/fifo"
-	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/metrics"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -41,12 +43,14 @@ type ReplicaLink interface {
 	Close()
 }
 
-// Gateway is one gateway core. It is not safe for concurrent use.
+// Gateway is the core that serves the clients of one event loop. It is not safe for concurrent use.
 type Gateway struct {
 	options    Options
 	now        time.Duration
 	statistics Statistics
 	frame      []byte // scratch buffer for outgoing frames
+	// getDelays is nil unless the driver measures its delays.
+	getDelays func() metrics.LoopDelays
 
 	clients              []*Client
 	unauthenticated      fifo.Queue[*Client] // in order of arrival; may hold clients that have moved on
@@ -59,16 +63,17 @@ type Gateway struct {
 	weigher              Weigher
 	isDraining           bool
 
-	packer  packer
-	decoder multibatch.ResultDecoder
+	uplink *Uplink
+	// index is in Uplink.cores.
+	index            int
+	openGroup        *batchGroup
+	unansweredGroups fifo.Queue[*batchGroup] // may hold answered ones behind the first
+	spareGroups      []*batchGroup
 
-	replicas     [wire.MaxReplicaCount]replicaState
-	primaryIndex int
-	forwarding   forwardingState
-	// primaryContactTime is when a primary was last heard while packs were reaching it.
-	primaryContactTime time.Duration
-	// historyID is that of the first route to a primary, or zero.
-	historyID wire.HistoryID
+	// The uplink uses only these three fields. unsentSize is the raw size of the finished groups that were never sent.
+	inbox             groupChannel
+	unsentSize        atomic.Int64
+	hasWithdrawnGroup atomic.Bool
 
 	peakLatency peakLatency
 	topology    wire.ClientTopology
@@ -83,35 +88,48 @@ type Gateway struct {
 	fastSweepEndTime     time.Duration
 }
 
-// New returns a gateway without clients or links.
-func New(options Options, now time.Duration) (*Gateway, error) {
-	if err := options.applyDefaults(); err != nil {
-		return nil, err
-	}
-	g := &Gateway{options: options, now: now, primaryIndex: noPrimary, primaryContactTime: now}
-	g.packer.builder = multibatch.NewPackBuilder(options.MaxPackSize)
-	g.packer.nextSequence = 1
-	return g, nil
+// AddCore returns a new core without clients. All cores are added before the first Poll. The first one runs on the
+// uplink's thread, and its wake is nil. The uplink calls that of another core when the core needs a Poll.
+func (u *Uplink) AddCore(wake func()) *Gateway {
+	g := &Gateway{options: u.options, now: u.now, uplink: u, index: len(u.cores)}
+	g.inbox.wake = wake
+	g.openGroup = g.acquireGroup()
+	u.cores = append(u.cores, g)
+	return g
 }
 
-// Poll sends the packs that are due, admits waiting clients and enforces the timeouts. It returns
-// the time at which it must be called again.
+// Poll routes the replies that have arrived, passes the accepted batches to the uplink, admits waiting clients and
+// enforces the timeouts. It returns the time at which it must be called again.
 func (g *Gateway) Poll(now time.Duration) (deadline time.Duration) {
 	g.now = now
 	g.observeLoopDelay()
+	g.routeAnsweredGroups()
 	if now >= g.nextMaintenanceTime {
 		g.nextMaintenanceTime = now + g.options.MaintenanceInterval
-		g.checkReplicas()
 		g.sweepClients()
 		g.closeIdleSessions()
 	}
 	g.admitHeavySubmissions()
-	deadline = min(g.sendPacks(), g.nextMaintenanceTime)
+	g.finishGroup()
+	deadline = min(g.inbox.requestWake(now), g.nextMaintenanceTime)
 	if g.admitWaitingClients() {
 		return now
 	}
 	return deadline
 }
+
+// PollWithUplink replaces Poll for the first core. It also sends the packs that are due.
+func (g *Gateway) PollWithUplink(now time.Duration) (deadline time.Duration) {
+	g.uplink.inbox.cancelWake()
+	deadline = min(g.Poll(now), g.uplink.poll(now))
+	g.abortWithdrawnWrites()
+	if deadline > now && g.admitWaitingClients() {
+		return now
+	}
+	return deadline
+}
+
+func (g *Gateway) getPrimaryOutage() time.Duration { return g.uplink.getPrimaryOutage(g.now) }
 
 // BeginDrain stops accepting requests. Each client is told to move to another gateway as soon as
 // its accepted requests are answered.

@@ -13,15 +13,18 @@ import (
 
 // harness drives a Gateway with in-memory links and a manual clock. Replica 0 starts as primary.
 type harness struct {
-	t        testing.TB
-	gateway  *Gateway
-	now      time.Duration
-	deadline time.Duration
-	clients  []*testClient
-	replicas []*testReplica
+	t       testing.TB
+	gateway *Gateway
+	// otherCores share the uplink of gateway. New clients go to the last one.
+	otherCores []*Gateway
+	now        time.Duration
+	deadline   time.Duration
+	clients    []*testClient
+	replicas   []*testReplica
 }
 
 type testClient struct {
+	core                                    *Gateway
 	handle                                  *Client
 	input                                   []byte
 	frames                                  []wire.ClientFrame
@@ -34,6 +37,8 @@ func (c *testClient) IsWriteBlocked() bool { return c.isBlocked }
 func (c *testClient) PauseReading()        { c.isPaused = true }
 func (c *testClient) ResumeReading()       { c.isPaused, c.hasInput = false, true }
 func (c *testClient) Close()               { c.isClosed = true }
+
+func (c *testClient) isReadable() bool { return c.hasInput && !c.isPaused && !c.isClosed }
 
 func (c *testClient) send(data []byte) { c.input, c.hasInput = append(c.input, data...), true }
 
@@ -97,12 +102,12 @@ func (r *testReplica) Flush() {
 func newHarness(t testing.TB, options Options) *harness {
 	options.ReplicaCount, options.GatewayID = 3, 99
 	h := &harness{t: t, now: time.Second}
-	var err error
-	h.gateway, err = New(options, h.now)
+	uplink, err := NewUplink(options, h.now, nil)
 	require.NoError(h.t, err)
+	h.gateway = uplink.AddCore(nil)
 	for index := range options.ReplicaCount {
 		h.replicas = append(h.replicas, &testReplica{})
-		h.gateway.AddReplicaLink(h.now, index, h.replicas[index])
+		h.gateway.uplink.AddReplicaLink(h.now, index, h.replicas[index])
 		h.setStatus(index, wire.GatewayStatus{IsPrimary: index == 0, WindowBytes: 1 << 20})
 	}
 	return h
@@ -118,7 +123,7 @@ func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
 func (h *harness) setStatus(replicaIndex int, status wire.GatewayStatus) {
 	status.ReceivedPackCount = h.replicas[replicaIndex].receivedCount
 	h.replicas[replicaIndex].status = status
-	_, err := h.gateway.HandleReplicaData(h.now, replicaIndex, wire.AppendGatewayStatus(nil, status))
+	_, err := h.gateway.uplink.HandleReplicaData(h.now, replicaIndex, wire.AppendGatewayStatus(nil, status))
 	require.NoError(h.t, err)
 }
 
@@ -126,13 +131,16 @@ func (h *harness) setStatus(replicaIndex int, status wire.GatewayStatus) {
 func (h *harness) poll() {
 	for hasWork := true; hasWork; {
 		for _, client := range h.clients {
-			if client.hasInput && !client.isPaused && !client.isClosed {
+			if client.isReadable() {
 				client.hasInput = false
-				client.input = client.input[h.gateway.HandleClientData(h.now, client.handle, client.input):]
+				client.input = client.input[client.core.HandleClientData(h.now, client.handle, client.input):]
 			}
 		}
-		h.deadline = h.gateway.Poll(h.now)
-		hasWork = h.deadline <= h.now
+		for _, core := range h.otherCores {
+			core.Poll(h.now)
+		}
+		h.deadline = h.gateway.PollWithUplink(h.now)
+		hasWork = h.deadline <= h.now || slices.ContainsFunc(h.clients, (*testClient).isReadable)
 	}
 }
 
@@ -171,7 +179,7 @@ func (h *harness) answerOldestPack(replicaIndex int, rewrite func(*multibatch.Re
 	replica := h.replicas[replicaIndex]
 	pack := replica.messages[0].Pack
 	replica.messages = replica.messages[1:]
-	_, err := h.gateway.HandleReplicaData(h.now, replicaIndex, h.buildResultFrame(pack, rewrite))
+	_, err := h.gateway.uplink.HandleReplicaData(h.now, replicaIndex, h.buildResultFrame(pack, rewrite))
 	require.NoError(h.t, err)
 	h.poll()
 }
@@ -183,8 +191,8 @@ func (h *harness) answerAllPacks(replicaIndex int) {
 }
 
 func (h *harness) addClient() *testClient {
-	client := &testClient{}
-	client.handle = h.gateway.AddClient(h.now, client, false)
+	client := &testClient{core: h.gateway.uplink.cores[len(h.otherCores)]}
+	client.handle = client.core.AddClient(h.now, client, false)
 	h.clients = append(h.clients, client)
 	return client
 }

@@ -12,18 +12,18 @@ import (
 var ErrHistoryChanged = errors.New("the cluster has begun another history")
 
 // checkHistory binds the gateway to the history of the first replica that offers a route to a primary.
-func (g *Gateway) checkHistory(replicaIndex int, status wire.GatewayStatus) error {
+func (u *Uplink) checkHistory(replicaIndex int, status wire.GatewayStatus) error {
 	isServing := status.IsPrimary || status.CanForward
-	if g.historyID.IsZero() && isServing {
-		g.historyID = status.HistoryID
+	if u.historyID.IsZero() && isServing {
+		u.historyID = status.HistoryID
 	}
 	switch {
-	case g.historyID.IsZero() || status.HistoryID.IsZero() || status.HistoryID == g.historyID:
+	case u.historyID.IsZero() || status.HistoryID.IsZero() || status.HistoryID == u.historyID:
 		return nil
 	case isServing:
 		return fmt.Errorf("%w: replica %d serves history %s, but the sessions of this gateway belong to history %s; "+
-			"start the gateway again", ErrHistoryChanged, replicaIndex, status.HistoryID, g.historyID)
+			"start the gateway again", ErrHistoryChanged, replicaIndex, status.HistoryID, u.historyID)
 	default:
-		return fmt.Errorf("replica %d has history %s, expected %s", replicaIndex, status.HistoryID, g.historyID)
+		return fmt.Errorf("replica %d has history %s, expected %s", replicaIndex, status.HistoryID, u.historyID)
 	}
 }

@@ -34,25 +34,29 @@ func (*NullReplica) GetBufferedByteCount() int { return 0 }
 // Close implements ReplicaLink.
 func (*NullReplica) Close() {}
 
-// Poll is gateway.Poll for a gateway whose replica 0 is r: it also answers the packs that are sent.
+// Poll is gateway.PollWithUplink for an uplink whose replica 0 is r: it also answers the packs that are sent.
 func (r *NullReplica) Poll(now time.Duration, gateway *Gateway) (deadline time.Duration) {
-	if gateway.replicas[0].link == nil {
-		gateway.AddReplicaLink(now, 0, r)
+	uplink := gateway.uplink
+	if uplink.replicas[0].link == nil {
+		uplink.AddReplicaLink(now, 0, r)
 	}
 	r.output = wire.AppendGatewayStatus(r.output[:0], wire.GatewayStatus{
-		IsPrimary: true, WindowBytes: uint32(gateway.options.MaxWindowSize), ReceivedPackCount: gateway.replicas[0].sentPackCount,
+		IsPrimary:         true,
+		WindowBytes:       uint32(uplink.options.MaxWindowSize),
+		ReceivedPackCount: uplink.replicas[0].sentPackCount,
 	})
-	_, statusErr := gateway.HandleReplicaData(now, 0, r.output)
-	deadline = gateway.Poll(now)
+	_, statusErr := uplink.HandleReplicaData(now, 0, r.output)
+	deadline = gateway.PollWithUplink(now)
 	packErr := r.answerPacks()
-	_, resultErr := gateway.HandleReplicaData(now, 0, r.output)
+	_, resultErr := uplink.HandleReplicaData(now, 0, r.output)
+	gateway.routeAnsweredGroups()
 	if err := errors.Join(statusErr, packErr, resultErr); err != nil {
 		panic(fmt.Sprintf("gateway: invalid exchange with the null replica: %v", err))
 	}
 	if gateway.waiting.GetLength() > 0 {
 		return now
 	}
-	return deadline
+	return min(deadline, uplink.inbox.requestWake(now))
 }
 
 // answerPacks replaces the output with the result frames for the frames in the input.

@@ -22,7 +22,7 @@ type Authenticator interface {
 // Options configures a Gateway. A zero size, count or duration selects the default in its comment.
 type Options struct {
 	ClusterID wire.ClusterID
-	// GatewayID is drawn at random for each Gateway, so that pack IDs never repeat.
+	// GatewayID is drawn at random for each Uplink, so that pack IDs never repeat.
 	GatewayID    uint64
 	ReplicaCount int
 	// LinkVersions defaults to those of the build.
@@ -55,7 +55,7 @@ type Options struct {
 	// with bandwidth to spare (journal/031-pack-compression.md).
 	DisableCompression bool
 
-	// MaxQueueSize bounds the raw size of the clients' requests that wait for their first
+	// MaxQueueSize bounds the raw size of one core's requests that wait for their first
 	// transmission. Submit may add half as much again. Default 4 MiB.
 	MaxQueueSize int
 	// MaxWindowSize caps the window that the primary advertises. Default 32 MiB.

@@ -144,7 +144,7 @@ func TestPacksAreResentAfterReconnectionAndTimeout(t *testing.T) {
 	client, primary := h.openSession(""), h.replicas[0]
 	client.sendRequests(1, 1)
 	h.poll()
-	h.gateway.AddReplicaLink(h.now, 0, primary)
+	h.gateway.uplink.AddReplicaLink(h.now, 0, primary)
 	h.advance(900 * time.Millisecond)
 	requireEqual(t, "transmissions after the reconnection", len(primary.messages), 2)
 	primary.bufferedCount = 1
@@ -192,7 +192,7 @@ func TestPrimaryThatReceivesNoPackIsAnOutage(t *testing.T) {
 	requireEqual(t, "isClosed after LinkTimeout", primary.isClosed, true)
 
 	primary.dropsPacks, primary.isClosed = false, false
-	h.gateway.AddReplicaLink(h.now, 0, primary)
+	h.gateway.uplink.AddReplicaLink(h.now, 0, primary)
 	requireContact("on a new link", time.Second)
 	h.answerAllPacks(0)
 	h.requireOwnReplies(client)
@@ -248,7 +248,7 @@ func TestMismatchedResultIsAnErrorAndRoutesNothing(t *testing.T) {
 	for _, id := range []multibatch.PackID{header.ID, {Gateway: 1, Sequence: header.ID.Sequence}, {Gateway: header.ID.Gateway, Sequence: 50}} {
 		var builder multibatch.ResultBuilder
 		builder.Add(multibatch.Reply{Status: multibatch.StatusGap})
-		if h.gateway.handleResultPack(builder.Finish(id, false)) == nil {
+		if h.gateway.uplink.handleResultPack(builder.Finish(id, false)) == nil {
 			t.Fatalf("a result with one reply for pack %+v was accepted", id)
 		}
 	}
@@ -314,10 +314,9 @@ type discardingLink struct{ testClient }
 func (*discardingLink) Write([]byte) {}
 
 func TestSteadyTrafficAllocatesOnlyInTheReplica(t *testing.T) {
-	gateway, err := New(Options{ReplicaCount: 1}, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	uplink, err := NewUplink(Options{ReplicaCount: 1}, 0, nil)
+	require.NoError(t, err)
+	gateway := uplink.AddCore(nil)
 	replica := &NullReplica{FillResults: copyEventPrefixes}
 	client := gateway.AddClient(0, &discardingLink{}, false)
 	gateway.HandleClientData(0, client, wire.AppendClientHello(nil, wire.ClientHello{Secret: [16]byte{1}}))

@@ -14,16 +14,18 @@ const probePaddingSize = 10 << 10
 // primary, a majority of the disks and the executor. Its results are those of Submit.
 func (g *Gateway) SubmitProbe(now time.Duration, complete func(multibatch.Reply, error)) error {
 	g.now = now
-	if g.primaryIndex != noPrimary {
-		g.sendPadding(g.replicas[g.primaryIndex].link)
-	}
+	g.openGroup.hasProbe = true
 	return g.enqueueSubmission(multibatch.Batch{Kind: multibatch.KindCloseSession}, complete) // No session has ID 0.
 }
 
-// sendPadding uses a keep-alive frame, whose payload a replica ignores.
-func (g *Gateway) sendPadding(link ReplicaLink) {
-	g.frame = wire.AppendLinkFrameHeader(g.frame[:0], wire.LinkFrameKeepAlive, probePaddingSize)
-	g.frame = append(g.frame, make([]byte, probePaddingSize)...)
-	link.Write(g.frame)
+// sendProbePadding uses a keep-alive frame, whose payload a replica ignores.
+func (u *Uplink) sendProbePadding() {
+	if u.primaryIndex == noPrimary {
+		return
+	}
+	link := u.replicas[u.primaryIndex].link
+	u.frame = wire.AppendLinkFrameHeader(u.frame[:0], wire.LinkFrameKeepAlive, probePaddingSize)
+	u.frame = append(u.frame, make([]byte, probePaddingSize)...)
+	link.Write(u.frame)
 	link.Flush()
 }

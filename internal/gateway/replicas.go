@@ -36,31 +36,31 @@ func (r *replicaState) getDeliveryDelay(now time.Duration) time.Duration {
 
 // AddReplicaLink reports a new connection to a replica, which replaces any earlier one, and sends
 // the link hello.
-func (g *Gateway) AddReplicaLink(now time.Duration, replicaIndex int, link ReplicaLink) {
-	g.now = now
-	g.RemoveReplicaLink(replicaIndex)
-	g.replicas[replicaIndex] = replicaState{link: link, heardTime: now}
-	g.frame = wire.AppendLinkHello(g.frame[:0], wire.LinkHello{
-		ClusterID: g.options.ClusterID, Sender: g.options.GatewayID, Kind: wire.LinkGateway, Target: uint8(replicaIndex),
-		Versions: g.options.LinkVersions,
+func (u *Uplink) AddReplicaLink(now time.Duration, replicaIndex int, link ReplicaLink) {
+	u.now = now
+	u.RemoveReplicaLink(replicaIndex)
+	u.replicas[replicaIndex] = replicaState{link: link, heardTime: now}
+	u.frame = wire.AppendLinkHello(u.frame[:0], wire.LinkHello{
+		ClusterID: u.options.ClusterID, Sender: u.options.GatewayID, Kind: wire.LinkGateway, Target: uint8(replicaIndex),
+		Versions: u.options.LinkVersions,
 	})
-	link.Write(g.frame)
+	link.Write(u.frame)
 	link.Flush()
 }
 
 // RemoveReplicaLink reports that the connection to a replica is closed.
-func (g *Gateway) RemoveReplicaLink(replicaIndex int) {
-	g.replicas[replicaIndex] = replicaState{}
-	if g.primaryIndex == replicaIndex {
-		g.primaryIndex = noPrimary
+func (u *Uplink) RemoveReplicaLink(replicaIndex int) {
+	u.replicas[replicaIndex] = replicaState{}
+	if u.primaryIndex == replicaIndex {
+		u.setPrimaryIndex(noPrimary)
 	}
 }
 
 // HandleReplicaData handles the whole link frames at the start of data and returns their size.
 // After an error the driver closes the link.
-func (g *Gateway) HandleReplicaData(now time.Duration, replicaIndex int, data []byte) (consumedCount int, err error) {
-	g.now = now
-	replica := &g.replicas[replicaIndex]
+func (u *Uplink) HandleReplicaData(now time.Duration, replicaIndex int, data []byte) (consumedCount int, err error) {
+	u.now = now
+	replica := &u.replicas[replicaIndex]
 	if replica.link == nil {
 		return len(data), nil
 	}
@@ -68,10 +68,10 @@ func (g *Gateway) HandleReplicaData(now time.Duration, replicaIndex int, data []
 	for {
 		frame, size, err := wire.ParseLinkFrame(data[consumedCount:])
 		if err == nil && size > 0 {
-			err = g.handleLinkFrame(replicaIndex, frame)
+			err = u.handleLinkFrame(replicaIndex, frame)
 		}
-		if g.primaryIndex == replicaIndex && g.isRouteWorking() {
-			g.primaryContactTime = now
+		if u.primaryIndex == replicaIndex && u.isRouteWorking() {
+			u.primaryContactTime.Store(int64(now))
 		}
 		if err != nil || size == 0 {
 			return consumedCount, err
@@ -80,111 +80,102 @@ func (g *Gateway) HandleReplicaData(now time.Duration, replicaIndex int, data []
 	}
 }
 
-func (g *Gateway) handleLinkFrame(replicaIndex int, frame wire.LinkFrame) error {
+func (u *Uplink) handleLinkFrame(replicaIndex int, frame wire.LinkFrame) error {
 	switch frame.Type {
 	case wire.LinkFrameResult:
-		err := g.handleResultPack(frame.Payload)
-		g.packer.stages.primaryTiming = wire.PackTiming{}
+		err := u.handleResultPack(frame.Payload)
+		u.primaryTiming = wire.PackTiming{}
 		return err
 	case wire.LinkFrameTiming:
 		timing, err := wire.ParsePackTiming(frame.Payload)
-		g.packer.stages.primaryTiming = timing
+		u.primaryTiming = timing
 		return err
 	case wire.LinkFrameStatus:
 		status, err := wire.ParseGatewayStatus(frame.Payload)
 		if err == nil {
-			err = g.checkHistory(replicaIndex, status)
+			err = u.checkHistory(replicaIndex, status)
 		}
 		if err == nil {
-			g.handleStatus(replicaIndex, status)
+			u.handleStatus(replicaIndex, status)
 		}
 		return err
 	case wire.LinkFrameAcceptance:
-		_, err := wire.ParseLinkAcceptance(frame.Payload, g.options.LinkVersions)
+		_, err := wire.ParseLinkAcceptance(frame.Payload, u.options.LinkVersions)
 		return err
 	case wire.LinkFrameRefusal:
-		reason := wire.ParseLinkRefusal(frame.Payload, g.options.LinkVersions)
+		reason := wire.ParseLinkRefusal(frame.Payload, u.options.LinkVersions)
 		return fmt.Errorf("replica %d refused the link: %w", replicaIndex, reason)
 	default:
 		return fmt.Errorf("replica %d sent a link frame of type %d, expected a result or a status", replicaIndex, frame.Type)
 	}
 }
 
-func (g *Gateway) handleStatus(replicaIndex int, status wire.GatewayStatus) {
-	g.selectRoute(replicaIndex, status)
-	replica := &g.replicas[replicaIndex]
+func (u *Uplink) handleStatus(replicaIndex int, status wire.GatewayStatus) {
+	u.selectRoute(replicaIndex, status)
+	replica := &u.replicas[replicaIndex]
 	if status.ReceivedPackCount != replica.status.ReceivedPackCount {
-		replica.deliveryTime, replica.confirmationTime = g.now, g.now
+		replica.deliveryTime, replica.confirmationTime = u.now, u.now
 	}
 	// A surplus of confirmations would hide as many undelivered packs.
 	replica.sentPackCount = max(replica.sentPackCount, status.ReceivedPackCount)
 	replica.status, replica.hasStatus = status, true
-	if replicaIndex == g.primaryIndex {
-		g.updatePackDeadline(status.LoggedTime)
-		g.weigher.LargeSectionMask = status.LargeSectionMask
+	if replicaIndex == u.primaryIndex {
+		u.updateLoggedTime(status.LoggedTime)
+		u.largeSectionMask.Store(status.LargeSectionMask)
 	}
 }
 
-func (g *Gateway) getWindowSize() int {
-	return min(int(g.replicas[g.primaryIndex].status.WindowBytes), g.options.MaxWindowSize)
-}
-
-// getPrimaryOutage returns the time since the last contact with a primary, or 0 if one is reachable.
-func (g *Gateway) getPrimaryOutage() time.Duration {
-	silence := g.now - g.primaryContactTime
-	if g.primaryIndex != noPrimary && silence < g.options.ReplicaSilenceTimeout {
-		return 0
-	}
-	return max(silence, 1)
+func (u *Uplink) getWindowSize() int {
+	return min(int(u.replicas[u.primaryIndex].status.WindowBytes), u.options.MaxWindowSize)
 }
 
 // transmitPack writes a pack to the primary. If the primary asks for fan-out, the first
 // transmission is preceded by a copy to each backup that is responsive, current and not backlogged.
-func (g *Gateway) transmitPack(data []byte, isFirstTransmission bool) {
-	primary := &g.replicas[g.primaryIndex]
+func (u *Uplink) transmitPack(data []byte, isFirstTransmission bool) {
+	primary := &u.replicas[u.primaryIndex]
 	var copyMask uint8
-	if primary.status.FanOut && isFirstTransmission && !g.forwarding.isActive {
-		for index := range g.options.ReplicaCount {
-			backup := &g.replicas[index]
-			if backup != primary && backup.hasStatus && g.now-backup.heardTime < g.options.ReplicaSilenceTimeout &&
-				primary.status.LaggingMask&(1<<index) == 0 && backup.link.GetBufferedByteCount() <= g.getWindowSize() {
+	if primary.status.FanOut && isFirstTransmission && !u.forwarding.isActive {
+		for index := range u.options.ReplicaCount {
+			backup := &u.replicas[index]
+			if backup != primary && backup.hasStatus && u.now-backup.heardTime < u.options.ReplicaSilenceTimeout &&
+				primary.status.LaggingMask&(1<<index) == 0 && backup.link.GetBufferedByteCount() <= u.getWindowSize() {
 				copyMask |= 1 << index
-				g.writePackMessage(backup, wire.PackMessage{IsCopy: true, Pack: data})
+				u.writePackMessage(backup, wire.PackMessage{IsCopy: true, Pack: data})
 			}
 		}
 	}
-	g.writePackMessage(primary, wire.PackMessage{CopyMask: copyMask, ShouldForward: g.forwarding.isActive, Pack: data})
+	u.writePackMessage(primary, wire.PackMessage{CopyMask: copyMask, ShouldForward: u.forwarding.isActive, Pack: data})
 }
 
-func (g *Gateway) writePackMessage(replica *replicaState, message wire.PackMessage) {
+func (u *Uplink) writePackMessage(replica *replicaState, message wire.PackMessage) {
 	if replica.status.ReceivedPackCount >= replica.sentPackCount {
-		replica.deliveryTime = g.now
+		replica.deliveryTime = u.now
 	}
 	replica.sentPackCount++
 	link := replica.link
-	g.frame = wire.AppendPackMessageHeader(g.frame[:0], message)
-	link.Write(g.frame)
+	u.frame = wire.AppendPackMessageHeader(u.frame[:0], message)
+	link.Write(u.frame)
 	link.Write(message.Pack)
 	link.Flush()
 }
 
 // checkReplicas closes links that are silent, deliver nothing or do not drain, and resends after ResendTimeout.
-func (g *Gateway) checkReplicas() {
-	for index := range g.options.ReplicaCount {
-		replica := &g.replicas[index]
-		if replica.link != nil && (max(g.now-replica.heardTime, replica.getDeliveryDelay(g.now)) >= g.options.LinkTimeout ||
-			replica.link.GetBufferedByteCount() > 4*(g.options.MaxWindowSize+g.options.MaxPackSize)) {
+func (u *Uplink) checkReplicas() {
+	for index := range u.options.ReplicaCount {
+		replica := &u.replicas[index]
+		if replica.link != nil && (max(u.now-replica.heardTime, replica.getDeliveryDelay(u.now)) >= u.options.LinkTimeout ||
+			replica.link.GetBufferedByteCount() > 4*(u.options.MaxWindowSize+u.options.MaxPackSize)) {
 			replica.link.Close()
-			g.RemoveReplicaLink(index)
+			u.RemoveReplicaLink(index)
 		}
 	}
-	p := &g.packer
-	if g.primaryIndex == noPrimary || p.inFlightCount == 0 || g.now-p.progressTime < g.options.ResendTimeout<<p.resendExponent {
+	p := &u.packer
+	if u.primaryIndex == noPrimary || p.inFlightCount == 0 || u.now-p.progressTime < u.options.ResendTimeout<<p.resendExponent {
 		return
 	}
 	// Packs that have not left the link's buffer are not lost.
-	if g.replicas[g.primaryIndex].link.GetBufferedByteCount() == 0 {
+	if u.replicas[u.primaryIndex].link.GetBufferedByteCount() == 0 {
 		p.resendExponent = min(p.resendExponent+1, maxResendExponent)
-		g.rewindPacks()
+		u.rewindPacks()
 	}
 }

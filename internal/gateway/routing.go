@@ -12,7 +12,7 @@ const directRetryFactor = 3
 
 // forwardingState is zero while the gateway sends its packs straight to the primary.
 type forwardingState struct {
-	// isActive says that Gateway.primaryIndex is a backup, which forwards packs and results. It stays set
+	// isActive says that Uplink.primaryIndex is a backup, which forwards packs and results. It stays set
 	// when that backup withdraws its offer, and the gateway then accepts the next offer without a delay.
 	isActive bool
 	view     uint64
@@ -25,68 +25,69 @@ type forwardingState struct {
 // selectRoute takes a new status. It follows the replica that claims to be primary in the highest view, or
 // after an outage one that offers to forward. Replicas repeat their status, so a claim that is ignored now
 // is considered again later.
-func (g *Gateway) selectRoute(replicaIndex int, status wire.GatewayStatus) {
-	isCurrent := g.primaryIndex == replicaIndex
+func (u *Uplink) selectRoute(replicaIndex int, status wire.GatewayStatus) {
+	isCurrent := u.primaryIndex == replicaIndex
 	switch {
 	case status.IsPrimary:
-		if g.shouldFollowPrimary(replicaIndex, status.View) {
-			g.statistics.PrimaryChangeCount++
-			g.setRoute(replicaIndex, forwardingState{})
+		if u.shouldFollowPrimary(replicaIndex, status.View) {
+			u.statistics.PrimaryChangeCount++
+			u.setRoute(replicaIndex, forwardingState{})
 		}
-	case isCurrent && g.forwarding.isActive && status.CanForward:
-		if status.View != g.forwarding.view {
-			g.setRoute(replicaIndex, forwardingState{isActive: true, view: status.View, startTime: g.forwarding.startTime})
+	case isCurrent && u.forwarding.isActive && status.CanForward:
+		if status.View != u.forwarding.view {
+			u.setRoute(replicaIndex, forwardingState{isActive: true, view: status.View, startTime: u.forwarding.startTime})
 		}
 	case isCurrent:
-		g.primaryIndex = noPrimary
-	case status.CanForward && g.isDelivering(replicaIndex) && (g.isAwaitingForwarder() || g.hasRouteFailed()):
-		g.startForwarding(replicaIndex, status.View)
+		u.setPrimaryIndex(noPrimary)
+	case status.CanForward && u.isDelivering(replicaIndex) && (u.isAwaitingForwarder() || u.hasRouteFailed()):
+		u.startForwarding(replicaIndex, status.View)
 	}
 }
 
-func (g *Gateway) isAwaitingForwarder() bool {
-	return g.forwarding.isActive && g.primaryIndex == noPrimary
+func (u *Uplink) isAwaitingForwarder() bool {
+	return u.forwarding.isActive && u.primaryIndex == noPrimary
 }
 
-func (g *Gateway) startForwarding(replicaIndex int, view uint64) {
-	forwarding := forwardingState{isActive: true, view: view, startTime: g.now}
+func (u *Uplink) startForwarding(replicaIndex int, view uint64) {
+	forwarding := forwardingState{isActive: true, view: view, startTime: u.now}
 	switch {
-	case g.forwarding.isActive && g.forwarding.view == view:
-		forwarding.directRetryTime = g.forwarding.directRetryTime
-	case g.primaryIndex != noPrimary && g.now-g.replicas[g.primaryIndex].heardTime < g.options.ReplicaSilenceTimeout:
-		forwarding.directRetryTime = g.now + directRetryFactor*g.options.LinkTimeout
+	case u.forwarding.isActive && u.forwarding.view == view:
+		forwarding.directRetryTime = u.forwarding.directRetryTime
+	case u.primaryIndex != noPrimary && u.now-u.replicas[u.primaryIndex].heardTime < u.options.ReplicaSilenceTimeout:
+		forwarding.directRetryTime = u.now + directRetryFactor*u.options.LinkTimeout
 	}
-	g.setRoute(replicaIndex, forwarding)
+	u.setRoute(replicaIndex, forwarding)
 }
 
-func (g *Gateway) shouldFollowPrimary(replicaIndex int, view uint64) bool {
-	if g.primaryIndex == noPrimary {
-		return view != g.forwarding.view || g.now >= g.forwarding.directRetryTime || g.hasRouteFailed()
+func (u *Uplink) shouldFollowPrimary(replicaIndex int, view uint64) bool {
+	if u.primaryIndex == noPrimary {
+		return view != u.forwarding.view || u.now >= u.forwarding.directRetryTime || u.hasRouteFailed()
 	}
-	currentView := g.replicas[g.primaryIndex].status.View
-	if view != currentView || !g.forwarding.isActive {
+	currentView := u.replicas[u.primaryIndex].status.View
+	if view != currentView || !u.forwarding.isActive {
 		return view > currentView
 	}
-	return g.primaryIndex == replicaIndex || g.now >= g.forwarding.directRetryTime && g.isDelivering(replicaIndex)
+	return u.primaryIndex == replicaIndex || u.now >= u.forwarding.directRetryTime && u.isDelivering(replicaIndex)
 }
 
-func (g *Gateway) hasRouteFailed() bool {
-	return min(g.getPrimaryOutage(), g.now-g.forwarding.startTime) >= 2*g.options.ReplicaSilenceTimeout
+func (u *Uplink) hasRouteFailed() bool {
+	return min(u.getPrimaryOutage(u.now), u.now-u.forwarding.startTime) >= 2*u.options.ReplicaSilenceTimeout
 }
 
 // isRouteWorking takes no backup on trust: each further one would hide the outage from the clients for longer.
-func (g *Gateway) isRouteWorking() bool {
-	isUnconfirmed := g.forwarding.isActive && g.packer.packs.GetLength() > 0 &&
-		g.replicas[g.primaryIndex].confirmationTime <= g.forwarding.startTime
-	return g.isDelivering(g.primaryIndex) && !isUnconfirmed
+func (u *Uplink) isRouteWorking() bool {
+	isUnconfirmed := u.forwarding.isActive && u.packer.packs.GetLength() > 0 &&
+		u.replicas[u.primaryIndex].confirmationTime <= u.forwarding.startTime
+	return u.isDelivering(u.primaryIndex) && !isUnconfirmed
 }
 
 // isDelivering allows for a confirmation, which takes a round trip and a heartbeat interval.
-func (g *Gateway) isDelivering(replicaIndex int) bool {
-	return g.replicas[replicaIndex].getDeliveryDelay(g.now) < 2*g.options.ReplicaSilenceTimeout
+func (u *Uplink) isDelivering(replicaIndex int) bool {
+	return u.replicas[replicaIndex].getDeliveryDelay(u.now) < 2*u.options.ReplicaSilenceTimeout
 }
 
-func (g *Gateway) setRoute(replicaIndex int, forwarding forwardingState) {
-	g.primaryIndex, g.forwarding, g.packer.resendExponent = replicaIndex, forwarding, 0
-	g.rewindPacks()
+func (u *Uplink) setRoute(replicaIndex int, forwarding forwardingState) {
+	u.setPrimaryIndex(replicaIndex)
+	u.forwarding, u.packer.resendExponent = forwarding, 0
+	u.rewindPacks()
 }

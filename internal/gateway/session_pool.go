@@ -53,7 +53,8 @@ func (g *Gateway) sendInSession(submission *submission, session pooledSession) {
 // registerPooledSession logs the hash of a text that is longer than any secret, so no client can resume the session.
 func (g *Gateway) registerPooledSession(submission *submission) {
 	g.pool.registrationCount++
-	hash := sha256.Sum256(fmt.Appendf(nil, "session %d of gateway %d", g.pool.registrationCount, g.options.GatewayID))
+	hash := sha256.Sum256(fmt.Appendf(nil, "session %d of core %d of gateway %d",
+		g.pool.registrationCount, g.index, g.options.GatewayID))
 	batch := multibatch.Batch{Kind: multibatch.KindOpenSession, Events: make([]byte, multibatch.EventSize)}
 	copy(batch.Events, hash[:])
 	g.addBatch(batch, route{submission: submission, kind: multibatch.KindOpenSession})

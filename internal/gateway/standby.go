@@ -33,7 +33,7 @@ func (p *peakLatency) observeLatency(now, latency time.Duration) {
 
 // observeLoopDelay makes a gateway that lacks CPU time report a high latency, although its packs are answered fast.
 func (g *Gateway) observeLoopDelay() {
-	if delays := g.packer.stages.readDelays(); delays.Input+delays.Output >= minReportedLoopDelay {
+	if delays := g.readDelays(); delays.Input+delays.Output >= minReportedLoopDelay {
 		g.peakLatency.observeLatency(g.now, delays.Input+delays.Output)
 	}
 }
@@ -42,11 +42,9 @@ func (g *Gateway) observeLoopDelay() {
 func (g *Gateway) getRecentLatency() time.Duration {
 	g.observeLoopDelay()
 	g.peakLatency.observeLatency(g.now, 0)
-	latency := max(g.peakLatency.current, g.peakLatency.previous)
-	if p := &g.packer; p.packs.GetLength() > 0 {
-		return max(latency, g.now-p.packs.GetItems()[0].openTime)
-	} else if len(p.routes) > 0 {
-		return max(latency, g.now-p.openTime)
+	latency := max(g.peakLatency.current, g.peakLatency.previous, time.Duration(g.uplink.recentLatency.Load()))
+	if g.unansweredGroups.GetLength() > 0 {
+		return max(latency, g.now-g.unansweredGroups.GetItems()[0].openTime)
 	}
 	return latency
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func (h *harness) connectClient(hello wire.ClientHello, isOverLimit bool) *testClient {
-	client := &testClient{}
+	client := &testClient{core: h.gateway}
 	client.handle = h.gateway.AddClient(h.now, client, isOverLimit)
 	h.clients = append(h.clients, client)
 	hello.Secret[0] = byte(len(h.clients))

@@ -54,16 +54,26 @@ type Statistics struct {
 	Stages     metrics.StageStatistics `json:"stages"`
 }
 
-// GetStatistics returns the statistics as of the last input.
+// GetStatistics returns the statistics as of the last input. Those of the first core include the uplink's.
 func (g *Gateway) GetStatistics() Statistics {
 	statistics := g.statistics
-	if g.getPrimaryOutage() == 0 {
-		statistics.HasPrimary, statistics.View = true, g.replicas[g.primaryIndex].status.View
-		statistics.IsForwarding = g.forwarding.isActive
-	}
+	statistics.HasPrimary = g.getPrimaryOutage() == 0
 	statistics.ConnectionCount, statistics.WaitingClientCount = len(g.clients), g.waiting.GetLength()
-	statistics.QueueBytes, statistics.InFlightBytes = g.packer.getQueueSize(), g.packer.inFlightSize
+	statistics.QueueBytes = g.getQueueSize()
+	if g.index == 0 {
+		statistics.Add(g.uplink.getStatistics())
+	}
 	return statistics
+}
+
+func (u *Uplink) getStatistics() *Statistics {
+	statistics := u.statistics
+	if u.getPrimaryOutage(u.now) == 0 {
+		statistics.HasPrimary, statistics.View = true, u.replicas[u.primaryIndex].status.View
+		statistics.IsForwarding = u.forwarding.isActive
+	}
+	statistics.InFlightBytes = u.packer.inFlightSize
+	return &statistics
 }
 
 // Add merges the statistics of another core of the same process into s.

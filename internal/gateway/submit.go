@@ -103,45 +103,13 @@ func (g *Gateway) AbortSubmissions() {
 			}
 		}
 	}
-	for _, pack := range g.packer.packs.GetItems() {
-		abortRoutes(pack.routes)
+	for _, group := range g.unansweredGroups.GetItems() {
+		abortRoutes(group.routes)
 	}
-	abortRoutes(g.packer.routes)
+	abortRoutes(g.openGroup.routes)
 	for g.heavySubmissions.GetLength() > 0 {
 		g.completeSubmission(g.heavySubmissions.Pop(), multibatch.Reply{}, ErrShuttingDown)
 	}
-}
-
-// withdrawExpiredWrites aborts the submitted writes of a pack that is older than
-// maxSubmittedWriteAge, and rebuilds the pack with a batch without effect at each of their indexes.
-func (g *Gateway) withdrawExpiredWrites(pack *pack) {
-	if pack.hasExpired || g.now-pack.openTime < maxSubmittedWriteAge {
-		return
-	}
-	pack.hasExpired = true
-	if !slices.ContainsFunc(pack.routes, isSubmittedWrite) {
-		return
-	}
-	var decoder multibatch.PackDecoder
-	header, batches, err := decoder.Decode(pack.data)
-	if err != nil {
-		panic(fmt.Sprintf("gateway: its own pack does not decode: %v", err))
-	}
-	builder := multibatch.NewPackBuilder(g.options.MaxPackSize)
-	builder.SetDeadline(header.Deadline)
-	for index, batch := range batches {
-		if isSubmittedWrite(pack.routes[index]) {
-			g.completeSubmission(pack.routes[index].submission, multibatch.Reply{}, ErrAborted)
-			batch = multibatch.Batch{Kind: multibatch.KindCloseSession} // no session has ID 0
-		}
-		builder.TryAdd(batch) // no batch has grown, so all fit
-	}
-	// pack.rawSize keeps its value, as an upper bound.
-	pack.data = builder.Finish(header.ID, !g.options.DisableCompression)
-}
-
-func isSubmittedWrite(route route) bool {
-	return route.submission != nil && route.kind != multibatch.KindQuery && route.kind != multibatch.KindCloseSession
 }
 
 func (g *Gateway) completeSubmission(submission *submission, reply multibatch.Reply, err error) {

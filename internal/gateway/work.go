@@ -83,9 +83,14 @@ func computeNonSalesWeight(event *reservation.Event) int32 {
 	}
 }
 
+func (g *Gateway) computeRequestWeight(events []byte) int32 {
+	g.weigher.LargeSectionMask = g.uplink.largeSectionMask.Load()
+	return g.weigher.ComputeWeight(g.now, events)
+}
+
 // admitSubmission packs a light submission, and queues a heavy one.
 func (g *Gateway) admitSubmission(submission *submission) {
-	weight := g.weigher.ComputeWeight(g.now, submission.batch.Events)
+	weight := g.computeRequestWeight(submission.batch.Events)
 	if weight <= maxLightSubmissionWeight {
 		g.packSubmission(submission)
 		return

@@ -103,6 +103,17 @@ func (b *PackBuilder) TryAdd(batch Batch) bool {
 	return true
 }
 
+// HasRoomFor reports whether AddAll of other stays within the size limit.
+func (b *PackBuilder) HasRoomFor(other *PackBuilder) bool {
+	return b.GetRawSize()+other.GetRawSize()-PackHeaderSize <= b.maxRawSize
+}
+
+// AddAll copies the batches of other, for which HasRoomFor must hold, into the pack.
+func (b *PackBuilder) AddAll(other *PackBuilder) {
+	b.elements = append(b.elements, other.elements...)
+	b.trailer = append(b.trailer, other.trailer...)
+}
+
 // Finish returns the pack in a new slice and resets the builder, which must not be
 // empty. With compress, the events are compressed unless that saves nothing.
 func (b *PackBuilder) Finish(id PackID, compress bool) []byte {

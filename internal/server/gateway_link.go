@@ -17,7 +17,7 @@ const (
 	maxGatewayRedialDelay = 200 * time.Millisecond
 )
 
-// gatewayLink keeps one gateway loop connected to one replica.
+// gatewayLink keeps the uplink connected to one replica.
 type gatewayLink struct {
 	owner        *gatewayLoop
 	replicaIndex int
@@ -65,11 +65,11 @@ func closeIfRevoked(conn *transport.Conn, nodeCredentials *credentials.Node) {
 }
 
 func (l *gatewayLink) HandleOpen(conn *transport.Conn) {
-	l.owner.core.AddReplicaLink(l.owner.loop.GetTime(), l.replicaIndex, conn)
+	l.owner.node.uplink.AddReplicaLink(l.owner.loop.GetTime(), l.replicaIndex, conn)
 }
 
 func (l *gatewayLink) HandleData(conn *transport.Conn, data []byte) int {
-	consumedCount, err := l.owner.core.HandleReplicaData(l.owner.loop.GetTime(), l.replicaIndex, data)
+	consumedCount, err := l.owner.node.uplink.HandleReplicaData(l.owner.loop.GetTime(), l.replicaIndex, data)
 	if errors.Is(err, gateway.ErrHistoryChanged) {
 		l.owner.failure = err
 		l.owner.loop.Stop()
@@ -86,7 +86,7 @@ func (l *gatewayLink) HandleData(conn *transport.Conn, data []byte) int {
 }
 
 func (l *gatewayLink) HandleClose(_ *transport.Conn, reason error) {
-	l.owner.core.RemoveReplicaLink(l.replicaIndex)
+	l.owner.node.uplink.RemoveReplicaLink(l.replicaIndex)
 	if l.keepAliveTimer != nil {
 		l.keepAliveTimer.Cancel()
 		l.keepAliveTimer = nil
@@ -99,7 +99,7 @@ func (l *gatewayLink) HandleClose(_ *transport.Conn, reason error) {
 	}
 	l.redialDelay = min(max(2*l.redialDelay, minGatewayRedialDelay), maxGatewayRedialDelay)
 	// A replica that starts a moment after the gateway causes no record.
-	if reason.Error() != l.loggedReason && l.redialDelay == maxGatewayRedialDelay && l.owner.index == 0 {
+	if reason.Error() != l.loggedReason && l.redialDelay == maxGatewayRedialDelay {
 		l.loggedReason = reason.Error()
 		l.owner.node.options.Logger.Warn("gateway has no link to a replica and keeps retrying", "replica", l.replicaIndex, "reason", reason)
 	}

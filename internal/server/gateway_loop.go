@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -27,15 +26,14 @@ const (
 	clientMaxInputSize = 128<<10 + wire.ClientMaxFrameSize
 )
 
-// gatewayLoop drives one gateway core from one event loop.
+// gatewayLoop drives one gateway core from one event loop. The first loop of a node also drives the uplink.
 type gatewayLoop struct {
-	node        *GatewayNode
-	index       int
-	loop        *transport.Loop
-	core        *gateway.Gateway
-	nullReplica *gateway.NullReplica
-	links       []*gatewayLink
-	endpoint    *transport.DatagramEndpoint // nil unless datagrams are accepted
+	node     *GatewayNode
+	loop     *transport.Loop
+	core     *gateway.Gateway
+	pollCore transport.IterationHook
+	links    []*gatewayLink
+	endpoint *transport.DatagramEndpoint // nil unless datagrams are accepted
 
 	// listedCluster is the configuration whose gateways the core lists.
 	listedCluster        *config.Cluster
@@ -46,18 +44,9 @@ type gatewayLoop struct {
 	failure error
 }
 
-func newGatewayLoop(node *GatewayNode, index int, isPinned bool, options gateway.Options) (*gatewayLoop, error) {
-	l := &gatewayLoop{node: node, index: index, drained: make(chan struct{})}
+func newGatewayLoop(node *GatewayNode, isPinned bool) (_ *gatewayLoop, err error) {
+	l := &gatewayLoop{node: node, drained: make(chan struct{})}
 	l.signalDrained = sync.OnceFunc(func() { close(l.drained) })
-	options.GatewayID, options.IsNearLimit = rand.Uint64(), l.isNearLimit
-	if node.options.NullServer {
-		l.nullReplica = &gateway.NullReplica{FillResults: fillNullResults}
-		options.ReplicaCount, options.DisableCompression = 1, true
-	}
-	var err error
-	if l.core, err = gateway.New(options, transport.ReadClock()); err != nil {
-		return nil, err
-	}
 	tuning := &node.options.Cluster.Gateway
 	l.loop, err = transport.NewLoop(transport.LoopOptions{
 		CoalescingInterval: time.Duration(tuning.CoalescingInterval),
@@ -66,6 +55,13 @@ func newGatewayLoop(node *GatewayNode, index int, isPinned bool, options gateway
 	})
 	if err != nil {
 		return nil, err
+	}
+	if len(node.loops) == 0 {
+		l.core = node.uplink.AddCore(nil)
+		l.pollCore = l.core.PollWithUplink
+	} else {
+		l.core = node.uplink.AddCore(l.wakeLoop)
+		l.pollCore = l.core.Poll
 	}
 	l.core.SetDelaySource(l.loop.GetDelays)
 	l.loop.SetIterationHook(l.poll)
@@ -79,16 +75,25 @@ func fillNullResults(_, results []byte) {
 	}
 }
 
+func (l *gatewayLoop) wakeLoop() { l.loop.Post(func() {}) }
+
+// connectUplink is called for the first loop, before it runs.
+func (l *gatewayLoop) connectUplink() {
+	if l.node.options.NullServer {
+		replica := &gateway.NullReplica{FillResults: fillNullResults}
+		l.pollCore = func(now time.Duration) time.Duration { return replica.Poll(now, l.core) }
+		return
+	}
+	for replicaIndex := range l.node.options.Cluster.Replicas {
+		link := &gatewayLink{owner: l, replicaIndex: replicaIndex}
+		l.links = append(l.links, link)
+		link.dial()
+	}
+}
+
 func (l *gatewayLoop) run() error {
 	defer l.signalDrained()
 	defer l.core.AbortSubmissions()
-	if l.nullReplica == nil {
-		for replicaIndex := range l.node.options.Cluster.Replicas {
-			link := &gatewayLink{owner: l, replicaIndex: replicaIndex}
-			l.links = append(l.links, link)
-			link.dial()
-		}
-	}
 	err := l.loop.Run()
 	return errors.Join(err, l.failure)
 }
@@ -101,11 +106,7 @@ func (l *gatewayLoop) poll(now time.Duration) (deadline time.Duration) {
 		}
 	}
 	l.updateGatewayAddresses()
-	if l.nullReplica != nil {
-		deadline = l.nullReplica.Poll(now, l.core)
-	} else {
-		deadline = l.core.Poll(now)
-	}
+	deadline = l.pollCore(now)
 	if l.core.IsDrained() {
 		l.signalDrained()
 	}

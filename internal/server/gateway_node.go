@@ -32,6 +32,8 @@ const (
 	// clientSendBufferSize bounds the kernel memory of a client that does not read.
 	clientSendBufferSize = 128 << 10
 
+	// uplinkCostDivisor is the reciprocal of the uplink's share of the CPU time of a request.
+	uplinkCostDivisor    = 10
 	coresPerEmbeddedLoop = 16
 	// MaxDefaultGatewayLoopCount bounds the loops that a gateway.loop_count of 0 selects.
 	MaxDefaultGatewayLoopCount = 8
@@ -56,11 +58,12 @@ type GatewayNodeOptions struct {
 	Logger *slog.Logger
 }
 
-// GatewayNode is a running gateway: one listener and several event loops, each with its own
-// gateway core, clients and links. Its methods are safe for concurrent use.
+// GatewayNode is a running gateway: one listener, one uplink and several event loops, each with its own
+// gateway core and clients. Its methods are safe for concurrent use.
 type GatewayNode struct {
 	options         GatewayNodeOptions
 	loops           []*gatewayLoop
+	uplink          *gateway.Uplink // belongs to loops[0]
 	listener        *transport.Listener
 	connectionLimit int
 	// spareDescriptorCount is what gateway.max_connection_count leaves of the clients' descriptors.
@@ -78,6 +81,7 @@ func StartGatewayNode(options GatewayNodeOptions) (*GatewayNode, error) {
 		}
 		return nil, fmt.Errorf("start the gateway: %w", err)
 	}
+	node.loops[0].connectUplink()
 	for _, loop := range node.loops {
 		node.group.Go(func() error {
 			defer node.stopLoops()
@@ -104,26 +108,44 @@ func (n *GatewayNode) createLoops() (err error) {
 		IsPermitted:        newOwnerFilter(n.options.Cluster, n.options.Logger),
 		MaxConnectionCount: n.connectionLimit + refusalConnectionCount,
 	}
-	for index := range loopCount {
-		loop, err := newGatewayLoop(n, index, n.shouldPinLoops(loopCount), n.getCoreOptions(loopCount))
+	n.uplink, err = gateway.NewUplink(n.getCoreOptions(loopCount), transport.ReadClock(), func() { n.loops[0].wakeLoop() })
+	if err != nil {
+		return err
+	}
+	var transportLoops []*transport.Loop
+	for range loopCount {
+		loop, err := newGatewayLoop(n, n.shouldPinLoops(loopCount))
 		if err != nil {
 			return err
 		}
 		n.loops = append(n.loops, loop)
-		listenOptions.Loops = append(listenOptions.Loops, loop.loop)
+		transportLoops = append(transportLoops, loop.loop)
 		loopsByTransport[loop.loop] = loop
 	}
+	listenOptions.Loops = buildAcceptOrder(transportLoops)
 	n.listener, err = n.loops[0].loop.Listen(n.options.ListenAddress, listenOptions, func(conn *transport.Conn) transport.Handler {
 		return loopsByTransport[conn.GetLoop()].acceptClient(conn)
 	})
 	if err != nil || !tuning.AcceptDatagrams {
 		return err
 	}
-	endpoints, err := transport.ListenDatagrams(n.listener.GetAddress(), listenOptions.Loops, n.getDatagramLimit())
+	endpoints, err := transport.ListenDatagrams(n.listener.GetAddress(), transportLoops, n.getDatagramLimit())
 	for index, endpoint := range endpoints {
 		n.loops[index].endpoint = endpoint
 	}
 	return err
+}
+
+// buildAcceptOrder returns the order in which the loops get connections. The first loop skips one of
+// uplinkCostDivisor turns per loop, so that all loops are equally busy.
+func buildAcceptOrder[Loop any](loops []Loop) (order []Loop) {
+	for turn := range uplinkCostDivisor {
+		if turn < uplinkCostDivisor-len(loops) {
+			order = append(order, loops[0])
+		}
+		order = append(order, loops[1:]...)
+	}
+	return order
 }
 
 // getDefaultGatewayLoopCount gives a standalone gateway all cores, and leaves most of them to a replica.
@@ -157,7 +179,9 @@ func countClientDescriptors(isEmbedded bool) (int, error) {
 func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 	cluster := n.options.Cluster
 	tuning := cluster.Gateway
-	return gateway.Options{
+	options := gateway.Options{
+		GatewayID:               rand.Uint64(),
+		IsNearLimit:             func(link gateway.ClientLink) bool { return n.loops[0].isNearLimit(link) },
 		ClusterID:               cluster.ClusterID,
 		ReplicaCount:            len(cluster.Replicas),
 		Authenticator:           n.options.Credentials,
@@ -173,6 +197,10 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		HelloTimeout:            time.Duration(tuning.HelloTimeout),
 		StallTimeout:            time.Duration(tuning.StallTimeout),
 	}
+	if n.options.NullServer {
+		options.ReplicaCount, options.DisableCompression = 1, true
+	}
+	return options
 }
 
 // GetAddress returns the "host:port" on which the node accepts clients.
@@ -184,7 +212,11 @@ func (n *GatewayNode) GetStatistics() gateway.Statistics {
 	var waitGroup sync.WaitGroup
 	for index, loop := range n.loops {
 		waitGroup.Add(1)
-		if !loop.loop.Post(func() { snapshots[index] = loop.core.GetStatistics(); waitGroup.Done() }) {
+		isPosted := loop.loop.Post(func() {
+			defer waitGroup.Done()
+			snapshots[index] = loop.core.GetStatistics()
+		})
+		if !isPosted {
 			waitGroup.Done()
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // ProbeCommit returns nil once the cluster has committed and executed a probe of each loop. Every loop
-// has its own queue and links, so one can fail alone.
+// has its own queue and thread, so one can stall alone.
 func (n *GatewayNode) ProbeCommit(ctx context.Context) error {
 	results := make(chan error, len(n.loops))
 	for _, loop := range n.loops {

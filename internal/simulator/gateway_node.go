@@ -7,15 +7,22 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-const redialInterval = 30 * time.Millisecond
+const (
+	redialInterval      = 30 * time.Millisecond
+	maxGatewayCoreCount = 3
+	// maxThreadWakeDelay bounds the time in which a core or the uplink notices the other's batch groups.
+	maxThreadWakeDelay = 100 * time.Microsecond
+)
 
-// gatewayNode drives a gateway core.
+// gatewayNode drives the uplink and the cores of a gateway.
 type gatewayNode struct {
 	process
-	// core is nil while the process is stopped.
-	core      *gateway.Gateway
-	links     []*endpoint
-	pollTimer timer
+	// core is the first of cores. It is nil while the process is stopped.
+	core       *gateway.Gateway
+	cores      []*gateway.Gateway
+	uplink     *gateway.Uplink
+	links      []*endpoint
+	pollTimers [maxGatewayCoreCount]timer
 }
 
 func (g *gatewayNode) start() {
@@ -25,10 +32,18 @@ func (g *gatewayNode) start() {
 	g.tracef("%s starts", g.name)
 	options := g.parameters.gateway
 	options.GatewayID = g.random.Uint64()
-	core, err := gateway.New(options, g.now)
+	uplink, err := gateway.NewUplink(options, g.now, func() { g.wakeCore(0) })
 	requireNoError(err, "start "+g.name)
-	core.SetTopology(wire.ClientGateway{Address: g.name + ":1"}, g.describeGateways())
-	g.core, g.isRunning, g.pollTimer, g.links = core, true, timer{}, make([]*endpoint, len(g.replicas))
+	g.uplink, g.core = uplink, uplink.AddCore(nil)
+	g.cores = []*gateway.Gateway{g.core}
+	for index := range g.random.IntN(maxGatewayCoreCount) {
+		g.cores = append(g.cores, uplink.AddCore(func() { g.wakeCore(index + 1) }))
+	}
+	for _, core := range g.cores {
+		core.SetTopology(wire.ClientGateway{Address: g.name + ":1"}, g.describeGateways())
+	}
+	clear(g.pollTimers[:])
+	g.isRunning, g.links = true, make([]*endpoint, len(g.replicas))
 	g.dialReplicas()
 }
 
@@ -40,7 +55,19 @@ func (g *gatewayNode) stop(isPowerLoss bool) {
 	}
 }
 
-func (g *gatewayNode) poll() { g.pollTimer.setDeadline(&g.process, g.core.Poll(g.now), g.poll) }
+func (g *gatewayNode) poll() { g.pollCore(0) }
+
+func (g *gatewayNode) pollCore(index int) {
+	poll := g.cores[index].Poll
+	if index == 0 {
+		poll = g.core.PollWithUplink
+	}
+	g.pollTimers[index].setDeadline(&g.process, poll(g.now), func() { g.pollCore(index) })
+}
+
+func (g *gatewayNode) wakeCore(index int) {
+	g.post(time.Duration(g.random.Int64N(int64(maxThreadWakeDelay))), func() { g.pollCore(index) })
+}
 
 func (g *gatewayNode) dialReplicas() {
 	for index, replica := range g.replicas {
@@ -56,24 +83,26 @@ func (g *gatewayNode) dialReplica(index int) {
 	link, accepted := connect(&g.process, &g.replicas[index].process, g.parameters.hasUnreliableGatewayLinks)
 	g.replicas[index].acceptGatewayLink(accepted)
 	link.handleData = func(data []byte) int {
-		consumedCount, err := g.core.HandleReplicaData(g.now, index, data)
+		consumedCount, err := g.uplink.HandleReplicaData(g.now, index, data)
 		requireNoError(err, g.name+" reads a replica's link")
 		g.poll()
 		return consumedCount
 	}
-	link.handleClose = func() { g.core.RemoveReplicaLink(index) }
+	link.handleClose = func() { g.uplink.RemoveReplicaLink(index) }
 	g.links[index] = link
-	g.core.AddReplicaLink(g.now, index, link)
+	g.uplink.AddReplicaLink(g.now, index, link)
 }
 
 func (g *gatewayNode) acceptClient(connection *endpoint) {
-	client := g.core.AddClient(g.now, clientLink{connection}, false)
+	index := g.random.IntN(len(g.cores))
+	core := g.cores[index]
+	client := core.AddClient(g.now, clientLink{connection}, false)
 	connection.handleData = func(data []byte) int {
-		consumedCount := g.core.HandleClientData(g.now, client, data)
-		g.poll()
+		consumedCount := core.HandleClientData(g.now, client, data)
+		g.pollCore(index)
 		return consumedCount
 	}
-	connection.handleClose = func() { g.core.RemoveClient(client) }
+	connection.handleClose = func() { core.RemoveClient(client) }
 }
 
 // clientLink implements gateway.ClientLink.

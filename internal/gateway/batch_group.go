@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/prefetch"
+	"github.com/palomar-seats/packlog/internal/wire"
+)
+
+const (
+	// maxGroupSize bounds the buffers of a group, and the unused part of a full pack.
+	maxGroupSize       = 32 << 10
+	maxSpareGroupCount = 512
+	// routeLookahead is the distance at which the client of a later reply is prefetched.
+	routeLookahead = 4
+)
+
+// route says where the reply to one batch goes. Route i of a group belongs to its batch i.
+type route struct {
+	client     *Client
+	submission *submission // set instead of client
+	sequence   uint64
+	weight     int32 // of a client's request
+	kind       multibatch.Kind
+}
+
+// batchGroup holds the batches that a core has accepted in one iteration. The uplink puts it whole into a pack, and
+// returns it with the replies. In between, the core only reads the fields that it has set.
+type batchGroup struct {
+	// The core sets these fields.
+	core    *Gateway
+	builder *multibatch.PackBuilder
+	routes  []route
+	// openTime is when the first batch was added, and loggedTime is Uplink.loggedTime at that time.
+	openTime   time.Duration
+	loggedTime int64
+	arrivals   groupArrivals
+	hasProbe   bool
+
+	// The uplink sets these fields.
+	replies       []multibatch.Reply
+	results       []byte
+	sendCount     int
+	firstSendTime time.Duration
+	primaryTiming wire.PackTiming
+	// isWithdrawn says that the group's submitted writes are no longer transmitted.
+	isWithdrawn atomic.Bool
+}
+
+// copyReplies stores one reply for each route.
+func (b *batchGroup) copyReplies(replies []multibatch.Reply) {
+	for _, reply := range replies {
+		offset := len(b.results)
+		b.results = append(b.results, reply.Results...)
+		reply.Results = b.results[offset:]
+		b.replies = append(b.replies, reply)
+	}
+}
+
+// validateBatch returns an error if batch cannot be packed.
+func (g *Gateway) validateBatch(batch *multibatch.Batch) error {
+	if multibatch.PackHeaderSize+multibatch.BatchEntrySize+len(batch.Events) > g.options.MaxPackSize {
+		return fmt.Errorf("request of %d events exceeds the pack size limit of %d bytes",
+			batch.GetEventCount(), g.options.MaxPackSize)
+	}
+	return batch.Validate()
+}
+
+// getQueueSize returns the raw size of the core's batches that wait for their first transmission.
+func (g *Gateway) getQueueSize() int {
+	size := int(g.unsentSize.Load())
+	if len(g.openGroup.routes) > 0 {
+		size += g.openGroup.builder.GetRawSize()
+	}
+	return size
+}
+
+// addBatch adds a valid batch to the open group, and finishes groups at their limits.
+func (g *Gateway) addBatch(batch multibatch.Batch, route route) {
+	if !g.openGroup.builder.TryAdd(batch) {
+		g.finishGroup()
+		if !g.openGroup.builder.TryAdd(batch) {
+			panic("gateway: a validated batch does not fit into an empty group")
+		}
+	}
+	group := g.openGroup
+	if len(group.routes) == 0 {
+		group.openTime, group.loggedTime = g.now, g.uplink.loggedTime.Load()
+	}
+	group.routes = append(group.routes, route)
+	g.observeArrival(group)
+	g.statistics.RequestCount++
+	g.statistics.EventCount += uint64(batch.GetEventCount())
+	if len(group.routes) >= g.options.MaxPackBatchCount {
+		g.finishGroup()
+	}
+}
+
+// finishGroup passes the open group, unless it is empty, to the uplink.
+func (g *Gateway) finishGroup() {
+	group := g.openGroup
+	if len(group.routes) == 0 {
+		return
+	}
+	g.openGroup = g.acquireGroup()
+	g.unansweredGroups.Push(group)
+	g.unsentSize.Add(int64(group.builder.GetRawSize()))
+	g.uplink.inbox.sendGroup(group)
+	g.uplink.inbox.wakeReceiver()
+}
+
+func (g *Gateway) acquireGroup() *batchGroup {
+	lastIndex := len(g.spareGroups) - 1
+	if lastIndex < 0 {
+		return &batchGroup{core: g, builder: multibatch.NewPackBuilder(min(g.options.MaxPackSize, maxGroupSize))}
+	}
+	group := g.spareGroups[lastIndex]
+	g.spareGroups = g.spareGroups[:lastIndex]
+	return group
+}
+
+// routeAnsweredGroups handles the groups that the uplink has returned.
+func (g *Gateway) routeAnsweredGroups() {
+	groups := g.inbox.receiveGroups()
+	g.abortWithdrawnWrites() // It must follow receiveGroups, since a withdrawn write has the reply of its substitute.
+	for _, group := range groups {
+		for index := range min(len(group.routes), routeLookahead) {
+			prefetch.LoadValue(group.routes[index].client)
+		}
+	}
+	for _, group := range groups {
+		g.observeResult(group)
+		g.routeReplies(group)
+		clear(group.routes)
+		group.builder.Reset()
+		*group = batchGroup{
+			core: g, builder: group.builder,
+			routes: group.routes[:0], replies: group.replies[:0], results: group.results[:0],
+		}
+	}
+	for g.unansweredGroups.GetLength() > 0 && len(g.unansweredGroups.GetItems()[0].routes) == 0 {
+		group := g.unansweredGroups.Pop()
+		if len(g.spareGroups) < maxSpareGroupCount {
+			g.spareGroups = append(g.spareGroups, group)
+		}
+	}
+}
+
+func (g *Gateway) routeReplies(group *batchGroup) {
+	for index := range group.routes {
+		prefetch.LoadValue(group.routes[min(index+routeLookahead, len(group.routes)-1)].client)
+		route, reply := &group.routes[index], &group.replies[index]
+		g.statistics.countReply(route.kind, reply)
+		if route.client != nil {
+			g.routeReply(route, reply)
+		} else {
+			g.routeSubmissionReply(route, reply, group.sendCount)
+		}
+	}
+}
