@@ -10,8 +10,8 @@ import (
 // docs/configuration.md explains them.
 type GatewayTuning struct {
 	LoopCount int `toml:"loop_count" comment:"Event loops (threads) per gateway. 0 selects a count from the number of cores."`
-	// PinLoops lowers p99 by a third at peak load. It is off because a loop cannot leave a CPU that
-	// something else occupies. Turn it on if the process has CPUs of its own (journal/004-thread-placement.md).
+	// PinLoops lowers p99 by a third at peak load on CPUs that nothing else uses; turn it on only there. It is off
+	// because a loop cannot leave a CPU that another thread occupies (journal/300-one-uplink.md).
 	PinLoops                bool     `toml:"pin_loops" comment:"Bind each loop of a standalone gateway to one CPU. Only for a process that has its CPUs to itself."`
 	MaxConnectionCount      int      `toml:"max_connection_count" comment:"0 selects the descriptor limit minus a reserve for peers and files."`
 	MaxHTTPConnectionCount  int      `toml:"max_http_connection_count" comment:"Connections of the HTTP API. Beyond 512 they share descriptors with client connections."`

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -114,7 +113,7 @@ func (n *GatewayNode) createLoops() (err error) {
 	}
 	var transportLoops []*transport.Loop
 	for range loopCount {
-		loop, err := newGatewayLoop(n, n.shouldPinLoops(loopCount))
+		loop, err := newGatewayLoop(n, tuning.PinLoops && !n.options.IsEmbedded)
 		if err != nil {
 			return err
 		}
@@ -155,12 +154,6 @@ func getDefaultGatewayLoopCount(isEmbedded bool) int {
 		loopCount = max(loopCount/coresPerEmbeddedLoop, min(loopCount/4, 2), 1)
 	}
 	return min(loopCount, MaxDefaultGatewayLoopCount)
-}
-
-// shouldPinLoops is true by default if every CPU of the process has a loop. No CPU is then idle while a
-// loop waits for a busy one, and processes that share those CPUs load them evenly.
-func (n *GatewayNode) shouldPinLoops(loopCount int) bool {
-	return !n.options.IsEmbedded && (n.options.Cluster.Gateway.PinLoops || loopCount == runtime.NumCPU())
 }
 
 // countClientDescriptors returns the number of descriptors that the process can give to clients.
