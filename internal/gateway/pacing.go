@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/wire"
@@ -9,9 +10,8 @@ import (
 const (
 	// maxPackInterval keeps one slow round trip from delaying the packs after it.
 	maxPackInterval = 4 * time.Millisecond
-	// With fan-out a pack costs packets at every replica, and their rate lengthens the time on the links. So
-	// packs are at least that time apart (journal/194-pack-interval.md).
-	maxFanOutPackInterval = 6 * time.Millisecond
+	// maxLinkQueueingInterval lets 200 gateways stay within 8,000 packs per second.
+	maxLinkQueueingInterval = 25 * time.Millisecond
 	// roundTripWeight is the reciprocal of a sample's weight in the smoothed round-trip time.
 	roundTripWeight = 8
 	// fullPipelinePackInterval keeps a primary that becomes slow from costing a request two round trips.
@@ -22,11 +22,28 @@ const (
 type packPacer struct {
 	// roundTripTime is smoothed, and linkTime is its part outside the primary.
 	roundTripTime, linkTime time.Duration
+	// minLinkTime is the lowest sample on the current route, or 0 before the first.
+	minLinkTime time.Duration
 }
 
-func (p *packPacer) observeRoundTrip(_, roundTripTime time.Duration, primary wire.PackTiming) {
-	p.roundTripTime += (roundTripTime - p.roundTripTime) / roundTripWeight
-	p.linkTime += (max(roundTripTime-primary.GetTotal(), 0) - p.linkTime) / roundTripWeight
+// smoothSample returns the next estimate. It falls at once after a stall, which must not delay later packs.
+func smoothSample(estimate, sample time.Duration) time.Duration {
+	return min(estimate+(sample-estimate)/roundTripWeight, 2*sample)
+}
+
+func (p *packPacer) observeRoundTrip(roundTripTime time.Duration, primary wire.PackTiming) {
+	linkTime := max(roundTripTime-primary.GetTotal(), 1)
+	p.roundTripTime = smoothSample(p.roundTripTime, roundTripTime)
+	p.linkTime = smoothSample(p.linkTime, linkTime)
+	p.minLinkTime = min(cmp.Or(p.minLinkTime, linkTime), linkTime)
+}
+
+// getLinkInterval keeps about one pack of this gateway on its link. If the packs of all gateways queue in front of
+// the primary, each interval grows by that wait, and so their total rate settles at what the network carries.
+// Distance is no queue, so it counts only up to maxPackInterval (journal/301-pack-interval.md).
+func (p *packPacer) getLinkInterval() time.Duration {
+	distanceTime := max(p.minLinkTime-maxPackInterval, 0)
+	return min(p.linkTime-distanceTime, maxLinkQueueingInterval)
 }
 
 // getOpenPackDueTime is the packing policy for a partly filled pack. It leaves at once if no pack
@@ -40,7 +57,7 @@ func (u *Uplink) getOpenPackDueTime() time.Duration {
 	case p.inFlightCount == 0:
 		return u.now
 	case p.inFlightCount >= options.PipelineDepth:
-		return p.lastSendTime + fullPipelinePackInterval
+		return p.lastSendTime + max(u.getPackInterval(), fullPipelinePackInterval)
 	default:
 		return p.lastSendTime + max(u.getPackInterval(), options.MinPackInterval)
 	}
@@ -49,7 +66,7 @@ func (u *Uplink) getOpenPackDueTime() time.Duration {
 func (u *Uplink) getPackInterval() time.Duration {
 	interval := min(u.pacer.roundTripTime/time.Duration(u.options.PipelineDepth), maxPackInterval)
 	if u.replicas[u.primaryIndex].status.FanOut {
-		return max(interval, min(u.pacer.linkTime, maxFanOutPackInterval))
+		return max(interval, u.pacer.getLinkInterval())
 	}
 	return interval
 }

@@ -199,7 +199,7 @@ func (u *Uplink) retirePack(index int) {
 		p.inFlightCount--
 		p.inFlightSize -= retired.rawSize
 		if retired.sendCount == 1 {
-			u.pacer.observeRoundTrip(u.now, u.now-retired.sendTime, u.primaryTiming)
+			u.pacer.observeRoundTrip(u.now-retired.sendTime, u.primaryTiming)
 		}
 	}
 	*retired = pack{}

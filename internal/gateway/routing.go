@@ -88,6 +88,7 @@ func (u *Uplink) isDelivering(replicaIndex int) bool {
 
 func (u *Uplink) setRoute(replicaIndex int, forwarding forwardingState) {
 	u.setPrimaryIndex(replicaIndex)
+	u.pacer.minLinkTime = 0
 	u.forwarding, u.packer.resendExponent = forwarding, 0
 	u.rewindPacks()
 }
