@@ -97,12 +97,14 @@ func BenchmarkHTTPSale(b *testing.B) {
 		_, err := session.ApplyAll(b.Context(), request...)
 		require.NoError(b, err)
 	}
+	var lookups errgroup.Group
 	for index, connection := range connections {
 		connection.httpConnection = dialHTTP(b, cluster, index%*saleGatewayCount)
 		// A node closes a connection whose first request takes more than 5 s.
 		const lookup = `{"events":[{"operation":"lookup","show":1,"section_id":0,"seat_index":0}]}`
-		require.NoError(b, connection.post("", lookup, 1))
+		lookups.Go(func() error { return connection.post("", lookup, 1) })
 	}
+	require.NoError(b, lookups.Wait())
 
 	getGatewayCPUTime := func() (cpuTime time.Duration) {
 		for index := range *saleGatewayCount {
