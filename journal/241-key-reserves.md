@@ -37,4 +37,7 @@ On 2924e55, `TestFloodNeitherEvictsKeysNorBlocksSalesOrAdministration` failed fo
 pause was `applied` instead of `duplicate`.
 
 `TestDefaultLimitsKeepTheKeysOf50000ConfirmsPerSecond` runs 15 minutes of logged time at a twentieth of the rate and the sizes.
-`BenchmarkHTTPSale` offers the real load.
+It passed once at full size too.
+`BenchmarkHTTPSale` offers the real load. At a load average of 44 to 68 on 32 cores it reached 58,000 and 69,000 writes/s with nothing refused. The
+gateways took 117 to 152 µs of CPU per write, so 100,000 writes/s need at least 12 cores of gateways. Their profile is flat: 26% in
+system calls, 31% in the handlers with their JSON, and most of the rest in `net/http`.

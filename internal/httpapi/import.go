@@ -99,6 +99,9 @@ func (h *handler) postManifest(_ context.Context, request *http.Request, princip
 }
 
 func (h *handler) importManifest(ctx context.Context, request *http.Request, query importQuery) (any, error) {
+	if err := h.checkRequestAge(ctx); err != nil {
+		return nil, err
+	}
 	isOnlyImport := h.importMutex.TryLock()
 	if !isOnlyImport {
 		return nil, newAPIError(http.StatusServiceUnavailable, "overloaded", "the node is running another import")

@@ -3,10 +3,20 @@ package httpapi
 import (
 	"context"
 	"net"
+	"net/http"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// checkRequestAge refuses a write whose timeout passed before the node read it.
+func (h *handler) checkRequestAge(ctx context.Context) error {
+	if age := getRequestAge(ctx); age > h.options.RequestTimeout {
+		return newAPIError(http.StatusGatewayTimeout, "timeout",
+			"the request arrived %v ago, which exceeds the timeout of %v", age, h.options.RequestTimeout)
+	}
+	return nil
+}
 
 // getRequestAge returns the time since the kernel received the last byte of the request with ctx, or 0 if that
 // is unknown. A request waits in the socket for as long as the process is paused, and no deadline covers that.

@@ -82,9 +82,8 @@ func (h *handler) execute(ctx context.Context, request *http.Request, principal 
 		batch.Kind = multibatch.KindRequest
 	}
 	batch.Privileged = isWrite && principal.Role.IsPrivileged()
-	if age := getRequestAge(ctx); age > h.options.RequestTimeout {
-		return nil, newAPIError(http.StatusGatewayTimeout, "timeout",
-			"the request arrived %v ago, which exceeds the timeout of %v", age, h.options.RequestTimeout)
+	if err := h.checkRequestAge(ctx); err != nil {
+		return nil, err
 	}
 	binaryResults, err := submitBatch(ctx, h.options.Backend, batch)
 	if err != nil {
