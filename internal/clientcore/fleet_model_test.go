@@ -107,6 +107,9 @@ func newFleet(t *testing.T, options fleetOptions) *fleet {
 	const idleDuration = 90 * time.Second
 	f.addClients(20*time.Second, idleDuration)
 	f.runFor(idleDuration + 2*time.Second)
+	if *clusterDecides {
+		f.startClusterDecisions()
+	}
 	return f
 }
 
@@ -292,6 +295,8 @@ type fleetGateway struct {
 	peakLatencies [2]time.Duration
 	period        time.Duration
 
+	// forwardTime is when the last request left for the primary.
+	forwardTime time.Duration
 	outputDelay time.Duration
 	// isolationTime, if not 0, is when the gateway lost its primary for good.
 	isolationTime              time.Duration
@@ -380,6 +385,7 @@ func (g *fleetGateway) sendAfterCommit(link *fleetLink, data []byte) {
 	if g.isolationTime != 0 {
 		return
 	}
+	g.forwardTime = f.now
 	f.scheduleAt(max(f.now, f.stallEnd)+commitDelay+f.extraCommitDelay, func() {
 		g.runOnCPU(packetCPUTime, func() {
 			g.observeLatency(f.now - g.acceptTimes[0])
