@@ -73,7 +73,8 @@ func NewGroup(config Config, seed uint64) (*Group, error) {
 		return nil, fmt.Errorf("transport is %q, expected auto, tcp or udp", config.Transport)
 	}
 	if len(config.Token) > wire.ClientMaxTokenSize {
-		return nil, fmt.Errorf("credential token has %d bytes, the limit is %d", len(config.Token), wire.ClientMaxTokenSize)
+		return nil, fmt.Errorf("credential token has %d bytes, the limit is %d",
+			len(config.Token), wire.ClientMaxTokenSize)
 	}
 	for _, setting := range []struct {
 		name         string

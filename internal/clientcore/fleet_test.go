@@ -162,7 +162,7 @@ func TestClientsFindAGatewayThatServes(t *testing.T) {
 		startFault func(*fleetGateway)
 	}{
 		"one address and stopped gateways": {fleetOptions{gatewayCount: 5, configuredCount: 1}, (*fleetGateway).stop},
-		"paused gateways":                  {fleetOptions{gatewayCount: 3}, func(g *fleetGateway) { g.pause(time.Hour) }},
+		"paused gateways":                  {fleetOptions{gatewayCount: 3}, pauseGateway},
 		"two addresses and no primary":     {fleetOptions{gatewayCount: 2}, isolateGateway},
 		"four addresses and no primary":    {fleetOptions{gatewayCount: 4}, isolateGateway},
 		"outdated registries": {
@@ -182,6 +182,7 @@ func TestClientsFindAGatewayThatServes(t *testing.T) {
 	}
 }
 
+func pauseGateway(g *fleetGateway)   { g.pause(time.Hour) }
 func isolateGateway(g *fleetGateway) { g.isolationTime = g.fleet.now }
 
 func TestClientLeavesAGatewayWithoutAPrimaryAfterACommonOutage(t *testing.T) {
@@ -203,7 +204,7 @@ func TestStandbyIsUsableAfterALongFault(t *testing.T) {
 	for name, startFault := range map[string]func(*fleetGateway){
 		"no primary": isolateGateway,
 		"stop":       (*fleetGateway).stop,
-		"pause":      func(g *fleetGateway) { g.pause(time.Hour) },
+		"pause":      pauseGateway,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

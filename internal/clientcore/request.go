@@ -197,8 +197,8 @@ func VerifyReply(sessionID uint64, events []byte, reply wire.ClientReply) bool {
 func (s *Session) completeRequest(reply wire.ClientReply) {
 	request := s.window.getEntry(reply.Sequence)
 	if !VerifyReply(s.id, request.events, reply) {
-		s.rejectReply(reply.Sequence,
-			fmt.Errorf("%w: checksum or result count of session %d, sequence %d", ErrInvalidReply, s.id, reply.Sequence))
+		s.rejectReply(reply.Sequence, fmt.Errorf("%w: checksum or result count of session %d, sequence %d",
+			ErrInvalidReply, s.id, reply.Sequence))
 		return
 	}
 	completion := Completion{

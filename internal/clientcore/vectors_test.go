@@ -83,7 +83,8 @@ func newPolicyTrace(t *testing.T, number int) *policyTrace {
 		faultPercent: []int{2, 10, 30, 2, 60}[number%5],
 	}
 	for index := range 2 + number%4 {
-		gateway := wire.ClientGateway{Address: fmt.Sprint("g", index, ":1"), Zone: strings.Repeat("z", index/2+number%2)}
+		zone := strings.Repeat("z", index/2+number%2)
+		gateway := wire.ClientGateway{Address: fmt.Sprint("g", index, ":1"), Zone: zone}
 		p.listed, p.Listed = append(p.listed, gateway), append(p.Listed, gateway.Address+"/"+gateway.Zone)
 	}
 	group, err := NewGroup(Config{Addresses: p.Addresses, LearnsGateways: true, RetryTimeout: 24 * time.Hour}, 0)
@@ -107,7 +108,8 @@ func newPolicyTrace(t *testing.T, number int) *policyTrace {
 
 func (p *policyTrace) recordStep(input string) {
 	timeout := min(p.session.GetNextDeadline()-p.now, time.Hour)
-	step := fmt.Sprintf("%d|%s|%s|%.2f", p.now.Milliseconds(), input, strings.Join(p.outputs, ","), timeout.Seconds()*1000)
+	step := fmt.Sprintf("%d|%s|%s|%.2f",
+		p.now.Milliseconds(), input, strings.Join(p.outputs, ","), timeout.Seconds()*1000)
 	p.Steps, p.outputs = append(p.Steps, step), nil
 }
 
@@ -151,7 +153,7 @@ func (p *policyTrace) applyConnectionEvent(c *Connection) string {
 		return fmt.Sprintf("error %d", code)
 	case c.pingTime != 0:
 		pong := wire.ClientPong{HasLatency: true, RecentLatency: (1<<p.random.IntN(9) - 1) * time.Millisecond}
-		if p.drawFault() || p.drawFault() {
+		if p.random.IntN(100) < 2*p.faultPercent {
 			pong.PrimaryOutage = 300 * time.Millisecond << p.random.IntN(6)
 		}
 		c.Receive(p.now, wire.AppendClientPong(nil, pong))
