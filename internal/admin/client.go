@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -63,11 +64,17 @@ func (c *Client) GetURL(id config.NodeID, path string) (string, error) {
 // OpenStream sends a request and returns the body of a successful response,
 // which the caller closes.
 func (c *Client) OpenStream(ctx context.Context, id config.NodeID, method, path string) (io.ReadCloser, error) {
+	return c.sendRequest(ctx, id, method, path, nil)
+}
+
+func (c *Client) sendRequest(
+	ctx context.Context, id config.NodeID, method, path string, body []byte,
+) (io.ReadCloser, error) {
 	address, err := c.GetURL(id, path)
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, method, address, nil)
+	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +108,14 @@ func (e *RefusalError) Error() string { return fmt.Sprintf("%s: %s", e.Node, e.M
 // Call sends a request and decodes the JSON response into result, unless
 // result is nil.
 func (c *Client) Call(ctx context.Context, id config.NodeID, method, path string, result any) error {
-	body, err := c.OpenStream(ctx, id, method, path)
+	return c.CallWithBody(ctx, id, method, path, nil, result)
+}
+
+// CallWithBody is Call for a request with a body.
+func (c *Client) CallWithBody(
+	ctx context.Context, id config.NodeID, method, path string, requestBody []byte, result any,
+) error {
+	body, err := c.sendRequest(ctx, id, method, path, requestBody)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/internal/stateread"
 )
 
 const (
@@ -35,8 +36,8 @@ type changeStream struct {
 	handler        *handler
 	principal      credentials.Principal
 	subscription   *client.Subscription
-	show           *uint32                // nil selects all changes.
-	labeler        *jsonapi.ChangeLabeler // nil omits the labels.
+	show           *uint32 // nil selects all changes.
+	hasLabels      bool
 	isEventStream  bool
 	startsAtLatest bool
 
@@ -44,6 +45,8 @@ type changeStream struct {
 	nextOffset client.Offset
 	output     []byte
 	hasStarted bool // The response's header is sent.
+	// snapshotSequence is the Result.Sequence of a lookup after the snapshot.
+	snapshotSequence *uint32
 }
 
 // ServeHTTP implements http.Handler. It closes the stream.
@@ -96,11 +99,9 @@ func (s *changeStream) appendBatch(ctx context.Context, batch client.ChangeBatch
 	if s.show != nil {
 		changes = slices.DeleteFunc(changes, func(change client.Change) bool { return change.Event.Show != *s.show })
 	}
-	var labels []jsonapi.ChangeLabels
-	if s.labeler != nil {
-		ctx, cancel := context.WithTimeout(ctx, s.handler.options.RequestTimeout)
-		defer cancel()
-		if labels, err = s.labeler.ReadLabels(ctx, changes); err != nil {
+	var labels []string
+	if s.hasLabels {
+		if labels, err = s.readLabels(ctx, changes, batch.IsSnapshot); err != nil {
 			return err
 		}
 	}
@@ -108,8 +109,9 @@ func (s *changeStream) appendBatch(ctx context.Context, batch client.ChangeBatch
 		s.beginEvent(changes[index].Offset.GetNext())
 		single := client.ChangeBatch{Changes: changes[index : index+1], IsSnapshot: batch.IsSnapshot}
 		s.output = s.encoder.AppendBatch(s.output, single)
-		if labels != nil {
-			s.output = labels[index].InsertFields(s.output)
+		if s.hasLabels && changes[index].State != 0 {
+			s.output = jsonapi.InsertLabels(s.output, labels[0], labels[1], labels[2])
+			labels = labels[stateread.LabelsPerSeat:]
 		}
 		s.endEvent()
 	}

@@ -53,10 +53,7 @@ func (s *changeStream) parseRequest(request *http.Request) (config client.Subscr
 	if err := errors.Join(checkNoEmptyValue(query), followError, labelsError, showError); err != nil {
 		return config, err
 	}
-	s.show = show
-	if hasLabels {
-		s.labeler = s.handler.service.NewChangeLabeler()
-	}
+	s.show, s.hasLabels = show, hasLabels
 	config = client.SubscribeConfig{
 		StopsAtEnd: !follows, ConsumerName: query.Get("consumer"), Timeout: s.handler.options.RequestTimeout,
 	}

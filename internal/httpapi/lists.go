@@ -76,7 +76,7 @@ func (h *handler) scanReservations(
 	if err != nil && (scan.Show != nil || result.Status == 0) {
 		return nil, err
 	}
-	query := stateread.Query{Kind: stateread.KindReservations, Scan: scan, Sequence: result.Sequence}
+	query := stateread.Query{Kind: stateread.KindReservations, Scan: scan, Sequence: &result.Sequence}
 	answer, err := h.options.ReadState(ctx, query)
 	return answer.Page, err
 }

@@ -103,9 +103,19 @@ func canExtendLastBlock(blocks []reservation.SeatBlock, row string, hasLabel boo
 	return last >= 0 && blocks[last].Row == row && (blocks[last].Seats != nil) == hasLabel
 }
 
+// ReadLabels returns the labels of a seat. Those that do not exist are empty.
+func (m *Machine) ReadLabels(showID, sectionID, seat uint32) (sectionName, row, name string) {
+	s, _ := m.findSection(&reservation.Event{Show: showID, Section: sectionID})
+	if s == nil {
+		return "", "", ""
+	}
+	row, name = m.getSeatLabel(s, seat)
+	return m.labels.entries.get(s.Label).Label.String(), row, name
+}
+
 // getSeatLabel returns empty names for a seat without a label, and for a ticket of a pool.
 func (m *Machine) getSeatLabel(s *section, seat uint32) (row, name string) {
-	if s.IsPool || *m.slotLabels.get(s.FirstSlot + seat) == 0 {
+	if seat >= s.SlotCount || *m.slotLabels.get(s.FirstSlot + seat) == 0 {
 		return "", ""
 	}
 	return m.labels.entries.get(*m.slotLabels.get(s.FirstSlot + seat)).Label.SplitRowAndSeat()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,13 +76,12 @@ func (r *replicaReader) readState(ctx context.Context, query stateread.Query) (s
 	}
 	defer slots.Release(1)
 	queryText, _ := json.Marshal(query) // A Query always has an encoding.
-	path := stateReadPath + "?" + queryParameter + "=" + url.QueryEscape(string(queryText))
 
 	var failures []error
 	replicaCount, firstIndex, primaryIndex := len(r.process.Cluster.Replicas), int(r.preferredIndex.Load()), -1
 	for offset := range replicaCount {
 		index := (firstIndex + offset) % replicaCount
-		answer, err := r.callReplica(ctx, index, path, timeout)
+		answer, err := r.callReplica(ctx, index, stateReadPath, queryText, timeout)
 		if err == nil {
 			r.preferredIndex.Store(int64(index))
 			return answer, nil
@@ -94,7 +92,7 @@ func (r *replicaReader) readState(ctx context.Context, query stateread.Query) (s
 		}
 	}
 	if primaryIndex >= 0 {
-		answer, err := r.callReplica(ctx, primaryIndex, path+"&"+allowsPrimaryParameter, timeout)
+		answer, err := r.callReplica(ctx, primaryIndex, stateReadPath+"?"+allowsPrimaryParameter, queryText, timeout)
 		if err == nil {
 			return answer, nil
 		}
@@ -104,11 +102,11 @@ func (r *replicaReader) readState(ctx context.Context, query stateread.Query) (s
 }
 
 func (r *replicaReader) callReplica(
-	ctx context.Context, index int, path string, timeout time.Duration,
+	ctx context.Context, index int, path string, queryText []byte, timeout time.Duration,
 ) (answer stateread.Answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err = r.getClient().Call(ctx, config.NewReplicaID(index), http.MethodGet, path, &answer)
+	err = r.getClient().CallWithBody(ctx, config.NewReplicaID(index), http.MethodGet, path, queryText, &answer)
 	return answer, err
 }
 

@@ -12,11 +12,11 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-// The route by which nodes read the state of a replica, and its parameters.
+// The route by which nodes read the state of a replica. Its body is a stateread.Query in JSON.
 const (
 	stateReadPath          = "/v1/state"
-	queryParameter         = "query" // A stateread.Query in JSON.
 	allowsPrimaryParameter = "allows_primary"
+	maxStateQuerySize      = 4 << 20
 )
 
 var errPrimaryRead = errors.New("this replica is the primary")
@@ -59,8 +59,8 @@ func (p *process) serveStateRead(writer http.ResponseWriter, request *http.Reque
 	}
 	var query stateread.Query
 	parameters := request.URL.Query()
-	if err := json.Unmarshal([]byte(parameters.Get(queryParameter)), &query); err != nil {
-		http.Error(writer, queryParameter+": "+err.Error(), http.StatusBadRequest)
+	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxStateQuerySize)).Decode(&query); err != nil {
+		http.Error(writer, "invalid query: "+err.Error(), http.StatusBadRequest)
 		return
 	}
 	var answer stateread.Answer

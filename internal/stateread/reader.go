@@ -20,6 +20,8 @@ const (
 	maxScanDuration = 200 * time.Millisecond
 	// maxPageTicketCount ends a page of large reservations.
 	maxPageTicketCount = 10_000
+	// commitPollInterval separates the attempts of a read that needs a commit which a backup does not know yet.
+	commitPollInterval = time.Millisecond
 )
 
 // Kind selects what a Query reads.
@@ -31,15 +33,22 @@ const (
 	KindSectionCounts Kind = "section_counts"
 	KindLayout        Kind = "layout"
 	KindReservations  Kind = "reservations"
+	KindLabels        Kind = "labels"
 )
 
 // Query describes one read.
 type Query struct {
-	Kind Kind   `json:"kind"`
-	Show uint32 `json:"show,omitempty"`
-	// Scan and Sequence belong to KindReservations. The state includes the request with this Result.Sequence.
-	Scan     inventory.ReservationScan `json:"scan,omitzero"`
-	Sequence uint32                    `json:"sequence,omitempty"`
+	Kind  Kind                      `json:"kind"`
+	Show  uint32                    `json:"show,omitempty"`
+	Scan  inventory.ReservationScan `json:"scan,omitzero"`   // Of KindReservations.
+	Seats []SeatAddress             `json:"seats,omitempty"` // Of KindLabels.
+	// For those two kinds, the state includes MinOp and the request whose results have Sequence.
+	MinOp    uint64  `json:"min_op,omitempty"`
+	Sequence *uint32 `json:"sequence,omitempty"`
+}
+
+func (q *Query) acceptsState(machine *inventory.Machine, head wire.PrepareHeader) bool {
+	return head.Op >= q.MinOp && (q.Sequence == nil || machine.HasExecuted(*q.Sequence))
 }
 
 // Answer has the field of its query's kind, unless Status is a rejection.
@@ -48,6 +57,7 @@ type Answer struct {
 	SeatMap *reservation.SeatMap `json:"seat_map,omitempty"`
 	Layout  *reservation.Layout  `json:"layout,omitempty"`
 	Page    *reservation.Page    `json:"page,omitempty"`
+	Labels  []string             `json:"labels,omitempty"`
 }
 
 // Source answers queries. It is safe for concurrent use.
@@ -72,6 +82,8 @@ func NewSource(state State) Source {
 			err = readLayout(ctx, state, query, answer)
 		case KindReservations:
 			err = readPage(ctx, state, query, answer)
+		case KindLabels:
+			err = readLabels(ctx, state, query, answer)
 		default:
 			err = fmt.Errorf("query kind %q is unknown", query.Kind)
 		}
@@ -152,7 +164,7 @@ func readPage(ctx context.Context, state State, query Query, answer *Answer) err
 		var found []reservation.ListedReservation
 		var isCurrent, isAtEnd bool
 		err := state.ReadState(ctx, func(machine *inventory.Machine, head wire.PrepareHeader) {
-			isCurrent = machine.HasExecuted(query.Sequence)
+			isCurrent = query.acceptsState(machine, head)
 			if isCurrent {
 				found, isAtEnd = machine.AdvanceScan(&query.Scan, head.CalendarOffset)
 			}
@@ -168,7 +180,7 @@ func readPage(ctx context.Context, state State, query Query, answer *Answer) err
 		case isAtEnd:
 			return nil
 		case !isCurrent:
-			time.Sleep(time.Millisecond) // A backup learns of a commit with the primary's next message.
+			time.Sleep(commitPollInterval)
 		case query.Scan.Limit <= 0 || ticketCount >= maxPageTicketCount || time.Now().After(deadline):
 			answer.Page.NextCursor = fmt.Sprint(query.Scan.Cursor)
 			return nil
