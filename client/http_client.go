@@ -37,8 +37,9 @@ func NewHTTPClient(config Config) (*HTTPClient, error) {
 	if len(config.Addresses) == 0 {
 		return nil, errors.New("no address is set, expected the http_address of at least one node")
 	}
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) }
 	c := &HTTPClient{config: config, httpClient: &http.Client{Transport: &http.Transport{
-		DialContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) },
+		DialContext:     dial,
 		TLSClientConfig: config.TLSConfig, MaxIdleConnsPerHost: maxConcurrentReadCount,
 		MaxConnsPerHost: maxConcurrentReadCount,
 	}}}
@@ -108,7 +109,8 @@ func convertHTTPError(address string, statusCode int, body []byte) (isFinal bool
 	isRejection := status.UnmarshalText([]byte(failure.Error)) == nil
 	switch {
 	case isRejection:
-		return true, fmt.Errorf("%w (%w)", err, &RejectionError{Operation: reservation.OperationLookupShow, Status: status})
+		rejection := &RejectionError{Operation: reservation.OperationLookupShow, Status: status}
+		return true, fmt.Errorf("%w (%w)", err, rejection)
 	case statusCode == http.StatusUnauthorized || statusCode == http.StatusForbidden:
 		return false, fmt.Errorf("%w: %w", ErrAccessDenied, err)
 	default:

@@ -84,7 +84,9 @@ func (s *userSession) printPages(readPage func(cursor string) (*reservation.Page
 		all.Reservations, all.NextCursor = append(all.Reservations, page.Reservations...), page.NextCursor
 	}
 	return s.printValue(all, func(table *userTable) {
-		table.headers = []string{"RESERVATION", "CUSTOMER", "SHOW", "SECTION", "ROW", "SEAT", "INDEX", "STATE", "EXPIRES"}
+		table.headers = []string{
+			"RESERVATION", "CUSTOMER", "SHOW", "SECTION", "ROW", "SEAT", "INDEX", "STATE", "EXPIRES",
+		}
 		for _, listed := range all.Reservations {
 			for _, ticket := range listed.Tickets {
 				table.rows = append(table.rows, []string{

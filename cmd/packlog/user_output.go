@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -57,11 +58,12 @@ func (t *userTable) write(output io.Writer) error {
 			text.WriteString(strings.Join(cells, "\t") + "\n")
 		}
 	}
-	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	buffered := bufio.NewWriter(output)
+	writer := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	if _, err := io.WriteString(writer, text.String()); err != nil {
 		return err
 	}
-	return writer.Flush()
+	return cmp.Or(writer.Flush(), buffered.Flush())
 }
 
 // quoteUnprintable escapes text with a character that a terminal would interpret. The binary protocol

@@ -25,7 +25,8 @@ func TestSavedFileSetsOnlyChangedTuningAndChangesArePending(t *testing.T) {
 
 	running, err := Load(path, "retention_bytes=1GiB")
 	require.NoError(t, err)
-	require.NoError(t, edited.ApplyOverrides([]string{"gateway.loop_count=0", "retention_bytes=2GiB", "owner_only=true"}))
+	overrides := []string{"gateway.loop_count=0", "retention_bytes=2GiB", "owner_only=true"}
+	require.NoError(t, edited.ApplyOverrides(overrides))
 	edited.Replicas[1].AdminAddress = "elsewhere:9000"
 	require.NoError(t, edited.Save(path))
 	_, err = running.ReloadAddresses()

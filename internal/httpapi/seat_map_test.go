@@ -26,7 +26,8 @@ func (r *fakeReplica) readState(_ context.Context, query stateread.Query) (state
 	if r.isDown.Load() {
 		return stateread.Answer{}, errors.New("the replica is down")
 	}
-	section := reservation.SectionMap{Availability: reservation.Availability{Capacity: 4000}, States: make([]byte, 1000)}
+	section := reservation.SectionMap{States: make([]byte, 1000)}
+	section.Capacity = 4000
 	for seat := range r.heldCount.Load() {
 		section.States[seat/4] |= 1 << (seat % 4 * 2)
 	}

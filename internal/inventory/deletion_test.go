@@ -198,7 +198,8 @@ func TestClusterHasNoEndOfLife(t *testing.T) {
 func TestDeletionIsSpreadOverPrepares(t *testing.T) {
 	const seatCount, sweepBudget = 20_000, 100
 	h := newLargeHarness(t, Limits{MaxSeatCount: seatCount, SweepBudget: sweepBudget})
-	h.executeInPrepares(append(appendStadiumLife(nil, 0, seatCount), reservation.NewSetSaleState(0, reservation.SaleClosed)))
+	closing := reservation.NewSetSaleState(0, reservation.SaleClosed)
+	h.executeInPrepares(append(appendStadiumLife(nil, 0, seatCount), closing))
 	h.expectOK(reservation.NewDeleteShow(0, true))
 	if changes := h.machine.GetChanges(); len(changes) != 1 || changes[0].Event != reservation.NewDeleteShow(0, true) {
 		t.Fatalf("changes = %+v, expected the deletion", changes)

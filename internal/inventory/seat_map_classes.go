@@ -44,8 +44,9 @@ func (m *Machine) appendClassRun(layout *reservation.SectionLayout, s *section, 
 	if code == 0 {
 		return
 	}
+	priceLevelIndex := m.findNameEntry(s.Show, nameKindPriceLevel, code.GetPriceLevelNumber())
 	class := reservation.Class{
-		PriceLevel:   m.classNames.entries.get(m.findNameEntry(s.Show, nameKindPriceLevel, code.GetPriceLevelNumber())).Name,
+		PriceLevel:   m.classNames.entries.get(priceLevelIndex).Name,
 		IsAccessible: code&reservation.ClassAccessible != 0,
 	}
 	if !s.IsPool {

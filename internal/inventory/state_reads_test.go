@@ -17,7 +17,8 @@ func (h *harness) verifySeatMap(seatMap *reservation.SeatMap) {
 		if section.IsPool && h.machine.isSweepDue() {
 			continue
 		}
-		result := h.expectStatus(reservation.StatusOK, reservation.NewLookupAvailability(seatMap.Show, section.SectionID))
+		lookup := reservation.NewLookupAvailability(seatMap.Show, section.SectionID)
+		result := h.expectStatus(reservation.StatusOK, lookup)
 		if result.GetAvailability() != section.Availability {
 			h.Fatalf("section = %+v, expected %+v", section, result.GetAvailability())
 		}
@@ -60,7 +61,8 @@ func (h *harness) verifyScans(seatMap *reservation.SeatMap) {
 		}
 	}
 	for _, section := range seatMap.Sections {
-		result := h.expectStatus(reservation.StatusOK, reservation.NewLookupAvailability(seatMap.Show, section.SectionID))
+		lookup := reservation.NewLookupAvailability(seatMap.Show, section.SectionID)
+		result := h.expectStatus(reservation.StatusOK, lookup)
 		if counts := result.GetAvailability(); ticketCounts[section.SectionID] != counts.Held+counts.Sold {
 			h.Fatalf("the list has %d tickets of a section with %+v", ticketCounts[section.SectionID], counts)
 		}

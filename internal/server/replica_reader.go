@@ -111,7 +111,9 @@ func (r *replicaReader) callReplica(
 }
 
 // subscribeToChanges is httpapi.Options.Subscribe.
-func (p *process) subscribeToChanges(ctx context.Context, settings client.SubscribeConfig) (*client.Subscription, error) {
+func (p *process) subscribeToChanges(
+	ctx context.Context, settings client.SubscribeConfig,
+) (*client.Subscription, error) {
 	for _, node := range p.Cluster.GetCurrent().Replicas {
 		settings.AdminAddresses = append(settings.AdminAddresses, node.AdminAddress)
 	}

@@ -31,7 +31,8 @@ func (s *simulation) checkStateRead(node *replicaNode, minOp uint64, mustSucceed
 		if err != nil {
 			return
 		}
-		if head.Op < minOp || head.Op > uint64(len(s.oracle.log)) || head != s.oracle.log[head.Op-1].prepare.PrepareHeader {
+		if head.Op < minOp || head.Op > uint64(len(s.oracle.log)) ||
+			head != s.oracle.log[head.Op-1].prepare.PrepareHeader {
 			failf("%s has read op %d of view %d, expected a committed op from %d", node.name, head.Op, head.View, minOp)
 		}
 	})
@@ -56,7 +57,8 @@ func TestStateReadsAreCommittedAndRecentWhileThePrimaryIsCutOff(t *testing.T) {
 				s.clients[step%len(s.clients)].submit(s.generator.GenerateRequest(), 0)
 				s.runFor(time.Duration(step%10) * interval / 10)
 				for _, node := range s.replicas {
-					s.checkStateRead(node, committedOps[step], step >= 300 && node != primary, &pendingCounts[node.index])
+					mustSucceed := step >= 300 && node != primary
+					s.checkStateRead(node, committedOps[step], mustSucceed, &pendingCounts[node.index])
 				}
 				s.runFor(time.Duration(10-step%10) * interval / 10)
 				committedOps = append(committedOps, uint64(len(s.oracle.log)))

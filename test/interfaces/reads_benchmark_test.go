@@ -67,7 +67,8 @@ func BenchmarkHTTPReads(b *testing.B) {
 		b.Run("import"+suffix, func(b *testing.B) {
 			for b.Loop() {
 				show++
-				callRoute(b, http.MethodPost, fmt.Sprintf("/v1/shows/%d/manifest", show), formatStadiumManifest(sectionCount))
+				callRoute(b, http.MethodPost, fmt.Sprintf("/v1/shows/%d/manifest", show),
+					formatStadiumManifest(sectionCount))
 			}
 		})
 		holdEverySeat(b, session, show, uint32(sectionCount))

@@ -138,8 +138,8 @@ func TestStatusPageRendersInBrowser(t *testing.T) {
 
 // renderPage returns the DOM after 20 s of the browser's virtual time.
 func renderPage(t *testing.T, chromium string, arguments ...string) []byte {
-	arguments = append(arguments, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--no-proxy-server",
-		"--disable-background-networking", "--disable-component-update", "--disable-sync",
+	arguments = append(arguments, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
+		"--no-proxy-server", "--disable-background-networking", "--disable-component-update", "--disable-sync",
 		"--user-data-dir="+t.TempDir(), "--virtual-time-budget=20000", "--dump-dom")
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
@@ -179,7 +179,8 @@ func TestStatusPageOfAnIdleClusterAfterItsNodeDies(t *testing.T) {
 	defer proxy.Close()
 	page := string(renderPage(t, chromium, proxy.URL))
 	for _, expectedText := range []string{
-		`class="badge disconnected"`, "This node does not answer. The data below is old.", `id="summary">last status at`,
+		`class="badge disconnected"`, "This node does not answer. The data below is old.",
+		`id="summary">last status at`,
 		"Requests per second <b>0</b>", "p99 at the gateways, ms <b>–</b>", "Section 65535",
 	} {
 		requireText(t, page, expectedText)

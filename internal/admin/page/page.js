@@ -172,7 +172,8 @@ function renderMissingStatus(health, reason) {
 function addSample(cluster) {
   const time = Date.parse(cluster.time);
   const isAfterGap = previousCluster === null || time - Date.parse(previousCluster.time) > FETCH_TIMEOUT_MS;
-  samples.push(isAfterGap ? { time, rate: null, latency: null, packing: null } : computeSample(cluster, previousCluster));
+  const gap = { time, rate: null, latency: null, packing: null };
+  samples.push(isAfterGap ? gap : computeSample(cluster, previousCluster));
   previousCluster = cluster;
   while (time - samples[0].time > PLOT_WINDOW_MS) samples.shift();
   ["rate", "latency", "packing"].forEach(renderPlot);
@@ -209,7 +210,8 @@ function createBar(name, percent, counts, caption) {
   return createElement("div", "section", label, createElement("div", "bar", ...segments), createElement("div", "muted", caption));
 }
 
-function createSectionBar({ section_id, section: name = `Section ${section_id}`, capacity, sold, held, blocked, free }) {
+function createSectionBar({ section_id, section, capacity, sold, held, blocked, free }) {
+  const name = section ?? `Section ${section_id}`;
   const counts = { sold, held, blocked, free };
   const captions = Object.entries(counts).filter(([, count]) => count > 0).map(([state, count]) => `${formatNumber(count)} ${state}`);
   return createBar(name, (100 * (capacity - free)) / Math.max(capacity, 1), counts, captions.join(", "));
