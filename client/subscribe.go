@@ -310,6 +310,7 @@ func (s *Subscription) readFromReplica(ctx context.Context, index int) (wasServe
 	isSnapshot := s.nextOffset.Op == 0
 	streamContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	s.monitor.isInSnapshot.Store(isSnapshot)
 	s.monitor.watchStream(index, cancel)
 	path := changestream.StreamPath + "?" + changestream.FromParameter + "=" + from + "&" + s.monitor.getHistoryQuery()
 	body, err := s.monitor.sendRequest(streamContext, http.MethodGet, index, path)
@@ -326,6 +327,7 @@ func (s *Subscription) readFromReplica(ctx context.Context, index int) (wasServe
 			return wasServed, cmp.Or(context.Cause(streamContext), err)
 		}
 		s.nextOffset, s.snapshotPosition, s.startSources = batch.NextOffset, s.reader.getPosition(), nil
+		s.monitor.isInSnapshot.Store(s.nextOffset.Op == 0)
 		wasServed = wasServed || s.snapshotPosition != position
 		select {
 		case s.batches <- batch:

@@ -30,8 +30,9 @@ const (
 )
 
 var (
-	errAccessRefused  = errors.New("access refused")
-	errReplicaStalled = errors.New("the replica is unreachable or has stalled")
+	errAccessRefused   = errors.New("access refused")
+	errReplicaStalled  = errors.New("the replica is unreachable or has stalled")
+	errReplicaPromoted = errors.New("the replica has become the primary")
 )
 
 // replicaHealth is the result of the latest status call to one replica.
@@ -58,6 +59,8 @@ type replicaMonitor struct {
 	consumerOp   atomic.Uint64
 	// requiredOp, which is set before run, makes a replica that stays below it count as stalled.
 	requiredOp uint64
+	// isInSnapshot says that another replica would have to build the stream's snapshot again.
+	isInSnapshot atomic.Bool
 
 	mutex    sync.Mutex
 	replicas []replicaHealth
@@ -227,15 +230,24 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 		replica.isStalled = replica.err == nil && replica.status.Op == previous.status.Op && replica.status.Op < previousHighestOp
 		hasAnswer = hasAnswer || replica.err == nil
 	}
+	m.checkStreamSource(&m.replicas[m.streamIndex], &replicas[m.streamIndex])
 	m.replicas = replicas
-	if serving := replicas[m.streamIndex]; m.cancelStream != nil && (serving.err != nil || serving.isStalled) {
-		m.cancelStream(errReplicaStalled)
-	}
 	m.mutex.Unlock()
 	if !hasAnswer {
 		return m.getFailure()
 	}
 	return nil
+}
+
+// checkStreamSource ends the stream if its replica has failed, or needs its bandwidth for the replies to clients.
+func (m *replicaMonitor) checkStreamSource(previous, current *replicaHealth) {
+	switch {
+	case m.cancelStream == nil:
+	case current.err != nil || current.isStalled:
+		m.cancelStream(errReplicaStalled)
+	case current.status.IsPrimary && !previous.status.IsPrimary && !m.isInSnapshot.Load():
+		m.cancelStream(errReplicaPromoted)
+	}
 }
 
 func (m *replicaMonitor) watchStream(index int, cancel context.CancelCauseFunc) {
