@@ -1,12 +1,15 @@
 package server
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"net/netip"
+	"syscall"
 
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/socketowner"
+	"github.com/palomar-seats/packlog/internal/transport"
 )
 
 // newOwnerFilter returns the connection filter of every listener, or nil if owner_only does not apply.
@@ -25,7 +28,10 @@ func newOwnerFilter(cluster *config.Cluster, logger *slog.Logger) func(local, re
 
 // listen opens the listener of an HTTP server at one of the node's addresses.
 func (p *process) listen(address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", p.addresses.GetListenAddress(address))
+	listenConfig := net.ListenConfig{Control: func(_, _ string, conn syscall.RawConn) error {
+		return conn.Control(func(fd uintptr) { transport.SelectCongestionControl(int(fd)) })
+	}}
+	listener, err := listenConfig.Listen(context.Background(), "tcp", p.addresses.GetListenAddress(address))
 	if isPermitted := newOwnerFilter(p.Cluster, p.Logger); err == nil && isPermitted != nil {
 		listener = socketowner.RestrictListener(listener, isPermitted)
 	}

@@ -73,7 +73,7 @@ func createSocket(address netip.Addr, socketType int, options SocketOptions) (in
 	}
 	if socketType == unix.SOCK_STREAM {
 		err = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
-		selectCongestionControl(fd)
+		SelectCongestionControl(fd)
 	}
 	if options.IsNodeLink {
 		lowerMinRetransmissionTimeout(fd)
@@ -94,11 +94,11 @@ func createSocket(address netip.Addr, socketType int, options SocketOptions) (in
 	return fd, nil
 }
 
-// selectCongestionControl avoids BBR where it is the system default. BBR paces packets at a rate
+// SelectCongestionControl avoids BBR where it is the system default. BBR paces packets at a rate
 // that it learned from traffic without a backlog, and shrinks the window to four packets for 200 ms
 // every 10 s; both add latency (journal/003-congestion-control.md). Accepted sockets inherit the
 // choice. Reno is the one algorithm that every process may select.
-func selectCongestionControl(fd int) {
+func SelectCongestionControl(fd int) {
 	if unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
 		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 	}
