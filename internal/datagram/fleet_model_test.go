@@ -19,6 +19,8 @@ const (
 // bottleneck is a drop-tail queue in front of a link or a CPU.
 type bottleneck struct {
 	packetCost, byteCost time.Duration
+	// sendCost is the part of packetCost that a packet without payload saves if it gets no answer.
+	sendCost time.Duration
 	// maxBacklog is the work that the queue holds.
 	maxBacklog time.Duration
 	idleTime   time.Duration
@@ -172,6 +174,9 @@ func (m *fleetModel) enqueueAtServer(c *modelClient, packet []byte) {
 		m.meter.ObservePacket(m.now, &c.server)
 		m.result.deliveredByteCount += len(packet) - headerSize
 		m.result.acceptedByteCount += inputSize
+		if len(packet) == headerSize && !c.server.HasPacket() {
+			m.cpu.idleTime -= m.cpu.sendCost
+		}
 		m.runServer(c)
 		requestCount := (c.requestByteCount + inputSize) / modelRequestSize
 		c.requestByteCount = (c.requestByteCount + inputSize) % modelRequestSize

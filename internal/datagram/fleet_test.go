@@ -94,3 +94,15 @@ func TestRandomLossCostsFewRoundTrips(t *testing.T) {
 		expectAtMost(t, "packets per request", result.getPacketsPerRequest(), 1.05)
 	})
 }
+
+func TestEarlyProbesDoNotProlongAShortStall(t *testing.T) {
+	const stall = 20 * time.Millisecond
+	cpu := newBusyCPU()
+	cpu.sendCost = cpu.packetCost * 3 / 4
+	runFleets(t, fleetModel{cpu: cpu, lossProbability: 0.01}, func(t *testing.T, m *fleetModel) {
+		for range 5 {
+			m.clusterResumeTime = m.now + stall
+			expectAtMost(t, "p99", m.runPhase(time.Second, fleetRate).getP99(), 2*stall)
+		}
+	})
+}

@@ -7,6 +7,8 @@ const (
 	// lossyScore if more than 0.1% of the packets, and at least four, are lost.
 	lossWeight = 1000
 	lossyScore = 3*lossWeight + 1
+	// lagDelay is the delay from which a server reports no lossy path, because probes would add to it.
+	lagDelay = 4 * time.Millisecond
 	// saturationDelay is the delay from which a server limits its clients, for saturationDuration.
 	saturationDelay    = 20 * time.Millisecond
 	saturationDuration = 10 * saturationDelay
@@ -15,12 +17,15 @@ const (
 // LoadMeter decides for all streams of one server loop whether the loop is saturated or the network loses
 // packets. One client cannot tell these from a slow cluster.
 type LoadMeter struct {
-	lossScore         int
-	saturationEndTime time.Duration
+	lossScore                     int
+	lagEndTime, saturationEndTime time.Duration
 }
 
 // ObserveDelay takes the time for which input or output has waited for the server.
 func (m *LoadMeter) ObserveDelay(now, delay time.Duration) {
+	if delay >= lagDelay {
+		m.lagEndTime = now + saturationDelay
+	}
 	if delay >= saturationDelay {
 		m.ObserveBacklog(now)
 	}
@@ -38,8 +43,8 @@ func (m *LoadMeter) ObservePacket(now time.Duration, stream *Stream) {
 	stream.hasSeenLoss = false
 	switch {
 	case now < m.saturationEndTime:
-		stream.serverFlags, m.lossScore = flagSaturated, 0
-	case m.lossScore >= lossyScore:
+		stream.serverFlags = flagSaturated
+	case m.lossScore >= lossyScore && now >= m.lagEndTime:
 		stream.serverFlags = flagLossyPath
 	default:
 		stream.serverFlags = 0

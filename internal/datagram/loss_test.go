@@ -76,7 +76,7 @@ func TestEarlyProbesHideLossAndCostNothingOtherwise(t *testing.T) {
 		"loss":         {lossyExchanges{lossProbability: 0.01, serviceTime: serviceTime}, 3 * serviceTime, 2.1 * exchangeCount},
 		"slow cluster": {lossyExchanges{serviceTime: 20 * time.Millisecond}, 20 * time.Millisecond, 2 * exchangeCount},
 		"loss on a busy server": {
-			lossyExchanges{lossProbability: 0.01, serviceTime: serviceTime, serverDelay: saturationDelay},
+			lossyExchanges{lossProbability: 0.01, serviceTime: serviceTime, serverDelay: lagDelay},
 			(maxAcknowledgementDelay + 2*serviceTime) * 5 / 4, 2.1 * exchangeCount,
 		},
 	} {

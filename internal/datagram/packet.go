@@ -53,6 +53,10 @@ const (
 	flagGapEnd                // with flagGap: the offset field is the end of the bytes to retransmit
 )
 
+// flagEarlyProbe, from the client, marks a probe that is answered only if something is lost. Most early probes are
+// due to a delay, which the answers would prolong.
+const flagEarlyProbe = flagLossyPath
+
 // The client sends UpgradeRequest as its first bytes on TCP. The server answers with a grant: the
 // same bytes and the connection ID. Both then close the TCP connection.
 const (

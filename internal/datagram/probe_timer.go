@@ -82,6 +82,9 @@ func (s *Stream) CheckTimeout(now time.Duration, isAwaitingInput bool) error {
 	if deadline, isRunning := s.GetProbeDeadline(); !isRunning || now < deadline {
 		return nil
 	}
+	if s.getProbeTimeout() < maxAcknowledgementDelay {
+		s.pendingFlags |= flagEarlyProbe
+	}
 	s.timerStartTime, s.probeCount = now, min(s.probeCount+1, maxProbeCount)
 	if s.isCheckingPath {
 		return s.queuePathProbe()

@@ -106,8 +106,8 @@ func (r *receiver) storeSegment(received segment) {
 }
 
 // handleProbe takes the offset up to which the peer had sent its output when its timer expired.
-func (r *receiver) handleProbe(sentOffset uint32) {
-	r.isAcknowledgementDue, r.requestedEnd = true, r.offset
+func (r *receiver) handleProbe(sentOffset uint32, needsAnswer bool) {
+	r.isAcknowledgementDue, r.requestedEnd = r.isAcknowledgementDue || needsAnswer, r.offset
 	r.lossEnd = getLaterOffset(r.lossEnd, sentOffset)
 }
 

@@ -199,7 +199,7 @@ func (s *Stream) HandlePacket(now time.Duration, packet []byte) (input []byte, e
 		s.pendingFlags |= flagPathProbe
 	}
 	if h.flags&flagProbe != 0 {
-		s.receiver.handleProbe(h.offset)
+		s.receiver.handleProbe(h.offset, s.codec.isClient || h.flags&flagEarlyProbe == 0)
 	}
 	hasProgress := s.sender.handleAcknowledgement(h.acknowledged)
 	s.isOutputProbed = s.isOutputProbed && !hasProgress
@@ -250,10 +250,6 @@ func (s *Stream) detectLoss(now time.Duration, h *header, hasPayload bool) {
 	}
 	end := s.sender.highestOffset
 	if h.flags&flagGapEnd != 0 {
-		// Each probe that has preceded a retransmission yields the same report.
-		if !s.isOutputProbed && h.offset == s.sender.retransmissionEnd {
-			return
-		}
 		end = h.offset
 	}
 	s.sender.handleLoss(end)
