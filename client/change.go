@@ -80,6 +80,15 @@ type Change struct {
 	ExpiresAt uint32
 }
 
+// GetChannel returns the sales channel of the seat's reservation, in a transfer the recipient's. It is 0 for an
+// administrative change.
+func (c *Change) GetChannel() uint8 {
+	if c.State == 0 {
+		return 0
+	}
+	return uint8(c.Event.TimeoutSeconds)
+}
+
 // ChangeBatch is a run of consecutive changes. It may be empty and only advance NextOffset.
 type ChangeBatch struct {
 	Changes []Change

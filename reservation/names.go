@@ -157,6 +157,7 @@ var statusNames = nameTable{
 	StatusClassLimitExceeded:     "class_limit_exceeded",
 	StatusClassMismatch:          "class_mismatch",
 	StatusShowCancelled:          "show_cancelled",
+	StatusChannelMismatch:        "channel_mismatch",
 }
 
 // String returns the snake_case name of the status, or its number if it is undefined.

@@ -78,6 +78,7 @@ const (
 	StatusOperationIDConflict
 	StatusClassMismatch
 	StatusShowCancelled
+	StatusChannelMismatch
 )
 
 // StatusHoldSuspended means that a long outage of the cluster may have ended the hold. It can only be released,
@@ -138,17 +139,18 @@ var statusDescriptions = [256]string{
 	StatusReservationConflict:    "the reservation has some of the seats, or the order line, from a different event",
 	StatusCustomerMismatch:       "the reservation belongs to another customer",
 	StatusReservationFull:        "the reservation would have more than 256 seats",
-	StatusCapacityInUse:          "the capacity would exclude held, sold or allocated seats, or exceed the free public ones",
+	StatusCapacityInUse:          "the capacity conflicts with held, sold or allocated seats",
 	StatusSectionConflict:        "the section exists with another kind, capacity or row length",
 	StatusLabelConflict:          "the label names something else, or the section or seat has another label",
 	StatusShowInUse:              "held or sold seats prevent a first customer limit, or a deletion without force",
 	StatusStateFull:              "a table of the cluster has reached its limit",
 	StatusReservationEnded:       "a refund or a transfer has taken these seats, or all seats, from the reservation",
-	StatusAlreadyApplied:         "an earlier request has applied this event with its operation ID, and nothing changed",
-	StatusOperationIDRequired:    "the reservation has done this with these seats before; to do it again, set an operation ID",
+	StatusAlreadyApplied:         "an earlier request has applied this event with its operation ID",
+	StatusOperationIDRequired:    "the reservation has done this before; to do it again, set an operation ID",
 	StatusOperationIDConflict:    "the reservation has used the operation ID with other arguments",
 	StatusClassNotFound:          "the show has no allocation or price level with this name",
 	StatusClassLimitExceeded:     "the show would have more than 16 allocations or 63 price levels",
 	StatusClassMismatch:          "a seat has another allocation, price level or accessibility",
 	StatusShowCancelled:          "the show is cancelled",
+	StatusChannelMismatch:        "the reservation belongs to another sales channel",
 }

@@ -53,7 +53,8 @@ func newSetClassCommand() *cobra.Command {
 		var events []jsonapi.Event
 		for seat := uint32(0); seat < section.Capacity; seat += reservation.MaxQuantity {
 			event := flags.event
-			event.SeatIndex, event.Quantity = new(seat), new(uint16(min(reservation.MaxQuantity, section.Capacity-seat)))
+			event.SeatIndex = new(seat)
+			event.Quantity = new(uint16(min(reservation.MaxQuantity, section.Capacity-seat)))
 			events = append(events, event)
 		}
 		return session.applyInRequests(ctx, events)
@@ -118,7 +119,8 @@ func formatSaleSettings(settings client.SaleSettings) string {
 	var text strings.Builder
 	for _, allocation := range settings.Allocations {
 		if len(settings.Allocations) > 1 || allocation.SaleState != reservation.SaleOpen {
-			fmt.Fprintf(&text, "\nAllocation %s: sale %v", quoteUnprintable(allocation.Name.String()), allocation.SaleState)
+			fmt.Fprintf(&text, "\nAllocation %s: sale %v", quoteUnprintable(allocation.Name.String()),
+				allocation.SaleState)
 		}
 	}
 	if len(settings.PriceLevels) > 0 {

@@ -54,13 +54,15 @@ func printRegistryReminder(output io.Writer, cluster *config.Cluster) {
 
 func newAddCredentialCommand() *cobra.Command {
 	var role credentials.Role
+	var channel uint8
 	command := completeCredentialsCommand(&cobra.Command{
 		Use:     "add NAME",
 		Short:   "Create a client credential",
 		Example: "  packlog credentials add prometheus --role monitor",
 		Args:    cobra.ExactArgs(1),
 	}, func(output io.Writer, cluster *config.Cluster, arguments []string) error {
-		if err := credentials.AddClient(cluster.CredentialsDirectory, arguments[0], role); err != nil {
+		err := credentials.AddClientInChannel(cluster.CredentialsDirectory, arguments[0], role, channel)
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(output, "Wrote %s (role %s).\n", credentials.GetClientPath(cluster.CredentialsDirectory, arguments[0]), role)
@@ -68,6 +70,8 @@ func newAddCredentialCommand() *cobra.Command {
 		return nil
 	})
 	command.Flags().TextVar(&role, "role", credentials.RoleSales, "`role`: sales, consumer, monitor or admin")
+	command.Flags().Uint8Var(&channel, "channel", 0,
+		"`number` of the sales channel that the credential may access, 0 to 127")
 	return command
 }
 
@@ -99,9 +103,9 @@ func newListCredentialsCommand() *cobra.Command {
 			return err
 		}
 		table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NAME\tROLE")
+		fmt.Fprintln(table, "NAME\tROLE\tCHANNEL")
 		for _, entry := range registry.Clients {
-			fmt.Fprintf(table, "%s\t%s\n", entry.Name, entry.Role)
+			fmt.Fprintf(table, "%s\t%s\t%d\n", entry.Name, entry.Role, entry.Channel)
 		}
 		return table.Flush()
 	})

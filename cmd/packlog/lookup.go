@@ -35,7 +35,8 @@ func newLookupCommand() *cobra.Command {
 	flags.addSeatFlags(command)
 	command.Flags().BoolVar(&isSeatMap, "all-seats", false, "list every seat of the section")
 	addAllocationFlag(command, &flags.event, "count only the section's seats of this allocation `name`")
-	addTextFlag(command, &flags.event.PriceLevel, "price-level", "count only the allocation's seats of this level `name`")
+	addTextFlag(command, &flags.event.PriceLevel, "price-level",
+		"count only the allocation's seats of this level `name`")
 	addAccessibleFlag(command, &flags.event, "count only the allocation's accessible seats")
 	command.MarkFlagsOneRequired("reservation", "show")
 	command.PreRunE = func(*cobra.Command, []string) error {

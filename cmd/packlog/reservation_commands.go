@@ -79,7 +79,8 @@ the command addresses the whole reservation; --show or the seat flags select a p
 		addTextFlag(command, &flags.event.CustomerID, "customer", "fail unless the reservation belongs to this customer `ID`")
 	}
 	if operation.TakesOperationID() {
-		addTextFlag(command, &flags.event.OperationID, "operation-id", "`ID` under which the reservation applies this once")
+		addTextFlag(command, &flags.event.OperationID, "operation-id",
+			"`ID` under which the reservation applies this once")
 	}
 	var isExpiredOnly bool
 	if operation == reservation.OperationRelease {
@@ -90,7 +91,8 @@ the command addresses the whole reservation; --show or the seat flags select a p
 		addFlags(command, &flags.event)
 	}
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
-		hasLocation := flags.hasSection() || flags.hasSeat() || flags.event.Quantity != nil || command.Flags().Changed("row")
+		hasLocation := flags.hasSection() || flags.hasSeat() || flags.event.Quantity != nil ||
+			command.Flags().Changed("row")
 		expand := session.service.ExpandReservation
 		switch {
 		case (hasLocation || flags.event.Show != nil) && isExpiredOnly:

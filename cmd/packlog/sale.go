@@ -20,7 +20,8 @@ func newSaleCommand() *cobra.Command {
 		newSaleStateCommand("open", "Accept new holds", reservation.SaleOpen),
 		newSaleStateCommand("pause", "Reject new holds for now; every other operation continues", reservation.SalePaused),
 		newSaleStateCommand("close", "Reject new holds; confirm, release and refund continue", reservation.SaleClosed),
-		newSaleStateCommand("cancel", "Reject every sales operation except release and refund", reservation.SaleCancelled),
+		newSaleStateCommand("cancel", "Reject every sales operation except release and refund",
+			reservation.SaleCancelled),
 		newSaleLimitsCommand(),
 		newLimitScopeCommand(),
 	)
@@ -105,7 +106,8 @@ func newLimitScopeCommand() *cobra.Command {
 	}
 	flags := &seatFlags{event: jsonapi.Event{Operation: reservation.OperationSetLimitScope}}
 	flags.addShowFlag(command)
-	addNumberFlag(command, &flags.event.LimitGroup, "limit-group", "count the tickets of all shows with this group `ID`")
+	addNumberFlag(command, &flags.event.LimitGroup, "limit-group",
+		"count the tickets of all shows with this group `ID`")
 	command.Flags().BoolVar(&flags.event.CountsTransfers, "count-transfers", false, "count transferred tickets too")
 	requireFlags(command, "show")
 	return addEventAction(command, flags)

@@ -168,5 +168,6 @@ func (d *Decoder) GetChange(index int, event *reservation.Event) (state reservat
 	record := &d.records[:d.count][index]
 	*event = *record
 	clear(event.OperationID[:])
-	return reservation.SeatState(record.OperationID[stateOffset]), binary.LittleEndian.Uint32(record.OperationID[expiresAtOffset:])
+	return reservation.SeatState(record.OperationID[stateOffset]),
+		binary.LittleEndian.Uint32(record.OperationID[expiresAtOffset:])
 }

@@ -21,6 +21,8 @@ var ErrUnknownToken = errors.New("the credential is unknown or revoked")
 type Principal struct {
 	Name string
 	Role Role
+	// Channel is 0 except in RoleSales.
+	Channel uint8
 
 	tokenHash string
 	// isNode marks a result of AuthenticateNode, which lasts for one short response.
@@ -107,7 +109,9 @@ func (n *Node) loadState(previous *nodeState) (*nodeState, error) {
 		registryVersion: registry.GetVersion(),
 	}
 	for _, entry := range registry.Clients {
-		state.principals[entry.TokenHash] = Principal{Name: entry.Name, Role: entry.Role, tokenHash: entry.TokenHash}
+		state.principals[entry.TokenHash] = Principal{
+			Name: entry.Name, Role: entry.Role, Channel: entry.Channel, tokenHash: entry.TokenHash,
+		}
 	}
 	if err := n.loadCertificates(state); err != nil {
 		if previous == nil || previous.registryVersion == state.registryVersion {

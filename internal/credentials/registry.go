@@ -16,6 +16,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/multibatch"
 )
 
 const registryFileName = "registry.toml"
@@ -51,6 +52,23 @@ type RegistryEntry struct {
 	Name      string `toml:"name"`
 	Role      Role   `toml:"role"`
 	TokenHash string `toml:"token_sha256"`
+	Channel   uint8  `toml:"channel,omitempty"`
+}
+
+// String omits channel 0, so that RegistryVersion.Checksum equals that of release 2924e55.
+func (e RegistryEntry) String() string {
+	if e.Channel == 0 {
+		return fmt.Sprintf("{%s %v %s}", e.Name, e.Role, e.TokenHash)
+	}
+	return fmt.Sprintf("{%s %v %s %d}", e.Name, e.Role, e.TokenHash, e.Channel)
+}
+
+func validateChannel(role Role, channel uint8) error {
+	if channel > multibatch.MaxChannel || channel != 0 && role != RoleSales {
+		return fmt.Errorf("channel is %d for role %v, expected 0 to %d for role sales and otherwise 0",
+			channel, role, multibatch.MaxChannel)
+	}
+	return nil
 }
 
 // GetRegistryPath returns the path of the registry.
@@ -72,6 +90,9 @@ func LoadRegistry(directory string) (*Registry, error) {
 	for _, entry := range registry.Clients {
 		if !entry.Role.isValid() || len(entry.TokenHash) != 2*sha256.Size {
 			return nil, fmt.Errorf("%s: client %q needs a role and a token_sha256 of 64 hexadecimal digits", GetRegistryPath(directory), entry.Name)
+		}
+		if err := validateChannel(entry.Role, entry.Channel); err != nil {
+			return nil, fmt.Errorf("%s: client %q: %w", GetRegistryPath(directory), entry.Name, err)
 		}
 	}
 	if err := validateRevocations(registry.RevokedCertificates); err != nil {
@@ -118,6 +139,14 @@ func updateRegistry(directory string, update func(*Registry) error) error {
 
 // AddClient registers a new client and writes its credential to GetClientPath.
 func AddClient(directory, name string, role Role) error {
+	return AddClientInChannel(directory, name, role, 0)
+}
+
+// AddClientInChannel is AddClient with a sales channel.
+func AddClientInChannel(directory, name string, role Role, channel uint8) error {
+	if err := validateChannel(role, channel); err != nil {
+		return err
+	}
 	if !clientNamePattern.MatchString(name) {
 		return fmt.Errorf("client name is %q, expected 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
 	}
@@ -131,7 +160,9 @@ func AddClient(directory, name string, role Role) error {
 		}
 		client := &Client{Name: name, Role: role, Token: rand.Text(), Authority: string(authority)}
 		client.addRevocations(registry.RevokedCertificates)
-		registry.Clients = append(registry.Clients, RegistryEntry{Name: name, Role: role, TokenHash: hashToken([]byte(client.Token))})
+		registry.Clients = append(registry.Clients, RegistryEntry{
+			Name: name, Role: role, TokenHash: hashToken([]byte(client.Token)), Channel: channel,
+		})
 		return client.save(GetClientPath(directory, name))
 	})
 }

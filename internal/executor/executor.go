@@ -34,6 +34,8 @@ type StateMachine interface {
 	Prefetch(commands []byte)
 	// Execute applies one batch and overwrites every byte of results, one result per event.
 	Execute(commands, results []byte, privileged bool)
+	// ExecuteInChannel replaces Execute for a batch whose multibatch.Batch.Channel is not 0.
+	ExecuteInChannel(commands, results []byte, channel uint8)
 	// ParseLimitRaise returns the limit that one batch's events raise and its new value, or 0. It belongs to
 	// the Decode stage.
 	ParseLimitRaise(events []byte) (session.Limit, uint64)
@@ -183,7 +185,11 @@ func (e *Executor) applyKeyedBatch(batch *decodedBatch, commands, results []byte
 }
 
 func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte) {
-	e.stateMachine.Execute(commands, results, batch.isPrivileged)
+	if batch.channel == 0 {
+		e.stateMachine.Execute(commands, results, batch.isPrivileged)
+	} else {
+		e.stateMachine.ExecuteInChannel(commands, results, batch.channel)
+	}
 	if e.calendarOffset != 0 {
 		e.stateMachine.ConvertResultTimes(results, e.calendarOffset)
 	}

@@ -57,6 +57,10 @@ func (*counterMachine) ClassifyRequest([]byte, bool) session.KeyClass { return s
 
 func (m *counterMachine) HasSuccess([]byte) bool { return true }
 
+func (m *counterMachine) ExecuteInChannel(events, results []byte, _ uint8) {
+	m.Execute(events, results, false)
+}
+
 func (m *counterMachine) Execute(events, results []byte, privileged bool) {
 	executeCounter(m.counter.Mutate(0), m.timestamp, events, results, privileged)
 }

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/multibatch"
@@ -56,6 +57,7 @@ type decodedBatch struct {
 	kind         multibatch.Kind
 	eventCount   uint8
 	isPrivileged bool
+	channel      uint8
 	isExpired    bool              // The deadline of its pack has passed.
 	status       multibatch.Status // Admit sets it, and Apply corrects it for a duplicate or a key.
 }
@@ -79,6 +81,9 @@ func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 	resultsSize := multibatch.MaxEventCount * multibatch.ResultSize
 	for header, pack := range prepare.Packs() {
 		_, batches, err := e.decoder.Decode(pack)
+		if prepare.RulesVersion < wire.RulesVersion2 && slices.ContainsFunc(batches, hasChannel) {
+			err = errors.ErrUnsupported // The decoder of release 2924e55 rejects this pack.
+		}
 		task.packs = append(task.packs, decodedPack{id: header.ID, batchCount: header.BatchCount, isMalformed: err != nil})
 		if err != nil {
 			task.malformedBatchCount += header.BatchCount
@@ -91,6 +96,8 @@ func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 	}
 	task.results = slices.Grow(task.results, resultsSize)[:resultsSize]
 }
+
+func hasChannel(batch multibatch.Batch) bool { return batch.Channel != 0 }
 
 func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpired bool) {
 	firstIndex, commands := len(task.batches), task.commands
@@ -105,7 +112,7 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpi
 		decoded.Session, decoded.Sequence, decoded.LowestUnanswered = batch.Session, batch.Sequence, batch.LowestUnanswered
 		decoded.Digest, decoded.commandsEnd = multibatch.ComputeEventsDigest(batch.Events), uint32(len(commands))
 		decoded.kind, decoded.eventCount, decoded.isPrivileged = batch.Kind, uint8(batch.GetEventCount()), batch.Privileged
-		decoded.isExpired = isExpired
+		decoded.isExpired, decoded.channel = isExpired, batch.Channel
 		if batch.Privileged && decoded.eventCount == 1 {
 			e.decodeLimitRaise(task, firstIndex+index, batch)
 		}

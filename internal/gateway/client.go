@@ -35,6 +35,7 @@ type Client struct {
 	state        clientState
 	pauseReasons pauseReason
 	isPrivileged bool
+	channel      uint8
 	isRefreshing bool
 	isOverLimit  bool
 	// isStandby is set from a hello or a ping with that flag until the next request.
@@ -154,6 +155,7 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 		Sequence:         request.Sequence,
 		LowestUnanswered: request.LowestUnanswered,
 		Privileged:       client.isPrivileged,
+		Channel:          client.channel,
 		Events:           request.Events,
 	}
 	if err := g.validateBatch(&batch); err != nil {

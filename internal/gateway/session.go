@@ -44,7 +44,7 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 	default:
 		g.unauthenticatedCount--
 		client.state, client.secret = clientOpeningSession, hello.Secret
-		client.isPrivileged = client.principal.Role.IsPrivileged()
+		client.isPrivileged, client.channel = client.principal.Role.IsPrivileged(), client.principal.Channel
 		client.acceptsGateways, client.acceptsTopology = hello.AcceptsGateways, hello.AcceptsTopology
 		if hello.IsStandby {
 			g.markStandby(client)

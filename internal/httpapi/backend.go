@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/multibatch"
@@ -71,5 +72,19 @@ type querySubmitter struct {
 func NewQuerySubmitter(backend Backend) client.Submitter { return querySubmitter{backend} }
 
 func (s querySubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
-	return submitBatch(ctx, s.backend, multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(events)})
+	batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(events)}
+	if principal, exists := ctx.Value(principalKey{}).(credentials.Principal); exists {
+		setSender(&batch, principal)
+	}
+	return submitBatch(ctx, s.backend, batch)
+}
+
+// principalKey is the context key of the caller's credentials.Principal.
+type principalKey struct{}
+
+// setSender gives batch the rights of principal. A role that reads the log may look up every channel.
+func setSender(batch *multibatch.Batch, principal credentials.Principal) {
+	batch.Channel = principal.Channel
+	batch.Privileged = principal.Role.IsPrivileged() ||
+		batch.Kind == multibatch.KindQuery && principal.Role.CanReadLog()
 }

@@ -136,7 +136,7 @@ func (h *handler) serveRoute(route route, writer http.ResponseWriter, request *h
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
 	defer cancel()
-	return route.serve(ctx, request, principal)
+	return route.serve(context.WithValue(ctx, principalKey{}, principal), request, principal)
 }
 
 func getBearerToken(request *http.Request) string {

@@ -48,7 +48,9 @@ func (h *handler) listReservations(
 	return h.scanReservations(ctx, request, inventory.ReservationScan{Show: show})
 }
 
-func (h *handler) listTickets(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+func (h *handler) listTickets(
+	ctx context.Context, request *http.Request, principal credentials.Principal,
+) (any, error) {
 	customerID, err := reservation.ParseID(request.PathValue("customer_id"))
 	if err != nil {
 		return nil, jsonapi.NewInputError("customer_id: %v", err)
@@ -56,7 +58,11 @@ func (h *handler) listTickets(ctx context.Context, request *http.Request, _ cred
 	if customerID.IsZero() {
 		return nil, jsonapi.NewInputError("customer_id is zero, which names no customer")
 	}
-	return h.scanReservations(ctx, request, inventory.ReservationScan{CustomerID: customerID})
+	scan := inventory.ReservationScan{CustomerID: customerID}
+	if !principal.Role.CanReadLog() {
+		scan.Channel = &principal.Channel
+	}
+	return h.scanReservations(ctx, request, scan)
 }
 
 // scanReservations reads a state that includes a new lookup, and so every write that was acknowledged before.

@@ -81,7 +81,7 @@ func (h *handler) execute(ctx context.Context, request *http.Request, principal 
 	} else if isWrite {
 		batch.Kind = multibatch.KindRequest
 	}
-	batch.Privileged = isWrite && principal.Role.IsPrivileged()
+	setSender(&batch, principal)
 	if err := h.checkRequestAge(ctx); err != nil {
 		return nil, err
 	}

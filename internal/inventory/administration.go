@@ -189,7 +189,8 @@ func (m *Machine) setCapacity(event *reservation.Event) reservation.Status {
 	switch {
 	case s == nil:
 		return status
-	case !isValidCapacity(capacity, s.IsPool), s.HasClasses && !s.IsPool && capacity > reservation.MaxClassifiedCapacity:
+	case !isValidCapacity(capacity, s.IsPool),
+		s.HasClasses && !s.IsPool && capacity > reservation.MaxClassifiedCapacity:
 		return reservation.StatusInvalidValue
 	case capacity == s.Capacity:
 		return reservation.StatusRepeated

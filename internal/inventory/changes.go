@@ -10,6 +10,7 @@ type Change struct {
 	// one seat: Operation (0 for an expiry), Show, Section, Seat, Quantity 1, and the seat's
 	// ReservationID, CustomerID and UserData. In a transfer CustomerID and TargetReservationID
 	// are the recipient's, and Value is 1 + the new number of a renumbered pool ticket, or 0.
+	// TimeoutSeconds is the sales channel.
 	Event reservation.Event
 	// State is the seat's new state, SeatExpired for an expiry, and 0 for an administrative change.
 	State reservation.SeatState
@@ -58,6 +59,7 @@ func (m *Machine) describeChange(
 	event.Operation, event.Quantity = operation, 1
 	event.Show, event.Section, event.Seat = uint32(key>>32), uint32(key), t.Seat
 	event.ReservationID, event.CustomerID, event.UserData = owner.ID, owner.CustomerID, t.UserData
+	event.TimeoutSeconds = uint32(m.getChannel(t.Reservation))
 }
 
 // ForEachTicket visits every held or sold seat as a hold or a confirmation: the state that all

@@ -67,7 +67,8 @@ func TestBestAvailableTakesAccessibleSeatsOnlyOnRequest(t *testing.T) {
 func TestFilteredSearchIsRepeatedAfterARepricing(t *testing.T) {
 	h := newHarness(t, Limits{MaxSeatCount: 4096})
 	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, 100),
-		reservation.NewSetSeatClass(selectSeats(0, 62, 5), gold, false), reservation.NewSetCapacity(0, 0, 2*spanSize+50),
+		reservation.NewSetSeatClass(selectSeats(0, 62, 5), gold, false),
+		reservation.NewSetCapacity(0, 0, 2*spanSize+50),
 		reservation.NewSetSeatClass(selectSeats(0, spanSize-1, 4), gold, false),
 		reservation.NewSetSeatClass(selectSeats(0, 2*spanSize+44, 6), gold, false))
 	hold := reservation.NewHoldBestAvailable(0, 0, 4, alice, alice, 60).WithClass(gold)
@@ -82,7 +83,8 @@ func TestFilteredSearchIsRepeatedAfterARepricing(t *testing.T) {
 
 func TestClassesAreLimited(t *testing.T) {
 	h, seat := newHarness(t, Limits{MaxSeatCount: 1 << 17}), selectSeats(0, 0, 1)
-	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, 1), reservation.NewCreatePool(0, 1, 1),
+	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, 1),
+		reservation.NewCreatePool(0, 1, 1),
 		reservation.NewCreateSection(0, 2, reservation.MaxClassifiedCapacity+1))
 	for number := range byte(reservation.MaxPriceLevelCount) {
 		allocation := reservation.ClassName{1 + number%(reservation.MaxAllocationCount-1)}
@@ -96,7 +98,8 @@ func TestClassesAreLimited(t *testing.T) {
 		h.expectStatus(reservation.StatusClassLimitExceeded, event)
 	}
 	h.expectStatus(reservation.StatusInvalidValue, reservation.NewSetSeatClass(selectSeats(2, 0, 1), accessible, true))
-	h.expectStatus(reservation.StatusInvalidValue, reservation.NewSetCapacity(0, 0, reservation.MaxClassifiedCapacity+1))
+	h.expectStatus(reservation.StatusInvalidValue,
+		reservation.NewSetCapacity(0, 0, reservation.MaxClassifiedCapacity+1))
 	hold := reservation.NewHoldBestAvailable(0, 2, 1, alice, alice, 60)
 	h.expectStatus(reservation.StatusSoldOut, hold.WithClass(accessible))
 	h.verifyDeletionFreesEverything()
@@ -109,7 +112,8 @@ func TestCustomerLimitSpansAGroupAndCountsTransfers(t *testing.T) {
 		for show := range uint32(3) {
 			h.expectOK(reservation.NewCreateShow(show, 3), reservation.NewCreatePool(show, 0, 10),
 				reservation.NewSetLimitScope(show, reservation.LimitScope{Group: 7 + show/2, CountsTransfers: true}))
-			holds = append(holds, reservation.NewHold(reservation.Seats{Show: show, Quantity: 2}, alice, customerID, 60))
+			seats := reservation.Seats{Show: show, Quantity: 2}
+			holds = append(holds, reservation.NewHold(seats, alice, customerID, 60))
 		}
 		seats := selectSeats(0, 0, 2)
 		h.expectOK(holds[0], holds[2], reservation.NewConfirm(seats, alice))

@@ -54,7 +54,8 @@ func (m *Machine) fitsCustomerLimit(
 	if m.isAnonymous(id) {
 		for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
 			t := m.tickets.get(index)
-			quantity += toBit(t.Expiry > m.now && m.getScopeKey(m.sections.get(t.Section).Show) == m.getScopeKey(showIndex))
+			quantity += toBit(t.Expiry > m.now &&
+				m.getScopeKey(m.sections.get(t.Section).Show) == m.getScopeKey(showIndex))
 		}
 		return quantity <= limit
 	}

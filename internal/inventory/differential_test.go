@@ -29,6 +29,8 @@ type harness struct {
 	now       time.Duration
 	// rulesVersion is that of the next prepare. 0 selects the latest.
 	rulesVersion wire.RulesVersion
+	// channel is that of the next unprivileged request.
+	channel uint8
 	// chunks is the latest checkpoint, and seats is the state that the recorded changes imply.
 	chunks map[uint64][]byte
 	seats  map[seatOfReservation]Change
@@ -74,8 +76,15 @@ func (h *harness) executeRequest(events []reservation.Event, isPrivileged bool) 
 	results := slices.Repeat([]reservation.Result{{Seat: 0xdead}}, len(events))
 	commands := h.machine.Compile(nil, eventview.ViewEventBytes(events))
 	h.machine.Prefetch(commands)
-	h.machine.Execute(commands, eventview.ViewResultBytes(results), isPrivileged)
+	channel := h.channel
+	if isPrivileged {
+		channel = 0
+		h.machine.Execute(commands, eventview.ViewResultBytes(results), true)
+	} else {
+		h.machine.ExecuteInChannel(commands, eventview.ViewResultBytes(results), channel)
+	}
 	if h.reference != nil {
+		h.reference.SetChannel(channel)
 		for index, expected := range h.reference.Execute(events, isPrivileged) {
 			if results[index] != expected {
 				h.Fatalf("event %d of %d: %+v\nresult   %+v\nexpected %+v", index, len(events), events[index], results[index], expected)
@@ -141,7 +150,8 @@ func (h *harness) verifyChanges() {
 		event := &actual.Event
 		change := h.seats[seatOfReservation{event.Show, event.Section, event.Seat, event.ReservationID}]
 		if change.State != actual.State || change.ExpiresAt != actual.ExpiresAt ||
-			change.Event.CustomerID != event.CustomerID || change.Event.UserData != event.UserData {
+			change.Event.CustomerID != event.CustomerID || change.Event.UserData != event.UserData ||
+			change.Event.TimeoutSeconds != event.TimeoutSeconds {
 			h.Fatalf("ticket %+v, last change %+v", actual, change)
 		}
 	})
@@ -156,8 +166,8 @@ func (h *harness) verifyNoLeak() {
 	for key := range h.seats {
 		seats := reservation.Seats{Show: key.show, Section: key.section, Seat: key.seat, Quantity: 1}
 		refund := reservation.NewRefund(seats, key.reservationID)
-		if h.executeRequest([]reservation.Event{refund}, false)[0].Status == reservation.StatusOperationIDRequired {
-			h.executeRequest([]reservation.Event{refund.WithOperationID(computeDigest(fmt.Append(nil, key)))}, false)
+		if h.executeRequest([]reservation.Event{refund}, true)[0].Status == reservation.StatusOperationIDRequired {
+			h.executeRequest([]reservation.Event{refund.WithOperationID(computeDigest(fmt.Append(nil, key)))}, true)
 		}
 	}
 	h.advanceTime(2 * reservation.MaxTimeoutSeconds * time.Second)
@@ -176,7 +186,7 @@ func (h *harness) verifyNoLeak() {
 
 func TestMachineMatchesModel(t *testing.T) {
 	statusCounts := map[reservation.Status]int{}
-	for seed := range uint64(500) {
+	for seed := range uint64(600) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			options := model.NewRandomGeneratorOptions(random)
@@ -199,6 +209,9 @@ func TestMachineMatchesModel(t *testing.T) {
 				}
 				if random.IntN(150) == 0 {
 					h.restartMachine()
+				}
+				if seed >= 500 && random.IntN(10) == 0 {
+					h.channel = uint8(random.IntN(3))
 				}
 				events := generator.GenerateRequest()
 				results := h.executeRequest(events, random.IntN(10) != 0)

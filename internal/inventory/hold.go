@@ -142,7 +142,7 @@ type holdOrder struct {
 // reservationIndex is 0, so createTickets must follow.
 func (m *Machine) beginOrder(order *holdOrder, event *reservation.Event, reservationIndex uint32) {
 	if reservationIndex == 0 {
-		reservationIndex = m.createReservation(&event.ReservationID, &event.CustomerID)
+		reservationIndex = m.createReservation(&event.ReservationID, &event.CustomerID, m.channel)
 	}
 	m.openOwner(&order.ticketOwner, m.lastSection, reservationIndex)
 	order.expiry = m.computeExpiry(event, m.shows.entries.get(order.section.Show).HoldLimitSeconds)

@@ -87,7 +87,8 @@ func TestExpiredHoldDoesNotKeepAReservationOpen(t *testing.T) {
 		h.advanceTime(time.Minute)
 		h.sellSeats(refunded, alice)
 		h.expectOK(reservation.NewRefund(refunded, alice))
-		h.expectChain(reservation.StatusReservationEnded, newHold(expired, alice), reservation.NewConfirm(expired, alice))
+		h.expectChain(reservation.StatusReservationEnded, newHold(expired, alice),
+			reservation.NewConfirm(expired, alice))
 	})
 }
 
@@ -163,7 +164,8 @@ func TestRefundsStopNoOtherShow(t *testing.T) {
 		seats := reservation.Seats{Show: show, Quantity: 1}
 		h.floodShow(show, func(number uint32) []reservation.Event {
 			id := makeID(number)
-			return []reservation.Event{newHold(seats, id), reservation.NewConfirm(seats, id), reservation.NewRefund(seats, id)}
+			return []reservation.Event{newHold(seats, id), reservation.NewConfirm(seats, id),
+				reservation.NewRefund(seats, id)}
 		})
 	}
 	seats := reservation.Seats{Show: floodedShowCount, Quantity: 4}

@@ -48,7 +48,11 @@ func (m *Machine) describeSlot(result *reservation.Result, seatSlot slot, seat u
 		return
 	}
 	m.describeTicket(result, seatSlot.Ticket, 1)
-	switch t := m.tickets.get(seatSlot.Ticket); field {
+	t := m.tickets.get(seatSlot.Ticket)
+	if m.isOtherChannel(t.Reservation) {
+		return
+	}
+	switch field {
 	case reservation.SeatFieldReservationID:
 		result.ReservationID = m.reservations.entries.get(t.Reservation).ID
 	case reservation.SeatFieldCustomerID:

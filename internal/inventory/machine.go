@@ -46,6 +46,10 @@ type Machine struct {
 	hashSeed   uint64
 	sequence   uint32 // Result.Sequence of the current request.
 
+	// The sender of the current request.
+	channel      uint8
+	isPrivileged bool
+
 	// The latest lookups. Each use compares the entry's key, so none needs invalidation.
 	lastSection     uint32
 	lastReservation uint32
@@ -140,6 +144,7 @@ func (m *Machine) GetNextDeadline() int64 {
 func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
 	results, eventCount := eventview.ViewResults(resultBytes), 0
 	m.sequence = uint32(m.header.get(0).EventCount)
+	m.isPrivileged = isPrivileged
 	m.work.beginRequest()
 	for len(commands) > 0 {
 		header := viewCommandHeader(commands)
@@ -147,7 +152,7 @@ func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
 		if header.operation != 0 {
 			m.executeRun(command, commandResults)
 		} else {
-			m.executeEvents(eventview.ViewEvents(command[commandHeaderSize:]), commandResults, isPrivileged)
+			m.executeEvents(eventview.ViewEvents(command[commandHeaderSize:]), commandResults)
 		}
 		commands, eventCount = commands[len(command):], eventCount+len(commandResults)
 	}
@@ -157,19 +162,19 @@ func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
 	}
 }
 
-func (m *Machine) executeEvents(events []reservation.Event, results []reservation.Result, isPrivileged bool) {
+func (m *Machine) executeEvents(events []reservation.Event, results []reservation.Result) {
 	for index := 0; index < len(events); {
 		if events[index].Flags&reservation.FlagLinked == 0 {
-			m.executeEvent(&events[index], &results[index], isPrivileged)
+			m.executeEvent(&events[index], &results[index])
 			index++
 		} else {
-			index += m.executeChain(events[index:], results[index:], isPrivileged)
+			index += m.executeChain(events[index:], results[index:])
 		}
 	}
 }
 
 // executeChain executes the linked chain at the start of events and returns its length.
-func (m *Machine) executeChain(events []reservation.Event, results []reservation.Result, isPrivileged bool) int {
+func (m *Machine) executeChain(events []reservation.Event, results []reservation.Result) int {
 	length := 1
 	for events[length-1].Flags&reservation.FlagLinked != 0 {
 		if length == len(events) {
@@ -184,7 +189,7 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 	m.chain = events[:length]
 	for index := range length {
 		m.chainIndex = index
-		m.executeEvent(&events[index], &results[index], isPrivileged)
+		m.executeEvent(&events[index], &results[index])
 		if status := results[index].Status; !status.IsSuccess() {
 			m.undo.rollBack()
 			m.loadLimits()
@@ -246,7 +251,7 @@ func (m *Machine) acceptsExtendedFields(event *reservation.Event) bool {
 
 // executeEvent clears result and dispatches. A handler returns the status, and writes the other
 // fields of result only if it succeeds.
-func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Result, isPrivileged bool) {
+func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Result) {
 	*result = reservation.Result{}
 	switch operation := event.Operation; {
 	case !operation.IsValid() || m.rulesVersion < getFirstRulesVersion(operation):
@@ -257,6 +262,8 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 		result.Status = reservation.StatusInvalidReservedBytes
 	case !operation.IsPrivileged() && !m.canAffordScans(event):
 		result.Status = reservation.StatusWorkLimitExceeded
+	case !operation.IsPrivileged() && m.namesOtherChannel(event):
+		result.Status = reservation.StatusChannelMismatch
 	case operation.IsWholeReservation():
 		result.Status = m.executeOrder(event, result)
 	case !event.OperationID.IsZero() && operation.TakesOperationID():
@@ -269,7 +276,7 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 			m.rulesVersion >= wire.RulesVersion2 {
 			result.Status = m.releaseDetachedTickets(event, result)
 		}
-	case !isPrivileged:
+	case !m.isPrivileged:
 		result.Status = reservation.StatusPermissionDenied
 	default:
 		result.Status = m.executeAdministration(event)

@@ -40,7 +40,8 @@ func TestOperationIDCoversOneChain(t *testing.T) {
 	h := newVenue(t, 10)
 	var refunds []reservation.Event
 	for seat := range uint32(3) {
-		refunds = append(refunds, reservation.NewRefund(selectSeats(poolSection, seat, 1), alice).WithOperationID(carol))
+		refund := reservation.NewRefund(selectSeats(poolSection, seat, 1), alice)
+		refunds = append(refunds, refund.WithOperationID(carol))
 	}
 	h.expectStatus(reservation.StatusReservationNotFound, refunds[0]) // A rejection does not use the ID.
 	h.sellSeats(selectSeats(poolSection, 0, 3), alice)

@@ -114,11 +114,15 @@ func (m *Machine) confirmOrder(event *reservation.Event, tickets []uint32) reser
 	return m.sellTickets(event, tickets)
 }
 
-func (m *Machine) extendOrder(event *reservation.Event, result *reservation.Result, tickets []uint32) reservation.Status {
+func (m *Machine) extendOrder(
+	event *reservation.Event, result *reservation.Result, tickets []uint32,
+) reservation.Status {
 	if status := m.checkHoldsValid(tickets); status != reservation.StatusOK {
 		return status
 	}
-	exceedsHoldLimit := func(index uint32) bool { return event.TimeoutSeconds > m.getTicketShow(index).HoldLimitSeconds }
+	exceedsHoldLimit := func(index uint32) bool {
+		return event.TimeoutSeconds > m.getTicketShow(index).HoldLimitSeconds
+	}
 	if slices.ContainsFunc(tickets, exceedsHoldLimit) {
 		return reservation.StatusInvalidTimeout
 	}

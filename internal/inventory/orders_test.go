@@ -12,7 +12,8 @@ var otherShowSeats = reservation.Seats{Show: 1, Quantity: 3}
 // newOrderOfTwoShows holds 2 seats of show 0 for 60 s, and 3 tickets of show 1 for 600 s.
 func newOrderOfTwoShows(t *testing.T) *harness {
 	h := newVenue(t, 10)
-	h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 300), reservation.NewSetHoldLimit(1, 900),
+	h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 300),
+		reservation.NewSetHoldLimit(1, 900),
 		newHold(selectSeats(seatedSection, 0, 2), alice), reservation.NewHold(otherShowSeats, alice, alice, 600))
 	return h
 }
@@ -46,7 +47,8 @@ func TestOrderChangesWhollyOrNotAtAll(t *testing.T) {
 
 func TestRedeliveredOrderOperationLeavesLaterSeats(t *testing.T) {
 	h := newOrderOfTwoShows(t)
-	confirmation, refund := reservation.NewConfirmReservation(alice), reservation.NewRefundReservation(alice).WithShow(0)
+	confirmation := reservation.NewConfirmReservation(alice)
+	refund := reservation.NewRefundReservation(alice).WithShow(0)
 	h.expectOK(confirmation, refund, newHold(selectSeats(seatedSection, 5, 1), alice))
 	for _, event := range []reservation.Event{confirmation, refund} {
 		h.expectStatus(reservation.StatusOperationIDRequired, event)

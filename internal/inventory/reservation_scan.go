@@ -22,6 +22,8 @@ type ReservationScan struct {
 	// Show, if not nil, selects the tickets of one show, and CustomerID, if not zero, those of one customer.
 	Show       *uint32        `json:"show,omitempty"`
 	CustomerID reservation.ID `json:"customer_id,omitzero"`
+	// Channel, if not nil, selects the reservations of one sales channel.
+	Channel *uint8 `json:"channel,omitempty"`
 	// Cursor is the last index that the scan has visited.
 	Cursor uint32 `json:"cursor"`
 	// Limit is the number of reservations that the scan may still return.
@@ -43,7 +45,8 @@ func (m *Machine) AdvanceScan(
 		scan.Cursor++
 		work += workPerScannedReservation
 		entry := m.reservations.entries.get(scan.Cursor)
-		if !isAnyCustomer && entry.CustomerID != scan.CustomerID {
+		if !isAnyCustomer && entry.CustomerID != scan.CustomerID ||
+			scan.Channel != nil && m.getChannel(scan.Cursor) != *scan.Channel {
 			continue
 		}
 		tickets := m.listTickets(entry, scan.Show, calendarOffset)

@@ -14,7 +14,7 @@ func (m *Machine) executeRun(command []byte, results []reservation.Result) {
 		count := m.executeRunPrefix(event, holdData, results)
 		if count == 0 {
 			copy(event.UserData[:], holdData)
-			m.executeEvent(event, &results[0], false)
+			m.executeEvent(event, &results[0])
 			count = 1
 		}
 		if count == len(results) {
@@ -111,7 +111,7 @@ func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []r
 	index := slots[0].Ticket
 	oldest := m.tickets.get(index)
 	if !m.isHeld(slots[0]) || m.reservations.entries.get(oldest.Reservation).ID != first.ReservationID ||
-		m.namesOtherCustomer(first, oldest.Reservation) {
+		m.namesOtherCustomer(first, oldest.Reservation) || m.isOtherChannel(oldest.Reservation) {
 		return 0
 	}
 	var owner ticketOwner

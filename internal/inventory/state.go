@@ -21,7 +21,7 @@ type header struct {
 	NewHoldCount    uint32 // Tickets allocated since the last sweep.
 	SectionCount    uint32 // The highest section index ever allocated.
 	SectionIndexEnd uint32 // The number of allocated elements of sectionIndexes.
-	Padding         uint32
+	HasChannels     uint32 // 1 once an element of reservationChannels is set.
 }
 
 // getFreeTicketCount returns the number of valid elements of freeTickets.
@@ -180,10 +180,11 @@ type state struct {
 	labels         hashTable[labelEntry]
 	searchHints    table[searchHint]
 	// freeTickets is a stack of ticket indexes. Unlike a linked list, its top can be prefetched.
-	freeTickets     table[uint32]
-	tombstones      hashTable[tombstone]
-	tombstoneCounts table[uint32] // By show index.
-	tombstoneKinds  table[tombstoneKinds]
+	freeTickets         table[uint32]
+	tombstones          hashTable[tombstone]
+	tombstoneCounts     table[uint32] // By show index.
+	tombstoneKinds      table[tombstoneKinds]
+	reservationChannels table[uint8] // By reservation index.
 }
 
 // sectionIndexesPerSection allows for unused section IDs and for the ranges that shows outgrow.
@@ -227,6 +228,8 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits, ceilings *t
 		tombstones:      newHashTable[tombstone](tombstoneFactory, tombstoneCount),
 		tombstoneCounts: newTable[uint32](tombstoneFactory, int(ceilings[reservation.TableShows])+1),
 		tombstoneKinds:  newTable[tombstoneKinds](version2Factory, tombstoneCount+1),
+
+		reservationChannels: newTable[uint8](version2Factory, ticketCount+2),
 	}
 }
 

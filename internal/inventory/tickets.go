@@ -15,9 +15,10 @@ func (m *Machine) findReservation(id *reservation.ID) uint32 {
 	return index
 }
 
-func (m *Machine) createReservation(id, customerID *reservation.ID) uint32 {
+func (m *Machine) createReservation(id, customerID *reservation.ID, channel uint8) uint32 {
 	index, entry := m.reservations.insert(hashID(m.hashSeed, id))
 	entry.ID, entry.CustomerID = *id, *customerID
+	m.setChannel(index, channel)
 	m.lastReservation = index
 	return index
 }

@@ -171,7 +171,8 @@ func (m *Machine) moveTickets(
 	isSameCustomer := source.entry.CustomerID == event.CustomerID && !m.isAnonymous(&event.CustomerID)
 	switch {
 	case !isSameCustomer &&
-		!m.fitsCustomerLimit(showIndex, &event.CustomerID, &event.TargetReservationID, targetIndex, uint32(event.Quantity)):
+		!m.fitsCustomerLimit(showIndex, &event.CustomerID, &event.TargetReservationID, targetIndex,
+			uint32(event.Quantity)):
 		return reservation.StatusCustomerLimitExceeded
 	case m.rulesVersion != wire.RulesVersion0 &&
 		!m.fitsTombstoneQuota(showIndex, transferQuotaDivisor, 2*uint64(event.Quantity)):
@@ -181,7 +182,8 @@ func (m *Machine) moveTickets(
 		m.addTransferredTickets(showIndex, source.entry, event.Quantity)
 	}
 	if targetIndex == 0 {
-		targetIndex = m.createReservation(&event.TargetReservationID, &event.CustomerID)
+		targetIndex = m.createReservation(
+			&event.TargetReservationID, &event.CustomerID, m.getChannel(source.reservationIndex))
 	}
 	m.openOwner(&target, m.lastSection, targetIndex)
 	for offset, index := range selected {

@@ -63,6 +63,9 @@ func (e *ChangeEncoder) appendChange(output []byte, change *client.Change, isSna
 		output = append(e.expiryTime.appendTime(append(output, `,"expires_at":"`...), int64(change.ExpiresAt)*int64(time.Second)), '"')
 	}
 	output = appendHex(appendHex(output, "reservation_id", event.ReservationID[:]), "customer_id", event.CustomerID[:])
+	if channel := change.GetChannel(); channel != 0 {
+		output = appendNumber(output, "channel", uint32(channel))
+	}
 	if event.Operation == reservation.OperationTransfer {
 		output = appendHex(output, "target_reservation_id", event.TargetReservationID[:])
 		if event.Value != 0 {

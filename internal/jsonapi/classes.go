@@ -64,7 +64,7 @@ func ExpandAlternatives(events []Event) (alternatives Alternatives, err error) {
 		expanded := events[index : index+1]
 		if event := &events[index]; event.HasAlternatives() {
 			if event.IsLinked || index > 0 && events[index-1].IsLinked {
-				return Alternatives{}, NewInputError("an event with sections, section_ids or price_levels cannot be linked")
+				return Alternatives{}, NewInputError("a chain excludes sections, section_ids and price_levels")
 			}
 			expanded, err = event.listAlternatives()
 		}
@@ -74,7 +74,8 @@ func ExpandAlternatives(events []Event) (alternatives Alternatives, err error) {
 		alternatives.Events = append(alternatives.Events, expanded...)
 		alternatives.counts = append(alternatives.counts, len(expanded))
 		if len(expanded) > 1 && len(alternatives.Events) > client.MaxEventCount {
-			return Alternatives{}, NewInputError("request has more than %d events with its alternatives", client.MaxEventCount)
+			return Alternatives{}, NewInputError("request has more than %d events with its alternatives",
+				client.MaxEventCount)
 		}
 	}
 	return alternatives, nil

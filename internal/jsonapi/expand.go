@@ -29,7 +29,9 @@ func (s *Service) ExpandReservation(ctx context.Context, template Event) ([]Even
 		return nil, err
 	}
 	if template.Show != nil {
-		seats = slices.DeleteFunc(seats, func(seat reservation.ReservedSeat) bool { return seat.Show != *template.Show })
+		seats = slices.DeleteFunc(seats, func(seat reservation.ReservedSeat) bool {
+			return seat.Show != *template.Show
+		})
 	}
 	if len(seats) == 0 {
 		return nil, &client.RejectionError{Operation: template.Operation, Status: reservation.StatusReservationNotFound}

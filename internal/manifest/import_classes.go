@@ -41,8 +41,9 @@ func (im *importer) readPoolParts(ctx context.Context) error {
 			case result.Status == reservation.StatusClassNotFound:
 				return nil
 			case part.Capacity < takenCount:
-				return &LineError{part.plan.Line, fmt.Errorf("pool %q has capacity %d for %q, but %d tickets are held or sold",
-					part.plan.Label, part.Capacity, part.Allocation, takenCount)}
+				return &LineError{part.plan.Line,
+					fmt.Errorf("pool %q has capacity %d for %q, but %d tickets are held or sold",
+						part.plan.Label, part.Capacity, part.Allocation, takenCount)}
 			}
 			return part.plan.checkStatus(reservation.OperationLookupAvailability, result)
 		})
@@ -55,7 +56,8 @@ func (im *importer) buildPoolChain(plan *sectionPlan) (events []reservation.Even
 		return cmp.Compare(first.Capacity-first.oldCapacity, second.Capacity-second.oldCapacity)
 	})
 	for _, part := range plan.poolParts {
-		events = append(events, reservation.NewSetAllocationCapacity(im.Show, plan.id, part.Allocation, uint32(part.Capacity)))
+		events = append(events, reservation.NewSetAllocationCapacity(im.Show, plan.id, part.Allocation,
+			uint32(part.Capacity)))
 	}
 	if class := plan.PoolClass; class != (ClassChange{}) {
 		seats := reservation.Seats{Show: im.Show, Section: plan.id, Quantity: 1}

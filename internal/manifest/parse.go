@@ -253,7 +253,8 @@ func (b *builder) addSeats(s *sectionBuilder, cells *record, class *ClassChange,
 	case s.Capacity+len(names) > reservation.MaxSectionCapacity:
 		return fmt.Errorf("section %q exceeds the limit of %d seats", s.Label, reservation.MaxSectionCapacity)
 	case s.hasClasses && s.Capacity+len(names) > reservation.MaxClassifiedCapacity:
-		return fmt.Errorf("section %q exceeds the limit of %d seats with classes", s.Label, reservation.MaxClassifiedCapacity)
+		return fmt.Errorf("section %q exceeds the limit of %d seats with classes", s.Label,
+			reservation.MaxClassifiedCapacity)
 	case b.seatCount+len(names) > MaxSeatCount:
 		return fmt.Errorf("the manifest exceeds the limit of %d seats", MaxSeatCount)
 	}

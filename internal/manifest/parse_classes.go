@@ -83,10 +83,12 @@ func (s *sectionBuilder) addPoolLine(class *ClassChange, capacity, line int) err
 	poolClass := *cmp.Or(class, &ClassChange{})
 	part := PoolPart{Allocation: poolClass.Allocation, Capacity: capacity}
 	poolClass.Allocation = reservation.ClassName{}
-	isListed := slices.ContainsFunc(s.PoolParts, func(other PoolPart) bool { return other.Allocation == part.Allocation })
+	isListed := slices.ContainsFunc(s.PoolParts, func(other PoolPart) bool {
+		return other.Allocation == part.Allocation
+	})
 	switch {
 	case s.Line != line && (len(s.PoolParts) == 0 || part.Allocation.IsZero() || isListed):
-		return fmt.Errorf("section %q already appears on line %d, and a pool has exactly one line, or one per allocation",
+		return fmt.Errorf("section %q already appears on line %d, and a pool has one line, or one per allocation",
 			s.Label, s.Line)
 	case s.Line != line && poolClass != s.PoolClass:
 		return fmt.Errorf("pool %q has another price_level or accessible on line %d", s.Label, s.Line)

@@ -38,7 +38,8 @@ func (m *Model) setSeatClass(event reservation.Event) reservation.Status {
 	for _, seat := range seats {
 		before := m.getSeatClass(seat)
 		after := reservation.Class{
-			Allocation: cmp.Or(class.Allocation, before.Allocation), PriceLevel: cmp.Or(class.PriceLevel, before.PriceLevel),
+			Allocation:   cmp.Or(class.Allocation, before.Allocation),
+			PriceLevel:   cmp.Or(class.PriceLevel, before.PriceLevel),
 			IsAccessible: event.Value == 1 && class.IsAccessible || event.Value == 0 && before.IsAccessible,
 		}
 		m.seatClasses[seat], isChanged = after, isChanged || after != before

@@ -80,7 +80,8 @@ func (m *Model) isKnownToBeNew(event reservation.Event) bool {
 }
 
 func (m *Model) getRefundKind(event reservation.Event) lossKind {
-	if containsOperation(m.chain, event.ReservationID, reservation.OperationHold, reservation.OperationHoldBestAvailable) {
+	if containsOperation(m.chain, event.ReservationID, reservation.OperationHold,
+		reservation.OperationHoldBestAvailable) {
 		return lossExchange
 	}
 	return lossRefund
@@ -98,7 +99,9 @@ func (m *Model) hasLostAnySeat(event reservation.Event, seats ...seatKey) bool {
 }
 
 func (m *Model) isAmbiguousConfirmation(event reservation.Event, owned []*ticket) bool {
-	isFirstSale := func(t *ticket) bool { return t.state == reservation.SeatHeld && !m.hasLostAnySeat(event, t.seatKey) }
+	isFirstSale := func(t *ticket) bool {
+		return t.state == reservation.SeatHeld && !m.hasLostAnySeat(event, t.seatKey)
+	}
 	return containsState(owned, reservation.SeatHeld) && !slices.ContainsFunc(owned, isFirstSale) &&
 		!m.isKnownToBeNew(event)
 }
@@ -113,7 +116,9 @@ func (m *Model) isAmbiguousRefund(event reservation.Event) bool {
 // isEnded reports whether a hold outside an exchange would take a seat or an order line that its reservation
 // has lost, or follows the loss of the reservation's last seat.
 func (m *Model) isEnded(event reservation.Event, line int) bool {
-	isEmpty := len(m.findTickets(func(t *ticket) bool { return t.reservationID == event.ReservationID && t.isLive() })) == 0
+	isEmpty := len(m.findTickets(func(t *ticket) bool {
+		return t.reservationID == event.ReservationID && t.isLive()
+	})) == 0
 	isLost := m.hasLostAnySeat(event, listSeats(event)...) ||
 		m.hasLost(event, func(t ticket) bool { return isEmpty || line != noLine && t.line == line })
 	return isLost && !m.followsRefund(event)

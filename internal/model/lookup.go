@@ -59,6 +59,9 @@ func (m *Model) lookUpSeat(event reservation.Event) reservation.Result {
 		return reservation.Result{Status: reservation.StatusOK, State: m.getSeatState(seat), Quantity: 1, Seat: event.Seat}
 	}
 	result := describeTickets(reservation.StatusOK, t, 1)
+	if m.isOtherChannel(t) {
+		return result
+	}
 	fields := []reservation.ID{t.reservationID, t.customerID, reservation.ID(t.userData[:16]), reservation.ID(t.userData[16:])}
 	result.ReservationID = fields[event.Value]
 	return result

@@ -49,6 +49,7 @@ type ticket struct {
 	lostBy                 lossKind          // Only in state.lostTickets.
 	class                  reservation.Class // At the time of the hold.
 	isCounted              bool              // Its show had a customer limit when its customer got it.
+	channel                uint8
 }
 
 // transferKey is the transfer of one seat.
@@ -92,6 +93,8 @@ type Model struct {
 	eventCount       uint32
 	chain            []reservation.Event
 	chainIndex       int
+	channel          uint8
+	isPrivileged     bool
 }
 
 // New returns an empty inventory that remembers an expired hold for expiredRetentionSeconds.
@@ -142,10 +145,11 @@ func (m *Model) forgetExpiredTickets() {
 // Execute applies one request and returns its results.
 func (m *Model) Execute(events []reservation.Event, isPrivileged bool) []reservation.Result {
 	var results []reservation.Result
+	m.isPrivileged = isPrivileged
 	chainStart := 0
 	for index, event := range events {
 		if event.Flags&reservation.FlagLinked == 0 || index == len(events)-1 {
-			results = append(results, m.executeChain(events[chainStart:index+1], isPrivileged)...)
+			results = append(results, m.executeChain(events[chainStart:index+1])...)
 			chainStart = index + 1
 		}
 	}
@@ -157,7 +161,7 @@ func (m *Model) Execute(events []reservation.Event, isPrivileged bool) []reserva
 }
 
 // executeChain applies all of the events or none. An unlinked event is a chain of one.
-func (m *Model) executeChain(chain []reservation.Event, isPrivileged bool) []reservation.Result {
+func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 	rejections := slices.Repeat([]reservation.Result{{Status: reservation.StatusLinkedEventFailed}}, len(chain))
 	if last := len(chain) - 1; chain[last].Flags&reservation.FlagLinked != 0 {
 		rejections[last].Status = reservation.StatusLinkedChainOpen
@@ -170,7 +174,7 @@ func (m *Model) executeChain(chain []reservation.Event, isPrivileged bool) []res
 	var results []reservation.Result
 	for index, event := range chain {
 		m.chain, m.chainIndex = chain, index
-		result := m.executeEvent(event, isPrivileged)
+		result := m.executeEvent(event)
 		m.forgetExpiredTickets()
 		if !result.Status.IsSuccess() {
 			m.state = before
@@ -195,7 +199,7 @@ func getChangeStatus(isChanged bool) reservation.Status {
 }
 
 // executeEvent changes nothing if it rejects the event.
-func (m *Model) executeEvent(event reservation.Event, isPrivileged bool) reservation.Result {
+func (m *Model) executeEvent(event reservation.Event) reservation.Result {
 	switch {
 	case !event.Operation.IsValid():
 		return newResult(reservation.StatusInvalidOperation)
@@ -205,11 +209,13 @@ func (m *Model) executeEvent(event reservation.Event, isPrivileged bool) reserva
 		!event.OperationID.IsZero() && !event.Operation.TakesOperationID() &&
 			(!event.Operation.IsHold() || event.Flags&reservation.FlagClass == 0):
 		return newResult(reservation.StatusInvalidReservedBytes)
+	case !event.Operation.IsPrivileged() && m.namesOtherChannel(event):
+		return newResult(reservation.StatusChannelMismatch)
 	case event.Operation.IsWholeReservation():
 		return m.executeOrder(event)
 	case !event.OperationID.IsZero() && event.Operation.TakesOperationID():
 		return m.executeIdentifiedSale(event)
-	case event.Operation.IsPrivileged() && !isPrivileged:
+	case event.Operation.IsPrivileged() && !m.isPrivileged:
 		return newResult(reservation.StatusPermissionDenied)
 	case event.Operation.IsPrivileged():
 		return newResult(m.executeAdministration(event))

@@ -26,7 +26,8 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 	})
 	isRefund := event.Operation == reservation.OperationRefundReservation
 	addressed := slices.DeleteFunc(slices.Clone(owned), func(t *ticket) bool {
-		return event.Operation != reservation.OperationConfirmReservation && (t.state == reservation.SeatSold) != isRefund
+		return event.Operation != reservation.OperationConfirmReservation &&
+			(t.state == reservation.SeatSold) != isRefund
 	})
 	switch status := m.checkOperationID(event); {
 	case event.ReservationID.IsZero():
@@ -56,7 +57,8 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 func (m *Model) updateOrder(event reservation.Event, tickets []*ticket) reservation.Status {
 	state := orderStates[event.Operation]
 	wasApplied := slices.ContainsFunc(m.operations, func(other appliedOperation) bool {
-		return hasSameIdentity(event, other.event) && event.Show == other.event.Show && event.Quantity == other.event.Quantity
+		return hasSameIdentity(event, other.event) && event.Show == other.event.Show &&
+			event.Quantity == other.event.Quantity
 	})
 	switch {
 	case state != reservation.SeatFree && containsState(tickets, reservation.SeatExpired):

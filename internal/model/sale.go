@@ -181,13 +181,17 @@ func (m *Model) freeTickets(event reservation.Event, owned []*ticket) reservatio
 
 func (m *Model) extendHolds(event reservation.Event, owned []*ticket) reservation.Result {
 	switch {
-	case slices.ContainsFunc(owned, func(t *ticket) bool { return event.TimeoutSeconds > m.shows[t.show].HoldLimitSeconds }):
+	case slices.ContainsFunc(owned, func(t *ticket) bool {
+		return event.TimeoutSeconds > m.shows[t.show].HoldLimitSeconds
+	}):
 		return newResult(reservation.StatusInvalidTimeout)
 	case m.hasCancelledHold(owned):
 		return newResult(reservation.StatusShowCancelled)
 	}
 	getExpiry := func(t *ticket) uint32 { return m.computeExpiry(event.WithShow(t.show)) }
-	extended := slices.DeleteFunc(slices.Clone(owned), func(t *ticket) bool { return t.getShownExpiry() >= getExpiry(t) })
+	extended := slices.DeleteFunc(slices.Clone(owned), func(t *ticket) bool {
+		return t.getShownExpiry() >= getExpiry(t)
+	})
 	for _, t := range extended {
 		if getExpiry(t)+t.getUncountedSeconds() > t.heldAt+m.shows[t.show].HoldLimitSeconds {
 			return newResult(reservation.StatusExtensionLimitExceeded)
@@ -293,6 +297,7 @@ func (m *Model) createHolds(event reservation.Event, line int) reservation.Resul
 	if m.isEnded(event, line) {
 		return newResult(reservation.StatusReservationEnded)
 	}
+	channel := m.findChannel(event.ReservationID, m.channel)
 	m.deleteTickets(event, event.ReservationID)
 	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return line != noLine && t.isInLine(event, line) })
 	for _, seat := range listSeats(event) {
@@ -300,7 +305,7 @@ func (m *Model) createHolds(event reservation.Event, line int) reservation.Resul
 			seatKey: seat, state: reservation.SeatHeld, reservationID: event.ReservationID, customerID: event.CustomerID,
 			userData: event.UserData, heldAt: m.nowCeiling, expiresAt: m.computeExpiry(event), line: line,
 			holdSeat: event.Seat, holdQuantity: uint32(event.Quantity), holdUserData: event.UserData,
-			class: m.getTicketClass(event, seat), isCounted: m.shows[event.Show].CustomerLimit != 0,
+			class: m.getTicketClass(event, seat), isCounted: m.shows[event.Show].CustomerLimit != 0, channel: channel,
 		})
 	}
 	return describeTickets(reservation.StatusOK, &m.tickets[len(m.tickets)-int(event.Quantity)], event.Quantity)

@@ -90,6 +90,7 @@ func (m *Model) transferSeats(event reservation.Event) reservation.Result {
 		copied.seat, copied.line, copied.holdQuantity = renumbered.Seat+uint32(offset), noLine, 0
 		copied.replaceUserData(event)
 		copied.transfer = transferKey{t.seatKey, event.ReservationID, event.TargetReservationID}
+		copied.channel = m.findChannel(event.TargetReservationID, t.channel)
 		copied.isCounted = m.shows[event.Show].CustomerLimit != 0
 		moved = append(moved, copied)
 		if scope := m.limitScopes[event.Show]; scope.CountsTransfers && addedCount != 0 {

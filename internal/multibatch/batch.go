@@ -22,6 +22,8 @@ const (
 	FirstSequence = 1
 	// MaxSequence is the largest sequence of a request.
 	MaxSequence = 1<<63 - 1
+	// MaxChannel is the largest Batch.Channel.
+	MaxChannel = 127
 	// SecretSize is the size of a session secret in bytes.
 	SecretSize = 16
 )
@@ -56,6 +58,8 @@ type Batch struct {
 	Kind Kind
 	// Privileged reports that the gateway authenticated the sender as an administrator.
 	Privileged bool
+	// Channel is the sales channel of an unprivileged sender. Other values than 0 need wire.RulesVersion2.
+	Channel uint8
 	// Events holds a whole number of events.
 	Events []byte
 }

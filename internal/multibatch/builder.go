@@ -7,7 +7,11 @@ import (
 	"slices"
 )
 
-const flagPrivileged = 1
+// The flags of a batch's entry.
+const (
+	flagPrivileged = 1
+	channelShift   = 1
+)
 
 // builder accumulates the body and the trailer of a pack or a result pack.
 type builder struct {
@@ -89,7 +93,7 @@ func (b *PackBuilder) TryAdd(batch Batch) bool {
 	if b.GetRawSize()+len(batch.Events)+BatchEntrySize > b.maxRawSize {
 		return false
 	}
-	var flags, distance byte
+	flags, distance := batch.Channel<<channelShift, byte(0)
 	if batch.Privileged {
 		flags = flagPrivileged
 	}

@@ -144,7 +144,7 @@ func TestVerifyPackDetectsEveryBitFlipAndTruncation(t *testing.T) {
 func TestMalformedPackYieldsNoBatch(t *testing.T) {
 	for name, offsetFromEnd := range map[string]int{"event count": 1, "flags": 2, "kind": 3, "distance": 4} {
 		pack := buildPack(newSampleBatches(), true)
-		pack[len(pack)-offsetFromEnd] = 0x7e
+		pack[len(pack)-offsetFromEnd] = 0x7f // As flags: an administrator with a channel.
 		if _, batches, err := new(PackDecoder).Decode(pack); err == nil || len(batches) != 0 {
 			t.Errorf("invalid %s: error %v, %d batches", name, err, len(batches))
 		}

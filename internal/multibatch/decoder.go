@@ -85,9 +85,9 @@ func (b *Batch) parseEntry(entry *[BatchEntrySize]byte, events []byte) error {
 	b.Sequence = binary.LittleEndian.Uint64(entry[8:])
 	b.LowestUnanswered = b.Sequence - uint64(distance)
 	b.Kind = Kind(entry[17])
-	b.Privileged = flags&flagPrivileged != 0
+	b.Privileged, b.Channel = flags&flagPrivileged != 0, flags>>channelShift
 	b.Events = events
-	if flags&^flagPrivileged != 0 || (distance != 0 && b.Kind != KindRequest) {
+	if (b.Privileged && b.Channel != 0) || (distance != 0 && b.Kind != KindRequest) {
 		return fmt.Errorf("flags %#x or sequence distance %d is invalid for kind %d", flags, distance, b.Kind)
 	}
 	return b.Validate()

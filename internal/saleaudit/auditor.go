@@ -65,6 +65,7 @@ type Auditor struct {
 	attempts   map[string]*attempt
 	violations []Violation
 	commands   []byte
+	channel    uint8
 }
 
 // New returns an auditor of an empty machine, which nothing else may use.
@@ -80,6 +81,9 @@ func (a *Auditor) BeginPrepare(op uint64, timestamp int64, rulesVersion wire.Rul
 
 // ApplyCalendarStep has the argument of inventory.Machine.ApplyCalendarStep.
 func (a *Auditor) ApplyCalendarStep(step wire.CalendarStep) { a.machine.ApplyCalendarStep(step) }
+
+// SetChannel sets the sales channel of the following unprivileged requests.
+func (a *Auditor) SetChannel(channel uint8) { a.channel = channel }
 
 // Execute applies a request one chain at a time, and inspects the state after each.
 func (a *Auditor) Execute(events []reservation.Event, isPrivileged bool) ([]reservation.Result, []Violation) {
@@ -102,7 +106,11 @@ func (a *Auditor) Execute(events []reservation.Event, isPrivileged bool) ([]rese
 func (a *Auditor) executeEvents(isPrivileged bool, events ...reservation.Event) []reservation.Result {
 	results := make([]reservation.Result, len(events))
 	a.commands = a.machine.Compile(a.commands[:0], eventview.ViewEventBytes(events))
-	a.machine.Execute(a.commands, eventview.ViewResultBytes(results), isPrivileged)
+	if isPrivileged {
+		a.machine.Execute(a.commands, eventview.ViewResultBytes(results), true)
+	} else {
+		a.machine.ExecuteInChannel(a.commands, eventview.ViewResultBytes(results), a.channel)
+	}
 	return results
 }
 

@@ -18,6 +18,9 @@ func isOverridden(event reservation.Event, laterEvents []reservation.Event) bool
 			return false
 		case later.Operation.IsPrivileged() || event.Operation.IsPrivileged():
 			return later.Show == event.Show
+		case later.Operation == reservation.OperationConfirm &&
+			event.Operation == reservation.OperationRefundReservation:
+			return later.ReservationID == event.ReservationID // It gives the reservation a sold seat again.
 		case later.Operation == reservation.OperationConfirm || later.Operation == reservation.OperationExtend:
 			return false
 		}
@@ -125,7 +128,7 @@ func (a *Auditor) checkTicket(event reservation.Event, result reservation.Result
 
 func (a *Auditor) checkAdministration(event reservation.Event) string {
 	seats := reservation.Seats{Show: event.Show, Section: event.Section, Seat: event.Seat, Quantity: event.Quantity}
-	results := a.executeEvents(false, reservation.NewLookupShow(event.Show),
+	results := a.executeEvents(true, reservation.NewLookupShow(event.Show),
 		reservation.NewLookupAvailability(event.Show, event.Section), reservation.NewScanSeats(seats))
 	show, availability := results[0].GetShow(), results[1].GetAvailability()
 	hasHoldLimit := show.HoldLimitSeconds == cmp.Or(event.TimeoutSeconds, reservation.MaxTimeoutSeconds)
@@ -164,7 +167,7 @@ func (a *Auditor) checkAdministration(event reservation.Event) string {
 // lookUpTicket returns the zero value if the reservation does not list the ticket.
 func (a *Auditor) lookUpTicket(key ticketKey) reservation.ReservedSeat {
 	for index := uint32(0); ; index++ {
-		result := a.executeEvents(false, reservation.NewLookupReservation(key.reservationID, index))[0]
+		result := a.executeEvents(true, reservation.NewLookupReservation(key.reservationID, index))[0]
 		if result.Status != reservation.StatusOK {
 			return reservation.ReservedSeat{}
 		}
@@ -182,7 +185,7 @@ func (a *Auditor) lookUpOwner(key ticketKey) (owner reservation.Event) {
 	for field := range lookups {
 		lookups[field] = reservation.NewLookupField(key.show, key.section, key.seat, reservation.SeatField(field))
 	}
-	if results := a.executeEvents(false, lookups[:]...); results[0].Status != reservation.StatusWrongSectionKind {
+	if results := a.executeEvents(true, lookups[:]...); results[0].Status != reservation.StatusWrongSectionKind {
 		owner.ReservationID, owner.CustomerID = results[0].ReservationID, results[1].ReservationID
 		owner.UserData = [32]byte(append(results[2].GetPayload()[:], results[3].GetPayload()[:]...))
 		return owner

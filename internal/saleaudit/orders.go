@@ -10,7 +10,7 @@ import (
 // It records the sales of a confirmation, whose event names no seat.
 func (a *Auditor) checkOrderState(event reservation.Event) string {
 	for index := uint32(0); ; index++ {
-		result := a.executeEvents(false, reservation.NewLookupReservation(event.ReservationID, index))[0]
+		result := a.executeEvents(true, reservation.NewLookupReservation(event.ReservationID, index))[0]
 		if result.Status != reservation.StatusOK {
 			return ""
 		}

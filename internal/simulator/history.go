@@ -151,6 +151,8 @@ func (h *history) applyRequest(op uint64, batch *multibatch.Batch, request *requ
 	if request.outcome == clientcore.OutcomeNotApplied {
 		failf("op %d applies request %#x/%d, which its client reported as not applied", op, batch.Session, batch.Sequence)
 	}
+	h.model.SetChannel(batch.Channel)
+	h.auditor.SetChannel(batch.Channel)
 	results := h.computeResults(op, eventview.ViewEvents(request.events), batch.Privileged)
 	request.op, request.results = op, eventview.ViewResultBytes(results)
 	for index := range results {

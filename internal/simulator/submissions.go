@@ -25,6 +25,7 @@ func (s *simulation) submitKeyedRequest() {
 	if index < 0 || index == len(s.keyedBatches) {
 		index = len(s.keyedBatches)
 		batch := multibatch.NewKeyedBatch("", strconv.Itoa(index), eventview.ViewEventBytes(s.generator.GenerateRequest()))
+		batch.Channel = uint8(index % 4 / 3)
 		s.keyedBatches = append(s.keyedBatches, batch)
 		history.keyedRequests[requestKey{batch.Session, batch.Sequence}] = &requestRecord{events: batch.Events}
 	}

@@ -99,6 +99,7 @@ export const STATUS_CODES = {
   operation_id_conflict: 91,
   class_mismatch: 92,
   show_cancelled: 93,
+  channel_mismatch: 94,
   work_limit_exceeded: 100,
   show_conflict: 101,
   sale_not_closed: 102,

@@ -42,6 +42,8 @@ export interface Change {
   target_reservation_id?: Id;
   target_seat_index?: number;
   user_data?: string;
+  /** The sales channel of the reservation. Absent for channel 0. */
+  channel?: number;
   [field: string]: unknown;
 }
 

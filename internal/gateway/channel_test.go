@@ -1,0 +1,20 @@
+package gateway
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/require"
+)
+
+// Under rules version 1 the batch would make its whole pack malformed.
+func TestChannelIsRefusedBeforeRulesVersion2(t *testing.T) {
+	h := newHarness(t, Options{})
+	batch := multibatch.Batch{Kind: multibatch.KindQuery, Channel: 1, Events: buildEvents(1, 1, 1)}
+	if err := h.gateway.Submit(h.now, batch, func(multibatch.Reply, error) {}); !errors.Is(err, ErrNotAccepted) {
+		t.Fatalf("error = %v, expected ErrNotAccepted", err)
+	}
+	h.announcePrimaryAtTime(0, 1000)
+	require.NoError(t, h.gateway.Submit(h.now, batch, func(multibatch.Reply, error) {}))
+}

@@ -1,0 +1,46 @@
+package inventory
+
+import "github.com/palomar-seats/packlog/reservation"
+
+// A reservation belongs to the sales channel of the request that created it. Until a request of another channel than
+// 0 has created one, no operation reads state.reservationChannels. See journal/224-sales-channels.md.
+
+// ExecuteInChannel is Execute for a sales credential of channel.
+func (m *Machine) ExecuteInChannel(commands, resultBytes []byte, channel uint8) {
+	m.channel = channel
+	m.Execute(commands, resultBytes, false)
+	m.channel = 0
+}
+
+func (m *Machine) getChannel(reservationIndex uint32) uint8 {
+	if m.header.get(0).HasChannels == 0 {
+		return 0
+	}
+	return *m.reservationChannels.get(reservationIndex)
+}
+
+// setChannel initializes a new reservation, whose index may have belonged to another one.
+func (m *Machine) setChannel(reservationIndex uint32, channel uint8) {
+	if m.getChannel(reservationIndex) != channel {
+		m.header.mutate(0).HasChannels = 1
+		*m.reservationChannels.mutate(reservationIndex) = channel
+	}
+}
+
+// isOtherChannel reports whether the current request may not access an existing reservation.
+func (m *Machine) isOtherChannel(reservationIndex uint32) bool {
+	return m.getChannel(reservationIndex) != m.channel && !m.isPrivileged && reservationIndex != 0
+}
+
+// namesOtherChannel reports whether a sales event or a lookup names a reservation that it may not access.
+func (m *Machine) namesOtherChannel(event *reservation.Event) bool {
+	if m.header.get(0).HasChannels == 0 && m.channel == 0 {
+		return false
+	}
+	for _, id := range listReservationIDs(event) {
+		if id != nil && m.isOtherChannel(m.findReservation(id)) && m.findRefreshedReservation(id) != 0 {
+			return true
+		}
+	}
+	return false
+}
