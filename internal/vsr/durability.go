@@ -40,10 +40,15 @@ func (r *Replica) writeLog() {
 	if r.durableMetadata.View < r.log.getHead().View {
 		return // An acknowledgement implies the view, and must outlast a truncation of the log.
 	}
-	prepares := r.log.beginWrite(r.Limits.WriteBytes)
+	maxBytes := r.getWriteLimit()
+	if maxBytes == 0 {
+		return
+	}
+	prepares := r.log.beginWrite(maxBytes)
 	if prepares == nil {
 		return
 	}
+	r.pacing.creditBytes -= min(r.pacing.creditBytes, prepares[len(prepares)-1].Offset-r.log.durable.Offset)
 	r.latency.writeStartTime, _ = r.host.GetTime()
 	r.host.AppendLog(prepares, func() {
 		now, _ := r.host.GetTime()
