@@ -40,15 +40,10 @@ func (r *Replica) writeLog() {
 	if r.durableMetadata.View < r.log.getHead().View {
 		return // An acknowledgement implies the view, and must outlast a truncation of the log.
 	}
-	maxBytes := r.getWriteLimit()
-	if maxBytes == 0 {
-		return
-	}
-	prepares := r.log.beginWrite(maxBytes)
+	prepares := r.log.beginWrite(r.Limits.WriteBytes)
 	if prepares == nil {
 		return
 	}
-	r.pacing.creditBytes -= min(r.pacing.creditBytes, prepares[len(prepares)-1].Offset-r.log.durable.Offset)
 	r.latency.writeStartTime, _ = r.host.GetTime()
 	r.host.AppendLog(prepares, func() {
 		now, _ := r.host.GetTime()

@@ -100,7 +100,6 @@ func (r *Replica) handlePrimaryState(state *wire.ReplicaState) {
 	if r.status == wire.StatusViewChange {
 		r.enterNormalStatus()
 	}
-	r.observePrimaryOffset(state.ExecutedOffset)
 	// A log that ends in this view is a prefix of the primary's.
 	if head := r.log.getHead(); head.View == r.view {
 		r.advanceCommit(min(state.Commit, head.Op))

@@ -53,7 +53,6 @@ type Replica struct {
 	viewChange viewChangeState
 	recovery   recoveryState
 	repair     repairState
-	pacing     writePacing
 	poll       poll
 	statistics Statistics
 }
@@ -194,7 +193,6 @@ func (r *Replica) Tick() {
 		r.resendPoll()
 	}
 	r.expireRepairRequests()
-	r.addWriteCredit(r.Limits.WriteBytes / minCreditDivisor)
 }
 
 // Flush acts on everything that happened since the last Flush.
