@@ -69,4 +69,4 @@ the watermark at once fails on: trust, move to an empty disk, return.
 A move ends a process whose watermark is deferred, as it ended every process in entry 114. If it is only paused, `3,4,3` has a
 violation, which by reading the code has too. The trusted process reaches no peer, another process of that replica recovers from an
 empty or older disk with a lower claim, and the trusted one resumes and outranks it. The operator must then have vouched although
-the peers were able to verify a replica. This is not fixed.
+the peers were able to verify a replica. [Entry 252](252-claim-of-a-trusted-process.md) fixes this.

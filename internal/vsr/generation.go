@@ -1,6 +1,8 @@
 package vsr
 
 import (
+	"time"
+
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -20,8 +22,15 @@ import (
 // the one that was superseded first: the member in its intersection was still current then. That member
 // has either recorded the later generation, or made its promise before it answered that recovery.
 
-// generationRandomBits of a generation tell apart the claims that follow the same generation.
-const generationRandomBits = 32
+const (
+	// generationRandomBits of a generation tell apart the claims that follow the same generation. The others count.
+	generationRandomBits = 32
+	// maxTrustedIncrement bounds what a trusted process adds to its generation.
+	maxTrustedIncrement = 1 << 16
+	// The counter is at least the wall clock in units of generationTimeUnit, up to maxTimeCounter.
+	generationTimeUnit = 2 * time.Second
+	maxTimeCounter     = 1 << 31
+)
 
 // canClaimGeneration reports whether a recovery could finish. A claim fences the replica's other
 // process, so one that is started by mistake, and which the peers do not address, must make none.
@@ -42,9 +51,19 @@ func (r *Replica) canClaimGeneration() bool {
 }
 
 // claimGeneration starts a generation above every known one, which has no watermark yet.
+//
+// A trusted process is verified although no peer may know its claim, and its replacement must still outrank it. So it
+// does not raise the counter. Its disk may hold an unknown claim from before the trust, which only the time orders.
 func (r *Replica) claimGeneration() {
-	counter := r.getLatestOwnGeneration()>>generationRandomBits + 1
-	r.metadata.Generations[r.Index] = counter<<generationRandomBits | uint64(r.Random.Uint32())
+	latest, randomBits := r.getLatestOwnGeneration(), uint64(r.Random.Uint32())
+	if r.recovery.isTrusted {
+		r.metadata.Generations[r.Index] = latest + 1 + randomBits%maxTrustedIncrement
+	} else {
+		_, wall := r.host.GetTime()
+		timeCounter := uint64(clamp(wall/int64(generationTimeUnit), 0, maxTimeCounter))
+		counter := max(latest>>generationRandomBits+1, timeCounter)
+		r.metadata.Generations[r.Index] = counter<<generationRandomBits | randomBits
+	}
 	r.metadata.Seal, r.recovery.hasClaimed = wire.Seal{}, true
 }
 
@@ -83,9 +102,11 @@ func (r *Replica) recordPeerGeneration(index int, generation uint64) {
 // abandonGeneration makes the replica recover, because another process of it has claimed generation.
 // That claim may never have finished, but the replica cannot tell.
 func (r *Replica) abandonGeneration(generation uint64) {
-	if r.hasWatermark || r.status != wire.StatusRecovering {
+	if r.metadata.WasVerified {
 		// The operator's word, if any, was given without knowledge of the later generation.
 		r.recovery.isTrusted = false
+	}
+	if r.hasWatermark || r.status != wire.StatusRecovering {
 		r.statistics.SupersededCount++
 		r.revokeVerification()
 	}

@@ -36,14 +36,24 @@ func (s *modelState) resetRelations(index int) {
 	}
 }
 
-// beginRecovery draws the worst random bits: the claim is below every other generation above previous.
+// beginRecovery draws the worst random bits: the claim is below every other generation above previous, except
+// that of a trusted process.
 func (s *modelState) beginRecovery(index int, previous uint8) {
 	active := &s.replicas[index].active
+	claim := s.getLowestClaim(index, previous)
 	*active = modelProcess{
 		generations: active.generations, previousGenerations: active.previousGenerations, status: modelRecovering,
 	}
-	active.generations[index] = previous + 1
+	active.generations[index] = claim
 	s.resetRelations(index)
+}
+
+func (s *modelState) getLowestClaim(index int, previous uint8) uint8 {
+	former := &s.replicas[index].former
+	if former.status == modelDeferred && previous >= former.sealedGeneration {
+		return max(previous, former.generations[index]) + 1
+	}
+	return previous + 1
 }
 
 // deliverMessage is mergeGenerations, and the sync that precedes the receiver's next message.
@@ -87,7 +97,7 @@ func (m *generationModel) visitProtocolSteps(state *modelState, index int, visit
 	process := &state.replicas[index].active
 	if process.status == modelSealed {
 		// The claim is the lowest or the highest of those that follow the sealed generation.
-		for _, claim := range []uint8{process.sealedGeneration + 1, 63} {
+		for _, claim := range []uint8{state.getLowestClaim(index, process.sealedGeneration), 63} {
 			s := *state
 			s.replicas[index].active.status, s.replicas[index].active.generations[index] = modelUnsealing, claim
 			visit(s)
@@ -307,15 +317,22 @@ func (m *generationModel) visitTrust(state *modelState, index int, visit func(mo
 	}
 	s.beginRecovery(index, replica.active.generations[index])
 	replica.active.status = modelDeferred
-	if m.defersNoWatermark {
+	switch previous := &state.replicas[index].active; {
+	case m.defersNoWatermark:
 		replica.active.status = modelVerified
+	case m.trustRaisesTheCounter:
+		replica.active.sealedGeneration = replica.active.generations[index]
+	case previous.status == modelDeferred:
+		replica.active.sealedGeneration = previous.sealedGeneration
+	case previous.status == modelRecovering || previous.status == modelUnsealing:
+		// The disk has an unfinished claim. The model assumes that the wall clocks order all later claims after it.
+	default:
+		replica.active.sealedGeneration = previous.generations[index]
 	}
 	replica.active.previousGenerations = replica.active.generations
 	visit(s, faultTrust)
 }
 
-// visitMoves ends a modelDeferred process instead of pausing it. No majority knows its claim, so a recovery
-// may claim a lower generation and cannot fence it.
 func (m *generationModel) visitMoves(state *modelState, index int, visit func(modelState, modelFaultKind)) {
 	s := *state
 	replica := &s.replicas[index]
@@ -323,8 +340,7 @@ func (m *generationModel) visitMoves(state *modelState, index int, visit func(mo
 	visit(s, faultRestart)
 	for _, kind := range []modelFaultKind{faultMove, faultMoveEmpty} {
 		s = *state
-		status := replica.active.status
-		if status != modelRecovering && status != modelDeferred || replica.active.isPolling {
+		if replica.active.status != modelRecovering || replica.active.isPolling {
 			s.copyToFormerMachine(index)
 		}
 		if kind == faultMoveEmpty {
@@ -335,9 +351,6 @@ func (m *generationModel) visitMoves(state *modelState, index int, visit func(mo
 	}
 	if s = *state; replica.former.status != modelAbsent {
 		s.swapProcesses(index)
-		if replica.former.status == modelDeferred {
-			s.discardFormerProcess(index)
-		}
 		replica.isFaulty = true
 		visit(s, faultResume)
 		s.restartProcess(index, true)

@@ -38,9 +38,10 @@ const (
 // renumbered 0, 2, 4 and so on after each step.
 type modelProcess struct {
 	generations, previousGenerations [wire.MaxReplicaCount]uint8
-	sealedGeneration                 uint8
-	status                           modelStatus
-	isPolling, isSuperseded          bool
+	// sealedGeneration, in modelDeferred, is the generation above which every other claim outranks the process.
+	sealedGeneration        uint8
+	status                  modelStatus
+	isPolling, isSuperseded bool
 	// overlappingGeneration is that in which the replica's other process was verified during this one's poll, or 0.
 	overlappingGeneration uint8
 	// laterPrimaryMask has the replicas that knew this process's claim when they recovered. See hasPrimaryReply.
@@ -98,7 +99,7 @@ type generationModel struct {
 }
 
 type modelWeakenings struct {
-	recoversWithoutPrimary, keepsPreviousGenerations                                        bool
+	recoversWithoutPrimary, keepsPreviousGenerations, trustRaisesTheCounter                 bool
 	isOneConfirmationShort, countsSupersededPeers, pollsAllPeers, staysVerifiedIfSuperseded bool
 	acceptsAnyWitness, acceptsUnverifiedWitness, ignoresPreviousGeneration                  bool
 	keepsWatermarkAtSeal, countsSealWithoutWitnesses, defersNoWatermark                     bool
@@ -144,7 +145,7 @@ func (s *modelState) recordRecovery(index int) {
 func (m *generationModel) isMajorityViolated(s *modelState) bool {
 	var verifiedMask, supersededMask uint
 	for index := range m.replicaCount {
-		if process := &s.replicas[index].active; process.status == modelVerified {
+		if process := &s.replicas[index].active; process.isVerified() {
 			verifiedMask |= 1 << index
 			if process.isSuperseded {
 				supersededMask |= 1 << index
@@ -174,8 +175,9 @@ func (s *modelState) getLatestGeneration(index int, mask uint) (generation uint8
 	return generation
 }
 
-// verifyProcess returns violationStart or "". A process that was paused in its poll may finish it after a
-// later generation has been verified. It is then a superseded process like any other.
+// verifyProcess returns violationStart or "". A process that was paused in its poll, or while it counted
+// peers for a deferred watermark, may finish after a later generation has been verified. If its own generation is
+// lower, it is then a superseded process like any other.
 func (s *modelState) verifyProcess(index int, isRecovery bool) string {
 	replica := &s.replicas[index]
 	active, former := &replica.active, &replica.former
@@ -185,7 +187,7 @@ func (s *modelState) verifyProcess(index int, isRecovery bool) string {
 	}
 	if !isEarlier && former.status != modelAbsent {
 		former.isSuperseded = former.status != modelRecovering
-		if former.isPolling {
+		if former.isPolling || former.status == modelDeferred {
 			former.overlappingGeneration = active.generations[index]
 		}
 	}
@@ -243,6 +245,8 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			[]modelFault{{faultMoveEmpty, 0}, {faultResume, 0}}},
 		"watermark is not deferred": {5, modelWeakenings{defersNoWatermark: true},
 			[]modelFault{{faultTrust, 0}, {faultMoveEmpty, 0}, {faultReturn, 0}}},
+		"trust raises the counter": {3, modelWeakenings{trustRaisesTheCounter: true},
+			[]modelFault{{faultTrust, 0}, {faultMoveEmpty, 0}, {faultResume, 0}}},
 		"recovery without the primary": {6, modelWeakenings{recoversWithoutPrimary: true},
 			[]modelFault{{faultMove, 0}, {faultMoveEmpty, 1}, {faultResume, 0}}},
 		"any peers are witnesses": {3, modelWeakenings{acceptsAnyWitness: true},
