@@ -84,8 +84,9 @@ func (m *Machine) advanceTimeGaps() {
 func (m *Machine) findTimeGap(ticketIndex uint32) *timeGap {
 	list, t := m.timeGaps.get(0), m.tickets.get(ticketIndex)
 	for index := range list.Count {
-		if t.State == reservation.SeatHeld && ticketIndex >= list.NextTicket && t.HeldAt <= list.Gaps[index].LastHeldAt {
-			return &list.Gaps[index]
+		gap := &list.Gaps[index]
+		if t.State == reservation.SeatHeld && ticketIndex >= list.NextTicket && t.HeldAt <= gap.LastHeldAt {
+			return gap
 		}
 	}
 	return nil

@@ -44,7 +44,8 @@ func (f *TemporaryFile) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, fmt.Errorf("measure the free space for %s: %w", f.path, err)
 	}
 	if status.Bavail*uint64(status.Bsize) < temporaryFileMarginBytes {
-		return 0, fmt.Errorf("%w beyond the %d MiB that %s leaves free", ErrNoSpace, temporaryFileMarginBytes>>20, f.path)
+		return 0, fmt.Errorf("%w beyond the %d MiB that %s leaves free",
+			ErrNoSpace, temporaryFileMarginBytes>>20, f.path)
 	}
 	return f.file.WriteAt(data, offset)
 }

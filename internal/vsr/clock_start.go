@@ -108,7 +108,7 @@ func (r *Replica) collectEstimates(monotonic time.Duration) (estimates []int64) 
 func measureGap(head *wire.PrepareHeader, bounds wallBounds) time.Duration {
 	gap := time.Duration(bounds.lower - head.GetCalendarTime())
 	if head.WallClockLead.Abs() > MaxTrustedSkew {
-		// No slew removes the error of these two readings, so it must not be in the direction that ends a timeout early.
+		// No slew removes the error of these two readings, so it must not end a timeout early.
 		return gap - head.WallClockLead - maxGapError
 	}
 	// Calendar time that was slightly ahead of the wall clocks does not stay ahead.

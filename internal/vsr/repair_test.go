@@ -42,3 +42,21 @@ func TestRepairWaitsWhileAPrepareIsExpected(t *testing.T) {
 		t.Fatalf("replica 0 has head %d after the timeout, expected %d", backup.GetHead().Op, late.Op)
 	}
 }
+
+func TestLostRepairRequestIsRepeatedWithoutATimeout(t *testing.T) {
+	c := newTestCluster(t, 3)
+	for _, node := range c.nodes {
+		node.Limits.RepairResponseBytes = 2 * wire.PrepareHeaderSize
+	}
+	c.isolate(0)
+	for range 200 {
+		c.nodes[1].prepare()
+	}
+	c.held = nil
+	c.shouldHold = func(m envelope) bool { return m.Type == wire.PeerRequestPrepares && len(c.held) == 0 }
+	last := c.nodes[1].prepare()
+	if len(c.held) != 1 || !c.nodes[0].hasSynced(last) {
+		t.Fatalf("replica 0 has head %d after %d lost requests, expected %d after 1",
+			c.nodes[0].GetHead().Op, len(c.held), last.Op)
+	}
+}

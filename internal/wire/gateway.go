@@ -53,8 +53,8 @@ type GatewayStatus struct {
 	CanForward bool
 	// FanOut, from the primary, asks the gateway to send a copy of each pack to the backups.
 	FanOut bool
-	// LaggingMask, from the primary, has bit i set if replica i is too far behind to use copies. It
-	// shares a byte with FanOut, above that bit.
+	// LaggingMask, from a primary of release 2924e55, has bit i set if it sends replica i no outlines. Later
+	// releases send 0. It shares a byte with FanOut, above that bit.
 	LaggingMask uint8
 	// HistoryID is the sender's history, or zero. Session IDs have a meaning only within one.
 	HistoryID HistoryID
