@@ -51,7 +51,7 @@ repeated once 16 later ones are answered, which removed a stall of 0.8 s.
 
 ## Pacing the returning replica
 
-Commit PACING_COMMIT limited its log writes to a multiple of the others' rate while they commit without it. A backup returned after 3 s, with
+Commit 98b3214 limited its log writes to a multiple of the others' rate while they commit without it. A backup returned after 3 s, with
 6,000 clients on one otherwise idle machine. Cells are the highest p99 of the next three seconds in ms, in three alternating runs.
 
 | | After a pause | After a restart |
