@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	readBufferSize = 2 * wire.ClientMaxFrameSize
+	// The read buffer grows when a read fills it. A process may have thousands of connections that rarely do.
+	minReadBufferSize, maxReadBufferSize = 1 << 10, 2 * wire.ClientMaxFrameSize
 	// maxOutputSize is several windows of the largest requests. Only resends to a gateway that has
 	// stopped reading can reach it.
 	maxOutputSize = 8 * wire.ClientMaxInFlight * wire.ClientMaxFrameSize
@@ -44,17 +45,34 @@ func startConnection(client *Client, events *clientcore.Connection) *connection 
 		isOptional: events.IsOptional(), wake: make(chan struct{}, 1),
 	}
 	c.ctx, c.close = context.WithCancel(context.Background())
-	client.goroutines.Go(func() {
-		err := c.run()
-		if client.config.TLSConfig == nil && isClosedByPeer(err) {
-			err = fmt.Errorf("%w (the gateway has stopped, or it expects TLS and a credential)", err)
-		}
-		c.callSession(func() {
-			c.close()
-			c.events.OnDisconnected(client.getTime(), err)
-		})
-	})
+	client.goroutines.Go(c.open)
 	return c
+}
+
+// open dials, and leaves the connection to new goroutines, because the handshake has grown the stack of this one.
+func (c *connection) open() {
+	stream, socket, err := c.dialGateway()
+	if err != nil {
+		c.reportFailure(err)
+		return
+	}
+	c.callSession(func() { c.events.OnConnected(c.client.getTime()) })
+	c.client.goroutines.Go(func() { c.writeFrames(stream) })
+	c.client.goroutines.Go(func() {
+		defer socket.Close()
+		defer context.AfterFunc(c.ctx, func() { _ = socket.Close() })()
+		c.reportFailure(c.readFrames(stream))
+	})
+}
+
+func (c *connection) reportFailure(err error) {
+	if c.client.config.TLSConfig == nil && isClosedByPeer(err) {
+		err = fmt.Errorf("%w (the gateway has stopped, or it expects TLS and a credential)", err)
+	}
+	c.callSession(func() {
+		c.close()
+		c.events.OnDisconnected(c.client.getTime(), err)
+	})
 }
 
 func isClosedByPeer(err error) bool {
@@ -71,43 +89,33 @@ func (c *connection) callSession(action func()) {
 	}
 }
 
-// run dials and then reads until the connection fails or is closed.
-func (c *connection) run() error {
+// dialGateway also returns the socket below TLS. Closing that never blocks, and interrupts a read and a write.
+func (c *connection) dialGateway() (stream io.ReadWriter, socket io.Closer, err error) {
 	if c.usesDatagrams && c.client.config.Transport == TransportAuto {
 		if err := checkRecentFallback(c.address); err != nil {
-			return err
+			return nil, nil, err
 		}
 	}
-	socket, err := c.client.config.Dial(c.ctx, c.address)
+	tcpSocket, err := c.client.config.Dial(c.ctx, c.address)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	// Closing the socket below TLS never blocks, and interrupts a handshake, a read and a write.
-	defer socket.Close()
-	defer context.AfterFunc(c.ctx, func() { _ = socket.Close() })()
-
-	var stream io.ReadWriter = socket
-	control := socket
+	defer context.AfterFunc(c.ctx, func() { _ = tcpSocket.Close() })()
+	control := tcpSocket
 	if config := c.client.config.TLSConfig; config != nil {
-		tlsStream := tls.Client(socket, buildConnectionTLSConfig(config, c.address, c.isOptional))
+		tlsStream := tls.Client(tcpSocket, buildConnectionTLSConfig(config, c.address, c.isOptional))
 		if err := tlsStream.HandshakeContext(c.ctx); err != nil {
-			return fmt.Errorf("TLS handshake: %w", err)
+			_ = tcpSocket.Close()
+			return nil, nil, fmt.Errorf("TLS handshake: %w", err)
 		}
-		stream, control = tlsStream, tlsStream
+		control = tlsStream
 	}
-	if c.usesDatagrams {
-		datagrams, err := c.upgradeToDatagrams(c.ctx, control)
-		if err != nil {
-			return err
-		}
-		_ = socket.Close()
-		defer datagrams.Close()
-		defer context.AfterFunc(c.ctx, func() { _ = datagrams.Close() })()
-		stream = datagrams
+	if !c.usesDatagrams {
+		return control, tcpSocket, nil
 	}
-	c.client.goroutines.Go(func() { c.writeFrames(stream) })
-	c.callSession(func() { c.events.OnConnected(c.client.getTime()) })
-	return c.readFrames(stream)
+	defer tcpSocket.Close()
+	datagrams, err := c.upgradeToDatagrams(c.ctx, control)
+	return datagrams, datagrams, err
 }
 
 func (c *connection) isAwaitingInput() (isAwaiting bool) {
@@ -116,10 +124,13 @@ func (c *connection) isAwaitingInput() (isAwaiting bool) {
 }
 
 func (c *connection) readFrames(stream io.Reader) error {
-	buffer := make([]byte, readBufferSize)
+	buffer := make([]byte, minReadBufferSize)
 	for size := 0; ; {
 		readSize, err := stream.Read(buffer[size:])
 		size += readSize
+		if size == len(buffer) && size < maxReadBufferSize {
+			buffer = append(buffer, make([]byte, maxReadBufferSize-size)...)
+		}
 		consumed := size
 		c.callSession(func() {
 			consumed = c.events.Receive(c.client.getTime(), buffer[:size])
