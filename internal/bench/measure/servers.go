@@ -238,8 +238,9 @@ func sumIncrease(series []StatusSample, getCount func(StatusSample) uint64) floa
 	return float64(increase)
 }
 
-// getMessageRate returns the messages per second from the first to the last sample, or NaN without two samples.
-func getMessageRate(series []StatusSample) float64 {
+// getMessageRate returns the messages per second between the samples around the interval, or NaN without two.
+func getMessageRate(series []StatusSample, summary Summary) float64 {
+	series = series[max(countUpTo(series, summary.Start)-1, 0):min(countUpTo(series, summary.End)+1, len(series))]
 	if len(series) < 2 {
 		return math.NaN()
 	}
@@ -254,11 +255,12 @@ func (samples *Samples) addStatusMetrics(summary Summary, target int) {
 	var prepareCount, requestCount float64
 	checkpointCount := math.Inf(1)
 	for index, series := range samples.statuses {
+		messageRate := getMessageRate(series, summary)
 		series = selectSamples(series, summary.Start, summary.End)
 		prepareCount += sumIncrease(series, func(sample StatusSample) uint64 { return sample.PrepareCount })
 		requestCount += sumIncrease(series, func(sample StatusSample) uint64 { return sample.RequestCount })
 		if target == NoTarget || index == target {
-			summary.Metrics.raiseMetric(workload.MetricReplicaMessagesPerS, getMessageRate(series))
+			summary.Metrics.raiseMetric(workload.MetricReplicaMessagesPerS, messageRate)
 			checkpointCount = min(checkpointCount, sumIncrease(series, func(sample StatusSample) uint64 { return sample.CheckpointCount }))
 		}
 	}
