@@ -156,6 +156,21 @@ func TestZoneOutageDelaysNoRequestForASecond(t *testing.T) {
 	}
 }
 
+func TestZoneOutageJustAfterMovesDelaysNoRequestForASecond(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, fleetOptions{gatewayCount: 6, clientCount: 600, hasZones: true})
+	startTime := f.now
+	for zone := range 3 {
+		f.gateways[(2*zone+2)%6].pause(100 * time.Millisecond)
+		f.runFor(300 * time.Millisecond)
+		f.stallStart, f.stallEnd = f.now, f.now+300*time.Millisecond
+		f.gateways[2*zone].pause(10 * time.Second)
+		f.gateways[2*zone+1].pause(10 * time.Second)
+		f.runFor(30 * time.Second)
+	}
+	expectAtMost(t, "highest latency", f.getLatency(1, startTime, f.now-startTime), time.Second)
+}
+
 func TestClientsFindAGatewayThatServes(t *testing.T) {
 	for name, test := range map[string]struct {
 		options    fleetOptions

@@ -32,8 +32,10 @@ type hedging struct {
 	probeMargin     time.Duration
 	// refillTime is when the token bucket will be full.
 	refillTime time.Duration
-	// nextProbeTime is the earliest time of a probe for a late request or reply.
+	// nextProbeTime is the earliest time of a probe after a slow pong.
 	nextProbeTime time.Duration
+	// holdOffTime is the earliest time of a probe after a move, unless the active connection is silent.
+	holdOffTime time.Duration
 	// commonLatency is 0 unless, since the last reply, the standby gateway has been about as slow as the active one.
 	commonLatency time.Duration
 	// recheckTime, unless it is NoDeadline, is when a probe finds out whether only the standby gateway has recovered.
@@ -92,7 +94,8 @@ func (s *Session) getProbeDeadline() time.Duration {
 		deadline = min(deadline, s.getLateTime())
 	}
 	tokenTime := s.hedging.refillTime - (budgetTokenCount-1)*s.group.getRefillInterval()
-	return max(deadline, tokenTime, s.hedging.nextProbeTime)
+	holdOffTime := min(s.hedging.holdOffTime, s.active.silenceTime+s.group.config.PingDelay)
+	return max(deadline, tokenTime, holdOffTime, s.hedging.nextProbeTime)
 }
 
 // sendProbe takes a token. It pings the standby, and also the active connection if that has been silent.
@@ -148,10 +151,11 @@ func (s *Session) observeLatency(now, latency time.Duration) {
 		h.lateReplyCountdown -= min(h.lateReplyCountdown, 1)
 		return
 	}
+	h.cause.latency = max(h.cause.latency, latency) // The reply may have overtaken the pong of its probe.
 	// A short stall of the cluster delays one reply of every client, and must not cause a probe from each.
 	needsProbe := h.lateReplyCountdown > 0 && s.active != nil && s.standby != nil
 	h.lateReplyCountdown = lateReplyWindow
-	if needsProbe && now >= h.nextProbeTime && s.hasSpareBudget(now) {
+	if needsProbe && now >= max(h.nextProbeTime, h.holdOffTime) && s.hasSpareBudget(now) {
 		s.sendProbe(now, probeCause{latency: latency})
 	} else if needsProbe {
 		h.smoothedLatency = smoothed // Such replies stay late until the budget allows the probe.
@@ -177,13 +181,13 @@ func (s *Session) compareGateways(now, roundTrip time.Duration, pong wire.Client
 	switch {
 	case canMove && (isFaster || s.active.health == healthSilent):
 		// All clients of a slow gateway move together, and may overload the next. They must not move on together.
-		h.nextProbeTime = now + s.group.drawDelay(s.group.getRefillInterval())
+		h.holdOffTime = now + s.group.drawDelay(s.group.getRefillInterval())
 		s.moveToStandby(now, standbyLatency)
 	case canMove && canReturn:
 		s.moveToStandby(now, standbyLatency)
 	case isLate:
-		// A stall is expected to last as long again, and one without a primary twice as long.
-		delay := min(pong.RecentLatency+pong.PrimaryOutage, s.group.getRefillInterval())
+		// A stall is expected to last as long again.
+		delay := min(pong.RecentLatency, s.group.getRefillInterval())
 		h.commonLatency, h.nextProbeTime = standbyLatency, max(h.nextProbeTime, now+delay)
 	case activeLatency > h.smoothedLatency:
 		h.commonLatency = standbyLatency

@@ -142,6 +142,18 @@ func TestRepliesStayLateUntilTheBudgetAllowsAProbe(t *testing.T) {
 	h.expectGateway(1)
 }
 
+func TestLateReplyThatOvertakesThePongStillCausesAMove(t *testing.T) {
+	h := newReadyStandbyHarness(t)
+	h.submit(1, 0)
+	h.now += 2 * time.Millisecond
+	h.reply(1, multibatch.StatusApplied)
+	h.submit(1, 0)
+	h.runNextTimer()
+	h.reply(2, multibatch.StatusApplied)
+	h.receiveOnStandby(newLatencyPong(3 * time.Millisecond))
+	h.expectGateway(1)
+}
+
 func TestCopiesStayWithinTheirBudget(t *testing.T) {
 	const requestCount = 2000
 	h := newReadyStandbyHarness(t)

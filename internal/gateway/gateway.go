@@ -75,8 +75,9 @@ type Gateway struct {
 	unsentSize        atomic.Int64
 	hasWithdrawnGroup atomic.Bool
 
-	peakLatency peakLatency
-	topology    wire.ClientTopology
+	peakLatency    peakLatency
+	lastResultTime time.Duration
+	topology       wire.ClientTopology
 	// gatewaysGeneration is 0 until SetTopology is called.
 	gatewaysGeneration uint32
 	mayHaveStandby     bool

@@ -36,6 +36,7 @@ func (g *Gateway) observeArrival(group *batchGroup) {
 // observeResult records the mean request of an answered group once for each of its requests.
 func (g *Gateway) observeResult(group *batchGroup) {
 	g.peakLatency.observeLatency(g.now, g.now-group.openTime)
+	g.lastResultTime = g.now
 	primary, delays, requestCount := group.primaryTiming, g.readDelays(), time.Duration(len(group.routes))
 	g.statistics.Stages.ObserveMany(&metrics.StageDurations{
 		metrics.StageSocket:      group.arrivals.socketWait / requestCount,

@@ -42,11 +42,22 @@ func (g *Gateway) observeLoopDelay() {
 func (g *Gateway) getRecentLatency() time.Duration {
 	g.observeLoopDelay()
 	g.peakLatency.observeLatency(g.now, 0)
-	latency := max(g.peakLatency.current, g.peakLatency.previous, time.Duration(g.uplink.recentLatency.Load()))
-	if g.unansweredGroups.GetLength() > 0 {
-		return max(latency, g.now-g.unansweredGroups.GetItems()[0].openTime)
+	peak := max(g.peakLatency.current, g.peakLatency.previous)
+	return max(peak, g.getStallDuration(peak), time.Duration(g.uplink.recentLatency.Load()))
+}
+
+// getStallDuration returns 0 unless an unanswered request is older than peak. On a lightly loaded gateway the stall
+// may have begun well before that request, so it counts from the last result if that is recent.
+func (g *Gateway) getStallDuration(peak time.Duration) time.Duration {
+	groups := g.unansweredGroups.GetItems()
+	if len(groups) == 0 || g.now-groups[0].openTime <= peak {
+		return 0
 	}
-	return latency
+	startTime := groups[0].openTime
+	if startTime-g.lastResultTime < latencyPeriod {
+		startTime = min(startTime, g.lastResultTime)
+	}
+	return g.now - startTime
 }
 
 // SetTopology sets what clients learn before their welcome: this gateway and the list of all. Connected clients

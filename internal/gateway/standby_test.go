@@ -102,3 +102,13 @@ func TestStandbyPongReportsTheWaitInTheSockets(t *testing.T) {
 	delays.Input = 0
 	requireEqual(t, "latency just after a pause", h.queryRecentLatency(standby), 60*time.Millisecond)
 }
+
+func TestStandbyPongCountsAStallFromTheLastResult(t *testing.T) {
+	h := newHarness(t, Options{})
+	working, standby := h.openSession(""), h.connectClient(wire.ClientHello{IsStandby: true}, false)
+	h.advance(20 * time.Millisecond)
+	working.sendRequests(1, 1)
+	h.poll()
+	h.advance(10 * time.Millisecond)
+	requireEqual(t, "latency", h.queryRecentLatency(standby), 30*time.Millisecond)
+}

@@ -162,8 +162,9 @@ export class Session implements PolicyOwner {
     this.#onStop?.();
   }
 
-  dial(connection: Connection): Link {
+  dial(connection: Connection, isOptional: boolean): Link {
     return new SocketLink(parseAddress(connection.entry.address), this.#settings, {
+      isOptional,
       handleConnected: () => this.#callPolicy((policy, now) => policy.handleConnected(now, connection)),
       handleFrame: (frame) => this.#callPolicy((policy, now) => policy.handleFrame(now, connection, frame)),
       handleFailure: (error) => this.#callPolicy((policy, now) => policy.handleLostConnection(now, connection, error)),

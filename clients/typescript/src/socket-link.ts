@@ -6,8 +6,13 @@ import { encodePing, FrameReader, type GatewayFrame } from './frames.js';
 import type { Link } from './policy/connection.js';
 import { createTlsOptions } from './tls.js';
 
+/** A gateway computes a handshake that offers this protocol after those of clients without service. */
+const STANDBY_PROTOCOL = 'packlog-standby';
+
 /** Receives the events of a SocketLink, until it is closed. */
 export interface LinkHandler {
+  /** Whether the session has service without this connection. */
+  isOptional: boolean;
   /** The gateway's certificate, if any, is verified. */
   handleConnected(): void;
   handleFrame(frame: GatewayFrame): void;
@@ -29,7 +34,10 @@ export class SocketLink implements Link {
     const { secureContext, resolver } = settings;
     this.#handler = handler;
     const target = { host, port, lookup: resolver.lookUp, autoSelectFamily: true };
-    this.#socket = secureContext ? connectTls({ ...target, ...createTlsOptions(settings) }) : connectTcp(target);
+    const protocols = handler.isOptional ? { ALPNProtocols: [STANDBY_PROTOCOL] } : {};
+    this.#socket = secureContext
+      ? connectTls({ ...target, ...protocols, ...createTlsOptions(settings) })
+      : connectTcp(target);
     this.#socket
       .setNoDelay(true)
       .once(secureContext ? 'secureConnect' : 'connect', () => handler.handleConnected())

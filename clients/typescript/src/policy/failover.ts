@@ -34,7 +34,7 @@ export interface PolicyOwner {
   /** When the lowest unanswered request was first transmitted on the active connection. */
   readonly lowestStartTime: number | undefined;
   /** Starts to connect. handleConnected or handleLostConnection follows. */
-  dial(connection: Connection): Link;
+  dial(connection: Connection, isOptional: boolean): Link;
   /** Returns an error if the welcome names another session. */
   acceptWelcome(welcome: FrameOfType<'welcome'>): Error | undefined;
   /** The pending requests must be sent on the connection that has become active. */
@@ -118,7 +118,9 @@ export class ConnectionPolicy {
   dialGateway(now: number, entry: GatewayEntry): void {
     if (this.active === undefined) this.entry = entry;
     this.owner.counts.dialCount++;
-    this.candidate = new Connection(entry, now + this.dialer.connectTimeout, (dialed) => this.owner.dial(dialed));
+    this.candidate = new Connection(entry, now + this.dialer.connectTimeout, (dialed) =>
+      this.owner.dial(dialed, this.hasService),
+    );
   }
 
   /** It does nothing while a ping is unanswered, because a connection loses no frame. */

@@ -34,8 +34,10 @@ export class Hedging {
   readonly #probeMargin: number;
   /** 0 until the first reply. */
   #smoothedLatency = 0;
-  /** The earliest time of a probe for a late request or reply. */
+  /** The earliest time of a probe after a slow pong. */
   #nextProbeTime = 0;
+  /** The earliest time of a probe after a move, unless the active connection is silent. */
+  #holdOffTime = 0;
   /** 0 unless, since the last reply, the standby gateway has been about as slow as the active one. */
   #commonLatency = 0;
   /** When a probe finds out whether only the standby gateway has recovered. */
@@ -93,10 +95,13 @@ export class Hedging {
       this.#lateReplyCountdown = Math.max(this.#lateReplyCountdown - 1, 0);
       return;
     }
+    // The reply may have overtaken the pong of its probe.
+    this.#cause.latency = Math.max(this.#cause.latency ?? 0, latency);
     // A short stall of the cluster delays one reply of every client, and must not cause a probe from each.
     const needsProbe = this.#lateReplyCountdown > 0 && active !== undefined && standby !== undefined;
     this.#lateReplyCountdown = LATE_REPLY_WINDOW;
-    if (needsProbe && now >= this.#nextProbeTime && this.hasSpareBudget(now)) this.sendProbe(now, { latency });
+    const canProbe = now >= Math.max(this.#nextProbeTime, this.#holdOffTime) && this.hasSpareBudget(now);
+    if (needsProbe && canProbe) this.sendProbe(now, { latency });
     else if (needsProbe) this.#smoothedLatency = smoothed; // Such replies stay late until the budget allows the probe.
   }
 
@@ -114,14 +119,14 @@ export class Hedging {
     const isSlower = standbyLatency >= 2 * (this.#smoothedLatency || standbyLatency) + MIN_PROBE_MARGIN_MS;
     if (canMove && (isFaster || active.health === 'silent')) {
       // All clients of a slow gateway move together, and may overload the next. They must not move on together.
-      this.#nextProbeTime = now + jitter.drawDelay(REFILL_INTERVAL_MS);
+      this.#holdOffTime = now + jitter.drawDelay(REFILL_INTERVAL_MS);
       this.#moveToStandby(now, active, standby, standbyLatency);
     } else if (canMove && shouldReturn && standby.entry === dialer.preferred && !isLate && !isSlower) {
       this.#moveToStandby(now, active, standby, standbyLatency);
     } else if (isLate) {
-      // A stall is expected to last as long again, and one without a primary twice as long.
+      // A stall is expected to last as long again.
       this.#commonLatency = standbyLatency;
-      this.#nextProbeTime = Math.max(this.#nextProbeTime, now + Math.min(recentLatency + outage, REFILL_INTERVAL_MS));
+      this.#nextProbeTime = Math.max(this.#nextProbeTime, now + Math.min(recentLatency, REFILL_INTERVAL_MS));
     } else if (activeLatency > this.#smoothedLatency) {
       this.#commonLatency = standbyLatency;
     }
@@ -134,11 +139,13 @@ export class Hedging {
   }
 
   #getProbeDeadline(): number {
-    const { standby, owner } = this.#policy;
-    if (!owner.isWaiting) return Infinity;
+    const { active, standby, owner } = this.#policy;
+    if (active === undefined || !owner.isWaiting) return Infinity;
     const canPingStandby = standby !== undefined && standby.pingTime === undefined;
     const deadline = Math.min(this.#getActivePingDeadline(), canPingStandby ? this.#getLateTime() : Infinity);
-    return Math.max(deadline, this.refillTime - (BUDGET_TOKEN_COUNT - 1) * REFILL_INTERVAL_MS, this.#nextProbeTime);
+    const tokenTime = this.refillTime - (BUDGET_TOKEN_COUNT - 1) * REFILL_INTERVAL_MS;
+    const holdOffTime = Math.min(this.#holdOffTime, active.silenceTime + PING_DELAY_MS);
+    return Math.max(deadline, tokenTime, holdOffTime, this.#nextProbeTime);
   }
 
   #getLateTime(): number {
