@@ -19,9 +19,10 @@ A tour could not run a presale, and best available gave wheelchair spaces to the
 
 ## Cost
 
-`BenchmarkOnSale` of `internal/executor` with 60,000 sessions, in six alternating runs on a machine with a load of 40 to 70: 2924e55
-applied an event in 76 to 108 ns, median 96, and these rules in 86 to 108, median 98. A section without classes pays a test of
-one flag and a read of its show's allocation states.
+A section without classes pays a test of one flag and a read of its show's allocation states. `BenchmarkOnSale` of
+`internal/executor` ran with 60,000 sessions, ten times each in alternation, on a machine with a load of about 40. 2924e55 applied an
+event in 88 to 105 ns, median 94, and all of rules version 2 in 89 to 104, median 98. That benchmark runs rules version 0, so for these
+runs its fixture was set to each build's latest rules.
 
 `BenchmarkFilteredSearch`, one run, where only the last four seats match:
 
