@@ -51,3 +51,18 @@ its start.
 
 The worst gap was the labels: seven times the plain snapshot, and three logged events per seat. They now come from the backup's state
 too, and took 4,776 ms beside 2,668 without labels. The CLI wrote each cell of a table with its own system call, and now buffers it.
+
+## Maps beside a sale
+
+`go run ./benchmarks/seatmaps` requested 20,000 whole maps/s of a 50,000-seat show (7.5 KB compressed, TLS) from the only gateway of a
+sale at 20,000 requests/s. The machine was shared, at a load of 30 to 60. A map costs the gateway about 55 µs, a third of it in `write`.
+
+| Run, in order | Maps/s; their p99 in ms | The sale's p50 / p99 in ms |
+| --- | --- | --- |
+| With maps, profiled, at the highest load | 19,952; 108 | 56 / 350 |
+| Without | | 4.0 / 37 |
+| With | 19,976; 1.4 | 1.8 / 6.5 |
+| Without | | 1.7 / 4.6 |
+| With | 19,967; 2.5 | 2.1 / 6.9 |
+
+The noise exceeds any effect on the sale, and the full on-sale was not measured. A gateway needs one spare core for this rate.
