@@ -40,6 +40,8 @@ type hedging struct {
 	commonLatency time.Duration
 	// recheckTime, unless it is NoDeadline, is when a probe finds out whether only the standby gateway has recovered.
 	recheckTime time.Duration
+	// latencyBeforeRaise is the estimate whose return cancels that probe.
+	latencyBeforeRaise time.Duration
 	// lateReplyCountdown is 0 unless one of the last lateReplyWindow replies was late.
 	lateReplyCountdown uint8
 	// cause belongs to the unanswered ping of the standby.
@@ -122,6 +124,8 @@ func (s *Session) recheckStandby(now time.Duration) {
 	s.sendProbe(now, probeCause{latency: h.smoothedLatency, isRoutine: true})
 }
 
+func isLatencyLate(latency, estimate time.Duration) bool { return latency >= 2*estimate+minLatencyGain }
+
 // raiseEstimate returns the estimate with which latency is compared. Probes would prolong the backlog of a common
 // stall, so the estimate then rises at once, and the recheck waits while the latency is falling.
 func (s *Session) raiseEstimate(now, latency time.Duration) time.Duration {
@@ -132,7 +136,10 @@ func (s *Session) raiseEstimate(now, latency time.Duration) time.Duration {
 	previous, common := h.smoothedLatency, min(h.commonLatency, latency)
 	isFalling := latency < previous-previous/(2*smoothingDivisor)
 	estimate := cmp.Or(max(previous, common), latency)
-	if estimate < h.probeMargin {
+	if h.recheckTime == NoDeadline {
+		h.latencyBeforeRaise = previous
+	}
+	if !isLatencyLate(estimate, h.latencyBeforeRaise) {
 		h.recheckTime = NoDeadline
 	} else if common > previous || isFalling && h.recheckTime != NoDeadline {
 		h.recheckTime = now + s.group.addJitter(s.group.getRefillInterval()/2)
@@ -147,7 +154,7 @@ func (s *Session) observeLatency(now, latency time.Duration) {
 	smoothed := s.raiseEstimate(now, latency)
 	// The bounds keep one stall from hiding the next, and let the estimate fall at once after an overload.
 	h.smoothedLatency = min(smoothed+(min(latency, 2*smoothed)-smoothed)/smoothingDivisor, 3*latency)
-	if latency < 2*smoothed+minLatencyGain {
+	if !isLatencyLate(latency, smoothed) {
 		h.lateReplyCountdown -= min(h.lateReplyCountdown, 1)
 		return
 	}

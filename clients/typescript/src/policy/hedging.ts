@@ -26,6 +26,10 @@ interface ProbeCause {
   shouldReturn?: boolean;
 }
 
+function isLatencyLate(latency: number, estimate: number): boolean {
+  return latency >= 2 * estimate + MIN_LATENCY_GAIN_MS;
+}
+
 /** Moves a session if the standby gateway reports a clearly lower latency for its own clients. */
 export class Hedging {
   /** When the token bucket will be full. */
@@ -42,6 +46,8 @@ export class Hedging {
   #commonLatency = 0;
   /** When a probe finds out whether only the standby gateway has recovered. */
   #recheckTime = Infinity;
+  /** The estimate whose return cancels that probe. */
+  #latencyBeforeRaise = 0;
   #lateReplyCountdown = 0;
   #cause: ProbeCause = {};
 
@@ -91,7 +97,7 @@ export class Hedging {
     // The bounds keep one stall from hiding the next, and let the estimate fall at once after an overload.
     const step = (Math.min(latency, 2 * smoothed) - smoothed) / SMOOTHING_DIVISOR;
     this.#smoothedLatency = Math.min(smoothed + step, 3 * latency);
-    if (latency < 2 * smoothed + MIN_LATENCY_GAIN_MS) {
+    if (!isLatencyLate(latency, smoothed)) {
       this.#lateReplyCountdown = Math.max(this.#lateReplyCountdown - 1, 0);
       return;
     }
@@ -163,7 +169,8 @@ export class Hedging {
     const common = Math.min(Math.max(this.#commonLatency, pingAge), latency);
     const isFalling = latency < previous - previous / (2 * SMOOTHING_DIVISOR);
     const estimate = Math.max(previous, common) || latency;
-    if (estimate < this.#probeMargin) {
+    if (this.#recheckTime === Infinity) this.#latencyBeforeRaise = previous;
+    if (!isLatencyLate(estimate, this.#latencyBeforeRaise)) {
       this.#recheckTime = Infinity;
     } else if (common > previous || (isFalling && this.#recheckTime !== Infinity)) {
       this.#recheckTime = now + this.#policy.jitter.addJitter(REFILL_INTERVAL_MS / 2);
