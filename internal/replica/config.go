@@ -30,6 +30,9 @@ type Limits struct {
 	// MinWindowBytes each.
 	WindowBytes, MinWindowBytes int
 
+	// LogWriteCount bounds the log writes in flight. One is always allowed.
+	LogWriteCount int
+
 	// SpeculativeExecution makes the primary execute a prepare before it is committed.
 	SpeculativeExecution bool
 	// StagedExecutionBytes is the execution backlog from which each stage has its own thread.
@@ -60,6 +63,7 @@ func GetDefaultLimits() Limits {
 		PipelineBytes:        32 << 20,
 		WindowBytes:          64 << 20,
 		MinWindowBytes:       256 << 10,
+		LogWriteCount:        MaxLogWriteCount,
 		SpeculativeExecution: true,
 		StagedExecutionBytes: 1 << 20,
 		CopyBytes:            64 << 20,
@@ -94,9 +98,9 @@ type Config struct {
 	// ObserveExecution, if set, is called on the replica's thread with each prepare that is executed
 	// and committed. It must not keep the prepare's Bytes.
 	ObserveExecution func(prepare *wire.Prepare)
-	// TryStartAppend, if set, may start an append to the log without a lane. If it returns true, the
+	// TryStartWrite, if set, may start one write to the log without a lane. If it returns true, the
 	// result is later passed to Replica.CompleteWrite.
-	TryStartAppend func(prepares []*wire.Prepare) bool
+	TryStartWrite func(write *storage.LogWrite) bool
 	// StageReporter may be nil.
 	StageReporter StageReporter
 	// ChangeRecorder, if set, records the changes that Executor makes.
@@ -121,6 +125,9 @@ type ChangeRecorder interface {
 // Lane is a worker that runs the stages given to it one at a time, in order.
 type Lane int
 
+// MaxLogWriteCount is the highest Limits.LogWriteCount.
+const MaxLogWriteCount = 4
+
 // The lanes of a replica.
 const (
 	LaneLog Lane = iota
@@ -130,8 +137,13 @@ const (
 	LaneEncode
 	LaneCheckpoint
 	LaneSpool
-	LaneCount
+	// LaneOverlappingLog and the lanes after it take the log writes that start while LaneLog is busy.
+	LaneOverlappingLog
+	LaneCount = LaneOverlappingLog + MaxLogWriteCount - 1
 )
+
+// IsLog reports whether the lane writes the log.
+func (l Lane) IsLog() bool { return l == LaneLog || l >= LaneOverlappingLog }
 
 // Stage is blocking work for one lane.
 type Stage struct {

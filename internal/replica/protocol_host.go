@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -10,85 +9,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
-const (
-	// spaceRetryTicks is the interval between attempts to write to a full disk.
-	spaceRetryTicks = 25
-	// maxRepairReadCount bounds the reads for peers that wait for the disk.
-	maxRepairReadCount = 64
-)
-
-// diskState orders the writes to the log and the metadata. Only one is on LaneLog at a time, so a
-// write that found the disk full can be repeated before the next.
-type diskState struct {
-	writes []diskWrite
-	// spaceError is set from a write that found the disk full until it succeeds. The replica
-	// acknowledges nothing meanwhile.
-	spaceError error
-	isWriting  bool
-
-	repairReadCount int
-	// unreadableOp is the highest op that cannot be read for a peer.
-	unreadableOp uint64
-}
-
-type diskWrite struct {
-	run  func() error
-	done func()
-	// prepares is set if run appends them to the log.
-	prepares []*wire.Prepare
-}
-
-func (r *Replica) queueWrite(run func() error, done func(), prepares ...*wire.Prepare) {
-	r.disk.writes = append(r.disk.writes, diskWrite{run, done, prepares})
-	if r.disk.spaceError == nil {
-		r.startNextWrite()
-	}
-}
-
-func (r *Replica) startNextWrite() {
-	disk := &r.disk
-	if disk.isWriting || len(disk.writes) == 0 {
-		return
-	}
-	disk.isWriting = true
-	write := disk.writes[0]
-	if r.TryStartAppend != nil && r.TryStartAppend(write.prepares) {
-		return
-	}
-	var err error
-	r.submit(func() { r.CompleteWrite(err) }, Stage{LaneLog, func() { err = write.run() }})
-}
-
-// CompleteWrite takes the result of the write in flight. The caller of Config.TryStartAppend calls it.
-func (r *Replica) CompleteWrite(err error) {
-	disk := &r.disk
-	disk.isWriting = false
-	switch {
-	case r.failure != nil:
-	case errors.Is(err, storage.ErrNoSpace):
-		if disk.spaceError == nil {
-			r.Logger.Error("the disk is full; this replica is out of the quorum until there is space", "error", err)
-		}
-		disk.spaceError = err
-	case err != nil:
-		// The kernel may have dropped the data, so a second attempt would prove nothing.
-		r.fail(fmt.Errorf("write to the data directory: %w", err))
-	default:
-		if disk.spaceError != nil {
-			r.Logger.Info("the disk has space again")
-		}
-		write := disk.writes[0]
-		disk.writes[0], disk.writes, disk.spaceError = diskWrite{}, disk.writes[1:], nil
-		write.done()
-		r.startNextWrite()
-	}
-}
-
-func (r *Replica) retryWriteOnFullDisk() {
-	if r.disk.spaceError != nil && r.tick%spaceRetryTicks == 0 {
-		r.startNextWrite()
-	}
-}
+// maxRepairReadCount bounds the reads for peers that wait for the disk.
+const maxRepairReadCount = 64
 
 // submitPeerRead runs read on LaneRead and then done. It drops both if maxRepairReadCount reads are
 // waiting; the peer asks again.
@@ -134,6 +56,10 @@ func (h protocolHost) AppendLog(prepares []*wire.Prepare, done func()) {
 		h.status.SyncLatency.Observe(h.getMonotonicTime() - startTime)
 		done()
 	}, prepares...)
+}
+
+func (h protocolHost) CanOverlapAppend() bool {
+	return h.disk.startedCount == len(h.disk.writes) && h.canOverlapWrite() && h.Storage.Log.CanBeginWrite()
 }
 
 // ReleasePrepare recycles the memory, unless execution or a link may still read it.

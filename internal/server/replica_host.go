@@ -142,7 +142,7 @@ func (h *replicaHost) openCore() (err error) {
 		Executor:       state.Executor,
 		StageReporter:  h,
 		ChangeRecorder: h.feed,
-		TryStartAppend: h.tryStartAppend,
+		TryStartWrite:  h.tryStartWrite,
 	}, h)
 	return err
 }
@@ -221,10 +221,10 @@ func (h *replicaHost) runIteration(now time.Duration) time.Duration {
 	return h.nextTickTime
 }
 
-// tryStartAppend saves a backup two thread wake-ups per write. A primary uses its log lane: its write
+// tryStartWrite saves a backup two thread wake-ups per write. A primary uses its log lane: its write
 // starts a hop earlier anyway, and a submission that blocks on a stalled disk would delay commits.
-func (h *replicaHost) tryStartAppend(prepares []*wire.Prepare) bool {
-	return h.appender != nil && !h.core.GetRole().IsPrimary && h.appender.TryStart(h.storage.Log, prepares)
+func (h *replicaHost) tryStartWrite(write *storage.LogWrite) bool {
+	return h.appender != nil && !h.core.GetRole().IsPrimary && h.appender.TryStart(write)
 }
 
 // GetTime implements replica.Environment.

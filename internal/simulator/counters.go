@@ -40,6 +40,7 @@ const (
 	CounterForwardedResult
 	CounterCrashInStorageCall
 	CounterFailedSync
+	CounterOverlappingWrite
 	CounterOldDisk
 	CounterEmptyDisk
 	CounterFormerMachine
@@ -64,7 +65,7 @@ var counterNames = [counterCount]string{
 	"unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
 	"reply_cache_full", "table_full", "view_change", "truncation", "rollback", "repaired_prepare", "checkpoint", "state_transfer",
 	"recovery", "missing_copy", "spooled_prepare", "spool_read", "forwarded_result",
-	"crash_in_storage_call", "failed_sync", "old_disk", "empty_disk", "former_machine",
+	"crash_in_storage_call", "failed_sync", "overlapping_write", "old_disk", "empty_disk", "former_machine",
 	"resumed_old_process", "fenced_old_process", "sealed_start",
 	"detected_damage", "reopen", "archived_prepare", "restore", "trusted_disk", "majority_only",
 	"delivered_change", "snapshot", "resumed_snapshot", "lost_offset",

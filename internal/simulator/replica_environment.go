@@ -44,12 +44,16 @@ func (n *replicaNode) SendStatus(gateway uint64, status wire.GatewayStatus) {
 }
 
 // Submit implements replica.Environment. A stage takes effect at one instant, and the completion
-// follows later, so a crash can fall before, inside (disk.CrashAtCall) or after the stage.
+// follows later, so a crash can fall before, inside (disk.CrashAtCall) or after the stage. Overlapping log
+// writes have a lane each, and so reach the disk in any order.
 func (n *replicaNode) Submit(done func(), stages ...replica.Stage) {
 	lane := stages[0].Lane
 	delay := n.drawLaneDelay(lane)
-	if lane == replica.LaneLog {
+	if lane.IsLog() {
 		delay += n.slowdown.syncDelay
+	}
+	if lane >= replica.LaneOverlappingLog {
+		n.counters[CounterOverlappingWrite]++
 	}
 	n.postInOrder(&n.laneTimes[lane], delay, func() {
 		stages[0].Run()
@@ -57,7 +61,7 @@ func (n *replicaNode) Submit(done func(), stages ...replica.Stage) {
 			n.handleFailure(storage.ErrCrashed)
 			return
 		}
-		if lane == replica.LaneLog || lane == replica.LaneCheckpoint {
+		if lane.IsLog() || lane == replica.LaneCheckpoint {
 			n.recordSyncedState()
 		}
 		if len(stages) > 1 {
@@ -78,6 +82,9 @@ func (n *replicaNode) postInOrder(lastTime *time.Duration, delay time.Duration, 
 }
 
 func (n *replicaNode) drawLaneDelay(lane replica.Lane) time.Duration {
+	if lane.IsLog() {
+		lane = replica.LaneLog
+	}
 	delay := n.drawDelay(n.parameters.meanLaneDelays[lane])
 	if n.isInjecting && n.drawChance(n.parameters.laneStallProbability) {
 		delay += n.drawDelay(n.parameters.meanFaultDuration)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/model"
 	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/replica"
 	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -35,7 +36,9 @@ type Result struct {
 // it receives a line for each fault, message and completion; that does not change the run.
 func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	s := newSimulation(drawParameters(random), random, trace)
+	parameters := drawParameters(random)
+	parameters.replica.LogWriteCount = 1 + int(seed%replica.MaxLogWriteCount)
+	s := newSimulation(parameters, random, trace)
 	s.hasDatagrams = seed >= firstDatagramSeed
 	if err = s.catchFailure(s.runPhases); err != nil {
 		err = fmt.Errorf("seed %d: %w\nreplay: go test ./internal/simulator -run TestSeedRange -seed %d [-trace-file FILE]", seed, err, seed)

@@ -46,13 +46,15 @@ type crashDriver struct {
 	mayHaveCorruptOldOps bool
 	// reopen is openAndCheck unless another driver replaces it.
 	reopen func() error
+	// appendToLog is Log.Append unless a test replaces it.
+	appendToLog func(*Log, []*wire.Prepare) error
 }
 
 func newCrashDriver(t *testing.T, operationSeed, faultSeed uint64) *crashDriver {
 	random := newRandom(operationSeed)
 	blockSize := 32 << random.IntN(5)
 	d := &crashDriver{t: t, random: random, view: 1, fileSystem: NewMemoryFileSystem(blockSize, faultSeed)}
-	d.reopen = d.openAndCheck
+	d.reopen, d.appendToLog = d.openAndCheck, (*Log).Append
 	d.options = Options{SegmentSize: 512 << random.IntN(4), RetentionBytes: int64(random.IntN(8192))}
 	if random.IntN(2) == 0 {
 		d.archive = NewMemoryFileSystem(blockSize, faultSeed)
@@ -138,7 +140,7 @@ func (d *crashDriver) appendPrepares(next modelState) (modelState, error) {
 		next.log = append(slices.Clip(next.log), prepare)
 		d.alternatives = append(d.alternatives, next)
 	}
-	return next, d.storage.Log.Append(prepares)
+	return next, d.appendToLog(d.storage.Log, prepares)
 }
 
 func (d *crashDriver) writeCheckpoint(next modelState, head wire.PrepareHeader) (modelState, error) {

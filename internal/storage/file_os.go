@@ -48,6 +48,8 @@ func (f *osFile) supportsSyncFlag() bool {
 	return f.hasSyncFlag
 }
 
+func (f *osFile) supportsConcurrentWrites() bool { return !f.isBuffered.Load() && f.supportsSyncFlag() }
+
 // transferBytes runs one read or write. It repeats the call after a signal, and through the page
 // cache if the file system accepted O_DIRECT at open but refuses the direct transfer with EINVAL.
 func (f *osFile) transferBytes(call func() (int, error)) (int, error) {

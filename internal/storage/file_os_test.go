@@ -29,15 +29,9 @@ func TestAppendSyncsExplicitlyOnUnlistedFileSystem(t *testing.T) {
 	storage := openStorage(t, newUnlistedFileSystem(t), Options{SegmentSize: 64 << 10, RetentionBytes: 1 << 30})
 	defer closeFile(storage)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 1)
-	eventFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
-	require.NoError(t, err)
-	defer unix.Close(eventFD)
-	if appender, err := NewAsyncAppender(eventFD); err == nil {
-		defer appender.Close()
-		storage.Log.writtenSize = 64 << 10 // As in a prefilled file.
-		if appender.TryStart(storage.Log, prepares) {
-			t.Fatal("TryStart has started a write that relies on RWF_DSYNC")
-		}
+	storage.Log.writtenSize = 64 << 10 // As in a prefilled file.
+	if storage.Log.BeginWrite(prepares) != nil {
+		t.Fatal("BeginWrite has returned a write that relies on RWF_DSYNC")
 	}
 	seccomptest.RefuseSystemCalls(t, unix.EIO, unix.SYS_FDATASYNC)
 	require.ErrorIs(t, storage.Log.Append(prepares), unix.EIO, "sync")

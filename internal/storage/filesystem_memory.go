@@ -266,6 +266,8 @@ func (f *memoryFile) WriteDurably(data []byte, offset int64) error {
 	return f.syncRangeLocked(int(offset), int(offset)+len(data))
 }
 
+func (*memoryFile) supportsConcurrentWrites() bool { return true }
+
 func (f *memoryFile) Sync() error {
 	f.fileSystem.mutex.Lock()
 	defer f.fileSystem.mutex.Unlock()

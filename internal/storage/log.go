@@ -12,7 +12,7 @@ import (
 // maxWriteSize bounds the staging buffer. A larger Append takes several writes.
 const maxWriteSize = 8 << 20
 
-// Log is the write-ahead log. One goroutine at a time calls Append and Reset;
+// Log is the write-ahead log. One goroutine at a time calls Append, BeginWrite and Reset;
 // the other methods are safe to call concurrently with them and each other.
 //
 // The log only ever appends, and each write starts at a block boundary, so a
@@ -26,12 +26,13 @@ type Log struct {
 	// getHistoryID is Storage.GetHistoryID.
 	getHistoryID func() wire.HistoryID
 
-	// The appending goroutine owns these fields.
+	buffers writeBufferPool
+
+	// The appending goroutine owns these fields. While a LogWrite is unfinished, mutex guards them.
 	file        File
 	writeOffset int
 	// writtenSize is the size of file before the segment started.
 	writtenSize  int64
-	buffer       []byte
 	lastSequence uint64
 	// needsNewSegment is set while the end of the newest segment holds a failed write.
 	needsNewSegment bool
@@ -44,6 +45,8 @@ type Log struct {
 	mutex    sync.Mutex
 	segments []*segment
 	head     wire.Position
+	// pendingWrites follow head, in order. A failed one stays until the next segment starts.
+	pendingWrites []*LogWrite
 	// committedOp is the highest op that MarkCommitted or the Commit fields in the log prove committed.
 	committedOp    uint64
 	reclaimableOp  uint64
@@ -105,7 +108,7 @@ func (s *Storage) openLog(scan *logScan) (*Log, error) {
 	l := s.newLog(scan)
 	l.options.selectSegmentSize(l.getRetentionBytes(), fileSystem.GetBlockSize())
 	if options.UseGoroutines {
-		l.buffer = growWriteBuffer(nil, minHugeBufferSize, fileSystem.GetBlockSize()) // Takes the page fault before any load.
+		l.buffers.prefault(fileSystem.GetBlockSize())
 	}
 	if err := l.initializeMaintenance(scan); err != nil {
 		return nil, err
@@ -137,7 +140,7 @@ func (l *Log) Append(prepares []*wire.Prepare) error {
 		return err
 	}
 	if err := l.appendAfter(parent, prepares); err != nil {
-		return fmt.Errorf("append ops %d to %d: %w", prepares[0].Op, prepares[len(prepares)-1].Op, err)
+		return wrapAppendError(prepares, err)
 	}
 	return nil
 }
@@ -151,15 +154,19 @@ func (l *Log) findParent(prepares []*wire.Prepare) (wire.Position, error) {
 		}
 		parent = wire.Position{View: l.getView(first.Op - 1), Op: first.Op - 1, Checksum: first.Parent}
 	}
+	return parent, checkChain(parent, prepares)
+}
+
+func checkChain(parent wire.Position, prepares []*wire.Prepare) error {
 	previous := parent
 	for _, prepare := range prepares {
 		if prepare.Op != previous.Op+1 || prepare.Parent != previous.Checksum {
-			return parent, fmt.Errorf("prepare %d with parent %s does not follow op %d with checksum %s",
+			return fmt.Errorf("prepare %d with parent %s does not follow op %d with checksum %s",
 				prepare.Op, prepare.Parent, previous.Op, previous.Checksum)
 		}
 		previous = prepare.GetPosition()
 	}
-	return parent, nil
+	return nil
 }
 
 func (l *Log) appendAfter(parent wire.Position, prepares []*wire.Prepare) error {
@@ -234,7 +241,8 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 	}
 	next := newSegment(l.buildDescriptor(parent.Op+1, truncateOp), int64(l.options.SegmentSize))
 	next.isIndexed = true
-	data := l.encodeRecords(next.segmentDescriptor, 0, parent, prepares)
+	data := l.encodeRecords(newRecordHeader(next.segmentDescriptor, 0, parent), prepares)
+	defer l.buffers.release(data)
 	if err := l.startFile.file.WriteDurably(data, 0); err != nil {
 		return l.recordFailure(err)
 	}
@@ -243,6 +251,7 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 	l.startFile, l.needsNewSegment = nil, false
 
 	l.mutex.Lock()
+	l.pendingWrites = nil
 	var redundant []*segment
 	l.segments, redundant = addSegment(l.segments, next)
 	l.maintenance.retiredFileNumbers = appendFileNumbers(l.maintenance.retiredFileNumbers, redundant)
@@ -277,7 +286,8 @@ func (l *Log) buildDescriptor(firstOp, truncateOp uint64) segmentDescriptor {
 
 // extendSegment writes prepares, or a marker if there are none, to the newest segment.
 func (l *Log) extendSegment(prepares []*wire.Prepare) error {
-	data := l.encodeRecords(l.getNewestDescriptor(), l.writeOffset, l.head, prepares)
+	data := l.encodeRecords(newRecordHeader(l.getNewestDescriptor(), l.writeOffset, l.head), prepares)
+	defer l.buffers.release(data)
 	if err := l.file.WriteDurably(data, int64(l.writeOffset)); err != nil {
 		return l.recordFailure(err)
 	}
@@ -293,23 +303,34 @@ func (l *Log) getNewestDescriptor() segmentDescriptor {
 	return l.segments[len(l.segments)-1].segmentDescriptor
 }
 
-// encodeRecords returns whole blocks for one write at fileOffset.
-func (l *Log) encodeRecords(descriptor segmentDescriptor, fileOffset int, parent wire.Position, prepares []*wire.Prepare) []byte {
+// newRecordHeader returns the header of a marker at fileOffset in a log that is durable up to head.
+func newRecordHeader(descriptor segmentDescriptor, fileOffset int, head wire.Position) recordHeader {
+	return recordHeader{
+		segmentDescriptor: descriptor,
+		version:           formatVersion,
+		offset:            uint32(fileOffset),
+		syncedOp:          head.Op,
+		position:          head,
+	}
+}
+
+// encodeRecords returns whole blocks for one write at header.offset. The caller releases them to l.buffers.
+func (l *Log) encodeRecords(header recordHeader, prepares []*wire.Prepare) []byte {
 	_, size := countFittingPrepares(prepares, maxSegmentSize)
 	size = max(size, recordHeaderSize)
-	l.buffer = growWriteBuffer(l.buffer, size, l.fileSystem.GetBlockSize())
-	clear(l.buffer[size:])
-	header := recordHeader{segmentDescriptor: descriptor, version: formatVersion, offset: uint32(fileOffset), syncedOp: parent.Op, position: parent}
+	buffer := l.buffers.acquire(size, l.fileSystem.GetBlockSize())
+	clear(buffer[size:])
 	if len(prepares) == 0 {
-		header.encode(l.buffer)
+		header.encode(buffer)
 	}
-	offset := 0
+	remaining := buffer
 	for _, prepare := range prepares {
-		header.offset, header.prepareSize, header.position = uint32(fileOffset+offset), uint32(len(prepare.Bytes)), prepare.GetPosition()
-		header.encode(l.buffer[offset:])
-		offset += recordHeaderSize + copy(l.buffer[offset+recordHeaderSize:], prepare.Bytes)
+		header.prepareSize, header.position = uint32(len(prepare.Bytes)), prepare.GetPosition()
+		header.encode(remaining)
+		recordSize := recordHeaderSize + copy(remaining[recordHeaderSize:], prepare.Bytes)
+		header.offset, remaining = header.offset+uint32(recordSize), remaining[recordSize:]
 	}
-	return l.buffer
+	return buffer
 }
 
 // publishRecords makes a completed write visible to readers. The caller holds mutex.
@@ -409,7 +430,7 @@ func (l *Log) sumSegmentSizes() int64 {
 func (l *Log) close() {
 	l.stopMaintenance()
 	l.stopArchiver()
-	if l.file != nil && l.failure == nil && !l.needsNewSegment {
+	if l.file != nil && l.failure == nil && !l.needsNewSegment && len(l.pendingWrites) == 0 {
 		// The marker only proves that the last write was synced, so its failure loses nothing.
 		_ = l.extendSegment(nil)
 		_ = l.recordExtent(true) // The earlier record stays valid.

@@ -7,8 +7,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // maxAsyncWriteSize limits AIO to a lightly loaded log. The sync of such a write runs in a kernel worker
@@ -44,19 +42,14 @@ type aioEvent struct {
 	_      int64
 }
 
-// AsyncAppender lets an event loop start a Log.Append with Linux AIO, without
-// waking another thread. It takes only writes that the kernel can queue without
-// blocking: small direct overwrites within the current segment, on a file
-// system that honors RWF_DSYNC. It counts as the log's appending goroutine from
-// TryStart until Poll reports the completion.
+// AsyncAppender lets an event loop run a small LogWrite with Linux AIO, without waking another thread.
+// The kernel queues a direct overwrite without blocking.
 type AsyncAppender struct {
 	context uintptr
 	request aioRequest
 	event   aioEvent
-
-	// log is nil unless a write is in flight.
-	log      *Log
-	prepares []*wire.Prepare
+	// write is the write in flight, or nil.
+	write *LogWrite
 }
 
 // NewAsyncAppender returns an appender that signals eventFD at each completion.
@@ -74,57 +67,45 @@ func NewAsyncAppender(eventFD int) (*AsyncAppender, error) {
 	return a, nil
 }
 
-// TryStart starts to append prepares. If it returns false, nothing has
-// happened, and the caller passes them to Log.Append.
-func (a *AsyncAppender) TryStart(l *Log, prepares []*wire.Prepare) bool {
-	file, isOSFile := l.file.(*osFile)
-	if !isOSFile || file.isBuffered.Load() || !file.supportsSyncFlag() {
+// TryStart starts write. If it returns false, the caller runs write itself.
+func (a *AsyncAppender) TryStart(write *LogWrite) bool {
+	file, isOSFile := write.file.(*osFile)
+	if !isOSFile || a.write != nil || write.size > maxAsyncWriteSize {
 		return false
 	}
-	if l.failure != nil || l.needsNewSegment || len(prepares) == 0 || prepares[0].Op != l.head.Op+1 {
-		return false
-	}
-	_, size := countFittingPrepares(prepares, maxSegmentSize)
-	if _, err := l.findParent(prepares); err != nil || size > maxAsyncWriteSize || int64(l.writeOffset+size) > min(l.writtenSize, int64(l.options.SegmentSize)) {
-		return false
-	}
-	data := l.encodeRecords(l.getNewestDescriptor(), l.writeOffset, l.head, prepares)
-	// data is the log's own heap buffer, which stays reachable and is never moved.
+	data := write.encode()
+	// data is a heap buffer, which stays reachable from a.write and is never moved.
 	a.request.descriptor, a.request.buffer = uint32(file.file.Fd()), uint64(uintptr(unsafe.Pointer(&data[0])))
-	a.request.size, a.request.offset = uint64(len(data)), int64(l.writeOffset)
+	a.request.size, a.request.offset = uint64(len(data)), int64(write.header.offset)
 	requests := [1]uintptr{uintptr(unsafe.Pointer(&a.request))}
 	submittedCount, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&requests)))
 	runtime.KeepAlive(a)
 	if errno != 0 || submittedCount != 1 {
 		return false
 	}
-	a.log, a.prepares = l, prepares
+	a.write = write
 	return true
 }
 
 // Poll reports whether the write in flight has completed, and with which result
-// of Log.Append. It does not block.
+// of LogWrite.Run. It does not block.
 func (a *AsyncAppender) Poll() (isComplete bool, err error) {
-	l := a.log
-	if l == nil {
+	write := a.write
+	if write == nil {
 		return false, nil
 	}
 	eventCount, errno := a.getEvents()
 	if errno != 0 || eventCount == 0 {
 		return false, nil
 	}
-	prepares := a.prepares
-	a.log, a.prepares = nil, nil
+	a.write = nil
 	switch result := a.event.result; {
 	case result < 0:
-		return true, l.recordFailure(l.file.(*osFile).wrapError("write", unix.Errno(-result)))
+		err = write.file.(*osFile).wrapError("write", unix.Errno(-result))
 	case uint64(result) != a.request.size:
-		return true, l.recordFailure(errors.New("short write to the log"))
+		err = errors.New("short write to the log")
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.publishRecords(prepares, int(a.request.size))
-	return true, nil
+	return true, write.finish(err)
 }
 
 // getEvents reads at most one completion into event. It does not block.
@@ -138,7 +119,4 @@ func (a *AsyncAppender) getEvents() (eventCount uintptr, errno unix.Errno) {
 // Close waits for a write in flight, and abandons it. It precedes Storage.Close.
 func (a *AsyncAppender) Close() {
 	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, a.context, 0, 0) // It fails only for an invalid context.
-	if a.log != nil {
-		a.log.needsNewSegment = true
-	}
 }

@@ -29,8 +29,13 @@ func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) {
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 200)
 	asyncCount := 0
 	for batch := range slices.Chunk(prepares, 2) {
-		if !appender.TryStart(storage.Log, batch) {
+		write := storage.Log.BeginWrite(batch)
+		if write == nil {
 			require.NoError(t, storage.Log.Append(batch))
+			continue
+		}
+		if !appender.TryStart(write) {
+			require.NoError(t, write.Run())
 			continue
 		}
 		asyncCount++
@@ -43,7 +48,7 @@ func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) {
 			t.Fatalf("after the signal, Poll returned %t and error %v", isComplete, err)
 		}
 	}
-	if asyncCount == 0 || appender.TryStart(storage.Log, prepares[199:]) {
+	if asyncCount == 0 || storage.Log.BeginWrite(prepares[199:]) != nil {
 		t.Fatalf("%d appends were asynchronous, or a replacement was", asyncCount)
 	}
 	requireReadable(t, storage.Log, prepares)

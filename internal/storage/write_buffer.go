@@ -1,11 +1,17 @@
 package storage
 
-import "golang.org/x/sys/unix"
+import (
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
 
 const (
 	hugePageSize = 2 << 20
 	// minHugeBufferSize keeps small buffers, such as the simulator's, in ordinary memory.
 	minHugeBufferSize = 128 << 10
+	// prefaultedBufferCount is the default number of log writes in flight.
+	prefaultedBufferCount = 4
 )
 
 // growWriteBuffer is GrowBuffer for a buffer that many writes reuse. A large one is in huge pages,
@@ -20,4 +26,37 @@ func growWriteBuffer(buffer []byte, size, blockSize int) []byte {
 	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE)
 	_ = unix.Madvise(buffer, unix.MADV_DONTNEED)
 	return buffer[:alignUp(size, blockSize)]
+}
+
+// writeBufferPool holds one buffer for each of the most log writes that were in flight together.
+// It is safe for concurrent use.
+type writeBufferPool struct {
+	mutex sync.Mutex
+	free  [][]byte
+}
+
+// prefault takes the page faults of the first buffers before any load.
+func (p *writeBufferPool) prefault(blockSize int) {
+	for range prefaultedBufferCount {
+		buffer := growWriteBuffer(nil, minHugeBufferSize, blockSize)
+		clear(buffer)
+		p.release(buffer)
+	}
+}
+
+// acquire returns a buffer of size bytes, rounded up to blockSize.
+func (p *writeBufferPool) acquire(size, blockSize int) []byte {
+	var buffer []byte
+	p.mutex.Lock()
+	if last := len(p.free) - 1; last >= 0 {
+		buffer, p.free = p.free[last], p.free[:last]
+	}
+	p.mutex.Unlock()
+	return growWriteBuffer(buffer, size, blockSize)
+}
+
+func (p *writeBufferPool) release(buffer []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.free = append(p.free, buffer)
 }

@@ -125,6 +125,8 @@ func (n *testNode) AppendLog(prepares []*wire.Prepare, done func()) {
 	})
 }
 
+func (n *testNode) CanOverlapAppend() bool { return len(n.diskQueue) < 2 }
+
 func (n *testNode) WriteMetadata(metadata Metadata, done func()) {
 	n.diskQueue = append(n.diskQueue, func() {
 		n.disk.metadata = metadata

@@ -36,7 +36,7 @@ type Limits struct {
 	CacheBytes uint64
 	// UnsyncedBytes bounds the prepares that wait for the disk.
 	UnsyncedBytes uint64
-	// WriteBytes bounds one log write.
+	// WriteBytes bounds the log writes in flight.
 	WriteBytes uint64
 	// ForfeitLagBytes is the execution lag at which a replica lets another become primary.
 	ForfeitLagBytes uint64
@@ -124,6 +124,8 @@ type Host interface {
 	DescribeState(state *wire.ReplicaState)
 	// AppendLog writes and syncs consecutive prepares, which replace any logged from their first op on.
 	AppendLog(prepares []*wire.Prepare, done func())
+	// CanOverlapAppend reports whether another AppendLog would start before those in flight have completed.
+	CanOverlapAppend() bool
 	// ReleasePrepare reports that the Replica no longer refers to a committed and synced prepare.
 	ReleasePrepare(prepare *wire.Prepare)
 	// ResetLog discards the log, which continues after head, the head of a durable checkpoint.

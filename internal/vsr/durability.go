@@ -40,15 +40,17 @@ func (r *Replica) writeLog() {
 	if r.durableMetadata.View < r.log.getHead().View {
 		return // An acknowledgement implies the view, and must outlast a truncation of the log.
 	}
-	prepares := r.log.beginWrite(r.Limits.WriteBytes)
+	if r.log.submittedOp == r.log.getHead().Op || len(r.log.writes) > 0 && !r.host.CanOverlapAppend() {
+		return
+	}
+	startTime, _ := r.host.GetTime()
+	prepares := r.log.beginWrite(r.Limits.WriteBytes, startTime)
 	if prepares == nil {
 		return
 	}
-	r.latency.writeStartTime, _ = r.host.GetTime()
 	r.host.AppendLog(prepares, func() {
 		now, _ := r.host.GetTime()
-		r.latency.syncs.observe(now - r.latency.writeStartTime)
-		r.log.finishWrite()
+		r.latency.syncs.observe(now - r.log.finishWrite())
 		r.storeWatermark()
 		r.acknowledgeDurablePrepares()
 	})

@@ -53,11 +53,9 @@ type latencyState struct {
 	estimate     time.Duration
 	lastTickTime time.Duration
 	// longestPause is the highest delay of a tick in the current sample period.
-	longestPause time.Duration
-	pauses       sampleWindow
-	syncs        latencyFloor
-	// writeStartTime belongs to the log write in flight.
-	writeStartTime  time.Duration
+	longestPause    time.Duration
+	pauses          sampleWindow
+	syncs           latencyFloor
 	executedOffsets executionHistory
 }
 
@@ -81,8 +79,8 @@ func (r *Replica) measureLatency() {
 	r.sampleExecution()
 	latency.pauses.addSample(latency.longestPause)
 	latency.longestPause = 0
-	if !latency.syncs.hasSample && r.log.isWriting {
-		latency.syncs.observe(now - latency.writeStartTime)
+	if !latency.syncs.hasSample && len(r.log.writes) > 0 {
+		latency.syncs.observe(now - r.log.writes[0].startTime)
 	}
 	hasWritten := latency.syncs.hasSample
 	latency.syncs.finishPeriod()

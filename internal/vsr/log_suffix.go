@@ -2,6 +2,8 @@ package vsr
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/wire"
 )
@@ -14,9 +16,16 @@ type logSuffix struct {
 	prepares []*wire.Prepare
 	// durable is the last synced prepare.
 	durable wire.PrepareHeader
-	// submittedOp is the last op that is synced or that the write in flight will make so.
+	// submittedOp is the last op that is synced or that the writes in flight will make so.
 	submittedOp uint64
-	isWriting   bool
+	// writes are in flight, the oldest first.
+	writes []logWrite
+}
+
+type logWrite struct {
+	// lastOp ends what truncation has left of the write.
+	lastOp    uint64
+	startTime time.Duration
 }
 
 func newLogSuffix(base wire.PrepareHeader, prepares []*wire.Prepare) logSuffix {
@@ -64,6 +73,9 @@ func (l *logSuffix) truncate(op uint64) {
 	clear(l.prepares[keptCount:])
 	l.prepares = l.prepares[:keptCount]
 	l.submittedOp = min(l.submittedOp, op)
+	for index := range l.writes {
+		l.writes[index].lastOp = min(l.writes[index].lastOp, op)
+	}
 	if l.durable.Op > op {
 		l.durable = *l.getHead()
 	}
@@ -71,31 +83,37 @@ func (l *logSuffix) truncate(op uint64) {
 
 // reset replaces the log by one that ends with the durable checkpoint at head.
 func (l *logSuffix) reset(head wire.PrepareHeader) {
-	*l = logSuffix{base: head, durable: head, submittedOp: head.Op, isWriting: l.isWriting}
+	*l = logSuffix{base: head, durable: head, submittedOp: head.Op, writes: l.writes}
+	for index := range l.writes {
+		l.writes[index].lastOp = head.Op
+	}
 }
 
 func (l *logSuffix) getUnsyncedBytes() uint64 { return l.getHead().Offset - l.durable.Offset }
 
-// beginWrite returns the next prepares to write, or nil while a write is in flight.
-func (l *logSuffix) beginWrite(maxBytes uint64) []*wire.Prepare {
-	if l.isWriting {
-		return nil
-	}
+// beginWrite returns the next prepares to write, or nil. maxBytes bounds all writes in flight together, apart from
+// their first prepare.
+func (l *logSuffix) beginWrite(maxBytes uint64, now time.Duration) []*wire.Prepare {
 	var prepares []*wire.Prepare
 	for _, prepare := range l.prepares[l.submittedOp-l.base.Op:] {
-		if len(prepares) > 0 && prepare.Offset-l.durable.Offset > maxBytes {
+		if l.submittedOp > l.durable.Op && prepare.Offset-l.durable.Offset > maxBytes {
 			break
 		}
 		prepares = append(prepares, prepare)
-		l.submittedOp, l.isWriting = prepare.Op, true
+		l.submittedOp = prepare.Op
+	}
+	if prepares != nil {
+		l.writes = append(l.writes, logWrite{lastOp: l.submittedOp, startTime: now})
 	}
 	return prepares
 }
 
-// finishWrite marks as synced what truncation has left of the write in flight.
-func (l *logSuffix) finishWrite() {
-	l.isWriting = false
-	l.durable = *l.getHeader(l.submittedOp)
+// finishWrite marks the oldest write in flight as synced, and returns its start time.
+func (l *logSuffix) finishWrite() time.Duration {
+	write := l.writes[0]
+	l.writes = slices.Delete(l.writes, 0, 1)
+	l.durable = *l.getHeader(write.lastOp)
+	return write.startTime
 }
 
 // evict drops the oldest prepares that are committed and synced, down to cacheBytes of them.
