@@ -37,6 +37,9 @@ type Limits struct {
 	SpeculativeExecution bool
 	// StagedExecutionBytes is the execution backlog from which each stage has its own thread.
 	StagedExecutionBytes uint64
+	// ReplayTime is the execution time after which the primary adds a checkpoint, but not within
+	// MinCheckpointInterval of the last one.
+	ReplayTime, MinCheckpointInterval time.Duration
 
 	// FanOut makes the primary ask the gateways to send their packs to the backups too.
 	FanOut bool
@@ -56,21 +59,23 @@ type Limits struct {
 // GetDefaultLimits returns the production limits.
 func GetDefaultLimits() Limits {
 	return Limits{
-		Protocol:             vsr.GetDefaultLimits(),
-		PrepareBytes:         wire.MaxPrepareSize,
-		PipelineDepth:        4,
-		PipelineInterval:     500 * time.Microsecond,
-		PipelineBytes:        32 << 20,
-		WindowBytes:          64 << 20,
-		MinWindowBytes:       256 << 10,
-		LogWriteCount:        MaxLogWriteCount,
-		SpeculativeExecution: true,
-		StagedExecutionBytes: 1 << 20,
-		CopyBytes:            64 << 20,
-		CopyDelay:            3 * time.Millisecond,
-		SpoolBytes:           4 << 30,
-		TransferTicks:        200,
-		TransferChunkCount:   16,
+		Protocol:              vsr.GetDefaultLimits(),
+		PrepareBytes:          wire.MaxPrepareSize,
+		PipelineDepth:         4,
+		PipelineInterval:      500 * time.Microsecond,
+		PipelineBytes:         32 << 20,
+		WindowBytes:           64 << 20,
+		MinWindowBytes:        256 << 10,
+		LogWriteCount:         MaxLogWriteCount,
+		SpeculativeExecution:  true,
+		ReplayTime:            500 * time.Millisecond,
+		MinCheckpointInterval: 4 * time.Second,
+		StagedExecutionBytes:  1 << 20,
+		CopyBytes:             64 << 20,
+		CopyDelay:             3 * time.Millisecond,
+		SpoolBytes:            4 << 30,
+		TransferTicks:         200,
+		TransferChunkCount:    16,
 	}
 }
 

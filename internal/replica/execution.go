@@ -47,8 +47,9 @@ type executionState struct {
 	isReloadPending bool
 
 	// replayed holds the next prepares after submitted, read back from the log.
-	replayed  []*wire.Prepare
-	isReading bool
+	replayed       []*wire.Prepare
+	isReading      bool
+	replayEstimate replayEstimate
 
 	deadline   int64
 	statistics executor.Statistics
@@ -203,7 +204,9 @@ func (j *executionJob) complete() {
 	if j.isCheckpointing {
 		execution.isSnapshotPending = false
 	}
-	r.status.ExecutionLatency.Observe(r.getMonotonicTime() - j.submitTime)
+	now := r.getMonotonicTime()
+	r.status.ExecutionLatency.Observe(now - j.submitTime)
+	r.observeExecutionTime(j, now)
 	execution.outcomes.Push(j.executionOutcome)
 	j.executionOutcome = executionOutcome{}
 	execution.idleJobs = append(execution.idleJobs, j)

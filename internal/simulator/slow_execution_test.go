@@ -55,3 +55,27 @@ func TestSlowExecutionOnAllReplicasCausesNoViewChange(t *testing.T) {
 		s.expectProgressWithoutViewChange(view)
 	})
 }
+
+func TestSlowExecutionCausesCheckpoints(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 1), func(s *simulation) {
+		getCheckpointOp := func() uint64 { return s.getBackup(s.findPrimary(), 1).core.GetStatus().CheckpointOp }
+		runRequests := func(executionTime time.Duration) (hasCheckpointed bool) {
+			startOp := getCheckpointOp()
+			for range 10 {
+				for _, node := range s.replicas {
+					node.stallExecution(executionTime)
+				}
+				s.expectLargeRequestsWithin(500 * time.Millisecond)
+			}
+			return getCheckpointOp() > startOp
+		}
+		hasCheckpointed := runRequests(0)
+		if hasCheckpointed {
+			failf("requests that execute quickly have caused a checkpoint")
+		}
+		hasCheckpointed = runRequests(200 * time.Millisecond)
+		if !hasCheckpointed {
+			failf("2 s of execution have caused no checkpoint")
+		}
+	})
+}

@@ -1,0 +1,40 @@
+package replica
+
+import "time"
+
+// A restart executes the log after the checkpoint again, which takes about as long as the first time. So the primary
+// adds checkpoints by execution time to those by log size. See journal/274-execution-time.md.
+
+// replayEstimate describes the prepares that were executed after the last checkpoint.
+type replayEstimate struct {
+	executionTime time.Duration
+	// startTime and startOffset belong to that checkpoint.
+	startTime   time.Duration
+	startOffset uint64
+	// completionTime is that of the last job.
+	completionTime time.Duration
+}
+
+// observeExecutionTime takes a job that has completed at now.
+func (r *Replica) observeExecutionTime(job *executionJob, now time.Duration) {
+	estimate := &r.execution.replayEstimate
+	estimate.executionTime += now - max(job.submitTime, estimate.completionTime)
+	estimate.completionTime = now
+	isDue := r.isReplayTooLong(job, now)
+	if isDue {
+		r.RequestCheckpoint()
+	}
+	if isDue || job.isCheckpointing || estimate.startTime == 0 {
+		*estimate = replayEstimate{startTime: now, startOffset: job.prepare.Offset, completionTime: now}
+	}
+}
+
+// isReplayTooLong is false if, at the present rate, a checkpoint by log size follows within the time since the last.
+func (r *Replica) isReplayTooLong(job *executionJob, now time.Duration) bool {
+	estimate, limits := &r.execution.replayEstimate, &r.Limits
+	if estimate.executionTime < limits.ReplayTime || now-estimate.startTime < limits.MinCheckpointInterval {
+		return false
+	}
+	offset, intervalBytes := job.prepare.Offset, limits.Protocol.CheckpointIntervalBytes
+	return r.protocol.IsServing() && intervalBytes-offset%intervalBytes > offset-min(estimate.startOffset, offset)
+}
