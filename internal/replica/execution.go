@@ -47,10 +47,8 @@ type executionState struct {
 	isReloadPending bool
 
 	// replayed holds the next prepares after submitted, read back from the log.
-	replayed  []*wire.Prepare
-	isReading bool
-	// readOp is the first op of the latest read.
-	readOp         uint64
+	replayed       []*wire.Prepare
+	isReading      bool
 	replayEstimate replayEstimate
 
 	deadline   int64
@@ -181,9 +179,7 @@ func (r *Replica) newExecutionJob(prepare *wire.Prepare) *executionJob {
 	} else {
 		job = &executionJob{replica: r}
 	}
-	// Few gateways wait for a prepare of an earlier view that is no longer in memory, and those resend their packs.
-	isReplayed := prepare.View < r.protocol.GetView() && r.protocol.GetPrepare(prepare.Op) == nil
-	job.prepare, job.isReplying = prepare, r.protocol.IsPrimary() && !isReplayed
+	job.prepare, job.isReplying = prepare, r.protocol.IsPrimary()
 	job.isCheckpointing = r.isCheckpointOp(prepare) && r.reserveCheckpoint()
 	job.size, job.submitTime = prepare.Offset-execution.submitted.Offset, r.getMonotonicTime()
 	if job.isReplying {
@@ -250,7 +246,6 @@ func (r *Replica) findNextCommitted() *wire.Prepare {
 		execution.replayed[0], execution.replayed = nil, execution.replayed[1:]
 	}
 	if len(execution.replayed) > 0 && execution.replayed[0].Op == op {
-		r.readAhead()
 		return execution.replayed[0]
 	}
 	prepare := r.protocol.GetPrepare(op)
@@ -260,27 +255,14 @@ func (r *Replica) findNextCommitted() *wire.Prepare {
 	return prepare
 }
 
-// readAhead reads the next prepares while the last ones of execution.replayed are executed.
-func (r *Replica) readAhead() {
-	execution := &r.execution
-	first, last := execution.replayed[0], execution.replayed[len(execution.replayed)-1]
-	if !execution.isReading && first.Op >= execution.readOp && last.Op < r.protocol.GetCommit() &&
-		r.protocol.GetPrepare(last.Op+1) == nil {
-		r.readForReplay(last.Op + 1)
-	}
-}
-
 func (r *Replica) readForReplay(firstOp uint64) {
 	execution := &r.execution
-	execution.isReading, execution.readOp = true, firstOp
+	execution.isReading = true
 	_, lastOp := r.GetCommittedRange()
 	var prepares []*wire.Prepare
 	var err error
 	r.submit(func() {
-		if count := len(execution.replayed); count > 0 && execution.replayed[count-1].Op+1 != firstOp {
-			execution.replayed = nil
-		}
-		execution.isReading, execution.replayed = false, append(execution.replayed, prepares...)
+		execution.isReading, execution.replayed = false, prepares
 		// A checkpoint may have replaced the state and the log in the meantime.
 		if len(prepares) == 0 && !execution.isSuspended && execution.submitted.Op+1 == firstOp {
 			r.fail(wrapReadError(firstOp, err))
