@@ -4,7 +4,7 @@
 | --- | --- | --- |
 | `unavailable` during any view change; `backup` and `transfer-primary` failed in one | They ask again for 1 s plus 3 failure timeouts. `status` does so only while a verified majority answers. `recover --trust-disk` waits too, before it concludes that there is no majority. | `TestCommandsWaitThroughViewChanges`, `TestCommandsWaitForTheReplacementOfAPausedPrimary` |
 | `unavailable` while the cluster sold, if a majority of the admin listeners was unreachable | A test write that succeeds makes it `degraded` | `TestClusterThatSellsWithoutAMajorityOfAdminListenersIsDegraded` |
-| `healthy` while a section did not fit a table at 84% | Each `state_full` is reported for a minute, or until space is added | `TestStatusReportsARejectionByATableThatIsNotNearlyFull` |
+| `healthy` while a section did not fit a table at 84% | Each `state_full`, and each refusal of a key, is reported for a minute, or until space is added | `TestStatusReportsARejectionByATableThatIsNotNearlyFull` |
 | `healthy` with `idempotency_key_bytes = 0` | A problem | `TestStatusReportsAKeyTableWithoutSpace` |
 | No connection with `GODEBUG=fips140=only`, or with `tls.Config.Renegotiation` | TCP instead of datagrams | `TestFIPSOnlyMode`, `TestClientWhoseTLSConfigAllowsRenegotiation` |
 | `init` refused `[::1]` | Accepted | `TestInitAcceptsIPv6AddressesInBrackets` |

@@ -36,7 +36,7 @@ func (s *ClusterStatus) checkTable(table statestore.TableUsage) {
 	case percent >= maxHealthyTablePercent:
 		s.addProblem("The table %s is %d%% full (%d of %d). %s", table.Name, percent, table.Used, table.Limit, remedy)
 	case table.HasRecentRejection:
-		s.addProblem("The table %s has rejected a write with state_full in the last minute, at %d of %d. %s",
+		s.addProblem("The table %s has rejected a write in the last minute, at %d of %d. %s",
 			table.Name, table.Used, table.Limit, remedy)
 	case table.Limit == 0 && table.Name == reservation.TableIdempotencyKeyBytes.String():
 		s.addProblem("The limit %s is 0, so HTTP holds with an Idempotency-Key get 503. Raise it.", table.Name)

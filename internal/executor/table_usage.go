@@ -24,10 +24,12 @@ type largeSectionReporter interface{ GetLargeSectionMask() uint64 }
 
 // collectTableUsages fills statistics.Tables from the other fields and from the state machine.
 func (e *Executor) collectTableUsages(statistics *Statistics) {
+	keyUsage := newTableUsage("idempotency_key_bytes", statistics.KeyTableBytes, e.keys.GetLimit())
+	keyUsage.HasRecentRejection = e.keys.HasRecentRefusal()
 	usages := append(statistics.Tables.entries[:0],
 		newTableUsage("sessions", int64(statistics.SessionCount), e.appliedSessions.maxSessionCount),
 		newTableUsage("reply_cache_bytes", statistics.ReplyCacheBytes, e.appliedSessions.maxReplyCacheBytes),
-		newTableUsage("idempotency_key_bytes", statistics.KeyTableBytes, e.keys.GetLimit()),
+		keyUsage,
 	)
 	usages = e.keys.AppendReserveUsages(usages)
 	statistics.Tables.count = len(e.stateMachine.AppendTableUsages(usages))

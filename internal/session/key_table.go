@@ -23,6 +23,20 @@ type KeyTable struct {
 	reserves     [reserveCount]keyRing
 	window, now  int64
 	rulesVersion wire.RulesVersion
+	// refusalEndTime and refusalLimit serve HasRecentRefusal. They are not replicated.
+	refusalEndTime, refusalLimit int64
+}
+
+// refusalReportDuration is for how long HasRecentRefusal reports a refusal.
+const refusalReportDuration = time.Minute
+
+func (t *KeyTable) recordRefusal() {
+	t.refusalEndTime, t.refusalLimit = t.now+int64(refusalReportDuration), t.GetLimit()
+}
+
+// HasRecentRefusal reports whether a request has lacked space recently, and the limit was not raised since.
+func (t *KeyTable) HasRecentRefusal() bool {
+	return t.now < t.refusalEndTime && t.refusalLimit == t.GetLimit()
 }
 
 // NewKeyTable adds the arrays of a key table to store. The limits must be valid.
@@ -105,6 +119,7 @@ func (t *KeyTable) Admit(request *Request, results []byte, class KeyClass, isExp
 	}
 	t.removeExpiredEntries(getEntryCellCount(results))
 	if t.selectRingForSuccess(results, class) == nil {
+		t.recordRefusal()
 		return multibatch.StatusTableFull
 	}
 	return multibatch.StatusApplied
@@ -123,6 +138,7 @@ func (t *KeyTable) Record(request *Request, results []byte, class KeyClass, hasS
 		ring = t.selectRingForRejection(results, class)
 	}
 	if ring == nil {
+		t.recordRefusal()
 		return multibatch.StatusUnrecorded
 	}
 	ring.appendEntry(request, results, computeExpirySeconds(t.now+t.window+int64(KeyRetentionMargin)))
