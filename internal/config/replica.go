@@ -54,7 +54,7 @@ type ReplicaTuning struct {
 	// KeepWatermarkAtStop lets a replica that stops in a bare majority restart with any other replica. It is off
 	// because a reboot or a new container then needs all peers. Turn it on if replicas are stopped far more often
 	// than their machines (journal/273-divergence-and-seals.md).
-	KeepWatermarkAtStop bool `toml:"keep_watermark_at_stop,omitempty" comment:"Never seal the data directory at a stop."`
+	KeepWatermarkAtStop bool `toml:"keep_watermark_at_stop,omitempty" comment:"Write no seal at a stop."`
 }
 
 // NewDefaultReplicaTuning returns the default [replica] table.

@@ -24,7 +24,7 @@ func (f *Feed) FlushChanges() error {
 	f.writer.mutex.Lock()
 	if err != nil {
 		if f.writer.hasRefusedCheckpoint {
-			f.options.Logger.Error("a restart may lose recorded changes, because their files cannot be written", "error", err)
+			f.options.Logger.Error("a restart may lose recorded changes that cannot be written", "error", err)
 			err = nil
 		}
 		f.writer.hasRefusedCheckpoint = true

@@ -35,7 +35,8 @@ func (u *Uplink) selectRoute(replicaIndex int, status wire.GatewayStatus) {
 		}
 	case isCurrent && u.forwarding.isActive && status.CanForward:
 		if status.View != u.forwarding.view {
-			u.setRoute(replicaIndex, forwardingState{isActive: true, view: status.View, startTime: u.forwarding.startTime})
+			forwarding := forwardingState{isActive: true, view: status.View, startTime: u.forwarding.startTime}
+			u.setRoute(replicaIndex, forwarding)
 		}
 	case isCurrent:
 		u.setPrimaryIndex(noPrimary)

@@ -56,7 +56,9 @@ func (m *Machine) hasRecentRejection(table reservation.Table) bool {
 // rejectAsFull returns StatusStateFull, and makes the result of the current event name the table.
 func (m *Machine) rejectAsFull(table reservation.Table) reservation.Status {
 	m.fullTable = table
-	m.tableRejections[table] = tableRejection{time: m.now, usedCount: m.getUsedCount(table), limit: m.tableLimits[table]}
+	m.tableRejections[table] = tableRejection{
+		time: m.now, usedCount: m.getUsedCount(table), limit: m.tableLimits[table],
+	}
 	return reservation.StatusStateFull
 }
 

@@ -76,8 +76,9 @@ func (r *Replica) findPrimaryPath() (path primaryPath) {
 	}
 	for index := range r.ReplicaCount {
 		state, _ := r.protocol.GetPeerState(index)
-		isUsable := r.isPeerReachable(index) && !r.hasForwardingLinkFailed(index) && state.View == r.protocol.GetView() &&
-			state.PrimaryPathLength != 0 && int(state.PrimaryPathLength) < r.ReplicaCount
+		isUsable := r.isPeerReachable(index) && !r.hasForwardingLinkFailed(index) &&
+			state.View == r.protocol.GetView() && state.PrimaryPathLength != 0 &&
+			int(state.PrimaryPathLength) < r.ReplicaCount
 		if isUsable && (path.length == 0 || state.PrimaryPathLength+1 < path.length) {
 			path = primaryPath{view: state.View, length: state.PrimaryPathLength + 1, nextPeer: index}
 		}

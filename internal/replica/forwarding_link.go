@@ -88,7 +88,8 @@ func (r *Replica) handleDeliveryProgress(heartbeat *wire.PeerMessage) {
 		return
 	}
 	link.inbound.sentSequence = max(link.inbound.sentSequence, heartbeat.First)
-	if heartbeat.Last <= link.outbound.sentSequence { // A higher value belongs to an earlier incarnation of this replica.
+	// A value above sentSequence belongs to an earlier incarnation of this replica.
+	if heartbeat.Last <= link.outbound.sentSequence {
 		link.outbound.recordArrival(heartbeat.Last)
 	}
 }

@@ -59,7 +59,8 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 // announceRole tells the gateways at once that the view has changed, or whether the replica accepts their packs.
 func (r *Replica) announceRole() {
 	sent := &r.gateways.status
-	if sent.View != r.protocol.GetView() || sent.IsPrimary != r.protocol.IsServing() || sent.CanForward != r.canForward() {
+	if sent.View != r.protocol.GetView() || sent.IsPrimary != r.protocol.IsServing() ||
+		sent.CanForward != r.canForward() {
 		r.broadcastGatewayStatus()
 	}
 }

@@ -32,7 +32,7 @@ type network struct {
 	isBlocked [][]bool
 	// filters holds nil in place of those that have ended.
 	filters []messageFilter
-	// bulkResetTimes has an entry for each path that drops large packets: the time until which its bulk link is blocked.
+	// bulkResetTimes holds, for each path that drops large packets, the time until which its bulk link is blocked.
 	bulkResetTimes map[path]time.Duration
 }
 

@@ -128,7 +128,8 @@ func TestStartOnAFullCopyOnWriteDiskAppliesALowerRetention(t *testing.T) {
 
 	storage = openStorage(t, &fullCopyOnWriteDisk{FileSystem: disk}, Options{SegmentSize: 4096, RetentionBytes: 4096})
 	if recovered := storage.Recovered; recovered.Damage != nil || len(recovered.Headers) != 50 {
-		t.Errorf("found damage %v and %d ops after the checkpoint, expected 50", recovered.Damage, len(recovered.Headers))
+		t.Errorf("found damage %v and %d ops after the checkpoint, expected 50",
+			recovered.Damage, len(recovered.Headers))
 	}
 	if usedBytes := disk.GetUsedBytes(); usedBytes > fullBytes/2 {
 		t.Errorf("the directory has %d of its %d bytes, expected at most half", usedBytes, fullBytes)
