@@ -12,6 +12,7 @@ func (t *KeyTable) admitByReleasedRules(results []byte, class KeyClass) multibat
 		t.rings[index].evictEntries(t.rings[index].getMissingCellCount(results), t.now)
 	}
 	if t.findRingWithSpace(results) == nil && (class == KeyClassLow || t.rulesVersion == wire.RulesVersion0) {
+		t.recordRefusal()
 		return multibatch.StatusTableFull
 	}
 	return multibatch.StatusApplied
