@@ -39,4 +39,4 @@ Each change by itself, on a busy machine:
 | --- | --- |
 | No execution on the event loop, and neither of the following | 10.9, 9.2, 9.5 s |
 | Checkpoints by execution time | 5.6, 4.6, 6.0 s |
-| Read the log ahead, and encode no results for it (the commit "Read ahead and encode no results during a replay") | 8.1, 9.9 s. Removed. |
+| Read the log ahead, and encode no results for it (commit 0814216) | 8.1, 9.9 s. Removed. |
