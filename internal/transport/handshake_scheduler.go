@@ -9,10 +9,10 @@ const (
 	// maxOrderedWait is the wait of the oldest new handshake from which the newest one starts first. In arrival
 	// order, an overload would spend all time on connections that are about to time out or be evicted, and
 	// complete none (journal/144-handshake-overload.md).
-	maxOrderedWait = 200 * time.Millisecond
-	// A loop with a backlog gives handshakes one in handshakeShareDivisor of its time, and at most
-	// maxHandshakeBudget at once.
-	handshakeShareDivisor = 8
+	maxOrderedWait = time.Second
+	// Handshakes get one in handshakeShareDivisor of a busy loop's time, but at most maxHandshakeBudget per
+	// iteration. If the established clients need more, the iterations lengthen, and that share falls.
+	handshakeShareDivisor = 2
 	maxHandshakeBudget    = time.Millisecond
 )
 
@@ -66,23 +66,26 @@ func (s *handshakeScheduler) takeNextHandshake(now time.Duration) *tlsHandshake 
 	return next
 }
 
-// runHandshakes ends an iteration. A step takes up to 0.5 ms, so a loop without a backlog runs one and then
-// polls again (journal/292-handshakes-on-the-loop.md).
+// runHandshakes ends an iteration. A step takes up to 0.5 ms. A loop without a backlog runs one regardless of the
+// budget, and only that one may start a background handshake (journal/292-handshakes-on-the-loop.md).
 func (l *Loop) runHandshakes() {
 	s := &l.handshakes
 	if s.queuedCount == 0 {
 		s.budgetTime = l.now
 		return
 	}
-	if !l.poller.isSaturated && l.flushQueue.isEmpty() {
-		s.takeNextHandshake(l.now).runStep()
-		s.budgetTime = ReadClock()
-		return
-	}
 	s.budgetTime = max(s.budgetTime, l.now-handshakeShareDivisor*maxHandshakeBudget)
-	for s.queuedCount > 0 && l.now-s.budgetTime >= maxHandshakeBudget {
-		startTime := ReadClock()
-		s.takeNextHandshake(startTime).runStep()
-		s.budgetTime += handshakeShareDivisor * min(ReadClock()-startTime, maxHandshakeBudget)
+	if !l.poller.isSaturated && l.flushQueue.isEmpty() {
+		s.budgetTime = min(s.budgetTime, l.now)
+		s.runNextStep()
 	}
+	for s.budgetTime < l.now && s.queuedCount > s.queues[priorityBackground].Len() {
+		s.runNextStep()
+	}
+}
+
+func (s *handshakeScheduler) runNextStep() {
+	startTime := ReadClock()
+	s.takeNextHandshake(startTime).runStep()
+	s.budgetTime += handshakeShareDivisor * min(ReadClock()-startTime, maxHandshakeBudget)
 }

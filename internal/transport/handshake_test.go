@@ -70,9 +70,13 @@ func TestStandbyHandshakeFollowsALaterFirstConnection(t *testing.T) {
 	s := newSteppedServer(t)
 	s.queueHello(wire.ClientStandbyProtocol)
 	s.queueHello()
-	s.loop.runHandshakes()
+	s.loop.handshakes.runNextStep()
+	s.loop.handshakes.runNextStep()
+	s.expectAnswered(false, true)
+	newConn(s.loop).queueFlush()
 	s.loop.runHandshakes()
 	s.expectAnswered(false, true)
+	s.loop.flushConnections()
 	s.loop.runHandshakes()
 	s.expectAnswered(true, true)
 }
@@ -110,7 +114,7 @@ func TestBusyListenerDelaysNoOtherHandshake(t *testing.T) {
 	conn := s.loop.Dial(address, DialOptions{TLS: s.configuration}, newTestHandler())
 	for !conn.IsOpen() {
 		s.pollUntil(func() bool { return s.loop.handshakes.queuedCount > 1 })
-		s.loop.runHandshakes()
+		s.loop.handshakes.runNextStep()
 		s.expectAnswered(false)
 	}
 }
