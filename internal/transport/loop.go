@@ -62,8 +62,7 @@ type LoopOptions struct {
 	// CoalescingInterval is the minimum time between two polls of a loop that is under sustained
 	// load. Events and deadlines in between wake no thread and are handled together, which saves CPU
 	// time in the sender and the receiver and adds up to this much latency. A lightly loaded loop
-	// is never delayed, and a very busy one multiplies it and MaxFlushCount by up to maxBatchScale.
-	// A value of at most 50 µs disables coalescing.
+	// is never delayed. A value of at most 50 µs disables coalescing.
 	CoalescingInterval time.Duration
 	// IsPinned binds the loop to the first CPU of the process that no other loop is bound to, if any.
 	IsPinned bool
@@ -143,7 +142,7 @@ func NewLoop(options LoopOptions) (*Loop, error) {
 	loop := &Loop{
 		poller:        poller{epollFD: epollFD, lastPollTime: ReadClock(), coalescingInterval: options.CoalescingInterval},
 		now:           ReadClock(),
-		maxFlushCount: cmp.Or(options.MaxFlushCount, math.MaxInt32),
+		maxFlushCount: cmp.Or(options.MaxFlushCount, math.MaxInt),
 		readBuffer:    make([]byte, sharedReadBufferSize),
 		resolving:     make(map[*Conn]struct{}),
 	}
@@ -291,7 +290,7 @@ func (l *Loop) pollEvents(deadline time.Duration) error {
 // flushConnections writes the queued output.
 func (l *Loop) flushConnections() {
 	backlogCount := max(flushesPerInput*l.inputCount, len(l.flushQueue.items)/flushBacklogDivisor)
-	flushCount := max(scaleBatchSize(&l.poller, l.maxFlushCount), min(backlogCount, maxBacklogFlushCount))
+	flushCount := max(l.maxFlushCount, min(backlogCount, maxBacklogFlushCount))
 	conns := l.flushQueue.takePrefix(flushCount)
 	l.inputCount = 0
 	for group := range slices.Chunk(conns, flushGroupSize) {

@@ -14,12 +14,6 @@ const (
 	// loadWindow is the period over which the event rate is measured for coalescing.
 	loadWindow        = 2 * time.Millisecond
 	defaultTimerSlack = 50 * time.Microsecond
-
-	// Busy time beyond targetUtilization accumulates. Each batchScaleUnit of it adds the configured size to the
-	// loop's batches, up to maxBatchScale times that size (journal/293-batches-follow-the-load.md).
-	targetUtilization = 0.7
-	batchScaleUnit    = 2 * time.Millisecond
-	maxBatchScale     = 5
 )
 
 // poller waits for epoll events with microsecond deadlines and without Go timers.
@@ -41,9 +35,6 @@ type poller struct {
 	shouldCoalesce   bool
 	windowStart      time.Duration
 	windowEventCount int
-	// windowIdleTime is the time that the loop has waited since windowStart.
-	windowIdleTime time.Duration
-	excessBusyTime time.Duration
 
 	timeout unix.Timespec
 	events  [maxEventsPerWait]unix.EpollEvent
@@ -56,20 +47,12 @@ func (p *poller) waitForCoalescing() (isCoalescing bool) {
 		return false
 	}
 	// The kernel extends every sleep by the thread's timer slack.
-	startTime := ReadClock()
-	remaining := p.lastPollTime + scaleBatchSize(p, p.coalescingInterval) - startTime - defaultTimerSlack
-	if remaining > 0 {
+	if remaining := p.lastPollTime + p.coalescingInterval - ReadClock() - defaultTimerSlack; remaining > 0 {
 		p.timeout = unix.NsecToTimespec(int64(remaining))
 		// An interrupted sleep only shortens the interval.
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
-		p.windowIdleTime += ReadClock() - startTime
 	}
 	return true
-}
-
-// scaleBatchSize enlarges a configured duration or count by the loop's load.
-func scaleBatchSize[T int | time.Duration](p *poller, size T) T {
-	return size + size*T(p.excessBusyTime)/T(batchScaleUnit)
 }
 
 // wait returns the ready events, blocking until deadline if there is none.
@@ -97,19 +80,16 @@ func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
 	return p.events[:count], nil
 }
 
-// measureLoad enables coalescing while an interval is expected to gather at least two events, and sizes the batches.
+// measureLoad enables coalescing while an interval is expected to gather at least two events.
 func (p *poller) measureLoad(eventCount int) {
 	p.windowEventCount += eventCount
-	p.windowIdleTime += p.waitDuration
 	elapsed := p.lastPollTime - p.windowStart
 	if elapsed < loadWindow {
 		return
 	}
 	p.shouldCoalesce = p.coalescingInterval > defaultTimerSlack &&
 		time.Duration(p.windowEventCount)*p.coalescingInterval >= 2*elapsed
-	excess := elapsed - p.windowIdleTime - time.Duration(targetUtilization*float64(elapsed))
-	p.excessBusyTime = min(max(p.excessBusyTime+excess, 0), (maxBatchScale-1)*batchScaleUnit)
-	p.windowStart, p.windowEventCount, p.windowIdleTime = p.lastPollTime, 0, 0
+	p.windowStart, p.windowEventCount = p.lastPollTime, 0
 }
 
 func (p *poller) callEpollWait(timeout time.Duration) (int, unix.Errno) {
