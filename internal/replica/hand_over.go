@@ -41,3 +41,11 @@ func (r *Replica) continueHandOver() {
 		r.protocol.Abdicate()
 	}
 }
+
+func (r *Replica) logViewChange() {
+	view, cause := r.protocol.GetView(), r.protocol.GetViewChangeCause()
+	if view != r.loggedView && cause.Reason != "" {
+		r.loggedView = view
+		r.Logger.Info("changing the view", "view", view, "reason", cause.Reason, "longest_pause", cause.LongestPause)
+	}
+}

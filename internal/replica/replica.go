@@ -47,6 +47,8 @@ type Replica struct {
 
 	// handOverView is the last view that this replica has decided to end as its primary.
 	handOverView uint64
+	// loggedView is the last view that logViewChange has reported.
+	loggedView uint64
 	// announcedCommit is the last commit that announceCommit has handled.
 	announcedCommit uint64
 	// loggedConflictMask has bit i set if logCommitConflicts has named replica i.
@@ -150,6 +152,7 @@ func (r *Replica) Flush() {
 	r.continueHandOver()
 	r.preparePacks()
 	r.protocol.Flush()
+	r.logViewChange()
 	r.announceCommit()
 	r.announceRole()
 	r.executePrepares()

@@ -93,6 +93,13 @@ func (r *Replica) measureLatency() {
 	}
 }
 
+// getLongestPause returns the highest delay of a recent tick, or of the next one if that is overdue.
+func (r *Replica) getLongestPause() time.Duration {
+	latency := &r.latency
+	now, _ := r.host.GetTime()
+	return max(now-latency.lastTickTime-TickInterval, latency.longestPause, slices.Max(latency.pauses.samples))
+}
+
 // measureMajorityRoundTrip returns the round trip to the farthest peer of the nearest majority.
 func (r *Replica) measureMajorityRoundTrip() time.Duration {
 	roundTrips := make([]time.Duration, 1, wire.MaxReplicaCount)

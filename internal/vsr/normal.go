@@ -26,7 +26,7 @@ func (r *Replica) IsPrimary() bool {
 }
 
 // IsServing reports whether the replica is a primary that expects to commit what it prepares.
-func (r *Replica) IsServing() bool { return r.IsPrimary() && !r.viewChange.isVoting }
+func (r *Replica) IsServing() bool { return r.IsPrimary() && !r.viewChange.isVoting() }
 
 // CanPrepare reports whether Prepare may be called.
 func (r *Replica) CanPrepare() bool {

@@ -178,12 +178,12 @@ func (r *Replica) DescribeWait() string {
 		return "the replica has stopped voting and is about to exit"
 	case r.status == wire.StatusRecovering:
 		return cmp.Or(r.DescribeHistoryWait(), r.describeRecovery())
-	case r.status == wire.StatusNormal && !r.viewChange.isVoting && r.log.getHead().View < r.view:
+	case r.status == wire.StatusNormal && !r.viewChange.isVoting() && r.log.getHead().View < r.view:
 		return fmt.Sprintf("its log ends at op %d, before the start of view %d, so it acknowledges nothing yet",
 			r.log.getHead().Op, r.view)
-	case r.status == wire.StatusNormal && !r.viewChange.isVoting:
+	case r.status == wire.StatusNormal && !r.viewChange.isVoting():
 		return ""
-	case r.viewChange.isVoting:
+	case r.viewChange.isVoting():
 		return fmt.Sprintf("view %d has no working primary; %d of the %d votes for a view change are in", r.view, r.countVotes(), r.getMajority())
 	}
 	return fmt.Sprintf("waiting for replica %d to start view %d", r.GetPrimaryIndex(), r.view)

@@ -252,7 +252,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 
 func (r *Replica) getFlags() wire.StateFlags {
 	var flags wire.StateFlags
-	if r.viewChange.isVoting {
+	if r.viewChange.isVoting() {
 		flags |= wire.StateViewFailed
 	}
 	if r.isViewDurable() {

@@ -1,6 +1,8 @@
 package vsr
 
 import (
+	"cmp"
+
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -17,8 +19,9 @@ import (
 const maxViewChangeBackoff = 16
 
 type viewChangeState struct {
-	// isVoting is the replica's current start_view_change vote.
-	isVoting bool
+	// voteReason is that of the replica's current start_view_change vote, or "" without one.
+	voteReason string
+	cause      ViewChangeCause
 	// hasAbdicated stays set until the view changes.
 	hasAbdicated bool
 	// hasPrimaryLinkFailed is the last argument of SetPrimaryLinkFailed in this view.
@@ -29,6 +32,8 @@ type viewChangeState struct {
 	// clockDeadlineTick ends the wait of awaitClocks, and is 0 before it.
 	clockDeadlineTick int
 }
+
+func (s *viewChangeState) isVoting() bool { return s.voteReason != "" }
 
 // Abdicate makes the primary of the current view ask for the next view.
 func (r *Replica) Abdicate() {
@@ -51,7 +56,9 @@ func (r *Replica) enterView(view uint64) {
 		timeoutCount++
 	}
 	r.view, r.metadata.View = view, view
-	r.viewChange = viewChangeState{startTick: r.tick, timeoutCount: timeoutCount}
+	reason := cmp.Or(r.viewChange.voteReason, reasonPeersVoted)
+	cause := ViewChangeCause{Reason: reason, LongestPause: r.getLongestPause()}
+	r.viewChange = viewChangeState{startTick: r.tick, timeoutCount: timeoutCount, cause: cause}
 	if r.status != wire.StatusRecovering {
 		r.status = wire.StatusViewChange
 		r.poll = poll{}
@@ -70,29 +77,30 @@ func (r *Replica) continueViewChange() {
 		return
 	}
 	r.updateVote()
-	if r.status == wire.StatusNormal && !r.viewChange.isVoting {
+	if r.status == wire.StatusNormal && !r.viewChange.isVoting() {
 		r.recovery.isTrusted = false
 	}
 	if r.countVotes() >= r.getMajority() {
 		r.enterView(r.selectNextView())
-		r.viewChange.isVoting = r.hasViewFailed()
+		r.viewChange.voteReason = r.findViewFailure()
 		r.broadcast(wire.PeerStartViewChange)
 	}
-	if r.status == wire.StatusViewChange && r.GetPrimaryIndex() == r.Index && !r.viewChange.isVoting {
+	if r.status == wire.StatusViewChange && r.GetPrimaryIndex() == r.Index && !r.viewChange.isVoting() {
 		r.collectDoViewChanges()
 	}
 }
 
 func (r *Replica) updateVote() {
-	if hasFailed := r.hasViewFailed(); hasFailed != r.viewChange.isVoting {
-		r.viewChange.isVoting = hasFailed
+	wasVoting := r.viewChange.isVoting()
+	r.viewChange.voteReason = r.findViewFailure()
+	if r.viewChange.isVoting() != wasVoting {
 		r.broadcast(wire.PeerStartViewChange)
 	}
 }
 
 func (r *Replica) countVotes() int {
 	count := 0
-	if r.viewChange.isVoting {
+	if r.viewChange.isVoting() {
 		count++
 	}
 	for _, peer := range r.iterateLivePeers {
@@ -106,38 +114,6 @@ func (r *Replica) countVotes() int {
 func (r *Replica) hasViewChangeTimedOut() bool {
 	backoff := min(1+r.viewChange.timeoutCount, maxViewChangeBackoff)
 	return r.status == wire.StatusViewChange && r.tick-r.viewChange.startTick > backoff*r.Limits.ViewChangeTicks
-}
-
-func (r *Replica) hasViewFailed() bool {
-	if r.hasViewChangeTimedOut() {
-		return true
-	}
-	if r.GetPrimaryIndex() == r.Index {
-		return r.mustAbdicate()
-	}
-	primary := &r.peers[r.GetPrimaryIndex()]
-	return r.hasFailed(primary) || r.isUnresponsive(primary) || primary.state.Status == wire.StatusRecovering ||
-		primary.state.View == r.view && primary.state.HasFlag(wire.StateViewFailed) || r.viewChange.hasPrimaryLinkFailed
-}
-
-// mustAbdicate reports whether this replica, the primary of the view, cannot or should not lead it.
-func (r *Replica) mustAbdicate() bool {
-	if r.viewChange.hasAbdicated || r.view <= r.recovery.verifiedView {
-		return true // It may have prepared ops in this view before its restart.
-	}
-	if r.status == wire.StatusViewChange {
-		// After a timeout, the replica that is further ahead may be the one that cannot lead.
-		return r.viewChange.timeoutCount == 0 && r.isExecutionLagging()
-	}
-	reachableCount := 1
-	for _, peer := range r.iterateReachablePeers {
-		if peer.state.Status != wire.StatusRecovering {
-			reachableCount++
-		}
-	}
-	isStalled := r.commit < r.log.getHead().Op && r.tick-r.primary.progressTick > r.Limits.StallTicks
-	isDiskBehind := r.log.getHeader(r.commit).Offset >= r.log.durable.Offset+r.Limits.UnsyncedBytes
-	return reachableCount < r.getMajority() || isStalled || isDiskBehind
 }
 
 // isExecutionLagging reports whether another replica in this view could answer clients much sooner.

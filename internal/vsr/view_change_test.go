@@ -200,3 +200,18 @@ func TestTimestampIgnoresOneWrongClock(t *testing.T) {
 		}
 	}
 }
+
+func TestViewChangeNamesItsReason(t *testing.T) {
+	for expected, injectFault := range map[string]func(*testCluster){
+		reasonPrimarySilent: func(c *testCluster) { c.isolate(1) },
+		reasonPrimaryVoted:  func(c *testCluster) { c.nodes[1].Abdicate() },
+	} {
+		c := newTestCluster(t, 3)
+		injectFault(c)
+		c.waitUntil("replica 2 to lead", c.nodes[2].IsServing)
+		first, second := c.nodes[0].GetViewChangeCause().Reason, c.nodes[2].GetViewChangeCause().Reason
+		if first != expected && second != expected {
+			t.Errorf("the backups have the reasons %q and %q, expected %q", first, second, expected)
+		}
+	}
+}
