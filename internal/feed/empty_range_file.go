@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -14,7 +15,7 @@ import (
 
 const (
 	emptyRangeFileName = "empty-ranges.json"
-	// emptyRangeStoreInterval bounds the rate of the file's syncs.
+	// emptyRangeStoreInterval bounds the rate of the file's syncs between checkpoints.
 	emptyRangeStoreInterval = 10 * time.Second
 )
 
@@ -23,8 +24,10 @@ type emptyRangeFileContent struct {
 	Checksum uint64       `json:"checksum"`
 }
 
-// emptyRangeFile keeps empty ranges across restarts. One goroutine at a time uses it.
+// emptyRangeFile keeps empty ranges across restarts.
 type emptyRangeFile struct {
+	// mutex covers the selection of the ranges too, so that older ones never replace newer ones.
+	mutex     sync.Mutex
 	options   *Options
 	stored    []emptyRange
 	storeTime time.Time
@@ -47,6 +50,12 @@ func loadEmptyRangeFile(options *Options) *emptyRangeFile {
 
 func (f *emptyRangeFile) computeChecksum(ranges []emptyRange) uint64 {
 	return xxh3.Hash(fmt.Append(nil, f.options.Source.Storage.GetHistoryID(), ranges))
+}
+
+func (f *Feed) storeEmptyRanges(minInterval time.Duration) {
+	f.emptyRangeFile.mutex.Lock()
+	defer f.emptyRangeFile.mutex.Unlock()
+	f.logFailure("storing the empty ranges", f.emptyRangeFile.store(f.pruneEmptyRanges(), minInterval))
 }
 
 // store writes ranges if they have changed, unless the last write is younger than minInterval.

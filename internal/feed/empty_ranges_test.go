@@ -105,3 +105,21 @@ func TestCorruptEmptyRangesAreIgnored(t *testing.T) {
 		}
 	}
 }
+
+// A checkpoint lets the log recycle the ops from which a replay has derived the range.
+func TestRangeSurvivesAPowerLossJustAfterACheckpoint(t *testing.T) {
+	f := newFixture(t, 1, 256<<10)
+	f.HasOnlyLookups = true
+	f.commitPrepares(5)
+	f.feed.RegisterConsumer()
+	f.commitPrepares(5)
+	f.feed.Maintain()
+	f.requireStream(1)
+	f.commitPrepares(2000)
+	f.writeCheckpoint()
+	f.feed.Maintain()
+	f.restartAfterPowerLoss()
+	if endOp := f.feed.SkipEmptyOps(2, 0); endOp != 2011 {
+		t.Errorf("op 2 skips to %d, expected 2011", endOp)
+	}
+}

@@ -83,7 +83,7 @@ type Feed struct {
 	bases     *baseRetention
 	archive   *archive
 	consumers *consumerTable
-	// emptyRangeFile belongs to Maintain.
+	// emptyRangeFile belongs to storeEmptyRanges.
 	emptyRangeFile *emptyRangeFile
 
 	// ctx ends at Close.
@@ -134,7 +134,7 @@ func (f *Feed) Close() {
 	f.goroutines.Wait()
 	f.logFailure("writing the change feed", f.writePages(true))
 	f.logFailure("storing the consumers' offsets", f.consumers.store(0))
-	f.logFailure("storing the empty ranges", f.emptyRangeFile.store(f.pruneEmptyRanges(), 0))
+	f.storeEmptyRanges(0)
 	f.files.closeOutput()
 }
 
@@ -191,7 +191,7 @@ func (f *Feed) Maintain() {
 	f.shareRetention()
 	f.consumers.resolveTimestamps(f.findTimestamp)
 	f.logFailure("storing the consumers' offsets", f.consumers.store(consumerStoreInterval))
-	f.logFailure("storing the empty ranges", f.emptyRangeFile.store(f.pruneEmptyRanges(), emptyRangeStoreInterval))
+	f.storeEmptyRanges(emptyRangeStoreInterval)
 }
 
 // MaintainArchive does the periodic work on the archive.

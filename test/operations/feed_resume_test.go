@@ -23,7 +23,7 @@ func (d *deployment) recycleWithoutChanges(session *client.Client, op uint64) {
 			require.NoError(d.t, err)
 		}
 		for _, id := range d.getReplicaIDs() {
-			d.terminateNode(id)
+			d.killNode(id)
 			d.startNode(id)
 			d.waitUntilHealthy()
 		}
