@@ -157,21 +157,26 @@ func TestLateReplyThatOvertakesThePongStillCausesAMove(t *testing.T) {
 func TestCopiesStayWithinTheirBudget(t *testing.T) {
 	const requestCount = 2000
 	h := newReadyStandbyHarness(t)
+	copyCount := 0
 	for sequence := uint64(1); sequence <= requestCount; sequence++ {
 		h.submit(1, 0)
+		h.sent = nil
 		if sequence%5 == 0 {
 			h.now += 100 * time.Millisecond
 			h.session.Tick(h.now)
 			h.receiveOnStandby(newLatencyPong(0))
 			h.receiveOnStandby(newLatencyPong(time.Hour))
 		}
+		for _, frame := range h.sent {
+			if frame.GetType() == wire.ClientFrameRequest {
+				copyCount++
+			}
+		}
 		h.reply(sequence, multibatch.StatusApplied)
 	}
-	refillCount := int(h.now / h.session.group.getRefillInterval())
-	copyCount := int(h.session.group.statistics.ResendCount)
-	if copyCount < refillCount/2 || copyCount > budgetTokenCount+refillCount {
-		t.Errorf("%d requests in %v have %d copies, expected %d to %d",
-			requestCount, h.now, copyCount, refillCount/2, budgetTokenCount+refillCount)
+	// The documented bucket has 6 tokens, and gains 20 in these 40 s.
+	if copyCount < 10 || copyCount > 26 {
+		t.Errorf("%d requests in %v have %d copies, expected 10 to 26", requestCount, h.now, copyCount)
 	}
 }
 

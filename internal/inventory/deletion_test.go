@@ -36,10 +36,6 @@ func (h *harness) verifyDeletionFreesEverything() {
 	}
 	h.verifyChanges()
 	h.finishReclamation()
-	h.advanceTime(2 * reservation.MaxTimeoutSeconds * time.Second)
-	for m.isSweepDue() { // It frees the detached tickets.
-		h.advanceTime(0)
-	}
 	h.verifyChanges()
 	deletedNodeCount := int(m.idHeader.get(0).DeletedNodeCount)
 	for _, usage := range m.AppendTableUsages(nil) {
@@ -52,8 +48,8 @@ func (h *harness) verifyDeletionFreesEverything() {
 	}
 	header := m.header.get(0)
 	counts := []int{
-		int(header.TicketCount), int(header.ExpiredCount), int(header.SlotEnd), int(header.SectionIndexEnd),
-		m.reservations.getEntryCount(), m.customers.getEntryCount(), m.poolExpiries.getEntryCount(),
+		int(header.TicketCount - header.ExpiredCount), int(header.SlotEnd), int(header.SectionIndexEnd),
+		m.customers.getEntryCount(), m.poolExpiries.getEntryCount(),
 		m.sparseSections.getEntryCount(), m.idNodes.getEntryCount() - deletedNodeCount,
 	}
 	if slices.Max(counts) != 0 {
@@ -67,6 +63,22 @@ func (h *harness) verifyDeletionFreesEverything() {
 		if slices.Max(data) != 0 {
 			h.Fatalf("slot table %d is not zero after the deletion of every show", index)
 		}
+	}
+	h.verifyDetachedTicketsExpire()
+}
+
+// verifyDetachedTicketsExpire waits for the longest hold, which may have postponed a detached ticket's deadline.
+func (h *harness) verifyDetachedTicketsExpire() {
+	m := h.machine
+	h.advanceTime(2 * reservation.MaxTimeoutSeconds * time.Second)
+	for m.isSweepDue() {
+		h.advanceTime(0)
+	}
+	h.verifyChanges()
+	header := m.header.get(0)
+	counts := []int{int(header.TicketCount), int(header.ExpiredCount), m.reservations.getEntryCount()}
+	if slices.Max(counts) != 0 {
+		h.Fatalf("counts of tickets, expired tickets and reservations = %v, expected zeros", counts)
 	}
 }
 

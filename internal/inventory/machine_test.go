@@ -82,7 +82,7 @@ func TestStateDependsOnlyOnTheLog(t *testing.T) {
 		continuous.machine.SetChangeRecording(false)
 		events := generator.GenerateSetup()
 		for range 200 {
-			restarted.executeRequest(events, true)
+			generator.ObserveResults(events, restarted.executeRequest(events, true))
 			continuous.machine.Execute(continuous.machine.Compile(nil, eventview.ViewEventBytes(events)), make([]byte, len(events)*reservation.ResultSize), true)
 			if random.IntN(5) == 0 {
 				restarted.restartMachine()
@@ -113,13 +113,31 @@ func TestExecutionDoesNotAllocate(t *testing.T) {
 	for range 500 {
 		requests = append(requests, generator.GenerateRequest())
 	}
+	// Without results the generator deletes no show of its setup.
+	showLife := []reservation.Event{
+		reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, 100),
+		newHold(selectSeats(0, 0, 4), alice), reservation.NewConfirm(selectSeats(0, 0, 2), alice),
+		reservation.NewSetSaleState(0, reservation.SaleClosed), reservation.NewDeleteShow(0, true),
+	}
+	show := uint32(1000)
 	// The mean is rounded down, which allows the reused buffers to grow a few times.
 	allocationCount := testing.AllocsPerRun(100, func() {
 		for _, request := range requests {
 			m.addRequest(request...)
 		}
+		show++
+		for index := range showLife {
+			showLife[index].Show = show
+			if !showLife[index].Operation.IsPrivileged() {
+				showLife[index].ReservationID = makeID(show)
+			}
+		}
+		m.addRequest(showLife...)
 		m.now += time.Second
-		m.executePrepare()
+		_, results := m.executePrepare()
+		if status := results[len(results)-1].Status; status != reservation.StatusOK {
+			t.Fatalf("the deletion of show %d has status %v", show, status)
+		}
 	})
 	if allocationCount != 0 {
 		t.Fatalf("%v allocations per prepare, expected 0", allocationCount)

@@ -123,7 +123,7 @@ func (a *Auditor) auditChain(chain []reservation.Event, results []reservation.Re
 		result := results[index]
 		reason := a.checkProvenance(event, result)
 		if reason == "" && !isOverridden(event, chain[index+1:]) {
-			reason = a.checkState(event, result)
+			reason = a.checkState(event, result, chain[index+1:])
 		}
 		if reason != "" {
 			a.violations = append(a.violations, Violation{PropertyEffect, event, result, reason})

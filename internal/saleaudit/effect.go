@@ -18,9 +18,6 @@ func isOverridden(event reservation.Event, laterEvents []reservation.Event) bool
 			return false
 		case later.Operation.IsPrivileged() || event.Operation.IsPrivileged():
 			return later.Show == event.Show
-		case later.Operation == reservation.OperationConfirm &&
-			event.Operation == reservation.OperationRefundReservation:
-			return later.ReservationID == event.ReservationID // It gives the reservation a sold seat again.
 		case later.Operation == reservation.OperationConfirm || later.Operation == reservation.OperationExtend:
 			return false
 		}
@@ -72,13 +69,13 @@ func (r *ticketRecord) isFromTransfer(event reservation.Event, result reservatio
 }
 
 // checkState returns what lookups lack of a successful event's effect, or "".
-func (a *Auditor) checkState(event reservation.Event, result reservation.Result) string {
+func (a *Auditor) checkState(event reservation.Event, result reservation.Result, later []reservation.Event) string {
 	operation := event.Operation
 	if operation.IsPrivileged() {
 		return a.checkAdministration(event)
 	}
 	if operation.IsWholeReservation() {
-		return a.checkOrderState(event)
+		return a.checkOrderState(event, later)
 	}
 	if operation == reservation.OperationRelease || operation == reservation.OperationRefund ||
 		operation == reservation.OperationTransfer {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/clientcore"
 	"github.com/palomar-seats/packlog/internal/eventview"
@@ -92,9 +93,18 @@ func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.Res
 			failf("P3: op %d answers pack %v of %d batches with pack %v of %d replies", prepare.Op, header.ID, len(batches), resultHeader.ID, len(replies))
 		}
 		for index := range batches {
+			checkExpiry(prepare, header.Deadline, &replies[index])
 			h.checkBatch(prepare.Op, &batches[index], &replies[index])
 		}
 		packIndex++
+	}
+}
+
+// checkExpiry permits multibatch.StatusExpired only from the deadline of the reply's pack on.
+func checkExpiry(prepare *wire.Prepare, deadline multibatch.Deadline, reply *multibatch.Reply) {
+	seconds := time.Unix(0, prepare.Timestamp).Unix()
+	if reply.Status == multibatch.StatusExpired && (deadline == 0 || seconds < int64(deadline)) {
+		failf("op %d refuses a write as expired in second %d, but its deadline is %d", prepare.Op, seconds, deadline)
 	}
 }
 
@@ -173,6 +183,7 @@ func (h *history) computeResults(op uint64, events []reservation.Event, isPrivil
 	h.eventCount += uint32(len(events))
 	h.hasEarlierRules = h.hasEarlierRules || h.rulesVersion < wire.LatestRulesVersion
 	if h.hasEarlierRules {
+		h.counters[CounterUnmodeledRequest]++
 		return results
 	}
 	for index, expected := range h.model.Execute(events, isPrivileged) {

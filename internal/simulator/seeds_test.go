@@ -58,6 +58,9 @@ func TestFixedSeeds(t *testing.T) {
 			t.Errorf("no seed reached %s", Counter(counter))
 		}
 	}
+	if count, limit := counters[CounterUnmodeledRequest], counters[CounterAcknowledgedRequest]/20; count > limit {
+		t.Errorf("%d requests were not compared with the reference model, expected at most %d", count, limit)
+	}
 }
 
 func TestDatagramSeeds(t *testing.T) { runSeeds(t, firstDatagramSeed, fixedSeedCount/4) }

@@ -38,6 +38,9 @@ func (s *simulation) submitKeyedRequest() {
 				checkAbortedSubmission(err, s.now-submitTime)
 				return
 			}
+			if age := s.now - submitTime; reply.Status == multibatch.StatusExpired && age < minAbortAge {
+				failf("a keyed write expires after %v, expected at least %v", age, minAbortAge)
+			}
 			history.checkKeyedReply(&batch, &reply)
 		})
 		node.poll()

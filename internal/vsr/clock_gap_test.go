@@ -1,6 +1,7 @@
 package vsr
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -133,4 +134,38 @@ func TestLongGapIsLoggedAgainIfItsPrepareIsLost(t *testing.T) {
 	c.nodes[slices.IndexFunc(c.nodes, isPrimary)].kill()
 	c.shouldHold = nil
 	c.expectCalendarSteps(wire.CalendarStep{Cause: wire.StepUncountedGap, Seconds: 3600})
+}
+
+// pauseAllAtMessage stops every process for 2 s, while the message with messageIndex and later ones are in transit.
+func (c *testCluster) pauseAllAtMessage(messageIndex int) {
+	messageCount := 0
+	c.shouldHold = func(envelope) bool {
+		messageCount++
+		return messageCount > messageIndex
+	}
+	for len(c.held) == 0 {
+		c.advance(1)
+	}
+	c.now += 2 * time.Second
+	c.shouldHold = nil
+}
+
+func TestPauseAtAnyMessageOfARestartLosesNoTime(t *testing.T) {
+	for _, isReboot := range []bool{false, true} {
+		for messageIndex := range 100 {
+			t.Run(fmt.Sprintf("isReboot %t, message %d", isReboot, messageIndex), func(t *testing.T) {
+				c := newTestCluster(t, 3)
+				c.expectTimestampError(0, time.Nanosecond)
+				c.restartAll(time.Second, isReboot)
+				c.pauseAllAtMessage(messageIndex)
+				for _, node := range c.nodes {
+					if node.IsPrimary() {
+						node.kill() // Its backups keep the estimate of its delayed messages.
+					}
+				}
+				c.release(func(envelope) bool { return true })
+				c.expectTimestampError(0, 2*time.Nanosecond)
+			})
+		}
+	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// The writes wait in sockets: as packs of gateway 0 at the primary, and as HTTP requests at gateway 1.
+// The writes wait in sockets: as packs of gateway 0 at the primary, and as HTTP requests there and at gateway 1.
 func TestWritesThatWaitedForPausedNodesDoNotApply(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 2)
@@ -23,7 +23,10 @@ func TestWritesThatWaitedForPausedNodesDoNotApply(t *testing.T) {
 	_, err := session.ApplyAll(t.Context(), reservation.NewCreateShow(1, 0), reservation.NewCreateSection(1, 0, 10),
 		reservation.NewCreateSection(1, 1, 10))
 	require.NoError(t, err)
-	addresses := []string{d.cluster.Gateways[0].HTTPAddress, d.cluster.Gateways[1].HTTPAddress}
+	addresses := []string{
+		d.cluster.Gateways[0].HTTPAddress, d.cluster.Gateways[1].HTTPAddress,
+		d.cluster.Replicas[d.waitForPrimary()[0].Index].HTTPAddress,
+	}
 
 	var delayedWrites []func() error
 	for _, address := range addresses {
