@@ -60,7 +60,7 @@ func hashArguments(event *reservation.Event) uint64 {
 	switch event.Operation {
 	case reservation.OperationTransfer:
 		data = append(data, event.TargetReservationID[:]...)
-	case reservation.OperationConfirm:
+	case reservation.OperationConfirm, reservation.OperationConfirmReservation:
 		data = append(data, event.UserData[:]...)
 	default:
 	}

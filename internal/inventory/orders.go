@@ -96,7 +96,8 @@ func (m *Machine) checkHoldsValid(tickets []uint32) reservation.Status {
 	return reservation.StatusOK
 }
 
-func (m *Machine) confirmOrder(event *reservation.Event, tickets []uint32) reservation.Status {
+// checkOrderConfirmation returns the status of a confirmation whose identity is unused.
+func (m *Machine) checkOrderConfirmation(event *reservation.Event, tickets []uint32) reservation.Status {
 	switch status := m.checkHoldsValid(tickets); {
 	case status != reservation.StatusOK:
 		return status
@@ -107,11 +108,42 @@ func (m *Machine) confirmOrder(event *reservation.Event, tickets []uint32) reser
 	case m.areAllInState(tickets, reservation.SeatSold):
 		return reservation.StatusRepeated
 	}
+	return reservation.StatusOK
+}
+
+func (m *Machine) confirmOrder(event *reservation.Event, tickets []uint32) reservation.Status {
+	switch status := m.checkOrderConfirmation(event, tickets); {
+	case status == reservation.StatusOK:
+	case status == reservation.StatusRepeated:
+		return m.recordRepeatedOrder(event, tickets)
+	case m.checkZeroIDUnused(event) == reservation.StatusAlreadyApplied:
+		// The status describes a later seat, and would make the caller void a payment that has applied.
+		return reservation.StatusOperationIDRequired
+	default:
+		return status
+	}
 	status := m.recordOrderIdentity(event, tickets)
 	if status != reservation.StatusOK {
 		return status
 	}
 	return m.sellTickets(event, tickets)
+}
+
+// recordRepeatedOrder uses the identity of a confirmation that finds every seat sold, so that its redelivery
+// cannot sell a later seat.
+func (m *Machine) recordRepeatedOrder(event *reservation.Event, tickets []uint32) reservation.Status {
+	if m.checkZeroIDUnused(event) != reservation.StatusOK {
+		return reservation.StatusRepeated
+	}
+	exceedsQuota := func(showIndex uint32) bool { return !m.fitsTombstoneQuota(showIndex, transferQuotaDivisor, 1) }
+	if !event.OperationID.IsZero() && slices.ContainsFunc(m.listOrderShows(event, tickets), exceedsQuota) {
+		return m.rejectAsFull(reservation.TableTombstones)
+	}
+	status := m.recordOrderIdentity(event, tickets)
+	if status != reservation.StatusOK {
+		return status
+	}
+	return reservation.StatusRepeated
 }
 
 func (m *Machine) extendOrder(
@@ -136,19 +168,38 @@ func (m *Machine) extendOrder(
 	return status
 }
 
-// recordOrderIdentity records a confirmation or a refund that passes every other check, in each show of its
-// tickets. It names no seats, so without an operation ID it is recorded under the zero ID.
-func (m *Machine) recordOrderIdentity(event *reservation.Event, tickets []uint32) reservation.Status {
-	if event.OperationID.IsZero() && !m.followsRefund(&event.ReservationID) &&
-		m.checkOperationUnused(event) != reservation.StatusOK {
-		return reservation.StatusOperationIDRequired
+// checkZeroIDUnused is checkOperationUnused for an event without an operation ID, and StatusOK for any other.
+func (m *Machine) checkZeroIDUnused(event *reservation.Event) reservation.Status {
+	if !event.OperationID.IsZero() {
+		return reservation.StatusOK
 	}
+	return m.checkOperationUnused(event)
+}
+
+// listOrderShows returns the shows of the tickets, and those in which the current chain holds seats for the
+// event's reservation. So the identity of an exchange outlasts the show that it leaves.
+func (m *Machine) listOrderShows(event *reservation.Event, tickets []uint32) []uint32 {
 	showIndexes := m.orderShows[:0]
 	for _, index := range tickets {
 		showIndexes = append(showIndexes, m.sections.get(m.tickets.get(index).Section).Show)
 	}
+	for index := range m.chain {
+		hold := &m.chain[index]
+		if hold.Operation.IsHold() && hold.ReservationID == event.ReservationID && m.findShow(hold.Show) != 0 {
+			showIndexes = append(showIndexes, m.findShow(hold.Show))
+		}
+	}
 	slices.Sort(showIndexes)
-	showIndexes = slices.Compact(showIndexes)
+	return slices.Compact(showIndexes)
+}
+
+// recordOrderIdentity records a confirmation or a refund that passes every other check. It names no seats, so
+// without an operation ID it is recorded under the zero ID.
+func (m *Machine) recordOrderIdentity(event *reservation.Event, tickets []uint32) reservation.Status {
+	if !m.followsRefund(&event.ReservationID) && m.checkZeroIDUnused(event) != reservation.StatusOK {
+		return reservation.StatusOperationIDRequired
+	}
+	showIndexes := m.listOrderShows(event, tickets)
 	if !m.hasRoom(reservation.TableTombstones, uint32(len(showIndexes))) {
 		return m.rejectAsFull(reservation.TableTombstones)
 	}

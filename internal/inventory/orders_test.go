@@ -74,3 +74,62 @@ func TestCancelledShowOnlyReleasesAndRefunds(t *testing.T) {
 	h.expectOK(reservation.NewRefundReservation(bob), reservation.NewReleaseReservation(alice).WithShow(1),
 		reservation.NewConfirmReservation(alice), reservation.NewDeleteShow(1, false))
 }
+
+func TestRepeatedOrderConfirmationUsesItsIdentity(t *testing.T) {
+	for operationID, expected := range map[reservation.ID]reservation.Status{
+		{}: reservation.StatusOperationIDRequired, carol: reservation.StatusAlreadyApplied,
+	} {
+		h := newVenue(t, 10)
+		confirmation := reservation.NewConfirmReservation(alice).WithOperationID(operationID)
+		h.sellSeats(selectSeats(seatedSection, 0, 1), alice)
+		h.expectStatus(reservation.StatusRepeated, confirmation)
+		h.expectOK(newHold(selectSeats(seatedSection, 1, 1), alice))
+		h.expectStatus(expected, confirmation)
+		h.expectCounts(seatedSection, 8, 1, 1)
+	}
+}
+
+func TestOrderConfirmationWithOtherUserDataIsAConflict(t *testing.T) {
+	h := newOrderOfTwoShows(t)
+	confirmation := reservation.NewConfirmReservation(alice).WithOperationID(carol)
+	h.expectOK(confirmation)
+	confirmation.UserData[0] = 1
+	h.expectStatus(reservation.StatusOperationIDConflict, confirmation)
+}
+
+// The caller voids its payment after StatusHoldExpired or StatusAlreadyConfirmed.
+func TestAppliedOrderConfirmationIsNotRejectedForALaterSeat(t *testing.T) {
+	h := newOrderOfTwoShows(t)
+	confirmation, laterSeat := reservation.NewConfirmReservation(alice), selectSeats(seatedSection, 5, 1)
+	confirmation.UserData[0] = 1
+	h.expectOK(confirmation, newHold(laterSeat, alice))
+	h.advanceTime(2 * time.Minute)
+	h.expectStatus(reservation.StatusOperationIDRequired, confirmation)
+	h.sellSeats(laterSeat, alice)
+	h.expectStatus(reservation.StatusOperationIDRequired, confirmation)
+	confirmation.UserData[0] = 2
+	h.expectStatus(reservation.StatusAlreadyConfirmed, confirmation)
+}
+
+func (h *harness) expectChainStatus(expected reservation.Status, events ...reservation.Event) {
+	h.Helper()
+	if results := h.executeRequest(reservation.LinkEvents(events), true); results[0].Status != expected {
+		h.Fatalf("results = %+v, expected status %v in the first", results, expected)
+	}
+}
+
+func TestExchangeOutOfADeletedShowAppliesOnce(t *testing.T) {
+	for operationID, expected := range map[reservation.ID]reservation.Status{
+		{}: reservation.StatusOperationIDRequired, carol: reservation.StatusAlreadyApplied,
+	} {
+		h, seats := newOrderOfTwoShows(t), selectSeats(seatedSection, 5, 3)
+		h.sellSeats(otherShowSeats, bob)
+		exchange := []reservation.Event{
+			reservation.NewRefundReservation(bob).WithOperationID(operationID),
+			newHold(seats, bob), reservation.NewConfirm(seats, bob),
+		}
+		h.expectChainStatus(reservation.StatusOK, exchange...)
+		h.expectOK(reservation.NewSetSaleState(1, reservation.SaleCancelled), reservation.NewDeleteShow(1, true))
+		h.expectChainStatus(expected, exchange...)
+	}
+}

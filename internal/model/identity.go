@@ -24,7 +24,7 @@ func hasSameArguments(first, second reservation.Event) bool {
 	return getSectionKey(first) == getSectionKey(second) && first.Seat == second.Seat &&
 		first.Quantity == second.Quantity &&
 		(first.Operation != reservation.OperationTransfer || first.TargetReservationID == second.TargetReservationID) &&
-		(first.Operation != reservation.OperationConfirm || first.UserData == second.UserData)
+		(first.Operation.GetSeatOperation() != reservation.OperationConfirm || first.UserData == second.UserData)
 }
 
 // appliedOperation is an event whose identity a show has recorded.

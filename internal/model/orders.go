@@ -56,30 +56,31 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 
 func (m *Model) updateOrder(event reservation.Event, tickets []*ticket) reservation.Status {
 	state := orderStates[event.Operation]
-	wasApplied := slices.ContainsFunc(m.operations, func(other appliedOperation) bool {
+	isSameOperation := func(other appliedOperation) bool {
 		return hasSameIdentity(event, other.event) && event.Show == other.event.Show &&
 			event.Quantity == other.event.Quantity
-	})
-	switch {
-	case state != reservation.SeatFree && containsState(tickets, reservation.SeatExpired):
-		return reservation.StatusHoldExpired
-	case state != reservation.SeatFree && slices.ContainsFunc(tickets, m.isSuspended):
-		return reservation.StatusHoldSuspended
+	}
+	wasApplied := slices.ContainsFunc(m.operations, isSameOperation)
+	mayBeRedelivered := event.OperationID.IsZero() && slices.ContainsFunc(m.operations,
+		func(other appliedOperation) bool {
+			return isSameOperation(other) && hasSameArguments(event, other.event)
+		})
+	switch status := m.checkOrderTickets(event, tickets); {
+	case !status.IsSuccess() && mayBeRedelivered:
+		return reservation.StatusOperationIDRequired
+	case status == reservation.StatusRepeated && (!wasApplied || !event.OperationID.IsZero()):
+		m.recordOrderIdentity(event, tickets)
+		return status
+	case status != reservation.StatusOK:
+		return status
 	case state == reservation.SeatHeld:
 		return m.extendHolds(event, tickets).Status
-	case state == reservation.SeatSold && hasOtherSale(event, tickets):
-		return reservation.StatusAlreadyConfirmed
-	case state == reservation.SeatSold && m.hasCancelledHold(tickets):
-		return reservation.StatusShowCancelled
-	case state == reservation.SeatSold && !containsState(tickets, reservation.SeatHeld):
-		return reservation.StatusRepeated
 	case wasApplied && !m.isKnownToBeNew(event):
 		return reservation.StatusOperationIDRequired
+	case event.Operation.TakesOperationID():
+		m.recordOrderIdentity(event, tickets)
 	}
 	for _, t := range tickets {
-		if event.Operation.TakesOperationID() {
-			m.operations = append(m.operations, appliedOperation{t.show, event})
-		}
 		if event.Operation == reservation.OperationRefundReservation {
 			m.lostTickets = append(m.lostTickets, *t)
 		}
@@ -88,6 +89,34 @@ func (m *Model) updateOrder(event reservation.Event, tickets []*ticket) reservat
 	}
 	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return t.state == reservation.SeatFree })
 	return reservation.StatusOK
+}
+
+func (m *Model) checkOrderTickets(event reservation.Event, tickets []*ticket) reservation.Status {
+	switch state := orderStates[event.Operation]; {
+	case state != reservation.SeatFree && containsState(tickets, reservation.SeatExpired):
+		return reservation.StatusHoldExpired
+	case state != reservation.SeatFree && slices.ContainsFunc(tickets, m.isSuspended):
+		return reservation.StatusHoldSuspended
+	case state == reservation.SeatSold && hasOtherSale(event, tickets):
+		return reservation.StatusAlreadyConfirmed
+	case state == reservation.SeatSold && m.hasCancelledHold(tickets):
+		return reservation.StatusShowCancelled
+	case state == reservation.SeatSold && !containsState(tickets, reservation.SeatHeld):
+		return reservation.StatusRepeated
+	}
+	return reservation.StatusOK
+}
+
+func (m *Model) recordOrderIdentity(event reservation.Event, tickets []*ticket) {
+	for _, t := range tickets {
+		m.operations = append(m.operations, appliedOperation{t.show, event})
+	}
+	for _, hold := range m.chain {
+		if _, exists := m.shows[hold.Show]; exists && hold.Operation.IsHold() &&
+			hold.ReservationID == event.ReservationID {
+			m.operations = append(m.operations, appliedOperation{hold.Show, event})
+		}
+	}
 }
 
 func (m *Model) hasCancelledHold(tickets []*ticket) bool {
