@@ -19,6 +19,29 @@ func (m *Machine) getChannel(reservationIndex uint32) uint8 {
 	return *m.reservationChannels.get(reservationIndex)
 }
 
+// saveChainChannels precedes a linked chain, which may remove a reservation with its last ticket and create it
+// again. Only a privileged sender can have another channel than that reservation.
+func (m *Machine) saveChainChannels(events []reservation.Event) {
+	if !m.isPrivileged || m.header.get(0).HasChannels == 0 {
+		return
+	}
+	m.chainChannels = map[reservation.ID]uint8{}
+	for index := range events {
+		for _, id := range listReservationIDs(&events[index]) {
+			if id == nil || !m.canAffordScans(&events[index]) {
+				continue
+			}
+			if _, isSaved := m.chainChannels[*id]; isSaved {
+				continue
+			}
+			reservationIndex := m.findRefreshedReservation(id)
+			if reservationIndex != 0 {
+				m.chainChannels[*id] = m.getChannel(reservationIndex)
+			}
+		}
+	}
+}
+
 // setChannel initializes a new reservation, whose index may have belonged to another one.
 func (m *Machine) setChannel(reservationIndex uint32, channel uint8) {
 	if m.getChannel(reservationIndex) != channel {

@@ -50,6 +50,8 @@ type Machine struct {
 	channel      uint8
 	isPrivileged bool
 
+	chainChannels map[reservation.ID]uint8 // See saveChainChannels.
+
 	// The latest lookups. Each use compares the entry's key, so none needs invalidation.
 	lastSection     uint32
 	lastReservation uint32
@@ -184,6 +186,7 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 		length++
 	}
 	m.prepareChain(events[:length])
+	m.saveChainChannels(events[:length])
 	changeCount := len(m.changes)
 	m.undo.isActive = true
 	m.chain = events[:length]
@@ -199,7 +202,7 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 		}
 	}
 	m.undo.reset()
-	m.chain = nil
+	m.chain, m.chainChannels = nil, nil
 	return length
 }
 

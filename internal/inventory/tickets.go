@@ -18,6 +18,11 @@ func (m *Machine) findReservation(id *reservation.ID) uint32 {
 func (m *Machine) createReservation(id, customerID *reservation.ID, channel uint8) uint32 {
 	index, entry := m.reservations.insert(hashID(m.hashSeed, id))
 	entry.ID, entry.CustomerID = *id, *customerID
+	if m.chainChannels != nil {
+		if savedChannel, exists := m.chainChannels[*id]; exists {
+			channel = savedChannel
+		}
+	}
 	m.setChannel(index, channel)
 	m.lastReservation = index
 	return index

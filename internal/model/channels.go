@@ -21,10 +21,16 @@ func (m *Model) namesOtherChannel(event reservation.Event) bool {
 	})
 }
 
-// findChannel returns the channel of reservation id, or defaultChannel if it does not exist.
+// findChannel returns the channel of reservation id, or defaultChannel if it exists neither now nor before the
+// current chain.
 func (m *Model) findChannel(id reservation.ID, defaultChannel uint8) uint8 {
 	if tickets := m.findTickets(func(t *ticket) bool { return t.reservationID == id }); len(tickets) > 0 {
 		return tickets[0].channel
+	}
+	for _, t := range m.ticketsBeforeChain {
+		if t.reservationID == id {
+			return t.channel
+		}
 	}
 	return defaultChannel
 }

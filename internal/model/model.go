@@ -94,7 +94,9 @@ type Model struct {
 	chain            []reservation.Event
 	chainIndex       int
 	channel          uint8
-	isPrivileged     bool
+
+	ticketsBeforeChain []ticket
+	isPrivileged       bool
 }
 
 // New returns an empty inventory that remembers an expired hold for expiredRetentionSeconds.
@@ -168,8 +170,10 @@ func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 		return rejections
 	}
 	before := m.state
+	m.ticketsBeforeChain = nil
 	if len(chain) > 1 {
 		before = m.clone()
+		m.ticketsBeforeChain = before.tickets
 	}
 	var results []reservation.Result
 	for index, event := range chain {
