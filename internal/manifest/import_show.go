@@ -29,7 +29,7 @@ func (im *importer) buildSettingEvents() (events []reservation.Event) {
 	if im.HoldLimitSeconds != nil {
 		events = append(events, reservation.NewSetHoldLimit(im.Show, *im.HoldLimitSeconds))
 	}
-	if im.IsPaused {
+	if im.IsPaused && im.saleState != reservation.SaleCancelled { // A paused show would accept confirmations again.
 		events = append(events, reservation.NewSetSaleState(im.Show, reservation.SalePaused))
 	}
 	return events

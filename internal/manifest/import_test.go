@@ -245,3 +245,14 @@ func TestLabelLookupShowsAGapOnlyFromRulesVersion2(t *testing.T) {
 		}
 	}
 }
+
+func TestPausedImportKeepsAShowCancelled(t *testing.T) {
+	local := newLocalInventory(t)
+	local.execute(reservation.NewCreateShow(testShow, 0),
+		reservation.NewSetSaleState(testShow, reservation.SaleCancelled))
+	parsed := mustParse(t, "section,seat\nStalls,1\n", ParseOptions{})
+	requireValue(Import(t.Context(), local, parsed, ImportOptions{Show: testShow, IsPaused: true}))
+	if show := requireValue(local.GetShow(t.Context(), testShow)); show.SaleState != reservation.SaleCancelled {
+		t.Fatalf("sale state = %v, expected cancelled", show.SaleState)
+	}
+}
