@@ -89,12 +89,7 @@ func newMoveAllocationCommand() *cobra.Command {
 
 // applyInRequests applies any number of events that are safe to repeat, as one chain per request.
 func (s *userSession) applyInRequests(ctx context.Context, events []jsonapi.Event) error {
-	for request := range slices.Chunk(events, client.MaxEventCount) {
-		if err := s.applyEvents(ctx, request...); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.applyChains(ctx, slices.Collect(slices.Chunk(events, client.MaxEventCount))...)
 }
 
 // applyAlternatives executes a best available hold that lists sections or price levels.

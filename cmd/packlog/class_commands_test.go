@@ -62,3 +62,10 @@ func TestCancelledShowIsRefundedByReservation(t *testing.T) {
 	s.expect(0, "refund ORDER --show 2", "refund ok 2 #0 #0 free")
 	s.expect(0, "lookup ORDER", "Stalls A 2 1 sold")
 }
+
+func TestCommandOfSeveralRequestsPrintsOneJSONValue(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	s.expect(0, "inventory create-section --show 1 --section-id 5 --capacity 4097")
+	s.expect(0, "inventory set-class --show 1 --section-id 5 --price-level Gold --json",
+		`"seat_index":4032,"quantity":64},{`, `"seat_index":4096,"quantity":1}]}`)
+}

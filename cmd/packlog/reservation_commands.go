@@ -2,7 +2,11 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -93,18 +97,17 @@ the command addresses the whole reservation; --show or the seat flags select a p
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
 		hasLocation := flags.hasSection() || flags.hasSeat() || flags.event.Quantity != nil ||
 			command.Flags().Changed("row")
-		expand := session.service.ExpandReservation
 		switch {
 		case (hasLocation || flags.event.Show != nil) && isExpiredOnly:
 			return errors.New("--expired excludes the show, section and seat flags")
 		case hasLocation:
 			return session.applyEvents(ctx, flags.getEvents()...)
-		case isExpiredOnly:
-			expand = session.service.ExpandExpiredHolds
-		case operation != reservation.OperationTransfer:
+		case operation == reservation.OperationTransfer:
+			return session.transferReservation(ctx, flags.event)
+		case !isExpiredOnly:
 			return session.applyToReservation(ctx, flags.event)
 		}
-		events, err := expand(ctx, flags.event)
+		events, err := session.service.ExpandExpiredHolds(ctx, flags.event)
 		if err != nil {
 			return err
 		}
@@ -122,10 +125,11 @@ var wholeReservationOperations = map[reservation.Operation]reservation.Operation
 // applyToReservation applies event to its whole reservation. The result has only a count, so the output lists the
 // seats of a preceding lookup if their number agrees.
 func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Event) error {
-	ranges, lookupError := s.service.ExpandReservation(ctx, event)
+	earlierSeats, lookupError := s.service.ReadAddressedSeats(ctx, event)
 	if lookupError != nil && client.GetRejectionStatus(lookupError) != reservation.StatusReservationNotFound {
 		return lookupError
 	}
+	ranges := jsonapi.BuildRangeEvents(event, earlierSeats)
 	event.Operation = wholeReservationOperations[event.Operation]
 	encoded, err := s.service.EncodeEvents(ctx, []jsonapi.Event{event})
 	if err != nil {
@@ -145,7 +149,7 @@ func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Even
 	var results []jsonapi.Result
 	var seatCount uint16
 	for _, seats := range ranges {
-		result := total
+		result := describeRange(total, earlierSeats[seatCount])
 		result.Operation, result.Show, result.SectionID = seats.Operation, seats.Show, seats.SectionID
 		result.SeatIndex, result.Quantity = seats.SeatIndex, *seats.Quantity
 		results, seatCount = append(results, result), seatCount+result.Quantity
@@ -154,4 +158,43 @@ func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Even
 		results = []jsonapi.Result{total}
 	}
 	return s.printResults(ctx, results, applyError)
+}
+
+// describeRange adapts the result of a whole reservation to the range whose first seat was earlierSeat.
+func describeRange(total jsonapi.Result, earlierSeat reservation.ReservedSeat) jsonapi.Result {
+	if earlierSeat.State == reservation.SeatExpired {
+		total.State = reservation.SeatExpired
+	}
+	if total.State == reservation.SeatHeld && int64(earlierSeat.ExpiresAt) > total.ExpiresAt.Unix() {
+		total.ExpiresAt = time.Unix(int64(earlierSeat.ExpiresAt), 0).UTC()
+	}
+	return total
+}
+
+// transferReservation transfers the sold seats of a whole reservation. A repeated command could find other seats,
+// so its default operation ID is derived from the target and the show.
+func (s *userSession) transferReservation(ctx context.Context, event jsonapi.Event) error {
+	hasDefaultID := false
+	if event.OperationID == nil {
+		_, err := s.client.ListShows(ctx, 0, 1)
+		hasDefaultID = err == nil // Rules version 1 has neither this list nor operation IDs.
+		if err != nil && client.GetRejectionStatus(err) != reservation.StatusInvalidOperation {
+			return err
+		}
+	}
+	if hasDefaultID {
+		identity, _ := json.Marshal([]any{event.TargetReservationID, event.Show}) // Both always encode.
+		digest := sha256.Sum256(identity)
+		event.OperationID = new(reservation.ID(digest[:]))
+	}
+	events, err := s.service.ExpandReservation(ctx, event)
+	if err != nil {
+		return err
+	}
+	err = s.applyEvents(ctx, events...)
+	status := client.GetRejectionStatus(err)
+	if hasDefaultID && (status == reservation.StatusAlreadyApplied || status == reservation.StatusOperationIDConflict) {
+		return fmt.Errorf("%w; a second transfer of the whole reservation to this target needs --operation-id", err)
+	}
+	return err
 }

@@ -120,15 +120,29 @@ func reportRequestError(command *cobra.Command, err error) error {
 
 // applyEvents runs events as one all-or-nothing request and prints the results.
 func (s *userSession) applyEvents(ctx context.Context, events ...jsonapi.Event) error {
-	encoded, err := s.service.EncodeEvents(ctx, events)
-	if err != nil {
+	return s.applyChains(ctx, events)
+}
+
+// applyChains stops at the first chain that fails, and prints all results at once.
+func (s *userSession) applyChains(ctx context.Context, chains ...[]jsonapi.Event) (err error) {
+	var results, chainResults []jsonapi.Result
+	for index := 0; index < len(chains) && err == nil; index++ {
+		chainResults, err = s.submitChain(ctx, chains[index])
+		results = append(results, chainResults...)
+	}
+	if len(results) == 0 {
 		return err
 	}
-	binaryResults, applyError := s.client.ApplyAll(ctx, encoded...)
-	if binaryResults == nil {
-		return applyError
+	return s.printResults(ctx, results, err)
+}
+
+func (s *userSession) submitChain(ctx context.Context, events []jsonapi.Event) ([]jsonapi.Result, error) {
+	encoded, err := s.service.EncodeEvents(ctx, events)
+	if err != nil {
+		return nil, err
 	}
-	return s.printResults(ctx, jsonapi.DecodeResults(encoded, binaryResults), applyError)
+	binaryResults, err := s.client.ApplyAll(ctx, encoded...)
+	return jsonapi.DecodeResults(encoded, binaryResults), err
 }
 
 // printResults prints results with their labels, and returns applyError with any error of its own.

@@ -43,7 +43,10 @@ func (h *handler) getSection(ctx context.Context, request *http.Request, _ crede
 	if err := errors.Join(err, allocationError, priceLevelError, accessibleError); err != nil {
 		return nil, err
 	}
-	selector.Allocation, selector.PriceLevel, selector.IsAccessible = allocation, priceLevel, &isAccessible
+	selector.Allocation, selector.PriceLevel = allocation, priceLevel
+	if query.Has("accessible") {
+		selector.IsAccessible = &isAccessible
+	}
 	return h.service.BeginRequest().GetSection(ctx, selector)
 }
 

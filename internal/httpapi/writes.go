@@ -2,9 +2,11 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
@@ -75,25 +77,60 @@ func (h *handler) execute(ctx context.Context, request *http.Request, principal 
 	if err != nil {
 		return nil, err
 	}
-	batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(encoded)}
-	if key != "" {
-		batch = multibatch.NewKeyedBatch(principal.Name, key, batch.Events)
-	} else if isWrite {
-		batch.Kind = multibatch.KindRequest
-	}
-	setSender(&batch, principal)
-	if err := h.checkRequestAge(ctx); err != nil {
-		return nil, err
-	}
-	binaryResults, err := submitBatch(ctx, h.options.Backend, batch)
+	submitter := requestSubmitter{h, principal, key, isWrite, len(encoded)}
+	results, err := submitter.submitAlternatives(ctx, alternatives, encoded)
 	if err != nil {
 		return nil, err
 	}
-	results := alternatives.DecodeResults(encoded, binaryResults)
 	if slices.ContainsFunc(events, func(event jsonapi.Event) bool { return event.Section != "" || event.Seat != "" }) {
 		service.AddLabels(ctx, results)
 	}
 	return results, nil
+}
+
+// requestSubmitter submits the eventCount events of one HTTP request, or the last ones of them.
+type requestSubmitter struct {
+	handler    *handler
+	principal  credentials.Principal
+	key        string
+	isWrite    bool
+	eventCount int
+}
+
+func (s requestSubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
+	batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(events)}
+	switch {
+	case s.key != "" && len(events) < s.eventCount: // No header contains a zero byte.
+		batch = multibatch.NewKeyedBatch(s.principal.Name, fmt.Sprintf("%s\x00%d", s.key, len(events)), batch.Events)
+	case s.key != "":
+		batch = multibatch.NewKeyedBatch(s.principal.Name, s.key, batch.Events)
+	case s.isWrite:
+		batch.Kind = multibatch.KindRequest
+	}
+	setSender(&batch, s.principal)
+	if err := s.handler.checkRequestAge(ctx); err != nil {
+		return nil, err
+	}
+	return submitBatch(ctx, s.handler.options.Backend, batch)
+}
+
+// submitAlternatives returns one result per event of the request. A search that is its only event may take
+// several work budgets.
+func (s requestSubmitter) submitAlternatives(
+	ctx context.Context, alternatives jsonapi.Alternatives, encoded []reservation.Event,
+) ([]jsonapi.Result, error) {
+	if alternatives.IsOneSearch() {
+		index, result, err := client.NewOperations(s).ApplyFirst(ctx, encoded...)
+		if result.Status == 0 {
+			return nil, err
+		}
+		return jsonapi.DecodeResults(encoded[index:], []reservation.Result{result}), nil
+	}
+	results, err := s.Submit(ctx, encoded...)
+	if err != nil {
+		return nil, err
+	}
+	return alternatives.DecodeResults(encoded, results), nil
 }
 
 // authorize checks the principal's role and reports whether any event is a write.

@@ -53,6 +53,9 @@ type Alternatives struct {
 	counts []int // By event of the request.
 }
 
+// IsOneSearch reports whether all of a.Events are the alternatives of one event.
+func (a Alternatives) IsOneSearch() bool { return len(a.counts) == 1 && len(a.Events) > 1 }
+
 // HasAlternatives reports whether the event has a list of sections or price levels.
 func (e *Event) HasAlternatives() bool {
 	return e.Sections != nil || e.SectionIDs != nil || e.PriceLevels != nil

@@ -215,6 +215,10 @@ func (e *Event) validate() error {
 		return NewInputError("operation_id is zero, expected another ID or no field")
 	case e.Operation == reservation.OperationSetSeatClass && fields&fieldsOfClass == 0:
 		return NewInputError("%v needs allocation, price_level or accessible", e.Operation)
+	case e.IsAccessible != nil && !*e.IsAccessible &&
+		(e.Operation == reservation.OperationHold || e.Operation == reservation.OperationLookupAvailability):
+		return NewInputError("accessible is false, expected true or no value: %v cannot exclude accessible seats",
+			e.Operation)
 	case e.Row != "" && e.Seat == "":
 		return NewInputError("row needs seat")
 	case e.Operation == reservation.OperationCreateShow && e.SaleState > reservation.SalePaused:

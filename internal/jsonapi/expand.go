@@ -20,10 +20,16 @@ var addressedStates = map[reservation.Operation][]reservation.SeatState{
 	reservation.OperationTransfer: {reservation.SeatSold},
 }
 
-// ExpandReservation returns template once per range of consecutive seats of its reservation, which must be
-// set. If no seat is in one of the operation's addressedStates, it addresses all, so that the cluster's
-// status says why. A Show in template selects its seats.
+// ExpandReservation returns template once per range of the seats of ReadAddressedSeats.
 func (s *Service) ExpandReservation(ctx context.Context, template Event) ([]Event, error) {
+	seats, err := s.ReadAddressedSeats(ctx, template)
+	return BuildRangeEvents(template, seats), err
+}
+
+// ReadAddressedSeats returns the seats of the reservation of template, which must be set. If no seat is in one of
+// the operation's addressedStates, it returns all, so that the cluster's status says why. A Show in template
+// selects its seats.
+func (s *Service) ReadAddressedSeats(ctx context.Context, template Event) ([]reservation.ReservedSeat, error) {
 	seats, err := s.reads.GetReservation(ctx, *template.ReservationID)
 	if err != nil {
 		return nil, err
@@ -39,7 +45,7 @@ func (s *Service) ExpandReservation(ctx context.Context, template Event) ([]Even
 	if selected := selectSeats(seats, addressedStates[template.Operation]...); len(selected) > 0 {
 		seats = selected
 	}
-	return buildRangeEvents(template, seats), nil
+	return seats, nil
 }
 
 // ExpandExpiredHolds is ExpandReservation for only the expired holds, of which there must be one.
@@ -53,7 +59,7 @@ func (s *Service) ExpandExpiredHolds(ctx context.Context, template Event) ([]Eve
 		return nil, fmt.Errorf("reservation %v has no expired hold: %w", template.ReservationID,
 			&client.RejectionError{Operation: template.Operation, Status: reservation.StatusReservationNotFound})
 	}
-	return buildRangeEvents(template, seats), nil
+	return BuildRangeEvents(template, seats), nil
 }
 
 func selectSeats(seats []reservation.ReservedSeat, states ...reservation.SeatState) []reservation.ReservedSeat {
@@ -62,7 +68,8 @@ func selectSeats(seats []reservation.ReservedSeat, states ...reservation.SeatSta
 	})
 }
 
-func buildRangeEvents(template Event, seats []reservation.ReservedSeat) []Event {
+// BuildRangeEvents sorts seats, and returns template once per range of consecutive seats in one state.
+func BuildRangeEvents(template Event, seats []reservation.ReservedSeat) []Event {
 	slices.SortFunc(seats, func(a, b reservation.ReservedSeat) int {
 		return cmp.Or(cmp.Compare(a.Show, b.Show), cmp.Compare(a.Section, b.Section), cmp.Compare(a.Seat, b.Seat))
 	})

@@ -167,6 +167,8 @@ func DecodeResults(events []reservation.Event, results []reservation.Result) []R
 			output.Availability = new(result.GetAvailability())
 		case event.Operation.IsWholeReservation():
 			output.Quantity, output.State, output.ExpiresAt = result.Quantity, result.State, result.GetExpiryTime()
+		case addressesSeats(event.Operation) && event.Operation.IsPrivileged(): // The result has only a status.
+			output.SeatIndex, output.Quantity = &event.Seat, event.Quantity
 		case addressesSeats(event.Operation):
 			output.SeatIndex, output.Quantity = &result.Seat, result.Quantity
 			output.State, output.ExpiresAt = result.State, result.GetExpiryTime()

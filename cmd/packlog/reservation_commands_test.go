@@ -1,0 +1,36 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/fakecluster"
+)
+
+func TestRepeatedTransferOfAReservationLeavesLaterSeats(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	const transfer = "transfer ORDER --to-reservation GIFT --to-customer GIFT"
+	s.expect(0, "hold ORDER --show 1 --section Stalls --row A --seat 1,6")
+	s.expect(0, "confirm ORDER --show 1 --section Stalls --row A --seat 1")
+	s.expect(0, transfer, "A-1 sold")
+	s.expect(0, "confirm ORDER")
+	s.expect(exitCodeRejected, transfer, "--operation-id")
+	s.expect(0, transfer+" --operation-id GIFT", "A-6 sold")
+}
+
+func TestExtensionOfAReservationPrintsEachExpiryTime(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	s.expect(0, "hold ORDER --show 1 --section Stalls --hold-timeout 1m")
+	s.expect(0, "hold ORDER --show 1 --section Lawn --hold-timeout 24h")
+	s.expect(0, "extend ORDER --hold-timeout 1h", "2030-01-01T01:00:01Z", "2030-01-02T00:00:01Z")
+}
+
+func TestReleaseOfAReservationPrintsExpiredHolds(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	s.expect(0, "inventory create-show --show 2")
+	s.expect(0, "inventory create-section --show 2 --section-id 0 --capacity 10")
+	s.expect(0, "hold ORDER --show 2 --section-id 0")
+	s.expect(0, "hold ORDER --show 1 --section Stalls")
+	s.expect(0, "sale close --show 2")
+	s.expect(0, "inventory delete-show --show 2 --force")
+	s.expect(0, "release ORDER", "A-1 free", "#0 expired")
+}
