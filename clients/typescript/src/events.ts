@@ -21,6 +21,12 @@ const CLASS_NAME_OFFSETS = new Map([
   ['set_allocation_capacity', 56],
   ['move_allocation', 56],
 ]);
+const WHOLE_RESERVATION_OPERATIONS = new Set([
+  'confirm_reservation',
+  'release_reservation',
+  'extend_reservation',
+  'refund_reservation',
+]);
 const MAX_U32 = 0xffff_ffff;
 const ZERO_PAYLOAD = '0'.repeat(32);
 
@@ -73,6 +79,9 @@ function writeEvent(bytes: Buffer, offset: number, event: Event): void {
       throw createValueError('label', label, `at most ${LABEL_SIZE} bytes of UTF-8 without a zero byte`);
     }
     bytes.write(label, offset + 56);
+  }
+  if (event.show !== undefined && WHOLE_RESERVATION_OPERATIONS.has(event.operation)) {
+    bytes[offset + 1] = bytes.readUInt8(offset + 1) | EVENT_FLAGS.oneShow;
   }
   if (event.accessible === true) bytes[offset + 1] = bytes.readUInt8(offset + 1) | EVENT_FLAGS.accessible;
   if (event.accessible !== undefined && event.operation === 'set_seat_class') bytes.writeUInt32LE(1, offset + 20);

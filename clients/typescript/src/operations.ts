@@ -524,8 +524,7 @@ export abstract class Operations {
     options: RequestOptions | undefined,
   ): Promise<ReservationResult> {
     if ('show' in order) checkTypes('number', { show: order.show });
-    const flags = 'show' in order ? EVENT_FLAGS.oneShow : 0;
-    const { status, state, quantity, expiresAt } = await this.apply({ ...order, operation, flags }, options);
+    const { status, state, quantity, expiresAt } = await this.apply({ ...order, operation }, options);
     return { status: status as ReservationResult['status'], state, quantity, expiresAt };
   }
 

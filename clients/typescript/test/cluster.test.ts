@@ -264,6 +264,24 @@ for (const usesTls of [false, true]) {
       );
     });
 
+    it('restricts an event on a whole reservation to the show that it names', async (context) => {
+      const client = await connectClient(context, cluster.getClientConfig());
+      const order = createOrder();
+      for (const show of [44, 45]) {
+        await client.applyAll([
+          { operation: 'create_show', show },
+          { operation: 'create_pool', show, section: 0, value: 10 },
+          { operation: 'hold', show, section: 0, seat: 0, quantity: 1, ...order },
+        ]);
+      }
+      await client.confirmReservation(order);
+      await client.applyAll([{ operation: 'refund_reservation', show: 45, ...order }]);
+      assert.deepEqual(
+        (await client.getReservation(order.reservationId)).map(({ show }) => show),
+        [44],
+      );
+    });
+
     it('numbers the tickets of a pool within each reservation', async (context) => {
       const client = await connectClient(context, cluster.getClientConfig());
       const pool = { show: 2, section: 0 };

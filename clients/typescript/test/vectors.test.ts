@@ -63,7 +63,7 @@ function convertEvent(fields: Fields): Event {
     flags: getNumber(fields.Flags),
     quantity: getNumber(fields.Quantity),
     seat: getNumber(fields.Seat),
-    show: getNumber(fields.Show),
+    ...(fields.Show !== undefined && { show: getNumber(fields.Show) }),
     section: getNumber(fields.Section),
     timeoutSeconds: getNumber(fields.TimeoutSeconds),
     value: getNumber(fields.Value),
