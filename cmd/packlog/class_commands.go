@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -87,9 +88,25 @@ func newMoveAllocationCommand() *cobra.Command {
 	})
 }
 
-// applyInRequests applies any number of events that are safe to repeat, as one chain per request.
-func (s *userSession) applyInRequests(ctx context.Context, events []jsonapi.Event) error {
-	return s.applyChains(ctx, slices.Collect(slices.Chunk(events, client.MaxEventCount))...)
+// applyInRequests applies any number of events that are safe to repeat, as one chain per request. They address
+// whole shows or sections, so the output names no seats.
+func (s *userSession) applyInRequests(ctx context.Context, events []jsonapi.Event) (err error) {
+	var results, chainResults []jsonapi.Result
+	for chain := range slices.Chunk(events, client.MaxEventCount) {
+		chainResults, err = s.submitChain(ctx, chain)
+		for _, result := range chainResults {
+			result.SeatIndex, result.Quantity = nil, 0
+			results = append(results, result)
+		}
+		if err != nil {
+			break
+		}
+	}
+	if len(results) == 0 {
+		return err
+	}
+	areEqual := func(first, second jsonapi.Result) bool { return reflect.DeepEqual(first, second) }
+	return s.printResults(ctx, slices.CompactFunc(results, areEqual), err)
 }
 
 // applyAlternatives executes a best available hold that lists sections or price levels.

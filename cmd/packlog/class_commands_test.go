@@ -66,6 +66,8 @@ func TestCancelledShowIsRefundedByReservation(t *testing.T) {
 func TestCommandOfSeveralRequestsPrintsOneJSONValue(t *testing.T) {
 	s := newUserShell(t, fakecluster.GatewayOptions{})
 	s.expect(0, "inventory create-section --show 1 --section-id 5 --capacity 4097")
-	s.expect(0, "inventory set-class --show 1 --section-id 5 --price-level Gold --json",
-		`"seat_index":4032,"quantity":64},{`, `"seat_index":4096,"quantity":1}]}`)
+	const setClass = "inventory set-class --show 1 --section-id 5 --price-level Gold"
+	s.expect(0, setClass+" --seat-index 4096")
+	s.expect(0, setClass+" --json", `{"results":[{"operation":"set_seat_class","status":"ok","show":1,"section_id":5},`+
+		`{"operation":"set_seat_class","status":"repeated","show":1,"section_id":5}]}`)
 }

@@ -120,16 +120,7 @@ func reportRequestError(command *cobra.Command, err error) error {
 
 // applyEvents runs events as one all-or-nothing request and prints the results.
 func (s *userSession) applyEvents(ctx context.Context, events ...jsonapi.Event) error {
-	return s.applyChains(ctx, events)
-}
-
-// applyChains stops at the first chain that fails, and prints all results at once.
-func (s *userSession) applyChains(ctx context.Context, chains ...[]jsonapi.Event) (err error) {
-	var results, chainResults []jsonapi.Result
-	for index := 0; index < len(chains) && err == nil; index++ {
-		chainResults, err = s.submitChain(ctx, chains[index])
-		results = append(results, chainResults...)
-	}
+	results, err := s.submitChain(ctx, events)
 	if len(results) == 0 {
 		return err
 	}
