@@ -78,7 +78,7 @@ func (p *congestedPath) offerLoad(random *rand.Rand, duration time.Duration, isP
 		for index := range p.connections {
 			connection := &p.connections[index]
 			if _, isRunning := connection.client.GetProbeDeadline(); isRunning {
-				connection.client.CheckTimeout(p.now, connection.awaitedSize > 0)
+				_ = connection.client.CheckTimeout(p.now, connection.awaitedSize > 0)
 			}
 			p.enqueuePackets(connection, connection.client, connection.server)
 		}

@@ -40,7 +40,7 @@ func (e *lossyExchanges) transmit(sender, receiver *Stream) (payloadSize int) {
 func (e *lossyExchanges) measureExchange(client, server *Stream) time.Duration {
 	startTime, replyTime := e.now, time.Duration(-1)
 	for client.Write(e.now, make([]byte, 600)); ; e.now += 100 * time.Microsecond {
-		client.CheckTimeout(e.now, true)
+		_ = client.CheckTimeout(e.now, true)
 		if e.transmit(client, server) > 0 {
 			replyTime = e.now + e.serviceTime
 		}

@@ -71,7 +71,7 @@ func TestEchoSurvivesLossDuplicationReorderingAndSlowConsumers(t *testing.T) {
 				writtenCount += size
 			}
 			if _, isRunning := client.stream.GetProbeDeadline(); isRunning {
-				client.stream.CheckTimeout(now, len(client.received) < writtenCount)
+				_ = client.stream.CheckTimeout(now, len(client.received) < writtenCount)
 			}
 			for _, direction := range [][2]*testPeer{{client, server}, {server, client}} {
 				sender, receiver := direction[0], direction[1]
