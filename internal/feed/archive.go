@@ -99,7 +99,7 @@ func (a *archive) list() (*archiveListing, error) {
 	if listing.latest != nil && store.Log.GetHead().Op < listing.latest.Head.Op {
 		listing.latest = nil // The log may be about to skip to a peer's checkpoint, so maintain lists again.
 	}
-	// The log recycles no op before it is archived, so this range stays available as the log moves on.
+	// While its archive works the log recycles only archived ops, so this range stays available as the log moves on.
 	listed := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(store.Log.GetOldestOp())}}
 	for _, directory := range append([]storage.FileSystem{a.options.Archive}, a.options.PeerArchives...) {
 		logs, logErr := storage.ListArchive(directory)

@@ -58,6 +58,10 @@ func (h protocolHost) AppendLog(prepares []*wire.Prepare, done func()) {
 	}, prepares...)
 }
 
+func (h protocolHost) CountLogBytesBefore(op uint64) int64 {
+	return h.Storage.Log.CountBytesBefore(op)
+}
+
 func (h protocolHost) CanOverlapAppend() bool {
 	return h.disk.startedCount == len(h.disk.writes) && h.canOverlapWrite() && h.Storage.Log.CanBeginWrite()
 }

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,15 +117,49 @@ func TestFailureDuringCatchUpCostsOnlyTheRemainingRepair(t *testing.T) {
 func TestCheckpointReplacesMostOfTheGapBeforeTheSpool(t *testing.T) {
 	p := newCatchUpParameters(true)
 	p.replica.Protocol.CheckpointIntervalBytes = 4 << 20
+	runScript(t, p, (*simulation).expectStateTransferAfterOutage)
+}
+
+func (s *simulation) expectStateTransferAfterOutage() {
+	returning := s.getBackup(s.findPrimary(), 1)
+	returning.stop(stopKill)
+	s.limitRepairLinks(s.measureLogRate(outageDuration))
+	s.requestCheckpoint()
+	returning.start()
+	s.loadUntil("the replica has caught up", outageDuration/2, returning.isCurrent)
+	if count := returning.core.GetStatus().StateTransferCount; count != 1 {
+		failf("the replica made %d state transfers, expected 1", count)
+	}
+}
+
+func TestCheckpointReplacesALogThatThePeersHaveRecycled(t *testing.T) {
+	p := newCatchUpParameters(true)
+	p.replica.Protocol.CheckpointIntervalBytes = 4 << 20
+	p.storage.SegmentSize, p.storage.RetentionBytes = 64<<10, 1<<20
 	runScript(t, p, func(s *simulation) {
-		returning := s.getBackup(s.findPrimary(), 1)
-		returning.stop(stopKill)
-		s.limitRepairLinks(s.measureLogRate(outageDuration))
-		s.requestCheckpoint()
-		returning.start()
-		s.loadUntil("the replica has caught up", outageDuration/2, returning.isCurrent)
-		if count := returning.core.GetStatus().StateTransferCount; count != 1 {
-			failf("the replica made %d state transfers, expected 1", count)
+		s.measureLongestWait(2 * outageDuration)
+		s.expectStateTransferAfterOutage()
+	})
+}
+
+// A state transfer discards the log, and with it the history that the change feed replays.
+func TestRollingRestartUnderLoadKeepsTheRetainedLog(t *testing.T) {
+	p := newCatchUpParameters(true)
+	p.replica.Protocol.CheckpointIntervalBytes, p.storage.SegmentSize = 4<<20, 64<<10
+	runScript(t, p, func(s *simulation) {
+		logRate := s.measureLogRate(2 * outageDuration)
+		oldestOps := make([]uint64, len(s.replicas))
+		for index, returning := range s.replicas {
+			returning.stop(stopKill)
+			s.measureLongestWait(outageDuration)
+			s.limitRepairLinks(logRate)
+			s.requestCheckpoint()
+			returning.start()
+			s.loadUntil("the replica has caught up", 2*outageDuration, returning.isCurrent)
+			oldestOps[index] = returning.core.GetStatus().OldestOp
+		}
+		if slices.Min(oldestOps) != 1 {
+			failf("the logs start at ops %v, expected one that starts at op 1", oldestOps)
 		}
 	})
 }

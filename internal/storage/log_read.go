@@ -26,6 +26,19 @@ func (l *Log) findOldestOp() uint64 {
 	return l.segments[index].firstOp
 }
 
+// CountBytesBefore returns the size of the readable segments that end before op. It does not block.
+func (l *Log) CountBytesBefore(op uint64) (byteCount int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	oldestOp := l.findOldestOp()
+	for _, segment := range l.segments {
+		if segment.firstOp >= oldestOp && segment.lastOp < op {
+			byteCount += segment.size
+		}
+	}
+	return byteCount
+}
+
 // findSegment returns the segment whose range holds op, or nil. The caller holds mutex.
 func (l *Log) findSegment(op uint64) *segment {
 	index := sort.Search(len(l.segments), func(index int) bool { return l.segments[index].lastOp >= op })

@@ -125,6 +125,8 @@ func (n *testNode) AppendLog(prepares []*wire.Prepare, done func()) {
 	})
 }
 
+func (n *testNode) CountLogBytesBefore(uint64) int64 { return 0 }
+
 func (n *testNode) CanOverlapAppend() bool { return len(n.diskQueue) < 2 }
 
 func (n *testNode) WriteMetadata(metadata Metadata, done func()) {

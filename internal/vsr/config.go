@@ -126,6 +126,8 @@ type Host interface {
 	AppendLog(prepares []*wire.Prepare, done func())
 	// CanOverlapAppend reports whether another AppendLog would start before those in flight have completed.
 	CanOverlapAppend() bool
+	// CountLogBytesBefore estimates the size of the readable log before op.
+	CountLogBytesBefore(op uint64) int64
 	// ReleasePrepare reports that the Replica no longer refers to a committed and synced prepare.
 	ReleasePrepare(prepare *wire.Prepare)
 	// ResetLog discards the log, which continues after head, the head of a durable checkpoint.

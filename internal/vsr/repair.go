@@ -134,11 +134,29 @@ func (r *Replica) requestStateTransfer(latest wire.Position) bool {
 }
 
 // isCheckpointCheaper reports whether a checkpoint at offset saves enough of the log. While the spool grows, it need
-// only save a quarter interval of the gap before the receive buffer and the spool.
+// only save a quarter interval of the gap before the receive buffer and the spool, if a peer has the log.
 func (r *Replica) isCheckpointCheaper(offset uint64) bool {
 	headOffset, interval := r.log.getHead().Offset, r.Limits.CheckpointIntervalBytes
-	return offset > headOffset+stateTransferIntervalCount*interval ||
-		min(offset, r.repair.spoolStart.Offset) > headOffset+interval/4+uint64(r.Limits.RepairBufferBytes)
+	if offset > headOffset+stateTransferIntervalCount*interval {
+		return true
+	}
+	return min(offset, r.repair.spoolStart.Offset) > headOffset+interval/4+uint64(r.Limits.RepairBufferBytes) &&
+		r.isLogRetainedByPeer()
+}
+
+// isLogRetainedByPeer reports whether a peer has the log that a state transfer discards, and that the change feed
+// replays. A peer at its retention limit has recycled about as much as it is ahead, so it may lack twice that.
+func (r *Replica) isLogRetainedByPeer() bool {
+	headOp := r.log.getHead().Op
+	for _, peer := range r.iterateResponsivePeers {
+		// The ops by which the peer is ahead are assumed to be as large as the latest local ones.
+		leadOpCount := min(max(peer.state.Head.Op, headOp)-headOp, headOp)
+		leadBytes := r.host.CountLogBytesBefore(headOp) - r.host.CountLogBytesBefore(headOp-leadOpCount)
+		if r.host.CountLogBytesBefore(peer.state.OldestOp) <= 2*leadBytes {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Replica) requestMissingRanges(latest wire.Position) {
