@@ -94,7 +94,8 @@ func (m *Machine) checkLimits(
 	if !m.fitsCustomerLimit(s.Show, &event.CustomerID, &event.ReservationID, reservationIndex, quantity) {
 		return reservation.StatusCustomerLimitExceeded
 	}
-	if m.countLimitedTickets()+uint64(quantity) > m.tableLimits[reservation.TableTickets] {
+	if m.countLimitedTickets()+uint64(quantity) > m.tableLimits[reservation.TableTickets] ||
+		s.IsPool && !m.fitsPoolQuota(s.Show, quantity) {
 		return m.rejectAsFull(reservation.TableTickets)
 	}
 	if !m.fitsTombstoneQuota(s.Show, holdQuotaDivisor, 1) {

@@ -111,6 +111,7 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.Rule
 	}
 	if rulesVersion >= wire.RulesVersion2 && m.idHeader.get(0).HasIndexedIDs == 0 {
 		m.indexIDs()
+		m.countPoolTickets()
 	}
 	m.repayWorkDebt(timestamp)
 	m.reclaimDeleted()

@@ -40,6 +40,7 @@ func (m *Machine) findPoolAllocation(sectionIndex, allocation uint32) uint32 {
 
 // addPoolCounts follows a change of the same counters of the section. The differences may be negative.
 func (m *Machine) addPoolCounts(sectionIndex, allocation uint32, heldDifference, soldDifference int) {
+	m.addPoolTicketCount(m.sections.get(sectionIndex).Show, heldDifference+soldDifference)
 	if allocation != 0 {
 		entry := m.poolAllocations.entries.mutate(m.findPoolAllocation(sectionIndex, allocation))
 		entry.HeldCount += uint32(heldDifference)

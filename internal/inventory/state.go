@@ -184,7 +184,8 @@ type state struct {
 	tombstones          hashTable[tombstone]
 	tombstoneCounts     table[uint32] // By show index.
 	tombstoneKinds      table[tombstoneKinds]
-	reservationChannels table[uint8] // By reservation index.
+	reservationChannels table[uint8]  // By reservation index.
+	poolTicketCounts    table[uint32] // By show index: the sum of HeldCount and SoldCount over its pools.
 }
 
 // sectionIndexesPerSection allows for unused section IDs and for the ranges that shows outgrow.
@@ -230,6 +231,7 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits, ceilings *t
 		tombstoneKinds:  newTable[tombstoneKinds](version2Factory, tombstoneCount+1),
 
 		reservationChannels: newTable[uint8](version2Factory, ticketCount+2),
+		poolTicketCounts:    newTable[uint32](version2Factory, int(ceilings[reservation.TableShows])+1),
 	}
 }
 
