@@ -10,12 +10,12 @@ import (
 )
 
 // heapAddressSpace is what every mapping leaves to the Go runtime, which ends the process if it cannot map memory.
-const heapAddressSpace = 8 << 30
+const heapAddressSpace = 1 << 30
 
 // ErrAddressSpace means that the process may not reserve the address space of a store.
 var ErrAddressSpace = errors.New("cannot reserve the address space of the state")
 
-// mappingMutex makes checkAddressSpaceLimit and the mapping after it atomic.
+// mappingMutex makes CheckAddressSpace and the mapping after it atomic.
 var mappingMutex sync.Mutex
 
 // Reserve calls addArrays, which calls NewArray, ReserveScratch or ExpectSnapshots. If one of them lacks address
@@ -39,7 +39,7 @@ func (s *Store) Reserve(addArrays func()) (err error) {
 func reserveAddressSpace(size int) ([]byte, error) {
 	mappingMutex.Lock()
 	defer mappingMutex.Unlock()
-	if err := checkAddressSpaceLimit(uint64(size)); err != nil {
+	if err := CheckAddressSpace(uint64(size)); err != nil {
 		return nil, err
 	}
 	const flags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
@@ -51,8 +51,9 @@ func reserveAddressSpace(size int) ([]byte, error) {
 	return memory, nil
 }
 
-// checkAddressSpaceLimit leaves the decision to mmap if the limit or the size of the process is unknown.
-func checkAddressSpaceLimit(size uint64) error {
+// CheckAddressSpace returns ErrAddressSpace if RLIMIT_AS does not allow size more bytes. It leaves the decision to
+// mmap if the limit or the size of the process is unknown.
+func CheckAddressSpace(size uint64) error {
 	limit := unix.Rlimit{Cur: unix.RLIM_INFINITY}
 	_ = unix.Getrlimit(unix.RLIMIT_AS, &limit)
 	if limit.Cur == unix.RLIM_INFINITY {

@@ -129,6 +129,7 @@ func (s *Snapshot) Finish(committed bool) {
 	}
 	log := &s.store.undoLog
 	log.peakSize.Store(max(log.peakSize.Load(), log.highestOffset))
+	log.overflowSegments.Clear()
 	s.isCommitted = committed
 	s.isFinished.Store(true)
 }

@@ -25,11 +25,12 @@ func (s *Store) reserveSnapshotBuffers() {
 		undoSize += region.length * getUndoEntrySize(region.elementSize)
 		chunkCount, slotSize = chunkCount+len(region.isPending), max(slotSize, region.chunkSize)
 	}
-	if size := min(undoSize, maxUndoLogSize); size > len(s.undoLog.memory) {
+	if size := min(undoSize, 2*s.options.UndoLogLimit); size > len(s.undoLog.memory) {
 		s.replaceBuffer(&s.undoLog.snapshotBuffer, size)
 	}
 	if slotCount := max(1, min(chunkCount, s.options.CopyBufferLimit/slotSize)); slotCount != s.copySlotCount || slotSize != s.copySlotSize {
 		s.copySlotCount, s.copySlotSize = slotCount, slotSize
+		s.undoLog.maxEntrySize = getUndoEntrySize(slotSize)
 		s.replaceBuffer(&s.copyBuffer, slotCount*slotSize)
 	}
 }

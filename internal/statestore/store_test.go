@@ -161,6 +161,23 @@ func TestSnapshotVisitsOnlyModifiedChunksInOrder(t *testing.T) {
 	}
 }
 
+func TestUndoLogOverflowsIntoTheHeapUntilTheReaderStarts(t *testing.T) {
+	const length = 100_000
+	options := Options{UndoLogLimit: 1000}
+	state, restored, chunks := newTestState(t, options, length), newTestState(t, options, length), checkpoint{}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2 {
+		state.mutateRandomly(random, 2*length)
+		expected, snapshot := state.copyContent(), state.store.BeginSnapshot()
+		state.mutateRandomly(random, 4*length)
+		if log := &state.store.undoLog; log.size.Load() < int64(len(log.memory))+2*undoSegmentSize {
+			t.Fatalf("the undo log has %d bytes, expected two segments above %d", log.size.Load(), len(log.memory))
+		}
+		snapshot.Finish(snapshot.ForEachDirtyChunk(chunks.storeChunk) == nil)
+		chunks.requireContent(t, restored, expected)
+	}
+}
+
 func TestUndoLogHoldsOneEntryPerElement(t *testing.T) {
 	state := newTestState(t, Options{}, 100)
 	state.large.Mutate(5)

@@ -2,6 +2,7 @@ package statestore
 
 import (
 	"encoding/binary"
+	"sync"
 	"sync/atomic"
 )
 
@@ -14,6 +15,8 @@ const (
 	firstUndoOffset = undoAlignment
 	// maxUndoLogSize is the largest offset that an entry can refer to.
 	maxUndoLogSize = undoAlignment << 32
+	// undoSegmentSize is the range of entry offsets that one overflow segment holds.
+	undoSegmentSize = 1 << 20
 	// undoPrefaultDistance is how far the reader keeps the log resident ahead of the writer.
 	undoPrefaultDistance = 4 * hugePageSize
 )
@@ -28,6 +31,31 @@ type undoLog struct {
 
 	highestOffset uint64 // Of the entries that the reader has seen in this snapshot.
 	peakSize      atomic.Uint64
+
+	// overflowSegments holds, by index, the heap memory of the entries that do not fit memory. There are such
+	// entries only if the reader starts late.
+	overflowSegments sync.Map
+	maxEntrySize     int
+}
+
+// getEntry returns the memory of the entry at offset.
+func (l *undoLog) getEntry(offset uint64, elementSize int) []byte {
+	if offset+uint64(getUndoEntrySize(elementSize)) <= uint64(len(l.memory)) {
+		return l.memory[offset:]
+	}
+	return l.getOverflowEntry(offset)
+}
+
+func (l *undoLog) getOverflowEntry(offset uint64) []byte {
+	if offset >= maxUndoLogSize {
+		panic("statestore: the undo log has reached maxUndoLogSize before ForEachDirtyChunk was called")
+	}
+	index := offset / undoSegmentSize
+	segment, exists := l.overflowSegments.Load(index)
+	if !exists {
+		segment, _ = l.overflowSegments.LoadOrStore(index, make([]byte, undoSegmentSize+l.maxEntrySize))
+	}
+	return segment.([]byte)[offset%undoSegmentSize:]
 }
 
 func getUndoEntrySize(elementSize int) int {
@@ -43,7 +71,7 @@ func (l *undoLog) reset() {
 func (l *undoLog) appendEntry(previous uint64, offsetInChunk int, element []byte) uint64 {
 	size := int64(getUndoEntrySize(len(element)))
 	offset := l.size.Add(size) - size
-	entry := l.memory[offset:][:size]
+	entry := l.getEntry(uint64(offset), len(element))
 	binary.LittleEndian.PutUint64(entry, previous/undoAlignment|uint64(offsetInChunk)<<32)
 	copy(entry[undoHeaderSize:], element)
 	return uint64(offset)
@@ -53,7 +81,7 @@ func (l *undoLog) appendEntry(previous uint64, offsetInChunk int, element []byte
 func (l *undoLog) applyEntries(head uint64, chunk []byte, elementSize int) {
 	l.highestOffset = max(l.highestOffset, head)
 	for head >= firstUndoOffset {
-		entry := l.memory[head:]
+		entry := l.getEntry(head, elementSize)
 		header := binary.LittleEndian.Uint64(entry)
 		copy(chunk[header>>32:][:elementSize], entry[undoHeaderSize:])
 		head = uint64(uint32(header)) * undoAlignment

@@ -15,13 +15,19 @@ import (
 	"github.com/palomar-seats/packlog/internal/require"
 )
 
+// newShellCommand returns a command that runs a node after shellCommand.
+func (d *deployment) newShellCommand(id config.NodeID, shellCommand string) *exec.Cmd {
+	node := newCommand(d.t.Context(), d.machines[id].directory, getNodeArguments(id)...)
+	arguments := append([]string{"-c", shellCommand + ` && exec "$@"`, "sh"}, node.Args...)
+	shell := exec.CommandContext(d.t.Context(), "sh", arguments...)
+	shell.Dir, shell.Env, shell.SysProcAttr = node.Dir, node.Env, node.SysProcAttr
+	return shell
+}
+
 // expectRefusedStart runs replica 0 after shellCommand, and expects an error before it has written its directory.
 func (d *deployment) expectRefusedStart(shellCommand, expectedText string) {
 	id := config.NewReplicaID(0)
-	replica := newCommand(d.t.Context(), d.machines[id].directory, getNodeArguments(id)...)
-	arguments := append([]string{"-c", shellCommand + ` && exec "$@"`, "sh"}, replica.Args...)
-	shell := exec.CommandContext(d.t.Context(), "sh", arguments...)
-	shell.Dir, shell.Env = replica.Dir, replica.Env
+	shell := d.newShellCommand(id, shellCommand)
 	output, _ := shell.CombinedOutput()
 	if exitCode := shell.ProcessState.ExitCode(); exitCode != 1 {
 		d.t.Errorf("the replica exited with %d, expected 1", exitCode)
