@@ -123,6 +123,7 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 		reader:     blockReader{spareBuffers: make(chan []Change, batchQueueLength+2)},
 	}
 	s.monitor.from, s.monitor.consumerName = config.From, config.ConsumerName
+	s.monitor.credentialName = changestream.GetCredentialName(ctx)
 	if err := s.resolveRange(ctx); err != nil {
 		return nil, fmt.Errorf("subscribe: %w", err)
 	}

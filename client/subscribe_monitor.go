@@ -47,6 +47,9 @@ type replicaHealth struct {
 // replicaMonitor polls the status of every replica. That keeps them all recording, ready for a
 // failover, and shows when the one that serves the stream has failed.
 type replicaMonitor struct {
+	// credentialName is set if a node subscribes on behalf of an HTTP caller.
+	credentialName string
+
 	access     Config
 	httpClient *http.Client
 	// clusterID and historyID are constant after the first successful poll.
@@ -97,6 +100,9 @@ func (m *replicaMonitor) sendRequest(ctx context.Context, method string, index i
 	if op := m.consumerOp.Load(); m.consumerName != "" && op > 0 {
 		request.Header.Set(changestream.ConsumerNameHeader, m.consumerName)
 		request.Header.Set(changestream.ConsumerOpHeader, strconv.FormatUint(op, 10))
+	}
+	if m.credentialName != "" {
+		request.Header.Set(changestream.CredentialNameHeader, m.credentialName)
 	}
 	response, err := m.httpClient.Do(request)
 	if err != nil {

@@ -24,4 +24,12 @@ Stop replicas 0, 1 and 2 in turn, and start 0 and 1. Replica 1 has sealed its di
 | Seal only in a container or during a shutdown | Safe, but a stop followed by a reboot then waits, which 2924e55 serves. |
 | **`replica.keep_watermark_at_stop`** | Only the operator knows whether the watermark will survive. It is off, because restarting a member of a bare majority happens during a sale, and stopping a whole cluster does not. |
 
+The counterexample to keeping both, in which replicas 0 and 1 see exactly what they see in the harmless sequence:
+
+1. Replica 0 stops. Replica 1 stops, seals its directory with witness 2, and keeps its watermark.
+2. A copy of that directory starts on another machine. Replica 2 accepts the seal, and the two acknowledge a sale. Both stop.
+3. Replica 0 and the original replica 1 start. Each has a watermark and confirms the other, so they sell that seat again.
+
+The model finds this kind of run with two faults: "seal keeps the watermark" in `TestGenerationModelFindsTheViolationOfEachWeakening`.
+
 So by default this sequence still waits for replica 2 or for `recover --trust-disk`. The runbook stops all replicas at once, which seals nothing.

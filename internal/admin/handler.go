@@ -9,6 +9,7 @@ import (
 	"net/http/pprof"
 	"strings"
 
+	"github.com/palomar-seats/packlog/internal/changestream"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/stateread"
@@ -133,9 +134,18 @@ func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bo
 				h.options.Logger.Info("operator call", "path", request.URL.Path, "credential", principal.Name, "remote_address", request.RemoteAddr)
 			}
 			writer.Header().Del("Connection")
-			serve(revocableWriter{writer, h.options.Credentials, principal}, request)
+			ctx := changestream.WithCredentialName(request.Context(), getCallerName(principal, request))
+			serve(revocableWriter{writer, h.options.Credentials, principal}, request.WithContext(ctx))
 		}
 	})
+}
+
+// getCallerName returns the name of the credential whose limits apply to request.
+func getCallerName(principal credentials.Principal, request *http.Request) string {
+	if name := request.Header.Get(changestream.CredentialNameHeader); name != "" && principal.IsNode() {
+		return name
+	}
+	return principal.Name
 }
 
 func (h *Handler) authenticate(request *http.Request) (credentials.Principal, error) {

@@ -29,6 +29,9 @@ type Principal struct {
 	isNode bool
 }
 
+// IsNode reports whether the principal is a replica or a gateway.
+func (p Principal) IsNode() bool { return p.isNode }
+
 // Node holds the credentials of one running replica or gateway. It is safe for
 // concurrent use. A nil *Node stands for a cluster without TLS: it returns nil
 // TLS configurations and authenticates every client as an admin.

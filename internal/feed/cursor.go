@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	maxStreamCount = 32
+	// maxStreamCount applies to each credential.
+	maxStreamCount      = 32
+	maxTotalStreamCount = 2 * maxStreamCount
 	// maxReplayStepOpCount bounds the work of one Read, so that its caller notices a cancellation.
 	maxReplayStepOpCount = 64
 )
@@ -26,8 +28,9 @@ var (
 
 // Cursor reads the blocks for one consumer, and never waits for a commit. One goroutine uses it.
 type Cursor struct {
-	feed   *Feed
-	nextOp uint64
+	feed           *Feed
+	credentialName string
+	nextOp         uint64
 	// isSnapshotDue is set until the snapshot before nextOp is complete. With isSnapshotOpFixed the
 	// consumer has chosen that op.
 	isSnapshotDue, isSnapshotOpFixed bool
@@ -43,8 +46,8 @@ type Cursor struct {
 }
 
 // OpenCursor starts at from, a value of changestream.FromParameter. The caller must Close the result.
-func (f *Feed) OpenCursor(from string) (*Cursor, error) {
-	c := &Cursor{feed: f}
+func (f *Feed) OpenCursor(from, credentialName string) (*Cursor, error) {
+	c := &Cursor{feed: f, credentialName: credentialName}
 	opText, isSnapshotOpFixed := strings.CutPrefix(from, changestream.FromSnapshotAtPrefix)
 	op, err := strconv.ParseUint(opText, 10, 63)
 	switch {
@@ -60,25 +63,16 @@ func (f *Feed) OpenCursor(from string) (*Cursor, error) {
 		return nil, fmt.Errorf("%w: %q is not %s, %s, %sOP or a positive op", ErrInvalidStart, from,
 			changestream.FromOldest, changestream.FromSnapshot, changestream.FromSnapshotAtPrefix)
 	}
-	if !tryAcquire(f.streamSlots) {
-		return nil, fmt.Errorf("%w of %d consumers", ErrBusy, maxStreamCount)
+	if err := f.streamSlots.TryAcquire(credentialName); err != nil {
+		return nil, fmt.Errorf("%w of streams: %w", ErrBusy, err)
 	}
 	return c, nil
-}
-
-func tryAcquire(semaphore chan struct{}) bool {
-	select {
-	case semaphore <- struct{}{}:
-		return true
-	default:
-		return false
-	}
 }
 
 // Close releases the cursor's replay and its stream slot.
 func (c *Cursor) Close() {
 	c.stopReplay()
-	<-c.feed.streamSlots
+	c.feed.streamSlots.Release(c.credentialName)
 }
 
 func (c *Cursor) stopReplay() {
@@ -131,7 +125,7 @@ func (f *Feed) readRecorded(op uint64, buffer *[]byte) page {
 // advanceReplay moves the replay's state towards the op before nextOp, and reports whether it is there.
 func (c *Cursor) advanceReplay() (hasArrived, mustWait bool, err error) {
 	if c.replayer == nil {
-		if c.replayer, err = c.feed.startReplay(c.nextOp); err != nil {
+		if c.replayer, err = c.feed.startReplay(c.nextOp, c.credentialName); err != nil {
 			return false, false, err
 		}
 	}

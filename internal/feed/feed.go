@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/changestream"
 	"github.com/palomar-seats/packlog/internal/inventory"
 	"github.com/palomar-seats/packlog/internal/memorylimit"
 	"github.com/palomar-seats/packlog/internal/replay"
@@ -90,8 +91,8 @@ type Feed struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	// streamSlots and replaySlots are semaphores.
-	streamSlots, replaySlots chan struct{}
+
+	streamSlots, replaySlots *changestream.Slots
 }
 
 // Open resumes recording if the data directory holds recorded changes.
@@ -106,8 +107,8 @@ func Open(options Options) (*Feed, error) {
 		options:     options,
 		budget:      budget,
 		files:       files,
-		streamSlots: make(chan struct{}, maxStreamCount),
-		replaySlots: make(chan struct{}, maxReplayCount),
+		streamSlots: changestream.NewSlots(maxTotalStreamCount, maxStreamCount),
+		replaySlots: changestream.NewSlots(maxTotalReplayCount, maxReplayCount),
 	}
 	f.recorder = newRecorder(&f.options, files.getNextOp())
 	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget}

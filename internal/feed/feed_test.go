@@ -312,6 +312,28 @@ func TestSnapshotEqualsTheSumOfTheChanges(t *testing.T) {
 	}
 }
 
+func TestOneCredentialLeavesStreamsAndAReplayToOthers(t *testing.T) {
+	f := newFixture(t, 1, 1<<30)
+	f.commitPrepares(5)
+	openCursor := func(credentialName string, startsReplay bool) error {
+		cursor, err := f.feed.OpenCursor("1", credentialName)
+		if err != nil {
+			return err
+		}
+		t.Cleanup(cursor.Close)
+		if startsReplay {
+			_, _, err = cursor.Read()
+		}
+		return err
+	}
+	for count := range maxStreamCount {
+		require.NoError(t, openCursor("first", count < maxReplayCount))
+	}
+	require.ErrorIs(t, openCursor("first", false), ErrBusy, "this credential has 32 of its 32")
+	require.NoError(t, openCursor("second", true))
+	require.ErrorIs(t, openCursor("third", true), ErrBusy, "3 of 3 are in use")
+}
+
 func TestBlockedConsumersDelayNothingAndAreLimited(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
 	f.commitPrepares(5)

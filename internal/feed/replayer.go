@@ -7,25 +7,30 @@ import (
 	"sync/atomic"
 
 	"github.com/palomar-seats/packlog/internal/replay"
+	"github.com/palomar-seats/packlog/internal/statestore"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 const (
-	// maxReplayCount is small because each replay holds a copy of the state.
-	maxReplayCount = 2
+	// maxReplayCount applies to each credential. It is small because each replay holds a copy of the state.
+	maxReplayCount      = 2
+	maxTotalReplayCount = maxReplayCount + 1
 	// logReadSize bounds the time for which one read can delay a write of the log.
 	logReadSize = 512 << 10
 	// reservedMemoryBytes is the memory that replays leave to the replica.
 	reservedMemoryBytes = 256 << 20
+	// reservedAddressSpaceBytes is the address space that they leave to the growth of its heap.
+	reservedAddressSpaceBytes = 8 << 30
 	// memoryCheckBytes is the input of a replay between two measurements of the available memory.
 	memoryCheckBytes = 1 << 20
 )
 
 // replayer executes committed prepares on a second copy of the state.
 type replayer struct {
-	feed  *Feed
-	state *replay.State
+	feed           *Feed
+	credentialName string
+	state          *replay.State
 	// unapplied holds prepares that follow state.Head.
 	unapplied []*wire.Prepare
 	// inputBytes counts the loaded chunks and the executed prepares.
@@ -33,17 +38,17 @@ type replayer struct {
 }
 
 // startReplay loads the latest usable state before op. The caller must close the result.
-func (f *Feed) startReplay(op uint64) (*replayer, error) {
-	if !tryAcquire(f.replaySlots) {
-		return nil, fmt.Errorf("%w of %d replays", ErrBusy, maxReplayCount)
+func (f *Feed) startReplay(op uint64, credentialName string) (*replayer, error) {
+	if err := f.replaySlots.TryAcquire(credentialName); err != nil {
+		return nil, fmt.Errorf("%w of replays: %w", ErrBusy, err)
 	}
-	r := &replayer{feed: f}
+	r := &replayer{feed: f, credentialName: credentialName}
 	err := r.loadLatestBase(f.getLocalCoverage(), op)
 	if errors.Is(err, storage.ErrNotRetained) && f.options.Archive != nil {
 		err = r.loadLatestArchivedBase(op)
 	}
 	if err != nil {
-		<-f.replaySlots
+		f.replaySlots.Release(credentialName)
 		return nil, err
 	}
 	return r, nil
@@ -51,7 +56,7 @@ func (f *Feed) startReplay(op uint64) (*replayer, error) {
 
 func (r *replayer) close() {
 	r.state.Close()
-	<-r.feed.replaySlots
+	r.feed.replaySlots.Release(r.credentialName)
 }
 
 func (r *replayer) loadLatestArchivedBase(op uint64) error {
@@ -88,6 +93,9 @@ func (r *replayer) loadLatestBase(stored coverage, op uint64) error {
 }
 
 func (r *replayer) loadBase(base replayBase) (err error) {
+	if err := statestore.CheckAddressSpace(reservedAddressSpaceBytes); err != nil {
+		return fmt.Errorf("%w of address space: %w", ErrBusy, err)
+	}
 	checkpoints, manifest := r.feed.options.Source.Storage.Checkpoints, base.manifest
 	if base.archived != nil {
 		if manifest, err = base.archived.ReadManifest(base.archived.directory); err != nil {

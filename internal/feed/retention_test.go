@@ -156,7 +156,7 @@ func TestReplayRespectsTheAvailableMemory(t *testing.T) {
 	for f.Source.Storage.Log.GetStatus().Bytes < 3*memoryCheckBytes {
 		f.commitPrepares(100)
 	}
-	cursor, err := f.feed.OpenCursor("1")
+	cursor, err := f.feed.OpenCursor("1", "")
 	require.NoError(t, err)
 	defer cursor.Close()
 	for mustWait := false; err == nil && !mustWait; f.availableMemoryBytes = 0 {

@@ -16,7 +16,7 @@ const minWriteInterval = time.Millisecond
 // value of changestream.FromParameter. An empty write announces a wait for a commit. The
 // error is storage.ErrNotRetained if the next op is no longer available.
 func (f *Feed) Stream(ctx context.Context, from string, output io.Writer) error {
-	cursor, err := f.OpenCursor(from)
+	cursor, err := f.OpenCursor(from, changestream.GetCredentialName(ctx))
 	if err != nil {
 		return err
 	}

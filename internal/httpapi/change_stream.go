@@ -51,7 +51,7 @@ type changeStream struct {
 
 // ServeHTTP implements http.Handler. It closes the stream.
 func (s *changeStream) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	defer s.handler.streamSlots.Release(1)
+	defer s.handler.streamSlots.Release(s.principal.Name)
 	defer s.subscription.Close()
 	switch err := s.copyChanges(request.Context(), writer); {
 	case errors.Is(err, io.EOF):

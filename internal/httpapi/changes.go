@@ -13,8 +13,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 )
 
-// maxChangeStreamCount bounds the streams of one node. Each takes one of a replica's streams.
-const maxChangeStreamCount = 16
+// maxChangeStreamCount bounds the streams of one node, of which a credential may have half. Each takes one of a
+// replica's streams.
+const maxChangeStreamCount = 32
 
 const eventStreamType = "text/event-stream"
 
@@ -27,13 +28,13 @@ func (h *handler) getChanges(ctx context.Context, request *http.Request, princip
 	if err != nil {
 		return nil, err
 	}
-	hasSlot := h.streamSlots.TryAcquire(1)
-	if !hasSlot {
+	if err := h.streamSlots.TryAcquire(principal.Name); err != nil {
 		return nil, newAPIError(http.StatusServiceUnavailable, "overloaded",
-			"the node already serves %d streams of changes", maxChangeStreamCount)
+			"the node is at its limit of streams of changes: %v", err)
 	}
+	ctx = changestream.WithCredentialName(ctx, principal.Name)
 	if stream.subscription, err = h.options.Subscribe(ctx, config); err != nil {
-		h.streamSlots.Release(1)
+		h.streamSlots.Release(principal.Name)
 		return nil, err
 	}
 	stream.nextOffset = stream.subscription.GetStartOffset()

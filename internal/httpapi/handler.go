@@ -13,9 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/changestream"
 	"github.com/palomar-seats/packlog/internal/credentials"
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 	"github.com/palomar-seats/packlog/internal/stateread"
@@ -50,7 +49,7 @@ type handler struct {
 	seatMaps *showCache[seatMapVersion]
 	layouts  *showCache[cachedBody]
 
-	streamSlots *semaphore.Weighted
+	streamSlots *changestream.Slots
 	importMutex sync.Mutex
 }
 
@@ -92,7 +91,7 @@ func NewHandler(options Options) http.Handler {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
 	h := &handler{options: options, service: jsonapi.NewService(querySubmitter{options.Backend})}
 	h.createShowCaches()
-	h.streamSlots = semaphore.NewWeighted(maxChangeStreamCount)
+	h.streamSlots = changestream.NewSlots(maxChangeStreamCount, maxChangeStreamCount/2)
 	mux := http.NewServeMux()
 	for _, route := range h.getRoutes() {
 		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {

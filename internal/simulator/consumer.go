@@ -130,7 +130,7 @@ func (c *consumer) connect() {
 		}
 	}
 	c.tracef("%s reads %s from %s", c.name, node.name, from)
-	cursor, err := node.feed.OpenCursor(from)
+	cursor, err := node.feed.OpenCursor(from, "")
 	requireNoError(err, "open a cursor")
 	c.cursor, c.node, c.generation = cursor, node, node.generation
 	c.checker.startStream()

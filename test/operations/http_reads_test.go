@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/changestream"
 	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -208,5 +209,44 @@ func (d *deployment) readAllChanges() (changes []client.Change) {
 		}
 		require.NoError(d.t, err)
 		changes = append(changes, batch.Changes...)
+	}
+}
+
+func TestStreamsOfOneCredentialLeaveStreamsToAnother(t *testing.T) {
+	t.Parallel()
+	const streamPath, credentialStreamCount = "GET /v1/changes?follow=true&from=latest", 16
+	d := deployCluster(t, 3, 1)
+	d.createSeats()
+	for range credentialStreamCount {
+		response := d.openHTTP("consumer", streamPath, "")
+		t.Cleanup(func() { _ = response.Body.Close() })
+		if response.StatusCode != http.StatusOK {
+			t.Fatalf("a stream has status %d, expected 200", response.StatusCode)
+		}
+	}
+	requireText(t, d.callHTTP(503, "consumer", streamPath, ""), "this credential has 16 of its 16")
+	d.callHTTP(200, "admin", "GET /v1/changes", "")
+
+	// The replicas count the streams over HTTP as the credential's, and ignore its claim to be another.
+	const replicaStreamCount = 32
+	credential, directCount := d.loadCredential("consumer"), 0
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credential.NewTLSConfig()}}
+	for _, replica := range d.cluster.Replicas {
+		for range replicaStreamCount + 1 {
+			url := "https://" + replica.AdminAddress + changestream.StreamPath + "?from=1000000"
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+			require.NoError(t, err)
+			request.Header.Set("Authorization", "Bearer "+credential.Token)
+			request.Header.Set(changestream.CredentialNameHeader, "admin")
+			response, err := httpClient.Do(request)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = response.Body.Close() })
+			if response.StatusCode == http.StatusOK {
+				directCount++
+			}
+		}
+	}
+	if expected := len(d.cluster.Replicas)*replicaStreamCount - credentialStreamCount; directCount != expected {
+		t.Errorf("the replicas accepted %d further streams, expected %d", directCount, expected)
 	}
 }
