@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
 	"strconv"
 	"sync"
 	"time"
@@ -314,7 +313,7 @@ func (s *Subscription) readFromReplica(ctx context.Context, index int) (wasServe
 	s.monitor.isInSnapshot.Store(isSnapshot)
 	s.monitor.watchStream(index, cancel)
 	path := changestream.StreamPath + "?" + changestream.FromParameter + "=" + from + "&" + s.monitor.getHistoryQuery()
-	body, err := s.monitor.sendRequest(streamContext, http.MethodGet, index, path)
+	body, err := s.monitor.openStream(streamContext, index, path)
 	if err != nil {
 		return false, err
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -122,6 +123,21 @@ func (m *replicaMonitor) sendRequest(ctx context.Context, method string, index i
 		return nil, fmt.Errorf("%w: %s", errAccessRefused, message)
 	}
 	return nil, fmt.Errorf("%s: %s", response.Status, message)
+}
+
+// openStream returns the blocks of the stream at path, which has a query.
+func (m *replicaMonitor) openStream(ctx context.Context, index int, path string) (io.ReadCloser, error) {
+	if status := m.getStatuses()[index]; status == nil || !status.SupportsStripes {
+		return m.sendRequest(ctx, http.MethodGet, index, path)
+	}
+	id := cryptorand.Text()
+	first, err := m.sendRequest(ctx, http.MethodGet, index, path+"&"+changestream.StreamIDParameter+"="+id)
+	if err != nil {
+		return nil, err
+	}
+	return changestream.NewStripeReader(first, func() (io.ReadCloser, error) {
+		return m.sendRequest(ctx, http.MethodGet, index, changestream.StripesPath+id)
+	}), nil
 }
 
 func (m *replicaMonitor) fetchStatus(ctx context.Context, index int) (status changestream.Status, err error) {

@@ -9,6 +9,8 @@ const (
 	// StreamPath streams blocks without end. It answers 410 Gone if the start is
 	// not retained, and 503 if the replica has no capacity for the stream.
 	StreamPath = "/v1/changes"
+	// StripesPath, followed by the StreamIDParameter of a running stream, adds a connection to that stream.
+	StripesPath = "/v1/changes/stripes/"
 	// SkipPath, followed by OP/INDEX, returns a later op if the replica knows that no change lies between
 	// that position and the op's start, and otherwise OP. It also answers for recycled ops.
 	SkipPath = "/v1/changes/skip/"
@@ -25,6 +27,8 @@ const (
 	FromParameter = "from"
 	// HistoryParameter, if present, makes a replica with another history answer 410 Gone.
 	HistoryParameter = "history_id"
+	// StreamIDParameter, if present, is a random text that selects the frames of a striped stream.
+	StreamIDParameter = "stream_id"
 	// FromOldest starts at the oldest op that the replica can serve.
 	FromOldest = "oldest"
 	// FromSnapshot starts with a snapshot of the current state.
@@ -51,6 +55,9 @@ type Status struct {
 	// every committed op that the replica has acknowledged.
 	HeadOp       uint64 `json:"head_op"`
 	IsRecovering bool   `json:"is_recovering"`
+
+	// SupportsStripes says that the replica knows StreamIDParameter.
+	SupportsStripes bool `json:"supports_stripes"`
 
 	// ConsumerError says why the replica does not track the consumer that the call names.
 	ConsumerError string `json:"consumer_error,omitempty"`

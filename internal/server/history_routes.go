@@ -79,6 +79,7 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 	}
 	addRoute("GET "+changestream.StatusPath, credentials.Role.CanReadLog, (*replicaHost).serveFeedStatus)
 	addRoute("GET "+changestream.StreamPath, credentials.Role.CanReadLog, (*replicaHost).serveFeedStream)
+	addRoute("GET "+changestream.StripesPath+"{id}", credentials.Role.CanReadLog, (*replicaHost).serveFeedStripe)
 	addRoute("GET "+changestream.SkipPath+"{op}/{index}", credentials.Role.CanReadLog, (*replicaHost).serveFeedSkip)
 	addRoute("DELETE "+changestream.ConsumersPath+"{name}", credentials.Role.CanReadLog, (*replicaHost).forgetConsumer)
 	var backupMutex sync.Mutex
@@ -98,7 +99,7 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) error {
 	historyID := h.storage.GetHistoryID()
 	status := changestream.Status{
-		ClusterID: h.history.ClusterID, HistoryID: &historyID,
+		ClusterID: h.history.ClusterID, HistoryID: &historyID, SupportsStripes: true,
 		ReplicaIndex: h.options.Index, ReplicaCount: len(h.options.Cluster.Replicas),
 	}
 	if err := h.callCore(func(core *replica.Replica) {
@@ -145,7 +146,18 @@ func (h *replicaHost) serveFeedStream(request *http.Request, output io.Writer) e
 	if err := h.checkHistory(request); err != nil {
 		return err
 	}
-	return h.feed.Stream(request.Context(), request.URL.Query().Get(changestream.FromParameter), output)
+	query := request.URL.Query()
+	writeStream := func(output io.Writer) error {
+		return h.feed.Stream(request.Context(), query.Get(changestream.FromParameter), output)
+	}
+	if id := query.Get(changestream.StreamIDParameter); id != "" {
+		return h.feedStripes.ServeStream(id, output, writeStream)
+	}
+	return writeStream(output)
+}
+
+func (h *replicaHost) serveFeedStripe(request *http.Request, output io.Writer) error {
+	return h.feedStripes.ServeStripe(request.PathValue("id"), output)
 }
 
 func (h *replicaHost) serveFeedSkip(request *http.Request, output io.Writer) error {

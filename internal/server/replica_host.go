@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/changestream"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/feed"
 	"github.com/palomar-seats/packlog/internal/inventory"
@@ -39,6 +40,7 @@ type replicaHost struct {
 	core              *replica.Replica
 	history           *replay.Source
 	feed              *feed.Feed
+	feedStripes       changestream.StripeRegistry
 	// inventory may be read only through core.ReadState.
 	inventory *inventory.Machine
 	// appender is nil if the kernel offers no AIO.
