@@ -65,6 +65,8 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&f.hasNoTLS, "no-tls", false, "the same as --tls=false")
 	flags.StringVar((*string)(&options.Transport), "transport", string(client.TransportAuto), "`protocol` of the clients: auto, tcp or udp")
 	flags.BoolVar(&options.FindMaxRate, "find-max-rate", false, fmt.Sprintf("search for the highest rate with p99 <= %d ms", report.MaxSearchP99Ms))
+	flags.DurationVar(&options.ConfirmationDuration, "confirmation-duration", 20*time.Second,
+		"time for which the result of --find-max-rate must hold; 0 omits the confirmation")
 	flags.BoolVar(&options.HasRandomFaults, "random-faults", false, "replace the workload's faults and criteria with a fault schedule drawn from the seed")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "override a value of the local cluster's file, as `key=value`; repeatable")
 	flags.IntVar(&f.gatewayCount, "gateways", 0, "number of local gateway processes; 0 uses the replicas' own (default: as needed)")

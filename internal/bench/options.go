@@ -34,6 +34,8 @@ type Options struct {
 	FindMaxRate bool
 	// SearchStepDuration is the measured time of each step of the search; 0 selects a default.
 	SearchStepDuration time.Duration
+	// ConfirmationDuration is the measured time for which the result of the search must hold; 0 omits that step.
+	ConfirmationDuration time.Duration
 	// HasRandomFaults replaces the workload's faults with a schedule drawn from its seed, and its
 	// criteria, which assume its own faults, with none.
 	HasRandomFaults bool
@@ -96,6 +98,9 @@ func (options *Options) validate() error {
 		return errors.New("remote workers need a worker count and the addresses of a running cluster")
 	case options.hasRunningCluster() && (options.GatewayCount != nil || len(options.Overrides) > 0 || options.HasRandomFaults):
 		return errors.New("a gateway count, configuration overrides and random faults apply only to a local cluster, not to a running one")
+	case options.ConfirmationDuration < 0 || options.ConfirmationDuration > maxConfirmationDuration:
+		return fmt.Errorf("confirmation duration is %v, expected 0s to %v",
+			options.ConfirmationDuration, maxConfirmationDuration)
 	case options.FindMaxRate && options.HasRandomFaults:
 		return errors.New("the search for the highest rate injects no faults")
 	}

@@ -20,6 +20,9 @@ const (
 	maxSearchStepCount   = 24
 	// searchPrecision is the ratio between the lowest failing and the highest passing rate that ends the search.
 	searchPrecision = 1.04
+	// maxConfirmationCount attempts end at 56% of the search's result.
+	maxConfirmationCount    = 5
+	maxConfirmationDuration = time.Hour
 )
 
 // prepareSearchWorkload keeps only the longest phase, as the template of every step.
@@ -81,36 +84,74 @@ func (search *rateSearch) addResult(p50Ms, p99Ms float64) bool {
 	}
 }
 
+// confirmRate returns the first rate that passes runStep, or 0. It starts at rate and divides it
+// after each failure by searchPrecision, then by the square of the previous divisor.
+func confirmRate(rate float64, runStep func(rate float64) (report.SearchStep, error)) (float64, error) {
+	divisor := searchPrecision
+	for count := 0; count < maxConfirmationCount && rate > 0; count++ {
+		step, err := runStep(rate)
+		if err != nil || step.Status == report.StatusPass {
+			return rate, err
+		}
+		rate, divisor = math.Floor(rate/divisor), divisor*divisor
+	}
+	return 0, nil
+}
+
 // searchMaxRate runs all steps on one cluster and one set of connections.
-func (c *coordinator) searchMaxRate(ctx context.Context) error {
+func (c *coordinator) searchMaxRate(ctx context.Context) (err error) {
 	search := rateSearch{rate: max(math.Round(c.workload.Phases[0].RequestsPerS), 1)}
 	c.report.Metrics = measure.Metrics{}
+	stepDuration := cmp.Or(c.options.SearchStepDuration, defaultSearchStepDuration)
 	for range maxSearchStepCount {
-		summary, err := c.runSearchStep(ctx, search.rate)
+		step, err := c.runSearchStep(ctx, report.SearchStep{RequestsPerS: search.rate}, stepDuration)
 		if err != nil {
 			return err
 		}
-		p50Ms, p99Ms := summary.Metrics.Get(workload.MetricLatencyP50Ms), summary.Metrics.Get(workload.MetricLatencyP99Ms)
-		step := report.SearchStep{RequestsPerS: search.rate, Status: report.StatusFail, Metrics: summary.Metrics}
-		if p99Ms <= report.MaxSearchP99Ms {
-			step.Status = report.StatusPass
-			c.setOverallSummary(summary)
-		}
-		c.report.SearchSteps = append(c.report.SearchSteps, step)
-		c.printProgress("%10s requests/s   p50 %6s ms   p99 %6s ms   %s",
-			report.FormatNumber(search.rate), report.FormatNumber(p50Ms), report.FormatNumber(p99Ms), step.Status)
-		if !search.addResult(p50Ms, p99Ms) {
+		isRunning := search.addResult(getLatenciesMs(step))
+		if !isRunning {
 			break
 		}
 	}
-	c.report.Metrics.Set(report.MetricMaxRequestsPerS, search.highestPassing)
+	maxRate := search.highestPassing
+	if duration := c.options.ConfirmationDuration; duration > 0 {
+		maxRate, err = confirmRate(maxRate, func(rate float64) (report.SearchStep, error) {
+			return c.runSearchStep(ctx, report.SearchStep{RequestsPerS: rate, IsConfirmation: true}, duration)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	c.report.Metrics.Set(report.MetricMaxRequestsPerS, maxRate)
 	criterion := workload.Criterion{Metric: report.MetricMaxRequestsPerS, Min: new(1.0)}
-	c.report.Criteria = append(c.report.Criteria, report.EvaluateCriterion(criterion, search.highestPassing))
+	c.report.Criteria = append(c.report.Criteria, report.EvaluateCriterion(criterion, maxRate))
 	return nil
 }
 
-func (c *coordinator) runSearchStep(ctx context.Context, rate float64) (measure.Summary, error) {
-	duration := cmp.Or(c.options.SearchStepDuration, defaultSearchStepDuration)
+func getLatenciesMs(step report.SearchStep) (p50Ms, p99Ms float64) {
+	return step.Metrics.Get(workload.MetricLatencyP50Ms), step.Metrics.Get(workload.MetricLatencyP99Ms)
+}
+
+// runSearchStep fills in the step's status and metrics, and adds it to the report.
+func (c *coordinator) runSearchStep(ctx context.Context, step report.SearchStep, duration time.Duration,
+) (report.SearchStep, error) {
+	summary, err := c.measureRate(ctx, step.RequestsPerS, duration)
+	if err != nil {
+		return step, err
+	}
+	step.Status, step.Metrics = report.StatusFail, summary.Metrics
+	p50Ms, p99Ms := getLatenciesMs(step)
+	if p99Ms <= report.MaxSearchP99Ms {
+		step.Status = report.StatusPass
+		c.setOverallSummary(summary)
+	}
+	c.report.SearchSteps = append(c.report.SearchSteps, step)
+	c.printProgress("%10s requests/s for %4v   p50 %6s ms   p99 %6s ms   %s", report.FormatNumber(step.RequestsPerS),
+		duration, report.FormatNumber(p50Ms), report.FormatNumber(p99Ms), step.Status)
+	return step, nil
+}
+
+func (c *coordinator) measureRate(ctx context.Context, rate float64, duration time.Duration) (measure.Summary, error) {
 	phase := c.workload.Phases[0]
 	phase.RequestsPerS, phase.DurationS = rate, (searchWarmupDuration + duration).Seconds()
 	// The checks of the previous step would otherwise compete with this one.

@@ -186,7 +186,7 @@ func (c *client) OnComplete(completion clientcore.Completion) {
 		*c.getReplyDigest(completion.Sequence) = newReplyDigest(completion.Sequence, completion.Results)
 		records := s.recordRequest(r, history.OutcomeAcknowledged, eventview.ViewResults(completion.Results))
 		if isHold := r.events[0].TimeoutSeconds != 0; isHold {
-			c.addHolds(&r.events[0], records)
+			c.addHolds(r.events, records)
 		}
 	case errors.Is(completion.Err, clientcore.ErrInvalidReply):
 		s.recordRequest(r, history.OutcomeInvalidReply, nil)
@@ -197,11 +197,11 @@ func (c *client) OnComplete(completion clientcore.Completion) {
 	s.requests.release(r)
 }
 
-func (c *client) addHolds(firstEvent *reservation.Event, records []history.Event) {
-	for _, record := range records {
+func (c *client) addHolds(events []reservation.Event, records []history.Event) {
+	for index, record := range records {
 		if record.Flags&history.EventInvalid == 0 && (record.Status == reservation.StatusOK || c.stream.assignment.IsNullServer) {
-			for offset := range uint32(firstEvent.Quantity) {
-				c.holds.push(hold{getReservationSeed(firstEvent), record.Seat + offset})
+			for offset := range uint32(events[index].Quantity) {
+				c.holds.push(hold{getReservationSeed(&events[index]), record.Seat + offset})
 			}
 		}
 	}

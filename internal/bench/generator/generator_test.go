@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/bench/venue"
 	"github.com/palomar-seats/packlog/internal/bench/workload"
+	"github.com/palomar-seats/packlog/internal/multibatch"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -149,6 +151,34 @@ func TestRequestContent(t *testing.T) {
 	}
 	requireNear(t, "the mean event count", float64(eventCount)/5000, 4.5, 0.15)
 	requireNear(t, "the invalid fraction", float64(invalidCount)/float64(eventCount), 0.1, 0.01)
+}
+
+func TestIncompressibleEventsDifferInEveryFreeWord(t *testing.T) {
+	s := newTestStream(t, 0, workload.Group{ClientFraction: 1, RequestFraction: 1, MaxInFlight: 1})
+	s.run.traffic.HasIncompressibleEvents = true
+	c, customerIDs := &s.clients[0], map[reservation.ID]reservation.ID{}
+	var events []reservation.Event
+	for range 1000 {
+		r := c.drawRequest()
+		events = append(events, r.events...)
+		for index, event := range r.events {
+			switch {
+			case r.invalidMask>>index&1 != 0 || event.Operation == reservation.OperationLookup:
+			case event.Operation == reservation.OperationHold:
+				customerIDs[event.ReservationID] = event.CustomerID
+				c.holds.push(hold{getReservationSeed(&event), s.assignment.Layout.GetSeatIndex(&event)})
+			case event.CustomerID != customerIDs[event.ReservationID]:
+				t.Fatalf("event %+v does not have the customer of its hold", event)
+			}
+		}
+	}
+	encodedEvents, err := binary.Append(nil, binary.LittleEndian, events)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// A 2-byte mask and 13 words: the other 3 must be zero. A tenth of the events are lookups, with 12.
+	compressedSize := len(multibatch.AppendCompressedEvents(nil, encodedEvents))
+	requireNear(t, "the compressed size of an event", float64(compressedSize)/float64(len(events)), 105.2, 1)
 }
 
 func TestTimerHeapPopsInOrder(t *testing.T) {

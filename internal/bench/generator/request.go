@@ -112,7 +112,7 @@ func (c *client) initializeEvent(event *reservation.Event, operation reservation
 	// The fields that are not assigned here or by the callers stay zero from the allocation.
 	event.Operation, event.Quantity, event.TimeoutSeconds = operation, 1, 0
 	event.Show, event.Section, event.Seat = show, section, seat
-	event.CustomerID = c.customerID
+	event.CustomerID, event.Value, event.TargetReservationID = c.customerID, 0, reservation.ID{}
 	random := &c.stream.random
 	binary.LittleEndian.PutUint64(event.UserData[0:], random.Uint64())
 	binary.LittleEndian.PutUint64(event.UserData[8:], random.Uint64())
@@ -120,7 +120,17 @@ func (c *client) initializeEvent(event *reservation.Event, operation reservation
 	binary.LittleEndian.PutUint64(event.UserData[24:], random.Uint64())
 }
 
+// randomizeEvent gives the event's reservation its own customer, and fills the fields that the operation ignores.
+func (c *client) randomizeEvent(event *reservation.Event) {
+	c.setReservationID(&event.CustomerID, venue.MixBits(getReservationSeed(event)))
+	if event.Operation != reservation.OperationLookup { // In a lookup, Value selects a field.
+		event.Value = uint32(c.stream.random.Uint64())
+	}
+	c.stream.random.Fill(event.TargetReservationID[:])
+}
+
 // buildSeatRangeRequest builds a hold or a lookup of consecutive seats of one section.
+// Incompressible events each have their own section, seat and reservation instead.
 func (c *client) buildSeatRangeRequest(operation reservation.Operation, eventCount int, invalidMask uint64) *request {
 	s := c.stream
 	layout := &s.assignment.Layout
@@ -138,11 +148,20 @@ func (c *client) buildSeatRangeRequest(operation reservation.Operation, eventCou
 	r.invalidMask = invalidMask
 	for index := range r.events {
 		event, seat := &r.events[index], firstSeat+uint32(index)
+		if s.run.traffic.HasIncompressibleEvents {
+			show, section = layout.LocateSection(s.run.traffic.sections.drawIndex(&s.random))
+			// Descending seats are distinct, and the compression predicts ascending ones.
+			seat = firstSeat + uint32(eventCount-1-index)
+			c.setReservationID(&reservationID, s.idRandom.Uint64())
+		}
 		if invalidMask>>index&1 != 0 {
 			seat += layout.SeatsPerSection
 		}
 		c.initializeEvent(event, operation, show, section, seat)
 		event.ReservationID, event.TimeoutSeconds = reservationID, timeoutSeconds
+		if s.run.traffic.HasIncompressibleEvents {
+			c.randomizeEvent(event)
+		}
 	}
 	return r
 }
@@ -185,6 +204,9 @@ func (c *client) buildHoldConsumingRequest(operation reservation.Operation, even
 		event, seats := &r.events[index], layout.LocateSeat(target.seatIndex)
 		c.initializeEvent(event, operation, seats.Show, seats.Section, seats.Seat)
 		c.setReservationID(&event.ReservationID, target.reservationSeed)
+		if s.run.traffic.HasIncompressibleEvents {
+			c.randomizeEvent(event)
+		}
 	}
 	return r
 }

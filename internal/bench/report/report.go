@@ -122,9 +122,10 @@ type Fault struct {
 
 // SearchStep is one rate that the search tried.
 type SearchStep struct {
-	RequestsPerS float64         `json:"requests_per_s"`
-	Status       Status          `json:"status"`
-	Metrics      measure.Metrics `json:"metrics"`
+	IsConfirmation bool            `json:"is_confirmation,omitempty"`
+	RequestsPerS   float64         `json:"requests_per_s"`
+	Status         Status          `json:"status"`
+	Metrics        measure.Metrics `json:"metrics"`
 }
 
 // EvaluateCriterion compares value, which is NaN if it could not be measured, with the bounds.

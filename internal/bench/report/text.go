@@ -109,6 +109,9 @@ func (report *Report) getPhaseTable(title string, columns []metricColumn) Table 
 	}
 	for index, step := range report.SearchSteps {
 		name := fmt.Sprintf("step %d (%s)", index+1, step.Status)
+		if step.IsConfirmation {
+			name = fmt.Sprintf("confirmation (%s)", step.Status)
+		}
 		table.Rows = append(table.Rows, appendColumnValues([]string{name, FormatNumber(step.RequestsPerS)}, columns, step.Metrics))
 	}
 	return table

@@ -96,6 +96,8 @@ type Traffic struct {
 	SessionReplacementFractionPerS float64            `json:"session_replacement_fraction_per_s"`
 	// HoldTimeoutS is 0 if holds outlast the run.
 	HoldTimeoutS int `json:"hold_timeout_s"`
+	// HasIncompressibleEvents makes the events of a request differ in every field that may differ.
+	HasIncompressibleEvents bool `json:"incompressible_events"`
 }
 
 // MaxHoldTimeoutS is the largest value of Traffic.HoldTimeoutS.
