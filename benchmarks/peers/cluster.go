@@ -70,9 +70,15 @@ func startCluster(ctx context.Context, target peer, values settings, options *op
 		return nil, err
 	}
 	result := &cluster{config: config, directory: directory}
+	if target.usesSharedMemory {
+		result.config.SharedMemoryDirectory, err = os.MkdirTemp("/dev/shm", "peers-"+target.name+"-")
+		if err != nil {
+			return nil, errors.Join(err, result.stop())
+		}
+	}
 	for index := range replicaCount {
-		replica := replicaConfig{config, target.name, index, filepath.Join(directory, strconv.Itoa(index))}
-		process, err := startReplica(ctx, target, replica, options.tigerBeetleBinary)
+		replica := replicaConfig{result.config, target.name, index, filepath.Join(directory, strconv.Itoa(index))}
+		process, err := startReplica(ctx, target, replica, options.installationPaths[target.name])
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("start replica %d: %w", index, err), result.stop())
 		}
@@ -96,9 +102,10 @@ func allocateAddresses(config *clusterConfig) error {
 	return nil
 }
 
-func buildReplicaCommand(ctx context.Context, target peer, config replicaConfig, binaryPath string) (*exec.Cmd, error) {
+func buildReplicaCommand(ctx context.Context, target peer, config replicaConfig, installationPath string,
+) (*exec.Cmd, error) {
 	if target.prepareCommand != nil {
-		arguments, err := target.prepareCommand(ctx, binaryPath, config)
+		arguments, err := target.prepareCommand(ctx, installationPath, config)
 		if err != nil {
 			return nil, err
 		}
@@ -123,11 +130,12 @@ func buildReplicaCommand(ctx context.Context, target peer, config replicaConfig,
 	return command, nil
 }
 
-func startReplica(ctx context.Context, target peer, config replicaConfig, binaryPath string) (*replicaProcess, error) {
+func startReplica(ctx context.Context, target peer, config replicaConfig, installationPath string,
+) (*replicaProcess, error) {
 	if err := os.Mkdir(config.DataDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	command, err := buildReplicaCommand(ctx, target, config, binaryPath)
+	command, err := buildReplicaCommand(ctx, target, config, installationPath)
 	if err != nil {
 		return nil, err
 	}
@@ -188,7 +196,7 @@ func (c *cluster) stop() error {
 	for _, process := range c.processes {
 		<-process.exited
 	}
-	return os.RemoveAll(c.directory)
+	return errors.Join(os.RemoveAll(c.directory), os.RemoveAll(c.config.SharedMemoryDirectory))
 }
 
 func (c *cluster) getProcessIDs() []int {

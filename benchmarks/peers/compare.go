@@ -23,11 +23,14 @@ var pipelinedShape = shape{Name: pipelinedShapeName, ConnectionCount: 256, InFli
 // runComparison runs every system once per shape and round, and prints the
 // summary last. A failed run is reported and does not stop the other runs.
 func runComparison(ctx context.Context, options *options, output io.Writer) error {
-	result := report{}
-	peerNames := slices.Clone(options.peerNames)
-	if index := slices.Index(peerNames, tigerBeetleName); index >= 0 && options.tigerBeetleBinary == "" {
-		peerNames = slices.Delete(peerNames, index, index+1)
-		result.NotMeasured = map[string]string{tigerBeetleName: "no --tigerbeetle-binary"}
+	result := report{NotMeasured: map[string]string{}}
+	var peerNames []string
+	for _, name := range options.peerNames {
+		if flagName := installationFlags[name]; flagName != "" && options.installationPaths[name] == "" {
+			result.NotMeasured[name] = "no --" + flagName
+		} else {
+			peerNames = append(peerNames, name)
+		}
 	}
 	failureCount := 0
 	recordRun := func(run runResult, err error) {
@@ -51,7 +54,7 @@ func runComparison(ctx context.Context, options *options, output io.Writer) erro
 				target := knownPeers[peerName]
 				values := maps.Clone(target.defaultSettings)
 				maps.Copy(values, options.settingOverrides[peerName])
-				for _, clientShape := range listShapes(target, values, shapeName, options.connectionCounts) {
+				for _, clientShape := range listShapes(target, values, shapeName, options) {
 					measured, err := measurePeer(ctx, target, values, clientShape, options)
 					recordRun(runResult{Round: round, System: peerName, Settings: values, shape: clientShape, measurement: measured}, err)
 				}
@@ -66,20 +69,25 @@ func runComparison(ctx context.Context, options *options, output io.Writer) erro
 	return err
 }
 
-func listShapes(target peer, values settings, shapeName string, connectionCounts []int) []shape {
+func listShapes(target peer, values settings, shapeName string, options *options) []shape {
 	shapes := []shape{pipelinedShape}
 	if shapeName == independentShapeName {
 		shapes = nil
-		for _, connectionCount := range connectionCounts {
+		for _, connectionCount := range options.connectionCounts {
 			shapes = append(shapes, shape{Name: shapeName, ConnectionCount: connectionCount, InFlightCount: 1})
 		}
 	}
-	if target.adaptShape != nil {
-		for index := range shapes {
-			shapes[index] = target.adaptShape(shapes[index], values)
+	var sizedShapes []shape
+	for _, size := range options.eventSizes {
+		for _, clientShape := range shapes {
+			clientShape.EventSize = size
+			if target.adaptShape != nil {
+				clientShape = target.adaptShape(clientShape, values)
+			}
+			sizedShapes = append(sizedShapes, clientShape)
 		}
 	}
-	return slices.Compact(shapes)
+	return slices.Compact(sizedShapes)
 }
 
 // measurePeer measures one shape on a new cluster and deletes the cluster.

@@ -26,11 +26,12 @@ const (
 
 var errInvalidAcknowledgement = errors.New("invalid acknowledgement")
 
-// shape is a client topology.
+// shape is a client topology and an event size.
 type shape struct {
 	Name            string `json:"shape"`
 	ConnectionCount int    `json:"connection_count"`
 	InFlightCount   int    `json:"in_flight_per_connection"`
+	EventSize       int    `json:"event_size,omitempty"`
 }
 
 // measurement covers the requests acknowledged inside the window, except
@@ -49,6 +50,7 @@ type measurement struct {
 // loadRun is one closed-loop run: each worker keeps one request in flight.
 type loadRun struct {
 	payloadPool []byte
+	eventSize   int
 	isMeasuring atomic.Bool
 	isStopping  atomic.Bool
 }
@@ -69,7 +71,7 @@ func runLoad(ctx context.Context, client driver, clientShape shape, serverProces
 	if err != nil {
 		return measurement{}, err
 	}
-	run := &loadRun{payloadPool: make([]byte, payloadPoolSize)}
+	run := &loadRun{payloadPool: make([]byte, payloadPoolSize), eventSize: clientShape.EventSize}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(run.payloadPool) // It never fails.
 
 	loadContext, cancelLoad := context.WithCancelCause(ctx)
@@ -148,7 +150,7 @@ func (r *loadRun) runWorker(ctx context.Context, target connection, workerIndex 
 	random := rand.New(rand.NewPCG(1, uint64(workerIndex)))
 	for sequence := uint32(1); !r.isStopping.Load() && ctx.Err() == nil; sequence++ {
 		offset := random.IntN(len(r.payloadPool) - maxPayloadSize)
-		payload := r.payloadPool[offset : offset+eventSize*(1+random.IntN(maxEventCount))]
+		payload := r.payloadPool[offset : offset+r.eventSize*(1+random.IntN(maxEventCount))]
 		startTime := time.Now()
 		position, err := target.submitRequest(ctx, requestID{workerIndex, sequence}, payload)
 		switch {

@@ -21,6 +21,8 @@ type peer struct {
 	name string
 	// defaultSettings holds the tuned values; see journal/090-peer-tuning.md.
 	defaultSettings settings
+	// usesSharedMemory requests clusterConfig.SharedMemoryDirectory.
+	usesSharedMemory bool
 	// runReplica serves one replica in this process until it is killed. It is
 	// nil for a peer whose server is an external binary.
 	runReplica func(replicaConfig) error
@@ -29,7 +31,7 @@ type peer struct {
 	prepareDirectory func(replicaConfig) error
 	// prepareCommand returns the command line of a replica that runs in an
 	// external binary, after any one-time initialization of its data directory.
-	prepareCommand func(ctx context.Context, binaryPath string, config replicaConfig) ([]string, error)
+	prepareCommand func(ctx context.Context, installationPath string, config replicaConfig) ([]string, error)
 	// openDriver returns an error until the cluster has a leader; callers retry.
 	openDriver func(ctx context.Context, config clusterConfig) (driver, error)
 	// adaptShape maps a client shape to the nearest one that the peer accepts.
@@ -71,6 +73,8 @@ type clusterConfig struct {
 	ClientAddresses [replicaCount]string
 	PeerAddresses   [replicaCount]string
 	Settings        settings
+	// SharedMemoryDirectory is a temporary directory on tmpfs, or empty.
+	SharedMemoryDirectory string
 }
 
 // replicaConfig is passed to a replica process as JSON.

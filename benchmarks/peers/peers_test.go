@@ -32,14 +32,19 @@ func writeScript(t *testing.T, body string) string {
 
 func TestComparisonMeasuresEachPeerAndDeletesItsData(t *testing.T) {
 	packlogPath := writeScript(t, `echo '{"metrics": {"max_requests_per_s": 1000000}}' > "$2"`)
-	for _, peerName := range []string{"nats", "etcd", "dragonboat"} {
+	for _, peerName := range []string{"nats", "etcd", "dragonboat", aeronName} {
 		t.Run(peerName, func(t *testing.T) {
 			t.Parallel()
+			aeronClasspath := os.Getenv("AERON_CLASSPATH")
+			if peerName == aeronName && aeronClasspath == "" {
+				t.Skip("AERON_CLASSPATH is not set")
+			}
 			dataDirectory, reportPath := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
 			var output bytes.Buffer
 			err := runCommand(t.Context(), []string{
 				"--peers", peerName + ",tigerbeetle", "--shapes", "independent", "--connections", "8", "--warmup", "0s", "--duration", "2s",
 				"--data-directory", dataDirectory, "--json", reportPath, "--packlog-independent", packlogPath,
+				"--aeron-classpath", aeronClasspath,
 			}, &output)
 			if err != nil {
 				t.Fatalf("%v\n%s", err, &output)
@@ -105,6 +110,19 @@ func TestSummarizeRunsPairsBestRunsOfTheSameRound(t *testing.T) {
 	}
 }
 
+func TestEachEventSizeHasItsOwnSummaryRow(t *testing.T) {
+	runs := []runResult{{System: packlogName, shape: shape{Name: independentShapeName}}}
+	runs[0].RequestsPerSecond = 100
+	parsed := &options{connectionCounts: []int{1280, 3200}, eventSizes: []int{128, 64}}
+	for _, clientShape := range listShapes(peer{}, nil, independentShapeName, parsed) {
+		measured := measurement{RequestsPerSecond: float64(clientShape.ConnectionCount / clientShape.EventSize)}
+		runs = append(runs, runResult{System: aeronName, shape: clientShape, measurement: measured})
+	}
+	if rows := summarizeRuns(runs); len(rows) != 3 || rows[1].Ratios[0] != 4 || rows[2].Ratios[0] != 2 {
+		t.Errorf("the summary is %+v, expected the ratios 4 and 2", rows)
+	}
+}
+
 func TestMeasurePacklogRejectsFailedRuns(t *testing.T) {
 	for body, expectedText := range map[string]string{
 		`echo '{"metrics": {}}' > "$2"`: "max_requests_per_s",
@@ -123,6 +141,7 @@ func TestInvalidOptionsAreNamed(t *testing.T) {
 		"--peers=raft":        `"raft"`,
 		"--shapes=wide":       `"wide"`,
 		"--connections=20000": `"20000"`,
+		"--event-sizes=129":   `--event-sizes value "129"`,
 		"--rounds=0":          "--rounds value 0",
 		"--duration=0s":       "--duration value 0s",
 		"--set=etcd.sync=0":   `"etcd.sync"`,

@@ -27,7 +27,7 @@ type runResult struct {
 	Error    string   `json:"error,omitempty"`
 }
 
-// summaryRow covers one system in one shape. Each round contributes its best run.
+// summaryRow covers one system in one shape and event size. Each round contributes its best run.
 type summaryRow struct {
 	// MedianRun is the best run of the round with the median rate.
 	MedianRun runResult `json:"median_run"`
@@ -45,23 +45,24 @@ func printRun(output io.Writer, run runResult) {
 		text += fmt.Sprintf("  p50 %.0f ms  p99 %.0f ms  cores: server %.1f, driver %.1f  checked %d  rejected %d",
 			run.LatencyP50Ms, run.LatencyP99Ms, run.ServerCores, run.DriverCores, run.CheckedCount, run.RejectionCount)
 	}
-	fmt.Fprintf(output, "round %d  %-11s %-11s %-8s %s\n", run.Round, run.Name, run.System, formatClients(run.shape), text)
+	fmt.Fprintf(output, "round %d  %-11s %-11s %-14s %s\n",
+		run.Round, run.Name, run.System, formatClients(run.shape), text)
 }
 
 func formatClients(clientShape shape) string {
 	if clientShape.ConnectionCount == 0 {
 		return "-"
 	}
-	return fmt.Sprintf("%dx%d", clientShape.ConnectionCount, clientShape.InFlightCount)
+	return fmt.Sprintf("%dx%d, %d B", clientShape.ConnectionCount, clientShape.InFlightCount, clientShape.EventSize)
 }
 
 // selectBestRuns returns the fastest successful run of each round, in round order.
-func selectBestRuns(runs []runResult, shapeName, system string) []runResult {
+func selectBestRuns(runs []runResult, shapeName, system string, size int) []runResult {
 	var bestRuns []runResult
 	for _, run := range runs {
 		lastIndex := len(bestRuns) - 1
 		switch {
-		case run.Name != shapeName || run.System != system || run.Error != "":
+		case run.Name != shapeName || run.System != system || run.EventSize != size || run.Error != "":
 		case lastIndex < 0 || bestRuns[lastIndex].Round != run.Round:
 			bestRuns = append(bestRuns, run)
 		case run.RequestsPerSecond > bestRuns[lastIndex].RequestsPerSecond:
@@ -74,16 +75,16 @@ func selectBestRuns(runs []runResult, shapeName, system string) []runResult {
 // summarizeRuns requires runs in round order.
 func summarizeRuns(runs []runResult) []summaryRow {
 	var rows []summaryRow
-	isSummarized := map[[2]string]bool{}
+	isSummarized := map[[3]any]bool{}
 	for _, run := range runs {
-		key := [2]string{run.Name, run.System}
+		key := [3]any{run.Name, run.System, run.EventSize}
 		if run.Error != "" || isSummarized[key] {
 			continue
 		}
 		isSummarized[key] = true
 		var row summaryRow
-		bestRuns := selectBestRuns(runs, run.Name, run.System)
-		packlogRuns := selectBestRuns(runs, run.Name, packlogName)
+		bestRuns := selectBestRuns(runs, run.Name, run.System, run.EventSize)
+		packlogRuns := selectBestRuns(runs, run.Name, packlogName, 0)
 		for _, bestRun := range bestRuns {
 			row.Rates = append(row.Rates, bestRun.RequestsPerSecond)
 			for _, packlogRun := range packlogRuns {
@@ -114,14 +115,17 @@ func formatRange(values []float64, precision int) string {
 
 func printSummary(output io.Writer, result report) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nshape\tsystem\tclients\trequests/s\tp50/p99 ms\tcores\tpacklog/peer")
+	fmt.Fprintln(table, "\nshape\tsystem\tclients, event\trequests/s\tp50/p99 ms\tcores\tpacklog/peer")
 	for _, row := range result.Summary {
 		run, latency, cores := row.MedianRun, "-", "-"
 		if run.System != packlogName {
 			latency = fmt.Sprintf("%.0f/%.0f", run.LatencyP50Ms, run.LatencyP99Ms)
 			cores = fmt.Sprintf("%.1f+%.1f", run.ServerCores, run.DriverCores)
 		}
-		cells := []string{run.Name, run.System, formatClients(run.shape), formatRange(row.Rates, 0), latency, cores, formatRange(row.Ratios, 1)}
+		cells := []string{
+			run.Name, run.System, formatClients(run.shape),
+			formatRange(row.Rates, 0), latency, cores, formatRange(row.Ratios, 2),
+		}
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}
 	for name, reason := range result.NotMeasured {

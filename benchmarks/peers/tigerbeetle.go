@@ -33,14 +33,15 @@ func init() {
 
 // adaptTigerBeetleShape keeps one session for the driver. Only requests of the
 // same session share a prepare, so the pipelined shape puts its requests in
-// flight on few sessions.
+// flight on few sessions. A transfer has a fixed size.
 func adaptTigerBeetleShape(original shape, values settings) shape {
 	sessionCount := min(original.ConnectionCount, tigerBeetleSessionLimit-1)
 	if original.Name == independentShapeName {
-		return shape{original.Name, sessionCount, 1}
+		return shape{original.Name, sessionCount, 1, eventSize}
 	}
 	sessionCount = min(sessionCount, max(1, values["pipelined_session_count"]))
-	return shape{original.Name, sessionCount, original.ConnectionCount * original.InFlightCount / sessionCount}
+	inFlightCount := original.ConnectionCount * original.InFlightCount / sessionCount
+	return shape{original.Name, sessionCount, inFlightCount, eventSize}
 }
 
 func prepareTigerBeetleCommand(ctx context.Context, binaryPath string, config replicaConfig) ([]string, error) {

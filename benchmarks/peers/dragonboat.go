@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -18,19 +19,10 @@ import (
 	"github.com/lni/dragonboat/v4/statemachine"
 )
 
-// dragonboat is a library without a client protocol, so each replica serves a
-// minimal one over TCP. A request is a 2-byte size and the payload; it becomes
-// one proposal. Replies are in request order: an 8-byte position (0 for a
-// rejection) and the CRC-32 that the state machine computed from the payload.
-// A request of size 0 is a query, answered with 1 + the number of applied
-// requests by the leader and with 0 by a follower.
 const (
-	dragonboatShardID   = 1
-	dragonboatReplySize = 12
+	dragonboatShardID = 1
 	// dragonboatCompactionOverhead is the number of entries kept for lagging followers.
 	dragonboatCompactionOverhead = 100000
-	// dragonboatQueueLength bounds the unanswered requests of one connection.
-	dragonboatQueueLength = 64
 )
 
 func init() {
@@ -49,6 +41,28 @@ func init() {
 		openDriver:       openDragonboatDriver,
 	}
 }
+
+type dragonboatDriver struct{ leaderAddress string }
+
+// openDragonboatDriver finds the leader, which is the only replica that answers a query.
+func openDragonboatDriver(ctx context.Context, config clusterConfig) (driver, error) {
+	for _, address := range config.ClientAddresses {
+		if _, err := queryAppliedCount(ctx, address); !errors.Is(err, errRejection) {
+			return &dragonboatDriver{address}, err
+		}
+	}
+	return nil, errors.New("no dragonboat replica is the leader")
+}
+
+func (d *dragonboatDriver) openConnection(ctx context.Context, connectionIndex, inFlightCount int) (connection, error) {
+	return dialTCP(ctx, d.leaderAddress, connectionIndex, inFlightCount)
+}
+
+func (d *dragonboatDriver) countCommitted(ctx context.Context) (uint64, error) {
+	return queryAppliedCount(ctx, d.leaderAddress)
+}
+
+func (d *dragonboatDriver) close() {}
 
 // writeDragonboatSettings writes the file that dragonboat reads at package initialization.
 func writeDragonboatSettings(replica replicaConfig) error {
@@ -131,17 +145,17 @@ type pendingReply struct {
 }
 
 func (s *dragonboatServer) readRequests(socket net.Conn) {
-	replies := make(chan pendingReply, dragonboatQueueLength)
+	replies := make(chan pendingReply, maxInFlightCount)
 	defer close(replies)
 	go writeDragonboatReplies(socket, replies)
 	session := s.host.GetNoOPSession(dragonboatShardID)
 	reader := bufio.NewReaderSize(socket, 16<<10)
 	buffer := make([]byte, maxPayloadSize)
 	for {
-		if _, err := io.ReadFull(reader, buffer[:2]); err != nil {
+		if _, err := io.ReadFull(reader, buffer[:sizePrefixSize]); err != nil {
 			return
 		}
-		size := int(binary.LittleEndian.Uint16(buffer))
+		size := int(binary.LittleEndian.Uint32(buffer))
 		if size > maxPayloadSize {
 			return
 		}
@@ -188,7 +202,7 @@ func receiveOrFlush[T any](source <-chan T, writer *bufio.Writer) (T, bool) {
 
 func writeDragonboatReplies(socket net.Conn, replies <-chan pendingReply) {
 	defer socket.Close()
-	writer := bufio.NewWriterSize(socket, dragonboatQueueLength*dragonboatReplySize)
+	writer := bufio.NewWriterSize(socket, maxInFlightCount*replySize)
 	for {
 		reply, isOpen := receiveOrFlush(replies, writer)
 		if !isOpen {
