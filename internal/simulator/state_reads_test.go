@@ -10,8 +10,8 @@ import (
 
 // checkStateRead starts a read, and requires that it succeeds only with a committed state of at least minOp.
 func (s *simulation) checkStateRead(node *replicaNode, minOp uint64, mustSucceed bool, pendingCount *int) {
-	const maxPendingCount = 8 // Each node has a bounded number of reads in flight.
-	if *pendingCount == maxPendingCount {
+	const maxPendingCount = 8 // Further reads of a node may time out behind a backlog of execution.
+	if mustSucceed && *pendingCount >= maxPendingCount {
 		return
 	}
 	*pendingCount++

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/bits"
+	"slices"
 	"strings"
 	"testing"
 
@@ -187,7 +188,10 @@ func (s *modelState) verifyProcess(index int, isRecovery bool) string {
 	}
 	if !isEarlier && former.status != modelAbsent {
 		former.isSuperseded = former.status != modelRecovering
-		if former.isPolling || former.status == modelDeferred {
+		hasCountedPeer := slices.ContainsFunc(s.replicas[:], func(peer modelReplica) bool {
+			return peer.formerRelations[index].role == roleVerifiedReply
+		})
+		if former.isPolling || former.status == modelDeferred && hasCountedPeer {
 			former.overlappingGeneration = active.generations[index]
 		}
 	}
