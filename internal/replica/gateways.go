@@ -56,11 +56,12 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 	}
 }
 
-// announceRole tells the gateways at once that the view has changed, or whether the replica accepts their packs.
+// announceRole tells the gateways at once that the view has changed, whether the replica accepts their packs,
+// or that those may have deadlines.
 func (r *Replica) announceRole() {
 	sent := &r.gateways.status
 	if sent.View != r.protocol.GetView() || sent.IsPrimary != r.protocol.IsServing() ||
-		sent.CanForward != r.canForward() {
+		sent.CanForward != r.canForward() || sent.LoggedTime == 0 && r.getDeadlineBaseTime() != 0 {
 		r.broadcastGatewayStatus()
 	}
 }

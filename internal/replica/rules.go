@@ -30,11 +30,10 @@ func (r *Replica) checkPeerRules(message *wire.PeerMessage) error {
 }
 
 // getDeadlineBaseTime returns wire.GatewayStatus.LoggedTime. Before wire.RulesVersion2 a replica may run
-// release 2924e55, which cannot parse a pack with a deadline.
+// release 2924e55, which cannot parse a pack with a deadline. A view change can discard uncommitted rules.
 func (r *Replica) getDeadlineBaseTime() int64 {
-	head := r.protocol.GetHead()
-	if head.RulesVersion < wire.RulesVersion2 {
+	if r.protocol.GetCommittedHeader().RulesVersion < wire.RulesVersion2 {
 		return 0
 	}
-	return max(r.protocol.GetLoggedTime(), head.Timestamp)
+	return max(r.protocol.GetLoggedTime(), r.protocol.GetHead().Timestamp)
 }

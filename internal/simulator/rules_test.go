@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -92,4 +93,25 @@ func TestRollingUpgradeUnderFaults(t *testing.T) {
 	if upgradeCount == 0 {
 		t.Fatal("no seed has started the new rules")
 	}
+}
+
+// A gateway that took the discarded op's rules for granted would send packs that the cluster cannot decode.
+func TestUncommittedRulesChangeEnablesNoSalesChannel(t *testing.T) {
+	s := newSimulation(newScriptedParameters(3, 1), rand.New(rand.NewPCG(1, 0)), nil)
+	require.NoError(t, s.catchFailure(func() {
+		s.network.filters = []messageFilter{func(_ int, m *wire.PeerMessage) (time.Duration, bool) {
+			return 0, s.replicas[m.Sender].core.GetStatus().HeadOp > 0
+		}}
+		s.startServers()
+		s.waitUntil("a replica has prepared the first op", func() bool { return len(s.oracle.prepares) > 0 })
+		s.runFor(5 * time.Millisecond)
+		s.replicas[1].stop(stopKill)
+		s.network.filters = nil
+		s.clients[0].start()
+		s.expectRulesVersion(wire.RulesVersion1)
+		for range 50 {
+			s.submitKeyedRequest()
+		}
+		s.runFor(time.Second)
+	}))
 }
