@@ -108,12 +108,21 @@ func TestLowerRetentionFreesSpaceOnAnIdleCluster(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 0, "retention_bytes=1GiB")
 	session := d.connectClient("admin")
-	// Each op takes a block of 4 KiB.
-	for show := range uint32(400) {
-		_, err := session.ApplyAll(t.Context(), reservation.NewCreateShow(1+show, 0))
-		require.NoError(t, err)
+	// Each op takes a block of 4 KiB. Slow execution causes a checkpoint, after which the count starts again.
+	var lastShow uint32
+	var headOp, checkpointOp uint64
+	for headOp <= checkpointOp+400 {
+		for range 400 {
+			lastShow++
+			_, err := session.ApplyAll(t.Context(), reservation.NewCreateShow(lastShow, 0))
+			require.NoError(t, err)
+		}
+		headOp = uint64(lastShow) + 1
+		d.waitForReplicaStatuses(func(status *replica.Status) bool {
+			checkpointOp = max(checkpointOp, status.CheckpointOp)
+			return status.HeadOp >= headOp
+		})
 	}
-	d.waitForReplicaStatuses(func(status *replica.Status) bool { return status.HeadOp > 400 && status.CheckpointOp == 0 })
 	d.killAllNodes()
 	content, err := os.ReadFile(d.getConfigPath())
 	require.NoError(t, err)
@@ -123,7 +132,7 @@ func TestLowerRetentionFreesSpaceOnAnIdleCluster(t *testing.T) {
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.startNode(id)
 	}
-	d.waitForReplicaStatuses(func(status *replica.Status) bool { return status.OldestOp > 1 })
+	d.waitForReplicaStatuses(func(status *replica.Status) bool { return status.OldestOp > checkpointOp+1 })
 }
 
 // The test is not parallel: its thread exits with it, and Pdeathsig then kills the nodes that other tests
