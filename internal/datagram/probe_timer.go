@@ -72,13 +72,18 @@ func (s *Stream) GetProbeDeadline() (time.Duration, bool) {
 	return s.timerStartTime + s.getProbeTimeout(), s.isTimerRunning
 }
 
+// StopIdleTimer stops the timer of a client that awaits neither input nor an acknowledgement.
+func (s *Stream) StopIdleTimer(isAwaitingInput bool) {
+	if !isAwaitingInput && s.sender.isEmpty() && !s.isCheckingPath {
+		s.isTimerRunning = false
+	}
+}
+
 // CheckTimeout is the client's timer. The caller has handled all packets that arrived before now. The server has
 // no timer, so the client also probes for the input that its application awaits. An expiry declares no loss: the
 // probe has no payload, and the answer says what is missing. An error ends the connection.
 func (s *Stream) CheckTimeout(now time.Duration, isAwaitingInput bool) error {
-	if !isAwaitingInput && s.sender.isEmpty() && !s.isCheckingPath {
-		s.isTimerRunning = false
-	}
+	s.StopIdleTimer(isAwaitingInput)
 	if deadline, isRunning := s.GetProbeDeadline(); !isRunning || now < deadline {
 		return nil
 	}

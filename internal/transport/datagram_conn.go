@@ -23,11 +23,12 @@ type datagramSession struct {
 	endpoint *DatagramEndpoint
 	stream   datagram.Stream
 	// peer is the source of the newest authentic packet of an accepted connection.
-	peer          rawAddress
-	hasPeer       bool
-	isInProbeList bool
+	peer    rawAddress
+	hasPeer bool
 	// silentSweepCount counts the keep-alive sweeps since the last packet of an accepted connection.
 	silentSweepCount uint8
+	isInProbeList    bool
+	probeListIndex   int32
 	// probeTimer runs at probeTime. It is set only for a deadline that precedes the next scan of the probe list.
 	probeTimer    *Timer
 	probeTime     time.Duration
@@ -87,6 +88,9 @@ func (s *datagramSession) handlePacket(packet []byte, source *rawAddress) {
 		if s.flush(); !conn.isWriteBlocked {
 			conn.reportDrain()
 		}
+	}
+	if s.endpoint == nil {
+		s.stream.StopIdleTimer(s.isAwaitingInput())
 	}
 	s.scheduleOutput()
 }

@@ -29,6 +29,8 @@ func (s *datagramSession) watchProbeTimer() {
 	loop := s.conn.loop
 	deadline, isRunning := s.stream.GetProbeDeadline()
 	switch {
+	case !isRunning && s.isInProbeList: // The connection's state would be out of the cache at the next scan.
+		loop.probeList.items[s.probeListIndex], s.isInProbeList = nil, false
 	case !isRunning || s.probeTimer != nil && s.probeTime <= deadline:
 	case deadline < loop.now+probeScanInterval:
 		s.probeTimer.Cancel()
@@ -41,13 +43,13 @@ func (s *datagramSession) watchProbeTimer() {
 		if loop.probeList.isEmpty() {
 			loop.ScheduleAfter(probeScanInterval, loop.checkProbeTimers)
 		}
-		s.isInProbeList = true
+		s.isInProbeList, s.probeListIndex = true, int32(len(loop.probeList.items))
 		loop.probeList.push(s)
 	}
 }
 
 func (l *Loop) checkProbeTimers() {
-	sessions := l.probeList.takeAll()
+	sessions := slices.DeleteFunc(l.probeList.takeAll(), func(s *datagramSession) bool { return s == nil })
 	for group := range slices.Chunk(sessions, datagramBatchSize) {
 		l.prefetchSessions(group)
 		for _, session := range group {
@@ -58,12 +60,16 @@ func (l *Loop) checkProbeTimers() {
 	clear(sessions)
 }
 
+func (s *datagramSession) isAwaitingInput() bool {
+	awaiter, isAwaiter := s.conn.handler.(InputAwaiter)
+	return isAwaiter && s.conn.state != stateClosed && awaiter.IsAwaitingInput(s.conn)
+}
+
 func (s *datagramSession) checkProbeTimer() {
 	if s.conn.state == stateClosed {
 		return
 	}
-	awaiter, isAwaiter := s.conn.handler.(InputAwaiter)
-	err := s.stream.CheckTimeout(s.conn.loop.GetInputHorizon(), isAwaiter && awaiter.IsAwaitingInput(s.conn))
+	err := s.stream.CheckTimeout(s.conn.loop.GetInputHorizon(), s.isAwaitingInput())
 	if err != nil {
 		s.conn.abort(err)
 		return
