@@ -89,6 +89,13 @@ func (s *Session) PrefetchWindow() {
 	}
 }
 
+// PrefetchLowestEntry starts to load the entry of the next reply.
+func (s *Session) PrefetchLowestEntry() {
+	if s.window.pendingCount > 0 {
+		prefetch.LoadValue(s.window.getEntry(s.window.lowest))
+	}
+}
+
 // GetID returns the session ID, or 0 before the first welcome.
 func (s *Session) GetID() uint64 { return s.id }
 

@@ -15,9 +15,14 @@ import (
 const flushGroupSize = 16
 
 // Prefetcher is optionally implemented by a Handler. Prefetch is called shortly before HandleData
-// and must have no effect but to start loading the handler's state.
+// and must have no effect but to start loading what the handler points to. The loop has loaded the handler itself.
 type Prefetcher interface {
 	Prefetch()
+}
+
+// IndirectPrefetcher is a Prefetcher whose state is one pointer deeper. PrefetchIndirect follows Prefetch.
+type IndirectPrefetcher interface {
+	PrefetchIndirect()
 }
 
 // Prefetch starts to load the connection. It is valid on a nil Conn.
@@ -62,11 +67,19 @@ func prefetchConnections(conns []*Conn) {
 	for _, conn := range conns {
 		conn.prefetchSession()
 		if prefetcher, isPrefetcher := conn.handler.(Prefetcher); isPrefetcher {
-			prefetcher.Prefetch()
+			prefetch.LoadSlice(prefetch.GetObjectMemory(prefetcher))
 		}
 	}
 	for _, conn := range conns {
 		conn.prefetchInputState()
+		if prefetcher, isPrefetcher := conn.handler.(Prefetcher); isPrefetcher {
+			prefetcher.Prefetch()
+		}
+	}
+	for _, conn := range conns {
+		if prefetcher, isPrefetcher := conn.handler.(IndirectPrefetcher); isPrefetcher {
+			prefetcher.PrefetchIndirect()
+		}
 	}
 }
 

@@ -36,11 +36,32 @@ func (c *client) prefetchSessionAndConnection() {
 
 // Prefetch implements transport.Prefetcher. It loads what a reply touches.
 func (c *client) Prefetch() {
-	prefetch.LoadValue(c)
+	prefetch.LoadValue(c.lastRequest)
 	prefetch.LoadValue(c.session)
 	prefetch.LoadValue(c.activeEvents)
 	prefetch.LoadSlice(c.recentReplies[:min(len(c.recentReplies), 32)])
 	if elements := c.holds.elements; len(elements) > 0 {
 		prefetch.LoadValue(&elements[(c.holds.head+c.holds.length)&uint32(len(elements)-1)])
+	}
+}
+
+// PrefetchIndirect implements transport.IndirectPrefetcher. Most replies are to a client's last request.
+func (c *client) PrefetchIndirect() {
+	if c.lastRequest != nil {
+		c.session.PrefetchLowestEntry()
+		prefetch.LoadSlice(c.lastRequest.events)
+	}
+}
+
+// timerGroupSize is the number of due timers whose clients are loaded together.
+const timerGroupSize = 16
+
+func (s *stream) prefetchTimerOwners(timers []sessionTimer) {
+	for _, timer := range timers {
+		prefetch.LoadValue(&s.clients[timer.localIndex])
+	}
+	for _, timer := range timers {
+		prefetch.LoadValue(s.clients[timer.localIndex].session)
+		prefetch.LoadValue(s.clients[timer.localIndex].activeEvents)
 	}
 }

@@ -219,10 +219,17 @@ func (s *stream) getNextWakeUp(deadline time.Duration) time.Duration {
 func (s *stream) runSessionTimers() {
 	// The reply that a timer guards may be among the input that the loop has not read yet.
 	dueTime := s.loop.GetInputHorizon()
-	for len(s.timers) > 0 && s.timers[0].deadline <= dueTime {
-		timer := s.timers.pop()
-		if c := &s.clients[timer.localIndex]; c.disarmTimer(timer) {
-			c.tickSession(dueTime)
+	hasDueTimer := func() bool { return len(s.timers) > 0 && s.timers[0].deadline <= dueTime }
+	for hasDueTimer() {
+		timers := make([]sessionTimer, 0, timerGroupSize)
+		for len(timers) < timerGroupSize && hasDueTimer() {
+			timers = append(timers, s.timers.pop())
+		}
+		s.prefetchTimerOwners(timers)
+		for _, timer := range timers {
+			if c := &s.clients[timer.localIndex]; c.disarmTimer(timer) {
+				c.tickSession(dueTime)
+			}
 		}
 	}
 }
