@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/palomar-seats/packlog/internal/jsonapi"
 )
@@ -17,20 +18,36 @@ import (
 // maxBodySize holds 64 indented events with every field.
 const maxBodySize = 128 << 10
 
+// bodyDecoder keeps the buffers of decodeBody between requests.
+type bodyDecoder struct {
+	body    bytes.Buffer
+	decoder *json.Decoder // Reads body.
+}
+
+var bodyDecoders = sync.Pool{New: func() any {
+	d := &bodyDecoder{}
+	d.decoder = json.NewDecoder(&d.body)
+	d.decoder.DisallowUnknownFields()
+	return d
+}}
+
 // decodeBody decodes exactly one JSON value without unknown or repeated fields.
 func decodeBody(request *http.Request, value any) error {
-	body, err := io.ReadAll(http.MaxBytesReader(nil, request.Body, maxBodySize))
-	if err != nil {
+	d := bodyDecoders.Get().(*bodyDecoder)
+	if _, err := d.body.ReadFrom(http.MaxBytesReader(nil, request.Body, maxBodySize)); err != nil {
 		return convertDecodeError(err)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
+	body := bytes.TrimRight(d.body.Bytes(), " \t\r\n")
+	d.body.Truncate(len(body))
+	endOffset := d.decoder.InputOffset() + int64(len(body))
+	if err := d.decoder.Decode(value); err != nil {
 		return convertDecodeError(err)
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+	if d.decoder.InputOffset() != endOffset {
 		return jsonapi.NewInputError("body has data after the JSON object")
 	}
+	// Only a decoder that has consumed its whole input is reused, so no byte reaches another request.
+	defer bodyDecoders.Put(d)
 	return checkUniqueFields(body)
 }
 
