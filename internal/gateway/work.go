@@ -88,6 +88,9 @@ func (g *Gateway) computeRequestWeight(events []byte) int32 {
 	return g.weigher.ComputeWeight(g.now, events)
 }
 
+// IsLightSubmission reports whether Submit packs these events at once, unless they scan a large section.
+func IsLightSubmission(events []byte) bool { return computeWeight(events) <= maxLightSubmissionWeight }
+
 // admitSubmission packs a light submission, and queues a heavy one.
 func (g *Gateway) admitSubmission(submission *submission) {
 	weight := g.computeRequestWeight(submission.batch.Events)

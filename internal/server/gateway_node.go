@@ -63,6 +63,7 @@ type GatewayNode struct {
 	options         GatewayNodeOptions
 	loops           []*gatewayLoop
 	uplink          *gateway.Uplink // belongs to loops[0]
+	submissions     submissionRouter
 	listener        *transport.Listener
 	connectionLimit int
 	// spareDescriptorCount is what gateway.max_connection_count leaves of the clients' descriptors.
@@ -99,6 +100,7 @@ func (n *GatewayNode) createLoops() (err error) {
 	}
 	n.connectionLimit = min(descriptorCount, cmp.Or(tuning.MaxConnectionCount, descriptorCount))
 	n.spareDescriptorCount = descriptorCount - n.connectionLimit
+	n.submissions = newSubmissionRouter(loopCount, int(tuning.MaxQueueBytes))
 	loopsByTransport := make(map[*transport.Loop]*gatewayLoop)
 	listenOptions := transport.ListenOptions{
 		SocketOptions:      transport.SocketOptions{SendBufferSize: clientSendBufferSize},
@@ -225,7 +227,8 @@ func (n *GatewayNode) GetStatistics() gateway.Statistics {
 // loop, so it must not block; it owns the reply. An error that wraps gateway.ErrNotAccepted proves
 // that the batch is not applied. After gateway.ErrAborted its outcome is unknown.
 func (n *GatewayNode) Submit(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
-	loop := n.loops[rand.IntN(len(n.loops))]
+	loopIndex, complete := n.submissions.selectLoop(batch.Events, complete)
+	loop := n.loops[loopIndex]
 	isPosted := loop.loop.Post(func() {
 		if err := loop.core.Submit(loop.loop.GetTime(), batch, complete); err != nil {
 			complete(multibatch.Reply{}, err)
