@@ -1,7 +1,7 @@
 # 325: Review of changed tests
 
 A review by a model (Claude) that wrote none of the reviewed changes. It covers every test, oracle, checker and workload that was
-changed or deleted from 2924e55 to 0e39157. Its own corrections have had no second review. "Mutation" means that the named
+changed or deleted from 2924e55 to ca236d7. Its own corrections have had no second review. "Mutation" means that the named
 defect was put into the code and the test failed. The other verdicts are by reading.
 
 ## The tests of entry 265
@@ -62,10 +62,24 @@ defect was put into the code and the test failed. The other verdicts are by read
 | Datagrams | Probe times have a jitter of a quarter, so equalities became ranges. The window now halves at a loss instead of a timeout, which is tested. |
 | Checker | An illegal seat is undecided if its section has a best available hold of unknown outcome. Earlier histories have none, and the exit status is still not 0. |
 | Handshake slots, the page's sections, OpenAPI | Replaced with their code. |
+| `TestLowerRetentionFreesSpaceOnAnIdleCluster` | Slow execution may now cause a checkpoint in its setup. It still needs a later one from the idle cluster. |
 | `workloads/failover.json` | It only gained bounds. |
+
+## Weaker than first written, and not corrected
+
+Both are new tests of the datagram model, whose bounds were fitted to the result.
+
+| Test | Bound | Measured |
+| --- | --- | --- |
+| `TestRandomLossCostsFewRoundTrips` | 18 ms, at first 12 | p99 16.5 to 16.7 ms. Entry 290 has 15 for 2924e55, so this is a small regression. |
+| `TestSaturatedServerLowersThePacketRate` | 500 ms at 2.25 times the load | At the 3 times of `saturated_gateway`, p99 is 1.5 to 1.6 s. Its other two bounds hold. |
+
+By reading, the replay window has no defect. Each packet takes a new number below the key's limit, and the nonce has the direction. Only an
+authenticated packet moves the window, and only the newest one changes the peer's address. Old peers were not run again.
 
 ## A defect that further seeds found
 
 Of seeds 1,001 to 11,000 at 87295e2, seed 5604 failed. A primary announced rules version 2 to the gateways from an uncommitted op, and
 a view change discarded that op. The gateways then sent sales channels, and each such pack failed whole, with its other requests. Only
-committed rules are announced now. `TestUncommittedRulesChangeEnablesNoSalesChannel` failed before.
+committed rules are announced now. `TestUncommittedRulesChangeEnablesNoSalesChannel` failed before. At 5266d4c, 7,000 further seeds
+and 4,000 with datagrams passed.
