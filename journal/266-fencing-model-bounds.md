@@ -58,7 +58,7 @@ but keeps that record. Both witnesses then accept the copy, which is verified wi
 A process that loses its verification now forgets its peers' previous generations, as a restarted one does.
 `TestSupersededWitnessDoesNotAcceptASealAfterItsRecovery` failed before, and the old rule is a weakening of the model.
 
-With the fix, `5,4,2` was stopped after 37 CPU minutes and 12 GB without a violation. It has not finished, so `.ci/run` omits it. The
+With the fix, and the model of [252](252-claim-of-a-trusted-process.md), `5,4,2` passed with 292,763,972 states in 46 CPU minutes. `.ci/run` omits it. The
 five searches above take 8 CPU minutes and 0.5 GB.
 
 ## The deferred watermark
