@@ -33,6 +33,8 @@ const (
 	checkFeedOrder    = "feed_order"
 	checkFeedContent  = "feed_content"
 	checkFeedSnapshot = "feed_snapshot"
+	checkSeatMap      = "seat_map"
+	checkDeadline     = "write_deadline"
 	checkProgress     = "progress"
 )
 
@@ -96,6 +98,7 @@ func checkRecord(history *record) violations {
 	c.verifyOutages()
 	c.verifyLoggedTime()
 	c.verifyFeed()
+	c.verifySeatMapStaleness()
 	c.verifyRanges()
 	c.verifyFeedDuringOutages()
 	return c.violations
@@ -298,12 +301,18 @@ func (c *checker) findReadPosition(read seatRead, minPosition, maxPosition int) 
 // clockTolerance is the resolution of a hold's expiry time.
 const clockTolerance = time.Second
 
+// writeDeadline bounds how long after its arrival an HTTP write can apply.
+const writeDeadline = time.Minute
+
 // verifyLoggedTime requires each request's timestamp to lie between its submission and its reply.
 func (c *checker) verifyLoggedTime() {
 	for _, executed := range c.executions {
 		loggedTime := time.Duration(executed.timestamp - c.StartTime.UnixNano())
 		if loggedTime < executed.Start-clockTolerance || executed.Outcome == outcomeAcknowledged && loggedTime > executed.End+clockTolerance {
 			c.addViolation(checkLoggedTime, "%v has the logged time %v", executed.request, loggedTime)
+		}
+		if executed.Client == httpClientIndex && loggedTime > executed.End+writeDeadline {
+			c.addViolation(checkDeadline, "%v was applied at %v", executed.request, loggedTime)
 		}
 	}
 }

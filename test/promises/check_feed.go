@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -38,14 +39,19 @@ func formatChanges(changes []client.Change) string {
 func (c *checker) verifyFeed() {
 	tickets := map[seatKey]ticket{}
 	snapshots := slices.SortedFunc(slices.Values(c.Snapshots), func(a, b snapshot) int { return compareOffsets(a.Next, b.Next) })
-	compareSnapshots := func(end client.Offset) {
+	seatMaps := slices.Clone(c.SeatMaps)
+	slices.SortFunc(seatMaps, func(a, b seatMapRead) int { return compareOffsets(a.Next, b.Next) })
+	compareSnapshots := func(end client.Offset, timestamp int64) {
+		for ; len(seatMaps) > 0 && compareOffsets(seatMaps[0].Next, end) <= 0; seatMaps = seatMaps[1:] {
+			c.compareSeatMap(seatMaps[0], tickets, timestamp)
+		}
 		for ; len(snapshots) > 0 && compareOffsets(snapshots[0].Next, end) <= 0; snapshots = snapshots[1:] {
 			c.compareSnapshot(snapshots[0], tickets)
 		}
 	}
 	var previous, milestone client.Change
 	for _, change := range c.Feed {
-		compareSnapshots(change.Offset)
+		compareSnapshots(change.Offset, change.Timestamp)
 		if compareOffsets(change.Offset, previous.Offset) <= 0 || change.Timestamp < previous.Timestamp {
 			c.addViolation(checkFeedOrder, "offset %s with timestamp %d follows offset %s with timestamp %d",
 				change.Offset, change.Timestamp, previous.Offset, previous.Timestamp)
@@ -61,7 +67,7 @@ func (c *checker) verifyFeed() {
 			milestone = change
 		}
 	}
-	compareSnapshots(c.FeedEnd)
+	compareSnapshots(c.FeedEnd, math.MaxInt64)
 }
 
 func (c *checker) applyChange(tickets map[seatKey]ticket, change client.Change) {
@@ -129,6 +135,11 @@ func (c *checker) verifyFeedDuringOutages() {
 		for _, served := range c.Ranges {
 			if isUncommitted(served.Next, served.End) {
 				c.addViolation(checkFeedCommit, "replica %d served %v at %v, during %+v", served.Replica, first.request, served.End, outage)
+			}
+		}
+		for _, read := range c.SeatMaps {
+			if isUncommitted(read.Next, read.End) {
+				c.addViolation(checkFeedCommit, "a seat map includes %v during %+v", first.request, outage)
 			}
 		}
 		for _, taken := range c.Snapshots {

@@ -144,6 +144,22 @@ var corruptions = []struct {
 		taken := &c.Snapshots[findIndex(c.t, c.Snapshots, func(taken snapshot) bool { return len(taken.Seats) > 0 })]
 		taken.Seats = taken.Seats[1:]
 	}},
+	{"seat map of another offset", checkSeatMap, func(c corrupter) {
+		c.SeatMaps[0].Next = c.SeatMaps[len(c.SeatMaps)-1].Next
+	}},
+	{"stale seat map", checkSeatMap, func(c corrupter) { c.SeatMaps[0].Start += time.Hour }},
+	{"write after its deadline", checkDeadline, func(c corrupter) {
+		sent := c.findRequest(httpClientIndex, func(*request) bool { return true })
+		sent.Outcome, sent.End = outcomeUnknown, sent.Start-writeDeadline-2*clockTolerance
+	}},
+	{"ignored operation IDs", checkResults, func(c corrupter) {
+		for _, sent := range c.Requests {
+			sent.Events = slices.Clone(sent.Events)
+			for index := range sent.Events {
+				sent.Events[index].OperationID = reservation.ID{}
+			}
+		}
+	}},
 	{"no recovery", checkProgress, func(c corrupter) { c.Failures = []string{"timeout"} }},
 	{"empty record", checkProgress, func(c corrupter) { *c.record = record{} }},
 }
@@ -170,7 +186,8 @@ func testCorruptedRecords(t *testing.T, history *record) {
 // cloneRecord copies everything that a corruption modifies.
 func cloneRecord(history *record) *record {
 	cloned := &record{StartTime: history.StartTime, Reads: slices.Clone(history.Reads), Feed: slices.Clone(history.Feed), FeedEnd: history.FeedEnd,
-		Ranges: slices.Clone(history.Ranges), Snapshots: slices.Clone(history.Snapshots), Outages: history.Outages}
+		Ranges: slices.Clone(history.Ranges), Snapshots: slices.Clone(history.Snapshots), Outages: history.Outages,
+		SeatMaps: slices.Clone(history.SeatMaps)}
 	for _, original := range history.Requests {
 		sent := *original
 		sent.Results, sent.ReplayedResults = slices.Clone(sent.Results), slices.Clone(sent.ReplayedResults)

@@ -266,6 +266,7 @@ type clusterStatus struct {
 				HeadOp               uint64 `json:"head_op"`
 				OldestOp             uint64 `json:"oldest_op"`
 				RollbackCount        uint64 `json:"rollback_count"`
+				SpooledPrepareCount  uint64 `json:"spooled_prepare_count"`
 				IsVerified           bool   `json:"is_verified"`
 				HasStateHashMismatch bool   `json:"has_state_hash_mismatch"`
 			}

@@ -26,8 +26,9 @@ func (g *generator) newID(seats reservation.Seats) reservation.ID {
 	return id
 }
 
-func (g *generator) getSeats(id reservation.ID) reservation.Seats {
-	return reservation.Seats{Show: g.show, Section: uint32(id[0]), Seat: uint32(id[1]), Quantity: uint16(id[2])}
+func decodeSeats(id reservation.ID) reservation.Seats {
+	show := binary.LittleEndian.Uint32(id[4:])
+	return reservation.Seats{Show: show, Section: uint32(id[0]), Seat: uint32(id[1]), Quantity: uint16(id[2])}
 }
 
 // drawSeat prefers low indexes.
@@ -78,7 +79,7 @@ func (g *generator) drawEvent() reservation.Event {
 		}
 		return reservation.NewHold(seats, g.newID(seats), customerID, timeoutSeconds)
 	}
-	seats := g.getSeats(*owner)
+	seats := decodeSeats(*owner)
 	switch {
 	case seats.Seat >= seatCount*3/4: // These holds are left to expire.
 		return reservation.NewLookup(g.show, seatedSection, seats.Seat)

@@ -59,6 +59,14 @@ func encodeEvents(events []reservation.Event) []byte {
 		if event.Operation == reservation.OperationTransfer {
 			object["target_reservation_id"], object["customer_id"] = event.TargetReservationID, event.CustomerID
 		}
+		if !event.OperationID.IsZero() {
+			object["operation_id"] = event.OperationID
+		}
+		if event.Operation.IsWholeReservation() {
+			for _, field := range []string{"show", "section_id", "seat_index", "quantity"} {
+				delete(object, field)
+			}
+		}
 		objects = append(objects, object)
 	}
 	body, _ := json.Marshal(map[string]any{"events": objects}) // Every value is encodable.
@@ -118,7 +126,7 @@ func (c *httpCaller) sendCall(ctx context.Context, method, path, key string, bod
 
 var errKeyConflict = errors.New("idempotency key conflict")
 
-// postRequest retries under key. The request is not applied only if every attempt says so.
+// postRequest retries if key is not empty. The request is not applied only if every attempt says so.
 func (c *httpCaller) postRequest(ctx context.Context, key string, events []reservation.Event, reusesKey bool) *request {
 	sent := &request{Client: httpClientIndex, Start: c.getTime(), Events: events, Outcome: outcomeNotApplied, ReusesKey: reusesKey}
 	for range 1 + c.events.IntN(6) {
@@ -137,7 +145,8 @@ func (c *httpCaller) postRequest(ctx context.Context, key string, events []reser
 		if err != nil {
 			sent.Error = err.Error()
 		}
-		if err == nil || isConflict || attemptOutcome == outcomeUnclassified || !sleepFor(ctx, 20*time.Millisecond) {
+		isFinal := err == nil || key == "" || isConflict || attemptOutcome == outcomeUnclassified
+		if isFinal || !sleepFor(ctx, 20*time.Millisecond) {
 			break
 		}
 	}
@@ -145,22 +154,26 @@ func (c *httpCaller) postRequest(ctx context.Context, key string, events []reser
 	return sent
 }
 
-func (w *workload) runHTTPClient(ctx context.Context, events *generator) {
-	if len(w.endpoints.Load().httpURLs) == 0 {
-		return
-	}
-	c := httpCaller{w, events, &http.Transport{
+func (w *workload) newHTTPCaller(events *generator) *httpCaller {
+	return &httpCaller{w, events, &http.Transport{
 		TLSClientConfig: w.endpoints.Load().tlsConfig,
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return w.dialConnection(ctx, address)
 		},
 	}}
+}
+
+func (w *workload) runHTTPClient(ctx context.Context, events *generator) {
+	if len(w.endpoints.Load().httpURLs) == 0 {
+		return
+	}
+	c := w.newHTTPCaller(events)
 	defer c.transport.CloseIdleConnections()
 	var acknowledged []*request
 	for sleepFor(ctx, 2*time.Millisecond) {
 		drawnEvents := events.drawRequest(false)
 		sent := c.postRequest(ctx, drawnEvents[0].ReservationID.String(), drawnEvents, false)
-		w.updateRecord(func(history *record) { history.Requests = append(history.Requests, sent) })
+		w.addRequest(sent)
 		if sent.Outcome == outcomeAcknowledged {
 			acknowledged = append(acknowledged, sent)
 		}
@@ -180,7 +193,7 @@ func (c *httpCaller) reuseKey(ctx context.Context, original *request) {
 	key := original.getID().String()
 	if c.events.IntN(4) == 0 {
 		sent := c.postRequest(ctx, key, c.events.drawRequest(false), true)
-		c.updateRecord(func(history *record) { history.Requests = append(history.Requests, sent) })
+		c.addRequest(sent)
 		return
 	}
 	replay := c.postRequest(ctx, key, original.Events, false)

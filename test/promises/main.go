@@ -19,6 +19,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 const defaultSnapshotInterval = 3 * time.Second
@@ -207,13 +209,17 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 
 // reportRecord logs what the record covers, and returns its violations as an error.
 func reportRecord(history *record) error {
-	outcomeCounts := map[outcome]int{}
+	outcomeCounts, statusCounts := map[outcome]int{}, map[reservation.Status]int{}
 	for _, sent := range history.Requests {
 		outcomeCounts[sent.Outcome]++
+		for _, result := range sent.Results {
+			statusCounts[result.Status]++
+		}
 	}
 	log.Printf("%d faults, %d outages, %d rollbacks; requests: %d acknowledged, %d not applied, %d unknown; %d reads, %d changes, %d replica ranges, %d snapshots",
 		len(history.Faults), len(history.Outages), history.RollbackCount, outcomeCounts[outcomeAcknowledged], outcomeCounts[outcomeNotApplied],
 		outcomeCounts[outcomeUnknown], len(history.Reads), len(history.Feed), len(history.Ranges), len(history.Snapshots))
+	log.Printf("%d seat maps; results: %v", len(history.SeatMaps), statusCounts)
 	if found := checkRecord(history); len(found) > 0 {
 		return fmt.Errorf("violations:\n%v", found)
 	}

@@ -55,6 +55,10 @@ type model struct {
 	chainHistories map[reservation.ID]reservationHistory
 	chainRefunds   map[reservation.ID]bool
 	chain          []reservation.Event
+	// operationTargets has the TargetReservationID of each used identity, and chainOperationTargets that of the chain's.
+	operationTargets, chainOperationTargets map[operationKey]reservation.ID
+	// isWholeReservation is set during an event that names no seats, and so has no identity by seats.
+	isWholeReservation bool
 }
 
 // reservationHistory is what earlier events of a reservation still determine.
@@ -70,7 +74,8 @@ type reservationHistory struct {
 const expiredRetentionSeconds = 3600
 
 func newModel() *model {
-	return &model{tickets: map[seatKey]ticket{}, histories: map[reservation.ID]reservationHistory{}}
+	return &model{tickets: map[seatKey]ticket{}, histories: map[reservation.ID]reservationHistory{},
+		operationTargets: map[operationKey]reservation.ID{}}
 }
 
 func (m *model) getHistory(id reservation.ID) reservationHistory {
@@ -116,14 +121,14 @@ func (m *model) executeRequest(events []reservation.Event) []expectation {
 
 func (m *model) executeChain(events []reservation.Event) []expectation {
 	previousTickets := m.tickets
-	if len(events) > 1 {
+	if len(events) > 1 || events[0].Operation.IsWholeReservation() {
 		m.tickets = maps.Clone(m.tickets)
 	}
 	m.chainHistories, m.chainRefunds = map[reservation.ID]reservationHistory{}, map[reservation.ID]bool{}
-	m.chain = events
+	m.chain, m.chainOperationTargets = events, map[operationKey]reservation.ID{}
 	var expectations []expectation
 	for index, event := range events {
-		expected := m.executeEvent(event)
+		expected := m.executeOnce(event)
 		if !expected.statuses[0].IsSuccess() {
 			m.tickets = previousTickets
 			expectations = slices.Repeat([]expectation{expectRejection(reservation.StatusLinkedEventFailed)}, len(events))
@@ -133,6 +138,7 @@ func (m *model) executeChain(events []reservation.Event) []expectation {
 		expectations = append(expectations, expected)
 	}
 	maps.Copy(m.histories, m.chainHistories)
+	maps.Copy(m.operationTargets, m.chainOperationTargets)
 	return expectations
 }
 
@@ -153,6 +159,8 @@ func (m *model) executeEvent(event reservation.Event) expectation {
 		return expectation{statuses: []reservation.Status{reservation.StatusOK}, result: m.getAvailability(event.Section).EncodeResult()}
 	case current.owner == event.ReservationID:
 		return m.executeOwnerEvent(event, current)
+	case current.owner == event.TargetReservationID && m.getHistory(current.owner).isReceived:
+		return expectSuccess(reservation.StatusRepeated, event, current)
 	case event.Operation == reservation.OperationHold:
 		return m.executeHold(event)
 	case isExpired && event.Operation == reservation.OperationRelease:
@@ -239,7 +247,7 @@ func (m *model) isExchange(id reservation.ID) bool {
 // isAmbiguous reports whether an event of the seats' owner may be a redelivery.
 func (m *model) isAmbiguous(event reservation.Event, isSold bool) bool {
 	switch history := m.getHistory(event.ReservationID); {
-	case m.chainRefunds[event.ReservationID]:
+	case m.chainRefunds[event.ReservationID], !event.OperationID.IsZero(), m.isWholeReservation:
 		return false
 	case event.Operation == reservation.OperationConfirm:
 		return !isSold && history.isEnded
@@ -259,8 +267,8 @@ func (m *model) endSale(event reservation.Event) {
 	history.isEnded, history.isReceived = true, false
 	if event.Operation == reservation.OperationRefund {
 		m.chainRefunds[id] = true
-		history.wasExchanged = history.wasExchanged || m.isExchange(id)
-		history.wasRefunded = history.wasRefunded || !m.isExchange(id)
+		history.wasExchanged = history.wasExchanged || m.isExchange(id) && !m.isWholeReservation
+		history.wasRefunded = history.wasRefunded || !m.isExchange(id) && !m.isWholeReservation
 	}
 	m.chainHistories[id] = history
 }

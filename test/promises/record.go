@@ -97,6 +97,7 @@ type record struct {
 	FeedEnd   client.Offset
 	Ranges    []feedRange
 	Snapshots []snapshot
+	SeatMaps  []seatMapRead
 	Faults    []interval
 	Outages   []interval // No majority could legitimately commit throughout each of them.
 	Failures  []string   // Expectations that failed during the run, such as recovery after a fault.

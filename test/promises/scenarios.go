@@ -51,6 +51,32 @@ var scenarios = map[string]scenario{
 	"slow_disks":          {inject: (*injector).throttleDisks, needsVolumes: true},
 	"stalled_disk":        {inject: (*injector).stallPrimaryDisk, needsVolumes: true, settings: []string{"limits.session_idle_timeout=" + sessionTimeout.String()}},
 	"full_disk":           {inject: (*injector).fillDisks, needsVolumes: true, settings: []string{"retention_bytes=1GiB"}},
+	"write_deadline":      {inject: (*injector).pauseBeyondDeadline},
+	"lossy_datagrams":     {inject: (*injector).loseDatagrams, settings: []string{"gateway.loop_count=4"}},
+	"striped_feed":        {inject: (*injector).failStripedFeed, settings: []string{"retention_bytes=1GiB"}},
+	"power_loss": {
+		inject: (*injector).cutPowerRepeatedly, needsVolumes: true, settings: []string{"retention_bytes=64MiB"},
+	},
+	"spooled_catch_up": {
+		inject:   (*injector).catchUpThroughSpool,
+		settings: []string{"retention_bytes=1GiB", "replica.checkpoint_interval_bytes=512MiB"},
+	},
+}
+
+// pauseBeyondDeadline leaves writes in the sockets of the replicas and of one gateway for longer than writeDeadline.
+func (f *injector) pauseBeyondDeadline() {
+	f.pauseDuring(func() {
+		ctx, cancel := context.WithTimeout(f.ctx, 500*time.Millisecond)
+		defer cancel()
+		for range 64 {
+			caller := f.load.newHTTPCaller(f.load.newGenerator())
+			events := caller.events.drawRequest(false)
+			key := events[0].ReservationID.String()
+			f.load.load.Go(func() { f.load.addRequest(caller.postRequest(ctx, key, events, false)) })
+		}
+		sleepFor(f.ctx, writeDeadline+3*time.Second)
+		f.recordOutage()
+	}, append([]int{f.drawGateway()}, f.replicas...)...)
 }
 
 // restartAtConnectionLimit restarts a replica while more clients than it accepts keep reconnecting,
@@ -127,6 +153,14 @@ func (f *injector) measureSingleClient() {
 // floodDuring runs action while clientCount clients keep their queues full of incompressible
 // requests. These name a show that does not exist, and are not recorded.
 func (f *injector) floodDuring(clientCount int, action func()) {
+	f.floodWithHolds(clientCount, func(draws *generator, seats reservation.Seats) reservation.Event {
+		return reservation.NewHold(seats, draws.newID(seats), draws.newID(seats), 1)
+	}, action)
+}
+
+func (f *injector) floodWithHolds(
+	clientCount int, drawHold func(*generator, reservation.Seats) reservation.Event, action func(),
+) {
 	ctx, cancel := context.WithCancel(f.ctx)
 	var flooders sync.WaitGroup
 	var requestCount atomic.Int64
@@ -144,7 +178,7 @@ func (f *injector) floodDuring(clientCount int, action func()) {
 			seats := reservation.Seats{Show: f.load.show - 1, Quantity: 1}
 			for ctx.Err() == nil {
 				for index := range events {
-					events[index] = reservation.NewHold(seats, draws.newID(seats), draws.newID(seats), 1)
+					events[index] = drawHold(draws, seats)
 				}
 				session.SubmitAsync(ctx, events...)
 				requestCount.Add(1)

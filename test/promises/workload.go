@@ -72,6 +72,10 @@ func (w *workload) addFailure(err error) {
 	w.updateRecord(func(history *record) { history.Failures = append(history.Failures, err.Error()) })
 }
 
+func (w *workload) addRequest(sent *request) {
+	w.updateRecord(func(history *record) { history.Requests = append(history.Requests, sent) })
+}
+
 func (w *workload) newGenerator() *generator {
 	return &generator{rand.New(rand.NewPCG(w.options.seed, w.generatorCount.Add(1))), w.show, &w.owners}
 }
@@ -158,13 +162,17 @@ func startWorkload(ctx context.Context, settings options, target *endpoints) (*w
 		w.load.Go(func() { w.runReader(ctx, readEvents) })
 		w.load.Go(func() { w.runHTTPClient(ctx, httpEvents) })
 	}
+	for _, events := range []*generator{w.newGenerator(), w.newGenerator()} {
+		w.load.Go(func() { w.runRedeliverer(ctx, events) })
+		w.load.Go(func() { w.readSeatMaps(ctx) })
+	}
 	return w, nil
 }
 
 // submitRequest records a request before it is sent, and returns the function that waits for its outcome.
 func (w *workload) submitRequest(ctx context.Context, session *client.Client, clientIndex int, events []reservation.Event) func() error {
 	sent := &request{Client: clientIndex, Start: w.getTime(), Events: events}
-	w.updateRecord(func(history *record) { history.Requests = append(history.Requests, sent) })
+	w.addRequest(sent)
 	call := session.SubmitAsync(ctx, events...)
 	return func() error {
 		results, err := call.Wait()
