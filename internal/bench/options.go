@@ -117,6 +117,8 @@ func (options *Options) validate() error {
 const (
 	// These rates leave an event loop about a third idle.
 	requestsPerSPerThread, requestsPerSPerTCPThread = 40_000, 33_000
+	// threadsPerFailingGateway are for the handshakes and probes of its clients. Real clients do not share a CPU.
+	threadsPerFailingGateway = 2
 	// minClientsPerThread applies to few, deeply pipelined clients. More threads would only make
 	// smaller writes, and take the cores from the replicas.
 	minClientsPerThread = 32
@@ -175,7 +177,11 @@ func (options *Options) countLoops(coreCount int) (threadCount, loopCount int) {
 	if options.Transport == clientcore.TransportTCP {
 		shift = 0
 	}
-	return max(1, int(min(neededCount, maxCount+shift))), max(1, int(min(neededCount, maxCount-shift)))
+	neededThreadCount := neededCount
+	if neededCount >= minPinnedLoopCount {
+		neededThreadCount += float64(threadsPerFailingGateway * options.Workload.CountFailingGateways())
+	}
+	return max(1, int(min(neededThreadCount, maxCount+shift))), max(1, int(min(neededCount, maxCount-shift)))
 }
 
 // countProcesses returns the number of processes that hold the clients' connections. Standby connections
