@@ -9,6 +9,8 @@ import (
 const (
 	// probeScanInterval is the period at which a loop checks the probe timers of its dialed connections.
 	probeScanInterval = 20 * time.Millisecond
+	// maxScannedTimeout is the timeout from which one timer costs less than the scans until then.
+	maxScannedTimeout = 10 * probeScanInterval
 
 	// An endpoint visits each of its connections once per keepAliveInterval, in sweepStepCount steps. It sends a
 	// keep-alive from the second visit without a packet, and closes the connection after maxKeepAliveCount.
@@ -32,7 +34,7 @@ func (s *datagramSession) watchProbeTimer() {
 	case !isRunning && s.isInProbeList: // The connection's state would be out of the cache at the next scan.
 		loop.probeList.items[s.probeListIndex], s.isInProbeList = nil, false
 	case !isRunning || s.probeTimer != nil && s.probeTime <= deadline:
-	case deadline < loop.now+probeScanInterval:
+	case deadline < loop.now+probeScanInterval || deadline > loop.now+maxScannedTimeout:
 		s.probeTimer.Cancel()
 		s.probeTime = deadline
 		s.probeTimer = loop.ScheduleAfter(max(deadline-loop.now, time.Millisecond), func() {
