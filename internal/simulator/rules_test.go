@@ -115,3 +115,34 @@ func TestUncommittedRulesChangeEnablesNoSalesChannel(t *testing.T) {
 		s.runFor(time.Second)
 	}))
 }
+
+// A pack with a sales channel is malformed under rules version 1, and release 2924e55 refuses one with a deadline.
+func TestGatewaysIgnoreRulesThatAViewChangeDiscards(t *testing.T) {
+	s := newSimulation(newScriptedParameters(3, 1), rand.New(rand.NewPCG(1, 0)), nil)
+	require.NoError(t, s.catchFailure(func() {
+		lastUpgraded := s.replicas[2]
+		lastUpgraded.maxRulesVersion = wire.RulesVersion1
+		s.startServers()
+		s.runFor(time.Second)
+		primary, hasNewRules := s.findPrimary(), false
+		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+			hasPrepare := len(message.Prepares) > 0 || message.Type == wire.PeerPrepareOutline
+			isDropped := hasPrepare && message.HeadRulesVersion == wire.RulesVersion2
+			hasNewRules = hasNewRules || isDropped
+			return 0, isDropped
+		}}
+		s.replaceBuild(lastUpgraded, wire.RulesVersion2)
+		s.waitUntil("the primary has a prepare of rules version 2", func() bool { return hasNewRules })
+		s.runFor(time.Second)
+		primary.stop(stopKill)
+		s.runFor(time.Second)
+		for range 100 {
+			s.submitKeyedRequest()
+			s.runFor(10 * time.Millisecond)
+		}
+		version, count := s.findPrimary().core.GetStatus().RulesVersion, s.counters[CounterKeyedRequest]
+		if version != wire.RulesVersion1 || count == 0 {
+			failf("%d keyed requests have applied under rules version %d, expected some under 1", count, version)
+		}
+	}))
+}
