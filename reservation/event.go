@@ -37,6 +37,10 @@ type Event struct {
 	Reserved [8]byte
 }
 
+// OperationRetentionDays is the minimum time for which the cluster keeps an operation ID, or the identity of an
+// operation on a whole reservation. It keeps them longer while their show exists.
+const OperationRetentionDays = 30
+
 // WithOperationID returns the event with its OperationID set to id.
 func (event Event) WithOperationID(id ID) Event {
 	event.OperationID = id

@@ -91,7 +91,8 @@ func (m *Machine) reclaimTicket(index uint32) {
 	if t.State != reservation.SeatExpired {
 		m.returnInventory(owner.section, index, t)
 	}
-	if t.State != reservation.SeatSold && m.rulesVersion >= wire.RulesVersion2 {
+	// After a deletion under wire.RulesVersion1 the ID is free, so a detached ticket could name a seat of another show.
+	if t.State != reservation.SeatSold && m.containsID(deletedShowIDs, uint32(owner.section.Key>>32)) {
 		m.detachTicket(&owner, index, t)
 		return
 	}
@@ -175,10 +176,14 @@ func (m *Machine) reclaimLastTickets(pass *reclamation) (stepCount int) {
 func (m *Machine) reclaimLastTombstone(pass *reclamation) (stepCount int) {
 	index := pass.LastTombstone
 	pass.LastTombstone--
-	if showIndex := m.tombstones.entries.get(index).Show; showIndex == 0 || !m.isShowDeleted(showIndex) {
+	switch entry := m.tombstones.entries.get(index); {
+	case entry.Show == 0 || !m.isShowDeleted(entry.Show):
 		return 1
+	case m.outlastsItsShow(entry):
+		m.detachTombstone(index)
+	default:
+		m.deleteTombstone(index)
 	}
-	m.deleteTombstone(index)
 	return stepsPerRemoval
 }
 

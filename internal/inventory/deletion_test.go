@@ -37,10 +37,14 @@ func (h *harness) verifyDeletionFreesEverything() {
 	h.verifyChanges()
 	h.finishReclamation()
 	h.verifyChanges()
+	defer h.verifyDetachedTombstonesExpire()
 	deletedNodeCount := int(m.idHeader.get(0).DeletedNodeCount)
 	for _, usage := range m.AppendTableUsages(nil) {
 		if usage.Name == reservation.TableShows.String() {
 			usage.Used -= uint64(deletedNodeCount)
+		}
+		if usage.Name == reservation.TableTombstones.String() {
+			usage.Used -= uint64(m.getDetachedTombstoneCount())
 		}
 		if usage.Used != 0 {
 			h.Fatalf("table %s has %d entries after the deletion of every show", usage.Name, usage.Used)

@@ -171,10 +171,11 @@ func (h *harness) verifyNoLeak() {
 		}
 	}
 	h.advanceTime(2 * reservation.MaxTimeoutSeconds * time.Second)
-	for h.machine.GetNextDeadline() != 0 {
-		h.advanceTime(0)
-	}
+	h.advanceIdleTime(0)
 	m := h.machine
+	if actual, expected := m.GetNextDeadline(), m.getTombstoneSweepTime(); actual != expected {
+		h.Fatalf("deadline = %d, expected %d, that of the detached tombstones", actual, expected)
+	}
 	counts := []int{
 		int(m.header.get(0).TicketCount), int(m.header.get(0).ExpiredCount),
 		m.reservations.getEntryCount(), m.customers.getEntryCount(), m.poolExpiries.getEntryCount(),

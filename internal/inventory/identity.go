@@ -68,12 +68,12 @@ func hashArguments(event *reservation.Event) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-// checkOperationUnused returns StatusOK unless a show has recorded the event's identity.
+// checkOperationUnused returns StatusOK unless a valid tombstone records the event's identity.
 func (m *Machine) checkOperationUnused(event *reservation.Event) reservation.Status {
 	digest, status := computeOperationDigest(event), reservation.StatusOK
 	for index := m.tombstones.findFirst(hashID(m.hashSeed, &digest)); index != 0; index = m.tombstones.findNext(index) {
 		entry := m.tombstones.entries.get(index)
-		if entry.ID != digest || entry.Key != keyOperation || m.isShowDeleted(entry.Show) {
+		if entry.ID != digest || !entry.isOperation() || m.isShowDeleted(entry.Show) && !m.outlastsItsShow(entry) {
 			continue
 		}
 		if entry.Bits == hashArguments(event) {
@@ -86,7 +86,7 @@ func (m *Machine) checkOperationUnused(event *reservation.Event) reservation.Sta
 
 // addOperationTombstones hashes the tombstones without their shows, so that an operation ID is unique in all shows.
 func (m *Machine) addOperationTombstones(event *reservation.Event, showIndexes ...uint32) {
-	entry := tombstone{ID: computeOperationDigest(event), Bits: hashArguments(event), Key: keyOperation}
+	entry := tombstone{ID: computeOperationDigest(event), Bits: hashArguments(event), Key: keyOperations + m.getDay()}
 	for _, showIndex := range showIndexes {
 		entry.Show = showIndex
 		m.insertTombstone(entry, hashID(m.hashSeed, &entry.ID))

@@ -29,6 +29,7 @@ type Machine struct {
 	classState
 	idSetState
 	timeGaps              table[timeGapList]
+	tombstoneSweep        table[tombstoneSweep]
 	limits                Limits // As configured. tableLimits has the current ones.
 	tableLimits, ceilings tableLimits
 	tableRejections       [lastTable + 1]tableRejection
@@ -83,6 +84,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	m.idSetState = newIDSetState(&tableFactory{store: store, undo: &m.undo, lastID: firstIDSetArrayID - 1},
 		int(m.ceilings[reservation.TableShows]), int(m.ceilings[reservation.TableSections]))
 	m.timeGaps = newTimeGapTable(store, &m.undo)
+	m.tombstoneSweep = newTombstoneSweepTable(store, &m.undo)
 	m.loadLimits()
 	return m
 }
@@ -115,6 +117,7 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.Rule
 	}
 	m.repayWorkDebt(timestamp)
 	m.reclaimDeleted()
+	m.sweepDetachedTombstones()
 	m.sweepExpired()
 	m.advanceTimeGaps()
 	// Seats are first written when their sale opens, which is the worst time for page faults.
@@ -139,7 +142,11 @@ func (m *Machine) GetNextDeadline() int64 {
 	if m.isReclamationDue() || m.timeGaps.get(0).NextTicket != 0 {
 		return 1
 	}
-	return int64(m.deadlines.getEarliest()) * int64(time.Second)
+	expiryTime, sweepTime := int64(m.deadlines.getEarliest())*int64(time.Second), m.getTombstoneSweepTime()
+	if expiryTime == 0 || sweepTime == 0 {
+		return max(expiryTime, sweepTime)
+	}
+	return min(expiryTime, sweepTime)
 }
 
 // Execute applies the commands that Compile made of one request, and overwrites one result for each

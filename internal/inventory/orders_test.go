@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -132,4 +133,27 @@ func TestExchangeOutOfADeletedShowAppliesOnce(t *testing.T) {
 		h.expectOK(reservation.NewSetSaleState(1, reservation.SaleCancelled), reservation.NewDeleteShow(1, true))
 		h.expectChainStatus(expected, exchange...)
 	}
+}
+
+func TestOrderWithASuspendedHoldCanOnlyBeReleased(t *testing.T) {
+	for _, operationID := range []reservation.ID{{}, carol} {
+		h, confirmation := newOrderOfTwoShows(t), reservation.NewConfirmReservation(alice).WithOperationID(operationID)
+		h.stepCalendar(wire.StepUncountedGap, 300) // It suspends only the hold of show 0.
+		h.expectStatus(reservation.StatusHoldSuspended, confirmation)
+		h.expectStatus(reservation.StatusHoldSuspended, reservation.NewExtendReservation(alice, 400))
+		h.expectSeatCount(3, reservation.NewExtendReservation(alice, 400).WithShow(1))
+		h.expectCounts(seatedSection, 8, 2, 0)
+		h.expectSeatCount(2, reservation.NewReleaseReservation(alice).WithShow(0))
+		h.expectSeatCount(3, confirmation)
+	}
+}
+
+func TestAppliedOrderConfirmationIsNotRejectedForASuspendedHold(t *testing.T) {
+	h, confirmation := newOrderOfTwoShows(t), reservation.NewConfirmReservation(alice)
+	h.expectOK(confirmation, newHold(selectSeats(seatedSection, 5, 1), alice))
+	h.stepCalendar(wire.StepUncountedGap, 300)
+	h.expectStatus(reservation.StatusOperationIDRequired, confirmation)
+	h.expectSeatCount(5, reservation.NewRefundReservation(alice))
+	h.stepCalendar(wire.StepCorrection, -300)
+	h.expectSeatCount(1, confirmation.WithOperationID(carol))
 }

@@ -119,3 +119,31 @@ func TestListingOfScatteredIDsMatchesTheModel(t *testing.T) {
 	}
 	h.verifyDeletionFreesEverything()
 }
+
+// The records of the deleted show are not yet freed when rules version 2 starts.
+func TestShowThatReusesAnIDOfRulesVersion1InheritsNothing(t *testing.T) {
+	forEachKind(t, func(t *testing.T, section uint32) {
+		h, seats := newHarnessWithRules(t, Limits{MaxSeatCount: 1024}, wire.RulesVersion1), selectSeats(section, 0, 2)
+		creation := []reservation.Event{
+			reservation.NewCreateShow(0, 2), reservation.NewCreateSection(0, seatedSection, 10),
+			reservation.NewCreatePool(0, poolSection, 10),
+		}
+		h.expectOK(creation...)
+		h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 10))
+		h.sellSeats(seats, bob)
+		h.expectOK(reservation.NewRefund(seats, bob), newHold(seats, alice), newHold(otherShowSeats, alice),
+			reservation.NewDeleteShow(0, true))
+
+		h.rulesVersion = wire.RulesVersion2
+		h.advanceTime(0)
+		h.expectOK(creation...)
+		h.expectStatus(reservation.StatusSaleNotClosed, reservation.NewDeleteShow(0, true))
+		h.expectSeatCount(otherShowSeats.Quantity, reservation.NewLookupReservation(alice, 0))
+		h.expectSeatCount(otherShowSeats.Quantity, reservation.NewConfirmReservation(alice))
+		h.expectCounts(section, 10, 0, 0)
+		h.sellSeats(seats, bob)
+		h.sellSeats(selectSeats(section, 2, 2), alice)
+		h.verifyDeletionFreesEverything()
+		h.expectStatus(reservation.StatusShowDeleted, creation[0])
+	})
+}

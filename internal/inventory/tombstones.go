@@ -12,13 +12,15 @@ import (
 // event cannot take it again. It stays until its show is deleted. See journal/151-tombstones.md.
 
 // tombstone has a bit for each of 64 consecutive seats of a section, or order lines of a show. With
-// keyDigest, it records one transfer or exchange instead, and with keyOperation one event with an operation ID.
+// keyDigest, it records one transfer or exchange instead, and from keyOperations one event with an operation ID.
 type tombstone struct {
 	ID   reservation.ID // A reservation ID, or a digest.
 	Bits uint64
-	Show uint32 // Index into shows. It is 0 in a free entry.
+	Show uint32 // Index into shows. It is 0 in a free or detached entry.
 	Key  uint32
 }
+
+func (t *tombstone) isOperation() bool { return t.Key >= keyOperations && t.Key < keyFlagFirst }
 
 // lossKind is the way in which a reservation has lost a seat.
 type lossKind int
@@ -43,9 +45,9 @@ const (
 	keySectionShift      = 14
 	keyLines             = 1 << 30 // Plus an order line index divided by 64.
 	keyDigest            = keyLines + 64
-	keyOperation         = keyDigest + 1
 	keyCustomer          = keyDigest + 2 // See makeTransferCounter.
 	keyAnonymousCustomer = keyDigest + 3
+	keyOperations        = keyDigest + 4 // Plus the day of the operation; see Machine.getDay.
 	// keyFlagFirst marks the first tombstone of an ID and a show. It is hashed without its key, so one
 	// probe shows that a reservation has none, and no hash chain grows with a reservation's history.
 	keyFlagFirst = 1 << 31
@@ -125,12 +127,15 @@ const (
 )
 
 // fitsTombstoneQuota reports whether a show may add count tombstones. Half of the table is divided equally among
-// the shows. Beyond its part, a show may have as many as remain unused of the other half.
+// the shows. Beyond its part, a show may have as many as remain unused of the other half. The detached
+// tombstones reduce the table's size for this purpose.
 func (m *Machine) fitsTombstoneQuota(showIndex uint32, quotaDivisor, count uint64) bool {
 	limit, totalCount := m.tableLimits[reservation.TableTombstones], uint64(m.tombstones.getEntryCount())
 	if totalCount+count > limit {
 		return false
 	}
+	detachedCount := uint64(m.getDetachedTombstoneCount())
+	limit, totalCount = limit-detachedCount, totalCount-detachedCount
 	weightedCount := uint64(*m.tombstoneCounts.get(showIndex)) * quotaDivisor
 	return 2*(weightedCount+totalCount) < limit || 2*weightedCount*uint64(m.shows.getEntryCount()) < limit ||
 		m.rulesVersion < wire.RulesVersion2

@@ -96,7 +96,7 @@ func (m *Model) deleteShow(event reservation.Event) reservation.Status {
 		t.state, t.expiresAt = reservation.SeatExpired, 0
 	}
 	m.lostTickets = slices.DeleteFunc(m.lostTickets, func(t ticket) bool { return t.show == event.Show })
-	m.operations = slices.DeleteFunc(m.operations, func(o appliedOperation) bool { return o.show == event.Show })
+	m.forgetOperations()
 	deleteKeysOfShow(m.transfers, event.Show)
 	deleteKeysOfShow(m.sections, event.Show)
 	deleteKeysOfShow(m.isBlocked, event.Show)

@@ -29,8 +29,18 @@ func hasSameArguments(first, second reservation.Event) bool {
 
 // appliedOperation is an event whose identity a show has recorded.
 type appliedOperation struct {
-	show  uint32
-	event reservation.Event
+	show      uint32
+	event     reservation.Event
+	appliedAt uint32
+}
+
+// forgetOperations deletes the operations of deleted shows at the end of their last day of retention.
+func (m *Model) forgetOperations() {
+	const secondsPerDay = 24 * 60 * 60
+	m.operations = slices.DeleteFunc(m.operations, func(o appliedOperation) bool {
+		return m.now/secondsPerDay > o.appliedAt/secondsPerDay+reservation.OperationRetentionDays &&
+			slices.Contains(m.deletedShows, o.show)
+	})
 }
 
 func (m *Model) checkOperationID(event reservation.Event) reservation.Status {
@@ -58,7 +68,7 @@ func (m *Model) executeIdentifiedSale(event reservation.Event) reservation.Resul
 	}
 	result := m.executeSale(event)
 	if result.Status.IsSuccess() {
-		m.operations = append(m.operations, appliedOperation{event.Show, event})
+		m.operations = append(m.operations, appliedOperation{event.Show, event, m.now})
 	}
 	return result
 }

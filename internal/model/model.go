@@ -127,6 +127,7 @@ func (m *Model) SetTime(timestamp int64) {
 		}
 	}
 	m.forgetExpiredTickets()
+	m.forgetOperations()
 }
 
 // forgetExpiredTickets deletes the expired tickets beyond the retention time whose reservation holds no seat.

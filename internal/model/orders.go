@@ -109,12 +109,12 @@ func (m *Model) checkOrderTickets(event reservation.Event, tickets []*ticket) re
 
 func (m *Model) recordOrderIdentity(event reservation.Event, tickets []*ticket) {
 	for _, t := range tickets {
-		m.operations = append(m.operations, appliedOperation{t.show, event})
+		m.operations = append(m.operations, appliedOperation{t.show, event, m.now})
 	}
 	for _, hold := range m.chain {
 		if _, exists := m.shows[hold.Show]; exists && hold.Operation.IsHold() &&
 			hold.ReservationID == event.ReservationID {
-			m.operations = append(m.operations, appliedOperation{hold.Show, event})
+			m.operations = append(m.operations, appliedOperation{hold.Show, event, m.now})
 		}
 	}
 }

@@ -23,6 +23,7 @@ var searchDepth = flag.Int("search-depth", 4,
 const (
 	seatedSection = 0
 	poolSection   = 1
+	showCount     = 2
 )
 
 var buyer, friend = reservation.ID{1}, reservation.ID{2}
@@ -97,6 +98,28 @@ func buildAlphabet(section uint32) []*step {
 	return steps
 }
 
+// buildDeletionAlphabet has the operations on a whole reservation with seats in two shows, of which show 0 is deleted.
+func buildDeletionAlphabet(section uint32) []*step {
+	confirmAll, refundAll := reservation.NewConfirmReservation(buyer), reservation.NewRefundReservation(buyer)
+	var steps, stepsWithoutID []*step
+	for show := range uint32(showCount) {
+		seats := reservation.Seats{Show: show, Section: section, Quantity: 1}
+		hold, confirm := reservation.NewHold(seats, buyer, buyer, 0), reservation.NewConfirm(seats, buyer)
+		name := fmt.Sprint("show ", show)
+		steps = append(steps, newStep("exchange all for "+name, refundAll, hold, confirmAll))
+		stepsWithoutID = append(stepsWithoutID, newStep("hold "+name, hold), newStep("buy "+name, hold, confirm),
+			newStep("confirm "+name, confirmAll.WithShow(show)), newStep("refund "+name, refundAll.WithShow(show)))
+	}
+	steps = append(steps, newStep("confirm all", confirmAll), newStep("refund all", refundAll))
+	for index, original := range steps {
+		steps = append(steps, original.withOperationID(byte(index+1)))
+	}
+	return append(slices.Concat(steps, stepsWithoutID), expiryStep, upgradeStep,
+		newStep("release all", reservation.NewReleaseReservation(buyer)),
+		newStep("delete show 0",
+			reservation.NewSetSaleState(0, reservation.SaleClosed), reservation.NewDeleteShow(0, true)))
+}
+
 // search finds the histories that end with a violation.
 type search struct {
 	alphabet []*step
@@ -124,8 +147,10 @@ func (s *search) replayHistory(history []*step) (hasEffect, isViolation bool) {
 	s.machine.Reload()
 	e := execution{New(s.machine), s.initialRules, 1_800_000_000 * time.Second, map[ticketKey]*step{}, map[*step]bool{}}
 	s.machine.BeginPrepare(0, int64(e.now), e.rulesVersion)
-	e.auditor.executeEvents(true, reservation.NewCreateShow(0, 0),
-		reservation.NewCreateSection(0, seatedSection, 4), reservation.NewCreatePool(0, poolSection, 4))
+	for show := range uint32(showCount) {
+		e.auditor.executeEvents(true, reservation.NewCreateShow(show, 0),
+			reservation.NewCreateSection(show, seatedSection, 4), reservation.NewCreatePool(show, poolSection, 4))
+	}
 	for index, current := range history {
 		wasFinal := e.isFinal[current]
 		hasEffect = s.executeStep(&e, current, uint32(60-index))
@@ -147,7 +172,7 @@ func (s *search) executeStep(e *execution, current *step, timeoutSeconds uint32)
 	for index := range events {
 		events[index].TimeoutSeconds = timeoutSeconds
 	}
-	e.auditor.executeEvents(false, events...)
+	e.auditor.executeEvents(len(events) > 0 && events[0].Operation.IsPrivileged(), events...)
 	for _, change := range s.machine.GetChanges() {
 		hasEffect = true
 		event := change.Event
@@ -181,13 +206,13 @@ func (s *search) extendHistory(history []*step, depth int) {
 	}
 }
 
-func runSearch(t *testing.T, section uint32, initialRules, checkedRules wire.RulesVersion, depth int) [][]string {
+func runSearch(t *testing.T, alphabet []*step, initialRules, checkedRules wire.RulesVersion, depth int) [][]string {
 	store := statestore.New(statestore.Options{ChunkSize: 256, UseHeap: true})
 	defer store.Close()
-	machine := inventory.New(store, inventory.Limits{MaxSeatCount: 256, MaxSectionCount: 2})
+	machine := inventory.New(store, inventory.Limits{MaxSeatCount: 256, MaxSectionCount: 2 * showCount})
 	machine.SetChangeRecording(true)
 	s := search{
-		alphabet: buildAlphabet(section), initialRules: initialRules, checkedRules: checkedRules,
+		alphabet: alphabet, initialRules: initialRules, checkedRules: checkedRules,
 		store: store, machine: machine,
 	}
 	s.extendHistory(nil, depth)
@@ -196,11 +221,14 @@ func runSearch(t *testing.T, section uint32, initialRules, checkedRules wire.Rul
 }
 
 func TestNoStepAppliesTwice(t *testing.T) {
-	for _, section := range []uint32{seatedSection, poolSection} {
+	for name, alphabet := range map[string][]*step{
+		"seated": buildAlphabet(seatedSection), "seated_deletion": buildDeletionAlphabet(seatedSection),
+		"pool": buildAlphabet(poolSection), "pool_deletion": buildDeletionAlphabet(poolSection),
+	} {
 		for _, initialRules := range []wire.RulesVersion{wire.RulesVersion1, wire.LatestRulesVersion} {
-			t.Run(fmt.Sprintf("section=%d,initial_rules=%d", section, initialRules), func(t *testing.T) {
+			t.Run(fmt.Sprintf("%s,initial_rules=%d", name, initialRules), func(t *testing.T) {
 				t.Parallel()
-				violations := runSearch(t, section, initialRules, wire.LatestRulesVersion, *searchDepth)
+				violations := runSearch(t, alphabet, initialRules, wire.LatestRulesVersion, *searchDepth)
 				for _, history := range violations[:min(len(violations), 10)] {
 					t.Errorf("the last step of %q applies a second time", history)
 				}
@@ -212,7 +240,7 @@ func TestNoStepAppliesTwice(t *testing.T) {
 // The rules of release 2924e55 show that the search can fail.
 func TestSearchFindsTheViolationsOfRulesVersion1(t *testing.T) {
 	t.Parallel()
-	violations := runSearch(t, seatedSection, wire.RulesVersion1, wire.RulesVersion1, 4)
+	violations := runSearch(t, buildAlphabet(seatedSection), wire.RulesVersion1, wire.RulesVersion1, 4)
 	for _, expected := range [][]string{
 		{"buy 0-1", "exchange 0-1 for 0-1", "exchange 0-1 for 0-1"},
 		{"buy 0-1", "refund 0", "hold best available", "confirm 0", "refund 0"},

@@ -1,0 +1,85 @@
+package inventory
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const operationRetention = reservation.OperationRetentionDays * 24 * time.Hour
+
+// advanceIdleTime advances the time, and runs the prepares that GetNextDeadline then asks for.
+func (h *harness) advanceIdleTime(duration time.Duration) {
+	h.now += duration
+	for h.machine.GetNextDeadline() != 0 && h.machine.GetNextDeadline() <= int64(h.now) {
+		h.advanceTime(0)
+	}
+}
+
+// verifyDetachedTombstonesExpire follows the deletion of every show.
+func (h *harness) verifyDetachedTombstonesExpire() {
+	if h.machine.getDetachedTombstoneCount() == 0 {
+		return
+	}
+	h.advanceIdleTime(operationRetention + 24*time.Hour)
+	count, deadline := h.machine.tombstones.getEntryCount(), h.machine.GetNextDeadline()
+	if count != 0 || deadline != 0 {
+		h.Fatalf("%d tombstones and deadline %d remain after the retention time, expected none", count, deadline)
+	}
+}
+
+func TestOrderIdentityOutlastsItsShow(t *testing.T) {
+	for operationID, expected := range map[reservation.ID]reservation.Status{
+		{}: reservation.StatusOperationIDRequired, carol: reservation.StatusAlreadyApplied,
+	} {
+		h, laterSeat := newOrderOfTwoShows(t), selectSeats(seatedSection, 5, 1)
+		confirmation := reservation.NewConfirmReservation(bob).WithOperationID(operationID)
+		refund := reservation.NewRefundReservation(bob).WithOperationID(operationID)
+		h.expectOK(newHold(otherShowSeats, bob), confirmation, refund)
+		h.closeAndDeleteShow(1)
+		h.advanceIdleTime(0)
+		h.restartMachine()
+		h.advanceIdleTime(operationRetention)
+		h.expectOK(newHold(laterSeat, bob))
+		h.expectStatus(expected, confirmation)
+		h.expectOK(reservation.NewConfirm(laterSeat, bob))
+		h.expectStatus(expected, refund)
+		h.verifyDeletionFreesEverything()
+	}
+}
+
+func TestIdentityBeyondTheRetentionTimeLastsAsLongAsItsShow(t *testing.T) {
+	h, confirmation := newOrderOfTwoShows(t), reservation.NewConfirmReservation(alice).WithOperationID(carol)
+	h.expectOK(confirmation)
+	h.closeAndDeleteShow(1)
+	h.advanceIdleTime(0)
+	h.advanceIdleTime(2 * operationRetention)
+	h.expectStatus(reservation.StatusAlreadyApplied, confirmation)
+	h.closeAndDeleteShow(0)
+	h.finishReclamation()
+	if usage := h.getUsage(reservation.TableTombstones); usage.Used != 0 {
+		t.Fatalf("usage = %+v, expected no tombstone", usage)
+	}
+}
+
+// A full table would refuse a confirmation after its payment.
+func TestDetachedTombstonesStopHoldsBeforeConfirmations(t *testing.T) {
+	h := newHarness(t, Limits{MaxSeatCount: 256})
+	h.reference = nil
+	limit, orderCount := h.machine.tableLimits[reservation.TableTombstones], 0
+	for show := uint32(0); uint64(h.machine.getDetachedTombstoneCount()) < limit*7/8; show++ {
+		h.expectOK(reservation.NewCreateShow(show, 0), reservation.NewCreatePool(show, 0, 2))
+		seats, payingOrder := reservation.Seats{Show: show, Quantity: 1}, reservation.ID{2, byte(show)}
+		h.expectOK(newHold(seats, payingOrder))
+		for status := reservation.StatusOK; status == reservation.StatusOK; orderCount++ {
+			id := reservation.ID{1, byte(orderCount), byte(orderCount >> 8)}
+			status = h.executeRequest(reservation.LinkEvents([]reservation.Event{
+				newHold(seats, id), reservation.NewConfirmReservation(id), reservation.NewRefundReservation(id),
+			}), false)[0].Status
+		}
+		h.expectOK(reservation.NewConfirmReservation(payingOrder), reservation.NewRefundReservation(payingOrder))
+		h.closeAndDeleteShow(show)
+		h.finishReclamation()
+	}
+}
