@@ -25,6 +25,7 @@ func TestPresaleFromAManifest(t *testing.T) {
 	s.expect(0, "lookup --show 2", "public: sale paused", "presale: sale open", "Limit group 7", "Pit 2 pool 100")
 	s.expect(exitCodeRejected, "hold --show 2 --section Stalls", "sale_paused")
 	const search = "hold ORDER --show 2 --sections Stalls,Circle --quantity 2 --allocation presale"
+	s.expect(exitCodeRejected, search+" --price-level gold,Silver", "class_not_found", `"gold"`)
 	s.expect(0, search+" --price-level Gold,Silver", "ok 2 Circle A-1 to A-2")
 	s.expect(0, search+" --price-level Gold,Silver", "repeated 2 Circle A-1 to A-2")
 	s.expect(0, search+" --line-index 1 --accessible", "ok 2 Stalls A-1 to A-2")

@@ -17,9 +17,17 @@ func TestBestAvailableTakesListsOfSectionsAndPriceLevels(t *testing.T) {
 		{"operation":"set_allocation_state","show":1,"allocation":"fans","sale_state":"open"}]}`, `"status":"ok"`)
 	const path = "POST /v1/operations/hold_best_available"
 	body := `{"show":1,"quantity":2,"allocation":"fans","reservation_id":"` + orderID + `",`
+	misspelled := body + `"operation":"hold_best_available","section_id":0,"price_levels":["Silver","gold"]}`
+	c.expect(404, path, "", misspelled, "class_not_found", `\"gold\"`, "not_applied")
+	c.expect(404, "POST /v1/requests", "key", `{"events":[{"operation":"lookup_availability","show":1,"section_id":0},`+
+		misspelled+"]}", "class_not_found", "events[1]")
 	for _, status := range []string{`"status":"ok"`, `"status":"repeated"`} {
 		c.expect(200, path, "", body+`"section_ids":[5,0],"price_levels":["Gold","Silver"]}`,
 			status, `"section_id":0`, `"seat_index":20`)
+	}
+	for range 2 {
+		c.expect(200, path, "key", `{"show":1,"section_id":5,"price_levels":["Silver","Gold"],"reservation_id":"`+
+			strings.Repeat("7", 32)+`"}`, `"status":"ok"`)
 	}
 	for _, invalidFields := range []string{
 		`"sections":[]}`, `"section_ids":[null]}`, `"sections":["Stalls"],"section_id":5}`,

@@ -77,8 +77,8 @@ func (h *handler) execute(ctx context.Context, request *http.Request, principal 
 	if err != nil {
 		return nil, err
 	}
-	submitter := requestSubmitter{h, principal, key, isWrite, len(encoded)}
-	results, err := submitter.submitAlternatives(ctx, alternatives, encoded)
+	submitter := requestSubmitter{h, principal, key, len(encoded)}
+	results, err := submitter.submitAlternatives(ctx, service, alternatives, encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -88,23 +88,24 @@ func (h *handler) execute(ctx context.Context, request *http.Request, principal 
 	return results, nil
 }
 
-// requestSubmitter submits the eventCount events of one HTTP request, or the last ones of them.
+// requestSubmitter submits the eventCount events of one HTTP request, the last ones of them, or lookups that
+// precede them.
 type requestSubmitter struct {
 	handler    *handler
 	principal  credentials.Principal
 	key        string
-	isWrite    bool
 	eventCount int
 }
 
 func (s requestSubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
 	batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(events)}
 	switch {
+	case !slices.ContainsFunc(events, func(event reservation.Event) bool { return !event.Operation.IsReadOnly() }):
 	case s.key != "" && len(events) < s.eventCount: // No header contains a zero byte.
 		batch = multibatch.NewKeyedBatch(s.principal.Name, fmt.Sprintf("%s\x00%d", s.key, len(events)), batch.Events)
 	case s.key != "":
 		batch = multibatch.NewKeyedBatch(s.principal.Name, s.key, batch.Events)
-	case s.isWrite:
+	default:
 		batch.Kind = multibatch.KindRequest
 	}
 	setSender(&batch, s.principal)
@@ -117,7 +118,7 @@ func (s requestSubmitter) Submit(ctx context.Context, events ...reservation.Even
 // submitAlternatives returns one result per event of the request. A search that is its only event may take
 // several work budgets.
 func (s requestSubmitter) submitAlternatives(
-	ctx context.Context, alternatives jsonapi.Alternatives, encoded []reservation.Event,
+	ctx context.Context, service *jsonapi.Service, alternatives jsonapi.Alternatives, encoded []reservation.Event,
 ) ([]jsonapi.Result, error) {
 	if alternatives.IsOneSearch() {
 		index, result, err := client.NewOperations(s).ApplyFirst(ctx, encoded...)
@@ -125,6 +126,9 @@ func (s requestSubmitter) submitAlternatives(
 			return nil, err
 		}
 		return jsonapi.DecodeResults(encoded[index:], []reservation.Result{result}), nil
+	}
+	if err := service.CheckSearchClasses(ctx, alternatives, encoded); err != nil {
+		return nil, err
 	}
 	results, err := s.Submit(ctx, encoded...)
 	if err != nil {

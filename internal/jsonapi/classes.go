@@ -3,6 +3,7 @@ package jsonapi
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/palomar-seats/packlog/client"
@@ -117,6 +118,20 @@ func (e *Event) listAlternatives() (events []Event, err error) {
 		events = append(events, event)
 	}
 	return events, nil
+}
+
+// CheckSearchClasses is client.Operations.CheckSearchClasses for each event of the request. encoded is the binary
+// form of alternatives.Events.
+func (s *Service) CheckSearchClasses(
+	ctx context.Context, alternatives Alternatives, encoded []reservation.Event,
+) error {
+	for index, count := range alternatives.counts {
+		if err := s.reads.CheckSearchClasses(ctx, encoded[:count]); err != nil {
+			return fmt.Errorf("events[%d]: %w", index, err)
+		}
+		encoded = encoded[count:]
+	}
+	return nil
 }
 
 // DecodeResults returns one result per event of the request: its success, or its decisive rejection. encoded

@@ -83,6 +83,9 @@ function writeEvent(bytes: Buffer, offset: number, event: Event): void {
   if (event.show !== undefined && WHOLE_RESERVATION_OPERATIONS.has(event.operation)) {
     bytes[offset + 1] = bytes.readUInt8(offset + 1) | EVENT_FLAGS.oneShow;
   }
+  if (event.accessible === false && (event.operation === 'hold' || event.operation === 'lookup_availability')) {
+    throw createValueError('accessible', false, `true or no value: ${event.operation} cannot exclude accessible seats`);
+  }
   if (event.accessible === true) bytes[offset + 1] = bytes.readUInt8(offset + 1) | EVENT_FLAGS.accessible;
   if (event.accessible !== undefined && event.operation === 'set_seat_class') bytes.writeUInt32LE(1, offset + 20);
   const secondName = event.targetAllocation ?? event.priceLevel;

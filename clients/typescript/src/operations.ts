@@ -146,6 +146,10 @@ function decodeWords({ payload }: Result): [number, number, number, number] {
   return [bytes.readUInt32LE(0), bytes.readUInt32LE(4), bytes.readUInt32LE(8), bytes.readUInt32LE(12)];
 }
 
+function decodeName({ payload }: Result): string {
+  return Buffer.from(payload, 'hex').toString().replace(/\0+$/, '');
+}
+
 /** Throws for an absent argument, which would be encoded as 0 and so select a real show, seat or customer. */
 function checkTypes(expectedType: 'number' | 'string', values: Record<string, unknown>): void {
   for (const [name, value] of Object.entries(values)) {
@@ -169,6 +173,10 @@ function checkResult(events: readonly Event[], results: readonly Result[], index
   const fullTable = result.status === 'state_full' ? getTableName(result.quantity) : undefined;
   throw new RejectionError(event.operation, result.status, index, fullTable);
 }
+
+const MAX_PRICE_LEVEL_COUNT = 63;
+/** One request reads all price levels of most shows. */
+const PRICE_LEVELS_PER_REQUEST = 16;
 
 /** The rejections that say nothing about the other sections, the most useful first. */
 const SECTION_REJECTIONS = ['reservation_conflict', 'temporarily_held', 'no_adjacent_seats', 'sold_out'];
@@ -241,6 +249,7 @@ export abstract class Operations {
       const event = { ...hold, operation: 'hold_best_available', flags, section, seat: orderLine } as const;
       return priceLevels?.map((priceLevel) => ({ ...event, priceLevel })) ?? [event];
     });
+    if (priceLevels && priceLevels.length > 1) await this.#checkPriceLevels(hold.show, priceLevels, options);
     const results = await this.submit(events, options);
     let index = selectDecisiveResult(results);
     // Further requests search the sections that the work budget of one request did not reach.
@@ -251,6 +260,26 @@ export abstract class Operations {
     }
     checkResult(events, results, index);
     return describeSeats(events[index] as ReservedSeats, results[index] as Result);
+  }
+
+  /** Throws if the show lacks a price level. The cluster would reject only that event of a search, and try the rest. */
+  async #checkPriceLevels(show: number, priceLevels: readonly string[], options?: RequestOptions): Promise<void> {
+    const missingNames = new Set(priceLevels);
+    for (let firstNumber = 1; firstNumber <= MAX_PRICE_LEVEL_COUNT; firstNumber += PRICE_LEVELS_PER_REQUEST) {
+      const lookups = Array.from({ length: PRICE_LEVELS_PER_REQUEST }, (_, index): Event => {
+        return { operation: 'lookup_price_level', show, value: firstNumber + index };
+      });
+      for (const result of await this.submit(lookups, options)) {
+        if (!isSuccess(result)) {
+          const index = priceLevels.findIndex((name) => missingNames.has(name));
+          const error = new RejectionError('hold_best_available', result.status, index);
+          error.message += ` for price level ${JSON.stringify(priceLevels[index])}`;
+          throw error;
+        }
+        missingNames.delete(decodeName(result));
+        if (missingNames.size === 0) return;
+      }
+    }
   }
 
   /** Sells held seats. User data that is not all zero replaces the hold's. */
@@ -398,7 +427,6 @@ export abstract class Operations {
       const events = Array.from({ length }, (_, index) => ({ operation, show, value: firstNumber + index }));
       return length === 0 ? [] : this.#submitChecked(events, options);
     };
-    const decodeName = ({ payload }: Result) => Buffer.from(payload, 'hex').toString().replace(/\0+$/, '');
     const [allocations, priceLevels] = await Promise.all([
       readNames('lookup_allocation', 0, allocationCount),
       readNames('lookup_price_level', 1, priceLevelCount),

@@ -225,6 +225,14 @@ for (const usesTls of [false, true]) {
       const search = { show, ...selection, ...createOrder(), quantity: 2 };
       await assert.rejects(client.holdBestAvailableInSections(search), { status: 'sale_paused' });
       await client.setAllocationState(show, 'presale', 'open');
+      await assert.rejects(client.holdBestAvailableInSections({ ...search, priceLevels: ['Silver', 'gold'] }), {
+        status: 'class_not_found',
+        message: /"gold"/,
+      });
+      const excludingSeats = { ...seats, allocation: 'presale', accessible: false };
+      const refusal = { name: 'NotAppliedError', message: /accessible is false/ };
+      await assert.rejects(client.hold({ ...excludingSeats, ...createOrder() }), refusal);
+      await assert.rejects(client.getAvailability(excludingSeats), refusal);
       const held = await client.holdBestAvailableInSections(search);
       assert.deepEqual([held.section, held.seat], [1, 2]);
       assert.deepEqual(await client.holdBestAvailableInSections(search), { ...held, status: 'repeated' });
@@ -319,6 +327,27 @@ for (const usesTls of [false, true]) {
     });
 
     if (usesTls) {
+      it('keeps the reservations of sales channels apart', async (context) => {
+        const admin = await connectClient(context, cluster.getClientConfig());
+        await admin.applyAll([
+          { operation: 'create_show', show: 46 },
+          { operation: 'create_section', show: 46, section: 0, value: 10 },
+        ]);
+        await cluster.runCommand('credentials', 'add', 'agency', '--channel', '3');
+        const connectAgency = () => connectClient(context, cluster.getClientConfig('agency'));
+        await waitUntil('a gateway accepts the new credential', () => connectAgency().then(Boolean, () => false));
+        await cluster.waitUntilHealthy();
+        const agency = await connectAgency();
+        const other = await connectClient(context, cluster.getClientConfig('sales'));
+        const order = createOrder();
+        await agency.hold({ show: 46, section: 0, seat: 0, quantity: 2, ...order });
+        await assert.rejects(other.confirmReservation(order), { status: 'channel_mismatch' });
+        assert.equal((await agency.confirmReservation(order)).quantity, 2);
+        await assert.rejects(other.refundReservation(order), { status: 'channel_mismatch' });
+        await assert.rejects(other.getReservation(order.reservationId), { status: 'channel_mismatch' });
+        assert.equal((await admin.refundReservation(order)).quantity, 2);
+      });
+
       it('enforces the credential, its role and the authority', async (context) => {
         const { addresses, credentialFile = '' } = cluster.getClientConfig('sales');
         const credential = JSON.parse(await readFile(credentialFile, 'utf8')) as Credential;
