@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -69,6 +70,24 @@ func (l *Log) copyRecords(writer *sequentialWriter, firstOp, lastOp uint64) (nex
 	return nextOp, nil
 }
 
+// logRateInterval is the shortest interval over which the log's rate is measured.
+const logRateInterval = 50 * time.Millisecond
+
+type logRateMeter struct {
+	// appendedBytes counts the log's writes since measurementTime.
+	appendedBytes   int64
+	measurementTime time.Time
+	bytesPerSecond  int64
+}
+
+func (m *logRateMeter) measureRate() int64 {
+	if elapsed := time.Since(m.measurementTime); elapsed >= logRateInterval {
+		m.bytesPerSecond = int64(float64(m.appendedBytes) / elapsed.Seconds())
+		m.appendedBytes, m.measurementTime = 0, time.Now()
+	}
+	return m.bytesPerSecond
+}
+
 // getArchiveRate returns 0, which is unlimited, without Options.UseGoroutines and during Close.
 func (l *Log) getArchiveRate() (int64, error) {
 	l.mutex.Lock()
@@ -79,7 +98,7 @@ func (l *Log) getArchiveRate() (int64, error) {
 	case !l.options.UseGoroutines || l.isStopping():
 		return 0, nil
 	}
-	return max(archiveRateFactor*l.maintenance.prefill.measureLogRate(), minArchiveBytesPerSecond), nil
+	return max(archiveRateFactor*l.archiver.logRate.measureRate(), minArchiveBytesPerSecond), nil
 }
 
 // sequentialWriter writes a byte stream in aligned pieces. Its first error is final.

@@ -31,6 +31,7 @@ type archiver struct {
 	// Log.mutex guards these fields.
 	archivedOp uint64
 	lastError  error
+	logRate    logRateMeter
 	// completePassTime is the start of the last pass that archived all ops that were committed then.
 	completePassTime time.Time
 	isAbandoned      bool

@@ -27,6 +27,8 @@ type Log struct {
 	getHistoryID func() wire.HistoryID
 
 	buffers writeBufferPool
+	// syncs is nil without Options.UseGoroutines.
+	syncs *syncMeter
 
 	// The appending goroutine owns these fields. While a LogWrite is unfinished, mutex guards them.
 	file        File
@@ -108,6 +110,7 @@ func (s *Storage) openLog(scan *logScan) (*Log, error) {
 	l := s.newLog(scan)
 	l.options.selectSegmentSize(l.getRetentionBytes(), fileSystem.GetBlockSize())
 	if options.UseGoroutines {
+		l.syncs = &syncMeter{}
 		l.buffers.prefault(fileSystem.GetBlockSize())
 	}
 	if err := l.initializeMaintenance(scan); err != nil {
@@ -243,7 +246,7 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 	next.isIndexed = true
 	data := l.encodeRecords(newRecordHeader(next.segmentDescriptor, 0, parent), prepares)
 	defer l.buffers.release(data)
-	if err := l.startFile.file.WriteDurably(data, 0); err != nil {
+	if err := l.writeDurably(l.startFile.file, data, 0); err != nil {
 		return l.recordFailure(err)
 	}
 	closeFile(l.file)
@@ -288,13 +291,18 @@ func (l *Log) buildDescriptor(firstOp, truncateOp uint64) segmentDescriptor {
 func (l *Log) extendSegment(prepares []*wire.Prepare) error {
 	data := l.encodeRecords(newRecordHeader(l.getNewestDescriptor(), l.writeOffset, l.head), prepares)
 	defer l.buffers.release(data)
-	if err := l.file.WriteDurably(data, int64(l.writeOffset)); err != nil {
+	if err := l.writeDurably(l.file, data, int64(l.writeOffset)); err != nil {
 		return l.recordFailure(err)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.publishRecords(prepares, len(data))
 	return nil
+}
+
+func (l *Log) writeDurably(file File, data []byte, offset int64) error {
+	defer l.syncs.finishWrite(l.syncs.startWrite())
+	return file.WriteDurably(data, offset)
 }
 
 func (l *Log) getNewestDescriptor() segmentDescriptor {
@@ -344,7 +352,7 @@ func (l *Log) publishRecords(prepares []*wire.Prepare, writeSize int) {
 		l.head, l.committedOp = prepare.GetPosition(), max(l.committedOp, min(prepare.Commit, prepare.Op))
 	}
 	l.writeOffset += writeSize
-	l.maintenance.prefill.appendedBytes += int64(writeSize)
+	l.archiver.logRate.appendedBytes += int64(writeSize)
 	newest.size = max(newest.size, int64(l.writeOffset))
 }
 
@@ -408,7 +416,7 @@ func (l *Log) GetStatus() LogStatus {
 		DiskLimitBytes: l.diskLimitBytes,
 		RetentionBytes: l.getRetentionBytes(),
 
-		IsReserveIncomplete: l.maintenance.reserve.isGrowing,
+		IsReserveIncomplete: l.maintenance.reserve.isIncomplete,
 	}
 	if err := l.archiver.lastError; err != nil {
 		status.ArchiveError = err.Error()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -49,7 +50,8 @@ type AsyncAppender struct {
 	request aioRequest
 	event   aioEvent
 	// write is the write in flight, or nil.
-	write *LogWrite
+	write     *LogWrite
+	startTime time.Time
 }
 
 // NewAsyncAppender returns an appender that signals eventFD at each completion.
@@ -83,7 +85,7 @@ func (a *AsyncAppender) TryStart(write *LogWrite) bool {
 	if errno != 0 || submittedCount != 1 {
 		return false
 	}
-	a.write = write
+	a.write, a.startTime = write, write.log.syncs.startWrite()
 	return true
 }
 
@@ -99,6 +101,7 @@ func (a *AsyncAppender) Poll() (isComplete bool, err error) {
 		return false, nil
 	}
 	a.write = nil
+	write.log.syncs.finishWrite(a.startTime)
 	switch result := a.event.result; {
 	case result < 0:
 		err = write.file.(*osFile).wrapError("write", unix.Errno(-result))

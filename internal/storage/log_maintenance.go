@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"math"
 	"slices"
 	"time"
 )
@@ -37,7 +36,6 @@ type logMaintenance struct {
 	spareFiles         []spareFile
 	lastFileNumber     uint32
 	lastError          error
-	prefill            prefillState
 	reserve            logReserve
 	// extentFile holds recordedExtent. Only the maintenance uses them.
 	extentFile     *mirroredFile
@@ -141,9 +139,6 @@ func (l *Log) runMaintenance() {
 		if !hasProgressed && err == nil && l.options.UseGoroutines {
 			hasProgressed, err = l.resizeReserve()
 		}
-		if !hasProgressed && err == nil && l.options.UseGoroutines {
-			hasProgressed, err = l.prefillSpareFile()
-		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -189,13 +184,14 @@ func (l *Log) eraseRetiredFile() (bool, error) {
 	return true, nil
 }
 
-// addSpareFile creates a spare file if there are too few.
+// addSpareFile adds a spare file if there are too few, or replaces the smallest one by a file of the reserve.
 func (l *Log) addSpareFile() (bool, error) {
 	m := &l.maintenance
 	l.mutex.Lock()
-	hasEnough := len(m.spareFiles) >= minSpareCount
+	isNeeded := len(m.spareFiles) < minSpareCount ||
+		len(m.reserve.names) > 0 && l.countPreallocatedSpares() < minSpareCount
 	l.mutex.Unlock()
-	if hasEnough {
+	if !isNeeded {
 		return false, nil
 	}
 	spare, err := l.obtainSpareFile()
@@ -203,9 +199,15 @@ func (l *Log) addSpareFile() (bool, error) {
 		return false, err
 	}
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	m.spareFiles = append(m.spareFiles, spare)
-	return true, nil
+	if count := len(m.spareFiles); count <= minSpareCount || count == l.countPreallocatedSpares() {
+		l.mutex.Unlock()
+		return true, nil
+	}
+	smallest := m.removeSpare(len(m.spareFiles) - 1)
+	l.mutex.Unlock()
+	closeFile(smallest.file)
+	return true, l.fileSystem.Remove(getSegmentName(smallest.number))
 }
 
 func (l *Log) allocateFileNumber() uint32 {
@@ -232,22 +234,18 @@ func (l *Log) createSpareFile() (spareFile, error) {
 // maintenance has fallen behind.
 func (l *Log) takeSpareFile() (spareFile, error) {
 	l.mutex.Lock()
-	spare, ok := l.maintenance.removeLargestSpare(math.MaxInt64)
-	l.mutex.Unlock()
-	if ok {
-		return spare, nil
+	if len(l.maintenance.spareFiles) > 0 {
+		defer l.mutex.Unlock()
+		return l.maintenance.removeSpare(0), nil
 	}
+	l.mutex.Unlock()
 	return l.obtainSpareFile()
 }
 
-// removeLargestSpare removes the largest spare file that is smaller than sizeLimit.
-func (m *logMaintenance) removeLargestSpare(sizeLimit int64) (spareFile, bool) {
+// removeSpare removes the spare file at index in the order of descending size.
+func (m *logMaintenance) removeSpare(index int) spareFile {
 	slices.SortStableFunc(m.spareFiles, func(a, b spareFile) int { return cmp.Compare(b.size, a.size) })
-	for index, spare := range m.spareFiles {
-		if spare.size < sizeLimit {
-			m.spareFiles = slices.Delete(m.spareFiles, index, index+1)
-			return spare, true
-		}
-	}
-	return spareFile{}, false
+	spare := m.spareFiles[index]
+	m.spareFiles = slices.Delete(m.spareFiles, index, index+1)
+	return spare
 }

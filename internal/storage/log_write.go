@@ -75,7 +75,7 @@ func (l *Log) BeginWrite(prepares []*wire.Prepare) *LogWrite {
 // Run writes and syncs the prepares, on any goroutine. They are part of the log once this write and all earlier ones
 // have succeeded. After a failure the rules of Append apply to this write and all later ones.
 func (w *LogWrite) Run() error {
-	return w.finish(w.file.WriteDurably(w.encode(), int64(w.header.offset)))
+	return w.finish(w.log.writeDurably(w.file, w.encode(), int64(w.header.offset)))
 }
 
 func (w *LogWrite) encode() []byte {

@@ -52,3 +52,24 @@ func TestReserveBecomesTheLogAndStaysWithinTheRetention(t *testing.T) {
 		t.Fatalf("read %d prepares with error %v, expected the log from op 1", len(read), err)
 	}
 }
+
+func TestZerosBackOffOnlyAfterOverlappingALogWrite(t *testing.T) {
+	var meter syncMeter
+	requireBackoff := func(expected time.Duration, concurrentWork func()) {
+		t.Helper()
+		backoff, err := meter.measureBackoff(func() error {
+			concurrentWork()
+			return nil
+		})
+		if err != nil || backoff != expected {
+			t.Fatalf("the backoff is %v with error %v, expected %v", backoff, err, expected)
+		}
+	}
+	meter.finishWrite(meter.startWrite())
+	meter.latency.Store(int64(time.Millisecond))
+	requireBackoff(0, func() {})
+	requireBackoff(backoffSyncCount*time.Millisecond, func() { meter.startWrite() })
+	requireBackoff(backoffSyncCount*time.Millisecond, func() {}) // That write is still in flight.
+	requireBackoff(maxBackoffDuration, func() { meter.finishWrite(time.Now().Add(-time.Second)) })
+	requireBackoff(0, func() {})
+}

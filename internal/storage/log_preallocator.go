@@ -4,28 +4,37 @@ import (
 	"crypto/rand"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
-// An overwrite syncs twice as fast as a write that extends a file, but prefilling beside a busy log
-// lengthens its tail. So an idle log writes a reserve of zero-filled files for the burst that it expects.
-// They hold no record and have their own name prefix, so a start need not read them. See
-// journal/193-log-reserve.md.
+// An overwrite syncs twice as fast as a write that extends a file, and only overwrites overlap. Until the log has
+// segments to recycle, the maintenance therefore writes a reserve of zero-filled files. They hold no record and have
+// their own name prefix, so a start need not read them. See journal/312-preallocator.md.
 const (
 	reservePrefix = "reserve-"
 	// maxReserveBytes holds about a minute of the on-sale.
-	maxReserveBytes       = 8 << 30
-	reserveBytesPerSecond = 384 << 20
-	// The reserve grows once the log has stayed below maxIdleLogBytesPerSecond for reserveIdleDuration.
-	maxIdleLogBytesPerSecond = 16 << 20
-	reserveIdleDuration      = time.Second
+	maxReserveBytes = 8 << 30
+	// minPreallocatedCount spare files are preallocated even if no burst is expected.
+	minPreallocatedCount = 2
+
+	// zeroWriteSize bounds the time for which one write of zeros can delay a log write.
+	zeroWriteSize = 256 << 10
+	// zeroSyncSize bounds the unsynced zeros.
+	zeroSyncSize          = 4 << 20
+	maxZeroBytesPerSecond = 384 << 20
+	// After a write of zeros that overlapped a log write, the next one waits for backoffSyncCount times the log's sync
+	// latency. So the zeros delay about one in backoffSyncCount writes of a busy log, on any disk.
+	backoffSyncCount = 16
+	// maxBackoffDuration bounds the delay of the other maintenance.
+	maxBackoffDuration = 50 * time.Millisecond
 )
 
 // logReserve belongs to the maintenance, except for the fields that Log.mutex guards.
 type logReserve struct {
-	// expectedBytes, isGrowing and names are guarded by Log.mutex.
+	// expectedBytes, isIncomplete and names are guarded by Log.mutex.
 	expectedBytes int64
-	isGrowing     bool
+	isIncomplete  bool
 	// names are those of the complete files.
 	names []string
 
@@ -33,8 +42,39 @@ type logReserve struct {
 	partialFile File
 	partialName string
 	partialSize int64
-	// busyTime is when the log was last seen above maxIdleLogBytesPerSecond.
-	busyTime time.Time
+	pacer       Pacer
+	zeros       []byte
+}
+
+// syncMeter observes the log's writes. It is safe for concurrent use. A nil syncMeter reads no clock.
+type syncMeter struct {
+	startedCount, finishedCount atomic.Uint64
+	// latency is the time.Duration of the last finished write.
+	latency atomic.Int64
+}
+
+func (m *syncMeter) startWrite() (startTime time.Time) {
+	if m == nil {
+		return time.Time{}
+	}
+	m.startedCount.Add(1)
+	return time.Now()
+}
+
+func (m *syncMeter) finishWrite(startTime time.Time) {
+	if m != nil {
+		m.latency.Store(int64(time.Since(startTime)))
+		m.finishedCount.Add(1)
+	}
+}
+
+// measureBackoff runs write and returns the time to wait before the next one.
+func (m *syncMeter) measureBackoff(write func() error) (time.Duration, error) {
+	finishedCount := m.finishedCount.Load()
+	if err := write(); err != nil || m.startedCount.Load() == finishedCount {
+		return 0, err
+	}
+	return min(backoffSyncCount*time.Duration(m.latency.Load()), maxBackoffDuration), nil
 }
 
 // SetExpectedBytes announces a burst of that size, for which the log prepares space within its retention.
@@ -52,7 +92,6 @@ func (l *Log) adoptReserve() error {
 		return err
 	}
 	reserve := &l.maintenance.reserve
-	reserve.busyTime = time.Now()
 	for _, name := range names {
 		if !strings.HasPrefix(name, reservePrefix) {
 			continue
@@ -118,7 +157,7 @@ func (l *Log) obtainSpareFile() (spareFile, error) {
 	return spare, err
 }
 
-// resizeReserve deletes a file that the retention has no room for, or writes a step of a missing one.
+// resizeReserve deletes a file that the retention has no room for, or extends a missing one.
 func (l *Log) resizeReserve() (hasProgressed bool, err error) {
 	reserve, segmentSize := &l.maintenance.reserve, int64(l.options.SegmentSize)
 	l.mutex.Lock()
@@ -127,11 +166,8 @@ func (l *Log) resizeReserve() (hasProgressed bool, err error) {
 	limitBytes := min(l.getRetentionBytes(), l.options.RetentionBytes/2)
 	maxCount := int((limitBytes-l.sumSegmentSizes())/segmentSize) - maxSpareCount
 	surplusCount := len(reserve.names) - int((l.getRetentionBytes()-l.sumSegmentSizes())/segmentSize)
-	if l.maintenance.prefill.measureLogRate() >= maxIdleLogBytesPerSecond {
-		reserve.busyTime = time.Now()
-	}
-	isGrowing := len(reserve.names) < min(maxCount, int(reserve.expectedBytes/segmentSize))
-	reserve.isGrowing = isGrowing
+	reserve.isIncomplete = len(reserve.names) < min(maxCount, int(reserve.expectedBytes/segmentSize))
+	isGrowing := reserve.isIncomplete || len(reserve.names)+l.countPreallocatedSpares() < minPreallocatedCount
 	l.mutex.Unlock()
 	if surplusCount > 0 {
 		name, exists := l.popReserveName()
@@ -139,11 +175,8 @@ func (l *Log) resizeReserve() (hasProgressed bool, err error) {
 			return true, l.fileSystem.Remove(name)
 		}
 	}
-	switch {
-	case !isGrowing:
+	if !isGrowing {
 		return false, l.discardPartialReserveFile()
-	case time.Since(reserve.busyTime) < reserveIdleDuration:
-		return false, nil
 	}
 	if err := l.extendReserve(); err != nil {
 		return false, errors.Join(err, l.discardPartialReserveFile())
@@ -152,18 +185,30 @@ func (l *Log) resizeReserve() (hasProgressed bool, err error) {
 }
 
 func (l *Log) extendReserve() (err error) {
-	reserve, prefill, segmentSize := &l.maintenance.reserve, &l.maintenance.prefill, int64(l.options.SegmentSize)
+	reserve, segmentSize := &l.maintenance.reserve, int64(l.options.SegmentSize)
 	if reserve.partialFile == nil {
 		reserve.partialName = reservePrefix + rand.Text()
 		if reserve.partialFile, err = l.fileSystem.Open(reserve.partialName, true); err != nil {
 			return err
 		}
 	}
-	prefill.pacer.BytesPerSecond = reserveBytesPerSecond
-	end := min(reserve.partialSize+prefillStepSize, segmentSize)
-	if err := prefill.writeZeros(reserve.partialFile, reserve.partialSize, end, l.fileSystem.GetBlockSize()); err != nil {
+	if reserve.zeros == nil {
+		reserve.zeros = growWriteBuffer(nil, zeroWriteSize, l.fileSystem.GetBlockSize())
+	}
+	end := min(reserve.partialSize+zeroWriteSize, segmentSize)
+	reserve.pacer.BytesPerSecond = maxZeroBytesPerSecond
+	reserve.pacer.WaitForTurn(int(end - reserve.partialSize))
+	backoff, err := l.syncs.measureBackoff(func() error {
+		err := reserve.partialFile.Write(reserve.zeros[:end-reserve.partialSize], reserve.partialSize)
+		if err == nil && (end%zeroSyncSize == 0 || end == segmentSize) {
+			err = reserve.partialFile.Sync()
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
+	time.Sleep(backoff)
 	reserve.partialSize = end
 	if end == segmentSize {
 		closeFile(reserve.partialFile)
@@ -182,4 +227,27 @@ func (l *Log) discardPartialReserveFile() error {
 	closeFile(reserve.partialFile)
 	reserve.partialFile, reserve.partialSize = nil, 0
 	return l.fileSystem.Remove(reserve.partialName)
+}
+
+// countPreallocatedSpares includes recycled segments, which end up to one write before SegmentSize.
+// The caller holds mutex.
+func (l *Log) countPreallocatedSpares() (count int) {
+	for _, spare := range l.maintenance.spareFiles {
+		if 2*spare.size >= int64(l.options.SegmentSize) {
+			count++
+		}
+	}
+	return count
+}
+
+// shouldSwitchToPrefilledFile reports that the log is extending a nearly empty
+// file although a full spare is ready. A slow log would otherwise spend
+// minutes in the file that Open created.
+func (l *Log) shouldSwitchToPrefilledFile() bool {
+	if !l.options.UseGoroutines || l.writtenSize > int64(l.writeOffset) || l.writeOffset > l.options.SegmentSize/8 {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.countPreallocatedSpares() > 0
 }
