@@ -71,3 +71,11 @@ func (p *process) keepHeapResident() {
 		}
 	}
 }
+
+// getEventCount returns the number of events that the process has executed, or else passed on.
+func (p *process) getEventCount() uint64 {
+	if p.replica != nil {
+		return p.replica.GetStatus().EventCount
+	}
+	return p.gateway.GetStatistics().EventCount
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/admin"
 	"github.com/palomar-seats/packlog/internal/config"
 	"github.com/palomar-seats/packlog/internal/credentials"
+	"github.com/palomar-seats/packlog/internal/heap"
 	"github.com/palomar-seats/packlog/internal/httpapi"
 	"github.com/palomar-seats/packlog/internal/logging"
 	"github.com/palomar-seats/packlog/internal/socketowner"
@@ -170,6 +171,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	if p.replica != nil {
 		go p.keepHeapResident()
 	}
+	go heap.CollectWhileIdle(p.stopping, p.getEventCount)
 	if err := p.waitForStop(); err != nil {
 		closeHTTPAPI()
 		return err
