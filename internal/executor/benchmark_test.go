@@ -30,6 +30,7 @@ type stageTimer struct {
 }
 
 func newStageTimer(f *fixture, sessionCount int, inFlightCount uint64, taskCount int) *stageTimer {
+	f.rulesVersion = wire.LatestRulesVersion
 	s := &stageTimer{fixture: f, traffic: newTraffic(benchmarkSectionCount, sessionCount, f), tasks: make([]executor.Task, taskCount)}
 	s.traffic.inFlightCount = inFlightCount
 	for range max(500_000, 6*sessionCount) / (requestsPerPrepare * preparesPerRound) {
