@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/fifo"
 	"github.com/palomar-seats/packlog/internal/statestore"
@@ -25,6 +26,11 @@ type checkpointState struct {
 	// damagedChunkIDs are the chunks of the latest checkpoint that could not be read for a peer.
 	damagedChunkIDs []uint64
 	isCanceled      atomic.Bool
+	schedule        checkpointSchedule
+	// isAwaited ends the delay of the checkpoint that is being written.
+	isAwaited atomic.Bool
+	// isExecutionBehind suspends the pauses of the snapshot copy, because uncopied chunks slow execution.
+	isExecutionBehind atomic.Bool
 	// isSpaceNeeded asks for a checkpoint of this replica alone, at its next committed op.
 	isSpaceNeeded bool
 	// spaceRetryTick is the first tick at which isSpaceNeeded may be set after a skipped checkpoint.
@@ -43,6 +49,7 @@ func (r *Replica) isCheckpointOp(prepare *wire.Prepare) bool {
 func (r *Replica) reserveCheckpoint() bool {
 	wasBusy := r.checkpoints.isBusy
 	r.checkpoints.isBusy, r.checkpoints.isSpaceNeeded = true, false
+	r.checkpoints.isAwaited.Store(wasBusy)
 	return !wasBusy
 }
 
@@ -51,8 +58,15 @@ func (r *Replica) reserveCheckpoint() bool {
 func (r *Replica) writeCheckpoint(head wire.PrepareHeader, snapshot *statestore.Snapshot, rewrittenIDs ...uint64) {
 	var manifest *storage.Manifest
 	var err error
+	startTime := r.getMonotonicTime()
+	job := &checkpointJob{head: head, snapshot: snapshot, rewrittenIDs: rewrittenIDs}
+	if r.isRegularCheckpoint(head) {
+		job.delay = r.checkpoints.schedule.computeDelay(startTime, r.Index, r.ReplicaCount)
+	}
 	r.submit(func() {
 		r.checkpoints.isBusy = false
+		workDuration := max(r.getMonotonicTime()-startTime-job.elapsedDelay, 0)
+		r.checkpoints.schedule = checkpointSchedule{startTime: startTime, workDuration: workDuration}
 		switch {
 		case errors.Is(err, storage.ErrNoSpace) || errors.Is(err, errCheckpointCanceled):
 			r.Logger.Warn("skipping a checkpoint", "op", head.Op, "error", err)
@@ -65,20 +79,42 @@ func (r *Replica) writeCheckpoint(head wire.PrepareHeader, snapshot *statestore.
 			r.adoptCheckpoint(manifest)
 		}
 	}, Stage{LaneCheckpoint, func() {
-		manifest, err = r.storeSnapshot(head, snapshot, rewrittenIDs)
+		manifest, err = r.storeSnapshot(job)
 		snapshot.Finish(err == nil)
 	}})
 }
 
-func (r *Replica) storeSnapshot(head wire.PrepareHeader, snapshot *statestore.Snapshot, rewrittenIDs []uint64) (*storage.Manifest, error) {
-	writer, err := r.Storage.Checkpoints.Begin(head)
+// isRegularCheckpoint reports whether the log has passed a multiple of CheckpointIntervalBytes. The other checkpoints
+// serve a request or free space, and are not delayed.
+func (r *Replica) isRegularCheckpoint(head wire.PrepareHeader) bool {
+	interval := r.Limits.Protocol.CheckpointIntervalBytes
+	return head.Flags&wire.PrepareCheckpoint != 0 && head.Offset/interval != r.checkpoints.latest.Offset/interval
+}
+
+// checkpointJob belongs to LaneCheckpoint until it completes.
+type checkpointJob struct {
+	head                wire.PrepareHeader
+	snapshot            *statestore.Snapshot
+	rewrittenIDs        []uint64
+	delay, elapsedDelay time.Duration
+}
+
+func (r *Replica) storeSnapshot(job *checkpointJob) (*storage.Manifest, error) {
+	snapshot := job.snapshot
+	writer, err := r.Storage.Checkpoints.Begin(job.head)
 	if err != nil {
 		return nil, err
 	}
 	defer writer.Abort()
-	writer.RewrittenIDs = rewrittenIDs
+	writer.RewrittenIDs = job.rewrittenIDs
+	snapshot.PauseCopy = func() {
+		if !r.checkpoints.isExecutionBehind.Load() {
+			writer.Pause(snapshotCopyPause)
+		}
+	}
 	writer.SpreadWrites(int64(snapshot.GetChunkCount()) * statestore.DefaultChunkSize)
 	if err := snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
+		r.delayCheckpoint(job, writer)
 		if r.checkpoints.isCanceled.Load() {
 			return errCheckpointCanceled
 		}
@@ -95,6 +131,18 @@ func (r *Replica) storeSnapshot(head wire.PrepareHeader, snapshot *statestore.Sn
 		}
 	}
 	return writer.Commit()
+}
+
+// delayCheckpoint waits for the rest of job.delay. It does not wait while execution is slowed by uncopied chunks.
+func (r *Replica) delayCheckpoint(job *checkpointJob, writer *storage.CheckpointWriter) {
+	for job.elapsedDelay < job.delay {
+		if !job.snapshot.IsCopied() || r.checkpoints.isAwaited.Load() || r.checkpoints.isCanceled.Load() {
+			job.delay = 0
+			return
+		}
+		writer.Pause(checkpointDelayStep)
+		job.elapsedDelay += checkpointDelayStep
+	}
 }
 
 // rewriteDamagedChunks repairs the latest checkpoint from the state in memory.

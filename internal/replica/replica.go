@@ -156,6 +156,7 @@ func (r *Replica) Flush() {
 	r.announceCommit()
 	r.announceRole()
 	r.executePrepares()
+	r.checkpoints.isExecutionBehind.Store(r.execution.laneCount > 1)
 	r.advanceStateReads()
 	r.reloadState()
 	r.rewriteDamagedChunks()

@@ -6,10 +6,16 @@ import (
 	"sync/atomic"
 )
 
+// CopyBurstSize is the number of copied bytes between two calls of Snapshot.PauseCopy.
+const CopyBurstSize = 256 << 10
+
 // Snapshot is the content, as of BeginSnapshot, of the chunks that were modified
 // since the last committed snapshot. One goroutine at a time may use it,
 // concurrently with the writer.
 type Snapshot struct {
+	// PauseCopy, if set, interrupts the copies that precede one visit of ForEachDirtyChunk, unless IsUrgent.
+	PauseCopy func()
+
 	store       *Store
 	chunks      []chunkReference
 	copiedCount int
@@ -75,8 +81,13 @@ func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) e
 		return s.store.copyBuffer.memory[index%slotCount*slotSize:][:s.chunks[index].region.chunkSize]
 	}
 	for index, chunk := range s.chunks {
-		for ; s.copiedCount < min(len(s.chunks), index+slotCount); s.copiedCount++ {
+		for burstSize := 0; s.copiedCount < min(len(s.chunks), index+slotCount); s.copiedCount++ {
+			if burstSize >= CopyBurstSize && s.PauseCopy != nil && !s.IsUrgent() {
+				s.PauseCopy()
+				burstSize = 0
+			}
 			next := s.chunks[s.copiedCount]
+			burstSize += next.region.chunkSize
 			next.region.readChunk(next.index, getSlot(s.copiedCount))
 			s.store.prefaultBuffer(&log.snapshotBuffer, int(log.highestOffset)+undoPrefaultDistance)
 		}
@@ -93,8 +104,11 @@ func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) e
 // IsUrgent reports that half of Options.UndoLogLimit is used and chunks remain to be
 // copied. The visit function calls it, and should then stop limiting its rate.
 func (s *Snapshot) IsUrgent() bool {
-	return s.copiedCount < len(s.chunks) && s.store.undoLog.highestOffset >= uint64(s.store.options.UndoLogLimit/2)
+	return !s.IsCopied() && s.store.undoLog.highestOffset >= uint64(s.store.options.UndoLogLimit/2)
 }
+
+// IsCopied reports to the visit function that the writer no longer needs the undo log.
+func (s *Snapshot) IsCopied() bool { return s.copiedCount == len(s.chunks) }
 
 // sortChunks puts the arrays with few dirty chunks first, because they get the most writes per chunk.
 func (s *Snapshot) sortChunks() {

@@ -305,3 +305,23 @@ func (a *Array[T]) mutateRange(firstIndex, count int) []T {
 	}
 	return elements
 }
+
+func TestCopyPausesBetweenBurstsAndKeepsTheContent(t *testing.T) {
+	const length = 1 << 17
+	state, random := newTestState(t, Options{}, length), rand.New(rand.NewPCG(1, 1))
+	for index := range length {
+		state.large.Mutate(index).values[0] = random.Uint64()
+	}
+	expected, chunks, pauseCount := state.copyContent(), checkpoint{}, 0
+	snapshot := state.store.BeginSnapshot()
+	snapshot.PauseCopy = func() {
+		pauseCount++
+		state.mutateRandomly(random, 100)
+	}
+	snapshot.Finish(snapshot.ForEachDirtyChunk(chunks.storeChunk) == nil)
+	size := len(state.large.memory)
+	if pauseCount < size/(CopyBurstSize+DefaultChunkSize) || pauseCount > size/CopyBurstSize {
+		t.Fatalf("the copy of %d bytes paused %d times, expected once per %d bytes", size, pauseCount, CopyBurstSize)
+	}
+	chunks.requireContent(t, newTestState(t, Options{}, length), expected)
+}

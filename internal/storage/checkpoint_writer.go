@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palomar-seats/packlog/internal/wire"
 )
 
@@ -75,6 +77,14 @@ func (w *CheckpointWriter) SpreadWrites(byteCount int64) {
 
 // DisablePacing writes the rest of this checkpoint without Options.CheckpointBytesPerSecond.
 func (w *CheckpointWriter) DisablePacing() { w.writer.pacer.BytesPerSecond = 0 }
+
+// Pause sleeps for up to duration, unless the writer is not paced. time.Sleep would round it up to a millisecond.
+func (w *CheckpointWriter) Pause(duration time.Duration) {
+	if w.writer.pacer.BytesPerSecond > 0 {
+		timeout := unix.NsecToTimespec(int64(duration))
+		_ = unix.Nanosleep(&timeout, nil) // A signal only shortens the pause.
+	}
+}
 
 // Commit makes the checkpoint durable and the latest. After an error a restart
 // finds this checkpoint or the previous one. Only ErrNoSpace allows another Begin.

@@ -1,0 +1,31 @@
+package replica
+
+import "time"
+
+const (
+	// maxCheckpointSlot bounds what each earlier group of replicas adds to the age of a checkpoint.
+	maxCheckpointSlot = time.Second
+	// checkpointDelayStep is the interval at which a delayed checkpoint checks whether it is awaited.
+	checkpointDelayStep = 10 * time.Millisecond
+	// snapshotCopyPause follows each statestore.CopyBurstSize bytes, which take about 40 µs. A thread that wakes
+	// on the CPU of an unpaused copy waits for a scheduler tick.
+	snapshotCopyPause = 250 * time.Microsecond
+)
+
+// checkpointSchedule staggers the disk writes of the regular checkpoints, so that each commit finds a majority that
+// writes none. All replicas still take their snapshots at the same op (journal/310-checkpoint-pacing.md).
+type checkpointSchedule struct {
+	// startTime and workDuration describe the last checkpoint. workDuration excludes its delay.
+	startTime, workDuration time.Duration
+}
+
+// computeDelay returns the time between the snapshot at now and its first write. The replicas write in groups of the
+// largest minority. The last one ends within half of the interval, so all have the same checkpoint in the other
+// half, and compare its state hash.
+func (s checkpointSchedule) computeDelay(now time.Duration, replicaIndex, replicaCount int) time.Duration {
+	groupSize := max((replicaCount-1)/2, 1)
+	lastGroupIndex := max((replicaCount-1)/groupSize, 1)
+	spareDuration := max((now-s.startTime)/2-s.workDuration, 0)
+	slot := min(s.workDuration, spareDuration/time.Duration(lastGroupIndex), maxCheckpointSlot)
+	return slot * time.Duration(replicaIndex/groupSize)
+}
