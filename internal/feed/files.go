@@ -234,7 +234,7 @@ func (s *fileSet) writePage(next page) error {
 			return err
 		}
 	}
-	s.buffer = storage.GrowBuffer(s.buffer, len(next.data), s.fileSystem.GetBlockSize())
+	s.buffer = storage.GrowWriteBuffer(s.buffer, len(next.data), s.fileSystem.GetBlockSize())
 	clear(s.buffer[copy(s.buffer, next.data):])
 	if err := s.output.Write(s.buffer, s.outputOffset); err != nil {
 		return err

@@ -103,7 +103,7 @@ func (w *chunkWriter) writeStored(stored []byte) int64 {
 	writeSize := min(chunkWriteSize, 64*blockSize)
 	if offset != w.pendingOffset+int64(len(w.pending)) || len(w.pending)+size > min(cap(w.pending), writeSize) {
 		w.flush()
-		w.pending = growWriteBuffer(w.pending, max(size, writeSize), blockSize)[:0]
+		w.pending = GrowWriteBuffer(w.pending, max(size, writeSize), blockSize)[:0]
 		w.pendingOffset = offset
 	}
 	end := len(w.pending) + size

@@ -193,7 +193,7 @@ func (l *Log) extendReserve() (err error) {
 		}
 	}
 	if reserve.zeros == nil {
-		reserve.zeros = growWriteBuffer(nil, zeroWriteSize, l.fileSystem.GetBlockSize())
+		reserve.zeros = GrowWriteBuffer(nil, zeroWriteSize, l.fileSystem.GetBlockSize())
 	}
 	end := min(reserve.partialSize+zeroWriteSize, segmentSize)
 	reserve.pacer.BytesPerSecond = maxZeroBytesPerSecond

@@ -14,10 +14,10 @@ const (
 	prefaultedBufferCount = 4
 )
 
-// growWriteBuffer is GrowBuffer for a buffer that many writes reuse. A large one is in huge pages,
+// GrowWriteBuffer is GrowBuffer for a buffer that many writes reuse. A large one is in huge pages,
 // because a direct write takes an entry of the device's queue for each physically contiguous piece:
 // 1 MiB of small pages fills a virtio queue (journal/124-huge-page-writes.md).
-func growWriteBuffer(buffer []byte, size, blockSize int) []byte {
+func GrowWriteBuffer(buffer []byte, size, blockSize int) []byte {
 	if size <= cap(buffer) || size < minHugeBufferSize {
 		return GrowBuffer(buffer, size, blockSize)
 	}
@@ -38,7 +38,7 @@ type writeBufferPool struct {
 // prefault takes the page faults of the first buffers before any load.
 func (p *writeBufferPool) prefault(blockSize int) {
 	for range prefaultedBufferCount {
-		buffer := growWriteBuffer(nil, minHugeBufferSize, blockSize)
+		buffer := GrowWriteBuffer(nil, minHugeBufferSize, blockSize)
 		clear(buffer)
 		p.release(buffer)
 	}
@@ -52,7 +52,7 @@ func (p *writeBufferPool) acquire(size, blockSize int) []byte {
 		buffer, p.free = p.free[last], p.free[:last]
 	}
 	p.mutex.Unlock()
-	return growWriteBuffer(buffer, size, blockSize)
+	return GrowWriteBuffer(buffer, size, blockSize)
 }
 
 func (p *writeBufferPool) release(buffer []byte) {
