@@ -23,9 +23,6 @@ import (
 // checkpointBytesPerSecond leaves most of the disk to the log.
 const checkpointBytesPerSecond = 256 << 20
 
-// fanOutPipelineInterval is replica.Limits.PipelineInterval with fan-out.
-const fanOutPipelineInterval = time.Millisecond
-
 // replicaHost runs one incarnation of a replica core on an event loop. It is the core's
 // replica.Environment.
 type replicaHost struct {
@@ -159,10 +156,6 @@ func getReplicaLimits(cluster *config.Cluster) replica.Limits {
 	limits.Protocol.CheckpointIntervalBytes = uint64(min(tuning.CheckpointIntervalBytes, cluster.RetentionBytes/2))
 	limits.PipelineDepth, limits.SpeculativeExecution = tuning.PipelineDepth, tuning.SpeculativeExecution
 	limits.FanOut = cluster.GetReplication() == config.ReplicationFanOut
-	if limits.FanOut {
-		// Each prepare costs four packets per backup: see journal/007-packet-rate.md.
-		limits.PipelineDepth, limits.PipelineInterval = max(tuning.PipelineDepth/2, 1), fanOutPipelineInterval
-	}
 	return limits
 }
 
