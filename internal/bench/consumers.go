@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/bench/consumer"
@@ -10,7 +11,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/bench/measure"
 	"github.com/palomar-seats/packlog/internal/bench/venue"
 	"github.com/palomar-seats/packlog/internal/bench/worker"
+	"github.com/palomar-seats/packlog/internal/bench/workload"
 	"github.com/palomar-seats/packlog/internal/checker"
+	"github.com/palomar-seats/packlog/internal/transport"
 )
 
 // deliveryTimeout is how long the consumers may make no progress after the load before check 6 fails.
@@ -49,6 +52,22 @@ func (c *coordinator) startConsumers(ctx context.Context, layout venue.Layout) e
 		}
 	}
 	return c.consumers.waitForWorkers(ctx, commandTimeout)
+}
+
+// readSnapshot reads a snapshot of the change feed at consumers.snapshot_at_s after origin, unless drained is closed
+// before. Its failure aborts the run.
+func (c *coordinator) readSnapshot(ctx context.Context, origin time.Duration, drained <-chan struct{}) {
+	delay := workload.ConvertSeconds(c.workload.Consumers.SnapshotAtS)
+	if delay == 0 || c.options.IsNullServer || !sleepUntil(ctx, origin+delay, drained) {
+		return
+	}
+	changeCount, err := consumer.ReadSnapshot(ctx, c.cluster.feedAddresses, c.cluster.credentialPath)
+	if err != nil {
+		c.abortRun(fmt.Errorf("read a snapshot of the change feed: %w", err))
+		return
+	}
+	duration := transport.ReadClock() - origin - delay
+	c.printProgress("Read a snapshot of %d changes in %.1f s", changeCount, duration.Seconds())
 }
 
 // waitForConsumers returns when they have the changes of all acknowledged writes, or after deliveryTimeout.

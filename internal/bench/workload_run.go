@@ -52,6 +52,7 @@ func (c *coordinator) runWorkload(ctx context.Context) error {
 	drained := make(chan struct{})
 	background.Go(func() { run.injector.injectFaults(ctx, drained) })
 	background.Go(func() { c.collectProfiles(ctx, run.origin, c.workload.GetDuration()) })
+	background.Go(func() { c.readSnapshot(ctx, run.origin, drained) })
 	run.startProgress(ctx, &progress)
 	err := c.runSchedule(ctx, run.origin, c.workload.Phases)
 	run.drainEnd = transport.ReadClock()

@@ -37,6 +37,25 @@ func Subscribe(ctx context.Context, assignment *Assignment, credentialPath strin
 	})
 }
 
+// ReadSnapshot reads one whole snapshot, and returns its number of changes.
+func ReadSnapshot(ctx context.Context, adminAddresses []string, credentialPath string) (changeCount int, err error) {
+	subscription, err := client.Subscribe(ctx, client.SubscribeConfig{
+		AdminAddresses: adminAddresses, CredentialFile: credentialPath, Start: client.StartSnapshot,
+	})
+	if err != nil {
+		return 0, err
+	}
+	defer subscription.Close()
+	for {
+		batch, err := subscription.Receive(ctx)
+		changeCount += len(batch.Changes)
+		if err != nil || !batch.NextOffset.IsInSnapshot() {
+			return changeCount, err
+		}
+		subscription.Release(batch)
+	}
+}
+
 // RecordChanges emits the changes of the venue's seats, as checker.Checker.AddConsumerChunk expects
 // them, until the subscription fails. clockOffset converts transport.ReadClock to the coordinator's time.
 func RecordChanges(ctx context.Context, subscription *client.Subscription, assignment *Assignment,

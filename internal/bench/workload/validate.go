@@ -86,6 +86,7 @@ func (workload *Workload) Validate() error {
 	v.validateInventory(workload.Inventory)
 	v.validateClients(&workload.Clients)
 	v.requireCount("consumers.count", workload.Consumers.Count, 0, MaxConsumerCount)
+	v.requireRange("consumers.snapshot_at_s", workload.Consumers.SnapshotAtS, 0, MaxDurationS)
 	v.requireCount("the number of phases", len(workload.Phases), 1, maxPhaseCount)
 	v.requireCount("the number of pass_criteria", len(workload.PassCriteria), 0, maxCriterionCount)
 	for index := range workload.Phases {

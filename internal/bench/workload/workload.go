@@ -57,6 +57,8 @@ type Clients struct {
 // Consumers describes the readers of the change feed. Each uses the public client and reads every change.
 type Consumers struct {
 	Count int `json:"count"`
+	// SnapshotAtS, if positive, is the time at which one more reader fetches a snapshot.
+	SnapshotAtS float64 `json:"snapshot_at_s,omitempty"`
 }
 
 // Behavior is how the clients of a group use their connections.
