@@ -10,6 +10,9 @@ import (
 // docs/configuration.md explains them.
 type GatewayTuning struct {
 	LoopCount int `toml:"loop_count" comment:"Event loops (threads) per gateway. 0 selects a count from the number of cores."`
+	// BusyPoll saves a lone request the wake-ups of the loops. It is off because each loop then occupies a CPU. Turn
+	// it on for a light load on CPUs that nothing else uses (journal/314-lone-request.md).
+	BusyPoll bool `toml:"busy_poll" comment:"Let the loops of a standalone gateway poll instead of sleep."`
 	// PinLoops lowers p99 by a third at peak load on CPUs that nothing else uses; turn it on only there. It is off
 	// because a loop cannot leave a CPU that another thread occupies (journal/300-one-uplink.md).
 	PinLoops                bool     `toml:"pin_loops" comment:"Bind each loop of a standalone gateway to one CPU. Only for a process that has its CPUs to itself."`

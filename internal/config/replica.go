@@ -46,6 +46,9 @@ type ReplicaTuning struct {
 	MinFailureTimeout       Duration `toml:"min_failure_timeout" comment:"Shortest silence after which a primary is replaced. 0 is failure_timeout less 230 ms, and at least 50 ms."`
 	CheckpointIntervalBytes ByteSize `toml:"checkpoint_interval_bytes" comment:"Decoded log bytes between checkpoints; at most half of retention_bytes is used."`
 	PipelineDepth           int      `toml:"pipeline_depth" comment:"Uncommitted prepares from which the primary accumulates packs."`
+	// BusyPoll saves a lone request the wake-ups of the replica's loop. It is off because that loop then occupies a
+	// CPU. Turn it on for a light load on CPUs that nothing else uses (journal/314-lone-request.md).
+	BusyPoll bool `toml:"busy_poll" comment:"Let the replica's event loop poll instead of sleep."`
 	// PinExecution cuts the executions above 2 ms to a third. It is off because the thread cannot leave a CPU
 	// that something else occupies. Turn it on if the process has CPUs of its own (journal/004-thread-placement.md).
 	PinExecution         bool        `toml:"pin_execution" comment:"Reserve the first CPU of the process for execution. Only if no other process uses that CPU."`

@@ -52,6 +52,7 @@ func newGatewayLoop(node *GatewayNode, isPinned bool) (_ *gatewayLoop, err error
 		CoalescingInterval: time.Duration(tuning.CoalescingInterval),
 		MaxFlushCount:      maxRepliesPerIteration,
 		IsPinned:           isPinned,
+		IsBusyPolling:      tuning.BusyPoll && !node.options.IsEmbedded,
 	})
 	if err != nil {
 		return nil, err

@@ -77,7 +77,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 	for index := range h.peers {
 		h.peers[index] = newPeerLinks(h, index)
 	}
-	if h.loop, err = transport.NewLoop(transport.LoopOptions{}); err != nil {
+	if h.loop, err = transport.NewLoop(transport.LoopOptions{IsBusyPolling: cluster.Replica.BusyPoll}); err != nil {
 		return nil, err
 	}
 	if h.laneSet, err = startLanes(h.loop, cluster.Replica.PinExecution); err != nil {

@@ -66,6 +66,8 @@ type LoopOptions struct {
 	CoalescingInterval time.Duration
 	// IsPinned binds the loop to the first CPU of the process that no other loop is bound to, if any.
 	IsPinned bool
+	// IsBusyPolling makes an idle loop poll instead of sleep, so that no event has to wake its thread.
+	IsBusyPolling bool
 	// MaxFlushCount, if positive, bounds the connections that one iteration writes to, unless an eighth of
 	// those with output, or twice those that it has read from, are more. Input is then handled between the
 	// parts of a burst of output.
@@ -146,6 +148,7 @@ func NewLoop(options LoopOptions) (*Loop, error) {
 		readBuffer:    make([]byte, sharedReadBufferSize),
 		resolving:     make(map[*Conn]struct{}),
 	}
+	loop.poller.isBusyPolling = options.IsBusyPolling
 	if loop.wakeFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		closeDescriptor(epollFD)
 		return nil, fmt.Errorf("create eventfd: %w", err)

@@ -25,6 +25,7 @@ const (
 type poller struct {
 	epollFD            int
 	coalescingInterval time.Duration
+	isBusyPolling      bool
 	lastPollTime       time.Duration
 	// waitDuration is the time for which the last poll has waited for events, up to its timeout.
 	waitDuration time.Duration
@@ -62,7 +63,7 @@ func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
 	if timeout > defaultTimerSlack {
 		timeout -= defaultTimerSlack // The kernel adds it again.
 	}
-	count, errno := p.callEpollWait(timeout)
+	count, errno := p.waitForEvents(startTime, timeout)
 	p.lastPollTime = ReadClock()
 	p.waitDuration = min(p.lastPollTime-startTime, timeout+defaultTimerSlack)
 	if errno != 0 {
@@ -78,6 +79,20 @@ func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
 	p.isSaturated = count == len(p.events)
 	p.measureLoad(count)
 	return p.events[:count], nil
+}
+
+func (p *poller) waitForEvents(startTime, timeout time.Duration) (int, unix.Errno) {
+	if !p.isBusyPolling {
+		return p.callEpollWait(timeout)
+	}
+	for {
+		count, errno := p.callEpollWait(0)
+		if count != 0 || errno != 0 || ReadClock()-startTime >= timeout {
+			return count, errno
+		}
+		// The kernel may have placed a thread that this loop has woken on the same CPU.
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	}
 }
 
 // measureLoad enables coalescing while an interval is expected to gather at least two events.
