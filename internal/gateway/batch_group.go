@@ -130,6 +130,9 @@ func (g *Gateway) routeAnsweredGroups() {
 	groups := g.inbox.receiveGroups()
 	g.abortWithdrawnWrites() // It must follow receiveGroups, since a withdrawn write has the reply of its substitute.
 	for _, group := range groups {
+		// The uplink has written these on another core.
+		prefetch.LoadSlice(group.replies)
+		prefetch.LoadSlice(group.results)
 		for index := range min(len(group.routes), routeLookahead) {
 			prefetch.LoadValue(group.routes[index].client)
 		}
