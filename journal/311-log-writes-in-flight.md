@@ -38,3 +38,17 @@ has one to four writes in flight; 4,000 seeds had 16,250 overlapping writes. Two
 | --- | --- |
 | `syncedOp` is the submitted head | `TestDurableWriteAfterAMissingOneIsNoDamage`, `TestCrashesWithWritesInRandomOrder` |
 | A finished write publishes the unfinished ones | Simulator seeds 1, 2, 6 and 9 |
+
+## Why log writes were slow on one machine
+
+Three bare writers have a p99 of 0.65 ms. A trace of the scheduler and the block layer during 3 s of `deployed`, with
+one write in flight and on a contended host, shows what else the cluster does. The causes overlap.
+
+| Mean ms | Duration | A request was in the device | The thread waited for a CPU | A kernel worker did |
+| --- | --- | --- | --- | --- |
+| All 8,047 writes | 0.83 | 0.67 | 0.21 | 0.05 |
+| The 218 above 2 ms | 2.56 | 1.99 | 0.83 | 0.38 |
+
+No single request took more than 2.2 ms. But a log write is up to three in a row, for the data, the inode and the flush,
+and each ends with a wake-up. The one queue was busy 76% of the time. Besides the logs it took 1,200 large writes per
+second, mostly recorded changes: all three replicas write them for one consumer.
