@@ -72,6 +72,39 @@ The budget is per time, not per reply: it then bounds the load of 60,000 clients
 
 The second run of the new policy was at a p99 of 680 ms before its first stall, and the first had 242 ms five seconds after its last. The cause was not traced.
 
+With the final policy and the new transport, on the same kind of machine. Misses are bold:
+
+| Workload | Runs (steal, CPU-seconds) | Result, ms | Limit |
+| --- | --- | --- | --- |
+| `zone_outage`: longest wait | 3 (8.6, 2.5, 1.2) | 317, 229, 504 | 1,000 |
+| Worst second's p99 at the fault; later | | 155, 151, 123; **56, 22, 23** | 250; 20 |
+| `slow_nodes`: worst second of a paused, delayed, stuttering and killed gateway | 1 (4.2) | 42, 42, 37, 10 | 105 |
+| Their p99 from 2 s | | **13.9**, 4.2, 8.4, 6.7 | 10 |
+| Worst second of a delayed primary; healthy p99 | | **170**; **5.6** | 105; 5 |
+| `stalls`: p99.9 | 1 (3.1) | 149, **567**, **1,656** | 175, 425, 1,300 |
+| p99 afterwards | | 3.8, **28**, 8.0 | 10 |
+| `stalls`: p99.9 on a contended host | 1 (38) | 141, **1,848**, **1,901** | |
+| `reconnect_storm`: p99 of the churn; longest wait; p99 afterwards | 1 (23) | **115**; **3,299**; **638** | 10; 1,500; 10 |
+| `overload`: p99 after the overload; its other criteria hold | 1 (27) | **11.7** | |
+
+The generator lagged by about 100 ms at p99 in `stalls` and `reconnect_storm`, so those runs include its own backlog. In the storm a reset client
+waits for its new connection although it has a standby, as the workload has always been defined.
+
+`zone_outage` first had a p99 of 100 to 1,200 ms for the whole outage, and a longest wait of 4 s. The generator's 8 threads were saturated by the handshakes of new
+standbys, and by rescanning the connections to the paused gateways. The table has 12 threads and no rescan; the two changes were not measured apart.
+
+Through the public Go client, with gateways of one core on a busy machine:
+
+| | 2924e55 | This policy, released transport | With the new transport |
+| --- | --- | --- | --- |
+| Opening of 8,000 clients: p99 | 8,652 | 1,816 | 102, 19 |
+| 16,000 calls of `Connect` in 1 s: failures | 4,012 | 912 | 0, 0 |
+| A pause of 150 ms after a restart: worst second | 3,106 | 511 | **2,317**, 175, 183, 175, 183 |
+| A CPU quota on all gateways: p99 | 3,424 | 4,370 | 271, 223 |
+
+In the run with 2,317 ms the client processes were saturated from the step in the rate on, while the gateways were half idle. The cause was not traced. A connection
+has since stopped keeping the handshake's stack and a 16 KiB buffer, and the last three runs have that change.
+
 ## Other decisions
 
 - **`Connect`** retries timeouts, resets and full gateways until its deadline. It still fails early on a closed port or a wrong certificate, which a command must report at once.
