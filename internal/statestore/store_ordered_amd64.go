@@ -1,3 +1,5 @@
+//go:build !race
+
 package statestore
 
 // storeOrdered stores value after all earlier stores and before all later ones. On
