@@ -89,8 +89,9 @@ func (s *Session) PrefetchWindow() {
 	}
 }
 
-// PrefetchLowestEntry starts to load the entry of the next reply.
-func (s *Session) PrefetchLowestEntry() {
+// PrefetchReplyState starts to load the entry of the next reply, and the standby that its latency is compared with.
+func (s *Session) PrefetchReplyState() {
+	prefetch.LoadValue(s.standby)
 	if s.window.pendingCount > 0 {
 		prefetch.LoadValue(s.window.getEntry(s.window.lowest))
 	}

@@ -48,7 +48,7 @@ func (c *client) Prefetch() {
 // PrefetchIndirect implements transport.IndirectPrefetcher. Most replies are to a client's last request.
 func (c *client) PrefetchIndirect() {
 	if c.lastRequest != nil {
-		c.session.PrefetchLowestEntry()
+		c.session.PrefetchReplyState()
 		prefetch.LoadSlice(c.lastRequest.events)
 	}
 }
