@@ -13,7 +13,6 @@ type sender struct {
 	// buffer[startIndex:] is the output from acknowledgedOffset on.
 	buffer     []byte
 	startIndex int
-	pool       *BufferPool // may be nil
 	// acknowledgedOffset <= nextOffset <= highestOffset, modulo 2^32. During a retransmission nextOffset runs up
 	// to retransmissionEnd, and then returns to highestOffset.
 	acknowledgedOffset, nextOffset, highestOffset uint32
@@ -24,9 +23,6 @@ type sender struct {
 }
 
 func (s *sender) appendOutput(data []byte) {
-	if s.buffer == nil {
-		s.buffer = s.pool.takeBuffer()
-	}
 	if s.startIndex > 0 && len(s.buffer)+len(data) > cap(s.buffer) {
 		s.buffer, s.startIndex = s.buffer[:copy(s.buffer, s.buffer[s.startIndex:])], 0
 	}
@@ -80,7 +76,7 @@ func (s *sender) handleAcknowledgement(offset uint32) (hasProgress bool) {
 	}
 	s.startIndex += int(count)
 	if s.startIndex == len(s.buffer) {
-		s.buffer, s.startIndex = s.pool.offerBuffer(s.buffer[:0]), 0
+		s.buffer, s.startIndex = s.buffer[:0], 0
 		if cap(s.buffer) > maxRetainedBufferSize && count < maxPayloadSize {
 			s.buffer = nil
 		}

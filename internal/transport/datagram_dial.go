@@ -82,7 +82,6 @@ func (u *upgradeHandler) switchToDatagrams(conn *Conn, grant []byte) error {
 	}
 	conn.disableLinger()
 	conn.switchToDatagrams(&datagramSession{stream: datagram.NewStream(connectionID, aead, true)})
-	conn.datagram.stream.SetBufferPool(&conn.loop.sendBuffers)
 	conn.fd = int32(fd)
 	return nil
 }

@@ -111,7 +111,6 @@ type Loop struct {
 	endpoints    []*DatagramEndpoint
 	receiveBatch *datagramBatch
 	packetBuffer [datagram.MaxPacketSize]byte
-	sendBuffers  datagram.BufferPool // of dialed connections
 	probeList    workQueue[*datagramSession]
 
 	readQueue     workQueue[*Conn]
