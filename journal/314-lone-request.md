@@ -29,3 +29,6 @@ The variants alternate in one run; p50 in ms.
 
 Polling had been slower in entry [005](005-replica-latency.md), because a woken thread landed behind the polling one.
 The loop now yields between polls. Only polling reaches the roofline, and a CPU per idle loop is no default.
+
+With `replica.busy_poll` and `gateway.busy_poll`, and an unchanged client, p50 was 0.71 and 0.73 ms. The runs between
+them had 1.19, 1.14 and 1.11 ms. Each run measured about 100 requests.

@@ -1,7 +1,6 @@
 # 315: The pipelined rate with one uplink per gateway
 
-**The target of 2.5 million requests/s is missed.** Saturated, `pipelined` gets 1.6 to 1.7 million on a host without
-AVX-512.
+**The target of 2.5 million requests/s is missed.** Saturated, `pipelined` gets 1.6 to 1.7 million.
 
 ## Roofline
 
@@ -12,7 +11,7 @@ AVX-512.
 | The same in a running cluster | 467 ns | 2.1 |
 | The primary's loop there | 420 ns | 2.4 |
 
-With one gateway process of eight loops every variant saturated at 0.87 to 1.06 million. Encrypting and sending three
+With one gateway process of eight loops every variant saturated at 0.87 to 1.06 million, on a host without AVX-512. Encrypting and sending three
 copies is 65% of the uplink, merging groups 13%, results 13% and compression 7%. Removing all its copying would thus
 gain a fifth; more needs the links on other threads, which was not built. The benchmark now starts one gateway process
 per 650,000 requests/s for such clients. That is a change of the benchmark, and the limit of a process remains.
