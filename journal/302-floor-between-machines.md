@@ -1,7 +1,7 @@
 # 302: What remains between machines
 
-Machines and notation are those of [300](300-one-uplink.md). **Two targets are missed:** a p50 and a p99 within 8 and 10 ms of the null
-server's, and 1,000,000 requests/s. [304](304-runs-on-separate-machines.md) has the final runs.
+Machines and notation are those of [300](300-one-uplink.md). **The target is missed:** a p50 and a p99 within 8 and 10 ms of the null
+server's. 1,000,000 requests/s failed on the machines of this entry, and held on the last set. [304](304-runs-on-separate-machines.md) has the final runs.
 
 ## Profile
 
@@ -22,7 +22,7 @@ The guess that a backup waits for the slowest of a prepare's packs was wrong. Th
 sync of waiting for the write in flight, and the network. The primary's process uses about 1.1 cores. All traffic of a machine passes two tunnel
 threads, which are 80% and 50% busy on the primary; consensus messages have their own connections, but share those threads.
 
-| Packets/s | In | Out | Bare acknowledgements among those out |
+| Packets/s | In | Out | Bare acknowledgements among those out, by subtraction |
 | --- | --- | --- | --- |
 | Primary | 12,300 | 12,900 | about 2,300 |
 | Backup | 9,500 | 8,300 | about 6,500 |

@@ -25,4 +25,6 @@ The prototype opened four cursors and filtered each, so a snapshot or a replay w
 cuts its bytes into frames, each of which names the connection of the next. Connections can then be added at any time. The client adds
 them after 8 MiB, so that idle consumers hold one of a replica's 128 admin connections and not four.
 
-**The target of 20 ms is missed.** [304](304-runs-on-separate-machines.md) has the final runs.
+**The target of 20 ms held in one of three runs:** 9,044, 37 and 18 ms. The first run was on more contended hosts, and its sockets were not
+sampled, so its cause is not established. Frames go to the connections in turn, so the slowest one sets the rate. Choosing the connection by its backlog is
+the next thing to try. No consumer was run at 1,000,000 requests/s with stripes; with one connection it lost its offset after 20 s.
