@@ -98,7 +98,11 @@ func (f *injector) cutPower(indexes []int) {
 	f.crashMachines(indexes...)
 	for _, index := range indexes {
 		f.runCommand("umount", f.volumes[index])
-		f.runCommand("mount", "-o", "loop", f.volumes[index]+".img", f.volumes[index])
+		// Another mount namespace may keep the shut-down file system alive, and mount would reuse it for the same file.
+		image := f.volumes[index] + ".img"
+		f.runCommand("cp", image, image+".new")
+		f.setError(os.Rename(image+".new", image))
+		f.runCommand("mount", "-o", "loop", image, f.volumes[index])
 	}
 }
 
