@@ -61,3 +61,37 @@ The machine's load average was 80 to 300 on 32 cores during these. None has a vi
 | ef06b41 | Seed 345 | 3 | Yes | 60 | 720,971 |
 | ef06b41 | Seed 346 | 3 | No | 95 | 667,182 |
 | ef06b41 | All 18 scenarios | 3 and 5 | Yes | 36 | 219,993 |
+
+## The release, 838bfca
+
+Up to six clusters shared 12 cores, beside the full test suite. No run gave a wrong answer or lost an acknowledged request.
+
+| Faults from | Replicas | TLS | Faults | Acknowledged | Result |
+| --- | --- | --- | --- | --- | --- |
+| Seed 351, 4 loops | 3 | Yes | 30 | 455,909 | No violation |
+| Seed 352 | 5 | No | 42 | 408,619 | No violation |
+| Seed 353, 3 loops | 6 | Yes | 32 | 387,543 | No violation |
+| All 18 scenarios | 3 and 6 | Yes | 36 | 334,607 | 33 passed, 3 failed |
+
+**`power_loss` failed twice, by a defect of the scenario.** Restarted replicas exited with `EIO` at their first sync. If another mount
+namespace holds the shut-down file system, as one of the DNS tests can, a mount of the same image reuses it. That was reproduced
+without packlog. With all six replicas down, four acknowledged requests were missing from the recorded feed. The same six disks
+later started, and their feed had all four. The scenario now mounts a copy of the image, and both runs then passed. That
+correction has had no second review.
+
+**`spooled_catch_up` failed with 6 replicas, and the cause is not established.** In both rounds the backup did not spool 100 prepares
+within 90 s. It stayed `recovering` while its writes were delayed by 500 ms each, and was normal as soon as the delay ended. Every
+other check passed on that record. By reading, such gaps exceed `failure_timeout`, and each change of the reachable peers restarts
+the recovery's poll. The flood also had about a third of its usual rate, so repair may have kept up. Three diagnostic runs on a less
+busy machine did not reproduce it, and do not replace this result. The scenario is unchanged.
+
+## Tests changed after entry 325
+
+| Change | Verdict |
+| --- | --- |
+| `TestLowerRetentionFreesSpaceOnAnIdleCluster` | As strict. Without a checkpoint in the setup its condition is the original, and otherwise it needs a later checkpoint. It fails if `checkpointForSpace` does nothing. |
+| `verifyDeletionFreesEverything` | As strict for the new rule, by reading. Only detached tombstones may remain, and the table must be empty after their retention. |
+| `verifyNoLeak` | As strict, by reading. The only deadline that it accepts is that of those tombstones. |
+| `TestNoStepAppliesTwice` | Stricter. Both alphabets remain, and two with a deleted show are new. |
+| The executor's benchmarks, `workloads/soak.json` | They run the latest rules, and have two consumers. Earlier figures are not comparable. |
+| The others up to 838bfca | Only added assertions and one rename |
