@@ -95,3 +95,6 @@ busy machine did not reproduce it, and do not replace this result. The scenario 
 | `TestNoStepAppliesTwice` | Stricter. Both alphabets remain, and two with a deleted show are new. |
 | The executor's benchmarks, `workloads/soak.json` | They run the latest rules, and have two consumers. Earlier figures are not comparable. |
 | The others up to 838bfca | Only added assertions and one rename |
+
+A second, model-labelled reading found the change of `power_loss` in 10bcfcf as strict: the image is copied after the file system's shutdown, so the copy
+holds no write that the original lacks. The two corrections of the model of `refund_reservation` have had no second reading.
