@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/credentials"
-	"github.com/palomar-seats/packlog/internal/resolver"
+	"github.com/palomar-seats/packlog/internal/network/resolver"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
 )
 
 // Defaults and limits of Config.

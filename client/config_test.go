@@ -4,7 +4,7 @@ import (
 	"crypto/tls"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestDefaultTransportSendsNoUnencryptedDatagrams(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/credentials"
-	"github.com/palomar-seats/packlog/internal/fakecluster"
-	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestConnectRetriesWhileTheGatewayIsOverloaded(t *testing.T) {

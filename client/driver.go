@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/palomar-seats/packlog/internal/clientcore"
-	"github.com/palomar-seats/packlog/internal/eventview"
-	"github.com/palomar-seats/packlog/internal/resolver"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/network/resolver"
+	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 

@@ -4,7 +4,7 @@ import (
 	"log"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/fakecluster"
+	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 )
 
 // exampleScope stands in for the testing.T that examples do not have.

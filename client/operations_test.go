@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/fakecluster"
+	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 	"github.com/palomar-seats/packlog/reservation"
 )
 

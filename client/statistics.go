@@ -3,8 +3,8 @@ package client
 import (
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/clientcore"
-	"github.com/palomar-seats/packlog/internal/metrics"
+	"github.com/palomar-seats/packlog/internal/node/metrics"
+	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 )
 
 // Statistics describes a Client since it was created.

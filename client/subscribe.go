@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
 // Errors that end a subscription.

@@ -7,7 +7,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/palomar-seats/packlog/internal/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
 // registerConsumer makes the first report of a named consumer to the replicas in statuses. It fails if all

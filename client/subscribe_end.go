@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/changestream"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // startScriptedReplica answers successive status calls with statuses, of which the last repeats, or fails every

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
 // resolveOldest starts the subscription at the oldest op in statuses, or after the last one if no

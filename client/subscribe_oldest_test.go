@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
 // partialReplica serves the ops from oldestOp on.

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
 func TestSubscriptionLeavesAReplicaThatBecomesThePrimary(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/changestream"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/palomar-seats/packlog/internal/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
 // skipEmptyOps advances a recycled nextOffset if one of the replicas knows that it has no change up to a later

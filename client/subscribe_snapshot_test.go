@@ -8,8 +8,8 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/changestream"
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // startSnapshotReplica serves the first blockCount blocks of the snapshot after feedOpCount to a request for from.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // newUnreachableConfig describes a gateway whose connection attempts never complete.

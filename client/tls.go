@@ -5,7 +5,7 @@ import (
 	"net"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // sessionCacheSize is the number of gateways at which a client can resume its TLS session.

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/clientcore"
-	"github.com/palomar-seats/packlog/internal/datagram"
+	"github.com/palomar-seats/packlog/internal/network/datagram"
+	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 )
 
 // Transport is the protocol that a connection uses after its TCP and TLS handshakes. The guarantees are

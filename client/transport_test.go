@@ -3,7 +3,7 @@ package client
 import (
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/datagram"
+	"github.com/palomar-seats/packlog/internal/network/datagram"
 )
 
 func TestFailedUpgradeAffectsOtherClientsOnlyWhereNoneHasSucceeded(t *testing.T) {

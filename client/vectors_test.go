@@ -14,10 +14,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/palomar-seats/packlog/internal/eventview"
-	"github.com/palomar-seats/packlog/internal/fakecluster"
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 

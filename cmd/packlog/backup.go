@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/admin"
-	"github.com/palomar-seats/packlog/internal/backup"
-	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/storage/backup"
 )
 
 func init() {

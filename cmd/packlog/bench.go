@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/bench"
-	"github.com/palomar-seats/packlog/internal/bench/report"
-	"github.com/palomar-seats/packlog/internal/bench/workload"
-	"github.com/palomar-seats/packlog/internal/config"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/tools/bench"
+	"github.com/palomar-seats/packlog/tools/bench/report"
+	"github.com/palomar-seats/packlog/tools/bench/workload"
 )
 
 func init() { registerCommand(groupRun, newBenchCommand) }

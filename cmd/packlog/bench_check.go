@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/bench"
+	"github.com/palomar-seats/packlog/tools/bench"
 )
 
 func newBenchCheckCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/bench/worker"
+	"github.com/palomar-seats/packlog/tools/bench/worker"
 )
 
 func newBenchWorkerCommand() *cobra.Command {

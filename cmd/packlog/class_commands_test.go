@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/fakecluster"
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestPresaleFromAManifest(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/config"
-	"github.com/palomar-seats/packlog/internal/credentials"
-	"github.com/palomar-seats/packlog/internal/localcluster"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/tools/localcluster"
 )
 
 func init() { registerCommand(groupRun, newDevCommand) }

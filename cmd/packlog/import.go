@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/manifest"
+	"github.com/palomar-seats/packlog/internal/ticketing/seatimport"
 )
 
 func init() { registerCommand(groupUse, newImportCommand) }
@@ -21,14 +21,14 @@ const importProgressInterval = 500 * time.Millisecond
 type importFlags struct {
 	userFlags
 	show         seatFlags // Only the show ID and its limits are used.
-	parseOptions manifest.ParseOptions
+	parseOptions seatimport.ParseOptions
 	isDryRun     bool
 	isPaused     bool
 	unblocks     bool
 }
 
 func newImportCommand() *cobra.Command {
-	flags := importFlags{parseOptions: manifest.ParseOptions{Headers: map[string]string{}}}
+	flags := importFlags{parseOptions: seatimport.ParseOptions{Headers: map[string]string{}}}
 	command := &cobra.Command{
 		Use: "import FILE", Short: "Load a CSV manifest of seats, seat ranges and pools into a show (admin role)",
 		Long: `Load a CSV manifest into a show, and create the show if it does not exist.
@@ -108,7 +108,7 @@ func (f *importFlags) runImport(command *cobra.Command, path string) error {
 }
 
 // reportBlockConflicts returns exitCodeRejected if a seat's state contradicts its blocked cell.
-func reportBlockConflicts(command *cobra.Command, report manifest.Report) (err error) {
+func reportBlockConflicts(command *cobra.Command, report seatimport.Report) (err error) {
 	if report.TakenBlockedSeatCount > 0 {
 		command.PrintErrf("packlog: seats that the manifest blocks, but that are held or sold: %d; "+
 			"release or refund them and repeat the import\n", report.TakenBlockedSeatCount)
@@ -122,7 +122,7 @@ func reportBlockConflicts(command *cobra.Command, report manifest.Report) (err e
 	return err
 }
 
-func (f *importFlags) readManifest(command *cobra.Command, path string) (*manifest.Manifest, error) {
+func (f *importFlags) readManifest(command *cobra.Command, path string) (*seatimport.Manifest, error) {
 	input := command.InOrStdin()
 	if path != "-" {
 		file, err := os.Open(path)
@@ -132,21 +132,21 @@ func (f *importFlags) readManifest(command *cobra.Command, path string) (*manife
 		defer file.Close()
 		input = file
 	}
-	parsed, err := manifest.Parse(input, f.parseOptions)
+	parsed, err := seatimport.Parse(input, f.parseOptions)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return parsed, nil
 }
 
-func (f *importFlags) importManifest(ctx context.Context, command *cobra.Command, parsed *manifest.Manifest) (manifest.Report, error) {
+func (f *importFlags) importManifest(ctx context.Context, command *cobra.Command, parsed *seatimport.Manifest) (seatimport.Report, error) {
 	connection, err := f.connect(ctx)
 	if err != nil {
-		return manifest.Report{}, err
+		return seatimport.Report{}, err
 	}
 	defer connection.Close()
 	lastReportTime := time.Now()
-	return manifest.Import(ctx, connection, parsed, manifest.ImportOptions{
+	return seatimport.Import(ctx, connection, parsed, seatimport.ImportOptions{
 		Show: *f.show.event.Show, IsPaused: f.isPaused, Unblocks: f.unblocks,
 		CustomerLimit: f.show.event.CustomerLimit, HoldLimitSeconds: f.show.event.HoldLimitSeconds,
 		ReportProgress: func(step string, doneCount, totalCount int) {
@@ -158,7 +158,7 @@ func (f *importFlags) importManifest(ctx context.Context, command *cobra.Command
 	})
 }
 
-func (t *userTable) addManifestSections(summaries []manifest.SectionSummary) {
+func (t *userTable) addManifestSections(summaries []seatimport.SectionSummary) {
 	t.headers = []string{"SECTION", "KIND", "ROWS", "SEATS", "BLOCKED", "FIRST", "LAST"}
 	totalCapacity := 0
 	for _, summary := range summaries {
@@ -172,7 +172,7 @@ func (t *userTable) addManifestSections(summaries []manifest.SectionSummary) {
 	t.title = fmt.Sprintf("sections: %d, seats: %d", len(summaries), totalCapacity)
 }
 
-func formatImportReport(show uint32, report manifest.Report) string {
+func formatImportReport(show uint32, report seatimport.Report) string {
 	action := "updated"
 	if report.IsShowCreated {
 		action = "created"

@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/fakecluster"
+	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 )
 
 const rangeHeader = "section,row,first_seat,last_seat,seat_increment\n"

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/bench/worker"
-	"github.com/palomar-seats/packlog/internal/localcluster"
+	"github.com/palomar-seats/packlog/tools/bench/worker"
+	"github.com/palomar-seats/packlog/tools/localcluster"
 )
 
 // Command groups of the help text.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/admin"
+	"github.com/palomar-seats/packlog/internal/node/admin"
 )
 
 func init() {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/logging"
-	"github.com/palomar-seats/packlog/internal/server"
+	"github.com/palomar-seats/packlog/internal/node/logging"
+	"github.com/palomar-seats/packlog/internal/node/server"
 )
 
 func init() {

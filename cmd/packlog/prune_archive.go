@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/backup"
+	"github.com/palomar-seats/packlog/internal/storage/backup"
 )
 
 func init() { registerCommand(groupOperate, newPruneArchiveCommand) }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/admin"
+	"github.com/palomar-seats/packlog/internal/node/admin"
 )
 
 func init() { registerCommand(groupOperate, newStatusCommand) }

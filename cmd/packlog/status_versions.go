@@ -5,7 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/admin"
+	"github.com/palomar-seats/packlog/internal/node/admin"
 )
 
 // printVersions writes tab-separated columns for each node that has answered.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/fakecluster"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 )
 
 // userShell runs command lines in process against one gateway.

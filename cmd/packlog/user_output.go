@@ -13,7 +13,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 )
 
 // printValue prints value as JSON, or else the table that fillTable builds.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/jsonapi"
+	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 )
 
 // The flags in this file fill the optional fields of a jsonapi.Event, which stay nil if unset.

@@ -3,8 +3,8 @@ package gateway
 import (
 	"fmt"
 
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // pauseReason is a set of reasons for which a client's connection is not read.

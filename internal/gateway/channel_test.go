@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // Under rules version 1 the batch would make its whole pack malformed.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/credentials"
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 type clientState uint8

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
 
 // A transmitted pack can wait in a socket or a queue for any time, so only its execution can bound its age.

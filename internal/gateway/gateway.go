@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/fifo"
-	"github.com/palomar-seats/packlog/internal/metrics"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/node/metrics"
+	"github.com/palomar-seats/packlog/internal/platform/fifo"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // ClientLink is the connection of one client. *transport.Conn implements it.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // ErrHistoryChanged means that the cluster now serves another history. That history gives the session IDs

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // NullReplica is a ReplicaLink that answers every pack with well-formed replies and keeps no log or

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 func (p *packPacer) observeLinkTimes(count int, linkTime time.Duration) {

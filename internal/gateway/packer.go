@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/fifo"
-	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/platform/fifo"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
 
 const (

@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // probePaddingSize exceeds a jumbo frame, so a path that drops large packets blocks a probe as it blocks a pack.

@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // directRetryFactor times Options.LinkTimeout is for how long the gateway avoids a primary that it hears and

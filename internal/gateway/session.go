@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // keepAlivesPerTimeout is the number of refreshes that an idle client sends per session timeout.

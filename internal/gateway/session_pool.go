@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
 
 // A submitted request without a key runs in a session of the gateway, so that a resent pack applies it at

@@ -3,7 +3,7 @@ package gateway
 import (
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 func TestStoppingGatewayClosesItsClientsGraduallyAndServesTheRest(t *testing.T) {

@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/metrics"
+	"github.com/palomar-seats/packlog/internal/node/metrics"
 )
 
 // groupArrivals describes how the requests of a group have reached the gateway.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // latencyPeriod is the resolution of peakLatency. A client compares the value with a request that is

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/metrics"
-	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/node/metrics"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func (h *harness) connectClient(hello wire.ClientHello, isOverLimit bool) *testClient {

@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"github.com/palomar-seats/packlog/internal/metrics"
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/node/metrics"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // Statistics is a snapshot of a gateway's gauges and of its counters since it started.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
 
 // maxSubmissionOutage is the primary outage beyond which Submit refuses instead of queueing.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/prefetch"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/platform/prefetch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (

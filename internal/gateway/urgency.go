@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/eventview"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 )
 
 // maxUrgentSubmissionWait is the timeout of an HTTP request.

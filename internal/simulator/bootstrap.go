@@ -3,7 +3,7 @@ package simulator
 import (
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // repeatBootstrap is an operator who calls every replica, during faults too, until one has been verified.

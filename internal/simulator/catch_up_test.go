@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/replica"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // outageDuration is how long the returning replica is away.

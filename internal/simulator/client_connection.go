@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/palomar-seats/packlog/internal/clientcore"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // clientConnection is one attempt of a client to reach a gateway.

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/clientcore"
-	"github.com/palomar-seats/packlog/internal/eventview"
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 

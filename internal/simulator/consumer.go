@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/changestream"
-	"github.com/palomar-seats/packlog/internal/feed"
+	"github.com/palomar-seats/packlog/internal/execution/changefeed"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage"
 )
 
@@ -26,7 +26,7 @@ type consumer struct {
 	name    string
 	checker feedChecker
 	// cursor is nil, or belongs to generation of node.
-	cursor       *feed.Cursor
+	cursor       *changefeed.Cursor
 	node         *replicaNode
 	generation   int
 	refusalCount int
@@ -169,7 +169,7 @@ func (c *consumer) readBlocks() (mustWait bool) {
 func (c *consumer) handleError(err error) {
 	node := c.node
 	c.tracef("%s gets from %s: %v", c.name, node.name, err)
-	if errors.Is(err, feed.ErrBusy) {
+	if errors.Is(err, changefeed.ErrBusy) {
 		return
 	}
 	if !errors.Is(err, storage.ErrNotRetained) {

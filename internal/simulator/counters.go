@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
 
 // Counter names something that runs should reach.

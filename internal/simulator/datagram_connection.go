@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/palomar-seats/packlog/internal/datagram"
+	"github.com/palomar-seats/packlog/internal/network/datagram"
 )
 
 // From firstDatagramSeed on, a client connection uses datagrams with datagramProbability.

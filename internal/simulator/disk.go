@@ -1,8 +1,8 @@
 package simulator
 
 import (
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // disk is a replica's file system and what the simulator knows about it.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 func (s *simulation) scheduleStorageCrash(node *replicaNode) {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/gateway"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (

@@ -3,8 +3,8 @@ package simulator
 import (
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/vsr"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // stopGracefully does what the server does on SIGTERM, and then calls done.

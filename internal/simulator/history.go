@@ -4,16 +4,16 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/clientcore"
-	"github.com/palomar-seats/packlog/internal/eventview"
-	"github.com/palomar-seats/packlog/internal/executor"
-	"github.com/palomar-seats/packlog/internal/inventory"
-	"github.com/palomar-seats/packlog/internal/model"
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/saleaudit"
-	"github.com/palomar-seats/packlog/internal/statestore"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
+	"github.com/palomar-seats/packlog/internal/ticketing/saleaudit"
 	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/statestore"
 )
 
 // history compares three records of each request: what its client sent, what the log applied, with
@@ -27,7 +27,7 @@ type history struct {
 	// calendarOffset is that of the prepare that is being checked.
 	calendarOffset wire.CalendarOffset
 
-	model         *model.Model
+	model         *referencemodel.Model
 	auditor       *saleaudit.Auditor
 	sessions      map[uint64]*sessionRecord
 	keyedRequests map[requestKey]*requestRecord
@@ -59,7 +59,7 @@ type requestRecord struct {
 func newHistory(limits inventory.Limits, counters *Counters) history {
 	auditStore := statestore.New(statestore.Options{ChunkSize: 1024, UseHeap: true})
 	return history{
-		model:           model.New(limits.ExpiredRetentionSeconds),
+		model:           referencemodel.New(limits.ExpiredRetentionSeconds),
 		auditor:         saleaudit.New(inventory.New(auditStore, limits)),
 		sessions:        map[uint64]*sessionRecord{},
 		keyedRequests:   map[requestKey]*requestRecord{},

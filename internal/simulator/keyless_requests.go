@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/palomar-seats/packlog/internal/clientcore"
-	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/gateway"
-	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 )
 
 // submitKeylessRequest acts like an HTTP caller without an idempotency key. The gateway chooses the

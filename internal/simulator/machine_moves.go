@@ -3,8 +3,8 @@ package simulator
 import (
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // machine is what a replica has left on a machine that keeps running without it.

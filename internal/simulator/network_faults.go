@@ -3,7 +3,7 @@ package simulator
 import (
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // blockLinks blocks, for a while, each direction between two processes that shouldBlock selects.

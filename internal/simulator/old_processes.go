@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // oldProcess is a process that was paused, not stopped, when its replica moved to another machine.

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/executor"
-	"github.com/palomar-seats/packlog/internal/inventory"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
 // oracle checks what the replicas do. The first execution of an op anywhere defines the log.

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/changestream"
-	"github.com/palomar-seats/packlog/internal/inventory"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
 )
 

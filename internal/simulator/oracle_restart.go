@@ -3,7 +3,7 @@ package simulator
 import (
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // A replica that forgets a vote or an acknowledgement loses an op only in a rare race. These checks

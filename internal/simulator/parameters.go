@@ -4,18 +4,18 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/clientcore"
-	"github.com/palomar-seats/packlog/internal/executor"
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/gateway"
-	"github.com/palomar-seats/packlog/internal/inventory"
-	"github.com/palomar-seats/packlog/internal/model"
-	"github.com/palomar-seats/packlog/internal/replay"
-	"github.com/palomar-seats/packlog/internal/replica"
-	"github.com/palomar-seats/packlog/internal/session"
-	"github.com/palomar-seats/packlog/internal/statestore"
+	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/vsr"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
+	"github.com/palomar-seats/packlog/statestore"
 )
 
 var clusterID = wire.ClusterID{1}
@@ -33,7 +33,7 @@ type parameters struct {
 	gateway   gateway.Options
 	client    clientcore.Config
 
-	generator           model.GeneratorOptions
+	generator           referencemodel.GeneratorOptions
 	meanRequestInterval time.Duration
 	maxBurstCount       int
 	deadlineProbability float64
@@ -69,7 +69,7 @@ func drawParameters(random *rand.Rand) parameters {
 		storage:   storage.Options{SegmentSize: drawOneOf(random, 1, 4, 16) << 10, RetentionBytes: drawOneOf[int64](random, 0, 8, 32, 1024) << 10},
 		inventory: inventory.Limits{MaxSeatCount: 4096, MaxSectionCount: 128, MaxTicketCount: 1024, ExpiredRetentionSeconds: 1 + random.IntN(3), SweepBudget: 1 + random.IntN(8)},
 
-		generator:           model.NewRandomGeneratorOptions(random),
+		generator:           referencemodel.NewRandomGeneratorOptions(random),
 		maxBurstCount:       drawOneOf(random, 2, 8, 8, 70),
 		deadlineProbability: drawOneOf(random, 0, 0.02, 0.3),
 		hasExpiringSessions: random.IntN(3) == 0,

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // startWallTime is the true wall clock at simulated time 0, as a distance from the Unix epoch.

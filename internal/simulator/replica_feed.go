@@ -4,10 +4,10 @@ import (
 	"math"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/feed"
-	"github.com/palomar-seats/packlog/internal/inventory"
-	"github.com/palomar-seats/packlog/internal/replay"
+	"github.com/palomar-seats/packlog/internal/execution/changefeed"
+	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
 const (
@@ -24,7 +24,7 @@ func (n *replicaNode) openFeed(machine *inventory.Machine) (err error) {
 		firstOp, lastOp = n.core.GetCommittedRange()
 		return firstOp, lastOp, nil
 	}
-	n.feed, err = feed.Open(feed.Options{
+	n.feed, err = changefeed.Open(changefeed.Options{
 		Source:         source,
 		FileSystem:     n.disk.MemoryFileSystem,
 		RetentionBytes: n.parameters.storage.RetentionBytes,

@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/feed"
-	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
+	"github.com/palomar-seats/packlog/internal/execution/changefeed"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/vsr"
-	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 const meanReopenDelay = 50 * time.Millisecond
@@ -43,7 +43,7 @@ type replicaNode struct {
 type incarnation struct {
 	core    *replica.Replica
 	storage *storage.Storage
-	feed    *feed.Feed
+	feed    *changefeed.Feed
 	role    replica.Role
 	// laneTimes and completionTimes keep the stages and the completions of each lane in order.
 	laneTimes, completionTimes [replica.LaneCount]time.Duration

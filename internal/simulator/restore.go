@@ -6,10 +6,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/backup"
-	"github.com/palomar-seats/packlog/internal/replay"
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/storage/backup"
 )
 
 const (

@@ -3,7 +3,7 @@ package simulator
 import (
 	"cmp"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // upgradeBuild runs at each start. A later build has one more rules version, which equals the latest.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 const futureRulesVersion = wire.LatestRulesVersion + 1

@@ -12,10 +12,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/model"
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/replica"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -57,7 +57,7 @@ type simulation struct {
 	consumers  []*consumer
 	datagramNetwork
 
-	generator    *model.Generator
+	generator    *referencemodel.Generator
 	setupEvents  []reservation.Event
 	keyedBatches []multibatch.Batch
 	plan         faultPlan
@@ -79,7 +79,7 @@ func newSimulation(parameters parameters, random *rand.Rand, trace io.Writer) *s
 	s.maxEventCount = defaultMaxEventCount
 	s.tracef("parameters %+v", parameters)
 	s.network.networkConditions = parameters.network
-	s.generator = model.NewGenerator(random, parameters.generator)
+	s.generator = referencemodel.NewGenerator(random, parameters.generator)
 	s.setupEvents, s.oracle = s.generator.GenerateSetup(), newOracle(s)
 	newProcess := func(kind string, index int) process {
 		s.network.isBlocked = append(s.network.isBlocked, make([]bool, parameters.replicaCount+parameters.gatewayCount+parameters.clientCount))

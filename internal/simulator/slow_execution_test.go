@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
 )
 
 // stallExecution delays the next prepare that the node executes.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/replica"
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
 )
 
 const slowNodeSeedCount = 12

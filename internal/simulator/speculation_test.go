@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // TestDeposedPrimaryRollsBackOnlyDiscardedPrepares cuts the primary off after it has executed

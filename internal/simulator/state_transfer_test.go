@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/wire"
 )
 
 // After the loss of the source, the majority needs the replica that was fetching its checkpoint.

@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/eventview"
 	"github.com/palomar-seats/packlog/internal/gateway"
-	"github.com/palomar-seats/packlog/internal/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 )
 
 // minAbortAge is below the gateway's 15 s, which count from the first batch of the pack.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func openArchivedStorage(t *testing.T, archive FileSystem, useGoroutines bool) *Storage {

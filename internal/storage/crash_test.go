@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // modelState is the logical content of a data directory.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // directoryState is the result of reading a data directory without changing it.

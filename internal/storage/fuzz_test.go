@@ -5,8 +5,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func FuzzZeroRuns(f *testing.F) {

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // maxWriteSize bounds the staging buffer. A larger Append takes several writes.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func waitForReserveCount(t *testing.T, fileSystem FileSystem, isExpected func(fileCount int) bool) {

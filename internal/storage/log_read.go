@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // GetOldestOp returns the first op that Read can return. It is the head's op

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // smallDisk is a SpaceReporter on which other files may take any part of capacity.

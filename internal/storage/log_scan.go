@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // logScan reconstructs the log from the segment files. It only reads.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // LogWrite is an append that has its range of the newest segment, and so may run concurrently with other

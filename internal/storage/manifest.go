@@ -3,7 +3,7 @@ package storage
 import (
 	"fmt"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // MaxChunkSize is the size of the largest checkpoint chunk.

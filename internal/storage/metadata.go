@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const metadataFileName = "metadata"

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const segmentNamePrefix = "log-"

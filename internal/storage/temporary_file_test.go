@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestTemporaryFileHasNoNameAndIsReusable(t *testing.T) {

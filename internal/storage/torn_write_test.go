@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // The last write holds ops 4 to 7. Each of them is torn in turn, with a checkpoint at or after it.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // Verification is the result of checking a whole data directory.

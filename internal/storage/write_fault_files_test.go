@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // fileFaultDriver runs random operations and crashes on disks that lose, misdirect or corrupt one

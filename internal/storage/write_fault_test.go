@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 var writeFaultSeedCount = flag.Uint64("write-fault-seed-count", 1000, "number of seeds of each search for a faulty write")

@@ -11,14 +11,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/backup"
-	"github.com/palomar-seats/packlog/internal/eventview"
-	"github.com/palomar-seats/packlog/internal/model"
-	"github.com/palomar-seats/packlog/internal/multibatch"
-	"github.com/palomar-seats/packlog/internal/replay/replaytest"
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/wire"
+	"github.com/palomar-seats/packlog/internal/storage/backup"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -86,7 +86,7 @@ func TestWriteFixture(t *testing.T) {
 	r.state.Head.View = fixtureMetadata.View
 	r.state.Head.RulesVersion = wire.LatestRulesVersion
 	expected := expectedState{Session: r.commitSale(), PausedStateHashes: map[uint64]wire.Checksum{}}
-	generator := model.NewGenerator(rand.New(rand.NewPCG(1, 1)), model.GeneratorOptions{
+	generator := referencemodel.NewGenerator(rand.New(rand.NewPCG(1, 1)), referencemodel.GeneratorOptions{
 		ShowCount: 2, SectionsPerShow: 3, SeatsPerSection: 20, ReservationCount: 30, CustomerCount: 4, MaxQuantity: 3, MaxTimeoutSeconds: 3, MaxEventCount: 4,
 	})
 	deliveries, redeliveries := newScenarioBatches()

@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/config"
-	"github.com/palomar-seats/packlog/internal/localcluster"
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/tools/localcluster"
 )
 
 // postUntilAnswered retries like a well-behaved caller: with the same key while the status is 5xx.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 var (

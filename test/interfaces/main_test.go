@@ -6,7 +6,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/localcluster"
+	"github.com/palomar-seats/packlog/tools/localcluster"
 )
 
 func TestMain(m *testing.M) {

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/config"
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 var (

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/config"
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // releaseAddressSpaceKiB is the size of a replica of release 2924e55 with the default limits, after a checkpoint.

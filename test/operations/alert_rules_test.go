@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func readTextFile(t *testing.T, path string) string {

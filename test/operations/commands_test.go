@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestDevRunsTheCommandsThatItSuggests(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // startDevCluster runs "packlog dev" on free ports until the test ends.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestDevLeavesARunningClusterUnchanged(t *testing.T) {

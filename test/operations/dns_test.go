@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // slowLookupDuration is what a lookup takes while the first name server of a machine is down.

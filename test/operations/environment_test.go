@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/config"
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // newShellCommand returns a command that runs a node after shellCommand.

@@ -13,11 +13,11 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/admin"
-	"github.com/palomar-seats/packlog/internal/changestream"
-	"github.com/palomar-seats/packlog/internal/config"
-	"github.com/palomar-seats/packlog/internal/credentials"
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
 

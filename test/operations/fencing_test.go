@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/config"
-	"github.com/palomar-seats/packlog/internal/require"
-	"github.com/palomar-seats/packlog/internal/server"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/server"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // copyDataDirectory returns a copy of the data directory of a stopped replica.

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/config"
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // firewall is a stateful proxy from one node to one peer port. It drops the data of a flow that it has

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestPrunedArchiveStillRestoresItsBackup(t *testing.T) {

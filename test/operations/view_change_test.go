@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/admin"
-	"github.com/palomar-seats/packlog/internal/require"
+	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestCommandsWaitThroughViewChanges(t *testing.T) {

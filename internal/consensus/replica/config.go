@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/statestore"
+)
+
+// Limits are the bounds and the packing policy of a Replica. Byte counts are decoded sizes unless
+// stated otherwise.
+type Limits struct {
+	Protocol vsr.Limits
+
+	// PrepareBytes bounds a prepare with its header. It must fit the largest pack of any gateway.
+	PrepareBytes int
+	// PipelineDepth is the number of uncommitted prepares from which the primary accumulates packs.
+	PipelineDepth int
+	// PipelineInterval lifts PipelineDepth for one prepare if the last one is this old, so the
+	// pipeline deepens with the round trip. No timer waits for it.
+	PipelineInterval time.Duration
+	// PipelineBytes bounds the prepares that the primary has created and not executed.
+	PipelineBytes uint64
+	// WindowBytes is shared equally among the gateways for their unanswered packs, down to
+	// MinWindowBytes each.
+	WindowBytes, MinWindowBytes int
+
+	// LogWriteCount bounds the log writes in flight. One is always allowed.
+	LogWriteCount int
+
+	// SpeculativeExecution makes the primary execute a prepare before it is committed.
+	SpeculativeExecution bool
+	// StagedExecutionBytes is the execution backlog from which each stage has its own thread.
+	StagedExecutionBytes uint64
+	// ReplayTime is the execution time after which the primary adds a checkpoint, but not within
+	// MinCheckpointInterval of the last one.
+	ReplayTime, MinCheckpointInterval time.Duration
+
+	// FanOut makes the primary ask the gateways to send their packs to the backups too.
+	FanOut bool
+	// CopyBytes bounds the stored size of the copies that no prepare has referred to yet.
+	CopyBytes int
+	// CopyDelay is how long a backup waits for a copy before it asks the primary for it.
+	CopyDelay time.Duration
+
+	// SpoolBytes bounds Config.SpoolFile.
+	SpoolBytes int64
+	// TransferTicks bounds the wait for a response during state transfer.
+	TransferTicks int
+	// TransferChunkCount is the number of checkpoint chunks in one request.
+	TransferChunkCount int
+}
+
+// GetDefaultLimits returns the production limits.
+func GetDefaultLimits() Limits {
+	return Limits{
+		Protocol:              vsr.GetDefaultLimits(),
+		PrepareBytes:          wire.MaxPrepareSize,
+		PipelineDepth:         4,
+		PipelineInterval:      500 * time.Microsecond,
+		PipelineBytes:         32 << 20,
+		WindowBytes:           64 << 20,
+		MinWindowBytes:        256 << 10,
+		LogWriteCount:         MaxLogWriteCount,
+		SpeculativeExecution:  true,
+		ReplayTime:            500 * time.Millisecond,
+		MinCheckpointInterval: 4 * time.Second,
+		StagedExecutionBytes:  1 << 20,
+		CopyBytes:             64 << 20,
+		CopyDelay:             3 * time.Millisecond,
+		SpoolBytes:            4 << 30,
+		TransferTicks:         200,
+		TransferChunkCount:    16,
+	}
+}
+
+// Config is everything that a Replica is built from. The caller closes Storage and Store after it
+// has discarded the Replica and the last job has finished.
+type Config struct {
+	Index        int
+	ReplicaCount int
+	Limits       Limits
+	// Random must be seeded differently at every start.
+	Random *rand.Rand
+	Logger *slog.Logger
+	// Buffers belongs to the replica's thread. It may be nil.
+	Buffers *wire.BufferPool
+	// BootID is vsr.Config.BootID.
+	BootID uint64
+
+	Storage   *storage.Storage
+	Watermark storage.WatermarkStore
+	SpoolFile SpoolFile
+	// Store is empty, and holds all the state of Executor.
+	Store    *statestore.Store
+	Executor *executor.Executor
+
+	// ObserveExecution, if set, is called on the replica's thread with each prepare that is executed
+	// and committed. It must not keep the prepare's Bytes.
+	ObserveExecution func(prepare *wire.Prepare)
+	// TryStartWrite, if set, may start one write to the log without a lane. If it returns true, the
+	// result is later passed to Replica.CompleteWrite.
+	TryStartWrite func(write *storage.LogWrite) bool
+	// StageReporter may be nil.
+	StageReporter StageReporter
+	// ChangeRecorder, if set, records the changes that Executor makes.
+	ChangeRecorder ChangeRecorder
+}
+
+// ChangeRecorder is the change feed's view of execution.
+type ChangeRecorder interface {
+	// BeginApply and FinishApply enclose the execution of each prepare, on the executor's thread.
+	// The prepare may be uncommitted, so FinishApply only returns its changes.
+	BeginApply(header *wire.PrepareHeader)
+	FinishApply(header *wire.PrepareHeader) (changes any)
+	// PublishChanges takes those changes back, on the replica's thread, once the prepare is committed.
+	PublishChanges(header *wire.PrepareHeader, changes any)
+	// FlushChanges blocks until the changes so far are durable. It precedes the commit of each
+	// checkpoint, after which a restart no longer executes them again. Its error cancels that checkpoint.
+	FlushChanges() error
+	// HasActiveConsumer reports whether a consumer may be waiting for changes. It does not block.
+	HasActiveConsumer() bool
+}
+
+// Lane is a worker that runs the stages given to it one at a time, in order.
+type Lane int
+
+// MaxLogWriteCount is the highest Limits.LogWriteCount.
+const MaxLogWriteCount = 4
+
+// The lanes of a replica.
+const (
+	LaneLog Lane = iota
+	LaneRead
+	LaneDecode
+	LaneApply
+	LaneEncode
+	LaneCheckpoint
+	LaneSpool
+	// LaneOverlappingLog and the lanes after it take the log writes that start while LaneLog is busy.
+	LaneOverlappingLog
+	LaneCount = LaneOverlappingLog + MaxLogWriteCount - 1
+)
+
+// IsLog reports whether the lane writes the log.
+func (l Lane) IsLog() bool { return l == LaneLog || l >= LaneOverlappingLog }
+
+// Stage is blocking work for one lane.
+type Stage struct {
+	Lane Lane
+	Run  func()
+}
+
+// Environment is the network, the clock and the threads of a Replica. No method calls the Replica
+// before it returns. Messages may be lost, delayed, duplicated or reordered; their contents are
+// immutable.
+type Environment interface {
+	SendToPeer(index int, message *wire.PeerMessage)
+	// HasUnsentPrepares reports whether the bytes of a prepare given to SendToPeer may still be read.
+	HasUnsentPrepares() bool
+	// SendResult does not keep resultPack.
+	SendResult(gateway uint64, resultPack []byte)
+	SendStatus(gateway uint64, status wire.GatewayStatus)
+	// GetTime returns a monotonic time and the wall clock in Unix nanoseconds.
+	GetTime() (monotonic time.Duration, wall int64)
+	// Submit queues each stage on its lane when the previous one has run, and then calls done on the
+	// replica's thread. Jobs with the same lanes complete in order.
+	Submit(done func(), stages ...Stage)
+}

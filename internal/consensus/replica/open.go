@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+)
+
+// Open loads the checkpoint and the end of the log that config.Storage has found. It blocks on
+// that storage. The replica executes the log after the checkpoint once it runs.
+func Open(config Config, environment Environment) (*Replica, error) {
+	r := &Replica{Config: config, environment: environment, forwarding: forwardingState{routes: map[uint64]gatewayRoute{}}}
+	if err := r.checkRecoveredRules(&r.Storage.Recovered); err != nil {
+		return nil, err
+	}
+	err := r.loadState(r.Storage.Recovered.Checkpoint)
+	if errors.Is(err, storage.ErrCorrupt) {
+		if err = r.Storage.DiscardCheckpoint(); err == nil {
+			err = r.loadState(r.Storage.Recovered.Checkpoint)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the checkpoint: %w", err)
+	}
+	recovered := &r.Storage.Recovered
+	if damage := recovered.Damage; damage != nil {
+		r.Logger.Error("the data directory is damaged; recovering from the peers", "reason", damage.Reason, "lost_op", damage.Op)
+	}
+	r.adoptCheckpoint(recovered.Checkpoint)
+	r.adoptLoadedState(recovered.Checkpoint)
+	disk, err := r.readDiskState(recovered)
+	if err != nil {
+		return nil, err
+	}
+	watermark, hasWatermark := r.Watermark.Load()
+	isSealed := recovered.Metadata.Seal != wire.Seal{}
+	disk.HasSeal = isSealed && reachesPosition(recovered, recovered.Metadata.Seal.Durable)
+	disk.HasWatermark = hasWatermark && !isSealed && reachesWatermark(recovered, watermark, r.Index)
+	if hasWatermark {
+		disk.WatermarkView = watermark.View
+	}
+	if !disk.HasWatermark {
+		r.Watermark.Delete()
+	}
+	recovered.Headers = nil
+	r.protocol = vsr.NewReplica(vsr.Config{
+		Index:        r.Index,
+		ReplicaCount: r.ReplicaCount,
+		Limits:       r.Limits.Protocol,
+		Buffers:      r.Buffers,
+		Random:       r.Random,
+		BootID:       r.BootID,
+	}, disk, protocolHost{r})
+	return r, nil
+}
+
+// readDiskState reads the prepares that are not known to be committed.
+func (r *Replica) readDiskState(recovered *storage.Recovered) (vsr.DiskState, error) {
+	metadata := recovered.Metadata
+	disk := vsr.DiskState{
+		Metadata: vsr.Metadata{
+			View:        metadata.View,
+			WasVerified: metadata.WasVerified,
+			Lost:        wire.Position{View: metadata.LostView, Op: metadata.LostOp},
+			Generations: metadata.Generations,
+			HistoryID:   metadata.HistoryID,
+			Seal:        metadata.Seal,
+		},
+		Committed: r.execution.applied,
+	}
+	if len(recovered.Headers) == 0 {
+		return disk, nil
+	}
+	firstOp, headOp := recovered.Headers[0].Op, recovered.Headers[len(recovered.Headers)-1].Op
+	commit := disk.Committed.Op
+	for _, header := range recovered.Headers {
+		commit = max(commit, header.Commit)
+	}
+	if commit >= firstOp {
+		disk.Committed = recovered.Headers[commit-firstOp]
+	}
+	for op := commit + 1; op <= headOp; {
+		prepares, err := r.Storage.Log.Read(op, headOp, replayReadBytes)
+		if err != nil {
+			return disk, wrapReadError(op, err)
+		}
+		disk.Suffix = append(disk.Suffix, prepares...)
+		op += uint64(len(prepares))
+	}
+	return disk, nil
+}
+
+// wrapReadError describes the failure to read an op that the replica needs from its own log.
+func wrapReadError(op uint64, err error) error {
+	if errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrNotRetained) {
+		return fmt.Errorf("%w: read op %d: %w", ErrReopen, op, err)
+	}
+	return fmt.Errorf("read op %d: %w", op, err)
+}
+
+// reachesWatermark reports whether the disk holds all that the replica has announced in the
+// generation of the watermark. The view and the log are compared separately: an old disk can have a
+// higher view and a shorter log. A disk of a later generation may be an old copy from another machine.
+func reachesWatermark(recovered *storage.Recovered, watermark storage.Watermark, replicaIndex int) bool {
+	metadata := recovered.Metadata
+	if metadata.View < watermark.View {
+		return false
+	}
+	if metadata.Generations[replicaIndex] != watermark.Generations[replicaIndex] || !metadata.Generations.Covers(&watermark.Generations) {
+		return false
+	}
+	return reachesPosition(recovered, wire.Position{View: watermark.LogView, Op: watermark.Op, Checksum: watermark.Checksum})
+}
+
+// reachesPosition reports whether the disk is undamaged, and holds the prepare at position or a checkpoint after it.
+func reachesPosition(recovered *storage.Recovered, position wire.Position) bool {
+	if !recovered.Metadata.WasVerified || recovered.Metadata.LostOp != 0 {
+		return false
+	}
+	var checkpointOp uint64
+	if recovered.Checkpoint != nil {
+		checkpointOp = recovered.Checkpoint.Head.Op
+	}
+	if position.Op <= checkpointOp {
+		return true
+	}
+	index := position.Op - checkpointOp - 1
+	return index < uint64(len(recovered.Headers)) && recovered.Headers[index].Checksum == position.Checksum
+}

@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+)
+
+// The rules version never decreases along a log, so the end of a log has its highest.
+
+// checkRecoveredRules refuses a data directory that a later build has written.
+func (r *Replica) checkRecoveredRules(recovered *storage.Recovered) error {
+	var head wire.PrepareHeader
+	if count := len(recovered.Headers); count > 0 {
+		head = recovered.Headers[count-1]
+	} else if recovered.Checkpoint != nil {
+		head = recovered.Checkpoint.Head
+	}
+	return r.Limits.Protocol.RulesVersions.CheckExecutable(head.Op, head.RulesVersion)
+}
+
+// checkPeerRules covers every prepare and checkpoint that message can carry or refer to. A failed
+// replica writes and executes nothing more.
+func (r *Replica) checkPeerRules(message *wire.PeerMessage) error {
+	if err := r.Limits.Protocol.RulesVersions.CheckExecutable(message.Head.Op, message.HeadRulesVersion); err != nil {
+		return fmt.Errorf("the log of replica %d: %w", message.Sender, err)
+	}
+	return nil
+}
+
+// getDeadlineBaseTime returns wire.GatewayStatus.LoggedTime. Before wire.RulesVersion2 a replica may run
+// release 2924e55, which cannot parse a pack with a deadline. A view change can discard uncommitted rules.
+func (r *Replica) getDeadlineBaseTime() int64 {
+	if r.protocol.GetCommittedHeader().RulesVersion < wire.RulesVersion2 {
+		return 0
+	}
+	return max(r.protocol.GetLoggedTime(), r.protocol.GetHead().Timestamp)
+}

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/palomar-seats/packlog/internal/node/metrics"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/statestore"
+)
+
+// Status is a snapshot of one replica for operators, metrics and tests. Counts
+// and histograms start at zero with the process.
+type Status struct {
+	// State is the protocol status, such as "normal", "view_change" or "recovering".
+	State string `json:"state"`
+	View  uint64 `json:"view"`
+	// IsPrimary is true only for a primary in normal status.
+	IsPrimary  bool `json:"is_primary"`
+	IsVerified bool `json:"is_verified"`
+	// IsUnconfirmed marks an unverified disk that reaches its watermark. It needs a majority, not a recovery.
+	IsUnconfirmed bool `json:"is_unconfirmed"`
+	// HistoryID is zero until the data directory has joined a history. NeedsBootstrap says that the
+	// connected peers are empty too.
+	HistoryID      wire.HistoryID `json:"history_id,omitzero"`
+	NeedsBootstrap bool           `json:"needs_bootstrap"`
+	// WaitingReason says what a replica that is not in normal status waits for.
+	WaitingReason string `json:"waiting_reason,omitempty"`
+	// StorageError is the error that currently keeps the replica out of the quorum.
+	StorageError       string `json:"storage_error,omitempty"`
+	ConnectedPeerCount int    `json:"connected_peer_count"`
+	// ConnectedGatewayCount counts links, of which each gateway event loop has one.
+	ConnectedGatewayCount int `json:"connected_gateway_count"`
+
+	// LogMaintenanceError is the current failure to recycle or prepare a log segment. The
+	// replica keeps voting, but its log may grow beyond the retention.
+	LogMaintenanceError string `json:"log_maintenance_error,omitempty"`
+	// IsReserveIncomplete says that the log has yet to prepare space for a burst of its sessions.
+	IsReserveIncomplete bool `json:"is_reserve_incomplete"`
+	// ArchivedOp is the last op in this replica's archive, or 0.
+	ArchivedOp uint64 `json:"archived_op"`
+	// ArchiveError is the current failure to archive. The log keeps the unarchived ops while the disk has space.
+	ArchiveError string `json:"archive_error,omitempty"`
+	// ArchiveGap is storage.LogStatus.ArchiveGap.
+	ArchiveGap string `json:"archive_gap,omitempty"`
+	// ArchiveLagSeconds bounds the time for which a committed op has been missing from this replica's archive.
+	ArchiveLagSeconds float64 `json:"archive_lag_seconds"`
+	// RetentionBytes is the log's share of retention_bytes, lowered to fit this replica's disk.
+	RetentionBytes int64 `json:"retention_bytes"`
+
+	OldestOp  uint64 `json:"oldest_op"`
+	HeadOp    uint64 `json:"head_op"`
+	CommitOp  uint64 `json:"commit_op"`
+	AppliedOp uint64 `json:"applied_op"`
+	// LagBytes is the decoded log that a peer has executed and this replica has not. IsCatchingUp
+	// says that it is too much for this replica to become primary.
+	LagBytes     uint64 `json:"lag_bytes"`
+	IsCatchingUp bool   `json:"is_catching_up"`
+
+	// RulesVersion is that of the prepare at CommitOp, and MaxRulesVersion the highest that the build executes.
+	RulesVersion    wire.RulesVersion `json:"rules_version"`
+	MaxRulesVersion wire.RulesVersion `json:"max_rules_version"`
+
+	// ClockSkewSeconds is how far the wall clocks of a majority are ahead of the cluster's calendar time, and
+	// WallClockErrorSeconds how far that of this replica is. Each is 0 while it is unknown.
+	ClockSkewSeconds      float64 `json:"clock_skew_seconds"`
+	WallClockErrorSeconds float64 `json:"wall_clock_error_seconds"`
+	// HasUnsettledGap says that holds from before a long outage are suspended instead of expiring.
+	HasUnsettledGap bool `json:"has_unsettled_gap"`
+
+	CheckpointOp uint64 `json:"checkpoint_op"`
+	// StateHash is the hexadecimal hash of the replicated state at CheckpointOp.
+	StateHash            string `json:"state_hash"`
+	HasStateHashMismatch bool   `json:"has_state_hash_mismatch"`
+
+	// Tables lists the use and the limit of each bounded table of the replicated state at AppliedOp.
+	Tables []statestore.TableUsage `json:"tables"`
+
+	// Feed is added by the owner of the change feed.
+	Feed changestream.FeedStatus `json:"feed"`
+	// ReceivedMessageCount, which the owner of the links adds, counts the frames from gateways and peers.
+	ReceivedMessageCount uint64 `json:"received_message_count"`
+
+	SessionCount       uint64 `json:"session_count"`
+	ViewChangeCount    uint64 `json:"view_change_count"`
+	CheckpointCount    uint64 `json:"checkpoint_count"`
+	StateTransferCount uint64 `json:"state_transfer_count"`
+	// TruncationCount counts the log suffixes that a later log replaced.
+	TruncationCount      uint64 `json:"truncation_count"`
+	RepairedPrepareCount uint64 `json:"repaired_prepare_count"`
+	// RollbackCount counts the times that a later log replaced prepares that this replica had executed.
+	RollbackCount uint64 `json:"rollback_count"`
+	// RecoveryCount counts the verifications of the disk by the peers, and SealedStartCount those by a seal.
+	RecoveryCount    uint64 `json:"recovery_count"`
+	SealedStartCount uint64 `json:"sealed_start_count"`
+	// SupersededCount counts the times that this process found that the replica had been started elsewhere.
+	SupersededCount uint64 `json:"superseded_count"`
+	// SpooledPrepareCount counts the live prepares that were queued in the spool while the replica caught up.
+	SpooledPrepareCount uint64 `json:"spooled_prepare_count"`
+	// MissingCopyCount counts the prepares for which this backup had to ask the primary for packs.
+	MissingCopyCount uint64 `json:"missing_copy_count"`
+	// PrepareCount, RequestCount, EventCount and DuplicateCount count what was executed.
+	PrepareCount   uint64 `json:"prepare_count"`
+	RequestCount   uint64 `json:"request_count"`
+	EventCount     uint64 `json:"event_count"`
+	DuplicateCount uint64 `json:"duplicate_count"`
+
+	// QueueDelay runs from a pack's arrival at the primary to its prepare.
+	QueueDelay metrics.Histogram `json:"queue_delay"`
+	// SyncLatency is the duration of one log write and sync.
+	SyncLatency metrics.Histogram `json:"sync_latency"`
+	// CommitLatency runs from the creation of a prepare on the primary to its commit.
+	CommitLatency metrics.Histogram `json:"commit_latency"`
+	// ExecutionLatency runs from the start of a prepare's execution job to its completion.
+	ExecutionLatency metrics.Histogram `json:"execution_latency"`
+}
+
+// Role is the part of Status that is cheap to read.
+type Role struct {
+	Status    wire.ReplicaStatus
+	View      uint64
+	IsPrimary bool
+}
+
+// GetRole returns the replica's present role.
+func (r *Replica) GetRole() Role {
+	return Role{Status: r.protocol.GetStatus(), View: r.protocol.GetView(), IsPrimary: r.protocol.IsPrimary()}
+}
+
+// GetHeadOp returns the last op of the log, which may be uncommitted and unsynced.
+func (r *Replica) GetHeadOp() uint64 { return r.protocol.GetHead().Op }
+
+// GetPrepare returns the prepare at op if it is in memory, and otherwise nil. Its Bytes are valid until
+// the next Flush.
+func (r *Replica) GetPrepare(op uint64) *wire.Prepare { return r.protocol.GetPrepare(op) }
+
+// GetStatus returns a snapshot of the replica.
+func (r *Replica) GetStatus() Status {
+	status, role := r.status, r.GetRole()
+	status.State, status.View, status.IsPrimary = role.Status.String(), role.View, role.IsPrimary
+	status.IsVerified = role.Status != wire.StatusRecovering
+	status.IsUnconfirmed = !status.IsVerified && r.protocol.HasWatermark()
+	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
+	status.WaitingReason = r.protocol.DescribeWait()
+	if err := errors.Join(r.failure, r.disk.spaceError); err != nil {
+		status.StorageError = err.Error()
+	}
+	for index := range r.ReplicaCount {
+		if state, isLive := r.protocol.GetPeerState(index); isLive {
+			status.ConnectedPeerCount++
+			status.LagBytes = max(status.LagBytes, state.ExecutedOffset-min(state.ExecutedOffset, r.getExecutedOffset()))
+		}
+	}
+	status.IsCatchingUp = status.LagBytes > r.Limits.Protocol.ForfeitLagBytes
+	status.ConnectedGatewayCount = len(r.gateways.ids)
+
+	log := r.Storage.Log.GetStatus()
+	status.IsReserveIncomplete = log.IsReserveIncomplete
+	status.LogMaintenanceError, status.ArchivedOp = log.MaintenanceError, log.ArchivedOp
+	status.ArchiveGap = log.ArchiveGap
+	status.ArchiveError, status.ArchiveLagSeconds = log.ArchiveError, log.ArchiveLag.Seconds()
+	status.RetentionBytes = log.RetentionBytes
+	status.OldestOp, status.HeadOp = log.OldestOp, r.protocol.GetHead().Op
+	status.CommitOp, status.AppliedOp = r.protocol.GetCommit(), r.execution.applied.Op
+	status.CheckpointOp, status.StateHash = r.checkpoints.latest.Op, r.checkpoints.latest.StateHash.String()
+
+	committed := r.protocol.GetCommittedHeader()
+	status.ClockSkewSeconds = r.protocol.GetClockSkew(committed.CalendarOffset).Seconds()
+	status.WallClockErrorSeconds = r.protocol.GetWallClockError(committed.CalendarOffset).Seconds()
+	status.RulesVersion = committed.RulesVersion
+	status.MaxRulesVersion = r.Limits.Protocol.RulesVersions.Max
+
+	protocol := r.protocol.GetStatistics()
+	status.ViewChangeCount, status.TruncationCount = protocol.ViewChangeCount, protocol.TruncationCount
+	status.RepairedPrepareCount, status.RecoveryCount = protocol.RepairedPrepareCount, protocol.RecoveryCount
+	status.SealedStartCount = protocol.SealedStartCount
+
+	executed := &r.execution.statistics
+	status.HasUnsettledGap = executed.HasUnsettledGap
+	status.Tables = executed.Tables.CopyEntries()
+	status.SessionCount, status.DuplicateCount = uint64(executed.SessionCount), executed.StatusCounts[multibatch.StatusDuplicate]
+	status.PrepareCount, status.RequestCount, status.EventCount = executed.PrepareCount, executed.BatchCount, executed.EventCount
+	return status
+}

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// StageReporter tells gateways where their packs have spent time.
+type StageReporter interface {
+	// GetCPUWait returns the total time for which the threads on a request's path have waited for a CPU.
+	GetCPUWait() time.Duration
+	// SendTiming precedes the Environment.SendResult of the pack that timing describes.
+	SendTiming(gateway uint64, timing wire.PackTiming)
+}
+
+// prepareTimes are those of a prepare that this primary has created. commitTime is 0 before the commit.
+type prepareTimes struct {
+	creationTime, commitTime time.Duration
+}
+
+// unansweredPack is what the primary knows of a pack until it sends the result.
+type unansweredPack struct {
+	arrivalTime, cpuWaitAtArrival time.Duration
+	// prepare is nil while the pack is queued.
+	prepare *prepareTimes
+}
+
+func (r *Replica) newUnansweredPack() unansweredPack {
+	pack := unansweredPack{arrivalTime: r.getMonotonicTime()}
+	if r.StageReporter != nil {
+		pack.cpuWaitAtArrival = r.StageReporter.GetCPUWait()
+	}
+	return pack
+}
+
+// reportTiming does nothing for a pack that another primary has prepared.
+func (r *Replica) reportTiming(id multibatch.PackID) {
+	pack := r.queue.unanswered[id]
+	if r.StageReporter == nil || pack.prepare == nil {
+		return
+	}
+	now := r.getMonotonicTime()
+	commitTime := cmp.Or(pack.prepare.commitTime, now)
+	r.StageReporter.SendTiming(id.Gateway, wire.PackTiming{
+		PrepareWait: pack.prepare.creationTime - pack.arrivalTime,
+		Sync:        commitTime - pack.prepare.creationTime,
+		Execution:   now - commitTime,
+		CPUWait:     r.StageReporter.GetCPUWait() - pack.cpuWaitAtArrival,
+	})
+}

@@ -1,0 +1,146 @@
+package vsr
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// TickInterval is how often the owner of a Replica calls Tick. Timeouts count ticks, and a missed
+// tick is not made up for, so a replica that was itself paused does not blame its peers.
+const TickInterval = 10 * time.Millisecond
+
+// Limits are the timeouts and memory bounds of a Replica. Byte counts are differences of
+// wire.PrepareHeader.Offset unless stated otherwise.
+type Limits struct {
+	// HeartbeatTicks is the longest time without a message to each peer.
+	HeartbeatTicks int
+	// RetryTicks is the interval at which an unanswered request is repeated.
+	RetryTicks int
+	// FailureTicks is the silence after which a peer counts as failed. A primary that is usually prompt is
+	// replaced sooner, but not within MinFailureTicks (silence.go).
+	MinFailureTicks, FailureTicks int
+	// ViewChangeTicks bounds a view change. It grows with each one that times out.
+	ViewChangeTicks int
+	// StallTicks is how long a primary may fail to commit before it abdicates.
+	StallTicks int
+	// RepairTicks bounds the wait for a repair response.
+	RepairTicks int
+
+	// MinPrepareBytes is what the smallest prepare adds to the offset: its cost on disk and in memory.
+	MinPrepareBytes uint64
+	// CheckpointIntervalBytes is the distance between checkpoints.
+	CheckpointIntervalBytes uint64
+	// CacheBytes bounds the committed and synced prepares that stay in memory.
+	CacheBytes uint64
+	// UnsyncedBytes bounds the prepares that wait for the disk.
+	UnsyncedBytes uint64
+	// WriteBytes bounds the log writes in flight.
+	WriteBytes uint64
+	// ForfeitLagBytes is the execution lag at which a replica lets another become primary.
+	ForfeitLagBytes uint64
+	// RepairResponseBytes bounds the stored size of one repair response.
+	RepairResponseBytes int
+	// RepairBufferBytes bounds the stored size of the prepares that wait for their parents.
+	RepairBufferBytes int
+
+	// RulesVersions are those of the build. Tests set them to run a rolling upgrade.
+	RulesVersions wire.RulesVersionRange
+}
+
+// GetDefaultLimits returns the production limits.
+func GetDefaultLimits() Limits {
+	return Limits{
+		HeartbeatTicks:          1,
+		RetryTicks:              4,
+		MinFailureTicks:         5,
+		FailureTicks:            28,
+		ViewChangeTicks:         50,
+		StallTicks:              300,
+		RepairTicks:             100,
+		MinPrepareBytes:         4 << 10,
+		CheckpointIntervalBytes: 1536 << 20,
+		CacheBytes:              32 << 20,
+		UnsyncedBytes:           256 << 20,
+		WriteBytes:              8 << 20,
+		ForfeitLagBytes:         64 << 20,
+		RepairResponseBytes:     1 << 20,
+		RepairBufferBytes:       128 << 20,
+		RulesVersions:           wire.GetSupportedRulesVersions(),
+	}
+}
+
+// Config identifies a Replica.
+type Config struct {
+	Index        int
+	ReplicaCount int
+	Limits       Limits
+	// Random draws the incarnation and the nonces. Its seed must differ at every start.
+	Random *rand.Rand
+	// Buffers, which may be nil, provides the memory of new prepares.
+	Buffers *wire.BufferPool
+	// BootID identifies the monotonic clock of Host.GetTime across restarts. 0 says that the clock is new.
+	BootID uint64
+}
+
+// Metadata is the protocol state that is stored beside the log.
+type Metadata struct {
+	View uint64
+	// WasVerified is false for an empty disk.
+	WasVerified bool
+	// Lost is the end of a log that was synced and is no longer readable, or zero.
+	Lost wire.Position
+	// Generations holds the replica's own generation, and the latest that it knows of each peer.
+	Generations wire.Generations
+	// HistoryID is zero until the disk has joined a history (history.go).
+	HistoryID wire.HistoryID
+	// Seal is set from a graceful stop until the next claim of a generation (seal.go).
+	Seal wire.Seal
+}
+
+// DiskState is what a replica found on its disk.
+type DiskState struct {
+	Metadata Metadata
+	// Committed is the last prepare that is known to be committed, and Suffix is the log after it.
+	Committed wire.PrepareHeader
+	Suffix    []*wire.Prepare
+	// HasWatermark says that the disk reaches the watermark, so it has forgotten nothing of its generation.
+	HasWatermark bool
+	// WatermarkView is the view of this machine's watermark, also if the disk is sealed, or 0.
+	WatermarkView uint64
+	// HasSeal says that the disk is sealed and reaches Metadata.Seal. It excludes HasWatermark.
+	HasSeal bool
+}
+
+// Host is the outside world of a Replica. No method calls the Replica before it returns. Disk
+// operations complete in order; if one fails, the Host discards the Replica without calling done.
+type Host interface {
+	// Send may lose, delay, duplicate or reorder the message.
+	Send(replica int, message *wire.PeerMessage)
+	// GetTime returns a monotonic time and the wall clock in Unix nanoseconds.
+	GetTime() (monotonic time.Duration, wall int64)
+	// DescribeState sets OldestOp, ExecutedOffset, Checkpoint and PrimaryPathLength.
+	DescribeState(state *wire.ReplicaState)
+	// AppendLog writes and syncs consecutive prepares, which replace any logged from their first op on.
+	AppendLog(prepares []*wire.Prepare, done func())
+	// CanOverlapAppend reports whether another AppendLog would start before those in flight have completed.
+	CanOverlapAppend() bool
+	// CountLogBytesBefore estimates the size of the readable log before op.
+	CountLogBytesBefore(op uint64) int64
+	// ReleasePrepare reports that the Replica no longer refers to a committed and synced prepare.
+	ReleasePrepare(prepare *wire.Prepare)
+	// ResetLog discards the log, which continues after head, the head of a durable checkpoint.
+	ResetLog(head wire.PrepareHeader)
+	// ReadLog reads committed prepares from first on: as many as are readable, within the limits.
+	ReadLog(first, last uint64, maxBytes int, done func([]*wire.Prepare))
+	// WriteMetadata stores metadata durably.
+	WriteMetadata(metadata Metadata, done func())
+	// StoreWatermark records, outside the disk, what the disk must still hold after a restart.
+	StoreWatermark(metadata *Metadata, durable wire.Position)
+	// DeleteWatermark makes the next start a recovery.
+	DeleteWatermark()
+	// RequestStateTransfer asks for the checkpoint of source, unless a transfer is under way. It
+	// ends with a call of Replica.InstallCheckpoint.
+	RequestStateTransfer(source int)
+}

@@ -1,0 +1,61 @@
+package vsr
+
+import (
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// Committed logs conflict only if an assumption was broken, for example if the operator vouched for an
+// old disk. The replica that disagrees with the serving majority can never follow it, so it halts.
+
+// GetDivergence returns the conflict that has halted the replica, or nil.
+func (r *Replica) GetDivergence() error { return r.divergence }
+
+// detectDivergence compares the committed log with that of the sender. It halts this replica if they conflict and
+// the sender's view is the latest, works, and has committed an op. That sender's log holds every op that was
+// committed in an earlier view. Otherwise it excludes the sender, so that the majority can start such a view.
+func (r *Replica) detectDivergence(message *wire.PeerMessage) {
+	if !r.hasCommitConflict(message) && !r.isExcluded(message) {
+		return
+	}
+	peer := &r.peers[message.Sender]
+	peer.conflictingCommit, peer.isDisconnected = message.GetCommitPosition(), true
+	if message.Status != wire.StatusNormal || message.View < r.view || message.CommitView != message.View ||
+		message.HasFlag(wire.StateViewFailed) {
+		return
+	}
+	r.divergence = fmt.Errorf("the log is committed up to op %d of view %d, and conflicts with the log "+
+		"that replica %d and a majority have committed up to op %d of view %d",
+		r.commit, r.GetCommittedHeader().View, message.Sender, message.Commit, message.View)
+	r.halt()
+}
+
+// isExcluded reports whether the sender still has a committed log that conflicts, and that is ahead in its op or
+// its view. A sender that is behind disturbs no view change, and needs a repair response to notice the conflict.
+func (r *Replica) isExcluded(message *wire.PeerMessage) bool {
+	conflict := r.peers[message.Sender].conflictingCommit
+	isAhead := conflict.Op > r.commit || conflict.View > r.GetCommittedHeader().View
+	return isAhead && message.GetCommitPosition() == conflict
+}
+
+// GetConflictingCommit returns the last commit of a peer that has conflicted with this replica's log, or zero.
+func (r *Replica) GetConflictingCommit(index int) wire.Position {
+	return r.peers[index].conflictingCommit
+}
+
+func (r *Replica) hasCommitConflict(message *wire.PeerMessage) bool {
+	own, other := r.GetCommittedHeader(), message.GetCommitPosition()
+	if other.Op <= own.Op {
+		return other.View > own.View || other.Op >= r.log.base.Op && !r.log.contains(other.Op, other.Checksum)
+	}
+	if other.View < own.View {
+		return true // Views ascend along a log.
+	}
+	for _, prepare := range message.Prepares {
+		if prepare.Op == own.Op+1 {
+			return prepare.Parent != own.Checksum
+		}
+	}
+	return false
+}

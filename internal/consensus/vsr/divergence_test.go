@@ -1,0 +1,74 @@
+package vsr
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// divergenceCase describes two committed logs, after the operator has vouched for an old disk.
+type divergenceCase struct {
+	// lostCount ops and lostViewCount view changes are only on the diverged replica.
+	lostCount, lostViewCount int
+	// newCount ops and newViewCount view changes are only on the other two.
+	newCount, newViewCount int
+}
+
+func (c *testCluster) changeViews(count int) {
+	for range count {
+		c.waitForPrimary().Abdicate()
+		c.advance(10)
+	}
+}
+
+func (d divergenceCase) run(t *testing.T) {
+	c := newTestCluster(t, 3)
+	diverged, oldDisk := c.nodes[1], c.nodes[0].disk.clone()
+	c.nodes[2].kill()
+	c.changeViews(d.lostViewCount)
+	for range d.lostCount {
+		c.waitForPrimary().prepare()
+	}
+	c.advance(1)
+	commits := []uint64{0, diverged.commit, 0}
+	diverged.kill()
+	diverged.isDiverged, c.committed = true, map[uint64]wire.Checksum{}
+	c.nodes[0].reboot(oldDisk)
+	c.nodes[0].TrustDisk()
+	c.nodes[2].start()
+	c.changeViews(d.newViewCount)
+	for range d.newCount {
+		c.waitForPrimary().prepare()
+	}
+	c.expectConvergence()
+
+	commits[0], commits[2] = c.nodes[0].commit, c.nodes[2].commit
+	for index, node := range c.nodes {
+		node.start()
+		node.advanceCommit(commits[index])
+		node.executedOffset = commits[index] * node.Limits.ForfeitLagBytes
+	}
+	c.advance(100)
+	if c.findPrimary() == nil || diverged.GetDivergence() == nil {
+		t.Fatalf("after 1 s the divergence is %v in view %d, expected an error and a primary",
+			diverged.GetDivergence(), diverged.view)
+	}
+	if slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node != diverged && node.isHalted }) {
+		t.Fatal("a replica of the majority has halted")
+	}
+	diverged.kill()
+	c.expectConvergence()
+}
+
+func TestDivergedReplicaHaltsAtARestartOfAllReplicas(t *testing.T) {
+	for lostViewCount := range 4 {
+		for newViewCount := range 3 {
+			for _, counts := range [][2]int{{30, 1}, {2, 30}} {
+				testCase := divergenceCase{counts[0], lostViewCount, counts[1], newViewCount}
+				t.Run(fmt.Sprintf("%+v", testCase), testCase.run)
+			}
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package vsr
+
+import "github.com/palomar-seats/packlog/internal/protocol/wire"
+
+// Prepares of equal size differ a thousandfold in their execution time, so a lag in bytes can hide a long wait.
+// A replica's lag in time is how long ago another replica had executed more than it has now.
+
+const (
+	// A primary hands over its role at a lag of maxPrimaryLagSampleCount sample periods, to a backup whose lag is
+	// below maxCandidateLagSampleCount of them.
+	maxPrimaryLagSampleCount   = 10
+	maxCandidateLagSampleCount = 3
+)
+
+// executionHistory holds the highest ExecutedOffset of any replica at each recent sample, the latest first.
+type executionHistory [maxPrimaryLagSampleCount + 1]uint64
+
+// sampleExecution runs at the end of each sample period.
+func (r *Replica) sampleExecution() {
+	highestOffset := r.getExecutedOffset()
+	for _, peer := range r.iterateResponsivePeers {
+		highestOffset = max(highestOffset, peer.state.ExecutedOffset)
+	}
+	history := &r.latency.executedOffsets
+	copy(history[1:], history[:])
+	history[0] = highestOffset
+	// The replica that was ahead may have failed or restarted.
+	for index := range history {
+		history[index] = min(history[index], highestOffset)
+	}
+}
+
+func (r *Replica) getExecutedOffset() uint64 {
+	var own wire.ReplicaState
+	r.host.DescribeState(&own)
+	return own.ExecutedOffset
+}
+
+// isPrimaryExecutionLagging is false until the view has committed an op, because only then does selectNextView
+// skip the unsuitable replicas.
+func (r *Replica) isPrimaryExecutionLagging() bool {
+	return r.GetCommittedHeader().View == r.view &&
+		r.getExecutedOffset() < r.latency.executedOffsets[maxPrimaryLagSampleCount]
+}

@@ -1,0 +1,184 @@
+package vsr
+
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// A watermark proves that the disk holds all that the replica has announced on this machine, and a
+// running process has forgotten nothing either. Neither says what the replica has done on another
+// machine since. There it had to recover, so:
+//
+//  1. Each recovery claims a generation above every earlier one of that replica. It polls only peers
+//     whose disks record the claim. Every message carries the sender's durable wire.Generations, and
+//     every receiver merges them into its own, so a peer that recovers learns them again.
+//  2. No majority counts a member of which another member knows a later generation: not for a commit,
+//     a view change or a recovery. A process that hears of a later generation of its own is unverified.
+//  3. A replica whose disk reaches its watermark is verified once it forms such a majority. It needs
+//     one to do anything, so the confirmation costs a round trip and no availability.
+//
+// The peers of step 1 intersect every majority. If several members of a majority are superseded, take
+// the one that was superseded first: the member in its intersection was still current then. That member
+// has either recorded the later generation, or made its promise before it answered that recovery.
+
+const (
+	// generationRandomBits of a generation tell apart the claims that follow the same generation. The others count.
+	generationRandomBits = 32
+	// maxTrustedIncrement bounds what a trusted process adds to its generation.
+	maxTrustedIncrement = 1 << 16
+	// The counter is at least the wall clock in units of generationTimeUnit, up to maxTimeCounter.
+	generationTimeUnit = 2 * time.Second
+	maxTimeCounter     = 1 << 31
+)
+
+// canClaimGeneration reports whether a recovery could finish. A claim fences the replica's other
+// process, so one that is started by mistake, and which the peers do not address, must make none.
+func (r *Replica) canClaimGeneration() bool {
+	contactCount, verifiedCount := 0, 0
+	for _, contact := range r.iterateContacts {
+		if contact.historyID == r.GetHistoryID() && !contact.isRefused {
+			contactCount++
+		}
+	}
+	for _, peer := range r.iterateLivePeers {
+		if peer.state.Status != wire.StatusRecovering {
+			verifiedCount++
+		}
+	}
+	return contactCount == r.ReplicaCount-1 || verifiedCount >= r.getVerifiedQuorum() ||
+		r.recovery.isTrusted || r.areSealWitnessesVerified()
+}
+
+// claimGeneration starts a generation above every known one, which has no watermark yet.
+//
+// A trusted process is verified although no peer may know its claim, and its replacement must still outrank it. So it
+// does not raise the counter. Its disk may hold an unknown claim from before the trust, which only the time orders.
+func (r *Replica) claimGeneration() {
+	latest, randomBits := r.getLatestOwnGeneration(), uint64(r.Random.Uint32())
+	if r.recovery.isTrusted {
+		r.metadata.Generations[r.Index] = latest + 1 + randomBits%maxTrustedIncrement
+	} else {
+		_, wall := r.host.GetTime()
+		timeCounter := uint64(clamp(wall/int64(generationTimeUnit), 0, maxTimeCounter))
+		counter := max(latest>>generationRandomBits+1, timeCounter)
+		r.metadata.Generations[r.Index] = counter<<generationRandomBits | randomBits
+	}
+	r.metadata.Seal, r.recovery.hasClaimed = wire.Seal{}, true
+}
+
+func (r *Replica) getLatestOwnGeneration() uint64 {
+	return max(r.metadata.Generations[r.Index], r.recovery.supersedingGeneration)
+}
+
+func (r *Replica) mergeGenerations(generations *wire.Generations) {
+	for index := range r.iteratePeers {
+		if generations[index] > r.metadata.Generations[index] {
+			r.recordPeerGeneration(index, generations[index])
+		}
+	}
+	if generations[r.Index] > r.getLatestOwnGeneration() {
+		r.abandonGeneration(generations[r.Index])
+	}
+}
+
+// recordPeerGeneration discards what the earlier generations of a peer have promised.
+func (r *Replica) recordPeerGeneration(index int, generation uint64) {
+	peer := &r.peers[index]
+	peer.previousGeneration = r.metadata.Generations[index]
+	if r.status == wire.StatusRecovering {
+		peer.previousGeneration = generation // An unverified disk may have forgotten one in between.
+	}
+	r.metadata.Generations[index] = generation
+	r.primary.acknowledgedOps[index] = 0
+	if reply := r.poll.replies[index]; reply != nil && reply.Status != wire.StatusRecovering {
+		r.poll.replies[index] = nil
+	}
+	if peer.state.Status > wire.StatusRecovering {
+		peer.isDisconnected = true
+	}
+}
+
+// abandonGeneration makes the replica recover, because another process of it has claimed generation.
+// That claim may never have finished, but the replica cannot tell.
+func (r *Replica) abandonGeneration(generation uint64) {
+	if r.metadata.WasVerified {
+		// The operator's word, if any, was given without knowledge of the later generation.
+		r.recovery.isTrusted = false
+	}
+	if r.hasWatermark || r.status != wire.StatusRecovering {
+		r.statistics.SupersededCount++
+		r.revokeVerification()
+	}
+	r.recovery.supersedingGeneration, r.recovery.hasClaimed = generation, false
+	r.recovery.seal, r.metadata.Seal = startSeal{}, wire.Seal{}
+}
+
+// revokeVerification ends all voting and acknowledging, and deletes the watermark.
+func (r *Replica) revokeVerification() {
+	r.status, r.viewChange, r.poll = wire.StatusRecovering, viewChangeState{}, poll{}
+	r.hasWatermark = false
+	r.host.DeleteWatermark()
+	for index, peer := range r.iteratePeers {
+		// The replica's other process may have recorded a generation in between.
+		peer.previousGeneration = r.metadata.Generations[index]
+	}
+}
+
+// isFenced reports whether message comes from a superseded process and must be ignored. An unverified
+// one promises nothing, so it is ignored only while it would hide the state of its successor.
+func (r *Replica) isFenced(message *wire.PeerMessage) bool {
+	sender := int(message.Sender)
+	if r.isLatestGeneration(sender, &message.ReplicaState) {
+		return false
+	}
+	peer := &r.peers[sender]
+	return message.Status != wire.StatusRecovering ||
+		r.isLive(peer) && peer.state.Generations[sender] > message.Generations[sender]
+}
+
+// hasRecordedGeneration reports whether the disk of a peer records the claim of this replica.
+func (r *Replica) hasRecordedGeneration(state *wire.ReplicaState) bool {
+	return r.recovery.hasClaimed && state.Generations[r.Index] == r.metadata.Generations[r.Index]
+}
+
+// isLatestGeneration reports whether state comes from the latest known generation of the peer at index.
+func (r *Replica) isLatestGeneration(index int, state *wire.ReplicaState) bool {
+	return state.Generations[index] >= r.metadata.Generations[index]
+}
+
+// isWatermarkConfirmed is step 3. A reply that names a later generation of this replica has deleted
+// the watermark already. Peers with unconfirmed watermarks count, since all may have restarted. A sealed
+// peer counts together with its witnesses, which alone know whether a copy of it has been started.
+func (r *Replica) isWatermarkConfirmed() bool {
+	memberMask, count := uint8(1)<<r.Index, 1
+	for index, reply := range r.poll.iterateReplies {
+		if r.isLatestGeneration(index, reply) &&
+			(reply.Status != wire.StatusRecovering || reply.HasFlag(wire.StateWatermark)) {
+			memberMask |= 1 << index
+			count++
+		}
+	}
+	for index, reply := range r.poll.iterateReplies {
+		if mask := reply.SealWitnessMask; mask != 0 && mask&memberMask == mask && r.isLatestGeneration(index, reply) {
+			count++
+		}
+	}
+	return count >= r.getMajority()
+}
+
+// createDeferredWatermark serves a replica that is verified by the operator's word, without step 1. It
+// gets a watermark once a majority records its generation, so that every later claim is higher.
+func (r *Replica) createDeferredWatermark() {
+	if r.hasWatermark || r.status == wire.StatusRecovering {
+		return
+	}
+	count := 1
+	for _, peer := range r.iterateLivePeers {
+		if peer.state.Status != wire.StatusRecovering && r.hasRecordedGeneration(&peer.state) {
+			count++
+		}
+	}
+	r.hasWatermark = count >= r.getMajority()
+	r.storeWatermark()
+}

@@ -1,0 +1,184 @@
+package vsr
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// Empty disks cannot tell a new cluster from one whose volumes are not mounted, so a history begins
+// only with Bootstrap, or at the first start after a restore. Its ID is random in both cases, so a repeated
+// restore begins another. Every message names the history that its sender has synced. A replica handles
+// only messages of its own history, and one without a history handles none until it has joined its peers'.
+
+// BootstrapIndex is the only replica that begins a history, so concurrent calls cannot begin two.
+const BootstrapIndex = 0
+
+// peerContact is the last message from a peer's index, of whichever history and generation.
+type peerContact struct {
+	exists      bool
+	receiveTick int
+	historyID   wire.HistoryID
+	head        wire.Position
+	// isRefused says that the sender has another history than this replica.
+	isRefused bool
+}
+
+// GetHistoryID returns the history that the disk records, or zero.
+func (r *Replica) GetHistoryID() wire.HistoryID { return r.durableMetadata.HistoryID }
+
+// Bootstrap begins a history if every replica is running with an empty disk. It does nothing if this
+// replica has a history.
+func (r *Replica) Bootstrap() error {
+	switch {
+	case !r.metadata.HistoryID.IsZero():
+		return nil
+	case r.Index != BootstrapIndex:
+		return fmt.Errorf("replica %d cannot bootstrap the cluster, only replica %d can", r.Index, BootstrapIndex)
+	case !r.NeedsBootstrap():
+		return errors.New("a replica has data, so the cluster is not new")
+	}
+	if silentIndexes := r.findSilentPeers(); len(silentIndexes) > 0 {
+		return fmt.Errorf("replica %d receives no message from replicas %v; check their peer_address", r.Index, silentIndexes)
+	}
+	r.beginHistory()
+	return nil
+}
+
+// NeedsBootstrap reports whether this replica and every peer that it hears are empty.
+func (r *Replica) NeedsBootstrap() bool {
+	for _, contact := range r.iterateContacts {
+		if !contact.historyID.IsZero() || contact.head.Op > 0 {
+			return false
+		}
+	}
+	return r.metadata.HistoryID.IsZero() && r.log.getHead().Op == 0
+}
+
+func (r *Replica) beginHistory() {
+	binary.LittleEndian.PutUint64(r.metadata.HistoryID[:8], r.Random.Uint64())
+	binary.LittleEndian.PutUint64(r.metadata.HistoryID[8:], drawNonzero(r.Random))
+}
+
+// recordContact notes the sender of message, and reports whether it has this replica's history.
+func (r *Replica) recordContact(message *wire.PeerMessage) (hasSameHistory bool) {
+	ownID := r.GetHistoryID()
+	areBothSet := !ownID.IsZero() && !message.HistoryID.IsZero()
+	isRefused := areBothSet && message.HistoryID != ownID ||
+		areDifferentRestores(r.log.getHead().GetPosition(), message.Head)
+	r.peers[message.Sender].contact = peerContact{
+		exists: true, receiveTick: r.tick, historyID: message.HistoryID, head: message.Head, isRefused: isRefused,
+	}
+	return areBothSet && !isRefused
+}
+
+// isRestoredHead relies on the first primary having view 1, so that only a restore writes an op in view 0.
+func isRestoredHead(head wire.Position) bool { return head.View == 0 && head.Op > 0 }
+
+func areDifferentRestores(first, second wire.Position) bool {
+	return isRestoredHead(first) && isRestoredHead(second) && first != second
+}
+
+// haveAllSameRestore reports whether every replica is connected, and is empty or restored to one head,
+// and at least one is restored.
+func (r *Replica) haveAllSameRestore() bool {
+	heads := []wire.Position{r.log.getHead().GetPosition()}
+	for _, contact := range r.iterateContacts {
+		heads = append(heads, contact.head)
+	}
+	isEveryReplicaConnected := len(heads) == r.ReplicaCount
+	heads = slices.Compact(slices.DeleteFunc(heads, func(head wire.Position) bool { return head.Op == 0 }))
+	return isEveryReplicaConnected && len(heads) == 1 && isRestoredHead(heads[0])
+}
+
+func (r *Replica) isInContact(peer *peer) bool {
+	return peer.contact.exists && r.tick-peer.contact.receiveTick <= r.Limits.FailureTicks
+}
+
+// iterateContacts visits the peers that have sent any message recently.
+func (r *Replica) iterateContacts(yield func(int, *peerContact) bool) {
+	for index, peer := range r.iteratePeers {
+		if r.isInContact(peer) && !yield(index, &peer.contact) {
+			return
+		}
+	}
+}
+
+func (r *Replica) findSilentPeers() (indexes []int) {
+	for index, peer := range r.iteratePeers {
+		if !r.isInContact(peer) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// joinHistory gives a disk without a history that of the peers from which it could recover. A single
+// peer of another history therefore cannot capture it.
+func (r *Replica) joinHistory() {
+	if !r.metadata.HistoryID.IsZero() {
+		return
+	}
+	var historyIDs []wire.HistoryID
+	peerCounts := map[wire.HistoryID]int{}
+	for _, contact := range r.iterateContacts {
+		if id := contact.historyID; !id.IsZero() {
+			historyIDs = append(historyIDs, id)
+			peerCounts[id]++
+		}
+	}
+	hasQuorum := func(id wire.HistoryID) bool { return peerCounts[id] >= r.getVerifiedQuorum() }
+	quorumIndex := slices.IndexFunc(historyIDs, hasQuorum)
+	switch {
+	case quorumIndex >= 0:
+		r.metadata.HistoryID = historyIDs[quorumIndex]
+	case len(peerCounts) == 1 && (len(r.findSilentPeers()) == 0 || r.recovery.isTrusted):
+		r.metadata.HistoryID = historyIDs[0]
+	case len(peerCounts) == 0 && r.Index == BootstrapIndex && r.haveAllSameRestore():
+		r.beginHistory()
+	case len(peerCounts) == 0 && r.log.getHead().Op > 0 && r.isTrustEffective():
+		r.beginHistory() // The log is restored while a replica is missing, or has outlived every copy of the metadata.
+	}
+}
+
+// DescribeHistoryWait says why an unverified replica has no history or refuses a peer's, or returns "".
+func (r *Replica) DescribeHistoryWait() string {
+	if r.status != wire.StatusRecovering {
+		return ""
+	}
+	const remedy = "so they refuse each other; stop the replicas that have the wrong history, " +
+		"move their data directories away, "
+	head := r.log.getHead().GetPosition()
+	for index, contact := range r.iterateContacts {
+		switch {
+		case areDifferentRestores(head, contact.head):
+			// A restore appends one op of its own.
+			return fmt.Sprintf("this replica and replica %d were restored to different ops or from different backups "+
+				"(op %d and op %d), "+
+				remedy+"and restore them with the same arguments as the others", index, head.Op-1, contact.head.Op-1)
+		case contact.isRefused:
+			return fmt.Sprintf("this replica has history %s up to op %d and replica %d has history %s up to op %d, "+
+				remedy+"and start them empty", r.metadata.HistoryID, head.Op, index, contact.historyID, contact.head.Op)
+		}
+	}
+	if r.metadata.HistoryID.IsZero() {
+		return r.describeMissingHistory()
+	}
+	return ""
+}
+
+func (r *Replica) describeMissingHistory() string {
+	if r.NeedsBootstrap() {
+		return "the data directory is empty and no peer with data is connected; if the cluster is new, run packlog bootstrap"
+	}
+	if silentIndexes := r.findSilentPeers(); len(silentIndexes) > 0 {
+		return fmt.Sprintf("the disk has no history, and joins that of all peers or of %d of them; "+
+			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk", r.getVerifiedQuorum(), silentIndexes)
+	}
+	return "the disk has no history, and the peers do not agree on one; see their reasons; " +
+		"if every replica has lost its metadata files, " +
+		"run packlog recover --trust-disk for one that has a log"
+}

@@ -1,0 +1,112 @@
+package vsr
+
+import (
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// primaryState is reset when the replica becomes primary.
+type primaryState struct {
+	// acknowledgedOps holds, for each replica, the last prepare of this view that it has synced.
+	acknowledgedOps [wire.MaxReplicaCount]uint64
+	// progressTick is when the commit last advanced or the pipeline was last empty.
+	progressTick int
+	// isExecutionLagging says that a backup could answer clients much sooner (execution_lag.go).
+	isExecutionLagging bool
+
+	// slowTickCount is how long a backup has been clearly faster (successor.go).
+	slowTickCount int
+	probation     probation
+}
+
+// IsPrimary reports whether the replica is the primary in normal status.
+func (r *Replica) IsPrimary() bool {
+	return r.status == wire.StatusNormal && r.GetPrimaryIndex() == r.Index
+}
+
+// IsServing reports whether the replica is a primary that expects to commit what it prepares.
+func (r *Replica) IsServing() bool { return r.IsPrimary() && !r.viewChange.isVoting() }
+
+// CanPrepare reports whether Prepare may be called.
+func (r *Replica) CanPrepare() bool {
+	return r.IsServing() && r.log.getUnsyncedBytes() < r.Limits.UnsyncedBytes && r.hasLiveMajority()
+}
+
+// Prepare appends packs, whose decoded size is rawSize, to the log as one prepare. The primary
+// replicates it while it writes it.
+func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags) {
+	if !r.IsPrimary() {
+		panic(fmt.Sprintf("replica %d prepares in view %d with status %s", r.Index, r.view, r.status))
+	}
+	parent := r.log.getHead()
+	if parent.Op == r.commit {
+		r.primary.progressTick = r.tick
+	}
+	offset := parent.Offset + max(uint64(wire.PrepareHeaderSize+rawSize), r.Limits.MinPrepareBytes)
+	if interval := r.Limits.CheckpointIntervalBytes; offset/interval != parent.Offset/interval {
+		flags |= wire.PrepareCheckpoint
+	}
+	header := wire.PrepareHeader{
+		Parent:       parent.Checksum,
+		View:         r.view,
+		Op:           parent.Op + 1,
+		Commit:       r.commit,
+		Offset:       offset,
+		Flags:        flags,
+		RulesVersion: r.selectRulesVersion(),
+	}
+	r.stampPrepare(&header, parent)
+	prepare := r.Buffers.NewPrepare(header, packs)
+	r.log.append(prepare)
+	r.repair.matchOp = prepare.Op
+	message := r.NewMessage(wire.PeerPrepare)
+	message.Prepares = []*wire.Prepare{prepare}
+	r.sendToPeers(message)
+}
+
+// acknowledgeDurablePrepares runs after each sync of the log.
+func (r *Replica) acknowledgeDurablePrepares() {
+	switch {
+	case r.IsPrimary():
+		r.handlePrepareOK(r.Index, r.log.durable.GetPosition())
+	case r.status == wire.StatusNormal && r.log.durable.View == r.view:
+		r.host.Send(r.GetPrimaryIndex(), r.NewMessage(wire.PeerPrepareOK))
+	}
+}
+
+// handlePrepareOK counts the synced log of a replica that is in normal status in this view. The
+// majority need not include the primary, so a slow disk there delays no commit.
+func (r *Replica) handlePrepareOK(replica int, durable wire.Position) {
+	if !r.IsPrimary() || durable.View != r.view || durable.Op <= max(r.commit, r.primary.acknowledgedOps[replica]) {
+		return
+	}
+	if !r.log.contains(durable.Op, durable.Checksum) {
+		// The sender has diverged in a view of the same number. A later view tells the logs apart (divergence.go).
+		r.Abdicate()
+		return
+	}
+	r.primary.acknowledgedOps[replica] = durable.Op
+	acknowledgedOps := r.primary.acknowledgedOps
+	if op := selectReached(acknowledgedOps[:r.ReplicaCount], r.getMajority()); op > r.commit {
+		r.advanceCommit(op)
+		r.primary.progressTick = r.tick
+	}
+}
+
+// handlePrimaryState processes any message from the normal-status primary of this view. The first
+// one is what the VSR paper calls start_view.
+func (r *Replica) handlePrimaryState(state *wire.ReplicaState) {
+	if r.status == wire.StatusViewChange {
+		r.enterNormalStatus()
+	}
+	// A log that ends in this view is a prefix of the primary's.
+	if head := r.log.getHead(); head.View == r.view {
+		r.advanceCommit(min(state.Commit, head.Op))
+	}
+}
+
+func (r *Replica) advanceCommit(op uint64) {
+	r.commit = max(r.commit, op)
+	r.repair.matchOp = max(r.repair.matchOp, r.commit)
+}

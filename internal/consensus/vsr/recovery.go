@@ -1,0 +1,216 @@
+package vsr
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// Recovery verifies a disk that may be empty, restored from an old copy or damaged, and so may have
+// forgotten votes and acknowledgements. Until then the replica neither votes nor acknowledges. The
+// rule assumes that at most a minority of the disks is in such a state at once.
+
+const slowPollFactor = 25
+
+type recoveryState struct {
+	// verifiedView is the view in which the replica was verified. It leads only later views.
+	verifiedView uint64
+	// isTrusted is the operator's word, given at trustTick. It lasts until normal operation.
+	isTrusted bool
+	trustTick int
+	// hasClaimed says that the replica's generation is its own claim, and that it knows of no later one.
+	hasClaimed bool
+	// supersedingGeneration is the highest claim of another process of this replica, or 0.
+	supersedingGeneration uint64
+	seal                  startSeal
+}
+
+// TrustDisk records that the operator vouches for this replica's disk. An unverified replica then
+// recovers from whichever peers answer, and empty peers may recover from a verified one.
+func (r *Replica) TrustDisk() {
+	if !r.recovery.isTrusted {
+		r.recovery.isTrusted, r.recovery.trustTick = true, r.tick
+	}
+}
+
+// isTrustEffective gives the peers RepairTicks to offer a later log.
+func (r *Replica) isTrustEffective() bool {
+	return r.recovery.isTrusted && r.tick-r.recovery.trustTick > r.Limits.RepairTicks
+}
+
+func (r *Replica) continueRecovery() {
+	if r.status != wire.StatusRecovering || r.GetHistoryID().IsZero() {
+		return
+	}
+	if !r.hasWatermark && !r.recovery.hasClaimed && r.canClaimGeneration() {
+		r.claimGeneration()
+	}
+	var incarnations incarnationSet
+	for index, peer := range r.iterateReachablePeers {
+		if r.hasWatermark || r.hasRecordedGeneration(&peer.state) {
+			incarnations[index] = peer.state.Incarnation
+		}
+	}
+	r.openPoll(wire.PeerRecovery, incarnations)
+	if r.findRecoveryObstacle() != obstacleNone {
+		return
+	}
+	// HandleMessage has raised the view to the highest among the replies.
+	r.metadata.WasVerified, r.metadata.Lost = true, wire.Position{}
+	if r.metadata == r.durableMetadata {
+		r.becomeVerified()
+		r.broadcast(wire.PeerJoinView)
+	}
+}
+
+// hasRecoveryTarget reports whether the replies suffice. Newer ones would move the log to reach, so
+// the poll is then repeated less often, by slowPollFactor, in case that log has been replaced.
+func (r *Replica) hasRecoveryTarget() bool {
+	if r.status != wire.StatusRecovering {
+		return false
+	}
+	obstacle := r.findRecoveryObstacle()
+	return obstacle == obstacleNone || obstacle == obstacleRepair
+}
+
+func (r *Replica) becomeVerified() {
+	switch {
+	case r.hasWatermark:
+	case r.isSealAccepted():
+		r.statistics.SealedStartCount++
+		r.hasWatermark = true
+	default:
+		r.statistics.RecoveryCount++
+		replyCount, _ := r.poll.summarizeReplies()
+		r.hasWatermark = replyCount == r.ReplicaCount-1 || r.hasVerifiedQuorum()
+	}
+	r.recovery.seal = startSeal{}
+	r.status = wire.StatusViewChange
+	r.recovery.verifiedView = r.view
+	r.viewChange = viewChangeState{startTick: r.tick}
+	r.poll = poll{}
+	r.storeWatermark()
+}
+
+type recoveryObstacle int
+
+const (
+	obstacleNone recoveryObstacle = iota
+	obstacleConfirmation
+	obstacleReplies
+	obstacleEmptyMajority
+	obstacleRepair
+)
+
+func (r *Replica) findRecoveryObstacle() recoveryObstacle {
+	if r.hasWatermark {
+		if r.isWatermarkConfirmed() {
+			return obstacleNone
+		}
+		return obstacleConfirmation
+	}
+	replyCount, latest := r.poll.summarizeReplies()
+	switch {
+	case !r.recovery.hasClaimed:
+		return obstacleReplies
+	case r.isSealAccepted():
+		return obstacleNone
+	case r.isTrustEffective() || r.hasVerifiedQuorum():
+	case replyCount < r.ReplicaCount-1:
+		return obstacleReplies
+	case r.hasMajorityLostItsLog(latest):
+		return obstacleEmptyMajority
+	}
+	if r.log.durable.GetPosition().IsBefore(latest) {
+		return obstacleRepair
+	}
+	return obstacleNone
+}
+
+// getVerifiedQuorum is the number of peers that intersects every majority in a replica other than
+// this one.
+func (r *Replica) getVerifiedQuorum() int { return r.ReplicaCount - r.getMajority() + 1 }
+
+// hasVerifiedQuorum reports whether enough verified peers have replied, among them the
+// normal-status primary of the highest view in any reply. That primary may still count an
+// acknowledgement that this replica has forgotten, so only its log is sure to cover them all.
+func (r *Replica) hasVerifiedQuorum() bool {
+	verifiedCount, highestView := 0, uint64(0)
+	for _, reply := range r.poll.iterateReplies {
+		highestView = max(highestView, reply.View)
+		if reply.Status != wire.StatusRecovering {
+			verifiedCount++
+		}
+	}
+	primary := r.poll.replies[highestView%uint64(r.ReplicaCount)]
+	return verifiedCount >= r.getVerifiedQuorum() &&
+		primary != nil && primary.View == highestView && primary.Status == wire.StatusNormal
+}
+
+// hasMajorityLostItsLog detects the violations of the minority assumption that disks can reveal: a
+// majority that is empty beside a used disk, or that has lost more than any disk still holds.
+func (r *Replica) hasMajorityLostItsLog(latest wire.Position) bool {
+	if own := r.log.durable.GetPosition(); latest.IsBefore(own) {
+		latest = own
+	}
+	lostCount, isUsed := 0, latest.Op > 0
+	countDisk := func(isEmpty bool, lost wire.Position) {
+		if isEmpty || latest.IsBefore(lost) {
+			lostCount++
+		}
+		isUsed = isUsed || latest.IsBefore(lost)
+	}
+	countDisk(!r.metadata.WasVerified, r.metadata.Lost)
+	for _, reply := range r.poll.iterateReplies {
+		if reply.HasFlag(wire.StateTrusted) {
+			return false
+		}
+		countDisk(reply.HasFlag(wire.StateEmpty), reply.Lost)
+	}
+	return isUsed && lostCount >= r.getMajority()
+}
+
+// DescribeWait says what the replica waits for, or returns "" in normal operation.
+func (r *Replica) DescribeWait() string {
+	switch {
+	case r.isHalted:
+		return "the replica has stopped voting and is about to exit"
+	case r.status == wire.StatusRecovering:
+		return cmp.Or(r.DescribeHistoryWait(), r.describeRecovery())
+	case r.status == wire.StatusNormal && !r.viewChange.isVoting() && r.log.getHead().View < r.view:
+		return fmt.Sprintf("its log ends at op %d, before the start of view %d, so it acknowledges nothing yet",
+			r.log.getHead().Op, r.view)
+	case r.status == wire.StatusNormal && !r.viewChange.isVoting():
+		return ""
+	case r.viewChange.isVoting():
+		return fmt.Sprintf("view %d has no working primary; %d of the %d votes for a view change are in", r.view, r.countVotes(), r.getMajority())
+	}
+	return fmt.Sprintf("waiting for replica %d to start view %d", r.GetPrimaryIndex(), r.view)
+}
+
+func (r *Replica) describeRecovery() string {
+	switch r.findRecoveryObstacle() {
+	case obstacleConfirmation:
+		return fmt.Sprintf("the disk reaches its watermark, and needs %d of the peers, verified or reaching theirs, "+
+			"to confirm that this replica has not run on another machine since", r.getMajority()-1)
+	case obstacleReplies:
+		var silent []int
+		for index, peer := range r.iteratePeers {
+			if r.poll.replies[index] == nil && (r.recovery.hasClaimed || !r.isLive(peer)) {
+				silent = append(silent, index)
+			}
+		}
+		return r.describeSeal() + fmt.Sprintf("the disk is unverified and needs replies from all peers, "+
+			"or from %d verified peers including the primary; "+
+			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk", r.getVerifiedQuorum(), silent)
+	case obstacleEmptyMajority:
+		return "a majority of the disks is empty or damaged, so acknowledged requests may be missing from the others; " +
+			"restore those disks, or run packlog recover --trust-disk for a replica whose disk survived"
+	case obstacleRepair:
+		_, latest := r.poll.summarizeReplies()
+		return fmt.Sprintf("the disk is unverified and is catching up: at op %d of %d", r.log.durable.Op, latest.Op)
+	default:
+		return "recording that the disk is verified"
+	}
+}

@@ -1,0 +1,62 @@
+package vsr
+
+import (
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+func isPrepareForReplica0(message envelope) bool {
+	return message.to == 0 && message.Type == wire.PeerPrepare
+}
+
+func TestRepairFetchesOnlyTheGapBeforeTheLivePrepares(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.shouldHold = isPrepareForReplica0
+	c.nodes[1].prepare()
+	afterGap := c.nodes[1].prepare()
+	for range 20 {
+		c.nodes[1].prepare()
+	}
+	c.nodes[1].broadcast(wire.PeerHeartbeat)
+	c.runUntilIdle()
+	c.release(func(message envelope) bool { return message.Prepares[0].Op == afterGap.Op })
+	if backup := c.nodes[0]; !backup.hasSynced(afterGap) || backup.GetHead().Op != afterGap.Op {
+		t.Fatalf("replica 0 has head %d, expected %d, since the later prepares are in transit", backup.GetHead().Op, afterGap.Op)
+	}
+}
+
+func TestRepairWaitsWhileAPrepareIsExpected(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.shouldHold = isPrepareForReplica0
+	backup, late := c.nodes[0], c.nodes[1].prepare()
+	for range 3 * streamTimeoutTicks {
+		backup.ExpectPrepare(late.Op)
+		c.advance(1)
+	}
+	if backup.hasSynced(late) {
+		t.Fatalf("replica 0 repaired op %d while it was expected", late.Op)
+	}
+	c.advance(streamTimeoutTicks)
+	if !backup.hasSynced(late) {
+		t.Fatalf("replica 0 has head %d after the timeout, expected %d", backup.GetHead().Op, late.Op)
+	}
+}
+
+func TestLostRepairRequestIsRepeatedWithoutATimeout(t *testing.T) {
+	c := newTestCluster(t, 3)
+	for _, node := range c.nodes {
+		node.Limits.RepairResponseBytes = 2 * wire.PrepareHeaderSize
+	}
+	c.isolate(0)
+	for range 200 {
+		c.nodes[1].prepare()
+	}
+	c.held = nil
+	c.shouldHold = func(m envelope) bool { return m.Type == wire.PeerRequestPrepares && len(c.held) == 0 }
+	last := c.nodes[1].prepare()
+	if len(c.held) != 1 || !c.nodes[0].hasSynced(last) {
+		t.Fatalf("replica 0 has head %d after %d lost requests, expected %d after 1",
+			c.nodes[0].GetHead().Op, len(c.held), last.Op)
+	}
+}

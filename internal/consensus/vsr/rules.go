@@ -1,0 +1,26 @@
+package vsr
+
+import "github.com/palomar-seats/packlog/internal/protocol/wire"
+
+// selectRulesVersion returns the rules of the primary's next prepare. New rules start only while every
+// replica is live and announces them, so a rolling upgrade can be reverted until its last replica.
+// The version never decreases along a log.
+func (r *Replica) selectRulesVersion() wire.RulesVersion {
+	current := max(r.log.getHead().RulesVersion, r.Limits.RulesVersions.Min)
+	common := r.Limits.RulesVersions.Max
+	if common <= current {
+		return current
+	}
+	for _, peer := range r.iteratePeers {
+		if !r.isLive(peer) {
+			return current
+		}
+		common = min(common, peer.state.MaxRulesVersion)
+	}
+	return max(current, common)
+}
+
+// IsRulesChangeDue reports whether the primary's next prepare would start new rules.
+func (r *Replica) IsRulesChangeDue() bool {
+	return r.selectRulesVersion() > r.log.getHead().RulesVersion
+}

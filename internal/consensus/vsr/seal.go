@@ -1,0 +1,143 @@
+package vsr
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// A replica that stops gracefully in a bare majority may lose its watermark, as a recreated container
+// does, and would then have too few peers for a recovery. So it seals its disk: it stops voting, and
+// records its synced log and the other members of that majority, its witnesses. A sealed disk has
+// forgotten nothing, unless it is a copy whose seal has been consumed since:
+//
+//  1. The start claims a generation, and polls all witnesses once they have synced it.
+//  2. Each witness must be verified, and must have known no generation between the sealed one and the
+//     claim. Every other start from that seal has told the same witnesses, and every recovery one of them.
+//
+// A majority without the witnesses would not know of such a start, so the seal replaces the watermark.
+
+// witnessWaitTicks bounds the wait for peers that have not seen the stop, or are not verified at the moment.
+const witnessWaitTicks = 50
+
+type stopState struct {
+	// isStopping is announced to the peers, so that they do not name this replica as a witness.
+	isStopping      bool
+	isSealRequested bool
+	requestTick     int
+	// informedMask has bit i set if replica i has acknowledged the stop since requestTick.
+	informedMask uint8
+}
+
+// startSeal is the seal that the replica found on its disk, or zero.
+type startSeal struct {
+	witnessMask uint8
+	generation  uint64
+}
+
+// BeginStop announces a graceful stop. The replica keeps serving until FinishStop.
+func (r *Replica) BeginStop() {
+	r.stop.isStopping = true
+	r.broadcast(wire.PeerHeartbeat)
+}
+
+// FinishStop seals the disk if the next start may need that. The owner runs the replica until IsStopComplete.
+func (r *Replica) FinishStop() {
+	r.stop = stopState{isSealRequested: true, requestTick: r.tick}
+	r.BeginStop()
+}
+
+// IsStopComplete reports whether the seal is durable, or FinishStop has found that none is needed or possible.
+func (r *Replica) IsStopComplete() bool {
+	return r.stop.isStopping && !r.stop.isSealRequested && (!r.isHalted || r.metadata == r.durableMetadata)
+}
+
+// continueStop waits until the candidates for witnesses have seen the stop. That proves that they run,
+// and that none of them will name this replica in turn, which would make each wait for the other.
+func (r *Replica) continueStop() {
+	if !r.stop.isSealRequested {
+		return
+	}
+	var candidateMask uint8
+	for index, peer := range r.iterateLivePeers {
+		if peer.state.Status != wire.StatusRecovering && !peer.state.HasFlag(wire.StateStopping) {
+			candidateMask |= 1 << index
+		}
+	}
+	informedMask := candidateMask & r.stop.informedMask
+	informedCount, witnessCount := bits.OnesCount8(informedMask), r.getMajority()-1
+	hasTimedOut := r.tick-r.stop.requestTick > witnessWaitTicks
+	switch {
+	case r.status == wire.StatusRecovering || !r.hasWatermark:
+	case informedCount > witnessCount: // The peers are a majority, from which the next start can recover.
+	case informedCount == witnessCount && (informedMask == candidateMask || hasTimedOut):
+		r.halt()
+		r.metadata.Seal = wire.Seal{WitnessMask: informedMask, Durable: r.log.durable.GetPosition()}
+	case !hasTimedOut:
+		return
+	}
+	r.stop.isSealRequested = false
+}
+
+// handleStopHeartbeat acknowledges a peer's stop, or takes a peer's acknowledgement. That echoes the
+// incarnation, so a delayed one for an earlier stop does not count.
+func (r *Replica) handleStopHeartbeat(message *wire.PeerMessage) {
+	switch {
+	case message.Nonce == r.incarnation && !message.HasFlag(wire.StateStopping):
+		r.stop.informedMask |= 1 << message.Sender
+	case message.Nonce == 0 && message.HasFlag(wire.StateStopping):
+		reply := r.NewMessage(wire.PeerHeartbeat)
+		reply.Nonce = message.Incarnation
+		r.host.Send(int(message.Sender), reply)
+	}
+}
+
+// getUnconsumedWitnessMask returns the witnesses of the seal until the replica claims a generation, and then 0.
+func (r *Replica) getUnconsumedWitnessMask() uint8 {
+	if r.recovery.hasClaimed {
+		return 0
+	}
+	return r.recovery.seal.witnessMask
+}
+
+func (r *Replica) areSealWitnessesVerified() bool {
+	var verifiedMask uint8
+	for index, peer := range r.iterateReachablePeers {
+		if peer.state.Status != wire.StatusRecovering {
+			verifiedMask |= 1 << index
+		}
+	}
+	return r.recovery.seal.isCoveredBy(verifiedMask)
+}
+
+// isSealAccepted is step 2.
+func (r *Replica) isSealAccepted() bool {
+	var acceptingMask uint8
+	for index, reply := range r.poll.iterateReplies {
+		isDirectSuccessor := r.hasRecordedGeneration(reply) && r.poll.previousGenerations[index] <= r.recovery.seal.generation
+		if reply.Status != wire.StatusRecovering && isDirectSuccessor {
+			acceptingMask |= 1 << index
+		}
+	}
+	return r.recovery.seal.isCoveredBy(acceptingMask)
+}
+
+func (s startSeal) isCoveredBy(peerMask uint8) bool {
+	return s.witnessMask != 0 && s.witnessMask&peerMask == s.witnessMask
+}
+
+// describeSeal returns the start of a sentence of DescribeWait.
+func (r *Replica) describeSeal() string {
+	var indexes []int
+	for index := range r.iteratePeers {
+		if r.recovery.seal.witnessMask&(1<<index) != 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the disk was sealed at a graceful stop and waits for its witnesses, replicas %v, "+
+		"to be verified; without them ", indexes)
+}

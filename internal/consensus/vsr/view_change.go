@@ -1,0 +1,176 @@
+package vsr
+
+import (
+	"cmp"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// A view change has four steps:
+//
+//  1. start_view_change. A replica that finds the view failed says so. The vote binds it to nothing
+//     and lapses with its cause. The view advances only on the votes of a majority, so one replica
+//     that cannot hear the primary disturbs nobody. Views with an unsuitable primary are skipped.
+//  2. join_view. Each replica records the new view on disk and announces its incarnation.
+//  3. do_view_change. The new primary polls a majority of those incarnations for their logs.
+//  4. start_view. It repairs its log up to the latest of them and prepares an empty op.
+
+// maxViewChangeBackoff bounds the multiplier of Limits.ViewChangeTicks.
+const maxViewChangeBackoff = 16
+
+type viewChangeState struct {
+	// voteReason is that of the replica's current start_view_change vote, or "" without one.
+	voteReason string
+	cause      ViewChangeCause
+	// hasAbdicated stays set until the view changes.
+	hasAbdicated bool
+	// hasPrimaryLinkFailed is the last argument of SetPrimaryLinkFailed in this view.
+	hasPrimaryLinkFailed bool
+	startTick            int
+	// timeoutCount counts the view changes that timed out since the last normal status.
+	timeoutCount int
+	// clockDeadlineTick ends the wait of awaitClocks, and is 0 before it.
+	clockDeadlineTick int
+}
+
+func (s *viewChangeState) isVoting() bool { return s.voteReason != "" }
+
+// Abdicate makes the primary of the current view ask for the next view.
+func (r *Replica) Abdicate() {
+	if r.GetPrimaryIndex() == r.Index {
+		r.viewChange.hasAbdicated = true
+	}
+}
+
+// HasAbdicated reports whether Abdicate has taken effect in the current view.
+func (r *Replica) HasAbdicated() bool { return r.viewChange.hasAbdicated }
+
+// SetPrimaryLinkFailed makes a backup vote against a primary that answers heartbeats, but with which it cannot
+// exchange packs.
+func (r *Replica) SetPrimaryLinkFailed(hasFailed bool) { r.viewChange.hasPrimaryLinkFailed = hasFailed }
+
+// enterView moves to a view that a majority has voted for.
+func (r *Replica) enterView(view uint64) {
+	timeoutCount := r.viewChange.timeoutCount
+	if r.hasViewChangeTimedOut() {
+		timeoutCount++
+	}
+	r.view, r.metadata.View = view, view
+	reason := cmp.Or(r.viewChange.voteReason, reasonPeersVoted)
+	cause := ViewChangeCause{Reason: reason, LongestPause: r.getLongestPause()}
+	r.viewChange = viewChangeState{startTick: r.tick, timeoutCount: timeoutCount, cause: cause}
+	if r.status != wire.StatusRecovering {
+		r.status = wire.StatusViewChange
+		r.poll = poll{}
+	}
+}
+
+func (r *Replica) enterNormalStatus() {
+	r.status = wire.StatusNormal
+	r.viewChange.timeoutCount = 0
+	r.poll = poll{}
+	r.statistics.ViewChangeCount++
+}
+
+func (r *Replica) continueViewChange() {
+	if r.status == wire.StatusRecovering {
+		return
+	}
+	r.updateVote()
+	if r.status == wire.StatusNormal && !r.viewChange.isVoting() {
+		r.recovery.isTrusted = false
+	}
+	if r.countVotes() >= r.getMajority() {
+		r.enterView(r.selectNextView())
+		r.viewChange.voteReason = r.findViewFailure()
+		r.broadcast(wire.PeerStartViewChange)
+	}
+	if r.status == wire.StatusViewChange && r.GetPrimaryIndex() == r.Index && !r.viewChange.isVoting() {
+		r.collectDoViewChanges()
+	}
+}
+
+func (r *Replica) updateVote() {
+	wasVoting := r.viewChange.isVoting()
+	r.viewChange.voteReason = r.findViewFailure()
+	if r.viewChange.isVoting() != wasVoting {
+		r.broadcast(wire.PeerStartViewChange)
+	}
+}
+
+func (r *Replica) countVotes() int {
+	count := 0
+	if r.viewChange.isVoting() {
+		count++
+	}
+	for _, peer := range r.iterateLivePeers {
+		if peer.state.View == r.view && peer.state.HasFlag(wire.StateViewFailed) {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Replica) hasViewChangeTimedOut() bool {
+	backoff := min(1+r.viewChange.timeoutCount, maxViewChangeBackoff)
+	return r.status == wire.StatusViewChange && r.tick-r.viewChange.startTick > backoff*r.Limits.ViewChangeTicks
+}
+
+// isExecutionLagging reports whether another replica in this view could answer clients much sooner.
+func (r *Replica) isExecutionLagging() bool {
+	var own wire.ReplicaState
+	r.host.DescribeState(&own)
+	for _, peer := range r.iterateLivePeers {
+		if peer.state.View == r.view && peer.state.Status != wire.StatusRecovering &&
+			peer.state.ExecutedOffset > own.ExecutedOffset+r.Limits.ForfeitLagBytes {
+			return true
+		}
+	}
+	return false
+}
+
+// collectDoViewChanges runs steps 3 and 4 on the new primary.
+func (r *Replica) collectDoViewChanges() {
+	if !r.isViewDurable() {
+		return
+	}
+	if !r.hasLatestLogOfMajority() {
+		r.pollJoinedPeers()
+		return
+	}
+	mustWait := r.awaitClocks()
+	if mustWait {
+		return
+	}
+	r.startClock()
+	r.enterNormalStatus()
+	r.primary = primaryState{progressTick: r.tick, probation: r.newProbation()}
+	r.repair = newRepairState(r.log.getHead().Op)
+	r.Prepare(nil, 0, 0)
+}
+
+// hasLatestLogOfMajority accepts any majority, so a later log that cannot be fetched blocks nothing.
+func (r *Replica) hasLatestLogOfMajority() bool {
+	head, coveredCount := r.log.getHead().GetPosition(), 1
+	for _, reply := range r.poll.iterateReplies {
+		if !head.IsBefore(reply.Durable) {
+			coveredCount++
+		}
+	}
+	return coveredCount >= r.getMajority()
+}
+
+func (r *Replica) pollJoinedPeers() {
+	var incarnations incarnationSet
+	joinedCount := 1
+	for index, peer := range r.iterateLivePeers {
+		state := &peer.state
+		if state.View == r.view && state.Status == wire.StatusViewChange && state.HasFlag(wire.StateViewDurable) {
+			incarnations[index] = state.Incarnation
+			joinedCount++
+		}
+	}
+	if joinedCount >= r.getMajority() {
+		r.openPoll(wire.PeerRequestDoViewChange, incarnations)
+	}
+}

@@ -1,0 +1,202 @@
+package changefeed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+)
+
+const (
+	// archivedCheckpointSpacing is the decoded log between two archived checkpoints, as a multiple of their
+	// size. It adds about 6% to the archive, and bounds a replay before its first change.
+	archivedCheckpointSpacing = 32
+	// archiveListingInterval is how soon the status notices deleted archive files.
+	archiveListingInterval = 10 * time.Second
+)
+
+type archivedLog struct {
+	storage.ArchiveFile
+	directory storage.FileSystem
+}
+
+type archivedCheckpoint struct {
+	storage.ArchivedCheckpoint
+	directory storage.FileSystem
+}
+
+// archiveListing is the content of the readable archives at one time. It is immutable.
+type archiveListing struct {
+	coverage
+	logs []archivedLog
+	time time.Time
+	// historyID and latest, the replica's checkpoint, are those before the listing.
+	historyID wire.HistoryID
+	latest    *storage.Manifest
+	err       error
+}
+
+// archive reads the log from the archives of all replicas, and stores checkpoints in that of this one.
+type archive struct {
+	options *Options
+	listing atomic.Pointer[archiveListing]
+	// listSlot is a semaphore of capacity 1.
+	listSlot  chan struct{}
+	lastError sharedError
+}
+
+// getListing returns the latest listing, which is empty before the first. It does not block.
+func (a *archive) getListing() *archiveListing {
+	if listing := a.listing.Load(); listing != nil {
+		return listing
+	}
+	return &archiveListing{}
+}
+
+// addTimeouts precedes any concurrent use. ctx ends when the feed is closed.
+func (a *archive) addTimeouts(ctx context.Context) {
+	options := a.options
+	if options.Archive == nil {
+		return
+	}
+	options.Archive = &timeoutFileSystem{FileSystem: options.Archive, ctx: ctx}
+	for index, directory := range options.PeerArchives {
+		options.PeerArchives[index] = &timeoutFileSystem{FileSystem: directory, ctx: ctx}
+	}
+}
+
+// tryListOnce reports whether the content of the archives is known. It does not wait for a listing in progress.
+func (a *archive) tryListOnce() (isListed bool) {
+	if a.options.Archive == nil || a.listing.Load() != nil {
+		return true
+	}
+	if len(a.listSlot) > 0 {
+		return false
+	}
+	_, err := a.list()
+	return err == nil
+}
+
+// list replaces the listing, unless it returns errArchiveStalled. An unreadable directory counts as empty, and is
+// reported in the listing's err.
+func (a *archive) list() (*archiveListing, error) {
+	if a.options.Archive == nil {
+		return a.getListing(), nil
+	}
+	a.listSlot <- struct{}{}
+	defer func() { <-a.listSlot }()
+	store := a.options.Source.Storage
+	listing := &archiveListing{
+		time: a.options.GetTime(), historyID: store.GetHistoryID(), latest: store.Checkpoints.GetLatest(),
+	}
+	if listing.latest != nil && store.Log.GetHead().Op < listing.latest.Head.Op {
+		listing.latest = nil // The log may be about to skip to a peer's checkpoint, so maintain lists again.
+	}
+	// While its archive works the log recycles only archived ops, so this range stays available as the log moves on.
+	listed := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(store.Log.GetOldestOp())}}
+	for _, directory := range append([]storage.FileSystem{a.options.Archive}, a.options.PeerArchives...) {
+		logs, logErr := storage.ListArchive(directory)
+		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
+		if err := errors.Join(logErr, checkpointErr); errors.Is(err, errArchiveStalled) {
+			return nil, cmp.Or(checkpointErr, logErr)
+		}
+		if err := cmp.Or(logErr, checkpointErr); !errors.Is(err, fs.ErrNotExist) {
+			listing.err = errors.Join(listing.err, err)
+		}
+		for _, file := range logs {
+			if file.HistoryID == listing.historyID {
+				listing.logs = append(listing.logs, archivedLog{file, directory})
+				listed.ranges = append(listed.ranges, opRange{file.FirstOp, file.LastOp})
+			}
+		}
+		for _, file := range checkpoints {
+			if file.HistoryID == listing.historyID {
+				base := replayBase{op: file.Op, archived: &archivedCheckpoint{file, directory}}
+				listed.bases = append(listed.bases, base)
+			}
+		}
+	}
+	listing.coverage = listed.join(coverage{})
+	a.listing.Store(listing)
+	return listing, nil
+}
+
+// readPrepares returns at least one archived prepare from firstOp on, or storage.ErrNotRetained.
+func (a *archive) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
+	prepares, _ := a.getListing().readPrepares(firstOp)
+	if len(prepares) > 0 {
+		return prepares, nil
+	}
+	listing, err := a.list()
+	if err != nil {
+		return nil, err
+	}
+	return listing.readPrepares(firstOp)
+}
+
+func (l *archiveListing) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
+	failure := l.err
+	for _, file := range l.logs {
+		if firstOp < file.FirstOp || file.LastOp < firstOp {
+			continue
+		}
+		prepares, err := file.Read(file.directory)
+		if errors.Is(err, errArchiveStalled) {
+			return nil, err
+		}
+		if index := slices.IndexFunc(prepares, func(p *wire.Prepare) bool { return p.Op == firstOp }); index >= 0 {
+			return prepares[index:], nil
+		}
+		failure = errors.Join(failure, err)
+	}
+	return nil, errors.Join(fmt.Errorf("op %d is %w in an archive", firstOp, storage.ErrNotRetained), failure)
+}
+
+// maintain lists the archives when that is due, and archives the latest checkpoint if it is needed.
+func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
+	if a.options.Archive == nil {
+		return nil
+	}
+	store, listing := a.options.Source.Storage, a.getListing()
+	latest := store.Checkpoints.PinLatest()
+	defer store.Checkpoints.Unpin(latest)
+	isOld := a.options.GetTime().Sub(listing.time) >= archiveListingInterval
+	isOutdated := listing.time.IsZero() || listing.latest != latest || listing.historyID != store.GetHistoryID()
+	if isOutdated || isOld && (isListingUsed || listing.err != nil) {
+		var err error
+		listing, err = a.list()
+		if err != nil {
+			return a.lastError.set(err)
+		}
+	}
+	if latest == nil || listing.historyID.IsZero() || !listing.needsCheckpoint(latest) {
+		return a.lastError.set(nil)
+	}
+	if err := store.ArchiveCheckpoint(ctx, latest, a.options.Archive, a.options.ArchiveBytesPerSecond); err != nil {
+		return a.lastError.set(fmt.Errorf("archive the checkpoint at op %d: %w", latest.Head.Op, err))
+	}
+	_, err := a.list()
+	return a.lastError.set(err)
+}
+
+// needsCheckpoint reports whether a replay of the op after latest would be long or impossible without the
+// data directory's checkpoints. It is impossible after a restore, a gap, or the deletion of old files.
+func (l *archiveListing) needsCheckpoint(latest *storage.Manifest) bool {
+	bases := l.findBases(latest.Head.Op + 1)
+	if len(bases) == 0 {
+		return true
+	}
+	var baseOffset uint64
+	if archived := bases[len(bases)-1].archived; archived != nil {
+		baseOffset = archived.LogOffset
+	}
+	_, storedSize := latest.SumChunkSizes()
+	return latest.Head.Offset > baseOffset+archivedCheckpointSpacing*uint64(storedSize)
+}

@@ -1,0 +1,104 @@
+package changefeed
+
+import (
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/palomar-seats/packlog/internal/storage"
+)
+
+// The retained checkpoints divide the log into minBaseCount to maxBaseCount parts, as many as their share of
+// the disk allows. The log before the oldest one, at most one part, cannot be replayed.
+const (
+	minBaseCount = 2
+	maxBaseCount = 16
+)
+
+// baseRetention keeps earlier checkpoints, from which the retained log can be replayed.
+type baseRetention struct {
+	storage *storage.Storage
+	budget  *diskBudget
+	// reservedBytes is the disk space that they take or have taken from the log.
+	reservedBytes atomic.Int64
+
+	mutex sync.Mutex
+	// measuredLatest is the checkpoint with which their size was last measured.
+	measuredLatest *storage.Manifest
+}
+
+// getMinLogBytes returns the size of the log when the recording and the checkpoints use their whole shares.
+func (b *baseRetention) getMinLogBytes() int64 {
+	return max(b.budget.totalBytes.Load()-2*b.budget.getShareBytes()-b.storage.Log.GetSpareBytes(), 1)
+}
+
+// retainLatestIfDue precedes the replacement of the latest checkpoint.
+func (b *baseRetention) retainLatestIfDue() error {
+	if err := b.releaseExcess(); err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	log, latest := b.storage.Log, b.storage.Checkpoints.GetLatest()
+	if latest == nil {
+		return nil
+	}
+	retained := b.storage.Checkpoints.GetRetained()
+	var previousOp uint64 // The state of op 0 needs no checkpoint.
+	if len(retained) > 0 {
+		previousOp = retained[len(retained)-1].Head.Op
+	}
+	_, storedSize := latest.SumChunkSizes()
+	baseCount := min(max(b.budget.getShareBytes()/max(storedSize, 1), minBaseCount), maxBaseCount)
+	distanceBytes := log.GetBytesFrom(previousOp + 1)
+	isNear := previousOp+1 >= log.GetOldestOp() && distanceBytes < b.getMinLogBytes()/baseCount
+	if isNear || len(retained) >= 2*maxBaseCount {
+		return nil
+	}
+	return b.storage.Checkpoints.RetainLatest()
+}
+
+// releaseExcess releases the checkpoints that the log has left behind, and then others while they
+// exceed their share.
+func (b *baseRetention) releaseExcess() (err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	checkpoints, oldestOp := b.storage.Checkpoints, b.storage.Log.GetOldestOp()
+	for _, manifest := range checkpoints.GetRetained() {
+		if manifest.Head.Op+1 < oldestOp {
+			err = errors.Join(err, checkpoints.Release(manifest))
+		}
+	}
+	latest := checkpoints.GetLatest()
+	if latest == b.measuredLatest {
+		return err
+	}
+	b.measuredLatest = latest
+	for latest != nil && checkpoints.MeasureRetainedBytes() > b.budget.getShareBytes() {
+		err = errors.Join(err, checkpoints.Release(selectRedundantBase(checkpoints.GetRetained(), latest)))
+	}
+	excessBytes, sizeErr := checkpoints.MeasureExcessBytes()
+	// The limit leaves the log its room if the state has shrunk.
+	b.reservedBytes.Store(min(excessBytes, b.budget.getShareBytes()*3/2))
+	return errors.Join(err, sizeErr)
+}
+
+// selectRedundantBase returns the retained checkpoint whose neighbors are closest to each other. The oldest
+// serves the most ops, so it is the last choice.
+func selectRedundantBase(retained []*storage.Manifest, latest *storage.Manifest) (selected *storage.Manifest) {
+	if len(retained) == 0 {
+		return nil
+	}
+	selected, bases := retained[0], retained
+	if retained[len(retained)-1] != latest {
+		bases = append(bases, latest)
+	}
+	minDistance := uint64(math.MaxUint64)
+	for index := 1; index < len(bases)-1; index++ {
+		if distance := bases[index+1].Head.Offset - bases[index-1].Head.Offset; distance < minDistance {
+			selected, minDistance = bases[index], distance
+		}
+	}
+	return selected
+}

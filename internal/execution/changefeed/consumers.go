@@ -1,0 +1,154 @@
+package changefeed
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage"
+)
+
+const (
+	consumerFileName = "consumers.json"
+	// consumerStoreInterval bounds the age of a stored offset. An old one only overstates the lag.
+	consumerStoreInterval = 10 * time.Second
+)
+
+// consumerRecord is the last report of a named consumer.
+type consumerRecord struct {
+	Name       string    `json:"name"`
+	NextOp     uint64    `json:"next_op"`
+	ReportTime time.Time `json:"report_time"`
+	// Timestamp is the calendar time of TimestampOp, which is NextOp or an earlier offset of the consumer.
+	// It is 0 while that is unknown.
+	Timestamp   int64  `json:"timestamp"`
+	TimestampOp uint64 `json:"timestamp_op"`
+}
+
+// consumerTable holds the named consumers. Each reports to every replica, so the table is not replicated.
+// It serves only monitoring, and keeps no change from being recycled.
+type consumerTable struct {
+	options   *Options
+	lastError sharedError
+	// fileMutex serializes the writes of the file.
+	fileMutex sync.Mutex
+
+	mutex sync.Mutex
+	// records is ordered by name.
+	records []consumerRecord
+	// storeTime is that of the last write, or zero if a name has been added or removed since.
+	storeTime time.Time
+	isDirty   bool
+}
+
+// loadConsumerTable starts with no consumers if the file is unreadable; the other replicas still know them.
+func loadConsumerTable(options *Options) *consumerTable {
+	t := &consumerTable{options: options}
+	content, err := storage.ReadFile(options.FileSystem, consumerFileName, nil)
+	if err == nil {
+		err = json.Unmarshal(bytes.TrimRight(content, "\x00"), &t.records)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		t.records = nil
+		options.Logger.Warn("the offsets of the named consumers are unreadable", "file", consumerFileName, "error", err)
+	}
+	return t
+}
+
+// findRecord requires mutex.
+func (t *consumerTable) findRecord(name string) (index int, exists bool) {
+	return slices.BinarySearchFunc(t.records, name, func(record consumerRecord, name string) int {
+		return strings.Compare(record.Name, name)
+	})
+}
+
+func (t *consumerTable) list() []consumerRecord {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.records)
+}
+
+// ReportConsumer records that the consumer called name has processed the changes before nextOp.
+func (f *Feed) ReportConsumer(name string, nextOp uint64) error {
+	if err := changestream.CheckConsumerName(name); err != nil {
+		return err
+	}
+	t := f.consumers
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index, exists := t.findRecord(name)
+	if !exists {
+		if len(t.records) >= changestream.MaxConsumerCount {
+			return fmt.Errorf("%w of %d named consumers; remove one with packlog tail --forget NAME",
+				ErrBusy, changestream.MaxConsumerCount)
+		}
+		t.records, t.storeTime = slices.Insert(t.records, index, consumerRecord{Name: name}), time.Time{}
+	}
+	record := &t.records[index]
+	t.isDirty = t.isDirty || record.NextOp != nextOp
+	record.NextOp, record.ReportTime = nextOp, f.options.GetTime()
+	if nextOp > f.getCompletedOp() {
+		record.Timestamp, record.TimestampOp = 0, 0 // The next change may follow after any idle time.
+	}
+	return nil
+}
+
+// ForgetConsumer durably ends the tracking of a named consumer, and reports whether it was tracked.
+func (f *Feed) ForgetConsumer(name string) (existed bool, err error) {
+	t := f.consumers
+	t.mutex.Lock()
+	index, existed := t.findRecord(name)
+	if existed {
+		t.records, t.storeTime, t.isDirty = slices.Delete(t.records, index, index+1), time.Time{}, true
+	}
+	t.mutex.Unlock()
+	return existed, t.store(0)
+}
+
+// store writes the table if it has changed, unless the last write is younger than minInterval.
+func (t *consumerTable) store(minInterval time.Duration) error {
+	t.fileMutex.Lock()
+	defer t.fileMutex.Unlock()
+	now := t.options.GetTime()
+	t.mutex.Lock()
+	isDue := t.isDirty && now.Sub(t.storeTime) >= minInterval
+	if isDue {
+		t.isDirty, t.storeTime = false, now
+	}
+	t.mutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	content, err := json.Marshal(t.list())
+	if err == nil {
+		err = storage.ReplaceFile(t.options.FileSystem, consumerFileName, content)
+	}
+	if err != nil {
+		t.mutex.Lock()
+		t.isDirty = true
+		t.mutex.Unlock()
+	}
+	return t.lastError.set(err)
+}
+
+// resolveTimestamps looks up the calendar time of each consumer's next op, while that is easy to read.
+func (t *consumerTable) resolveTimestamps(findTimestamp func(op uint64) (timestamp int64, exists bool)) {
+	for _, record := range t.list() {
+		if record.TimestampOp == record.NextOp {
+			continue
+		}
+		timestamp, isFound := findTimestamp(record.NextOp)
+		t.mutex.Lock()
+		if index, exists := t.findRecord(record.Name); exists && isFound {
+			t.records[index].Timestamp, t.records[index].TimestampOp, t.isDirty = timestamp, record.NextOp, true
+		}
+		t.mutex.Unlock()
+	}
+}

@@ -1,0 +1,104 @@
+package changefeed
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/storage"
+)
+
+// opRange holds the ops from firstOp to lastOp.
+type opRange struct{ firstOp, lastOp uint64 }
+
+// newOpenRange returns the range of a log that starts at firstOp and grows.
+func newOpenRange(firstOp uint64) opRange { return opRange{firstOp, math.MaxUint64 - 1} }
+
+// mergeRanges sorts ranges and joins those that overlap or are adjacent.
+func mergeRanges(ranges []opRange) (merged []opRange) {
+	slices.SortFunc(ranges, func(a, b opRange) int { return cmp.Compare(a.firstOp, b.firstOp) })
+	for _, next := range ranges {
+		if last := len(merged) - 1; last >= 0 && next.firstOp <= merged[last].lastOp+1 {
+			merged[last].lastOp = max(merged[last].lastOp, next.lastOp)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+// replayBase is a stored state from which a replay can start. With neither manifest nor archived, it is
+// the empty state of op 0.
+type replayBase struct {
+	op       uint64
+	manifest *storage.Manifest
+	archived *archivedCheckpoint
+}
+
+// coverage describes the stored states and prepares. Its last range is open.
+type coverage struct {
+	// bases is ordered by op, and ranges is the result of mergeRanges.
+	bases  []replayBase
+	ranges []opRange
+}
+
+// getLocalCoverage describes the data directory.
+func (f *Feed) getLocalCoverage() coverage {
+	store := f.options.Source.Storage
+	local := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(store.Log.GetOldestOp())}}
+	for _, manifest := range append(store.Checkpoints.GetRetained(), store.Checkpoints.GetLatest()) {
+		if manifest != nil {
+			local.bases = append(local.bases, replayBase{op: manifest.Head.Op, manifest: manifest})
+		}
+	}
+	return local.join(coverage{})
+}
+
+// join returns what c and other cover together. Of two bases with the same op, that of c is the later one.
+func (c coverage) join(other coverage) coverage {
+	bases := slices.Concat(other.bases, c.bases)
+	slices.SortStableFunc(bases, func(a, b replayBase) int { return cmp.Compare(a.op, b.op) })
+	return coverage{bases: bases, ranges: mergeRanges(slices.Concat(c.ranges, other.ranges))}
+}
+
+// findBases returns, ordered by op, the bases from which the stored prepares lead to op and include it.
+func (c coverage) findBases(op uint64) []replayBase {
+	index := slices.IndexFunc(c.ranges, func(r opRange) bool { return r.firstOp <= op && op <= r.lastOp })
+	if index < 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.bases), func(base replayBase) bool {
+		return base.op >= op || base.op+1 < c.ranges[index].firstOp
+	})
+}
+
+// getOldestOp returns the first op from which every later one can be replayed.
+func (c coverage) getOldestOp() uint64 {
+	last := c.ranges[len(c.ranges)-1]
+	if bases := c.findBases(last.lastOp); len(bases) > 0 {
+		return bases[0].op + 1
+	}
+	return last.firstOp
+}
+
+// GetOldestOp returns the first op from which every later one is available. The first call may list the archive.
+// Until that has succeeded the result is 1, so that no consumer starts after ops that the archive has.
+func (f *Feed) GetOldestOp() uint64 {
+	isListed := f.archive.tryListOnce()
+	if !isListed {
+		return 1
+	}
+	f.encodePublished()
+	return f.findOldestOp()
+}
+
+// findOldestOp does not block.
+func (f *Feed) findOldestOp() uint64 {
+	oldestOp := f.getLocalCoverage().join(f.archive.getListing().coverage).getOldestOp()
+	for _, getLastRun := range []func() (uint64, uint64){f.pages.getLastRun, f.files.getLastRun} {
+		if firstOp, nextOp := getLastRun(); nextOp >= oldestOp {
+			oldestOp = min(firstOp, oldestOp)
+		}
+	}
+	return oldestOp
+}

@@ -1,0 +1,209 @@
+package changefeed
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+)
+
+const (
+	// maxStreamCount applies to each credential.
+	maxStreamCount      = 32
+	maxTotalStreamCount = 2 * maxStreamCount
+	// maxReplayStepOpCount bounds the work of one Read, so that its caller notices a cancellation.
+	maxReplayStepOpCount = 64
+)
+
+var (
+	// ErrBusy means that the replica has no capacity for another stream or replay.
+	ErrBusy = errors.New("the change feed is at its limit")
+	// ErrInvalidStart means that the start of a stream is malformed.
+	ErrInvalidStart = errors.New("invalid start")
+)
+
+// Cursor reads the blocks for one consumer, and never waits for a commit. One goroutine uses it.
+type Cursor struct {
+	feed           *Feed
+	credentialName string
+	nextOp         uint64
+	// isSnapshotDue is set until the snapshot before nextOp is complete. With isSnapshotOpFixed the
+	// consumer has chosen that op.
+	isSnapshotDue, isSnapshotOpFixed bool
+	// readSnapshot and stopSnapshot are set while the snapshot is being read.
+	readSnapshot func() ([]byte, bool)
+	stopSnapshot func()
+	// replayer is nil while the recording has the changes.
+	replayer *replayer
+	// replayedRange follows the last replayed change.
+	replayedRange emptyRange
+	encoder       changestream.Encoder
+	buffer        []byte
+}
+
+// OpenCursor starts at from, a value of changestream.FromParameter. The caller must Close the result.
+func (f *Feed) OpenCursor(from, credentialName string) (*Cursor, error) {
+	c := &Cursor{feed: f, credentialName: credentialName}
+	opText, isSnapshotOpFixed := strings.CutPrefix(from, changestream.FromSnapshotAtPrefix)
+	op, err := strconv.ParseUint(opText, 10, 63)
+	switch {
+	case from == changestream.FromOldest:
+		c.nextOp = f.GetOldestOp()
+	case from == changestream.FromSnapshot:
+		c.isSnapshotDue = true
+	case err == nil && isSnapshotOpFixed:
+		c.nextOp, c.isSnapshotDue, c.isSnapshotOpFixed = op+1, true, true
+	case err == nil && op > 0:
+		c.nextOp = op
+	default:
+		return nil, fmt.Errorf("%w: %q is not %s, %s, %sOP or a positive op", ErrInvalidStart, from,
+			changestream.FromOldest, changestream.FromSnapshot, changestream.FromSnapshotAtPrefix)
+	}
+	if err := f.streamSlots.TryAcquire(credentialName); err != nil {
+		return nil, fmt.Errorf("%w of streams: %w", ErrBusy, err)
+	}
+	return c, nil
+}
+
+// Close releases the cursor's replay and its stream slot.
+func (c *Cursor) Close() {
+	c.stopReplay()
+	c.feed.streamSlots.Release(c.credentialName)
+}
+
+func (c *Cursor) stopReplay() {
+	if c.stopSnapshot != nil {
+		c.stopSnapshot()
+		c.readSnapshot, c.stopSnapshot = nil, nil
+	}
+	if c.replayer != nil {
+		c.replayer.close()
+		c.replayer = nil
+	}
+}
+
+// Read returns the next blocks, which are valid until the next call and may be empty. mustWait says that no
+// more are available before the replica makes progress. An error is final; it is storage.ErrNotRetained if
+// the next op is no longer available.
+func (c *Cursor) Read() (blocks []byte, mustWait bool, err error) {
+	f := c.feed
+	f.ProlongRecording()
+	completedOp := f.getCompletedOp()
+	if c.isSnapshotDue {
+		return c.readSnapshotBlocks(completedOp)
+	}
+	if c.nextOp > completedOp {
+		c.stopReplay()
+		return nil, true, nil
+	}
+	f.encodePublished()
+	found := f.readRecorded(c.nextOp, &c.buffer)
+	if len(found.data) == 0 {
+		return c.readReplayed(completedOp)
+	}
+	c.stopReplay()
+	c.nextOp = found.nextOp
+	return found.data, c.nextOp > completedOp, nil
+}
+
+// readRecorded returns the recorded blocks from op to the end of its page, or an empty page. It may use and
+// replace buffer.
+func (f *Feed) readRecorded(op uint64, buffer *[]byte) page {
+	if f.pages.contains(op) {
+		found, _ := f.pages.copyFrom(op, *buffer)
+		if *buffer = found.data; found.firstOp == op {
+			return found
+		}
+	}
+	return f.files.readFrom(op)
+}
+
+// advanceReplay moves the replay's state towards the op before nextOp, and reports whether it is there.
+func (c *Cursor) advanceReplay() (hasArrived, mustWait bool, err error) {
+	if c.replayer == nil {
+		if c.replayer, err = c.feed.startReplay(c.nextOp, c.credentialName); err != nil {
+			return false, false, err
+		}
+	}
+	for range maxReplayStepOpCount {
+		if c.replayer.state.Head.Op+1 == c.nextOp {
+			return true, false, nil
+		}
+		if isApplied, err := c.replayer.applyNext(false); !isApplied || err != nil {
+			return false, true, err
+		}
+	}
+	return false, false, nil
+}
+
+// readReplayed executes about one page of changes again, up to completedOp.
+func (c *Cursor) readReplayed(completedOp uint64) (blocks []byte, mustWait bool, err error) {
+	if hasArrived, mustWait, err := c.advanceReplay(); !hasArrived {
+		return nil, mustWait, err
+	}
+	state, options := c.replayer.state, &c.feed.options
+	c.buffer = c.buffer[:0]
+	for len(c.buffer) < options.PageSize && c.nextOp <= completedOp {
+		if isApplied, err := c.replayer.applyNext(true); !isApplied || err != nil {
+			return nil, true, err
+		}
+		changes := state.Inventory.GetChanges()
+		c.buffer = appendChanges(c.buffer, &c.encoder, options.Source.ClusterID, &state.Head, changes)
+		c.replayedRange = c.replayedRange.advance(c.nextOp, len(changes))
+		c.nextOp++
+		if len(c.replayer.unapplied) == 0 {
+			break // The ops so far are delivered even if the next read fails.
+		}
+	}
+	c.feed.emptyRanges.addReplayedRange(c.replayedRange)
+	return c.buffer, false, nil
+}
+
+// readSnapshotBlocks returns the next part of the list of the held and sold seats before nextOp.
+func (c *Cursor) readSnapshotBlocks(completedOp uint64) (blocks []byte, mustWait bool, err error) {
+	if c.replayer == nil && !c.isSnapshotOpFixed {
+		c.nextOp = completedOp + 1
+	}
+	if c.nextOp > completedOp+1 {
+		return nil, true, nil
+	}
+	if c.readSnapshot == nil {
+		if hasArrived, mustWait, err := c.advanceReplay(); !hasArrived {
+			return nil, mustWait, err
+		}
+		c.readSnapshot, c.stopSnapshot = iter.Pull(c.encodeSnapshot)
+	}
+	// The replica's own state may have grown while a slow consumer keeps this copy.
+	if err := c.replayer.countInput(c.feed.options.PageSize); err != nil {
+		return nil, false, err
+	}
+	blocks, c.isSnapshotDue = c.readSnapshot()
+	return blocks, false, nil
+}
+
+// encodeSnapshot yields the blocks of the replay's state, about one page at a time.
+func (c *Cursor) encodeSnapshot(yield func([]byte) bool) {
+	state, options := c.replayer.state, &c.feed.options
+	c.encoder.Begin(changestream.Header{
+		ClusterID: options.Source.ClusterID, Op: state.Head.Op, Timestamp: state.Head.GetCalendarTime(),
+		IsSnapshot: true,
+	})
+	blocks, isReading := c.buffer[:0], true
+	state.Inventory.ForEachTicket(func(change *inventory.Change) {
+		if !isReading {
+			return
+		}
+		expiresAt := state.Head.CalendarOffset.ConvertExpiry(change.ExpiresAt)
+		blocks = c.encoder.AppendChange(blocks, &change.Event, change.State, expiresAt)
+		if len(blocks) >= options.PageSize {
+			isReading, blocks = yield(blocks), blocks[:0]
+		}
+	})
+	if isReading {
+		yield(c.encoder.Finish(blocks))
+	}
+}

@@ -1,0 +1,77 @@
+package changefeed
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/palomar-seats/packlog/internal/storage"
+)
+
+const (
+	emptyRangeFileName = "empty-ranges.json"
+	// emptyRangeStoreInterval bounds the rate of the file's syncs between checkpoints.
+	emptyRangeStoreInterval = 10 * time.Second
+)
+
+type emptyRangeFileContent struct {
+	Ranges   []emptyRange `json:"ranges"`
+	Checksum uint64       `json:"checksum"`
+}
+
+// emptyRangeFile keeps empty ranges across restarts.
+type emptyRangeFile struct {
+	// mutex covers the selection of the ranges too, so that older ones never replace newer ones.
+	mutex     sync.Mutex
+	options   *Options
+	stored    []emptyRange
+	storeTime time.Time
+}
+
+// loadEmptyRangeFile ignores a file that is unreadable, corrupt or of another history. A missing range can only
+// make this replica refuse an offset.
+func loadEmptyRangeFile(options *Options) *emptyRangeFile {
+	file := &emptyRangeFile{options: options}
+	var content emptyRangeFileContent
+	data, err := storage.ReadFile(options.FileSystem, emptyRangeFileName, nil)
+	if err == nil {
+		err = json.Unmarshal(bytes.TrimRight(data, "\x00"), &content)
+	}
+	if err == nil && content.Checksum == file.computeChecksum(content.Ranges) {
+		file.stored = content.Ranges
+	}
+	return file
+}
+
+func (f *emptyRangeFile) computeChecksum(ranges []emptyRange) uint64 {
+	return xxh3.Hash(fmt.Append(nil, f.options.Source.Storage.GetHistoryID(), ranges))
+}
+
+func (f *Feed) storeEmptyRanges(minInterval time.Duration) {
+	f.emptyRangeFile.mutex.Lock()
+	defer f.emptyRangeFile.mutex.Unlock()
+	f.logFailure("storing the empty ranges", f.emptyRangeFile.store(f.pruneEmptyRanges(), minInterval))
+}
+
+// store writes ranges if they have changed, unless the last write is younger than minInterval.
+func (f *emptyRangeFile) store(ranges []emptyRange, minInterval time.Duration) error {
+	now := f.options.GetTime()
+	if now.Sub(f.storeTime) < minInterval || slices.Equal(ranges, f.stored) {
+		return nil
+	}
+	f.storeTime = now
+	data, err := json.Marshal(emptyRangeFileContent{Ranges: ranges, Checksum: f.computeChecksum(ranges)})
+	if err != nil {
+		return err
+	}
+	if err := storage.ReplaceFile(f.options.FileSystem, emptyRangeFileName, data); err != nil {
+		return err
+	}
+	f.stored = ranges
+	return nil
+}

@@ -1,0 +1,250 @@
+// Package changefeed serves the changes that committed prepares make.
+//
+// The log holds requests, not their outcomes, so changes have two sources. While
+// the cluster has consumers, every replica records the changes of its own
+// execution in files. A consumer that asks for other ops gets them from a replay:
+// a second copy of the state that starts at a stored checkpoint and executes the
+// log or the archive again. See journal/043-change-feed.md and journal/175-replay-bases.md.
+//
+// Only Start and Stream use goroutines and timers. The simulator calls the methods that they call.
+package changefeed
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/platform/memorylimit"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+)
+
+const (
+	defaultPageSize = 256 << 10
+	// maintenanceInterval bounds how long a change stays unsynced.
+	maintenanceInterval = time.Second
+	// registrationTimeout is far above the time of a commit.
+	registrationTimeout = 250 * time.Millisecond
+	// consumerIdleTimeout is ten times the interval of a consumer's status calls.
+	consumerIdleTimeout = 10 * time.Second
+)
+
+// Options configures a Feed.
+type Options struct {
+	Source *replay.Source
+	// FileSystem is the replica's data directory.
+	FileSystem storage.FileSystem
+	// RetentionBytes is shared by the log, the recorded changes and the retained checkpoints.
+	RetentionBytes int64
+	// Inventory is the machine that the replica executes.
+	Inventory *inventory.Machine
+	Logger    *slog.Logger
+
+	// Archive, if not nil, is this replica's archive.
+	Archive storage.FileSystem
+	// PeerArchives are those of the other replicas. They need not exist on this machine.
+	PeerArchives []storage.FileSystem
+	// ArchiveBytesPerSecond paces the copy of a checkpoint to Archive by sleeping. 0 is unlimited.
+	ArchiveBytesPerSecond int64
+
+	// Tests and the simulator set the remaining fields.
+	PageSize              int
+	NewState              func() (*replay.State, error)
+	GetTime               func() time.Time
+	MeasureAvailableBytes func() int64
+}
+
+func (o *Options) applyDefaults() {
+	if o.PageSize == 0 {
+		o.PageSize = defaultPageSize
+	}
+	if source := o.Source; o.NewState == nil {
+		o.NewState = func() (*replay.State, error) { return replay.NewState(source.Limits) }
+	}
+	if o.GetTime == nil {
+		o.GetTime = time.Now
+	}
+	if o.MeasureAvailableBytes == nil {
+		o.MeasureAvailableBytes = func() int64 { return memorylimit.MeasureAvailableBytes(os.DirFS("/")) }
+	}
+}
+
+// Feed records and serves the changes of one replica. It implements
+// replica.ChangeRecorder; its other methods are safe for concurrent use.
+type Feed struct {
+	*recorder
+	options   Options
+	budget    *diskBudget
+	files     *fileSet
+	writer    writerState
+	bases     *baseRetention
+	archive   *archive
+	consumers *consumerTable
+	// emptyRangeFile belongs to storeEmptyRanges.
+	emptyRangeFile *emptyRangeFile
+
+	// ctx ends at Close.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	streamSlots, replaySlots *changestream.Slots
+}
+
+// Open resumes recording if the data directory holds recorded changes.
+func Open(options Options) (*Feed, error) {
+	options.applyDefaults()
+	budget := newDiskBudget(options.RetentionBytes)
+	files, err := openFileSet(options.FileSystem, options.Source.ClusterID, budget)
+	if err != nil {
+		return nil, err
+	}
+	f := &Feed{
+		options:     options,
+		budget:      budget,
+		files:       files,
+		streamSlots: changestream.NewSlots(maxTotalStreamCount, maxStreamCount),
+		replaySlots: changestream.NewSlots(maxTotalReplayCount, maxReplayCount),
+	}
+	f.recorder = newRecorder(&f.options, files.getNextOp())
+	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget}
+	f.archive = &archive{options: &f.options, listSlot: make(chan struct{}, 1)}
+	f.consumers = loadConsumerTable(&f.options)
+	f.emptyRangeFile = loadEmptyRangeFile(&f.options)
+	f.recoverEmptyRanges(f.emptyRangeFile.stored)
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	return f, nil
+}
+
+// Start begins the background work, once the replica has opened its storage for good. An archive may
+// block for long, and a disk for a moment, so each has its own goroutine.
+func (f *Feed) Start() {
+	f.archive.addTimeouts(f.ctx)
+	f.goroutines.Go(f.runEncoder)
+	f.goroutines.Go(f.runWriter)
+	f.goroutines.Go(f.runArchiver)
+}
+
+// Close ends the streams and writes the remaining changes. Execution must have stopped.
+func (f *Feed) Close() {
+	f.cancel()
+	f.goroutines.Wait()
+	f.logFailure("writing the change feed", f.writePages(true))
+	f.logFailure("storing the consumers' offsets", f.consumers.store(0))
+	f.storeEmptyRanges(0)
+	f.files.closeOutput()
+}
+
+func (f *Feed) logFailure(action string, err error) {
+	if err != nil {
+		f.options.Logger.Warn("a task of the change feed failed", "task", action, "error", err)
+	}
+}
+
+func (f *Feed) runEncoder() {
+	for {
+		select {
+		case <-f.ctx.Done():
+			return
+		case <-f.encoderWake:
+			f.encodePublished()
+		}
+	}
+}
+
+func (f *Feed) runWriter() {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-f.ctx.Done():
+			return
+		case <-f.pages.writerWake:
+			if f.writer.lastError.get() == nil {
+				_ = f.writePages(false) // Maintain repeats a failed write and reports it.
+			}
+		case <-ticker.C:
+			f.Maintain()
+		}
+	}
+}
+
+func (f *Feed) runArchiver() {
+	for f.options.Archive != nil && f.ctx.Err() == nil {
+		f.MaintainArchive()
+		select {
+		case <-f.ctx.Done():
+		case <-time.After(maintenanceInterval):
+		}
+	}
+}
+
+// Maintain does the periodic work on the data directory.
+func (f *Feed) Maintain() {
+	f.fitBudgetToDisk()
+	f.stopUnconsumedRecording()
+	f.logFailure("writing the change feed", f.writePages(true))
+	f.logFailure("releasing a checkpoint", f.bases.releaseExcess())
+	f.shareRetention()
+	f.consumers.resolveTimestamps(f.findTimestamp)
+	f.logFailure("storing the consumers' offsets", f.consumers.store(consumerStoreInterval))
+	f.storeEmptyRanges(emptyRangeStoreInterval)
+}
+
+// MaintainArchive does the periodic work on the archive.
+func (f *Feed) MaintainArchive() {
+	isListingUsed := f.HasActiveConsumer() || len(f.consumers.list()) > 0
+	if err := f.archive.maintain(f.ctx, isListingUsed); f.ctx.Err() == nil {
+		f.logFailure("archiving a checkpoint", err)
+	}
+}
+
+// RegisterConsumer starts or prolongs the recording, and returns the last op that is executed and
+// committed. It first waits, for at most registrationTimeout, for the ops whose execution began
+// without the recording, so that a consumer of the later ops needs no replay.
+func (f *Feed) RegisterConsumer() uint64 {
+	unrecordedOp := f.ProlongRecording()
+	if progress := f.getProgressChannel(unrecordedOp); progress != nil {
+		ctx, cancel := context.WithTimeout(f.ctx, registrationTimeout)
+		defer cancel()
+		for ; progress != nil && ctx.Err() == nil; progress = f.getProgressChannel(unrecordedOp) {
+			select {
+			case <-progress:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return f.getCompletedOp()
+}
+
+// sharedError is the latest result of a repeated task.
+type sharedError struct {
+	mutex sync.Mutex
+	err   error
+}
+
+func (e *sharedError) get() error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.err
+}
+
+// set returns err.
+func (e *sharedError) set(err error) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.err = err
+	return err
+}
+
+// signal wakes the goroutine that receives from wake, whose capacity is 1.
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,251 @@
+package changefeed
+
+import (
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+)
+
+const (
+	// encoderWakeCost is the backlog at which the encoder goroutine starts. A stream encodes it sooner.
+	encoderWakeCost = 2048
+	// maxBacklogCost, about 64 MiB, is the backlog at which PublishChanges encodes it, which bounds the
+	// memory if the encoder gets no CPU time.
+	maxBacklogCost = 512 << 10
+	// prepareCost is the cost of a prepare, in addition to 1 for each of its changes.
+	prepareCost = 8
+	// maxIdlePrepareCount buffers of up to maxIdleChangeCount changes are reused.
+	maxIdlePrepareCount = 32
+	maxIdleChangeCount  = 16 << 10
+)
+
+// recordedPrepare holds the changes of one execution of a prepare.
+type recordedPrepare struct {
+	header  wire.PrepareHeader
+	changes []inventory.Change
+}
+
+// recorder takes the changes of the replica's execution. The apply thread and the event loop only pass
+// their buffer on; another goroutine encodes it. See journal/177-delivery-at-commit.md.
+type recorder struct {
+	options     *Options
+	pages       *pageCache
+	emptyRanges emptyRangeTable
+	encoderWake chan struct{}
+	// idlePrepares is not a sync.Pool, which would keep the whole replica reachable for two collections.
+	idlePrepares chan *recordedPrepare
+
+	// The executing goroutine owns isRecordingPrepare.
+	isRecordingPrepare bool
+
+	// encoderMutex guards the next fields, and is taken before mutex.
+	encoderMutex sync.Mutex
+	encoder      changestream.Encoder
+	scratch      []byte
+	spareBacklog []*recordedPrepare
+
+	// mutex is held only for a few instructions.
+	mutex sync.Mutex
+	// unrecordedOp is the latest op whose execution began without recording. It may be uncommitted.
+	unrecordedOp uint64
+	// completed is the latest prepare that is executed and committed. A rollback does not lower it.
+	completed wire.PrepareHeader
+	// progress, if not nil, is closed by the next PublishChanges.
+	progress    chan struct{}
+	isRecording bool
+	// recordedOp is the last recorded op. A restart or a rollback executes some ops again.
+	recordedOp uint64
+	// backlog holds the published prepares that are not in pages yet.
+	backlog     []*recordedPrepare
+	backlogCost int
+	// lastConsumerTime and unconsumedBytes describe the time since a consumer last called.
+	lastConsumerTime time.Time
+	unconsumedBytes  int64
+}
+
+// newRecorder continues an earlier recording at nextOp, unless that is 0.
+func newRecorder(options *Options, nextOp uint64) *recorder {
+	return &recorder{
+		options:          options,
+		pages:            newPageCache(options.PageSize),
+		encoderWake:      make(chan struct{}, 1),
+		idlePrepares:     make(chan *recordedPrepare, maxIdlePrepareCount),
+		isRecording:      nextOp > 0,
+		recordedOp:       max(nextOp, 1) - 1,
+		lastConsumerTime: options.GetTime(),
+	}
+}
+
+// BeginApply implements replica.ChangeRecorder.
+func (r *recorder) BeginApply(header *wire.PrepareHeader) {
+	r.mutex.Lock()
+	r.isRecordingPrepare = r.isRecording && header.Op > r.recordedOp
+	if r.isRecordingPrepare {
+		r.unrecordedOp = min(r.unrecordedOp, header.Op-1) // A rollback may have discarded it.
+	} else {
+		r.unrecordedOp = header.Op
+	}
+	r.mutex.Unlock()
+	r.options.Inventory.SetChangeRecording(r.isRecordingPrepare)
+}
+
+// FinishApply implements replica.ChangeRecorder.
+func (r *recorder) FinishApply(header *wire.PrepareHeader) (changes any) {
+	if !r.isRecordingPrepare {
+		return nil
+	}
+	prepare := r.acquirePrepare()
+	prepare.header, prepare.changes = *header, r.options.Inventory.SwapChanges(prepare.changes)
+	return prepare
+}
+
+func (r *recorder) acquirePrepare() *recordedPrepare {
+	select {
+	case prepare := <-r.idlePrepares:
+		return prepare
+	default:
+		return &recordedPrepare{}
+	}
+}
+
+func (r *recorder) releasePrepare(prepare *recordedPrepare) {
+	if cap(prepare.changes) > maxIdleChangeCount {
+		return
+	}
+	select {
+	case r.idlePrepares <- prepare:
+	default:
+	}
+}
+
+// PublishChanges implements replica.ChangeRecorder.
+func (r *recorder) PublishChanges(header *wire.PrepareHeader, changes any) {
+	r.mutex.Lock()
+	if prepare, isRecorded := changes.(*recordedPrepare); isRecorded && r.isRecording {
+		r.backlog, r.recordedOp = append(r.backlog, prepare), header.Op
+		r.backlogCost += prepareCost + len(prepare.changes)
+	}
+	if header.Op > r.completed.Op {
+		r.completed = *header
+	}
+	progress, backlogCost := r.progress, r.backlogCost
+	r.progress = nil
+	r.mutex.Unlock()
+	if progress != nil {
+		close(progress)
+	}
+	switch {
+	case backlogCost >= maxBacklogCost:
+		r.encodePublished()
+	case backlogCost >= encoderWakeCost:
+		signal(r.encoderWake)
+	}
+}
+
+// encodePublished returns when pages holds every prepare that was recorded and published before the call.
+func (r *recorder) encodePublished() {
+	r.encoderMutex.Lock()
+	defer r.encoderMutex.Unlock()
+	r.mutex.Lock()
+	backlog := r.backlog
+	r.backlog, r.backlogCost = r.spareBacklog, 0
+	r.mutex.Unlock()
+	byteCount, clusterID := 0, r.options.Source.ClusterID
+	for _, prepare := range backlog {
+		r.scratch = appendChanges(r.scratch[:0], &r.encoder, clusterID, &prepare.header, prepare.changes)
+		r.pages.addBlocks(prepare.header.Op, r.scratch)
+		r.emptyRanges.addOp(prepare.header.Op, len(prepare.changes))
+		if len(prepare.changes) > 0 {
+			byteCount += len(r.scratch) // An op without changes costs no consumer its offset.
+		}
+		r.releasePrepare(prepare)
+	}
+	clear(backlog)
+	r.spareBacklog = backlog[:0]
+	r.mutex.Lock()
+	r.unconsumedBytes += int64(byteCount)
+	r.mutex.Unlock()
+}
+
+// appendChanges appends the blocks of one prepare to output.
+func appendChanges(
+	output []byte, encoder *changestream.Encoder, clusterID wire.ClusterID, header *wire.PrepareHeader,
+	changes []inventory.Change,
+) []byte {
+	encoder.Begin(changestream.Header{ClusterID: clusterID, Op: header.Op, Timestamp: header.GetCalendarTime()})
+	for index := range changes {
+		change := &changes[index]
+		expiresAt := header.CalendarOffset.ConvertExpiry(change.ExpiresAt)
+		output = encoder.AppendChange(output, &change.Event, change.State, expiresAt)
+	}
+	return encoder.Finish(output)
+}
+
+// ProlongRecording starts or prolongs the recording, and returns the last op that it misses.
+func (r *recorder) ProlongRecording() (unrecordedOp uint64) {
+	now := r.options.GetTime()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isRecording, r.lastConsumerTime, r.unconsumedBytes = true, now, 0
+	return r.unrecordedOp
+}
+
+// HasActiveConsumer reports whether a consumer has called within consumerIdleTimeout.
+func (r *recorder) HasActiveConsumer() bool {
+	now := r.options.GetTime()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isRecording && now.Sub(r.lastConsumerTime) <= consumerIdleTimeout
+}
+
+// tryStopRecording stops the recording if more than byteCount bytes follow the last call of a consumer.
+func (r *recorder) tryStopRecording(byteCount int64) (hasStopped bool) {
+	if r.HasActiveConsumer() {
+		return false
+	}
+	r.encoderMutex.Lock()
+	defer r.encoderMutex.Unlock()
+	r.mutex.Lock()
+	hasStopped = r.isRecording && r.unconsumedBytes > byteCount
+	if hasStopped {
+		r.isRecording, r.backlog, r.backlogCost = false, nil, 0
+	}
+	r.mutex.Unlock()
+	if hasStopped {
+		r.pages.removeAll()
+	}
+	return hasStopped
+}
+
+// getCompleted returns the last prepare that is executed and committed. The checkpoint covers the ops that a
+// restart or a state transfer has skipped.
+func (r *recorder) getCompleted() wire.PrepareHeader {
+	manifest := r.options.Source.Storage.Checkpoints.GetLatest()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if manifest != nil && manifest.Head.Op > r.completed.Op {
+		return manifest.Head
+	}
+	return r.completed
+}
+
+func (r *recorder) getCompletedOp() uint64 { return r.getCompleted().Op }
+
+// getProgressChannel returns a channel that the next PublishChanges closes, or nil if op is completed.
+func (r *recorder) getProgressChannel(op uint64) <-chan struct{} {
+	if op <= r.getCompletedOp() {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if op <= r.completed.Op {
+		return nil
+	}
+	if r.progress == nil {
+		r.progress = make(chan struct{})
+	}
+	return r.progress
+}

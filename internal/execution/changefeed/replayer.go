@@ -1,0 +1,198 @@
+package changefeed
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/statestore"
+)
+
+const (
+	// maxReplayCount applies to each credential. It is small because each replay holds a copy of the state.
+	maxReplayCount      = 2
+	maxTotalReplayCount = maxReplayCount + 1
+	// logReadSize bounds the time for which one read can delay a write of the log.
+	logReadSize = 512 << 10
+	// reservedMemoryBytes is the memory that replays leave to the replica.
+	reservedMemoryBytes = 256 << 20
+	// reservedAddressSpaceBytes is the address space that they leave to the growth of its heap.
+	reservedAddressSpaceBytes = 8 << 30
+	// memoryCheckBytes is the input of a replay between two measurements of the available memory.
+	memoryCheckBytes = 1 << 20
+)
+
+// replayer executes committed prepares on a second copy of the state.
+type replayer struct {
+	feed           *Feed
+	credentialName string
+	state          *replay.State
+	// unapplied holds prepares that follow state.Head.
+	unapplied []*wire.Prepare
+	// inputBytes counts the loaded chunks and the executed prepares.
+	inputBytes atomic.Int64
+}
+
+// startReplay loads the latest usable state before op. The caller must close the result.
+func (f *Feed) startReplay(op uint64, credentialName string) (*replayer, error) {
+	if err := f.replaySlots.TryAcquire(credentialName); err != nil {
+		return nil, fmt.Errorf("%w of replays: %w", ErrBusy, err)
+	}
+	r := &replayer{feed: f, credentialName: credentialName}
+	err := r.loadLatestBase(f.getLocalCoverage(), op)
+	if errors.Is(err, storage.ErrNotRetained) && f.options.Archive != nil {
+		err = r.loadLatestArchivedBase(op)
+	}
+	if err != nil {
+		f.replaySlots.Release(credentialName)
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *replayer) close() {
+	r.state.Close()
+	r.feed.replaySlots.Release(r.credentialName)
+}
+
+func (r *replayer) loadLatestArchivedBase(op uint64) error {
+	listing, err := r.feed.archive.list()
+	if err != nil {
+		return err
+	}
+	return r.loadLatestBase(r.feed.getLocalCoverage().join(listing.coverage), op)
+}
+
+// loadLatestBase skips the bases that are damaged or have been released meanwhile.
+func (r *replayer) loadLatestBase(stored coverage, op uint64) error {
+	failure := fmt.Errorf("op %d is %w: the changes start at op %d", op, storage.ErrNotRetained, r.feed.findOldestOp())
+	for _, base := range slices.Backward(stored.findBases(op)) {
+		state, err := r.feed.options.NewState()
+		if err != nil {
+			return fmt.Errorf("%w: a replay needs a second copy of the state: %w", ErrBusy, err)
+		}
+		r.state = state
+		err = r.loadBase(base)
+		if err == nil {
+			return nil
+		}
+		r.state.Close()
+		if errors.Is(err, ErrBusy) || errors.Is(err, errArchiveStalled) {
+			return err
+		}
+		if errors.Is(err, storage.ErrCorrupt) && base.manifest != nil {
+			err = errors.Join(err, r.feed.options.Source.Storage.Checkpoints.Release(base.manifest))
+		}
+		failure = errors.Join(failure, fmt.Errorf("load the state after op %d: %w", base.op, err))
+	}
+	return failure
+}
+
+func (r *replayer) loadBase(base replayBase) (err error) {
+	if err := statestore.CheckAddressSpace(reservedAddressSpaceBytes); err != nil {
+		return fmt.Errorf("%w of address space: %w", ErrBusy, err)
+	}
+	checkpoints, manifest := r.feed.options.Source.Storage.Checkpoints, base.manifest
+	if base.archived != nil {
+		if manifest, err = base.archived.ReadManifest(base.archived.directory); err != nil {
+			return err
+		}
+	}
+	if manifest != nil {
+		if err := replay.CheckRules(manifest.Head); err != nil {
+			return err
+		}
+	}
+	// The state grows towards the present one as the replay proceeds.
+	if err := r.checkMemory(max(getStateBytes(manifest), getStateBytes(checkpoints.GetLatest()))); err != nil {
+		return err
+	}
+	switch {
+	case manifest == nil:
+		return nil
+	case base.archived != nil:
+		err = base.archived.Load(base.archived.directory, manifest, r.loadChunk)
+	default:
+		err = checkpoints.Load(manifest, r.loadChunk)
+	}
+	if err == nil {
+		r.state.FinishLoading(manifest.Head)
+	}
+	return err
+}
+
+func getStateBytes(manifest *storage.Manifest) (size int64) {
+	if manifest != nil {
+		size, _ = manifest.SumChunkSizes()
+	}
+	return size
+}
+
+// loadChunk is called from several goroutines at once.
+func (r *replayer) loadChunk(id uint64, data []byte) error {
+	if err := r.countInput(len(data)); err != nil {
+		return err
+	}
+	return r.state.Store.LoadChunk(id, data)
+}
+
+// countInput checks the memory after every memoryCheckBytes. The size of a state is only an estimate before
+// it is loaded, and the replica's own state and the other replay grow meanwhile.
+func (r *replayer) countInput(byteCount int) error {
+	total := r.inputBytes.Add(int64(byteCount))
+	if total/memoryCheckBytes == (total-int64(byteCount))/memoryCheckBytes {
+		return nil
+	}
+	return r.checkMemory(0)
+}
+
+func (r *replayer) checkMemory(stateBytes int64) error {
+	availableBytes := r.feed.options.MeasureAvailableBytes()
+	if availableBytes >= stateBytes+reservedMemoryBytes {
+		return nil
+	}
+	return fmt.Errorf("%w of memory: a replay needs %d MiB more for its copy of the state and leaves %d MiB to the "+
+		"replica, but the machine or the cgroup has %d MiB available",
+		ErrBusy, stateBytes>>20, reservedMemoryBytes>>20, availableBytes>>20)
+}
+
+// applyNext executes the prepare after state.Head. It returns false if that is not committed on disk yet.
+func (r *replayer) applyNext(isRecording bool) (isApplied bool, err error) {
+	if len(r.unapplied) == 0 {
+		if r.unapplied, err = r.feed.readPrepares(r.state.Head.Op + 1); len(r.unapplied) == 0 {
+			return false, err
+		}
+	}
+	prepare := r.unapplied[0]
+	if err := r.countInput(len(prepare.Bytes)); err != nil {
+		return false, err
+	}
+	r.unapplied = r.unapplied[1:]
+	r.state.Inventory.SetChangeRecording(isRecording)
+	return true, r.state.Apply(prepare)
+}
+
+// readPrepares returns committed prepares from firstOp on, or none if the log has yet to store firstOp.
+func (f *Feed) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
+	source := f.options.Source
+	oldestOp, committedOp, err := source.GetCommittedRange()
+	if err != nil || firstOp > committedOp && firstOp >= oldestOp {
+		return nil, err
+	}
+	err = fmt.Errorf("the log starts at op %d", oldestOp)
+	if firstOp >= oldestOp {
+		var prepares []*wire.Prepare
+		if prepares, err = source.Storage.Log.Read(firstOp, committedOp, logReadSize); err == nil {
+			return prepares, nil
+		}
+	}
+	prepares, archiveErr := f.archive.readPrepares(firstOp)
+	if archiveErr != nil {
+		return nil, fmt.Errorf("%w; %w", archiveErr, err)
+	}
+	return prepares, nil
+}

@@ -1,0 +1,52 @@
+package executor
+
+import "github.com/palomar-seats/packlog/internal/protocol/multibatch"
+
+// sessionSummary describes the session table after a prepare.
+type sessionSummary struct {
+	sessionCount                        int
+	replyCacheBytes, deadline           int64
+	maxSessionCount, maxReplyCacheBytes int64
+}
+
+func (e *Executor) summarizeSessions() sessionSummary {
+	summary := sessionSummary{
+		sessionCount: e.sessions.GetSessionCount(), replyCacheBytes: e.sessions.GetReplyCacheBytes(),
+		deadline: e.sessions.GetNextDeadline(),
+	}
+	summary.maxSessionCount, summary.maxReplyCacheBytes = e.sessions.GetLimits()
+	return summary
+}
+
+// Admit is the second stage: it applies the session rules to a decoded prepare, which decides the
+// requests that Apply executes and where it caches their replies. It writes no array that Apply uses.
+func (e *Executor) Admit(task *Task) {
+	batches, openings := task.batches, task.openings
+	for index := range min(len(batches), sessionPrefetchDistance) {
+		e.sessions.PrefetchSession(batches[index].Session)
+	}
+	e.sessions.BeginPrepare(task.timestamp, task.rulesVersion)
+	for index := range batches {
+		if ahead := index + sessionPrefetchDistance; ahead < len(batches) {
+			e.sessions.PrefetchSession(batches[ahead].Session)
+		}
+		if ahead := index + segmentPrefetchDistance; ahead < len(batches) {
+			e.sessions.PrefetchSegments(batches[ahead].Session)
+		}
+		switch batch := &batches[index]; batch.kind {
+		case multibatch.KindRequest:
+			batch.status, batch.location = e.sessions.Admit(&batch.Request, batch.getResultsSize(), batch.isExpired)
+			if task.isLimitRaise(index) {
+				e.admitLimitRaise(task.raises[index])
+			}
+		case multibatch.KindOpenSession:
+			openings[0].session, batch.status = e.sessions.Open(batch.Session, openings[0].secretHash)
+			openings = openings[1:]
+		case multibatch.KindCloseSession:
+			batch.status = e.sessions.Close(batch.Session)
+		case multibatch.KindKeyedRequest, multibatch.KindQuery:
+			batch.status = multibatch.StatusApplied // Unless Apply finds the key.
+		}
+	}
+	task.sessions = e.summarizeSessions()
+}

@@ -1,0 +1,56 @@
+package executor
+
+import (
+	"github.com/palomar-seats/packlog/internal/execution/session"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// Admit runs ahead of Apply by a varying number of prepares, so it cannot use a limit that the state
+// machine has raised. Instead Decode recognizes a request that raises a limit of the session tables, the
+// stage that owns the table raises it, and the state machine only reports the outcome.
+
+// limitRaise is such a request.
+type limitRaise struct {
+	limit   session.Limit
+	value   uint64
+	outcome session.RaiseOutcome
+}
+
+// decodeLimitRaise adds a privileged batch to task.raises if it raises a limit.
+func (e *Executor) decodeLimitRaise(task *Task, batchIndex int, batch *multibatch.Batch) {
+	limit, value := e.stateMachine.ParseLimitRaise(batch.Events)
+	if limit == 0 || task.rulesVersion == wire.RulesVersion0 {
+		return
+	}
+	if task.raises == nil {
+		task.raises = map[int]*limitRaise{}
+	}
+	task.raises[batchIndex] = &limitRaise{limit: limit, value: value}
+}
+
+// isLimitRaise reports whether an admitted batch is a session's new request that raises a limit.
+func (t *Task) isLimitRaise(batchIndex int) bool {
+	return t.raises != nil && t.raises[batchIndex] != nil && t.batches[batchIndex].isNewRequest()
+}
+
+// admitLimitRaise belongs to the Admit stage.
+func (e *Executor) admitLimitRaise(raise *limitRaise) {
+	switch raise.limit {
+	case session.LimitSessionCount:
+		raise.outcome = e.sessions.RaiseSessionCount(raise.value)
+	case session.LimitReplyCacheBytes:
+		raise.outcome = e.sessions.RaiseReplyCacheBytes(raise.value)
+	case session.LimitKeyTableBytes:
+	}
+}
+
+// applyLimitRaise belongs to the Apply stage.
+func (e *Executor) applyLimitRaise(batch *decodedBatch, raise *limitRaise, commands, results []byte) {
+	if raise.limit == session.LimitKeyTableBytes {
+		raise.outcome = e.keys.RaiseLimit(raise.value)
+	}
+	e.stateMachine.ExecuteLimitRaise(commands, results, raise.outcome)
+	e.replies.Write(batch.location, &batch.Request, results)
+	e.statistics.EventCount++
+}

@@ -1,0 +1,154 @@
+package executor
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/execution/session"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// ResultPack is the encoded answer to one pack.
+type ResultPack struct {
+	// ID is the ID of the pack; ID.Gateway is the recipient.
+	ID multibatch.PackID
+	// Bytes is the input of multibatch.ResultDecoder.
+	Bytes []byte
+}
+
+// Task carries one prepare through the stages, on one goroutine at a time. The zero
+// value is ready to use. Reuse it: its buffers grow to about the prepare size.
+type Task struct {
+	op                  uint64
+	timestamp           int64
+	calendarOffset      wire.CalendarOffset
+	calendarStep        wire.CalendarStep
+	rulesVersion        wire.RulesVersion
+	hasReplies          bool
+	packs               []decodedPack
+	malformedBatchCount int
+	batches             []decodedBatch      // Of the well-formed packs.
+	commands            []byte              // The compiled events of all batches.
+	openings            []sessionOpening    // One per batch of multibatch.KindOpenSession.
+	raises              map[int]*limitRaise // By index in batches. It is nil in nearly every task.
+	sessions            sessionSummary
+	// results holds those of the batches whose status has results, without gaps. Without hasReplies,
+	// each batch overwrites those of the previous one.
+	results []byte
+}
+
+type decodedPack struct {
+	id          multibatch.PackID
+	batchCount  int
+	isMalformed bool
+}
+
+type sessionOpening struct {
+	secretHash multibatch.SecretHash
+	session    uint64 // Admit sets it.
+}
+
+type decodedBatch struct {
+	session.Request
+	location session.ReplyLocation
+	// commandsEnd is the offset in Task.commands at which the next batch starts.
+	commandsEnd  uint32
+	kind         multibatch.Kind
+	eventCount   uint8
+	isPrivileged bool
+	channel      uint8
+	isExpired    bool              // The deadline of its pack has passed.
+	status       multibatch.Status // Admit sets it, and Apply corrects it for a duplicate or a key.
+}
+
+func (b *decodedBatch) isNewRequest() bool {
+	return b.kind == multibatch.KindRequest && b.status == multibatch.StatusApplied
+}
+
+func (b *decodedBatch) getResultsSize() int { return int(b.eventCount) * multibatch.ResultSize }
+
+// Decode is the first stage: it decompresses and validates the packs of prepare, and digests and
+// compiles each batch. A malformed pack is skipped whole, and each of its batches gets
+// multibatch.StatusMalformed. hasReplies says whether EncodeResults is to return result packs.
+func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
+	*task = Task{
+		op: prepare.Op, timestamp: prepare.Timestamp, rulesVersion: prepare.RulesVersion, hasReplies: hasReplies,
+		packs: task.packs[:0], batches: task.batches[:0], commands: task.commands[:0],
+		openings: task.openings[:0], results: task.results[:0], calendarOffset: prepare.CalendarOffset,
+		calendarStep: prepare.CalendarStep,
+	}
+	resultsSize := multibatch.MaxEventCount * multibatch.ResultSize
+	for header, pack := range prepare.Packs() {
+		_, batches, err := e.decoder.Decode(pack)
+		if prepare.RulesVersion < wire.RulesVersion2 && slices.ContainsFunc(batches, hasChannel) {
+			err = errors.ErrUnsupported // The decoder of release 2924e55 rejects this pack.
+		}
+		task.packs = append(task.packs, decodedPack{id: header.ID, batchCount: header.BatchCount, isMalformed: err != nil})
+		if err != nil {
+			task.malformedBatchCount += header.BatchCount
+			continue
+		}
+		if hasReplies {
+			resultsSize += header.EventCount * multibatch.ResultSize
+		}
+		e.compileBatches(task, batches, header.Deadline.HasPassed(prepare.Timestamp))
+	}
+	task.results = slices.Grow(task.results, resultsSize)[:resultsSize]
+}
+
+func hasChannel(batch multibatch.Batch) bool { return batch.Channel != 0 }
+
+func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpired bool) {
+	firstIndex, commands := len(task.batches), task.commands
+	task.batches = slices.Grow(task.batches, len(batches))[:firstIndex+len(batches)]
+	for index := range batches {
+		batch, decoded := &batches[index], &task.batches[firstIndex+index]
+		if batch.Kind == multibatch.KindOpenSession {
+			task.openings = append(task.openings, sessionOpening{secretHash: batch.GetSecretHash()})
+		} else {
+			commands = e.stateMachine.Compile(commands, batch.Events)
+		}
+		decoded.Session, decoded.Sequence, decoded.LowestUnanswered = batch.Session, batch.Sequence, batch.LowestUnanswered
+		decoded.Digest, decoded.commandsEnd = multibatch.ComputeEventsDigest(batch.Events), uint32(len(commands))
+		decoded.kind, decoded.eventCount, decoded.isPrivileged = batch.Kind, uint8(batch.GetEventCount()), batch.Privileged
+		decoded.isExpired, decoded.channel = isExpired, batch.Channel
+		if batch.Privileged && decoded.eventCount == 1 {
+			e.decodeLimitRaise(task, firstIndex+index, batch)
+		}
+	}
+	task.commands = commands
+}
+
+// EncodeResults is the last stage: it checksums the replies and returns one result pack
+// per pack, in order, or nil if the task was decoded without replies. It uses the capacity of
+// buffer, which may be nil, before it allocates.
+func (e *Executor) EncodeResults(task *Task, buffer []byte) []ResultPack {
+	if !task.hasReplies {
+		return nil
+	}
+	resultPacks := make([]ResultPack, len(task.packs))
+	results, batchIndex := task.results, 0
+	for packIndex, pack := range task.packs {
+		for range pack.batchCount {
+			reply := multibatch.Reply{Status: multibatch.StatusMalformed}
+			if !pack.isMalformed {
+				batch := &task.batches[batchIndex]
+				if reply.Status = batch.status; reply.Status.HasResults() {
+					reply.Results, results = results[:batch.getResultsSize()], results[batch.getResultsSize():]
+				}
+				reply.Checksum = multibatch.ComputeReplyChecksumFromDigest(batch.Session, batch.Sequence, batch.Digest, reply.Results)
+				batchIndex++
+			}
+			e.builder.Add(reply)
+		}
+		data := e.builder.FinishInto(buffer, pack.id, true)
+		resultPacks[packIndex] = ResultPack{ID: pack.id, Bytes: data}
+		if len(data) <= cap(buffer) {
+			buffer = data[len(data):]
+		} else {
+			buffer = nil
+		}
+	}
+	return resultPacks
+}

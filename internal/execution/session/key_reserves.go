@@ -1,0 +1,101 @@
+package session
+
+import (
+	"cmp"
+
+	"github.com/palomar-seats/packlog/statestore"
+)
+
+// No key is evicted before it expires, so a full table must refuse. Each class of requests has its own
+// reserve beside the main rings, so that a flood of one class refuses no request of a higher one.
+
+// KeyClass is the priority of a keyed request. The state machine assigns it.
+type KeyClass uint8
+
+// The classes, in ascending order.
+const (
+	// KeyClassLow has no reserve.
+	KeyClassLow KeyClass = iota
+	KeyClassNormal
+	KeyClassCritical
+	KeyClassAdmin
+)
+
+// Indexes in KeyTable.reserves.
+const (
+	// reserveOverflow holds the requests of all classes in which no event has succeeded.
+	reserveOverflow = iota
+	reserveNormal
+	reserveCritical
+	reserveAdmin
+	reserveCount
+)
+
+// The sizes of two reserves are Limits.CriticalKeyBytes divided by these.
+const (
+	normalReserveDivisor = 8
+	adminReserveDivisor  = 32
+)
+
+var reserveNames = [reserveCount]string{
+	reserveOverflow: "overflow_key_bytes",
+	reserveNormal:   "normal_key_bytes",
+	reserveCritical: "critical_key_bytes",
+	reserveAdmin:    "admin_key_bytes",
+}
+
+func newKeyReserves(store *statestore.Store, limits Limits) (reserves [reserveCount]keyRing) {
+	overflowIDs := [3]uint32{arrayOverflowKeyHeader, arrayOverflowKeyCells, arrayOverflowKeyBuckets}
+	overflowBytes := cmp.Or(limits.OverflowKeyBytes, DefaultOverflowKeyBytes)
+	reserves[reserveOverflow] = newKeyRing(store, overflowIDs, overflowBytes, 1)
+
+	criticalBytes := cmp.Or(limits.CriticalKeyBytes, DefaultCriticalKeyBytes)
+	normalBytes, adminBytes := criticalBytes/normalReserveDivisor, criticalBytes/adminReserveDivisor
+	reserveIDs := [3]uint32{arrayReserveKeyHeaders, arrayReserveKeyCells, arrayReserveKeyBuckets}
+	unused := newKeyRing(store, reserveIDs, normalBytes+criticalBytes+adminBytes, reserveCount-1)
+	reserves[reserveNormal] = unused.splitRing(int(normalBytes / keyCellSize))
+	reserves[reserveCritical] = unused.splitRing(int(criticalBytes / keyCellSize))
+	reserves[reserveAdmin] = unused.splitRing(int(adminBytes / keyCellSize))
+	return reserves
+}
+
+// selectRingForSuccess returns the ring for a request with a successful event, or nil if none has space.
+func (t *KeyTable) selectRingForSuccess(results []byte, class KeyClass) *keyRing {
+	if ring := t.findRingWithSpace(results); ring != nil || class == KeyClassLow {
+		return ring
+	}
+	if ring := &t.reserves[reserveNormal+class-KeyClassNormal]; ring.getMissingCellCount(results) <= 0 {
+		return ring
+	}
+	return nil
+}
+
+// selectRingForRejection returns the ring for a request without a successful event, or nil if none has space.
+// Such requests fill at most half of the main rings, and those of KeyClassLow half of the overflow reserve.
+func (t *KeyTable) selectRingForRejection(results []byte, class KeyClass) *keyRing {
+	if ring := t.findRingWithSpace(results); ring != nil && !t.exceedsHalfLimit(results) {
+		return ring
+	}
+	ring := &t.reserves[reserveOverflow]
+	maxCellCount := ring.cellCount
+	if class == KeyClassLow {
+		maxCellCount /= 2
+	}
+	if ring.getUsedCellCount()+getEntryCellCount(results) > maxCellCount {
+		return nil
+	}
+	return ring
+}
+
+// AppendReserveUsages appends the occupancy of each reserve.
+func (t *KeyTable) AppendReserveUsages(usages []statestore.TableUsage) []statestore.TableUsage {
+	for index := range t.reserves {
+		ring := &t.reserves[index]
+		usages = append(usages, statestore.TableUsage{
+			Name:  reserveNames[index],
+			Used:  uint64(ring.getUsedCellCount()) * keyCellSize,
+			Limit: uint64(ring.cellCount) * keyCellSize,
+		})
+	}
+	return usages
+}

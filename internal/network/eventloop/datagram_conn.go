@@ -1,0 +1,174 @@
+package eventloop
+
+import (
+	"crypto/cipher"
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/network/datagram"
+)
+
+// InputAwaiter is implemented by the Handler of a dialed datagram connection. Input that is lost is
+// requested again only while IsAwaitingInput is true, or when later packets reveal the loss.
+type InputAwaiter interface {
+	IsAwaitingInput(conn *Conn) bool
+}
+
+// datagramSession is the state of a Conn that has switched to datagrams. A dialed one has its own
+// connected socket; an accepted one shares the socket of its endpoint.
+type datagramSession struct {
+	conn     *Conn
+	endpoint *DatagramEndpoint
+	stream   datagram.Stream
+	// peer is the source of the newest authentic packet of an accepted connection.
+	peer    rawAddress
+	hasPeer bool
+	// silentSweepCount counts the keep-alive sweeps since the last packet of an accepted connection.
+	silentSweepCount uint8
+	isInProbeList    bool
+	probeListIndex   int32
+	// probeTimer runs at probeTime. It is set only for a deadline that precedes the next scan of the probe list.
+	probeTimer    *Timer
+	probeTime     time.Duration
+	sourceControl []byte
+}
+
+// IsDatagram reports whether the connection has switched to datagrams.
+func (c *Conn) IsDatagram() bool { return c.datagram != nil }
+
+// exportCipher returns the AEAD for the datagrams of this connection, or nil without TLS.
+func (c *Conn) exportCipher() (aead cipher.AEAD, err error) {
+	if state, hasTLS := c.GetTLSState(); hasTLS {
+		aead, err = datagram.ExportCipher(state)
+	}
+	return aead, err
+}
+
+// switchToDatagrams closes the TCP socket and continues the connection in session.
+func (c *Conn) switchToDatagrams(session *datagramSession) {
+	c.releaseSocket()
+	session.conn, c.datagram, c.tls = c, session, nil
+	c.isReadable, c.hasPeerClosed, c.isWriteBlocked = false, false, false
+}
+
+func (s *datagramSession) handlePacket(packet []byte, source *rawAddress) {
+	conn := s.conn
+	previousNumber := s.stream.GetReceivedNumber()
+	payload, err := s.stream.HandlePacket(conn.loop.now, packet)
+	if errors.Is(err, datagram.ErrDiscarded) {
+		return
+	}
+	isNewest := s.stream.GetReceivedNumber() > previousNumber
+	if isNewest {
+		s.peer, s.hasPeer, s.silentSweepCount = *source, true, 0
+	}
+	if s.endpoint != nil {
+		s.endpoint.load.ObservePacket(conn.loop.now, &s.stream)
+	} else if isNewest && previousNumber == 0 {
+		conn.handler.(*upgradeHandler).finishUpgrade(conn)
+	}
+	if conn.state == stateClosed {
+		return
+	}
+	if len(payload) > 0 && len(conn.input) > 0 {
+		conn.input = append(conn.input, payload...)
+		conn.deliverInput(conn.input, true)
+	} else if len(payload) > 0 {
+		conn.deliverInput(payload, false)
+	}
+	if err != nil {
+		conn.abort(err)
+	}
+	if conn.state == stateClosed {
+		return
+	}
+	if conn.isWriteBlocked {
+		if s.flush(); !conn.isWriteBlocked {
+			conn.reportDrain()
+		}
+	}
+	if s.endpoint == nil {
+		s.stream.StopIdleTimer(s.isAwaitingInput())
+	}
+	s.scheduleOutput()
+}
+
+// scheduleOutput queues a flush if input has made a packet due, and watches a client's timer.
+func (s *datagramSession) scheduleOutput() {
+	s.stream.SetUnconsumedByteCount(len(s.conn.input))
+	if s.stream.HasPacket() {
+		s.conn.queueFlush()
+	}
+	s.watchProbeTimer()
+}
+
+// flush moves the connection's output to the stream and sends the packets that are due.
+func (s *datagramSession) flush() {
+	conn, loop := s.conn, s.conn.loop
+	if conn.state == stateClosed {
+		return
+	}
+	if conn.output != nil {
+		for _, segment := range conn.output.segments[conn.output.headIndex:] {
+			s.stream.Write(loop.now, segment)
+		}
+		loop.outputPool.release(&conn.output)
+		s.watchProbeTimer()
+	}
+	err := s.sendPackets()
+	conn.isWriteBlocked = s.stream.IsWriteBlocked()
+	if err != nil {
+		conn.abort(err)
+	}
+}
+
+func (s *datagramSession) sendPackets() error {
+	if endpoint := s.endpoint; endpoint != nil {
+		for s.hasPeer && s.stream.HasPacket() {
+			packet := s.stream.BuildPacket(endpoint.output.getNextBuffer())
+			endpoint.output.addPacket(endpoint.sockets[0].fd, len(packet), &s.peer, s.sourceControl)
+		}
+		return nil
+	}
+	for buffer := s.conn.loop.packetBuffer[:]; s.stream.HasPacket(); {
+		s.conn.loop.sentPacketCount.Add(1)
+		// A packet that a full socket refuses counts as lost.
+		if _, errno := sendBytes(int(s.conn.fd), s.stream.BuildPacket(buffer)); errno != 0 && errno != unix.EAGAIN && errno != unix.ENOBUFS {
+			return errno
+		}
+	}
+	return nil
+}
+
+// abort tells the peer once. If that packet is lost, a client later gets a reset and a server times out.
+func (s *datagramSession) abort() {
+	s.stream.Close()
+	_ = s.sendPackets()
+	if s.endpoint != nil {
+		s.endpoint.removeSession(s)
+	}
+}
+
+// receivePackets empties the socket of a dialed connection. The peer's window bounds the work.
+func (s *datagramSession) receivePackets() {
+	conn := s.conn
+	batch := conn.loop.getReceiveBatch()
+	for count := datagramBatchSize; count == datagramBatchSize && conn.state != stateClosed; {
+		var errno unix.Errno
+		if count, errno = batch.receivePackets(int(conn.fd)); errno != 0 && errno != unix.EAGAIN {
+			conn.abort(errno)
+		}
+		for index := 0; index < count && conn.state != stateClosed; index++ {
+			s.handlePacket(batch.getPacket(index), &batch.addresses[index])
+		}
+	}
+}
+
+func (l *Loop) getReceiveBatch() *datagramBatch {
+	if l.receiveBatch == nil {
+		l.receiveBatch = newDatagramBatch()
+	}
+	return l.receiveBatch
+}

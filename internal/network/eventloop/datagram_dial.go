@@ -1,0 +1,87 @@
+package eventloop
+
+import (
+	"net/netip"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/network/datagram"
+)
+
+// upgradeHandler performs the client's side of the switch to datagrams, then yields to handler.
+type upgradeHandler struct {
+	handler     Handler
+	options     DialOptions
+	requestTime time.Duration
+}
+
+func (u *upgradeHandler) HandleOpen(conn *Conn) {
+	u.requestTime = conn.loop.now
+	conn.startOpenTimer(u.options.Timeout)
+	conn.Write([]byte(datagram.UpgradeRequest))
+}
+
+func (u *upgradeHandler) HandleData(conn *Conn, data []byte) int {
+	if !datagram.IsAnswerComplete(data) {
+		return 0
+	}
+	if err := u.switchToDatagrams(conn, data); err != nil {
+		conn.abort(err)
+		return len(data)
+	}
+	conn.openTimer.Cancel()
+	conn.datagram.stream.StartPathCheck(conn.loop.now, conn.loop.now-u.requestTime)
+	conn.queueFlush()
+	conn.datagram.watchProbeTimer()
+	return len(data)
+}
+
+// finishUpgrade follows the first packet from the server.
+func (u *upgradeHandler) finishUpgrade(conn *Conn) {
+	if u.options.LimitsPacketRate {
+		conn.datagram.stream.LimitPacketRate()
+	}
+	conn.handler = u.handler
+	conn.markOpen()
+}
+
+func (u *upgradeHandler) HandleClose(conn *Conn, reason error) {
+	if conn.datagram != nil {
+		reason = datagram.WrapPathError(reason)
+	}
+	u.handler.HandleClose(conn, reason)
+}
+
+func (u *upgradeHandler) switchToDatagrams(conn *Conn, grant []byte) error {
+	connectionID, err := datagram.ParseGrant(grant)
+	if err != nil {
+		return err
+	}
+	aead, err := conn.exportCipher()
+	if err != nil {
+		return err
+	}
+	// The receive window limits a datagram connection, so the socket keeps its default buffers.
+	fd, err := createSocket(conn.remoteAddress.Addr(), unix.SOCK_DGRAM, SocketOptions{})
+	if err != nil {
+		return err
+	}
+	if source := u.options.SourceAddress; source.IsValid() {
+		err = unix.Bind(fd, toSockaddr(netip.AddrPortFrom(source, 0)))
+	}
+	if err == nil {
+		err = unix.Connect(fd, toSockaddr(conn.remoteAddress))
+	}
+	if err == nil {
+		err = conn.loop.register(fd, unix.EPOLLIN, conn)
+	}
+	if err != nil {
+		closeDescriptor(fd)
+		return err
+	}
+	conn.disableLinger()
+	conn.switchToDatagrams(&datagramSession{stream: datagram.NewStream(connectionID, aead, true)})
+	conn.fd = int32(fd)
+	return nil
+}

@@ -1,0 +1,105 @@
+package eventloop
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// probeScanInterval is the period at which a loop checks the probe timers of its dialed connections.
+	probeScanInterval = 20 * time.Millisecond
+	// maxScannedTimeout is the timeout from which one timer costs less than the scans until then.
+	maxScannedTimeout = 10 * probeScanInterval
+
+	// An endpoint visits each of its connections once per keepAliveInterval, in sweepStepCount steps. It sends a
+	// keep-alive from the second visit without a packet, and closes the connection after maxKeepAliveCount.
+	keepAliveInterval = 15 * time.Second
+	sweepStepCount    = 256
+	maxKeepAliveCount = 3
+)
+
+// ErrPeerSilent is the close reason of an accepted datagram connection whose client answers no keep-alive.
+var ErrPeerSilent = errors.New("the datagram client has answered no keep-alive")
+
+// watchProbeTimer makes the loop check a dialed connection by its probe deadline. Most replies precede the next
+// scan, so one list and one timer per loop cost less than a timer operation per request.
+func (s *datagramSession) watchProbeTimer() {
+	if s.endpoint != nil {
+		return
+	}
+	loop := s.conn.loop
+	deadline, isRunning := s.stream.GetProbeDeadline()
+	switch {
+	case !isRunning && s.isInProbeList: // The connection's state would be out of the cache at the next scan.
+		loop.probeList.items[s.probeListIndex], s.isInProbeList = nil, false
+	case !isRunning || s.probeTimer != nil && s.probeTime <= deadline:
+	case deadline < loop.now+probeScanInterval || deadline > loop.now+maxScannedTimeout:
+		s.probeTimer.Cancel()
+		s.probeTime = deadline
+		s.probeTimer = loop.ScheduleAfter(max(deadline-loop.now, time.Millisecond), func() {
+			s.probeTimer = nil
+			s.checkProbeTimer()
+		})
+	case !s.isInProbeList:
+		if loop.probeList.isEmpty() {
+			loop.ScheduleAfter(probeScanInterval, loop.checkProbeTimers)
+		}
+		s.isInProbeList, s.probeListIndex = true, int32(len(loop.probeList.items))
+		loop.probeList.push(s)
+	}
+}
+
+func (l *Loop) checkProbeTimers() {
+	sessions := slices.DeleteFunc(l.probeList.takeAll(), func(s *datagramSession) bool { return s == nil })
+	for group := range slices.Chunk(sessions, datagramBatchSize) {
+		l.prefetchSessions(group)
+		for _, session := range group {
+			session.isInProbeList = false
+			session.checkProbeTimer()
+		}
+	}
+	clear(sessions)
+}
+
+func (s *datagramSession) isAwaitingInput() bool {
+	awaiter, isAwaiter := s.conn.handler.(InputAwaiter)
+	return isAwaiter && s.conn.state != stateClosed && awaiter.IsAwaitingInput(s.conn)
+}
+
+func (s *datagramSession) checkProbeTimer() {
+	if s.conn.state == stateClosed {
+		return
+	}
+	err := s.stream.CheckTimeout(s.conn.loop.GetInputHorizon(), s.isAwaitingInput())
+	if err != nil {
+		s.conn.abort(err)
+		return
+	}
+	s.scheduleOutput()
+}
+
+// sweepSessions visits the slots of one step. A client that exits or loses power sends nothing that would end its
+// connection.
+func (e *DatagramEndpoint) sweepSessions(stepIndex int) {
+	for slot := stepIndex; slot < len(e.sessions); slot += sweepStepCount {
+		session := e.sessions[slot]
+		if session == nil {
+			continue
+		}
+		if session.silentSweepCount > maxKeepAliveCount {
+			session.conn.abort(ErrPeerSilent)
+		} else if session.silentSweepCount > 0 {
+			session.stream.QueueKeepAlive()
+			session.conn.queueFlush()
+		}
+		session.silentSweepCount++
+	}
+}
+
+func (e *DatagramEndpoint) scheduleSweep(stepIndex int) {
+	e.loop.ScheduleAfter(keepAliveInterval/sweepStepCount, func() {
+		e.sweepSessions(stepIndex)
+		e.scheduleSweep((stepIndex + 1) % sweepStepCount)
+	})
+}

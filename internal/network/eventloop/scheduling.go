@@ -1,0 +1,60 @@
+package eventloop
+
+import (
+	"runtime"
+	"sync"
+	"time"
+	_ "unsafe" // for go:linkname
+)
+
+// A loop keeps its Go processor (P) and its thread for as long as it runs, also while it waits. Each
+// hand-over between threads would cost wake-ups, and leave two busy threads on one CPU until the
+// kernel balances them. See journal/004-thread-placement.md.
+
+const (
+	// spareProcessorCount processors remain for other goroutines.
+	spareProcessorCount = 4
+	// yieldInterval is well below the 10 ms after which the runtime preempts a goroutine.
+	yieldInterval = 2 * time.Millisecond
+)
+
+var initialProcessorCount = runtime.GOMAXPROCS(0)
+
+// GetCoreCount returns the number of CPUs that the process may use. Unlike runtime.GOMAXPROCS, it
+// does not grow with the number of loops.
+func GetCoreCount() int { return initialProcessorCount }
+
+var runningLoops struct {
+	sync.Mutex
+	count int
+}
+
+// reserveProcessor raises GOMAXPROCS, if necessary, for one more loop. A processor whose loop waits
+// uses no CPU time.
+func reserveProcessor() (release func()) {
+	runningLoops.Lock()
+	defer runningLoops.Unlock()
+	runningLoops.count++
+	// Setting even an unchanged value keeps the runtime from lowering it when the CPU limit falls.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), runningLoops.count+spareProcessorCount))
+	return func() {
+		runningLoops.Lock()
+		defer runningLoops.Unlock()
+		runningLoops.count--
+	}
+}
+
+// yieldLocally starts a new time slice on the same thread. runtime.Gosched and preemption instead
+// put the goroutine on the global queue and wake another thread, which may take it. The runtime
+// keeps this symbol for external callers (go.dev/issue/67401).
+//
+//go:linkname yieldLocally runtime.goyield
+func yieldLocally()
+
+// avoidPreemption is called once per iteration.
+func (l *Loop) avoidPreemption() {
+	if l.now-l.yieldTime >= yieldInterval {
+		l.yieldTime = l.now
+		yieldLocally()
+	}
+}

@@ -1,0 +1,90 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// ErrEarlierHistory means that the replicas are empty, but their cluster ID has been in use.
+var ErrEarlierHistory = errors.New("every data directory is empty, but this cluster has had a history")
+
+// checkHistoryTraces returns an ErrEarlierHistory that lists traces, or nil without traces.
+func checkHistoryTraces(traces []string) error {
+	if len(traces) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %s. Mount its volumes or restore a backup. To start without its data, create a new "+
+		"cluster in another directory", ErrEarlierHistory, strings.Join(traces, "; "))
+}
+
+// getBootstrapRecordPath returns the path of a file beside the cluster file, or "" without a cluster file.
+func (c *Client) getBootstrapRecordPath() string {
+	if c.cluster.GetPath() == "" {
+		return ""
+	}
+	return filepath.Join(filepath.Dir(c.cluster.GetPath()), "bootstrapped-"+c.cluster.ClusterID.String())
+}
+
+func (c *Client) hasBootstrapRecord() bool {
+	_, err := os.Stat(c.getBootstrapRecordPath())
+	return err == nil
+}
+
+// WriteBootstrapRecord leaves a trace of the history beside the cluster file, which outlasts the replicas' volumes.
+func (c *Client) WriteBootstrapRecord(historyID wire.HistoryID) error {
+	path := c.getBootstrapRecordPath()
+	if path == "" || c.hasBootstrapRecord() {
+		return nil
+	}
+	content := fmt.Appendf(nil, "The cluster began history %s. This file prevents a second bootstrap.\n", historyID)
+	return config.WriteFileAtomically(path, content, 0o644)
+}
+
+// findHistoryTraces describes what remains of a history outside the data directories.
+func (c *Client) findHistoryTraces(ctx context.Context) (traces []string, err error) {
+	if c.hasBootstrapRecord() {
+		traces = append(traces, c.getBootstrapRecordPath()+" exists")
+	}
+	for index := range c.cluster.Replicas {
+		var replicaTraces []string
+		err := c.Call(ctx, config.NewReplicaID(index), http.MethodGet, bootstrapPath, &replicaTraces)
+		if err != nil && !isUnknownRoute(err) {
+			return nil, err
+		}
+		traces = append(traces, replicaTraces...)
+	}
+	return append(traces, c.findGatewayTraces(ctx)...), nil
+}
+
+// isUnknownRoute recognizes the answer of an earlier release.
+func isUnknownRoute(err error) bool {
+	refusal, isRefusal := errors.AsType[*RefusalError](err)
+	return isRefusal && (refusal.StatusCode == http.StatusNotFound || refusal.StatusCode == http.StatusMethodNotAllowed)
+}
+
+// findGatewayTraces names the first running standalone gateway that has known a primary.
+func (c *Client) findGatewayTraces(ctx context.Context) []string {
+	hasServed := make([]bool, len(c.cluster.Gateways))
+	var calls sync.WaitGroup
+	for index := range hasServed {
+		calls.Go(func() {
+			status, err := c.GetStatus(ctx, config.NewGatewayID(index))
+			hasServed[index] = err == nil && status.Gateway.PrimaryChangeCount > 0
+		})
+	}
+	calls.Wait()
+	if index := slices.Index(hasServed, true); index >= 0 {
+		return []string{fmt.Sprintf("%s has served it", config.NewGatewayID(index))}
+	}
+	return nil
+}

@@ -1,0 +1,276 @@
+package admin
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/statestore"
+)
+
+// Health summarizes a cluster.
+type Health string
+
+// The health values.
+const (
+	// HealthOK means that the cluster commits and has no problem.
+	HealthOK Health = "healthy"
+	// HealthDegraded means that the cluster commits but has a problem.
+	HealthDegraded Health = "degraded"
+	// HealthUnavailable means that no primary with a majority was found, or that no gateway receives results.
+	HealthUnavailable Health = "unavailable"
+	// HealthUnknown means that no primary was found, but a replica that refuses
+	// the credential or has another certificate authority may know one.
+	HealthUnknown Health = "unknown"
+)
+
+// ClusterStatus combines the answers of all nodes.
+type ClusterStatus struct {
+	ClusterID wire.ClusterID `json:"cluster_id"`
+	Time      time.Time      `json:"time"`
+	Health    Health         `json:"health"`
+	// Primary is nil if no primary has a majority. View, CommitOp and
+	// SessionCount then come from the replica with the highest commit op.
+	Primary      *config.NodeID `json:"primary"`
+	View         uint64         `json:"view"`
+	CommitOp     uint64         `json:"commit_op"`
+	SessionCount uint64         `json:"session_count"`
+	// VoterCount is the number of replicas that acknowledge the primary's
+	// prepares, including the primary. QuorumSize of them are needed.
+	VoterCount int                           `json:"voter_count"`
+	QuorumSize int                           `json:"quorum_size"`
+	Replicas   []NodeReport                  `json:"replicas"`
+	Gateways   []NodeReport                  `json:"gateways"`
+	Tables     []statestore.TableUsage       `json:"tables"`
+	Consumers  []changestream.ConsumerStatus `json:"consumers"`
+	// Problems says what is wrong and what to do, most urgent first.
+	Problems []string `json:"problems"`
+	// Notices do not affect Health, so they do not block a rolling restart.
+	Notices []string `json:"notices,omitempty"`
+
+	// localRegistry is nil unless the caller's machine has a registry.
+	localRegistry *credentials.RegistryVersion
+}
+
+// NodeReport is the status of one node, or the reason why there is none.
+type NodeReport struct {
+	Node         config.NodeID `json:"node"`
+	AdminAddress string        `json:"admin_address"`
+	// Role is "primary", "backup", "gateway", "unreachable", "starting", "unknown" after a
+	// credential error, or the state of a replica that is not in normal status.
+	Role string `json:"role"`
+	// DiskState is "verified", "unverified" or "error" for a replica that answers.
+	DiskState string `json:"disk_state,omitempty"`
+	// Lag is the number of committed ops that a replica has not applied.
+	Lag    uint64      `json:"lag"`
+	Error  string      `json:"error,omitempty"`
+	Status *NodeStatus `json:"status,omitempty"`
+
+	isAccessDenied, isStarting bool
+}
+
+func (r NodeReport) hasProgress() bool {
+	return r.Status != nil && r.Status.Probe != nil && r.Status.Probe.HasProgress
+}
+
+// GetClusterStatus returns the health of the cluster. A view change only delays writes, so it waits for one
+// before it reports HealthUnavailable.
+func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
+	status := c.fetchClusterStatus(ctx)
+	deadline := time.Now().Add(c.getViewChangeTimeout())
+	for status.mayBeChangingView() && time.Now().Before(deadline) && ctx.Err() == nil {
+		time.Sleep(pollInterval)
+		status = c.fetchClusterStatus(ctx)
+	}
+	if status.Health == HealthUnavailable && status.hasProgress() {
+		status.Health = HealthDegraded
+		status.Problems[0] = "Test writes succeed, but too few replicas report a primary. Check their admin_address."
+	}
+	return status
+}
+
+func (s *ClusterStatus) hasProgress() bool {
+	return slices.ContainsFunc(slices.Concat(s.Replicas, s.Gateways), NodeReport.hasProgress)
+}
+
+func (s *ClusterStatus) mayBeChangingView() bool {
+	verifiedCount := 0
+	for _, report := range s.Replicas {
+		if report.DiskState == diskStateVerified {
+			verifiedCount++
+		}
+	}
+	return s.Health == HealthUnavailable && (verifiedCount >= s.QuorumSize || s.hasProgress())
+}
+
+// fetchClusterStatus asks all nodes concurrently, each of which probes its gateway, and evaluates their answers.
+func (c *Client) fetchClusterStatus(ctx context.Context) *ClusterStatus {
+	ids := c.cluster.GetNodeIDs()
+	reports := make([]NodeReport, len(ids))
+	var group sync.WaitGroup
+	for position, id := range ids {
+		group.Go(func() {
+			node, _ := c.cluster.GetNode(id)
+			status, err := c.GetProbedStatus(ctx, id)
+			reports[position] = NodeReport{Node: id, AdminAddress: node.AdminAddress, Status: status}
+			if err != nil {
+				reports[position].Error = strings.TrimPrefix(err.Error(), id.String()+": ")
+			}
+			reports[position].isAccessDenied, reports[position].isStarting = isCredentialError(err), isStartupError(err)
+		})
+	}
+	group.Wait()
+	replicaCount := len(c.cluster.Replicas)
+	status := &ClusterStatus{ClusterID: c.cluster.ClusterID, Time: time.Now(), Replicas: reports[:replicaCount], Gateways: reports[replicaCount:]}
+	status.localRegistry = c.credential.GetRegistryVersion()
+	status.evaluate()
+	return status
+}
+
+// isCredentialError reports whether err means that the node runs, but the
+// caller's credential is revoked, has the wrong role or is another cluster's.
+func isCredentialError(err error) bool {
+	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
+		return refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden
+	}
+	_, hasOtherAuthority := errors.AsType[x509.UnknownAuthorityError](err)
+	return hasOtherAuthority
+}
+
+// WaitUntilHealthy repeats GetClusterStatus until the cluster is healthy or
+// timeout has passed, and returns the last status.
+func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) *ClusterStatus {
+	waitCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var status *ClusterStatus
+	// The status itself describes a failure.
+	_ = RetryUntilSuccess(waitCtx, func() error {
+		if status = c.GetClusterStatus(ctx); status.Health != HealthOK {
+			return errors.New(string(status.Health))
+		}
+		return nil
+	})
+	return status
+}
+
+// evaluate derives all other fields from Time and the nodes' answers.
+func (s *ClusterStatus) evaluate() {
+	statuses := make([]*replica.Status, len(s.Replicas))
+	for index, report := range s.Replicas {
+		if report.Status == nil {
+			continue
+		}
+		status := report.Status.Replica
+		statuses[index] = status
+		if status.CommitOp >= s.CommitOp {
+			s.View, s.CommitOp, s.SessionCount = status.View, status.CommitOp, status.SessionCount
+		}
+	}
+	primaryIndex, voterCount := findPrimary(statuses)
+	s.VoterCount, s.QuorumSize = voterCount, len(statuses)/2+1
+	s.Problems = []string{}
+	isAccessDenied := slices.ContainsFunc(s.Replicas, func(report NodeReport) bool { return report.isAccessDenied })
+	switch {
+	case voterCount >= s.QuorumSize:
+		s.Primary = &s.Replicas[primaryIndex].Node
+		s.View, s.SessionCount = statuses[primaryIndex].View, statuses[primaryIndex].SessionCount
+	case isAccessDenied:
+		s.addProblem("A replica refuses this credential, or belongs to another cluster. Check --config, " +
+			"and pass a monitor or admin credential with --credential.")
+	default:
+		s.addProblem("%s", s.explainUnavailability())
+	}
+	s.checkLinkVersions()
+	hasProgress := s.hasProgress()
+	if s.Primary != nil && !hasProgress {
+		s.addProblem("%s has a majority, but no gateway receives results. It has applied op %d of %d. After a restart, "+
+			"wait for the replay; otherwise check its disk and its log.",
+			s.Primary, statuses[primaryIndex].AppliedOp, statuses[primaryIndex].HeadOp)
+	}
+	s.compareStateHashes(statuses)
+	s.evaluateTables(statuses)
+	s.evaluateConsumers(statuses)
+	s.compareRegistries()
+	for _, reports := range [][]NodeReport{s.Replicas, s.Gateways} {
+		for index := range reports {
+			s.evaluateNode(&reports[index])
+		}
+	}
+	if len(s.Problems) == 0 && voterCount < len(statuses) {
+		s.addProblem("The primary hears only %d of its %d peers: check the network paths to its peer_address.", voterCount-1, len(statuses)-1)
+	}
+	switch {
+	case s.Primary == nil && isAccessDenied:
+		s.Health = HealthUnknown
+	case s.Primary == nil || !hasProgress:
+		s.Health = HealthUnavailable
+	case len(s.Problems) > 0:
+		s.Health = HealthDegraded
+	default:
+		s.Health = HealthOK
+	}
+}
+
+func (s *ClusterStatus) addProblem(format string, arguments ...any) {
+	s.Problems = append(s.Problems, fmt.Sprintf(format, arguments...))
+}
+
+func (s *ClusterStatus) explainUnavailability() string {
+	if problem := s.explainHistoryProblem(); problem != "" {
+		return problem
+	}
+	var starting, unreachable, unverified, failed []string
+	for _, report := range s.Replicas {
+		switch {
+		case report.isStarting:
+			starting = append(starting, report.Node.String())
+		case report.Status == nil:
+			unreachable = append(unreachable, report.Node.String())
+		case report.Status.Replica.StorageError != "":
+			failed = append(failed, report.Node.String())
+		case !report.Status.Replica.IsVerified && !report.Status.Replica.IsUnconfirmed:
+			unverified = append(unverified, report.Node.String())
+		}
+	}
+	summary := fmt.Sprintf("No majority: %d of %d replicas must vote, so no request is acknowledged.", s.QuorumSize, len(s.Replicas))
+	switch answerCount := len(s.Replicas) - len(unreachable); {
+	case answerCount < s.QuorumSize:
+		return fmt.Sprintf("%s Start %s, or restore the network path. If the disks of a majority are lost, see 'packlog restore --help'.", summary, strings.Join(unreachable, ", "))
+	case len(starting) > 0:
+		return fmt.Sprintf("%s Wait for the start of %s.", summary, strings.Join(starting, ", "))
+	case len(failed) > 0:
+		return fmt.Sprintf("%s Repair or free the disk of %s.", summary, strings.Join(failed, ", "))
+	case len(unverified) > 0 && len(unreachable) > 0:
+		return fmt.Sprintf("%s %s cannot be verified without %s: start it. If that is impossible, see 'packlog recover --help'.", summary, strings.Join(unverified, ", "), strings.Join(unreachable, ", "))
+	case len(unverified) > 0:
+		return fmt.Sprintf("%s Unverified: %s. The reasons follow. If replies are missing, check that the replicas reach each other's peer_address.", summary, strings.Join(unverified, ", "))
+	default:
+		return summary + " If a view change does not end within seconds, check that the replicas reach each other's peer_address."
+	}
+}
+
+func (s *ClusterStatus) compareStateHashes(statuses []*replica.Status) {
+	for index, status := range statuses {
+		if status == nil {
+			continue
+		}
+		hasMismatch := status.HasStateHashMismatch
+		for _, other := range statuses {
+			hasMismatch = hasMismatch || (other != nil && other.CheckpointOp == status.CheckpointOp && other.StateHash != status.StateHash)
+		}
+		if hasMismatch {
+			s.addProblem("replica-%d has state hash %s at op %d, which differs from a peer's. Save the data directories, then erase the replica that is in the minority.", index, status.StateHash, status.CheckpointOp)
+		}
+	}
+}

@@ -1,0 +1,215 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
+)
+
+const (
+	statusPath          = "/v1/status"
+	checkpointPath      = "/v1/checkpoint"
+	transferPrimaryPath = "/v1/transfer-primary"
+	trustDiskPath       = "/v1/trust-disk"
+
+	// probeParameter makes statusPath report a new probe.
+	probeParameter = "probe"
+
+	// targetHeader names the cluster and node that the caller means to reach, so
+	// that an outdated cluster file cannot operate the wrong node. Calls that
+	// change state require it, which also stops cross-site requests of browsers.
+	targetHeader = "Packlog-Target"
+)
+
+// ReplicaControl is the part of a running replica that operators call.
+type ReplicaControl interface {
+	RequestCheckpoint() error
+	TransferPrimary(ctx context.Context) error
+	TrustDisk() error
+	CorrectTime() error
+	Bootstrap() error
+	FindHistoryTraces() []string
+}
+
+// HandlerOptions describes the node that a handler serves.
+type HandlerOptions struct {
+	Cluster *config.Cluster
+	Node    config.NodeID
+	// Credentials is nil for a cluster without TLS.
+	Credentials *credentials.Node
+	GetStatus   func() *NodeStatus
+	// ProbeCommit returns once a write without effect through the node's gateway is executed.
+	ProbeCommit func(context.Context) error
+	ReadState   stateread.Source
+	// Replica is nil on a standalone gateway.
+	Replica ReplicaControl
+	// HasProfiler serves net/http/pprof to admins.
+	HasProfiler bool
+	Logger      *slog.Logger
+}
+
+// Handler serves the admin listener of one node.
+type Handler struct {
+	options HandlerOptions
+	mux     *http.ServeMux
+}
+
+// NewHandler returns the handler with all routes.
+func NewHandler(options HandlerOptions) *Handler {
+	h := &Handler{options: options, mux: http.NewServeMux()}
+	prober := &prober{getStatus: options.GetStatus, probeCommit: options.ProbeCommit}
+	h.mux.HandleFunc("GET "+livenessPath, func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, true) })
+	h.mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		writeHealth(writer, prober.getStatusWithSharedProbe().GetUnreadyReason() == "")
+	})
+
+	canMonitor, isAdmin := credentials.Role.CanMonitor, credentials.Role.IsPrivileged
+	h.AddRoute("GET "+statusPath, canMonitor, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has(probeParameter) {
+			writeJSON(writer, prober.getStatusWithNewProbe())
+		} else {
+			writeJSON(writer, options.GetStatus())
+		}
+	})
+	h.AddRoute("GET /v1/cluster", canMonitor, h.serveClusterStatus)
+	h.AddRoute("GET /v1/shows/{show}/sections", canMonitor, h.serveSections)
+	metricsHandler := newMetricsHandler(prober.getStatusWithSharedProbe, len(options.Cluster.Replicas))
+	h.AddRoute("GET /metrics", canMonitor, metricsHandler.ServeHTTP)
+	h.addPageRoutes(canMonitor)
+
+	if replica := options.Replica; replica != nil {
+		h.addOperation(checkpointPath, func(context.Context) error { return replica.RequestCheckpoint() })
+		h.addOperation(transferPrimaryPath, replica.TransferPrimary)
+		h.addOperation(trustDiskPath, func(context.Context) error { return replica.TrustDisk() })
+		h.addOperation(correctTimePath, func(context.Context) error { return replica.CorrectTime() })
+		h.addBootstrapRoutes(replica)
+	}
+	if options.HasProfiler {
+		h.AddRoute("GET /debug/pprof/", isAdmin, pprof.Index)
+		h.AddRoute("GET /debug/pprof/profile", isAdmin, pprof.Profile)
+		h.AddRoute("GET /debug/pprof/trace", isAdmin, pprof.Trace)
+	}
+	return h
+}
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	setDefaultHeaders(writer)
+	h.mux.ServeHTTP(writer, request)
+}
+
+func setDefaultHeaders(writer http.ResponseWriter) {
+	// Only an authorized request keeps its connection; see AddRoute.
+	writer.Header().Set("Connection", "close")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	writer.Header().Set("Cache-Control", "no-store")
+}
+
+// AddRoute serves an http.ServeMux pattern to the roles that isPermitted accepts.
+func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bool, serve http.HandlerFunc) {
+	ownTarget := formatTarget(h.options.Cluster.ClusterID, h.options.Node)
+	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		principal, err := h.authenticate(request)
+		target := request.Header.Get(targetHeader)
+		switch {
+		case err != nil:
+			writer.Header().Set("WWW-Authenticate", `Basic realm="packlog: use a credential's token as the password"`)
+			http.Error(writer, err.Error(), http.StatusUnauthorized)
+		case !isPermitted(principal.Role):
+			http.Error(writer, fmt.Sprintf("credential %q has role %s, which may not call %s", principal.Name, principal.Role, pattern), http.StatusForbidden)
+		case target != ownTarget && (target != "" || request.Method == http.MethodPost):
+			http.Error(writer, fmt.Sprintf("this address belongs to %s, but the %s header is %q", ownTarget, targetHeader, target), http.StatusMisdirectedRequest)
+		default:
+			if request.Method == http.MethodPost {
+				h.options.Logger.Info("operator call", "path", request.URL.Path, "credential", principal.Name, "remote_address", request.RemoteAddr)
+			}
+			writer.Header().Del("Connection")
+			ctx := changestream.WithCredentialName(request.Context(), getCallerName(principal, request))
+			serve(revocableWriter{writer, h.options.Credentials, principal}, request.WithContext(ctx))
+		}
+	})
+}
+
+// getCallerName returns the name of the credential whose limits apply to request.
+func getCallerName(principal credentials.Principal, request *http.Request) string {
+	if name := request.Header.Get(changestream.CredentialNameHeader); name != "" && principal.IsNode() {
+		return name
+	}
+	return principal.Name
+}
+
+func (h *Handler) authenticate(request *http.Request) (credentials.Principal, error) {
+	token := getToken(request)
+	if token == "" && request.TLS != nil && len(request.TLS.PeerCertificates) > 0 {
+		return h.options.Credentials.AuthenticateNode(request.TLS.PeerCertificates[0])
+	}
+	return h.options.Credentials.Authenticate([]byte(token))
+}
+
+// revocableWriter fails once its principal is revoked, because a response can be an endless stream.
+type revocableWriter struct {
+	http.ResponseWriter
+	credentials *credentials.Node
+	principal   credentials.Principal
+}
+
+func (w revocableWriter) Write(data []byte) (int, error) {
+	if !w.credentials.IsValid(w.principal) {
+		return 0, credentials.ErrUnknownToken
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// Unwrap serves http.ResponseController.
+func (w revocableWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (h *Handler) addOperation(path string, operate func(context.Context) error) {
+	h.AddRoute("POST "+path, credentials.Role.IsPrivileged, func(writer http.ResponseWriter, request *http.Request) {
+		if err := operate(request.Context()); err != nil {
+			http.Error(writer, err.Error(), http.StatusConflict)
+		}
+	})
+}
+
+// serveClusterStatus asks the other nodes with this node's certificate.
+func (h *Handler) serveClusterStatus(writer http.ResponseWriter, request *http.Request) {
+	adminClient := NewClient(h.options.Cluster.GetCurrent(), h.options.Credentials.NewMonitorClient())
+	defer adminClient.Close()
+	writeJSON(writer, adminClient.GetClusterStatus(request.Context()))
+}
+
+// getToken accepts a bearer token or, for browsers, a Basic password.
+func getToken(request *http.Request) string {
+	if _, password, isBasic := request.BasicAuth(); isBasic {
+		return password
+	}
+	return strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
+}
+
+func formatTarget(clusterID wire.ClusterID, id config.NodeID) string {
+	return clusterID.String() + "/" + id.String()
+}
+
+// writeHealth reveals no detail, because health checks need no credential.
+func writeHealth(writer http.ResponseWriter, isHealthy bool) {
+	if !isHealthy {
+		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = fmt.Fprintln(writer, "ok")
+}
+
+func writeJSON(writer http.ResponseWriter, value any) {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(value) // It fails only if the caller has disconnected.
+}

@@ -1,0 +1,228 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/node/config"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	stateNormal  = "normal"
+)
+
+// ErrStateHashMismatch means that two replicas have different states at one op.
+var ErrStateHashMismatch = errors.New("state hash mismatch")
+
+// RetryUntilSuccess calls attempt until it returns nil or ctx ends. In that
+// case the error includes the last failure that ctx did not cause.
+func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
+	var lastErr error
+	for {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// FindPrimary returns the index of the primary of the highest view that a
+// majority reports. It returns as soon as that is known, so an unresponsive
+// minority does not delay it.
+func (c *Client) FindPrimary(ctx context.Context) (int, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replicaCount := len(c.cluster.Replicas)
+	answers := make(chan *NodeStatus, replicaCount)
+	for index := range replicaCount {
+		go func() {
+			status, _ := c.GetStatus(ctx, config.NewReplicaID(index))
+			answers <- status
+		}()
+	}
+	statuses := make([]*replica.Status, replicaCount)
+	for range replicaCount {
+		if status := <-answers; status != nil {
+			statuses[status.Node.Index] = status.Replica
+		}
+		if primaryIndex, voterCount := findPrimary(statuses); voterCount > replicaCount/2 {
+			return primaryIndex, nil
+		}
+	}
+	return 0, errors.New("no primary has a majority; 'packlog status' says why")
+}
+
+// findPrimary returns the primary of the highest view, or -1, and the number
+// of replicas that can acknowledge its prepares. Unreachable replicas are nil.
+func findPrimary(statuses []*replica.Status) (primaryIndex, voterCount int) {
+	primaryIndex = -1
+	for index, status := range statuses {
+		if status != nil && status.IsPrimary && (primaryIndex < 0 || status.View > statuses[primaryIndex].View) {
+			primaryIndex = index
+		}
+	}
+	if primaryIndex < 0 {
+		return -1, 0
+	}
+	primary := statuses[primaryIndex]
+	for _, status := range statuses {
+		if isVoting(status) && status.View == primary.View {
+			voterCount++
+		}
+	}
+	// A backup that only hears the primary believes that it votes.
+	return primaryIndex, min(voterCount, 1+primary.ConnectedPeerCount)
+}
+
+// isVoting is false for a backup that is cut off: its state stays normal, but it
+// waits for a view change.
+func isVoting(status *replica.Status) bool {
+	return status != nil && status.IsVerified && status.State == stateNormal && status.WaitingReason == "" && status.StorageError == ""
+}
+
+// WaitForPrimary repeats FindPrimary until it succeeds or ctx ends.
+func (c *Client) WaitForPrimary(ctx context.Context) (primaryIndex int, err error) {
+	err = RetryUntilSuccess(ctx, func() (err error) {
+		primaryIndex, err = c.FindPrimary(ctx)
+		return err
+	})
+	return primaryIndex, err
+}
+
+// getViewChangeTimeout covers the detection of a failure and a view change that times out once.
+func (c *Client) getViewChangeTimeout() time.Duration {
+	return time.Second + 3*time.Duration(c.cluster.Replica.FailureTimeout)
+}
+
+// FindPrimaryAfterViewChange is WaitForPrimary for as long as a view change may take.
+func (c *Client) FindPrimaryAfterViewChange(ctx context.Context) (primaryIndex int, err error) {
+	primaryIndex, err = c.FindPrimary(ctx)
+	if err == nil {
+		return primaryIndex, nil
+	}
+	timeout := c.getViewChangeTimeout()
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("waited %v for a view change", timeout))
+	defer cancel()
+	return c.WaitForPrimary(ctx)
+}
+
+// TransferPrimary makes the current primary hand over its role, and returns the
+// indexes of the old and the new primary.
+func (c *Client) TransferPrimary(ctx context.Context) (oldIndex, newIndex int, err error) {
+	if oldIndex, err = c.FindPrimaryAfterViewChange(ctx); err != nil {
+		return 0, 0, err
+	}
+	if err := c.Call(ctx, config.NewReplicaID(oldIndex), http.MethodPost, transferPrimaryPath, nil); err != nil {
+		return 0, 0, err
+	}
+	err = RetryUntilSuccess(ctx, func() (err error) {
+		if newIndex, err = c.FindPrimary(ctx); err == nil && newIndex == oldIndex {
+			return fmt.Errorf("replica-%d is still the primary", oldIndex)
+		}
+		return err
+	})
+	return oldIndex, newIndex, err
+}
+
+// TrustDisk makes an unverified replica accept its own disk as up to date. It
+// refuses while the cluster has a majority, which verifies the replica safely.
+func (c *Client) TrustDisk(ctx context.Context, replicaIndex int) error {
+	if primaryIndex, err := c.FindPrimaryAfterViewChange(ctx); err == nil {
+		return fmt.Errorf("refusing to trust a disk: replica-%d is the primary of a majority, which verifies replica-%d without that risk", primaryIndex, replicaIndex)
+	}
+	id := config.NewReplicaID(replicaIndex)
+	if status, err := c.GetStatus(ctx, id); err == nil && status.Replica != nil && status.Replica.IsUnconfirmed {
+		return fmt.Errorf("the disk of %s is unconfirmed, and trust has no effect on it: start a majority of the replicas, and vouch for an unverified one if necessary", id)
+	}
+	return c.Call(ctx, id, http.MethodPost, trustDiskPath, nil)
+}
+
+// Checkpoint identifies the replicated state at one op.
+type Checkpoint struct {
+	Op        uint64 `json:"op"`
+	StateHash string `json:"state_hash"`
+}
+
+// CompareStateHashes forces a checkpoint that covers everything committed so
+// far, waits until the given replicas report the same checkpoint op, and
+// returns it. The error wraps ErrStateHashMismatch if their hashes differ.
+func (c *Client) CompareStateHashes(ctx context.Context, replicaIndexes []int) (Checkpoint, error) {
+	// The request is repeated, because a view change can lose it and a replica
+	// that is still writing a checkpoint skips the next. The interval doubles
+	// until it exceeds the duration of a checkpoint.
+	requestInterval := time.Second
+	var minimumOp uint64
+	var nextRequestTime time.Time
+	var checkpoints []Checkpoint
+	err := RetryUntilSuccess(ctx, func() (err error) {
+		if time.Now().After(nextRequestTime) {
+			commitOp, err := c.requestCheckpoint(ctx)
+			if err != nil {
+				return err
+			}
+			if nextRequestTime.IsZero() {
+				minimumOp = commitOp
+			}
+			nextRequestTime = time.Now().Add(requestInterval)
+			requestInterval *= 2
+		}
+		checkpoints, err = c.getCommonCheckpoint(ctx, replicaIndexes, minimumOp)
+		return err
+	})
+	if err != nil {
+		return Checkpoint{}, fmt.Errorf("wait for a common checkpoint: %w", err)
+	}
+	for position, checkpoint := range checkpoints {
+		if checkpoint != checkpoints[0] {
+			return checkpoint, fmt.Errorf("%w at op %d: replica-%d has %s, replica-%d has %s", ErrStateHashMismatch, checkpoint.Op,
+				replicaIndexes[0], checkpoints[0].StateHash, replicaIndexes[position], checkpoint.StateHash)
+		}
+	}
+	return checkpoints[0], nil
+}
+
+// requestCheckpoint returns the commit op from before the request.
+func (c *Client) requestCheckpoint(ctx context.Context) (uint64, error) {
+	primaryIndex, err := c.FindPrimary(ctx)
+	if err != nil {
+		return 0, err
+	}
+	status, err := c.GetStatus(ctx, config.NewReplicaID(primaryIndex))
+	if err != nil {
+		return 0, err
+	}
+	return status.Replica.CommitOp, c.Call(ctx, status.Node, http.MethodPost, checkpointPath, nil)
+}
+
+// getCommonCheckpoint fails unless all replicas have one checkpoint op of at
+// least minimumOp.
+func (c *Client) getCommonCheckpoint(ctx context.Context, replicaIndexes []int, minimumOp uint64) ([]Checkpoint, error) {
+	if len(replicaIndexes) == 0 {
+		return nil, errors.New("no replica is running")
+	}
+	var checkpoints []Checkpoint
+	for _, index := range replicaIndexes {
+		status, err := c.GetStatus(ctx, config.NewReplicaID(index))
+		if err != nil {
+			return nil, err
+		}
+		checkpoints = append(checkpoints, Checkpoint{status.Replica.CheckpointOp, status.Replica.StateHash})
+		if expectedOp := max(minimumOp, checkpoints[0].Op, 1); status.Replica.CheckpointOp < expectedOp || status.Replica.CheckpointOp != checkpoints[0].Op {
+			return nil, fmt.Errorf("replica-%d (%s) has checkpoint op %d, expected %d", index, status.Replica.State, status.Replica.CheckpointOp, expectedOp)
+		}
+	}
+	return checkpoints, nil
+}

@@ -1,0 +1,44 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+var zonePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{0,32}$`)
+
+// AssignZones divides the replicas, and likewise the gateways, into consecutive parts, one per zone.
+func (c *Cluster) AssignZones(zones ...string) {
+	for _, nodes := range [][]Node{c.Replicas, c.Gateways} {
+		for index := range nodes {
+			nodes[index].Zone = zones[index*len(zones)/len(nodes)]
+		}
+	}
+}
+
+// DescribeGateway returns clientAddress with the zone of its node, if there is one.
+func (c *Cluster) DescribeGateway(clientAddress string) wire.ClientGateway {
+	for _, nodes := range [][]Node{c.Replicas, c.Gateways} {
+		for _, node := range nodes {
+			if node.ClientAddress == clientAddress {
+				return wire.ClientGateway{Address: clientAddress, Zone: node.Zone}
+			}
+		}
+	}
+	return wire.ClientGateway{Address: clientAddress}
+}
+
+func (c *Cluster) validateZones() error {
+	var problems []error
+	for _, id := range c.GetNodeIDs() {
+		if node, _ := c.GetNode(id); !zonePattern.MatchString(node.Zone) {
+			problems = append(problems, fmt.Errorf(
+				"%ss[%d].zone is %q, expected at most 32 letters, digits, dots, hyphens or underscores",
+				id.Kind, id.Index, node.Zone))
+		}
+	}
+	return errors.Join(problems...)
+}

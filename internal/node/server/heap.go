@@ -1,0 +1,81 @@
+package server
+
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/platform/heap"
+)
+
+// The replicated state is off the Go heap, so the live heap is small and fan-out copies or a backlog
+// would trigger several collections per second. Each one stops every loop twice and moves the loops
+// between threads. A pointer-free allocation that is never touched raises the heap goal by twice its
+// size, and costs resident memory only as garbage accumulates (journal/005-replica-latency.md).
+const (
+	replicaBallastSize = 256 << 20
+	gatewayBallastSize = 128 << 20
+)
+
+// gatewayHugeHeapSize covers the heap of a gateway with about 30,000 connections. Each request touches the state of
+// another one, and would miss the TLB several times.
+const gatewayHugeHeapSize = 384 << 20
+
+const (
+	// minPrefaultSessionCount sessions announce a load for which a replica keeps its heap resident.
+	minPrefaultSessionCount = 128
+	sessionCheckInterval    = 100 * time.Millisecond
+	// maxIdleEventCount events per sessionCheckInterval count as little traffic.
+	maxIdleEventCount = 1000
+	// prefaultInterval is shorter than the two minutes after which the runtime collects an idle heap.
+	prefaultInterval = time.Minute
+)
+
+func allocateBallast(isReplica bool) []byte {
+	if isReplica {
+		return make([]byte, replicaBallastSize)
+	}
+	ballast := make([]byte, gatewayBallastSize)
+	heap.AdviseHugePages(gatewayHugeHeapSize)
+	return ballast
+}
+
+// prefaultSchedule selects the times at which a replica has many sessions and little traffic, as before a sale.
+type prefaultSchedule struct {
+	eventCount uint64
+	// earliestTime is zero until the first prefault.
+	earliestTime time.Time
+}
+
+// isPrefaultDue is called every sessionCheckInterval.
+func (s *prefaultSchedule) isPrefaultDue(now time.Time, sessionCount, eventCount uint64) bool {
+	isIdle := eventCount-s.eventCount <= maxIdleEventCount
+	s.eventCount = eventCount
+	isDue := isIdle && sessionCount >= minPrefaultSessionCount && !now.Before(s.earliestTime)
+	// Traffic postpones the next prefault, or the pause of a view change would start one.
+	if isDue || !isIdle && !s.earliestTime.IsZero() {
+		s.earliestTime = now.Add(prefaultInterval)
+	}
+	return isDue
+}
+
+// keepHeapResident prefaults a replica's heap on a prefaultSchedule. It returns when the process stops.
+func (p *process) keepHeapResident() {
+	var schedule prefaultSchedule
+	for ticks := time.Tick(sessionCheckInterval); ; {
+		select {
+		case <-p.stopping:
+			return
+		case <-ticks:
+		}
+		if status := p.replica.GetStatus(); schedule.isPrefaultDue(time.Now(), status.SessionCount, status.EventCount) {
+			heap.Prefault(replicaBallastSize)
+		}
+	}
+}
+
+// getEventCount returns the number of events that the process has executed, or else passed on.
+func (p *process) getEventCount() uint64 {
+	if p.replica != nil {
+		return p.replica.GetStatus().EventCount
+	}
+	return p.gateway.GetStatistics().EventCount
+}

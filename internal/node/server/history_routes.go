@@ -1,0 +1,207 @@
+package server
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/execution/changefeed"
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/backup"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+)
+
+// streamWriteTimeout ends a stream whose receiver has stopped reading, which
+// releases its pinned checkpoint or its copy of the state.
+const streamWriteTimeout = time.Minute
+
+// archivedCheckpointBytesPerSecond leaves most of the disk to the log.
+const archivedCheckpointBytesPerSecond = 64 << 20
+
+var (
+	errBackupInProgress = errors.New("this replica is already sending a backup")
+	errNoHistory        = errors.New("this replica has not joined a history yet")
+)
+
+func (h *replicaHost) openFeed(machine *inventory.Machine) (err error) {
+	cluster := h.options.Cluster
+	h.inventory = machine
+	h.history = &replay.Source{
+		ClusterID: cluster.ClusterID, Limits: cluster.Limits, Storage: h.storage,
+		GetCommittedRange: func() (firstOp, lastOp uint64, err error) {
+			err = h.callCore(func(core *replica.Replica) { firstOp, lastOp = core.GetCommittedRange() })
+			return firstOp, lastOp, err
+		},
+	}
+	options := changefeed.Options{
+		Source: h.history, FileSystem: h.options.FileSystem, RetentionBytes: int64(cluster.RetentionBytes),
+		Inventory: machine, Logger: h.options.Logger,
+		Archive: h.options.ArchiveFileSystem, ArchiveBytesPerSecond: archivedCheckpointBytesPerSecond,
+	}
+	for index := range cluster.Replicas {
+		if directory := cluster.GetArchiveDirectory(index); directory != "" && index != h.options.Index {
+			options.PeerArchives = append(options.PeerArchives, storage.NewArchiveFileSystem(directory))
+		}
+	}
+	h.feed, err = changefeed.Open(options)
+	return err
+}
+
+// addHistoryRoutes serves the change feed and backups.
+func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
+	addRoute := func(pattern string, isPermitted func(credentials.Role) bool, serve func(*replicaHost, *http.Request, io.Writer) error) {
+		handler.AddRoute(pattern, isPermitted, func(writer http.ResponseWriter, request *http.Request) {
+			output := &streamWriter{writer: writer}
+			host, err := node.getHost()
+			if err == nil {
+				err = serve(host, request, output)
+			}
+			switch {
+			case err == nil:
+			case !output.hasStarted:
+				http.Error(writer, err.Error(), getHistoryStatusCode(err))
+			case request.Context().Err() == nil:
+				node.options.Logger.Warn("a stream ended", "path", request.URL.Path, "remote_address", request.RemoteAddr, "error", err)
+			}
+		})
+	}
+	addRoute("GET "+changestream.StatusPath, credentials.Role.CanReadLog, (*replicaHost).serveFeedStatus)
+	addRoute("GET "+changestream.StreamPath, credentials.Role.CanReadLog, (*replicaHost).serveFeedStream)
+	addRoute("GET "+changestream.StripesPath+"{id}", credentials.Role.CanReadLog, (*replicaHost).serveFeedStripe)
+	addRoute("GET "+changestream.SkipPath+"{op}/{index}", credentials.Role.CanReadLog, (*replicaHost).serveFeedSkip)
+	addRoute("DELETE "+changestream.ConsumersPath+"{name}", credentials.Role.CanReadLog, (*replicaHost).forgetConsumer)
+	var backupMutex sync.Mutex
+	addRoute("GET "+backup.Path, credentials.Role.IsPrivileged, func(host *replicaHost, request *http.Request, output io.Writer) error {
+		minOp, err := strconv.ParseUint(cmp.Or(request.URL.Query().Get(backup.MinOpParameter), "0"), 10, 64)
+		if err != nil {
+			return fmt.Errorf("%s: %w", backup.MinOpParameter, err)
+		}
+		if !backupMutex.TryLock() {
+			return errBackupInProgress
+		}
+		defer backupMutex.Unlock()
+		return backup.Write(request.Context(), host.history, minOp, output)
+	})
+}
+
+func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) error {
+	historyID := h.storage.GetHistoryID()
+	status := changestream.Status{
+		ClusterID: h.history.ClusterID, HistoryID: &historyID, SupportsStripes: true,
+		ReplicaIndex: h.options.Index, ReplicaCount: len(h.options.Cluster.Replicas),
+	}
+	if err := h.callCore(func(core *replica.Replica) {
+		role := core.GetRole()
+		status.IsPrimary, status.IsRecovering = role.IsPrimary, role.Status == wire.StatusRecovering
+		status.HeadOp = core.GetHeadOp()
+	}); err != nil {
+		return err
+	}
+	status.Op, status.OldestOp = h.feed.RegisterConsumer(), h.feed.GetOldestOp()
+	if name := request.Header.Get(changestream.ConsumerNameHeader); name != "" {
+		if err := h.reportConsumer(name, request); err != nil {
+			status.ConsumerError = err.Error()
+		}
+	}
+	return json.NewEncoder(output).Encode(status)
+}
+
+func (h *replicaHost) reportConsumer(name string, request *http.Request) error {
+	if err := h.checkHistory(request); err != nil {
+		return err
+	}
+	text := request.Header.Get(changestream.ConsumerOpHeader)
+	nextOp, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || nextOp == 0 {
+		return fmt.Errorf("%s is %.30q, expected a positive op", changestream.ConsumerOpHeader, text)
+	}
+	return h.feed.ReportConsumer(name, nextOp)
+}
+
+// checkHistory refuses a request whose ops count in another history than this replica's.
+func (h *replicaHost) checkHistory(request *http.Request) error {
+	own, requested := h.storage.GetHistoryID(), request.URL.Query().Get(changestream.HistoryParameter)
+	switch {
+	case own.IsZero():
+		return errNoHistory
+	case requested != "" && requested != own.String():
+		return fmt.Errorf("history %.40q is %w: this replica has history %s", requested, storage.ErrNotRetained, own)
+	}
+	return nil
+}
+
+func (h *replicaHost) serveFeedStream(request *http.Request, output io.Writer) error {
+	if err := h.checkHistory(request); err != nil {
+		return err
+	}
+	query := request.URL.Query()
+	writeStream := func(output io.Writer) error {
+		return h.feed.Stream(request.Context(), query.Get(changestream.FromParameter), output)
+	}
+	if id := query.Get(changestream.StreamIDParameter); id != "" {
+		return h.feedStripes.ServeStream(id, output, writeStream)
+	}
+	return writeStream(output)
+}
+
+func (h *replicaHost) serveFeedStripe(request *http.Request, output io.Writer) error {
+	return h.feedStripes.ServeStripe(request.PathValue("id"), output)
+}
+
+func (h *replicaHost) serveFeedSkip(request *http.Request, output io.Writer) error {
+	op, opErr := strconv.ParseUint(request.PathValue("op"), 10, 63)
+	index, indexErr := strconv.ParseUint(request.PathValue("index"), 10, 32)
+	if err := cmp.Or(opErr, indexErr, h.checkHistory(request)); err != nil {
+		return err
+	}
+	return json.NewEncoder(output).Encode(h.feed.SkipEmptyOps(op, index))
+}
+
+func (h *replicaHost) forgetConsumer(request *http.Request, output io.Writer) error {
+	existed, err := h.feed.ForgetConsumer(request.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(output).Encode(existed)
+}
+
+func getHistoryStatusCode(err error) int {
+	_, isNumberError := errors.AsType[*strconv.NumError](err)
+	switch {
+	case errors.Is(err, storage.ErrNotRetained):
+		return http.StatusGone
+	case errors.Is(err, changefeed.ErrInvalidStart) || isNumberError:
+		return http.StatusBadRequest
+	}
+	return http.StatusServiceUnavailable
+}
+
+// streamWriter sends each write at once, even an empty one, which sends the response's header.
+type streamWriter struct {
+	writer     http.ResponseWriter
+	hasStarted bool
+}
+
+func (w *streamWriter) Write(data []byte) (int, error) {
+	w.hasStarted = true
+	controller := http.NewResponseController(w.writer)
+	// The deadline outlives the response, so the connection is not reused.
+	w.writer.Header().Set("Connection", "close")
+	if err := controller.SetWriteDeadline(time.Now().Add(streamWriteTimeout)); err != nil {
+		return 0, err
+	}
+	byteCount, err := w.writer.Write(data)
+	return byteCount, cmp.Or(err, controller.Flush())
+}

@@ -1,0 +1,232 @@
+package server
+
+import (
+	"cmp"
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
+	"github.com/palomar-seats/packlog/internal/execution/changefeed"
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/network/eventloop"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+	"github.com/palomar-seats/packlog/statestore"
+)
+
+// checkpointBytesPerSecond leaves most of the disk to the log.
+const checkpointBytesPerSecond = 256 << 20
+
+// replicaHost runs one incarnation of a replica core on an event loop. It is the core's
+// replica.Environment.
+type replicaHost struct {
+	*laneSet
+	options           ReplicaNodeOptions
+	configurationHash uint64
+	clock             *bootClock
+	loop              *eventloop.Loop
+	storage           *storage.Storage
+	spoolFile         *storage.TemporaryFile
+	store             *statestore.Store
+	core              *replica.Replica
+	history           *replay.Source
+	feed              *changefeed.Feed
+	feedStripes       changestream.StripeRegistry
+	// inventory may be read only through core.ReadState.
+	inventory *inventory.Machine
+	// appender is nil if the kernel offers no AIO.
+	appender     *storage.AsyncAppender
+	nextTickTime time.Duration
+	logged       replica.Role
+
+	peers                  []peerLinks
+	links                  map[linkKey]*inboundLink
+	anonymousLinks         []*inboundLink
+	tick, linkTimeoutTicks int
+	nextKeepAliveTime      time.Duration
+	credentialsGeneration  uint64
+	lastRefusal            string
+	receivedMessageCount   atomic.Uint64
+	scratch                []byte
+	buffers                wire.BufferPool
+}
+
+// openReplicaHost loads the data directory and listens on the peer port.
+func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
+	cluster := options.Cluster
+	h := &replicaHost{
+		options:           options,
+		clock:             newBootClock(),
+		spoolFile:         storage.NewTemporaryFile(cluster.GetDataDirectory(options.Index)),
+		configurationHash: cluster.Limits.ComputeHash() + uint64(len(cluster.Replicas)),
+		peers:             make([]peerLinks, len(cluster.Replicas)),
+		links:             map[linkKey]*inboundLink{},
+		linkTimeoutTicks:  getLinkTimeoutTicks(cluster),
+	}
+	defer func() {
+		if err != nil {
+			h.close()
+		}
+	}()
+	for index := range h.peers {
+		h.peers[index] = newPeerLinks(h, index)
+	}
+	if h.loop, err = eventloop.NewLoop(eventloop.LoopOptions{IsBusyPolling: cluster.Replica.BusyPoll}); err != nil {
+		return nil, err
+	}
+	if h.laneSet, err = startLanes(h.loop, cluster.Replica.PinExecution); err != nil {
+		return nil, err
+	}
+	if err := h.openCore(); err != nil {
+		return nil, err
+	}
+	h.feed.Start()
+	h.loop.SetIterationHook(h.runIteration)
+	node := cluster.Replicas[options.Index]
+	_, err = h.loop.Listen(node.GetListenAddress(node.PeerAddress), eventloop.ListenOptions{
+		SocketOptions:      eventloop.SocketOptions{IsNodeLink: true},
+		TLS:                options.Credentials.NewPeerListenerTLSConfig(),
+		HandshakeTimeout:   linkHelloTimeout,
+		IsPermitted:        newOwnerFilter(cluster, options.Logger),
+		MaxConnectionCount: maxInboundLinkCount,
+	}, h.acceptLink)
+	return h, err
+}
+
+func (h *replicaHost) openCore() (err error) {
+	options := h.options
+	// storage.Open converts the directory of an earlier release, so it follows what the environment may refuse.
+	state, err := replay.NewState(options.Cluster.Limits)
+	if err != nil {
+		return err
+	}
+	if err := state.Store.Reserve(state.Store.ExpectSnapshots); err != nil {
+		return err
+	}
+	h.store = state.Store
+	if h.storage, err = storage.Open(options.FileSystem, replay.GetIdentity(options.Cluster, options.Index), storage.Options{
+		RetentionBytes:           int64(options.Cluster.RetentionBytes),
+		Archive:                  options.ArchiveFileSystem,
+		UseGoroutines:            true,
+		CheckpointBytesPerSecond: checkpointBytesPerSecond,
+	}); err != nil {
+		return err
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	if err := h.openFeed(state.Inventory); err != nil {
+		return err
+	}
+	if h.appender, err = storage.NewAsyncAppender(h.loop.GetWakeDescriptor()); err != nil {
+		options.Logger.Warn("log writes take a worker thread, because the kernel offers no AIO", "error", err)
+	}
+	h.core, err = replica.Open(replica.Config{
+		Index:          options.Index,
+		ReplicaCount:   len(options.Cluster.Replicas),
+		Limits:         getReplicaLimits(options.Cluster),
+		Random:         rand.New(rand.NewChaCha8(seed)),
+		Logger:         options.Logger,
+		Buffers:        &h.buffers,
+		BootID:         h.clock.id,
+		Storage:        h.storage,
+		Watermark:      options.Watermark,
+		SpoolFile:      h.spoolFile,
+		Store:          h.store,
+		Executor:       state.Executor,
+		StageReporter:  h,
+		ChangeRecorder: h.feed,
+		TryStartWrite:  h.tryStartWrite,
+	}, h)
+	return err
+}
+
+func getReplicaLimits(cluster *config.Cluster) replica.Limits {
+	tuning, limits := cluster.Replica, replica.GetDefaultLimits()
+	failureTicks := int(time.Duration(tuning.FailureTimeout) / vsr.TickInterval)
+	limits.Protocol.FailureTicks = failureTicks
+	limits.Protocol.MinFailureTicks = int(time.Duration(tuning.GetMinFailureTimeout()) / vsr.TickInterval)
+	limits.Protocol.ViewChangeTicks = max(limits.Protocol.ViewChangeTicks, 2*failureTicks)
+	limits.Protocol.StallTicks = max(limits.Protocol.StallTicks, 2*failureTicks)
+	limits.Protocol.CheckpointIntervalBytes = uint64(min(tuning.CheckpointIntervalBytes, cluster.RetentionBytes/2))
+	limits.PipelineDepth, limits.SpeculativeExecution = tuning.PipelineDepth, tuning.SpeculativeExecution
+	limits.FanOut = cluster.GetReplication() == config.ReplicationFanOut
+	return limits
+}
+
+// run returns nil after loop.Stop, and otherwise the failure of the core.
+func (h *replicaHost) run() error {
+	defer h.close()
+	return cmp.Or(h.loop.Run(), h.core.GetFailure())
+}
+
+func (h *replicaHost) close() {
+	if h.loop != nil {
+		h.loop.Close()
+	}
+	if h.core != nil {
+		h.core.CancelCheckpoint()
+	}
+	if h.laneSet != nil {
+		h.stop()
+	}
+	h.spoolFile.Clear()
+	if h.appender != nil {
+		h.appender.Close()
+	}
+	if h.feed != nil {
+		h.feed.Close()
+	}
+	if h.storage != nil {
+		if err := h.storage.Close(); err != nil {
+			h.options.Logger.Warn("closing the data directory", "error", err)
+		}
+	}
+	if h.store != nil {
+		h.store.Close()
+	}
+}
+
+func (h *replicaHost) runIteration(now time.Duration) time.Duration {
+	if h.appender != nil {
+		if isComplete, err := h.appender.Poll(); isComplete {
+			h.core.CompleteWrite(err)
+		}
+	}
+	if now >= h.nextTickTime {
+		// Late ticks are not made up for: see vsr.TickInterval.
+		h.nextTickTime = max(h.nextTickTime+vsr.TickInterval, now+vsr.TickInterval/2)
+		h.core.Tick()
+		h.maintainLinks(now)
+		h.closeRevokedLinks()
+	}
+	h.core.Flush()
+	if role := h.core.GetRole(); role != h.logged {
+		h.logged = role
+		h.options.Logger.Info("replica status", "status", role.Status, "view", role.View, "is_primary", role.IsPrimary)
+	}
+	if h.core.GetFailure() != nil {
+		h.loop.Stop()
+	}
+	return h.nextTickTime
+}
+
+// tryStartWrite saves a backup two thread wake-ups per write. A primary uses its log lane: its write
+// starts a hop earlier anyway, and a submission that blocks on a stalled disk would delay commits.
+func (h *replicaHost) tryStartWrite(write *storage.LogWrite) bool {
+	return h.appender != nil && !h.core.GetRole().IsPrimary && h.appender.TryStart(write)
+}
+
+// GetTime implements replica.Environment.
+func (h *replicaHost) GetTime() (time.Duration, int64) {
+	monotonic, wall := h.clock.getTime()
+	if h.options.GetWallClockError != nil {
+		wall += int64(h.options.GetWallClockError())
+	}
+	return monotonic, wall
+}

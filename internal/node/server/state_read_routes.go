@@ -1,0 +1,80 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
+)
+
+// The route by which nodes read the state of a replica. Its body is a stateread.Query in JSON.
+const (
+	stateReadPath          = "/v1/state"
+	allowsPrimaryParameter = "allows_primary"
+	maxStateQuerySize      = 4 << 20
+)
+
+var errPrimaryRead = errors.New("this replica is the primary")
+
+// replicaState is a stateread.State.
+type replicaState struct {
+	host          *replicaHost
+	allowsPrimary bool
+}
+
+// ReadState implements stateread.State.
+func (s replicaState) ReadState(ctx context.Context, read func(*inventory.Machine, wire.PrepareHeader)) error {
+	outcomes := make(chan error, 1)
+	err := s.host.callCore(func(core *replica.Replica) {
+		if core.GetRole().IsPrimary && !s.allowsPrimary {
+			outcomes <- errPrimaryRead
+			return
+		}
+		readMachine := func(head wire.PrepareHeader) { read(s.host.inventory, head) }
+		core.ReadState(readMachine, func(err error) { outcomes <- err })
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case err := <-outcomes:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// GetHistoryID implements stateread.State.
+func (s replicaState) GetHistoryID() wire.HistoryID { return s.host.storage.GetHistoryID() }
+
+func (p *process) serveStateRead(writer http.ResponseWriter, request *http.Request) {
+	// Any number of gateways must leave admin connections for operators and consumers.
+	if p.adminConnectionCount.Load() > maxAdminConnectionCount*3/4 {
+		writer.Header().Set("Connection", "close")
+	}
+	var query stateread.Query
+	parameters := request.URL.Query()
+	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxStateQuerySize)).Decode(&query); err != nil {
+		http.Error(writer, "invalid query: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	var answer stateread.Answer
+	host, err := p.replica.getHost()
+	if err == nil {
+		source := stateread.NewSource(replicaState{host: host, allowsPrimary: parameters.Has(allowsPrimaryParameter)})
+		answer, err = source(request.Context(), query)
+	}
+	switch {
+	case errors.Is(err, errPrimaryRead):
+		http.Error(writer, err.Error(), http.StatusConflict)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	default:
+		_ = json.NewEncoder(writer).Encode(answer) // It fails only if the caller has disconnected.
+	}
+}

@@ -1,0 +1,72 @@
+package changestream
+
+import "github.com/palomar-seats/packlog/internal/protocol/wire"
+
+// The endpoints of a replica's admin listener.
+const (
+	// StatusPath returns a Status as JSON, and makes the replica record changes.
+	StatusPath = "/v1/changes/status"
+	// StreamPath streams blocks without end. It answers 410 Gone if the start is
+	// not retained, and 503 if the replica has no capacity for the stream.
+	StreamPath = "/v1/changes"
+	// StripesPath, followed by the StreamIDParameter of a running stream, adds a connection to that stream.
+	StripesPath = "/v1/changes/stripes/"
+	// SkipPath, followed by OP/INDEX, returns a later op if the replica knows that no change lies between
+	// that position and the op's start, and otherwise OP. It also answers for recycled ops.
+	SkipPath = "/v1/changes/skip/"
+	// ConsumersPath, followed by a name, accepts DELETE to stop the tracking of that consumer. It answers
+	// whether it was tracked, as true or false.
+	ConsumersPath = "/v1/changes/consumers/"
+
+	// ConsumerNameHeader and ConsumerOpHeader report, in a call of StatusPath, the op of the first change
+	// that a named consumer has not processed.
+	ConsumerNameHeader = "Packlog-Consumer"
+	ConsumerOpHeader   = "Packlog-Consumer-Op"
+
+	// FromParameter selects the start of a stream: an op, FromOldest or FromSnapshot.
+	FromParameter = "from"
+	// HistoryParameter, if present, makes a replica with another history answer 410 Gone.
+	HistoryParameter = "history_id"
+	// StreamIDParameter, if present, is a random text that selects the frames of a striped stream.
+	StreamIDParameter = "stream_id"
+	// FromOldest starts at the oldest op that the replica can serve.
+	FromOldest = "oldest"
+	// FromSnapshot starts with a snapshot of the current state.
+	FromSnapshot = "snapshot"
+	// FromSnapshotAtPrefix, followed by an op, starts with the snapshot after that op, which is the same on
+	// every replica.
+	FromSnapshotAtPrefix = "snapshot-"
+)
+
+// Status is what a consumer needs to select a replica.
+type Status struct {
+	ClusterID wire.ClusterID `json:"cluster_id"`
+	// HistoryID is zero until the replica has joined a history. The first release omits it.
+	HistoryID *wire.HistoryID `json:"history_id,omitempty"`
+	IsPrimary bool            `json:"is_primary"`
+	// Op is the last op that the replica has executed and knows to be committed.
+	Op uint64 `json:"op"`
+	// OldestOp is where FromOldest starts. It is later on a replica that has installed a checkpoint.
+	OldestOp uint64 `json:"oldest_op"`
+
+	ReplicaIndex int `json:"replica_index"`
+	ReplicaCount int `json:"replica_count"`
+	// HeadOp is the end of the replica's log, which may be uncommitted. Unless IsRecovering, the log includes
+	// every committed op that the replica has acknowledged.
+	HeadOp       uint64 `json:"head_op"`
+	IsRecovering bool   `json:"is_recovering"`
+
+	// SupportsStripes says that the replica knows StreamIDParameter.
+	SupportsStripes bool `json:"supports_stripes"`
+
+	// ConsumerError says why the replica does not track the consumer that the call names.
+	ConsumerError string `json:"consumer_error,omitempty"`
+}
+
+// GetHistoryID returns HistoryID or, without it, the cluster ID, which names a history that such a release began.
+func (s *Status) GetHistoryID() wire.HistoryID {
+	if s.HistoryID == nil {
+		return wire.HistoryID(s.ClusterID)
+	}
+	return *s.HistoryID
+}

@@ -1,0 +1,131 @@
+package clientcore
+
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+const (
+	noGateway int32 = -1
+	// maxLearnedCount bounds the addresses that a Group learns in its lifetime.
+	maxLearnedCount = 2048
+)
+
+// gatewayEntry is a configured or a learned gateway.
+type gatewayEntry struct {
+	wire.ClientGateway
+	// isCurrent is false for a learned gateway that the cluster no longer lists.
+	isCurrent bool
+	// isVerified is false for a learned gateway until it has sent a welcome. This host may not reach it.
+	isVerified bool
+}
+
+// directory holds the gateways of a Group. An index never changes its meaning, and the configured
+// gateways come first.
+type directory struct {
+	entries []gatewayEntry
+	// listed is the last list that a gateway has sent.
+	listed []wire.ClientGateway
+	// isProxied says that listed lacks the address that was dialed: a load balancer, a proxy or NAT is in between.
+	isProxied bool
+	// hasSeveralZones describes listed.
+	hasSeveralZones bool
+	// clusterID is that of the last welcome. Learned gateways and standby connections must match it.
+	clusterID      [16]byte
+	hasSeenWelcome bool
+}
+
+func newDirectory(config *Config) directory {
+	entries := slices.Repeat([]gatewayEntry{{isCurrent: true, isVerified: true}}, config.GatewayCount)
+	for index, address := range config.Addresses {
+		entries[index].Address = address
+	}
+	return directory{entries: entries}
+}
+
+// GetAddress returns the address of a gateway index.
+func (g *Group) GetAddress(gatewayIndex int) string { return g.directory.entries[gatewayIndex].Address }
+
+func (g *Group) isLearned(gatewayIndex int32) bool { return int(gatewayIndex) >= g.config.GatewayCount }
+
+func (d *directory) recordWelcome(gatewayIndex int32, clusterID [16]byte) {
+	d.entries[gatewayIndex].isVerified, d.clusterID, d.hasSeenWelcome = true, clusterID, true
+}
+
+// mayBeBalanced reports whether two connections to one address may reach different gateways.
+func (d *directory) mayBeBalanced() bool { return d.isProxied && len(d.listed) > 1 }
+
+// countChoices returns the number of gateways that a dial may reach.
+func (d *directory) countChoices() (count int) {
+	for _, entry := range d.entries {
+		if entry.isCurrent {
+			count++
+		}
+	}
+	if d.mayBeBalanced() {
+		return max(count, maxRoundSize) // A load balancer may select the same gateway several times.
+	}
+	return count
+}
+
+// learnGateways adopts the list that gatewayIndex has sent, unless the client is behind a proxy: the listed
+// addresses may then be unreachable or name other hosts.
+func (g *Group) learnGateways(listed []wire.ClientGateway, gatewayIndex int32) {
+	d := &g.directory
+	isProxied := !slices.ContainsFunc(listed, func(gateway wire.ClientGateway) bool {
+		return gateway.Address == d.entries[gatewayIndex].Address
+	})
+	if isProxied == d.isProxied && slices.Equal(listed, d.listed) {
+		return
+	}
+	d.listed, d.isProxied = listed, isProxied
+	d.hasSeveralZones = slices.ContainsFunc(listed, func(gateway wire.ClientGateway) bool {
+		return gateway.Zone != listed[0].Zone
+	})
+	if isProxied {
+		return
+	}
+	for index := range d.entries[g.config.GatewayCount:] {
+		d.entries[g.config.GatewayCount+index].isCurrent = false
+	}
+	for _, gateway := range listed {
+		index := slices.IndexFunc(d.entries, func(entry gatewayEntry) bool { return entry.Address == gateway.Address })
+		if index >= 0 {
+			d.entries[index].Zone, d.entries[index].isCurrent = gateway.Zone, true
+		} else if g.config.LearnsGateways && len(d.entries) < g.config.GatewayCount+maxLearnedCount {
+			d.entries = append(d.entries, gatewayEntry{ClientGateway: gateway, isCurrent: true})
+		}
+	}
+}
+
+// penalty is a set of reasons to avoid a gateway. Each outweighs all lower ones.
+type penalty uint8
+
+const (
+	penaltyNotPreferred penalty = 1 << iota
+	penaltyUnverified
+	penaltySameZone
+	penaltyRecentFailure
+	penaltyConnected
+	penaltyExcluded
+)
+
+// drawGateway returns a random one of the current gateways with the lowest penalty, or noGateway if all are excluded.
+func (g *Group) drawGateway(getPenalty func(gatewayIndex int32) penalty) int32 {
+	selected, lowest, tieCount := noGateway, penaltyExcluded-1, 0
+	for index := range int32(len(g.directory.entries)) {
+		current := getPenalty(index)
+		if !g.directory.entries[index].isCurrent || current > lowest {
+			continue
+		}
+		if current < lowest {
+			lowest, tieCount = current, 0
+		}
+		tieCount++
+		if g.drawOneIn(tieCount) {
+			selected = index
+		}
+	}
+	return selected
+}

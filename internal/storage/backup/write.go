@@ -1,0 +1,145 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/storage"
+)
+
+const (
+	// Path is the admin endpoint that streams a backup.
+	Path = "/v1/backup"
+	// MinOpParameter is the query parameter for the minOp of Write.
+	MinOpParameter = "min_op"
+
+	writeBufferSize = 256 << 10
+	// catchUpTimeout bounds the wait for a replica that lags behind minOp.
+	catchUpTimeout = 30 * time.Second
+	// syncSize bounds the unsynced part of a saved file, whose writeback would
+	// otherwise stall a replica on the same disk.
+	syncSize = 2 << 20
+)
+
+// Write streams a backup of a running replica that includes at least minOp and
+// all that the replica knows to be committed. It writes nothing before the
+// replica has reached minOp.
+func Write(ctx context.Context, source *replay.Source, minOp uint64, output io.Writer) error {
+	lastOp, err := waitForOp(ctx, source, minOp)
+	if err != nil {
+		return err
+	}
+	checkpoints := source.Storage.Checkpoints
+	manifest := checkpoints.PinLatest()
+	defer checkpoints.Unpin(manifest)
+	var encodedManifest []byte
+	if manifest != nil {
+		encodedManifest = manifest.Encode()
+	} else {
+		manifest = &storage.Manifest{}
+	}
+	lastOp = max(lastOp, manifest.Head.Op)
+	header, err := json.Marshal(Header{
+		FormatVersion: formatVersion,
+		ClusterID:     source.ClusterID,
+		HistoryID:     source.Storage.GetHistoryID(),
+		Limits:        source.Limits,
+		LastOp:        lastOp,
+		HasArchive:    source.Storage.Log.GetStatus().HasArchive,
+	})
+	if err != nil {
+		return err
+	}
+
+	// A bufio.Writer keeps its first error, so only the last write of each step is checked.
+	writer := bufio.NewWriterSize(output, writeBufferSize)
+	_, _ = writer.WriteString(magic)
+	_ = writeFrame(writer, header)
+	err = writeFrame(writer, encodedManifest)
+	for nextOp := manifest.Head.Op + 1; err == nil && nextOp <= lastOp; {
+		prepares, readErr := source.ReadCommitted(ctx, nextOp, lastOp)
+		if readErr != nil {
+			return readErr
+		}
+		for _, prepare := range prepares {
+			err, nextOp = writeFrame(writer, prepare.Bytes), nextOp+1
+		}
+	}
+	for index := 0; err == nil && index < len(manifest.Chunks); index++ {
+		var stored []byte
+		if stored, err = checkpoints.ReadStoredChunk(manifest, index); err == nil {
+			err = writeFrame(writer, stored)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return writer.Flush()
+}
+
+// waitForOp returns the last committed op on the replica's disk once that is at least minOp.
+func waitForOp(ctx context.Context, source *replay.Source, minOp uint64) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	if _, err := source.ReadCommitted(ctx, minOp, minOp); err != nil && !errors.Is(err, storage.ErrNotRetained) {
+		return 0, err
+	}
+	_, lastOp, err := source.GetCommittedRange()
+	return lastOp, err
+}
+
+// Save copies a backup stream to a new file at up to bytesPerSecond (0 is
+// unlimited), and verifies it on the way. The file appears only when it is
+// complete and durable. Save never overwrites a file.
+func Save(input io.Reader, path string, bytesPerSecond int64) (*Summary, error) {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	summary, err := Verify(io.TeeReader(input, &pacedFile{file: file, pacer: storage.Pacer{BytesPerSecond: bytesPerSecond}}))
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(file.Sync(), file.Close(), checkNewPath(path)); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return nil, err
+	}
+	return summary, storage.SyncDirectory(filepath.Dir(path))
+}
+
+// checkNewPath returns an error unless path is a new name in an existing directory.
+func checkNewPath(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s: %w; a backup never overwrites a file", path, fs.ErrExist)
+	}
+	_, err := os.Stat(filepath.Dir(path))
+	return err
+}
+
+type pacedFile struct {
+	file          *os.File
+	pacer         storage.Pacer
+	unsyncedBytes int
+}
+
+func (p *pacedFile) Write(data []byte) (int, error) {
+	p.pacer.WaitForTurn(len(data))
+	byteCount, err := p.file.Write(data)
+	if p.unsyncedBytes += byteCount; err == nil && p.unsyncedBytes >= syncSize {
+		p.unsyncedBytes, err = 0, p.file.Sync()
+	}
+	return byteCount, err
+}

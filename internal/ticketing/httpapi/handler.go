@@ -1,0 +1,147 @@
+// Package httpapi serves the HTTP/JSON API of a gateway. docs/http-api.md and openapi.json describe it.
+//
+// The API keeps no state of its own. A write with an Idempotency-Key becomes a keyed batch, which the
+// replicated state deduplicates. A write without one runs in a session of the gateway, and a read is a query.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	_ "embed"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
+	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
+)
+
+// DefaultRequestTimeout is the default of Options.RequestTimeout.
+const DefaultRequestTimeout = 10 * time.Second
+
+//go:embed openapi.json
+var openAPIDocument []byte
+
+var closeConnection = []string{"close"}
+
+// Options configures the API.
+type Options struct {
+	Backend Backend
+	// ReadState serves seat maps and lists of reservations.
+	ReadState stateread.Source
+	// Subscribe is client.Subscribe with the addresses of the replicas and the credential of the node.
+	Subscribe func(context.Context, client.SubscribeConfig) (*client.Subscription, error)
+	// Credentials authenticates bearer tokens. If it is nil, every caller is an admin.
+	Credentials *credentials.Node
+	// HostName is the parameter of RestrictHost.
+	HostName string
+	// RequestTimeout bounds the wait for the cluster. 0 selects DefaultRequestTimeout.
+	RequestTimeout time.Duration
+}
+
+type handler struct {
+	options  Options
+	service  *jsonapi.Service // Used only through BeginRequest.
+	seatMaps *showCache[seatMapVersion]
+	layouts  *showCache[cachedBody]
+
+	streamSlots *changestream.Slots
+	importMutex sync.Mutex
+}
+
+// endpoint computes the body of a response. The body's status code is 200 unless it is a statusBody.
+// A body that is an http.Handler writes its own response.
+type endpoint func(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error)
+
+type route struct {
+	method, pattern string
+	serve           endpoint
+}
+
+func (h *handler) getRoutes() []route {
+	const section = "/v1/shows/{show}/sections/{section}"
+	const sectionByID = "/v1/shows/{show}/section-ids/{section_id}"
+	return []route{
+		{http.MethodPost, "/v1/requests", h.postRequest},
+		{http.MethodPost, "/v1/operations/{operation}", h.postOperation},
+		{http.MethodPost, "/v1/shows/{show}/manifest", h.postManifest},
+		{http.MethodGet, "/v1/changes", h.getChanges},
+		{http.MethodGet, "/v1/reservations/{reservation_id}", h.getReservation},
+		{http.MethodGet, "/v1/shows", h.listShows},
+		{http.MethodGet, "/v1/shows/{show}", h.getShow},
+		{http.MethodGet, "/v1/shows/{show}/seat-map", h.getSeatMap},
+		{http.MethodGet, "/v1/shows/{show}/layout", h.getLayout},
+		{http.MethodGet, "/v1/shows/{show}/reservations", h.listReservations},
+		{http.MethodGet, "/v1/customers/{customer_id}/tickets", h.listTickets},
+		{http.MethodGet, section, h.getSection},
+		{http.MethodGet, section + "/seats", h.getSeatPage},
+		{http.MethodGet, section + "/seat", h.getSeat},
+		{http.MethodGet, sectionByID, h.getSection},
+		{http.MethodGet, sectionByID + "/seats", h.getSeatPage},
+		{http.MethodGet, sectionByID + "/seat", h.getSeat},
+	}
+}
+
+// NewHandler returns the handler of every route.
+func NewHandler(options Options) http.Handler {
+	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
+	h := &handler{options: options, service: jsonapi.NewService(querySubmitter{options.Backend})}
+	h.createShowCaches()
+	h.streamSlots = changestream.NewSlots(maxChangeStreamCount, maxChangeStreamCount/2)
+	mux := http.NewServeMux()
+	for _, route := range h.getRoutes() {
+		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
+			body, err := h.serveRoute(route, writer, request)
+			if responder, isHandler := body.(http.Handler); isHandler && err == nil {
+				responder.ServeHTTP(writer, request)
+				return
+			}
+			writeResponse(writer, body, err)
+		})
+	}
+	mux.HandleFunc("/v1/openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header()["Content-Type"] = jsonContentType
+		_, _ = writer.Write(openAPIDocument) // A failed write means that the caller has left.
+	})
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		writeResponse(writer, nil, newAPIError(http.StatusNotFound, "unknown_path", "path %q does not exist; see /v1/openapi.json", request.URL.Path))
+	})
+	protectedMux := refuseCrossOriginWrites(mux)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// Only an authenticated caller may keep its connection; serveRoute removes this header.
+		writer.Header()["Connection"] = closeConnection
+		protectedMux.ServeHTTP(writer, request)
+	})
+}
+
+func (h *handler) serveRoute(route route, writer http.ResponseWriter, request *http.Request) (any, error) {
+	principal, err := h.options.Credentials.Authenticate([]byte(getBearerToken(request)))
+	if err != nil {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		return nil, newAPIError(http.StatusUnauthorized, "unauthenticated", "the bearer token in the Authorization header is missing, unknown or revoked")
+	}
+	if !principal.Role.CanLookUp() {
+		return nil, newAPIError(http.StatusForbidden, "forbidden",
+			"credential %q has role %s, which may not use the HTTP API", principal.Name, principal.Role)
+	}
+	delete(writer.Header(), "Connection")
+	if request.Method != route.method {
+		writer.Header().Set("Allow", route.method)
+		return nil, newAPIError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %s, expected %s", request.Method, route.method)
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
+	defer cancel()
+	return route.serve(context.WithValue(ctx, principalKey{}, principal), request, principal)
+}
+
+func getBearerToken(request *http.Request) string {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return token
+}

@@ -1,0 +1,36 @@
+package httpapi
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+
+	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
+)
+
+const maxKeySize = 255
+
+var (
+	// structuredStringPattern matches a String of RFC 8941, the form that the Idempotency-Key draft specifies.
+	structuredStringPattern = regexp.MustCompile(`^"([^"\\]|\\["\\])*"$`)
+	structuredStringEscapes = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
+)
+
+// parseIdempotencyKey returns the key of a write, or "" if it has none. The quoted and the bare form name the same key.
+func parseIdempotencyKey(header http.Header) (string, error) {
+	values := header.Values("Idempotency-Key")
+	if len(values) == 0 {
+		return "", nil
+	}
+	if len(values) > 1 {
+		return "", jsonapi.NewInputError("the request has %d Idempotency-Key headers, expected at most 1", len(values))
+	}
+	key := values[0]
+	if structuredStringPattern.MatchString(key) {
+		key = structuredStringEscapes.Replace(key[1 : len(key)-1])
+	}
+	if key == "" || len(key) > maxKeySize {
+		return "", jsonapi.NewInputError("the Idempotency-Key has %d bytes, expected 1 to %d", len(key), maxKeySize)
+	}
+	return key, nil
+}

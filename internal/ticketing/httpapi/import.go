@@ -1,0 +1,153 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
+	"github.com/palomar-seats/packlog/internal/ticketing/seatimport"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const (
+	// importTimeout bounds the upload and the requests of one import together.
+	importTimeout   = 5 * time.Minute
+	maxManifestSize = 64 << 20
+)
+
+var importParameters = []string{
+	"dry_run", "paused", "unblock", "literal_labels", "customer_limit", "hold_limit_seconds", "encoding", "columns",
+}
+
+// apiImport is the response to an import.
+type apiImport struct {
+	Sections       []seatimport.SectionSummary `json:"sections"`
+	IgnoredColumns []string                    `json:"ignored_columns,omitempty"`
+	// InferredAisleCount counts the jumps in seat names that are read as aisles.
+	InferredAisleCount int `json:"inferred_aisle_count"`
+	// Report is absent in a dry run.
+	Report *seatimport.Report `json:"report,omitempty"`
+}
+
+type importQuery struct {
+	parseOptions  seatimport.ParseOptions
+	importOptions seatimport.ImportOptions
+	isDryRun      bool
+}
+
+func parseImportQuery(request *http.Request) (parsed importQuery, err error) {
+	selector, query, err := parseSelector(request, importParameters...)
+	if err != nil {
+		return parsed, err
+	}
+	failures, options := []error{checkNoEmptyValue(query)}, &parsed.importOptions
+	options.Show, parsed.parseOptions.Encoding = *selector.Show, query.Get("encoding")
+	for name, target := range map[string]*bool{
+		"dry_run": &parsed.isDryRun, "paused": &options.IsPaused, "unblock": &options.Unblocks,
+		"literal_labels": &parsed.parseOptions.HasLiteralLabels,
+	} {
+		*target, err = parseBool(query, name, false)
+		failures = append(failures, err)
+	}
+	for name, target := range map[string]**uint32{
+		"customer_limit": &options.CustomerLimit, "hold_limit_seconds": &options.HoldLimitSeconds,
+	} {
+		*target, err = parseNumber(name, query.Get(name), nil)
+		failures = append(failures, err)
+	}
+	parsed.parseOptions.Headers, err = parseColumns(query)
+	return parsed, errors.Join(append(failures, err)...)
+}
+
+func parseColumns(query url.Values) (map[string]string, error) {
+	headers := map[string]string{}
+	if !query.Has("columns") {
+		return headers, nil
+	}
+	for assignment := range strings.SplitSeq(query.Get("columns"), ",") {
+		name, header, hasHeader := strings.Cut(assignment, "=")
+		if _, isRepeated := headers[name]; isRepeated || !hasHeader {
+			return nil, jsonapi.NewInputError("columns has %q, expected column=header, once per column", assignment)
+		}
+		headers[name] = header
+	}
+	return headers, nil
+}
+
+func (h *handler) postManifest(_ context.Context, request *http.Request, principal credentials.Principal) (any, error) {
+	if !principal.Role.IsPrivileged() {
+		return nil, newAPIError(http.StatusForbidden, "forbidden", "role %v may not import a manifest", principal.Role)
+	}
+	query, err := parseImportQuery(request)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		deadline, controller := time.Now().Add(importTimeout), http.NewResponseController(writer)
+		// If these fail, the server's shorter deadlines stay.
+		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline.Add(transferTimeout))
+		ctx, cancel := context.WithDeadline(request.Context(), deadline)
+		defer cancel()
+		body, err := h.importManifest(ctx, request, query)
+		writeResponse(writer, body, err)
+	}), err
+}
+
+func (h *handler) importManifest(ctx context.Context, request *http.Request, query importQuery) (any, error) {
+	if err := h.checkRequestAge(ctx); err != nil {
+		return nil, err
+	}
+	isOnlyImport := h.importMutex.TryLock()
+	if !isOnlyImport {
+		return nil, newAPIError(http.StatusServiceUnavailable, "overloaded", "the node is running another import")
+	}
+	defer h.importMutex.Unlock()
+	parsed, err := seatimport.Parse(http.MaxBytesReader(nil, request.Body, maxManifestSize), query.parseOptions)
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, convertDecodeError(err)
+	}
+	if err != nil {
+		return nil, jsonapi.NewInputError("%v", err)
+	}
+	body := apiImport{
+		Sections: parsed.SummarizeSections(), IgnoredColumns: parsed.IgnoredColumns,
+		InferredAisleCount: len(parsed.InferredAisleLines),
+	}
+	if query.isDryRun {
+		return body, nil
+	}
+	report, err := seatimport.Import(ctx, importSubmitter{&h.options}, parsed, query.importOptions)
+	if err != nil {
+		return nil, convertImportError(err)
+	}
+	body.Report = &report
+	if report.TakenBlockedSeatCount+report.BlockConflictCount > 0 {
+		return statusBody{http.StatusConflict, body}, nil
+	}
+	return body, nil
+}
+
+// convertImportError reports an unknown outcome, because the earlier requests of the import stay applied.
+func convertImportError(err error) error {
+	converted := newAPIError(http.StatusConflict, "manifest_conflict", "%v", err)
+	if errors.Is(err, client.ErrNotApplied) || errors.Is(err, client.ErrOutcomeUnknown) {
+		converted = convertError(err)
+	}
+	converted.Outcome = outcomeUnknown
+	return converted
+}
+
+// importSubmitter sends privileged requests, each within Options.RequestTimeout.
+type importSubmitter struct{ options *Options }
+
+func (s importSubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.options.RequestTimeout)
+	defer cancel()
+	batch := multibatch.Batch{Kind: multibatch.KindRequest, Privileged: true, Events: eventview.ViewEventBytes(events)}
+	return submitBatch(ctx, s.options.Backend, batch)
+}

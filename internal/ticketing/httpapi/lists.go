@@ -1,0 +1,88 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
+	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const defaultListPageSize = 100
+
+// parsePage reads the query of a list.
+func parsePage(request *http.Request) (cursor, limit uint32, err error) {
+	query, err := parseQuery(request, "cursor", "limit")
+	parsedCursor, cursorError := parseNumber("cursor", query.Get("cursor"), new(uint32(0)))
+	parsedLimit, limitError := parseNumber("limit", query.Get("limit"), new(uint32(defaultListPageSize)))
+	if err := errors.Join(err, cursorError, limitError); err != nil {
+		return 0, 0, err
+	}
+	return *parsedCursor, *parsedLimit, jsonapi.CheckPageSize(*parsedLimit, jsonapi.MaxListPageSize)
+}
+
+func (h *handler) listShows(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	cursor, limit, err := parsePage(request)
+	if err != nil {
+		return nil, err
+	}
+	return h.service.BeginRequest().ListShows(ctx, cursor, limit)
+}
+
+func (h *handler) listReservations(
+	ctx context.Context, request *http.Request, principal credentials.Principal,
+) (any, error) {
+	if !principal.Role.CanReadLog() {
+		return nil, newAPIError(http.StatusForbidden, "forbidden",
+			"role %v may not list the reservations of a show", principal.Role)
+	}
+	show, err := parseNumber("show", request.PathValue("show"), nil)
+	if err != nil {
+		return nil, err
+	}
+	return h.scanReservations(ctx, request, inventory.ReservationScan{Show: show})
+}
+
+func (h *handler) listTickets(
+	ctx context.Context, request *http.Request, principal credentials.Principal,
+) (any, error) {
+	customerID, err := reservation.ParseID(request.PathValue("customer_id"))
+	if err != nil {
+		return nil, jsonapi.NewInputError("customer_id: %v", err)
+	}
+	if customerID.IsZero() {
+		return nil, jsonapi.NewInputError("customer_id is zero, which names no customer")
+	}
+	scan := inventory.ReservationScan{CustomerID: customerID}
+	if !principal.Role.CanReadLog() {
+		scan.Channel = &principal.Channel
+	}
+	return h.scanReservations(ctx, request, scan)
+}
+
+// scanReservations reads a state that includes a new lookup, and so every write that was acknowledged before.
+func (h *handler) scanReservations(
+	ctx context.Context, request *http.Request, scan inventory.ReservationScan,
+) (any, error) {
+	cursor, limit, err := parsePage(request)
+	if err != nil {
+		return nil, err
+	}
+	scan.Cursor, scan.Limit = cursor, int(limit)
+	lookup := reservation.NewLookupShow(0)
+	if scan.Show != nil {
+		lookup.Show = *scan.Show
+	}
+	result, err := client.NewOperations(NewQuerySubmitter(h.options.Backend)).Apply(ctx, lookup)
+	if err != nil && (scan.Show != nil || result.Status == 0) {
+		return nil, err
+	}
+	query := stateread.Query{Kind: stateread.KindReservations, Scan: scan, Sequence: &result.Sequence}
+	answer, err := h.options.ReadState(ctx, query)
+	return answer.Page, err
+}

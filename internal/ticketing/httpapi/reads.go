@@ -1,0 +1,143 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const defaultSeatPageSize = 1024
+
+func (h *handler) getReservation(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	reservationID, err := reservation.ParseID(request.PathValue("reservation_id"))
+	if err != nil {
+		return nil, jsonapi.NewInputError("reservation_id: %v", err)
+	}
+	if _, err := parseQuery(request); err != nil {
+		return nil, err
+	}
+	return h.service.BeginRequest().GetReservation(ctx, reservationID)
+}
+
+func (h *handler) getShow(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	selector, _, err := parseSelector(request)
+	if err != nil {
+		return nil, err
+	}
+	return h.service.BeginRequest().GetShow(ctx, *selector.Show)
+}
+
+func (h *handler) getSection(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	selector, query, err := parseSelector(request, "allocation", "price_level", "accessible")
+	allocation, allocationError := parseClassName(query, "allocation")
+	priceLevel, priceLevelError := parseClassName(query, "price_level")
+	isAccessible, accessibleError := parseBool(query, "accessible", false)
+	if err := errors.Join(err, allocationError, priceLevelError, accessibleError); err != nil {
+		return nil, err
+	}
+	selector.Allocation, selector.PriceLevel = allocation, priceLevel
+	if query.Has("accessible") {
+		selector.IsAccessible = &isAccessible
+	}
+	return h.service.BeginRequest().GetSection(ctx, selector)
+}
+
+// parseClassName returns an empty name for an absent parameter.
+func parseClassName(query url.Values, parameterName string) (*reservation.ClassName, error) {
+	name, err := reservation.NewClassName(query.Get(parameterName))
+	if err != nil && query.Has(parameterName) {
+		return nil, jsonapi.NewInputError("%s: %v", parameterName, err)
+	}
+	return &name, nil
+}
+
+func (h *handler) getSeatPage(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	selector, query, err := parseSelector(request, "first_seat_index", "limit")
+	firstIndex, firstIndexError := parseNumber("first_seat_index", query.Get("first_seat_index"), new(uint32(0)))
+	limit, limitError := parseNumber("limit", query.Get("limit"), new(uint32(defaultSeatPageSize)))
+	if err := errors.Join(err, firstIndexError, limitError); err != nil {
+		return nil, err
+	}
+	return h.service.BeginRequest().GetSeatPage(ctx, selector, *firstIndex, *limit)
+}
+
+func (h *handler) getSeat(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	selector, query, err := parseSelector(request, "row", "seat", "seat_index")
+	if err != nil {
+		return nil, err
+	}
+	selector.Row, selector.Seat = query.Get("row"), query.Get("seat")
+	if selector.SeatIndex, err = parseNumber("seat_index", query.Get("seat_index"), nil); err != nil {
+		return nil, err
+	}
+	return h.service.BeginRequest().GetSeat(ctx, selector)
+}
+
+// parseQuery rejects query parameters that are repeated or not in parameterNames.
+func parseQuery(request *http.Request, parameterNames ...string) (url.Values, error) {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return nil, jsonapi.NewInputError("invalid query: %v", err)
+	}
+	for name, values := range query {
+		if !slices.Contains(parameterNames, name) {
+			return nil, jsonapi.NewInputError("query parameter %q is unknown, expected one of %q", name, parameterNames)
+		}
+		if len(values) > 1 {
+			return nil, jsonapi.NewInputError("query parameter %q has the values %q, expected one", name, values)
+		}
+	}
+	return query, nil
+}
+
+// parseSelector reads the show and the section from the path, and the query as parseQuery does.
+func parseSelector(request *http.Request, parameterNames ...string) (jsonapi.Event, url.Values, error) {
+	query, err := parseQuery(request, parameterNames...)
+	if err != nil {
+		return jsonapi.Event{}, nil, err
+	}
+	show, showError := parseNumber("show", request.PathValue("show"), nil)
+	sectionID, sectionError := parseNumber("section_id", request.PathValue("section_id"), nil)
+	return jsonapi.Event{Show: show, Section: request.PathValue("section"), SectionID: sectionID}, query, errors.Join(showError, sectionError)
+}
+
+// parseNumber returns defaultValue for empty text.
+func parseNumber(name, text string, defaultValue *uint32) (*uint32, error) {
+	if text == "" {
+		return defaultValue, nil
+	}
+	number, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return nil, jsonapi.NewInputError("%s is %q, expected an integer from 0 to %d", name, text, uint32(math.MaxUint32))
+	}
+	return new(uint32(number)), nil
+}
+
+func parseBool(query url.Values, name string, defaultValue bool) (bool, error) {
+	switch text := query.Get(name); text {
+	case "":
+		return defaultValue, nil
+	case "true", "false":
+		return text == "true", nil
+	default:
+		return false, jsonapi.NewInputError("%s is %q, expected true or false", name, text)
+	}
+}
+
+// checkNoEmptyValue rejects a parameter whose value a script has lost, where its default would do harm.
+func checkNoEmptyValue(query url.Values) error {
+	for name := range query {
+		if query.Get(name) == "" {
+			return jsonapi.NewInputError("query parameter %q is empty", name)
+		}
+	}
+	return nil
+}

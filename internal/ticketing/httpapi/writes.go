@@ -1,0 +1,153 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+type requestBody struct {
+	Events []jsonapi.Event `json:"events"`
+}
+
+type apiResults struct {
+	Results []jsonapi.Result `json:"results"`
+}
+
+// postRequest runs up to 64 events. A rejected event is a result of a successful response.
+func (h *handler) postRequest(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error) {
+	var body requestBody
+	if err := decodeBody(request, &body); err != nil {
+		return nil, err
+	}
+	results, err := h.execute(ctx, request, principal, body.Events)
+	return apiResults{results}, err
+}
+
+// postOperation runs one event. The status code of the response reflects its result.
+func (h *handler) postOperation(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error) {
+	var operation reservation.Operation
+	name := request.PathValue("operation")
+	if operation.UnmarshalText([]byte(name)) != nil || !jsonapi.IsSupported(operation) {
+		return nil, newAPIError(http.StatusNotFound, "unknown_path", "operation %q does not exist; see /v1/openapi.json", name)
+	}
+	events := []jsonapi.Event{{Operation: operation}}
+	if err := decodeBody(request, &events[0]); err != nil {
+		return nil, err
+	}
+	if events[0].Operation != operation {
+		return nil, jsonapi.NewInputError("operation is %v in the body and %v in the path", events[0].Operation, operation)
+	}
+	results, err := h.execute(ctx, request, principal, events)
+	if err != nil {
+		return nil, err
+	}
+	return statusBody{getStatusCode(results[0].Status), &results[0]}, nil
+}
+
+func (h *handler) execute(ctx context.Context, request *http.Request, principal credentials.Principal, events []jsonapi.Event) ([]jsonapi.Result, error) {
+	isWrite, err := authorize(principal, events)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := parseQuery(request); err != nil {
+		return nil, err
+	}
+	var key string
+	if isWrite {
+		if key, err = parseIdempotencyKey(request.Header); err != nil {
+			return nil, err
+		}
+	}
+	alternatives, err := jsonapi.ExpandAlternatives(events)
+	if err != nil {
+		return nil, err
+	}
+	events = alternatives.Events
+	service := h.service.BeginRequest()
+	encoded, err := service.EncodeEvents(ctx, events)
+	if err != nil {
+		return nil, err
+	}
+	submitter := requestSubmitter{h, principal, key, len(encoded)}
+	results, err := submitter.submitAlternatives(ctx, service, alternatives, encoded)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(events, func(event jsonapi.Event) bool { return event.Section != "" || event.Seat != "" }) {
+		service.AddLabels(ctx, results)
+	}
+	return results, nil
+}
+
+// requestSubmitter submits the eventCount events of one HTTP request, the last ones of them, or lookups that
+// precede them.
+type requestSubmitter struct {
+	handler    *handler
+	principal  credentials.Principal
+	key        string
+	eventCount int
+}
+
+func (s requestSubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
+	batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(events)}
+	switch {
+	case !slices.ContainsFunc(events, func(event reservation.Event) bool { return !event.Operation.IsReadOnly() }):
+	case s.key != "" && len(events) < s.eventCount: // No header contains a zero byte.
+		batch = multibatch.NewKeyedBatch(s.principal.Name, fmt.Sprintf("%s\x00%d", s.key, len(events)), batch.Events)
+	case s.key != "":
+		batch = multibatch.NewKeyedBatch(s.principal.Name, s.key, batch.Events)
+	default:
+		batch.Kind = multibatch.KindRequest
+	}
+	setSender(&batch, s.principal)
+	if err := s.handler.checkRequestAge(ctx); err != nil {
+		return nil, err
+	}
+	return submitBatch(ctx, s.handler.options.Backend, batch)
+}
+
+// submitAlternatives returns one result per event of the request. A search that is its only event may take
+// several work budgets.
+func (s requestSubmitter) submitAlternatives(
+	ctx context.Context, service *jsonapi.Service, alternatives jsonapi.Alternatives, encoded []reservation.Event,
+) ([]jsonapi.Result, error) {
+	if alternatives.IsOneSearch() {
+		index, result, err := client.NewOperations(s).ApplyFirst(ctx, encoded...)
+		if result.Status == 0 {
+			return nil, err
+		}
+		return jsonapi.DecodeResults(encoded[index:], []reservation.Result{result}), nil
+	}
+	if err := service.CheckSearchClasses(ctx, alternatives, encoded); err != nil {
+		return nil, err
+	}
+	results, err := s.Submit(ctx, encoded...)
+	if err != nil {
+		return nil, err
+	}
+	return alternatives.DecodeResults(encoded, results), nil
+}
+
+// authorize checks the principal's role and reports whether any event is a write.
+func authorize(principal credentials.Principal, events []jsonapi.Event) (isWrite bool, err error) {
+	for index := range events {
+		operation := events[index].Operation
+		if operation.IsReadOnly() || !jsonapi.IsSupported(operation) {
+			continue // EncodeEvents rejects an unsupported operation.
+		}
+		if !principal.Role.CanSendRequests() || operation.IsPrivileged() && !principal.Role.IsPrivileged() {
+			return false, newAPIError(http.StatusForbidden, "forbidden", "role %v may not send operation %v", principal.Role, operation)
+		}
+		isWrite = true
+	}
+	return isWrite, nil
+}

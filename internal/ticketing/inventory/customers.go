@@ -1,0 +1,118 @@
+package inventory
+
+import (
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// Customers are tracked only for shows with a limit, so a customer's list of tickets is never
+// longer than reservation.MaxCustomerLimit.
+
+func (m *Machine) hashCustomer(showIndex uint32, id *reservation.ID) uint32 {
+	return hashWords(m.hashSeed, uint64(hashID(m.hashSeed, id)), uint64(m.getScopeKey(showIndex)))
+}
+
+// findCustomer returns the index of a customer's entry for a show, or 0.
+func (m *Machine) findCustomer(showIndex uint32, id *reservation.ID) uint32 {
+	scopeKey := m.getScopeKey(showIndex)
+	if entry := m.customers.entries.get(m.lastCustomer); entry.ScopeKey == scopeKey && entry.ID == *id {
+		return m.lastCustomer
+	}
+	index := m.customers.findFirst(m.hashCustomer(showIndex, id))
+	for ; index != 0; index = m.customers.findNext(index) {
+		if entry := m.customers.entries.get(index); entry.ScopeKey == scopeKey && entry.ID == *id {
+			break
+		}
+	}
+	m.lastCustomer = index
+	return index
+}
+
+// isAnonymous reports whether a reservation of this customer counts as a customer of its own. It has no
+// customerEntry. Under RulesVersion0 the zero ID is one customer.
+func (m *Machine) isAnonymous(id *reservation.ID) bool {
+	return id.IsZero() && m.rulesVersion != wire.RulesVersion0
+}
+
+func (m *Machine) needsCustomerLink(showIndex uint32, id *reservation.ID) bool {
+	return m.shows.entries.get(showIndex).CustomerLimit != 0 && !m.isAnonymous(id)
+}
+
+// fitsCustomerLimit reports whether the customer may take quantity more seats of a show into a reservation,
+// whose index is 0 if it is new.
+func (m *Machine) fitsCustomerLimit(
+	showIndex uint32, id, reservationID *reservation.ID, reservationIndex, quantity uint32,
+) bool {
+	limit := m.shows.entries.get(showIndex).CustomerLimit
+	if limit == 0 {
+		return true
+	}
+	if m.saleSettings.get(showIndex).CountsTransfers {
+		transferredCount, _ := m.countTransferredTickets(showIndex, id, reservationID)
+		quantity += transferredCount
+	}
+	if m.isAnonymous(id) {
+		for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
+			t := m.tickets.get(index)
+			quantity += toBit(t.Expiry > m.now &&
+				m.getScopeKey(m.sections.get(t.Section).Show) == m.getScopeKey(showIndex))
+		}
+		return quantity <= limit
+	}
+	entry := m.customers.entries.get(m.findCustomer(showIndex, id))
+	if entry.TicketCount+quantity > limit && m.mayOvercountCustomers(showIndex) {
+		// RulesVersion0 expires every due ticket of the customer, although fewer may make room.
+		isExhaustive := m.rulesVersion == wire.RulesVersion0
+		for index := entry.FirstTicket; index != 0 && (isExhaustive || entry.TicketCount+quantity > limit); {
+			m.work.scanWork += workPerCustomerTicket
+			next := m.customerLinks.get(index).Links.Next
+			if m.isTicketDeleted(m.tickets.get(index)) {
+				m.reclaimTicket(index)
+			} else {
+				m.returnSeatIfDue(index)
+			}
+			index = next
+		}
+	}
+	return entry.TicketCount+quantity <= limit // A removed entry is zero.
+}
+
+// mayOvercountCustomers reports whether a customerEntry of the show may include an expired hold, or a ticket of a
+// deleted show of its group.
+func (m *Machine) mayOvercountCustomers(showIndex uint32) bool {
+	return m.isSweepDue() || m.hasDeletedShows() && m.saleSettings.get(showIndex).LimitGroup != 0
+}
+
+func (m *Machine) linkToCustomer(index uint32, t *ticket, showIndex uint32, id *reservation.ID) {
+	customerIndex := m.findCustomer(showIndex, id)
+	if customerIndex == 0 {
+		customerIndex, _ = m.customers.insert(m.hashCustomer(showIndex, id))
+	}
+	entry := m.customers.entries.mutate(customerIndex)
+	*m.customerLinks.mutate(index) = customerLink{Customer: customerIndex, Links: listLinks{Next: entry.FirstTicket}}
+	if entry.FirstTicket != 0 {
+		m.customerLinks.mutate(entry.FirstTicket).Links.Previous = index
+	}
+	entry.ID, entry.ScopeKey, entry.FirstTicket = *id, m.getScopeKey(showIndex), index
+	entry.TicketCount++
+	t.IsCounted = true
+}
+
+func (m *Machine) unlinkFromCustomer(index uint32, t *ticket) {
+	link := *m.customerLinks.get(index)
+	*m.customerLinks.mutate(index) = customerLink{}
+	t.IsCounted = false
+	entry := m.customers.entries.mutate(link.Customer)
+	entry.TicketCount--
+	if link.Links.Previous == 0 {
+		entry.FirstTicket = link.Links.Next
+	} else {
+		m.customerLinks.mutate(link.Links.Previous).Links.Next = link.Links.Next
+	}
+	if link.Links.Next != 0 {
+		m.customerLinks.mutate(link.Links.Next).Links.Previous = link.Links.Previous
+	}
+	if entry.TicketCount == 0 {
+		m.customers.remove(link.Customer)
+	}
+}

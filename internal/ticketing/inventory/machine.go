@@ -1,0 +1,329 @@
+// Package inventory is the deterministic reservation state machine. All of its state is in
+// flat arrays of a statestore.Store (state.go), and its only clock is the prepare's timestamp.
+//
+// An expired hold is free at once, although the sweep that frees its ticket may lag: every rule
+// that could observe the lag either compares the expiry time itself or first catches up on the
+// one section, reservation or customer that it needs (expiry.go).
+//
+// docs/reservations.md states the rules; internal/ticketing/referencemodel implements them a second time.
+package inventory
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/execution/session"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/statestore"
+)
+
+// maxSecond keeps every expiry time and retention deadline below expiryBlocked.
+const maxSecond = 1<<32 - 1<<26
+
+// Machine executes events. It implements executor.StateMachine. One goroutine uses it.
+type Machine struct {
+	state
+	capacityState
+	classState
+	idSetState
+	timeGaps              table[timeGapList]
+	tombstoneSweep        table[tombstoneSweep]
+	limits                Limits // As configured. tableLimits has the current ones.
+	tableLimits, ceilings tableLimits
+	tableRejections       [lastTable + 1]tableRejection
+	fullTable             reservation.Table    // See rejectAsFull.
+	raiseOutcome          session.RaiseOutcome // See ExecuteLimitRaise.
+	work                  workMeter
+	retention             retention // See findRefreshedReservation.
+	undo                  undoLog
+
+	rulesVersion wire.RulesVersion // Of the current prepare.
+
+	timestamp  int64  // The prepare's timestamp in Unix nanoseconds.
+	now        uint32 // The prepare's timestamp in Unix seconds, rounded down.
+	nowCeiling uint32 // The same, rounded up.
+	hashSeed   uint64
+	sequence   uint32 // Result.Sequence of the current request.
+
+	// The sender of the current request.
+	channel      uint8
+	isPrivileged bool
+
+	chainChannels map[reservation.ID]uint8 // See saveChainChannels.
+
+	// The latest lookups. Each use compares the entry's key, so none needs invalidation.
+	lastSection     uint32
+	lastReservation uint32
+	lastCustomer    uint32
+	lastShows       [256]uint32 // By the low bits of the show ID.
+
+	newTickets  [reservation.MaxQuantity + 1]uint32 // See allocateTickets.
+	runEvent    reservation.Event                   // The current event of a run.
+	selected    [reservation.MaxQuantity]uint32     // The tickets that the current event addresses.
+	chain       []reservation.Event                 // The current linked chain, or nil.
+	chainIndex  int                                 // The index of the current event in chain.
+	prefetcher  prefetcher
+	changes     []Change
+	isRecording bool
+
+	filteredGroups [reservation.MaxClassifiedCapacity / groupSize]slotGroup // See findSelectedBlock.
+	orderTickets   [reservation.MaxReservationSeatCount]uint32              // See selectOrderTickets.
+	orderShows     [reservation.MaxReservationSeatCount]uint32              // See recordOrderIdentity.
+}
+
+// New adds the inventory's arrays to store and returns an empty inventory.
+func New(store *statestore.Store, limits Limits) *Machine {
+	limits = limits.ApplyDefaults()
+	m := &Machine{limits: limits, ceilings: computeCeilings(&limits)}
+	m.undo.oldBytes = store.ReserveScratch(maxUndoSize)
+	m.state = newState(store, &m.undo, m.limits, &m.ceilings)
+	m.capacityState = newCapacityState(store, &m.undo, &m.state, &m.ceilings)
+	m.classState = newClassState(store, &m.undo, &m.state, &m.ceilings)
+	m.idSetState = newIDSetState(&tableFactory{store: store, undo: &m.undo, lastID: firstIDSetArrayID - 1},
+		int(m.ceilings[reservation.TableShows]), int(m.ceilings[reservation.TableSections]))
+	m.timeGaps = newTimeGapTable(store, &m.undo)
+	m.tombstoneSweep = newTombstoneSweepTable(store, &m.undo)
+	m.loadLimits()
+	return m
+}
+
+// Reload discards derived state after the store was reset or loaded.
+func (m *Machine) Reload() {
+	m.hashSeed = m.header.get(0).HashSeed
+	m.changes = m.changes[:0]
+	m.lastSection = 0 // In another state it may be a section of a deleted show.
+	m.loadLimits()
+}
+
+// BeginPrepare advances the time to timestamp, in Unix nanoseconds, which must not decrease.
+// It frees a bounded number of expired holds and of records of deleted shows.
+func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.RulesVersion) {
+	m.rulesVersion = rulesVersion
+	timestamp = min(max(timestamp, 0), maxSecond*int64(time.Second))
+	m.now = uint32(timestamp / int64(time.Second))
+	m.nowCeiling = uint32((timestamp + int64(time.Second) - 1) / int64(time.Second))
+	if m.header.get(0).HashSeed == 0 {
+		m.header.mutate(0).HashSeed = uint64(timestamp+1)*0x9e3779b97f4a7c15 | 1
+	}
+	m.Reload()
+	if rulesVersion != wire.RulesVersion0 && m.capacity.get(0).HasSeatCounts == 0 {
+		m.countSeats()
+	}
+	if rulesVersion >= wire.RulesVersion2 && m.idHeader.get(0).HasIndexedIDs == 0 {
+		m.indexIDs()
+		m.countPoolTickets()
+	}
+	m.repayWorkDebt(timestamp)
+	m.reclaimDeleted()
+	m.sweepDetachedTombstones()
+	m.sweepExpired()
+	m.advanceTimeGaps()
+	// Seats are first written when their sale opens, which is the worst time for page faults.
+	slotEnd := m.header.get(0).SlotEnd
+	isLarge := slotEnd >= largeInventorySlotCount
+	m.slots.prefaultAfter(slotEnd, false)
+	m.slotGroups.prefaultAfter(slotEnd/groupSize, isLarge)
+	m.searchHints.prefaultAfter(slotEnd/groupSize, false)
+	m.tickets.prefaultAfter(m.header.get(0).TicketEnd, isLarge)
+	m.freeTickets.prefaultAfter(m.header.get(0).getFreeTicketCount(), isLarge)
+	m.reservations.prefault(isLarge)
+	m.labels.prefault(false)
+	if m.labels.getEntryCount() != 0 { // One request could otherwise fault in 64 huge pages.
+		m.slotLabels.prefaultAfter(slotEnd, false)
+	}
+	m.tombstones.prefault(false)
+}
+
+// GetNextDeadline returns the time, in Unix nanoseconds, from which BeginPrepare may have
+// records to free, or 0 if there is none. It is in the past while the sweep lags.
+func (m *Machine) GetNextDeadline() int64 {
+	if m.isReclamationDue() || m.timeGaps.get(0).NextTicket != 0 {
+		return 1
+	}
+	expiryTime, sweepTime := int64(m.deadlines.getEarliest())*int64(time.Second), m.getTombstoneSweepTime()
+	if expiryTime == 0 || sweepTime == 0 {
+		return max(expiryTime, sweepTime)
+	}
+	return min(expiryTime, sweepTime)
+}
+
+// Execute applies the commands that Compile made of one request, and overwrites one result for each
+// event. isPrivileged says whether the sender has the administrator role.
+func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
+	results, eventCount := eventview.ViewResults(resultBytes), 0
+	m.sequence = uint32(m.header.get(0).EventCount)
+	m.isPrivileged = isPrivileged
+	m.work.beginRequest()
+	for len(commands) > 0 {
+		header := viewCommandHeader(commands)
+		command, commandResults := commands[:header.size], results[eventCount:][:header.eventCount]
+		if header.operation != 0 {
+			m.executeRun(command, commandResults)
+		} else {
+			m.executeEvents(eventview.ViewEvents(command[commandHeaderSize:]), commandResults)
+		}
+		commands, eventCount = commands[len(command):], eventCount+len(commandResults)
+	}
+	m.header.mutate(0).EventCount += uint64(eventCount)
+	if m.work.scanWork > requestScanAllowance {
+		m.chargeWorkDebt()
+	}
+}
+
+func (m *Machine) executeEvents(events []reservation.Event, results []reservation.Result) {
+	for index := 0; index < len(events); {
+		if events[index].Flags&reservation.FlagLinked == 0 {
+			m.executeEvent(&events[index], &results[index])
+			index++
+		} else {
+			index += m.executeChain(events[index:], results[index:])
+		}
+	}
+}
+
+// executeChain executes the linked chain at the start of events and returns its length.
+func (m *Machine) executeChain(events []reservation.Event, results []reservation.Result) int {
+	length := 1
+	for events[length-1].Flags&reservation.FlagLinked != 0 {
+		if length == len(events) {
+			m.rejectChain(results, length-1, reservation.StatusLinkedChainOpen)
+			return length
+		}
+		length++
+	}
+	m.prepareChain(events[:length])
+	m.saveChainChannels(events[:length])
+	changeCount := len(m.changes)
+	m.undo.isActive = true
+	m.chain = events[:length]
+	for index := range length {
+		m.chainIndex = index
+		m.executeEvent(&events[index], &results[index])
+		if status := results[index].Status; !status.IsSuccess() {
+			m.undo.rollBack()
+			m.loadLimits()
+			m.changes = m.changes[:changeCount]
+			m.rejectChain(results[:length], index, status)
+			break
+		}
+	}
+	m.undo.reset()
+	m.chain, m.chainChannels = nil, nil
+	return length
+}
+
+func (m *Machine) rejectChain(results []reservation.Result, failedIndex int, status reservation.Status) {
+	for index := range results {
+		results[index] = reservation.Result{Status: reservation.StatusLinkedEventFailed, Sequence: m.sequence}
+	}
+	results[failedIndex].Status = status
+	m.describeFullTable(&results[failedIndex])
+}
+
+// getFirstRulesVersion returns the first rules that define a valid operation.
+func getFirstRulesVersion(operation reservation.Operation) wire.RulesVersion {
+	switch {
+	case operation <= reservation.OperationHoldBestAvailable,
+		operation.IsReadOnly() && operation <= reservation.OperationResolveSeatLabel,
+		operation.IsPrivileged() && operation <= reservation.OperationSetSeatLabel:
+		return wire.RulesVersion0
+	case operation.IsPrivileged() && operation <= reservation.OperationRaiseLimit:
+		return wire.RulesVersion1
+	default:
+		return wire.RulesVersion2
+	}
+}
+
+func (m *Machine) getKnownFlags() reservation.Flags {
+	const version0Flags = reservation.FlagLinked | reservation.FlagPaused | reservation.FlagGapBefore
+	switch m.rulesVersion {
+	case wire.RulesVersion0:
+		return version0Flags
+	case wire.RulesVersion1:
+		return version0Flags | reservation.FlagExclusiveLine
+	default:
+		return reservation.KnownFlags
+	}
+}
+
+// hasExtendedFields reports whether one of the bytes that wire.RulesVersion1 reserves is set.
+func hasExtendedFields(event *reservation.Event) bool {
+	return binary.LittleEndian.Uint64(event.OperationID[:])|binary.LittleEndian.Uint64(event.OperationID[8:])|
+		binary.LittleEndian.Uint64(event.Reserved[:]) != 0
+}
+
+func (m *Machine) acceptsExtendedFields(event *reservation.Event) bool {
+	hasClassNames := event.Operation.IsHold() && event.Flags&reservation.FlagClass != 0
+	return m.rulesVersion >= wire.RulesVersion2 && (event.Operation.TakesOperationID() || hasClassNames) &&
+		event.Reserved == [len(event.Reserved)]byte{}
+}
+
+// executeEvent clears result and dispatches. A handler returns the status, and writes the other
+// fields of result only if it succeeds.
+func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Result) {
+	*result = reservation.Result{}
+	switch operation := event.Operation; {
+	case !operation.IsValid() || m.rulesVersion < getFirstRulesVersion(operation):
+		result.Status = reservation.StatusInvalidOperation
+	case event.Flags&^m.getKnownFlags() != 0:
+		result.Status = reservation.StatusInvalidFlags
+	case hasExtendedFields(event) && !m.acceptsExtendedFields(event):
+		result.Status = reservation.StatusInvalidReservedBytes
+	case !operation.IsPrivileged() && !m.canAffordScans(event):
+		result.Status = reservation.StatusWorkLimitExceeded
+	case !operation.IsPrivileged() && m.namesOtherChannel(event):
+		result.Status = reservation.StatusChannelMismatch
+	case operation.IsWholeReservation():
+		result.Status = m.executeOrder(event, result)
+	case !event.OperationID.IsZero() && operation.TakesOperationID():
+		result.Status = m.executeIdentifiedSale(event, result)
+	case operation.IsReadOnly():
+		result.Status = m.executeLookup(event, result)
+	case !operation.IsPrivileged():
+		result.Status = m.executeSale(event, result)
+		if result.Status == reservation.StatusShowNotFound && operation == reservation.OperationRelease &&
+			m.rulesVersion >= wire.RulesVersion2 {
+			result.Status = m.releaseDetachedTickets(event, result)
+		}
+	case !m.isPrivileged:
+		result.Status = reservation.StatusPermissionDenied
+	default:
+		result.Status = m.executeAdministration(event)
+		if result.Status == reservation.StatusOK && m.isRecording {
+			m.changes = append(m.changes, Change{Event: *event})
+		}
+	}
+	m.describeFullTable(result)
+	result.Sequence = m.sequence
+}
+
+// Statistics counts the inventory's entries.
+type Statistics struct {
+	EventCount       uint64 `json:"event_count"`
+	ShowCount        int    `json:"show_count"`
+	SectionCount     int    `json:"section_count"`
+	ReservationCount int    `json:"reservation_count"`
+	// TicketCount counts held and sold seats, including expired holds that the sweep has not visited.
+	TicketCount int `json:"ticket_count"`
+	// ExpiredTicketCount counts the remembered expired holds.
+	ExpiredTicketCount int `json:"expired_ticket_count"`
+	LabelCount         int `json:"label_count"`
+	TombstoneCount     int `json:"tombstone_count"`
+}
+
+// GetStatistics returns the current counts.
+func (m *Machine) GetStatistics() Statistics {
+	header := m.header.get(0)
+	return Statistics{
+		EventCount:         header.EventCount,
+		ShowCount:          m.shows.getEntryCount(),
+		SectionCount:       int(m.getUsedCount(reservation.TableSections)),
+		ReservationCount:   m.reservations.getEntryCount(),
+		TicketCount:        int(header.TicketCount - header.ExpiredCount),
+		ExpiredTicketCount: int(header.ExpiredCount),
+		LabelCount:         m.labels.getEntryCount(),
+		TombstoneCount:     m.tombstones.getEntryCount(),
+	}
+}

@@ -1,0 +1,124 @@
+package inventory
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// This file decides whether an event that finds its seats in the reservation is a retry. StatusRepeated
+// requires the same customer, quantity and user data. RulesVersion0 compared only the seats.
+
+func (t *ticket) getLine() uint16 { return t.Origin & originLineMask }
+
+func (m *Machine) hashUserData(data *userData) uint32 {
+	return uint32(xxh3.HashSeed(data[:], m.hashSeed))
+}
+
+// joinTickets records that one event has held the tickets, which are in the order of their seats.
+func (m *Machine) joinTickets(indexes []uint32) {
+	for offset := 1; offset < len(indexes) && m.rulesVersion != wire.RulesVersion0; offset++ {
+		m.tickets.mutate(indexes[offset-1]).Origin |= originJoinsNext
+		m.tickets.mutate(indexes[offset]).Origin |= originJoinsPrevious
+	}
+}
+
+// saveHoldUserData keeps a hash of the user data of the mutable ticket t, which a confirmation is about
+// to replace, so that a retry of the whole purchase is still recognized.
+func (m *Machine) saveHoldUserData(t *ticket) {
+	if m.rulesVersion != wire.RulesVersion0 {
+		t.HeldAt = m.hashUserData(&t.UserData)
+		t.Origin |= originHasUserDataHash
+	}
+}
+
+// matchesHoldUserData reports whether t has data, or had it before its confirmation. A sale under
+// RulesVersion0 has no hash, and matches any data.
+func (m *Machine) matchesHoldUserData(t *ticket, data *userData) bool {
+	if t.UserData == *data || t.State != reservation.SeatSold {
+		return t.UserData == *data
+	}
+	return t.Origin&originHasUserDataHash == 0 || t.HeldAt == m.hashUserData(data)
+}
+
+// answerRepeatedHold answers a hold whose reservation already has some of its seats, or its order line.
+// tickets is in the order of the seats, and nil unless all of them are there.
+func (m *Machine) answerRepeatedHold(
+	event *reservation.Event, result *reservation.Result, tickets []uint32, filter classFilter,
+) reservation.Status {
+	if m.rulesVersion != wire.RulesVersion0 {
+		if m.reservations.entries.get(m.findReservation(&event.ReservationID)).CustomerID != event.CustomerID {
+			return reservation.StatusCustomerMismatch
+		}
+		if tickets != nil && !m.isSameHold(event, tickets, filter) {
+			return reservation.StatusReservationConflict
+		}
+	}
+	if tickets == nil || m.rulesVersion >= wire.RulesVersion2 && m.mayBeAnotherHold(event, tickets) {
+		return reservation.StatusReservationConflict
+	}
+	m.describeTicket(result, tickets[0], event.Quantity)
+	return reservation.StatusRepeated
+}
+
+// isSameHold reports whether the tickets are whole holds of their reservation with the event's user data and class.
+func (m *Machine) isSameHold(event *reservation.Event, tickets []uint32, filter classFilter) bool {
+	// Neighbors that join each other are from one hold: a second hold of both would have replaced both.
+	isJoinExpected := false
+	for _, index := range tickets {
+		t := m.tickets.get(index)
+		joinsPrevious := t.Origin&originJoinsPrevious != 0
+		if joinsPrevious != isJoinExpected || t.Origin&originTransfer != 0 ||
+			!m.matchesHoldUserData(t, &event.UserData) || !filter.matches(m.getTicketClass(index)) {
+			return false
+		}
+		isJoinExpected = t.Origin&originJoinsNext != 0
+	}
+	return !isJoinExpected
+}
+
+// mayBeAnotherHold reports whether one of the tickets is held for less than the event's timeout, or whether they
+// may be a part of a larger hold of RulesVersion0, which recorded no joins.
+func (m *Machine) mayBeAnotherHold(event *reservation.Event, tickets []uint32) bool {
+	first, quantity := m.tickets.get(tickets[0]), uint32(len(tickets))
+	holdLimitSeconds := m.shows.entries.get(m.sections.get(first.Section).Show).HoldLimitSeconds
+	timeoutSeconds := m.computeExpiry(event, holdLimitSeconds) - m.nowCeiling
+	for _, index := range tickets {
+		if t := m.tickets.get(index); t.State == reservation.SeatHeld && t.Expiry-t.HeldAt < timeoutSeconds {
+			return true
+		}
+	}
+	if first.Origin != 0 {
+		return false
+	}
+	for index := m.getFirstTicket(first.Reservation); index != 0; index = m.getNextTicket(index) {
+		t := m.tickets.get(index)
+		isNeighbor := t.Section == first.Section && (t.Seat+1 == first.Seat || t.Seat == first.Seat+quantity)
+		isHeld := t.State == reservation.SeatHeld && t.Expiry > m.now
+		if isNeighbor && isHeld && t.Origin == 0 && t.HeldAt == first.HeldAt && t.UserData == event.UserData {
+			return true
+		}
+	}
+	return false
+}
+
+// hasOtherSale reports whether one of the tickets is sold with other user data than the event sets.
+func (m *Machine) hasOtherSale(event *reservation.Event, tickets []uint32) bool {
+	if m.rulesVersion == wire.RulesVersion0 {
+		return false
+	}
+	for _, index := range tickets {
+		if t := m.tickets.get(index); t.State == reservation.SeatSold && t.UserData != event.UserData {
+			return event.UserData != userData{}
+		}
+	}
+	return false
+}
+
+// namesOtherCustomer reports whether the optional customer of a confirmation, a release, an extension or
+// a refund is set and differs from the reservation's.
+func (m *Machine) namesOtherCustomer(event *reservation.Event, reservationIndex uint32) bool {
+	return m.reservations.entries.get(reservationIndex).CustomerID != event.CustomerID &&
+		!event.CustomerID.IsZero() && m.rulesVersion != wire.RulesVersion0
+}

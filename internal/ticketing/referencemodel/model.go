@@ -1,0 +1,330 @@
+// Package referencemodel is the reference implementation of the reservation rules, and a generator of
+// random requests. Tests and the simulator compare internal/ticketing/inventory with it.
+//
+// It is written to be obviously right, for tiny inventories: it keeps one list of tickets and no
+// counter or index, and it rolls a linked chain back by restoring a copy of the whole state. It
+// has no cluster-wide limits, so it never returns StatusStateFull.
+package referencemodel
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+type sectionKey struct{ show, section uint32 }
+
+type seatKey struct {
+	sectionKey
+	seat uint32
+}
+
+type section struct {
+	capacity  uint32
+	rowLength uint32
+	isPool    bool
+}
+
+const noLine = -1
+
+// ticket is a held, sold or expired seat of a reservation.
+type ticket struct {
+	seatKey
+	state         reservation.SeatState
+	reservationID reservation.ID
+	customerID    reservation.ID
+	userData      [32]byte
+	heldAt        uint32
+	expiresAt     uint32 // 0 if the ticket is sold.
+	line          int    // The order line of a best available hold, or noLine.
+	// gapSeconds sums the steps of calendar time since the first unsettled gap that the hold precedes.
+	precedesGap bool
+	gapSeconds  int64
+	// The hold that created the ticket. holdQuantity is 0 after a transfer.
+	holdSeat, holdQuantity uint32
+	holdUserData           [32]byte
+	transfer               transferKey       // The one that brought the ticket, if any.
+	lostBy                 lossKind          // Only in state.lostTickets.
+	class                  reservation.Class // At the time of the hold.
+	isCounted              bool              // Its show had a customer limit when its customer got it.
+	channel                uint8
+}
+
+// transferKey is the transfer of one seat.
+type transferKey struct {
+	seatKey
+	sourceID, targetID reservation.ID
+}
+
+type state struct {
+	classState
+	shows         map[uint32]reservation.Show
+	sections      map[sectionKey]section
+	tickets       []ticket // Oldest first.
+	isBlocked     map[seatKey]bool
+	hasGapBefore  map[seatKey]bool // Overrides the section's row length.
+	sectionLabels map[sectionKey]reservation.Label
+	seatLabels    map[seatKey]reservation.Label
+	lostTickets   []ticket               // Refunded or transferred, as they were before.
+	transfers     map[transferKey]uint32 // The seat's index in the target.
+	operations    []appliedOperation
+	deletedShows  []uint32
+}
+
+func (s state) clone() state {
+	return state{
+		s.cloneClasses(),
+		maps.Clone(s.shows), maps.Clone(s.sections), slices.Clone(s.tickets), maps.Clone(s.isBlocked),
+		maps.Clone(s.hasGapBefore), maps.Clone(s.sectionLabels), maps.Clone(s.seatLabels),
+		slices.Clone(s.lostTickets), maps.Clone(s.transfers), slices.Clone(s.operations), slices.Clone(s.deletedShows),
+	}
+}
+
+// Model is an inventory. Its results equal those of an inventory.Machine that gets the same
+// requests at the same timestamps and reaches none of its limits, wherever the prepares are cut.
+type Model struct {
+	state
+	retentionSeconds uint32
+	nowCeiling       uint32
+	minHeldAt        uint32 // The earliest start of a hold after the last gap, or 0.
+	now              uint32
+	eventCount       uint32
+	chain            []reservation.Event
+	chainIndex       int
+	channel          uint8
+
+	ticketsBeforeChain []ticket
+	isPrivileged       bool
+}
+
+// New returns an empty inventory that remembers an expired hold for expiredRetentionSeconds.
+func New(expiredRetentionSeconds int) *Model {
+	return &Model{
+		retentionSeconds: uint32(expiredRetentionSeconds),
+		state: state{
+			classState: newClassState(),
+			shows:      map[uint32]reservation.Show{}, sections: map[sectionKey]section{},
+			isBlocked: map[seatKey]bool{}, hasGapBefore: map[seatKey]bool{},
+			sectionLabels: map[sectionKey]reservation.Label{}, seatLabels: map[seatKey]reservation.Label{},
+			transfers: map[transferKey]uint32{},
+		},
+	}
+}
+
+// SetTime advances the logged time to timestamp, in Unix nanoseconds, and expires every due hold.
+func (m *Model) SetTime(timestamp int64) {
+	now := uint32(timestamp / int64(time.Second))
+	m.now, m.nowCeiling = now, now
+	if timestamp%int64(time.Second) != 0 {
+		m.nowCeiling++
+	}
+	m.nowCeiling = max(m.nowCeiling, m.minHeldAt)
+	for index := range m.tickets {
+		if t := &m.tickets[index]; t.state == reservation.SeatHeld && t.expiresAt <= now {
+			t.state = reservation.SeatExpired
+		}
+	}
+	m.forgetExpiredTickets()
+	m.forgetOperations()
+}
+
+// forgetExpiredTickets deletes the expired tickets beyond the retention time whose reservation holds no seat.
+func (m *Model) forgetExpiredTickets() {
+	isOverdue := func(t ticket) bool {
+		return t.state == reservation.SeatExpired && t.expiresAt+m.retentionSeconds <= m.now
+	}
+	if !slices.ContainsFunc(m.tickets, isOverdue) {
+		return
+	}
+	holdsSeat := map[reservation.ID]bool{}
+	for _, t := range m.findTickets(func(t *ticket) bool { return t.state == reservation.SeatHeld }) {
+		holdsSeat[t.reservationID] = true
+	}
+	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return isOverdue(t) && !holdsSeat[t.reservationID] })
+}
+
+// Execute applies one request and returns its results.
+func (m *Model) Execute(events []reservation.Event, isPrivileged bool) []reservation.Result {
+	var results []reservation.Result
+	m.isPrivileged = isPrivileged
+	chainStart := 0
+	for index, event := range events {
+		if event.Flags&reservation.FlagLinked == 0 || index == len(events)-1 {
+			results = append(results, m.executeChain(events[chainStart:index+1])...)
+			chainStart = index + 1
+		}
+	}
+	for index := range results {
+		results[index].Sequence = m.eventCount
+	}
+	m.eventCount += uint32(len(events))
+	return results
+}
+
+// executeChain applies all of the events or none. An unlinked event is a chain of one.
+func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
+	rejections := slices.Repeat([]reservation.Result{{Status: reservation.StatusLinkedEventFailed}}, len(chain))
+	if last := len(chain) - 1; chain[last].Flags&reservation.FlagLinked != 0 {
+		rejections[last].Status = reservation.StatusLinkedChainOpen
+		return rejections
+	}
+	before := m.state
+	m.ticketsBeforeChain = nil
+	if len(chain) > 1 {
+		before = m.clone()
+		m.ticketsBeforeChain = before.tickets
+	}
+	var results []reservation.Result
+	for index, event := range chain {
+		m.chain, m.chainIndex = chain, index
+		result := m.executeEvent(event)
+		m.forgetExpiredTickets()
+		if !result.Status.IsSuccess() {
+			m.state = before
+			rejections[index] = result
+			return rejections
+		}
+		results = append(results, result)
+	}
+	return results
+}
+
+func newResult(status reservation.Status) reservation.Result {
+	return reservation.Result{Status: status}
+}
+
+// getChangeStatus returns the status of a successful event.
+func getChangeStatus(isChanged bool) reservation.Status {
+	if isChanged {
+		return reservation.StatusOK
+	}
+	return reservation.StatusRepeated
+}
+
+// executeEvent changes nothing if it rejects the event.
+func (m *Model) executeEvent(event reservation.Event) reservation.Result {
+	switch {
+	case !event.Operation.IsValid():
+		return newResult(reservation.StatusInvalidOperation)
+	case event.Flags&^reservation.KnownFlags != 0:
+		return newResult(reservation.StatusInvalidFlags)
+	case event.Reserved != reservation.Event{}.Reserved,
+		!event.OperationID.IsZero() && !event.Operation.TakesOperationID() &&
+			(!event.Operation.IsHold() || event.Flags&reservation.FlagClass == 0):
+		return newResult(reservation.StatusInvalidReservedBytes)
+	case !event.Operation.IsPrivileged() && m.namesOtherChannel(event):
+		return newResult(reservation.StatusChannelMismatch)
+	case event.Operation.IsWholeReservation():
+		return m.executeOrder(event)
+	case !event.OperationID.IsZero() && event.Operation.TakesOperationID():
+		return m.executeIdentifiedSale(event)
+	case event.Operation.IsPrivileged() && !m.isPrivileged:
+		return newResult(reservation.StatusPermissionDenied)
+	case event.Operation.IsPrivileged():
+		return newResult(m.executeAdministration(event))
+	case event.Operation.IsReadOnly():
+		return m.executeLookup(event)
+	}
+	result := m.executeSale(event)
+	if result.Status == reservation.StatusShowNotFound && event.Operation == reservation.OperationRelease {
+		return m.releaseHoldsOfDeletedShow(event)
+	}
+	return result
+}
+
+func getSectionKey(event reservation.Event) sectionKey { return sectionKey{event.Show, event.Section} }
+
+// listSeats returns the seats that the event addresses.
+func listSeats(event reservation.Event) []seatKey {
+	var seats []seatKey
+	for offset := range uint32(event.Quantity) {
+		seats = append(seats, seatKey{getSectionKey(event), event.Seat + offset})
+	}
+	return seats
+}
+
+func (m *Model) checkSection(event reservation.Event) reservation.Status {
+	if _, exists := m.shows[event.Show]; !exists {
+		return reservation.StatusShowNotFound
+	}
+	if _, exists := m.sections[getSectionKey(event)]; !exists {
+		return reservation.StatusSectionNotFound
+	}
+	return reservation.StatusOK
+}
+
+// checkSeats validates an event that addresses quantity seats of a seated section.
+func (m *Model) checkSeats(event reservation.Event, quantity uint16) reservation.Status {
+	s := m.sections[getSectionKey(event)]
+	switch status := m.checkSection(event); {
+	case quantity < 1 || quantity > reservation.MaxQuantity:
+		return reservation.StatusInvalidQuantity
+	case status != reservation.StatusOK:
+		return status
+	case s.isPool:
+		return reservation.StatusWrongSectionKind
+	case int64(event.Seat)+int64(quantity) > int64(s.capacity):
+		return reservation.StatusSeatNotFound
+	}
+	return reservation.StatusOK
+}
+
+func (t *ticket) isLive() bool { return t.state != reservation.SeatExpired }
+
+// findTickets returns the matching tickets, oldest first.
+func (m *Model) findTickets(isMatch func(*ticket) bool) []*ticket {
+	var found []*ticket
+	for index := range m.tickets {
+		if isMatch(&m.tickets[index]) {
+			found = append(found, &m.tickets[index])
+		}
+	}
+	return found
+}
+
+// findOccupant returns the held or sold ticket of a seat of a seated section, or nil.
+func (m *Model) findOccupant(seat seatKey) *ticket {
+	for index := range m.tickets {
+		if t := &m.tickets[index]; t.seatKey == seat && t.isLive() {
+			return t
+		}
+	}
+	return nil
+}
+
+func (m *Model) getSeatState(seat seatKey) reservation.SeatState {
+	if t := m.findOccupant(seat); t != nil {
+		return t.state
+	}
+	if m.isBlocked[seat] {
+		return reservation.SeatBlocked
+	}
+	return reservation.SeatFree
+}
+
+var takenStatuses = map[reservation.SeatState]reservation.Status{
+	reservation.SeatHeld:    reservation.StatusSeatHeld,
+	reservation.SeatSold:    reservation.StatusSeatSold,
+	reservation.SeatBlocked: reservation.StatusSeatBlocked,
+}
+
+func (m *Model) getAvailability(key sectionKey) reservation.Availability {
+	availability := reservation.Availability{Capacity: m.sections[key].capacity, IsPool: m.sections[key].isPool}
+	for _, t := range m.tickets {
+		if t.sectionKey == key && t.state == reservation.SeatHeld {
+			availability.Held++
+		}
+		if t.sectionKey == key && t.state == reservation.SeatSold {
+			availability.Sold++
+		}
+	}
+	for seat := range m.isBlocked {
+		if seat.sectionKey == key {
+			availability.Blocked++
+		}
+	}
+	availability.Free = availability.Capacity - availability.Held - availability.Sold - availability.Blocked
+	return availability
+}

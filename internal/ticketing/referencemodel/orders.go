@@ -1,0 +1,126 @@
+package referencemodel
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+var orderStates = map[reservation.Operation]reservation.SeatState{
+	reservation.OperationConfirmReservation: reservation.SeatSold,
+	reservation.OperationExtendReservation:  reservation.SeatHeld,
+	reservation.OperationReleaseReservation: reservation.SeatFree,
+	reservation.OperationRefundReservation:  reservation.SeatFree,
+}
+
+// executeOrder executes an operation on a whole reservation.
+func (m *Model) executeOrder(event reservation.Event) reservation.Result {
+	hasShow := event.Flags&reservation.FlagOneShow != 0
+	event.Section, event.Seat, event.Quantity = 0, 0, 1
+	if !hasShow {
+		event.Show, event.Quantity = 0, 0
+	}
+	owned := m.findTickets(func(t *ticket) bool {
+		return t.reservationID == event.ReservationID && (!hasShow || t.show == event.Show)
+	})
+	isRefund := event.Operation == reservation.OperationRefundReservation
+	addressed := slices.DeleteFunc(slices.Clone(owned), func(t *ticket) bool {
+		return event.Operation != reservation.OperationConfirmReservation &&
+			(t.state == reservation.SeatSold) != isRefund
+	})
+	switch status := m.checkOperationID(event); {
+	case event.ReservationID.IsZero():
+		return newResult(reservation.StatusInvalidReservationID)
+	case !event.OperationID.IsZero() && status != reservation.StatusOK:
+		return newResult(status)
+	case len(owned) == 0:
+		return newResult(reservation.StatusReservationNotFound)
+	case !event.CustomerID.IsZero() && event.CustomerID != owned[0].customerID:
+		return newResult(reservation.StatusCustomerMismatch)
+	case len(addressed) == 0 && isRefund:
+		return newResult(reservation.StatusNotConfirmed)
+	case len(addressed) == 0:
+		return newResult(reservation.StatusAlreadyConfirmed)
+	}
+	result := newResult(m.updateOrder(event, addressed))
+	if result.Status.IsSuccess() {
+		result.State, result.Quantity = orderStates[event.Operation], uint16(len(addressed))
+	}
+	if result.State == reservation.SeatHeld {
+		compareExpiries := func(a, b *ticket) int { return cmp.Compare(a.getShownExpiry(), b.getShownExpiry()) }
+		result.ExpiresAt = slices.MinFunc(addressed, compareExpiries).getShownExpiry()
+	}
+	return result
+}
+
+func (m *Model) updateOrder(event reservation.Event, tickets []*ticket) reservation.Status {
+	state := orderStates[event.Operation]
+	isSameOperation := func(other appliedOperation) bool {
+		return hasSameIdentity(event, other.event) && event.Show == other.event.Show &&
+			event.Quantity == other.event.Quantity
+	}
+	wasApplied := slices.ContainsFunc(m.operations, isSameOperation)
+	mayBeRedelivered := event.OperationID.IsZero() && slices.ContainsFunc(m.operations,
+		func(other appliedOperation) bool {
+			return isSameOperation(other) && hasSameArguments(event, other.event)
+		})
+	switch status := m.checkOrderTickets(event, tickets); {
+	case !status.IsSuccess() && mayBeRedelivered:
+		return reservation.StatusOperationIDRequired
+	case status == reservation.StatusRepeated && (!wasApplied || !event.OperationID.IsZero()):
+		m.recordOrderIdentity(event, tickets)
+		return status
+	case status != reservation.StatusOK:
+		return status
+	case state == reservation.SeatHeld:
+		return m.extendHolds(event, tickets).Status
+	case wasApplied && !m.isKnownToBeNew(event):
+		return reservation.StatusOperationIDRequired
+	case event.Operation.TakesOperationID():
+		m.recordOrderIdentity(event, tickets)
+	}
+	for _, t := range tickets {
+		if event.Operation == reservation.OperationRefundReservation {
+			m.lostTickets = append(m.lostTickets, *t)
+		}
+		t.state, t.expiresAt = state, 0
+		t.replaceUserData(event)
+	}
+	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return t.state == reservation.SeatFree })
+	return reservation.StatusOK
+}
+
+func (m *Model) checkOrderTickets(event reservation.Event, tickets []*ticket) reservation.Status {
+	switch state := orderStates[event.Operation]; {
+	case state != reservation.SeatFree && containsState(tickets, reservation.SeatExpired):
+		return reservation.StatusHoldExpired
+	case state != reservation.SeatFree && slices.ContainsFunc(tickets, m.isSuspended):
+		return reservation.StatusHoldSuspended
+	case state == reservation.SeatSold && hasOtherSale(event, tickets):
+		return reservation.StatusAlreadyConfirmed
+	case state == reservation.SeatSold && m.hasCancelledHold(tickets):
+		return reservation.StatusShowCancelled
+	case state == reservation.SeatSold && !containsState(tickets, reservation.SeatHeld):
+		return reservation.StatusRepeated
+	}
+	return reservation.StatusOK
+}
+
+func (m *Model) recordOrderIdentity(event reservation.Event, tickets []*ticket) {
+	for _, t := range tickets {
+		m.operations = append(m.operations, appliedOperation{t.show, event, m.now})
+	}
+	for _, hold := range m.chain {
+		if _, exists := m.shows[hold.Show]; exists && hold.Operation.IsHold() &&
+			hold.ReservationID == event.ReservationID {
+			m.operations = append(m.operations, appliedOperation{hold.Show, event, m.now})
+		}
+	}
+}
+
+func (m *Model) hasCancelledHold(tickets []*ticket) bool {
+	return slices.ContainsFunc(tickets, func(t *ticket) bool {
+		return t.state == reservation.SeatHeld && m.shows[t.show].SaleState == reservation.SaleCancelled
+	})
+}

@@ -1,0 +1,71 @@
+package saleaudit
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
+	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/statestore"
+)
+
+var seedCount = flag.Uint64("seed-count", 300, "number of seeds of TestRandomTrafficHasNoViolation")
+
+// auditRandomTraffic executes the generator's requests, and redelivers earlier ones of any age.
+func auditRandomTraffic(seed uint64, rulesVersion wire.RulesVersion) (violations []Violation) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	generator := referencemodel.NewGenerator(random, referencemodel.NewRandomGeneratorOptions(random))
+	store := statestore.New(statestore.Options{ChunkSize: 1024})
+	defer store.Close()
+	auditor := New(inventory.New(store, inventory.Limits{
+		MaxSeatCount: 4096, ExpiredRetentionSeconds: 1 + random.IntN(6), SweepBudget: 1 + random.IntN(8),
+	}))
+	requests, now := [][]reservation.Event{generator.GenerateSetup()}, 1_800_000_000*time.Second
+	for op := range uint64(1000) {
+		now += time.Duration(random.IntN(8)/7*random.IntN(8)) * time.Second / 4
+		auditor.BeginPrepare(op, int64(now), rulesVersion)
+		events := requests[len(requests)-1]
+		if op > 0 && random.IntN(3) == 0 {
+			events = requests[len(requests)-1-random.IntN(1+random.IntN(len(requests)))]
+		} else {
+			requests = append(requests, generator.GenerateRequest())
+		}
+		results, found := auditor.Execute(events, true)
+		generator.ObserveResults(events, results)
+		violations = append(violations, found...)
+	}
+	return violations
+}
+
+func TestRandomTrafficHasNoViolation(t *testing.T) {
+	for seed := range *seedCount {
+		if violations := auditRandomTraffic(seed, wire.LatestRulesVersion); len(violations) > 0 {
+			t.Errorf("seed %d: %v", seed, violations[0])
+		}
+	}
+}
+
+// The rules of release 2d8a5a7 show that the checks can fail.
+func TestRulesVersion0HasEachKindOfViolation(t *testing.T) {
+	counts := map[string]int{}
+	for seed := range uint64(100) {
+		for _, violation := range auditRandomTraffic(seed, wire.RulesVersion0) {
+			counts[fmt.Sprint(violation.Property, " ", violation.Event.Operation)]++
+		}
+	}
+	t.Log(counts)
+	for _, kind := range []string{
+		"effect hold", "effect hold_best_available", "effect confirm", "effect transfer", "effect release",
+		"effect refund", "effect extend", "effect create_show",
+		"retry hold", "retry hold_best_available", "retry transfer",
+	} {
+		if counts[kind] == 0 {
+			t.Errorf("no violation of kind %q, expected some", kind)
+		}
+	}
+}

@@ -1,0 +1,318 @@
+package seatimport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// concurrentRequestCount is the number of requests that an import keeps in flight.
+const concurrentRequestCount = 64
+
+// ImportOptions selects the show and its settings. A nil limit keeps the show's value, or the default.
+type ImportOptions struct {
+	Show             uint32
+	CustomerLimit    *uint32
+	HoldLimitSeconds *uint32
+	// IsPaused pauses the sale before the first change, and leaves it paused.
+	IsPaused bool
+	// Unblocks puts existing blocked seats on sale if their line has blocked=no. It is off by default, because
+	// a repeated import would then undo the blocks that operators have set since.
+	Unblocks bool
+	// ReportProgress, if not nil, is called after each request of a step, one call at a time.
+	ReportProgress func(step string, doneCount, totalCount int)
+}
+
+// Report says what an import changed.
+type Report struct {
+	IsShowCreated       bool `json:"is_show_created"`
+	CreatedSectionCount int  `json:"created_section_count"`
+	ResizedPoolCount    int  `json:"resized_pool_count"`
+	CreatedSeatCount    int  `json:"created_seat_count"`
+	ExistingSeatCount   int  `json:"existing_seat_count"`
+	// UnlistedSeatCount counts the seats of the manifest's sections that exist only in the cluster.
+	// They are kept.
+	UnlistedSeatCount int `json:"unlisted_seat_count"`
+	// TakenBlockedSeatCount counts the seats that the manifest blocks, but that stay held or sold.
+	TakenBlockedSeatCount int `json:"taken_blocked_seat_count"`
+	// UnblockedSeatCount counts the existing seats that ImportOptions.Unblocks has put on sale. Without that
+	// option, BlockConflictCount counts them, and FirstBlockConflictLine is the line of the first.
+	UnblockedSeatCount     int `json:"unblocked_seat_count"`
+	BlockConflictCount     int `json:"block_conflict_count"`
+	FirstBlockConflictLine int `json:"first_block_conflict_line,omitempty"`
+	// KeptBlockedSeatCount counts the blocked seats whose line has no value for blocked.
+	KeptBlockedSeatCount int `json:"kept_blocked_seat_count"`
+	// SeparatedNeighborCount counts the pairs of seats that are adjacent in the manifest, but not for best
+	// available, because an earlier import has fixed their indexes.
+	SeparatedNeighborCount int `json:"separated_neighbor_count"`
+	// IsSalePaused reports that the show still rejects holds.
+	IsSalePaused bool `json:"is_sale_paused"`
+}
+
+// sectionPlan relates a section of the manifest to the cluster.
+type sectionPlan struct {
+	*Section
+	id          uint32
+	exists      bool
+	oldCapacity uint32
+	newCapacity uint32
+	isLabeled   []bool   // By seat index, up to oldCapacity.
+	wasBlocked  []bool   // As isLabeled. It is false for a seat without a label.
+	seatIndexes []uint32 // By position in Seats.
+	// unlistedIndexes has the labeled seats that the manifest omits.
+	unlistedIndexes []uint32
+	poolParts       []*poolPartPlan
+}
+
+const unassigned = ^uint32(0)
+
+// seatReference is a position in a plan's Seats, or a seat index.
+type seatReference struct {
+	plan  *sectionPlan
+	index int
+}
+
+type importer struct {
+	ImportOptions
+	submitter        client.Submitter
+	operations       client.Operations
+	saleState        reservation.SaleState // During the writes.
+	plans            []*sectionPlan
+	hasLiteralLabels bool
+	sectionIDEnd     uint32 // Before the import.
+	report           Report
+}
+
+// Import makes the show contain the manifest. It needs the administrator role. It reads what exists
+// before it writes, keeps the index and the state of every seat that it finds by label, and removes
+// nothing. So a failed import is completed by calling Import again. A new show is paused until
+// it is complete, and stays paused if the call that created it fails. In an open sale, a new seat
+// is blocked until it has its label and its aisle.
+func Import(ctx context.Context, submitter client.Submitter, manifest *Manifest, options ImportOptions) (Report, error) {
+	im := importer{
+		ImportOptions: options, submitter: submitter, operations: client.NewOperations(submitter),
+		hasLiteralLabels: manifest.hasLiteralLabels,
+	}
+	for _, section := range manifest.Sections {
+		im.plans = append(im.plans, &sectionPlan{Section: section})
+	}
+	for _, runStep := range []func(context.Context) error{
+		im.findShow, im.findSections, im.checkSectionSpellings, im.readCapacities, im.readPoolParts,
+		im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings, im.assignSeatIndexes, im.findBlockedSeats,
+		im.configureShow, im.writeSections, im.blockSeats, im.classifySeats, im.separateReplacedNeighbors,
+		im.labelSeats, im.labelStagedSeats, im.unblockSeats, im.openSale,
+	} {
+		if err := runStep(ctx); err != nil {
+			return im.report, err
+		}
+	}
+	return im.report, nil
+}
+
+// submitAll sends one event per item, in concurrent requests of consecutive items, and calls
+// handleResult for one item at a time.
+func submitAll[T any](ctx context.Context, im *importer, step string, items []T,
+	buildEvent func(T) reservation.Event, handleResult func(T, *reservation.Result) error,
+) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentRequestCount)
+	var mutex sync.Mutex
+	doneCount := 0
+	for chunk := range slices.Chunk(items, client.MaxEventCount) {
+		if groupContext.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			events := make([]reservation.Event, len(chunk))
+			for index, item := range chunk {
+				events[index] = buildEvent(item)
+			}
+			results, err := im.submitter.Submit(groupContext, events...)
+			if err != nil {
+				return fmt.Errorf("%s: %w", step, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for index, item := range chunk {
+				if err := handleResult(item, &results[index]); err != nil {
+					return err
+				}
+			}
+			if doneCount += len(chunk); im.ReportProgress != nil {
+				im.ReportProgress(step, doneCount, len(items))
+			}
+			return nil
+		})
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// checkStatus returns nil for a success, and otherwise an error that names the section.
+func (plan *sectionPlan) checkStatus(operation reservation.Operation, result *reservation.Result) error {
+	if result.Status.IsSuccess() {
+		return nil
+	}
+	return &LineError{plan.Line, fmt.Errorf("section %q: %w", plan.Label, client.NewRejectionError(operation, result))}
+}
+
+// checkStatus returns nil for a success, and otherwise an error that names the seat.
+func (r seatReference) checkStatus(operation reservation.Operation, result *reservation.Result) error {
+	if result.Status.IsSuccess() {
+		return nil
+	}
+	seat, rejection := r.getSeat(), client.NewRejectionError(operation, result)
+	return &LineError{int(seat.Line), fmt.Errorf("section %q %s: %w", r.plan.Label, seat.formatName(), rejection)}
+}
+
+func (r seatReference) getSeat() *Seat { return &r.plan.Seats[r.index] }
+
+func (im *importer) filterPlans(isMatch func(*sectionPlan) bool) []*sectionPlan {
+	return slices.DeleteFunc(slices.Clone(im.plans), func(plan *sectionPlan) bool { return !isMatch(plan) })
+}
+
+func (im *importer) filterSeats(isMatch func(seatReference) bool) (references []seatReference) {
+	for _, plan := range im.plans {
+		for position := range plan.Seats {
+			if reference := (seatReference{plan, position}); isMatch(reference) {
+				references = append(references, reference)
+			}
+		}
+	}
+	return references
+}
+
+// findSections resolves the section labels, and gives unused IDs to the new sections.
+func (im *importer) findSections(ctx context.Context) error {
+	err := submitAll(ctx, im, "finding sections", im.plans,
+		func(plan *sectionPlan) reservation.Event {
+			return reservation.NewResolveSectionLabel(im.Show, plan.Label)
+		},
+		func(plan *sectionPlan, result *reservation.Result) error {
+			if result.Status == reservation.StatusLabelNotFound {
+				return nil
+			}
+			plan.id, plan.exists = result.Seat, true
+			return plan.checkStatus(reservation.OperationResolveSectionLabel, result)
+		})
+	if err != nil {
+		return err
+	}
+	show, err := im.operations.GetShow(ctx, im.Show)
+	if err != nil {
+		return err
+	}
+	im.sectionIDEnd = show.SectionIDEnd
+	for offset, plan := range im.filterPlans(func(plan *sectionPlan) bool { return !plan.exists }) {
+		if plan.id = show.SectionIDEnd + uint32(offset); plan.id > reservation.MaxSectionID {
+			return &LineError{plan.Line, fmt.Errorf("section %q needs ID %d: the limit is %d", plan.Label, plan.id, reservation.MaxSectionID)}
+		}
+	}
+	return nil
+}
+
+func (im *importer) readCapacities(ctx context.Context) error {
+	return submitAll(ctx, im, "reading sections", im.filterPlans(func(plan *sectionPlan) bool { return plan.exists }),
+		func(plan *sectionPlan) reservation.Event { return reservation.NewLookupAvailability(im.Show, plan.id) },
+		func(plan *sectionPlan, result *reservation.Result) error {
+			availability := result.GetAvailability()
+			plan.oldCapacity = availability.Capacity
+			switch takenCount := int(availability.Held + availability.Sold); {
+			case !result.Status.IsSuccess():
+				return plan.checkStatus(reservation.OperationLookupAvailability, result)
+			case availability.IsPool != plan.IsPool:
+				return &LineError{plan.Line, fmt.Errorf("section %q cannot change between a pool and a seated section", plan.Label)}
+			case plan.IsPool && plan.Capacity < takenCount:
+				return &LineError{plan.Line, fmt.Errorf("pool %q has capacity %d, but %d tickets are held or sold", plan.Label, plan.Capacity, takenCount)}
+			case !plan.IsPool:
+				plan.isLabeled = make([]bool, plan.oldCapacity)
+			}
+			return nil
+		})
+}
+
+func (im *importer) findSeats(ctx context.Context) error {
+	for _, plan := range im.plans {
+		plan.seatIndexes = slices.Repeat([]uint32{unassigned}, len(plan.Seats))
+	}
+	return submitAll(ctx, im, "finding seats", im.filterSeats(func(r seatReference) bool { return r.plan.exists }),
+		func(r seatReference) reservation.Event {
+			return reservation.NewResolveSeatLabel(im.Show, r.plan.id, r.getSeat().Label)
+		},
+		func(r seatReference, result *reservation.Result) error {
+			switch {
+			case result.Status == reservation.StatusLabelNotFound:
+				return nil
+			case result.Status == reservation.StatusSeatNotFound:
+				return fmt.Errorf("%w; raise the section's capacity to restore the seat", r.checkStatus(reservation.OperationResolveSeatLabel, result))
+			case !result.Status.IsSuccess():
+				return r.checkStatus(reservation.OperationResolveSeatLabel, result)
+			case result.Seat >= r.plan.oldCapacity:
+				return errors.New("another import is changing the show: repeat this one afterwards")
+			}
+			r.plan.seatIndexes[r.index], r.plan.isLabeled[result.Seat] = result.Seat, true
+			im.report.ExistingSeatCount++
+			return nil
+		})
+}
+
+// findUnlistedSeats tells the seats of an earlier manifest from the seats that an interrupted import
+// left without a label.
+func (im *importer) findUnlistedSeats(ctx context.Context) error {
+	var unmatched []seatReference
+	for _, plan := range im.plans {
+		for index, isLabeled := range plan.isLabeled {
+			if !isLabeled {
+				unmatched = append(unmatched, seatReference{plan, index})
+			}
+		}
+	}
+	return submitAll(ctx, im, "finding unlisted seats", unmatched,
+		func(r seatReference) reservation.Event {
+			return reservation.NewLookupSeatLabel(im.Show, r.plan.id, uint32(r.index))[0]
+		},
+		func(r seatReference, result *reservation.Result) error {
+			if result.Status == reservation.StatusLabelNotFound {
+				return nil
+			}
+			r.plan.isLabeled[r.index] = true
+			r.plan.unlistedIndexes = append(r.plan.unlistedIndexes, uint32(r.index))
+			return r.plan.checkStatus(reservation.OperationLookupSeatLabel, result)
+		})
+}
+
+// assignSeatIndexes gives the new seats the lowest indexes without a label, in order. After an
+// interruption this repeats the first assignment, whichever labels were written.
+func (im *importer) assignSeatIndexes(context.Context) error {
+	for _, plan := range im.plans {
+		var next uint32
+		for position := range plan.Seats {
+			if plan.seatIndexes[position] != unassigned {
+				continue
+			}
+			for next < plan.oldCapacity && plan.isLabeled[next] {
+				next++
+			}
+			plan.seatIndexes[position] = next
+			next++
+			im.report.CreatedSeatCount++
+		}
+		if plan.newCapacity = uint32(plan.Capacity); plan.IsPool {
+			continue
+		}
+		plan.newCapacity = max(plan.oldCapacity, next)
+		im.report.UnlistedSeatCount += int(plan.newCapacity) - len(plan.Seats)
+		if plan.newCapacity > reservation.MaxSectionCapacity {
+			return &LineError{plan.Line, fmt.Errorf("section %q would have %d seats with its existing ones: the limit is %d",
+				plan.Label, plan.newCapacity, reservation.MaxSectionCapacity)}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package stateread
+
+import (
+	"context"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+)
+
+// SeatAddress is a show ID, a section ID and a seat index.
+type SeatAddress [3]uint32
+
+// LabelsPerSeat is the number of Answer.Labels for each of Query.Seats: its section, row and seat.
+const LabelsPerSeat = 3
+
+func readLabels(ctx context.Context, state State, query Query, answer *Answer) error {
+	answer.Labels = make([]string, 0, LabelsPerSeat*len(query.Seats))
+	for seats := query.Seats; len(seats) > 0; {
+		var step []SeatAddress
+		err := state.ReadState(ctx, func(machine *inventory.Machine, head wire.PrepareHeader) {
+			if query.acceptsState(machine, head) {
+				step = seats[:min(len(seats), layoutStepSeatCount)]
+			}
+			for _, seat := range step {
+				section, row, name := machine.ReadLabels(seat[0], seat[1], seat[2])
+				answer.Labels = append(answer.Labels, section, row, name)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if step == nil {
+			time.Sleep(commitPollInterval)
+		}
+		seats = seats[len(step):]
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+// Package stateread reads seat maps and lists of reservations from the state of a replica, without an entry
+// in the log. See journal/232-seat-maps.md.
+package stateread
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const (
+	// layoutStepSeatCount bounds the labels that one step of a layout reads between two prepares.
+	layoutStepSeatCount = 2048
+	// maxScanDuration ends a page of a list before it is full.
+	maxScanDuration = 200 * time.Millisecond
+	// maxPageTicketCount ends a page of large reservations.
+	maxPageTicketCount = 10_000
+	// commitPollInterval separates the attempts of a read that needs a commit which a backup does not know yet.
+	commitPollInterval = time.Millisecond
+)
+
+// Kind selects what a Query reads.
+type Kind string
+
+// The kinds. KindSectionCounts returns a seat map without states.
+const (
+	KindSeatMap       Kind = "seat_map"
+	KindSectionCounts Kind = "section_counts"
+	KindLayout        Kind = "layout"
+	KindReservations  Kind = "reservations"
+	KindLabels        Kind = "labels"
+)
+
+// Query describes one read.
+type Query struct {
+	Kind  Kind                      `json:"kind"`
+	Show  uint32                    `json:"show,omitempty"`
+	Scan  inventory.ReservationScan `json:"scan,omitzero"`   // Of KindReservations.
+	Seats []SeatAddress             `json:"seats,omitempty"` // Of KindLabels.
+	// For those two kinds, the state includes MinOp and the request whose results have Sequence.
+	MinOp    uint64  `json:"min_op,omitempty"`
+	Sequence *uint32 `json:"sequence,omitempty"`
+}
+
+func (q *Query) acceptsState(machine *inventory.Machine, head wire.PrepareHeader) bool {
+	return head.Op >= q.MinOp && (q.Sequence == nil || machine.HasExecuted(*q.Sequence))
+}
+
+// Answer has the field of its query's kind, unless Status is a rejection.
+type Answer struct {
+	Status  reservation.Status   `json:"status"`
+	SeatMap *reservation.SeatMap `json:"seat_map,omitempty"`
+	Layout  *reservation.Layout  `json:"layout,omitempty"`
+	Page    *reservation.Page    `json:"page,omitempty"`
+	Labels  []string             `json:"labels,omitempty"`
+}
+
+// Source answers queries. It is safe for concurrent use.
+type Source func(context.Context, Query) (Answer, error)
+
+// State is the state of one replica.
+type State interface {
+	// ReadState calls read between two prepares. It returns no error only if that state is recent and committed.
+	ReadState(ctx context.Context, read func(*inventory.Machine, wire.PrepareHeader)) error
+	GetHistoryID() wire.HistoryID
+}
+
+// NewSource returns the source that reads state.
+func NewSource(state State) Source {
+	return func(ctx context.Context, query Query) (Answer, error) {
+		answer := &Answer{Status: reservation.StatusOK}
+		var err error
+		switch query.Kind {
+		case KindSeatMap, KindSectionCounts:
+			err = readSeatMap(ctx, state, query, answer)
+		case KindLayout:
+			err = readLayout(ctx, state, query, answer)
+		case KindReservations:
+			err = readPage(ctx, state, query, answer)
+		case KindLabels:
+			err = readLabels(ctx, state, query, answer)
+		default:
+			err = fmt.Errorf("query kind %q is unknown", query.Kind)
+		}
+		if err != nil {
+			return Answer{}, err // A cancelled read may still write to answer.
+		}
+		return *answer, nil
+	}
+}
+
+func readSeatMap(ctx context.Context, state State, query Query, answer *Answer) error {
+	historyID := state.GetHistoryID()
+	return state.ReadState(ctx, func(machine *inventory.Machine, head wire.PrepareHeader) {
+		if query.Kind == KindSectionCounts {
+			answer.SeatMap, answer.Status = machine.ReadSectionCounts(query.Show)
+		} else {
+			answer.SeatMap, answer.Status = machine.ReadSeatMap(query.Show)
+		}
+		if answer.SeatMap != nil {
+			answer.SeatMap.Offset = client.Offset{Cluster: [4]byte(historyID[:]), Op: head.Op + 1}.String()
+		}
+	})
+}
+
+func readLayout(ctx context.Context, state State, query Query, answer *Answer) error {
+	if err := readSeatMap(ctx, state, query, answer); err != nil || answer.SeatMap == nil {
+		return err
+	}
+	sections := make([]reservation.SectionLayout, len(answer.SeatMap.Sections))
+	for index, section := range answer.SeatMap.Sections {
+		sections[index] = reservation.SectionLayout{
+			SectionID: section.SectionID, Section: section.Section, Capacity: section.Capacity, IsPool: section.IsPool,
+		}
+	}
+	answer.SeatMap, answer.Layout = nil, &reservation.Layout{Show: query.Show, Sections: sections}
+	cursor := layoutCursor{show: query.Show, remaining: sections}
+	for len(cursor.remaining) > 0 && answer.Status == reservation.StatusOK {
+		err := state.ReadState(ctx, func(machine *inventory.Machine, _ wire.PrepareHeader) {
+			answer.Status = cursor.readStep(machine)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// layoutCursor is the position of a layout's next step: nextSeat of the first remaining section.
+type layoutCursor struct {
+	show, nextSeat uint32
+	remaining      []reservation.SectionLayout
+}
+
+func (c *layoutCursor) readStep(machine *inventory.Machine) reservation.Status {
+	for budget := uint32(layoutStepSeatCount); budget > 0 && len(c.remaining) > 0; {
+		section := &c.remaining[0]
+		if c.nextSeat == section.Capacity {
+			c.remaining, c.nextSeat = c.remaining[1:], 0
+			continue
+		}
+		cost := min(budget, section.Capacity-c.nextSeat)
+		endSeat := c.nextSeat + cost
+		if section.IsPool {
+			cost, endSeat = 1, section.Capacity
+		}
+		if status := machine.AppendSeatBlocks(c.show, section, c.nextSeat, endSeat); !status.IsSuccess() {
+			return status
+		}
+		c.nextSeat = endSeat
+		budget -= cost
+	}
+	return reservation.StatusOK
+}
+
+func readPage(ctx context.Context, state State, query Query, answer *Answer) error {
+	answer.Page = &reservation.Page{Reservations: []reservation.ListedReservation{}}
+	for deadline, ticketCount := time.Now().Add(maxScanDuration), 0; ; {
+		var found []reservation.ListedReservation
+		var isCurrent, isAtEnd bool
+		err := state.ReadState(ctx, func(machine *inventory.Machine, head wire.PrepareHeader) {
+			isCurrent = query.acceptsState(machine, head)
+			if isCurrent {
+				found, isAtEnd = machine.AdvanceScan(&query.Scan, head.CalendarOffset)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		answer.Page.Reservations = append(answer.Page.Reservations, found...)
+		for _, listed := range found {
+			ticketCount += len(listed.Tickets)
+		}
+		switch {
+		case isAtEnd:
+			return nil
+		case !isCurrent:
+			time.Sleep(commitPollInterval)
+		case query.Scan.Limit <= 0 || ticketCount >= maxPageTicketCount || time.Now().After(deadline):
+			answer.Page.NextCursor = fmt.Sprint(query.Scan.Cursor)
+			return nil
+		}
+	}
+}

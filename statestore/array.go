@@ -1,0 +1,122 @@
+package statestore
+
+import (
+	"fmt"
+	"reflect"
+	"unsafe"
+
+	"github.com/palomar-seats/packlog/internal/platform/prefetch"
+)
+
+// Array is a fixed-capacity array of a Store. Its elements start as zero and use
+// memory only where they were touched. An index out of range panics.
+type Array[T any] struct {
+	elements []T
+	region
+}
+
+// NewArray adds an array of maxLength elements to store. The id is part of the
+// checkpoint format and must be unique in the store: 100 to 129 belong to the
+// sessions, the others to the state machine. T must contain neither pointers nor
+// implicit padding. See Store.Reserve for a lack of address space.
+func NewArray[T any](store *Store, id uint32, maxLength int) *Array[T] {
+	store.requireNoSnapshot("NewArray")
+	elementType := reflect.TypeFor[T]()
+	if !isFlat(elementType) || elementType.Size() == 0 {
+		panic(fmt.Sprintf("statestore: element type %v is empty, or contains a pointer or implicit padding", elementType))
+	}
+	if _, exists := store.regions[id]; exists || maxLength < 0 {
+		panic(fmt.Sprintf("statestore: array ID %d is in use or maxLength %d is negative", id, maxLength))
+	}
+	array := &Array[T]{region: newRegion(store, id, int(elementType.Size()), maxLength)}
+	array.elements = unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(array.memory))), maxLength)
+	store.regions[id] = &array.region
+	return array
+}
+
+// isFlat reports whether every byte of a value of the type belongs to a number or a boolean.
+func isFlat(valueType reflect.Type) bool {
+	switch valueType.Kind() {
+	case reflect.Array:
+		return isFlat(valueType.Elem())
+	case reflect.Struct:
+		var size uintptr
+		for field := range valueType.Fields() {
+			if !isFlat(field.Type) {
+				return false
+			}
+			size += field.Type.Size()
+		}
+		return size == valueType.Size()
+	default:
+		return valueType.Kind() >= reflect.Bool && valueType.Kind() <= reflect.Float64
+	}
+}
+
+// GetMaxLength returns the number of elements.
+func (a *Array[T]) GetMaxLength() int { return len(a.elements) }
+
+// Get returns an element for reading. Writing through the pointer corrupts snapshots.
+func (a *Array[T]) Get(index int) *T { return &a.elements[index] }
+
+// GetRange returns count elements from firstIndex for reading.
+func (a *Array[T]) GetRange(firstIndex, count int) []T { return a.elements[firstIndex:][:count:count] }
+
+// Mutate returns an element for writing. The pointer may be written through until
+// the next BeginSnapshot or Reset.
+func (a *Array[T]) Mutate(index int) *T {
+	element := &a.elements[index]
+	a.callUnlessWritable((*region).prepareWrite, index)
+	return element
+}
+
+// MutateRange is Mutate for count consecutive elements. Outside a snapshot it takes one step per chunk.
+func (a *Array[T]) MutateRange(firstIndex, count int) []T {
+	elements := a.GetRange(firstIndex, count)
+	for index := firstIndex; index < firstIndex+count; index++ {
+		if a.IsWritable(index) {
+			index |= 1<<a.chunkShift - 1 // The last element of the chunk.
+		} else {
+			a.prepareWrite(index)
+		}
+	}
+	return elements
+}
+
+// callUnlessWritable takes the slow path as a parameter because the compiler charges
+// less for such a call than for a direct one, which lets it inline Mutate.
+func (r *region) callUnlessWritable(slowPath func(*region, int), index int) {
+	if !r.IsWritable(index) {
+		slowPath(r, index)
+	}
+}
+
+// WriteGuard is the test that Mutate starts with. A wrapper of Mutate can keep a copy of
+// the array's guard, valid for the life of the array, and so stay small enough to inline.
+type WriteGuard struct {
+	isWritable []bool // Per chunk: dirty, and not needed by a snapshot.
+	chunkShift uint   // log2 of the number of elements in a chunk.
+}
+
+// IsWritable reports that Mutate(index) would do no more than Get(index).
+func (g *WriteGuard) IsWritable(index int) bool { return g.isWritable[index>>(g.chunkShift&63)] }
+
+// IsRangeWritable reports that the elements from firstIndex to lastIndex are writable and in one chunk.
+func (g *WriteGuard) IsRangeWritable(firstIndex, lastIndex int) bool {
+	return (firstIndex^lastIndex)>>(g.chunkShift&63) == 0 && g.IsWritable(firstIndex)
+}
+
+// PrefetchAll is Prefetch for many elements of at most 64 bytes, without a call for each.
+func (a *Array[T]) PrefetchAll(indexes []uint32) {
+	prefetch.LoadElements(unsafe.Pointer(unsafe.SliceData(a.elements)), unsafe.Sizeof(a.elements[0]), indexes)
+}
+
+// Prefault declares that the first length elements will be written soon. A
+// background goroutine makes them resident, so that the writer takes no page
+// faults. It changes no state, is cheap to repeat, and does nothing on small arrays.
+// Its one caller need not be the writer.
+func (a *Array[T]) Prefault(length int) {
+	if size := length * a.elementSize; size > a.prefaultedSize {
+		a.prefault(size)
+	}
+}

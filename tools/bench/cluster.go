@@ -1,0 +1,196 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/tools/bench/measure"
+	"github.com/palomar-seats/packlog/tools/bench/workload"
+	"github.com/palomar-seats/packlog/tools/localcluster"
+)
+
+// targetCluster is the cluster under load: a local one or a running one.
+type targetCluster struct {
+	addresses      []string
+	credentialPath string
+	// feedAddresses and replication are empty without the cluster file.
+	feedAddresses []string
+	replication   config.Replication
+	// firstShow is the ID of the run's first show.
+	firstShow uint32
+	// local is nil for a running cluster.
+	local *localcluster.Cluster
+	// admin is nil, and nodeIDs is empty, for a running cluster that is known only by its addresses.
+	admin   *admin.Client
+	nodeIDs []config.NodeID
+}
+
+func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCluster, error) {
+	w, defaults := options.Workload, config.NewDefaultLimits()
+	overrides := []string{
+		// This is what the default selects for separate machines.
+		fmt.Sprint("replica.replication=", config.ReplicationFanOut),
+		fmt.Sprint("limits.max_seat_count=", max(defaults.MaxSeatCount, 2*w.Inventory.GetSeatCount())),
+		fmt.Sprint("limits.max_session_count=", max(defaults.MaxSessionCount, 2*w.Clients.Count)),
+	}
+	local, err := localcluster.Start(ctx, localcluster.Options{
+		ReplicaCount: w.ReplicaCount, GatewayCount: p.gatewayCount, Overrides: append(overrides, options.Overrides...),
+		HasTLS: options.HasTLS, IsNullServer: options.IsNullServer, CPUs: p.nodeCPUs,
+		HasDiskFaults: w.HasAction(workload.ActionPowerLoss), HasSlowDisks: w.HasAction(workload.ActionSlowDisk),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start the cluster: %w", err)
+	}
+	target := &targetCluster{addresses: local.Config.GetClientAddresses(), firstShow: 1, local: local, admin: local.Admin, nodeIDs: local.GetNodeIDs()}
+	target.readClusterFile(local.Config)
+	if options.HasTLS {
+		target.credentialPath = credentials.GetClientPath(local.Config.CredentialsDirectory, credentials.AdminClientName)
+	}
+	return target, nil
+}
+
+func describeRunningCluster(options *Options) (*targetCluster, error) {
+	// Random IDs from the upper half of the range avoid the cluster's own shows and those of earlier runs.
+	target := &targetCluster{addresses: options.Addresses, credentialPath: options.CredentialPath, firstShow: 1<<31 + rand.Uint32N(1<<30)}
+	cluster := options.RunningCluster
+	if cluster == nil {
+		return target, nil
+	}
+	target.readClusterFile(cluster)
+	if len(target.addresses) == 0 {
+		target.addresses = cluster.GetClientAddresses()
+	}
+	if target.credentialPath == "" && cluster.CredentialsDirectory != "" {
+		target.credentialPath = credentials.GetClientPath(cluster.CredentialsDirectory, credentials.AdminClientName)
+	}
+	credential, err := credentials.LoadClientForCluster(cluster, target.credentialPath)
+	if err != nil {
+		return nil, err
+	}
+	target.admin = admin.NewClient(cluster, credential)
+	target.nodeIDs = slices.DeleteFunc(cluster.GetNodeIDs(), func(id config.NodeID) bool {
+		return options.IsNullServer && id.Kind == config.KindReplica
+	})
+	return target, nil
+}
+
+func (target *targetCluster) readClusterFile(cluster *config.Cluster) {
+	target.replication = cluster.GetReplication()
+	for _, replica := range cluster.Replicas {
+		target.feedAddresses = append(target.feedAddresses, replica.AdminAddress)
+	}
+}
+
+func (target *targetCluster) close() error {
+	if target.local != nil {
+		return target.local.Close()
+	}
+	if target.admin != nil {
+		target.admin.Close()
+	}
+	return nil
+}
+
+func (target *targetCluster) getReplicaIndexes() []int {
+	var indexes []int
+	for _, id := range target.nodeIDs {
+		if id.Kind == config.KindReplica {
+			indexes = append(indexes, id.Index)
+		}
+	}
+	return indexes
+}
+
+func (target *targetCluster) getUnexpectedExits() []error {
+	if target.local == nil {
+		return nil
+	}
+	return target.local.GetUnexpectedExits()
+}
+
+// undoFaults ends every injected fault, so that all replicas take part in the final checks.
+func (target *targetCluster) undoFaults() error {
+	if target.local == nil {
+		return nil
+	}
+	target.local.Heal()
+	return errors.Join(target.local.ClearSlowdowns(target.nodeIDs...),
+		target.local.Resume(target.nodeIDs...), target.local.Restart(target.nodeIDs...))
+}
+
+// sampleUsage measures a local node from the outside, and asks a remote one for its metrics.
+func (target *targetCluster) sampleUsage(ctx context.Context, id config.NodeID) (measure.UsageSample, error) {
+	if target.local != nil {
+		usage := target.local.GetUsage(id)
+		return measure.UsageSample{CPUTime: usage.CPUTime, RSSBytes: usage.RSSBytes, PeakRSSBytes: usage.PeakRSSBytes, DiskBytes: usage.DiskBytes}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var sample measure.UsageSample
+	status, err := target.admin.GetStatus(ctx, id)
+	if err != nil {
+		return sample, err
+	}
+	if status.Disk != nil {
+		sample.DiskBytes = status.Disk.UsedBytes
+	}
+	body, err := target.admin.OpenStream(ctx, id, http.MethodGet, "/metrics")
+	if err != nil {
+		return sample, err
+	}
+	defer body.Close()
+	lines := bufio.NewScanner(body)
+	for lines.Scan() {
+		name, text, _ := strings.Cut(lines.Text(), " ")
+		switch value, _ := strconv.ParseFloat(text, 64); name {
+		case "process_cpu_seconds_total":
+			sample.CPUTime = workload.ConvertSeconds(value)
+		case "process_resident_memory_bytes":
+			sample.RSSBytes = int64(value)
+		}
+	}
+	return sample, lines.Err()
+}
+
+// waitForStableMemory lets local nodes finish making the memory for the venue and the sessions
+// resident, as they would in the minutes before a real sale opens.
+func (target *targetCluster) waitForStableMemory(ctx context.Context) {
+	const interval, timeout, maxStableGrowthBytes = 200 * time.Millisecond, 5 * time.Second, 2 << 20
+	var lastBytes int64
+	for start := time.Now(); target.local != nil && ctx.Err() == nil && time.Since(start) < timeout; time.Sleep(interval) {
+		var totalBytes int64
+		for _, id := range target.nodeIDs {
+			totalBytes += target.local.GetUsage(id).RSSBytes
+		}
+		if totalBytes-lastBytes <= maxStableGrowthBytes {
+			return
+		}
+		lastBytes = totalBytes
+	}
+}
+
+// waitForLogReserves lets local replicas finish preparing disk space for their sessions, as they would
+// in the minutes before a real sale opens.
+func (target *targetCluster) waitForLogReserves(ctx context.Context) {
+	const interval, timeout = 200 * time.Millisecond, 15 * time.Second
+	isIncomplete := func(index int) bool {
+		status, err := target.admin.GetStatus(ctx, config.NewReplicaID(index))
+		return err == nil && status.Replica != nil && status.Replica.IsReserveIncomplete
+	}
+	for start := time.Now(); target.local != nil && time.Since(start) < timeout; time.Sleep(interval) {
+		if !slices.ContainsFunc(target.getReplicaIndexes(), isIncomplete) {
+			return
+		}
+	}
+}

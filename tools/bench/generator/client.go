@@ -1,0 +1,257 @@
+package generator
+
+import (
+	"errors"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/palomar-seats/packlog/internal/network/eventloop"
+	"github.com/palomar-seats/packlog/internal/platform/prefetch"
+	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/tools/bench/workload"
+	"github.com/palomar-seats/packlog/tools/checker/history"
+)
+
+const maxDuplicateDelay = 50 * time.Millisecond
+
+// client is one simulated application server. This file handles its requests; connection.go
+// handles its session, and link.go its sockets.
+type client struct {
+	stream  *stream
+	group   *group
+	session *clientcore.Session
+	// conn is the socket of the session's active connection, or nil.
+	conn         *eventloop.Conn
+	activeEvents *clientcore.Connection
+	// links has room for the active connection, the standby and the candidate.
+	links [3]link
+	// timerDeadline is the deadline of the client's valid entry in stream.timers, or never.
+	timerDeadline time.Duration
+	// spareDeadline is that of an entry that an earlier one has replaced, or never. An idle client
+	// returns to it; a new entry after each request would grow the heap by megabytes per second.
+	spareDeadline       time.Duration
+	highestSentSequence uint64
+	// misbehavior is nil for a normal client.
+	misbehavior *misbehavior
+
+	// index is the client's number in the whole workload.
+	index, localIndex   uint32
+	lastOrdinal         uint32
+	isInBacklog         bool
+	isReplacing         bool
+	hasBeenReady        bool
+	isSetUp             bool
+	standbyAttemptCount uint8
+	customerID          reservation.ID
+
+	lastRequest *request
+	queue       queue[arrival]
+	holds       queue[hold]
+	// recentReplies is indexed by sequence modulo its length.
+	recentReplies []replyDigest
+}
+
+// replyDigest identifies the first reply to a request.
+type replyDigest struct {
+	sequence, resultsHash uint32
+}
+
+func (c *client) initialize(s *stream, g *group, localIndex uint32) {
+	*c = client{
+		stream: s, group: g, localIndex: localIndex, timerDeadline: never, spareDeadline: never,
+		index: localIndex*uint32(s.assignment.TotalStreamCount) + uint32(s.index),
+	}
+	s.idRandom.Fill(c.customerID[:])
+	if g.expectsReplies {
+		// The cluster caches a reply only until the client has sent a request that acknowledges it,
+		// so a second reply with results is at most about two windows old.
+		c.recentReplies = make([]replyDigest, 2<<bits.Len(uint(g.MaxInFlight-1)))
+	}
+	if !g.isNormal {
+		c.misbehavior = &misbehavior{}
+	}
+}
+
+// scheduleRequest sends a new request or queues it. A client that has not started yet has none.
+func (c *client) scheduleRequest(scheduled time.Duration) {
+	if c.session == nil {
+		return
+	}
+	s := c.stream
+	s.markScheduled(c, scheduled)
+	next := arrival{scheduled, uint32(min((s.now - scheduled).Microseconds(), math.MaxUint32))}
+	switch {
+	case s.now-scheduled > s.queueTimeout+timerResolution: // The generator itself is too late.
+		c.dropRequest(scheduled)
+	case c.queue.length == 0 && c.canSend():
+		c.sendRequest(c.drawRequest(), next)
+		c.armTimer()
+	default: // Whatever lets the client send again calls continueSending.
+		c.queue.push(next)
+		if !c.isInBacklog {
+			c.isInBacklog = true
+			s.backlog = append(s.backlog, c)
+		}
+	}
+}
+
+func (c *client) dropRequest(scheduled time.Duration) {
+	c.stream.recordIncident(c, history.IncidentDropped, scheduled)
+	c.stream.markRecorded(c, scheduled)
+}
+
+func (c *client) dropQueuedRequests(limit time.Duration) {
+	for c.queue.length > 0 && c.queue.peek().scheduled < limit {
+		c.dropRequest(c.queue.pop().scheduled)
+	}
+}
+
+func (c *client) hasSendCapacity() bool {
+	if c.session.GetState() != clientcore.StateReady {
+		return false
+	}
+	if !c.group.expectsReplies {
+		return !c.conn.IsWriteBlocked()
+	}
+	return c.session.GetPendingCount() < c.group.MaxInFlight && c.session.CanSubmit()
+}
+
+func (c *client) canSend() bool { return !c.isReplacing && c.hasSendCapacity() }
+
+// continueSending runs after anything that can change the state of the session.
+func (c *client) continueSending() {
+	if c.stream.isFinished {
+		return
+	}
+	c.continueSetup()
+	if c.isReplacing {
+		c.continueSessionReplacement()
+	}
+	if c.queue.length > 0 {
+		c.dropQueuedRequests(c.stream.now - c.stream.queueTimeout)
+		for c.queue.length > 0 && c.canSend() {
+			c.sendRequest(c.drawRequest(), c.queue.pop())
+		}
+	}
+	c.armTimer()
+}
+
+func (c *client) sendRequest(r *request, scheduled arrival) {
+	s := c.stream
+	c.lastOrdinal++
+	r.arrival, r.client, r.sent, r.ordinal = scheduled, c, s.now, c.lastOrdinal
+	if !c.group.expectsReplies {
+		s.recordRequest(r, c.writeUnansweredRequest(r), nil)
+		s.requests.release(r)
+		return
+	}
+	if r.next = nil; c.session.GetPendingCount() > 0 {
+		c.lastRequest.next = r
+	}
+	c.lastRequest = r
+	var err error
+	r.sequence, err = c.session.Submit(s.now, clientcore.Request{Events: eventview.ViewEventBytes(r.events), Tag: uint64(r.tag)})
+	if err != nil {
+		panic("load generator submitted a request that its session refuses: " + err.Error())
+	}
+	if fraction := s.run.traffic.DuplicateRequestFraction; fraction > 0 && s.random.DrawBool(fraction) {
+		c.scheduleDuplicate(r)
+	}
+}
+
+func (c *client) scheduleDuplicate(r *request) {
+	session, sequence, events := c.session, r.sequence, slices.Clone(eventview.ViewEventBytes(r.events))
+	delay := time.Duration(c.stream.random.DrawIndex(uint32(maxDuplicateDelay)))
+	c.stream.scheduleAfter(delay, func() { session.SendDuplicate(sequence, events) })
+}
+
+// OnComplete implements clientcore.Driver.
+func (c *client) OnComplete(completion clientcore.Completion) {
+	s := c.stream
+	r := s.requests.all[completion.Tag]
+	if next := r.next; next != nil { // The replies of a pipelining client arrive together, in order.
+		prefetch.LoadSlice(next.events)
+		prefetch.LoadValue(next.next)
+	}
+	switch {
+	case completion.Outcome == clientcore.OutcomeApplied:
+		*c.getReplyDigest(completion.Sequence) = newReplyDigest(completion.Sequence, completion.Results)
+		records := s.recordRequest(r, history.OutcomeAcknowledged, eventview.ViewResults(completion.Results))
+		if isHold := r.events[0].TimeoutSeconds != 0; isHold {
+			c.addHolds(r.events, records)
+		}
+	case errors.Is(completion.Err, clientcore.ErrInvalidReply):
+		s.recordRequest(r, history.OutcomeInvalidReply, nil)
+	default:
+		// A duplicate timer may still transmit a request that the session reports as not applied.
+		s.recordRequest(r, history.OutcomeUnknown, nil)
+	}
+	s.requests.release(r)
+}
+
+func (c *client) addHolds(events []reservation.Event, records []history.Event) {
+	for index, record := range records {
+		if record.Flags&history.EventInvalid == 0 && (record.Status == reservation.StatusOK || c.stream.assignment.IsNullServer) {
+			for offset := range uint32(events[index].Quantity) {
+				c.holds.push(hold{getReservationSeed(&events[index]), record.Seat + offset})
+			}
+		}
+	}
+}
+
+func newReplyDigest(sequence uint64, results []byte) replyDigest {
+	return replyDigest{uint32(sequence), uint32(xxh3.Hash(results))}
+}
+
+func (c *client) getReplyDigest(sequence uint64) *replyDigest {
+	return &c.recentReplies[sequence&uint64(len(c.recentReplies)-1)]
+}
+
+// OnExtraReply implements clientcore.Driver. It compares a second reply with the first.
+func (c *client) OnExtraReply(reply wire.ClientReply) {
+	if !c.group.expectsReplies {
+		return
+	}
+	status, first := multibatch.Status(reply.Status), *c.getReplyDigest(reply.Sequence)
+	switch {
+	case status == multibatch.StatusConflict:
+		c.stream.recordIncident(c, history.IncidentDifferentReply, c.stream.now)
+	case !status.HasResults() || first.sequence != uint32(reply.Sequence):
+	case first == newReplyDigest(reply.Sequence, reply.Results):
+		c.stream.recordIncident(c, history.IncidentIdenticalReply, c.stream.now)
+	default:
+		c.stream.recordIncident(c, history.IncidentDifferentReply, c.stream.now)
+	}
+}
+
+func (c *client) startSessionReplacement() {
+	if c.session == nil {
+		return
+	}
+	c.isReplacing = true
+	c.continueSending()
+}
+
+// continueSessionReplacement releases the client's holds, waits for the replies and then opens a
+// new session. Scheduled requests queue meanwhile.
+func (c *client) continueSessionReplacement() {
+	s := c.stream
+	for c.holds.length > 0 && c.hasSendCapacity() && s.run.done != nil {
+		eventCount := min(int(c.holds.length), workload.MaxEventsPerRequest)
+		s.markScheduled(c, s.now)
+		c.sendRequest(c.buildHoldConsumingRequest(reservation.OperationRelease, eventCount, 0), arrival{scheduled: s.now})
+	}
+	if c.session.GetState() == clientcore.StateReady && c.session.GetPendingCount() == 0 {
+		c.isReplacing = false
+		c.session.Abort()
+		c.openSession()
+	}
+}

@@ -1,0 +1,171 @@
+// Package generator produces open-loop load and records every request in a history.
+//
+// A Generator is the load of one process. It has one stream per thread: an event loop with its own
+// clients, arrival process and random numbers, which shares nothing with the other streams. Each
+// client is a clientcore session, the retry logic of the public client. The steady state allocates
+// nothing per request.
+package generator
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
+	"github.com/palomar-seats/packlog/tools/bench/venue"
+	"github.com/palomar-seats/packlog/tools/bench/workload"
+	"github.com/palomar-seats/packlog/tools/checker/history"
+)
+
+// Assignment is one process's share of a run. Client c belongs to stream c modulo TotalStreamCount.
+type Assignment struct {
+	Seed    uint64           `json:"seed"`
+	Clients workload.Clients `json:"clients"`
+	Layout  venue.Layout     `json:"layout"`
+	// Addresses are the gateways' client addresses.
+	Addresses []string `json:"addresses"`
+	// HasLoopbackSources gives each stream its own loopback source address, and so its own port range.
+	HasLoopbackSources bool `json:"has_loopback_sources"`
+	// Transport applies to every client, which has its own socket in each case.
+	Transport clientcore.Transport `json:"transport"`
+	// IsNullServer means that results are meaningless. Every valid hold then counts as successful.
+	IsNullServer bool `json:"is_null_server"`
+
+	FirstStream      int `json:"first_stream"`
+	StreamCount      int `json:"stream_count"`
+	TotalStreamCount int `json:"total_stream_count"`
+	// FlushInterval is the longest time between two chunks of a stream.
+	FlushInterval time.Duration `json:"flush_interval"`
+	// CoalescingInterval is transport.LoopOptions.CoalescingInterval.
+	CoalescingInterval time.Duration `json:"coalescing_interval"`
+}
+
+// Schedule is a series of phases followed by a drain.
+type Schedule struct {
+	// Start is the start of the first phase on the coordinator's clock.
+	Start  time.Duration    `json:"start"`
+	Phases []workload.Phase `json:"phases"`
+	// DrainTimeout bounds the wait for outstanding requests after the last phase.
+	DrainTimeout time.Duration `json:"drain_timeout"`
+}
+
+// Environment is what a Generator needs from its process.
+type Environment struct {
+	// TLS and Token are the client credential, or empty.
+	TLS   *tls.Config
+	Token string
+	// ClockOffset is added to transport.ReadClock to get the coordinator's time.
+	ClockOffset time.Duration
+	// MaxConnectionCount is the number of descriptors for clients. Those that the first connections leave
+	// are for standby connections.
+	MaxConnectionCount int
+	// PinsLoops is transport.LoopOptions.IsPinned.
+	PinsLoops bool
+	// Emit receives each chunk and calls release when it no longer needs it. It is called on the
+	// streams' threads, so any time that it blocks becomes latency.
+	Emit func(chunk *history.Chunk, release func())
+}
+
+// Generator runs the streams of one process. Its methods must be called in sequence: Connect, then
+// Run any number of times, then Finish. Close may be called at any time, from any goroutine.
+type Generator struct {
+	streams  []*stream
+	compiler *trafficCompiler
+	loops    sync.WaitGroup
+	// failures receives the error that stops a stream.
+	failures chan error
+}
+
+var errStopped = errors.New("the load generator is stopped")
+
+// New starts the event loops of an assignment.
+func New(assignment *Assignment, environment Environment) (*Generator, error) {
+	generator := &Generator{
+		compiler: newTrafficCompiler(assignment.Seed, int(assignment.Layout.GetSectionCount())),
+		failures: make(chan error, assignment.StreamCount),
+	}
+	for index := range assignment.StreamCount {
+		s, err := newStream(assignment, environment, assignment.FirstStream+index)
+		if err != nil {
+			generator.Close()
+			return nil, err
+		}
+		s.maxStandbyCount = uint32(max(environment.MaxConnectionCount/assignment.StreamCount-len(s.clients), 0))
+		generator.streams = append(generator.streams, s)
+		generator.loops.Go(func() {
+			err := s.loop.Run()
+			generator.failures <- errors.Join(errStopped, s.failure, err)
+		})
+	}
+	return generator, nil
+}
+
+// Close resets every connection and waits until the event loops have ended.
+func (generator *Generator) Close() {
+	for _, s := range generator.streams {
+		s.loop.Post(s.resetConnections)
+		s.loop.Stop()
+	}
+	generator.loops.Wait()
+}
+
+// runOnStreams calls start on every stream's loop and waits until each has called done.
+func (generator *Generator) runOnStreams(start func(s *stream, done func())) error {
+	completions := make(chan struct{}, len(generator.streams))
+	for _, s := range generator.streams {
+		if !s.loop.Post(func() { start(s, func() { completions <- struct{}{} }) }) {
+			return errors.Join(errStopped, s.failure)
+		}
+	}
+	for range generator.streams {
+		select {
+		case <-completions:
+		case err := <-generator.failures:
+			return err
+		}
+	}
+	return nil
+}
+
+// Connect opens every client's connection and session.
+func (generator *Generator) Connect() error {
+	if err := generator.runOnStreams((*stream).startConnecting); err != nil {
+		return fmt.Errorf("connect the clients: %w", err)
+	}
+	return nil
+}
+
+// CountMissingStandbys returns the number of normal clients that Connect has left without a standby connection.
+func (generator *Generator) CountMissingStandbys() (count int) {
+	for _, s := range generator.streams {
+		count += s.setup.missingStandbyCount
+	}
+	return count
+}
+
+// CountSentPackets sums transport.Loop.GetSentPacketCount. It may be called at any time, from any goroutine.
+func (generator *Generator) CountSentPackets() (count uint64) {
+	for _, s := range generator.streams {
+		count += s.loop.GetSentPacketCount()
+	}
+	return count
+}
+
+// Run offers the load of a schedule. When it returns, every request of it has been emitted.
+func (generator *Generator) Run(schedule Schedule) error {
+	models := make([]*trafficModel, len(schedule.Phases))
+	for index, phase := range schedule.Phases {
+		models[index] = generator.compiler.compileTraffic(phase.Traffic)
+	}
+	return generator.runOnStreams(func(s *stream, done func()) { s.startSchedule(schedule, models, done) })
+}
+
+// Finish disconnects the clients and emits the last chunk of each stream.
+func (generator *Generator) Finish() error {
+	return generator.runOnStreams(func(s *stream, done func()) {
+		s.finishStream()
+		done()
+	})
+}

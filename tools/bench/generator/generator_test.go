@@ -1,0 +1,217 @@
+package generator
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/tools/bench/venue"
+	"github.com/palomar-seats/packlog/tools/bench/workload"
+)
+
+func requireNear(t *testing.T, name string, value, expected, tolerance float64) {
+	t.Helper()
+	if !(math.Abs(value-expected) <= tolerance) {
+		t.Errorf("%s is %v, expected %v within %v", name, value, expected, tolerance)
+	}
+}
+
+func TestSectionsFollowTheSkew(t *testing.T) {
+	const drawCount = 400_000
+	compiler := newTrafficCompiler(3, 4)
+	model := compiler.compileTraffic(workload.Traffic{
+		EventsPerRequest: map[string]float64{"3": 1}, OperationMix: workload.OperationMix{Hold: 1},
+		Skew: workload.Skew{ZipfExponent: 1, HotSectionFraction: 0.5},
+	})
+	random := venue.NewRandom(1, 1)
+	var counts [4]float64
+	for range drawCount {
+		counts[model.sections.drawIndex(&random)]++
+		if eventCount := model.eventCounts.drawIndex(&random); eventCount != 3 {
+			t.Fatalf("drew the event count %d, whose probability is 0", eventCount)
+		}
+	}
+	for rankIndex, expected := range []float64{0.5 + 0.24, 0.12, 0.08, 0.06} {
+		requireNear(t, "the share of a section", counts[compiler.sectionsByRank[rankIndex]]/drawCount, expected, 0.003)
+	}
+}
+
+// collectArrivals merges the arrivals of four streams that share 1,000 requests per second for 10 s.
+func collectArrivals(kind workload.Arrival) (times []time.Duration) {
+	const streamCount = 4
+	phase := &workload.Phase{DurationS: 10, BurstPeriodMs: 500}
+	for index := range streamCount {
+		process := newArrivalProcess(rand.New(rand.NewPCG(uint64(index), 0)), kind, phase, time.Hour, 1000.0/streamCount, (float64(index)+0.5)/streamCount)
+		for ; process.next != never; process.advance() {
+			times = append(times, process.next-time.Hour)
+		}
+	}
+	slices.Sort(times)
+	return times
+}
+
+func TestArrivalProcesses(t *testing.T) {
+	uniform, burst, poisson := collectArrivals(workload.ArrivalUniform), collectArrivals(workload.ArrivalBurst), collectArrivals(workload.ArrivalPoisson)
+	if len(uniform) != 10_000 || len(burst) != 10_000 {
+		t.Fatalf("there are %d uniform and %d burst arrivals, expected 10000", len(uniform), len(burst))
+	}
+	for index := range uniform {
+		requireNear(t, "a uniform arrival in ms", uniform[index].Seconds()*1000, float64(index)+0.5, 0.001)
+		requireNear(t, "a burst arrival in ms", burst[index].Seconds()*1000, float64(index/500*500), 0.001)
+	}
+	longGapCount := 0.0
+	for index := 1; index < len(poisson); index++ {
+		if poisson[index]-poisson[index-1] > time.Millisecond {
+			longGapCount++
+		}
+	}
+	requireNear(t, "the number of Poisson arrivals", float64(len(poisson)), 10_000, 400)
+	requireNear(t, "the fraction of gaps above the mean", longGapCount/float64(len(poisson)), 1/math.E, 0.02)
+}
+
+func newTestStream(t testing.TB, streamIndex int, groups ...workload.Group) *stream {
+	t.Helper()
+	w := workload.NewDefault(1)
+	assignment := &Assignment{
+		Clients: workload.Clients{Count: 100, Groups: groups}, Layout: venue.NewLayout(w.Inventory, 5),
+		Addresses: []string{"127.0.0.1:1"}, TotalStreamCount: 7,
+	}
+	s, err := newStream(assignment, Environment{}, streamIndex)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.loop.Close)
+	w.Traffic.InvalidEventFraction = 0.1
+	s.run.traffic = newTrafficCompiler(1, w.Inventory.GetSectionCount()).compileTraffic(w.Traffic)
+	return s
+}
+
+func TestStreamsPartitionClientsAndRate(t *testing.T) {
+	var clientIndexes []uint32
+	totalShare := 0.0
+	for streamIndex := range 7 {
+		s := newTestStream(t, streamIndex,
+			workload.Group{ClientFraction: 0.03, RequestFraction: 0.9, MaxInFlight: 1}, workload.Group{ClientFraction: 0.97, RequestFraction: 0.1, MaxInFlight: 1})
+		totalShare += s.requestShare
+		for index := range s.clients {
+			c := &s.clients[index]
+			clientIndexes = append(clientIndexes, c.index)
+			if (c.index < 3) != (c.group == &s.groups[0]) {
+				t.Errorf("client %d is in the wrong group", c.index)
+			}
+		}
+	}
+	requireNear(t, "the sum of the request shares", totalShare, 1, 1e-9)
+	slices.Sort(clientIndexes)
+	if len(clientIndexes) != 100 || len(slices.Compact(clientIndexes)) != 100 || clientIndexes[99] != 99 {
+		t.Errorf("the clients are %v", clientIndexes)
+	}
+}
+
+func TestRequestContent(t *testing.T) {
+	s := newTestStream(t, 0, workload.Group{ClientFraction: 1, RequestFraction: 1, MaxInFlight: 1})
+	c, layout := &s.clients[0], &s.assignment.Layout
+	var expectedHolds []reservation.Event
+	userData, reservationIDs := map[[32]byte]bool{}, map[reservation.ID]bool{}
+	var eventCount, invalidCount, holdRequestCount int
+	for range 5000 {
+		r := c.drawRequest()
+		if r.events[0].Operation == reservation.OperationHold {
+			holdRequestCount++
+			reservationIDs[r.events[0].ReservationID] = true
+		}
+		for index, event := range r.events {
+			eventCount++
+			userData[event.UserData] = true
+			isConsuming := event.Operation == reservation.OperationRelease || event.Operation == reservation.OperationConfirm
+			switch isInvalid := r.invalidMask>>index&1 != 0; {
+			case event.CustomerID != c.customerID || (event.Seat >= layout.SeatsPerSection) != (isInvalid && !isConsuming):
+				t.Fatalf("event %+v is wrong; invalid: %v", event, isInvalid)
+			case isInvalid:
+				invalidCount++
+			case isConsuming:
+				if oldest := &expectedHolds[0]; event.ReservationID != oldest.ReservationID || layout.GetSeatIndex(&event) != layout.GetSeatIndex(oldest) {
+					t.Fatalf("event %+v does not consume the oldest hold %+v", event, oldest)
+				}
+				expectedHolds = expectedHolds[1:]
+			case event.Operation == reservation.OperationHold:
+				expectedHolds = append(expectedHolds, event)
+				c.holds.push(hold{getReservationSeed(&event), layout.GetSeatIndex(&event)})
+			}
+		}
+		s.requests.release(r)
+	}
+	if len(userData) != eventCount || len(reservationIDs) != holdRequestCount {
+		t.Errorf("%d events have %d user data values, and %d holds have %d IDs", eventCount, len(userData), holdRequestCount, len(reservationIDs))
+	}
+	requireNear(t, "the mean event count", float64(eventCount)/5000, 4.5, 0.15)
+	requireNear(t, "the invalid fraction", float64(invalidCount)/float64(eventCount), 0.1, 0.01)
+}
+
+func TestIncompressibleEventsDifferInEveryFreeWord(t *testing.T) {
+	s := newTestStream(t, 0, workload.Group{ClientFraction: 1, RequestFraction: 1, MaxInFlight: 1})
+	s.run.traffic.HasIncompressibleEvents = true
+	c, customerIDs := &s.clients[0], map[reservation.ID]reservation.ID{}
+	var events []reservation.Event
+	for range 1000 {
+		r := c.drawRequest()
+		events = append(events, r.events...)
+		for index, event := range r.events {
+			switch {
+			case r.invalidMask>>index&1 != 0 || event.Operation == reservation.OperationLookup:
+			case event.Operation == reservation.OperationHold:
+				customerIDs[event.ReservationID] = event.CustomerID
+				c.holds.push(hold{getReservationSeed(&event), s.assignment.Layout.GetSeatIndex(&event)})
+			case event.CustomerID != customerIDs[event.ReservationID]:
+				t.Fatalf("event %+v does not have the customer of its hold", event)
+			}
+		}
+	}
+	encodedEvents, err := binary.Append(nil, binary.LittleEndian, events)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// A 2-byte mask and 13 words: the other 3 must be zero. A tenth of the events are lookups, with 12.
+	compressedSize := len(multibatch.AppendCompressedEvents(nil, encodedEvents))
+	requireNear(t, "the compressed size of an event", float64(compressedSize)/float64(len(events)), 105.2, 1)
+}
+
+func TestTimerHeapPopsInOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var heap timerHeap
+	var expected []time.Duration
+	for range 2000 {
+		if len(heap) == 0 || random.IntN(5) < 3 {
+			deadline := time.Duration(random.IntN(100))
+			heap.push(sessionTimer{deadline: deadline})
+			expected = append(expected, deadline)
+			continue
+		}
+		slices.Sort(expected)
+		if deadline := heap.pop().deadline; deadline != expected[0] {
+			t.Fatalf("popped %v, expected %v", deadline, expected[0])
+		}
+		expected = expected[1:]
+	}
+}
+
+func TestWatermarkWaitsForTheOldestRequest(t *testing.T) {
+	var counter unrecordedCounter
+	counter.advanceWatermark(time.Hour)
+	oldest, newest := time.Hour+time.Second, time.Hour+2*time.Second
+	counter.add(oldest)
+	counter.add(newest)
+	counter.remove(newest)
+	if watermark := counter.advanceWatermark(2 * time.Hour); watermark > oldest || watermark <= oldest-watermarkSlotDuration {
+		t.Errorf("the watermark is %v, expected just below %v", watermark, oldest)
+	}
+	counter.remove(oldest)
+	if watermark := counter.advanceWatermark(2 * time.Hour); watermark <= 2*time.Hour-watermarkSlotDuration {
+		t.Errorf("the watermark is %v although every request is recorded", watermark)
+	}
+}

@@ -1,0 +1,212 @@
+package generator
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/tools/bench/venue"
+	"github.com/palomar-seats/packlog/tools/bench/workload"
+)
+
+var operationsByIndex = [...]reservation.Operation{
+	reservation.OperationHold, reservation.OperationConfirm, reservation.OperationRelease, reservation.OperationLookup,
+	reservation.OperationHoldBestAvailable,
+}
+
+// arrival is a request that is scheduled and has no content yet. The content is drawn when the
+// request is sent, so a long queue costs little memory and uses the holds acknowledged meanwhile.
+type arrival struct {
+	scheduled       time.Duration
+	lagMicroseconds uint32
+}
+
+// request is a submitted request.
+type request struct {
+	arrival
+	// client is nil while the request is in the pool.
+	client *client
+	// next is the request that the client sent after this one. It is only a hint for prefetching.
+	next        *request
+	events      []reservation.Event
+	invalidMask uint64
+	sent        time.Duration
+	sequence    uint64
+	ordinal     uint32
+	// tag is the index in requestPool.all.
+	tag uint32
+}
+
+// requestPool recycles requests by event count, most recently used first.
+type requestPool struct {
+	all  []*request
+	free [workload.MaxEventsPerRequest + 1][]*request
+}
+
+func (pool *requestPool) acquire(eventCount int) *request {
+	if free := pool.free[eventCount]; len(free) > 0 {
+		pool.free[eventCount] = free[:len(free)-1]
+		return free[len(free)-1]
+	}
+	r := &request{events: make([]reservation.Event, eventCount), tag: uint32(len(pool.all))}
+	pool.all = append(pool.all, r)
+	return r
+}
+
+func (pool *requestPool) release(r *request) {
+	r.client = nil
+	pool.free[len(r.events)] = append(pool.free[len(r.events)], r)
+}
+
+// hold is a seat that a client holds.
+type hold struct {
+	// reservationSeed is the first half of the reservation ID; see client.setReservationID.
+	reservationSeed uint64
+	seatIndex       uint32
+}
+
+// setReservationID writes 16 pseudorandom bytes that the client can derive again from seed.
+func (c *client) setReservationID(id *reservation.ID, seed uint64) {
+	binary.LittleEndian.PutUint64(id[:8], seed)
+	binary.LittleEndian.PutUint64(id[8:], venue.MixBits(seed^binary.LittleEndian.Uint64(c.customerID[:])))
+}
+
+func getReservationSeed(event *reservation.Event) uint64 {
+	return binary.LittleEndian.Uint64(event.ReservationID[:])
+}
+
+// drawRequest draws the operation and the events of the client's next request.
+func (c *client) drawRequest() *request {
+	s := c.stream
+	traffic, random := s.run.traffic, &s.random
+	eventCount := int(traffic.eventCounts.drawIndex(random))
+	operation := operationsByIndex[traffic.operations.drawIndex(random)]
+
+	invalidFraction := traffic.InvalidEventFraction
+	if c.group.InvalidEventFraction != nil {
+		invalidFraction = *c.group.InvalidEventFraction
+	}
+	var invalidMask uint64
+	for index := range eventCount {
+		if random.DrawBool(invalidFraction) {
+			invalidMask |= 1 << index
+		}
+	}
+
+	if operation == reservation.OperationHoldBestAvailable {
+		return c.buildBestAvailableRequest(eventCount, invalidMask&1)
+	}
+	if operation == reservation.OperationConfirm || operation == reservation.OperationRelease {
+		if eventCount-bits.OnesCount64(invalidMask) <= int(c.holds.length) {
+			return c.buildHoldConsumingRequest(operation, eventCount, invalidMask)
+		}
+		operation = reservation.OperationHold
+	}
+	return c.buildSeatRangeRequest(operation, eventCount, invalidMask)
+}
+
+// initializeEvent sets the fields that all events of the client have in common, and fresh user data.
+func (c *client) initializeEvent(event *reservation.Event, operation reservation.Operation, show, section, seat uint32) {
+	// The fields that are not assigned here or by the callers stay zero from the allocation.
+	event.Operation, event.Quantity, event.TimeoutSeconds = operation, 1, 0
+	event.Show, event.Section, event.Seat = show, section, seat
+	event.CustomerID, event.Value, event.TargetReservationID = c.customerID, 0, reservation.ID{}
+	random := &c.stream.random
+	binary.LittleEndian.PutUint64(event.UserData[0:], random.Uint64())
+	binary.LittleEndian.PutUint64(event.UserData[8:], random.Uint64())
+	binary.LittleEndian.PutUint64(event.UserData[16:], random.Uint64())
+	binary.LittleEndian.PutUint64(event.UserData[24:], random.Uint64())
+}
+
+// randomizeEvent gives the event's reservation its own customer, and fills the fields that the operation ignores.
+func (c *client) randomizeEvent(event *reservation.Event) {
+	c.setReservationID(&event.CustomerID, venue.MixBits(getReservationSeed(event)))
+	if event.Operation != reservation.OperationLookup { // In a lookup, Value selects a field.
+		event.Value = uint32(c.stream.random.Uint64())
+	}
+	c.stream.random.Fill(event.TargetReservationID[:])
+}
+
+// buildSeatRangeRequest builds a hold or a lookup of consecutive seats of one section.
+// Incompressible events each have their own section, seat and reservation instead.
+func (c *client) buildSeatRangeRequest(operation reservation.Operation, eventCount int, invalidMask uint64) *request {
+	s := c.stream
+	layout := &s.assignment.Layout
+	eventCount = min(eventCount, int(layout.SeatsPerSection))
+	show, section := layout.LocateSection(s.run.traffic.sections.drawIndex(&s.random))
+	firstSeat := s.random.DrawIndex(layout.SeatsPerSection - uint32(eventCount) + 1)
+
+	var reservationID reservation.ID
+	var timeoutSeconds uint32
+	if operation == reservation.OperationHold {
+		c.setReservationID(&reservationID, s.idRandom.Uint64())
+		timeoutSeconds = s.getHoldTimeoutSeconds()
+	}
+	r := s.requests.acquire(eventCount)
+	r.invalidMask = invalidMask
+	for index := range r.events {
+		event, seat := &r.events[index], firstSeat+uint32(index)
+		if s.run.traffic.HasIncompressibleEvents {
+			show, section = layout.LocateSection(s.run.traffic.sections.drawIndex(&s.random))
+			// Descending seats are distinct, and the compression predicts ascending ones.
+			seat = firstSeat + uint32(eventCount-1-index)
+			c.setReservationID(&reservationID, s.idRandom.Uint64())
+		}
+		if invalidMask>>index&1 != 0 {
+			seat += layout.SeatsPerSection
+		}
+		c.initializeEvent(event, operation, show, section, seat)
+		event.ReservationID, event.TimeoutSeconds = reservationID, timeoutSeconds
+		if s.run.traffic.HasIncompressibleEvents {
+			c.randomizeEvent(event)
+		}
+	}
+	return r
+}
+
+func (s *stream) getHoldTimeoutSeconds() uint32 {
+	return uint32(cmp.Or(s.run.traffic.HoldTimeoutS, venue.HoldTimeoutSeconds))
+}
+
+// buildBestAvailableRequest builds one event. An invalid one names a nonexistent section.
+func (c *client) buildBestAvailableRequest(quantity int, invalidMask uint64) *request {
+	s := c.stream
+	layout := &s.assignment.Layout
+	show, section := layout.LocateSection(s.run.traffic.sections.drawIndex(&s.random))
+	if invalidMask != 0 {
+		section += layout.SectionsPerShow
+	}
+	r := s.requests.acquire(1)
+	r.invalidMask = invalidMask
+	event := &r.events[0]
+	c.initializeEvent(event, reservation.OperationHoldBestAvailable, show, section, 0)
+	c.setReservationID(&event.ReservationID, s.idRandom.Uint64())
+	event.Quantity, event.TimeoutSeconds = uint16(min(quantity, int(layout.SeatsPerSection))), s.getHoldTimeoutSeconds()
+	return r
+}
+
+// buildHoldConsumingRequest builds a confirmation or a release of the client's oldest holds.
+// An invalid event names an existing seat and a reservation that does not exist.
+func (c *client) buildHoldConsumingRequest(operation reservation.Operation, eventCount int, invalidMask uint64) *request {
+	s := c.stream
+	layout := &s.assignment.Layout
+	r := s.requests.acquire(eventCount)
+	r.invalidMask = invalidMask
+	for index := range r.events {
+		var target hold
+		if invalidMask>>index&1 == 0 {
+			target = c.holds.pop()
+		} else {
+			target = hold{reservationSeed: s.idRandom.Uint64(), seatIndex: s.random.DrawIndex(layout.GetSeatCount())}
+		}
+		event, seats := &r.events[index], layout.LocateSeat(target.seatIndex)
+		c.initializeEvent(event, operation, seats.Show, seats.Section, seats.Seat)
+		c.setReservationID(&event.ReservationID, target.reservationSeed)
+		if s.run.traffic.HasIncompressibleEvents {
+			c.randomizeEvent(event)
+		}
+	}
+	return r
+}

@@ -1,0 +1,153 @@
+package bench
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/tools/bench/measure"
+	"github.com/palomar-seats/packlog/tools/checker"
+	"github.com/palomar-seats/packlog/tools/checker/history"
+)
+
+const (
+	// maxQueuedChunkCount bounds the history that waits for a stage, to about 1.6 GB.
+	maxQueuedChunkCount = 8192
+	// checkerNiceness lets the measured processes preempt the checks.
+	checkerNiceness = 5
+)
+
+// stage runs tasks on its own goroutine, in arrival order.
+type stage chan func()
+
+// pipeline passes each chunk of the history to the metrics, the checks and the history file.
+type pipeline struct {
+	shape      history.Shape
+	aggregator *measure.Aggregator
+	// checker is nil for a null server. Only checkStage uses it.
+	checker *checker.Checker
+	// file is nil unless the history is recorded.
+	file *history.FileWriter
+
+	metricsStage, checkStage stage
+	// maxClockError is in nanoseconds.
+	maxClockError atomic.Int64
+	stopped       chan struct{}
+	goroutines    sync.WaitGroup
+}
+
+// newPipeline with usesIdleTime runs the stages only on CPUs that nothing else wants. That keeps them
+// from delaying a replica, and needs CPUs to spare.
+func newPipeline(options *Options, shape history.Shape, usesIdleTime bool) (*pipeline, error) {
+	p := &pipeline{shape: shape, aggregator: measure.NewAggregator(&options.Workload.Clients, shape.StreamCount), stopped: make(chan struct{})}
+	if !options.IsNullServer {
+		p.checker = checker.New(shape)
+		p.checker.ExpectConsumers(options.getConsumerCount(), p.aggregator.AddFeedLags)
+	}
+	if options.HistoryPath != "" {
+		var err error
+		if p.file, err = history.CreateFile(options.HistoryPath, shape); err != nil {
+			return nil, err
+		}
+	}
+	metricsPriority, checkerPriority := unix.SchedAttr{}, unix.SchedAttr{Nice: checkerNiceness}
+	if usesIdleTime {
+		metricsPriority, checkerPriority = unix.SchedAttr{Policy: unix.SCHED_IDLE}, unix.SchedAttr{Policy: unix.SCHED_IDLE}
+	}
+	p.metricsStage, p.checkStage = p.startStage(metricsPriority), p.startStage(checkerPriority)
+	return p, nil
+}
+
+func (p *pipeline) startStage(priority unix.SchedAttr) stage {
+	s := make(stage, maxQueuedChunkCount)
+	p.goroutines.Go(func() {
+		if priority != (unix.SchedAttr{}) {
+			runtime.LockOSThread() // The thread ends with the goroutine, and its priority with it.
+			_ = unix.SchedSetAttr(0, &priority, 0)
+		}
+		for {
+			select {
+			case <-p.stopped:
+				return
+			case task := <-s:
+				task()
+			}
+		}
+	})
+	return s
+}
+
+func (p *pipeline) enqueueTask(s stage, task func()) {
+	select {
+	case s <- task:
+	case <-p.stopped:
+	}
+}
+
+// addChunk is safe for concurrent use. It blocks while a stage is maxQueuedChunkCount chunks behind.
+func (p *pipeline) addChunk(chunk *history.Chunk) {
+	p.enqueueTask(p.metricsStage, func() {
+		p.maxClockError.Store(max(p.maxClockError.Load(), int64(chunk.ClockError)))
+		p.aggregator.AddChunk(chunk)
+	})
+	p.enqueueTask(p.checkStage, func() {
+		if p.file != nil {
+			p.file.AddChunk(chunk)
+		}
+		if p.checker != nil {
+			p.checker.AddChunk(chunk)
+		}
+	})
+}
+
+// addConsumerChunk is addChunk for the changes that a consumer has received.
+func (p *pipeline) addConsumerChunk(chunk *history.Chunk) {
+	p.enqueueTask(p.checkStage, func() { p.checker.AddConsumerChunk(chunk) })
+}
+
+// runTask runs task after those that are queued, and waits for it.
+func (p *pipeline) runTask(ctx context.Context, s stage, task func()) error {
+	done := make(chan struct{})
+	p.enqueueTask(s, func() {
+		defer close(done)
+		task()
+	})
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// waitForMetrics returns when the aggregator has every chunk that was added so far.
+func (p *pipeline) waitForMetrics(ctx context.Context) error {
+	return p.runTask(ctx, p.metricsStage, func() {})
+}
+
+// inspectChecker calls inspect, unless there is no checker, once that has every chunk that was added so far.
+func (p *pipeline) inspectChecker(ctx context.Context, inspect func(*checker.Checker)) error {
+	return p.runTask(ctx, p.checkStage, func() {
+		if p.checker != nil {
+			inspect(p.checker)
+		}
+	})
+}
+
+// waitForChecks returns when the checker has every chunk that was added so far.
+func (p *pipeline) waitForChecks(ctx context.Context) error {
+	return p.runTask(ctx, p.checkStage, func() {})
+}
+
+// close stops the stages, without consuming queued chunks, and closes the history file.
+func (p *pipeline) close() error {
+	close(p.stopped)
+	p.goroutines.Wait()
+	if p.file == nil {
+		return nil
+	}
+	return p.file.Close()
+}

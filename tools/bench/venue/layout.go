@@ -1,0 +1,97 @@
+// Package venue maps a workload's inventory to shows in a cluster, creates them, and reads them back.
+package venue
+
+import (
+	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/tools/bench/workload"
+	"github.com/palomar-seats/packlog/tools/checker/history"
+)
+
+// HoldTimeoutSeconds makes holds outlast the longest run.
+const HoldTimeoutSeconds = 2 * workload.MaxDurationS
+
+// Layout numbers the sections and seats of all shows consecutively from 0.
+type Layout struct {
+	// FirstShow is the ID of the first show. The others follow it.
+	FirstShow       uint32 `json:"first_show"`
+	ShowCount       uint32 `json:"show_count"`
+	SectionsPerShow uint32 `json:"sections_per_show"`
+	SeatsPerSection uint32 `json:"seats_per_section"`
+}
+
+// NewLayout returns the layout of inventory with show IDs from firstShow.
+func NewLayout(inventory workload.Inventory, firstShow uint32) Layout {
+	return Layout{firstShow, uint32(inventory.ShowCount), uint32(inventory.SectionsPerShow), uint32(inventory.SeatsPerSection)}
+}
+
+// GetSectionCount returns the number of sections in all shows.
+func (layout *Layout) GetSectionCount() uint32 { return layout.ShowCount * layout.SectionsPerShow }
+
+// GetSeatCount returns the number of seats in all shows.
+func (layout *Layout) GetSeatCount() uint32 { return layout.GetSectionCount() * layout.SeatsPerSection }
+
+// LocateSection returns the show ID and the section ID of a section index.
+func (layout *Layout) LocateSection(sectionIndex uint32) (show, section uint32) {
+	return layout.FirstShow + sectionIndex/layout.SectionsPerShow, sectionIndex % layout.SectionsPerShow
+}
+
+// LocateSeat returns the address of the seat at seatIndex.
+func (layout *Layout) LocateSeat(seatIndex uint32) reservation.Seats {
+	show, section := layout.LocateSection(seatIndex / layout.SeatsPerSection)
+	return reservation.Seats{Show: show, Section: section, Seat: seatIndex % layout.SeatsPerSection, Quantity: 1}
+}
+
+// GetSeatIndex returns the index of the seat that a valid event addresses.
+func (layout *Layout) GetSeatIndex(event *reservation.Event) uint32 {
+	return ((event.Show-layout.FirstShow)*layout.SectionsPerShow+event.Section)*layout.SeatsPerSection + event.Seat
+}
+
+// RecordRequest appends a request to chunk and returns the records of its events. It fills in the
+// request's operation, event count and position. Bit i of invalidMask marks event i as invalid on
+// purpose. results is nil unless the request was acknowledged.
+func (layout *Layout) RecordRequest(chunk *history.Chunk, request history.Request, events []reservation.Event,
+	results []reservation.Result, invalidMask uint64,
+) []history.Event {
+	request.Operation, request.EventCount = events[0].Operation, uint8(len(events))
+	if results != nil {
+		request.Position = results[0].Sequence
+	}
+	isSearch := request.Operation == reservation.OperationHoldBestAvailable
+	if isSearch {
+		request.Quantity = uint8(events[0].Quantity)
+	}
+	firstIndex := len(chunk.Events)
+	for index := range events {
+		event := &events[index]
+		record := history.Event{Flags: history.EventInvalid}
+		if invalidMask>>index&1 == 0 {
+			record = history.Event{Seat: layout.GetSeatIndex(event), Owner: history.GetOwner(&event.ReservationID)}
+		}
+		if results != nil {
+			result := &results[index]
+			record.Status, record.State = result.Status, result.State
+			if request.Operation == reservation.OperationLookup {
+				record.Owner = history.GetOwner(&result.ReservationID)
+			}
+			switch {
+			case result.Status != reservation.StatusOK:
+			case isSearch && result.Quantity == event.Quantity &&
+				result.Seat <= layout.SeatsPerSection-uint32(event.Quantity):
+				record.Seat += result.Seat
+			case isSearch || result.Seat != event.Seat:
+				record.Flags |= history.EventWrongSeat
+			}
+			mayExpire := event.TimeoutSeconds != 0 && event.TimeoutSeconds <= workload.MaxHoldTimeoutS
+			if result.Status == reservation.StatusOK && mayExpire {
+				request.TimeoutSeconds = uint16(event.TimeoutSeconds)
+				request.StartSecond = uint16(result.ExpiresAt - event.TimeoutSeconds)
+			}
+			if result.Sequence != request.Position {
+				record.Flags |= history.EventWrongPosition
+			}
+		}
+		chunk.Events = append(chunk.Events, record)
+	}
+	chunk.Requests = append(chunk.Requests, request)
+	return chunk.Events[firstIndex:]
+}

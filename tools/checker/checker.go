@@ -1,0 +1,288 @@
+// Package checker verifies a history of client requests against the promises of the cluster.
+//
+// Every result carries the position of its request in the cluster's execution order. The Checker
+// takes those positions as a claimed linearization and verifies the claim: it replays the requests
+// in that order on its own model of the seats, and requires the order to agree with real time and
+// with each session's send order. A wrong position can only cause a violation, never hide one.
+// The work is linear, and memory holds only the seats and the requests since the watermark.
+// CheckLinearizability is a second, slower check that ignores the positions.
+package checker
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/platform/prefetch"
+	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/tools/checker/history"
+)
+
+const (
+	// These bound the advance of the watermark between two replays.
+	minReplayInterval = 50 * time.Millisecond
+	maxReplayInterval = 10 * time.Second
+	replayBatchSize   = 64
+	// sortKeyIndexBitCount bits of a sort key hold an index of Checker.pending, and the others a position.
+	sortKeyIndexBitCount = 30
+)
+
+// Checker runs checks 1 to 4, and optionally check 6, on the chunks of a history as they arrive.
+// It is not safe for concurrent use.
+type Checker struct {
+	shape      history.Shape
+	result     Result
+	seats      *seatModel
+	feed       feedChecker
+	watermarks *history.Watermarks
+	// nextReplayWatermark is the watermark at which the pending requests are next examined.
+	nextReplayWatermark time.Duration
+
+	// pending holds the acknowledged requests that are not replayed yet.
+	pending  []acknowledgedRequest
+	sortKeys []uint64
+
+	// highestPosition is the reference for extending 32-bit positions to 64 bits, or 0 before the first.
+	highestPosition uint64
+	// nextPosition is the position after the last replayed request, or 0 before the first.
+	nextPosition uint64
+	// unexplainedEventBudget is the number of events with unknown outcome that no gap in the
+	// positions has used yet.
+	unexplainedEventBudget uint64
+	// lastSent is the replayed request with the latest send time.
+	lastSent     acknowledgedRequest
+	lastOrdinals []uint32
+}
+
+type acknowledgedRequest struct {
+	position uint64
+	request  *history.Request
+	events   []history.Event
+	// The request took effect between these times, which include the clock error.
+	earliestSent, latestCompletion time.Duration
+}
+
+// New returns a checker for a history in which all seats are initially free.
+func New(shape history.Shape) *Checker {
+	checker := &Checker{
+		shape:               shape,
+		watermarks:          history.NewWatermarks(shape.StreamCount),
+		nextReplayWatermark: math.MinInt64 + 1,
+		lastSent:            acknowledgedRequest{earliestSent: math.MinInt64},
+		lastOrdinals:        make([]uint32, shape.ClientCount),
+	}
+	checker.seats = newSeatModel(shape, &checker.result)
+	return checker
+}
+
+// AddChunk checks the next chunk of a stream. The chunk must not change afterwards.
+func (checker *Checker) AddChunk(chunk *history.Chunk) {
+	for request, events := range chunk.IterateRequests() {
+		checker.addRequest(request, events, chunk.ClockError)
+	}
+	for _, incident := range chunk.Incidents {
+		switch incident.Kind {
+		case history.IncidentDifferentReply:
+			checker.result.AddViolation(CheckAtMostOnce, "client %d received two different replies to one request at %v",
+				incident.Client, incident.Time)
+			checker.result.RepeatedReplyCount++
+		case history.IncidentIdenticalReply:
+			checker.result.RepeatedReplyCount++
+		default:
+		}
+	}
+	watermark := chunk.Watermark
+	if watermark != history.EndOfStream {
+		watermark -= chunk.ClockError
+	}
+	lowest := checker.watermarks.Advance(chunk.StreamIndex, watermark)
+	if lowest < checker.nextReplayWatermark {
+		return
+	}
+	checker.replayBefore(lowest)
+	checker.feed.compareChanges()
+	if lowest != history.EndOfStream {
+		// A replay scans all pending requests, so the next one waits in proportion to the backlog.
+		backlog := time.Duration(0)
+		if last := len(checker.pending) - 1; last >= 0 {
+			backlog = checker.pending[last].latestCompletion - lowest
+		}
+		checker.nextReplayWatermark = lowest + max(minReplayInterval, min(backlog/2, maxReplayInterval))
+	}
+}
+
+// GetResult returns the result so far. It is complete when every stream has ended.
+func (checker *Checker) GetResult() *Result { return &checker.result }
+
+// ReplayPendingRequests may be called while every request that was sent so far has been added.
+func (checker *Checker) ReplayPendingRequests() {
+	checker.replayBefore(history.EndOfStream)
+	checker.feed.compareChanges()
+}
+
+// GetUncertainSeats returns the seats that writes with unknown outcome address, in ascending order.
+// Reading them once more after the final read exposes such a write that was applied in part.
+func (checker *Checker) GetUncertainSeats() []uint32 { return checker.seats.getUncertainSeats() }
+
+func (checker *Checker) addRequest(request *history.Request, events []history.Event, clockError time.Duration) {
+	switch request.Outcome {
+	case history.OutcomeAcknowledged:
+		checker.pending = append(checker.pending, acknowledgedRequest{
+			checker.extendPosition(request.Position), request, events, request.Sent - clockError, request.Completed + clockError,
+		})
+	case history.OutcomeInvalidReply:
+		checker.result.AddViolation(CheckResults, "%s received a reply with a wrong checksum, status or result count", describeRequest(request))
+		fallthrough
+	case history.OutcomeUnknown:
+		checker.result.UnknownOutcomeCount++
+		checker.unexplainedEventBudget += uint64(len(events))
+		checker.seats.addUnknownWrite(request, request.Sent-clockError, events)
+		checker.feed.addUnknownWrite(request, events)
+	case history.OutcomeNotApplied:
+	}
+}
+
+// extendPosition undoes the wraparound of positions. It is exact while streams are less than 2^31
+// events apart.
+func (checker *Checker) extendPosition(position uint32) uint64 {
+	if checker.highestPosition == 0 {
+		checker.highestPosition = 1<<32 | uint64(position)
+	}
+	extended := checker.highestPosition + uint64(int32(position-uint32(checker.highestPosition)))
+	checker.highestPosition = max(checker.highestPosition, extended)
+	return extended
+}
+
+// replayBefore replays up to the highest position that was acknowledged before watermark. Any
+// request at a lower position was sent before that acknowledgement, so it has already arrived.
+func (checker *Checker) replayBefore(watermark time.Duration) {
+	firstPosition, lastPosition := uint64(math.MaxUint64), uint64(0)
+	for index := range checker.pending {
+		pending := &checker.pending[index]
+		firstPosition = min(firstPosition, pending.position)
+		if pending.latestCompletion < watermark {
+			lastPosition = max(lastPosition, pending.position)
+		}
+	}
+	// Sorting plain integers is three times as fast as sorting the requests. Only corrupt positions
+	// can exceed the key's range, and they cause violations in any order.
+	keys := checker.sortKeys[:0]
+	for index := range checker.pending {
+		if position := checker.pending[index].position; position <= lastPosition {
+			keys = append(keys, min(position-firstPosition, math.MaxUint64>>sortKeyIndexBitCount)<<sortKeyIndexBitCount|uint64(index))
+		}
+	}
+	slices.Sort(keys)
+	for batch := range slices.Chunk(keys, replayBatchSize) {
+		checker.replayBatch(batch)
+	}
+	checker.sortKeys = keys
+	checker.pending = slices.DeleteFunc(checker.pending, func(pending acknowledgedRequest) bool { return pending.position <= lastPosition })
+}
+
+// replayBatch first prefetches the requests, their events and their seats, so that the cache misses overlap.
+func (checker *Checker) replayBatch(keys []uint64) {
+	var storage [replayBatchSize]acknowledgedRequest
+	batch := storage[:len(keys)]
+	for index, key := range keys {
+		batch[index] = checker.pending[key&(1<<sortKeyIndexBitCount-1)]
+	}
+	for index := range batch {
+		prefetch.LoadValue(batch[index].request)
+		prefetch.LoadSlice(batch[index].events)
+	}
+	for index := range batch {
+		// The seats of a request are one range, or the ranges of a few holds.
+		events := batch[index].events
+		prefetch.LoadValue(&checker.seats.values[events[0].Seat])
+		prefetch.LoadValue(&checker.seats.values[events[len(events)-1].Seat])
+	}
+	for index := range batch {
+		checker.replayRequest(&batch[index])
+	}
+}
+
+func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
+	request := acknowledged.request
+	checker.result.RequestCount++
+	checker.result.EventCount += len(acknowledged.events)
+	checker.checkRealTimeOrder(acknowledged)
+	checker.checkPosition(request, acknowledged.position)
+	if request.Client < history.ClientFinalRead {
+		lastOrdinal := &checker.lastOrdinals[request.Client]
+		if request.Ordinal <= *lastOrdinal {
+			checker.result.AddViolation(CheckAtMostOnce, "%s was applied after request %d of that client", describeRequest(request), *lastOrdinal)
+		}
+		*lastOrdinal = request.Ordinal
+	}
+	if checker.shape.HasExpiry {
+		checker.seats.observeTime(acknowledged)
+	}
+	for index := range acknowledged.events {
+		event := &acknowledged.events[index]
+		hasSeat := checker.checkResult(request, index, event)
+		switch {
+		case !hasSeat:
+		case request.Operation == reservation.OperationHoldBestAvailable:
+			checker.seats.applySearch(acknowledged, event)
+		case checker.shape.HasExpiry && reportsExpiry(request.Operation, event):
+			checker.seats.applyLateEvent(request, event)
+		default:
+			checker.seats.applyEvent(acknowledged, event)
+		}
+	}
+	if request.Operation != reservation.OperationLookup {
+		checker.feed.addAppliedWrite(request, acknowledged.events)
+	}
+}
+
+func (checker *Checker) checkRealTimeOrder(acknowledged *acknowledgedRequest) {
+	if acknowledged.latestCompletion < checker.lastSent.earliestSent {
+		checker.result.AddViolation(CheckRealTime, "%s is ordered before %s, which had already been acknowledged",
+			describeRequest(checker.lastSent.request), describeRequest(acknowledged.request))
+	}
+	if acknowledged.earliestSent > checker.lastSent.earliestSent {
+		checker.lastSent = *acknowledged
+	}
+}
+
+// checkPosition requires that each position belongs to exactly one request. An event that the
+// cluster executed twice leaves a gap; an acknowledged request that it lost leaves an overlap.
+func (checker *Checker) checkPosition(request *history.Request, position uint64) {
+	switch {
+	case position < checker.nextPosition:
+		checker.result.AddViolation(CheckAtMostOnce, "%s reuses a position below %d, which earlier acknowledged requests occupy",
+			describeRequest(request), uint32(checker.nextPosition))
+	case position > checker.nextPosition && checker.nextPosition != 0 && checker.shape.IsExclusive:
+		gap := position - checker.nextPosition
+		if gap > checker.unexplainedEventBudget {
+			checker.result.AddViolation(CheckAtMostOnce,
+				"%d events were executed before %s, but requests with unknown outcome account for at most %d",
+				gap, describeRequest(request), checker.unexplainedEventBudget)
+		}
+		checker.unexplainedEventBudget -= min(gap, checker.unexplainedEventBudget)
+	}
+	checker.nextPosition = max(checker.nextPosition, position+uint64(request.EventCount))
+}
+
+// checkResult runs the checks that need no seat state and reports whether the event addresses a seat.
+func (checker *Checker) checkResult(request *history.Request, index int, event *history.Event) bool {
+	if event.Flags == 0 && !event.Status.IsValidationError() {
+		return true
+	}
+	isValid := event.Flags&history.EventInvalid == 0
+	if event.Flags&history.EventWrongPosition != 0 {
+		checker.result.AddViolation(CheckAtMostOnce, "event %d of %s has another position than its request", index, describeRequest(request))
+	}
+	switch {
+	case event.Flags&history.EventWrongSeat != 0:
+		checker.result.AddViolation(CheckResults, "result %d of %s names another seat than its event", index, describeRequest(request))
+	case isValid && event.Status.IsValidationError():
+		checker.result.AddViolation(CheckResults, "valid event %d of %s has status %v", index, describeRequest(request), event.Status)
+	case !isValid && (event.Status.IsSuccess() || event.Status == 0):
+		checker.result.AddViolation(CheckResults, "invalid event %d of %s has status %v", index, describeRequest(request), event.Status)
+	default:
+		return isValid
+	}
+	return false
+}

@@ -1,0 +1,184 @@
+package checker
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/tools/checker/history"
+)
+
+// change identifies the effect of one event. No two events of a run have the same one, because each
+// hold has a new reservation.
+type change struct {
+	seat, owner uint32
+	operation   reservation.Operation
+}
+
+func (c change) String() string {
+	return fmt.Sprintf("%v of seat %d by %08x", c.operation, c.seat, c.owner)
+}
+
+type expectedChange struct {
+	change
+	// request is the write if this is its last change, and otherwise nil.
+	request *history.Request
+}
+
+type receivedChange struct {
+	change
+	arrival time.Duration
+}
+
+// consumerState holds what one consumer has received and the replay has not reached, or the reverse.
+type consumerState struct {
+	expected []expectedChange
+	received []receivedChange
+	// optional holds the changes that writes with unknown outcome may cause and that have not arrived.
+	optional map[change]bool
+	// unknownSearches holds the owners of the best available holds with unknown outcome.
+	unknownSearches map[uint32]bool
+	// lastChanges has the seats whose last change is a hold or an expiry, if Shape.HasExpiry is set.
+	lastChanges map[uint32]receivedChange
+	// hasFailed ends the comparison, because all later changes would be out of step.
+	hasFailed bool
+}
+
+// feedChecker runs CheckFeed and measures the consumers' lag.
+type feedChecker struct {
+	consumers  []consumerState
+	result     *Result
+	reportLags func([]history.FeedLag)
+	lags       []history.FeedLag
+}
+
+// ExpectConsumers turns CheckFeed on, before the first chunk. reportLags must not keep its argument.
+func (checker *Checker) ExpectConsumers(consumerCount int, reportLags func([]history.FeedLag)) {
+	checker.feed = feedChecker{result: &checker.result, reportLags: reportLags}
+	for range consumerCount {
+		checker.feed.consumers = append(checker.feed.consumers, consumerState{
+			optional: map[change]bool{}, unknownSearches: map[uint32]bool{}, lastChanges: map[uint32]receivedChange{},
+		})
+	}
+}
+
+// AddConsumerChunk checks the next changes of consumer chunk.StreamIndex. Each request of the chunk
+// stands for consecutive changes of one operation that arrived at its completion time.
+func (checker *Checker) AddConsumerChunk(chunk *history.Chunk) {
+	consumer := &checker.feed.consumers[chunk.StreamIndex]
+	for request, events := range chunk.IterateRequests() {
+		for _, event := range events {
+			received := receivedChange{change{event.Seat, event.Owner, request.Operation}, request.Completed}
+			if checker.shape.HasExpiry {
+				checker.feed.followHolds(int(chunk.StreamIndex), received)
+				if received.operation == reservation.OperationExpire {
+					continue
+				}
+			}
+			consumer.received = append(consumer.received, received)
+		}
+	}
+	checker.feed.compareChanges()
+}
+
+// CountUndeliveredChanges returns the changes of replayed writes that consumers have yet to receive.
+func (checker *Checker) CountUndeliveredChanges() (changeCount int) {
+	for _, consumer := range checker.feed.consumers {
+		changeCount += len(consumer.expected) + consumer.countMissingExpiries(checker.seats)
+	}
+	return changeCount
+}
+
+// FinishFeedCheck reports what remains unmatched after every stream has ended.
+func (checker *Checker) FinishFeedCheck() {
+	feed := &checker.feed
+	for index := range feed.consumers {
+		consumer := &feed.consumers[index]
+		for len(consumer.received) > 0 && consumer.takeOptional(consumer.received[0].change) {
+			consumer.received = consumer.received[1:]
+		}
+		if len(consumer.expected) > 0 {
+			feed.result.AddViolation(CheckFeed, "consumer %d has not received %d changes, of which the first is %v",
+				index, len(consumer.expected), consumer.expected[0].change)
+		} else if len(consumer.received) > 0 {
+			feed.result.AddViolation(CheckFeed, "consumer %d received %v after the last change of an applied write",
+				index, consumer.received[0].change)
+		}
+		missingCount := consumer.countMissingExpiries(checker.seats)
+		if earlyCount := consumer.countEarlyExpiries(checker.seats); missingCount+earlyCount > 0 {
+			feed.result.AddViolation(CheckFeed, "consumer %d lacks %d expiries, and received %d too early",
+				index, missingCount, earlyCount)
+		}
+	}
+}
+
+func (feed *feedChecker) addAppliedWrite(request *history.Request, events []history.Event) {
+	for index := range feed.consumers {
+		consumer := &feed.consumers[index]
+		previousCount := len(consumer.expected)
+		for _, event := range events {
+			if event.Status != reservation.StatusOK || event.State == reservation.SeatExpired {
+				continue
+			}
+			for offset := range request.GetSeatsPerEvent() {
+				expected := expectedChange{change: change{event.Seat + offset, event.Owner, request.GetSeatOperation()}}
+				consumer.expected = append(consumer.expected, expected)
+			}
+		}
+		if len(consumer.expected) > previousCount {
+			consumer.expected[len(consumer.expected)-1].request = request
+		}
+	}
+}
+
+func (feed *feedChecker) addUnknownWrite(request *history.Request, events []history.Event) {
+	for _, consumer := range feed.consumers {
+		for _, event := range events {
+			if request.Operation == reservation.OperationHoldBestAvailable {
+				consumer.unknownSearches[event.Owner] = true
+			} else if event.Flags&history.EventInvalid == 0 {
+				consumer.optional[change{event.Seat, event.Owner, request.Operation}] = true
+			}
+		}
+	}
+}
+
+func (consumer *consumerState) takeOptional(received change) (isOptional bool) {
+	isOptional = consumer.optional[received]
+	delete(consumer.optional, received)
+	return isOptional || received.operation == reservation.OperationHold && consumer.unknownSearches[received.owner]
+}
+
+// compareChanges judges a received change only while a later applied write is known. Every write with
+// unknown outcome that precedes that one has been added by then.
+func (feed *feedChecker) compareChanges() {
+	for index := range feed.consumers {
+		consumer := &feed.consumers[index]
+		for !consumer.hasFailed && len(consumer.expected) > 0 && len(consumer.received) > 0 {
+			expected, received := consumer.expected[0], consumer.received[0]
+			consumer.received = consumer.received[1:]
+			if received.change == expected.change {
+				consumer.expected = consumer.expected[1:]
+				feed.recordDelivery(expected.request, received.arrival)
+			} else if isOptional := consumer.takeOptional(received.change); !isOptional {
+				feed.result.AddViolation(CheckFeed, "consumer %d received %v, expected %v", index, received.change, expected.change)
+				consumer.hasFailed = true
+			}
+		}
+		if consumer.hasFailed {
+			consumer.expected, consumer.received = nil, nil
+		}
+	}
+	if len(feed.lags) > 0 {
+		feed.reportLags(feed.lags)
+		feed.lags = feed.lags[:0]
+	}
+}
+
+func (feed *feedChecker) recordDelivery(request *history.Request, arrival time.Duration) {
+	feed.result.ChangeCount++
+	if request != nil {
+		lag := max(arrival-request.Completed, 0)
+		feed.lags = append(feed.lags, history.FeedLag{Scheduled: request.Scheduled, Duration: lag, Client: request.Client})
+	}
+}
