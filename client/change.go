@@ -27,7 +27,8 @@ func ParseOffset(text string) (Offset, error) {
 		cluster, clusterErr := hex.DecodeString(parts[0])
 		op, opErr := strconv.ParseUint(parts[1], 10, 63)
 		index, indexErr := strconv.ParseUint(parts[2], 10, 31)
-		if clusterErr == nil && opErr == nil && indexErr == nil && len(cluster) == len(Offset{}.Cluster) && op+index > 0 {
+		if clusterErr == nil && opErr == nil && indexErr == nil && len(cluster) == len(Offset{}.Cluster) &&
+			op+index > 0 {
 			return Offset{Cluster: [4]byte(cluster), Op: op, Index: uint32(index)}, nil
 		}
 	}

@@ -41,7 +41,9 @@ func abort(connected *client.Client) {
 	_ = connected.Shutdown(ctx)
 }
 
-func connectWithFaults(t *testing.T, config client.Config, chooseFault func(wire.ClientRequest) fakecluster.Fault) *client.Client {
+func connectWithFaults(
+	t *testing.T, config client.Config, chooseFault func(wire.ClientRequest) fakecluster.Fault,
+) *client.Client {
 	t.Helper()
 	return connect(t, config, fakecluster.New(t).StartGateway(t, fakecluster.GatewayOptions{ChooseFault: chooseFault}))
 }
@@ -76,7 +78,8 @@ func TestRequestsApplyOnceInOrderDespiteFaults(t *testing.T) {
 		return map[int]fakecluster.Fault{0: fakecluster.FaultDisconnect, 1: fakecluster.FaultDamage}[random.IntN(400)]
 	}}
 	cluster := fakecluster.New(t)
-	shared := connect(t, client.Config{MaxPendingCount: 100}, cluster.StartGateway(t, options), cluster.StartGateway(t, options))
+	shared := connect(t, client.Config{MaxPendingCount: 100}, cluster.StartGateway(t, options),
+		cluster.StartGateway(t, options))
 	var group sync.WaitGroup
 	for seat := range uint32(8) {
 		group.Go(func() {
@@ -88,7 +91,8 @@ func TestRequestsApplyOnceInOrderDespiteFaults(t *testing.T) {
 					shared.SubmitAsync(t.Context(), reservation.NewRelease(getSeats(seat, 1), id)))
 			}
 			for index, call := range calls {
-				if results, err := call.Wait(); err != nil || results[0].Status != reservation.StatusOK || results[0].Seat != seat {
+				if results, err := call.Wait(); err != nil || results[0].Status != reservation.StatusOK ||
+					results[0].Seat != seat {
 					t.Errorf("request %d of seat %d has results %v and error %v", index, seat, results, err)
 					return
 				}
@@ -104,7 +108,10 @@ func TestClientMovesToAnotherGateway(t *testing.T) {
 	var gateways []*fakecluster.Gateway
 	for index := range int32(2) {
 		gateways = append(gateways, cluster.StartGateway(t, fakecluster.GatewayOptions{
-			ChooseFault: func(wire.ClientRequest) fakecluster.Fault { usedIndex.Store(index); return fakecluster.FaultNone },
+			ChooseFault: func(wire.ClientRequest) fakecluster.Fault {
+				usedIndex.Store(index)
+				return fakecluster.FaultNone
+			},
 		}))
 	}
 	connected := connect(t, client.Config{}, gateways...)
@@ -170,7 +177,9 @@ func TestRequestTimeoutEndsEveryCall(t *testing.T) {
 }
 
 func TestCorruptReplyIsAnError(t *testing.T) {
-	connected := connectWithFaults(t, client.Config{}, func(wire.ClientRequest) fakecluster.Fault { return fakecluster.FaultCorruptReply })
+	connected := connectWithFaults(t, client.Config{}, func(wire.ClientRequest) fakecluster.Fault {
+		return fakecluster.FaultCorruptReply
+	})
 	_, err := connected.Submit(t.Context(), lookupEvent)
 	expectError(t, err, client.ErrInvalidReply, client.ErrOutcomeUnknown)
 }
@@ -212,7 +221,9 @@ func TestShutdownCompletesRequestsAndDeletesSession(t *testing.T) {
 }
 
 func TestInterruptedShutdownFailsPendingRequests(t *testing.T) {
-	connected := connectWithFaults(t, client.Config{}, func(wire.ClientRequest) fakecluster.Fault { return fakecluster.FaultDropReply })
+	connected := connectWithFaults(t, client.Config{}, func(wire.ClientRequest) fakecluster.Fault {
+		return fakecluster.FaultDropReply
+	})
 	var calls []*client.Call
 	for range wire.ClientMaxInFlight + 1 {
 		calls = append(calls, connected.SubmitAsync(t.Context(), lookupEvent))
@@ -236,7 +247,8 @@ func TestCredentials(t *testing.T) {
 	directory, node := fakecluster.NewCredentials(t)
 	gateway := fakecluster.New(t).StartGateway(t, fakecluster.GatewayOptions{Credentials: node})
 	salesPath := credentials.GetClientPath(directory, "sales")
-	err := connect(t, client.Config{CredentialFile: salesPath}, gateway).SetSaleState(t.Context(), fakecluster.Show, reservation.SalePaused)
+	err := connect(t, client.Config{CredentialFile: salesPath}, gateway).SetSaleState(t.Context(), fakecluster.Show,
+		reservation.SalePaused)
 	if client.GetRejectionStatus(err) != reservation.StatusPermissionDenied {
 		t.Errorf("privileged event of the sales role has error %v", err)
 	}
@@ -246,7 +258,8 @@ func TestCredentials(t *testing.T) {
 		t.Fatal(err)
 	}
 	addresses := []string{gateway.Address}
-	_, err = client.Connect(t.Context(), client.Config{Addresses: addresses, TLSConfig: credential.NewTLSConfig(), Token: "unknown"})
+	_, err = client.Connect(t.Context(),
+		client.Config{Addresses: addresses, TLSConfig: credential.NewTLSConfig(), Token: "unknown"})
 	expectError(t, err, client.ErrAccessDenied, client.ErrNotApplied)
 
 	otherDirectory, _ := fakecluster.NewCredentials(t)

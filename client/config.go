@@ -104,7 +104,8 @@ func (c *Config) normalize() error {
 
 // canLearnGateways is false if TLS would verify a learned gateway only against the learned name, or not at all.
 func (c *Config) canLearnGateways() bool {
-	return !c.DisableDiscovery && (c.TLSConfig == nil || c.TLSConfig.ServerName != "" && !c.TLSConfig.InsecureSkipVerify)
+	return !c.DisableDiscovery &&
+		(c.TLSConfig == nil || c.TLSConfig.ServerName != "" && !c.TLSConfig.InsecureSkipVerify)
 }
 
 // newTCPDialer returns the default of Config.Dial. If DNS is slow, it looks up all of addresses

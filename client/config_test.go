@@ -13,7 +13,8 @@ func TestDefaultTransportSendsNoUnencryptedDatagrams(t *testing.T) {
 		require.NoError(t, config.normalize())
 		usesDatagrams := config.Transport == TransportAuto || config.Transport == TransportUDP
 		if hasTLS := tlsConfig != nil; usesDatagrams != hasTLS {
-			t.Errorf("with TLS %t, the default transport is %q, expected datagrams only with TLS", hasTLS, config.Transport)
+			t.Errorf("with TLS %t, the default transport is %q, expected datagrams only with TLS", hasTLS,
+				config.Transport)
 		}
 	}
 }

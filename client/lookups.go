@@ -36,7 +36,9 @@ func (o Operations) GetShow(ctx context.Context, show uint32) (reservation.Show,
 
 // GetReservation reads the seats of a reservation, oldest first. Up to MaxEventCount seats are read
 // atomically. A larger reservation is read until two consecutive reads agree.
-func (o Operations) GetReservation(ctx context.Context, reservationID reservation.ID) ([]reservation.ReservedSeat, error) {
+func (o Operations) GetReservation(
+	ctx context.Context, reservationID reservation.ID,
+) ([]reservation.ReservedSeat, error) {
 	var previous []reservation.ReservedSeat
 	for readSize := firstReservationReadSize; ; {
 		events := make([]reservation.Event, readSize)
@@ -68,7 +70,8 @@ func (o Operations) GetReservation(ctx context.Context, reservationID reservatio
 func (o Operations) Read(ctx context.Context, events []reservation.Event) ([]reservation.Result, error) {
 	for index := range events {
 		if operation := events[index].Operation; !operation.IsReadOnly() {
-			return nil, &RequestError{Cause: fmt.Errorf("event %d has operation %v, expected a lookup", index, operation)}
+			return nil, &RequestError{Cause: fmt.Errorf("event %d has operation %v, expected a lookup", index,
+				operation)}
 		}
 	}
 	if len(events) == 0 {

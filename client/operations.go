@@ -50,38 +50,54 @@ func checkResult(event *reservation.Event, result *reservation.Result) error {
 }
 
 // Hold holds seats for a reservation. A timeoutSeconds of 0 selects the default.
-func (o Operations) Hold(ctx context.Context, seats reservation.Seats, reservationID, customerID reservation.ID, timeoutSeconds uint32) (reservation.Result, error) {
+func (o Operations) Hold(
+	ctx context.Context, seats reservation.Seats, reservationID, customerID reservation.ID, timeoutSeconds uint32,
+) (reservation.Result, error) {
 	return o.Apply(ctx, reservation.NewHold(seats, reservationID, customerID, timeoutSeconds))
 }
 
 // HoldBestAvailable holds quantity adjacent seats that the cluster chooses. Result.Seat is the first.
-func (o Operations) HoldBestAvailable(ctx context.Context, show, section uint32, quantity uint16, reservationID, customerID reservation.ID, timeoutSeconds uint32) (reservation.Result, error) {
-	return o.Apply(ctx, reservation.NewHoldBestAvailable(show, section, quantity, reservationID, customerID, timeoutSeconds))
+func (o Operations) HoldBestAvailable(
+	ctx context.Context, show, section uint32, quantity uint16, reservationID, customerID reservation.ID,
+	timeoutSeconds uint32,
+) (reservation.Result, error) {
+	return o.Apply(ctx, reservation.NewHoldBestAvailable(show, section, quantity, reservationID, customerID,
+		timeoutSeconds))
 }
 
 // Confirm sells seats that the reservation holds.
-func (o Operations) Confirm(ctx context.Context, seats reservation.Seats, reservationID reservation.ID) (reservation.Result, error) {
+func (o Operations) Confirm(
+	ctx context.Context, seats reservation.Seats, reservationID reservation.ID,
+) (reservation.Result, error) {
 	return o.Apply(ctx, reservation.NewConfirm(seats, reservationID))
 }
 
 // Release frees seats that the reservation holds.
-func (o Operations) Release(ctx context.Context, seats reservation.Seats, reservationID reservation.ID) (reservation.Result, error) {
+func (o Operations) Release(
+	ctx context.Context, seats reservation.Seats, reservationID reservation.ID,
+) (reservation.Result, error) {
 	return o.Apply(ctx, reservation.NewRelease(seats, reservationID))
 }
 
 // Extend makes held seats expire timeoutSeconds from now.
-func (o Operations) Extend(ctx context.Context, seats reservation.Seats, reservationID reservation.ID, timeoutSeconds uint32) (reservation.Result, error) {
+func (o Operations) Extend(
+	ctx context.Context, seats reservation.Seats, reservationID reservation.ID, timeoutSeconds uint32,
+) (reservation.Result, error) {
 	return o.Apply(ctx, reservation.NewExtend(seats, reservationID, timeoutSeconds))
 }
 
 // Refund frees seats that were sold to the reservation.
-func (o Operations) Refund(ctx context.Context, seats reservation.Seats, reservationID reservation.ID) (reservation.Result, error) {
+func (o Operations) Refund(
+	ctx context.Context, seats reservation.Seats, reservationID reservation.ID,
+) (reservation.Result, error) {
 	return o.Apply(ctx, reservation.NewRefund(seats, reservationID))
 }
 
 // Transfer moves sold seats to another customer's reservation. Result.Seat is the first ticket's
 // number there, which in a pool may differ from seats.Seat.
-func (o Operations) Transfer(ctx context.Context, seats reservation.Seats, reservationID, targetReservationID, targetCustomerID reservation.ID) (reservation.Result, error) {
+func (o Operations) Transfer(
+	ctx context.Context, seats reservation.Seats, reservationID, targetReservationID, targetCustomerID reservation.ID,
+) (reservation.Result, error) {
 	return o.Apply(ctx, reservation.NewTransfer(seats, reservationID, targetReservationID, targetCustomerID))
 }
 

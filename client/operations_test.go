@@ -46,18 +46,21 @@ func TestOperationsFollowTheLifeOfASeat(t *testing.T) {
 
 func TestApplyAllNamesTheFailedEvent(t *testing.T) {
 	c, id := connectWithFaults(t, client.Config{}, nil), reservation.ID{1}
-	_, err := c.ApplyAll(t.Context(), reservation.NewHold(getSeats(0, 1), id, id, 0), reservation.NewHold(getSeats(9999, 1), id, id, 0))
+	_, err := c.ApplyAll(t.Context(), reservation.NewHold(getSeats(0, 1), id, id, 0),
+		reservation.NewHold(getSeats(9999, 1), id, id, 0))
 	if status := client.GetRejectionStatus(err); status != reservation.StatusSeatNotFound {
 		t.Errorf("status is %v, expected that of the second event", status)
 	}
-	if availability, err := c.GetAvailability(t.Context(), fakecluster.Show, fakecluster.Stalls); err != nil || availability.Held != 0 {
+	if availability, err := c.GetAvailability(t.Context(), fakecluster.Show, fakecluster.Stalls); err != nil ||
+		availability.Held != 0 {
 		t.Errorf("availability after the failed chain is %+v with error %v", availability, err)
 	}
 }
 
 func TestGetReservationReturnsEverySeat(t *testing.T) {
 	c, id := connectWithFaults(t, client.Config{}, nil), reservation.ID{1}
-	if _, err := c.GetReservation(t.Context(), id); client.GetRejectionStatus(err) != reservation.StatusReservationNotFound {
+	if _, err := c.GetReservation(t.Context(),
+		id); client.GetRejectionStatus(err) != reservation.StatusReservationNotFound {
 		t.Errorf("absent reservation has error %v", err)
 	}
 	heldCount := 0

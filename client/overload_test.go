@@ -60,6 +60,7 @@ func TestConfirmOvertakesOnlyConcurrentCalls(t *testing.T) {
 	resumeGateway()
 	require.NoError(t, group.Wait())
 	if sequence := <-confirmSequences; sequence != asyncCount+1 {
-		t.Fatalf("the confirm has sequence %d, expected it directly after the %d asynchronous calls", sequence, asyncCount)
+		t.Fatalf("the confirm has sequence %d, expected it directly after the %d asynchronous calls", sequence,
+			asyncCount)
 	}
 }

@@ -76,17 +76,21 @@ type replicaMonitor struct {
 func newReplicaMonitor(access Config, clusterID wire.ClusterID) *replicaMonitor {
 	// A stream only receives. Without probes, one whose replica lost power and came back between two
 	// polls would wait on a dead connection while the changes that it needs age out.
-	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: statusInterval, Interval: statusInterval, Count: keepAliveProbeCount}}
+	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: statusInterval,
+		Interval: statusInterval, Count: keepAliveProbeCount}}
 	// Idle connections of many consumers would use up the replicas' admin connections.
 	transport := &http.Transport{
 		DialContext: resolver.Default.NewDialFunc(dialer), TLSClientConfig: access.TLSConfig,
 		DisableKeepAlives: true, DisableCompression: true,
 	}
-	return &replicaMonitor{access: access, httpClient: &http.Client{Transport: transport}, clusterID: clusterID, replicas: make([]replicaHealth, len(access.Addresses))}
+	return &replicaMonitor{access: access, httpClient: &http.Client{Transport: transport}, clusterID: clusterID,
+		replicas: make([]replicaHealth, len(access.Addresses))}
 }
 
 // sendRequest returns the body of a successful response.
-func (m *replicaMonitor) sendRequest(ctx context.Context, method string, index int, path string) (io.ReadCloser, error) {
+func (m *replicaMonitor) sendRequest(
+	ctx context.Context, method string, index int, path string,
+) (io.ReadCloser, error) {
 	scheme := "http://"
 	if m.access.TLSConfig != nil {
 		scheme = "https://"
@@ -249,7 +253,8 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 				m.clusterID, m.historyID = replica.status.ClusterID, replica.status.GetHistoryID()
 			}
 		}
-		replica.isStalled = replica.err == nil && replica.status.Op == previous.status.Op && replica.status.Op < previousHighestOp
+		replica.isStalled = replica.err == nil && replica.status.Op == previous.status.Op &&
+			replica.status.Op < previousHighestOp
 		hasAnswer = hasAnswer || replica.err == nil
 	}
 	m.checkStreamSource(&m.replicas[m.streamIndex], &replicas[m.streamIndex])
@@ -302,7 +307,9 @@ func (m *replicaMonitor) getStatuses() map[int]*changestream.Status {
 
 // fetchStatuses calls the selected replicas and returns their answers by index. It is not a poll,
 // because a replica that has not advanced since a moment ago has not stalled.
-func (m *replicaMonitor) fetchStatuses(ctx context.Context, isSelected func(index int) bool) map[int]*changestream.Status {
+func (m *replicaMonitor) fetchStatuses(
+	ctx context.Context, isSelected func(index int) bool,
+) map[int]*changestream.Status {
 	statuses := map[int]*changestream.Status{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup

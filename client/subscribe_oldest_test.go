@@ -33,14 +33,16 @@ type partialReplica struct {
 func (r partialReplica) startServer(t *testing.T, isPrimary bool) string {
 	var statusCount, streamCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		status := changestream.Status{ClusterID: feedClusterID, IsPrimary: isPrimary, Op: feedOpCount - r.lagOpCount, OldestOp: r.oldestOp}
+		status := changestream.Status{ClusterID: feedClusterID, IsPrimary: isPrimary, Op: feedOpCount - r.lagOpCount,
+			OldestOp: r.oldestOp}
 		if r.isAtOpZero {
 			status.Op = 0
 		}
 		isStatusCall := request.URL.Path == changestream.StatusPath
 		firstOp, _ := strconv.ParseUint(request.URL.Query().Get(changestream.FromParameter), 10, 64)
 		switch {
-		case r.isDown || r.lastStatusNumber > 0 && statusCount.Load() >= r.lastStatusNumber || !isStatusCall && streamCount.Add(1) <= r.busyCount:
+		case r.isDown || r.lastStatusNumber > 0 && statusCount.Load() >= r.lastStatusNumber ||
+			!isStatusCall && streamCount.Add(1) <= r.busyCount:
 			http.Error(writer, "unavailable", http.StatusServiceUnavailable)
 		case isStatusCall:
 			if number := statusCount.Add(1); number == r.slowStatusNumber {
@@ -72,20 +74,32 @@ func TestSubscriptionFromOldestDeliversTheLongestHistoryAndEnds(t *testing.T) {
 		expectedFirstOp int
 	}{
 		{"no replica has changes", []partialReplica{{oldestOp: afterLastOp}}, afterLastOp},
-		{"a checkpoint is installed after Subscribe", []partialReplica{{oldestOp: afterLastOp, installsCheckpoint: true}}, afterLastOp},
-		{"the oldest change ages out", []partialReplica{{oldestOp: 3, installsCheckpoint: true}, {oldestOp: 4, installsCheckpoint: true}, {isDown: true}}, 3},
-		{"only a backup loses the oldest change", []partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: 4, installsCheckpoint: true}}, 1},
-		{"the primary misses the first poll, and a backup's oldest change ages out", []partialReplica{{oldestOp: 2, slowStatusNumber: 1}, {oldestOp: 4, installsCheckpoint: true}}, 2},
-		{"the primary restarts", []partialReplica{{oldestOp: 1, busyCount: 25, restartStatusNumber: 2}, {oldestOp: afterLastOp}}, 1},
+		{"a checkpoint is installed after Subscribe",
+			[]partialReplica{{oldestOp: afterLastOp, installsCheckpoint: true}}, afterLastOp},
+		{"the oldest change ages out", []partialReplica{{oldestOp: 3, installsCheckpoint: true},
+			{oldestOp: 4, installsCheckpoint: true}, {isDown: true}}, 3},
+		{"only a backup loses the oldest change",
+			[]partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: 4, installsCheckpoint: true}}, 1},
+		{"the primary misses the first poll, and a backup's oldest change ages out",
+			[]partialReplica{{oldestOp: 2, slowStatusNumber: 1}, {oldestOp: 4, installsCheckpoint: true}}, 2},
+		{"the primary restarts",
+			[]partialReplica{{oldestOp: 1, busyCount: 25, restartStatusNumber: 2}, {oldestOp: afterLastOp}}, 1},
 		{"a backup starts later", []partialReplica{{oldestOp: 1}, {oldestOp: 4}}, 1},
-		{"the primary is busy, and a backup starts later", []partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: 4}}, 1},
-		{"the primary is busy, and a backup is empty", []partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: afterLastOp}}, 1},
-		{"the primary misses the first poll", []partialReplica{{oldestOp: 1, slowStatusNumber: 1}, {oldestOp: afterLastOp}}, 1},
-		{"the primary is busy and misses the second poll", []partialReplica{{oldestOp: 1, slowStatusNumber: 2, busyCount: 25}, {oldestOp: afterLastOp}}, 1},
+		{"the primary is busy, and a backup starts later", []partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: 4}},
+			1},
+		{"the primary is busy, and a backup is empty",
+			[]partialReplica{{oldestOp: 1, busyCount: 1}, {oldestOp: afterLastOp}}, 1},
+		{"the primary misses the first poll",
+			[]partialReplica{{oldestOp: 1, slowStatusNumber: 1}, {oldestOp: afterLastOp}}, 1},
+		{"the primary is busy and misses the second poll",
+			[]partialReplica{{oldestOp: 1, slowStatusNumber: 2, busyCount: 25}, {oldestOp: afterLastOp}}, 1},
 		{"a backup is down", []partialReplica{{oldestOp: 2}, {oldestOp: 2}, {isDown: true}}, 2},
-		{"a backup is down, and the others miss the second poll", []partialReplica{{oldestOp: 2, slowStatusNumber: 2}, {oldestOp: 2, slowStatusNumber: 2}, {isDown: true}}, 2},
-		{"the primary misses the first poll, and a backup is at op 0", []partialReplica{{oldestOp: 1, slowStatusNumber: 1}, {oldestOp: 1, isAtOpZero: true}}, 1},
-		{"only a stalled backup has the oldest change", []partialReplica{{oldestOp: 3}, {oldestOp: 2, lagOpCount: 1}, {isDown: true}}, 2},
+		{"a backup is down, and the others miss the second poll", []partialReplica{{oldestOp: 2, slowStatusNumber: 2},
+			{oldestOp: 2, slowStatusNumber: 2}, {isDown: true}}, 2},
+		{"the primary misses the first poll, and a backup is at op 0",
+			[]partialReplica{{oldestOp: 1, slowStatusNumber: 1}, {oldestOp: 1, isAtOpZero: true}}, 1},
+		{"only a stalled backup has the oldest change",
+			[]partialReplica{{oldestOp: 3}, {oldestOp: 2, lagOpCount: 1}, {isDown: true}}, 2},
 		{"a backup is at op 0", []partialReplica{{oldestOp: 2}, {oldestOp: 2}, {oldestOp: 1, isAtOpZero: true}}, 2},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -94,7 +108,8 @@ func TestSubscriptionFromOldestDeliversTheLongestHistoryAndEnds(t *testing.T) {
 				addresses = append(addresses, replica.startServer(t, index == 0))
 			}
 			seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: addresses})
-			if expectedCount := (afterLastOp - test.expectedFirstOp) * feedChangesPerOp; !errors.Is(err, io.EOF) || len(seats) != expectedCount {
+			if expectedCount := (afterLastOp - test.expectedFirstOp) * feedChangesPerOp; !errors.Is(err, io.EOF) ||
+				len(seats) != expectedCount {
 				t.Errorf("received %d changes and error %v, expected %d and io.EOF", len(seats), err, expectedCount)
 			}
 		})
@@ -104,7 +119,8 @@ func TestSubscriptionFromOldestDeliversTheLongestHistoryAndEnds(t *testing.T) {
 func TestSubscribeFailsIfItsContextEndsBeforeThePrimaryAnswers(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), statusTimeout/2)
 	defer cancel()
-	addresses := []string{partialReplica{oldestOp: 1, slowStatusNumber: 1}.startServer(t, true), partialReplica{oldestOp: 1, lagOpCount: 2}.startServer(t, false)}
+	addresses := []string{partialReplica{oldestOp: 1, slowStatusNumber: 1}.startServer(t, true),
+		partialReplica{oldestOp: 1, lagOpCount: 2}.startServer(t, false)}
 	subscription, err := Subscribe(ctx, SubscribeConfig{AdminAddresses: addresses, StopsAtEnd: true})
 	if err == nil {
 		subscription.Close()
@@ -114,15 +130,19 @@ func TestSubscribeFailsIfItsContextEndsBeforeThePrimaryAnswers(t *testing.T) {
 
 func TestSubscriptionFailsIfNoReplicaReachesItsEnd(t *testing.T) {
 	primary := partialReplica{oldestOp: 1, busyCount: 1 << 30, lastStatusNumber: 1}
-	addresses := []string{primary.startServer(t, true), partialReplica{oldestOp: 1, isAtOpZero: true}.startServer(t, false)}
-	if _, err := receiveSeats(t, SubscribeConfig{AdminAddresses: addresses, Timeout: 500 * time.Millisecond}); errors.Is(err, io.EOF) {
+	addresses := []string{primary.startServer(t, true),
+		partialReplica{oldestOp: 1, isAtOpZero: true}.startServer(t, false)}
+	if _, err := receiveSeats(t,
+		SubscribeConfig{AdminAddresses: addresses, Timeout: 500 * time.Millisecond}); errors.Is(err, io.EOF) {
 		t.Fatal("the subscription ended with io.EOF before its end, expected a failure")
 	}
 }
 
 func TestExpiredStartIsNotResolvedWithoutARestartingReplica(t *testing.T) {
-	primary, backup := partialReplica{oldestOp: 2, restartStatusNumber: 2}, partialReplica{oldestOp: 4, installsCheckpoint: true}
-	seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: []string{primary.startServer(t, true), backup.startServer(t, false)}})
+	primary, backup := partialReplica{oldestOp: 2, restartStatusNumber: 2},
+		partialReplica{oldestOp: 4, installsCheckpoint: true}
+	seats, err := receiveSeats(t,
+		SubscribeConfig{AdminAddresses: []string{primary.startServer(t, true), backup.startServer(t, false)}})
 	if !errors.Is(err, ErrOffsetNotRetained) || len(seats) > 0 {
 		t.Fatalf("received %d changes and error %v, expected none and ErrOffsetNotRetained", len(seats), err)
 	}

@@ -32,7 +32,8 @@ type blockReader struct {
 }
 
 func (r *blockReader) startStream(input io.Reader, clusterID wire.ClusterID, from Offset, startsWithSnapshot bool) {
-	r.input, r.clusterID, r.from, r.isInSnapshot = bufio.NewReaderSize(input, streamBufferSize), clusterID, from, startsWithSnapshot
+	r.input, r.clusterID, r.from, r.isInSnapshot = bufio.NewReaderSize(input, streamBufferSize), clusterID, from,
+		startsWithSnapshot
 	r.expected = Offset{Cluster: from.Cluster, Op: from.Op}
 }
 
@@ -94,7 +95,8 @@ func (r *blockReader) waitForBlocks() (blockCount, changeCount int, err error) {
 	data, _ = r.input.Peek(r.input.Buffered()) // It cannot fail.
 	for {
 		blockCount, changeCount, data = blockCount+1, changeCount+header.ChangeCount, data[header.Size:]
-		if header.IsSnapshot && header.IsLast || changeCount >= batchChangeCount || len(data) < changestream.HeaderSize {
+		if header.IsSnapshot && header.IsLast || changeCount >= batchChangeCount ||
+			len(data) < changestream.HeaderSize {
 			return blockCount, changeCount, nil
 		}
 		// The next batch reports a malformed header.

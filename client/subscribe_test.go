@@ -32,17 +32,21 @@ func encodeFeed(firstOp uint64, isSnapshot bool) (data []byte) {
 	for op := firstOp; op <= feedOpCount; op++ {
 		encoder.Begin(changestream.Header{ClusterID: feedClusterID, Op: op, IsSnapshot: isSnapshot})
 		for index := range uint32(feedChangesPerOp) {
-			data = encoder.AppendChange(data, &reservation.Event{Seat: uint32(op-1)*feedChangesPerOp + index}, reservation.SeatHeld, 0)
+			data = encoder.AppendChange(data, &reservation.Event{Seat: uint32(op-1)*feedChangesPerOp + index},
+				reservation.SeatHeld, 0)
 		}
 		data = encoder.Finish(data)
 	}
 	return data
 }
 
-func startFeedReplica(t *testing.T, isPrimary bool, serveStream func(writer http.ResponseWriter, firstOp uint64)) string {
+func startFeedReplica(
+	t *testing.T, isPrimary bool, serveStream func(writer http.ResponseWriter, firstOp uint64),
+) string {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == changestream.StatusPath {
-			_ = json.NewEncoder(writer).Encode(changestream.Status{ClusterID: feedClusterID, IsPrimary: isPrimary, Op: feedOpCount})
+			_ = json.NewEncoder(writer).Encode(changestream.Status{ClusterID: feedClusterID, IsPrimary: isPrimary,
+				Op: feedOpCount})
 			return
 		}
 		firstOp, _ := strconv.ParseUint(request.URL.Query().Get(changestream.FromParameter), 10, 64)
@@ -79,7 +83,8 @@ func receiveSeats(t *testing.T, config SubscribeConfig) (seats []uint32, err err
 
 func TestSubscriptionResumesAfterEveryKindOfBadStream(t *testing.T) {
 	whole := encodeFeed(1, false)
-	streams := [][]byte{slices.Concat(whole[:len(whole)/feedOpCount], encodeFeed(3, false)), slices.Concat(whole[:len(whole)/feedOpCount], whole)}
+	streams := [][]byte{slices.Concat(whole[:len(whole)/feedOpCount], encodeFeed(3, false)),
+		slices.Concat(whole[:len(whole)/feedOpCount], whole)}
 	for size := 0; size < len(whole); size += 997 {
 		flipped := slices.Clone(whole)
 		flipped[size] ^= 1
@@ -93,9 +98,11 @@ func TestSubscriptionResumesAfterEveryKindOfBadStream(t *testing.T) {
 			_, _ = writer.Write(stream)
 		})
 		firstSeat := uint32(index * 37 % feedChangesPerOp)
-		seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: []string{primary, backup}, From: Offset{Cluster: [4]byte(feedClusterID[:]), Op: 1, Index: firstSeat}})
+		seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: []string{primary, backup},
+			From: Offset{Cluster: [4]byte(feedClusterID[:]), Op: 1, Index: firstSeat}})
 		if !errors.Is(err, io.EOF) || !wasCalled.Load() || len(seats) != feedOpCount*feedChangesPerOp-int(firstSeat) {
-			t.Fatalf("stream %d: received %d changes and error %v; the backup was called: %t", index, len(seats), err, wasCalled.Load())
+			t.Fatalf("stream %d: received %d changes and error %v; the backup was called: %t", index, len(seats), err,
+				wasCalled.Load())
 		}
 		for position, seat := range seats {
 			if seat != firstSeat+uint32(position) {
@@ -111,7 +118,9 @@ func TestSubscriptionErrors(t *testing.T) {
 		snapshot := encodeFeed(feedOpCount, true)
 		_, _ = writer.Write(snapshot[:len(snapshot)-1])
 	})
-	busy := startFeedReplica(t, false, func(writer http.ResponseWriter, _ uint64) { http.Error(writer, "busy", http.StatusServiceUnavailable) })
+	busy := startFeedReplica(t, false, func(writer http.ResponseWriter, _ uint64) {
+		http.Error(writer, "busy", http.StatusServiceUnavailable)
+	})
 	for _, test := range []struct {
 		config       SubscribeConfig
 		expected     error
@@ -119,8 +128,10 @@ func TestSubscriptionErrors(t *testing.T) {
 	}{
 		{SubscribeConfig{AdminAddresses: []string{gone, whole}}, io.EOF, ""},
 		{SubscribeConfig{AdminAddresses: []string{gone, gone}}, ErrOffsetNotRetained, "gone"},
-		{SubscribeConfig{AdminAddresses: []string{whole}, From: Offset{Op: 1}}, ErrOffsetNotRetained, "another cluster"},
-		{SubscribeConfig{AdminAddresses: []string{interrupted, whole}, Start: StartSnapshot, Timeout: time.Millisecond}, ErrSnapshotInterrupted, ""},
+		{SubscribeConfig{AdminAddresses: []string{whole}, From: Offset{Op: 1}}, ErrOffsetNotRetained,
+			"another cluster"},
+		{SubscribeConfig{AdminAddresses: []string{interrupted, whole}, Start: StartSnapshot, Timeout: time.Millisecond},
+			ErrSnapshotInterrupted, ""},
 		{SubscribeConfig{AdminAddresses: []string{busy}, Timeout: time.Millisecond}, nil, "busy"},
 		{SubscribeConfig{AdminAddresses: []string{whole}, ClusterID: [16]byte{9}}, nil, "belongs to cluster 0102"},
 		{SubscribeConfig{AdminAddresses: []string{whole}, Start: 7}, nil, "Start is 7"},
@@ -142,7 +153,8 @@ func TestSubscribeRepeatsAStatusCallThatTimesOut(t *testing.T) {
 		_ = json.NewEncoder(writer).Encode(changestream.Status{ClusterID: feedClusterID})
 	}))
 	defer server.Close()
-	if _, err := receiveSeats(t, SubscribeConfig{AdminAddresses: []string{server.Listener.Addr().String()}}); !errors.Is(err, io.EOF) {
+	if _, err := receiveSeats(t,
+		SubscribeConfig{AdminAddresses: []string{server.Listener.Addr().String()}}); !errors.Is(err, io.EOF) {
 		t.Fatalf("error is %v, expected io.EOF", err)
 	}
 }

@@ -36,7 +36,9 @@ func TestProtocolVectors(t *testing.T) {
 		"frames":         newFrameVectors(),
 		"exchanges":      newExchangeVectors(t),
 		"operations":     listNames[reservation.Operation](reservation.Operation.IsValid),
-		"event_statuses": listNames[reservation.Status](func(status reservation.Status) bool { return status.GetDescription() != "" }),
+		"event_statuses": listNames[reservation.Status](func(status reservation.Status) bool {
+			return status.GetDescription() != ""
+		}),
 		"tables":         listNames[reservation.Table](reservation.Table.IsValid),
 		"reply_statuses": listNames[multibatch.Status](multibatch.Status.IsSentToClients),
 	}, "", "  ")
@@ -46,7 +48,8 @@ func TestProtocolVectors(t *testing.T) {
 	}
 	committed, readError := os.ReadFile(vectorsPath)
 	if err != nil || readError != nil || !bytes.Equal(committed, expected) {
-		t.Fatalf("%s is out of date (errors: %v, %v); run 'go test ./client -run Vectors -rewrite'", vectorsPath, err, readError)
+		t.Fatalf("%s is out of date (errors: %v, %v); run 'go test ./client -run Vectors -rewrite'", vectorsPath, err,
+			readError)
 	}
 }
 
@@ -142,11 +145,16 @@ func newFrameVectors() []object {
 	clusterID, secret := newPatternID(0xc0), newPatternID(0x50)
 	return []object{
 		describeFrame(wire.ClientHello{Secret: secret}, wire.AppendClientHello),
-		describeFrame(wire.ClientHello{ClusterID: clusterID, Session: session, Secret: secret, Token: []byte("example-token")}, wire.AppendClientHello),
-		describeFrame(wire.ClientWelcome{ClusterID: clusterID, Session: session, KeepAliveInterval: 15 * time.Minute}, wire.AppendClientWelcome),
-		describeFrame(wire.ClientRequest{Sequence: 70, LowestUnanswered: 7, Events: eventview.ViewEventBytes([]reservation.Event{lookupEvent})}, wire.AppendClientRequest),
-		describeFrame(wire.ClientReply{Sequence: 70, Status: uint8(multibatch.StatusGap), Checksum: 1 << 63}, wire.AppendClientReply),
-		describeFrame(wire.ClientError{Code: wire.ClientErrorShuttingDown, Text: "the gateway is shutting down"}, wire.AppendClientError),
+		describeFrame(wire.ClientHello{ClusterID: clusterID, Session: session, Secret: secret,
+			Token: []byte("example-token")}, wire.AppendClientHello),
+		describeFrame(wire.ClientWelcome{ClusterID: clusterID, Session: session, KeepAliveInterval: 15 * time.Minute},
+			wire.AppendClientWelcome),
+		describeFrame(wire.ClientRequest{Sequence: 70, LowestUnanswered: 7,
+			Events: eventview.ViewEventBytes([]reservation.Event{lookupEvent})}, wire.AppendClientRequest),
+		describeFrame(wire.ClientReply{Sequence: 70, Status: uint8(multibatch.StatusGap), Checksum: 1 << 63},
+			wire.AppendClientReply),
+		describeFrame(wire.ClientError{Code: wire.ClientErrorShuttingDown, Text: "the gateway is shutting down"},
+			wire.AppendClientError),
 		describeFrame(wire.ClientPing{}, wire.AppendClientPing),
 		describeFrame(wire.ClientPing{RefreshSession: true}, wire.AppendClientPing),
 		describeFrame(wire.ClientPong{PrimaryOutage: 1500 * time.Millisecond}, wire.AppendClientPong),
@@ -158,7 +166,8 @@ func newFrameVectors() []object {
 		describeFrame(gatewayList{"gateway-0:7401 [::1]:7411"}, func(buffer []byte, list gatewayList) []byte {
 			return wire.AppendClientGateways(buffer, parseGatewayList(list.Addresses))
 		}),
-		describeFrame(wire.ClientHello{Secret: secret, AcceptsGateways: true, AcceptsTopology: true}, wire.AppendClientHello),
+		describeFrame(wire.ClientHello{Secret: secret, AcceptsGateways: true, AcceptsTopology: true},
+			wire.AppendClientHello),
 		describeFrame(topologyFields{4000, "gateway-0:7401/west", "gateway-0:7401/west [::1]:7411"}, appendTopology),
 		describeFrame(struct{}{}, func(buffer []byte, _ struct{}) []byte { return wire.AppendClientClose(buffer) }),
 	}
@@ -179,30 +188,35 @@ func newExampleRequests() [][]reservation.Event {
 	return [][]reservation.Event{
 		{hold},
 		{hold, reservation.NewHold(getSeats(22, 1), gift, gift, 0), reservation.NewExtend(getSeats(21, 3), order, 900)},
-		reservation.LinkEvents([]reservation.Event{reservation.NewConfirm(getSeats(21, 2), order), reservation.NewRelease(getSeats(23, 1), order)}),
+		reservation.LinkEvents([]reservation.Event{reservation.NewConfirm(getSeats(21, 2), order),
+			reservation.NewRelease(getSeats(23, 1), order)}),
 		{
 			reservation.NewTransfer(getSeats(21, 1), order, gift, gift),
 			reservation.NewRefund(getSeats(21, 1), gift).WithOperationID(order),
 			reservation.NewHoldBestAvailable(show, stalls, 2, order, customer, 60),
 		},
 		{
-			reservation.NewLookup(show, stalls, 22), reservation.NewLookupField(show, stalls, 22, reservation.SeatFieldUserDataHigh),
+			reservation.NewLookup(show, stalls, 22),
+			reservation.NewLookupField(show, stalls, 22, reservation.SeatFieldUserDataHigh),
 			reservation.NewLookupReservation(order, 1), reservation.NewLookupAvailability(show, stalls),
 			reservation.NewLookupShow(show), reservation.NewScanSeats(getSeats(0, 64)),
 		},
 		{
-			reservation.NewCreateShow(2, 6), reservation.NewCreateSection(2, 5, 100), reservation.NewCreatePool(2, 6, 500),
+			reservation.NewCreateShow(2, 6), reservation.NewCreateSection(2, 5, 100),
+			reservation.NewCreatePool(2, 6, 500),
 			reservation.NewSetCapacity(2, 6, 600), reservation.NewSetSaleState(2, reservation.SalePaused),
 			reservation.NewSetCustomerLimit(2, 8), reservation.NewSetHoldLimit(2, 1800),
 			reservation.NewBlock(getSeats(50, 2)), reservation.NewUnblock(getSeats(50, 1)),
 			reservation.NewSetSectionLabel(2, 5, sectionLabel), reservation.NewSetSeatLabel(2, 5, 9, seatLabel, true),
 		},
-		append(append(sectionParts[:], seatParts[:]...), reservation.NewResolveSectionLabel(2, sectionLabel), reservation.NewResolveSeatLabel(2, 5, seatLabel)),
+		append(append(sectionParts[:], seatParts[:]...), reservation.NewResolveSectionLabel(2, sectionLabel),
+			reservation.NewResolveSeatLabel(2, 5, seatLabel)),
 		{
 			reservation.NewListShows(0, 1), reservation.NewListSections(2, 0, 1), reservation.NewDeleteShow(2, true),
 			reservation.NewSetSaleState(2, reservation.SaleClosed), reservation.NewDeleteShow(2, true),
 			reservation.NewCreateShow(2, 0), reservation.NewCreateShow(3, 0), reservation.NewLookupShow(3),
-			reservation.NewCreateSection(3, 0, reservation.MaxSectionCapacity), reservation.NewRaiseLimit(reservation.TableSeats, 1<<20),
+			reservation.NewCreateSection(3, 0, reservation.MaxSectionCapacity),
+			reservation.NewRaiseLimit(reservation.TableSeats, 1<<20),
 		},
 		{
 			reservation.NewSetSeatClass(getSeats(100, 4), class, true),
@@ -224,23 +238,27 @@ func newExampleRequests() [][]reservation.Event {
 
 func newExchangeVectors(t *testing.T) (exchanges []object) {
 	cluster := fakecluster.New(t)
-	session, err := multibatch.ParseOpenSessionResult(cluster.Execute(multibatch.NewOpenSessionBatch(0, newPatternID(0x50))).Results)
+	session, err := multibatch.ParseOpenSessionResult(cluster.Execute(multibatch.NewOpenSessionBatch(0,
+		newPatternID(0x50))).Results)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for index, events := range newExampleRequests() {
 		sequence, eventBytes := uint64(index+1), eventview.ViewEventBytes(events)
 		reply := cluster.Execute(multibatch.Batch{
-			Kind: multibatch.KindRequest, Session: session, Sequence: sequence, LowestUnanswered: sequence, Privileged: true, Events: eventBytes,
+			Kind: multibatch.KindRequest, Session: session, Sequence: sequence, LowestUnanswered: sequence,
+			Privileged: true, Events: eventBytes,
 		})
 		var eventFields, resultFields []object
 		for position, result := range eventview.ViewResults(reply.Results) {
-			eventFields, resultFields = append(eventFields, describeFields(events[position])), append(resultFields, describeFields(result))
+			eventFields, resultFields = append(eventFields, describeFields(events[position])),
+				append(resultFields, describeFields(result))
 		}
 		exchanges = append(exchanges, object{
 			"session": fmt.Sprint(session), "sequence": fmt.Sprint(sequence), "checksum": fmt.Sprint(reply.Checksum),
 			"events": eventFields, "results": resultFields,
-			"request_frame": hex.EncodeToString(wire.AppendClientRequest(nil, wire.ClientRequest{Sequence: sequence, LowestUnanswered: sequence, Events: eventBytes})),
+			"request_frame": hex.EncodeToString(wire.AppendClientRequest(nil,
+				wire.ClientRequest{Sequence: sequence, LowestUnanswered: sequence, Events: eventBytes})),
 			"reply_frame": hex.EncodeToString(wire.AppendClientReply(nil, wire.ClientReply{
 				Sequence: sequence, Status: uint8(reply.Status), Checksum: reply.Checksum, Results: reply.Results,
 			})),

@@ -31,7 +31,9 @@ func NewHold(seats Seats, reservationID, customerID ID, timeoutSeconds uint32) E
 // A retry returns the same seats with StatusRepeated. To add another group in the same section
 // to the reservation, set Event.Seat to another order line index, up to MaxLineIndex. To try
 // several sections, see NewHoldBestAvailableInSections.
-func NewHoldBestAvailable(show, section uint32, quantity uint16, reservationID, customerID ID, timeoutSeconds uint32) Event {
+func NewHoldBestAvailable(
+	show, section uint32, quantity uint16, reservationID, customerID ID, timeoutSeconds uint32,
+) Event {
 	event := NewHold(Seats{Show: show, Section: section, Quantity: quantity}, reservationID, customerID, timeoutSeconds)
 	event.Operation = OperationHoldBestAvailable
 	return event

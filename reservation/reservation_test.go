@@ -11,14 +11,17 @@ func TestFieldsHaveTheirDocumentedOffsets(t *testing.T) {
 	var e Event
 	var r Result
 	actual := [...]uintptr{
-		unsafe.Offsetof(e.Flags), unsafe.Offsetof(e.Quantity), unsafe.Offsetof(e.Seat), unsafe.Offsetof(e.Show), unsafe.Offsetof(e.Section),
-		unsafe.Offsetof(e.TimeoutSeconds), unsafe.Offsetof(e.Value), unsafe.Offsetof(e.ReservationID), unsafe.Offsetof(e.CustomerID),
+		unsafe.Offsetof(e.Flags), unsafe.Offsetof(e.Quantity), unsafe.Offsetof(e.Seat), unsafe.Offsetof(e.Show),
+		unsafe.Offsetof(e.Section),
+		unsafe.Offsetof(e.TimeoutSeconds), unsafe.Offsetof(e.Value), unsafe.Offsetof(e.ReservationID),
+		unsafe.Offsetof(e.CustomerID),
 		unsafe.Offsetof(e.UserData), unsafe.Offsetof(e.TargetReservationID), unsafe.Offsetof(e.OperationID),
 		unsafe.Offsetof(e.Reserved),
 		unsafe.Offsetof(r.State), unsafe.Offsetof(r.Quantity), unsafe.Offsetof(r.Seat), unsafe.Offsetof(r.Sequence),
 		unsafe.Offsetof(r.ExpiresAt), unsafe.Offsetof(r.ReservationID),
 	}
-	if expected := [...]uintptr{1, 2, 4, 8, 12, 16, 20, 24, 40, 56, 88, 104, 120, 1, 2, 4, 8, 12, 16}; actual != expected {
+	if expected := [...]uintptr{1, 2, 4, 8, 12, 16, 20, 24, 40, 56, 88, 104, 120, 1, 2, 4, 8, 12,
+		16}; actual != expected {
 		t.Fatalf("offsets = %v, expected %v", actual, expected)
 	}
 }
@@ -69,7 +72,8 @@ func TestPayloadsRoundTrip(t *testing.T) {
 	show := Show{SaleState: SaleClosed, CustomerLimit: 1, HoldLimitSeconds: 2, SectionCount: 3, SectionIDEnd: 4}
 	seat := ReservedSeat{Show: 1, Section: 2, Seat: 3, State: SeatExpired, ExpiresAt: 4}
 	results := []Result{availability.EncodeResult(), show.EncodeResult(), seat.EncodeResult(5)}
-	if results[0].GetAvailability() != availability || results[1].GetShow() != show || results[2].GetReservedSeat() != seat {
+	if results[0].GetAvailability() != availability || results[1].GetShow() != show ||
+		results[2].GetReservedSeat() != seat {
 		t.Errorf("results = %+v do not decode to their sources", results)
 	}
 }

@@ -155,7 +155,8 @@ type ReservedSeat struct {
 // seatCount seats.
 func (seat ReservedSeat) EncodeResult(seatCount int) Result {
 	result := newPayloadResult(seat.Show, seat.Section)
-	result.State, result.Quantity, result.Seat, result.ExpiresAt = seat.State, uint16(seatCount), seat.Seat, seat.ExpiresAt
+	result.State, result.Quantity, result.Seat, result.ExpiresAt = seat.State, uint16(seatCount), seat.Seat,
+		seat.ExpiresAt
 	return result
 }
 

@@ -23,7 +23,8 @@ func NewArray[T any](store *Store, id uint32, maxLength int) *Array[T] {
 	store.requireNoSnapshot("NewArray")
 	elementType := reflect.TypeFor[T]()
 	if !isFlat(elementType) || elementType.Size() == 0 {
-		panic(fmt.Sprintf("statestore: element type %v is empty, or contains a pointer or implicit padding", elementType))
+		panic(fmt.Sprintf("statestore: element type %v is empty, or contains a pointer or implicit padding",
+			elementType))
 	}
 	if _, exists := store.regions[id]; exists || maxLength < 0 {
 		panic(fmt.Sprintf("statestore: array ID %d is in use or maxLength %d is negative", id, maxLength))

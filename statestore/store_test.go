@@ -24,7 +24,8 @@ type testState struct {
 func newTestState(t testing.TB, options Options, length int) *testState {
 	store := New(options)
 	t.Cleanup(store.Close)
-	return &testState{store: store, large: NewArray[testElement](store, 1, length), small: NewArray[uint16](store, 2, length)}
+	return &testState{store: store, large: NewArray[testElement](store, 1, length),
+		small: NewArray[uint16](store, 2, length)}
 }
 
 func (s *testState) mutateRandomly(random *rand.Rand, count int) {
@@ -119,7 +120,8 @@ func TestUncommittedSnapshotIsIncludedInTheNext(t *testing.T) {
 		case 0:
 			snapshot.Finish(false)
 		case 1:
-			if err := snapshot.ForEachDirtyChunk(func(uint64, []byte) error { return errWrite }); !errors.Is(err, errWrite) {
+			if err := snapshot.ForEachDirtyChunk(func(uint64, []byte) error { return errWrite }); !errors.Is(err,
+				errWrite) {
 				t.Fatalf("error %v, expected %v", err, errWrite)
 			}
 			snapshot.Finish(false)
@@ -147,7 +149,8 @@ func TestSnapshotVisitsOnlyModifiedChunksInOrder(t *testing.T) {
 	*state.small.Mutate(99) = 1
 	state.large.Mutate(9).values[0] = 1
 	state.large.Mutate(0).values[0] = 1
-	if ids, expected := collectDirtyIDs(state.store), []uint64{2<<32 | 3, 1 << 32, 1<<32 | 2}; !slices.Equal(ids, expected) {
+	if ids, expected := collectDirtyIDs(state.store),
+		[]uint64{2<<32 | 3, 1 << 32, 1<<32 | 2}; !slices.Equal(ids, expected) {
 		t.Fatalf("dirty chunks %x, expected %x", ids, expected)
 	}
 	if ids := collectDirtyIDs(state.store); len(ids) != 0 {

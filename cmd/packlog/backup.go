@@ -45,16 +45,20 @@ arrives. A backup replica serves it, so the clients are not delayed.`,
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "%s: %s, from replica-%d\n", options.Path, result.Describe(), result.ReplicaIndex)
+			fmt.Fprintf(command.OutOrStdout(), "%s: %s, from replica-%d\n", options.Path, result.Describe(),
+				result.ReplicaIndex)
 			if !result.IsCurrent {
-				command.PrintErrln("warning: no primary has a majority, so the latest acknowledged requests may be missing from this backup")
+				command.PrintErrln("warning: no primary has a majority, so the latest acknowledged requests may be " +
+					"missing from this backup")
 			}
 			return nil
 		},
 	}
 	flags.addFlags(command)
-	command.Flags().IntSliceVarP(&options.ReplicaIndexes, "index", "i", nil, "`indexes` of the replicas that may serve the backup (default: all)")
-	command.Flags().BoolVar(&options.AllowsStale, "allow-stale", false, "also save a backup without a majority; it may lack acknowledged requests")
+	command.Flags().IntSliceVarP(&options.ReplicaIndexes, "index", "i", nil,
+		"`indexes` of the replicas that may serve the backup (default: all)")
+	command.Flags().BoolVar(&options.AllowsStale, "allow-stale", false,
+		"also save a backup without a majority; it may lack acknowledged requests")
 	command.Flags().TextVar(&maxRate, "max-rate", maxRate, "`bytes` per second; 0 is unlimited")
 	return command
 }
@@ -90,13 +94,15 @@ Without --index it creates every replica's directory on this machine.`,
 			}
 			output := command.OutOrStdout()
 			fmt.Fprintf(output, "Restored cluster %s up to %s as cluster %s.\nState hash: %s\n",
-				result.Backup.ClusterID, backup.DescribePrepare(result.Head), options.Cluster.ClusterID, result.StateHash)
+				result.Backup.ClusterID, backup.DescribePrepare(result.Head), options.Cluster.ClusterID,
+				result.StateHash)
 			for _, directory := range result.Directories {
 				fmt.Fprintln(output, "Created", directory)
 			}
 			fmt.Fprintf(output, "Paused sales: %d.\n", len(result.PausedShowIDs))
 			if len(result.PausedShowIDs) > 0 {
-				fmt.Fprintf(output, "Reconcile later payments, and then reopen exactly these, which %s in each directory lists too:\n",
+				fmt.Fprintf(output, "Reconcile later payments, and then reopen exactly these, which %s in each "+
+					"directory lists too:\n",
 					backup.PausedShowsFileName)
 				fmt.Fprintln(output, "  packlog sale open --show", result.FormatPausedShows())
 			}
@@ -105,12 +111,16 @@ Without --index it creates every replica's directory on this machine.`,
 	}
 	flags.addFlags(command)
 	flags.addOverrideFlag(command)
-	command.Flags().IntSliceVarP(&options.ReplicaIndexes, "index", "i", nil, "`indexes` of the replicas to create (default: all)")
-	command.Flags().StringArrayVar(&options.ArchiveDirectories, "archive", nil, "archive `directory` of the backup's cluster; repeatable")
-	command.Flags().BoolVar(&options.SkipsArchive, "no-archive", false, "omit every op after the backup, even if it is archived")
+	command.Flags().IntSliceVarP(&options.ReplicaIndexes, "index", "i", nil,
+		"`indexes` of the replicas to create (default: all)")
+	command.Flags().StringArrayVar(&options.ArchiveDirectories, "archive", nil,
+		"archive `directory` of the backup's cluster; repeatable")
+	command.Flags().BoolVar(&options.SkipsArchive, "no-archive", false,
+		"omit every op after the backup, even if it is archived")
 	command.MarkFlagsMutuallyExclusive("archive", "no-archive")
 	command.Flags().Uint64Var(&options.LastOp, "to-op", 0, "last `op` to restore (default: the last available)")
-	command.Flags().TimeVar(&options.LastTime, "to-time", time.Time{}, []string{time.RFC3339Nano}, "last logged `time` to restore, as 2027-01-06T09:30:00Z")
+	command.Flags().TimeVar(&options.LastTime, "to-time", time.Time{}, []string{time.RFC3339Nano},
+		"last logged `time` to restore, as 2027-01-06T09:30:00Z")
 	rejectAmbiguousFlags(command)
 	return command
 }

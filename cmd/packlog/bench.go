@@ -54,35 +54,52 @@ func newBenchCommand() *cobra.Command {
 	flags, options := command.Flags(), &f.options
 	flags.SortFlags = false
 	flags.StringVar(&f.workloadPath, "workload", "", "workload `file` (default: an on-sale sized to this machine)")
-	flags.StringVar(&f.profile, "profile", workload.ProfileSingleMachine, "`name` of the profile that selects the workload's numbers")
-	flags.Float64Var(&f.rate, "rate", 0, "requests per second in every phase; with --find-max-rate, the first rate to try")
+	flags.StringVar(&f.profile, "profile", workload.ProfileSingleMachine,
+		"`name` of the profile that selects the workload's numbers")
+	flags.Float64Var(&f.rate, "rate", 0,
+		"requests per second in every phase; with --find-max-rate, the first rate to try")
 	flags.IntVar(&f.clientCount, "clients", 0, "number of clients, each with its own session and connection")
 	flags.DurationVar(&f.duration, "duration", 0, "duration of every phase, or of every step of --find-max-rate")
 	flags.IntVar(&f.replicaCount, "replicas", 0, "number of replicas, 3 to 6")
 	flags.Uint64Var(&f.seed, "seed", 0, "random seed")
-	flags.BoolVar(&options.IsNullServer, "null-server", false, "measure the ceiling: gateways that answer at once, with no log behind them")
+	flags.BoolVar(&options.IsNullServer, "null-server", false,
+		"measure the ceiling: gateways that answer at once, with no log behind them")
 	flags.BoolVar(&options.HasTLS, "tls", true, "encrypt and authenticate every connection of the local cluster")
 	flags.BoolVar(&f.hasNoTLS, "no-tls", false, "the same as --tls=false")
-	flags.StringVar((*string)(&options.Transport), "transport", string(client.TransportAuto), "`protocol` of the clients: auto, tcp or udp")
-	flags.BoolVar(&options.FindMaxRate, "find-max-rate", false, fmt.Sprintf("search for the highest rate with p99 <= %d ms", report.MaxSearchP99Ms))
+	flags.StringVar((*string)(&options.Transport), "transport", string(client.TransportAuto),
+		"`protocol` of the clients: auto, tcp or udp")
+	flags.BoolVar(&options.FindMaxRate, "find-max-rate", false,
+		fmt.Sprintf("search for the highest rate with p99 <= %d ms", report.MaxSearchP99Ms))
 	flags.DurationVar(&options.ConfirmationDuration, "confirmation-duration", 20*time.Second,
 		"time for which the result of --find-max-rate must hold; 0 omits the confirmation")
-	flags.BoolVar(&options.HasRandomFaults, "random-faults", false, "replace the workload's faults and criteria with a fault schedule drawn from the seed")
-	flags.StringArrayVar(&options.Overrides, "set", nil, "override a value of the local cluster's file, as `key=value`; repeatable")
-	flags.IntVar(&f.gatewayCount, "gateways", 0, "number of local gateway processes; 0 uses the replicas' own (default: as needed)")
+	flags.BoolVar(&options.HasRandomFaults, "random-faults", false,
+		"replace the workload's faults and criteria with a fault schedule drawn from the seed")
+	flags.StringArrayVar(&options.Overrides, "set", nil,
+		"override a value of the local cluster's file, as `key=value`; repeatable")
+	flags.IntVar(&f.gatewayCount, "gateways", 0,
+		"number of local gateway processes; 0 uses the replicas' own (default: as needed)")
 	flags.IntVar(&options.WorkerCount, "workers", 0, "number of load generator processes (default: as needed)")
-	flags.BoolVar(&options.SharesCPUs, "share-cpus", false, "do not give the local gateways and generators CPUs of their own")
-	flags.IntVar(&options.ThreadCount, "threads", 0, "number of load generator threads in all local workers (default: as needed)")
-	flags.StringSliceVar(&options.Addresses, "addresses", nil, "drive the running cluster with these gateways (`host:port,...`)")
-	flags.StringVar(&f.configPath, "config", "", "drive the running cluster of this cluster `file`, and sample and compare its nodes")
+	flags.BoolVar(&options.SharesCPUs, "share-cpus", false,
+		"do not give the local gateways and generators CPUs of their own")
+	flags.IntVar(&options.ThreadCount, "threads", 0,
+		"number of load generator threads in all local workers (default: as needed)")
+	flags.StringSliceVar(&options.Addresses, "addresses", nil,
+		"drive the running cluster with these gateways (`host:port,...`)")
+	flags.StringVar(&f.configPath, "config", "",
+		"drive the running cluster of this cluster `file`, and sample and compare its nodes")
 	flags.StringVar(&options.CredentialPath, "credential", "", "admin credential `file` of a running cluster with TLS")
-	flags.BoolVar(&options.IsExclusive, "exclusive", false, "the running cluster has no other client, so check that it executed nothing else")
-	flags.StringVar(&f.listenAddress, "listen", "", "accept --workers remote workers at this `host:port` instead of starting local ones")
-	flags.DurationVar(&options.WorkerTimeout, "worker-timeout", 5*time.Minute, "how long to wait for the next remote worker")
+	flags.BoolVar(&options.IsExclusive, "exclusive", false,
+		"the running cluster has no other client, so check that it executed nothing else")
+	flags.StringVar(&f.listenAddress, "listen", "",
+		"accept --workers remote workers at this `host:port` instead of starting local ones")
+	flags.DurationVar(&options.WorkerTimeout, "worker-timeout", 5*time.Minute,
+		"how long to wait for the next remote worker")
 	flags.StringVar(&f.jsonPath, "json", "", "write the report to this `file` as JSON")
 	flags.StringVar(&f.htmlPath, "report", "", "write the report to this `file` as HTML with plots")
-	flags.StringVar(&options.HistoryPath, "history", "", "record every request in this `file`, for 'packlog bench check'")
-	flags.StringVar(&options.ProfileDirectory, "cpu-profiles", "", "write a CPU profile of every process, and the nodes' logs, to this `directory`")
+	flags.StringVar(&options.HistoryPath, "history", "",
+		"record every request in this `file`, for 'packlog bench check'")
+	flags.StringVar(&options.ProfileDirectory, "cpu-profiles", "",
+		"write a CPU profile of every process, and the nodes' logs, to this `directory`")
 	flags.BoolVar(&f.isQuiet, "quiet", false, "print no progress")
 	command.MarkFlagsMutuallyExclusive("tls", "no-tls")
 	command.AddCommand(newBenchWorkerCommand(), newBenchCheckCommand(), newNullGatewayCommand())
@@ -139,7 +156,8 @@ func (f *benchFlags) completeOptions(command *cobra.Command) (err error) {
 		}
 	}
 	if f.listenAddress != "" {
-		if options.WorkerListener, err = new(net.ListenConfig).Listen(command.Context(), "tcp", f.listenAddress); err != nil {
+		options.WorkerListener, err = new(net.ListenConfig).Listen(command.Context(), "tcp", f.listenAddress)
+		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
 	}
@@ -171,7 +189,8 @@ func (f *benchFlags) runBench(command *cobra.Command) error {
 }
 
 func (f *benchFlags) writeReports(output io.Writer, result *report.Report) error {
-	return errors.Join(result.WriteText(output), writeReportFile(f.jsonPath, result.WriteJSON), writeReportFile(f.htmlPath, result.WriteHTML))
+	return errors.Join(result.WriteText(output), writeReportFile(f.jsonPath, result.WriteJSON),
+		writeReportFile(f.htmlPath, result.WriteHTML))
 }
 
 // checkWritable opens path for writing and leaves it as it was. An empty path is accepted.

@@ -28,8 +28,10 @@ func newBenchCheckCommand() *cobra.Command {
 			for _, violation := range checks.Examples {
 				fmt.Fprintf(output, "Violation of check %d: %s\n", violation.Check, violation.Message)
 			}
-			fmt.Fprintf(output, "Checks 1 to 4: %d violations in %d requests\n", checks.GetViolationCount(), checks.RequestCount)
-			fmt.Fprintf(output, "Linearizability: %d seats, %d illegal, %d undecided\n", seats.SeatCount, len(seats.IllegalSeats), seats.UndecidedSeatCount)
+			fmt.Fprintf(output, "Checks 1 to 4: %d violations in %d requests\n", checks.GetViolationCount(),
+				checks.RequestCount)
+			fmt.Fprintf(output, "Linearizability: %d seats, %d illegal, %d undecided\n", seats.SeatCount,
+				len(seats.IllegalSeats), seats.UndecidedSeatCount)
 			if len(seats.IllegalSeats) > 0 {
 				fmt.Fprintln(output, "Illegal seats include", seats.IllegalSeats[:min(len(seats.IllegalSeats), 20)])
 			}
@@ -42,6 +44,7 @@ func newBenchCheckCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().DurationVar(&seatTimeout, "seat-timeout", 10*time.Second, "longest search for one seat's linearization")
+	command.Flags().DurationVar(&seatTimeout, "seat-timeout", 10*time.Second,
+		"longest search for one seat's linearization")
 	return command
 }

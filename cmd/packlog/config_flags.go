@@ -29,7 +29,8 @@ func (f *configFlags) addFlags(command *cobra.Command) {
 }
 
 func (f *configFlags) addOverrideFlag(command *cobra.Command) {
-	command.Flags().StringArrayVar(&f.overrides, "set", nil, "override a value of the cluster file, as `key=value`; repeatable")
+	command.Flags().StringArrayVar(&f.overrides, "set", nil,
+		"override a value of the cluster file, as `key=value`; repeatable")
 }
 
 func (f *configFlags) loadCluster() (*config.Cluster, error) {
@@ -49,7 +50,8 @@ type accessFlags struct {
 func (f *accessFlags) addFlags(command *cobra.Command) {
 	f.configFlags.addFlags(command)
 	command.Flags().StringVar(&f.credentialPath, "credential", os.Getenv("PACKLOG_CREDENTIAL"),
-		"client credential `file` (environment: PACKLOG_CREDENTIAL; default: the admin credential in credentials_directory)")
+		"client credential `file` (environment: PACKLOG_CREDENTIAL; default: the admin credential in "+
+			"credentials_directory)")
 }
 
 // loadAccess returns the cluster and the credential, which is nil if the

@@ -31,7 +31,9 @@ files to the nodes, which reload them within a second, without a restart.`,
 }
 
 // completeCredentialsCommand makes command call run with a cluster that has TLS.
-func completeCredentialsCommand(command *cobra.Command, run func(output io.Writer, cluster *config.Cluster, arguments []string) error) *cobra.Command {
+func completeCredentialsCommand(
+	command *cobra.Command, run func(output io.Writer, cluster *config.Cluster, arguments []string) error,
+) *cobra.Command {
 	var flags configFlags
 	flags.addFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -48,7 +50,8 @@ func completeCredentialsCommand(command *cobra.Command, run func(output io.Write
 }
 
 func printRegistryReminder(output io.Writer, cluster *config.Cluster) {
-	fmt.Fprintf(output, "Copy %s to every node that does not read it from there.\n", credentials.GetRegistryPath(cluster.CredentialsDirectory))
+	fmt.Fprintf(output, "Copy %s to every node that does not read it from there.\n",
+		credentials.GetRegistryPath(cluster.CredentialsDirectory))
 	fmt.Fprintln(output, "'packlog status' names the nodes that still enforce an older copy.")
 }
 
@@ -65,7 +68,8 @@ func newAddCredentialCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(output, "Wrote %s (role %s).\n", credentials.GetClientPath(cluster.CredentialsDirectory, arguments[0]), role)
+		fmt.Fprintf(output, "Wrote %s (role %s).\n",
+			credentials.GetClientPath(cluster.CredentialsDirectory, arguments[0]), role)
 		printRegistryReminder(output, cluster)
 		return nil
 	})
@@ -117,7 +121,8 @@ func newRenewCertificateCommand() *cobra.Command {
 	command := completeCredentialsCommand(&cobra.Command{
 		Use:   "renew NODE...",
 		Short: "Issue a new key and certificate for nodes",
-		Long:  "Issue a new key and certificate for each node, also for a gateway that is new in the cluster file. It needs authority.key.",
+		Long: "Issue a new key and certificate for each node, also for a gateway that is new in the cluster file. " +
+			"It needs authority.key.",
 		Example: `  packlog credentials renew replica-0 replica-1 replica-2
   packlog credentials renew replica-2 --revoke-old    # the machine is lost`,
 		Args: cobra.MinimumNArgs(1),
@@ -130,14 +135,15 @@ func newRenewCertificateCommand() *cobra.Command {
 			if err := credentials.RenewNodeCertificate(cluster, id, validity, revokesOld); err != nil {
 				return err
 			}
-			fmt.Fprintf(output, "Wrote %s. Copy it to the machine of %s.\n", credentials.GetNodePath(cluster.CredentialsDirectory, id), id)
+			fmt.Fprintf(output, "Wrote %s. Copy it to the machine of %s.\n",
+				credentials.GetNodePath(cluster.CredentialsDirectory, id), id)
 			unlistedHosts, err := credentials.FindUnlistedHosts(cluster, id)
 			if err != nil {
 				return err
 			}
 			for _, host := range unlistedHosts {
-				fmt.Fprintf(output, "  The authority is not valid for %s. Browsers and other HTTP callers must reach this "+
-					"node as %s; packlog's own programs and clients do. To add the host, see "+
+				fmt.Fprintf(output, "  The authority is not valid for %s. Browsers and other HTTP callers must reach "+
+					"this node as %s; packlog's own programs and clients do. To add the host, see "+
 					"'packlog credentials replace-authority --help'.\n", host, credentials.ServerName)
 			}
 		}
@@ -147,7 +153,8 @@ func newRenewCertificateCommand() *cobra.Command {
 		}
 		return nil
 	})
-	command.Flags().DurationVar(&validity, "validity", credentials.DefaultCertificateValidity, "lifetime of the new certificate")
+	command.Flags().DurationVar(&validity, "validity", credentials.DefaultCertificateValidity,
+		"lifetime of the new certificate")
 	command.Flags().BoolVar(&revokesOld, "revoke-old", false, "revoke all earlier certificates of the node")
 	return command
 }
@@ -190,5 +197,6 @@ or to make it valid for new hosts. Complete each step before the next:
 
 func addPermitHostsFlag(command *cobra.Command, hosts *[]string) {
 	command.Flags().StringSliceVar(hosts, "permit-hosts", nil,
-		"`domains`, IP addresses or prefixes of future nodes, for which the authority is valid besides the nodes' hosts")
+		"`domains`, IP addresses or prefixes of future nodes, for which the authority is valid besides the nodes' "+
+			"hosts")
 }

@@ -53,10 +53,13 @@ accept connections only from the user that runs this command.`,
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&options.ReplicaCount, "replicas", 0, "number of replicas, 3 to 6 (default 3, or that of the existing cluster)")
+	flags.IntVar(&options.ReplicaCount, "replicas", 0,
+		"number of replicas, 3 to 6 (default 3, or that of the existing cluster)")
 	flags.IntVar(&options.GatewayCount, "gateways", 0, "number of standalone gateways")
-	flags.StringVar(&options.Directory, "data-dir", defaultClusterDirectory, "`directory` for the cluster file, the data and the logs")
-	flags.IntVar(&options.BasePort, "base-port", config.DefaultBasePort, "first `port` of a new cluster; ports in use are replaced with free ones")
+	flags.StringVar(&options.Directory, "data-dir", defaultClusterDirectory,
+		"`directory` for the cluster file, the data and the logs")
+	flags.IntVar(&options.BasePort, "base-port", config.DefaultBasePort,
+		"first `port` of a new cluster; ports in use are replaced with free ones")
 	flags.BoolVar(&options.HasTLS, "tls", false, "use TLS and credentials")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "set a value of the cluster file, as `key=value`; repeatable")
 	return command
@@ -67,12 +70,14 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster, needsConfi
 	fmt.Fprintf(table, "Cluster %s is running.\n\nNODE\tPID\tCLIENTS\tHTTP API\tLOG\n", cluster.Config.ClusterID)
 	for _, id := range cluster.GetNodeIDs() {
 		node, _ := cluster.Config.GetNode(id)
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", id, cluster.GetProcessID(id), node.ClientAddress, node.HTTPAddress, cluster.GetLogPath(id))
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", id, cluster.GetProcessID(id), node.ClientAddress, node.HTTPAddress,
+			cluster.GetLogPath(id))
 	}
 	pageURL, _ := cluster.Admin.GetURL(config.NewReplicaID(0), "/")
 	fmt.Fprintf(table, "\nStatus page: %s\n", pageURL)
 	if cluster.Credential != nil {
-		fmt.Fprintf(table, "  Its password is the token in %s\n", credentials.GetClientPath(cluster.Config.CredentialsDirectory, credentials.RoleMonitor.String()))
+		fmt.Fprintf(table, "  Its password is the token in %s\n",
+			credentials.GetClientPath(cluster.Config.CredentialsDirectory, credentials.RoleMonitor.String()))
 	}
 	state, suggestions := "The data of the last run is kept.", "  packlog tail\n"
 	if cluster.History.IsNew {

@@ -37,11 +37,15 @@ same command with the same --reservation takes nothing twice.`,
 	command.Flags().Func("price-level", "price level `name`, or several for best available, in order",
 		func(list string) error { return setPriceLevels(event, list) })
 	addAccessibleFlag(command, event, "take accessible seats only")
-	addTextFlag(command, &event.ReservationID, "reservation", "reservation `ID`: 32 hexadecimal digits or a UUID (default: random)")
-	addTextFlag(command, &event.CustomerID, "customer", "customer `ID`, to which the show's limit applies (default: a customer of its own)")
-	addSecondsFlag(command, &event.TimeoutSeconds, "hold-timeout", "`duration` of the hold (default 15m, or the show's hold limit)")
+	addTextFlag(command, &event.ReservationID, "reservation",
+		"reservation `ID`: 32 hexadecimal digits or a UUID (default: random)")
+	addTextFlag(command, &event.CustomerID, "customer",
+		"customer `ID`, to which the show's limit applies (default: a customer of its own)")
+	addSecondsFlag(command, &event.TimeoutSeconds, "hold-timeout",
+		"`duration` of the hold (default 15m, or the show's hold limit)")
 	addTextFlag(command, &event.UserData, "user-data", "up to 32 bytes in `hex`, stored with each seat")
-	addNumberFlag(command, &event.LineIndex, "line-index", "`number` that tells apart several best-available groups of one reservation in one section")
+	addNumberFlag(command, &event.LineIndex, "line-index",
+		"`number` that tells apart several best-available groups of one reservation in one section")
 	command.Flags().BoolVar(&event.IsExclusiveLine, "exclusive-line", false,
 		"fail if the reservation has this line in another section; use it to try one section after another")
 

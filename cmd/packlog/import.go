@@ -38,22 +38,26 @@ section,row,first_seat,last_seat or section,capacity.
 Repeating an import is safe: it adds what is missing, and keeps held and sold seats.
 The limits and --paused apply to an existing show too. A new show opens once it is
 complete; after an interrupted import it stays paused.` + exitCodeHelp,
-		Example: "  packlog import venue.csv --dry-run\n  packlog import venue.csv --show 2 --customer-limit 8 --paused",
-		Args:    cobra.ExactArgs(1),
+		Example: "  packlog import venue.csv --dry-run\n  packlog import venue.csv --show 2 --customer-limit 8 " +
+			"--paused",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return reportRequestError(command, flags.runImport(command, arguments[0]))
 		},
 	}
 	command.Flags().SortFlags = false
 	flags.show.addShowFlag(command)
-	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "check the file and print its sections, without a cluster")
+	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false,
+		"check the file and print its sections, without a cluster")
 	command.Flags().BoolVar(&flags.isPaused, "paused", false, "reject holds until 'packlog sale open'")
 	command.Flags().BoolVar(&flags.unblocks, "unblock", false, "put blocked seats on sale if their line has blocked=no")
 	addLimitFlags(command, &flags.show.event)
-	command.Flags().Func("column", "read a column from another header, as `column=header`; repeatable", flags.addColumns)
+	command.Flags().Func("column", "read a column from another header, as `column=header`; repeatable",
+		flags.addColumns)
 	command.Flags().BoolVar(&flags.parseOptions.HasLiteralLabels, "literal-labels", false,
 		"accept labels that look like ranges, dates, sums or other spellings, such as the seat 1-10")
-	command.Flags().StringVar(&flags.parseOptions.Encoding, "encoding", "", "`name` of the file's encoding, such as windows-1252 (default: UTF-8)")
+	command.Flags().StringVar(&flags.parseOptions.Encoding, "encoding", "",
+		"`name` of the file's encoding, such as windows-1252 (default: UTF-8)")
 	flags.addFlags(command)
 	rejectAmbiguousFlags(command)
 	return command
@@ -94,13 +98,17 @@ func (f *importFlags) runImport(command *cobra.Command, path string) error {
 	output := userSession{command: command, isJSON: f.isJSON}
 	if f.isDryRun {
 		summaries := parsed.SummarizeSections()
-		return output.printValue(map[string]any{"sections": summaries}, func(table *userTable) { table.addManifestSections(summaries) })
+		return output.printValue(map[string]any{"sections": summaries}, func(table *userTable) {
+			table.addManifestSections(summaries)
+		})
 	}
 	report, err := f.importManifest(command.Context(), command, parsed)
 	if err != nil {
 		return err
 	}
-	err = output.printValue(report, func(table *userTable) { table.title = formatImportReport(*f.show.event.Show, report) })
+	err = output.printValue(report, func(table *userTable) {
+		table.title = formatImportReport(*f.show.event.Show, report)
+	})
 	if err != nil {
 		return err
 	}
@@ -116,7 +124,8 @@ func reportBlockConflicts(command *cobra.Command, report seatimport.Report) (err
 	}
 	if report.BlockConflictCount > 0 {
 		command.PrintErrf("packlog: seats with blocked=no that stay blocked: %d, the first on line %d; "+
-			"repeat the import with --unblock to put them on sale\n", report.BlockConflictCount, report.FirstBlockConflictLine)
+			"repeat the import with --unblock to put them on sale\n", report.BlockConflictCount,
+			report.FirstBlockConflictLine)
 		err = exitCodeRejected
 	}
 	return err
@@ -139,7 +148,9 @@ func (f *importFlags) readManifest(command *cobra.Command, path string) (*seatim
 	return parsed, nil
 }
 
-func (f *importFlags) importManifest(ctx context.Context, command *cobra.Command, parsed *seatimport.Manifest) (seatimport.Report, error) {
+func (f *importFlags) importManifest(
+	ctx context.Context, command *cobra.Command, parsed *seatimport.Manifest,
+) (seatimport.Report, error) {
 	connection, err := f.connect(ctx)
 	if err != nil {
 		return seatimport.Report{}, err
@@ -162,7 +173,8 @@ func (t *userTable) addManifestSections(summaries []seatimport.SectionSummary) {
 	t.headers = []string{"SECTION", "KIND", "ROWS", "SEATS", "BLOCKED", "FIRST", "LAST"}
 	totalCapacity := 0
 	for _, summary := range summaries {
-		row := []string{summary.Section, "pool", "", fmt.Sprint(summary.Capacity), "", summary.FirstSeat, summary.LastSeat}
+		row := []string{summary.Section, "pool", "", fmt.Sprint(summary.Capacity), "", summary.FirstSeat,
+			summary.LastSeat}
 		if !summary.IsPool {
 			row[1], row[2], row[4] = "seated", fmt.Sprint(summary.RowCount), fmt.Sprint(summary.BlockedCount)
 		}
@@ -178,9 +190,11 @@ func formatImportReport(show uint32, report seatimport.Report) string {
 		action = "created"
 	}
 	text := fmt.Sprintf("show %d %s: new sections: %d, new seats: %d, existing seats: %d, resized pools: %d",
-		show, action, report.CreatedSectionCount, report.CreatedSeatCount, report.ExistingSeatCount, report.ResizedPoolCount)
+		show, action, report.CreatedSectionCount, report.CreatedSeatCount, report.ExistingSeatCount,
+		report.ResizedPoolCount)
 	if report.UnlistedSeatCount > 0 {
-		text += fmt.Sprintf("\nseats kept although the manifest omits them: %d (withdraw them with 'packlog inventory block')", report.UnlistedSeatCount)
+		text += fmt.Sprintf("\nseats kept although the manifest omits them: %d (withdraw them with 'packlog "+
+			"inventory block')", report.UnlistedSeatCount)
 	}
 	if count := report.UnblockedSeatCount; count > 0 {
 		text += fmt.Sprintf("\nunblocked seats: %d", count)

@@ -68,7 +68,8 @@ func TestImportWithBlockedNo(t *testing.T) {
 	const header = "section,row,first_seat,last_seat,blocked\n"
 	s.importManifest(header + "S,A,1,70,no\nS,B,1,6,yes\n")
 	s.expect(0, "hold --show 2 --section S --row A --seat 1")
-	command := "import --show 2 " + writeManifest(t, header+"S,A,1,70,no\nS,B,1,3,no\nS,B,4,5,\nS,B,6,6,yes\nS,C,1,4,no\n")
+	command := "import --show 2 " +
+		writeManifest(t, header+"S,A,1,70,no\nS,B,1,3,no\nS,B,4,5,\nS,B,6,6,yes\nS,C,1,4,no\n")
 	s.expect(exitCodeRejected, command, "blocked=no that stay blocked: 3, the first on line 3", "--unblock")
 	s.expect(0, "lookup --show 2", "S 0 seated 80 73 1 0 6")
 	s.expect(0, command+" --unblock", "unblocked seats: 3", "stay blocked because their blocked cell is empty: 2")

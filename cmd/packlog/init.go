@@ -53,13 +53,17 @@ The cluster file may be edited afterwards.`,
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.Directory, "dir", defaultClusterDirectory, "`directory` for the cluster file and the credentials")
+	flags.StringVar(&options.Directory, "dir", defaultClusterDirectory,
+		"`directory` for the cluster file and the credentials")
 	flags.StringVar(&replicas, "replicas", "3", "3 to 6 comma-separated `hosts`, or a count of replicas on loopback")
-	flags.StringVar(&gateways, "gateways", "0", "comma-separated `hosts` of standalone gateways, or a count of them on loopback")
+	flags.StringVar(&gateways, "gateways", "0",
+		"comma-separated `hosts` of standalone gateways, or a count of them on loopback")
 	flags.IntVar(&options.BasePort, "base-port", config.DefaultBasePort, "first `port` on each host")
-	flags.StringVar(&options.DataDirectory, "data-dir", "data", "data `directory` on the replicas' machines; relative to the cluster file unless absolute")
+	flags.StringVar(&options.DataDirectory, "data-dir", "data",
+		"data `directory` on the replicas' machines; relative to the cluster file unless absolute")
 	addPermitHostsFlag(command, &options.FurtherHosts)
-	flags.BoolVar(&hasNoTLS, "no-tls", false, "write no credentials; nodes then need --insecure to listen beyond loopback")
+	flags.BoolVar(&hasNoTLS, "no-tls", false,
+		"write no credentials; nodes then need --insecure to listen beyond loopback")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "set a value of the cluster file, as `key=value`; repeatable")
 	rejectAmbiguousFlags(command)
 	return command
@@ -90,17 +94,22 @@ func parseHosts(flagName, value string) ([]string, error) {
 }
 
 func printNextSteps(output io.Writer, cluster *config.Cluster, path string) {
-	fmt.Fprintf(output, "Wrote %s: cluster %s, up to %v of log per replica.\n", path, cluster.ClusterID, cluster.RetentionBytes)
+	fmt.Fprintf(output, "Wrote %s: cluster %s, up to %v of log per replica.\n", path, cluster.ClusterID,
+		cluster.RetentionBytes)
 	if directory := cluster.CredentialsDirectory; directory != "" {
 		fmt.Fprintf(output, "Wrote credentials to %s.\n", directory)
-		fmt.Fprintf(output, "  Each node needs %s, and from credentials/: authority.crt, registry.toml and its own NODE.pem.\n", config.FileName)
-		fmt.Fprintf(output, "  Applications need only %s.\n", credentials.GetClientPath(directory, credentials.RoleSales.String()))
+		fmt.Fprintf(output, "  Each node needs %s, and from credentials/: authority.crt, registry.toml and its own "+
+			"NODE.pem.\n", config.FileName)
+		fmt.Fprintf(output, "  Applications need only %s.\n",
+			credentials.GetClientPath(directory, credentials.RoleSales.String()))
 		fmt.Fprintln(output, "  Keep authority.key and clients/ off the nodes.")
 	}
 	fmt.Fprintln(output, "\nStart every node, each on its host:")
 	for _, id := range cluster.GetNodeIDs() {
 		node, _ := cluster.GetNode(id)
-		fmt.Fprintf(output, "  packlog %s --config %s --index %d    # clients: %s\n", id.Kind, path, id.Index, node.ClientAddress)
+		fmt.Fprintf(output, "  packlog %s --config %s --index %d    # clients: %s\n", id.Kind, path, id.Index,
+			node.ClientAddress)
 	}
-	fmt.Fprintf(output, "\nThen begin the cluster's history, once, and check it:\n  packlog bootstrap --config %s\n  packlog status --config %[1]s\n", path)
+	fmt.Fprintf(output, "\nThen begin the cluster's history, once, and check it:\n  packlog bootstrap --config %s\n  "+
+		"packlog status --config %[1]s\n", path)
 }

@@ -15,7 +15,8 @@ import (
 func init() { registerCommand(groupUse, newInventoryCommand) }
 
 func newInventoryCommand() *cobra.Command {
-	return newParentCommand("inventory", "Create and delete shows, change sections and limits, block seats (admin role)",
+	return newParentCommand("inventory",
+		"Create and delete shows, change sections and limits, block seats (admin role)",
 		newCreateShowCommand(),
 		newDeleteShowCommand(),
 		newCreateSectionCommand(),

@@ -22,7 +22,8 @@ func newLookupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "lookup",
 		Short: "Show a reservation, a show, a section or seats",
-		Long:  "Show the most specific thing that the flags name. The answer reflects every\nwrite that was acknowledged before the command started.",
+		Long: "Show the most specific thing that the flags name. The answer reflects every\nwrite that was " +
+			"acknowledged before the command started.",
 		Example: "  packlog lookup " + exampleReservationFlag + `
   packlog lookup --show 1                                      # availability of every section
   packlog lookup --show 1 --section Stalls --all-seats         # state of every seat

@@ -43,9 +43,10 @@ func (e exitCodeError) Error() string { return fmt.Sprintf("exit code %d", int(e
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "packlog",
-		Short:         "A replicated, ordered, durable log for ticket reservations",
-		Example:       "  packlog bench    # run an on-sale on a temporary local cluster\n  packlog dev      # start a local cluster with a sample venue",
+		Use:   "packlog",
+		Short: "A replicated, ordered, durable log for ticket reservations",
+		Example: "  packlog bench    # run an on-sale on a temporary local cluster\n  packlog dev      # start " +
+			"a local cluster with a sample venue",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

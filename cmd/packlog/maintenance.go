@@ -21,9 +21,10 @@ const maintenanceTimeout = 15 * time.Second
 
 func newTransferPrimaryCommand() *cobra.Command {
 	return newAdminCommand(&cobra.Command{
-		Use:     "transfer-primary",
-		Short:   "Make another replica the primary",
-		Long:    "Make the primary hand over its role to another replica. No request fails. SIGTERM does the same before a primary exits.",
+		Use:   "transfer-primary",
+		Short: "Make another replica the primary",
+		Long: "Make the primary hand over its role to another replica. No request fails. SIGTERM does the same " +
+			"before a primary exits.",
 		Example: "  packlog transfer-primary",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) error {
 		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
@@ -55,17 +56,20 @@ sales. The command refuses while the cluster has a majority.`,
 		Example: "  packlog recover --trust-disk --index 2",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) error {
 		if !trustsDisk {
-			return errors.New("pass --trust-disk to confirm that the replica's disk is not an old copy (see 'packlog recover --help')")
+			return errors.New("pass --trust-disk to confirm that the replica's disk is not an old copy (see 'packlog " +
+				"recover --help')")
 		}
 		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 		defer cancel()
 		err := client.TrustDisk(ctx, replicaIndex)
 		if err == nil {
-			fmt.Fprintf(output, "replica-%d now trusts its disk. If 'packlog status' still says unavailable, repeat this for another replica.\n", replicaIndex)
+			fmt.Fprintf(output, "replica-%d now trusts its disk. If 'packlog status' still says unavailable, repeat "+
+				"this for another replica.\n", replicaIndex)
 		}
 		return err
 	})
-	command.Flags().BoolVar(&trustsDisk, "trust-disk", false, "confirm that the disk holds everything that this replica ever synced")
+	command.Flags().BoolVar(&trustsDisk, "trust-disk", false,
+		"confirm that the disk holds everything that this replica ever synced")
 	command.Flags().IntVarP(&replicaIndex, "index", "i", 0, "index of the replica (required)")
 	cobra.CheckErr(command.MarkFlagRequired("index"))
 	return command

@@ -58,8 +58,10 @@ func newNodeCommand(command *cobra.Command, run func(*cobra.Command, server.Proc
 	var logLevel slog.Level
 	flags.addFlags(command)
 	flags.addOverrideFlag(command)
-	command.Flags().IntVarP(&options.Index, "index", "i", 0, "position of this node in the cluster file, from 0 (required)")
-	command.Flags().BoolVar(&options.IsInsecure, "insecure", false, "permit non-loopback listeners without TLS and credentials")
+	command.Flags().IntVarP(&options.Index, "index", "i", 0,
+		"position of this node in the cluster file, from 0 (required)")
+	command.Flags().BoolVar(&options.IsInsecure, "insecure", false,
+		"permit non-loopback listeners without TLS and credentials")
 	command.Flags().BoolVar(&options.HasProfiler, "pprof", false, "serve /debug/pprof/ to admins on the admin listener")
 	command.Flags().StringVar(&logFormat, "log-format", "text", "`format` of the log on standard error: text or json")
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")

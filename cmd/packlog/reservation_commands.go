@@ -26,7 +26,8 @@ func init() {
 }
 
 func addReplacementDataFlag(command *cobra.Command, event *jsonapi.Event) {
-	addTextFlag(command, &event.UserData, "user-data", "up to 32 bytes in `hex` that replace the user data of each seat")
+	addTextFlag(command, &event.UserData, "user-data",
+		"up to 32 bytes in `hex` that replace the user data of each seat")
 }
 
 func newConfirmCommand() *cobra.Command {
@@ -80,7 +81,8 @@ the command addresses the whole reservation; --show or the seat flags select a p
 	requireFlags(command, "reservation")
 	flags.addRangeFlags(command)
 	if operation != reservation.OperationTransfer {
-		addTextFlag(command, &flags.event.CustomerID, "customer", "fail unless the reservation belongs to this customer `ID`")
+		addTextFlag(command, &flags.event.CustomerID, "customer",
+			"fail unless the reservation belongs to this customer `ID`")
 	}
 	if operation.TakesOperationID() {
 		addTextFlag(command, &flags.event.OperationID, "operation-id",

@@ -18,7 +18,8 @@ func init() { registerCommand(groupUse, newSaleCommand) }
 func newSaleCommand() *cobra.Command {
 	return newParentCommand("sale", "Open, pause, close or cancel a sale, or set its limits (admin role)",
 		newSaleStateCommand("open", "Accept new holds", reservation.SaleOpen),
-		newSaleStateCommand("pause", "Reject new holds for now; every other operation continues", reservation.SalePaused),
+		newSaleStateCommand("pause", "Reject new holds for now; every other operation continues",
+			reservation.SalePaused),
 		newSaleStateCommand("close", "Reject new holds; confirm, release and refund continue", reservation.SaleClosed),
 		newSaleStateCommand("cancel", "Reject every sales operation except release and refund",
 			reservation.SaleCancelled),
@@ -54,7 +55,8 @@ func newSaleStateCommand(name, summary string, state reservation.SaleState) *cob
 			if err != nil {
 				return fmt.Errorf("expected an integer from 0 to %d", uint32(math.MaxUint32))
 			}
-			event := jsonapi.Event{Operation: reservation.OperationSetSaleState, SaleState: state, Show: new(uint32(id))}
+			event := jsonapi.Event{Operation: reservation.OperationSetSaleState, SaleState: state,
+				Show: new(uint32(id))}
 			events = append(events, event)
 		}
 		return nil
@@ -73,14 +75,16 @@ func newSaleStateCommand(name, summary string, state reservation.SaleState) *cob
 }
 
 func addLimitFlags(command *cobra.Command, event *jsonapi.Event) {
-	addNumberFlag(command, &event.CustomerLimit, "customer-limit", "largest `number` of held plus sold seats per customer; 0 is unlimited")
+	addNumberFlag(command, &event.CustomerLimit, "customer-limit",
+		"largest `number` of held plus sold seats per customer; 0 is unlimited")
 	addSecondsFlag(command, &event.HoldLimitSeconds, "hold-limit", "longest `duration` of a hold, extensions included")
 }
 
 func newSaleLimitsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "set-limits", Short: "Change the per-customer limit or the hold limit",
-		Example: "  packlog sale set-limits --show 1 --hold-limit 30m\n  packlog sale set-limits --show 2 --customer-limit 8    # needs a show with a limit, or with no ticket",
+		Example: "  packlog sale set-limits --show 1 --hold-limit 30m\n  packlog sale set-limits --show 2 " +
+			"--customer-limit 8    # needs a show with a limit, or with no ticket",
 	}
 	var flags seatFlags
 	flags.addShowFlag(command)
@@ -90,10 +94,12 @@ func newSaleLimitsCommand() *cobra.Command {
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
 		var events []jsonapi.Event
 		if limit := flags.event.CustomerLimit; limit != nil {
-			events = append(events, jsonapi.Event{Operation: reservation.OperationSetCustomerLimit, Show: flags.event.Show, CustomerLimit: limit})
+			events = append(events, jsonapi.Event{Operation: reservation.OperationSetCustomerLimit,
+				Show: flags.event.Show, CustomerLimit: limit})
 		}
 		if limit := flags.event.HoldLimitSeconds; limit != nil {
-			events = append(events, jsonapi.Event{Operation: reservation.OperationSetHoldLimit, Show: flags.event.Show, HoldLimitSeconds: limit})
+			events = append(events, jsonapi.Event{Operation: reservation.OperationSetHoldLimit, Show: flags.event.Show,
+				HoldLimitSeconds: limit})
 		}
 		return session.applyEvents(ctx, events...)
 	})

@@ -16,10 +16,13 @@ import (
 
 func init() { registerCommand(groupOperate, newStatusCommand) }
 
-var healthExitCodes = map[admin.Health]exitCodeError{admin.HealthUnknown: 1, admin.HealthDegraded: 2, admin.HealthUnavailable: 3}
+var healthExitCodes = map[admin.Health]exitCodeError{admin.HealthUnknown: 1, admin.HealthDegraded: 2,
+	admin.HealthUnavailable: 3}
 
 // newAdminCommand makes command call run with a client of the admin listeners.
-func newAdminCommand(command *cobra.Command, run func(ctx context.Context, output io.Writer, client *admin.Client) error) *cobra.Command {
+func newAdminCommand(
+	command *cobra.Command, run func(ctx context.Context, output io.Writer, client *admin.Client) error,
+) *cobra.Command {
 	var flags accessFlags
 	flags.addFlags(command)
 	command.Args = cobra.NoArgs
@@ -47,7 +50,8 @@ Each node sends a test write without effect through its gateway. The exit status
 is 0 if the cluster is healthy, 2 if it commits but has a problem, 3 if no
 gateway receives results, and 1 if the command failed or the replicas do not
 accept the credential.`,
-		Example: "  packlog status\n  packlog status --wait 60s    # before restarting the next node\n  packlog status --json | jq -r .primary",
+		Example: "  packlog status\n  packlog status --wait 60s    # before restarting the next node\n  packlog " +
+			"status --json | jq -r .primary",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) (err error) {
 		status := client.WaitUntilHealthy(ctx, waitTimeout)
 		if printsJSON {
@@ -72,12 +76,14 @@ func printClusterStatus(output io.Writer, status *admin.ClusterStatus) error {
 	fmt.Fprintf(table, "Cluster %s is %s.\n", status.ClusterID, status.Health)
 	if status.Primary != nil {
 		fmt.Fprintf(table, "Primary %s, view %d, commit op %d, %d sessions; %d of %d replicas vote, %d are needed.\n",
-			status.Primary, status.View, status.CommitOp, status.SessionCount, status.VoterCount, len(status.Replicas), status.QuorumSize)
+			status.Primary, status.View, status.CommitOp, status.SessionCount, status.VoterCount, len(status.Replicas),
+			status.QuorumSize)
 	}
 	fmt.Fprintln(table, "\nNODE\tADMIN ADDRESS\tROLE\tCLIENTS\tVIEW\tAPPLIED OP\tLAG\tCHECKPOINT OP\tDISK\tUSED\tFREE")
 	for _, reports := range [][]admin.NodeReport{status.Replicas, status.Gateways} {
 		for _, report := range reports {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", report.Node, report.AdminAddress, report.Role, formatNodeColumns(report))
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", report.Node, report.AdminAddress, report.Role,
+				formatNodeColumns(report))
 		}
 	}
 	printVersions(table, status)
@@ -123,8 +129,10 @@ func formatNodeColumns(report admin.NodeReport) string {
 	case status.Replica == nil:
 		return fmt.Sprintf("%d\t%s", status.Gateway.ConnectionCount, noReplicaColumns)
 	}
-	return fmt.Sprintf("%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s", status.Gateway.ConnectionCount, status.Replica.View, status.Replica.AppliedOp, report.Lag,
-		status.Replica.CheckpointOp, report.DiskState, formatDiskSize(status.Disk.UsedBytes), formatDiskSize(status.Disk.AvailableBytes))
+	return fmt.Sprintf("%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s", status.Gateway.ConnectionCount, status.Replica.View,
+		status.Replica.AppliedOp, report.Lag,
+		status.Replica.CheckpointOp, report.DiskState, formatDiskSize(status.Disk.UsedBytes),
+		formatDiskSize(status.Disk.AvailableBytes))
 }
 
 func formatDiskSize(size int64) string {

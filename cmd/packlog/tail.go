@@ -66,16 +66,20 @@ sold seat.`,
 		},
 	}
 	flags.addFlags(command)
-	command.Flags().StringVar(&flags.from, "from", "oldest", "`start`: oldest, latest, snapshot, or the offset of the first change")
+	command.Flags().StringVar(&flags.from, "from", "oldest",
+		"`start`: oldest, latest, snapshot, or the offset of the first change")
 	command.Flags().StringVar(&flags.after, "after", "", "resume after the change with this `offset`")
 	command.MarkFlagsMutuallyExclusive("from", "after")
 	command.Flags().BoolVarP(&flags.follows, "follow", "f", false, "wait for new changes instead of exiting at the end")
-	command.Flags().StringSliceVar(&flags.adminAddresses, "admin-addresses", nil, "admin `addresses` of all replicas, instead of a cluster file")
-	command.Flags().DurationVar(&flags.timeout, "timeout", client.DefaultRequestTimeout, "how long to retry while no replica serves the feed")
+	command.Flags().StringSliceVar(&flags.adminAddresses, "admin-addresses", nil,
+		"admin `addresses` of all replicas, instead of a cluster file")
+	command.Flags().DurationVar(&flags.timeout, "timeout", client.DefaultRequestTimeout,
+		"how long to retry while no replica serves the feed")
 	command.Flags().BoolVar(&flags.allowsStale, "allow-stale", false,
 		"without a majority, exit at the end that the reachable replicas know")
 	command.Flags().StringVar(&flags.consumerName, "consumer", "", "report the offset and the lag under this `name`")
-	command.Flags().StringVar(&flags.forgottenName, "forget", "", "stop tracking the consumer with this `name`, and exit")
+	command.Flags().StringVar(&flags.forgottenName, "forget", "",
+		"stop tracking the consumer with this `name`, and exit")
 	for _, name := range []string{"from", "after", "follow", "consumer"} {
 		command.MarkFlagsMutuallyExclusive("forget", name)
 	}
@@ -101,7 +105,8 @@ func (f *tailFlags) buildConfig() (config client.SubscribeConfig, err error) {
 	for _, node := range cluster.Replicas {
 		config.AdminAddresses = append(config.AdminAddresses, node.AdminAddress)
 	}
-	config.ClusterID, config.TLSConfig, config.Token = cluster.ClusterID, credential.NewTLSConfig(), credential.GetToken()
+	config.ClusterID, config.TLSConfig, config.Token = cluster.ClusterID, credential.NewTLSConfig(),
+		credential.GetToken()
 	return config, nil
 }
 

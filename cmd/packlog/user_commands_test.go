@@ -27,7 +27,8 @@ func newUserShell(t *testing.T, options fakecluster.GatewayOptions) userShell {
 // expect checks the exit code, and that the output with single spaces contains each part.
 func (s userShell) expect(expectedCode exitCodeError, commandLine string, parts ...string) {
 	s.t.Helper()
-	commandLine = strings.NewReplacer("ORDER", exampleReservationFlag, "GIFT", strings.Repeat("7", 32)).Replace(commandLine)
+	commandLine = strings.NewReplacer("ORDER", exampleReservationFlag, "GIFT",
+		strings.Repeat("7", 32)).Replace(commandLine)
 	var output strings.Builder
 	root := newRootCommand()
 	root.SetOut(&output)
@@ -42,15 +43,18 @@ func (s userShell) expect(expectedCode exitCodeError, commandLine string, parts 
 	text := strings.Join(strings.Fields(output.String()), " ")
 	for _, part := range append(parts, "") {
 		if code != expectedCode || !strings.Contains(text, part) {
-			s.t.Fatalf("packlog %s\nexit code %d with output\n%s\nexpected %d with %q", commandLine, code, &output, expectedCode, part)
+			s.t.Fatalf("packlog %s\nexit code %d with output\n%s\nexpected %d with %q", commandLine, code, &output,
+				expectedCode, part)
 		}
 	}
 }
 
 func TestUserCommandsRunASale(t *testing.T) {
 	s := newUserShell(t, fakecluster.GatewayOptions{})
-	s.expect(0, "hold ORDER --show 1 --section Stalls --row B --seat 3,4,9 --user-data c0ffee", "hold ok 1 Stalls B-3 held", "B-9")
-	s.expect(exitCodeRejected, "hold --show 1 --section Stalls --row B --seat 2,3", "linked_event_failed", "held by another reservation")
+	s.expect(0, "hold ORDER --show 1 --section Stalls --row B --seat 3,4,9 --user-data c0ffee",
+		"hold ok 1 Stalls B-3 held", "B-9")
+	s.expect(exitCodeRejected, "hold --show 1 --section Stalls --row B --seat 2,3", "linked_event_failed",
+		"held by another reservation")
 	s.expect(0, "hold ORDER --show 1 --section Lawn --quantity 2", "Lawn #0 to #1")
 	s.expect(0, "hold --show 1 --section-id 0 --quantity 4 --json", `"seats":[{"row":"A","seat":"1"},`)
 	s.expect(0, "extend ORDER --hold-timeout 1h", "2030-01-01T01:00:01Z")
@@ -164,13 +168,17 @@ func TestTablesEscapeControlCharacters(t *testing.T) {
 }
 
 func TestUserCommandsReportTheOutcome(t *testing.T) {
-	corrupting := newUserShell(t, fakecluster.GatewayOptions{ChooseFault: func(wire.ClientRequest) fakecluster.Fault { return fakecluster.FaultCorruptReply }})
-	corrupting.expect(exitCodeOutcomeUnknown, "hold --show 1 --section-id 0 --seat-index 0", "repeat the command with --reservation")
+	corrupting := newUserShell(t, fakecluster.GatewayOptions{ChooseFault: func(wire.ClientRequest) fakecluster.Fault {
+		return fakecluster.FaultCorruptReply
+	}})
+	corrupting.expect(exitCodeOutcomeUnknown, "hold --show 1 --section-id 0 --seat-index 0",
+		"repeat the command with --reservation")
 	corrupting.expect(exitCodeNotApplied, "hold --show 1 --section-id 0")
 	corrupting.expect(exitCodeNotApplied, "lookup --show 1")
 
 	_, node := fakecluster.NewCredentials(t)
-	newUserShell(t, fakecluster.GatewayOptions{Credentials: node}).expect(exitCodeNotApplied, "lookup --show 1", "expects TLS")
+	newUserShell(t, fakecluster.GatewayOptions{Credentials: node}).expect(exitCodeNotApplied, "lookup --show 1",
+		"expects TLS")
 }
 
 func TestEveryUserCommandHasAnExample(t *testing.T) {

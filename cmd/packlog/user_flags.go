@@ -42,7 +42,8 @@ func (f *userFlags) addFlags(command *cobra.Command) {
 	}
 	command.Flags().StringSliceVar(&f.addresses, "addresses", defaultAddresses,
 		"gateway `addresses`, instead of a cluster file (environment: PACKLOG_ADDRESSES)")
-	command.Flags().DurationVar(&f.timeout, "timeout", 10*time.Second, "time limit of the connection and of each request")
+	command.Flags().DurationVar(&f.timeout, "timeout", 10*time.Second,
+		"time limit of the connection and of each request")
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print JSON")
 }
 
@@ -95,7 +96,8 @@ func addUserAction(command *cobra.Command, action func(context.Context, *userSes
 		}
 		// A session that is not deleted expires by itself, so the error of Close changes nothing.
 		defer connection.Close()
-		session := &userSession{command: command, client: connection, service: jsonapi.NewService(connection), isJSON: flags.isJSON}
+		session := &userSession{command: command, client: connection, service: jsonapi.NewService(connection),
+			isJSON: flags.isJSON}
 		return reportRequestError(command, action(command.Context(), session))
 	}
 	return command

@@ -78,7 +78,8 @@ func (f *seatFlags) addSeatFlags(command *cobra.Command) {
 	f.addSectionFlags(command)
 	command.Flags().StringVar(&f.event.Row, "row", "", "row `label`")
 	command.Flags().Func("seat", "seat `labels` within the row, separated by commas", f.addSeatLabels)
-	addNumberFlag(command, &f.event.SeatIndex, "seat-index", "seat `index` within the section, instead of --row and --seat")
+	addNumberFlag(command, &f.event.SeatIndex, "seat-index",
+		"seat `index` within the section, instead of --row and --seat")
 	command.MarkFlagsMutuallyExclusive("seat", "seat-index")
 }
 
@@ -105,7 +106,8 @@ func (f *seatFlags) addRangeFlags(command *cobra.Command) {
 	addNumberFlag(command, &f.event.Quantity, "quantity", "`number` of consecutive seats, 1 to 64 (default 1)")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if len(f.seatLabels) > 1 && f.event.Quantity != nil && *f.event.Quantity != 1 {
-			return fmt.Errorf("--quantity is %d and --seat lists %d seats: expected a list or a first seat and a quantity",
+			return fmt.Errorf("--quantity is %d and --seat lists %d seats: expected a list or a first seat and a "+
+				"quantity",
 				*f.event.Quantity, len(f.seatLabels))
 		}
 		return nil

@@ -104,7 +104,8 @@ func (g *Gateway) HandleClientData(now time.Duration, client *Client, data []byt
 		case err != nil:
 			g.failClient(client, wire.ClientErrorMalformed, err.Error())
 		case frame == nil && client.state == clientAwaitingHello && len(remaining) >= wire.ClientMaxHelloSize:
-			g.failClient(client, wire.ClientErrorMalformed, fmt.Sprintf("first frame exceeds the hello limit of %d bytes", wire.ClientMaxHelloSize))
+			g.failClient(client, wire.ClientErrorMalformed,
+				fmt.Sprintf("first frame exceeds the hello limit of %d bytes", wire.ClientMaxHelloSize))
 		case frame == nil:
 			if client.partialFrameTime == 0 {
 				client.partialFrameTime = now
@@ -140,7 +141,8 @@ func (g *Gateway) handleFrame(client *Client, frame wire.ClientFrame) error {
 	case frameType == wire.ClientFrameClose && client.state == clientClosingSession:
 		return nil
 	default:
-		return fmt.Errorf("%w: %s is not allowed now; expected a hello, then requests after the welcome, then a close", wire.ErrClientFrame, frameType)
+		return fmt.Errorf("%w: %s is not allowed now; expected a hello, then requests after the welcome, then a close",
+			wire.ErrClientFrame, frameType)
 	}
 }
 

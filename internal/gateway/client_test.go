@@ -33,13 +33,16 @@ func (a *testAuthenticator) GetGeneration() uint64 { return a.generation }
 func TestMalformedFramesHarmOnlyTheirSender(t *testing.T) {
 	events := buildEvents(1, 1, 1)
 	for name, data := range map[string][]byte{
-		"no events":       wire.AppendClientRequest(nil, wire.ClientRequest{Sequence: 1, LowestUnanswered: 1}),
-		"partial event":   wire.AppendClientRequest(nil, wire.ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: events[:100]}),
-		"too many events": wire.AppendClientRequest(nil, wire.ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: buildEvents(1, 1, 65)}),
-		"huge sequence":   wire.AppendClientRequest(nil, wire.ClientRequest{Sequence: math.MaxUint64, LowestUnanswered: math.MaxUint64, Events: events}),
-		"second hello":    wire.AppendClientHello(nil, wire.ClientHello{}),
-		"reply":           wire.AppendClientReply(nil, wire.ClientReply{}),
-		"HTTP":            []byte("GET / HTTP/1.1\r\n\r\n"),
+		"no events": wire.AppendClientRequest(nil, wire.ClientRequest{Sequence: 1, LowestUnanswered: 1}),
+		"partial event": wire.AppendClientRequest(nil,
+			wire.ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: events[:100]}),
+		"too many events": wire.AppendClientRequest(nil,
+			wire.ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: buildEvents(1, 1, 65)}),
+		"huge sequence": wire.AppendClientRequest(nil,
+			wire.ClientRequest{Sequence: math.MaxUint64, LowestUnanswered: math.MaxUint64, Events: events}),
+		"second hello": wire.AppendClientHello(nil, wire.ClientHello{}),
+		"reply":        wire.AppendClientReply(nil, wire.ClientReply{}),
+		"HTTP":         []byte("GET / HTTP/1.1\r\n\r\n"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, Options{})
@@ -60,7 +63,8 @@ func TestHelloIsCheckedBeforeAnythingIsPacked(t *testing.T) {
 	otherVersion := wire.AppendClientHello(nil, wire.ClientHello{})
 	otherVersion[12]++
 	oversized := wire.AppendClientHello(nil, wire.ClientHello{Token: make([]byte, 4000)})[:1000]
-	request := wire.AppendClientRequest(nil, wire.ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: buildEvents(1, 1, 1)})
+	request := wire.AppendClientRequest(nil,
+		wire.ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: buildEvents(1, 1, 1)})
 	h := newHarness(t, Options{Authenticator: &testAuthenticator{}})
 	for _, testCase := range []struct {
 		data         []byte
@@ -159,7 +163,8 @@ func TestInFlightLimitPausesOneClient(t *testing.T) {
 }
 
 func TestSilentAndStalledConnectionsTimeOut(t *testing.T) {
-	h := newHarness(t, Options{HelloTimeout: time.Second, StallTimeout: time.Second, SessionIdleTimeout: 5 * time.Second})
+	h := newHarness(t, Options{HelloTimeout: time.Second, StallTimeout: time.Second,
+		SessionIdleTimeout: 5 * time.Second})
 	idle, truncating, slowWriter, silent := h.openSession(""), h.openSession(""), h.openSession(""), h.addClient()
 	truncating.sendRequests(1, 1)
 	truncating.input = truncating.input[:50]
@@ -228,8 +233,10 @@ func TestDrainAnswersAcceptedRequestsFirst(t *testing.T) {
 }
 
 func FuzzClientData(f *testing.F) {
-	f.Add(wire.AppendClientRequest(nil, wire.ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: buildEvents(1, 1, 2)}))
-	f.Add(wire.AppendClientClose(wire.AppendClientPing(wire.AppendClientHello(nil, wire.ClientHello{Secret: [16]byte{1}}), wire.ClientPing{RefreshSession: true})))
+	f.Add(wire.AppendClientRequest(nil,
+		wire.ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: buildEvents(1, 1, 2)}))
+	f.Add(wire.AppendClientClose(wire.AppendClientPing(wire.AppendClientHello(nil,
+		wire.ClientHello{Secret: [16]byte{1}}), wire.ClientPing{RefreshSession: true})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		h := newHarness(t, Options{MaxPackSize: 1 << 10})
 		normal := h.openSession("")

@@ -47,13 +47,16 @@ func (c *testClient) sendRequests(requestCount, eventCount int) {
 	for range requestCount {
 		c.lastSequence++
 		c.send(wire.AppendClientRequest(nil, wire.ClientRequest{
-			Sequence: c.lastSequence, LowestUnanswered: c.lastSequence, Events: buildEvents(c.session, c.lastSequence, eventCount),
+			Sequence: c.lastSequence, LowestUnanswered: c.lastSequence,
+			Events: buildEvents(c.session, c.lastSequence, eventCount),
 		}))
 	}
 }
 
 func (c *testClient) getFrames(frameType wire.ClientFrameType) []wire.ClientFrame {
-	return slices.DeleteFunc(slices.Clone(c.frames), func(frame wire.ClientFrame) bool { return frame.GetType() != frameType })
+	return slices.DeleteFunc(slices.Clone(c.frames), func(frame wire.ClientFrame) bool {
+		return frame.GetType() != frameType
+	})
 }
 
 func (c *testClient) getReplyCount() int { return len(c.getFrames(wire.ClientFrameReply)) }
@@ -226,7 +229,8 @@ func (h *harness) requireOwnReplies(client *testClient) {
 		require.NoError(h.t, err)
 		requireEqual(h.t, "reply sequence", reply.Sequence, uint64(index+1))
 		events := buildEvents(client.session, reply.Sequence, len(reply.Results)/multibatch.ResultSize)
-		requireEqual(h.t, "reply checksum", reply.Checksum, multibatch.ComputeReplyChecksum(client.session, reply.Sequence, events, reply.Results))
+		requireEqual(h.t, "reply checksum", reply.Checksum,
+			multibatch.ComputeReplyChecksum(client.session, reply.Sequence, events, reply.Results))
 	}
 }
 

@@ -85,7 +85,8 @@ func TestFloodStaysWithinEveryBound(t *testing.T) {
 			header, err := multibatch.ParsePackHeader(message.Pack)
 			require.NoError(h.t, err)
 			if unansweredSize += header.RawSize; header.RawSize > maxPackSize || unansweredSize > windowSize {
-				t.Fatalf("pack of %d bytes brings the window to %d, limits are %d and %d", header.RawSize, unansweredSize, maxPackSize, windowSize)
+				t.Fatalf("pack of %d bytes brings the window to %d, limits are %d and %d", header.RawSize,
+					unansweredSize, maxPackSize, windowSize)
 			}
 		}
 		if queueSize := h.gateway.GetStatistics().QueueBytes; queueSize > maxQueueSize {
@@ -98,7 +99,8 @@ func TestFloodStaysWithinEveryBound(t *testing.T) {
 }
 
 func TestOverloadSharesBytesEqually(t *testing.T) {
-	h := newHarness(t, Options{MaxPackSize: 16 << 10, MaxQueueSize: 64 << 10, MaxWindowSize: 32 << 10, MaxClientInFlightCount: 1000})
+	h := newHarness(t, Options{MaxPackSize: 16 << 10, MaxQueueSize: 64 << 10, MaxWindowSize: 32 << 10,
+		MaxClientInFlightCount: 1000})
 	eventCounts := []int{2, 4, 8, 16, 2, 4, 8, 16}
 	for range eventCounts {
 		h.openSession("")
@@ -129,8 +131,11 @@ func TestUnansweredPacksMoveToTheNewPrimary(t *testing.T) {
 	h.setStatus(1, wire.GatewayStatus{View: 1, IsPrimary: true, WindowBytes: 1 << 20})
 	h.setStatus(0, h.replicas[0].status) // The old primary still claims its view.
 	h.poll()
-	if !slices.EqualFunc(h.replicas[1].messages, unanswered, func(a, b wire.PackMessage) bool { return slices.Equal(a.Pack, b.Pack) }) {
-		t.Fatalf("the new primary got %d packs, expected the %d unanswered ones unchanged", len(h.replicas[1].messages), len(unanswered))
+	if !slices.EqualFunc(h.replicas[1].messages, unanswered, func(a, b wire.PackMessage) bool {
+		return slices.Equal(a.Pack, b.Pack)
+	}) {
+		t.Fatalf("the new primary got %d packs, expected the %d unanswered ones unchanged", len(h.replicas[1].messages),
+			len(unanswered))
 	}
 	h.answerOldestPack(0, nil)
 	h.answerAllPacks(1)
@@ -245,7 +250,8 @@ func TestMismatchedResultIsAnErrorAndRoutesNothing(t *testing.T) {
 	h.poll()
 	header, err := multibatch.ParsePackHeader(h.replicas[0].messages[0].Pack)
 	require.NoError(h.t, err)
-	for _, id := range []multibatch.PackID{header.ID, {Gateway: 1, Sequence: header.ID.Sequence}, {Gateway: header.ID.Gateway, Sequence: 50}} {
+	for _, id := range []multibatch.PackID{header.ID, {Gateway: 1, Sequence: header.ID.Sequence},
+		{Gateway: header.ID.Gateway, Sequence: 50}} {
 		var builder multibatch.ResultBuilder
 		builder.Add(multibatch.Reply{Status: multibatch.StatusGap})
 		if h.gateway.uplink.handleResultPack(builder.Finish(id, false)) == nil {
@@ -260,11 +266,12 @@ func TestSubmitIsBoundedAndCompletesOnce(t *testing.T) {
 	h := newHarness(t, Options{MaxPackSize: 16 << 10, MaxQueueSize: 16 << 10})
 	var outcomes []error
 	submit := func() error {
-		return h.gateway.Submit(h.now, multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 8)), func(reply multibatch.Reply, err error) {
-			if outcomes = append(outcomes, err); err == nil {
-				requireEqual(t, "result size", len(reply.Results), 8*multibatch.ResultSize)
-			}
-		})
+		return h.gateway.Submit(h.now, multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 8)),
+			func(reply multibatch.Reply, err error) {
+				if outcomes = append(outcomes, err); err == nil {
+					requireEqual(t, "result size", len(reply.Results), 8*multibatch.ResultSize)
+				}
+			})
 	}
 	acceptedCount := 0
 	for ; submit() == nil; acceptedCount++ {

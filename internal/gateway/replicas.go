@@ -41,7 +41,8 @@ func (u *Uplink) AddReplicaLink(now time.Duration, replicaIndex int, link Replic
 	u.RemoveReplicaLink(replicaIndex)
 	u.replicas[replicaIndex] = replicaState{link: link, heardTime: now}
 	u.frame = wire.AppendLinkHello(u.frame[:0], wire.LinkHello{
-		ClusterID: u.options.ClusterID, Sender: u.options.GatewayID, Kind: wire.LinkGateway, Target: uint8(replicaIndex),
+		ClusterID: u.options.ClusterID, Sender: u.options.GatewayID, Kind: wire.LinkGateway,
+		Target:   uint8(replicaIndex),
 		Versions: u.options.LinkVersions,
 	})
 	link.Write(u.frame)
@@ -106,7 +107,8 @@ func (u *Uplink) handleLinkFrame(replicaIndex int, frame wire.LinkFrame) error {
 		reason := wire.ParseLinkRefusal(frame.Payload, u.options.LinkVersions)
 		return fmt.Errorf("replica %d refused the link: %w", replicaIndex, reason)
 	default:
-		return fmt.Errorf("replica %d sent a link frame of type %d, expected a result or a status", replicaIndex, frame.Type)
+		return fmt.Errorf("replica %d sent a link frame of type %d, expected a result or a status", replicaIndex,
+			frame.Type)
 	}
 }
 
@@ -163,14 +165,16 @@ func (u *Uplink) writePackMessage(replica *replicaState, message wire.PackMessag
 func (u *Uplink) checkReplicas() {
 	for index := range u.options.ReplicaCount {
 		replica := &u.replicas[index]
-		if replica.link != nil && (max(u.now-replica.heardTime, replica.getDeliveryDelay(u.now)) >= u.options.LinkTimeout ||
-			replica.link.GetBufferedByteCount() > 4*(u.options.MaxWindowSize+u.options.MaxPackSize)) {
+		if replica.link != nil &&
+			(max(u.now-replica.heardTime, replica.getDeliveryDelay(u.now)) >= u.options.LinkTimeout ||
+				replica.link.GetBufferedByteCount() > 4*(u.options.MaxWindowSize+u.options.MaxPackSize)) {
 			replica.link.Close()
 			u.RemoveReplicaLink(index)
 		}
 	}
 	p := &u.packer
-	if u.primaryIndex == noPrimary || p.inFlightCount == 0 || u.now-p.progressTime < u.options.ResendTimeout<<p.resendExponent {
+	if u.primaryIndex == noPrimary || p.inFlightCount == 0 ||
+		u.now-p.progressTime < u.options.ResendTimeout<<p.resendExponent {
 		return
 	}
 	// Packs that have not left the link's buffer are not lost.

@@ -27,15 +27,18 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 	switch clusterID := wire.ClusterID(hello.ClusterID); {
 	case clusterID != wire.ClusterID{} && clusterID != g.options.ClusterID:
 		g.failClient(client, wire.ClientErrorWrongCluster,
-			fmt.Sprintf("the client expects cluster %s, but the gateway belongs to cluster %s", clusterID, g.options.ClusterID))
+			fmt.Sprintf("the client expects cluster %s, but the gateway belongs to cluster %s", clusterID,
+				g.options.ClusterID))
 	case err != nil:
 		g.failClient(client, wire.ClientErrorUnauthenticated, err.Error())
 	case !client.principal.Role.CanSendRequests():
 		g.failClient(client, wire.ClientErrorForbidden,
-			fmt.Sprintf("credential %q has role %s, which may not send requests", client.principal.Name, client.principal.Role))
+			fmt.Sprintf("credential %q has role %s, which may not send requests", client.principal.Name,
+				client.principal.Role))
 	case hello.Secret == [multibatch.SecretSize]byte{}:
 		// Registration is idempotent by secret, so all clients with this defect would share one session.
-		return fmt.Errorf("%w: the secret of the hello is all zero, expected %d random bytes", wire.ErrClientFrame, multibatch.SecretSize)
+		return fmt.Errorf("%w: the secret of the hello is all zero, expected %d random bytes", wire.ErrClientFrame,
+			multibatch.SecretSize)
 	case hello.IsStandby && (client.isOverLimit || g.isNearLimit(client)):
 		g.evictStandby(client)
 	case client.isOverLimit:
@@ -80,11 +83,13 @@ func (g *Gateway) handleOpenSessionReply(client *Client, reply *multibatch.Reply
 	session, err := multibatch.ParseOpenSessionResult(reply.Results)
 	switch {
 	case reply.Status == multibatch.StatusUnknownSession:
-		g.failClient(client, wire.ClientErrorSessionExpired, "the session has expired or was closed, or its secret is wrong")
+		g.failClient(client, wire.ClientErrorSessionExpired,
+			"the session has expired or was closed, or its secret is wrong")
 	case reply.Status == multibatch.StatusTableFull:
 		g.failClient(client, wire.ClientErrorSessionTableFull, "the cluster has reached limits.max_session_count")
 	case err != nil:
-		g.failClient(client, wire.ClientErrorUnavailable, fmt.Sprintf("opening the session ended with status %s", reply.Status))
+		g.failClient(client, wire.ClientErrorUnavailable,
+			fmt.Sprintf("opening the session ended with status %s", reply.Status))
 	case client.state == clientOpeningSession:
 		client.state, client.session = clientReady, session
 		g.sendGatewaysIfChanged(client)

@@ -115,7 +115,8 @@ func (s *Statistics) countReply(kind multibatch.Kind, reply *multibatch.Reply) {
 		return // A probe, or another batch without effect.
 	}
 	s.ReplyCounts[reply.Status]++
-	if reply.Status == multibatch.StatusApplied && kind != multibatch.KindOpenSession && kind != multibatch.KindCloseSession {
+	if reply.Status == multibatch.StatusApplied && kind != multibatch.KindOpenSession &&
+		kind != multibatch.KindCloseSession {
 		for offset := 0; offset < len(reply.Results); offset += multibatch.ResultSize {
 			s.ResultCounts[reply.Results[offset]]++
 		}

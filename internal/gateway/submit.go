@@ -48,7 +48,8 @@ func (g *Gateway) Submit(now time.Duration, batch multibatch.Batch, complete fun
 	switch batch.Kind {
 	case multibatch.KindKeyedRequest, multibatch.KindQuery:
 	case multibatch.KindRequest:
-		batch.Sequence, batch.LowestUnanswered = multibatch.FirstSequence, multibatch.FirstSequence // For validateBatch.
+		// For validateBatch.
+		batch.Sequence, batch.LowestUnanswered = multibatch.FirstSequence, multibatch.FirstSequence
 	default:
 		return fmt.Errorf("%w: batch kind %d needs a client connection", ErrNotAccepted, batch.Kind)
 	}

@@ -31,7 +31,8 @@ func (g *Gateway) sweepClients() {
 	if generation != g.credentialGeneration {
 		g.credentialGeneration, g.fastSweepEndTime = generation, g.now+2*fastSweepPeriod
 	}
-	visitCount := min(len(g.clients), 1+int(time.Duration(len(g.clients))*g.options.MaintenanceInterval/g.getSweepPeriod()))
+	visitCount := min(len(g.clients),
+		1+int(time.Duration(len(g.clients))*g.options.MaintenanceInterval/g.getSweepPeriod()))
 	for range visitCount {
 		// Visiting in descending order misses no client when a removal moves the last one.
 		if g.sweepIndex--; g.sweepIndex < 0 || g.sweepIndex >= len(g.clients) {
@@ -54,12 +55,15 @@ func (g *Gateway) checkClient(client *Client, credentialGeneration uint64) {
 	case client.state == clientAwaitingHello && silence >= options.HelloTimeout && client.pauseReasons == 0:
 		g.failClient(client, wire.ClientErrorTimeout, fmt.Sprintf("no hello within %s", options.HelloTimeout))
 	case client.blockedTime != 0 && g.now-client.blockedTime >= options.StallTimeout:
-		g.failClient(client, wire.ClientErrorTimeout, fmt.Sprintf("the client has not read its replies for %s", options.StallTimeout))
+		g.failClient(client, wire.ClientErrorTimeout,
+			fmt.Sprintf("the client has not read its replies for %s", options.StallTimeout))
 	case client.partialFrameTime != 0 && g.now-client.partialFrameTime >= options.StallTimeout:
-		g.failClient(client, wire.ClientErrorTimeout, fmt.Sprintf("a frame was incomplete for %s", options.StallTimeout))
+		g.failClient(client, wire.ClientErrorTimeout,
+			fmt.Sprintf("a frame was incomplete for %s", options.StallTimeout))
 	case client.state != clientAwaitingHello && client.credentialGeneration != credentialGeneration &&
 		!options.Authenticator.IsValid(client.principal):
-		g.failClient(client, wire.ClientErrorUnauthenticated, fmt.Sprintf("credential %q is revoked", client.principal.Name))
+		g.failClient(client, wire.ClientErrorUnauthenticated,
+			fmt.Sprintf("credential %q is revoked", client.principal.Name))
 	case g.shouldEvictStandby(client):
 		g.evictStandby(client)
 	case client.pauseReasons != 0:

@@ -75,7 +75,8 @@ func (c *clientNode) submit(events []reservation.Event, deadline time.Duration) 
 // OnComplete implements clientcore.Driver.
 func (c *clientNode) OnComplete(completion clientcore.Completion) {
 	if c.trace != nil {
-		c.tracef("%s completes request %#x/%d with outcome %d, error %v", c.name, c.record.id, completion.Sequence, completion.Outcome, completion.Err)
+		c.tracef("%s completes request %#x/%d with outcome %d, error %v", c.name, c.record.id, completion.Sequence,
+			completion.Outcome, completion.Err)
 	}
 	if errors.Is(completion.Err, clientcore.ErrInvalidReply) {
 		failf("P3: %s: %v", c.name, completion.Err)
@@ -86,7 +87,8 @@ func (c *clientNode) OnComplete(completion clientcore.Completion) {
 			c.observeLatency(c.now - time.Duration(completion.Tag))
 		}
 		c.acknowledgedTag = max(c.acknowledgedTag, completion.Tag)
-		c.generator.ObserveResults(eventview.ViewEvents(completion.Events), eventview.ViewResults(c.record.requests[completion.Sequence-1].results))
+		c.generator.ObserveResults(eventview.ViewEvents(completion.Events),
+			eventview.ViewResults(c.record.requests[completion.Sequence-1].results))
 	}
 }
 
@@ -156,7 +158,8 @@ func (c *clientNode) submitRandomRequest() {
 
 func (c *clientNode) sendDuplicate() {
 	requests := c.record.requests
-	if index := len(requests) - 1 - c.random.IntN(4); index >= 0 && requests[index].outcome != clientcore.OutcomeNotApplied {
+	if index := len(requests) - 1 - c.random.IntN(4); index >= 0 &&
+		requests[index].outcome != clientcore.OutcomeNotApplied {
 		c.session.SendDuplicate(uint64(index)+1, requests[index].events)
 	}
 }

@@ -57,7 +57,8 @@ func (n *replicaNode) correctClock() {
 
 // stepAllClocks makes every wall clock wrong, for a while or until the end, and sometimes at a restart.
 func (s *simulation) stepAllClocks(node *replicaNode) {
-	s.setCommonClockOffset(drawOneOf(s.random, 5*time.Minute, time.Hour, year) * drawOneOf[time.Duration](s.random, -1, 1))
+	s.setCommonClockOffset(drawOneOf(s.random, 5*time.Minute, time.Hour, year) * drawOneOf[time.Duration](s.random, -1,
+		1))
 	if s.drawChance(0.3) {
 		s.restartSeveralReplicas(node)
 	}

@@ -34,7 +34,8 @@ type endpoint struct {
 
 // connect returns the two ends of a new connection.
 func connect(dialer, listener *process, isUnreliable bool) (dialed, accepted *endpoint) {
-	dialed, accepted = &endpoint{owner: dialer, isUnreliable: isUnreliable}, &endpoint{owner: listener, isUnreliable: isUnreliable}
+	dialed, accepted = &endpoint{owner: dialer, isUnreliable: isUnreliable},
+		&endpoint{owner: listener, isUnreliable: isUnreliable}
 	dialed.peer, accepted.peer = accepted, dialed
 	dialer.endpoints, listener.endpoints = append(dialer.endpoints, dialed), append(listener.endpoints, accepted)
 	return dialed, accepted
@@ -43,7 +44,8 @@ func connect(dialer, listener *process, isUnreliable bool) (dialed, accepted *en
 // canDial reports whether a connection attempt succeeds now.
 func canDial(dialer, listener *process) bool {
 	isBlocked := dialer.network.isBlocked
-	return listener.isRunning && !listener.isPaused && !isBlocked[dialer.node][listener.node] && !isBlocked[listener.node][dialer.node]
+	return listener.isRunning && !listener.isPaused && !isBlocked[dialer.node][listener.node] &&
+		!isBlocked[listener.node][dialer.node]
 }
 
 func (e *endpoint) Write(data []byte) { e.output = append(e.output, data...) }

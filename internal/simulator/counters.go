@@ -64,7 +64,8 @@ const (
 var counterNames = [counterCount]string{
 	"op", "acknowledged_request", "keyed_request", "keyless_request", "gateway_switch", "hedged_request",
 	"unknown_outcome", "not_applied", "duplicate", "gap", "stale", "unknown_session",
-	"reply_cache_full", "table_full", "view_change", "truncation", "rollback", "repaired_prepare", "checkpoint", "state_transfer",
+	"reply_cache_full", "table_full", "view_change", "truncation", "rollback", "repaired_prepare", "checkpoint",
+	"state_transfer",
 	"recovery", "missing_copy", "spooled_prepare", "spool_read", "forwarded_result",
 	"crash_in_storage_call", "failed_sync", "overlapping_write", "old_disk", "empty_disk", "former_machine",
 	"resumed_old_process", "fenced_old_process", "sealed_start",

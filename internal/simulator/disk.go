@@ -38,7 +38,8 @@ func (d *disk) markOpened() {
 func (d *disk) markVerified() { d.wasVerified, d.repairedDamageCount = true, d.openedDamageCount }
 
 func (d *disk) hasSynced(prepare *wire.Prepare) bool {
-	return prepare.Op <= d.checkpointOp || prepare.Op < uint64(len(d.syncedLog)) && d.syncedLog[prepare.Op] == prepare.Checksum
+	return prepare.Op <= d.checkpointOp ||
+		prepare.Op < uint64(len(d.syncedLog)) && d.syncedLog[prepare.Op] == prepare.Checksum
 }
 
 // recordSyncedState runs after every storage call that can change the log or the checkpoint. It
@@ -55,7 +56,8 @@ func (n *replicaNode) recordSyncedState() {
 		disk.syncedLog = nil // It is not valid up to previousCheckpointOp.
 	}
 	head := n.storage.Log.GetHead()
-	disk.syncedLog = append(disk.syncedLog, make([]wire.Checksum, max(0, int(head.Op)+1-len(disk.syncedLog)))...)[:head.Op+1]
+	disk.syncedLog = append(disk.syncedLog,
+		make([]wire.Checksum, max(0, int(head.Op)+1-len(disk.syncedLog)))...)[:head.Op+1]
 	for op, checksum := head.Op, head.Checksum; op > disk.checkpointOp && disk.syncedLog[op] != checksum; op-- {
 		prepare := n.oracle.prepares[checksum]
 		if prepare == nil || !disk.isFaulty() && !disk.ContainsSynced(prepare.Bytes) {

@@ -96,7 +96,8 @@ func (s *simulation) startFaults() {
 			}
 		}
 	}
-	s.plan.triggerType = drawOneOf(s.random, wire.PeerPrepareOK, wire.PeerPrepare, wire.PeerJoinView, wire.PeerRequestDoViewChange, wire.PeerDoViewChange,
+	s.plan.triggerType = drawOneOf(s.random, wire.PeerPrepareOK, wire.PeerPrepare, wire.PeerJoinView,
+		wire.PeerRequestDoViewChange, wire.PeerDoViewChange,
 		wire.PeerRecoveryResponse, wire.PeerRepairResponse, wire.PeerManifest, wire.PeerChunks)
 	s.plan.triggerProbability = drawOneOf(s.random, 0, 0.02, 0.2)
 	s.plan.wrongClockIndexes = s.random.Perm(len(s.replicas))[:s.getMinority()]
@@ -124,9 +125,12 @@ func (s *simulation) scheduleNextFault() {
 
 // triggerFault aims faults at the moment after a protocol step.
 func (s *simulation) triggerFault(sender, receiver *replicaNode, messageType wire.PeerMessageType) {
-	if messageType == s.plan.triggerType && s.isInjecting && s.plan.triggerCount < maxTriggerCount && s.drawChance(s.plan.triggerProbability) {
+	if messageType == s.plan.triggerType && s.isInjecting && s.plan.triggerCount < maxTriggerCount &&
+		s.drawChance(s.plan.triggerProbability) {
 		s.plan.triggerCount++
-		s.scheduleWhileInjecting(s.drawDelay(2*s.network.meanDelay), func() { s.injectFault(drawOneOf(s.random, sender, receiver)) })
+		s.scheduleWhileInjecting(s.drawDelay(2*s.network.meanDelay), func() {
+			s.injectFault(drawOneOf(s.random, sender, receiver))
+		})
 	}
 }
 
@@ -146,7 +150,8 @@ func (s *simulation) scheduleWhileInjecting(delay time.Duration, run func()) {
 
 // scheduleUndo ends a fault after a random time, which is sometimes very short.
 func (s *simulation) scheduleUndo(undo func()) {
-	s.scheduleWhileInjecting(s.drawDelay(s.parameters.meanFaultDuration/drawOneOf[time.Duration](s.random, 1, 1, 30)), undo)
+	s.scheduleWhileInjecting(s.drawDelay(s.parameters.meanFaultDuration/drawOneOf[time.Duration](s.random, 1, 1, 30)),
+		undo)
 }
 
 func (s *simulation) pauseProcess(p *process) {

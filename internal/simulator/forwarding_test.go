@@ -36,7 +36,9 @@ func TestEachSuccessivePrimaryServesWithoutALinkToAnyGateway(t *testing.T) {
 				s.runFor(10 * time.Second)
 				s.expectProgressWithoutViewChange(view)
 				s.handOver(nil)
-				s.waitUntil("a new view has started", func() bool { return s.findPrimary() != nil && s.findPrimary() != primary })
+				s.waitUntil("a new view has started", func() bool {
+					return s.findPrimary() != nil && s.findPrimary() != primary
+				})
 			}
 		})
 	}
@@ -49,7 +51,9 @@ func TestGatewaysReturnToThePrimary(t *testing.T) {
 			s.waitForProgress()
 			s.waitUntil("the gateway forwards", func() bool { return s.gateways[0].core.GetStatistics().IsForwarding })
 			s.stopFaults()
-			s.waitUntil("the gateway does not forward", func() bool { return !s.gateways[0].core.GetStatistics().IsForwarding })
+			s.waitUntil("the gateway does not forward", func() bool {
+				return !s.gateways[0].core.GetStatistics().IsForwarding
+			})
 			s.expectProgressWithoutViewChange(s.findPrimary().role.View)
 		})
 	}
@@ -65,7 +69,8 @@ func TestPacksCrossSeveralBackups(t *testing.T) {
 				s.blockGatewayLinks(node, s.gateways, 3)
 			}
 			isBlocked := node != entry && node != neighbor
-			s.network.isBlocked[entry.node][node.node], s.network.isBlocked[node.node][entry.node] = isBlocked, isBlocked
+			s.network.isBlocked[entry.node][node.node], s.network.isBlocked[node.node][entry.node] = isBlocked,
+				isBlocked
 		}
 		s.expectProgressWithoutViewChange(primary.role.View)
 	})

@@ -90,7 +90,8 @@ func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.Res
 		resultHeader, replies, err := h.resultDecoder.Decode(resultPacks[packIndex].Bytes)
 		requireNoError(err, "decode a result pack")
 		if resultHeader.ID != header.ID || len(replies) != len(batches) {
-			failf("P3: op %d answers pack %v of %d batches with pack %v of %d replies", prepare.Op, header.ID, len(batches), resultHeader.ID, len(replies))
+			failf("P3: op %d answers pack %v of %d batches with pack %v of %d replies", prepare.Op, header.ID,
+				len(batches), resultHeader.ID, len(replies))
 		}
 		for index := range batches {
 			checkExpiry(prepare, header.Deadline, &replies[index])
@@ -127,7 +128,8 @@ func (h *history) checkBatch(op uint64, batch *multibatch.Batch, reply *multibat
 
 func (h *history) checkRequest(op uint64, batch *multibatch.Batch, reply *multibatch.Reply) {
 	session := h.sessions[batch.Session]
-	if session == nil || batch.Sequence > uint64(len(session.requests)) || !bytes.Equal(batch.Events, session.requests[batch.Sequence-1].events) {
+	if session == nil || batch.Sequence > uint64(len(session.requests)) ||
+		!bytes.Equal(batch.Events, session.requests[batch.Sequence-1].events) {
 		failf("P3: op %d holds request %#x/%d, which no client has sent", op, batch.Session, batch.Sequence)
 	}
 	request := session.requests[batch.Sequence-1]
@@ -136,7 +138,8 @@ func (h *history) checkRequest(op uint64, batch *multibatch.Batch, reply *multib
 		h.applyRequest(op, batch, request)
 	}
 	if reply.Status.HasResults() && !bytes.Equal(reply.Results, request.results) {
-		failf("P3: op %d answers request %#x/%d with status %s and results\n%+v, but the model gives\n%+v", op, batch.Session, batch.Sequence,
+		failf("P3: op %d answers request %#x/%d with status %s and results\n%+v, but the model gives\n%+v", op,
+			batch.Session, batch.Sequence,
 			reply.Status, eventview.ViewResults(reply.Results), eventview.ViewResults(request.results))
 	}
 }
@@ -159,7 +162,8 @@ func (s *sessionRecord) checkOrder(op, sequence uint64) {
 
 func (h *history) applyRequest(op uint64, batch *multibatch.Batch, request *requestRecord) {
 	if request.outcome == clientcore.OutcomeNotApplied {
-		failf("op %d applies request %#x/%d, which its client reported as not applied", op, batch.Session, batch.Sequence)
+		failf("op %d applies request %#x/%d, which its client reported as not applied", op, batch.Session,
+			batch.Sequence)
 	}
 	h.model.SetChannel(batch.Channel)
 	h.auditor.SetChannel(batch.Channel)
@@ -188,7 +192,8 @@ func (h *history) computeResults(op uint64, events []reservation.Event, isPrivil
 	}
 	for index, expected := range h.model.Execute(events, isPrivileged) {
 		if results[index] != expected {
-			failf("op %d: the audited result of event %d is %+v, but the model gives %+v", op, index, results[index], expected)
+			failf("op %d: the audited result of event %d is %+v, but the model gives %+v", op, index, results[index],
+				expected)
 		}
 	}
 	return results
@@ -206,7 +211,8 @@ func (h *history) checkCompletion(session *sessionRecord, completion *clientcore
 	case completion.Outcome == clientcore.OutcomeUnknown:
 		h.counters[CounterUnknownOutcome]++
 	case request.results != nil:
-		failf("request %#x/%d is reported as not applied (%v), but op %d has applied it", session.id, completion.Sequence, completion.Err, request.op)
+		failf("request %#x/%d is reported as not applied (%v), but op %d has applied it", session.id,
+			completion.Sequence, completion.Err, request.op)
 	default:
 		h.counters[CounterNotApplied]++
 	}

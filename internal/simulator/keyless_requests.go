@@ -36,7 +36,8 @@ func (h *history) checkKeylessRequest(op uint64, batch *multibatch.Batch, reply 
 	request := h.keylessRequests[string(batch.Events)]
 	if reply.Status == multibatch.StatusApplied {
 		if request.results != nil {
-			failf("P4: op %d applies a keyless request in session %#x, which op %d has applied", op, batch.Session, request.op)
+			failf("P4: op %d applies a keyless request in session %#x, which op %d has applied", op, batch.Session,
+				request.op)
 		}
 		h.applyRequest(op, batch, request)
 		h.counters[CounterKeylessRequest]++

@@ -46,7 +46,8 @@ func (s *simulation) switchMachine(node *replicaNode, index int) (hasMoved bool)
 		node.formerMachines = slices.Delete(node.formerMachines, index, index+1)
 	}
 	if s.drawChance(0.3) {
-		next.fileSystem = drawOneOf(s.random, append(slices.Clone(node.disk.images), node.disk.MemoryFileSystem)...).Clone()
+		next.fileSystem = drawOneOf(s.random,
+			append(slices.Clone(node.disk.images), node.disk.MemoryFileSystem)...).Clone()
 	}
 	s.tracef("%s moves to machine %d, which has watermark %+v", node.name, index, next.watermark)
 	node.formerMachines = append(node.formerMachines, machine{node.disk.MemoryFileSystem, node.watermark})

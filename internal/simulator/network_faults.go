@@ -25,9 +25,11 @@ func (s *simulation) blockLinks(shouldBlock func(sender, receiver int) bool) {
 
 func (s *simulation) isolateReplica(node *replicaNode) {
 	// A primary that still hears the gateways goes on to prepare ops that cannot commit.
-	nodeCount, directions := drawOneOf(s.random, len(s.replicas), len(s.network.isBlocked)), drawOneOf(s.random, 1, 2, 3, 3)
+	nodeCount, directions := drawOneOf(s.random, len(s.replicas), len(s.network.isBlocked)),
+		drawOneOf(s.random, 1, 2, 3, 3)
 	s.blockLinks(func(sender, receiver int) bool {
-		return max(sender, receiver) < nodeCount && (sender == node.node && directions&1 != 0 || receiver == node.node && directions&2 != 0)
+		return max(sender, receiver) < nodeCount &&
+			(sender == node.node && directions&1 != 0 || receiver == node.node && directions&2 != 0)
 	})
 }
 
@@ -36,7 +38,8 @@ func (s *simulation) isolateReplica(node *replicaNode) {
 func (s *simulation) blockGatewayLinks(node *replicaNode, gateways []*gatewayNode, directions int) {
 	s.tracef("%d gateways are cut off from %s in directions %02b", len(gateways), node.name, directions)
 	for _, gateway := range gateways {
-		s.network.isBlocked[gateway.node][node.node], s.network.isBlocked[node.node][gateway.node] = directions&1 != 0, directions&2 != 0
+		s.network.isBlocked[gateway.node][node.node], s.network.isBlocked[node.node][gateway.node] = directions&1 != 0,
+			directions&2 != 0
 	}
 }
 
@@ -55,7 +58,8 @@ func (s *simulation) splitCluster(*replicaNode) {
 	nodeCount := len(s.replicas) + s.random.IntN(2)*len(s.gateways)
 	s.blockLinks(func(sender, receiver int) bool {
 		senderSide, receiverSide := sides>>sender&1, sides>>receiver&1
-		return max(sender, receiver) < nodeCount && (senderSide < receiverSide || senderSide > receiverSide && !isOneWay)
+		return max(sender, receiver) < nodeCount &&
+			(senderSide < receiverSide || senderSide > receiverSide && !isOneWay)
 	})
 }
 

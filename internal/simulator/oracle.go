@@ -56,7 +56,8 @@ func (o *oracle) checkMessage(sender *replicaNode, message *wire.PeerMessage) {
 		o.recordPrepare(sender.core.GetPrepare(message.Head.Op))
 	}
 	o.recordCommitments(sender, message)
-	if durable := message.Durable; durable.Op > 0 && !sender.disk.isFaulty() && !sender.disk.hasSynced(o.prepares[durable.Checksum]) {
+	if durable := message.Durable; durable.Op > 0 && !sender.disk.isFaulty() &&
+		!sender.disk.hasSynced(o.prepares[durable.Checksum]) {
 		failf("P1: %s reports op %d of view %d as durable before it is synced", sender.name, durable.Op, durable.View)
 	}
 }
@@ -103,12 +104,15 @@ func (o *oracle) checkExecution(node *replicaNode, prepare *wire.Prepare, sentRe
 		o.history.checkPrepare(prepare, entry.results)
 	}
 	if prepare.Op > uint64(len(o.log)) || prepare.Checksum != o.log[prepare.Op-1].prepare.Checksum {
-		failf("P2: %s executes op %d of view %d, which differs from the log of %d committed ops", node.name, prepare.Op, prepare.View, len(o.log))
+		failf("P2: %s executes op %d of view %d, which differs from the log of %d committed ops", node.name, prepare.Op,
+			prepare.View, len(o.log))
 	}
-	if len(sentResults) > 0 && !slices.EqualFunc(sentResults, o.log[prepare.Op-1].results, func(actual []byte, expected executor.ResultPack) bool {
-		return bytes.Equal(actual, expected.Bytes)
-	}) {
-		failf("P3: the results of op %d from %s differ from those of an executor that never restarted", prepare.Op, node.name)
+	if len(sentResults) > 0 && !slices.EqualFunc(sentResults, o.log[prepare.Op-1].results,
+		func(actual []byte, expected executor.ResultPack) bool {
+			return bytes.Equal(actual, expected.Bytes)
+		}) {
+		failf("P3: the results of op %d from %s differ from those of an executor that never restarted", prepare.Op,
+			node.name)
 	}
 }
 
@@ -125,7 +129,8 @@ func (o *oracle) checkDurability() {
 		}
 	}
 	if count <= len(o.replicas)/2 {
-		failf("P1: op %d of view %d was executed, but only %d of %d replicas hold it synced", prepare.Op, prepare.View, count, len(o.replicas))
+		failf("P1: op %d of view %d was executed, but only %d of %d replicas hold it synced", prepare.Op, prepare.View,
+			count, len(o.replicas))
 	}
 }
 
@@ -133,7 +138,8 @@ func (o *oracle) checkDurability() {
 func (o *oracle) checkCheckpoint(node *replicaNode, manifest *storage.Manifest) {
 	op := manifest.Head.Op
 	if op > uint64(len(o.log)) || manifest.Head != o.log[op-1].prepare.PrepareHeader {
-		failf("P2: the checkpoint of %s ends with op %d of view %d, which is not committed", node.name, op, manifest.Head.View)
+		failf("P2: the checkpoint of %s ends with op %d of view %d, which is not committed", node.name, op,
+			manifest.Head.View)
 	}
 	if expected, exists := o.stateHashes[op]; exists && expected != manifest.StateHash {
 		failf("P2: %s has state hash %s at op %d, expected %s", node.name, manifest.StateHash, op, expected)

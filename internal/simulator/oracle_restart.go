@@ -39,7 +39,8 @@ func (o *oracle) recordCommitments(sender *replicaNode, message *wire.PeerMessag
 	}
 	if message.Status == wire.StatusNormal && message.Durable.View == message.View {
 		if !message.HasFlag(wire.StateViewDurable) && message.Durable.Op > sender.disk.checkpointOp {
-			failf("%s acknowledges op %d before its disk records view %d", sender.name, message.Durable.Op, message.View)
+			failf("%s acknowledges op %d before its disk records view %d", sender.name, message.Durable.Op,
+				message.View)
 		}
 		sender.commitments.acknowledged = o.prepares[message.Durable.Checksum]
 	}
@@ -47,12 +48,14 @@ func (o *oracle) recordCommitments(sender *replicaNode, message *wire.PeerMessag
 
 func (n *replicaNode) recordGeneration(message *wire.PeerMessage) {
 	generation, commitments := message.Generations[n.index], &n.commitments
-	commitments.highestGeneration, commitments.generations = max(commitments.highestGeneration, generation), message.Generations
+	commitments.highestGeneration, commitments.generations = max(commitments.highestGeneration, generation),
+		message.Generations
 	if message.Status == wire.StatusRecovering {
 		return
 	}
 	if generation < commitments.verifiedGeneration {
-		failf("%s is verified in generation %#x, which generation %#x has superseded", n.name, generation, commitments.verifiedGeneration)
+		failf("%s is verified in generation %#x, which generation %#x has superseded", n.name, generation,
+			commitments.verifiedGeneration)
 	}
 	commitments.lastVerifiedGeneration = generation
 	if message.HasFlag(wire.StateWatermark) {
@@ -84,7 +87,9 @@ func (o *oracle) checkVerification(node *replicaNode, hasRecovered bool) {
 	if prepare == nil || prepare.View != view || o.highestView != view || node.disk.hasSynced(prepare) {
 		return
 	}
-	if primary := o.replicas[view%uint64(len(o.replicas))]; primary.core != nil && primary.core.GetRole().IsPrimary && primary.core.GetRole().View == view {
-		failf("P1: %s is verified without op %d, although %s may still count its acknowledgement", node.name, prepare.Op, primary.name)
+	if primary := o.replicas[view%uint64(len(o.replicas))]; primary.core != nil && primary.core.GetRole().IsPrimary &&
+		primary.core.GetRole().View == view {
+		failf("P1: %s is verified without op %d, although %s may still count its acknowledgement", node.name,
+			prepare.Op, primary.name)
 	}
 }

@@ -66,8 +66,10 @@ func drawParameters(random *rand.Rand) parameters {
 
 		blockSize: drawOneOf(random, 128, 512),
 		chunkSize: drawOneOf(random, 256, 1024, 4096),
-		storage:   storage.Options{SegmentSize: drawOneOf(random, 1, 4, 16) << 10, RetentionBytes: drawOneOf[int64](random, 0, 8, 32, 1024) << 10},
-		inventory: inventory.Limits{MaxSeatCount: 4096, MaxSectionCount: 128, MaxTicketCount: 1024, ExpiredRetentionSeconds: 1 + random.IntN(3), SweepBudget: 1 + random.IntN(8)},
+		storage: storage.Options{SegmentSize: drawOneOf(random, 1, 4, 16) << 10,
+			RetentionBytes: drawOneOf[int64](random, 0, 8, 32, 1024) << 10},
+		inventory: inventory.Limits{MaxSeatCount: 4096, MaxSectionCount: 128, MaxTicketCount: 1024,
+			ExpiredRetentionSeconds: 1 + random.IntN(3), SweepBudget: 1 + random.IntN(8)},
 
 		generator:           referencemodel.NewRandomGeneratorOptions(random),
 		maxBurstCount:       drawOneOf(random, 2, 8, 8, 70),
@@ -89,7 +91,8 @@ func drawParameters(random *rand.Rand) parameters {
 		meanFaultInterval: drawOneOf(random, 30*millisecond, 100*millisecond, 250*millisecond),
 	}
 	p.meanFaultDuration = p.meanFaultInterval * drawOneOf[time.Duration](random, 1, 2, 4, 8) / 2
-	p.meanRequestInterval = p.injectionDuration * time.Duration(p.clientCount) / drawOneOf[time.Duration](random, 40, 120, 250)
+	p.meanRequestInterval = p.injectionDuration * time.Duration(p.clientCount) / drawOneOf[time.Duration](random, 40,
+		120, 250)
 	for lane := range replica.LaneSpool {
 		p.meanLaneDelays[lane] = drawOneOf(random, 10*microsecond, 300*microsecond, 3*millisecond)
 	}

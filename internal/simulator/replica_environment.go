@@ -132,8 +132,10 @@ func (n *replicaNode) handleGatewayHello(link *endpoint, payload []byte) (gatewa
 }
 
 func describeMessage(m *wire.PeerMessage) string {
-	text := fmt.Sprintf("%s from replica-%d: incarnation %04x, %s, flags %05b, view %d, commit %d, head %d/%d, durable %d/%d, oldest %d, checkpoint %d",
-		m.Type, m.Sender, m.Incarnation>>48, m.Status, m.Flags, m.View, m.Commit, m.Head.View, m.Head.Op, m.Durable.View, m.Durable.Op, m.OldestOp, m.Checkpoint.Op)
+	text := fmt.Sprintf("%s from replica-%d: incarnation %04x, %s, flags %05b, view %d, commit %d, head %d/%d, "+
+		"durable %d/%d, oldest %d, checkpoint %d",
+		m.Type, m.Sender, m.Incarnation>>48, m.Status, m.Flags, m.View, m.Commit, m.Head.View, m.Head.Op,
+		m.Durable.View, m.Durable.Op, m.OldestOp, m.Checkpoint.Op)
 	text += fmt.Sprintf(", generations %x", m.Generations)
 	if m.Nonce != 0 {
 		text += fmt.Sprintf(", nonce %04x, first %d, last %d", m.Nonce>>48, m.First, m.Last)

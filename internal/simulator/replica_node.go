@@ -73,7 +73,8 @@ func (n *replicaNode) start() {
 		return
 	}
 	_, n.hasWatermark = n.watermark.Load()
-	n.isWatermarkExpected = hadWatermark && !n.disk.isFaulty() && watermark.Generations[n.index] >= n.commitments.highestGeneration
+	n.isWatermarkExpected = hadWatermark && !n.disk.isFaulty() &&
+		watermark.Generations[n.index] >= n.commitments.highestGeneration
 	if hadWatermark && !n.disk.isFaulty() && !n.hasWatermark {
 		failf("%s has an intact disk, but does not reach its watermark", n.name)
 	}
@@ -134,12 +135,13 @@ func (n *replicaNode) newLogger() *slog.Logger {
 	if n.trace == nil {
 		return slog.New(slog.DiscardHandler)
 	}
-	return slog.New(slog.NewTextHandler(n.trace, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
-		if attribute.Key == slog.TimeKey {
-			return slog.String("node", n.name)
-		}
-		return attribute
-	}}))
+	return slog.New(slog.NewTextHandler(n.trace,
+		&slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey {
+				return slog.String("node", n.name)
+			}
+			return attribute
+		}}))
 }
 
 // stopKind says how a replica process ends.

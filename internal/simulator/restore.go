@@ -71,7 +71,8 @@ func (s *simulation) waitUntilArchived(archive *storage.MemoryFileSystem) {
 			node.storage.Log.FlushArchive()
 			status := node.core.GetStatus()
 			// A backup can hold a committed op that the oracle learns only when a replica executes it.
-			isArchived = isArchived && status.CommitOp == lastOp && (status.ArchivedOp == lastOp || status.OldestOp > lastOp)
+			isArchived = isArchived && status.CommitOp == lastOp &&
+				(status.ArchivedOp == lastOp || status.OldestOp > lastOp)
 		}
 		return isArchived
 	})
@@ -82,9 +83,11 @@ func (s *simulation) waitUntilArchived(archive *storage.MemoryFileSystem) {
 func (s *simulation) checkRestores(files []storage.ArchiveFile, hasLostData bool) {
 	var archiveFiles []backup.ArchiveFile
 	for _, file := range files {
-		archiveFiles = append(archiveFiles, backup.ArchiveFile{ArchiveFile: file, Directory: s.parameters.storage.Archive})
+		archiveFiles = append(archiveFiles,
+			backup.ArchiveFile{ArchiveFile: file, Directory: s.parameters.storage.Archive})
 	}
-	expectedHead, checkpointOp := s.oracle.log[len(s.oracle.log)-1].prepare.PrepareHeader, s.replicas[0].disk.checkpointOp
+	expectedHead, checkpointOp := s.oracle.log[len(s.oracle.log)-1].prepare.PrepareHeader,
+		s.replicas[0].disk.checkpointOp
 	for index, content := range s.backups {
 		state, summary, err := s.restoreState(content, archiveFiles, 0)
 		if errors.Is(err, backup.ErrArchiveGap) && hasLostData {

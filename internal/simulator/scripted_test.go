@@ -66,14 +66,17 @@ func TestHalfReplicatedPrepareSurvivesWholeOrNotAtAll(t *testing.T) {
 		{name: "on the primary alone"},
 		{name: "on a minority that misses the view change", holders: []int{1}, isolatedDistance: 1},
 		{name: "on a minority with the next primary", holders: []int{1}, expectsSurvival: true},
-		{name: "on a minority that the next primary needs", holders: []int{2}, isolatedDistance: 3, expectsSurvival: true},
-		{name: "on a majority without the next primary", holders: []int{3, 4}, isolatedDistance: 3, expectsSurvival: true},
+		{name: "on a minority that the next primary needs", holders: []int{2}, isolatedDistance: 3,
+			expectsSurvival: true},
+		{name: "on a majority without the next primary", holders: []int{3, 4}, isolatedDistance: 3,
+			expectsSurvival: true},
 	} {
 		for _, isFanOut := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, fan-out %t", scenario.name, isFanOut), func(t *testing.T) {
 				t.Parallel()
 				p := newScriptedParameters(5, 100)
-				p.replica.FanOut, p.gateway.MaxPackSize, p.gateway.FillDelay = isFanOut, wire.MaxPackSize, 5*time.Millisecond
+				p.replica.FanOut, p.gateway.MaxPackSize, p.gateway.FillDelay = isFanOut, wire.MaxPackSize,
+					5*time.Millisecond
 				p.gateway.MaxInFlightWeight = 1 << 30 // Admits 50 requests per client, whatever their events are.
 				runScript(t, p, scenario.run)
 			})
@@ -124,9 +127,11 @@ func (scenario halfReplicatedScenario) run(s *simulation) {
 			}
 		}
 	}
-	if scenario.expectsSurvival && (appliedCount != halfReplicatedRequestCount || s.counters[CounterDuplicate] < halfReplicatedRequestCount) ||
+	if scenario.expectsSurvival &&
+		(appliedCount != halfReplicatedRequestCount || s.counters[CounterDuplicate] < halfReplicatedRequestCount) ||
 		!scenario.expectsSurvival && appliedCount != 0 {
-		failf("op %d applied %d requests, and the log holds %d duplicates", prepare.Op, appliedCount, s.counters[CounterDuplicate])
+		failf("op %d applied %d requests, and the log holds %d duplicates", prepare.Op, appliedCount,
+			s.counters[CounterDuplicate])
 	}
 }
 
@@ -158,7 +163,8 @@ func (scenario halfReplicatedScenario) replicatePartially(s *simulation, primary
 	}
 	for _, node := range s.replicas {
 		if node.disk.hasSynced(prepare) != isHolder[node.index] {
-			failf("%s has synced op %d: %t, expected %t", node.name, prepare.Op, !isHolder[node.index], isHolder[node.index])
+			failf("%s has synced op %d: %t, expected %t", node.name, prepare.Op, !isHolder[node.index],
+				isHolder[node.index])
 		}
 	}
 	return prepare
@@ -209,7 +215,8 @@ func TestFloodStaysWithinThePrimarysBounds(t *testing.T) {
 			size := s.oracle.log[op].prepare.Offset - s.oracle.log[op-1].prepare.Offset
 			acceptedBytes, largestSize = acceptedBytes+size, max(largestSize, size)
 		}
-		if queuedBytes, limit := acceptedBytes-pipelineBytes, uint64(2*p.replica.WindowBytes+128<<10); queuedBytes > limit {
+		if queuedBytes, limit := acceptedBytes-pipelineBytes,
+			uint64(2*p.replica.WindowBytes+128<<10); queuedBytes > limit {
 			failf("the queue held %d bytes, expected at most %d", queuedBytes, limit)
 		}
 		if largestSize < 900<<10 || largestSize > wire.MaxPrepareSize {
@@ -238,7 +245,8 @@ func TestPrimaryWithAStalledDiskExpiresNothing(t *testing.T) {
 func TestStoppedBackupDelaysNoRequest(t *testing.T) {
 	for _, isFanOut := range []bool{false, true} {
 		p := newScriptedParameters(3, 1)
-		p.replica.FanOut, p.meanLaneDelays = isFanOut, [replica.LaneCount]time.Duration{replica.LaneLog: 100 * time.Microsecond}
+		p.replica.FanOut, p.meanLaneDelays = isFanOut,
+			[replica.LaneCount]time.Duration{replica.LaneLog: 100 * time.Microsecond}
 		for distance := 1; distance < p.replicaCount; distance++ {
 			runScript(t, p, func(s *simulation) {
 				s.getBackup(s.findPrimary(), distance).stop(stopPowerLoss)
@@ -368,7 +376,8 @@ func TestStaleSuffixOfAPeerDoesNotPreventStateTransfer(t *testing.T) {
 		lagging.stop(stopKill)
 		view := deposed.role.View
 		s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
-			return 0, message.Type.IsBulk() && (receiver == deposed.index || message.View == view || int(message.Sender) == deposed.index)
+			return 0, message.Type.IsBulk() &&
+				(receiver == deposed.index || message.View == view || int(message.Sender) == deposed.index)
 		}}
 		s.requestCheckpoint()
 		s.runFor(20 * time.Millisecond)
@@ -378,13 +387,16 @@ func TestStaleSuffixOfAPeerDoesNotPreventStateTransfer(t *testing.T) {
 			s.requestCheckpoint()
 		}
 		// The lagging backup hears the deposed primary first.
-		s.network.filters = append(s.network.filters, func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
-			return 0, receiver == lagging.index && int(message.Sender) != deposed.index
-		})
+		s.network.filters = append(s.network.filters,
+			func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+				return 0, receiver == lagging.index && int(message.Sender) != deposed.index
+			})
 		lagging.start()
 		s.runFor(100 * time.Millisecond)
 		s.network.filters[1] = nil
-		s.waitUntil("the lagging backup has a peer's checkpoint", func() bool { return lagging.core.GetStatus().StateTransferCount > 0 })
+		s.waitUntil("the lagging backup has a peer's checkpoint", func() bool {
+			return lagging.core.GetStatus().StateTransferCount > 0
+		})
 	})
 }
 

@@ -34,7 +34,8 @@ func runSeeds(t *testing.T, first, count uint64) (total Counters) {
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for index := nextIndex.Add(1) - 1; index < count && failureCount.Load() < maxFailureCount; index = nextIndex.Add(1) - 1 {
+			for index := nextIndex.Add(1) - 1; index < count &&
+				failureCount.Load() < maxFailureCount; index = nextIndex.Add(1) - 1 {
 				result, err := Run(first+index, nil)
 				if err != nil {
 					failureCount.Add(1)

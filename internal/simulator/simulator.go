@@ -41,7 +41,8 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	s := newSimulation(parameters, random, trace)
 	s.hasDatagrams = seed >= firstDatagramSeed
 	if err = s.catchFailure(s.runPhases); err != nil {
-		err = fmt.Errorf("seed %d: %w\nreplay: go test ./internal/simulator -run TestSeedRange -seed %d [-trace-file FILE]", seed, err, seed)
+		err = fmt.Errorf("seed %d: %w\nreplay: go test ./internal/simulator -run TestSeedRange -seed %d [-trace-file "+
+			"FILE]", seed, err, seed)
 	}
 	return Result{TraceHash: s.traceHash, Counters: s.counters}, err
 }
@@ -82,11 +83,13 @@ func newSimulation(parameters parameters, random *rand.Rand, trace io.Writer) *s
 	s.generator = referencemodel.NewGenerator(random, parameters.generator)
 	s.setupEvents, s.oracle = s.generator.GenerateSetup(), newOracle(s)
 	newProcess := func(kind string, index int) process {
-		s.network.isBlocked = append(s.network.isBlocked, make([]bool, parameters.replicaCount+parameters.gatewayCount+parameters.clientCount))
+		s.network.isBlocked = append(s.network.isBlocked,
+			make([]bool, parameters.replicaCount+parameters.gatewayCount+parameters.clientCount))
 		return process{simulation: s, name: fmt.Sprint(kind, "-", index), node: len(s.network.isBlocked) - 1}
 	}
 	for index := range parameters.replicaCount {
-		s.replicas = append(s.replicas, &replicaNode{process: newProcess("replica", index), index: index, disk: disk{MemoryFileSystem: s.newFileSystem()}})
+		s.replicas = append(s.replicas, &replicaNode{process: newProcess("replica", index), index: index,
+			disk: disk{MemoryFileSystem: s.newFileSystem()}})
 	}
 	for index := range parameters.gatewayCount {
 		s.gateways = append(s.gateways, &gatewayNode{process: newProcess("gateway", index)})
@@ -175,7 +178,8 @@ func (s *simulation) stopReplicas(kind stopKind) {
 func (s *simulation) stopFaults() {
 	s.tracef("faults stop")
 	s.isInjecting, s.network.filters = false, nil
-	s.network.networkConditions = networkConditions{meanDelay: s.network.meanDelay, meanBulkDelay: s.network.meanBulkDelay}
+	s.network.networkConditions = networkConditions{meanDelay: s.network.meanDelay,
+		meanBulkDelay: s.network.meanBulkDelay}
 	s.network.unblockAll()
 	for _, gateway := range s.gateways {
 		gateway.setSlowdown(slowdown{})
@@ -221,7 +225,8 @@ func (s *simulation) injectLastingFault(node *replicaNode) {
 		return
 	}
 	for _, peer := range s.replicas {
-		s.network.isBlocked[node.node][peer.node], s.network.isBlocked[peer.node][node.node] = s.drawChance(0.5), s.drawChance(0.5)
+		s.network.isBlocked[node.node][peer.node], s.network.isBlocked[peer.node][node.node] = s.drawChance(0.5),
+			s.drawChance(0.5)
 	}
 	s.tracef("%s is impaired; blocked links %v", node.name, s.network.isBlocked[:len(s.replicas)])
 }
@@ -261,7 +266,8 @@ func (s *simulation) waitForConvergence() {
 		}
 		first := s.replicas[0]
 		return first.disk.checkpointOp > startOp && !slices.ContainsFunc(s.replicas, func(node *replicaNode) bool {
-			return node.role.Status != wire.StatusNormal || node.role.View != first.role.View || node.disk.checkpointOp != first.disk.checkpointOp
+			return node.role.Status != wire.StatusNormal || node.role.View != first.role.View ||
+				node.disk.checkpointOp != first.disk.checkpointOp
 		})
 	})
 	s.waitUntil("every replica has a watermark that no peer can refute", func() bool {
@@ -296,11 +302,14 @@ func (s *simulation) describeNodes() string {
 			continue
 		}
 		status := node.core.GetStatus()
-		fmt.Fprintf(&text, "%s: %s, view %d, oldest %d, checkpoint %d, applied %d, commit %d, head %d, faulty disk %t; %s %s\n", node.name, status.State, status.View,
-			status.OldestOp, status.CheckpointOp, status.AppliedOp, status.CommitOp, status.HeadOp, node.disk.isFaulty(), status.WaitingReason, status.StorageError)
+		fmt.Fprintf(&text, "%s: %s, view %d, oldest %d, checkpoint %d, applied %d, commit %d, head %d, faulty disk "+
+			"%t; %s %s\n", node.name, status.State, status.View,
+			status.OldestOp, status.CheckpointOp, status.AppliedOp, status.CommitOp, status.HeadOp,
+			node.disk.isFaulty(), status.WaitingReason, status.StorageError)
 	}
 	for _, client := range s.clients {
-		fmt.Fprintf(&text, "%s: state %d, %d pending; ", client.name, client.session.GetState(), client.session.GetPendingCount())
+		fmt.Fprintf(&text, "%s: state %d, %d pending; ", client.name, client.session.GetState(),
+			client.session.GetPendingCount())
 	}
 	return text.String()
 }

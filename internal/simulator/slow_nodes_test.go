@@ -61,7 +61,8 @@ func (s *simulation) expectViewChanges(duration time.Duration, minCount, maxCoun
 		}
 	}
 	if count < minCount || count > maxCount {
-		failf("%d view changes in %v, expected %d to %d\n%s", count, duration, minCount, maxCount, s.describeSlowdowns())
+		failf("%d view changes in %v, expected %d to %d\n%s", count, duration, minCount, maxCount,
+			s.describeSlowdowns())
 	}
 }
 

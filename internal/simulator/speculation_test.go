@@ -21,14 +21,16 @@ func TestDeposedPrimaryRollsBackOnlyDiscardedPrepares(t *testing.T) {
 			runScript(t, p, func(s *simulation) {
 				s.waitForProgress()
 				primary := s.findPrimary()
-				s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+				s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration,
+					bool) {
 					return 0, receiver == primary.index || !c.isReplicated && int(message.Sender) == primary.index
 				}}
 				for _, client := range s.clients {
 					client.submit(s.generator.GenerateRequest(), 0)
 				}
 				s.runFor(100 * time.Millisecond)
-				if status := primary.core.GetStatus(); status.HeadOp == status.CommitOp || status.AppliedOp != status.CommitOp {
+				if status := primary.core.GetStatus(); status.HeadOp == status.CommitOp ||
+					status.AppliedOp != status.CommitOp {
 					failf("the primary has head %d, commit %d and applied op %d, expected only the head to advance",
 						status.HeadOp, status.CommitOp, status.AppliedOp)
 				}

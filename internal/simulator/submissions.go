@@ -24,7 +24,8 @@ func (s *simulation) submitKeyedRequest() {
 	index := len(s.keyedBatches) - s.random.IntN(3)
 	if index < 0 || index == len(s.keyedBatches) {
 		index = len(s.keyedBatches)
-		batch := multibatch.NewKeyedBatch("", strconv.Itoa(index), eventview.ViewEventBytes(s.generator.GenerateRequest()))
+		batch := multibatch.NewKeyedBatch("", strconv.Itoa(index),
+			eventview.ViewEventBytes(s.generator.GenerateRequest()))
 		batch.Channel = uint8(index % 4 / 3)
 		s.keyedBatches = append(s.keyedBatches, batch)
 		history.keyedRequests[requestKey{batch.Session, batch.Sequence}] = &requestRecord{events: batch.Events}
@@ -71,7 +72,8 @@ func (h *history) checkKeyedReply(batch *multibatch.Batch, reply *multibatch.Rep
 	request := h.keyedRequests[requestKey{batch.Session, batch.Sequence}]
 	isRefused := reply.Status == multibatch.StatusTableFull || reply.Status == multibatch.StatusExpired
 	if !isRefused && (request.results == nil || !bytes.Equal(reply.Results, request.results)) {
-		failf("P3: the request with key %#x gets status %s and results\n%+v, but the model gives\n%+v", batch.Session, reply.Status,
+		failf("P3: the request with key %#x gets status %s and results\n%+v, but the model gives\n%+v", batch.Session,
+			reply.Status,
 			eventview.ViewResults(reply.Results), eventview.ViewResults(request.results))
 	}
 }

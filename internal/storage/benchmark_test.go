@@ -28,12 +28,14 @@ func BenchmarkRestart(b *testing.B) {
 	require.NoError(b, err)
 	for range size / chunkSize {
 		head := storage.Log.GetHead()
-		appendEach(b, storage, []*wire.Prepare{wire.NewPrepare(wire.PrepareHeader{Op: head.Op + 1, Parent: head.Checksum}, [][]byte{dense})})
+		appendEach(b, storage, []*wire.Prepare{wire.NewPrepare(wire.PrepareHeader{Op: head.Op + 1,
+			Parent: head.Checksum}, [][]byte{dense})})
 	}
 	require.NoError(b, storage.Close())
 	for b.Loop() {
 		storage = openStorage(b, fileSystem, options)
-		require.NoError(b, storage.Checkpoints.Load(storage.Recovered.Checkpoint, func(uint64, []byte) error { return nil }))
+		require.NoError(b, storage.Checkpoints.Load(storage.Recovered.Checkpoint,
+			func(uint64, []byte) error { return nil }))
 		require.NoError(b, storage.Close())
 	}
 }
@@ -78,7 +80,8 @@ func measureAppends(b *testing.B, mode string) {
 	body := drawBytes(newRandom(1), prepareSize)
 	appendNext := func() time.Duration {
 		head := storage.Log.GetHead()
-		prepare := wire.NewPrepare(wire.PrepareHeader{Op: head.Op + 1, Commit: head.Op, Parent: head.Checksum}, [][]byte{body})
+		prepare := wire.NewPrepare(wire.PrepareHeader{Op: head.Op + 1, Commit: head.Op, Parent: head.Checksum},
+			[][]byte{body})
 		startTime := time.Now()
 		require.NoError(b, storage.Log.Append([]*wire.Prepare{prepare}))
 		storage.Log.SetReclaimableOp(head.Op &^ 255)

@@ -73,7 +73,8 @@ func (i *Installer) GetMissing() []int {
 // duplicate. After ErrCorrupt for a wrong index or wrong bytes, it stays usable.
 func (i *Installer) WriteStoredChunk(index int, stored []byte) error {
 	if index < 0 || index >= len(i.manifest.Chunks) {
-		return fmt.Errorf("%w: chunk index %d is outside the %d chunks of the checkpoint", ErrCorrupt, index, len(i.manifest.Chunks))
+		return fmt.Errorf("%w: chunk index %d is outside the %d chunks of the checkpoint", ErrCorrupt, index,
+			len(i.manifest.Chunks))
 	}
 	if err := i.manifest.Chunks[index].VerifyStored(stored); err != nil {
 		return err

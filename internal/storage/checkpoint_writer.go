@@ -56,8 +56,10 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 	bound := getEncodingBound(len(data))
 	w.buffer = slices.Grow(w.buffer[:0], bound)[:bound]
 	stored := removeZeroRuns(data, w.buffer)
-	change := locatedChunk{Chunk: Chunk{ID: id, Size: uint32(len(data)), StoredSize: uint32(len(stored)), Checksum: wire.ComputeChecksum(stored)}}
-	if index, ok := w.writer.findInBase(id); ok && w.writer.base.Chunks[index] == change.Chunk && !slices.Contains(w.RewrittenIDs, id) {
+	change := locatedChunk{Chunk: Chunk{ID: id, Size: uint32(len(data)), StoredSize: uint32(len(stored)),
+		Checksum: wire.ComputeChecksum(stored)}}
+	if index, ok := w.writer.findInBase(id); ok && w.writer.base.Chunks[index] == change.Chunk &&
+		!slices.Contains(w.RewrittenIDs, id) {
 		delete(w.changes, id)
 		return nil
 	}
@@ -72,7 +74,8 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 // checkpoint delays the log's writes less.
 func (w *CheckpointWriter) SpreadWrites(byteCount int64) {
 	pacer := &w.writer.pacer
-	pacer.BytesPerSecond = min(pacer.BytesPerSecond, max(int64(float64(byteCount)/spreadDuration.Seconds()), minSpreadBytesPerSecond))
+	pacer.BytesPerSecond = min(pacer.BytesPerSecond,
+		max(int64(float64(byteCount)/spreadDuration.Seconds()), minSpreadBytesPerSecond))
 }
 
 // DisablePacing writes the rest of this checkpoint without Options.CheckpointBytesPerSecond.

@@ -41,7 +41,9 @@ type Checkpoints struct {
 	failure error
 }
 
-func openCheckpoints(fileSystem FileSystem, clusterID wire.ClusterID, options Options, manifestFile *mirroredFile, latest *Manifest) (*Checkpoints, error) {
+func openCheckpoints(
+	fileSystem FileSystem, clusterID wire.ClusterID, options Options, manifestFile *mirroredFile, latest *Manifest,
+) (*Checkpoints, error) {
 	if manifestFile.isLost || manifestFile.hasValue && !manifestFile.areCopiesEqual {
 		if err := manifestFile.write(encodeStoredManifest(latest)); err != nil {
 			return nil, err
@@ -198,7 +200,8 @@ func (c *Checkpoints) readChunks(manifest *Manifest, newVisitor func() func(inde
 			byteCount, err := c.file.Read(buffer, start)
 			for _, index := range group {
 				if err == nil {
-					err = visit(index, buffer[min(int(manifest.offsets[index]-start), byteCount):min(int(getEnd(index)-start), byteCount)])
+					err = visit(index, buffer[min(int(manifest.offsets[index]-start),
+						byteCount):min(int(getEnd(index)-start), byteCount)])
 				}
 			}
 			return err

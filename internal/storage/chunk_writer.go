@@ -84,7 +84,8 @@ func (c *Checkpoints) beginWriting(bytesPerSecond int64) (*chunkWriter, error) {
 		retained = append(retained, base)
 	}
 	allocator := newExtentAllocator(retained, c.fileSystem.GetBlockSize())
-	return &chunkWriter{checkpoints: c, base: base, allocator: allocator, pacer: Pacer{BytesPerSecond: bytesPerSecond}}, nil
+	return &chunkWriter{checkpoints: c, base: base, allocator: allocator, pacer: Pacer{BytesPerSecond: bytesPerSecond}},
+		nil
 }
 
 // findInBase returns the index in base of the chunk with id.
@@ -92,7 +93,9 @@ func (w *chunkWriter) findInBase(id uint64) (int, bool) {
 	if w.base == nil {
 		return 0, false
 	}
-	return slices.BinarySearchFunc(w.base.Chunks, id, func(chunk Chunk, id uint64) int { return cmp.Compare(chunk.ID, id) })
+	return slices.BinarySearchFunc(w.base.Chunks, id, func(chunk Chunk, id uint64) int {
+		return cmp.Compare(chunk.ID, id)
+	})
 }
 
 // writeStored queues a stored chunk and returns its offset. A failure is left in err.

@@ -43,7 +43,8 @@ func TestDamageSurvivesACrashDuringOpen(t *testing.T) {
 		}
 		recovered := reopenAfterPowerLoss(t, fileSystem).Recovered
 		if recovered.Metadata.LostOp != 30 || !slices.Equal(recovered.Headers, getHeaders(prepares[:4])) {
-			t.Fatalf("crash at call %d: recovered %d headers and %+v", callIndex, len(recovered.Headers), recovered.Metadata)
+			t.Fatalf("crash at call %d: recovered %d headers and %+v", callIndex, len(recovered.Headers),
+				recovered.Metadata)
 		}
 	}
 }
@@ -94,7 +95,8 @@ func TestLostSegmentStartAfterAFullDiskVoidsNoLaterSegment(t *testing.T) {
 		fileSystem, storage, prepares := createLog(t, 1, 3)
 		storage.Log.writeOffset = testOptions.SegmentSize
 		head := prepares[2].PrepareHeader
-		failed := wire.NewPrepare(wire.PrepareHeader{Parent: head.Checksum, View: 1, Op: head.Op + 1}, [][]byte{make([]byte, failedSize)})
+		failed := wire.NewPrepare(wire.PrepareHeader{Parent: head.Checksum, View: 1, Op: head.Op + 1},
+			[][]byte{make([]byte, failedSize)})
 		fileSystem.SetCapacity(fileSystem.GetUsedBytes() + 3*testBlockSize)
 		require.ErrorIs(t, storage.Log.Append([]*wire.Prepare{failed}), ErrNoSpace, "")
 		fileSystem.SetCapacity(0)
@@ -156,18 +158,22 @@ func TestLostErasureDoesNotResurrectReplacedOps(t *testing.T) {
 func TestRecordHeaderInsideClientDataIsIgnored(t *testing.T) {
 	fileSystem, storage, prepares := createLog(t, 1, 1)
 	offset := storage.Log.writeOffset + recordHeaderSize + wire.PrepareHeaderSize
-	forged := recordHeader{segmentDescriptor: storage.Log.getNewestDescriptor(), version: formatVersion, offset: uint32(offset), syncedOp: 99}
+	forged := recordHeader{segmentDescriptor: storage.Log.getNewestDescriptor(), version: formatVersion,
+		offset: uint32(offset), syncedOp: 99}
 	forged.secret++
 	body := make([]byte, recordHeaderSize)
 	forged.encode(body)
-	appendEach(t, storage, []*wire.Prepare{wire.NewPrepare(wire.PrepareHeader{Op: 2, Parent: prepares[0].Checksum}, [][]byte{body})})
+	appendEach(t, storage,
+		[]*wire.Prepare{wire.NewPrepare(wire.PrepareHeader{Op: 2, Parent: prepares[0].Checksum}, [][]byte{body})})
 	getRecordBytes(fileSystem, storage.Log, 2)[0] ^= 1
 	requireRecovered(t, reopenAfterPowerLoss(t, fileSystem), prepares, false)
 }
 
 // createRecycledDirectory returns a closed directory whose segments have been
 // recycled and whose log has had suffixes replaced. inject runs once, midway.
-func createRecycledDirectory(t *testing.T, seed uint64, inject func(*MemoryFileSystem)) (*MemoryFileSystem, modelState) {
+func createRecycledDirectory(
+	t *testing.T, seed uint64, inject func(*MemoryFileSystem),
+) (*MemoryFileSystem, modelState) {
 	random := newRandom(seed)
 	fileSystem := NewMemoryFileSystem(testBlockSize, seed)
 	storage := openStorage(t, fileSystem, Options{SegmentSize: 2048, RetentionBytes: 8192})
@@ -262,12 +268,14 @@ func checkAfterFault(t *testing.T, seed uint64, fileSystem *MemoryFileSystem, st
 	if recovered.Damage != nil {
 		lost := wire.Position{View: recovered.Metadata.LostView, Op: recovered.Metadata.LostOp}
 		if head := state.getHead(); lost.Op != head.Op || lost.View != head.View || len(verification.Problems) == 0 {
-			t.Fatalf("seed %d: lost position is %+v, expected view %d and op %d; Verify reported %q", seed, lost, head.View, head.Op, verification.Problems)
+			t.Fatalf("seed %d: lost position is %+v, expected view %d and op %d; Verify reported %q", seed, lost,
+				head.View, head.Op, verification.Problems)
 		}
 		return true
 	}
 	if !slices.Equal(recovered.Headers, getHeaders(state.log[state.checkpointHead.Op:])) {
-		t.Fatalf("seed %d: recovered %d headers without damage, expected %d", seed, len(recovered.Headers), len(state.log[state.checkpointHead.Op:]))
+		t.Fatalf("seed %d: recovered %d headers without damage, expected %d", seed, len(recovered.Headers),
+			len(state.log[state.checkpointHead.Op:]))
 	}
 	requireChunks(t, storage, recovered.Checkpoint, state.chunks)
 	for _, expected := range state.log[storage.Log.GetOldestOp()-1:] {
@@ -276,7 +284,8 @@ func checkAfterFault(t *testing.T, seed uint64, fileSystem *MemoryFileSystem, st
 			continue
 		}
 		if err != nil || actual[0].Checksum != expected.Checksum {
-			t.Fatalf("seed %d: reading op %d returned a wrong prepare or error %v; Verify reported %q", seed, expected.Op, err, verification.Problems)
+			t.Fatalf("seed %d: reading op %d returned a wrong prepare or error %v; Verify reported %q", seed,
+				expected.Op, err, verification.Problems)
 		}
 	}
 	return false

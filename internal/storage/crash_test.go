@@ -66,7 +66,8 @@ func newCrashDriver(t *testing.T, operationSeed, faultSeed uint64) *crashDriver 
 func (d *crashDriver) buildChain(parent wire.PrepareHeader, count int) []*wire.Prepare {
 	var prepares []*wire.Prepare
 	for range count {
-		header := wire.PrepareHeader{Parent: parent.Checksum, View: d.view, Op: parent.Op + 1, Commit: min(d.committedOp, parent.Op)}
+		header := wire.PrepareHeader{Parent: parent.Checksum, View: d.view, Op: parent.Op + 1,
+			Commit: min(d.committedOp, parent.Op)}
 		// Few distinct sizes make stale records start where new ones end.
 		prepare := wire.NewPrepare(header, [][]byte{drawBytes(d.random, 8+256*d.random.IntN(3))})
 		prepares, parent = append(prepares, prepare), prepare.PrepareHeader
@@ -175,8 +176,10 @@ func (d *crashDriver) checkRecovered() error {
 			slices.Equal(recovered.Headers, getHeaders(state.log[checkpointHead.Op:]))
 	})
 	if index < 0 || recovered.Damage != nil {
-		d.t.Fatalf("recovered checkpoint op %d, %d headers, %+v and damage %+v; the last completed state has checkpoint op %d, head %d and %+v",
-			checkpointHead.Op, len(recovered.Headers), recovered.Metadata, recovered.Damage, d.state.checkpointHead.Op, len(d.state.log), d.state.metadata)
+		d.t.Fatalf("recovered checkpoint op %d, %d headers, %+v and damage %+v; the last completed state has "+
+			"checkpoint op %d, head %d and %+v",
+			checkpointHead.Op, len(recovered.Headers), recovered.Metadata, recovered.Damage, d.state.checkpointHead.Op,
+			len(d.state.log), d.state.metadata)
 	}
 	d.state, d.alternatives = allowed[index], nil
 	d.committedOp = max(d.committedOp, checkpointHead.Op)
@@ -214,7 +217,8 @@ func (d *crashDriver) checkArchive(oldestOp uint64) {
 		if err != nil {
 			lastOp = file.FirstOp + uint64(len(prepares)) - 1 // The prepares before the corruption.
 		}
-		if file.LastOp > d.committedOp || !slices.Equal(getHeaders(prepares), getHeaders(d.state.log[file.FirstOp-1:lastOp])) {
+		if file.LastOp > d.committedOp ||
+			!slices.Equal(getHeaders(prepares), getHeaders(d.state.log[file.FirstOp-1:lastOp])) {
 			d.t.Fatalf("archive file %s does not hold the committed ops", file.GetName())
 		}
 		if file.FirstOp <= nextOp {

@@ -21,7 +21,9 @@ type directoryState struct {
 
 // readDirectory reads the metadata, the manifest and the log after the
 // checkpoint. If expected is nil, the identity comes from the metadata.
-func readDirectory(fileSystem FileSystem, expected *Identity, useGoroutines, isCheckpointCorrupt bool) (*directoryState, error) {
+func readDirectory(
+	fileSystem FileSystem, expected *Identity, useGoroutines, isCheckpointCorrupt bool,
+) (*directoryState, error) {
 	state := &directoryState{}
 	if err := state.readMetadata(fileSystem, expected); err != nil {
 		return nil, err
@@ -56,7 +58,8 @@ func readDirectory(fileSystem FileSystem, expected *Identity, useGoroutines, isC
 	if highest.IsBefore(scan.highest) {
 		highest = scan.highest
 	}
-	if !state.metadataFile.hasValue && (len(scan.segments) > 0 || state.metadataFile.isLost || state.manifestFile.hasValue) {
+	if !state.metadataFile.hasValue &&
+		(len(scan.segments) > 0 || state.metadataFile.isLost || state.manifestFile.hasValue) {
 		reasons = append(reasons, "both copies of the metadata are unreadable")
 		state.Metadata = Metadata{View: highest.View, WasVerified: highest.Op > 0}
 	}

@@ -84,7 +84,8 @@ func (f *osFile) Read(buffer []byte, offset int64) (int, error) {
 	// where reading on would be refused as misaligned.
 	for total < len(buffer) && (total%osBlockSize == 0 || f.isBuffered.Load()) {
 		byteCount, err := f.transferBytes(func() (int, error) {
-			return unix.Pread(f.getDescriptor(), buffer[total:min(total+f.getReadSize(), len(buffer))], offset+int64(total))
+			return unix.Pread(f.getDescriptor(), buffer[total:min(total+f.getReadSize(), len(buffer))],
+				offset+int64(total))
 		})
 		if err != nil || byteCount == 0 {
 			return total, f.wrapError("read", err)

@@ -88,7 +88,8 @@ func TestUnwritableWatermarkDirectoryIsRefusedOnlyWithAWatermark(t *testing.T) {
 		for index, isSafeWithout := range []bool{false, true} {
 			_, err := OpenWatermarkStore(directory, testIdentity.ClusterID, index)
 			if !errors.Is(err, unix.EROFS) || errors.Is(err, ErrWatermarkUnavailable) != isSafeWithout {
-				t.Errorf("replica %d has error %v, expected ErrWatermarkUnavailable to be %t", index, err, isSafeWithout)
+				t.Errorf("replica %d has error %v, expected ErrWatermarkUnavailable to be %t", index, err,
+					isSafeWithout)
 			}
 		}
 	})

@@ -19,12 +19,14 @@ func FuzzZeroRuns(f *testing.F) {
 
 // FuzzManifest frames the input itself, so that mutations get past the checksum.
 func FuzzManifest(f *testing.F) {
-	manifest := newManifest(testIdentity.ClusterID, wire.PrepareHeader{}, []Chunk{{ID: 1, Size: 64, StoredSize: 24}}, []int64{0})
+	manifest := newManifest(testIdentity.ClusterID, wire.PrepareHeader{}, []Chunk{{ID: 1, Size: 64, StoredSize: 24}},
+		[]int64{0})
 	f.Add(manifest.Encode()[envelopeHeaderSize:], make([]byte, 8))
 	f.Fuzz(func(t *testing.T, payload, offsets []byte) {
 		_, _ = ParseManifest(payload)
 		_, _ = parseMetadata(testIdentity.ClusterID, payload)
-		parsed, err := parseStoredManifest(append(encodeEnvelope(kindManifest, testIdentity.ClusterID, payload), offsets...))
+		parsed, err := parseStoredManifest(append(encodeEnvelope(kindManifest, testIdentity.ClusterID, payload),
+			offsets...))
 		if err != nil {
 			return
 		}
@@ -37,7 +39,8 @@ func FuzzManifest(f *testing.F) {
 
 func FuzzArchiveFile(f *testing.F) {
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 2)
-	f.Add(bytes.Join([][]byte{encodeEnvelope(kindArchive, testIdentity.ClusterID, nil), prepares[0].Bytes, prepares[1].Bytes}, nil))
+	f.Add(bytes.Join([][]byte{encodeEnvelope(kindArchive, testIdentity.ClusterID, nil), prepares[0].Bytes,
+		prepares[1].Bytes}, nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, err := ArchiveFile{HistoryID: wire.HistoryID(testIdentity.ClusterID), FirstOp: 1, LastOp: 2}.parse(data)
 		if (err == nil) != (len(parsed) == 2) {
@@ -53,12 +56,14 @@ func FuzzOpen(f *testing.F) {
 	require.NoError(f, err)
 	names := original.getSortedNames()
 	f.Add(uint8(4), uint16(0), []byte(recordMagic), uint8(5), uint16(0), uint16(300))
-	f.Fuzz(func(t *testing.T, fileIndex uint8, offset uint16, data []byte, sourceIndex uint8, sourceOffset, size uint16) {
+	f.Fuzz(func(t *testing.T, fileIndex uint8, offset uint16, data []byte, sourceIndex uint8, sourceOffset,
+		size uint16) {
 		fileSystem := original.Clone()
 		target := fileSystem.files[names[int(fileIndex)%len(names)]].data
 		source := original.files[names[int(sourceIndex)%len(names)]].data
 		source = source[int(sourceOffset)%len(source):]
-		copy(target[int(offset)%len(target):], append(data[:len(data):len(data)], source[:min(int(size), len(source))]...))
+		copy(target[int(offset)%len(target):],
+			append(data[:len(data):len(data)], source[:min(int(size), len(source))]...))
 		_, err := Verify(fileSystem)
 		require.NoError(t, err)
 		storage := openStorage(t, fileSystem, testOptions)

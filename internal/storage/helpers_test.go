@@ -103,7 +103,8 @@ func requireReadable(t testing.TB, log *Log, expected []*wire.Prepare) {
 		require.NoError(t, err)
 		for index, prepare := range prepares {
 			if !slices.Equal(prepare.Bytes, expected[index].Bytes) {
-				t.Fatalf("Read returned op %d with checksum %s, expected op %d with %s", prepare.Op, prepare.Checksum, expected[index].Op, expected[index].Checksum)
+				t.Fatalf("Read returned op %d with checksum %s, expected op %d with %s", prepare.Op, prepare.Checksum,
+					expected[index].Op, expected[index].Checksum)
 			}
 		}
 		expected = expected[len(prepares):]

@@ -57,7 +57,8 @@ type AsyncAppender struct {
 // NewAsyncAppender returns an appender that signals eventFD at each completion.
 // It fails if the kernel offers no AIO.
 func NewAsyncAppender(eventFD int) (*AsyncAppender, error) {
-	a := &AsyncAppender{request: aioRequest{command: aioCommandWrite, writeFlags: unix.RWF_DSYNC, flags: aioFlagSignalFile, signalledFD: uint32(eventFD)}}
+	a := &AsyncAppender{request: aioRequest{command: aioCommandWrite, writeFlags: unix.RWF_DSYNC,
+		flags: aioFlagSignalFile, signalledFD: uint32(eventFD)}}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&a.context)), 0); errno != 0 {
 		return nil, fmt.Errorf("io_setup: %w", errno)
 	}

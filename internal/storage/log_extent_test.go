@@ -38,7 +38,8 @@ func TestVerifyFindsEveryDeletedFile(t *testing.T) {
 
 	manifestNames := []string{"checkpoint-manifest-0", "checkpoint-manifest-1"}
 	deletions := [][]string{manifestNames, {"metadata-0", "metadata-1"}}
-	for _, name := range slices.Concat(segmentNames, manifestNames, []string{"metadata-0", "metadata-1", chunkFileName}) {
+	for _, name := range slices.Concat(segmentNames, manifestNames,
+		[]string{"metadata-0", "metadata-1", chunkFileName}) {
 		deletions = append(deletions, []string{name})
 	}
 	for index := range segmentNames {

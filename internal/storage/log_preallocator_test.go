@@ -41,7 +41,9 @@ func TestReserveBecomesTheLogAndStaysWithinTheRetention(t *testing.T) {
 	for _, prepare := range prepares {
 		require.NoError(t, storage.Log.Append([]*wire.Prepare{prepare}))
 	}
-	waitForReserveCount(t, fileSystem, func(count int) bool { return count > 0 && count < retainedCount-maxSpareCount-4 })
+	waitForReserveCount(t, fileSystem, func(count int) bool {
+		return count > 0 && count < retainedCount-maxSpareCount-4
+	})
 	storage.Log.SetRetentionBytes(4 * segmentSize)
 	waitForReserveCount(t, fileSystem, func(count int) bool { return count == 0 })
 	require.NoError(t, storage.Close())

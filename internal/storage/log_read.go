@@ -115,13 +115,15 @@ func (l *Log) readFromSegment(segment *segment, firstOp, lastOp uint64, maxBytes
 		return nil, fmt.Errorf("%w: its record header is missing", ErrCorrupt)
 	}
 	start, last := entries[0].offset, entries[len(entries)-1]
-	data, err := ReadRange(l.fileSystem, getSegmentName(segment.fileNumber), int64(start), int(last.offset+last.size-start))
+	data, err := ReadRange(l.fileSystem, getSegmentName(segment.fileNumber), int64(start),
+		int(last.offset+last.size-start))
 	if err != nil {
 		return nil, err
 	}
 	prepares := make([]*wire.Prepare, 0, len(entries))
 	for _, entry := range entries {
-		prepare, err := parseRecord(data[min(int(entry.offset-start), len(data)):], segment.segmentDescriptor, entry.offset)
+		prepare, err := parseRecord(data[min(int(entry.offset-start), len(data)):], segment.segmentDescriptor,
+			entry.offset)
 		if err != nil {
 			if len(prepares) == 0 {
 				return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)

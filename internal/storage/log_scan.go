@@ -163,7 +163,8 @@ func (s *logScan) readFirstRecord(fileNumber uint32, clusterID wire.ClusterID) (
 // of parent checksums from checkpointHead as far as it is intact.
 func (s *logScan) followChain(checkpointHead wire.PrepareHeader, useGoroutines bool) error {
 	// Recycling erases the first record, oldest segment first.
-	for len(s.segments) > 0 && s.hasInvalidStart[s.segments[0].fileNumber] && s.segments[0].lastOp <= checkpointHead.Op {
+	for len(s.segments) > 0 && s.hasInvalidStart[s.segments[0].fileNumber] &&
+		s.segments[0].lastOp <= checkpointHead.Op {
 		s.unusedFileNumbers = append(s.unusedFileNumbers, s.segments[0].fileNumber)
 		s.segments = s.segments[1:]
 	}

@@ -147,7 +147,8 @@ func TestConcurrentUseOnDisk(t *testing.T) {
 	require.NoError(t, err)
 	archive, err := NewOSFileSystem(t.TempDir())
 	require.NoError(t, err)
-	options := Options{SegmentSize: 64 << 10, RetentionBytes: 256 << 10, Archive: archive, UseGoroutines: true, CheckpointBytesPerSecond: 256 << 20}
+	options := Options{SegmentSize: 64 << 10, RetentionBytes: 256 << 10, Archive: archive, UseGoroutines: true,
+		CheckpointBytesPerSecond: 256 << 20}
 	storage := openStorage(t, fileSystem, options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3000)
 	chunks := map[uint64][]byte{}
@@ -164,7 +165,8 @@ func TestConcurrentUseOnDisk(t *testing.T) {
 			}
 			storage.Log.SetReclaimableOp(head.Op)
 			op := storage.Log.GetOldestOp()
-			if read, err := storage.Log.Read(op, op, 0); !errors.Is(err, ErrNotRetained) && (err != nil || read[0].Checksum != prepares[op-1].Checksum) {
+			if read, err := storage.Log.Read(op, op, 0); !errors.Is(err, ErrNotRetained) &&
+				(err != nil || read[0].Checksum != prepares[op-1].Checksum) {
 				t.Errorf("reading op %d returned the wrong prepare or error %v", op, err)
 			}
 		}
@@ -177,7 +179,9 @@ func TestConcurrentUseOnDisk(t *testing.T) {
 	}
 	close(appended)
 	group.Wait()
-	waitUntil(t, "old segments are recycled", func() bool { return storage.Log.GetStatus().Bytes <= options.RetentionBytes })
+	waitUntil(t, "old segments are recycled", func() bool {
+		return storage.Log.GetStatus().Bytes <= options.RetentionBytes
+	})
 	require.NoError(t, storage.Close())
 
 	verification, err := Verify(fileSystem)

@@ -36,7 +36,8 @@ type Manifest struct {
 }
 
 func newManifest(clusterID wire.ClusterID, head wire.PrepareHeader, chunks []Chunk, offsets []int64) *Manifest {
-	return &Manifest{ClusterID: clusterID, Head: head, StateHash: wire.ComputeChecksum(appendStruct(nil, chunks)), Chunks: chunks, offsets: offsets}
+	return &Manifest{ClusterID: clusterID, Head: head, StateHash: wire.ComputeChecksum(appendStruct(nil, chunks)),
+		Chunks: chunks, offsets: offsets}
 }
 
 // Encode returns the bytes that ParseManifest and Checkpoints.BeginInstall accept.
@@ -62,10 +63,12 @@ func parseManifestPrefix(data []byte) (manifest *Manifest, rest []byte, err erro
 	entries := parsed.payload[wire.PrepareHeaderSize:]
 	chunks := make([]Chunk, len(entries)/chunkEntrySize)
 	if rest, err := parseStruct(entries, chunks); err != nil || len(rest) > 0 {
-		return nil, nil, fmt.Errorf("%w: manifest has %d bytes of chunk entries, expected a multiple of %d", ErrCorrupt, len(entries), chunkEntrySize)
+		return nil, nil, fmt.Errorf("%w: manifest has %d bytes of chunk entries, expected a multiple of %d", ErrCorrupt,
+			len(entries), chunkEntrySize)
 	}
 	for index, chunk := range chunks {
-		if chunk.Size > MaxChunkSize || chunk.StoredSize == 0 || chunk.StoredSize > chunk.Size || index > 0 && chunk.ID <= chunks[index-1].ID {
+		if chunk.Size > MaxChunkSize || chunk.StoredSize == 0 || chunk.StoredSize > chunk.Size ||
+			index > 0 && chunk.ID <= chunks[index-1].ID {
 			return nil, nil, fmt.Errorf("%w: manifest entry %d is invalid: %+v", ErrCorrupt, index, chunk)
 		}
 	}
@@ -96,7 +99,8 @@ func parseStoredManifest(data []byte) (*Manifest, error) {
 // VerifyStored returns ErrCorrupt unless stored is the stored form of the chunk.
 func (c Chunk) VerifyStored(stored []byte) error {
 	if len(stored) != int(c.StoredSize) || wire.ComputeChecksum(stored) != c.Checksum {
-		return fmt.Errorf("%w: checkpoint chunk %#x: %d bytes do not match size %d and checksum %s", ErrCorrupt, c.ID, len(stored), c.StoredSize, c.Checksum)
+		return fmt.Errorf("%w: checkpoint chunk %#x: %d bytes do not match size %d and checksum %s", ErrCorrupt, c.ID,
+			len(stored), c.StoredSize, c.Checksum)
 	}
 	return nil
 }

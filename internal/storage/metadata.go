@@ -81,12 +81,14 @@ func checkIdentity(actual, expected Identity) error {
 	}
 	switch {
 	case actual.ReplicaIndex != expected.ReplicaIndex:
-		return fmt.Errorf("%w: it belongs to replica %d, not to replica %d", ErrIncompatible, actual.ReplicaIndex, expected.ReplicaIndex)
+		return fmt.Errorf("%w: it belongs to replica %d, not to replica %d", ErrIncompatible, actual.ReplicaIndex,
+			expected.ReplicaIndex)
 	case actual.ReplicaCount != expected.ReplicaCount:
 		return fmt.Errorf("%w: it was written with replica count %d, and the configuration has %d",
 			ErrIncompatible, actual.ReplicaCount, expected.ReplicaCount)
 	case actual.ConfigurationHash != expected.ConfigurationHash:
-		return fmt.Errorf("%w: it was written with other cluster limits (configuration hash %016x, now %016x); restore the original limits",
+		return fmt.Errorf("%w: it was written with other cluster limits (configuration hash %016x, now %016x); "+
+			"restore the original limits",
 			ErrIncompatible, actual.ConfigurationHash, expected.ConfigurationHash)
 	}
 	return nil

@@ -120,7 +120,8 @@ func (m *mirroredFile) writeVerifiedCopy(index int, buffer []byte) error {
 			return err
 		}
 	}
-	return fmt.Errorf("%s differs from what was written, after %d attempts", getCopyName(m.name, index), maxAttemptCount)
+	return fmt.Errorf("%s differs from what was written, after %d attempts", getCopyName(m.name, index),
+		maxAttemptCount)
 }
 
 // isCopyCurrent reports whether a copy is readable and has intactSequence.

@@ -59,7 +59,8 @@ func (h *recordHeader) encode(buffer []byte) {
 	for _, value := range [...]uint32{h.version, h.fileNumber, h.offset, h.prepareSize} {
 		data = order.AppendUint32(data, value)
 	}
-	for _, value := range [...]uint64{h.secret, h.sequence, h.firstOp, h.truncateOp, h.syncedOp, h.position.View, h.position.Op} {
+	for _, value := range [...]uint64{h.secret, h.sequence, h.firstOp, h.truncateOp, h.syncedOp, h.position.View,
+		h.position.Op} {
 		data = order.AppendUint64(data, value)
 	}
 	data = append(append(data, h.position.Checksum[:]...), h.clusterID[:]...)
@@ -92,7 +93,8 @@ func parseRecordHeader(data []byte, fileNumber uint32, offset int) (recordHeader
 			previousTruncateOp: order.Uint64(data[120:]),
 		},
 		syncedOp: order.Uint64(data[56:]),
-		position: wire.Position{View: order.Uint64(data[64:]), Op: order.Uint64(data[72:]), Checksum: wire.Checksum(data[80:])},
+		position: wire.Position{View: order.Uint64(data[64:]), Op: order.Uint64(data[72:]),
+			Checksum: wire.Checksum(data[80:])},
 	}
 	return header, header.fileNumber == fileNumber && int(header.offset) == offset
 }

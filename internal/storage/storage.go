@@ -158,7 +158,8 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 			return err
 		}
 	}
-	checkpoints, err := openCheckpoints(s.fileSystem, s.identity.ClusterID, s.options, state.manifestFile, state.Checkpoint)
+	checkpoints, err := openCheckpoints(s.fileSystem, s.identity.ClusterID, s.options, state.manifestFile,
+		state.Checkpoint)
 	if err != nil {
 		return err
 	}

@@ -73,7 +73,8 @@ func TestOpenRefusesALockedDirectory(t *testing.T) {
 }
 
 func TestInvalidOptionsAndPaths(t *testing.T) {
-	for expectedText, options := range map[string]Options{"RetentionBytes -1": {RetentionBytes: -1}, "SegmentSize -5": {SegmentSize: -5}} {
+	for expectedText, options := range map[string]Options{"RetentionBytes -1": {RetentionBytes: -1},
+		"SegmentSize -5": {SegmentSize: -5}} {
 		_, err := Open(NewMemoryFileSystem(testBlockSize, 1), testIdentity, options)
 		require.ErrorText(t, err, expectedText)
 	}
@@ -97,7 +98,8 @@ func TestBufferedFallback(t *testing.T) {
 }
 
 func TestWatermarkNeedsAMemoryBackedDirectory(t *testing.T) {
-	for directory, expectedText := range map[string]string{"/proc": "expected tmpfs", filepath.Join(t.TempDir(), "missing"): "does not exist"} {
+	for directory, expectedText := range map[string]string{"/proc": "expected tmpfs",
+		filepath.Join(t.TempDir(), "missing"): "does not exist"} {
 		_, err := OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
 		require.ErrorIs(t, err, ErrWatermarkUnavailable, expectedText)
 	}
@@ -129,7 +131,8 @@ func TestMappedWatermark(t *testing.T) {
 		data, err := os.ReadFile(GetWatermarkPath(directory, testIdentity.ClusterID, 0))
 		require.NoError(t, err)
 		copyDirectory := t.TempDir()
-		require.NoError(t, os.WriteFile(GetWatermarkPath(copyDirectory, testIdentity.ClusterID, replicaIndex), data, 0o600))
+		require.NoError(t, os.WriteFile(GetWatermarkPath(copyDirectory, testIdentity.ClusterID, replicaIndex), data,
+			0o600))
 		copied, err := OpenWatermarkStore(copyDirectory, testIdentity.ClusterID, replicaIndex)
 		require.NoError(t, err)
 		defer closeFile(copied)
@@ -140,10 +143,12 @@ func TestMappedWatermark(t *testing.T) {
 	requireWatermark(0, Watermark{})
 	var watermark Watermark
 	for op := range uint64(3) {
-		watermark = Watermark{View: 5, LogView: 4, Op: op, Checksum: wire.Checksum{9}, Generations: wire.Generations{1, 2, 3, 4, 5, 6}}
+		watermark = Watermark{View: 5, LogView: 4, Op: op, Checksum: wire.Checksum{9},
+			Generations: wire.Generations{1, 2, 3, 4, 5, 6}}
 		store.Store(watermark)
 		// A Store that is killed midway has written only the other slot.
-		copy(store.memory[(3-store.getSelector().Load())*watermarkSlotSize:], drawBytes(newRandom(op), watermarkSlotSize))
+		copy(store.memory[(3-store.getSelector().Load())*watermarkSlotSize:],
+			drawBytes(newRandom(op), watermarkSlotSize))
 		requireWatermark(0, watermark)
 	}
 	requireWatermark(1, Watermark{})

@@ -32,7 +32,8 @@ func Verify(fileSystem FileSystem) (*Verification, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read data directory %s: %w", fileSystem, err)
 	}
-	v := &Verification{Identity: state.identity, Metadata: state.Metadata, Checkpoint: state.Checkpoint, Head: state.log.head}
+	v := &Verification{Identity: state.identity, Metadata: state.Metadata, Checkpoint: state.Checkpoint,
+		Head: state.log.head}
 	for _, name := range slices.Concat(state.metadataFile.corruptNames, state.manifestFile.corruptNames) {
 		v.addProblem("%s is unreadable", name)
 	}
@@ -47,7 +48,8 @@ func Verify(fileSystem FileSystem) (*Verification, error) {
 	if state.Damage != nil {
 		v.addProblem("%s (the directory held ops up to %d)", state.Damage.Reason, state.Damage.Op)
 	} else if state.Metadata.LostOp > 0 {
-		v.addProblem("an earlier start found corruption, and ops up to %d have not been recovered from peers", state.Metadata.LostOp)
+		v.addProblem("an earlier start found corruption, and ops up to %d have not been recovered from peers",
+			state.Metadata.LostOp)
 	}
 	if state.Checkpoint == nil {
 		return v, nil
@@ -117,7 +119,9 @@ func (v *Verification) verifyOldSegments(fileSystem FileSystem, segments []*segm
 }
 
 // verifyOps checks one segment up to lastOp and returns its last intact header.
-func (v *Verification) verifyOps(segment *segment, lastOp uint64, headers []wire.PrepareHeader, previous wire.PrepareHeader) wire.PrepareHeader {
+func (v *Verification) verifyOps(
+	segment *segment, lastOp uint64, headers []wire.PrepareHeader, previous wire.PrepareHeader,
+) wire.PrepareHeader {
 	name, nextOp := getSegmentName(segment.fileNumber), segment.firstOp
 	reportMissing := func(endOp uint64) {
 		if nextOp < endOp {

@@ -140,7 +140,8 @@ func mapWatermarkFile(path string, clusterID wire.ClusterID, replicaIndex int) (
 		return nil, err
 	}
 	if status, ok := info.Sys().(*syscall.Stat_t); ok && int(status.Uid) != os.Geteuid() {
-		return nil, fmt.Errorf("watermark %s belongs to user %d, not to this process's user %d", path, status.Uid, os.Geteuid())
+		return nil, fmt.Errorf("watermark %s belongs to user %d, not to this process's user %d", path, status.Uid,
+			os.Geteuid())
 	}
 	lock, err := lockWatermarkFile(path, replicaIndex)
 	if err != nil {
@@ -177,7 +178,8 @@ func lockWatermarkFile(path string, replicaIndex int) (*os.File, error) {
 	}
 	closeFile(file)
 	if errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, fmt.Errorf("replica %d already runs on this machine: watermark %s is locked by another process", replicaIndex, path)
+		return nil, fmt.Errorf("replica %d already runs on this machine: watermark %s is locked by another process",
+			replicaIndex, path)
 	}
 	return nil, fmt.Errorf("lock watermark %s: %w", path, err)
 }
@@ -189,7 +191,8 @@ func (s *MappedWatermarkStore) getSelector() *atomic.Uint32 {
 // encodeSlot fills slot, which has watermarkSlotSize bytes.
 func (s *MappedWatermarkStore) encodeSlot(slot []byte, watermark Watermark) {
 	order := binary.LittleEndian
-	data := order.AppendUint64(order.AppendUint64(order.AppendUint64(slot[:0], watermark.View), watermark.LogView), watermark.Op)
+	data := order.AppendUint64(order.AppendUint64(order.AppendUint64(slot[:0], watermark.View), watermark.LogView),
+		watermark.Op)
 	data = append(data, watermark.Checksum[:]...)
 	for _, generation := range watermark.Generations {
 		data = order.AppendUint64(data, generation)

@@ -13,7 +13,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-var writeFaultSeedCount = flag.Uint64("write-fault-seed-count", 1000, "number of seeds of each search for a faulty write")
+var writeFaultSeedCount = flag.Uint64("write-fault-seed-count", 1000,
+	"number of seeds of each search for a faulty write")
 
 const (
 	faultLost = iota
@@ -70,7 +71,9 @@ func (f faultyFile) WriteDurably(data []byte, offset int64) error {
 }
 
 // writeFaultily loses, misdirects or corrupts the write of data to a file of fileSystem.
-func writeFaultily(kind int, random *rand.Rand, fileSystem *MemoryFileSystem, data []byte, write func([]byte) error) error {
+func writeFaultily(
+	kind int, random *rand.Rand, fileSystem *MemoryFileSystem, data []byte, write func([]byte) error,
+) error {
 	switch kind {
 	case faultLost:
 		return nil
@@ -114,7 +117,8 @@ func (d *writeFaultDriver) runOperation() (err error) {
 		}
 		next, prepares = d.extendState(next)
 		for index := range len(prepares) + 1 {
-			d.alternatives = append(d.alternatives, modelState{checkpointHead: next.checkpointHead, log: next.log[:len(next.log)-index]})
+			d.alternatives = append(d.alternatives,
+				modelState{checkpointHead: next.checkpointHead, log: next.log[:len(next.log)-index]})
 		}
 		if err = d.retryWhileFull(func() error { return d.storage.Log.Append(prepares) }); err == nil {
 			d.appendCount++
@@ -122,7 +126,8 @@ func (d *writeFaultDriver) runOperation() (err error) {
 	case choice < 13:
 		d.fileSystem.SetCapacity(d.fileSystem.GetUsedBytes() + 1 + d.random.IntN(512))
 	case choice < 15 && len(next.log) > int(next.checkpointHead.Op):
-		d.committedOp = max(d.committedOp, next.checkpointHead.Op+1+d.random.Uint64N(uint64(len(next.log))-next.checkpointHead.Op))
+		d.committedOp = max(d.committedOp,
+			next.checkpointHead.Op+1+d.random.Uint64N(uint64(len(next.log))-next.checkpointHead.Op))
 		next.checkpointHead = next.log[d.committedOp-1].PrepareHeader
 		err = d.commitCheckpoint(next)
 	case choice == 15:
@@ -166,8 +171,10 @@ func (d *writeFaultDriver) openAndCheck() (err error) {
 			actual.checkpointHead.Op, len(actual.log), damage, d.state.checkpointHead.Op, len(d.state.log))
 	}
 	// An Open that crashed may have recorded the damage. A misdirected write may destroy the later records.
-	if !isAllowed && damage == nil && d.storage.Recovered.Metadata.LostOp == 0 && d.faultKind != faultMisdirected && d.appendCount > 1 {
-		d.t.Fatalf("recovered head %d without damage, expected head %d: %d appends followed the fault", len(actual.log), len(d.state.log), d.appendCount-1)
+	if !isAllowed && damage == nil && d.storage.Recovered.Metadata.LostOp == 0 && d.faultKind != faultMisdirected &&
+		d.appendCount > 1 {
+		d.t.Fatalf("recovered head %d without damage, expected head %d: %d appends followed the fault", len(actual.log),
+			len(d.state.log), d.appendCount-1)
 	}
 	if !isAllowed {
 		d.committedOp, d.view = actual.checkpointHead.Op, d.view+1
@@ -180,7 +187,8 @@ func (d *writeFaultDriver) openAndCheck() (err error) {
 		case errors.Is(err, ErrCrashed):
 			return err
 		case err == nil && prepares[0].Checksum != actual.log[op-1].Checksum:
-			d.t.Fatalf("Read returned a replaced prepare at op %d; the checkpoint is at op %d", op, actual.checkpointHead.Op)
+			d.t.Fatalf("Read returned a replaced prepare at op %d; the checkpoint is at op %d", op,
+				actual.checkpointHead.Op)
 		case op > actual.checkpointHead.Op && !d.isFaultUnseen:
 			require.NoError(d.t, err)
 		}
@@ -196,7 +204,8 @@ func TestOneFaultyLogWrite(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			d := &writeFaultDriver{crashDriver: newCrashDriver(t, seed, seed), chains: map[wire.Checksum][]*wire.Prepare{}}
+			d := &writeFaultDriver{crashDriver: newCrashDriver(t, seed, seed),
+				chains: map[wire.Checksum][]*wire.Prepare{}}
 			d.options.Archive, d.faultCountdown, d.targetsFirstBlock = nil, 1+d.random.IntN(30), d.random.IntN(2) == 0
 			for range 12 {
 				if d.random.IntN(2) == 0 {

@@ -78,5 +78,6 @@ func restoreZeroRuns(stored, buffer []byte) ([]byte, error) {
 			return buffer, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: %d stored bytes do not decode to a chunk of %d bytes", ErrCorrupt, len(stored), len(buffer))
+	return nil, fmt.Errorf("%w: %d stored bytes do not decode to a chunk of %d bytes", ErrCorrupt, len(stored),
+		len(buffer))
 }

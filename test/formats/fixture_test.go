@@ -37,7 +37,8 @@ const (
 
 var (
 	fixtureMetadata = storage.Metadata{
-		View: 3, WasVerified: true, Generations: wire.Generations{1<<32 | 7, 2<<32 | 8, 3<<32 | 9}, HistoryID: wire.HistoryID{1},
+		View: 3, WasVerified: true, Generations: wire.Generations{1<<32 | 7, 2<<32 | 8, 3<<32 | 9},
+		HistoryID: wire.HistoryID{1},
 	}
 	sessionSecret  = [multibatch.SecretSize]byte{1, 2, 3}
 	soldID, heldID = reservation.ID{15: 1}, reservation.ID{15: 2}
@@ -53,7 +54,8 @@ func newSaleBatch(session uint64) multibatch.Batch {
 		reservation.NewHoldBestAvailable(saleShow, 0, 2, soldID, soldID, 0),
 		reservation.NewConfirm(reservation.Seats{Show: saleShow, Quantity: 2}, soldID),
 	})
-	return multibatch.Batch{Kind: multibatch.KindRequest, Session: session, Sequence: 1, LowestUnanswered: 1, Events: eventview.ViewEventBytes(events)}
+	return multibatch.Batch{Kind: multibatch.KindRequest, Session: session, Sequence: 1, LowestUnanswered: 1,
+		Events: eventview.ViewEventBytes(events)}
 }
 
 // newKeyedHoldBatch holds 3 tickets of the pool.
@@ -87,7 +89,8 @@ func TestWriteFixture(t *testing.T) {
 	r.state.Head.RulesVersion = wire.LatestRulesVersion
 	expected := expectedState{Session: r.commitSale(), PausedStateHashes: map[uint64]wire.Checksum{}}
 	generator := referencemodel.NewGenerator(rand.New(rand.NewPCG(1, 1)), referencemodel.GeneratorOptions{
-		ShowCount: 2, SectionsPerShow: 3, SeatsPerSection: 20, ReservationCount: 30, CustomerCount: 4, MaxQuantity: 3, MaxTimeoutSeconds: 3, MaxEventCount: 4,
+		ShowCount: 2, SectionsPerShow: 3, SeatsPerSection: 20, ReservationCount: 30, CustomerCount: 4, MaxQuantity: 3,
+		MaxTimeoutSeconds: 3, MaxEventCount: 4,
 	})
 	deliveries, redeliveries := newScenarioBatches()
 	for batches := []multibatch.Batch{newQueryBatch(generator.GenerateSetup()...)}; r.state.Head.Op < headOp; batches = nil {
@@ -121,7 +124,8 @@ func TestWriteFixture(t *testing.T) {
 	copied := *cluster
 	copied.DataDirectory = t.TempDir()
 	require.NoError(t, os.CopyFS(copied.DataDirectory, os.DirFS(cluster.DataDirectory)))
-	expected.HeadChecksum, expected.StateHash = r.state.Head.Checksum, openReplica(t, &copied, storage.Options{}).writeCheckpoint()
+	expected.HeadChecksum, expected.StateHash = r.state.Head.Checksum,
+		openReplica(t, &copied, storage.Options{}).writeCheckpoint()
 	writeJSON(t, filepath.Join(directory, "expected.json"), expected)
 	writeJSON(t, filepath.Join(directory, vectorsName), encodeVectors())
 }
@@ -131,8 +135,10 @@ func (r *replica) commitSale() uint64 {
 	label, err := reservation.NewSeatLabel("A", "1")
 	require.NoError(r.t, err)
 	replies := r.commitBatches(multibatch.NewOpenSessionBatch(0, sessionSecret), newQueryBatch(
-		reservation.NewCreateShow(saleShow, 8), reservation.NewCreateSection(saleShow, 0, 10), reservation.NewCreatePool(saleShow, 1, 50),
-		reservation.NewSetSeatLabel(saleShow, 0, 4, label, true), reservation.NewBlock(reservation.Seats{Show: saleShow, Seat: 9, Quantity: 1}),
+		reservation.NewCreateShow(saleShow, 8), reservation.NewCreateSection(saleShow, 0, 10),
+		reservation.NewCreatePool(saleShow, 1, 50),
+		reservation.NewSetSeatLabel(saleShow, 0, 4, label, true),
+		reservation.NewBlock(reservation.Seats{Show: saleShow, Seat: 9, Quantity: 1}),
 	))
 	session, err := multibatch.ParseOpenSessionResult(replies[0].Results)
 	require.NoError(r.t, err)

@@ -72,7 +72,9 @@ func openReplica(t *testing.T, cluster *config.Cluster, options storage.Options)
 		t.Fatalf("the data directory has damage %+v", damage)
 	}
 	r := &replica{t: t, Source: &replay.Source{ClusterID: cluster.ClusterID, Limits: cluster.Limits, Storage: opened}}
-	r.GetCommittedRange = func() (uint64, uint64, error) { return opened.Log.GetOldestOp(), opened.Log.GetHead().Op, nil }
+	r.GetCommittedRange = func() (uint64, uint64, error) {
+		return opened.Log.GetOldestOp(), opened.Log.GetHead().Op, nil
+	}
 	r.state = r.replayLogFrom(math.MaxUint64)
 	return r
 }
@@ -97,11 +99,13 @@ func (r *replica) commitBatches(batches ...multibatch.Batch) []multibatch.Reply 
 		builder.TryAdd(batch)
 	}
 	header := wire.PrepareHeader{
-		Parent: head.Checksum, View: head.View, Op: head.Op + 1, Commit: head.Op, Timestamp: max(head.Timestamp, startTime) + 1e9,
+		Parent: head.Checksum, View: head.View, Op: head.Op + 1, Commit: head.Op,
+		Timestamp:    max(head.Timestamp, startTime) + 1e9,
 		RulesVersion: head.RulesVersion,
 		Offset:       head.Offset + uint64(wire.PrepareHeaderSize+builder.GetRawSize()),
 	}
-	prepare := wire.NewPrepare(header, [][]byte{builder.Finish(multibatch.PackID{Gateway: 1, Sequence: head.Op + 1}, head.Op%4 != 3)})
+	prepare := wire.NewPrepare(header,
+		[][]byte{builder.Finish(multibatch.PackID{Gateway: 1, Sequence: head.Op + 1}, head.Op%4 != 3)})
 	require.NoError(r.t, r.Storage.Log.Append([]*wire.Prepare{prepare}))
 	r.state.Head = prepare.PrepareHeader
 	_, replies, err := new(multibatch.ResultDecoder).Decode(r.state.Executor.Execute(prepare, true)[0].Bytes)
@@ -131,13 +135,15 @@ func (r *replica) verifySale(session uint64) {
 			reservation.NewLookup(saleShow, 0, 1), reservation.NewLookup(saleShow, 0, 9),
 			reservation.NewLookupAvailability(saleShow, 1), reservation.NewResolveSeatLabel(saleShow, 0, label),
 		))
-	for index, expected := range []multibatch.Status{multibatch.StatusApplied, multibatch.StatusDuplicate, multibatch.StatusDuplicate, multibatch.StatusApplied} {
+	for index, expected := range []multibatch.Status{multibatch.StatusApplied, multibatch.StatusDuplicate,
+		multibatch.StatusDuplicate, multibatch.StatusApplied} {
 		if replies[index].Status != expected {
 			r.t.Fatalf("batch %d has status %v, expected %v", index, replies[index].Status, expected)
 		}
 	}
 	results := eventview.ViewResults(replies[3].Results)
-	if results[0].State != reservation.SeatSold || results[0].ReservationID != soldID || results[1].State != reservation.SeatBlocked ||
+	if results[0].State != reservation.SeatSold || results[0].ReservationID != soldID ||
+		results[1].State != reservation.SeatBlocked ||
 		results[2].GetAvailability().Held != 3 || results[3].Status != reservation.StatusOK || results[3].Seat != 4 {
 		r.t.Fatalf("the lookups have results %+v", results)
 	}
@@ -147,7 +153,8 @@ func TestEveryFileIsIntact(t *testing.T) { runWithEachFixture(t, testEveryFileIs
 
 func testEveryFileIsIntact(t *testing.T, source string) {
 	directory, cluster, _ := copyFixture(t, source)
-	for _, path := range []string{cluster.GetDataDirectory(0), cluster.ArchiveDirectory, filepath.Join(directory, backupName)} {
+	for _, path := range []string{cluster.GetDataDirectory(0), cluster.ArchiveDirectory,
+		filepath.Join(directory, backupName)} {
 		if report, err := backup.VerifyPath(path); err != nil || len(report.Problems) > 0 {
 			t.Errorf("%s has report %+v and error %v", path, report, err)
 		}
@@ -160,8 +167,10 @@ func testDataDirectoryOpensWhole(t *testing.T, source string) {
 	_, cluster, expected := copyFixture(t, source)
 	r := openReplica(t, cluster, storage.Options{})
 	recovered := r.Storage.Recovered
-	if recovered.Metadata != fixtureMetadata || recovered.Checkpoint.Head.Op != checkpointOp || r.state.Head.Op != headOp || r.state.Head.Checksum != expected.HeadChecksum {
-		t.Fatalf("recovered metadata %+v, checkpoint op %d and head %+v", recovered.Metadata, recovered.Checkpoint.Head.Op, r.state.Head)
+	if recovered.Metadata != fixtureMetadata || recovered.Checkpoint.Head.Op != checkpointOp ||
+		r.state.Head.Op != headOp || r.state.Head.Checksum != expected.HeadChecksum {
+		t.Fatalf("recovered metadata %+v, checkpoint op %d and head %+v", recovered.Metadata,
+			recovered.Checkpoint.Head.Op, r.state.Head)
 	}
 	if stateHash := r.writeCheckpoint(); stateHash != expected.StateHash {
 		t.Fatalf("state hash is %s, expected %s", stateHash, expected.StateHash)
@@ -183,12 +192,15 @@ func testLogExecutesAsItDid(t *testing.T, source string) {
 	}
 }
 
-func restoreFixture(t *testing.T, directory string, cluster *config.Cluster, archiveDirectories ...string) (*config.Cluster, *backup.RestoreResult) {
+func restoreFixture(
+	t *testing.T, directory string, cluster *config.Cluster, archiveDirectories ...string,
+) (*config.Cluster, *backup.RestoreResult) {
 	restored := *cluster
 	restored.ClusterID, restored.DataDirectory = wire.ClusterID{2}, t.TempDir()
 	result, err := backup.Restore(t.Context(), backup.RestoreOptions{
-		Cluster: &restored, ReplicaIndexes: []int{0}, BackupPath: filepath.Join(directory, backupName), ArchiveDirectories: archiveDirectories,
-		SkipsArchive: len(archiveDirectories) == 0,
+		Cluster: &restored, ReplicaIndexes: []int{0}, BackupPath: filepath.Join(directory, backupName),
+		ArchiveDirectories: archiveDirectories,
+		SkipsArchive:       len(archiveDirectories) == 0,
 	})
 	require.NoError(t, err)
 	return &restored, result
@@ -201,10 +213,12 @@ func TestBackupAndArchiveRestoreWhole(t *testing.T) {
 func testBackupAndArchiveRestoreWhole(t *testing.T, source string) {
 	directory, cluster, expected := copyFixture(t, source)
 	archiveOp := slices.Max(slices.Collect(maps.Keys(expected.PausedStateHashes)))
-	for expectedOp, archiveDirectories := range map[uint64][]string{backupOp: nil, archiveOp: {cluster.ArchiveDirectory}} {
+	for expectedOp, archiveDirectories := range map[uint64][]string{backupOp: nil,
+		archiveOp: {cluster.ArchiveDirectory}} {
 		restored, result := restoreFixture(t, directory, cluster, archiveDirectories...)
 		if result.Head.Op != expectedOp || result.StateHash != expected.PausedStateHashes[expectedOp] {
-			t.Fatalf("restored op %d with state hash %s, expected op %d with %s", result.Head.Op, result.StateHash, expectedOp, expected.PausedStateHashes[expectedOp])
+			t.Fatalf("restored op %d with state hash %s, expected op %d with %s", result.Head.Op, result.StateHash,
+				expectedOp, expected.PausedStateHashes[expectedOp])
 		}
 		openReplica(t, restored, storage.Options{}).verifySale(expected.Session)
 	}

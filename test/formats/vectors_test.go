@@ -25,7 +25,8 @@ const vectorsName = "wire-vectors.json"
 // linkVectorsPath holds the frames between nodes that have changed since the fixture's release.
 const linkVectorsPath = "testdata/link-vectors.json"
 
-var updatesLinkVectors = flag.Bool("update-link-vectors", false, "rewrite "+linkVectorsPath+" after a change of the link format")
+var updatesLinkVectors = flag.Bool("update-link-vectors", false,
+	"rewrite "+linkVectorsPath+" after a change of the link format")
 
 // vector is a value, its encoding by this version, and the parser that must recover the value.
 type vector struct {
@@ -46,17 +47,21 @@ func newFrameVector[T any](value T, frame []byte, frameType wire.LinkFrameType, 
 }
 
 func newVectors() map[string]vector {
-	hello := wire.LinkHello{ClusterID: wire.ClusterID{1, 15: 2}, ConfigurationHash: 3, Sender: 4, Kind: wire.LinkGateway, Target: 5}
+	hello := wire.LinkHello{ClusterID: wire.ClusterID{1, 15: 2}, ConfigurationHash: 3, Sender: 4,
+		Kind: wire.LinkGateway, Target: 5}
 	hello.Versions, hello.Incarnation = wire.LinkVersionRange{Min: 2, Max: 6}, 7
 	acceptance := wire.LinkAcceptance{Version: 2, Incarnation: 3}
 	status := wire.GatewayStatus{View: 1, ReceivedPackCount: 3, WindowBytes: 2, IsPrimary: true, CanForward: true}
 	status.HistoryID = wire.HistoryID{4}
 	vectors := map[string]vector{
-		"hello":          newFrameVector(hello, wire.AppendLinkHello(nil, hello), wire.LinkFrameHello, wire.ParseLinkHello),
-		"gateway_status": newFrameVector(status, wire.AppendGatewayStatus(nil, status), wire.LinkFrameStatus, wire.ParseGatewayStatus),
-		"change_block":   newChangeBlockVector(),
+		"hello": newFrameVector(hello, wire.AppendLinkHello(nil, hello), wire.LinkFrameHello,
+			wire.ParseLinkHello),
+		"gateway_status": newFrameVector(status, wire.AppendGatewayStatus(nil, status), wire.LinkFrameStatus,
+			wire.ParseGatewayStatus),
+		"change_block": newChangeBlockVector(),
 	}
-	vectors["acceptance"] = newFrameVector(acceptance, wire.AppendLinkAcceptance(nil, acceptance), wire.LinkFrameAcceptance,
+	vectors["acceptance"] = newFrameVector(acceptance, wire.AppendLinkAcceptance(nil, acceptance),
+		wire.LinkFrameAcceptance,
 		func(payload []byte) (wire.LinkAcceptance, error) {
 			return wire.ParseLinkAcceptance(payload, hello.Versions)
 		})
@@ -67,7 +72,8 @@ func newVectors() map[string]vector {
 	}
 	prepare := wire.NewPrepare(wire.PrepareHeader{
 		Parent: wire.Checksum{1}, View: 2, Op: 4, Commit: 3, Timestamp: 5, Offset: 6, Flags: wire.PrepareCheckpoint,
-		RulesVersion: 1, PrepareClock: wire.PrepareClock{CalendarOffset: -7, WallClockLead: 8, BootID: 9, Monotonic: 10},
+		RulesVersion: 1, PrepareClock: wire.PrepareClock{CalendarOffset: -7, WallClockLead: 8, BootID: 9,
+			Monotonic: 10},
 	}, packs)
 	bodies := map[wire.PeerMessageType][]byte{
 		wire.PeerRequestChunks:  wire.AppendIndex(wire.AppendIndex(nil, 1), 258),
@@ -77,21 +83,28 @@ func newVectors() map[string]vector {
 		wire.PeerChunks:         wire.AppendChunk(nil, []byte("chunk")),
 	}
 	for messageType := wire.PeerHeartbeat; messageType <= wire.PeerForwardedResult; messageType++ {
-		message := &wire.PeerMessage{Type: messageType, Sender: 5, Nonce: 1, First: 2, Last: 3, ReplicaState: wire.ReplicaState{
-			Status: wire.StatusNormal, Flags: wire.StateViewDurable | wire.StateTrusted, HeardMask: 4, Incarnation: 6, Sequence: 7, View: 8,
-			Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, TimeEstimate: 31, Head: newPosition(13), Durable: newPosition(16), Lost: newPosition(19),
-			Checkpoint: wire.CheckpointSummary{Op: 22, Offset: 23, StateHash: wire.Checksum{24}}, Generations: wire.Generations{25, 26, 27, 28, 29, 30},
-			SealWitnessMask: 32, HistoryID: wire.HistoryID{33}, CommitView: 34, CommitChecksum: wire.Checksum{35},
-			HeadRulesVersion: 36, MaxRulesVersion: 37, TimeView: 38, Monotonic: 39, PrimaryPathLength: 40,
-			Echoes: [wire.MaxReplicaCount]wire.Echo{1: {SendTime: 41, HoldTime: 42}}, LatencyEstimate: 43,
-		}}
+		message := &wire.PeerMessage{Type: messageType, Sender: 5, Nonce: 1, First: 2, Last: 3,
+			ReplicaState: wire.ReplicaState{
+				Status: wire.StatusNormal, Flags: wire.StateViewDurable | wire.StateTrusted, HeardMask: 4,
+				Incarnation: 6,
+				Sequence:    7, View: 8,
+				Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, TimeEstimate: 31, Head: newPosition(13),
+				Durable: newPosition(16), Lost: newPosition(19),
+				Checkpoint:      wire.CheckpointSummary{Op: 22, Offset: 23, StateHash: wire.Checksum{24}},
+				Generations:     wire.Generations{25, 26, 27, 28, 29, 30},
+				SealWitnessMask: 32, HistoryID: wire.HistoryID{33}, CommitView: 34, CommitChecksum: wire.Checksum{35},
+				HeadRulesVersion: 36, MaxRulesVersion: 37, TimeView: 38, Monotonic: 39, PrimaryPathLength: 40,
+				Echoes: [wire.MaxReplicaCount]wire.Echo{1: {SendTime: 41, HoldTime: 42}}, LatencyEstimate: 43,
+			}}
 		if messageType == wire.PeerPrepare || messageType == wire.PeerRepairResponse {
 			message.Prepares = []*wire.Prepare{prepare}
 		} else {
 			message.Body = append([]byte{}, bodies[messageType]...)
 		}
-		frame := slices.Concat(wire.AppendPeerMessageHeader(nil, message), slices.Concat(slices.Collect(message.GetPayloads)...))
-		vectors["peer_"+messageType.String()] = newFrameVector(message, frame, wire.LinkFramePeer, wire.ParsePeerMessage)
+		frame := slices.Concat(wire.AppendPeerMessageHeader(nil, message),
+			slices.Concat(slices.Collect(message.GetPayloads)...))
+		vectors["peer_"+messageType.String()] = newFrameVector(message, frame, wire.LinkFramePeer,
+			wire.ParsePeerMessage)
 	}
 	return vectors
 }
@@ -104,7 +117,8 @@ func newPosition(view uint64) wire.Position {
 func addPackVectors(vectors map[string]vector, name string, id multibatch.PackID, compress bool) []byte {
 	batches := []multibatch.Batch{
 		newSaleBatch(9), multibatch.NewOpenSessionBatch(9, sessionSecret), newKeyedHoldBatch(),
-		newQueryBatch(reservation.NewLookupShow(saleShow)), {Kind: multibatch.KindCloseSession, Session: 9, Events: []byte{}},
+		newQueryBatch(reservation.NewLookupShow(saleShow)),
+		{Kind: multibatch.KindCloseSession, Session: 9, Events: []byte{}},
 	}
 	batches[0].Sequence = 3
 	builder := multibatch.NewPackBuilder(wire.MaxPackSize)
@@ -115,14 +129,15 @@ func addPackVectors(vectors map[string]vector, name string, id multibatch.PackID
 	}
 	message := wire.PackMessage{IsCopy: compress, CopyMask: 6, Pack: builder.Finish(id, compress)}
 	frame := append(wire.AppendPackMessageHeader(nil, message), message.Pack...)
-	vectors["pack_"+name] = newFrameVector([]any{message.IsCopy, message.CopyMask, id, batches}, frame, wire.LinkFramePack, func(payload []byte) ([]any, error) {
-		parsed, err := wire.ParsePackMessage(payload)
-		if err != nil {
-			return nil, err
-		}
-		header, batches, err := new(multibatch.PackDecoder).Decode(parsed.Pack)
-		return []any{parsed.IsCopy, parsed.CopyMask, header.ID, batches}, err
-	})
+	vectors["pack_"+name] = newFrameVector([]any{message.IsCopy, message.CopyMask, id, batches}, frame,
+		wire.LinkFramePack, func(payload []byte) ([]any, error) {
+			parsed, err := wire.ParsePackMessage(payload)
+			if err != nil {
+				return nil, err
+			}
+			header, batches, err := new(multibatch.PackDecoder).Decode(parsed.Pack)
+			return []any{parsed.IsCopy, parsed.CopyMask, header.ID, batches}, err
+		})
 
 	var resultBuilder multibatch.ResultBuilder
 	var replies []multibatch.Reply
@@ -136,10 +151,11 @@ func addPackVectors(vectors map[string]vector, name string, id multibatch.PackID
 	}
 	resultPack := resultBuilder.Finish(id, compress)
 	frame = append(wire.AppendLinkFrameHeader(nil, wire.LinkFrameResult, len(resultPack)), resultPack...)
-	vectors["result_"+name] = newFrameVector([]any{id, replies}, frame, wire.LinkFrameResult, func(payload []byte) ([]any, error) {
-		header, replies, err := new(multibatch.ResultDecoder).Decode(payload)
-		return []any{header.ID, replies}, err
-	})
+	vectors["result_"+name] = newFrameVector([]any{id, replies}, frame, wire.LinkFrameResult,
+		func(payload []byte) ([]any, error) {
+			header, replies, err := new(multibatch.ResultDecoder).Decode(payload)
+			return []any{header.ID, replies}, err
+		})
 	return message.Pack
 }
 
@@ -185,7 +201,8 @@ func TestWireVectors(t *testing.T) {
 	data, err = os.ReadFile(linkVectorsPath)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(data, &committed))
-	if actual, expected := slices.Sorted(maps.Keys(vectors)), slices.Sorted(maps.Keys(committed)); !slices.Equal(actual, expected) {
+	if actual, expected := slices.Sorted(maps.Keys(vectors)),
+		slices.Sorted(maps.Keys(committed)); !slices.Equal(actual, expected) {
 		t.Fatalf("vectors are %v, expected %v", actual, expected)
 	}
 	for name, text := range committed {

@@ -42,7 +42,8 @@ func startArena(b *testing.B, hasTLS bool) (*localcluster.Cluster, *client.Clien
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, session.Close()) })
 
-	events := []reservation.Event{reservation.NewCreateShow(arenaShow, 0), reservation.NewCreateSection(arenaShow, 0, arenaSeatCount)}
+	events := []reservation.Event{reservation.NewCreateShow(arenaShow, 0),
+		reservation.NewCreateSection(arenaShow, 0, arenaSeatCount)}
 	label, _ := reservation.NewSectionLabel("Arena")
 	events = append(events, reservation.NewSetSectionLabel(arenaShow, 0, label))
 	for seat := range uint32(arenaSeatCount) {
@@ -61,7 +62,9 @@ func startArena(b *testing.B, hasTLS bool) (*localcluster.Cluster, *client.Clien
 
 // runWorkers makes about b.N calls, in pairs, from workerCount goroutines. Each worker has its own
 // seats, which it holds in the first call of a pair and releases in the second.
-func runWorkers(b *testing.B, workerCount int, call func(worker int, operation reservation.Operation, id reservation.ID) error) {
+func runWorkers(
+	b *testing.B, workerCount int, call func(worker int, operation reservation.Operation, id reservation.ID) error,
+) {
 	var callCount atomic.Int64
 	var group errgroup.Group
 	latencies := make([][]time.Duration, workerCount)
@@ -70,7 +73,8 @@ func runWorkers(b *testing.B, workerCount int, call func(worker int, operation r
 		group.Go(func() error {
 			for callCount.Add(2) <= int64(b.N)+1 {
 				id := reservation.NewID()
-				for _, operation := range []reservation.Operation{reservation.OperationHold, reservation.OperationRelease} {
+				for _, operation := range []reservation.Operation{reservation.OperationHold,
+					reservation.OperationRelease} {
 					start := time.Now()
 					if err := call(worker, operation, id); err != nil {
 						return err
@@ -94,18 +98,22 @@ func BenchmarkGoClient(b *testing.B) {
 	for _, shape := range []struct{ callerCount, eventCount int }{{1, 1}, {1, 64}, {256, 1}, {256, 64}} {
 		b.Run(fmt.Sprintf("callers=%d/events=%d", shape.callerCount, shape.eventCount), func(b *testing.B) {
 			b.ReportAllocs()
-			runWorkers(b, shape.callerCount, func(worker int, operation reservation.Operation, id reservation.ID) error {
-				events := make([]reservation.Event, shape.eventCount)
-				for index := range events {
-					events[index] = reservation.NewHold(reservation.Seats{Show: arenaShow, Seat: uint32(worker*len(events) + index), Quantity: 1}, id, id, 0)
-					events[index].Operation = operation
-				}
-				results, err := session.Submit(b.Context(), events...)
-				if slices.ContainsFunc(results, func(result reservation.Result) bool { return result.Status != reservation.StatusOK }) {
-					return fmt.Errorf("%v has results %v", operation, results)
-				}
-				return err
-			})
+			runWorkers(b, shape.callerCount,
+				func(worker int, operation reservation.Operation, id reservation.ID) error {
+					events := make([]reservation.Event, shape.eventCount)
+					for index := range events {
+						events[index] = reservation.NewHold(reservation.Seats{Show: arenaShow,
+							Seat: uint32(worker*len(events) + index), Quantity: 1}, id, id, 0)
+						events[index].Operation = operation
+					}
+					results, err := session.Submit(b.Context(), events...)
+					if slices.ContainsFunc(results, func(result reservation.Result) bool {
+						return result.Status != reservation.StatusOK
+					}) {
+						return fmt.Errorf("%v has results %v", operation, results)
+					}
+					return err
+				})
 		})
 	}
 }
@@ -132,7 +140,8 @@ func dialHTTP(b *testing.B, cluster *localcluster.Cluster, gatewayIndex int) *ht
 
 // post sends no Idempotency-Key if key is empty. It fails unless the response has expectedCount results with status ok.
 func (c *httpConnection) post(key, body string, expectedCount int) error {
-	c.request = fmt.Appendf(c.request[:0], "POST /v1/requests HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n", c.token)
+	c.request = fmt.Appendf(c.request[:0],
+		"POST /v1/requests HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n", c.token)
 	if key != "" {
 		c.request = fmt.Appendf(c.request, "Idempotency-Key: %s\r\n", key)
 	}
@@ -175,7 +184,9 @@ func BenchmarkHTTP(b *testing.B) {
 	}
 }
 
-func runHTTPLoad(b *testing.B, cluster *localcluster.Cluster, connectionCount, eventCount int, seatFormat string, hasKeys bool) {
+func runHTTPLoad(
+	b *testing.B, cluster *localcluster.Cluster, connectionCount, eventCount int, seatFormat string, hasKeys bool,
+) {
 	connections := make([]*httpConnection, connectionCount)
 	for index := range connections {
 		connections[index] = dialHTTP(b, cluster, 0)
@@ -194,7 +205,8 @@ func runHTTPLoad(b *testing.B, cluster *localcluster.Cluster, connectionCount, e
 		}
 		return connections[worker].post(key, `{"events":[`+strings.Join(events, ",")+`]}`, eventCount)
 	})
-	b.ReportMetric(float64((cluster.GetUsage(gatewayID).CPUTime-startCPUTime).Microseconds())/float64(b.N), "gateway-cpu-us/op")
+	b.ReportMetric(float64((cluster.GetUsage(gatewayID).CPUTime-startCPUTime).Microseconds())/float64(b.N),
+		"gateway-cpu-us/op")
 }
 
 // BenchmarkLookups times the lookups of the command line and the HTTP API with an empty label cache.
@@ -202,7 +214,8 @@ func BenchmarkLookups(b *testing.B) {
 	_, session := startArena(b, false)
 	smallID, largeID := reservation.NewID(), reservation.NewID()
 	for index, id := range []reservation.ID{largeID, largeID, largeID, largeID} {
-		_, err := session.Hold(b.Context(), reservation.Seats{Show: arenaShow, Seat: uint32(1 + 64*index), Quantity: 64}, id, id, 0)
+		_, err := session.Hold(b.Context(),
+			reservation.Seats{Show: arenaShow, Seat: uint32(1 + 64*index), Quantity: 64}, id, id, 0)
 		require.NoError(b, err)
 	}
 	_, err := session.Hold(b.Context(), reservation.Seats{Show: arenaShow, Quantity: 1}, smallID, smallID, 0)
@@ -213,13 +226,21 @@ func BenchmarkLookups(b *testing.B) {
 		name string
 		run  func(context.Context, *jsonapi.Service) (any, error)
 	}{
-		{"reservation/seats=1", func(ctx context.Context, s *jsonapi.Service) (any, error) { return s.GetReservation(ctx, smallID) }},
-		{"reservation/seats=256", func(ctx context.Context, s *jsonapi.Service) (any, error) { return s.GetReservation(ctx, largeID) }},
-		{"seat_page/seats=1", func(ctx context.Context, s *jsonapi.Service) (any, error) { return s.GetSeatPage(ctx, section, 0, 1) }},
+		{"reservation/seats=1", func(ctx context.Context, s *jsonapi.Service) (any, error) {
+			return s.GetReservation(ctx, smallID)
+		}},
+		{"reservation/seats=256", func(ctx context.Context, s *jsonapi.Service) (any, error) {
+			return s.GetReservation(ctx, largeID)
+		}},
+		{"seat_page/seats=1", func(ctx context.Context, s *jsonapi.Service) (any, error) {
+			return s.GetSeatPage(ctx, section, 0, 1)
+		}},
 		{"seat_page/seats=4096", func(ctx context.Context, s *jsonapi.Service) (any, error) {
 			return s.GetSeatPage(ctx, section, 0, 4096)
 		}},
-		{"show/sections=10000", func(ctx context.Context, s *jsonapi.Service) (any, error) { return s.GetShow(ctx, arenaShow) }},
+		{"show/sections=10000", func(ctx context.Context, s *jsonapi.Service) (any, error) {
+			return s.GetShow(ctx, arenaShow)
+		}},
 	} {
 		b.Run(lookup.name, func(b *testing.B) {
 			for b.Loop() {

@@ -56,12 +56,14 @@ func TestRetriesSurviveTheLossOfEachNode(t *testing.T) {
 		var calls []*client.Call
 		for range 500 {
 			id := reservation.NewID()
-			calls = append(calls, session.SubmitAsync(ctx, reservation.NewHold(seat, id, id, 0)), session.SubmitAsync(ctx, reservation.NewRelease(seat, id)))
+			calls = append(calls, session.SubmitAsync(ctx, reservation.NewHold(seat, id, id, 0)),
+				session.SubmitAsync(ctx, reservation.NewRelease(seat, id)))
 		}
 		require.NoError(t, cluster.Kill(config.NewReplicaID(index)))
 		for position, call := range calls {
 			if results, err := call.Wait(); err != nil || results[0].Status != reservation.StatusOK {
-				t.Fatalf("request %d has results %v and error %v after replica %d was killed", position, results, err, index)
+				t.Fatalf("request %d has results %v and error %v after replica %d was killed", position, results, err,
+					index)
 			}
 		}
 
@@ -70,7 +72,8 @@ func TestRetriesSurviveTheLossOfEachNode(t *testing.T) {
 		if _, response := postUntilAnswered(t, cluster, survivor, "order", body); response != firstResponse {
 			t.Errorf("retry has response %s, expected %s", response, firstResponse)
 		}
-		if code, response := postUntilAnswered(t, cluster, survivor, "order", strings.Replace(body, "Circle", "Stalls", 1)); code != http.StatusUnprocessableEntity {
+		if code, response := postUntilAnswered(t, cluster, survivor, "order",
+			strings.Replace(body, "Circle", "Stalls", 1)); code != http.StatusUnprocessableEntity {
 			t.Errorf("another body under the same key has response %d %s", code, response)
 		}
 		require.NoError(t, cluster.Restart(config.NewReplicaID(index)))

@@ -22,7 +22,8 @@ func readAnchors(t *testing.T, path string) (anchors []string) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for _, match := range headingPattern.FindAllStringSubmatch(string(content), -1) {
-		anchors = append(anchors, strings.ReplaceAll(anchorPunctuationPattern.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
+		anchors = append(anchors,
+			strings.ReplaceAll(anchorPunctuationPattern.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
 	}
 	return anchors
 }

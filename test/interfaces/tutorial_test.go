@@ -30,8 +30,10 @@ type tutorialShell struct {
 }
 
 func (s *tutorialShell) newCommand(script string) *exec.Cmd {
-	const prelude = `set -eo pipefail; go() { command go -C "$ROOT" "$@"; }; npm() (cd "$ROOT" && command npm "$@")` + "\n"
-	command := exec.CommandContext(s.t.Context(), "bash", "-c", prelude+s.variables+strings.NewReplacer(s.addresses...).Replace(script))
+	const prelude = `set -eo pipefail; go() { command go -C "$ROOT" "$@"; }; npm() (cd "$ROOT" && command npm "$@")` +
+		"\n"
+	command := exec.CommandContext(s.t.Context(), "bash", "-c",
+		prelude+s.variables+strings.NewReplacer(s.addresses...).Replace(script))
 	command.Dir = s.directory
 	command.Env = append(os.Environ(), "ROOT="+s.root, "GOBIN="+s.directory, "PATH="+s.directory+":"+os.Getenv("PATH"),
 		"PACKLOG_CONFIG=", "PACKLOG_ADDRESSES=", "PACKLOG_CREDENTIAL=", "no_proxy=*")
@@ -96,7 +98,8 @@ func TestTutorial(t *testing.T) {
 	require.NoError(t, err)
 	tutorial, err := os.ReadFile(filepath.Join(root, "docs/tutorial.md"))
 	require.NoError(t, err)
-	examplePaths := map[string]string{"go": "examples/checkout/main.go", "ts": "clients/typescript/examples/checkout.ts"}
+	examplePaths := map[string]string{"go": "examples/checkout/main.go",
+		"ts": "clients/typescript/examples/checkout.ts"}
 
 	shell := &tutorialShell{t: t, root: root, directory: t.TempDir()}
 	var output string

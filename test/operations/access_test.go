@@ -71,13 +71,15 @@ func TestAdminListenerEnforcesRoles(t *testing.T) {
 		{"admin", http.MethodPost, "/v1/transfer-primary", "", http.StatusMisdirectedRequest},
 		{"admin", http.MethodPost, "/v1/transfer-primary", ownTarget, http.StatusOK},
 	} {
-		header := http.Header{"Authorization": {"Bearer " + tokens[testCase.credential]}, "Packlog-Target": {testCase.target}}
+		header := http.Header{"Authorization": {"Bearer " + tokens[testCase.credential]},
+			"Packlog-Target": {testCase.target}}
 		if code, body := d.callAdminListener(testCase.method, testCase.path, header); code != testCase.expectedCode {
 			t.Errorf("%+v: the response is %d %.200q", testCase, code, body)
 		}
 	}
 	d.runCommand(0, "init", "--dir", "other")
-	for _, path := range []string{"packlog-data/credentials/clients/sales.credential", "other/credentials/clients/admin.credential"} {
+	for _, path := range []string{"packlog-data/credentials/clients/sales.credential",
+		"other/credentials/clients/admin.credential"} {
 		requireText(t, d.runCommand(1, "status", "--credential", path), "is unknown.")
 	}
 	for id, m := range d.machines {
@@ -92,14 +94,16 @@ func TestAdminListenerEnforcesRoles(t *testing.T) {
 func TestClientListenerEnforcesRoles(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
-	if _, err := d.connectClient("sales").Apply(t.Context(), reservation.NewCreateShow(1, 0)); !errors.Is(err, client.ErrNotApplied) {
+	if _, err := d.connectClient("sales").Apply(t.Context(), reservation.NewCreateShow(1, 0)); !errors.Is(err,
+		client.ErrNotApplied) {
 		t.Errorf("a privileged event of a sales client returned %v, expected a rejection", err)
 	}
 	wrongToken, noTLS, peerPort := d.getClientConfig("sales"), d.getClientConfig("sales"), d.getClientConfig("admin")
 	wrongToken.Token = "0123456789"
 	noTLS.TLSConfig, noTLS.Token = nil, ""
 	peerPort.Addresses = d.cluster.GetPeerAddresses()
-	for name, clientConfig := range map[string]client.Config{"consumer": d.getClientConfig("consumer"), "wrong token": wrongToken, "no TLS": noTLS, "peer port": peerPort} {
+	for name, clientConfig := range map[string]client.Config{"consumer": d.getClientConfig("consumer"),
+		"wrong token": wrongToken, "no TLS": noTLS, "peer port": peerPort} {
 		if session, err := client.Connect(t.Context(), clientConfig); err == nil {
 			t.Errorf("%s: the client opened a session (Close: %v)", name, session.Close())
 		}
@@ -115,7 +119,8 @@ func TestGatewayCertificateCannotActAsReplica(t *testing.T) {
 		require.NoError(t, err)
 		connection, err := tls.Dial("tcp", d.cluster.Replicas[0].PeerAddress, node.NewPeerDialerTLSConfig(0))
 		require.NoError(t, err)
-		_, err = connection.Write(wire.AppendLinkHello(nil, wire.LinkHello{ClusterID: d.cluster.ClusterID, Kind: wire.LinkControl, Sender: 1}))
+		_, err = connection.Write(wire.AppendLinkHello(nil,
+			wire.LinkHello{ClusterID: d.cluster.ClusterID, Kind: wire.LinkControl, Sender: 1}))
 		require.NoError(t, errors.Join(err, connection.SetDeadline(time.Now().Add(waitTimeout))))
 		refusal, _ := io.ReadAll(connection)
 		_ = connection.Close()
@@ -173,7 +178,8 @@ func TestRevokedNodeIsCutOff(t *testing.T) {
 	d.copyFiles(ids[1], ids[2], config.NewGatewayID(0))
 	waitUntil(t, func() error {
 		if status := d.getStatus(); status.Primary == nil || *status.Primary == ids[0] || status.VoterCount != 2 {
-			return fmt.Errorf("the primary is %v with %d voters, expected another one with 2", status.Primary, status.VoterCount)
+			return fmt.Errorf("the primary is %v with %d voters, expected another one with 2", status.Primary,
+				status.VoterCount)
 		}
 		return nil
 	})
@@ -195,5 +201,6 @@ func TestNodeWithoutTLSRefusesNonLoopbackListener(t *testing.T) {
 	// The unusable data directory stops the replica after the check and before it listens.
 	filePath := filepath.Join(d.directory, "file")
 	require.NoError(t, os.WriteFile(filePath, nil, 0o600))
-	requireText(t, d.runCommand(1, "replica", "--index", "0", "--insecure", "--set", "data_directory="+filePath), "not a directory")
+	requireText(t, d.runCommand(1, "replica", "--index", "0", "--insecure", "--set", "data_directory="+filePath),
+		"not a directory")
 }

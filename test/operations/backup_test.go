@@ -27,9 +27,11 @@ func restoreCluster(t *testing.T, restoreArguments ...string) *deployment {
 	d := initializeCluster(t, 3, 0)
 	var stateHashes []string
 	for _, id := range d.cluster.GetNodeIDs() {
-		arguments := append([]string{"restore", "--config", config.FileName, "--index", strconv.Itoa(id.Index)}, restoreArguments...)
+		arguments := append([]string{"restore", "--config", config.FileName, "--index", strconv.Itoa(id.Index)},
+			restoreArguments...)
 		output, exitCode := runPacklog(t, d.machines[id].directory, arguments...)
-		if stateHashes = append(stateHashes, regexp.MustCompile("State hash: .*").FindString(output)); exitCode != 0 || stateHashes[id.Index] != stateHashes[0] {
+		stateHashes = append(stateHashes, regexp.MustCompile("State hash: .*").FindString(output))
+		if exitCode != 0 || stateHashes[id.Index] != stateHashes[0] {
 			t.Fatalf("restore exited with %d, expected 0 and %q:\n%s", exitCode, stateHashes[0], output)
 		}
 		d.startNode(id)
@@ -49,7 +51,8 @@ func (d *deployment) requireRestoredSale(minCounts [loadClientCount]uint32) {
 		}
 	}
 	seats, id := reservation.Seats{Show: loadShow, Seat: loadSeatsPerSection - 1, Quantity: 1}, reservation.NewID()
-	if _, err := session.Hold(t.Context(), seats, id, id, 60); client.GetRejectionStatus(err) != reservation.StatusSalePaused {
+	if _, err := session.Hold(t.Context(), seats, id, id,
+		60); client.GetRejectionStatus(err) != reservation.StatusSalePaused {
 		t.Fatalf("error of a hold is %v, expected a paused sale", err)
 	}
 	d.runCommand(0, "sale", "open", "--show", strconv.Itoa(loadShow))
@@ -68,7 +71,8 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	countsBeforeBackup := load.getAcknowledgedCounts()
 	d.runCommand(0, "backup", backupPath)
 	requireText(t, d.runCommand(1, "backup", backupPath), "never overwrites")
-	requireText(t, d.runCommand(1, "backup", backupPath+"2", "--credential", d.getCredentialPath("sales")), "may not call")
+	requireText(t, d.runCommand(1, "backup", backupPath+"2", "--credential", d.getCredentialPath("sales")),
+		"may not call")
 	load.stopAndVerify()
 
 	// A replica archives the rest of its committed log when it stops.
@@ -82,7 +86,8 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	requireText(t, d.runCommand(1, "backup", backupPath+"2"), "--allow-stale")
 	requireText(t, d.runCommand(0, "backup", backupPath+"2", "--allow-stale"), "may be missing")
 	d.terminateNode(replica)
-	requireText(t, d.runCommand(0, "verify", backupPath, archiveDirectory, d.getDataDirectory(replica)), "archive of history")
+	requireText(t, d.runCommand(0, "verify", backupPath, archiveDirectory, d.getDataDirectory(replica)),
+		"archive of history")
 	requireText(t, d.runCommand(1, "restore", backupPath), "create a new cluster")
 
 	restoreCluster(t, backupPath, "--no-archive").requireRestoredSale(countsBeforeBackup)

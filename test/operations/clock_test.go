@@ -30,7 +30,8 @@ func (d *deployment) runReplicasInProcess(clockError *atomic.Int64) {
 		cluster, err := config.Load(filepath.Join(d.machines[config.NewReplicaID(index)].directory, config.FileName))
 		require.NoError(d.t, err)
 		options := server.ReplicaOptions{
-			ProcessOptions:    server.ProcessOptions{Cluster: cluster, Index: index, Logger: slog.New(slog.DiscardHandler)},
+			ProcessOptions: server.ProcessOptions{Cluster: cluster, Index: index,
+				Logger: slog.New(slog.DiscardHandler)},
 			GetWallClockError: func() time.Duration { return time.Duration(clockError.Load()) },
 		}
 		replicas.Go(func() {

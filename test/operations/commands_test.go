@@ -123,7 +123,8 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 	var checkCommand func(path ...string)
 	checkCommand = func(path ...string) {
 		requireText(t, d.runCommand(0, append(path, "--help")...), "Examples:")
-		for _, match := range subcommandPattern.FindAllStringSubmatch(d.runCommand(0, append(append([]string{"__complete"}, path...), "")...), -1) {
+		for _, match := range subcommandPattern.FindAllStringSubmatch(d.runCommand(0,
+			append(append([]string{"__complete"}, path...), "")...), -1) {
 			if name := match[1]; name != "help" && name != "completion" && !strings.HasPrefix(name, "-") {
 				checkCommand(append(path, name)...)
 			}

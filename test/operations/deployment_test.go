@@ -76,7 +76,9 @@ func waitUntil(t *testing.T, check func() error) {
 func newCommand(ctx context.Context, directory string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, selectBinary(directory), arguments...)
 	command.Dir, command.SysProcAttr = directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PACKLOG_") })
+	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		return strings.HasPrefix(entry, "PACKLOG_")
+	})
 	return command
 }
 
@@ -131,7 +133,8 @@ func initializeClusterIn(
 		}
 		return strings.Join(hosts, ",")
 	}
-	arguments := []string{"init", "--replicas", allocateHosts(replicaCount), "--set", "retention_bytes=64MiB", "--set", "gateway.loop_count=1"}
+	arguments := []string{"init", "--replicas", allocateHosts(replicaCount), "--set", "retention_bytes=64MiB", "--set",
+		"gateway.loop_count=1"}
 	if gatewayCount > 0 {
 		arguments = append(arguments, "--gateways", allocateHosts(gatewayCount))
 	}
@@ -170,7 +173,8 @@ func (d *deployment) runCommand(expectedExitCode int, arguments ...string) strin
 	d.t.Helper()
 	output, exitCode := runPacklog(d.t, d.directory, arguments...)
 	if exitCode != expectedExitCode {
-		d.t.Fatalf("packlog %s exited with %d, expected %d:\n%s", strings.Join(arguments, " "), exitCode, expectedExitCode, output)
+		d.t.Fatalf("packlog %s exited with %d, expected %d:\n%s", strings.Join(arguments, " "), exitCode,
+			expectedExitCode, output)
 	}
 	return output
 }
@@ -195,16 +199,19 @@ func (d *deployment) provisionMachine(id config.NodeID) {
 // copyFiles copies the cluster file and the node credentials to the machines.
 func (d *deployment) copyFiles(ids ...config.NodeID) {
 	for _, id := range ids {
-		for _, name := range []string{config.FileName, "credentials/authority.crt", "credentials/registry.toml", "credentials/" + id.String() + ".pem"} {
+		for _, name := range []string{config.FileName, "credentials/authority.crt", "credentials/registry.toml",
+			"credentials/" + id.String() + ".pem"} {
 			content, err := os.ReadFile(filepath.Join(filepath.Dir(d.getConfigPath()), name))
 			require.NoError(d.t, err)
-			require.NoError(d.t, config.WriteFileAtomically(filepath.Join(d.machines[id].directory, name), content, 0o600))
+			require.NoError(d.t,
+				config.WriteFileAtomically(filepath.Join(d.machines[id].directory, name), content, 0o600))
 		}
 	}
 }
 
 func getNodeArguments(id config.NodeID) []string {
-	return []string{string(id.Kind), "--config", config.FileName, "--index", strconv.Itoa(id.Index), "--log-level", "debug"}
+	return []string{string(id.Kind), "--config", config.FileName, "--index", strconv.Itoa(id.Index), "--log-level",
+		"debug"}
 }
 
 func (d *deployment) startNode(id config.NodeID) {
@@ -280,8 +287,10 @@ func (d *deployment) waitForPrimary() []config.NodeID {
 func (d *deployment) waitForStatusText(expectedExitCode int, expectedText string) {
 	d.t.Helper()
 	waitUntil(d.t, func() error {
-		if output, exitCode := runPacklog(d.t, d.directory, "status"); exitCode != expectedExitCode || !strings.Contains(output, expectedText) {
-			return fmt.Errorf("status exited with %d, expected %d and %q:\n%s", exitCode, expectedExitCode, expectedText, output)
+		if output, exitCode := runPacklog(d.t, d.directory, "status"); exitCode != expectedExitCode ||
+			!strings.Contains(output, expectedText) {
+			return fmt.Errorf("status exited with %d, expected %d and %q:\n%s", exitCode, expectedExitCode,
+				expectedText, output)
 		}
 		return nil
 	})

@@ -94,7 +94,8 @@ func TestClusterWorksWithSlowDNSAndAnUnusedFirstAddress(t *testing.T) {
 		node, name := &d.cluster.Replicas[index], fmt.Sprintf("db%d.packlog.test", index)
 		node.ListenHost, _, _ = net.SplitHostPort(node.PeerAddress)
 		records[name] = []string{allocateHost(), node.ListenHost}
-		for _, address := range []*string{&node.PeerAddress, &node.ClientAddress, &node.AdminAddress, &node.HTTPAddress} {
+		for _, address := range []*string{&node.PeerAddress, &node.ClientAddress, &node.AdminAddress,
+			&node.HTTPAddress} {
 			*address = strings.Replace(*address, node.ListenHost, name, 1)
 		}
 	}

@@ -54,8 +54,10 @@ func (c *holdConsumer) receiveHolds(t *testing.T, expectedCounts [loadClientCoun
 			require.NoError(t, err)
 			for _, change := range batch.Changes {
 				if event := change.Event; change.State == reservation.SeatHeld {
-					if event.Seat != c.nextSeats[event.Section] || event.ReservationID != getReservationID(event.Section, event.Seat) {
-						t.Fatalf("change %s holds seat %d of section %d, expected seat %d", change.Offset, event.Seat, event.Section, c.nextSeats[event.Section])
+					if event.Seat != c.nextSeats[event.Section] ||
+						event.ReservationID != getReservationID(event.Section, event.Seat) {
+						t.Fatalf("change %s holds seat %d of section %d, expected seat %d", change.Offset, event.Seat,
+							event.Section, c.nextSeats[event.Section])
 					}
 					c.nextSeats[event.Section]++
 					c.holds = append(c.holds, change)
@@ -69,7 +71,8 @@ func TestChangeFeedContinuesAcrossFailuresOfEveryReplica(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1, "replica.checkpoint_interval_bytes=64KiB")
 	load := d.startLoad()
-	consumers := []*holdConsumer{{subscription: d.subscribe(client.SubscribeConfig{})}, {subscription: d.subscribe(client.SubscribeConfig{Start: client.StartSnapshot})}}
+	consumers := []*holdConsumer{{subscription: d.subscribe(client.SubscribeConfig{})},
+		{subscription: d.subscribe(client.SubscribeConfig{Start: client.StartSnapshot})}}
 	receiveAcknowledgedHolds := func() {
 		load.waitForProgress()
 		for _, consumer := range consumers {
@@ -97,19 +100,28 @@ func TestChangeFeedContinuesAcrossFailuresOfEveryReplica(t *testing.T) {
 	defer adminClient.Close()
 	for index, node := range d.cluster.Replicas {
 		var status changestream.Status
-		require.NoError(t, adminClient.Call(t.Context(), config.NewReplicaID(index), http.MethodGet, changestream.StatusPath, &status))
+		require.NoError(t, adminClient.Call(t.Context(), config.NewReplicaID(index), http.MethodGet,
+			changestream.StatusPath, &status))
 		if replica := d.getStatus().Replicas[index].Status.Replica; status.OldestOp > replica.OldestOp {
-			t.Fatalf("the feed of %s starts at op %d, after the start of its log at op %d", node.AdminAddress, status.OldestOp, replica.OldestOp)
+			t.Fatalf("the feed of %s starts at op %d, after the start of its log at op %d", node.AdminAddress,
+				status.OldestOp, replica.OldestOp)
 		}
-		subscription := d.subscribe(client.SubscribeConfig{AdminAddresses: []string{node.AdminAddress}, StopsAtEnd: true, AllowsStaleEnd: true})
+		subscription := d.subscribe(client.SubscribeConfig{AdminAddresses: []string{node.AdminAddress},
+			StopsAtEnd: true, AllowsStaleEnd: true})
 		var holds []client.Change
-		for batch, err := subscription.Receive(t.Context()); !errors.Is(err, io.EOF); batch, err = subscription.Receive(t.Context()) {
+		for batch, err := subscription.Receive(t.Context()); !errors.Is(err, io.EOF); batch,
+			err = subscription.Receive(t.Context()) {
 			require.NoError(t, err)
-			holds = append(holds, slices.DeleteFunc(batch.Changes, func(change client.Change) bool { return change.State != reservation.SeatHeld })...)
+			holds = append(holds, slices.DeleteFunc(batch.Changes, func(change client.Change) bool {
+				return change.State != reservation.SeatHeld
+			})...)
 		}
-		expected := slices.DeleteFunc(slices.Clone(consumers[0].holds), func(change client.Change) bool { return change.Offset.Op < status.OldestOp })
+		expected := slices.DeleteFunc(slices.Clone(consumers[0].holds), func(change client.Change) bool {
+			return change.Offset.Op < status.OldestOp
+		})
 		if !slices.Equal(holds, expected) {
-			t.Fatalf("the %d holds from %s are not the consumer's %d from op %d on", len(holds), node.AdminAddress, len(expected), status.OldestOp)
+			t.Fatalf("the %d holds from %s are not the consumer's %d from op %d on", len(holds), node.AdminAddress,
+				len(expected), status.OldestOp)
 		}
 	}
 }
@@ -141,12 +153,15 @@ func TestTailShowsExpiriesResumesAndRefusesLostOffsets(t *testing.T) {
 	id := reservation.NewID()
 	hold := reservation.NewHold(reservation.Seats{Show: 1, Quantity: 2}, id, id, 1)
 	hold.UserData[0] = 0xab
-	_, err := d.connectClient("admin").ApplyAll(t.Context(), reservation.NewCreateShow(1, 0), reservation.NewCreateSection(1, 0, 10), hold)
+	_, err := d.connectClient("admin").ApplyAll(t.Context(), reservation.NewCreateShow(1, 0),
+		reservation.NewCreateSection(1, 0, 10), hold)
 	require.NoError(t, err)
 	for hasExpired := false; !hasExpired; {
 		batch, err := expiries.Receive(t.Context())
 		require.NoError(t, err)
-		hasExpired = slices.ContainsFunc(batch.Changes, func(change client.Change) bool { return change.State == reservation.SeatExpired })
+		hasExpired = slices.ContainsFunc(batch.Changes, func(change client.Change) bool {
+			return change.State == reservation.SeatExpired
+		})
 	}
 	expiries.Close()
 	for err = nil; err == nil; {
@@ -161,7 +176,8 @@ func TestTailShowsExpiriesResumesAndRefusesLostOffsets(t *testing.T) {
 		t.Fatalf("expected 2 creations, 2 holds and 2 expiries with user data: %v", lines)
 	}
 	for index, line := range lines {
-		if !slices.Equal(d.runTail("--from", line.Offset), lines[index:]) || !slices.Equal(d.runTail("--after", line.Offset), lines[index+1:]) {
+		if !slices.Equal(d.runTail("--from", line.Offset), lines[index:]) ||
+			!slices.Equal(d.runTail("--after", line.Offset), lines[index+1:]) {
 			t.Fatalf("resuming at %s gives other changes", line.Offset)
 		}
 	}

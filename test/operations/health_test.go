@@ -18,7 +18,8 @@ import (
 func (d *deployment) logExpensiveRequests() {
 	const requestCount, quantity = 6000, 64
 	session := d.connectClient("admin")
-	_, err := session.ApplyAll(d.t.Context(), reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, quantity))
+	_, err := session.ApplyAll(d.t.Context(), reservation.NewCreateShow(1, 0),
+		reservation.NewCreatePool(1, 0, quantity))
 	require.NoError(d.t, err)
 	var calls []*client.Call
 	for range requestCount {
@@ -69,7 +70,8 @@ func TestHealthWaitsForTheReplayAfterARestartOfAllReplicas(t *testing.T) {
 			}
 		}
 		if appliedOp < commitOp {
-			t.Errorf("%s succeeded at applied op %d, but no request is answered before op %d", name, appliedOp, commitOp)
+			t.Errorf("%s succeeded at applied op %d, but no request is answered before op %d", name, appliedOp,
+				commitOp)
 		}
 	}
 }

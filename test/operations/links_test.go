@@ -110,7 +110,8 @@ func TestGatewayServesWhileItIsCutFromEachSuccessivePrimary(t *testing.T) {
 		for index, f := range firewalls {
 			f.isBlocked.Store(index == primary.Index)
 		}
-		d.holdSeat(cutCount, "--addresses", d.cluster.Gateways[0].ClientAddress, "--credential", d.getCredentialPath("sales"))
+		d.holdSeat(cutCount, "--addresses", d.cluster.Gateways[0].ClientAddress, "--credential",
+			d.getCredentialPath("sales"))
 		d.runCommand(0, "transfer-primary")
 	}
 }
@@ -186,7 +187,8 @@ func TestIPv6AddressesWithAnIPv4WildcardListenHost(t *testing.T) {
 	for index := range d.cluster.Replicas {
 		node := &d.cluster.Replicas[index]
 		node.ListenHost = "0.0.0.0"
-		for _, address := range []*string{&node.PeerAddress, &node.ClientAddress, &node.AdminAddress, &node.HTTPAddress} {
+		for _, address := range []*string{&node.PeerAddress, &node.ClientAddress, &node.AdminAddress,
+			&node.HTTPAddress} {
 			listener, err := listenOutsideEphemeralRange("::1")
 			if err != nil {
 				t.Skipf("this machine has no IPv6 loopback address: %v", err)

@@ -37,7 +37,8 @@ func getReservationID(section, seat uint32) (id reservation.ID) {
 
 func (d *deployment) getClientConfig(credentialName string) client.Config {
 	credential := d.loadCredential(credentialName)
-	return client.Config{Addresses: d.cluster.GetClientAddresses(), TLSConfig: credential.NewTLSConfig(), Token: credential.Token, RequestTimeout: 2 * waitTimeout}
+	return client.Config{Addresses: d.cluster.GetClientAddresses(), TLSConfig: credential.NewTLSConfig(),
+		Token: credential.Token, RequestTimeout: 2 * waitTimeout}
 }
 
 func (d *deployment) connectClient(credentialName string) *client.Client {
@@ -73,7 +74,8 @@ func (l *load) holdSeats(ctx context.Context, session *client.Client, section ui
 	for seat := uint32(0); seat < loadSeatsPerSection && !l.isStopping.Load(); seat++ {
 		<-ticks
 		id := getReservationID(section, seat)
-		result, err := session.Hold(ctx, reservation.Seats{Show: loadShow, Section: section, Seat: seat, Quantity: 1}, id, id, 3600)
+		result, err := session.Hold(ctx, reservation.Seats{Show: loadShow, Section: section, Seat: seat, Quantity: 1},
+			id, id, 3600)
 		if err != nil {
 			return fmt.Errorf("hold seat %d of section %d: %w", seat, section, err)
 		}

@@ -63,7 +63,8 @@ func TestMetricsMatchAlertRulesAndDocumentation(t *testing.T) {
 	}
 
 	promtool := findTool(t, "promtool")
-	for _, arguments := range [][]string{{"check", "metrics"}, {"check", "rules", alertRulesPath}, {"test", "rules", "../../deploy/alerts_test.yml"}} {
+	for _, arguments := range [][]string{{"check", "metrics"}, {"check", "rules", alertRulesPath},
+		{"test", "rules", "../../deploy/alerts_test.yml"}} {
 		command := exec.CommandContext(t.Context(), promtool, arguments...)
 		command.Stdin = strings.NewReader(metrics)
 		if output, err := command.CombinedOutput(); err != nil {
@@ -125,7 +126,8 @@ func TestStatusPageRendersInBrowser(t *testing.T) {
 		"--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(keyHash[:]),
 		fmt.Sprintf("https://viewer:%s@%s/", d.loadCredential("monitor").Token, d.cluster.Replicas[0].AdminAddress))
 	for _, expectedText := range []string{
-		`class="badge degraded"`, "replica-2 gives no status", `<tr class="primary">`, `<tr class="unreachable">`, `<tr class="gateway">`,
+		`class="badge degraded"`, "replica-2 gives no status", `<tr class="primary">`, `<tr class="unreachable">`,
+		`<tr class="gateway">`,
 		"held of 800,000", "Section 7",
 	} {
 		requireText(t, string(page), expectedText)

@@ -87,7 +87,8 @@ func TestRevocationTakesEffectOnANodeWithAnUnusableCertificate(t *testing.T) {
 		os.WriteFile(credentials.GetNodePath(directory, config.NewReplicaID(0)), []byte("partial"), 0o600),
 		config.WriteFileAtomically(credentials.GetRegistryPath(directory), registry, 0o600)))
 	waitUntil(t, func() error {
-		if code, _ := d.callAdminListener(http.MethodGet, "/v1/status", revokedHeader); code != http.StatusUnauthorized {
+		if code, _ := d.callAdminListener(http.MethodGet, "/v1/status",
+			revokedHeader); code != http.StatusUnauthorized {
 			return fmt.Errorf("the revoked credential gets status %d", code)
 		}
 		return nil
@@ -145,7 +146,8 @@ func TestNoTokenIsSentToANodeWithARevokedCertificate(t *testing.T) {
 	recorder := d.replaceWithRecorder(revoked)
 	// A copy that was handed out before the revocation is protected by this machine's registry.
 	oldCredential, err := os.ReadFile(d.getCredentialPath("admin"))
-	require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(d.directory, "old.credential"), oldCredential, 0o600)))
+	require.NoError(t, errors.Join(err,
+		os.WriteFile(filepath.Join(d.directory, "old.credential"), oldCredential, 0o600)))
 	d.runCommand(0, "credentials", "renew", revoked.String(), "--revoke-old")
 
 	// replica-0 does not know of the revocation yet.

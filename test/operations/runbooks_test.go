@@ -58,7 +58,8 @@ func (d *deployment) changeHost(id config.NodeID) {
 	oldHost, _, _ := net.SplitHostPort(d.cluster.Replicas[id.Index].PeerAddress)
 	content, err := os.ReadFile(d.getConfigPath())
 	require.NoError(d.t, err)
-	require.NoError(d.t, os.WriteFile(d.getConfigPath(), []byte(strings.ReplaceAll(string(content), oldHost+":", allocateHost()+":")), 0o600))
+	require.NoError(d.t, os.WriteFile(d.getConfigPath(),
+		[]byte(strings.ReplaceAll(string(content), oldHost+":", allocateHost()+":")), 0o600))
 	d.loadCluster()
 }
 
@@ -126,7 +127,8 @@ func rejoinAtConnectionLimit(t *testing.T, transport client.Transport, transport
 		defer adminClient.Close()
 		status, err := adminClient.GetStatus(t.Context(), d.waitForPrimary()[0])
 		if err == nil && status.Gateway.ConnectionCount < connectionLimit {
-			return fmt.Errorf("the primary has %d clients, expected %d", status.Gateway.ConnectionCount, connectionLimit)
+			return fmt.Errorf("the primary has %d clients, expected %d", status.Gateway.ConnectionCount,
+				connectionLimit)
 		}
 		return err
 	})
@@ -170,7 +172,8 @@ func TestLostMajorityAcknowledgesNothingUntilOneReplicaRestarts(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	seats, id := reservation.Seats{Show: loadShow + 1, Quantity: 1}, reservation.NewID()
-	if results, err := probe.Submit(ctx, reservation.NewHold(seats, id, id, 0)); !errors.Is(err, client.ErrOutcomeUnknown) && !errors.Is(err, client.ErrNotApplied) {
+	if results, err := probe.Submit(ctx, reservation.NewHold(seats, id, id, 0)); !errors.Is(err,
+		client.ErrOutcomeUnknown) && !errors.Is(err, client.ErrNotApplied) {
 		t.Fatalf("a request without a majority returned %v, %v", results, err)
 	}
 	requireText(t, d.runCommand(exitCodeUnavailable, "status"), "No majority")
@@ -188,7 +191,8 @@ func TestTrustDiskIsRefusedForAnUnconfirmedDisk(t *testing.T) {
 	}
 	d.startNode(ids[0])
 	d.waitForStatusText(exitCodeUnavailable, "unconfirmed")
-	requireText(t, d.runCommand(1, "recover", "--trust-disk", "--index", strconv.Itoa(ids[0].Index)), "trust has no effect")
+	requireText(t, d.runCommand(1, "recover", "--trust-disk", "--index", strconv.Itoa(ids[0].Index)),
+		"trust has no effect")
 }
 
 func TestTrustDiskEndsBlockedRecovery(t *testing.T) {
@@ -238,7 +242,8 @@ func TestOldDiskDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
 	load.waitForProgress()
 	d.killNode(current)
 	d.killNode(stale)
-	require.NoError(t, errors.Join(os.RemoveAll(d.getDataDirectory(stale)), os.Rename(snapshotDirectory, d.getDataDirectory(stale))))
+	require.NoError(t, errors.Join(os.RemoveAll(d.getDataDirectory(stale)),
+		os.Rename(snapshotDirectory, d.getDataDirectory(stale))))
 	d.startNode(stale)
 	d.startNode(lagging)
 	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s cannot be verified without %s", stale, current))
@@ -256,7 +261,8 @@ func TestReplicaBackOnItsFormerMachineDoesNotVoteUntilItHasCaughtUp(t *testing.T
 	watermarkPath := storage.GetWatermarkPath(storage.DefaultWatermarkDirectory, d.cluster.ClusterID, moved.Index)
 	d.terminateNode(moved)
 	formerWatermark, err := os.ReadFile(watermarkPath)
-	require.NoError(t, errors.Join(err, os.Remove(watermarkPath), os.CopyFS(formerDirectory, os.DirFS(d.getDataDirectory(moved)))))
+	require.NoError(t, errors.Join(err, os.Remove(watermarkPath),
+		os.CopyFS(formerDirectory, os.DirFS(d.getDataDirectory(moved)))))
 	d.startNode(moved)
 	d.waitUntilHealthy()
 
@@ -266,7 +272,8 @@ func TestReplicaBackOnItsFormerMachineDoesNotVoteUntilItHasCaughtUp(t *testing.T
 	load.waitForProgress()
 	d.killNode(current)
 	d.killNode(moved)
-	require.NoError(t, errors.Join(os.RemoveAll(d.getDataDirectory(moved)), os.Rename(formerDirectory, d.getDataDirectory(moved)),
+	require.NoError(t, errors.Join(os.RemoveAll(d.getDataDirectory(moved)),
+		os.Rename(formerDirectory, d.getDataDirectory(moved)),
 		os.WriteFile(watermarkPath, formerWatermark, 0o600)))
 	d.startNode(moved)
 	d.startNode(lagging)

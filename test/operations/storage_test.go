@@ -79,7 +79,8 @@ func TestRestoreHasTheLastSaleOfAnIdleClusterAndNamesThePausedSales(t *testing.T
 	require.NoError(t, os.Remove(volume))
 
 	seats, id := reservation.Seats{Show: 1, Seat: 3, Quantity: 1}, reservation.NewID()
-	for _, event := range []reservation.Event{reservation.NewHold(seats, id, id, 900), reservation.NewConfirm(seats, id)} {
+	for _, event := range []reservation.Event{reservation.NewHold(seats, id, id, 900),
+		reservation.NewConfirm(seats, id)} {
 		_, err = session.ApplyAll(t.Context(), event)
 		require.NoError(t, err)
 	}
@@ -95,7 +96,8 @@ func TestRestoreHasTheLastSaleOfAnIdleClusterAndNamesThePausedSales(t *testing.T
 	}
 	restored.waitUntilHealthy()
 	requireText(t, restored.runCommand(0, "lookup", "--reservation", id.String()), "sold")
-	list, err := os.ReadFile(filepath.Join(restored.getDataDirectory(config.NewReplicaID(0)), backup.PausedShowsFileName))
+	list, err := os.ReadFile(filepath.Join(restored.getDataDirectory(config.NewReplicaID(0)),
+		backup.PausedShowsFileName))
 	require.NoError(t, err)
 	requireText(t, output, "--show "+string(list))
 	restored.runCommand(0, strings.Fields(regexp.MustCompile("sale open --show .*").FindString(output))...)

@@ -115,7 +115,8 @@ func (d *deployment) startRelease(keepsWatermarks bool) {
 		})
 		require.NoError(d.t, server.DeleteWatermark(d.cluster, id.Index))
 		if keepsWatermarks {
-			content, err := os.ReadFile(storage.GetWatermarkPath(d.getReleasePath("watermarks"), d.cluster.ClusterID, id.Index))
+			content, err := os.ReadFile(storage.GetWatermarkPath(d.getReleasePath("watermarks"), d.cluster.ClusterID,
+				id.Index))
 			require.NoError(d.t, err)
 			path := storage.GetWatermarkPath(storage.DefaultWatermarkDirectory, d.cluster.ClusterID, id.Index)
 			require.NoError(d.t, os.WriteFile(path, content, 0o600))

@@ -163,7 +163,8 @@ func (c *checker) verifyOrder() {
 	hasSequence := false
 	for _, executed := range c.executions {
 		sent := executed.request
-		if previous := previousByClient[sent.Client]; previous != nil && sent.Client != httpClientIndex && submissionIndexes[previous] > submissionIndexes[sent] {
+		if previous := previousByClient[sent.Client]; previous != nil && sent.Client != httpClientIndex &&
+			submissionIndexes[previous] > submissionIndexes[sent] {
 			c.addViolation(checkClientOrder, "%v was applied after the later %v", sent, previous)
 		}
 		previousByClient[sent.Client] = sent
@@ -178,9 +179,12 @@ func (c *checker) verifyOrder() {
 		// Reads and other applications also advance Sequence, so minSequence is only a lower bound.
 		if sent.Client != httpClientIndex && len(sent.Results) > 0 {
 			sequence := sent.Results[0].Sequence
-			isUniform := !slices.ContainsFunc(sent.Results, func(result reservation.Result) bool { return result.Sequence != sequence })
+			isUniform := !slices.ContainsFunc(sent.Results, func(result reservation.Result) bool {
+				return result.Sequence != sequence
+			})
 			if !isUniform || hasSequence && int32(sequence-minSequence) < 0 {
-				c.addViolation(checkSequence, "%v has the results %+v, expected one sequence of at least %d", sent, sent.Results, minSequence)
+				c.addViolation(checkSequence, "%v has the results %+v, expected one sequence of at least %d", sent,
+					sent.Results, minSequence)
 			}
 			minSequence, hasSequence = sequence, true
 		}
@@ -210,7 +214,8 @@ func (c *checker) verifyResults() {
 				executed.changes[0].Offset, formatChanges(executed.changes), formatChanges(expectedChanges))
 		}
 		for seat, versions := range c.versions {
-			if current := state.getTicket(seatKey{section: seatedSection, seat: uint32(seat)}); current != versions[len(versions)-1].ticket {
+			if current := state.getTicket(seatKey{section: seatedSection,
+				seat: uint32(seat)}); current != versions[len(versions)-1].ticket {
 				c.versions[seat] = append(versions, seatVersion{index + 1, current})
 			}
 		}
@@ -225,7 +230,8 @@ func (c *checker) compareResults(sent *request, expectations []expectation) {
 	for index, expected := range expectations {
 		actual := sent.Results[index]
 		expected.result.Status, expected.result.Sequence = actual.Status, actual.Sequence
-		if !slices.Contains(expected.statuses, actual.Status) || actual.Status.IsSuccess() && actual != expected.result {
+		if !slices.Contains(expected.statuses, actual.Status) ||
+			actual.Status.IsSuccess() && actual != expected.result {
 			c.addViolation(checkResults, "%v: event %d (%v) returned %+v, expected %v with %+v", sent, index,
 				sent.Events[index].Operation, actual, expected.statuses, expected.result)
 		}
@@ -262,7 +268,8 @@ func (c *checker) verifyReads() {
 		maxPosition := sort.Search(len(latestStarts), func(i int) bool { return latestStarts[i] > read.End })
 		position, isFound := c.findReadPosition(read, minPosition, maxPosition)
 		if !isFound {
-			c.addViolation(checkReads, "read %+v matches no state between log positions %d and %d", read, minPosition, maxPosition)
+			c.addViolation(checkReads, "read %+v matches no state between log positions %d and %d", read, minPosition,
+				maxPosition)
 		}
 		readPositions[index] = position
 	}
@@ -308,7 +315,8 @@ const writeDeadline = time.Minute
 func (c *checker) verifyLoggedTime() {
 	for _, executed := range c.executions {
 		loggedTime := time.Duration(executed.timestamp - c.StartTime.UnixNano())
-		if loggedTime < executed.Start-clockTolerance || executed.Outcome == outcomeAcknowledged && loggedTime > executed.End+clockTolerance {
+		if loggedTime < executed.Start-clockTolerance ||
+			executed.Outcome == outcomeAcknowledged && loggedTime > executed.End+clockTolerance {
 			c.addViolation(checkLoggedTime, "%v has the logged time %v", executed.request, loggedTime)
 		}
 		if executed.Client == httpClientIndex && loggedTime > executed.End+writeDeadline {

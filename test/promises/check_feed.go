@@ -21,7 +21,8 @@ func compareOffsets(a, b client.Offset) int {
 }
 
 func isSameChange(a, b client.Change) bool {
-	return a.Event.Operation == b.Event.Operation && a.Event.Section == b.Event.Section && a.Event.Seat == b.Event.Seat &&
+	return a.Event.Operation == b.Event.Operation && a.Event.Section == b.Event.Section &&
+		a.Event.Seat == b.Event.Seat &&
 		a.Event.ReservationID == b.Event.ReservationID && a.Event.TargetReservationID == b.Event.TargetReservationID &&
 		a.State == b.State && a.ExpiresAt == b.ExpiresAt
 }
@@ -38,7 +39,9 @@ func formatChanges(changes []client.Change) string {
 // verifyFeed follows the seats as a consumer would, without the requests or the model.
 func (c *checker) verifyFeed() {
 	tickets := map[seatKey]ticket{}
-	snapshots := slices.SortedFunc(slices.Values(c.Snapshots), func(a, b snapshot) int { return compareOffsets(a.Next, b.Next) })
+	snapshots := slices.SortedFunc(slices.Values(c.Snapshots), func(a, b snapshot) int {
+		return compareOffsets(a.Next, b.Next)
+	})
 	seatMaps := slices.Clone(c.SeatMaps)
 	slices.SortFunc(seatMaps, func(a, b seatMapRead) int { return compareOffsets(a.Next, b.Next) })
 	compareSnapshots := func(end client.Offset, timestamp int64) {
@@ -61,7 +64,8 @@ func (c *checker) verifyFeed() {
 		if change.Offset.Op >= milestone.Offset.Op+maxExpiryLagOps {
 			for key, current := range tickets {
 				if hasExpired(current.expiresAt, milestone.Timestamp-int64(time.Second)) {
-					c.addViolation(checkExpiry, "seat %+v with %+v has no expiration by offset %s", key, current, change.Offset)
+					c.addViolation(checkExpiry, "seat %+v with %+v has no expiration by offset %s", key, current,
+						change.Offset)
 				}
 			}
 			milestone = change
@@ -74,8 +78,10 @@ func (c *checker) applyChange(tickets map[seatKey]ticket, change client.Change) 
 	event := change.Event
 	key := newSeatKey(event.Section, event.Seat, event.ReservationID)
 	current, isTaken := tickets[key]
-	if isHold := event.Operation == reservation.OperationHold; isHold == isTaken || isTaken && current.owner != event.ReservationID {
-		c.addViolation(checkSingleOwner, "%s at %s changes a seat that has %+v", formatChanges([]client.Change{change}), change.Offset, current)
+	if isHold := event.Operation == reservation.OperationHold; isHold == isTaken ||
+		isTaken && current.owner != event.ReservationID {
+		c.addViolation(checkSingleOwner, "%s at %s changes a seat that has %+v", formatChanges([]client.Change{change}),
+			change.Offset, current)
 	}
 	if isTaken && (change.State == reservation.SeatExpired) != hasExpired(current.expiresAt, change.Timestamp) {
 		c.addViolation(checkExpiry, "%s at %s and timestamp %d changes a seat that has %+v",
@@ -91,10 +97,12 @@ func (c *checker) applyChange(tickets map[seatKey]ticket, change client.Change) 
 func (c *checker) compareSnapshot(taken snapshot, tickets map[seatKey]ticket) {
 	listed := map[seatKey]ticket{}
 	for _, change := range taken.Seats {
-		listed[newSeatKey(change.Event.Section, change.Event.Seat, change.Event.ReservationID)] = ticket{change.State, change.Event.ReservationID, change.ExpiresAt}
+		listed[newSeatKey(change.Event.Section, change.Event.Seat, change.Event.ReservationID)] = ticket{change.State,
+			change.Event.ReservationID, change.ExpiresAt}
 	}
 	if len(listed) != len(taken.Seats) || !maps.Equal(listed, tickets) {
-		c.addViolation(checkFeedSnapshot, "the snapshot before %s has %d entries and differs from the %d seats of the feed",
+		c.addViolation(checkFeedSnapshot,
+			"the snapshot before %s has %d entries and differs from the %d seats of the feed",
 			taken.Next, len(taken.Seats), len(tickets))
 	}
 }
@@ -115,7 +123,8 @@ func (c *checker) verifyRanges() {
 			digest = updateDigest(digest, &c.Feed[index])
 		}
 		if digest != served.Digest {
-			c.addViolation(checkReplicaLogs, "replica %d served other changes from %s to %s than the subscription received", served.Replica, served.From, served.Next)
+			c.addViolation(checkReplicaLogs, "replica %d served other changes from %s to %s than the subscription "+
+				"received", served.Replica, served.From, served.Next)
 		}
 	}
 }
@@ -134,7 +143,8 @@ func (c *checker) verifyFeedDuringOutages() {
 		}
 		for _, served := range c.Ranges {
 			if isUncommitted(served.Next, served.End) {
-				c.addViolation(checkFeedCommit, "replica %d served %v at %v, during %+v", served.Replica, first.request, served.End, outage)
+				c.addViolation(checkFeedCommit, "replica %d served %v at %v, during %+v", served.Replica, first.request,
+					served.End, outage)
 			}
 		}
 		for _, read := range c.SeatMaps {
@@ -144,7 +154,8 @@ func (c *checker) verifyFeedDuringOutages() {
 		}
 		for _, taken := range c.Snapshots {
 			if isUncommitted(taken.Next, taken.End) {
-				c.addViolation(checkFeedCommit, "the snapshot before %s includes %v at %v, during %+v", taken.Next, first.request, taken.End, outage)
+				c.addViolation(checkFeedCommit, "the snapshot before %s includes %v at %v, during %+v", taken.Next,
+					first.request, taken.End, outage)
 			}
 		}
 	}

@@ -38,7 +38,9 @@ func (c corrupter) getFirstRequest() *request {
 
 func (c corrupter) getLaterRequest() *request {
 	first := c.getFirstRequest()
-	return c.findRequest(0, func(sent *request) bool { return sent.Start > first.End && len(sent.Events) == len(first.Events) })
+	return c.findRequest(0, func(sent *request) bool {
+		return sent.Start > first.End && len(sent.Events) == len(first.Events)
+	})
 }
 
 // findChanges returns the bounds of the changes of sent in the feed.
@@ -49,13 +51,17 @@ func (c corrupter) findChanges(sent *request) (start, end int) {
 }
 
 func (c corrupter) findChange(state reservation.SeatState) int {
-	return findIndex(c.t, c.Feed, func(change client.Change) bool { return change.Event.Section == seatedSection && change.State == state })
+	return findIndex(c.t, c.Feed, func(change client.Change) bool {
+		return change.Event.Section == seatedSection && change.State == state
+	})
 }
 
 // setStatus replaces the first result that has the status actual.
 func (c corrupter) setStatus(actual, corrupted reservation.Status) {
 	hasStatus := func(result reservation.Result) bool { return result.Status == actual }
-	results := c.findRequest(0, func(sent *request) bool { return slices.ContainsFunc(sent.Results, hasStatus) }).Results
+	results := c.findRequest(0, func(sent *request) bool {
+		return slices.ContainsFunc(sent.Results, hasStatus)
+	}).Results
 	results[slices.IndexFunc(results, hasStatus)].Status = corrupted
 }
 
@@ -88,27 +94,43 @@ var corruptions = []struct {
 		sent := c.getFirstRequest()
 		sent.Results = append(sent.Results[1:], sent.Results[0])
 	}},
-	{"valid event rejected", checkResults, func(c corrupter) { c.setStatus(reservation.StatusOK, reservation.StatusInvalidOperation) }},
-	{"held seat granted", checkResults, func(c corrupter) { c.setStatus(reservation.StatusSeatHeld, reservation.StatusOK) }},
-	{"partly applied chain", checkResults, func(c corrupter) { c.setStatus(reservation.StatusLinkedEventFailed, reservation.StatusOK) }},
+	{"valid event rejected", checkResults, func(c corrupter) {
+		c.setStatus(reservation.StatusOK, reservation.StatusInvalidOperation)
+	}},
+	{"held seat granted", checkResults, func(c corrupter) {
+		c.setStatus(reservation.StatusSeatHeld, reservation.StatusOK)
+	}},
+	{"partly applied chain", checkResults, func(c corrupter) {
+		c.setStatus(reservation.StatusLinkedEventFailed, reservation.StatusOK)
+	}},
 	{"acknowledgement without a majority", checkMajority, func(c corrupter) {
 		sent := c.getFirstRequest()
 		sent.Start, sent.End = c.Outages[0].Start, c.Outages[0].End
 	}},
-	{"read without a majority", checkMajority, func(c corrupter) { c.Reads[0].Start, c.Reads[0].End = c.Outages[0].Start, c.Outages[0].End }},
-	{"change without a majority", checkFeedCommit, func(c corrupter) { c.Ranges[len(c.Ranges)-1].End = c.Outages[0].End }},
-	{"snapshot without a majority", checkFeedCommit, func(c corrupter) { c.Snapshots[0].Next, c.Snapshots[0].End = c.FeedEnd, c.Outages[0].End }},
+	{"read without a majority", checkMajority, func(c corrupter) {
+		c.Reads[0].Start, c.Reads[0].End = c.Outages[0].Start, c.Outages[0].End
+	}},
+	{"change without a majority", checkFeedCommit, func(c corrupter) {
+		c.Ranges[len(c.Ranges)-1].End = c.Outages[0].End
+	}},
+	{"snapshot without a majority", checkFeedCommit, func(c corrupter) {
+		c.Snapshots[0].Next, c.Snapshots[0].End = c.FeedEnd, c.Outages[0].End
+	}},
 	{"logged time behind", checkLoggedTime, func(c corrupter) { c.StartTime = c.StartTime.Add(2 * clockTolerance) }},
 	{"logged time ahead", checkLoggedTime, func(c corrupter) { c.StartTime = c.StartTime.Add(-2 * clockTolerance) }},
 	{"false not applied", checkOutcome, func(c corrupter) { c.getFirstRequest().Outcome = outcomeNotApplied }},
 	{"error without an outcome", checkOutcome, func(c corrupter) { c.getFirstRequest().Outcome = outcomeUnclassified }},
 	{"acknowledgement before execution", checkRealTime, func(c corrupter) { c.getLaterRequest().End = 0 }},
 	{"stale read", checkReads, func(c corrupter) {
-		read := &c.Reads[findIndex(c.t, c.Reads, func(read seatRead) bool { return read.State == reservation.SeatHeld })]
+		read := &c.Reads[findIndex(c.t, c.Reads, func(read seatRead) bool {
+			return read.State == reservation.SeatHeld
+		})]
 		read.Start, read.End = read.Start+time.Hour, read.End+time.Hour
 	}},
 	{"read of a future write", checkReads, func(c corrupter) {
-		read := &c.Reads[findIndex(c.t, c.Reads, func(read seatRead) bool { return read.State == reservation.SeatHeld })]
+		read := &c.Reads[findIndex(c.t, c.Reads, func(read seatRead) bool {
+			return read.State == reservation.SeatHeld
+		})]
 		read.Start, read.End = 0, 0
 	}},
 	{"two owners", checkSingleOwner, func(c corrupter) {
@@ -116,8 +138,12 @@ var corruptions = []struct {
 		c.Feed = slices.Insert(c.Feed, index, c.Feed[index])
 		c.Feed[index].Event.ReservationID[15]++
 	}},
-	{"early expiration", checkExpiry, func(c corrupter) { c.Feed[c.findChange(reservation.SeatExpired)].Timestamp -= int64(time.Hour) }},
-	{"sale of an expired hold", checkExpiry, func(c corrupter) { c.Feed[c.findChange(reservation.SeatSold)].Timestamp += int64(time.Hour) }},
+	{"early expiration", checkExpiry, func(c corrupter) {
+		c.Feed[c.findChange(reservation.SeatExpired)].Timestamp -= int64(time.Hour)
+	}},
+	{"sale of an expired hold", checkExpiry, func(c corrupter) {
+		c.Feed[c.findChange(reservation.SeatSold)].Timestamp += int64(time.Hour)
+	}},
 	{"missing expiration", checkExpiry, func(c corrupter) {
 		c.Feed = c.Feed[:c.findChange(reservation.SeatHeld)+1]
 		for range 2 {
@@ -130,7 +156,9 @@ var corruptions = []struct {
 		}
 	}},
 	{"different repeated response", checkIdempotency, func(c corrupter) {
-		c.findRequest(httpClientIndex, func(sent *request) bool { return sent.ReplayedResults != nil }).ReplayedResults[0].Status = reservation.StatusRepeated
+		c.findRequest(httpClientIndex, func(sent *request) bool {
+			return sent.ReplayedResults != nil
+		}).ReplayedResults[0].Status = reservation.StatusRepeated
 	}},
 	{"reused key accepted", checkIdempotency, func(c corrupter) {
 		c.findRequest(httpClientIndex, func(*request) bool { return true }).ReusesKey = true
@@ -185,7 +213,8 @@ func testCorruptedRecords(t *testing.T, history *record) {
 
 // cloneRecord copies everything that a corruption modifies.
 func cloneRecord(history *record) *record {
-	cloned := &record{StartTime: history.StartTime, Reads: slices.Clone(history.Reads), Feed: slices.Clone(history.Feed), FeedEnd: history.FeedEnd,
+	cloned := &record{StartTime: history.StartTime, Reads: slices.Clone(history.Reads),
+		Feed: slices.Clone(history.Feed), FeedEnd: history.FeedEnd,
 		Ranges: slices.Clone(history.Ranges), Snapshots: slices.Clone(history.Snapshots), Outages: history.Outages,
 		SeatMaps: slices.Clone(history.SeatMaps)}
 	for _, original := range history.Requests {

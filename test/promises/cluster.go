@@ -86,12 +86,14 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 		c.nodes = append(c.nodes, added)
 	}
 	arguments := []string{"init", "--dir", directory, "--base-port", "17400",
-		"--replicas", strings.Join(hosts[:c.replicaCount], ","), "--gateways", strings.Join(hosts[c.replicaCount:], ",")}
+		"--replicas", strings.Join(hosts[:c.replicaCount], ","), "--gateways",
+		strings.Join(hosts[c.replicaCount:], ",")}
 	if !c.usesTLS {
 		arguments = append(arguments, "--no-tls")
 	}
 	replication := []string{"star", "fan_out"}[c.seed%2]
-	defaults := []string{"retention_bytes=96MiB", "replica.checkpoint_interval_bytes=4MiB", "replica.replication=" + replication}
+	defaults := []string{"retention_bytes=96MiB", "replica.checkpoint_interval_bytes=4MiB",
+		"replica.replication=" + replication}
 	for _, setting := range slices.Concat(defaults, c.settings) {
 		arguments = append(arguments, "--set", setting)
 	}
@@ -122,7 +124,8 @@ func (c *cluster) writeNodeFiles() {
 			if targetIndex == sourceIndex {
 				continue
 			}
-			started, err := startProxy(proxyContext, c.subnet+".1", addresses.Peer, &source.links[targetIndex], &c.nodes[targetIndex].links[sourceIndex])
+			started, err := startProxy(proxyContext, c.subnet+".1", addresses.Peer, &source.links[targetIndex],
+				&c.nodes[targetIndex].links[sourceIndex])
 			if c.setError(err); err != nil {
 				return
 			}
@@ -172,7 +175,8 @@ func (c *cluster) verifyProcesses() {
 	for _, running := range c.nodes {
 		select {
 		case <-running.exited:
-			c.setError(fmt.Errorf("%s exited by itself; see %s", running.getName(), c.getPath(running.getName()+".log")))
+			c.setError(fmt.Errorf("%s exited by itself; see %s", running.getName(),
+				c.getPath(running.getName()+".log")))
 		default:
 		}
 	}

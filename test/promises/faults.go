@@ -24,10 +24,13 @@ type injector struct {
 // randomFaults are the faults that a seed draws from. After each, stopped nodes are started and cut
 // links are restored.
 var randomFaults = map[string]func(*injector){
-	"kill_primary":         func(f *injector) { f.stopNodes(syscall.SIGKILL, f.replicas[0]); f.requireService() },
-	"kill_minority":        func(f *injector) { f.stopNodes(syscall.SIGKILL, f.drawMinority()...); f.requireService() },
-	"kill_gateway":         func(f *injector) { f.stopNodes(syscall.SIGKILL, f.drawGateway()); f.requireService() },
-	"terminate_primary":    func(f *injector) { f.stopNodes(syscall.SIGTERM, f.replicas[0], f.drawGateway()); f.requireService() },
+	"kill_primary":  func(f *injector) { f.stopNodes(syscall.SIGKILL, f.replicas[0]); f.requireService() },
+	"kill_minority": func(f *injector) { f.stopNodes(syscall.SIGKILL, f.drawMinority()...); f.requireService() },
+	"kill_gateway":  func(f *injector) { f.stopNodes(syscall.SIGKILL, f.drawGateway()); f.requireService() },
+	"terminate_primary": func(f *injector) {
+		f.stopNodes(syscall.SIGTERM, f.replicas[0], f.drawGateway())
+		f.requireService()
+	},
 	"reboot_minority":      func(f *injector) { f.crashMachines(f.drawMinority()...); f.requireService() },
 	"kill_all":             (*injector).killAll,
 	"reboot_all":           func(f *injector) { f.crashMachines(f.replicas...); f.recordOutage() },
@@ -80,7 +83,8 @@ func (f *injector) injectFault(name string, inject func(*injector)) {
 	f.load.updateRecord(func(history *record) {
 		history.Faults, history.RollbackCount = append(history.Faults, fault), f.totalRollbackCount
 	})
-	log.Printf("%s from %.1f s to %.1f s, replica order %v, %d rollbacks", name, fault.Start.Seconds(), fault.End.Seconds(),
+	log.Printf("%s from %.1f s to %.1f s, replica order %v, %d rollbacks", name, fault.Start.Seconds(),
+		fault.End.Seconds(),
 		f.replicas, f.totalRollbackCount-initialRollbackCount)
 	if f.err != nil {
 		f.err = fmt.Errorf("fault %s: %w", name, f.err)
@@ -252,7 +256,8 @@ func (f *injector) loseWitnessDisks(restoresCopy bool) {
 func (f *injector) corruptDisk() {
 	index := f.drawMinority()[0]
 	f.stopMachinesOrProcesses(index)
-	paths, _ := filepath.Glob(filepath.Join(f.getDataDirectory(index), []string{"log-*", "checkpoint-chunks", "changes-*"}[f.random.IntN(3)]))
+	paths, _ := filepath.Glob(filepath.Join(f.getDataDirectory(index),
+		[]string{"log-*", "checkpoint-chunks", "changes-*"}[f.random.IntN(3)]))
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		if f.setError(err); len(content) == 0 {

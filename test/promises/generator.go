@@ -113,7 +113,8 @@ func (table *ownerTable) learnOwners(events []reservation.Event, results []reser
 		case !result.Status.IsSuccess() || event.Section == markerSection:
 		case event.Operation == reservation.OperationHold, event.Operation == reservation.OperationConfirm:
 			table.addOwner(event.ReservationID)
-		case event.Operation == reservation.OperationLookup && !result.ReservationID.IsZero() && result.ReservationID[1] < seatCount:
+		case event.Operation == reservation.OperationLookup && !result.ReservationID.IsZero() &&
+			result.ReservationID[1] < seatCount:
 			table.addOwner(result.ReservationID)
 		}
 	}

@@ -85,7 +85,8 @@ func (c *httpCaller) sendCall(ctx context.Context, method, path, key string, bod
 	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
 	defer cancel()
 	target := c.endpoints.Load()
-	call, err := http.NewRequestWithContext(ctx, method, target.httpURLs[c.events.IntN(len(target.httpURLs))]+path, bytes.NewReader(body))
+	call, err := http.NewRequestWithContext(ctx, method, target.httpURLs[c.events.IntN(len(target.httpURLs))]+path,
+		bytes.NewReader(body))
 	if err != nil {
 		return outcomeUnclassified, err
 	}
@@ -128,7 +129,8 @@ var errKeyConflict = errors.New("idempotency key conflict")
 
 // postRequest retries if key is not empty. The request is not applied only if every attempt says so.
 func (c *httpCaller) postRequest(ctx context.Context, key string, events []reservation.Event, reusesKey bool) *request {
-	sent := &request{Client: httpClientIndex, Start: c.getTime(), Events: events, Outcome: outcomeNotApplied, ReusesKey: reusesKey}
+	sent := &request{Client: httpClientIndex, Start: c.getTime(), Events: events, Outcome: outcomeNotApplied,
+		ReusesKey: reusesKey}
 	for range 1 + c.events.IntN(6) {
 		var response struct{ Results []httpResult }
 		attemptOutcome, err := c.sendCall(ctx, http.MethodPost, "/v1/requests", key, encodeEvents(events), &response)
@@ -200,7 +202,8 @@ func (c *httpCaller) reuseKey(ctx context.Context, original *request) {
 	if replay.Outcome == outcomeUnclassified {
 		c.addFailure(fmt.Errorf("repetition of %v: %s", original, replay.Error))
 	}
-	if replay.Outcome == outcomeAcknowledged && (original.ReplayedResults == nil || !slices.Equal(original.Results, replay.Results)) {
+	if replay.Outcome == outcomeAcknowledged &&
+		(original.ReplayedResults == nil || !slices.Equal(original.Results, replay.Results)) {
 		original.ReplayedResults = replay.Results
 	}
 }

@@ -42,25 +42,30 @@ func main() {
 
 func runCommandLine() error {
 	var settings options
-	flag.Uint64Var(&settings.seed, "seed", 1, "seed of the faults and the events; an odd seed selects fan_out replication, an even one star")
+	flag.Uint64Var(&settings.seed, "seed", 1,
+		"seed of the faults and the events; an odd seed selects fan_out replication, an even one star")
 	flag.IntVar(&settings.replicaCount, "replicas", 3, "number of replicas, 3 to 6")
 	flag.IntVar(&settings.clientCount, "clients", 8, "number of Go clients that write")
-	flag.IntVar(&settings.requestRate, "rate", 2000, "requests per second of all these clients; each takes about 4 KiB of memory")
-	flag.DurationVar(&settings.duration, "duration", time.Minute, "duration of the random faults, or of the load with -cluster")
-	flag.DurationVar(&settings.snapshotInterval, "snapshot-interval", defaultSnapshotInterval, "pause between two snapshots of the feed")
+	flag.IntVar(&settings.requestRate, "rate", 2000,
+		"requests per second of all these clients; each takes about 4 KiB of memory")
+	flag.DurationVar(&settings.duration, "duration", time.Minute,
+		"duration of the random faults, or of the load with -cluster")
+	flag.DurationVar(&settings.snapshotInterval, "snapshot-interval", defaultSnapshotInterval,
+		"pause between two snapshots of the feed")
 	flag.BoolVar(&settings.usesTLS, "tls", false, "use TLS and credentials")
 	flag.BoolVar(&settings.usesDatagrams, "datagrams", true, "let clients use UDP, as they do by default")
 	flag.StringVar(&settings.binaryPath, "packlog", "", "`path` of the packlog binary (default: build it)")
 	names := slices.Concat(slices.Sorted(maps.Keys(randomFaults)), slices.Sorted(maps.Keys(scenarios)))
-	flag.Func("faults", "comma-separated `names` to run once each instead of random faults: "+strings.Join(names, ", "), func(text string) error {
-		settings.faultNames = strings.Split(text, ",")
-		for _, name := range settings.faultNames {
-			if !slices.Contains(names, name) {
-				return fmt.Errorf("unknown fault %q", name)
+	flag.Func("faults", "comma-separated `names` to run once each instead of random faults: "+strings.Join(names, ", "),
+		func(text string) error {
+			settings.faultNames = strings.Split(text, ",")
+			for _, name := range settings.faultNames {
+				if !slices.Contains(names, name) {
+					return fmt.Errorf("unknown fault %q", name)
+				}
 			}
-		}
-		return nil
-	})
+			return nil
+		})
 	flag.Func("set", "`key=value` for packlog init; repeatable", func(text string) error {
 		settings.settings = append(settings.settings, text)
 		return nil
@@ -69,16 +74,19 @@ func runCommandLine() error {
 	savePath := flag.String("save", "", "`file` to save the record in")
 	checkPath := flag.String("check", "", "saved record `file` to check, without running anything")
 	var outageTexts []string
-	flag.Func("outage", "with -check, Unix seconds `start,end` between which no majority existed; repeatable", func(text string) error {
-		outageTexts = append(outageTexts, text)
-		return nil
-	})
+	flag.Func("outage", "with -check, Unix seconds `start,end` between which no majority existed; repeatable",
+		func(text string) error {
+			outageTexts = append(outageTexts, text)
+			return nil
+		})
 	flag.Parse()
 	if len(outageTexts) > 0 && *checkPath == "" {
 		return errors.New("-outage needs -check")
 	}
-	if flag.NArg() > 0 || settings.clientCount < 1 || settings.requestRate < 1 || settings.replicaCount < 3 || settings.replicaCount > 6 {
-		return fmt.Errorf("expected no arguments, positive -clients and -rate, and 3 to 6 -replicas; got %q", os.Args[1:])
+	if flag.NArg() > 0 || settings.clientCount < 1 || settings.requestRate < 1 || settings.replicaCount < 3 ||
+		settings.replicaCount > 6 {
+		return fmt.Errorf("expected no arguments, positive -clients and -rate, and 3 to 6 -replicas; got %q",
+			os.Args[1:])
 	}
 	if *checkPath != "" {
 		history, err := loadRecord(*checkPath)
@@ -129,14 +137,16 @@ func parseOutage(text string, startTime time.Time) (interval, error) {
 	end, endError := time.ParseDuration(endText + "s")
 	origin := time.Duration(startTime.UnixNano())
 	if startError != nil || endError != nil || start < origin || end <= start {
-		return interval{}, fmt.Errorf("-outage is %q, expected start,end in increasing Unix seconds after %d", text, startTime.Unix())
+		return interval{}, fmt.Errorf("-outage is %q, expected start,end in increasing Unix seconds after %d", text,
+			startTime.Unix())
 	}
 	return interval{"outage " + text, start - origin, end - origin}, nil
 }
 
 func buildBinary(directory string) (string, error) {
 	path := filepath.Join(directory, "packlog")
-	if output, err := exec.Command("go", "build", "-o", path, "github.com/palomar-seats/packlog/cmd/packlog").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", path,
+		"github.com/palomar-seats/packlog/cmd/packlog").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build packlog: %w: %s", err, output)
 	}
 	return path, nil
@@ -216,9 +226,12 @@ func reportRecord(history *record) error {
 			statusCounts[result.Status]++
 		}
 	}
-	log.Printf("%d faults, %d outages, %d rollbacks; requests: %d acknowledged, %d not applied, %d unknown; %d reads, %d changes, %d replica ranges, %d snapshots",
-		len(history.Faults), len(history.Outages), history.RollbackCount, outcomeCounts[outcomeAcknowledged], outcomeCounts[outcomeNotApplied],
-		outcomeCounts[outcomeUnknown], len(history.Reads), len(history.Feed), len(history.Ranges), len(history.Snapshots))
+	log.Printf("%d faults, %d outages, %d rollbacks; requests: %d acknowledged, %d not applied, %d unknown; %d "+
+		"reads, %d changes, %d replica ranges, %d snapshots",
+		len(history.Faults), len(history.Outages), history.RollbackCount, outcomeCounts[outcomeAcknowledged],
+		outcomeCounts[outcomeNotApplied],
+		outcomeCounts[outcomeUnknown], len(history.Reads), len(history.Feed), len(history.Ranges),
+		len(history.Snapshots))
 	log.Printf("%d seat maps; results: %v", len(history.SeatMaps), statusCounts)
 	if found := checkRecord(history); len(found) > 0 {
 		return fmt.Errorf("violations:\n%v", found)

@@ -10,7 +10,8 @@ import (
 	"time"
 )
 
-var runsScenarios = flag.Bool("scenarios", false, "run TestScenarios, which takes minutes and mounts file systems if run as root")
+var runsScenarios = flag.Bool("scenarios", false,
+	"run TestScenarios, which takes minutes and mounts file systems if run as root")
 
 var binaryPath string
 
@@ -27,8 +28,9 @@ func TestMain(m *testing.M) {
 }
 
 func newTestOptions(seed uint64, replicaCount int, faultNames ...string) options {
-	return options{seed: seed, replicaCount: replicaCount, clientCount: 4, requestRate: 400, snapshotInterval: defaultSnapshotInterval,
-		usesDatagrams: true, binaryPath: binaryPath, faultNames: faultNames}
+	return options{seed: seed, replicaCount: replicaCount, clientCount: 4, requestRate: 400,
+		snapshotInterval: defaultSnapshotInterval,
+		usesDatagrams:    true, binaryPath: binaryPath, faultNames: faultNames}
 }
 
 func requireNoViolation(t *testing.T, history *record, err error) {
@@ -50,14 +52,16 @@ func runAndCheck(t *testing.T, settings options) *record {
 
 func TestThreeReplicas(t *testing.T) {
 	t.Parallel()
-	history := runAndCheck(t, newTestOptions(1, 3, "kill_primary", "drop_replies", "isolate_primary", "roll_back_witness", "pause_majority",
-		"reinstate_primary", "return_witness", "restore_sealed_copy", "stutter_gateway"))
+	history := runAndCheck(t,
+		newTestOptions(1, 3, "kill_primary", "drop_replies", "isolate_primary", "roll_back_witness", "pause_majority",
+			"reinstate_primary", "return_witness", "restore_sealed_copy", "stutter_gateway"))
 	testCorruptedRecords(t, history)
 }
 
 func TestFiveReplicasWithTLS(t *testing.T) {
 	t.Parallel()
-	settings := newTestOptions(2, 5, "pause_primary", "erase_minority", "gateway_cannot_send", "kill_gateway", "reboot_all", "move_and_return",
+	settings := newTestOptions(2, 5, "pause_primary", "erase_minority", "gateway_cannot_send", "kill_gateway",
+		"reboot_all", "move_and_return",
 		"recreate_needed")
 	settings.usesTLS = true
 	runAndCheck(t, settings)
@@ -85,7 +89,8 @@ func TestExternalCluster(t *testing.T) {
 
 func TestParseOutage(t *testing.T) {
 	startTime := time.Unix(100, 0)
-	if outage, err := parseOutage("101.5,103", startTime); err != nil || outage.Start != 1500*time.Millisecond || outage.End != 3*time.Second {
+	if outage, err := parseOutage("101.5,103", startTime); err != nil || outage.Start != 1500*time.Millisecond ||
+		outage.End != 3*time.Second {
 		t.Errorf("got %+v and %v, expected 1.5 s to 3 s", outage, err)
 	}
 	for _, text := range []string{"", "101", "103,101", "99,101", "a,b"} {

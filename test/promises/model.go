@@ -55,7 +55,8 @@ type model struct {
 	chainHistories map[reservation.ID]reservationHistory
 	chainRefunds   map[reservation.ID]bool
 	chain          []reservation.Event
-	// operationTargets has the TargetReservationID of each used identity, and chainOperationTargets that of the chain's.
+	// operationTargets has the TargetReservationID of each used identity, and chainOperationTargets that of the
+	// chain's.
 	operationTargets, chainOperationTargets map[operationKey]reservation.ID
 	// isWholeReservation is set during an event that names no seats, and so has no identity by seats.
 	isWholeReservation bool
@@ -131,7 +132,8 @@ func (m *model) executeChain(events []reservation.Event) []expectation {
 		expected := m.executeOnce(event)
 		if !expected.statuses[0].IsSuccess() {
 			m.tickets = previousTickets
-			expectations = slices.Repeat([]expectation{expectRejection(reservation.StatusLinkedEventFailed)}, len(events))
+			expectations = slices.Repeat([]expectation{expectRejection(reservation.StatusLinkedEventFailed)},
+				len(events))
 			expectations[index] = expected
 			return expectations
 		}
@@ -156,7 +158,8 @@ func (m *model) executeEvent(event reservation.Event) expectation {
 		expected.result.Quantity, expected.result.ReservationID = 1, current.owner
 		return expected
 	case event.Operation == reservation.OperationLookupAvailability:
-		return expectation{statuses: []reservation.Status{reservation.StatusOK}, result: m.getAvailability(event.Section).EncodeResult()}
+		return expectation{statuses: []reservation.Status{reservation.StatusOK},
+			result: m.getAvailability(event.Section).EncodeResult()}
 	case current.owner == event.ReservationID:
 		return m.executeOwnerEvent(event, current)
 	case current.owner == event.TargetReservationID && m.getHistory(current.owner).isReceived:
@@ -310,6 +313,7 @@ func (m *model) setTickets(event reservation.Event, next ticket) expectation {
 func expectSuccess(status reservation.Status, event reservation.Event, current ticket) expectation {
 	return expectation{
 		statuses: []reservation.Status{status},
-		result:   reservation.Result{State: current.state, Seat: event.Seat, Quantity: event.Quantity, ExpiresAt: current.expiresAt},
+		result: reservation.Result{State: current.state, Seat: event.Seat, Quantity: event.Quantity,
+			ExpiresAt: current.expiresAt},
 	}
 }

@@ -16,7 +16,8 @@ const spareSuffix = ".spare"
 // swapPaths exchanges path with its spare. Either may be absent.
 func (f *injector) swapPaths(path string) {
 	temporaryPath := path + ".swap"
-	for _, names := range [][2]string{{path, temporaryPath}, {path + spareSuffix, path}, {temporaryPath, path + spareSuffix}} {
+	for _, names := range [][2]string{{path, temporaryPath}, {path + spareSuffix, path},
+		{temporaryPath, path + spareSuffix}} {
 		if err := os.Rename(names[0], names[1]); !errors.Is(err, fs.ErrNotExist) {
 			f.setError(err)
 		}
@@ -37,7 +38,8 @@ func (f *injector) switchMachine(index int, copiesDirectory bool) {
 
 func (f *injector) deleteSpareMachines(indexes ...int) {
 	for _, index := range indexes {
-		f.setError(errors.Join(os.RemoveAll(f.getDataDirectory(index)+spareSuffix), os.RemoveAll(f.getWatermarkPath(index)+spareSuffix)))
+		f.setError(errors.Join(os.RemoveAll(f.getDataDirectory(index)+spareSuffix),
+			os.RemoveAll(f.getWatermarkPath(index)+spareSuffix)))
 	}
 }
 

@@ -145,7 +145,8 @@ func (w *workload) fillFeed(ctx context.Context, randomBytes *atomic.Int64) erro
 	}
 	defer session.Close()
 	seats, draws := reservation.Seats{Show: w.show - 2, Quantity: 1}, w.newGenerator()
-	_, err = session.ApplyAll(ctx, reservation.NewCreateShow(seats.Show, 0), reservation.NewCreatePool(seats.Show, 0, 1))
+	_, err = session.ApplyAll(ctx, reservation.NewCreateShow(seats.Show, 0),
+		reservation.NewCreatePool(seats.Show, 0, 1))
 	for err == nil {
 		var call *client.Call
 		for range 32 {

@@ -109,7 +109,8 @@ var digestTable = crc64.MakeTable(crc64.ECMA)
 
 func updateDigest(digest uint64, change *client.Change) uint64 {
 	data, _ := binary.Append(nil, binary.LittleEndian, &change.Event) // An Event has a fixed size.
-	for _, value := range []uint64{change.Offset.Op, uint64(change.Offset.Index), uint64(change.Timestamp), uint64(change.State), uint64(change.ExpiresAt)} {
+	for _, value := range []uint64{change.Offset.Op, uint64(change.Offset.Index), uint64(change.Timestamp),
+		uint64(change.State), uint64(change.ExpiresAt)} {
 		data = binary.LittleEndian.AppendUint64(data, value)
 	}
 	return crc64.Update(digest, digestTable, data)

@@ -38,22 +38,27 @@ const (
 )
 
 var scenarios = map[string]scenario{
-	"connection_limit":    {inject: (*injector).restartAtConnectionLimit, settings: []string{"gateway.max_connection_count=" + strconv.Itoa(connectionLimit)}},
-	"no_server":           {inject: (*injector).requireDeadlineError},
-	"single_client":       {inject: (*injector).measureSingleClient},
-	"saturating_client":   {inject: func(f *injector) { f.floodDuring(1, f.requireSustainedService) }},
-	"overload":            {inject: func(f *injector) { f.floodDuring(32, f.requireSustainedService) }, settings: []string{"gateway.max_queue_bytes=512KiB"}},
+	"connection_limit": {inject: (*injector).restartAtConnectionLimit,
+		settings: []string{"gateway.max_connection_count=" + strconv.Itoa(connectionLimit)}},
+	"no_server":         {inject: (*injector).requireDeadlineError},
+	"single_client":     {inject: (*injector).measureSingleClient},
+	"saturating_client": {inject: func(f *injector) { f.floodDuring(1, f.requireSustainedService) }},
+	"overload": {inject: func(f *injector) {
+		f.floodDuring(32, f.requireSustainedService)
+	}, settings: []string{"gateway.max_queue_bytes=512KiB"}},
 	"diverged_primary":    {inject: (*injector).rejoinDivergedPrimary, settings: []string{"retention_bytes=32MiB"}},
 	"restart_at_peak":     {inject: (*injector).restartBackupAtPeak, settings: []string{"retention_bytes=32MiB"}},
 	"gateway_cannot_send": {inject: (*injector).cutGatewayOutput},
 	"unreachable_primary": {inject: (*injector).cutGatewaysFromPrimary, avoidsEmbeddedGateways: true},
 	"new_addresses":       {inject: (*injector).changeAddresses},
 	"slow_disks":          {inject: (*injector).throttleDisks, needsVolumes: true},
-	"stalled_disk":        {inject: (*injector).stallPrimaryDisk, needsVolumes: true, settings: []string{"limits.session_idle_timeout=" + sessionTimeout.String()}},
-	"full_disk":           {inject: (*injector).fillDisks, needsVolumes: true, settings: []string{"retention_bytes=1GiB"}},
-	"write_deadline":      {inject: (*injector).pauseBeyondDeadline},
-	"lossy_datagrams":     {inject: (*injector).loseDatagrams, settings: []string{"gateway.loop_count=4"}},
-	"striped_feed":        {inject: (*injector).failStripedFeed, settings: []string{"retention_bytes=1GiB"}},
+	"stalled_disk": {inject: (*injector).stallPrimaryDisk, needsVolumes: true,
+		settings: []string{"limits.session_idle_timeout=" + sessionTimeout.String()}},
+	"full_disk": {inject: (*injector).fillDisks, needsVolumes: true,
+		settings: []string{"retention_bytes=1GiB"}},
+	"write_deadline":  {inject: (*injector).pauseBeyondDeadline},
+	"lossy_datagrams": {inject: (*injector).loseDatagrams, settings: []string{"gateway.loop_count=4"}},
+	"striped_feed":    {inject: (*injector).failStripedFeed, settings: []string{"retention_bytes=1GiB"}},
 	"power_loss": {
 		inject: (*injector).cutPowerRepeatedly, needsVolumes: true, settings: []string{"retention_bytes=64MiB"},
 	},
@@ -147,7 +152,8 @@ func (f *injector) measureSingleClient() {
 		latencies[index] = time.Since(start)
 	}
 	slices.Sort(latencies)
-	log.Printf("one synchronous client: median %v, maximum %v", latencies[len(latencies)/2], latencies[len(latencies)-1])
+	log.Printf("one synchronous client: median %v, maximum %v", latencies[len(latencies)/2],
+		latencies[len(latencies)-1])
 }
 
 // floodDuring runs action while clientCount clients keep their queues full of incompressible
@@ -189,7 +195,8 @@ func (f *injector) floodWithHolds(
 	residentBytes := f.getPeakResidentBytes()
 	cancel()
 	flooders.Wait()
-	log.Printf("flood of %d MiB; the largest node peaked at %d MiB", requestCount.Load()*client.MaxEventCount*reservation.EventSize>>20, residentBytes>>20)
+	log.Printf("flood of %d MiB; the largest node peaked at %d MiB",
+		requestCount.Load()*client.MaxEventCount*reservation.EventSize>>20, residentBytes>>20)
 	if residentBytes > maxResidentBytes {
 		f.setError(fmt.Errorf("a node used %d bytes of memory, expected at most %d", residentBytes, maxResidentBytes))
 	}

@@ -127,7 +127,8 @@ func (w *workload) getWriterConfig(clientIndex int) client.Config {
 
 // startWorkload creates a new show and starts the consumers and the load. After an error nothing runs.
 func startWorkload(ctx context.Context, settings options, target *endpoints) (*workload, error) {
-	w := &workload{options: settings, show: 1<<31 | rand.Uint32(), startTime: time.Now(), acknowledgedCounts: make([]atomic.Int64, settings.clientCount)}
+	w := &workload{options: settings, show: 1<<31 | rand.Uint32(), startTime: time.Now(),
+		acknowledgedCounts: make([]atomic.Int64, settings.clientCount)}
 	w.endpoints.Store(target)
 	w.history.StartTime = w.startTime
 	admin, err := client.Connect(ctx, w.getClientConfig())
@@ -170,7 +171,9 @@ func startWorkload(ctx context.Context, settings options, target *endpoints) (*w
 }
 
 // submitRequest records a request before it is sent, and returns the function that waits for its outcome.
-func (w *workload) submitRequest(ctx context.Context, session *client.Client, clientIndex int, events []reservation.Event) func() error {
+func (w *workload) submitRequest(
+	ctx context.Context, session *client.Client, clientIndex int, events []reservation.Event,
+) func() error {
 	sent := &request{Client: clientIndex, Start: w.getTime(), Events: events}
 	w.addRequest(sent)
 	call := session.SubmitAsync(ctx, events...)
@@ -263,7 +266,9 @@ func (w *workload) waitForProgress(ctx context.Context) error {
 	for clientIndex := range w.acknowledgedCounts {
 		count := &w.acknowledgedCounts[clientIndex]
 		initialCount := count.Load()
-		if err := waitUntil(ctx, fmt.Sprintf("client %d is served", clientIndex), func() bool { return count.Load() > initialCount }); err != nil {
+		if err := waitUntil(ctx, fmt.Sprintf("client %d is served", clientIndex), func() bool {
+			return count.Load() > initialCount
+		}); err != nil {
 			return err
 		}
 	}

@@ -73,7 +73,8 @@ func requireEveryCheck(t *testing.T, result *report.Report) {
 	if slices.ContainsFunc(result.Checks, func(check report.Check) bool { return check.Status != report.StatusPass }) {
 		t.Errorf("the checks are %+v", result.Checks)
 	}
-	if scheduledCount := result.Metrics.Get(measure.MetricScheduledCount); !(scheduledCount > 0 && float64(result.CheckDetails.RequestCount) > scheduledCount) {
+	if scheduledCount := result.Metrics.Get(measure.MetricScheduledCount); !(scheduledCount > 0 &&
+		float64(result.CheckDetails.RequestCount) > scheduledCount) {
 		t.Errorf("%d requests were checked, of %v and the final read", result.CheckDetails.RequestCount, scheduledCount)
 	}
 }
@@ -93,7 +94,9 @@ func TestDiskAndNetworkFaultsAreInjected(t *testing.T) {
 	t.Parallel()
 	w := loadScaledWorkload(t, "quorum_faults", 0.1, 1000)
 	// The schedule is too short to know that replicas have recovered before one is rolled back.
-	w.Faults = slices.DeleteFunc(w.Faults, func(fault workload.Fault) bool { return fault.Action == workload.ActionRestoreDisk })
+	w.Faults = slices.DeleteFunc(w.Faults, func(fault workload.Fault) bool {
+		return fault.Action == workload.ActionRestoreDisk
+	})
 	requireEveryCheck(t, requirePass(t, Options{Workload: w}))
 }
 
@@ -105,7 +108,8 @@ func TestSlowNodesLeaveACorrectHistory(t *testing.T) {
 	requireEveryCheck(t, result)
 	if len(result.Checks) != checker.CheckCount || result.CheckDetails.ChangeCount == 0 ||
 		math.IsNaN(result.Metrics.Get(workload.MetricFeedLagP99Ms)) {
-		t.Errorf("the checks are %+v with %+v, and the metrics are %v", result.Checks, result.CheckDetails, result.Metrics)
+		t.Errorf("the checks are %+v with %+v, and the metrics are %v", result.Checks, result.CheckDetails,
+			result.Metrics)
 	}
 }
 
@@ -149,8 +153,10 @@ func TestMisbehavingClientsLeaveACorrectHistory(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if verdict.Checks.GetViolationCount() != 0 || verdict.Checks.RequestCount != result.CheckDetails.RequestCount || verdict.Checks.UnknownOutcomeCount == 0 ||
-		len(verdict.Linearizability.IllegalSeats) != 0 || verdict.Linearizability.SeatCount != w.Inventory.GetSeatCount() {
+	if verdict.Checks.GetViolationCount() != 0 || verdict.Checks.RequestCount != result.CheckDetails.RequestCount ||
+		verdict.Checks.UnknownOutcomeCount == 0 ||
+		len(verdict.Linearizability.IllegalSeats) != 0 ||
+		verdict.Linearizability.SeatCount != w.Inventory.GetSeatCount() {
 		t.Errorf("the offline check gave %+v and %+v", verdict.Checks, verdict.Linearizability)
 	}
 }
@@ -161,7 +167,8 @@ func TestFaultThatCannotBeInjectedIsNotAPass(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if criterion := result.Criteria[0]; result.IsPass() || result.Faults[1].Status != report.StatusNotTested || criterion.Status != report.StatusNotTested || criterion.Value != 1 {
+	if criterion := result.Criteria[0]; result.IsPass() || result.Faults[1].Status != report.StatusNotTested ||
+		criterion.Status != report.StatusNotTested || criterion.Value != 1 {
 		t.Errorf("the faults are %+v and the criteria are %+v", result.Faults, result.Criteria)
 	}
 }
@@ -180,7 +187,8 @@ func TestWrongAnswersFailTheRun(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if result.IsPass() || result.Checks[0].Status != report.StatusFail || result.Checks[1].Status != report.StatusFail || result.Criteria[0].Status != report.StatusPass {
+	if result.IsPass() || result.Checks[0].Status != report.StatusFail ||
+		result.Checks[1].Status != report.StatusFail || result.Criteria[0].Status != report.StatusPass {
 		t.Errorf("the checks are %+v and the criteria are %+v", result.Checks, result.Criteria)
 	}
 }
@@ -200,8 +208,10 @@ func TestSearchReportsItsBestStep(t *testing.T) {
 			highestRate = max(highestRate, step.RequestsPerS)
 		}
 	}
-	if result.ViolationCount != 0 || len(result.SearchSteps) < 2 || result.Metrics.Get(report.MetricMaxRequestsPerS) != highestRate {
-		t.Errorf("the report has %d violations, the metrics %v and the steps %+v", result.ViolationCount, result.Metrics, result.SearchSteps)
+	if result.ViolationCount != 0 || len(result.SearchSteps) < 2 ||
+		result.Metrics.Get(report.MetricMaxRequestsPerS) != highestRate {
+		t.Errorf("the report has %d violations, the metrics %v and the steps %+v", result.ViolationCount,
+			result.Metrics, result.SearchSteps)
 	}
 }
 
@@ -223,10 +233,12 @@ func TestRemoteWorkersDriveARunningClusterTwice(t *testing.T) {
 		var workers errgroup.Group
 		for index := range workerCount {
 			workers.Go(func() error {
-				return worker.RunRemote(t.Context(), listener.Addr().String(), time.Minute, worker.Options{ThreadCount: 1 + index%2})
+				return worker.RunRemote(t.Context(), listener.Addr().String(), time.Minute,
+					worker.Options{ThreadCount: 1 + index%2})
 			})
 		}
-		requireEveryCheck(t, requirePass(t, Options{Workload: w, RunningCluster: cluster.Config, IsExclusive: true, WorkerListener: listener, WorkerCount: workerCount}))
+		requireEveryCheck(t, requirePass(t, Options{Workload: w, RunningCluster: cluster.Config, IsExclusive: true,
+			WorkerListener: listener, WorkerCount: workerCount}))
 		if err := workers.Wait(); err != nil {
 			t.Fatal(err)
 		}
@@ -241,7 +253,8 @@ func findChildProcesses(t *testing.T, argument string) (processIDs []int) {
 	}
 	for _, process := range processes {
 		stat, err := process.Stat()
-		if arguments, _ := process.CmdLine(); err == nil && stat.PPID == os.Getpid() && strings.Contains(strings.Join(arguments, " "), argument) {
+		if arguments, _ := process.CmdLine(); err == nil && stat.PPID == os.Getpid() &&
+			strings.Contains(strings.Join(arguments, " "), argument) {
 			processIDs = append(processIDs, process.PID)
 		}
 	}

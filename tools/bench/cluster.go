@@ -52,17 +52,20 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 	if err != nil {
 		return nil, fmt.Errorf("start the cluster: %w", err)
 	}
-	target := &targetCluster{addresses: local.Config.GetClientAddresses(), firstShow: 1, local: local, admin: local.Admin, nodeIDs: local.GetNodeIDs()}
+	target := &targetCluster{addresses: local.Config.GetClientAddresses(), firstShow: 1, local: local,
+		admin: local.Admin, nodeIDs: local.GetNodeIDs()}
 	target.readClusterFile(local.Config)
 	if options.HasTLS {
-		target.credentialPath = credentials.GetClientPath(local.Config.CredentialsDirectory, credentials.AdminClientName)
+		target.credentialPath = credentials.GetClientPath(local.Config.CredentialsDirectory,
+			credentials.AdminClientName)
 	}
 	return target, nil
 }
 
 func describeRunningCluster(options *Options) (*targetCluster, error) {
 	// Random IDs from the upper half of the range avoid the cluster's own shows and those of earlier runs.
-	target := &targetCluster{addresses: options.Addresses, credentialPath: options.CredentialPath, firstShow: 1<<31 + rand.Uint32N(1<<30)}
+	target := &targetCluster{addresses: options.Addresses, credentialPath: options.CredentialPath,
+		firstShow: 1<<31 + rand.Uint32N(1<<30)}
 	cluster := options.RunningCluster
 	if cluster == nil {
 		return target, nil
@@ -133,7 +136,8 @@ func (target *targetCluster) undoFaults() error {
 func (target *targetCluster) sampleUsage(ctx context.Context, id config.NodeID) (measure.UsageSample, error) {
 	if target.local != nil {
 		usage := target.local.GetUsage(id)
-		return measure.UsageSample{CPUTime: usage.CPUTime, RSSBytes: usage.RSSBytes, PeakRSSBytes: usage.PeakRSSBytes, DiskBytes: usage.DiskBytes}, nil
+		return measure.UsageSample{CPUTime: usage.CPUTime, RSSBytes: usage.RSSBytes, PeakRSSBytes: usage.PeakRSSBytes,
+			DiskBytes: usage.DiskBytes}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
@@ -168,7 +172,8 @@ func (target *targetCluster) sampleUsage(ctx context.Context, id config.NodeID) 
 func (target *targetCluster) waitForStableMemory(ctx context.Context) {
 	const interval, timeout, maxStableGrowthBytes = 200 * time.Millisecond, 5 * time.Second, 2 << 20
 	var lastBytes int64
-	for start := time.Now(); target.local != nil && ctx.Err() == nil && time.Since(start) < timeout; time.Sleep(interval) {
+	for start := time.Now(); target.local != nil && ctx.Err() == nil &&
+		time.Since(start) < timeout; time.Sleep(interval) {
 		var totalBytes int64
 		for _, id := range target.nodeIDs {
 			totalBytes += target.local.GetUsage(id).RSSBytes

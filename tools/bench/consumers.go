@@ -31,14 +31,16 @@ func (options *Options) getConsumerCount() int {
 func (c *coordinator) startConsumers(ctx context.Context, layout venue.Layout) error {
 	consumerCount := c.options.getConsumerCount()
 	if consumerCount > 0 && len(c.cluster.feedAddresses) == 0 {
-		return errors.New("consumers.count needs the admin addresses of the replicas: pass the cluster file with --config")
+		return errors.New("consumers.count needs the admin addresses of the replicas: pass the cluster file with " +
+			"--config")
 	}
 	c.consumers = newWorkerPool(measure.RoleConsumer, consumerCount, c.samples, c.abortRun)
 	shape := c.pipeline.shape
 	shape.StreamCount = consumerCount
 	c.consumers.sink.Store(&chunkSink{shape, c.pipeline.addConsumerChunk})
 	for range consumerCount {
-		if err := c.consumers.startLocalWorker(worker.Options{ThreadCount: 1, CredentialPath: c.cluster.credentialPath}); err != nil {
+		if err := c.consumers.startLocalWorker(worker.Options{ThreadCount: 1,
+			CredentialPath: c.cluster.credentialPath}); err != nil {
 			return err
 		}
 	}

@@ -76,7 +76,8 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 	options.Workload = new(*options.Workload)
 	c := &coordinator{
 		options: &options, workload: options.Workload, samples: measure.NewSamples(),
-		report: &report.Report{Workload: options.Workload.Name, Phases: []report.Phase{}, Criteria: []report.Criterion{}},
+		report: &report.Report{Workload: options.Workload.Name, Phases: []report.Phase{},
+			Criteria: []report.Criterion{}},
 	}
 	runContext, abortRun := context.WithCancelCause(ctx)
 	defer abortRun(nil)
@@ -144,7 +145,8 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 		return err
 	}
 	if options.HasRandomFaults {
-		w.Faults, w.PassCriteria = workload.GenerateRandomFaults(w.Seed, w.ReplicaCount, p.gatewayCount, w.GetDuration().Seconds()), nil
+		w.Faults, w.PassCriteria = workload.GenerateRandomFaults(w.Seed, w.ReplicaCount, p.gatewayCount,
+			w.GetDuration().Seconds()), nil
 	}
 	if err := c.createProfileDirectory(); err != nil {
 		return err
@@ -168,8 +170,10 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 	}
 	c.report.Setup = report.Setup{
 		Seed: w.Seed, ReplicaCount: len(c.cluster.getReplicaIndexes()), GatewayCount: len(c.cluster.addresses),
-		ClientCount: w.Clients.Count, SeatCount: w.Inventory.GetSeatCount(), WorkerCount: p.workerCount, ThreadCount: c.workers.getThreadCount(),
-		CPUCount: runtime.NumCPU(), IsNullServer: options.IsNullServer, HasTLS: c.cluster.credentialPath != "", Overrides: options.Overrides,
+		ClientCount: w.Clients.Count, SeatCount: w.Inventory.GetSeatCount(), WorkerCount: p.workerCount,
+		ThreadCount: c.workers.getThreadCount(),
+		CPUCount:    runtime.NumCPU(), IsNullServer: options.IsNullServer, HasTLS: c.cluster.credentialPath != "",
+		Overrides: options.Overrides,
 		Transport: string(options.Transport), Replication: c.cluster.replication,
 		ConsumerCount: options.getConsumerCount(),
 	}
@@ -232,7 +236,8 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 		Addresses: c.cluster.addresses, CredentialFile: c.cluster.credentialPath, RequestTimeout: agreementTimeout,
 		Transport: client.TransportTCP,
 	}
-	if c.venue, err = venue.Connect(ctx, config, layout, uint32(streamIndex), c.pipeline.addChunk); err != nil || c.options.IsNullServer {
+	c.venue, err = venue.Connect(ctx, config, layout, uint32(streamIndex), c.pipeline.addChunk)
+	if err != nil || c.options.IsNullServer {
 		return err
 	}
 	if err := c.venue.CreateShows(ctx); err != nil {
@@ -244,7 +249,8 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 func (c *coordinator) connectClients(ctx context.Context, layout venue.Layout) error {
 	assignment := generator.Assignment{
 		Seed: c.workload.Seed, Clients: c.workload.Clients, Layout: layout, Addresses: c.cluster.addresses,
-		HasLoopbackSources: c.cluster.local != nil, IsNullServer: c.options.IsNullServer, Transport: c.options.Transport,
+		HasLoopbackSources: c.cluster.local != nil, IsNullServer: c.options.IsNullServer,
+		Transport:     c.options.Transport,
 		FlushInterval: localFlushInterval, CoalescingInterval: generatorCoalescingInterval,
 	}
 	if c.options.WorkerListener != nil {
@@ -286,7 +292,8 @@ func (c *coordinator) runSchedule(ctx context.Context, start time.Duration, phas
 	// The drain outlasts the queue timeout, so that each request is sent or dropped by the workload's rule.
 	const drainMargin = 10 * time.Second
 	schedule := generator.Schedule{
-		Start: start, Phases: phases, DrainTimeout: workload.ConvertMilliseconds(c.workload.Clients.QueueTimeoutMs) + drainMargin,
+		Start: start, Phases: phases,
+		DrainTimeout: workload.ConvertMilliseconds(c.workload.Clients.QueueTimeoutMs) + drainMargin,
 	}
 	if err := c.workers.broadcastMessage(control.Message{Schedule: &schedule}); err != nil {
 		return err
@@ -337,7 +344,8 @@ func (c *coordinator) runFinalChecks(ctx context.Context) error {
 	default:
 		agreementContext, cancel := context.WithTimeout(ctx, agreementTimeout)
 		defer cancel()
-		if _, err := c.cluster.admin.CompareStateHashes(agreementContext, c.cluster.getReplicaIndexes()); ctx.Err() != nil {
+		if _, err := c.cluster.admin.CompareStateHashes(agreementContext,
+			c.cluster.getReplicaIndexes()); ctx.Err() != nil {
 			skipChecks("the run was interrupted", checker.CheckReplicas, checker.CheckReplicas)
 			return context.Cause(ctx)
 		} else if err != nil {

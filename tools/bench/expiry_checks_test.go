@@ -208,7 +208,8 @@ func TestFeedCheckFollowsExpiries(t *testing.T) {
 		}
 		streamingChecker.FinishFeedCheck()
 		if result := streamingChecker.GetResult(); result.GetViolationCount() != test.violationCount {
-			t.Errorf("an expiry that is %s gives %v, expected %d violations", name, result.Examples, test.violationCount)
+			t.Errorf("an expiry that is %s gives %v, expected %d violations", name, result.Examples,
+				test.violationCount)
 		}
 	}
 }

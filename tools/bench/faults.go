@@ -65,7 +65,8 @@ func (injector *faultInjector) injectFaults(ctx context.Context, drained <-chan 
 			run.setBoundsAt(offset, measure.BoundEnd)
 			run.setBoundsAt(offset, measure.BoundStart)
 		}
-		result := report.Fault{Fault: fault, StartS: (eventloop.ReadClock() - run.origin).Seconds(), Status: report.StatusPass}
+		result := report.Fault{Fault: fault, StartS: (eventloop.ReadClock() - run.origin).Seconds(),
+			Status: report.StatusPass}
 		err := errors.New("the run ended before it")
 		if isDue {
 			result.Nodes, err = injector.injectFault(ctx, fault)
@@ -162,7 +163,8 @@ func (injector *faultInjector) applyToNodes(fault workload.Fault, ids []config.N
 	case workload.ActionResume, workload.ActionResumeGateway:
 		return local.Resume(ids...)
 	case workload.ActionStutter:
-		return local.Stutter(workload.ConvertMilliseconds(fault.PauseMs), workload.ConvertMilliseconds(fault.PeriodMs), ids...)
+		return local.Stutter(workload.ConvertMilliseconds(fault.PauseMs), workload.ConvertMilliseconds(fault.PeriodMs),
+			ids...)
 	case workload.ActionDelay:
 		return local.DelayOutput(workload.ConvertMilliseconds(fault.DelayMs), ids...)
 	case workload.ActionSlowDisk:

@@ -96,8 +96,10 @@ func (options *Options) validate() error {
 		return fmt.Errorf("gateway count is %d, expected 0 to %d", *options.GatewayCount, workload.MaxGatewayCount)
 	case options.WorkerListener != nil && (options.WorkerCount == 0 || !options.hasRunningCluster()):
 		return errors.New("remote workers need a worker count and the addresses of a running cluster")
-	case options.hasRunningCluster() && (options.GatewayCount != nil || len(options.Overrides) > 0 || options.HasRandomFaults):
-		return errors.New("a gateway count, configuration overrides and random faults apply only to a local cluster, not to a running one")
+	case options.hasRunningCluster() &&
+		(options.GatewayCount != nil || len(options.Overrides) > 0 || options.HasRandomFaults):
+		return errors.New("a gateway count, configuration overrides and random faults apply only to a local cluster, " +
+			"not to a running one")
 	case options.ConfirmationDuration < 0 || options.ConfirmationDuration > maxConfirmationDuration:
 		return fmt.Errorf("confirmation duration is %v, expected 0s to %v",
 			options.ConfirmationDuration, maxConfirmationDuration)
@@ -140,7 +142,8 @@ type plan struct {
 
 // hasSimultaneousArrivals reports whether the phase's peak rate is unbounded.
 func hasSimultaneousArrivals(phase workload.Phase) bool {
-	return phase.Arrival == workload.ArrivalBurst || phase.InitialRequestsPerClient > 0 || phase.InitialReconnectFraction > 0
+	return phase.Arrival == workload.ArrivalBurst || phase.InitialRequestsPerClient > 0 ||
+		phase.InitialReconnectFraction > 0
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
@@ -148,7 +151,8 @@ func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 
 // roundUpProcessCount returns the least count from minCount that divides threadCount, if the threads
 // are enough to be pinned. Rounding up the threads of each process instead would take the replicas' CPUs.
 func roundUpProcessCount(minCount, threadCount int) int {
-	for count := minCount; threadCount >= minPinnedLoopCount && count <= min(threadCount, workload.MaxGatewayCount); count++ {
+	for count := minCount; threadCount >= minPinnedLoopCount &&
+		count <= min(threadCount, workload.MaxGatewayCount); count++ {
 		if threadCount%count == 0 {
 			return count
 		}

@@ -42,7 +42,8 @@ type pipeline struct {
 // newPipeline with usesIdleTime runs the stages only on CPUs that nothing else wants. That keeps them
 // from delaying a replica, and needs CPUs to spare.
 func newPipeline(options *Options, shape history.Shape, usesIdleTime bool) (*pipeline, error) {
-	p := &pipeline{shape: shape, aggregator: measure.NewAggregator(&options.Workload.Clients, shape.StreamCount), stopped: make(chan struct{})}
+	p := &pipeline{shape: shape, aggregator: measure.NewAggregator(&options.Workload.Clients, shape.StreamCount),
+		stopped: make(chan struct{})}
 	if !options.IsNullServer {
 		p.checker = checker.New(shape)
 		p.checker.ExpectConsumers(options.getConsumerCount(), p.aggregator.AddFeedLags)
@@ -55,7 +56,8 @@ func newPipeline(options *Options, shape history.Shape, usesIdleTime bool) (*pip
 	}
 	metricsPriority, checkerPriority := unix.SchedAttr{}, unix.SchedAttr{Nice: checkerNiceness}
 	if usesIdleTime {
-		metricsPriority, checkerPriority = unix.SchedAttr{Policy: unix.SCHED_IDLE}, unix.SchedAttr{Policy: unix.SCHED_IDLE}
+		metricsPriority, checkerPriority = unix.SchedAttr{Policy: unix.SCHED_IDLE},
+			unix.SchedAttr{Policy: unix.SCHED_IDLE}
 	}
 	p.metricsStage, p.checkStage = p.startStage(metricsPriority), p.startStage(checkerPriority)
 	return p, nil

@@ -26,9 +26,11 @@ func TestAssignCPUs(t *testing.T) {
 		{"few loops", 4, 4, 3, 400_000, nil},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			p := plan{workerCount: test.workerCount, threadsPerWorker: 1, gatewayCount: test.gatewayCount, loopsPerGateway: 1}
+			p := plan{workerCount: test.workerCount, threadsPerWorker: 1, gatewayCount: test.gatewayCount,
+				loopsPerGateway: 1}
 			actual := assignCPUs(cpus, p, test.replicaCount, test.peakRate)
-			if replicaCPUs := actual.nodeCPUs[config.NewReplicaID(0)]; !slices.Equal(replicaCPUs, test.expectedReplicaCPUs) {
+			if replicaCPUs := actual.nodeCPUs[config.NewReplicaID(0)]; !slices.Equal(replicaCPUs,
+				test.expectedReplicaCPUs) {
 				t.Errorf("replica 0 has the CPUs %v, expected %v", replicaCPUs, test.expectedReplicaCPUs)
 			}
 			var loopCPUs, expectedLoopCPUs []int
@@ -49,9 +51,12 @@ func TestAssignCPUs(t *testing.T) {
 }
 
 func TestRoundUpProcessCount(t *testing.T) {
-	for _, test := range []struct{ minCount, threadCount, expected int }{{4, 12, 4}, {5, 12, 6}, {7, 12, 12}, {13, 12, 13}, {2, 3, 2}} {
+	for _, test := range []struct {
+		minCount, threadCount, expected int
+	}{{4, 12, 4}, {5, 12, 6}, {7, 12, 12}, {13, 12, 13}, {2, 3, 2}} {
 		if actual := roundUpProcessCount(test.minCount, test.threadCount); actual != test.expected {
-			t.Errorf("roundUpProcessCount(%d, %d) is %d, expected %d", test.minCount, test.threadCount, actual, test.expected)
+			t.Errorf("roundUpProcessCount(%d, %d) is %d, expected %d", test.minCount, test.threadCount, actual,
+				test.expected)
 		}
 	}
 }

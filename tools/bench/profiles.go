@@ -66,7 +66,8 @@ func (c *coordinator) downloadProfile(ctx context.Context, id config.NodeID, dur
 	const transferTimeout = 10 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, duration+transferTimeout)
 	defer cancel()
-	body, err := c.cluster.admin.OpenStream(ctx, id, http.MethodGet, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", duration.Seconds()))
+	body, err := c.cluster.admin.OpenStream(ctx, id, http.MethodGet,
+		fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", duration.Seconds()))
 	if err != nil {
 		return err
 	}
@@ -84,7 +85,8 @@ func (c *coordinator) saveNodeLogs() error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(copyToFile(filepath.Join(c.options.ProfileDirectory, id.String()+".log"), log), log.Close()); err != nil {
+		if err := errors.Join(copyToFile(filepath.Join(c.options.ProfileDirectory, id.String()+".log"), log),
+			log.Close()); err != nil {
 			return err
 		}
 	}

@@ -93,7 +93,8 @@ func (c *coordinator) sampleStatus(ctx context.Context, id config.NodeID) {
 	c.samples.AddStatus(id.Index, measure.StatusSample{
 		Time: eventloop.ReadClock(), ProcessStart: status.StartTime,
 		View: replica.View, CommitOp: replica.CommitOp, AppliedOp: replica.AppliedOp,
-		CheckpointCount: replica.CheckpointCount, PrepareCount: replica.PrepareCount, RequestCount: replica.RequestCount,
+		CheckpointCount: replica.CheckpointCount, PrepareCount: replica.PrepareCount,
+		RequestCount:    replica.RequestCount,
 		ViewChangeCount: replica.ViewChangeCount, ReceivedMessageCount: replica.ReceivedMessageCount,
 	})
 }

@@ -58,7 +58,9 @@ func (search *rateSearch) addResult(p50Ms, p99Ms float64) bool {
 	switch {
 	case isPass:
 		search.highestPassing, search.hasHeadroom = search.rate, p99Ms <= report.MaxSearchP99Ms/2
-		search.failingRates = slices.DeleteFunc(search.failingRates, func(rate float64) bool { return rate <= search.rate })
+		search.failingRates = slices.DeleteFunc(search.failingRates, func(rate float64) bool {
+			return rate <= search.rate
+		})
 	case wasFinal:
 		return false
 	case p50Ms <= report.MaxSearchP99Ms && !wasRepeat:

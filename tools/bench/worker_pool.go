@@ -55,7 +55,9 @@ type workerHandle struct {
 	hello control.Hello
 }
 
-func newWorkerPool(role measure.Role, expectedCount int, samples *measure.Samples, abortRun context.CancelCauseFunc) *workerPool {
+func newWorkerPool(
+	role measure.Role, expectedCount int, samples *measure.Samples, abortRun context.CancelCauseFunc,
+) *workerPool {
 	return &workerPool{
 		role: role, expectedCount: expectedCount, samples: samples, abortRun: abortRun,
 		completions: make(chan struct{}, expectedCount), conns: map[*control.Conn]struct{}{},
@@ -139,8 +141,10 @@ func (pool *workerPool) registerWorker(conn *control.Conn) (*workerHandle, error
 		return nil, err
 	}
 	hello := message.Hello
-	if hello == nil || hello.Version != control.Version || hello.ThreadCount < 1 || hello.ThreadCount > control.MaxThreadCount {
-		return nil, fmt.Errorf("expected a hello of control version %d with 1 to %d threads, got %+v", control.Version, control.MaxThreadCount, hello)
+	if hello == nil || hello.Version != control.Version || hello.ThreadCount < 1 ||
+		hello.ThreadCount > control.MaxThreadCount {
+		return nil, fmt.Errorf("expected a hello of control version %d with 1 to %d threads, got %+v", control.Version,
+			control.MaxThreadCount, hello)
 	}
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
@@ -151,7 +155,8 @@ func (pool *workerPool) registerWorker(conn *control.Conn) (*workerHandle, error
 	if pool.role == measure.RoleConsumer {
 		name = "consumer "
 	}
-	handle := &workerHandle{index: len(pool.workers), name: fmt.Sprint(name, len(pool.workers)), conn: conn, hello: *hello}
+	handle := &workerHandle{index: len(pool.workers), name: fmt.Sprint(name, len(pool.workers)), conn: conn,
+		hello: *hello}
 	pool.workers = append(pool.workers, handle)
 	return handle, nil
 }
@@ -176,7 +181,8 @@ func (pool *workerPool) handleMessage(handle *workerHandle) error {
 	case message.Chunk != nil:
 		pool.sink.Load().addChunk(message.Chunk)
 	case message.Ping != nil:
-		return handle.conn.Send(control.Message{Pong: &control.Pong{WorkerTime: *message.Ping, CoordinatorTime: eventloop.ReadClock()}})
+		return handle.conn.Send(control.Message{Pong: &control.Pong{WorkerTime: *message.Ping,
+			CoordinatorTime: eventloop.ReadClock()}})
 	case message.Done:
 		pool.missingStandbyCount.Add(int64(message.MissingStandbyCount))
 		select {
@@ -197,7 +203,8 @@ func (pool *workerPool) waitForWorkers(ctx context.Context, timeout time.Duratio
 		case <-pool.completions:
 			timer.Reset(timeout)
 		case <-timer.C:
-			return fmt.Errorf("%d of %d workers are ready, and no other followed within %v", completedCount, pool.expectedCount, timeout)
+			return fmt.Errorf("%d of %d workers are ready, and no other followed within %v", completedCount,
+				pool.expectedCount, timeout)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -74,7 +74,8 @@ func (run *workloadRun) getWholeScope() scope {
 }
 
 func (run *workloadRun) getPhaseScope(index int) scope {
-	return scope{start: run.workload.GetPhaseStart(index), end: run.workload.GetPhaseStart(index + 1), groupIndex: measure.NormalGroups}
+	return scope{start: run.workload.GetPhaseStart(index), end: run.workload.GetPhaseStart(index + 1),
+		groupIndex: measure.NormalGroups}
 }
 
 func (run *workloadRun) getCriterionScope(criterion workload.Criterion) scope {
@@ -83,7 +84,8 @@ func (run *workloadRun) getCriterionScope(criterion workload.Criterion) scope {
 		s = run.getPhaseScope(run.workload.FindPhase(criterion.Phase))
 	} else if criterion.IntervalS != nil {
 		// Nothing is scheduled after the last phase, which must not count as a stall.
-		s.start, s.end = workload.ConvertSeconds(criterion.IntervalS[0]), min(workload.ConvertSeconds(criterion.IntervalS[1]), s.end)
+		s.start, s.end = workload.ConvertSeconds(criterion.IntervalS[0]),
+			min(workload.ConvertSeconds(criterion.IntervalS[1]), s.end)
 		s.followsFaults = true
 	}
 	if criterion.Group != "" {
@@ -97,7 +99,9 @@ func (run *workloadRun) addWindow(s scope) {
 		return
 	}
 	getBound := func(offset time.Duration) time.Duration {
-		isFaultTime := slices.ContainsFunc(run.workload.Faults, func(fault workload.Fault) bool { return workload.ConvertSeconds(fault.AtS) == offset })
+		isFaultTime := slices.ContainsFunc(run.workload.Faults, func(fault workload.Fault) bool {
+			return workload.ConvertSeconds(fault.AtS) == offset
+		})
 		if s.followsFaults && isFaultTime {
 			return measure.Unset
 		}
@@ -138,7 +142,8 @@ func (run *workloadRun) startProgress(ctx context.Context, tasks *periodicTasks)
 			}
 		}
 		progress := run.pipeline.aggregator.TakeProgress()
-		line := fmt.Sprintf("%5.0f s  %-10s %10s acknowledged/s   p50 %6s ms   p99 %6s ms", nextOffset.Seconds(), phaseName,
+		line := fmt.Sprintf("%5.0f s  %-10s %10s acknowledged/s   p50 %6s ms   p99 %6s ms", nextOffset.Seconds(),
+			phaseName,
 			report.FormatNumber(math.Round(float64(progress.AcknowledgedCount)/interval.Seconds())),
 			report.FormatNumber(progress.P50Ms), report.FormatNumber(progress.P99Ms))
 		if progress.UnacknowledgedCount > 0 {
@@ -169,7 +174,8 @@ func (c *coordinator) summarizeWindow(window *measure.Window, target int) measur
 }
 
 func (c *coordinator) setOverallSummary(summary measure.Summary) {
-	c.report.Metrics, c.report.Timeline, c.report.Percentiles = maps.Clone(summary.Metrics), summary.Timeline, summary.Percentiles
+	c.report.Metrics, c.report.Timeline, c.report.Percentiles = maps.Clone(summary.Metrics), summary.Timeline,
+		summary.Percentiles
 	c.report.Stalls, c.report.StartTime = summary.Stalls, time.Now().Add(summary.Start-eventloop.ReadClock()).UTC()
 }
 
@@ -178,8 +184,9 @@ func (run *workloadRun) fillReport() {
 	run.setOverallSummary(run.summarizeScope(run.getWholeScope(), measure.NoTarget))
 	for index, phase := range run.workload.Phases {
 		run.report.Phases = append(run.report.Phases, report.Phase{
-			Name: phase.Name, StartS: run.workload.GetPhaseStart(index).Seconds(), DurationS: phase.DurationS, RequestsPerS: phase.RequestsPerS,
-			Metrics: run.summarizeScope(run.getPhaseScope(index), measure.NoTarget).Metrics,
+			Name: phase.Name, StartS: run.workload.GetPhaseStart(index).Seconds(), DurationS: phase.DurationS,
+			RequestsPerS: phase.RequestsPerS,
+			Metrics:      run.summarizeScope(run.getPhaseScope(index), measure.NoTarget).Metrics,
 		})
 	}
 	run.report.Faults = run.injector.results
@@ -197,8 +204,10 @@ func (run *workloadRun) evaluateCriterion(criterion workload.Criterion) report.C
 	// A criterion says nothing if a fault before its end was not injected. Over the whole run, that is any fault.
 	isWholeRun := criterion.Phase == "" && criterion.IntervalS == nil
 	for _, fault := range run.report.Faults {
-		if fault.Status != report.StatusPass && result.Status == report.StatusPass && (isWholeRun || workload.ConvertSeconds(fault.AtS) < s.end) {
-			result.Status, result.Reason = report.StatusNotTested, fmt.Sprintf("the fault at %g s was not injected", fault.AtS)
+		if fault.Status != report.StatusPass && result.Status == report.StatusPass &&
+			(isWholeRun || workload.ConvertSeconds(fault.AtS) < s.end) {
+			result.Status, result.Reason = report.StatusNotTested,
+				fmt.Sprintf("the fault at %g s was not injected", fault.AtS)
 		}
 	}
 	return result

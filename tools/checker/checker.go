@@ -83,7 +83,8 @@ func (checker *Checker) AddChunk(chunk *history.Chunk) {
 	for _, incident := range chunk.Incidents {
 		switch incident.Kind {
 		case history.IncidentDifferentReply:
-			checker.result.AddViolation(CheckAtMostOnce, "client %d received two different replies to one request at %v",
+			checker.result.AddViolation(CheckAtMostOnce,
+				"client %d received two different replies to one request at %v",
 				incident.Client, incident.Time)
 			checker.result.RepeatedReplyCount++
 		case history.IncidentIdenticalReply:
@@ -128,10 +129,12 @@ func (checker *Checker) addRequest(request *history.Request, events []history.Ev
 	switch request.Outcome {
 	case history.OutcomeAcknowledged:
 		checker.pending = append(checker.pending, acknowledgedRequest{
-			checker.extendPosition(request.Position), request, events, request.Sent - clockError, request.Completed + clockError,
+			checker.extendPosition(request.Position), request, events, request.Sent - clockError,
+			request.Completed + clockError,
 		})
 	case history.OutcomeInvalidReply:
-		checker.result.AddViolation(CheckResults, "%s received a reply with a wrong checksum, status or result count", describeRequest(request))
+		checker.result.AddViolation(CheckResults, "%s received a reply with a wrong checksum, status or result count",
+			describeRequest(request))
 		fallthrough
 	case history.OutcomeUnknown:
 		checker.result.UnknownOutcomeCount++
@@ -169,7 +172,8 @@ func (checker *Checker) replayBefore(watermark time.Duration) {
 	keys := checker.sortKeys[:0]
 	for index := range checker.pending {
 		if position := checker.pending[index].position; position <= lastPosition {
-			keys = append(keys, min(position-firstPosition, math.MaxUint64>>sortKeyIndexBitCount)<<sortKeyIndexBitCount|uint64(index))
+			keys = append(keys, min(position-firstPosition,
+				math.MaxUint64>>sortKeyIndexBitCount)<<sortKeyIndexBitCount|uint64(index))
 		}
 	}
 	slices.Sort(keys)
@@ -177,7 +181,9 @@ func (checker *Checker) replayBefore(watermark time.Duration) {
 		checker.replayBatch(batch)
 	}
 	checker.sortKeys = keys
-	checker.pending = slices.DeleteFunc(checker.pending, func(pending acknowledgedRequest) bool { return pending.position <= lastPosition })
+	checker.pending = slices.DeleteFunc(checker.pending, func(pending acknowledgedRequest) bool {
+		return pending.position <= lastPosition
+	})
 }
 
 // replayBatch first prefetches the requests, their events and their seats, so that the cache misses overlap.
@@ -211,7 +217,8 @@ func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
 	if request.Client < history.ClientFinalRead {
 		lastOrdinal := &checker.lastOrdinals[request.Client]
 		if request.Ordinal <= *lastOrdinal {
-			checker.result.AddViolation(CheckAtMostOnce, "%s was applied after request %d of that client", describeRequest(request), *lastOrdinal)
+			checker.result.AddViolation(CheckAtMostOnce, "%s was applied after request %d of that client",
+				describeRequest(request), *lastOrdinal)
 		}
 		*lastOrdinal = request.Ordinal
 	}
@@ -251,7 +258,8 @@ func (checker *Checker) checkRealTimeOrder(acknowledged *acknowledgedRequest) {
 func (checker *Checker) checkPosition(request *history.Request, position uint64) {
 	switch {
 	case position < checker.nextPosition:
-		checker.result.AddViolation(CheckAtMostOnce, "%s reuses a position below %d, which earlier acknowledged requests occupy",
+		checker.result.AddViolation(CheckAtMostOnce,
+			"%s reuses a position below %d, which earlier acknowledged requests occupy",
 			describeRequest(request), uint32(checker.nextPosition))
 	case position > checker.nextPosition && checker.nextPosition != 0 && checker.shape.IsExclusive:
 		gap := position - checker.nextPosition
@@ -272,15 +280,19 @@ func (checker *Checker) checkResult(request *history.Request, index int, event *
 	}
 	isValid := event.Flags&history.EventInvalid == 0
 	if event.Flags&history.EventWrongPosition != 0 {
-		checker.result.AddViolation(CheckAtMostOnce, "event %d of %s has another position than its request", index, describeRequest(request))
+		checker.result.AddViolation(CheckAtMostOnce, "event %d of %s has another position than its request", index,
+			describeRequest(request))
 	}
 	switch {
 	case event.Flags&history.EventWrongSeat != 0:
-		checker.result.AddViolation(CheckResults, "result %d of %s names another seat than its event", index, describeRequest(request))
+		checker.result.AddViolation(CheckResults, "result %d of %s names another seat than its event", index,
+			describeRequest(request))
 	case isValid && event.Status.IsValidationError():
-		checker.result.AddViolation(CheckResults, "valid event %d of %s has status %v", index, describeRequest(request), event.Status)
+		checker.result.AddViolation(CheckResults, "valid event %d of %s has status %v", index, describeRequest(request),
+			event.Status)
 	case !isValid && (event.Status.IsSuccess() || event.Status == 0):
-		checker.result.AddViolation(CheckResults, "invalid event %d of %s has status %v", index, describeRequest(request), event.Status)
+		checker.result.AddViolation(CheckResults, "invalid event %d of %s has status %v", index,
+			describeRequest(request), event.Status)
 	default:
 		return isValid
 	}

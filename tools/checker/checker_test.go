@@ -67,22 +67,25 @@ var corruptions = []corruption{
 	{"valid event gets a validation error", checker.CheckResults, true, func(r *recording, _ *record) {
 		r.addAcknowledged(1, lookup, 0, 5).events[0].Status = reservation.StatusSeatNotFound
 	}},
-	{"request is executed twice and the first reply is kept", checker.CheckAtMostOnce, false, func(r *recording, firstHold *record) {
-		r.position += uint32(firstHold.EventCount)
-	}},
-	{"request is executed twice and the second reply is kept", checker.CheckAtMostOnce, true, func(_ *recording, firstHold *record) {
-		firstHold.events[0].Status = reservation.StatusRepeated
-	}},
+	{"request is executed twice and the first reply is kept", checker.CheckAtMostOnce, false,
+		func(r *recording, firstHold *record) {
+			r.position += uint32(firstHold.EventCount)
+		}},
+	{"request is executed twice and the second reply is kept", checker.CheckAtMostOnce, true,
+		func(_ *recording, firstHold *record) {
+			firstHold.events[0].Status = reservation.StatusRepeated
+		}},
 	{"request with unknown outcome is executed twice", checker.CheckAtMostOnce, false, func(r *recording, _ *record) {
 		request := r.addRequest(1, lookup, 0, 5)
 		r.executeRequest(request)
 		r.executeRequest(request)
 	}},
-	{"request that was reported as not applied is executed", checker.CheckAtMostOnce, true, func(r *recording, _ *record) {
-		request := r.addRequest(1, hold, 8, 5)
-		request.Outcome = history.OutcomeNotApplied
-		r.executeRequest(request)
-	}},
+	{"request that was reported as not applied is executed", checker.CheckAtMostOnce, true,
+		func(r *recording, _ *record) {
+			request := r.addRequest(1, hold, 8, 5)
+			request.Outcome = history.OutcomeNotApplied
+			r.executeRequest(request)
+		}},
 	{"request is split", checker.CheckAtMostOnce, false, func(_ *recording, firstHold *record) {
 		firstHold.events[1].Flags = history.EventWrongPosition
 	}},
@@ -110,7 +113,8 @@ var corruptions = []corruption{
 	{"acknowledged hold is missing from the final state", checker.CheckSeatState, true, func(r *recording, _ *record) {
 		r.seats[1] = seat{state: reservation.SeatFree}
 	}},
-	{"final state has another owner", checker.CheckSeatState, true, func(r *recording, _ *record) { r.seats[1].owner = 8 }},
+	{"final state has another owner", checker.CheckSeatState, true,
+		func(r *recording, _ *record) { r.seats[1].owner = 8 }},
 	{"final state has a hold that nobody sent", checker.CheckSeatState, true, func(r *recording, _ *record) {
 		r.addRequest(1, hold, 8, 5)
 		r.seats[5] = seat{reservation.SeatHeld, 9}
@@ -146,7 +150,8 @@ func TestEachCorruptionFailsItsCheck(t *testing.T) {
 				r.addFinalRead()
 				chunks := r.getChunks(rand.New(rand.NewPCG(seed, 0)), 0)
 				if result := checkChunks(chunks); result.ViolationCounts[test.expectedCheck-1] == 0 {
-					t.Fatalf("seed %d: check %d has no violation; the violations are %v", seed, test.expectedCheck, result.Examples)
+					t.Fatalf("seed %d: check %d has no violation; the violations are %v", seed, test.expectedCheck,
+						result.Examples)
 				}
 				if illegalSeats := findIllegalSeats(t, chunks); (len(illegalSeats) > 0) != test.isIllegalSeat {
 					t.Fatalf("seed %d: illegal seats are %v, expected some: %v", seed, illegalSeats, test.isIllegalSeat)
@@ -160,7 +165,8 @@ func TestDifferentReplyIsAViolation(t *testing.T) {
 	result := checkChunks([]*history.Chunk{{Incidents: []history.Incident{
 		{Kind: history.IncidentIdenticalReply}, {Kind: history.IncidentDifferentReply},
 	}}})
-	if result.GetViolationCount() != 1 || result.ViolationCounts[checker.CheckAtMostOnce-1] != 1 || result.RepeatedReplyCount != 2 {
+	if result.GetViolationCount() != 1 || result.ViolationCounts[checker.CheckAtMostOnce-1] != 1 ||
+		result.RepeatedReplyCount != 2 {
 		t.Fatalf("result is %+v, expected one violation of check 2 in two compared replies", result)
 	}
 }
@@ -172,7 +178,9 @@ func TestAnyChangedResultIsDetected(t *testing.T) {
 		r := newRecording()
 		r.addRandomTraffic(random, 30)
 		r.addFinalRead()
-		if slices.ContainsFunc(r.records, func(request *record) bool { return request.Outcome == history.OutcomeUnknown }) {
+		if slices.ContainsFunc(r.records, func(request *record) bool {
+			return request.Outcome == history.OutcomeUnknown
+		}) {
 			continue
 		}
 		request := r.records[random.IntN(30)]
@@ -213,7 +221,9 @@ func TestRequestsAreCheckedBeforeTheStreamsEnd(t *testing.T) {
 	r := newRecording()
 	r.addRandomTraffic(random, 400)
 	r.addFinalRead()
-	chunks := slices.DeleteFunc(r.getChunks(random, 0), func(chunk *history.Chunk) bool { return chunk.Watermark == history.EndOfStream })
+	chunks := slices.DeleteFunc(r.getChunks(random, 0), func(chunk *history.Chunk) bool {
+		return chunk.Watermark == history.EndOfStream
+	})
 	if result := checkChunks(chunks); result.RequestCount+result.UnknownOutcomeCount < 400 {
 		t.Fatalf("only %d requests were checked, so the rest would stay in memory", result.RequestCount)
 	}

@@ -161,7 +161,8 @@ func (feed *feedChecker) compareChanges() {
 				consumer.expected = consumer.expected[1:]
 				feed.recordDelivery(expected.request, received.arrival)
 			} else if isOptional := consumer.takeOptional(received.change); !isOptional {
-				feed.result.AddViolation(CheckFeed, "consumer %d received %v, expected %v", index, received.change, expected.change)
+				feed.result.AddViolation(CheckFeed, "consumer %d received %v, expected %v", index, received.change,
+					expected.change)
 				consumer.hasFailed = true
 			}
 		}
@@ -179,6 +180,7 @@ func (feed *feedChecker) recordDelivery(request *history.Request, arrival time.D
 	feed.result.ChangeCount++
 	if request != nil {
 		lag := max(arrival-request.Completed, 0)
-		feed.lags = append(feed.lags, history.FeedLag{Scheduled: request.Scheduled, Duration: lag, Client: request.Client})
+		feed.lags = append(feed.lags,
+			history.FeedLag{Scheduled: request.Scheduled, Duration: lag, Client: request.Client})
 	}
 }

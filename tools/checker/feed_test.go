@@ -44,9 +44,12 @@ func TestFeedCheckAcceptsOnlyTheAppliedWritesInOrder(t *testing.T) {
 				appendHold(received, history.Request{Completed: 15}, seat, 0)
 			}
 			acknowledged := history.OutcomeAcknowledged
-			appendHold(sent, history.Request{Ordinal: 1, Position: 0, Completed: 10, Outcome: acknowledged}, 1, reservation.StatusOK)
-			appendHold(sent, history.Request{Ordinal: 2, Position: 1, Completed: 20, Outcome: acknowledged}, 2, reservation.StatusOK)
-			appendHold(sent, history.Request{Ordinal: 3, Position: 2, Completed: 20, Outcome: acknowledged}, 1, reservation.StatusSeatHeld)
+			appendHold(sent, history.Request{Ordinal: 1, Position: 0, Completed: 10, Outcome: acknowledged}, 1,
+				reservation.StatusOK)
+			appendHold(sent, history.Request{Ordinal: 2, Position: 1, Completed: 20, Outcome: acknowledged}, 2,
+				reservation.StatusOK)
+			appendHold(sent, history.Request{Ordinal: 3, Position: 2, Completed: 20, Outcome: acknowledged}, 1,
+				reservation.StatusSeatHeld)
 			appendHold(sent, history.Request{Ordinal: 4, Outcome: history.OutcomeUnknown}, 3, 0)
 			checker.AddConsumerChunk(received)
 			checker.AddChunk(sent)

@@ -95,7 +95,9 @@ func (operation *seatOperation) applyWithExpiry(state seatState) (bool, seatStat
 // CheckLinearizability searches for a linearization of each seat's events with porcupine. It uses
 // only send times, acknowledgement times and results, and needs 32 bytes of memory per event.
 // The search is exponential in the worst case, so each seat gets at most seatTimeout.
-func CheckLinearizability(ctx context.Context, shape history.Shape, chunks []*history.Chunk, seatTimeout time.Duration) (LinearizabilityResult, error) {
+func CheckLinearizability(
+	ctx context.Context, shape history.Shape, chunks []*history.Chunk, seatTimeout time.Duration,
+) (LinearizabilityResult, error) {
 	const seatsPerTask = 256
 	operations, offsets := groupOperationsBySeat(shape.SeatCount, chunks)
 	specification, isSearched := newSeatSpecification(shape.HasExpiry), findUnknownSearchSections(shape, chunks)
@@ -164,7 +166,8 @@ func checkSeat(specification porcupine.Model, operations []seatOperation, timeou
 	calls := make([]porcupine.Operation, len(operations))
 	for index := range operations {
 		operation := &operations[index]
-		calls[index] = porcupine.Operation{Input: operation, Call: int64(operation.earliest), Return: int64(operation.latest)}
+		calls[index] = porcupine.Operation{Input: operation, Call: int64(operation.earliest),
+			Return: int64(operation.latest)}
 	}
 	return porcupine.CheckOperationsTimeout(specification, calls, timeout)
 }

@@ -24,7 +24,8 @@ const (
 	lookup  = reservation.OperationLookup
 )
 
-var testShape = history.Shape{SeatCount: seatCount, ClientCount: clientCount, StreamCount: streamCount, IsExclusive: true}
+var testShape = history.Shape{SeatCount: seatCount, ClientCount: clientCount, StreamCount: streamCount,
+	IsExclusive: true}
 
 type record struct {
 	history.Request
@@ -106,7 +107,9 @@ func (r *recording) acknowledgeRequest(request *record) *record {
 	return request
 }
 
-func (r *recording) addAcknowledged(client uint32, operation reservation.Operation, owner uint32, seats ...uint32) *record {
+func (r *recording) addAcknowledged(
+	client uint32, operation reservation.Operation, owner uint32, seats ...uint32,
+) *record {
 	return r.acknowledgeRequest(r.addRequest(client, operation, owner, seats...))
 }
 
@@ -132,16 +135,19 @@ func (r *recording) addRandomTraffic(random *rand.Rand, requestCount int) {
 		if (operation == release || operation == confirm) && len(holds[client]) < eventCount {
 			operation = hold
 		}
-		request := r.addRequest(client, operation, random.Uint32(), []uint32{firstSeat, firstSeat + 1, firstSeat + 2}[:eventCount]...)
+		request := r.addRequest(client, operation, random.Uint32(),
+			[]uint32{firstSeat, firstSeat + 1, firstSeat + 2}[:eventCount]...)
 		for index := range request.events {
 			if random.IntN(20) == 0 {
 				request.events[index] = history.Event{Flags: history.EventInvalid}
 			} else if operation == release || operation == confirm {
-				request.events[index], holds[client] = history.Event{Seat: holds[client][0].Seat, Owner: holds[client][0].Owner}, holds[client][1:]
+				request.events[index], holds[client] = history.Event{Seat: holds[client][0].Seat,
+					Owner: holds[client][0].Owner}, holds[client][1:]
 			}
 		}
 		request.Sent -= time.Duration(random.IntN(60)) * time.Millisecond
-		request.Scheduled, request.Completed = request.Sent, request.Completed+time.Duration(random.IntN(60))*time.Millisecond
+		request.Scheduled, request.Completed = request.Sent,
+			request.Completed+time.Duration(random.IntN(60))*time.Millisecond
 		if random.IntN(40) == 0 {
 			delayed = append(delayed, request)
 			continue
@@ -176,7 +182,8 @@ func (r *recording) getChunks(random *rand.Rand, clockError time.Duration) []*hi
 		watermark := time.Hour
 		for _, request := range slices.Backward(records) {
 			shifted := request.Request
-			shifted.Scheduled, shifted.Sent, shifted.Completed = shifted.Scheduled+offset, shifted.Sent+offset, shifted.Completed+offset
+			shifted.Scheduled, shifted.Sent, shifted.Completed = shifted.Scheduled+offset, shifted.Sent+offset,
+				shifted.Completed+offset
 			queue = append(queue, &history.Chunk{
 				StreamIndex: uint32(streamIndex), Watermark: watermark, ClockError: clockError,
 				Requests: []history.Request{shifted}, Events: request.events,

@@ -191,7 +191,8 @@ func (model *seatModel) applyEvent(acknowledged *acknowledgedRequest, event *his
 		if event.Status == reservation.StatusRepeated {
 			check = CheckAtMostOnce
 		}
-		model.result.AddViolation(check, "%s has status %v for seat %d, which is %v", describeRequest(request), event.Status, event.Seat, *value)
+		model.result.AddViolation(check, "%s has status %v for seat %d, which is %v", describeRequest(request),
+			event.Status, event.Seat, *value)
 		return
 	}
 	model.latestCompletion = acknowledged.latestCompletion
@@ -234,7 +235,9 @@ func (model *seatModel) setValue(seatIndex uint32, seat *uncertainSeat, value se
 	}
 }
 
-func (model *seatModel) reportMismatch(request *history.Request, seatIndex uint32, seat *uncertainSeat, observed seatValue) {
+func (model *seatModel) reportMismatch(
+	request *history.Request, seatIndex uint32, seat *uncertainSeat, observed seatValue,
+) {
 	check, explanation := CheckSeatState, ""
 	if seat != nil && seat.isPartOfAppliedWrite {
 		check, explanation = CheckAtMostOnce, ", because another event of a request with unknown outcome was applied"
@@ -276,7 +279,9 @@ func (model *seatModel) applyUnseenChanges(seatIndex uint32, seat *uncertainSeat
 }
 
 // findUnknownWrite returns a write of the seat that was sent in time and whose owner matches that of held.
-func (model *seatModel) findUnknownWrite(seatIndex uint32, seat *uncertainSeat, operation reservation.Operation, held seatValue) *unknownWrite {
+func (model *seatModel) findUnknownWrite(
+	seatIndex uint32, seat *uncertainSeat, operation reservation.Operation, held seatValue,
+) *unknownWrite {
 	if seat == nil {
 		return nil
 	}

@@ -74,13 +74,16 @@ func runChild(encodedSpecification string) error {
 	delays := faults.getDelays(specification.Node)
 	eventloop.SetOutputDelaySource(&delays.output)
 	if specification.Node.Kind == config.KindGateway {
-		return server.RunGateway(ctx, server.GatewayOptions{ProcessOptions: processOptions, IsNullServer: specification.IsNullServer})
+		return server.RunGateway(ctx,
+			server.GatewayOptions{ProcessOptions: processOptions, IsNullServer: specification.IsNullServer})
 	}
 
 	options := server.ReplicaOptions{ProcessOptions: processOptions, DropMessage: faults.isLinkDropped}
 	if specification.HasDiskFaults {
 		isFull := func() bool { return faults.fullDisks.Load()&(1<<index) != 0 }
-		if options.FileSystem, err = newFaultyDisk(cluster.GetDataDirectory(index), getUndoDirectory(specification.Directory, index), isFull); err != nil {
+		options.FileSystem, err = newFaultyDisk(cluster.GetDataDirectory(index),
+			getUndoDirectory(specification.Directory, index), isFull)
+		if err != nil {
 			return err
 		}
 	}

@@ -176,7 +176,8 @@ func (c *Cluster) newConfig() (*config.Cluster, error) {
 	if c.options.IsNullServer {
 		gatewayCount = max(gatewayCount, 1)
 	}
-	cluster, err := config.NewLoopbackCluster(replicaCount, gatewayCount, cmp.Or(c.options.BasePort, config.DefaultBasePort))
+	cluster, err := config.NewLoopbackCluster(replicaCount, gatewayCount,
+		cmp.Or(c.options.BasePort, config.DefaultBasePort))
 	if err != nil {
 		return nil, err
 	}
@@ -196,9 +197,11 @@ func (c *Cluster) parseExistingConfig(content []byte) (*config.Cluster, error) {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", c.ConfigPath, err)
 	case c.options.ReplicaCount != 0 && c.options.ReplicaCount != len(cluster.Replicas):
-		return nil, fmt.Errorf("%s has %d replicas, not %d; use another directory", c.ConfigPath, len(cluster.Replicas), c.options.ReplicaCount)
+		return nil, fmt.Errorf("%s has %d replicas, not %d; use another directory", c.ConfigPath, len(cluster.Replicas),
+			c.options.ReplicaCount)
 	case c.options.GatewayCount != 0 && c.options.GatewayCount != len(cluster.Gateways):
-		return nil, fmt.Errorf("%s has %d gateways, not %d; use another directory", c.ConfigPath, len(cluster.Gateways), c.options.GatewayCount)
+		return nil, fmt.Errorf("%s has %d gateways, not %d; use another directory", c.ConfigPath, len(cluster.Gateways),
+			c.options.GatewayCount)
 	case c.options.HasTLS && cluster.CredentialsDirectory == "":
 		return nil, fmt.Errorf("%s describes a cluster without TLS; use another directory", c.ConfigPath)
 	}
@@ -240,7 +243,9 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, ids ...config.NodeID) erro
 }
 
 // retryWhileRunning calls attempt until it succeeds, ctx ends or one of the given nodes exits.
-func (c *Cluster) retryWhileRunning(ctx context.Context, ids []config.NodeID, attempt func(context.Context) error) error {
+func (c *Cluster) retryWhileRunning(
+	ctx context.Context, ids []config.NodeID, attempt func(context.Context) error,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	return admin.RetryUntilSuccess(ctx, func() error {

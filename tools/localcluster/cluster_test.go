@@ -66,7 +66,8 @@ func startFixture(t *testing.T, options Options) *fixture {
 func (f *fixture) submitHold() *client.Call {
 	id := reservation.NewID()
 	f.heldCount++
-	return f.session.SubmitAsync(f.ctx, reservation.NewHold(reservation.Seats{Show: SampleShow, Seat: f.heldCount, Quantity: 1}, id, id, 0))
+	return f.session.SubmitAsync(f.ctx,
+		reservation.NewHold(reservation.Seats{Show: SampleShow, Seat: f.heldCount, Quantity: 1}, id, id, 0))
 }
 
 func (f *fixture) holdSeat() {
@@ -96,8 +97,10 @@ func (f *fixture) waitForPrimary() int {
 func (f *fixture) waitForHealth(expectedHealth admin.Health, expectedProblem string) {
 	f.t.Helper()
 	require.NoError(f.t, admin.RetryUntilSuccess(f.ctx, func() error {
-		if status := f.Admin.GetClusterStatus(f.ctx); status.Health != expectedHealth || !strings.Contains(strings.Join(status.Problems, "\n"), expectedProblem) {
-			return fmt.Errorf("health is %s with %q, expected %s with %q", status.Health, status.Problems, expectedHealth, expectedProblem)
+		if status := f.Admin.GetClusterStatus(f.ctx); status.Health != expectedHealth ||
+			!strings.Contains(strings.Join(status.Problems, "\n"), expectedProblem) {
+			return fmt.Errorf("health is %s with %q, expected %s with %q", status.Health, status.Problems,
+				expectedHealth, expectedProblem)
 		}
 		return nil
 	}))
@@ -184,7 +187,8 @@ func TestFullDiskLeavesQuorumAndResumesWithSpace(t *testing.T) {
 	f.requirePending(call)
 
 	// A replica must also start on a full disk, and wait there.
-	require.NoError(t, errors.Join(f.Kill(config.NewReplicaID(first)), f.Restart(config.NewReplicaID(first)), f.SetDiskFull(second, false)))
+	require.NoError(t, errors.Join(f.Kill(config.NewReplicaID(first)), f.Restart(config.NewReplicaID(first)),
+		f.SetDiskFull(second, false)))
 	f.holdSeat()
 	require.NoError(t, f.SetDiskFull(first, false))
 	f.waitForHealth(admin.HealthOK, "")
@@ -214,7 +218,8 @@ func TestCloseLeavesNothingBehind(t *testing.T) {
 		id := f.GetNodeIDs()[0]
 		processPath := fmt.Sprintf("/proc/%d", f.GetProcessID(id))
 		require.NoError(t, errors.Join(f.Pause(id), f.Close()))
-		for _, path := range []string{f.directory, processPath, storage.GetWatermarkPath(storage.DefaultWatermarkDirectory, f.Config.ClusterID, 0)} {
+		for _, path := range []string{f.directory, processPath,
+			storage.GetWatermarkPath(storage.DefaultWatermarkDirectory, f.Config.ClusterID, 0)} {
 			if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 				t.Errorf("%s still exists (error %v)", path, err)
 			}
@@ -260,8 +265,10 @@ func TestNodesDieWithTheLauncher(t *testing.T) {
 func TestListenersWithoutCredentialsRefuseAnotherHostName(t *testing.T) {
 	f := startFixture(t, Options{})
 	node := f.Config.Replicas[0]
-	for _, url := range []string{"http://" + node.AdminAddress + "/v1/status", "http://" + node.HTTPAddress + "/v1/openapi.json"} {
-		for host, expectedCode := range map[string]int{"": http.StatusOK, "localhost:1": http.StatusOK, "[::1]:1": http.StatusOK, "rebound.example:1": http.StatusForbidden} {
+	for _, url := range []string{"http://" + node.AdminAddress + "/v1/status",
+		"http://" + node.HTTPAddress + "/v1/openapi.json"} {
+		for host, expectedCode := range map[string]int{"": http.StatusOK, "localhost:1": http.StatusOK,
+			"[::1]:1": http.StatusOK, "rebound.example:1": http.StatusForbidden} {
 			request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, url, nil)
 			require.NoError(t, err)
 			request.Host, request.Close = host, true

@@ -79,7 +79,8 @@ func (c *Cluster) PowerLoss(replicaIndexes ...int) error {
 		return err
 	}
 	for _, index := range replicaIndexes {
-		if err := errors.Join(discardUnsyncedWrites(c.Config.GetDataDirectory(index), getUndoDirectory(c.directory, index)), server.DeleteWatermark(c.Config, index)); err != nil {
+		if err := errors.Join(discardUnsyncedWrites(c.Config.GetDataDirectory(index),
+			getUndoDirectory(c.directory, index)), server.DeleteWatermark(c.Config, index)); err != nil {
 			return err
 		}
 	}
@@ -122,7 +123,8 @@ func (c *Cluster) EraseDisk(replicaIndex int) error {
 	if c.GetProcessID(config.NewReplicaID(replicaIndex)) != 0 {
 		return fmt.Errorf("replica-%d is running: kill it before replacing its disk", replicaIndex)
 	}
-	return errors.Join(os.RemoveAll(getUndoDirectory(c.directory, replicaIndex)), os.RemoveAll(c.Config.GetDataDirectory(replicaIndex)))
+	return errors.Join(os.RemoveAll(getUndoDirectory(c.directory, replicaIndex)),
+		os.RemoveAll(c.Config.GetDataDirectory(replicaIndex)))
 }
 
 func (c *Cluster) getSavedDirectory(replicaIndex int) string {

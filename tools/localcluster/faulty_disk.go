@@ -39,7 +39,8 @@ func newFaultyDisk(dataDirectory, undoDirectory string, isFull func() bool) (*fa
 	if err := os.MkdirAll(undoDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	disk := &faultyDisk{FileSystem: fileSystem, dataDirectory: dataDirectory, undoDirectory: undoDirectory, isFull: isFull, undoLogs: map[string]*undoLog{}}
+	disk := &faultyDisk{FileSystem: fileSystem, dataDirectory: dataDirectory, undoDirectory: undoDirectory,
+		isFull: isFull, undoLogs: map[string]*undoLog{}}
 	if _, err = os.Stat(filepath.Join(undoDirectory, listingFileName)); errors.Is(err, fs.ErrNotExist) {
 		err = disk.SyncDirectory()
 	}
@@ -110,7 +111,8 @@ func (d *faultyDisk) SyncDirectory() error {
 		return err
 	}
 	listingPath := filepath.Join(d.undoDirectory, listingFileName)
-	if err := errors.Join(os.WriteFile(listingPath+".new", listing, 0o600), os.Rename(listingPath+".new", listingPath)); err != nil {
+	if err := errors.Join(os.WriteFile(listingPath+".new", listing, 0o600),
+		os.Rename(listingPath+".new", listingPath)); err != nil {
 		return err
 	}
 	for inode, log := range d.undoLogs {

@@ -32,7 +32,8 @@ func (p *portReservations) reserveAll(cluster *config.Cluster, prefersConfigured
 	for _, nodes := range [][]config.Node{cluster.Replicas, cluster.Gateways} {
 		for index := range nodes {
 			node := &nodes[index]
-			for _, address := range []*string{&node.PeerAddress, &node.ClientAddress, &node.AdminAddress, &node.HTTPAddress} {
+			for _, address := range []*string{&node.PeerAddress, &node.ClientAddress, &node.AdminAddress,
+				&node.HTTPAddress} {
 				if *address == "" {
 					continue
 				}
@@ -73,7 +74,8 @@ func (p *portReservations) reserve(address netip.AddrPort, toleratesReuse bool) 
 	if toleratesReuse {
 		err = allowReuse()
 	}
-	if err := errors.Join(err, unix.Bind(descriptor, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}), allowReuse()); err != nil {
+	if err := errors.Join(err, unix.Bind(descriptor,
+		&unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}), allowReuse()); err != nil {
 		return errors.Join(err, unix.Close(descriptor))
 	}
 	p.descriptors = append(p.descriptors, descriptor)

@@ -71,8 +71,9 @@ func (c *Cluster) updateNodes(ids []config.NodeID, update func(*node) error) err
 
 func (c *Cluster) startProcess(n *node) error {
 	specification, err := json.Marshal(childSpecification{
-		Node: n.id, Directory: c.directory, IsNullServer: c.options.IsNullServer, HasDiskFaults: c.options.HasDiskFaults,
-		HasSlowDisks: c.options.HasSlowDisks,
+		Node: n.id, Directory: c.directory, IsNullServer: c.options.IsNullServer,
+		HasDiskFaults: c.options.HasDiskFaults,
+		HasSlowDisks:  c.options.HasSlowDisks,
 	})
 	if err != nil {
 		return err
@@ -118,7 +119,8 @@ func (c *Cluster) recordExit(n *node, p *process, waitErr error, command *exec.C
 		n.exitedUsage.CPUTime += state.UserTime() + state.SystemTime()
 	}
 	if waitErr != nil || !p.isExitExpected {
-		p.exitError = fmt.Errorf("%s exited (%v); its log ends with:\n%s", n.id, command.ProcessState, readLogTail(c.GetLogPath(n.id)))
+		p.exitError = fmt.Errorf("%s exited (%v); its log ends with:\n%s", n.id, command.ProcessState,
+			readLogTail(c.GetLogPath(n.id)))
 	}
 	if !p.isExitExpected {
 		c.unexpectedExits = append(c.unexpectedExits, p.exitError)

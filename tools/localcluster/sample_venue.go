@@ -64,7 +64,8 @@ func buildSampleVenue() ([]reservation.Event, error) {
 		events = append(events, reservation.NewCreateSection(SampleShow, id, section.capacity), setLabel)
 		seatsPerRow := section.capacity / section.rowCount
 		for seat := range section.capacity {
-			label, err := reservation.NewSeatLabel(string(rune('A'+seat/seatsPerRow)), strconv.Itoa(int(seat%seatsPerRow)+1))
+			label, err := reservation.NewSeatLabel(string(rune('A'+seat/seatsPerRow)),
+				strconv.Itoa(int(seat%seatsPerRow)+1))
 			if err != nil {
 				return nil, err
 			}

@@ -114,7 +114,9 @@ func (c *Cluster) repeatPauses(ctx context.Context, p *process, pauseDuration, p
 
 // ClearSlowdowns ends DelayOutput, DelaySyncs and Stutter.
 func (c *Cluster) ClearSlowdowns(ids ...config.NodeID) error {
-	delayedIDs := slices.DeleteFunc(slices.Clone(ids), func(id config.NodeID) bool { return id.Index >= maxSlowGatewayCount })
+	delayedIDs := slices.DeleteFunc(slices.Clone(ids), func(id config.NodeID) bool {
+		return id.Index >= maxSlowGatewayCount
+	})
 	return errors.Join(
 		c.updateDelays(delayedIDs, func(delays *nodeDelays) {
 			delays.output.Store(0)

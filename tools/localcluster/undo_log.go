@@ -135,7 +135,8 @@ func discardUnsyncedWrites(dataDirectory, undoDirectory string) error {
 	}
 	for inode, name := range namesByInode {
 		linkPath := filepath.Join(undoDirectory, inode)
-		if err := errors.Join(revertFile(linkPath), os.Rename(linkPath, filepath.Join(dataDirectory, name))); err != nil {
+		if err := errors.Join(revertFile(linkPath),
+			os.Rename(linkPath, filepath.Join(dataDirectory, name))); err != nil {
 			return err
 		}
 	}

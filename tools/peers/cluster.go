@@ -126,7 +126,8 @@ func buildReplicaCommand(ctx context.Context, target peer, config replicaConfig,
 	}
 	command := exec.Command(executablePath)
 	command.Dir = config.DataDirectory
-	command.Env = append(os.Environ(), replicaVariable+"="+string(encodedConfig), "GOGC="+strconv.Itoa(config.Settings["gogc"]))
+	command.Env = append(os.Environ(), replicaVariable+"="+string(encodedConfig),
+		"GOGC="+strconv.Itoa(config.Settings["gogc"]))
 	return command, nil
 }
 
@@ -163,7 +164,8 @@ func (c *cluster) checkRunning() error {
 		select {
 		case <-process.exited:
 			logText, _ := os.ReadFile(process.logPath)
-			return fmt.Errorf("replica %d exited (%v): %s", index, process.command.ProcessState, logText[max(0, len(logText)-2000):])
+			return fmt.Errorf("replica %d exited (%v): %s", index, process.command.ProcessState,
+				logText[max(0, len(logText)-2000):])
 		default:
 		}
 	}

@@ -48,7 +48,8 @@ func runComparison(ctx context.Context, options *options, output io.Writer) erro
 		for _, shapeName := range options.shapeNames {
 			if command := options.packlogCommands[shapeName]; len(command) > 0 {
 				rate, err := measurePacklog(ctx, command, options.dataDirectory)
-				recordRun(runResult{Round: round, System: packlogName, shape: shape{Name: shapeName}, measurement: measurement{RequestsPerSecond: rate}}, err)
+				recordRun(runResult{Round: round, System: packlogName, shape: shape{Name: shapeName},
+					measurement: measurement{RequestsPerSecond: rate}}, err)
 			}
 			for _, peerName := range peerNames {
 				target := knownPeers[peerName]
@@ -56,7 +57,8 @@ func runComparison(ctx context.Context, options *options, output io.Writer) erro
 				maps.Copy(values, options.settingOverrides[peerName])
 				for _, clientShape := range listShapes(target, values, shapeName, options) {
 					measured, err := measurePeer(ctx, target, values, clientShape, options)
-					recordRun(runResult{Round: round, System: peerName, Settings: values, shape: clientShape, measurement: measured}, err)
+					recordRun(runResult{Round: round, System: peerName, Settings: values, shape: clientShape,
+						measurement: measured}, err)
 				}
 			}
 		}
@@ -91,7 +93,9 @@ func listShapes(target peer, values settings, shapeName string, options *options
 }
 
 // measurePeer measures one shape on a new cluster and deletes the cluster.
-func measurePeer(ctx context.Context, target peer, values settings, clientShape shape, options *options) (_ measurement, err error) {
+func measurePeer(
+	ctx context.Context, target peer, values settings, clientShape shape, options *options,
+) (_ measurement, err error) {
 	if err := ctx.Err(); err != nil {
 		return measurement{}, err
 	}
@@ -121,7 +125,8 @@ func measurePacklog(ctx context.Context, commandLine []string, dataDirectory str
 	}
 	defer os.RemoveAll(directory)
 	reportPath := filepath.Join(directory, "report.json")
-	command := exec.CommandContext(ctx, commandLine[0], slices.Concat(commandLine[1:], []string{"--json", reportPath})...)
+	command := exec.CommandContext(ctx, commandLine[0],
+		slices.Concat(commandLine[1:], []string{"--json", reportPath})...)
 	// SIGTERM lets packlog stop its own cluster.
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = 30 * time.Second
@@ -141,7 +146,8 @@ func measurePacklog(ctx context.Context, commandLine []string, dataDirectory str
 		return 0, fmt.Errorf("parse the report of %q: %w", commandLine, err)
 	}
 	if packlogReport.Metrics.MaxRate <= 0 {
-		return 0, fmt.Errorf("the report of %q has no positive metrics.max_requests_per_s; is --find-max-rate set?", commandLine)
+		return 0, fmt.Errorf("the report of %q has no positive metrics.max_requests_per_s; is --find-max-rate set?",
+			commandLine)
 	}
 	return packlogReport.Metrics.MaxRate, nil
 }

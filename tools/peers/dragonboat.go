@@ -83,12 +83,16 @@ func (m *counterStateMachine) Update(entry statemachine.Entry) (statemachine.Res
 func (m *counterStateMachine) Lookup(any) (any, error) { return m.appliedCount, nil }
 
 // SaveSnapshot implements statemachine.IStateMachine.
-func (m *counterStateMachine) SaveSnapshot(writer io.Writer, _ statemachine.ISnapshotFileCollection, _ <-chan struct{}) error {
+func (m *counterStateMachine) SaveSnapshot(
+	writer io.Writer, _ statemachine.ISnapshotFileCollection, _ <-chan struct{},
+) error {
 	return binary.Write(writer, binary.LittleEndian, m.appliedCount)
 }
 
 // RecoverFromSnapshot implements statemachine.IStateMachine.
-func (m *counterStateMachine) RecoverFromSnapshot(reader io.Reader, _ []statemachine.SnapshotFile, _ <-chan struct{}) error {
+func (m *counterStateMachine) RecoverFromSnapshot(
+	reader io.Reader, _ []statemachine.SnapshotFile, _ <-chan struct{},
+) error {
 	return binary.Read(reader, binary.LittleEndian, &m.appliedCount)
 }
 
@@ -123,8 +127,10 @@ func runDragonboatReplica(replica replicaConfig) error {
 	err = host.StartReplica(members, false,
 		func(_, _ uint64) statemachine.IStateMachine { return &counterStateMachine{} },
 		config.Config{
-			ShardID: dragonboatShardID, ReplicaID: server.replicaID, ElectionRTT: 10, HeartbeatRTT: 1, CheckQuorum: true,
-			SnapshotEntries: uint64(replica.Settings["snapshot_entries"]), CompactionOverhead: dragonboatCompactionOverhead,
+			ShardID: dragonboatShardID, ReplicaID: server.replicaID, ElectionRTT: 10, HeartbeatRTT: 1,
+			CheckQuorum:        true,
+			SnapshotEntries:    uint64(replica.Settings["snapshot_entries"]),
+			CompactionOverhead: dragonboatCompactionOverhead,
 		})
 	if err != nil {
 		return err

@@ -86,7 +86,9 @@ func openEtcdDriver(ctx context.Context, config clusterConfig) (driver, error) {
 }
 
 // dialEtcd requests the member's status, which also establishes the connection.
-func dialEtcd(ctx context.Context, address string, connectionIndex int) (*etcdConnection, *etcdserverpb.StatusResponse, error) {
+func dialEtcd(
+	ctx context.Context, address string, connectionIndex int,
+) (*etcdConnection, *etcdserverpb.StatusResponse, error) {
 	channel, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
@@ -130,7 +132,8 @@ type etcdConnection struct {
 }
 
 func (c *etcdConnection) submitRequest(ctx context.Context, id requestID, payload []byte) (uint64, error) {
-	response, err := c.client.Put(ctx, &etcdserverpb.PutRequest{Key: binary.BigEndian.AppendUint32(nil, id.workerIndex), Value: payload})
+	response, err := c.client.Put(ctx,
+		&etcdserverpb.PutRequest{Key: binary.BigEndian.AppendUint32(nil, id.workerIndex), Value: payload})
 	if err != nil {
 		return 0, err
 	}

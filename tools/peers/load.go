@@ -65,7 +65,9 @@ type workerRecord struct {
 
 // runLoad drives the cluster, whose replicas are serverProcessIDs, and checks
 // every acknowledgement.
-func runLoad(ctx context.Context, client driver, clientShape shape, serverProcessIDs []int, options *options) (measurement, error) {
+func runLoad(
+	ctx context.Context, client driver, clientShape shape, serverProcessIDs []int, options *options,
+) (measurement, error) {
 	connections, err := openConnections(ctx, client, clientShape)
 	defer closeConnections(connections)
 	if err != nil {
@@ -83,7 +85,8 @@ func runLoad(ctx context.Context, client driver, clientShape shape, serverProces
 			// A context per worker avoids contention on one Done channel.
 			workerContext, cancelWorker := context.WithCancel(loadContext)
 			defer cancelWorker()
-			if err := run.runWorker(workerContext, connections[index%len(connections)], uint32(index), &records[index]); err != nil {
+			if err := run.runWorker(workerContext, connections[index%len(connections)], uint32(index),
+				&records[index]); err != nil {
 				cancelLoad(err)
 			}
 		})
@@ -173,7 +176,9 @@ func (r *loadRun) runWorker(ctx context.Context, target connection, workerIndex 
 }
 
 // measureWindow waits for the warm-up and the window, and fills in the CPU use.
-func (r *loadRun) measureWindow(ctx context.Context, serverProcessIDs []int, options *options) (measurement, time.Duration, error) {
+func (r *loadRun) measureWindow(
+	ctx context.Context, serverProcessIDs []int, options *options,
+) (measurement, time.Duration, error) {
 	if err := sleepFor(ctx, options.warmupDuration); err != nil {
 		return measurement{}, 0, err
 	}
@@ -195,7 +200,9 @@ func (r *loadRun) measureWindow(ctx context.Context, serverProcessIDs []int, opt
 // summarizeRecords checks that each worker's positions increase, that no two
 // requests share a position and that committedCount matches the
 // acknowledgements. A rejected request may or may not have been committed.
-func summarizeRecords(records []workerRecord, committedCount uint64, windowDuration time.Duration, result *measurement) error {
+func summarizeRecords(
+	records []workerRecord, committedCount uint64, windowDuration time.Duration, result *measurement,
+) error {
 	var positions []uint64
 	var latencies []time.Duration
 	for workerIndex, record := range records {
@@ -212,14 +219,17 @@ func summarizeRecords(records []workerRecord, committedCount uint64, windowDurat
 	result.CheckedCount = len(positions)
 	slices.Sort(positions)
 	if distinctCount := len(slices.Compact(positions)); distinctCount != result.CheckedCount {
-		return fmt.Errorf("%w: %d acknowledgements have %d distinct positions", errInvalidAcknowledgement, result.CheckedCount, distinctCount)
+		return fmt.Errorf("%w: %d acknowledgements have %d distinct positions", errInvalidAcknowledgement,
+			result.CheckedCount, distinctCount)
 	}
-	if committedCount < uint64(result.CheckedCount) || committedCount > uint64(result.CheckedCount+result.RejectionCount) {
+	if committedCount < uint64(result.CheckedCount) ||
+		committedCount > uint64(result.CheckedCount+result.RejectionCount) {
 		return fmt.Errorf("%w: %d requests are committed, but %d were acknowledged and %d rejected",
 			errInvalidAcknowledgement, committedCount, result.CheckedCount, result.RejectionCount)
 	}
 	if len(latencies) == 0 {
-		return fmt.Errorf("no request was acknowledged in the window of %v; first rejection: %q", windowDuration, result.FirstRejection)
+		return fmt.Errorf("no request was acknowledged in the window of %v; first rejection: %q", windowDuration,
+			result.FirstRejection)
 	}
 	slices.Sort(latencies)
 	result.RequestsPerSecond = float64(len(latencies)) / windowDuration.Seconds()

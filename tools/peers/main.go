@@ -73,12 +73,14 @@ func parseOptions(arguments []string) (*options, error) {
 	flags := flag.NewFlagSet("peers", flag.ContinueOnError)
 	peerNames := flags.String("peers", "nats,etcd,dragonboat,aeron,"+tigerBeetleName, "comma-separated peers")
 	shapeNames := flags.String("shapes", independentShapeName+","+pipelinedShapeName, "comma-separated client shapes")
-	connectionCounts := flags.String("connections", "2000,8000,19000", "comma-separated connection counts of the independent shape; the best one counts")
+	connectionCounts := flags.String("connections", "2000,8000,19000",
+		"comma-separated connection counts of the independent shape; the best one counts")
 	eventSizes := flags.String("event-sizes", "128", "comma-separated sizes of the peers' events in bytes")
 	flags.IntVar(&result.roundCount, "rounds", 1, "number of rounds")
 	flags.DurationVar(&result.warmupDuration, "warmup", 1500*time.Millisecond, "load before each measurement window")
 	flags.DurationVar(&result.windowDuration, "duration", 5*time.Second, "length of each measurement window")
-	flags.StringVar(&result.dataDirectory, "data-directory", os.TempDir(), "parent of the temporary data directories; use the disk that packlog uses")
+	flags.StringVar(&result.dataDirectory, "data-directory", os.TempDir(),
+		"parent of the temporary data directories; use the disk that packlog uses")
 	flags.StringVar(&result.jsonPath, "json", "", "write the report to this `file`")
 	tigerBeetleBinary := flags.String(installationFlags[tigerBeetleName], "",
 		"`path` of the TigerBeetle server; requires a build with -tags tigerbeetle")

@@ -141,7 +141,8 @@ func (c *natsConnection) submitRequest(ctx context.Context, id requestID, payloa
 	if err == nil && acknowledgement.Error != nil {
 		return 0, acknowledgement.Error
 	}
-	if err != nil || acknowledgement.Stream != natsStreamName || acknowledgement.Sequence == 0 || acknowledgement.Duplicate {
+	if err != nil || acknowledgement.Stream != natsStreamName || acknowledgement.Sequence == 0 ||
+		acknowledgement.Duplicate {
 		return 0, fmt.Errorf("%w: %q", errInvalidAcknowledgement, reply.Data)
 	}
 	return acknowledgement.Sequence, nil

@@ -42,7 +42,8 @@ func TestComparisonMeasuresEachPeerAndDeletesItsData(t *testing.T) {
 			dataDirectory, reportPath := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
 			var output bytes.Buffer
 			err := runCommand(t.Context(), []string{
-				"--peers", peerName + ",tigerbeetle", "--shapes", "independent", "--connections", "8", "--warmup", "0s", "--duration", "2s",
+				"--peers", peerName + ",tigerbeetle", "--shapes", "independent", "--connections", "8", "--warmup", "0s",
+				"--duration", "2s",
 				"--data-directory", dataDirectory, "--json", reportPath, "--packlog-independent", packlogPath,
 				"--aeron-classpath", aeronClasspath,
 			}, &output)
@@ -89,7 +90,8 @@ func TestSummarizeRecordsChecksAcknowledgements(t *testing.T) {
 			{positions: []uint64{1, 3}, latencies: []time.Duration{time.Millisecond}},
 			{positions: testCase.positions, rejectionCount: testCase.rejectionCount},
 		}
-		if err := summarizeRecords(records, testCase.committedCount, time.Second, &measurement{}); !errors.Is(err, testCase.expectedError) {
+		if err := summarizeRecords(records, testCase.committedCount, time.Second, &measurement{}); !errors.Is(err,
+			testCase.expectedError) {
 			t.Errorf("%s: error %v, expected %v", name, err, testCase.expectedError)
 		}
 	}
@@ -105,7 +107,8 @@ func TestSummarizeRunsPairsBestRunsOfTheSameRound(t *testing.T) {
 		buildRun(3, packlogName, 300), buildRun(3, "nats", 30), buildRun(3, "nats", 5),
 	})
 	row := rows[1]
-	if !slices.Equal(row.Rates, []float64{20, 40, 30}) || !slices.Equal(row.Ratios, []float64{5, 10}) || row.MedianRun.Round != 3 {
+	if !slices.Equal(row.Rates, []float64{20, 40, 30}) || !slices.Equal(row.Ratios, []float64{5, 10}) ||
+		row.MedianRun.Round != 3 {
 		t.Errorf("unexpected summary row %+v", row)
 	}
 }
@@ -146,7 +149,8 @@ func TestInvalidOptionsAreNamed(t *testing.T) {
 		"--duration=0s":       "--duration value 0s",
 		"--set=etcd.sync=0":   `"etcd.sync"`,
 	} {
-		if err := runCommand(t.Context(), []string{argument}, io.Discard); !strings.Contains(fmt.Sprint(err), expectedText) {
+		if err := runCommand(t.Context(), []string{argument}, io.Discard); !strings.Contains(fmt.Sprint(err),
+			expectedText) {
 			t.Errorf("%s: error %v, expected one containing %s", argument, err, expectedText)
 		}
 	}

@@ -93,7 +93,9 @@ func summarizeRuns(runs []runResult) []summaryRow {
 				}
 			}
 		}
-		slices.SortFunc(bestRuns, func(a, b runResult) int { return cmp.Compare(a.RequestsPerSecond, b.RequestsPerSecond) })
+		slices.SortFunc(bestRuns, func(a, b runResult) int {
+			return cmp.Compare(a.RequestsPerSecond, b.RequestsPerSecond)
+		})
 		row.MedianRun = bestRuns[len(bestRuns)/2]
 		rows = append(rows, row)
 	}

@@ -47,7 +47,8 @@ func adaptTigerBeetleShape(original shape, values settings) shape {
 func prepareTigerBeetleCommand(ctx context.Context, binaryPath string, config replicaConfig) ([]string, error) {
 	dataPath := filepath.Join(config.DataDirectory, "data.tigerbeetle")
 	text, err := exec.CommandContext(ctx, binaryPath, "format", "--cluster=0",
-		"--replica="+strconv.Itoa(config.Index), "--replica-count="+strconv.Itoa(replicaCount), dataPath).CombinedOutput()
+		"--replica="+strconv.Itoa(config.Index), "--replica-count="+strconv.Itoa(replicaCount),
+		dataPath).CombinedOutput()
 	if err != nil {
 		return nil, fmt.Errorf("%s format: %w: %s", binaryPath, err, text)
 	}

@@ -173,7 +173,8 @@ func (r *Replica) checkpointForSpace() {
 // adoptCheckpoint takes note of the latest durable checkpoint, which is nil at op 0.
 func (r *Replica) adoptCheckpoint(manifest *storage.Manifest) {
 	if manifest != nil {
-		r.checkpoints.latest = wire.CheckpointSummary{Op: manifest.Head.Op, Offset: manifest.Head.Offset, StateHash: manifest.StateHash}
+		r.checkpoints.latest = wire.CheckpointSummary{Op: manifest.Head.Op, Offset: manifest.Head.Offset,
+			StateHash: manifest.StateHash}
 	}
 }
 
@@ -247,11 +248,13 @@ func (r *Replica) compareStateHashes() {
 			continue
 		}
 		if !r.status.HasStateHashMismatch {
-			r.Logger.Error("state hash mismatch", "op", own.Op, "state_hash", own.StateHash, "peer", index, "peer_state_hash", other.StateHash)
+			r.Logger.Error("state hash mismatch", "op", own.Op, "state_hash", own.StateHash, "peer", index,
+				"peer_state_hash", other.StateHash)
 		}
 		r.status.HasStateHashMismatch = true
 		if slices.Contains(otherHashes, other.StateHash) {
-			r.fail(fmt.Errorf("%w: the state hash at op %d is %s, but two peers have %s; erase this replica's data directory",
+			r.fail(fmt.Errorf("%w: the state hash at op %d is %s, but two peers have %s; erase this replica's data "+
+				"directory",
 				ErrDiverged, own.Op, own.StateHash, other.StateHash))
 		}
 		otherHashes = append(otherHashes, other.StateHash)

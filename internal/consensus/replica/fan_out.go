@@ -55,7 +55,9 @@ func (r *Replica) sendPrepare(backup int, message *wire.PeerMessage) {
 	if copyCount > 0 {
 		outline := *message
 		outline.Type, outline.Prepares = wire.PeerPrepareOutline, nil
-		outline.Body = wire.EncodeOutline(message.Prepares[0], func(packIndex int) bool { return hasCopy(r.copyMasks[packIndex]) })
+		outline.Body = wire.EncodeOutline(message.Prepares[0], func(packIndex int) bool {
+			return hasCopy(r.copyMasks[packIndex])
+		})
 		message = &outline
 	}
 	r.environment.SendToPeer(backup, message)
@@ -86,14 +88,16 @@ func (r *Replica) handleOutline(message *wire.PeerMessage) {
 	if len(r.outlines) == maxOutlineCount {
 		r.outlines = r.outlines[1:]
 	}
-	r.outlines = append(r.outlines, &pendingOutline{message: message, header: header, entries: entries, arrivalTime: r.getMonotonicTime()})
+	r.outlines = append(r.outlines,
+		&pendingOutline{message: message, header: header, entries: entries, arrivalTime: r.getMonotonicTime()})
 }
 
 // assembleOutlines delivers prepares in order, since a gap would start a needless repair.
 func (r *Replica) assembleOutlines() {
 	for len(r.outlines) > 0 {
 		outline := r.outlines[0]
-		isObsolete := outline.header.View != r.protocol.GetView() || !r.protocol.GetHead().GetPosition().IsBefore(outline.header.GetPosition())
+		isObsolete := outline.header.View != r.protocol.GetView() ||
+			!r.protocol.GetHead().GetPosition().IsBefore(outline.header.GetPosition())
 		if !isObsolete && !r.deliverOutline(outline) {
 			if !r.hasOutlineExpired(outline) {
 				r.protocol.ExpectPrepare(outline.header.Op)
@@ -205,7 +209,9 @@ func (r *Replica) handleRequestPacks(request *wire.PeerMessage) {
 // handlePacks puts requested packs straight into their outline. In a full cache they could evict
 // each other.
 func (r *Replica) handlePacks(message *wire.PeerMessage) {
-	outlineIndex := slices.IndexFunc(r.outlines, func(outline *pendingOutline) bool { return outline.header.Op == message.First })
+	outlineIndex := slices.IndexFunc(r.outlines, func(outline *pendingOutline) bool {
+		return outline.header.Op == message.First
+	})
 	if outlineIndex < 0 {
 		return
 	}

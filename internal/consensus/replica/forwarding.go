@@ -57,7 +57,9 @@ func (r *Replica) canForward() bool { return r.getPrimaryPathLength() > 1 }
 func (r *Replica) updateForwarding() {
 	f := &r.forwarding
 	if r.tick%routeTicks == 0 {
-		maps.DeleteFunc(f.routes, func(_ uint64, route gatewayRoute) bool { return r.tick-route.lastPackTick > routeTicks })
+		maps.DeleteFunc(f.routes, func(_ uint64, route gatewayRoute) bool {
+			return r.tick-route.lastPackTick > routeTicks
+		})
 	}
 	r.checkForwardingLinks()
 	r.protocol.SetPrimaryLinkFailed(r.hasForwardingLinkFailed(r.protocol.GetPrimaryIndex()))

@@ -12,7 +12,8 @@ import (
 // Open loads the checkpoint and the end of the log that config.Storage has found. It blocks on
 // that storage. The replica executes the log after the checkpoint once it runs.
 func Open(config Config, environment Environment) (*Replica, error) {
-	r := &Replica{Config: config, environment: environment, forwarding: forwardingState{routes: map[uint64]gatewayRoute{}}}
+	r := &Replica{Config: config, environment: environment,
+		forwarding: forwardingState{routes: map[uint64]gatewayRoute{}}}
 	if err := r.checkRecoveredRules(&r.Storage.Recovered); err != nil {
 		return nil, err
 	}
@@ -27,7 +28,8 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	}
 	recovered := &r.Storage.Recovered
 	if damage := recovered.Damage; damage != nil {
-		r.Logger.Error("the data directory is damaged; recovering from the peers", "reason", damage.Reason, "lost_op", damage.Op)
+		r.Logger.Error("the data directory is damaged; recovering from the peers", "reason", damage.Reason, "lost_op",
+			damage.Op)
 	}
 	r.adoptCheckpoint(recovered.Checkpoint)
 	r.adoptLoadedState(recovered.Checkpoint)
@@ -109,10 +111,12 @@ func reachesWatermark(recovered *storage.Recovered, watermark storage.Watermark,
 	if metadata.View < watermark.View {
 		return false
 	}
-	if metadata.Generations[replicaIndex] != watermark.Generations[replicaIndex] || !metadata.Generations.Covers(&watermark.Generations) {
+	if metadata.Generations[replicaIndex] != watermark.Generations[replicaIndex] ||
+		!metadata.Generations.Covers(&watermark.Generations) {
 		return false
 	}
-	return reachesPosition(recovered, wire.Position{View: watermark.LogView, Op: watermark.Op, Checksum: watermark.Checksum})
+	return reachesPosition(recovered,
+		wire.Position{View: watermark.LogView, Op: watermark.Op, Checksum: watermark.Checksum})
 }
 
 // reachesPosition reports whether the disk is undamaged, and holds the prepare at position or a checkpoint after it.

@@ -74,7 +74,8 @@ func (r *Replica) queuePack(header multibatch.PackHeader, message wire.PackMessa
 		return
 	}
 	queue.unanswered[header.ID] = r.newUnansweredPack()
-	queue.packs = append(queue.packs, queuedPack{r.Buffers.Clone(message.Pack), header.RawSize, message.CopyMask, header.ID})
+	queue.packs = append(queue.packs,
+		queuedPack{r.Buffers.Clone(message.Pack), header.RawSize, message.CopyMask, header.ID})
 	queue.rawSize += header.RawSize
 }
 
@@ -101,7 +102,8 @@ func (r *Replica) preparePacks() {
 	}
 	now := r.getMonotonicTime()
 	r.observeCommitLatency(now)
-	for r.protocol.CanPrepare() && r.protocol.GetHead().Offset-r.execution.applied.Offset < r.Limits.PipelineBytes && r.isPrepareDue(now) {
+	for r.protocol.CanPrepare() && r.protocol.GetHead().Offset-r.execution.applied.Offset < r.Limits.PipelineBytes &&
+		r.isPrepareDue(now) {
 		r.prepareNext(now)
 	}
 }
@@ -118,10 +120,12 @@ func (r *Replica) observeCommitLatency(now time.Duration) {
 func (r *Replica) isPrepareDue(now time.Duration) bool {
 	queue := &r.queue
 	if len(queue.packs) == 0 {
-		return r.isCheckpointDue() || r.isExpiryDue() || r.protocol.IsRulesChangeDue() || r.protocol.IsTimeCorrectionDue()
+		return r.isCheckpointDue() || r.isExpiryDue() || r.protocol.IsRulesChangeDue() ||
+			r.protocol.IsTimeCorrectionDue()
 	}
 	depth := len(queue.prepareTimes)
-	return depth < r.Limits.PipelineDepth || now-queue.prepareTimes[depth-1].creationTime >= r.Limits.PipelineInterval ||
+	return depth < r.Limits.PipelineDepth ||
+		now-queue.prepareTimes[depth-1].creationTime >= r.Limits.PipelineInterval ||
 		wire.PrepareHeaderSize+queue.rawSize >= r.Limits.PrepareBytes
 }
 
@@ -133,7 +137,8 @@ func (r *Replica) isCheckpointDue() bool {
 // isExpiryDue reports whether an idle log needs an empty prepare to advance logged time.
 func (r *Replica) isExpiryDue() bool {
 	head, deadline := r.protocol.GetHead(), r.execution.deadline
-	return deadline != 0 && head.Op == r.execution.applied.Op && max(r.protocol.GetLoggedTime(), head.Timestamp) >= deadline
+	return deadline != 0 && head.Op == r.execution.applied.Op &&
+		max(r.protocol.GetLoggedTime(), head.Timestamp) >= deadline
 }
 
 // prepareNext prepares as many queued packs as fit.

@@ -95,7 +95,8 @@ func (h protocolHost) WriteMetadata(metadata vsr.Metadata, done func()) {
 
 func (h protocolHost) StoreWatermark(metadata *vsr.Metadata, durable wire.Position) {
 	h.Watermark.Store(storage.Watermark{
-		View: metadata.View, LogView: durable.View, Op: durable.Op, Checksum: durable.Checksum, Generations: metadata.Generations,
+		View: metadata.View, LogView: durable.View, Op: durable.Op, Checksum: durable.Checksum,
+		Generations: metadata.Generations,
 	})
 }
 

@@ -173,7 +173,8 @@ func (r *Replica) CorrectTime() bool {
 
 // GetCommittedRange returns the ops that the log on disk holds and will never replace.
 func (r *Replica) GetCommittedRange() (firstOp, lastOp uint64) {
-	return max(r.Storage.Log.GetOldestOp(), r.disk.unreadableOp+1), min(r.protocol.GetCommit(), r.protocol.GetDurableOp())
+	return max(r.Storage.Log.GetOldestOp(), r.disk.unreadableOp+1),
+		min(r.protocol.GetCommit(), r.protocol.GetDurableOp())
 }
 
 // GetFailure returns the error that has stopped the replica, which must then be discarded, or nil.

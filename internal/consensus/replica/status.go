@@ -149,7 +149,8 @@ func (r *Replica) GetStatus() Status {
 	for index := range r.ReplicaCount {
 		if state, isLive := r.protocol.GetPeerState(index); isLive {
 			status.ConnectedPeerCount++
-			status.LagBytes = max(status.LagBytes, state.ExecutedOffset-min(state.ExecutedOffset, r.getExecutedOffset()))
+			status.LagBytes = max(status.LagBytes,
+				state.ExecutedOffset-min(state.ExecutedOffset, r.getExecutedOffset()))
 		}
 	}
 	status.IsCatchingUp = status.LagBytes > r.Limits.Protocol.ForfeitLagBytes
@@ -179,7 +180,9 @@ func (r *Replica) GetStatus() Status {
 	executed := &r.execution.statistics
 	status.HasUnsettledGap = executed.HasUnsettledGap
 	status.Tables = executed.Tables.CopyEntries()
-	status.SessionCount, status.DuplicateCount = uint64(executed.SessionCount), executed.StatusCounts[multibatch.StatusDuplicate]
-	status.PrepareCount, status.RequestCount, status.EventCount = executed.PrepareCount, executed.BatchCount, executed.EventCount
+	status.SessionCount, status.DuplicateCount = uint64(executed.SessionCount),
+		executed.StatusCounts[multibatch.StatusDuplicate]
+	status.PrepareCount, status.RequestCount, status.EventCount = executed.PrepareCount, executed.BatchCount,
+		executed.EventCount
 	return status
 }

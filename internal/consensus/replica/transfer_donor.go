@@ -53,14 +53,17 @@ func (r *Replica) handleRequestChunks(request *wire.PeerMessage) {
 		return body
 	}, func() {
 		if damagedChunk != nil && !slices.Contains(r.checkpoints.damagedChunkIDs, damagedChunk.ID) {
-			r.Logger.Error("a checkpoint chunk is unreadable; writing it again from memory", "op", manifest.Head.Op, "chunk", damagedChunk.ID)
+			r.Logger.Error("a checkpoint chunk is unreadable; writing it again from memory", "op", manifest.Head.Op,
+				"chunk", damagedChunk.ID)
 			r.checkpoints.damagedChunkIDs = append(r.checkpoints.damagedChunkIDs, damagedChunk.ID)
 		}
 	})
 }
 
 // readForPeer answers request with the result of read, which runs on LaneRead, and then calls done.
-func (r *Replica) readForPeer(request *wire.PeerMessage, responseType wire.PeerMessageType, read func() []byte, done func()) {
+func (r *Replica) readForPeer(
+	request *wire.PeerMessage, responseType wire.PeerMessageType, read func() []byte, done func(),
+) {
 	var body []byte
 	r.submitPeerRead(func() {
 		done()

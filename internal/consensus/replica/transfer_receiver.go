@@ -130,7 +130,8 @@ func (r *Replica) handleChunks(response *wire.PeerMessage) {
 	transfer, chunks := r.transfer, wire.ParseChunks(response.Body)
 	r.runTransferJob(func() error {
 		if len(chunks) != len(request.indexes) {
-			return fmt.Errorf("%w: the peer sent %d of %d chunks", errTransferObsolete, len(chunks), len(request.indexes))
+			return fmt.Errorf("%w: the peer sent %d of %d chunks", errTransferObsolete, len(chunks),
+				len(request.indexes))
 		}
 		for position, index := range request.indexes {
 			if err := transfer.installer.WriteStoredChunk(index, chunks[position]); err != nil {
@@ -179,7 +180,8 @@ func (r *Replica) expireTransferRequests() {
 }
 
 func isTransferRetryable(err error) bool {
-	return errors.Is(err, errTransferObsolete) || errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrNoSpace)
+	return errors.Is(err, errTransferObsolete) || errors.Is(err, storage.ErrCorrupt) ||
+		errors.Is(err, storage.ErrNoSpace)
 }
 
 func (r *Replica) abortStateTransfer(cause error) {

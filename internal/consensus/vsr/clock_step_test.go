@@ -71,7 +71,8 @@ func TestLoggedTimeSlewsTowardClocksThatAreNear(t *testing.T) {
 		c.setAllClocks(sign * 10 * time.Millisecond)
 		logged, elapsed := c.measureLoggedTime(func() { c.advance(1000) })
 		if gain := sign * (logged - elapsed); gain <= 0 || gain > elapsed/2000 {
-			t.Fatalf("logged time advanced by %s in %s, expected a slew of up to 500 ppm with sign %d", logged, elapsed, sign)
+			t.Fatalf("logged time advanced by %s in %s, expected a slew of up to 500 ppm with sign %d", logged, elapsed,
+				sign)
 		}
 		c.advance(2000)
 		c.expectTimestampError(sign*10*time.Millisecond, sign*10*time.Millisecond)
@@ -95,14 +96,16 @@ func TestRebootOfAllMachinesCountsOnlyAShortGap(t *testing.T) {
 	for name, test := range map[string]struct {
 		offsetBefore, offsetAfter, downtime, expectedLogged, expectedCalendarError time.Duration
 	}{
-		"short":                  {downtime: 40 * time.Second, expectedLogged: 40 * time.Second},
-		"long":                   {downtime: 3 * time.Hour},
-		"clocks jump ahead":      {offsetAfter: year, downtime: time.Second, expectedCalendarError: year},
-		"clocks jump back":       {offsetAfter: -time.Hour, downtime: time.Second, expectedCalendarError: -time.Hour},
-		"clocks were ahead":      {offsetBefore: year, downtime: time.Second},
-		"clocks were behind":     {offsetBefore: -year, downtime: 10 * time.Second},
-		"clocks stay behind":     {offsetBefore: -year, offsetAfter: -year, downtime: time.Second, expectedLogged: time.Second},
-		"clocks stay ahead":      {offsetBefore: year, offsetAfter: year, downtime: time.Second, expectedLogged: time.Second},
+		"short":              {downtime: 40 * time.Second, expectedLogged: 40 * time.Second},
+		"long":               {downtime: 3 * time.Hour},
+		"clocks jump ahead":  {offsetAfter: year, downtime: time.Second, expectedCalendarError: year},
+		"clocks jump back":   {offsetAfter: -time.Hour, downtime: time.Second, expectedCalendarError: -time.Hour},
+		"clocks were ahead":  {offsetBefore: year, downtime: time.Second},
+		"clocks were behind": {offsetBefore: -year, downtime: 10 * time.Second},
+		"clocks stay behind": {offsetBefore: -year, offsetAfter: -year, downtime: time.Second,
+			expectedLogged: time.Second},
+		"clocks stay ahead": {offsetBefore: year, offsetAfter: year, downtime: time.Second,
+			expectedLogged: time.Second},
 		"clocks stay 30 s ahead": {offsetBefore: 30 * time.Second, offsetAfter: 30 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {

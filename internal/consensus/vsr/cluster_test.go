@@ -111,7 +111,8 @@ func (n *testNode) Send(to int, message *wire.PeerMessage) {
 }
 
 func (n *testNode) GetTime() (time.Duration, int64) {
-	return n.cluster.now + n.monotonicOffset + time.Duration(n.bootCount)*time.Hour, int64(startWallTime + n.cluster.now + n.clockOffset)
+	return n.cluster.now + n.monotonicOffset + time.Duration(n.bootCount)*time.Hour,
+		int64(startWallTime + n.cluster.now + n.clockOffset)
 }
 
 func (n *testNode) DescribeState(state *wire.ReplicaState) {

@@ -164,7 +164,8 @@ func (m *generationModel) visitPollSteps(state *modelState, index, peer int, vis
 }
 
 func (m *generationModel) recordReply(s *modelState, index, peer int) {
-	process, replier, role := &s.replicas[index].active, &s.replicas[peer].active, &s.replicas[peer].relations[index].role
+	process, replier, role := &s.replicas[index].active, &s.replicas[peer].active,
+		&s.replicas[peer].relations[index].role
 	isDirectSuccessor := replier.previousGenerations[index] <= process.sealedGeneration || m.ignoresPreviousGeneration
 	switch {
 	case process.status == modelUnsealing && isDirectSuccessor &&
@@ -198,13 +199,15 @@ func (m *generationModel) hasQuorum(s *modelState, index int) (hasQuorum, isReco
 		relation := s.replicas[peer].relations[index]
 		counts[relation.role]++
 		haveWitnessesReplied = haveWitnessesReplied && (!relation.isSealWitness || relation.role >= roleUnverifiedReply)
-		haveWitnessesAccepted = haveWitnessesAccepted && (!relation.isSealWitness || relation.role == roleAcceptingReply)
+		haveWitnessesAccepted = haveWitnessesAccepted &&
+			(!relation.isSealWitness || relation.role == roleAcceptingReply)
 	}
 	verifiedCount := counts[roleVerifiedReply] + counts[roleAcceptingReply]
 	replyCount := verifiedCount + counts[roleUnverifiedReply]
 	switch s.replicas[index].active.status {
 	case modelUnconfirmed:
-		if m.isOneConfirmationShort || counts[roleSealedReply] > 0 && (haveWitnessesReplied || m.countsSealWithoutWitnesses) {
+		if m.isOneConfirmationShort ||
+			counts[roleSealedReply] > 0 && (haveWitnessesReplied || m.countsSealWithoutWitnesses) {
 			replyCount++
 		}
 		return 1+replyCount >= m.getMajority(), false

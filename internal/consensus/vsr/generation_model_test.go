@@ -241,7 +241,8 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 	}{
 		"one confirmation fewer": {3, modelWeakenings{isOneConfirmationShort: true},
 			[]modelFault{{faultMove, 0}, {faultReturn, 0}}},
-		"unfenced poll before the claim is synced": {5, modelWeakenings{pollsAllPeers: true, countsSupersededPeers: true},
+		"unfenced poll before the claim is synced": {5,
+			modelWeakenings{pollsAllPeers: true, countsSupersededPeers: true},
 			[]modelFault{{faultMoveEmpty, 0}, {faultMoveEmpty, 1}, {faultReturn, 0}}},
 		"superseded peer confirms": {5, modelWeakenings{countsSupersededPeers: true},
 			[]modelFault{{faultMove, 0}, {faultMove, 1}, {faultReturn, 0}, {faultReturn, 1}}},

@@ -27,7 +27,8 @@ func TestSupersededGenerationIsNeverVerified(t *testing.T) {
 	for seed := range *searchSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &generationSearch{testCluster: newTestCluster(t, []int{3, 4, 5, 5, 5, 6}[seed%6]), random: rand.New(rand.NewPCG(seed, 0))}
+			s := &generationSearch{testCluster: newTestCluster(t, []int{3, 4, 5, 5, 5, 6}[seed%6]),
+				random: rand.New(rand.NewPCG(seed, 0))}
 			s.startCount = seed << 32
 			s.shouldHold = func(m envelope) bool {
 				s.checkGeneration(m)
@@ -47,7 +48,8 @@ func (s *generationSearch) checkGeneration(m envelope) {
 		return
 	}
 	if m.Generations[m.from] < s.verified[m.from] {
-		s.t.Fatalf("replica %d is verified in generation %#x, expected at least %#x", m.from, m.Generations[m.from], s.verified[m.from])
+		s.t.Fatalf("replica %d is verified in generation %#x, expected at least %#x", m.from, m.Generations[m.from],
+			s.verified[m.from])
 	}
 	s.verified[m.from], s.isFaulty[m.from] = m.Generations[m.from], false
 }

@@ -42,7 +42,8 @@ func (r *Replica) Bootstrap() error {
 		return errors.New("a replica has data, so the cluster is not new")
 	}
 	if silentIndexes := r.findSilentPeers(); len(silentIndexes) > 0 {
-		return fmt.Errorf("replica %d receives no message from replicas %v; check their peer_address", r.Index, silentIndexes)
+		return fmt.Errorf("replica %d receives no message from replicas %v; check their peer_address", r.Index,
+			silentIndexes)
 	}
 	r.beginHistory()
 	return nil
@@ -172,11 +173,13 @@ func (r *Replica) DescribeHistoryWait() string {
 
 func (r *Replica) describeMissingHistory() string {
 	if r.NeedsBootstrap() {
-		return "the data directory is empty and no peer with data is connected; if the cluster is new, run packlog bootstrap"
+		return "the data directory is empty and no peer with data is connected; if the cluster is new, run packlog " +
+			"bootstrap"
 	}
 	if silentIndexes := r.findSilentPeers(); len(silentIndexes) > 0 {
 		return fmt.Sprintf("the disk has no history, and joins that of all peers or of %d of them; "+
-			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk", r.getVerifiedQuorum(), silentIndexes)
+			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk",
+			r.getVerifiedQuorum(), silentIndexes)
 	}
 	return "the disk has no history, and the peers do not agree on one; see their reasons; " +
 		"if every replica has lost its metadata files, " +

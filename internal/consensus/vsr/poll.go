@@ -89,7 +89,8 @@ func (r *Replica) handlePollRequest(message *wire.PeerMessage) {
 	if request.replyType != 0 && request.nonce == message.Nonce {
 		return // A later headOp would postpone the reply for as long as the load lasts.
 	}
-	*request = pollRequest{replyType: wire.PeerRecoveryResponse, nonce: message.Nonce, view: message.View, headOp: r.log.getHead().Op}
+	*request = pollRequest{replyType: wire.PeerRecoveryResponse, nonce: message.Nonce, view: message.View,
+		headOp: r.log.getHead().Op}
 	if message.Type == wire.PeerRequestDoViewChange {
 		request.replyType = wire.PeerDoViewChange
 	}

@@ -184,7 +184,8 @@ func (r *Replica) DescribeWait() string {
 	case r.status == wire.StatusNormal && !r.viewChange.isVoting():
 		return ""
 	case r.viewChange.isVoting():
-		return fmt.Sprintf("view %d has no working primary; %d of the %d votes for a view change are in", r.view, r.countVotes(), r.getMajority())
+		return fmt.Sprintf("view %d has no working primary; %d of the %d votes for a view change are in", r.view,
+			r.countVotes(), r.getMajority())
 	}
 	return fmt.Sprintf("waiting for replica %d to start view %d", r.GetPrimaryIndex(), r.view)
 }
@@ -203,10 +204,11 @@ func (r *Replica) describeRecovery() string {
 		}
 		return r.describeSeal() + fmt.Sprintf("the disk is unverified and needs replies from all peers, "+
 			"or from %d verified peers including the primary; "+
-			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk", r.getVerifiedQuorum(), silent)
+			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk",
+			r.getVerifiedQuorum(), silent)
 	case obstacleEmptyMajority:
-		return "a majority of the disks is empty or damaged, so acknowledged requests may be missing from the others; " +
-			"restore those disks, or run packlog recover --trust-disk for a replica whose disk survived"
+		return "a majority of the disks is empty or damaged, so acknowledged requests may be missing from the " +
+			"others; restore those disks, or run packlog recover --trust-disk for a replica whose disk survived"
 	case obstacleRepair:
 		_, latest := r.poll.summarizeReplies()
 		return fmt.Sprintf("the disk is unverified and is catching up: at op %d of %d", r.log.durable.Op, latest.Op)

@@ -70,7 +70,9 @@ func TestVoterThatLostItsVoteRecoversIntoTheViewThatItVotedFor(t *testing.T) {
 	c := newTestCluster(t, 3)
 	oldDisk := c.nodes[0].disk.clone()
 	c.shouldHold = func(m envelope) bool { return m.from == 1 || m.to == 1 || m.Type == wire.PeerDoViewChange }
-	c.waitUntil("a do_view_change", func() bool { return c.held != nil && c.held[len(c.held)-1].Type == wire.PeerDoViewChange })
+	c.waitUntil("a do_view_change", func() bool {
+		return c.held != nil && c.held[len(c.held)-1].Type == wire.PeerDoViewChange
+	})
 	c.nodes[0].reboot(oldDisk)
 	c.shouldHold = func(m envelope) bool { return m.from+m.to == 3 || m.Type == wire.PeerDoViewChange }
 	c.waitUntil("replica 0 to be verified", func() bool { return c.nodes[0].status != wire.StatusRecovering })

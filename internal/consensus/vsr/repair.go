@@ -107,7 +107,8 @@ func (r *Replica) findLatestLog() wire.Position {
 	var latest wire.Position
 	head := r.log.getHead().GetPosition()
 	for _, peer := range r.iterateResponsivePeers {
-		if candidate := peer.state.Head; head.IsBefore(candidate) && latest.IsBefore(candidate) && candidate.Op > r.commit {
+		if candidate := peer.state.Head; head.IsBefore(candidate) && latest.IsBefore(candidate) &&
+			candidate.Op > r.commit {
 			latest = candidate
 		}
 	}
@@ -122,7 +123,8 @@ func (r *Replica) requestStateTransfer(latest wire.Position) bool {
 		state := &peer.state
 		isRetained = isRetained || r.canServeOp(state, min(nextOp, latest.Op), latest)
 		// The primary's disk and link are the busiest, so a backup wins a tie.
-		if state.Checkpoint.Op > checkpoint.Op || state.Checkpoint.Op == checkpoint.Op && source == r.GetPrimaryIndex() {
+		if state.Checkpoint.Op > checkpoint.Op ||
+			state.Checkpoint.Op == checkpoint.Op && source == r.GetPrimaryIndex() {
 			source, checkpoint = index, state.Checkpoint
 		}
 	}
@@ -203,7 +205,9 @@ func (r *Replica) requestMissingRanges(latest wire.Position) {
 // isMissing reports whether op is neither buffered nor the start of a request in flight.
 func (s *repairState) isMissing(op uint64) bool {
 	_, isBuffered := s.buffer[op]
-	return !isBuffered && !slices.ContainsFunc(s.requests, func(request repairRequest) bool { return request.first == op })
+	return !isBuffered && !slices.ContainsFunc(s.requests, func(request repairRequest) bool {
+		return request.first == op
+	})
 }
 
 // canServeOp reports whether a peer retains op as the latest log has it.
@@ -240,7 +244,9 @@ func (r *Replica) selectRepairSource(request repairRequest, latest wire.Position
 
 func (r *Replica) handleRepairResponse(message *wire.PeerMessage) {
 	repair := &r.repair
-	index := slices.IndexFunc(repair.requests, func(request repairRequest) bool { return request.nonce == message.Nonce })
+	index := slices.IndexFunc(repair.requests, func(request repairRequest) bool {
+		return request.nonce == message.Nonce
+	})
 	if index >= 0 {
 		repair.removeAnswered(index)
 	}

@@ -22,7 +22,8 @@ func TestRepairFetchesOnlyTheGapBeforeTheLivePrepares(t *testing.T) {
 	c.runUntilIdle()
 	c.release(func(message envelope) bool { return message.Prepares[0].Op == afterGap.Op })
 	if backup := c.nodes[0]; !backup.hasSynced(afterGap) || backup.GetHead().Op != afterGap.Op {
-		t.Fatalf("replica 0 has head %d, expected %d, since the later prepares are in transit", backup.GetHead().Op, afterGap.Op)
+		t.Fatalf("replica 0 has head %d, expected %d, since the later prepares are in transit", backup.GetHead().Op,
+			afterGap.Op)
 	}
 }
 

@@ -82,7 +82,8 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 		peer.previousGeneration = disk.Metadata.Generations[index]
 	}
 	if disk.HasSeal {
-		r.recovery.seal = startSeal{witnessMask: r.metadata.Seal.WitnessMask, generation: r.metadata.Generations[r.Index]}
+		r.recovery.seal = startSeal{witnessMask: r.metadata.Seal.WitnessMask,
+			generation: r.metadata.Generations[r.Index]}
 	} else {
 		r.metadata.Seal = wire.Seal{}
 	}

@@ -115,7 +115,8 @@ func (r *Replica) areSealWitnessesVerified() bool {
 func (r *Replica) isSealAccepted() bool {
 	var acceptingMask uint8
 	for index, reply := range r.poll.iterateReplies {
-		isDirectSuccessor := r.hasRecordedGeneration(reply) && r.poll.previousGenerations[index] <= r.recovery.seal.generation
+		isDirectSuccessor := r.hasRecordedGeneration(reply) &&
+			r.poll.previousGenerations[index] <= r.recovery.seal.generation
 		if reply.Status != wire.StatusRecovering && isDirectSuccessor {
 			acceptingMask |= 1 << index
 		}

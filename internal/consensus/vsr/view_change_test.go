@@ -41,7 +41,8 @@ func TestViewChangePrefersTheLaterLogViewToTheLongerLog(t *testing.T) {
 	c.expectConvergence()
 	c.expectCommitted(stale, false)
 	if !c.nodes[1].hasSynced(acknowledged) || c.nodes[1].statistics.TruncationCount != 1 {
-		t.Fatalf("replica 1 has head %d after %d truncations, expected the log of view 2", c.nodes[1].GetHead().Op, c.nodes[1].statistics.TruncationCount)
+		t.Fatalf("replica 1 has head %d after %d truncations, expected the log of view 2", c.nodes[1].GetHead().Op,
+			c.nodes[1].statistics.TruncationCount)
 	}
 }
 
@@ -59,7 +60,8 @@ func TestNewPrimaryWithALongerLogOfAnOlderViewWaitsForRepair(t *testing.T) {
 	c.nodes[0].Abdicate()
 	c.advance(c.nodes[1].Limits.FailureTicks)
 	if c.nodes[1].GetPrimaryIndex() != 1 || c.nodes[1].IsPrimary() {
-		t.Fatalf("replica 1 has status %s in view %d, expected a view change to it", c.nodes[1].GetStatus(), c.nodes[1].GetView())
+		t.Fatalf("replica 1 has status %s in view %d, expected a view change to it", c.nodes[1].GetStatus(),
+			c.nodes[1].GetView())
 	}
 	c.expectCommittedSurvives(acknowledged)
 }
@@ -117,7 +119,9 @@ func TestPrimaryWhosePreparesAreLostAbdicates(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.shouldHold = func(m envelope) bool { return m.from == 1 && m.Type.IsBulk() }
 	c.nodes[1].prepare()
-	c.waitUntil("another primary to commit", func() bool { return c.findPrimary() != nil && c.findPrimary().index != 1 })
+	c.waitUntil("another primary to commit", func() bool {
+		return c.findPrimary() != nil && c.findPrimary().index != 1
+	})
 }
 
 func TestClosedLinksStartAViewChangeWithoutATimeout(t *testing.T) {
@@ -196,7 +200,8 @@ func TestTimestampIgnoresOneWrongClock(t *testing.T) {
 		c.advance(100)
 		_, expected := c.nodes[0].GetTime()
 		if actual := c.nodes[1].prepare().Timestamp; actual != expected {
-			t.Errorf("timestamp with the primary's clock off by %s is off by %s", offset, time.Duration(actual-expected))
+			t.Errorf("timestamp with the primary's clock off by %s is off by %s", offset,
+				time.Duration(actual-expected))
 		}
 	}
 }

@@ -54,7 +54,9 @@ func (t *emptyRangeTable) addReplayedRange(added emptyRange) {
 
 // insertRange joins added with the ranges that it meets. It requires mutex.
 func (t *emptyRangeTable) insertRange(added emptyRange) {
-	start := sort.Search(len(t.ranges), func(position int) bool { return !added.startsAfter(t.ranges[position].EndOp, 0) })
+	start := sort.Search(len(t.ranges), func(position int) bool {
+		return !added.startsAfter(t.ranges[position].EndOp, 0)
+	})
 	end := start
 	for ; end < len(t.ranges) && !t.ranges[end].startsAfter(added.EndOp, 0); end++ {
 		other := t.ranges[end]

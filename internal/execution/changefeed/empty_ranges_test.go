@@ -18,7 +18,8 @@ func (f *fixture) checkSkips(changeCounts []uint64) (resumableCount int) {
 		count := changeCounts[op]
 		isResumable := op < oldestOp && nextChangeOp >= oldestOp
 		if endOp := f.feed.SkipEmptyOps(op, count); endOp > nextChangeOp || isResumable && endOp < oldestOp {
-			f.t.Fatalf("op %d skips to %d; the oldest op is %d, the next change in %d", op, endOp, oldestOp, nextChangeOp)
+			f.t.Fatalf("op %d skips to %d; the oldest op is %d, the next change in %d", op, endOp, oldestOp,
+				nextChangeOp)
 		}
 		if isResumable {
 			resumableCount++
@@ -57,7 +58,8 @@ func TestRecycledOffsetIsLostOnlyIfALaterChangeIsRecycled(t *testing.T) {
 			resumableCount += f.checkSkips(changeCounts)
 		}
 		if rangeCount := len(f.feed.emptyRanges.ranges); resumableCount == 0 || rangeCount > 50 {
-			t.Errorf("seed %d: %d resumable ops and %d ranges, expected some and at most 50", seed, resumableCount, rangeCount)
+			t.Errorf("seed %d: %d resumable ops and %d ranges, expected some and at most 50", seed, resumableCount,
+				rangeCount)
 		}
 	}
 }

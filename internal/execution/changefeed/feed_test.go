@@ -69,7 +69,9 @@ func (f *fixture) openFeed() {
 	f.feed, err = Open(Options{
 		Source: f.Source, FileSystem: f.FileSystem, RetentionBytes: f.retentionBytes, Inventory: f.State.Inventory,
 		Logger: slog.New(slog.DiscardHandler), Archive: f.archive,
-		GetTime: func() time.Time { return f.now }, MeasureAvailableBytes: func() int64 { return f.availableMemoryBytes },
+		GetTime: func() time.Time { return f.now }, MeasureAvailableBytes: func() int64 {
+			return f.availableMemoryBytes
+		},
 	})
 	require.NoError(f.t, err)
 }
@@ -85,7 +87,8 @@ func (f *fixture) commitPrepares(count int) {
 	for range count {
 		prepare := f.LogPrepare()
 		require.NoError(f.t, f.reference.Apply(prepare))
-		f.expected = append(f.expected, appendChanges(nil, &encoder, f.Source.ClusterID, &prepare.PrepareHeader, f.reference.Inventory.GetChanges()))
+		f.expected = append(f.expected, appendChanges(nil, &encoder, f.Source.ClusterID, &prepare.PrepareHeader,
+			f.reference.Inventory.GetChanges()))
 		f.applyPrepare(prepare)
 	}
 }
@@ -132,7 +135,8 @@ func (f *fixture) requireStream(firstOp uint64) {
 	actual, err := f.readToEnd(strconv.FormatUint(firstOp, 10))
 	require.NoError(f.t, err)
 	if expected := bytes.Join(f.expected[firstOp-1:], nil); !bytes.Equal(actual, expected) {
-		f.t.Fatalf("the stream from op %d has %d bytes that differ from the %d expected", firstOp, len(actual), len(expected))
+		f.t.Fatalf("the stream from op %d has %d bytes that differ from the %d expected", firstOp, len(actual),
+			len(expected))
 	}
 }
 
@@ -215,7 +219,8 @@ func TestCorruptFileIsAnErrorNeverAGap(t *testing.T) {
 		if errors.Is(err, storage.ErrNotRetained) {
 			errorCount++
 		}
-		if expected := bytes.Join(f.expected[firstOp-1:], nil); !bytes.HasPrefix(expected, actual) || err == nil && len(actual) < len(expected) {
+		if expected := bytes.Join(f.expected[firstOp-1:], nil); !bytes.HasPrefix(expected, actual) ||
+			err == nil && len(actual) < len(expected) {
 			t.Fatalf("seed %d: the stream has %d of %d bytes and error %v", seed, len(actual), len(expected), err)
 		}
 	}
@@ -248,7 +253,8 @@ func TestRecordingStopsOnlyWhenNoOffsetRemains(t *testing.T) {
 	for f.feed.stopUnconsumedRecording(); f.feed.isRecording; f.feed.stopUnconsumedRecording() {
 		f.commitPrepares(1)
 		f.flushChanges()
-		if firstOp, _ := f.feed.files.getLastRun(); firstOp == 1 && f.feed.unconsumedBytes > f.feed.budget.getShareBytes() {
+		if firstOp, _ := f.feed.files.getLastRun(); firstOp == 1 &&
+			f.feed.unconsumedBytes > f.feed.budget.getShareBytes() {
 			t.Fatal("recording is about to stop although op 1 is retained")
 		}
 	}
@@ -304,7 +310,8 @@ func TestSnapshotEqualsTheSumOfTheChanges(t *testing.T) {
 		applyToSeats(t, actual, snapshot)
 		applyToSeats(t, expected, bytes.Join(f.expected, nil))
 		if seatCount += len(actual); !maps.Equal(actual, expected) {
-			t.Fatalf("seed %d: the snapshot has %d seats, and the changes add up to %d", seed, len(actual), len(expected))
+			t.Fatalf("seed %d: the snapshot has %d seats, and the changes add up to %d", seed, len(actual),
+				len(expected))
 		}
 	}
 	if seatCount == 0 {

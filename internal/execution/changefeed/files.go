@@ -74,7 +74,8 @@ func openFileSet(fileSystem storage.FileSystem, clusterID wire.ClusterID, budget
 	s := &fileSet{fileSystem: fileSystem, clusterID: clusterID, budget: budget}
 	for _, name := range names {
 		file := &changeFile{}
-		if _, err := fmt.Sscanf(name, fileNameFormat, &file.firstOp, &file.runStartOp); err != nil || file.getName() != name {
+		if _, err := fmt.Sscanf(name, fileNameFormat, &file.firstOp, &file.runStartOp); err != nil ||
+			file.getName() != name {
 			continue
 		}
 		file.size, _ = storage.GetFileSize(fileSystem, name) // An unreadable file is a gap.
@@ -110,7 +111,8 @@ func (s *fileSet) indexPages(data []byte, firstOp uint64) []pageLocation {
 			offset += blockSize - offset%blockSize
 			continue
 		}
-		if last := len(pages) - 1; last < 0 || pages[last].offset+int64(pages[last].size) != int64(offset) || pages[last].size >= defaultPageSize {
+		if last := len(pages) - 1; last < 0 || pages[last].offset+int64(pages[last].size) != int64(offset) ||
+			pages[last].size >= defaultPageSize {
 			pages = append(pages, pageLocation{offset: int64(offset)})
 		}
 		nextOp, offset = nextOp+1, offset+size
@@ -210,7 +212,8 @@ func (s *fileSet) readFrom(op uint64) page {
 	}
 	data = skipToOp(data, op)
 	intact := page{firstOp: op, nextOp: op, data: data[:0]}
-	for size := measureOp(data, s.clusterID, op); size > 0; size = measureOp(data[len(intact.data):], s.clusterID, intact.nextOp) {
+	for size := measureOp(data, s.clusterID, op); size > 0; size = measureOp(data[len(intact.data):], s.clusterID,
+		intact.nextOp) {
 		intact.data, intact.nextOp = data[:len(intact.data)+size], intact.nextOp+1
 	}
 	return intact
@@ -229,7 +232,8 @@ func skipToOp(data []byte, op uint64) []byte {
 
 func (s *fileSet) writePage(next page) error {
 	fileSize := s.getFileSize()
-	if s.output == nil || next.firstOp != s.getNextOp() || s.outputOffset > 0 && s.outputOffset+int64(len(next.data)) > fileSize {
+	if s.output == nil || next.firstOp != s.getNextOp() ||
+		s.outputOffset > 0 && s.outputOffset+int64(len(next.data)) > fileSize {
 		if err := s.startFile(next.firstOp, fileSize); err != nil {
 			return err
 		}

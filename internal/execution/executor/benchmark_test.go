@@ -22,16 +22,18 @@ const (
 // stageTimer executes on-sale traffic and times each stage, Admit as part of Decode. One benchmark iteration
 // is a round: it generates prepares, executes them back to back, and checks the replies.
 type stageTimer struct {
-	fixture                                *fixture
-	traffic                                *traffic
-	tasks                                  []executor.Task // With several, each stage finds its input outside the CPU cache, as on another core.
+	fixture *fixture
+	traffic *traffic
+	// With several, each stage finds its input outside the CPU cache, as on another core.
+	tasks                                  []executor.Task
 	decodeTimes, applyTimes, encodeTimes   []time.Duration
 	eventCount, packBytes, resultPackBytes int
 }
 
 func newStageTimer(f *fixture, sessionCount int, inFlightCount uint64, taskCount int) *stageTimer {
 	f.rulesVersion = wire.LatestRulesVersion
-	s := &stageTimer{fixture: f, traffic: newTraffic(benchmarkSectionCount, sessionCount, f), tasks: make([]executor.Task, taskCount)}
+	s := &stageTimer{fixture: f, traffic: newTraffic(benchmarkSectionCount, sessionCount, f),
+		tasks: make([]executor.Task, taskCount)}
 	s.traffic.inFlightCount = inFlightCount
 	for range max(500_000, 6*sessionCount) / (requestsPerPrepare * preparesPerRound) {
 		s.executeRound(nil)
@@ -63,7 +65,8 @@ func (s *stageTimer) executeRound(beforeExecution func()) {
 func (s *stageTimer) checkReplies(batches []multibatch.Batch, replies []multibatch.Reply) {
 	for index, reply := range replies {
 		batch := &batches[index]
-		if reply.Status != multibatch.StatusApplied || reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence, batch.Events, reply.Results) {
+		if reply.Status != multibatch.StatusApplied || reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session,
+			batch.Sequence, batch.Events, reply.Results) {
 			s.fixture.t.Fatalf("reply %d has status %v or a wrong checksum", index, reply.Status)
 		}
 		s.eventCount += batch.GetEventCount()
@@ -85,7 +88,9 @@ func (s *stageTimer) timeStages(prepares []*wire.Prepare, resultPacks [][]execut
 		s.fixture.Admit(task)
 	})
 	timeStage(&s.applyTimes, func(_ int, task *executor.Task) { s.fixture.Apply(task) })
-	timeStage(&s.encodeTimes, func(index int, task *executor.Task) { resultPacks[index] = s.fixture.EncodeResults(task, nil) })
+	timeStage(&s.encodeTimes, func(index int, task *executor.Task) {
+		resultPacks[index] = s.fixture.EncodeResults(task, nil)
+	})
 	for index := range s.tasks {
 		s.packBytes += len(prepares[index].Bytes)
 		for _, resultPack := range resultPacks[index] {
@@ -97,7 +102,8 @@ func (s *stageTimer) timeStages(prepares []*wire.Prepare, resultPacks [][]execut
 // reportMetrics reports each stage's median prepare, which preemption does not affect, per event.
 func (s *stageTimer) reportMetrics(b *testing.B) {
 	eventsPerPrepare := float64(s.eventCount) / float64(len(s.applyTimes))
-	for name, times := range map[string][]time.Duration{"decode": s.decodeTimes, "apply": s.applyTimes, "encode": s.encodeTimes} {
+	for name, times := range map[string][]time.Duration{"decode": s.decodeTimes, "apply": s.applyTimes,
+		"encode": s.encodeTimes} {
 		slices.Sort(times)
 		b.ReportMetric(float64(times[len(times)/2])/eventsPerPrepare, name+"-ns/event")
 	}
@@ -117,7 +123,8 @@ func benchmarkSessionCounts(b *testing.B, newStateMachine func(*statestore.Store
 		{256, 64, 1}, {256, 64, 16}, {60_000, 1, 1}, {60_000, 1, 16}, {250_000, 1, 1},
 	} {
 		b.Run(fmt.Sprintf("sessions=%d,tasks=%d", shape.sessionCount, shape.taskCount), func(b *testing.B) {
-			s := newStageTimer(newFixture(b, session.NewDefaultLimits(), newStateMachine), shape.sessionCount, uint64(shape.inFlightCount), shape.taskCount)
+			s := newStageTimer(newFixture(b, session.NewDefaultLimits(), newStateMachine), shape.sessionCount,
+				uint64(shape.inFlightCount), shape.taskCount)
 			for b.Loop() {
 				s.executeRound(nil)
 			}

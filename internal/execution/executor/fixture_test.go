@@ -90,7 +90,8 @@ func newEvents(tag uint64, count int) []byte {
 }
 
 func newRequest(id, sequence, lowestUnanswered uint64, events []byte) multibatch.Batch {
-	return multibatch.Batch{Session: id, Sequence: sequence, LowestUnanswered: lowestUnanswered, Kind: multibatch.KindRequest, Events: events}
+	return multibatch.Batch{Session: id, Sequence: sequence, LowestUnanswered: lowestUnanswered,
+		Kind: multibatch.KindRequest, Events: events}
 }
 
 func newOpenBatch(id uint64, clientIndex int) multibatch.Batch {
@@ -108,7 +109,8 @@ func buildPacks(batches []multibatch.Batch, maxBatchCount int) (packs [][]byte) 
 				panic("maxBatchCount batches exceed the pack size limit")
 			}
 		}
-		packs = append(packs, builder.Finish(multibatch.PackID{Gateway: 1, Sequence: uint64(len(packs))}, len(packs)%8 != 1))
+		packs = append(packs,
+			builder.Finish(multibatch.PackID{Gateway: 1, Sequence: uint64(len(packs))}, len(packs)%8 != 1))
 	}
 	return packs
 }
@@ -125,11 +127,16 @@ type fixture struct {
 	maxBatchCount int // Per pack.
 }
 
-func newFixture(t testing.TB, limits session.Limits, newStateMachine func(*statestore.Store) executor.StateMachine) *fixture {
+func newFixture(
+	t testing.TB, limits session.Limits, newStateMachine func(*statestore.Store) executor.StateMachine,
+) *fixture {
 	return newFixtureWithStore(t, statestore.Options{}, limits, newStateMachine)
 }
 
-func newFixtureWithStore(t testing.TB, options statestore.Options, limits session.Limits, newStateMachine func(*statestore.Store) executor.StateMachine) *fixture {
+func newFixtureWithStore(
+	t testing.TB, options statestore.Options, limits session.Limits,
+	newStateMachine func(*statestore.Store) executor.StateMachine,
+) *fixture {
 	if options.UseHeap {
 		limits.CriticalKeyBytes = 1 << 16 // The default would allocate 2 GiB.
 	}
@@ -143,7 +150,8 @@ func newFixtureWithStore(t testing.TB, options statestore.Options, limits sessio
 }
 
 func newSmallLimits() session.Limits {
-	return session.Limits{MaxSessionCount: 4, IdleTimeout: time.Minute, ReplyCacheBytes: 1 << 20, KeyWindow: 10 * time.Minute, KeyTableBytes: 1 << 12}
+	return session.Limits{MaxSessionCount: 4, IdleTimeout: time.Minute, ReplyCacheBytes: 1 << 20,
+		KeyWindow: 10 * time.Minute, KeyTableBytes: 1 << 12}
 }
 
 func (f *fixture) advanceTime(duration time.Duration) { f.now += int64(duration) }
@@ -173,7 +181,8 @@ func (f *fixture) decodeReplies(prepare *wire.Prepare, resultPacks []executor.Re
 	for index, resultPack := range resultPacks {
 		expected := packHeaders[index]
 		header, packReplies, err := new(multibatch.ResultDecoder).Decode(resultPack.Bytes)
-		if err != nil || header.ID != expected.ID || resultPack.ID != expected.ID || header.BatchCount != expected.BatchCount {
+		if err != nil || header.ID != expected.ID || resultPack.ID != expected.ID ||
+			header.BatchCount != expected.BatchCount {
 			f.t.Fatalf("result pack %+v, error %v for pack %+v", header, err, expected)
 		}
 		replies = append(replies, packReplies...)
@@ -186,7 +195,8 @@ func (f *fixture) executeBatches(batches ...multibatch.Batch) []multibatch.Reply
 	f.t.Helper()
 	replies := f.executePacks(buildPacks(batches, f.maxBatchCount))
 	for index, batch := range batches {
-		if reply := replies[index]; reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence, batch.Events, reply.Results) {
+		if reply := replies[index]; reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence,
+			batch.Events, reply.Results) {
 			f.t.Fatalf("reply %d with status %v has a wrong checksum", index, reply.Status)
 		}
 	}
@@ -197,7 +207,8 @@ func (f *fixture) requireStatus(batch multibatch.Batch, expected multibatch.Stat
 	f.t.Helper()
 	reply := f.executeBatches(batch)[0]
 	if reply.Status != expected {
-		f.t.Fatalf("batch of kind %d with sequence %d has status %v, expected %v", batch.Kind, batch.Sequence, reply.Status, expected)
+		f.t.Fatalf("batch of kind %d with sequence %d has status %v, expected %v", batch.Kind, batch.Sequence,
+			reply.Status, expected)
 	}
 	return reply
 }
@@ -206,7 +217,8 @@ func (f *fixture) requireStatus(batch multibatch.Batch, expected multibatch.Stat
 func (f *fixture) requireDuplicate(batch multibatch.Batch, first multibatch.Reply) {
 	f.t.Helper()
 	eventCount := f.GetStatistics().EventCount
-	if reply := f.requireStatus(batch, multibatch.StatusDuplicate); !bytes.Equal(reply.Results, first.Results) || f.GetStatistics().EventCount != eventCount {
+	if reply := f.requireStatus(batch, multibatch.StatusDuplicate); !bytes.Equal(reply.Results, first.Results) ||
+		f.GetStatistics().EventCount != eventCount {
 		f.t.Fatal("duplicate was executed or got other results than the first copy")
 	}
 }

@@ -78,7 +78,8 @@ func TestFullKeyTableRefusesOnlyHolds(t *testing.T) {
 	var replies []multibatch.Reply
 	for _, event := range []reservation.Event{
 		reservation.NewExtend(newSeat(0), id, 3600), reservation.NewConfirm(newSeat(0), id),
-		reservation.NewConfirm(newSeat(1), id), reservation.NewRelease(newSeat(2), id), reservation.NewRefund(newSeat(0), id),
+		reservation.NewConfirm(newSeat(1), id), reservation.NewRelease(newSeat(2), id),
+		reservation.NewRefund(newSeat(0), id),
 		reservation.NewTransfer(newSeat(1), id, reservation.ID{2}, id),
 		reservation.NewSetSaleState(1, reservation.SalePaused),
 	} {

@@ -52,7 +52,8 @@ func (i *fuzzInput) takeEvent() reservation.Event {
 		event.Value %= 4
 	}
 	if last := &i.lastEvent; options&2 != 0 {
-		event.Show, event.Section, event.Seat, event.Quantity, event.ReservationID = last.Show, last.Section, last.Seat, last.Quantity, last.ReservationID
+		event.Show, event.Section, event.Seat, event.Quantity, event.ReservationID = last.Show, last.Section, last.Seat,
+			last.Quantity, last.ReservationID
 	}
 	i.lastEvent = event
 	return event
@@ -72,7 +73,8 @@ func (i *fuzzInput) takeBatch(sessions []uint64) multibatch.Batch {
 	for index := range events {
 		events[index] = i.takeEvent()
 	}
-	batch := newRequest(sessions[sessionIndex], sequence, sequence-uint64(kind/16)%min(sequence, multibatch.MaxInFlight), eventview.ViewEventBytes(events))
+	batch := newRequest(sessions[sessionIndex], sequence,
+		sequence-uint64(kind/16)%min(sequence, multibatch.MaxInFlight), eventview.ViewEventBytes(events))
 	if kind%16 >= 8 {
 		batch.Kind = multibatch.KindQuery
 	} else if kind%16 >= 6 {
@@ -84,14 +86,17 @@ func (i *fuzzInput) takeBatch(sessions []uint64) multibatch.Batch {
 }
 
 func newTinyFixture(t *testing.T) *fixture {
-	limits := session.Limits{MaxSessionCount: 3, IdleTimeout: time.Minute, ReplyCacheBytes: 3000, KeyWindow: 5 * time.Second, KeyTableBytes: 1000}
-	return newFixtureWithStore(t, statestore.Options{ChunkSize: 256, UseHeap: true}, limits, func(store *statestore.Store) executor.StateMachine {
-		machine := inventory.New(store, inventory.Limits{
-			MaxSeatCount: 200, MaxSectionCount: 5, MaxTicketCount: 20, MaxExpiredTicketCount: 4, ExpiredRetentionSeconds: 3, SweepBudget: 1,
+	limits := session.Limits{MaxSessionCount: 3, IdleTimeout: time.Minute, ReplyCacheBytes: 3000,
+		KeyWindow: 5 * time.Second, KeyTableBytes: 1000}
+	return newFixtureWithStore(t, statestore.Options{ChunkSize: 256, UseHeap: true}, limits,
+		func(store *statestore.Store) executor.StateMachine {
+			machine := inventory.New(store, inventory.Limits{
+				MaxSeatCount: 200, MaxSectionCount: 5, MaxTicketCount: 20, MaxExpiredTicketCount: 4,
+				ExpiredRetentionSeconds: 3, SweepBudget: 1,
+			})
+			machine.SetChangeRecording(true)
+			return machine
 		})
-		machine.SetChangeRecording(true)
-		return machine
-	})
 }
 
 // FuzzExecuteLog executes arbitrary logs with limits that fill every table. A panic here would stop
@@ -106,14 +111,15 @@ func FuzzExecuteLog(f *testing.F) {
 			operations = append(operations, operation, operation, reservation.OperationHold)
 		}
 	}
-	setup := multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true, Events: eventview.ViewEventBytes([]reservation.Event{
-		{Operation: reservation.OperationCreateShow},
-		{Operation: reservation.OperationCreateShow, Show: 1, Value: 5},
-		{Operation: reservation.OperationCreateSection, Value: 64, Quantity: 5},
-		{Operation: reservation.OperationCreatePool, Section: 1, Value: 12},
-		{Operation: reservation.OperationCreateSection, Show: 1, Value: 10},
-		{Operation: reservation.OperationCreatePool, Show: 1, Section: 1, Value: 6},
-	})}
+	setup := multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true,
+		Events: eventview.ViewEventBytes([]reservation.Event{
+			{Operation: reservation.OperationCreateShow},
+			{Operation: reservation.OperationCreateShow, Show: 1, Value: 5},
+			{Operation: reservation.OperationCreateSection, Value: 64, Quantity: 5},
+			{Operation: reservation.OperationCreatePool, Section: 1, Value: 12},
+			{Operation: reservation.OperationCreateSection, Show: 1, Value: 10},
+			{Operation: reservation.OperationCreatePool, Show: 1, Section: 1, Value: 6},
+		})}
 	for seed := range uint64(20) {
 		random, data := newRandom(seed), make([]byte, 4000)
 		for index := range data {
@@ -143,7 +149,8 @@ func FuzzExecuteLog(f *testing.F) {
 				t.Fatalf("replies to op %d differ after a restart", original.op)
 			}
 			for index, batch := range batches {
-				if id, err := multibatch.ParseOpenSessionResult(replies[index].Results); err == nil && batch.Kind == multibatch.KindOpenSession {
+				if id, err := multibatch.ParseOpenSessionResult(replies[index].Results); err == nil &&
+					batch.Kind == multibatch.KindOpenSession {
 					sessions[index%len(sessions)] = id
 				}
 			}

@@ -31,7 +31,8 @@ func TestLargePrepareMatchesExecutionOneBatchAtATime(t *testing.T) {
 		batches := g.generateBatches(g.random.Perm(clientCount))
 		for index := range batches {
 			batch := &batches[index]
-			batch.Events = batch.Events[:min(len(batch.Events), 4*multibatch.EventSize)] // 2,000 batches must fit 1 MiB.
+			// 2,000 batches must fit 1 MiB.
+			batch.Events = batch.Events[:min(len(batch.Events), 4*multibatch.EventSize)]
 			switch g.random.IntN(100) {
 			case 0:
 				batch.Session = 1 // No such session.
@@ -49,7 +50,8 @@ func TestLargePrepareMatchesExecutionOneBatchAtATime(t *testing.T) {
 			t.Fatalf("%d rejected events, expected scattered rejections", rejectedCount)
 		}
 	}
-	if counts := packed.GetStatistics().StatusCounts; counts[multibatch.StatusGap] == 0 || counts[multibatch.StatusUnknownSession] == 0 {
+	if counts := packed.GetStatistics().StatusCounts; counts[multibatch.StatusGap] == 0 ||
+		counts[multibatch.StatusUnknownSession] == 0 {
 		t.Fatalf("status counts %v, expected refused batches", counts)
 	}
 }
@@ -114,7 +116,8 @@ func TestReplicaRestoredFromConcurrentSnapshotConverges(t *testing.T) {
 		restored.restoreCheckpoint(chunks)
 		for index, prepare := range prepares {
 			// Like a backup, the restored replica skips the results of most prepares.
-			if resultPacks := restored.Execute(prepare, index%3 == 0); index%3 == 0 && !slices.EqualFunc(resultPacks, expected[index], areResultPacksEqual) {
+			if resultPacks := restored.Execute(prepare, index%3 == 0); index%3 == 0 &&
+				!slices.EqualFunc(resultPacks, expected[index], areResultPacksEqual) {
 				t.Fatalf("results of op %d differ after the restore", prepare.Op)
 			}
 		}
@@ -145,7 +148,8 @@ func TestExecutionAllocatesOnlyResultPacks(t *testing.T) {
 			prepares = prepares[1:]
 		})
 		if allocationCount > 2+packCount {
-			t.Errorf("%v allocations per prepare of 1,000 requests with encodesResults %v", allocationCount, encodesResults)
+			t.Errorf("%v allocations per prepare of 1,000 requests with encodesResults %v", allocationCount,
+				encodesResults)
 		}
 	}
 }
@@ -154,7 +158,8 @@ func TestStatisticsListEveryTable(t *testing.T) {
 	store := statestore.New(statestore.Options{})
 	defer store.Close()
 	limits := session.NewDefaultLimits()
-	statistics := executor.New(store, limits, inventory.New(store, inventory.Limits{MaxSeatCount: 1000})).GetStatistics()
+	statistics := executor.New(store, limits,
+		inventory.New(store, inventory.Limits{MaxSeatCount: 1000})).GetStatistics()
 	tables := statistics.Tables.CopyEntries()
 	for _, expected := range []statestore.TableUsage{
 		{Name: "sessions", Limit: uint64(limits.MaxSessionCount)}, {Name: "tickets", Limit: 1000},

@@ -96,7 +96,9 @@ func (m *sessionModel) applyBatch(batch multibatch.Batch, actual multibatch.Repl
 	}
 }
 
-func (m *sessionModel) registerSession(secretHash multibatch.SecretHash, actual multibatch.Reply) (multibatch.Status, []byte) {
+func (m *sessionModel) registerSession(
+	secretHash multibatch.SecretHash, actual multibatch.Reply,
+) (multibatch.Status, []byte) {
 	expiresAt := m.now + int64(m.limits.IdleTimeout)
 	for id, s := range m.sessions {
 		if s.secretHash == secretHash {
@@ -112,7 +114,8 @@ func (m *sessionModel) registerSession(secretHash multibatch.SecretHash, actual 
 		return multibatch.StatusApplied, []byte("a new session ID")
 	}
 	m.usedIDs[id] = true
-	m.sessions[id] = &modelSession{secretHash: secretHash, nextSequence: 1, lowestSequence: 1, expiresAt: expiresAt, replies: map[uint64]modelReply{}}
+	m.sessions[id] = &modelSession{secretHash: secretHash, nextSequence: 1, lowestSequence: 1, expiresAt: expiresAt,
+		replies: map[uint64]modelReply{}}
 	return multibatch.StatusApplied, newOpenResult(id)
 }
 
@@ -131,7 +134,9 @@ func (m *sessionModel) applyRequest(s *modelSession, batch multibatch.Batch) (mu
 	s.lowestSequence = max(s.lowestSequence, batch.LowestUnanswered)
 	s.nextSequence = max(s.nextSequence, s.lowestSequence)
 	maps.DeleteFunc(s.replies, func(sequence uint64, _ modelReply) bool { return sequence < s.lowestSequence })
-	s.segments = slices.DeleteFunc(s.segments, func(segment modelSegment) bool { return segment.lastSequence < s.lowestSequence })
+	s.segments = slices.DeleteFunc(s.segments, func(segment modelSegment) bool {
+		return segment.lastSequence < s.lowestSequence
+	})
 	switch {
 	case batch.Sequence < s.lowestSequence:
 		return multibatch.StatusStale, nil
@@ -215,7 +220,8 @@ func TestRandomBatchesMatchTheModelAcrossRestores(t *testing.T) {
 			KeyWindow: 20 * time.Second, KeyTableBytes: random.Int64N(20_000),
 		}
 		f, chunks, ids := newFixture(t, limits, newCounterMachine), checkpoint{}, make([]uint64, 8)
-		model := sessionModel{limits: limits, sessions: map[uint64]*modelSession{}, usedIDs: map[uint64]bool{}, keys: map[[2]uint64]modelReply{}}
+		model := sessionModel{limits: limits, sessions: map[uint64]*modelSession{}, usedIDs: map[uint64]bool{},
+			keys: map[[2]uint64]modelReply{}}
 		for range 200 {
 			// Each step exceeds the interval between sweeps, so expired sessions hold no slot.
 			f.advanceTime(time.Second + time.Duration(random.ExpFloat64()*float64(time.Second)))
@@ -228,15 +234,18 @@ func TestRandomBatchesMatchTheModelAcrossRestores(t *testing.T) {
 			for index, reply := range f.executeBatches(batches...) {
 				status, results := model.applyBatch(batches[index], reply)
 				if reply.Status != status || !bytes.Equal(reply.Results, results) {
-					t.Fatalf("seed %d, op %d, batch %d: reply %v %x, expected %v %x", seed, f.op, index, reply.Status, reply.Results, status, results)
+					t.Fatalf("seed %d, op %d, batch %d: reply %v %x, expected %v %x", seed, f.op, index, reply.Status,
+						reply.Results, status, results)
 				}
 				statusCounts[status]++
 				if batches[index].Kind == multibatch.KindOpenSession && status.HasResults() {
 					ids[random.IntN(len(ids))], _ = multibatch.ParseOpenSessionResult(results)
 				}
 			}
-			if statistics := f.GetStatistics(); statistics.SessionCount != len(model.sessions) || statistics.ReplyCacheBytes != model.getChargedBytes() {
-				t.Fatalf("seed %d, op %d: statistics %+v, expected %d sessions and %d cached bytes", seed, f.op, statistics, len(model.sessions), model.getChargedBytes())
+			if statistics := f.GetStatistics(); statistics.SessionCount != len(model.sessions) ||
+				statistics.ReplyCacheBytes != model.getChargedBytes() {
+				t.Fatalf("seed %d, op %d: statistics %+v, expected %d sessions and %d cached bytes", seed, f.op,
+					statistics, len(model.sessions), model.getChargedBytes())
 			}
 			if random.IntN(30) == 0 {
 				chunks.addSnapshot(f.store.BeginSnapshot())

@@ -48,11 +48,13 @@ func TestPipelinedStagesMatchSerialExecution(t *testing.T) {
 	const clientCount = 100
 	newHeapFixture := func() *fixture {
 		limits := session.Limits{
-			MaxSessionCount: 2 * clientCount, IdleTimeout: 20 * time.Second, ReplyCacheBytes: 1 << 20, KeyWindow: 5 * time.Second, KeyTableBytes: 1 << 16,
+			MaxSessionCount: 2 * clientCount, IdleTimeout: 20 * time.Second, ReplyCacheBytes: 1 << 20,
+			KeyWindow: 5 * time.Second, KeyTableBytes: 1 << 16,
 		}
-		return newFixtureWithStore(t, statestore.Options{UseHeap: true, ChunkSize: 4096}, limits, func(store *statestore.Store) executor.StateMachine {
-			return inventory.New(store, inventory.Limits{MaxSeatCount: 8 * seatsPerSection, MaxSectionCount: 8})
-		})
+		return newFixtureWithStore(t, statestore.Options{UseHeap: true, ChunkSize: 4096}, limits,
+			func(store *statestore.Store) executor.StateMachine {
+				return inventory.New(store, inventory.Limits{MaxSeatCount: 8 * seatsPerSection, MaxSectionCount: 8})
+			})
 	}
 	serial, pipelined := newHeapFixture(), newHeapFixture()
 	g := newTraffic(4, clientCount, serial, pipelined)
@@ -67,8 +69,10 @@ func TestPipelinedStagesMatchSerialExecution(t *testing.T) {
 		for range 16 {
 			serial.advanceTime(time.Second)
 			batches := g.drawBatches(100)
-			keyed := multibatch.Batch{Kind: multibatch.KindKeyedRequest, Session: 1 + serial.op/2, Sequence: 1, Events: batches[0].Events}
-			prepare := serial.newPrepare(buildPacks(slices.Concat(batches, retries, []multibatch.Batch{keyed, newOpenBatch(0, clientCount+int(serial.op))}), 20))
+			keyed := multibatch.Batch{Kind: multibatch.KindKeyedRequest, Session: 1 + serial.op/2, Sequence: 1,
+				Events: batches[0].Events}
+			prepare := serial.newPrepare(buildPacks(slices.Concat(batches, retries,
+				[]multibatch.Batch{keyed, newOpenBatch(0, clientCount+int(serial.op))}), 20))
 			resultPacks := serial.Execute(prepare, true)
 			g.recordReplies(batches, serial.decodeReplies(prepare, resultPacks)[:len(batches)])
 			prepares, expected, retries = append(prepares, prepare), append(expected, resultPacks), batches[50:]
@@ -83,7 +87,8 @@ func TestPipelinedStagesMatchSerialExecution(t *testing.T) {
 			t.Fatalf("the checkpoints before round %d differ", round)
 		}
 	}
-	if actual, expected := pipelined.GetStatistics(), serial.GetStatistics(); actual != expected || expected.StatusCounts[multibatch.StatusDuplicate] == 0 {
+	if actual, expected := pipelined.GetStatistics(), serial.GetStatistics(); actual != expected ||
+		expected.StatusCounts[multibatch.StatusDuplicate] == 0 {
 		t.Fatalf("the statistics are %+v, expected %+v with duplicates", actual, expected)
 	}
 }

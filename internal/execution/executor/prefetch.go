@@ -41,7 +41,8 @@ func (e *Executor) prefetchAhead(task *Task, index, resultsOffset int) {
 	batches := task.batches
 	if index%groupBatchCount == 0 {
 		e.stateMachine.Prefetch(task.getCommands(index, index+groupBatchCount))
-		prefetch.LoadSlice(batches[min(len(batches), index+2*groupBatchCount):min(len(batches), index+3*groupBatchCount)])
+		prefetch.LoadSlice(batches[min(len(batches), index+2*groupBatchCount):min(len(batches),
+			index+3*groupBatchCount)])
 	}
 	if ahead := index + groupBatchCount; ahead < len(batches) {
 		prefetch.LoadSlice(task.commands[batches[ahead-1].commandsEnd:batches[ahead].commandsEnd])
@@ -53,7 +54,8 @@ func (e *Executor) prefetchAhead(task *Task, index, resultsOffset int) {
 			e.keys.PrefetchKey(&batch.Request)
 		}
 	}
-	if offset := resultsOffset + resultsPrefetchOffset; task.hasReplies && offset+resultsPrefetchSize <= len(task.results) {
+	if offset := resultsOffset + resultsPrefetchOffset; task.hasReplies &&
+		offset+resultsPrefetchSize <= len(task.results) {
 		prefetch.LoadSlice(task.results[offset:][:resultsPrefetchSize])
 	}
 }

@@ -18,7 +18,8 @@ func TestSequencesApplyOnceAndInOrder(t *testing.T) {
 	first, second := newRequest(id, 1, 1, newEvents(1, 64)), newRequest(id, 2, 1, newEvents(2, 3))
 
 	f.requireStatus(second, multibatch.StatusGap)
-	firstReply, secondReply := f.requireStatus(first, multibatch.StatusApplied), f.requireStatus(second, multibatch.StatusApplied)
+	firstReply, secondReply := f.requireStatus(first, multibatch.StatusApplied),
+		f.requireStatus(second, multibatch.StatusApplied)
 	f.requireDuplicate(first, firstReply)
 	f.requireDuplicate(second, secondReply)
 
@@ -136,7 +137,8 @@ func TestIdleClusterReclaimsSessionsInBoundedSteps(t *testing.T) {
 		}
 	}
 	statistics, elapsed := f.GetStatistics(), time.Duration(f.now-startTime)
-	if statistics.SessionCount != 0 || statistics.ReplyCacheBytes != 0 || elapsed > limits.IdleTimeout*17/16+time.Second {
+	if statistics.SessionCount != 0 || statistics.ReplyCacheBytes != 0 ||
+		elapsed > limits.IdleTimeout*17/16+time.Second {
 		t.Fatalf("statistics %+v after %v", statistics, elapsed)
 	}
 }
@@ -180,7 +182,8 @@ func TestKeyedRequestAppliesOnceWithinTheWindow(t *testing.T) {
 func TestKeyTableWithoutBudgetRefuses(t *testing.T) {
 	limits := newSmallLimits()
 	limits.KeyTableBytes = 0
-	newFixture(t, limits, newCounterMachine).requireStatus(multibatch.NewKeyedBatch("", "key", newEvents(1, 1)), multibatch.StatusTableFull)
+	newFixture(t, limits, newCounterMachine).requireStatus(multibatch.NewKeyedBatch("", "key", newEvents(1, 1)),
+		multibatch.StatusTableFull)
 }
 
 func TestMalformedPackIsSkippedWhole(t *testing.T) {
@@ -201,7 +204,8 @@ func TestMalformedPackIsSkippedWhole(t *testing.T) {
 			t.Errorf("reply %d has status %v and results %x", index, reply.Status, reply.Results)
 		}
 	}
-	if statistics := f.GetStatistics(); statistics.EventCount != 8 || statistics.StatusCounts[multibatch.StatusMalformed] != 2 {
+	if statistics := f.GetStatistics(); statistics.EventCount != 8 ||
+		statistics.StatusCounts[multibatch.StatusMalformed] != 2 {
 		t.Fatalf("statistics %+v, expected 8 events and 2 malformed batches", statistics)
 	}
 }

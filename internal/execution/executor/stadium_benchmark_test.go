@@ -37,7 +37,8 @@ func BenchmarkStadiumWithExpiry(b *testing.B) {
 				var id reservation.ID
 				binary.LittleEndian.PutUint64(id[:], random.Uint64())
 				section, quantity := random.Uint32N(sectionCount), uint16(1+random.IntN(6))
-				batches[index] = newQuery(reservation.NewHoldBestAvailable(1, section, quantity, id, id, timeoutSeconds))
+				batches[index] = newQuery(reservation.NewHoldBestAvailable(1, section, quantity, id, id,
+					timeoutSeconds))
 			}
 			f.advanceTime(time.Millisecond)
 			f.Decode(&task, f.newPrepare(buildPacks(batches, 100)), false)

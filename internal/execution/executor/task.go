@@ -84,7 +84,8 @@ func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 		if prepare.RulesVersion < wire.RulesVersion2 && slices.ContainsFunc(batches, hasChannel) {
 			err = errors.ErrUnsupported // The decoder of release 2924e55 rejects this pack.
 		}
-		task.packs = append(task.packs, decodedPack{id: header.ID, batchCount: header.BatchCount, isMalformed: err != nil})
+		task.packs = append(task.packs,
+			decodedPack{id: header.ID, batchCount: header.BatchCount, isMalformed: err != nil})
 		if err != nil {
 			task.malformedBatchCount += header.BatchCount
 			continue
@@ -109,9 +110,11 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpi
 		} else {
 			commands = e.stateMachine.Compile(commands, batch.Events)
 		}
-		decoded.Session, decoded.Sequence, decoded.LowestUnanswered = batch.Session, batch.Sequence, batch.LowestUnanswered
+		decoded.Session, decoded.Sequence, decoded.LowestUnanswered = batch.Session, batch.Sequence,
+			batch.LowestUnanswered
 		decoded.Digest, decoded.commandsEnd = multibatch.ComputeEventsDigest(batch.Events), uint32(len(commands))
-		decoded.kind, decoded.eventCount, decoded.isPrivileged = batch.Kind, uint8(batch.GetEventCount()), batch.Privileged
+		decoded.kind, decoded.eventCount, decoded.isPrivileged = batch.Kind, uint8(batch.GetEventCount()),
+			batch.Privileged
 		decoded.isExpired, decoded.channel = isExpired, batch.Channel
 		if batch.Privileged && decoded.eventCount == 1 {
 			e.decodeLimitRaise(task, firstIndex+index, batch)
@@ -137,7 +140,8 @@ func (e *Executor) EncodeResults(task *Task, buffer []byte) []ResultPack {
 				if reply.Status = batch.status; reply.Status.HasResults() {
 					reply.Results, results = results[:batch.getResultsSize()], results[batch.getResultsSize():]
 				}
-				reply.Checksum = multibatch.ComputeReplyChecksumFromDigest(batch.Session, batch.Sequence, batch.Digest, reply.Results)
+				reply.Checksum = multibatch.ComputeReplyChecksumFromDigest(batch.Session, batch.Sequence, batch.Digest,
+					reply.Results)
 				batchIndex++
 			}
 			e.builder.Add(reply)

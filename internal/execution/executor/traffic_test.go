@@ -55,14 +55,16 @@ func newTraffic(sectionCount, clientCount int, fixtures ...*fixture) *traffic {
 		if index%sectionsPerShow == 0 {
 			events = append(events, reservation.NewCreateShow(index/sectionsPerShow, 0))
 		}
-		events = append(events, reservation.NewCreateSection(index/sectionsPerShow, index%sectionsPerShow, seatsPerSection))
+		events = append(events,
+			reservation.NewCreateSection(index/sectionsPerShow, index%sectionsPerShow, seatsPerSection))
 		weightSum += math.Pow(float64(index+1), -0.9)
 		g.sectionWeights = append(g.sectionWeights, weightSum)
 	}
 	var ids []uint64
 	for _, f := range fixtures {
 		for group := range slices.Chunk(events, multibatch.MaxEventCount) {
-			f.requireStatus(multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true, Events: eventview.ViewEventBytes(group)}, multibatch.StatusApplied)
+			f.requireStatus(multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true,
+				Events: eventview.ViewEventBytes(group)}, multibatch.StatusApplied)
 		}
 		ids = f.openSessions(0, clientCount)
 	}
@@ -131,7 +133,8 @@ func (g *traffic) generateBatches(clientIndexes []int) []multibatch.Batch {
 		client.sequence++
 		burstEnd := (client.sequence + g.getBurstLength() - 1) / g.getBurstLength() * g.getBurstLength()
 		lowest := burstEnd + 1 - min(burstEnd, g.inFlightCount)
-		batches[index] = newRequest(client.session, client.sequence, lowest, eventview.ViewEventBytes(g.drawEvents(client)))
+		batches[index] = newRequest(client.session, client.sequence, lowest,
+			eventview.ViewEventBytes(g.drawEvents(client)))
 	}
 	return batches
 }
@@ -150,7 +153,8 @@ func (g *traffic) drawBatches(count int) []multibatch.Batch {
 // recordReplies remembers the successful holds and returns the number of rejected events.
 func (g *traffic) recordReplies(batches []multibatch.Batch, replies []multibatch.Reply) (rejectedCount int) {
 	for batchIndex, reply := range replies {
-		client, events := g.clientBySession[batches[batchIndex].Session], eventview.ViewEvents(batches[batchIndex].Events)
+		client, events := g.clientBySession[batches[batchIndex].Session],
+			eventview.ViewEvents(batches[batchIndex].Events)
 		for index, result := range eventview.ViewResults(reply.Results) {
 			if event := &events[index]; result.Status != reservation.StatusOK {
 				rejectedCount++

@@ -73,7 +73,8 @@ func CheckRules(header wire.PrepareHeader) error {
 // CheckSuccessor returns an error unless next is the child of head.
 func CheckSuccessor(head, next wire.PrepareHeader) error {
 	if next.Op != head.Op+1 || next.Parent != head.Checksum {
-		return fmt.Errorf("op %d with parent %s does not follow op %d with checksum %s", next.Op, next.Parent, head.Op, head.Checksum)
+		return fmt.Errorf("op %d with parent %s does not follow op %d with checksum %s", next.Op, next.Parent, head.Op,
+			head.Checksum)
 	}
 	return nil
 }

@@ -67,7 +67,8 @@ func (r *Replies) Read(location ReplyLocation, request *Request, results []byte)
 	for binary.LittleEndian.Uint32(entry[8:]) != uint32(request.Sequence) {
 		entry = entry[entryHeaderSize+binary.LittleEndian.Uint32(entry[12:]):]
 	}
-	if binary.LittleEndian.Uint64(entry) != request.Digest || int(binary.LittleEndian.Uint32(entry[12:])) != len(results) {
+	if binary.LittleEndian.Uint64(entry) != request.Digest ||
+		int(binary.LittleEndian.Uint32(entry[12:])) != len(results) {
 		return multibatch.StatusConflict
 	}
 	copy(results, entry[entryHeaderSize:])

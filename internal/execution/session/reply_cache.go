@@ -95,7 +95,8 @@ func (c *replyCache) allocateReply(list *replyList, slot uint32, sequence uint64
 
 // expectSessions adapts the resident spare segments to sessionCount. It changes no state.
 func (c *replyCache) expectSessions(sessionCount int) {
-	if c.spareSegmentCount = min(sessionCount/sessionsPerSpareSegment, maxSpareSegmentCount); c.spareSegmentCount > minSpareSegmentCount {
+	c.spareSegmentCount = min(sessionCount/sessionsPerSpareSegment, maxSpareSegmentCount)
+	if c.spareSegmentCount > minSpareSegmentCount {
 		c.prefaultSegments()
 	}
 }

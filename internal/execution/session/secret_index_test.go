@@ -44,7 +44,8 @@ func TestSmallSessionLimitKeepsBucketChainsShort(t *testing.T) {
 	}
 	for index, expectedID := range ids {
 		if id, status := table.Open(0, newSecretHash(index)); id != expectedID || status != multibatch.StatusDuplicate {
-			t.Fatalf("registration %d is repeated with ID %d and status %v, expected ID %d", index, id, status, expectedID)
+			t.Fatalf("registration %d is repeated with ID %d and status %v, expected ID %d", index, id, status,
+				expectedID)
 		}
 		table.Close(expectedID)
 	}

@@ -60,7 +60,8 @@ func (p *congestedPath) deliverPackets() {
 		p.meter.ObserveDelay(p.now, 0)
 		p.meter.ObservePacket(p.now, connection.server)
 		connection.requestByteCount += len(payload)
-		connection.server.Write(p.now, make([]byte, connection.requestByteCount/congestedRequestSize*congestedReplySize))
+		connection.server.Write(p.now,
+			make([]byte, connection.requestByteCount/congestedRequestSize*congestedReplySize))
 		connection.requestByteCount %= congestedRequestSize
 		p.enqueuePackets(connection, connection.server, connection.client)
 	}
@@ -105,7 +106,8 @@ func TestCongestionEndsAfterAPause(t *testing.T) {
 				packetCounts = append(packetCounts, path.offerLoad(random, time.Second, false))
 			}
 			if packetCounts[len(packetCounts)-1] > maxPacketCount {
-				t.Errorf("%d packets/ms and a queue of %d: the packets/s after the pause are %v, expected a return to %d",
+				t.Errorf("%d packets/ms and a queue of %d: the packets/s after the pause are %v, expected a return "+
+					"to %d",
 					packetsPerMillisecond, maxQueueLength, packetCounts, maxPacketCount)
 			}
 		}

@@ -73,7 +73,8 @@ func TestEarlyProbesHideLossAndCostNothingOtherwise(t *testing.T) {
 		maxP99         time.Duration
 		maxPacketCount int
 	}{
-		"loss":         {lossyExchanges{lossProbability: 0.01, serviceTime: serviceTime}, 3 * serviceTime, 2.1 * exchangeCount},
+		"loss": {lossyExchanges{lossProbability: 0.01, serviceTime: serviceTime}, 3 * serviceTime,
+			2.1 * exchangeCount},
 		"slow cluster": {lossyExchanges{serviceTime: 20 * time.Millisecond}, 20 * time.Millisecond, 2 * exchangeCount},
 		"loss on a busy server": {
 			lossyExchanges{lossProbability: 0.01, serviceTime: serviceTime, serverDelay: lagDelay},

@@ -144,7 +144,8 @@ type codec struct {
 }
 
 func newCodec(connectionID uint64, aead cipher.AEAD, isClient bool) codec {
-	return codec{connectionID: connectionID, aead: aead, keySchedule: prefetch.GetObjectMemory(aead), isClient: isClient}
+	return codec{connectionID: connectionID, aead: aead, keySchedule: prefetch.GetObjectMemory(aead),
+		isClient: isClient}
 }
 
 func (c *codec) buildNonce(number uint32, isFromClient bool) []byte {

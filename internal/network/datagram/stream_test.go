@@ -64,9 +64,11 @@ func TestEchoSurvivesLossDuplicationReorderingAndSlowConsumers(t *testing.T) {
 		writtenCount := 0
 		for now := time.Duration(0); len(client.received) < len(expected); now += 5 * time.Millisecond {
 			if now > time.Hour {
-				t.Fatalf("seed %d: the transfer stalled after %d of %d bytes", seed, len(client.received), len(expected))
+				t.Fatalf("seed %d: the transfer stalled after %d of %d bytes", seed, len(client.received),
+					len(expected))
 			}
-			if size := min(random.IntN(1<<random.IntN(16)), len(expected)-writtenCount); size > 0 && random.IntN(4) == 0 {
+			if size := min(random.IntN(1<<random.IntN(16)), len(expected)-writtenCount); size > 0 &&
+				random.IntN(4) == 0 {
 				client.stream.Write(now, expected[writtenCount:][:size])
 				writtenCount += size
 			}
@@ -98,7 +100,8 @@ func transmitPackets(random *rand.Rand, faultProbability float64, sender, receiv
 			receiver.inbound = append(receiver.inbound, packet)
 		}
 		if random.Float64() < faultProbability/2 {
-			receiver.inbound = slices.Insert(receiver.inbound, random.IntN(len(receiver.inbound)+1), slices.Clone(packet))
+			receiver.inbound = slices.Insert(receiver.inbound, random.IntN(len(receiver.inbound)+1),
+				slices.Clone(packet))
 		}
 	}
 }
@@ -130,7 +133,8 @@ func TestRequestAndReplyTakeTwoPackets(t *testing.T) {
 			payload, err := step.receiver.HandlePacket(now, packets[0])
 			step.receiver.SetUnconsumedByteCount(0)
 			if len(packets) != 1 || len(payload) != step.size || err != nil || step.receiver.HasPacket() {
-				t.Fatalf("round %d: %d packets, %d bytes, error %v; expected one packet and no acknowledgement", round, len(packets), len(payload), err)
+				t.Fatalf("round %d: %d packets, %d bytes, error %v; expected one packet and no acknowledgement", round,
+					len(packets), len(payload), err)
 			}
 		}
 		err := client.CheckTimeout(now+time.Second, false)
@@ -195,7 +199,8 @@ func TestOnlyTheLostPacketIsRetransmitted(t *testing.T) {
 		packets := collectPackets(client)
 		input = append(input, transferPackets(t, server, packets...)...)
 		if len(packets) != 1 || len(input) != 6*maxPayloadSize {
-			t.Errorf("lostIndex %d: %d packets were retransmitted, and %d bytes arrived", lostIndex, len(packets), len(input))
+			t.Errorf("lostIndex %d: %d packets were retransmitted, and %d bytes arrived", lostIndex, len(packets),
+				len(input))
 		}
 		if window := client.sender.congestionWindow; window > initialCongestionWindow*6/10 {
 			t.Errorf("lostIndex %d: congestionWindow is %d, expected it to halve", lostIndex, window)

@@ -56,7 +56,8 @@ func newDatagramBatch() *datagramBatch {
 // receivePackets fills the batch and returns the number of packets. Fewer than datagramBatchSize
 // prove that the socket is empty.
 func (b *datagramBatch) receivePackets(fd int) (int, unix.Errno) {
-	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&b.headers)), datagramBatchSize, 0, 0, 0)
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&b.headers)),
+		datagramBatchSize, 0, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
@@ -85,7 +86,8 @@ func (b *datagramBatch) addPacket(fd, size int, destination *rawAddress, control
 // sendPackets sends and empties the batch. A packet that the kernel refuses counts as lost.
 func (b *datagramBatch) sendPackets(fd int) {
 	for index := 0; index < b.count; {
-		count, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(fd), uintptr(unsafe.Pointer(&b.headers[index])), uintptr(b.count-index), 0, 0, 0)
+		count, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(fd), uintptr(unsafe.Pointer(&b.headers[index])),
+			uintptr(b.count-index), 0, 0, 0)
 		if errno != 0 {
 			count = 1
 		}

@@ -135,7 +135,8 @@ func (s *datagramSession) sendPackets() error {
 	for buffer := s.conn.loop.packetBuffer[:]; s.stream.HasPacket(); {
 		s.conn.loop.sentPacketCount.Add(1)
 		// A packet that a full socket refuses counts as lost.
-		if _, errno := sendBytes(int(s.conn.fd), s.stream.BuildPacket(buffer)); errno != 0 && errno != unix.EAGAIN && errno != unix.ENOBUFS {
+		if _, errno := sendBytes(int(s.conn.fd), s.stream.BuildPacket(buffer)); errno != 0 && errno != unix.EAGAIN &&
+			errno != unix.ENOBUFS {
 			return errno
 		}
 	}

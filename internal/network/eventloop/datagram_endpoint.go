@@ -65,7 +65,9 @@ func ListenDatagrams(address netip.AddrPort, loops []*Loop, maxConnectionCount i
 	return listenDatagrams(address, loops, maxConnectionCount, endpointBufferSize)
 }
 
-func listenDatagrams(address netip.AddrPort, loops []*Loop, maxConnectionCount, bufferSize int) ([]*DatagramEndpoint, error) {
+func listenDatagrams(
+	address netip.AddrPort, loops []*Loop, maxConnectionCount, bufferSize int,
+) ([]*DatagramEndpoint, error) {
 	if len(loops) > maxSocketCount {
 		return nil, fmt.Errorf("listen on udp %s: %d loops exceed the limit of %d", address, len(loops), maxSocketCount)
 	}
@@ -109,7 +111,8 @@ func checkDatagramPortFree(address netip.AddrPort) error {
 
 // addSocket returns the size of the new socket's receive buffer.
 func (e *DatagramEndpoint) addSocket(address netip.AddrPort, bufferSize int) (grantedSize int, err error) {
-	fd, err := createSocket(address.Addr(), unix.SOCK_DGRAM, SocketOptions{ReceiveBufferSize: bufferSize, SendBufferSize: bufferSize})
+	fd, err := createSocket(address.Addr(), unix.SOCK_DGRAM,
+		SocketOptions{ReceiveBufferSize: bufferSize, SendBufferSize: bufferSize})
 	if err != nil {
 		return 0, err
 	}

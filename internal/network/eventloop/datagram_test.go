@@ -19,7 +19,9 @@ import (
 
 // startDatagramEcho starts two loops that upgrade every connection and echo it. They consume input
 // in small steps with pauses, which exercises the receive window. It returns the port.
-func startDatagramEcho(t *testing.T, host string, configuration *tls.Config) (port uint16, handler *testHandler, loops []*Loop) {
+func startDatagramEcho(
+	t *testing.T, host string, configuration *tls.Config,
+) (port uint16, handler *testHandler, loops []*Loop) {
 	loops = []*Loop{createLoop(t), createLoop(t)}
 	endpoints := make(map[*Loop]*DatagramEndpoint)
 	handler = newTestHandler()
@@ -94,10 +96,12 @@ func TestDatagramConnectionsEchoOnEveryLoop(t *testing.T) {
 				return len(data)
 			}
 			runOnLoop(t, loop, func() {
-				loop.Dial(formatAddress("127.0.0.9", port), DialOptions{TLS: configuration, Datagram: true}, awaitingHandler{handler})
+				loop.Dial(formatAddress("127.0.0.9", port), DialOptions{TLS: configuration, Datagram: true},
+					awaitingHandler{handler})
 			})
 			if reason := receiveValue(t, handler.closed); !bytes.Equal(received, expected) {
-				t.Fatalf("close reason %v after %d bytes, expected the %d bytes that were sent", reason, len(received), len(expected))
+				t.Fatalf("close reason %v after %d bytes, expected the %d bytes that were sent", reason, len(received),
+					len(expected))
 			}
 			if reason := receiveValue(t, server.closed); !errors.Is(reason, io.EOF) {
 				t.Fatalf("server close reason %v, expected EOF", reason)
@@ -163,7 +167,8 @@ func TestDatagramPortInUseIsRefused(t *testing.T) {
 	port, _, _ := startDatagramEcho(t, "127.0.0.9", nil)
 	loop := createLoop(t)
 	defer loop.Close()
-	if _, err := ListenDatagrams(netip.MustParseAddrPort(formatAddress("127.0.0.9", port)), []*Loop{loop}, 1); !errors.Is(err, unix.EADDRINUSE) {
+	if _, err := ListenDatagrams(netip.MustParseAddrPort(formatAddress("127.0.0.9", port)), []*Loop{loop},
+		1); !errors.Is(err, unix.EADDRINUSE) {
 		t.Fatalf("error is %v, expected EADDRINUSE", err)
 	}
 }

@@ -48,7 +48,9 @@ func (l *Loop) GetInputHorizon() time.Duration {
 }
 
 // observePoll follows a poll that returned at now and has waited for events for waitDuration.
-func (m *delayMeter) observePoll(now, waitDuration time.Duration, wasInputDrained bool, previousPollTime time.Duration) {
+func (m *delayMeter) observePoll(
+	now, waitDuration time.Duration, wasInputDrained bool, previousPollTime time.Duration,
+) {
 	if wasInputDrained {
 		m.inputDrainTime = previousPollTime
 	}

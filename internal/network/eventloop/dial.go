@@ -94,7 +94,8 @@ func (l *Loop) Dial(address string, options DialOptions, handler Handler) *Conn 
 func (c *Conn) startOpenTimer(timeout time.Duration) {
 	timeout = cmp.Or(timeout, DefaultOpenTimeout)
 	c.openTimer = c.loop.ScheduleAfter(timeout, func() {
-		c.abort(fmt.Errorf("connection with %s not established within %s: %w", c.remoteAddress, timeout, os.ErrDeadlineExceeded))
+		c.abort(fmt.Errorf("connection with %s not established within %s: %w", c.remoteAddress, timeout,
+			os.ErrDeadlineExceeded))
 	})
 }
 

@@ -29,6 +29,8 @@ func TestSelfConnectionFailsAndReleasesThePort(t *testing.T) {
 	if reason := receiveValue(t, handler.closed); !errors.Is(reason, unix.ECONNREFUSED) {
 		t.Errorf("close reason is %v, expected ECONNREFUSED", reason)
 	}
-	runOnLoop(t, loop, func() { _, err = loop.Listen(address.String(), ListenOptions{}, func(*Conn) Handler { return nil }) })
+	runOnLoop(t, loop, func() {
+		_, err = loop.Listen(address.String(), ListenOptions{}, func(*Conn) Handler { return nil })
+	})
 	require.NoError(t, err)
 }

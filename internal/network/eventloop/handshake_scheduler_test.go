@@ -10,7 +10,8 @@ func TestHandshakeOrder(t *testing.T) {
 	priorities := []handshakePriority{
 		priorityBackground, priorityAccepting, priorityAccepting, priorityDialing, priorityResuming, priorityResuming,
 	}
-	for oldestWait, expected := range map[time.Duration][]int{0: {4, 5, 3, 1, 2, 0}, maxOrderedWait: {4, 5, 3, 2, 1, 0}} {
+	for oldestWait, expected := range map[time.Duration][]int{0: {4, 5, 3, 1, 2, 0},
+		maxOrderedWait: {4, 5, 3, 2, 1, 0}} {
 		var scheduler handshakeScheduler
 		var handshakes []*tlsHandshake
 		for index, priority := range priorities {

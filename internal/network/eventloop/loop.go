@@ -142,7 +142,8 @@ func NewLoop(options LoopOptions) (*Loop, error) {
 		return nil, fmt.Errorf("create epoll instance: %w", err)
 	}
 	loop := &Loop{
-		poller:        poller{epollFD: epollFD, lastPollTime: ReadClock(), coalescingInterval: options.CoalescingInterval},
+		poller: poller{epollFD: epollFD, lastPollTime: ReadClock(),
+			coalescingInterval: options.CoalescingInterval},
 		now:           ReadClock(),
 		maxFlushCount: cmp.Or(options.MaxFlushCount, math.MaxInt),
 		readBuffer:    make([]byte, sharedReadBufferSize),

@@ -116,9 +116,11 @@ func (p *poller) callEpollWait(timeout time.Duration) (int, unix.Errno) {
 	p.timeout = unix.NsecToTimespec(int64(timeout))
 	if p.hasMillisecondTimeout {
 		milliseconds := uintptr((timeout + time.Millisecond - 1) / time.Millisecond)
-		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(events), maxEventsPerWait, milliseconds, 0, 0)
+		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(events), maxEventsPerWait, milliseconds, 0,
+			0)
 	} else {
-		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, fd, uintptr(events), maxEventsPerWait, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
+		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, fd, uintptr(events), maxEventsPerWait,
+			uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
 	}
 	return int(count), errno
 }

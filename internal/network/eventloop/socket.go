@@ -30,7 +30,8 @@ func sendVectors(fd int, vectors []unix.Iovec) (int, unix.Errno) {
 	}
 	header := unix.Msghdr{Iov: &vectors[0]}
 	header.SetIovlen(len(vectors))
-	count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(fd), uintptr(unsafe.Pointer(&header)), unix.MSG_NOSIGNAL)
+	count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(fd), uintptr(unsafe.Pointer(&header)),
+		unix.MSG_NOSIGNAL)
 	return int(count), errno
 }
 

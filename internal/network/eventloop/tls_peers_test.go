@@ -161,7 +161,8 @@ func TestOpenSSLClientWithEverySuite(t *testing.T) {
 		timer := time.AfterFunc(testTimeout, func() { _ = command.Process.Kill() })
 		lines := bufio.NewScanner(output)
 		for _, step := range [][]string{
-			{"first", "first"}, {"K", "KEYUPDATE"}, {"second", "<<< TLS 1.3, Handshake [length 0005], KeyUpdate", "second"},
+			{"first", "first"}, {"K", "KEYUPDATE"},
+			{"second", "<<< TLS 1.3, Handshake [length 0005], KeyUpdate", "second"},
 			{"last", "last", "<<< TLS 1.3, Alert [length 0002], warning close_notify"},
 		} {
 			_, err = io.WriteString(input, step[0]+"\n")

@@ -165,7 +165,8 @@ func (l *recordLayer) openRecords(plaintext, ciphertext []byte) (data, partialRe
 		size := getRecordSize(ciphertext)
 		switch {
 		case ciphertext[0] != contentData:
-			return plaintext, nil, fmt.Errorf("unprotected record of type %d: %w", ciphertext[0], alertUnexpectedMessage)
+			return plaintext, nil,
+				fmt.Errorf("unprotected record of type %d: %w", ciphertext[0], alertUnexpectedMessage)
 		case size > recordHeaderSize+maxRecordBodySize:
 			return plaintext, nil, fmt.Errorf("record of %d bytes: %w", size, alertRecordOverflow)
 		case size > len(ciphertext):

@@ -24,7 +24,8 @@ func TestStreamSurvivesMixedWritesAndPartialConsumption(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, configuration *tls.Config) {
 		expected := generateBytes(24 << 20)
 		smallBuffers := SocketOptions{SendBufferSize: 64 << 10}
-		address := startListener(t, startLoop(t), ListenOptions{TLS: configuration, SocketOptions: smallBuffers}, newEchoHandler())
+		address := startListener(t, startLoop(t), ListenOptions{TLS: configuration, SocketOptions: smallBuffers},
+			newEchoHandler())
 
 		random := rand.New(rand.NewPCG(1, 2))
 		drawSize := func() int { return 1 + random.IntN(1<<random.IntN(21)) }
@@ -51,8 +52,10 @@ func TestStreamSurvivesMixedWritesAndPartialConsumption(t *testing.T) {
 				remaining = remaining[size:]
 			}
 		})
-		if reason := receiveValue(t, handler.closed); !errors.Is(reason, ErrClosed) || !bytes.Equal(received, expected) {
-			t.Fatalf("close reason %v after %d bytes, expected ErrClosed after the %d bytes that were sent", reason, len(received), len(expected))
+		if reason := receiveValue(t, handler.closed); !errors.Is(reason, ErrClosed) ||
+			!bytes.Equal(received, expected) {
+			t.Fatalf("close reason %v after %d bytes, expected ErrClosed after the %d bytes that were sent", reason,
+				len(received), len(expected))
 		}
 	})
 }
@@ -68,7 +71,8 @@ func TestPausedInputIsPresentedAgain(t *testing.T) {
 			conn.GetLoop().Post(conn.ResumeReading)
 			return size
 		}
-		conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{TLS: configuration}, handler), configuration)
+		conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{TLS: configuration}, handler),
+			configuration)
 		expected := generateBytes(50_000)
 		_, err := conn.Write(expected)
 		require.NoError(t, err)
@@ -89,7 +93,8 @@ func TestInputBeforeOrderlyCloseIsDelivered(t *testing.T) {
 			received = append(received, data...)
 			return len(data)
 		}
-		conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{TLS: configuration}, handler), configuration)
+		conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{TLS: configuration}, handler),
+			configuration)
 		expected := generateBytes(300_000)
 		_, err := conn.Write(expected)
 		require.NoError(t, err)
@@ -112,7 +117,8 @@ func TestDrainFollowsBlockedWrite(t *testing.T) {
 			return len(data)
 		}
 		handler.onDrain = func(conn *Conn) { bufferedAtDrain <- conn.GetBufferedByteCount() }
-		conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{TLS: configuration}, handler), configuration)
+		conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{TLS: configuration}, handler),
+			configuration)
 		_, err := conn.Write([]byte{1})
 		require.NoError(t, err)
 		if !receiveValue(t, isBlocked) {
@@ -138,7 +144,8 @@ func TestLargeWriteKeepsNoReferenceToItsArgument(t *testing.T) {
 			written <- conn.IsWriteBlocked()
 			return len(data)
 		}
-		conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{TLS: configuration}, handler), configuration)
+		conn := dialBlocking(t, startListener(t, startLoop(t), ListenOptions{TLS: configuration}, handler),
+			configuration)
 		_, err := conn.Write([]byte{1})
 		require.NoError(t, err)
 		if !receiveValue(t, written) {
@@ -195,7 +202,8 @@ func TestDialReportsFailures(t *testing.T) {
 	}{
 		{closedListener.Addr().String(), "connection refused", DialOptions{}},
 		{"no-port", "missing port", DialOptions{}},
-		{silentAddress, "not established within 20ms", DialOptions{TLS: newTLSConfiguration(t), Timeout: 20 * time.Millisecond}},
+		{silentAddress, "not established within 20ms",
+			DialOptions{TLS: newTLSConfiguration(t), Timeout: 20 * time.Millisecond}},
 		{tlsAddress, "unknown authority", DialOptions{TLS: newTLSConfiguration(t)}},
 	} {
 		handler := newTestHandler()
@@ -211,7 +219,8 @@ func TestDialResolvesHostNameAndExposesPeerCertificate(t *testing.T) {
 	serialNumbers := make(chan int64, 2)
 	handler := newTestHandler()
 	handler.onOpen = func(conn *Conn) { serialNumbers <- conn.GetPeerCertificate().SerialNumber.Int64() }
-	address := strings.Replace(startListener(t, loop, ListenOptions{TLS: configuration}, handler), "127.0.0.1", "localhost", 1)
+	address := strings.Replace(startListener(t, loop, ListenOptions{TLS: configuration}, handler), "127.0.0.1",
+		"localhost", 1)
 	runOnLoop(t, loop, func() { loop.Dial(address, DialOptions{TLS: configuration}, handler) })
 	for range 2 {
 		if serialNumber := receiveValue(t, serialNumbers); serialNumber != 7 {
@@ -222,7 +231,8 @@ func TestDialResolvesHostNameAndExposesPeerCertificate(t *testing.T) {
 
 func TestStalledHandshakesDelayNobody(t *testing.T) {
 	configuration := newTLSConfiguration(t)
-	address := startListener(t, startLoop(t), ListenOptions{TLS: configuration, HandshakeTimeout: time.Hour}, newEchoHandler())
+	address := startListener(t, startLoop(t), ListenOptions{TLS: configuration, HandshakeTimeout: time.Hour},
+		newEchoHandler())
 	for range GetCoreCount()/2 + 3 {
 		_, err := dialBlocking(t, address, nil).Write([]byte{22, 3})
 		require.NoError(t, err)
@@ -345,7 +355,8 @@ func TestBoundedFlushKeepsUpWithAnyOutputRate(t *testing.T) {
 		loop.flushConnections()
 		return len(conns) - len(loop.flushQueue.items)
 	}
-	if count := runIteration(2 * maxFlushCount); count != maxFlushCount || conns[count-1].isFlushQueued || !conns[count].isFlushQueued {
+	if count := runIteration(2 * maxFlushCount); count != maxFlushCount || conns[count-1].isFlushQueued ||
+		!conns[count].isFlushQueued {
 		t.Fatalf("one iteration flushed %d connections, expected the first %d", count, maxFlushCount)
 	}
 	for range 100 {

@@ -91,7 +91,8 @@ func (c *Client) sendRequest(
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
-		return nil, &RefusalError{Node: id, StatusCode: response.StatusCode, Message: strings.TrimSpace(string(message))}
+		return nil, &RefusalError{Node: id, StatusCode: response.StatusCode,
+			Message: strings.TrimSpace(string(message))}
 	}
 	return response.Body, nil
 }

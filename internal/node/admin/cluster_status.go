@@ -132,7 +132,8 @@ func (c *Client) fetchClusterStatus(ctx context.Context) *ClusterStatus {
 	}
 	group.Wait()
 	replicaCount := len(c.cluster.Replicas)
-	status := &ClusterStatus{ClusterID: c.cluster.ClusterID, Time: time.Now(), Replicas: reports[:replicaCount], Gateways: reports[replicaCount:]}
+	status := &ClusterStatus{ClusterID: c.cluster.ClusterID, Time: time.Now(), Replicas: reports[:replicaCount],
+		Gateways: reports[replicaCount:]}
 	status.localRegistry = c.credential.GetRegistryVersion()
 	status.evaluate()
 	return status
@@ -194,8 +195,8 @@ func (s *ClusterStatus) evaluate() {
 	s.checkLinkVersions()
 	hasProgress := s.hasProgress()
 	if s.Primary != nil && !hasProgress {
-		s.addProblem("%s has a majority, but no gateway receives results. It has applied op %d of %d. After a restart, "+
-			"wait for the replay; otherwise check its disk and its log.",
+		s.addProblem("%s has a majority, but no gateway receives results. It has applied op %d of %d. After a "+
+			"restart, wait for the replay; otherwise check its disk and its log.",
 			s.Primary, statuses[primaryIndex].AppliedOp, statuses[primaryIndex].HeadOp)
 	}
 	s.compareStateHashes(statuses)
@@ -208,7 +209,8 @@ func (s *ClusterStatus) evaluate() {
 		}
 	}
 	if len(s.Problems) == 0 && voterCount < len(statuses) {
-		s.addProblem("The primary hears only %d of its %d peers: check the network paths to its peer_address.", voterCount-1, len(statuses)-1)
+		s.addProblem("The primary hears only %d of its %d peers: check the network paths to its peer_address.",
+			voterCount-1, len(statuses)-1)
 	}
 	switch {
 	case s.Primary == nil && isAccessDenied:
@@ -243,20 +245,25 @@ func (s *ClusterStatus) explainUnavailability() string {
 			unverified = append(unverified, report.Node.String())
 		}
 	}
-	summary := fmt.Sprintf("No majority: %d of %d replicas must vote, so no request is acknowledged.", s.QuorumSize, len(s.Replicas))
+	summary := fmt.Sprintf("No majority: %d of %d replicas must vote, so no request is acknowledged.", s.QuorumSize,
+		len(s.Replicas))
 	switch answerCount := len(s.Replicas) - len(unreachable); {
 	case answerCount < s.QuorumSize:
-		return fmt.Sprintf("%s Start %s, or restore the network path. If the disks of a majority are lost, see 'packlog restore --help'.", summary, strings.Join(unreachable, ", "))
+		return fmt.Sprintf("%s Start %s, or restore the network path. If the disks of a majority are lost, see "+
+			"'packlog restore --help'.", summary, strings.Join(unreachable, ", "))
 	case len(starting) > 0:
 		return fmt.Sprintf("%s Wait for the start of %s.", summary, strings.Join(starting, ", "))
 	case len(failed) > 0:
 		return fmt.Sprintf("%s Repair or free the disk of %s.", summary, strings.Join(failed, ", "))
 	case len(unverified) > 0 && len(unreachable) > 0:
-		return fmt.Sprintf("%s %s cannot be verified without %s: start it. If that is impossible, see 'packlog recover --help'.", summary, strings.Join(unverified, ", "), strings.Join(unreachable, ", "))
+		return fmt.Sprintf("%s %s cannot be verified without %s: start it. If that is impossible, see 'packlog "+
+			"recover --help'.", summary, strings.Join(unverified, ", "), strings.Join(unreachable, ", "))
 	case len(unverified) > 0:
-		return fmt.Sprintf("%s Unverified: %s. The reasons follow. If replies are missing, check that the replicas reach each other's peer_address.", summary, strings.Join(unverified, ", "))
+		return fmt.Sprintf("%s Unverified: %s. The reasons follow. If replies are missing, check that the replicas "+
+			"reach each other's peer_address.", summary, strings.Join(unverified, ", "))
 	default:
-		return summary + " If a view change does not end within seconds, check that the replicas reach each other's peer_address."
+		return summary + " If a view change does not end within seconds, check that the replicas reach each other's " +
+			"peer_address."
 	}
 }
 
@@ -267,10 +274,13 @@ func (s *ClusterStatus) compareStateHashes(statuses []*replica.Status) {
 		}
 		hasMismatch := status.HasStateHashMismatch
 		for _, other := range statuses {
-			hasMismatch = hasMismatch || (other != nil && other.CheckpointOp == status.CheckpointOp && other.StateHash != status.StateHash)
+			hasMismatch = hasMismatch ||
+				(other != nil && other.CheckpointOp == status.CheckpointOp && other.StateHash != status.StateHash)
 		}
 		if hasMismatch {
-			s.addProblem("replica-%d has state hash %s at op %d, which differs from a peer's. Save the data directories, then erase the replica that is in the minority.", index, status.StateHash, status.CheckpointOp)
+			s.addProblem("replica-%d has state hash %s at op %d, which differs from a peer's. Save the data "+
+				"directories, then erase the replica that is in the minority.", index, status.StateHash,
+				status.CheckpointOp)
 		}
 	}
 }

@@ -32,10 +32,13 @@ func TestEvaluationOfFourReplicas(t *testing.T) {
 		expectedHealth  Health
 		expectedProblem string
 	}{
-		"no fault":           {func([]*NodeStatus) {}, HealthOK, ""},
-		"backup unreachable": {func(nodes []*NodeStatus) { nodes[3] = nil }, HealthDegraded, "replica-3 gives no status"},
-		"half unreachable":   {func(nodes []*NodeStatus) { nodes[2], nodes[3] = nil, nil }, HealthUnavailable, "Start replica-2, replica-3"},
-		"no primary":         {func(nodes []*NodeStatus) { nodes[0] = nil }, HealthUnavailable, "view change"},
+		"no fault": {func([]*NodeStatus) {}, HealthOK, ""},
+		"backup unreachable": {func(nodes []*NodeStatus) { nodes[3] = nil }, HealthDegraded,
+			"replica-3 gives no status"},
+		"half unreachable": {func(nodes []*NodeStatus) {
+			nodes[2], nodes[3] = nil, nil
+		}, HealthUnavailable, "Start replica-2, replica-3"},
+		"no primary": {func(nodes []*NodeStatus) { nodes[0] = nil }, HealthUnavailable, "view change"},
 		"replaced primary": {func(nodes []*NodeStatus) { nodes[3].Replica.View, nodes[3].Replica.IsPrimary = 3, true },
 			HealthDegraded, "replica-3 is in view 3, not 4"},
 		"blocked recovery": {func(nodes []*NodeStatus) { nodes[3], nodes[2].Replica.IsVerified = nil, false },
@@ -44,9 +47,15 @@ func TestEvaluationOfFourReplicas(t *testing.T) {
 			nodes[1].Replica.StorageError, nodes[2].Replica.StorageError = "full", "full"
 		},
 			HealthUnavailable, "free the disk of replica-1, replica-2"},
-		"backup cut off":   {func(nodes []*NodeStatus) { nodes[2].Replica.WaitingReason = "no working primary" }, HealthDegraded, "replica-2 is not ready"},
-		"backup not heard": {func(nodes []*NodeStatus) { nodes[0].Replica.ConnectedPeerCount = 2 }, HealthDegraded, "hears only 2 of its 3 peers"},
-		"lag":              {func(nodes []*NodeStatus) { nodes[1].Replica.IsCatchingUp = true }, HealthDegraded, "replica-1 is not ready: it is catching up"},
+		"backup cut off": {func(nodes []*NodeStatus) {
+			nodes[2].Replica.WaitingReason = "no working primary"
+		}, HealthDegraded, "replica-2 is not ready"},
+		"backup not heard": {func(nodes []*NodeStatus) {
+			nodes[0].Replica.ConnectedPeerCount = 2
+		}, HealthDegraded, "hears only 2 of its 3 peers"},
+		"lag": {func(nodes []*NodeStatus) {
+			nodes[1].Replica.IsCatchingUp = true
+		}, HealthDegraded, "replica-1 is not ready: it is catching up"},
 		"no execution": {func(nodes []*NodeStatus) {
 			for _, node := range nodes {
 				node.Probe = &ProbeResult{Error: "no result"}
@@ -82,28 +91,40 @@ func TestEvaluationOfFourReplicas(t *testing.T) {
 			nodes[1].Replica.Feed.Consumers = []changestream.ConsumerStatus{{Name: "billing", RetentionUsedPercent: 50}}
 		}, HealthDegraded, "The consumer billing is 0 s behind, which is 50%"},
 		"one replica retains the offset": {func(nodes []*NodeStatus) {
-			nodes[1].Replica.Feed.Consumers = []changestream.ConsumerStatus{{Name: "a", RetentionUsedPercent: 100, IsLost: true}}
+			nodes[1].Replica.Feed.Consumers = []changestream.ConsumerStatus{{Name: "a", RetentionUsedPercent: 100,
+				IsLost: true}}
 			nodes[2].Replica.Feed.Consumers = []changestream.ConsumerStatus{{Name: "a", RetentionUsedPercent: 49}}
 		}, HealthOK, ""},
 		"feed fails": {func(nodes []*NodeStatus) { nodes[1].Replica.Feed.Error = "no space" },
 			HealthDegraded, "replica-1 cannot store its change feed"},
 		"forwarding": {func(nodes []*NodeStatus) { nodes[1].Gateway.IsForwarding = true },
 			HealthDegraded, "replica-1 reaches the primary only through a backup"},
-		"diverged state":       {func(nodes []*NodeStatus) { nodes[1].Replica.StateHash = "bb" }, HealthDegraded, "differs from a peer's"},
-		"older checkpoint":     {func(nodes []*NodeStatus) { nodes[1].Replica.CheckpointOp, nodes[1].Replica.StateHash = 5, "bb" }, HealthOK, ""},
-		"little disk space":    {func(nodes []*NodeStatus) { nodes[1].Disk.AvailableBytes = 5 << 20 }, HealthDegraded, "only 5 MiB"},
-		"expiring certificate": {func(nodes []*NodeStatus) { nodes[1].CertificateExpiry = now.Add(time.Hour) }, HealthDegraded, "credentials renew replica-1"},
+		"diverged state": {func(nodes []*NodeStatus) {
+			nodes[1].Replica.StateHash = "bb"
+		}, HealthDegraded, "differs from a peer's"},
+		"older checkpoint": {func(nodes []*NodeStatus) {
+			nodes[1].Replica.CheckpointOp, nodes[1].Replica.StateHash = 5, "bb"
+		}, HealthOK, ""},
+		"little disk space": {func(nodes []*NodeStatus) {
+			nodes[1].Disk.AvailableBytes = 5 << 20
+		}, HealthDegraded, "only 5 MiB"},
+		"expiring certificate": {func(nodes []*NodeStatus) {
+			nodes[1].CertificateExpiry = now.Add(time.Hour)
+		}, HealthDegraded, "credentials renew replica-1"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			nodes := []*NodeStatus{newHealthyNodeStatus(0), newHealthyNodeStatus(1), newHealthyNodeStatus(2), newHealthyNodeStatus(3)}
+			nodes := []*NodeStatus{newHealthyNodeStatus(0), newHealthyNodeStatus(1), newHealthyNodeStatus(2),
+				newHealthyNodeStatus(3)}
 			testCase.change(nodes)
 			status := &ClusterStatus{Time: now}
 			for index, node := range nodes {
 				status.Replicas = append(status.Replicas, NodeReport{Node: config.NewReplicaID(index), Status: node})
 			}
 			status.evaluate()
-			if status.Health != testCase.expectedHealth || (len(status.Problems) > 0 && !strings.Contains(status.Problems[0], testCase.expectedProblem)) {
-				t.Errorf("health is %s with problems %q, expected %s with %q first", status.Health, status.Problems, testCase.expectedHealth, testCase.expectedProblem)
+			if status.Health != testCase.expectedHealth ||
+				(len(status.Problems) > 0 && !strings.Contains(status.Problems[0], testCase.expectedProblem)) {
+				t.Errorf("health is %s with problems %q, expected %s with %q first", status.Health, status.Problems,
+					testCase.expectedHealth, testCase.expectedProblem)
 			}
 			if status.Health != HealthUnavailable && status.Primary.Index != 0 {
 				t.Errorf("the primary is %s, expected replica-0", status.Primary)

@@ -24,7 +24,8 @@ func (s *ClusterStatus) evaluateConsumers(statuses []*replica.Status) {
 			s.addProblem("No reachable replica retains op %d, which the consumer %s needs. Start it from a snapshot, "+
 				"or run 'packlog tail --forget %[2]s'.", consumer.NextOp, consumer.Name)
 		case consumer.RetentionUsedPercent >= maxHealthyRetentionPercent:
-			s.addProblem("The consumer %s is %d s behind, which is %d%% of the retained changes. Start it or speed it up.",
+			s.addProblem("The consumer %s is %d s behind, which is %d%% of the retained changes. Start it or speed "+
+				"it up.",
 				consumer.Name, consumer.LagSeconds, consumer.RetentionUsedPercent)
 		}
 	}
@@ -37,7 +38,8 @@ func (w metricWriter) writeFeedMetrics(feed *changestream.FeedStatus) {
 		writeConsumerGauge := func(name, help string, value uint64) {
 			w.writeValue(prometheus.GaugeValue, name, help, value, prometheus.Labels{"consumer": consumer.Name})
 		}
-		writeConsumerGauge("feed_consumer_lag_ops", "Committed ops that the consumer has not processed.", consumer.LagOpCount)
+		writeConsumerGauge("feed_consumer_lag_ops", "Committed ops that the consumer has not processed.",
+			consumer.LagOpCount)
 		writeConsumerGauge("feed_consumer_lag_seconds", "Logged time that those ops span.", consumer.LagSeconds)
 		writeConsumerGauge("feed_consumer_retention_used_percent", "100 once the consumer's offset is lost.",
 			consumer.RetentionUsedPercent)

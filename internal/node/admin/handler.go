@@ -68,7 +68,9 @@ type Handler struct {
 func NewHandler(options HandlerOptions) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux()}
 	prober := &prober{getStatus: options.GetStatus, probeCommit: options.ProbeCommit}
-	h.mux.HandleFunc("GET "+livenessPath, func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, true) })
+	h.mux.HandleFunc("GET "+livenessPath, func(writer http.ResponseWriter, _ *http.Request) {
+		writeHealth(writer, true)
+	})
 	h.mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
 		writeHealth(writer, prober.getStatusWithSharedProbe().GetUnreadyReason() == "")
 	})
@@ -126,12 +128,15 @@ func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bo
 			writer.Header().Set("WWW-Authenticate", `Basic realm="packlog: use a credential's token as the password"`)
 			http.Error(writer, err.Error(), http.StatusUnauthorized)
 		case !isPermitted(principal.Role):
-			http.Error(writer, fmt.Sprintf("credential %q has role %s, which may not call %s", principal.Name, principal.Role, pattern), http.StatusForbidden)
+			http.Error(writer, fmt.Sprintf("credential %q has role %s, which may not call %s", principal.Name,
+				principal.Role, pattern), http.StatusForbidden)
 		case target != ownTarget && (target != "" || request.Method == http.MethodPost):
-			http.Error(writer, fmt.Sprintf("this address belongs to %s, but the %s header is %q", ownTarget, targetHeader, target), http.StatusMisdirectedRequest)
+			http.Error(writer, fmt.Sprintf("this address belongs to %s, but the %s header is %q", ownTarget,
+				targetHeader, target), http.StatusMisdirectedRequest)
 		default:
 			if request.Method == http.MethodPost {
-				h.options.Logger.Info("operator call", "path", request.URL.Path, "credential", principal.Name, "remote_address", request.RemoteAddr)
+				h.options.Logger.Info("operator call", "path", request.URL.Path, "credential", principal.Name,
+					"remote_address", request.RemoteAddr)
 			}
 			writer.Header().Del("Connection")
 			ctx := changestream.WithCredentialName(request.Context(), getCallerName(principal, request))

@@ -38,10 +38,12 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	status, writer := c.getStatus(), metricWriter(output)
 	writer.writeValue(prometheus.GaugeValue, "build_info", "Always 1; the labels identify the node.", 1,
-		prometheus.Labels{"version": status.Version, "node": status.Node.String(), "cluster_id": status.ClusterID.String()})
+		prometheus.Labels{"version": status.Version, "node": status.Node.String(),
+			"cluster_id": status.ClusterID.String()})
 	writer.writeFlag("ready", "1 if the node is ready for traffic.", status.GetUnreadyReason() == "")
 	if !status.CertificateExpiry.IsZero() {
-		writer.writeGauge("certificate_expiry_timestamp_seconds", "End of the validity of the node's certificate.", uint64(status.CertificateExpiry.Unix()))
+		writer.writeGauge("certificate_expiry_timestamp_seconds", "End of the validity of the node's certificate.",
+			uint64(status.CertificateExpiry.Unix()))
 	}
 	if status.Registry != nil {
 		writer.writeGauge("registry_revision", "Revision of the registry.toml in effect.", status.Registry.Revision)
@@ -61,7 +63,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if status.Replica != nil {
 		writer.writeGauge("replica_quorum_size", "Replicas that a commit needs.", uint64(c.replicaCount/2+1))
 		writer.writeGauge("replica_disk_used_bytes", "Size of the data directory.", uint64(status.Disk.UsedBytes))
-		writer.writeGauge("replica_disk_available_bytes", "Free space of the data file system.", uint64(status.Disk.AvailableBytes))
+		writer.writeGauge("replica_disk_available_bytes", "Free space of the data file system.",
+			uint64(status.Disk.AvailableBytes))
 		writer.writeReplicaMetrics(status.Replica)
 		writer.writeFeedMetrics(&status.Replica.Feed)
 	}
@@ -73,8 +76,10 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeFlag("replica_primary", "1 on the primary.", status.IsPrimary)
 	w.writeFlag("replica_verified", "1 once the replica's disk is known to be current.", status.IsVerified)
 	w.writeFlag("replica_voting", "1 if the replica is verified, hears the primary and can write.", isVoting(status))
-	w.writeFlag("replica_storage_error", "1 while a storage error keeps the replica out of the quorum.", status.StorageError != "")
-	w.writeFlag("replica_state_hash_mismatch", "1 if a peer reported another state hash for the same op.", status.HasStateHashMismatch)
+	w.writeFlag("replica_storage_error", "1 while a storage error keeps the replica out of the quorum.",
+		status.StorageError != "")
+	w.writeFlag("replica_state_hash_mismatch", "1 if a peer reported another state hash for the same op.",
+		status.HasStateHashMismatch)
 	w.writeFlag("replica_log_maintenance_error", "1 while log segments cannot be recycled or prepared.",
 		status.LogMaintenanceError != "")
 	w.writeFlag("replica_needs_bootstrap", "1 while this replica and its peers are empty.", status.NeedsBootstrap)
@@ -106,15 +111,19 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeCounter("replica_view_changes_total", "View changes.", status.ViewChangeCount)
 	w.writeCounter("replica_checkpoints_total", "Completed checkpoints.", status.CheckpointCount)
 	w.writeCounter("replica_state_transfers_total", "Checkpoints installed from a peer.", status.StateTransferCount)
-	w.writeCounter("replica_rollbacks_total", "Replays from the checkpoint after a view change discarded executed prepares.", status.RollbackCount)
+	w.writeCounter("replica_rollbacks_total",
+		"Replays from the checkpoint after a view change discarded executed prepares.", status.RollbackCount)
 	w.writeCounter("replica_prepares_total", "Executed prepares.", status.PrepareCount)
 	w.writeCounter("replica_requests_total", "Executed requests.", status.RequestCount)
 	w.writeCounter("replica_events_total", "Executed events.", status.EventCount)
 	w.writeCounter("replica_duplicate_requests_total", "Requests answered from the reply cache.", status.DuplicateCount)
-	w.writeHistogram("replica_queue_delay_seconds", "Time from a pack's arrival at the primary to its prepare.", &status.QueueDelay)
+	w.writeHistogram("replica_queue_delay_seconds", "Time from a pack's arrival at the primary to its prepare.",
+		&status.QueueDelay)
 	w.writeHistogram("replica_sync_duration_seconds", "Duration of one log write and sync.", &status.SyncLatency)
-	w.writeHistogram("replica_commit_duration_seconds", "Time from the creation of a prepare to its commit.", &status.CommitLatency)
-	w.writeHistogram("replica_execution_duration_seconds", "Time from the start of the execution of a prepare to its results.", &status.ExecutionLatency)
+	w.writeHistogram("replica_commit_duration_seconds", "Time from the creation of a prepare to its commit.",
+		&status.CommitLatency)
+	w.writeHistogram("replica_execution_duration_seconds",
+		"Time from the start of the execution of a prepare to its results.", &status.ExecutionLatency)
 }
 
 func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics) {
@@ -122,24 +131,36 @@ func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics) {
 	w.writeFlag("gateway_forwarding", "1 while the gateway reaches the primary only through a backup.",
 		statistics.IsForwarding)
 	w.writeGauge("gateway_connections", "Open client connections.", uint64(statistics.ConnectionCount))
-	w.writeGauge("gateway_waiting_clients", "Clients that are paused until the queue has room.", uint64(statistics.WaitingClientCount))
-	w.writeGauge("gateway_queue_bytes", "Requests that wait for their first transmission.", uint64(statistics.QueueBytes))
+	w.writeGauge("gateway_waiting_clients", "Clients that are paused until the queue has room.",
+		uint64(statistics.WaitingClientCount))
+	w.writeGauge("gateway_queue_bytes", "Requests that wait for their first transmission.",
+		uint64(statistics.QueueBytes))
 	w.writeGauge("gateway_in_flight_bytes", "Packs that are sent and unanswered.", uint64(statistics.InFlightBytes))
-	w.writeCounter("gateway_accepted_connections_total", "Accepted client connections.", statistics.AcceptedConnectionCount)
-	w.writeCounter("gateway_rejected_connections_total", "Connections closed at a connection limit.", statistics.RejectedConnectionCount)
-	w.writeCounter("gateway_authentication_failures_total", "Connections closed for their credential.", statistics.AuthenticationFailureCount)
-	w.writeCounter("gateway_malformed_frames_total", "Connections closed for a malformed frame.", statistics.MalformedFrameCount)
-	w.writeCounter("gateway_forced_disconnects_total", "Connections closed with an error frame, for any reason.", statistics.ForcedDisconnectCount)
+	w.writeCounter("gateway_accepted_connections_total", "Accepted client connections.",
+		statistics.AcceptedConnectionCount)
+	w.writeCounter("gateway_rejected_connections_total", "Connections closed at a connection limit.",
+		statistics.RejectedConnectionCount)
+	w.writeCounter("gateway_authentication_failures_total", "Connections closed for their credential.",
+		statistics.AuthenticationFailureCount)
+	w.writeCounter("gateway_malformed_frames_total", "Connections closed for a malformed frame.",
+		statistics.MalformedFrameCount)
+	w.writeCounter("gateway_forced_disconnects_total", "Connections closed with an error frame, for any reason.",
+		statistics.ForcedDisconnectCount)
 	w.writeCounter("gateway_requests_total", "Packed requests.", statistics.RequestCount)
 	w.writeCounter("gateway_pauses_total", "Times that a full queue paused a client.", statistics.PauseCount)
 	w.writeCounter("gateway_refusals_total", "Requests refused because the queue was full.", statistics.RefusalCount)
 	w.writeCounter("gateway_packs_total", "Built packs.", statistics.PackCount)
 	w.writeCounter("gateway_resent_packs_total", "Packs sent again.", statistics.ResentPackCount)
-	w.writeCounter("gateway_pack_bytes_total", "Size of the built packs after compression.", statistics.PackEncodedBytes)
-	writeStatusCounters[multibatch.Status](w, "gateway_replies_total", "Replies by request status.", statistics.ReplyCounts[:])
-	writeStatusCounters[reservation.Status](w, "gateway_results_total", "Results of applied events by status.", statistics.ResultCounts[:])
-	w.writeHistogram("gateway_queue_delay_seconds", "Time from a request's arrival to its first transmission.", &statistics.QueueDelay)
-	w.writeHistogram("gateway_request_duration_seconds", "Time from a request's arrival to its result.", &statistics.Latency)
+	w.writeCounter("gateway_pack_bytes_total", "Size of the built packs after compression.",
+		statistics.PackEncodedBytes)
+	writeStatusCounters[multibatch.Status](w, "gateway_replies_total", "Replies by request status.",
+		statistics.ReplyCounts[:])
+	writeStatusCounters[reservation.Status](w, "gateway_results_total", "Results of applied events by status.",
+		statistics.ResultCounts[:])
+	w.writeHistogram("gateway_queue_delay_seconds", "Time from a request's arrival to its first transmission.",
+		&statistics.QueueDelay)
+	w.writeHistogram("gateway_request_duration_seconds", "Time from a request's arrival to its result.",
+		&statistics.Latency)
 	w.writeStageMetrics(&statistics.Stages)
 }
 
@@ -147,7 +168,8 @@ func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics) {
 func writeStatusCounters[Status ~uint8](w metricWriter, name, help string, counts []uint64) {
 	for status, count := range counts {
 		if count > 0 {
-			w.writeValue(prometheus.CounterValue, name, help, count, prometheus.Labels{"status": fmt.Sprint(Status(status))})
+			w.writeValue(prometheus.CounterValue, name, help, count,
+				prometheus.Labels{"status": fmt.Sprint(Status(status))})
 		}
 	}
 }
@@ -172,14 +194,17 @@ func (w metricWriter) writeCounter(name, help string, value uint64) {
 	w.writeValue(prometheus.CounterValue, name, help, value, nil)
 }
 
-func (w metricWriter) writeValue(valueType prometheus.ValueType, name, help string, value uint64, labels prometheus.Labels) {
+func (w metricWriter) writeValue(
+	valueType prometheus.ValueType, name, help string, value uint64, labels prometheus.Labels,
+) {
 	w <- prometheus.MustNewConstMetric(newDescription(name, help, labels), valueType, float64(value))
 }
 
 func (w metricWriter) writeStageMetrics(statistics *metrics.StageStatistics) {
 	for stage := range metrics.StageCount {
 		labels := prometheus.Labels{"stage": stage.String()}
-		description := newDescription("gateway_stage_seconds_total", "Time that requests have spent in each stage.", labels)
+		description := newDescription("gateway_stage_seconds_total", "Time that requests have spent in each stage.",
+			labels)
 		w <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, statistics.SumSeconds[stage])
 		w.writeLabeledHistogram("gateway_latency_by_stage_seconds", "Latency of requests by their longest stage.",
 			&statistics.Latencies[stage], labels)
@@ -197,7 +222,8 @@ func (w metricWriter) writeLabeledHistogram(name, help string, histogram *metric
 		cumulativeCount += count
 		buckets[metrics.GetUpperBound(index).Seconds()] = cumulativeCount
 	}
-	w <- prometheus.MustNewConstHistogram(newDescription(name, help, labels), histogram.GetCount(), histogram.SumSeconds, buckets)
+	w <- prometheus.MustNewConstHistogram(newDescription(name, help, labels), histogram.GetCount(),
+		histogram.SumSeconds, buckets)
 }
 
 func newDescription(name, help string, labels prometheus.Labels) *prometheus.Desc {

@@ -90,7 +90,8 @@ func findPrimary(statuses []*replica.Status) (primaryIndex, voterCount int) {
 // isVoting is false for a backup that is cut off: its state stays normal, but it
 // waits for a view change.
 func isVoting(status *replica.Status) bool {
-	return status != nil && status.IsVerified && status.State == stateNormal && status.WaitingReason == "" && status.StorageError == ""
+	return status != nil && status.IsVerified && status.State == stateNormal && status.WaitingReason == "" &&
+		status.StorageError == ""
 }
 
 // WaitForPrimary repeats FindPrimary until it succeeds or ctx ends.
@@ -141,11 +142,13 @@ func (c *Client) TransferPrimary(ctx context.Context) (oldIndex, newIndex int, e
 // refuses while the cluster has a majority, which verifies the replica safely.
 func (c *Client) TrustDisk(ctx context.Context, replicaIndex int) error {
 	if primaryIndex, err := c.FindPrimaryAfterViewChange(ctx); err == nil {
-		return fmt.Errorf("refusing to trust a disk: replica-%d is the primary of a majority, which verifies replica-%d without that risk", primaryIndex, replicaIndex)
+		return fmt.Errorf("refusing to trust a disk: replica-%d is the primary of a majority, which verifies "+
+			"replica-%d without that risk", primaryIndex, replicaIndex)
 	}
 	id := config.NewReplicaID(replicaIndex)
 	if status, err := c.GetStatus(ctx, id); err == nil && status.Replica != nil && status.Replica.IsUnconfirmed {
-		return fmt.Errorf("the disk of %s is unconfirmed, and trust has no effect on it: start a majority of the replicas, and vouch for an unverified one if necessary", id)
+		return fmt.Errorf("the disk of %s is unconfirmed, and trust has no effect on it: start a majority of the "+
+			"replicas, and vouch for an unverified one if necessary", id)
 	}
 	return c.Call(ctx, id, http.MethodPost, trustDiskPath, nil)
 }
@@ -187,7 +190,8 @@ func (c *Client) CompareStateHashes(ctx context.Context, replicaIndexes []int) (
 	}
 	for position, checkpoint := range checkpoints {
 		if checkpoint != checkpoints[0] {
-			return checkpoint, fmt.Errorf("%w at op %d: replica-%d has %s, replica-%d has %s", ErrStateHashMismatch, checkpoint.Op,
+			return checkpoint, fmt.Errorf("%w at op %d: replica-%d has %s, replica-%d has %s", ErrStateHashMismatch,
+				checkpoint.Op,
 				replicaIndexes[0], checkpoints[0].StateHash, replicaIndexes[position], checkpoint.StateHash)
 		}
 	}
@@ -209,7 +213,9 @@ func (c *Client) requestCheckpoint(ctx context.Context) (uint64, error) {
 
 // getCommonCheckpoint fails unless all replicas have one checkpoint op of at
 // least minimumOp.
-func (c *Client) getCommonCheckpoint(ctx context.Context, replicaIndexes []int, minimumOp uint64) ([]Checkpoint, error) {
+func (c *Client) getCommonCheckpoint(
+	ctx context.Context, replicaIndexes []int, minimumOp uint64,
+) ([]Checkpoint, error) {
 	if len(replicaIndexes) == 0 {
 		return nil, errors.New("no replica is running")
 	}
@@ -220,8 +226,10 @@ func (c *Client) getCommonCheckpoint(ctx context.Context, replicaIndexes []int, 
 			return nil, err
 		}
 		checkpoints = append(checkpoints, Checkpoint{status.Replica.CheckpointOp, status.Replica.StateHash})
-		if expectedOp := max(minimumOp, checkpoints[0].Op, 1); status.Replica.CheckpointOp < expectedOp || status.Replica.CheckpointOp != checkpoints[0].Op {
-			return nil, fmt.Errorf("replica-%d (%s) has checkpoint op %d, expected %d", index, status.Replica.State, status.Replica.CheckpointOp, expectedOp)
+		if expectedOp := max(minimumOp, checkpoints[0].Op, 1); status.Replica.CheckpointOp < expectedOp ||
+			status.Replica.CheckpointOp != checkpoints[0].Op {
+			return nil, fmt.Errorf("replica-%d (%s) has checkpoint op %d, expected %d", index, status.Replica.State,
+				status.Replica.CheckpointOp, expectedOp)
 		}
 	}
 	return checkpoints, nil

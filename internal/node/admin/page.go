@@ -31,7 +31,8 @@ func (h *Handler) addPageRoutes(isPermitted func(credentials.Role) bool) {
 func (h *Handler) serveSections(writer http.ResponseWriter, request *http.Request) {
 	show, err := strconv.ParseUint(request.PathValue("show"), 10, 32)
 	if err != nil {
-		http.Error(writer, fmt.Sprintf("show is %q, expected a 32-bit number", request.PathValue("show")), http.StatusBadRequest)
+		http.Error(writer, fmt.Sprintf("show is %q, expected a 32-bit number", request.PathValue("show")),
+			http.StatusBadRequest)
 		return
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), sectionsTimeout)

@@ -33,7 +33,8 @@ func TestRevocationEndsAResponseInProgress(t *testing.T) {
 			_, lastError = io.WriteString(writer, name)
 		}
 	})
-	request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/stream", nil), httptest.NewRecorder()
+	request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/stream", nil),
+		httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+consumer.Token)
 	handler.ServeHTTP(response, request)
 	if body := response.Body.String(); body != "sales" || !errors.Is(lastError, credentials.ErrUnknownToken) {

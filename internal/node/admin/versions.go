@@ -23,7 +23,8 @@ func (s *ClusterStatus) checkLinkVersions() {
 			return other.Status.GetLinkVersions().Min > versions.Max
 		})
 		if index >= 0 {
-			s.addProblem("%s has link version %s and %s has %s, so they refuse each other. Upgrade %[1]s: see CHANGELOG.md.",
+			s.addProblem("%s has link version %s and %s has %s, so they refuse each other. Upgrade %[1]s: see "+
+				"CHANGELOG.md.",
 				report.Node, versions, reports[index].Node, reports[index].Status.GetLinkVersions())
 		}
 	}

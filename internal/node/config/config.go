@@ -156,7 +156,8 @@ func (c *Cluster) Validate() error {
 		problems = append(problems, errors.New("data_directory is empty"))
 	}
 	if c.RetentionBytes < minRetentionBytes {
-		problems = append(problems, fmt.Errorf("retention_bytes is %v, expected at least %v", c.RetentionBytes, minRetentionBytes))
+		problems = append(problems,
+			fmt.Errorf("retention_bytes is %v, expected at least %v", c.RetentionBytes, minRetentionBytes))
 	}
 	return errors.Join(append(problems,
 		checkNodeCounts(len(c.Replicas), len(c.Gateways)),
@@ -185,7 +186,8 @@ func (c *Cluster) validateAddresses() error {
 		if id.Kind == KindReplica {
 			checkAddress("peer_address", node.PeerAddress)
 		} else if node.PeerAddress != "" {
-			problems = append(problems, fmt.Errorf("gateways[%d].peer_address is %q, but only replicas have one", id.Index, node.PeerAddress))
+			problems = append(problems,
+				fmt.Errorf("gateways[%d].peer_address is %q, but only replicas have one", id.Index, node.PeerAddress))
 		}
 		checkAddress("client_address", node.ClientAddress)
 		checkAddress("admin_address", node.AdminAddress)

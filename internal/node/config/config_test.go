@@ -52,22 +52,28 @@ func TestErrorNamesTheBadValue(t *testing.T) {
 	replaceText := func(oldText, newText string) string { return strings.Replace(minimalFile, oldText, newText, 1) }
 	for _, testCase := range []struct{ content, override, expectedError string }{
 		{content: "retention = 5\n" + minimalFile, expectedError: "line 1: unknown key retention"},
-		{content: minimalFile + "[limits]\nmax_sessions = 5", expectedError: "line 15: unknown key limits.max_sessions"},
-		{content: "retention_bytes = \"4GB\"\n" + minimalFile, expectedError: `line 1: retention_bytes: "4GB" is not a byte size`},
+		{content: minimalFile + "[limits]\nmax_sessions = 5",
+			expectedError: "line 15: unknown key limits.max_sessions"},
+		{content: "retention_bytes = \"4GB\"\n" + minimalFile,
+			expectedError: `line 1: retention_bytes: "4GB" is not a byte size`},
 		{content: "retention_bytes = 5\n" + minimalFile, expectedError: "retention_bytes is 5, expected at least 1MiB"},
 		{content: minimalFile + "[limits]\nsession_idle_timeout = \"soon\"", expectedError: `"soon" is not a duration`},
 		{content: minimalFile + "[limits]\nsession_idle_timeout = 60", expectedError: "session_idle_timeout"},
-		{content: minimalFile + "[gateway]\nfill_delay = 5", expectedError: "fill_delay is 5: the duration has no unit"},
+		{content: minimalFile + "[gateway]\nfill_delay = 5",
+			expectedError: "fill_delay is 5: the duration has no unit"},
 		{content: minimalFile, override: "gateway.fill_delay=5_000", expectedError: "the duration has no unit"},
 		{content: minimalFile + "[limits]\nmax_session_count = \"many\"", expectedError: "limits.max_session_count"},
 		{content: "", expectedError: "the number of replicas is 0, expected 3 to 6"},
 		{content: replaceText("0123456789abcdef", ""), expectedError: "is not a cluster ID"},
-		{content: replaceText("db2:7401", "db2"), expectedError: `replicas[1].client_address is "db2": expected host:port`},
+		{content: replaceText("db2:7401", "db2"),
+			expectedError: `replicas[1].client_address is "db2": expected host:port`},
 		{content: replaceText("db2:7401", ":7401"), expectedError: `replicas[1].client_address is ":7401"`},
 		{content: replaceText("db2:7401", "db2:70000"), expectedError: "expected a port from 1 to 65535"},
-		{content: replaceText("db2:7401", "db1:7400"), expectedError: "replicas[0].peer_address and replicas[1].client_address are both"},
+		{content: replaceText("db2:7401", "db1:7400"),
+			expectedError: "replicas[0].peer_address and replicas[1].client_address are both"},
 		{content: minimalFile + "[[gateways]]\npeer_address = \"g:1\"", expectedError: "gateways[0].peer_address"},
-		{content: minimalFile, override: "limits.max_session_count=0", expectedError: "limits.max_session_count is 0, expected 1 to"},
+		{content: minimalFile, override: "limits.max_session_count=0",
+			expectedError: "limits.max_session_count is 0, expected 1 to"},
 		{content: minimalFile, override: "gateway.loops=1", expectedError: "unknown key gateway.loops"},
 		{content: minimalFile, override: "retention_bytes", expectedError: "expected key=value"},
 		{content: minimalFile, override: "retention_bytes=9999999999TiB", expectedError: "is not a byte size"},
@@ -81,7 +87,8 @@ func TestErrorNamesTheBadValue(t *testing.T) {
 }
 
 func TestOverridesChangeOnlyTheirKeys(t *testing.T) {
-	cluster, err := Parse([]byte(minimalFile), "retention_bytes=2GiB", "data_directory=2027", "limits.max_session_count=7", "limits.session_idle_timeout=90s")
+	cluster, err := Parse([]byte(minimalFile), "retention_bytes=2GiB", "data_directory=2027",
+		"limits.max_session_count=7", "limits.session_idle_timeout=90s")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -126,10 +133,12 @@ func TestReloadChangesOnlyAddresses(t *testing.T) {
 		{minimalFile[:100], false, true},
 	} {
 		writeFile(step.content)
-		if hasChanged, err := cluster.ReloadAddresses(); hasChanged != step.expectsChange || (err != nil) != step.expectsError {
+		if hasChanged, err := cluster.ReloadAddresses(); hasChanged != step.expectsChange ||
+			(err != nil) != step.expectsError {
 			t.Errorf("ReloadAddresses returned %v, %v for %q", hasChanged, err, step.content)
 		}
-		if current := cluster.GetCurrent(); current.Replicas[1].PeerAddress != "db9:7400" || current.RetentionBytes != DefaultRetentionBytes {
+		if current := cluster.GetCurrent(); current.Replicas[1].PeerAddress != "db9:7400" ||
+			current.RetentionBytes != DefaultRetentionBytes {
 			t.Errorf("the current configuration is %+v, expected host db9 and the default retention", current)
 		}
 	}
@@ -149,7 +158,8 @@ func TestEveryKeyIsDocumented(t *testing.T) {
 	documentation := strings.NewReplacer("[", "", "]", "").Replace(string(content))
 	for _, table := range []any{Cluster{}, Node{}, Limits{}, ReplicaTuning{}, GatewayTuning{}} {
 		for field := range reflect.TypeOf(table).Fields() {
-			if key, _, _ := strings.Cut(field.Tag.Get("toml"), ","); field.IsExported() && !strings.Contains(documentation, "`"+key+"`") {
+			if key, _, _ := strings.Cut(field.Tag.Get("toml"), ","); field.IsExported() &&
+				!strings.Contains(documentation, "`"+key+"`") {
 				t.Errorf("the key %q of %T is not documented", key, table)
 			}
 		}

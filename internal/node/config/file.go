@@ -39,7 +39,8 @@ func (c *Cluster) ResolvePaths(directory string) (*Cluster, error) {
 		return nil, err
 	}
 	resolved := *c
-	for _, field := range []*string{&resolved.DataDirectory, &resolved.ArchiveDirectory, &resolved.CredentialsDirectory} {
+	for _, field := range []*string{&resolved.DataDirectory, &resolved.ArchiveDirectory,
+		&resolved.CredentialsDirectory} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(directory, *field)
 		}

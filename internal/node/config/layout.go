@@ -26,7 +26,8 @@ func (c *Cluster) AddNodes(replicaHosts, gatewayHosts []string, basePort int) {
 		formatAddress := func(offset int) string {
 			return net.JoinHostPort(host, strconv.Itoa(basePort+nodeCounts[host]*portsPerNode+offset))
 		}
-		node := Node{PeerAddress: formatAddress(0), ClientAddress: formatAddress(1), AdminAddress: formatAddress(2), HTTPAddress: formatAddress(3)}
+		node := Node{PeerAddress: formatAddress(0), ClientAddress: formatAddress(1), AdminAddress: formatAddress(2),
+			HTTPAddress: formatAddress(3)}
 		nodeCounts[host]++
 		return node
 	}
@@ -48,7 +49,8 @@ func NewLoopbackCluster(replicaCount, gatewayCount, basePort int) (*Cluster, err
 	}
 	cluster := NewDefault()
 	cluster.ClusterID = wire.NewClusterID()
-	cluster.AddNodes(slices.Repeat([]string{LoopbackHost}, replicaCount), slices.Repeat([]string{LoopbackHost}, gatewayCount), basePort)
+	cluster.AddNodes(slices.Repeat([]string{LoopbackHost}, replicaCount),
+		slices.Repeat([]string{LoopbackHost}, gatewayCount), basePort)
 	return cluster, nil
 }
 

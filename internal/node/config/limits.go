@@ -49,9 +49,11 @@ func (l Limits) ComputeHash() uint64 {
 func (l Limits) validate() error {
 	return errors.Join(
 		checkRange("limits.max_session_count", l.MaxSessionCount, 1, 1<<24),
-		checkRange("limits.session_idle_timeout", l.SessionIdleTimeout, Duration(time.Second), Duration(365*24*time.Hour)),
+		checkRange("limits.session_idle_timeout", l.SessionIdleTimeout, Duration(time.Second),
+			Duration(365*24*time.Hour)),
 		checkRange("limits.reply_cache_bytes", l.ReplyCacheBytes, 0, 64<<30),
-		checkRange("limits.idempotency_key_window", l.IdempotencyKeyWindow, Duration(10*time.Minute), Duration(365*24*time.Hour)),
+		checkRange("limits.idempotency_key_window", l.IdempotencyKeyWindow, Duration(10*time.Minute),
+			Duration(365*24*time.Hour)),
 		checkRange("limits.idempotency_key_bytes", l.IdempotencyKeyBytes, 0, 64<<30),
 		checkRange("limits.max_seat_count", l.MaxSeatCount, 1, 1<<30),
 	)

@@ -70,7 +70,8 @@ func (c *Cluster) GetNode(id NodeID) (Node, error) {
 		nodes = c.Gateways
 	}
 	if id.Index < 0 || id.Index >= len(nodes) {
-		return Node{}, fmt.Errorf("%s index %d is out of range: the cluster has %d %ss", id.Kind, id.Index, len(nodes), id.Kind)
+		return Node{}, fmt.Errorf("%s index %d is out of range: the cluster has %d %ss", id.Kind, id.Index, len(nodes),
+			id.Kind)
 	}
 	return nodes[id.Index], nil
 }

@@ -85,7 +85,8 @@ func (t ReplicaTuning) validate() error {
 	}
 	return errors.Join(
 		checkRange("replica.failure_timeout", t.FailureTimeout, Duration(100*time.Millisecond), Duration(time.Minute)),
-		checkRange("replica.min_failure_timeout", t.GetMinFailureTimeout(), Duration(30*time.Millisecond), t.FailureTimeout),
+		checkRange("replica.min_failure_timeout", t.GetMinFailureTimeout(), Duration(30*time.Millisecond),
+			t.FailureTimeout),
 		checkRange("replica.checkpoint_interval_bytes", t.CheckpointIntervalBytes, 64<<10, 1<<40),
 		checkRange("replica.pipeline_depth", t.PipelineDepth, 1, 1024),
 		replicationErr,

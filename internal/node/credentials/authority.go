@@ -77,7 +77,8 @@ func Initialize(cluster *config.Cluster, furtherHosts ...string) error {
 func writeAuthority(cluster *config.Cluster, furtherHosts []string, oldCertificates []byte) error {
 	template := &x509.Certificate{
 		// Some TLS libraries select an issuer by its name alone, so that of each authority is unique.
-		Subject:               pkix.Name{CommonName: "packlog " + cluster.ClusterID.String(), SerialNumber: rand.Text()},
+		Subject: pkix.Name{CommonName: "packlog " + cluster.ClusterID.String(),
+			SerialNumber: rand.Text()},
 		KeyUsage:              x509.KeyUsageCertSign,
 		ExtKeyUsage:           nodeKeyUsages,
 		IsCA:                  true,
@@ -190,7 +191,9 @@ func selectNotBefore(directory string, id config.NodeID) time.Time {
 
 // createCertificate returns a PEM certificate and its new PEM key. With a nil
 // issuer the certificate is self-signed.
-func createCertificate(template *x509.Certificate, validity time.Duration, issuer *tls.Certificate) (certificatePEM, keyPEM []byte, err error) {
+func createCertificate(
+	template *x509.Certificate, validity time.Duration, issuer *tls.Certificate,
+) (certificatePEM, keyPEM []byte, err error) {
 	// P-256 because browsers, which open the status page, reject Ed25519.
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {

@@ -53,7 +53,8 @@ func LoadClient(path string) (*Client, error) {
 	client, content := &Client{}, config.TrimByteOrderMark(content)
 	// The decoder's error is dropped because it can quote part of the token.
 	if json.Unmarshal(content, client) != nil || client.Token == "" || len(client.Token) > MaxTokenSize {
-		return nil, fmt.Errorf("%s is not a client credential: expected JSON with name, role, token and authority", path)
+		return nil, fmt.Errorf("%s is not a client credential: expected JSON with name, role, token and authority",
+			path)
 	}
 	if client.authorities, err = parseAuthorities([]byte(client.Authority)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -105,7 +106,8 @@ func (c *Client) NewTLSConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: c.authorities, ServerName: ServerName, Certificates: c.nodeCertificates,
 		VerifyConnection: func(connection tls.ConnectionState) error {
-			return checkRevocation(connection.PeerCertificates[0], slices.Concat(c.RevokedCertificates, c.RevokedRanges))
+			return checkRevocation(connection.PeerCertificates[0],
+				slices.Concat(c.RevokedCertificates, c.RevokedRanges))
 		},
 	}
 }

@@ -74,7 +74,8 @@ func TestPeerHandshakeEstablishesIdentities(t *testing.T) {
 	cluster := createCluster(t)
 	listener := loadNode(t, cluster, config.NewReplicaID(0))
 	for _, id := range []config.NodeID{config.NewReplicaID(1), config.NewGatewayID(0)} {
-		state, err := runHandshake(t, listener.NewPeerListenerTLSConfig(), loadNode(t, cluster, id).NewPeerDialerTLSConfig(0))
+		state, err := runHandshake(t, listener.NewPeerListenerTLSConfig(),
+			loadNode(t, cluster, id).NewPeerDialerTLSConfig(0))
 		require.NoError(t, err)
 		if actualID, err := listener.VerifyPeer(state.PeerCertificates[0]); err != nil || actualID != id {
 			t.Errorf("the peer is %v (error %v), expected %v", actualID, err, id)
@@ -96,10 +97,13 @@ func TestHandshakeRefusesWrongIdentity(t *testing.T) {
 	}{
 		"client on the peer port":   {replica.NewPeerListenerTLSConfig(), client, "didn't provide a certificate"},
 		"dialer of another cluster": {replica.NewPeerListenerTLSConfig(), foreignDialer, "unknown authority"},
-		"peer of another cluster":   {foreignReplica.NewPeerListenerTLSConfig(), gateway.NewPeerDialerTLSConfig(0), "unknown authority"},
+		"peer of another cluster": {foreignReplica.NewPeerListenerTLSConfig(), gateway.NewPeerDialerTLSConfig(0),
+			"unknown authority"},
 		"server of another cluster": {foreignReplica.NewClientListenerTLSConfig(), client, "unknown authority"},
-		"another replica":           {replica.NewPeerListenerTLSConfig(), gateway.NewPeerDialerTLSConfig(1), "names replica-0, expected replica-1"},
-		"gateway as a replica":      {gateway.NewPeerListenerTLSConfig(), replica.NewPeerDialerTLSConfig(0), "names gateway-0, expected replica-0"},
+		"another replica": {replica.NewPeerListenerTLSConfig(), gateway.NewPeerDialerTLSConfig(1),
+			"names replica-0, expected replica-1"},
+		"gateway as a replica": {gateway.NewPeerListenerTLSConfig(), replica.NewPeerDialerTLSConfig(0),
+			"names gateway-0, expected replica-0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := runHandshake(t, testCase.server, testCase.client)
@@ -173,7 +177,8 @@ func TestPartiallyCopiedRegistryRevokesNobody(t *testing.T) {
 func TestNodeRefusesWrongOrExpiredCertificate(t *testing.T) {
 	cluster := createCluster(t)
 	directory := cluster.CredentialsDirectory
-	require.NoError(t, os.Rename(GetNodePath(directory, config.NewGatewayID(0)), GetNodePath(directory, config.NewReplicaID(0))))
+	require.NoError(t, os.Rename(GetNodePath(directory, config.NewGatewayID(0)),
+		GetNodePath(directory, config.NewReplicaID(0))))
 	_, err := LoadNode(directory, config.NewReplicaID(0))
 	require.ErrorText(t, err, "is the certificate of gateway-0")
 
@@ -187,19 +192,21 @@ func TestSecretsAreConfinedToPrivateFiles(t *testing.T) {
 	require.ErrorText(t, Initialize(cluster), "already contains a certificate authority")
 	client := loadClient(t, cluster, AdminClientName)
 	secretCount := 0
-	require.NoError(t, filepath.WalkDir(cluster.CredentialsDirectory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		content, _ := os.ReadFile(path)
-		if text := string(content); strings.Contains(text, "PRIVATE KEY") || strings.Contains(text, `"token"`) || strings.Contains(text, client.Token) {
-			secretCount++
-			if info, _ := entry.Info(); info.Mode().Perm() != secretFileMode {
-				t.Errorf("%s has mode %v, expected 0600", path, info.Mode())
+	require.NoError(t, filepath.WalkDir(cluster.CredentialsDirectory,
+		func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
 			}
-		}
-		return nil
-	}))
+			content, _ := os.ReadFile(path)
+			if text := string(content); strings.Contains(text, "PRIVATE KEY") || strings.Contains(text, `"token"`) ||
+				strings.Contains(text, client.Token) {
+				secretCount++
+				if info, _ := entry.Info(); info.Mode().Perm() != secretFileMode {
+					t.Errorf("%s has mode %v, expected 0600", path, info.Mode())
+				}
+			}
+			return nil
+		}))
 	if expectedCount := 1 + len(cluster.GetNodeIDs()) + 4; secretCount != expectedCount {
 		t.Errorf("%d files contain a secret, expected %d", secretCount, expectedCount)
 	}

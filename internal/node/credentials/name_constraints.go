@@ -38,7 +38,8 @@ func addNameConstraints(authority *x509.Certificate, nodeHosts, furtherHosts []s
 	// A type of name without any constraint would be unrestricted.
 	if len(authority.PermittedIPRanges) == 0 {
 		for _, unspecified := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
-			authority.ExcludedIPRanges = append(authority.ExcludedIPRanges, convertPrefix(netip.PrefixFrom(unspecified, 0)))
+			authority.ExcludedIPRanges = append(authority.ExcludedIPRanges,
+				convertPrefix(netip.PrefixFrom(unspecified, 0)))
 		}
 	}
 	return nil

@@ -42,8 +42,10 @@ func TestAuthorityIsValidOnlyForItsHosts(t *testing.T) {
 	named := createClusterOnHosts(t, []string{"db1", "DB2.seats.test.", "db_3"})
 	mixed := createClusterOnHosts(t, []string{"db1", "127.0.0.2", "::1"}, "seats.test", "127.5.0.0/16")
 	for cluster, hosts := range map[*config.Cluster]map[string]bool{
-		named: {ServerName: true, "db1": true, "db2.seats.test": true, "seats.test": false, "127.0.0.2": false, "::1": false},
-		mixed: {"db9.seats.test": true, "127.5.1.1": true, "::1": true, "x.test": false, "127.0.0.3": false, "::2": false},
+		named: {ServerName: true, "db1": true, "db2.seats.test": true, "seats.test": false, "127.0.0.2": false,
+			"::1": false},
+		mixed: {"db9.seats.test": true, "127.5.1.1": true, "::1": true, "x.test": false, "127.0.0.3": false,
+			"::2": false},
 	} {
 		for host, isExpectedValid := range hosts {
 			if err := verifyCertificateForHost(t, cluster, host); (err == nil) != isExpectedValid {

@@ -73,7 +73,8 @@ func (n *Node) Reload() (hasChanged bool, err error) {
 	n.reloadMutex.Lock()
 	defer n.reloadMutex.Unlock()
 	var fileInfos []os.FileInfo
-	for _, path := range []string{GetNodePath(n.directory, n.id), GetAuthorityCertificatePath(n.directory), GetRegistryPath(n.directory)} {
+	for _, path := range []string{GetNodePath(n.directory, n.id), GetAuthorityCertificatePath(n.directory),
+		GetRegistryPath(n.directory)} {
 		info, _ := os.Stat(path) // loadState reports a missing file.
 		fileInfos = append(fileInfos, info)
 	}

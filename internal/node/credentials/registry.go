@@ -85,11 +85,13 @@ func LoadRegistry(directory string) (*Registry, error) {
 		return nil, fmt.Errorf("%s: %w", GetRegistryPath(directory), err)
 	}
 	if registry.ClientCount != len(registry.Clients) {
-		return nil, fmt.Errorf("%s is incomplete: client_count is missing or differs from its %d clients", GetRegistryPath(directory), len(registry.Clients))
+		return nil, fmt.Errorf("%s is incomplete: client_count is missing or differs from its %d clients",
+			GetRegistryPath(directory), len(registry.Clients))
 	}
 	for _, entry := range registry.Clients {
 		if !entry.Role.isValid() || len(entry.TokenHash) != 2*sha256.Size {
-			return nil, fmt.Errorf("%s: client %q needs a role and a token_sha256 of 64 hexadecimal digits", GetRegistryPath(directory), entry.Name)
+			return nil, fmt.Errorf("%s: client %q needs a role and a token_sha256 of 64 hexadecimal digits",
+				GetRegistryPath(directory), entry.Name)
 		}
 		if err := validateChannel(entry.Role, entry.Channel); err != nil {
 			return nil, fmt.Errorf("%s: client %q: %w", GetRegistryPath(directory), entry.Name, err)
@@ -148,7 +150,8 @@ func AddClientInChannel(directory, name string, role Role, channel uint8) error 
 		return err
 	}
 	if !clientNamePattern.MatchString(name) {
-		return fmt.Errorf("client name is %q, expected 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+		return fmt.Errorf("client name is %q, expected 1 to 64 letters, digits, '.', '_' or '-', starting with a "+
+			"letter or digit", name)
 	}
 	authority, err := os.ReadFile(GetAuthorityCertificatePath(directory))
 	if err != nil {

@@ -41,7 +41,8 @@ func RemoveOldAuthorities(cluster *config.Cluster) error {
 			_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots})
 		}
 		if err != nil {
-			return fmt.Errorf("%s has no certificate of the new authority; run 'packlog credentials renew %[1]s': %w", id, err)
+			return fmt.Errorf("%s has no certificate of the new authority; run 'packlog credentials renew %[1]s': %w",
+				id, err)
 		}
 	}
 	content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Leaf.Raw})

@@ -22,7 +22,8 @@ func TestQuantileOfMergedHistograms(t *testing.T) {
 	fast.ObserveMany(-time.Second, 99)
 	slow.Observe(time.Hour)
 	fast.Add(&slow)
-	if p99, p100 := fast.getQuantile(0.99), fast.getQuantile(1); p99 != GetUpperBound(0) || p100 != GetUpperBound(BucketCount-1) {
+	if p99, p100 := fast.getQuantile(0.99), fast.getQuantile(1); p99 != GetUpperBound(0) ||
+		p100 != GetUpperBound(BucketCount-1) {
 		t.Errorf("p99 is %v and p100 is %v, expected the first and the last bucket", p99, p100)
 	}
 }

@@ -31,7 +31,8 @@ const (
 
 // String returns the name of the stage in snake case.
 func (s Stage) String() string {
-	return [StageCount]string{"socket", "pack_wait", "link", "prepare_wait", "sync", "execution", "reply", "cpu_wait"}[s]
+	return [StageCount]string{"socket", "pack_wait", "link", "prepare_wait", "sync", "execution", "reply",
+		"cpu_wait"}[s]
 }
 
 // StageDurations describes one request.

@@ -17,7 +17,8 @@ func (p *process) getConnectionPools(clientCount int) []admin.ConnectionPool {
 	}
 	if p.Cluster.Gateway.AcceptDatagrams {
 		datagramCount := max(clientCount-(descriptorCount-borrowedCount), 0)
-		pools = append(pools, admin.ConnectionPool{Name: "datagram", Used: datagramCount, Limit: p.gateway.getDatagramLimit()})
+		pools = append(pools,
+			admin.ConnectionPool{Name: "datagram", Used: datagramCount, Limit: p.gateway.getDatagramLimit()})
 	}
 	return pools
 }

@@ -101,7 +101,8 @@ func (l *gatewayLink) HandleClose(_ *eventloop.Conn, reason error) {
 	// A replica that starts a moment after the gateway causes no record.
 	if reason.Error() != l.loggedReason && l.redialDelay == maxGatewayRedialDelay {
 		l.loggedReason = reason.Error()
-		l.owner.node.options.Logger.Warn("gateway has no link to a replica and keeps retrying", "replica", l.replicaIndex, "reason", reason)
+		l.owner.node.options.Logger.Warn("gateway has no link to a replica and keeps retrying", "replica",
+			l.replicaIndex, "reason", reason)
 	}
 	l.owner.loop.ScheduleAfter(l.redialDelay/2+rand.N(l.redialDelay/2), l.dial)
 }

@@ -109,7 +109,8 @@ func (n *GatewayNode) createLoops() (err error) {
 		IsPermitted:        newOwnerFilter(n.options.Cluster, n.options.Logger),
 		MaxConnectionCount: n.connectionLimit + refusalConnectionCount,
 	}
-	n.uplink, err = gateway.NewUplink(n.getCoreOptions(loopCount), eventloop.ReadClock(), func() { n.loops[0].wakeLoop() })
+	n.uplink, err = gateway.NewUplink(n.getCoreOptions(loopCount), eventloop.ReadClock(),
+		func() { n.loops[0].wakeLoop() })
 	if err != nil {
 		return err
 	}
@@ -124,9 +125,10 @@ func (n *GatewayNode) createLoops() (err error) {
 		loopsByTransport[loop.loop] = loop
 	}
 	listenOptions.Loops = buildAcceptOrder(transportLoops)
-	n.listener, err = n.loops[0].loop.Listen(n.options.ListenAddress, listenOptions, func(conn *eventloop.Conn) eventloop.Handler {
-		return loopsByTransport[conn.GetLoop()].acceptClient(conn)
-	})
+	n.listener, err = n.loops[0].loop.Listen(n.options.ListenAddress, listenOptions,
+		func(conn *eventloop.Conn) eventloop.Handler {
+			return loopsByTransport[conn.GetLoop()].acceptClient(conn)
+		})
 	if err != nil || !tuning.AcceptDatagrams {
 		return err
 	}

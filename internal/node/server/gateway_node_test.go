@@ -111,7 +111,8 @@ func runOnEveryClientTransport(t *testing.T, test func(*gatewayFixture)) {
 func TestGatewayKeepsAClientThroughTheLargestBursts(t *testing.T) {
 	runOnEveryClientTransport(t, func(f *gatewayFixture) {
 		f.submitLargestBursts(f.connectClient())
-		if statistics := f.node.GetStatistics(); statistics.AcceptedConnectionCount != 1 || statistics.ForcedDisconnectCount != 0 {
+		if statistics := f.node.GetStatistics(); statistics.AcceptedConnectionCount != 1 ||
+			statistics.ForcedDisconnectCount != 0 {
 			f.t.Fatalf("statistics are %+v, expected one connection and no disconnect", statistics)
 		}
 	})
@@ -135,14 +136,17 @@ func TestGatewayClosesARevokedClient(t *testing.T) {
 	require.NoError(f.t, credentials.RevokeClient(f.node.options.Cluster.CredentialsDirectory, "sales"))
 	_, err := f.node.options.Credentials.Reload()
 	require.NoError(f.t, err)
-	f.waitUntil("the disconnect", func(s gateway.Statistics) bool { return s.AuthenticationFailureCount == 1 && s.ConnectionCount == 0 })
+	f.waitUntil("the disconnect", func(s gateway.Statistics) bool {
+		return s.AuthenticationFailureCount == 1 && s.ConnectionCount == 0
+	})
 }
 
 func TestGatewayExplainsItsConnectionLimitAndKeepsServing(t *testing.T) {
 	f := startGatewayFixture(t, true, func(tuning *config.GatewayTuning) { tuning.MaxConnectionCount = 1 })
 	f.clientConfig.Transport = client.TransportTCP
 	first := f.connectClient()
-	if _, err := client.Connect(t.Context(), f.clientConfig); err == nil || !strings.Contains(err.Error(), "connection limit") {
+	if _, err := client.Connect(t.Context(), f.clientConfig); err == nil ||
+		!strings.Contains(err.Error(), "connection limit") {
 		t.Fatalf("Connect beyond the limit returned %v, expected it to name the connection limit", err)
 	}
 	f.submitLargestBursts(first)
@@ -151,7 +155,8 @@ func TestGatewayExplainsItsConnectionLimitAndKeepsServing(t *testing.T) {
 func TestGatewayWithoutDatagramsSaysSo(t *testing.T) {
 	f := startGatewayFixture(t, false, func(tuning *config.GatewayTuning) { tuning.AcceptDatagrams = false })
 	f.clientConfig.UseDatagrams = true
-	if _, err := client.Connect(t.Context(), f.clientConfig); err == nil || !strings.Contains(err.Error(), "accept_datagrams") {
+	if _, err := client.Connect(t.Context(), f.clientConfig); err == nil ||
+		!strings.Contains(err.Error(), "accept_datagrams") {
 		t.Fatalf("Connect returned %v, expected it to name gateway.accept_datagrams", err)
 	}
 }
@@ -169,14 +174,17 @@ func TestGatewayDisconnectsOnlyTheNonReader(t *testing.T) {
 	_, err = io.ReadFull(conn, make([]byte, wire.ClientHeaderSize))
 	require.NoError(f.t, err)
 	go func() {
-		request := wire.AppendClientRequest(nil, wire.ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: make([]byte, 64*multibatch.EventSize)})
+		request := wire.AppendClientRequest(nil,
+			wire.ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: make([]byte, 64*multibatch.EventSize)})
 		for err := error(nil); err == nil; {
 			_, err = conn.Write(request)
 		}
 	}()
 	normal := f.connectClient()
 	f.submitLargestBursts(normal)
-	f.waitUntil("the disconnect", func(s gateway.Statistics) bool { return s.ForcedDisconnectCount == 1 && s.ConnectionCount == 1 })
+	f.waitUntil("the disconnect", func(s gateway.Statistics) bool {
+		return s.ForcedDisconnectCount == 1 && s.ConnectionCount == 1
+	})
 	f.submitLargestBursts(normal)
 }
 

@@ -61,7 +61,8 @@ func (h *replicaHost) openFeed(machine *inventory.Machine) (err error) {
 
 // addHistoryRoutes serves the change feed and backups.
 func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
-	addRoute := func(pattern string, isPermitted func(credentials.Role) bool, serve func(*replicaHost, *http.Request, io.Writer) error) {
+	addRoute := func(pattern string, isPermitted func(credentials.Role) bool,
+		serve func(*replicaHost, *http.Request, io.Writer) error) {
 		handler.AddRoute(pattern, isPermitted, func(writer http.ResponseWriter, request *http.Request) {
 			output := &streamWriter{writer: writer}
 			host, err := node.getHost()
@@ -73,7 +74,8 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 			case !output.hasStarted:
 				http.Error(writer, err.Error(), getHistoryStatusCode(err))
 			case request.Context().Err() == nil:
-				node.options.Logger.Warn("a stream ended", "path", request.URL.Path, "remote_address", request.RemoteAddr, "error", err)
+				node.options.Logger.Warn("a stream ended", "path", request.URL.Path, "remote_address",
+					request.RemoteAddr, "error", err)
 			}
 		})
 	}
@@ -83,17 +85,18 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 	addRoute("GET "+changestream.SkipPath+"{op}/{index}", credentials.Role.CanReadLog, (*replicaHost).serveFeedSkip)
 	addRoute("DELETE "+changestream.ConsumersPath+"{name}", credentials.Role.CanReadLog, (*replicaHost).forgetConsumer)
 	var backupMutex sync.Mutex
-	addRoute("GET "+backup.Path, credentials.Role.IsPrivileged, func(host *replicaHost, request *http.Request, output io.Writer) error {
-		minOp, err := strconv.ParseUint(cmp.Or(request.URL.Query().Get(backup.MinOpParameter), "0"), 10, 64)
-		if err != nil {
-			return fmt.Errorf("%s: %w", backup.MinOpParameter, err)
-		}
-		if !backupMutex.TryLock() {
-			return errBackupInProgress
-		}
-		defer backupMutex.Unlock()
-		return backup.Write(request.Context(), host.history, minOp, output)
-	})
+	addRoute("GET "+backup.Path, credentials.Role.IsPrivileged,
+		func(host *replicaHost, request *http.Request, output io.Writer) error {
+			minOp, err := strconv.ParseUint(cmp.Or(request.URL.Query().Get(backup.MinOpParameter), "0"), 10, 64)
+			if err != nil {
+				return fmt.Errorf("%s: %w", backup.MinOpParameter, err)
+			}
+			if !backupMutex.TryLock() {
+				return errBackupInProgress
+			}
+			defer backupMutex.Unlock()
+			return backup.Write(request.Context(), host.history, minOp, output)
+		})
 }
 
 func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) error {

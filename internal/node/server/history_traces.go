@@ -19,7 +19,8 @@ func (n *ReplicaNode) FindHistoryTraces() []string {
 		checkpoints, _ := storage.ListArchivedCheckpoints(archive)
 		if len(logs)+len(checkpoints) > 0 {
 			directory := n.options.Cluster.GetArchiveDirectory(id.Index)
-			traces = append(traces, fmt.Sprintf("%s has an archive in %s, which a new cluster must not use", id, directory))
+			traces = append(traces,
+				fmt.Sprintf("%s has an archive in %s, which a new cluster must not use", id, directory))
 		}
 	}
 	return traces

@@ -110,10 +110,12 @@ func TestReplicasStayConnectedThroughARollingChangeOfLinkVersions(t *testing.T) 
 func TestHandshakeSelectsTheHighestCommonVersionOrNamesTheOlderEnd(t *testing.T) {
 	f := newLinkFixture(t)
 	f.restartReplica(0, wire.LinkVersionRange{Min: 3, Max: 5})
-	for offered, expected := range map[wire.LinkVersionRange]wire.LinkVersion{{Min: 2, Max: 4}: 4, {Min: 4, Max: 9}: 5} {
+	for offered, expected := range map[wire.LinkVersionRange]wire.LinkVersion{{Min: 2, Max: 4}: 4,
+		{Min: 4, Max: 9}: 5} {
 		acceptance, err := wire.ParseLinkAcceptance(f.exchangeHello(offered).Payload, offered)
 		if err != nil || acceptance.Version != expected {
-			t.Errorf("versions %s get version %d and error %v, expected version %d", offered, acceptance.Version, err, expected)
+			t.Errorf("versions %s get version %d and error %v, expected version %d", offered, acceptance.Version, err,
+				expected)
 		}
 	}
 	olderEnds := map[wire.LinkVersionRange]string{{Min: 2, Max: 2}: "dialer", {Min: 6, Max: 7}: "replica"}
@@ -127,7 +129,8 @@ func TestHandshakeSelectsTheHighestCommonVersionOrNamesTheOlderEnd(t *testing.T)
 }
 
 func TestRefusalOfTheFirstReleaseIsExplained(t *testing.T) {
-	reason := wire.ParseLinkRefusal([]byte("link frame has format version 2, expected 1"), wire.GetSupportedLinkVersions())
+	reason := wire.ParseLinkRefusal([]byte("link frame has format version 2, expected 1"),
+		wire.GetSupportedLinkVersions())
 	if expected := "the replica runs an older release"; !strings.Contains(reason.Error(), expected) {
 		t.Fatalf("the reason is %q, expected %q in it", reason, expected)
 	}

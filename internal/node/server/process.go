@@ -97,7 +97,8 @@ type process struct {
 }
 
 func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err error) {
-	p = &process{ProcessOptions: options, id: config.NodeID{Kind: kind, Index: options.Index}, startTime: time.Now(), failures: make(chan error, 2)}
+	p = &process{ProcessOptions: options, id: config.NodeID{Kind: kind, Index: options.Index}, startTime: time.Now(),
+		failures: make(chan error, 2)}
 	p.ballast = allocateBallast(kind == config.KindReplica)
 	p.Logger = options.Logger.With("node", p.id.String())
 	if p.addresses, err = p.Cluster.GetNode(p.id); err != nil {
@@ -131,7 +132,8 @@ func checkLoopbackOnly(node config.Node) error {
 		}
 		for _, ip := range ips {
 			if !ip.IsLoopback() {
-				return fmt.Errorf("refusing to listen on %s without TLS, where anyone could act as an admin or a replica: set credentials_directory (see 'packlog init'), or pass --insecure", address)
+				return fmt.Errorf("refusing to listen on %s without TLS, where anyone could act as an admin or a "+
+					"replica: set credentials_directory (see 'packlog init'), or pass --insecure", address)
 			}
 		}
 	}
@@ -165,7 +167,8 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		return err
 	}
 	p.addAdminRoutes()
-	p.Logger.Info("started", "version", admin.GetVersion(), "cluster_id", p.Cluster.ClusterID.String(), "tls", p.credentials != nil,
+	p.Logger.Info("started", "version", admin.GetVersion(), "cluster_id", p.Cluster.ClusterID.String(), "tls",
+		p.credentials != nil,
 		"client_address", p.addresses.ClientAddress, "admin_address", p.addresses.AdminAddress)
 
 	if p.replica != nil {

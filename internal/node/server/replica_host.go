@@ -110,12 +110,13 @@ func (h *replicaHost) openCore() (err error) {
 		return err
 	}
 	h.store = state.Store
-	if h.storage, err = storage.Open(options.FileSystem, replay.GetIdentity(options.Cluster, options.Index), storage.Options{
-		RetentionBytes:           int64(options.Cluster.RetentionBytes),
-		Archive:                  options.ArchiveFileSystem,
-		UseGoroutines:            true,
-		CheckpointBytesPerSecond: checkpointBytesPerSecond,
-	}); err != nil {
+	if h.storage, err = storage.Open(options.FileSystem, replay.GetIdentity(options.Cluster, options.Index),
+		storage.Options{
+			RetentionBytes:           int64(options.Cluster.RetentionBytes),
+			Archive:                  options.ArchiveFileSystem,
+			UseGoroutines:            true,
+			CheckpointBytesPerSecond: checkpointBytesPerSecond,
+		}); err != nil {
 		return err
 	}
 	var seed [32]byte

@@ -231,7 +231,8 @@ func (h *replicaHost) closeRevokedLinks() {
 
 func (l *inboundLink) stopWaitingForHello() {
 	l.helloTimer.Cancel()
-	l.host.anonymousLinks = slices.DeleteFunc(l.host.anonymousLinks, func(other *inboundLink) bool { return other == l })
+	l.host.anonymousLinks = slices.DeleteFunc(l.host.anonymousLinks,
+		func(other *inboundLink) bool { return other == l })
 }
 
 // HandleClose implements transport.Handler.

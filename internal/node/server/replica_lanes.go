@@ -18,7 +18,8 @@ type laneSet struct {
 func startLanes(owner *eventloop.Loop, pinsExecution bool) (*laneSet, error) {
 	lanes := &laneSet{owner: owner}
 	for lane := range lanes.loops {
-		loop, err := eventloop.NewLoop(eventloop.LoopOptions{IsPinned: pinsExecution && replica.Lane(lane) == replica.LaneApply})
+		loop, err := eventloop.NewLoop(eventloop.LoopOptions{IsPinned: pinsExecution &&
+			replica.Lane(lane) == replica.LaneApply})
 		if err != nil {
 			lanes.stop()
 			return nil, err

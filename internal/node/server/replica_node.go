@@ -147,7 +147,8 @@ func (h *replicaHost) callCore(function func(core *replica.Replica)) error {
 // GetStatus returns a snapshot of the replica.
 func (n *ReplicaNode) GetStatus() (status replica.Status) {
 	if err := n.callCore(func(core *replica.Replica) { status = core.GetStatus() }); err != nil {
-		return replica.Status{State: wire.StatusRecovering.String(), WaitingReason: "the data directory is closed", StorageError: err.Error()}
+		return replica.Status{State: wire.StatusRecovering.String(), WaitingReason: "the data directory is closed",
+			StorageError: err.Error()}
 	}
 	if host, err := n.getHost(); err == nil {
 		status.Feed = host.feed.GetStatus()

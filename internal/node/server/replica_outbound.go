@@ -47,7 +47,8 @@ const (
 )
 
 func newPeerLinks(host *replicaHost, peer int) peerLinks {
-	links := []*outboundLink{{host: host, peer: peer, kind: wire.LinkControl}, {host: host, peer: peer, kind: wire.LinkBulk}}
+	links := []*outboundLink{{host: host, peer: peer, kind: wire.LinkControl},
+		{host: host, peer: peer, kind: wire.LinkBulk}}
 	for offset := range wire.LinkKind(wire.RepairLinkCount) {
 		links = append(links, &outboundLink{host: host, peer: peer, kind: wire.LinkRepair + offset})
 	}
@@ -82,7 +83,8 @@ func (h *replicaHost) SendToPeer(index int, message *wire.PeerMessage) {
 	for payload := range message.GetPayloads {
 		conn.WriteImmutable(payload)
 	}
-	if message.Type == wire.PeerPrepare || message.Type == wire.PeerPrepareOutline || message.Type == wire.PeerPrepareOK {
+	if message.Type == wire.PeerPrepare || message.Type == wire.PeerPrepareOutline ||
+		message.Type == wire.PeerPrepareOK {
 		conn.Flush() // A commit waits for these, so they must not wait for the rest of the iteration.
 	}
 }
@@ -124,7 +126,8 @@ func (h *replicaHost) maintainOutboundLinks(now time.Duration) {
 // DNS has changed, the peer's messages come from another incarnation than the one that accepted the link.
 func (l *outboundLink) isStale(now time.Duration) bool {
 	incarnation, isLive := l.host.core.GetPeerIncarnation(l.peer)
-	isSuperseded := isLive && l.isAccepted() && incarnation != l.acceptance.Incarnation && now-l.dialTime > minLinkTimeout
+	isSuperseded := isLive && l.isAccepted() && incarnation != l.acceptance.Incarnation &&
+		now-l.dialTime > minLinkTimeout
 	isSilent := l.host.tick-l.lastReceiveTick > l.host.linkTimeoutTicks
 	return isSilent || isSuperseded || l.address != l.getCurrentAddress()
 }

@@ -28,7 +28,8 @@ func (f blockingFileSystem) List() ([]string, error) {
 
 func TestLivenessCheckSucceedsWhileTheDataDirectoryLoads(t *testing.T) {
 	cluster := config.NewDefault()
-	cluster.ClusterID, cluster.DataDirectory, cluster.AllowVolatileDataDirectory = wire.NewClusterID(), t.TempDir(), true
+	cluster.ClusterID, cluster.DataDirectory, cluster.AllowVolatileDataDirectory = wire.NewClusterID(), t.TempDir(),
+		true
 	// The host depends on the process ID, so that concurrent runs can use the same ports.
 	host := fmt.Sprintf("127.255.%d.%d", os.Getpid()>>8&255, os.Getpid()&255)
 	cluster.AddNodes([]string{host, host, host}, nil, config.DefaultBasePort)

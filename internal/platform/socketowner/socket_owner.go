@@ -109,7 +109,8 @@ func querySocket(source, destination netip.AddrPort) (response diagnosticRespons
 // exchangeMessage needs no wait, because the kernel queues its response during the write.
 func exchangeMessage(request []byte) ([]byte, error) {
 	const maxResponseSize = 1024
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK,
+		unix.NETLINK_SOCK_DIAG)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +141,8 @@ type restrictedListener struct {
 func (l restrictedListener) Accept() (net.Conn, error) {
 	for {
 		connection, err := l.Listener.Accept()
-		if err != nil || l.isPermitted(convertAddress(connection.LocalAddr()), convertAddress(connection.RemoteAddr())) {
+		if err != nil || l.isPermitted(convertAddress(connection.LocalAddr()),
+			convertAddress(connection.RemoteAddr())) {
 			return connection, err
 		}
 		_ = connection.Close()

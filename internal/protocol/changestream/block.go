@@ -64,7 +64,9 @@ func (e *Encoder) Begin(header Header) {
 }
 
 // AppendChange adds a change, and appends a block to output whenever one is full.
-func (e *Encoder) AppendChange(output []byte, event *reservation.Event, state reservation.SeatState, expiresAt uint32) []byte {
+func (e *Encoder) AppendChange(
+	output []byte, event *reservation.Event, state reservation.SeatState, expiresAt uint32,
+) []byte {
 	if e.header.ChangeCount == MaxChangeCount {
 		output = e.appendBlock(output)
 	}
@@ -84,7 +86,8 @@ func (e *Encoder) Finish(output []byte) []byte {
 
 func (e *Encoder) appendBlock(output []byte) []byte {
 	header, start, order := &e.header, len(output), binary.LittleEndian
-	output = multibatch.AppendCompressedEvents(slices.Grow(output, HeaderSize)[:start+HeaderSize], eventview.ViewEventBytes(e.records[:header.ChangeCount]))
+	output = multibatch.AppendCompressedEvents(slices.Grow(output, HeaderSize)[:start+HeaderSize],
+		eventview.ViewEventBytes(e.records[:header.ChangeCount]))
 	block := output[start:]
 	var flags byte
 	if header.IsLast {
@@ -156,7 +159,8 @@ func (d *Decoder) Decode(data []byte) (Header, error) {
 	if err != nil {
 		return Header{}, err
 	}
-	if !multibatch.DecompressEvents(eventview.ViewEventBytes(d.records[:header.ChangeCount]), data[HeaderSize:header.Size]) {
+	if !multibatch.DecompressEvents(eventview.ViewEventBytes(d.records[:header.ChangeCount]),
+		data[HeaderSize:header.Size]) {
 		return Header{}, errors.New("change block has a malformed body")
 	}
 	d.count = header.ChangeCount

@@ -10,7 +10,8 @@ import (
 )
 
 func buildEvent(index int) reservation.Event {
-	return reservation.Event{Operation: reservation.OperationHold, Seat: uint32(index), UserData: [32]byte{31: byte(index / 3)}}
+	return reservation.Event{Operation: reservation.OperationHold, Seat: uint32(index),
+		UserData: [32]byte{31: byte(index / 3)}}
 }
 
 func encodeChanges(count int) []byte {
@@ -33,12 +34,14 @@ func TestRoundTripAcrossBlocks(t *testing.T) {
 				t.Fatal(err)
 			}
 			data = data[header.Size:]
-			if header.Op != 7 || header.Timestamp != 9 || header.ClusterID[15] != 1 || int(header.FirstIndex) != decodedCount || header.IsLast != (len(data) == 0) {
+			if header.Op != 7 || header.Timestamp != 9 || header.ClusterID[15] != 1 ||
+				int(header.FirstIndex) != decodedCount || header.IsLast != (len(data) == 0) {
 				t.Fatalf("%d changes: unexpected header %+v", count, header)
 			}
 			for index := range header.ChangeCount {
 				var event reservation.Event
-				if state, expiresAt := decoder.GetChange(index, &event); event != buildEvent(decodedCount) || state != reservation.SeatHeld || int(expiresAt) != decodedCount {
+				if state, expiresAt := decoder.GetChange(index, &event); event != buildEvent(decodedCount) ||
+					state != reservation.SeatHeld || int(expiresAt) != decodedCount {
 					t.Fatalf("%d changes: change %d differs", count, decodedCount)
 				}
 				decodedCount++

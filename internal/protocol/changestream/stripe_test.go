@@ -49,7 +49,9 @@ func TestStripedStreamArrivesWholeOnTheAvailableConnections(t *testing.T) {
 		}
 		first, err := openPath(StreamPath)
 		require.NoError(t, err)
-		actual, err := io.ReadAll(NewStripeReader(first, func() (io.ReadCloser, error) { return openPath(StripesPath) }))
+		actual, err := io.ReadAll(NewStripeReader(first, func() (io.ReadCloser, error) {
+			return openPath(StripesPath)
+		}))
 		require.NoError(t, err)
 		server.Close()
 		expectedCount := min(1+freeCount, MaxStripeCount)

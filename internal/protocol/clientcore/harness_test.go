@@ -76,7 +76,8 @@ func newReadyHarness(t testing.TB, config Config) *harness {
 
 func (h *harness) completeHandshake(keepAliveInterval time.Duration) {
 	h.session.candidate.OnConnected(h.now)
-	h.receive(wire.AppendClientWelcome(nil, wire.ClientWelcome{Session: testSessionID, KeepAliveInterval: keepAliveInterval}))
+	h.receive(wire.AppendClientWelcome(nil,
+		wire.ClientWelcome{Session: testSessionID, KeepAliveInterval: keepAliveInterval}))
 }
 
 func newWelcome() []byte {
@@ -112,7 +113,8 @@ func newEvents(sequence uint64) []byte {
 func (h *harness) submit(count int, deadline time.Duration) {
 	h.t.Helper()
 	for range count {
-		if _, err := h.session.Submit(h.now, Request{Events: newEvents(h.session.window.next), Deadline: deadline}); err != nil {
+		if _, err := h.session.Submit(h.now,
+			Request{Events: newEvents(h.session.window.next), Deadline: deadline}); err != nil {
 			h.t.Fatal(err)
 		}
 	}

@@ -106,9 +106,11 @@ func TestOutcomesAreTrueUnderRandomFaults(t *testing.T) {
 		isCompleted := map[uint64]bool{}
 		for _, completion := range r.completions {
 			outcome, sequence := completion.Outcome, completion.Sequence
-			if isCompleted[sequence] || outcome != OutcomeUnknown && r.isApplied[sequence] != (outcome == OutcomeApplied) ||
+			if isCompleted[sequence] ||
+				outcome != OutcomeUnknown && r.isApplied[sequence] != (outcome == OutcomeApplied) ||
 				completion.Err != nil && !errors.Is(completion.Err, ErrDeadline) {
-				t.Fatalf("seed %d: sequence %d has outcome %d and error %v; applied is %v", seed, sequence, outcome, completion.Err, r.isApplied[sequence])
+				t.Fatalf("seed %d: sequence %d has outcome %d and error %v; applied is %v", seed, sequence, outcome,
+					completion.Err, r.isApplied[sequence])
 			}
 			isCompleted[sequence] = true
 			outcomeCounts[outcome]++

@@ -112,7 +112,9 @@ func TestNotAppliedNeedsProof(t *testing.T) {
 		expected []Outcome
 	}{
 		"transmitted": {func(*harness) {}, []Outcome{OutcomeUnknown, OutcomeUnknown}},
-		"gap":         {func(h *harness) { h.reply(2, multibatch.StatusGap) }, []Outcome{OutcomeUnknown, OutcomeUnknown}},
+		"gap": {func(h *harness) {
+			h.reply(2, multibatch.StatusGap)
+		}, []Outcome{OutcomeUnknown, OutcomeUnknown}},
 		"submitted during a reconnection": {func(h *harness) {
 			h.session.ResetConnection(0)
 			h.submit(1, 0)
@@ -145,10 +147,13 @@ func TestAbandonedRequestHoldsBackLaterOnesUntilItIsSkipped(t *testing.T) {
 
 func TestWrongReplyIsNeverAResult(t *testing.T) {
 	for name, corrupt := range map[string]func(*wire.ClientReply){
-		"other request": func(reply *wire.ClientReply) { *reply = newReply(4, multibatch.StatusApplied); reply.Sequence = 1 },
-		"flipped bit":   func(reply *wire.ClientReply) { reply.Results[5] ^= 1 },
-		"zero status":   func(reply *wire.ClientReply) { reply.Status = 0 },
-		"stale":         func(reply *wire.ClientReply) { *reply = newReply(1, multibatch.StatusStale) },
+		"other request": func(reply *wire.ClientReply) {
+			*reply = newReply(4, multibatch.StatusApplied)
+			reply.Sequence = 1
+		},
+		"flipped bit": func(reply *wire.ClientReply) { reply.Results[5] ^= 1 },
+		"zero status": func(reply *wire.ClientReply) { reply.Status = 0 },
+		"stale":       func(reply *wire.ClientReply) { *reply = newReply(1, multibatch.StatusStale) },
 	} {
 		h := newReadyHarness(t, Config{})
 		h.submit(1, 0)
@@ -170,7 +175,8 @@ func TestDuplicateOfAnsweredRequestGetsExtraReply(t *testing.T) {
 	}
 	h.expectRequests(1, 1)
 	h.reply(1, multibatch.StatusDuplicate)
-	if h.expectOutcomes(OutcomeApplied); len(h.extraReplies) != 1 || !VerifyReply(testSessionID, newEvents(1), h.extraReplies[0]) {
+	if h.expectOutcomes(OutcomeApplied); len(h.extraReplies) != 1 ||
+		!VerifyReply(testSessionID, newEvents(1), h.extraReplies[0]) {
 		t.Errorf("extra replies are %v", h.extraReplies)
 	}
 }

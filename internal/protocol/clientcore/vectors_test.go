@@ -192,7 +192,8 @@ func TestPolicyVectorsAreCurrent(t *testing.T) {
 	}
 	committed, readError := os.ReadFile(policyVectorsPath)
 	if err != nil || readError != nil || !bytes.Equal(committed, expected) {
-		t.Fatalf("%s is out of date (errors: %v, %v); run 'go test ./internal/protocol/clientcore -run Vectors -rewrite'",
+		t.Fatalf("%s is out of date (errors: %v, %v); run 'go test ./internal/protocol/clientcore -run Vectors "+
+			"-rewrite'",
 			policyVectorsPath, err, readError)
 	}
 }

@@ -108,7 +108,8 @@ func (b *Batch) Validate() error {
 	case KindRequest:
 		if b.LowestUnanswered < FirstSequence || b.Sequence > MaxSequence ||
 			b.LowestUnanswered > b.Sequence || b.Sequence-b.LowestUnanswered >= MaxInFlight {
-			return fmt.Errorf("sequence %d with lowest unanswered sequence %d: expected %d <= lowest <= sequence < lowest + %d and sequence < 2^63",
+			return fmt.Errorf("sequence %d with lowest unanswered sequence %d: expected %d <= lowest <= sequence < "+
+				"lowest + %d and sequence < 2^63",
 				b.Sequence, b.LowestUnanswered, FirstSequence, MaxInFlight)
 		}
 	case KindOpenSession:

@@ -157,7 +157,8 @@ func (b *ResultBuilder) FinishInto(buffer []byte, id PackID, compress bool) []by
 
 func (r *Reply) validate() error {
 	size := len(r.Results)
-	if !r.Status.IsValid() || size%ResultSize != 0 || size > MaxEventCount*ResultSize || (size > 0 && !r.Status.HasResults()) {
+	if !r.Status.IsValid() || size%ResultSize != 0 || size > MaxEventCount*ResultSize ||
+		(size > 0 && !r.Status.HasResults()) {
 		return fmt.Errorf("reply with status %v cannot have %d bytes of results", r.Status, size)
 	}
 	return nil

@@ -15,7 +15,8 @@ var testPackID = PackID{Gateway: 7, Sequence: 9}
 // drawElements returns count elements whose words repeat those of the previous element at a drawn rate.
 func drawElements(t *rapid.T, count, elementSize int) []byte {
 	random := newRandom(rapid.Uint64().Draw(t, "seed"))
-	return generateElements(random, count, elementSize, rapid.SampledFrom([]float64{0, 0.3, 0.9, 1}).Draw(t, "changeFraction"))
+	return generateElements(random, count, elementSize,
+		rapid.SampledFrom([]float64{0, 0.3, 0.9, 1}).Draw(t, "changeFraction"))
 }
 
 func drawBatch(t *rapid.T) Batch {
@@ -68,7 +69,8 @@ func buildResultPack(replies []Reply, compress bool) []byte {
 func newSampleBatches() []Batch {
 	random := newRandom(1)
 	return []Batch{
-		{Session: 1, Sequence: 5, LowestUnanswered: 3, Kind: KindRequest, Events: generateElements(random, 3, EventSize, 0.3)},
+		{Session: 1, Sequence: 5, LowestUnanswered: 3, Kind: KindRequest,
+			Events: generateElements(random, 3, EventSize, 0.3)},
 		NewOpenSessionBatch(0, [SecretSize]byte{1}),
 		{Session: 1, Kind: KindCloseSession},
 		NewKeyedBatch("scope", "key", generateElements(random, 2, EventSize, 0.3)),
@@ -91,7 +93,8 @@ func TestPacksRoundTripWithinTheSizeLimit(t *testing.T) {
 			header, packBatches, err := decoder.Decode(pack)
 			if err != nil || header.ID != testPackID || header.Size != len(pack) || header.RawSize != rawSize ||
 				header.BatchCount != batchCount || len(pack) > rawSize || rawSize > sizeLimit {
-				t.Fatalf("header %+v, error %v for %d bytes, raw size %d, limit %d", header, err, len(pack), rawSize, sizeLimit)
+				t.Fatalf("header %+v, error %v for %d bytes, raw size %d, limit %d", header, err, len(pack), rawSize,
+					sizeLimit)
 			}
 			for _, batch := range packBatches {
 				batch.Events = bytes.Clone(batch.Events)
@@ -114,7 +117,8 @@ func TestResultPacksRoundTrip(t *testing.T) {
 	var decoder ResultDecoder
 	rapid.Check(t, func(t *rapid.T) {
 		replies := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Reply {
-			reply := Reply{Status: Status(rapid.IntRange(1, int(StatusLimit)-1).Draw(t, "status")), Checksum: rapid.Uint64().Draw(t, "checksum")}
+			reply := Reply{Status: Status(rapid.IntRange(1, int(StatusLimit)-1).Draw(t, "status")),
+				Checksum: rapid.Uint64().Draw(t, "checksum")}
 			if reply.Status.HasResults() {
 				reply.Results = drawElements(t, rapid.IntRange(0, MaxEventCount).Draw(t, "resultCount"), ResultSize)
 			}
@@ -214,14 +218,16 @@ func FuzzPackDecoder(f *testing.F) {
 			return
 		}
 		secondHeader, decoded, err := new(PackDecoder).Decode(buildPack(batches, true))
-		if err != nil || secondHeader.RawSize != header.RawSize || !slices.EqualFunc(decoded, batches, areBatchesEqual) {
+		if err != nil || secondHeader.RawSize != header.RawSize ||
+			!slices.EqualFunc(decoded, batches, areBatchesEqual) {
 			t.Fatalf("accepted pack does not round-trip: %v", err)
 		}
 	})
 }
 
 func FuzzResultDecoder(f *testing.F) {
-	replies := []Reply{{Status: StatusGap}, {Status: StatusApplied, Checksum: 1, Results: generateElements(newRandom(1), 5, ResultSize, 0.3)}}
+	replies := []Reply{{Status: StatusGap},
+		{Status: StatusApplied, Checksum: 1, Results: generateElements(newRandom(1), 5, ResultSize, 0.3)}}
 	f.Add(buildResultPack(replies, false))
 	f.Add(buildResultPack(replies, true))
 	f.Fuzz(func(t *testing.T, data []byte) {

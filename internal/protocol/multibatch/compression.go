@@ -127,7 +127,8 @@ func expandWords(elements, masks, words []byte, elementSize int) {
 		copy(element, previous)
 		binary.LittleEndian.PutUint64(element, getWord(previous)+firstWordStep)
 		for ; mask != 0; mask &= mask - 1 {
-			binary.LittleEndian.PutUint64(element[bits.TrailingZeros(mask)*wordSize:], binary.LittleEndian.Uint64(words))
+			binary.LittleEndian.PutUint64(element[bits.TrailingZeros(mask)*wordSize:],
+				binary.LittleEndian.Uint64(words))
 			words = words[wordSize:]
 		}
 		previous, elements = element, elements[elementSize:]

@@ -38,7 +38,8 @@ func generateElements(random *rand.Rand, count, elementSize int, changeFraction 
 
 func TestIncompressibleEventsStayRaw(t *testing.T) {
 	for changeFraction, expectedSize := range map[float64]int{1: 10 * EventSize, 0: 10 * 2} {
-		pack := buildPack([]Batch{{Kind: KindQuery, Events: generateElements(newRandom(1), 10, EventSize, changeFraction)}}, true)
+		pack := buildPack([]Batch{{Kind: KindQuery,
+			Events: generateElements(newRandom(1), 10, EventSize, changeFraction)}}, true)
 		if size := len(pack) - PackHeaderSize - BatchEntrySize; size != expectedSize {
 			t.Errorf("changeFraction %v: body has %d bytes, expected %d", changeFraction, size, expectedSize)
 		}
@@ -105,7 +106,8 @@ func generateHolds(random *rand.Rand, eventCount int) []byte {
 	var events []reservation.Event
 	for len(events) < eventCount {
 		identifiers := generateElements(random, 1, 32, 1)
-		seats := reservation.Seats{Show: random.Uint32N(100), Section: random.Uint32N(100), Seat: random.Uint32N(992), Quantity: 1}
+		seats := reservation.Seats{Show: random.Uint32N(100), Section: random.Uint32N(100), Seat: random.Uint32N(992),
+			Quantity: 1}
 		for range 1 + random.IntN(8) {
 			event := reservation.NewHold(seats, reservation.ID(identifiers), reservation.ID(identifiers[16:]), 3600)
 			event.UserData = [32]byte(generateElements(random, 1, 32, 1))
@@ -128,11 +130,15 @@ func BenchmarkCompression(b *testing.B) {
 				}
 			}
 			prefix := fmt.Sprintf("events=%d/%s/", eventCount, content)
-			encodeMask := func(output, input []byte) []byte { return output[:compressElements(output, input, EventSize)] }
+			encodeMask := func(output, input []byte) []byte {
+				return output[:compressElements(output, input, EventSize)]
+			}
 			decodeMask := func(output, body []byte) { decompressElements(output, body, EventSize) }
 			benchmarkCodec(b, prefix+"mask", inputs, encodeMask, decodeMask)
 			runPortable(func() { benchmarkCodec(b, prefix+"mask-portable", inputs, encodeMask, decodeMask) })
-			benchmarkCodec(b, prefix+"s2", inputs, s2.Encode, func(output, body []byte) { _, _ = s2.Decode(output, body) })
+			benchmarkCodec(b, prefix+"s2", inputs, s2.Encode, func(output, body []byte) {
+				_, _ = s2.Decode(output, body)
+			})
 			benchmarkCodec(b, prefix+"copy", inputs,
 				func(output, input []byte) []byte { return output[:copy(output, input)] },
 				func(output, body []byte) { copy(output, body) })
@@ -140,7 +146,10 @@ func BenchmarkCompression(b *testing.B) {
 	}
 }
 
-func benchmarkCodec(b *testing.B, name string, inputs [][]byte, encode func(output, input []byte) []byte, decode func(output, body []byte)) {
+func benchmarkCodec(
+	b *testing.B, name string, inputs [][]byte, encode func(output, input []byte) []byte,
+	decode func(output, body []byte),
+) {
 	rawSize, encodedSize := len(inputs[0]), 0
 	buffer, bodies := make([]byte, 2*rawSize), make([][]byte, len(inputs))
 	for index, input := range inputs {

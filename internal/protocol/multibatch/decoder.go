@@ -33,13 +33,15 @@ func (s *splitter) load(f *format, data []byte) (PackHeader, error) {
 		elementCount += int(trailer[offset])
 	}
 	if elementCount != header.EventCount {
-		return header, fmt.Errorf("%s trailer counts %d elements, but its header has %d", f.name, elementCount, header.EventCount)
+		return header, fmt.Errorf("%s trailer counts %d elements, but its header has %d", f.name, elementCount,
+			header.EventCount)
 	}
 	if header.Size < header.RawSize {
 		size := elementCount * f.elementSize
 		s.buffer = slices.Grow(s.buffer[:0], size)[:size]
 		if !decompressElements(s.buffer, body, f.elementSize) {
-			return header, fmt.Errorf("%s body of %d bytes does not decompress to %d elements", f.name, len(body), elementCount)
+			return header, fmt.Errorf("%s body of %d bytes does not decompress to %d elements", f.name, len(body),
+				elementCount)
 		}
 		body = s.buffer
 	}

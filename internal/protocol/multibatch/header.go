@@ -86,11 +86,13 @@ func (f *format) parseHeader(data []byte) (PackHeader, error) {
 	minSize := PackHeaderSize + batchCount*int64(f.entrySize)
 	if batchCount == 0 || rawSize != minSize+eventCount*int64(f.elementSize) ||
 		rawSize > MaxPackSize || size < minSize || size > rawSize {
-		return PackHeader{}, fmt.Errorf("%s has inconsistent size %d, raw size %d (limit %d), batch count %d and element count %d",
-			f.name, size, rawSize, MaxPackSize, batchCount, eventCount)
+		return PackHeader{},
+			fmt.Errorf("%s has inconsistent size %d, raw size %d (limit %d), batch count %d and element count %d",
+				f.name, size, rawSize, MaxPackSize, batchCount, eventCount)
 	}
 	return PackHeader{
-		ID:         PackID{Gateway: binary.LittleEndian.Uint64(data[16:]), Sequence: binary.LittleEndian.Uint64(data[24:])},
+		ID: PackID{Gateway: binary.LittleEndian.Uint64(data[16:]),
+			Sequence: binary.LittleEndian.Uint64(data[24:])},
 		Checksum:   binary.LittleEndian.Uint64(data),
 		Size:       int(size),
 		RawSize:    int(rawSize),

@@ -42,7 +42,8 @@ func TestBufferPoolReleasesOnlyItsOwnPreparesAndOnlyOnce(t *testing.T) {
 		pool.ReleasePrepare(prepare)
 	}
 	if pool.freeBytes != 1<<minBufferShift || pooled.Bytes != nil || unpooled.Bytes == nil {
-		t.Errorf("the pool holds %d bytes, and the prepares %d and %d", pool.freeBytes, len(pooled.Bytes), len(unpooled.Bytes))
+		t.Errorf("the pool holds %d bytes, and the prepares %d and %d", pool.freeBytes, len(pooled.Bytes),
+			len(unpooled.Bytes))
 	}
 }
 
@@ -52,7 +53,10 @@ func TestFullBufferPoolStillRecyclesOtherSizes(t *testing.T) {
 	for range maxPooledBytes / MaxPrepareSize {
 		pool.Release(make([]byte, MaxPrepareSize))
 	}
-	if allocationCount := testing.AllocsPerRun(10, func() { pool.Release(pool.Acquire(1000)) }); allocationCount != 0 || pool.freeBytes > maxPooledBytes {
-		t.Errorf("%v allocations per buffer and %d free bytes, expected 0 and at most %d", allocationCount, pool.freeBytes, maxPooledBytes)
+	if allocationCount := testing.AllocsPerRun(10, func() {
+		pool.Release(pool.Acquire(1000))
+	}); allocationCount != 0 || pool.freeBytes > maxPooledBytes {
+		t.Errorf("%v allocations per buffer and %d free bytes, expected 0 and at most %d", allocationCount,
+			pool.freeBytes, maxPooledBytes)
 	}
 }

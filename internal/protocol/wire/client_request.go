@@ -45,7 +45,8 @@ func ParseClientRequest(frame ClientFrame) (ClientRequest, error) {
 	sequence := binary.LittleEndian.Uint64(frame[8:])
 	lowest := binary.LittleEndian.Uint64(frame[16:])
 	if lowest == 0 || lowest > sequence || sequence-lowest >= ClientMaxInFlight {
-		return ClientRequest{}, fmt.Errorf("%w: request has sequence %d and lowest unanswered %d, expected 1 <= lowest <= sequence < lowest + %d",
+		return ClientRequest{}, fmt.Errorf("%w: request has sequence %d and lowest unanswered %d, expected 1 <= "+
+			"lowest <= sequence < lowest + %d",
 			ErrClientFrame, sequence, lowest, ClientMaxInFlight)
 	}
 	return ClientRequest{
@@ -76,7 +77,8 @@ func AppendClientReply(buffer []byte, reply ClientReply) []byte {
 // ParseClientReply decodes a reply frame.
 func ParseClientReply(frame ClientFrame) (ClientReply, error) {
 	resultBytes := len(frame) - ClientReplyHeaderSize
-	if resultBytes < 0 || resultBytes%multibatch.ResultSize != 0 || resultBytes > multibatch.MaxEventCount*multibatch.ResultSize {
+	if resultBytes < 0 || resultBytes%multibatch.ResultSize != 0 ||
+		resultBytes > multibatch.MaxEventCount*multibatch.ResultSize {
 		return ClientReply{}, fmt.Errorf("%w: reply has %d bytes, expected %d plus 0 to %d results of %d bytes",
 			ErrClientFrame, len(frame), ClientReplyHeaderSize, multibatch.MaxEventCount, multibatch.ResultSize)
 	}

@@ -10,11 +10,13 @@ import (
 
 func newSampleClientFrames() [][]byte {
 	return [][]byte{
-		AppendClientHello(nil, ClientHello{ClusterID: [16]byte{1}, Session: 2, Secret: [16]byte{3}, Token: []byte("token")}),
+		AppendClientHello(nil,
+			ClientHello{ClusterID: [16]byte{1}, Session: 2, Secret: [16]byte{3}, Token: []byte("token")}),
 		AppendClientWelcome(nil, ClientWelcome{ClusterID: [16]byte{1}, Session: 2, KeepAliveInterval: time.Minute}),
 		AppendClientRequest(nil, ClientRequest{Sequence: 70, LowestUnanswered: 7, Events: make([]byte, 64*128)}),
 		AppendClientReply(nil, ClientReply{Sequence: 70, Status: 1, Checksum: 9, Results: make([]byte, 64)}),
-		AppendClientError(nil, ClientError{Code: ClientErrorTimeout, Text: strings.Repeat("x", 2*ClientMaxErrorTextSize)}),
+		AppendClientError(nil,
+			ClientError{Code: ClientErrorTimeout, Text: strings.Repeat("x", 2*ClientMaxErrorTextSize)}),
 		AppendClientPing(nil, ClientPing{RefreshSession: true}),
 		AppendClientPong(nil, ClientPong{PrimaryOutage: time.Second}),
 		AppendClientPong(nil, ClientPong{RecentLatency: time.Millisecond, HasLatency: true}),
@@ -27,7 +29,9 @@ func newSampleClientFrames() [][]byte {
 	}
 }
 
-func reencodeClientValue[T any](frame ClientFrame, parse func(ClientFrame) (T, error), encode func([]byte, T) []byte) ([]byte, error) {
+func reencodeClientValue[T any](
+	frame ClientFrame, parse func(ClientFrame) (T, error), encode func([]byte, T) []byte,
+) ([]byte, error) {
 	value, err := parse(frame)
 	return encode(nil, value), err
 }
@@ -79,15 +83,19 @@ func TestInvalidClientFramesNameTheValue(t *testing.T) {
 	otherVersion := AppendClientHello(nil, ClientHello{})
 	otherVersion[12] = 9
 	for expected, data := range map[string][]byte{
-		"request has 24 bytes":                AppendClientRequest(nil, ClientRequest{Sequence: 1, LowestUnanswered: 1}),
-		"request has 151 bytes":               AppendClientRequest(nil, ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: event[1:]}),
-		"size 8344":                           AppendClientRequest(nil, ClientRequest{Events: bytes.Repeat(event, 65)}),
-		"sequence 65 and lowest unanswered 1": AppendClientRequest(nil, ClientRequest{Sequence: 65, LowestUnanswered: 1, Events: event}),
-		"version 9":                           otherVersion,
-		"unknown frame type 0":                {8, 0, 0, 0, 0, 0, 0, 0},
+		"request has 24 bytes": AppendClientRequest(nil,
+			ClientRequest{Sequence: 1, LowestUnanswered: 1}),
+		"request has 151 bytes": AppendClientRequest(nil,
+			ClientRequest{Sequence: 1, LowestUnanswered: 1, Events: event[1:]}),
+		"size 8344": AppendClientRequest(nil, ClientRequest{Events: bytes.Repeat(event, 65)}),
+		"sequence 65 and lowest unanswered 1": AppendClientRequest(nil,
+			ClientRequest{Sequence: 65, LowestUnanswered: 1, Events: event}),
+		"version 9":            otherVersion,
+		"unknown frame type 0": {8, 0, 0, 0, 0, 0, 0, 0},
 	} {
 		_, err := reencodeClientFrame(data)
-		if !errors.Is(err, ErrClientFrame) && !errors.Is(err, ErrClientVersion) || !strings.Contains(err.Error(), expected) {
+		if !errors.Is(err, ErrClientFrame) && !errors.Is(err, ErrClientVersion) ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
 		}
 	}

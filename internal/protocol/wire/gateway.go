@@ -23,16 +23,19 @@ const packMessageHeaderSize = 8
 // AppendPackMessageHeader appends the frame up to message.Pack, which the caller writes next.
 func AppendPackMessageHeader(buffer []byte, message PackMessage) []byte {
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePack, packMessageHeaderSize+len(message.Pack))
-	return append(buffer, encodeBool(message.IsCopy), message.CopyMask, encodeBool(message.ShouldForward), 0, 0, 0, 0, 0)
+	return append(buffer, encodeBool(message.IsCopy), message.CopyMask, encodeBool(message.ShouldForward), 0, 0, 0, 0,
+		0)
 }
 
 // ParsePackMessage parses the payload of a LinkFramePack. It does not inspect the pack.
 func ParsePackMessage(payload []byte) (PackMessage, error) {
 	if len(payload) < packMessageHeaderSize {
-		return PackMessage{}, fmt.Errorf("pack message has %d bytes, expected at least %d", len(payload), packMessageHeaderSize)
+		return PackMessage{},
+			fmt.Errorf("pack message has %d bytes, expected at least %d", len(payload), packMessageHeaderSize)
 	}
 	return PackMessage{
-		IsCopy: payload[0] != 0, CopyMask: payload[1], ShouldForward: payload[2] != 0, Pack: payload[packMessageHeaderSize:],
+		IsCopy: payload[0] != 0, CopyMask: payload[1], ShouldForward: payload[2] != 0,
+		Pack: payload[packMessageHeaderSize:],
 	}, nil
 }
 

@@ -67,7 +67,8 @@ func ParseLinkFrame(data []byte) (LinkFrame, int, error) {
 		return LinkFrame{}, 0, fmt.Errorf("link frame has format %d, expected %d", format, frameFormat)
 	}
 	if size < LinkFrameHeaderSize || size > MaxLinkFrameSize {
-		return LinkFrame{}, 0, fmt.Errorf("link frame size %d is outside %d to %d", size, LinkFrameHeaderSize, MaxLinkFrameSize)
+		return LinkFrame{}, 0,
+			fmt.Errorf("link frame size %d is outside %d to %d", size, LinkFrameHeaderSize, MaxLinkFrameSize)
 	}
 	if int(size) > len(data) {
 		return LinkFrame{}, 0, nil

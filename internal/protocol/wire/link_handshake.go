@@ -127,7 +127,8 @@ func ParseLinkAcceptance(payload []byte, offered LinkVersionRange) (LinkAcceptan
 	input := cursor(payload)
 	acceptance := LinkAcceptance{Version: LinkVersion(input.readUint8()), Incarnation: input.readUint64()}
 	if acceptance.Version < offered.Min || acceptance.Version > offered.Max {
-		return LinkAcceptance{}, fmt.Errorf("the replica selected link version %d, expected %s", acceptance.Version, offered)
+		return LinkAcceptance{},
+			fmt.Errorf("the replica selected link version %d, expected %s", acceptance.Version, offered)
 	}
 	return acceptance, nil
 }

@@ -48,12 +48,14 @@ func ParseOutline(outline []byte) (PrepareHeader, []OutlineEntry, error) {
 	for input := cursor(outline[PrepareHeaderSize:]); len(input) > 0; {
 		tag := input.readUint8()
 		if tag == outlineReference && len(input) >= outlineReferenceSize {
-			entries = append(entries, OutlineEntry{ID: multibatch.PackID{Gateway: input.readUint64(), Sequence: input.readUint64()}})
+			entries = append(entries,
+				OutlineEntry{ID: multibatch.PackID{Gateway: input.readUint64(), Sequence: input.readUint64()}})
 			continue
 		}
 		pack, err := multibatch.ParsePackHeader(input)
 		if tag != outlineInline || err != nil || pack.Size > len(input) {
-			return PrepareHeader{}, nil, fmt.Errorf("outline of prepare %d has a malformed entry at index %d", header.Op, len(entries))
+			return PrepareHeader{}, nil,
+				fmt.Errorf("outline of prepare %d has a malformed entry at index %d", header.Op, len(entries))
 		}
 		entries = append(entries, OutlineEntry{ID: pack.ID, Pack: input.readBytes(pack.Size)})
 	}

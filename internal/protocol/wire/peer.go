@@ -21,25 +21,28 @@ const (
 	PeerRequestDoViewChange                            // Nonce
 	PeerDoViewChange                                   // round two: Nonce, Durable
 	PeerRecovery                                       // Nonce
-	PeerRecoveryResponse                               // Nonce, Durable, Lost; First is the requester's previous generation
-	PeerRequestPrepares                                // Nonce, ops First to Last
-	PeerRequestManifest                                // Nonce
-	PeerRequestChunks                                  // Nonce, checkpoint op in First, chunk indexes in Body
-	PeerRequestPacks                                   // op in First, pack indexes in Body
-	PeerPrepare                                        // Prepares
-	PeerPrepareOutline                                 // Body: a prepare whose packs may be references
-	PeerPacks                                          // op in First, whole packs in Body
-	PeerRepairResponse                                 // Nonce, Prepares
-	PeerManifest                                       // Nonce, Body
-	PeerChunks                                         // Nonce, Body
-	PeerForwardedPack                                  // hop count in Last, one pack in Body
-	PeerForwardedResult                                // gateway ID in First, hop count in Last, one result pack in Body
+	// Nonce, Durable, Lost; First is the requester's previous generation
+	PeerRecoveryResponse
+	PeerRequestPrepares // Nonce, ops First to Last
+	PeerRequestManifest // Nonce
+	PeerRequestChunks   // Nonce, checkpoint op in First, chunk indexes in Body
+	PeerRequestPacks    // op in First, pack indexes in Body
+	PeerPrepare         // Prepares
+	PeerPrepareOutline  // Body: a prepare whose packs may be references
+	PeerPacks           // op in First, whole packs in Body
+	PeerRepairResponse  // Nonce, Prepares
+	PeerManifest        // Nonce, Body
+	PeerChunks          // Nonce, Body
+	PeerForwardedPack   // hop count in Last, one pack in Body
+	// gateway ID in First, hop count in Last, one result pack in Body
+	PeerForwardedResult
 )
 
 var peerMessageNames = [...]string{
 	"unknown", "heartbeat", "prepare_ok", "start_view_change", "join_view", "request_do_view_change", "do_view_change",
 	"recovery", "recovery_response", "request_prepares", "request_manifest", "request_chunks", "request_packs",
-	"prepare", "prepare_outline", "packs", "repair_response", "manifest", "chunks", "forwarded_pack", "forwarded_result",
+	"prepare", "prepare_outline", "packs", "repair_response", "manifest", "chunks", "forwarded_pack",
+	"forwarded_result",
 }
 
 // String returns the name of the type in snake case.
@@ -189,7 +192,8 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
 	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.HeardMask)
 	buffer = append(buffer, m.SealWitnessMask, 0, m.PrimaryPathLength)
-	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset, uint64(m.Clock), uint64(m.TimeEstimate))
+	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset,
+		uint64(m.Clock), uint64(m.TimeEstimate))
 	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
 	buffer = append(appendUint64s(buffer, m.Checkpoint.Op, m.Checkpoint.Offset), m.Checkpoint.StateHash[:]...)
 	buffer = appendUint64s(buffer, m.Generations[:]...)
@@ -242,11 +246,12 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 			Head:            input.readPosition(),
 			Durable:         input.readPosition(),
 			Lost:            input.readPosition(),
-			Checkpoint:      CheckpointSummary{Op: input.readUint64(), Offset: input.readUint64(), StateHash: input.readChecksum()},
-			Generations:     input.readGenerations(),
-			HistoryID:       HistoryID(input.readChecksum()),
-			CommitView:      input.readUint64(),
-			CommitChecksum:  input.readChecksum(),
+			Checkpoint: CheckpointSummary{Op: input.readUint64(), Offset: input.readUint64(),
+				StateHash: input.readChecksum()},
+			Generations:    input.readGenerations(),
+			HistoryID:      HistoryID(input.readChecksum()),
+			CommitView:     input.readUint64(),
+			CommitChecksum: input.readChecksum(),
 
 			PrimaryPathLength: prefix[7],
 			HeadRulesVersion:  RulesVersion(input.readUint16()),

@@ -16,7 +16,8 @@ func newSamplePrepare() *Prepare {
 		builder.TryAdd(multibatch.Batch{Kind: multibatch.KindQuery, Events: make([]byte, multibatch.EventSize)})
 		packs = append(packs, builder.Finish(multibatch.PackID{Gateway: 7, Sequence: sequence + 1}, sequence == 0))
 	}
-	return NewPrepare(PrepareHeader{Parent: Checksum{1}, View: 2, Op: 3, Commit: 1, Timestamp: 4, Offset: 5, Flags: PrepareCheckpoint}, packs)
+	return NewPrepare(PrepareHeader{Parent: Checksum{1}, View: 2, Op: 3, Commit: 1, Timestamp: 4, Offset: 5,
+		Flags: PrepareCheckpoint}, packs)
 }
 
 // encodePeerMessage returns the payload of the message's frame.
@@ -44,13 +45,16 @@ func TestPeerMessageKeepsEveryField(t *testing.T) {
 	expected := &PeerMessage{
 		Type: PeerChunks, Sender: 5, Nonce: 1, First: 2, Last: 3, Body: []byte{4},
 		ReplicaState: ReplicaState{
-			Status: StatusNormal, Flags: StateTrusted, HeardMask: 5, Incarnation: 6, Sequence: 7, View: 8, Commit: 9, OldestOp: 10,
-			ExecutedOffset: 11, Clock: -12, Head: Position{13, 14, Checksum{15}}, Durable: Position{16, 17, Checksum{18}},
-			Lost: Position{19, 20, Checksum{21}}, Checkpoint: CheckpointSummary{22, 23, Checksum{24}},
+			Status: StatusNormal, Flags: StateTrusted, HeardMask: 5, Incarnation: 6, Sequence: 7, View: 8, Commit: 9,
+			OldestOp:       10,
+			ExecutedOffset: 11, Clock: -12, Head: Position{13, 14, Checksum{15}},
+			Durable: Position{16, 17, Checksum{18}},
+			Lost:    Position{19, 20, Checksum{21}}, Checkpoint: CheckpointSummary{22, 23, Checksum{24}},
 			SealWitnessMask: 25, HistoryID: HistoryID{26}, CommitView: 27, CommitChecksum: Checksum{28},
 		},
 	}
-	if actual, err := ParsePeerMessage(encodePeerMessage(expected)); err != nil || !reflect.DeepEqual(actual, expected) {
+	if actual, err := ParsePeerMessage(encodePeerMessage(expected)); err != nil ||
+		!reflect.DeepEqual(actual, expected) {
 		t.Fatalf("parsed %+v with error %v, expected %+v", actual, err, expected)
 	}
 }
@@ -71,8 +75,10 @@ func TestParsePrepareDetectsEveryBitFlipAndTruncation(t *testing.T) {
 
 func FuzzParsePeerMessage(f *testing.F) {
 	state := ReplicaState{Status: StatusNormal, View: 2}
-	f.Add(encodePeerMessage(&PeerMessage{Type: PeerRepairResponse, ReplicaState: state, Prepares: []*Prepare{newSamplePrepare(), newSamplePrepare()}}))
-	f.Add(encodePeerMessage(&PeerMessage{Type: PeerChunks, ReplicaState: state, Body: AppendChunk(AppendChunk(nil, []byte("chunk")), nil)}))
+	f.Add(encodePeerMessage(&PeerMessage{Type: PeerRepairResponse, ReplicaState: state,
+		Prepares: []*Prepare{newSamplePrepare(), newSamplePrepare()}}))
+	f.Add(encodePeerMessage(&PeerMessage{Type: PeerChunks, ReplicaState: state,
+		Body: AppendChunk(AppendChunk(nil, []byte("chunk")), nil)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checkRoundTrip(t, data, ParsePeerMessage, encodePeerMessage)
 		var indexes, chunks []byte
@@ -89,7 +95,8 @@ func FuzzParsePeerMessage(f *testing.F) {
 }
 
 func FuzzParseLinkFrame(f *testing.F) {
-	f.Add(AppendLinkHello(nil, LinkHello{ClusterID: ClusterID{1}, ConfigurationHash: 2, Sender: 3, Kind: LinkBulk, Target: 4}))
+	f.Add(AppendLinkHello(nil,
+		LinkHello{ClusterID: ClusterID{1}, ConfigurationHash: 2, Sender: 3, Kind: LinkBulk, Target: 4}))
 	f.Add(AppendGatewayStatus(nil, GatewayStatus{View: 1, WindowBytes: 2, IsPrimary: true}))
 	f.Add(append(AppendPackMessageHeader(nil, PackMessage{CopyMask: 6, Pack: []byte("pack")}), "pack"...))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -100,8 +107,12 @@ func FuzzParseLinkFrame(f *testing.F) {
 		if size > min(len(data), MaxLinkFrameSize) || !bytes.Equal(frame.Payload, data[LinkFrameHeaderSize:size]) {
 			t.Fatalf("frame of size %d in %d bytes has a payload of %d bytes", size, len(data), len(frame.Payload))
 		}
-		checkRoundTrip(t, frame.Payload, ParseLinkHello, func(hello LinkHello) []byte { return AppendLinkHello(nil, hello)[LinkFrameHeaderSize:] })
-		checkRoundTrip(t, frame.Payload, ParseGatewayStatus, func(status GatewayStatus) []byte { return AppendGatewayStatus(nil, status)[LinkFrameHeaderSize:] })
+		checkRoundTrip(t, frame.Payload, ParseLinkHello, func(hello LinkHello) []byte {
+			return AppendLinkHello(nil, hello)[LinkFrameHeaderSize:]
+		})
+		checkRoundTrip(t, frame.Payload, ParseGatewayStatus, func(status GatewayStatus) []byte {
+			return AppendGatewayStatus(nil, status)[LinkFrameHeaderSize:]
+		})
 		checkRoundTrip(t, frame.Payload, ParsePackMessage, func(message PackMessage) []byte {
 			return append(AppendPackMessageHeader(nil, message), message.Pack...)[LinkFrameHeaderSize:]
 		})

@@ -92,7 +92,8 @@ func ParsePrepareHeader(data []byte) (PrepareHeader, error) {
 	header.RulesVersion = RulesVersion(input.readUint16())
 	header.PrepareClock = input.readPrepareClock()
 	if header.Op != 0 && (header.Size < PrepareHeaderSize || header.Size > MaxPrepareSize) {
-		return PrepareHeader{}, fmt.Errorf("prepare size %d is outside %d to %d", header.Size, PrepareHeaderSize, MaxPrepareSize)
+		return PrepareHeader{},
+			fmt.Errorf("prepare size %d is outside %d to %d", header.Size, PrepareHeaderSize, MaxPrepareSize)
 	}
 	return header, nil
 }

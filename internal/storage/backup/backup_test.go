@@ -46,7 +46,8 @@ func createRestoreOptions(t *testing.T) RestoreOptions {
 	executePrepares(t, replica, 20)
 	replica.WriteCheckpoint()
 	executePrepares(t, replica, 10)
-	options := RestoreOptions{BackupPath: filepath.Join(directory, "backup"), ArchiveDirectories: []string{filepath.Join(directory, "archive")}}
+	options := RestoreOptions{BackupPath: filepath.Join(directory, "backup"),
+		ArchiveDirectories: []string{filepath.Join(directory, "archive")}}
 	_, err = Save(bytes.NewReader(writeBackup(t, replica)), options.BackupPath, 0)
 	require.NoError(t, err)
 	executePrepares(t, replica, 90)
@@ -74,11 +75,13 @@ func TestRestoreReachesEachStopPoint(t *testing.T) {
 		result, err := restoreNewCluster(t, options)
 		require.NoError(t, err)
 		if result.Head.Op != uint64(expectedOp) || result.StateHash != computeExpectedHash(t, expectedOp) {
-			t.Fatalf("restored op %d with state hash %s, expected the state of op %d", result.Head.Op, result.StateHash, expectedOp)
+			t.Fatalf("restored op %d with state hash %s, expected the state of op %d", result.Head.Op, result.StateHash,
+				expectedOp)
 		}
 		for _, directory := range result.Directories {
 			report, err := VerifyPath(directory)
-			if err != nil || len(report.Problems) > 0 || !strings.Contains(report.Contents[0], result.StateHash.String()) {
+			if err != nil || len(report.Problems) > 0 ||
+				!strings.Contains(report.Contents[0], result.StateHash.String()) {
 				t.Fatalf("verifying %s returned %+v and error %v", directory, report, err)
 			}
 		}

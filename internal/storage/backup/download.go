@@ -14,7 +14,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 )
 
-var errStale = errors.New("no primary with a majority answers, so a backup could lack acknowledged requests; --allow-stale saves one anyway")
+var errStale = errors.New("no primary with a majority answers, so a backup could lack acknowledged requests; " +
+	"--allow-stale saves one anyway")
 
 // DownloadOptions configures Download.
 type DownloadOptions struct {

@@ -62,7 +62,8 @@ func GetLoggedTime(header wire.PrepareHeader) time.Time {
 
 func writeFrame(output io.Writer, payload []byte) error {
 	checksum := wire.ComputeChecksum(payload)
-	if _, err := output.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), checksum[:]...)); err != nil {
+	if _, err := output.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))),
+		checksum[:]...)); err != nil {
 		return err
 	}
 	_, err := output.Write(payload)
@@ -100,7 +101,8 @@ func (r *frameReader) readFrame() ([]byte, error) {
 	}
 	size := int(binary.LittleEndian.Uint32(header[:]))
 	if size > maxFrameSize {
-		return nil, fmt.Errorf("%w: the frame at byte %d of the backup has size %d, above the limit of %d", storage.ErrCorrupt, start, size, maxFrameSize)
+		return nil, fmt.Errorf("%w: the frame at byte %d of the backup has size %d, above the limit of %d",
+			storage.ErrCorrupt, start, size, maxFrameSize)
 	}
 	// The buffer grows with the input, so a corrupt size allocates little.
 	for r.payload = r.payload[:0]; len(r.payload) < size; {
@@ -181,7 +183,8 @@ func (r *frameReader) readPreamble(header *Header) (*storage.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(payload, header); header.FormatVersion < minFormatVersion || header.FormatVersion > formatVersion {
+	if err := json.Unmarshal(payload, header); header.FormatVersion < minFormatVersion ||
+		header.FormatVersion > formatVersion {
 		return nil, fmt.Errorf("%w: the backup has format version %d, and this program reads versions %d to %d",
 			storage.ErrIncompatible, header.FormatVersion, minFormatVersion, formatVersion)
 	} else if err != nil {

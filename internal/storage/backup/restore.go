@@ -94,11 +94,14 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		Parent: state.Head.Checksum, Op: state.Head.Op + 1, Commit: state.Head.Op,
 		Timestamp: state.Head.Timestamp + 1, Offset: state.Head.Offset + wire.PrepareHeaderSize,
 		RulesVersion: state.Head.RulesVersion,
-		PrepareClock: wire.PrepareClock{CalendarOffset: state.Head.CalendarOffset, WallClockLead: state.Head.WallClockLead},
+		PrepareClock: wire.PrepareClock{CalendarOffset: state.Head.CalendarOffset,
+			WallClockLead: state.Head.WallClockLead},
 	}, nil).PrepareHeader
 	for position, directory := range result.Directories {
-		if result.StateHash, err = options.writeDirectory(ctx, directory, options.ReplicaIndexes[position], state, head); err != nil {
-			return nil, fmt.Errorf("write %s (delete the restored directories before another attempt): %w", directory, err)
+		result.StateHash, err = options.writeDirectory(ctx, directory, options.ReplicaIndexes[position], state, head)
+		if err != nil {
+			return nil, fmt.Errorf("write %s (delete the restored directories before another attempt): %w", directory,
+				err)
 		}
 		path := filepath.Join(directory, PausedShowsFileName)
 		if err := config.WriteFileAtomically(path, []byte(result.FormatPausedShows()+"\n"), 0o600); err != nil {
@@ -175,22 +178,27 @@ func (o *RestoreOptions) findArchiveFiles(header Header) ([]ArchiveFile, error) 
 
 func (o *RestoreOptions) checkHeader(header Header) error {
 	if header.ClusterID == o.Cluster.ClusterID {
-		return fmt.Errorf("the cluster file has the backup's cluster ID %s; create a new cluster with 'packlog init', so that no old replica can join it", header.ClusterID)
+		return fmt.Errorf("the cluster file has the backup's cluster ID %s; create a new cluster with 'packlog "+
+			"init', so that no old replica can join it", header.ClusterID)
 	}
 	if header.Limits != o.Cluster.Limits {
-		return fmt.Errorf("the [limits] of the cluster file are %+v, and must equal those of the backup, %+v", o.Cluster.Limits, header.Limits)
+		return fmt.Errorf("the [limits] of the cluster file are %+v, and must equal those of the backup, %+v",
+			o.Cluster.Limits, header.Limits)
 	}
 	return nil
 }
 
 // writeDirectory stores state as the checkpoint of a new replica. Until the
 // last step the directory counts as an empty disk.
-func (o *RestoreOptions) writeDirectory(ctx context.Context, directory string, replicaIndex int, state *replay.State, head wire.PrepareHeader) (wire.Checksum, error) {
+func (o *RestoreOptions) writeDirectory(
+	ctx context.Context, directory string, replicaIndex int, state *replay.State, head wire.PrepareHeader,
+) (wire.Checksum, error) {
 	fileSystem, err := storage.NewOSFileSystem(directory)
 	if err != nil {
 		return wire.Checksum{}, err
 	}
-	target, err := storage.Open(fileSystem, replay.GetIdentity(o.Cluster, replicaIndex), storage.Options{RetentionBytes: math.MaxInt64})
+	target, err := storage.Open(fileSystem, replay.GetIdentity(o.Cluster, replicaIndex),
+		storage.Options{RetentionBytes: math.MaxInt64})
 	if err != nil {
 		return wire.Checksum{}, err
 	}

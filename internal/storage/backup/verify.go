@@ -98,7 +98,8 @@ func verifyDataDirectory(fileSystem storage.FileSystem) (*Report, error) {
 	contents := fmt.Sprintf("data directory of replica %d of cluster %s; view %d; log up to op %d",
 		identity.ReplicaIndex, identity.ClusterID, verification.Metadata.View, verification.Head.Op)
 	if checkpoint := verification.Checkpoint; checkpoint != nil {
-		contents += fmt.Sprintf("; checkpoint at %s with state hash %s", DescribePrepare(checkpoint.Head), checkpoint.StateHash)
+		contents += fmt.Sprintf("; checkpoint at %s with state hash %s", DescribePrepare(checkpoint.Head),
+			checkpoint.StateHash)
 	}
 	return &Report{Contents: []string{contents}, Problems: verification.Problems}, nil
 }

@@ -46,7 +46,8 @@ func verifyArchive(path string) (*Report, error) {
 		return nil, err
 	}
 	if len(files) == 0 {
-		return nil, fmt.Errorf("%s is neither a replica's data directory (data_directory/replica-N) nor an archive", path)
+		return nil, fmt.Errorf("%s is neither a replica's data directory (data_directory/replica-N) nor an archive",
+			path)
 	}
 	report := &Report{}
 	for _, file := range files {
@@ -71,7 +72,9 @@ func verifyArchive(path string) (*Report, error) {
 }
 
 func (r *Report) findCoverage(historyID wire.HistoryID) *archiveCoverage {
-	index := slices.IndexFunc(r.coverages, func(coverage *archiveCoverage) bool { return coverage.historyID == historyID })
+	index := slices.IndexFunc(r.coverages, func(coverage *archiveCoverage) bool {
+		return coverage.historyID == historyID
+	})
 	if index < 0 {
 		return nil
 	}
@@ -93,7 +96,8 @@ func CheckContinuity(reports []*Report) {
 		}
 		if nextOp := report.backup.Head.Op + 1; len(firstOps) > 0 && slices.Min(firstOps) > nextOp {
 			report.Problems = append(report.Problems,
-				fmt.Sprintf("no archive file holds ops %d to %d, which follow this backup", nextOp, slices.Min(firstOps)-1))
+				fmt.Sprintf("no archive file holds ops %d to %d, which follow this backup", nextOp,
+					slices.Min(firstOps)-1))
 		}
 	}
 }

@@ -107,7 +107,8 @@ func Save(input io.Reader, path string, bytesPerSecond int64) (*Summary, error) 
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	summary, err := Verify(io.TeeReader(input, &pacedFile{file: file, pacer: storage.Pacer{BytesPerSecond: bytesPerSecond}}))
+	summary, err := Verify(io.TeeReader(input,
+		&pacedFile{file: file, pacer: storage.Pacer{BytesPerSecond: bytesPerSecond}}))
 	if err != nil {
 		return nil, err
 	}

@@ -58,14 +58,16 @@ func NewWithRules(t Scope, rulesVersion wire.RulesVersion) *Cluster {
 	store := statestore.New(statestore.Options{})
 	t.Cleanup(store.Close)
 	c := &Cluster{
-		executor: executor.New(store, session.NewDefaultLimits(), inventory.New(store, inventory.Limits{MaxSeatCount: 1 << 20})),
-		builder:  multibatch.NewPackBuilder(multibatch.MaxPackSize),
-		header:   wire.PrepareHeader{Timestamp: StartTime.UnixNano(), RulesVersion: rulesVersion},
+		executor: executor.New(store, session.NewDefaultLimits(),
+			inventory.New(store, inventory.Limits{MaxSeatCount: 1 << 20})),
+		builder: multibatch.NewPackBuilder(multibatch.MaxPackSize),
+		header:  wire.PrepareHeader{Timestamp: StartTime.UnixNano(), RulesVersion: rulesVersion},
 	}
 	for index, event := range newVenueEvents(t) {
 		batch := multibatch.NewKeyedBatch("", fmt.Sprint(index), eventview.ViewEventBytes([]reservation.Event{event}))
 		batch.Privileged = true
-		if results := eventview.ViewResults(c.Execute(batch).Results); len(results) != 1 || !results[0].Status.IsSuccess() {
+		if results := eventview.ViewResults(c.Execute(batch).Results); len(results) != 1 ||
+			!results[0].Status.IsSuccess() {
 			t.Fatal(fmt.Sprintf("%v of the sample venue has results %v", event.Operation, results))
 		}
 	}

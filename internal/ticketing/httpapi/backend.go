@@ -51,7 +51,8 @@ func submitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 		err = fmt.Errorf("the cluster answered with status %v", reply.Status)
 	case len(reply.Results) != batch.GetEventCount()*multibatch.ResultSize,
 		batch.Kind != multibatch.KindRequest &&
-			reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence, batch.Events, reply.Results):
+			reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence, batch.Events,
+				reply.Results):
 		err = client.ErrInvalidReply
 	default:
 		results := make([]reservation.Result, batch.GetEventCount())
@@ -59,7 +60,8 @@ func submitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 		return results, nil
 	}
 	// A full table is no proof: it describes one logged copy, and the gateway may have resent the pack.
-	isNotApplied := batch.Kind == multibatch.KindQuery || errors.Is(err, gateway.ErrNotAccepted) || errors.Is(err, errKeyConflict)
+	isNotApplied := batch.Kind == multibatch.KindQuery || errors.Is(err, gateway.ErrNotAccepted) ||
+		errors.Is(err, errKeyConflict)
 	return nil, &client.RequestError{IsOutcomeUnknown: !isNotApplied, Cause: err}
 }
 

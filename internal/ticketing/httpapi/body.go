@@ -114,7 +114,8 @@ func convertDecodeError(err error) error {
 		if typeError.Field == "" {
 			return jsonapi.NewInputError("body is a JSON %s, expected an object", typeError.Value)
 		}
-		return jsonapi.NewInputError("field %q is a JSON %s, expected %s", typeError.Field, typeError.Value, describeType(typeError.Type))
+		return jsonapi.NewInputError("field %q is a JSON %s, expected %s", typeError.Field, typeError.Value,
+			describeType(typeError.Type))
 	}
 	if errors.Is(err, io.EOF) {
 		return jsonapi.NewInputError("body is empty, expected a JSON object")

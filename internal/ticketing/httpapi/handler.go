@@ -108,7 +108,8 @@ func NewHandler(options Options) http.Handler {
 		_, _ = writer.Write(openAPIDocument) // A failed write means that the caller has left.
 	})
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		writeResponse(writer, nil, newAPIError(http.StatusNotFound, "unknown_path", "path %q does not exist; see /v1/openapi.json", request.URL.Path))
+		writeResponse(writer, nil, newAPIError(http.StatusNotFound, "unknown_path",
+			"path %q does not exist; see /v1/openapi.json", request.URL.Path))
 	})
 	protectedMux := refuseCrossOriginWrites(mux)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -122,7 +123,8 @@ func (h *handler) serveRoute(route route, writer http.ResponseWriter, request *h
 	principal, err := h.options.Credentials.Authenticate([]byte(getBearerToken(request)))
 	if err != nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
-		return nil, newAPIError(http.StatusUnauthorized, "unauthenticated", "the bearer token in the Authorization header is missing, unknown or revoked")
+		return nil, newAPIError(http.StatusUnauthorized, "unauthenticated",
+			"the bearer token in the Authorization header is missing, unknown or revoked")
 	}
 	if !principal.Role.CanLookUp() {
 		return nil, newAPIError(http.StatusForbidden, "forbidden",
@@ -131,7 +133,8 @@ func (h *handler) serveRoute(route route, writer http.ResponseWriter, request *h
 	delete(writer.Header(), "Connection")
 	if request.Method != route.method {
 		writer.Header().Set("Allow", route.method)
-		return nil, newAPIError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %s, expected %s", request.Method, route.method)
+		return nil, newAPIError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %s, expected %s",
+			request.Method, route.method)
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
 	defer cancel()

@@ -68,26 +68,35 @@ func (c caller) expect(statusCode int, methodAndPath, key, body string, parts ..
 	c.t.Helper()
 	response := c.send(methodAndPath, key, body)
 	text := response.Body.String()
-	if response.Code != statusCode || !json.Valid([]byte(text)) || slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(text, part) }) {
-		c.t.Errorf("%s %.200s\ngot %d %s\nexpected %d with %q", methodAndPath, body, response.Code, text, statusCode, parts)
+	if response.Code != statusCode || !json.Valid([]byte(text)) || slices.ContainsFunc(parts, func(part string) bool {
+		return !strings.Contains(text, part)
+	}) {
+		c.t.Errorf("%s %.200s\ngot %d %s\nexpected %d with %q", methodAndPath, body, response.Code, text, statusCode,
+			parts)
 	}
 	return text
 }
 
 func TestSaleWithLabels(t *testing.T) {
 	c := newCaller(t, fakecluster.New(t))
-	c.expect(200, holdPath, "1", strings.Replace(seatsBody, "{", `{"user_data":"c0ffee","customer_id":"`+orderID+`",`, 1),
+	c.expect(200, holdPath, "1",
+		strings.Replace(seatsBody, "{", `{"user_data":"c0ffee","customer_id":"`+orderID+`",`, 1),
 		`"section":"Stalls","seat_index":22,"quantity":2,"seats":[{"row":"B","seat":"3"},{"row":"B","seat":"4"}],"state":"held"`, `"expires_at":"2030-01-01T00:15:01Z"`)
 	c.expect(409, holdPath, "2", strings.Replace(seatsBody, "0b5e", "ffff", 1), `"status":"seat_held"`)
 	c.expect(200, "POST /v1/operations/confirm", "3", seatsBody, `"state":"sold"`)
-	c.expect(200, "GET /v1/shows/1/sections/Stalls/seat?row=B&seat=4", "", "", `"seat_index":23`, `"customer_id":"`+orderID, `"user_data":"c0ffee00`)
-	c.expect(200, "GET /v1/reservations/"+orderID, "", "", `"section":"Stalls","seat_index":23,"row":"B","seat":"4","state":"sold"`)
-	c.expect(200, "GET /v1/shows/1", "", "", `"sale_state":"open"`, `"section":"Stalls","capacity":200,"free":198`, `"section":"Lawn"`)
+	c.expect(200, "GET /v1/shows/1/sections/Stalls/seat?row=B&seat=4", "", "", `"seat_index":23`,
+		`"customer_id":"`+orderID, `"user_data":"c0ffee00`)
+	c.expect(200, "GET /v1/reservations/"+orderID, "", "",
+		`"section":"Stalls","seat_index":23,"row":"B","seat":"4","state":"sold"`)
+	c.expect(200, "GET /v1/shows/1", "", "", `"sale_state":"open"`, `"section":"Stalls","capacity":200,"free":198`,
+		`"section":"Lawn"`)
 	c.expect(200, "GET /v1/shows/1/section-ids/0/seats?first_seat_index=23&limit=70", "", "",
 		`"seats":[{"seat_index":23,"row":"B","seat":"4","state":"sold"},{"seat_index":24,"row":"B","seat":"5","state":"free"}`, `"next_seat_index":93`)
 	c.expect(200, "POST /v1/operations/refund", "4", seatsBody, `"state":"free"`)
-	c.expect(200, "POST /v1/operations/hold_best_available", "5", `{"show":1,"section":"Stalls","reservation_id":"`+nextOrderID+`"}`, `"seats":[{"row":"A","seat":"1"}]`)
-	c.expect(200, holdPath, "6", `{"show":1,"section":"Lawn","seat_index":0,"quantity":4,"reservation_id":"`+nextOrderID+`"}`)
+	c.expect(200, "POST /v1/operations/hold_best_available", "5",
+		`{"show":1,"section":"Stalls","reservation_id":"`+nextOrderID+`"}`, `"seats":[{"row":"A","seat":"1"}]`)
+	c.expect(200, holdPath, "6",
+		`{"show":1,"section":"Lawn","seat_index":0,"quantity":4,"reservation_id":"`+nextOrderID+`"}`)
 	c.expect(200, "GET /v1/shows/1/sections/Lawn", "", "", `"held":4`, `"is_pool":true`)
 }
 
@@ -109,8 +118,10 @@ func TestRequestHasOneResultPerEvent(t *testing.T) {
 		{"operation":"block","show":2,"section_id":3,"seat_index":1,"linked":true},
 		{"operation":"block","show":2,"section_id":3,"seat_index":10},
 		{"operation":"hold","show":2,"section_id":3,"seat_index":1,"reservation_id":"`+orderID+`"}]}`,
-		`"create_section","status":"ok"`, `"status":"linked_event_failed"`, `"status":"seat_not_found"`, `"status":"sale_paused"`)
-	c.expect(200, "POST /v1/requests", "", `{"events":[{"operation":"lookup_availability","show":2,"section_id":3}]}`, `"free":10`)
+		`"create_section","status":"ok"`, `"status":"linked_event_failed"`, `"status":"seat_not_found"`,
+		`"status":"sale_paused"`)
+	c.expect(200, "POST /v1/requests", "", `{"events":[{"operation":"lookup_availability","show":2,"section_id":3}]}`,
+		`"free":10`)
 	c.expect(200, "GET /v1/shows/2", "", "", `"hold_limit_seconds":60`, `"sections":[{"section_id":3,`)
 }
 
@@ -121,7 +132,8 @@ func TestRetryThroughAnotherGatewayReturnsTheFirstResult(t *testing.T) {
 	other.expect(200, "POST /v1/operations/release", "other key", seatsBody)
 	cluster.AdvanceTime(9 * time.Minute)
 	other.expect(200, holdPath, "key", seatsBody, first)
-	other.expect(422, holdPath, "key", strings.Replace(seatsBody, `"B"`, `"C"`, 1), "idempotency_key_conflict", outcomeNotApplied)
+	other.expect(422, holdPath, "key", strings.Replace(seatsBody, `"B"`, `"C"`, 1), "idempotency_key_conflict",
+		outcomeNotApplied)
 	other.expect(200, "GET /v1/shows/1/sections/Stalls", "", "", `"held":0`)
 }
 
@@ -139,7 +151,8 @@ func TestExclusiveLineAndCustomerCheck(t *testing.T) {
 	body := `{"events":[` + fmt.Sprintf(event, 2, orderID) + "," + fmt.Sprintf(event, 0, orderID) + "]}"
 	c.expect(200, "POST /v1/requests", "", body, `"status":"ok","show":1,"section_id":2`, "reservation_conflict")
 	c.expect(409, "POST /v1/operations/confirm", "",
-		`{"show":1,"section_id":2,"seat_index":0,"reservation_id":"`+orderID+`","customer_id":"`+orderID+`"}`, "customer_mismatch")
+		`{"show":1,"section_id":2,"seat_index":0,"reservation_id":"`+orderID+`","customer_id":"`+orderID+`"}`,
+		"customer_mismatch")
 }
 
 func TestLabelsOfADeletedShowAreNotReused(t *testing.T) {
@@ -149,11 +162,13 @@ func TestLabelsOfADeletedShowAreNotReused(t *testing.T) {
 	c.expect(200, "POST /v1/operations/delete_show", "", `{"show":1,"force":true}`)
 	c.expect(404, holdPath, "", seatsBody, "show_not_found")
 
-	venue, err := seatimport.Parse(strings.NewReader("section,row,seat,last_seat\nBox,B,1,30\nStalls,B,3,4\n"), seatimport.ParseOptions{})
+	venue, err := seatimport.Parse(strings.NewReader("section,row,seat,last_seat\nBox,B,1,30\nStalls,B,3,4\n"),
+		seatimport.ParseOptions{})
 	require.NoError(t, err)
 	_, err = seatimport.Import(t.Context(), adminSubmitter{cluster}, venue, seatimport.ImportOptions{Show: 1})
 	require.NoError(t, err)
-	c.expect(200, holdPath, "", strings.Replace(seatsBody, orderID, nextOrderID, 1), `"section_id":1,"section":"Stalls","seat_index":0`)
+	c.expect(200, holdPath, "", strings.Replace(seatsBody, orderID, nextOrderID, 1),
+		`"section_id":1,"section":"Stalls","seat_index":0`)
 	c.expect(200, "GET /v1/shows/1/section-ids/0/seat?seat_index=22", "", "", `"section":"Box"`, `"seat":"23"`)
 }
 
@@ -176,7 +191,8 @@ func TestQuotedAndBareKeysAreOneKey(t *testing.T) {
 
 func TestRangeOfIndexesMayCrossRows(t *testing.T) {
 	const body = `{"show":1,"section":"Stalls","seat_index":19,"quantity":2,"reservation_id":"` + orderID + `"}`
-	newCaller(t, fakecluster.New(t)).expect(200, holdPath, "1", body, `[{"row":"A","seat":"20"},{"row":"B","seat":"1"}]`)
+	newCaller(t, fakecluster.New(t)).expect(200, holdPath, "1", body,
+		`[{"row":"A","seat":"20"},{"row":"B","seat":"1"}]`)
 }
 
 func TestReadsForbidCaching(t *testing.T) {
@@ -218,7 +234,8 @@ func TestBadInputIsNamed(t *testing.T) {
 		{404, `"B"`, `"Z"`, `row \"Z\", seat \"3\"`},
 		{413, "{", "{" + strings.Repeat(" ", maxBodySize), "body_too_large"},
 	} {
-		c.expect(test.statusCode, holdPath, reservation.NewID().String(), strings.Replace(seatsBody, test.old, test.new, 1), test.expected)
+		c.expect(test.statusCode, holdPath, reservation.NewID().String(),
+			strings.Replace(seatsBody, test.old, test.new, 1), test.expected)
 	}
 	c.expect(400, holdPath, strings.Repeat("k", maxKeySize+1), seatsBody, "Idempotency-Key")
 	c.expect(400, "POST /v1/requests", "1", `{"events":[]}`, "0 events")
@@ -246,13 +263,17 @@ func TestFailuresStateTheOutcome(t *testing.T) {
 		{err: gateway.ErrOverloaded, outcome: outcomeNotApplied},
 		{err: gateway.ErrAborted, outcome: outcomeUnknown},
 		{reply: multibatch.Reply{Status: multibatch.StatusTableFull}, outcome: outcomeUnknown},
-		{reply: multibatch.Reply{Status: multibatch.StatusApplied, Results: make([]byte, multibatch.ResultSize)}, outcome: outcomeUnknown},
+		{reply: multibatch.Reply{Status: multibatch.StatusApplied, Results: make([]byte, multibatch.ResultSize)},
+			outcome: outcomeUnknown},
 	} {
-		backend := backendFunc(func(_ multibatch.Batch, complete func(multibatch.Reply, error)) { complete(test.reply, test.err) })
+		backend := backendFunc(func(_ multibatch.Batch, complete func(multibatch.Reply, error)) {
+			complete(test.reply, test.err)
+		})
 		newCaller(t, backend).expect(503, holdPath, "1", body, `"outcome":"`+test.outcome)
 	}
 	silent := caller{t: t, handler: NewHandler(Options{
-		Backend: backendFunc(func(multibatch.Batch, func(multibatch.Reply, error)) {}), RequestTimeout: time.Millisecond,
+		Backend:        backendFunc(func(multibatch.Batch, func(multibatch.Reply, error)) {}),
+		RequestTimeout: time.Millisecond,
 	})}
 	silent.expect(504, holdPath, "1", body, `"outcome":"unknown"`)
 	silent.expect(504, holdPath, "1", seatsBody, "lookup_show", outcomeNotApplied)
@@ -272,8 +293,10 @@ func TestRoles(t *testing.T) {
 	callAs := func(name string) caller { return caller{t, handler, loadCredential(t, directory, name).Token} }
 	const pausePath, pauseBody = "POST /v1/operations/set_sale_state", `{"show":1,"sale_state":"paused"}`
 	caller{t, handler, "unknown"}.expect(401, "GET /v1/shows/1", "", "")
-	if response := (caller{t, handler, ""}).send("GET /v1/openapi.json", "", ""); response.Code != 200 || response.Header().Get("Connection") != "close" {
-		t.Errorf("anonymous response is %d with headers %v, expected 200 and a closed connection", response.Code, response.Header())
+	if response := (caller{t, handler, ""}).send("GET /v1/openapi.json", "", ""); response.Code != 200 ||
+		response.Header().Get("Connection") != "close" {
+		t.Errorf("anonymous response is %d with headers %v, expected 200 and a closed connection", response.Code,
+			response.Header())
 	}
 	callAs("consumer").expect(200, "GET /v1/shows/1", "", "")
 	callAs("consumer").expect(403, holdPath, "1", seatsBody)
@@ -316,7 +339,8 @@ func TestServerAnswersEveryConnectionBeyondItsLimit(t *testing.T) {
 	group.SetLimit(16)
 	for range 2 * MaxRefusedConnectionCount {
 		group.Go(func() error {
-			return expectStatus(&http.Transport{TLSClientConfig: credential.NewTLSConfig()}, http.StatusServiceUnavailable)
+			return expectStatus(&http.Transport{TLSClientConfig: credential.NewTLSConfig()},
+				http.StatusServiceUnavailable)
 		})
 	}
 	require.NoError(t, group.Wait())

@@ -16,12 +16,14 @@ func RestrictHost(handler http.Handler, hostName string) http.Handler {
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		host := (&url.URL{Host: request.Host}).Hostname()
-		if _, err := netip.ParseAddr(host); err == nil || strings.EqualFold(host, "localhost") || strings.EqualFold(host, hostName) {
+		if _, err := netip.ParseAddr(host); err == nil || strings.EqualFold(host, "localhost") ||
+			strings.EqualFold(host, hostName) {
 			handler.ServeHTTP(writer, request)
 			return
 		}
 		writer.Header()["Connection"] = closeConnection
 		writeResponse(writer, nil, newAPIError(http.StatusForbidden, "forbidden",
-			"the Host header is %q, expected localhost or %s, because this node has no credentials", request.Host, hostName))
+			"the Host header is %q, expected localhost or %s, because this node has no credentials", request.Host,
+			hostName))
 	})
 }

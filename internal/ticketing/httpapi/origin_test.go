@@ -31,7 +31,8 @@ func TestCrossOriginWriteIsRefused(t *testing.T) {
 		response := httptest.NewRecorder()
 		c.handler.ServeHTTP(response, request)
 		if response.Code != test.expectedStatusCode {
-			t.Errorf("%s: %s: status code = %d, expected %d", test.header, test.value, response.Code, test.expectedStatusCode)
+			t.Errorf("%s: %s: status code = %d, expected %d", test.header, test.value, response.Code,
+				test.expectedStatusCode)
 		}
 		c.expect(http.StatusOK, "GET /v1/shows/1", "", "", `"sale_state":"`+test.expectedSaleState)
 	}

@@ -106,7 +106,8 @@ func parseSelector(request *http.Request, parameterNames ...string) (jsonapi.Eve
 	}
 	show, showError := parseNumber("show", request.PathValue("show"), nil)
 	sectionID, sectionError := parseNumber("section_id", request.PathValue("section_id"), nil)
-	return jsonapi.Event{Show: show, Section: request.PathValue("section"), SectionID: sectionID}, query, errors.Join(showError, sectionError)
+	return jsonapi.Event{Show: show, Section: request.PathValue("section"), SectionID: sectionID}, query,
+		errors.Join(showError, sectionError)
 }
 
 // parseNumber returns defaultValue for empty text.
@@ -116,7 +117,8 @@ func parseNumber(name, text string, defaultValue *uint32) (*uint32, error) {
 	}
 	number, err := strconv.ParseUint(text, 10, 32)
 	if err != nil {
-		return nil, jsonapi.NewInputError("%s is %q, expected an integer from 0 to %d", name, text, uint32(math.MaxUint32))
+		return nil, jsonapi.NewInputError("%s is %q, expected an integer from 0 to %d", name, text,
+			uint32(math.MaxUint32))
 	}
 	return new(uint32(number)), nil
 }

@@ -43,7 +43,8 @@ type apiError struct {
 func (e *apiError) Error() string { return e.Message }
 
 func newAPIError(statusCode int, code, format string, arguments ...any) *apiError {
-	return &apiError{statusCode: statusCode, Code: code, Message: fmt.Sprintf(format, arguments...), Outcome: outcomeNotApplied}
+	return &apiError{statusCode: statusCode, Code: code, Message: fmt.Sprintf(format, arguments...),
+		Outcome: outcomeNotApplied}
 }
 
 func convertError(err error) *apiError {

@@ -23,7 +23,9 @@ type apiResults struct {
 }
 
 // postRequest runs up to 64 events. A rejected event is a result of a successful response.
-func (h *handler) postRequest(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error) {
+func (h *handler) postRequest(
+	ctx context.Context, request *http.Request, principal credentials.Principal,
+) (any, error) {
 	var body requestBody
 	if err := decodeBody(request, &body); err != nil {
 		return nil, err
@@ -33,18 +35,22 @@ func (h *handler) postRequest(ctx context.Context, request *http.Request, princi
 }
 
 // postOperation runs one event. The status code of the response reflects its result.
-func (h *handler) postOperation(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error) {
+func (h *handler) postOperation(
+	ctx context.Context, request *http.Request, principal credentials.Principal,
+) (any, error) {
 	var operation reservation.Operation
 	name := request.PathValue("operation")
 	if operation.UnmarshalText([]byte(name)) != nil || !jsonapi.IsSupported(operation) {
-		return nil, newAPIError(http.StatusNotFound, "unknown_path", "operation %q does not exist; see /v1/openapi.json", name)
+		return nil, newAPIError(http.StatusNotFound, "unknown_path",
+			"operation %q does not exist; see /v1/openapi.json", name)
 	}
 	events := []jsonapi.Event{{Operation: operation}}
 	if err := decodeBody(request, &events[0]); err != nil {
 		return nil, err
 	}
 	if events[0].Operation != operation {
-		return nil, jsonapi.NewInputError("operation is %v in the body and %v in the path", events[0].Operation, operation)
+		return nil, jsonapi.NewInputError("operation is %v in the body and %v in the path", events[0].Operation,
+			operation)
 	}
 	results, err := h.execute(ctx, request, principal, events)
 	if err != nil {
@@ -53,7 +59,9 @@ func (h *handler) postOperation(ctx context.Context, request *http.Request, prin
 	return statusBody{getStatusCode(results[0].Status), &results[0]}, nil
 }
 
-func (h *handler) execute(ctx context.Context, request *http.Request, principal credentials.Principal, events []jsonapi.Event) ([]jsonapi.Result, error) {
+func (h *handler) execute(
+	ctx context.Context, request *http.Request, principal credentials.Principal, events []jsonapi.Event,
+) ([]jsonapi.Result, error) {
 	isWrite, err := authorize(principal, events)
 	if err != nil {
 		return nil, err
@@ -145,7 +153,8 @@ func authorize(principal credentials.Principal, events []jsonapi.Event) (isWrite
 			continue // EncodeEvents rejects an unsupported operation.
 		}
 		if !principal.Role.CanSendRequests() || operation.IsPrivileged() && !principal.Role.IsPrivileged() {
-			return false, newAPIError(http.StatusForbidden, "forbidden", "role %v may not send operation %v", principal.Role, operation)
+			return false, newAPIError(http.StatusForbidden, "forbidden", "role %v may not send operation %v",
+				principal.Role, operation)
 		}
 		isWrite = true
 	}

@@ -276,7 +276,8 @@ func (m *Machine) unblockRange(s *section, firstSeat, count uint32) {
 	for seat, end := firstSeat, firstSeat+count; seat < end && s.BlockedCount != 0; {
 		groupSeat, groupEnd := seat&^(groupSize-1), min(end, seat|(groupSize-1)+1)
 		rangeBits := ^uint64(0) >> (groupSize - (groupEnd - seat)) << (seat - groupSeat)
-		m.unblockInGroup(s, groupSeat, rangeBits&m.findExpiryBits(s.FirstSlot+groupSeat, expiryBlocked-1, expiryBlocked))
+		m.unblockInGroup(s, groupSeat,
+			rangeBits&m.findExpiryBits(s.FirstSlot+groupSeat, expiryBlocked-1, expiryBlocked))
 		seat = groupEnd
 	}
 }

@@ -67,7 +67,8 @@ func (m *benchmarkMachine) executePrepare() ([]reservation.Event, []reservation.
 		if index%groupRequestCount == 0 {
 			m.Prefetch(m.commands[m.offsets[index]:m.offsets[min(index+groupRequestCount, len(m.requests))]])
 		}
-		m.Execute(m.commands[m.offsets[index]:m.offsets[index+1]], eventview.ViewResultBytes(results[:len(request)]), true)
+		m.Execute(m.commands[m.offsets[index]:m.offsets[index+1]], eventview.ViewResultBytes(results[:len(request)]),
+			true)
 		results = results[len(request):]
 	}
 	m.durations = append(m.durations, time.Since(started))
@@ -106,7 +107,8 @@ type onSaleTraffic struct {
 
 func newOnSaleTraffic(b testing.TB, showCount int, customerLimit uint32) *onSaleTraffic {
 	m := newBenchmarkMachine(b)
-	traffic := &onSaleTraffic{benchmarkMachine: m, sections: m.random.Perm(showCount * sectionsPerShow), holds: make([][]reservation.Event, 60_000)}
+	traffic := &onSaleTraffic{benchmarkMachine: m, sections: m.random.Perm(showCount * sectionsPerShow),
+		holds: make([][]reservation.Event, 60_000)}
 	var weight float64
 	for index := range uint32(len(traffic.sections)) {
 		m.applyEvent(reservation.NewCreateShow(index/sectionsPerShow, customerLimit))
@@ -168,7 +170,8 @@ func (t *onSaleTraffic) executeRandomPrepare(requestCount int) {
 		case event.Operation == reservation.OperationHold && status == reservation.StatusOK:
 			client := binary.LittleEndian.Uint32(event.CustomerID[:])
 			t.holds[client] = append(t.holds[client], event)
-		case event.Operation == reservation.OperationHold && (status == reservation.StatusSeatHeld || status == reservation.StatusSeatSold):
+		case event.Operation == reservation.OperationHold &&
+			(status == reservation.StatusSeatHeld || status == reservation.StatusSeatSold):
 		case event.Seat >= seatsPerSection || status != reservation.StatusOK:
 			t.Fatalf("event %+v has status %v", event, status)
 		}
@@ -197,7 +200,8 @@ func BenchmarkOnSale(b *testing.B) {
 			traffic.SetChangeRecording(c.isRecording)
 			for index := range c.refundCount {
 				seats, id := reservation.Seats{Show: uint32(index % c.showCount), Quantity: 1}, traffic.drawID()
-				traffic.addRequest(newHold(seats, id), reservation.NewConfirm(seats, id), reservation.NewRefund(seats, id))
+				traffic.addRequest(newHold(seats, id), reservation.NewConfirm(seats, id),
+					reservation.NewRefund(seats, id))
 				traffic.executePrepare()
 			}
 			for range 2000 {
@@ -225,12 +229,14 @@ func BenchmarkBestAvailable(b *testing.B) {
 			m.applyEvent(reservation.NewCreateSection(0, 0, seatCount))
 			for seat := range uint32(seatCount - 2) {
 				if seat%c.period >= c.blockLength || seat == seatCount-3 {
-					m.applyEvent(reservation.NewHold(reservation.Seats{Seat: seat, Quantity: 1}, m.drawID(), reservation.ID{}, 0))
+					m.applyEvent(reservation.NewHold(reservation.Seats{Seat: seat, Quantity: 1}, m.drawID(),
+						reservation.ID{}, 0))
 				}
 			}
 			for b.Loop() {
 				id := m.drawID()
-				m.addRequest(reservation.NewHoldBestAvailable(0, 0, 2, id, id, 0), reservation.NewRelease(reservation.Seats{Seat: seatCount - 2, Quantity: 2}, id))
+				m.addRequest(reservation.NewHoldBestAvailable(0, 0, 2, id, id, 0),
+					reservation.NewRelease(reservation.Seats{Seat: seatCount - 2, Quantity: 2}, id))
 				if _, results := m.executePrepare(); results[1].Status != reservation.StatusOK {
 					b.Fatalf("results = %+v", results)
 				}
@@ -242,7 +248,8 @@ func BenchmarkBestAvailable(b *testing.B) {
 // BenchmarkMassExpiry expires a million holds at once. The first prepare reads the availability of
 // all 1000 sections; the others are empty and only sweep.
 func BenchmarkMassExpiry(b *testing.B) {
-	for _, operation := range []reservation.Operation{reservation.OperationCreateSection, reservation.OperationCreatePool} {
+	for _, operation := range []reservation.Operation{reservation.OperationCreateSection,
+		reservation.OperationCreatePool} {
 		b.Run(operation.String(), func(b *testing.B) {
 			const sectionCount, quantity = 1000, 4
 			m := newBenchmarkMachine(b)
@@ -290,7 +297,8 @@ func BenchmarkSoldOut(b *testing.B) {
 				m := newOnSaleTraffic(b, 100, 0)
 				for index := 0; index < len(m.sections)*seatsPerSection; index += int(quantity) {
 					section, id := uint32(index/seatsPerSection), m.drawID()
-					seats := reservation.Seats{Show: section / sectionsPerShow, Section: section % sectionsPerShow, Seat: uint32(index % seatsPerSection), Quantity: quantity}
+					seats := reservation.Seats{Show: section / sectionsPerShow, Section: section % sectionsPerShow,
+						Seat: uint32(index % seatsPerSection), Quantity: quantity}
 					m.applyEvent(reservation.NewHold(seats, id, id, 0))
 					m.applyEvent(reservation.NewConfirm(seats, id))
 					m.durations = m.durations[:0]
@@ -331,9 +339,11 @@ func BenchmarkBestAvailablePrepare(b *testing.B) {
 				m := newBenchmarkMachine(b)
 				m.applyEvent(reservation.NewCreateShow(0, 2))
 				m.applyEvent(reservation.NewCreateSection(0, 0, seatCount))
-				m.applyEvent(reservation.NewHold(reservation.Seats{Seat: seatCount - 3, Quantity: 1}, m.drawID(), reservation.ID{1}, 0))
+				m.applyEvent(reservation.NewHold(reservation.Seats{Seat: seatCount - 3, Quantity: 1}, m.drawID(),
+					reservation.ID{1}, 0))
 				for seat := blockLength; seat < seatCount-3; seat += blockLength + 1 {
-					m.applyEvent(reservation.NewHold(reservation.Seats{Seat: seat, Quantity: 1}, m.drawID(), m.drawID(), 0))
+					m.applyEvent(reservation.NewHold(reservation.Seats{Seat: seat, Quantity: 1}, m.drawID(), m.drawID(),
+						0))
 				}
 				m.durations = nil
 				for b.Loop() {

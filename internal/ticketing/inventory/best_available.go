@@ -7,7 +7,9 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-func (m *Machine) holdBestAvailable(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
+func (m *Machine) holdBestAvailable(
+	event *reservation.Event, result *reservation.Result, s *section,
+) reservation.Status {
 	h := m.shows.entries.get(s.Show)
 	switch {
 	case s.IsPool:

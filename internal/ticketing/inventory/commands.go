@@ -58,7 +58,8 @@ func (*Machine) Compile(commands, eventBytes []byte) []byte {
 			count = countRun(eventview.ViewEventBytes(events[:min(len(events), reservation.MaxQuantity)]))
 			commands = appendRun(commands, events[:count])
 		} else {
-			for count < len(events) && (events[count-1].Flags&reservation.FlagLinked != 0 || !canStartRun(&events[count])) {
+			for count < len(events) &&
+				(events[count-1].Flags&reservation.FlagLinked != 0 || !canStartRun(&events[count])) {
 				count++
 			}
 			commands = appendEvents(commands, events[:count])
@@ -115,7 +116,8 @@ func appendRun(commands []byte, events []reservation.Event) []byte {
 	commands, command := extendCommands(commands, runCommandSize+len(holds)*userDataSize)
 	run := viewRunCommand(command)
 	run.size, run.eventCount, run.operation = uint32(len(command)), uint16(len(events)), first.Operation
-	run.seat, run.show, run.section, run.timeoutSeconds, run.value = first.Seat, first.Show, first.Section, first.TimeoutSeconds, first.Value
+	run.seat, run.show, run.section, run.timeoutSeconds, run.value = first.Seat, first.Show, first.Section,
+		first.TimeoutSeconds, first.Value
 	run.reservationID, run.customerID = first.ReservationID, first.CustomerID
 	for index := range holds {
 		*(*userData)(command[runCommandSize+index*userDataSize:]) = holds[index].UserData
@@ -126,6 +128,7 @@ func appendRun(commands []byte, events []reservation.Event) []byte {
 // decodeFirstEvent sets the fields that the run's operation reads, except UserData.
 func (run *runCommand) decodeFirstEvent(event *reservation.Event) {
 	event.Operation, event.Quantity = run.operation, 1
-	event.Seat, event.Show, event.Section, event.TimeoutSeconds, event.Value = run.seat, run.show, run.section, run.timeoutSeconds, run.value
+	event.Seat, event.Show, event.Section, event.TimeoutSeconds, event.Value = run.seat, run.show, run.section,
+		run.timeoutSeconds, run.value
 	event.ReservationID, event.CustomerID = run.reservationID, run.customerID
 }

@@ -87,7 +87,8 @@ func (h *harness) executeRequest(events []reservation.Event, isPrivileged bool) 
 		h.reference.SetChannel(channel)
 		for index, expected := range h.reference.Execute(events, isPrivileged) {
 			if results[index] != expected {
-				h.Fatalf("event %d of %d: %+v\nresult   %+v\nexpected %+v", index, len(events), events[index], results[index], expected)
+				h.Fatalf("event %d of %d: %+v\nresult   %+v\nexpected %+v", index, len(events), events[index],
+					results[index], expected)
 			}
 		}
 	}
@@ -116,14 +117,17 @@ func (h *harness) restartMachine() {
 func (h *harness) applyChanges() {
 	for _, change := range h.machine.GetChanges() {
 		if change.Event.Operation == reservation.OperationDeleteShow {
-			maps.DeleteFunc(h.seats, func(key seatOfReservation, _ Change) bool { return key.show == change.Event.Show })
+			maps.DeleteFunc(h.seats, func(key seatOfReservation, _ Change) bool {
+				return key.show == change.Event.Show
+			})
 		}
 		if change.State == 0 {
 			continue
 		}
 		event := &change.Event
 		key := seatOfReservation{event.Show, event.Section, event.Seat, event.ReservationID}
-		isHold := event.Operation == reservation.OperationHold || event.Operation == reservation.OperationHoldBestAvailable
+		isHold := event.Operation == reservation.OperationHold ||
+			event.Operation == reservation.OperationHoldBestAvailable
 		if _, exists := h.seats[key]; exists == isHold {
 			h.Fatalf("change %+v: seat known = %t", change, exists)
 		}
@@ -197,7 +201,8 @@ func TestMachineMatchesModel(t *testing.T) {
 			case 1, 2: // Many tickets, so that the sweep lags.
 				options.SeatsPerSection, options.MaxQuantity, options.ReservationCount = 150, 12, 100
 			}
-			h := newHarness(t, Limits{MaxSeatCount: 8192, ExpiredRetentionSeconds: 1 + random.IntN(6), SweepBudget: 1 + random.IntN(8)})
+			h := newHarness(t, Limits{MaxSeatCount: 8192, ExpiredRetentionSeconds: 1 + random.IntN(6),
+				SweepBudget: 1 + random.IntN(8)})
 			generator := referencemodel.NewGenerator(random, options)
 			h.executeRequest(generator.GenerateSetup(), true)
 			for range 300 {

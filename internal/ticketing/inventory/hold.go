@@ -126,7 +126,8 @@ func (m *Machine) createHolds(
 	m.createTickets(order, event, firstSeat, quantity, event.UserData[:], 0)
 	m.joinTickets(m.newTickets[:quantity])
 	m.deleteReplacedTickets(order.reservationIndex, event, firstSeat)
-	result.State, result.Quantity, result.Seat, result.ExpiresAt = reservation.SeatHeld, event.Quantity, firstSeat, order.expiry
+	result.State, result.Quantity, result.Seat, result.ExpiresAt = reservation.SeatHeld, event.Quantity, firstSeat,
+		order.expiry
 	return reservation.StatusOK
 }
 
@@ -154,7 +155,9 @@ func (m *Machine) beginOrder(order *holdOrder, event *reservation.Event, reserva
 }
 
 // createTickets holds count > 0 free seats from firstSeat. Their user data are dataStride bytes apart in data.
-func (m *Machine) createTickets(order *holdOrder, event *reservation.Event, firstSeat, count uint32, data []byte, dataStride int) {
+func (m *Machine) createTickets(
+	order *holdOrder, event *reservation.Event, firstSeat, count uint32, data []byte, dataStride int,
+) {
 	s, entry, expiry := order.section, order.entry, order.expiry
 	indexes := m.allocateTickets(order.header, count)
 	var slots []slot
@@ -210,7 +213,9 @@ func (m *Machine) registerTickets(order *holdOrder, event *reservation.Event, in
 
 // checkReservation returns StatusOK if reservation id can take event.Quantity seats from firstSeat
 // for event.CustomerID. The index is 0 if the reservation does not exist yet.
-func (m *Machine) checkReservation(event *reservation.Event, id *reservation.ID, firstSeat uint32) (uint32, reservation.Status) {
+func (m *Machine) checkReservation(
+	event *reservation.Event, id *reservation.ID, firstSeat uint32,
+) (uint32, reservation.Status) {
 	reservationIndex := m.findRefreshedReservation(id)
 	if reservationIndex == 0 {
 		return 0, reservation.StatusOK
@@ -220,7 +225,8 @@ func (m *Machine) checkReservation(event *reservation.Event, id *reservation.ID,
 		return 0, reservation.StatusCustomerMismatch
 	}
 	ticketCount := entry.TicketCount + event.Quantity
-	for index := entry.FirstTicket; index != 0 && ticketCount > reservation.MaxReservationSeatCount; index = m.getNextTicket(index) {
+	for index := entry.FirstTicket; index != 0 &&
+		ticketCount > reservation.MaxReservationSeatCount; index = m.getNextTicket(index) {
 		if m.tickets.get(index).isInRange(m.lastSection, firstSeat, uint32(event.Quantity)) {
 			ticketCount-- // An expired ticket that the new one replaces.
 		}
@@ -238,7 +244,8 @@ func (m *Machine) deleteReplacedTickets(reservationIndex uint32, event *reservat
 	entry := m.reservations.entries.get(reservationIndex)
 	for index := entry.FirstTicket; index != 0 && entry.ExpiredCount != 0; {
 		t, next := m.tickets.get(index), m.getNextTicket(index)
-		isReplaced := t.isInRange(m.lastSection, firstSeat, uint32(event.Quantity)) || replacesLine && m.isInLine(t, event)
+		isReplaced := t.isInRange(m.lastSection, firstSeat, uint32(event.Quantity)) ||
+			replacesLine && m.isInLine(t, event)
 		if t.State == reservation.SeatExpired && isReplaced {
 			var owner ticketOwner
 			m.openOwner(&owner, t.Section, reservationIndex)

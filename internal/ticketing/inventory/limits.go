@@ -6,8 +6,8 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// Limits bounds the state until a logged event raises a limit. It affects results, so all replicas of a cluster need the same
-// values. A zero field selects its default. Limits reserve address space, not memory.
+// Limits bounds the state until a logged event raises a limit. It affects results, so all replicas of a cluster need
+// the same values. A zero field selects its default. Limits reserve address space, not memory.
 type Limits struct {
 	// MaxSeatCount bounds the capacity of all seated sections. The default is 2^25, and the largest
 	// value is 2^30.

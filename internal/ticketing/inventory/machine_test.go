@@ -23,7 +23,8 @@ func TestMassExpiryIsFreeAtOnceAndSweptInSteps(t *testing.T) {
 		const holdCount, budget = 50_000, 100
 		h := newHarness(t, Limits{MaxSeatCount: 2 * holdCount, SweepBudget: budget})
 		h.reference = nil
-		h.expectOK(reservation.NewCreateShow(0, 1), reservation.NewCreateSection(0, seatedSection, holdCount), reservation.NewCreatePool(0, poolSection, holdCount))
+		h.expectOK(reservation.NewCreateShow(0, 1), reservation.NewCreateSection(0, seatedSection, holdCount),
+			reservation.NewCreatePool(0, poolSection, holdCount))
 		lastSeats := selectSeats(section, 0, 1)
 		for index := range uint32(holdCount) {
 			if section == seatedSection {
@@ -65,7 +66,8 @@ func TestKeysWithEqualHashesStayDistinct(t *testing.T) {
 		t.Fatalf("%d distinct hashes of %d keys, expected a few collisions", len(hashes), keyCount)
 	}
 	for index := range uint32(keyCount) {
-		if result := m.applyEvent(reservation.NewLookupReservation(makeID(index), 0)); result.GetReservedSeat().Show != index*7919 || result.Quantity != 1 {
+		if result := m.applyEvent(reservation.NewLookupReservation(makeID(index),
+			0)); result.GetReservedSeat().Show != index*7919 || result.Quantity != 1 {
 			t.Fatalf("reservation %d: result = %+v", index, result)
 		}
 		m.applyEvent(reservation.NewRelease(reservation.Seats{Show: index * 7919, Quantity: 1}, makeID(index)))
@@ -83,7 +85,8 @@ func TestStateDependsOnlyOnTheLog(t *testing.T) {
 		events := generator.GenerateSetup()
 		for range 200 {
 			generator.ObserveResults(events, restarted.executeRequest(events, true))
-			continuous.machine.Execute(continuous.machine.Compile(nil, eventview.ViewEventBytes(events)), make([]byte, len(events)*reservation.ResultSize), true)
+			continuous.machine.Execute(continuous.machine.Compile(nil, eventview.ViewEventBytes(events)),
+				make([]byte, len(events)*reservation.ResultSize), true)
 			if random.IntN(5) == 0 {
 				restarted.restartMachine()
 				restarted.advanceTime(time.Second / 2)
@@ -149,11 +152,13 @@ func TestExecutionDoesNotAllocate(t *testing.T) {
 func TestLongRunsMatchTheModel(t *testing.T) {
 	const capacity = 150
 	h := newHarness(t, Limits{MaxSeatCount: 8192})
-	h.executeRequest([]reservation.Event{reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, capacity)}, true)
+	h.executeRequest([]reservation.Event{reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, capacity)},
+		true)
 	executeRun := func(operation reservation.Operation, id byte, firstSeat, count uint32) {
 		events := make([]reservation.Event, count)
 		for offset := range count {
-			events[offset] = reservation.NewHold(reservation.Seats{Seat: firstSeat + offset, Quantity: 1}, reservation.ID{id}, reservation.ID{id}, 60)
+			events[offset] = reservation.NewHold(reservation.Seats{Seat: firstSeat + offset, Quantity: 1},
+				reservation.ID{id}, reservation.ID{id}, 60)
 			events[offset].Operation, events[offset].UserData[0] = operation, byte(offset)
 			events[offset].Value = uint32(reservation.SeatFieldUserDataLow)
 		}

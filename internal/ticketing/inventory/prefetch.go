@@ -52,7 +52,8 @@ func (m *Machine) Prefetch(commands []byte) {
 			command, run := viewRunCommand(commands), m.addPrefetchRun()
 			run.customerID, run.reservationHash = command.customerID, hashID(m.hashSeed, &command.reservationID)
 			run.show, run.section, run.firstSeat = command.show, command.section, command.seat
-			run.seatCount, run.isHold = min(uint32(header.eventCount), maxSeatsPerRun), header.operation == reservation.OperationHold
+			run.seatCount, run.isHold = min(uint32(header.eventCount), maxSeatsPerRun),
+				header.operation == reservation.OperationHold
 		}
 		commands = commands[header.size:]
 	}
@@ -72,7 +73,8 @@ func (m *Machine) announceEvents(events []reservation.Event) {
 	for index := 0; index < len(events); {
 		first := &events[index]
 		seatCount := uint32(first.Quantity)
-		for index++; index < len(events) && events[index].Seat == first.Seat+seatCount && seatCount < maxSeatsPerRun; index++ {
+		for index++; index < len(events) && events[index].Seat == first.Seat+seatCount &&
+			seatCount < maxSeatsPerRun; index++ {
 			seatCount += uint32(events[index].Quantity)
 		}
 		run := m.addPrefetchRun()
@@ -234,7 +236,8 @@ func (m *Machine) prefetchCustomers(runs []prefetchRun, sections, tickets []uint
 	m.customerLinks.prefetchAll(tickets)
 	chains := p.chains[:len(runs)]
 	for index := range runs {
-		chains[index] = m.customers.getBucket(m.hashCustomer(m.sections.get(sections[index]).Show, &runs[index].customerID))
+		chains[index] = m.customers.getBucket(m.hashCustomer(m.sections.get(sections[index]).Show,
+			&runs[index].customerID))
 	}
 	m.customers.buckets.prefetchAll(chains)
 	customers := p.scratch[:len(tickets)]

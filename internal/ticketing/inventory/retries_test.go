@@ -325,7 +325,8 @@ func TestPurchaseOfRulesVersion0IsRepeatedAndCounted(t *testing.T) {
 	h.expectChain(reservation.StatusRepeated, hold, confirmation)
 	h.expectStatus(reservation.StatusAlreadyConfirmed, setUserData(confirmation, "payment-B"))
 	poolTicket := selectSeats(poolSection, 0, 1)
-	h.expectStatus(reservation.StatusCustomerLimitExceeded, reservation.NewHold(poolTicket, alice, reservation.ID{}, 60))
+	h.expectStatus(reservation.StatusCustomerLimitExceeded,
+		reservation.NewHold(poolTicket, alice, reservation.ID{}, 60))
 	h.expectOK(reservation.NewHold(poolTicket, bob, reservation.ID{}, 60), reservation.NewRefund(seats, alice))
 	h.expectStatus(reservation.StatusReservationEnded, hold)
 	h.verifyNoLeak()

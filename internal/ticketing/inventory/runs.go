@@ -60,7 +60,9 @@ func (m *Machine) lookUpRun(first *reservation.Event, slots []slot, results []re
 }
 
 // holdRun executes a run that starts a reservation, so that every taken seat is another's.
-func (m *Machine) holdRun(first *reservation.Event, holdData []byte, slots []slot, results []reservation.Result, s *section) int {
+func (m *Machine) holdRun(
+	first *reservation.Event, holdData []byte, slots []slot, results []reservation.Result, s *section,
+) int {
 	h := m.shows.entries.get(s.Show)
 	if first.TimeoutSeconds > h.HoldLimitSeconds || m.getSaleStatus(s.Show, 0) != reservation.StatusOK ||
 		m.findReservation(&first.ReservationID) != 0 || m.hasTombstone(&first.ReservationID, s.Show) {
@@ -96,11 +98,14 @@ func (m *Machine) holdRun(first *reservation.Event, holdData []byte, slots []slo
 }
 
 // describeRun writes the results of successful events for the seats from firstSeat.
-func (m *Machine) describeRun(results []reservation.Result, firstSeat uint32, state reservation.SeatState, expiry uint32) {
+func (m *Machine) describeRun(
+	results []reservation.Result, firstSeat uint32, state reservation.SeatState, expiry uint32,
+) {
 	sequence := m.sequence
 	for offset := range results {
 		result := &results[offset]
-		result.Status, result.State, result.Quantity, result.Seat = reservation.StatusOK, state, 1, firstSeat+uint32(offset)
+		result.Status, result.State, result.Quantity, result.Seat = reservation.StatusOK, state, 1,
+			firstSeat+uint32(offset)
 		result.Sequence, result.ExpiresAt, result.ReservationID = sequence, expiry, reservation.ID{}
 	}
 }

@@ -97,7 +97,8 @@ func TestRepeatedCartLinesCannotExceedCapacity(t *testing.T) {
 		cart = append(cart, newHold(selectSeats(poolSection, line, 1), alice))
 	}
 	results := h.executeRequest(reservation.LinkEvents(cart), false)
-	if results[0].Status != reservation.StatusLinkedEventFailed || results[2].Status != reservation.StatusTemporarilyHeld {
+	if results[0].Status != reservation.StatusLinkedEventFailed ||
+		results[2].Status != reservation.StatusTemporarilyHeld {
 		t.Fatalf("results = %+v, expected the third line to fail the chain", results)
 	}
 	h.expectCounts(poolSection, 2, 0, 0)
@@ -108,7 +109,8 @@ func TestRetryAfterOutageCompletesTheOrder(t *testing.T) {
 	order := []reservation.Event{
 		newHold(selectSeats(seatedSection, 0, 2), alice), newHold(selectSeats(poolSection, 0, 2), alice),
 		reservation.NewHoldBestAvailable(0, seatedSection, 3, alice, alice, 60),
-		reservation.NewConfirm(selectSeats(seatedSection, 0, 5), alice), reservation.NewConfirm(selectSeats(poolSection, 0, 2), alice),
+		reservation.NewConfirm(selectSeats(seatedSection, 0, 5), alice),
+		reservation.NewConfirm(selectSeats(poolSection, 0, 2), alice),
 	}
 	for index, event := range order {
 		h.expectOK(event)
@@ -131,7 +133,8 @@ func TestLatePaymentFindsTheExpiredHold(t *testing.T) {
 		h.sellSeats(seats, bob)
 		h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirm(seats, alice))
 		h.expectStatus(reservation.StatusHoldExpired, reservation.NewExtend(seats, alice, 60))
-		if result := h.expectStatus(reservation.StatusOK, reservation.NewLookupReservation(alice, 0)); result.State != reservation.SeatExpired {
+		if result := h.expectStatus(reservation.StatusOK,
+			reservation.NewLookupReservation(alice, 0)); result.State != reservation.SeatExpired {
 			t.Fatalf("state = %v, expected expired", result.State)
 		}
 		h.advanceTime(time.Hour)
@@ -167,7 +170,8 @@ func TestFullPoolDoesNotAffectOtherSections(t *testing.T) {
 	h := newVenue(t, 1)
 	h.expectOK(newHold(selectSeats(poolSection, 0, 1), alice))
 	h.expectStatus(reservation.StatusCapacityInUse, reservation.NewSetCapacity(0, poolSection, 0))
-	results := h.executeRequest([]reservation.Event{newHold(selectSeats(poolSection, 0, 1), bob), newHold(selectSeats(otherPool, 0, 1), bob)}, false)
+	results := h.executeRequest([]reservation.Event{newHold(selectSeats(poolSection, 0, 1), bob),
+		newHold(selectSeats(otherPool, 0, 1), bob)}, false)
 	if results[0].Status != reservation.StatusTemporarilyHeld || results[1].Status != reservation.StatusOK {
 		t.Fatalf("results = %+v, expected only the first to fail", results)
 	}
@@ -178,7 +182,8 @@ func TestClosedSaleStillConfirmsReleasesAndRefunds(t *testing.T) {
 		h, first, second := newVenue(t, 3), selectSeats(section, 0, 1), selectSeats(section, 1, 1)
 		h.expectOK(newHold(selectSeats(section, 0, 2), alice), reservation.NewSetSaleState(0, reservation.SaleClosed))
 		h.expectStatus(reservation.StatusSaleClosed, newHold(selectSeats(section, 2, 1), bob))
-		h.expectOK(reservation.NewRelease(first, alice), reservation.NewConfirm(second, alice), reservation.NewRefund(second, alice))
+		h.expectOK(reservation.NewRelease(first, alice), reservation.NewConfirm(second, alice),
+			reservation.NewRefund(second, alice))
 		h.expectCounts(section, 3, 0, 0)
 	})
 }
@@ -232,10 +237,12 @@ func TestBestAvailableAvoidsSingleSeats(t *testing.T) {
 			}
 			// The blocks have quantity+1, quantity+2 and quantity-1 seats.
 			second := offset + quantity + 2
-			h.expectOK(reservation.NewBlock(selectSeats(seatedSection, second-1, 1)), reservation.NewBlock(selectSeats(seatedSection, second+quantity+2, 1)))
+			h.expectOK(reservation.NewBlock(selectSeats(seatedSection, second-1, 1)),
+				reservation.NewBlock(selectSeats(seatedSection, second+quantity+2, 1)))
 			for index, expected := range []uint32{second, offset} {
 				id := reservation.ID{byte(index + 1)}
-				if result := h.expectStatus(reservation.StatusOK, reservation.NewHoldBestAvailable(0, seatedSection, uint16(quantity), id, id, 0)); result.Seat != expected {
+				if result := h.expectStatus(reservation.StatusOK, reservation.NewHoldBestAvailable(0, seatedSection,
+					uint16(quantity), id, id, 0)); result.Seat != expected {
 					t.Fatalf("quantity %d, offset %d: seat = %d, expected %d", quantity, offset, result.Seat, expected)
 				}
 				if quantity <= 2 {

@@ -17,7 +17,8 @@ func (h *harness) verifySearchHints() {
 			for ; failedQuantities != 0; failedQuantities &= failedQuantities - 1 {
 				quantity := uint(bits.TrailingZeros64(failedQuantities) + 1)
 				if seat, isFound := h.machine.getSeatBitmap(s).findBlock(span, quantity, blockFit(fit)); isFound {
-					h.Fatalf("the hint of span %d hides the block at seat %d for quantity %d and fit %d", span, seat, quantity, fit)
+					h.Fatalf("the hint of span %d hides the block at seat %d for quantity %d and fit %d", span, seat,
+						quantity, fit)
 				}
 			}
 		}
@@ -33,14 +34,17 @@ func TestSearchHintsHideNoBlock(t *testing.T) {
 		if seed >= 4 {
 			h.reference = nil // The model is slow on a section of this size.
 		}
-		h.executeRequest([]reservation.Event{reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, capacity)}, true)
+		h.executeRequest([]reservation.Event{reservation.NewCreateShow(0, 0),
+			reservation.NewCreateSection(0, 0, capacity)}, true)
 		for seat := uint32(0); seat < capacity; seat += groupSize {
-			h.executeRequest([]reservation.Event{reservation.NewBlock(reservation.Seats{Seat: seat, Quantity: groupSize})}, true)
+			h.executeRequest([]reservation.Event{reservation.NewBlock(reservation.Seats{Seat: seat,
+				Quantity: groupSize})}, true)
 		}
 		quantity := []uint16{2, 3, 5, reservation.MaxQuantity}[seed%4]
 		drawSeats := func(maxQuantity uint16) reservation.Seats {
 			boundary, distance := uint32(1+random.IntN(2))*spanSize, min(uint32(quantity)+4, radius)
-			return reservation.Seats{Seat: boundary - distance + random.Uint32N(2*distance), Quantity: 1 + uint16(random.UintN(uint(maxQuantity)))}
+			return reservation.Seats{Seat: boundary - distance + random.Uint32N(2*distance),
+				Quantity: 1 + uint16(random.UintN(uint(maxQuantity)))}
 		}
 		drawEvent := func() reservation.Event {
 			id := reservation.ID{1, byte(random.Uint32()), byte(random.Uint32())}
@@ -54,10 +58,12 @@ func TestSearchHintsHideNoBlock(t *testing.T) {
 			case choice < 18:
 				return reservation.NewHold(drawSeats(1), id, id, 2)
 			case choice < 19:
-				return reservation.NewSetCapacity(0, 0, max(drawSeats(1).Seat, 2*spanSize-1)+uint32(random.IntN(8)/7)*2*groupSize)
+				return reservation.NewSetCapacity(0, 0,
+					max(drawSeats(1).Seat, 2*spanSize-1)+uint32(random.IntN(8)/7)*2*groupSize)
 			default:
 				seat := drawSeats(1).Seat
-				return reservation.NewSetSeatLabel(0, 0, seat, reservation.Label{'A', byte(seat), byte(seat >> 8)}, random.IntN(4) == 0)
+				return reservation.NewSetSeatLabel(0, 0, seat, reservation.Label{'A', byte(seat), byte(seat >> 8)},
+					random.IntN(4) == 0)
 			}
 		}
 		for step := range 1000 {

@@ -205,7 +205,8 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits, ceilings *t
 	tombstoneCount := min(3*int(ceilings[reservation.TableTickets]), math.MaxInt32)
 	slotCount := int(ceilings[reservation.TableSeatSlots])
 	ticketCount := int(ceilings[reservation.TableTickets]) + limits.MaxExpiredTicketCount
-	configuredLeafCount := roundUp(limits.MaxTicketCount+limits.MaxExpiredTicketCount+1, deadlineFanOut) / deadlineFanOut
+	configuredLeafCount := roundUp(limits.MaxTicketCount+limits.MaxExpiredTicketCount+1,
+		deadlineFanOut) / deadlineFanOut
 	ticketTableLength := roundUp(ticketCount+1, deadlineFanOut)
 	return state{
 		header:         newTable[header](factory, 1),

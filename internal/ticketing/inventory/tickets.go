@@ -58,7 +58,8 @@ type ticketOwner struct {
 }
 
 func (m *Machine) openOwner(owner *ticketOwner, sectionIndex, reservationIndex uint32) {
-	owner.header, owner.section, owner.entry = m.header.mutate(0), m.sections.mutate(sectionIndex), m.reservations.entries.mutate(reservationIndex)
+	owner.header, owner.section, owner.entry = m.header.mutate(0), m.sections.mutate(sectionIndex),
+		m.reservations.entries.mutate(reservationIndex)
 	owner.sectionIndex, owner.reservationIndex = sectionIndex, reservationIndex
 }
 

@@ -60,7 +60,8 @@ func (e *ChangeEncoder) appendChange(output []byte, change *client.Change, isSna
 	}
 	output = appendName(appendSeatIndex(output, event), "state", change.State.String())
 	if change.ExpiresAt != 0 {
-		output = append(e.expiryTime.appendTime(append(output, `,"expires_at":"`...), int64(change.ExpiresAt)*int64(time.Second)), '"')
+		output = append(e.expiryTime.appendTime(append(output, `,"expires_at":"`...),
+			int64(change.ExpiresAt)*int64(time.Second)), '"')
 	}
 	output = appendHex(appendHex(output, "reservation_id", event.ReservationID[:]), "customer_id", event.CustomerID[:])
 	if channel := change.GetChannel(); channel != 0 {

@@ -20,11 +20,13 @@ func TestChangeLines(t *testing.T) {
 		`"operation":"set_seat_label","show":1,"section_id":2,"seat_index":3,"row":"A\"","seat":"7"}`: {Event: reservation.NewSetSeatLabel(1, 2, 3, label, false)},
 		`"operation":"block","show":1,"section_id":0,"seat_index":4,"quantity":2}`:                    {Event: reservation.NewBlock(reservation.Seats{Show: 1, Seat: 4, Quantity: 2})},
 		`"operation":"expire","show":1,"section_id":0,"seat_index":0,"state":"expired","expires_at":"1970-01-01T00:01:00Z","reservation_id":"` +
-			zeroID + `","customer_id":"` + zeroID + `","user_data":"` + zeroID + zeroID + `"}`: {Event: reservation.Event{Show: 1}, State: reservation.SeatExpired, ExpiresAt: 60},
+			zeroID + `","customer_id":"` + zeroID + `","user_data":"` + zeroID + zeroID +
+			`"}`: {Event: reservation.Event{Show: 1}, State: reservation.SeatExpired, ExpiresAt: 60},
 	} {
 		change.Offset = offset
 		var encoder ChangeEncoder
-		if actual := string(encoder.AppendBatch(nil, client.ChangeBatch{Changes: []client.Change{change}})); actual != start+expected+"\n" {
+		if actual := string(encoder.AppendBatch(nil,
+			client.ChangeBatch{Changes: []client.Change{change}})); actual != start+expected+"\n" {
 			t.Errorf("line is\n%sexpected\n%s", actual, start+expected)
 		}
 	}
@@ -35,7 +37,8 @@ func TestAppendHexMatchesTheStandardLibrary(t *testing.T) {
 	for index := range value {
 		value[index] = byte(index * 7)
 	}
-	if actual, expected := string(appendHex(nil, "k", value)), `,"k":"`+hex.EncodeToString(value)+`"`; actual != expected {
+	if actual, expected := string(appendHex(nil, "k", value)),
+		`,"k":"`+hex.EncodeToString(value)+`"`; actual != expected {
 		t.Fatalf("text is %s, expected %s", actual, expected)
 	}
 }

@@ -140,13 +140,14 @@ func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32
 // operationFields lists the operations that have a JSON form. The others are served by Service's
 // lookups and by the manifest import.
 var operationFields = [256]struct{ required, optional fieldSet }{
-	reservation.OperationHold:               {fieldsOfTicket, fieldsOfHold},
-	reservation.OperationHoldBestAvailable:  {fieldsOfSection | fieldReservationID, fieldsOfHold | fieldLineIndex},
-	reservation.OperationConfirm:            {fieldsOfTicket, fieldsOfSale | fieldUserData},
-	reservation.OperationRelease:            {fieldsOfTicket, fieldQuantity | fieldCustomerID},
-	reservation.OperationExtend:             {fieldsOfTicket | fieldTimeout, fieldQuantity | fieldCustomerID},
-	reservation.OperationRefund:             {fieldsOfTicket, fieldsOfSale},
-	reservation.OperationTransfer:           {fieldsOfTicket | fieldTargetReservationID | fieldCustomerID, fieldsOfSale | fieldUserData},
+	reservation.OperationHold:              {fieldsOfTicket, fieldsOfHold},
+	reservation.OperationHoldBestAvailable: {fieldsOfSection | fieldReservationID, fieldsOfHold | fieldLineIndex},
+	reservation.OperationConfirm:           {fieldsOfTicket, fieldsOfSale | fieldUserData},
+	reservation.OperationRelease:           {fieldsOfTicket, fieldQuantity | fieldCustomerID},
+	reservation.OperationExtend:            {fieldsOfTicket | fieldTimeout, fieldQuantity | fieldCustomerID},
+	reservation.OperationRefund:            {fieldsOfTicket, fieldsOfSale},
+	reservation.OperationTransfer: {fieldsOfTicket | fieldTargetReservationID | fieldCustomerID,
+		fieldsOfSale | fieldUserData},
 	reservation.OperationLookup:             {fieldsOfSeat, 0},
 	reservation.OperationLookupAvailability: {fieldsOfSection, fieldsOfClass},
 	reservation.OperationCreateShow:         {fieldShow, fieldCustomerLimit | fieldHoldLimit | fieldSaleState},

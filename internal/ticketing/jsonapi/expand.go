@@ -79,12 +79,14 @@ func BuildRangeEvents(template Event, seats []reservation.ReservedSeat) []Event 
 			*events[len(events)-1].Quantity++
 			continue
 		}
-		template.Show, template.SectionID, template.SeatIndex, template.Quantity = &seat.Show, &seat.Section, &seat.Seat, new(uint16(1))
+		template.Show, template.SectionID, template.SeatIndex, template.Quantity = &seat.Show, &seat.Section,
+			&seat.Seat, new(uint16(1))
 		events = append(events, template)
 	}
 	return events
 }
 
 func isNextSeat(previous, seat reservation.ReservedSeat) bool {
-	return seat.Show == previous.Show && seat.Section == previous.Section && seat.Seat == previous.Seat+1 && seat.State == previous.State
+	return seat.Show == previous.Show && seat.Section == previous.Section && seat.Seat == previous.Seat+1 &&
+		seat.State == previous.State
 }

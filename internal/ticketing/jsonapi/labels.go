@@ -58,7 +58,9 @@ type labelReader struct {
 
 // readIncarnations returns the incarnation of the show of each of count items. It reads those that it
 // has not read before, so no label of a deleted show is used.
-func (r *labelReader) readIncarnations(ctx context.Context, count int, getShow func(index int) uint32) ([]incarnation, error) {
+func (r *labelReader) readIncarnations(
+	ctx context.Context, count int, getShow func(index int) uint32,
+) ([]incarnation, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var events []reservation.Event
@@ -117,7 +119,8 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 	for position, index := range missIndexes {
 		key, result := keys[index], results[position]
 		if !result.Status.IsSuccess() {
-			return nil, fmt.Errorf("%v: %w", key, &client.RejectionError{Operation: events[position].Operation, Status: result.Status})
+			return nil, fmt.Errorf("%v: %w", key,
+				&client.RejectionError{Operation: events[position].Operation, Status: result.Status})
 		}
 		locations[index] = key.newLocation(result.Seat)
 		r.cache.addLabel(incarnations[index], locations[index], key.label)
@@ -129,7 +132,9 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 // After an error it still returns one element per location.
 func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]reservation.Label, error) {
 	labels := make([]reservation.Label, len(locations))
-	incarnations, err := r.readIncarnations(ctx, len(locations), func(index int) uint32 { return locations[index].show })
+	incarnations, err := r.readIncarnations(ctx, len(locations), func(index int) uint32 {
+		return locations[index].show
+	})
 	if err != nil {
 		return labels, err
 	}

@@ -189,7 +189,8 @@ func (s *Service) GetSeat(ctx context.Context, selector Event) (SeatDetail, erro
 		return SeatDetail{}, err
 	}
 	seats, err := s.locateSeats(ctx, []reservation.ReservedSeat{{
-		Show: seat.Show, Section: seat.Section, Seat: seat.Seat, State: results[0].State, ExpiresAt: results[0].ExpiresAt,
+		Show: seat.Show, Section: seat.Section, Seat: seat.Seat, State: results[0].State,
+		ExpiresAt: results[0].ExpiresAt,
 	}})
 	classes, classError := s.reads.GetSeatClasses(ctx, seat.Show, seat.Section, seat.Seat, 1)
 	seats[0].Class, err = classes[0], cmp.Or(err, ignoreEarlierRules(classError))
@@ -216,7 +217,8 @@ func (s *Service) GetReservation(ctx context.Context, reservationID reservation.
 func (s *Service) locateSeats(ctx context.Context, seats []reservation.ReservedSeat) ([]LocatedSeat, error) {
 	var locations []location
 	for _, seat := range seats {
-		locations = append(locations, location{show: seat.Show, section: seat.Section}, location{seat.Show, seat.Section, seat.Seat, true})
+		locations = append(locations, location{show: seat.Show, section: seat.Section},
+			location{seat.Show, seat.Section, seat.Seat, true})
 	}
 	labels, err := s.labels.getLabels(ctx, locations)
 	located := make([]LocatedSeat, len(seats))

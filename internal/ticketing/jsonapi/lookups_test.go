@@ -16,7 +16,8 @@ func (s *limitedShow) Submit(_ context.Context, events ...reservation.Event) ([]
 	for index, event := range events {
 		switch {
 		case event.Operation == reservation.OperationLookupShow:
-			results[index] = reservation.Show{SaleState: reservation.SaleOpen, SectionCount: 3, SectionIDEnd: 3}.EncodeResult()
+			results[index] = reservation.Show{SaleState: reservation.SaleOpen, SectionCount: 3,
+				SectionIDEnd: 3}.EncodeResult()
 			results[index].Status = reservation.StatusOK
 		case event.Operation == reservation.OperationLookupSaleSettings: // As under rules version 1.
 			results[index].Status = reservation.StatusInvalidOperation

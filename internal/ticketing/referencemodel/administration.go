@@ -24,7 +24,9 @@ func (m *Model) executeAdministration(event reservation.Event) reservation.Statu
 		if status := m.checkSection(event); status != reservation.StatusOK {
 			return status
 		}
-		return bindLabel(m.sectionLabels, getSectionKey(event), event.GetLabel(), func(key sectionKey) bool { return key.show == event.Show })
+		return bindLabel(m.sectionLabels, getSectionKey(event), event.GetLabel(), func(key sectionKey) bool {
+			return key.show == event.Show
+		})
 	case reservation.OperationSetSeatLabel:
 		return m.setSeatLabel(event)
 	case reservation.OperationDeleteShow:
@@ -213,7 +215,9 @@ func (m *Model) setCapacity(event reservation.Event) reservation.Status {
 		return reservation.StatusCapacityInUse
 	}
 	m.sections[key] = s
-	maps.DeleteFunc(m.isBlocked, func(seat seatKey, _ bool) bool { return seat.sectionKey == key && seat.seat >= s.capacity })
+	maps.DeleteFunc(m.isBlocked, func(seat seatKey, _ bool) bool {
+		return seat.sectionKey == key && seat.seat >= s.capacity
+	})
 	return getChangeStatus(s != before)
 }
 
@@ -239,7 +243,9 @@ func (m *Model) setBlocked(event reservation.Event) reservation.Status {
 }
 
 // findLabel returns the key in scope that has the label. There is at most one.
-func findLabel[Key comparable](labels map[Key]reservation.Label, label reservation.Label, isInScope func(Key) bool) (found Key, exists bool) {
+func findLabel[Key comparable](
+	labels map[Key]reservation.Label, label reservation.Label, isInScope func(Key) bool,
+) (found Key, exists bool) {
 	for key, candidate := range labels {
 		if candidate == label && isInScope(key) {
 			return key, true
@@ -248,7 +254,9 @@ func findLabel[Key comparable](labels map[Key]reservation.Label, label reservati
 	return found, false
 }
 
-func bindLabel[Key comparable](labels map[Key]reservation.Label, key Key, label reservation.Label, isInScope func(Key) bool) reservation.Status {
+func bindLabel[Key comparable](
+	labels map[Key]reservation.Label, key Key, label reservation.Label, isInScope func(Key) bool,
+) reservation.Status {
 	current, hasLabel := labels[key]
 	_, isInUse := findLabel(labels, label, isInScope)
 	switch {
@@ -268,7 +276,9 @@ func (m *Model) setSeatLabel(event reservation.Event) reservation.Status {
 		return status
 	}
 	seat := seatKey{getSectionKey(event), event.Seat}
-	status := bindLabel(m.seatLabels, seat, event.GetLabel(), func(key seatKey) bool { return key.sectionKey == seat.sectionKey })
+	status := bindLabel(m.seatLabels, seat, event.GetLabel(), func(key seatKey) bool {
+		return key.sectionKey == seat.sectionKey
+	})
 	if hasGap := event.Flags&reservation.FlagGapBefore != 0; status.IsSuccess() && hasGap != m.hasGap(seat) {
 		m.hasGapBefore[seat] = hasGap
 		return reservation.StatusOK

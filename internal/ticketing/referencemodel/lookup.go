@@ -56,13 +56,15 @@ func (m *Model) lookUpSeat(event reservation.Event) reservation.Result {
 	seat := seatKey{getSectionKey(event), event.Seat}
 	t := m.findOccupant(seat)
 	if t == nil {
-		return reservation.Result{Status: reservation.StatusOK, State: m.getSeatState(seat), Quantity: 1, Seat: event.Seat}
+		return reservation.Result{Status: reservation.StatusOK, State: m.getSeatState(seat), Quantity: 1,
+			Seat: event.Seat}
 	}
 	result := describeTickets(reservation.StatusOK, t, 1)
 	if m.isOtherChannel(t) {
 		return result
 	}
-	fields := []reservation.ID{t.reservationID, t.customerID, reservation.ID(t.userData[:16]), reservation.ID(t.userData[16:])}
+	fields := []reservation.ID{t.reservationID, t.customerID, reservation.ID(t.userData[:16]),
+		reservation.ID(t.userData[16:])}
 	result.ReservationID = fields[event.Value]
 	return result
 }
@@ -86,7 +88,8 @@ func (m *Model) scanSeats(event reservation.Event) reservation.Result {
 		return newResult(status)
 	}
 	seats := listSeats(event)
-	result := reservation.Result{Status: reservation.StatusOK, State: m.getSeatState(seats[0]), Quantity: event.Quantity, Seat: event.Seat}
+	result := reservation.Result{Status: reservation.StatusOK, State: m.getSeatState(seats[0]),
+		Quantity: event.Quantity, Seat: event.Seat}
 	for offset, seat := range seats {
 		result.SetScannedState(offset, m.getSeatState(seat))
 	}
@@ -102,14 +105,17 @@ func readLabel(event reservation.Event, addressStatus reservation.Status, label 
 	case label == reservation.Label{}:
 		return newResult(reservation.StatusLabelNotFound)
 	}
-	return reservation.Result{Status: reservation.StatusOK, ReservationID: reservation.ID(label[int(event.Value)*reservation.PayloadSize:])}
+	return reservation.Result{Status: reservation.StatusOK,
+		ReservationID: reservation.ID(label[int(event.Value)*reservation.PayloadSize:])}
 }
 
 func (m *Model) resolveSectionLabel(event reservation.Event) reservation.Result {
 	if _, exists := m.shows[event.Show]; !exists {
 		return newResult(reservation.StatusShowNotFound)
 	}
-	key, exists := findLabel(m.sectionLabels, event.GetLabel(), func(key sectionKey) bool { return key.show == event.Show })
+	key, exists := findLabel(m.sectionLabels, event.GetLabel(), func(key sectionKey) bool {
+		return key.show == event.Show
+	})
 	if !exists {
 		return newResult(reservation.StatusLabelNotFound)
 	}
@@ -117,7 +123,9 @@ func (m *Model) resolveSectionLabel(event reservation.Event) reservation.Result 
 }
 
 func (m *Model) resolveSeatLabel(event reservation.Event) reservation.Result {
-	key, exists := findLabel(m.seatLabels, event.GetLabel(), func(key seatKey) bool { return key.sectionKey == getSectionKey(event) })
+	key, exists := findLabel(m.seatLabels, event.GetLabel(), func(key seatKey) bool {
+		return key.sectionKey == getSectionKey(event)
+	})
 	switch status := m.checkSection(event); {
 	case status != reservation.StatusOK:
 		return newResult(status)

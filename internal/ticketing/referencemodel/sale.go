@@ -29,7 +29,8 @@ func (m *Model) validateSale(event reservation.Event) reservation.Status {
 		seatEnd = reservation.MaxReservationSeatCount
 	}
 	isBestAvailable := event.Operation == reservation.OperationHoldBestAvailable
-	hasTimeout := isBestAvailable || event.Operation == reservation.OperationHold || event.Operation == reservation.OperationExtend
+	hasTimeout := isBestAvailable || event.Operation == reservation.OperationHold ||
+		event.Operation == reservation.OperationExtend
 	switch status := m.checkSection(event); {
 	case event.Quantity < 1 || event.Quantity > reservation.MaxQuantity:
 		return reservation.StatusInvalidQuantity
@@ -66,7 +67,9 @@ func describeTickets(status reservation.Status, first *ticket, quantity uint16) 
 func (m *Model) findOwned(event reservation.Event, id reservation.ID) []*ticket {
 	var owned []*ticket
 	for _, seat := range listSeats(event) {
-		owned = append(owned, m.findTickets(func(t *ticket) bool { return t.seatKey == seat && t.reservationID == id && t.isLive() })...)
+		owned = append(owned, m.findTickets(func(t *ticket) bool {
+			return t.seatKey == seat && t.reservationID == id && t.isLive()
+		})...)
 	}
 	return owned
 }
@@ -74,7 +77,9 @@ func (m *Model) findOwned(event reservation.Event, id reservation.ID) []*ticket 
 // checkOwnership returns StatusOK if the event's reservation holds or has bought all of its seats.
 func (m *Model) checkOwnership(event reservation.Event) reservation.Status {
 	for _, seat := range listSeats(event) {
-		found := m.findTickets(func(t *ticket) bool { return t.seatKey == seat && t.reservationID == event.ReservationID })
+		found := m.findTickets(func(t *ticket) bool {
+			return t.seatKey == seat && t.reservationID == event.ReservationID
+		})
 		switch {
 		case len(found) == 1 && found[0].isLive():
 		case len(found) == 1:
@@ -95,7 +100,9 @@ func containsState(tickets []*ticket, state reservation.SeatState) bool {
 // deleteTickets deletes the tickets, expired ones too, that reservation id has among the event's seats.
 func (m *Model) deleteTickets(event reservation.Event, id reservation.ID) {
 	seats := listSeats(event)
-	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return t.reservationID == id && slices.Contains(seats, t.seatKey) })
+	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool {
+		return t.reservationID == id && slices.Contains(seats, t.seatKey)
+	})
 }
 
 func (m *Model) computeExpiry(event reservation.Event) uint32 {
@@ -302,8 +309,9 @@ func (m *Model) createHolds(event reservation.Event, line int) reservation.Resul
 	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return line != noLine && t.isInLine(event, line) })
 	for _, seat := range listSeats(event) {
 		m.tickets = append(m.tickets, ticket{
-			seatKey: seat, state: reservation.SeatHeld, reservationID: event.ReservationID, customerID: event.CustomerID,
-			userData: event.UserData, heldAt: m.nowCeiling, expiresAt: m.computeExpiry(event), line: line,
+			seatKey: seat, state: reservation.SeatHeld, reservationID: event.ReservationID,
+			customerID: event.CustomerID,
+			userData:   event.UserData, heldAt: m.nowCeiling, expiresAt: m.computeExpiry(event), line: line,
 			holdSeat: event.Seat, holdQuantity: uint32(event.Quantity), holdUserData: event.UserData,
 			class: m.getTicketClass(event, seat), isCounted: m.shows[event.Show].CustomerLimit != 0, channel: channel,
 		})

@@ -3,8 +3,9 @@
 //  1. A success implies that the event's effect, with its customer, quantity and user data, is in the state.
 //  2. No sequence of retries takes more seats than one attempt.
 //
-// It never predicts a status, so it finds the errors that internal/ticketing/inventory and internal/ticketing/referencemodel share. It
-// knows only the events, their results, and what lookups and the feed's snapshot show.
+// It never predicts a status, so it finds the errors that internal/ticketing/inventory and
+// internal/ticketing/referencemodel share. It knows only the events, their results, and what lookups and the feed's
+// snapshot show.
 package saleaudit
 
 import (

@@ -22,7 +22,8 @@ func TestDoubtfulNeighborsAreNotAdjacent(t *testing.T) {
 			manifest := mustParse(t, text, ParseOptions{})
 			_, actual, _ := strings.Cut(strings.ReplaceAll(formatManifest(manifest), "/", ""), "]")
 			if actual != expected || len(manifest.InferredAisleLines) != strings.Count(expected, "|")-1 {
-				t.Errorf("row = %s with inferred gaps on lines %v, expected %s", actual, manifest.InferredAisleLines, expected)
+				t.Errorf("row = %s with inferred gaps on lines %v, expected %s", actual, manifest.InferredAisleLines,
+					expected)
 			}
 		}
 	}
@@ -44,7 +45,8 @@ func TestSeatsSortedAsTextEqualTheCleanFile(t *testing.T) {
 func TestRangeInOneCellIsRejected(t *testing.T) {
 	for _, name := range []string{
 		"Seats 1-10", "A-1 to A-10", "Rows A-C", "Seat 1 - Seat 10", "Row A to Row C", "Seats A1–A10", "No. 1 - 10",
-		"A-1, A-2, A-3", "A-1-A-10", "A-1 to 10", "A-1 to C-10", "Plätze 1 bis 10", "Rows A, B", "Rows AB-AD", "AAA-CCC",
+		"A-1, A-2, A-3", "A-1-A-10", "A-1 to 10", "A-1 to C-10", "Plätze 1 bis 10", "Rows A, B", "Rows AB-AD",
+		"AAA-CCC",
 		"A to ZZ", "1to10", "(1-10)", "#1-#10", "Rows A-C (left)", "from 1 to 10",
 	} {
 		for _, format := range []string{"S,%q,1", "S,A,%q"} {

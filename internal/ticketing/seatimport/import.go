@@ -96,7 +96,9 @@ type importer struct {
 // nothing. So a failed import is completed by calling Import again. A new show is paused until
 // it is complete, and stays paused if the call that created it fails. In an open sale, a new seat
 // is blocked until it has its label and its aisle.
-func Import(ctx context.Context, submitter client.Submitter, manifest *Manifest, options ImportOptions) (Report, error) {
+func Import(
+	ctx context.Context, submitter client.Submitter, manifest *Manifest, options ImportOptions,
+) (Report, error) {
 	im := importer{
 		ImportOptions: options, submitter: submitter, operations: client.NewOperations(submitter),
 		hasLiteralLabels: manifest.hasLiteralLabels,
@@ -212,7 +214,8 @@ func (im *importer) findSections(ctx context.Context) error {
 	im.sectionIDEnd = show.SectionIDEnd
 	for offset, plan := range im.filterPlans(func(plan *sectionPlan) bool { return !plan.exists }) {
 		if plan.id = show.SectionIDEnd + uint32(offset); plan.id > reservation.MaxSectionID {
-			return &LineError{plan.Line, fmt.Errorf("section %q needs ID %d: the limit is %d", plan.Label, plan.id, reservation.MaxSectionID)}
+			return &LineError{plan.Line,
+				fmt.Errorf("section %q needs ID %d: the limit is %d", plan.Label, plan.id, reservation.MaxSectionID)}
 		}
 	}
 	return nil
@@ -228,9 +231,11 @@ func (im *importer) readCapacities(ctx context.Context) error {
 			case !result.Status.IsSuccess():
 				return plan.checkStatus(reservation.OperationLookupAvailability, result)
 			case availability.IsPool != plan.IsPool:
-				return &LineError{plan.Line, fmt.Errorf("section %q cannot change between a pool and a seated section", plan.Label)}
+				return &LineError{plan.Line,
+					fmt.Errorf("section %q cannot change between a pool and a seated section", plan.Label)}
 			case plan.IsPool && plan.Capacity < takenCount:
-				return &LineError{plan.Line, fmt.Errorf("pool %q has capacity %d, but %d tickets are held or sold", plan.Label, plan.Capacity, takenCount)}
+				return &LineError{plan.Line, fmt.Errorf("pool %q has capacity %d, but %d tickets are held or sold",
+					plan.Label, plan.Capacity, takenCount)}
 			case !plan.IsPool:
 				plan.isLabeled = make([]bool, plan.oldCapacity)
 			}
@@ -251,7 +256,8 @@ func (im *importer) findSeats(ctx context.Context) error {
 			case result.Status == reservation.StatusLabelNotFound:
 				return nil
 			case result.Status == reservation.StatusSeatNotFound:
-				return fmt.Errorf("%w; raise the section's capacity to restore the seat", r.checkStatus(reservation.OperationResolveSeatLabel, result))
+				return fmt.Errorf("%w; raise the section's capacity to restore the seat",
+					r.checkStatus(reservation.OperationResolveSeatLabel, result))
 			case !result.Status.IsSuccess():
 				return r.checkStatus(reservation.OperationResolveSeatLabel, result)
 			case result.Seat >= r.plan.oldCapacity:
@@ -310,8 +316,9 @@ func (im *importer) assignSeatIndexes(context.Context) error {
 		plan.newCapacity = max(plan.oldCapacity, next)
 		im.report.UnlistedSeatCount += int(plan.newCapacity) - len(plan.Seats)
 		if plan.newCapacity > reservation.MaxSectionCapacity {
-			return &LineError{plan.Line, fmt.Errorf("section %q would have %d seats with its existing ones: the limit is %d",
-				plan.Label, plan.newCapacity, reservation.MaxSectionCapacity)}
+			return &LineError{plan.Line,
+				fmt.Errorf("section %q would have %d seats with its existing ones: the limit is %d",
+					plan.Label, plan.newCapacity, reservation.MaxSectionCapacity)}
 		}
 	}
 	return nil

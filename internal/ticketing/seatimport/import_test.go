@@ -60,7 +60,8 @@ func (l *localInventory) Submit(_ context.Context, events ...reservation.Event) 
 
 func (l *localInventory) execute(events ...reservation.Event) []reservation.Result {
 	results := make([]reservation.Result, len(events))
-	l.machine.Execute(l.machine.Compile(nil, eventview.ViewEventBytes(events)), eventview.ViewResultBytes(results), true)
+	l.machine.Execute(l.machine.Compile(nil, eventview.ViewEventBytes(events)), eventview.ViewResultBytes(results),
+		true)
 	return results
 }
 
@@ -81,11 +82,13 @@ func (l *localInventory) listSeats() (names []string) {
 	for section := range requireValue(l.GetShow(ctx, testShow)).SectionIDEnd {
 		lookups := reservation.NewLookupSectionLabel(testShow, section)
 		availability := requireValue(l.GetAvailability(ctx, testShow, section))
-		names = append(names, fmt.Sprintf("[%s %d]", reservation.JoinLabel(requireValue(l.Read(ctx, lookups[:]))), availability.Capacity))
+		names = append(names,
+			fmt.Sprintf("[%s %d]", reservation.JoinLabel(requireValue(l.Read(ctx, lookups[:]))), availability.Capacity))
 		for seat := uint32(0); seat < availability.Capacity && !availability.IsPool; seat++ {
 			lookups = reservation.NewLookupSeatLabel(testShow, section, seat)
 			row, name := reservation.JoinLabel(requireValue(l.Read(ctx, lookups[:]))).SplitRowAndSeat()
-			names = append(names, fmt.Sprint(row, name, ":", requireValue(l.Lookup(ctx, testShow, section, seat)).State))
+			names = append(names,
+				fmt.Sprint(row, name, ":", requireValue(l.Lookup(ctx, testShow, section, seat)).State))
 		}
 	}
 	return names
@@ -96,7 +99,8 @@ const header = "section,row,first_seat,last_seat,capacity,blocked\n"
 func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
 	const text = header + "Stalls,A,1,200\nStalls,B,1,100,,yes\nLawn,,,,50\nBox,A,1,100\n"
 	complete := newLocalInventory(t)
-	if report := requireValue(complete.importText(text)); report != (Report{IsShowCreated: true, CreatedSectionCount: 3, CreatedSeatCount: 400}) {
+	if report := requireValue(complete.importText(text)); report != (Report{IsShowCreated: true, CreatedSectionCount: 3,
+		CreatedSeatCount: 400}) {
 		t.Fatalf("report = %+v", report)
 	}
 	requestCount := complete.requestCount
@@ -108,7 +112,8 @@ func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
 			t.Fatalf("request %d: error = %v, expected the injected one", failedNumber, err)
 		}
 		// Only the second request creates the show, so no seat of an incomplete show was on sale.
-		if report := requireValue(local.importText(text)); failedNumber > 2 && failedNumber < requestCount && !report.IsSalePaused {
+		if report := requireValue(local.importText(text)); failedNumber > 2 && failedNumber < requestCount &&
+			!report.IsSalePaused {
 			t.Fatalf("after a failure of request %d: report = %+v, expected a paused sale", failedNumber, report)
 		}
 		if actual := local.listSeats(); !slices.Equal(actual, expected) {
@@ -129,13 +134,16 @@ func TestReimportKeepsHeldAndSoldSeats(t *testing.T) {
 		"Box,A,1,1\nLawn,,,,9\n":   `line 3: pool "Lawn" has capacity 9, but 10 tickets are held or sold`,
 		"Box,A,1,1\nStalls,,,,9\n": `line 3: section "Stalls" cannot change`,
 	} {
-		if _, err := local.importText(header + text); err == nil || !strings.Contains(err.Error(), expected) || !slices.Equal(local.listSeats(), before) {
+		if _, err := local.importText(header + text); err == nil || !strings.Contains(err.Error(), expected) ||
+			!slices.Equal(local.listSeats(), before) {
 			t.Fatalf("error = %v, expected %q and no change", err, expected)
 		}
 	}
 
-	report := requireValue(local.importText(header + "Box,A,1,1\nLawn,,,,10\nStalls,Z,1,2\nStalls,A,1,2\nStalls,B,1,2,,yes\n"))
-	expectedReport := Report{CreatedSectionCount: 1, ResizedPoolCount: 1, CreatedSeatCount: 3, ExistingSeatCount: 4, UnlistedSeatCount: 1, TakenBlockedSeatCount: 1}
+	report := requireValue(local.importText(header +
+		"Box,A,1,1\nLawn,,,,10\nStalls,Z,1,2\nStalls,A,1,2\nStalls,B,1,2,,yes\n"))
+	expectedReport := Report{CreatedSectionCount: 1, ResizedPoolCount: 1, CreatedSeatCount: 3, ExistingSeatCount: 4,
+		UnlistedSeatCount: 1, TakenBlockedSeatCount: 1}
 	expected := "[Stalls 7] A1:free A2:free A3:held B1:sold B2:blocked Z1:free Z2:free [Lawn 10] [Box 1] A1:free"
 	if actual := strings.Join(local.listSeats(), " "); actual != expected || report != expectedReport {
 		t.Fatalf("seats = %s, report = %+v; expected %s, %+v", actual, report, expected, expectedReport)
@@ -155,7 +163,8 @@ func TestImportAppliesSettingsToAnExistingShow(t *testing.T) {
 	local, ctx := newLocalInventory(t), t.Context()
 	requireValue(local.importText(header + "Stalls,A,1,3\n"))
 	parsed := mustParse(t, header+"Stalls,A,1,4\n", ParseOptions{})
-	options := ImportOptions{Show: testShow, CustomerLimit: new(uint32(2)), HoldLimitSeconds: new(uint32(60)), IsPaused: true}
+	options := ImportOptions{Show: testShow, CustomerLimit: new(uint32(2)), HoldLimitSeconds: new(uint32(60)),
+		IsPaused: true}
 
 	seats := reservation.Seats{Show: testShow, Quantity: 1}
 	requireValue(local.Hold(ctx, seats, reservation.ID{1}, reservation.ID{1}, 0))
@@ -241,7 +250,8 @@ func TestLabelLookupShowsAGapOnlyFromRulesVersion2(t *testing.T) {
 		results := local.execute(
 			reservation.NewLookupSeatLabel(testShow, 0, 1)[0], reservation.NewLookupSeatLabel(testShow, 0, 2)[0])
 		if results[0].Quantity != 0 || results[1].Quantity != expectedQuantity {
-			t.Errorf("rules version %d: results = %+v, expected the quantities 0 and %d", version, results, expectedQuantity)
+			t.Errorf("rules version %d: results = %+v, expected the quantities 0 and %d", version, results,
+				expectedQuantity)
 		}
 	}
 }

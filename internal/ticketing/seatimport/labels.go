@@ -108,7 +108,8 @@ func checkSingleLabel(c column, name string) error {
 	case c == columnRow:
 		return fmt.Errorf("row is %q, which is a range or a list: write one line per row, %s", name, literalHint)
 	default:
-		return fmt.Errorf("%v is %q, which is a range or a list: write one line per seat or use first_seat and last_seat, %s",
+		return fmt.Errorf("%v is %q, which is a range or a list: write one line per seat or use first_seat and "+
+			"last_seat, %s",
 			c, name, literalHint)
 	}
 }

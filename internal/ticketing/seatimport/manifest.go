@@ -98,9 +98,11 @@ func (m *Manifest) SummarizeSections() []SectionSummary {
 	summaries := make([]SectionSummary, len(m.Sections))
 	for index, section := range m.Sections {
 		summary := &summaries[index]
-		*summary = SectionSummary{Section: section.Label.String(), IsPool: section.IsPool, Capacity: section.Capacity, RowCount: section.RowCount}
+		*summary = SectionSummary{Section: section.Label.String(), IsPool: section.IsPool, Capacity: section.Capacity,
+			RowCount: section.RowCount}
 		if len(section.Seats) > 0 {
-			summary.FirstSeat, summary.LastSeat = formatSeat(section.Seats[0]), formatSeat(section.Seats[len(section.Seats)-1])
+			summary.FirstSeat, summary.LastSeat = formatSeat(section.Seats[0]),
+				formatSeat(section.Seats[len(section.Seats)-1])
 		}
 		for _, seat := range section.Seats {
 			if seat.IsBlocked {

@@ -184,7 +184,8 @@ func (b *builder) getSection(name string, line int, isPool bool) (*sectionBuilde
 		return nil, fmt.Errorf("section %q is a sum, not a section: delete the line, %s", name, literalHint)
 	}
 	if similar, exists := b.sectionsByFoldedName[foldedName]; exists && !b.hasLiteralLabels {
-		return nil, fmt.Errorf("section %q is spelled %q on line %d: use one spelling", name, similar.Label, similar.Line)
+		return nil, fmt.Errorf("section %q is spelled %q on line %d: use one spelling", name, similar.Label,
+			similar.Line)
 	}
 	if len(b.sections) > reservation.MaxSectionID {
 		return nil, fmt.Errorf("section %q exceeds the limit of %d sections", name, reservation.MaxSectionID+1)
@@ -211,7 +212,8 @@ func (b *builder) isSum(foldedName string) bool {
 func (s *sectionBuilder) checkNewRow(name string, line int) error {
 	foldedName := foldName(name)
 	if similar, exists := s.rowsByFoldedName[foldedName]; exists {
-		return fmt.Errorf("row %q is spelled %q on line %d: use one spelling, or pass --literal-labels if they are two rows",
+		return fmt.Errorf("row %q is spelled %q on line %d: use one spelling, or pass --literal-labels if they are "+
+			"two rows",
 			name, similar.name, similar.line)
 	}
 	if _, hasUnnamedRow := s.rowIndexes[""]; len(s.rows) > 0 && (name == "" || hasUnnamedRow) {
@@ -225,7 +227,8 @@ func (s *sectionBuilder) checkNewRow(name string, line int) error {
 func (s *sectionBuilder) parsePoolLine(cells *record, class *ClassChange, line int) error {
 	for c := columnRow; c < columnCapacity; c++ {
 		if cells[c] != "" {
-			return fmt.Errorf("%v is %q and capacity is %q: a line has either seats or a capacity", c, cells[c], cells[columnCapacity])
+			return fmt.Errorf("%v is %q and capacity is %q: a line has either seats or a capacity", c, cells[c],
+				cells[columnCapacity])
 		}
 	}
 	if isBlocked, err := parseBoolean(cells, columnBlocked, false); isBlocked || err != nil {
@@ -311,7 +314,8 @@ func expandRange(first string, cells *record) ([]string, error) {
 		if cells[columnLastSeat] == first {
 			return []string{first}, nil
 		}
-		return nil, fmt.Errorf("the range is %q to %q: expected names that differ only in a whole number, such as 1 to 20 or A1 to A20", first, last)
+		return nil, fmt.Errorf("the range is %q to %q: expected names that differ only in a whole number, such as 1 "+
+			"to 20 or A1 to A20", first, last)
 	}
 	firstNumber, _ := strconv.Atoi(firstDigits) // splitSeatName returns only valid numbers.
 	lastNumber, _ := strconv.Atoi(lastDigits)
@@ -327,11 +331,14 @@ func expandRange(first string, cells *record) ([]string, error) {
 		rangeCount := (lastNumber-firstNumber)/increment + 1
 		switch {
 		case (lastNumber-firstNumber)%increment != 0:
-			return nil, fmt.Errorf("seat_increment %s does not lead from %q to %q", cells[columnSeatIncrement], first, last)
+			return nil, fmt.Errorf("seat_increment %s does not lead from %q to %q", cells[columnSeatIncrement], first,
+				last)
 		case rangeCount > reservation.MaxSectionCapacity:
-			return nil, fmt.Errorf("the range %q to %q exceeds the limit of %d seats", first, last, reservation.MaxSectionCapacity)
+			return nil, fmt.Errorf("the range %q to %q exceeds the limit of %d seats", first, last,
+				reservation.MaxSectionCapacity)
 		case cells[columnSeatCount] != "" && count != rangeCount:
-			return nil, fmt.Errorf("seat_count is %d, but the range %q to %q has %d seats", count, first, last, rangeCount)
+			return nil, fmt.Errorf("seat_count is %d, but the range %q to %q has %d seats", count, first, last,
+				rangeCount)
 		}
 		count = rangeCount
 	}
@@ -351,7 +358,8 @@ func parseCount(cells *record, c column, minimum, maximum int) (int, error) {
 	}
 	count, err := strconv.Atoi(cells[c])
 	if err != nil || count < minimum || count > maximum {
-		return 0, fmt.Errorf("%v is %q: expected a whole number from %d to %d, without separators", c, cells[c], minimum, maximum)
+		return 0, fmt.Errorf("%v is %q: expected a whole number from %d to %d, without separators", c, cells[c],
+			minimum, maximum)
 	}
 	return count, nil
 }

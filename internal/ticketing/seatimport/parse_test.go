@@ -16,7 +16,8 @@ func formatManifest(manifest *Manifest) string {
 		fmt.Fprintf(&text, "[%s %d]", section.Label, section.Capacity)
 		for _, seat := range section.Seats {
 			row, name := seat.Label.SplitRowAndSeat()
-			text.WriteString(map[bool]string{true: "|", false: " "}[seat.HasGapBefore] + row + name + map[bool]string{true: "!"}[seat.IsBlocked])
+			text.WriteString(map[bool]string{true: "|", false: " "}[seat.HasGapBefore] + row + name +
+				map[bool]string{true: "!"}[seat.IsBlocked])
 		}
 	}
 	return text.String()
@@ -33,7 +34,8 @@ func mustParse(t testing.TB, text string, options ParseOptions) *Manifest {
 
 func TestSpreadsheetVariantsEqualTheCleanFile(t *testing.T) {
 	const clean = "section,row,seat\nCafé,A,1\nCafé,A,2\nPit,,07\n"
-	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",", "\t"))
+	utf16, err := unicode.UTF16(unicode.LittleEndian,
+		unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",", "\t"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,9 +55,11 @@ func TestSpreadsheetVariantsEqualTheCleanFile(t *testing.T) {
 		"repeated header":  {text: strings.Replace(clean, "Pit", "section,row,seat\nPit", 1)},
 		"reordered":        {text: "Seat Number, ROW ,Price,Section\n1, \"A\",9,Café\u00a0\n2,A,9,Café,\n07,,9,Pit"},
 		"Windows-1252":     {strings.ReplaceAll(clean, "é", "\xe9"), ParseOptions{Encoding: "windows-1252"}},
-		"mapped header":    {strings.Replace(clean, "section", "Area", 1), ParseOptions{Headers: map[string]string{"section": "area"}}},
+		"mapped header": {strings.Replace(clean, "section", "Area", 1),
+			ParseOptions{Headers: map[string]string{"section": "area"}}},
 	} {
-		if actual, expected := formatManifest(mustParse(t, c.text, c.options)), "[Café 2]|A1 A2[Pit 1]|07"; actual != expected {
+		if actual, expected := formatManifest(mustParse(t, c.text, c.options)),
+			"[Café 2]|A1 A2[Pit 1]|07"; actual != expected {
 			t.Errorf("%s: manifest = %s, expected %s", name, actual, expected)
 		}
 	}
@@ -63,12 +67,13 @@ func TestSpreadsheetVariantsEqualTheCleanFile(t *testing.T) {
 
 func TestRangesRowsAndAisles(t *testing.T) {
 	for text, expected := range map[string]string{
-		"section,row,first_seat,last_seat\nS,A,1,2\nS,A,5,4\nS,B,08,10\nS,C,W9,W10\nS,D,x,x": "[S 10]|A1 A2|A5 A4|B08 B09 B10|CW9 CW10|Dx",
-		"section,row,first_seat,last_seat\nS,A,10,9":                                         "[S 2]|A10 A9",
-		"section_name,row_name,seat_num,num_seats,seat_increment\nS,A,1,3,2":                 "[S 3]|A1 A3 A5",
-		"section,row,first_seat,last_seat,aisle_before\nS,A,1,2,no\nS,A,3,4,no":              "[S 4]|A1 A2 A3 A4",
-		"section,row,seat,aisle_before,blocked\nS,A,1\nS,B,1\nS,A,9,,x\nS,A,3,TRUE":          "[S 4]|A1|A9!|A3|B1",
-		"section,capacity\nLawn,2500\nPit,0":                                                 "[Lawn 2500][Pit 0]",
+		"section,row,first_seat,last_seat\nS,A,1,2\nS,A,5,4\nS,B,08,10\nS,C,W9,W10\nS,D,x,x": "[S 10]|A1 A2|A5 " +
+			"A4|B08 B09 B10|CW9 CW10|Dx",
+		"section,row,first_seat,last_seat\nS,A,10,9":                                "[S 2]|A10 A9",
+		"section_name,row_name,seat_num,num_seats,seat_increment\nS,A,1,3,2":        "[S 3]|A1 A3 A5",
+		"section,row,first_seat,last_seat,aisle_before\nS,A,1,2,no\nS,A,3,4,no":     "[S 4]|A1 A2 A3 A4",
+		"section,row,seat,aisle_before,blocked\nS,A,1\nS,B,1\nS,A,9,,x\nS,A,3,TRUE": "[S 4]|A1|A9!|A3|B1",
+		"section,capacity\nLawn,2500\nPit,0":                                        "[Lawn 2500][Pit 0]",
 	} {
 		if actual := formatManifest(mustParse(t, text, ParseOptions{})); actual != expected {
 			t.Errorf("%q: manifest = %s, expected %s", text, actual, expected)
@@ -77,13 +82,15 @@ func TestRangesRowsAndAisles(t *testing.T) {
 }
 
 func TestErrorsNameTheLineAndTheValue(t *testing.T) {
-	const seats, ranges, mixed = "Title\n\nsection,row,seat\n", "section,first_seat,last_seat,seat_increment,seat_count\n", "section,seat,capacity,blocked\n"
+	const seats, ranges, mixed = "Title\n\nsection,row,seat\n",
+		"section,first_seat,last_seat,seat_increment,seat_count\n", "section,seat,capacity,blocked\n"
 	for _, c := range [][2]string{
 		{"", "no header"},
 		{"PK\x03\x04", "save the sheet as CSV"},
 		{seats, "no seat and no pool"},
 		{"section,seat,Seat No\n", `line 1: headers "seat" and "Seat No"`},
-		{seats + "S,A,1\n\nS,A,1\n,A,2\n", "line 6: section \"S\" row \"A\" seat \"1\" already appears on line 4\nline 7: section label is empty"},
+		{seats + "S,A,1\n\nS,A,1\n,A,2\n",
+			"line 6: section \"S\" row \"A\" seat \"1\" already appears on line 4\nline 7: section label is empty"},
 		{seats + "S,A\n", "line 4: the line has no seat"},
 		{seats + "S,A,1,2\n", "line 4: 4 cells"},
 		{seats + "S,A,\"1\nS,A,2\n", "line 4: extraneous or missing"},
@@ -105,7 +112,8 @@ func TestErrorsNameTheLineAndTheValue(t *testing.T) {
 		{mixed + "S,,5\nS,,5\n", "line 3: section \"S\" already appears on line 2"},
 		{mixed + "S,1,,maybe\n", `line 2: blocked is "maybe"`},
 	} {
-		if _, err := Parse(strings.NewReader(c[0]), ParseOptions{}); err == nil || !strings.Contains(err.Error(), c[1]) {
+		if _, err := Parse(strings.NewReader(c[0]), ParseOptions{}); err == nil ||
+			!strings.Contains(err.Error(), c[1]) {
 			t.Errorf("%.80q: error = %v, expected %q", c[0], err, c[1])
 		}
 	}
@@ -134,7 +142,8 @@ func FuzzParse(f *testing.F) {
 func TestAdjacencyFollowsSeatNumbers(t *testing.T) {
 	for _, expected := range []string{
 		"|1 2 3|21 22 23", "|3 2 1", "|1 3 5 7", "|8 6 4", "|5 3 1 2 4 6", "|1 3 5 6 4 2", "|1 3 5|2 4 6", "|1|3|7|9",
-		"|1 2|4 5", "|11 12|14", "|5 3 1|101 102 103|2 4 6", "|A1 A2|A9", "|R1S1 R1S2|R1S9", "|1 2 2A|3W|7", "|L2 L1|R1 R2",
+		"|1 2|4 5", "|11 12|14", "|5 3 1|101 102 103|2 4 6", "|A1 A2|A9", "|R1S1 R1S2|R1S9", "|1 2 2A|3W|7",
+		"|L2 L1|R1 R2",
 		"|X Y Z",
 	} {
 		names := strings.Fields(strings.ReplaceAll(expected, "|", " "))
@@ -182,13 +191,16 @@ func TestHeaderErrorsNameTheCause(t *testing.T) {
 		headers  map[string]string
 		expected string
 	}{
-		{"section,seat\nS,1", map[string]string{"blocked": "Withdraw"}, `line 1: --column blocked="Withdraw" names no header`},
+		{"section,seat\nS,1", map[string]string{"blocked": "Withdraw"},
+			`line 1: --column blocked="Withdraw" names no header`},
 		{"section,seat,X\nS,1", map[string]string{"blocked": "X", "row": "x"}, "maps both blocked and row"},
-		{"Plan\nSector,Row,Number\nS,A,1", nil, `line 2: no header in ["Sector" "Row" "Number"] selects the column section`},
+		{"Plan\nSector,Row,Number\nS,A,1", nil,
+			`line 2: no header in ["Sector" "Row" "Number"] selects the column section`},
 		{"Sector;Row;Number\nS;A;1", map[string]string{"section": "Sector"}, "--column seat=HEADER"},
 		{"Sec\x1btor,Row\n", nil, `"Sec\x1btor"`},
 		{"section,row,seat\nS,A,1\nsection,seat,row\nT,1,A", nil, "line 3: a second header"},
-		{"section,seat\nS\u202eT,1", nil, "line 2: section is \"S\\u202eT\", which contains the invisible character U+202E"},
+		{"section,seat\nS\u202eT,1", nil,
+			"line 2: section is \"S\\u202eT\", which contains the invisible character U+202E"},
 	} {
 		_, err := Parse(strings.NewReader(test.text), ParseOptions{Headers: test.headers})
 		if err == nil || !strings.Contains(err.Error(), test.expected) {

@@ -91,7 +91,8 @@ func decodeText(input io.Reader, encodingName string) ([]byte, error) {
 	if index := bytes.IndexFunc(text, func(r rune) bool { return r == unicode.ReplacementChar || r == 0 }); index >= 0 {
 		return nil, &LineError{
 			Line: 1 + bytes.Count(text[:index], []byte("\n")),
-			Cause: fmt.Errorf("the text is not valid %s: save the file as CSV UTF-8, or name its encoding, such as windows-1252",
+			Cause: fmt.Errorf("the text is not valid %s: save the file as CSV UTF-8, or name its encoding, such as "+
+				"windows-1252",
 				cmp.Or(encodingName, "UTF-8")),
 		}
 	}
@@ -100,7 +101,9 @@ func decodeText(input io.Reader, encodingName string) ([]byte, error) {
 
 // trimCell removes surrounding spaces, including the invisible ones that pasted text carries.
 func trimCell(cell string) string {
-	return strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || r > unicode.MaxASCII && unicode.Is(unicode.Cf, r) })
+	return strings.TrimFunc(cell, func(r rune) bool {
+		return unicode.IsSpace(r) || r > unicode.MaxASCII && unicode.Is(unicode.Cf, r)
+	})
 }
 
 // normalizeHeader makes "First Seat", "first_seat" and "FirstSeat" equal.
@@ -164,7 +167,8 @@ func openTable(text []byte, columns map[string]column) (*tableReader, error) {
 			// A line that is not valid CSV with this delimiter is not the header.
 			header, _ := newCSVReader(lineText, delimiter).Read()
 			if isHeader(header, columns) {
-				table := &tableReader{reader: newCSVReader(rest, delimiter), lineOffset: line, header: header, columns: columns}
+				table := &tableReader{reader: newCSVReader(rest, delimiter), lineOffset: line, header: header,
+					columns: columns}
 				return table, table.mapCells()
 			}
 			if wordCount := countWords(header); wordCount > maxWordCount {
@@ -202,14 +206,16 @@ func hasColumn(cells []string, columns map[string]column, expected ...column) bo
 }
 
 func isHeader(cells []string, columns map[string]column) bool {
-	return hasColumn(cells, columns, columnSection) && hasColumn(cells, columns, columnSeat, columnFirstSeat, columnCapacity)
+	return hasColumn(cells, columns, columnSection) &&
+		hasColumn(cells, columns, columnSeat, columnFirstSeat, columnCapacity)
 }
 
 // checkOverrides rejects an override whose header the file lacks.
 func (t *tableReader) checkOverrides(headerOverrides map[string]string) error {
 	for c := range columnCount {
 		if header, isOverridden := headerOverrides[c.String()]; isOverridden && t.cellIndexes[c] < 0 {
-			return &LineError{t.lineOffset, fmt.Errorf("--column %v=%q names no header: the headers are %.40q", c, header, t.header)}
+			return &LineError{t.lineOffset,
+				fmt.Errorf("--column %v=%q names no header: the headers are %.40q", c, header, t.header)}
 		}
 	}
 	return nil
@@ -230,7 +236,8 @@ func (t *tableReader) mapCells() error {
 		t.header[index] = trimCell(cell)
 		c, isKnown := t.columns[normalizeHeader(cell)]
 		if previous := t.cellIndexes[c]; isKnown && previous >= 0 {
-			return &LineError{t.lineOffset, fmt.Errorf("headers %q and %q both name the column %v", t.header[previous], cell, c)}
+			return &LineError{t.lineOffset,
+				fmt.Errorf("headers %q and %q both name the column %v", t.header[previous], cell, c)}
 		} else if isKnown {
 			t.cellIndexes[c] = index
 		} else if t.header[index] != "" {
@@ -269,8 +276,9 @@ func (t *tableReader) readRecord() (record, int, error) {
 				"use one header, or import each table as a file of its own", t.lineOffset)}
 		}
 		if usedCount > len(t.header) {
-			return record{}, 0, &LineError{line, fmt.Errorf("%d cells, but the header has %d: quote a cell that contains %q",
-				usedCount, len(t.header), t.reader.Comma)}
+			return record{}, 0, &LineError{line,
+				fmt.Errorf("%d cells, but the header has %d: quote a cell that contains %q",
+					usedCount, len(t.header), t.reader.Comma)}
 		}
 		t.noteUnnamedColumns(cells[:usedCount])
 		var result record

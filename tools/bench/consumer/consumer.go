@@ -62,7 +62,8 @@ func RecordChanges(ctx context.Context, subscription *client.Subscription, assig
 	clockOffset time.Duration, emit func(*history.Chunk),
 ) error {
 	for {
-		chunk := &history.Chunk{StreamIndex: uint32(assignment.Index), Events: make([]history.Event, 0, chunkEventCount)}
+		chunk := &history.Chunk{StreamIndex: uint32(assignment.Index),
+			Events: make([]history.Event, 0, chunkEventCount)}
 		flushContext, cancel := context.WithTimeout(ctx, flushInterval)
 		var err error
 		for err == nil && len(chunk.Events) < chunkEventCount/2 {

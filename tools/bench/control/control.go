@@ -89,7 +89,8 @@ type Conn struct {
 // NewConn takes ownership of conn.
 func NewConn(conn net.Conn) *Conn {
 	const bufferSize = 16 << 10 // Small, because a coordinator may have thousands of connections.
-	return &Conn{conn: conn, reader: bufio.NewReaderSize(conn, bufferSize), writer: bufio.NewWriterSize(conn, bufferSize)}
+	return &Conn{conn: conn, reader: bufio.NewReaderSize(conn, bufferSize),
+		writer: bufio.NewWriterSize(conn, bufferSize)}
 }
 
 // Close closes the connection, which makes pending calls fail.

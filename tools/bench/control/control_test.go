@@ -15,7 +15,8 @@ func getTestShape() history.Shape { return history.Shape{SeatCount: 1, ClientCou
 func TestMessagesRoundTrip(t *testing.T) {
 	messages := []Message{
 		{Hello: &Hello{Version: Version, ThreadCount: 2, MaxClientCount: 3}},
-		{Chunk: &history.Chunk{Watermark: 5, Requests: []history.Request{}, Events: []history.Event{}, Incidents: []history.Incident{{Time: 4}}}},
+		{Chunk: &history.Chunk{Watermark: 5, Requests: []history.Request{}, Events: []history.Event{},
+			Incidents: []history.Incident{{Time: 4}}}},
 		{Ping: new(time.Duration(0))},
 	}
 	senderEnd, receiverEnd := net.Pipe()

@@ -26,7 +26,9 @@ type arrivalProcess struct {
 
 // newArrivalProcess returns arrivals at ratePerS during phase. stagger, from 0 to 1, shifts evenly
 // spaced arrivals by that fraction of a gap, so that those of several streams interleave.
-func newArrivalProcess(random *rand.Rand, kind workload.Arrival, phase *workload.Phase, start time.Duration, ratePerS, stagger float64) arrivalProcess {
+func newArrivalProcess(
+	random *rand.Rand, kind workload.Arrival, phase *workload.Phase, start time.Duration, ratePerS, stagger float64,
+) arrivalProcess {
 	if ratePerS <= 0 {
 		return arrivalProcess{next: never}
 	}

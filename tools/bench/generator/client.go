@@ -158,7 +158,8 @@ func (c *client) sendRequest(r *request, scheduled arrival) {
 	}
 	c.lastRequest = r
 	var err error
-	r.sequence, err = c.session.Submit(s.now, clientcore.Request{Events: eventview.ViewEventBytes(r.events), Tag: uint64(r.tag)})
+	r.sequence, err = c.session.Submit(s.now,
+		clientcore.Request{Events: eventview.ViewEventBytes(r.events), Tag: uint64(r.tag)})
 	if err != nil {
 		panic("load generator submitted a request that its session refuses: " + err.Error())
 	}
@@ -199,7 +200,8 @@ func (c *client) OnComplete(completion clientcore.Completion) {
 
 func (c *client) addHolds(events []reservation.Event, records []history.Event) {
 	for index, record := range records {
-		if record.Flags&history.EventInvalid == 0 && (record.Status == reservation.StatusOK || c.stream.assignment.IsNullServer) {
+		if record.Flags&history.EventInvalid == 0 &&
+			(record.Status == reservation.StatusOK || c.stream.assignment.IsNullServer) {
 			for offset := range uint32(events[index].Quantity) {
 				c.holds.push(hold{getReservationSeed(&events[index]), record.Seat + offset})
 			}
@@ -247,7 +249,8 @@ func (c *client) continueSessionReplacement() {
 	for c.holds.length > 0 && c.hasSendCapacity() && s.run.done != nil {
 		eventCount := min(int(c.holds.length), workload.MaxEventsPerRequest)
 		s.markScheduled(c, s.now)
-		c.sendRequest(c.buildHoldConsumingRequest(reservation.OperationRelease, eventCount, 0), arrival{scheduled: s.now})
+		c.sendRequest(c.buildHoldConsumingRequest(reservation.OperationRelease, eventCount, 0),
+			arrival{scheduled: s.now})
 	}
 	if c.session.GetState() == clientcore.StateReady && c.session.GetPendingCount() == 0 {
 		c.isReplacing = false

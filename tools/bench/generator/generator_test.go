@@ -46,7 +46,8 @@ func collectArrivals(kind workload.Arrival) (times []time.Duration) {
 	const streamCount = 4
 	phase := &workload.Phase{DurationS: 10, BurstPeriodMs: 500}
 	for index := range streamCount {
-		process := newArrivalProcess(rand.New(rand.NewPCG(uint64(index), 0)), kind, phase, time.Hour, 1000.0/streamCount, (float64(index)+0.5)/streamCount)
+		process := newArrivalProcess(rand.New(rand.NewPCG(uint64(index), 0)), kind, phase, time.Hour,
+			1000.0/streamCount, (float64(index)+0.5)/streamCount)
 		for ; process.next != never; process.advance() {
 			times = append(times, process.next-time.Hour)
 		}
@@ -56,7 +57,8 @@ func collectArrivals(kind workload.Arrival) (times []time.Duration) {
 }
 
 func TestArrivalProcesses(t *testing.T) {
-	uniform, burst, poisson := collectArrivals(workload.ArrivalUniform), collectArrivals(workload.ArrivalBurst), collectArrivals(workload.ArrivalPoisson)
+	uniform, burst, poisson := collectArrivals(workload.ArrivalUniform), collectArrivals(workload.ArrivalBurst),
+		collectArrivals(workload.ArrivalPoisson)
 	if len(uniform) != 10_000 || len(burst) != 10_000 {
 		t.Fatalf("there are %d uniform and %d burst arrivals, expected 10000", len(uniform), len(burst))
 	}
@@ -96,7 +98,8 @@ func TestStreamsPartitionClientsAndRate(t *testing.T) {
 	totalShare := 0.0
 	for streamIndex := range 7 {
 		s := newTestStream(t, streamIndex,
-			workload.Group{ClientFraction: 0.03, RequestFraction: 0.9, MaxInFlight: 1}, workload.Group{ClientFraction: 0.97, RequestFraction: 0.1, MaxInFlight: 1})
+			workload.Group{ClientFraction: 0.03, RequestFraction: 0.9, MaxInFlight: 1},
+			workload.Group{ClientFraction: 0.97, RequestFraction: 0.1, MaxInFlight: 1})
 		totalShare += s.requestShare
 		for index := range s.clients {
 			c := &s.clients[index]
@@ -128,14 +131,17 @@ func TestRequestContent(t *testing.T) {
 		for index, event := range r.events {
 			eventCount++
 			userData[event.UserData] = true
-			isConsuming := event.Operation == reservation.OperationRelease || event.Operation == reservation.OperationConfirm
+			isConsuming := event.Operation == reservation.OperationRelease ||
+				event.Operation == reservation.OperationConfirm
 			switch isInvalid := r.invalidMask>>index&1 != 0; {
-			case event.CustomerID != c.customerID || (event.Seat >= layout.SeatsPerSection) != (isInvalid && !isConsuming):
+			case event.CustomerID != c.customerID ||
+				(event.Seat >= layout.SeatsPerSection) != (isInvalid && !isConsuming):
 				t.Fatalf("event %+v is wrong; invalid: %v", event, isInvalid)
 			case isInvalid:
 				invalidCount++
 			case isConsuming:
-				if oldest := &expectedHolds[0]; event.ReservationID != oldest.ReservationID || layout.GetSeatIndex(&event) != layout.GetSeatIndex(oldest) {
+				if oldest := &expectedHolds[0]; event.ReservationID != oldest.ReservationID ||
+					layout.GetSeatIndex(&event) != layout.GetSeatIndex(oldest) {
 					t.Fatalf("event %+v does not consume the oldest hold %+v", event, oldest)
 				}
 				expectedHolds = expectedHolds[1:]
@@ -147,7 +153,8 @@ func TestRequestContent(t *testing.T) {
 		s.requests.release(r)
 	}
 	if len(userData) != eventCount || len(reservationIDs) != holdRequestCount {
-		t.Errorf("%d events have %d user data values, and %d holds have %d IDs", eventCount, len(userData), holdRequestCount, len(reservationIDs))
+		t.Errorf("%d events have %d user data values, and %d holds have %d IDs", eventCount, len(userData),
+			holdRequestCount, len(reservationIDs))
 	}
 	requireNear(t, "the mean event count", float64(eventCount)/5000, 4.5, 0.15)
 	requireNear(t, "the invalid fraction", float64(invalidCount)/float64(eventCount), 0.1, 0.01)
@@ -207,7 +214,8 @@ func TestWatermarkWaitsForTheOldestRequest(t *testing.T) {
 	counter.add(oldest)
 	counter.add(newest)
 	counter.remove(newest)
-	if watermark := counter.advanceWatermark(2 * time.Hour); watermark > oldest || watermark <= oldest-watermarkSlotDuration {
+	if watermark := counter.advanceWatermark(2 * time.Hour); watermark > oldest ||
+		watermark <= oldest-watermarkSlotDuration {
 		t.Errorf("the watermark is %v, expected just below %v", watermark, oldest)
 	}
 	counter.remove(oldest)

@@ -73,7 +73,8 @@ func (s *stream) emitChunk(watermark time.Duration) {
 
 // emitChunkIfFull runs before a record is added, so the records that callers hold stay valid.
 func (s *stream) emitChunkIfFull() {
-	if chunk := s.recorder.chunk; len(chunk.Requests) >= chunkRequestCount || len(chunk.Incidents) >= chunkIncidentCount {
+	if chunk := s.recorder.chunk; len(chunk.Requests) >= chunkRequestCount ||
+		len(chunk.Incidents) >= chunkIncidentCount {
 		s.emitChunk(s.recorder.watermark + s.environment.ClockOffset)
 	}
 }
@@ -81,7 +82,8 @@ func (s *stream) emitChunkIfFull() {
 func (s *stream) recordIncident(c *client, kind history.IncidentKind, localTime time.Duration) {
 	s.emitChunkIfFull()
 	chunk := s.recorder.chunk
-	chunk.Incidents = append(chunk.Incidents, history.Incident{Time: localTime + s.environment.ClockOffset, Client: c.index, Kind: kind})
+	chunk.Incidents = append(chunk.Incidents,
+		history.Incident{Time: localTime + s.environment.ClockOffset, Client: c.index, Kind: kind})
 }
 
 // recordRequest returns the records of the request's events. They are valid until the next record.

@@ -108,7 +108,9 @@ func (c *client) drawRequest() *request {
 }
 
 // initializeEvent sets the fields that all events of the client have in common, and fresh user data.
-func (c *client) initializeEvent(event *reservation.Event, operation reservation.Operation, show, section, seat uint32) {
+func (c *client) initializeEvent(
+	event *reservation.Event, operation reservation.Operation, show, section, seat uint32,
+) {
 	// The fields that are not assigned here or by the callers stay zero from the allocation.
 	event.Operation, event.Quantity, event.TimeoutSeconds = operation, 1, 0
 	event.Show, event.Section, event.Seat = show, section, seat
@@ -189,7 +191,9 @@ func (c *client) buildBestAvailableRequest(quantity int, invalidMask uint64) *re
 
 // buildHoldConsumingRequest builds a confirmation or a release of the client's oldest holds.
 // An invalid event names an existing seat and a reservation that does not exist.
-func (c *client) buildHoldConsumingRequest(operation reservation.Operation, eventCount int, invalidMask uint64) *request {
+func (c *client) buildHoldConsumingRequest(
+	operation reservation.Operation, eventCount int, invalidMask uint64,
+) *request {
 	s := c.stream
 	layout := &s.assignment.Layout
 	r := s.requests.acquire(eventCount)

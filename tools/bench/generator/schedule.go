@@ -127,7 +127,8 @@ func (s *stream) startNextPhase() {
 	}
 	run.requests = newProcess(phase.Arrival, phase.RequestsPerS*s.requestShare)
 	run.reconnects = newProcess(workload.ArrivalPoisson, phase.Traffic.ReconnectFractionPerS*float64(len(s.clients)))
-	run.replacements = newProcess(workload.ArrivalPoisson, phase.Traffic.SessionReplacementFractionPerS*float64(len(s.clients)))
+	run.replacements = newProcess(workload.ArrivalPoisson,
+		phase.Traffic.SessionReplacementFractionPerS*float64(len(s.clients)))
 	if phase.InitialReconnectFraction > 0 {
 		for index := range s.clients {
 			if s.random.DrawBool(phase.InitialReconnectFraction) {

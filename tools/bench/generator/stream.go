@@ -105,7 +105,9 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 		return nil, err
 	}
 	var err error
-	if s.loop, err = eventloop.NewLoop(eventloop.LoopOptions{CoalescingInterval: assignment.CoalescingInterval, IsPinned: environment.PinsLoops}); err != nil {
+	s.loop, err = eventloop.NewLoop(eventloop.LoopOptions{CoalescingInterval: assignment.CoalescingInterval,
+		IsPinned: environment.PinsLoops})
+	if err != nil {
 		return nil, err
 	}
 	s.loop.SetIterationHook(s.runIteration)
@@ -133,7 +135,8 @@ func (s *stream) createClients() error {
 		for localIndex := g.firstLocalIndex; localIndex < g.firstLocalIndex+g.clientCount; localIndex++ {
 			s.clients[localIndex].initialize(s, g, localIndex)
 		}
-		weights[groupIndex] = g.RequestFraction * float64(g.clientCount) / float64(max(1, boundaries[groupIndex+1]-boundaries[groupIndex]))
+		weights[groupIndex] = g.RequestFraction * float64(g.clientCount) / float64(max(1,
+			boundaries[groupIndex+1]-boundaries[groupIndex]))
 		s.requestShare += weights[groupIndex]
 		totalFraction += g.RequestFraction
 	}

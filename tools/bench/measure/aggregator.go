@@ -32,7 +32,8 @@ func NewAggregator(clients *workload.Clients, streamCount int) *Aggregator {
 	aggregator := &Aggregator{watermarks: history.NewWatermarks(streamCount), recent: newLatencyDistribution(2)}
 	boundaries := clients.GetGroupBoundaries()
 	for index, group := range clients.Groups {
-		aggregator.groupIndexes = append(aggregator.groupIndexes, slices.Repeat([]uint8{uint8(index)}, boundaries[index+1]-boundaries[index])...)
+		aggregator.groupIndexes = append(aggregator.groupIndexes,
+			slices.Repeat([]uint8{uint8(index)}, boundaries[index+1]-boundaries[index])...)
 		if group.Behavior == workload.BehaviorNormal {
 			aggregator.normalGroupMask |= 1 << index
 		}
@@ -122,7 +123,8 @@ func (aggregator *Aggregator) AddChunk(chunk *history.Chunk) {
 			aggregator.recent.infiniteCount++
 		}
 	}
-	if watermark := aggregator.watermarks.Advance(chunk.StreamIndex, chunk.Watermark); watermark > aggregator.watermark {
+	if watermark := aggregator.watermarks.Advance(chunk.StreamIndex,
+		chunk.Watermark); watermark > aggregator.watermark {
 		aggregator.watermark = watermark
 		for _, window := range aggregator.windows {
 			window.advanceWatermark(watermark)
@@ -220,19 +222,23 @@ func (aggregator *Aggregator) CloseWindow(window *Window) Summary {
 	if window.end == Unset || window.end <= window.start {
 		return Summary{Metrics: Metrics{}}
 	}
-	summary := Summary{Start: window.start, End: window.end, Metrics: window.computeMetrics(), Stalls: window.getLongestStalls()}
+	summary := Summary{Start: window.start, End: window.end, Metrics: window.computeMetrics(),
+		Stalls: window.getLongestStalls()}
 	summary.Metrics.Set(workload.MetricStallMs, summary.Stalls[0].DurationMs)
 	for index, second := range window.sliding.seconds {
 		summary.Timeline = append(summary.Timeline, TimelinePoint{
 			TimeS: float64(index), ScheduledCount: second.ScheduledCount,
-			AcknowledgedCount: int64(window.sumAcknowledgements(index*rateBucketsPerSecond, (index+1)*rateBucketsPerSecond)),
-			LatencyP50Ms:      Value(second.P50Ms), LatencyP99Ms: Value(second.P99Ms), LatencyMaxMs: Value(second.MaxMs),
+			AcknowledgedCount: int64(window.sumAcknowledgements(index*rateBucketsPerSecond,
+				(index+1)*rateBucketsPerSecond)),
+			LatencyP50Ms: Value(second.P50Ms), LatencyP99Ms: Value(second.P99Ms),
+			LatencyMaxMs: Value(second.MaxMs),
 		})
 	}
 	// Four points per decade of the tail, for as long as the tail has a request.
 	for step := 0.0; math.Pow(10, step/4) <= float64(window.latency.getCount()); step++ {
 		quantile := 1 - math.Pow(10, -step/4)
-		summary.Percentiles = append(summary.Percentiles, PercentilePoint{100 * quantile, Value(window.latency.getQuantileMs(quantile))})
+		summary.Percentiles = append(summary.Percentiles,
+			PercentilePoint{100 * quantile, Value(window.latency.getQuantileMs(quantile))})
 	}
 	return summary
 }

@@ -114,12 +114,14 @@ func (sliding *slidingLatency) completeSlots(slotCount int, isLast bool) {
 			}
 		}
 		p99Ms := sliding.merged.getQuantileMs(0.99)
-		if (isWholeSecond || sliding.firstIndex == 0) && (p99Ms > sliding.worstP99Ms || math.IsNaN(sliding.worstP99Ms)) {
+		if (isWholeSecond || sliding.firstIndex == 0) &&
+			(p99Ms > sliding.worstP99Ms || math.IsNaN(sliding.worstP99Ms)) {
 			sliding.worstP99Ms = p99Ms
 		}
 		if sliding.firstIndex%slotsPerSecond == 0 {
 			sliding.seconds = append(sliding.seconds,
-				SecondSummary{sliding.merged.getCount(), sliding.merged.getQuantileMs(0.5), p99Ms, sliding.merged.getQuantileMs(1)})
+				SecondSummary{sliding.merged.getCount(), sliding.merged.getQuantileMs(0.5), p99Ms,
+					sliding.merged.getQuantileMs(1)})
 		}
 		sliding.discardFirstSlot()
 	}

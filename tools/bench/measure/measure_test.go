@@ -15,12 +15,14 @@ const origin = 100 * time.Second
 
 // Clients 0 to 7 are normal, and clients 8 and 9 are slow readers.
 var testClients = workload.Clients{Count: 10, Groups: []workload.Group{
-	{ClientFraction: 0.8, Behavior: workload.BehaviorNormal}, {ClientFraction: 0.2, Behavior: workload.BehaviorSlowReader},
+	{ClientFraction: 0.8, Behavior: workload.BehaviorNormal},
+	{ClientFraction: 0.2, Behavior: workload.BehaviorSlowReader},
 }}
 
 func addHold(chunk *history.Chunk, client uint32, scheduled, latency time.Duration, status reservation.Status) {
 	chunk.Requests = append(chunk.Requests, history.Request{
-		Scheduled: origin + scheduled, Sent: origin + scheduled, Completed: origin + scheduled + latency, Client: client,
+		Scheduled: origin + scheduled, Sent: origin + scheduled, Completed: origin + scheduled + latency,
+		Client:          client,
 		LagMicroseconds: 50, Operation: reservation.OperationHold, Outcome: history.OutcomeAcknowledged, EventCount: 2,
 	})
 	chunk.Events = append(chunk.Events, history.Event{Status: status}, history.Event{Flags: history.EventInvalid})
@@ -30,7 +32,8 @@ func requireMetrics(t *testing.T, metrics Metrics, expected map[workload.Metric]
 	t.Helper()
 	for metric, expectedValue := range expected {
 		// The histograms round up by at most one percent.
-		if value := metrics.Get(metric); value != expectedValue && !(math.Abs(value-expectedValue) <= 0.01*expectedValue) {
+		if value := metrics.Get(metric); value != expectedValue &&
+			!(math.Abs(value-expectedValue) <= 0.01*expectedValue) {
 			t.Errorf("%s is %v, expected %v", metric, value, expectedValue)
 		}
 	}
@@ -54,35 +57,44 @@ func TestMetricsOfAStall(t *testing.T) {
 			latency = 2200*time.Millisecond - scheduled
 		}
 		chunk := &history.Chunk{Watermark: origin + scheduled}
-		addHold(chunk, uint32(millisecond%8), scheduled, latency, []reservation.Status{reservation.StatusOK, reservation.StatusSeatHeld}[millisecond%2])
+		addHold(chunk, uint32(millisecond%8), scheduled, latency,
+			[]reservation.Status{reservation.StatusOK, reservation.StatusSeatHeld}[millisecond%2])
 		aggregator.AddChunk(chunk)
 	}
 	chunk := &history.Chunk{Watermark: history.EndOfStream, Incidents: []history.Incident{
-		{Time: origin, Client: 9, Kind: history.IncidentDropped}, {Time: origin, Client: 9, Kind: history.IncidentForcedDisconnect},
+		{Time: origin, Client: 9, Kind: history.IncidentDropped},
+		{Time: origin, Client: 9, Kind: history.IncidentForcedDisconnect},
 	}}
 	addHold(chunk, 8, 3900*time.Millisecond, time.Second, reservation.StatusOK)
 	aggregator.AddChunk(chunk)
 
 	summary := aggregator.CloseWindow(whole)
 	requireMetrics(t, summary.Metrics, map[workload.Metric]float64{
-		workload.MetricLatencyP50Ms: 2, workload.MetricLatencyP99Ms: 361, workload.MetricLatencyP999Ms: 397, workload.MetricLatencyMaxMs: 401,
-		workload.MetricWorstSecondP99Ms: 391, workload.MetricAcknowledgedPerS: 999.5, workload.MetricMinAcknowledgedPerS: 601,
+		workload.MetricLatencyP50Ms: 2, workload.MetricLatencyP99Ms: 361, workload.MetricLatencyP999Ms: 397,
+		workload.MetricLatencyMaxMs:     401,
+		workload.MetricWorstSecondP99Ms: 391, workload.MetricAcknowledgedPerS: 999.5,
+		workload.MetricMinAcknowledgedPerS:  601,
 		workload.MetricAcknowledgedFraction: 1, workload.MetricStallMs: 400, workload.MetricUnservedClientFraction: 0,
-		workload.MetricForcedDisconnectCount: 0, workload.MetricHoldSuccessFraction: 0.5, workload.MetricSchedulingLagP99Ms: 0.05,
+		workload.MetricForcedDisconnectCount: 0, workload.MetricHoldSuccessFraction: 0.5,
+		workload.MetricSchedulingLagP99Ms: 0.05,
 	})
-	if len(summary.Timeline) != 4 || summary.Timeline[1].ScheduledCount != 1000 || summary.Timeline[1].AcknowledgedCount != 801 {
+	if len(summary.Timeline) != 4 || summary.Timeline[1].ScheduledCount != 1000 ||
+		summary.Timeline[1].AcknowledgedCount != 801 {
 		t.Errorf("the timeline is %+v", summary.Timeline)
 	}
 	requireMetrics(t, aggregator.CloseWindow(duringStall).Metrics, map[workload.Metric]float64{
-		workload.MetricNewWriteAcknowledgementCount: 0, workload.MetricStallMs: 400, workload.MetricAcknowledgedFraction: 1,
-		workload.MetricLatencyMaxMs: 300, workload.MetricWorstSecondP99Ms: 298,
+		workload.MetricNewWriteAcknowledgementCount: 0, workload.MetricStallMs: 400,
+		workload.MetricAcknowledgedFraction: 1,
+		workload.MetricLatencyMaxMs:         300, workload.MetricWorstSecondP99Ms: 298,
 	})
 	requireMetrics(t, aggregator.CloseWindow(afterFault).Metrics, map[workload.Metric]float64{
 		workload.MetricNewWriteAcknowledgementCount: 818, workload.MetricStallMs: 400, workload.MetricLatencyMaxMs: 400,
 	})
 	requireMetrics(t, aggregator.CloseWindow(slowGroup).Metrics, map[workload.Metric]float64{
-		workload.MetricLatencyP50Ms: 1000, workload.MetricLatencyP99Ms: math.Inf(1), workload.MetricAcknowledgedFraction: 0.5,
-		workload.MetricUnservedClientFraction: 0.5, workload.MetricForcedDisconnectCount: 1, workload.MetricAcknowledgedPerS: 0,
+		workload.MetricLatencyP50Ms: 1000, workload.MetricLatencyP99Ms: math.Inf(1),
+		workload.MetricAcknowledgedFraction:   0.5,
+		workload.MetricUnservedClientFraction: 0.5, workload.MetricForcedDisconnectCount: 1,
+		workload.MetricAcknowledgedPerS: 0,
 	})
 }
 
@@ -103,18 +115,23 @@ func TestServerMetricsAcrossARestart(t *testing.T) {
 	for step := range uint64(101) {
 		now := origin + time.Duration(step)*100*time.Millisecond
 		view := min(step/40, 1) + 5
-		samples.AddStatus(0, StatusSample{Time: now, View: view, CommitOp: step, AppliedOp: step, CheckpointCount: step / 10, PrepareCount: step, RequestCount: 7 * step})
+		samples.AddStatus(0, StatusSample{Time: now, View: view, CommitOp: step, AppliedOp: step,
+			CheckpointCount: step / 10, PrepareCount: step, RequestCount: 7 * step})
 		restarted := StatusSample{Time: now, View: view, CommitOp: step, AppliedOp: step, CheckpointCount: step / 20}
 		if step >= 40 {
-			restarted = StatusSample{Time: now, ProcessStart: time.Unix(1, 0), View: view, AppliedOp: min(4*(step-40), step), CheckpointCount: (step - 40) / 20}
+			restarted = StatusSample{Time: now, ProcessStart: time.Unix(1, 0), View: view,
+				AppliedOp: min(4*(step-40), step), CheckpointCount: (step - 40) / 20}
 		}
 		samples.AddStatus(1, restarted)
-		samples.AddUsage(RoleReplica, 0, UsageSample{Time: now, CPUTime: (now - origin) / 2, RSSBytes: int64(100+step) * mebibyte, DiskBytes: 9 * mebibyte})
-		samples.AddUsage(RoleReplica, 1, UsageSample{Time: now, RSSBytes: mebibyte, PeakRSSBytes: int64(step/50) * 150 * mebibyte})
+		samples.AddUsage(RoleReplica, 0, UsageSample{Time: now, CPUTime: (now - origin) / 2,
+			RSSBytes: int64(100+step) * mebibyte, DiskBytes: 9 * mebibyte})
+		samples.AddUsage(RoleReplica, 1,
+			UsageSample{Time: now, RSSBytes: mebibyte, PeakRSSBytes: int64(step/50) * 150 * mebibyte})
 		samples.AddUsage(RoleGateway, 0, UsageSample{Time: now, CPUTime: now - origin})
 	}
 	measureInterval := func(start time.Duration, target int) Metrics {
-		summary := Summary{Start: origin + start, End: origin + 10*time.Second, Metrics: Metrics{MetricAcknowledgementCount: 1e6}}
+		summary := Summary{Start: origin + start, End: origin + 10*time.Second,
+			Metrics: Metrics{MetricAcknowledgementCount: 1e6}}
 		samples.AddMetrics(summary, target)
 		return summary.Metrics
 	}
@@ -126,7 +143,8 @@ func TestServerMetricsAcrossARestart(t *testing.T) {
 	requireMetrics(t, measureInterval(0, 0), map[workload.Metric]float64{
 		workload.MetricCheckpointCount: 10, workload.MetricPeakRSSMiB: 200, workload.MetricRSSGrowthRatio: 200.0 / 150,
 	})
-	requireMetrics(t, measureInterval(4*time.Second, 1), map[workload.Metric]float64{workload.MetricCatchUpS: 1.1, workload.MetricViewChangeCount: 0})
+	requireMetrics(t, measureInterval(4*time.Second, 1),
+		map[workload.Metric]float64{workload.MetricCatchUpS: 1.1, workload.MetricViewChangeCount: 0})
 }
 
 func TestValueEncodesInfinityAsANumber(t *testing.T) {

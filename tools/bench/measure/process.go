@@ -16,7 +16,8 @@ func SampleOwnUsage() UsageSample {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
 	peakRSSBytes := usage.Maxrss << 10
-	return UsageSample{CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), RSSBytes: peakRSSBytes, PeakRSSBytes: peakRSSBytes}
+	return UsageSample{CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), RSSBytes: peakRSSBytes,
+		PeakRSSBytes: peakRSSBytes}
 }
 
 // ReadStealTime returns the CPU time that the host has taken from this machine since its boot.

@@ -161,7 +161,8 @@ func (samples *Samples) addCPUMetrics(summary Summary) {
 	acknowledgementCount := metrics.Get(MetricAcknowledgementCount)
 	var totals, highest [roleCount]float64
 	for role, metric := range [roleCount]workload.Metric{
-		MetricReplicaCPUUsPerRequest, MetricGatewayCPUUsPerRequest, MetricGeneratorCPUUsPerRequest, MetricCoordinatorCPUUsPerRequest,
+		MetricReplicaCPUUsPerRequest, MetricGatewayCPUUsPerRequest, MetricGeneratorCPUUsPerRequest,
+		MetricCoordinatorCPUUsPerRequest,
 		MetricConsumerCPUUsPerRequest,
 	} {
 		for _, series := range samples.usage[role] {
@@ -261,7 +262,9 @@ func (samples *Samples) addStatusMetrics(summary Summary, target int) {
 		requestCount += sumIncrease(series, func(sample StatusSample) uint64 { return sample.RequestCount })
 		if target == NoTarget || index == target {
 			summary.Metrics.raiseMetric(workload.MetricReplicaMessagesPerS, messageRate)
-			checkpointCount = min(checkpointCount, sumIncrease(series, func(sample StatusSample) uint64 { return sample.CheckpointCount }))
+			checkpointCount = min(checkpointCount, sumIncrease(series, func(sample StatusSample) uint64 {
+				return sample.CheckpointCount
+			}))
 		}
 	}
 	if !math.IsInf(checkpointCount, 1) {

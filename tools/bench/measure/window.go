@@ -78,7 +78,8 @@ func (window *Window) getLongestStalls() []Stall {
 	var stalls []Stall
 	previousTick := int(min(window.previousWriteTime-window.start, 0) / stallResolution)
 	addTick := func(tick int) {
-		stall := Stall{(time.Duration(previousTick) * stallResolution).Seconds(), float64((time.Duration(tick-previousTick) * stallResolution).Microseconds()) / 1000}
+		stall := Stall{(time.Duration(previousTick) * stallResolution).Seconds(),
+			float64((time.Duration(tick-previousTick) * stallResolution).Microseconds()) / 1000}
 		if previousTick = tick; len(stalls) < maxStallCount || stall.DurationMs > stalls[maxStallCount-1].DurationMs {
 			stalls = append(stalls[:min(len(stalls), maxStallCount-1)], stall)
 			slices.SortStableFunc(stalls, func(a, b Stall) int { return cmp.Compare(b.DurationMs, a.DurationMs) })
@@ -227,7 +228,8 @@ func (window *Window) computeMetrics() Metrics {
 	metrics.Set(workload.MetricAcknowledgedFraction, float64(window.latency.finite.TotalCount())/scheduledCount)
 	metrics.Set(workload.MetricNewWriteAcknowledgementCount, float64(window.newWriteCount))
 	scheduledClientCount := window.scheduledClients.getCount()
-	metrics.Set(workload.MetricUnservedClientFraction, float64(scheduledClientCount-window.servedClients.getCount())/float64(scheduledClientCount))
+	metrics.Set(workload.MetricUnservedClientFraction,
+		float64(scheduledClientCount-window.servedClients.getCount())/float64(scheduledClientCount))
 	metrics.Set(workload.MetricForcedDisconnectCount, float64(window.forcedDisconnectCount))
 	metrics.Set(workload.MetricHoldSuccessFraction, float64(window.successfulHoldCount)/float64(window.validHoldCount))
 	metrics.Set(MetricScheduledCount, scheduledCount)

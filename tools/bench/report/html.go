@@ -32,7 +32,8 @@ func (report *Report) WriteHTML(writer io.Writer) error {
 	for _, p := range report.getPlots() {
 		drawings = append(drawings, p.draw())
 	}
-	err = page.Execute(writer, map[string]any{"Report": report, "Verdict": report.getVerdict(), "Tables": report.getTables(), "Drawings": drawings})
+	err = page.Execute(writer, map[string]any{"Report": report, "Verdict": report.getVerdict(),
+		"Tables": report.getTables(), "Drawings": drawings})
 	if err != nil {
 		return fmt.Errorf("write the HTML report: %w", err)
 	}
@@ -87,8 +88,12 @@ func (report *Report) getTimelinePlots() []plot {
 	}, {
 		title: "Requests in each second", xLabel: timeAxisLabel, yLabel: "requests", xMarkers: report.getTimeMarkers(),
 		series: []series{
-			newSeries("scheduled", func(second *measure.TimelinePoint) float64 { return float64(second.ScheduledCount) }),
-			newSeries("acknowledged", func(second *measure.TimelinePoint) float64 { return float64(second.AcknowledgedCount) }),
+			newSeries("scheduled", func(second *measure.TimelinePoint) float64 {
+				return float64(second.ScheduledCount)
+			}),
+			newSeries("acknowledged", func(second *measure.TimelinePoint) float64 {
+				return float64(second.AcknowledgedCount)
+			}),
 		},
 	}}
 }
@@ -97,7 +102,8 @@ func (report *Report) getPercentilePlot() plot {
 	// The x coordinate is the number of nines, which spreads the tail.
 	latency := series{name: "latency", hasDots: true}
 	for _, percentile := range report.Percentiles {
-		latency.points = append(latency.points, point{-math.Log10(1 - percentile.Percentile/100), float64(percentile.LatencyMs)})
+		latency.points = append(latency.points,
+			point{-math.Log10(1 - percentile.Percentile/100), float64(percentile.LatencyMs)})
 	}
 	title := "Latency percentiles of the whole run"
 	if len(report.SearchSteps) > 0 {
@@ -112,7 +118,9 @@ func (report *Report) getPercentilePlot() plot {
 }
 
 func (report *Report) getSearchPlots() []plot {
-	steps := slices.SortedStableFunc(slices.Values(report.SearchSteps), func(a, b SearchStep) int { return cmp.Compare(a.RequestsPerS, b.RequestsPerS) })
+	steps := slices.SortedStableFunc(slices.Values(report.SearchSteps), func(a, b SearchStep) int {
+		return cmp.Compare(a.RequestsPerS, b.RequestsPerS)
+	})
 	newSeries := func(name string, metric workload.Metric) series {
 		s := series{name: name, hasDots: true}
 		for _, step := range steps {
@@ -124,7 +132,8 @@ func (report *Report) getSearchPlots() []plot {
 	highestRate := []marker{{report.Metrics.Get(MetricMaxRequestsPerS), "highest rate"}}
 	return []plot{{
 		title: "Latency against rate", xLabel: rateAxisLabel, yLabel: latencyAxisLabel, hasLogarithmicY: true,
-		series:   []series{newSeries("p50", workload.MetricLatencyP50Ms), newSeries("p99", workload.MetricLatencyP99Ms)},
+		series: []series{newSeries("p50", workload.MetricLatencyP50Ms),
+			newSeries("p99", workload.MetricLatencyP99Ms)},
 		xMarkers: highestRate, yMarkers: []marker{{MaxSearchP99Ms, "bound on p99"}},
 	}, {
 		title: "Throughput against rate", xLabel: rateAxisLabel, yLabel: "requests per second", xMarkers: highestRate,

@@ -148,7 +148,8 @@ func (report *Report) SetChecks(result *checker.Result, skipReasons map[checker.
 		if number == checker.CheckFeed && report.Setup.ConsumerCount == 0 {
 			continue
 		}
-		check := Check{Number: int(number), Description: number.GetDescription(), ViolationCount: violationCount, Status: StatusPass}
+		check := Check{Number: int(number), Description: number.GetDescription(), ViolationCount: violationCount,
+			Status: StatusPass}
 		if violationCount > 0 {
 			check.Status = StatusFail
 		} else if check.Reason = skipReasons[number]; check.Reason != "" {
@@ -162,7 +163,9 @@ func (report *Report) SetChecks(result *checker.Result, skipReasons map[checker.
 // criterion met.
 func (report *Report) IsPass() bool {
 	return report.Error == "" && report.ViolationCount == 0 &&
-		!slices.ContainsFunc(report.Criteria, func(criterion Criterion) bool { return criterion.Status != StatusPass }) &&
+		!slices.ContainsFunc(report.Criteria, func(criterion Criterion) bool {
+			return criterion.Status != StatusPass
+		}) &&
 		!slices.ContainsFunc(report.Faults, func(fault Fault) bool { return fault.Status != StatusPass })
 }
 

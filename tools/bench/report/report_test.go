@@ -15,7 +15,8 @@ import (
 func TestBoundsAreInclusive(t *testing.T) {
 	criterion := workload.Criterion{Min: new(1.0), Max: new(2.0)}
 	for value, expected := range map[float64]Status{
-		0.999: StatusFail, 1: StatusPass, 2: StatusPass, 2.001: StatusFail, math.Inf(1): StatusFail, math.NaN(): StatusNotTested,
+		0.999: StatusFail, 1: StatusPass, 2: StatusPass, 2.001: StatusFail, math.Inf(1): StatusFail,
+		math.NaN(): StatusNotTested,
 	} {
 		if status := EvaluateCriterion(criterion, value).Status; status != expected {
 			t.Errorf("value %v has status %s, expected %s", value, status, expected)
@@ -39,7 +40,8 @@ func TestOnlyACompleteRunPasses(t *testing.T) {
 
 func TestFormatNumber(t *testing.T) {
 	for value, expected := range map[float64]string{
-		1234567.8: "1,234,568", 12.34: "12.3", 1.234: "1.23", 0.01234: "0.0123", 3: "3", 0.99999999: "0.9999999", math.Inf(1): "inf", math.NaN(): "-",
+		1234567.8: "1,234,568", 12.34: "12.3", 1.234: "1.23", 0.01234: "0.0123", 3: "3", 0.99999999: "0.9999999",
+		math.Inf(1): "inf", math.NaN(): "-",
 	} {
 		if text := FormatNumber(value); text != expected {
 			t.Errorf("%v is formatted as %q, expected %q", value, text, expected)
@@ -53,7 +55,8 @@ func TestEveryFormatHandlesInfiniteAndMissingValues(t *testing.T) {
 	for _, steps := range [][]SearchStep{nil, {{RequestsPerS: 5, Status: StatusFail, Metrics: metrics}}} {
 		report := &Report{
 			Workload: "<b>", Metrics: metrics, Phases: []Phase{{Name: "peak", Metrics: metrics}}, SearchSteps: steps,
-			Criteria:    []Criterion{EvaluateCriterion(workload.Criterion{Metric: workload.MetricLatencyP99Ms, Max: new(5.0)}, math.Inf(1))},
+			Criteria: []Criterion{EvaluateCriterion(workload.Criterion{Metric: workload.MetricLatencyP99Ms,
+				Max: new(5.0)}, math.Inf(1))},
 			Timeline:    []measure.TimelinePoint{{LatencyP50Ms: missing, LatencyP99Ms: infinite}},
 			Percentiles: []measure.PercentilePoint{{Percentile: 0, LatencyMs: infinite}},
 		}
@@ -68,7 +71,8 @@ func TestEveryFormatHandlesInfiniteAndMissingValues(t *testing.T) {
 			}
 		}
 		for _, output := range []string{text.String(), page.String()} {
-			if !strings.Contains(output, "seat 7 has two owners") || !strings.Contains(output, "FAIL: 1 violation") || strings.Contains(output, "NaN") {
+			if !strings.Contains(output, "seat 7 has two owners") || !strings.Contains(output, "FAIL: 1 violation") ||
+				strings.Contains(output, "NaN") {
 				t.Errorf("the output is:\n%s", output)
 			}
 		}
@@ -82,7 +86,8 @@ func TestEveryFormatHandlesInfiniteAndMissingValues(t *testing.T) {
 				Value          float64
 			}
 		}
-		if err := json.Unmarshal(encoded.Bytes(), &decoded); err != nil || decoded.ViolationCount != 1 || decoded.Criteria[0].Metric != "latency_p99_ms" ||
+		if err := json.Unmarshal(encoded.Bytes(), &decoded); err != nil || decoded.ViolationCount != 1 ||
+			decoded.Criteria[0].Metric != "latency_p99_ms" ||
 			decoded.Criteria[0].Status != "fail" || decoded.Criteria[0].Value != math.MaxFloat64 {
 			t.Errorf("the JSON report decodes to %+v, %v", decoded, err)
 		}

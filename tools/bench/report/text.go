@@ -105,14 +105,16 @@ func appendColumnValues(row []string, columns []metricColumn, metrics measure.Me
 func (report *Report) getPhaseTable(title string, columns []metricColumn) Table {
 	table := Table{title, [][]string{appendColumnNames([]string{"phase", "offered/s"}, columns)}}
 	for _, phase := range report.Phases {
-		table.Rows = append(table.Rows, appendColumnValues([]string{phase.Name, FormatNumber(phase.RequestsPerS)}, columns, phase.Metrics))
+		table.Rows = append(table.Rows,
+			appendColumnValues([]string{phase.Name, FormatNumber(phase.RequestsPerS)}, columns, phase.Metrics))
 	}
 	for index, step := range report.SearchSteps {
 		name := fmt.Sprintf("step %d (%s)", index+1, step.Status)
 		if step.IsConfirmation {
 			name = fmt.Sprintf("confirmation (%s)", step.Status)
 		}
-		table.Rows = append(table.Rows, appendColumnValues([]string{name, FormatNumber(step.RequestsPerS)}, columns, step.Metrics))
+		table.Rows = append(table.Rows,
+			appendColumnValues([]string{name, FormatNumber(step.RequestsPerS)}, columns, step.Metrics))
 	}
 	return table
 }
@@ -184,9 +186,11 @@ func (report *Report) getTables() []Table {
 		tables = append(tables,
 			report.getPhaseTable("Latency from the scheduled send time", latencyColumns),
 			report.getPhaseTable("CPU time per acknowledged request, in µs", cpuColumns),
-			Table{totalsTitle, [][]string{appendColumnNames(nil, totalColumns), appendColumnValues(nil, totalColumns, report.Metrics)}})
+			Table{totalsTitle, [][]string{appendColumnNames(nil, totalColumns),
+				appendColumnValues(nil, totalColumns, report.Metrics)}})
 	}
-	for _, table := range []Table{report.getStageTable(), report.getStallTable(), report.getCheckTable(), faults, criteria} {
+	for _, table := range []Table{report.getStageTable(), report.getStallTable(), report.getCheckTable(), faults,
+		criteria} {
 		if len(table.Rows) > 1 {
 			tables = append(tables, table)
 		}
@@ -202,7 +206,8 @@ func (report *Report) getStallTable() Table {
 		second := int(stall.StartS + stall.DurationMs/2000)
 		if stall.DurationMs >= minDurationMs && second < len(report.Timeline) &&
 			float64(report.Timeline[second].ScheduledCount)*stall.DurationMs/1000 >= minScheduledCount {
-			table.Rows = append(table.Rows, []string{strconv.FormatFloat(stall.StartS, 'f', 2, 64), FormatNumber(stall.DurationMs)})
+			table.Rows = append(table.Rows,
+				[]string{strconv.FormatFloat(stall.StartS, 'f', 2, 64), FormatNumber(stall.DurationMs)})
 		}
 	}
 	return table
@@ -218,7 +223,8 @@ func (report *Report) getCheckTable() Table {
 	}
 	for _, check := range report.Checks {
 		table.Rows = append(table.Rows, []string{
-			string(check.Status), fmt.Sprintf("%d. %s", check.Number, check.Description), formatCount(check.ViolationCount), check.Reason,
+			string(check.Status), fmt.Sprintf("%d. %s", check.Number, check.Description),
+			formatCount(check.ViolationCount), check.Reason,
 		})
 	}
 	return table
@@ -249,8 +255,10 @@ func (setup Setup) Describe() string {
 		servers += formatQuantity(setup.ConsumerCount, "consumer") + ", "
 	}
 	return fmt.Sprintf("%s%s, %s clients on %s in %s, %s seats, seed %d, %s", servers,
-		formatQuantity(setup.GatewayCount, "gateway"), formatCount(setup.ClientCount), formatQuantity(setup.ThreadCount, "thread"),
-		formatQuantity(setup.WorkerCount, "worker"), formatCount(setup.SeatCount), setup.Seed, formatQuantity(setup.CPUCount, "core"))
+		formatQuantity(setup.GatewayCount, "gateway"), formatCount(setup.ClientCount),
+		formatQuantity(setup.ThreadCount, "thread"),
+		formatQuantity(setup.WorkerCount, "worker"), formatCount(setup.SeatCount), setup.Seed,
+		formatQuantity(setup.CPUCount, "core"))
 }
 
 func formatQuantity(count int, noun string) string {

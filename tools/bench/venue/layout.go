@@ -21,7 +21,8 @@ type Layout struct {
 
 // NewLayout returns the layout of inventory with show IDs from firstShow.
 func NewLayout(inventory workload.Inventory, firstShow uint32) Layout {
-	return Layout{firstShow, uint32(inventory.ShowCount), uint32(inventory.SectionsPerShow), uint32(inventory.SeatsPerSection)}
+	return Layout{firstShow, uint32(inventory.ShowCount), uint32(inventory.SectionsPerShow),
+		uint32(inventory.SeatsPerSection)}
 }
 
 // GetSectionCount returns the number of sections in all shows.

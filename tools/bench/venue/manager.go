@@ -38,7 +38,9 @@ type Manager struct {
 
 // Connect opens the sessions of a Manager. emit receives the chunks of stream streamIndex and must
 // be safe for concurrent use.
-func Connect(ctx context.Context, config client.Config, layout Layout, streamIndex uint32, emit func(*history.Chunk)) (*Manager, error) {
+func Connect(
+	ctx context.Context, config client.Config, layout Layout, streamIndex uint32, emit func(*history.Chunk),
+) (*Manager, error) {
 	manager := &Manager{layout: layout, streamIndex: streamIndex, emit: emit}
 	for range min(maxSessionCount, 1+layout.GetSeatCount()/roundEventCount) {
 		session, err := client.Connect(ctx, config)
@@ -76,10 +78,11 @@ func (manager *Manager) CreateShows(ctx context.Context) error {
 		return err
 	}
 	manager.hasCreatedShows = true
-	return manager.submitForEach(ctx, unrecorded, iterateRange(layout.GetSectionCount()), func(index uint32) reservation.Event {
-		show, section := layout.LocateSection(index)
-		return reservation.NewCreateSection(show, section, layout.SeatsPerSection)
-	})
+	return manager.submitForEach(ctx, unrecorded, iterateRange(layout.GetSectionCount()),
+		func(index uint32) reservation.Event {
+			show, section := layout.LocateSection(index)
+			return reservation.NewCreateSection(show, section, layout.SeatsPerSection)
+		})
 }
 
 // DeleteShows deletes the shows that CreateShows has created.
@@ -122,7 +125,8 @@ func (manager *Manager) SellSeats(ctx context.Context, fraction float64, seed ui
 				random.Fill(customerID[:])
 			}
 			seatCount++
-			event := reservation.NewHold(manager.layout.LocateSeat(seatIndex), reservationID, customerID, HoldTimeoutSeconds)
+			event := reservation.NewHold(manager.layout.LocateSeat(seatIndex), reservationID, customerID,
+				HoldTimeoutSeconds)
 			event.Operation = operation
 			random.Fill(event.UserData[:])
 			return event
@@ -155,7 +159,9 @@ func iterateRange(count uint32) iter.Seq[uint32] {
 }
 
 // submitForEach submits one event per index. It builds the next round while the last is in flight.
-func (manager *Manager) submitForEach(ctx context.Context, historyClient uint32, indexes iter.Seq[uint32], newEvent func(uint32) reservation.Event) error {
+func (manager *Manager) submitForEach(
+	ctx context.Context, historyClient uint32, indexes iter.Seq[uint32], newEvent func(uint32) reservation.Event,
+) error {
 	var building, submitted []reservation.Event
 	var round errgroup.Group
 	startRound := func() error {
@@ -212,7 +218,8 @@ func (manager *Manager) submitRequests(ctx context.Context, session *client.Clie
 		events := requests[index]
 		results, err := call.Wait()
 		request := history.Request{
-			Scheduled: sent, Sent: sent, Completed: eventloop.ReadClock(), Client: historyClient, Outcome: history.OutcomeAcknowledged,
+			Scheduled: sent, Sent: sent, Completed: eventloop.ReadClock(), Client: historyClient,
+			Outcome: history.OutcomeAcknowledged,
 		}
 		if errors.Is(err, client.ErrInvalidReply) {
 			request.Outcome = history.OutcomeInvalidReply
@@ -236,7 +243,8 @@ func (manager *Manager) submitRequests(ctx context.Context, session *client.Clie
 func findRejection(events []reservation.Event, results []reservation.Result) error {
 	for index := range results {
 		if status := results[index].Status; status != reservation.StatusOK {
-			return fmt.Errorf("show %d, section %d: status %v (%s)", events[index].Show, events[index].Section, status, status.GetDescription())
+			return fmt.Errorf("show %d, section %d: status %v (%s)", events[index].Show, events[index].Section, status,
+				status.GetDescription())
 		}
 	}
 	return nil

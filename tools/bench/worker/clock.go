@@ -52,7 +52,8 @@ func (estimator *clockEstimator) getDrift(duration time.Duration) time.Duration 
 // extendErrorBound returns a bound on the error of offset at all local times up to end. The bound
 // never decreases, because a chunk can hold times from long before it is sent.
 func (estimator *clockEstimator) extendErrorBound(end time.Duration) time.Duration {
-	bound := max(estimator.highest-estimator.offset, estimator.offset-estimator.lowest) + estimator.getDrift(end-estimator.updateTime)
+	bound := max(estimator.highest-estimator.offset, estimator.offset-estimator.lowest) +
+		estimator.getDrift(end-estimator.updateTime)
 	estimator.errorBound = max(estimator.errorBound, bound)
 	return estimator.errorBound
 }

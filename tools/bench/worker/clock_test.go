@@ -23,9 +23,12 @@ func TestErrorBoundCoversOffsetDriftAndAsymmetricDelays(t *testing.T) {
 			if pingIndex >= initialPingCount {
 				now += remotePingInterval
 				// One nanosecond per ping covers the rounding of the drift.
-				actualError, bound := (now + estimator.offset - getCoordinatorTime(now)).Abs(), estimator.extendErrorBound(now)
-				if actualError > bound+time.Nanosecond*time.Duration(pingIndex) || bound > actualError+100*time.Millisecond {
-					t.Fatalf("seed %d, ping %d: the error is %v and its bound is %v", seed, pingIndex, actualError, bound)
+				actualError, bound := (now + estimator.offset - getCoordinatorTime(now)).Abs(),
+					estimator.extendErrorBound(now)
+				if actualError > bound+time.Nanosecond*time.Duration(pingIndex) ||
+					bound > actualError+100*time.Millisecond {
+					t.Fatalf("seed %d, ping %d: the error is %v and its bound is %v", seed, pingIndex, actualError,
+						bound)
 				}
 			}
 			departure, stampTime := now, now+drawDelay()

@@ -248,7 +248,8 @@ func (w *worker) sendPings(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			if err := w.conn.Send(control.Message{Usage: w.sampleUsage(), Ping: new(eventloop.ReadClock())}); err != nil {
+			if err := w.conn.Send(control.Message{Usage: w.sampleUsage(),
+				Ping: new(eventloop.ReadClock())}); err != nil {
 				return w.explainDisconnection(fmt.Errorf("coordinator: %w", err))
 			}
 		}

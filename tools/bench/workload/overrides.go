@@ -62,11 +62,13 @@ func NewDefault(cpuCount int) *Workload {
 		Name:         "default",
 		Seed:         1,
 		ReplicaCount: defaultReplicaCount,
-		Inventory:    Inventory{ShowCount: 100 * cpuCount / fullSizeCPUCount, SectionsPerShow: 100, SeatsPerSection: 1000},
+		Inventory: Inventory{ShowCount: 100 * cpuCount / fullSizeCPUCount, SectionsPerShow: 100,
+			SeatsPerSection: 1000},
 		Clients: Clients{
 			Count:          1875 * cpuCount,
 			QueueTimeoutMs: defaultQueueTimeoutMs,
-			Groups:         []Group{{Name: "clients", ClientFraction: 1, RequestFraction: 1, MaxInFlight: 8, Behavior: BehaviorNormal}},
+			Groups: []Group{{Name: "clients", ClientFraction: 1, RequestFraction: 1, MaxInFlight: 8,
+				Behavior: BehaviorNormal}},
 		},
 		Traffic: traffic,
 		Phases: []Phase{

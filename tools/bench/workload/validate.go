@@ -155,7 +155,8 @@ func (v *validator) validateGroup(path string, group Group) {
 
 func (v *validator) validatePhase(index int) {
 	phase, path := &v.workload.Phases[index], fmt.Sprintf("phases[%d]", index)
-	v.require(phase.Name == "" || v.workload.FindPhase(phase.Name) == index, "%s.name %q is used twice", path, phase.Name)
+	v.require(phase.Name == "" || v.workload.FindPhase(phase.Name) == index, "%s.name %q is used twice", path,
+		phase.Name)
 	v.requireRange(path+".duration_s", phase.DurationS, 0.001, MaxDurationS)
 	v.requireRange(path+".requests_per_s", phase.RequestsPerS, 0, MaxRequestsPerS)
 	v.requireCount(path+".initial_requests_per_client", phase.InitialRequestsPerClient, 0, 10_000)
@@ -213,12 +214,15 @@ func (v *validator) validateFault(path string, fault Fault) {
 	case ActionAssignLabels, ActionHeal:
 	case ActionPartition:
 		v.require(len(fault.Sides) >= 2, "%s.sides must have at least 2 lists, got %d", path, len(fault.Sides))
-		v.require(!fault.OneWay || len(fault.Sides) == 2, "%s.one_way needs exactly 2 sides, got %d", path, len(fault.Sides))
+		v.require(!fault.OneWay || len(fault.Sides) == 2, "%s.one_way needs exactly 2 sides, got %d", path,
+			len(fault.Sides))
 		labels := slices.Concat(fault.Sides...)
 		v.requireReplicaLabels(path+".sides", labels...)
 		slices.Sort(labels)
-		v.require(len(slices.Compact(slices.Clone(labels))) == len(labels), "%s.sides names a replica twice: %v", path, fault.Sides)
-	case ActionKill, ActionTerminate, ActionRestart, ActionPause, ActionResume, ActionPowerLoss, ActionCopyDisk, ActionRestoreDisk, ActionEraseDisk:
+		v.require(len(slices.Compact(slices.Clone(labels))) == len(labels), "%s.sides names a replica twice: %v", path,
+			fault.Sides)
+	case ActionKill, ActionTerminate, ActionRestart, ActionPause, ActionResume, ActionPowerLoss, ActionCopyDisk,
+		ActionRestoreDisk, ActionEraseDisk:
 		v.require(len(fault.Targets) > 0, "%s.targets must name a replica for action %q", path, fault.Action)
 		v.requireReplicaLabels(path+".targets", fault.Targets...)
 	case ActionStutter, ActionDelay, ActionSlowDisk, ActionClear:
@@ -251,16 +255,20 @@ func (v *validator) validateSlowdown(path string, fault Fault) {
 }
 
 func (v *validator) validateCriterion(path string, criterion Criterion) {
-	v.require(slices.Contains(knownMetrics, criterion.Metric), "%s.metric %q is not one of %v", path, criterion.Metric, knownMetrics)
+	v.require(slices.Contains(knownMetrics, criterion.Metric), "%s.metric %q is not one of %v", path, criterion.Metric,
+		knownMetrics)
 	v.require(criterion.Min != nil || criterion.Max != nil, "%s needs min or max", path)
-	v.require(criterion.Phase == "" || v.workload.FindPhase(criterion.Phase) >= 0, "%s.phase %q is not a phase", path, criterion.Phase)
-	v.require(criterion.Group == "" || v.workload.FindGroup(criterion.Group) >= 0, "%s.group %q is not a group", path, criterion.Group)
+	v.require(criterion.Phase == "" || v.workload.FindPhase(criterion.Phase) >= 0, "%s.phase %q is not a phase", path,
+		criterion.Phase)
+	v.require(criterion.Group == "" || v.workload.FindGroup(criterion.Group) >= 0, "%s.group %q is not a group", path,
+		criterion.Group)
 	if interval := criterion.IntervalS; interval != nil {
 		v.require(criterion.Phase == "", "%s has both phase and interval_s", path)
 		v.require(len(interval) == 2 && interval[0] >= 0 && interval[0] < interval[1] && interval[1] <= MaxDurationS,
 			"%s.interval_s must be [start, end] with 0 <= start < end <= %d, got %v", path, MaxDurationS, interval)
 	}
-	v.require(criterion.Target != "" || criterion.Metric != MetricCatchUpS, "%s needs a target for metric %s", path, criterion.Metric)
+	v.require(criterion.Target != "" || criterion.Metric != MetricCatchUpS, "%s needs a target for metric %s", path,
+		criterion.Metric)
 	if criterion.Target != "" {
 		v.requireReplicaLabels(path+".target", criterion.Target)
 	}

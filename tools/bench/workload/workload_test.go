@@ -57,12 +57,14 @@ func TestExampleWorkloadsAreValid(t *testing.T) {
 }
 
 func TestProfileSelectsNumbers(t *testing.T) {
-	for profile, expectedCount := range map[string]int{ProfileSingleMachine: 10, ProfileMultiMachine: 1000, ProfileSoak: 1000} {
+	for profile, expectedCount := range map[string]int{ProfileSingleMachine: 10, ProfileMultiMachine: 1000,
+		ProfileSoak: 1000} {
 		if count := mustParse(t, profile).Clients.Count; count != expectedCount {
 			t.Errorf("profile %s has %d clients, expected %d", profile, count, expectedCount)
 		}
 	}
-	if _, err := Parse([]byte(testDocument), "other"); err == nil || !strings.Contains(err.Error(), `clients.count has no value for profile "other"`) {
+	if _, err := Parse([]byte(testDocument), "other"); err == nil ||
+		!strings.Contains(err.Error(), `clients.count has no value for profile "other"`) {
 		t.Errorf("an unknown profile gave %v", err)
 	}
 }
@@ -119,10 +121,12 @@ func TestWorkloadMayStartWithAByteOrderMark(t *testing.T) {
 
 func TestOverridesApplyToEveryPhase(t *testing.T) {
 	parsed := mustParse(t, ProfileSingleMachine)
-	if err := parsed.ApplyOverrides(Overrides{RequestsPerS: new(7.0), PhaseDuration: new(3 * time.Second), Seed: new(uint64(0))}); err != nil {
+	if err := parsed.ApplyOverrides(Overrides{RequestsPerS: new(7.0), PhaseDuration: new(3 * time.Second),
+		Seed: new(uint64(0))}); err != nil {
 		t.Fatal(err)
 	}
-	if parsed.GetDuration() != 6*time.Second || parsed.GetPeakRate() != 7 || parsed.Seed != 0 || parsed.Clients.Count != 10 {
+	if parsed.GetDuration() != 6*time.Second || parsed.GetPeakRate() != 7 || parsed.Seed != 0 ||
+		parsed.Clients.Count != 10 {
 		t.Errorf("the overridden workload is %+v", parsed)
 	}
 	if err := parsed.ApplyOverrides(Overrides{ClientCount: new(0)}); err == nil {
@@ -131,7 +135,8 @@ func TestOverridesApplyToEveryPhase(t *testing.T) {
 }
 
 func TestEveryGroupGetsAClient(t *testing.T) {
-	clients := Clients{Count: 10, Groups: []Group{{ClientFraction: 0.001}, {}, {ClientFraction: 0.998}, {ClientFraction: 0.001}}}
+	clients := Clients{Count: 10,
+		Groups: []Group{{ClientFraction: 0.001}, {}, {ClientFraction: 0.998}, {ClientFraction: 0.001}}}
 	if boundaries := clients.GetGroupBoundaries(); !slices.Equal(boundaries, []int{0, 1, 1, 9, 10}) {
 		t.Errorf("the boundaries are %v", boundaries)
 	}

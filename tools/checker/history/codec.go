@@ -60,16 +60,19 @@ type chunkHeader struct {
 
 func viewBytes[T any](elements []T) []byte {
 	var element T
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), uintptr(len(elements))*unsafe.Sizeof(element))
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))),
+		uintptr(len(elements))*unsafe.Sizeof(element))
 }
 
 // WriteChunk writes the encoding of chunk.
 func WriteChunk(writer io.Writer, chunk *Chunk) error {
 	header := []chunkHeader{{
 		Watermark: chunk.Watermark, ClockError: chunk.ClockError, StreamIndex: chunk.StreamIndex,
-		RequestCount: uint32(len(chunk.Requests)), EventCount: uint32(len(chunk.Events)), IncidentCount: uint32(len(chunk.Incidents)),
+		RequestCount: uint32(len(chunk.Requests)), EventCount: uint32(len(chunk.Events)),
+		IncidentCount: uint32(len(chunk.Incidents)),
 	}}
-	for _, part := range [][]byte{viewBytes(header), viewBytes(chunk.Requests), viewBytes(chunk.Events), viewBytes(chunk.Incidents)} {
+	for _, part := range [][]byte{viewBytes(header), viewBytes(chunk.Requests), viewBytes(chunk.Events),
+		viewBytes(chunk.Incidents)} {
 		if _, err := writer.Write(part); err != nil {
 			return err
 		}
@@ -85,7 +88,8 @@ func ReadChunk(reader io.Reader, shape Shape) (*Chunk, error) {
 		return nil, err
 	}
 	if header.RequestCount > MaxChunkRequestCount || header.EventCount > header.RequestCount*MaxEventCount ||
-		header.IncidentCount > MaxChunkIncidentCount || int(header.StreamIndex) >= shape.StreamCount || header.ClockError < 0 {
+		header.IncidentCount > MaxChunkIncidentCount || int(header.StreamIndex) >= shape.StreamCount ||
+		header.ClockError < 0 {
 		return nil, fmt.Errorf("invalid history chunk header %+v for %d streams", header, shape.StreamCount)
 	}
 	chunk := &Chunk{
@@ -111,7 +115,8 @@ func (chunk *Chunk) validate(shape Shape) error {
 	eventCount := 0
 	for index := range chunk.Requests {
 		request := &chunk.Requests[index]
-		isKnownOperation := request.Operation == reservation.OperationHold || request.Operation == reservation.OperationConfirm ||
+		isKnownOperation := request.Operation == reservation.OperationHold ||
+			request.Operation == reservation.OperationConfirm ||
 			request.Operation == reservation.OperationRelease || request.Operation == reservation.OperationLookup ||
 			request.Operation == reservation.OperationExpire && shape.HasExpiry
 		if request.Quantity != 0 {

@@ -21,7 +21,8 @@ func newTestChunk() *history.Chunk {
 			Scheduled: 1, Sent: 2, Completed: 3, Position: 4, Client: 2, Ordinal: 1,
 			Operation: reservation.OperationHold, Outcome: history.OutcomeAcknowledged, EventCount: 2,
 		}},
-		Events:    []history.Event{{Seat: 8, Owner: 7, Status: reservation.StatusOK}, {Seat: 9, Status: reservation.StatusSeatHeld}},
+		Events: []history.Event{{Seat: 8, Owner: 7, Status: reservation.StatusOK},
+			{Seat: 9, Status: reservation.StatusSeatHeld}},
 		Incidents: []history.Incident{{Time: 6, Client: 1, Kind: history.IncidentDropped}},
 	}
 }

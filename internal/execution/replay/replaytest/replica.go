@@ -49,7 +49,8 @@ func NewCluster(clusterID wire.ClusterID) *config.Cluster {
 
 // NewReplica returns a replica at op 0. The same seed gives the same history.
 func NewReplica(t testing.TB, seed uint64, options storage.Options) *Replica {
-	generator := referencemodel.NewGenerator(rand.New(rand.NewPCG(seed, 1)), referencemodel.NewRandomGeneratorOptions(rand.New(rand.NewPCG(seed, 2))))
+	generator := referencemodel.NewGenerator(rand.New(rand.NewPCG(seed, 1)),
+		referencemodel.NewRandomGeneratorOptions(rand.New(rand.NewPCG(seed, 2))))
 	r := &Replica{
 		Cluster: NewCluster(wire.ClusterID{1}), FileSystem: storage.NewMemoryFileSystem(blockSize, seed),
 		t: t, options: options, generator: generator, setup: generator.GenerateSetup(),
@@ -72,9 +73,10 @@ func (r *Replica) Restart() {
 		metadata := storage.Metadata{WasVerified: true, HistoryID: wire.HistoryID(identity.ClusterID)}
 		require.NoError(r.t, opened.WriteMetadata(metadata))
 	}
-	r.Source = &replay.Source{ClusterID: identity.ClusterID, Limits: r.Cluster.Limits, Storage: opened, GetCommittedRange: func() (uint64, uint64, error) {
-		return opened.Log.GetOldestOp(), opened.Log.GetHead().Op, nil
-	}}
+	r.Source = &replay.Source{ClusterID: identity.ClusterID, Limits: r.Cluster.Limits, Storage: opened,
+		GetCommittedRange: func() (uint64, uint64, error) {
+			return opened.Log.GetOldestOp(), opened.Log.GetHead().Op, nil
+		}}
 	r.State, err = r.Source.LoadStateBefore(^uint64(0))
 	require.NoError(r.t, err)
 }
@@ -84,7 +86,8 @@ func (r *Replica) Restart() {
 func (r *Replica) LogPrepare() *wire.Prepare {
 	builder := multibatch.NewPackBuilder(wire.MaxPackSize)
 	addRequest := func(events []reservation.Event) {
-		builder.TryAdd(multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true, Events: eventview.ViewEventBytes(events)})
+		builder.TryAdd(multibatch.Batch{Kind: multibatch.KindQuery, Privileged: true,
+			Events: eventview.ViewEventBytes(events)})
 	}
 	for ; len(r.setup) > 0; r.setup = r.setup[1:] {
 		addRequest(r.setup[:1])
@@ -100,7 +103,8 @@ func (r *Replica) LogPrepare() *wire.Prepare {
 	if len(r.Prepares) > 0 {
 		parent = r.Prepares[len(r.Prepares)-1].PrepareHeader
 	}
-	header := wire.PrepareHeader{Parent: parent.Checksum, Op: parent.Op + 1, Commit: parent.Op, Timestamp: parent.Timestamp + int64(time.Second)}
+	header := wire.PrepareHeader{Parent: parent.Checksum, Op: parent.Op + 1, Commit: parent.Op,
+		Timestamp: parent.Timestamp + int64(time.Second)}
 	pack := builder.Finish(multibatch.PackID{Gateway: 1, Sequence: header.Op}, true)
 	header.Offset = parent.Offset + uint64(wire.PrepareHeaderSize+len(pack))
 	prepare := wire.NewPrepare(header, [][]byte{pack})
