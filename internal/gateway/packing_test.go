@@ -221,26 +221,26 @@ func TestFanOutSkipsLaggingSilentAndBackloggedBackups(t *testing.T) {
 	h := newHarness(t, Options{})
 	client := h.openSession("")
 	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, FanOut: true, WindowBytes: 1 << 20})
-	requireCopyMask := func(expected uint8) {
+	requireFanOutMask := func(expected uint8) {
 		t.Helper()
 		client.sendRequests(1, 1)
 		h.poll()
-		requireEqual(t, "copy mask", h.replicas[0].messages[0].CopyMask, expected)
+		requireEqual(t, "fan-out mask", h.replicas[0].messages[0].FanOutMask, expected)
 		for index := 1; index < len(h.replicas); index++ {
 			requireEqual(t, "copy count", len(h.replicas[index].messages), int(expected>>index&1))
 			h.replicas[index].messages = nil
 		}
 		h.answerAllPacks(0)
 	}
-	requireCopyMask(0b110)
+	requireFanOutMask(0b110)
 	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, FanOut: true, LaggingMask: 0b100, WindowBytes: 1 << 20})
-	requireCopyMask(0b010)
+	requireFanOutMask(0b010)
 	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, FanOut: true, WindowBytes: 1 << 20})
 	h.replicas[1].bufferedCount = 2 << 20
-	requireCopyMask(0b100)
+	requireFanOutMask(0b100)
 	h.replicas[2].isSilent = true
 	h.advance(time.Second)
-	requireCopyMask(0)
+	requireFanOutMask(0)
 }
 
 func TestMismatchedResultIsAnErrorAndRoutesNothing(t *testing.T) {

@@ -14,10 +14,10 @@ const (
 
 // replicaState is what the gateway knows about one replica.
 type replicaState struct {
-	link      ReplicaLink // nil while disconnected
-	status    wire.GatewayStatus
-	hasStatus bool
-	heardTime time.Duration
+	link            ReplicaLink // nil while disconnected
+	status          wire.GatewayStatus
+	hasStatus       bool
+	lastReceiveTime time.Duration
 	// sentPackCount counts the pack messages on link. deliveryTime is when the replica last confirmed
 	// further ones, or when the first unconfirmed one was sent, whichever is later.
 	sentPackCount    uint64
@@ -39,7 +39,7 @@ func (r *replicaState) getDeliveryDelay(now time.Duration) time.Duration {
 func (u *Uplink) AddReplicaLink(now time.Duration, replicaIndex int, link ReplicaLink) {
 	u.now = now
 	u.RemoveReplicaLink(replicaIndex)
-	u.replicas[replicaIndex] = replicaState{link: link, heardTime: now}
+	u.replicas[replicaIndex] = replicaState{link: link, lastReceiveTime: now}
 	u.frame = wire.AppendLinkHello(u.frame[:0], wire.LinkHello{
 		ClusterID: u.options.ClusterID, Sender: u.options.GatewayID, Kind: wire.LinkGateway,
 		Target:   uint8(replicaIndex),
@@ -65,7 +65,7 @@ func (u *Uplink) HandleReplicaData(now time.Duration, replicaIndex int, data []b
 	if replica.link == nil {
 		return len(data), nil
 	}
-	replica.heardTime = now
+	replica.lastReceiveTime = now
 	for {
 		frame, size, err := wire.ParseLinkFrame(data[consumedCount:])
 		if err == nil && size > 0 {
@@ -135,18 +135,20 @@ func (u *Uplink) getWindowSize() int {
 // transmission is preceded by a copy to each backup that is responsive, current and not backlogged.
 func (u *Uplink) transmitPack(data []byte, isFirstTransmission bool) {
 	primary := &u.replicas[u.primaryIndex]
-	var copyMask uint8
+	var fanOutMask uint8
 	if primary.status.FanOut && isFirstTransmission && !u.forwarding.isActive {
 		for index := range u.options.ReplicaCount {
 			backup := &u.replicas[index]
-			if backup != primary && backup.hasStatus && u.now-backup.heardTime < u.options.ReplicaSilenceTimeout &&
+			if backup != primary && backup.hasStatus &&
+				u.now-backup.lastReceiveTime < u.options.ReplicaSilenceTimeout &&
 				primary.status.LaggingMask&(1<<index) == 0 && backup.link.GetBufferedByteCount() <= u.getWindowSize() {
-				copyMask |= 1 << index
-				u.writePackMessage(backup, wire.PackMessage{IsCopy: true, Pack: data})
+				fanOutMask |= 1 << index
+				u.writePackMessage(backup, wire.PackMessage{IsFanOut: true, Pack: data})
 			}
 		}
 	}
-	u.writePackMessage(primary, wire.PackMessage{CopyMask: copyMask, ShouldForward: u.forwarding.isActive, Pack: data})
+	u.writePackMessage(primary,
+		wire.PackMessage{FanOutMask: fanOutMask, ShouldForward: u.forwarding.isActive, Pack: data})
 }
 
 func (u *Uplink) writePackMessage(replica *replicaState, message wire.PackMessage) {
@@ -166,7 +168,7 @@ func (u *Uplink) checkReplicas() {
 	for index := range u.options.ReplicaCount {
 		replica := &u.replicas[index]
 		if replica.link != nil &&
-			(max(u.now-replica.heardTime, replica.getDeliveryDelay(u.now)) >= u.options.LinkTimeout ||
+			(max(u.now-replica.lastReceiveTime, replica.getDeliveryDelay(u.now)) >= u.options.LinkTimeout ||
 				replica.link.GetBufferedByteCount() > 4*(u.options.MaxWindowSize+u.options.MaxPackSize)) {
 			replica.link.Close()
 			u.RemoveReplicaLink(index)

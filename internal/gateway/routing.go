@@ -54,7 +54,8 @@ func (u *Uplink) startForwarding(replicaIndex int, view uint64) {
 	switch {
 	case u.forwarding.isActive && u.forwarding.view == view:
 		forwarding.directRetryTime = u.forwarding.directRetryTime
-	case u.primaryIndex != noPrimary && u.now-u.replicas[u.primaryIndex].heardTime < u.options.ReplicaSilenceTimeout:
+	case u.primaryIndex != noPrimary &&
+		u.now-u.replicas[u.primaryIndex].lastReceiveTime < u.options.ReplicaSilenceTimeout:
 		forwarding.directRetryTime = u.now + directRetryFactor*u.options.LinkTimeout
 	}
 	u.setRoute(replicaIndex, forwarding)

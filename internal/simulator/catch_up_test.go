@@ -20,8 +20,8 @@ func newCatchUpParameters(isFanOut bool) parameters {
 	p.replica.FanOut, p.replica.PrepareBytes = isFanOut, wire.PrepareHeaderSize+p.gateway.MaxPackSize
 	protocol := &p.replica.Protocol
 	protocol.RepairResponseBytes, protocol.RepairBufferBytes, protocol.CacheBytes = 2<<10, 64<<10, 64<<10
-	for lane := range replica.LaneCount {
-		p.meanLaneDelays[lane] = 200 * time.Microsecond
+	for worker := range replica.WorkerCount {
+		p.meanWorkerDelays[worker] = 200 * time.Microsecond
 	}
 	return p
 }

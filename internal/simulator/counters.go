@@ -34,7 +34,7 @@ const (
 	CounterCheckpoint
 	CounterStateTransfer
 	CounterRecovery
-	CounterMissingCopy
+	CounterMissingPack
 	CounterSpooledPrepare
 	CounterSpoolRead
 	CounterForwardedResult
@@ -104,7 +104,7 @@ func (c *Counters) addReplicaStatus(status replica.Status) {
 	c[CounterStateTransfer] += status.StateTransferCount
 	c[CounterRecovery] += status.RecoveryCount
 	c[CounterSpooledPrepare] += status.SpooledPrepareCount
-	c[CounterMissingCopy] += status.MissingCopyCount
+	c[CounterMissingPack] += status.MissingPackCount
 }
 
 var statusCounters = map[multibatch.Status]Counter{

@@ -86,7 +86,7 @@ func (s *simulation) forgetAcknowledgement(node *replicaNode) {
 		return
 	}
 	if s.drawChance(0.5) {
-		primary.stallLane(replica.LaneLog)
+		primary.stallWorker(replica.WorkerLog)
 	}
 	generation, isSeparated := node.generation, s.drawChance(0.5)
 	s.addFilter(func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {

@@ -46,7 +46,7 @@ var allFaults = []fault{
 	{"power loss", targetRecovery, func(s *simulation, node *replicaNode) { s.restartReplica(node, stopPowerLoss) }},
 	{"stop several", 0, (*simulation).restartSeveralReplicas},
 	{"crash in a storage call", 0, (*simulation).scheduleStorageCrash},
-	{"stall lane", targetBoth, (*simulation).stallRandomLane},
+	{"stall worker", targetBoth, (*simulation).stallRandomWorker},
 	{"failed sync", 0, func(_ *simulation, node *replicaNode) { node.disk.FailNextSync() }},
 	{"full disk", 0, (*simulation).fillDisk},
 	{"bit flip", 0, (*simulation).flipBits},
@@ -65,7 +65,7 @@ var allFaults = []fault{
 	{"wrong clock", 0, (*simulation).setWrongClock},
 	{stepAllClocksName, 0, (*simulation).stepAllClocks},
 	{"correct time", 0, (*simulation).correctTime},
-	{"handover", targetBoth, (*simulation).handOver},
+	{"handover", targetBoth, (*simulation).transferPrimary},
 	{"checkpoint", 0, func(s *simulation, _ *replicaNode) { s.requestCheckpoint() }},
 }
 
@@ -173,12 +173,12 @@ func (s *simulation) restartSeveralReplicas(*replicaNode) {
 	}
 }
 
-func (s *simulation) stallRandomLane(node *replicaNode) {
-	node.stallLane(drawOneOf(s.random, replica.LaneLog, replica.Lane(s.random.IntN(int(replica.LaneCount)))))
+func (s *simulation) stallRandomWorker(node *replicaNode) {
+	node.stallWorker(drawOneOf(s.random, replica.WorkerLog, replica.Worker(s.random.IntN(int(replica.WorkerCount)))))
 }
 
-func (n *replicaNode) stallLane(lane replica.Lane) {
-	n.laneTimes[lane] = max(n.laneTimes[lane], n.now+n.drawDelay(n.parameters.meanFaultDuration))
+func (n *replicaNode) stallWorker(worker replica.Worker) {
+	n.workerTimes[worker] = max(n.workerTimes[worker], n.now+n.drawDelay(n.parameters.meanFaultDuration))
 }
 
 func (s *simulation) injectGatewayFault(*replicaNode) {
@@ -191,10 +191,10 @@ func (s *simulation) injectGatewayFault(*replicaNode) {
 	s.scheduleUndo(gateway.start)
 }
 
-func (s *simulation) handOver(*replicaNode) {
+func (s *simulation) transferPrimary(*replicaNode) {
 	if primary := s.findPrimary(); primary != nil {
 		primary.dispatch(func() {
-			_ = primary.core.HandOver() // It is refused without a backup in normal status.
+			_ = primary.core.TransferPrimary() // It is refused without a backup in normal status.
 			primary.finishCall()
 		})
 	}

@@ -10,8 +10,8 @@ func TestBackupsExecuteAnIdleCommitWithoutAHeartbeat(t *testing.T) {
 	for _, isFanOut := range []bool{false, true} {
 		p := newScriptedParameters(3, 1)
 		p.replica.FanOut, p.network.meanBulkDelay = isFanOut, 300*time.Microsecond
-		for lane := range p.meanLaneDelays {
-			p.meanLaneDelays[lane] = 10 * time.Microsecond
+		for worker := range p.meanWorkerDelays {
+			p.meanWorkerDelays[worker] = 10 * time.Microsecond
 		}
 		runScript(t, p, func(s *simulation) {
 			for range 50 {

@@ -35,7 +35,7 @@ func TestEachSuccessivePrimaryServesWithoutALinkToAnyGateway(t *testing.T) {
 				s.expectProgressWithoutViewChange(view)
 				s.runFor(10 * time.Second)
 				s.expectProgressWithoutViewChange(view)
-				s.handOver(nil)
+				s.transferPrimary(nil)
 				s.waitUntil("a new view has started", func() bool {
 					return s.findPrimary() != nil && s.findPrimary() != primary
 				})
@@ -161,7 +161,7 @@ func TestViewChangeDoesNotStallAForwardingGateway(t *testing.T) {
 		s.blockGatewayLinks(primary, s.gateways, 3)
 		s.blockGatewayLinks(s.getBackup(primary, 1), s.gateways, 3)
 		s.expectProgressWithoutViewChange(primary.role.View)
-		s.handOver(nil)
+		s.transferPrimary(nil)
 		s.expectLargeRequestsWithin(100 * time.Millisecond)
 		if actual := s.findPrimary(); actual != s.getBackup(primary, 1) {
 			failf("%s is the primary, expected the replica that the gateways do not reach", actual.name)

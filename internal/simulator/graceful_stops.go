@@ -24,7 +24,7 @@ func (n *replicaNode) stopGracefully(done func()) {
 	}
 	n.post(0, func() {
 		n.core.BeginStop()
-		_ = n.core.HandOver() // It is refused without a backup in normal status.
+		_ = n.core.TransferPrimary() // It is refused without a backup in normal status.
 		n.post(n.drawDelay(vsr.TickInterval), func() {
 			n.core.FinishStop()
 			n.post(0, pollStop)

@@ -112,7 +112,7 @@ func (s *simulation) divergePrimary(node *replicaNode) {
 		s.requestCheckpoint()
 	}
 	for range 1 + s.random.IntN(len(s.replicas)) {
-		s.scheduleWhileInjecting(s.drawDelay(s.parameters.meanFaultDuration/3), func() { s.handOver(nil) })
+		s.scheduleWhileInjecting(s.drawDelay(s.parameters.meanFaultDuration/3), func() { s.transferPrimary(nil) })
 	}
 }
 

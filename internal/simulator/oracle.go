@@ -52,7 +52,7 @@ func newOracle(s *simulation) *oracle {
 
 // checkMessage records new prepares, and checks what the sender claims to have synced.
 func (o *oracle) checkMessage(sender *replicaNode, message *wire.PeerMessage) {
-	if message.Type == wire.PeerPrepare || message.Type == wire.PeerPrepareOutline {
+	if message.Type == wire.PeerPrepare || message.Type == wire.PeerCompactPrepare {
 		o.recordPrepare(sender.core.GetPrepare(message.Head.Op))
 	}
 	o.recordCommitments(sender, message)

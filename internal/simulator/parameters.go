@@ -44,8 +44,8 @@ type parameters struct {
 
 	network                   networkConditions
 	hasUnreliableGatewayLinks bool
-	meanLaneDelays            [replica.LaneCount]time.Duration
-	laneStallProbability      float64
+	meanWorkerDelays          [replica.WorkerCount]time.Duration
+	workerStallProbability    float64
 	lateFlushProbability      float64
 
 	// upgradeProbability is that of a later build at each start of a replica.
@@ -84,7 +84,7 @@ func drawParameters(random *rand.Rand) parameters {
 			longDelayProbability: drawOneOf(random, 0, 0.01, 0.1),
 		},
 		hasUnreliableGatewayLinks: random.IntN(3) == 0,
-		laneStallProbability:      drawOneOf(random, 0, 0.002, 0.02),
+		workerStallProbability:    drawOneOf(random, 0, 0.002, 0.02),
 		lateFlushProbability:      drawOneOf(random, 0, 0.1, 0.5),
 
 		injectionDuration: time.Duration(1+random.IntN(4)) * time.Second,
@@ -93,10 +93,10 @@ func drawParameters(random *rand.Rand) parameters {
 	p.meanFaultDuration = p.meanFaultInterval * drawOneOf[time.Duration](random, 1, 2, 4, 8) / 2
 	p.meanRequestInterval = p.injectionDuration * time.Duration(p.clientCount) / drawOneOf[time.Duration](random, 40,
 		120, 250)
-	for lane := range replica.LaneSpool {
-		p.meanLaneDelays[lane] = drawOneOf(random, 10*microsecond, 300*microsecond, 3*millisecond)
+	for worker := range replica.WorkerSpool {
+		p.meanWorkerDelays[worker] = drawOneOf(random, 10*microsecond, 300*microsecond, 3*millisecond)
 	}
-	p.meanLaneDelays[replica.LaneSpool] = p.meanLaneDelays[replica.LaneRead]
+	p.meanWorkerDelays[replica.WorkerSpool] = p.meanWorkerDelays[replica.WorkerRead]
 	p.session = session.Limits{
 		MaxSessionCount: 48, IdleTimeout: time.Hour, ReplyCacheBytes: drawOneOf[int64](random, 0, 3, 64) << 10,
 		KeyWindow: 2 * wrongClockOffset, KeyTableBytes: drawOneOf[int64](random, 0, 1, 8) << 10,
@@ -167,7 +167,7 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 			CacheBytes:              drawOneOf[uint64](random, 0, 4, 256) << 10,
 			UnsyncedBytes:           drawOneOf[uint64](random, 4, 32, 1024) << 10,
 			WriteBytes:              drawOneOf[uint64](random, 1, 4, 256) << 10,
-			ForfeitLagBytes:         drawOneOf[uint64](random, 4, 256) << 10,
+			MaxPrimaryLagBytes:      drawOneOf[uint64](random, 4, 256) << 10,
 			RulesVersions:           wire.GetSupportedRulesVersions(),
 			RepairResponseBytes:     repairResponseBytes,
 			RepairBufferBytes:       repairResponseBytes * drawOneOf(random, 1, 4, 64),
@@ -182,8 +182,8 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 		MinCheckpointInterval: time.Second,
 		StagedExecutionBytes:  drawOneOf[uint64](random, 0, 2, 1024) << 10,
 		FanOut:                random.IntN(2) == 0,
-		CopyBytes:             drawOneOf(random, 4, 256) << 10,
-		CopyDelay:             drawOneOf(random, 100*time.Microsecond, 3*time.Millisecond),
+		PackCacheBytes:        drawOneOf(random, 4, 256) << 10,
+		FanOutDelay:           drawOneOf(random, 100*time.Microsecond, 3*time.Millisecond),
 		SpoolBytes:            int64(4 * repairResponseBytes),
 		TransferTicks:         drawOneOf(random, 8, 40),
 		TransferChunkCount:    drawOneOf(random, 1, 4, 16),

@@ -45,30 +45,30 @@ func (n *replicaNode) SendStatus(gateway uint64, status wire.GatewayStatus) {
 
 // Submit implements replica.Environment. A stage takes effect at one instant, and the completion
 // follows later, so a crash can fall before, inside (disk.CrashAtCall) or after the stage. Overlapping log
-// writes have a lane each, and so reach the disk in any order.
+// writes have a worker each, and so reach the disk in any order.
 func (n *replicaNode) Submit(done func(), stages ...replica.Stage) {
-	lane := stages[0].Lane
-	delay := n.drawLaneDelay(lane)
-	if lane.IsLog() {
+	worker := stages[0].Worker
+	delay := n.drawWorkerDelay(worker)
+	if worker.IsLog() {
 		delay += n.slowdown.syncDelay
 	}
-	if lane >= replica.LaneOverlappingLog {
+	if worker >= replica.WorkerOverlappingLog {
 		n.counters[CounterOverlappingWrite]++
 	}
-	n.postInOrder(&n.laneTimes[lane], delay, func() {
+	n.postInOrder(&n.workerTimes[worker], delay, func() {
 		stages[0].Run()
 		if n.disk.HasCrashed() {
 			n.handleFailure(storage.ErrCrashed)
 			return
 		}
-		if lane.IsLog() || lane == replica.LaneCheckpoint {
+		if worker.IsLog() || worker == replica.WorkerCheckpoint {
 			n.recordSyncedState()
 		}
 		if len(stages) > 1 {
 			n.Submit(done, stages[1:]...)
 			return
 		}
-		n.postInOrder(&n.completionTimes[lane], n.drawLaneDelay(lane)/2, func() {
+		n.postInOrder(&n.completionTimes[worker], n.drawWorkerDelay(worker)/2, func() {
 			done()
 			n.finishCall()
 		})
@@ -81,12 +81,12 @@ func (n *replicaNode) postInOrder(lastTime *time.Duration, delay time.Duration, 
 	n.post(*lastTime-n.now, function)
 }
 
-func (n *replicaNode) drawLaneDelay(lane replica.Lane) time.Duration {
-	if lane.IsLog() {
-		lane = replica.LaneLog
+func (n *replicaNode) drawWorkerDelay(worker replica.Worker) time.Duration {
+	if worker.IsLog() {
+		worker = replica.WorkerLog
 	}
-	delay := n.drawDelay(n.parameters.meanLaneDelays[lane])
-	if n.isInjecting && n.drawChance(n.parameters.laneStallProbability) {
+	delay := n.drawDelay(n.parameters.meanWorkerDelays[worker])
+	if n.isInjecting && n.drawChance(n.parameters.workerStallProbability) {
 		delay += n.drawDelay(n.parameters.meanFaultDuration)
 	}
 	return delay

@@ -45,12 +45,12 @@ type incarnation struct {
 	storage *storage.Storage
 	feed    *changefeed.Feed
 	role    replica.Role
-	// laneTimes and completionTimes keep the stages and the completions of each lane in order.
-	laneTimes, completionTimes [replica.LaneCount]time.Duration
-	gatewayLinks               map[uint64]*endpoint
-	isFlushScheduled           bool
-	isTrusted, isStopping      bool
-	recoveryCount              uint64
+	// workerTimes and completionTimes keep the stages and the completions of each worker in order.
+	workerTimes, completionTimes [replica.WorkerCount]time.Duration
+	gatewayLinks                 map[uint64]*endpoint
+	isFlushScheduled             bool
+	isTrusted, isStopping        bool
+	recoveryCount                uint64
 	// hasWatermark is the last observed state. isWatermarkExpected says that no peer can refute it.
 	hasWatermark, isWatermarkExpected bool
 	// sentResults holds the result packs of the prepare whose execution is being completed.
@@ -238,7 +238,7 @@ func (n *replicaNode) handlePeerFrame(data []byte) {
 	n.finishCall()
 }
 
-// finishCall follows each call of the core. Sometimes it lets further calls precede the Flush.
+// finishCall follows each call of the core. Sometimes it lets further calls precede the ProcessPendingWork.
 func (n *replicaNode) finishCall() {
 	switch {
 	case n.isFlushScheduled:
@@ -252,7 +252,7 @@ func (n *replicaNode) finishCall() {
 
 func (n *replicaNode) flush() {
 	n.isFlushScheduled = false
-	n.core.Flush()
+	n.core.ProcessPendingWork()
 	if err := n.core.GetFailure(); err != nil {
 		n.handleFailure(err)
 	} else {

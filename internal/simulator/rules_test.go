@@ -126,7 +126,7 @@ func TestGatewaysIgnoreRulesThatAViewChangeDiscards(t *testing.T) {
 		s.runFor(time.Second)
 		primary, hasNewRules := s.findPrimary(), false
 		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
-			hasPrepare := len(message.Prepares) > 0 || message.Type == wire.PeerPrepareOutline
+			hasPrepare := len(message.Prepares) > 0 || message.Type == wire.PeerCompactPrepare
 			isDropped := hasPrepare && message.HeadRulesVersion == wire.RulesVersion2
 			hasNewRules = hasNewRules || isDropped
 			return 0, isDropped

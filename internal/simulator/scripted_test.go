@@ -150,7 +150,7 @@ func (scenario halfReplicatedScenario) replicatePartially(s *simulation, primary
 	}
 	s.runFor(20 * time.Millisecond)
 	if scenario.isPrimaryUnsynced {
-		primary.laneTimes[replica.LaneLog] = s.now + time.Hour
+		primary.workerTimes[replica.WorkerLog] = s.now + time.Hour
 	}
 	primary.isFlushScheduled = true
 	primary.resume()
@@ -232,7 +232,7 @@ func TestPrimaryWithAStalledDiskExpiresNothing(t *testing.T) {
 	p.session.IdleTimeout, p.gateway.SessionIdleTimeout = time.Second, time.Second
 	runScript(t, p, func(s *simulation) {
 		session := s.clients[0].session
-		s.findPrimary().laneTimes[replica.LaneLog] = s.now + time.Minute
+		s.findPrimary().workerTimes[replica.WorkerLog] = s.now + time.Minute
 		s.runFor(5 * time.Second)
 		startTime := s.now
 		if s.waitForProgress(); s.now-startTime > time.Second || s.clients[0].session != session {
@@ -245,8 +245,8 @@ func TestPrimaryWithAStalledDiskExpiresNothing(t *testing.T) {
 func TestStoppedBackupDelaysNoRequest(t *testing.T) {
 	for _, isFanOut := range []bool{false, true} {
 		p := newScriptedParameters(3, 1)
-		p.replica.FanOut, p.meanLaneDelays = isFanOut,
-			[replica.LaneCount]time.Duration{replica.LaneLog: 100 * time.Microsecond}
+		p.replica.FanOut, p.meanWorkerDelays = isFanOut,
+			[replica.WorkerCount]time.Duration{replica.WorkerLog: 100 * time.Microsecond}
 		for distance := 1; distance < p.replicaCount; distance++ {
 			runScript(t, p, func(s *simulation) {
 				s.getBackup(s.findPrimary(), distance).stop(stopPowerLoss)
@@ -330,7 +330,7 @@ func TestDivergedPrimaryRejoinsWithOneStateTransfer(t *testing.T) {
 // TestMissingCopiesCostOneRequest gives the backups a copy cache that holds nothing, and no repair.
 func TestMissingCopiesCostOneRequest(t *testing.T) {
 	p := newScriptedParameters(3, 4)
-	p.replica.FanOut, p.replica.CopyBytes = true, 0
+	p.replica.FanOut, p.replica.PackCacheBytes = true, 0
 	runScript(t, p, func(s *simulation) {
 		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
 			return 0, message.Type == wire.PeerRepairResponse
@@ -342,12 +342,12 @@ func TestMissingCopiesCostOneRequest(t *testing.T) {
 	})
 }
 
-// TestExpiredOutlineIsRepairedAtOnce gives the backups neither copies nor requested packs. Repair must
+// TestExpiredCompactPrepareIsRepairedAtOnce gives the backups neither copies nor requested packs. Repair must
 // not wait the 100 ms for which it leaves out an op that is expected from the primary.
-func TestExpiredOutlineIsRepairedAtOnce(t *testing.T) {
+func TestExpiredCompactPrepareIsRepairedAtOnce(t *testing.T) {
 	p := newScriptedParameters(3, 1)
-	p.replica.FanOut, p.replica.CopyBytes, p.replica.CopyDelay = true, 0, 100*time.Microsecond
-	p.meanLaneDelays = [replica.LaneCount]time.Duration{}
+	p.replica.FanOut, p.replica.PackCacheBytes, p.replica.FanOutDelay = true, 0, 100*time.Microsecond
+	p.meanWorkerDelays = [replica.WorkerCount]time.Duration{}
 	runScript(t, p, func(s *simulation) {
 		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
 			return 0, message.Type == wire.PeerPacks
@@ -359,7 +359,7 @@ func TestExpiredOutlineIsRepairedAtOnce(t *testing.T) {
 			}
 		}
 		if count := s.getBackup(s.findPrimary(), 1).core.GetStatus().RepairedPrepareCount; count == 0 {
-			failf("a backup has repaired no prepare, so no outline has expired")
+			failf("a backup has repaired no prepare, so no compact prepare has expired")
 		}
 	})
 }
@@ -381,7 +381,7 @@ func TestStaleSuffixOfAPeerDoesNotPreventStateTransfer(t *testing.T) {
 		}}
 		s.requestCheckpoint()
 		s.runFor(20 * time.Millisecond)
-		s.handOver(nil)
+		s.transferPrimary(nil)
 		for range 20 {
 			s.waitForProgress()
 			s.requestCheckpoint()

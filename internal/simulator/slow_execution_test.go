@@ -9,10 +9,10 @@ import (
 
 // stallExecution delays the next prepare that the node executes.
 func (n *replicaNode) stallExecution(duration time.Duration) {
-	n.laneTimes[replica.LaneApply] = n.now + duration
+	n.workerTimes[replica.WorkerApply] = n.now + duration
 }
 
-func TestPrimaryWhoseExecutionLagsByFewBytesHandsOver(t *testing.T) {
+func TestPrimaryWhoseExecutionLagsByFewBytesTransfersTheRole(t *testing.T) {
 	runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
 		s.findPrimary().stallExecution(20 * time.Second)
 		s.expectLargeRequestsWithin(1500 * time.Millisecond)
@@ -29,7 +29,7 @@ func TestFailoverSkipsABackupWhoseExecutionLagsByFewBytes(t *testing.T) {
 	})
 }
 
-// The delay of the lane stands for an expensive request or for page faults. A result before it would mean that
+// The delay of the worker stands for an expensive request or for page faults. A result before it would mean that
 // the event loop has done that work, and has sent no heartbeat meanwhile.
 func TestSmallPrepareDoesNotExecuteOnTheEventLoop(t *testing.T) {
 	runScript(t, newScriptedParameters(3, 1), func(s *simulation) {
@@ -40,7 +40,7 @@ func TestSmallPrepareDoesNotExecuteOnTheEventLoop(t *testing.T) {
 		}
 		s.expectProgressWithoutViewChange(view)
 		if duration := s.now - startTime; duration < executionTime {
-			failf("the request took %v, so it was not executed on the lane", duration)
+			failf("the request took %v, so it was not executed on the worker", duration)
 		}
 	})
 }

@@ -23,7 +23,7 @@ type hedgingLoad struct {
 func newHedgingParameters(meanDelay time.Duration, configuredCount int) parameters {
 	p := newScriptedParameters(3, hedgingClientCount)
 	p.gatewayCount, p.client.GatewayCount, p.network.meanDelay, p.standbyProbability = 4, configuredCount, meanDelay, 1
-	p.meanLaneDelays, p.laneStallProbability = [len(p.meanLaneDelays)]time.Duration{}, 0
+	p.meanWorkerDelays, p.workerStallProbability = [len(p.meanWorkerDelays)]time.Duration{}, 0
 	return p
 }
 

@@ -6,7 +6,7 @@ import (
 
 // slowdown describes a node that works, but slowly. The zero value is a healthy node.
 type slowdown struct {
-	// outputDelay is added to all that the node sends, and syncDelay to each write of a replica's log lane.
+	// outputDelay is added to all that the node sends, and syncDelay to each write of a replica's log worker.
 	outputDelay, syncDelay time.Duration
 	// The node is paused for pauseDuration of every pausePeriod.
 	pauseDuration, pausePeriod time.Duration
@@ -21,7 +21,7 @@ func (s *simulation) drawSlowdown() slowdown {
 
 func (s *simulation) slowDownReplica(node *replicaNode) {
 	node.setSlowdown(s.drawSlowdown())
-	// A hand-over needs about a second of evidence.
+	// A primary transfer needs about a second of evidence.
 	s.scheduleWhileInjecting(s.drawDelay(time.Second), func() { node.setSlowdown(slowdown{}) })
 }
 

@@ -21,8 +21,8 @@ func runSlowNodeScript(t *testing.T, script func(s *simulation)) {
 			p := newScriptedParameters(drawOneOf(random, 3, 5), 2)
 			p.replica.FanOut = random.IntN(2) == 0
 			p.network.meanDelay = drawOneOf(random, 50*time.Microsecond, 2*time.Millisecond)
-			for lane := range replica.LaneCount {
-				p.meanLaneDelays[lane] = 200 * time.Microsecond
+			for worker := range replica.WorkerCount {
+				p.meanWorkerDelays[worker] = 200 * time.Microsecond
 			}
 			runScript(t, p, func(s *simulation) {
 				s.random = random
@@ -104,7 +104,7 @@ func TestFailedPrimaryStallsWritesBriefly(t *testing.T) {
 	}
 }
 
-func TestSlowPrimaryHandsOverOncePastASlowSuccessor(t *testing.T) {
+func TestSlowPrimaryTransfersTheRoleOncePastASlowSuccessor(t *testing.T) {
 	runSlowNodeScript(t, func(s *simulation) {
 		primary := s.findPrimary()
 		if len(s.replicas) == 5 {

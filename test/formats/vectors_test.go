@@ -78,14 +78,14 @@ func newVectors() map[string]vector {
 	bodies := map[wire.PeerMessageType][]byte{
 		wire.PeerRequestChunks:  wire.AppendIndex(wire.AppendIndex(nil, 1), 258),
 		wire.PeerRequestPacks:   wire.AppendIndex(nil, 1),
-		wire.PeerPrepareOutline: wire.EncodeOutline(prepare, func(packIndex int) bool { return packIndex == 0 }),
+		wire.PeerCompactPrepare: wire.EncodeCompactPrepare(prepare, func(packIndex int) bool { return packIndex == 0 }),
 		wire.PeerPacks:          packs[1],
 		wire.PeerChunks:         wire.AppendChunk(nil, []byte("chunk")),
 	}
 	for messageType := wire.PeerHeartbeat; messageType <= wire.PeerForwardedResult; messageType++ {
 		message := &wire.PeerMessage{Type: messageType, Sender: 5, Nonce: 1, First: 2, Last: 3,
 			ReplicaState: wire.ReplicaState{
-				Status: wire.StatusNormal, Flags: wire.StateViewDurable | wire.StateTrusted, HeardMask: 4,
+				Status: wire.StatusNormal, Flags: wire.StateViewDurable | wire.StateTrusted, LivePeerMask: 4,
 				Incarnation: 6,
 				Sequence:    7, View: 8,
 				Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, TimeEstimate: 31, Head: newPosition(13),
@@ -127,16 +127,16 @@ func addPackVectors(vectors map[string]vector, name string, id multibatch.PackID
 			batches[index].LowestUnanswered = batches[index].Sequence
 		}
 	}
-	message := wire.PackMessage{IsCopy: compress, CopyMask: 6, Pack: builder.Finish(id, compress)}
+	message := wire.PackMessage{IsFanOut: compress, FanOutMask: 6, Pack: builder.Finish(id, compress)}
 	frame := append(wire.AppendPackMessageHeader(nil, message), message.Pack...)
-	vectors["pack_"+name] = newFrameVector([]any{message.IsCopy, message.CopyMask, id, batches}, frame,
+	vectors["pack_"+name] = newFrameVector([]any{message.IsFanOut, message.FanOutMask, id, batches}, frame,
 		wire.LinkFramePack, func(payload []byte) ([]any, error) {
 			parsed, err := wire.ParsePackMessage(payload)
 			if err != nil {
 				return nil, err
 			}
 			header, batches, err := new(multibatch.PackDecoder).Decode(parsed.Pack)
-			return []any{parsed.IsCopy, parsed.CopyMask, header.ID, batches}, err
+			return []any{parsed.IsFanOut, parsed.FanOutMask, header.ID, batches}, err
 		})
 
 	var resultBuilder multibatch.ResultBuilder

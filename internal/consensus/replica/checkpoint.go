@@ -78,7 +78,7 @@ func (r *Replica) writeCheckpoint(head wire.PrepareHeader, snapshot *statestore.
 			r.checkpoints.damagedChunkIDs = r.checkpoints.damagedChunkIDs[len(rewrittenIDs):]
 			r.adoptCheckpoint(manifest)
 		}
-	}, Stage{LaneCheckpoint, func() {
+	}, Stage{WorkerCheckpoint, func() {
 		manifest, err = r.storeSnapshot(job)
 		snapshot.Finish(err == nil)
 	}})
@@ -91,7 +91,7 @@ func (r *Replica) isRegularCheckpoint(head wire.PrepareHeader) bool {
 	return head.Flags&wire.PrepareCheckpoint != 0 && head.Offset/interval != r.checkpoints.latest.Offset/interval
 }
 
-// checkpointJob belongs to LaneCheckpoint until it completes.
+// checkpointJob belongs to WorkerCheckpoint until it completes.
 type checkpointJob struct {
 	head                wire.PrepareHeader
 	snapshot            *statestore.Snapshot
@@ -210,7 +210,7 @@ func (r *Replica) reloadState() {
 		}
 		r.checkpoints.isBusy = false
 		r.adoptLoadedState(manifest)
-	}, Stage{LaneApply, func() { err = r.loadState(manifest) }})
+	}, Stage{WorkerApply, func() { err = r.loadState(manifest) }})
 }
 
 // loadState replaces the state by that of a checkpoint. The caller owns the executor.

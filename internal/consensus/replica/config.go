@@ -43,10 +43,10 @@ type Limits struct {
 
 	// FanOut makes the primary ask the gateways to send their packs to the backups too.
 	FanOut bool
-	// CopyBytes bounds the stored size of the copies that no prepare has referred to yet.
-	CopyBytes int
-	// CopyDelay is how long a backup waits for a copy before it asks the primary for it.
-	CopyDelay time.Duration
+	// PackCacheBytes bounds the stored size of the copies that no prepare has referred to yet.
+	PackCacheBytes int
+	// FanOutDelay is how long a backup waits for a copy before it asks the primary for it.
+	FanOutDelay time.Duration
 
 	// SpoolBytes bounds Config.SpoolFile.
 	SpoolBytes int64
@@ -71,8 +71,8 @@ func GetDefaultLimits() Limits {
 		ReplayTime:            500 * time.Millisecond,
 		MinCheckpointInterval: 4 * time.Second,
 		StagedExecutionBytes:  1 << 20,
-		CopyBytes:             64 << 20,
-		CopyDelay:             3 * time.Millisecond,
+		PackCacheBytes:        64 << 20,
+		FanOutDelay:           3 * time.Millisecond,
 		SpoolBytes:            4 << 30,
 		TransferTicks:         200,
 		TransferChunkCount:    16,
@@ -103,7 +103,7 @@ type Config struct {
 	// ObserveExecution, if set, is called on the replica's thread with each prepare that is executed
 	// and committed. It must not keep the prepare's Bytes.
 	ObserveExecution func(prepare *wire.Prepare)
-	// TryStartWrite, if set, may start one write to the log without a lane. If it returns true, the
+	// TryStartWrite, if set, may start one write to the log without a worker. If it returns true, the
 	// result is later passed to Replica.CompleteWrite.
 	TryStartWrite func(write *storage.LogWrite) bool
 	// StageReporter may be nil.
@@ -127,33 +127,33 @@ type ChangeRecorder interface {
 	HasActiveConsumer() bool
 }
 
-// Lane is a worker that runs the stages given to it one at a time, in order.
-type Lane int
+// Worker is a worker that runs the stages given to it one at a time, in order.
+type Worker int
 
 // MaxLogWriteCount is the highest Limits.LogWriteCount.
 const MaxLogWriteCount = 4
 
-// The lanes of a replica.
+// The workers of a replica.
 const (
-	LaneLog Lane = iota
-	LaneRead
-	LaneDecode
-	LaneApply
-	LaneEncode
-	LaneCheckpoint
-	LaneSpool
-	// LaneOverlappingLog and the lanes after it take the log writes that start while LaneLog is busy.
-	LaneOverlappingLog
-	LaneCount = LaneOverlappingLog + MaxLogWriteCount - 1
+	WorkerLog Worker = iota
+	WorkerRead
+	WorkerDecode
+	WorkerApply
+	WorkerEncode
+	WorkerCheckpoint
+	WorkerSpool
+	// WorkerOverlappingLog and the workers after it take the log writes that start while WorkerLog is busy.
+	WorkerOverlappingLog
+	WorkerCount = WorkerOverlappingLog + MaxLogWriteCount - 1
 )
 
-// IsLog reports whether the lane writes the log.
-func (l Lane) IsLog() bool { return l == LaneLog || l >= LaneOverlappingLog }
+// IsLog reports whether the worker writes the log.
+func (l Worker) IsLog() bool { return l == WorkerLog || l >= WorkerOverlappingLog }
 
-// Stage is blocking work for one lane.
+// Stage is blocking work for one worker.
 type Stage struct {
-	Lane Lane
-	Run  func()
+	Worker Worker
+	Run    func()
 }
 
 // Environment is the network, the clock and the threads of a Replica. No method calls the Replica
@@ -168,7 +168,7 @@ type Environment interface {
 	SendStatus(gateway uint64, status wire.GatewayStatus)
 	// GetTime returns a monotonic time and the wall clock in Unix nanoseconds.
 	GetTime() (monotonic time.Duration, wall int64)
-	// Submit queues each stage on its lane when the previous one has run, and then calls done on the
-	// replica's thread. Jobs with the same lanes complete in order.
+	// Submit queues each stage on its worker when the previous one has run, and then calls done on the
+	// replica's thread. Jobs with the same workers complete in order.
 	Submit(done func(), stages ...Stage)
 }

@@ -36,7 +36,7 @@ type diskWrite struct {
 	prepares []*wire.Prepare
 
 	// The remaining fields describe the latest attempt.
-	lane Lane
+	worker Worker
 	// isExclusive is set unless a storage.LogWrite replaces run.
 	isExclusive bool
 	isRunning   bool
@@ -65,7 +65,7 @@ func (r *Replica) startWrites() {
 		if logWrite == nil && disk.startedCount > 0 {
 			return
 		}
-		write.lane = disk.findIdleLane()
+		write.worker = disk.findIdleWorker()
 		write.isExclusive, write.isRunning = logWrite == nil, true
 		disk.startedCount++
 		switch {
@@ -79,17 +79,19 @@ func (r *Replica) startWrites() {
 	}
 }
 
-func (d *diskState) findIdleLane() Lane {
-	lane := LaneLog
-	for slices.ContainsFunc(d.writes, func(write *diskWrite) bool { return write.isRunning && write.lane == lane }) {
-		lane = max(lane+1, LaneOverlappingLog)
+func (d *diskState) findIdleWorker() Worker {
+	worker := WorkerLog
+	for slices.ContainsFunc(d.writes, func(write *diskWrite) bool {
+		return write.isRunning && write.worker == worker
+	}) {
+		worker = max(worker+1, WorkerOverlappingLog)
 	}
-	return lane
+	return worker
 }
 
 func (r *Replica) submitWrite(write *diskWrite, run func() error) {
 	var err error
-	r.submit(func() { r.finishWrite(write, err) }, Stage{write.lane, func() { err = run() }})
+	r.submit(func() { r.finishWrite(write, err) }, Stage{write.worker, func() { err = run() }})
 }
 
 // CompleteWrite takes the result of the write that Config.TryStartWrite has started.

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxExecutionJobCount bounds the prepares on the execution lanes.
+	// maxExecutionJobCount bounds the prepares on the execution workers.
 	maxExecutionJobCount = 16
 	// resultSizeDivisor estimates the size of the results from the decoded size of a prepare.
 	resultSizeDivisor = 3
@@ -19,7 +19,7 @@ const (
 	replayReadBytes = 4 << 20
 )
 
-// executionState feeds prepares to the executor, which belongs to the lanes while jobCount is
+// executionState feeds prepares to the executor, which belongs to the workers while jobCount is
 // positive and to the replica's thread otherwise.
 type executionState struct {
 	// submitted is the last prepare whose execution has started. It may be uncommitted (speculation.go).
@@ -36,8 +36,8 @@ type executionState struct {
 	jobCount int
 	// jobBytes is the decoded size of the prepares of those jobs.
 	jobBytes uint64
-	// laneCount is the same for all jobs in flight, because one on fewer lanes would overtake the others.
-	laneCount int
+	// workerCount is the same for all jobs in flight, because one on fewer workers would overtake the others.
+	workerCount int
 	// isSnapshotPending holds later jobs back, because their admission would alter the snapshot.
 	isSnapshotPending bool
 	idleJobs          []*executionJob
@@ -72,7 +72,7 @@ type executionOutcome struct {
 	statistics   executor.Statistics
 }
 
-// executionJob carries one prepare through the lanes.
+// executionJob carries one prepare through the workers.
 type executionJob struct {
 	executionOutcome
 	replica    *Replica
@@ -85,7 +85,7 @@ type executionJob struct {
 
 func (j *executionJob) decodeAndAdmit() {
 	j.replica.Executor.Decode(&j.task, j.prepare, j.isReplying)
-	j.replica.Executor.Admit(&j.task)
+	j.replica.Executor.AdmitBatches(&j.task)
 }
 
 func (j *executionJob) apply() {
@@ -122,25 +122,25 @@ func (r *Replica) executePrepares() {
 			return
 		}
 		backlogBytes := execution.jobBytes + last.Offset - execution.submitted.Offset
-		laneCount := r.chooseLaneCount(backlogBytes)
-		if execution.jobCount > 0 && laneCount != execution.laneCount {
-			return // The lanes change once the jobs in flight have completed.
+		workerCount := r.chooseWorkerCount(backlogBytes)
+		if execution.jobCount > 0 && workerCount != execution.workerCount {
+			return // The workers change once the jobs in flight have completed.
 		}
-		execution.laneCount = laneCount
+		execution.workerCount = workerCount
 		job := r.newExecutionJob(prepare)
 		// Even a small prepare may take longer than the peers' timeout, so none runs on the replica's thread.
-		if laneCount == 1 {
-			r.submit(job.complete, Stage{LaneApply, job.runAllStages})
+		if workerCount == 1 {
+			r.submit(job.complete, Stage{WorkerApply, job.runAllStages})
 		} else {
-			stages := []Stage{{LaneDecode, job.decodeAndAdmit}, {LaneApply, job.apply}, {LaneEncode, job.encode}}
-			r.submit(job.complete, stages[:laneCount]...)
+			stages := []Stage{{WorkerDecode, job.decodeAndAdmit}, {WorkerApply, job.apply}, {WorkerEncode, job.encode}}
+			r.submit(job.complete, stages[:workerCount]...)
 		}
 	}
 }
 
-// chooseLaneCount returns the number of lanes that share the stages of the next job.
-func (r *Replica) chooseLaneCount(backlogBytes uint64) int {
-	isPipelineBusy := r.execution.laneCount > 1 && r.execution.jobCount > 1
+// chooseWorkerCount returns the number of workers that share the stages of the next job.
+func (r *Replica) chooseWorkerCount(backlogBytes uint64) int {
+	isPipelineBusy := r.execution.workerCount > 1 && r.execution.jobCount > 1
 	switch {
 	case backlogBytes < r.Limits.StagedExecutionBytes && !isPipelineBusy:
 		return 1
@@ -267,5 +267,5 @@ func (r *Replica) readForReplay(firstOp uint64) {
 		if len(prepares) == 0 && !execution.isSuspended && execution.submitted.Op+1 == firstOp {
 			r.fail(wrapReadError(firstOp, err))
 		}
-	}, Stage{LaneRead, func() { prepares, err = r.Storage.Log.Read(firstOp, lastOp, replayReadBytes) }})
+	}, Stage{WorkerRead, func() { prepares, err = r.Storage.Log.Read(firstOp, lastOp, replayReadBytes) }})
 }

@@ -13,14 +13,14 @@ import (
 // which cannot tell the difference. Whatever goes wrong here, repair fetches the whole prepare.
 
 const (
-	// maxOutlineCount bounds the outlines that wait for a pack.
-	maxOutlineCount = 4096
-	// These multiples of Limits.CopyDelay are the silence after which a gateway's copies are no longer
+	// maxCompactPrepareCount bounds the outlines that wait for a pack.
+	maxCompactPrepareCount = 4096
+	// These multiples of Limits.FanOutDelay are the silence after which a gateway's copies are no longer
 	// expected, the age at which an outline that lacks such a copy is left to repair, and the age at
 	// which any outline is.
-	copySilenceFactor    = 10
-	outlineTimeoutFactor = 30
-	maxOutlineAgeFactor  = 300
+	copySilenceFactor          = 10
+	outlineTimeoutFactor       = 30
+	maxCompactPrepareAgeFactor = 300
 	// A copy that is late but expected is requested only for credit, of which each received copy earns
 	// one. So a backup that is short of bandwidth adds at most 1/lateCopyCost to its own traffic
 	// (journal/006-pack-fan-out.md).
@@ -28,11 +28,11 @@ const (
 	maxCopyCredit = 64 * lateCopyCost
 )
 
-// pendingOutline is a prepare that is being assembled.
-type pendingOutline struct {
+// pendingPrepare is a prepare that is being assembled.
+type pendingPrepare struct {
 	message     *wire.PeerMessage
 	header      wire.PrepareHeader
-	entries     []wire.OutlineEntry
+	entries     []wire.CompactPrepareEntry
 	arrivalTime time.Duration
 	isRequested bool
 	// copies holds the packs of entries that were taken from the copyCache.
@@ -43,20 +43,20 @@ type pendingOutline struct {
 func (r *Replica) sendPrepare(backup int, message *wire.PeerMessage) {
 	hasCopy := func(mask uint8) bool { return mask&(1<<backup) != 0 }
 	copyCount := 0
-	for _, mask := range r.copyMasks {
+	for _, mask := range r.fanOutMasks {
 		if hasCopy(mask) {
 			copyCount++
 		}
 	}
 	// Until most gateways reach a lagging backup, its packs would compete with the results for the primary's link.
-	if r.Limits.FanOut && r.laggingMask&(1<<backup) != 0 && 2*copyCount < len(r.copyMasks) {
+	if r.Limits.FanOut && r.laggingMask&(1<<backup) != 0 && 2*copyCount < len(r.fanOutMasks) {
 		return
 	}
 	if copyCount > 0 {
 		outline := *message
-		outline.Type, outline.Prepares = wire.PeerPrepareOutline, nil
-		outline.Body = wire.EncodeOutline(message.Prepares[0], func(packIndex int) bool {
-			return hasCopy(r.copyMasks[packIndex])
+		outline.Type, outline.Prepares = wire.PeerCompactPrepare, nil
+		outline.Body = wire.EncodeCompactPrepare(message.Prepares[0], func(packIndex int) bool {
+			return hasCopy(r.fanOutMasks[packIndex])
 		})
 		message = &outline
 	}
@@ -79,27 +79,27 @@ func (r *Replica) updateLaggingMask() {
 	r.laggingMask = mask
 }
 
-func (r *Replica) handleOutline(message *wire.PeerMessage) {
-	header, entries, err := wire.ParseOutline(message.Body)
+func (r *Replica) handleCompactPrepare(message *wire.PeerMessage) {
+	header, entries, err := wire.ParseCompactPrepare(message.Body)
 	if err != nil {
 		r.Logger.Warn("ignoring an outline", "sender", message.Sender, "error", err)
 		return
 	}
-	if len(r.outlines) == maxOutlineCount {
+	if len(r.outlines) == maxCompactPrepareCount {
 		r.outlines = r.outlines[1:]
 	}
 	r.outlines = append(r.outlines,
-		&pendingOutline{message: message, header: header, entries: entries, arrivalTime: r.getMonotonicTime()})
+		&pendingPrepare{message: message, header: header, entries: entries, arrivalTime: r.getMonotonicTime()})
 }
 
-// assembleOutlines delivers prepares in order, since a gap would start a needless repair.
-func (r *Replica) assembleOutlines() {
+// assembleCompactPrepares delivers prepares in order, since a gap would start a needless repair.
+func (r *Replica) assembleCompactPrepares() {
 	for len(r.outlines) > 0 {
 		outline := r.outlines[0]
 		isObsolete := outline.header.View != r.protocol.GetView() ||
 			!r.protocol.GetHead().GetPosition().IsBefore(outline.header.GetPosition())
-		if !isObsolete && !r.deliverOutline(outline) {
-			if !r.hasOutlineExpired(outline) {
+		if !isObsolete && !r.deliverCompactPrepare(outline) {
+			if !r.hasCompactPrepareExpired(outline) {
 				r.protocol.ExpectPrepare(outline.header.Op)
 				r.requestMissingPacks()
 				return
@@ -116,22 +116,22 @@ func (r *Replica) assembleOutlines() {
 	}
 }
 
-func (r *Replica) hasOutlineExpired(outline *pendingOutline) bool {
+func (r *Replica) hasCompactPrepareExpired(outline *pendingPrepare) bool {
 	now := r.getMonotonicTime()
 	age := now - outline.arrivalTime
-	return age >= maxOutlineAgeFactor*r.Limits.CopyDelay ||
-		age >= outlineTimeoutFactor*r.Limits.CopyDelay && !r.areCopiesExpected(outline, now)
+	return age >= maxCompactPrepareAgeFactor*r.Limits.FanOutDelay ||
+		age >= outlineTimeoutFactor*r.Limits.FanOutDelay && !r.areCopiesExpected(outline, now)
 }
 
 // areCopiesExpected reports whether each missing pack is still in transit from its gateway.
-func (r *Replica) areCopiesExpected(outline *pendingOutline, now time.Duration) bool {
-	return !slices.ContainsFunc(outline.entries, func(entry wire.OutlineEntry) bool {
-		return entry.Pack == nil && !r.copies.isExpected(entry.ID, now-copySilenceFactor*r.Limits.CopyDelay)
+func (r *Replica) areCopiesExpected(outline *pendingPrepare, now time.Duration) bool {
+	return !slices.ContainsFunc(outline.entries, func(entry wire.CompactPrepareEntry) bool {
+		return entry.Pack == nil && !r.copies.isExpected(entry.ID, now-copySilenceFactor*r.Limits.FanOutDelay)
 	})
 }
 
 // resolveReferences fills in the packs that have arrived, and returns the indexes of the others.
-func (r *Replica) resolveReferences(outline *pendingOutline) (missingIndexes []byte) {
+func (r *Replica) resolveReferences(outline *pendingPrepare) (missingIndexes []byte) {
 	for index := range outline.entries {
 		entry := &outline.entries[index]
 		if entry.Pack == nil {
@@ -146,8 +146,8 @@ func (r *Replica) resolveReferences(outline *pendingOutline) (missingIndexes []b
 	return missingIndexes
 }
 
-// deliverOutline reports false while a pack is missing.
-func (r *Replica) deliverOutline(outline *pendingOutline) bool {
+// deliverCompactPrepare reports false while a pack is missing.
+func (r *Replica) deliverCompactPrepare(outline *pendingPrepare) bool {
 	if r.resolveReferences(outline) != nil {
 		return false
 	}
@@ -166,7 +166,7 @@ func (r *Replica) deliverOutline(outline *pendingOutline) bool {
 func (r *Replica) requestMissingPacks() {
 	now := r.getMonotonicTime()
 	for _, outline := range r.outlines {
-		if now-outline.arrivalTime < r.Limits.CopyDelay {
+		if now-outline.arrivalTime < r.Limits.FanOutDelay {
 			return
 		}
 		if outline.isRequested {
@@ -183,7 +183,7 @@ func (r *Replica) requestMissingPacks() {
 			request := r.protocol.NewMessage(wire.PeerRequestPacks)
 			request.First, request.Body = outline.header.Op, missingIndexes
 			r.environment.SendToPeer(int(outline.message.Sender), request)
-			r.status.MissingCopyCount++
+			r.status.MissingPackCount++
 		}
 		outline.isRequested = true
 	}
@@ -209,7 +209,7 @@ func (r *Replica) handleRequestPacks(request *wire.PeerMessage) {
 // handlePacks puts requested packs straight into their outline. In a full cache they could evict
 // each other.
 func (r *Replica) handlePacks(message *wire.PeerMessage) {
-	outlineIndex := slices.IndexFunc(r.outlines, func(outline *pendingOutline) bool {
+	outlineIndex := slices.IndexFunc(r.outlines, func(outline *pendingPrepare) bool {
 		return outline.header.Op == message.First
 	})
 	if outlineIndex < 0 {
@@ -217,7 +217,7 @@ func (r *Replica) handlePacks(message *wire.PeerMessage) {
 	}
 	entries := r.outlines[outlineIndex].entries
 	for header, pack := range wire.IteratePacks(message.Body) {
-		index := slices.IndexFunc(entries, func(entry wire.OutlineEntry) bool { return entry.ID == header.ID })
+		index := slices.IndexFunc(entries, func(entry wire.CompactPrepareEntry) bool { return entry.ID == header.ID })
 		if index < 0 {
 			return
 		}

@@ -64,7 +64,7 @@ func (r *Replica) getDeliveryTimeoutTicks() int { return 2 * r.Limits.Protocol.F
 
 func (r *Replica) isPeerReachable(index int) bool {
 	state, isLive := r.protocol.GetPeerState(index)
-	return isLive && state.HeardMask&(1<<r.Index) != 0
+	return isLive && state.LivePeerMask&(1<<r.Index) != 0
 }
 
 func (r *Replica) hasForwardingLinkFailed(index int) bool {

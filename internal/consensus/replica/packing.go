@@ -23,10 +23,10 @@ type packQueue struct {
 }
 
 type queuedPack struct {
-	bytes    []byte
-	rawSize  int
-	copyMask uint8
-	id       multibatch.PackID
+	bytes      []byte
+	rawSize    int
+	fanOutMask uint8
+	id         multibatch.PackID
 }
 
 // HandlePack takes a pack from a gateway, and does not keep message.Pack. It returns an error for a
@@ -37,8 +37,8 @@ func (r *Replica) HandlePack(message wire.PackMessage) error {
 		return err
 	}
 	isConnected := r.gateways.countPack(header.ID.Gateway)
-	if message.IsCopy {
-		r.copies.add(header.ID, message.Pack, r.Limits.CopyBytes, r.Buffers)
+	if message.IsFanOut {
+		r.copies.add(header.ID, message.Pack, r.Limits.PackCacheBytes, r.Buffers)
 		if isConnected {
 			r.copies.recordArrival(header.ID, r.getMonotonicTime())
 		}
@@ -75,7 +75,7 @@ func (r *Replica) queuePack(header multibatch.PackHeader, message wire.PackMessa
 	}
 	queue.unanswered[header.ID] = r.newUnansweredPack()
 	queue.packs = append(queue.packs,
-		queuedPack{r.Buffers.Clone(message.Pack), header.RawSize, message.CopyMask, header.ID})
+		queuedPack{r.Buffers.Clone(message.Pack), header.RawSize, message.FanOutMask, header.ID})
 	queue.rawSize += header.RawSize
 }
 
@@ -145,14 +145,14 @@ func (r *Replica) isExpiryDue() bool {
 func (r *Replica) prepareNext(now time.Duration) {
 	queue := &r.queue
 	packs, rawSize := make([][]byte, 0, min(len(queue.packs), 64)), 0
-	r.copyMasks = r.copyMasks[:0]
+	r.fanOutMasks = r.fanOutMasks[:0]
 	times := &prepareTimes{creationTime: now}
 	for _, pack := range queue.packs {
 		if wire.PrepareHeaderSize+rawSize+pack.rawSize > r.Limits.PrepareBytes {
 			break
 		}
 		packs, rawSize = append(packs, pack.bytes), rawSize+pack.rawSize
-		r.copyMasks = append(r.copyMasks, pack.copyMask)
+		r.fanOutMasks = append(r.fanOutMasks, pack.fanOutMask)
 		// The result of a copy that an earlier view has logged may have removed the entry.
 		if unanswered, exists := queue.unanswered[pack.id]; exists {
 			unanswered.prepare = times
@@ -171,5 +171,5 @@ func (r *Replica) prepareNext(now time.Duration) {
 	for _, pack := range packs {
 		r.Buffers.Release(pack)
 	}
-	r.copyMasks = r.copyMasks[:0]
+	r.fanOutMasks = r.fanOutMasks[:0]
 }

@@ -12,7 +12,7 @@ import (
 // maxRepairReadCount bounds the reads for peers that wait for the disk.
 const maxRepairReadCount = 64
 
-// submitPeerRead runs read on LaneRead and then done. It drops both if maxRepairReadCount reads are
+// submitPeerRead runs read on WorkerRead and then done. It drops both if maxRepairReadCount reads are
 // waiting; the peer asks again.
 func (r *Replica) submitPeerRead(done, read func()) {
 	if r.disk.repairReadCount >= maxRepairReadCount {
@@ -22,7 +22,7 @@ func (r *Replica) submitPeerRead(done, read func()) {
 	r.submit(func() {
 		r.disk.repairReadCount--
 		done()
-	}, Stage{LaneRead, read})
+	}, Stage{WorkerRead, read})
 }
 
 // protocolHost implements vsr.Host.

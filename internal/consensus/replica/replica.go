@@ -24,7 +24,7 @@ var (
 )
 
 // Replica is one replica of the reservation log. One thread calls its methods and the callbacks of
-// Environment.Submit, and calls Flush after each series of those calls.
+// Environment.Submit, and calls ProcessPendingWork after each series of those calls.
 type Replica struct {
 	Config
 	environment Environment
@@ -35,18 +35,18 @@ type Replica struct {
 	gateways   gatewayTable
 	forwarding forwardingState
 	queue      packQueue
-	// copyMasks holds the wire.PackMessage.CopyMask of each pack of the prepare that is being sent.
-	copyMasks        []uint8
+	// fanOutMasks holds the wire.PackMessage.FanOutMask of each pack of the prepare that is being sent.
+	fanOutMasks      []uint8
 	stateReads       []*stateRead
 	runningReadCount int
 	// laggingMask has a bit for each backup that is far behind and that no commit needs.
 	laggingMask uint8
 	copies      copyCache
-	outlines    []*pendingOutline
+	outlines    []*pendingPrepare
 	spool       spoolState
 
-	// handOverView is the last view that this replica has decided to end as its primary.
-	handOverView uint64
+	// primaryTransferView is the last view that this replica has decided to end as its primary.
+	primaryTransferView uint64
 	// loggedView is the last view that logViewChange has reported.
 	loggedView uint64
 	// announcedCommit is the last commit that announceCommit has handled.
@@ -79,8 +79,8 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 		return
 	}
 	switch message.Type {
-	case wire.PeerPrepareOutline:
-		r.handleOutline(message)
+	case wire.PeerCompactPrepare:
+		r.handleCompactPrepare(message)
 	case wire.PeerRequestPacks:
 		r.handleRequestPacks(message)
 	case wire.PeerPacks:
@@ -99,7 +99,7 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 		r.handleDeliveryProgress(message)
 	default:
 	}
-	r.assembleOutlines()
+	r.assembleCompactPrepares()
 }
 
 // GetIncarnation returns the wire.ReplicaState.Incarnation of this replica.
@@ -138,25 +138,25 @@ func (r *Replica) Tick() {
 	r.logCommitConflicts()
 }
 
-// Flush acts on everything that happened since the last Flush.
-func (r *Replica) Flush() {
+// ProcessPendingWork acts on everything that happened since its last call.
+func (r *Replica) ProcessPendingWork() {
 	if r.failure != nil {
 		return
 	}
 	if r.disk.spaceError != nil {
-		r.protocol.Abdicate()
+		r.protocol.StepDown()
 	}
-	r.assembleOutlines()
+	r.assembleCompactPrepares()
 	r.continueSpool()
 	r.publishCommitted()
-	r.continueHandOver()
+	r.continuePrimaryTransfer()
 	r.preparePacks()
-	r.protocol.Flush()
+	r.protocol.ProcessPendingWork()
 	r.logViewChange()
 	r.announceCommit()
 	r.announceRole()
 	r.executePrepares()
-	r.checkpoints.isExecutionBehind.Store(r.execution.laneCount > 1)
+	r.checkpoints.isExecutionBehind.Store(r.execution.workerCount > 1)
 	r.advanceStateReads()
 	r.reloadState()
 	r.rewriteDamagedChunks()

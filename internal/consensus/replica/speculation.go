@@ -9,7 +9,7 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 // canSpeculate reports whether uncommitted prepares may execute. A view that has committed nothing is
 // too likely to fail, and the repair of a checkpoint needs a committed state.
 func (r *Replica) canSpeculate() bool {
-	return r.Limits.SpeculativeExecution && r.protocol.IsServing() && !r.isHandingOver() &&
+	return r.Limits.SpeculativeExecution && r.protocol.IsServing() && !r.isTransferringPrimary() &&
 		r.protocol.GetCommittedHeader().View == r.protocol.GetView() && len(r.checkpoints.damagedChunkIDs) == 0
 }
 
@@ -38,7 +38,7 @@ func (r *Replica) confirmSpeculation() {
 		r.status.RollbackCount++
 		r.suspendExecution()
 		if r.protocol.IsPrimary() {
-			r.protocol.Abdicate() // Clients would wait for the whole replay.
+			r.protocol.StepDown() // Clients would wait for the whole replay.
 		}
 	}
 }

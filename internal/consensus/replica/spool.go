@@ -12,7 +12,7 @@ import (
 // A replica that is far behind queues the live prepares in a file while it repairs the gap before them. So the gap
 // does not grow, and it closes at any rate of repair. The spool is not durable, and repair replaces what it loses.
 
-// SpoolFile is temporary storage. Only LaneSpool uses it.
+// SpoolFile is temporary storage. Only WorkerSpool uses it.
 type SpoolFile interface {
 	io.ReaderAt
 	io.WriterAt
@@ -36,7 +36,7 @@ type spoolState struct {
 	// The file consists of slots for one batch each. freeOffsets holds the unused ones below fileSize.
 	freeOffsets []int64
 	fileSize    int64
-	// isBusy is set while LaneSpool reads or writes the first batch of one of the queues.
+	// isBusy is set while WorkerSpool reads or writes the first batch of one of the queues.
 	isBusy bool
 	// hasReportedError limits the log to one error until the spool is empty.
 	hasReportedError bool
@@ -119,7 +119,7 @@ func (r *Replica) continueSpool() {
 	}
 	if !spool.isBusy && spool.fileSize > 0 {
 		*spool = spoolState{}
-		r.submit(func() {}, Stage{LaneSpool, r.SpoolFile.Clear})
+		r.submit(func() {}, Stage{WorkerSpool, r.SpoolFile.Clear})
 	}
 }
 
@@ -203,7 +203,7 @@ func (r *Replica) runSpoolJob(work func() error, done func(error)) {
 			r.Logger.Warn("the spool of live prepares has failed, so catching up needs more repair", "error", err)
 		}
 		done(err)
-	}, Stage{LaneSpool, func() { err = work() }})
+	}, Stage{WorkerSpool, func() { err = work() }})
 }
 
 // parsePrepares returns the prepares in data up to the first invalid one. They alias data.

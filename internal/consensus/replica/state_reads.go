@@ -40,7 +40,7 @@ type stateRead struct {
 	complete func(error)
 }
 
-// ReadState calls read on LaneApply between two prepares, with the header of the last one. It writes nothing to
+// ReadState calls read on WorkerApply between two prepares, with the header of the last one. It writes nothing to
 // the log, so read must not change the state. complete follows on the replica's thread; after an error, whatever
 // read has seen may be uncommitted.
 func (r *Replica) ReadState(read func(head wire.PrepareHeader), complete func(error)) {
@@ -93,9 +93,9 @@ func (r *Replica) startStateRead(read *stateRead) {
 	execution := &r.execution
 	head := execution.submitted
 	read.phase, read.op, read.deadline = readRunning, head.Op, r.getMonotonicTime()+stateReadTimeout
-	stages := []Stage{{LaneApply, func() { read.read(head) }}}
-	if execution.laneCount > 1 {
-		stages = slices.Insert(stages, 0, Stage{LaneDecode, func() {}})
+	stages := []Stage{{WorkerApply, func() { read.read(head) }}}
+	if execution.workerCount > 1 {
+		stages = slices.Insert(stages, 0, Stage{WorkerDecode, func() {}})
 	}
 	execution.jobCount++
 	r.runningReadCount++

@@ -98,8 +98,8 @@ type Status struct {
 	SupersededCount uint64 `json:"superseded_count"`
 	// SpooledPrepareCount counts the live prepares that were queued in the spool while the replica caught up.
 	SpooledPrepareCount uint64 `json:"spooled_prepare_count"`
-	// MissingCopyCount counts the prepares for which this backup had to ask the primary for packs.
-	MissingCopyCount uint64 `json:"missing_copy_count"`
+	// MissingPackCount counts the prepares for which this backup had to ask the primary for packs.
+	MissingPackCount uint64 `json:"missing_copy_count"`
 	// PrepareCount, RequestCount, EventCount and DuplicateCount count what was executed.
 	PrepareCount   uint64 `json:"prepare_count"`
 	RequestCount   uint64 `json:"request_count"`
@@ -132,7 +132,7 @@ func (r *Replica) GetRole() Role {
 func (r *Replica) GetHeadOp() uint64 { return r.protocol.GetHead().Op }
 
 // GetPrepare returns the prepare at op if it is in memory, and otherwise nil. Its Bytes are valid until
-// the next Flush.
+// the next ProcessPendingWork.
 func (r *Replica) GetPrepare(op uint64) *wire.Prepare { return r.protocol.GetPrepare(op) }
 
 // GetStatus returns a snapshot of the replica.
@@ -153,7 +153,7 @@ func (r *Replica) GetStatus() Status {
 				state.ExecutedOffset-min(state.ExecutedOffset, r.getExecutedOffset()))
 		}
 	}
-	status.IsCatchingUp = status.LagBytes > r.Limits.Protocol.ForfeitLagBytes
+	status.IsCatchingUp = status.LagBytes > r.Limits.Protocol.MaxPrimaryLagBytes
 	status.ConnectedGatewayCount = len(r.gateways.ids)
 
 	log := r.Storage.Log.GetStatus()

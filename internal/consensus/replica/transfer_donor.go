@@ -60,7 +60,7 @@ func (r *Replica) handleRequestChunks(request *wire.PeerMessage) {
 	})
 }
 
-// readForPeer answers request with the result of read, which runs on LaneRead, and then calls done.
+// readForPeer answers request with the result of read, which runs on WorkerRead, and then calls done.
 func (r *Replica) readForPeer(
 	request *wire.PeerMessage, responseType wire.PeerMessageType, read func() []byte, done func(),
 ) {

@@ -24,13 +24,13 @@ const (
 // stateTransfer holds checkpointState.isBusy from start to end.
 type stateTransfer struct {
 	source int
-	// installer is nil until the manifest has arrived. It belongs to LaneCheckpoint.
+	// installer is nil until the manifest has arrived. It belongs to WorkerCheckpoint.
 	installer *storage.Installer
 	head      wire.PrepareHeader
 	// unrequested holds the indexes of the chunks that are not in a request yet.
 	unrequested []int
 	requests    []*transferRequest
-	// jobCount counts the jobs on LaneCheckpoint.
+	// jobCount counts the jobs on WorkerCheckpoint.
 	jobCount     int
 	progressTick int
 	// isEnding is set once the transfer is being committed or aborted.
@@ -85,7 +85,7 @@ func (r *Replica) takeTransferRequest(response *wire.PeerMessage, requestType wi
 	return request
 }
 
-// runTransferJob runs work on LaneCheckpoint, then done if work succeeded, and continues the transfer.
+// runTransferJob runs work on WorkerCheckpoint, then done if work succeeded, and continues the transfer.
 func (r *Replica) runTransferJob(work func() error, done func()) {
 	transfer := r.transfer
 	transfer.jobCount++
@@ -101,7 +101,7 @@ func (r *Replica) runTransferJob(work func() error, done func()) {
 			done()
 			r.continueStateTransfer()
 		}
-	}, Stage{LaneCheckpoint, func() { err = work() }})
+	}, Stage{WorkerCheckpoint, func() { err = work() }})
 }
 
 func (r *Replica) handleManifest(response *wire.PeerMessage) {
@@ -192,7 +192,7 @@ func (r *Replica) abortStateTransfer(cause error) {
 	r.Logger.Warn("abandoning a state transfer", "source", r.transfer.source, "error", cause)
 	transfer := r.transfer
 	transfer.isEnding = true
-	r.submit(r.endStateTransfer, Stage{LaneCheckpoint, func() {
+	r.submit(r.endStateTransfer, Stage{WorkerCheckpoint, func() {
 		if transfer.installer != nil {
 			transfer.installer.Abort()
 		}
@@ -221,5 +221,5 @@ func (r *Replica) commitStateTransfer() {
 		r.status.StateTransferCount++
 		r.suspendExecution()
 		r.endStateTransfer()
-	}, Stage{LaneCheckpoint, func() { manifest, err = transfer.installer.Commit() }})
+	}, Stage{WorkerCheckpoint, func() { manifest, err = transfer.installer.Commit() }})
 }

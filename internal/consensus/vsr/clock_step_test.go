@@ -52,7 +52,7 @@ func TestStepOfAllClocksDoesNotMoveLoggedTime(t *testing.T) {
 		if skew := c.waitForPrimary().GetClockSkew(0); skew != offset {
 			t.Fatalf("skew is %s, expected %s", skew, offset)
 		}
-		c.waitForPrimary().Abdicate()
+		c.waitForPrimary().StepDown()
 		c.advance(100)
 		c.expectTimestampError(0, 0)
 		c.restartAll(time.Hour, false)
@@ -86,7 +86,7 @@ func TestCorrectionMovesOnlyCalendarTime(t *testing.T) {
 		c.advance(10)
 		c.waitForPrimary().CorrectCalendarTime()
 		c.expectCalendarError(offset)
-		c.waitForPrimary().Abdicate()
+		c.waitForPrimary().StepDown()
 		c.expectCalendarError(offset)
 		c.expectTimestampError(0, 0)
 	}

@@ -42,7 +42,7 @@ func TestLoggedTimeIsRightWithAWrongClockInABareMajority(t *testing.T) {
 				wrong.clockOffset = offset
 				c.advance(1000)
 				c.expectTimestampError(0, 0)
-				wrong.Abdicate()
+				wrong.StepDown()
 				c.advance(200)
 				c.expectTimestampError(0, 0)
 			})

@@ -167,7 +167,7 @@ func (c *testCluster) runUntilIdle() {
 			if node.Replica == nil {
 				continue
 			}
-			node.Flush()
+			node.ProcessPendingWork()
 			c.checkCommitted(node)
 			if len(node.diskQueue) > 0 && !node.isDiskPaused {
 				operation := node.diskQueue[0]

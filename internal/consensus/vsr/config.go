@@ -23,7 +23,7 @@ type Limits struct {
 	MinFailureTicks, FailureTicks int
 	// ViewChangeTicks bounds a view change. It grows with each one that times out.
 	ViewChangeTicks int
-	// StallTicks is how long a primary may fail to commit before it abdicates.
+	// StallTicks is how long a primary may fail to commit before it steps down.
 	StallTicks int
 	// RepairTicks bounds the wait for a repair response.
 	RepairTicks int
@@ -38,8 +38,8 @@ type Limits struct {
 	UnsyncedBytes uint64
 	// WriteBytes bounds the log writes in flight.
 	WriteBytes uint64
-	// ForfeitLagBytes is the execution lag at which a replica lets another become primary.
-	ForfeitLagBytes uint64
+	// MaxPrimaryLagBytes is the execution lag at which a replica lets another become primary.
+	MaxPrimaryLagBytes uint64
 	// RepairResponseBytes bounds the stored size of one repair response.
 	RepairResponseBytes int
 	// RepairBufferBytes bounds the stored size of the prepares that wait for their parents.
@@ -64,7 +64,7 @@ func GetDefaultLimits() Limits {
 		CacheBytes:              32 << 20,
 		UnsyncedBytes:           256 << 20,
 		WriteBytes:              8 << 20,
-		ForfeitLagBytes:         64 << 20,
+		MaxPrimaryLagBytes:      64 << 20,
 		RepairResponseBytes:     1 << 20,
 		RepairBufferBytes:       128 << 20,
 		RulesVersions:           wire.GetSupportedRulesVersions(),

@@ -18,7 +18,7 @@ type divergenceCase struct {
 
 func (c *testCluster) changeViews(count int) {
 	for range count {
-		c.waitForPrimary().Abdicate()
+		c.waitForPrimary().StepDown()
 		c.advance(10)
 	}
 }
@@ -48,7 +48,7 @@ func (d divergenceCase) run(t *testing.T) {
 	for index, node := range c.nodes {
 		node.start()
 		node.advanceCommit(commits[index])
-		node.executedOffset = commits[index] * node.Limits.ForfeitLagBytes
+		node.executedOffset = commits[index] * node.Limits.MaxPrimaryLagBytes
 	}
 	c.advance(100)
 	if c.findPrimary() == nil || diverged.GetDivergence() == nil {

@@ -85,7 +85,7 @@ func TestLaterGenerationDiscardsADoViewChangeThatWasCounted(t *testing.T) {
 	vote := *c.held[len(c.held)-1].PeerMessage
 	vote.Generations[0]++
 	c.nodes[2].HandleMessage(&vote)
-	c.nodes[2].Flush()
+	c.nodes[2].ProcessPendingWork()
 	c.expectStatus(2, wire.StatusViewChange)
 }
 
@@ -100,7 +100,7 @@ func TestProcessThatHearsNoPeerDoesNotFenceABareMajority(t *testing.T) {
 		duplicate.start()
 		for range 100 {
 			duplicate.Tick()
-			duplicate.Flush()
+			duplicate.ProcessPendingWork()
 			if c.advance(1); len(duplicate.diskQueue) > 0 {
 				t.Fatalf("%d replicas: the duplicate process writes a claim", replicaCount)
 			}

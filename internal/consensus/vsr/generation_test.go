@@ -187,7 +187,7 @@ func TestUnfinishedClaimElsewhereDoesNotTurnALaterRestartIntoARecovery(t *testin
 		for _, peer := range c.nodes[1:] {
 			duplicate.HandleMessage(peer.NewMessage(wire.PeerHeartbeat))
 		}
-		duplicate.Flush()
+		duplicate.ProcessPendingWork()
 		duplicate.diskQueue[0]()
 		c.expectConvergence()
 		acknowledged := c.waitForPrimary().prepare()

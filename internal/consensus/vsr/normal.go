@@ -83,7 +83,7 @@ func (r *Replica) handlePrepareOK(replica int, durable wire.Position) {
 	}
 	if !r.log.contains(durable.Op, durable.Checksum) {
 		// The sender has diverged in a view of the same number. A later view tells the logs apart (divergence.go).
-		r.Abdicate()
+		r.StepDown()
 		return
 	}
 	r.primary.acknowledgedOps[replica] = durable.Op

@@ -9,8 +9,8 @@ import (
 // peer is the latest that is known of another replica.
 type peer struct {
 	// state is zero until the first message.
-	state     wire.ReplicaState
-	heardTick int
+	state           wire.ReplicaState
+	lastReceiveTick int
 	// isDisconnected is set when a link closes, and cleared by the next message.
 	isDisconnected bool
 	silence        peerSilence
@@ -46,7 +46,7 @@ func (r *Replica) iterateLivePeers(yield func(int, *peer) bool) {
 // iterateReachablePeers visits the live peers that also hear this replica, and so can answer requests.
 func (r *Replica) iterateReachablePeers(yield func(int, *peer) bool) {
 	for index, peer := range r.iterateLivePeers {
-		if peer.state.HeardMask&(1<<r.Index) != 0 && !yield(index, peer) {
+		if peer.state.LivePeerMask&(1<<r.Index) != 0 && !yield(index, peer) {
 			return
 		}
 	}
@@ -64,7 +64,7 @@ func (r *Replica) isLive(peer *peer) bool { return peer.state.Incarnation != 0 &
 
 // hasFailed is not the negation of isLive: just after the start, a peer is neither.
 func (r *Replica) hasFailed(peer *peer) bool {
-	return peer.isDisconnected || r.tick-peer.heardTick > r.Limits.FailureTicks
+	return peer.isDisconnected || r.tick-peer.lastReceiveTick > r.Limits.FailureTicks
 }
 
 func (r *Replica) observePeer(index int, state *wire.ReplicaState) {
@@ -75,7 +75,7 @@ func (r *Replica) observePeer(index int, state *wire.ReplicaState) {
 	}
 	now, _ := r.host.GetTime()
 	r.observeEcho(peer, state, now)
-	peer.state, peer.heardTick, peer.isDisconnected = *state, r.tick, false
+	peer.state, peer.lastReceiveTick, peer.isDisconnected = *state, r.tick, false
 	r.observeClocks(index, state, now)
 }
 

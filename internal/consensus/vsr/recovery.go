@@ -53,7 +53,7 @@ func (r *Replica) continueRecovery() {
 		}
 	}
 	r.openPoll(wire.PeerRecovery, incarnations)
-	if r.findRecoveryObstacle() != obstacleNone {
+	if r.findRecoveryWaitReason() != waitNone {
 		return
 	}
 	// HandleMessage has raised the view to the highest among the replies.
@@ -70,8 +70,8 @@ func (r *Replica) hasRecoveryTarget() bool {
 	if r.status != wire.StatusRecovering {
 		return false
 	}
-	obstacle := r.findRecoveryObstacle()
-	return obstacle == obstacleNone || obstacle == obstacleRepair
+	reason := r.findRecoveryWaitReason()
+	return reason == waitNone || reason == waitRepair
 }
 
 func (r *Replica) becomeVerified() {
@@ -93,39 +93,39 @@ func (r *Replica) becomeVerified() {
 	r.storeWatermark()
 }
 
-type recoveryObstacle int
+type recoveryWaitReason int
 
 const (
-	obstacleNone recoveryObstacle = iota
-	obstacleConfirmation
-	obstacleReplies
-	obstacleEmptyMajority
-	obstacleRepair
+	waitNone recoveryWaitReason = iota
+	waitConfirmation
+	waitReplies
+	waitEmptyMajority
+	waitRepair
 )
 
-func (r *Replica) findRecoveryObstacle() recoveryObstacle {
+func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 	if r.hasWatermark {
 		if r.isWatermarkConfirmed() {
-			return obstacleNone
+			return waitNone
 		}
-		return obstacleConfirmation
+		return waitConfirmation
 	}
 	replyCount, latest := r.poll.summarizeReplies()
 	switch {
 	case !r.recovery.hasClaimed:
-		return obstacleReplies
+		return waitReplies
 	case r.isSealAccepted():
-		return obstacleNone
+		return waitNone
 	case r.isTrustEffective() || r.hasVerifiedQuorum():
 	case replyCount < r.ReplicaCount-1:
-		return obstacleReplies
+		return waitReplies
 	case r.hasMajorityLostItsLog(latest):
-		return obstacleEmptyMajority
+		return waitEmptyMajority
 	}
 	if r.log.durable.GetPosition().IsBefore(latest) {
-		return obstacleRepair
+		return waitRepair
 	}
-	return obstacleNone
+	return waitNone
 }
 
 // getVerifiedQuorum is the number of peers that intersects every majority in a replica other than
@@ -191,11 +191,11 @@ func (r *Replica) DescribeWait() string {
 }
 
 func (r *Replica) describeRecovery() string {
-	switch r.findRecoveryObstacle() {
-	case obstacleConfirmation:
+	switch r.findRecoveryWaitReason() {
+	case waitConfirmation:
 		return fmt.Sprintf("the disk reaches its watermark, and needs %d of the peers, verified or reaching theirs, "+
 			"to confirm that this replica has not run on another machine since", r.getMajority()-1)
-	case obstacleReplies:
+	case waitReplies:
 		var silent []int
 		for index, peer := range r.iteratePeers {
 			if r.poll.replies[index] == nil && (r.recovery.hasClaimed || !r.isLive(peer)) {
@@ -206,10 +206,10 @@ func (r *Replica) describeRecovery() string {
 			"or from %d verified peers including the primary; "+
 			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk",
 			r.getVerifiedQuorum(), silent)
-	case obstacleEmptyMajority:
+	case waitEmptyMajority:
 		return "a majority of the disks is empty or damaged, so acknowledged requests may be missing from the " +
 			"others; restore those disks, or run packlog recover --trust-disk for a replica whose disk survived"
-	case obstacleRepair:
+	case waitRepair:
 		_, latest := r.poll.summarizeReplies()
 		return fmt.Sprintf("the disk is unverified and is catching up: at op %d of %d", r.log.durable.Op, latest.Op)
 	default:

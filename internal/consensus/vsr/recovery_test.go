@@ -91,7 +91,7 @@ func TestRecoveryNeedsThePrimaryAmongTheVerifiedReplies(t *testing.T) {
 		c.advance(500)
 		c.expectStatus(0, wire.StatusRecovering)
 
-		// With the primary, one silent backup is no obstacle.
+		// With the primary, one silent backup does not block recovery.
 		c.nodes[2].kill()
 		c.expectConvergence()
 	}

@@ -21,7 +21,7 @@ type Statistics struct {
 }
 
 // Replica is one member of a replica group. After each call or series of calls of its Handle
-// methods, Tick or a completion callback, the owner calls Flush.
+// methods, Tick or a completion callback, the owner calls ProcessPendingWork.
 type Replica struct {
 	Config
 	host        Host
@@ -196,8 +196,8 @@ func (r *Replica) Tick() {
 	r.expireRepairRequests()
 }
 
-// Flush acts on everything that happened since the last Flush.
-func (r *Replica) Flush() {
+// ProcessPendingWork acts on everything that happened since its last call.
+func (r *Replica) ProcessPendingWork() {
 	r.continueStop()
 	if r.isHalted {
 		r.writeMetadata()
@@ -242,7 +242,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 	message.CommitView, message.CommitChecksum = committed.View, committed.Checksum
 	message.HeadRulesVersion, message.MaxRulesVersion = r.log.getHead().RulesVersion, r.Limits.RulesVersions.Max
 	for index := range r.iterateLivePeers {
-		message.HeardMask |= 1 << index
+		message.LivePeerMask |= 1 << index
 	}
 	message.LatencyEstimate = r.latency.estimate
 	r.describeClocks(&message.ReplicaState)

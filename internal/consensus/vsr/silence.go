@@ -27,8 +27,9 @@ type timeoutBackoff struct {
 
 // peerSilence counts local ticks, so a pause of this replica adds nothing.
 type peerSilence struct {
-	// tickCount is the time since the last answer, and blamedTickCount the part of it in which a majority did answer.
-	tickCount, blamedTickCount int
+	// tickCount is the time since the last answer, and suspectedTickCount the part of it in which a majority did
+	// answer.
+	tickCount, suspectedTickCount int
 	// longestGapTicks belongs to the current sample period.
 	longestGapTicks int
 	gaps            sampleWindow
@@ -61,7 +62,7 @@ func (r *Replica) observeEcho(peer *peer, state *wire.ReplicaState, now time.Dur
 			r.backoff = timeoutBackoff{timeoutTicks: 2 * silence.tickCount, endTick: r.tick + backoffTicks}
 		}
 	}
-	silence.tickCount, silence.blamedTickCount, silence.failedView = 0, 0, 0
+	silence.tickCount, silence.suspectedTickCount, silence.failedView = 0, 0, 0
 	peer.roundTrip.observe(now - echo.SendTime - echo.HoldTime)
 }
 
@@ -92,7 +93,7 @@ func (r *Replica) countSilence() {
 	}
 	for index, peer := range r.iteratePeers {
 		if answeringCount >= r.getMajority() {
-			peer.silence.blamedTickCount++
+			peer.silence.suspectedTickCount++
 		}
 		if index == r.GetPrimaryIndex() && r.isUnresponsive(peer) {
 			peer.silence.failedView = r.view
@@ -107,7 +108,7 @@ func (r *Replica) isAnswering(peer *peer) bool {
 
 // isUnresponsive reports whether a peer has exceeded its timeout while others answered.
 func (r *Replica) isUnresponsive(peer *peer) bool {
-	return peer.state.Incarnation != 0 && peer.silence.blamedTickCount > r.getTimeoutTicks(peer)
+	return peer.state.Incarnation != 0 && peer.silence.suspectedTickCount > r.getTimeoutTicks(peer)
 }
 
 // IsPeerResponsive reports whether a request to the peer at index can expect an answer.

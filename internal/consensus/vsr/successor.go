@@ -15,7 +15,7 @@ const (
 	// maxProbationDuration, which is not in ticks because a paused process misses them.
 	probationTicks       = pauseSampleCount * samplePeriodTicks
 	maxProbationDuration = 30 * time.Second
-	// successorLagDivisor gives the part of Limits.ForfeitLagBytes by which a candidate's execution may lag.
+	// successorLagDivisor gives the part of Limits.MaxPrimaryLagBytes by which a candidate's execution may lag.
 	successorLagDivisor = 4
 )
 
@@ -44,7 +44,7 @@ func (r *Replica) findCandidates() (candidates candidateSet) {
 	for index, state := range states {
 		if state == nil || index == r.GetPrimaryIndex() || state.View != r.view ||
 			state.Status == wire.StatusRecovering || state.HasFlag(wire.StateStopping) ||
-			state.ExecutedOffset+r.Limits.ForfeitLagBytes/successorLagDivisor < executedOffset ||
+			state.ExecutedOffset+r.Limits.MaxPrimaryLagBytes/successorLagDivisor < executedOffset ||
 			state.ExecutedOffset < min(executedOffset, r.latency.executedOffsets[maxCandidateLagSampleCount]) {
 			continue
 		}

@@ -22,8 +22,8 @@ type viewChangeState struct {
 	// voteReason is that of the replica's current start_view_change vote, or "" without one.
 	voteReason string
 	cause      ViewChangeCause
-	// hasAbdicated stays set until the view changes.
-	hasAbdicated bool
+	// hasSteppedDown stays set until the view changes.
+	hasSteppedDown bool
 	// hasPrimaryLinkFailed is the last argument of SetPrimaryLinkFailed in this view.
 	hasPrimaryLinkFailed bool
 	startTick            int
@@ -35,15 +35,15 @@ type viewChangeState struct {
 
 func (s *viewChangeState) isVoting() bool { return s.voteReason != "" }
 
-// Abdicate makes the primary of the current view ask for the next view.
-func (r *Replica) Abdicate() {
+// StepDown makes the primary of the current view ask for the next view.
+func (r *Replica) StepDown() {
 	if r.GetPrimaryIndex() == r.Index {
-		r.viewChange.hasAbdicated = true
+		r.viewChange.hasSteppedDown = true
 	}
 }
 
-// HasAbdicated reports whether Abdicate has taken effect in the current view.
-func (r *Replica) HasAbdicated() bool { return r.viewChange.hasAbdicated }
+// HasSteppedDown reports whether StepDown has taken effect in the current view.
+func (r *Replica) HasSteppedDown() bool { return r.viewChange.hasSteppedDown }
 
 // SetPrimaryLinkFailed makes a backup vote against a primary that answers heartbeats, but with which it cannot
 // exchange packs.
@@ -122,7 +122,7 @@ func (r *Replica) isExecutionLagging() bool {
 	r.host.DescribeState(&own)
 	for _, peer := range r.iterateLivePeers {
 		if peer.state.View == r.view && peer.state.Status != wire.StatusRecovering &&
-			peer.state.ExecutedOffset > own.ExecutedOffset+r.Limits.ForfeitLagBytes {
+			peer.state.ExecutedOffset > own.ExecutedOffset+r.Limits.MaxPrimaryLagBytes {
 			return true
 		}
 	}

@@ -55,9 +55,9 @@ func TestNewPrimaryWithALongerLogOfAnOlderViewWaitsForRepair(t *testing.T) {
 	c.waitUntil("replica 2 to lead", c.nodes[2].IsServing)
 	acknowledged := c.nodes[2].prepare()
 	c.shouldHold = func(m envelope) bool { return m.to == 1 && len(m.Prepares) > 0 }
-	c.nodes[2].Abdicate()
+	c.nodes[2].StepDown()
 	c.waitUntil("replica 0 to lead", c.nodes[0].IsServing)
-	c.nodes[0].Abdicate()
+	c.nodes[0].StepDown()
 	c.advance(c.nodes[1].Limits.FailureTicks)
 	if c.nodes[1].GetPrimaryIndex() != 1 || c.nodes[1].IsPrimary() {
 		t.Fatalf("replica 1 has status %s in view %d, expected a view change to it", c.nodes[1].GetStatus(),
@@ -108,14 +108,14 @@ func TestOneBackupThatHearsNothingCausesNoViewChange(t *testing.T) {
 	}
 }
 
-func TestIdlePrimaryThatCannotReceiveAbdicates(t *testing.T) {
+func TestIdlePrimaryThatCannotReceiveStepsDown(t *testing.T) {
 	c := newTestCluster(t, 4)
 	c.shouldHold = func(m envelope) bool { return m.to == 1 }
 	c.waitUntil("replica 2 to lead", c.nodes[2].IsServing)
 	c.expectCommitted(c.nodes[2].prepare(), true)
 }
 
-func TestPrimaryWhosePreparesAreLostAbdicates(t *testing.T) {
+func TestPrimaryWhosePreparesAreLostStepsDown(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.shouldHold = func(m envelope) bool { return m.from == 1 && m.Type.IsBulk() }
 	c.nodes[1].prepare()
@@ -176,7 +176,7 @@ func TestRepairAvoidsAPeerThatCannotHearTheRequests(t *testing.T) {
 	}
 }
 
-func TestPrimaryThatOnlyAMinorityHearsAbdicates(t *testing.T) {
+func TestPrimaryThatOnlyAMinorityHearsStepsDown(t *testing.T) {
 	c := newTestCluster(t, 4)
 	c.shouldHold = func(m envelope) bool { return m.from == 1 && m.to != 0 }
 	c.waitUntil("replica 2 to lead", c.nodes[2].IsServing)
@@ -209,7 +209,7 @@ func TestTimestampIgnoresOneWrongClock(t *testing.T) {
 func TestViewChangeNamesItsReason(t *testing.T) {
 	for expected, injectFault := range map[string]func(*testCluster){
 		reasonPrimarySilent: func(c *testCluster) { c.isolate(1) },
-		reasonPrimaryVoted:  func(c *testCluster) { c.nodes[1].Abdicate() },
+		reasonPrimaryVoted:  func(c *testCluster) { c.nodes[1].StepDown() },
 	} {
 		c := newTestCluster(t, 3)
 		injectFault(c)

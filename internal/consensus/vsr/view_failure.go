@@ -22,7 +22,7 @@ const (
 	reasonPrimaryRestarted = "the primary is unverified, or was verified only in this view"
 	reasonPrimaryVoted     = "the primary has asked for a view change"
 	reasonPrimaryLink      = "forwarded packs are lost on the link to the primary"
-	reasonAbdication       = "this replica has handed over the primary role"
+	reasonStepDown         = "this replica has handed over the primary role"
 	reasonExecutionLag     = "the execution of this primary is behind that of a backup"
 	reasonNoMajority       = "this primary reaches no majority"
 	reasonCommitStall      = "this primary's prepares are not committed in time"
@@ -38,7 +38,7 @@ func (r *Replica) findViewFailure() string {
 	case r.hasViewChangeTimedOut():
 		return reasonTimeout
 	case r.GetPrimaryIndex() == r.Index:
-		return r.findAbdicationReason()
+		return r.findStepDownReason()
 	case primary.isDisconnected:
 		return reasonPrimaryLost
 	case r.hasFailed(primary) || r.isUnresponsive(primary):
@@ -54,11 +54,11 @@ func (r *Replica) findViewFailure() string {
 	}
 }
 
-// findAbdicationReason returns why this replica, the primary of the view, cannot or should not lead it, or "".
-func (r *Replica) findAbdicationReason() string {
+// findStepDownReason returns why this replica, the primary of the view, cannot or should not lead it, or "".
+func (r *Replica) findStepDownReason() string {
 	switch {
-	case r.viewChange.hasAbdicated:
-		return reasonAbdication
+	case r.viewChange.hasSteppedDown:
+		return reasonStepDown
 	case r.view <= r.recovery.verifiedView:
 		return reasonPrimaryRestarted // It may have prepared ops in this view before its restart.
 	case r.status == wire.StatusViewChange:

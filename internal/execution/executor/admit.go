@@ -18,9 +18,9 @@ func (e *Executor) summarizeSessions() sessionSummary {
 	return summary
 }
 
-// Admit is the second stage: it applies the session rules to a decoded prepare, which decides the
+// AdmitBatches is the second stage: it applies the session rules to a decoded prepare, which decides the
 // requests that Apply executes and where it caches their replies. It writes no array that Apply uses.
-func (e *Executor) Admit(task *Task) {
+func (e *Executor) AdmitBatches(task *Task) {
 	batches, openings := task.batches, task.openings
 	for index := range min(len(batches), sessionPrefetchDistance) {
 		e.sessions.PrefetchSession(batches[index].Session)

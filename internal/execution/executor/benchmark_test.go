@@ -19,7 +19,7 @@ const (
 	preparesPerRound      = 48
 )
 
-// stageTimer executes on-sale traffic and times each stage, Admit as part of Decode. One benchmark iteration
+// stageTimer executes on-sale traffic and times each stage, AdmitBatches as part of Decode. One benchmark iteration
 // is a round: it generates prepares, executes them back to back, and checks the replies.
 type stageTimer struct {
 	fixture *fixture
@@ -85,7 +85,7 @@ func (s *stageTimer) timeStages(prepares []*wire.Prepare, resultPacks [][]execut
 	}
 	timeStage(&s.decodeTimes, func(index int, task *executor.Task) {
 		s.fixture.Decode(task, prepares[index], true)
-		s.fixture.Admit(task)
+		s.fixture.AdmitBatches(task)
 	})
 	timeStage(&s.applyTimes, func(_ int, task *executor.Task) { s.fixture.Apply(task) })
 	timeStage(&s.encodeTimes, func(index int, task *executor.Task) {

@@ -1,8 +1,8 @@
 // Package executor runs prepares against the session tables and a state
 // machine, and encodes one result pack per pack.
 //
-// A prepare passes through four stages: Decode, Admit, Apply and EncodeResults. Each takes
-// the prepares in log order and may have its own goroutine. Admit and Apply write replicated
+// A prepare passes through four stages: Decode, AdmitBatches, Apply and EncodeResults. Each takes
+// the prepares in log order and may have its own goroutine. AdmitBatches and Apply write replicated
 // state, so a snapshot needs both at the same op. Execute runs all stages in turn.
 package executor
 
@@ -27,9 +27,9 @@ type StateMachine interface {
 	ApplyCalendarStep(step wire.CalendarStep)
 	// HasUnsettledGap reports whether a wire.StepUncountedGap still affects the state.
 	HasUnsettledGap() bool
-	// Compile appends what Prefetch and Execute need of one batch's events to commands, in any form.
+	// CompileBatch appends what Prefetch and Execute need of one batch's events to commands, in any form.
 	// It belongs to the Decode stage, so it must not use the state.
-	Compile(commands, events []byte) []byte
+	CompileBatch(commands, events []byte) []byte
 	// Prefetch announces the commands of the next batches. It changes no state.
 	Prefetch(commands []byte)
 	// Execute applies one batch and overwrites every byte of results, one result per event.
@@ -116,7 +116,7 @@ func New(store *statestore.Store, limits session.Limits, stateMachine StateMachi
 // pack, in order; the caller owns them.
 func (e *Executor) Execute(prepare *wire.Prepare, hasReplies bool) []ResultPack {
 	e.Decode(&e.task, prepare, hasReplies)
-	e.Admit(&e.task)
+	e.AdmitBatches(&e.task)
 	e.Apply(&e.task)
 	return e.EncodeResults(&e.task, nil)
 }

@@ -33,8 +33,10 @@ func newCounterMachine(store *statestore.Store) executor.StateMachine {
 func (m *counterMachine) BeginPrepare(_ uint64, timestamp int64, _ wire.RulesVersion) {
 	m.timestamp = timestamp
 }
-func (m *counterMachine) Compile(commands, events []byte) []byte { return append(commands, events...) }
-func (m *counterMachine) Prefetch([]byte)                        {}
+func (m *counterMachine) CompileBatch(commands, events []byte) []byte {
+	return append(commands, events...)
+}
+func (m *counterMachine) Prefetch([]byte) {}
 
 func (*counterMachine) ParseLimitRaise([]byte) (session.Limit, uint64) { return 0, 0 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// Admit runs ahead of Apply by a varying number of prepares, so it cannot use a limit that the state
+// AdmitBatches runs ahead of Apply by a varying number of prepares, so it cannot use a limit that the state
 // machine has raised. Instead Decode recognizes a request that raises a limit of the session tables, the
 // stage that owns the table raises it, and the state machine only reports the outcome.
 
@@ -34,7 +34,7 @@ func (t *Task) isLimitRaise(batchIndex int) bool {
 	return t.raises != nil && t.raises[batchIndex] != nil && t.batches[batchIndex].isNewRequest()
 }
 
-// admitLimitRaise belongs to the Admit stage.
+// admitLimitRaise belongs to the AdmitBatches stage.
 func (e *Executor) admitLimitRaise(raise *limitRaise) {
 	switch raise.limit {
 	case session.LimitSessionCount:

@@ -111,7 +111,7 @@ func TestRaisedSessionLimitProtectsMoreSessions(t *testing.T) {
 	f.requireStatus(newOpenBatch(0, sessionCount), multibatch.StatusApplied)
 }
 
-// Admit must use the raised limit for the very next request, however far it runs ahead of Apply.
+// AdmitBatches must use the raised limit for the very next request, however far it runs ahead of Apply.
 func TestRaisedReplyCacheAppliesFromTheNextRequest(t *testing.T) {
 	f := newRaiseFixture(t)
 	id, events := f.openSessions(1, 1)[0], newEvents(1, multibatch.MaxEventCount)

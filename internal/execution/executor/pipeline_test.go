@@ -23,7 +23,7 @@ func (f *fixture) executePipelined(prepares []*wire.Prepare, hasReplies bool) (r
 		for _, prepare := range prepares {
 			task := new(executor.Task)
 			f.Decode(task, prepare, hasReplies)
-			f.Admit(task)
+			f.AdmitBatches(task)
 			admitted <- task
 		}
 	}()

@@ -11,7 +11,7 @@ const (
 	// groupBatchCount is the number of batches whose state the state machine prefetches at once.
 	groupBatchCount       = 64
 	replyPrefetchDistance = 4
-	// Admit takes a tenth of the time of Apply per batch, so its distances are longer.
+	// AdmitBatches takes a tenth of the time of Apply per batch, so its distances are longer.
 	sessionPrefetchDistance = 32
 	segmentPrefetchDistance = 12
 	// Each batch prefetches a window of Task.results, this many bytes ahead of its own.

@@ -42,7 +42,7 @@ func BenchmarkStadiumWithExpiry(b *testing.B) {
 			}
 			f.advanceTime(time.Millisecond)
 			f.Decode(&task, f.newPrepare(buildPacks(batches, 100)), false)
-			f.Admit(&task)
+			f.AdmitBatches(&task)
 			start := time.Now()
 			f.Apply(&task)
 			duration := time.Since(start)

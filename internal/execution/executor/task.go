@@ -46,7 +46,7 @@ type decodedPack struct {
 
 type sessionOpening struct {
 	secretHash multibatch.SecretHash
-	session    uint64 // Admit sets it.
+	session    uint64 // AdmitBatches sets it.
 }
 
 type decodedBatch struct {
@@ -59,7 +59,7 @@ type decodedBatch struct {
 	isPrivileged bool
 	channel      uint8
 	isExpired    bool              // The deadline of its pack has passed.
-	status       multibatch.Status // Admit sets it, and Apply corrects it for a duplicate or a key.
+	status       multibatch.Status // AdmitBatches sets it, and Apply corrects it for a duplicate or a key.
 }
 
 func (b *decodedBatch) isNewRequest() bool {
@@ -108,7 +108,7 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpi
 		if batch.Kind == multibatch.KindOpenSession {
 			task.openings = append(task.openings, sessionOpening{secretHash: batch.GetSecretHash()})
 		} else {
-			commands = e.stateMachine.Compile(commands, batch.Events)
+			commands = e.stateMachine.CompileBatch(commands, batch.Events)
 		}
 		decoded.Session, decoded.Sequence, decoded.LowestUnanswered = batch.Session, batch.Sequence,
 			batch.LowestUnanswered

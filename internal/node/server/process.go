@@ -181,7 +181,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	}
 	p.Logger.Info("stopping")
 	p.announceStop()
-	p.handOverPrimary()
+	p.transferPrimary()
 	closeHTTPAPI()
 	p.gateway.ShedClients()
 	drainCtx, cancel := context.WithTimeout(context.Background(), drainTimeout)
@@ -190,7 +190,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		p.Logger.Warn("stopping with unanswered requests", "error", err)
 	}
 	// A view change during the drain can have made this replica the primary.
-	p.handOverPrimary()
+	p.transferPrimary()
 	p.sealDataDirectory()
 	return nil
 }

@@ -26,7 +26,7 @@ const checkpointBytesPerSecond = 256 << 20
 // replicaHost runs one incarnation of a replica core on an event loop. It is the core's
 // replica.Environment.
 type replicaHost struct {
-	*laneSet
+	*workerPool
 	options           ReplicaNodeOptions
 	configurationHash uint64
 	clock             *bootClock
@@ -80,7 +80,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 	if h.loop, err = eventloop.NewLoop(eventloop.LoopOptions{IsBusyPolling: cluster.Replica.BusyPoll}); err != nil {
 		return nil, err
 	}
-	if h.laneSet, err = startLanes(h.loop, cluster.Replica.PinExecution); err != nil {
+	if h.workerPool, err = startWorkers(h.loop, cluster.Replica.PinExecution); err != nil {
 		return nil, err
 	}
 	if err := h.openCore(); err != nil {
@@ -173,7 +173,7 @@ func (h *replicaHost) close() {
 	if h.core != nil {
 		h.core.CancelCheckpoint()
 	}
-	if h.laneSet != nil {
+	if h.workerPool != nil {
 		h.stop()
 	}
 	h.spoolFile.Clear()
@@ -206,7 +206,7 @@ func (h *replicaHost) runIteration(now time.Duration) time.Duration {
 		h.maintainLinks(now)
 		h.closeRevokedLinks()
 	}
-	h.core.Flush()
+	h.core.ProcessPendingWork()
 	if role := h.core.GetRole(); role != h.logged {
 		h.logged = role
 		h.options.Logger.Info("replica status", "status", role.Status, "view", role.View, "is_primary", role.IsPrimary)
@@ -217,7 +217,7 @@ func (h *replicaHost) runIteration(now time.Duration) time.Duration {
 	return h.nextTickTime
 }
 
-// tryStartWrite saves a backup two thread wake-ups per write. A primary uses its log lane: its write
+// tryStartWrite saves a backup two thread wake-ups per write. A primary uses its log worker: its write
 // starts a hop earlier anyway, and a submission that blocks on a stalled disk would delay commits.
 func (h *replicaHost) tryStartWrite(write *storage.LogWrite) bool {
 	return h.appender != nil && !h.core.GetRole().IsPrimary && h.appender.TryStart(write)

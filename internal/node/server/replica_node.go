@@ -18,8 +18,8 @@ import (
 
 const (
 	// reopenDelay spaces the attempts to open a damaged or full data directory.
-	reopenDelay          = 500 * time.Millisecond
-	handoverPollInterval = 2 * time.Millisecond
+	reopenDelay                 = 500 * time.Millisecond
+	primaryTransferPollInterval = 2 * time.Millisecond
 )
 
 // ErrNotPrimary is the result of a call that only the primary accepts.
@@ -67,7 +67,7 @@ func StartReplicaNode(options ReplicaNodeOptions) (*ReplicaNode, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.LinkVersions = cmp.Or(options.LinkVersions, wire.GetSupportedLinkVersions())
 	host, err := openReplicaHost(options)
-	if err != nil && !isCuredByReopening(err) {
+	if err != nil && !isRecoverableError(err) {
 		return nil, fmt.Errorf("start replica %d: %w", options.Index, err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -79,7 +79,7 @@ func StartReplicaNode(options ReplicaNodeOptions) (*ReplicaNode, error) {
 	return node, nil
 }
 
-func isCuredByReopening(err error) bool {
+func isRecoverableError(err error) bool {
 	return errors.Is(err, replica.ErrReopen) || errors.Is(err, storage.ErrNoSpace)
 }
 
@@ -92,7 +92,7 @@ func (n *ReplicaNode) run(ctx context.Context, host *replicaHost, err error) err
 			unregister()
 		}
 		n.setHost(nil, err)
-		if !isCuredByReopening(err) {
+		if !isRecoverableError(err) {
 			return err
 		}
 		n.options.Logger.Error("leaving the quorum to open the data directory again", "error", err)
@@ -180,7 +180,7 @@ func (n *ReplicaNode) TransferPrimary(ctx context.Context) error {
 		var role replica.Role
 		var refusal error
 		if err := n.callCore(func(core *replica.Replica) {
-			role, refusal = core.GetRole(), core.HandOver()
+			role, refusal = core.GetRole(), core.TransferPrimary()
 		}); err != nil || refusal != nil {
 			return cmp.Or(err, refusal)
 		}
@@ -190,7 +190,7 @@ func (n *ReplicaNode) TransferPrimary(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("no other replica has become primary: %w", context.Cause(ctx))
-		case <-time.After(handoverPollInterval):
+		case <-time.After(primaryTransferPollInterval):
 		}
 	}
 }

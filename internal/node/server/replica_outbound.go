@@ -83,7 +83,7 @@ func (h *replicaHost) SendToPeer(index int, message *wire.PeerMessage) {
 	for payload := range message.GetPayloads {
 		conn.WriteImmutable(payload)
 	}
-	if message.Type == wire.PeerPrepare || message.Type == wire.PeerPrepareOutline ||
+	if message.Type == wire.PeerPrepare || message.Type == wire.PeerCompactPrepare ||
 		message.Type == wire.PeerPrepareOK {
 		conn.Flush() // A commit waits for these, so they must not wait for the rest of the iteration.
 	}

@@ -44,7 +44,7 @@ func (n *ReplicaNode) finishStop(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("wait for the peers and the disk: %w", context.Cause(ctx))
-		case <-time.After(handoverPollInterval):
+		case <-time.After(primaryTransferPollInterval):
 		}
 	}
 }

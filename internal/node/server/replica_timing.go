@@ -9,7 +9,7 @@ import (
 
 // GetCPUWait implements replica.StageReporter.
 func (h *replicaHost) GetCPUWait() time.Duration {
-	return h.loop.GetCPUWait() + h.loops[replica.LaneLog].GetCPUWait() + h.loops[replica.LaneApply].GetCPUWait()
+	return h.loop.GetCPUWait() + h.loops[replica.WorkerLog].GetCPUWait() + h.loops[replica.WorkerApply].GetCPUWait()
 }
 
 // SendTiming implements replica.StageReporter.

@@ -14,9 +14,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 )
 
-// handoverTimeout bounds the handover at shutdown. After it, the peers replace
+// primaryTransferTimeout bounds the primary transfer at shutdown. After it, the peers replace
 // the primary when its connections close.
-const handoverTimeout = 2 * time.Second
+const primaryTransferTimeout = 2 * time.Second
 
 // ReplicaOptions configures RunReplica.
 type ReplicaOptions struct {
@@ -119,12 +119,12 @@ func (p *process) openWatermark() (storage.WatermarkStore, error) {
 	return watermark, nil
 }
 
-// handOverPrimary does nothing unless this process is the primary.
-func (p *process) handOverPrimary() {
+// transferPrimary does nothing unless this process is the primary.
+func (p *process) transferPrimary() {
 	if p.replica == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), primaryTransferTimeout)
 	defer cancel()
 	if err := p.replica.TransferPrimary(ctx); err != nil {
 		p.Logger.Warn("stopping without a handover", "error", err)

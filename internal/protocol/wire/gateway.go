@@ -8,14 +8,14 @@ import (
 
 // PackMessage carries a pack from a gateway to a replica.
 type PackMessage struct {
-	// IsCopy marks a pack that is sent to a backup ahead of the prepare that will refer to it.
+	// IsFanOut marks a pack that is sent to a backup ahead of the prepare that will refer to it.
 	// Otherwise the gateway asks the receiver, as primary, to log the pack.
-	IsCopy bool
+	IsFanOut bool
 	// ShouldForward asks a receiver that is not the primary to forward the pack, and later its result.
 	ShouldForward bool
-	// CopyMask has bit i set if the gateway has sent replica i a copy.
-	CopyMask uint8
-	Pack     []byte
+	// FanOutMask has bit i set if the gateway has sent replica i a copy.
+	FanOutMask uint8
+	Pack       []byte
 }
 
 const packMessageHeaderSize = 8
@@ -23,7 +23,8 @@ const packMessageHeaderSize = 8
 // AppendPackMessageHeader appends the frame up to message.Pack, which the caller writes next.
 func AppendPackMessageHeader(buffer []byte, message PackMessage) []byte {
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePack, packMessageHeaderSize+len(message.Pack))
-	return append(buffer, encodeBool(message.IsCopy), message.CopyMask, encodeBool(message.ShouldForward), 0, 0, 0, 0,
+	return append(buffer, encodeBool(message.IsFanOut), message.FanOutMask, encodeBool(message.ShouldForward), 0, 0, 0,
+		0,
 		0)
 }
 
@@ -34,7 +35,7 @@ func ParsePackMessage(payload []byte) (PackMessage, error) {
 			fmt.Errorf("pack message has %d bytes, expected at least %d", len(payload), packMessageHeaderSize)
 	}
 	return PackMessage{
-		IsCopy: payload[0] != 0, CopyMask: payload[1], ShouldForward: payload[2] != 0,
+		IsFanOut: payload[0] != 0, FanOutMask: payload[1], ShouldForward: payload[2] != 0,
 		Pack: payload[packMessageHeaderSize:],
 	}, nil
 }
@@ -56,7 +57,7 @@ type GatewayStatus struct {
 	CanForward bool
 	// FanOut, from the primary, asks the gateway to send a copy of each pack to the backups.
 	FanOut bool
-	// LaggingMask, from a primary of release 2924e55, has bit i set if it sends replica i no outlines. Later
+	// LaggingMask, from a primary of release 2924e55, has bit i set if it sends replica i no compact prepares. Later
 	// releases send 0. It shares a byte with FanOut, above that bit.
 	LaggingMask uint8
 	// HistoryID is the sender's history, or zero. Session IDs have a meaning only within one.

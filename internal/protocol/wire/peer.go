@@ -28,7 +28,7 @@ const (
 	PeerRequestChunks   // Nonce, checkpoint op in First, chunk indexes in Body
 	PeerRequestPacks    // op in First, pack indexes in Body
 	PeerPrepare         // Prepares
-	PeerPrepareOutline  // Body: a prepare whose packs may be references
+	PeerCompactPrepare  // Body: a prepare whose packs may be references
 	PeerPacks           // op in First, whole packs in Body
 	PeerRepairResponse  // Nonce, Prepares
 	PeerManifest        // Nonce, Body
@@ -83,7 +83,7 @@ func (s ReplicaStatus) String() string {
 type StateFlags uint8
 
 const (
-	// StateViewFailed is the sender's vote to leave View. From the view's primary it is an abdication.
+	// StateViewFailed is the sender's vote to leave View. From the view's primary it is a step-down.
 	StateViewFailed StateFlags = 1 << iota
 	// StateViewDurable says that the sender's disk records View.
 	StateViewDurable
@@ -116,8 +116,8 @@ type Echo struct {
 type ReplicaState struct {
 	Status ReplicaStatus
 	Flags  StateFlags
-	// HeardMask has bit i set if the sender has heard from replica i recently.
-	HeardMask uint8
+	// LivePeerMask has bit i set if the sender has recently received a message from replica i.
+	LivePeerMask uint8
 	// SealWitnessMask is the Seal.WitnessMask of a sender that has not consumed its seal yet, or 0.
 	SealWitnessMask uint8
 	// PrimaryPathLength counts the replicas on the sender's shortest path to the serving primary of View, both
@@ -140,7 +140,7 @@ type ReplicaState struct {
 	TimeEstimate int64
 	TimeView     uint64
 	Monotonic    time.Duration
-	// Echoes has a zero entry for the sender, and for each peer that it has never heard.
+	// Echoes has a zero entry for the sender, and for each peer from which it has received nothing.
 	Echoes [MaxReplicaCount]Echo
 	// LatencyEstimate is the latency that the sender would add as the primary.
 	LatencyEstimate time.Duration
@@ -190,7 +190,7 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 		size += len(prepare.Bytes)
 	}
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
-	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.HeardMask)
+	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.LivePeerMask)
 	buffer = append(buffer, m.SealWitnessMask, 0, m.PrimaryPathLength)
 	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset,
 		uint64(m.Clock), uint64(m.TimeEstimate))
@@ -233,7 +233,7 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 		ReplicaState: ReplicaState{
 			Status:          ReplicaStatus(prefix[2]),
 			Flags:           StateFlags(prefix[3]),
-			HeardMask:       prefix[4],
+			LivePeerMask:    prefix[4],
 			SealWitnessMask: prefix[5],
 			Incarnation:     input.readUint64(),
 			Sequence:        input.readUint64(),

@@ -45,7 +45,7 @@ func TestPeerMessageKeepsEveryField(t *testing.T) {
 	expected := &PeerMessage{
 		Type: PeerChunks, Sender: 5, Nonce: 1, First: 2, Last: 3, Body: []byte{4},
 		ReplicaState: ReplicaState{
-			Status: StatusNormal, Flags: StateTrusted, HeardMask: 5, Incarnation: 6, Sequence: 7, View: 8, Commit: 9,
+			Status: StatusNormal, Flags: StateTrusted, LivePeerMask: 5, Incarnation: 6, Sequence: 7, View: 8, Commit: 9,
 			OldestOp:       10,
 			ExecutedOffset: 11, Clock: -12, Head: Position{13, 14, Checksum{15}},
 			Durable: Position{16, 17, Checksum{18}},
@@ -98,7 +98,7 @@ func FuzzParseLinkFrame(f *testing.F) {
 	f.Add(AppendLinkHello(nil,
 		LinkHello{ClusterID: ClusterID{1}, ConfigurationHash: 2, Sender: 3, Kind: LinkBulk, Target: 4}))
 	f.Add(AppendGatewayStatus(nil, GatewayStatus{View: 1, WindowBytes: 2, IsPrimary: true}))
-	f.Add(append(AppendPackMessageHeader(nil, PackMessage{CopyMask: 6, Pack: []byte("pack")}), "pack"...))
+	f.Add(append(AppendPackMessageHeader(nil, PackMessage{FanOutMask: 6, Pack: []byte("pack")}), "pack"...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frame, size, err := ParseLinkFrame(data)
 		if err != nil || size == 0 {
@@ -142,19 +142,21 @@ func FuzzParsePrepare(f *testing.F) {
 	})
 }
 
-func FuzzParseOutline(f *testing.F) {
+func FuzzParseCompactPrepare(f *testing.F) {
 	for referenceMask := range 4 {
-		f.Add(EncodeOutline(newSamplePrepare(), func(packIndex int) bool { return referenceMask>>packIndex&1 != 0 }))
+		f.Add(EncodeCompactPrepare(newSamplePrepare(), func(packIndex int) bool {
+			return referenceMask>>packIndex&1 != 0
+		}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, entries, err := ParseOutline(data)
+		_, entries, err := ParseCompactPrepare(data)
 		if err != nil {
 			return
 		}
 		size := PrepareHeaderSize
 		for _, entry := range entries {
 			if size += 1 + len(entry.Pack); entry.Pack == nil {
-				size += outlineReferenceSize
+				size += entryReferenceSize
 			}
 		}
 		if size != len(data) {

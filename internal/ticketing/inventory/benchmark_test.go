@@ -57,7 +57,7 @@ func (m *benchmarkMachine) executePrepare() ([]reservation.Event, []reservation.
 	events, results := m.events, m.results
 	m.commands, m.offsets = m.commands[:0], append(m.offsets[:0], 0)
 	for _, request := range m.requests {
-		m.commands = m.Compile(m.commands, eventview.ViewEventBytes(request))
+		m.commands = m.CompileBatch(m.commands, eventview.ViewEventBytes(request))
 		m.offsets = append(m.offsets, len(m.commands))
 	}
 	const groupRequestCount = 64

@@ -9,7 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// Compile does the part of execution that needs no state, so that another thread can do it, and leaves
+// CompileBatch does the part of execution that needs no state, so that another thread can do it, and leaves
 // the executing thread a quarter of the bytes to read. Commands never leave the process.
 //
 // A run is a sequence of valid, unlinked, one-seat holds, releases or lookups that differ only in their
@@ -49,9 +49,9 @@ func viewRunCommand(command []byte) *runCommand {
 	return (*runCommand)(unsafe.Pointer((*[runCommandSize]byte)(command)))
 }
 
-// Compile appends the commands for the events of one request, fewer than 2^16, to commands. It reads
+// CompileBatch appends the commands for the events of one request, fewer than 2^16, to commands. It reads
 // no state, so it may run concurrently with any method.
-func (*Machine) Compile(commands, eventBytes []byte) []byte {
+func (*Machine) CompileBatch(commands, eventBytes []byte) []byte {
 	for events := eventview.ViewEvents(eventBytes); len(events) > 0; {
 		count := 1
 		if canStartRun(&events[0]) {

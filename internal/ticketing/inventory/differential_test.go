@@ -74,7 +74,7 @@ func (h *harness) advanceTime(duration time.Duration) {
 func (h *harness) executeRequest(events []reservation.Event, isPrivileged bool) []reservation.Result {
 	h.Helper()
 	results := slices.Repeat([]reservation.Result{{Seat: 0xdead}}, len(events))
-	commands := h.machine.Compile(nil, eventview.ViewEventBytes(events))
+	commands := h.machine.CompileBatch(nil, eventview.ViewEventBytes(events))
 	h.machine.Prefetch(commands)
 	channel := h.channel
 	if isPrivileged {

@@ -149,7 +149,7 @@ func (m *Machine) GetNextDeadline() int64 {
 	return min(expiryTime, sweepTime)
 }
 
-// Execute applies the commands that Compile made of one request, and overwrites one result for each
+// Execute applies the commands that CompileBatch made of one request, and overwrites one result for each
 // event. isPrivileged says whether the sender has the administrator role.
 func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
 	results, eventCount := eventview.ViewResults(resultBytes), 0

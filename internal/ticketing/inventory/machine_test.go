@@ -85,7 +85,7 @@ func TestStateDependsOnlyOnTheLog(t *testing.T) {
 		events := generator.GenerateSetup()
 		for range 200 {
 			generator.ObserveResults(events, restarted.executeRequest(events, true))
-			continuous.machine.Execute(continuous.machine.Compile(nil, eventview.ViewEventBytes(events)),
+			continuous.machine.Execute(continuous.machine.CompileBatch(nil, eventview.ViewEventBytes(events)),
 				make([]byte, len(events)*reservation.ResultSize), true)
 			if random.IntN(5) == 0 {
 				restarted.restartMachine()

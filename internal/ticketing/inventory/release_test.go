@@ -160,7 +160,7 @@ func replayFrozenTraffic(t *testing.T, seed uint64, rulesVersion wire.RulesVersi
 		machine.BeginPrepare(op, int64(now), rulesVersion)
 		for range 1 + g.drawBelow(8) {
 			results := make([]reservation.Result, len(events))
-			commands := machine.Compile(nil, eventview.ViewEventBytes(events))
+			commands := machine.CompileBatch(nil, eventview.ViewEventBytes(events))
 			machine.Execute(commands, eventview.ViewResultBytes(results), op == 0 || g.drawBelow(10) != 0)
 			digests["results"].Write(eventview.ViewResultBytes(results))
 			g.observeResults(events, results)

@@ -106,7 +106,7 @@ func (a *Auditor) Execute(events []reservation.Event, isPrivileged bool) ([]rese
 
 func (a *Auditor) executeEvents(isPrivileged bool, events ...reservation.Event) []reservation.Result {
 	results := make([]reservation.Result, len(events))
-	a.commands = a.machine.Compile(a.commands[:0], eventview.ViewEventBytes(events))
+	a.commands = a.machine.CompileBatch(a.commands[:0], eventview.ViewEventBytes(events))
 	if isPrivileged {
 		a.machine.Execute(a.commands, eventview.ViewResultBytes(results), true)
 	} else {

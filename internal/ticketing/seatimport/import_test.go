@@ -60,7 +60,7 @@ func (l *localInventory) Submit(_ context.Context, events ...reservation.Event) 
 
 func (l *localInventory) execute(events ...reservation.Event) []reservation.Result {
 	results := make([]reservation.Result, len(events))
-	l.machine.Execute(l.machine.Compile(nil, eventview.ViewEventBytes(events)), eventview.ViewResultBytes(results),
+	l.machine.Execute(l.machine.CompileBatch(nil, eventview.ViewEventBytes(events)), eventview.ViewResultBytes(results),
 		true)
 	return results
 }

@@ -7,51 +7,51 @@ import (
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 )
 
-// laneSet runs a replica's blocking work. Each lane is an event loop without sockets: posting to
+// workerPool runs a replica's blocking work. Each worker is an event loop without sockets: posting to
 // one wakes its thread directly, where a channel would go through the Go scheduler.
-type laneSet struct {
+type workerPool struct {
 	owner *eventloop.Loop
-	loops [replica.LaneCount]*eventloop.Loop
+	loops [replica.WorkerCount]*eventloop.Loop
 	group sync.WaitGroup
 }
 
-func startLanes(owner *eventloop.Loop, pinsExecution bool) (*laneSet, error) {
-	lanes := &laneSet{owner: owner}
-	for lane := range lanes.loops {
+func startWorkers(owner *eventloop.Loop, pinsExecution bool) (*workerPool, error) {
+	pool := &workerPool{owner: owner}
+	for worker := range pool.loops {
 		loop, err := eventloop.NewLoop(eventloop.LoopOptions{IsPinned: pinsExecution &&
-			replica.Lane(lane) == replica.LaneApply})
+			replica.Worker(worker) == replica.WorkerApply})
 		if err != nil {
-			lanes.stop()
+			pool.stop()
 			return nil, err
 		}
-		lanes.loops[lane] = loop
-		lanes.group.Go(func() {
+		pool.loops[worker] = loop
+		pool.group.Go(func() {
 			if err := loop.Run(); err != nil {
 				panic(err) // epoll_wait fails only for an invalid descriptor or buffer.
 			}
 		})
 	}
-	return lanes, nil
+	return pool, nil
 }
 
 // Submit implements replica.Environment.
-func (l *laneSet) Submit(done func(), stages ...replica.Stage) {
+func (p *workerPool) Submit(done func(), stages ...replica.Stage) {
 	if len(stages) == 0 {
-		l.owner.Post(done)
+		p.owner.Post(done)
 		return
 	}
-	l.loops[stages[0].Lane].Post(func() {
+	p.loops[stages[0].Worker].Post(func() {
 		stages[0].Run()
-		l.Submit(done, stages[1:]...)
+		p.Submit(done, stages[1:]...)
 	})
 }
 
 // stop returns when no stage is running or will run.
-func (l *laneSet) stop() {
-	for _, loop := range l.loops {
+func (p *workerPool) stop() {
+	for _, loop := range p.loops {
 		if loop != nil {
 			loop.Stop()
 		}
 	}
-	l.group.Wait()
+	p.group.Wait()
 }

@@ -6,9 +6,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// HandOver makes a primary start a view change. It has no effect on a backup, or while every backup
+// TransferPrimary makes a primary start a view change. It has no effect on a backup, or while every backup
 // is catching up and would forfeit the view. It returns an error if no backup is in normal status.
-func (r *Replica) HandOver() error {
+func (r *Replica) TransferPrimary() error {
 	if !r.protocol.IsServing() {
 		return nil
 	}
@@ -16,29 +16,29 @@ func (r *Replica) HandOver() error {
 	for index := range r.ReplicaCount {
 		if state, isLive := r.protocol.GetPeerState(index); isLive && state.Status == wire.StatusNormal {
 			err = nil
-			if state.ExecutedOffset+r.Limits.Protocol.ForfeitLagBytes >= r.execution.applied.Offset {
-				r.handOverView = r.protocol.GetView()
+			if state.ExecutedOffset+r.Limits.Protocol.MaxPrimaryLagBytes >= r.execution.applied.Offset {
+				r.primaryTransferView = r.protocol.GetView()
 			}
 		}
 	}
 	return err
 }
 
-func (r *Replica) isHandingOver() bool {
-	return r.protocol.IsPrimary() && r.handOverView == r.protocol.GetView()
+func (r *Replica) isTransferringPrimary() bool {
+	return r.protocol.IsPrimary() && r.primaryTransferView == r.protocol.GetView()
 }
 
-// continueHandOver abdicates once every executed prepare is committed, so a planned view change causes no
+// continuePrimaryTransfer steps down once every executed prepare is committed, so a planned view change causes no
 // rollback. Until then the primary serves without speculation.
-func (r *Replica) continueHandOver() {
-	if r.protocol.IsSlowPrimary() && !r.isHandingOver() {
+func (r *Replica) continuePrimaryTransfer() {
+	if r.protocol.IsSlowPrimary() && !r.isTransferringPrimary() {
 		r.Logger.Warn("handing the primary role to a faster replica",
 			"latency_estimate", r.protocol.GetLatencyEstimate(),
 			"applied_op", r.execution.applied.Op, "commit_op", r.protocol.GetCommit())
-		r.handOverView = r.protocol.GetView()
+		r.primaryTransferView = r.protocol.GetView()
 	}
-	if r.isHandingOver() && r.execution.submitted.Op <= r.protocol.GetCommit() {
-		r.protocol.Abdicate()
+	if r.isTransferringPrimary() && r.execution.submitted.Op <= r.protocol.GetCommit() {
+		r.protocol.StepDown()
 	}
 }
 

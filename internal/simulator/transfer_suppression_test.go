@@ -15,7 +15,7 @@ func (s *simulation) replaceSlowPrimary(cause slowdown) *replicaNode {
 }
 
 // The replica that starts first has no majority, and reports the highest latency estimate until its next sample.
-func TestFirstPrimaryIsNotOnProbation(t *testing.T) {
+func TestTransferFromTheFirstPrimaryIsNotSuppressed(t *testing.T) {
 	runSlowNodeScript(t, func(s *simulation) {
 		previous := s.findPrimary()
 		s.stopReplicas(stopKill)
@@ -28,7 +28,7 @@ func TestFirstPrimaryIsNotOnProbation(t *testing.T) {
 	})
 }
 
-func TestSuccessorThatIsClearlySlowerThanItsPredecessorHandsOver(t *testing.T) {
+func TestSuccessorThatIsClearlySlowerThanItsPredecessorTransfersTheRole(t *testing.T) {
 	runScript(t, newScriptedParameters(3, 2), func(s *simulation) {
 		successor := s.replaceSlowPrimary(slowdown{outputDelay: 8 * time.Millisecond})
 		successor.setSlowdown(slowdown{outputDelay: 25 * time.Millisecond})
@@ -36,8 +36,8 @@ func TestSuccessorThatIsClearlySlowerThanItsPredecessorHandsOver(t *testing.T) {
 	})
 }
 
-// A paused process misses ticks, which must not lengthen its probation.
-func TestProbationOfAStutteringPrimaryEndsAfterThirtySeconds(t *testing.T) {
+// A paused process misses ticks, which must not lengthen its transfer suppression.
+func TestTransferSuppressionOfAStutteringPrimaryEndsAfterThirtySeconds(t *testing.T) {
 	p := newScriptedParameters(3, 2)
 	p.replica.Protocol.MinFailureTicks, p.replica.Protocol.FailureTicks = 1000, 1000
 	runScript(t, p, func(s *simulation) {

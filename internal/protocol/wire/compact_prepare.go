@@ -7,57 +7,57 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
 
-// An outline is a prepare for a backup that already has copies of some of its packs:
+// A compact prepare is a prepare for a backup that already has some of its packs from fan-out:
 //
 //	prepare header | for each pack: u8 1, the pack | or u8 0, u64 gateway ID, u64 pack sequence
 const (
-	outlineReference     = 0
-	outlineInline        = 1
-	outlineReferenceSize = 16
+	entryReference     = 0
+	entryInline        = 1
+	entryReferenceSize = 16
 )
 
-// OutlineEntry is one pack of an outline. Pack is nil for a reference.
-type OutlineEntry struct {
+// CompactPrepareEntry is one pack of a compact prepare. Pack is nil for a reference.
+type CompactPrepareEntry struct {
 	ID   multibatch.PackID
 	Pack []byte
 }
 
-// EncodeOutline encodes prepare with a reference in place of each pack whose index hasCopy accepts.
-func EncodeOutline(prepare *Prepare, hasCopy func(packIndex int) bool) []byte {
-	outline := append(make([]byte, 0, 4*PrepareHeaderSize), prepare.Bytes[:PrepareHeaderSize]...)
+// EncodeCompactPrepare encodes prepare with a reference in place of each pack whose index isFannedOut accepts.
+func EncodeCompactPrepare(prepare *Prepare, isFannedOut func(packIndex int) bool) []byte {
+	body := append(make([]byte, 0, 4*PrepareHeaderSize), prepare.Bytes[:PrepareHeaderSize]...)
 	packIndex := 0
 	for header, pack := range prepare.Packs() {
-		if hasCopy(packIndex) {
-			outline = appendUint64s(append(outline, outlineReference), header.ID.Gateway, header.ID.Sequence)
+		if isFannedOut(packIndex) {
+			body = appendUint64s(append(body, entryReference), header.ID.Gateway, header.ID.Sequence)
 		} else {
-			outline = append(append(outline, outlineInline), pack...)
+			body = append(append(body, entryInline), pack...)
 		}
 		packIndex++
 	}
-	return outline
+	return body
 }
 
-// ParseOutline parses the body of a PeerPrepareOutline. The checksum in the header verifies the
+// ParseCompactPrepare parses the body of a PeerCompactPrepare. The checksum in the header verifies the
 // prepare once it is assembled.
-func ParseOutline(outline []byte) (PrepareHeader, []OutlineEntry, error) {
-	header, err := ParsePrepareHeader(outline)
+func ParseCompactPrepare(body []byte) (PrepareHeader, []CompactPrepareEntry, error) {
+	header, err := ParsePrepareHeader(body)
 	if err != nil {
 		return PrepareHeader{}, nil, err
 	}
-	var entries []OutlineEntry
-	for input := cursor(outline[PrepareHeaderSize:]); len(input) > 0; {
+	var entries []CompactPrepareEntry
+	for input := cursor(body[PrepareHeaderSize:]); len(input) > 0; {
 		tag := input.readUint8()
-		if tag == outlineReference && len(input) >= outlineReferenceSize {
+		if tag == entryReference && len(input) >= entryReferenceSize {
 			entries = append(entries,
-				OutlineEntry{ID: multibatch.PackID{Gateway: input.readUint64(), Sequence: input.readUint64()}})
+				CompactPrepareEntry{ID: multibatch.PackID{Gateway: input.readUint64(), Sequence: input.readUint64()}})
 			continue
 		}
 		pack, err := multibatch.ParsePackHeader(input)
-		if tag != outlineInline || err != nil || pack.Size > len(input) {
+		if tag != entryInline || err != nil || pack.Size > len(input) {
 			return PrepareHeader{}, nil,
-				fmt.Errorf("outline of prepare %d has a malformed entry at index %d", header.Op, len(entries))
+				fmt.Errorf("compact prepare of prepare %d has a malformed entry at index %d", header.Op, len(entries))
 		}
-		entries = append(entries, OutlineEntry{ID: pack.ID, Pack: input.readBytes(pack.Size)})
+		entries = append(entries, CompactPrepareEntry{ID: pack.ID, Pack: input.readBytes(pack.Size)})
 	}
 	return header, entries, nil
 }
