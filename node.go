@@ -1,0 +1,83 @@
+package packlog
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net/http"
+)
+
+// Node is what a running replica or gateway offers to the application's HTTP routes. It is safe for concurrent use.
+type Node interface {
+	// Authenticate returns the owner of the request's bearer token. Every route of [Application.NewHTTPHandler]
+	// must call it. In a cluster without credentials every caller is an admin.
+	Authenticate(request *http.Request) (Caller, error)
+	// Submit packs a request with those of the other clients, and returns [ResultSize] bytes per event after the
+	// commit. After an error the request is not applied, unless the error wraps [ErrOutcomeUnknown].
+	Submit(ctx context.Context, request Request) (results []byte, err error)
+	// QueryState calls [Application.AnswerQuery] on a backup, or else on the primary, and decodes its JSON into
+	// answer. It adds nothing to the log, and the state may lack the latest acknowledged requests.
+	QueryState(ctx context.Context, query StateQuery, answer any) error
+	// GetFeedEndpoints returns what logclient needs to subscribe to the change feed, apart from a caller's token.
+	GetFeedEndpoints() FeedEndpoints
+}
+
+// Errors of [Node.Submit].
+var (
+	// ErrOutcomeUnknown means that the request may be applied, now or later.
+	ErrOutcomeUnknown = errors.New("the outcome of the request is unknown")
+	// ErrForbidden means that the [Caller] may not send the request.
+	ErrForbidden = errors.New("the credential may not send this request")
+	// ErrKeyConflict means that an earlier request with other events had the same [Request.IdempotencyKey].
+	ErrKeyConflict = errors.New("the Idempotency-Key was used with a different request")
+)
+
+// Caller describes an authenticated credential.
+type Caller struct {
+	// Name is that of the credential, and Role is admin, sales, consumer or monitor.
+	Name, Role string
+	// IsPrivileged and Channel become those of the [Batch].
+	IsPrivileged bool
+	Channel      uint8
+	// CanSubmit permits any [Request], CanQuery one with IsQuery, and CanReadLog the change feed.
+	CanSubmit, CanQuery, CanReadLog bool
+}
+
+// Request is the parameter of [Node.Submit].
+type Request struct {
+	Caller Caller
+	// Events holds 1 to [MaxEventCount] events. It must stay unchanged, also after an error.
+	Events []byte
+	// IdempotencyKey, if set, makes the cluster answer a repetition within limits.idempotency_key_window with
+	// the first results.
+	IdempotencyKey string
+	// IsQuery declares that the events change no state. They then need no session, and may be applied twice. The
+	// [Batch] of a query is also privileged if the caller may read the log.
+	IsQuery bool
+}
+
+// StateQuery is the parameter of [Node.QueryState].
+type StateQuery struct {
+	// Body has a JSON encoding of at most 4 MiB.
+	Body any
+	// IsShort gives each replica 600 ms instead of 3 s to answer. A node runs two short queries and two others at
+	// a time.
+	IsShort bool
+}
+
+// StateReader gives [Application.AnswerQuery] the state of one replica.
+type StateReader interface {
+	// ReadState calls read after the prepare head, and delays the next one until read returns. read must change
+	// no state. After an error, what it has read is not committed or not recent, and it may still be running.
+	ReadState(ctx context.Context, read func(machine StateMachine, head PrepareInfo)) error
+	// GetHistoryID identifies the sequence in which ops count. A restored cluster has a new one.
+	GetHistoryID() [16]byte
+}
+
+// FeedEndpoints locates the change feed of a node's cluster.
+type FeedEndpoints struct {
+	ClusterID      [16]byte
+	AdminAddresses []string
+	// TLSConfig is nil in a cluster without credentials.
+	TLSConfig *tls.Config
+}
