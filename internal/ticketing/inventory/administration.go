@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -56,7 +55,7 @@ func (m *Machine) createShow(event *reservation.Event) reservation.Status {
 		created.SaleState = uint32(reservation.SalePaused)
 	}
 	if index := m.findShow(event.Show); index != 0 {
-		if m.shows.entries.get(index).hasSettingsOf(&created) || m.rulesVersion == wire.RulesVersion0 {
+		if m.shows.entries.get(index).hasSettingsOf(&created) || !m.hasRule(ruleExactRetries) {
 			return reservation.StatusRepeated
 		}
 		return reservation.StatusShowConflict
@@ -92,7 +91,7 @@ func (m *Machine) configureShow(event *reservation.Event) reservation.Status {
 	switch event.Operation {
 	case reservation.OperationSetSaleState:
 		if event.Value < uint32(reservation.SaleOpen) || event.Value > uint32(reservation.SaleCancelled) ||
-			event.Value == uint32(reservation.SaleCancelled) && m.rulesVersion < wire.RulesVersion2 {
+			event.Value == uint32(reservation.SaleCancelled) && !m.hasRule(ruleCancellation) {
 			return reservation.StatusInvalidValue
 		}
 		updated.SaleState = event.Value
@@ -177,7 +176,7 @@ func (m *Machine) createSection(event *reservation.Event) reservation.Status {
 		}
 		return reservation.StatusSectionConflict
 	}
-	if m.rulesVersion == wire.RulesVersion0 {
+	if !m.hasRule(ruleTableLimits) {
 		return m.insertSectionVersion0(created)
 	}
 	return m.insertSection(created)
@@ -207,7 +206,7 @@ func (m *Machine) setCapacity(event *reservation.Event) reservation.Status {
 	case s.IsPool:
 	case capacity < s.Capacity:
 		status = m.shrinkSection(s, capacity)
-	case m.rulesVersion == wire.RulesVersion0:
+	case !m.hasRule(ruleTableLimits):
 		status = m.allocateSlotsVersion0(s, capacity)
 	default:
 		status = m.growSection(s, capacity)
@@ -228,7 +227,7 @@ func (m *Machine) shrinkSection(s *section, capacity uint32) reservation.Status 
 		}
 	}
 	m.unblockRange(s, capacity, s.Capacity-capacity)
-	if m.rulesVersion != wire.RulesVersion0 {
+	if m.hasRule(ruleTableLimits) {
 		m.changeSeatCount(s.Show, s.Capacity, capacity)
 	}
 	return reservation.StatusOK

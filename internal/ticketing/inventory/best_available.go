@@ -10,13 +10,13 @@ import (
 func (m *Machine) holdBestAvailable(
 	event *reservation.Event, result *reservation.Result, s *section,
 ) reservation.Status {
-	h := m.shows.entries.get(s.Show)
+	show := m.shows.entries.get(s.Show)
 	switch {
 	case s.IsPool:
 		return reservation.StatusWrongSectionKind
 	case event.Seat > reservation.MaxLineIndex:
 		return reservation.StatusInvalidValue
-	case event.TimeoutSeconds > h.HoldLimitSeconds:
+	case event.TimeoutSeconds > show.HoldLimitSeconds:
 		return reservation.StatusInvalidTimeout
 	}
 	filter, exists := m.resolveFilter(event, s)

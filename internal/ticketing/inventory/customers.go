@@ -1,9 +1,6 @@
 package inventory
 
-import (
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/reservation"
-)
+import "github.com/palomar-seats/packlog/reservation"
 
 // Customers are tracked only for shows with a limit, so a customer's list of tickets is never
 // longer than reservation.MaxCustomerLimit.
@@ -31,7 +28,7 @@ func (m *Machine) findCustomer(showIndex uint32, id *reservation.ID) uint32 {
 // isAnonymous reports whether a reservation of this customer counts as a customer of its own. It has no
 // customerEntry. Under RulesVersion0 the zero ID is one customer.
 func (m *Machine) isAnonymous(id *reservation.ID) bool {
-	return id.IsZero() && m.rulesVersion != wire.RulesVersion0
+	return id.IsZero() && m.hasRule(ruleAnonymousCustomers)
 }
 
 func (m *Machine) needsCustomerLink(showIndex uint32, id *reservation.ID) bool {
@@ -62,7 +59,7 @@ func (m *Machine) fitsCustomerLimit(
 	entry := m.customers.entries.get(m.findCustomer(showIndex, id))
 	if entry.TicketCount+quantity > limit && m.mayOvercountCustomers(showIndex) {
 		// RulesVersion0 expires every due ticket of the customer, although fewer may make room.
-		isExhaustive := m.rulesVersion == wire.RulesVersion0
+		isExhaustive := !m.hasRule(ruleWorkBudget)
 		for index := entry.FirstTicket; index != 0 && (isExhaustive || entry.TicketCount+quantity > limit); {
 			m.work.scanWork += workPerCustomerTicket
 			next := m.customerLinks.get(index).Links.Next

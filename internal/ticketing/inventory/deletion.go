@@ -1,9 +1,6 @@
 package inventory
 
-import (
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/reservation"
-)
+import "github.com/palomar-seats/packlog/reservation"
 
 // A deleted show is gone at once for every rule: findShow no longer returns it, and a reservation
 // drops its tickets when it is next read (findRefreshedReservation). Its records are freed by passes
@@ -31,7 +28,7 @@ func (m *Machine) deleteShow(event *reservation.Event) reservation.Status {
 		return reservation.StatusShowNotFound
 	}
 	isClosed := m.shows.entries.get(index).SaleState >= uint32(reservation.SaleClosed)
-	if !isClosed && m.rulesVersion >= wire.RulesVersion2 {
+	if !isClosed && m.hasRule(ruleSafeDeletion) {
 		return reservation.StatusSaleNotClosed
 	}
 	if isForced := event.Value == 1; !isForced {
@@ -39,7 +36,7 @@ func (m *Machine) deleteShow(event *reservation.Event) reservation.Status {
 			return status
 		}
 	}
-	if m.rulesVersion >= wire.RulesVersion2 {
+	if m.hasRule(ruleSafeDeletion) {
 		m.retireShowID(event.Show)
 	}
 	m.shows.entries.mutate(index).SaleState = 0

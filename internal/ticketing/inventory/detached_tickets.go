@@ -14,7 +14,7 @@ import (
 // detachTicket detaches the mutable ticket t, which takes no inventory.
 func (m *Machine) detachTicket(owner *ticketOwner, index uint32, t *ticket) {
 	owner.markExpired(t)
-	t.Section, t.HeldAt, t.UserData = 0, 0, userData{}
+	t.Section, t.TimeOrHash, t.UserData = 0, 0, userData{}
 	// The retention time ends now. refreshPool would probe each second since an earlier deadline.
 	t.Expiry = m.now - min(m.now, uint32(m.limits.ExpiredRetentionSeconds))
 	binary.LittleEndian.PutUint64(t.UserData[:], owner.section.Key)

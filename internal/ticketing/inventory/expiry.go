@@ -3,7 +3,6 @@ package inventory
 import (
 	"math/bits"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -23,7 +22,7 @@ func (m *Machine) getDeadline(t *ticket) uint32 {
 	case reservation.SeatHeld:
 		return t.Expiry
 	case reservation.SeatExpired:
-		return max(t.Expiry+uint32(m.limits.ExpiredRetentionSeconds), t.HeldAt)
+		return max(t.Expiry+uint32(m.limits.ExpiredRetentionSeconds), t.getRetentionEnd())
 	default:
 		return 0
 	}
@@ -46,7 +45,7 @@ type retention struct{ reservationIndex, expiry uint32 }
 // hold retains the reservation's expired tickets, so that the rest of an order never looks like all of it.
 func (m *Machine) findRetainingExpiry(reservationIndex uint32) uint32 {
 	entry := m.reservations.entries.get(reservationIndex)
-	if m.rulesVersion == wire.RulesVersion0 || entry.TicketCount == entry.ExpiredCount {
+	if !m.hasRule(ruleRetainedExpiry) || entry.TicketCount == entry.ExpiredCount {
 		return 0
 	}
 	if m.retention.reservationIndex == reservationIndex {
@@ -111,7 +110,7 @@ func (m *Machine) expireIfDue(index uint32) bool {
 	}
 	if retainingExpiry := m.findRetainingExpiry(t.Reservation); retainingExpiry != 0 {
 		owner.markExpired(t)
-		t.HeldAt = retainingExpiry
+		t.setRetentionEnd(retainingExpiry)
 	} else {
 		m.deleteTicket(&owner, index, t)
 	}
@@ -124,7 +123,7 @@ func (m *Machine) expireIfDue(index uint32) bool {
 func (m *Machine) returnSeatIfDue(index uint32) {
 	t := m.tickets.get(index)
 	isLarge := m.reservations.entries.get(t.Reservation).TicketCount > maxUnmeteredTicketCount
-	if !isLarge || m.rulesVersion == wire.RulesVersion0 {
+	if !isLarge || !m.hasRule(ruleWorkBudget) {
 		m.expireIfDue(index)
 	} else if t.State == reservation.SeatHeld && t.Expiry <= m.now {
 		var owner ticketOwner
@@ -170,9 +169,9 @@ func (m *Machine) findRefreshedReservation(id *reservation.ID) uint32 {
 	isRetaining := m.retention.expiry != 0
 	for index := m.getFirstTicket(reservationIndex); index != 0; {
 		t, next := m.tickets.get(index), m.getNextTicket(index)
-		if t.State == reservation.SeatExpired && t.HeldAt > m.now && !isRetaining {
+		if t.State == reservation.SeatExpired && t.getRetentionEnd() > m.now && !isRetaining {
 			// The retaining hold was confirmed or released before its expiry time.
-			m.tickets.mutate(index).HeldAt = 0
+			m.tickets.mutate(index).setRetentionEnd(0)
 			m.deadlines.addDeadline(index, m.getDeadline(t))
 		}
 		m.expireIfDue(index)
@@ -190,7 +189,7 @@ func (m *Machine) refreshSection(sectionIndex uint32) {
 		return
 	}
 	// An empty pool advances RefreshedAt too, or its next refresh would probe each second of the whole lag.
-	if s.HeldCount == 0 && (!s.IsPool || m.rulesVersion == wire.RulesVersion0) {
+	if s.HeldCount == 0 && (!s.IsPool || !m.hasRule(ruleWorkBudget)) {
 		return
 	}
 	s = m.sections.mutate(sectionIndex)

@@ -1,9 +1,6 @@
 package inventory
 
-import (
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/reservation"
-)
+import "github.com/palomar-seats/packlog/reservation"
 
 func (m *Machine) computeExpiry(event *reservation.Event, holdLimitSeconds uint32) uint32 {
 	if event.TimeoutSeconds == 0 {
@@ -51,8 +48,8 @@ func (m *Machine) checkSeatsFree(event *reservation.Event, s *section) reservati
 }
 
 func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
-	h := m.shows.entries.get(s.Show)
-	if event.TimeoutSeconds > h.HoldLimitSeconds {
+	show := m.shows.entries.get(s.Show)
+	if event.TimeoutSeconds > show.HoldLimitSeconds {
 		return reservation.StatusInvalidTimeout
 	}
 	filter, exists := m.resolveFilter(event, s)
@@ -149,7 +146,7 @@ func (m *Machine) beginOrder(order *holdOrder, event *reservation.Event, reserva
 	m.openOwner(&order.ticketOwner, m.lastSection, reservationIndex)
 	order.expiry = m.computeExpiry(event, m.shows.entries.get(order.section.Show).HoldLimitSeconds)
 	order.isLimited = m.needsCustomerLink(order.section.Show, &event.CustomerID)
-	if m.rulesVersion >= wire.RulesVersion2 {
+	if m.hasRule(ruleSaleIdentities) {
 		order.origin |= originHasJoins
 	}
 }
@@ -175,7 +172,8 @@ func (m *Machine) createTickets(
 			m.deadlines.addDeadline(index, expiry)
 		}
 		t.Section, t.Seat, t.Reservation = order.sectionIndex, firstSeat+uint32(offset), order.reservationIndex
-		t.Links, t.Expiry, t.HeldAt = listLinks{Next: next, Previous: previous}, expiry, m.nowCeiling
+		t.Links, t.Expiry = listLinks{Next: next, Previous: previous}, expiry
+		t.setHoldStart(m.nowCeiling)
 		t.State, t.Origin = reservation.SeatHeld, order.origin
 		t.UserData = userData(data[offset*dataStride:])
 		if offset < len(slots) {
@@ -240,7 +238,7 @@ func (m *Machine) checkReservation(
 // deleteReplacedTickets deletes the reservation's expired tickets for the seats from firstSeat, and the order
 // line, that the event has taken again.
 func (m *Machine) deleteReplacedTickets(reservationIndex uint32, event *reservation.Event, firstSeat uint32) {
-	replacesLine := event.Operation == reservation.OperationHoldBestAvailable && m.rulesVersion != wire.RulesVersion0
+	replacesLine := event.Operation == reservation.OperationHoldBestAvailable && m.hasRule(ruleRetainedExpiry)
 	entry := m.reservations.entries.get(reservationIndex)
 	for index := entry.FirstTicket; index != 0 && entry.ExpiredCount != 0; {
 		t, next := m.tickets.get(index), m.getNextTicket(index)

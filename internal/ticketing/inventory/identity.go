@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -95,7 +94,7 @@ func (m *Machine) addOperationTombstones(event *reservation.Event, showIndexes .
 
 // mayBeRedelivered reports whether only the tombstones can show that the event has not applied before.
 func (m *Machine) mayBeRedelivered(event *reservation.Event, showIndex uint32) bool {
-	return m.hasTombstone(&event.ReservationID, showIndex) && m.rulesVersion >= wire.RulesVersion2 &&
+	return m.hasTombstone(&event.ReservationID, showIndex) && m.hasRule(ruleSaleIdentities) &&
 		event.OperationID.IsZero() && !m.followsRefund(&event.ReservationID)
 }
 
@@ -143,7 +142,7 @@ func (m *Machine) followsRefund(id *reservation.ID) bool {
 // admitHold reports whether the tombstones allow a hold from firstSeat that passes every other check.
 // reservationIndex is that of the refreshed reservation, or 0.
 func (m *Machine) admitHold(event *reservation.Event, showIndex, reservationIndex, firstSeat uint32) bool {
-	if m.rulesVersion < wire.RulesVersion2 {
+	if !m.hasRule(ruleSaleIdentities) {
 		return m.admitHoldVersion1(event, showIndex, reservationIndex)
 	}
 	if !m.hasTombstone(&event.ReservationID, showIndex) || m.followsRefund(&event.ReservationID) {
@@ -157,7 +156,7 @@ func (m *Machine) admitHold(event *reservation.Event, showIndex, reservationInde
 // avoidLostSeats repeats a search whose result, firstSeat, includes a seat that admitHold would refuse. The second
 // search excludes the reservation's lost seats in the slot groups of that result. If it fails, the result stays.
 func (m *Machine) avoidLostSeats(event *reservation.Event, s *section, firstSeat uint32, filter classFilter) uint32 {
-	if m.rulesVersion < wire.RulesVersion2 || !m.hasTombstone(&event.ReservationID, s.Show) ||
+	if !m.hasRule(ruleSaleIdentities) || !m.hasTombstone(&event.ReservationID, s.Show) ||
 		m.followsRefund(&event.ReservationID) || m.findLostSeats(event, s.Show, firstSeat, lossAny) == 0 {
 		return firstSeat
 	}

@@ -3,7 +3,6 @@ package inventory
 import (
 	"github.com/zeebo/xxh3"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -94,7 +93,7 @@ func (m *Machine) lookUpLabel(event *reservation.Event, result *reservation.Resu
 		}
 		slotIndex := s.FirstSlot + event.Seat
 		index = *m.slotLabels.get(slotIndex)
-		if index != 0 && m.rulesVersion >= wire.RulesVersion2 {
+		if index != 0 && m.hasRule(ruleGapLookups) {
 			result.Quantity = uint16(m.slotGroups.get(slotIndex/groupSize).GapBefore >> (slotIndex % groupSize) & 1)
 		}
 	}

@@ -5,7 +5,7 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 // countLargeSection adds difference to the count of a section if it is large. A section's slots never shrink
 // before its deletion.
 func (m *Machine) countLargeSection(s *section, difference int32) {
-	if s.SlotCount > wire.LargeSectionSeatCount && m.rulesVersion >= wire.RulesVersion2 {
+	if s.SlotCount > wire.LargeSectionSeatCount && m.hasRule(ruleUnsharedWorkBudget) {
 		m.idHeader.mutate(0).LargeSectionCounts[wire.GetSectionBitIndex(uint32(s.Key>>32), uint32(s.Key))] += difference
 	}
 }

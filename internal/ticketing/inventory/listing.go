@@ -1,9 +1,6 @@
 package inventory
 
-import (
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/reservation"
-)
+import "github.com/palomar-seats/packlog/reservation"
 
 // indexIDs adds the shows and sections that earlier rules have created to their ID sets.
 func (m *Machine) indexIDs() {
@@ -22,7 +19,7 @@ func (m *Machine) indexIDs() {
 
 // indexNewID adds the ID of a new show or section to its set.
 func (m *Machine) indexNewID(set idSet, id uint32) {
-	if m.rulesVersion >= wire.RulesVersion2 {
+	if m.hasRule(ruleIDSets) {
 		m.insertID(set, id)
 	}
 }

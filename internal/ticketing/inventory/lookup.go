@@ -115,10 +115,10 @@ func (m *Machine) lookUpShow(event *reservation.Event, result *reservation.Resul
 }
 
 func (m *Machine) describeShow(index uint32) reservation.Result {
-	h := m.shows.entries.get(index)
+	show := m.shows.entries.get(index)
 	return reservation.Show{
-		SaleState: reservation.SaleState(h.SaleState), CustomerLimit: h.CustomerLimit,
-		HoldLimitSeconds: h.HoldLimitSeconds, SectionCount: h.SectionCount, SectionIDEnd: h.SectionIDEnd,
+		SaleState: reservation.SaleState(show.SaleState), CustomerLimit: show.CustomerLimit,
+		HoldLimitSeconds: show.HoldLimitSeconds, SectionCount: show.SectionCount, SectionIDEnd: show.SectionIDEnd,
 		Incarnation: m.showExtensions.get(index).Incarnation,
 	}.EncodeResult()
 }

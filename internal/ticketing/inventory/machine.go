@@ -9,7 +9,6 @@
 package inventory
 
 import (
-	"encoding/binary"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/execution/session"
@@ -108,10 +107,10 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.Rule
 		m.header.mutate(0).HashSeed = uint64(timestamp+1)*0x9e3779b97f4a7c15 | 1
 	}
 	m.Reload()
-	if rulesVersion != wire.RulesVersion0 && m.capacity.get(0).HasSeatCounts == 0 {
+	if m.hasRule(ruleTableLimits) && m.capacity.get(0).HasSeatCounts == 0 {
 		m.countSeats()
 	}
-	if rulesVersion >= wire.RulesVersion2 && m.idHeader.get(0).HasIndexedIDs == 0 {
+	if m.hasRule(ruleIDSets) && m.idHeader.get(0).HasIndexedIDs == 0 {
 		m.indexIDs()
 		m.countPoolTickets()
 	}
@@ -222,44 +221,6 @@ func (m *Machine) rejectChain(results []reservation.Result, failedIndex int, sta
 	m.describeFullTable(&results[failedIndex])
 }
 
-// getFirstRulesVersion returns the first rules that define a valid operation.
-func getFirstRulesVersion(operation reservation.Operation) wire.RulesVersion {
-	switch {
-	case operation <= reservation.OperationHoldBestAvailable,
-		operation.IsReadOnly() && operation <= reservation.OperationResolveSeatLabel,
-		operation.IsPrivileged() && operation <= reservation.OperationSetSeatLabel:
-		return wire.RulesVersion0
-	case operation.IsPrivileged() && operation <= reservation.OperationRaiseLimit:
-		return wire.RulesVersion1
-	default:
-		return wire.RulesVersion2
-	}
-}
-
-func (m *Machine) getKnownFlags() reservation.Flags {
-	const version0Flags = reservation.FlagLinked | reservation.FlagPaused | reservation.FlagGapBefore
-	switch m.rulesVersion {
-	case wire.RulesVersion0:
-		return version0Flags
-	case wire.RulesVersion1:
-		return version0Flags | reservation.FlagExclusiveLine
-	default:
-		return reservation.KnownFlags
-	}
-}
-
-// hasExtendedFields reports whether one of the bytes that wire.RulesVersion1 reserves is set.
-func hasExtendedFields(event *reservation.Event) bool {
-	return binary.LittleEndian.Uint64(event.OperationID[:])|binary.LittleEndian.Uint64(event.OperationID[8:])|
-		binary.LittleEndian.Uint64(event.Reserved[:]) != 0
-}
-
-func (m *Machine) acceptsExtendedFields(event *reservation.Event) bool {
-	hasClassNames := event.Operation.IsHold() && event.Flags&reservation.FlagClass != 0
-	return m.rulesVersion >= wire.RulesVersion2 && (event.Operation.TakesOperationID() || hasClassNames) &&
-		event.Reserved == [len(event.Reserved)]byte{}
-}
-
 // executeEvent clears result and dispatches. A handler returns the status, and writes the other
 // fields of result only if it succeeds.
 func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Result) {
@@ -284,7 +245,7 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 	case !operation.IsPrivileged():
 		result.Status = m.executeSale(event, result)
 		if result.Status == reservation.StatusShowNotFound && operation == reservation.OperationRelease &&
-			m.rulesVersion >= wire.RulesVersion2 {
+			m.hasRule(ruleSafeDeletion) {
 			result.Status = m.releaseDetachedTickets(event, result)
 		}
 	case !m.isPrivileged:

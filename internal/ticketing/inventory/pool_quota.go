@@ -1,9 +1,6 @@
 package inventory
 
-import (
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/reservation"
-)
+import "github.com/palomar-seats/packlog/reservation"
 
 // The limit of seats bounds the tickets of seated sections, but a pool may exceed the whole table of tickets.
 // See journal/275-shares-of-tickets-and-streams.md.
@@ -13,11 +10,11 @@ import (
 func (m *Machine) fitsPoolQuota(showIndex, quantity uint32) bool {
 	showCount := uint64(*m.poolTicketCounts.get(showIndex)) + uint64(quantity)
 	return m.countLimitedTickets()+uint64(quantity)+showCount <= m.tableLimits[reservation.TableTickets] ||
-		m.shows.getEntryCount() == 1 || m.rulesVersion < wire.RulesVersion2
+		m.shows.getEntryCount() == 1 || !m.hasRule(ruleShowQuotas)
 }
 
 func (m *Machine) addPoolTicketCount(showIndex uint32, difference int) {
-	if m.rulesVersion >= wire.RulesVersion2 {
+	if m.hasRule(ruleShowQuotas) {
 		*m.poolTicketCounts.mutate(showIndex) += uint32(difference)
 	}
 }

@@ -150,8 +150,8 @@ func (h *hashIndex) prefetchNextNodes(chains []uint32) []uint32 {
 func (m *Machine) prefetchSectionIndexes(runs []prefetchRun, positions []uint32) {
 	for index := range runs {
 		run := &runs[index]
-		h := m.shows.entries.get(m.findShow(run.show))
-		positions[index] = h.FirstSectionIndex + run.section&-toBit(run.section < h.SectionIndexCount)
+		show := m.shows.entries.get(m.findShow(run.show))
+		positions[index] = show.FirstSectionIndex + run.section&-toBit(run.section < show.SectionIndexCount)
 	}
 	m.sectionIndexes.prefetchAll(positions)
 }

@@ -3,7 +3,6 @@ package inventory
 import (
 	"github.com/zeebo/xxh3"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -18,7 +17,7 @@ func (m *Machine) hashUserData(data *userData) uint32 {
 
 // joinTickets records that one event has held the tickets, which are in the order of their seats.
 func (m *Machine) joinTickets(indexes []uint32) {
-	for offset := 1; offset < len(indexes) && m.rulesVersion != wire.RulesVersion0; offset++ {
+	for offset := 1; offset < len(indexes) && m.hasRule(ruleExactRetries); offset++ {
 		m.tickets.mutate(indexes[offset-1]).Origin |= originJoinsNext
 		m.tickets.mutate(indexes[offset]).Origin |= originJoinsPrevious
 	}
@@ -27,8 +26,8 @@ func (m *Machine) joinTickets(indexes []uint32) {
 // saveHoldUserData keeps a hash of the user data of the mutable ticket t, which a confirmation is about
 // to replace, so that a retry of the whole purchase is still recognized.
 func (m *Machine) saveHoldUserData(t *ticket) {
-	if m.rulesVersion != wire.RulesVersion0 {
-		t.HeldAt = m.hashUserData(&t.UserData)
+	if m.hasRule(ruleExactRetries) {
+		t.setUserDataHash(m.hashUserData(&t.UserData))
 		t.Origin |= originHasUserDataHash
 	}
 }
@@ -39,7 +38,7 @@ func (m *Machine) matchesHoldUserData(t *ticket, data *userData) bool {
 	if t.UserData == *data || t.State != reservation.SeatSold {
 		return t.UserData == *data
 	}
-	return t.Origin&originHasUserDataHash == 0 || t.HeldAt == m.hashUserData(data)
+	return t.Origin&originHasUserDataHash == 0 || t.getUserDataHash() == m.hashUserData(data)
 }
 
 // answerRepeatedHold answers a hold whose reservation already has some of its seats, or its order line.
@@ -47,7 +46,7 @@ func (m *Machine) matchesHoldUserData(t *ticket, data *userData) bool {
 func (m *Machine) answerRepeatedHold(
 	event *reservation.Event, result *reservation.Result, tickets []uint32, filter classFilter,
 ) reservation.Status {
-	if m.rulesVersion != wire.RulesVersion0 {
+	if m.hasRule(ruleExactRetries) {
 		if m.reservations.entries.get(m.findReservation(&event.ReservationID)).CustomerID != event.CustomerID {
 			return reservation.StatusCustomerMismatch
 		}
@@ -55,7 +54,7 @@ func (m *Machine) answerRepeatedHold(
 			return reservation.StatusReservationConflict
 		}
 	}
-	if tickets == nil || m.rulesVersion >= wire.RulesVersion2 && m.mayBeAnotherHold(event, tickets) {
+	if tickets == nil || m.hasRule(ruleSaleIdentities) && m.mayBeAnotherHold(event, tickets) {
 		return reservation.StatusReservationConflict
 	}
 	m.describeTicket(result, tickets[0], event.Quantity)
@@ -85,7 +84,7 @@ func (m *Machine) mayBeAnotherHold(event *reservation.Event, tickets []uint32) b
 	holdLimitSeconds := m.shows.entries.get(m.sections.get(first.Section).Show).HoldLimitSeconds
 	timeoutSeconds := m.computeExpiry(event, holdLimitSeconds) - m.nowCeiling
 	for _, index := range tickets {
-		if t := m.tickets.get(index); t.State == reservation.SeatHeld && t.Expiry-t.HeldAt < timeoutSeconds {
+		if t := m.tickets.get(index); t.State == reservation.SeatHeld && t.Expiry-t.getHoldStart() < timeoutSeconds {
 			return true
 		}
 	}
@@ -96,7 +95,8 @@ func (m *Machine) mayBeAnotherHold(event *reservation.Event, tickets []uint32) b
 		t := m.tickets.get(index)
 		isNeighbor := t.Section == first.Section && (t.Seat+1 == first.Seat || t.Seat == first.Seat+quantity)
 		isHeld := t.State == reservation.SeatHeld && t.Expiry > m.now
-		if isNeighbor && isHeld && t.Origin == 0 && t.HeldAt == first.HeldAt && t.UserData == event.UserData {
+		if isNeighbor && isHeld && t.Origin == 0 && t.getHoldStart() == first.getHoldStart() &&
+			t.UserData == event.UserData {
 			return true
 		}
 	}
@@ -105,7 +105,7 @@ func (m *Machine) mayBeAnotherHold(event *reservation.Event, tickets []uint32) b
 
 // hasOtherSale reports whether one of the tickets is sold with other user data than the event sets.
 func (m *Machine) hasOtherSale(event *reservation.Event, tickets []uint32) bool {
-	if m.rulesVersion == wire.RulesVersion0 {
+	if !m.hasRule(ruleExactRetries) {
 		return false
 	}
 	for _, index := range tickets {
@@ -120,5 +120,5 @@ func (m *Machine) hasOtherSale(event *reservation.Event, tickets []uint32) bool 
 // a refund is set and differs from the reservation's.
 func (m *Machine) namesOtherCustomer(event *reservation.Event, reservationIndex uint32) bool {
 	return m.reservations.entries.get(reservationIndex).CustomerID != event.CustomerID &&
-		!event.CustomerID.IsZero() && m.rulesVersion != wire.RulesVersion0
+		!event.CustomerID.IsZero() && m.hasRule(ruleExactRetries)
 }

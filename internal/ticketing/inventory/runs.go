@@ -63,8 +63,8 @@ func (m *Machine) lookUpRun(first *reservation.Event, slots []slot, results []re
 func (m *Machine) holdRun(
 	first *reservation.Event, holdData []byte, slots []slot, results []reservation.Result, s *section,
 ) int {
-	h := m.shows.entries.get(s.Show)
-	if first.TimeoutSeconds > h.HoldLimitSeconds || m.getSaleStatus(s.Show, 0) != reservation.StatusOK ||
+	show := m.shows.entries.get(s.Show)
+	if first.TimeoutSeconds > show.HoldLimitSeconds || m.getSaleStatus(s.Show, 0) != reservation.StatusOK ||
 		m.findReservation(&first.ReservationID) != 0 || m.hasTombstone(&first.ReservationID, s.Show) {
 		return 0
 	}

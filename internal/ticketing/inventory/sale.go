@@ -3,7 +3,6 @@ package inventory
 import (
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -38,7 +37,7 @@ func (m *Machine) executeSale(event *reservation.Event, result *reservation.Resu
 		return m.holdSeats(event, result, s)
 	case reservation.OperationRelease:
 		status = m.releaseSeats(event, result, s)
-		if status == reservation.StatusHoldExpired && m.rulesVersion != wire.RulesVersion0 {
+		if status == reservation.StatusHoldExpired && m.hasRule(ruleRetainedExpiry) {
 			return m.releaseExpiredSeats(event, result)
 		}
 		return status
@@ -279,7 +278,7 @@ func (m *Machine) extendTickets(event *reservation.Event, tickets []uint32) rese
 	}
 	for _, index := range tickets {
 		t, expiry := m.tickets.get(index), getNewExpiry(index)
-		if expiry > t.Expiry && expiry-t.HeldAt > m.getTicketShow(index).HoldLimitSeconds {
+		if expiry > t.Expiry && expiry-t.getHoldStart() > m.getTicketShow(index).HoldLimitSeconds {
 			return reservation.StatusExtensionLimitExceeded
 		}
 	}

@@ -7,7 +7,7 @@ func (m *Machine) hashKey(key uint64) uint32 { return hashWords(m.hashSeed, key,
 // findShow returns the index of a show, or 0.
 func (m *Machine) findShow(id uint32) uint32 {
 	cached := &m.lastShows[uint8(id)]
-	if h := m.shows.entries.get(*cached); h.ID == id && h.SaleState != 0 {
+	if show := m.shows.entries.get(*cached); show.ID == id && show.SaleState != 0 {
 		return *cached
 	}
 	index := m.shows.findFirst(m.hashKey(uint64(id)))

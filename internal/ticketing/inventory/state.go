@@ -101,14 +101,12 @@ type ticket struct {
 	Links       listLinks // The reservation's tickets, newest first.
 	// Expiry is in Unix seconds, or expirySold. In a free ticket it is 0, or a time at which the
 	// ticket's leaf of the deadline tree is due, which saves the next hold a cache miss.
-	Expiry uint32
-	// HeldAt is the start of a hold in Unix seconds. An expired ticket is not deleted before it, which
-	// findRetainingExpiry uses. In a sold ticket, see originTransfer and originHasUserDataHash.
-	HeldAt    uint32
-	State     reservation.SeatState // 0 in a free ticket.
-	IsCounted bool                  // The ticket has a customerLink.
-	Origin    uint16                // How the reservation got the ticket.
-	UserData  [32]byte
+	Expiry     uint32
+	TimeOrHash uint32                // One of four values, by State and Origin. Each has accessors below.
+	State      reservation.SeatState // 0 in a free ticket.
+	IsCounted  bool                  // The ticket has a customerLink.
+	Origin     uint16                // How the reservation got the ticket.
+	UserData   [32]byte
 }
 
 // The parts of ticket.Origin. RulesVersion0 sets only the line.
@@ -116,11 +114,27 @@ const (
 	originLineMask        = 1<<9 - 1 // 1 + the order line index of a best available hold, or 0.
 	originJoinsPrevious   = 1 << 9   // The same event held the previous seat.
 	originJoinsNext       = 1 << 10  // The same event held the next seat.
-	originTransfer        = 1 << 11  // A transfer, not a hold. HeldAt is its hashTransfer.
-	originHasUserDataHash = 1 << 12  // HeldAt is a hash of the hold's user data.
+	originTransfer        = 1 << 11  // A transfer, not a hold.
+	originHasUserDataHash = 1 << 12  // The confirmation replaced the user data of the hold.
 	originHasJoins        = 1 << 13  // Held under RulesVersion2 or later, so the absence of a join is exact.
 	originHasClass        = 1 << 14  // See classState.ticketClasses.
 )
+
+// A held ticket has the start of its hold, in Unix seconds.
+func (t *ticket) getHoldStart() uint32       { return t.TimeOrHash }
+func (t *ticket) setHoldStart(second uint32) { t.TimeOrHash = second }
+
+// An expired ticket has the Unix second before which it is not deleted. See findRetainingExpiry.
+func (t *ticket) getRetentionEnd() uint32       { return t.TimeOrHash }
+func (t *ticket) setRetentionEnd(second uint32) { t.TimeOrHash = second }
+
+// A sold ticket with originHasUserDataHash has the hashUserData of its hold.
+func (t *ticket) getUserDataHash() uint32     { return t.TimeOrHash }
+func (t *ticket) setUserDataHash(hash uint32) { t.TimeOrHash = hash }
+
+// A sold ticket with originTransfer has the hashTransfer of that transfer.
+func (t *ticket) getTransferHash() uint32     { return t.TimeOrHash }
+func (t *ticket) setTransferHash(hash uint32) { t.TimeOrHash = hash }
 
 type listLinks struct{ Next, Previous uint32 }
 

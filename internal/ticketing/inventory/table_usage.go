@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/statestore"
 )
@@ -64,7 +63,7 @@ func (m *Machine) rejectAsFull(table reservation.Table) reservation.Status {
 
 // describeFullTable completes a result whose status is set.
 func (m *Machine) describeFullTable(result *reservation.Result) {
-	if result.Status == reservation.StatusStateFull && m.rulesVersion != wire.RulesVersion0 {
+	if result.Status == reservation.StatusStateFull && m.hasRule(ruleTableLimits) {
 		result.Quantity = uint16(m.fullTable)
 	}
 }

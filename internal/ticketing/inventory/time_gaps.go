@@ -23,12 +23,12 @@ const (
 	settlementBatchSize = 8192
 )
 
-// timeGap applies to the holds that started at or before LastHeldAt, and after that of the previous gap.
+// timeGap applies to the holds that started at or before LastHoldStart, and after that of the previous gap.
 type timeGap struct {
 	// Seconds sums the steps of calendar time since those holds started.
-	Seconds    int64
-	LastHeldAt uint32
-	Padding    uint32
+	Seconds       int64
+	LastHoldStart uint32
+	Padding       uint32
 }
 
 // timeGapList is part of the checkpoint format. It is zero until the first gap.
@@ -36,10 +36,10 @@ type timeGapList struct {
 	Count uint32
 	// NextTicket is the first ticket that the current settlement has not visited, or 0 without a settlement.
 	NextTicket uint32
-	// MinHeldAt tells a hold after the last gap from one before it in the same logged second.
-	MinHeldAt uint32
-	Padding   uint32
-	Gaps      [maxTimeGapCount]timeGap // Oldest first.
+	// MinHoldStart tells a hold after the last gap from one before it in the same logged second.
+	MinHoldStart uint32
+	Padding      uint32
+	Gaps         [maxTimeGapCount]timeGap // Oldest first.
 }
 
 func newTimeGapTable(store *statestore.Store, undo *undoLog) table[timeGapList] {
@@ -54,13 +54,13 @@ func (m *Machine) ApplyCalendarStep(step wire.CalendarStep) {
 	m.settleTickets(m.header.get(0).TicketEnd)
 	list := m.timeGaps.mutate(0)
 	if step.Cause == wire.StepUncountedGap {
-		gap := timeGap{LastHeldAt: m.nowCeiling}
+		gap := timeGap{LastHoldStart: m.nowCeiling}
 		if list.Count == maxTimeGapCount {
 			gap.Seconds = unknownGapSeconds
 		} else {
 			list.Count++
 		}
-		list.Gaps[list.Count-1], list.MinHeldAt = gap, gap.LastHeldAt+1
+		list.Gaps[list.Count-1], list.MinHoldStart = gap, gap.LastHoldStart+1
 	} else if list.Count != 0 {
 		list.NextTicket = 1
 	}
@@ -74,8 +74,8 @@ func (m *Machine) ApplyCalendarStep(step wire.CalendarStep) {
 func (m *Machine) advanceTimeGaps() {
 	m.settleTickets(settlementBatchSize)
 	list := m.timeGaps.get(0)
-	m.nowCeiling = max(m.nowCeiling, list.MinHeldAt)
-	if list.Count != 0 && m.now >= list.MinHeldAt+reservation.MaxTimeoutSeconds {
+	m.nowCeiling = max(m.nowCeiling, list.MinHoldStart)
+	if list.Count != 0 && m.now >= list.MinHoldStart+reservation.MaxTimeoutSeconds {
 		*m.timeGaps.mutate(0) = timeGapList{}
 	}
 }
@@ -85,7 +85,7 @@ func (m *Machine) findTimeGap(ticketIndex uint32) *timeGap {
 	list, t := m.timeGaps.get(0), m.tickets.get(ticketIndex)
 	for index := range list.Count {
 		gap := &list.Gaps[index]
-		if t.State == reservation.SeatHeld && ticketIndex >= list.NextTicket && t.HeldAt <= gap.LastHeldAt {
+		if t.State == reservation.SeatHeld && ticketIndex >= list.NextTicket && t.getHoldStart() <= gap.LastHoldStart {
 			return gap
 		}
 	}
@@ -98,7 +98,7 @@ func (m *Machine) getUncountedSeconds(ticketIndex uint32) uint32 {
 	if gap == nil {
 		return 0
 	}
-	return uint32(min(max(gap.Seconds, 0), int64(m.tickets.get(ticketIndex).HeldAt)))
+	return uint32(min(max(gap.Seconds, 0), int64(m.tickets.get(ticketIndex).getHoldStart())))
 }
 
 // getHoldExpiry returns the expiry time that results show, in logged time, or 0 for a sold ticket.
@@ -143,7 +143,7 @@ func (m *Machine) settleTickets(ticketCount uint32) {
 		list.NextTicket++
 	}
 	if list.NextTicket > ticketEnd {
-		*list = timeGapList{MinHeldAt: list.MinHeldAt}
+		*list = timeGapList{MinHoldStart: list.MinHoldStart}
 	}
 }
 
@@ -164,6 +164,6 @@ func (m *Machine) settleTicket(index uint32) {
 		owner.markExpired(t)
 		t.Expiry = m.now
 	}
-	t.HeldAt -= seconds
+	t.setHoldStart(t.getHoldStart() - seconds)
 	m.deadlines.addDeadline(index, m.getDeadline(t))
 }

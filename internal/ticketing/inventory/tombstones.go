@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -138,19 +137,19 @@ func (m *Machine) fitsTombstoneQuota(showIndex uint32, quotaDivisor, count uint6
 	limit, totalCount = limit-detachedCount, totalCount-detachedCount
 	weightedCount := uint64(*m.tombstoneCounts.get(showIndex)) * quotaDivisor
 	return 2*(weightedCount+totalCount) < limit || 2*weightedCount*uint64(m.shows.getEntryCount()) < limit ||
-		m.rulesVersion < wire.RulesVersion2
+		!m.hasRule(ruleShowQuotas)
 }
 
 // recordLoss records that the reservation loses the sold ticket t, and with it a seat of its order line.
 func (m *Machine) recordLoss(owner *ticketOwner, t *ticket, kind lossKind) {
-	if m.rulesVersion == wire.RulesVersion0 {
+	if !m.hasRule(ruleTombstones) {
 		return
 	}
 	line := uint32(t.getLine())
 	if line != 0 {
 		m.addLostBit(owner, makeLineKey(line-1), line-1, lossAny)
 	}
-	if line == 0 || m.rulesVersion >= wire.RulesVersion2 {
+	if line == 0 || m.hasRule(ruleSaleIdentities) {
 		m.addLostBit(owner, makeSeatKey(uint32(owner.section.Key), t.Seat), t.Seat, kind)
 	}
 }
@@ -158,7 +157,7 @@ func (m *Machine) recordLoss(owner *ticketOwner, t *ticket, kind lossKind) {
 func (m *Machine) addLostBit(owner *ticketOwner, key, bitIndex uint32, kind lossKind) {
 	index, bit := m.ensureTombstone(&owner.entry.ID, owner.section.Show, key), uint64(1)<<(bitIndex%64)
 	entry := m.tombstones.entries.mutate(index)
-	if m.rulesVersion >= wire.RulesVersion2 {
+	if m.hasRule(ruleSaleIdentities) {
 		unusedBits := &m.tombstoneKinds.mutate(index).UnusedBits
 		for otherKind := range unusedBits {
 			unusedBits[otherKind] |= bit &^ entry.Bits

@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -37,7 +36,7 @@ func (m *Machine) admitHoldVersion1(event *reservation.Event, showIndex, reserva
 	if refundedCount == 0 {
 		return !isEnded
 	}
-	if heldCount <= refundedCount || m.rulesVersion == wire.RulesVersion0 {
+	if heldCount <= refundedCount || !m.hasRule(ruleTombstones) {
 		return true
 	}
 	digest := computeDigest(eventview.ViewEventBytes(m.chain[:m.chainIndex+1]))

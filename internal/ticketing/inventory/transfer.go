@@ -3,7 +3,6 @@ package inventory
 import (
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -11,7 +10,7 @@ func (m *Machine) transferSeats(event *reservation.Event, result *reservation.Re
 	if event.TargetReservationID.IsZero() || event.TargetReservationID == event.ReservationID {
 		return reservation.StatusInvalidReservationID
 	}
-	if m.rulesVersion == wire.RulesVersion0 {
+	if !m.hasRule(ruleExactRetries) {
 		return m.transferSeatsVersion0(event, result, s)
 	}
 	if received := m.selectReceivedTickets(event, s); received != nil {
@@ -44,7 +43,7 @@ func (m *Machine) checkTransferIsNew(event *reservation.Event, showIndex uint32)
 		}
 	}
 	switch {
-	case m.rulesVersion == wire.RulesVersion1 && transferredCount != 0:
+	case !m.hasRule(ruleSaleIdentities) && transferredCount != 0:
 		return reservation.StatusReservationEnded
 	case transferredCount == event.Quantity && m.mayBeRedelivered(event, showIndex):
 		return reservation.StatusOperationIDRequired
@@ -102,7 +101,7 @@ func (m *Machine) selectReceivedTickets(event *reservation.Event, s *section) []
 	for offset, index := range selected {
 		// The target may have lost the ticket, and got its seat again in another way.
 		t := m.tickets.get(index)
-		if t.Origin&originTransfer == 0 || t.HeldAt != hashTransfer(event, event.Seat+uint32(offset)) {
+		if t.Origin&originTransfer == 0 || t.getTransferHash() != hashTransfer(event, event.Seat+uint32(offset)) {
 			return nil
 		}
 	}
@@ -174,7 +173,7 @@ func (m *Machine) moveTickets(
 		!m.fitsCustomerLimit(showIndex, &event.CustomerID, &event.TargetReservationID, targetIndex,
 			uint32(event.Quantity)):
 		return reservation.StatusCustomerLimitExceeded
-	case m.rulesVersion != wire.RulesVersion0 &&
+	case m.hasRule(ruleTombstones) &&
 		!m.fitsTombstoneQuota(showIndex, transferQuotaDivisor, 2*uint64(event.Quantity)):
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
@@ -197,10 +196,11 @@ func (m *Machine) moveTickets(
 func (m *Machine) moveTicket(event *reservation.Event, source, target *ticketOwner, index, targetSeat uint32) {
 	t, showIndex := m.tickets.mutate(index), source.section.Show
 	sourceSeat, origin := t.Seat, uint16(0)
-	if m.rulesVersion != wire.RulesVersion0 {
+	if m.hasRule(ruleTombstones) {
 		m.recordLoss(source, t, lossAny)
 		m.addTransferTombstone(event, showIndex, sourceSeat, targetSeat)
-		origin, t.HeldAt = originTransfer, hashTransfer(event, sourceSeat)
+		t.setTransferHash(hashTransfer(event, sourceSeat))
+		origin = originTransfer
 	}
 	m.unlinkFromReservation(source, t.Links, 1)
 	m.linkToReservation(target, index, t)

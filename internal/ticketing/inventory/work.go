@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -79,9 +78,9 @@ func (m *Machine) repayWorkDebt(timestamp int64) {
 
 func (m *Machine) updateScanWorkLimit() {
 	switch debt := m.capacity.get(0).WorkDebt; {
-	case m.rulesVersion == wire.RulesVersion0:
+	case !m.hasRule(ruleWorkBudget):
 		m.work.scanWorkLimit = math.MaxInt64
-	case m.rulesVersion >= wire.RulesVersion2:
+	case m.hasRule(ruleUnsharedWorkBudget):
 		m.work.scanWorkLimit = requestScanBudget
 	case debt < maxWorkDebt:
 		m.work.scanWorkLimit = requestScanBudget - debt
@@ -92,7 +91,7 @@ func (m *Machine) updateScanWorkLimit() {
 
 // chargeWorkDebt ends a request that has exceeded its allowance.
 func (m *Machine) chargeWorkDebt() {
-	if m.rulesVersion != wire.RulesVersion1 {
+	if !m.hasRule(ruleWorkBudget) || m.hasRule(ruleUnsharedWorkBudget) {
 		return
 	}
 	capacity := m.capacity.mutate(0)
@@ -187,7 +186,7 @@ func estimateResizeWork(s *section, capacity uint32) int64 {
 
 // reserveAdministrationWork reports whether the request's administration events may do work more units.
 func (m *Machine) reserveAdministrationWork(work int64) bool {
-	if m.work.administrationWork+work > administrationBudget && m.rulesVersion != wire.RulesVersion0 {
+	if m.work.administrationWork+work > administrationBudget && m.hasRule(ruleWorkBudget) {
 		return false
 	}
 	m.work.administrationWork += work
@@ -197,7 +196,7 @@ func (m *Machine) reserveAdministrationWork(work int64) bool {
 // prepareChain does the scans and the expirations that the events of a linked chain need. Inside the
 // chain, each rollback would undo them and the next chain would repeat them. No result depends on it.
 func (m *Machine) prepareChain(events []reservation.Event) {
-	if m.rulesVersion == wire.RulesVersion0 {
+	if !m.hasRule(ruleWorkBudget) {
 		m.prepareSearches(events)
 		return
 	}
