@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // checkArchive requires that the shared archive holds only committed prepares. Unless a disk has
 // lost data, it must also hold every executed op. It then restores the backups.
 func (s *simulation) checkArchive() {
-	archive, hasArchive := s.parameters.storage.Archive.(*storage.MemoryFileSystem)
+	archive, hasArchive := s.parameters.storage.Archive.(*vfs.MemoryFileSystem)
 	if !hasArchive {
 		return
 	}

@@ -2,14 +2,14 @@ package simulator
 
 import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // disk is a replica's file system and what the simulator knows about it.
 type disk struct {
-	*storage.MemoryFileSystem
+	*vfs.MemoryFileSystem
 	// images are earlier copies, to which a fault can roll the disk back.
-	images []*storage.MemoryFileSystem
+	images []*vfs.MemoryFileSystem
 	// crashKind is how the process ends at a scheduled CrashAtCall.
 	crashKind stopKind
 

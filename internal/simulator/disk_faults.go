@@ -6,7 +6,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 func (s *simulation) scheduleStorageCrash(node *replicaNode) {
@@ -106,12 +106,12 @@ func (s *simulation) forgetAcknowledgement(node *replicaNode) {
 	})
 }
 
-func (s *simulation) newFileSystem() *storage.MemoryFileSystem {
-	return storage.NewMemoryFileSystem(s.parameters.blockSize, s.random.Uint64())
+func (s *simulation) newFileSystem() *vfs.MemoryFileSystem {
+	return vfs.NewMemoryFileSystem(s.parameters.blockSize, s.random.Uint64())
 }
 
 // replaceDisk keeps the watermark in half of the cases.
-func (s *simulation) replaceDisk(node *replicaNode, fileSystem *storage.MemoryFileSystem) {
+func (s *simulation) replaceDisk(node *replicaNode, fileSystem *vfs.MemoryFileSystem) {
 	s.restartReplica(node, drawOneOf(s.random, stopKill, stopPowerLoss))
 	node.disk.MemoryFileSystem = fileSystem
 }

@@ -5,11 +5,12 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // machine is what a replica has left on a machine that keeps running without it.
 type machine struct {
-	fileSystem *storage.MemoryFileSystem
+	fileSystem *vfs.MemoryFileSystem
 	watermark  storage.MemoryWatermarkStore
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
 	"github.com/palomar-seats/packlog/statestore"
@@ -108,7 +109,7 @@ func drawParameters(random *rand.Rand) parameters {
 		p.session.IdleTimeout = drawOneOf(random, 500*millisecond, 1500*millisecond)
 	}
 	if random.IntN(5) == 0 {
-		p.storage.Archive = storage.NewMemoryFileSystem(32, 0)
+		p.storage.Archive = vfs.NewMemoryFileSystem(32, 0)
 	}
 	p.drawGatewayAndClientOptions(random)
 	p.drawReplicaLimits(random)

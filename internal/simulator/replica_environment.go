@@ -7,7 +7,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // startWallTime is the true wall clock at simulated time 0, as a distance from the Unix epoch.
@@ -58,7 +58,7 @@ func (n *replicaNode) Submit(done func(), stages ...replica.Stage) {
 	n.postInOrder(&n.workerTimes[worker], delay, func() {
 		stages[0].Run()
 		if n.disk.HasCrashed() {
-			n.handleFailure(storage.ErrCrashed)
+			n.handleFailure(vfs.ErrCrashed)
 			return
 		}
 		if worker.IsLog() || worker == replica.WorkerCheckpoint {

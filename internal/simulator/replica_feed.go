@@ -6,7 +6,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
@@ -59,7 +59,7 @@ func (n *replicaNode) maintainFeed() {
 func (n *replicaNode) stopIfCrashed() (hasCrashed bool) {
 	hasCrashed = n.disk.HasCrashed()
 	if hasCrashed {
-		n.handleFailure(storage.ErrCrashed)
+		n.handleFailure(vfs.ErrCrashed)
 	}
 	return hasCrashed
 }

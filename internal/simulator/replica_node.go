@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const meanReopenDelay = 50 * time.Millisecond
@@ -205,9 +206,9 @@ func (n *replicaNode) handleFailure(err error) {
 	case n.disk.HasCrashed():
 		n.counters[CounterCrashInStorageCall]++
 		kind = n.disk.crashKind
-	case errors.Is(err, storage.ErrSyncFailed):
+	case errors.Is(err, vfs.ErrSyncFailed):
 		n.counters[CounterFailedSync]++
-	case errors.Is(err, storage.ErrNoSpace) && n.core == nil:
+	case errors.Is(err, vfs.ErrNoSpace) && n.core == nil:
 	case errors.Is(err, wire.ErrUnknownRules) && n.isReplaced:
 	case errors.Is(err, replica.ErrReopen) && n.disk.isFaulty():
 		n.counters[CounterReopen]++

@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 // runArchiveTimer stands in for the archiver goroutines of the replicas, and for an operator who
 // takes backups during the faults. It also makes the archive unwritable at times.
 func (s *simulation) runArchiveTimer() {
-	archive, hasArchive := s.parameters.storage.Archive.(*storage.MemoryFileSystem)
+	archive, hasArchive := s.parameters.storage.Archive.(*vfs.MemoryFileSystem)
 	if !hasArchive {
 		return
 	}
@@ -60,7 +61,7 @@ func (s *simulation) takeBackup(node *replicaNode) {
 // waitUntilArchived waits until every replica has archived the last executed op, which no later op
 // proves committed. Every acknowledged request is at or before that op. One replica is not enough,
 // because its archive has a gap where it installed a checkpoint.
-func (s *simulation) waitUntilArchived(archive *storage.MemoryFileSystem) {
+func (s *simulation) waitUntilArchived(archive *vfs.MemoryFileSystem) {
 	archive.SetCapacity(0)
 	s.waitUntil("the last op is archived", func() bool {
 		lastOp, isArchived := uint64(len(s.oracle.log)), true
@@ -120,7 +121,7 @@ func (s *simulation) restoreState(
 
 // computeStateHash writes the checkpoint that a restore would write.
 func computeStateHash(state *replay.State) wire.Checksum {
-	target, err := storage.Open(storage.NewMemoryFileSystem(32, 0), storage.Identity{}, storage.Options{Secret: 1})
+	target, err := storage.Open(vfs.NewMemoryFileSystem(32, 0), storage.Identity{}, storage.Options{Secret: 1})
 	requireNoError(err, "open the restored directory")
 	manifest, err := backup.WriteCheckpoint(context.Background(), target, state, state.Head)
 	requireNoError(err, "write the restored checkpoint")

@@ -3,7 +3,7 @@ package simulator
 import (
 	"bytes"
 
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // spoolFaultProbability is that of a failed write, a lost write and a corrupt read each, while faults are injected.
@@ -27,7 +27,7 @@ func (f *spoolFile) WriteAt(data []byte, offset int64) (int, error) {
 	}
 	hasFailed, isLost := f.drawFault(), f.drawFault()
 	if hasFailed {
-		return 0, storage.ErrNoSpace
+		return 0, vfs.ErrNoSpace
 	}
 	if !isLost {
 		f.slots[offset] = bytes.Clone(data)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const archiveNameFormat = "%32s-%020d-%020d-replica-%d.archive"
@@ -36,7 +37,7 @@ func ParseArchiveName(name string) (file ArchiveFile, isValid bool) {
 }
 
 // ListArchive returns the files of an archive directory ordered by first op.
-func ListArchive(archive FileSystem) ([]ArchiveFile, error) {
+func ListArchive(archive vfs.FileSystem) ([]ArchiveFile, error) {
 	names, err := archive.List()
 	if err != nil {
 		return nil, err
@@ -53,7 +54,7 @@ func ListArchive(archive FileSystem) ([]ArchiveFile, error) {
 
 // Read returns the verified prepares of the file. With ErrCorrupt it returns
 // those before the corruption.
-func (a ArchiveFile) Read(archive FileSystem) ([]*wire.Prepare, error) {
+func (a ArchiveFile) Read(archive vfs.FileSystem) ([]*wire.Prepare, error) {
 	data, err := a.readContent(archive)
 	if err != nil {
 		return nil, err
@@ -66,8 +67,8 @@ func (a ArchiveFile) Read(archive FileSystem) ([]*wire.Prepare, error) {
 }
 
 // readContent returns the bytes of the file, or of a longer file that has replaced it since it was listed.
-func (a ArchiveFile) readContent(archive FileSystem) ([]byte, error) {
-	data, err := ReadFile(archive, a.GetName(), nil)
+func (a ArchiveFile) readContent(archive vfs.FileSystem) ([]byte, error) {
+	data, err := vfs.ReadFile(archive, a.GetName(), nil)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return data, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -33,7 +34,7 @@ func (l *Log) writeArchiveFile(firstOp, minLastOp, lastOp uint64) (_ ArchiveFile
 	if err != nil {
 		return ArchiveFile{}, 0, err
 	}
-	defer closeFile(file)
+	defer vfs.CloseFile(file)
 	writer := newSequentialWriter(file, archiveIOSize, archive.GetBlockSize())
 	writer.write(encodeEnvelope(kindArchive, wire.ClusterID(historyID), nil))
 	nextOp, err := l.copyRecords(writer, firstOp, lastOp)
@@ -103,7 +104,7 @@ func (l *Log) getArchiveRate() (int64, error) {
 
 // sequentialWriter writes a byte stream in aligned pieces. Its first error is final.
 type sequentialWriter struct {
-	file      File
+	file      vfs.File
 	blockSize int
 	buffer    []byte
 	offset    int64
@@ -112,8 +113,8 @@ type sequentialWriter struct {
 	err    error
 }
 
-func newSequentialWriter(file File, bufferSize, blockSize int) *sequentialWriter {
-	buffer := AllocateBuffer(min(bufferSize, 256*blockSize), blockSize)
+func newSequentialWriter(file vfs.File, bufferSize, blockSize int) *sequentialWriter {
+	buffer := vfs.AllocateBuffer(min(bufferSize, 256*blockSize), blockSize)
 	return &sequentialWriter{file: file, blockSize: blockSize, buffer: buffer[:0], hasher: xxh3.New()}
 }
 
@@ -128,7 +129,7 @@ func (w *sequentialWriter) write(data []byte) {
 }
 
 func (w *sequentialWriter) flush() {
-	blocks := w.buffer[:alignUp(len(w.buffer), w.blockSize)]
+	blocks := w.buffer[:vfs.AlignUp(len(w.buffer), w.blockSize)]
 	clear(blocks[len(w.buffer):])
 	_, _ = w.hasher.Write(blocks) // It never fails.
 	w.err = w.file.Write(blocks, w.offset)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -29,7 +30,7 @@ func (a ArchivedCheckpoint) GetName() string {
 }
 
 // ListArchivedCheckpoints returns the checkpoints of an archive directory.
-func ListArchivedCheckpoints(archive FileSystem) ([]ArchivedCheckpoint, error) {
+func ListArchivedCheckpoints(archive vfs.FileSystem) ([]ArchivedCheckpoint, error) {
 	names, err := archive.List()
 	var checkpoints []ArchivedCheckpoint
 	for _, name := range names {
@@ -46,7 +47,7 @@ func ListArchivedCheckpoints(archive FileSystem) ([]ArchivedCheckpoint, error) {
 
 // ArchiveCheckpoint copies the latest or a pinned checkpoint to archive at up to bytesPerSecond (0 is unlimited).
 func (s *Storage) ArchiveCheckpoint(
-	ctx context.Context, manifest *Manifest, archive FileSystem, bytesPerSecond int64,
+	ctx context.Context, manifest *Manifest, archive vfs.FileSystem, bytesPerSecond int64,
 ) error {
 	historyID, replicaIndex := s.GetHistoryID(), s.identity.ReplicaIndex
 	name := ArchivedCheckpoint{historyID, manifest.Head.Op, manifest.Head.Offset, replicaIndex}.GetName()
@@ -67,8 +68,8 @@ func (s *Storage) ArchiveCheckpoint(
 }
 
 // ReadManifest returns the manifest for Load.
-func (a ArchivedCheckpoint) ReadManifest(archive FileSystem) (*Manifest, error) {
-	data, err := ReadRange(archive, a.GetName(), 0, envelopeHeaderSize)
+func (a ArchivedCheckpoint) ReadManifest(archive vfs.FileSystem) (*Manifest, error) {
+	data, err := vfs.ReadRange(archive, a.GetName(), 0, envelopeHeaderSize)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +78,7 @@ func (a ArchivedCheckpoint) ReadManifest(archive FileSystem) (*Manifest, error) 
 		return nil, err
 	}
 	size := envelopeHeaderSize + int(min(header.PayloadSize, maxArchivedManifestSize))
-	if data, err = ReadRange(archive, a.GetName(), 0, size); err != nil {
+	if data, err = vfs.ReadRange(archive, a.GetName(), 0, size); err != nil {
 		return nil, err
 	}
 	manifest, err := ParseManifest(data)
@@ -92,13 +93,13 @@ func (a ArchivedCheckpoint) ReadManifest(archive FileSystem) (*Manifest, error) 
 
 // Load calls loadChunk with the verified data of each chunk, which is valid during the call.
 func (a ArchivedCheckpoint) Load(
-	archive FileSystem, manifest *Manifest, loadChunk func(id uint64, data []byte) error,
+	archive vfs.FileSystem, manifest *Manifest, loadChunk func(id uint64, data []byte) error,
 ) (err error) {
 	offset := int64(len(manifest.Encode()))
 	var unread, buffer []byte
 	for _, chunk := range manifest.Chunks {
 		if len(unread) < int(chunk.StoredSize) {
-			unread, err = ReadRange(archive, a.GetName(), offset, max(int(chunk.StoredSize), archiveIOSize))
+			unread, err = vfs.ReadRange(archive, a.GetName(), offset, max(int(chunk.StoredSize), archiveIOSize))
 			if err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -140,7 +141,7 @@ func (l *Log) archiveCommitted(isPartialAllowed bool) {
 
 func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
 	a := &l.archiver
-	historyID, directoryID := l.getHistoryID(), getDirectoryID(l.options.Archive)
+	historyID, directoryID := l.getHistoryID(), vfs.GetDirectoryID(l.options.Archive)
 	if historyID != a.historyID || directoryID != a.directoryID {
 		a.historyID, a.directoryID, a.isListed, a.shortFile = historyID, directoryID, false, ArchiveFile{}
 	}

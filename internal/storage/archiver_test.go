@@ -9,13 +9,14 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-func openArchivedStorage(t *testing.T, archive FileSystem, useGoroutines bool) *Storage {
+func openArchivedStorage(t *testing.T, archive vfs.FileSystem, useGoroutines bool) *Storage {
 	options := Options{SegmentSize: 1 << 20, RetentionBytes: 1 << 30, Archive: archive, UseGoroutines: useGoroutines}
-	storage := openStorage(t, NewMemoryFileSystem(testBlockSize, 1), options)
-	t.Cleanup(func() { closeFile(storage) })
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
+	t.Cleanup(func() { vfs.CloseFile(storage) })
 	return storage
 }
 
@@ -27,14 +28,14 @@ func commitAndArchive(t *testing.T, storage *Storage, prepares []*wire.Prepare) 
 	}
 }
 
-func listArchive(t *testing.T, archive FileSystem) []ArchiveFile {
+func listArchive(t *testing.T, archive vfs.FileSystem) []ArchiveFile {
 	files, err := ListArchive(archive)
 	require.NoError(t, err)
 	return files
 }
 
 func TestLastOpIsArchivedOnlyOnceItIsCommitted(t *testing.T) {
-	storage := openArchivedStorage(t, NewMemoryFileSystem(testBlockSize, 1), false)
+	storage := openArchivedStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), false)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3)
 	appendEach(t, storage, prepares)
 	for _, step := range []struct {
@@ -53,7 +54,7 @@ func TestLastOpIsArchivedOnlyOnceItIsCommitted(t *testing.T) {
 }
 
 func TestLightLoadExtendsOneArchiveFile(t *testing.T) {
-	archive := NewMemoryFileSystem(testBlockSize, 1)
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	storage := openArchivedStorage(t, archive, false)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 50)
 	commitAndArchive(t, storage, prepares[:10])
@@ -69,7 +70,7 @@ func TestLightLoadExtendsOneArchiveFile(t *testing.T) {
 }
 
 // appendOnlyFileSystem refuses to delete archive files.
-type appendOnlyFileSystem struct{ FileSystem }
+type appendOnlyFileSystem struct{ vfs.FileSystem }
 
 func (f appendOnlyFileSystem) Remove(name string) error {
 	if _, isArchiveFile := ParseArchiveName(name); isArchiveFile {
@@ -79,7 +80,7 @@ func (f appendOnlyFileSystem) Remove(name string) error {
 }
 
 func TestArchiveThatRefusesDeletionGetsOneOverlap(t *testing.T) {
-	archive := appendOnlyFileSystem{NewMemoryFileSystem(testBlockSize, 1)}
+	archive := appendOnlyFileSystem{vfs.NewMemoryFileSystem(testBlockSize, 1)}
 	commitAndArchive(t, openArchivedStorage(t, archive, false), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 20))
 	var storedCount uint64
 	for _, file := range listArchive(t, archive) {
@@ -91,7 +92,7 @@ func TestArchiveThatRefusesDeletionGetsOneOverlap(t *testing.T) {
 }
 
 func TestSecondHistoryIsArchivedSeparately(t *testing.T) {
-	archive := NewMemoryFileSystem(testBlockSize, 1)
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	commitAndArchive(t, openArchivedStorage(t, archive, false), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 9))
 	second, secondID := openArchivedStorage(t, archive, false), wire.HistoryID{9}
 	require.NoError(t, second.WriteMetadata(Metadata{HistoryID: secondID}))
@@ -105,7 +106,7 @@ func TestSecondHistoryIsArchivedSeparately(t *testing.T) {
 func TestArchiveDirectoryIsCreatedOncePossible(t *testing.T) {
 	obstacle := filepath.Join(t.TempDir(), "volume")
 	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
-	archive := NewArchiveFileSystem(filepath.Join(obstacle, "replica-1"))
+	archive := vfs.NewArchiveFileSystem(filepath.Join(obstacle, "replica-1"))
 	storage := openArchivedStorage(t, archive, false)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 9)
 	commitAndArchive(t, storage, prepares[:3])
@@ -124,7 +125,7 @@ func TestArchiveDirectoryIsCreatedOncePossible(t *testing.T) {
 
 // stalledFileSystem blocks like an unreachable network file system until resume is closed.
 type stalledFileSystem struct {
-	FileSystem
+	vfs.FileSystem
 	resume chan struct{}
 }
 
@@ -134,7 +135,7 @@ func (f stalledFileSystem) SyncDirectory() error {
 }
 
 func TestStalledArchiveDelaysNothingAndShowsAsLag(t *testing.T) {
-	archive := stalledFileSystem{NewMemoryFileSystem(testBlockSize, 1), make(chan struct{})}
+	archive := stalledFileSystem{vfs.NewMemoryFileSystem(testBlockSize, 1), make(chan struct{})}
 	storage := openArchivedStorage(t, archive, true)
 	commitAndArchive(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3))
 	if status := storage.Log.GetStatus(); status.ArchiveLag == 0 || status.ArchivedOp != 0 {
@@ -149,9 +150,9 @@ func TestStalledArchiveDelaysNothingAndShowsAsLag(t *testing.T) {
 
 func TestReplacedArchiveDirectoryGetsTheRetainedLog(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "replica-1")
-	archive := NewArchiveFileSystem(directory)
+	archive := vfs.NewArchiveFileSystem(directory)
 	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30, Archive: archive}
-	storage := openStorage(t, NewMemoryFileSystem(testBlockSize, 1), options)
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 30)
 	commitAndArchive(t, storage, prepares[:29])
 	// This is what the replica sees when a volume is mounted late.

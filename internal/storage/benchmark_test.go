@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -15,7 +16,7 @@ import (
 // and 1 GiB of log after the checkpoint.
 func BenchmarkRestart(b *testing.B) {
 	const chunkSize, size = 64 << 10, 1 << 30
-	fileSystem, err := NewOSFileSystem(b.TempDir())
+	fileSystem, err := vfs.NewOSFileSystem(b.TempDir())
 	require.NoError(b, err)
 	options := Options{RetentionBytes: 4 << 30, UseGoroutines: true}
 	storage := openStorage(b, fileSystem, options)
@@ -68,15 +69,15 @@ func BenchmarkAppend(b *testing.B) {
 
 func measureAppends(b *testing.B, mode string) {
 	const prepareSize = 64 << 10
-	fileSystem, err := NewOSFileSystem(b.TempDir())
+	fileSystem, err := vfs.NewOSFileSystem(b.TempDir())
 	require.NoError(b, err)
 	options := Options{RetentionBytes: 4 << 30, UseGoroutines: mode != "extending", CheckpointBytesPerSecond: 256 << 20}
 	if mode == "archiving" {
-		options.Archive, err = NewOSFileSystem(b.TempDir())
+		options.Archive, err = vfs.NewOSFileSystem(b.TempDir())
 		require.NoError(b, err)
 	}
 	storage := openStorage(b, fileSystem, options)
-	defer closeFile(storage)
+	defer vfs.CloseFile(storage)
 	body := drawBytes(newRandom(1), prepareSize)
 	appendNext := func() time.Duration {
 		head := storage.Log.GetHead()

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -39,7 +40,7 @@ func TestPinnedCheckpointSurvivesAndSpaceIsReused(t *testing.T) {
 		require.NoError(t, err)
 	}
 	requireChunks(t, storage, pinned, pinnedChunks)
-	if size, limit := len(fileSystem.files[chunkFileName].data), 3*12*512; size > limit {
+	if size, limit := len(fileSystem.GetContent(chunkFileName)), 3*12*512; size > limit {
 		t.Fatalf("the chunk file has %d bytes, expected at most %d", size, limit)
 	}
 	storage.Checkpoints.Unpin(pinned)
@@ -67,7 +68,7 @@ func TestInstallFetchesOnlyChangedAndCorruptChunks(t *testing.T) {
 	fileSystem, receiver, prepares := createLog(t, 1, 2)
 	old, err := writeCheckpoint(receiver, prepares[0].PrepareHeader, chunks)
 	require.NoError(t, err)
-	fileSystem.files[chunkFileName].data[old.offsets[0]] ^= 1
+	fileSystem.GetContent(chunkFileName)[old.offsets[0]] ^= 1
 	_, err = loadCheckpoint(receiver, old)
 	require.ErrorIs(t, err, ErrCorrupt, "chunk 0x1")
 
@@ -135,7 +136,7 @@ func checkZeroRunsRoundTrip(t *testing.T, data []byte) {
 
 func TestCheckpointWritesAreAtMostChunkWriteSize(t *testing.T) {
 	const chunkSize, writeCount = 64 << 10, 16
-	fileSystem, random := NewMemoryFileSystem(4096, 1), newRandom(1)
+	fileSystem, random := vfs.NewMemoryFileSystem(4096, 1), newRandom(1)
 	writer, err := openStorage(t, fileSystem, testOptions).Checkpoints.Begin(wire.PrepareHeader{Op: 1})
 	require.NoError(t, err)
 	defer writer.Abort()

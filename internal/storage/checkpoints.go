@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -23,10 +24,10 @@ var ErrBusy = errors.New("another checkpoint is being written")
 // share unchanged chunks in one file, and a new checkpoint overwrites only
 // blocks that none of them uses. Its methods are safe for concurrent use.
 type Checkpoints struct {
-	fileSystem   FileSystem
+	fileSystem   vfs.FileSystem
 	clusterID    wire.ClusterID
 	options      Options
-	file         File
+	file         vfs.File
 	manifestFile *mirroredFile
 
 	mutex  sync.Mutex
@@ -42,7 +43,7 @@ type Checkpoints struct {
 }
 
 func openCheckpoints(
-	fileSystem FileSystem, clusterID wire.ClusterID, options Options, manifestFile *mirroredFile, latest *Manifest,
+	fileSystem vfs.FileSystem, clusterID wire.ClusterID, options Options, manifestFile *mirroredFile, latest *Manifest,
 ) (*Checkpoints, error) {
 	if manifestFile.isLost || manifestFile.hasValue && !manifestFile.areCopiesEqual {
 		if err := manifestFile.write(encodeStoredManifest(latest)); err != nil {
@@ -55,7 +56,7 @@ func openCheckpoints(
 		return nil, err
 	}
 	if err := fileSystem.SyncDirectory(); err != nil {
-		closeFile(file)
+		vfs.CloseFile(file)
 		return nil, err
 	}
 	c := &Checkpoints{
@@ -69,7 +70,7 @@ func openCheckpoints(
 	return c, nil
 }
 
-func (c *Checkpoints) close() { closeFile(c.file) }
+func (c *Checkpoints) close() { vfs.CloseFile(c.file) }
 
 // GetLatest returns the latest durable checkpoint, or nil.
 func (c *Checkpoints) GetLatest() *Manifest {
@@ -126,7 +127,7 @@ func (c *Checkpoints) ReadStoredChunk(manifest *Manifest, index int) ([]byte, er
 		return nil, fmt.Errorf("chunk index %d is outside the %d chunks of the checkpoint", index, len(manifest.Chunks))
 	}
 	chunk := manifest.Chunks[index]
-	buffer := AllocateBuffer(int(chunk.StoredSize), c.fileSystem.GetBlockSize())
+	buffer := vfs.AllocateBuffer(int(chunk.StoredSize), c.fileSystem.GetBlockSize())
 	byteCount, err := c.file.Read(buffer, manifest.offsets[index])
 	if err != nil {
 		return nil, err
@@ -196,7 +197,7 @@ func (c *Checkpoints) readChunks(manifest *Manifest, newVisitor func() func(inde
 		return func(groupIndex int) error {
 			group := groups[groupIndex]
 			start := manifest.offsets[group[0]]
-			buffer = GrowBuffer(buffer, int(getEnd(group[len(group)-1])-start), c.fileSystem.GetBlockSize())
+			buffer = vfs.GrowBuffer(buffer, int(getEnd(group[len(group)-1])-start), c.fileSystem.GetBlockSize())
 			byteCount, err := c.file.Read(buffer, start)
 			for _, index := range group {
 				if err == nil {

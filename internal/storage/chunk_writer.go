@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // chunkWriteSize bounds one write of adjacent chunks, and so the time for which
@@ -27,7 +29,8 @@ func newExtentAllocator(manifests []*Manifest, blockSize int) *extentAllocator {
 	var used []extent
 	for _, manifest := range manifests {
 		for index, offset := range manifest.offsets {
-			used = append(used, extent{offset, offset + alignUp(int64(manifest.Chunks[index].StoredSize), blockSize)})
+			used = append(used, extent{offset,
+				offset + vfs.AlignUp(int64(manifest.Chunks[index].StoredSize), blockSize)})
 		}
 	}
 	slices.SortFunc(used, func(a, b extent) int { return cmp.Compare(a.start, b.start) })
@@ -101,7 +104,7 @@ func (w *chunkWriter) findInBase(id uint64) (int, bool) {
 // writeStored queues a stored chunk and returns its offset. A failure is left in err.
 func (w *chunkWriter) writeStored(stored []byte) int64 {
 	blockSize := w.checkpoints.fileSystem.GetBlockSize()
-	size := alignUp(len(stored), blockSize)
+	size := vfs.AlignUp(len(stored), blockSize)
 	offset := w.allocator.allocate(int64(size))
 	writeSize := min(chunkWriteSize, 64*blockSize)
 	if offset != w.pendingOffset+int64(len(w.pending)) || len(w.pending)+size > min(cap(w.pending), writeSize) {
@@ -154,9 +157,9 @@ func (w *chunkWriter) abort() {
 	c := w.checkpoints
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if w.err != nil && !errors.Is(w.err, ErrNoSpace) {
+	if w.err != nil && !errors.Is(w.err, vfs.ErrNoSpace) {
 		c.failure = fmt.Errorf("checkpoints are unusable after a failed write: %w", w.err)
 	}
-	c.retained.isDiskFull.Store(errors.Is(w.err, ErrNoSpace))
+	c.retained.isDiskFull.Store(errors.Is(w.err, vfs.ErrNoSpace))
 	c.isWriting, w.err = false, errWriterFinished
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -38,7 +39,7 @@ func TestDamageSurvivesACrashDuringOpen(t *testing.T) {
 		getRecordBytes(fileSystem, storage.Log, 5)[0] ^= 1
 		fileSystem.RestartProcess()
 		fileSystem.CrashAtCall(callIndex)
-		if _, err := Open(fileSystem, testIdentity, testOptions); err != nil && !errors.Is(err, ErrCrashed) {
+		if _, err := Open(fileSystem, testIdentity, testOptions); err != nil && !errors.Is(err, vfs.ErrCrashed) {
 			t.Fatal(err)
 		}
 		recovered := reopenAfterPowerLoss(t, fileSystem).Recovered
@@ -50,10 +51,10 @@ func TestDamageSurvivesACrashDuringOpen(t *testing.T) {
 }
 
 func TestLastRecordIsProvenSyncedByCloseOrRestart(t *testing.T) {
-	for name, proveSynced := range map[string]func(*MemoryFileSystem, *Storage){
-		"close":   func(_ *MemoryFileSystem, storage *Storage) { require.NoError(t, storage.Close()) },
-		"restart": func(fileSystem *MemoryFileSystem, _ *Storage) { reopenAfterPowerLoss(t, fileSystem) },
-		"nothing": func(*MemoryFileSystem, *Storage) {},
+	for name, proveSynced := range map[string]func(*vfs.MemoryFileSystem, *Storage){
+		"close":   func(_ *vfs.MemoryFileSystem, storage *Storage) { require.NoError(t, storage.Close()) },
+		"restart": func(fileSystem *vfs.MemoryFileSystem, _ *Storage) { reopenAfterPowerLoss(t, fileSystem) },
+		"nothing": func(*vfs.MemoryFileSystem, *Storage) {},
 	} {
 		fileSystem, storage, prepares := createLog(t, 1, 3)
 		proveSynced(fileSystem, storage)
@@ -80,7 +81,7 @@ func TestCorruptReplacementDoesNotResurrectTheOldSuffix(t *testing.T) {
 		appendEach(t, storage, replacement)
 		expected := prepares[:3:3]
 		if isMarkerCorrupt {
-			fileSystem.files[getSegmentName(storage.Log.findSegment(4).fileNumber)].data[0] ^= 1
+			fileSystem.GetContent(getSegmentName(storage.Log.findSegment(4).fileNumber))[0] ^= 1
 			expected = append(expected, replacement...)
 		} else {
 			clear(getRecordBytes(fileSystem, storage.Log, 4))
@@ -98,14 +99,14 @@ func TestLostSegmentStartAfterAFullDiskVoidsNoLaterSegment(t *testing.T) {
 		failed := wire.NewPrepare(wire.PrepareHeader{Parent: head.Checksum, View: 1, Op: head.Op + 1},
 			[][]byte{make([]byte, failedSize)})
 		fileSystem.SetCapacity(fileSystem.GetUsedBytes() + 3*testBlockSize)
-		require.ErrorIs(t, storage.Log.Append([]*wire.Prepare{failed}), ErrNoSpace, "")
+		require.ErrorIs(t, storage.Log.Append([]*wire.Prepare{failed}), vfs.ErrNoSpace, "")
 		fileSystem.SetCapacity(0)
 
-		file := fileSystem.files[getSegmentName(storage.Log.startFile.number)]
-		failedStart := slices.Clone(file.data)
+		fileName := getSegmentName(storage.Log.startFile.number)
+		failedStart := slices.Clone(fileSystem.GetContent(fileName))
 		prepares = append(prepares, buildChain(newRandom(2), head, 2, 2)...)
 		appendEach(t, storage, prepares[3:])
-		copy(file.data, failedStart)
+		copy(fileSystem.GetContent(fileName), failedStart)
 
 		storage = reopenAfterPowerLoss(t, fileSystem)
 		requireRecovered(t, storage, prepares, false)
@@ -123,9 +124,9 @@ func TestTruncationOfALostSegmentSurvivesRestarts(t *testing.T) {
 	_, err := writeCheckpoint(storage, head, nil)
 	require.NoError(t, err)
 	require.NoError(t, storage.Log.Reset(head))
-	resetFile := fileSystem.files[getSegmentName(storage.Log.getNewestDescriptor().fileNumber)]
+	resetFileName := getSegmentName(storage.Log.getNewestDescriptor().fileNumber)
 	reopenAfterPowerLoss(t, fileSystem)
-	clear(resetFile.data)
+	clear(fileSystem.GetContent(resetFileName))
 
 	for range 3 {
 		_, err := reopenAfterPowerLoss(t, fileSystem).Log.Read(head.Op, head.Op, 0)
@@ -135,8 +136,8 @@ func TestTruncationOfALostSegmentSurvivesRestarts(t *testing.T) {
 
 func TestLostErasureDoesNotResurrectReplacedOps(t *testing.T) {
 	fileSystem, storage, prepares := createLog(t, 1, 2)
-	firstFile := fileSystem.files[getSegmentName(storage.Log.getNewestDescriptor().fileNumber)]
-	unerased := slices.Clone(firstFile.data)
+	firstFileName := getSegmentName(storage.Log.getNewestDescriptor().fileNumber)
+	unerased := slices.Clone(fileSystem.GetContent(firstFileName))
 	replacement := buildChain(newRandom(2), prepares[0].PrepareHeader, 2, 5)
 	appendEach(t, storage, replacement)
 	head := replacement[4].PrepareHeader
@@ -149,7 +150,7 @@ func TestLostErasureDoesNotResurrectReplacedOps(t *testing.T) {
 	for range 2 {
 		require.NoError(t, storage.Log.writeMarkerSegment(head.GetPosition(), head.Op))
 	}
-	copy(firstFile.data, unerased)
+	copy(fileSystem.GetContent(firstFileName), unerased)
 
 	_, err = reopenAfterPowerLoss(t, fileSystem).Log.Read(2, 2, 0)
 	require.ErrorIs(t, err, ErrNotRetained, "")
@@ -172,10 +173,10 @@ func TestRecordHeaderInsideClientDataIsIgnored(t *testing.T) {
 // createRecycledDirectory returns a closed directory whose segments have been
 // recycled and whose log has had suffixes replaced. inject runs once, midway.
 func createRecycledDirectory(
-	t *testing.T, seed uint64, inject func(*MemoryFileSystem),
-) (*MemoryFileSystem, modelState) {
+	t *testing.T, seed uint64, inject func(*vfs.MemoryFileSystem),
+) (*vfs.MemoryFileSystem, modelState) {
 	random := newRandom(seed)
-	fileSystem := NewMemoryFileSystem(testBlockSize, seed)
+	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, seed)
 	storage := openStorage(t, fileSystem, Options{SegmentSize: 2048, RetentionBytes: 8192})
 	state := modelState{chunks: map[uint64][]byte{}}
 	injectionRound := 6 + random.IntN(6)
@@ -212,7 +213,7 @@ func createRecycledDirectory(
 		}
 	}
 	// Losing the very last write leaves no evidence, so the fault must precede Close.
-	if fileSystem.faults.misdirectNextWrite {
+	if fileSystem.IsMisdirectionPending() {
 		require.NoError(t, storage.WriteMetadata(state.metadata))
 	}
 	require.NoError(t, storage.Close())
@@ -222,19 +223,11 @@ func createRecycledDirectory(
 // TestOneFaultIsHarmlessOrReported covers padding, spare files, recycled
 // segments and both copies of the metadata and the manifest.
 func TestOneFaultIsHarmlessOrReported(t *testing.T) {
-	pickFile := func(fileSystem *MemoryFileSystem) *memoryInode { return fileSystem.files[fileSystem.drawFileName()] }
-	faults := map[string]func(*MemoryFileSystem){
-		"bit flip":          func(fileSystem *MemoryFileSystem) { fileSystem.FlipRandomBit() },
-		"misdirected write": (*MemoryFileSystem).MisdirectNextWrite,
-		"zeroed block": func(fileSystem *MemoryFileSystem) {
-			data := pickFile(fileSystem).data
-			clear(data[fileSystem.random.IntN(len(data)/testBlockSize)*testBlockSize:][:testBlockSize])
-		},
-		"truncated file": func(fileSystem *MemoryFileSystem) {
-			inode := pickFile(fileSystem)
-			inode.data = inode.data[:fileSystem.random.IntN(len(inode.data)/testBlockSize)*testBlockSize]
-			inode.durableSize = len(inode.data)
-		},
+	faults := map[string]func(*vfs.MemoryFileSystem){
+		"bit flip":          func(fileSystem *vfs.MemoryFileSystem) { fileSystem.FlipRandomBit() },
+		"misdirected write": (*vfs.MemoryFileSystem).MisdirectNextWrite,
+		"zeroed block":      (*vfs.MemoryFileSystem).ZeroRandomBlock,
+		"truncated file":    (*vfs.MemoryFileSystem).TruncateRandomFile,
 	}
 	for name, inject := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -253,7 +246,7 @@ func TestOneFaultIsHarmlessOrReported(t *testing.T) {
 	}
 }
 
-func checkAfterFault(t *testing.T, seed uint64, fileSystem *MemoryFileSystem, state modelState) (isDamaged bool) {
+func checkAfterFault(t *testing.T, seed uint64, fileSystem *vfs.MemoryFileSystem, state modelState) (isDamaged bool) {
 	verification, err := Verify(fileSystem)
 	require.NoError(t, err)
 	storage := openStorage(t, fileSystem, testOptions)
@@ -294,7 +287,7 @@ func checkAfterFault(t *testing.T, seed uint64, fileSystem *MemoryFileSystem, st
 func TestLostMetadataIsDamageAndKeepsTheLog(t *testing.T) {
 	fileSystem, _, prepares := createLog(t, 1, 20)
 	for index := range 2 {
-		fileSystem.files[getCopyName(metadataFileName, index)].data[20] ^= 1
+		fileSystem.GetContent(getCopyName(metadataFileName, index))[20] ^= 1
 	}
 	storage := reopenAfterPowerLoss(t, fileSystem)
 	requireRecovered(t, storage, prepares, true)
@@ -306,7 +299,7 @@ func TestLostManifestFallsBackToTheWholeLog(t *testing.T) {
 	_, err := writeCheckpoint(storage, prepares[9].PrepareHeader, drawChunks(newRandom(1), 4))
 	require.NoError(t, err)
 	for index := range 2 {
-		fileSystem.files[getCopyName(manifestFileName, index)].data[20] ^= 1
+		fileSystem.GetContent(getCopyName(manifestFileName, index))[20] ^= 1
 	}
 	requireRecovered(t, reopenAfterPowerLoss(t, fileSystem), prepares, true)
 	requireRecovered(t, reopenAfterPowerLoss(t, fileSystem), prepares, false)

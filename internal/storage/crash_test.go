@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -32,8 +33,8 @@ func (s modelState) getHead() wire.PrepareHeader {
 type crashDriver struct {
 	t          *testing.T
 	random     *rand.Rand
-	fileSystem *MemoryFileSystem
-	archive    *MemoryFileSystem
+	fileSystem *vfs.MemoryFileSystem
+	archive    *vfs.MemoryFileSystem
 	options    Options
 	storage    *Storage
 	state      modelState
@@ -53,11 +54,11 @@ type crashDriver struct {
 func newCrashDriver(t *testing.T, operationSeed, faultSeed uint64) *crashDriver {
 	random := newRandom(operationSeed)
 	blockSize := 32 << random.IntN(5)
-	d := &crashDriver{t: t, random: random, view: 1, fileSystem: NewMemoryFileSystem(blockSize, faultSeed)}
+	d := &crashDriver{t: t, random: random, view: 1, fileSystem: vfs.NewMemoryFileSystem(blockSize, faultSeed)}
 	d.reopen, d.appendToLog = d.openAndCheck, (*Log).Append
 	d.options = Options{SegmentSize: 512 << random.IntN(4), RetentionBytes: int64(random.IntN(8192))}
 	if random.IntN(2) == 0 {
-		d.archive = NewMemoryFileSystem(blockSize, faultSeed)
+		d.archive = vfs.NewMemoryFileSystem(blockSize, faultSeed)
 		d.options.Archive = d.archive
 	}
 	return d
@@ -236,14 +237,15 @@ func (d *crashDriver) runOperations(count int) {
 	for ; err == nil && count > 0; count-- {
 		err = d.runOperation()
 	}
-	if err != nil && !errors.Is(err, ErrCrashed) && !errors.Is(err, ErrNoSpace) && !errors.Is(err, ErrSyncFailed) {
+	if err != nil && !errors.Is(err, vfs.ErrCrashed) && !errors.Is(err, vfs.ErrNoSpace) &&
+		!errors.Is(err, vfs.ErrSyncFailed) {
 		d.t.Fatal(err)
 	}
 }
 
 func (d *crashDriver) crash(losesPower bool) {
 	d.fileSystem.SetCapacity(0)
-	d.fileSystem.faults.failNextSync = false
+	d.fileSystem.CancelWriteFaults()
 	if !losesPower {
 		d.fileSystem.RestartProcess()
 		return

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // directoryState is the result of reading a data directory without changing it.
@@ -22,7 +23,7 @@ type directoryState struct {
 // readDirectory reads the metadata, the manifest and the log after the
 // checkpoint. If expected is nil, the identity comes from the metadata.
 func readDirectory(
-	fileSystem FileSystem, expected *Identity, useGoroutines, isCheckpointCorrupt bool,
+	fileSystem vfs.FileSystem, expected *Identity, useGoroutines, isCheckpointCorrupt bool,
 ) (*directoryState, error) {
 	state := &directoryState{}
 	if err := state.readMetadata(fileSystem, expected); err != nil {
@@ -73,7 +74,7 @@ func readDirectory(
 	return state, nil
 }
 
-func (d *directoryState) readMetadata(fileSystem FileSystem, expected *Identity) error {
+func (d *directoryState) readMetadata(fileSystem vfs.FileSystem, expected *Identity) error {
 	file, err := readMirroredFile(fileSystem, metadataFileName, kindMetadata)
 	if err != nil {
 		return err
@@ -97,7 +98,7 @@ func (d *directoryState) readMetadata(fileSystem FileSystem, expected *Identity)
 	return checkIdentity(stored.identity, *expected)
 }
 
-func (d *directoryState) readManifest(fileSystem FileSystem) error {
+func (d *directoryState) readManifest(fileSystem vfs.FileSystem) error {
 	file, err := readMirroredFile(fileSystem, manifestFileName, kindCheckpoint)
 	if err != nil {
 		return err

@@ -9,25 +9,26 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/seccomptest"
 )
 
 // newUnlistedFileSystem returns a directory on tmpfs, which like FUSE is neither ext4 nor XFS.
-func newUnlistedFileSystem(t *testing.T) *OSFileSystem {
+func newUnlistedFileSystem(t *testing.T) *vfs.OSFileSystem {
 	directory, err := os.MkdirTemp(DefaultWatermarkDirectory, "packlog-test-")
 	if err != nil {
 		t.Skipf("no writable tmpfs: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
-	fileSystem, err := NewOSFileSystem(directory)
+	fileSystem, err := vfs.NewOSFileSystem(directory)
 	require.NoError(t, err)
 	return fileSystem
 }
 
 func TestAppendSyncsExplicitlyOnUnlistedFileSystem(t *testing.T) {
 	storage := openStorage(t, newUnlistedFileSystem(t), Options{SegmentSize: 64 << 10, RetentionBytes: 1 << 30})
-	defer closeFile(storage)
+	defer vfs.CloseFile(storage)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 1)
 	storage.Log.writtenSize = 64 << 10 // As in a prefilled file.
 	if storage.Log.BeginWrite(prepares) != nil {
@@ -45,10 +46,10 @@ func TestAppendNeedsNoSecondCallOnExt4AndXFS(t *testing.T) {
 	if magic := uint32(status.Type); magic != unix.EXT4_SUPER_MAGIC && magic != unix.XFS_SUPER_MAGIC {
 		t.Skipf("the temporary directory has file system type %#x", magic)
 	}
-	fileSystem, err := NewOSFileSystem(directory)
+	fileSystem, err := vfs.NewOSFileSystem(directory)
 	require.NoError(t, err)
 	storage := openStorage(t, fileSystem, Options{SegmentSize: 64 << 10, RetentionBytes: 1 << 30})
-	defer closeFile(storage)
+	defer vfs.CloseFile(storage)
 	seccomptest.RefuseSystemCalls(t, unix.EIO, unix.SYS_FDATASYNC)
 	appendEach(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3))
 }
@@ -56,12 +57,12 @@ func TestAppendNeedsNoSecondCallOnExt4AndXFS(t *testing.T) {
 // An unaligned transfer stands in for a file system that refuses every direct one with EINVAL.
 func TestRefusedDirectTransferUsesThePageCache(t *testing.T) {
 	directory, expected := t.TempDir(), []byte("unaligned")
-	openFile := func() File {
-		fileSystem, err := NewOSFileSystem(directory)
+	openFile := func() vfs.File {
+		fileSystem, err := vfs.NewOSFileSystem(directory)
 		require.NoError(t, err)
 		file, err := fileSystem.Open("file", true)
 		require.NoError(t, err)
-		t.Cleanup(func() { closeFile(file) })
+		t.Cleanup(func() { vfs.CloseFile(file) })
 		return file
 	}
 	require.NoError(t, openFile().WriteDurably(expected, 1))

@@ -54,13 +54,14 @@ func FuzzOpen(f *testing.F) {
 	original, storage, prepares := createLog(f, 1, 30)
 	_, err := writeCheckpoint(storage, prepares[9].PrepareHeader, drawChunks(newRandom(1), 6))
 	require.NoError(f, err)
-	names := original.getSortedNames()
+	names, listErr := original.List()
+	require.NoError(f, listErr)
 	f.Add(uint8(4), uint16(0), []byte(recordMagic), uint8(5), uint16(0), uint16(300))
 	f.Fuzz(func(t *testing.T, fileIndex uint8, offset uint16, data []byte, sourceIndex uint8, sourceOffset,
 		size uint16) {
 		fileSystem := original.Clone()
-		target := fileSystem.files[names[int(fileIndex)%len(names)]].data
-		source := original.files[names[int(sourceIndex)%len(names)]].data
+		target := fileSystem.GetContent(names[int(fileIndex)%len(names)])
+		source := original.GetContent(names[int(sourceIndex)%len(names)])
 		source = source[int(sourceOffset)%len(source):]
 		copy(target[int(offset)%len(target):],
 			append(data[:len(data):len(data)], source[:min(int(size), len(source))]...))

@@ -11,6 +11,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -53,7 +54,7 @@ func getHeaders(prepares []*wire.Prepare) []wire.PrepareHeader {
 	return headers
 }
 
-func openStorage(t testing.TB, fileSystem FileSystem, options Options) *Storage {
+func openStorage(t testing.TB, fileSystem vfs.FileSystem, options Options) *Storage {
 	t.Helper()
 	storage, err := Open(fileSystem, testIdentity, options)
 	require.NoError(t, err)
@@ -71,16 +72,16 @@ func appendEach(t testing.TB, storage *Storage, prepares []*wire.Prepare) {
 }
 
 // createLog returns an open directory whose log has count prepares, one per write.
-func createLog(t testing.TB, seed uint64, count int) (*MemoryFileSystem, *Storage, []*wire.Prepare) {
+func createLog(t testing.TB, seed uint64, count int) (*vfs.MemoryFileSystem, *Storage, []*wire.Prepare) {
 	t.Helper()
-	fileSystem := NewMemoryFileSystem(testBlockSize, seed)
+	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, seed)
 	storage := openStorage(t, fileSystem, testOptions)
 	prepares := buildChain(newRandom(seed), wire.PrepareHeader{}, 1, count)
 	appendEach(t, storage, prepares)
 	return fileSystem, storage, prepares
 }
 
-func reopenAfterPowerLoss(t testing.TB, fileSystem *MemoryFileSystem) *Storage {
+func reopenAfterPowerLoss(t testing.TB, fileSystem *vfs.MemoryFileSystem) *Storage {
 	t.Helper()
 	fileSystem.LosePower()
 	return openStorage(t, fileSystem, testOptions)
@@ -112,10 +113,10 @@ func requireReadable(t testing.TB, log *Log, expected []*wire.Prepare) {
 }
 
 // getRecordBytes returns the mutable stored bytes of the record of op.
-func getRecordBytes(fileSystem *MemoryFileSystem, log *Log, op uint64) []byte {
+func getRecordBytes(fileSystem *vfs.MemoryFileSystem, log *Log, op uint64) []byte {
 	segment := log.findSegment(op)
 	entry := segment.index[op-segment.firstOp]
-	return fileSystem.files[getSegmentName(segment.fileNumber)].data[entry.offset : entry.offset+entry.size]
+	return fileSystem.GetContent(getSegmentName(segment.fileNumber))[entry.offset : entry.offset+entry.size]
 }
 
 func writeCheckpoint(storage *Storage, head wire.PrepareHeader, chunks map[uint64][]byte) (*Manifest, error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // maxWriteSize bounds the staging buffer. A larger Append takes several writes.
@@ -19,7 +20,7 @@ const maxWriteSize = 8 << 20
 // torn write cannot harm a synced record. Replacing a suffix starts a new
 // segment that voids the suffix in the earlier ones.
 type Log struct {
-	fileSystem FileSystem
+	fileSystem vfs.FileSystem
 	identity   Identity
 	secret     uint64
 	options    Options
@@ -31,7 +32,7 @@ type Log struct {
 	syncs *syncMeter
 
 	// The appending goroutine owns these fields. While a LogWrite is unfinished, mutex guards them.
-	file        File
+	file        vfs.File
 	writeOffset int
 	// writtenSize is the size of file before the segment started.
 	writtenSize  int64
@@ -249,7 +250,7 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 	if err := l.writeDurably(l.startFile.file, data, 0); err != nil {
 		return l.recordFailure(err)
 	}
-	closeFile(l.file)
+	vfs.CloseFile(l.file)
 	l.file, l.writtenSize, l.writeOffset = l.startFile.file, l.startFile.size, 0
 	l.startFile, l.needsNewSegment = nil, false
 
@@ -300,7 +301,7 @@ func (l *Log) extendSegment(prepares []*wire.Prepare) error {
 	return nil
 }
 
-func (l *Log) writeDurably(file File, data []byte, offset int64) error {
+func (l *Log) writeDurably(file vfs.File, data []byte, offset int64) error {
 	defer l.syncs.finishWrite(l.syncs.startWrite())
 	return file.WriteDurably(data, offset)
 }
@@ -358,7 +359,7 @@ func (l *Log) publishRecords(prepares []*wire.Prepare, writeSize int) {
 
 func (l *Log) recordFailure(err error) error {
 	l.needsNewSegment = true
-	if !errors.Is(err, ErrNoSpace) {
+	if !errors.Is(err, vfs.ErrNoSpace) {
 		l.failure = fmt.Errorf("the log is unusable after a failed write: %w", err)
 	}
 	return err
@@ -443,9 +444,9 @@ func (l *Log) close() {
 		_ = l.extendSegment(nil)
 		_ = l.recordExtent(true) // The earlier record stays valid.
 	}
-	closeFile(l.file)
+	vfs.CloseFile(l.file)
 	if l.startFile != nil {
-		closeFile(l.startFile.file)
+		vfs.CloseFile(l.startFile.file)
 	}
 	l.file, l.startFile, l.failure = nil, nil, errClosed
 }

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // maxAsyncWriteSize limits AIO to a lightly loaded log. The sync of such a write runs in a kernel worker
@@ -72,13 +74,13 @@ func NewAsyncAppender(eventFD int) (*AsyncAppender, error) {
 
 // TryStart starts write. If it returns false, the caller runs write itself.
 func (a *AsyncAppender) TryStart(write *LogWrite) bool {
-	file, isOSFile := write.file.(*osFile)
+	file, isOSFile := write.file.(*vfs.OSFile)
 	if !isOSFile || a.write != nil || write.size > maxAsyncWriteSize {
 		return false
 	}
 	data := write.encode()
 	// data is a heap buffer, which stays reachable from a.write and is never moved.
-	a.request.descriptor, a.request.buffer = uint32(file.file.Fd()), uint64(uintptr(unsafe.Pointer(&data[0])))
+	a.request.descriptor, a.request.buffer = uint32(file.GetDescriptor()), uint64(uintptr(unsafe.Pointer(&data[0])))
 	a.request.size, a.request.offset = uint64(len(data)), int64(write.header.offset)
 	requests := [1]uintptr{uintptr(unsafe.Pointer(&a.request))}
 	submittedCount, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&requests)))
@@ -105,7 +107,7 @@ func (a *AsyncAppender) Poll() (isComplete bool, err error) {
 	write.log.syncs.finishWrite(a.startTime)
 	switch result := a.event.result; {
 	case result < 0:
-		err = write.file.(*osFile).wrapError("write", unix.Errno(-result))
+		err = write.file.(*vfs.OSFile).WrapError("write", unix.Errno(-result))
 	case uint64(result) != a.request.size:
 		err = errors.New("short write to the log")
 	}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -14,13 +15,13 @@ func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) {
 	eventFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	require.NoError(t, err)
 	defer unix.Close(eventFD)
-	fileSystem, err := NewOSFileSystem(t.TempDir())
+	fileSystem, err := vfs.NewOSFileSystem(t.TempDir())
 	require.NoError(t, err)
 	options := Options{SegmentSize: 64 << 10, RetentionBytes: 1 << 30, UseGoroutines: true}
 	storage := openStorage(t, fileSystem, options)
-	defer func() { closeFile(storage) }()
+	defer func() { vfs.CloseFile(storage) }()
 	appender, err := NewAsyncAppender(eventFD)
-	if err != nil || fileSystem.isBuffered.Load() {
+	if err != nil || fileSystem.IsBuffered() {
 		t.Skipf("no AIO or no direct I/O: %v", err)
 	}
 	defer appender.Close()

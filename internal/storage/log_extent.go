@@ -1,6 +1,10 @@
 package storage
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+)
 
 const extentFileName = "segment-range"
 
@@ -34,7 +38,7 @@ func (l *Log) recordExtent(isClosed bool) error {
 }
 
 // verifyExtent reports deleted and shortened segment files.
-func (v *Verification) verifyExtent(fileSystem FileSystem, scan *logScan) error {
+func (v *Verification) verifyExtent(fileSystem vfs.FileSystem, scan *logScan) error {
 	file, err := readMirroredFile(fileSystem, extentFileName, kindExtent)
 	if err != nil {
 		return err

@@ -5,10 +5,11 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-func getProblems(t *testing.T, fileSystem FileSystem) []string {
+func getProblems(t *testing.T, fileSystem vfs.FileSystem) []string {
 	t.Helper()
 	verification, err := Verify(fileSystem)
 	if err != nil {
@@ -18,7 +19,7 @@ func getProblems(t *testing.T, fileSystem FileSystem) []string {
 }
 
 func TestVerifyFindsEveryDeletedFile(t *testing.T) {
-	fileSystem := NewMemoryFileSystem(testBlockSize, 1)
+	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	storage := openStorage(t, fileSystem, Options{SegmentSize: 4096, RetentionBytes: 24 << 10})
 	require.NoError(t, storage.WriteMetadata(Metadata{WasVerified: true}))
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 100)
@@ -62,8 +63,8 @@ func TestVerifyFindsShortenedLastFile(t *testing.T) {
 	fileSystem, storage, _ := createLog(t, 1, 5)
 	segment := storage.Log.segments[len(storage.Log.segments)-1]
 	require.NoError(t, storage.Close())
-	file := fileSystem.files[getSegmentName(segment.fileNumber)]
-	file.data = file.data[:segment.index[len(segment.index)-1].offset]
+	name := getSegmentName(segment.fileNumber)
+	fileSystem.SetContent(name, fileSystem.GetContent(name)[:segment.index[len(segment.index)-1].offset])
 	if problems := getProblems(t, fileSystem); len(problems) != 1 {
 		t.Fatalf("problems are %q, expected the missing op 5", problems)
 	}

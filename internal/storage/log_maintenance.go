@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"slices"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 // spareFile is an open, durable segment file without a valid first record.
 type spareFile struct {
 	number uint32
-	file   File
+	file   vfs.File
 	// size is the length that has been written before.
 	size int64
 }
@@ -92,10 +94,10 @@ func (l *Log) stopMaintenance() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, spare := range m.spareFiles {
-		closeFile(spare.file)
+		vfs.CloseFile(spare.file)
 	}
 	m.spareFiles = nil
-	closeFile(m.reserve.partialFile)
+	vfs.CloseFile(m.reserve.partialFile)
 }
 
 func (l *Log) isStopping() bool {
@@ -164,13 +166,13 @@ func (l *Log) eraseRetiredFile() (bool, error) {
 	// A file from a larger retention would occupy more than the segment that it is counted as.
 	isSurplus = isSurplus || size > 2*int64(max(l.options.SegmentSize, minDefaultSegmentSize))
 	if err == nil && size > 0 {
-		err = file.WriteDurably(AllocateBuffer(int(min(size, recordHeaderSize)), l.fileSystem.GetBlockSize()), 0)
+		err = file.WriteDurably(vfs.AllocateBuffer(int(min(size, recordHeaderSize)), l.fileSystem.GetBlockSize()), 0)
 	}
 	if err == nil && isSurplus {
 		err = l.fileSystem.Remove(name)
 	}
 	if err != nil || isSurplus {
-		closeFile(file)
+		vfs.CloseFile(file)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
@@ -206,7 +208,7 @@ func (l *Log) addSpareFile() (bool, error) {
 	}
 	smallest := m.removeSpare(len(m.spareFiles) - 1)
 	l.mutex.Unlock()
-	closeFile(smallest.file)
+	vfs.CloseFile(smallest.file)
 	return true, l.fileSystem.Remove(getSegmentName(smallest.number))
 }
 
@@ -224,7 +226,7 @@ func (l *Log) createSpareFile() (spareFile, error) {
 		return spareFile{}, err
 	}
 	if err := l.fileSystem.SyncDirectory(); err != nil {
-		closeFile(file)
+		vfs.CloseFile(file)
 		return spareFile{}, err
 	}
 	return spareFile{number: number, file: file}, nil

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // An overwrite syncs twice as fast as a write that extends a file, and only overwrites overlap. Until the log has
@@ -39,7 +41,7 @@ type logReserve struct {
 	names []string
 
 	// partialFile, if not nil, has partialName and partialSize bytes.
-	partialFile File
+	partialFile vfs.File
 	partialName string
 	partialSize int64
 	pacer       Pacer
@@ -97,7 +99,7 @@ func (l *Log) adoptReserve() error {
 			continue
 		}
 		if spare, err := l.openSpareFile(name); err == nil {
-			closeFile(spare.file)
+			vfs.CloseFile(spare.file)
 			if spare.size == int64(l.options.SegmentSize) {
 				reserve.names = append(reserve.names, name)
 				continue
@@ -117,7 +119,7 @@ func (l *Log) openSpareFile(name string) (spareFile, error) {
 	}
 	size, err := file.GetSize()
 	if err != nil {
-		closeFile(file)
+		vfs.CloseFile(file)
 		return spareFile{}, err
 	}
 	return spareFile{file: file, size: size}, nil
@@ -211,7 +213,7 @@ func (l *Log) extendReserve() (err error) {
 	time.Sleep(backoff)
 	reserve.partialSize = end
 	if end == segmentSize {
-		closeFile(reserve.partialFile)
+		vfs.CloseFile(reserve.partialFile)
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		reserve.names, reserve.partialFile, reserve.partialSize = append(reserve.names, reserve.partialName), nil, 0
@@ -224,7 +226,7 @@ func (l *Log) discardPartialReserveFile() error {
 	if reserve.partialFile == nil {
 		return nil
 	}
-	closeFile(reserve.partialFile)
+	vfs.CloseFile(reserve.partialFile)
 	reserve.partialFile, reserve.partialSize = nil, 0
 	return l.fileSystem.Remove(reserve.partialName)
 }

@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-func waitForReserveCount(t *testing.T, fileSystem FileSystem, isExpected func(fileCount int) bool) {
+func waitForReserveCount(t *testing.T, fileSystem vfs.FileSystem, isExpected func(fileCount int) bool) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; runtime.Gosched() {
 		names, err := fileSystem.List()
@@ -25,7 +26,7 @@ func waitForReserveCount(t *testing.T, fileSystem FileSystem, isExpected func(fi
 
 func TestReserveBecomesTheLogAndStaysWithinTheRetention(t *testing.T) {
 	const segmentSize, retainedCount = 16 << 10, 40
-	fileSystem := NewMemoryFileSystem(testBlockSize, 1)
+	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	options := Options{SegmentSize: segmentSize, RetentionBytes: 2 * retainedCount * segmentSize, UseGoroutines: true}
 	storage := openStorage(t, fileSystem, options)
 	storage.Log.SetExpectedBytes(1 << 30)

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // GetOldestOp returns the first op that Read can return. It is the head's op
@@ -115,7 +116,7 @@ func (l *Log) readFromSegment(segment *segment, firstOp, lastOp uint64, maxBytes
 		return nil, fmt.Errorf("%w: its record header is missing", ErrCorrupt)
 	}
 	start, last := entries[0].offset, entries[len(entries)-1]
-	data, err := ReadRange(l.fileSystem, getSegmentName(segment.fileNumber), int64(start),
+	data, err := vfs.ReadRange(l.fileSystem, getSegmentName(segment.fileNumber), int64(start),
 		int(last.offset+last.size-start))
 	if err != nil {
 		return nil, err
@@ -149,7 +150,7 @@ func (l *Log) selectEntries(segment *segment, firstOp, lastOp uint64, maxBytes i
 	defer l.mutex.Unlock()
 	if !segment.isIndexed {
 		l.mutex.Unlock()
-		data, err := ReadFile(l.fileSystem, getSegmentName(segment.fileNumber), nil)
+		data, err := vfs.ReadFile(l.fileSystem, getSegmentName(segment.fileNumber), nil)
 		content := parseSegment(data, segment.segmentDescriptor)
 		l.mutex.Lock()
 		if err != nil {

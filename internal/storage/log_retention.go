@@ -1,6 +1,10 @@
 package storage
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+)
 
 // diskReserveDivisor leaves a fifth of the space that the log could use to checkpoints, to the
 // change feed and to the log's growth while a checkpoint is written.
@@ -9,7 +13,7 @@ const diskReserveDivisor = 5
 // updateDiskLimit derives diskLimitBytes from the free space. Replicas share one cluster file but
 // not one disk size, and other files may grow on the disk.
 func (l *Log) updateDiskLimit() {
-	reporter, canReport := l.fileSystem.(SpaceReporter)
+	reporter, canReport := l.fileSystem.(vfs.SpaceReporter)
 	if !canReport {
 		return
 	}

@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // smallDisk is a SpaceReporter on which other files may take any part of capacity.
 type smallDisk struct {
-	*MemoryFileSystem
+	*vfs.MemoryFileSystem
 	capacity int
 }
 
@@ -21,7 +22,7 @@ func (d *smallDisk) GetAvailableBytes() (int64, error) {
 }
 
 func TestRetentionFitsTheDisk(t *testing.T) {
-	disk := &smallDisk{NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
+	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
 	storage := openStorage(t, disk, Options{SegmentSize: 4096, RetentionBytes: 1 << 30})
 	var checkpointOp uint64
 	for _, prepare := range buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3000) {
@@ -40,7 +41,7 @@ func TestRetentionFitsTheDisk(t *testing.T) {
 }
 
 func TestLowerRetentionDeletesLargeFiles(t *testing.T) {
-	fileSystem := NewMemoryFileSystem(4096, 1)
+	fileSystem := vfs.NewMemoryFileSystem(4096, 1)
 	storage := openStorage(t, fileSystem, Options{SegmentSize: 16 << 20, RetentionBytes: 1 << 30})
 	var head wire.PrepareHeader
 	for range 40 {
@@ -62,13 +63,13 @@ func TestLowerRetentionDeletesLargeFiles(t *testing.T) {
 	}
 }
 
-type unreadableArchive struct{ FileSystem }
+type unreadableArchive struct{ vfs.FileSystem }
 
 func (unreadableArchive) List() ([]string, error) { return nil, fs.ErrPermission }
 
 func TestFailingArchiveLeavesAReportedGapInsteadOfAFullDisk(t *testing.T) {
-	disk := &smallDisk{NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
-	archive := unreadableArchive{NewMemoryFileSystem(testBlockSize, 2)}
+	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
+	archive := unreadableArchive{vfs.NewMemoryFileSystem(testBlockSize, 2)}
 	log := openStorage(t, disk, Options{SegmentSize: 4096, RetentionBytes: 16 << 10, Archive: archive}).Log
 	for _, prepare := range buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3000) {
 		require.NoError(t, log.Append([]*wire.Prepare{prepare}))
@@ -84,16 +85,16 @@ func TestFailingArchiveLeavesAReportedGapInsteadOfAFullDisk(t *testing.T) {
 
 // fullCopyOnWriteDisk cannot even overwrite a block until a file has been removed.
 type fullCopyOnWriteDisk struct {
-	FileSystem
+	vfs.FileSystem
 	hasSpace bool
 }
 
 type copyOnWriteFile struct {
-	File
+	vfs.File
 	disk *fullCopyOnWriteDisk
 }
 
-func (d *fullCopyOnWriteDisk) Open(name string, create bool) (File, error) {
+func (d *fullCopyOnWriteDisk) Open(name string, create bool) (vfs.File, error) {
 	file, err := d.FileSystem.Open(name, create)
 	if err != nil {
 		return nil, err
@@ -102,20 +103,20 @@ func (d *fullCopyOnWriteDisk) Open(name string, create bool) (File, error) {
 }
 
 func (d *fullCopyOnWriteDisk) Remove(name string) error {
-	size, _ := GetFileSize(d, name)
+	size, _ := vfs.GetFileSize(d, name)
 	d.hasSpace = d.hasSpace || size > 0
 	return d.FileSystem.Remove(name)
 }
 
 func (f copyOnWriteFile) WriteDurably(data []byte, offset int64) error {
 	if !f.disk.hasSpace {
-		return ErrNoSpace
+		return vfs.ErrNoSpace
 	}
 	return f.File.WriteDurably(data, offset)
 }
 
 func TestStartOnAFullCopyOnWriteDiskAppliesALowerRetention(t *testing.T) {
-	disk := NewMemoryFileSystem(testBlockSize, 1)
+	disk := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	storage := openStorage(t, disk, Options{SegmentSize: 4096, RetentionBytes: 1 << 30})
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 200)
 	require.NoError(t, storage.Log.Append(prepares))

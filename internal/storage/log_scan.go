@@ -6,11 +6,12 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // logScan reconstructs the log from the segment files. It only reads.
 type logScan struct {
-	fileSystem FileSystem
+	fileSystem vfs.FileSystem
 	// secret is 0 if neither the metadata nor a segment supplied it.
 	secret uint64
 	// buffer is reused by readNewestSegment.
@@ -37,7 +38,7 @@ type logScan struct {
 
 // listSegments orders the segment files by their first record. It reads the
 // whole of a file only if that record is missing or may be stale.
-func listSegments(fileSystem FileSystem, clusterID wire.ClusterID, secret uint64) (*logScan, error) {
+func listSegments(fileSystem vfs.FileSystem, clusterID wire.ClusterID, secret uint64) (*logScan, error) {
 	names, err := fileSystem.List()
 	if err != nil {
 		return nil, err
@@ -114,7 +115,7 @@ func (s *logScan) correctStaleStarts(segments []*segment) error {
 // readNewestSegment returns the segment with the highest sequence among all
 // records of a file. The sequence is 0 if there is no record.
 func (s *logScan) readNewestSegment(fileNumber uint32) (_ *segment, err error) {
-	if s.buffer, err = ReadSyncedFile(s.fileSystem, getSegmentName(fileNumber), s.buffer); err != nil {
+	if s.buffer, err = vfs.ReadSyncedFile(s.fileSystem, getSegmentName(fileNumber), s.buffer); err != nil {
 		return nil, err
 	}
 	var newest segmentDescriptor
@@ -139,8 +140,8 @@ func (s *logScan) readFirstRecord(fileNumber uint32, clusterID wire.ClusterID) (
 	if err != nil {
 		return nil, err
 	}
-	defer closeFile(file)
-	buffer := AllocateBuffer(recordHeaderSize, s.fileSystem.GetBlockSize())
+	defer vfs.CloseFile(file)
+	buffer := vfs.AllocateBuffer(recordHeaderSize, s.fileSystem.GetBlockSize())
 	byteCount, err := file.Read(buffer, 0)
 	if err != nil {
 		return nil, err
@@ -239,13 +240,13 @@ func (s *logScan) discardTornWrite(intactOp uint64, checkpointHead wire.PrepareH
 }
 
 // readSegments reads and verifies whole segments.
-func readSegments(fileSystem FileSystem, segments []*segment, useGoroutines bool) ([]segmentContent, error) {
+func readSegments(fileSystem vfs.FileSystem, segments []*segment, useGoroutines bool) ([]segmentContent, error) {
 	contents := make([]segmentContent, len(segments))
 	err := runTasks(len(segments), useGoroutines, func() func(int) error {
 		var buffer []byte
 		return func(index int) (err error) {
 			descriptor := segments[index].segmentDescriptor
-			if buffer, err = ReadSyncedFile(fileSystem, getSegmentName(descriptor.fileNumber), buffer); err == nil {
+			if buffer, err = vfs.ReadSyncedFile(fileSystem, getSegmentName(descriptor.fileNumber), buffer); err == nil {
 				contents[index] = parseSegment(buffer, descriptor)
 			}
 			return err

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -56,7 +57,7 @@ func TestPrepareLargerThanASegment(t *testing.T) {
 }
 
 func TestRetentionBoundsTheDiskAndKeepsUnreclaimableOps(t *testing.T) {
-	fileSystem := NewMemoryFileSystem(testBlockSize, 1)
+	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	options := Options{SegmentSize: 4096, RetentionBytes: 8 * 4096}
 	storage := openStorage(t, fileSystem, options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 2000)
@@ -79,9 +80,9 @@ func TestRetentionBoundsTheDiskAndKeepsUnreclaimableOps(t *testing.T) {
 }
 
 func TestFailingArchivePreventsRecyclingUntilItWorks(t *testing.T) {
-	archive := NewMemoryFileSystem(testBlockSize, 1)
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	archive.SetCapacity(1)
-	storage := openStorage(t, NewMemoryFileSystem(testBlockSize, 1), Options{SegmentSize: 4096, Archive: archive})
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), Options{SegmentSize: 4096, Archive: archive})
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 200)
 	storage.Log.SetReclaimableOp(100)
 	appendEach(t, storage, prepares[:100])
@@ -89,7 +90,7 @@ func TestFailingArchivePreventsRecyclingUntilItWorks(t *testing.T) {
 		t.Fatalf("status is %+v, expected oldest op 1 and an error", status)
 	}
 	archive.SetCapacity(0)
-	getRecordBytes(storage.fileSystem.(*MemoryFileSystem), storage.Log, 3)[200] ^= 1
+	getRecordBytes(storage.fileSystem.(*vfs.MemoryFileSystem), storage.Log, 3)[200] ^= 1
 	appendEach(t, storage, prepares[100:])
 	if status := storage.Log.GetStatus(); status.OldestOp < 80 || status.ArchivedOp < 180 || status.ArchiveError != "" {
 		t.Fatalf("status is %+v, expected recycling to have resumed", status)
@@ -104,18 +105,18 @@ func TestFailedSyncIsNeverRetried(t *testing.T) {
 	fileSystem, storage, prepares := createLog(t, 1, 3)
 	next := buildChain(newRandom(2), prepares[2].PrepareHeader, 1, 1)
 	fileSystem.FailNextSync()
-	require.ErrorIs(t, storage.Log.Append(next), ErrSyncFailed, "append ops 4 to 4")
-	require.ErrorIs(t, storage.Log.Append(next), ErrSyncFailed, "unusable")
-	require.ErrorIs(t, storage.Log.Reset(next[0].PrepareHeader), ErrSyncFailed, "unusable")
+	require.ErrorIs(t, storage.Log.Append(next), vfs.ErrSyncFailed, "append ops 4 to 4")
+	require.ErrorIs(t, storage.Log.Append(next), vfs.ErrSyncFailed, "unusable")
+	require.ErrorIs(t, storage.Log.Reset(next[0].PrepareHeader), vfs.ErrSyncFailed, "unusable")
 
 	fileSystem.FailNextSync()
-	require.ErrorIs(t, storage.WriteMetadata(Metadata{View: 1}), ErrSyncFailed, "write metadata")
-	require.ErrorIs(t, storage.WriteMetadata(Metadata{View: 1}), ErrSyncFailed, "write metadata")
+	require.ErrorIs(t, storage.WriteMetadata(Metadata{View: 1}), vfs.ErrSyncFailed, "write metadata")
+	require.ErrorIs(t, storage.WriteMetadata(Metadata{View: 1}), vfs.ErrSyncFailed, "write metadata")
 
 	fileSystem.FailNextSync()
 	for range 2 {
 		_, err := writeCheckpoint(storage, prepares[0].PrepareHeader, drawChunks(newRandom(1), 4))
-		require.ErrorIs(t, err, ErrSyncFailed, "checkpoint")
+		require.ErrorIs(t, err, vfs.ErrSyncFailed, "checkpoint")
 	}
 }
 
@@ -126,9 +127,9 @@ func TestFullDiskResumesWithoutRestart(t *testing.T) {
 		chunks := drawChunks(newRandom(1), 20)
 		fileSystem.SetCapacity(fileSystem.GetUsedBytes() + freeBytes)
 		for range 3 {
-			require.ErrorIs(t, storage.Log.Append(next), ErrNoSpace, "")
+			require.ErrorIs(t, storage.Log.Append(next), vfs.ErrNoSpace, "")
 			_, err := writeCheckpoint(storage, prepares[0].PrepareHeader, chunks)
-			require.ErrorIs(t, err, ErrNoSpace, "")
+			require.ErrorIs(t, err, vfs.ErrNoSpace, "")
 		}
 		require.NoError(t, storage.WriteMetadata(Metadata{View: 2}))
 		fileSystem.SetCapacity(0)
@@ -143,9 +144,9 @@ func TestFullDiskResumesWithoutRestart(t *testing.T) {
 
 // TestConcurrentUseOnDisk runs every lane of a server at once on real files.
 func TestConcurrentUseOnDisk(t *testing.T) {
-	fileSystem, err := NewOSFileSystem(t.TempDir() + "/nested/data")
+	fileSystem, err := vfs.NewOSFileSystem(t.TempDir() + "/nested/data")
 	require.NoError(t, err)
-	archive, err := NewOSFileSystem(t.TempDir())
+	archive, err := vfs.NewOSFileSystem(t.TempDir())
 	require.NoError(t, err)
 	options := Options{SegmentSize: 64 << 10, RetentionBytes: 256 << 10, Archive: archive, UseGoroutines: true,
 		CheckpointBytesPerSecond: 256 << 20}
@@ -189,14 +190,14 @@ func TestConcurrentUseOnDisk(t *testing.T) {
 		t.Fatalf("Verify returned %+v and error %v", verification, err)
 	}
 	storage = openStorage(t, fileSystem, options)
-	defer closeFile(storage)
+	defer vfs.CloseFile(storage)
 	requireRecovered(t, storage, prepares[2901:], false)
 	requireChunks(t, storage, storage.Recovered.Checkpoint, chunks)
 	requireReadable(t, storage.Log, prepares[storage.Log.GetOldestOp()-1:])
 }
 
 func TestLogMovesToAPrefilledFile(t *testing.T) {
-	fileSystem := NewMemoryFileSystem(testBlockSize, 1)
+	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	storage := openStorage(t, fileSystem, Options{SegmentSize: 64 << 10, RetentionBytes: 1 << 20, UseGoroutines: true})
 	waitUntil(t, "a spare file is prefilled", storage.Log.shouldSwitchToPrefilledFile)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3)

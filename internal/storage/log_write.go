@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // LogWrite is an append that has its range of the newest segment, and so may run concurrently with other
@@ -12,7 +13,7 @@ import (
 // flight like the parts of one torn write (journal/311-log-writes-in-flight.md).
 type LogWrite struct {
 	log      *Log
-	file     File
+	file     vfs.File
 	prepares []*wire.Prepare
 	// header holds the descriptor, the offset and the syncedOp of the first record.
 	header recordHeader
@@ -24,9 +25,9 @@ type LogWrite struct {
 
 // concurrentWriter is a File that may support concurrent calls of WriteDurably.
 type concurrentWriter interface {
-	// supportsConcurrentWrites reports whether each call returns the failures of its own data. A sync of the
+	// SupportsConcurrentWrites reports whether each call returns the failures of its own data. A sync of the
 	// page cache reports a failure to only one of its callers.
-	supportsConcurrentWrites() bool
+	SupportsConcurrentWrites() bool
 }
 
 // CanBeginWrite reports whether BeginWrite would accept a small prepare. It does not block.
@@ -51,7 +52,7 @@ func (l *Log) getSubmittedEnd() (head wire.Position, offset int) {
 func (l *Log) canOverwrite(endOffset int) bool {
 	file, isKnown := l.file.(concurrentWriter)
 	return isKnown && l.failure == nil && !l.needsNewSegment &&
-		int64(endOffset) <= min(l.writtenSize, int64(l.options.SegmentSize)) && file.supportsConcurrentWrites()
+		int64(endOffset) <= min(l.writtenSize, int64(l.options.SegmentSize)) && file.SupportsConcurrentWrites()
 }
 
 // BeginWrite reserves space for prepares, which follow those of the previous LogWrite or else the head. It returns
@@ -59,7 +60,7 @@ func (l *Log) canOverwrite(endOffset int) bool {
 // none is left to run. BeginWrite and CanBeginWrite count as calls of the appending goroutine.
 func (l *Log) BeginWrite(prepares []*wire.Prepare) *LogWrite {
 	count, size := countFittingPrepares(prepares, maxWriteSize)
-	size = alignUp(size, l.fileSystem.GetBlockSize())
+	size = vfs.AlignUp(size, l.fileSystem.GetBlockSize())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	parent, offset := l.getSubmittedEnd()

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -24,11 +25,11 @@ func beginWrites(log *Log, prepares []*wire.Prepare) (writes []*LogWrite) {
 }
 
 // beginThreeWrites returns a log with op 1, and unfinished writes of ops 2 to 4.
-func beginThreeWrites(t *testing.T) (*MemoryFileSystem, *Storage, []*wire.Prepare, []*LogWrite) {
+func beginThreeWrites(t *testing.T) (*vfs.MemoryFileSystem, *Storage, []*wire.Prepare, []*LogWrite) {
 	t.Helper()
 	fileSystem, storage, prepares := createLog(t, 1, 1)
 	log := storage.Log
-	zeros := AllocateBuffer(testOptions.SegmentSize-log.writeOffset, testBlockSize)
+	zeros := vfs.AllocateBuffer(testOptions.SegmentSize-log.writeOffset, testBlockSize)
 	require.NoError(t, log.file.WriteDurably(zeros, int64(log.writeOffset)))
 	log.writtenSize = int64(testOptions.SegmentSize)
 	prepares = append(prepares, buildChain(newRandom(2), prepares[0].PrepareHeader, 1, 3)...)
@@ -86,7 +87,8 @@ func TestDurableWriteAfterAMissingOneIsNoDamage(t *testing.T) {
 
 func TestAppendRepeatsWritesAfterAFullDisk(t *testing.T) {
 	fileSystem, storage, prepares, writes := beginThreeWrites(t)
-	require.ErrorIs(t, writes[1].finish(ErrNoSpace), ErrNoSpace, "ops 3 to 3") // As on a copy-on-write file system.
+	// As on a copy-on-write file system.
+	require.ErrorIs(t, writes[1].finish(vfs.ErrNoSpace), vfs.ErrNoSpace, "ops 3 to 3")
 	require.NoError(t, cmp.Or(writes[2].Run(), writes[0].Run()))
 	requireHeadOp(t, storage.Log, 2)
 	if storage.Log.CanBeginWrite() {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const sequenceSize = 8
@@ -16,7 +17,7 @@ const sequenceSize = 8
 // after the other. A crash leaves the old or the new value, and the corruption
 // of one file loses nothing.
 type mirroredFile struct {
-	fileSystem FileSystem
+	fileSystem vfs.FileSystem
 	name       string
 	kind       envelopeKind
 	clusterID  wire.ClusterID
@@ -43,11 +44,11 @@ type mirroredFile struct {
 func getCopyName(name string, index int) string { return fmt.Sprintf("%s-%d", name, index) }
 
 // readMirroredFile reads both copies. The result's clusterID is that of the value.
-func readMirroredFile(fileSystem FileSystem, name string, kind envelopeKind) (*mirroredFile, error) {
+func readMirroredFile(fileSystem vfs.FileSystem, name string, kind envelopeKind) (*mirroredFile, error) {
 	m := &mirroredFile{fileSystem: fileSystem, name: name, kind: kind, intactCopy: 1}
 	for index := range 2 {
 		copyName := getCopyName(m.name, index)
-		data, err := ReadSyncedFile(fileSystem, copyName, nil)
+		data, err := vfs.ReadSyncedFile(fileSystem, copyName, nil)
 		if errors.Is(err, fs.ErrNotExist) {
 			m.missingNames = append(m.missingNames, copyName)
 			continue
@@ -81,7 +82,7 @@ func (m *mirroredFile) write(value []byte) error {
 		return m.failure
 	}
 	err := m.writeCopies(value)
-	if err != nil && !errors.Is(err, ErrNoSpace) {
+	if err != nil && !errors.Is(err, vfs.ErrNoSpace) {
 		m.failure = err
 	}
 	return err
@@ -95,7 +96,7 @@ func (m *mirroredFile) writeCopies(value []byte) error {
 	}
 	m.sequence++
 	encoded := encodeEnvelope(m.kind, m.clusterID, append(binary.LittleEndian.AppendUint64(nil, m.sequence), value...))
-	buffer := AllocateBuffer(len(encoded), m.fileSystem.GetBlockSize())
+	buffer := vfs.AllocateBuffer(len(encoded), m.fileSystem.GetBlockSize())
 	copy(buffer, encoded)
 	first := 1 - m.intactCopy
 	if err := m.writeVerifiedCopy(first, buffer); err != nil {
@@ -115,7 +116,7 @@ func (m *mirroredFile) writeVerifiedCopy(index int, buffer []byte) error {
 		if err := m.writeCopy(index, buffer); err != nil {
 			return err
 		}
-		data, err := ReadFile(m.fileSystem, getCopyName(m.name, index), nil)
+		data, err := vfs.ReadFile(m.fileSystem, getCopyName(m.name, index), nil)
 		if err != nil || bytes.HasPrefix(data, buffer) {
 			return err
 		}
@@ -126,7 +127,7 @@ func (m *mirroredFile) writeVerifiedCopy(index int, buffer []byte) error {
 
 // isCopyCurrent reports whether a copy is readable and has intactSequence.
 func (m *mirroredFile) isCopyCurrent(index int) bool {
-	data, err := ReadFile(m.fileSystem, getCopyName(m.name, index), nil)
+	data, err := vfs.ReadFile(m.fileSystem, getCopyName(m.name, index), nil)
 	if err != nil {
 		return false
 	}
@@ -140,7 +141,7 @@ func (m *mirroredFile) writeCopy(index int, buffer []byte) error {
 	if err != nil {
 		return err
 	}
-	defer closeFile(file)
+	defer vfs.CloseFile(file)
 	if err := file.WriteDurably(buffer, 0); err != nil {
 		return err
 	}

@@ -3,10 +3,12 @@ package storage
 import (
 	"errors"
 	"io/fs"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // ReplaceFile durably and atomically gives a file new content, which it pads with zeros to a block boundary.
-func ReplaceFile(fileSystem FileSystem, name string, content []byte) error {
+func ReplaceFile(fileSystem vfs.FileSystem, name string, content []byte) error {
 	return writeFileAtomically(fileSystem, name+".partial", name, func(writer *sequentialWriter) error {
 		writer.write(content)
 		return nil
@@ -14,7 +16,9 @@ func ReplaceFile(fileSystem FileSystem, name string, content []byte) error {
 }
 
 // writeFileAtomically calls write for a file at temporaryName, syncs that file and renames it to name.
-func writeFileAtomically(fileSystem FileSystem, temporaryName, name string, write func(*sequentialWriter) error) error {
+func writeFileAtomically(
+	fileSystem vfs.FileSystem, temporaryName, name string, write func(*sequentialWriter) error,
+) error {
 	if err := fileSystem.Remove(temporaryName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -22,7 +26,7 @@ func writeFileAtomically(fileSystem FileSystem, temporaryName, name string, writ
 	if err != nil {
 		return err
 	}
-	defer closeFile(file)
+	defer vfs.CloseFile(file)
 	writer := newSequentialWriter(file, archiveIOSize, fileSystem.GetBlockSize())
 	if err = write(writer); err == nil {
 		err = writer.finish()

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -52,7 +54,7 @@ func (c *Checkpoints) loadRetained() error {
 }
 
 func (c *Checkpoints) readRetainedFile(name string) (*Manifest, error) {
-	data, err := ReadFile(c.fileSystem, name, nil)
+	data, err := vfs.ReadFile(c.fileSystem, name, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,18 @@ import (
 	"sync/atomic"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+)
+
+// Errors that callers distinguish with errors.Is, besides those of package vfs.
+var (
+	// ErrIncompatible means that the data belongs to another cluster, replica,
+	// configuration or format version.
+	ErrIncompatible = errors.New("incompatible data")
+	// ErrCorrupt means that stored or received bytes failed validation.
+	ErrCorrupt = errors.New("corrupt data")
+	// ErrNotRetained means that the requested op or checkpoint is not stored.
+	ErrNotRetained = errors.New("not retained")
 )
 
 // Limits of Options.SegmentSize.
@@ -40,7 +52,7 @@ type Options struct {
 	// one prepare, however large. 0 selects 1/128 of the retention, within 4 to 128 MiB.
 	SegmentSize int
 	// Archive, if not nil, receives every committed op before it is recycled.
-	Archive FileSystem
+	Archive vfs.FileSystem
 	// UseGoroutines moves segment preparation, recycling and archiving to
 	// goroutines, and makes Open and Load parallel. Servers set it. Without it
 	// Append does that work, and every call is deterministic.
@@ -67,7 +79,7 @@ func (o *Options) selectSegmentSize(retentionBytes int64, blockSize int) {
 	if o.SegmentSize == 0 {
 		o.SegmentSize = int(min(max(retentionBytes/128, minDefaultSegmentSize), maxDefaultSegmentSize))
 	}
-	o.SegmentSize = alignUp(o.SegmentSize, blockSize)
+	o.SegmentSize = vfs.AlignUp(o.SegmentSize, blockSize)
 }
 
 // Recovered is what Open found. All of it is durable.
@@ -101,7 +113,7 @@ type Storage struct {
 	// Recovered is set by Open and DiscardCheckpoint.
 	Recovered Recovered
 
-	fileSystem FileSystem
+	fileSystem vfs.FileSystem
 	identity   Identity
 	options    Options
 	lock       io.Closer
@@ -118,7 +130,7 @@ type Storage struct {
 // latest checkpoint manifest and the log after it. It returns ErrLocked,
 // ErrIncompatible or an I/O error, but never fails for corruption: it keeps
 // the usable prefix and reports the rest in Recovered.Damage.
-func Open(fileSystem FileSystem, identity Identity, options Options) (*Storage, error) {
+func Open(fileSystem vfs.FileSystem, identity Identity, options Options) (*Storage, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
@@ -128,14 +140,14 @@ func Open(fileSystem FileSystem, identity Identity, options Options) (*Storage, 
 	}
 	s := &Storage{fileSystem: fileSystem, identity: identity, options: options, lock: lock}
 	err = s.recoverDirectory(false)
-	if errors.Is(err, ErrNoSpace) {
+	if errors.Is(err, vfs.ErrNoSpace) {
 		err = s.deleteExcessSegments()
 		if err == nil {
 			err = s.recoverDirectory(false)
 		}
 	}
 	if err != nil {
-		closeFile(lock)
+		vfs.CloseFile(lock)
 		return nil, fmt.Errorf("open data directory %s: %w", fileSystem, err)
 	}
 	return s, nil

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -42,7 +43,7 @@ func TestOpenRefusesAnotherIdentityAndChangesNothing(t *testing.T) {
 func TestOpenRefusesAnUnknownFormatVersion(t *testing.T) {
 	fileSystem, storage, _ := createLog(t, 1, 3)
 	require.NoError(t, storage.Close())
-	data := fileSystem.files[getCopyName(metadataFileName, 0)].data
+	data := fileSystem.GetContent(getCopyName(metadataFileName, 0))
 	data[24] = formatVersion + 1
 	checksum := wire.ComputeChecksum(data[checksumSize : envelopeHeaderSize+binary.LittleEndian.Uint32(data[28:])])
 	copy(data, checksum[:])
@@ -54,20 +55,20 @@ func TestOpenRefusesASegmentOfAnotherDirectory(t *testing.T) {
 	fileSystem, storage, _ := createLog(t, 1, 30)
 	require.NoError(t, storage.Close())
 	other, _, _ := createLog(t, 2, 30)
-	fileSystem.files[getSegmentName(2)] = other.files[getSegmentName(2)]
+	fileSystem.SetContent(getSegmentName(2), other.GetContent(getSegmentName(2)))
 	_, err := Open(fileSystem, testIdentity, testOptions)
 	require.ErrorIs(t, err, ErrIncompatible, "log-000002")
 }
 
 func TestOpenRefusesALockedDirectory(t *testing.T) {
 	directory := t.TempDir()
-	fileSystem, err := NewOSFileSystem(directory)
+	fileSystem, err := vfs.NewOSFileSystem(directory)
 	require.NoError(t, err)
 	storage := openStorage(t, fileSystem, testOptions)
 	_, err = Open(fileSystem, testIdentity, testOptions)
-	require.ErrorIs(t, err, ErrLocked, directory)
+	require.ErrorIs(t, err, vfs.ErrLocked, directory)
 	_, err = Verify(fileSystem)
-	require.ErrorIs(t, err, ErrLocked, directory)
+	require.ErrorIs(t, err, vfs.ErrLocked, directory)
 	require.NoError(t, storage.Close())
 	require.NoError(t, openStorage(t, fileSystem, testOptions).Close())
 }
@@ -75,25 +76,25 @@ func TestOpenRefusesALockedDirectory(t *testing.T) {
 func TestInvalidOptionsAndPaths(t *testing.T) {
 	for expectedText, options := range map[string]Options{"RetentionBytes -1": {RetentionBytes: -1},
 		"SegmentSize -5": {SegmentSize: -5}} {
-		_, err := Open(NewMemoryFileSystem(testBlockSize, 1), testIdentity, options)
+		_, err := Open(vfs.NewMemoryFileSystem(testBlockSize, 1), testIdentity, options)
 		require.ErrorText(t, err, expectedText)
 	}
 	path := filepath.Join(t.TempDir(), "file")
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
-	_, err := NewOSFileSystem(path)
+	_, err := vfs.NewOSFileSystem(path)
 	require.ErrorText(t, err, "not a directory")
 }
 
 func TestBufferedFallback(t *testing.T) {
-	fileSystem, err := NewOSFileSystem(t.TempDir())
+	fileSystem, err := vfs.NewOSFileSystem(t.TempDir())
 	require.NoError(t, err)
-	fileSystem.isBuffered.Store(true)
+	fileSystem.DisableDirectIO()
 	storage := openStorage(t, fileSystem, testOptions)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 5)
 	appendEach(t, storage, prepares)
 	require.NoError(t, storage.Close())
 	storage = openStorage(t, fileSystem, testOptions)
-	defer closeFile(storage)
+	defer vfs.CloseFile(storage)
 	requireRecovered(t, storage, prepares, false)
 }
 
@@ -111,7 +112,7 @@ func TestWatermarkMappingDoesNotHoldTheLock(t *testing.T) {
 	directory := t.TempDir()
 	killed, err := OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
 	require.NoError(t, err)
-	defer closeFile(killed)
+	defer vfs.CloseFile(killed)
 	require.NoError(t, killed.lock.Close())
 	restarted, err := OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
 	require.NoError(t, err)
@@ -135,7 +136,7 @@ func TestMappedWatermark(t *testing.T) {
 			0o600))
 		copied, err := OpenWatermarkStore(copyDirectory, testIdentity.ClusterID, replicaIndex)
 		require.NoError(t, err)
-		defer closeFile(copied)
+		defer vfs.CloseFile(copied)
 		if actual, ok := copied.Load(); actual != expected || ok != (expected != Watermark{}) {
 			t.Fatalf("watermark is %+v (present: %t), expected %+v", actual, ok, expected)
 		}
@@ -155,7 +156,7 @@ func TestMappedWatermark(t *testing.T) {
 	require.NoError(t, store.Close())
 	store, err = OpenWatermarkStore(directory, testIdentity.ClusterID, 0)
 	require.NoError(t, err)
-	defer closeFile(store)
+	defer vfs.CloseFile(store)
 	requireWatermark(0, watermark)
 	store.Delete()
 	requireWatermark(0, Watermark{})

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -20,7 +21,7 @@ func TestTornWriteBelowTheCheckpointLeavesNoUnreadableOp(t *testing.T) {
 }
 
 func checkTornWriteBelowCheckpoint(t *testing.T, tornOp, checkpointOp uint64) {
-	fileSystem := NewMemoryFileSystem(testBlockSize, 1)
+	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	storage := openStorage(t, fileSystem, Options{RetentionBytes: 1 << 30})
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 10)
 	appendEach(t, storage, prepares[:3])

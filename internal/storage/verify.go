@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // Verification is the result of checking a whole data directory.
@@ -22,12 +23,12 @@ type Verification struct {
 
 // Verify reads every retained record and checkpoint chunk of a data directory
 // that no process is using, and changes nothing.
-func Verify(fileSystem FileSystem) (*Verification, error) {
+func Verify(fileSystem vfs.FileSystem) (*Verification, error) {
 	lock, err := fileSystem.Lock()
 	if err != nil {
 		return nil, err
 	}
-	defer closeFile(lock)
+	defer vfs.CloseFile(lock)
 	state, err := readDirectory(fileSystem, nil, true, false)
 	if err != nil {
 		return nil, fmt.Errorf("read data directory %s: %w", fileSystem, err)
@@ -61,7 +62,7 @@ func Verify(fileSystem FileSystem) (*Verification, error) {
 }
 
 // IsDataDirectory reports whether a directory has any file that Open creates.
-func IsDataDirectory(fileSystem FileSystem) (bool, error) {
+func IsDataDirectory(fileSystem vfs.FileSystem) (bool, error) {
 	names, err := fileSystem.List()
 	return slices.ContainsFunc(names, func(name string) bool {
 		_, isSegment := parseSegmentName(name)
@@ -73,13 +74,13 @@ func (v *Verification) addProblem(format string, arguments ...any) {
 	v.Problems = append(v.Problems, fmt.Sprintf(format, arguments...))
 }
 
-func (v *Verification) verifyChunks(fileSystem FileSystem) error {
+func (v *Verification) verifyChunks(fileSystem vfs.FileSystem) error {
 	file, err := fileSystem.Open(chunkFileName, false)
 	if err != nil {
 		v.addProblem("%s is unreadable: %v", chunkFileName, err)
 		return nil
 	}
-	defer closeFile(file)
+	defer vfs.CloseFile(file)
 	checkpoints := &Checkpoints{fileSystem: fileSystem, file: file, options: Options{UseGoroutines: true}}
 	isCorrupt := make([]bool, len(v.Checkpoint.Chunks))
 	err = checkpoints.readChunks(v.Checkpoint, func() func(int, []byte) error {
@@ -97,7 +98,7 @@ func (v *Verification) verifyChunks(fileSystem FileSystem) error {
 }
 
 // verifyOldSegments checks the ops up to the checkpoint, which a restart does not read.
-func (v *Verification) verifyOldSegments(fileSystem FileSystem, segments []*segment) error {
+func (v *Verification) verifyOldSegments(fileSystem vfs.FileSystem, segments []*segment) error {
 	var previous wire.PrepareHeader
 	for group := range slices.Chunk(segments, 4*readWorkerCount) {
 		contents, err := readSegments(fileSystem, group, true)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // DefaultWatermarkDirectory is memory-backed, so a reboot clears it.
@@ -117,7 +118,7 @@ func OpenWatermarkStore(directory string, clusterID wire.ClusterID, replicaIndex
 	}
 	path := GetWatermarkPath(directory, clusterID, replicaIndex)
 	store, err := mapWatermarkFile(path, clusterID, replicaIndex)
-	if errors.Is(convertError(err), ErrNoSpace) || isCreationRefused(path, err) {
+	if errors.Is(vfs.ConvertError(err), vfs.ErrNoSpace) || isCreationRefused(path, err) {
 		return nil, fmt.Errorf("%w: %w", ErrWatermarkUnavailable, err)
 	}
 	return store, err
@@ -134,7 +135,7 @@ func mapWatermarkFile(path string, clusterID wire.ClusterID, replicaIndex int) (
 	if err != nil {
 		return nil, fmt.Errorf("open the watermark: %w", err)
 	}
-	defer closeFile(file)
+	defer vfs.CloseFile(file)
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -149,7 +150,7 @@ func mapWatermarkFile(path string, clusterID wire.ClusterID, replicaIndex int) (
 	}
 	defer func() {
 		if err != nil {
-			closeFile(lock)
+			vfs.CloseFile(lock)
 		}
 	}()
 	if info.Size() < watermarkFileSize {
@@ -176,7 +177,7 @@ func lockWatermarkFile(path string, replicaIndex int) (*os.File, error) {
 	if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
 		return file, nil
 	}
-	closeFile(file)
+	vfs.CloseFile(file)
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		return nil, fmt.Errorf("replica %d already runs on this machine: watermark %s is locked by another process",
 			replicaIndex, path)

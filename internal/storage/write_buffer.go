@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -19,13 +21,13 @@ const (
 // 1 MiB of small pages fills a virtio queue (journal/124-huge-page-writes.md).
 func GrowWriteBuffer(buffer []byte, size, blockSize int) []byte {
 	if size <= cap(buffer) || size < minHugeBufferSize {
-		return GrowBuffer(buffer, size, blockSize)
+		return vfs.GrowBuffer(buffer, size, blockSize)
 	}
-	buffer = AllocateBuffer(max(size, 2*cap(buffer)), hugePageSize)
+	buffer = vfs.AllocateBuffer(max(size, 2*cap(buffer)), hugePageSize)
 	// The second call drops the small pages that the heap may have used. Without either, writes are only slower.
 	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE)
 	_ = unix.Madvise(buffer, unix.MADV_DONTNEED)
-	return buffer[:alignUp(size, blockSize)]
+	return buffer[:vfs.AlignUp(size, blockSize)]
 }
 
 // writeBufferPool holds one buffer for each of the most log writes that were in flight together.

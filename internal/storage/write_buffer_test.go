@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"unsafe"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 func TestWriteBufferIsAlignedAndReused(t *testing.T) {
@@ -12,7 +14,7 @@ func TestWriteBufferIsAlignedAndReused(t *testing.T) {
 	for _, size := range []int{1, minHugeBufferSize - 1, minHugeBufferSize + 1, hugePageSize, hugePageSize + 1} {
 		buffer = GrowWriteBuffer(buffer, size, blockSize)
 		address := uintptr(unsafe.Pointer(&buffer[0]))
-		if len(buffer) != alignUp(size, blockSize) || address%blockSize != 0 ||
+		if len(buffer) != vfs.AlignUp(size, blockSize) || address%blockSize != 0 ||
 			size > minHugeBufferSize && address%hugePageSize != 0 {
 			t.Fatalf("size %d: the buffer has %d bytes at address %#x", size, len(buffer), address)
 		}

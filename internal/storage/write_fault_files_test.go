@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -23,54 +23,26 @@ type fileFaultDriver struct {
 	isFaultUnseen bool
 }
 
-type targetFileSystem struct {
-	*MemoryFileSystem
-	driver *fileFaultDriver
-}
-
-func (f targetFileSystem) Open(name string, create bool) (File, error) {
-	file, err := f.MemoryFileSystem.Open(name, create)
-	if err != nil || !strings.Contains(name, f.driver.targetName) {
-		return file, err
-	}
-	return targetFile{file, f}, nil
-}
-
-type targetFile struct {
-	File
-	fileSystem targetFileSystem
-}
-
-func (f targetFile) Write(data []byte, offset int64) error {
-	return f.writeWithFault(f.File.Write, data, offset)
-}
-
-func (f targetFile) WriteDurably(data []byte, offset int64) error {
-	return f.writeWithFault(f.File.WriteDurably, data, offset)
-}
-
-func (f targetFile) writeWithFault(write func([]byte, int64) error, data []byte, offset int64) error {
-	d := f.fileSystem.driver
-	if f.fileSystem.HasCrashed() || len(data) == 0 {
-		return write(data, offset)
+func (d *fileFaultDriver) interceptWrite(write interceptedWrite) error {
+	if write.fileSystem.HasCrashed() || len(write.data) == 0 {
+		return write.run(write.data, write.offset)
 	}
 	d.faultCountdown--
 	if d.faultCountdown != 0 {
-		return write(data, offset)
+		return write.run(write.data, write.offset)
 	}
 	d.isFaultUnseen = true
 	// A crash soon after the fault finds the remaining copy while it is being overwritten.
 	if d.random.IntN(2) == 0 {
 		d.fileSystem.CrashAtCall(1 + d.random.IntN(16))
 	}
-	return writeFaultily(d.faultKind, d.random, f.fileSystem.MemoryFileSystem, data, func(data []byte) error {
-		return write(data, offset)
-	})
+	return write.runWithFault(d.faultKind, d.random)
 }
 
 // openAndLoad does what a replica does at a start.
 func (d *fileFaultDriver) openAndLoad() (err error) {
-	if d.storage, err = Open(targetFileSystem{d.fileSystem, d}, testIdentity, d.options); err != nil {
+	fileSystem := faultyFileSystem{d.fileSystem, d.targetName, d.interceptWrite}
+	if d.storage, err = Open(fileSystem, testIdentity, d.options); err != nil {
 		return err
 	}
 	_, err = loadCheckpoint(d.storage, d.storage.Recovered.Checkpoint)
@@ -90,7 +62,7 @@ func (d *fileFaultDriver) openAndCheck() error {
 	isMisdirected := d.faultKind == faultMisdirected && d.targetName != ".partial"
 	// This Open may itself have misdirected a write onto what it had read. The next one checks that.
 	if d.fileSystem.HasCrashed() || isMisdirected && d.isFaultUnseen && !isFaultUnseen {
-		return ErrCrashed
+		return vfs.ErrCrashed
 	}
 	if isFaultUnseen && (isMisdirected || d.targetName == chunkFileName) {
 		d.adoptLoss(isMisdirected)
@@ -133,8 +105,8 @@ func TestOneFaultyWriteOutsideTheLog(t *testing.T) {
 			d.reopen, d.archive, d.options.Archive = d.openAndCheck, nil, nil
 			d.mayHaveCorruptOldOps = d.faultKind == faultMisdirected
 			if d.targetName == ".partial" {
-				d.archive = NewMemoryFileSystem(d.fileSystem.GetBlockSize(), seed)
-				d.options.Archive = targetFileSystem{d.archive, d}
+				d.archive = vfs.NewMemoryFileSystem(d.fileSystem.GetBlockSize(), seed)
+				d.options.Archive = faultyFileSystem{d.archive, d.targetName, d.interceptWrite}
 			}
 			for range 8 {
 				if d.random.IntN(2) == 0 {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -38,53 +39,68 @@ type writeFaultDriver struct {
 	faultKind, appendCount int
 }
 
-type faultyFileSystem struct {
-	*MemoryFileSystem
-	driver *writeFaultDriver
+// interceptedWrite is a call of Write or WriteDurably, which run performs with any data.
+type interceptedWrite struct {
+	fileSystem *vfs.MemoryFileSystem
+	data       []byte
+	offset     int64
+	isDurable  bool
+	run        func(data []byte, offset int64) error
 }
 
-func (f faultyFileSystem) Open(name string, create bool) (File, error) {
+// faultyFileSystem passes to intercept the writes of the files whose name contains targetName.
+type faultyFileSystem struct {
+	*vfs.MemoryFileSystem
+	targetName string
+	intercept  func(interceptedWrite) error
+}
+
+func (f faultyFileSystem) Open(name string, create bool) (vfs.File, error) {
 	file, err := f.MemoryFileSystem.Open(name, create)
-	if err != nil || !strings.HasPrefix(name, segmentNamePrefix) {
+	if err != nil || !strings.Contains(name, f.targetName) {
 		return file, err
 	}
-	return faultyFile{file, f.driver}, nil
+	return faultyFile{file, f}, nil
 }
 
 type faultyFile struct {
-	File
-	driver *writeFaultDriver
+	vfs.File
+	owner faultyFileSystem
+}
+
+func (f faultyFile) Write(data []byte, offset int64) error {
+	return f.owner.intercept(interceptedWrite{f.owner.MemoryFileSystem, data, offset, false, f.File.Write})
 }
 
 func (f faultyFile) WriteDurably(data []byte, offset int64) error {
-	d := f.driver
-	if d.fileSystem.HasCrashed() || offset > 0 && d.targetsFirstBlock {
-		return f.File.WriteDurably(data, offset)
-	}
-	if d.faultCountdown--; d.faultCountdown != 0 {
-		return f.File.WriteDurably(data, offset)
-	}
-	d.isFaultUnseen, d.faultKind, d.appendCount = true, d.random.IntN(faultKindCount), 0
-	return writeFaultily(d.faultKind, d.random, d.fileSystem, data, func(data []byte) error {
-		return f.File.WriteDurably(data, offset)
-	})
+	return f.owner.intercept(interceptedWrite{f.owner.MemoryFileSystem, data, offset, true, f.File.WriteDurably})
 }
 
-// writeFaultily loses, misdirects or corrupts the write of data to a file of fileSystem.
-func writeFaultily(
-	kind int, random *rand.Rand, fileSystem *MemoryFileSystem, data []byte, write func([]byte) error,
-) error {
+func (d *writeFaultDriver) interceptWrite(write interceptedWrite) error {
+	if !write.isDurable || d.fileSystem.HasCrashed() || write.offset > 0 && d.targetsFirstBlock {
+		return write.run(write.data, write.offset)
+	}
+	d.faultCountdown--
+	if d.faultCountdown != 0 {
+		return write.run(write.data, write.offset)
+	}
+	d.isFaultUnseen, d.faultKind, d.appendCount = true, d.random.IntN(faultKindCount), 0
+	return write.runWithFault(d.faultKind, d.random)
+}
+
+// runWithFault loses, misdirects or corrupts the write.
+func (w interceptedWrite) runWithFault(kind int, random *rand.Rand) error {
 	switch kind {
 	case faultLost:
 		return nil
 	case faultMisdirected:
-		fileSystem.MisdirectNextWrite()
-		defer func() { fileSystem.faults.misdirectNextWrite = false }()
+		w.fileSystem.MisdirectNextWrite()
+		defer w.fileSystem.CancelWriteFaults()
 	case faultCorrupt:
-		data = slices.Clone(data)
-		data[random.IntN(len(data))] ^= 1
+		w.data = slices.Clone(w.data)
+		w.data[random.IntN(len(w.data))] ^= 1
 	}
-	return write(data)
+	return w.run(w.data, w.offset)
 }
 
 // extendState returns state with up to 4 more prepares, and those prepares.
@@ -100,7 +116,7 @@ func (d *writeFaultDriver) extendState(state modelState) (modelState, []*wire.Pr
 // retryWhileFull repeats write after ErrNoSpace, as a replica does, with a growing capacity.
 func (d *writeFaultDriver) retryWhileFull(write func() error) error {
 	err := write()
-	for errors.Is(err, ErrNoSpace) && d.random.IntN(8) > 0 {
+	for errors.Is(err, vfs.ErrNoSpace) && d.random.IntN(8) > 0 {
 		d.fileSystem.SetCapacity(d.random.IntN(2) * (d.fileSystem.GetUsedBytes() + d.random.IntN(1024)))
 		err = write()
 	}
@@ -154,7 +170,8 @@ func (d *writeFaultDriver) commitCheckpoint(next modelState) error {
 // openAndCheck lets only the first Open after the fault lose data. Every other Open must be exact.
 func (d *writeFaultDriver) openAndCheck() (err error) {
 	isFaultUnseen := d.isFaultUnseen
-	if d.storage, err = Open(faultyFileSystem{d.fileSystem, d}, testIdentity, d.options); err != nil {
+	fileSystem := faultyFileSystem{d.fileSystem, segmentNamePrefix, d.interceptWrite}
+	if d.storage, err = Open(fileSystem, testIdentity, d.options); err != nil {
 		return err
 	}
 	var actual modelState
@@ -184,7 +201,7 @@ func (d *writeFaultDriver) openAndCheck() (err error) {
 	for op := d.storage.Log.GetOldestOp(); op <= uint64(len(actual.log)); op++ {
 		prepares, err := d.storage.Log.Read(op, op, 0)
 		switch {
-		case errors.Is(err, ErrCrashed):
+		case errors.Is(err, vfs.ErrCrashed):
 			return err
 		case err == nil && prepares[0].Checksum != actual.log[op-1].Checksum:
 			d.t.Fatalf("Read returned a replaced prepare at op %d; the checkpoint is at op %d", op,
@@ -218,7 +235,7 @@ func TestOneFaultyLogWrite(t *testing.T) {
 				if err == nil && d.random.IntN(4) == 0 {
 					err = d.storage.Close()
 				}
-				if err != nil && !errors.Is(err, ErrCrashed) && !errors.Is(err, ErrNoSpace) {
+				if err != nil && !errors.Is(err, vfs.ErrCrashed) && !errors.Is(err, vfs.ErrNoSpace) {
 					t.Fatal(err)
 				}
 				d.crash(d.random.IntN(2) == 0)

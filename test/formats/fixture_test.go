@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
@@ -80,7 +81,7 @@ func TestWriteFixture(t *testing.T) {
 	require.NoError(t, cluster.Save(filepath.Join(directory, "cluster.toml")))
 	cluster, err := cluster.ResolvePaths(directory)
 	require.NoError(t, err)
-	archive, err := storage.NewOSFileSystem(cluster.GetArchiveDirectory(0))
+	archive, err := vfs.NewOSFileSystem(cluster.GetArchiveDirectory(0))
 	require.NoError(t, err)
 
 	r := openReplica(t, cluster, storage.Options{Archive: archive, Secret: 1})

@@ -17,6 +17,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
@@ -62,7 +63,7 @@ type replica struct {
 }
 
 func openReplica(t *testing.T, cluster *config.Cluster, options storage.Options) *replica {
-	fileSystem, err := storage.NewOSFileSystem(cluster.GetDataDirectory(0))
+	fileSystem, err := vfs.NewOSFileSystem(cluster.GetDataDirectory(0))
 	require.NoError(t, err)
 	options.RetentionBytes, options.SegmentSize = math.MaxInt64, 16<<10
 	opened, err := storage.Open(fileSystem, replay.GetIdentity(cluster, 0), options)

@@ -14,7 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/logging"
 	"github.com/palomar-seats/packlog/internal/node/server"
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // childArgument is the first argument of a process that Start launches. This is
@@ -89,7 +89,7 @@ func runChild(encodedSpecification string) error {
 	}
 	if specification.HasSlowDisks {
 		if options.FileSystem == nil {
-			if options.FileSystem, err = storage.NewOSFileSystem(cluster.GetDataDirectory(index)); err != nil {
+			if options.FileSystem, err = vfs.NewOSFileSystem(cluster.GetDataDirectory(index)); err != nil {
 				return err
 			}
 		}

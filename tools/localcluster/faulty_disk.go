@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // faultyDisk passes every call through to a real directory, and records in an
@@ -21,7 +21,7 @@ import (
 //	INODE        a hard link that keeps a removed or replaced file alive
 //	INODE.undo   the file's undo records since its last sync
 type faultyDisk struct {
-	storage.FileSystem
+	vfs.FileSystem
 	dataDirectory string
 	undoDirectory string
 	isFull        func() bool
@@ -32,7 +32,7 @@ type faultyDisk struct {
 }
 
 func newFaultyDisk(dataDirectory, undoDirectory string, isFull func() bool) (*faultyDisk, error) {
-	fileSystem, err := storage.NewOSFileSystem(dataDirectory)
+	fileSystem, err := vfs.NewOSFileSystem(dataDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func newFaultyDisk(dataDirectory, undoDirectory string, isFull func() bool) (*fa
 	return disk, err
 }
 
-func (d *faultyDisk) Open(name string, create bool) (storage.File, error) {
+func (d *faultyDisk) Open(name string, create bool) (vfs.File, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	file, err := d.FileSystem.Open(name, create)
@@ -127,7 +127,7 @@ func (d *faultyDisk) SyncDirectory() error {
 }
 
 type faultyFile struct {
-	storage.File
+	vfs.File
 	disk    *faultyDisk
 	undoLog *undoLog
 }
@@ -160,13 +160,13 @@ func (f *faultyFile) WriteDurably(data []byte, offset int64) error {
 // prepareWrite saves the bytes that a write is about to replace.
 func (f *faultyFile) prepareWrite(size int, offset int64) error {
 	if f.disk.isFull() {
-		return fmt.Errorf("%w: injected in %s", storage.ErrNoSpace, f.disk)
+		return fmt.Errorf("%w: injected in %s", vfs.ErrNoSpace, f.disk)
 	}
 	fileSize, err := f.GetSize()
 	if err != nil {
 		return err
 	}
-	oldData := storage.AllocateBuffer(size, f.disk.GetBlockSize())
+	oldData := vfs.AllocateBuffer(size, f.disk.GetBlockSize())
 	byteCount, err := f.Read(oldData, offset)
 	if err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // modelFile holds one byte per block.
@@ -44,7 +44,7 @@ func TestPowerLossKeepsExactlyTheSyncedState(t *testing.T) {
 		files, durableFiles := map[string]*modelFile{}, map[string]*modelFile{}
 		names := rapid.SampledFrom([]string{"a", "b", "c"})
 
-		useFile := func(t *rapid.T, use func(storage.File, *modelFile) error) {
+		useFile := func(t *rapid.T, use func(vfs.File, *modelFile) error) {
 			name := names.Draw(t, "name")
 			file, err := disk.Open(name, true)
 			check(err)
@@ -56,9 +56,9 @@ func TestPowerLossKeepsExactlyTheSyncedState(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"restartProcess": restartProcess,
 			"write": func(t *rapid.T) {
-				useFile(t, func(file storage.File, model *modelFile) error {
+				useFile(t, func(file vfs.File, model *modelFile) error {
 					index, value := rapid.IntRange(0, 3).Draw(t, "index"), rapid.Byte().Draw(t, "value")
-					block := storage.AllocateBuffer(blockSize, blockSize)
+					block := vfs.AllocateBuffer(blockSize, blockSize)
 					copy(block, bytes.Repeat([]byte{value}, blockSize))
 					model.visible = setBlock(model.visible, index, value)
 					if rapid.Bool().Draw(t, "isDurable") {
@@ -69,7 +69,7 @@ func TestPowerLossKeepsExactlyTheSyncedState(t *testing.T) {
 				})
 			},
 			"sync": func(t *rapid.T) {
-				useFile(t, func(file storage.File, model *modelFile) error {
+				useFile(t, func(file vfs.File, model *modelFile) error {
 					model.durable = slices.Clone(model.visible)
 					return file.Sync()
 				})

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // maxSlowGatewayCount is the number of gateways that have an entry in the fault table.
@@ -130,18 +130,18 @@ func (c *Cluster) ClearSlowdowns(ids ...config.NodeID) error {
 
 // slowDisk adds a delay to each sync of a file system.
 type slowDisk struct {
-	storage.FileSystem
+	vfs.FileSystem
 	delays *nodeDelays
 }
 
 type slowFile struct {
-	storage.File
+	vfs.File
 	delays *nodeDelays
 }
 
 func (delays *nodeDelays) delaySync() { time.Sleep(time.Duration(delays.sync.Load())) }
 
-func (d slowDisk) Open(name string, create bool) (storage.File, error) {
+func (d slowDisk) Open(name string, create bool) (vfs.File, error) {
 	file, err := d.FileSystem.Open(name, create)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -68,7 +69,7 @@ func (r *Replica) writeCheckpoint(head wire.PrepareHeader, snapshot *statestore.
 		workDuration := max(r.getMonotonicTime()-startTime-job.elapsedDelay, 0)
 		r.checkpoints.schedule = checkpointSchedule{startTime: startTime, workDuration: workDuration}
 		switch {
-		case errors.Is(err, storage.ErrNoSpace) || errors.Is(err, errCheckpointCanceled):
+		case errors.Is(err, vfs.ErrNoSpace) || errors.Is(err, errCheckpointCanceled):
 			r.Logger.Warn("skipping a checkpoint", "op", head.Op, "error", err)
 			r.checkpoints.spaceRetryTick = r.tick + checkpointRetryTicks
 		case err != nil:

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // spaceRetryTicks is the interval between attempts to write to a full disk.
@@ -106,7 +106,7 @@ func (r *Replica) CompleteWrite(err error) {
 func (r *Replica) finishWrite(write *diskWrite, err error) {
 	disk := &r.disk
 	write.isRunning, write.err = false, err
-	if err != nil && !errors.Is(err, storage.ErrNoSpace) {
+	if err != nil && !errors.Is(err, vfs.ErrNoSpace) {
 		// The kernel may have dropped the data, so a second attempt would prove nothing.
 		r.fail(fmt.Errorf("write to the data directory: %w", err))
 		return

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // State transfer installs a peer's checkpoint on a replica that the retained log cannot bring up to
@@ -181,7 +182,7 @@ func (r *Replica) expireTransferRequests() {
 
 func isTransferRetryable(err error) bool {
 	return errors.Is(err, errTransferObsolete) || errors.Is(err, storage.ErrCorrupt) ||
-		errors.Is(err, storage.ErrNoSpace)
+		errors.Is(err, vfs.ErrNoSpace)
 }
 
 func (r *Replica) abortStateTransfer(cause error) {

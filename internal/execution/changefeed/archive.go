@@ -12,6 +12,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -24,12 +25,12 @@ const (
 
 type archivedLog struct {
 	storage.ArchiveFile
-	directory storage.FileSystem
+	directory vfs.FileSystem
 }
 
 type archivedCheckpoint struct {
 	storage.ArchivedCheckpoint
-	directory storage.FileSystem
+	directory vfs.FileSystem
 }
 
 // archiveListing is the content of the readable archives at one time. It is immutable.
@@ -101,7 +102,7 @@ func (a *archive) list() (*archiveListing, error) {
 	}
 	// While its archive works the log recycles only archived ops, so this range stays available as the log moves on.
 	listed := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(store.Log.GetOldestOp())}}
-	for _, directory := range append([]storage.FileSystem{a.options.Archive}, a.options.PeerArchives...) {
+	for _, directory := range append([]vfs.FileSystem{a.options.Archive}, a.options.PeerArchives...) {
 		logs, logErr := storage.ListArchive(directory)
 		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
 		if err := errors.Join(logErr, checkpointErr); errors.Is(err, errArchiveStalled) {

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -24,7 +24,7 @@ var errArchiveStalled = errors.New("the archive does not respond")
 // timeoutFileSystem abandons the calls that a stalled mount blocks, since no system call on a file can be
 // canceled. Further calls fail at once until those have returned, so none overtakes them.
 type timeoutFileSystem struct {
-	storage.FileSystem
+	vfs.FileSystem
 	// ctx ends when the feed is closed.
 	ctx            context.Context
 	abandonedCount atomic.Int32
@@ -74,8 +74,8 @@ func (s *timeoutFileSystem) runWithTimeout(byteCount int64, call func() error) e
 
 func (s *timeoutFileSystem) List() ([]string, error) { return callWithTimeout(s, 0, s.FileSystem.List) }
 
-func (s *timeoutFileSystem) Open(name string, create bool) (storage.File, error) {
-	file, err := callWithTimeout(s, 0, func() (storage.File, error) { return s.FileSystem.Open(name, create) })
+func (s *timeoutFileSystem) Open(name string, create bool) (vfs.File, error) {
+	file, err := callWithTimeout(s, 0, func() (vfs.File, error) { return s.FileSystem.Open(name, create) })
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (s *timeoutFileSystem) SyncDirectory() error {
 
 // timeoutFile may still use the buffer of a call that has returned errArchiveStalled.
 type timeoutFile struct {
-	file         storage.File
+	file         vfs.File
 	fileSystem   *timeoutFileSystem
 	writtenBytes atomic.Int64
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -51,7 +52,7 @@ type consumerTable struct {
 // loadConsumerTable starts with no consumers if the file is unreadable; the other replicas still know them.
 func loadConsumerTable(options *Options) *consumerTable {
 	t := &consumerTable{options: options}
-	content, err := storage.ReadFile(options.FileSystem, consumerFileName, nil)
+	content, err := vfs.ReadFile(options.FileSystem, consumerFileName, nil)
 	if err == nil {
 		err = json.Unmarshal(bytes.TrimRight(content, "\x00"), &t.records)
 	}

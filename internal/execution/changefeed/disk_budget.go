@@ -4,7 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // retentionDivisor gives the recorded changes their share of the budget, and the retained checkpoints an equal
@@ -26,7 +26,7 @@ func (b *diskBudget) getShareBytes() int64 { return b.totalBytes.Load() / retent
 // files claim their whole share, so that the log frees space for them.
 func (f *Feed) shareRetention() {
 	fileBytes := f.files.getTotalSize()
-	if errors.Is(f.writer.lastError.get(), storage.ErrNoSpace) {
+	if errors.Is(f.writer.lastError.get(), vfs.ErrNoSpace) {
 		fileBytes = max(fileBytes, f.budget.getShareBytes())
 	}
 	f.options.Source.Storage.Log.SetRetentionBytes(f.options.RetentionBytes - fileBytes - f.bases.reservedBytes.Load())

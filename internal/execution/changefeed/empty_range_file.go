@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -38,7 +39,7 @@ type emptyRangeFile struct {
 func loadEmptyRangeFile(options *Options) *emptyRangeFile {
 	file := &emptyRangeFile{options: options}
 	var content emptyRangeFileContent
-	data, err := storage.ReadFile(options.FileSystem, emptyRangeFileName, nil)
+	data, err := vfs.ReadFile(options.FileSystem, emptyRangeFileName, nil)
 	if err == nil {
 		err = json.Unmarshal(bytes.TrimRight(data, "\x00"), &content)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -96,7 +97,7 @@ func TestRangeStartsAtAChangeBeforeTheRecording(t *testing.T) {
 func TestCorruptEmptyRangesAreIgnored(t *testing.T) {
 	f := newFixture(t, 1, 256<<10)
 	require.NoError(t, f.feed.emptyRangeFile.store([]emptyRange{{FirstOp: 1, EndOp: 5}}, 0))
-	content, err := storage.ReadFile(f.FileSystem, emptyRangeFileName, nil)
+	content, err := vfs.ReadFile(f.FileSystem, emptyRangeFileName, nil)
 	require.NoError(t, err)
 	for replacement, expectedOp := range map[string]uint64{":5}": 5, ":9}": 1} {
 		changed := bytes.Replace(content, []byte(":5}"), []byte(replacement), 1)

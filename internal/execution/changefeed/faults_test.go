@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // stalledFileSystem blocks each listing until resume is closed.
 type stalledFileSystem struct {
-	storage.FileSystem
+	vfs.FileSystem
 	resume chan struct{}
 }
 
@@ -26,7 +27,7 @@ func (s stalledFileSystem) List() ([]string, error) {
 
 // startWithStalledArchive returns a restarted replica of which only the archive has op 1.
 func startWithStalledArchive(t *testing.T) (f *fixture, resume chan struct{}) {
-	f = newArchivingFixture(t, 1, 64<<10, storage.NewMemoryFileSystem(512, 1))
+	f = newArchivingFixture(t, 1, 64<<10, vfs.NewMemoryFileSystem(512, 1))
 	f.commitCheckpoints(20)
 	f.commitPrepares(1)
 	resume = make(chan struct{})
@@ -78,11 +79,11 @@ func TestStalledArchiveDelaysOnlyArchivedOpsAndLosesNoOffset(t *testing.T) {
 
 // failingChangeFiles fails to open the files of the recording while isFailing is set.
 type failingChangeFiles struct {
-	storage.FileSystem
+	vfs.FileSystem
 	isFailing atomic.Bool
 }
 
-func (s *failingChangeFiles) Open(name string, create bool) (storage.File, error) {
+func (s *failingChangeFiles) Open(name string, create bool) (vfs.File, error) {
 	if s.isFailing.Load() && strings.HasPrefix(name, "changes-") {
 		return nil, syscall.EIO
 	}

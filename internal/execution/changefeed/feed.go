@@ -19,7 +19,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/platform/memorylimit"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
@@ -37,7 +37,7 @@ const (
 type Options struct {
 	Source *replay.Source
 	// FileSystem is the replica's data directory.
-	FileSystem storage.FileSystem
+	FileSystem vfs.FileSystem
 	// RetentionBytes is shared by the log, the recorded changes and the retained checkpoints.
 	RetentionBytes int64
 	// Inventory is the machine that the replica executes.
@@ -45,9 +45,9 @@ type Options struct {
 	Logger    *slog.Logger
 
 	// Archive, if not nil, is this replica's archive.
-	Archive storage.FileSystem
+	Archive vfs.FileSystem
 	// PeerArchives are those of the other replicas. They need not exist on this machine.
-	PeerArchives []storage.FileSystem
+	PeerArchives []vfs.FileSystem
 	// ArchiveBytesPerSecond paces the copy of a checkpoint to Archive by sleeping. 0 is unlimited.
 	ArchiveBytesPerSecond int64
 

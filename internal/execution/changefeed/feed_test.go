@@ -22,6 +22,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -37,7 +38,7 @@ type fixture struct {
 	retentionBytes int64
 	feed           *Feed
 	// archive is nil, or the archive of the replica.
-	archive              storage.FileSystem
+	archive              vfs.FileSystem
 	now                  time.Time
 	availableMemoryBytes int64
 	// reference executes each op once and always records; expected holds its blocks by op-1.
@@ -49,7 +50,7 @@ func newFixture(t *testing.T, seed uint64, retentionBytes int64) *fixture {
 	return newArchivingFixture(t, seed, retentionBytes, nil)
 }
 
-func newArchivingFixture(t *testing.T, seed uint64, retentionBytes int64, archive storage.FileSystem) *fixture {
+func newArchivingFixture(t *testing.T, seed uint64, retentionBytes int64, archive vfs.FileSystem) *fixture {
 	options := storage.Options{SegmentSize: 8 << 10, RetentionBytes: retentionBytes, Archive: archive}
 	f := &fixture{
 		Replica: replaytest.NewReplica(t, seed, options), t: t, retentionBytes: retentionBytes, archive: archive,
@@ -234,8 +235,8 @@ func TestFullDiskDelaysTheFilesButNotExecution(t *testing.T) {
 	f.feed.RegisterConsumer()
 	f.commitPrepares(20)
 	f.FileSystem.SetCapacity(1)
-	if err := f.feed.FlushChanges(); !errors.Is(err, storage.ErrNoSpace) {
-		t.Fatalf("error is %v, expected %v", err, storage.ErrNoSpace)
+	if err := f.feed.FlushChanges(); !errors.Is(err, vfs.ErrNoSpace) {
+		t.Fatalf("error is %v, expected %v", err, vfs.ErrNoSpace)
 	}
 	f.requireStream(1)
 	f.FileSystem.SetCapacity(0)
@@ -389,7 +390,7 @@ func TestBlockedConsumersDelayNothingAndAreLimited(t *testing.T) {
 func FuzzIndexPages(f *testing.F) {
 	var encoder changestream.Encoder
 	f.Add(appendChanges(nil, &encoder, wire.ClusterID{}, &wire.PrepareHeader{Op: 1}, nil))
-	files := &fileSet{fileSystem: storage.NewMemoryFileSystem(64, 1)}
+	files := &fileSet{fileSystem: vfs.NewMemoryFileSystem(64, 1)}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		skipToOp(data, 2)
 		for _, location := range files.indexPages(data, 1) {

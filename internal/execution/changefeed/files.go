@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -50,12 +51,12 @@ func (c *changeFile) getNextOp() uint64 {
 // recomputed or read from another replica, so a damaged file is only a gap.
 // One goroutine at a time writes; any may read.
 type fileSet struct {
-	fileSystem storage.FileSystem
+	fileSystem vfs.FileSystem
 	clusterID  wire.ClusterID
 	budget     *diskBudget
 
 	// The writer owns these fields. output is nil or the last of files.
-	output       storage.File
+	output       vfs.File
 	outputOffset int64
 	isUnsynced   bool
 	// syncedPageCount pages at the start of output are durable.
@@ -66,7 +67,7 @@ type fileSet struct {
 	files []*changeFile
 }
 
-func openFileSet(fileSystem storage.FileSystem, clusterID wire.ClusterID, budget *diskBudget) (*fileSet, error) {
+func openFileSet(fileSystem vfs.FileSystem, clusterID wire.ClusterID, budget *diskBudget) (*fileSet, error) {
 	names, err := fileSystem.List()
 	if err != nil {
 		return nil, err
@@ -78,13 +79,13 @@ func openFileSet(fileSystem storage.FileSystem, clusterID wire.ClusterID, budget
 			file.getName() != name {
 			continue
 		}
-		file.size, _ = storage.GetFileSize(fileSystem, name) // An unreadable file is a gap.
+		file.size, _ = vfs.GetFileSize(fileSystem, name) // An unreadable file is a gap.
 		s.files = append(s.files, file)
 	}
 	for len(s.files) > 0 {
 		last := s.files[len(s.files)-1]
 		// Recording resumes after this file, so what it shows must be durable.
-		data, err := storage.ReadSyncedFile(fileSystem, last.getName(), nil)
+		data, err := vfs.ReadSyncedFile(fileSystem, last.getName(), nil)
 		if err == nil {
 			last.pages, last.isIndexed = s.indexPages(data, last.firstOp), true
 			if len(last.pages) > 0 {
@@ -193,7 +194,7 @@ func (s *fileSet) readFrom(op uint64) page {
 	pages, isIndexed := file.pages, file.isIndexed
 	s.mutex.Unlock()
 	if !isIndexed {
-		data, err := storage.ReadFile(s.fileSystem, file.getName(), nil)
+		data, err := vfs.ReadFile(s.fileSystem, file.getName(), nil)
 		if err != nil {
 			return page{}
 		}
@@ -206,7 +207,7 @@ func (s *fileSet) readFrom(op uint64) page {
 	if index == len(pages) {
 		return page{}
 	}
-	data, err := storage.ReadRange(s.fileSystem, file.getName(), pages[index].offset, pages[index].size)
+	data, err := vfs.ReadRange(s.fileSystem, file.getName(), pages[index].offset, pages[index].size)
 	if err != nil {
 		return page{}
 	}
@@ -299,7 +300,7 @@ func (s *fileSet) syncOutput() error {
 	if err == nil {
 		s.syncedPageCount = len(s.files[len(s.files)-1].pages)
 	}
-	if errors.Is(err, storage.ErrNoSpace) {
+	if errors.Is(err, vfs.ErrNoSpace) {
 		// Unlike a write, a sync cannot be repeated: the kernel may have dropped the data.
 		return fmt.Errorf("sync the recorded changes: %s", err.Error())
 	}

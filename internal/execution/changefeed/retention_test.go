@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -65,7 +66,7 @@ func TestRetainedLogIsServedWithoutARecordingAndWithinTheDiskBound(t *testing.T)
 }
 
 func TestArchivedOpsAreServed(t *testing.T) {
-	archive := storage.NewMemoryFileSystem(512, 1)
+	archive := vfs.NewMemoryFileSystem(512, 1)
 	f := newArchivingFixture(t, 1, 64<<10, archive)
 	f.feed.RegisterConsumer()
 	var checkpoints []storage.ArchivedCheckpoint
@@ -97,7 +98,7 @@ func TestArchivedOpsAreServed(t *testing.T) {
 }
 
 func TestArchiveOfAPeerFillsAGap(t *testing.T) {
-	archive, peerArchive := storage.NewMemoryFileSystem(512, 1), storage.NewMemoryFileSystem(512, 2)
+	archive, peerArchive := vfs.NewMemoryFileSystem(512, 1), vfs.NewMemoryFileSystem(512, 2)
 	f, peer := newArchivingFixture(t, 1, 64<<10, archive), newArchivingFixture(t, 1, 64<<10, peerArchive)
 	f.commitCheckpoints(20)
 	peer.commitCheckpoints(20)
@@ -105,7 +106,7 @@ func TestArchiveOfAPeerFillsAGap(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, archive.Remove(files[0].GetName()))
 	f.requireNotRetained(1)
-	f.feed.options.PeerArchives = []storage.FileSystem{peerArchive}
+	f.feed.options.PeerArchives = []vfs.FileSystem{peerArchive}
 	f.requireStream(1)
 }
 
@@ -118,8 +119,8 @@ func TestFullDiskRefusesOneCheckpointAndThenReleasesTheRetainedOnes(t *testing.T
 	f.feed.RegisterConsumer()
 	f.commitPrepares(10)
 	f.FileSystem.SetCapacity(1)
-	if err := f.feed.FlushChanges(); !errors.Is(err, storage.ErrNoSpace) {
-		t.Fatalf("the first error is %v, expected %v", err, storage.ErrNoSpace)
+	if err := f.feed.FlushChanges(); !errors.Is(err, vfs.ErrNoSpace) {
+		t.Fatalf("the first error is %v, expected %v", err, vfs.ErrNoSpace)
 	}
 	f.flushChanges()
 	if status := f.feed.GetStatus(); status.Error == "" {
@@ -128,8 +129,8 @@ func TestFullDiskRefusesOneCheckpointAndThenReleasesTheRetainedOnes(t *testing.T
 	writer, err := checkpoints.Begin(f.State.Head)
 	require.NoError(t, err)
 	_ = writer.WriteChunk(1<<60, bytes.Repeat([]byte{1}, storage.MaxChunkSize))
-	if _, err := writer.Commit(); !errors.Is(err, storage.ErrNoSpace) {
-		t.Fatalf("the checkpoint's error is %v, expected %v", err, storage.ErrNoSpace)
+	if _, err := writer.Commit(); !errors.Is(err, vfs.ErrNoSpace) {
+		t.Fatalf("the checkpoint's error is %v, expected %v", err, vfs.ErrNoSpace)
 	}
 	writer, err = checkpoints.Begin(f.State.Head)
 	require.NoError(t, err)

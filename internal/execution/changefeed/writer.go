@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // writerState belongs to the goroutine that copies pages to the files.
@@ -55,7 +55,7 @@ func (f *Feed) writePages(shouldSync bool) error {
 	switch {
 	case err == nil && shouldSync:
 		writer.hasRefusedCheckpoint = false
-	case err != nil && !errors.Is(err, storage.ErrNoSpace):
+	case err != nil && !errors.Is(err, vfs.ErrNoSpace):
 		f.files.discardUnsyncedPages()
 	}
 	return writer.lastError.set(err)

@@ -20,6 +20,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
@@ -52,7 +53,7 @@ func (h *replicaHost) openFeed(machine *inventory.Machine) (err error) {
 	}
 	for index := range cluster.Replicas {
 		if directory := cluster.GetArchiveDirectory(index); directory != "" && index != h.options.Index {
-			options.PeerArchives = append(options.PeerArchives, storage.NewArchiveFileSystem(directory))
+			options.PeerArchives = append(options.PeerArchives, vfs.NewArchiveFileSystem(directory))
 		}
 	}
 	h.feed, err = changefeed.Open(options)

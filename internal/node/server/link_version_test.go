@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -31,7 +32,7 @@ func newLinkFixture(t *testing.T) *linkFixture {
 		require.NoError(t, err)
 		defer listener.Close()
 		cluster.Replicas = append(cluster.Replicas, config.Node{PeerAddress: listener.Addr().String()})
-		fileSystem, err := storage.NewOSFileSystem(t.TempDir())
+		fileSystem, err := vfs.NewOSFileSystem(t.TempDir())
 		require.NoError(t, err)
 		f.options[index] = ReplicaNodeOptions{
 			Cluster: cluster, Index: index, FileSystem: fileSystem, Watermark: &storage.MemoryWatermarkStore{},

@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/statestore"
 )
@@ -32,7 +33,7 @@ type replicaHost struct {
 	clock             *bootClock
 	loop              *eventloop.Loop
 	storage           *storage.Storage
-	spoolFile         *storage.TemporaryFile
+	spoolFile         *vfs.TemporaryFile
 	store             *statestore.Store
 	core              *replica.Replica
 	history           *replay.Source
@@ -63,7 +64,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 	h := &replicaHost{
 		options:           options,
 		clock:             newBootClock(),
-		spoolFile:         storage.NewTemporaryFile(cluster.GetDataDirectory(options.Index)),
+		spoolFile:         vfs.NewTemporaryFile(cluster.GetDataDirectory(options.Index)),
 		configurationHash: cluster.Limits.ComputeHash() + uint64(len(cluster.Replicas)),
 		peers:             make([]peerLinks, len(cluster.Replicas)),
 		links:             map[linkKey]*inboundLink{},

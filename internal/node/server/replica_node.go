@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -29,9 +30,9 @@ var ErrNotPrimary = errors.New("this replica is not the primary")
 type ReplicaNodeOptions struct {
 	Cluster    *config.Cluster
 	Index      int
-	FileSystem storage.FileSystem
+	FileSystem vfs.FileSystem
 	// ArchiveFileSystem, if set, receives each log segment before it is recycled.
-	ArchiveFileSystem storage.FileSystem
+	ArchiveFileSystem vfs.FileSystem
 	Watermark         storage.WatermarkStore
 	// HasEarlierWatermark says that an earlier process has stored a value in Watermark.
 	HasEarlierWatermark bool
@@ -80,7 +81,7 @@ func StartReplicaNode(options ReplicaNodeOptions) (*ReplicaNode, error) {
 }
 
 func isRecoverableError(err error) bool {
-	return errors.Is(err, replica.ErrReopen) || errors.Is(err, storage.ErrNoSpace)
+	return errors.Is(err, replica.ErrReopen) || errors.Is(err, vfs.ErrNoSpace)
 }
 
 func (n *ReplicaNode) run(ctx context.Context, host *replicaHost, err error) error {

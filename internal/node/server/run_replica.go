@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // primaryTransferTimeout bounds the primary transfer at shutdown. After it, the peers replace
@@ -24,7 +25,7 @@ type ReplicaOptions struct {
 	// FileSystem, if set, replaces the data directory, and DropMessage is
 	// ReplicaNodeOptions.DropMessage. Only tools/localcluster sets them: no
 	// flag, environment variable or configuration key does.
-	FileSystem  storage.FileSystem
+	FileSystem  vfs.FileSystem
 	DropMessage func(from, to int) bool
 	// GetWallClockError is that of ReplicaNodeOptions. Only tests set it.
 	GetWallClockError func() time.Duration
@@ -50,7 +51,7 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 		FileSystem: options.FileSystem, DropMessage: options.DropMessage, GetWallClockError: options.GetWallClockError,
 	}
 	if nodeOptions.FileSystem == nil {
-		if nodeOptions.FileSystem, err = storage.NewOSFileSystem(p.Cluster.GetDataDirectory(p.Index)); err != nil {
+		if nodeOptions.FileSystem, err = vfs.NewOSFileSystem(p.Cluster.GetDataDirectory(p.Index)); err != nil {
 			return fmt.Errorf("data_directory: %w", err)
 		}
 	}
@@ -58,7 +59,7 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 		return err
 	}
 	if directory := p.Cluster.GetArchiveDirectory(p.Index); directory != "" {
-		nodeOptions.ArchiveFileSystem = storage.NewArchiveFileSystem(directory)
+		nodeOptions.ArchiveFileSystem = vfs.NewArchiveFileSystem(directory)
 	}
 	if nodeOptions.Watermark, err = p.openWatermark(); err != nil {
 		return err

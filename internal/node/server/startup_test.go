@@ -11,13 +11,13 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // blockingFileSystem delays the load of a data directory until isReleased is closed.
 type blockingFileSystem struct {
-	storage.FileSystem
+	vfs.FileSystem
 	isReleased chan struct{}
 }
 
@@ -33,7 +33,7 @@ func TestLivenessCheckSucceedsWhileTheDataDirectoryLoads(t *testing.T) {
 	// The host depends on the process ID, so that concurrent runs can use the same ports.
 	host := fmt.Sprintf("127.255.%d.%d", os.Getpid()>>8&255, os.Getpid()&255)
 	cluster.AddNodes([]string{host, host, host}, nil, config.DefaultBasePort)
-	directory, err := storage.NewOSFileSystem(cluster.GetDataDirectory(0))
+	directory, err := vfs.NewOSFileSystem(cluster.GetDataDirectory(0))
 	require.NoError(t, err)
 	fileSystem := blockingFileSystem{directory, make(chan struct{})}
 	ctx, stop := context.WithTimeout(t.Context(), gatewayTestTimeout)

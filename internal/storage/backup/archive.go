@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const archiveSuffix = ".archive"
@@ -20,7 +21,7 @@ const archiveSuffix = ".archive"
 // ArchiveFile is a file in one of several archive directories.
 type ArchiveFile struct {
 	storage.ArchiveFile
-	Directory storage.FileSystem
+	Directory vfs.FileSystem
 }
 
 // ListArchives returns the archive files in the directories and all their subdirectories, ordered by
@@ -79,7 +80,7 @@ func (l *archiveLister) addDirectory(path string) error {
 
 // addFiles takes the sorted file names of one directory.
 func (l *archiveLister) addFiles(path string, names []string) error {
-	directory := storage.NewArchiveFileSystem(path)
+	directory := vfs.NewArchiveFileSystem(path)
 	for _, name := range names {
 		if file, isValid := storage.ParseArchiveName(name); isValid {
 			l.files = append(l.files, ArchiveFile{file, directory})

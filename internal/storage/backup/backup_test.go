@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -40,7 +41,7 @@ func computeExpectedHash(t *testing.T, lastOp int) wire.Checksum {
 // op 30, and an archive beyond op 80.
 func createRestoreOptions(t *testing.T) RestoreOptions {
 	directory := t.TempDir()
-	archive, err := storage.NewOSFileSystem(filepath.Join(directory, "archive", "replica-0"))
+	archive, err := vfs.NewOSFileSystem(filepath.Join(directory, "archive", "replica-0"))
 	require.NoError(t, err)
 	replica := replaytest.NewReplica(t, 1, storage.Options{SegmentSize: 16 << 10, Archive: archive})
 	executePrepares(t, replica, 20)

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -113,7 +114,7 @@ func TestVerifyFindsGapBetweenBackupAndArchive(t *testing.T) {
 
 func TestVerifyFindsContradictingArchives(t *testing.T) {
 	root := createRestoreOptions(t).ArchiveDirectories[0]
-	archive := storage.NewArchiveFileSystem(filepath.Join(root, "other"))
+	archive := vfs.NewArchiveFileSystem(filepath.Join(root, "other"))
 	executePrepares(t, replaytest.NewReplica(t, 2, storage.Options{SegmentSize: 16 << 10, Archive: archive}), 40)
 	requireProblem(t, "contradicts another file", root)
 }
@@ -121,7 +122,7 @@ func TestVerifyFindsContradictingArchives(t *testing.T) {
 func TestRestoreIgnoresAnotherHistoryOfTheCluster(t *testing.T) {
 	options := createRestoreOptions(t)
 	files, directory := listFiles(t, options), filepath.Join(options.ArchiveDirectories[0], "other")
-	archive := storage.NewArchiveFileSystem(directory)
+	archive := vfs.NewArchiveFileSystem(directory)
 	other := replaytest.NewReplica(t, 2, storage.Options{SegmentSize: 16 << 10, Archive: archive})
 	require.NoError(t, other.Source.Storage.WriteMetadata(storage.Metadata{HistoryID: wire.HistoryID{9}}))
 	executePrepares(t, other, 200)

@@ -5,11 +5,12 @@ import (
 	"math"
 
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // ObsoleteFile is a file of an archive that a restore does not need.
 type ObsoleteFile struct {
-	Directory storage.FileSystem
+	Directory vfs.FileSystem
 	Name      string
 }
 
@@ -27,7 +28,7 @@ func FindObsoleteFiles(backupPath, archiveDirectory string) (obsolete []Obsolete
 	if err != nil {
 		return nil, err
 	}
-	summary, directories := report.backup, map[storage.FileSystem]bool{}
+	summary, directories := report.backup, map[vfs.FileSystem]bool{}
 	firstKeptOp := uint64(math.MaxUint64)
 	for _, file := range files {
 		if file.HistoryID != summary.HistoryID {

@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // RestoreOptions configures Restore.
@@ -193,7 +194,7 @@ func (o *RestoreOptions) checkHeader(header Header) error {
 func (o *RestoreOptions) writeDirectory(
 	ctx context.Context, directory string, replicaIndex int, state *replay.State, head wire.PrepareHeader,
 ) (wire.Checksum, error) {
-	fileSystem, err := storage.NewOSFileSystem(directory)
+	fileSystem, err := vfs.NewOSFileSystem(directory)
 	if err != nil {
 		return wire.Checksum{}, err
 	}

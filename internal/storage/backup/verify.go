@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // Report is the result of VerifyPath.
@@ -40,7 +41,7 @@ func verifyByKind(path string) (*Report, error) {
 	if !info.IsDir() {
 		return verifyBackupFile(path)
 	}
-	fileSystem, err := storage.NewOSFileSystem(path)
+	fileSystem, err := vfs.NewOSFileSystem(path)
 	if err != nil {
 		return nil, err
 	}
@@ -84,10 +85,10 @@ func verifyBackupFile(path string) (*Report, error) {
 	return &Report{Contents: []string{summary.Describe()}, backup: summary}, nil
 }
 
-func verifyDataDirectory(fileSystem storage.FileSystem) (*Report, error) {
+func verifyDataDirectory(fileSystem vfs.FileSystem) (*Report, error) {
 	verification, err := storage.Verify(fileSystem)
 	switch {
-	case errors.Is(err, storage.ErrLocked):
+	case errors.Is(err, vfs.ErrLocked):
 		return nil, fmt.Errorf("%w; stop the replica first", err)
 	case errors.Is(err, storage.ErrCorrupt):
 		return &Report{Problems: []string{err.Error()}}, nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -118,7 +119,7 @@ func Save(input io.Reader, path string, bytesPerSecond int64) (*Summary, error) 
 	if err := os.Rename(file.Name(), path); err != nil {
 		return nil, err
 	}
-	return summary, storage.SyncDirectory(filepath.Dir(path))
+	return summary, vfs.SyncDirectory(filepath.Dir(path))
 }
 
 // checkNewPath returns an error unless path is a new name in an existing directory.

@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
@@ -26,7 +27,7 @@ type Replica struct {
 	HasOnlyLookups bool
 
 	Cluster    *config.Cluster
-	FileSystem *storage.MemoryFileSystem
+	FileSystem *vfs.MemoryFileSystem
 	Source     *replay.Source
 	State      *replay.State
 	// Prepares holds the whole history, from op 1 on.
@@ -52,7 +53,7 @@ func NewReplica(t testing.TB, seed uint64, options storage.Options) *Replica {
 	generator := referencemodel.NewGenerator(rand.New(rand.NewPCG(seed, 1)),
 		referencemodel.NewRandomGeneratorOptions(rand.New(rand.NewPCG(seed, 2))))
 	r := &Replica{
-		Cluster: NewCluster(wire.ClusterID{1}), FileSystem: storage.NewMemoryFileSystem(blockSize, seed),
+		Cluster: NewCluster(wire.ClusterID{1}), FileSystem: vfs.NewMemoryFileSystem(blockSize, seed),
 		t: t, options: options, generator: generator, setup: generator.GenerateSetup(),
 	}
 	r.Restart()

@@ -1,4 +1,4 @@
-package storage
+package vfs
 
 import (
 	"fmt"
@@ -58,7 +58,7 @@ func (f *TemporaryFile) ReadAt(buffer []byte, offset int64) (int, error) {
 // Clear discards the content and frees its space.
 func (f *TemporaryFile) Clear() {
 	if f.file != nil {
-		closeFile(f.file)
+		CloseFile(f.file)
 		f.file = nil
 	}
 }

@@ -1,4 +1,4 @@
-package storage
+package vfs
 
 import (
 	"errors"
@@ -56,8 +56,8 @@ func (f archiveFileSystem) SyncDirectory() error {
 	return err
 }
 
-// getDirectoryID returns the device and the inode of an archive directory, or zeros if they are unknown.
-func getDirectoryID(fileSystem FileSystem) [2]uint64 {
+// GetDirectoryID returns the device and the inode of an archive directory, or zeros if they are unknown.
+func GetDirectoryID(fileSystem FileSystem) [2]uint64 {
 	var status unix.Stat_t
 	if archive, isOSDirectory := fileSystem.(archiveFileSystem); isOSDirectory {
 		_ = unix.Stat(archive.directory, &status) // The next access reports the error.
@@ -82,7 +82,7 @@ func createDirectory(directory string) error {
 		return err
 	}
 	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return convertError(err)
+		return ConvertError(err)
 	}
 	return SyncDirectory(parent)
 }
@@ -93,8 +93,8 @@ func SyncDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	defer closeFile(directory)
-	return convertError(directory.Sync())
+	defer CloseFile(directory)
+	return ConvertError(directory.Sync())
 }
 
 // Lock implements FileSystem with flock on the directory itself.
@@ -104,7 +104,7 @@ func (f *OSFileSystem) Lock() (io.Closer, error) {
 		return nil, err
 	}
 	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		closeFile(directory)
+		CloseFile(directory)
 		if errors.Is(err, unix.EWOULDBLOCK) {
 			return nil, fmt.Errorf("%w: %s", ErrLocked, f.directory)
 		}
@@ -147,30 +147,30 @@ func (f *OSFileSystem) openPath(path string, flags int) (File, error) {
 	if !f.isBuffered.Load() {
 		file, err := os.OpenFile(path, flags|unix.O_DIRECT, 0o600)
 		if err == nil {
-			return &osFile{file: file, fileSystem: f}, nil
+			return &OSFile{file: file, fileSystem: f}, nil
 		}
 		if !errors.Is(err, unix.EINVAL) {
-			return nil, convertError(err)
+			return nil, ConvertError(err)
 		}
 		f.isBuffered.Store(true)
 	}
 	file, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
-		return nil, convertError(err)
+		return nil, ConvertError(err)
 	}
-	opened := &osFile{file: file, fileSystem: f}
+	opened := &OSFile{file: file, fileSystem: f}
 	opened.isBuffered.Store(true)
 	return opened, nil
 }
 
 // Rename implements FileSystem.
 func (f *OSFileSystem) Rename(oldName, newName string) error {
-	return convertError(os.Rename(filepath.Join(f.directory, oldName), filepath.Join(f.directory, newName)))
+	return ConvertError(os.Rename(filepath.Join(f.directory, oldName), filepath.Join(f.directory, newName)))
 }
 
 // Remove implements FileSystem.
 func (f *OSFileSystem) Remove(name string) error {
-	return convertError(os.Remove(filepath.Join(f.directory, name)))
+	return ConvertError(os.Remove(filepath.Join(f.directory, name)))
 }
 
 // SyncDirectory implements FileSystem.
@@ -194,7 +194,14 @@ func (f *OSFileSystem) GetBlockSize() int { return osBlockSize }
 // String implements FileSystem.
 func (f *OSFileSystem) String() string { return f.directory }
 
-func convertError(err error) error {
+// IsBuffered reports whether files are opened without direct I/O.
+func (f *OSFileSystem) IsBuffered() bool { return f.isBuffered.Load() }
+
+// DisableDirectIO makes the files that are opened later use the page cache.
+func (f *OSFileSystem) DisableDirectIO() { f.isBuffered.Store(true) }
+
+// ConvertError wraps ENOSPC and EDQUOT in ErrNoSpace.
+func ConvertError(err error) error {
 	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}

@@ -1,4 +1,4 @@
-package storage
+package vfs
 
 import (
 	"fmt"
@@ -266,7 +266,7 @@ func (f *memoryFile) WriteDurably(data []byte, offset int64) error {
 	return f.syncRangeLocked(int(offset), int(offset)+len(data))
 }
 
-func (*memoryFile) supportsConcurrentWrites() bool { return true }
+func (*memoryFile) SupportsConcurrentWrites() bool { return true }
 
 func (f *memoryFile) Sync() error {
 	f.fileSystem.mutex.Lock()

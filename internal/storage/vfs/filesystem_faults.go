@@ -1,4 +1,4 @@
-package storage
+package vfs
 
 import (
 	"bytes"
@@ -99,6 +99,13 @@ func (m *MemoryFileSystem) CancelFaults() {
 	m.faults = memoryFaults{callCount: m.faults.callCount, hasCrashed: m.faults.hasCrashed}
 }
 
+// CancelWriteFaults cancels a pending FailNextSync and MisdirectNextWrite.
+func (m *MemoryFileSystem) CancelWriteFaults() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.faults.failNextSync, m.faults.misdirectNextWrite = false, false
+}
+
 // ContainsSynced reports whether some file holds data where it survives any power loss.
 func (m *MemoryFileSystem) ContainsSynced(data []byte) bool {
 	m.mutex.Lock()
@@ -184,6 +191,37 @@ func (m *MemoryFileSystem) FlipRandomBit() string {
 		data[m.random.IntN(len(data))] ^= 1 << m.random.IntN(8)
 	}
 	return name
+}
+
+// ZeroRandomBlock clears one block of a random non-empty file, which must exist.
+func (m *MemoryFileSystem) ZeroRandomBlock() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	data := m.files[m.drawFileName()].data
+	clear(data[m.random.IntN(len(data)/m.blockSize)*m.blockSize:][:m.blockSize])
+}
+
+// TruncateRandomFile shortens a random non-empty file, which must exist, to a random block boundary.
+func (m *MemoryFileSystem) TruncateRandomFile() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	inode := m.files[m.drawFileName()]
+	inode.data = inode.data[:m.random.IntN(len(inode.data)/m.blockSize)*m.blockSize]
+	inode.durableSize = len(inode.data)
+}
+
+// GetContent returns the bytes of an existing file, not a copy. Changing them corrupts the file.
+func (m *MemoryFileSystem) GetContent(name string) []byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.files[name].data
+}
+
+// SetContent durably replaces the bytes of an existing file.
+func (m *MemoryFileSystem) SetContent(name string, content []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	*m.files[name] = memoryInode{data: content, durableSize: len(content)}
 }
 
 func (m *MemoryFileSystem) drawFileName() string {

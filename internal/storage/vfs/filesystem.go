@@ -1,4 +1,6 @@
-package storage
+// Package vfs is the file system interface of the storage layer. OSFileSystem implements it with direct I/O, and
+// MemoryFileSystem in memory, with seeded crashes, power losses and write faults.
+package vfs
 
 import (
 	"errors"
@@ -13,13 +15,6 @@ var (
 	ErrNoSpace = errors.New("no space left on the data disk")
 	// ErrLocked means that another process uses the data directory.
 	ErrLocked = errors.New("data directory is locked by another process")
-	// ErrIncompatible means that the data belongs to another cluster, replica,
-	// configuration or format version.
-	ErrIncompatible = errors.New("incompatible data")
-	// ErrCorrupt means that stored or received bytes failed validation.
-	ErrCorrupt = errors.New("corrupt data")
-	// ErrNotRetained means that the requested op or checkpoint is not stored.
-	ErrNotRetained = errors.New("not retained")
 )
 
 // FileSystem is one flat directory. Its methods are safe for concurrent use.
@@ -72,7 +67,7 @@ type File interface {
 // AllocateBuffer returns a zeroed buffer whose address is aligned to blockSize
 // and whose length is size rounded up to a multiple of blockSize.
 func AllocateBuffer(size, blockSize int) []byte {
-	size = alignUp(size, blockSize)
+	size = AlignUp(size, blockSize)
 	memory := make([]byte, size+blockSize)
 	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(memory))) & uintptr(blockSize-1))
 	return memory[start : start+size : start+size]
@@ -82,12 +77,13 @@ func AllocateBuffer(size, blockSize int) []byte {
 // if it is large enough. The content is unspecified.
 func GrowBuffer(buffer []byte, size, blockSize int) []byte {
 	if size <= cap(buffer) {
-		return buffer[:alignUp(size, blockSize)]
+		return buffer[:AlignUp(size, blockSize)]
 	}
-	return AllocateBuffer(max(size, 2*cap(buffer)), blockSize)[:alignUp(size, blockSize)]
+	return AllocateBuffer(max(size, 2*cap(buffer)), blockSize)[:AlignUp(size, blockSize)]
 }
 
-func alignUp[T int | int64](value T, blockSize int) T {
+// AlignUp rounds value up to a multiple of blockSize, which is a power of two.
+func AlignUp[T int | int64](value T, blockSize int) T {
 	return (value + T(blockSize) - 1) &^ (T(blockSize) - 1)
 }
 
@@ -98,7 +94,7 @@ func ReadSyncedFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	defer closeFile(file)
+	defer CloseFile(file)
 	if err := file.Sync(); err != nil {
 		return nil, err
 	}
@@ -112,7 +108,7 @@ func ReadFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	defer closeFile(file)
+	defer CloseFile(file)
 	size, err := file.GetSize()
 	if err != nil {
 		return nil, err
@@ -128,7 +124,7 @@ func ReadRange(fileSystem FileSystem, name string, offset int64, size int) ([]by
 	if err != nil {
 		return nil, err
 	}
-	defer closeFile(file)
+	defer CloseFile(file)
 	blockSize := fileSystem.GetBlockSize()
 	skipped := int(offset) & (blockSize - 1)
 	buffer := AllocateBuffer(skipped+size, blockSize)
@@ -142,13 +138,13 @@ func GetFileSize(fileSystem FileSystem, name string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	defer closeFile(file)
+	defer CloseFile(file)
 	return file.GetSize()
 }
 
-// closeFile closes a file whose writes were synced or abandoned, so that a
+// CloseFile closes a file whose writes were synced or abandoned, so that a
 // close error carries no information.
-func closeFile(file io.Closer) {
+func CloseFile(file io.Closer) {
 	if file != nil {
 		_ = file.Close()
 	}

@@ -1,4 +1,4 @@
-package storage
+package vfs
 
 import (
 	"errors"
@@ -15,12 +15,12 @@ import (
 const maxReadSize = 1 << 20
 
 // getReadSize returns one reader's share of maxReadSize.
-func (f *osFile) getReadSize() int {
-	return alignUp(maxReadSize/int(f.fileSystem.readerCount.Load()), osBlockSize)
+func (f *OSFile) getReadSize() int {
+	return AlignUp(maxReadSize/int(f.fileSystem.readerCount.Load()), osBlockSize)
 }
 
-// osFile is a File of an OSFileSystem.
-type osFile struct {
+// OSFile is a File of an OSFileSystem.
+type OSFile struct {
 	file       *os.File
 	fileSystem *OSFileSystem
 	// isBuffered is set if the descriptor lacks O_DIRECT.
@@ -30,29 +30,31 @@ type osFile struct {
 	hasSyncFlag   bool
 }
 
-func (f *osFile) getDescriptor() int { return int(f.file.Fd()) }
+// GetDescriptor returns the file descriptor.
+func (f *OSFile) GetDescriptor() int { return int(f.file.Fd()) }
 
 // supportsSyncFlag reports whether a write with RWF_DSYNC is known to be durable when it completes.
 // Other file systems may accept the flag and skip the sync, as FUSE does for direct writes.
-func (f *osFile) supportsSyncFlag() bool {
+func (f *OSFile) supportsSyncFlag() bool {
 	f.syncFlagProbe.Do(func() {
 		var status unix.Statfs_t
-		err := unix.Fstatfs(f.getDescriptor(), &status)
+		err := unix.Fstatfs(f.GetDescriptor(), &status)
 		if magic := uint32(status.Type); err != nil || magic != unix.EXT4_SUPER_MAGIC && magic != unix.XFS_SUPER_MAGIC {
 			return
 		}
 		// This writes nothing. It fails if the kernel or a seccomp filter refuses pwritev2.
-		_, err = unix.Pwritev2(f.getDescriptor(), nil, 0, unix.RWF_DSYNC)
+		_, err = unix.Pwritev2(f.GetDescriptor(), nil, 0, unix.RWF_DSYNC)
 		f.hasSyncFlag = err == nil
 	})
 	return f.hasSyncFlag
 }
 
-func (f *osFile) supportsConcurrentWrites() bool { return !f.isBuffered.Load() && f.supportsSyncFlag() }
+// SupportsConcurrentWrites reports whether durable writes may overlap: they are direct and use RWF_DSYNC.
+func (f *OSFile) SupportsConcurrentWrites() bool { return !f.isBuffered.Load() && f.supportsSyncFlag() }
 
 // transferBytes runs one read or write. It repeats the call after a signal, and through the page
 // cache if the file system accepted O_DIRECT at open but refuses the direct transfer with EINVAL.
-func (f *osFile) transferBytes(call func() (int, error)) (int, error) {
+func (f *OSFile) transferBytes(call func() (int, error)) (int, error) {
 	for {
 		wasBuffered := f.isBuffered.Load()
 		byteCount, err := call()
@@ -66,7 +68,7 @@ func (f *osFile) transferBytes(call func() (int, error)) (int, error) {
 	}
 }
 
-func (f *osFile) disableDirectIO() error {
+func (f *OSFile) disableDirectIO() error {
 	// O_DIRECT is the only flag of the descriptor that F_SETFL can change.
 	if _, err := unix.FcntlInt(f.file.Fd(), unix.F_SETFL, 0); err != nil {
 		return err
@@ -76,7 +78,8 @@ func (f *osFile) disableDirectIO() error {
 	return nil
 }
 
-func (f *osFile) Read(buffer []byte, offset int64) (int, error) {
+// Read implements File.
+func (f *OSFile) Read(buffer []byte, offset int64) (int, error) {
 	f.fileSystem.readerCount.Add(1)
 	defer f.fileSystem.readerCount.Add(-1)
 	total := 0
@@ -84,22 +87,24 @@ func (f *osFile) Read(buffer []byte, offset int64) (int, error) {
 	// where reading on would be refused as misaligned.
 	for total < len(buffer) && (total%osBlockSize == 0 || f.isBuffered.Load()) {
 		byteCount, err := f.transferBytes(func() (int, error) {
-			return unix.Pread(f.getDescriptor(), buffer[total:min(total+f.getReadSize(), len(buffer))],
+			return unix.Pread(f.GetDescriptor(), buffer[total:min(total+f.getReadSize(), len(buffer))],
 				offset+int64(total))
 		})
 		if err != nil || byteCount == 0 {
-			return total, f.wrapError("read", err)
+			return total, f.WrapError("read", err)
 		}
 		total += byteCount
 	}
 	return total, nil
 }
 
-func (f *osFile) Write(data []byte, offset int64) error {
+// Write implements File.
+func (f *OSFile) Write(data []byte, offset int64) error {
 	return f.writeAll(data, offset, unix.Pwrite)
 }
 
-func (f *osFile) WriteDurably(data []byte, offset int64) error {
+// WriteDurably implements File.
+func (f *OSFile) WriteDurably(data []byte, offset int64) error {
 	if f.supportsSyncFlag() {
 		return f.writeAll(data, offset, writeWithSyncFlag)
 	}
@@ -113,36 +118,38 @@ func writeWithSyncFlag(descriptor int, data []byte, offset int64) (int, error) {
 	return unix.Pwritev2(descriptor, [][]byte{data}, offset, unix.RWF_DSYNC)
 }
 
-func (f *osFile) writeAll(data []byte, offset int64, write func(int, []byte, int64) (int, error)) error {
+func (f *OSFile) writeAll(data []byte, offset int64, write func(int, []byte, int64) (int, error)) error {
 	for len(data) > 0 {
-		byteCount, err := f.transferBytes(func() (int, error) { return write(f.getDescriptor(), data, offset) })
+		byteCount, err := f.transferBytes(func() (int, error) { return write(f.GetDescriptor(), data, offset) })
 		if err != nil {
-			return f.wrapError("write", err)
+			return f.WrapError("write", err)
 		}
 		data, offset = data[byteCount:], offset+int64(byteCount)
 	}
 	return nil
 }
 
-func (f *osFile) syncData() error {
-	err := unix.Fdatasync(f.getDescriptor())
+func (f *OSFile) syncData() error {
+	err := unix.Fdatasync(f.GetDescriptor())
 	// A signal of the Go runtime interrupts the call on FUSE and SMB. That is no failed sync.
 	for errors.Is(err, unix.EINTR) {
-		err = unix.Fdatasync(f.getDescriptor())
+		err = unix.Fdatasync(f.GetDescriptor())
 	}
-	return f.wrapError("sync", err)
+	return f.WrapError("sync", err)
 }
 
-func (f *osFile) Sync() error {
+// Sync implements File.
+func (f *OSFile) Sync() error {
 	if err := f.syncData(); err != nil || !f.isBuffered.Load() {
 		return err
 	}
 	// After a failed sync in an earlier process, the page cache holds clean
 	// pages that never reached the disk. Later reads must see the disk.
-	return f.wrapError("drop cached pages of", unix.Fadvise(f.getDescriptor(), 0, 0, unix.FADV_DONTNEED))
+	return f.WrapError("drop cached pages of", unix.Fadvise(f.GetDescriptor(), 0, 0, unix.FADV_DONTNEED))
 }
 
-func (f *osFile) GetSize() (int64, error) {
+// GetSize implements File.
+func (f *OSFile) GetSize() (int64, error) {
 	info, err := f.file.Stat()
 	if err != nil {
 		return 0, err
@@ -150,11 +157,13 @@ func (f *osFile) GetSize() (int64, error) {
 	return info.Size(), nil
 }
 
-func (f *osFile) Close() error { return f.file.Close() }
+// Close implements File.
+func (f *OSFile) Close() error { return f.file.Close() }
 
-func (f *osFile) wrapError(operation string, err error) error {
+// WrapError adds operation and the path to err, which may be nil.
+func (f *OSFile) WrapError(operation string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return convertError(&fs.PathError{Op: operation, Path: f.file.Name(), Err: err})
+	return ConvertError(&fs.PathError{Op: operation, Path: f.file.Name(), Err: err})
 }
