@@ -1,66 +1,55 @@
 package client
 
 import (
-	"encoding/hex"
-	"fmt"
-	"strconv"
-	"strings"
+	"context"
 
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// Offset is a position in the change feed. It is the same on every replica. Store it in its text
-// form, such as "5f3a9c01-1042-7".
-type Offset struct {
-	// Cluster is the start of the ID of the cluster's history. A restored or newly bootstrapped cluster
-	// has another history, so it refuses the offsets of the original.
-	Cluster [4]byte
-	// Op is the position of a prepare in the log, and Index that of a change among the prepare's.
-	// Inside a snapshot Op is 0 and Index is positive.
-	Op    uint64
-	Index uint32
-}
+type (
+	// Offset is a position in the change feed. Store it in its text form, such as "5f3a9c01-1042-7".
+	Offset = logclient.Offset
+	// Start selects where a subscription without an offset begins.
+	Start = logclient.Start
+	// SubscribeConfig describes a subscription. Only AdminAddresses is required.
+	SubscribeConfig = logclient.SubscribeConfig
+	// Subscription delivers committed changes in log order, without gaps or duplicates.
+	Subscription = logclient.Subscription[Change]
+	// ChangeBatch is a run of consecutive changes. It may be empty and only advance NextOffset.
+	ChangeBatch = logclient.ChangeBatch[Change]
+)
+
+// The starts of a subscription.
+const (
+	// StartOldest begins at the oldest change that a reachable replica has.
+	StartOldest = logclient.StartOldest
+	// StartLatest includes every change that is committed after Subscribe.
+	StartLatest = logclient.StartLatest
+	// StartSnapshot begins with every held and sold seat, and continues with the later changes.
+	StartSnapshot = logclient.StartSnapshot
+)
+
+// Errors that end a subscription. Package logclient describes them.
+var (
+	ErrOffsetNotRetained   = logclient.ErrOffsetNotRetained
+	ErrSnapshotInterrupted = logclient.ErrSnapshotInterrupted
+)
 
 // ParseOffset is the inverse of Offset.String.
-func ParseOffset(text string) (Offset, error) {
-	if parts := strings.Split(text, "-"); len(parts) == 3 {
-		cluster, clusterErr := hex.DecodeString(parts[0])
-		op, opErr := strconv.ParseUint(parts[1], 10, 63)
-		index, indexErr := strconv.ParseUint(parts[2], 10, 31)
-		if clusterErr == nil && opErr == nil && indexErr == nil && len(cluster) == len(Offset{}.Cluster) &&
-			op+index > 0 {
-			return Offset{Cluster: [4]byte(cluster), Op: op, Index: uint32(index)}, nil
-		}
-	}
-	return Offset{}, fmt.Errorf("offset is %q, expected CLUSTER-OP-INDEX such as 5f3a9c01-1042-7", text)
+func ParseOffset(text string) (Offset, error) { return logclient.ParseOffset(text) }
+
+// Subscribe starts a subscription to the change feed. It fails if no replica answers. ctx has no
+// effect on the returned subscription, which the caller must Close.
+func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, error) {
+	return logclient.SubscribeWithDecoder(ctx, config, decodeChange)
 }
 
-// GetNext returns the offset from which a subscription delivers the changes after this one.
-func (o Offset) GetNext() Offset { return Offset{Cluster: o.Cluster, Op: o.Op, Index: o.Index + 1} }
-
-// IsInSnapshot reports whether the offset lies before the end of a snapshot. A consumer that has saved such an
-// offset holds only a part of that snapshot, so Subscribe refuses it with ErrSnapshotInterrupted.
-func (o Offset) IsInSnapshot() bool { return o.Op == 0 && o.Index > 0 }
-
-// String returns the text form.
-func (o Offset) String() string {
-	text, _ := o.MarshalText()
-	return string(text)
-}
-
-// AppendText implements encoding.TextAppender.
-func (o Offset) AppendText(text []byte) ([]byte, error) {
-	text = strconv.AppendUint(append(hex.AppendEncode(text, o.Cluster[:]), '-'), o.Op, 10)
-	return strconv.AppendUint(append(text, '-'), uint64(o.Index), 10), nil
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (o Offset) MarshalText() ([]byte, error) { return o.AppendText(nil) }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (o *Offset) UnmarshalText(text []byte) (err error) {
-	*o, err = ParseOffset(string(text))
-	return err
+// ForgetConsumer makes every replica stop tracking config.ConsumerName, which ends its alerts. Stop the consumer
+// first. It fails if a replica does not answer, and may then be repeated. wasTracked is false for an unknown name.
+func ForgetConsumer(ctx context.Context, config SubscribeConfig) (wasTracked bool, err error) {
+	return logclient.ForgetConsumer(ctx, config)
 }
 
 // Change is one committed change: of one seat, or an administrative event that took effect.
@@ -90,12 +79,7 @@ func (c *Change) GetChannel() uint8 {
 	return uint8(c.Event.TimeoutSeconds)
 }
 
-// ChangeBatch is a run of consecutive changes. It may be empty and only advance NextOffset.
-type ChangeBatch struct {
-	Changes []Change
-	// IsSnapshot marks the batches that list the held and sold seats.
-	IsSnapshot bool
-	// NextOffset is the From that resumes after this batch. It is never zero. In every batch of a
-	// snapshot but the last, NextOffset.IsInSnapshot is true.
-	NextOffset Offset
+func decodeChange(change *Change, offset Offset, timestamp int64, record *logclient.Record) {
+	change.Offset, change.Timestamp = offset, timestamp
+	change.State, change.ExpiresAt = eventview.DecodeChange(record, &change.Event)
 }

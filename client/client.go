@@ -2,89 +2,24 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
-	"fmt"
-	mathrand "math/rand/v2"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"github.com/palomar-seats/packlog/internal/network/resolver"
-	"github.com/palomar-seats/packlog/internal/platform/fifo"
-	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
-)
-
-const (
-	// connectRoundCount is how often Connect tries an address at which no gateway of the cluster listens.
-	connectRoundCount = 2
-	// closeTimeout bounds Close.
-	closeTimeout = 2 * time.Second
+	"github.com/palomar-seats/packlog/internal/platform/sliceview"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/logclient"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 // Client is one session with a cluster. Create it with Connect or New, and release it with Close.
 type Client struct {
 	Operations
 
-	config    Config
-	startTime time.Time
-	// pendingSlots is a semaphore with one element per incomplete call. Urgent calls use urgentSlots instead.
-	pendingSlots, urgentSlots chan struct{}
-	// ready, unreachable and finished are each closed once: at the first welcome, when Connect
-	// should give up, and when the client has stopped for good.
-	ready, unreachable, finished chan struct{}
-	goroutines                   sync.WaitGroup
-	failedCallCount              atomic.Uint64
-
-	// mutex guards the remaining fields and every call of session. Release it with unlock.
-	mutex      sync.Mutex
-	group      *clientcore.Group
-	session    *clientcore.Session
-	connection *connection       // It is the last active one, or nil.
-	queue      fifo.Queue[*Call] // The calls that wait for space in the session's window.
-	// inFlight holds the calls that the session has accepted, by sequence modulo its length.
-	inFlight [wire.ClientMaxInFlight]*Call
-	// untransmitted collects the calls that outlive an expired session.
-	untransmitted []*Call
-	timer         *time.Timer
-	timerDeadline time.Duration
-	// connectionError is the reason of the last disconnection, until the next welcome.
-	connectionError error
-	failureCount    int
-	latency         LatencyHistogram
-	// stopReason is the error of new calls once the client is closing or has failed.
-	stopReason error
-	// finishError is nil if the session was closed cleanly.
-	finishError error
+	log *logclient.Client
 }
 
 // New returns a client that connects in the background and retries without limit. Requests wait for
 // the connection. Use it where a process must start during an outage.
 func New(config Config) (*Client, error) {
-	if err := config.normalize(); err != nil {
-		return nil, err
-	}
-	group, err := clientcore.NewGroup(clientcore.Config{
-		Addresses: config.Addresses, ClusterID: config.ClusterID, Token: []byte(config.Token),
-		Transport: config.Transport, LearnsGateways: config.canLearnGateways(),
-	}, mathrand.Uint64())
-	if err != nil {
-		return nil, err
-	}
-	c := &Client{
-		config: config, startTime: time.Now(), group: group,
-		pendingSlots: make(chan struct{}, config.MaxPendingCount),
-		urgentSlots:  make(chan struct{}, config.MaxPendingCount),
-		ready:        make(chan struct{}), unreachable: make(chan struct{}), finished: make(chan struct{}),
-		timerDeadline: clientcore.NoDeadline,
-	}
-	c.Operations = NewOperations(c)
-	c.mutex.Lock()
-	defer c.unlock()
-	c.timer = time.AfterFunc(clientcore.NoDeadline, c.handleTimer)
-	c.openSession(mathrand.IntN(len(config.Addresses)))
-	return c, nil
+	return wrapClient(logclient.New(addTicketingDefaults(config)))
 }
 
 // Connect returns a client whose session is registered. It retries through an overload or an outage until
@@ -92,128 +27,62 @@ func New(config Config) (*Client, error) {
 // every address has twice shown a wrong configuration, such as a closed port or another certificate.
 // ctx has no effect on the returned client.
 func Connect(ctx context.Context, config Config) (*Client, error) {
-	c, err := New(config)
+	return wrapClient(logclient.Connect(ctx, addTicketingDefaults(config)))
+}
+
+func wrapClient(log *logclient.Client, err error) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout)
-	defer cancel()
-	select {
-	case <-c.ready:
-		return c, nil
-	case <-c.finished:
-	case <-c.unreachable:
-		err = errors.New("no gateway accepts a connection")
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	c.mutex.Lock()
-	if err == nil {
-		err = c.finishError
-	} else {
-		err = c.addConnectionState(err)
-	}
-	c.session.Abort()
-	c.unlock()
-	c.goroutines.Wait()
-	return nil, fmt.Errorf("connect to the cluster: %w", &RequestError{Cause: err})
+	c := &Client{log: log}
+	c.Operations = NewOperations(c)
+	return c, nil
 }
+
+func addTicketingDefaults(config Config) Config {
+	if config.IsUrgent == nil {
+		config.IsUrgent = func(events []logclient.Event) bool {
+			return eventview.IsUrgent(sliceview.Convert[reservation.Event](events))
+		}
+	}
+	return config
+}
+
+// Submit sends 1 to MaxEventCount events as one request and returns one result per event, in order,
+// once a majority of the replicas has synced it. A rejected event is a result, not an error.
+// An error is a *RequestError.
+func (c *Client) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
+	results, err := c.log.Submit(ctx, sliceview.Convert[logclient.Event](events)...)
+	return sliceview.Convert[reservation.Result](results), err
+}
+
+// SubmitAsync is Submit without the wait. It copies events. Requests are applied in the order of
+// the SubmitAsync calls. It blocks only while Config.MaxPendingCount requests are pending.
+// ctx governs the request until it is done.
+func (c *Client) SubmitAsync(ctx context.Context, events ...reservation.Event) *Call {
+	return (*Call)(c.log.SubmitAsync(ctx, sliceview.Convert[logclient.Event](events)...))
+}
+
+// GetStatistics returns the latency that the callers have seen, which includes the waits that no gateway can
+// measure, and what the client has done to hide faults.
+func (c *Client) GetStatistics() Statistics { return c.log.GetStatistics() }
 
 // Shutdown refuses new requests, waits for the pending ones and deletes the session. When ctx ends
 // first, pending requests fail with ErrClosed, the session is left to expire, and Shutdown returns
 // the context's error. No goroutine of the client survives the call, except a DNS lookup in progress.
-func (c *Client) Shutdown(ctx context.Context) error {
-	c.mutex.Lock()
-	if c.stopReason == nil {
-		c.stopReason = ErrClosed
-	}
-	if c.session.GetState() != clientcore.StateReady && c.session.GetPendingCount() == 0 && c.queue.GetLength() == 0 {
-		c.session.Abort() // Reconnecting only to delete the session is not worth a wait.
-	}
-	c.unlock()
-
-	var err error
-	select {
-	case <-c.finished:
-	case <-ctx.Done():
-		c.mutex.Lock()
-		if c.session.GetState() != clientcore.StateFinished {
-			err = fmt.Errorf("close the session: %w", ctx.Err())
-			c.session.Abort()
-		}
-		c.unlock()
-	}
-	c.goroutines.Wait()
-	return err
-}
+func (c *Client) Shutdown(ctx context.Context) error { return c.log.Shutdown(ctx) }
 
 // Close is Shutdown with a timeout of two seconds. It may be called more than once.
-func (c *Client) Close() error {
-	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
-	defer cancel()
-	return c.Shutdown(ctx)
-}
+func (c *Client) Close() error { return c.log.Close() }
 
-func (c *Client) getTime() time.Duration { return time.Since(c.startTime) }
+// Call is a submitted request.
+type Call logclient.Call
 
-func (c *Client) getGatewayAddress() string { return c.group.GetAddress(c.session.GetGatewayIndex()) }
+// Done returns a channel that is closed when the call has its results or its error.
+func (call *Call) Done() <-chan struct{} { return (*logclient.Call)(call).Done() }
 
-func (c *Client) openSession(gatewayIndex int) {
-	var secret [16]byte
-	_, _ = rand.Read(secret[:]) // crypto/rand.Read never fails.
-	c.session = c.group.NewSession((*sessionDriver)(c), secret, gatewayIndex)
-	if !c.config.DisableStandby {
-		c.session.EnableStandby()
-	}
-	c.session.Start(c.getTime())
-}
-
-// unlock does the work that any change of state can cause, and releases the mutex.
-func (c *Client) unlock() {
-	if c.queue.GetLength() > 0 {
-		c.admitQueuedCalls()
-	}
-	if c.stopReason != nil && c.queue.GetLength() == 0 {
-		c.session.Close(c.getTime())
-	}
-	// The timer only moves earlier, so a busy client rarely touches it.
-	if deadline := c.session.GetNextDeadline(); deadline < c.timerDeadline {
-		c.timerDeadline = deadline
-		c.timer.Reset(deadline - c.getTime())
-	}
-	c.mutex.Unlock()
-}
-
-func (c *Client) handleTimer() {
-	c.mutex.Lock()
-	defer c.unlock()
-	c.timerDeadline = clientcore.NoDeadline
-	c.session.Tick(c.getTime())
-}
-
-// addConnectionState explains a timeout with the reason for which the client has no session.
-func (c *Client) addConnectionState(err error) error {
-	dnsError := resolver.Default.CheckPending(c.getGatewayAddress())
-	switch failure := c.session.GetActiveFailure(); {
-	case failure != nil:
-		return fmt.Errorf("%w (last failure: gateway %s: %w)", err, c.getGatewayAddress(), failure)
-	case dnsError != nil:
-		return fmt.Errorf("%w (%w)", err, dnsError)
-	case c.connectionError != nil:
-		// The %v keeps the connection's own timeouts out of the chain that errors.Is sees.
-		return fmt.Errorf("%w (last failure: %v)", err, c.connectionError.Error())
-	case c.session.GetState() == clientcore.StateHandshaking:
-		return fmt.Errorf("%w (the gateway has not opened the session; a majority of the replicas may be down)", err)
-	default:
-		return err
-	}
-}
-
-// closeOnce closes a channel that is closed only under the mutex.
-func closeOnce(channel chan struct{}) {
-	select {
-	case <-channel:
-	default:
-		close(channel)
-	}
+// Wait blocks until the call is done and returns what Submit would have returned.
+func (call *Call) Wait() ([]reservation.Result, error) {
+	results, err := (*logclient.Call)(call).Wait()
+	return sliceview.Convert[reservation.Result](results), err
 }

@@ -1,126 +1,30 @@
 package client
 
-import (
-	"cmp"
-	"context"
-	"crypto/tls"
-	"errors"
-	"fmt"
-	"net"
-	"slices"
-	"time"
+import "github.com/palomar-seats/packlog/logclient"
 
-	"github.com/palomar-seats/packlog/internal/network/resolver"
-	"github.com/palomar-seats/packlog/internal/node/credentials"
+type (
+	// Config describes how to reach a cluster. Only Addresses is required.
+	Config = logclient.Config
+	// Transport is the protocol that a connection uses after its TCP and TLS handshakes.
+	Transport = logclient.Transport
+	// Statistics describes a Client since it was created.
+	Statistics = logclient.Statistics
+	// LatencyHistogram counts latencies in buckets whose upper bounds double.
+	LatencyHistogram = logclient.LatencyHistogram
 )
 
-// Defaults and limits of Config.
+// MaxEventCount is the largest number of events in one request.
+const MaxEventCount = logclient.MaxEventCount
+
+// Defaults of Config.
 const (
-	DefaultRequestTimeout  = 30 * time.Second
-	DefaultMaxPendingCount = 1024
-
-	maxRequestTimeout = 365 * 24 * time.Hour
-	maxPendingCount   = 1 << 20
+	DefaultRequestTimeout  = logclient.DefaultRequestTimeout
+	DefaultMaxPendingCount = logclient.DefaultMaxPendingCount
 )
 
-// Config describes how to reach a cluster. Only Addresses is required.
-type Config struct {
-	// Addresses lists the client addresses (host:port) of the gateways. The client starts at a random one.
-	Addresses []string
-	// DisableDiscovery restricts the client to Addresses. Otherwise it also uses the other gateways that the
-	// cluster lists, provided that the list has the address at which the client has reached the cluster.
-	DisableDiscovery bool
-	// DisableStandby saves the client's second connection, to another gateway. It is off because a slow or
-	// paused gateway then delays requests by seconds; turn it on for a tool that needs one particular gateway
-	// or has too few descriptors (journal/200-hedging.md). It implies DisableDiscovery.
-	DisableStandby bool
-	// CredentialFile is a file written by "packlog init". It supplies TLSConfig and Token.
-	CredentialFile string
-	// TLSConfig enables TLS. It must be nil if CredentialFile is set.
-	TLSConfig *tls.Config
-	// Token is the credential's secret. It is sent only over TLS.
-	Token string
-	// ClusterID, unless it is all zero, is the only cluster that the client accepts.
-	ClusterID [16]byte
-	// RequestTimeout bounds every request, including its time in the queue and its retries, even if
-	// its context has a later deadline. The default is DefaultRequestTimeout.
-	RequestTimeout time.Duration
-	// MaxPendingCount bounds the requests that are queued or in flight. Further submissions block.
-	// Confirms and extends have a separate bound of the same size. The default is DefaultMaxPendingCount.
-	MaxPendingCount int
-	// Transport is TransportAuto by default. Without TLS, or if Dial is set, the default is TransportTCP,
-	// because datagrams would bypass a tunnel or a proxy that protects the TCP connection.
-	Transport Transport
-	// UseDatagrams is the same as a Transport of TransportUDP.
-	UseDatagrams bool
-	// Dial opens a connection below TLS. The default dials TCP, and tries every address of a host name.
-	Dial func(ctx context.Context, address string) (net.Conn, error)
-}
-
-// normalize validates the configuration, loads the credential and fills in the defaults.
-func (c *Config) normalize() error {
-	c.Addresses = slices.Clone(c.Addresses)
-	for _, address := range c.Addresses {
-		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
-			return fmt.Errorf("gateway address is %q, expected host:port", address)
-		}
-	}
-	if c.RequestTimeout < 0 || c.RequestTimeout > maxRequestTimeout {
-		return fmt.Errorf("RequestTimeout is %v, expected 0 to %v", c.RequestTimeout, maxRequestTimeout)
-	}
-	if c.MaxPendingCount < 0 || c.MaxPendingCount > maxPendingCount {
-		return fmt.Errorf("MaxPendingCount is %d, expected 0 to %d", c.MaxPendingCount, maxPendingCount)
-	}
-	c.RequestTimeout = cmp.Or(c.RequestTimeout, DefaultRequestTimeout)
-	c.MaxPendingCount = cmp.Or(c.MaxPendingCount, DefaultMaxPendingCount)
-	if c.UseDatagrams {
-		if cmp.Or(c.Transport, TransportUDP) != TransportUDP {
-			return fmt.Errorf("UseDatagrams contradicts Transport %q", c.Transport)
-		}
-		c.Transport = TransportUDP
-	}
-	if c.Dial == nil {
-		if c.TLSConfig != nil || c.CredentialFile != "" {
-			c.Transport = cmp.Or(c.Transport, TransportAuto)
-		}
-		c.Dial = newTCPDialer(c.Addresses)
-	}
-	if c.CredentialFile != "" {
-		if c.TLSConfig != nil || c.Token != "" {
-			return errors.New("CredentialFile excludes TLSConfig and Token")
-		}
-		credential, err := credentials.LoadClient(c.CredentialFile)
-		if err != nil {
-			return err
-		}
-		c.TLSConfig, c.Token = credential.NewTLSConfig(), credential.GetToken()
-		c.TLSConfig.ClientSessionCache = tls.NewLRUClientSessionCache(sessionCacheSize)
-	}
-	if c.Token != "" && c.TLSConfig == nil {
-		return errors.New("a Token needs a TLSConfig, because it must not travel unencrypted")
-	}
-	return nil
-}
-
-// canLearnGateways is false if TLS would verify a learned gateway only against the learned name, or not at all.
-func (c *Config) canLearnGateways() bool {
-	return !c.DisableDiscovery &&
-		(c.TLSConfig == nil || c.TLSConfig.ServerName != "" && !c.TLSConfig.InsecureSkipVerify)
-}
-
-// newTCPDialer returns the default of Config.Dial. If DNS is slow, it looks up all of addresses
-// concurrently, because the session moves on to the next gateway before one lookup has ended.
-func newTCPDialer(addresses []string) func(context.Context, string) (net.Conn, error) {
-	const slowLookupDuration = 250 * time.Millisecond
-	// The protocol's pings replace TCP keep-alive probes.
-	dialer := &net.Dialer{KeepAlive: -1}
-	return func(ctx context.Context, address string) (net.Conn, error) {
-		timer := time.AfterFunc(slowLookupDuration, func() {
-			if resolver.Default.CheckPending(address) != nil {
-				resolver.Default.StartLookups(addresses...)
-			}
-		})
-		defer timer.Stop()
-		return resolver.Default.Dial(ctx, dialer, address)
-	}
-}
+// The values of Config.Transport.
+const (
+	TransportAuto = logclient.TransportAuto
+	TransportTCP  = logclient.TransportTCP
+	TransportUDP  = logclient.TransportUDP
+)

@@ -1,4 +1,5 @@
-// Package client is the Go client of a packlog cluster.
+// Package client is the Go client of a ticketing cluster. It adds types and operations to package logclient, which
+// documents the fields of [Config] and [SubscribeConfig].
 //
 // A [Client] owns one session and one connection, and is safe for concurrent use. It keeps up to 64
 // requests in flight, applies them in submission order, and resends them under their original

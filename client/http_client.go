@@ -31,7 +31,7 @@ type HTTPClient struct {
 // NewHTTPClient returns a client for the nodes whose http_address values are config.Addresses. It also uses
 // CredentialFile, TLSConfig, Token, RequestTimeout and Dial.
 func NewHTTPClient(config Config) (*HTTPClient, error) {
-	if err := config.normalize(); err != nil {
+	if err := config.Normalize(); err != nil {
 		return nil, err
 	}
 	if len(config.Addresses) == 0 {

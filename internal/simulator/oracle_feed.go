@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -53,7 +54,7 @@ func (c *feedChecker) checkBlock(blocks []byte, isBroken bool) (rest []byte) {
 	}
 	for index := range changeCount {
 		var change inventory.Change
-		change.State, change.ExpiresAt = c.decoder.GetChange(index, &change.Event)
+		change.State, change.ExpiresAt = eventview.DecodeChange(&c.decoder.GetRecords()[index], &change.Event)
 		if c.streamIndex == c.nextIndex {
 			c.checkChange(&change)
 			c.nextIndex++

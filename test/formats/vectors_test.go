@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -164,7 +165,9 @@ func newChangeBlockVector() vector {
 	event := reservation.NewHold(reservation.Seats{Show: 4, Section: 5, Seat: 6, Quantity: 1}, heldID, soldID, 0)
 	var encoder changestream.Encoder
 	encoder.Begin(header)
-	block := encoder.Finish(encoder.AppendChange(nil, &event, reservation.SeatHeld, 7))
+	block, record := encoder.AppendRecord(nil)
+	eventview.EncodeChange(record, &event, reservation.SeatHeld, 7)
+	block = encoder.Finish(block)
 	header.IsLast, header.ChangeCount, header.Size = true, 1, len(block)
 	return vector{[]any{header, event, reservation.SeatHeld, uint32(7)}, block, func(data []byte) (any, error) {
 		var decoder changestream.Decoder
@@ -173,7 +176,7 @@ func newChangeBlockVector() vector {
 			return nil, err
 		}
 		var event reservation.Event
-		state, expiresAt := decoder.GetChange(0, &event)
+		state, expiresAt := eventview.DecodeChange(&decoder.GetRecords()[0], &event)
 		return []any{header, event, state, expiresAt}, nil
 	}}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
@@ -198,7 +199,9 @@ func (c *Cursor) encodeSnapshot(yield func([]byte) bool) {
 			return
 		}
 		expiresAt := state.Head.CalendarOffset.ConvertExpiry(change.ExpiresAt)
-		blocks = c.encoder.AppendChange(blocks, &change.Event, change.State, expiresAt)
+		var record *changestream.Record
+		blocks, record = c.encoder.AppendRecord(blocks)
+		eventview.EncodeChange(record, &change.Event, change.State, expiresAt)
 		if len(blocks) >= options.PageSize {
 			isReading, blocks = yield(blocks), blocks[:0]
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -281,7 +282,7 @@ func applyToSeats(t *testing.T, seats map[seatKey]reservation.SeatState, data []
 		require.NoError(t, err)
 		for index := range header.ChangeCount {
 			var event reservation.Event
-			state, _ := decoder.GetChange(index, &event)
+			state, _ := eventview.DecodeChange(&decoder.GetRecords()[index], &event)
 			if state == 0 {
 				continue
 			}

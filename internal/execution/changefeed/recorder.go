@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
@@ -179,7 +180,9 @@ func appendChanges(
 	for index := range changes {
 		change := &changes[index]
 		expiresAt := header.CalendarOffset.ConvertExpiry(change.ExpiresAt)
-		output = encoder.AppendChange(output, &change.Event, change.State, expiresAt)
+		var record *changestream.Record
+		output, record = encoder.AppendRecord(output)
+		eventview.EncodeChange(record, &change.Event, change.State, expiresAt)
 	}
 	return encoder.Finish(output)
 }

@@ -11,10 +11,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 const (
@@ -29,10 +28,22 @@ const (
 	checksumSize  = 8
 	flagLast      = 1
 	flagSnapshot  = 2
-	// A change is stored as its event, whose OperationID holds the other fields.
-	stateOffset     = 0
-	expiresAtOffset = 4
 )
+
+// The offsets of the header's fields, which follow the checksum.
+const (
+	versionOffset     = 8
+	flagsOffset       = 9
+	changeCountOffset = 10
+	blockSizeOffset   = 12
+	opOffset          = 16
+	timestampOffset   = 24
+	firstIndexOffset  = 32
+	clusterIDOffset   = 36
+)
+
+// Record is one change. The application defines its content.
+type Record = [multibatch.EventSize]byte
 
 // Header describes a block. Every op has at least one block, even without changes.
 type Header struct {
@@ -42,7 +53,7 @@ type Header struct {
 	Timestamp int64
 	// FirstIndex is the number of changes in the earlier blocks of Op.
 	FirstIndex uint32
-	// IsSnapshot marks the blocks that list the held and sold seats after Op.
+	// IsSnapshot marks the blocks that list the state after Op.
 	IsSnapshot bool
 	// IsLast marks the last block of Op, or of the snapshot.
 	IsLast bool
@@ -54,7 +65,7 @@ type Header struct {
 // Encoder builds the blocks of one op at a time. The zero value is ready to use.
 type Encoder struct {
 	header  Header
-	records [MaxChangeCount]reservation.Event
+	records [MaxChangeCount]Record
 }
 
 // Begin starts the blocks of header.Op.
@@ -63,19 +74,14 @@ func (e *Encoder) Begin(header Header) {
 	e.header = header
 }
 
-// AppendChange adds a change, and appends a block to output whenever one is full.
-func (e *Encoder) AppendChange(
-	output []byte, event *reservation.Event, state reservation.SeatState, expiresAt uint32,
-) []byte {
+// AppendRecord adds a change, and appends a block to output whenever one is full. The caller overwrites all of
+// record before its next call.
+func (e *Encoder) AppendRecord(output []byte) (extendedOutput []byte, record *Record) {
 	if e.header.ChangeCount == MaxChangeCount {
 		output = e.appendBlock(output)
 	}
-	record := &e.records[e.header.ChangeCount]
 	e.header.ChangeCount++
-	*record = *event
-	record.OperationID[stateOffset] = byte(state)
-	binary.LittleEndian.PutUint32(record.OperationID[expiresAtOffset:], expiresAt)
-	return output
+	return output, &e.records[e.header.ChangeCount-1]
 }
 
 // Finish appends the last block of the op to output.
@@ -87,7 +93,7 @@ func (e *Encoder) Finish(output []byte) []byte {
 func (e *Encoder) appendBlock(output []byte) []byte {
 	header, start, order := &e.header, len(output), binary.LittleEndian
 	output = multibatch.AppendCompressedEvents(slices.Grow(output, HeaderSize)[:start+HeaderSize],
-		eventview.ViewEventBytes(e.records[:header.ChangeCount]))
+		sliceview.Convert[byte](e.records[:header.ChangeCount]))
 	block := output[start:]
 	var flags byte
 	if header.IsLast {
@@ -96,10 +102,14 @@ func (e *Encoder) appendBlock(output []byte) []byte {
 	if header.IsSnapshot {
 		flags |= flagSnapshot
 	}
-	fields := append(block[:checksumSize], formatVersion, flags)
-	fields = order.AppendUint32(order.AppendUint16(fields, uint16(header.ChangeCount)), uint32(len(block)))
-	fields = order.AppendUint64(order.AppendUint64(fields, header.Op), uint64(header.Timestamp))
-	copy(block[len(order.AppendUint32(fields, header.FirstIndex)):], header.ClusterID[:])
+	block[versionOffset] = formatVersion
+	block[flagsOffset] = flags
+	order.PutUint16(block[changeCountOffset:], uint16(header.ChangeCount))
+	order.PutUint32(block[blockSizeOffset:], uint32(len(block)))
+	order.PutUint64(block[opOffset:], header.Op)
+	order.PutUint64(block[timestampOffset:], uint64(header.Timestamp))
+	order.PutUint32(block[firstIndexOffset:], header.FirstIndex)
+	copy(block[clusterIDOffset:], header.ClusterID[:])
 	order.PutUint64(block, xxh3.Hash(block[checksumSize:]))
 	header.FirstIndex += uint32(header.ChangeCount)
 	header.ChangeCount = 0
@@ -111,19 +121,19 @@ func ParseHeader(data []byte) (Header, error) {
 	if len(data) < HeaderSize {
 		return Header{}, fmt.Errorf("change block header has %d bytes, expected %d", len(data), HeaderSize)
 	}
-	if data[8] != formatVersion {
-		return Header{}, fmt.Errorf("change block has format version %d, expected %d", data[8], formatVersion)
+	if version := data[versionOffset]; version != formatVersion {
+		return Header{}, fmt.Errorf("change block has format version %d, expected %d", version, formatVersion)
 	}
 	order := binary.LittleEndian
 	header := Header{
-		IsLast:      data[9]&flagLast != 0,
-		IsSnapshot:  data[9]&flagSnapshot != 0,
-		ChangeCount: int(order.Uint16(data[10:])),
-		Size:        int(order.Uint32(data[12:])),
-		Op:          order.Uint64(data[16:]),
-		Timestamp:   int64(order.Uint64(data[24:])),
-		FirstIndex:  order.Uint32(data[32:]),
-		ClusterID:   wire.ClusterID(data[36:]),
+		IsLast:      data[flagsOffset]&flagLast != 0,
+		IsSnapshot:  data[flagsOffset]&flagSnapshot != 0,
+		ChangeCount: int(order.Uint16(data[changeCountOffset:])),
+		Size:        int(order.Uint32(data[blockSizeOffset:])),
+		Op:          order.Uint64(data[opOffset:]),
+		Timestamp:   int64(order.Uint64(data[timestampOffset:])),
+		FirstIndex:  order.Uint32(data[firstIndexOffset:]),
+		ClusterID:   wire.ClusterID(data[clusterIDOffset:]),
 	}
 	if header.ChangeCount > MaxChangeCount || header.Size < HeaderSize || header.Size > MaxBlockSize {
 		return Header{}, fmt.Errorf("change block has %d changes in %d bytes, expected at most %d in %d to %d",
@@ -148,7 +158,7 @@ func ParseBlock(data []byte) (Header, error) {
 
 // Decoder decodes blocks. The zero value is ready to use.
 type Decoder struct {
-	records [MaxChangeCount]reservation.Event
+	records [MaxChangeCount]Record
 	count   int
 }
 
@@ -159,7 +169,7 @@ func (d *Decoder) Decode(data []byte) (Header, error) {
 	if err != nil {
 		return Header{}, err
 	}
-	if !multibatch.DecompressEvents(eventview.ViewEventBytes(d.records[:header.ChangeCount]),
+	if !multibatch.DecompressEvents(sliceview.Convert[byte](d.records[:header.ChangeCount]),
 		data[HeaderSize:header.Size]) {
 		return Header{}, errors.New("change block has a malformed body")
 	}
@@ -167,11 +177,5 @@ func (d *Decoder) Decode(data []byte) (Header, error) {
 	return header, nil
 }
 
-// GetChange copies the event of a change of the last decoded block, and returns its other fields.
-func (d *Decoder) GetChange(index int, event *reservation.Event) (state reservation.SeatState, expiresAt uint32) {
-	record := &d.records[:d.count][index]
-	*event = *record
-	clear(event.OperationID[:])
-	return reservation.SeatState(record.OperationID[stateOffset]),
-		binary.LittleEndian.Uint32(record.OperationID[expiresAtOffset:])
-}
+// GetRecords returns the changes of the last decoded block. They are valid until the next call of Decode.
+func (d *Decoder) GetRecords() []Record { return d.records[:d.count] }

@@ -5,13 +5,10 @@ import (
 	"testing"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/palomar-seats/packlog/reservation"
 )
 
-func buildEvent(index int) reservation.Event {
-	return reservation.Event{Operation: reservation.OperationHold, Seat: uint32(index),
-		UserData: [32]byte{31: byte(index / 3)}}
+func buildRecord(index int) Record {
+	return Record{0: 1, 4: byte(index), 5: byte(index >> 8), 127: byte(index / 3)}
 }
 
 func encodeChanges(count int) []byte {
@@ -19,7 +16,9 @@ func encodeChanges(count int) []byte {
 	var data []byte
 	encoder.Begin(Header{ClusterID: [16]byte{15: 1}, Op: 7, Timestamp: 9})
 	for index := range count {
-		data = encoder.AppendChange(data, new(buildEvent(index)), reservation.SeatHeld, uint32(index))
+		var record *Record
+		data, record = encoder.AppendRecord(data)
+		*record = buildRecord(index)
 	}
 	return encoder.Finish(data)
 }
@@ -38,10 +37,8 @@ func TestRoundTripAcrossBlocks(t *testing.T) {
 				int(header.FirstIndex) != decodedCount || header.IsLast != (len(data) == 0) {
 				t.Fatalf("%d changes: unexpected header %+v", count, header)
 			}
-			for index := range header.ChangeCount {
-				var event reservation.Event
-				if state, expiresAt := decoder.GetChange(index, &event); event != buildEvent(decodedCount) ||
-					state != reservation.SeatHeld || int(expiresAt) != decodedCount {
+			for _, record := range decoder.GetRecords() {
+				if record != buildRecord(decodedCount) {
 					t.Fatalf("%d changes: change %d differs", count, decodedCount)
 				}
 				decodedCount++
@@ -67,15 +64,15 @@ func TestEveryBitFlipIsDetected(t *testing.T) {
 // FuzzDecode repairs the checksum, so that mutations reach the body's decoder.
 func FuzzDecode(f *testing.F) {
 	f.Add(encodeChanges(5))
-	f.Fuzz(func(_ *testing.T, data []byte) {
+	f.Fuzz(func(t *testing.T, data []byte) {
 		if header, err := ParseHeader(data); err == nil && header.Size <= len(data) {
 			data = append([]byte(nil), data...)
 			binary.LittleEndian.PutUint64(data, xxh3.Hash(data[checksumSize:header.Size]))
 		}
 		var decoder Decoder
 		header, _ := decoder.Decode(data)
-		for index := range header.ChangeCount {
-			decoder.GetChange(index, &reservation.Event{})
+		if count := len(decoder.GetRecords()); count != header.ChangeCount {
+			t.Fatalf("decoded %d records, expected %d", count, header.ChangeCount)
 		}
 	})
 }

@@ -3,31 +3,22 @@
 package eventview
 
 import (
-	"unsafe"
-
+	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
 // ViewEvents returns the events encoded in data, sharing its memory. It ignores a trailing
 // partial event.
-func ViewEvents(data []byte) []reservation.Event { return viewSlice[reservation.Event](data) }
+func ViewEvents(data []byte) []reservation.Event { return sliceview.Convert[reservation.Event](data) }
 
 // ViewResults returns the results encoded in data, sharing its memory. It ignores a trailing
 // partial result.
-func ViewResults(data []byte) []reservation.Result { return viewSlice[reservation.Result](data) }
+func ViewResults(data []byte) []reservation.Result {
+	return sliceview.Convert[reservation.Result](data)
+}
 
 // ViewEventBytes returns the encoding of events, sharing their memory.
-func ViewEventBytes(events []reservation.Event) []byte { return viewSlice[byte](events) }
+func ViewEventBytes(events []reservation.Event) []byte { return sliceview.Convert[byte](events) }
 
 // ViewResultBytes returns the encoding of results, sharing their memory.
-func ViewResultBytes(results []reservation.Result) []byte { return viewSlice[byte](results) }
-
-func viewSlice[To, From any](source []From) []To {
-	var to To
-	var from From
-	length := uintptr(len(source)) * unsafe.Sizeof(from) / unsafe.Sizeof(to)
-	if length == 0 {
-		return nil
-	}
-	return unsafe.Slice((*To)(unsafe.Pointer(unsafe.SliceData(source))), length)
-}
+func ViewResultBytes(results []reservation.Result) []byte { return sliceview.Convert[byte](results) }

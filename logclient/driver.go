@@ -1,4 +1,4 @@
-package client
+package logclient
 
 import (
 	"cmp"
@@ -6,10 +6,9 @@ import (
 	"fmt"
 
 	"github.com/palomar-seats/packlog/internal/network/resolver"
+	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 // sessionDriver is the Client as the session core sees it, which keeps these methods out of the
@@ -30,8 +29,8 @@ func (d *sessionDriver) OnComplete(completion clientcore.Completion) {
 	*slot, call.sequence = nil, 0
 	switch {
 	case completion.Outcome == clientcore.OutcomeApplied:
-		call.results = make([]reservation.Result, len(call.events))
-		copy(eventview.ViewResultBytes(call.results), completion.Results)
+		call.results = make([]Result, len(call.events))
+		copy(sliceview.Convert[byte](call.results), completion.Results)
 		d.latency.addLatency((*Client)(d).getTime() - (call.deadline - d.config.RequestTimeout))
 		call.finish(nil)
 	case completion.Outcome == clientcore.OutcomeNotApplied && errors.Is(completion.Err, ErrSessionExpired):

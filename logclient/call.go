@@ -1,4 +1,4 @@
-package client
+package logclient
 
 import (
 	"context"
@@ -7,25 +7,33 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
-	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
-// MaxEventCount is the largest number of events in one request.
-const MaxEventCount = multibatch.MaxEventCount
+const (
+	// EventSize and ResultSize are in bytes.
+	EventSize, ResultSize = 128, 32
+	// MaxEventCount is the largest number of events in one request.
+	MaxEventCount = 64
+)
+
+// Event is one input of the cluster's state machine, which defines its content.
+type Event = [EventSize]byte
+
+// Result is the state machine's output for one Event.
+type Result = [ResultSize]byte
 
 // Call is a submitted request.
 type Call struct {
 	done    chan struct{}
-	results []reservation.Result
+	results []Result
 	err     error
 
 	// The client's mutex guards the remaining fields.
 	client   *Client
-	events   []reservation.Event
+	events   []Event
 	deadline time.Duration
 	// slots is Client.pendingSlots or Client.urgentSlots.
 	slots   chan struct{}
@@ -41,7 +49,7 @@ type Call struct {
 func (call *Call) Done() <-chan struct{} { return call.done }
 
 // Wait blocks until the call is done and returns what Submit would have returned.
-func (call *Call) Wait() ([]reservation.Result, error) {
+func (call *Call) Wait() ([]Result, error) {
 	<-call.done
 	return call.results, call.err
 }
@@ -49,7 +57,7 @@ func (call *Call) Wait() ([]reservation.Result, error) {
 // Submit sends 1 to MaxEventCount events as one request and returns one result per event, in order,
 // once a majority of the replicas has synced it. A rejected event is a result, not an error.
 // An error is a *RequestError.
-func (c *Client) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
+func (c *Client) Submit(ctx context.Context, events ...Event) ([]Result, error) {
 	call := c.startCall(ctx, events, false)
 	select {
 	case <-call.done:
@@ -62,14 +70,14 @@ func (c *Client) Submit(ctx context.Context, events ...reservation.Event) ([]res
 // SubmitAsync is Submit without the wait. It copies events. Requests are applied in the order of
 // the SubmitAsync calls. It blocks only while Config.MaxPendingCount requests are pending.
 // ctx governs the request until it is done.
-func (c *Client) SubmitAsync(ctx context.Context, events ...reservation.Event) *Call {
+func (c *Client) SubmitAsync(ctx context.Context, events ...Event) *Call {
 	return c.startCall(ctx, slices.Clone(events), true)
 }
 
-func (c *Client) startCall(ctx context.Context, events []reservation.Event, isAsync bool) *Call {
+func (c *Client) startCall(ctx context.Context, events []Event, isAsync bool) *Call {
 	call := &Call{done: make(chan struct{}), client: c, events: events, deadline: c.getTime() + c.config.RequestTimeout}
 	call.slots, call.isAsync = c.pendingSlots, isAsync
-	if eventview.IsUrgent(events) {
+	if c.config.IsUrgent != nil && c.config.IsUrgent(events) {
 		call.slots = c.urgentSlots
 	}
 	hasWaited, err := c.acquireSlot(ctx, call)
@@ -151,7 +159,7 @@ func (c *Client) admitQueuedCalls() {
 			continue
 		}
 		sequence, err := c.session.Submit(now, clientcore.Request{
-			Events: eventview.ViewEventBytes(call.events), Deadline: call.deadline,
+			Events: sliceview.Convert[byte](call.events), Deadline: call.deadline,
 		})
 		if err != nil {
 			call.fail(false, err)

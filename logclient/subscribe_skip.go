@@ -1,4 +1,4 @@
-package client
+package logclient
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 
 // skipEmptyOps advances a recycled nextOffset if one of the replicas knows that it has no change up to a later
 // op. It delivers the new offset in an empty batch.
-func (s *Subscription) skipEmptyOps(ctx context.Context, replicaIndexes []int) (hasAdvanced bool) {
+func (s *Subscription[C]) skipEmptyOps(ctx context.Context, replicaIndexes []int) (hasAdvanced bool) {
 	if s.nextOffset.Op == 0 {
 		return false
 	}
@@ -22,7 +22,7 @@ func (s *Subscription) skipEmptyOps(ctx context.Context, replicaIndexes []int) (
 		}
 		s.nextOffset = Offset{Cluster: s.nextOffset.Cluster, Op: op}
 		select {
-		case s.batches <- ChangeBatch{NextOffset: s.nextOffset}:
+		case s.batches <- ChangeBatch[C]{NextOffset: s.nextOffset}:
 		case <-ctx.Done():
 		}
 		return true

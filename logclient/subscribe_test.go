@@ -1,7 +1,8 @@
-package client
+package logclient
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io"
@@ -16,7 +17,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 const (
@@ -32,8 +32,9 @@ func encodeFeed(firstOp uint64, isSnapshot bool) (data []byte) {
 	for op := firstOp; op <= feedOpCount; op++ {
 		encoder.Begin(changestream.Header{ClusterID: feedClusterID, Op: op, IsSnapshot: isSnapshot})
 		for index := range uint32(feedChangesPerOp) {
-			data = encoder.AppendChange(data, &reservation.Event{Seat: uint32(op-1)*feedChangesPerOp + index},
-				reservation.SeatHeld, 0)
+			var record *Record
+			data, record = encoder.AppendRecord(data)
+			binary.LittleEndian.PutUint32(record[4:], uint32(op-1)*feedChangesPerOp+index)
 		}
 		data = encoder.Finish(data)
 	}
@@ -75,7 +76,7 @@ func receiveSeats(t *testing.T, config SubscribeConfig) (seats []uint32, err err
 			return seats, err
 		}
 		for _, change := range batch.Changes {
-			seats = append(seats, change.Event.Seat)
+			seats = append(seats, binary.LittleEndian.Uint32(change.Record[4:]))
 		}
 		subscription.Release(batch)
 	}
@@ -166,7 +167,7 @@ func FuzzChangeStream(f *testing.F) {
 		if again, _ := ParseOffset(offset.String()); err == nil && again != offset {
 			t.Fatalf("offset %q changes in a round trip", offsetText)
 		}
-		var reader blockReader
+		reader := blockReader[Change]{decodeChange: copyChange}
 		reader.startStream(bytes.NewReader(data), feedClusterID, offset, false)
 		for err = nil; err == nil; {
 			_, err = reader.readBatch()

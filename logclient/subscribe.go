@@ -1,4 +1,4 @@
-package client
+package logclient
 
 import (
 	"cmp"
@@ -35,7 +35,8 @@ const (
 	// StartLatest begins after the last change that a reachable replica has executed, so it includes
 	// every change that is committed after Subscribe.
 	StartLatest
-	// StartSnapshot begins with every held and sold seat, and continues with the later changes.
+	// StartSnapshot begins with records that list the state, and continues with the later changes. Not every
+	// application has snapshots.
 	StartSnapshot
 )
 
@@ -76,14 +77,15 @@ type SubscribeConfig struct {
 
 // Subscription delivers committed changes in log order, without gaps or duplicates, and moves to
 // another replica when its own fails or lags. One goroutine at a time may call Receive.
-type Subscription struct {
+// C is Change, unless the subscription comes from SubscribeWithDecoder.
+type Subscription[C any] struct {
 	config     SubscribeConfig
 	monitor    *replicaMonitor
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	closeOnce  sync.Once
 	// batches is closed after err is set.
-	batches chan ChangeBatch
+	batches chan ChangeBatch[C]
 	err     error
 
 	startOffset Offset // See GetStartOffset.
@@ -100,12 +102,19 @@ type Subscription struct {
 	// startStatuses are those from which that change was chosen.
 	startStatuses map[int]*changestream.Status
 	endOp         uint64
-	reader        blockReader
+	reader        blockReader[C]
 }
 
 // Subscribe starts a subscription to the change feed. It fails if no replica answers. ctx has no
 // effect on the returned subscription, which the caller must Close.
-func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, error) {
+func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription[Change], error) {
+	return SubscribeWithDecoder(ctx, config, copyChange)
+}
+
+// SubscribeWithDecoder is Subscribe for an application's own type of change. It saves a copy of each record.
+func SubscribeWithDecoder[C any](
+	ctx context.Context, config SubscribeConfig, decode ChangeDecoder[C],
+) (*Subscription[C], error) {
 	access, err := config.getAccess()
 	if err != nil {
 		return nil, err
@@ -114,12 +123,12 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 		return nil, err
 	}
 	config.Timeout = access.RequestTimeout
-	s := &Subscription{
+	s := &Subscription[C]{
 		config:     config,
 		monitor:    newReplicaMonitor(access, config.ClusterID),
-		batches:    make(chan ChangeBatch, batchQueueLength),
+		batches:    make(chan ChangeBatch[C], batchQueueLength),
 		nextOffset: config.From,
-		reader:     blockReader{spareBuffers: make(chan []Change, batchQueueLength+2)},
+		reader:     blockReader[C]{decodeChange: decode, spareBuffers: make(chan []C, batchQueueLength+2)},
 	}
 	s.monitor.from, s.monitor.consumerName = config.From, config.ConsumerName
 	s.monitor.credentialName = changestream.GetCredentialName(ctx)
@@ -144,7 +153,7 @@ func (c *SubscribeConfig) getAccess() (Config, error) {
 		Addresses: c.AdminAddresses, CredentialFile: c.CredentialFile, TLSConfig: c.TLSConfig, Token: c.Token,
 		RequestTimeout: c.Timeout,
 	}
-	err := access.normalize()
+	err := access.Normalize()
 	if err == nil && len(access.Addresses) == 0 {
 		err = errors.New("AdminAddresses is empty")
 	}
@@ -168,7 +177,7 @@ func (c *SubscribeConfig) checkStart() error {
 }
 
 // resolveRange asks the replicas where the subscription starts and ends.
-func (s *Subscription) resolveRange(ctx context.Context) error {
+func (s *Subscription[C]) resolveRange(ctx context.Context) error {
 	config, monitor := &s.config, s.monitor
 	if err := monitor.waitForAnswer(ctx, config.Timeout); err != nil {
 		return err
@@ -204,29 +213,29 @@ func (s *Subscription) resolveRange(ctx context.Context) error {
 }
 
 // GetStartOffset returns the From that resumes before the first batch. It is zero for StartOldest and StartSnapshot.
-func (s *Subscription) GetStartOffset() Offset { return s.startOffset }
+func (s *Subscription[C]) GetStartOffset() Offset { return s.startOffset }
 
 // Receive returns the next batch, which the caller owns. After an error of ctx it may be called again;
 // every other error is final.
-func (s *Subscription) Receive(ctx context.Context) (ChangeBatch, error) {
+func (s *Subscription[C]) Receive(ctx context.Context) (ChangeBatch[C], error) {
 	if s.receivedOp > 0 {
 		s.monitor.consumerOp.Store(s.receivedOp)
 	}
 	select {
 	case batch, ok := <-s.batches:
 		if !ok {
-			return ChangeBatch{}, s.err
+			return ChangeBatch[C]{}, s.err
 		}
 		s.receivedOp = batch.NextOffset.Op
 		return batch, nil
 	case <-ctx.Done():
-		return ChangeBatch{}, ctx.Err()
+		return ChangeBatch[C]{}, ctx.Err()
 	}
 }
 
 // Release lets the subscription reuse the memory of batch.Changes, which the caller must no longer use or
 // release again. It is optional, and saves a fast consumer most of its CPU time.
-func (s *Subscription) Release(batch ChangeBatch) {
+func (s *Subscription[C]) Release(batch ChangeBatch[C]) {
 	select {
 	case s.reader.spareBuffers <- batch.Changes:
 	default:
@@ -235,7 +244,7 @@ func (s *Subscription) Release(batch ChangeBatch) {
 
 // Close ends the subscription. No goroutine of it survives the call. A named consumer first reports its
 // offset, which takes at most a second.
-func (s *Subscription) Close() {
+func (s *Subscription[C]) Close() {
 	s.cancel(ErrClosed)
 	s.goroutines.Wait()
 	if s.config.ConsumerName != "" {
@@ -243,10 +252,10 @@ func (s *Subscription) Close() {
 	}
 }
 
-func (s *Subscription) isAtEnd() bool { return s.config.StopsAtEnd && s.nextOffset.Op > s.endOp }
+func (s *Subscription[C]) isAtEnd() bool { return s.config.StopsAtEnd && s.nextOffset.Op > s.endOp }
 
 // readUntilFailure reads from one replica after the other.
-func (s *Subscription) readUntilFailure(ctx context.Context) error {
+func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 	lastServedTime := time.Now()
 	for {
 		var failures []error
@@ -294,7 +303,7 @@ func (s *Subscription) readUntilFailure(ctx context.Context) error {
 }
 
 // getStreamStart returns the value of changestream.FromParameter, and the first change to deliver.
-func (s *Subscription) getStreamStart() (from string, position Offset) {
+func (s *Subscription[C]) getStreamStart() (from string, position Offset) {
 	switch {
 	case s.nextOffset.IsInSnapshot():
 		return changestream.FromSnapshotAtPrefix + strconv.FormatUint(s.snapshotPosition.Op, 10), s.snapshotPosition
@@ -305,7 +314,7 @@ func (s *Subscription) getStreamStart() (from string, position Offset) {
 }
 
 // readFromReplica delivers the batches of one stream, and returns why it ended.
-func (s *Subscription) readFromReplica(ctx context.Context, index int) (wasServed bool, err error) {
+func (s *Subscription[C]) readFromReplica(ctx context.Context, index int) (wasServed bool, err error) {
 	from, position := s.getStreamStart()
 	isSnapshot := s.nextOffset.Op == 0
 	streamContext, cancel := context.WithCancelCause(ctx)

@@ -1,4 +1,4 @@
-package client
+package logclient
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -25,7 +26,9 @@ func BenchmarkReadBatches(b *testing.B) {
 				_, _ = random.Read(field) // It never fails.
 			}
 			for range 1 + value>>28%8 {
-				data = encoder.AppendChange(data, &event, reservation.SeatHeld, 1)
+				var record *Record
+				data, record = encoder.AppendRecord(data)
+				eventview.EncodeChange(record, &event, reservation.SeatHeld, 1)
 				event.Seat++
 				changeCount++
 			}
@@ -35,7 +38,8 @@ func BenchmarkReadBatches(b *testing.B) {
 	for name, spareCount := range map[string]int{"kept": 0, "released": 1} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
-			s := Subscription{reader: blockReader{spareBuffers: make(chan []Change, spareCount)}}
+			var s Subscription[Change]
+			s.reader.decodeChange, s.reader.spareBuffers = copyChange, make(chan []Change, spareCount)
 			for b.Loop() {
 				s.reader.startStream(bytes.NewReader(data), feedClusterID, Offset{Op: 1}, false)
 				for batch, err := s.reader.readBatch(); err == nil; batch, err = s.reader.readBatch() {

@@ -1,4 +1,4 @@
-package client
+package logclient
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 // resolveOldest starts the subscription at the oldest op in statuses, or after the last one if no
 // replica has a change. A stream from a fixed op fails where one from changestream.FromOldest would
 // omit changes (journal/146-start-of-a-subscription.md).
-func (s *Subscription) resolveOldest(statuses map[int]*changestream.Status) {
+func (s *Subscription[C]) resolveOldest(statuses map[int]*changestream.Status) {
 	s.nextOffset.Op, s.startSources, s.startStatuses = s.endOp+1, nil, statuses
 	for _, status := range statuses {
 		s.nextOffset.Op = max(s.nextOffset.Op, status.Op+1)
@@ -30,7 +30,7 @@ func (s *Subscription) resolveOldest(statuses map[int]*changestream.Status) {
 // advanceExpiredStart resolves the start again if it has aged out before the first stream, so that all
 // startSources are in notRetaining. It reports whether the start has moved. It does not wait for a
 // replica that was silent then and is now, since the new start would age out meanwhile.
-func (s *Subscription) advanceExpiredStart(ctx context.Context, notRetaining []int) bool {
+func (s *Subscription[C]) advanceExpiredStart(ctx context.Context, notRetaining []int) bool {
 	if len(s.startSources) == 0 || slices.ContainsFunc(s.startSources, func(index int) bool {
 		return !slices.Contains(notRetaining, index)
 	}) {

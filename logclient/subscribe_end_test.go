@@ -1,4 +1,4 @@
-package client
+package logclient
 
 import (
 	"encoding/json"
@@ -87,7 +87,7 @@ func TestOffsetOfAnotherHistoryIsRefused(t *testing.T) {
 	defer subscription.Close()
 	var saved Offset
 	for err == nil {
-		var batch ChangeBatch
+		var batch ChangeBatch[Change]
 		if batch, err = subscription.Receive(t.Context()); err == nil {
 			saved = batch.NextOffset
 		}

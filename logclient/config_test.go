@@ -1,4 +1,4 @@
-package client
+package logclient
 
 import (
 	"crypto/tls"
@@ -10,7 +10,7 @@ import (
 func TestDefaultTransportSendsNoUnencryptedDatagrams(t *testing.T) {
 	for _, tlsConfig := range []*tls.Config{nil, {MinVersion: tls.VersionTLS13}} {
 		config := Config{Addresses: []string{"127.0.0.1:1"}, TLSConfig: tlsConfig}
-		require.NoError(t, config.normalize())
+		require.NoError(t, config.Normalize())
 		usesDatagrams := config.Transport == TransportAuto || config.Transport == TransportUDP
 		if hasTLS := tlsConfig != nil; usesDatagrams != hasTLS {
 			t.Errorf("with TLS %t, the default transport is %q, expected datagrams only with TLS", hasTLS,

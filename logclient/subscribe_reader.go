@@ -1,4 +1,4 @@
-package client
+package logclient
 
 import (
 	"bufio"
@@ -18,7 +18,9 @@ const (
 )
 
 // blockReader turns one stream into batches, and checks that it has no gap.
-type blockReader struct {
+type blockReader[C any] struct {
+	decodeChange ChangeDecoder[C]
+
 	input     *bufio.Reader
 	decoder   changestream.Decoder
 	clusterID wire.ClusterID
@@ -28,27 +30,27 @@ type blockReader struct {
 	expected     Offset
 	isInSnapshot bool
 	// spareBuffers receives the Changes of released batches.
-	spareBuffers chan []Change
+	spareBuffers chan []C
 }
 
-func (r *blockReader) startStream(input io.Reader, clusterID wire.ClusterID, from Offset, startsWithSnapshot bool) {
+func (r *blockReader[C]) startStream(input io.Reader, clusterID wire.ClusterID, from Offset, startsWithSnapshot bool) {
 	r.input, r.clusterID, r.from, r.isInSnapshot = bufio.NewReaderSize(input, streamBufferSize), clusterID, from,
 		startsWithSnapshot
 	r.expected = Offset{Cluster: from.Cluster, Op: from.Op}
 }
 
 // readBatch waits for one block, and adds those that have already arrived.
-func (r *blockReader) readBatch() (batch ChangeBatch, err error) {
+func (r *blockReader[C]) readBatch() (batch ChangeBatch[C], err error) {
 	blockCount, changeCount, err := r.waitForBlocks()
 	if errors.Is(err, io.EOF) {
-		return ChangeBatch{}, errors.New("the replica ended the stream")
+		return ChangeBatch[C]{}, errors.New("the replica ended the stream")
 	} else if err != nil {
-		return ChangeBatch{}, err
+		return ChangeBatch[C]{}, err
 	}
-	batch = ChangeBatch{IsSnapshot: r.isInSnapshot, Changes: r.acquireBuffer(changeCount)}
+	batch = ChangeBatch[C]{IsSnapshot: r.isInSnapshot, Changes: r.acquireBuffer(changeCount)}
 	for range blockCount {
 		if batch.Changes, err = r.readBlock(batch.Changes); err != nil {
-			return ChangeBatch{}, err
+			return ChangeBatch[C]{}, err
 		}
 	}
 	batch.NextOffset = r.getPosition()
@@ -59,17 +61,17 @@ func (r *blockReader) readBatch() (batch ChangeBatch, err error) {
 }
 
 // acquireBuffer returns an empty slice with capacity for changeCount changes.
-func (r *blockReader) acquireBuffer(changeCount int) []Change {
+func (r *blockReader[C]) acquireBuffer(changeCount int) []C {
 	select {
 	case spare := <-r.spareBuffers:
 		return slices.Grow(spare[:0], changeCount)
 	default:
-		return make([]Change, 0, changeCount)
+		return make([]C, 0, changeCount)
 	}
 }
 
 // getPosition returns the from with which another stream continues this one, also inside a snapshot.
-func (r *blockReader) getPosition() Offset {
+func (r *blockReader[C]) getPosition() Offset {
 	position := r.expected
 	if position.Op == r.from.Op {
 		position.Index = max(position.Index, r.from.Index)
@@ -77,10 +79,10 @@ func (r *blockReader) getPosition() Offset {
 	return position
 }
 
-func (r *blockReader) getSnapshotOffset() Offset { return Offset{Cluster: r.from.Cluster, Index: 1} }
+func (r *blockReader[C]) getSnapshotOffset() Offset { return Offset{Cluster: r.from.Cluster, Index: 1} }
 
 // waitForBlocks buffers at least one block, and counts the buffered blocks and changes of the next batch.
-func (r *blockReader) waitForBlocks() (blockCount, changeCount int, err error) {
+func (r *blockReader[C]) waitForBlocks() (blockCount, changeCount int, err error) {
 	data, err := r.input.Peek(changestream.HeaderSize)
 	if err != nil {
 		return 0, 0, err
@@ -107,7 +109,7 @@ func (r *blockReader) waitForBlocks() (blockCount, changeCount int, err error) {
 }
 
 // readBlock appends the changes of the first buffered block to changes, which has the capacity for them.
-func (r *blockReader) readBlock(changes []Change) ([]Change, error) {
+func (r *blockReader[C]) readBlock(changes []C) ([]C, error) {
 	data, _ := r.input.Peek(r.input.Buffered()) // It cannot fail.
 	header, err := r.decoder.Decode(data)
 	if err != nil {
@@ -127,11 +129,10 @@ func (r *blockReader) readBlock(changes []Change) ([]Change, error) {
 	if r.isInSnapshot {
 		offset, indexStep = r.getSnapshotOffset(), 0
 	}
-	for index := skippedCount; index < header.ChangeCount; index++ {
+	records := r.decoder.GetRecords()
+	for index := skippedCount; index < len(records); index++ {
 		changes = changes[:len(changes)+1]
-		change := &changes[len(changes)-1]
-		change.Offset, change.Timestamp = offset, header.Timestamp
-		change.State, change.ExpiresAt = r.decoder.GetChange(index, &change.Event)
+		r.decodeChange(&changes[len(changes)-1], offset, header.Timestamp, &records[index])
 		offset.Index += indexStep
 	}
 	r.expected.Index += uint32(header.ChangeCount)

@@ -1,0 +1,32 @@
+package logclient
+
+// Record is the content of a change, which the cluster's state machine defines. In an event log it is the Event.
+type Record = [EventSize]byte
+
+// Change is one committed record of the change feed.
+type Change struct {
+	// Offset.IsInSnapshot is true in a snapshot.
+	Offset Offset
+	// Timestamp is the time of the op in Unix nanoseconds.
+	Timestamp int64
+	Record    Record
+}
+
+// ChangeBatch is a run of consecutive changes. It may be empty and only advance NextOffset.
+// C is Change, unless the subscription comes from SubscribeWithDecoder.
+type ChangeBatch[C any] struct {
+	Changes []C
+	// IsSnapshot marks the batches that list the state, after StartSnapshot.
+	IsSnapshot bool
+	// NextOffset is the From that resumes after this batch. It is never zero. In every batch of a
+	// snapshot but the last, NextOffset.IsInSnapshot is true.
+	NextOffset Offset
+}
+
+// ChangeDecoder sets every field of change, which may be reused memory. record is valid only during the call.
+type ChangeDecoder[C any] func(change *C, offset Offset, timestamp int64, record *Record)
+
+func copyChange(change *Change, offset Offset, timestamp int64, record *Record) {
+	change.Offset, change.Timestamp = offset, timestamp
+	change.Record = *record
+}
