@@ -94,7 +94,8 @@ func TestWriteFixture(t *testing.T) {
 		MaxTimeoutSeconds: 3, MaxEventCount: 4,
 	})
 	deliveries, redeliveries := newScenarioBatches()
-	for batches := []multibatch.Batch{newQueryBatch(generator.GenerateSetup()...)}; r.state.Head.Op < headOp; batches = nil {
+	batches := []multibatch.Batch{newQueryBatch(generator.GenerateSetup()...)}
+	for ; r.state.Head.Op < headOp; batches = nil {
 		if r.state.Head.Op+1 == deliveryOp {
 			batches = slices.Concat(deliveries, newOverflowBatches(), batches)
 		} else if r.state.Head.Op >= checkpointOp {

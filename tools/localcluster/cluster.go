@@ -18,6 +18,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/localports"
 	"github.com/palomar-seats/packlog/internal/node/server"
 )
 
@@ -65,7 +66,7 @@ type Cluster struct {
 
 	options   Options
 	directory string
-	ports     portReservations
+	ports     localports.Reservations
 	faults    *faultTable
 	// previousConfig is the content of an existing cluster file that writeConfig has replaced.
 	previousConfig []byte
@@ -147,7 +148,7 @@ func (c *Cluster) writeConfig() error {
 	if err != nil {
 		return err
 	}
-	if err := c.ports.reserveAll(cluster, c.options.BasePort != 0); err != nil {
+	if err := c.ports.ReserveAll(cluster, c.options.BasePort != 0); err != nil {
 		return err
 	}
 	if err := cluster.Save(c.ConfigPath); err != nil {
@@ -294,7 +295,7 @@ func (c *Cluster) Close() error {
 	if c.faults != nil {
 		problems = append(problems, c.faults.close())
 	}
-	c.ports.release()
+	c.ports.Release()
 	if c.options.Directory == "" && c.directory != "" {
 		problems = append(problems, os.RemoveAll(c.directory))
 	}

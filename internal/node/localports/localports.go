@@ -1,4 +1,5 @@
-package localcluster
+// Package localports reserves the loopback ports of a cluster that runs on one machine.
+package localports
 
 import (
 	"errors"
@@ -19,16 +20,16 @@ const (
 	maxReservationAttemptCount = 1000
 )
 
-// portReservations holds one socket per port, bound with SO_REUSEADDR but not
+// Reservations holds one socket per port, bound with SO_REUSEADDR but not
 // listening. No other launcher and no outgoing connection then gets the port,
 // yet a node can listen on it, and connections are refused while none does.
-type portReservations struct {
+type Reservations struct {
 	descriptors []int
 }
 
-// reserveAll reserves a port for each address of the cluster and rewrites the
+// ReserveAll reserves a port for each address of the cluster and rewrites the
 // address. With prefersConfiguredPorts, it keeps the ports that are free.
-func (p *portReservations) reserveAll(cluster *config.Cluster, prefersConfiguredPorts bool) error {
+func (p *Reservations) ReserveAll(cluster *config.Cluster, prefersConfiguredPorts bool) error {
 	for _, nodes := range [][]config.Node{cluster.Replicas, cluster.Gateways} {
 		for index := range nodes {
 			node := &nodes[index]
@@ -53,7 +54,7 @@ func (p *portReservations) reserveAll(cluster *config.Cluster, prefersConfigured
 	return nil
 }
 
-func (p *portReservations) reserveRandomPort(ip netip.Addr) (_ string, err error) {
+func (p *Reservations) reserveRandomPort(ip netip.Addr) (_ string, err error) {
 	for range maxReservationAttemptCount {
 		address := netip.AddrPortFrom(ip, uint16(minRandomPort+rand.IntN(maxRandomPort-minRandomPort+1)))
 		if err = p.reserve(address, false); err == nil {
@@ -65,7 +66,7 @@ func (p *portReservations) reserveRandomPort(ip netip.Addr) (_ string, err error
 
 // reserve fails if the port has a listener. Unless toleratesReuse, it also
 // fails if the port has another reservation or connections in TIME_WAIT.
-func (p *portReservations) reserve(address netip.AddrPort, toleratesReuse bool) error {
+func (p *Reservations) reserve(address netip.AddrPort, toleratesReuse bool) error {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -82,7 +83,8 @@ func (p *portReservations) reserve(address netip.AddrPort, toleratesReuse bool) 
 	return nil
 }
 
-func (p *portReservations) release() {
+// Release ends every reservation.
+func (p *Reservations) Release() {
 	for _, descriptor := range p.descriptors {
 		_ = unix.Close(descriptor)
 	}
