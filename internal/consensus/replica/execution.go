@@ -2,9 +2,12 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/node/metrics"
 	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/statestore"
@@ -19,26 +22,61 @@ const (
 	replayReadBytes = 4 << 20
 )
 
-// executionState feeds prepares to the executor, which belongs to the workers while jobCount is
+// executionMode is the number of workers that share the stages of a job.
+type executionMode int
+
+const (
+	// executionSerial runs all stages on WorkerApply.
+	executionSerial executionMode = iota + 1
+	// executionPipelined decodes on WorkerDecode and applies on WorkerApply. It encodes no results.
+	executionPipelined
+	// executionPipelinedWithResults also encodes results, on WorkerEncode.
+	executionPipelinedWithResults
+)
+
+// executionProgress describes the state after the last prepare that is both executed and committed.
+type executionProgress struct {
+	applied wire.PrepareHeader
+	// deadline is the next logged time at which the state changes without a request, or 0.
+	deadline   int64
+	statistics executor.Statistics
+}
+
+// executionPipeline feeds prepares to the executor, which belongs to the workers while jobCount is
 // positive and to the replica's thread otherwise.
-type executionState struct {
+type executionPipeline struct {
+	*coreContext
+	protocol    *vsr.Replica
+	checkpoints *checkpointManager
+	reader      *diskReader
+	executor    *executor.Executor
+	store       *statestore.Store
+	// changeRecorder and observeExecution are from Config, and may be nil.
+	changeRecorder   ChangeRecorder
+	observeExecution func(*wire.Prepare)
+	// sendResult takes each result pack of a committed prepare, and does not keep its bytes.
+	sendResult func(executor.ResultPack)
+	// requestCheckpoint is called when a replay from the last checkpoint would exceed Limits.ReplayTime.
+	requestCheckpoint func() bool
+
+	executionProgress
 	// submitted is the last prepare whose execution has started. It may be uncommitted (speculation.go).
 	submitted wire.PrepareHeader
-	// applied is the last prepare that is both executed and committed.
-	applied wire.PrepareHeader
 	// confirmedOp is the last submitted op that is known to be committed.
 	confirmedOp uint64
 	// speculationView is the view in which the ops after confirmedOp were submitted.
 	speculationView uint64
+	// nonSpeculativeView is the view of the last call of stopSpeculation.
+	nonSpeculativeView uint64
 	// outcomes belong to the executed prepares after applied.
 	outcomes fifo.Queue[executionOutcome]
 
 	jobCount int
 	// jobBytes is the decoded size of the prepares of those jobs.
 	jobBytes uint64
-	// workerCount is the same for all jobs in flight, because one on fewer workers would overtake the others.
-	workerCount int
-	// isSnapshotPending holds later jobs back, because their admission would alter the snapshot.
+	// mode is the same for all jobs in flight, because one on fewer workers would overtake the others.
+	mode executionMode
+	// isSnapshotPending blocks later jobs, because their AdmitBatches would alter the snapshot.
 	isSnapshotPending bool
 	idleJobs          []*executionJob
 	// isSuspended is set from when the state must be replaced by the latest checkpoint until it has been.
@@ -51,12 +89,19 @@ type executionState struct {
 	isReading      bool
 	replayEstimate replayEstimate
 
-	deadline   int64
-	statistics executor.Statistics
+	rollbackCount uint64
+	jobLatency    metrics.Histogram
 }
 
-func (e *executionState) canStartJob() bool {
+func (e *executionPipeline) canStartJob() bool {
 	return !e.isSuspended && !e.isSnapshotPending && e.jobCount < maxExecutionJobCount
+}
+
+func (e *executionPipeline) isPipelined() bool { return e.mode >= executionPipelined }
+
+// isStateCommitted reports whether store holds exactly the state after applied.
+func (e *executionPipeline) isStateCommitted() bool {
+	return !e.isSuspended && e.submitted.Op == e.applied.Op
 }
 
 // executionOutcome is what the execution of a prepare produces. Nothing of it leaves the replica
@@ -75,36 +120,40 @@ type executionOutcome struct {
 // executionJob carries one prepare through the workers.
 type executionJob struct {
 	executionOutcome
-	replica    *Replica
+	pipeline   *executionPipeline
 	task       executor.Task
 	size       uint64
 	submitTime time.Duration
 	// isReplying and isCheckpointing are decided when the job is submitted.
 	isReplying, isCheckpointing bool
+
+	// These arguments of Environment.Submit are bound once, so that a reused job allocates nothing.
+	serialStages, pipelinedStages []Stage
+	done                          func()
 }
 
 func (j *executionJob) decodeAndAdmit() {
-	j.replica.Executor.Decode(&j.task, j.prepare, j.isReplying)
-	j.replica.Executor.AdmitBatches(&j.task)
+	j.pipeline.executor.Decode(&j.task, j.prepare, j.isReplying)
+	j.pipeline.executor.AdmitBatches(&j.task)
 }
 
 func (j *executionJob) apply() {
-	r := j.replica
-	if r.ChangeRecorder != nil {
-		r.ChangeRecorder.BeginApply(&j.prepare.PrepareHeader)
+	e := j.pipeline
+	if e.changeRecorder != nil {
+		e.changeRecorder.BeginApply(&j.prepare.PrepareHeader)
 	}
-	r.Executor.Apply(&j.task)
-	if r.ChangeRecorder != nil {
-		j.changes = r.ChangeRecorder.FinishApply(&j.prepare.PrepareHeader)
+	e.executor.Apply(&j.task)
+	if e.changeRecorder != nil {
+		j.changes = e.changeRecorder.FinishApply(&j.prepare.PrepareHeader)
 	}
-	j.deadline, j.statistics = r.Executor.GetNextDeadline(), r.Executor.GetStatistics()
+	j.deadline, j.statistics = e.executor.GetNextDeadline(), e.executor.GetStatistics()
 	if j.isCheckpointing {
-		j.snapshot = r.Store.BeginSnapshot()
+		j.snapshot = e.store.BeginSnapshot()
 	}
 }
 
 func (j *executionJob) encode() {
-	j.results = j.replica.Executor.EncodeResults(&j.task, j.resultBuffer)
+	j.results = j.pipeline.executor.EncodeResults(&j.task, j.resultBuffer)
 }
 
 func (j *executionJob) runAllStages() {
@@ -113,159 +162,170 @@ func (j *executionJob) runAllStages() {
 	j.encode()
 }
 
-// executePrepares starts the execution of every prepare that the limits allow.
-func (r *Replica) executePrepares() {
-	execution := &r.execution
-	for r.publishCommitted(); execution.canStartJob(); r.publishCommitted() {
-		prepare, last := r.findNextExecutable()
+// executePrepares starts the execution of every prepare that the limits allow. Even a small prepare may take longer
+// than the peers' failure timeout, so none runs on the replica's thread.
+func (e *executionPipeline) executePrepares() {
+	for e.publishCommitted(); e.canStartJob(); e.publishCommitted() {
+		prepare, last := e.findNextExecutable()
 		if prepare == nil {
 			return
 		}
-		backlogBytes := execution.jobBytes + last.Offset - execution.submitted.Offset
-		workerCount := r.chooseWorkerCount(backlogBytes)
-		if execution.jobCount > 0 && workerCount != execution.workerCount {
-			return // The workers change once the jobs in flight have completed.
+		mode := e.selectExecutionMode(e.jobBytes + last.Offset - e.submitted.Offset)
+		if e.jobCount > 0 && mode != e.mode {
+			return // The mode changes once the jobs in flight have completed.
 		}
-		execution.workerCount = workerCount
-		job := r.newExecutionJob(prepare)
-		// Even a small prepare may take longer than the peers' timeout, so none runs on the replica's thread.
-		if workerCount == 1 {
-			r.submit(job.complete, Stage{WorkerApply, job.runAllStages})
+		e.mode = mode
+		job := e.beginJob(prepare)
+		if mode == executionSerial {
+			e.environment.Submit(job.done, job.serialStages...)
 		} else {
-			stages := []Stage{{WorkerDecode, job.decodeAndAdmit}, {WorkerApply, job.apply}, {WorkerEncode, job.encode}}
-			r.submit(job.complete, stages[:workerCount]...)
+			e.environment.Submit(job.done, job.pipelinedStages[:mode]...)
 		}
 	}
 }
 
-// chooseWorkerCount returns the number of workers that share the stages of the next job.
-func (r *Replica) chooseWorkerCount(backlogBytes uint64) int {
-	isPipelineBusy := r.execution.workerCount > 1 && r.execution.jobCount > 1
+func (e *executionPipeline) selectExecutionMode(backlogBytes uint64) executionMode {
+	isPipelineBusy := e.isPipelined() && e.jobCount > 1
 	switch {
-	case backlogBytes < r.Limits.StagedExecutionBytes && !isPipelineBusy:
-		return 1
-	case r.protocol.IsPrimary():
-		return 3
+	case backlogBytes < e.limits.StagedExecutionBytes && !isPipelineBusy:
+		return executionSerial
+	case e.protocol.IsPrimary():
+		return executionPipelinedWithResults
 	default:
-		return 2 // A backup encodes no results.
+		return executionPipelined
 	}
 }
 
-// findNextExecutable returns the prepare after execution.submitted, or nil if it cannot start yet,
-// and the header of the last prepare that is expected to follow without a wait.
-func (r *Replica) findNextExecutable() (next *wire.Prepare, last *wire.PrepareHeader) {
-	if last = r.protocol.GetCommittedHeader(); r.canSpeculate() {
-		last = r.protocol.GetHead()
+// submitRead runs read on WorkerApply after the jobs in flight, so it sees the state after submitted.
+func (e *executionPipeline) submitRead(done, read func()) {
+	stages := []Stage{{WorkerApply, read}}
+	if e.isPipelined() {
+		stages = slices.Insert(stages, 0, Stage{WorkerDecode, func() {}})
 	}
-	switch op := r.execution.submitted.Op + 1; {
+	e.jobCount++
+	e.submit(func() {
+		e.jobCount--
+		done()
+	}, stages...)
+}
+
+// findNextExecutable returns the prepare after submitted, or nil if it cannot start yet,
+// and the header of the last prepare that is expected to follow without a wait.
+func (e *executionPipeline) findNextExecutable() (next *wire.Prepare, last *wire.PrepareHeader) {
+	if last = e.protocol.GetCommittedHeader(); e.canSpeculate() {
+		last = e.protocol.GetHead()
+	}
+	switch op := e.submitted.Op + 1; {
 	case op > last.Op:
 		return nil, last
-	case op <= r.protocol.GetCommit():
-		return r.findNextCommitted(), last
+	case op <= e.protocol.GetCommit():
+		return e.findNextCommitted(), last
 	default:
-		return r.findNextSpeculative(), last
+		return e.findNextSpeculative(), last
 	}
 }
 
-func (r *Replica) newExecutionJob(prepare *wire.Prepare) *executionJob {
-	execution := &r.execution
-	if prepare.Parent != execution.submitted.Checksum {
+func (e *executionPipeline) acquireJob() (job *executionJob) {
+	if last := len(e.idleJobs) - 1; last >= 0 {
+		job, e.idleJobs = e.idleJobs[last], e.idleJobs[:last]
+		return job
+	}
+	job = &executionJob{pipeline: e}
+	job.done = e.skipAfterFailure(job.complete)
+	job.serialStages = []Stage{{WorkerApply, job.runAllStages}}
+	job.pipelinedStages = []Stage{
+		{WorkerDecode, job.decodeAndAdmit}, {WorkerApply, job.apply}, {WorkerEncode, job.encode},
+	}
+	return job
+}
+
+func (e *executionPipeline) beginJob(prepare *wire.Prepare) *executionJob {
+	if prepare.Parent != e.submitted.Checksum {
 		panic(fmt.Sprintf("replica %d executes op %d with parent %s after op %d with checksum %s",
-			r.Index, prepare.Op, prepare.Parent, execution.submitted.Op, execution.submitted.Checksum))
+			e.index, prepare.Op, prepare.Parent, e.submitted.Op, e.submitted.Checksum))
 	}
-	var job *executionJob
-	if last := len(execution.idleJobs) - 1; last >= 0 {
-		job, execution.idleJobs = execution.idleJobs[last], execution.idleJobs[:last]
-	} else {
-		job = &executionJob{replica: r}
+	job := e.acquireJob()
+	job.prepare, job.isReplying = prepare, e.protocol.IsPrimary()
+	job.isCheckpointing = false
+	if e.checkpoints.isCheckpointOp(prepare) {
+		job.isCheckpointing = e.checkpoints.tryReserve()
 	}
-	job.prepare, job.isReplying = prepare, r.protocol.IsPrimary()
-	job.isCheckpointing = r.isCheckpointOp(prepare) && r.reserveCheckpoint()
-	job.size, job.submitTime = prepare.Offset-execution.submitted.Offset, r.getMonotonicTime()
+	job.size, job.submitTime = prepare.Offset-e.submitted.Offset, e.getMonotonicTime()
 	if job.isReplying {
-		job.resultBuffer = r.Buffers.Acquire(int(job.size) / resultSizeDivisor)
+		job.resultBuffer = e.buffers.Acquire(int(job.size) / resultSizeDivisor)
 	}
-	execution.submitted, execution.isSnapshotPending = prepare.PrepareHeader, job.isCheckpointing
-	if prepare.Op <= r.protocol.GetCommit() {
-		execution.confirmedOp = prepare.Op
+	e.submitted, e.isSnapshotPending = prepare.PrepareHeader, job.isCheckpointing
+	if prepare.Op <= e.protocol.GetCommit() {
+		e.confirmedOp = prepare.Op
 	} else {
-		execution.speculationView = r.protocol.GetView()
+		e.speculationView = e.protocol.GetView()
 	}
-	execution.jobCount++
-	execution.jobBytes += job.size
+	e.jobCount++
+	e.jobBytes += job.size
 	return job
 }
 
 func (j *executionJob) complete() {
-	r := j.replica
-	execution := &r.execution
-	execution.jobCount--
-	execution.jobBytes -= j.size
+	e := j.pipeline
+	e.jobCount--
+	e.jobBytes -= j.size
 	if j.isCheckpointing {
-		execution.isSnapshotPending = false
+		e.isSnapshotPending = false
 	}
-	now := r.getMonotonicTime()
-	r.status.ExecutionLatency.Observe(now - j.submitTime)
-	r.observeExecutionTime(j, now)
-	execution.outcomes.Push(j.executionOutcome)
+	now := e.getMonotonicTime()
+	e.jobLatency.Observe(now - j.submitTime)
+	e.observeExecutionTime(j, now)
+	e.outcomes.Push(j.executionOutcome)
 	j.executionOutcome = executionOutcome{}
-	execution.idleJobs = append(execution.idleJobs, j)
+	e.idleJobs = append(e.idleJobs, j)
 }
 
 // publishCommitted releases the outcomes of the executed prepares that are committed.
-func (r *Replica) publishCommitted() {
-	r.confirmSpeculation()
-	execution := &r.execution
-	for execution.outcomes.GetLength() > 0 && execution.applied.Op < execution.confirmedOp {
-		outcome := execution.outcomes.Pop()
+func (e *executionPipeline) publishCommitted() {
+	e.confirmSpeculation()
+	for e.outcomes.GetLength() > 0 && e.applied.Op < e.confirmedOp {
+		outcome := e.outcomes.Pop()
 		header := &outcome.prepare.PrepareHeader
-		execution.applied, execution.deadline, execution.statistics = *header, outcome.deadline, outcome.statistics
-		if r.ChangeRecorder != nil {
-			r.ChangeRecorder.PublishChanges(header, outcome.changes)
+		e.applied, e.deadline, e.statistics = *header, outcome.deadline, outcome.statistics
+		if e.changeRecorder != nil {
+			e.changeRecorder.PublishChanges(header, outcome.changes)
 		}
 		for _, result := range outcome.results {
-			r.reportTiming(result.ID)
-			delete(r.queue.unanswered, result.ID)
-			r.sendResult(result.ID.Gateway, result.Bytes, 0)
+			e.sendResult(result)
 		}
-		r.Buffers.Release(outcome.resultBuffer)
+		e.buffers.Release(outcome.resultBuffer)
 		if outcome.snapshot != nil {
-			r.writeCheckpoint(*header, outcome.snapshot)
+			e.checkpoints.writeCheckpoint(*header, outcome.snapshot)
 		}
-		if r.ObserveExecution != nil {
-			r.ObserveExecution(outcome.prepare)
+		if e.observeExecution != nil {
+			e.observeExecution(outcome.prepare)
 		}
 	}
 }
 
-// findNextCommitted returns the prepare after execution.submitted, or nil while it is being read.
-func (r *Replica) findNextCommitted() *wire.Prepare {
-	execution := &r.execution
-	op := execution.submitted.Op + 1
-	for len(execution.replayed) > 0 && execution.replayed[0].Op < op {
-		execution.replayed[0], execution.replayed = nil, execution.replayed[1:]
+// findNextCommitted returns the prepare after submitted, or nil while it is being read.
+func (e *executionPipeline) findNextCommitted() *wire.Prepare {
+	op := e.submitted.Op + 1
+	for len(e.replayed) > 0 && e.replayed[0].Op < op {
+		e.replayed[0], e.replayed = nil, e.replayed[1:]
 	}
-	if len(execution.replayed) > 0 && execution.replayed[0].Op == op {
-		return execution.replayed[0]
+	if len(e.replayed) > 0 && e.replayed[0].Op == op {
+		return e.replayed[0]
 	}
-	prepare := r.protocol.GetPrepare(op)
-	if prepare == nil && !execution.isReading {
-		r.readForReplay(op)
+	prepare := e.protocol.GetPrepare(op)
+	if prepare == nil && !e.isReading {
+		e.readForReplay(op)
 	}
 	return prepare
 }
 
-func (r *Replica) readForReplay(firstOp uint64) {
-	execution := &r.execution
-	execution.isReading = true
-	_, lastOp := r.GetCommittedRange()
-	var prepares []*wire.Prepare
-	var err error
-	r.submit(func() {
-		execution.isReading, execution.replayed = false, prepares
+func (e *executionPipeline) readForReplay(firstOp uint64) {
+	e.isReading = true
+	e.reader.readForReplay(firstOp, func(prepares []*wire.Prepare, err error) {
+		e.isReading, e.replayed = false, prepares
 		// A checkpoint may have replaced the state and the log in the meantime.
-		if len(prepares) == 0 && !execution.isSuspended && execution.submitted.Op+1 == firstOp {
-			r.fail(wrapReadError(firstOp, err))
+		if len(prepares) == 0 && !e.isSuspended && e.submitted.Op+1 == firstOp {
+			e.fail(wrapReadError(firstOp, err))
 		}
-	}, Stage{WorkerRead, func() { prepares, err = r.Storage.Log.Read(firstOp, lastOp, replayReadBytes) }})
+	})
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"maps"
 
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -18,7 +20,13 @@ const (
 	routeTicks = 6000
 )
 
-type forwardingState struct {
+// packForwarder routes packs toward the primary, and results toward their gateways.
+type packForwarder struct {
+	*coreContext
+	protocol *vsr.Replica
+	// queuePack takes a verified pack on the serving primary.
+	queuePack func(multibatch.PackHeader, wire.PackMessage)
+
 	path  primaryPath
 	links [wire.MaxReplicaCount]forwardingLink
 	// linkView is the view at the last call of checkForwardingLinks.
@@ -40,31 +48,30 @@ type gatewayRoute struct {
 	lastPackTick int
 }
 
-func (r *Replica) getPrimaryPathLength() uint8 {
+func (f *packForwarder) getPrimaryPathLength() uint8 {
 	switch {
-	case r.protocol.IsServing():
+	case f.protocol.IsServing():
 		return 1
-	case r.forwarding.path.view == r.protocol.GetView():
-		return r.forwarding.path.length
+	case f.path.view == f.protocol.GetView():
+		return f.path.length
 	default:
 		return 0
 	}
 }
 
-func (r *Replica) canForward() bool { return r.getPrimaryPathLength() > 1 }
+func (f *packForwarder) canForward() bool { return f.getPrimaryPathLength() > 1 }
 
-// updateForwarding runs at each tick.
-func (r *Replica) updateForwarding() {
-	f := &r.forwarding
-	if r.tick%routeTicks == 0 {
+// updatePath runs at each tick.
+func (f *packForwarder) updatePath() {
+	if f.tick%routeTicks == 0 {
 		maps.DeleteFunc(f.routes, func(_ uint64, route gatewayRoute) bool {
-			return r.tick-route.lastPackTick > routeTicks
+			return f.tick-route.lastPackTick > routeTicks
 		})
 	}
-	r.checkForwardingLinks()
-	r.protocol.SetPrimaryLinkFailed(r.hasForwardingLinkFailed(r.protocol.GetPrimaryIndex()))
-	path := r.findPrimaryPath()
-	if r.canForward() && path != f.path {
+	f.checkForwardingLinks()
+	f.protocol.SetPrimaryLinkFailed(f.hasForwardingLinkFailed(f.protocol.GetPrimaryIndex()))
+	path := f.findPrimaryPath()
+	if f.canForward() && path != f.path {
 		// Packs may be lost on the old path. A tick without a path makes the gateways resend them.
 		path = primaryPath{}
 	}
@@ -72,15 +79,15 @@ func (r *Replica) updateForwarding() {
 }
 
 // findPrimaryPath returns the shortest path over links that work in both directions.
-func (r *Replica) findPrimaryPath() (path primaryPath) {
-	if r.protocol.GetPrimaryIndex() == r.Index {
+func (f *packForwarder) findPrimaryPath() (path primaryPath) {
+	if f.protocol.GetPrimaryIndex() == f.index {
 		return primaryPath{}
 	}
-	for index := range r.ReplicaCount {
-		state, _ := r.protocol.GetPeerState(index)
-		isUsable := r.isPeerReachable(index) && !r.hasForwardingLinkFailed(index) &&
-			state.View == r.protocol.GetView() && state.PrimaryPathLength != 0 &&
-			int(state.PrimaryPathLength) < r.ReplicaCount
+	for index := range f.replicaCount {
+		state, _ := f.protocol.GetPeerState(index)
+		isUsable := f.isPeerReachable(index) && !f.hasForwardingLinkFailed(index) &&
+			state.View == f.protocol.GetView() && state.PrimaryPathLength != 0 &&
+			int(state.PrimaryPathLength) < f.replicaCount
 		if isUsable && (path.length == 0 || state.PrimaryPathLength+1 < path.length) {
 			path = primaryPath{view: state.View, length: state.PrimaryPathLength + 1, nextPeer: index}
 		}
@@ -88,58 +95,61 @@ func (r *Replica) findPrimaryPath() (path primaryPath) {
 	return path
 }
 
+// removeRoute makes the results of gateway use its direct link.
+func (f *packForwarder) removeRoute(gateway uint64) { delete(f.routes, gateway) }
+
 // forwardPack drops pack if there is no path. The gateway resends it.
-func (r *Replica) forwardPack(pack []byte, hopCount uint64) {
-	if r.canForward() {
-		r.sendForwarded(r.forwarding.path.nextPeer, wire.PeerForwardedPack, 0, pack, hopCount)
+func (f *packForwarder) forwardPack(pack []byte, hopCount uint64) {
+	if f.canForward() {
+		f.sendForwarded(f.path.nextPeer, wire.PeerForwardedPack, 0, pack, hopCount)
 	}
 }
 
 // sendForwarded copies body. hopCount is the number of peer links that it has crossed, which ends any loop.
-func (r *Replica) sendForwarded(
+func (f *packForwarder) sendForwarded(
 	peer int, messageType wire.PeerMessageType, gateway uint64, body []byte, hopCount uint64,
 ) {
-	if hopCount >= uint64(r.ReplicaCount) {
+	if hopCount >= uint64(f.replicaCount) {
 		return
 	}
-	message := r.protocol.NewMessage(messageType)
+	message := f.protocol.NewMessage(messageType)
 	message.First, message.Last, message.Body = gateway, hopCount+1, bytes.Clone(body)
-	r.forwarding.links[peer].outbound.sentSequence = message.Sequence
-	r.environment.SendToPeer(peer, message)
+	f.links[peer].outbound.sentSequence = message.Sequence
+	f.environment.SendToPeer(peer, message)
 }
 
-func (r *Replica) handleForwardedMessage(message *wire.PeerMessage) {
-	r.forwarding.links[message.Sender].inbound.recordArrival(message.Sequence)
+func (f *packForwarder) handleForwardedMessage(message *wire.PeerMessage) {
+	f.links[message.Sender].inbound.recordArrival(message.Sequence)
 	if message.Type == wire.PeerForwardedPack {
-		r.handleForwardedPack(message)
+		f.handleForwardedPack(message)
 	} else {
-		r.sendResult(message.First, message.Body, message.Last)
+		f.sendResult(message.First, message.Body, message.Last)
 	}
 }
 
-func (r *Replica) handleForwardedPack(message *wire.PeerMessage) {
-	header, err := r.verifyPack(message.Body)
+func (f *packForwarder) handleForwardedPack(message *wire.PeerMessage) {
+	header, err := verifyPack(message.Body, f.limits.PrepareBytes)
 	if err != nil {
-		r.Logger.Warn("ignoring a forwarded pack", "sender", message.Sender, "error", err)
+		f.logger.Warn("ignoring a forwarded pack", "sender", message.Sender, "error", err)
 		return
 	}
-	routes := r.forwarding.routes
+	routes := f.routes
 	if _, hasRoute := routes[header.ID.Gateway]; !hasRoute && len(routes) >= maxRouteCount {
 		return
 	}
-	routes[header.ID.Gateway] = gatewayRoute{peer: int(message.Sender), lastPackTick: r.tick}
-	if r.protocol.IsServing() {
-		r.queuePack(header, wire.PackMessage{Pack: message.Body})
+	routes[header.ID.Gateway] = gatewayRoute{peer: int(message.Sender), lastPackTick: f.tick}
+	if f.protocol.IsServing() {
+		f.queuePack(header, wire.PackMessage{Pack: message.Body})
 	} else {
-		r.forwardPack(message.Body, message.Last)
+		f.forwardPack(message.Body, message.Last)
 	}
 }
 
-// sendResult returns a result pack by the way that the gateway's last pack has come.
-func (r *Replica) sendResult(gateway uint64, resultPack []byte, hopCount uint64) {
-	if route, hasRoute := r.forwarding.routes[gateway]; hasRoute {
-		r.sendForwarded(route.peer, wire.PeerForwardedResult, gateway, resultPack, hopCount)
+// sendResult returns a result pack along the route of the gateway's last pack.
+func (f *packForwarder) sendResult(gateway uint64, resultPack []byte, hopCount uint64) {
+	if route, hasRoute := f.routes[gateway]; hasRoute {
+		f.sendForwarded(route.peer, wire.PeerForwardedResult, gateway, resultPack, hopCount)
 	} else {
-		r.environment.SendResult(gateway, resultPack)
+		f.environment.SendResult(gateway, resultPack)
 	}
 }

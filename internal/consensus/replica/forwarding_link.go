@@ -43,33 +43,33 @@ type forwardingLink struct {
 }
 
 // checkForwardingLinks runs at each tick. A loss counts only in its view, so it causes at most one view change.
-func (r *Replica) checkForwardingLinks() {
-	isSameView := r.forwarding.linkView == r.protocol.GetView()
-	r.forwarding.linkView = r.protocol.GetView()
-	for index := range r.ReplicaCount {
-		link := &r.forwarding.links[index]
-		state, _ := r.protocol.GetPeerState(index)
+func (f *packForwarder) checkForwardingLinks() {
+	isSameView := f.linkView == f.protocol.GetView()
+	f.linkView = f.protocol.GetView()
+	for index := range f.replicaCount {
+		link := &f.links[index]
+		state, _ := f.protocol.GetPeerState(index)
 		if link.incarnation != state.Incarnation {
 			*link = forwardingLink{incarnation: state.Incarnation}
 		}
 		// The heartbeats of builds before rules version 2 report no progress.
-		isExpected := isSameView && r.isPeerReachable(index) && state.MaxRulesVersion >= wire.RulesVersion2
-		link.outbound.countStall(isExpected, r.getDeliveryTimeoutTicks())
-		link.inbound.countStall(isExpected, r.getDeliveryTimeoutTicks())
+		isExpected := isSameView && f.isPeerReachable(index) && state.MaxRulesVersion >= wire.RulesVersion2
+		link.outbound.countStall(isExpected, f.getDeliveryTimeoutTicks())
+		link.inbound.countStall(isExpected, f.getDeliveryTimeoutTicks())
 	}
 }
 
 // getDeliveryTimeoutTicks exceeds the silence after which a peer is unreachable, so a pause fails no link.
-func (r *Replica) getDeliveryTimeoutTicks() int { return 2 * r.Limits.Protocol.FailureTicks }
+func (f *packForwarder) getDeliveryTimeoutTicks() int { return 2 * f.limits.Protocol.FailureTicks }
 
-func (r *Replica) isPeerReachable(index int) bool {
-	state, isLive := r.protocol.GetPeerState(index)
-	return isLive && state.LivePeerMask&(1<<r.Index) != 0
+func (f *packForwarder) isPeerReachable(index int) bool {
+	state, isLive := f.protocol.GetPeerState(index)
+	return isLive && state.LivePeerMask&(1<<f.index) != 0
 }
 
-func (r *Replica) hasForwardingLinkFailed(index int) bool {
-	link := &r.forwarding.links[index]
-	return max(link.outbound.stallTickCount, link.inbound.stallTickCount) > r.getDeliveryTimeoutTicks()
+func (f *packForwarder) hasForwardingLinkFailed(index int) bool {
+	link := &f.links[index]
+	return max(link.outbound.stallTickCount, link.inbound.stallTickCount) > f.getDeliveryTimeoutTicks()
 }
 
 // addDeliveryProgress returns heartbeat, which other peers get too, or a copy that describes the link.
@@ -82,8 +82,8 @@ func (l *forwardingLink) addDeliveryProgress(heartbeat *wire.PeerMessage) *wire.
 	return &message
 }
 
-func (r *Replica) handleDeliveryProgress(heartbeat *wire.PeerMessage) {
-	link := &r.forwarding.links[heartbeat.Sender]
+func (f *packForwarder) handleDeliveryProgress(heartbeat *wire.PeerMessage) {
+	link := &f.links[heartbeat.Sender]
 	if heartbeat.Incarnation != link.incarnation {
 		return
 	}

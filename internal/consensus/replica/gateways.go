@@ -6,31 +6,34 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// gatewayTable tracks the connected gateways and what they were told.
+// gatewayTable tracks the connected gateways and sends them the replica's status.
 type gatewayTable struct {
-	ids    []uint64
-	status wire.GatewayStatus
+	environment Environment
+
+	ids            []uint64
+	lastSentStatus wire.GatewayStatus
 	// receivedPackCounts has an entry for each of ids.
 	receivedPackCounts map[uint64]uint64
 }
 
-// HandleGatewayConnect reports a new link from the gateway whose packs carry id.
-func (r *Replica) HandleGatewayConnect(id uint64) {
-	if !slices.Contains(r.gateways.ids, id) {
-		r.gateways.ids = append(r.gateways.ids, id)
+func (t *gatewayTable) addGateway(id uint64) {
+	if !slices.Contains(t.ids, id) {
+		t.ids = append(t.ids, id)
 	}
-	if r.gateways.receivedPackCounts == nil {
-		r.gateways.receivedPackCounts = map[uint64]uint64{}
-	}
-	r.gateways.receivedPackCounts[id] = 0
-	r.environment.SendStatus(id, r.getGatewayStatus())
+	t.receivedPackCounts[id] = 0
 }
 
-// HandleGatewayDisconnect reports that the gateway has no link any more.
-func (r *Replica) HandleGatewayDisconnect(id uint64) {
-	r.gateways.ids = slices.DeleteFunc(r.gateways.ids, func(other uint64) bool { return other == id })
-	delete(r.gateways.receivedPackCounts, id)
-	delete(r.copies.lastArrivals, id)
+func (t *gatewayTable) removeGateway(id uint64) {
+	t.ids = slices.DeleteFunc(t.ids, func(other uint64) bool { return other == id })
+	delete(t.receivedPackCounts, id)
+}
+
+func (t *gatewayTable) broadcastStatus(status wire.GatewayStatus) {
+	t.lastSentStatus = status
+	for _, id := range t.ids {
+		status.ReceivedPackCount = t.receivedPackCounts[id]
+		t.environment.SendStatus(id, status)
+	}
 }
 
 // countPack records a pack message from the gateway id, and reports whether that gateway has a link.
@@ -42,12 +45,45 @@ func (t *gatewayTable) countPack(id uint64) (isConnected bool) {
 	return isConnected
 }
 
+// HandleGatewayConnect reports a new link from the gateway whose packs carry id.
+func (r *Replica) HandleGatewayConnect(id uint64) {
+	r.gateways.addGateway(id)
+	r.environment.SendStatus(id, r.getGatewayStatus())
+}
+
+// HandleGatewayDisconnect reports that the gateway has no link any more.
+func (r *Replica) HandleGatewayDisconnect(id uint64) {
+	r.gateways.removeGateway(id)
+	r.assembler.removeGateway(id)
+}
+
+// HandlePack takes a pack from a gateway, and does not keep message.Pack. It returns an error for a
+// malformed pack, after which the link should be closed.
+func (r *Replica) HandlePack(message wire.PackMessage) error {
+	header, err := verifyPack(message.Pack, r.Limits.PrepareBytes)
+	if err != nil {
+		return err
+	}
+	isConnected := r.gateways.countPack(header.ID.Gateway)
+	if message.IsFanOut {
+		r.assembler.handleFanOutPack(header.ID, message.Pack, isConnected)
+		return nil
+	}
+	r.forwarder.removeRoute(header.ID.Gateway)
+	if r.protocol.IsServing() {
+		r.builder.queuePack(header, message)
+	} else if message.ShouldForward {
+		r.forwarder.forwardPack(message.Pack, 0)
+	}
+	return nil
+}
+
 func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 	return wire.GatewayStatus{
 		View:        r.protocol.GetView(),
 		WindowBytes: uint32(max(r.Limits.WindowBytes/max(len(r.gateways.ids), 1), r.Limits.MinWindowBytes)),
 		IsPrimary:   r.protocol.IsServing(),
-		CanForward:  r.canForward(),
+		CanForward:  r.forwarder.canForward(),
 		FanOut:      r.Limits.FanOut,
 		HistoryID:   r.protocol.GetHistoryID(),
 		LoggedTime:  r.getDeadlineBaseTime(),
@@ -56,21 +92,11 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 	}
 }
 
-// announceRole tells the gateways at once that the view has changed, whether the replica accepts their packs,
-// or that those may have deadlines.
+// announceRole sends the status at once if View, IsPrimary or CanForward has changed, or LoggedTime is no longer 0.
 func (r *Replica) announceRole() {
-	sent := &r.gateways.status
+	sent := &r.gateways.lastSentStatus
 	if sent.View != r.protocol.GetView() || sent.IsPrimary != r.protocol.IsServing() ||
-		sent.CanForward != r.canForward() || sent.LoggedTime == 0 && r.getDeadlineBaseTime() != 0 {
-		r.broadcastGatewayStatus()
-	}
-}
-
-func (r *Replica) broadcastGatewayStatus() {
-	r.gateways.status = r.getGatewayStatus()
-	for _, id := range r.gateways.ids {
-		status := r.gateways.status
-		status.ReceivedPackCount = r.gateways.receivedPackCounts[id]
-		r.environment.SendStatus(id, status)
+		sent.CanForward != r.forwarder.canForward() || sent.LoggedTime == 0 && r.getDeadlineBaseTime() != 0 {
+		r.gateways.broadcastStatus(r.getGatewayStatus())
 	}
 }

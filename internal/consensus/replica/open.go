@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 )
@@ -12,18 +13,15 @@ import (
 // Open loads the checkpoint and the end of the log that config.Storage has found. It blocks on
 // that storage. The replica executes the log after the checkpoint once it runs.
 func Open(config Config, environment Environment) (*Replica, error) {
-	r := &Replica{Config: config, environment: environment,
-		forwarding: forwardingState{routes: map[uint64]gatewayRoute{}}}
+	r := &Replica{Config: config}
+	r.coreContext = &coreContext{
+		index: r.Index, replicaCount: r.ReplicaCount, limits: &r.Limits,
+		logger: r.Logger, buffers: r.Buffers, environment: environment,
+	}
 	if err := r.checkRecoveredRules(&r.Storage.Recovered); err != nil {
 		return nil, err
 	}
-	err := r.loadState(r.Storage.Recovered.Checkpoint)
-	if errors.Is(err, storage.ErrCorrupt) {
-		if err = r.Storage.DiscardCheckpoint(); err == nil {
-			err = r.loadState(r.Storage.Recovered.Checkpoint)
-		}
-	}
-	if err != nil {
+	if err := r.loadRecoveredCheckpoint(); err != nil {
 		return nil, fmt.Errorf("load the checkpoint: %w", err)
 	}
 	recovered := &r.Storage.Recovered
@@ -31,8 +29,6 @@ func Open(config Config, environment Environment) (*Replica, error) {
 		r.Logger.Error("the data directory is damaged; recovering from the peers", "reason", damage.Reason, "lost_op",
 			damage.Op)
 	}
-	r.adoptCheckpoint(recovered.Checkpoint)
-	r.adoptLoadedState(recovered.Checkpoint)
 	disk, err := r.readDiskState(recovered)
 	if err != nil {
 		return nil, err
@@ -56,7 +52,59 @@ func Open(config Config, environment Environment) (*Replica, error) {
 		Random:       r.Random,
 		BootID:       r.BootID,
 	}, disk, protocolHost{r})
+	r.connectComponents()
+	r.checkpoints.setLatest(recovered.Checkpoint)
+	r.execution.adoptLoadedState(recovered.Checkpoint)
 	return r, nil
+}
+
+// loadRecoveredCheckpoint discards a corrupt checkpoint, which replaces the Log and the Checkpoints of r.Storage.
+func (r *Replica) loadRecoveredCheckpoint() error {
+	err := loadState(r.Storage.Checkpoints, r.Storage.Recovered.Checkpoint, r.Store, r.Executor)
+	if !errors.Is(err, storage.ErrCorrupt) {
+		return err
+	}
+	if err := r.Storage.DiscardCheckpoint(); err != nil {
+		return err
+	}
+	return loadState(r.Storage.Checkpoints, r.Storage.Recovered.Checkpoint, r.Store, r.Executor)
+}
+
+// connectComponents gives each component its dependencies. None of them refers to the Replica.
+func (r *Replica) connectComponents() {
+	core, protocol := r.coreContext, r.protocol
+	r.monitor = protocolMonitor{coreContext: core, protocol: protocol}
+	r.writer = diskWriter{coreContext: core, log: r.Storage.Log, tryStartWrite: r.TryStartWrite}
+	r.reader = diskReader{coreContext: core, protocol: protocol, log: r.Storage.Log}
+	r.checkpoints = checkpointManager{coreContext: core, files: r.Storage.Checkpoints, changeRecorder: r.ChangeRecorder}
+	r.gateways = gatewayTable{environment: r.environment, receivedPackCounts: map[uint64]uint64{}}
+	r.builder = prepareBuilder{
+		coreContext: core, protocol: protocol,
+		progress: &r.execution.executionProgress, checkpoints: &r.checkpoints, stageReporter: r.StageReporter,
+	}
+	r.forwarder = packForwarder{
+		coreContext: core, protocol: protocol, queuePack: r.builder.queuePack, routes: map[uint64]gatewayRoute{},
+	}
+	r.sender = prepareSender{coreContext: core, protocol: protocol}
+	r.spool = prepareSpool{coreContext: core, protocol: protocol, file: r.SpoolFile}
+	r.assembler = prepareAssembler{coreContext: core, protocol: protocol, spool: &r.spool}
+	r.execution = executionPipeline{
+		coreContext: core, protocol: protocol, checkpoints: &r.checkpoints, reader: &r.reader,
+		executor: r.Executor, store: r.Store, changeRecorder: r.ChangeRecorder, observeExecution: r.ObserveExecution,
+		requestCheckpoint: r.builder.requestCheckpoint,
+		sendResult: func(result executor.ResultPack) {
+			r.builder.finishPack(result.ID)
+			r.forwarder.sendResult(result.ID.Gateway, result.Bytes, 0)
+		},
+	}
+	r.stateReader = stateReader{coreContext: core, protocol: protocol, execution: &r.execution}
+	r.transfer = stateTransfer{
+		coreContext: core, protocol: protocol,
+		checkpoints: &r.checkpoints, random: r.Random, requestReload: r.execution.suspendExecution,
+	}
+	r.transferSource = stateTransferSource{
+		coreContext: core, protocol: protocol, checkpoints: &r.checkpoints, reader: &r.reader,
+	}
 }
 
 // readDiskState reads the prepares that are not known to be committed.
@@ -71,7 +119,9 @@ func (r *Replica) readDiskState(recovered *storage.Recovered) (vsr.DiskState, er
 			HistoryID:   metadata.HistoryID,
 			Seal:        metadata.Seal,
 		},
-		Committed: r.execution.applied,
+	}
+	if recovered.Checkpoint != nil {
+		disk.Committed = recovered.Checkpoint.Head
 	}
 	if len(recovered.Headers) == 0 {
 		return disk, nil

@@ -6,8 +6,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// TransferPrimary makes a primary start a view change. It has no effect on a backup, or while every backup
-// is catching up and would forfeit the view. It returns an error if no backup is in normal status.
+// TransferPrimary makes a primary start a view change. It has no effect on a backup, or while the execution of every
+// backup lags by more than MaxPrimaryLagBytes. It returns an error if no backup is in normal status.
 func (r *Replica) TransferPrimary() error {
 	if !r.protocol.IsServing() {
 		return nil
@@ -17,11 +17,16 @@ func (r *Replica) TransferPrimary() error {
 		if state, isLive := r.protocol.GetPeerState(index); isLive && state.Status == wire.StatusNormal {
 			err = nil
 			if state.ExecutedOffset+r.Limits.Protocol.MaxPrimaryLagBytes >= r.execution.applied.Offset {
-				r.primaryTransferView = r.protocol.GetView()
+				r.beginPrimaryTransfer()
 			}
 		}
 	}
 	return err
+}
+
+func (r *Replica) beginPrimaryTransfer() {
+	r.primaryTransferView = r.protocol.GetView()
+	r.execution.stopSpeculation()
 }
 
 func (r *Replica) isTransferringPrimary() bool {
@@ -35,17 +40,9 @@ func (r *Replica) continuePrimaryTransfer() {
 		r.Logger.Warn("handing the primary role to a faster replica",
 			"latency_estimate", r.protocol.GetLatencyEstimate(),
 			"applied_op", r.execution.applied.Op, "commit_op", r.protocol.GetCommit())
-		r.primaryTransferView = r.protocol.GetView()
+		r.beginPrimaryTransfer()
 	}
 	if r.isTransferringPrimary() && r.execution.submitted.Op <= r.protocol.GetCommit() {
 		r.protocol.StepDown()
-	}
-}
-
-func (r *Replica) logViewChange() {
-	view, cause := r.protocol.GetView(), r.protocol.GetViewChangeCause()
-	if view != r.loggedView && cause.Reason != "" {
-		r.loggedView = view
-		r.Logger.Info("changing the view", "view", view, "reason", cause.Reason, "longest_pause", cause.LongestPause)
 	}
 }

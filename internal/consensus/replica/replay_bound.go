@@ -16,13 +16,13 @@ type replayEstimate struct {
 }
 
 // observeExecutionTime takes a job that has completed at now.
-func (r *Replica) observeExecutionTime(job *executionJob, now time.Duration) {
-	estimate := &r.execution.replayEstimate
+func (e *executionPipeline) observeExecutionTime(job *executionJob, now time.Duration) {
+	estimate := &e.replayEstimate
 	estimate.executionTime += now - max(job.submitTime, estimate.completionTime)
 	estimate.completionTime = now
-	isDue := r.isReplayTooLong(job, now)
+	isDue := e.isReplayTooLong(job, now)
 	if isDue {
-		r.RequestCheckpoint()
+		e.requestCheckpoint()
 	}
 	if isDue || job.isCheckpointing || estimate.startTime == 0 {
 		*estimate = replayEstimate{startTime: now, startOffset: job.prepare.Offset, completionTime: now}
@@ -30,11 +30,11 @@ func (r *Replica) observeExecutionTime(job *executionJob, now time.Duration) {
 }
 
 // isReplayTooLong is false if, at the present rate, a checkpoint by log size follows within the time since the last.
-func (r *Replica) isReplayTooLong(job *executionJob, now time.Duration) bool {
-	estimate, limits := &r.execution.replayEstimate, &r.Limits
+func (e *executionPipeline) isReplayTooLong(job *executionJob, now time.Duration) bool {
+	estimate, limits := &e.replayEstimate, e.limits
 	if estimate.executionTime < limits.ReplayTime || now-estimate.startTime < limits.MinCheckpointInterval {
 		return false
 	}
 	offset, intervalBytes := job.prepare.Offset, limits.Protocol.CheckpointIntervalBytes
-	return r.protocol.IsServing() && intervalBytes-offset%intervalBytes > offset-min(estimate.startOffset, offset)
+	return e.protocol.IsServing() && intervalBytes-offset%intervalBytes > offset-min(estimate.startOffset, offset)
 }

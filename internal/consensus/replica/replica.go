@@ -4,7 +4,6 @@ package replica
 
 import (
 	"errors"
-	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -23,54 +22,40 @@ var (
 	ErrDiverged = errors.New("the state has diverged")
 )
 
-// Replica is one replica of the reservation log. One thread calls its methods and the callbacks of
-// Environment.Submit, and calls ProcessPendingWork after each series of those calls.
+// Replica is one replica of the log. It routes each input to the component that owns the affected state. One thread
+// calls its methods and the callbacks of Environment.Submit, and calls ProcessPendingWork after each series of those
+// calls.
 type Replica struct {
 	Config
-	environment Environment
-	protocol    *vsr.Replica
-	tick        int
-	failure     error
+	*coreContext
+	protocol *vsr.Replica
+	monitor  protocolMonitor
 
-	gateways   gatewayTable
-	forwarding forwardingState
-	queue      packQueue
-	// fanOutMasks holds the wire.PackMessage.FanOutMask of each pack of the prepare that is being sent.
-	fanOutMasks      []uint8
-	stateReads       []*stateRead
-	runningReadCount int
-	// laggingMask has a bit for each backup that is far behind and that no commit needs.
-	laggingMask uint8
-	copies      copyCache
-	outlines    []*pendingPrepare
-	spool       spoolState
+	gateways  gatewayTable
+	forwarder packForwarder
+	builder   prepareBuilder
+	sender    prepareSender
+	assembler prepareAssembler
+	spool     prepareSpool
+
+	writer         diskWriter
+	reader         diskReader
+	execution      executionPipeline
+	stateReader    stateReader
+	checkpoints    checkpointManager
+	transfer       stateTransfer
+	transferSource stateTransferSource
 
 	// primaryTransferView is the last view that this replica has decided to end as its primary.
 	primaryTransferView uint64
-	// loggedView is the last view that logViewChange has reported.
-	loggedView uint64
 	// announcedCommit is the last commit that announceCommit has handled.
 	announcedCommit uint64
-	// loggedConflictMask has bit i set if logCommitConflicts has named replica i.
-	loggedConflictMask uint8
-
-	disk        diskState
-	execution   executionState
-	checkpoints checkpointState
-	// transfer is nil unless the replica is fetching a checkpoint.
-	transfer          *stateTransfer
-	transferRetryTick int
-	// leases holds, for each peer, the checkpoint that it is fetching.
-	leases [wire.MaxReplicaCount]checkpointLease
-
-	// status holds the counters; GetStatus adds the rest.
-	status Status
 }
 
 // HandlePeerMessage takes a message from a peer, and keeps its slices.
 func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
-	isAccepted := r.deliverMessage(message)
-	r.reportLostVerification()
+	isAccepted := r.spool.deliverMessage(message)
+	r.monitor.reportLostVerification()
 	if !isAccepted {
 		return
 	}
@@ -80,26 +65,27 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 	}
 	switch message.Type {
 	case wire.PeerCompactPrepare:
-		r.handleCompactPrepare(message)
+		r.assembler.handleCompactPrepare(message)
 	case wire.PeerRequestPacks:
-		r.handleRequestPacks(message)
+		r.sender.handleRequestPacks(message)
 	case wire.PeerPacks:
-		r.handlePacks(message)
+		r.assembler.handlePacks(message)
 	case wire.PeerRequestManifest:
-		r.handleRequestManifest(message)
+		r.transferSource.handleRequestManifest(message)
+		r.releaseLog()
 	case wire.PeerManifest:
-		r.handleManifest(message)
+		r.transfer.handleManifest(message)
 	case wire.PeerRequestChunks:
-		r.handleRequestChunks(message)
+		r.transferSource.handleRequestChunks(message)
 	case wire.PeerChunks:
-		r.handleChunks(message)
+		r.transfer.handleChunks(message)
 	case wire.PeerForwardedPack, wire.PeerForwardedResult:
-		r.handleForwardedMessage(message)
+		r.forwarder.handleForwardedMessage(message)
 	case wire.PeerHeartbeat:
-		r.handleDeliveryProgress(message)
+		r.forwarder.handleDeliveryProgress(message)
 	default:
 	}
-	r.assembleCompactPrepares()
+	r.assembler.assemblePrepares()
 }
 
 // GetIncarnation returns the wire.ReplicaState.Incarnation of this replica.
@@ -121,21 +107,21 @@ func (r *Replica) HandlePeerDisconnect(index int) { r.protocol.HandleDisconnect(
 func (r *Replica) Tick() {
 	r.tick++
 	r.protocol.Tick()
-	r.updateLaggingMask()
-	r.updateForwarding()
+	r.sender.updateLaggingMask(r.execution.applied.Offset)
+	r.forwarder.updatePath()
 	if r.tick%gatewayHeartbeatTicks == 0 {
-		r.broadcastGatewayStatus()
+		r.gateways.broadcastStatus(r.getGatewayStatus())
 	}
-	r.retryWriteOnFullDisk()
-	r.expireLeases()
+	r.writer.retryWriteOnFullDisk()
+	r.transferSource.expireLeases()
 	r.releaseLog()
 	r.Storage.Log.SetExpectedBytes(int64(r.execution.statistics.SessionCount) * expectedBytesPerSession)
 	r.Storage.Log.MarkCommitted(r.protocol.GetCommittedHeader().GetPosition())
 	r.checkpointForSpace()
-	r.expireTransferRequests()
-	r.compareStateHashes()
-	r.logHistoryWait()
-	r.logCommitConflicts()
+	r.transfer.expireRequests()
+	r.monitor.compareStateHashes(r.checkpoints.latest)
+	r.monitor.logHistoryWait()
+	r.monitor.logCommitConflicts()
 }
 
 // ProcessPendingWork acts on everything that happened since its last call.
@@ -143,24 +129,55 @@ func (r *Replica) ProcessPendingWork() {
 	if r.failure != nil {
 		return
 	}
-	if r.disk.spaceError != nil {
+	if r.writer.spaceError != nil {
 		r.protocol.StepDown()
 	}
-	r.assembleCompactPrepares()
-	r.continueSpool()
-	r.publishCommitted()
+	r.assembler.assemblePrepares()
+	r.spool.processBatches(r.writer.spaceError != nil)
+	r.execution.publishCommitted()
 	r.continuePrimaryTransfer()
-	r.preparePacks()
+	r.builder.preparePacks()
 	r.protocol.ProcessPendingWork()
-	r.logViewChange()
+	r.monitor.logViewChange()
 	r.announceCommit()
 	r.announceRole()
-	r.executePrepares()
-	r.checkpoints.isExecutionBehind.Store(r.execution.workerCount > 1)
-	r.advanceStateReads()
-	r.reloadState()
-	r.rewriteDamagedChunks()
+	r.execution.executePrepares()
+	r.checkpoints.isExecutionBehind.Store(r.execution.isPipelined())
+	r.stateReader.advanceReads()
+	r.execution.reloadState()
+	if r.execution.isStateCommitted() {
+		r.checkpoints.rewriteDamagedChunks(&r.execution.applied, r.Store)
+	}
 }
+
+// releaseLog tells the log up to which op it may recycle its segments.
+func (r *Replica) releaseLog() { r.Storage.Log.SetReclaimableOp(r.transferSource.getReclaimableOp()) }
+
+// checkpointForSpace starts a checkpoint if the log cannot otherwise fit its retention. The primary's
+// checkpoints may be too far apart for this replica's disk, and an idle cluster has none.
+func (r *Replica) checkpointForSpace() {
+	checkpoints, execution := &r.checkpoints, &r.execution
+	checkpoints.updateSpaceNeed(!execution.isSuspended &&
+		r.Storage.Log.NeedsCheckpoint(checkpoints.latest.Op, execution.applied.Op))
+	if checkpoints.isSpaceNeeded && execution.isStateCommitted() {
+		checkpoints.tryReserve() // isSpaceNeeded excludes isBusy.
+		checkpoints.writeCheckpoint(execution.applied, r.Store.BeginSnapshot())
+	}
+}
+
+// RequestCheckpoint makes all replicas checkpoint at one of the next ops. It reports false, and has
+// no effect, on a backup.
+func (r *Replica) RequestCheckpoint() bool { return r.builder.requestCheckpoint() }
+
+// CancelCheckpoint makes a checkpoint that is being written end early, and prevents later ones. It
+// may be called from any goroutine.
+func (r *Replica) CancelCheckpoint() { r.checkpoints.isCanceled.Store(true) }
+
+// CompleteWrite takes the result of the write that Config.TryStartWrite has started.
+func (r *Replica) CompleteWrite(err error) { r.writer.completeAsyncWrite(err) }
+
+// Bootstrap begins the history of a new cluster. It does nothing if this replica has a history.
+func (r *Replica) Bootstrap() error { return r.protocol.Bootstrap() }
 
 // TrustDisk records that the operator vouches for this replica's disk.
 func (r *Replica) TrustDisk() { r.protocol.TrustDisk() }
@@ -173,29 +190,8 @@ func (r *Replica) CorrectTime() bool {
 
 // GetCommittedRange returns the ops that the log on disk holds and will never replace.
 func (r *Replica) GetCommittedRange() (firstOp, lastOp uint64) {
-	return max(r.Storage.Log.GetOldestOp(), r.disk.unreadableOp+1),
-		min(r.protocol.GetCommit(), r.protocol.GetDurableOp())
+	return r.reader.getCommittedRange()
 }
 
 // GetFailure returns the error that has stopped the replica, which must then be discarded, or nil.
 func (r *Replica) GetFailure() error { return r.failure }
-
-func (r *Replica) fail(err error) {
-	if r.failure == nil {
-		r.failure = err
-	}
-}
-
-// submit is Environment.Submit, except that a failed replica ignores completions.
-func (r *Replica) submit(done func(), stages ...Stage) {
-	r.environment.Submit(func() {
-		if r.failure == nil {
-			done()
-		}
-	}, stages...)
-}
-
-func (r *Replica) getMonotonicTime() time.Duration {
-	monotonic, _ := r.environment.GetTime()
-	return monotonic
-}

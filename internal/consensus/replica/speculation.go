@@ -7,53 +7,57 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 // executes the committed log again, as after a restart. See journal/120-speculative-execution.md.
 
 // canSpeculate reports whether uncommitted prepares may execute. A view that has committed nothing is
-// too likely to fail, and the repair of a checkpoint needs a committed state.
-func (r *Replica) canSpeculate() bool {
-	return r.Limits.SpeculativeExecution && r.protocol.IsServing() && !r.isTransferringPrimary() &&
-		r.protocol.GetCommittedHeader().View == r.protocol.GetView() && len(r.checkpoints.damagedChunkIDs) == 0
+// too likely to fail, and rewriteDamagedChunks needs a committed state.
+func (e *executionPipeline) canSpeculate() bool {
+	view := e.protocol.GetView()
+	return e.limits.SpeculativeExecution && e.protocol.IsServing() && view != e.nonSpeculativeView &&
+		e.protocol.GetCommittedHeader().View == view && len(e.checkpoints.damagedChunkIDs) == 0
 }
 
-// findNextSpeculative returns the uncommitted prepare after execution.submitted, or nil if that must
-// commit first: a checkpoint holds only committed state, and no client waits for an empty prepare. A primary
-// that has been paused may have been replaced, so it waits until it has heard otherwise.
-func (r *Replica) findNextSpeculative() *wire.Prepare {
-	prepare := r.protocol.GetPrepare(r.execution.submitted.Op + 1)
-	if r.isCheckpointOp(prepare) || len(prepare.Bytes) == wire.PrepareHeaderSize || !r.protocol.IsViewCurrent() {
+// stopSpeculation makes prepares wait for their commit until the view changes.
+func (e *executionPipeline) stopSpeculation() { e.nonSpeculativeView = e.protocol.GetView() }
+
+// findNextSpeculative returns the uncommitted prepare after submitted, or nil if that must commit first: a checkpoint
+// holds only committed state, and no client waits for an empty prepare. IsViewCurrent is false after a pause, during
+// which this primary may have been replaced.
+func (e *executionPipeline) findNextSpeculative() *wire.Prepare {
+	prepare := e.protocol.GetPrepare(e.submitted.Op + 1)
+	if e.checkpoints.isCheckpointOp(prepare) || len(prepare.Bytes) == wire.PrepareHeaderSize ||
+		!e.protocol.IsViewCurrent() {
 		return nil
 	}
 	return prepare
 }
 
-// confirmSpeculation advances execution.confirmedOp to the commit, or starts a rollback.
-func (r *Replica) confirmSpeculation() {
-	execution := &r.execution
+// confirmSpeculation advances confirmedOp to the commit, or starts a rollback.
+func (e *executionPipeline) confirmSpeculation() {
 	switch {
-	case execution.isSuspended || execution.confirmedOp == execution.submitted.Op:
+	case e.isSuspended || e.confirmedOp == e.submitted.Op:
 	// A primary's log only grows within its view.
-	case r.protocol.GetView() == execution.speculationView || r.isInLog(&execution.submitted):
-		execution.confirmedOp = min(r.protocol.GetCommit(), execution.submitted.Op)
+	case e.protocol.GetView() == e.speculationView || e.isInLog(&e.submitted):
+		e.confirmedOp = min(e.protocol.GetCommit(), e.submitted.Op)
 	default:
-		r.Logger.Warn("rolling back to the latest checkpoint, because a view change discarded executed prepares",
-			"executed_op", execution.submitted.Op, "checkpoint_op", r.checkpoints.latest.Op)
-		r.status.RollbackCount++
-		r.suspendExecution()
-		if r.protocol.IsPrimary() {
-			r.protocol.StepDown() // Clients would wait for the whole replay.
+		e.logger.Warn("rolling back to the latest checkpoint, because a view change discarded executed prepares",
+			"executed_op", e.submitted.Op, "checkpoint_op", e.checkpoints.latest.Op)
+		e.rollbackCount++
+		e.suspendExecution()
+		if e.protocol.IsPrimary() {
+			e.protocol.StepDown() // Clients would wait for the whole replay.
 		}
 	}
 }
 
 // isInLog returns false for a prepare that is no longer in memory, which costs a needless rollback.
-func (r *Replica) isInLog(header *wire.PrepareHeader) bool {
-	prepare := r.protocol.GetPrepare(header.Op)
+func (e *executionPipeline) isInLog(header *wire.PrepareHeader) bool {
+	prepare := e.protocol.GetPrepare(header.Op)
 	return prepare != nil && prepare.Checksum == header.Checksum
 }
 
 // getExecutedOffset returns the offset from which execution continues. The peers compare it to choose a
 // primary that can answer soon.
-func (r *Replica) getExecutedOffset() uint64 {
-	if r.execution.isSuspended {
-		return min(r.execution.applied.Offset, r.checkpoints.latest.Offset)
+func (e *executionPipeline) getExecutedOffset() uint64 {
+	if e.isSuspended {
+		return min(e.applied.Offset, e.checkpoints.latest.Offset)
 	}
-	return r.execution.applied.Offset
+	return e.applied.Offset
 }

@@ -30,8 +30,12 @@ type spoolBatch struct {
 	size       int
 }
 
-// spoolState is a queue whose older batches are in the file and whose newer ones are in memory.
-type spoolState struct {
+// prepareSpool is a queue whose older batches are in the file and whose newer ones are in memory.
+type prepareSpool struct {
+	*coreContext
+	protocol *vsr.Replica
+	file     SpoolFile
+
 	written, unwritten fifo.Queue[*spoolBatch]
 	// The file consists of slots for one batch each. freeOffsets holds the unused ones below fileSize.
 	freeOffsets []int64
@@ -40,9 +44,11 @@ type spoolState struct {
 	isBusy bool
 	// hasReportedError limits the log to one error until the spool is empty.
 	hasReportedError bool
+	// prepareCount is Status.SpooledPrepareCount.
+	prepareCount uint64
 }
 
-func (s *spoolState) getFirstBatch() *spoolBatch {
+func (s *prepareSpool) getFirstBatch() *spoolBatch {
 	switch {
 	case s.written.GetLength() > 0:
 		return s.written.GetItems()[0]
@@ -53,154 +59,151 @@ func (s *spoolState) getFirstBatch() *spoolBatch {
 	}
 }
 
-func (r *Replica) getSpoolBatchBytes() int { return 2 * r.Limits.PrepareBytes }
+func (s *prepareSpool) getBatchBytes() int { return 2 * s.limits.PrepareBytes }
 
 // deliverMessage is vsr.Replica.HandleMessage, except that it may divert a live prepare to the spool.
-func (r *Replica) deliverMessage(message *wire.PeerMessage) (isAccepted bool) {
-	isSpooling := r.spool.getFirstBatch() != nil || r.protocol.IsReceiveBufferFull()
+func (s *prepareSpool) deliverMessage(message *wire.PeerMessage) (isAccepted bool) {
+	isSpooling := s.getFirstBatch() != nil || s.protocol.IsReceiveBufferFull()
 	if !isSpooling || message.Type != wire.PeerPrepare || len(message.Prepares) != 1 {
-		return r.protocol.HandleMessage(message)
+		return s.protocol.HandleMessage(message)
 	}
 	withoutPrepare := *message
 	withoutPrepare.Prepares = nil
-	isAccepted = r.protocol.HandleMessage(&withoutPrepare)
+	isAccepted = s.protocol.HandleMessage(&withoutPrepare)
 	if isAccepted {
-		r.appendToSpool(message.Prepares[0])
-		r.Buffers.ReleasePrepare(message.Prepares[0])
-		r.reportSpoolStart()
+		s.appendToSpool(message.Prepares[0])
+		s.buffers.ReleasePrepare(message.Prepares[0])
+		s.reportStart()
 	}
 	return isAccepted
 }
 
 // appendToSpool copies prepare, or drops it if the writes to the file are too far behind.
-func (r *Replica) appendToSpool(prepare *wire.Prepare) {
-	batches, batchBytes := r.spool.unwritten.GetItems(), r.getSpoolBatchBytes()
+func (s *prepareSpool) appendToSpool(prepare *wire.Prepare) {
+	batches, batchBytes := s.unwritten.GetItems(), s.getBatchBytes()
 	var batch *spoolBatch
 	switch {
 	case len(batches) > 0 && batches[len(batches)-1].size+len(prepare.Bytes) <= batchBytes:
 		batch = batches[len(batches)-1]
-	case len(prepare.Bytes) > batchBytes || (len(batches)-1)*batchBytes >= r.Limits.Protocol.RepairBufferBytes:
+	case len(prepare.Bytes) > batchBytes || (len(batches)-1)*batchBytes >= s.limits.Protocol.RepairBufferBytes:
 		return
 	default:
 		start := vsr.SpoolStart{Op: prepare.Op, Offset: prepare.Offset}
-		batch = &spoolBatch{start: start, data: r.Buffers.Acquire(batchBytes)}
-		r.spool.unwritten.Push(batch)
+		batch = &spoolBatch{start: start, data: s.buffers.Acquire(batchBytes)}
+		s.unwritten.Push(batch)
 	}
 	batch.data, batch.last = append(batch.data, prepare.Bytes...), prepare.GetPosition()
 	batch.size = len(batch.data)
-	r.status.SpooledPrepareCount++
+	s.prepareCount++
 }
 
-func (r *Replica) reportSpoolStart() {
+func (s *prepareSpool) reportStart() {
 	var start vsr.SpoolStart
-	if first := r.spool.getFirstBatch(); first != nil {
+	if first := s.getFirstBatch(); first != nil {
 		start = first.start
 	}
-	r.protocol.SetSpoolStart(start)
+	s.protocol.SetSpoolStart(start)
 }
 
-// continueSpool hands the first batches to the protocol if it can take them, and writes the full ones.
-func (r *Replica) continueSpool() {
-	spool := &r.spool
-	for !spool.isBusy && spool.getFirstBatch() != nil {
-		first, canDeliver := spool.getFirstBatch(), r.protocol.CanReceiveSpooled()
+// processBatches delivers the first batches if the protocol can take them, and writes the full ones to the file. It
+// discards the batches that the log already covers, and all of them if isDiskFull.
+func (s *prepareSpool) processBatches(isDiskFull bool) {
+	for !s.isBusy && s.getFirstBatch() != nil {
+		first, canDeliver := s.getFirstBatch(), s.protocol.CanReceiveSpooled()
 		switch {
-		case !r.protocol.GetHead().GetPosition().IsBefore(first.last) || r.disk.spaceError != nil:
-			r.removeFirstBatch()
+		case !s.protocol.GetHead().GetPosition().IsBefore(first.last) || isDiskFull:
+			s.removeFirstBatch()
 		case canDeliver && first.data != nil:
-			r.deliverFirstBatch(parsePrepares(bytes.Clone(first.data)))
-		case spool.unwritten.GetLength() > 1:
-			r.writeBatch()
+			s.deliverFirstBatch(parsePrepares(bytes.Clone(first.data)))
+		case s.unwritten.GetLength() > 1:
+			s.writeBatch()
 		case canDeliver:
-			r.readBatch(first)
+			s.readBatch(first)
 		default:
 			return
 		}
 	}
-	if !spool.isBusy && spool.fileSize > 0 {
-		*spool = spoolState{}
-		r.submit(func() {}, Stage{WorkerSpool, r.SpoolFile.Clear})
+	if !s.isBusy && s.fileSize > 0 {
+		s.freeOffsets, s.fileSize, s.hasReportedError = nil, 0, false
+		s.submit(func() {}, Stage{WorkerSpool, s.file.Clear})
 	}
 }
 
-func (r *Replica) removeFirstBatch() {
-	if spool := &r.spool; spool.written.GetLength() > 0 {
-		spool.freeOffsets = append(spool.freeOffsets, spool.written.Pop().fileOffset)
+func (s *prepareSpool) removeFirstBatch() {
+	if s.written.GetLength() > 0 {
+		s.freeOffsets = append(s.freeOffsets, s.written.Pop().fileOffset)
 	} else {
-		r.Buffers.Release(spool.unwritten.Pop().data)
+		s.buffers.Release(s.unwritten.Pop().data)
 	}
-	r.reportSpoolStart()
+	s.reportStart()
 }
 
-func (r *Replica) deliverFirstBatch(prepares []*wire.Prepare) {
-	r.removeFirstBatch()
+func (s *prepareSpool) deliverFirstBatch(prepares []*wire.Prepare) {
+	s.removeFirstBatch()
 	for _, prepare := range prepares {
-		r.protocol.ReceiveSpooled(prepare)
+		s.protocol.ReceiveSpooled(prepare)
 	}
 }
 
 // allocateSlot returns the offset of an unused slot, or false if the file has reached Limits.SpoolBytes.
-func (r *Replica) allocateSlot() (offset int64, isAllocated bool) {
-	spool := &r.spool
-	if last := len(spool.freeOffsets) - 1; last >= 0 {
-		offset, spool.freeOffsets = spool.freeOffsets[last], spool.freeOffsets[:last]
+func (s *prepareSpool) allocateSlot() (offset int64, isAllocated bool) {
+	if last := len(s.freeOffsets) - 1; last >= 0 {
+		offset, s.freeOffsets = s.freeOffsets[last], s.freeOffsets[:last]
 		return offset, true
 	}
-	offset = spool.fileSize
-	if offset+int64(r.getSpoolBatchBytes()) > r.Limits.SpoolBytes {
+	offset = s.fileSize
+	if offset+int64(s.getBatchBytes()) > s.limits.SpoolBytes {
 		return 0, false
 	}
-	spool.fileSize += int64(r.getSpoolBatchBytes())
+	s.fileSize += int64(s.getBatchBytes())
 	return offset, true
 }
 
 // writeBatch moves the first unwritten batch to the file, or drops it.
-func (r *Replica) writeBatch() {
-	spool := &r.spool
-	batch := spool.unwritten.GetItems()[0]
+func (s *prepareSpool) writeBatch() {
+	batch := s.unwritten.GetItems()[0]
 	releaseMemory := func() {
-		r.Buffers.Release(spool.unwritten.Pop().data)
+		s.buffers.Release(s.unwritten.Pop().data)
 		batch.data = nil
-		r.reportSpoolStart()
+		s.reportStart()
 	}
-	offset, isAllocated := r.allocateSlot()
+	offset, isAllocated := s.allocateSlot()
 	if !isAllocated {
 		releaseMemory()
 		return
 	}
 	batch.fileOffset = offset
-	r.runSpoolJob(func() error {
-		_, err := r.SpoolFile.WriteAt(batch.data, offset)
+	s.runFileJob(func() error {
+		_, err := s.file.WriteAt(batch.data, offset)
 		return err
 	}, func(err error) {
 		if err == nil {
-			spool.written.Push(batch)
+			s.written.Push(batch)
 		} else {
-			spool.freeOffsets = append(spool.freeOffsets, offset)
+			s.freeOffsets = append(s.freeOffsets, offset)
 		}
 		releaseMemory()
 	})
 }
 
-func (r *Replica) readBatch(batch *spoolBatch) {
+func (s *prepareSpool) readBatch(batch *spoolBatch) {
 	var prepares []*wire.Prepare
-	r.runSpoolJob(func() error {
+	s.runFileJob(func() error {
 		data := make([]byte, batch.size)
-		byteCount, err := r.SpoolFile.ReadAt(data, batch.fileOffset)
+		byteCount, err := s.file.ReadAt(data, batch.fileOffset)
 		prepares = parsePrepares(data[:byteCount])
 		return err
-	}, func(error) { r.deliverFirstBatch(prepares) })
+	}, func(error) { s.deliverFirstBatch(prepares) })
 }
 
-func (r *Replica) runSpoolJob(work func() error, done func(error)) {
-	spool := &r.spool
-	spool.isBusy = true
+func (s *prepareSpool) runFileJob(work func() error, done func(error)) {
+	s.isBusy = true
 	var err error
-	r.submit(func() {
-		spool.isBusy = false
-		if err != nil && !spool.hasReportedError {
-			spool.hasReportedError = true
-			r.Logger.Warn("the spool of live prepares has failed, so catching up needs more repair", "error", err)
+	s.submit(func() {
+		s.isBusy = false
+		if err != nil && !s.hasReportedError {
+			s.hasReportedError = true
+			s.logger.Warn("the spool of live prepares has failed, so catching up needs more repair", "error", err)
 		}
 		done(err)
 	}, Stage{WorkerSpool, func() { err = work() }})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -29,6 +30,16 @@ const (
 	readFinished
 )
 
+// stateReader schedules the calls of Replica.ReadState between the execution jobs.
+type stateReader struct {
+	*coreContext
+	protocol  *vsr.Replica
+	execution *executionPipeline
+
+	reads            []*stateRead
+	runningReadCount int
+}
+
 // stateRead is a call of ReadState.
 type stateRead struct {
 	phase    readPhase
@@ -44,64 +55,60 @@ type stateRead struct {
 // the log, so read must not change the state. complete follows on the replica's thread; after an error, whatever
 // read has seen may be uncommitted.
 func (r *Replica) ReadState(read func(head wire.PrepareHeader), complete func(error)) {
-	op, isCurrent := r.getRecentCommit()
+	r.stateReader.addRead(read, complete)
+}
+
+func (s *stateReader) addRead(read func(head wire.PrepareHeader), complete func(error)) {
+	op, isCurrent := s.getRecentCommit()
 	if !isCurrent {
 		complete(ErrStateNotCurrent)
 		return
 	}
-	r.stateReads = append(r.stateReads, &stateRead{
-		view: r.protocol.GetView(), deadline: r.getMonotonicTime() + stateReadTimeout,
+	s.reads = append(s.reads, &stateRead{
+		view: s.protocol.GetView(), deadline: s.getMonotonicTime() + stateReadTimeout,
 		op: op, read: read, complete: complete,
 	})
 }
 
 // getRecentCommit returns a commit op that the primary had within MaxReadLag.
-func (r *Replica) getRecentCommit() (op uint64, isCurrent bool) {
-	view := r.protocol.GetView()
-	if r.protocol.GetCommittedHeader().View != view {
+func (s *stateReader) getRecentCommit() (op uint64, isCurrent bool) {
+	view := s.protocol.GetView()
+	if s.protocol.GetCommittedHeader().View != view {
 		return 0, false
 	}
-	if r.protocol.IsPrimary() {
-		return r.protocol.GetCommit(), r.protocol.IsServing() && r.protocol.IsViewCurrent()
+	if s.protocol.IsPrimary() {
+		return s.protocol.GetCommit(), s.protocol.IsServing() && s.protocol.IsViewCurrent()
 	}
-	return r.protocol.GetPrimaryCommit(MaxReadLag)
+	return s.protocol.GetPrimaryCommit(MaxReadLag)
 }
 
-// advanceStateReads starts the reads in groups, so that execution.jobCount can reach 0 between two groups.
-func (r *Replica) advanceStateReads() {
-	canStartGroup := r.runningReadCount == 0
-	for _, read := range r.stateReads {
+// advanceReads starts the reads in groups, so that execution.jobCount can reach 0 between two groups.
+func (s *stateReader) advanceReads() {
+	canStartGroup := s.runningReadCount == 0
+	for _, read := range s.reads {
 		switch {
 		case read.phase == readRunning:
 		// Only a view change discards an executed prepare.
-		case read.view != r.protocol.GetView() || r.execution.isSuspended || r.getMonotonicTime() > read.deadline:
+		case read.view != s.protocol.GetView() || s.execution.isSuspended || s.getMonotonicTime() > read.deadline:
 			read.phase = readFinished
 			read.complete(ErrStateNotCurrent)
-		case read.phase == readAwaitingCommit && r.execution.applied.Op >= read.op:
+		case read.phase == readAwaitingCommit && s.execution.applied.Op >= read.op:
 			read.phase = readFinished
 			read.complete(nil)
-		case read.phase == readAwaitingExecution && r.execution.submitted.Op >= read.op &&
-			canStartGroup && r.runningReadCount < maxRunningReadCount:
-			r.startStateRead(read)
+		case read.phase == readAwaitingExecution && s.execution.submitted.Op >= read.op &&
+			canStartGroup && s.runningReadCount < maxRunningReadCount:
+			s.startStateRead(read)
 		}
 	}
-	r.stateReads = slices.DeleteFunc(r.stateReads, func(read *stateRead) bool { return read.phase == readFinished })
+	s.reads = slices.DeleteFunc(s.reads, func(read *stateRead) bool { return read.phase == readFinished })
 }
 
-// startStateRead submits the read like an execution job, so that it follows those in flight.
-func (r *Replica) startStateRead(read *stateRead) {
-	execution := &r.execution
-	head := execution.submitted
-	read.phase, read.op, read.deadline = readRunning, head.Op, r.getMonotonicTime()+stateReadTimeout
-	stages := []Stage{{WorkerApply, func() { read.read(head) }}}
-	if execution.workerCount > 1 {
-		stages = slices.Insert(stages, 0, Stage{WorkerDecode, func() {}})
-	}
-	execution.jobCount++
-	r.runningReadCount++
-	r.submit(func() {
-		execution.jobCount--
-		r.runningReadCount--
+func (s *stateReader) startStateRead(read *stateRead) {
+	head := s.execution.submitted
+	read.phase, read.op, read.deadline = readRunning, head.Op, s.getMonotonicTime()+stateReadTimeout
+	s.runningReadCount++
+	s.execution.submitRead(func() {
+		s.runningReadCount--
 		read.phase = readAwaitingCommit
-	}, stages...)
+	}, func() { read.read(head) })
 }

@@ -137,20 +137,20 @@ func (r *Replica) GetPrepare(op uint64) *wire.Prepare { return r.protocol.GetPre
 
 // GetStatus returns a snapshot of the replica.
 func (r *Replica) GetStatus() Status {
-	status, role := r.status, r.GetRole()
+	status, role := r.collectCounters(), r.GetRole()
 	status.State, status.View, status.IsPrimary = role.Status.String(), role.View, role.IsPrimary
 	status.IsVerified = role.Status != wire.StatusRecovering
 	status.IsUnconfirmed = !status.IsVerified && r.protocol.HasWatermark()
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
 	status.WaitingReason = r.protocol.DescribeWait()
-	if err := errors.Join(r.failure, r.disk.spaceError); err != nil {
+	if err := errors.Join(r.failure, r.writer.spaceError); err != nil {
 		status.StorageError = err.Error()
 	}
 	for index := range r.ReplicaCount {
 		if state, isLive := r.protocol.GetPeerState(index); isLive {
 			status.ConnectedPeerCount++
 			status.LagBytes = max(status.LagBytes,
-				state.ExecutedOffset-min(state.ExecutedOffset, r.getExecutedOffset()))
+				state.ExecutedOffset-min(state.ExecutedOffset, r.execution.getExecutedOffset()))
 		}
 	}
 	status.IsCatchingUp = status.LagBytes > r.Limits.Protocol.MaxPrimaryLagBytes
@@ -172,11 +172,6 @@ func (r *Replica) GetStatus() Status {
 	status.RulesVersion = committed.RulesVersion
 	status.MaxRulesVersion = r.Limits.Protocol.RulesVersions.Max
 
-	protocol := r.protocol.GetStatistics()
-	status.ViewChangeCount, status.TruncationCount = protocol.ViewChangeCount, protocol.TruncationCount
-	status.RepairedPrepareCount, status.RecoveryCount = protocol.RepairedPrepareCount, protocol.RecoveryCount
-	status.SealedStartCount = protocol.SealedStartCount
-
 	executed := &r.execution.statistics
 	status.HasUnsettledGap = executed.HasUnsettledGap
 	status.Tables = executed.Tables.CopyEntries()
@@ -185,4 +180,27 @@ func (r *Replica) GetStatus() Status {
 	status.PrepareCount, status.RequestCount, status.EventCount = executed.PrepareCount, executed.BatchCount,
 		executed.EventCount
 	return status
+}
+
+// collectCounters returns a Status with the counts and histograms of the components.
+func (r *Replica) collectCounters() Status {
+	protocol := r.protocol.GetStatistics()
+	return Status{
+		ViewChangeCount:      protocol.ViewChangeCount,
+		TruncationCount:      protocol.TruncationCount,
+		RepairedPrepareCount: protocol.RepairedPrepareCount,
+		RecoveryCount:        protocol.RecoveryCount,
+		SealedStartCount:     protocol.SealedStartCount,
+		SupersededCount:      protocol.SupersededCount,
+		HasStateHashMismatch: r.monitor.hasStateHashMismatch,
+		CheckpointCount:      r.checkpoints.writtenCount,
+		StateTransferCount:   r.transfer.installedCount,
+		RollbackCount:        r.execution.rollbackCount,
+		SpooledPrepareCount:  r.spool.prepareCount,
+		MissingPackCount:     r.assembler.requestCount,
+		QueueDelay:           r.builder.queueDelay,
+		SyncLatency:          r.writer.syncLatency,
+		CommitLatency:        r.builder.commitLatency,
+		ExecutionLatency:     r.execution.jobLatency,
+	}
 }

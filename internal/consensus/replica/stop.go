@@ -7,7 +7,7 @@ func (r *Replica) BeginStop() { r.protocol.BeginStop() }
 // longer votes. The caller runs the replica until IsStopComplete.
 func (r *Replica) FinishStop() {
 	// On a full disk the seal would cost the watermark, and perhaps never be written.
-	if r.disk.spaceError == nil {
+	if r.writer.spaceError == nil {
 		r.protocol.FinishStop()
 	} else {
 		r.protocol.BeginStop()

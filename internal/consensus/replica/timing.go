@@ -28,26 +28,27 @@ type unansweredPack struct {
 	prepare *prepareTimes
 }
 
-func (r *Replica) newUnansweredPack() unansweredPack {
-	pack := unansweredPack{arrivalTime: r.getMonotonicTime()}
-	if r.StageReporter != nil {
-		pack.cpuWaitAtArrival = r.StageReporter.GetCPUWait()
+func (b *prepareBuilder) newUnansweredPack() unansweredPack {
+	pack := unansweredPack{arrivalTime: b.getMonotonicTime()}
+	if b.stageReporter != nil {
+		pack.cpuWaitAtArrival = b.stageReporter.GetCPUWait()
 	}
 	return pack
 }
 
-// reportTiming does nothing for a pack that another primary has prepared.
-func (r *Replica) reportTiming(id multibatch.PackID) {
-	pack := r.queue.unanswered[id]
-	if r.StageReporter == nil || pack.prepare == nil {
+// finishPack removes a pack whose result is about to be sent. It reports the timing if this primary prepared it.
+func (b *prepareBuilder) finishPack(id multibatch.PackID) {
+	pack := b.queue.unanswered[id]
+	delete(b.queue.unanswered, id)
+	if b.stageReporter == nil || pack.prepare == nil {
 		return
 	}
-	now := r.getMonotonicTime()
+	now := b.getMonotonicTime()
 	commitTime := cmp.Or(pack.prepare.commitTime, now)
-	r.StageReporter.SendTiming(id.Gateway, wire.PackTiming{
+	b.stageReporter.SendTiming(id.Gateway, wire.PackTiming{
 		PrepareWait: pack.prepare.creationTime - pack.arrivalTime,
 		Sync:        commitTime - pack.prepare.creationTime,
 		Execution:   now - commitTime,
-		CPUWait:     r.StageReporter.GetCPUWait() - pack.cpuWaitAtArrival,
+		CPUWait:     b.stageReporter.GetCPUWait() - pack.cpuWaitAtArrival,
 	})
 }

@@ -8,17 +8,17 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-func TestUnreferencedCopyDoesNotRetainTheLaterIDs(t *testing.T) {
-	const maxCopyCount = 8
-	var cache copyCache
+func TestUnreferencedPackDoesNotRetainTheLaterIDs(t *testing.T) {
+	const maxPackCount = 8
+	var cache packCache
 	for sequence := range uint64(100) {
 		id := multibatch.PackID{Gateway: 1, Sequence: sequence}
-		cache.add(id, []byte{1}, maxCopyCount*copyOverheadBytes, nil)
+		cache.add(id, []byte{1}, maxPackCount*cachedPackOverheadBytes, nil)
 		if sequence > 0 {
 			cache.take(id)
 		}
-		if len(cache.order) > maxCopyCount {
-			t.Fatalf("cache orders %d IDs, expected at most %d", len(cache.order), maxCopyCount)
+		if len(cache.order) > maxPackCount {
+			t.Fatalf("cache orders %d IDs, expected at most %d", len(cache.order), maxPackCount)
 		}
 	}
 	if cache.size != 0 {
@@ -26,8 +26,8 @@ func TestUnreferencedCopyDoesNotRetainTheLaterIDs(t *testing.T) {
 	}
 }
 
-func TestCopyIsExpectedWhileItsLinkDeliversEarlierOnes(t *testing.T) {
-	var cache copyCache
+func TestPackIsExpectedWhileItsLinkDeliversEarlierOnes(t *testing.T) {
+	var cache packCache
 	cache.recordArrival(multibatch.PackID{Gateway: 1, Sequence: 5}, time.Second)
 	for name, test := range map[string]struct {
 		id       multibatch.PackID
@@ -45,9 +45,9 @@ func TestCopyIsExpectedWhileItsLinkDeliversEarlierOnes(t *testing.T) {
 	}
 }
 
-func TestEvictedCopiesAreReusedAndTakenOnesAreNot(t *testing.T) {
-	const packSize, maxSize = 4096, 2 * (4096 + copyOverheadBytes)
-	var cache copyCache
+func TestEvictedPacksAreReusedAndTakenOnesAreNot(t *testing.T) {
+	const packSize, maxSize = 4096, 2 * (4096 + cachedPackOverheadBytes)
+	var cache packCache
 	var buffers wire.BufferPool
 	pack, arrays := make([]byte, packSize), map[*byte]bool{}
 	cache.add(multibatch.PackID{}, pack, maxSize, &buffers)
@@ -58,6 +58,6 @@ func TestEvictedCopiesAreReusedAndTakenOnesAreNot(t *testing.T) {
 		arrays[&cache.packs[id][0]] = true
 	}
 	if len(arrays) != 3 || arrays[&taken[0]] {
-		t.Fatalf("100 copies use %d buffers, expected 3 that exclude the taken one", len(arrays))
+		t.Fatalf("100 packs use %d buffers, expected 3 that exclude the taken one", len(arrays))
 	}
 }

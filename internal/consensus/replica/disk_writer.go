@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/node/metrics"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+)
+
+// spaceRetryTicks is the interval between attempts to write to a full disk.
+const spaceRetryTicks = 25
+
+// diskWriter orders the writes to the log and the metadata. Only storage.LogWrites overlap each other. All writes
+// complete in order, and one that found the disk full is repeated with all later ones.
+type diskWriter struct {
+	*coreContext
+	log *storage.Log
+	// tryStartWrite is Config.TryStartWrite.
+	tryStartWrite func(write *storage.LogWrite) bool
+
+	writes []*diskWrite
+	// startedCount is the length of the prefix of writes that is running or has finished.
+	startedCount int
+	// asyncWrite is the running write that tryStartWrite has started, or nil.
+	asyncWrite *diskWrite
+	// spaceError is the error of a write that found the disk full, until a retry succeeds. The replica
+	// acknowledges nothing meanwhile.
+	spaceError  error
+	syncLatency metrics.Histogram
+}
+
+type diskWrite struct {
+	run  func() error
+	done func()
+	// prepares is set if run appends them to the log.
+	prepares []*wire.Prepare
+
+	// The remaining fields describe the latest attempt.
+	worker Worker
+	// isExclusive is set unless a storage.LogWrite replaces run.
+	isExclusive bool
+	isRunning   bool
+	err         error
+}
+
+// canOverlapWrite reports whether a storage.LogWrite may join the started writes.
+func (d *diskWriter) canOverlapWrite() bool {
+	return d.startedCount > 0 && d.startedCount < d.limits.LogWriteCount && d.spaceError == nil &&
+		!d.writes[0].isExclusive
+}
+
+// canOverlapAppend implements the method of vsr.Host.
+func (d *diskWriter) canOverlapAppend() bool {
+	return d.startedCount == len(d.writes) && d.canOverlapWrite() && d.log.CanBeginWrite()
+}
+
+func (d *diskWriter) appendPrepares(prepares []*wire.Prepare, done func()) {
+	startTime := d.getMonotonicTime()
+	d.queueWrite(func() error { return d.log.Append(prepares) }, func() {
+		d.syncLatency.Observe(d.getMonotonicTime() - startTime)
+		done()
+	}, prepares...)
+}
+
+func (d *diskWriter) queueWrite(run func() error, done func(), prepares ...*wire.Prepare) {
+	d.writes = append(d.writes, &diskWrite{run: run, done: done, prepares: prepares})
+	if d.spaceError == nil {
+		d.startWrites()
+	}
+}
+
+func (d *diskWriter) startWrites() {
+	for d.startedCount < len(d.writes) && (d.startedCount == 0 || d.canOverlapWrite()) {
+		write := d.writes[d.startedCount]
+		logWrite := d.log.BeginWrite(write.prepares)
+		if logWrite == nil && d.startedCount > 0 {
+			return
+		}
+		write.worker = d.findIdleWorker()
+		write.isExclusive, write.isRunning = logWrite == nil, true
+		d.startedCount++
+		if write.isExclusive {
+			d.submitWrite(write, write.run)
+		} else {
+			d.startLogWrite(write, logWrite)
+		}
+	}
+}
+
+func (d *diskWriter) startLogWrite(write *diskWrite, logWrite *storage.LogWrite) {
+	if d.tryStartWrite != nil {
+		isStarted := d.tryStartWrite(logWrite)
+		if isStarted {
+			d.asyncWrite = write
+			return
+		}
+	}
+	d.submitWrite(write, logWrite.Run)
+}
+
+func (d *diskWriter) findIdleWorker() Worker {
+	worker := WorkerLog
+	for slices.ContainsFunc(d.writes, func(write *diskWrite) bool {
+		return write.isRunning && write.worker == worker
+	}) {
+		worker = max(worker+1, WorkerOverlappingLog)
+	}
+	return worker
+}
+
+func (d *diskWriter) submitWrite(write *diskWrite, run func() error) {
+	var err error
+	d.submit(func() { d.finishWrite(write, err) }, Stage{write.worker, func() { err = run() }})
+}
+
+func (d *diskWriter) completeAsyncWrite(err error) {
+	write := d.asyncWrite
+	d.asyncWrite = nil
+	if d.failure == nil {
+		d.finishWrite(write, err)
+	}
+}
+
+func (d *diskWriter) finishWrite(write *diskWrite, err error) {
+	write.isRunning, write.err = false, err
+	if err != nil && !errors.Is(err, vfs.ErrNoSpace) {
+		// The kernel may have dropped the data, so a second attempt would prove nothing.
+		d.fail(fmt.Errorf("write to the data directory: %w", err))
+		return
+	}
+	for d.startedCount > 0 && !d.writes[0].isRunning {
+		oldest := d.writes[0]
+		d.setSpaceError(oldest.err)
+		if oldest.err != nil {
+			if !slices.ContainsFunc(d.writes, func(write *diskWrite) bool { return write.isRunning }) {
+				d.startedCount = 0
+			}
+			return
+		}
+		d.writes = slices.Delete(d.writes, 0, 1)
+		d.startedCount--
+		oldest.done()
+	}
+	d.startWrites()
+}
+
+func (d *diskWriter) setSpaceError(err error) {
+	switch {
+	case err != nil && d.spaceError == nil:
+		d.logger.Error("the disk is full; this replica is out of the quorum until there is space", "error", err)
+	case err == nil && d.spaceError != nil:
+		d.logger.Info("the disk has space again")
+	}
+	d.spaceError = err
+}
+
+func (d *diskWriter) retryWriteOnFullDisk() {
+	if d.spaceError != nil && d.tick%spaceRetryTicks == 0 {
+		d.startWrites()
+	}
+}

@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
+	"github.com/palomar-seats/packlog/internal/node/metrics"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// prepareBuilder queues the packs that the primary accepts, and decides when they become a prepare.
+type prepareBuilder struct {
+	*coreContext
+	protocol *vsr.Replica
+	// progress and checkpoints are only read.
+	progress    *executionProgress
+	checkpoints *checkpointManager
+	// stageReporter may be nil.
+	stageReporter StageReporter
+
+	queue packQueue
+	// fanOutMasks holds the wire.PackMessage.FanOutMask of each pack of the prepare that is being sent.
+	fanOutMasks []uint8
+
+	queueDelay, commitLatency metrics.Histogram
+}
+
+// packQueue holds the packs that the primary of one view has accepted and not yet answered.
+type packQueue struct {
+	view uint64
+	// packs wait for a prepare. Their decoded size is rawSize.
+	packs   []queuedPack
+	rawSize int
+	// unanswered holds the queued and the prepared packs, so that a resent one is not logged twice.
+	unanswered map[multibatch.PackID]unansweredPack
+	// prepareTimes describes the uncommitted prepares, the head last.
+	prepareTimes []*prepareTimes
+
+	isCheckpointRequested bool
+}
+
+type queuedPack struct {
+	bytes      []byte
+	rawSize    int
+	fanOutMask uint8
+	id         multibatch.PackID
+}
+
+// verifyPack checks the checksum of pack, and that it fits a prepare of prepareBytes.
+func verifyPack(pack []byte, prepareBytes int) (multibatch.PackHeader, error) {
+	if err := multibatch.VerifyPack(pack); err != nil {
+		return multibatch.PackHeader{}, err
+	}
+	header, err := multibatch.ParsePackHeader(pack)
+	if limit := prepareBytes - wire.PrepareHeaderSize; err == nil && header.RawSize > limit {
+		err = fmt.Errorf("pack has raw size %d, expected at most %d", header.RawSize, limit)
+	}
+	return header, err
+}
+
+// queuePack takes a verified pack on the serving primary.
+func (b *prepareBuilder) queuePack(header multibatch.PackHeader, message wire.PackMessage) {
+	b.resetQueueOfOldView()
+	queue := &b.queue
+	// Only gateways that are many or exceed their windows fill the queue. They resend after a timeout.
+	_, isDuplicate := queue.unanswered[header.ID]
+	if isDuplicate || queue.rawSize > 2*b.limits.WindowBytes {
+		return
+	}
+	queue.unanswered[header.ID] = b.newUnansweredPack()
+	queue.packs = append(queue.packs,
+		queuedPack{b.buffers.Clone(message.Pack), header.RawSize, message.FanOutMask, header.ID})
+	queue.rawSize += header.RawSize
+}
+
+// requestCheckpoint sets wire.PrepareCheckpoint in one of the next prepares. It reports false on a backup.
+func (b *prepareBuilder) requestCheckpoint() bool {
+	b.resetQueueOfOldView()
+	b.queue.isCheckpointRequested = b.protocol.IsServing()
+	return b.queue.isCheckpointRequested
+}
+
+func (b *prepareBuilder) resetQueueOfOldView() {
+	if view := b.protocol.GetView(); b.queue.view != view || b.queue.unanswered == nil {
+		b.queue = packQueue{view: view, unanswered: map[multibatch.PackID]unansweredPack{}}
+	}
+}
+
+// preparePacks turns queued packs into prepares. Packing is self-clocked: a pack goes out at once
+// while the pipeline has room, and packs accumulate only while it is busy.
+func (b *prepareBuilder) preparePacks() {
+	b.resetQueueOfOldView()
+	if !b.protocol.IsPrimary() {
+		return
+	}
+	now := b.getMonotonicTime()
+	b.observeCommitLatency(now)
+	for b.protocol.CanPrepare() && !b.isPipelineFull() && b.isPrepareDue(now) {
+		b.prepareNext(now)
+	}
+}
+
+func (b *prepareBuilder) isPipelineFull() bool {
+	return b.protocol.GetHead().Offset-b.progress.applied.Offset >= b.limits.PipelineBytes
+}
+
+func (b *prepareBuilder) observeCommitLatency(now time.Duration) {
+	queue := &b.queue
+	for uint64(len(queue.prepareTimes)) > b.protocol.GetHead().Op-b.protocol.GetCommit() {
+		queue.prepareTimes[0].commitTime = now
+		b.commitLatency.Observe(now - queue.prepareTimes[0].creationTime)
+		queue.prepareTimes = queue.prepareTimes[1:]
+	}
+}
+
+func (b *prepareBuilder) isPrepareDue(now time.Duration) bool {
+	queue := &b.queue
+	if len(queue.packs) == 0 {
+		return b.isCheckpointDue() || b.isExpiryDue() || b.protocol.IsRulesChangeDue() ||
+			b.protocol.IsTimeCorrectionDue()
+	}
+	depth := len(queue.prepareTimes)
+	return depth < b.limits.PipelineDepth ||
+		now-queue.prepareTimes[depth-1].creationTime >= b.limits.PipelineInterval ||
+		wire.PrepareHeaderSize+queue.rawSize >= b.limits.PrepareBytes
+}
+
+// isCheckpointDue is false while checkpoints.isBusy, because this replica would skip the checkpoint.
+func (b *prepareBuilder) isCheckpointDue() bool {
+	return b.queue.isCheckpointRequested && !b.checkpoints.isBusy
+}
+
+// isExpiryDue reports whether an idle log needs an empty prepare to advance logged time.
+func (b *prepareBuilder) isExpiryDue() bool {
+	head, deadline := b.protocol.GetHead(), b.progress.deadline
+	return deadline != 0 && head.Op == b.progress.applied.Op &&
+		max(b.protocol.GetLoggedTime(), head.Timestamp) >= deadline
+}
+
+// prepareNext prepares as many queued packs as fit.
+func (b *prepareBuilder) prepareNext(now time.Duration) {
+	queue := &b.queue
+	packs, rawSize := make([][]byte, 0, min(len(queue.packs), 64)), 0
+	b.fanOutMasks = b.fanOutMasks[:0]
+	times := &prepareTimes{creationTime: now}
+	for _, pack := range queue.packs {
+		if wire.PrepareHeaderSize+rawSize+pack.rawSize > b.limits.PrepareBytes {
+			break
+		}
+		packs, rawSize = append(packs, pack.bytes), rawSize+pack.rawSize
+		b.fanOutMasks = append(b.fanOutMasks, pack.fanOutMask)
+		// The entry is gone if an earlier view has logged the same pack and its result has been sent.
+		if unanswered, exists := queue.unanswered[pack.id]; exists {
+			unanswered.prepare = times
+			queue.unanswered[pack.id] = unanswered
+			b.queueDelay.Observe(now - unanswered.arrivalTime)
+		}
+	}
+	clear(queue.packs[:len(packs)])
+	queue.packs, queue.rawSize = queue.packs[len(packs):], queue.rawSize-rawSize
+	queue.prepareTimes = append(queue.prepareTimes, times)
+	var flags wire.PrepareFlags
+	if b.isCheckpointDue() {
+		flags, queue.isCheckpointRequested = wire.PrepareCheckpoint, false
+	}
+	b.protocol.Prepare(packs, rawSize, flags)
+	for _, pack := range packs {
+		b.buffers.Release(pack)
+	}
+	b.fanOutMasks = b.fanOutMasks[:0]
+}
