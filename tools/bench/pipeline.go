@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/tools/bench/measure"
 	"github.com/palomar-seats/packlog/tools/checker"
 	"github.com/palomar-seats/packlog/tools/checker/history"
@@ -23,6 +24,12 @@ const (
 // stage runs tasks on its own goroutine, in arrival order.
 type stage chan func()
 
+// consumerChunk is a consumer's chunk that arrived after earlierChunkCount calls of addChunk.
+type consumerChunk struct {
+	chunk             *history.Chunk
+	earlierChunkCount int64
+}
+
 // pipeline passes each chunk of the history to the metrics, the checks and the history file.
 type pipeline struct {
 	shape      history.Shape
@@ -33,6 +40,11 @@ type pipeline struct {
 	file *history.FileWriter
 
 	metricsStage, checkStage stage
+	// addedChunkCount counts the calls of addChunk, and checkedChunkCount those that checkStage has completed.
+	addedChunkCount   atomic.Int64
+	checkedChunkCount int64
+	consumerMutex     sync.Mutex
+	consumerChunks    fifo.Queue[consumerChunk]
 	// maxClockError is in nanoseconds.
 	maxClockError atomic.Int64
 	stopped       chan struct{}
@@ -95,19 +107,42 @@ func (p *pipeline) addChunk(chunk *history.Chunk) {
 		p.maxClockError.Store(max(p.maxClockError.Load(), int64(chunk.ClockError)))
 		p.aggregator.AddChunk(chunk)
 	})
+	p.addedChunkCount.Add(1)
 	p.enqueueTask(p.checkStage, func() {
 		if p.file != nil {
 			p.file.AddChunk(chunk)
 		}
 		if p.checker != nil {
 			p.checker.AddChunk(chunk)
+			p.checkedChunkCount++
+			p.checkConsumerChunks()
 		}
 	})
 }
 
-// addConsumerChunk is addChunk for the changes that a consumer has received.
+// addConsumerChunk is addChunk for the changes that a consumer has received. It never blocks, because a blocked
+// consumer loses its offset. addChunk limits the unchecked requests, and so their changes.
 func (p *pipeline) addConsumerChunk(chunk *history.Chunk) {
-	p.enqueueTask(p.checkStage, func() { p.checker.AddConsumerChunk(chunk) })
+	p.consumerMutex.Lock()
+	defer p.consumerMutex.Unlock()
+	p.consumerChunks.Push(consumerChunk{chunk, p.addedChunkCount.Load()})
+}
+
+// checkConsumerChunks runs on checkStage. It checks the consumer chunks that arrived before the next unchecked
+// chunk of addChunk.
+func (p *pipeline) checkConsumerChunks() {
+	for chunk := p.popDueConsumerChunk(); chunk != nil; chunk = p.popDueConsumerChunk() {
+		p.checker.AddConsumerChunk(chunk)
+	}
+}
+
+func (p *pipeline) popDueConsumerChunk() *history.Chunk {
+	p.consumerMutex.Lock()
+	defer p.consumerMutex.Unlock()
+	if chunks := p.consumerChunks.GetItems(); len(chunks) == 0 || chunks[0].earlierChunkCount > p.checkedChunkCount {
+		return nil
+	}
+	return p.consumerChunks.Pop().chunk
 }
 
 // runTask runs task after those that are queued, and waits for it.
@@ -134,6 +169,7 @@ func (p *pipeline) waitForMetrics(ctx context.Context) error {
 func (p *pipeline) inspectChecker(ctx context.Context, inspect func(*checker.Checker)) error {
 	return p.runTask(ctx, p.checkStage, func() {
 		if p.checker != nil {
+			p.checkConsumerChunks()
 			inspect(p.checker)
 		}
 	})
@@ -141,7 +177,7 @@ func (p *pipeline) inspectChecker(ctx context.Context, inspect func(*checker.Che
 
 // waitForChecks returns when the checker has every chunk that was added so far.
 func (p *pipeline) waitForChecks(ctx context.Context) error {
-	return p.runTask(ctx, p.checkStage, func() {})
+	return p.inspectChecker(ctx, func(*checker.Checker) {})
 }
 
 // close stops the stages, without consuming queued chunks, and closes the history file.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/checker/history"
 )
@@ -32,8 +33,8 @@ type receivedChange struct {
 
 // consumerState holds what one consumer has received and the replay has not reached, or the reverse.
 type consumerState struct {
-	expected []expectedChange
-	received []receivedChange
+	expected fifo.Queue[expectedChange]
+	received fifo.Queue[receivedChange]
 	// optional holds the changes that writes with unknown outcome may cause and that have not arrived.
 	optional map[change]bool
 	// unknownSearches holds the owners of the best available holds with unknown outcome.
@@ -75,7 +76,7 @@ func (checker *Checker) AddConsumerChunk(chunk *history.Chunk) {
 					continue
 				}
 			}
-			consumer.received = append(consumer.received, received)
+			consumer.received.Push(received)
 		}
 	}
 	checker.feed.compareChanges()
@@ -84,7 +85,7 @@ func (checker *Checker) AddConsumerChunk(chunk *history.Chunk) {
 // CountUndeliveredChanges returns the changes of replayed writes that consumers have yet to receive.
 func (checker *Checker) CountUndeliveredChanges() (changeCount int) {
 	for _, consumer := range checker.feed.consumers {
-		changeCount += len(consumer.expected) + consumer.countMissingExpiries(checker.seats)
+		changeCount += consumer.expected.GetLength() + consumer.countMissingExpiries(checker.seats)
 	}
 	return changeCount
 }
@@ -94,15 +95,13 @@ func (checker *Checker) FinishFeedCheck() {
 	feed := &checker.feed
 	for index := range feed.consumers {
 		consumer := &feed.consumers[index]
-		for len(consumer.received) > 0 && consumer.takeOptional(consumer.received[0].change) {
-			consumer.received = consumer.received[1:]
-		}
-		if len(consumer.expected) > 0 {
+		consumer.received.RemoveIf(func(received receivedChange) bool { return consumer.takeOptional(received.change) })
+		if consumer.expected.GetLength() > 0 {
 			feed.result.AddViolation(CheckFeed, "consumer %d has not received %d changes, of which the first is %v",
-				index, len(consumer.expected), consumer.expected[0].change)
-		} else if len(consumer.received) > 0 {
+				index, consumer.expected.GetLength(), consumer.expected.GetItems()[0].change)
+		} else if consumer.received.GetLength() > 0 {
 			feed.result.AddViolation(CheckFeed, "consumer %d received %v after the last change of an applied write",
-				index, consumer.received[0].change)
+				index, consumer.received.GetItems()[0].change)
 		}
 		missingCount := consumer.countMissingExpiries(checker.seats)
 		if earlyCount := consumer.countEarlyExpiries(checker.seats); missingCount+earlyCount > 0 {
@@ -115,18 +114,18 @@ func (checker *Checker) FinishFeedCheck() {
 func (feed *feedChecker) addAppliedWrite(request *history.Request, events []history.Event) {
 	for index := range feed.consumers {
 		consumer := &feed.consumers[index]
-		previousCount := len(consumer.expected)
+		previousCount := consumer.expected.GetLength()
 		for _, event := range events {
 			if event.Status != reservation.StatusOK || event.State == reservation.SeatExpired {
 				continue
 			}
 			for offset := range request.GetSeatsPerEvent() {
 				expected := expectedChange{change: change{event.Seat + offset, event.Owner, request.GetSeatOperation()}}
-				consumer.expected = append(consumer.expected, expected)
+				consumer.expected.Push(expected)
 			}
 		}
-		if len(consumer.expected) > previousCount {
-			consumer.expected[len(consumer.expected)-1].request = request
+		if changes := consumer.expected.GetItems(); len(changes) > previousCount {
+			changes[len(changes)-1].request = request
 		}
 	}
 }
@@ -154,11 +153,10 @@ func (consumer *consumerState) takeOptional(received change) (isOptional bool) {
 func (feed *feedChecker) compareChanges() {
 	for index := range feed.consumers {
 		consumer := &feed.consumers[index]
-		for !consumer.hasFailed && len(consumer.expected) > 0 && len(consumer.received) > 0 {
-			expected, received := consumer.expected[0], consumer.received[0]
-			consumer.received = consumer.received[1:]
+		for !consumer.hasFailed && consumer.expected.GetLength() > 0 && consumer.received.GetLength() > 0 {
+			expected, received := consumer.expected.GetItems()[0], consumer.received.Pop()
 			if received.change == expected.change {
-				consumer.expected = consumer.expected[1:]
+				consumer.expected.Pop()
 				feed.recordDelivery(expected.request, received.arrival)
 			} else if isOptional := consumer.takeOptional(received.change); !isOptional {
 				feed.result.AddViolation(CheckFeed, "consumer %d received %v, expected %v", index, received.change,
@@ -167,7 +165,7 @@ func (feed *feedChecker) compareChanges() {
 			}
 		}
 		if consumer.hasFailed {
-			consumer.expected, consumer.received = nil, nil
+			consumer.expected, consumer.received = fifo.Queue[expectedChange]{}, fifo.Queue[receivedChange]{}
 		}
 	}
 	if len(feed.lags) > 0 {
