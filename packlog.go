@@ -85,8 +85,8 @@ const MaxInFlightWeight = 9000
 // Admission lets a gateway keep one client's expensive requests from delaying all others. Each function is
 // optional, gets the unvalidated events of one request, and need not be deterministic.
 type Admission struct {
-	// ComputeWeight estimates the execution time in units of about 30 ns. It is called concurrently. By default
-	// each event weighs 1.
+	// ComputeWeight estimates the execution time in units of one simple event, which is the weight of every
+	// event by default. It is called concurrently.
 	ComputeWeight func(events []byte) int32
 	// IsUrgent selects the requests of [Node.Submit] that an overloaded gateway refuses last. It is called
 	// concurrently.

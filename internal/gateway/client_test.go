@@ -74,6 +74,7 @@ func TestHelloIsCheckedBeforeAnythingIsPacked(t *testing.T) {
 		{oversized, wire.ClientErrorMalformed},
 		{request, wire.ClientErrorMalformed},
 		{wire.AppendClientHello(nil, wire.ClientHello{ClusterID: [16]byte{1}}), wire.ClientErrorWrongCluster},
+		{wire.AppendClientHello(nil, wire.ClientHello{Application: "counter"}), wire.ClientErrorWrongCluster},
 		{wire.AppendClientHello(nil, wire.ClientHello{Token: []byte("unknown")}), wire.ClientErrorUnauthenticated},
 		{wire.AppendClientHello(nil, wire.ClientHello{Token: []byte("consumer")}), wire.ClientErrorForbidden},
 		{wire.AppendClientHello(nil, wire.ClientHello{Token: []byte("sales")}), wire.ClientErrorMalformed},

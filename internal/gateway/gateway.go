@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/metrics"
 	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -60,7 +61,7 @@ type Gateway struct {
 	pool                 sessionPool
 	heavySubmissions     fifo.Queue[*submission] // not yet packed
 	submissionWeight     int32                   // of the packed and unanswered heavy submissions
-	weigher              Weigher
+	weighWithHint        packlog.HintWeigher
 	isDraining           bool
 
 	uplink *Uplink
@@ -94,6 +95,9 @@ type Gateway struct {
 func (u *Uplink) AddCore(wake func()) *Gateway {
 	g := &Gateway{options: u.options, now: u.now, uplink: u, index: len(u.cores)}
 	g.inbox.wake = wake
+	if newWeigher := u.options.Admission.NewHintWeigher; newWeigher != nil {
+		g.weighWithHint = newWeigher()
+	}
 	g.openGroup = g.acquireGroup()
 	u.cores = append(u.cores, g)
 	return g

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 )
 
 // harness drives a Gateway with in-memory links and a manual clock. Replica 0 starts as primary.
@@ -104,6 +105,7 @@ func (r *testReplica) Flush() {
 
 func newHarness(t testing.TB, options Options) *harness {
 	options.ReplicaCount, options.GatewayID = 3, 99
+	options.Admission = admission.New()
 	h := &harness{t: t, now: time.Second}
 	uplink, err := NewUplink(options, h.now, nil)
 	require.NoError(h.t, err)

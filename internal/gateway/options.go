@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -22,6 +23,9 @@ type Authenticator interface {
 // Options configures a Gateway. A zero size, count or duration selects the default in its comment.
 type Options struct {
 	ClusterID wire.ClusterID
+	// Application is the name that each client and each replica must have.
+	Application wire.ApplicationName
+	Admission   packlog.Admission
 	// GatewayID is drawn at random for each Uplink, so that pack IDs never repeat.
 	GatewayID    uint64
 	ReplicaCount int
@@ -114,7 +118,7 @@ func (o *Options) applyDefaults() error {
 		setDefault("MaxWindowSize", &o.MaxWindowSize, 32<<20, 1),
 		setDefault("FairShareSize", &o.FairShareSize, 16<<10, 1),
 		setDefault("MaxClientInFlightCount", &o.MaxClientInFlightCount, 2*wire.ClientMaxInFlight, 1),
-		setDefault("MaxInFlightWeight", &o.MaxInFlightWeight, DefaultMaxInFlightWeight, 1),
+		setDefault("MaxInFlightWeight", &o.MaxInFlightWeight, packlog.MaxInFlightWeight, 1),
 		setDefault("MaxUnauthenticatedCount", &o.MaxUnauthenticatedCount, 4096, 1),
 		setDefault("HelloTimeout", &o.HelloTimeout, 10*time.Second, 1),
 		setDefault("StallTimeout", &o.StallTimeout, 30*time.Second, 1),

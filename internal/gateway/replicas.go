@@ -43,7 +43,7 @@ func (u *Uplink) AddReplicaLink(now time.Duration, replicaIndex int, link Replic
 	u.frame = wire.AppendLinkHello(u.frame[:0], wire.LinkHello{
 		ClusterID: u.options.ClusterID, Sender: u.options.GatewayID, Kind: wire.LinkGateway,
 		Target:   uint8(replicaIndex),
-		Versions: u.options.LinkVersions,
+		Versions: u.options.LinkVersions, ConfigurationHash: u.options.Application.ComputeHash(),
 	})
 	link.Write(u.frame)
 	link.Flush()
@@ -123,7 +123,7 @@ func (u *Uplink) handleStatus(replicaIndex int, status wire.GatewayStatus) {
 	replica.status, replica.hasStatus = status, true
 	if replicaIndex == u.primaryIndex {
 		u.updateLoggedTime(status.LoggedTime)
-		u.largeSectionMask.Store(status.LargeSectionMask)
+		u.weightHint.Store(status.WeightHint)
 	}
 }
 

@@ -29,6 +29,9 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 		g.failClient(client, wire.ClientErrorWrongCluster,
 			fmt.Sprintf("the client expects cluster %s, but the gateway belongs to cluster %s", clusterID,
 				g.options.ClusterID))
+	case hello.Application.Normalize() != g.options.Application.Normalize():
+		g.failClient(client, wire.ClientErrorWrongCluster, fmt.Sprintf(
+			"the client is for application %q, but the cluster runs %q", hello.Application, g.options.Application))
 	case err != nil:
 		g.failClient(client, wire.ClientErrorUnauthenticated, err.Error())
 	case !client.principal.Role.CanSendRequests():

@@ -41,8 +41,8 @@ type Uplink struct {
 	primaryContactTime atomic.Int64
 	// loggedTime is the last positive wire.GatewayStatus.LoggedTime on the route, or 0.
 	loggedTime atomic.Int64
-	// largeSectionMask is the last wire.GatewayStatus.LargeSectionMask on the route.
-	largeSectionMask atomic.Uint64
+	// weightHint is the last wire.GatewayStatus.WeightHint on the route.
+	weightHint atomic.Uint64
 	// recentLatency covers the recent and the unanswered packs, so that an idle core knows of a slow cluster too.
 	recentLatency atomic.Int64
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -91,8 +92,8 @@ func TestHeavySubmissionsWaitAndLightOnesPass(t *testing.T) {
 
 func TestFirstScanOfALargeSectionIsAloneInFlight(t *testing.T) {
 	h := newHarness(t, Options{})
-	mask := uint64(1) << wire.GetSectionBitIndex(1, 7)
-	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, WindowBytes: 1 << 20, LoggedTime: 1, LargeSectionMask: mask})
+	mask := uint64(1) << admission.GetSectionBitIndex(1, 7)
+	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, WindowBytes: 1 << 20, LoggedTime: 1, WeightHint: mask})
 	countAdmitted := func(section uint32) uint64 {
 		client := h.openSession("")
 		initialCount := h.gateway.GetStatistics().RequestCount

@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
 	"github.com/palomar-seats/packlog/statestore"
@@ -120,6 +121,7 @@ func (p *parameters) drawGatewayAndClientOptions(random *rand.Rand) {
 	const millisecond = time.Millisecond
 	maxPackSize := drawOneOf(random, 1200, 2<<10, 8<<10)
 	p.gateway = gateway.Options{
+		Admission:              admission.New(),
 		ClusterID:              clusterID,
 		ReplicaCount:           p.replicaCount,
 		SessionIdleTimeout:     p.session.IdleTimeout,

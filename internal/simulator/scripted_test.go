@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -21,7 +22,7 @@ func newScriptedParameters(replicaCount, clientCount int) parameters {
 	p := drawParameters(rand.New(rand.NewPCG(1, 0)))
 	p.replicaCount, p.gatewayCount, p.clientCount = replicaCount, 2, clientCount
 	p.replica, p.storage = replica.GetDefaultLimits(), storage.Options{RetentionBytes: 1 << 30}
-	p.gateway = gateway.Options{ClusterID: clusterID, ReplicaCount: replicaCount}
+	p.gateway = gateway.Options{Admission: admission.New(), ClusterID: clusterID, ReplicaCount: replicaCount}
 	p.client = clientcore.Config{GatewayCount: p.gatewayCount}
 	p.session.MaxSessionCount, p.session.IdleTimeout, p.session.ReplyCacheBytes = 2*clientCount, time.Hour, 4<<20
 	p.generator.MaxEventCount = 1

@@ -88,7 +88,7 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		HistoryID:   r.protocol.GetHistoryID(),
 		LoggedTime:  r.getDeadlineBaseTime(),
 
-		LargeSectionMask: r.execution.statistics.LargeSectionMask,
+		WeightHint: r.execution.statistics.WeightHint,
 	}
 }
 

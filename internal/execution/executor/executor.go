@@ -73,8 +73,8 @@ type Statistics struct {
 	HasUnsettledGap bool `json:"has_unsettled_gap"`
 
 	Tables TableUsages `json:"-"`
-	// LargeSectionMask is wire.GatewayStatus.LargeSectionMask.
-	LargeSectionMask uint64 `json:"-"`
+	// WeightHint is wire.GatewayStatus.WeightHint.
+	WeightHint uint64 `json:"-"`
 }
 
 // Executor applies prepares in log order. Each stage allows one caller at a time. GetNextDeadline and

@@ -20,7 +20,7 @@ type TableUsages struct {
 func (u *TableUsages) CopyEntries() []statestore.TableUsage { return slices.Clone(u.entries[:u.count]) }
 
 // largeSectionReporter is an optional part of StateMachine.
-type largeSectionReporter interface{ GetLargeSectionMask() uint64 }
+type largeSectionReporter interface{ GetWeightHint() uint64 }
 
 // collectTableUsages fills statistics.Tables from the other fields and from the state machine.
 func (e *Executor) collectTableUsages(statistics *Statistics) {
@@ -34,7 +34,7 @@ func (e *Executor) collectTableUsages(statistics *Statistics) {
 	usages = e.keys.AppendReserveUsages(usages)
 	statistics.Tables.count = len(e.stateMachine.AppendTableUsages(usages))
 	if reporter, isReporter := e.stateMachine.(largeSectionReporter); isReporter {
-		statistics.LargeSectionMask = reporter.GetLargeSectionMask()
+		statistics.WeightHint = reporter.GetWeightHint()
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 )
 
 const (
@@ -100,7 +101,7 @@ func (n *GatewayNode) createLoops() (err error) {
 	}
 	n.connectionLimit = min(descriptorCount, cmp.Or(tuning.MaxConnectionCount, descriptorCount))
 	n.spareDescriptorCount = descriptorCount - n.connectionLimit
-	n.submissions = newSubmissionRouter(loopCount, int(tuning.MaxQueueBytes))
+	n.submissions = newSubmissionRouter(loopCount, int(tuning.MaxQueueBytes), admission.New())
 	loopsByTransport := make(map[*eventloop.Loop]*gatewayLoop)
 	listenOptions := eventloop.ListenOptions{
 		SocketOptions:      eventloop.SocketOptions{SendBufferSize: clientSendBufferSize},
@@ -180,6 +181,7 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		GatewayID:               rand.Uint64(),
 		IsNearLimit:             func(link gateway.ClientLink) bool { return n.loops[0].isNearLimit(link) },
 		ClusterID:               cluster.ClusterID,
+		Admission:               admission.New(),
 		ReplicaCount:            len(cluster.Replicas),
 		Authenticator:           n.options.Credentials,
 		SessionIdleTimeout:      time.Duration(cluster.Limits.SessionIdleTimeout),

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
@@ -18,17 +19,18 @@ type submissionRouter struct {
 	// pendingSizes has, for each loop, the event bytes of its unanswered light submissions.
 	pendingSizes []atomic.Int64
 	spillSize    int64
+	admission    packlog.Admission
 }
 
 type submissionCallback = func(multibatch.Reply, error)
 
-func newSubmissionRouter(loopCount, maxQueueSize int) submissionRouter {
-	return submissionRouter{make([]atomic.Int64, loopCount), int64(maxQueueSize / spillSizeDivisor)}
+func newSubmissionRouter(loopCount, maxQueueSize int, admission packlog.Admission) submissionRouter {
+	return submissionRouter{make([]atomic.Int64, loopCount), int64(maxQueueSize / spillSizeDivisor), admission}
 }
 
 // selectLoop returns a loop's index, and the callback that replaces complete.
 func (r *submissionRouter) selectLoop(events []byte, complete submissionCallback) (int, submissionCallback) {
-	if gateway.IsLightSubmission(events) {
+	if gateway.IsLightSubmission(&r.admission, events) {
 		for index := range r.pendingSizes {
 			pendingSize, size := &r.pendingSizes[index], int64(len(events))
 			if pendingSize.Load() >= r.spillSize {

@@ -5,12 +5,13 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
 func TestLightSubmissionsFillOneLoopAfterTheOther(t *testing.T) {
-	router := newSubmissionRouter(3, 2*multibatch.EventSize*spillSizeDivisor)
+	router := newSubmissionRouter(3, 2*multibatch.EventSize*spillSizeDivisor, admission.New())
 	events := eventview.ViewEventBytes([]reservation.Event{reservation.NewLookup(1, 1, 1)})
 	var indexes []int
 	completionCount := 0
@@ -35,7 +36,7 @@ func TestHeavyAndExcessSubmissionsUseAllLoops(t *testing.T) {
 	for operation, maxQueueSize := range map[reservation.Operation]int{
 		reservation.OperationDeleteShow: 1 << 30, reservation.OperationLookup: spillSizeDivisor,
 	} {
-		router := newSubmissionRouter(2, maxQueueSize)
+		router := newSubmissionRouter(2, maxQueueSize, admission.New())
 		var counts [2]int
 		for range 1000 {
 			index, _ := router.selectLoop(eventview.ViewEventBytes([]reservation.Event{{Operation: operation}}), nil)

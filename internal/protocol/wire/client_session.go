@@ -12,7 +12,7 @@ const (
 	// ClientMaxTokenSize is the size limit of a credential token in bytes.
 	ClientMaxTokenSize = 512
 	// ClientMaxHelloSize is the size of the largest hello frame.
-	ClientMaxHelloSize = clientHelloFixedSize + ClientMaxTokenSize
+	ClientMaxHelloSize = clientHelloFixedSize + MaxApplicationNameSize + ClientMaxTokenSize
 	// ClientHeartbeatInterval is the longest time between two frames from a gateway that has
 	// paused reading a connection. It cannot see pings then, so it sends unsolicited pongs.
 	ClientHeartbeatInterval = 500 * time.Millisecond
@@ -38,6 +38,8 @@ var ErrClientVersion = errors.New("unsupported client protocol version")
 type ClientHello struct {
 	// ClusterID is the cluster that the client expects. All zero accepts any cluster.
 	ClusterID [16]byte
+	// Application is the one that the client's events are meant for.
+	Application ApplicationName
 	// Session is the session to resume, or 0 to register one. Registration is idempotent by Secret.
 	Session uint64
 	// Secret is drawn at random by the client, once per session.
@@ -57,12 +59,15 @@ type ClientHello struct {
 func AppendClientHello(buffer []byte, hello ClientHello) []byte {
 	flags := encodeBool(hello.AcceptsGateways)*clientHelloAcceptsGateways |
 		encodeBool(hello.IsStandby)*clientFlagStandby | encodeBool(hello.AcceptsTopology)*clientHelloAcceptsTopology
-	buffer = appendClientHeader(buffer, clientHelloFixedSize+len(hello.Token), ClientFrameHello, flags)
+	application := hello.Application.Normalize()
+	buffer = appendClientHeader(buffer, clientHelloFixedSize+len(application)+len(hello.Token), ClientFrameHello, flags)
 	buffer = append(buffer, clientMagic...)
-	buffer = binary.LittleEndian.AppendUint32(buffer, ClientFormatVersion)
+	// A build without applications reads both fields as the version, and so refuses a hello that names one.
+	buffer = appendUint16s(buffer, ClientFormatVersion, uint16(len(application)))
 	buffer = append(buffer, hello.ClusterID[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, hello.Session)
 	buffer = append(buffer, hello.Secret[:]...)
+	buffer = append(buffer, application...)
 	return append(buffer, hello.Token...)
 }
 
@@ -71,18 +76,25 @@ func ParseClientHello(frame ClientFrame) (ClientHello, error) {
 	if len(frame) < 16 || string(frame[8:12]) != clientMagic {
 		return ClientHello{}, fmt.Errorf("%w: hello does not start with %q", ErrClientFrame, clientMagic)
 	}
-	if version := binary.LittleEndian.Uint32(frame[12:]); version != ClientFormatVersion {
+	if version := binary.LittleEndian.Uint16(frame[12:]); version != ClientFormatVersion {
 		return ClientHello{}, fmt.Errorf("%w %d, expected %d", ErrClientVersion, version, ClientFormatVersion)
 	}
-	if err := frame.checkSize(clientHelloFixedSize, ClientMaxHelloSize); err != nil {
+	nameSize := int(binary.LittleEndian.Uint16(frame[14:]))
+	if nameSize > MaxApplicationNameSize {
+		return ClientHello{}, fmt.Errorf("%w: the application name has %d bytes, expected at most %d",
+			ErrClientFrame, nameSize, MaxApplicationNameSize)
+	}
+	tokenOffset := clientHelloFixedSize + nameSize
+	if err := frame.checkSize(tokenOffset, tokenOffset+ClientMaxTokenSize); err != nil {
 		return ClientHello{}, err
 	}
 	return ClientHello{
 		ClusterID: [16]byte(frame[16:]),
 		Session:   binary.LittleEndian.Uint64(frame[32:]),
 		Secret:    [16]byte(frame[40:]),
-		Token:     frame[clientHelloFixedSize:],
+		Token:     frame[tokenOffset:],
 
+		Application:     ApplicationName(frame[clientHelloFixedSize:tokenOffset]),
 		AcceptsGateways: frame.getCode()&clientHelloAcceptsGateways != 0,
 		AcceptsTopology: frame.getCode()&clientHelloAcceptsTopology != 0,
 		IsStandby:       frame.getCode()&clientFlagStandby != 0,

@@ -65,9 +65,9 @@ type GatewayStatus struct {
 	// LoggedTime is the sender's logged time in Unix nanoseconds, from which the gateway derives the deadlines
 	// of its packs. It is 0, and not encoded, below LinkVersion3 and below RulesVersion2.
 	LoggedTime int64
-	// LargeSectionMask has the GetSectionBitIndex of each section whose scans the gateway must delay. It is
+	// WeightHint is that of the state machine, if that is a packlog.WeightHinter. It is
 	// encoded only with LoggedTime.
-	LargeSectionMask uint64
+	WeightHint uint64
 }
 
 const (
@@ -88,7 +88,7 @@ func AppendGatewayStatus(buffer []byte, status GatewayStatus) []byte {
 	buffer = append(buffer, encodeBool(status.IsPrimary), encodeBool(status.FanOut)|status.LaggingMask<<1,
 		encodeBool(status.CanForward))
 	if status.LoggedTime != 0 {
-		buffer = appendUint64s(buffer, uint64(status.LoggedTime), status.LargeSectionMask)
+		buffer = appendUint64s(buffer, uint64(status.LoggedTime), status.WeightHint)
 	}
 	return buffer
 }
@@ -112,7 +112,7 @@ func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
 	status.CanForward = input.readUint8() != 0
 	if len(input) > 0 {
 		status.LoggedTime = int64(input.readUint64())
-		status.LargeSectionMask = input.readUint64()
+		status.WeightHint = input.readUint64()
 		if status.LoggedTime == 0 {
 			return GatewayStatus{}, errors.New("gateway status encodes the logged time 0")
 		}

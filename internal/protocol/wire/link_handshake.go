@@ -53,7 +53,8 @@ func NegotiateLinkVersion(dialer, replica LinkVersionRange) (LinkVersion, error)
 // LinkHello opens a link.
 type LinkHello struct {
 	ClusterID ClusterID
-	// ConfigurationHash covers the settings on which all replicas must agree. Gateways send 0.
+	// ConfigurationHash covers the settings on which all replicas must agree. Gateways send
+	// ApplicationName.ComputeHash.
 	ConfigurationHash uint64
 	// Sender is a replica index or, for LinkGateway, the gateway ID in the dialer's packs.
 	Sender uint64

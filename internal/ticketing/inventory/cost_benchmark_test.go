@@ -7,10 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -106,10 +105,10 @@ func BenchmarkWorstRequests(b *testing.B) {
 			var total time.Duration
 			for range b.N {
 				h, requests := prepare(b)
-				weigher := gateway.Weigher{LargeSectionMask: h.machine.GetLargeSectionMask()}
+				computeWeight := h.newWeigher()
 				startTime := readThreadTime(b)
-				for weight := int32(0); len(requests) > 0 && weight < gateway.DefaultMaxInFlightWeight; {
-					weight += weigher.ComputeWeight(h.now, eventview.ViewEventBytes(requests[0]))
+				for weight := int32(0); len(requests) > 0 && weight < packlog.MaxInFlightWeight; {
+					weight += computeWeight(requests[0])
 					h.executeRequest(requests[0], true)
 					requests = requests[1:]
 				}

@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -47,17 +48,17 @@ func (h *harness) executeMetered(events []reservation.Event, isPrivileged bool) 
 // From wire.RulesVersion2 on, the bound applies to each part that a gateway has in flight at once.
 func (h *harness) executeBurst(generateRequest func() []reservation.Event) (all []reservation.Result, total int64) {
 	h.Helper()
-	weigher := gateway.Weigher{LargeSectionMask: h.machine.GetLargeSectionMask()}
+	computeWeight := h.newWeigher()
 	var inFlightWeight int32
 	var inFlightWork int64
 	for range wire.ClientMaxInFlight {
-		if inFlightWeight >= gateway.DefaultMaxInFlightWeight && h.machine.rulesVersion >= wire.RulesVersion2 {
+		if inFlightWeight >= packlog.MaxInFlightWeight && h.machine.rulesVersion >= wire.RulesVersion2 {
 			inFlightWeight, inFlightWork = 0, 0
 		}
 		events := generateRequest()
 		results, scanWork := h.executeMetered(events, false)
 		all, total = append(all, results...), total+scanWork
-		inFlightWeight += weigher.ComputeWeight(h.now, eventview.ViewEventBytes(events))
+		inFlightWeight += computeWeight(events)
 		inFlightWork += scanWork
 		if inFlightWork > maxBurstScanWork {
 			h.Fatalf("scan work of a burst = %d, expected at most %d", inFlightWork, maxBurstScanWork)
@@ -216,7 +217,7 @@ func TestScansOfOtherRequestsRejectNoEvent(t *testing.T) {
 	h.expectCounts(sectionCount-2, reservation.MaxSectionCapacity, 0, 0)
 	h.closeAndDeleteShow(0)
 	h.finishReclamation()
-	if mask := h.machine.GetLargeSectionMask(); mask != 0 {
+	if mask := h.machine.GetWeightHint(); mask != 0 {
 		t.Fatalf("mask of the large sections = %#x after their deletion, expected 0", mask)
 	}
 }
@@ -340,4 +341,14 @@ func verifyRequestCost(t *testing.T, rulesVersion wire.RulesVersion, seed uint64
 		}
 	}
 	h.verifyChanges()
+}
+
+// newWeigher returns the weights of a gateway that has the machine's current hint.
+func (h *harness) newWeigher() func([]reservation.Event) int32 {
+	rules, hint := admission.New(), h.machine.GetWeightHint()
+	weighWithHint := rules.NewHintWeigher()
+	return func(events []reservation.Event) int32 {
+		eventBytes := eventview.ViewEventBytes(events)
+		return max(rules.ComputeWeight(eventBytes), weighWithHint(h.now, hint, eventBytes))
+	}
 }

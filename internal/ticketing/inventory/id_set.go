@@ -22,7 +22,7 @@ type idNode struct {
 type idSetHeader struct {
 	HasIndexedIDs    uint32 // 1 once indexIDs has run.
 	DeletedNodeCount uint32 // The nodes of deletedShowIDs. They count against reservation.TableShows.
-	// LargeSectionCounts has the number of large sections for each wire.GetSectionBitIndex.
+	// LargeSectionCounts has the number of large sections for each admission.GetSectionBitIndex.
 	LargeSectionCounts [64]int32
 }
 

@@ -1,14 +1,14 @@
-package gateway
+package admission
 
 import (
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// maxRecentScanCount bounds Weigher.recentScans.
+// maxRecentScanCount bounds scanWeigher.recentScans.
 const maxRecentScanCount = 4096
 
 // sectionScan identifies work that the state machine does at most once per second: a count of a section,
@@ -18,27 +18,17 @@ type sectionScan struct {
 	quantity      uint16
 }
 
-// Weigher computes the weights of requests. The first scan of a large section takes milliseconds, so a
+// scanWeigher finds the first scan of a large section. That takes milliseconds, so a
 // connection has one such request in flight. See journal/231-request-work-budget.md.
-type Weigher struct {
-	// LargeSectionMask is that of the primary's latest wire.GatewayStatus.
-	LargeSectionMask uint64
-
+type scanWeigher struct {
 	recentScans map[sectionScan]bool // Those of the current second.
 	second      time.Duration
 }
 
-// ComputeWeight returns the weight of a request that is admitted at now. Its events need not be valid.
-func (w *Weigher) ComputeWeight(now time.Duration, eventBytes []byte) int32 {
-	if w.LargeSectionMask == 0 {
-		return computeWeight(eventBytes)
-	}
-	return max(computeWeight(eventBytes), w.recordFirstScan(now, eventview.ViewEvents(eventBytes)))
-}
-
 // recordFirstScan returns the weight of the first new scan of a large section in events, or 0. It does not
 // record the later ones, which may exceed the request's work budget.
-func (w *Weigher) recordFirstScan(now time.Duration, events []reservation.Event) int32 {
+func (w *scanWeigher) recordFirstScan(now time.Duration, largeSectionMask uint64, eventBytes []byte) int32 {
+	events := eventview.ViewEvents(eventBytes)
 	if w.recentScans == nil || now/time.Second != w.second || len(w.recentScans) == maxRecentScanCount {
 		w.recentScans, w.second = map[sectionScan]bool{}, now/time.Second
 	}
@@ -50,10 +40,10 @@ func (w *Weigher) recordFirstScan(now time.Duration, events []reservation.Event)
 		} else if event.Operation != reservation.OperationLookupAvailability {
 			continue
 		}
-		isLarge := w.LargeSectionMask>>wire.GetSectionBitIndex(event.Show, event.Section)&1 != 0
+		isLarge := largeSectionMask>>GetSectionBitIndex(event.Show, event.Section)&1 != 0
 		if isLarge && !w.recentScans[scan] {
 			w.recentScans[scan] = true
-			return DefaultMaxInFlightWeight
+			return packlog.MaxInFlightWeight
 		}
 	}
 	return 0

@@ -1,7 +1,0 @@
-package wire
-
-// LargeSectionSeatCount is the size above which a section is in GatewayStatus.LargeSectionMask.
-const LargeSectionSeatCount = 1 << 16
-
-// GetSectionBitIndex returns the bit of a section in GatewayStatus.LargeSectionMask, from 0 to 63.
-func GetSectionBitIndex(show, section uint32) uint32 { return (show*0x9e3779b1>>26 + section) % 64 }
