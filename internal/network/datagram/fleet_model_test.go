@@ -14,6 +14,7 @@ const (
 	// modelPacketOverhead is the size of the Ethernet, IP and UDP headers.
 	modelPacketOverhead = 42
 	modelTick           = 100 * time.Microsecond
+	modelPackInterval   = 4 * time.Millisecond
 )
 
 // bottleneck is a drop-tail queue in front of a link or a CPU.
@@ -52,6 +53,8 @@ type fleetModel struct {
 	link, cpu                     bottleneck
 	delay, jitter, clusterLatency time.Duration
 	lossProbability               float64
+	// meanPackDelay is the mean of an exponential delay that the requests of one modelPackInterval share.
+	meanPackDelay time.Duration
 	// The server and the cluster are paused until these times.
 	serverResumeTime, clusterResumeTime time.Duration
 
@@ -62,6 +65,8 @@ type fleetModel struct {
 	clients []modelClient
 	meter   LoadMeter
 	result  modelResult
+	// packDelay is the delay of the current pack.
+	packDelay time.Duration
 }
 
 // modelResult describes the packets sent and the requests answered in one phase.
@@ -103,6 +108,11 @@ func (m *fleetModel) runPhase(duration time.Duration, requestsPerSecond float64)
 	m.result = modelResult{}
 	arrivalTime := m.now
 	for end := m.now + duration; m.now < end; m.now += modelTick {
+		if m.meanPackDelay > 0 && m.now%modelPackInterval == 0 {
+			// A pack cannot overtake the previous one.
+			m.packDelay = max(m.packDelay-modelPackInterval,
+				time.Duration(m.random.ExpFloat64()*float64(m.meanPackDelay)))
+		}
 		for _, event := range m.events[m.now/modelTick] {
 			event()
 		}
@@ -180,7 +190,7 @@ func (m *fleetModel) enqueueAtServer(c *modelClient, packet []byte) {
 		m.runServer(c)
 		requestCount := (c.requestByteCount + inputSize) / modelRequestSize
 		c.requestByteCount = (c.requestByteCount + inputSize) % modelRequestSize
-		replyTime := max(m.now, m.clusterResumeTime) + m.clusterLatency
+		replyTime := max(m.now, m.clusterResumeTime) + m.clusterLatency + m.packDelay
 		m.scheduleEvent(replyTime, func() { c.server.Write(m.now, make([]byte, requestCount*modelReplySize)) })
 		m.scheduleEvent(replyTime+modelTick, func() { m.runServer(c) })
 	})

@@ -106,3 +106,16 @@ func TestEarlyProbesDoNotProlongAShortStall(t *testing.T) {
 		}
 	})
 }
+
+func TestRandomLossAddsLittleToAVariableLatency(t *testing.T) {
+	model := fleetModel{cpu: newBusyCPU(), delay: 2 * time.Millisecond, meanPackDelay: 7 * time.Millisecond}
+	model.cpu.sendCost = model.cpu.packetCost * 3 / 4
+	runFleets(t, model, func(t *testing.T, m *fleetModel) {
+		healthyP99 := m.runPhase(10*time.Second, fleetRate).getP99()
+		m.lossProbability = 0.01
+		m.runPhase(time.Second, fleetRate)
+		result := m.runPhase(10*time.Second, fleetRate)
+		expectAtMost(t, "p99 divided by the healthy p99", float64(result.getP99())/float64(healthyP99), 1.5)
+		expectAtMost(t, "packets per request", result.getPacketsPerRequest(), 1.15)
+	})
+}

@@ -57,13 +57,20 @@ func (e *roundTripEstimator) getUpperBound() time.Duration {
 func (s *Stream) getProbeTimeout() time.Duration {
 	timeout := s.roundTrip.getUpperBound()
 	isCongested := s.sender.congestionWindow < initialCongestionWindow/2
-	if s.serverFlags&flagLossyPath == 0 || isCongested {
+	isEarly := s.serverFlags&flagLossyPath != 0 && !isCongested
+	if !isEarly {
 		timeout += maxAcknowledgementDelay
 	}
 	timeout = min(timeout<<s.probeCount, maxProbeTimeout)
 	// The jitter of up to a quarter is a Fibonacci hash of the connection ID, which is random, and the timer's start.
 	hash := (s.codec.connectionID + uint64(s.timerStartTime)) * 0x9e3779b97f4a7c15
-	return timeout + timeout/4*time.Duration(hash>>56)>>8
+	timeout += timeout / 4 * time.Duration(hash>>56) >> 8
+	if isEarly && s.probeCount == 0 {
+		// With 1% loss each way this timeout is part of the p99. A margin below lagDelay would let a server's own
+		// delay cause probes before the server clears flagLossyPath (journal/460-loss-between-machines.md).
+		return min(timeout, s.roundTrip.smoothed+max(2*s.roundTrip.deviation, lagDelay))
+	}
+	return timeout
 }
 
 // GetProbeDeadline returns the time at which a client calls CheckTimeout at the latest, or false
@@ -88,15 +95,18 @@ func (s *Stream) CheckTimeout(now time.Duration, isAwaitingInput bool) error {
 		return nil
 	}
 	if s.getProbeTimeout() < maxAcknowledgementDelay {
+		// Most early probes are needless and get no answer. Restarting the sample would lower the estimate.
 		s.pendingFlags |= flagEarlyProbe
+	} else {
+		// A sample runs from the last packet that its acknowledgement may answer, so it excludes the timeouts.
+		s.roundTrip.sampleTime = now
 	}
 	s.timerStartTime, s.probeCount = now, min(s.probeCount+1, maxProbeCount)
 	if s.isCheckingPath {
 		return s.queuePathProbe()
 	}
 	s.pendingFlags |= flagProbe
-	// A sample runs from the last packet that its acknowledgement may answer, so it excludes the timeouts.
-	s.isOutputProbed, s.roundTrip.sampleTime = s.sender.hasBytesInFlight(), now
+	s.isOutputProbed = s.sender.hasBytesInFlight()
 	return nil
 }
 

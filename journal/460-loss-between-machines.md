@@ -1,0 +1,37 @@
+# 460: Packet loss between machines
+
+## Problem
+
+With 1% loss on every machine, the on-sale's p99 was 1.6 to 2.0 times the healthy one; the target is 1.5. Two percent of
+the requests lose a packet, so the p99 is the median latency of those: the probe timeout, one round trip and, for a lost
+request, the whole commit. The timeout was the smoothed latency plus four deviations plus jitter, about 45 ms at a
+latency of 20 ms.
+
+## Options
+
+400,000 requests/s on 84 machines, with the variants alternating every 3 s. Cells are each second's p99 in ms. The healthy
+p99 was 35 to 48 at the end of the second run, and 38 in a run just before the first.
+
+| First early probe | Run 1, median | Run 2, seconds with loss |
+| --- | --- | --- |
+| Four deviations and jitter | 67 | 71, 76, 74, 74, 80, 77 |
+| Also while the gateway lags | 60 | |
+| Also after the client's own repeated losses | 58 | |
+| Without jitter | | 54, 59, 71, 74, 66, 68 |
+| Two deviations | | 53, 59, 76, 67, 57, 60, 65, 67 |
+| **Two deviations, without jitter** | 53 | 56, 50, 111, 68, 52, 54 |
+| One deviation, with all of the above | 54 | |
+
+The guards of rows 2 and 3 stay, because they prevent feedback loops ([290](290-datagram-loss-recovery.md)).
+
+The chosen variant failed two tests of the fleet model as it stood. With a steady latency its margin is 1 ms, so a busy
+server caused probes that sustained its own delay: p99 86 and 123 ms. The margin is now at least the 4 ms from which a
+server withdraws *lossy path*, which leaves steady latencies with the old timeout.
+
+A needless probe also restarted the round-trip sample, which lowered the estimate and caused more probes.
+
+| `TestRandomLossAddsLittleToAVariableLatency`, three seeds | p99 / healthy p99 | Packets per request |
+| --- | --- | --- |
+| Before | 1.58 to 1.79 | 1.05 |
+| The shorter timeout | 1.18 to 1.23 | 1.26 to 1.28 |
+| That, and early probes do not restart the sample | 1.22 to 1.41 | 1.13 to 1.14 |
