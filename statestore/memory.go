@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/platform/prefault"
 )
 
 const (
@@ -62,15 +64,6 @@ func zeroMemory(mapping []byte) {
 	}
 }
 
-// populateMemory makes page-aligned memory resident without changing its content.
-func populateMemory(memory []byte) {
-	// One huge page per call keeps the process's memory map lock available to others.
-	for ; len(memory) > 0; memory = memory[min(len(memory), hugePageSize):] {
-		// On failure (before Linux 5.14) the first write takes the page fault instead.
-		_ = unix.Madvise(memory[:min(len(memory), hugePageSize)], unix.MADV_POPULATE_WRITE)
-	}
-}
-
 // The prefaulter takes the pages of the lowest priority value first: an array reaches its next page
 // within milliseconds, and a snapshot is seconds away.
 const (
@@ -97,7 +90,7 @@ func (p *prefaulter) submit(memory []byte, priority int) {
 		p.isRunning = true
 		p.done.Go(func() {
 			for page := p.takePage(); page != nil; page = p.takePage() {
-				populateMemory(page)
+				prefault.PopulateMemory(page)
 			}
 		})
 	}
