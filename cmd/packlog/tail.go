@@ -91,7 +91,7 @@ func (f *tailFlags) buildConfig() (config client.SubscribeConfig, err error) {
 		AdminAddresses: f.adminAddresses, StopsAtEnd: !f.follows, AllowsStaleEnd: f.allowsStale,
 		ConsumerName: f.consumerName, Timeout: f.timeout,
 	}
-	if err := jsonapi.SetStart(&config, f.from, f.after); err != nil {
+	if err := config.SetStart(f.from, f.after); err != nil {
 		return config, fmt.Errorf("--%w", err)
 	}
 	if len(f.adminAddresses) > 0 {
@@ -130,5 +130,5 @@ func printChanges(ctx context.Context, config client.SubscribeConfig, output io.
 		return err
 	}
 	defer subscription.Close()
-	return jsonapi.WriteChanges(ctx, subscription, output)
+	return writeChanges(ctx, subscription, output, new(jsonapi.ChangeEncoder).AppendBatch)
 }

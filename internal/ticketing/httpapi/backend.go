@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -12,8 +13,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
-
-var errKeyConflict = errors.New("the Idempotency-Key was used with a different request")
 
 // Backend is the gateway: it packs a batch together with those of all other clients.
 type Backend interface {
@@ -44,7 +43,7 @@ func submitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 	switch {
 	case err != nil:
 	case reply.Status == multibatch.StatusConflict && batch.Kind == multibatch.KindKeyedRequest:
-		err = errKeyConflict
+		err = packlog.ErrKeyConflict
 	case reply.Status == multibatch.StatusTableFull, reply.Status == multibatch.StatusUnrecorded:
 		err = errors.New("the cluster has reached limits.idempotency_key_bytes and takes this write only without a key")
 	case !reply.Status.HasResults():
@@ -61,7 +60,7 @@ func submitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 	}
 	// A full table is no proof: it describes one logged copy, and the gateway may have resent the pack.
 	isNotApplied := batch.Kind == multibatch.KindQuery || errors.Is(err, gateway.ErrNotAccepted) ||
-		errors.Is(err, errKeyConflict)
+		errors.Is(err, packlog.ErrKeyConflict)
 	return nil, &client.RequestError{IsOutcomeUnknown: !isNotApplied, Cause: err}
 }
 

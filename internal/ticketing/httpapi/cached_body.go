@@ -11,6 +11,8 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/zeebo/xxh3"
+
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 )
 
 var (
@@ -59,7 +61,7 @@ func (b *cachedBody) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	if acceptsGzip(request) {
 		content, header["Content-Encoding"] = b.compressed, gzipEncoding
 	}
-	header["Content-Type"], header["Content-Length"] = jsonContentType, []string{strconv.Itoa(len(content))}
+	header["Content-Type"], header["Content-Length"] = httpjson.JSONContentType, []string{strconv.Itoa(len(content))}
 	_, _ = writer.Write(content) // A failed write means that the caller has left.
 }
 

@@ -1,74 +1,78 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"strings"
+	"slices"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
-	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
+	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 )
 
-// maxChangeStreamCount bounds the streams of one node, of which a credential may have half. Each takes one of a
-// replica's streams.
-const maxChangeStreamCount = 32
+// changeStream filters and formats the changes of one response.
+type changeStream struct {
+	httpjson.FeedStream[client.Change]
+	handler   *handler
+	show      *uint32 // nil selects all changes.
+	hasLabels bool
 
-const eventStreamType = "text/event-stream"
+	encoder jsonapi.ChangeEncoder
+	// snapshotSequence is the Result.Sequence of a lookup after the snapshot.
+	snapshotSequence *uint32
+}
 
 func (h *handler) getChanges(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error) {
 	if !principal.Role.CanReadLog() {
-		return nil, newAPIError(http.StatusForbidden, "forbidden", "role %v may not read changes", principal.Role)
+		return nil, httpjson.NewError(http.StatusForbidden, "forbidden", "role %v may not read changes", principal.Role)
 	}
-	stream := &changeStream{handler: h, principal: principal}
-	config, err := stream.parseRequest(request)
+	stream := &changeStream{handler: h}
+	stream.FeedStream = httpjson.FeedStream[client.Change]{
+		Slots: h.streamSlots, CredentialName: principal.Name,
+		IsAuthenticated: func() bool { return h.options.Credentials.IsValid(principal) },
+		Subscribe:       h.options.Subscribe, AppendBatch: stream.appendBatch,
+	}
+	query, err := stream.ParseRequest(request, "show", "labels")
 	if err != nil {
 		return nil, err
 	}
-	if err := h.streamSlots.TryAcquire(principal.Name); err != nil {
-		return nil, newAPIError(http.StatusServiceUnavailable, "overloaded",
-			"the node is at its limit of streams of changes: %v", err)
-	}
-	ctx = changestream.WithCredentialName(ctx, principal.Name)
-	if stream.subscription, err = h.options.Subscribe(ctx, config); err != nil {
-		h.streamSlots.Release(principal.Name)
+	var labelsError, showError error
+	stream.hasLabels, labelsError = httpjson.ParseBool(query, "labels", false)
+	stream.show, showError = parseNumber("show", query.Get("show"), nil)
+	if err := errors.Join(labelsError, showError); err != nil {
 		return nil, err
 	}
-	stream.nextOffset = stream.subscription.GetStartOffset()
-	return stream, nil
+	return stream, stream.Open(ctx, h.options.RequestTimeout)
 }
 
-// parseRequest sets the format and the filter of the stream, and returns its subscription's settings.
-func (s *changeStream) parseRequest(request *http.Request) (config client.SubscribeConfig, err error) {
-	query, err := parseQuery(request, "from", "after", "follow", "show", "labels", "consumer")
-	if err != nil {
-		return config, err
+func (s *changeStream) appendBatch(ctx context.Context, batch client.ChangeBatch) (err error) {
+	changes := batch.Changes
+	if s.show != nil {
+		changes = slices.DeleteFunc(changes, func(change client.Change) bool { return change.Event.Show != *s.show })
 	}
-	s.isEventStream = strings.Contains(request.Header.Get("Accept"), eventStreamType)
-	follows, followError := parseBool(query, "follow", s.isEventStream)
-	hasLabels, labelsError := parseBool(query, "labels", false)
-	show, showError := parseNumber("show", query.Get("show"), nil)
-	if err := errors.Join(checkNoEmptyValue(query), followError, labelsError, showError); err != nil {
-		return config, err
+	var labels []string
+	if s.hasLabels {
+		if labels, err = s.readLabels(ctx, changes, batch.IsSnapshot); err != nil {
+			return convertRejection(err)
+		}
 	}
-	s.show, s.hasLabels = show, hasLabels
-	config = client.SubscribeConfig{
-		StopsAtEnd: !follows, ConsumerName: query.Get("consumer"), Timeout: s.handler.options.RequestTimeout,
+	for index := range changes {
+		s.BeginEvent(changes[index].Offset.GetNext())
+		single := client.ChangeBatch{Changes: changes[index : index+1], IsSnapshot: batch.IsSnapshot}
+		s.Output = s.encoder.AppendBatch(s.Output, single)
+		if s.hasLabels && changes[index].State != 0 {
+			s.Output = jsonapi.InsertLabels(s.Output, labels[0], labels[1], labels[2])
+			labels = labels[stateread.LabelsPerSeat:]
+		}
+		s.EndEvent()
 	}
-	if err := changestream.CheckConsumerName(config.ConsumerName); err != nil && query.Has("consumer") {
-		return config, jsonapi.NewInputError("%v", err)
+	if batch.IsSnapshot && !batch.NextOffset.IsInSnapshot() {
+		s.BeginEvent(batch.NextOffset)
+		s.Output = s.encoder.AppendBatch(s.Output, client.ChangeBatch{IsSnapshot: true, NextOffset: batch.NextOffset})
+		s.EndEvent()
 	}
-	from, after := cmp.Or(query.Get("from"), "oldest"), query.Get("after")
-	if query.Has("from") && query.Has("after") {
-		return config, jsonapi.NewInputError("from and after exclude each other")
-	}
-	if resumption := request.Header.Get("Last-Event-ID"); resumption != "" {
-		from, after = resumption, ""
-	}
-	err = jsonapi.SetStart(&config, from, after)
-	s.startsAtLatest = config.Start == client.StartLatest
-	return config, err
+	return nil
 }

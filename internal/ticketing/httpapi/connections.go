@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
+
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 )
 
 // MaxRefusedConnectionCount connections beyond the limit are open at a time, each to get one response with
@@ -105,8 +107,8 @@ func answerRefusedConnections(handler http.Handler) http.Handler {
 			handler.ServeHTTP(writer, request)
 			return
 		}
-		writer.Header()["Connection"] = closeConnection
-		writeResponse(writer, nil, newAPIError(http.StatusServiceUnavailable, "overloaded",
+		writer.Header()["Connection"] = httpjson.CloseConnection
+		httpjson.WriteResponse(writer, nil, httpjson.NewError(http.StatusServiceUnavailable, "overloaded",
 			"the node is at its connection limit (gateway.max_http_connection_count or the descriptor limit)"))
 	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
@@ -25,8 +26,6 @@ const DefaultRequestTimeout = 10 * time.Second
 
 //go:embed openapi.json
 var openAPIDocument []byte
-
-var closeConnection = []string{"close"}
 
 // Options configures the API.
 type Options struct {
@@ -53,7 +52,7 @@ type handler struct {
 	importMutex sync.Mutex
 }
 
-// endpoint computes the body of a response. The body's status code is 200 unless it is a statusBody.
+// endpoint computes the body of a response. The body's status code is 200 unless it is a httpjson.StatusBody.
 // A body that is an http.Handler writes its own response.
 type endpoint func(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error)
 
@@ -91,7 +90,7 @@ func NewHandler(options Options) http.Handler {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
 	h := &handler{options: options, service: jsonapi.NewService(querySubmitter{options.Backend})}
 	h.createShowCaches()
-	h.streamSlots = changestream.NewSlots(maxChangeStreamCount, maxChangeStreamCount/2)
+	h.streamSlots = httpjson.NewStreamSlots()
 	mux := http.NewServeMux()
 	for _, route := range h.getRoutes() {
 		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
@@ -100,21 +99,21 @@ func NewHandler(options Options) http.Handler {
 				responder.ServeHTTP(writer, request)
 				return
 			}
-			writeResponse(writer, body, err)
+			httpjson.WriteResponse(writer, body, convertRejection(err))
 		})
 	}
 	mux.HandleFunc("/v1/openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header()["Content-Type"] = jsonContentType
+		writer.Header()["Content-Type"] = httpjson.JSONContentType
 		_, _ = writer.Write(openAPIDocument) // A failed write means that the caller has left.
 	})
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		writeResponse(writer, nil, newAPIError(http.StatusNotFound, "unknown_path",
+		httpjson.WriteResponse(writer, nil, httpjson.NewError(http.StatusNotFound, "unknown_path",
 			"path %q does not exist; see /v1/openapi.json", request.URL.Path))
 	})
-	protectedMux := refuseCrossOriginWrites(mux)
+	protectedMux := httpjson.RefuseCrossOriginWrites(mux)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// Only an authenticated caller may keep its connection; serveRoute removes this header.
-		writer.Header()["Connection"] = closeConnection
+		writer.Header()["Connection"] = httpjson.CloseConnection
 		protectedMux.ServeHTTP(writer, request)
 	})
 }
@@ -123,17 +122,17 @@ func (h *handler) serveRoute(route route, writer http.ResponseWriter, request *h
 	principal, err := h.options.Credentials.Authenticate([]byte(getBearerToken(request)))
 	if err != nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
-		return nil, newAPIError(http.StatusUnauthorized, "unauthenticated",
+		return nil, httpjson.NewError(http.StatusUnauthorized, "unauthenticated",
 			"the bearer token in the Authorization header is missing, unknown or revoked")
 	}
 	if !principal.Role.CanLookUp() {
-		return nil, newAPIError(http.StatusForbidden, "forbidden",
+		return nil, httpjson.NewError(http.StatusForbidden, "forbidden",
 			"credential %q has role %s, which may not use the HTTP API", principal.Name, principal.Role)
 	}
 	delete(writer.Header(), "Connection")
 	if request.Method != route.method {
 		writer.Header().Set("Allow", route.method)
-		return nil, newAPIError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %s, expected %s",
+		return nil, httpjson.NewError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %s, expected %s",
 			request.Method, route.method)
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
@@ -133,7 +134,7 @@ func TestRetryThroughAnotherGatewayReturnsTheFirstResult(t *testing.T) {
 	cluster.AdvanceTime(9 * time.Minute)
 	other.expect(200, holdPath, "key", seatsBody, first)
 	other.expect(422, holdPath, "key", strings.Replace(seatsBody, `"B"`, `"C"`, 1), "idempotency_key_conflict",
-		outcomeNotApplied)
+		httpjson.OutcomeNotApplied)
 	other.expect(200, "GET /v1/shows/1/sections/Stalls", "", "", `"held":0`)
 }
 
@@ -232,12 +233,12 @@ func TestBadInputIsNamed(t *testing.T) {
 		{400, orderID, "order-1", "order-1"},
 		{404, "Stalls", "Stall", `section \"Stall\" of show 1`},
 		{404, `"B"`, `"Z"`, `row \"Z\", seat \"3\"`},
-		{413, "{", "{" + strings.Repeat(" ", maxBodySize), "body_too_large"},
+		{413, "{", "{" + strings.Repeat(" ", httpjson.MaxBodySize), "body_too_large"},
 	} {
 		c.expect(test.statusCode, holdPath, reservation.NewID().String(),
 			strings.Replace(seatsBody, test.old, test.new, 1), test.expected)
 	}
-	c.expect(400, holdPath, strings.Repeat("k", maxKeySize+1), seatsBody, "Idempotency-Key")
+	c.expect(400, holdPath, strings.Repeat("k", httpjson.MaxKeySize+1), seatsBody, "Idempotency-Key")
 	c.expect(400, "POST /v1/requests", "1", `{"events":[]}`, "0 events")
 	c.expect(400, "POST /v1/requests", "1", `{"events":[{"operation":"lookup_show"},{}]}`, "events[0]")
 	c.expect(400, "POST /v1/requests", "1", `{"events":[{}],"Events":[]}`, "appears twice")
@@ -260,11 +261,11 @@ func TestFailuresStateTheOutcome(t *testing.T) {
 		err     error
 		outcome string
 	}{
-		{err: gateway.ErrOverloaded, outcome: outcomeNotApplied},
-		{err: gateway.ErrAborted, outcome: outcomeUnknown},
-		{reply: multibatch.Reply{Status: multibatch.StatusTableFull}, outcome: outcomeUnknown},
+		{err: gateway.ErrOverloaded, outcome: httpjson.OutcomeNotApplied},
+		{err: gateway.ErrAborted, outcome: httpjson.OutcomeUnknown},
+		{reply: multibatch.Reply{Status: multibatch.StatusTableFull}, outcome: httpjson.OutcomeUnknown},
 		{reply: multibatch.Reply{Status: multibatch.StatusApplied, Results: make([]byte, multibatch.ResultSize)},
-			outcome: outcomeUnknown},
+			outcome: httpjson.OutcomeUnknown},
 	} {
 		backend := backendFunc(func(_ multibatch.Batch, complete func(multibatch.Reply, error)) {
 			complete(test.reply, test.err)
@@ -276,7 +277,7 @@ func TestFailuresStateTheOutcome(t *testing.T) {
 		RequestTimeout: time.Millisecond,
 	})}
 	silent.expect(504, holdPath, "1", body, `"outcome":"unknown"`)
-	silent.expect(504, holdPath, "1", seatsBody, "lookup_show", outcomeNotApplied)
+	silent.expect(504, holdPath, "1", seatsBody, "lookup_show", httpjson.OutcomeNotApplied)
 }
 
 func loadCredential(t *testing.T, directory, name string) *credentials.Client {

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 )
 
 // RestrictHost refuses each request whose Host header is not an IP address, localhost or hostName.
@@ -21,8 +23,8 @@ func RestrictHost(handler http.Handler, hostName string) http.Handler {
 			handler.ServeHTTP(writer, request)
 			return
 		}
-		writer.Header()["Connection"] = closeConnection
-		writeResponse(writer, nil, newAPIError(http.StatusForbidden, "forbidden",
+		writer.Header()["Connection"] = httpjson.CloseConnection
+		httpjson.WriteResponse(writer, nil, httpjson.NewError(http.StatusForbidden, "forbidden",
 			"the Host header is %q, expected localhost or %s, because this node has no credentials", request.Host,
 			hostName))
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
@@ -48,13 +49,13 @@ func parseImportQuery(request *http.Request) (parsed importQuery, err error) {
 	if err != nil {
 		return parsed, err
 	}
-	failures, options := []error{checkNoEmptyValue(query)}, &parsed.importOptions
+	failures, options := []error{httpjson.CheckNoEmptyValue(query)}, &parsed.importOptions
 	options.Show, parsed.parseOptions.Encoding = *selector.Show, query.Get("encoding")
 	for name, target := range map[string]*bool{
 		"dry_run": &parsed.isDryRun, "paused": &options.IsPaused, "unblock": &options.Unblocks,
 		"literal_labels": &parsed.parseOptions.HasLiteralLabels,
 	} {
-		*target, err = parseBool(query, name, false)
+		*target, err = httpjson.ParseBool(query, name, false)
 		failures = append(failures, err)
 	}
 	for name, target := range map[string]**uint32{
@@ -84,7 +85,8 @@ func parseColumns(query url.Values) (map[string]string, error) {
 
 func (h *handler) postManifest(_ context.Context, request *http.Request, principal credentials.Principal) (any, error) {
 	if !principal.Role.IsPrivileged() {
-		return nil, newAPIError(http.StatusForbidden, "forbidden", "role %v may not import a manifest", principal.Role)
+		return nil, httpjson.NewError(http.StatusForbidden, "forbidden", "role %v may not import a manifest",
+			principal.Role)
 	}
 	query, err := parseImportQuery(request)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -94,7 +96,7 @@ func (h *handler) postManifest(_ context.Context, request *http.Request, princip
 		ctx, cancel := context.WithDeadline(request.Context(), deadline)
 		defer cancel()
 		body, err := h.importManifest(ctx, request, query)
-		writeResponse(writer, body, err)
+		httpjson.WriteResponse(writer, body, convertRejection(err))
 	}), err
 }
 
@@ -104,12 +106,12 @@ func (h *handler) importManifest(ctx context.Context, request *http.Request, que
 	}
 	isOnlyImport := h.importMutex.TryLock()
 	if !isOnlyImport {
-		return nil, newAPIError(http.StatusServiceUnavailable, "overloaded", "the node is running another import")
+		return nil, httpjson.NewError(http.StatusServiceUnavailable, "overloaded", "the node is running another import")
 	}
 	defer h.importMutex.Unlock()
 	parsed, err := seatimport.Parse(http.MaxBytesReader(nil, request.Body, maxManifestSize), query.parseOptions)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, convertDecodeError(err)
+		return nil, httpjson.ConvertDecodeError(err)
 	}
 	if err != nil {
 		return nil, jsonapi.NewInputError("%v", err)
@@ -127,18 +129,18 @@ func (h *handler) importManifest(ctx context.Context, request *http.Request, que
 	}
 	body.Report = &report
 	if report.TakenBlockedSeatCount+report.BlockConflictCount > 0 {
-		return statusBody{http.StatusConflict, body}, nil
+		return httpjson.StatusBody{StatusCode: http.StatusConflict, Body: body}, nil
 	}
 	return body, nil
 }
 
 // convertImportError reports an unknown outcome, because the earlier requests of the import stay applied.
 func convertImportError(err error) error {
-	converted := newAPIError(http.StatusConflict, "manifest_conflict", "%v", err)
+	converted := httpjson.NewError(http.StatusConflict, "manifest_conflict", "%v", err)
 	if errors.Is(err, client.ErrNotApplied) || errors.Is(err, client.ErrOutcomeUnknown) {
-		converted = convertError(err)
+		converted = httpjson.ConvertError(convertRejection(err))
 	}
-	converted.Outcome = outcomeUnknown
+	converted.Outcome = httpjson.OutcomeUnknown
 	return converted
 }
 

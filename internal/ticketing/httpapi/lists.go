@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
@@ -17,7 +18,7 @@ const defaultListPageSize = 100
 
 // parsePage reads the query of a list.
 func parsePage(request *http.Request) (cursor, limit uint32, err error) {
-	query, err := parseQuery(request, "cursor", "limit")
+	query, err := httpjson.ParseQuery(request, "cursor", "limit")
 	parsedCursor, cursorError := parseNumber("cursor", query.Get("cursor"), new(uint32(0)))
 	parsedLimit, limitError := parseNumber("limit", query.Get("limit"), new(uint32(defaultListPageSize)))
 	if err := errors.Join(err, cursorError, limitError); err != nil {
@@ -38,7 +39,7 @@ func (h *handler) listReservations(
 	ctx context.Context, request *http.Request, principal credentials.Principal,
 ) (any, error) {
 	if !principal.Role.CanReadLog() {
-		return nil, newAPIError(http.StatusForbidden, "forbidden",
+		return nil, httpjson.NewError(http.StatusForbidden, "forbidden",
 			"role %v may not list the reservations of a show", principal.Role)
 	}
 	show, err := parseNumber("show", request.PathValue("show"), nil)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -44,7 +45,7 @@ var annotations = map[string]object{
 	"error":              {"description": "A code of docs/http-api.md, or the Status of a rejected lookup."},
 	"outcome": {
 		"description": "Outcome of this attempt. After unknown, repeat the request with the same Idempotency-Key.",
-		"enum":        []string{outcomeNotApplied, outcomeUnknown},
+		"enum":        []string{httpjson.OutcomeNotApplied, httpjson.OutcomeUnknown},
 	},
 	"Idempotency-Key": {
 		"description": "A retry with the same key and credential returns the first result.",

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
@@ -55,7 +56,8 @@ func (b documentBuilder) addTextRoutes() {
 	call["requestBody"] = object{"required": true, "content": object{"text/csv": text}}
 	call = b.addRoute("GET /v1/changes", "getChanges", "", "from", "after", "follow", "show", "labels", "consumer")
 	call["responses"].(object)["200"] = object{
-		"description": "See docs/change-feed.md.", "content": object{"application/jsonl": text, eventStreamType: text},
+		"description": "See docs/change-feed.md.",
+		"content":     object{"application/jsonl": text, httpjson.EventStreamType: text},
 	}
 }
 
@@ -70,7 +72,7 @@ func (b documentBuilder) addWrites() {
 		call := b.addWrite("/v1/operations/"+name, "submit"+formatPascalCase(name), jsonapi.Result{},
 			object{"allOf": []object{fields}, "unevaluatedProperties": false})
 		call["responses"].(object)["4XX"] = describeBody("The event is rejected, or the request is invalid.",
-			object{"oneOf": []object{b.describeValue(jsonapi.Result{}), b.describeValue(apiError{})}})
+			object{"oneOf": []object{b.describeValue(jsonapi.Result{}), b.describeValue(httpjson.Error{})}})
 		events = append(events, b.addSchema(formatPascalCase(name)+"Event", object{
 			"allOf":                 []object{wrapSchema("operation", object{"type": "string", "const": name}), fields},
 			"unevaluatedProperties": false,
@@ -101,7 +103,7 @@ func (b documentBuilder) addRoute(methodAndPath, operationID string, response an
 	}
 	call := object{"operationId": operationID, "parameters": parameters, "responses": object{
 		"200":     describeBody("Success.", b.describeValue(response)),
-		"default": describeBody("The request has no result.", b.describeValue(apiError{})),
+		"default": describeBody("The request has no result.", b.describeValue(httpjson.Error{})),
 	}}
 	b.paths[path] = object{strings.ToLower(method): call}
 	return call

@@ -6,10 +6,10 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -21,7 +21,7 @@ func (h *handler) getReservation(ctx context.Context, request *http.Request, _ c
 	if err != nil {
 		return nil, jsonapi.NewInputError("reservation_id: %v", err)
 	}
-	if _, err := parseQuery(request); err != nil {
+	if _, err := httpjson.ParseQuery(request); err != nil {
 		return nil, err
 	}
 	return h.service.BeginRequest().GetReservation(ctx, reservationID)
@@ -39,7 +39,7 @@ func (h *handler) getSection(ctx context.Context, request *http.Request, _ crede
 	selector, query, err := parseSelector(request, "allocation", "price_level", "accessible")
 	allocation, allocationError := parseClassName(query, "allocation")
 	priceLevel, priceLevelError := parseClassName(query, "price_level")
-	isAccessible, accessibleError := parseBool(query, "accessible", false)
+	isAccessible, accessibleError := httpjson.ParseBool(query, "accessible", false)
 	if err := errors.Join(err, allocationError, priceLevelError, accessibleError); err != nil {
 		return nil, err
 	}
@@ -81,26 +81,9 @@ func (h *handler) getSeat(ctx context.Context, request *http.Request, _ credenti
 	return h.service.BeginRequest().GetSeat(ctx, selector)
 }
 
-// parseQuery rejects query parameters that are repeated or not in parameterNames.
-func parseQuery(request *http.Request, parameterNames ...string) (url.Values, error) {
-	query, err := url.ParseQuery(request.URL.RawQuery)
-	if err != nil {
-		return nil, jsonapi.NewInputError("invalid query: %v", err)
-	}
-	for name, values := range query {
-		if !slices.Contains(parameterNames, name) {
-			return nil, jsonapi.NewInputError("query parameter %q is unknown, expected one of %q", name, parameterNames)
-		}
-		if len(values) > 1 {
-			return nil, jsonapi.NewInputError("query parameter %q has the values %q, expected one", name, values)
-		}
-	}
-	return query, nil
-}
-
-// parseSelector reads the show and the section from the path, and the query as parseQuery does.
+// parseSelector reads the show and the section from the path, and the query as httpjson.ParseQuery does.
 func parseSelector(request *http.Request, parameterNames ...string) (jsonapi.Event, url.Values, error) {
-	query, err := parseQuery(request, parameterNames...)
+	query, err := httpjson.ParseQuery(request, parameterNames...)
 	if err != nil {
 		return jsonapi.Event{}, nil, err
 	}
@@ -121,25 +104,4 @@ func parseNumber(name, text string, defaultValue *uint32) (*uint32, error) {
 			uint32(math.MaxUint32))
 	}
 	return new(uint32(number)), nil
-}
-
-func parseBool(query url.Values, name string, defaultValue bool) (bool, error) {
-	switch text := query.Get(name); text {
-	case "":
-		return defaultValue, nil
-	case "true", "false":
-		return text == "true", nil
-	default:
-		return false, jsonapi.NewInputError("%s is %q, expected true or false", name, text)
-	}
-}
-
-// checkNoEmptyValue rejects a parameter whose value a script has lost, where its default would do harm.
-func checkNoEmptyValue(query url.Values) error {
-	for name := range query {
-		if query.Get(name) == "" {
-			return jsonapi.NewInputError("query parameter %q is empty", name)
-		}
-	}
-	return nil
 }

@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 )
 
 // checkRequestAge refuses a write whose timeout passed before the node read it.
 func (h *handler) checkRequestAge(ctx context.Context) error {
 	if age := getRequestAge(ctx); age > h.options.RequestTimeout {
-		return newAPIError(http.StatusGatewayTimeout, "timeout",
+		return httpjson.NewError(http.StatusGatewayTimeout, "timeout",
 			"the request arrived %v ago, which exceeds the timeout of %v", age, h.options.RequestTimeout)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 	"github.com/palomar-seats/packlog/reservation"
@@ -83,10 +84,10 @@ func (h *handler) readShowState(ctx context.Context, kind stateread.Kind, show u
 	case err != nil:
 		return answer, fmt.Errorf("read show %d: %w", show, err)
 	case answer.Status == reservation.StatusWorkLimitExceeded:
-		return answer, newAPIError(http.StatusConflict, answer.Status.String(),
+		return answer, httpjson.NewError(http.StatusConflict, answer.Status.String(),
 			"show %d has more than %d seats; read its sections in pages", show, reservation.MaxSeatMapSeatCount)
 	case answer.Status != reservation.StatusOK:
-		return answer, newAPIError(getStatusCode(answer.Status), answer.Status.String(),
+		return answer, httpjson.NewError(getStatusCode(answer.Status), answer.Status.String(),
 			"show %d: %s", show, answer.Status.GetDescription())
 	}
 	return answer, nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
@@ -27,7 +28,7 @@ func (h *handler) postRequest(
 	ctx context.Context, request *http.Request, principal credentials.Principal,
 ) (any, error) {
 	var body requestBody
-	if err := decodeBody(request, &body); err != nil {
+	if err := httpjson.DecodeBody(request, &body); err != nil {
 		return nil, err
 	}
 	results, err := h.execute(ctx, request, principal, body.Events)
@@ -41,11 +42,11 @@ func (h *handler) postOperation(
 	var operation reservation.Operation
 	name := request.PathValue("operation")
 	if operation.UnmarshalText([]byte(name)) != nil || !jsonapi.IsSupported(operation) {
-		return nil, newAPIError(http.StatusNotFound, "unknown_path",
+		return nil, httpjson.NewError(http.StatusNotFound, "unknown_path",
 			"operation %q does not exist; see /v1/openapi.json", name)
 	}
 	events := []jsonapi.Event{{Operation: operation}}
-	if err := decodeBody(request, &events[0]); err != nil {
+	if err := httpjson.DecodeBody(request, &events[0]); err != nil {
 		return nil, err
 	}
 	if events[0].Operation != operation {
@@ -56,7 +57,7 @@ func (h *handler) postOperation(
 	if err != nil {
 		return nil, err
 	}
-	return statusBody{getStatusCode(results[0].Status), &results[0]}, nil
+	return httpjson.StatusBody{StatusCode: getStatusCode(results[0].Status), Body: &results[0]}, nil
 }
 
 func (h *handler) execute(
@@ -66,12 +67,12 @@ func (h *handler) execute(
 	if err != nil {
 		return nil, err
 	}
-	if _, err := parseQuery(request); err != nil {
+	if _, err := httpjson.ParseQuery(request); err != nil {
 		return nil, err
 	}
 	var key string
 	if isWrite {
-		if key, err = parseIdempotencyKey(request.Header); err != nil {
+		if key, err = httpjson.ParseIdempotencyKey(request.Header); err != nil {
 			return nil, err
 		}
 	}
@@ -153,7 +154,7 @@ func authorize(principal credentials.Principal, events []jsonapi.Event) (isWrite
 			continue // EncodeEvents rejects an unsupported operation.
 		}
 		if !principal.Role.CanSendRequests() || operation.IsPrivileged() && !principal.Role.IsPrivileged() {
-			return false, newAPIError(http.StatusForbidden, "forbidden", "role %v may not send operation %v",
+			return false, httpjson.NewError(http.StatusForbidden, "forbidden", "role %v may not send operation %v",
 				principal.Role, operation)
 		}
 		isWrite = true

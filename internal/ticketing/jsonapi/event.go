@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/bits"
 
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -78,16 +79,11 @@ func (d *UserData) UnmarshalText(text []byte) error {
 }
 
 // InputError reports an event or a parameter that is invalid before anything is sent.
-type InputError struct {
-	Message string
-}
-
-// Error implements the error interface.
-func (e *InputError) Error() string { return e.Message }
+type InputError = httpjson.InputError
 
 // NewInputError formats an InputError.
 func NewInputError(format string, arguments ...any) error {
-	return &InputError{Message: fmt.Sprintf(format, arguments...)}
+	return httpjson.NewInputError(format, arguments...)
 }
 
 // fieldSet has one bit per field of Event, or per pair of alternatives.

@@ -1,4 +1,4 @@
-package jsonapi
+package main
 
 import (
 	"cmp"
@@ -8,16 +8,19 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/logclient"
 )
 
 // pipeSize is the largest that Linux allows by default. At peak load the lines amount to 500 MB/s,
 // and a pipe of 64 KiB would make the writer and the reader take turns.
 const pipeSize = 1 << 20
 
-// WriteChanges writes a subscription to output as JSON Lines, and returns the error that ends it.
+// writeChanges writes a subscription to output as JSON Lines, and returns the error that ends it.
 // It formats one batch while it writes the previous one.
-func WriteChanges(ctx context.Context, subscription *client.Subscription, output io.Writer) error {
+func writeChanges[C any](
+	ctx context.Context, subscription *logclient.Subscription[C], output io.Writer,
+	appendBatch func([]byte, logclient.ChangeBatch[C]) []byte,
+) error {
 	if file, isFile := output.(*os.File); isFile {
 		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETPIPE_SZ, pipeSize) // It fails if file is not a pipe.
 	}
@@ -27,14 +30,13 @@ func WriteChanges(ctx context.Context, subscription *client.Subscription, output
 	var receiveErr, writeErr error
 	go func() {
 		defer close(formatted)
-		var encoder ChangeEncoder
 		// The channel is unbuffered, so the writer has finished with the spare buffer.
 		for lines, spare := []byte(nil), []byte(nil); ; lines, spare = spare, lines {
-			var batch client.ChangeBatch
+			var batch logclient.ChangeBatch[C]
 			if batch, receiveErr = subscription.Receive(ctx); receiveErr != nil {
 				return
 			}
-			lines = encoder.AppendBatch(lines[:0], batch)
+			lines = appendBatch(lines[:0], batch)
 			subscription.Release(batch)
 			formatted <- lines
 		}

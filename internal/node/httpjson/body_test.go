@@ -1,4 +1,4 @@
-package httpapi
+package httpjson
 
 import (
 	"net/http"
@@ -19,12 +19,12 @@ func TestBodyIsIndependentOfThePreviousBody(t *testing.T) {
 		{`{"name":"f"`, "", "unexpected EOF"},
 		{`{"name":"g","name":"h"}`, "", "appears twice"},
 		{`{"other":1}`, "", "unknown field"},
-		{strings.Repeat(" ", maxBodySize) + `{}`, "", "exceeds"},
+		{strings.Repeat(" ", MaxBodySize) + `{}`, "", "exceeds"},
 	}
 	decodeName := func(body string) (string, error) {
 		var value struct{ Name string }
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(body))
-		if err := decodeBody(request, &value); err != nil {
+		if err := DecodeBody(request, &value); err != nil {
 			return "", err
 		}
 		return value.Name, nil

@@ -1,13 +1,13 @@
-package httpapi
+package httpjson
 
 import "net/http"
 
-// refuseCrossOriginWrites refuses a POST that a browser sends for a page of another origin. A listener without
+// RefuseCrossOriginWrites refuses a POST that a browser sends for a page of another origin. A listener without
 // credentials would otherwise execute it, because a text/plain POST needs no CORS preflight.
-func refuseCrossOriginWrites(handler http.Handler) http.Handler {
+func RefuseCrossOriginWrites(handler http.Handler) http.Handler {
 	protection := http.NewCrossOriginProtection()
 	protection.SetDenyHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writeResponse(writer, nil, newAPIError(http.StatusForbidden, "forbidden",
+		WriteResponse(writer, nil, NewError(http.StatusForbidden, "forbidden",
 			"cross-origin writes are refused: the Origin header is %q and the Sec-Fetch-Site header is %q",
 			request.Header.Get("Origin"), request.Header.Get("Sec-Fetch-Site")))
 	}))

@@ -1,4 +1,4 @@
-package httpapi
+package httpjson
 
 import (
 	"bytes"
@@ -11,14 +11,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 )
 
-// maxBodySize holds 64 indented events with every field.
-const maxBodySize = 128 << 10
+// MaxBodySize holds 64 indented events with every field.
+const MaxBodySize = 128 << 10
 
-// bodyDecoder keeps the buffers of decodeBody between requests.
+// bodyDecoder keeps the buffers of DecodeBody between requests.
 type bodyDecoder struct {
 	body    bytes.Buffer
 	decoder *json.Decoder // Reads body.
@@ -31,20 +29,20 @@ var bodyDecoders = sync.Pool{New: func() any {
 	return d
 }}
 
-// decodeBody decodes exactly one JSON value without unknown or repeated fields.
-func decodeBody(request *http.Request, value any) error {
+// DecodeBody decodes exactly one JSON value without unknown or repeated fields.
+func DecodeBody(request *http.Request, value any) error {
 	d := bodyDecoders.Get().(*bodyDecoder)
-	if _, err := d.body.ReadFrom(http.MaxBytesReader(nil, request.Body, maxBodySize)); err != nil {
-		return convertDecodeError(err)
+	if _, err := d.body.ReadFrom(http.MaxBytesReader(nil, request.Body, MaxBodySize)); err != nil {
+		return ConvertDecodeError(err)
 	}
 	body := bytes.TrimRight(d.body.Bytes(), " \t\r\n")
 	d.body.Truncate(len(body))
 	endOffset := d.decoder.InputOffset() + int64(len(body))
 	if err := d.decoder.Decode(value); err != nil {
-		return convertDecodeError(err)
+		return ConvertDecodeError(err)
 	}
 	if d.decoder.InputOffset() != endOffset {
-		return jsonapi.NewInputError("body has data after the JSON object")
+		return NewInputError("body has data after the JSON object")
 	}
 	// Only a decoder that has consumed its whole input is reused, so no byte reaches another request.
 	defer bodyDecoders.Put(d)
@@ -70,7 +68,7 @@ func checkUniqueFields(body []byte) error {
 			name := unescapeName(lastString)
 			isEqual := func(other []byte) bool { return bytes.EqualFold(other, name) }
 			if slices.ContainsFunc(names[findObjectStart(names)+1:], isEqual) {
-				return jsonapi.NewInputError("field %q appears twice, expected each field at most once", name)
+				return NewInputError("field %q appears twice, expected each field at most once", name)
 			}
 			names = append(names, name)
 		}
@@ -106,21 +104,21 @@ func unescapeName(quoted []byte) []byte {
 	return []byte(name)
 }
 
-func convertDecodeError(err error) error {
+func ConvertDecodeError(err error) error {
 	if sizeError, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return newAPIError(http.StatusRequestEntityTooLarge, "body_too_large", "body exceeds %d bytes", sizeError.Limit)
+		return NewError(http.StatusRequestEntityTooLarge, "body_too_large", "body exceeds %d bytes", sizeError.Limit)
 	}
 	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		if typeError.Field == "" {
-			return jsonapi.NewInputError("body is a JSON %s, expected an object", typeError.Value)
+			return NewInputError("body is a JSON %s, expected an object", typeError.Value)
 		}
-		return jsonapi.NewInputError("field %q is a JSON %s, expected %s", typeError.Field, typeError.Value,
+		return NewInputError("field %q is a JSON %s, expected %s", typeError.Field, typeError.Value,
 			describeType(typeError.Type))
 	}
 	if errors.Is(err, io.EOF) {
-		return jsonapi.NewInputError("body is empty, expected a JSON object")
+		return NewInputError("body is empty, expected a JSON object")
 	}
-	return jsonapi.NewInputError("invalid body: %s", strings.TrimPrefix(err.Error(), "json: "))
+	return NewInputError("invalid body: %s", strings.TrimPrefix(err.Error(), "json: "))
 }
 
 // describeType names a Go type in the terms of JSON.

@@ -1,0 +1,218 @@
+package httpjson
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/logclient"
+)
+
+const (
+	// MaxStreamCount bounds the streams of one node, of which a credential may have half. Each takes one of a
+	// replica's streams.
+	MaxStreamCount = 32
+	// EventStreamType is the media type of server-sent events.
+	EventStreamType = "text/event-stream"
+
+	progressInterval = time.Second
+	// streamWriteTimeout ends a stream whose receiver has stopped reading.
+	streamWriteTimeout = time.Minute
+)
+
+// Progress shows that a stream is alive, and advances the offset of a consumer whose filter selects nothing.
+type Progress struct {
+	IsProgress bool `json:"progress"`
+	// NextOffset resumes after the earlier lines. It is absent inside a snapshot.
+	NextOffset logclient.Offset `json:"next_offset,omitzero"`
+	// IsEnd marks the last line of a complete stream without follow.
+	IsEnd bool `json:"end,omitempty"`
+}
+
+// NewStreamSlots returns the limit of one node's streams.
+func NewStreamSlots() *changestream.Slots {
+	return changestream.NewSlots(MaxStreamCount, MaxStreamCount/2)
+}
+
+// FeedStream writes a subscription as JSON Lines or as server-sent events. Call ParseRequest, Open and ServeHTTP.
+type FeedStream[C any] struct {
+	Slots          *changestream.Slots
+	CredentialName string
+	// IsAuthenticated is called before each write, so that a revocation ends the stream.
+	IsAuthenticated func() bool
+	// Subscribe adds the addresses of the replicas and a credential.
+	Subscribe func(context.Context, logclient.SubscribeConfig) (*logclient.Subscription[C], error)
+	// AppendBatch appends the lines of a batch to Output, each between BeginEvent and EndEvent.
+	AppendBatch func(context.Context, logclient.ChangeBatch[C]) error
+	Output      []byte
+	// Config is set by ParseRequest.
+	Config logclient.SubscribeConfig
+
+	subscription  *logclient.Subscription[C]
+	isEventStream bool
+	nextOffset    logclient.Offset
+	hasStarted    bool // The response's header is sent.
+}
+
+// ParseRequest sets the format and Config. It returns the query, which may also have furtherParameterNames.
+func (s *FeedStream[C]) ParseRequest(request *http.Request, furtherParameterNames ...string) (url.Values, error) {
+	parameterNames := append([]string{"from", "after", "follow", "consumer"}, furtherParameterNames...)
+	query, err := ParseQuery(request, parameterNames...)
+	if err != nil {
+		return nil, err
+	}
+	s.isEventStream = strings.Contains(request.Header.Get("Accept"), EventStreamType)
+	follows, followError := ParseBool(query, "follow", s.isEventStream)
+	if err := errors.Join(CheckNoEmptyValue(query), followError); err != nil {
+		return nil, err
+	}
+	s.Config = logclient.SubscribeConfig{StopsAtEnd: !follows, ConsumerName: query.Get("consumer")}
+	if err := changestream.CheckConsumerName(s.Config.ConsumerName); err != nil && query.Has("consumer") {
+		return nil, NewInputError("%v", err)
+	}
+	from, after := cmp.Or(query.Get("from"), "oldest"), query.Get("after")
+	if query.Has("from") && query.Has("after") {
+		return nil, NewInputError("from and after exclude each other")
+	}
+	if resumption := request.Header.Get("Last-Event-ID"); resumption != "" {
+		from, after = resumption, ""
+	}
+	if err := s.Config.SetStart(from, after); err != nil {
+		return nil, NewInputError("%v", err)
+	}
+	return query, nil
+}
+
+// Open takes one of Slots and subscribes. Unless it fails, the caller must call ServeHTTP.
+func (s *FeedStream[C]) Open(ctx context.Context, timeout time.Duration) (err error) {
+	if err := s.Slots.TryAcquire(s.CredentialName); err != nil {
+		return NewError(http.StatusServiceUnavailable, "overloaded",
+			"the node is at its limit of streams of changes: %v", err)
+	}
+	s.Config.Timeout = timeout
+	s.subscription, err = s.Subscribe(changestream.WithCredentialName(ctx, s.CredentialName), s.Config)
+	if err != nil {
+		s.Slots.Release(s.CredentialName)
+		return err
+	}
+	s.nextOffset = s.subscription.GetStartOffset()
+	return nil
+}
+
+// ServeHTTP implements http.Handler. It closes the stream.
+func (s *FeedStream[C]) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	defer s.Slots.Release(s.CredentialName)
+	defer s.subscription.Close()
+	switch err := s.copyChanges(request.Context(), writer); {
+	case errors.Is(err, io.EOF):
+		s.appendProgress(true)
+	case !s.hasStarted:
+		WriteResponse(writer, nil, err)
+		return
+	default:
+		s.appendNotice("failure", logclient.Offset{}, ConvertError(err))
+	}
+	_ = s.flushOutput(writer) // A failed write means that the caller has left.
+}
+
+// copyChanges delays the header by up to progressInterval, so that a refused start has its own status code.
+func (s *FeedStream[C]) copyChanges(ctx context.Context, writer http.ResponseWriter) error {
+	progressTime := time.Now().Add(progressInterval)
+	if s.Config.Start == logclient.StartLatest {
+		s.appendProgress(false)
+	}
+	for {
+		if err := s.flushOutput(writer); err != nil {
+			return err
+		}
+		receiveContext, cancel := context.WithDeadline(ctx, progressTime)
+		batch, err := s.subscription.Receive(receiveContext)
+		cancel()
+		if err == nil {
+			err = s.consumeBatch(ctx, batch)
+		} else if errors.Is(err, context.DeadlineExceeded) && !time.Now().Before(progressTime) {
+			err = nil
+		}
+		if err != nil {
+			return err
+		}
+		if now := time.Now(); !now.Before(progressTime) {
+			progressTime = now.Add(progressInterval)
+			s.appendProgress(false)
+		}
+	}
+}
+
+func (s *FeedStream[C]) consumeBatch(ctx context.Context, batch logclient.ChangeBatch[C]) error {
+	defer s.subscription.Release(batch)
+	err := s.AppendBatch(ctx, batch)
+	if err == nil && !batch.NextOffset.IsInSnapshot() {
+		s.nextOffset = batch.NextOffset
+	}
+	return err
+}
+
+func (s *FeedStream[C]) appendProgress(isEnd bool) {
+	s.appendNotice("progress", s.nextOffset, Progress{IsProgress: true, NextOffset: s.nextOffset, IsEnd: isEnd})
+}
+
+// appendNotice appends a line that is not a change.
+func (s *FeedStream[C]) appendNotice(eventName string, nextOffset logclient.Offset, value any) {
+	if s.isEventStream {
+		s.Output = append(s.Output, "event: "+eventName+"\n"...)
+	}
+	line, _ := json.Marshal(value) // The notices always encode.
+	s.BeginEvent(nextOffset)
+	s.Output = append(append(s.Output, line...), '\n')
+	s.EndEvent()
+}
+
+// BeginEvent precedes each JSON line. The ID of a server-sent event is the offset that resumes after it.
+func (s *FeedStream[C]) BeginEvent(nextOffset logclient.Offset) {
+	if !s.isEventStream {
+		return
+	}
+	if nextOffset != (logclient.Offset{}) {
+		s.Output, _ = nextOffset.AppendText(append(s.Output, "id: "...))
+		s.Output = append(s.Output, '\n')
+	}
+	s.Output = append(s.Output, "data: "...)
+}
+
+// EndEvent follows each JSON line.
+func (s *FeedStream[C]) EndEvent() {
+	if s.isEventStream {
+		s.Output = append(s.Output, '\n')
+	}
+}
+
+func (s *FeedStream[C]) flushOutput(writer http.ResponseWriter) error {
+	if len(s.Output) == 0 {
+		return nil
+	}
+	if !s.IsAuthenticated() {
+		return NewError(http.StatusUnauthorized, "unauthenticated", "the bearer token is revoked")
+	}
+	if !s.hasStarted {
+		s.hasStarted = true
+		header := writer.Header()
+		header["Cache-Control"], header["Connection"] = NoStore, CloseConnection
+		header.Set("X-Accel-Buffering", "no")
+		header.Set("Content-Type", "application/jsonl")
+		if s.isEventStream {
+			header.Set("Content-Type", EventStreamType)
+		}
+	}
+	controller := http.NewResponseController(writer)
+	deadlineError := controller.SetWriteDeadline(time.Now().Add(streamWriteTimeout))
+	_, writeError := writer.Write(s.Output)
+	s.Output = s.Output[:0]
+	return cmp.Or(deadlineError, writeError, controller.Flush())
+}

@@ -1,0 +1,122 @@
+// Package httpjson holds what the HTTP APIs of all applications share: strict decoding, errors and their status
+// codes, and idempotency keys.
+package httpjson
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/logclient"
+)
+
+// The values of Error.Outcome.
+const (
+	OutcomeNotApplied = "not_applied"
+	OutcomeUnknown    = "unknown"
+)
+
+var (
+	// CloseConnection is the value of a Connection header.
+	CloseConnection = []string{"close"}
+	// JSONContentType is the value of a Content-Type header.
+	JSONContentType = []string{"application/json"}
+	// NoStore keeps a cache from answering a linearizable read with an earlier state.
+	NoStore = []string{"no-store"}
+)
+
+// StatusBody is a response body with its own status code.
+type StatusBody struct {
+	StatusCode int
+	Body       any
+}
+
+// Error is the body of every response that has no result.
+type Error struct {
+	statusCode int
+
+	Code    string `json:"error"`
+	Message string `json:"message"`
+	// Outcome describes this attempt only, not earlier ones with the same Idempotency-Key.
+	Outcome string `json:"outcome"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// InputError reports invalid input of a user. Its status code is 400.
+type InputError struct {
+	Message string
+}
+
+func (e *InputError) Error() string { return e.Message }
+
+// NewInputError formats an InputError.
+func NewInputError(format string, arguments ...any) error {
+	return &InputError{Message: fmt.Sprintf(format, arguments...)}
+}
+
+// IsInputError reports whether err wraps an InputError.
+func IsInputError(err error) bool {
+	_, isInputError := errors.AsType[*InputError](err)
+	return isInputError
+}
+
+// NewError formats the Error of a request that was not applied.
+func NewError(statusCode int, code, format string, arguments ...any) *Error {
+	return &Error{statusCode: statusCode, Code: code, Message: fmt.Sprintf(format, arguments...),
+		Outcome: OutcomeNotApplied}
+}
+
+// ConvertError returns the response body for err.
+func ConvertError(err error) *Error {
+	if converted, ok := errors.AsType[*Error](err); ok {
+		return converted
+	}
+	statusCode, code := http.StatusServiceUnavailable, "unavailable"
+	switch {
+	case IsInputError(err):
+		statusCode, code = http.StatusBadRequest, "invalid_request"
+	case errors.Is(err, packlog.ErrForbidden):
+		statusCode, code = http.StatusForbidden, "forbidden"
+	case errors.Is(err, packlog.ErrKeyConflict):
+		statusCode, code = http.StatusUnprocessableEntity, "idempotency_key_conflict"
+	case errors.Is(err, logclient.ErrSnapshotInterrupted):
+		statusCode, code = http.StatusGone, "snapshot_interrupted"
+	case errors.Is(err, logclient.ErrOffsetNotRetained):
+		statusCode, code = http.StatusGone, "offset_not_retained"
+	case errors.Is(err, gateway.ErrOverloaded):
+		code = "overloaded"
+	case errors.Is(err, context.DeadlineExceeded):
+		statusCode, code = http.StatusGatewayTimeout, "timeout"
+	}
+	converted := NewError(statusCode, code, "%v", err)
+	if errors.Is(err, logclient.ErrOutcomeUnknown) || errors.Is(err, packlog.ErrOutcomeUnknown) {
+		converted.Outcome = OutcomeUnknown
+		converted.Message += "; repeat the request, with the same Idempotency-Key if it had one"
+	}
+	return converted
+}
+
+// WriteResponse writes err, or else body, as JSON. The status code of body is 200 unless it is a StatusBody.
+func WriteResponse(writer http.ResponseWriter, body any, err error) {
+	statusCode := http.StatusOK
+	if err != nil {
+		converted := ConvertError(err)
+		statusCode, body = converted.statusCode, converted
+	} else if withStatus, ok := body.(StatusBody); ok {
+		statusCode, body = withStatus.StatusCode, withStatus.Body
+	}
+	writer.Header()["Content-Type"] = JSONContentType
+	writer.Header()["Cache-Control"] = NoStore
+	if statusCode >= http.StatusInternalServerError {
+		writer.Header().Set("Retry-After", "1")
+	}
+	writer.WriteHeader(statusCode)
+	encoder := json.NewEncoder(writer)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(body) // The bodies always encode, so an error means that the caller has left.
+}
