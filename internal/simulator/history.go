@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
@@ -57,10 +58,10 @@ type requestRecord struct {
 }
 
 func newHistory(limits inventory.Limits, counters *Counters) history {
-	auditStore := statestore.New(statestore.Options{ChunkSize: 1024, UseHeap: true})
+	auditStore := arraystore.New(arraystore.Options{ChunkSize: 1024, UseHeap: true})
 	return history{
 		model:           referencemodel.New(limits.ExpiredRetentionSeconds),
-		auditor:         saleaudit.New(inventory.New(auditStore, limits)),
+		auditor:         saleaudit.New(inventory.New((*statestore.Store)(auditStore), limits)),
 		sessions:        map[uint64]*sessionRecord{},
 		keyedRequests:   map[requestKey]*requestRecord{},
 		keylessRequests: map[string]*requestRecord{},

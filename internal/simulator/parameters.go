@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
@@ -196,7 +197,7 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 
 // newState returns an empty state, which needs no Close.
 func (p *parameters) newState() *replay.State {
-	store := statestore.New(statestore.Options{ChunkSize: p.chunkSize, CopyBufferLimit: 16 << 10, UseHeap: true})
-	machine := inventory.New(store, p.inventory)
+	store := arraystore.New(arraystore.Options{ChunkSize: p.chunkSize, CopyBufferLimit: 16 << 10, UseHeap: true})
+	machine := inventory.New((*statestore.Store)(store), p.inventory)
 	return &replay.State{Store: store, Inventory: machine, Executor: executor.New(store, p.session, machine)}
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/statestore"
 )
 
 // checkpointRetryTicks is the delay of a checkpoint for space after one that found the disk full.
@@ -63,7 +63,7 @@ func (c *checkpointManager) release() { c.isBusy = false }
 // writeCheckpoint stores snapshot, the state after head, while execution continues. The chunks in
 // rewrittenIDs are written even if they have not changed.
 func (c *checkpointManager) writeCheckpoint(
-	head wire.PrepareHeader, snapshot *statestore.Snapshot, rewrittenIDs ...uint64,
+	head wire.PrepareHeader, snapshot *arraystore.Snapshot, rewrittenIDs ...uint64,
 ) {
 	var manifest *storage.Manifest
 	var err error
@@ -103,7 +103,7 @@ func (c *checkpointManager) isRegularCheckpoint(head wire.PrepareHeader) bool {
 // checkpointJob belongs to WorkerCheckpoint until it completes.
 type checkpointJob struct {
 	head                wire.PrepareHeader
-	snapshot            *statestore.Snapshot
+	snapshot            *arraystore.Snapshot
 	rewrittenIDs        []uint64
 	delay, elapsedDelay time.Duration
 }
@@ -121,7 +121,7 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) (*storage.Manifest
 			writer.Pause(snapshotCopyPause)
 		}
 	}
-	writer.SpreadWrites(int64(snapshot.GetChunkCount()) * statestore.DefaultChunkSize)
+	writer.SpreadWrites(int64(snapshot.GetChunkCount()) * arraystore.DefaultChunkSize)
 	if err := snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
 		c.delayCheckpoint(job, writer)
 		if c.isCanceled.Load() {
@@ -163,7 +163,7 @@ func (c *checkpointManager) recordDamagedChunk(op, chunkID uint64) {
 }
 
 // rewriteDamagedChunks repairs the latest checkpoint from store, which must hold the committed state after head.
-func (c *checkpointManager) rewriteDamagedChunks(head *wire.PrepareHeader, store *statestore.Store) {
+func (c *checkpointManager) rewriteDamagedChunks(head *wire.PrepareHeader, store *arraystore.Store) {
 	if len(c.damagedChunkIDs) == 0 || c.tick%spaceRetryTicks != 0 {
 		return
 	}

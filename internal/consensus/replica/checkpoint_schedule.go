@@ -7,7 +7,7 @@ const (
 	maxCheckpointSlot = time.Second
 	// checkpointDelayStep is the interval at which a delayed checkpoint checks whether it is awaited.
 	checkpointDelayStep = 10 * time.Millisecond
-	// snapshotCopyPause follows each statestore.CopyBurstSize bytes, which take about 40 µs. A thread that wakes
+	// snapshotCopyPause follows each arraystore.CopyBurstSize bytes, which take about 40 µs. A thread that wakes
 	// on the CPU of an unpaused copy waits for a scheduler tick.
 	snapshotCopyPause = 250 * time.Microsecond
 )

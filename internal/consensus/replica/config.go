@@ -9,7 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 // Limits are the bounds and the packing policy of a Replica. Byte counts are decoded sizes unless
@@ -97,7 +97,7 @@ type Config struct {
 	Watermark storage.WatermarkStore
 	SpoolFile SpoolFile
 	// Store is empty, and holds all the state of Executor.
-	Store    *statestore.Store
+	Store    *arraystore.Store
 	Executor *executor.Executor
 
 	// ObserveExecution, if set, is called on the replica's thread with each prepare that is executed

@@ -10,7 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/metrics"
 	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 const (
@@ -50,7 +50,7 @@ type executionPipeline struct {
 	checkpoints *checkpointManager
 	reader      *diskReader
 	executor    *executor.Executor
-	store       *statestore.Store
+	store       *arraystore.Store
 	// changeRecorder and observeExecution are from Config, and may be nil.
 	changeRecorder   ChangeRecorder
 	observeExecution func(*wire.Prepare)
@@ -112,7 +112,7 @@ type executionOutcome struct {
 	// resultBuffer is from Config.Buffers, and holds results as far as they fit.
 	resultBuffer []byte
 	changes      any
-	snapshot     *statestore.Snapshot
+	snapshot     *arraystore.Snapshot
 	deadline     int64
 	statistics   executor.Statistics
 }

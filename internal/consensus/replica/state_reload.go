@@ -5,7 +5,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 // suspendExecution stops execution until reloadState has replaced the state.
@@ -37,7 +37,7 @@ func (e *executionPipeline) reloadState() {
 
 // loadState replaces the content of store by the checkpoint of manifest. The caller owns stateExecutor.
 func loadState(
-	files *storage.Checkpoints, manifest *storage.Manifest, store *statestore.Store, stateExecutor *executor.Executor,
+	files *storage.Checkpoints, manifest *storage.Manifest, store *arraystore.Store, stateExecutor *executor.Executor,
 ) error {
 	store.Reset()
 	if err := files.Load(manifest, store.LoadChunk); err != nil {

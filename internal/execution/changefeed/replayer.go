@@ -9,7 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 const (
@@ -93,7 +93,7 @@ func (r *replayer) loadLatestBase(stored coverage, op uint64) error {
 }
 
 func (r *replayer) loadBase(base replayBase) (err error) {
-	if err := statestore.CheckAddressSpace(reservedAddressSpaceBytes); err != nil {
+	if err := arraystore.CheckAddressSpace(reservedAddressSpaceBytes); err != nil {
 		return fmt.Errorf("%w of address space: %w", ErrBusy, err)
 	}
 	checkpoints, manifest := r.feed.options.Source.Storage.Checkpoints, base.manifest

@@ -10,7 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 const (
@@ -118,7 +118,7 @@ func BenchmarkOnSale(b *testing.B) { benchmarkSessionCounts(b, newInventory) }
 // BenchmarkSessionsOnly measures everything but the inventory.
 func BenchmarkSessionsOnly(b *testing.B) { benchmarkSessionCounts(b, newCounterMachine) }
 
-func benchmarkSessionCounts(b *testing.B, newStateMachine func(*statestore.Store) executor.StateMachine) {
+func benchmarkSessionCounts(b *testing.B, newStateMachine func(*arraystore.Store) executor.StateMachine) {
 	for _, shape := range []struct{ sessionCount, inFlightCount, taskCount int }{
 		{256, 64, 1}, {256, 64, 16}, {60_000, 1, 1}, {60_000, 1, 16}, {250_000, 1, 1},
 	} {
@@ -155,7 +155,7 @@ func BenchmarkOnSaleDuringSnapshot(b *testing.B) {
 func BenchmarkOnSaleDuringCheckpoint(b *testing.B) {
 	s := newStageTimer(newInventoryFixture(b), 60_000, 1, 1)
 	store := s.fixture.store
-	readSnapshot := func(snapshot *statestore.Snapshot) {
+	readSnapshot := func(snapshot *arraystore.Snapshot) {
 		due := time.Now()
 		snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(_ uint64, data []byte) error {
 			due = due.Add(time.Duration(len(data)) * time.Second / (256 << 20))

@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -97,7 +98,7 @@ type Executor struct {
 }
 
 // New adds the session tables to store. It panics unless limits.Validate accepts the limits.
-func New(store *statestore.Store, limits session.Limits, stateMachine StateMachine) *Executor {
+func New(store *arraystore.Store, limits session.Limits, stateMachine StateMachine) *Executor {
 	if err := limits.Validate(); err != nil {
 		panic(fmt.Sprintf("executor: invalid session limits: %v", err))
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -21,13 +22,13 @@ const startTime = int64(1_700_000_000 * time.Second)
 // event's first word, the logged time and the privilege. A repeated, skipped or
 // reordered execution therefore changes every later result.
 type counterMachine struct {
-	counter   *statestore.Array[uint64]
+	counter   *arraystore.Array[uint64]
 	timestamp int64
 	deadline  int64
 }
 
-func newCounterMachine(store *statestore.Store) executor.StateMachine {
-	return &counterMachine{counter: statestore.NewArray[uint64](store, 1, 1)}
+func newCounterMachine(store *arraystore.Store) executor.StateMachine {
+	return &counterMachine{counter: arraystore.NewArray[uint64](store, 1, 1)}
 }
 
 func (m *counterMachine) BeginPrepare(_ uint64, timestamp int64, _ wire.RulesVersion) {
@@ -121,7 +122,7 @@ func buildPacks(batches []multibatch.Batch, maxBatchCount int) (packs [][]byte) 
 type fixture struct {
 	*executor.Executor
 	t             testing.TB
-	store         *statestore.Store
+	store         *arraystore.Store
 	stateMachine  executor.StateMachine
 	op            uint64
 	now           int64
@@ -130,19 +131,19 @@ type fixture struct {
 }
 
 func newFixture(
-	t testing.TB, limits session.Limits, newStateMachine func(*statestore.Store) executor.StateMachine,
+	t testing.TB, limits session.Limits, newStateMachine func(*arraystore.Store) executor.StateMachine,
 ) *fixture {
-	return newFixtureWithStore(t, statestore.Options{}, limits, newStateMachine)
+	return newFixtureWithStore(t, arraystore.Options{}, limits, newStateMachine)
 }
 
 func newFixtureWithStore(
-	t testing.TB, options statestore.Options, limits session.Limits,
-	newStateMachine func(*statestore.Store) executor.StateMachine,
+	t testing.TB, options arraystore.Options, limits session.Limits,
+	newStateMachine func(*arraystore.Store) executor.StateMachine,
 ) *fixture {
 	if options.UseHeap {
 		limits.CriticalKeyBytes = 1 << 16 // The default would allocate 2 GiB.
 	}
-	store := statestore.New(options)
+	store := arraystore.New(options)
 	t.Cleanup(store.Close)
 	stateMachine := newStateMachine(store)
 	return &fixture{
@@ -247,7 +248,7 @@ func (f *fixture) openSessions(firstIndex, count int) (ids []uint64) {
 // checkpoint is the chunks of all committed snapshots by ID.
 type checkpoint map[uint64][]byte
 
-func (c checkpoint) addSnapshot(snapshot *statestore.Snapshot) {
+func (c checkpoint) addSnapshot(snapshot *arraystore.Snapshot) {
 	snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
 		c[id] = bytes.Clone(data)
 		return nil

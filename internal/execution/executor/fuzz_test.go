@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
@@ -88,9 +89,9 @@ func (i *fuzzInput) takeBatch(sessions []uint64) multibatch.Batch {
 func newTinyFixture(t *testing.T) *fixture {
 	limits := session.Limits{MaxSessionCount: 3, IdleTimeout: time.Minute, ReplyCacheBytes: 3000,
 		KeyWindow: 5 * time.Second, KeyTableBytes: 1000}
-	return newFixtureWithStore(t, statestore.Options{ChunkSize: 256, UseHeap: true}, limits,
-		func(store *statestore.Store) executor.StateMachine {
-			machine := inventory.New(store, inventory.Limits{
+	return newFixtureWithStore(t, arraystore.Options{ChunkSize: 256, UseHeap: true}, limits,
+		func(store *arraystore.Store) executor.StateMachine {
+			machine := inventory.New((*statestore.Store)(store), inventory.Limits{
 				MaxSeatCount: 200, MaxSectionCount: 5, MaxTicketCount: 20, MaxExpiredTicketCount: 4,
 				ExpiredRetentionSeconds: 3, SweepBudget: 1,
 			})

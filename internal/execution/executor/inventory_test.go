@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
@@ -155,11 +156,11 @@ func TestExecutionAllocatesOnlyResultPacks(t *testing.T) {
 }
 
 func TestStatisticsListEveryTable(t *testing.T) {
-	store := statestore.New(statestore.Options{})
+	store := arraystore.New(arraystore.Options{})
 	defer store.Close()
 	limits := session.NewDefaultLimits()
 	statistics := executor.New(store, limits,
-		inventory.New(store, inventory.Limits{MaxSeatCount: 1000})).GetStatistics()
+		inventory.New((*statestore.Store)(store), inventory.Limits{MaxSeatCount: 1000})).GetStatistics()
 	tables := statistics.Tables.CopyEntries()
 	for _, expected := range []statestore.TableUsage{
 		{Name: "sessions", Limit: uint64(limits.MaxSessionCount)}, {Name: "tickets", Limit: 1000},

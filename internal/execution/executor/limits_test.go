@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
@@ -24,8 +25,8 @@ type raiseFixture struct {
 func newRaiseFixture(t *testing.T) *raiseFixture {
 	limits := newSmallLimits()
 	limits.IsRaisable, limits.OverflowSessionCount, limits.ReplyCacheBytes, limits.IdleTimeout = true, 16, 0, time.Hour
-	f := newFixture(t, limits, func(store *statestore.Store) executor.StateMachine {
-		return inventory.New(store, inventory.Limits{MaxSeatCount: 4096})
+	f := newFixture(t, limits, func(store *arraystore.Store) executor.StateMachine {
+		return inventory.New((*statestore.Store)(store), inventory.Limits{MaxSeatCount: 4096})
 	})
 	f.rulesVersion = wire.RulesVersion1
 	return &raiseFixture{fixture: f, adminSession: f.openSessions(0, 1)[0]}

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/statestore"
 )
@@ -51,9 +52,10 @@ func TestPipelinedStagesMatchSerialExecution(t *testing.T) {
 			MaxSessionCount: 2 * clientCount, IdleTimeout: 20 * time.Second, ReplyCacheBytes: 1 << 20,
 			KeyWindow: 5 * time.Second, KeyTableBytes: 1 << 16,
 		}
-		return newFixtureWithStore(t, statestore.Options{UseHeap: true, ChunkSize: 4096}, limits,
-			func(store *statestore.Store) executor.StateMachine {
-				return inventory.New(store, inventory.Limits{MaxSeatCount: 8 * seatsPerSection, MaxSectionCount: 8})
+		return newFixtureWithStore(t, arraystore.Options{UseHeap: true, ChunkSize: 4096}, limits,
+			func(store *arraystore.Store) executor.StateMachine {
+				return inventory.New((*statestore.Store)(store),
+					inventory.Limits{MaxSeatCount: 8 * seatsPerSection, MaxSectionCount: 8})
 			})
 	}
 	serial, pipelined := newHeapFixture(), newHeapFixture()

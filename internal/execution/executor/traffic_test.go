@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
@@ -19,8 +20,8 @@ const (
 	seatsPerSection = 1000
 )
 
-func newInventory(store *statestore.Store) executor.StateMachine {
-	return inventory.New(store, inventory.Limits{})
+func newInventory(store *arraystore.Store) executor.StateMachine {
+	return inventory.New((*statestore.Store)(store), inventory.Limits{})
 }
 
 type heldSeat struct {

@@ -11,28 +11,29 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
 // State is one copy of the replicated state. One goroutine uses it.
 type State struct {
-	Store     *statestore.Store
+	Store     *arraystore.Store
 	Executor  *executor.Executor
 	Inventory *inventory.Machine
 	// Head is the last prepare that Apply executed, or the head of the checkpoint.
 	Head wire.PrepareHeader
 }
 
-// NewState returns the state at op 0, or statestore.ErrAddressSpace. The caller must Close it.
+// NewState returns the state at op 0, or arraystore.ErrAddressSpace. The caller must Close it.
 func NewState(limits config.Limits) (state *State, err error) {
-	store := statestore.New(statestore.Options{})
+	store := arraystore.New(arraystore.Options{})
 	err = store.Reserve(func() { state = newStateInStore(store, limits) })
 	return state, err
 }
 
-func newStateInStore(store *statestore.Store, limits config.Limits) *State {
-	machine := inventory.New(store, inventory.Limits{
+func newStateInStore(store *arraystore.Store, limits config.Limits) *State {
+	machine := inventory.New((*statestore.Store)(store), inventory.Limits{
 		MaxSeatCount:     limits.MaxSeatCount,
 		SeatCountCeiling: inventory.GetSeatCountCeiling(limits.MaxSeatCount),
 	})

@@ -7,7 +7,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 // Half of 100,000 writes per second can be confirms. The rate and the sizes are divided by scale, because the
@@ -16,7 +16,7 @@ func TestDefaultLimitsKeepTheKeysOf50000ConfirmsPerSecond(t *testing.T) {
 	const scale, preparesPerSecond = 20, 100
 	limits := NewDefaultLimits()
 	limits.KeyTableBytes, limits.CriticalKeyBytes = limits.KeyTableBytes/scale, DefaultCriticalKeyBytes/scale
-	store := statestore.New(statestore.Options{})
+	store := arraystore.New(arraystore.Options{})
 	defer store.Close()
 	table, random := NewKeyTable(store, limits), rand.New(rand.NewPCG(1, 1))
 	results := make([]byte, multibatch.ResultSize)

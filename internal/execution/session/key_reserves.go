@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -44,7 +45,7 @@ var reserveNames = [reserveCount]string{
 	reserveAdmin:    "admin_key_bytes",
 }
 
-func newKeyReserves(store *statestore.Store, limits Limits) (reserves [reserveCount]keyRing) {
+func newKeyReserves(store *arraystore.Store, limits Limits) (reserves [reserveCount]keyRing) {
 	overflowIDs := [3]uint32{arrayOverflowKeyHeader, arrayOverflowKeyCells, arrayOverflowKeyBuckets}
 	overflowBytes := cmp.Or(limits.OverflowKeyBytes, DefaultOverflowKeyBytes)
 	reserves[reserveOverflow] = newKeyRing(store, overflowIDs, overflowBytes, 1)

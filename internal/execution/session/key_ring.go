@@ -5,7 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
-	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 const (
@@ -38,9 +38,9 @@ type keyHeader struct {
 // keyRing stores entries that expire in insertion order. A bucket's chain runs from newer
 // to older positions and ends at the oldest one, so eviction unlinks nothing.
 type keyRing struct {
-	headers *statestore.Array[keyHeader]
-	cells   *statestore.Array[keyCell]
-	buckets *statestore.Array[uint64] // Position of the newest entry plus one.
+	headers *arraystore.Array[keyHeader]
+	cells   *arraystore.Array[keyCell]
+	buckets *arraystore.Array[uint64] // Position of the newest entry plus one.
 	// The ring's part of those arrays.
 	headerIndex              int
 	firstCell, cellCount     int
@@ -50,12 +50,12 @@ type keyRing struct {
 func countKeyBuckets(cellCount int) int { return max(1, cellCount/cellsPerBucket) }
 
 // newKeyRing creates arrays that ringCount rings with byteCount in all can share. The ring has all of them.
-func newKeyRing(store *statestore.Store, arrayIDs [3]uint32, byteCount int64, ringCount int) keyRing {
+func newKeyRing(store *arraystore.Store, arrayIDs [3]uint32, byteCount int64, ringCount int) keyRing {
 	cellCount := int(byteCount / keyCellSize)
 	return keyRing{
-		headers:   statestore.NewArray[keyHeader](store, arrayIDs[0], ringCount),
-		cells:     statestore.NewArray[keyCell](store, arrayIDs[1], cellCount),
-		buckets:   statestore.NewArray[uint64](store, arrayIDs[2], countKeyBuckets(cellCount)+ringCount-1),
+		headers:   arraystore.NewArray[keyHeader](store, arrayIDs[0], ringCount),
+		cells:     arraystore.NewArray[keyCell](store, arrayIDs[1], cellCount),
+		buckets:   arraystore.NewArray[uint64](store, arrayIDs[2], countKeyBuckets(cellCount)+ringCount-1),
 		cellCount: cellCount, bucketCount: countKeyBuckets(cellCount),
 	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 // KeyRetentionMargin is added to Limits.KeyWindow, so that a retry that arrives at the end of the window finds
@@ -16,7 +16,7 @@ const KeyRetentionMargin = 2 * multibatch.MaxWriteAge
 // the main rings have no space for. BeginPrepare precedes the other calls of each prepare.
 type KeyTable struct {
 	limits Limits // As configured.
-	raises *statestore.Array[keyRaises]
+	raises *arraystore.Array[keyRaises]
 	// rings are the main rings: that of the configured limit, and a part of extension for each raise.
 	rings        []keyRing
 	extension    keyRing
@@ -40,13 +40,13 @@ func (t *KeyTable) HasRecentRefusal() bool {
 }
 
 // NewKeyTable adds the arrays of a key table to store. The limits must be valid.
-func NewKeyTable(store *statestore.Store, limits Limits) *KeyTable {
+func NewKeyTable(store *arraystore.Store, limits Limits) *KeyTable {
 	mainIDs := [3]uint32{arrayKeyHeader, arrayKeyCells, arrayKeyBuckets}
 	extensionIDs := [3]uint32{arrayExtensionKeyHeaders, arrayExtensionKeyCells, arrayExtensionKeyBuckets}
 	extensionBytes := limits.getCeilings().KeyTableBytes - limits.KeyTableBytes/keyCellSize*keyCellSize
 	return &KeyTable{
 		limits:    limits,
-		raises:    statestore.NewArray[keyRaises](store, arrayKeyRaises, 1),
+		raises:    arraystore.NewArray[keyRaises](store, arrayKeyRaises, 1),
 		window:    int64(limits.KeyWindow),
 		rings:     []keyRing{newKeyRing(store, mainIDs, limits.KeyTableBytes, 1)},
 		extension: newKeyRing(store, extensionIDs, extensionBytes, maxKeyRaiseCount),

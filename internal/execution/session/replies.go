@@ -5,7 +5,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
-	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 const (
@@ -30,8 +30,8 @@ type ReplyLocation struct {
 // array, so another goroutine may use Replies while the Table admits later requests. It must handle
 // the requests in the order of their admission.
 type Replies struct {
-	inlineAreas *statestore.Array[[inlineAreaSize]byte] // By session slot.
-	segments    *statestore.Array[[segmentSize]byte]
+	inlineAreas *arraystore.Array[[inlineAreaSize]byte] // By session slot.
+	segments    *arraystore.Array[[segmentSize]byte]
 }
 
 func (r *Replies) getEntries(location ReplyLocation) []byte {

@@ -1,6 +1,6 @@
 package session
 
-import "github.com/palomar-seats/packlog/statestore"
+import "github.com/palomar-seats/packlog/internal/storage/arraystore"
 
 const (
 	// One unused segment per sessionsPerSpareSegment sessions is kept resident, within these limits.
@@ -44,20 +44,20 @@ type cacheHeader struct {
 // session's reservation; any other is charged to the shared budget.
 type replyCache struct {
 	spareSegmentCount int
-	headers           *statestore.Array[cacheHeader]
-	segmentHeaders    *statestore.Array[segmentHeader]
+	headers           *arraystore.Array[cacheHeader]
+	segmentHeaders    *arraystore.Array[segmentHeader]
 	replies           Replies // Only to prefault its arrays.
 	maxChargedCount   uint32
 }
 
-func newReplyCache(store *statestore.Store, ceilings Limits) replyCache {
+func newReplyCache(store *arraystore.Store, ceilings Limits) replyCache {
 	segmentCount := int(ceilings.ReplyCacheBytes/segmentSize) + ceilings.getSlotCount()
 	return replyCache{
-		headers:        statestore.NewArray[cacheHeader](store, arrayCacheHeader, 1),
-		segmentHeaders: statestore.NewArray[segmentHeader](store, arraySegmentHeaders, segmentCount),
+		headers:        arraystore.NewArray[cacheHeader](store, arrayCacheHeader, 1),
+		segmentHeaders: arraystore.NewArray[segmentHeader](store, arraySegmentHeaders, segmentCount),
 		replies: Replies{
-			inlineAreas: statestore.NewArray[[inlineAreaSize]byte](store, arrayInlineReplies, ceilings.getSlotCount()),
-			segments:    statestore.NewArray[[segmentSize]byte](store, arraySegments, segmentCount),
+			inlineAreas: arraystore.NewArray[[inlineAreaSize]byte](store, arrayInlineReplies, ceilings.getSlotCount()),
+			segments:    arraystore.NewArray[[segmentSize]byte](store, arraySegments, segmentCount),
 		},
 	}
 }

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
-	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
-func getBucketIndex(buckets *statestore.Array[link], secretHash *multibatch.SecretHash) int {
+func getBucketIndex(buckets *arraystore.Array[link], secretHash *multibatch.SecretHash) int {
 	return int(binary.LittleEndian.Uint64(secretHash[:]) % uint64(buckets.GetMaxLength()))
 }
 
@@ -20,7 +20,7 @@ func (t *Table) findSecret(secretHash *multibatch.SecretHash) link {
 	return slot
 }
 
-func (t *Table) findSecretIn(buckets *statestore.Array[link], secretHash *multibatch.SecretHash) link {
+func (t *Table) findSecretIn(buckets *arraystore.Array[link], secretHash *multibatch.SecretHash) link {
 	slot := *buckets.Get(getBucketIndex(buckets, secretHash))
 	for slot != 0 && *t.secrets.Get(slot.getIndex()) != *secretHash {
 		slot = t.records.Get(slot.getIndex()).next
@@ -38,7 +38,7 @@ func (t *Table) mutateBucket(index int, secretHash *multibatch.SecretHash) *link
 }
 
 // getBuckets returns the buckets for the slots of the configured limit and of the overflow sessions.
-func (t *Table) getBuckets() *statestore.Array[link] {
+func (t *Table) getBuckets() *arraystore.Array[link] {
 	if t.headers.Get(0).hasWideBuckets {
 		return t.wideBuckets
 	}

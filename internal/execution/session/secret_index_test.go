@@ -7,11 +7,11 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 func newSmallTable(t testing.TB, rulesVersion wire.RulesVersion) *Table {
-	store := statestore.New(statestore.Options{})
+	store := arraystore.New(arraystore.Options{})
 	t.Cleanup(store.Close)
 	limits := NewDefaultLimits()
 	limits.MaxSessionCount = 2

@@ -3,7 +3,7 @@ package session
 import (
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 // A session ID is a registration serial number, from 1, above the index of its slot.
@@ -51,39 +51,39 @@ type Request struct {
 // Table is the session table. BeginPrepare precedes the other calls of each prepare.
 type Table struct {
 	limits          Limits // As configured.
-	raisedLimits    *statestore.Array[raisedLimits]
+	raisedLimits    *arraystore.Array[raisedLimits]
 	maxSessionCount int // The current limit.
 	idleTimeout     int64
-	headers         *statestore.Array[tableHeader]
-	records         *statestore.Array[record]
-	secrets         *statestore.Array[multibatch.SecretHash]
-	buckets         *statestore.Array[link] // By secret hash.
+	headers         *arraystore.Array[tableHeader]
+	records         *arraystore.Array[record]
+	secrets         *arraystore.Array[multibatch.SecretHash]
+	buckets         *arraystore.Array[link] // By secret hash.
 	// wideBuckets replaces buckets if that has fewer entries than there are overflow sessions.
-	wideBuckets *statestore.Array[link]
+	wideBuckets *arraystore.Array[link]
 	// extendedBuckets replaces buckets, whose number is fixed, for the slots of a raised limit.
-	extendedBuckets *statestore.Array[link]
+	extendedBuckets *arraystore.Array[link]
 	cache           replyCache
-	overflowIDs     *statestore.Array[uint64]
+	overflowIDs     *arraystore.Array[uint64]
 	now             int64
 	hasOverflow     bool // False under wire.RulesVersion0.
 }
 
 // NewTable adds the arrays of a session table to store. The limits must be valid.
-func NewTable(store *statestore.Store, limits Limits) *Table {
+func NewTable(store *arraystore.Store, limits Limits) *Table {
 	ceilings := limits.getCeilings()
 	extendedSlotCount := max(1, ceilings.getSlotCount()-limits.getSlotCount())
 	return &Table{
 		limits:          limits,
-		raisedLimits:    statestore.NewArray[raisedLimits](store, arrayRaisedLimits, 1),
-		extendedBuckets: statestore.NewArray[link](store, arrayExtendedSecretBuckets, extendedSlotCount),
+		raisedLimits:    arraystore.NewArray[raisedLimits](store, arrayRaisedLimits, 1),
+		extendedBuckets: arraystore.NewArray[link](store, arrayExtendedSecretBuckets, extendedSlotCount),
 		idleTimeout:     int64(limits.IdleTimeout),
-		headers:         statestore.NewArray[tableHeader](store, arrayTableHeader, 1),
-		records:         statestore.NewArray[record](store, arraySessions, ceilings.getSlotCount()),
-		secrets:         statestore.NewArray[multibatch.SecretHash](store, arraySecrets, ceilings.getSlotCount()),
-		buckets:         statestore.NewArray[link](store, arraySecretBuckets, limits.MaxSessionCount),
-		wideBuckets:     statestore.NewArray[link](store, arrayWideSecretBuckets, 2*limits.getOverflowSessionCount()),
+		headers:         arraystore.NewArray[tableHeader](store, arrayTableHeader, 1),
+		records:         arraystore.NewArray[record](store, arraySessions, ceilings.getSlotCount()),
+		secrets:         arraystore.NewArray[multibatch.SecretHash](store, arraySecrets, ceilings.getSlotCount()),
+		buckets:         arraystore.NewArray[link](store, arraySecretBuckets, limits.MaxSessionCount),
+		wideBuckets:     arraystore.NewArray[link](store, arrayWideSecretBuckets, 2*limits.getOverflowSessionCount()),
 		cache:           newReplyCache(store, ceilings),
-		overflowIDs:     statestore.NewArray[uint64](store, arrayOverflowSessions, limits.getOverflowSessionCount()),
+		overflowIDs:     arraystore.NewArray[uint64](store, arrayOverflowSessions, limits.getOverflowSessionCount()),
 	}
 }
 

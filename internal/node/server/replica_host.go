@@ -16,9 +16,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
-	"github.com/palomar-seats/packlog/statestore"
 )
 
 // checkpointBytesPerSecond leaves most of the disk to the log.
@@ -34,7 +34,7 @@ type replicaHost struct {
 	loop              *eventloop.Loop
 	storage           *storage.Storage
 	spoolFile         *vfs.TemporaryFile
-	store             *statestore.Store
+	store             *arraystore.Store
 	core              *replica.Replica
 	history           *replay.Source
 	feed              *changefeed.Feed

@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
@@ -55,11 +56,11 @@ func New(t Scope) *Cluster { return NewWithRules(t, wire.LatestRulesVersion) }
 
 // NewWithRules is New for a cluster that has not started the latest rules.
 func NewWithRules(t Scope, rulesVersion wire.RulesVersion) *Cluster {
-	store := statestore.New(statestore.Options{})
+	store := arraystore.New(arraystore.Options{})
 	t.Cleanup(store.Close)
 	c := &Cluster{
 		executor: executor.New(store, session.NewDefaultLimits(),
-			inventory.New(store, inventory.Limits{MaxSeatCount: 1 << 20})),
+			inventory.New((*statestore.Store)(store), inventory.Limits{MaxSeatCount: 1 << 20})),
 		builder: multibatch.NewPackBuilder(multibatch.MaxPackSize),
 		header:  wire.PrepareHeader{Timestamp: StartTime.UnixNano(), RulesVersion: rulesVersion},
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/statestore"
@@ -21,7 +22,7 @@ import (
 type benchmarkMachine struct {
 	*Machine
 	testing.TB
-	store     *statestore.Store
+	store     *arraystore.Store
 	now       time.Duration
 	random    *rand.Rand
 	events    []reservation.Event
@@ -33,10 +34,11 @@ type benchmarkMachine struct {
 }
 
 func newBenchmarkMachine(b testing.TB) *benchmarkMachine {
-	store := statestore.New(statestore.Options{})
+	store := arraystore.New(arraystore.Options{})
 	b.Cleanup(store.Close)
 	return &benchmarkMachine{
-		Machine: New(store, Limits{}), TB: b, store: store, now: startTime, random: rand.New(rand.NewPCG(1, 2)),
+		Machine: New((*statestore.Store)(store), Limits{}), TB: b, store: store, now: startTime,
+		random: rand.New(rand.NewPCG(1, 2)),
 		events: make([]reservation.Event, 0, 8192), results: make([]reservation.Result, 8192),
 	}
 }

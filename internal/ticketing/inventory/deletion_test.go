@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/statestore"
@@ -241,9 +242,10 @@ func TestDeletionIsSpreadOverPrepares(t *testing.T) {
 
 // RulesVersion0 leaves unaligned ranges of section indexes, abandoned slots and no seat counts.
 func TestShowsOfRulesVersion0CanBeDeleted(t *testing.T) {
-	store := statestore.New(statestore.Options{})
+	store := arraystore.New(arraystore.Options{})
 	defer store.Close()
-	h := &harness{TB: t, now: startTime, store: store, machine: New(store, Limits{MaxSeatCount: 1000})}
+	h := &harness{TB: t, now: startTime, store: store,
+		machine: New((*statestore.Store)(store), Limits{MaxSeatCount: 1000})}
 	h.machine.BeginPrepare(0, int64(h.now), wire.RulesVersion0)
 	for show := range uint32(2) {
 		h.expectOK(reservation.NewCreateShow(show, 0), reservation.NewCreateSection(show, 2, 100))

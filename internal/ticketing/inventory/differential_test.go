@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
@@ -22,7 +23,7 @@ const startTime = 1_800_000_000 * time.Second
 // harness runs every request on a Machine and on the reference model, and requires equal results.
 type harness struct {
 	testing.TB
-	store     *statestore.Store
+	store     *arraystore.Store
 	chunkSize int
 	machine   *Machine
 	reference *referencemodel.Model // nil if the inventory is too large for the model.
@@ -56,8 +57,8 @@ func newHarnessWithChunkSize(t testing.TB, limits Limits, chunkSize int) *harnes
 }
 
 func (h *harness) openMachine(limits Limits) {
-	h.store = statestore.New(statestore.Options{ChunkSize: h.chunkSize})
-	h.machine = New(h.store, limits)
+	h.store = arraystore.New(arraystore.Options{ChunkSize: h.chunkSize})
+	h.machine = New((*statestore.Store)(h.store), limits)
 	h.machine.SetChangeRecording(true)
 }
 

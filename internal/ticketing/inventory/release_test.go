@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
@@ -128,7 +129,7 @@ func (g *frozenGenerator) observeResults(events []reservation.Event, results []r
 }
 
 // digestState hashes the chunks that are not all zero, as the state hash of a checkpoint does.
-func digestState(t *testing.T, digest hash.Hash, store *statestore.Store, chunks map[uint64][]byte) {
+func digestState(t *testing.T, digest hash.Hash, store *arraystore.Store, chunks map[uint64][]byte) {
 	snapshot := store.BeginSnapshot()
 	require.NoError(t, snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
 		chunks[id] = slices.Clone(data)
@@ -150,9 +151,9 @@ func replayFrozenTraffic(t *testing.T, seed uint64, rulesVersion wire.RulesVersi
 	if seed%4 == 0 { // The traffic reaches these limits.
 		limits.MaxSeatCount, limits.MaxSectionCount, limits.MaxTicketCount, limits.MaxExpiredTicketCount = 512, 7, 60, 5
 	}
-	store, chunks := statestore.New(statestore.Options{ChunkSize: 1024}), map[uint64][]byte{}
+	store, chunks := arraystore.New(arraystore.Options{ChunkSize: 1024}), map[uint64][]byte{}
 	defer store.Close()
-	machine, now := New(store, limits), 1_800_000_000*time.Second
+	machine, now := New((*statestore.Store)(store), limits), 1_800_000_000*time.Second
 	machine.SetChangeRecording(true)
 	events := g.generateSetup()
 	for op := range uint64(600) {

@@ -9,7 +9,7 @@ import (
 // table is an array whose writes can be rolled back while a linked chain executes. Every write
 // goes through mutate, so a rollback restores every counter and index without knowing any rule.
 type table[T any] struct {
-	array    *statestore.Array[T]
+	array    statestore.Array[T]
 	elements []T // For reading only.
 	tableWriter
 }
@@ -32,8 +32,8 @@ type tableFactory struct {
 func newTable[T any](factory *tableFactory, length int) table[T] {
 	factory.lastID++
 	array := statestore.NewArray[T](factory.store, factory.lastID, length)
-	return table[T]{array: array, elements: array.GetRange(0, length), tableWriter: tableWriter{
-		guard: array.WriteGuard,
+	return table[T]{array: *array, elements: array.GetRange(0, length), tableWriter: tableWriter{
+		guard: array.GetWriteGuard(),
 		undo:  factory.undo,
 		mutateBytes: func(index uint32) []byte {
 			element := array.Mutate(int(index))

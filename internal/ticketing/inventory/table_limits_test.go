@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/statestore"
 )
@@ -132,9 +133,9 @@ func TestEveryTableCanBeRaisedToItsCeiling(t *testing.T) {
 
 func TestRangeAllocatorNeverOverlapsAndMergesEverything(t *testing.T) {
 	const unitCount = 4096
-	store, random := statestore.New(statestore.Options{}), rand.New(rand.NewPCG(1, 1))
+	store, random := arraystore.New(arraystore.Options{}), rand.New(rand.NewPCG(1, 1))
 	defer store.Close()
-	allocator := newRangeAllocator(&tableFactory{store: store, undo: &undoLog{}}, unitCount)
+	allocator := newRangeAllocator(&tableFactory{store: (*statestore.Store)(store), undo: &undoLog{}}, unitCount)
 	var ranges []groupRange
 	var isUsed [unitCount]bool
 	var end, usedCount uint32

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
 	"github.com/palomar-seats/packlog/reservation"
@@ -20,9 +21,9 @@ var seedCount = flag.Uint64("seed-count", 300, "number of seeds of TestRandomTra
 func auditRandomTraffic(seed uint64, rulesVersion wire.RulesVersion) (violations []Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	generator := referencemodel.NewGenerator(random, referencemodel.NewRandomGeneratorOptions(random))
-	store := statestore.New(statestore.Options{ChunkSize: 1024})
+	store := arraystore.New(arraystore.Options{ChunkSize: 1024})
 	defer store.Close()
-	auditor := New(inventory.New(store, inventory.Limits{
+	auditor := New(inventory.New((*statestore.Store)(store), inventory.Limits{
 		MaxSeatCount: 4096, ExpiredRetentionSeconds: 1 + random.IntN(6), SweepBudget: 1 + random.IntN(8),
 	}))
 	requests, now := [][]reservation.Event{generator.GenerateSetup()}, 1_800_000_000*time.Second

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/statestore"
@@ -125,7 +126,7 @@ type search struct {
 	alphabet []*step
 	// The history starts under initialRules, and upgradeStep starts checkedRules.
 	initialRules, checkedRules wire.RulesVersion
-	store                      *statestore.Store
+	store                      *arraystore.Store
 	machine                    *inventory.Machine
 	historyCount               int
 	violations                 [][]string
@@ -207,9 +208,10 @@ func (s *search) extendHistory(history []*step, depth int) {
 }
 
 func runSearch(t *testing.T, alphabet []*step, initialRules, checkedRules wire.RulesVersion, depth int) [][]string {
-	store := statestore.New(statestore.Options{ChunkSize: 256, UseHeap: true})
+	store := arraystore.New(arraystore.Options{ChunkSize: 256, UseHeap: true})
 	defer store.Close()
-	machine := inventory.New(store, inventory.Limits{MaxSeatCount: 256, MaxSectionCount: 2 * showCount})
+	machine := inventory.New((*statestore.Store)(store),
+		inventory.Limits{MaxSeatCount: 256, MaxSectionCount: 2 * showCount})
 	machine.SetChangeRecording(true)
 	s := search{
 		alphabet: alphabet, initialRules: initialRules, checkedRules: checkedRules,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
@@ -38,9 +39,10 @@ func newLocalInventory(t *testing.T) *localInventory {
 }
 
 func newLocalInventoryWithRules(t *testing.T, rulesVersion wire.RulesVersion) *localInventory {
-	store := statestore.New(statestore.Options{})
+	store := arraystore.New(arraystore.Options{})
 	t.Cleanup(store.Close)
-	local := &localInventory{t: t, machine: inventory.New(store, inventory.Limits{MaxSeatCount: 1 << 16})}
+	local := &localInventory{t: t,
+		machine: inventory.New((*statestore.Store)(store), inventory.Limits{MaxSeatCount: 1 << 16})}
 	local.Operations = client.NewOperations(local)
 	local.machine.BeginPrepare(1, 1, rulesVersion)
 	return local

@@ -1,4 +1,4 @@
-package statestore
+package arraystore
 
 import (
 	"fmt"
@@ -16,8 +16,7 @@ type Array[T any] struct {
 }
 
 // NewArray adds an array of maxLength elements to store. The id is part of the
-// checkpoint format and must be unique in the store: 100 to 129 belong to the
-// sessions, the others to the state machine. T must contain neither pointers nor
+// checkpoint format and must be unique in the store. T must contain neither pointers nor
 // implicit padding. See Store.Reserve for a lack of address space.
 func NewArray[T any](store *Store, id uint32, maxLength int) *Array[T] {
 	store.requireNoSnapshot("NewArray")
@@ -31,6 +30,7 @@ func NewArray[T any](store *Store, id uint32, maxLength int) *Array[T] {
 	}
 	array := &Array[T]{region: newRegion(store, id, int(elementType.Size()), maxLength)}
 	array.elements = unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(array.memory))), maxLength)
+	array.elementType = elementType
 	store.regions[id] = &array.region
 	return array
 }

@@ -1,6 +1,6 @@
 //go:build !race
 
-package statestore
+package arraystore
 
 // storeOrdered stores value after all earlier stores and before all later ones. On
 // amd64 a plain store does that. A locked instruction would also wait for every

@@ -1,4 +1,4 @@
-package statestore
+package arraystore
 
 import (
 	"encoding/binary"
@@ -48,7 +48,7 @@ func (l *undoLog) getEntry(offset uint64, elementSize int) []byte {
 
 func (l *undoLog) getOverflowEntry(offset uint64) []byte {
 	if offset >= maxUndoLogSize {
-		panic("statestore: the undo log has reached maxUndoLogSize before ForEachDirtyChunk was called")
+		panic("arraystore: the undo log has reached maxUndoLogSize before ForEachDirtyChunk was called")
 	}
 	index := offset / undoSegmentSize
 	segment, exists := l.overflowSegments.Load(index)

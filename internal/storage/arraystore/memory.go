@@ -1,4 +1,4 @@
-package statestore
+package arraystore
 
 import (
 	"fmt"
@@ -53,7 +53,7 @@ func unmapMemory(mapping []byte) {
 		return
 	}
 	if err := unix.Munmap(mapping); err != nil {
-		panic(fmt.Sprintf("statestore: cannot unmap %d bytes: %v", len(mapping), err))
+		panic(fmt.Sprintf("arraystore: cannot unmap %d bytes: %v", len(mapping), err))
 	}
 }
 

@@ -1,6 +1,6 @@
 //go:build !amd64 || race
 
-package statestore
+package arraystore
 
 import "sync/atomic"
 

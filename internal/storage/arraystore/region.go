@@ -1,7 +1,8 @@
-package statestore
+package arraystore
 
 import (
 	"math/bits"
+	"reflect"
 	"sync/atomic"
 	"unsafe"
 
@@ -15,6 +16,7 @@ type region struct {
 	store          *Store
 	id             uint32
 	length         int
+	elementType    reflect.Type
 	elementSize    int
 	chunkSize      int
 	mapping        []byte // memory, then savedBits.

@@ -1,4 +1,4 @@
-package statestore
+package arraystore
 
 import (
 	"cmp"
@@ -71,7 +71,7 @@ func (s *Snapshot) GetChunkCount() int { return len(s.chunks) }
 // it first copies as many chunks as Options.CopyBufferLimit allows.
 func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) error {
 	if s.isReading.Swap(true) {
-		panic("statestore: ForEachDirtyChunk called twice or after Finish")
+		panic("arraystore: ForEachDirtyChunk called twice or after Finish")
 	}
 	defer s.releaseChunks()
 	s.sortChunks()

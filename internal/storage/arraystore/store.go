@@ -1,10 +1,10 @@
-// Package statestore keeps replicated state in flat, pointer-free, off-heap arrays,
-// and takes incremental snapshots of them without stopping the writer.
+// Package arraystore keeps replicated state in flat, pointer-free, off-heap arrays,
+// and takes incremental snapshots of them without stopping the writer. Package statestore is its public part.
 //
 // Each Array has one writer, and the writers of different arrays may run concurrently.
 // The methods of Store require that no writer runs. Another goroutine may read a
 // Snapshot at any time. All-zero memory is the empty state.
-package statestore
+package arraystore
 
 import (
 	"cmp"
@@ -115,6 +115,14 @@ func (s *Store) LoadChunk(id uint64, data []byte) error {
 	return nil
 }
 
+// DescribeArray returns the ID and the element type of an array, for an error message.
+func (s *Store) DescribeArray(id uint32) string {
+	if region, exists := s.regions[id]; exists {
+		return fmt.Sprintf("array %d of %v", id, region.elementType)
+	}
+	return fmt.Sprintf("array %d", id)
+}
+
 // MarkChunkDirty makes the next snapshot include a chunk of an earlier one, modified or not.
 func (s *Store) MarkChunkDirty(id uint64) { s.regions[uint32(id>>32)].markDirty(int(uint32(id))) }
 
@@ -147,6 +155,6 @@ func (s *Store) Close() {
 
 func (s *Store) requireNoSnapshot(operation string) {
 	if s.IsSnapshotActive() {
-		panic("statestore: " + operation + " called before Finish of the previous snapshot")
+		panic("arraystore: " + operation + " called before Finish of the previous snapshot")
 	}
 }

@@ -1,0 +1,94 @@
+// Package statestore holds the replicated state of a packlog.StateMachine in typed arrays. The log saves their
+// modified parts in checkpoints without stopping the state machine, loads them at a restart, sends them to a
+// replica that lags, and compares their hashes between replicas.
+//
+// An array has a fixed length and starts as zeros. It is outside the Go heap and uses memory only where it was
+// written, so choose a generous length. There is no map: index an array by a hash of the key, and store the key in
+// the element.
+//
+//	type account struct {
+//		Balance int64
+//		IsOpen  bool
+//		_       [7]byte // Padding must be explicit.
+//	}
+//
+//	accounts := statestore.NewArray[account](store, 1, 1<<20)
+//	if accounts.Get(index).IsOpen {
+//		accounts.Mutate(index).Balance += amount
+//	}
+package statestore
+
+import (
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
+)
+
+// The log's session tables have the array IDs in this range.
+const firstReservedID, lastReservedID = 100, 129
+
+// Store is the set of arrays of one state machine. The log creates it and passes it to
+// packlog.Application.NewStateMachine.
+type Store arraystore.Store
+
+// New returns an empty store, for a unit test of a state machine. The caller must Close it.
+func New() *Store { return (*Store)(arraystore.New(arraystore.Options{})) }
+
+// Close releases the memory of a store from New. Its arrays must not be used afterwards.
+func (s *Store) Close() { (*arraystore.Store)(s).Close() }
+
+// ReserveScratch returns an empty buffer to append to, which is not part of the state and lives as long as the
+// store. Up to capacity bytes it uses huge pages if it can, and so takes fewer page faults than the Go heap.
+func (s *Store) ReserveScratch(capacity int) []byte {
+	return (*arraystore.Store)(s).ReserveScratch(capacity)
+}
+
+// Array is an array of a Store. An index out of range panics.
+type Array[T any] struct{ array *arraystore.Array[T] }
+
+// NewArray adds an array of length elements to store. Call it only in packlog.Application.NewStateMachine.
+//
+// T consists of numbers, booleans, arrays and structs: no pointer, string, slice, map or implicit padding. id is
+// unique in the store and not from 100 to 129. A violation panics. Checkpoints hold the bytes of the elements
+// under id, so a later build may add arrays, but must keep the id, T and length of the existing ones.
+func NewArray[T any](store *Store, id uint32, length int) *Array[T] {
+	if id >= firstReservedID && id <= lastReservedID {
+		panic(fmt.Sprintf("statestore: array ID %d is reserved, like all from %d to %d",
+			id, firstReservedID, lastReservedID))
+	}
+	return &Array[T]{arraystore.NewArray[T]((*arraystore.Store)(store), id, length)}
+}
+
+// GetLength returns the number of elements.
+func (a *Array[T]) GetLength() int { return a.array.GetMaxLength() }
+
+// Get returns an element for reading. A write through this pointer is missing from checkpoints.
+func (a *Array[T]) Get(index int) *T { return a.array.Get(index) }
+
+// GetRange is Get for count elements from firstIndex.
+func (a *Array[T]) GetRange(firstIndex, count int) []T { return a.array.GetRange(firstIndex, count) }
+
+// Mutate returns an element for writing. The pointer may be written through until the end of the current prepare.
+func (a *Array[T]) Mutate(index int) *T { return a.array.Mutate(index) }
+
+// MutateRange is Mutate for count elements from firstIndex.
+func (a *Array[T]) MutateRange(firstIndex, count int) []T {
+	return a.array.MutateRange(firstIndex, count)
+}
+
+// Prefetch starts to load an element into the CPU cache. It ignores an index out of range.
+func (a *Array[T]) Prefetch(index int) { a.array.Prefetch(index) }
+
+// PrefetchAll is Prefetch for many elements of at most 64 bytes.
+func (a *Array[T]) PrefetchAll(indexes []uint32) { a.array.PrefetchAll(indexes) }
+
+// Prefault makes the first length elements resident in the background, so that their first writes take no page
+// faults. It changes no state and is cheap to repeat.
+func (a *Array[T]) Prefault(length int) { a.array.Prefault(length) }
+
+// WriteGuard lets a hot path skip the call of Mutate. While its IsWritable(index) or its
+// IsRangeWritable(firstIndex, lastIndex) is true, those elements may be written through Get or GetRange.
+type WriteGuard = arraystore.WriteGuard
+
+// GetWriteGuard returns a guard that is valid for the life of the array.
+func (a *Array[T]) GetWriteGuard() WriteGuard { return a.array.WriteGuard }
