@@ -8,8 +8,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 // clientNode is a client process. It opens a new session whenever its session has finished, and is
@@ -61,11 +59,11 @@ func (c *clientNode) tick() {
 }
 
 // submit sends events unless the session's window is full or the session is ending.
-func (c *clientNode) submit(events []reservation.Event, deadline time.Duration) {
+func (c *clientNode) submit(events []byte, deadline time.Duration) {
 	if !c.session.CanSubmit() {
 		return
 	}
-	request := clientcore.Request{Events: eventview.ViewEventBytes(events), Tag: uint64(c.now), Deadline: deadline}
+	request := clientcore.Request{Events: events, Tag: uint64(c.now), Deadline: deadline}
 	c.record.requests = append(c.record.requests, &requestRecord{events: request.Events})
 	_, err := c.session.Submit(c.now, request)
 	requireNoError(err, "submit a request")
@@ -87,8 +85,7 @@ func (c *clientNode) OnComplete(completion clientcore.Completion) {
 			c.observeLatency(c.now - time.Duration(completion.Tag))
 		}
 		c.acknowledgedTag = max(c.acknowledgedTag, completion.Tag)
-		c.generator.ObserveResults(eventview.ViewEvents(completion.Events),
-			eventview.ViewResults(c.record.requests[completion.Sequence-1].results))
+		c.workload.ObserveResults(completion.Events, c.record.requests[completion.Sequence-1].results)
 	}
 }
 
@@ -149,10 +146,10 @@ func (c *clientNode) submitRandomRequest() {
 	if c.drawChance(c.parameters.deadlineProbability) {
 		deadline = c.now + 1 + c.drawDelay(drawOneOf(c.random, time.Millisecond, 100*time.Millisecond))
 	}
-	if len(c.record.requests) == 0 {
+	if len(c.record.requests) == 0 && c.setupEvents != nil {
 		c.submit(c.setupEvents, deadline)
 	} else {
-		c.submit(c.generator.GenerateRequest(), deadline)
+		c.submit(c.workload.GenerateRequest(), deadline)
 	}
 }
 

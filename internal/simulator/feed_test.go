@@ -19,7 +19,7 @@ func TestBackupsExecuteAnIdleCommitWithoutAHeartbeat(t *testing.T) {
 					node.feed.ProlongRecording()
 				}
 				op := uint64(len(s.oracle.log)) + 1
-				s.clients[0].submit(s.generator.GenerateRequest(), 0)
+				s.clients[0].submit(s.workload.GenerateRequest(), 0)
 				for uint64(len(s.oracle.log)) < op {
 					s.runFor(100 * time.Microsecond)
 				}

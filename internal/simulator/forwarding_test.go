@@ -6,8 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
-	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog"
 )
 
 // expectProgressWithoutViewChange bounds the stall in simulated time.
@@ -92,9 +91,9 @@ func TestGatewayThatReachesNoPrimaryCausesNoViewChange(t *testing.T) {
 // expectLargeRequestsWithin submits a request per client whose pack and result exceed maxSmallPacketSize.
 func (s *simulation) expectLargeRequestsWithin(timeout time.Duration) {
 	for _, client := range s.clients {
-		var events []reservation.Event
-		for len(events) < multibatch.MaxEventCount {
-			events = append(events, s.generator.GenerateRequest()[0])
+		var events []byte
+		for len(events) < packlog.MaxEventCount*packlog.EventSize {
+			events = append(events, s.workload.GenerateRequest()[:packlog.EventSize]...)
 		}
 		client.submit(events, 0)
 	}

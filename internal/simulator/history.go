@@ -4,32 +4,17 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage/arraystore"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
-	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
-	"github.com/palomar-seats/packlog/internal/ticketing/saleaudit"
-	"github.com/palomar-seats/packlog/reservation"
-	"github.com/palomar-seats/packlog/statestore"
 )
 
 // history compares three records of each request: what its client sent, what the log applied, with
-// the results of the reference model, and what the client was told.
+// the results that the Workload has checked, and what the client was told.
 type history struct {
-	rulesVersion wire.RulesVersion // Of the current prepare.
-	// hasEarlierRules is set once a request has executed under rules that the model does not implement.
-	hasEarlierRules bool
-	eventCount      uint32
-
-	// calendarOffset is that of the prepare that is being checked.
-	calendarOffset wire.CalendarOffset
-
-	model         *referencemodel.Model
-	auditor       *saleaudit.Auditor
+	workload      Workload
 	sessions      map[uint64]*sessionRecord
 	keyedRequests map[requestKey]*requestRecord
 	// keylessRequests is indexed by the bytes of the events.
@@ -57,11 +42,9 @@ type requestRecord struct {
 	outcome     clientcore.Outcome
 }
 
-func newHistory(limits inventory.Limits, counters *Counters) history {
-	auditStore := arraystore.New(arraystore.Options{ChunkSize: 1024, UseHeap: true})
+func newHistory(workload Workload, counters *Counters) history {
 	return history{
-		model:           referencemodel.New(limits.ExpiredRetentionSeconds),
-		auditor:         saleaudit.New(inventory.New((*statestore.Store)(auditStore), limits)),
+		workload:        workload,
 		sessions:        map[uint64]*sessionRecord{},
 		keyedRequests:   map[requestKey]*requestRecord{},
 		keylessRequests: map[string]*requestRecord{},
@@ -79,11 +62,7 @@ func (h *history) registerSession(session *sessionRecord, id uint64) {
 
 // checkPrepare checks the replies to every batch of a newly committed prepare.
 func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.ResultPack) {
-	h.model.SetTime(prepare.Timestamp)
-	h.calendarOffset = prepare.CalendarOffset
-	h.rulesVersion = prepare.RulesVersion
-	h.auditor.BeginPrepare(prepare.Op, prepare.Timestamp, prepare.RulesVersion)
-	h.applyCalendarStep(prepare.CalendarStep)
+	h.workload.BeginPrepare(&prepare.PrepareHeader)
 	packIndex := 0
 	for _, pack := range prepare.Packs() {
 		header, batches, err := h.packDecoder.Decode(pack)
@@ -122,7 +101,7 @@ func (h *history) checkBatch(op uint64, batch *multibatch.Batch, reply *multibat
 	case multibatch.KindKeyedRequest:
 		h.checkKeyedRequest(op, batch, reply)
 	case multibatch.KindQuery:
-		h.applyRequest(op, batch, &requestRecord{events: batch.Events})
+		h.applyRequest(op, batch, reply, &requestRecord{events: batch.Events})
 	case multibatch.KindOpenSession, multibatch.KindCloseSession:
 	}
 }
@@ -136,12 +115,12 @@ func (h *history) checkRequest(op uint64, batch *multibatch.Batch, reply *multib
 	request := session.requests[batch.Sequence-1]
 	if reply.Status == multibatch.StatusApplied {
 		session.checkOrder(op, batch.Sequence)
-		h.applyRequest(op, batch, request)
+		h.applyRequest(op, batch, reply, request)
 	}
 	if reply.Status.HasResults() && !bytes.Equal(reply.Results, request.results) {
-		failf("P3: op %d answers request %#x/%d with status %s and results\n%+v, but the model gives\n%+v", op,
+		failf("P3: op %d answers request %#x/%d with status %s and results\n%x, expected\n%x", op,
 			batch.Session, batch.Sequence,
-			reply.Status, eventview.ViewResults(reply.Results), eventview.ViewResults(request.results))
+			reply.Status, reply.Results, request.results)
 	}
 }
 
@@ -161,43 +140,19 @@ func (s *sessionRecord) checkOrder(op, sequence uint64) {
 	s.lastAppliedSequence = sequence
 }
 
-func (h *history) applyRequest(op uint64, batch *multibatch.Batch, request *requestRecord) {
+func (h *history) applyRequest(op uint64, batch *multibatch.Batch, reply *multibatch.Reply, request *requestRecord) {
 	if request.outcome == clientcore.OutcomeNotApplied {
 		failf("op %d applies request %#x/%d, which its client reported as not applied", op, batch.Session,
 			batch.Sequence)
 	}
-	h.model.SetChannel(batch.Channel)
-	h.auditor.SetChannel(batch.Channel)
-	results := h.computeResults(op, eventview.ViewEvents(request.events), batch.Privileged)
-	request.op, request.results = op, eventview.ViewResultBytes(results)
-	for index := range results {
-		results[index].ExpiresAt = h.calendarOffset.ConvertExpiry(results[index].ExpiresAt)
+	request.op, request.results = op, bytes.Clone(reply.Results)
+	applied := packlog.Batch{Events: request.events, IsPrivileged: batch.Privileged, Channel: batch.Channel}
+	if count := applied.GetEventCount(); len(request.results) != count*packlog.ResultSize {
+		failf("P3: op %d answers %d events with %d bytes of results", op, count, len(request.results))
 	}
-}
-
-// computeResults returns the expected results of a request. The auditor checks them by properties that, unlike
-// the model, do not depend on the rules.
-func (h *history) computeResults(op uint64, events []reservation.Event, isPrivileged bool) []reservation.Result {
-	results, violations := h.auditor.Execute(events, isPrivileged)
-	if len(violations) > 0 {
-		failf("op %d: %v", op, violations[0])
+	if err := h.workload.CheckRequest(applied, request.results); err != nil {
+		failf("op %d, request %#x/%d: %v", op, batch.Session, batch.Sequence, err)
 	}
-	for index := range results {
-		results[index].Sequence = h.eventCount
-	}
-	h.eventCount += uint32(len(events))
-	h.hasEarlierRules = h.hasEarlierRules || h.rulesVersion < wire.LatestRulesVersion
-	if h.hasEarlierRules {
-		h.counters[CounterUnmodeledRequest]++
-		return results
-	}
-	for index, expected := range h.model.Execute(events, isPrivileged) {
-		if results[index] != expected {
-			failf("op %d: the audited result of event %d is %+v, but the model gives %+v", op, index, results[index],
-				expected)
-		}
-	}
-	return results
 }
 
 // checkCompletion checks what a client reports for a request of session.
@@ -225,7 +180,7 @@ func (s *sessionRecord) checkResults(sequence uint64, results []byte) {
 	case request.results == nil:
 		failf("P1: request %#x/%d is acknowledged, but no committed op has applied it", s.id, sequence)
 	case !bytes.Equal(results, request.results):
-		failf("P3: request %#x/%d gets results\n%+v, but the model gives\n%+v", s.id, sequence,
-			eventview.ViewResults(results), eventview.ViewResults(request.results))
+		failf("P3: request %#x/%d gets results\n%x, expected\n%x", s.id, sequence,
+			results, request.results)
 	}
 }

@@ -7,14 +7,13 @@ import (
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 )
 
 // submitKeylessRequest acts like an HTTP caller without an idempotency key. The gateway chooses the
 // session, so the history recognizes the request by its events.
 func (s *simulation) submitKeylessRequest() {
 	history := &s.oracle.history
-	events := eventview.ViewEventBytes(s.generator.GenerateRequest())
+	events := s.workload.GenerateRequest()
 	if history.keylessRequests[string(events)] != nil {
 		return
 	}
@@ -39,7 +38,7 @@ func (h *history) checkKeylessRequest(op uint64, batch *multibatch.Batch, reply 
 			failf("P4: op %d applies a keyless request in session %#x, which op %d has applied", op, batch.Session,
 				request.op)
 		}
-		h.applyRequest(op, batch, request)
+		h.applyRequest(op, batch, reply, request)
 		h.counters[CounterKeylessRequest]++
 	}
 	checkKeylessCompletion(request, reply, nil)
@@ -56,7 +55,7 @@ func checkKeylessCompletion(request *requestRecord, reply *multibatch.Reply, err
 	case err != nil, reply.Status == multibatch.StatusGap, reply.Status == multibatch.StatusBusy:
 		failf("a keyless request gets status %s and error %v", reply.Status, err)
 	case reply.Status.HasResults() && !bytes.Equal(reply.Results, request.results):
-		failf("P3: a keyless request gets status %s and results\n%+v, but the model gives\n%+v", reply.Status,
-			eventview.ViewResults(reply.Results), eventview.ViewResults(request.results))
+		failf("P3: a keyless request gets status %s and results\n%x, expected\n%x", reply.Status, reply.Results,
+			request.results)
 	}
 }

@@ -23,7 +23,7 @@ type oracle struct {
 	stateHashes map[uint64]wire.Checksum
 
 	// executor never restarts, so its replies are those that every replica must give. The history
-	// checks them against the reference model.
+	// has the Workload check them.
 	executor *executor.Executor
 	machine  *inventory.Machine
 	history  history
@@ -42,7 +42,7 @@ func newOracle(s *simulation) *oracle {
 		prepares:    map[wire.Checksum]*wire.Prepare{},
 		positions:   map[[2]uint64]wire.Checksum{},
 		stateHashes: map[uint64]wire.Checksum{},
-		history:     newHistory(s.parameters.inventory, &s.counters),
+		history:     newHistory(s.workload, &s.counters),
 	}
 	state := s.parameters.newState()
 	o.executor, o.machine = state.Executor, state.Inventory

@@ -80,16 +80,3 @@ func (o *timeOracle) checkCommitted(prepare *wire.Prepare) {
 		failf("logged time has lost %v in view %d by op %d, so timeouts end late", o.maxLead-lead, o.view, prepare.Op)
 	}
 }
-
-// applyCalendarStep gives the step of a committed prepare to the model and to the auditor.
-func (h *history) applyCalendarStep(step wire.CalendarStep) {
-	switch step.Cause {
-	case wire.StepUncountedGap:
-		h.model.ApplyUncountedGap(int64(step.Seconds))
-	case wire.StepCorrection:
-		h.model.SettleGaps(int64(step.Seconds))
-	default:
-		return
-	}
-	h.auditor.ApplyCalendarStep(step)
-}

@@ -17,7 +17,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
-	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -32,11 +31,10 @@ type parameters struct {
 	blockSize int
 	chunkSize int
 	session   session.Limits
-	inventory inventory.Limits
 	gateway   gateway.Options
 	client    clientcore.Config
 
-	generator           referencemodel.GeneratorOptions
+	workload            Workload
 	meanRequestInterval time.Duration
 	maxBurstCount       int
 	deadlineProbability float64
@@ -60,7 +58,7 @@ type parameters struct {
 	meanFaultDuration time.Duration
 }
 
-func drawParameters(random *rand.Rand) parameters {
+func drawParameters(random *rand.Rand, drawWorkload func(*rand.Rand) Workload) parameters {
 	const microsecond, millisecond = time.Microsecond, time.Millisecond
 	p := parameters{
 		replicaCount: drawOneOf(random, 3, 3, 3, 4, 5, 5, 6),
@@ -71,10 +69,8 @@ func drawParameters(random *rand.Rand) parameters {
 		chunkSize: drawOneOf(random, 256, 1024, 4096),
 		storage: storage.Options{SegmentSize: drawOneOf(random, 1, 4, 16) << 10,
 			RetentionBytes: drawOneOf[int64](random, 0, 8, 32, 1024) << 10},
-		inventory: inventory.Limits{MaxSeatCount: 4096, MaxSectionCount: 128, MaxTicketCount: 1024,
-			ExpiredRetentionSeconds: 1 + random.IntN(3), SweepBudget: 1 + random.IntN(8)},
 
-		generator:           referencemodel.NewRandomGeneratorOptions(random),
+		workload:            drawWorkload(random),
 		maxBurstCount:       drawOneOf(random, 2, 8, 8, 70),
 		deadlineProbability: drawOneOf(random, 0, 0.02, 0.3),
 		hasExpiringSessions: random.IntN(3) == 0,
@@ -198,6 +194,6 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 // newState returns an empty state, which needs no Close.
 func (p *parameters) newState() *replay.State {
 	store := arraystore.New(arraystore.Options{ChunkSize: p.chunkSize, CopyBufferLimit: 16 << 10, UseHeap: true})
-	machine := inventory.New((*statestore.Store)(store), p.inventory)
+	machine := inventory.New((*statestore.Store)(store), p.workload.GetLimits())
 	return &replay.State{Store: store, Inventory: machine, Executor: executor.New(store, p.session, machine)}
 }

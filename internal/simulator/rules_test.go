@@ -80,7 +80,7 @@ func TestRollingUpgradeUnderFaults(t *testing.T) {
 	upgradeCount := 0
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		p := drawParameters(random)
+		p := drawParameters(random, drawTicketingWorkload)
 		p.upgradeProbability, p.storage.Archive = 0.5, nil
 		s := newSimulation(p, random, nil)
 		if err := s.catchFailure(s.runPhases); err != nil {

@@ -19,13 +19,13 @@ import (
 
 // newScriptedParameters returns the production limits and timeouts, without random faults.
 func newScriptedParameters(replicaCount, clientCount int) parameters {
-	p := drawParameters(rand.New(rand.NewPCG(1, 0)))
+	p := drawParameters(rand.New(rand.NewPCG(1, 0)), drawTicketingWorkload)
 	p.replicaCount, p.gatewayCount, p.clientCount = replicaCount, 2, clientCount
 	p.replica, p.storage = replica.GetDefaultLimits(), storage.Options{RetentionBytes: 1 << 30}
 	p.gateway = gateway.Options{Admission: admission.New(), ClusterID: clusterID, ReplicaCount: replicaCount}
 	p.client = clientcore.Config{GatewayCount: p.gatewayCount}
 	p.session.MaxSessionCount, p.session.IdleTimeout, p.session.ReplyCacheBytes = 2*clientCount, time.Hour, 4<<20
-	p.generator.MaxEventCount = 1
+	p.workload.(*ticketingWorkload).generatorOptions.MaxEventCount = 1
 	p.network, p.hasUnreliableGatewayLinks = networkConditions{meanDelay: 50 * time.Microsecond}, false
 	p.lateFlushProbability, p.standbyProbability = 0, 0
 	return p
@@ -114,7 +114,8 @@ func (scenario halfReplicatedScenario) run(s *simulation) {
 	s.startServers()
 	s.waitForConvergence()
 
-	if hasSurvived := s.oracle.log[prepare.Op-1].prepare.Checksum == prepare.Checksum; hasSurvived != scenario.expectsSurvival {
+	hasSurvived := s.oracle.log[prepare.Op-1].prepare.Checksum == prepare.Checksum
+	if hasSurvived != scenario.expectsSurvival {
 		failf("survival of op %d is %t, expected %t", prepare.Op, hasSurvived, scenario.expectsSurvival)
 	}
 	appliedCount := 0
@@ -147,7 +148,7 @@ func (scenario halfReplicatedScenario) replicatePartially(s *simulation, primary
 	}}
 	primary.pause()
 	for index := range halfReplicatedRequestCount {
-		s.clients[index%len(s.clients)].submit(s.generator.GenerateRequest(), 0)
+		s.clients[index%len(s.clients)].submit(s.workload.GenerateRequest(), 0)
 	}
 	s.runFor(20 * time.Millisecond)
 	if scenario.isPrimaryUnsynced {
@@ -180,7 +181,7 @@ func TestLoneRequestIsPreparedAtOnce(t *testing.T) {
 			s.runFor(20 * time.Millisecond)
 			primary := s.findPrimary()
 			op := primary.core.GetStatus().HeadOp + 1
-			s.clients[0].submit([]reservation.Event{reservation.NewLookupShow(0)}, 0)
+			s.clients[0].submit(eventview.ViewEventBytes([]reservation.Event{reservation.NewLookupShow(0)}), 0)
 			s.runFor(0)
 			if prepare := primary.core.GetPrepare(op); prepare == nil || countBatches(prepare) != 1 {
 				failf("op %d does not hold the request at the time of its submission", op)
@@ -206,7 +207,8 @@ func TestFloodStaysWithinThePrimarysBounds(t *testing.T) {
 			requireNoError(primary.core.HandlePack(wire.PackMessage{Pack: pack}), "handle a pack")
 			primary.flush()
 		}
-		pipelineBytes := primary.core.GetPrepare(primary.core.GetStatus().HeadOp).Offset - s.oracle.log[startOp-1].prepare.Offset
+		head := primary.core.GetPrepare(primary.core.GetStatus().HeadOp)
+		pipelineBytes := head.Offset - s.oracle.log[startOp-1].prepare.Offset
 		if limit := p.replica.PipelineBytes + wire.MaxPrepareSize; pipelineBytes > limit {
 			failf("the pipeline holds %d bytes, expected at most %d", pipelineBytes, limit)
 		}
@@ -252,7 +254,7 @@ func TestStoppedBackupDelaysNoRequest(t *testing.T) {
 			runScript(t, p, func(s *simulation) {
 				s.getBackup(s.findPrimary(), distance).stop(stopPowerLoss)
 				for client := s.clients[0]; len(client.record.requests) < 300; {
-					client.submit(s.generator.GenerateRequest(), 0)
+					client.submit(s.workload.GenerateRequest(), 0)
 					if s.runFor(3 * time.Millisecond); client.session.GetPendingCount() > 0 {
 						failf("request %d is pending after 3 ms", len(client.record.requests))
 					}
@@ -354,7 +356,7 @@ func TestExpiredCompactPrepareIsRepairedAtOnce(t *testing.T) {
 			return 0, message.Type == wire.PeerPacks
 		}}
 		for index := range 10 {
-			s.clients[0].submit(s.generator.GenerateRequest(), 0)
+			s.clients[0].submit(s.workload.GenerateRequest(), 0)
 			if s.runFor(50 * time.Millisecond); s.clients[0].session.GetPendingCount() > 0 {
 				failf("request %d is pending after 50 ms of simulated time", index)
 			}

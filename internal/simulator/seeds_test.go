@@ -5,28 +5,34 @@ import (
 	"errors"
 	"flag"
 	"io"
+	"maps"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 0, "first seed of TestSeedRange")
-	seedCount = flag.Uint64("seed-count", 0, "number of seeds of TestSeedRange; 1 if only -seed is given")
-	traceFile = flag.String("trace-file", "", "file that receives the trace of -seed")
+	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeedRange")
+	seedCount       = flag.Uint64("seed-count", 0, "number of seeds of TestSeedRange; 1 if only -seed is given")
+	applicationName = flag.String("application", "ticketing", "application of TestSeedRange")
+	traceFile       = flag.String("trace-file", "", "file that receives the trace of -seed")
 )
 
 const (
 	fixedSeedCount = 1000
 	// maxFailureCount ends a run of many seeds early.
 	maxFailureCount = 20
+	replayCommand   = "go test ./internal/simulator -run TestSeedRange -application %s -seed %d [-trace-file FILE]"
 )
 
+var optionsByApplication = map[string]Options{"ticketing": ticketingOptions}
+
 // runSeeds runs count seeds from first on, on all cores, and returns the sum of their counters.
-func runSeeds(t *testing.T, first, count uint64) (total Counters) {
+func runSeeds(t *testing.T, application string, first, count uint64) (total Counters) {
 	// The live heap of a run is a few megabytes, so the default would collect all the time.
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var nextIndex, failureCount atomic.Uint64
@@ -36,10 +42,10 @@ func runSeeds(t *testing.T, first, count uint64) (total Counters) {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < count &&
 				failureCount.Load() < maxFailureCount; index = nextIndex.Add(1) - 1 {
-				result, err := Run(first+index, nil)
+				result, err := Run(first+index, optionsByApplication[application])
 				if err != nil {
 					failureCount.Add(1)
-					t.Error(err)
+					t.Errorf("%v\nreplay: "+replayCommand, err, application, first+index)
 				}
 				mutex.Lock()
 				total.Add(&result.Counters)
@@ -52,7 +58,7 @@ func runSeeds(t *testing.T, first, count uint64) (total Counters) {
 }
 
 func TestFixedSeeds(t *testing.T) {
-	counters := runSeeds(t, 1, fixedSeedCount)
+	counters := runSeeds(t, "ticketing", 1, fixedSeedCount)
 	t.Logf("%d seeds:\n%s", fixedSeedCount, &counters)
 	for counter, count := range counters {
 		if count == 0 {
@@ -64,7 +70,7 @@ func TestFixedSeeds(t *testing.T) {
 	}
 }
 
-func TestDatagramSeeds(t *testing.T) { runSeeds(t, firstDatagramSeed, fixedSeedCount/4) }
+func TestDatagramSeeds(t *testing.T) { runSeeds(t, "ticketing", firstDatagramSeed, fixedSeedCount/4) }
 
 // regressionSeeds have failed at some commit (journal/096-simulator-findings.md). A change of the
 // code changes what a seed does, so each bug also has a scripted test.
@@ -80,17 +86,19 @@ var regressionSeeds = []uint64{
 
 func TestRegressionSeeds(t *testing.T) {
 	for _, seed := range regressionSeeds {
-		if _, err := Run(seed, nil); err != nil {
+		if _, err := Run(seed, ticketingOptions); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
 func TestSameSeedGivesSameRun(t *testing.T) {
+	tracedOptions := ticketingOptions
+	tracedOptions.Trace = io.Discard
 	hashes := map[uint64]bool{}
 	for seed := range uint64(20) {
-		first, _ := Run(seed, nil)
-		if second, _ := Run(seed, io.Discard); first != second {
+		first, _ := Run(seed, ticketingOptions)
+		if second, _ := Run(seed, tracedOptions); first != second {
 			t.Errorf("seed %d gave %+v, and with a trace %+v", seed, first, second)
 		}
 		if hashes[first.TraceHash] {
@@ -104,10 +112,13 @@ func TestSeedRange(t *testing.T) {
 	switch {
 	case *firstSeed == 0 && *seedCount == 0:
 		t.Skip("needs -seed or -seed-count")
+	case optionsByApplication[*applicationName].DrawWorkload == nil:
+		t.Fatalf("-application is %q, expected one of %v",
+			*applicationName, slices.Sorted(maps.Keys(optionsByApplication)))
 	case *traceFile != "":
 		runTracedSeed(t)
 	default:
-		counters := runSeeds(t, *firstSeed, max(*seedCount, 1))
+		counters := runSeeds(t, *applicationName, *firstSeed, max(*seedCount, 1))
 		t.Logf("%d seeds from %d:\n%s", max(*seedCount, 1), *firstSeed, &counters)
 	}
 }
@@ -118,7 +129,9 @@ func runTracedSeed(t *testing.T) {
 		t.Fatal(err)
 	}
 	trace := bufio.NewWriter(file)
-	_, runError := Run(*firstSeed, trace)
+	options := optionsByApplication[*applicationName]
+	options.Trace = trace
+	_, runError := Run(*firstSeed, options)
 	if err := errors.Join(runError, trace.Flush(), file.Close()); err != nil {
 		t.Fatal(err)
 	}

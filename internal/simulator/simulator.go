@@ -15,8 +15,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 const (
@@ -32,17 +30,23 @@ type Result struct {
 	Counters  Counters
 }
 
-// Run simulates one seed. The error describes the first violated check or panic. If trace is not nil,
-// it receives a line for each fault, message and completion; that does not change the run.
-func Run(seed uint64, trace io.Writer) (result Result, err error) {
+// Options configures Run.
+type Options struct {
+	// DrawWorkload is called once per run.
+	DrawWorkload func(random *rand.Rand) Workload
+	// Trace, if not nil, receives a line for each fault, message and completion. That does not change the run.
+	Trace io.Writer
+}
+
+// Run simulates one seed. The error describes the first violated check or panic.
+func Run(seed uint64, options Options) (result Result, err error) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	parameters := drawParameters(random)
+	parameters := drawParameters(random, options.DrawWorkload)
 	parameters.replica.LogWriteCount = 1 + int(seed%replica.MaxLogWriteCount)
-	s := newSimulation(parameters, random, trace)
+	s := newSimulation(parameters, random, options.Trace)
 	s.hasDatagrams = seed >= firstDatagramSeed
 	if err = s.catchFailure(s.runPhases); err != nil {
-		err = fmt.Errorf("seed %d: %w\nreplay: go test ./internal/simulator -run TestSeedRange -seed %d [-trace-file "+
-			"FILE]", seed, err, seed)
+		err = fmt.Errorf("seed %d: %w", seed, err)
 	}
 	return Result{TraceHash: s.traceHash, Counters: s.counters}, err
 }
@@ -58,8 +62,8 @@ type simulation struct {
 	consumers  []*consumer
 	datagramNetwork
 
-	generator    *referencemodel.Generator
-	setupEvents  []reservation.Event
+	workload     Workload
+	setupEvents  []byte
 	keyedBatches []multibatch.Batch
 	plan         faultPlan
 	isInjecting  bool
@@ -80,8 +84,9 @@ func newSimulation(parameters parameters, random *rand.Rand, trace io.Writer) *s
 	s.maxEventCount = defaultMaxEventCount
 	s.tracef("parameters %+v", parameters)
 	s.network.networkConditions = parameters.network
-	s.generator = referencemodel.NewGenerator(random, parameters.generator)
-	s.setupEvents, s.oracle = s.generator.GenerateSetup(), newOracle(s)
+	s.workload = parameters.workload
+	s.setupEvents = s.workload.Start(random, &s.counters)
+	s.oracle = newOracle(s)
 	newProcess := func(kind string, index int) process {
 		s.network.isBlocked = append(s.network.isBlocked,
 			make([]bool, parameters.replicaCount+parameters.gatewayCount+parameters.clientCount))
@@ -247,7 +252,7 @@ func (s *simulation) waitForProgress() {
 		isDone := true
 		for _, client := range s.clients {
 			if client.acknowledgedTag <= startTag && client.session.GetPendingCount() == 0 && uint64(s.now) > startTag {
-				client.submit(s.generator.GenerateRequest(), 0)
+				client.submit(s.workload.GenerateRequest(), 0)
 			}
 			isDone = isDone && client.acknowledgedTag > startTag && client.session.GetPendingCount() == 0
 		}

@@ -42,7 +42,7 @@ func runHedgingScript(t *testing.T, meanDelay time.Duration, script func(*hedgin
 func (l *hedgingLoad) scheduleRequest(client *clientNode) {
 	client.post(time.Duration(l.random.ExpFloat64()*float64(hedgingInterval)), func() {
 		l.requestCount++
-		client.submit(l.generator.GenerateRequest(), 0)
+		client.submit(l.workload.GenerateRequest(), 0)
 		l.scheduleRequest(client)
 	})
 }

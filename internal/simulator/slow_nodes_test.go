@@ -42,7 +42,7 @@ func (s *simulation) measureLongestWait(duration time.Duration) (longest time.Du
 	for endTime := s.now + duration; s.now < endTime; s.runFor(5 * time.Millisecond) {
 		for index, client := range s.clients {
 			if client.session.GetPendingCount() == 0 {
-				client.submit(s.generator.GenerateRequest(), 0)
+				client.submit(s.workload.GenerateRequest(), 0)
 				submitTimes[index] = s.now
 			} else if submitTimes[index] != 0 {
 				longest = max(longest, s.now-submitTimes[index])

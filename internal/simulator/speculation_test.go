@@ -26,7 +26,7 @@ func TestDeposedPrimaryRollsBackOnlyDiscardedPrepares(t *testing.T) {
 					return 0, receiver == primary.index || !c.isReplicated && int(message.Sender) == primary.index
 				}}
 				for _, client := range s.clients {
-					client.submit(s.generator.GenerateRequest(), 0)
+					client.submit(s.workload.GenerateRequest(), 0)
 				}
 				s.runFor(100 * time.Millisecond)
 				if status := primary.core.GetStatus(); status.HeadOp == status.CommitOp ||

@@ -54,7 +54,7 @@ func TestStateReadsAreCommittedAndRecentWhileThePrimaryIsCutOff(t *testing.T) {
 						return 0, receiver == primary.index || int(m.Sender) == primary.index
 					}}
 				}
-				s.clients[step%len(s.clients)].submit(s.generator.GenerateRequest(), 0)
+				s.clients[step%len(s.clients)].submit(s.workload.GenerateRequest(), 0)
 				s.runFor(time.Duration(step%10) * interval / 10)
 				for _, node := range s.replicas {
 					mustSucceed := step >= 300 && node != primary

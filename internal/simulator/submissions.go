@@ -8,7 +8,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 )
 
 // minAbortAge is below the gateway's 15 s, which count from the first batch of the pack.
@@ -24,8 +23,7 @@ func (s *simulation) submitKeyedRequest() {
 	index := len(s.keyedBatches) - s.random.IntN(3)
 	if index < 0 || index == len(s.keyedBatches) {
 		index = len(s.keyedBatches)
-		batch := multibatch.NewKeyedBatch("", strconv.Itoa(index),
-			eventview.ViewEventBytes(s.generator.GenerateRequest()))
+		batch := multibatch.NewKeyedBatch("", strconv.Itoa(index), s.workload.GenerateRequest())
 		batch.Channel = uint8(index % 4 / 3)
 		s.keyedBatches = append(s.keyedBatches, batch)
 		history.keyedRequests[requestKey{batch.Session, batch.Sequence}] = &requestRecord{events: batch.Events}
@@ -62,7 +60,7 @@ func (h *history) checkKeyedRequest(op uint64, batch *multibatch.Batch, reply *m
 		if request.results != nil {
 			failf("P4: op %d applies the request with key %#x, which op %d has applied", op, batch.Session, request.op)
 		}
-		h.applyRequest(op, batch, request)
+		h.applyRequest(op, batch, reply, request)
 		h.counters[CounterKeyedRequest]++
 	}
 	h.checkKeyedReply(batch, reply)
@@ -72,8 +70,7 @@ func (h *history) checkKeyedReply(batch *multibatch.Batch, reply *multibatch.Rep
 	request := h.keyedRequests[requestKey{batch.Session, batch.Sequence}]
 	isRefused := reply.Status == multibatch.StatusTableFull || reply.Status == multibatch.StatusExpired
 	if !isRefused && (request.results == nil || !bytes.Equal(reply.Results, request.results)) {
-		failf("P3: the request with key %#x gets status %s and results\n%+v, but the model gives\n%+v", batch.Session,
-			reply.Status,
-			eventview.ViewResults(reply.Results), eventview.ViewResults(request.results))
+		failf("P3: the request with key %#x gets status %s and results\n%x, expected\n%x", batch.Session,
+			reply.Status, reply.Results, request.results)
 	}
 }
