@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/palomar-seats/packlog/internal/platform/sliceview"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/reservation"
@@ -40,6 +41,7 @@ func wrapClient(log *logclient.Client, err error) (*Client, error) {
 }
 
 func addTicketingDefaults(config Config) Config {
+	config.Application = wire.DefaultApplication
 	if config.IsUrgent == nil {
 		config.IsUrgent = func(events []logclient.Event) bool {
 			return eventview.IsUrgent(sliceview.Convert[reservation.Event](events))

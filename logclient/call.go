@@ -30,6 +30,8 @@ type Call struct {
 	done    chan struct{}
 	results []Result
 	err     error
+	// history is the Offset.Cluster of the session that has applied the request.
+	history [4]byte
 
 	// The client's mutex guards the remaining fields.
 	client   *Client
@@ -52,6 +54,13 @@ func (call *Call) Done() <-chan struct{} { return call.done }
 func (call *Call) Wait() ([]Result, error) {
 	<-call.done
 	return call.results, call.err
+}
+
+// BuildOffset returns the offset of the change at index among those of op, in the history that has applied the call.
+// It is for a state machine whose results name the op and the index. Call it after Wait has returned results.
+// A ticketing cluster does not report its history, so Offset.Cluster is then zero.
+func (call *Call) BuildOffset(op uint64, index uint32) Offset {
+	return Offset{Cluster: call.history, Op: op, Index: index}
 }
 
 // Submit sends 1 to MaxEventCount events as one request and returns one result per event, in order,

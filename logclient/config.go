@@ -12,6 +12,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/network/resolver"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // Defaults and limits of Config.
@@ -23,8 +24,11 @@ const (
 	maxPendingCount   = 1 << 20
 )
 
-// Config describes how to reach a cluster. Only Addresses is required.
+// Config describes how to reach a cluster. Only Addresses is always required.
 type Config struct {
+	// Application is the name of the application that the events are meant for. A cluster that runs another one
+	// refuses the client. Packages client and eventlog set it. Empty means "ticketing".
+	Application string
 	// Addresses lists the client addresses (host:port) of the gateways. The client starts at a random one.
 	Addresses []string
 	// DisableDiscovery restricts the client to Addresses. Otherwise it also uses the other gateways that the
@@ -68,6 +72,10 @@ func (c *Config) Normalize() error {
 		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
 			return fmt.Errorf("gateway address is %q, expected host:port", address)
 		}
+	}
+	if len(c.Application) > wire.MaxApplicationNameSize {
+		return fmt.Errorf("the Application has %d bytes, expected at most %d", len(c.Application),
+			wire.MaxApplicationNameSize)
 	}
 	if c.RequestTimeout < 0 || c.RequestTimeout > maxRequestTimeout {
 		return fmt.Errorf("RequestTimeout is %v, expected 0 to %v", c.RequestTimeout, maxRequestTimeout)

@@ -3,7 +3,8 @@
 //
 // # Submitting events
 //
-//	client, err := logclient.Connect(ctx, logclient.Config{Addresses: []string{"127.0.0.1:7400"}})
+//	config := logclient.Config{Application: "counter", Addresses: []string{"127.0.0.1:7401"}}
+//	client, err := logclient.Connect(ctx, config)
 //	if err != nil {
 //		return err
 //	}

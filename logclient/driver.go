@@ -31,6 +31,8 @@ func (d *sessionDriver) OnComplete(completion clientcore.Completion) {
 	case completion.Outcome == clientcore.OutcomeApplied:
 		call.results = make([]Result, len(call.events))
 		copy(sliceview.Convert[byte](call.results), completion.Results)
+		historyID := d.group.GetHistoryID()
+		call.history = [4]byte(historyID[:])
 		d.latency.addLatency((*Client)(d).getTime() - (call.deadline - d.config.RequestTimeout))
 		call.finish(nil)
 	case completion.Outcome == clientcore.OutcomeNotApplied && errors.Is(completion.Err, ErrSessionExpired):

@@ -11,19 +11,30 @@ import (
 // of this gateway's clients to other clients, so the driver must discard the gateway with all its state.
 var ErrHistoryChanged = errors.New("the cluster has begun another history")
 
+// GetHistoryID returns the history of all replies. It is zero before the first route to a primary. Any goroutine may
+// call it.
+func (u *Uplink) GetHistoryID() wire.HistoryID {
+	if historyID := u.historyID.Load(); historyID != nil {
+		return *historyID
+	}
+	return wire.HistoryID{}
+}
+
 // checkHistory binds the gateway to the history of the first replica that offers a route to a primary.
 func (u *Uplink) checkHistory(replicaIndex int, status wire.GatewayStatus) error {
 	isServing := status.IsPrimary || status.CanForward
-	if u.historyID.IsZero() && isServing {
-		u.historyID = status.HistoryID
+	historyID := u.GetHistoryID()
+	if historyID.IsZero() && isServing {
+		historyID = status.HistoryID
+		u.historyID.Store(new(status.HistoryID))
 	}
 	switch {
-	case u.historyID.IsZero() || status.HistoryID.IsZero() || status.HistoryID == u.historyID:
+	case historyID.IsZero() || status.HistoryID.IsZero() || status.HistoryID == historyID:
 		return nil
 	case isServing:
 		return fmt.Errorf("%w: replica %d serves history %s, but the sessions of this gateway belong to history %s; "+
-			"start the gateway again", ErrHistoryChanged, replicaIndex, status.HistoryID, u.historyID)
+			"start the gateway again", ErrHistoryChanged, replicaIndex, status.HistoryID, historyID)
 	default:
-		return fmt.Errorf("replica %d has history %s, expected %s", replicaIndex, status.HistoryID, u.historyID)
+		return fmt.Errorf("replica %d has history %s, expected %s", replicaIndex, status.HistoryID, historyID)
 	}
 }

@@ -101,9 +101,13 @@ func (g *Gateway) handleOpenSessionReply(client *Client, reply *multibatch.Reply
 }
 
 func (g *Gateway) sendWelcome(client *Client) {
-	g.sendFrame(client, wire.AppendClientWelcome(g.frame[:0], wire.ClientWelcome{
+	welcome := wire.ClientWelcome{
 		ClusterID:         g.options.ClusterID,
 		Session:           client.session,
 		KeepAliveInterval: g.options.SessionIdleTimeout / keepAlivesPerTimeout,
-	}))
+	}
+	if g.options.Application.Normalize() != "" {
+		welcome.HistoryID = g.uplink.GetHistoryID()
+	}
+	g.sendFrame(client, wire.AppendClientWelcome(g.frame[:0], welcome))
 }

@@ -29,8 +29,8 @@ type Uplink struct {
 	replicas     [wire.MaxReplicaCount]replicaState
 	primaryIndex int
 	forwarding   forwardingState
-	// historyID is that of the first route to a primary, or zero.
-	historyID wire.HistoryID
+	// historyID is that of the first route to a primary, or nil. The cores read it too.
+	historyID atomic.Pointer[wire.HistoryID]
 
 	nextMaintenanceTime time.Duration
 

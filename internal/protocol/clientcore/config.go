@@ -21,6 +21,8 @@ type Config struct {
 	LearnsGateways bool
 	// ClusterID is the expected cluster. If it is all zero, any cluster is accepted.
 	ClusterID [16]byte
+	// Application is the one that every hello names.
+	Application wire.ApplicationName
 	// Token is the credential that every hello carries.
 	Token     []byte
 	Transport Transport

@@ -81,6 +81,7 @@ func (c *Connection) OnConnected(now time.Duration) {
 	hello := wire.ClientHello{
 		ClusterID: s.group.config.ClusterID, Session: s.id, Secret: s.secret, Token: s.group.config.Token,
 		AcceptsGateways: s.isStandbyEnabled, AcceptsTopology: s.isStandbyEnabled, IsStandby: s.hasService(),
+		Application: s.group.config.Application,
 	}
 	if s.active != nil || s.group.isLearned(c.gatewayIndex) {
 		hello.ClusterID = s.group.directory.clusterID
@@ -177,6 +178,7 @@ func (c *Connection) handleWelcome(now time.Duration, frame wire.ClientFrame) er
 	c.endPing()
 	s.id = welcome.Session
 	s.group.directory.recordWelcome(c.gatewayIndex, welcome.ClusterID)
+	s.group.directory.historyID = welcome.HistoryID
 	s.refreshTime, s.keepAliveInterval = now, welcome.KeepAliveInterval
 	s.promoteCandidate(now)
 	return nil

@@ -34,6 +34,8 @@ type directory struct {
 	// clusterID is that of the last welcome. Learned gateways and standby connections must match it.
 	clusterID      [16]byte
 	hasSeenWelcome bool
+	// historyID is that of the last welcome.
+	historyID wire.HistoryID
 }
 
 func newDirectory(config *Config) directory {
@@ -129,3 +131,6 @@ func (g *Group) drawGateway(getPenalty func(gatewayIndex int32) penalty) int32 {
 	}
 	return selected
 }
+
+// GetHistoryID returns the wire.ClientWelcome.HistoryID of the last welcome.
+func (g *Group) GetHistoryID() wire.HistoryID { return g.directory.historyID }

@@ -108,19 +108,30 @@ type ClientWelcome struct {
 	// KeepAliveInterval is the idle time after which the client refreshes its session with a ping,
 	// about a quarter of the session timeout. With 0 the client never refreshes.
 	KeepAliveInterval time.Duration
+	// HistoryID, unless it is zero, ends the frame. It answers only a hello that names an application, because
+	// released clients refuse a longer welcome.
+	HistoryID HistoryID
 }
 
 // AppendClientWelcome appends the frame of welcome to buffer.
 func AppendClientWelcome(buffer []byte, welcome ClientWelcome) []byte {
-	buffer = appendClientHeader(buffer, clientWelcomeSize, ClientFrameWelcome, 0)
+	var historyID []byte
+	if !welcome.HistoryID.IsZero() {
+		historyID = welcome.HistoryID[:]
+	}
+	buffer = appendClientHeader(buffer, clientWelcomeSize+len(historyID), ClientFrameWelcome, 0)
 	buffer = append(buffer, welcome.ClusterID[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, welcome.Session)
-	return appendClientDuration(buffer, welcome.KeepAliveInterval, time.Millisecond)
+	buffer = appendClientDuration(buffer, welcome.KeepAliveInterval, time.Millisecond)
+	return append(buffer, historyID...)
 }
 
 // ParseClientWelcome decodes a welcome frame.
 func ParseClientWelcome(frame ClientFrame) (ClientWelcome, error) {
-	if err := frame.checkSize(clientWelcomeSize, clientWelcomeSize); err != nil {
+	var historyID HistoryID
+	if len(frame) == clientWelcomeSize+len(historyID) {
+		historyID = HistoryID(frame[clientWelcomeSize:])
+	} else if err := frame.checkSize(clientWelcomeSize, clientWelcomeSize); err != nil {
 		return ClientWelcome{}, err
 	}
 	session := binary.LittleEndian.Uint64(frame[24:])
@@ -128,7 +139,7 @@ func ParseClientWelcome(frame ClientFrame) (ClientWelcome, error) {
 		return ClientWelcome{}, fmt.Errorf("%w: welcome has session 0", ErrClientFrame)
 	}
 	return ClientWelcome{
-		ClusterID: [16]byte(frame[8:]), Session: session,
+		ClusterID: [16]byte(frame[8:]), Session: session, HistoryID: historyID,
 		KeepAliveInterval: parseClientDuration(frame[32:], time.Millisecond),
 	}, nil
 }

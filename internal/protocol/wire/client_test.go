@@ -13,6 +13,7 @@ func newSampleClientFrames() [][]byte {
 		AppendClientHello(nil,
 			ClientHello{ClusterID: [16]byte{1}, Session: 2, Secret: [16]byte{3}, Token: []byte("token")}),
 		AppendClientWelcome(nil, ClientWelcome{ClusterID: [16]byte{1}, Session: 2, KeepAliveInterval: time.Minute}),
+		AppendClientWelcome(nil, ClientWelcome{Session: 2, HistoryID: HistoryID{3, 15: 4}}),
 		AppendClientRequest(nil, ClientRequest{Sequence: 70, LowestUnanswered: 7, Events: make([]byte, 64*128)}),
 		AppendClientReply(nil, ClientReply{Sequence: 70, Status: 1, Checksum: 9, Results: make([]byte, 64)}),
 		AppendClientError(nil,
