@@ -57,8 +57,7 @@ linters:
         cores-do-no-io:
           list-mode: lax
           files:
-            - "${config-path}/internal/consensus/vsr/**"
-            - "${config-path}/internal/consensus/replica/**"
+            - "${config-path}/internal/consensus/**"
             - "${config-path}/internal/gateway/**"
             - "${config-path}/internal/protocol/clientcore/**"
             - "!$test"

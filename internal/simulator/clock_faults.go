@@ -37,7 +37,7 @@ func (n *replicaNode) startMonotonicClock() {
 
 func (s *simulation) setWrongClock(*replicaNode) {
 	node := s.replicas[drawOneOf(s.random, s.plan.wrongClockIndexes...)]
-	// Together with a step of all clocks, a small error can put a majority less than vsr.MaxTrustedGap ahead
+	// Together with a step of all clocks, a small error can put a majority less than clock.MaxTrustedGap ahead
 	// during a reboot of all machines. No rule can tell that from a longer outage.
 	smallError := time.Second
 	if slices.ContainsFunc(s.plan.faults, func(planned fault) bool { return planned.name == stepAllClocksName }) {

@@ -85,7 +85,7 @@ func (f *packForwarder) findPrimaryPath() (path primaryPath) {
 	}
 	for index := range f.replicaCount {
 		state, _ := f.protocol.GetPeerState(index)
-		isUsable := f.isPeerReachable(index) && !f.hasForwardingLinkFailed(index) &&
+		isUsable := f.protocol.IsPeerReachable(index) && !f.hasForwardingLinkFailed(index) &&
 			state.View == f.protocol.GetView() && state.PrimaryPathLength != 0 &&
 			int(state.PrimaryPathLength) < f.replicaCount
 		if isUsable && (path.length == 0 || state.PrimaryPathLength+1 < path.length) {

@@ -53,7 +53,7 @@ func (f *packForwarder) checkForwardingLinks() {
 			*link = forwardingLink{incarnation: state.Incarnation}
 		}
 		// The heartbeats of builds before rules version 2 report no progress.
-		isExpected := isSameView && f.isPeerReachable(index) && state.MaxRulesVersion >= wire.RulesVersion2
+		isExpected := isSameView && f.protocol.IsPeerReachable(index) && state.MaxRulesVersion >= wire.RulesVersion2
 		link.outbound.countStall(isExpected, f.getDeliveryTimeoutTicks())
 		link.inbound.countStall(isExpected, f.getDeliveryTimeoutTicks())
 	}
@@ -61,11 +61,6 @@ func (f *packForwarder) checkForwardingLinks() {
 
 // getDeliveryTimeoutTicks exceeds the silence after which a peer is unreachable, so a pause fails no link.
 func (f *packForwarder) getDeliveryTimeoutTicks() int { return 2 * f.limits.Protocol.FailureTicks }
-
-func (f *packForwarder) isPeerReachable(index int) bool {
-	state, isLive := f.protocol.GetPeerState(index)
-	return isLive && state.LivePeerMask&(1<<f.index) != 0
-}
 
 func (f *packForwarder) hasForwardingLinkFailed(index int) bool {
 	link := &f.links[index]

@@ -166,10 +166,9 @@ func (r *Replica) GetStatus() Status {
 	status.CommitOp, status.AppliedOp = r.protocol.GetCommit(), r.execution.applied.Op
 	status.CheckpointOp, status.StateHash = r.checkpoints.latest.Op, r.checkpoints.latest.StateHash.String()
 
-	committed := r.protocol.GetCommittedHeader()
-	status.ClockSkewSeconds = r.protocol.GetClockSkew(committed.CalendarOffset).Seconds()
-	status.WallClockErrorSeconds = r.protocol.GetWallClockError(committed.CalendarOffset).Seconds()
-	status.RulesVersion = committed.RulesVersion
+	majoritySkew, ownError := r.protocol.GetClockErrors()
+	status.ClockSkewSeconds, status.WallClockErrorSeconds = majoritySkew.Seconds(), ownError.Seconds()
+	status.RulesVersion = r.protocol.GetCommittedHeader().RulesVersion
 	status.MaxRulesVersion = r.Limits.Protocol.RulesVersions.Max
 
 	executed := &r.execution.statistics

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/clock"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -18,7 +19,7 @@ func (c *testCluster) delayMessages(tickCount int, matches func(envelope) bool) 
 }
 
 func TestDelayedMessagesDoNotMoveLoggedTime(t *testing.T) {
-	for _, wallClockError := range []time.Duration{0, 2 * MaxTrustedSkew} {
+	for _, wallClockError := range []time.Duration{0, 2 * clock.MaxTrustedSkew} {
 		c := newTestCluster(t, 3)
 		c.setAllClocks(wallClockError)
 		for range 150 {
@@ -36,7 +37,7 @@ func TestDelayedMessagesDoNotSpeedUpTheSlew(t *testing.T) {
 		c.delayMessages(4, func(m envelope) bool { return m.to == 1 })
 		startTime := c.nodes[1].GetLoggedTime()
 		c.advance(3)
-		if gain := c.nodes[1].GetLoggedTime() - startTime - int64(3*TickInterval); gain > 3*maxSlewPerTick {
+		if gain := c.nodes[1].GetLoggedTime() - startTime - int64(3*TickInterval); gain > 3*clock.MaxSlewPerTick {
 			t.Fatalf("logged time gained %s in 3 ticks, expected only the slew", time.Duration(gain))
 		}
 	}

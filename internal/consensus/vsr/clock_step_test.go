@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/clock"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -49,7 +50,7 @@ func TestStepOfAllClocksDoesNotMoveLoggedTime(t *testing.T) {
 		c.setAllClocks(offset)
 		c.advance(200)
 		c.expectTimestampError(0, 0)
-		if skew := c.waitForPrimary().GetClockSkew(0); skew != offset {
+		if skew := c.waitForPrimary().clock.GetClockSkew(0); skew != offset {
 			t.Fatalf("skew is %s, expected %s", skew, offset)
 		}
 		c.waitForPrimary().StepDown()
@@ -157,7 +158,7 @@ func TestEstimateFromBeforeAnUncountedGapIsNotUsed(t *testing.T) {
 		c.setAllClocks(2 * time.Hour)
 	})
 	// The first primary slews its time for one tick.
-	if logged > elapsed+time.Duration(maxSlewPerTick) {
+	if logged > elapsed+time.Duration(clock.MaxSlewPerTick) {
 		t.Fatalf("logged time advanced by %s in %s", logged, elapsed)
 	}
 }
@@ -196,7 +197,7 @@ func TestLateMessagesDoNotHoldLoggedTimeBack(t *testing.T) {
 	primary := c.waitForPrimary()
 	c.shouldHold = func(envelope) bool { return true }
 	c.advance(primary.Limits.HeartbeatTicks)
-	c.now += MaxTrustedSkew + TickInterval
+	c.now += clock.MaxTrustedSkew + TickInterval
 	c.shouldHold = nil
 	c.release(func(envelope) bool { return true })
 	c.expectTimestampError(0, 0)

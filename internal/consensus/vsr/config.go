@@ -4,12 +4,13 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/clock"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // TickInterval is how often the owner of a Replica calls Tick. Timeouts count ticks, and a missed
-// tick is not made up for, so a replica that was itself paused does not blame its peers.
-const TickInterval = 10 * time.Millisecond
+// tick is not made up for, so a replica that was itself paused does not suspect its peers.
+const TickInterval = clock.TickInterval
 
 // Limits are the timeouts and memory bounds of a Replica. Byte counts are differences of
 // wire.PrepareHeader.Offset unless stated otherwise.
@@ -18,8 +19,8 @@ type Limits struct {
 	HeartbeatTicks int
 	// RetryTicks is the interval at which an unanswered request is repeated.
 	RetryTicks int
-	// FailureTicks is the silence after which a peer counts as failed. A primary that is usually prompt is
-	// replaced sooner, but not within MinFailureTicks (silence.go).
+	// FailureTicks is the silence after which a peer is no longer live. The echo timeout, after which a backup votes
+	// against its primary, lies between MinFailureTicks and FailureTicks (package failuredetector).
 	MinFailureTicks, FailureTicks int
 	// ViewChangeTicks bounds a view change. It grows with each one that times out.
 	ViewChangeTicks int

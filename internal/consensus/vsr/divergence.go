@@ -19,8 +19,8 @@ func (r *Replica) detectDivergence(message *wire.PeerMessage) {
 	if !r.hasCommitConflict(message) && !r.isExcluded(message) {
 		return
 	}
-	peer := &r.peers[message.Sender]
-	peer.conflictingCommit, peer.isDisconnected = message.GetCommitPosition(), true
+	r.peers[message.Sender].conflictingCommit = message.GetCommitPosition()
+	r.detector.MarkDisconnected(int(message.Sender))
 	if message.Status != wire.StatusNormal || message.View < r.view || message.CommitView != message.View ||
 		message.HasFlag(wire.StateViewFailed) {
 		return

@@ -50,7 +50,7 @@ func (r *Replica) writeLog() {
 	}
 	r.host.AppendLog(prepares, func() {
 		now, _ := r.host.GetTime()
-		r.latency.syncs.observe(now - r.log.finishWrite())
+		r.detector.ObserveSync(now - r.log.finishWrite())
 		r.storeWatermark()
 		r.acknowledgeDurablePrepares()
 	})

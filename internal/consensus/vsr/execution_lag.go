@@ -6,14 +6,14 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 // A replica's lag in time is how long ago another replica had executed more than it has now.
 
 const (
-	// A primary hands over its role at a lag of maxPrimaryLagSampleCount sample periods, to a backup whose lag is
+	// A primary transfers its role at a lag of maxPrimaryLagSampleCount sample periods, to a backup whose lag is
 	// below maxCandidateLagSampleCount of them.
 	maxPrimaryLagSampleCount   = 10
 	maxCandidateLagSampleCount = 3
 )
 
-// executionHistory holds the highest ExecutedOffset of any replica at each recent sample, the latest first.
-type executionHistory [maxPrimaryLagSampleCount + 1]uint64
+// executionSamples holds the highest ExecutedOffset of any replica at each recent sample, the latest first.
+type executionSamples [maxPrimaryLagSampleCount + 1]uint64
 
 // sampleExecution runs at the end of each sample period.
 func (r *Replica) sampleExecution() {
@@ -21,12 +21,12 @@ func (r *Replica) sampleExecution() {
 	for _, peer := range r.iterateResponsivePeers {
 		highestOffset = max(highestOffset, peer.state.ExecutedOffset)
 	}
-	history := &r.latency.executedOffsets
-	copy(history[1:], history[:])
-	history[0] = highestOffset
+	samples := &r.executedOffsets
+	copy(samples[1:], samples[:])
+	samples[0] = highestOffset
 	// The replica that was ahead may have failed or restarted.
-	for index := range history {
-		history[index] = min(history[index], highestOffset)
+	for index := range samples {
+		samples[index] = min(samples[index], highestOffset)
 	}
 }
 
@@ -40,5 +40,5 @@ func (r *Replica) getExecutedOffset() uint64 {
 // skip the unsuitable replicas.
 func (r *Replica) isPrimaryExecutionLagging() bool {
 	return r.GetCommittedHeader().View == r.view &&
-		r.getExecutedOffset() < r.latency.executedOffsets[maxPrimaryLagSampleCount]
+		r.getExecutedOffset() < r.executedOffsets[maxPrimaryLagSampleCount]
 }

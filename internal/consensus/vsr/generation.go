@@ -60,7 +60,7 @@ func (r *Replica) claimGeneration() {
 		r.metadata.Generations[r.Index] = latest + 1 + randomBits%maxTrustedIncrement
 	} else {
 		_, wall := r.host.GetTime()
-		timeCounter := uint64(clamp(wall/int64(generationTimeUnit), 0, maxTimeCounter))
+		timeCounter := uint64(min(max(wall/int64(generationTimeUnit), 0), maxTimeCounter))
 		counter := max(latest>>generationRandomBits+1, timeCounter)
 		r.metadata.Generations[r.Index] = counter<<generationRandomBits | randomBits
 	}
@@ -95,7 +95,7 @@ func (r *Replica) recordPeerGeneration(index int, generation uint64) {
 		r.poll.replies[index] = nil
 	}
 	if peer.state.Status > wire.StatusRecovering {
-		peer.isDisconnected = true
+		r.detector.MarkDisconnected(index)
 	}
 }
 
@@ -134,7 +134,7 @@ func (r *Replica) isFenced(message *wire.PeerMessage) bool {
 	}
 	peer := &r.peers[sender]
 	return message.Status != wire.StatusRecovering ||
-		r.isLive(peer) && peer.state.Generations[sender] > message.Generations[sender]
+		r.detector.IsLive(sender) && peer.state.Generations[sender] > message.Generations[sender]
 }
 
 // hasRecordedGeneration reports whether the disk of a peer records the claim of this replica.

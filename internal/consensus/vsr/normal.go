@@ -2,6 +2,7 @@ package vsr
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -17,7 +18,7 @@ type primaryState struct {
 
 	// slowTickCount is how long a backup has been clearly faster (successor.go).
 	slowTickCount int
-	probation     probation
+	suppression   transferSuppression
 }
 
 // IsPrimary reports whether the replica is the primary in normal status.
@@ -56,7 +57,7 @@ func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags) 
 		Flags:        flags,
 		RulesVersion: r.selectRulesVersion(),
 	}
-	r.stampPrepare(&header, parent)
+	r.clock.StampPrepare(&header, parent)
 	prepare := r.Buffers.NewPrepare(header, packs)
 	r.log.append(prepare)
 	r.repair.matchOp = prepare.Op
@@ -88,7 +89,8 @@ func (r *Replica) handlePrepareOK(replica int, durable wire.Position) {
 	}
 	r.primary.acknowledgedOps[replica] = durable.Op
 	acknowledgedOps := r.primary.acknowledgedOps
-	if op := selectReached(acknowledgedOps[:r.ReplicaCount], r.getMajority()); op > r.commit {
+	slices.Sort(acknowledgedOps[:r.ReplicaCount])
+	if op := acknowledgedOps[r.ReplicaCount-r.getMajority()]; op > r.commit {
 		r.advanceCommit(op)
 		r.primary.progressTick = r.tick
 	}

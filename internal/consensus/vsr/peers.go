@@ -1,21 +1,14 @@
 package vsr
 
 import (
-	"slices"
-
+	"github.com/palomar-seats/packlog/internal/consensus/failuredetector"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // peer is the latest that is known of another replica.
 type peer struct {
 	// state is zero until the first message.
-	state           wire.ReplicaState
-	lastReceiveTick int
-	// isDisconnected is set when a link closes, and cleared by the next message.
-	isDisconnected bool
-	silence        peerSilence
-	roundTrip      latencyFloor
-	clocks         peerClocks
+	state wire.ReplicaState
 	// request is the peer's unanswered poll request.
 	request pollRequest
 	contact peerContact
@@ -34,22 +27,27 @@ func (r *Replica) iteratePeers(yield func(int, *peer) bool) {
 	}
 }
 
-// iterateLivePeers visits the peers that have sent a message recently.
-func (r *Replica) iterateLivePeers(yield func(int, *peer) bool) {
-	for index, peer := range r.iteratePeers {
-		if r.isLive(peer) && !yield(index, peer) {
+func (r *Replica) visitPeers(minHealth failuredetector.Health, yield func(int, *peer) bool) {
+	for index := range r.peers {
+		if r.detector.GetHealth(index) >= minHealth && !yield(index, &r.peers[index]) {
 			return
 		}
 	}
 }
 
-// iterateReachablePeers visits the live peers that also hear this replica, and so can answer requests.
+// iterateLivePeers visits the peers whose messages arrive.
+func (r *Replica) iterateLivePeers(yield func(int, *peer) bool) {
+	r.visitPeers(failuredetector.OneWay, yield)
+}
+
+// iterateReachablePeers visits the live peers that also receive the messages of this replica.
 func (r *Replica) iterateReachablePeers(yield func(int, *peer) bool) {
-	for index, peer := range r.iterateLivePeers {
-		if peer.state.LivePeerMask&(1<<r.Index) != 0 && !yield(index, peer) {
-			return
-		}
-	}
+	r.visitPeers(failuredetector.Suspected, yield)
+}
+
+// iterateResponsivePeers visits the reachable peers that answer within their echo timeout.
+func (r *Replica) iterateResponsivePeers(yield func(int, *peer) bool) {
+	r.visitPeers(failuredetector.Responsive, yield)
 }
 
 func (r *Replica) hasLiveMajority() bool {
@@ -60,11 +58,27 @@ func (r *Replica) hasLiveMajority() bool {
 	return liveCount >= r.getMajority()
 }
 
-func (r *Replica) isLive(peer *peer) bool { return peer.state.Incarnation != 0 && !r.hasFailed(peer) }
+// IsPeerResponsive reports whether a request to the peer at index can expect an answer.
+func (r *Replica) IsPeerResponsive(index int) bool {
+	return r.detector.IsLive(index) && !r.detector.HasEchoTimedOut(index)
+}
 
-// hasFailed is not the negation of isLive: just after the start, a peer is neither.
-func (r *Replica) hasFailed(peer *peer) bool {
-	return peer.isDisconnected || r.tick-peer.lastReceiveTick > r.Limits.FailureTicks
+// IsPeerReachable reports whether messages pass in both directions between this replica and the peer at index.
+func (r *Replica) IsPeerReachable(index int) bool {
+	return r.detector.GetHealth(index) >= failuredetector.Suspected
+}
+
+// IsViewCurrent reports whether a majority in this view has received a message from this replica within the echo
+// timeout. It is false after a pause. It predicts a commit and guarantees nothing.
+func (r *Replica) IsViewCurrent() bool {
+	now, _ := r.host.GetTime()
+	currentCount := 1
+	for index, peer := range r.iterateLivePeers {
+		if peer.state.View == r.view && r.detector.HasRecentEcho(index, now) {
+			currentCount++
+		}
+	}
+	return currentCount >= r.getMajority()
 }
 
 func (r *Replica) observePeer(index int, state *wire.ReplicaState) {
@@ -74,27 +88,18 @@ func (r *Replica) observePeer(index int, state *wire.ReplicaState) {
 		return
 	}
 	now, _ := r.host.GetTime()
-	r.observeEcho(peer, state, now)
-	peer.state, peer.lastReceiveTick, peer.isDisconnected = *state, r.tick, false
-	r.observeClocks(index, state, now)
+	peer.state = *state
+	r.detector.ObserveMessage(index, state, now, r.view)
+	r.clock.ObserveMessage(index, state, now, r.IsPrimary())
 }
 
 // GetPeerState returns the latest state of a peer, and whether the peer is live.
 func (r *Replica) GetPeerState(index int) (*wire.ReplicaState, bool) {
-	return &r.peers[index].state, r.isLive(&r.peers[index])
+	return &r.peers[index].state, r.detector.IsLive(index)
 }
 
 // HandleConnect reports that messages to a peer can now arrive.
 func (r *Replica) HandleConnect(index int) { r.host.Send(index, r.NewMessage(wire.PeerHeartbeat)) }
 
 // HandleDisconnect reports that a peer closed its link, which detects a dead process without a timeout.
-func (r *Replica) HandleDisconnect(index int) { r.peers[index].isDisconnected = true }
-
-// selectReached returns the highest value that count of the values reach, or 0 if there are fewer.
-func selectReached[T ~int64 | uint64](values []T, count int) T {
-	if len(values) < count {
-		return 0
-	}
-	slices.Sort(values)
-	return values[len(values)-count]
-}
+func (r *Replica) HandleDisconnect(index int) { r.detector.MarkDisconnected(index) }

@@ -197,8 +197,8 @@ func (r *Replica) describeRecovery() string {
 			"to confirm that this replica has not run on another machine since", r.getMajority()-1)
 	case waitReplies:
 		var silent []int
-		for index, peer := range r.iteratePeers {
-			if r.poll.replies[index] == nil && (r.recovery.hasClaimed || !r.isLive(peer)) {
+		for index := range r.iteratePeers {
+			if r.poll.replies[index] == nil && (r.recovery.hasClaimed || !r.detector.IsLive(index)) {
 				silent = append(silent, index)
 			}
 		}

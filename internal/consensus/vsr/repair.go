@@ -3,6 +3,7 @@ package vsr
 import (
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/consensus/failuredetector"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -227,7 +228,7 @@ func (r *Replica) selectRepairSource(request repairRequest, latest wire.Position
 		if index == r.GetPrimaryIndex() {
 			load++
 		}
-		if isClearlySlower(peer.state.LatencyEstimate, r.latency.estimate) {
+		if failuredetector.IsClearlySlower(peer.state.LatencyEstimate, r.GetLatencyEstimate()) {
 			load += 2 * maxRepairRequestCount
 		}
 		for _, other := range r.repair.requests {

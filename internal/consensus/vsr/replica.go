@@ -1,6 +1,8 @@
 package vsr
 
 import (
+	"github.com/palomar-seats/packlog/internal/consensus/clock"
+	"github.com/palomar-seats/packlog/internal/consensus/failuredetector"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -34,10 +36,10 @@ type Replica struct {
 	commit uint64
 	log    logSuffix
 	peers  []peer
-	clock  loggedClock
 
-	latency latencyState
-	backoff timeoutBackoff
+	detector        *failuredetector.Detector
+	clock           *clock.Clock
+	executedOffsets executionSamples
 
 	// metadata is what the disk should hold, and durableMetadata what it does hold.
 	metadata, durableMetadata Metadata
@@ -74,11 +76,17 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 	r.view = max(disk.Metadata.View, r.log.getHead().View)
 	r.metadata.View = r.view
 	r.repair = newRepairState(r.log.getHead().Op)
-	r.restoreClock(disk.WatermarkView)
 	now, _ := host.GetTime()
-	r.latency = newLatencyState(now)
+	r.detector = failuredetector.New(failuredetector.Config{
+		Index: r.Index, ReplicaCount: r.ReplicaCount,
+		MinFailureTicks: r.Limits.MinFailureTicks, FailureTicks: r.Limits.FailureTicks,
+	}, now)
+	r.clock = clock.New(clock.Config{
+		Index: r.Index, ReplicaCount: r.ReplicaCount, FailureTicks: r.Limits.FailureTicks,
+		BootID: r.BootID, GetTime: host.GetTime, IsPeerLive: r.detector.IsLive,
+	})
+	r.clock.RestoreEstimate(r.log.getHead(), disk.WatermarkView, r.hasUncommittedGap())
 	for index, peer := range r.iteratePeers {
-		peer.silence.gaps, peer.roundTrip = newSampleWindow(gapSampleCount, gapRank), newLatencyFloor()
 		peer.previousGeneration = disk.Metadata.Generations[index]
 	}
 	if disk.HasSeal {
@@ -184,9 +192,12 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 // Tick advances the timeouts by TickInterval.
 func (r *Replica) Tick() {
 	r.tick++
-	r.slewClock()
-	r.countSilence()
-	r.measureLatency()
+	now, _ := r.host.GetTime()
+	r.detector.Tick(now, r.view)
+	r.clock.Tick(r.IsPrimary())
+	if r.tick%failuredetector.SamplePeriodTicks == 0 {
+		r.finishSamplePeriod(now)
+	}
 	if r.tick%r.Limits.HeartbeatTicks == 0 {
 		r.broadcast(wire.PeerHeartbeat)
 	}
@@ -241,12 +252,8 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 	committed := r.GetCommittedHeader()
 	message.CommitView, message.CommitChecksum = committed.View, committed.Checksum
 	message.HeadRulesVersion, message.MaxRulesVersion = r.log.getHead().RulesVersion, r.Limits.RulesVersions.Max
-	for index := range r.iterateLivePeers {
-		message.LivePeerMask |= 1 << index
-	}
-	message.LatencyEstimate = r.latency.estimate
-	r.describeClocks(&message.ReplicaState)
-	r.describeEchoes(&message.ReplicaState)
+	r.clock.DescribeState(&message.ReplicaState)
+	r.detector.DescribeState(&message.ReplicaState)
 	r.host.DescribeState(&message.ReplicaState)
 	return message
 }

@@ -11,8 +11,8 @@ func (r *Replica) selectRulesVersion() wire.RulesVersion {
 	if common <= current {
 		return current
 	}
-	for _, peer := range r.iteratePeers {
-		if !r.isLive(peer) {
+	for index, peer := range r.iteratePeers {
+		if !r.detector.IsLive(index) {
 			return current
 		}
 		common = min(common, peer.state.MaxRulesVersion)

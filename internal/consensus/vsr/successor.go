@@ -3,6 +3,7 @@ package vsr
 import (
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/failuredetector"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -10,11 +11,11 @@ const (
 	// minSlowTicks, plus its latency estimate, is how long a primary must be clearly slower than a backup. By then
 	// the backups have reported a slowdown that they share.
 	minSlowTicks = 30
-	// The role itself may make a replica slow. So a new primary is on probation: it counts as slow only if it is
-	// also clearly slower than its predecessor. That ends once it has been fast after probationTicks, or after
-	// maxProbationDuration, which is not in ticks because a paused process misses them.
-	probationTicks       = pauseSampleCount * samplePeriodTicks
-	maxProbationDuration = 30 * time.Second
+	// The role itself may make a replica slow. So a new primary counts as slow only if it is also clearly slower than
+	// its predecessor. That transferSuppression ends once it has been fast after minSuppressionTicks, or after
+	// maxSuppressionDuration, which is not in ticks because a paused process misses them.
+	minSuppressionTicks    = failuredetector.PauseWindowTicks
+	maxSuppressionDuration = 30 * time.Second
 	// successorLagDivisor gives the part of Limits.MaxPrimaryLagBytes by which a candidate's execution may lag.
 	successorLagDivisor = 4
 )
@@ -29,7 +30,8 @@ type candidateSet struct {
 
 // findCandidates finds none on a replica that is itself cut off from the majority.
 func (r *Replica) findCandidates() (candidates candidateSet) {
-	own := wire.ReplicaState{Status: r.status, Flags: r.getFlags(), View: r.view, LatencyEstimate: r.latency.estimate}
+	own := wire.ReplicaState{Status: r.status, Flags: r.getFlags(), View: r.view,
+		LatencyEstimate: r.GetLatencyEstimate()}
 	r.host.DescribeState(&own)
 	var states [wire.MaxReplicaCount]*wire.ReplicaState
 	states[r.Index] = &own
@@ -45,7 +47,7 @@ func (r *Replica) findCandidates() (candidates candidateSet) {
 		if state == nil || index == r.GetPrimaryIndex() || state.View != r.view ||
 			state.Status == wire.StatusRecovering || state.HasFlag(wire.StateStopping) ||
 			state.ExecutedOffset+r.Limits.MaxPrimaryLagBytes/successorLagDivisor < executedOffset ||
-			state.ExecutedOffset < min(executedOffset, r.latency.executedOffsets[maxCandidateLagSampleCount]) {
+			state.ExecutedOffset < min(executedOffset, r.executedOffsets[maxCandidateLagSampleCount]) {
 			continue
 		}
 		if candidates.mask == 0 || state.LatencyEstimate < candidates.lowestLatency {
@@ -67,51 +69,65 @@ func (r *Replica) selectNextView() uint64 {
 	candidates := r.findCandidates()
 	for view := r.view + 1; view < r.view+uint64(r.ReplicaCount); view++ {
 		index := r.getPrimaryOfView(view)
-		if candidates.mask&(1<<index) != 0 && !isClearlySlower(candidates.latencies[index], candidates.lowestLatency) {
+		isSlow := failuredetector.IsClearlySlower(candidates.latencies[index], candidates.lowestLatency)
+		if candidates.mask&(1<<index) != 0 && !isSlow {
 			return view
 		}
 	}
 	return r.view + 1
 }
 
-// probation is zero once it has ended.
-type probation struct {
+// transferSuppression is zero once it has ended.
+type transferSuppression struct {
 	predecessorLatency time.Duration
 	startTick          int
 	startTime          time.Duration
 }
 
-// newProbation requires that the log ends with a prepare of the previous primary. A replica that had no majority
-// at its last sample, as at every start of the cluster, has measured nothing about the role.
-func (r *Replica) newProbation() probation {
-	previous := &r.peers[r.getPrimaryOfView(r.log.getHead().View)]
-	if !r.isLive(previous) || previous.state.LatencyEstimate >= r.getRoundTripWithoutMajority() {
-		return probation{}
+// newTransferSuppression requires that the log ends with a prepare of the previous primary. A replica that had no
+// majority at its last sample, as at every start of the cluster, has measured nothing about the role.
+func (r *Replica) newTransferSuppression() transferSuppression {
+	previous, isLive := r.GetPeerState(r.getPrimaryOfView(r.log.getHead().View))
+	if !isLive || previous.LatencyEstimate >= r.detector.GetRoundTripWithoutMajority() {
+		return transferSuppression{}
 	}
 	now, _ := r.host.GetTime()
-	return probation{predecessorLatency: previous.state.LatencyEstimate, startTick: r.tick, startTime: now}
+	return transferSuppression{predecessorLatency: previous.LatencyEstimate, startTick: r.tick, startTime: now}
 }
 
-// compareWithBackups runs at the end of each sample period.
-func (r *Replica) compareWithBackups(latency time.Duration) {
+// GetLatencyEstimate returns the latency that this replica would add as the primary.
+func (r *Replica) GetLatencyEstimate() time.Duration { return r.detector.GetLatencyEstimate() }
+
+func (r *Replica) finishSamplePeriod(now time.Duration) {
+	r.sampleExecution()
+	if len(r.log.writes) > 0 {
+		r.detector.ObserveUnfinishedSync(now - r.log.writes[0].startTime)
+	}
+	latency := r.detector.UpdateLatencyEstimate()
+	r.compareWithBackups(latency, now)
+}
+
+// compareWithBackups updates the fields of primaryState that IsSlowPrimary reads.
+func (r *Replica) compareWithBackups(latency, now time.Duration) {
 	if !r.IsServing() {
 		return
 	}
 	primary, candidates := &r.primary, r.findCandidates()
 	primary.isExecutionLagging = candidates.mask != 0 && r.isPrimaryExecutionLagging()
-	isSlow := candidates.mask != 0 && isClearlySlower(latency, candidates.lowestLatency)
-	hasBeenFast := !isSlow && r.tick-primary.probation.startTick >= probationTicks
-	if hasBeenFast || r.latency.lastTickTime-primary.probation.startTime >= maxProbationDuration {
-		primary.probation = probation{}
+	isSlow := candidates.mask != 0 && failuredetector.IsClearlySlower(latency, candidates.lowestLatency)
+	hasBeenFast := !isSlow && r.tick-primary.suppression.startTick >= minSuppressionTicks
+	if hasBeenFast || now-primary.suppression.startTime >= maxSuppressionDuration {
+		primary.suppression = transferSuppression{}
 	}
-	primary.slowTickCount += samplePeriodTicks
-	if !isSlow || !isClearlySlower(latency, primary.probation.predecessorLatency) {
+	primary.slowTickCount += failuredetector.SamplePeriodTicks
+	isTransferSuppressed := !failuredetector.IsClearlySlower(latency, primary.suppression.predecessorLatency)
+	if !isSlow || isTransferSuppressed {
 		primary.slowTickCount = 0
 	}
 }
 
-// IsSlowPrimary reports whether this replica should hand its role to a backup that would clearly be faster.
+// IsSlowPrimary reports whether this replica should transfer its role to a backup that would clearly be faster.
 func (r *Replica) IsSlowPrimary() bool {
-	hasHighLatency := r.primary.slowTickCount > minSlowTicks+int(r.latency.estimate/TickInterval)
+	hasHighLatency := r.primary.slowTickCount > minSlowTicks+int(r.GetLatencyEstimate()/TickInterval)
 	return r.IsPrimary() && (hasHighLatency || r.primary.isExecutionLagging)
 }

@@ -57,7 +57,8 @@ func (r *Replica) enterView(view uint64) {
 	}
 	r.view, r.metadata.View = view, view
 	reason := cmp.Or(r.viewChange.voteReason, reasonPeersVoted)
-	cause := ViewChangeCause{Reason: reason, LongestPause: r.getLongestPause()}
+	now, _ := r.host.GetTime()
+	cause := ViewChangeCause{Reason: reason, LongestPause: r.detector.GetLongestPause(now)}
 	r.viewChange = viewChangeState{startTick: r.tick, timeoutCount: timeoutCount, cause: cause}
 	if r.status != wire.StatusRecovering {
 		r.status = wire.StatusViewChange
@@ -118,11 +119,10 @@ func (r *Replica) hasViewChangeTimedOut() bool {
 
 // isExecutionLagging reports whether another replica in this view could answer clients much sooner.
 func (r *Replica) isExecutionLagging() bool {
-	var own wire.ReplicaState
-	r.host.DescribeState(&own)
+	executedOffset := r.getExecutedOffset()
 	for _, peer := range r.iterateLivePeers {
 		if peer.state.View == r.view && peer.state.Status != wire.StatusRecovering &&
-			peer.state.ExecutedOffset > own.ExecutedOffset+r.Limits.MaxPrimaryLagBytes {
+			peer.state.ExecutedOffset > executedOffset+r.Limits.MaxPrimaryLagBytes {
 			return true
 		}
 	}
@@ -142,9 +142,9 @@ func (r *Replica) collectDoViewChanges() {
 	if mustWait {
 		return
 	}
-	r.startClock()
+	r.clock.StartView(r.view, r.log.getHead(), r.GetCommittedHeader().View)
 	r.enterNormalStatus()
-	r.primary = primaryState{progressTick: r.tick, probation: r.newProbation()}
+	r.primary = primaryState{progressTick: r.tick, suppression: r.newTransferSuppression()}
 	r.repair = newRepairState(r.log.getHead().Op)
 	r.Prepare(nil, 0, 0)
 }

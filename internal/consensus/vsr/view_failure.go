@@ -3,6 +3,7 @@ package vsr
 import (
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/failuredetector"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -34,14 +35,15 @@ func (r *Replica) GetViewChangeCause() ViewChangeCause { return r.viewChange.cau
 
 // findViewFailure returns the reason to vote for a view change, or "".
 func (r *Replica) findViewFailure() string {
+	health := r.detector.GetHealth(r.GetPrimaryIndex())
 	switch primary := &r.peers[r.GetPrimaryIndex()]; {
 	case r.hasViewChangeTimedOut():
 		return reasonTimeout
 	case r.GetPrimaryIndex() == r.Index:
 		return r.findStepDownReason()
-	case primary.isDisconnected:
+	case health == failuredetector.Disconnected:
 		return reasonPrimaryLost
-	case r.hasFailed(primary) || r.isUnresponsive(primary):
+	case health == failuredetector.Silent || r.detector.HasEchoTimedOut(r.GetPrimaryIndex()):
 		return reasonPrimarySilent
 	case primary.state.Status == wire.StatusRecovering:
 		return reasonPrimaryRestarted

@@ -1,6 +1,10 @@
-package vsr
+package clock
 
-import "github.com/palomar-seats/packlog/internal/protocol/wire"
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
 
 // maxRateLead bounds rateSample.lead, and so the step of logged time when the majority of the clocks changes.
 const maxRateLead = int64(2 * TickInterval)
@@ -15,37 +19,41 @@ type rateSample struct {
 	lead int64
 }
 
-func (r *Replica) hasRateSample(peer *peer) bool {
-	sample := &peer.clocks.rate
-	return sample.view == r.view && sample.incarnation == peer.state.Incarnation &&
-		r.tick-sample.tick <= r.Limits.FailureTicks
+func (c *Clock) hasRateSample(peer *peerClocks) bool {
+	sample := &peer.rate
+	return sample.view == c.view && sample.incarnation == peer.incarnation &&
+		c.tick-sample.tick <= c.config.FailureTicks
 }
 
 // sampleRate takes the bounds that one message gives. The bounds of two clocks with the same rate always overlap,
 // whatever the delays, so only the distance between them counts as drift.
-func (r *Replica) sampleRate(peer *peer, minOffset, maxOffset int64) {
-	sample := &peer.clocks.rate
-	if !r.hasRateSample(peer) {
-		*sample = rateSample{view: r.view, incarnation: peer.state.Incarnation}
+func (c *Clock) sampleRate(peer *peerClocks, minOffset, maxOffset int64) {
+	sample := &peer.rate
+	if !c.hasRateSample(peer) {
+		*sample = rateSample{view: c.view, incarnation: peer.incarnation}
 		sample.minOffset, sample.maxOffset = minOffset, maxOffset
 	}
 	drift := max(minOffset-sample.maxOffset, 0) + min(maxOffset-sample.minOffset, 0)
-	sample.tick, sample.lead = r.tick, clamp(sample.lead+drift, -maxRateLead, maxRateLead)
+	sample.tick, sample.lead = c.tick, clamp(sample.lead+drift, -maxRateLead, maxRateLead)
 	sample.minOffset = clamp(sample.minOffset, minOffset, maxOffset)
 	sample.maxOffset = clamp(sample.maxOffset, minOffset, maxOffset)
 }
 
 // correctRate makes logged time advance as far as the monotonic clocks of a majority have.
-func (r *Replica) correctRate() {
+func (c *Clock) correctRate() {
 	leads := make([]int64, 1, wire.MaxReplicaCount)
-	for _, peer := range r.iteratePeers {
-		if r.hasRateSample(peer) {
-			leads = append(leads, peer.clocks.rate.lead)
+	for index := range c.peers {
+		if peer := &c.peers[index]; c.hasRateSample(peer) {
+			leads = append(leads, peer.rate.lead)
 		}
 	}
-	correction := selectReached(leads, r.getMajority())
-	r.clock.offset += correction
-	for _, peer := range r.iteratePeers {
-		peer.clocks.rate.lead -= correction
+	if len(leads) < c.getMajority() {
+		return
+	}
+	slices.Sort(leads)
+	correction := leads[len(leads)-c.getMajority()]
+	c.offset += correction
+	for index := range c.peers {
+		c.peers[index].rate.lead -= correction
 	}
 }

@@ -1,9 +1,12 @@
-package vsr
+package failuredetector
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// samplePeriodTicks is the time that one sample of a sampleWindow summarizes.
-const samplePeriodTicks = 10
+// SamplePeriodTicks is the time that one sample of a gap, pause or latency summarizes.
+const SamplePeriodTicks = 10
 
 // maxSampleCount bounds the capacity of a sampleWindow.
 const maxSampleCount = 50
@@ -26,6 +29,8 @@ func (w *sampleWindow) addSample(sample time.Duration) {
 	w.samples[w.nextIndex], w.nextIndex = sample, (w.nextIndex+1)%len(w.samples)
 	if sample != replaced {
 		var buffer [maxSampleCount]time.Duration
-		w.value = selectReached(append(buffer[:0], w.samples...), w.rank)
+		sorted := append(buffer[:0], w.samples...)
+		slices.Sort(sorted)
+		w.value = sorted[len(sorted)-w.rank]
 	}
 }

@@ -1,0 +1,95 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+const (
+	// MaxTrustedSkew is the largest difference from the wall clocks that the slew makes up for.
+	MaxTrustedSkew = time.Minute
+	// MaxSlewPerTick is 500 ppm, the rate of the kernel's own slew: 0.45 s of a hold of 15 minutes.
+	MaxSlewPerTick = int64(TickInterval / 2000)
+)
+
+// wallBounds are the latest time that the wall clocks of a majority have reached, and the earliest that a
+// majority has not passed. If a minority of the clocks is wrong, the true time lies between them.
+type wallBounds struct {
+	lower, upper int64
+}
+
+// getSkew returns the distance from calendarTime to the bounds.
+func (b wallBounds) getSkew(calendarTime int64) time.Duration {
+	return time.Duration(clamp(calendarTime, b.lower, b.upper) - calendarTime)
+}
+
+func (c *Clock) getWallBounds(monotonic time.Duration, wall int64) (_ wallBounds, hasLiveMajority bool) {
+	clocks := append(make([]int64, 0, wire.MaxReplicaCount), wall)
+	for peer := range c.iterateLivePeers {
+		clocks = append(clocks, peer.wallOffset+int64(monotonic))
+	}
+	if len(clocks) < c.getMajority() {
+		return wallBounds{}, false
+	}
+	slices.Sort(clocks)
+	return wallBounds{lower: clocks[len(clocks)-c.getMajority()], upper: clocks[c.getMajority()-1]}, true
+}
+
+// GetClockSkew returns how far the wall clocks of a majority are ahead of the calendar time that offset
+// gives. It is 0 without an estimate or a live majority.
+func (c *Clock) GetClockSkew(offset wire.CalendarOffset) time.Duration {
+	monotonic, wall := c.config.GetTime()
+	bounds, hasLiveMajority := c.getWallBounds(monotonic, wall)
+	if !hasLiveMajority || c.view == 0 {
+		return 0
+	}
+	return bounds.getSkew(offset.ConvertTimestamp(c.offset + int64(monotonic)))
+}
+
+// GetWallClockError is GetClockSkew for the wall clock of this replica alone.
+func (c *Clock) GetWallClockError(offset wire.CalendarOffset) time.Duration {
+	if c.view == 0 {
+		return 0
+	}
+	monotonic, wall := c.config.GetTime()
+	return time.Duration(wall - offset.ConvertTimestamp(c.offset+int64(monotonic)))
+}
+
+// slewTowardWallClocks changes offset by at most MaxSlewPerTick, and only if the skew is within MaxTrustedSkew.
+func (c *Clock) slewTowardWallClocks() {
+	if skew := c.GetClockSkew(c.calendarOffset); skew.Abs() <= MaxTrustedSkew {
+		c.offset += clamp(int64(skew), -MaxSlewPerTick, MaxSlewPerTick)
+	}
+	c.updateWallClockLead()
+}
+
+// updateWallClockLead errs toward a late time, so that a gap which starts there is never overestimated. The
+// replica's own clock counts too, because delayed messages lower the bounds.
+func (c *Clock) updateWallClockLead() {
+	monotonic, wall := c.config.GetTime()
+	if bounds, hasLiveMajority := c.getWallBounds(monotonic, wall); hasLiveMajority {
+		calendarTime := c.calendarOffset.ConvertTimestamp(c.offset + int64(monotonic))
+		c.wallClockLead = time.Duration(max(bounds.upper, wall) - calendarTime)
+	}
+}
+
+// CorrectCalendarTime makes the primary's next prepare set calendar time to the wall clocks of a majority.
+// Logged time does not change, so every timeout keeps its duration. The prepare also settles the uncounted gaps.
+func (c *Clock) CorrectCalendarTime() {
+	seconds := roundToSeconds(c.GetClockSkew(c.calendarOffset))
+	c.calendarOffset += seconds
+	c.calendarStep.Cause = wire.StepCorrection
+	c.calendarStep.Seconds += seconds
+	c.updateWallClockLead()
+}
+
+// IsCorrectionDue reports whether the primary has a correction that no prepare holds yet.
+func (c *Clock) IsCorrectionDue() bool {
+	return c.calendarStep.Cause == wire.StepCorrection
+}
+
+func roundToSeconds(skew time.Duration) wire.CalendarOffset {
+	return wire.CalendarOffset(skew.Round(time.Second) / time.Second)
+}

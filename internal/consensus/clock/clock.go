@@ -1,0 +1,159 @@
+// Package clock keeps one replica's estimate of logged time and calendar time. It has no I/O or goroutine.
+//
+// Logged time advances with the monotonic clock of the primary, so no step of a wall clock ends or
+// prolongs a timeout. Backups follow the primary's time, and the next primary continues from their
+// estimates (start.go). The monotonic clocks of a majority correct the primary's rate (rate.go).
+// The wall clocks only remove small errors slowly, and determine calendar time (calendar.go).
+package clock
+
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// TickInterval is the time between two calls of Clock.Tick.
+const TickInterval = 10 * time.Millisecond
+
+// Config is everything that a Clock depends on.
+type Config struct {
+	Index, ReplicaCount int
+	// FailureTicks is the silence after which a peer is no longer live.
+	FailureTicks int
+	// BootID identifies the monotonic clock of GetTime across restarts. 0 says that the clock is new.
+	BootID uint64
+	// GetTime returns a monotonic time and the wall clock in Unix nanoseconds.
+	GetTime func() (monotonic time.Duration, wall int64)
+	// IsPeerLive is false for Index.
+	IsPeerLive func(index int) bool
+}
+
+// Clock belongs to the replica's thread. Its parameters named commitView are the view of the last committed prepare.
+type Clock struct {
+	config Config
+	tick   int
+	estimate
+	peers [wire.MaxReplicaCount]peerClocks
+}
+
+// estimate is replaced as a whole when the replica starts a view or follows a primary.
+type estimate struct {
+	// offset is logged time minus the monotonic time.
+	offset int64
+	// view is the last one whose primary set offset. It is 0 if the replica has no estimate.
+	view uint64
+	// omitsGap says that this replica has started view with a wire.StepUncountedGap.
+	omitsGap bool
+	// calendarOffset, calendarStep and wallClockLead go into the primary's next prepare.
+	calendarOffset wire.CalendarOffset
+	calendarStep   wire.CalendarStep
+	wallClockLead  time.Duration
+}
+
+// peerClocks describes the last message of a peer.
+type peerClocks struct {
+	incarnation, timeView uint64
+	// wallOffset and estimateOffset are the peer's clocks minus the local monotonic time. They are too low by the
+	// delay of the message.
+	wallOffset, estimateOffset int64
+	// hasShortRoundTrip says that the round trip was at most FailureTicks/2. Only then is estimateOffset used.
+	hasShortRoundTrip bool
+	rate              rateSample
+}
+
+// New returns a Clock without an estimate.
+func New(config Config) *Clock { return &Clock{config: config} }
+
+// Tick is called every TickInterval. isPrimary says that the replica is the primary in normal status.
+func (c *Clock) Tick(isPrimary bool) {
+	c.tick++
+	if isPrimary {
+		c.slewTowardWallClocks()
+	}
+}
+
+// GetLoggedTime returns the present logged time. On a backup it is an estimate.
+func (c *Clock) GetLoggedTime() int64 {
+	monotonic, _ := c.config.GetTime()
+	return c.offset + int64(monotonic)
+}
+
+// StampPrepare sets the time fields of the primary's next prepare, whose RulesVersion is set already.
+func (c *Clock) StampPrepare(header, parent *wire.PrepareHeader) {
+	monotonic, _ := c.config.GetTime()
+	header.Timestamp = max(c.offset+int64(monotonic), parent.Timestamp+1)
+	header.PrepareClock = wire.PrepareClock{
+		CalendarOffset: c.calendarOffset,
+		WallClockLead:  c.wallClockLead,
+		BootID:         c.config.BootID,
+		Monotonic:      monotonic,
+	}
+	if header.RulesVersion >= wire.RulesVersion2 {
+		header.CalendarStep = c.calendarStep
+	}
+	c.calendarStep = wire.CalendarStep{}
+}
+
+// getTimeView returns the view of the estimate that a new primary may use, or 0. An estimate that omits a gap is
+// usable once the prepare with the gap's wire.CalendarStep is committed.
+func (c *Clock) getTimeView(commitView uint64) uint64 {
+	if c.omitsGap && commitView < c.view {
+		return 0
+	}
+	return c.view
+}
+
+// DescribeState sets Clock, Monotonic, TimeEstimate and TimeView. state.CommitView is set already.
+func (c *Clock) DescribeState(state *wire.ReplicaState) {
+	state.Monotonic, state.Clock = c.config.GetTime()
+	state.TimeEstimate, state.TimeView = c.offset+int64(state.Monotonic), c.getTimeView(state.CommitView)
+}
+
+// ObserveMessage takes the latest state of the peer at index, which arrived at the monotonic time now. isPrimary
+// says that this replica is still the primary of the view that it has passed to StartView.
+func (c *Clock) ObserveMessage(index int, state *wire.ReplicaState, now time.Duration, isPrimary bool) {
+	peer := &c.peers[index]
+	peer.incarnation, peer.timeView = state.Incarnation, state.TimeView
+	peer.wallOffset, peer.estimateOffset = state.Clock-int64(now), state.TimeEstimate-int64(now)
+	// The delay of the message is between 0 and roundTrip, so each offset is known within that interval.
+	echo := state.Echoes[c.config.Index]
+	roundTrip := int64(max(now-echo.SendTime-echo.HoldTime, 0))
+	peer.hasShortRoundTrip = echo != (wire.Echo{}) && echo.SendTime <= now &&
+		roundTrip <= int64(c.config.FailureTicks)*int64(TickInterval)/2
+	if !peer.hasShortRoundTrip || state.TimeView != state.View || state.TimeView < max(c.view, 1) {
+		return
+	}
+	if state.Status == wire.StatusNormal && c.isPrimaryOfView(index, state.View) {
+		c.followPrimary(state.View, peer.estimateOffset, peer.estimateOffset+roundTrip)
+	} else if isPrimary && state.TimeView == c.view && peer.rate.tick != c.tick {
+		minOffset := int64(state.Monotonic - now)
+		c.sampleRate(peer, minOffset, minOffset+roundTrip)
+		c.correctRate()
+	}
+}
+
+// followPrimary changes offset only if it is outside the bounds that a message from the primary of view gives, so a
+// delayed message does not set it back.
+func (c *Clock) followPrimary(view uint64, minOffset, maxOffset int64) {
+	offset := clamp(c.offset, minOffset, maxOffset)
+	if c.view == 0 || c.view != view && offset != c.offset {
+		offset = minOffset
+	}
+	c.estimate = estimate{offset: offset, view: view}
+}
+
+func (c *Clock) iterateLivePeers(yield func(*peerClocks) bool) {
+	for index := range c.config.ReplicaCount {
+		if c.config.IsPeerLive(index) && !yield(&c.peers[index]) {
+			return
+		}
+	}
+}
+
+func (c *Clock) isPrimaryOfView(index int, view uint64) bool {
+	return uint64(index) == view%uint64(c.config.ReplicaCount)
+}
+
+func (c *Clock) getMajority() int { return c.config.ReplicaCount/2 + 1 }
+
+func clamp(value, low, high int64) int64 { return min(max(value, low), high) }

@@ -1,0 +1,104 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// Package vsr tests the clocks of a whole cluster, through view changes and restarts.
+
+const startWallTime = int64(24 * time.Hour)
+
+// testReplica is replica 0 of three, and the primary of the views that 3 divides. Both peers are live.
+type testReplica struct {
+	*Clock
+	t *testing.T
+	// wallError is that of this replica's wall clock alone.
+	elapsed, wallError time.Duration
+}
+
+func newTestReplica(t *testing.T, elapsed time.Duration) *testReplica {
+	r := &testReplica{t: t, elapsed: elapsed}
+	r.Clock = New(Config{
+		ReplicaCount: 3, FailureTicks: 28, BootID: 1,
+		GetTime:    func() (time.Duration, int64) { return r.elapsed, r.getTrueTime() + int64(r.wallError) },
+		IsPeerLive: func(index int) bool { return index != 0 },
+	})
+	for index := 1; index < 3; index++ {
+		r.ObserveMessage(index, &wire.ReplicaState{Clock: r.getTrueTime()}, elapsed, false)
+	}
+	return r
+}
+
+func (r *testReplica) getTrueTime() int64 { return startWallTime + int64(r.elapsed) }
+
+func (r *testReplica) expectTimeError(expected time.Duration) {
+	r.t.Helper()
+	if actual := time.Duration(r.GetLoggedTime() - r.getTrueTime()); actual != expected {
+		r.t.Fatalf("logged time has an error of %v, expected %v", actual, expected)
+	}
+}
+
+// receiveFromPrimary delivers the true time from the primary of view 1, after delay.
+func (r *testReplica) receiveFromPrimary(delay time.Duration) {
+	state := wire.ReplicaState{Status: wire.StatusNormal, View: 1, TimeView: 1, TimeEstimate: r.getTrueTime()}
+	state.Echoes[0].SendTime = r.elapsed
+	r.elapsed += delay
+	r.ObserveMessage(1, &state, r.elapsed, false)
+}
+
+func TestWrongWallClockOfThePrimaryDoesNotSetTheTime(t *testing.T) {
+	for _, wallError := range []time.Duration{-time.Hour, time.Second, time.Hour} {
+		r := newTestReplica(t, time.Second)
+		r.wallError = wallError
+		r.StartView(3, &wire.PrepareHeader{}, 0)
+		r.Tick(true)
+		r.expectTimeError(0)
+	}
+}
+
+func TestDelayedMessageDoesNotSetTheEstimateBack(t *testing.T) {
+	r := newTestReplica(t, time.Second)
+	r.receiveFromPrimary(time.Millisecond)
+	r.receiveFromPrimary(100 * time.Millisecond)
+	r.expectTimeError(-time.Millisecond)
+}
+
+func TestOnlyThePrimarySlewsTowardTheWallClocks(t *testing.T) {
+	r := newTestReplica(t, time.Second)
+	r.StartView(3, &wire.PrepareHeader{View: 1, Timestamp: r.getTrueTime() + int64(time.Second)}, 1)
+	r.Tick(false)
+	r.expectTimeError(time.Second)
+	r.Tick(true)
+	r.expectTimeError(time.Second - time.Duration(MaxSlewPerTick))
+}
+
+func TestGapAboveMaxTrustedGapChangesOnlyCalendarTime(t *testing.T) {
+	head := wire.PrepareHeader{View: 1, Timestamp: startWallTime}
+	r := newTestReplica(t, MaxTrustedGap)
+	r.StartView(3, &head, 1)
+	r.expectTimeError(0)
+
+	r = newTestReplica(t, time.Hour)
+	r.StartView(3, &head, 1)
+	r.expectTimeError(-time.Hour)
+	next := wire.PrepareHeader{RulesVersion: wire.RulesVersion2}
+	r.StampPrepare(&next, &head)
+	expected := wire.CalendarStep{Cause: wire.StepUncountedGap, Seconds: 3600}
+	if next.CalendarStep != expected || next.CalendarOffset != expected.Seconds {
+		t.Errorf("the prepare has step %+v and offset %d, expected %+v", next.CalendarStep, next.CalendarOffset,
+			expected)
+	}
+}
+
+func TestRestartRestoresTheEstimateOnlyWithTheSameBootID(t *testing.T) {
+	for bootID, expectedError := range map[uint64]time.Duration{1: 0, 2: -time.Hour} {
+		head := wire.PrepareHeader{View: 3, Timestamp: startWallTime, PrepareClock: wire.PrepareClock{BootID: bootID}}
+		r := newTestReplica(t, time.Hour)
+		r.RestoreEstimate(&head, 0, false)
+		r.StartView(6, &head, 3)
+		r.expectTimeError(expectedError)
+	}
+}

@@ -1,0 +1,96 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+const (
+	// MaxTrustedGap is the longest time since the last op that counts if only wall clocks have measured it.
+	MaxTrustedGap = 4 * time.Minute
+	// maxGapError is the assumed error of an interval that synchronized wall clocks measure.
+	maxGapError = 100 * time.Millisecond
+)
+
+// RestoreEstimate continues from head if this replica stamped it under the same BootID. Clones of a virtual machine
+// share a boot ID but not an uptime, so wallGap must match gap within maxGapError. A stepped wall clock is accepted
+// only if watermarkView shows that head was written on this machine.
+func (c *Clock) RestoreEstimate(head *wire.PrepareHeader, watermarkView uint64, hasUncommittedGap bool) {
+	if head.BootID == 0 || head.BootID != c.config.BootID || !c.isPrimaryOfView(c.config.Index, head.View) {
+		return
+	}
+	monotonic, wall := c.config.GetTime()
+	gap, wallGap := monotonic-head.Monotonic, time.Duration(wall-head.GetCalendarTime())-head.WallClockLead
+	hasWallClockStepped := watermarkView >= head.View && (wallGap > gap || wallGap < -MaxTrustedSkew)
+	if gap >= 0 && ((gap-wallGap).Abs() <= maxGapError || hasWallClockStepped) {
+		c.estimate = estimate{offset: head.Timestamp - int64(head.Monotonic), view: head.View}
+		c.omitsGap = hasUncommittedGap
+	}
+}
+
+// HasPreciseStart reports whether StartView would lose no more than a short round trip of logged time: this replica
+// has an estimate from the view of head or later, or a majority has short round trips.
+func (c *Clock) HasPreciseStart(head *wire.PrepareHeader, commitView uint64) bool {
+	preciseCount := 1
+	for peer := range c.iterateLivePeers {
+		if peer.hasShortRoundTrip {
+			preciseCount++
+		}
+	}
+	return preciseCount >= c.getMajority() || c.getTimeView(commitView) >= max(head.View, 1)
+}
+
+// StartView sets the time of a new primary, which has the latest log and a live majority.
+func (c *Clock) StartView(view uint64, head *wire.PrepareHeader, commitView uint64) {
+	monotonic, wall := c.config.GetTime()
+	bounds, _ := c.getWallBounds(monotonic, wall)
+	startTime, next := head.Timestamp, estimate{view: view, calendarOffset: head.CalendarOffset}
+	estimates, gap := c.collectEstimates(monotonic, max(head.View, 1), commitView), measureGap(head, bounds)
+	switch {
+	case len(estimates) > 0:
+		// The wall clocks only choose among the estimates.
+		wallTime := bounds.lower - head.CalendarOffset.ConvertTimestamp(int64(head.WallClockLead))
+		startTime = max(clamp(wallTime, slices.Min(estimates), slices.Max(estimates)), head.Timestamp)
+	case head.Timestamp == 0:
+		startTime = bounds.lower
+	case gap >= -MaxTrustedSkew && gap <= MaxTrustedGap:
+		startTime += int64(max(gap, 0))
+	default:
+		// The wall clocks may be wrong, so only calendar time follows them. The state machine neither confirms nor
+		// resells the holds that the gap may have ended.
+		seconds := roundToSeconds(bounds.getSkew(head.GetCalendarTime()))
+		next.calendarStep = wire.CalendarStep{Cause: wire.StepUncountedGap, Seconds: seconds}
+		next.calendarOffset += seconds
+		next.omitsGap = true
+	}
+	next.offset = startTime - int64(monotonic)
+	c.estimate = next
+	c.updateWallClockLead()
+}
+
+// collectEstimates omits those from before minView, the view of the last op, which may have left a gap uncounted.
+func (c *Clock) collectEstimates(monotonic time.Duration, minView, commitView uint64) (estimates []int64) {
+	if c.getTimeView(commitView) >= minView {
+		estimates = append(estimates, c.offset+int64(monotonic))
+	}
+	for peer := range c.iterateLivePeers {
+		if peer.hasShortRoundTrip && peer.timeView >= minView {
+			estimates = append(estimates, peer.estimateOffset+int64(monotonic))
+		}
+	}
+	return estimates
+}
+
+// measureGap returns a lower bound of the time since head by the wall clocks. It is needed when no monotonic clock
+// spans the gap: after a reboot of all machines, a restart without the last primary, or a restore.
+func measureGap(head *wire.PrepareHeader, bounds wallBounds) time.Duration {
+	gap := time.Duration(bounds.lower - head.GetCalendarTime())
+	if head.WallClockLead.Abs() > MaxTrustedSkew {
+		// No slew removes the error of these two readings, so it must not end a timeout early.
+		return gap - head.WallClockLead - maxGapError
+	}
+	// Calendar time that was slightly ahead of the wall clocks does not stay ahead.
+	return gap - max(head.WallClockLead, 0)
+}
