@@ -29,6 +29,8 @@ type connection struct {
 	address       string
 	usesDatagrams bool
 	isOptional    bool
+	// ticket, unless it is nil, replaces the handshake.
+	ticket *datagram.Ticket
 	// ctx ends when the session has left the connection.
 	ctx   context.Context
 	close context.CancelFunc
@@ -42,7 +44,7 @@ type connection struct {
 func startConnection(client *Client, events *clientcore.Connection) *connection {
 	c := &connection{
 		client: client, events: events, address: events.GetAddress(), usesDatagrams: events.UsesDatagrams(),
-		isOptional: events.IsOptional(), wake: make(chan struct{}, 1),
+		isOptional: events.IsOptional(), ticket: events.GetTicket(), wake: make(chan struct{}, 1),
 	}
 	c.ctx, c.close = context.WithCancel(context.Background())
 	client.goroutines.Go(c.open)
@@ -56,7 +58,12 @@ func (c *connection) open() {
 		c.reportFailure(err)
 		return
 	}
-	c.callSession(func() { c.events.OnConnected(c.client.getTime()) })
+	c.callSession(func() {
+		if datagrams, isDatagram := stream.(*datagram.ClientConn); isDatagram {
+			c.events.SetTicket(datagrams.GetTicket())
+		}
+		c.events.OnConnected(c.client.getTime())
+	})
 	c.client.goroutines.Go(func() { c.writeFrames(stream) })
 	c.client.goroutines.Go(func() {
 		defer socket.Close()
@@ -91,6 +98,10 @@ func (c *connection) callSession(action func()) {
 
 // dialGateway also returns the socket below TLS. Closing that never blocks, and interrupts a read and a write.
 func (c *connection) dialGateway() (stream io.ReadWriter, socket io.Closer, err error) {
+	if c.ticket != nil {
+		datagrams, err := datagram.ResumeConnection(c.ticket, c.getUpgradeOptions())
+		return datagrams, datagrams, err
+	}
 	if c.usesDatagrams && c.client.config.Transport == TransportAuto {
 		if err := checkRecentFallback(c.address); err != nil {
 			return nil, nil, err

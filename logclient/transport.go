@@ -51,10 +51,14 @@ func recordUpgrade(address string, err error) {
 	}
 }
 
-func (c *connection) upgradeToDatagrams(ctx context.Context, control net.Conn) (*datagram.ClientConn, error) {
-	datagrams, err := datagram.Upgrade(ctx, control, datagram.UpgradeOptions{
+func (c *connection) getUpgradeOptions() datagram.UpgradeOptions {
+	return datagram.UpgradeOptions{
 		IsAwaitingInput: c.isAwaitingInput, LimitsPacketRate: c.client.config.Transport == TransportAuto,
-	})
+	}
+}
+
+func (c *connection) upgradeToDatagrams(ctx context.Context, control net.Conn) (*datagram.ClientConn, error) {
+	datagrams, err := datagram.Upgrade(ctx, control, c.getUpgradeOptions())
 	recordUpgrade(c.address, err)
 	if err != nil {
 		return nil, fmt.Errorf("switch to UDP: %w", err)

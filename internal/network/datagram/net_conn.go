@@ -3,12 +3,11 @@ package datagram
 import (
 	"cmp"
 	"context"
-	"crypto/cipher"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"time"
@@ -21,6 +20,7 @@ import (
 // may call Write.
 type ClientConn struct {
 	socket          net.Conn
+	ticket          *Ticket
 	isAwaitingInput func() bool
 	startTime       time.Time
 
@@ -39,7 +39,7 @@ type ClientConn struct {
 	isClosed      bool
 }
 
-// UpgradeOptions configures Upgrade.
+// UpgradeOptions configures Upgrade and ResumeConnection.
 type UpgradeOptions struct {
 	// IsAwaitingInput reports whether the application expects data. It is called from Read.
 	IsAwaitingInput func() bool
@@ -52,33 +52,62 @@ type UpgradeOptions struct {
 func Upgrade(ctx context.Context, control net.Conn, options UpgradeOptions) (*ClientConn, error) {
 	startTime := time.Now()
 	connectionID, err := requestGrant(control)
-	var aead cipher.AEAD
-	if tlsConn, isTLS := control.(*tls.Conn); isTLS && err == nil {
-		aead, err = ExportCipher(tlsConn.ConnectionState())
-	}
 	if err != nil {
 		return nil, err
 	}
 	upgradeDuration := time.Since(startTime)
-	socket, err := new(net.Dialer).DialContext(ctx, "udp", control.RemoteAddr().String())
+	var state *tls.ConnectionState
+	if tlsConn, isTLS := control.(*tls.Conn); isTLS {
+		state = new(tlsConn.ConnectionState())
+	}
+	address, err := netip.ParseAddrPort(control.RemoteAddr().String())
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrPathBlocked, err)
+		return nil, WrapPathError(err)
 	}
-	c := &ClientConn{
-		socket: socket, isAwaitingInput: options.IsAwaitingInput, startTime: startTime,
-		stream: NewStream(connectionID, aead, true),
+	stream, ticket, err := ExportStream(state, connectionID, address, true)
+	if err != nil {
+		return nil, err
 	}
-	c.hasRoom.L = &c.mutex
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	c, err := connectStream(address, stream, ticket, options)
+	if err != nil {
+		return nil, WrapPathError(err)
+	}
+	defer context.AfterFunc(ctx, func() { _ = c.socket.Close() })()
 	if err := c.checkPath(upgradeDuration); err != nil {
 		_ = c.Close()
 		return nil, cmp.Or(ctx.Err(), err)
 	}
+	return c, nil
+}
+
+// ResumeConnection opens the connection of ticket without any I/O. If the gateway does not have the ticket, Read
+// returns ErrReset after the first Write.
+func ResumeConnection(ticket *Ticket, options UpgradeOptions) (*ClientConn, error) {
+	address := ticket.PeerAddress
+	stream, successor, err := RedeemTicket(ticket, true)
+	if err != nil {
+		return nil, err
+	}
+	return connectStream(address, stream, successor, options)
+}
+
+func connectStream(address netip.AddrPort, stream Stream, ticket *Ticket, options UpgradeOptions) (*ClientConn, error) {
+	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, err
+	}
+	c := &ClientConn{
+		socket: socket, ticket: ticket, isAwaitingInput: options.IsAwaitingInput, startTime: time.Now(), stream: stream,
+	}
+	c.hasRoom.L = &c.mutex
 	if options.LimitsPacketRate {
 		c.stream.LimitPacketRate()
 	}
 	return c, nil
 }
+
+// GetTicket returns the ticket that succeeds the connection, or nil without TLS.
+func (c *ClientConn) GetTicket() *Ticket { return c.ticket }
 
 func requestGrant(control net.Conn) (connectionID uint64, err error) {
 	_, err = io.WriteString(control, UpgradeRequest)

@@ -11,7 +11,6 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 
@@ -36,6 +35,7 @@ const (
 
 	clearHeaderSize = 12
 	headerSize      = clearHeaderSize + 11
+	keySize         = 16
 	tagSize         = 16
 	maxPayloadSize  = MaxPacketSize - headerSize - tagSize
 	// maxPacketNumber is the confidentiality limit of AES-GCM for packets of this size.
@@ -62,8 +62,6 @@ const flagEarlyProbe = flagLossyPath
 const (
 	UpgradeRequest = "PKLGUDP1"
 	GrantSize      = len(UpgradeRequest) + 8
-
-	keyExportLabel = "EXPORTER-packlog-datagram-1"
 )
 
 // IsUpgradeRequest reports whether data, the first bytes of a TCP connection, is an upgrade request.
@@ -107,13 +105,7 @@ func ParseConnectionID(packet []byte) (uint64, bool) {
 	return binary.LittleEndian.Uint64(packet), true
 }
 
-// ExportCipher derives the AEAD of a connection from its completed TLS handshake. It returns ErrUseTCP with
-// tls.Config.Renegotiation, which disables the export, and with GODEBUG=fips140=only.
-func ExportCipher(state tls.ConnectionState) (cipher.AEAD, error) {
-	key, err := state.ExportKeyingMaterial(keyExportLabel, nil, 16)
-	if err != nil {
-		return nil, fmt.Errorf("%w: export the datagram key: %w", ErrUseTCP, err)
-	}
+func newCipher(key []byte) (cipher.AEAD, error) {
 	block, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err

@@ -1,7 +1,7 @@
 package eventloop
 
 import (
-	"crypto/cipher"
+	"crypto/tls"
 	"errors"
 	"time"
 
@@ -33,17 +33,20 @@ type datagramSession struct {
 	probeTimer    *Timer
 	probeTime     time.Duration
 	sourceControl []byte
+	// ticket succeeds a dialed connection with TLS.
+	ticket *datagram.Ticket
 }
 
 // IsDatagram reports whether the connection has switched to datagrams.
 func (c *Conn) IsDatagram() bool { return c.datagram != nil }
 
-// exportCipher returns the AEAD for the datagrams of this connection, or nil without TLS.
-func (c *Conn) exportCipher() (aead cipher.AEAD, err error) {
-	if state, hasTLS := c.GetTLSState(); hasTLS {
-		aead, err = datagram.ExportCipher(state)
+// exportStream is datagram.ExportStream for an open TCP connection.
+func (c *Conn) exportStream(connectionID uint64, isClient bool) (datagram.Stream, *datagram.Ticket, error) {
+	var state *tls.ConnectionState
+	if c.tls != nil {
+		state = c.tls.state
 	}
-	return aead, err
+	return datagram.ExportStream(state, connectionID, c.remoteAddress, isClient)
 }
 
 // switchToDatagrams closes the TCP socket and continues the connection in session.
@@ -55,18 +58,17 @@ func (c *Conn) switchToDatagrams(session *datagramSession) {
 
 func (s *datagramSession) handlePacket(packet []byte, source *rawAddress) {
 	conn := s.conn
-	previousNumber := s.stream.GetReceivedNumber()
+	previousNumber, wasCheckingPath := s.stream.GetReceivedNumber(), s.stream.IsCheckingPath()
 	payload, err := s.stream.HandlePacket(conn.loop.now, packet)
 	if errors.Is(err, datagram.ErrDiscarded) {
 		return
 	}
-	isNewest := s.stream.GetReceivedNumber() > previousNumber
-	if isNewest {
+	if s.stream.GetReceivedNumber() > previousNumber {
 		s.peer, s.hasPeer, s.silentSweepCount = *source, true, 0
 	}
 	if s.endpoint != nil {
 		s.endpoint.load.ObservePacket(conn.loop.now, &s.stream)
-	} else if isNewest && previousNumber == 0 {
+	} else if wasCheckingPath {
 		conn.handler.(*upgradeHandler).finishUpgrade(conn)
 	}
 	if conn.state == stateClosed {

@@ -39,9 +39,6 @@ func (u *upgradeHandler) HandleData(conn *Conn, data []byte) int {
 
 // finishUpgrade follows the first packet from the server.
 func (u *upgradeHandler) finishUpgrade(conn *Conn) {
-	if u.options.LimitsPacketRate {
-		conn.datagram.stream.LimitPacketRate()
-	}
 	conn.handler = u.handler
 	conn.markOpen()
 }
@@ -58,30 +55,41 @@ func (u *upgradeHandler) switchToDatagrams(conn *Conn, grant []byte) error {
 	if err != nil {
 		return err
 	}
-	aead, err := conn.exportCipher()
+	stream, ticket, err := conn.exportStream(connectionID, true)
 	if err != nil {
 		return err
+	}
+	return conn.connectDatagrams(&datagramSession{stream: stream, ticket: ticket}, u.options)
+}
+
+// connectDatagrams continues a dialed connection in session, on a new UDP socket.
+func (c *Conn) connectDatagrams(session *datagramSession, options DialOptions) error {
+	if c.loop.isFinished {
+		return ErrLoopStopped
 	}
 	// The receive window limits a datagram connection, so the socket keeps its default buffers.
-	fd, err := createSocket(conn.remoteAddress.Addr(), unix.SOCK_DGRAM, SocketOptions{})
+	fd, err := createSocket(c.remoteAddress.Addr(), unix.SOCK_DGRAM, SocketOptions{})
 	if err != nil {
 		return err
 	}
-	if source := u.options.SourceAddress; source.IsValid() {
+	if source := options.SourceAddress; source.IsValid() {
 		err = unix.Bind(fd, toSockaddr(netip.AddrPortFrom(source, 0)))
 	}
 	if err == nil {
-		err = unix.Connect(fd, toSockaddr(conn.remoteAddress))
+		err = unix.Connect(fd, toSockaddr(c.remoteAddress))
 	}
 	if err == nil {
-		err = conn.loop.register(fd, unix.EPOLLIN, conn)
+		err = c.loop.register(fd, unix.EPOLLIN, c)
 	}
 	if err != nil {
 		closeDescriptor(fd)
 		return err
 	}
-	conn.disableLinger()
-	conn.switchToDatagrams(&datagramSession{stream: datagram.NewStream(connectionID, aead, true)})
-	conn.fd = int32(fd)
+	if options.LimitsPacketRate {
+		session.stream.LimitPacketRate()
+	}
+	c.disableLinger()
+	c.switchToDatagrams(session)
+	c.fd = int32(fd)
 	return nil
 }

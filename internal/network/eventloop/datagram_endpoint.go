@@ -47,8 +47,12 @@ type DatagramEndpoint struct {
 	output           *datagramBatch
 	load             datagram.LoadMeter
 
-	sessions  []*datagramSession
-	freeSlots []int
+	// sessions and resumptions are indexed by slot. A slot is free if it has neither.
+	sessions    []*datagramSession
+	resumptions []*resumption
+	freeSlots   []int
+	// spareTicketCount is the number of further closed connections whose tickets the endpoint keeps.
+	spareTicketCount int
 	// remainingCount, which the endpoints of an address share, is the number of further connections.
 	remainingCount *atomic.Int64
 }
@@ -75,11 +79,13 @@ func listenDatagrams(
 		return nil, fmt.Errorf("listen on udp %s: %w", address, err)
 	}
 	endpoints, remainingCount, socketIndex := make([]*DatagramEndpoint, len(loops)), new(atomic.Int64), 0
-	remainingCount.Store(int64(min(maxConnectionCount, maxSlotCount)))
+	maxConnectionCount = min(maxConnectionCount, maxSlotCount/2) // The other slots hold tickets.
+	remainingCount.Store(int64(maxConnectionCount))
 	for index, loop := range loops {
 		endpoint := &DatagramEndpoint{
 			loop: loop, firstSocketIndex: socketIndex, isWildcard: address.Addr().IsUnspecified(),
 			output: newDatagramBatch(), remainingCount: remainingCount,
+			spareTicketCount: max(maxConnectionCount/len(loops), 1),
 		}
 		for totalSize := 0; totalSize < minEndpointBufferSize && len(endpoint.sockets) < maxSocketCount/len(loops); {
 			grantedSize, err := endpoint.addSocket(address, bufferSize)
@@ -142,16 +148,24 @@ func (e *DatagramEndpoint) addSocket(address netip.AddrPort, bufferSize int) (gr
 
 // Upgrade answers the datagram.UpgradeRequest of an accepted connection of the endpoint's loop. The
 // connection releases its descriptor and continues over datagrams with the same handler.
-func (e *DatagramEndpoint) Upgrade(conn *Conn) (err error) {
-	if e.remainingCount.Add(-1) < 0 {
-		err = ErrDatagramLimit
-	} else {
-		err = e.addSession(conn)
+func (e *DatagramEndpoint) Upgrade(conn *Conn) error {
+	isReserved := e.reserveConnection()
+	if !isReserved {
+		return ErrDatagramLimit
 	}
+	err := e.addSession(conn)
 	if err != nil {
 		e.remainingCount.Add(1)
 	}
 	return err
+}
+
+func (e *DatagramEndpoint) reserveConnection() (isReserved bool) {
+	isReserved = e.remainingCount.Add(-1) >= 0
+	if !isReserved {
+		e.remainingCount.Add(1)
+	}
+	return isReserved
 }
 
 // GetRemainingCount returns the number of further connections that the endpoints of the address accept.
@@ -163,15 +177,16 @@ func (e *DatagramEndpoint) addSession(conn *Conn) error {
 		return errAlreadyUpgraded
 	}
 	if len(e.freeSlots) == 0 {
-		e.freeSlots, e.sessions = append(e.freeSlots, len(e.sessions)), append(e.sessions, nil)
-	}
-	aead, err := conn.exportCipher()
-	if err != nil {
-		return err
+		e.freeSlots = append(e.freeSlots, len(e.sessions))
+		e.sessions, e.resumptions = append(e.sessions, nil), append(e.resumptions, nil)
 	}
 	slot := e.freeSlots[len(e.freeSlots)-1]
 	connectionID := uint64(e.firstSocketIndex+slot%len(e.sockets)) | uint64(slot)<<8 | uint64(rand.Uint32())<<32
-	session := &datagramSession{endpoint: e, stream: datagram.NewStream(connectionID, aead, false)}
+	stream, ticket, err := conn.exportStream(connectionID, false)
+	if err != nil {
+		return err
+	}
+	session := &datagramSession{endpoint: e, stream: stream}
 	if e.isWildcard {
 		// The client accepts packets only from the address that it dialed.
 		local, err := unix.Getsockname(int(conn.fd))
@@ -185,6 +200,9 @@ func (e *DatagramEndpoint) addSession(conn *Conn) error {
 		return conn.closeReason
 	}
 	e.sessions[slot], e.freeSlots = session, e.freeSlots[:len(e.freeSlots)-1]
+	if ticket != nil {
+		e.resumptions[slot] = &resumption{ticket: ticket, listener: conn.listener, sourceControl: session.sourceControl}
+	}
 	conn.switchToDatagrams(session)
 	e.loop.ScheduleAfter(datagram.PathTimeout, func() {
 		if !session.hasPeer {
@@ -204,10 +222,23 @@ func (e *DatagramEndpoint) getSlotOwner(connectionID uint64) *datagramSession {
 	return nil
 }
 
+// removeSession keeps the slot for a resumption if it can.
 func (e *DatagramEndpoint) removeSession(session *datagramSession) {
 	slot := getSlot(session.stream.GetConnectionID())
-	e.sessions[slot], e.freeSlots = nil, append(e.freeSlots, slot)
+	if e.sessions[slot] != session {
+		return // resumeSession is replacing it.
+	}
+	e.sessions[slot] = nil
 	e.remainingCount.Add(1)
+	if e.resumptions[slot] != nil && session.hasPeer && e.spareTicketCount > 0 {
+		e.spareTicketCount--
+	} else {
+		e.releaseSlot(slot)
+	}
+}
+
+func (e *DatagramEndpoint) releaseSlot(slot int) {
+	e.resumptions[slot], e.freeSlots = nil, append(e.freeSlots, slot)
 }
 
 func (s *datagramSocket) handleEvents(uint32) { s.receivePackets() }
@@ -242,7 +273,10 @@ func (e *DatagramEndpoint) routePacket(packet []byte, source *rawAddress) {
 		return
 	}
 	session := e.getSlotOwner(connectionID)
-	if session != nil && session.stream.GetConnectionID() == connectionID && session.acceptsSource(source) {
+	if session == nil || session.stream.GetConnectionID() != connectionID {
+		session = e.resumeSession(getSlot(connectionID), packet, source)
+	}
+	if session != nil && session.acceptsSource(source) {
 		session.handlePacket(packet, source)
 	} else if source.getPort() >= minResetPort {
 		e.output.addPacket(e.sockets[0].fd, copy(e.output.getNextBuffer(), packet[:datagram.ResetSize]), source, nil)

@@ -1,12 +1,12 @@
 package eventloop
 
 import (
-	"crypto/cipher"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,8 +15,10 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-// requestDatagramStream upgrades a new connection and returns the client's end.
-func requestDatagramStream(t *testing.T, address string, configuration *tls.Config) *datagram.Stream {
+// requestDatagramStream upgrades a new connection and returns the client's end and its ticket.
+func requestDatagramStream(
+	t *testing.T, address string, configuration *tls.Config,
+) (*datagram.Stream, *datagram.Ticket) {
 	t.Helper()
 	control, grant := dialBlocking(t, address, configuration), make([]byte, datagram.GrantSize)
 	_, err := io.WriteString(control, datagram.UpgradeRequest)
@@ -25,12 +27,13 @@ func requestDatagramStream(t *testing.T, address string, configuration *tls.Conf
 	require.NoError(t, err)
 	connectionID, err := datagram.ParseGrant(grant)
 	require.NoError(t, err)
-	var aead cipher.AEAD
+	var state *tls.ConnectionState
 	if tlsConn, isTLS := control.(*tls.Conn); isTLS {
-		aead, err = datagram.ExportCipher(tlsConn.ConnectionState())
-		require.NoError(t, err)
+		state = new(tlsConn.ConnectionState())
 	}
-	return new(datagram.NewStream(connectionID, aead, true))
+	stream, ticket, err := datagram.ExportStream(state, connectionID, netip.MustParseAddrPort(address), true)
+	require.NoError(t, err)
+	return &stream, ticket
 }
 
 // exchangeFromNewSocket sends one byte of stream from a new port of sourceHost, and handles the answer.
@@ -55,7 +58,7 @@ func TestOnlyAnEncryptedConnectionChangesItsPort(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, configuration *tls.Config) {
 		port, _, _ := startDatagramEcho(t, "127.0.0.1", configuration)
 		address := formatAddress("127.0.0.1", port)
-		stream := requestDatagramStream(t, address, configuration)
+		stream, _ := requestDatagramStream(t, address, configuration)
 		require.NoError(t, exchangeFromNewSocket(t, stream, "127.0.0.1", address))
 		var expected error
 		if configuration == nil {
@@ -71,7 +74,7 @@ func TestPacketFromAnotherHostGetsAReset(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, configuration *tls.Config) {
 		port, _, _ := startDatagramEcho(t, "127.0.0.1", configuration)
 		address := formatAddress("127.0.0.1", port)
-		stream := requestDatagramStream(t, address, configuration)
+		stream, _ := requestDatagramStream(t, address, configuration)
 		require.NoError(t, exchangeFromNewSocket(t, stream, "127.0.0.1", address))
 		if err := exchangeFromNewSocket(t, stream, "127.0.0.9", address); !errors.Is(err, datagram.ErrReset) {
 			t.Fatalf("a packet from another host returned %v, expected ErrReset", err)
@@ -111,7 +114,7 @@ func newUnboundSessions(t *testing.T, count int) *DatagramEndpoint {
 		conn := newConn(loop)
 		conn.state, conn.handler = stateOpen, newTestHandler()
 		conn.switchToDatagrams(session)
-		endpoint.sessions = append(endpoint.sessions, session)
+		endpoint.sessions, endpoint.resumptions = append(endpoint.sessions, session), append(endpoint.resumptions, nil)
 	}
 	return endpoint
 }

@@ -85,6 +85,7 @@ func (e *DatagramEndpoint) sweepSessions(stepIndex int) {
 	for slot := stepIndex; slot < len(e.sessions); slot += sweepStepCount {
 		session := e.sessions[slot]
 		if session == nil {
+			e.expireTicket(slot)
 			continue
 		}
 		if session.silentSweepCount > maxKeepAliveCount {

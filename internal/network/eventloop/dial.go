@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palomar-seats/packlog/internal/network/datagram"
 	"github.com/palomar-seats/packlog/internal/network/resolver"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -39,6 +40,9 @@ type DialOptions struct {
 	Datagram bool
 	// LimitsPacketRate is datagram.Stream.LimitPacketRate.
 	LimitsPacketRate bool
+	// Ticket, if set, resumes a closed datagram connection without a handshake. If the server does not have the
+	// ticket, the connection closes with datagram.ErrReset after the first Write.
+	Ticket *datagram.Ticket
 }
 
 // Dial starts to connect to "host:port" and returns at once. handler gets HandleOpen on success
@@ -46,7 +50,14 @@ type DialOptions struct {
 // its addresses is tried.
 func (l *Loop) Dial(address string, options DialOptions, handler Handler) *Conn {
 	conn := newConn(l)
-	if conn.handler = handler; options.Datagram {
+	conn.handler = handler
+	if options.Ticket != nil {
+		if err := conn.resumeDialedConnection(options); err != nil {
+			conn.abort(fmt.Errorf("resume the connection to %s: %w", address, err))
+		}
+		return conn
+	}
+	if options.Datagram {
 		conn.handler = &upgradeHandler{handler: handler, options: options}
 	}
 	if options.TLS != nil {

@@ -47,6 +47,7 @@ type Listener struct {
 	nextLoopIndex   int
 	retryTimer      *Timer
 	connectionCount atomic.Int64
+	isClosed        atomic.Bool
 }
 
 // Listen listens on "host:port". Port 0 selects a free port.
@@ -109,6 +110,7 @@ func (l *Listener) AdjustConnectionCount(delta int) int {
 
 // Close stops listening. Accepted connections stay open.
 func (l *Listener) Close() {
+	l.isClosed.Store(true)
 	if l.fd >= 0 {
 		l.retryTimer.Cancel()
 		l.loop.release(l.fd)
@@ -178,7 +180,13 @@ func (l *Listener) adopt(loop *Loop, fd int, address netip.AddrPort, connectionC
 		conn.tls = newTLSSession(conn, l.options.TLS, false)
 		conn.startOpenTimer(l.options.HandshakeTimeout)
 	}
-	if conn.handler = l.accept(conn); conn.handler == nil {
+	l.attachHandler(conn)
+}
+
+// attachHandler runs on the loop of a new connection.
+func (l *Listener) attachHandler(conn *Conn) {
+	conn.handler = l.accept(conn)
+	if conn.handler == nil {
 		conn.Close()
 	} else if conn.tls == nil && conn.state != stateClosed {
 		conn.markOpen()

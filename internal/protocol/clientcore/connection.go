@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/network/datagram"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -31,6 +32,8 @@ type Connection struct {
 	state          State
 	health         health
 	usesDatagrams  bool
+	// isResumed says that the dial has redeemed a ticket.
+	isResumed bool
 	// frameCount counts the received frames up to shortFlowFrameCount.
 	frameCount uint8
 	// followsSilentShortFlow is Session.hasSilentShortFlow at the dial.
@@ -44,6 +47,8 @@ type Connection struct {
 	gateway wire.ClientGateway
 	// handshakeSpread is the time over which the clients of this gateway spread their optional handshakes.
 	handshakeSpread time.Duration
+	// ticket is the one to redeem until SetTicket, and then its successor. It may be nil.
+	ticket *datagram.Ticket
 }
 
 // health says whether an open connection is expected to serve requests.
@@ -92,7 +97,7 @@ func (c *Connection) OnConnected(now time.Duration) {
 // OnDisconnected reports that the connection or the dial has failed. The driver has closed the Link.
 func (c *Connection) OnDisconnected(now time.Duration, reason error) {
 	if c.state != StateDisconnected {
-		c.state = StateDisconnected
+		c.markClosed()
 		c.session.handleLostConnection(now, c, reason)
 	}
 }
@@ -291,7 +296,7 @@ func (c *Connection) sendFrame(frame []byte) {
 // closeLink may be called on a nil or a closed connection.
 func (c *Connection) closeLink() {
 	if c != nil && c.state != StateDisconnected {
-		c.state = StateDisconnected
+		c.markClosed()
 		c.link.Close()
 	}
 }

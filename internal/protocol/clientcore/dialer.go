@@ -54,6 +54,10 @@ func (s *Session) dialGateway(now time.Duration, gatewayIndex int32) {
 		usesDatagrams: s.canUseDatagrams(now), deadline: now + s.getConnectTimeout(),
 		followsSilentShortFlow: s.hasSilentShortFlow,
 	}
+	if s.candidate.usesDatagrams {
+		s.candidate.ticket = s.takeTicket(gatewayIndex)
+		s.candidate.isResumed = s.candidate.ticket != nil
+	}
 	s.group.statistics.DialCount++
 	s.candidate.link = s.driver.Dial(s.candidate)
 }

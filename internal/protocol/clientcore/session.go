@@ -41,6 +41,8 @@ type Session struct {
 	fallbackEndTime time.Duration
 	// refusal is the last permanent error that a gateway has sent.
 	refusal error
+	// tickets are those of the last closed connections, newest first.
+	tickets []gatewayTicket
 
 	secret [16]byte
 	// gatewayIndex is the gateway of the active connection, or else of the last attempt.

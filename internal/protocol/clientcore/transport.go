@@ -46,9 +46,9 @@ func (c *Connection) IsFallback(reason error) bool {
 }
 
 // getTimeoutError returns the reason for closing a candidate at its deadline. A gateway answers a ping at once, also
-// while it holds the hello.
+// while it holds the hello. A resumed connection has had no handshake to show that the gateway is running.
 func (c *Connection) getTimeoutError() error {
-	if c.usesDatagrams && c.pingTime != 0 {
+	if c.usesDatagrams && !c.isResumed && c.pingTime != 0 {
 		return fmt.Errorf("%w: %w", datagram.ErrUseTCP, ErrConnectTimeout)
 	}
 	return ErrConnectTimeout

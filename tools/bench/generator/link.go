@@ -29,6 +29,7 @@ func (c *client) findLink(conn *eventloop.Conn) *link {
 func (c *client) Dial(events *clientcore.Connection) clientcore.Link {
 	options := c.group.dialOptions
 	options.Datagram, options.IsStandby = events.UsesDatagrams(), events.IsOptional()
+	options.Ticket = events.GetTicket()
 	unused := c.findLink(nil)
 	*unused = link{client: c, conn: c.stream.loop.Dial(events.GetAddress(), options, c), events: events}
 	return unused
@@ -68,7 +69,9 @@ func (l *link) markUnused() {
 // HandleOpen implements transport.Handler.
 func (c *client) HandleOpen(conn *eventloop.Conn) {
 	c.stream.now = eventloop.ReadClock()
-	c.findLink(conn).events.OnConnected(c.stream.now)
+	events := c.findLink(conn).events
+	events.SetTicket(conn.GetTicket())
+	events.OnConnected(c.stream.now)
 	c.armTimer()
 }
 
