@@ -150,6 +150,7 @@ func (c *Conn) Close() { c.CloseWithReason(ErrClosed) }
 
 // CloseWithReason is Close with the reason that HandleClose receives.
 func (c *Conn) CloseWithReason(reason error) {
+	c.leaveListener()
 	c.Flush()
 	if c.tls != nil {
 		c.tls.sendClosingAlert(reason)
@@ -289,6 +290,12 @@ func (c *Conn) releaseSocket() {
 		c.loop.release(int(c.fd))
 		c.fd = -1
 	}
+	c.leaveListener()
+}
+
+// leaveListener precedes the last write to the socket. A peer that reconnects in answer to it must not find this
+// connection counted against the limit.
+func (c *Conn) leaveListener() {
 	if c.listener != nil {
 		c.listener.connectionCount.Add(-1)
 		c.listener = nil
