@@ -29,7 +29,7 @@ type datagramSession struct {
 	silentSweepCount uint8
 	isInProbeList    bool
 	probeListIndex   int32
-	// probeTimer runs at probeTime. It is set only for a deadline that precedes the next scan of the probe list.
+	// probeTimer runs when the input horizon reaches probeTime.
 	probeTimer    *Timer
 	probeTime     time.Duration
 	sourceControl []byte

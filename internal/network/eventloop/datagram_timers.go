@@ -7,10 +7,8 @@ import (
 )
 
 const (
-	// probeScanInterval is the period at which a loop checks the probe timers of its dialed connections.
+	// probeScanInterval is the period at which a loop creates the probe timers of the connections in its probeList.
 	probeScanInterval = 20 * time.Millisecond
-	// maxScannedTimeout is the timeout from which one timer costs less than the scans until then.
-	maxScannedTimeout = 10 * probeScanInterval
 
 	// An endpoint visits each of its connections once per keepAliveInterval, in sweepStepCount steps. It sends a
 	// keep-alive from the second visit without a packet, and closes the connection after maxKeepAliveCount.
@@ -34,29 +32,33 @@ func (s *datagramSession) watchProbeTimer() {
 	case !isRunning && s.isInProbeList: // The connection's state would be out of the cache at the next scan.
 		loop.probeList.items[s.probeListIndex], s.isInProbeList = nil, false
 	case !isRunning || s.probeTimer != nil && s.probeTime <= deadline:
-	case deadline < loop.now+probeScanInterval || deadline > loop.now+maxScannedTimeout:
-		s.probeTimer.Cancel()
-		s.probeTime = deadline
-		s.probeTimer = loop.ScheduleAfter(max(deadline-loop.now, time.Millisecond), func() {
-			s.probeTimer = nil
-			s.checkProbeTimer()
-		})
+	case deadline < loop.now+probeScanInterval:
+		s.scheduleProbeTimer(deadline)
 	case !s.isInProbeList:
 		if loop.probeList.isEmpty() {
-			loop.ScheduleAfter(probeScanInterval, loop.checkProbeTimers)
+			loop.ScheduleAfter(probeScanInterval, loop.scanProbeList)
 		}
 		s.isInProbeList, s.probeListIndex = true, int32(len(loop.probeList.items))
 		loop.probeList.push(s)
 	}
 }
 
-func (l *Loop) checkProbeTimers() {
+// scheduleProbeTimer replaces probeTimer.
+func (s *datagramSession) scheduleProbeTimer(deadline time.Duration) {
+	s.probeTimer.Cancel()
+	s.probeTime = deadline
+	s.probeTimer = s.conn.loop.inputTimers.addTimer(deadline, s.checkProbeTimer)
+}
+
+func (l *Loop) scanProbeList() {
 	sessions := slices.DeleteFunc(l.probeList.takeAll(), func(s *datagramSession) bool { return s == nil })
 	for group := range slices.Chunk(sessions, datagramBatchSize) {
 		l.prefetchSessions(group)
 		for _, session := range group {
 			session.isInProbeList = false
-			session.checkProbeTimer()
+			if deadline, isRunning := session.stream.GetProbeDeadline(); isRunning {
+				session.scheduleProbeTimer(deadline)
+			}
 		}
 	}
 	clear(sessions)
@@ -68,6 +70,7 @@ func (s *datagramSession) isAwaitingInput() bool {
 }
 
 func (s *datagramSession) checkProbeTimer() {
+	s.probeTimer = nil
 	if s.conn.state == stateClosed {
 		return
 	}

@@ -3,6 +3,9 @@ package eventloop
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/network/datagram"
 )
 
 func TestProbeTimerRunsAfterInputOnlyIfMoreIsAwaited(t *testing.T) {
@@ -27,6 +30,43 @@ func TestProbeTimerRunsAfterInputOnlyIfMoreIsAwaited(t *testing.T) {
 		runOnLoop(t, loop, func() { loop.Dial(formatAddress("127.0.0.1", port), DialOptions{Datagram: true}, handler) })
 		if actual := receiveValue(t, isWatched); actual != isAwaiting {
 			t.Fatalf("isWatched is %v after the reply, expected %v", actual, isAwaiting)
+		}
+	}
+}
+
+// checkCountingHandler counts the checks of its connection's probe timer.
+type checkCountingHandler struct {
+	Handler
+	checkCount int
+}
+
+func (h *checkCountingHandler) IsAwaitingInput(*Conn) bool {
+	h.checkCount++
+	return true
+}
+
+func TestSaturatedLoopChecksAProbeTimerOnlyWhenItCanExpire(t *testing.T) {
+	loop := createLoop(t)
+	t.Cleanup(loop.Close)
+	session, conn := &datagramSession{stream: datagram.NewStream(1, nil, true)}, newConn(loop)
+	handler := &checkCountingHandler{Handler: newTestHandler()}
+	conn.state, conn.handler = stateOpen, handler
+	conn.switchToDatagrams(session)
+	session.stream.Write(loop.now-900*time.Millisecond, []byte("request"))
+	deadline, _ := session.stream.GetProbeDeadline()
+	session.watchProbeTimer()
+
+	loop.poller.isSaturated = true
+	for expectedCount, inputHorizon := range []time.Duration{deadline - 1, deadline} {
+		loop.delays.inputDrainTime = inputHorizon
+		for range 5 {
+			time.Sleep(2 * time.Millisecond)
+			loop.now = ReadClock()
+			loop.runTimers()
+		}
+		if handler.checkCount != expectedCount {
+			t.Fatalf("checkCount is %d with the input horizon %v after the deadline, expected %d",
+				handler.checkCount, inputHorizon-deadline, expectedCount)
 		}
 	}
 }

@@ -97,10 +97,12 @@ type Loop struct {
 	yieldTime  time.Duration
 	table      []registration
 	generation int32
-	timers     timerHeap
 	outputPool outputPool
 	delays     delayMeter
 	handshakes handshakeScheduler
+
+	// timers run by the clock, and inputTimers by GetInputHorizon.
+	timers, inputTimers timerHeap
 
 	readBuffer       []byte
 	plaintextBuffer  []byte
@@ -229,7 +231,7 @@ func (l *Loop) Run() error {
 			deadline = l.now // A step may call handlers, after which the hook must run.
 		}
 		l.runHandshakes()
-		deadline = min(deadline, l.timers.getNextDeadline())
+		deadline = min(deadline, l.timers.getNextDeadline(), l.inputTimers.getNextDeadline())
 	}
 	return nil
 }
