@@ -213,9 +213,10 @@ func (options *Options) makePlan() (plan, error) {
 	}
 	p.threadsPerWorker = divideRoundingUp(cmp.Or(options.ThreadCount, threadCount), p.workerCount)
 
+	// A datagram connection needs no descriptor in a gateway, so no client count adds a loop.
 	clientsPerGateway := int(float64(maxClientsPerProcess) * gatewayFillFraction)
-	p.gatewayCount = divideRoundingUp(clientCount, clientsPerGateway)
-	if options.Transport == clientcore.TransportTCP { // A datagram connection needs no descriptor in a gateway.
+	p.gatewayCount = min(divideRoundingUp(clientCount, clientsPerGateway), loopCount)
+	if options.Transport == clientcore.TransportTCP {
 		p.gatewayCount = countProcesses(clientCount, clientsPerGateway, loopCount)
 	}
 	// The clients of the gateways that fail must fit the others.
