@@ -13,7 +13,8 @@ type Node interface {
 	// must call it. In a cluster without credentials every caller is an admin.
 	Authenticate(request *http.Request) (Caller, error)
 	// Submit packs a request with those of the other clients, and returns [ResultSize] bytes per event after the
-	// commit. After an error the request is not applied, unless the error wraps [ErrOutcomeUnknown].
+	// commit. It waits for at most 10 s. After an error the request is not applied, unless the error wraps
+	// [ErrOutcomeUnknown].
 	Submit(ctx context.Context, request Request) (results []byte, err error)
 	// QueryState calls [Application.AnswerQuery] on a backup, or else on the primary, and decodes its JSON into
 	// answer. It adds nothing to the log, and the state may lack the latest acknowledged requests.
@@ -52,7 +53,7 @@ type Request struct {
 	// the first results.
 	IdempotencyKey string
 	// IsQuery declares that the events change no state. They then need no session, and may be applied twice. The
-	// [Batch] of a query is also privileged if the caller may read the log.
+	// default change feed omits them.
 	IsQuery bool
 }
 

@@ -40,7 +40,7 @@ type StateLister interface {
 }
 
 // MaxTableCount bounds the tables of a [TableReporter]. Further ones are not reported.
-const MaxTableCount = 16
+const MaxTableCount = 17
 
 // TableReporter is a [StateMachine] whose bounded tables appear in the status and the metrics.
 type TableReporter interface {

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
+	"github.com/palomar-seats/packlog/ticketing"
 )
 
 func init() {
@@ -87,7 +88,7 @@ Without --index it creates every replica's directory on this machine.`,
 			if command.Flags().Changed("to-op") && options.LastOp == 0 {
 				return errors.New("--to-op is 0, expected at least 1")
 			}
-			options.BackupPath = arguments[0]
+			options.BackupPath, options.Application = arguments[0], ticketing.NewApplication()
 			result, err := backup.Restore(command.Context(), options)
 			if err != nil {
 				return err
@@ -99,12 +100,8 @@ Without --index it creates every replica's directory on this machine.`,
 			for _, directory := range result.Directories {
 				fmt.Fprintln(output, "Created", directory)
 			}
-			fmt.Fprintf(output, "Paused sales: %d.\n", len(result.PausedShowIDs))
-			if len(result.PausedShowIDs) > 0 {
-				fmt.Fprintf(output, "Reconcile later payments, and then reopen exactly these, which %s in each "+
-					"directory lists too:\n",
-					backup.PausedShowsFileName)
-				fmt.Fprintln(output, "  packlog sale open --show", result.FormatPausedShows())
+			if result.Report.Message != "" {
+				fmt.Fprintln(output, result.Report.Message)
 			}
 			return nil
 		},

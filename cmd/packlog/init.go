@@ -14,12 +14,13 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/server"
+	"github.com/palomar-seats/packlog/ticketing"
 )
 
 func init() { registerCommand(groupRun, newInitCommand) }
 
 func newInitCommand() *cobra.Command {
-	var options server.InitializeOptions
+	options := server.InitializeOptions{Application: ticketing.NewApplication()}
 	var replicas, gateways string
 	var hasNoTLS bool
 	command := &cobra.Command{

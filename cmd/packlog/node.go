@@ -10,6 +10,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/logging"
 	"github.com/palomar-seats/packlog/internal/node/server"
+	"github.com/palomar-seats/packlog/ticketing"
 )
 
 func init() {
@@ -53,7 +54,7 @@ other gateways before the process exits.`,
 // newNodeCommand adds the flags that replica and gateway share.
 func newNodeCommand(command *cobra.Command, run func(*cobra.Command, server.ProcessOptions) error) *cobra.Command {
 	var flags configFlags
-	var options server.ProcessOptions
+	options := server.ProcessOptions{Application: ticketing.NewApplication(), OwnsProcess: true}
 	var logFormat string
 	var logLevel slog.Level
 	flags.addFlags(command)

@@ -21,7 +21,7 @@ func printVersions(table io.Writer, status *admin.ClusterStatus) {
 		}
 		rulesColumns := "-\t-"
 		if replica := report.Status.Replica; replica != nil {
-			rulesColumns = fmt.Sprintf("%d\t%d", replica.RulesVersion, replica.MaxRulesVersion)
+			rulesColumns = fmt.Sprintf("%v\t%v", replica.RulesVersion, replica.MaxRulesVersion)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n",
 			report.Node, report.Status.Version, report.Status.GetLinkVersions(), rulesColumns)

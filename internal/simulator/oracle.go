@@ -45,7 +45,7 @@ func newOracle(s *simulation) *oracle {
 		history:     newHistory(s.workload, &s.counters),
 	}
 	state := s.parameters.newState()
-	o.executor, o.machine = state.Executor, state.Inventory
+	o.executor, o.machine = state.Executor, state.Machine.(*inventory.Machine)
 	o.machine.SetChangeRecording(true)
 	return o
 }
@@ -96,7 +96,7 @@ func (o *oracle) checkExecution(node *replicaNode, prepare *wire.Prepare, sentRe
 			failf("P2: %s executes op %d, whose parent is not the committed op before it", node.name, prepare.Op)
 		}
 		entry := logEntry{prepare: prepare, results: o.executor.Execute(prepare, true)}
-		entry.changes = o.machine.SwapChanges(nil)
+		entry.changes = o.machine.GetChanges()
 		o.log = append(o.log, entry)
 		o.counters[CounterOp]++
 		o.checkDurability()

@@ -195,5 +195,5 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 func (p *parameters) newState() *replay.State {
 	store := arraystore.New(arraystore.Options{ChunkSize: p.chunkSize, CopyBufferLimit: 16 << 10, UseHeap: true})
 	machine := inventory.New((*statestore.Store)(store), p.workload.GetLimits())
-	return &replay.State{Store: store, Inventory: machine, Executor: executor.New(store, p.session, machine)}
+	return &replay.State{Store: store, Machine: machine, Executor: executor.New(store, p.session, machine)}
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 )
 
 // openFeed attaches a change feed to the machine that the replica executes.
-func (n *replicaNode) openFeed(machine *inventory.Machine) (err error) {
+func (n *replicaNode) openFeed(stateExecutor *executor.Executor) (err error) {
 	source := &replay.Source{ClusterID: clusterID, Storage: n.storage}
 	source.GetCommittedRange = func() (firstOp, lastOp uint64, err error) {
 		firstOp, lastOp = n.core.GetCommittedRange()
@@ -28,7 +28,7 @@ func (n *replicaNode) openFeed(machine *inventory.Machine) (err error) {
 		Source:         source,
 		FileSystem:     n.disk.MemoryFileSystem,
 		RetentionBytes: n.parameters.storage.RetentionBytes,
-		Inventory:      machine,
+		Executor:       stateExecutor,
 		Logger:         n.newLogger(),
 		Archive:        n.parameters.storage.Archive,
 		PageSize:       feedPageSize,

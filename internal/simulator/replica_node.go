@@ -123,7 +123,7 @@ func (n *replicaNode) openCore() (err error) {
 	}
 	config.Limits.Protocol.RulesVersions.Max = n.getMaxRulesVersion()
 	state := parameters.newState()
-	if err := n.openFeed(state.Inventory); err != nil {
+	if err := n.openFeed(state.Executor); err != nil {
 		return err
 	}
 	config.Store, config.Executor, config.ChangeRecorder = state.Store, state.Executor, n.feed

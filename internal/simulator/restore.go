@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/ticketing"
 )
 
 const (
@@ -42,7 +43,7 @@ func (s *simulation) runArchiveTimer() {
 
 // takeBackup may fail only on a disk that has lost data, or while node replaces its log.
 func (s *simulation) takeBackup(node *replicaNode) {
-	source := &replay.Source{ClusterID: clusterID, Storage: node.storage}
+	source := &replay.Source{ClusterID: clusterID, Application: ticketing.NewApplication(), Storage: node.storage}
 	source.GetCommittedRange = func() (firstOp, lastOp uint64, err error) {
 		firstOp, lastOp = node.core.GetCommittedRange()
 		return firstOp, lastOp, nil

@@ -21,6 +21,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/ticketing"
 )
 
 const (
@@ -72,7 +73,9 @@ func openReplica(t *testing.T, cluster *config.Cluster, options storage.Options)
 	if damage := opened.Recovered.Damage; damage != nil {
 		t.Fatalf("the data directory has damage %+v", damage)
 	}
-	r := &replica{t: t, Source: &replay.Source{ClusterID: cluster.ClusterID, Limits: cluster.Limits, Storage: opened}}
+	r := &replica{t: t, Source: &replay.Source{
+		ClusterID: cluster.ClusterID, Application: ticketing.NewApplication(), Limits: cluster.Limits, Storage: opened,
+	}}
 	r.GetCommittedRange = func() (uint64, uint64, error) {
 		return opened.Log.GetOldestOp(), opened.Log.GetHead().Op, nil
 	}
@@ -199,7 +202,8 @@ func restoreFixture(
 	restored := *cluster
 	restored.ClusterID, restored.DataDirectory = wire.ClusterID{2}, t.TempDir()
 	result, err := backup.Restore(t.Context(), backup.RestoreOptions{
-		Cluster: &restored, ReplicaIndexes: []int{0}, BackupPath: filepath.Join(directory, backupName),
+		Application: ticketing.NewApplication(),
+		Cluster:     &restored, ReplicaIndexes: []int{0}, BackupPath: filepath.Join(directory, backupName),
 		ArchiveDirectories: archiveDirectories,
 		SkipsArchive:       len(archiveDirectories) == 0,
 	})

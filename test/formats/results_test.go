@@ -19,7 +19,7 @@ const resultsName = "results.txt"
 // describeResults executes the whole log, and returns one line per batch. The line's checksum covers every
 // byte of the results.
 func (r *replica) describeResults() (lines []string) {
-	state, err := replay.NewState(r.Limits)
+	state, err := replay.NewState(r.Application, r.Limits)
 	require.NoError(r.t, err)
 	defer state.Close()
 	for op := uint64(1); op <= headOp; op++ {

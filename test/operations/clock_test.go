@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/ticketing"
 )
 
 const year = 365 * 24 * time.Hour
@@ -30,7 +31,8 @@ func (d *deployment) runReplicasInProcess(clockError *atomic.Int64) {
 		cluster, err := config.Load(filepath.Join(d.machines[config.NewReplicaID(index)].directory, config.FileName))
 		require.NoError(d.t, err)
 		options := server.ReplicaOptions{
-			ProcessOptions: server.ProcessOptions{Cluster: cluster, Index: index,
+			ProcessOptions: server.ProcessOptions{Application: ticketing.NewApplication(),
+				Cluster: cluster, Index: index,
 				Logger: slog.New(slog.DiscardHandler)},
 			GetWallClockError: func() time.Duration { return time.Duration(clockError.Load()) },
 		}

@@ -15,9 +15,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
-	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/seccomptest"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -97,7 +97,7 @@ func TestRestoreHasTheLastSaleOfAnIdleClusterAndNamesThePausedSales(t *testing.T
 	restored.waitUntilHealthy()
 	requireText(t, restored.runCommand(0, "lookup", "--reservation", id.String()), "sold")
 	list, err := os.ReadFile(filepath.Join(restored.getDataDirectory(config.NewReplicaID(0)),
-		backup.PausedShowsFileName))
+		inventory.PausedShowsFileName))
 	require.NoError(t, err)
 	requireText(t, output, "--show "+string(list))
 	restored.runCommand(0, strings.Fields(regexp.MustCompile("sale open --show .*").FindString(output))...)

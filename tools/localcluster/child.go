@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/logging"
 	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/ticketing"
 )
 
 // childArgument is the first argument of a process that Start launches. This is
@@ -66,6 +67,7 @@ func runChild(encodedSpecification string) error {
 	}
 	processOptions := server.ProcessOptions{
 		Cluster: cluster, Index: index, HasProfiler: true, Logger: logger, LogQueue: logQueue,
+		Application: ticketing.NewApplication(), OwnsProcess: true,
 	}
 	faults, err := openFaultTable(specification.Directory)
 	if err != nil {

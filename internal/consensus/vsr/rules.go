@@ -6,7 +6,7 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 // replica is live and announces them, so a rolling upgrade can be reverted until its last replica.
 // The version never decreases along a log.
 func (r *Replica) selectRulesVersion() wire.RulesVersion {
-	current := max(r.log.getHead().RulesVersion, r.Limits.RulesVersions.Min)
+	current := r.log.getHead().RulesVersion.SelectHigherParts(r.Limits.RulesVersions.Min)
 	common := r.Limits.RulesVersions.Max
 	if common <= current {
 		return current
@@ -15,9 +15,9 @@ func (r *Replica) selectRulesVersion() wire.RulesVersion {
 		if !r.detector.IsLive(index) {
 			return current
 		}
-		common = min(common, peer.state.MaxRulesVersion)
+		common = common.SelectLowerParts(peer.state.MaxRulesVersion)
 	}
-	return max(current, common)
+	return current.SelectHigherParts(common)
 }
 
 // IsRulesChangeDue reports whether the primary's next prepare would start new rules.

@@ -5,32 +5,36 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
 const benchmarkChangeCount = 600
 
 // generateChanges returns the changes of one prepare of an on-sale: orders of 1 to 8 adjacent seats.
-func generateChanges() (changes []inventory.Change) {
+func generateChanges() executor.Changes {
+	var changes []reservation.Event
 	random := rand.NewChaCha8([32]byte{})
 	for len(changes) < benchmarkChangeCount {
 		value := uint32(random.Uint64())
-		change := inventory.Change{State: reservation.SeatHeld, ExpiresAt: 1_800_000_000}
-		event := &change.Event
+		var event reservation.Event
+		eventview.SetChangeFields(&event, reservation.SeatHeld, 1_800_000_000)
 		event.Operation, event.Quantity = reservation.OperationHold, 1
 		event.Show, event.Section, event.Seat = value%100, value>>8%64, value>>16%500
 		for _, field := range [][]byte{event.ReservationID[:], event.CustomerID[:], event.UserData[:]} {
 			_, _ = random.Read(field) // It never fails.
 		}
 		for range 1 + value>>28%8 {
-			changes = append(changes, change)
+			changes = append(changes, event)
 			event.Seat++
 		}
 	}
-	return changes[:benchmarkChangeCount]
+	return executor.Changes{Records: eventview.ViewEventBytes(changes[:benchmarkChangeCount])}
 }
 
 func reportPerChange(b *testing.B) {
@@ -50,7 +54,8 @@ func BenchmarkEncode(b *testing.B) {
 
 // BenchmarkHandOver is the work of the apply thread and the event loop.
 func BenchmarkHandOver(b *testing.B) {
-	options := Options{Inventory: &inventory.Machine{}, Logger: slog.New(slog.DiscardHandler)}
+	state := replaytest.NewReplica(b, 1, storage.Options{RetentionBytes: 1 << 30}).State
+	options := Options{Executor: state.Executor, Logger: slog.New(slog.DiscardHandler)}
 	options.applyDefaults()
 	recorder := newRecorder(&options, 1)
 	var header wire.PrepareHeader

@@ -7,9 +7,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
 const (
@@ -43,6 +43,7 @@ type Cursor struct {
 	// replayedRange follows the last replayed change.
 	replayedRange emptyRange
 	encoder       changestream.Encoder
+	changes       executor.Changes
 	buffer        []byte
 }
 
@@ -52,6 +53,9 @@ func (f *Feed) OpenCursor(from, credentialName string) (*Cursor, error) {
 	opText, isSnapshotOpFixed := strings.CutPrefix(from, changestream.FromSnapshotAtPrefix)
 	op, err := strconv.ParseUint(opText, 10, 63)
 	switch {
+	case (from == changestream.FromSnapshot || isSnapshotOpFixed) && !f.options.Executor.CanListState():
+		return nil, fmt.Errorf("%w: the application has no snapshots; start from %q or from an offset",
+			ErrInvalidStart, changestream.FromOldest)
 	case from == changestream.FromOldest:
 		c.nextOp = f.GetOldestOp()
 	case from == changestream.FromSnapshot:
@@ -152,9 +156,9 @@ func (c *Cursor) readReplayed(completedOp uint64) (blocks []byte, mustWait bool,
 		if isApplied, err := c.replayer.applyNext(true); !isApplied || err != nil {
 			return nil, true, err
 		}
-		changes := state.Inventory.GetChanges()
-		c.buffer = appendChanges(c.buffer, &c.encoder, options.Source.ClusterID, &state.Head, changes)
-		c.replayedRange = c.replayedRange.advance(c.nextOp, len(changes))
+		c.changes = state.Executor.SwapChanges(c.changes)
+		c.buffer = appendChanges(c.buffer, &c.encoder, options.Source.ClusterID, &state.Head, c.changes)
+		c.replayedRange = c.replayedRange.advance(c.nextOp, c.changes.GetCount())
 		c.nextOp++
 		if len(c.replayer.unapplied) == 0 {
 			break // The ops so far are delivered even if the next read fails.
@@ -164,7 +168,7 @@ func (c *Cursor) readReplayed(completedOp uint64) (blocks []byte, mustWait bool,
 	return c.buffer, false, nil
 }
 
-// readSnapshotBlocks returns the next part of the list of the held and sold seats before nextOp.
+// readSnapshotBlocks returns the next part of the list of the state before nextOp.
 func (c *Cursor) readSnapshotBlocks(completedOp uint64) (blocks []byte, mustWait bool, err error) {
 	if c.replayer == nil && !c.isSnapshotOpFixed {
 		c.nextOp = completedOp + 1
@@ -194,14 +198,13 @@ func (c *Cursor) encodeSnapshot(yield func([]byte) bool) {
 		IsSnapshot: true,
 	})
 	blocks, isReading := c.buffer[:0], true
-	state.Inventory.ForEachTicket(func(change *inventory.Change) {
+	state.Machine.(packlog.StateLister).ListState(executor.DescribePrepare(&state.Head), func(listed []byte) {
 		if !isReading {
 			return
 		}
-		expiresAt := state.Head.CalendarOffset.ConvertExpiry(change.ExpiresAt)
 		var record *changestream.Record
 		blocks, record = c.encoder.AppendRecord(blocks)
-		eventview.EncodeChange(record, &change.Event, change.State, expiresAt)
+		*record = changestream.Record(listed)
 		if len(blocks) >= options.PageSize {
 			isReading, blocks = yield(blocks), blocks[:0]
 		}

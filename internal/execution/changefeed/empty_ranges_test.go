@@ -46,7 +46,7 @@ func TestRecycledOffsetIsLostOnlyIfALaterChangeIsRecycled(t *testing.T) {
 				f.HasOnlyLookups = phase == 1
 				for range opCount {
 					f.commitPrepares(1)
-					changeCounts = append(changeCounts, uint64(len(f.reference.Inventory.GetChanges())))
+					changeCounts = append(changeCounts, uint64(f.lastChanges.GetCount()))
 				}
 			}
 			f.writeCheckpoint()
@@ -82,7 +82,7 @@ func TestRangeStartsAtAChangeBeforeTheRecording(t *testing.T) {
 	f := newFixture(t, 1, 256<<10)
 	f.HasOnlyLookups = true
 	f.commitPrepares(1)
-	changeCount := uint64(len(f.reference.Inventory.GetChanges()))
+	changeCount := uint64(f.lastChanges.GetCount())
 	f.commitPrepares(4)
 	f.feed.RegisterConsumer()
 	f.commitPrepares(5)

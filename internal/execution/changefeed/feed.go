@@ -16,11 +16,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/platform/memorylimit"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
 const (
@@ -40,9 +40,9 @@ type Options struct {
 	FileSystem vfs.FileSystem
 	// RetentionBytes is shared by the log, the recorded changes and the retained checkpoints.
 	RetentionBytes int64
-	// Inventory is the machine that the replica executes.
-	Inventory *inventory.Machine
-	Logger    *slog.Logger
+	// Executor is that of the replica.
+	Executor *executor.Executor
+	Logger   *slog.Logger
 
 	// Archive, if not nil, is this replica's archive.
 	Archive vfs.FileSystem
@@ -63,7 +63,7 @@ func (o *Options) applyDefaults() {
 		o.PageSize = defaultPageSize
 	}
 	if source := o.Source; o.NewState == nil {
-		o.NewState = func() (*replay.State, error) { return replay.NewState(source.Limits) }
+		o.NewState = func() (*replay.State, error) { return replay.NewState(source.Application, source.Limits) }
 	}
 	if o.GetTime == nil {
 		o.GetTime = time.Now

@@ -17,6 +17,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
@@ -43,8 +44,9 @@ type fixture struct {
 	now                  time.Time
 	availableMemoryBytes int64
 	// reference executes each op once and always records; expected holds its blocks by op-1.
-	reference *replay.State
-	expected  [][]byte
+	reference   *replay.State
+	expected    [][]byte
+	lastChanges executor.Changes
 }
 
 func newFixture(t *testing.T, seed uint64, retentionBytes int64) *fixture {
@@ -58,9 +60,9 @@ func newArchivingFixture(t *testing.T, seed uint64, retentionBytes int64, archiv
 		now: time.Unix(1, 0), availableMemoryBytes: 1 << 40,
 	}
 	var err error
-	f.reference, err = replay.NewState(f.Cluster.Limits)
+	f.reference, err = replay.NewState(f.Source.Application, f.Cluster.Limits)
 	require.NoError(t, err)
-	f.reference.Inventory.SetChangeRecording(true)
+	f.reference.Executor.SetChangeRecording(true)
 	t.Cleanup(f.reference.Close)
 	f.openFeed()
 	return f
@@ -69,7 +71,7 @@ func newArchivingFixture(t *testing.T, seed uint64, retentionBytes int64, archiv
 func (f *fixture) openFeed() {
 	var err error
 	f.feed, err = Open(Options{
-		Source: f.Source, FileSystem: f.FileSystem, RetentionBytes: f.retentionBytes, Inventory: f.State.Inventory,
+		Source: f.Source, FileSystem: f.FileSystem, RetentionBytes: f.retentionBytes, Executor: f.State.Executor,
 		Logger: slog.New(slog.DiscardHandler), Archive: f.archive,
 		GetTime: func() time.Time { return f.now }, MeasureAvailableBytes: func() int64 {
 			return f.availableMemoryBytes
@@ -89,8 +91,9 @@ func (f *fixture) commitPrepares(count int) {
 	for range count {
 		prepare := f.LogPrepare()
 		require.NoError(f.t, f.reference.Apply(prepare))
+		f.lastChanges = f.reference.Executor.SwapChanges(f.lastChanges)
 		f.expected = append(f.expected, appendChanges(nil, &encoder, f.Source.ClusterID, &prepare.PrepareHeader,
-			f.reference.Inventory.GetChanges()))
+			f.lastChanges))
 		f.applyPrepare(prepare)
 	}
 }
@@ -390,7 +393,7 @@ func TestBlockedConsumersDelayNothingAndAreLimited(t *testing.T) {
 
 func FuzzIndexPages(f *testing.F) {
 	var encoder changestream.Encoder
-	f.Add(appendChanges(nil, &encoder, wire.ClusterID{}, &wire.PrepareHeader{Op: 1}, nil))
+	f.Add(appendChanges(nil, &encoder, wire.ClusterID{}, &wire.PrepareHeader{Op: 1}, executor.Changes{}))
 	files := &fileSet{fileSystem: vfs.NewMemoryFileSystem(64, 1)}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		skipToOp(data, 2)

@@ -4,10 +4,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 // recordedPrepare holds the changes of one execution of a prepare.
 type recordedPrepare struct {
 	header  wire.PrepareHeader
-	changes []inventory.Change
+	changes executor.Changes
 }
 
 // recorder takes the changes of the replica's execution. The apply thread and the event loop only pass
@@ -90,7 +90,7 @@ func (r *recorder) BeginApply(header *wire.PrepareHeader) {
 		r.unrecordedOp = header.Op
 	}
 	r.mutex.Unlock()
-	r.options.Inventory.SetChangeRecording(r.isRecordingPrepare)
+	r.options.Executor.SetChangeRecording(r.isRecordingPrepare)
 }
 
 // FinishApply implements replica.ChangeRecorder.
@@ -99,7 +99,7 @@ func (r *recorder) FinishApply(header *wire.PrepareHeader) (changes any) {
 		return nil
 	}
 	prepare := r.acquirePrepare()
-	prepare.header, prepare.changes = *header, r.options.Inventory.SwapChanges(prepare.changes)
+	prepare.header, prepare.changes = *header, r.options.Executor.SwapChanges(prepare.changes)
 	return prepare
 }
 
@@ -113,7 +113,7 @@ func (r *recorder) acquirePrepare() *recordedPrepare {
 }
 
 func (r *recorder) releasePrepare(prepare *recordedPrepare) {
-	if cap(prepare.changes) > maxIdleChangeCount {
+	if cap(prepare.changes.Records)/packlog.EventSize > maxIdleChangeCount {
 		return
 	}
 	select {
@@ -127,7 +127,7 @@ func (r *recorder) PublishChanges(header *wire.PrepareHeader, changes any) {
 	r.mutex.Lock()
 	if prepare, isRecorded := changes.(*recordedPrepare); isRecorded && r.isRecording {
 		r.backlog, r.recordedOp = append(r.backlog, prepare), header.Op
-		r.backlogCost += prepareCost + len(prepare.changes)
+		r.backlogCost += prepareCost + prepare.changes.GetCount()
 	}
 	if header.Op > r.completed.Op {
 		r.completed = *header
@@ -158,8 +158,8 @@ func (r *recorder) encodePublished() {
 	for _, prepare := range backlog {
 		r.scratch = appendChanges(r.scratch[:0], &r.encoder, clusterID, &prepare.header, prepare.changes)
 		r.pages.addBlocks(prepare.header.Op, r.scratch)
-		r.emptyRanges.addOp(prepare.header.Op, len(prepare.changes))
-		if len(prepare.changes) > 0 {
+		r.emptyRanges.addOp(prepare.header.Op, prepare.changes.GetCount())
+		if prepare.changes.GetCount() > 0 {
 			byteCount += len(r.scratch) // An op without changes costs no consumer its offset.
 		}
 		r.releasePrepare(prepare)
@@ -174,17 +174,10 @@ func (r *recorder) encodePublished() {
 // appendChanges appends the blocks of one prepare to output.
 func appendChanges(
 	output []byte, encoder *changestream.Encoder, clusterID wire.ClusterID, header *wire.PrepareHeader,
-	changes []inventory.Change,
+	changes executor.Changes,
 ) []byte {
 	encoder.Begin(changestream.Header{ClusterID: clusterID, Op: header.Op, Timestamp: header.GetCalendarTime()})
-	for index := range changes {
-		change := &changes[index]
-		expiresAt := header.CalendarOffset.ConvertExpiry(change.ExpiresAt)
-		var record *changestream.Record
-		output, record = encoder.AppendRecord(output)
-		eventview.EncodeChange(record, &change.Event, change.State, expiresAt)
-	}
-	return encoder.Finish(output)
+	return encoder.Finish(encoder.AppendRecords(output, changes.Records, changes.Results))
 }
 
 // ProlongRecording starts or prolongs the recording, and returns the last op that it misses.

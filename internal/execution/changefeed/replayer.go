@@ -103,7 +103,7 @@ func (r *replayer) loadBase(base replayBase) (err error) {
 		}
 	}
 	if manifest != nil {
-		if err := replay.CheckRules(manifest.Head); err != nil {
+		if err := r.state.CheckRules(manifest.Head); err != nil {
 			return err
 		}
 	}
@@ -172,7 +172,7 @@ func (r *replayer) applyNext(isRecording bool) (isApplied bool, err error) {
 		return false, err
 	}
 	r.unapplied = r.unapplied[1:]
-	r.state.Inventory.SetChangeRecording(isRecording)
+	r.state.Executor.SetChangeRecording(isRecording)
 	return true, r.state.Apply(prepare)
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
@@ -118,7 +119,7 @@ func BenchmarkOnSale(b *testing.B) { benchmarkSessionCounts(b, newInventory) }
 // BenchmarkSessionsOnly measures everything but the inventory.
 func BenchmarkSessionsOnly(b *testing.B) { benchmarkSessionCounts(b, newCounterMachine) }
 
-func benchmarkSessionCounts(b *testing.B, newStateMachine func(*arraystore.Store) executor.StateMachine) {
+func benchmarkSessionCounts(b *testing.B, newStateMachine func(*arraystore.Store) packlog.StateMachine) {
 	for _, shape := range []struct{ sessionCount, inFlightCount, taskCount int }{
 		{256, 64, 1}, {256, 64, 16}, {60_000, 1, 1}, {60_000, 1, 16}, {250_000, 1, 1},
 	} {

@@ -9,53 +9,21 @@ package executor
 import (
 	"fmt"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/cpu"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
-	"github.com/palomar-seats/packlog/statestore"
 )
 
-// StateMachine is the deterministic application. It keeps all its replicated state
-// in the executor's store. Timestamps are logged time in Unix nanoseconds.
-type StateMachine interface {
-	// BeginPrepare is called once per prepare, also for an empty one, before its batches.
-	// rulesVersion applies until the next call.
-	BeginPrepare(op uint64, timestamp int64, rulesVersion wire.RulesVersion)
-	// ApplyCalendarStep follows BeginPrepare if the prepare has a step.
-	ApplyCalendarStep(step wire.CalendarStep)
-	// HasUnsettledGap reports whether a wire.StepUncountedGap still affects the state.
-	HasUnsettledGap() bool
-	// CompileBatch appends what Prefetch and Execute need of one batch's events to commands, in any form.
-	// It belongs to the Decode stage, so it must not use the state.
-	CompileBatch(commands, events []byte) []byte
-	// Prefetch announces the commands of the next batches. It changes no state.
-	Prefetch(commands []byte)
-	// Execute applies one batch and overwrites every byte of results, one result per event.
-	Execute(commands, results []byte, privileged bool)
-	// ExecuteInChannel replaces Execute for a batch whose multibatch.Batch.Channel is not 0.
-	ExecuteInChannel(commands, results []byte, channel uint8)
-	// ParseLimitRaise returns the limit that one batch's events raise and its new value, or 0. It belongs to
-	// the Decode stage.
-	ParseLimitRaise(events []byte) (session.Limit, uint64)
-	// ExecuteLimitRaise replaces Execute for such a batch of a privileged session.
-	ExecuteLimitRaise(commands, results []byte, outcome session.RaiseOutcome)
-	// ClassifyRequest returns the class of a keyed request with one batch's commands.
-	ClassifyRequest(commands []byte, privileged bool) session.KeyClass
-	// HasSuccess reports whether one batch's results say that any of its events has succeeded. A batch
-	// without a success must have no effect.
-	HasSuccess(results []byte) bool
-	// ConvertResultTimes converts the times in the results of Execute to calendar time.
-	ConvertResultTimes(results []byte, offset wire.CalendarOffset)
-	// GetNextDeadline returns the time from which BeginPrepare has work to do, or 0.
-	GetNextDeadline() int64
-	// Reload rebuilds derived state after the store was reset or loaded.
-	Reload()
-	// AppendTableUsages appends the occupancy of each bounded table. It is called once per prepare.
-	AppendTableUsages(usages []statestore.TableUsage) []statestore.TableUsage
-}
+// ResultsDigestArrayID is one of the array IDs that statestore reserves. Package session has the others.
+const ResultsDigestArrayID = 119
+
+// digestMultiplier is odd, so a difference between two digests never disappears.
+const digestMultiplier = 0x9e3779b97f4a7c15
 
 // Statistics holds counters since the process started, and the current use of the session limits.
 type Statistics struct {
@@ -81,36 +49,44 @@ type Statistics struct {
 // Executor applies prepares in log order. Each stage allows one caller at a time. GetNextDeadline and
 // GetStatistics belong to the Apply stage.
 type Executor struct {
-	sessions     *session.Table
-	replies      session.Replies
-	keys         *session.KeyTable
-	stateMachine StateMachine
-	task         Task // For Execute.
+	sessions *session.Table
+	replies  session.Replies
+	keys     *session.KeyTable
+	machine  machine
+	task     Task // For Execute.
 
 	// Each stage has its own cache lines. Its buffers hold one pack, so they stay in the CPU cache.
-	decoder         multibatch.PackDecoder
-	_               cpu.CacheLinePad
-	statistics      Statistics
-	appliedSessions sessionSummary
-	calendarOffset  wire.CalendarOffset
-	_               cpu.CacheLinePad
-	builder         multibatch.ResultBuilder
+	decoder           multibatch.PackDecoder
+	_                 cpu.CacheLinePad
+	statistics        Statistics
+	appliedSessions   sessionSummary
+	isRecordingEvents bool
+	changes           Changes                   // Of the current prepare, while isRecordingEvents.
+	resultsDigest     *arraystore.Array[uint64] // nil without AddResultsDigest.
+	_                 cpu.CacheLinePad
+	builder           multibatch.ResultBuilder
 }
 
 // New adds the session tables to store. It panics unless limits.Validate accepts the limits.
-func New(store *arraystore.Store, limits session.Limits, stateMachine StateMachine) *Executor {
+func New(store *arraystore.Store, limits session.Limits, stateMachine packlog.StateMachine) *Executor {
 	if err := limits.Validate(); err != nil {
 		panic(fmt.Sprintf("executor: invalid session limits: %v", err))
 	}
 	sessions := session.NewTable(store, limits)
 	e := &Executor{
-		sessions:     sessions,
-		replies:      sessions.GetReplies(),
-		keys:         session.NewKeyTable(store, limits),
-		stateMachine: stateMachine,
+		sessions: sessions,
+		replies:  sessions.GetReplies(),
+		keys:     session.NewKeyTable(store, limits),
+		machine:  newMachine(stateMachine),
 	}
 	e.appliedSessions = e.summarizeSessions()
 	return e
+}
+
+// AddResultsDigest adds a hash of all results to the state, so that replicas whose state machines have given
+// different results have different state hashes. It follows New.
+func (e *Executor) AddResultsDigest(store *arraystore.Store) {
+	e.resultsDigest = arraystore.NewArray[uint64](store, ResultsDigestArrayID, 1)
 }
 
 // Execute runs all stages of a prepare. With hasReplies it returns one result pack per
@@ -124,21 +100,20 @@ func (e *Executor) Execute(prepare *wire.Prepare, hasReplies bool) []ResultPack 
 
 // Apply is the third stage: it executes an admitted prepare and leaves its results in task.
 func (e *Executor) Apply(task *Task) {
+	defer e.machine.annotatePanic(task.info.Op)
 	e.prefetchStart(task)
 	e.keys.BeginPrepare(task.timestamp, task.rulesVersion)
-	e.calendarOffset = task.calendarOffset
-	e.stateMachine.BeginPrepare(task.op, task.timestamp, task.rulesVersion)
-	if task.calendarStep.Cause != 0 {
-		e.stateMachine.ApplyCalendarStep(task.calendarStep)
-	}
+	e.changes.truncate()
+	e.machine.BeginPrepare(task.info)
+	e.machine.applyCalendarStep(task.calendarStep)
 
-	commandsStart, resultsOffset, openings := uint32(0), 0, task.openings
+	commandsStart, resultsOffset, openings, events := uint32(0), 0, task.openings, task.events
 	for index := range task.batches {
 		e.prefetchAhead(task, index, resultsOffset)
 		batch := &task.batches[index]
 		size := batch.getResultsSize()
 		results := task.results[resultsOffset:][:size:size]
-		switch commands := task.commands[commandsStart:batch.commandsEnd]; {
+		switch commands := task.commands[commandsStart:batch.commandsEnd:batch.commandsEnd]; {
 		case batch.kind == multibatch.KindOpenSession:
 			multibatch.PutOpenSessionResult(results, openings[0].session)
 			openings = openings[1:]
@@ -146,6 +121,9 @@ func (e *Executor) Apply(task *Task) {
 			e.applyLimitRaise(batch, task.raises[index], commands, results)
 		default:
 			e.applyBatch(batch, commands, results)
+		}
+		if e.isRecordingEvents {
+			events = e.recordEvents(batch, events, results)
 		}
 		if task.hasReplies && batch.status.HasResults() {
 			resultsOffset += size
@@ -176,23 +154,23 @@ func (e *Executor) applyBatch(batch *decodedBatch, commands, results []byte) {
 }
 
 func (e *Executor) applyKeyedBatch(batch *decodedBatch, commands, results []byte) multibatch.Status {
-	class := e.stateMachine.ClassifyRequest(commands, batch.isPrivileged)
+	class := e.machine.classifier.ClassifyBatch(batch.describe(commands))
 	status := e.keys.Admit(&batch.Request, results, class, batch.isExpired)
 	if status != multibatch.StatusApplied {
 		return status
 	}
 	e.executeCommands(batch, commands, results)
-	return e.keys.Record(&batch.Request, results, class, e.stateMachine.HasSuccess(results))
+	return e.keys.Record(&batch.Request, results, class, e.machine.classifier.HasSuccess(results))
 }
 
 func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte) {
-	if batch.channel == 0 {
-		e.stateMachine.Execute(commands, results, batch.isPrivileged)
-	} else {
-		e.stateMachine.ExecuteInChannel(commands, results, batch.channel)
+	if e.machine.compiler == nil {
+		clear(results)
 	}
-	if e.calendarOffset != 0 {
-		e.stateMachine.ConvertResultTimes(results, e.calendarOffset)
+	e.machine.ApplyBatch(batch.describe(commands), results)
+	if e.resultsDigest != nil {
+		digest := e.resultsDigest.Mutate(0)
+		*digest = *digest*digestMultiplier + xxh3.Hash(results)
 	}
 	e.statistics.EventCount += uint64(batch.eventCount)
 }
@@ -200,7 +178,7 @@ func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte
 // GetNextDeadline returns the logged time, in Unix nanoseconds, from which a prepare
 // has expiry work to do, or 0. It stays in the past while bounded work remains.
 func (e *Executor) GetNextDeadline() (earliest int64) {
-	deadlines := [...]int64{e.appliedSessions.deadline, e.keys.GetNextDeadline(), e.stateMachine.GetNextDeadline()}
+	deadlines := [...]int64{e.appliedSessions.deadline, e.keys.GetNextDeadline(), e.machine.getDeadlineNanoseconds()}
 	for _, deadline := range deadlines {
 		if deadline != 0 && (earliest == 0 || deadline < earliest) {
 			earliest = deadline
@@ -213,7 +191,7 @@ func (e *Executor) GetNextDeadline() (earliest int64) {
 func (e *Executor) Reload() {
 	e.appliedSessions = e.summarizeSessions()
 	e.keys.Reload()
-	e.stateMachine.Reload()
+	e.machine.ReloadState()
 }
 
 // GetStatistics returns the current statistics.
@@ -222,7 +200,7 @@ func (e *Executor) GetStatistics() Statistics {
 	statistics.SessionCount = e.appliedSessions.sessionCount
 	statistics.ReplyCacheBytes = e.appliedSessions.replyCacheBytes
 	statistics.KeyTableBytes = e.keys.GetUsedBytes()
-	statistics.HasUnsettledGap = e.stateMachine.HasUnsettledGap()
+	statistics.HasUnsettledGap = e.machine.stepper != nil && e.machine.stepper.HasUnsettledGap()
 	e.collectTableUsages(statistics)
 	return *statistics
 }

@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
-	"github.com/palomar-seats/packlog/statestore"
 )
 
 const startTime = int64(1_700_000_000 * time.Second)
@@ -27,45 +27,20 @@ type counterMachine struct {
 	deadline  int64
 }
 
-func newCounterMachine(store *arraystore.Store) executor.StateMachine {
+func newCounterMachine(store *arraystore.Store) packlog.StateMachine {
 	return &counterMachine{counter: arraystore.NewArray[uint64](store, 1, 1)}
 }
 
-func (m *counterMachine) BeginPrepare(_ uint64, timestamp int64, _ wire.RulesVersion) {
-	m.timestamp = timestamp
+func (m *counterMachine) BeginPrepare(prepare packlog.PrepareInfo) {
+	m.timestamp = prepare.Time.UnixNano()
 }
-func (m *counterMachine) CompileBatch(commands, events []byte) []byte {
-	return append(commands, events...)
+func (m *counterMachine) GetNextDeadline() (time.Time, bool) {
+	return time.Unix(0, m.deadline), m.deadline != 0
 }
-func (m *counterMachine) Prefetch([]byte) {}
+func (m *counterMachine) ReloadState() {}
 
-func (*counterMachine) ParseLimitRaise([]byte) (session.Limit, uint64) { return 0, 0 }
-
-func (*counterMachine) ExecuteLimitRaise([]byte, []byte, session.RaiseOutcome) {}
-
-func (*counterMachine) AppendTableUsages(usages []statestore.TableUsage) []statestore.TableUsage {
-	return usages
-}
-
-func (*counterMachine) ConvertResultTimes([]byte, wire.CalendarOffset) {}
-
-func (*counterMachine) ApplyCalendarStep(wire.CalendarStep) {}
-
-func (*counterMachine) HasUnsettledGap() bool { return false }
-
-func (m *counterMachine) GetNextDeadline() int64 { return m.deadline }
-func (m *counterMachine) Reload()                {}
-
-func (*counterMachine) ClassifyRequest([]byte, bool) session.KeyClass { return session.KeyClassLow }
-
-func (m *counterMachine) HasSuccess([]byte) bool { return true }
-
-func (m *counterMachine) ExecuteInChannel(events, results []byte, _ uint8) {
-	m.Execute(events, results, false)
-}
-
-func (m *counterMachine) Execute(events, results []byte, privileged bool) {
-	executeCounter(m.counter.Mutate(0), m.timestamp, events, results, privileged)
+func (m *counterMachine) ApplyBatch(batch packlog.Batch, results []byte) {
+	executeCounter(m.counter.Mutate(0), m.timestamp, batch.Events, results, batch.IsPrivileged)
 }
 
 func executeCounter(counter *uint64, timestamp int64, events, results []byte, privileged bool) {
@@ -123,7 +98,7 @@ type fixture struct {
 	*executor.Executor
 	t             testing.TB
 	store         *arraystore.Store
-	stateMachine  executor.StateMachine
+	stateMachine  packlog.StateMachine
 	op            uint64
 	now           int64
 	rulesVersion  wire.RulesVersion
@@ -131,14 +106,14 @@ type fixture struct {
 }
 
 func newFixture(
-	t testing.TB, limits session.Limits, newStateMachine func(*arraystore.Store) executor.StateMachine,
+	t testing.TB, limits session.Limits, newStateMachine func(*arraystore.Store) packlog.StateMachine,
 ) *fixture {
 	return newFixtureWithStore(t, arraystore.Options{}, limits, newStateMachine)
 }
 
 func newFixtureWithStore(
 	t testing.TB, options arraystore.Options, limits session.Limits,
-	newStateMachine func(*arraystore.Store) executor.StateMachine,
+	newStateMachine func(*arraystore.Store) packlog.StateMachine,
 ) *fixture {
 	if options.UseHeap {
 		limits.CriticalKeyBytes = 1 << 16 // The default would allocate 2 GiB.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
@@ -90,7 +90,7 @@ func newTinyFixture(t *testing.T) *fixture {
 	limits := session.Limits{MaxSessionCount: 3, IdleTimeout: time.Minute, ReplyCacheBytes: 3000,
 		KeyWindow: 5 * time.Second, KeyTableBytes: 1000}
 	return newFixtureWithStore(t, arraystore.Options{ChunkSize: 256, UseHeap: true}, limits,
-		func(store *arraystore.Store) executor.StateMachine {
+		func(store *arraystore.Store) packlog.StateMachine {
 			machine := inventory.New((*statestore.Store)(store), inventory.Limits{
 				MaxSeatCount: 200, MaxSectionCount: 5, MaxTicketCount: 20, MaxExpiredTicketCount: 4,
 				ExpiredRetentionSeconds: 3, SweepBudget: 1,

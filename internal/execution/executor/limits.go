@@ -1,7 +1,7 @@
 package executor
 
 import (
-	"github.com/palomar-seats/packlog/internal/execution/session"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -12,14 +12,14 @@ import (
 
 // limitRaise is such a request.
 type limitRaise struct {
-	limit   session.Limit
+	limit   packlog.SessionLimit
 	value   uint64
-	outcome session.RaiseOutcome
+	outcome packlog.RaiseOutcome
 }
 
 // decodeLimitRaise adds a privileged batch to task.raises if it raises a limit.
 func (e *Executor) decodeLimitRaise(task *Task, batchIndex int, batch *multibatch.Batch) {
-	limit, value := e.stateMachine.ParseLimitRaise(batch.Events)
+	limit, value := e.machine.raiser.ParseLimitRaise(batch.Events)
 	if limit == 0 || task.rulesVersion == wire.RulesVersion0 {
 		return
 	}
@@ -37,20 +37,20 @@ func (t *Task) isLimitRaise(batchIndex int) bool {
 // admitLimitRaise belongs to the AdmitBatches stage.
 func (e *Executor) admitLimitRaise(raise *limitRaise) {
 	switch raise.limit {
-	case session.LimitSessionCount:
+	case packlog.LimitSessionCount:
 		raise.outcome = e.sessions.RaiseSessionCount(raise.value)
-	case session.LimitReplyCacheBytes:
+	case packlog.LimitReplyCacheBytes:
 		raise.outcome = e.sessions.RaiseReplyCacheBytes(raise.value)
-	case session.LimitKeyTableBytes:
+	case packlog.LimitKeyTableBytes:
 	}
 }
 
 // applyLimitRaise belongs to the Apply stage.
 func (e *Executor) applyLimitRaise(batch *decodedBatch, raise *limitRaise, commands, results []byte) {
-	if raise.limit == session.LimitKeyTableBytes {
+	if raise.limit == packlog.LimitKeyTableBytes {
 		raise.outcome = e.keys.RaiseLimit(raise.value)
 	}
-	e.stateMachine.ExecuteLimitRaise(commands, results, raise.outcome)
+	e.machine.raiser.ApplyLimitRaise(packlog.Batch{Events: commands, IsPrivileged: true}, results, raise.outcome)
 	e.replies.Write(batch.location, &batch.Request, results)
 	e.statistics.EventCount++
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
@@ -25,7 +25,7 @@ type raiseFixture struct {
 func newRaiseFixture(t *testing.T) *raiseFixture {
 	limits := newSmallLimits()
 	limits.IsRaisable, limits.OverflowSessionCount, limits.ReplyCacheBytes, limits.IdleTimeout = true, 16, 0, time.Hour
-	f := newFixture(t, limits, func(store *arraystore.Store) executor.StateMachine {
+	f := newFixture(t, limits, func(store *arraystore.Store) packlog.StateMachine {
 		return inventory.New((*statestore.Store)(store), inventory.Limits{MaxSeatCount: 4096})
 	})
 	f.rulesVersion = wire.RulesVersion1

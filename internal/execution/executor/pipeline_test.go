@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
@@ -53,7 +54,7 @@ func TestPipelinedStagesMatchSerialExecution(t *testing.T) {
 			KeyWindow: 5 * time.Second, KeyTableBytes: 1 << 16,
 		}
 		return newFixtureWithStore(t, arraystore.Options{UseHeap: true, ChunkSize: 4096}, limits,
-			func(store *arraystore.Store) executor.StateMachine {
+			func(store *arraystore.Store) packlog.StateMachine {
 				return inventory.New((*statestore.Store)(store),
 					inventory.Limits{MaxSeatCount: 8 * seatsPerSection, MaxSectionCount: 8})
 			})

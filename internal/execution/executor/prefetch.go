@@ -40,7 +40,9 @@ func (e *Executor) prefetchStart(task *Task) {
 func (e *Executor) prefetchAhead(task *Task, index, resultsOffset int) {
 	batches := task.batches
 	if index%groupBatchCount == 0 {
-		e.stateMachine.Prefetch(task.getCommands(index, index+groupBatchCount))
+		if e.machine.prefetcher != nil {
+			e.machine.prefetcher.PrefetchBatches(task.getCommands(index, index+groupBatchCount))
+		}
 		prefetch.LoadSlice(batches[min(len(batches), index+2*groupBatchCount):min(len(batches),
 			index+3*groupBatchCount)])
 	}

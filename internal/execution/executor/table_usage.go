@@ -3,11 +3,15 @@ package executor
 import (
 	"slices"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
-// maxTableCount bounds the tables of the executor and the state machine together.
-const maxTableCount = 24
+// KeyTableName is the name of the table of idempotency keys.
+const KeyTableName = "idempotency_key_bytes"
+
+// maxTableCount bounds the 7 tables of the executor and the state machine together.
+const maxTableCount = 7 + packlog.MaxTableCount
 
 // TableUsages lists the bounded tables of the replicated state. It is a value, so that the statistics
 // of each prepare are copied without an allocation.
@@ -19,12 +23,9 @@ type TableUsages struct {
 // CopyEntries returns the tables in a new slice.
 func (u *TableUsages) CopyEntries() []statestore.TableUsage { return slices.Clone(u.entries[:u.count]) }
 
-// largeSectionReporter is an optional part of StateMachine.
-type largeSectionReporter interface{ GetWeightHint() uint64 }
-
 // collectTableUsages fills statistics.Tables from the other fields and from the state machine.
 func (e *Executor) collectTableUsages(statistics *Statistics) {
-	keyUsage := newTableUsage("idempotency_key_bytes", statistics.KeyTableBytes, e.keys.GetLimit())
+	keyUsage := newTableUsage(KeyTableName, statistics.KeyTableBytes, e.keys.GetLimit())
 	keyUsage.HasRecentRejection = e.keys.HasRecentRefusal()
 	usages := append(statistics.Tables.entries[:0],
 		newTableUsage("sessions", int64(statistics.SessionCount), e.appliedSessions.maxSessionCount),
@@ -32,9 +33,12 @@ func (e *Executor) collectTableUsages(statistics *Statistics) {
 		keyUsage,
 	)
 	usages = e.keys.AppendReserveUsages(usages)
-	statistics.Tables.count = len(e.stateMachine.AppendTableUsages(usages))
-	if reporter, isReporter := e.stateMachine.(largeSectionReporter); isReporter {
-		statistics.WeightHint = reporter.GetWeightHint()
+	if e.machine.tableReporter != nil {
+		usages = e.machine.tableReporter.AppendTableUsages(usages)
+	}
+	statistics.Tables.count = copy(statistics.Tables.entries[:], usages)
+	if e.machine.hinter != nil {
+		statistics.WeightHint = e.machine.hinter.GetWeightHint()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -20,16 +21,16 @@ type ResultPack struct {
 // Task carries one prepare through the stages, on one goroutine at a time. The zero
 // value is ready to use. Reuse it: its buffers grow to about the prepare size.
 type Task struct {
-	op                  uint64
+	info                packlog.PrepareInfo
 	timestamp           int64
-	calendarOffset      wire.CalendarOffset
 	calendarStep        wire.CalendarStep
-	rulesVersion        wire.RulesVersion
+	rulesVersion        wire.RulesVersion // The log's part.
 	hasReplies          bool
 	packs               []decodedPack
 	malformedBatchCount int
 	batches             []decodedBatch      // Of the well-formed packs.
 	commands            []byte              // The compiled events of all batches.
+	events              []byte              // The original ones, unless the state machine records its own changes.
 	openings            []sessionOpening    // One per batch of multibatch.KindOpenSession.
 	raises              map[int]*limitRaise // By index in batches. It is nil in nearly every task.
 	sessions            sessionSummary
@@ -66,16 +67,22 @@ func (b *decodedBatch) isNewRequest() bool {
 	return b.kind == multibatch.KindRequest && b.status == multibatch.StatusApplied
 }
 
+func (b *decodedBatch) describe(commands []byte) packlog.Batch {
+	return packlog.Batch{Events: commands, IsPrivileged: b.isPrivileged && b.channel == 0, Channel: b.channel}
+}
+
 func (b *decodedBatch) getResultsSize() int { return int(b.eventCount) * multibatch.ResultSize }
 
 // Decode is the first stage: it decompresses and validates the packs of prepare, and digests and
 // compiles each batch. A malformed pack is skipped whole, and each of its batches gets
 // multibatch.StatusMalformed. hasReplies says whether EncodeResults is to return result packs.
 func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
+	defer e.machine.annotatePanic(prepare.Op)
 	*task = Task{
-		op: prepare.Op, timestamp: prepare.Timestamp, rulesVersion: prepare.RulesVersion, hasReplies: hasReplies,
+		info: DescribePrepare(&prepare.PrepareHeader), timestamp: prepare.Timestamp,
+		rulesVersion: prepare.RulesVersion.GetLogPart(), hasReplies: hasReplies,
 		packs: task.packs[:0], batches: task.batches[:0], commands: task.commands[:0],
-		openings: task.openings[:0], results: task.results[:0], calendarOffset: prepare.CalendarOffset,
+		openings: task.openings[:0], results: task.results[:0], events: task.events[:0],
 		calendarStep: prepare.CalendarStep,
 	}
 	resultsSize := multibatch.MaxEventCount * multibatch.ResultSize
@@ -105,10 +112,17 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpi
 	task.batches = slices.Grow(task.batches, len(batches))[:firstIndex+len(batches)]
 	for index := range batches {
 		batch, decoded := &batches[index], &task.batches[firstIndex+index]
-		if batch.Kind == multibatch.KindOpenSession {
+		switch {
+		case batch.Kind == multibatch.KindOpenSession:
 			task.openings = append(task.openings, sessionOpening{secretHash: batch.GetSecretHash()})
-		} else {
-			commands = e.stateMachine.CompileBatch(commands, batch.Events)
+		case e.machine.compiler == nil:
+			commands = append(commands, batch.Events...)
+			task.events = commands
+		default:
+			commands = e.machine.compiler.CompileBatch(commands, batch.Events)
+			if e.machine.recorder == nil {
+				task.events = append(task.events, batch.Events...)
+			}
 		}
 		decoded.Session, decoded.Sequence, decoded.LowestUnanswered = batch.Session, batch.Sequence,
 			batch.LowestUnanswered
@@ -116,7 +130,7 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpi
 		decoded.kind, decoded.eventCount, decoded.isPrivileged = batch.Kind, uint8(batch.GetEventCount()),
 			batch.Privileged
 		decoded.isExpired, decoded.channel = isExpired, batch.Channel
-		if batch.Privileged && decoded.eventCount == 1 {
+		if batch.Privileged && decoded.eventCount == 1 && e.machine.raiser != nil {
 			e.decodeLimitRaise(task, firstIndex+index, batch)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
@@ -20,7 +20,7 @@ const (
 	seatsPerSection = 1000
 )
 
-func newInventory(store *arraystore.Store) executor.StateMachine {
+func newInventory(store *arraystore.Store) packlog.StateMachine {
 	return inventory.New((*statestore.Store)(store), inventory.Limits{})
 }
 

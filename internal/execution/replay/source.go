@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -19,9 +20,10 @@ const (
 // Source is the committed history of a running replica. Its methods are safe
 // for concurrent use, and fail once that replica has stopped.
 type Source struct {
-	ClusterID wire.ClusterID
-	Limits    config.Limits
-	Storage   *storage.Storage
+	ClusterID   wire.ClusterID
+	Application *packlog.Application
+	Limits      config.Limits
+	Storage     *storage.Storage
 	// GetCommittedRange returns the ops of the log on disk that are known to be
 	// committed. The log may still replace its other ops.
 	GetCommittedRange func() (firstOp, lastOp uint64, err error)
@@ -65,9 +67,9 @@ func (s *Source) LoadStateBefore(op uint64) (*State, error) {
 		if s.Storage.Log.GetOldestOp() > 1 {
 			return nil, fmt.Errorf("the state before op %d is %w", op, storage.ErrNotRetained)
 		}
-		return NewState(s.Limits)
+		return NewState(s.Application, s.Limits)
 	}
-	state, err := NewState(s.Limits)
+	state, err := NewState(s.Application, s.Limits)
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +87,6 @@ func GetIdentity(cluster *config.Cluster, replicaIndex int) storage.Identity {
 		ClusterID:         cluster.ClusterID,
 		ReplicaIndex:      replicaIndex,
 		ReplicaCount:      len(cluster.Replicas),
-		ConfigurationHash: cluster.Limits.ComputeHash(),
+		ConfigurationHash: cluster.ComputeConfigurationHash(),
 	}
 }

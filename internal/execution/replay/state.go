@@ -4,47 +4,67 @@
 package replay
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
 // State is one copy of the replicated state. One goroutine uses it.
 type State struct {
-	Store     *arraystore.Store
-	Executor  *executor.Executor
-	Inventory *inventory.Machine
+	Store    *arraystore.Store
+	Executor *executor.Executor
+	Machine  packlog.StateMachine
+	// RulesVersion is packlog.Application.RulesVersion.
+	RulesVersion uint8
 	// Head is the last prepare that Apply executed, or the head of the checkpoint.
 	Head wire.PrepareHeader
 }
 
 // NewState returns the state at op 0, or arraystore.ErrAddressSpace. The caller must Close it.
-func NewState(limits config.Limits) (state *State, err error) {
-	store := arraystore.New(arraystore.Options{})
-	err = store.Reserve(func() { state = newStateInStore(store, limits) })
-	return state, err
+func NewState(application *packlog.Application, limits config.Limits) (*State, error) {
+	state := &State{Store: arraystore.New(arraystore.Options{}), RulesVersion: application.RulesVersion}
+	var machineError error
+	if err := state.Store.Reserve(func() { machineError = state.addArrays(application, limits) }); err != nil {
+		return nil, err
+	}
+	if machineError != nil {
+		state.Close()
+		return nil, fmt.Errorf("NewStateMachine of application %q: %w", application.Name, machineError)
+	}
+	return state, nil
 }
 
-func newStateInStore(store *arraystore.Store, limits config.Limits) *State {
-	machine := inventory.New((*statestore.Store)(store), inventory.Limits{
-		MaxSeatCount:     limits.MaxSeatCount,
-		SeatCountCeiling: inventory.GetSeatCountCeiling(limits.MaxSeatCount),
-	})
-	return &State{Store: store, Inventory: machine, Executor: executor.New(store, session.Limits{
+func (s *State) addArrays(application *packlog.Application, limits config.Limits) (err error) {
+	applicationLimits := limits.GetApplicationLimits(application.DefaultLimits)
+	s.Machine, err = application.NewStateMachine((*statestore.Store)(s.Store), applicationLimits)
+	switch {
+	case err != nil:
+		return err
+	case s.Machine == nil:
+		return errors.New("it returned neither a state machine nor an error")
+	case s.Store.HasDirtyChunks():
+		return errors.New("it wrote to an array, which a reset would undo; initialize the state in BeginPrepare")
+	}
+	s.Executor = executor.New(s.Store, session.Limits{
 		MaxSessionCount: limits.MaxSessionCount,
 		IdleTimeout:     time.Duration(limits.SessionIdleTimeout),
 		ReplyCacheBytes: int64(limits.ReplyCacheBytes),
 		KeyWindow:       time.Duration(limits.IdempotencyKeyWindow),
 		KeyTableBytes:   int64(limits.IdempotencyKeyBytes),
 		IsRaisable:      true,
-	}, machine)}
+	}, s.Machine)
+	if application.Name != wire.DefaultApplication { // Its state hashes are released.
+		s.Executor.AddResultsDigest(s.Store)
+	}
+	return nil
 }
 
 // FinishLoading follows the Store.LoadChunk calls for the checkpoint at head.
@@ -58,7 +78,7 @@ func (s *State) Apply(prepare *wire.Prepare) error {
 	if err := CheckSuccessor(s.Head, prepare.PrepareHeader); err != nil {
 		return err
 	}
-	if err := CheckRules(prepare.PrepareHeader); err != nil {
+	if err := s.CheckRules(prepare.PrepareHeader); err != nil {
 		return err
 	}
 	s.Executor.Execute(prepare, false)
@@ -67,8 +87,9 @@ func (s *State) Apply(prepare *wire.Prepare) error {
 }
 
 // CheckRules returns wire.ErrUnknownRules for a prepare, or the head of a checkpoint, of a later build.
-func CheckRules(header wire.PrepareHeader) error {
-	return wire.GetSupportedRulesVersions().CheckExecutable(header.Op, header.RulesVersion)
+func (s *State) CheckRules(header wire.PrepareHeader) error {
+	versions := wire.RulesVersionRange{Max: wire.LatestRulesVersion.SetApplicationPart(s.RulesVersion)}
+	return versions.CheckExecutable(header.Op, header.RulesVersion)
 }
 
 // CheckSuccessor returns an error unless next is the child of head.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
@@ -21,7 +22,7 @@ func TestDefaultLimitsKeepTheKeysOf50000ConfirmsPerSecond(t *testing.T) {
 	table, random := NewKeyTable(store, limits), rand.New(rand.NewPCG(1, 1))
 	results := make([]byte, multibatch.ResultSize)
 	requireStatus := func(request *Request, expected multibatch.Status) {
-		if status := table.Admit(request, results, KeyClassCritical, false); status != expected {
+		if status := table.Admit(request, results, packlog.KeyClassCritical, false); status != expected {
 			t.Fatalf("a confirm at %v has status %v, expected %v", time.Duration(table.now), status, expected)
 		}
 	}
@@ -32,7 +33,7 @@ func TestDefaultLimitsKeepTheKeysOf50000ConfirmsPerSecond(t *testing.T) {
 		for range 50_000 / scale / preparesPerSecond {
 			request = Request{Session: random.Uint64(), Sequence: random.Uint64()}
 			requireStatus(&request, multibatch.StatusApplied)
-			table.Record(&request, results, KeyClassCritical, true)
+			table.Record(&request, results, packlog.KeyClassCritical, true)
 		}
 		lastRequests = append(lastRequests, request)
 		if now >= limits.KeyWindow {

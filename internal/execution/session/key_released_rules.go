@@ -1,17 +1,18 @@
 package session
 
 import (
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // This file replays the keyed requests of wire.RulesVersion0 and wire.RulesVersion1. Its effects must not change.
 
-func (t *KeyTable) admitByReleasedRules(results []byte, class KeyClass) multibatch.Status {
+func (t *KeyTable) admitByReleasedRules(results []byte, class packlog.KeyClass) multibatch.Status {
 	for index := range t.rings {
 		t.rings[index].evictEntries(t.rings[index].getMissingCellCount(results), t.now)
 	}
-	if t.findRingWithSpace(results) == nil && (class == KeyClassLow || t.rulesVersion == wire.RulesVersion0) {
+	if t.findRingWithSpace(results) == nil && (class == packlog.KeyClassLow || t.rulesVersion == wire.RulesVersion0) {
 		t.recordRefusal()
 		return multibatch.StatusTableFull
 	}

@@ -3,24 +3,13 @@ package session
 import (
 	"cmp"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
 // No key is evicted before it expires, so a full table must refuse. Each class of requests has its own
 // reserve beside the main rings, so that a flood of one class refuses no request of a higher one.
-
-// KeyClass is the priority of a keyed request. The state machine assigns it.
-type KeyClass uint8
-
-// The classes, in ascending order.
-const (
-	// KeyClassLow has no reserve.
-	KeyClassLow KeyClass = iota
-	KeyClassNormal
-	KeyClassCritical
-	KeyClassAdmin
-)
 
 // Indexes in KeyTable.reserves.
 const (
@@ -61,25 +50,25 @@ func newKeyReserves(store *arraystore.Store, limits Limits) (reserves [reserveCo
 }
 
 // selectRingForSuccess returns the ring for a request with a successful event, or nil if none has space.
-func (t *KeyTable) selectRingForSuccess(results []byte, class KeyClass) *keyRing {
-	if ring := t.findRingWithSpace(results); ring != nil || class == KeyClassLow {
+func (t *KeyTable) selectRingForSuccess(results []byte, class packlog.KeyClass) *keyRing {
+	if ring := t.findRingWithSpace(results); ring != nil || class == packlog.KeyClassLow {
 		return ring
 	}
-	if ring := &t.reserves[reserveNormal+class-KeyClassNormal]; ring.getMissingCellCount(results) <= 0 {
+	if ring := &t.reserves[reserveNormal+class-packlog.KeyClassNormal]; ring.getMissingCellCount(results) <= 0 {
 		return ring
 	}
 	return nil
 }
 
 // selectRingForRejection returns the ring for a request without a successful event, or nil if none has space.
-// Such requests fill at most half of the main rings, and those of KeyClassLow half of the overflow reserve.
-func (t *KeyTable) selectRingForRejection(results []byte, class KeyClass) *keyRing {
+// Such requests fill at most half of the main rings, and those of packlog.KeyClassLow half of the overflow reserve.
+func (t *KeyTable) selectRingForRejection(results []byte, class packlog.KeyClass) *keyRing {
 	if ring := t.findRingWithSpace(results); ring != nil && !t.exceedsHalfLimit(results) {
 		return ring
 	}
 	ring := &t.reserves[reserveOverflow]
 	maxCellCount := ring.cellCount
-	if class == KeyClassLow {
+	if class == packlog.KeyClassLow {
 		maxCellCount /= 2
 	}
 	if ring.getUsedCellCount()+getEntryCellCount(results) > maxCellCount {

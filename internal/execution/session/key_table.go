@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
@@ -105,7 +106,7 @@ func (t *KeyTable) PrefetchKey(request *Request) {
 // Admit decides the outcome of a keyed request. After StatusApplied the caller must execute the events
 // and call Record before any other method. With StatusDuplicate, results holds the cached results.
 // With isExpired the request is not applied.
-func (t *KeyTable) Admit(request *Request, results []byte, class KeyClass, isExpired bool) multibatch.Status {
+func (t *KeyTable) Admit(request *Request, results []byte, class packlog.KeyClass, isExpired bool) multibatch.Status {
 	for ring := range t.iterateRings {
 		if position, exists := ring.findEntry(request, t.now); exists {
 			return ring.readEntry(position, request, results)
@@ -126,7 +127,7 @@ func (t *KeyTable) Admit(request *Request, results []byte, class KeyClass, isExp
 }
 
 // Record stores the results of the keyed request that Admit has just accepted, and returns its final status.
-func (t *KeyTable) Record(request *Request, results []byte, class KeyClass, hasSuccess bool) multibatch.Status {
+func (t *KeyTable) Record(request *Request, results []byte, class packlog.KeyClass, hasSuccess bool) multibatch.Status {
 	var ring *keyRing
 	switch {
 	case t.rulesVersion < wire.RulesVersion2:

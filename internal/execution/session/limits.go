@@ -83,7 +83,7 @@ type Limits struct {
 	// KeyWindow is the logged time for which an idempotency key is remembered.
 	KeyWindow time.Duration
 	// KeyTableBytes bounds the remembered keyed requests. Each takes 32 bytes plus 32
-	// per event. Zero refuses every request of KeyClassLow.
+	// per event. Zero refuses every request of packlog.KeyClassLow.
 	KeyTableBytes int64
 
 	// These bound the sessions (overflow.go) and the keys (key_reserves.go) beyond the limits above. Zero

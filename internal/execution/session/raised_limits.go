@@ -1,26 +1,6 @@
 package session
 
-// Limit identifies a field of Limits that a logged request can raise.
-type Limit uint8
-
-// The limits. The value 0 is none.
-const (
-	LimitSessionCount Limit = iota + 1
-	LimitReplyCacheBytes
-	LimitKeyTableBytes
-)
-
-// RaiseOutcome is the result of an attempt to raise a limit.
-type RaiseOutcome uint8
-
-// The outcomes.
-const (
-	RaiseApplied RaiseOutcome = iota + 1
-	// RaiseRepeated means that the limit already has the value.
-	RaiseRepeated
-	// RaiseOutOfRange means that the value is below the current limit or above the ceiling.
-	RaiseOutOfRange
-)
+import "github.com/palomar-seats/packlog"
 
 // A ceiling is ceilingFactor times the configured limit, and at least its minimum. The arrays reserve
 // address space for it, and the buckets of sessions depend on it, so these values never change.
@@ -42,14 +22,14 @@ func (l Limits) getCeilings() Limits {
 	return l
 }
 
-func decideRaise(value uint64, currentLimit, ceiling int64) RaiseOutcome {
+func decideRaise(value uint64, currentLimit, ceiling int64) packlog.RaiseOutcome {
 	switch {
 	case value == uint64(currentLimit):
-		return RaiseRepeated
+		return packlog.RaiseRepeated
 	case value < uint64(currentLimit) || value > uint64(ceiling):
-		return RaiseOutOfRange
+		return packlog.RaiseOutOfRange
 	default:
-		return RaiseApplied
+		return packlog.RaiseApplied
 	}
 }
 
@@ -69,10 +49,10 @@ func (t *Table) loadLimits() {
 }
 
 // RaiseSessionCount raises Limits.MaxSessionCount.
-func (t *Table) RaiseSessionCount(value uint64) RaiseOutcome {
+func (t *Table) RaiseSessionCount(value uint64) packlog.RaiseOutcome {
 	currentLimit, _ := t.GetLimits()
 	outcome := decideRaise(value, currentLimit, int64(t.limits.getCeilings().MaxSessionCount))
-	if outcome == RaiseApplied {
+	if outcome == packlog.RaiseApplied {
 		t.raisedLimits.Mutate(0).sessionCount = int64(value)
 		t.loadLimits()
 	}
@@ -80,10 +60,10 @@ func (t *Table) RaiseSessionCount(value uint64) RaiseOutcome {
 }
 
 // RaiseReplyCacheBytes raises Limits.ReplyCacheBytes.
-func (t *Table) RaiseReplyCacheBytes(value uint64) RaiseOutcome {
+func (t *Table) RaiseReplyCacheBytes(value uint64) packlog.RaiseOutcome {
 	_, currentLimit := t.GetLimits()
 	outcome := decideRaise(value, currentLimit, t.limits.getCeilings().ReplyCacheBytes)
-	if outcome == RaiseApplied {
+	if outcome == packlog.RaiseApplied {
 		t.raisedLimits.Mutate(0).replyCacheBytes = int64(value)
 		t.loadLimits()
 	}
@@ -109,19 +89,19 @@ func (t *KeyTable) GetLimit() int64 {
 }
 
 // RaiseLimit raises Limits.KeyTableBytes.
-func (t *KeyTable) RaiseLimit(value uint64) RaiseOutcome {
+func (t *KeyTable) RaiseLimit(value uint64) packlog.RaiseOutcome {
 	outcome := decideRaise(value, t.GetLimit(), t.limits.getCeilings().KeyTableBytes)
-	if outcome != RaiseApplied {
+	if outcome != packlog.RaiseApplied {
 		return outcome
 	}
 	if t.raises.Get(0).count == maxKeyRaiseCount {
-		return RaiseOutOfRange
+		return packlog.RaiseOutOfRange
 	}
 	raises := t.raises.Mutate(0)
 	raises.limits[raises.count] = int64(value)
 	raises.count++
 	t.Reload()
-	return RaiseApplied
+	return packlog.RaiseApplied
 }
 
 // Reload derives the rings of the raised limits from the state.

@@ -13,7 +13,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 )
 
 const (
@@ -50,7 +49,8 @@ type HandlerOptions struct {
 	GetStatus   func() *NodeStatus
 	// ProbeCommit returns once a write without effect through the node's gateway is executed.
 	ProbeCommit func(context.Context) error
-	ReadState   stateread.Source
+	// GetResultName is that of packlog.Application.
+	GetResultName func(firstByte uint8) string
 	// Replica is nil on a standalone gateway.
 	Replica ReplicaControl
 	// HasProfiler serves net/http/pprof to admins.
@@ -84,8 +84,9 @@ func NewHandler(options HandlerOptions) *Handler {
 		}
 	})
 	h.AddRoute("GET /v1/cluster", canMonitor, h.serveClusterStatus)
-	h.AddRoute("GET /v1/shows/{show}/sections", canMonitor, h.serveSections)
-	metricsHandler := newMetricsHandler(prober.getStatusWithSharedProbe, len(options.Cluster.Replicas))
+	metricsHandler := newMetricsHandler(statusCollector{
+		prober.getStatusWithSharedProbe, len(options.Cluster.Replicas), options.GetResultName,
+	})
 	h.AddRoute("GET /metrics", canMonitor, metricsHandler.ServeHTTP)
 	h.addPageRoutes(canMonitor)
 

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"fmt"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,24 +11,24 @@ import (
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/metrics"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 // newMetricsHandler converts one status snapshot per scrape, so the data path
 // updates only its own plain counters.
-func newMetricsHandler(getStatus func() *NodeStatus, replicaCount int) http.Handler {
+func newMetricsHandler(collector statusCollector) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		statusCollector{getStatus, replicaCount},
+		collector,
 	)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
 type statusCollector struct {
-	getStatus    func() *NodeStatus
-	replicaCount int
+	getStatus     func() *NodeStatus
+	replicaCount  int
+	getResultName func(firstByte uint8) string
 }
 
 // Describe sends nothing, because the set of metrics depends on the status.
@@ -59,7 +58,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		writer.writeValue(prometheus.GaugeValue, "gateway_pool_used", "Open connections.", uint64(pool.Used), labels)
 		writer.writeValue(prometheus.GaugeValue, "gateway_pool_limit", "Connection limit.", uint64(pool.Limit), labels)
 	}
-	writer.writeGatewayMetrics(&status.Gateway)
+	writer.writeGatewayMetrics(&status.Gateway, c.getResultName)
 	if status.Replica != nil {
 		writer.writeGauge("replica_quorum_size", "Replicas that a commit needs.", uint64(c.replicaCount/2+1))
 		writer.writeGauge("replica_disk_used_bytes", "Size of the data directory.", uint64(status.Disk.UsedBytes))
@@ -126,7 +125,7 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 		"Time from the start of the execution of a prepare to its results.", &status.ExecutionLatency)
 }
 
-func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics) {
+func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics, getResultName func(uint8) string) {
 	w.writeFlag("gateway_has_primary", "1 if the gateway reaches a primary.", statistics.HasPrimary)
 	w.writeFlag("gateway_forwarding", "1 while the gateway reaches the primary only through a backup.",
 		statistics.IsForwarding)
@@ -153,10 +152,12 @@ func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics) {
 	w.writeCounter("gateway_resent_packs_total", "Packs sent again.", statistics.ResentPackCount)
 	w.writeCounter("gateway_pack_bytes_total", "Size of the built packs after compression.",
 		statistics.PackEncodedBytes)
-	writeStatusCounters[multibatch.Status](w, "gateway_replies_total", "Replies by request status.",
-		statistics.ReplyCounts[:])
-	writeStatusCounters[reservation.Status](w, "gateway_results_total", "Results of applied events by status.",
-		statistics.ResultCounts[:])
+	w.writeStatusCounters("gateway_replies_total", "Replies by request status.",
+		statistics.ReplyCounts[:], func(status uint8) string { return multibatch.Status(status).String() })
+	if getResultName != nil {
+		w.writeStatusCounters("gateway_results_total", "Results of applied events by status.",
+			statistics.ResultCounts[:], getResultName)
+	}
 	w.writeHistogram("gateway_queue_delay_seconds", "Time from a request's arrival to its first transmission.",
 		&statistics.QueueDelay)
 	w.writeHistogram("gateway_request_duration_seconds", "Time from a request's arrival to its result.",
@@ -165,11 +166,11 @@ func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics) {
 }
 
 // writeStatusCounters writes one series per status that has occurred.
-func writeStatusCounters[Status ~uint8](w metricWriter, name, help string, counts []uint64) {
+func (w metricWriter) writeStatusCounters(name, help string, counts []uint64, getStatusName func(uint8) string) {
 	for status, count := range counts {
 		if count > 0 {
 			w.writeValue(prometheus.CounterValue, name, help, count,
-				prometheus.Labels{"status": fmt.Sprint(Status(status))})
+				prometheus.Labels{"status": getStatusName(uint8(status))})
 		}
 	}
 }

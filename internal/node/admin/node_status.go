@@ -16,10 +16,11 @@ import (
 
 // NodeStatus is the answer of one node to GET /v1/status.
 type NodeStatus struct {
-	Node      config.NodeID  `json:"node"`
-	ClusterID wire.ClusterID `json:"cluster_id"`
-	Version   string         `json:"version"`
-	StartTime time.Time      `json:"start_time"`
+	Node        config.NodeID  `json:"node"`
+	ClusterID   wire.ClusterID `json:"cluster_id"`
+	Application string         `json:"application"`
+	Version     string         `json:"version"`
+	StartTime   time.Time      `json:"start_time"`
 	// UptimeSeconds is the time at which the counters were read.
 	UptimeSeconds float64 `json:"uptime_seconds"`
 	// LinkVersions is read through GetLinkVersions.

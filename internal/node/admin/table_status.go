@@ -2,7 +2,7 @@ package admin
 
 import (
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
-	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -38,7 +38,7 @@ func (s *ClusterStatus) checkTable(table statestore.TableUsage) {
 	case table.HasRecentRejection:
 		s.addProblem("The table %s has rejected a write in the last minute, at %d of %d. %s",
 			table.Name, table.Used, table.Limit, remedy)
-	case table.Limit == 0 && table.Name == reservation.TableIdempotencyKeyBytes.String():
+	case table.Limit == 0 && table.Name == executor.KeyTableName:
 		s.addProblem("The limit %s is 0, so HTTP holds with an Idempotency-Key get 503. Raise it.", table.Name)
 	}
 }

@@ -31,11 +31,12 @@ const minRetentionBytes ByteSize = 1 << 20
 // Cluster is the content of a cluster file. Load resolves relative paths
 // against the directory of that file.
 type Cluster struct {
-	ClusterID            wire.ClusterID `toml:"cluster_id" comment:"Identifies the cluster in every file and message. Never change it."`
-	DataDirectory        string         `toml:"data_directory" comment:"Replica N stores its data in data_directory/replica-N."`
-	RetentionBytes       ByteSize       `toml:"retention_bytes" comment:"Log size that each replica keeps."`
-	ArchiveDirectory     string         `toml:"archive_directory" comment:"If set, replica N copies each log segment to archive_directory/replica-N before recycling it."`
-	CredentialsDirectory string         `toml:"credentials_directory" comment:"Certificates and client credentials. If empty, there is no TLS and no authentication."`
+	ClusterID            wire.ClusterID       `toml:"cluster_id" comment:"Identifies the cluster in every file and message. Never change it."`
+	Application          wire.ApplicationName `toml:"application,omitempty" comment:"What the cluster runs; ticketing if absent. Never change it."`
+	DataDirectory        string               `toml:"data_directory" comment:"Replica N stores its data in data_directory/replica-N."`
+	RetentionBytes       ByteSize             `toml:"retention_bytes" comment:"Log size that each replica keeps."`
+	ArchiveDirectory     string               `toml:"archive_directory" comment:"If set, replica N copies each log segment to archive_directory/replica-N before recycling it."`
+	CredentialsDirectory string               `toml:"credentials_directory" comment:"Certificates and client credentials. If empty, there is no TLS and no authentication."`
 
 	// AllowVolatileDataDirectory accepts a DataDirectory on tmpfs or ramfs, which takes the disk out of a
 	// measurement. It is off because a reboot then loses acknowledged requests; turn it on only for a test
@@ -163,7 +164,7 @@ func (c *Cluster) Validate() error {
 		checkNodeCounts(len(c.Replicas), len(c.Gateways)),
 		c.validateAddresses(),
 		c.validateZones(),
-		c.Limits.validate(),
+		c.Limits.validate(c.Application),
 		c.Replica.validate(),
 		c.Gateway.validate(),
 	)...)

@@ -104,7 +104,11 @@ func TestHashCoversEveryLimit(t *testing.T) {
 	for field := range reflect.TypeFor[Limits]().Fields() {
 		limits := NewDefaultLimits()
 		value := reflect.ValueOf(&limits).Elem().FieldByIndex(field.Index)
-		value.SetInt(value.Int() + 1)
+		if value.CanInt() {
+			value.SetInt(value.Int() + 1)
+		} else {
+			value.Set(reflect.ValueOf(map[string]int64{"key": 0}))
+		}
 		if limits.ComputeHash() == NewDefaultLimits().ComputeHash() {
 			t.Errorf("the hash does not depend on %s", field.Name)
 		}

@@ -39,18 +39,20 @@ func flattenValues(content []byte) map[string]any {
 	var document map[string]any
 	_ = toml.Unmarshal(content, &document) // The encoder has written it.
 	values := map[string]any{}
-	for name, value := range document {
+	addScalars(values, "", document)
+	return values
+}
+
+func addScalars(values map[string]any, keyPrefix string, table map[string]any) {
+	for name, value := range table {
 		switch value := value.(type) {
 		case []any:
 		case map[string]any:
-			for key, element := range value {
-				values[name+"."+key] = element
-			}
+			addScalars(values, keyPrefix+name+".", value)
 		default:
-			values[name] = value
+			values[keyPrefix+name] = value
 		}
 	}
-	return values
 }
 
 // GetPendingChanges returns the sorted keys whose values in the file, as of the latest ReloadAddresses, take

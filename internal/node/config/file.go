@@ -58,6 +58,9 @@ func Parse(content []byte, overrides ...string) (*Cluster, error) {
 	if err := checkDurationUnits(content); err != nil {
 		return nil, err
 	}
+	if cluster.Application.Normalize() != "" && cluster.Limits.MaxSeatCount == NewDefaultLimits().MaxSeatCount {
+		cluster.Limits.MaxSeatCount = 0
+	}
 	if err := cluster.ApplyOverrides(overrides); err != nil {
 		return nil, err
 	}
@@ -67,7 +70,7 @@ func Parse(content []byte, overrides ...string) (*Cluster, error) {
 	return cluster, nil
 }
 
-var overrideKeyPattern = regexp.MustCompile(`^[a-z0-9_]+(\.[a-z0-9_]+)?$`)
+var overrideKeyPattern = regexp.MustCompile(`^[a-z0-9_]+(\.[a-z0-9_]+){0,2}$`)
 
 // ApplyOverrides sets values from assignments such as "retention_bytes=1GiB"
 // or "limits.max_session_count=1000". Strings need no quotes. It does not

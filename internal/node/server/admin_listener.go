@@ -13,8 +13,8 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/httpapi"
 )
 
 const (
@@ -36,7 +36,7 @@ func (p *process) startAdminListener() error {
 		listener = tls.NewListener(listener, p.credentials.NewAdminListenerTLSConfig())
 	}
 	httpServer := &http.Server{
-		Handler:     httpapi.RestrictHost(&p.adminHandler, p.getRequiredHostName(p.addresses.AdminAddress)),
+		Handler:     httpserver.RestrictHost(&p.adminHandler, p.getRequiredHostName(p.addresses.AdminAddress)),
 		ReadTimeout: adminReadTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: maxAdminHeaderSize,
 		// Callers provoke these messages, for example with a failed handshake.
 		ErrorLog:  slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
@@ -64,8 +64,8 @@ func (p *process) countAdminConnection(_ net.Conn, state http.ConnState) {
 func (p *process) addAdminRoutes() {
 	options := admin.HandlerOptions{
 		Cluster: p.Cluster, Node: p.id, Credentials: p.credentials, GetStatus: p.getStatus,
-		ProbeCommit: p.gateway.ProbeCommit,
-		ReadState:   p.replicaReader.readState, HasProfiler: p.HasProfiler, Logger: p.Logger,
+		ProbeCommit:   p.gateway.ProbeCommit,
+		GetResultName: p.Application.GetResultName, HasProfiler: p.HasProfiler, Logger: p.Logger,
 	}
 	if p.replica != nil {
 		options.Replica = p.replica
@@ -73,7 +73,14 @@ func (p *process) addAdminRoutes() {
 	handler := admin.NewHandler(options)
 	if p.replica != nil {
 		addHistoryRoutes(handler, p.replica)
+	}
+	if p.replica != nil && p.Application.AnswerQuery != nil {
 		handler.AddRoute("GET "+stateReadPath, credentials.Role.CanReadLog, p.serveStateRead)
+	}
+	if p.Application.NewMonitorRoutes != nil {
+		for pattern, serve := range p.Application.NewMonitorRoutes(p.newApplicationNode()) {
+			handler.AddRoute(pattern, credentials.Role.CanMonitor, serve)
+		}
 	}
 	p.adminHandler.SetHandler(handler)
 }
@@ -81,6 +88,7 @@ func (p *process) addAdminRoutes() {
 func (p *process) getStatus() *admin.NodeStatus {
 	status := &admin.NodeStatus{
 		Node: p.id, ClusterID: p.Cluster.ClusterID, Version: admin.GetVersion(), StartTime: p.startTime,
+		Application:         p.Application.Name,
 		LinkVersions:        wire.GetSupportedLinkVersions(),
 		Gateway:             p.gateway.GetStatistics(),
 		UptimeSeconds:       time.Since(p.startTime).Seconds(),

@@ -12,7 +12,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 const (
@@ -69,10 +68,12 @@ func newGatewayLoop(node *GatewayNode, isPinned bool) (_ *gatewayLoop, err error
 	return l, nil
 }
 
-// fillNullResults marks every result as successful. The status is the first byte of a result.
+// nullResultStatus, in the first byte of a result, is the status that the benchmark takes as a success.
+const nullResultStatus = 1
+
 func fillNullResults(_, results []byte) {
 	for offset := 0; offset < len(results); offset += multibatch.ResultSize {
-		results[offset] = byte(reservation.StatusOK)
+		results[offset] = nullResultStatus
 	}
 }
 

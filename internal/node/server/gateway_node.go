@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
-	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 )
 
 const (
@@ -41,7 +41,8 @@ const (
 
 // GatewayNodeOptions configures StartGatewayNode.
 type GatewayNodeOptions struct {
-	Cluster *config.Cluster
+	Admission packlog.Admission
+	Cluster   *config.Cluster
 	// ListenAddress is the "host:port" for clients. Port 0 selects a free port.
 	ListenAddress string
 	// ClientAddress is the node's client_address in the cluster file. It defaults to the listener's address.
@@ -101,7 +102,7 @@ func (n *GatewayNode) createLoops() (err error) {
 	}
 	n.connectionLimit = min(descriptorCount, cmp.Or(tuning.MaxConnectionCount, descriptorCount))
 	n.spareDescriptorCount = descriptorCount - n.connectionLimit
-	n.submissions = newSubmissionRouter(loopCount, int(tuning.MaxQueueBytes), admission.New())
+	n.submissions = newSubmissionRouter(loopCount, int(tuning.MaxQueueBytes), n.options.Admission)
 	loopsByTransport := make(map[*eventloop.Loop]*gatewayLoop)
 	listenOptions := eventloop.ListenOptions{
 		SocketOptions:      eventloop.SocketOptions{SendBufferSize: clientSendBufferSize},
@@ -181,7 +182,8 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		GatewayID:               rand.Uint64(),
 		IsNearLimit:             func(link gateway.ClientLink) bool { return n.loops[0].isNearLimit(link) },
 		ClusterID:               cluster.ClusterID,
-		Admission:               admission.New(),
+		Admission:               n.options.Admission,
+		Application:             cluster.Application,
 		ReplicaCount:            len(cluster.Replicas),
 		Authenticator:           n.options.Credentials,
 		SessionIdleTimeout:      time.Duration(cluster.Limits.SessionIdleTimeout),

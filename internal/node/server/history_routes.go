@@ -13,6 +13,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -21,7 +22,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
 // streamWriteTimeout ends a stream whose receiver has stopped reading, which
@@ -36,11 +36,10 @@ var (
 	errNoHistory        = errors.New("this replica has not joined a history yet")
 )
 
-func (h *replicaHost) openFeed(machine *inventory.Machine) (err error) {
+func (h *replicaHost) openFeed(stateExecutor *executor.Executor) (err error) {
 	cluster := h.options.Cluster
-	h.inventory = machine
 	h.history = &replay.Source{
-		ClusterID: cluster.ClusterID, Limits: cluster.Limits, Storage: h.storage,
+		ClusterID: cluster.ClusterID, Application: h.options.Application, Limits: cluster.Limits, Storage: h.storage,
 		GetCommittedRange: func() (firstOp, lastOp uint64, err error) {
 			err = h.callCore(func(core *replica.Replica) { firstOp, lastOp = core.GetCommittedRange() })
 			return firstOp, lastOp, err
@@ -48,7 +47,7 @@ func (h *replicaHost) openFeed(machine *inventory.Machine) (err error) {
 	}
 	options := changefeed.Options{
 		Source: h.history, FileSystem: h.options.FileSystem, RetentionBytes: int64(cluster.RetentionBytes),
-		Inventory: machine, Logger: h.options.Logger,
+		Executor: stateExecutor, Logger: h.options.Logger,
 		Archive: h.options.ArchiveFileSystem, ArchiveBytesPerSecond: archivedCheckpointBytesPerSecond,
 	}
 	for index := range cluster.Replicas {
@@ -104,6 +103,7 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 	historyID := h.storage.GetHistoryID()
 	status := changestream.Status{
 		ClusterID: h.history.ClusterID, HistoryID: &historyID, SupportsStripes: true,
+		Application:  h.options.Cluster.Application.Normalize(),
 		ReplicaIndex: h.options.Index, ReplicaCount: len(h.options.Cluster.Replicas),
 	}
 	if err := h.callCore(func(core *replica.Replica) {

@@ -9,7 +9,7 @@ import (
 // reservedHTTPConnectionCount connections of the HTTP API fit into a process's reserve of descriptors.
 const reservedHTTPConnectionCount = 512
 
-// httpConnectionBudget is an httpapi.ConnectionBudget. While it is open, each connection beyond
+// httpConnectionBudget is an httpserver.ConnectionBudget. While it is open, each connection beyond
 // reservedCount takes the descriptor of one client connection, so an unused HTTP API costs clients nothing.
 type httpConnectionBudget struct {
 	clients                 *eventloop.Listener
@@ -29,7 +29,7 @@ func (n *GatewayNode) newHTTPConnectionBudget() *httpConnectionBudget {
 	}
 }
 
-// TryAcquire implements httpapi.ConnectionBudget.
+// TryAcquire implements httpserver.ConnectionBudget.
 func (b *httpConnectionBudget) TryAcquire() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -46,7 +46,7 @@ func (b *httpConnectionBudget) TryAcquire() bool {
 	return true
 }
 
-// Release implements httpapi.ConnectionBudget.
+// Release implements httpserver.ConnectionBudget.
 func (b *httpConnectionBudget) Release() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -15,6 +16,7 @@ import (
 
 // InitializeOptions describes a new cluster.
 type InitializeOptions struct {
+	Application *packlog.Application
 	// Directory receives the cluster file and the credentials.
 	Directory                  string
 	ReplicaHosts, GatewayHosts []string
@@ -38,6 +40,7 @@ func InitializeCluster(options InitializeOptions) (*config.Cluster, error) {
 	}
 	cluster := config.NewDefault()
 	cluster.ClusterID, cluster.DataDirectory = wire.NewClusterID(), options.DataDirectory
+	cluster.SetApplication(options.Application.Name, options.Application.DefaultLimits)
 	cluster.AddNodes(options.ReplicaHosts, options.GatewayHosts, options.BasePort)
 	if options.HasTLS {
 		cluster.CredentialsDirectory = "credentials"

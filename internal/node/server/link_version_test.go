@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/ticketing"
 )
 
 // linkFixture holds three replicas on real sockets, whose link versions the test selects.
@@ -35,7 +36,8 @@ func newLinkFixture(t *testing.T) *linkFixture {
 		fileSystem, err := vfs.NewOSFileSystem(t.TempDir())
 		require.NoError(t, err)
 		f.options[index] = ReplicaNodeOptions{
-			Cluster: cluster, Index: index, FileSystem: fileSystem, Watermark: &storage.MemoryWatermarkStore{},
+			Application: ticketing.NewApplication(),
+			Cluster:     cluster, Index: index, FileSystem: fileSystem, Watermark: &storage.MemoryWatermarkStore{},
 			Logger: slog.New(slog.DiscardHandler),
 		}
 		t.Cleanup(func() { f.stopReplica(index) })

@@ -12,13 +12,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/node/logging"
 	"github.com/palomar-seats/packlog/internal/platform/heap"
 	"github.com/palomar-seats/packlog/internal/platform/socketowner"
-	"github.com/palomar-seats/packlog/internal/ticketing/httpapi"
 )
 
 const (
@@ -33,7 +35,8 @@ const (
 
 // ProcessOptions is what replicas and gateways have in common.
 type ProcessOptions struct {
-	Cluster *config.Cluster
+	Application *packlog.Application
+	Cluster     *config.Cluster
 	// Index is the position in Cluster.Replicas or Cluster.Gateways.
 	Index int
 	// IsInsecure permits non-loopback listeners in a cluster without TLS.
@@ -43,6 +46,8 @@ type ProcessOptions struct {
 	// to investigate CPU or memory use (journal/081-admin-listener.md).
 	HasProfiler bool
 	Logger      *slog.Logger
+	// OwnsProcess lets the node tune the Go runtime: a heap ballast, huge pages, and collections while it is idle.
+	OwnsProcess bool
 	// LogQueue, if set, is the output of Logger, whose dropped lines the status reports.
 	LogQueue *logging.Queue
 }
@@ -99,7 +104,15 @@ type process struct {
 func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err error) {
 	p = &process{ProcessOptions: options, id: config.NodeID{Kind: kind, Index: options.Index}, startTime: time.Now(),
 		failures: make(chan error, 2)}
-	p.ballast = allocateBallast(kind == config.KindReplica)
+	if err := p.Application.Validate(); err != nil {
+		return nil, err
+	}
+	if err := p.Cluster.CheckApplication(p.Application.Name, p.Application.DefaultLimits); err != nil {
+		return nil, err
+	}
+	if p.OwnsProcess {
+		p.ballast = allocateBallast(kind == config.KindReplica)
+	}
 	p.Logger = options.Logger.With("node", p.id.String())
 	if p.addresses, err = p.Cluster.GetNode(p.id); err != nil {
 		return nil, err
@@ -154,8 +167,8 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	p.stopping = ctx.Done()
 	p.gateway, err = StartGatewayNode(GatewayNodeOptions{
 		Cluster: p.Cluster, ListenAddress: p.addresses.GetListenAddress(p.addresses.ClientAddress),
-		ClientAddress: p.addresses.ClientAddress,
-		Credentials:   p.credentials, IsEmbedded: p.replica != nil, NullServer: isNullServer, Logger: p.Logger,
+		ClientAddress: p.addresses.ClientAddress, Admission: p.Application.Admission,
+		Credentials: p.credentials, IsEmbedded: p.replica != nil, NullServer: isNullServer, Logger: p.Logger,
 	})
 	if err != nil {
 		return err
@@ -171,10 +184,12 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		p.credentials != nil,
 		"client_address", p.addresses.ClientAddress, "admin_address", p.addresses.AdminAddress)
 
-	if p.replica != nil {
-		go p.keepHeapResident()
+	if p.OwnsProcess {
+		if p.replica != nil {
+			go p.keepHeapResident()
+		}
+		go heap.CollectWhileIdle(p.stopping, p.getEventCount)
 	}
-	go heap.CollectWhileIdle(p.stopping, p.getEventCount)
 	if err := p.waitForStop(); err != nil {
 		closeHTTPAPI()
 		return err
@@ -255,18 +270,23 @@ func (r *reloader) checkFiles(logger *slog.Logger) {
 
 // startHTTPAPI returns the function that stops the API.
 func (p *process) startHTTPAPI() (func(), error) {
-	if p.addresses.HTTPAddress == "" {
+	if p.addresses.HTTPAddress == "" || p.Application.NewHTTPHandler == nil {
 		return func() {}, nil
 	}
 	listener, err := p.listen(p.addresses.HTTPAddress)
 	if err != nil {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}
-	options := httpapi.Options{
-		Backend: p.gateway, Credentials: p.credentials, HostName: p.getRequiredHostName(p.addresses.HTTPAddress),
-		ReadState: p.replicaReader.readState, Subscribe: p.subscribeToChanges,
+	options := httpserver.Options{
+		Handler:     httpjson.RefuseCrossOriginWrites(p.Application.NewHTTPHandler(p.newApplicationNode())),
+		Credentials: p.credentials,
+		HostName:    p.getRequiredHostName(p.addresses.HTTPAddress),
 	}
-	return httpapi.StartServer(listener, options, p.httpBudget, p.Logger).Close, nil
+	return httpserver.StartServer(listener, options, p.httpBudget, p.Logger).Close, nil
+}
+
+func (p *process) newApplicationNode() packlog.Node {
+	return &httpserver.Node{Replicas: p.replicaReader, Backend: p.gateway, Credentials: p.credentials}
 }
 
 func (p *process) close() {

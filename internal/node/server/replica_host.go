@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
@@ -18,7 +19,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
 // checkpointBytesPerSecond leaves most of the disk to the log.
@@ -39,8 +39,8 @@ type replicaHost struct {
 	history           *replay.Source
 	feed              *changefeed.Feed
 	feedStripes       changestream.StripeRegistry
-	// inventory may be read only through core.ReadState.
-	inventory *inventory.Machine
+	// machine may be read only through core.ReadState.
+	machine packlog.StateMachine
 	// appender is nil if the kernel offers no AIO.
 	appender     *storage.AsyncAppender
 	nextTickTime time.Duration
@@ -65,7 +65,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 		options:           options,
 		clock:             newBootClock(),
 		spoolFile:         vfs.NewTemporaryFile(cluster.GetDataDirectory(options.Index)),
-		configurationHash: cluster.Limits.ComputeHash() + uint64(len(cluster.Replicas)),
+		configurationHash: cluster.ComputeConfigurationHash() + uint64(len(cluster.Replicas)),
 		peers:             make([]peerLinks, len(cluster.Replicas)),
 		links:             map[linkKey]*inboundLink{},
 		linkTimeoutTicks:  getLinkTimeoutTicks(cluster),
@@ -103,14 +103,14 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 func (h *replicaHost) openCore() (err error) {
 	options := h.options
 	// storage.Open converts the directory of an earlier release, so it follows what the environment may refuse.
-	state, err := replay.NewState(options.Cluster.Limits)
+	state, err := replay.NewState(options.Application, options.Cluster.Limits)
 	if err != nil {
 		return err
 	}
 	if err := state.Store.Reserve(state.Store.ExpectSnapshots); err != nil {
 		return err
 	}
-	h.store = state.Store
+	h.store, h.machine = state.Store, state.Machine
 	if h.storage, err = storage.Open(options.FileSystem, replay.GetIdentity(options.Cluster, options.Index),
 		storage.Options{
 			RetentionBytes:           int64(options.Cluster.RetentionBytes),
@@ -122,7 +122,7 @@ func (h *replicaHost) openCore() (err error) {
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
-	if err := h.openFeed(state.Inventory); err != nil {
+	if err := h.openFeed(state.Executor); err != nil {
 		return err
 	}
 	if h.appender, err = storage.NewAsyncAppender(h.loop.GetWakeDescriptor()); err != nil {
@@ -131,7 +131,7 @@ func (h *replicaHost) openCore() (err error) {
 	h.core, err = replica.Open(replica.Config{
 		Index:          options.Index,
 		ReplicaCount:   len(options.Cluster.Replicas),
-		Limits:         getReplicaLimits(options.Cluster),
+		Limits:         getReplicaLimits(options.Cluster, options.Application),
 		Random:         rand.New(rand.NewChaCha8(seed)),
 		Logger:         options.Logger,
 		Buffers:        &h.buffers,
@@ -148,7 +148,7 @@ func (h *replicaHost) openCore() (err error) {
 	return err
 }
 
-func getReplicaLimits(cluster *config.Cluster) replica.Limits {
+func getReplicaLimits(cluster *config.Cluster, application *packlog.Application) replica.Limits {
 	tuning, limits := cluster.Replica, replica.GetDefaultLimits()
 	failureTicks := int(time.Duration(tuning.FailureTimeout) / vsr.TickInterval)
 	limits.Protocol.FailureTicks = failureTicks
@@ -157,6 +157,7 @@ func getReplicaLimits(cluster *config.Cluster) replica.Limits {
 	limits.Protocol.StallTicks = max(limits.Protocol.StallTicks, 2*failureTicks)
 	limits.Protocol.CheckpointIntervalBytes = uint64(min(tuning.CheckpointIntervalBytes, cluster.RetentionBytes/2))
 	limits.PipelineDepth, limits.SpeculativeExecution = tuning.PipelineDepth, tuning.SpeculativeExecution
+	limits.Protocol.RulesVersions = wire.GetApplicationRulesVersions(cluster.Application, application.RulesVersion)
 	limits.FanOut = cluster.GetReplication() == config.ReplicationFanOut
 	return limits
 }

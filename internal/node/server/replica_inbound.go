@@ -177,6 +177,8 @@ func (h *replicaHost) checkHello(hello wire.LinkHello) error {
 		return fmt.Errorf("the dialer has cluster_id %s, but this replica has %s", hello.ClusterID, cluster.ClusterID)
 	case int(hello.Target) != index:
 		return fmt.Errorf("the dialer expects replica %d at this address, but this is replica %d", hello.Target, index)
+	case hello.Kind == wire.LinkGateway && hello.ConfigurationHash != cluster.Application.ComputeHash():
+		return fmt.Errorf("replica %d runs application %q, and the gateway another one", index, cluster.Application)
 	case hello.Kind == wire.LinkGateway && len(h.links) >= maxGatewayLinkCount:
 		return fmt.Errorf("replica %d has its limit of %d gateway links", index, maxGatewayLinkCount)
 	case hello.Kind == wire.LinkGateway:
@@ -184,7 +186,8 @@ func (h *replicaHost) checkHello(hello wire.LinkHello) error {
 	case hello.Sender >= uint64(len(cluster.Replicas)) || hello.Sender == uint64(index):
 		return fmt.Errorf("the dialer claims to be replica %d, which is no peer of replica %d", hello.Sender, index)
 	case hello.ConfigurationHash != h.configurationHash:
-		return fmt.Errorf("replicas %d and %d differ in their [limits] or replica count", hello.Sender, index)
+		return fmt.Errorf("replicas %d and %d differ in their application, [limits] or replica count",
+			hello.Sender, index)
 	case h.countPeerLinks(hello.Sender) >= maxPeerLinkCount:
 		return fmt.Errorf("replica %d has its limit of %d links from replica %d", index, maxPeerLinkCount, hello.Sender)
 	}

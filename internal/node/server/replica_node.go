@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -28,9 +29,10 @@ var ErrNotPrimary = errors.New("this replica is not the primary")
 
 // ReplicaNodeOptions configures StartReplicaNode.
 type ReplicaNodeOptions struct {
-	Cluster    *config.Cluster
-	Index      int
-	FileSystem vfs.FileSystem
+	Application *packlog.Application
+	Cluster     *config.Cluster
+	Index       int
+	FileSystem  vfs.FileSystem
 	// ArchiveFileSystem, if set, receives each log segment before it is recycled.
 	ArchiveFileSystem vfs.FileSystem
 	Watermark         storage.WatermarkStore

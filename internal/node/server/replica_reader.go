@@ -12,18 +12,17 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 )
 
 const (
-	// seatMapTimeout lets a second replica answer before the HTTP API's cached map is too old to serve.
-	seatMapTimeout = 600 * time.Millisecond
+	// shortReadTimeout applies to a query with IsShort.
+	shortReadTimeout = 600 * time.Millisecond
 	// slowReadTimeout bounds every other read from one replica.
 	slowReadTimeout = 3 * time.Second
-	// concurrentReadCount bounds a node's seat map reads in flight, and separately its other reads.
+	// concurrentReadCount bounds a node's short reads in flight, and separately its other reads.
 	concurrentReadCount = 2
 	// adminClientLifetime bounds the use of replaced addresses and certificates.
 	adminClientLifetime = 10 * time.Second
@@ -31,8 +30,8 @@ const (
 
 // replicaReader reads the state of a backup, or else of the primary, through its admin address.
 type replicaReader struct {
-	process                     *process
-	seatMapSlots, slowReadSlots *semaphore.Weighted
+	process                       *process
+	shortReadSlots, slowReadSlots *semaphore.Weighted
 	// preferredIndex is the backup that answered last, modulo the replica count.
 	preferredIndex atomic.Int64
 
@@ -43,9 +42,9 @@ type replicaReader struct {
 
 func newReplicaReader(p *process) *replicaReader {
 	reader := &replicaReader{
-		process:       p,
-		seatMapSlots:  semaphore.NewWeighted(concurrentReadCount),
-		slowReadSlots: semaphore.NewWeighted(concurrentReadCount),
+		process:        p,
+		shortReadSlots: semaphore.NewWeighted(concurrentReadCount),
+		slowReadSlots:  semaphore.NewWeighted(concurrentReadCount),
 	}
 	reader.preferredIndex.Store(int64(p.Index))
 	p.closers = append(p.closers, func() { reader.getClient().Close() })
@@ -65,26 +64,32 @@ func (r *replicaReader) getClient() *admin.Client {
 	return r.client
 }
 
-// readState is a stateread.Source.
-func (r *replicaReader) readState(ctx context.Context, query stateread.Query) (stateread.Answer, error) {
+// QueryState implements httpserver.Replicas.
+func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery, answer any) error {
+	if r.process.Application.AnswerQuery == nil {
+		return errors.New("the application has no AnswerQuery")
+	}
 	slots, timeout := r.slowReadSlots, slowReadTimeout
-	if query.Kind == stateread.KindSeatMap || query.Kind == stateread.KindSectionCounts {
-		slots, timeout = r.seatMapSlots, seatMapTimeout
+	if query.IsShort {
+		slots, timeout = r.shortReadSlots, shortReadTimeout
 	}
 	if err := slots.Acquire(ctx, 1); err != nil {
-		return stateread.Answer{}, err
+		return err
 	}
 	defer slots.Release(1)
-	queryText, _ := json.Marshal(query) // A Query always has an encoding.
+	queryText, err := json.Marshal(query.Body)
+	if err != nil {
+		return err
+	}
 
 	var failures []error
 	replicaCount, firstIndex, primaryIndex := len(r.process.Cluster.Replicas), int(r.preferredIndex.Load()), -1
 	for offset := range replicaCount {
 		index := (firstIndex + offset) % replicaCount
-		answer, err := r.callReplica(ctx, index, stateReadPath, queryText, timeout)
+		err := r.callReplica(ctx, index, stateReadPath, queryText, timeout, answer)
 		if err == nil {
 			r.preferredIndex.Store(int64(index))
-			return answer, nil
+			return nil
 		}
 		failures = append(failures, err)
 		if refusal, ok := errors.AsType[*admin.RefusalError](err); ok && refusal.StatusCode == http.StatusConflict {
@@ -92,31 +97,31 @@ func (r *replicaReader) readState(ctx context.Context, query stateread.Query) (s
 		}
 	}
 	if primaryIndex >= 0 {
-		answer, err := r.callReplica(ctx, primaryIndex, stateReadPath+"?"+allowsPrimaryParameter, queryText, timeout)
+		err := r.callReplica(ctx, primaryIndex, stateReadPath+"?"+allowsPrimaryParameter, queryText, timeout, answer)
 		if err == nil {
-			return answer, nil
+			return nil
 		}
 		failures = append(failures, err)
 	}
-	return stateread.Answer{}, fmt.Errorf("no replica serves its state: %s", errors.Join(failures...).Error())
+	return fmt.Errorf("no replica serves its state: %s", errors.Join(failures...).Error())
 }
 
 func (r *replicaReader) callReplica(
-	ctx context.Context, index int, path string, queryText []byte, timeout time.Duration,
-) (answer stateread.Answer, err error) {
+	ctx context.Context, index int, path string, queryText []byte, timeout time.Duration, answer any,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err = r.getClient().CallWithBody(ctx, config.NewReplicaID(index), http.MethodGet, path, queryText, &answer)
-	return answer, err
+	return r.getClient().CallWithBody(ctx, config.NewReplicaID(index), http.MethodGet, path, queryText, answer)
 }
 
-// subscribeToChanges is httpapi.Options.Subscribe.
-func (p *process) subscribeToChanges(
-	ctx context.Context, settings client.SubscribeConfig,
-) (*client.Subscription, error) {
-	for _, node := range p.Cluster.GetCurrent().Replicas {
-		settings.AdminAddresses = append(settings.AdminAddresses, node.AdminAddress)
+// GetFeedEndpoints implements httpserver.Replicas.
+func (r *replicaReader) GetFeedEndpoints() packlog.FeedEndpoints {
+	cluster := r.process.Cluster.GetCurrent()
+	endpoints := packlog.FeedEndpoints{
+		ClusterID: cluster.ClusterID, TLSConfig: r.process.credentials.NewMonitorClient().NewTLSConfig(),
 	}
-	settings.ClusterID, settings.TLSConfig = p.Cluster.ClusterID, p.credentials.NewMonitorClient().NewTLSConfig()
-	return client.Subscribe(ctx, settings)
+	for _, node := range cluster.Replicas {
+		endpoints.AdminAddresses = append(endpoints.AdminAddresses, node.AdminAddress)
+	}
+	return endpoints
 }

@@ -47,7 +47,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) error {
 
 func (p *process) startReplica(options ReplicaOptions) (err error) {
 	nodeOptions := ReplicaNodeOptions{
-		Cluster: p.Cluster, Index: p.Index, Credentials: p.credentials, Logger: p.Logger,
+		Application: p.Application, Cluster: p.Cluster, Index: p.Index, Credentials: p.credentials, Logger: p.Logger,
 		FileSystem: options.FileSystem, DropMessage: options.DropMessage, GetWallClockError: options.GetWallClockError,
 	}
 	if nodeOptions.FileSystem == nil {

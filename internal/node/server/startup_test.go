@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/ticketing"
 )
 
 // blockingFileSystem delays the load of a data directory until isReleased is closed.
@@ -39,7 +40,8 @@ func TestLivenessCheckSucceedsWhileTheDataDirectoryLoads(t *testing.T) {
 	ctx, stop := context.WithTimeout(t.Context(), gatewayTestTimeout)
 	result := make(chan error)
 	go func() {
-		options := ProcessOptions{Cluster: cluster, Logger: slog.New(slog.DiscardHandler)}
+		options := ProcessOptions{Application: ticketing.NewApplication(),
+			Cluster: cluster, Logger: slog.New(slog.DiscardHandler)}
 		result <- RunReplica(ctx, ReplicaOptions{ProcessOptions: options, FileSystem: fileSystem})
 	}()
 	defer func() {

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
-	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 )
 
-// The route by which nodes read the state of a replica. Its body is a stateread.Query in JSON.
+// The route by which nodes read the state of a replica. Its body is a packlog.StateQuery.Body.
 const (
 	stateReadPath          = "/v1/state"
 	allowsPrimaryParameter = "allows_primary"
@@ -21,21 +21,21 @@ const (
 
 var errPrimaryRead = errors.New("this replica is the primary")
 
-// replicaState is a stateread.State.
+// replicaState is a packlog.StateReader.
 type replicaState struct {
 	host          *replicaHost
 	allowsPrimary bool
 }
 
-// ReadState implements stateread.State.
-func (s replicaState) ReadState(ctx context.Context, read func(*inventory.Machine, wire.PrepareHeader)) error {
+// ReadState implements packlog.StateReader.
+func (s replicaState) ReadState(ctx context.Context, read func(packlog.StateMachine, packlog.PrepareInfo)) error {
 	outcomes := make(chan error, 1)
 	err := s.host.callCore(func(core *replica.Replica) {
 		if core.GetRole().IsPrimary && !s.allowsPrimary {
 			outcomes <- errPrimaryRead
 			return
 		}
-		readMachine := func(head wire.PrepareHeader) { read(s.host.inventory, head) }
+		readMachine := func(head wire.PrepareHeader) { read(s.host.machine, executor.DescribePrepare(&head)) }
 		core.ReadState(readMachine, func(err error) { outcomes <- err })
 	})
 	if err != nil {
@@ -49,25 +49,25 @@ func (s replicaState) ReadState(ctx context.Context, read func(*inventory.Machin
 	}
 }
 
-// GetHistoryID implements stateread.State.
-func (s replicaState) GetHistoryID() wire.HistoryID { return s.host.storage.GetHistoryID() }
+// GetHistoryID implements packlog.StateReader.
+func (s replicaState) GetHistoryID() [16]byte { return s.host.storage.GetHistoryID() }
 
 func (p *process) serveStateRead(writer http.ResponseWriter, request *http.Request) {
 	// Any number of gateways must leave admin connections for operators and consumers.
 	if p.adminConnectionCount.Load() > maxAdminConnectionCount*3/4 {
 		writer.Header().Set("Connection", "close")
 	}
-	var query stateread.Query
+	var query json.RawMessage
 	parameters := request.URL.Query()
 	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxStateQuerySize)).Decode(&query); err != nil {
 		http.Error(writer, "invalid query: "+err.Error(), http.StatusBadRequest)
 		return
 	}
-	var answer stateread.Answer
+	var answer any
 	host, err := p.replica.getHost()
 	if err == nil {
-		source := stateread.NewSource(replicaState{host: host, allowsPrimary: parameters.Has(allowsPrimaryParameter)})
-		answer, err = source(request.Context(), query)
+		state := replicaState{host: host, allowsPrimary: parameters.Has(allowsPrimaryParameter)}
+		answer, err = p.Application.AnswerQuery(request.Context(), state, query)
 	}
 	switch {
 	case errors.Is(err, errPrimaryRead):

@@ -22,12 +22,15 @@ const (
 	// MaxChangeCount bounds the changes of one block.
 	MaxChangeCount = 256
 	// MaxBlockSize bounds a block with its header.
-	MaxBlockSize = HeaderSize + MaxChangeCount*(multibatch.EventSize+2)
+	MaxBlockSize = HeaderSize + resultsSizeSize + MaxChangeCount*(multibatch.EventSize+2+multibatch.ResultSize+1)
 
 	formatVersion = 1
 	checksumSize  = 8
 	flagLast      = 1
 	flagSnapshot  = 2
+	// With flagResults, the compressed records are followed by the compressed results, and then by their size.
+	flagResults     = 4
+	resultsSizeSize = 2
 )
 
 // The offsets of the header's fields, which follow the checksum.
@@ -58,6 +61,8 @@ type Header struct {
 	// IsLast marks the last block of Op, or of the snapshot.
 	IsLast bool
 
+	// HasResults is set by ParseHeader if each change is an event with its result.
+	HasResults bool
 	// ChangeCount and Size, which includes the header, are set by ParseHeader.
 	ChangeCount, Size int
 }
@@ -66,6 +71,7 @@ type Header struct {
 type Encoder struct {
 	header  Header
 	records [MaxChangeCount]Record
+	results [MaxChangeCount * multibatch.ResultSize]byte
 }
 
 // Begin starts the blocks of header.Op.
@@ -84,6 +90,23 @@ func (e *Encoder) AppendRecord(output []byte) (extendedOutput []byte, record *Re
 	return output, &e.records[e.header.ChangeCount-1]
 }
 
+// AppendRecords is AppendRecord for concatenated records. results is empty, or has the result of each.
+func (e *Encoder) AppendRecords(output, records, results []byte) []byte {
+	for len(records) > 0 {
+		if e.header.ChangeCount == MaxChangeCount {
+			output = e.appendBlock(output)
+		}
+		count := copy(e.records[e.header.ChangeCount:], sliceview.Convert[Record](records))
+		if len(results) > 0 {
+			e.header.HasResults = true
+			results = results[copy(e.results[e.header.ChangeCount*multibatch.ResultSize:], results):]
+		}
+		e.header.ChangeCount += count
+		records = records[count*multibatch.EventSize:]
+	}
+	return output
+}
+
 // Finish appends the last block of the op to output.
 func (e *Encoder) Finish(output []byte) []byte {
 	e.header.IsLast = true
@@ -94,8 +117,14 @@ func (e *Encoder) appendBlock(output []byte) []byte {
 	header, start, order := &e.header, len(output), binary.LittleEndian
 	output = multibatch.AppendCompressedEvents(slices.Grow(output, HeaderSize)[:start+HeaderSize],
 		sliceview.Convert[byte](e.records[:header.ChangeCount]))
-	block := output[start:]
 	var flags byte
+	if header.HasResults {
+		flags |= flagResults
+		resultsStart := len(output)
+		output = multibatch.AppendCompressedResults(output, e.results[:header.ChangeCount*multibatch.ResultSize])
+		output = order.AppendUint16(output, uint16(len(output)-resultsStart))
+	}
+	block := output[start:]
 	if header.IsLast {
 		flags |= flagLast
 	}
@@ -128,6 +157,7 @@ func ParseHeader(data []byte) (Header, error) {
 	header := Header{
 		IsLast:      data[flagsOffset]&flagLast != 0,
 		IsSnapshot:  data[flagsOffset]&flagSnapshot != 0,
+		HasResults:  data[flagsOffset]&flagResults != 0,
 		ChangeCount: int(order.Uint16(data[changeCountOffset:])),
 		Size:        int(order.Uint32(data[blockSizeOffset:])),
 		Op:          order.Uint64(data[opOffset:]),
@@ -158,24 +188,46 @@ func ParseBlock(data []byte) (Header, error) {
 
 // Decoder decodes blocks. The zero value is ready to use.
 type Decoder struct {
-	records [MaxChangeCount]Record
-	count   int
+	records            [MaxChangeCount]Record
+	results            [MaxChangeCount * multibatch.ResultSize]byte
+	count, resultsSize int
 }
 
 // Decode verifies the block at the start of data and makes its changes available.
 func (d *Decoder) Decode(data []byte) (Header, error) {
-	d.count = 0
+	d.count, d.resultsSize = 0, 0
 	header, err := ParseBlock(data)
 	if err != nil {
 		return Header{}, err
 	}
-	if !multibatch.DecompressEvents(sliceview.Convert[byte](d.records[:header.ChangeCount]),
-		data[HeaderSize:header.Size]) {
+	if !d.decompressBody(&header, data[HeaderSize:header.Size]) {
 		return Header{}, errors.New("change block has a malformed body")
 	}
 	d.count = header.ChangeCount
+	if header.HasResults {
+		d.resultsSize = d.count * multibatch.ResultSize
+	}
 	return header, nil
 }
 
 // GetRecords returns the changes of the last decoded block. They are valid until the next call of Decode.
 func (d *Decoder) GetRecords() []Record { return d.records[:d.count] }
+
+// GetResults returns multibatch.ResultSize bytes for each of GetRecords, or none without Header.HasResults.
+func (d *Decoder) GetResults() []byte { return d.results[:d.resultsSize] }
+
+func (d *Decoder) decompressBody(header *Header, body []byte) (isWellFormed bool) {
+	if header.HasResults {
+		resultsEnd := len(body) - resultsSizeSize
+		if resultsEnd < 0 {
+			return false
+		}
+		resultsStart := resultsEnd - int(binary.LittleEndian.Uint16(body[resultsEnd:]))
+		results := d.results[:header.ChangeCount*multibatch.ResultSize]
+		if resultsStart < 0 || !multibatch.DecompressResults(results, body[resultsStart:resultsEnd]) {
+			return false
+		}
+		body = body[:resultsStart]
+	}
+	return multibatch.DecompressEvents(sliceview.Convert[byte](d.records[:header.ChangeCount]), body)
+}

@@ -40,7 +40,8 @@ const (
 
 // Status is what a consumer needs to select a replica.
 type Status struct {
-	ClusterID wire.ClusterID `json:"cluster_id"`
+	Application wire.ApplicationName `json:"application,omitempty"`
+	ClusterID   wire.ClusterID       `json:"cluster_id"`
 	// HistoryID is zero until the replica has joined a history. The first release omits it.
 	HistoryID *wire.HistoryID `json:"history_id,omitempty"`
 	IsPrimary bool            `json:"is_primary"`

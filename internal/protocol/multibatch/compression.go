@@ -137,13 +137,22 @@ func expandWords(elements, masks, words []byte, elementSize int) {
 
 // AppendCompressedEvents appends whole events to output, compressed like the body of a pack.
 func AppendCompressedEvents(output, events []byte) []byte {
-	if len(events) == 0 {
+	return appendCompressed(output, events, EventSize)
+}
+
+// AppendCompressedResults is AppendCompressedEvents for results.
+func AppendCompressedResults(output, results []byte) []byte {
+	return appendCompressed(output, results, ResultSize)
+}
+
+func appendCompressed(output, elements []byte, elementSize int) []byte {
+	if len(elements) == 0 {
 		return output
 	}
 	size := len(output)
-	bufferSize := getCompressionBufferSize(len(events), EventSize)
+	bufferSize := getCompressionBufferSize(len(elements), elementSize)
 	output = slices.Grow(output, bufferSize)
-	return output[:size+compressElements(output[size:size+bufferSize], events, EventSize)]
+	return output[:size+compressElements(output[size:size+bufferSize], elements, elementSize)]
 }
 
 // DecompressEvents fills events from the result of AppendCompressedEvents and reports whether
@@ -153,4 +162,9 @@ func DecompressEvents(events, body []byte) bool {
 		return len(body) == 0
 	}
 	return decompressElements(events, body, EventSize)
+}
+
+// DecompressResults is DecompressEvents for at least one result.
+func DecompressResults(results, body []byte) bool {
+	return len(results) > 0 && decompressElements(results, body, ResultSize)
 }

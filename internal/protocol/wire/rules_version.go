@@ -3,10 +3,12 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"strconv"
 )
 
-// RulesVersion identifies the rules of execution: those of the sessions and of the state machine. Each
-// prepare names its own, so a change of rules never changes the replay of an earlier log.
+// RulesVersion identifies the rules of execution. Its low byte is the log's version, which the ticket rules
+// share, and its high byte is packlog.Application.RulesVersion. Each prepare names its own, so a change of rules
+// never changes the replay of an earlier log.
 type RulesVersion uint16
 
 const (
@@ -21,6 +23,35 @@ const (
 	// LatestRulesVersion is the highest version that this build can execute.
 	LatestRulesVersion = RulesVersion2
 )
+
+// GetLogPart returns v without the application's version.
+func (v RulesVersion) GetLogPart() RulesVersion { return v & 0xff }
+
+// GetApplicationPart returns the application's version.
+func (v RulesVersion) GetApplicationPart() uint8 { return uint8(v >> 8) }
+
+// SetApplicationPart returns v with another version of the application.
+func (v RulesVersion) SetApplicationPart(version uint8) RulesVersion {
+	return v.GetLogPart() | RulesVersion(version)<<8
+}
+
+// SelectLowerParts returns the lower of each part of v and other.
+func (v RulesVersion) SelectLowerParts(other RulesVersion) RulesVersion {
+	return min(v.GetLogPart(), other.GetLogPart()).SetApplicationPart(min(v, other).GetApplicationPart())
+}
+
+// SelectHigherParts returns the higher of each part of v and other.
+func (v RulesVersion) SelectHigherParts(other RulesVersion) RulesVersion {
+	return max(v.GetLogPart(), other.GetLogPart()).SetApplicationPart(max(v, other).GetApplicationPart())
+}
+
+// String returns a text such as "2", or "2.1" with the application's version 1.
+func (v RulesVersion) String() string {
+	if v.GetApplicationPart() == 0 {
+		return strconv.Itoa(int(v))
+	}
+	return fmt.Sprintf("%d.%d", v.GetLogPart(), v.GetApplicationPart())
+}
 
 // ErrUnknownRules means that a log needs a later build.
 var ErrUnknownRules = errors.New("this build of packlog is too old")
@@ -37,10 +68,20 @@ func GetSupportedRulesVersions() RulesVersionRange {
 	return RulesVersionRange{Min: RulesVersion1, Max: LatestRulesVersion}
 }
 
+// GetApplicationRulesVersions returns the range of this build for an application with the given version.
+func GetApplicationRulesVersions(name ApplicationName, version uint8) RulesVersionRange {
+	versions := GetSupportedRulesVersions()
+	versions.Max = versions.Max.SetApplicationPart(version)
+	if name.Normalize() != "" {
+		versions.Min = RulesVersion2 // No build with earlier rules has other applications.
+	}
+	return versions
+}
+
 // CheckExecutable returns ErrUnknownRules if a build with the range r cannot execute op, which has version.
 func (r RulesVersionRange) CheckExecutable(op uint64, version RulesVersion) error {
-	if version > r.Max {
-		return fmt.Errorf("%w: op %d has rules version %d, and it executes versions up to %d",
+	if version.SelectLowerParts(r.Max) != version {
+		return fmt.Errorf("%w: op %d has rules version %v, and it executes versions up to %v",
 			ErrUnknownRules, op, version, r.Max)
 	}
 	return nil

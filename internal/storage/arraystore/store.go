@@ -123,6 +123,9 @@ func (s *Store) DescribeArray(id uint32) string {
 	return fmt.Sprintf("array %d", id)
 }
 
+// HasDirtyChunks reports whether an array was written since the last BeginSnapshot.
+func (s *Store) HasDirtyChunks() bool { return len(s.dirtyChunks) > 0 }
+
 // MarkChunkDirty makes the next snapshot include a chunk of an earlier one, modified or not.
 func (s *Store) MarkChunkDirty(id uint64) { s.regions[uint32(id>>32)].markDirty(int(uint32(id))) }
 

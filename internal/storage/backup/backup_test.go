@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -33,7 +34,7 @@ func writeBackup(t testing.TB, replica *replaytest.Replica) []byte {
 func computeExpectedHash(t *testing.T, lastOp int) wire.Checksum {
 	replica := replaytest.NewReplica(t, 1, storage.Options{})
 	executePrepares(t, replica, lastOp)
-	replica.State.Inventory.PauseOpenSales()
+	replica.State.Machine.(packlog.Restorer).FinishRestore()
 	return replica.WriteCheckpoint().StateHash
 }
 
@@ -47,7 +48,7 @@ func createRestoreOptions(t *testing.T) RestoreOptions {
 	executePrepares(t, replica, 20)
 	replica.WriteCheckpoint()
 	executePrepares(t, replica, 10)
-	options := RestoreOptions{BackupPath: filepath.Join(directory, "backup"),
+	options := RestoreOptions{Application: replica.Source.Application, BackupPath: filepath.Join(directory, "backup"),
 		ArchiveDirectories: []string{filepath.Join(directory, "archive")}}
 	_, err = Save(bytes.NewReader(writeBackup(t, replica)), options.BackupPath, 0)
 	require.NoError(t, err)

@@ -38,7 +38,8 @@ type Header struct {
 	FormatVersion int            `json:"format_version"`
 	ClusterID     wire.ClusterID `json:"cluster_id"`
 	// HistoryID is ClusterID in a backup that does not store it.
-	HistoryID wire.HistoryID `json:"history_id"`
+	HistoryID   wire.HistoryID       `json:"history_id"`
+	Application wire.ApplicationName `json:"application,omitempty"`
 	// Limits determine the layout of the state and the results of the log.
 	Limits config.Limits `json:"limits"`
 	// LastOp is the last op that the backup includes.
@@ -134,7 +135,8 @@ func readBackup(input io.Reader, visit visitor) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := replay.CheckRules(manifest.Head); err != nil {
+	logRulesVersion := manifest.Head.RulesVersion.GetLogPart()
+	if err := wire.GetSupportedRulesVersions().CheckExecutable(manifest.Head.Op, logRulesVersion); err != nil {
 		return nil, err
 	}
 	summary.Checkpoint, summary.Head = manifest.Head, manifest.Head

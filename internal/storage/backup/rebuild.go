@@ -37,6 +37,9 @@ func RebuildState(
 	if err != nil {
 		return nil, err
 	}
+	if err := state.CheckRules(summary.Checkpoint); err != nil {
+		return nil, err
+	}
 	if stopPoint.isExcluded(summary.Checkpoint) {
 		return nil, fmt.Errorf("the backup cannot restore a point before its checkpoint, %s; use an older backup",
 			DescribePrepare(summary.Checkpoint))

@@ -9,8 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -20,6 +20,7 @@ import (
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
+	Application *packlog.Application
 	// Cluster is the new cluster. It needs a new ID and the limits of the backup.
 	Cluster *config.Cluster
 	// ReplicaIndexes selects the data directories to create; empty selects all.
@@ -33,9 +34,6 @@ type RestoreOptions struct {
 	StopPoint
 }
 
-// PausedShowsFileName is the file in each restored directory that holds FormatPausedShows.
-const PausedShowsFileName = "paused-shows.txt"
-
 // RestoreResult describes the restored state. It depends only on the backup's
 // cluster and on Head, so separate runs for each replica give the same one.
 type RestoreResult struct {
@@ -43,23 +41,18 @@ type RestoreResult struct {
 	// Head is the last restored op.
 	Head      wire.PrepareHeader
 	StateHash wire.Checksum
-	// PausedShowIDs are the shows whose sale was open at Head, in ascending order.
-	PausedShowIDs []uint32
-	Directories   []string
-}
-
-// FormatPausedShows returns PausedShowIDs as the value of the --show flag.
-func (r *RestoreResult) FormatPausedShows() string {
-	texts := make([]string, len(r.PausedShowIDs))
-	for index, id := range r.PausedShowIDs {
-		texts[index] = fmt.Sprint(id)
-	}
-	return strings.Join(texts, ",")
+	// Report is zero unless the state machine is a packlog.Restorer.
+	Report      packlog.RestoreReport
+	Directories []string
 }
 
 // Restore creates the data directories of a new cluster from a backup and the
-// archived log after it, with every open sale paused. It changes no existing data.
+// archived log after it. It changes no existing data.
 func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error) {
+	application := options.Application
+	if err := options.Cluster.CheckApplication(application.Name, application.DefaultLimits); err != nil {
+		return nil, err
+	}
 	result := &RestoreResult{}
 	if err := options.selectDirectories(result); err != nil {
 		return nil, err
@@ -80,7 +73,7 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err != nil {
 		return nil, err
 	}
-	state, err := replay.NewState(options.Cluster.Limits)
+	state, err := replay.NewState(options.Application, options.Cluster.Limits)
 	if err != nil {
 		return nil, err
 	}
@@ -88,9 +81,12 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if result.Backup, err = RebuildState(ctx, state, file, archiveFiles, options.StopPoint); err != nil {
 		return nil, fmt.Errorf("restore %s: %w", options.BackupPath, err)
 	}
-	result.Head, result.PausedShowIDs = state.Head, state.Inventory.PauseOpenSales()
+	result.Head = state.Head
+	if restorer, exists := state.Machine.(packlog.Restorer); exists {
+		result.Report = restorer.FinishRestore()
+	}
 
-	// Pausing has changed the state, so the new history starts with an op of its own.
+	// FinishRestore may have changed the state, so the new history starts with an op of its own.
 	head := wire.NewPrepare(wire.PrepareHeader{
 		Parent: state.Head.Checksum, Op: state.Head.Op + 1, Commit: state.Head.Op,
 		Timestamp: state.Head.Timestamp + 1, Offset: state.Head.Offset + wire.PrepareHeaderSize,
@@ -104,12 +100,22 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 			return nil, fmt.Errorf("write %s (delete the restored directories before another attempt): %w", directory,
 				err)
 		}
-		path := filepath.Join(directory, PausedShowsFileName)
-		if err := config.WriteFileAtomically(path, []byte(result.FormatPausedShows()+"\n"), 0o600); err != nil {
+		if err := writeReport(directory, result.Report); err != nil {
 			return nil, err
 		}
 	}
 	return result, nil
+}
+
+func writeReport(directory string, report packlog.RestoreReport) error {
+	switch name := report.FileName; {
+	case name == "":
+		return nil
+	case filepath.Ext(name) != ".txt" || name != filepath.Base(name):
+		return fmt.Errorf("RestoreReport.FileName is %q, expected a name that ends in .txt, without a directory", name)
+	default:
+		return config.WriteFileAtomically(filepath.Join(directory, name), []byte(report.FileContent), 0o600)
+	}
 }
 
 func (o *RestoreOptions) selectDirectories(result *RestoreResult) error {
@@ -182,7 +188,11 @@ func (o *RestoreOptions) checkHeader(header Header) error {
 		return fmt.Errorf("the cluster file has the backup's cluster ID %s; create a new cluster with 'packlog "+
 			"init', so that no old replica can join it", header.ClusterID)
 	}
-	if header.Limits != o.Cluster.Limits {
+	if header.Application.Normalize() != o.Cluster.Application.Normalize() {
+		return fmt.Errorf("the backup is of application %q, but the cluster file is for %q",
+			header.Application, o.Cluster.Application)
+	}
+	if header.Limits.ComputeHash() != o.Cluster.Limits.ComputeHash() {
 		return fmt.Errorf("the [limits] of the cluster file are %+v, and must equal those of the backup, %+v",
 			o.Cluster.Limits, header.Limits)
 	}

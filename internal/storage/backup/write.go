@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
@@ -53,6 +54,7 @@ func Write(ctx context.Context, source *replay.Source, minOp uint64, output io.W
 		FormatVersion: formatVersion,
 		ClusterID:     source.ClusterID,
 		HistoryID:     source.Storage.GetHistoryID(),
+		Application:   wire.ApplicationName(source.Application.Name).Normalize(),
 		Limits:        source.Limits,
 		LastOp:        lastOp,
 		HasArchive:    source.Storage.Log.GetStatus().HasArchive,

@@ -15,18 +15,29 @@ const (
 
 type changeRecord = [unsafe.Sizeof(reservation.Event{})]byte
 
+// SetChangeFields turns event into the record of a change.
+func SetChangeFields(event *reservation.Event, state reservation.SeatState, expiresAt uint32) {
+	event.OperationID[stateOffset] = byte(state)
+	binary.LittleEndian.PutUint32(event.OperationID[expiresAtOffset:], expiresAt)
+}
+
+// GetChangeFields returns the arguments of SetChangeFields.
+func GetChangeFields(event *reservation.Event) (state reservation.SeatState, expiresAt uint32) {
+	fields := &event.OperationID
+	return reservation.SeatState(fields[stateOffset]), binary.LittleEndian.Uint32(fields[expiresAtOffset:])
+}
+
 // EncodeChange overwrites record with a change of the feed.
 func EncodeChange(record *changeRecord, event *reservation.Event, state reservation.SeatState, expiresAt uint32) {
-	*record = *(*changeRecord)(unsafe.Pointer(event))
-	fields := record[unsafe.Offsetof(event.OperationID):]
-	fields[stateOffset] = byte(state)
-	binary.LittleEndian.PutUint32(fields[expiresAtOffset:], expiresAt)
+	change := *event
+	SetChangeFields(&change, state, expiresAt)
+	*record = *(*changeRecord)(unsafe.Pointer(&change))
 }
 
 // DecodeChange is the inverse of EncodeChange. It overwrites event.
 func DecodeChange(record *changeRecord, event *reservation.Event) (state reservation.SeatState, expiresAt uint32) {
 	*(*changeRecord)(unsafe.Pointer(event)) = *record
+	state, expiresAt = GetChangeFields(event)
 	clear(event.OperationID[:])
-	fields := record[unsafe.Offsetof(event.OperationID):]
-	return reservation.SeatState(fields[stateOffset]), binary.LittleEndian.Uint32(fields[expiresAtOffset:])
+	return state, expiresAt
 }

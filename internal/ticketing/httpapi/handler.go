@@ -9,36 +9,31 @@ import (
 	"context"
 	_ "embed"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 )
-
-// DefaultRequestTimeout is the default of Options.RequestTimeout.
-const DefaultRequestTimeout = 10 * time.Second
 
 //go:embed openapi.json
 var openAPIDocument []byte
 
 // Options configures the API.
 type Options struct {
-	Backend Backend
+	Backend httpserver.Backend
 	// ReadState serves seat maps and lists of reservations.
 	ReadState stateread.Source
 	// Subscribe is client.Subscribe with the addresses of the replicas and the credential of the node.
 	Subscribe func(context.Context, client.SubscribeConfig) (*client.Subscription, error)
 	// Credentials authenticates bearer tokens. If it is nil, every caller is an admin.
 	Credentials *credentials.Node
-	// HostName is the parameter of RestrictHost.
-	HostName string
-	// RequestTimeout bounds the wait for the cluster. 0 selects DefaultRequestTimeout.
+	// RequestTimeout bounds the wait for the cluster. 0 selects httpserver.DefaultRequestTimeout.
 	RequestTimeout time.Duration
 }
 
@@ -87,7 +82,7 @@ func (h *handler) getRoutes() []route {
 
 // NewHandler returns the handler of every route.
 func NewHandler(options Options) http.Handler {
-	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
+	options.RequestTimeout = cmp.Or(options.RequestTimeout, httpserver.DefaultRequestTimeout)
 	h := &handler{options: options, service: jsonapi.NewService(querySubmitter{options.Backend})}
 	h.createShowCaches()
 	h.streamSlots = httpjson.NewStreamSlots()
@@ -119,7 +114,7 @@ func NewHandler(options Options) http.Handler {
 }
 
 func (h *handler) serveRoute(route route, writer http.ResponseWriter, request *http.Request) (any, error) {
-	principal, err := h.options.Credentials.Authenticate([]byte(getBearerToken(request)))
+	principal, err := h.options.Credentials.Authenticate([]byte(httpserver.GetBearerToken(request)))
 	if err != nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		return nil, httpjson.NewError(http.StatusUnauthorized, "unauthenticated",
@@ -138,12 +133,4 @@ func (h *handler) serveRoute(route route, writer http.ResponseWriter, request *h
 	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
 	defer cancel()
 	return route.serve(context.WithValue(ctx, principalKey{}, principal), request, principal)
-}
-
-func getBearerToken(request *http.Request) string {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return ""
-	}
-	return token
 }

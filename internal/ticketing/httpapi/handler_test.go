@@ -20,6 +20,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
@@ -48,7 +49,7 @@ type caller struct {
 	token   string
 }
 
-func newCaller(t testing.TB, backend Backend) caller {
+func newCaller(t testing.TB, backend httpserver.Backend) caller {
 	return caller{t: t, handler: NewHandler(Options{Backend: backend})}
 }
 
@@ -173,7 +174,7 @@ func TestLabelsOfADeletedShowAreNotReused(t *testing.T) {
 	c.expect(200, "GET /v1/shows/1/section-ids/0/seat?seat_index=22", "", "", `"section":"Box"`, `"seat":"23"`)
 }
 
-type adminSubmitter struct{ backend Backend }
+type adminSubmitter struct{ backend httpserver.Backend }
 
 func (s adminSubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
 	batch := multibatch.Batch{Kind: multibatch.KindRequest, Privileged: true, Events: eventview.ViewEventBytes(events)}
@@ -316,8 +317,9 @@ func TestServerAnswersEveryConnectionBeyondItsLimit(t *testing.T) {
 	directory, node := fakecluster.NewCredentials(t)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	options, budget := Options{Backend: fakecluster.New(t), Credentials: node}, fixedBudget{semaphore.NewWeighted(1)}
-	defer StartServer(listener, options, budget, slog.New(slog.DiscardHandler)).Close()
+	handler := NewHandler(Options{Backend: fakecluster.New(t), Credentials: node})
+	options, budget := httpserver.Options{Handler: handler, Credentials: node}, fixedBudget{semaphore.NewWeighted(1)}
+	defer httpserver.StartServer(listener, options, budget, slog.New(slog.DiscardHandler)).Close()
 	credential := loadCredential(t, directory, "sales")
 	expectStatus := func(transport *http.Transport, expected int) error {
 		url := fmt.Sprintf("https://%s/v1/operations/hold", listener.Addr())
@@ -338,7 +340,7 @@ func TestServerAnswersEveryConnectionBeyondItsLimit(t *testing.T) {
 	require.NoError(t, expectStatus(admitted, http.StatusOK))
 	var group errgroup.Group
 	group.SetLimit(16)
-	for range 2 * MaxRefusedConnectionCount {
+	for range 2 * httpserver.MaxRefusedConnectionCount {
 		group.Go(func() error {
 			return expectStatus(&http.Transport{TLSClientConfig: credential.NewTLSConfig()},
 				http.StatusServiceUnavailable)

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
@@ -92,7 +93,8 @@ func (h *handler) postManifest(_ context.Context, request *http.Request, princip
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		deadline, controller := time.Now().Add(importTimeout), http.NewResponseController(writer)
 		// If these fail, the server's shorter deadlines stay.
-		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline.Add(transferTimeout))
+		_ = controller.SetReadDeadline(deadline)
+		_ = controller.SetWriteDeadline(deadline.Add(httpserver.TransferTimeout))
 		ctx, cancel := context.WithDeadline(request.Context(), deadline)
 		defer cancel()
 		body, err := h.importManifest(ctx, request, query)
@@ -101,7 +103,7 @@ func (h *handler) postManifest(_ context.Context, request *http.Request, princip
 }
 
 func (h *handler) importManifest(ctx context.Context, request *http.Request, query importQuery) (any, error) {
-	if err := h.checkRequestAge(ctx); err != nil {
+	if err := httpserver.CheckRequestAge(ctx, h.options.RequestTimeout); err != nil {
 		return nil, err
 	}
 	isOnlyImport := h.importMutex.TryLock()

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
@@ -118,7 +119,7 @@ func (s requestSubmitter) Submit(ctx context.Context, events ...reservation.Even
 		batch.Kind = multibatch.KindRequest
 	}
 	setSender(&batch, s.principal)
-	if err := s.handler.checkRequestAge(ctx); err != nil {
+	if err := httpserver.CheckRequestAge(ctx, s.handler.options.RequestTimeout); err != nil {
 		return nil, err
 	}
 	return submitBatch(ctx, s.handler.options.Backend, batch)

@@ -64,10 +64,10 @@ func (m *benchmarkMachine) executePrepare() ([]reservation.Event, []reservation.
 	}
 	const groupRequestCount = 64
 	started := time.Now()
-	m.BeginPrepare(0, int64(m.now), wire.LatestRulesVersion)
+	m.AdvanceTime(int64(m.now), wire.LatestRulesVersion)
 	for index, request := range m.requests {
 		if index%groupRequestCount == 0 {
-			m.Prefetch(m.commands[m.offsets[index]:m.offsets[min(index+groupRequestCount, len(m.requests))]])
+			m.PrefetchBatches(m.commands[m.offsets[index]:m.offsets[min(index+groupRequestCount, len(m.requests))]])
 		}
 		m.Execute(m.commands[m.offsets[index]:m.offsets[index+1]], eventview.ViewResultBytes(results[:len(request)]),
 			true)
@@ -276,13 +276,13 @@ func BenchmarkMassExpiry(b *testing.B) {
 					b.Fatalf("availability = %+v, expected only free seats", results[sectionCount-1].GetAvailability())
 				}
 				b.ReportMetric(float64(m.durations[0].Microseconds()), "first-prepare-µs")
-				for m.durations = nil; m.GetNextDeadline() <= int64(m.now); {
+				for m.durations = nil; m.getNextSweepTime() <= int64(m.now); {
 					m.executePrepare()
 				}
 				b.ReportMetric(float64(len(m.durations)), "sweep-prepares")
 				b.ReportMetric(m.getDurationPercentile(50)/1000, "median-sweep-µs")
 				b.ReportMetric(m.getDurationPercentile(100)/1000, "max-sweep-µs")
-				for m.now += 2 * time.Hour; m.GetNextDeadline() != 0; {
+				for m.now += 2 * time.Hour; m.getNextSweepTime() != 0; {
 					m.executePrepare()
 				}
 			}

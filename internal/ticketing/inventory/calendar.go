@@ -1,14 +1,22 @@
 package inventory
 
 import (
+	"time"
+
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 )
 
-// ConvertResultTimes converts the expiry times in the results of Execute from logged time to calendar time.
-func (*Machine) ConvertResultTimes(resultBytes []byte, offset wire.CalendarOffset) {
+// GetCalendarOffset returns the calendar offset of a prepare in seconds.
+func GetCalendarOffset(prepare packlog.PrepareInfo) wire.CalendarOffset {
+	return wire.CalendarOffset(prepare.CalendarOffset / time.Second)
+}
+
+// convertResultTimes converts the expiry times in the results of Execute from logged time to calendar time.
+func (m *Machine) convertResultTimes(resultBytes []byte) {
 	results := eventview.ViewResults(resultBytes)
 	for index := range results {
-		results[index].ExpiresAt = offset.ConvertExpiry(results[index].ExpiresAt)
+		results[index].ExpiresAt = m.calendarOffset.ConvertExpiry(results[index].ExpiresAt)
 	}
 }

@@ -1,6 +1,11 @@
 package inventory
 
-import "github.com/palomar-seats/packlog/reservation"
+import (
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/platform/sliceview"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+)
 
 // Change is one committed change. The changes of a prepare, and their order, are the same on
 // every replica. The expiry of a hold precedes the next change of its seat. The deletion of a show is one
@@ -23,14 +28,36 @@ type Change struct {
 // it on to serve a change feed. See journal/020-inventory-layout.md for the cost.
 func (m *Machine) SetChangeRecording(isRecording bool) { m.isRecording = isRecording }
 
-// GetChanges returns the changes recorded since the start of the latest BeginPrepare. The next
-// BeginPrepare overwrites them.
-func (m *Machine) GetChanges() []Change { return m.changes }
-
-// SwapChanges is GetChanges without a copy: the caller keeps the result, and the Machine reuses spare.
-func (m *Machine) SwapChanges(spare []Change) (changes []Change) {
-	changes, m.changes = m.changes, spare[:0]
+// GetChanges returns a copy of the changes recorded since the start of the latest prepare, in logged time.
+func (m *Machine) GetChanges() []Change {
+	records := sliceview.Convert[[packlog.EventSize]byte](m.changes)
+	changes := make([]Change, len(records))
+	for index := range changes {
+		change := &changes[index]
+		change.State, change.ExpiresAt = eventview.DecodeChange(&records[index], &change.Event)
+	}
 	return changes
+}
+
+// SwapChanges implements packlog.ChangeRecorder.
+func (m *Machine) SwapChanges(spare []byte) []byte {
+	changes := m.changes
+	m.changes = eventview.ViewEvents(spare[:cap(spare)])[:0]
+	for index := 0; m.calendarOffset != 0 && index < len(changes); index++ {
+		state, expiresAt := eventview.GetChangeFields(&changes[index])
+		eventview.SetChangeFields(&changes[index], state, m.calendarOffset.ConvertExpiry(expiresAt))
+	}
+	return eventview.ViewEventBytes(changes[:cap(changes)])[:len(changes)*packlog.EventSize]
+}
+
+// ListState implements packlog.StateLister.
+func (m *Machine) ListState(head packlog.PrepareInfo, visit func(record []byte)) {
+	var record [packlog.EventSize]byte
+	m.ForEachTicket(func(change *Change) {
+		expiresAt := GetCalendarOffset(head).ConvertExpiry(change.ExpiresAt)
+		eventview.EncodeChange(&record, &change.Event, change.State, expiresAt)
+		visit(record[:])
+	})
 }
 
 func (m *Machine) recordChange(operation reservation.Operation, ticketIndex uint32, state reservation.SeatState) {
@@ -40,26 +67,26 @@ func (m *Machine) recordChange(operation reservation.Operation, ticketIndex uint
 }
 
 func (m *Machine) appendChange(operation reservation.Operation, ticketIndex uint32, state reservation.SeatState) {
-	m.changes = append(m.changes, Change{})
-	m.describeChange(&m.changes[len(m.changes)-1], operation, ticketIndex, state)
+	m.changes = append(m.changes, reservation.Event{})
+	event := &m.changes[len(m.changes)-1]
+	eventview.SetChangeFields(event, state, m.describeChange(event, operation, ticketIndex, state))
 }
 
-// describeChange fills a zero change.
+// describeChange fills the zero event of a change.
 func (m *Machine) describeChange(
-	change *Change, operation reservation.Operation, ticketIndex uint32, state reservation.SeatState,
-) {
+	event *reservation.Event, operation reservation.Operation, ticketIndex uint32, state reservation.SeatState,
+) (expiresAt uint32) {
 	t := m.tickets.get(ticketIndex)
 	key := m.sections.get(t.Section).Key
 	owner := m.reservations.entries.get(t.Reservation)
-	change.State = state
 	if state == reservation.SeatHeld || state == reservation.SeatExpired {
-		change.ExpiresAt = m.getHoldExpiry(ticketIndex)
+		expiresAt = m.getHoldExpiry(ticketIndex)
 	}
-	event := &change.Event
 	event.Operation, event.Quantity = operation, 1
 	event.Show, event.Section, event.Seat = uint32(key>>32), uint32(key), t.Seat
 	event.ReservationID, event.CustomerID, event.UserData = owner.ID, owner.CustomerID, t.UserData
 	event.TimeoutSeconds = uint32(m.getChannel(t.Reservation))
+	return expiresAt
 }
 
 // ForEachTicket visits every held or sold seat as a hold or a confirmation: the state that all
@@ -77,8 +104,8 @@ func (m *Machine) ForEachTicket(visit func(*Change)) {
 		} else if t.State != reservation.SeatHeld {
 			continue
 		}
-		change = Change{}
-		m.describeChange(&change, operation, index+1, t.State)
+		change = Change{State: t.State}
+		change.ExpiresAt = m.describeChange(&change.Event, operation, index+1, t.State)
 		visit(&change)
 	}
 }
@@ -87,7 +114,7 @@ func (m *Machine) ForEachTicket(visit func(*Change)) {
 func (m *Machine) recordTransfer(ticketIndex uint32, sourceID *reservation.ID, sourceSeat uint32) {
 	if m.isRecording {
 		m.appendChange(reservation.OperationTransfer, ticketIndex, reservation.SeatSold)
-		event := &m.changes[len(m.changes)-1].Event
+		event := &m.changes[len(m.changes)-1]
 		event.ReservationID, event.TargetReservationID = *sourceID, event.ReservationID
 		if event.Seat != sourceSeat {
 			event.Seat, event.Value = sourceSeat, event.Seat+1

@@ -5,13 +5,6 @@ import "github.com/palomar-seats/packlog/reservation"
 // A reservation belongs to the sales channel of the request that created it. Until a request of another channel than
 // 0 has created one, no operation reads state.reservationChannels. See journal/224-sales-channels.md.
 
-// ExecuteInChannel is Execute for a sales credential of channel.
-func (m *Machine) ExecuteInChannel(commands, resultBytes []byte, channel uint8) {
-	m.channel = channel
-	m.Execute(commands, resultBytes, false)
-	m.channel = 0
-}
-
 func (m *Machine) getChannel(reservationIndex uint32) uint8 {
 	if m.header.get(0).HasChannels == 0 {
 		return 0

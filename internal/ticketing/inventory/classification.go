@@ -3,13 +3,14 @@ package inventory
 import (
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/execution/session"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// ClassifyRequest returns the highest class of the events in a request's commands.
-func (*Machine) ClassifyRequest(commands []byte, privileged bool) (class session.KeyClass) {
+// ClassifyBatch returns the highest class of the events in a request's commands.
+func (*Machine) ClassifyBatch(batch packlog.Batch) (class packlog.KeyClass) {
+	commands, privileged := batch.Events, batch.IsPrivileged
 	for len(commands) > 0 {
 		header := viewCommandHeader(commands)
 		if header.operation != 0 {
@@ -25,17 +26,17 @@ func (*Machine) ClassifyRequest(commands []byte, privileged bool) (class session
 	return class
 }
 
-func classifyOperation(operation reservation.Operation, privileged bool) session.KeyClass {
+func classifyOperation(operation reservation.Operation, privileged bool) packlog.KeyClass {
 	switch operation := operation.GetSeatOperation(); {
 	case operation == reservation.OperationHold, operation == reservation.OperationHoldBestAvailable,
 		operation.IsReadOnly():
-		return session.KeyClassLow
+		return packlog.KeyClassLow
 	case operation == reservation.OperationConfirm, operation == reservation.OperationRefund:
-		return session.KeyClassCritical
+		return packlog.KeyClassCritical
 	case operation.IsPrivileged() && privileged:
-		return session.KeyClassAdmin
+		return packlog.KeyClassAdmin
 	default:
-		return session.KeyClassNormal
+		return packlog.KeyClassNormal
 	}
 }
 

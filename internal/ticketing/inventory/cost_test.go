@@ -130,7 +130,7 @@ func newMassExpiry(t testing.TB, sectionCount uint32, rulesVersion wire.RulesVer
 func TestLinkedCreationOfTheLargestSectionsIsCheap(t *testing.T) {
 	for _, rulesVersion := range []wire.RulesVersion{wire.RulesVersion0, wire.RulesVersion1} {
 		h := newLargeHarness(t, Limits{})
-		h.machine.BeginPrepare(0, int64(h.now), rulesVersion)
+		h.machine.AdvanceTime(int64(h.now), rulesVersion)
 		h.expectOK(reservation.NewCreateShow(0, 0))
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

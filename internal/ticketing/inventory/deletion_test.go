@@ -19,7 +19,7 @@ import (
 // finishReclamation runs empty prepares until nothing of a deleted show remains, and returns their number.
 func (h *harness) finishReclamation() (prepareCount int) {
 	for ; h.machine.isReclamationDue(); prepareCount++ {
-		if deadline := h.machine.GetNextDeadline(); deadline == 0 || deadline > int64(h.now) {
+		if deadline := h.machine.getNextSweepTime(); deadline == 0 || deadline > int64(h.now) {
 			h.Fatalf("deadline = %d at %d, expected a past one while records await reclamation", deadline, h.now)
 		}
 		h.advanceTime(0)
@@ -246,7 +246,7 @@ func TestShowsOfRulesVersion0CanBeDeleted(t *testing.T) {
 	defer store.Close()
 	h := &harness{TB: t, now: startTime, store: store,
 		machine: New((*statestore.Store)(store), Limits{MaxSeatCount: 1000})}
-	h.machine.BeginPrepare(0, int64(h.now), wire.RulesVersion0)
+	h.machine.AdvanceTime(int64(h.now), wire.RulesVersion0)
 	for show := range uint32(2) {
 		h.expectOK(reservation.NewCreateShow(show, 0), reservation.NewCreateSection(show, 2, 100))
 		h.expectOK(reservation.NewCreatePool(show, 40_000, 5), reservation.NewSetCapacity(show, 2, 700))

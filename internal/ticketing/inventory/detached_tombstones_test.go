@@ -12,7 +12,7 @@ const operationRetention = reservation.OperationRetentionDays * 24 * time.Hour
 // advanceIdleTime advances the time, and runs the prepares that GetNextDeadline then asks for.
 func (h *harness) advanceIdleTime(duration time.Duration) {
 	h.now += duration
-	for h.machine.GetNextDeadline() != 0 && h.machine.GetNextDeadline() <= int64(h.now) {
+	for h.machine.getNextSweepTime() != 0 && h.machine.getNextSweepTime() <= int64(h.now) {
 		h.advanceTime(0)
 	}
 }
@@ -23,7 +23,7 @@ func (h *harness) verifyDetachedTombstonesExpire() {
 		return
 	}
 	h.advanceIdleTime(operationRetention + 24*time.Hour)
-	count, deadline := h.machine.tombstones.getEntryCount(), h.machine.GetNextDeadline()
+	count, deadline := h.machine.tombstones.getEntryCount(), h.machine.getNextSweepTime()
 	if count != 0 || deadline != 0 {
 		h.Fatalf("%d tombstones and deadline %d remain after the retention time, expected none", count, deadline)
 	}

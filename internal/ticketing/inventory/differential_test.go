@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -66,7 +67,7 @@ func (h *harness) openMachine(limits Limits) {
 func (h *harness) advanceTime(duration time.Duration) {
 	h.applyChanges()
 	h.now += duration
-	h.machine.BeginPrepare(0, int64(h.now), cmp.Or(h.rulesVersion, wire.LatestRulesVersion))
+	h.machine.AdvanceTime(int64(h.now), cmp.Or(h.rulesVersion, wire.LatestRulesVersion))
 	if h.reference != nil {
 		h.reference.SetTime(int64(h.now))
 	}
@@ -76,13 +77,13 @@ func (h *harness) executeRequest(events []reservation.Event, isPrivileged bool) 
 	h.Helper()
 	results := slices.Repeat([]reservation.Result{{Seat: 0xdead}}, len(events))
 	commands := h.machine.CompileBatch(nil, eventview.ViewEventBytes(events))
-	h.machine.Prefetch(commands)
+	h.machine.PrefetchBatches(commands)
 	channel := h.channel
 	if isPrivileged {
 		channel = 0
 		h.machine.Execute(commands, eventview.ViewResultBytes(results), true)
 	} else {
-		h.machine.ExecuteInChannel(commands, eventview.ViewResultBytes(results), channel)
+		h.machine.ApplyBatch(packlog.Batch{Events: commands, Channel: channel}, eventview.ViewResultBytes(results))
 	}
 	if h.reference != nil {
 		h.reference.SetChannel(channel)
@@ -110,7 +111,7 @@ func (h *harness) restartMachine() {
 	for id, data := range h.chunks {
 		require.NoError(h, h.store.LoadChunk(id, data))
 	}
-	h.machine.Reload()
+	h.machine.ReloadState()
 	h.advanceTime(0)
 }
 
@@ -178,7 +179,7 @@ func (h *harness) verifyNoLeak() {
 	h.advanceTime(2 * reservation.MaxTimeoutSeconds * time.Second)
 	h.advanceIdleTime(0)
 	m := h.machine
-	if actual, expected := m.GetNextDeadline(), m.getTombstoneSweepTime(); actual != expected {
+	if actual, expected := m.getNextSweepTime(), m.getTombstoneSweepTime(); actual != expected {
 		h.Fatalf("deadline = %d, expected %d, that of the detached tombstones", actual, expected)
 	}
 	counts := []int{

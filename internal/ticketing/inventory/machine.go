@@ -11,7 +11,8 @@ package inventory
 import (
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/execution/session"
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
@@ -21,7 +22,7 @@ import (
 // maxSecond keeps every expiry time and retention deadline below expiryBlocked.
 const maxSecond = 1<<32 - 1<<26
 
-// Machine executes events. It implements executor.StateMachine. One goroutine uses it.
+// Machine executes events. It implements packlog.StateMachine. One goroutine uses it.
 type Machine struct {
 	state
 	capacityState
@@ -33,18 +34,19 @@ type Machine struct {
 	tableLimits, ceilings tableLimits
 	tableRejections       [lastTable + 1]tableRejection
 	fullTable             reservation.Table    // See rejectAsFull.
-	raiseOutcome          session.RaiseOutcome // See ExecuteLimitRaise.
+	raiseOutcome          packlog.RaiseOutcome // See ApplyLimitRaise.
 	work                  workMeter
 	retention             retention // See findRefreshedReservation.
 	undo                  undoLog
 
 	rulesVersion wire.RulesVersion // Of the current prepare.
 
-	timestamp  int64  // The prepare's timestamp in Unix nanoseconds.
-	now        uint32 // The prepare's timestamp in Unix seconds, rounded down.
-	nowCeiling uint32 // The same, rounded up.
-	hashSeed   uint64
-	sequence   uint32 // Result.Sequence of the current request.
+	timestamp      int64  // The prepare's timestamp in Unix nanoseconds.
+	now            uint32 // The prepare's timestamp in Unix seconds, rounded down.
+	nowCeiling     uint32 // The same, rounded up.
+	calendarOffset wire.CalendarOffset
+	hashSeed       uint64
+	sequence       uint32 // Result.Sequence of the current request.
 
 	// The sender of the current request.
 	channel      uint8
@@ -64,12 +66,32 @@ type Machine struct {
 	chain       []reservation.Event                 // The current linked chain, or nil.
 	chainIndex  int                                 // The index of the current event in chain.
 	prefetcher  prefetcher
-	changes     []Change
+	changes     []reservation.Event // See eventview.SetChangeFields. Expiry times are in logged time.
 	isRecording bool
 
 	filteredGroups [reservation.MaxClassifiedCapacity / groupSize]slotGroup // See findSelectedBlock.
 	orderTickets   [reservation.MaxReservationSeatCount]uint32              // See selectOrderTickets.
 	orderShows     [reservation.MaxReservationSeatCount]uint32              // See recordOrderIdentity.
+}
+
+var _ interface {
+	packlog.StateMachine
+	packlog.BatchCompiler
+	packlog.Prefetcher
+	packlog.ChangeRecorder
+	packlog.StateLister
+	packlog.TableReporter
+	packlog.KeyClassifier
+	packlog.SessionLimitRaiser
+	packlog.CalendarStepper
+	packlog.WeightHinter
+	packlog.Restorer
+} = (*Machine)(nil)
+
+// NewStateMachine is packlog.Application.NewStateMachine.
+func NewStateMachine(store *statestore.Store, limits packlog.Limits) (packlog.StateMachine, error) {
+	seatCount := Limits{MaxSeatCount: int(limits[config.SeatCountKey])}.ApplyDefaults().MaxSeatCount
+	return New(store, Limits{MaxSeatCount: seatCount, SeatCountCeiling: GetSeatCountCeiling(seatCount)}), nil
 }
 
 // New adds the inventory's arrays to store and returns an empty inventory.
@@ -88,17 +110,23 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	return m
 }
 
-// Reload discards derived state after the store was reset or loaded.
-func (m *Machine) Reload() {
+// ReloadState discards derived state after the store was reset or loaded.
+func (m *Machine) ReloadState() {
 	m.hashSeed = m.header.get(0).HashSeed
 	m.changes = m.changes[:0]
 	m.lastSection = 0 // In another state it may be a section of a deleted show.
 	m.loadLimits()
 }
 
-// BeginPrepare advances the time to timestamp, in Unix nanoseconds, which must not decrease.
+// BeginPrepare implements packlog.StateMachine.
+func (m *Machine) BeginPrepare(prepare packlog.PrepareInfo) {
+	m.calendarOffset = GetCalendarOffset(prepare)
+	m.AdvanceTime(prepare.Time.UnixNano(), wire.RulesVersion(prepare.LogRulesVersion))
+}
+
+// AdvanceTime advances the time to timestamp, in Unix nanoseconds, which must not decrease.
 // It frees a bounded number of expired holds and of records of deleted shows.
-func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.RulesVersion) {
+func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	m.rulesVersion = rulesVersion
 	timestamp = min(max(timestamp, 0), maxSecond*int64(time.Second))
 	m.now = uint32(timestamp / int64(time.Second))
@@ -106,7 +134,7 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.Rule
 	if m.header.get(0).HashSeed == 0 {
 		m.header.mutate(0).HashSeed = uint64(timestamp+1)*0x9e3779b97f4a7c15 | 1
 	}
-	m.Reload()
+	m.ReloadState()
 	if m.hasRule(ruleTableLimits) && m.capacity.get(0).HasSeatCounts == 0 {
 		m.countSeats()
 	}
@@ -135,9 +163,15 @@ func (m *Machine) BeginPrepare(_ uint64, timestamp int64, rulesVersion wire.Rule
 	m.tombstones.prefault(false)
 }
 
-// GetNextDeadline returns the time, in Unix nanoseconds, from which BeginPrepare may have
+// GetNextDeadline implements packlog.StateMachine.
+func (m *Machine) GetNextDeadline() (time.Time, bool) {
+	deadline := m.getNextSweepTime()
+	return time.Unix(0, deadline), deadline != 0
+}
+
+// getNextSweepTime returns the time, in Unix nanoseconds, from which BeginPrepare may have
 // records to free, or 0 if there is none. It is in the past while the sweep lags.
-func (m *Machine) GetNextDeadline() int64 {
+func (m *Machine) getNextSweepTime() int64 {
 	if m.isReclamationDue() || m.timeGaps.get(0).NextTicket != 0 {
 		return 1
 	}
@@ -146,6 +180,16 @@ func (m *Machine) GetNextDeadline() int64 {
 		return max(expiryTime, sweepTime)
 	}
 	return min(expiryTime, sweepTime)
+}
+
+// ApplyBatch implements packlog.StateMachine. It is Execute in the sender's channel, with results in calendar time.
+func (m *Machine) ApplyBatch(batch packlog.Batch, results []byte) {
+	m.channel = batch.Channel
+	m.Execute(batch.Events, results, batch.IsPrivileged)
+	m.channel = 0
+	if m.calendarOffset != 0 {
+		m.convertResultTimes(results)
+	}
 }
 
 // Execute applies the commands that CompileBatch made of one request, and overwrites one result for each
@@ -253,7 +297,8 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 	default:
 		result.Status = m.executeAdministration(event)
 		if result.Status == reservation.StatusOK && m.isRecording {
-			m.changes = append(m.changes, Change{Event: *event})
+			m.changes = append(m.changes, *event)
+			eventview.SetChangeFields(&m.changes[len(m.changes)-1], 0, 0)
 		}
 	}
 	m.describeFullTable(result)

@@ -32,14 +32,14 @@ func TestMassExpiryIsFreeAtOnceAndSweptInSteps(t *testing.T) {
 			}
 			h.expectOK(newHold(lastSeats, makeID(index)))
 		}
-		if deadline := time.Duration(h.machine.GetNextDeadline()); deadline != h.now+time.Minute {
+		if deadline := time.Duration(h.machine.getNextSweepTime()); deadline != h.now+time.Minute {
 			t.Fatalf("deadline = %v, expected %v", deadline, h.now+time.Minute)
 		}
 		h.advanceTime(0)
 		h.advanceTime(time.Minute)
 		h.expectCounts(section, holdCount, 0, 0)
 		h.expectOK(reservation.NewHold(lastSeats, reservation.ID{0: 1, 15: 1}, makeID(holdCount-2), 60))
-		for h.machine.GetNextDeadline() <= int64(h.now) {
+		for h.machine.getNextSweepTime() <= int64(h.now) {
 			if changeCount := len(h.machine.GetChanges()); changeCount > budget+2*deadlineFanOut {
 				t.Fatalf("one prepare made %d changes with a budget of %d", changeCount, budget)
 			}

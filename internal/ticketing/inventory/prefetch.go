@@ -41,9 +41,9 @@ func toBit(condition bool) uint32 {
 	return 0
 }
 
-// Prefetch loads the state for the commands of the next requests into the CPU cache. Some dozens of
+// PrefetchBatches loads the state for the commands of the next requests into the CPU cache. Some dozens of
 // requests per call are best. It changes no state and keeps no reference to commands.
-func (m *Machine) Prefetch(commands []byte) {
+func (m *Machine) PrefetchBatches(commands []byte) {
 	for len(commands) > 0 {
 		header := viewCommandHeader(commands)
 		if header.operation == 0 {

@@ -158,7 +158,7 @@ func replayFrozenTraffic(t *testing.T, seed uint64, rulesVersion wire.RulesVersi
 	events := g.generateSetup()
 	for op := range uint64(600) {
 		now += time.Duration(g.drawBelow(4)/2*g.drawBelow(8)) * time.Second / 4
-		machine.BeginPrepare(op, int64(now), rulesVersion)
+		machine.AdvanceTime(int64(now), rulesVersion)
 		for range 1 + g.drawBelow(8) {
 			results := make([]reservation.Result, len(events))
 			commands := machine.CompileBatch(nil, eventview.ViewEventBytes(events))

@@ -312,7 +312,7 @@ func (h *harness) beginVersion0Prepare(duration time.Duration) {
 	h.applyChanges()
 	h.reference = nil
 	h.now += duration
-	h.machine.BeginPrepare(0, int64(h.now), wire.RulesVersion0)
+	h.machine.AdvanceTime(int64(h.now), wire.RulesVersion0)
 }
 
 func TestPurchaseOfRulesVersion0IsRepeatedAndCounted(t *testing.T) {

@@ -1,29 +1,29 @@
 package inventory
 
 import (
-	"github.com/palomar-seats/packlog/internal/execution/session"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
 // The executor owns the limits of the session tables. This file translates the event that raises one.
 
-var sessionLimits = map[reservation.Table]session.Limit{
-	reservation.TableSessions:            session.LimitSessionCount,
-	reservation.TableReplyCacheBytes:     session.LimitReplyCacheBytes,
-	reservation.TableIdempotencyKeyBytes: session.LimitKeyTableBytes,
+var sessionLimits = map[reservation.Table]packlog.SessionLimit{
+	reservation.TableSessions:            packlog.LimitSessionCount,
+	reservation.TableReplyCacheBytes:     packlog.LimitReplyCacheBytes,
+	reservation.TableIdempotencyKeyBytes: packlog.LimitKeyTableBytes,
 }
 
-var raiseStatuses = map[session.RaiseOutcome]reservation.Status{
+var raiseStatuses = map[packlog.RaiseOutcome]reservation.Status{
 	0:                       reservation.StatusInvalidValue, // The event is not alone in a session's request.
-	session.RaiseApplied:    reservation.StatusOK,
-	session.RaiseRepeated:   reservation.StatusRepeated,
-	session.RaiseOutOfRange: reservation.StatusLimitOutOfRange,
+	packlog.RaiseApplied:    reservation.StatusOK,
+	packlog.RaiseRepeated:   reservation.StatusRepeated,
+	packlog.RaiseOutOfRange: reservation.StatusLimitOutOfRange,
 }
 
 // ParseLimitRaise returns the limit of a session table and its new value if eventBytes is one valid event
 // that raises it, and otherwise 0. It reads no state.
-func (*Machine) ParseLimitRaise(eventBytes []byte) (session.Limit, uint64) {
+func (*Machine) ParseLimitRaise(eventBytes []byte) (packlog.SessionLimit, uint64) {
 	events := eventview.ViewEvents(eventBytes)
 	if len(events) != 1 || events[0].Operation != reservation.OperationRaiseLimit {
 		return 0, 0
@@ -35,9 +35,9 @@ func (*Machine) ParseLimitRaise(eventBytes []byte) (session.Limit, uint64) {
 	return sessionLimits[table], value
 }
 
-// ExecuteLimitRaise is Execute for a privileged request that ParseLimitRaise has accepted.
-func (m *Machine) ExecuteLimitRaise(commands, resultBytes []byte, outcome session.RaiseOutcome) {
+// ApplyLimitRaise is Execute for a privileged request that ParseLimitRaise has accepted.
+func (m *Machine) ApplyLimitRaise(batch packlog.Batch, resultBytes []byte, outcome packlog.RaiseOutcome) {
 	m.raiseOutcome = outcome
-	m.Execute(commands, resultBytes, true)
+	m.Execute(batch.Events, resultBytes, true)
 	m.raiseOutcome = 0
 }

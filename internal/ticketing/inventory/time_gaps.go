@@ -2,8 +2,9 @@ package inventory
 
 import (
 	"math"
+	"time"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/statestore"
 )
@@ -50,10 +51,10 @@ func newTimeGapTable(store *statestore.Store, undo *undoLog) table[timeGapList] 
 func (m *Machine) HasUnsettledGap() bool { return m.timeGaps.get(0).Count != 0 }
 
 // ApplyCalendarStep follows BeginPrepare for a prepare with a step.
-func (m *Machine) ApplyCalendarStep(step wire.CalendarStep) {
+func (m *Machine) ApplyCalendarStep(step packlog.CalendarStep) {
 	m.settleTickets(m.header.get(0).TicketEnd)
 	list := m.timeGaps.mutate(0)
-	if step.Cause == wire.StepUncountedGap {
+	if !step.IsCorrection {
 		gap := timeGap{LastHoldStart: m.nowCeiling}
 		if list.Count == maxTimeGapCount {
 			gap.Seconds = unknownGapSeconds
@@ -65,7 +66,7 @@ func (m *Machine) ApplyCalendarStep(step wire.CalendarStep) {
 		list.NextTicket = 1
 	}
 	for index := range list.Count {
-		list.Gaps[index].Seconds += int64(step.Seconds)
+		list.Gaps[index].Seconds += int64(step.Size / time.Second)
 	}
 	m.advanceTimeGaps()
 }

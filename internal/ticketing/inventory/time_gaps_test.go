@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -13,7 +14,8 @@ const secondsPerYear = 365 * 24 * 60 * 60
 // stepCalendar starts a new prepare with a step.
 func (h *harness) stepCalendar(cause wire.StepCause, seconds int64) {
 	h.advanceTime(0)
-	h.machine.ApplyCalendarStep(wire.CalendarStep{Cause: cause, Seconds: wire.CalendarOffset(seconds)})
+	size := time.Duration(seconds) * time.Second
+	h.machine.ApplyCalendarStep(packlog.CalendarStep{Size: size, IsCorrection: cause == wire.StepCorrection})
 	if h.reference != nil && cause == wire.StepUncountedGap {
 		h.reference.ApplyUncountedGap(seconds)
 	} else if h.reference != nil {
@@ -113,7 +115,7 @@ func TestSettlementOfManyHoldsTakesSeveralPrepares(t *testing.T) {
 	h.stepCalendar(wire.StepCorrection, 0)
 	for freeCount := uint32(settlementBatchSize); freeCount < seatCount; freeCount += settlementBatchSize {
 		h.expectCounts(seatedSection, freeCount, seatCount-freeCount, 0)
-		if deadline := h.machine.GetNextDeadline(); deadline == 0 || deadline > int64(h.now) {
+		if deadline := h.machine.getNextSweepTime(); deadline == 0 || deadline > int64(h.now) {
 			t.Fatalf("the next deadline is %d during the settlement, expected a time before %d", deadline, h.now)
 		}
 		h.advanceTime(0)

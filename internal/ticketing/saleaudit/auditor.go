@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
@@ -77,11 +78,14 @@ func New(machine *inventory.Machine) *Auditor {
 // BeginPrepare has the arguments of inventory.Machine.BeginPrepare.
 func (a *Auditor) BeginPrepare(op uint64, timestamp int64, rulesVersion wire.RulesVersion) {
 	a.nowSeconds = uint32(timestamp / int64(time.Second))
-	a.machine.BeginPrepare(op, timestamp, rulesVersion)
+	a.machine.AdvanceTime(timestamp, rulesVersion)
 }
 
-// ApplyCalendarStep has the argument of inventory.Machine.ApplyCalendarStep.
-func (a *Auditor) ApplyCalendarStep(step wire.CalendarStep) { a.machine.ApplyCalendarStep(step) }
+// ApplyCalendarStep follows BeginPrepare for a prepare with a step.
+func (a *Auditor) ApplyCalendarStep(step wire.CalendarStep) {
+	size := time.Duration(step.Seconds) * time.Second
+	a.machine.ApplyCalendarStep(packlog.CalendarStep{Size: size, IsCorrection: step.Cause == wire.StepCorrection})
+}
 
 // SetChannel sets the sales channel of the following unprivileged requests.
 func (a *Auditor) SetChannel(channel uint8) { a.channel = channel }
@@ -110,7 +114,7 @@ func (a *Auditor) executeEvents(isPrivileged bool, events ...reservation.Event) 
 	if isPrivileged {
 		a.machine.Execute(a.commands, eventview.ViewResultBytes(results), true)
 	} else {
-		a.machine.ExecuteInChannel(a.commands, eventview.ViewResultBytes(results), a.channel)
+		a.machine.ApplyBatch(packlog.Batch{Events: a.commands, Channel: a.channel}, eventview.ViewResultBytes(results))
 	}
 	return results
 }

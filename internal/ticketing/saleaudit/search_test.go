@@ -145,9 +145,9 @@ type execution struct {
 func (s *search) replayHistory(history []*step) (hasEffect, isViolation bool) {
 	s.historyCount++
 	s.store.Reset()
-	s.machine.Reload()
+	s.machine.ReloadState()
 	e := execution{New(s.machine), s.initialRules, 1_800_000_000 * time.Second, map[ticketKey]*step{}, map[*step]bool{}}
-	s.machine.BeginPrepare(0, int64(e.now), e.rulesVersion)
+	s.machine.AdvanceTime(int64(e.now), e.rulesVersion)
 	for show := range uint32(showCount) {
 		e.auditor.executeEvents(true, reservation.NewCreateShow(show, 0),
 			reservation.NewCreateSection(show, seatedSection, 4), reservation.NewCreatePool(show, poolSection, 4))
@@ -168,7 +168,7 @@ func (s *search) executeStep(e *execution, current *step, timeoutSeconds uint32)
 	case expiryStep:
 		e.now += time.Minute
 	}
-	s.machine.BeginPrepare(0, int64(e.now), e.rulesVersion)
+	s.machine.AdvanceTime(int64(e.now), e.rulesVersion)
 	events := slices.Clone(current.events)
 	for index := range events {
 		events[index].TimeoutSeconds = timeoutSeconds

@@ -44,7 +44,7 @@ func newLocalInventoryWithRules(t *testing.T, rulesVersion wire.RulesVersion) *l
 	local := &localInventory{t: t,
 		machine: inventory.New((*statestore.Store)(store), inventory.Limits{MaxSeatCount: 1 << 16})}
 	local.Operations = client.NewOperations(local)
-	local.machine.BeginPrepare(1, 1, rulesVersion)
+	local.machine.AdvanceTime(1, rulesVersion)
 	return local
 }
 

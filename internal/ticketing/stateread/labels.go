@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
@@ -14,11 +14,11 @@ type SeatAddress [3]uint32
 // LabelsPerSeat is the number of Answer.Labels for each of Query.Seats: its section, row and seat.
 const LabelsPerSeat = 3
 
-func readLabels(ctx context.Context, state State, query Query, answer *Answer) error {
+func readLabels(ctx context.Context, state replicaState, query Query, answer *Answer) error {
 	answer.Labels = make([]string, 0, LabelsPerSeat*len(query.Seats))
 	for seats := query.Seats; len(seats) > 0; {
 		var step []SeatAddress
-		err := state.ReadState(ctx, func(machine *inventory.Machine, head wire.PrepareHeader) {
+		err := state.readInventory(ctx, func(machine *inventory.Machine, head packlog.PrepareInfo) {
 			if query.acceptsState(machine, head) {
 				step = seats[:min(len(seats), layoutStepSeatCount)]
 			}

@@ -4,11 +4,12 @@ package stateread
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -47,7 +48,7 @@ type Query struct {
 	Sequence *uint32 `json:"sequence,omitempty"`
 }
 
-func (q *Query) acceptsState(machine *inventory.Machine, head wire.PrepareHeader) bool {
+func (q *Query) acceptsState(machine *inventory.Machine, head packlog.PrepareInfo) bool {
 	return head.Op >= q.MinOp && (q.Sequence == nil || machine.HasExecuted(*q.Sequence))
 }
 
@@ -63,40 +64,50 @@ type Answer struct {
 // Source answers queries. It is safe for concurrent use.
 type Source func(context.Context, Query) (Answer, error)
 
-// State is the state of one replica.
-type State interface {
-	// ReadState calls read between two prepares. It returns no error only if that state is recent and committed.
-	ReadState(ctx context.Context, read func(*inventory.Machine, wire.PrepareHeader)) error
-	GetHistoryID() wire.HistoryID
-}
-
-// NewSource returns the source that reads state.
-func NewSource(state State) Source {
-	return func(ctx context.Context, query Query) (Answer, error) {
-		answer := &Answer{Status: reservation.StatusOK}
-		var err error
-		switch query.Kind {
-		case KindSeatMap, KindSectionCounts:
-			err = readSeatMap(ctx, state, query, answer)
-		case KindLayout:
-			err = readLayout(ctx, state, query, answer)
-		case KindReservations:
-			err = readPage(ctx, state, query, answer)
-		case KindLabels:
-			err = readLabels(ctx, state, query, answer)
-		default:
-			err = fmt.Errorf("query kind %q is unknown", query.Kind)
-		}
-		if err != nil {
-			return Answer{}, err // A cancelled read may still write to answer.
-		}
-		return *answer, nil
+// NewRemoteSource returns the source that calls queryState, which is packlog.Node.QueryState.
+func NewRemoteSource(queryState func(context.Context, packlog.StateQuery, any) error) Source {
+	return func(ctx context.Context, query Query) (answer Answer, err error) {
+		// A second replica can then answer before the HTTP API's cached map is too old to serve.
+		isShort := query.Kind == KindSeatMap || query.Kind == KindSectionCounts
+		err = queryState(ctx, packlog.StateQuery{Body: query, IsShort: isShort}, &answer)
+		return answer, err
 	}
 }
 
-func readSeatMap(ctx context.Context, state State, query Query, answer *Answer) error {
+// replicaState is the state of one replica.
+type replicaState struct{ packlog.StateReader }
+
+func (s replicaState) readInventory(ctx context.Context, read func(*inventory.Machine, packlog.PrepareInfo)) error {
+	return s.ReadState(ctx, func(machine packlog.StateMachine, head packlog.PrepareInfo) {
+		read(machine.(*inventory.Machine), head)
+	})
+}
+
+var readersByKind = map[Kind]func(context.Context, replicaState, Query, *Answer) error{
+	KindSeatMap: readSeatMap, KindSectionCounts: readSeatMap, KindLayout: readLayout, KindReservations: readPage,
+	KindLabels: readLabels,
+}
+
+// AnswerQuery is packlog.Application.AnswerQuery. It takes a Query and returns an *Answer.
+func AnswerQuery(ctx context.Context, state packlog.StateReader, queryText json.RawMessage) (any, error) {
+	var query Query
+	if err := json.Unmarshal(queryText, &query); err != nil {
+		return nil, fmt.Errorf("invalid query: %w", err)
+	}
+	read, exists := readersByKind[query.Kind]
+	if !exists {
+		return nil, fmt.Errorf("query kind %q is unknown", query.Kind)
+	}
+	answer := &Answer{Status: reservation.StatusOK}
+	if err := read(ctx, replicaState{state}, query, answer); err != nil {
+		return nil, err // A cancelled read may still write to answer.
+	}
+	return answer, nil
+}
+
+func readSeatMap(ctx context.Context, state replicaState, query Query, answer *Answer) error {
 	historyID := state.GetHistoryID()
-	return state.ReadState(ctx, func(machine *inventory.Machine, head wire.PrepareHeader) {
+	return state.readInventory(ctx, func(machine *inventory.Machine, head packlog.PrepareInfo) {
 		if query.Kind == KindSectionCounts {
 			answer.SeatMap, answer.Status = machine.ReadSectionCounts(query.Show)
 		} else {
@@ -108,7 +119,7 @@ func readSeatMap(ctx context.Context, state State, query Query, answer *Answer) 
 	})
 }
 
-func readLayout(ctx context.Context, state State, query Query, answer *Answer) error {
+func readLayout(ctx context.Context, state replicaState, query Query, answer *Answer) error {
 	if err := readSeatMap(ctx, state, query, answer); err != nil || answer.SeatMap == nil {
 		return err
 	}
@@ -121,7 +132,7 @@ func readLayout(ctx context.Context, state State, query Query, answer *Answer) e
 	answer.SeatMap, answer.Layout = nil, &reservation.Layout{Show: query.Show, Sections: sections}
 	cursor := layoutCursor{show: query.Show, remaining: sections}
 	for len(cursor.remaining) > 0 && answer.Status == reservation.StatusOK {
-		err := state.ReadState(ctx, func(machine *inventory.Machine, _ wire.PrepareHeader) {
+		err := state.readInventory(ctx, func(machine *inventory.Machine, _ packlog.PrepareInfo) {
 			answer.Status = cursor.readStep(machine)
 		})
 		if err != nil {
@@ -158,15 +169,15 @@ func (c *layoutCursor) readStep(machine *inventory.Machine) reservation.Status {
 	return reservation.StatusOK
 }
 
-func readPage(ctx context.Context, state State, query Query, answer *Answer) error {
+func readPage(ctx context.Context, state replicaState, query Query, answer *Answer) error {
 	answer.Page = &reservation.Page{Reservations: []reservation.ListedReservation{}}
 	for deadline, ticketCount := time.Now().Add(maxScanDuration), 0; ; {
 		var found []reservation.ListedReservation
 		var isCurrent, isAtEnd bool
-		err := state.ReadState(ctx, func(machine *inventory.Machine, head wire.PrepareHeader) {
+		err := state.readInventory(ctx, func(machine *inventory.Machine, head packlog.PrepareInfo) {
 			isCurrent = query.acceptsState(machine, head)
 			if isCurrent {
-				found, isAtEnd = machine.AdvanceScan(&query.Scan, head.CalendarOffset)
+				found, isAtEnd = machine.AdvanceScan(&query.Scan, inventory.GetCalendarOffset(head))
 			}
 		})
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
@@ -15,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -75,6 +77,7 @@ func (r *Replica) Restart() {
 		require.NoError(r.t, opened.WriteMetadata(metadata))
 	}
 	r.Source = &replay.Source{ClusterID: identity.ClusterID, Limits: r.Cluster.Limits, Storage: opened,
+		Application: &packlog.Application{Name: wire.DefaultApplication, NewStateMachine: inventory.NewStateMachine},
 		GetCommittedRange: func() (uint64, uint64, error) {
 			return opened.Log.GetOldestOp(), opened.Log.GetHead().Op, nil
 		}}

@@ -1,4 +1,4 @@
-package httpapi
+package httpserver
 
 import (
 	"context"
@@ -11,11 +11,11 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 )
 
-// checkRequestAge refuses a write whose timeout passed before the node read it.
-func (h *handler) checkRequestAge(ctx context.Context) error {
-	if age := getRequestAge(ctx); age > h.options.RequestTimeout {
+// CheckRequestAge refuses a write whose timeout passed before the node read it.
+func CheckRequestAge(ctx context.Context, timeout time.Duration) error {
+	if age := getRequestAge(ctx); age > timeout {
 		return httpjson.NewError(http.StatusGatewayTimeout, "timeout",
-			"the request arrived %v ago, which exceeds the timeout of %v", age, h.options.RequestTimeout)
+			"the request arrived %v ago, which exceeds the timeout of %v", age, timeout)
 	}
 	return nil
 }

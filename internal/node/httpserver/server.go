@@ -1,4 +1,5 @@
-package httpapi
+// Package httpserver serves an application's HTTP API on a node, and implements packlog.Node for its routes.
+package httpserver
 
 import (
 	"context"
@@ -8,17 +9,30 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/node/credentials"
 )
 
 const (
+	// DefaultRequestTimeout bounds the wait of a request for the cluster.
+	DefaultRequestTimeout = 10 * time.Second
 	// readHeaderTimeout also bounds the TLS handshake and the wait for a connection's first request.
 	readHeaderTimeout = 5 * time.Second
-	// transferTimeout bounds reading a request, and separately writing a response.
-	transferTimeout = 15 * time.Second
+	// TransferTimeout bounds reading a request, and separately writing a response.
+	TransferTimeout = 15 * time.Second
 	idleTimeout     = 2 * time.Minute
 	maxHeaderSize   = 16 << 10
 	shutdownTimeout = time.Second
 )
+
+// Options configures StartServer.
+type Options struct {
+	Handler http.Handler
+	// Credentials is nil in a cluster without TLS.
+	Credentials *credentials.Node
+	// HostName is the parameter of RestrictHost.
+	HostName string
+}
 
 // Server serves the API on one listener.
 type Server struct {
@@ -36,10 +50,10 @@ func StartServer(listener net.Listener, options Options, budget ConnectionBudget
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	s := &Server{done: make(chan struct{}), server: &http.Server{
-		Handler:           answerRefusedConnections(RestrictHost(NewHandler(options), options.HostName)),
+		Handler:           answerRefusedConnections(RestrictHost(options.Handler, options.HostName)),
 		Protocols:         &protocols,
-		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: transferTimeout, IdleTimeout: idleTimeout,
-		WriteTimeout:   2*transferTimeout + options.RequestTimeout,
+		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: TransferTimeout, IdleTimeout: idleTimeout,
+		WriteTimeout:   2*TransferTimeout + DefaultRequestTimeout,
 		MaxHeaderBytes: maxHeaderSize,
 		// Callers provoke these messages, for example with a failed handshake.
 		ErrorLog:    slog.NewLogLogger(logger.Handler(), slog.LevelDebug),

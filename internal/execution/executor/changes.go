@@ -1,0 +1,67 @@
+package executor
+
+import (
+	"fmt"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+)
+
+// Changes holds one prepare's part of the change feed.
+type Changes struct {
+	// Records has packlog.EventSize bytes per change.
+	Records []byte
+	// Results has packlog.ResultSize bytes per change, and is empty for a packlog.ChangeRecorder.
+	Results []byte
+}
+
+// GetCount returns the number of changes.
+func (c *Changes) GetCount() int { return len(c.Records) / packlog.EventSize }
+
+func (c *Changes) truncate() { c.Records, c.Results = c.Records[:0], c.Results[:0] }
+
+// SetChangeRecording starts or stops the recording of changes. It belongs to the Apply stage.
+func (e *Executor) SetChangeRecording(isRecording bool) {
+	if e.machine.recorder != nil {
+		e.machine.recorder.SetChangeRecording(isRecording)
+	} else {
+		e.isRecordingEvents = isRecording
+	}
+}
+
+// SwapChanges returns the changes of the last prepare, and reuses the memory of spare, which is zero or an earlier
+// result. It belongs to the Apply stage.
+func (e *Executor) SwapChanges(spare Changes) (changes Changes) {
+	if e.machine.recorder != nil {
+		records := e.machine.recorder.SwapChanges(spare.Records)
+		if len(records)%packlog.EventSize != 0 {
+			panic(fmt.Sprintf("SwapChanges of %T returned %d bytes, expected a multiple of %d",
+				e.machine.StateMachine, len(records), packlog.EventSize))
+		}
+		return Changes{Records: records}
+	}
+	spare.truncate()
+	changes, e.changes = e.changes, spare
+	return changes
+}
+
+// CanListState reports whether the state machine is a packlog.StateLister.
+func (e *Executor) CanListState() bool {
+	_, isLister := e.machine.StateMachine.(packlog.StateLister)
+	return isLister
+}
+
+// recordEvents records batch if it was applied and is no query. events starts with those of batch, and the result
+// with those of the next one.
+func (e *Executor) recordEvents(batch *decodedBatch, events, results []byte) []byte {
+	if batch.kind == multibatch.KindOpenSession {
+		return events
+	}
+	size := int(batch.eventCount) * packlog.EventSize
+	isRequest := batch.kind == multibatch.KindRequest || batch.kind == multibatch.KindKeyedRequest
+	if isRequest && batch.status == multibatch.StatusApplied {
+		e.changes.Records = append(e.changes.Records, events[:size]...)
+		e.changes.Results = append(e.changes.Results, results...)
+	}
+	return events[size:]
+}

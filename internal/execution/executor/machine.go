@@ -1,0 +1,77 @@
+package executor
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// machine is a state machine with its optional interfaces. Each but classifier is nil if it is not implemented.
+type machine struct {
+	packlog.StateMachine
+	compiler      packlog.BatchCompiler
+	prefetcher    packlog.Prefetcher
+	classifier    packlog.KeyClassifier
+	raiser        packlog.SessionLimitRaiser
+	stepper       packlog.CalendarStepper
+	recorder      packlog.ChangeRecorder
+	tableReporter packlog.TableReporter
+	hinter        packlog.WeightHinter
+}
+
+func newMachine(stateMachine packlog.StateMachine) machine {
+	m := machine{StateMachine: stateMachine, classifier: defaultClassifier{}}
+	m.compiler, _ = stateMachine.(packlog.BatchCompiler)
+	m.prefetcher, _ = stateMachine.(packlog.Prefetcher)
+	m.raiser, _ = stateMachine.(packlog.SessionLimitRaiser)
+	m.stepper, _ = stateMachine.(packlog.CalendarStepper)
+	m.recorder, _ = stateMachine.(packlog.ChangeRecorder)
+	m.tableReporter, _ = stateMachine.(packlog.TableReporter)
+	m.hinter, _ = stateMachine.(packlog.WeightHinter)
+	if classifier, exists := stateMachine.(packlog.KeyClassifier); exists {
+		m.classifier = classifier
+	}
+	return m
+}
+
+// defaultClassifier assumes that every keyed request has an effect.
+type defaultClassifier struct{}
+
+func (defaultClassifier) ClassifyBatch(packlog.Batch) packlog.KeyClass { return packlog.KeyClassLow }
+func (defaultClassifier) HasSuccess([]byte) bool                       { return true }
+
+// DescribePrepare returns what a state machine learns of a prepare.
+func DescribePrepare(header *wire.PrepareHeader) packlog.PrepareInfo {
+	return packlog.PrepareInfo{
+		Op:              header.Op,
+		Time:            time.Unix(0, header.Timestamp).UTC(),
+		CalendarOffset:  time.Duration(header.CalendarOffset) * time.Second,
+		RulesVersion:    header.RulesVersion.GetApplicationPart(),
+		LogRulesVersion: uint8(header.RulesVersion.GetLogPart()),
+	}
+}
+
+func (m *machine) applyCalendarStep(step wire.CalendarStep) {
+	if step.Cause != 0 && m.stepper != nil {
+		size := time.Duration(step.Seconds) * time.Second
+		m.stepper.ApplyCalendarStep(packlog.CalendarStep{Size: size, IsCorrection: step.Cause == wire.StepCorrection})
+	}
+}
+
+// getDeadlineNanoseconds returns GetNextDeadline in Unix nanoseconds, or 0 if there is none.
+func (m *machine) getDeadlineNanoseconds() int64 {
+	deadline, exists := m.GetNextDeadline()
+	if !exists {
+		return 0
+	}
+	return max(int64(deadline.Sub(time.Unix(0, 0))), 1) // Sub saturates, unlike UnixNano.
+}
+
+// annotatePanic is deferred. It adds op to a panic, whose stack trace it keeps.
+func (m *machine) annotatePanic(op uint64) {
+	if cause := recover(); cause != nil {
+		panic(fmt.Errorf("state machine %T panicked at op %d: %v", m.StateMachine, op, cause))
+	}
+}

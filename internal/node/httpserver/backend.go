@@ -1,0 +1,65 @@
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/logclient"
+)
+
+// Backend is the gateway: it packs a batch together with those of all other clients.
+type Backend interface {
+	// Submit calls complete exactly once, with the committed reply or an error. Only an error that
+	// wraps gateway.ErrNotAccepted proves that the batch is not applied. The backend gives a batch of
+	// multibatch.KindRequest its session and sequence, and so verifies the checksum of its reply.
+	Submit(batch multibatch.Batch, complete func(multibatch.Reply, error))
+}
+
+func awaitReply(ctx context.Context, backend Backend, batch multibatch.Batch) (multibatch.Reply, error) {
+	type completion struct {
+		reply multibatch.Reply
+		err   error
+	}
+	completions := make(chan completion, 1)
+	backend.Submit(batch, func(reply multibatch.Reply, err error) { completions <- completion{reply, err} })
+	select {
+	case result := <-completions:
+		return result.reply, result.err
+	case <-ctx.Done():
+		return multibatch.Reply{}, ctx.Err()
+	}
+}
+
+// SubmitBatch returns the verified results of batch or a *logclient.RequestError.
+func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) ([]byte, error) {
+	reply, err := awaitReply(ctx, backend, batch)
+	switch {
+	case err != nil:
+	case reply.Status == multibatch.StatusConflict && batch.Kind == multibatch.KindKeyedRequest:
+		err = packlog.ErrKeyConflict
+	case reply.Status == multibatch.StatusTableFull, reply.Status == multibatch.StatusUnrecorded:
+		err = errors.New("the cluster has reached limits.idempotency_key_bytes and takes this write only without a key")
+	case !reply.Status.HasResults():
+		err = fmt.Errorf("the cluster answered with status %v", reply.Status)
+	case !isReplyValid(&batch, &reply):
+		err = logclient.ErrInvalidReply
+	default:
+		return reply.Results, nil
+	}
+	// A full table is no proof: it describes one logged copy, and the gateway may have resent the pack.
+	isNotApplied := batch.Kind == multibatch.KindQuery || errors.Is(err, gateway.ErrNotAccepted) ||
+		errors.Is(err, packlog.ErrKeyConflict)
+	return nil, &logclient.RequestError{IsOutcomeUnknown: !isNotApplied, Cause: err}
+}
+
+func isReplyValid(batch *multibatch.Batch, reply *multibatch.Reply) bool {
+	if len(reply.Results) != batch.GetEventCount()*multibatch.ResultSize {
+		return false
+	}
+	return batch.Kind == multibatch.KindRequest ||
+		reply.Checksum == multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence, batch.Events, reply.Results)
+}

@@ -1,0 +1,89 @@
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/logclient"
+)
+
+// Replicas is the part of packlog.Node that calls the admin addresses of the replicas.
+type Replicas interface {
+	QueryState(ctx context.Context, query packlog.StateQuery, answer any) error
+	GetFeedEndpoints() packlog.FeedEndpoints
+}
+
+// Node implements packlog.Node.
+type Node struct {
+	Replicas
+	Backend Backend
+	// Credentials authenticates bearer tokens. If it is nil, every caller is an admin.
+	Credentials *credentials.Node
+}
+
+// Authenticate implements packlog.Node.
+func (n *Node) Authenticate(request *http.Request) (packlog.Caller, error) {
+	principal, err := n.Credentials.Authenticate([]byte(GetBearerToken(request)))
+	if err != nil {
+		return packlog.Caller{}, httpjson.NewError(http.StatusUnauthorized, "unauthenticated",
+			"the bearer token in the Authorization header is missing, unknown or revoked")
+	}
+	role := principal.Role
+	return packlog.Caller{
+		Name: principal.Name, Role: role.String(), IsPrivileged: role.IsPrivileged(), Channel: principal.Channel,
+		CanSubmit: role.CanSendRequests(), CanQuery: role.CanLookUp(), CanReadLog: role.CanReadLog(),
+	}, nil
+}
+
+// Submit implements packlog.Node.
+func (n *Node) Submit(ctx context.Context, request packlog.Request) ([]byte, error) {
+	batch, err := buildBatch(&request)
+	if err != nil {
+		return nil, err
+	}
+	if err := CheckRequestAge(ctx, DefaultRequestTimeout); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, DefaultRequestTimeout)
+	defer cancel()
+	results, err := SubmitBatch(ctx, n.Backend, batch)
+	if failure, isFailure := errors.AsType[*logclient.RequestError](err); isFailure && failure.IsOutcomeUnknown {
+		return nil, fmt.Errorf("%w: %w", packlog.ErrOutcomeUnknown, failure.Cause)
+	}
+	return results, err
+}
+
+func buildBatch(request *packlog.Request) (batch multibatch.Batch, err error) {
+	caller, size := &request.Caller, len(request.Events)
+	switch {
+	case size == 0 || size%packlog.EventSize != 0 || size > packlog.MaxEventCount*packlog.EventSize:
+		return batch, httpjson.NewInputError("the request has %d bytes, expected 1 to %d events of %d bytes",
+			size, packlog.MaxEventCount, packlog.EventSize)
+	case request.IsQuery && caller.CanQuery:
+		batch = multibatch.Batch{Kind: multibatch.KindQuery, Events: request.Events}
+	case request.IsQuery || !caller.CanSubmit:
+		return batch, fmt.Errorf("%w: credential %q has role %q", packlog.ErrForbidden, caller.Name, caller.Role)
+	case request.IdempotencyKey != "":
+		batch = multibatch.NewKeyedBatch(caller.Name, request.IdempotencyKey, request.Events)
+	default:
+		batch = multibatch.Batch{Kind: multibatch.KindRequest, Events: request.Events}
+	}
+	batch.Channel, batch.Privileged = caller.Channel, caller.IsPrivileged
+	return batch, nil
+}
+
+// GetBearerToken returns the token in the Authorization header, or "".
+func GetBearerToken(request *http.Request) string {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return token
+}

@@ -1,0 +1,26 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
+	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
+)
+
+// NewNodeHandler is packlog.Application.NewHTTPHandler.
+func NewNodeHandler(node packlog.Node) http.Handler {
+	subscribe := func(ctx context.Context, settings client.SubscribeConfig) (*client.Subscription, error) {
+		feed := node.GetFeedEndpoints()
+		settings.ClusterID, settings.TLSConfig = feed.ClusterID, feed.TLSConfig
+		settings.AdminAddresses = feed.AdminAddresses
+		return client.Subscribe(ctx, settings)
+	}
+	parts := node.(*httpserver.Node)
+	return NewHandler(Options{
+		Backend: parts.Backend, Credentials: parts.Credentials,
+		ReadState: stateread.NewRemoteSource(node.QueryState), Subscribe: subscribe,
+	})
+}

@@ -1,0 +1,25 @@
+package inventory
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/palomar-seats/packlog"
+)
+
+// PausedShowsFileName is the file in each restored directory that lists the shows which the restore has paused.
+const PausedShowsFileName = "paused-shows.txt"
+
+// FinishRestore implements packlog.Restorer. It pauses every open sale, because the sales after the backup are lost.
+func (m *Machine) FinishRestore() packlog.RestoreReport {
+	var showIDs []string
+	for _, id := range m.PauseOpenSales() {
+		showIDs = append(showIDs, fmt.Sprint(id))
+	}
+	message, list := fmt.Sprintf("Paused sales: %d.", len(showIDs)), strings.Join(showIDs, ",")
+	if len(showIDs) > 0 {
+		message += fmt.Sprintf("\nReconcile later payments, and then reopen exactly these, which %s in each "+
+			"directory lists too:\n  packlog sale open --show %s", PausedShowsFileName, list)
+	}
+	return packlog.RestoreReport{Message: message, FileName: PausedShowsFileName, FileContent: list + "\n"}
+}
