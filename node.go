@@ -21,6 +21,9 @@ type Node interface {
 	QueryState(ctx context.Context, query StateQuery, answer any) error
 	// GetFeedEndpoints returns what logclient needs to subscribe to the change feed, apart from a caller's token.
 	GetFeedEndpoints() FeedEndpoints
+	// GetHistoryID identifies the log that applies the requests, and starts with the Cluster of its feed's offsets.
+	// It is constant once a Submit has succeeded, and may be zero before.
+	GetHistoryID() [16]byte
 }
 
 // Errors of [Node.Submit].

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/reservation"
@@ -43,6 +44,7 @@ func ParseOffset(text string) (Offset, error) { return logclient.ParseOffset(tex
 // Subscribe starts a subscription to the change feed. It fails if no replica answers. ctx has no
 // effect on the returned subscription, which the caller must Close.
 func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, error) {
+	config.Application = wire.DefaultApplication
 	return logclient.SubscribeWithDecoder(ctx, config, decodeChange)
 }
 
@@ -79,7 +81,7 @@ func (c *Change) GetChannel() uint8 {
 	return uint8(c.Event.TimeoutSeconds)
 }
 
-func decodeChange(change *Change, offset Offset, timestamp int64, record *logclient.Record) {
+func decodeChange(change *Change, offset Offset, timestamp int64, record *logclient.Record, _ *logclient.Result) {
 	change.Offset, change.Timestamp = offset, timestamp
 	change.State, change.ExpiresAt = eventview.DecodeChange(record, &change.Event)
 }

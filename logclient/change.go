@@ -1,6 +1,6 @@
 package logclient
 
-// Record is the content of a change, which the cluster's state machine defines. In an event log it is the Event.
+// Record is the content of a change, which is an applied Event unless the state machine defines its own records.
 type Record = [EventSize]byte
 
 // Change is one committed record of the change feed.
@@ -10,6 +10,8 @@ type Change struct {
 	// Timestamp is the time of the op in Unix nanoseconds.
 	Timestamp int64
 	Record    Record
+	// Result is that of the event in Record. It is zero if the state machine defines its own records.
+	Result Result
 }
 
 // ChangeBatch is a run of consecutive changes. It may be empty and only advance NextOffset.
@@ -23,10 +25,12 @@ type ChangeBatch[C any] struct {
 	NextOffset Offset
 }
 
-// ChangeDecoder sets every field of change, which may be reused memory. record is valid only during the call.
-type ChangeDecoder[C any] func(change *C, offset Offset, timestamp int64, record *Record)
+// ChangeDecoder sets every field of change, which may be reused memory. record and result are read-only, and
+// valid only during the call.
+type ChangeDecoder[C any] func(change *C, offset Offset, timestamp int64, record *Record, result *Result)
 
-func copyChange(change *Change, offset Offset, timestamp int64, record *Record) {
+func copyChange(change *Change, offset Offset, timestamp int64, record *Record, result *Result) {
 	change.Offset, change.Timestamp = offset, timestamp
 	change.Record = *record
+	change.Result = *result
 }

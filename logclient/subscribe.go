@@ -49,6 +49,8 @@ const (
 
 // SubscribeConfig describes a subscription. Only AdminAddresses is required.
 type SubscribeConfig struct {
+	// Application, if set, is the only application whose feed the subscription accepts.
+	Application string
 	// AdminAddresses lists the admin addresses (host:port) of all replicas. A replica records
 	// changes only while some consumer lists it.
 	AdminAddresses []string
@@ -148,9 +150,26 @@ func SubscribeWithDecoder[C any](
 	return s, nil
 }
 
+// FetchApplication returns the name of the application that the replicas at config.AdminAddresses run.
+func FetchApplication(ctx context.Context, config SubscribeConfig) (name string, err error) {
+	access, err := config.getAccess()
+	if err != nil {
+		return "", err
+	}
+	monitor := newReplicaMonitor(access, config.ClusterID)
+	if err := monitor.waitForAnswer(ctx, access.RequestTimeout); err != nil {
+		return "", err
+	}
+	for _, status := range monitor.getStatuses() {
+		name = status.Application.String()
+	}
+	return name, nil
+}
+
 func (c *SubscribeConfig) getAccess() (Config, error) {
 	access := Config{
-		Addresses: c.AdminAddresses, CredentialFile: c.CredentialFile, TLSConfig: c.TLSConfig, Token: c.Token,
+		Application: c.Application,
+		Addresses:   c.AdminAddresses, CredentialFile: c.CredentialFile, TLSConfig: c.TLSConfig, Token: c.Token,
 		RequestTimeout: c.Timeout,
 	}
 	err := access.Normalize()

@@ -171,6 +171,9 @@ func (m *replicaMonitor) checkIdentity(status *changestream.Status) error {
 	switch historyID := status.GetHistoryID(); {
 	case m.clusterID != (wire.ClusterID{}) && status.ClusterID != m.clusterID:
 		return fmt.Errorf("it belongs to cluster %s, not to cluster %s", status.ClusterID, m.clusterID)
+	case m.access.Application != "" && status.Application.String() != m.access.Application:
+		return fmt.Errorf("the subscription is for application %q, but the cluster runs %q",
+			m.access.Application, status.Application)
 	case historyID.IsZero():
 		return errors.New("it has not joined a history yet; a new cluster waits for packlog bootstrap")
 	case !m.historyID.IsZero() && historyID != m.historyID:

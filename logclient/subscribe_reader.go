@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -16,6 +17,8 @@ const (
 	// batchChangeCount is the size at which a batch takes no further block.
 	batchChangeCount = 2048
 )
+
+var zeroResults [changestream.MaxChangeCount]Result
 
 // blockReader turns one stream into batches, and checks that it has no gap.
 type blockReader[C any] struct {
@@ -129,10 +132,13 @@ func (r *blockReader[C]) readBlock(changes []C) ([]C, error) {
 	if r.isInSnapshot {
 		offset, indexStep = r.getSnapshotOffset(), 0
 	}
-	records := r.decoder.GetRecords()
+	records, results := r.decoder.GetRecords(), sliceview.Convert[Result](r.decoder.GetResults())
+	if !header.HasResults {
+		results = zeroResults[:]
+	}
 	for index := skippedCount; index < len(records); index++ {
 		changes = changes[:len(changes)+1]
-		r.decodeChange(&changes[len(changes)-1], offset, header.Timestamp, &records[index])
+		r.decodeChange(&changes[len(changes)-1], offset, header.Timestamp, &records[index], &results[index])
 		offset.Index += indexStep
 	}
 	r.expected.Index += uint32(header.ChangeCount)

@@ -136,6 +136,7 @@ func TestSubscriptionErrors(t *testing.T) {
 		{SubscribeConfig{AdminAddresses: []string{busy}, Timeout: time.Millisecond}, nil, "busy"},
 		{SubscribeConfig{AdminAddresses: []string{whole}, ClusterID: [16]byte{9}}, nil, "belongs to cluster 0102"},
 		{SubscribeConfig{AdminAddresses: []string{whole}, Start: 7}, nil, "Start is 7"},
+		{SubscribeConfig{AdminAddresses: []string{whole}, Application: "counter"}, nil, `the cluster runs "ticketing"`},
 		{SubscribeConfig{}, nil, "AdminAddresses is empty"},
 	} {
 		_, err := receiveSeats(t, test.config)

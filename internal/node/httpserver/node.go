@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -24,6 +25,8 @@ type Replicas interface {
 type Node struct {
 	Replicas
 	Backend Backend
+	// GetBackendHistoryID is gateway.Uplink.GetHistoryID.
+	GetBackendHistoryID func() wire.HistoryID
 	// Credentials authenticates bearer tokens. If it is nil, every caller is an admin.
 	Credentials *credentials.Node
 }
@@ -41,6 +44,9 @@ func (n *Node) Authenticate(request *http.Request) (packlog.Caller, error) {
 		CanSubmit: role.CanSendRequests(), CanQuery: role.CanLookUp(), CanReadLog: role.CanReadLog(),
 	}, nil
 }
+
+// GetHistoryID implements packlog.Node.
+func (n *Node) GetHistoryID() [16]byte { return n.GetBackendHistoryID() }
 
 // Submit implements packlog.Node.
 func (n *Node) Submit(ctx context.Context, request packlog.Request) ([]byte, error) {

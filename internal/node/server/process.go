@@ -286,7 +286,10 @@ func (p *process) startHTTPAPI() (func(), error) {
 }
 
 func (p *process) newApplicationNode() packlog.Node {
-	return &httpserver.Node{Replicas: p.replicaReader, Backend: p.gateway, Credentials: p.credentials}
+	return &httpserver.Node{
+		Replicas: p.replicaReader, Backend: p.gateway, Credentials: p.credentials,
+		GetBackendHistoryID: p.gateway.uplink.GetHistoryID,
+	}
 }
 
 func (p *process) close() {

@@ -47,13 +47,9 @@ type handler struct {
 	importMutex sync.Mutex
 }
 
-// endpoint computes the body of a response. The body's status code is 200 unless it is a httpjson.StatusBody.
-// A body that is an http.Handler writes its own response.
-type endpoint func(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error)
-
 type route struct {
 	method, pattern string
-	serve           endpoint
+	serve           httpjson.Endpoint[credentials.Principal]
 }
 
 func (h *handler) getRoutes() []route {
@@ -86,51 +82,34 @@ func NewHandler(options Options) http.Handler {
 	h := &handler{options: options, service: jsonapi.NewService(querySubmitter{options.Backend})}
 	h.createShowCaches()
 	h.streamSlots = httpjson.NewStreamSlots()
-	mux := http.NewServeMux()
-	for _, route := range h.getRoutes() {
-		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			body, err := h.serveRoute(route, writer, request)
-			if responder, isHandler := body.(http.Handler); isHandler && err == nil {
-				responder.ServeHTTP(writer, request)
-				return
-			}
-			httpjson.WriteResponse(writer, body, convertRejection(err))
-		})
+	router := &httpjson.Router[credentials.Principal]{
+		Authenticate: h.authenticateCaller, RequestTimeout: options.RequestTimeout,
 	}
-	mux.HandleFunc("/v1/openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
+	for _, route := range h.getRoutes() {
+		router.AddRoute(route.method, route.pattern, route.serveRequest)
+	}
+	router.Mux.HandleFunc("/v1/openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header()["Content-Type"] = httpjson.JSONContentType
 		_, _ = writer.Write(openAPIDocument) // A failed write means that the caller has left.
 	})
-	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		httpjson.WriteResponse(writer, nil, httpjson.NewError(http.StatusNotFound, "unknown_path",
-			"path %q does not exist; see /v1/openapi.json", request.URL.Path))
-	})
-	protectedMux := httpjson.RefuseCrossOriginWrites(mux)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// Only an authenticated caller may keep its connection; serveRoute removes this header.
-		writer.Header()["Connection"] = httpjson.CloseConnection
-		protectedMux.ServeHTTP(writer, request)
-	})
+	router.RefuseOtherPaths("see /v1/openapi.json")
+	return httpjson.RefuseCrossOriginWrites(router)
 }
 
-func (h *handler) serveRoute(route route, writer http.ResponseWriter, request *http.Request) (any, error) {
+func (r route) serveRequest(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error) {
+	body, err := r.serve(context.WithValue(ctx, principalKey{}, principal), request, principal)
+	return body, convertRejection(err)
+}
+
+func (h *handler) authenticateCaller(request *http.Request) (credentials.Principal, error) {
 	principal, err := h.options.Credentials.Authenticate([]byte(httpserver.GetBearerToken(request)))
 	if err != nil {
-		writer.Header().Set("WWW-Authenticate", "Bearer")
-		return nil, httpjson.NewError(http.StatusUnauthorized, "unauthenticated",
+		return principal, httpjson.NewError(http.StatusUnauthorized, "unauthenticated",
 			"the bearer token in the Authorization header is missing, unknown or revoked")
 	}
 	if !principal.Role.CanLookUp() {
-		return nil, httpjson.NewError(http.StatusForbidden, "forbidden",
+		return principal, httpjson.NewError(http.StatusForbidden, "forbidden",
 			"credential %q has role %s, which may not use the HTTP API", principal.Name, principal.Role)
 	}
-	delete(writer.Header(), "Connection")
-	if request.Method != route.method {
-		writer.Header().Set("Allow", route.method)
-		return nil, httpjson.NewError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %s, expected %s",
-			request.Method, route.method)
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
-	defer cancel()
-	return route.serve(context.WithValue(ctx, principalKey{}, principal), request, principal)
+	return principal, nil
 }
