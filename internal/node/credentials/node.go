@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -180,7 +181,8 @@ func (n *Node) Authenticate(token []byte) (Principal, error) {
 	if n == nil {
 		return Principal{Name: "anonymous", Role: RoleAdmin}, nil
 	}
-	principal, exists := n.state.Load().principals[hashToken(token)]
+	var buffer [2 * sha256.Size]byte
+	principal, exists := n.state.Load().principals[string(appendTokenHash(buffer[:0], token))]
 	if !exists {
 		return Principal{}, ErrUnknownToken
 	}

@@ -250,7 +250,9 @@ func refreshClients(directory string) error {
 }
 
 // hashToken needs no salt or stretching, because a token has 128 random bits.
-func hashToken(token []byte) string {
+func hashToken(token []byte) string { return string(appendTokenHash(nil, token)) }
+
+func appendTokenHash(output, token []byte) []byte {
 	hash := sha256.Sum256(token)
-	return hex.EncodeToString(hash[:])
+	return hex.AppendEncode(output, hash[:])
 }

@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
@@ -68,6 +67,19 @@ type budgetConnection struct {
 	net.Conn
 	isRefused bool
 	release   func()
+	// requestCount counts the requests that net/http has read. The cachedRunLength of them that end with number
+	// cachedRunEnd got cached responses.
+	requestCount, cachedRunEnd, cachedRunLength int
+}
+
+// countCachedResponse returns the number of consecutive cached responses that end with that of the current request.
+func (c *budgetConnection) countCachedResponse() int {
+	if c.cachedRunEnd != c.requestCount-1 {
+		c.cachedRunLength = 0
+	}
+	c.cachedRunEnd = c.requestCount
+	c.cachedRunLength++
+	return c.cachedRunLength
 }
 
 // Close implements net.Conn.
@@ -88,8 +100,8 @@ type connectionKey struct{}
 
 // attachConnection is the ConnContext of a server on a budgetListener.
 func attachConnection(ctx context.Context, connection net.Conn) context.Context {
-	if tlsConnection, hasTLS := connection.(*tls.Conn); hasTLS {
-		connection = tlsConnection.NetConn()
+	if wrapper, isWrapper := connection.(interface{ NetConn() net.Conn }); isWrapper {
+		return attachConnection(ctx, wrapper.NetConn())
 	}
 	return context.WithValue(ctx, connectionKey{}, connection)
 }
@@ -103,7 +115,9 @@ func getConnection(ctx context.Context) *budgetConnection {
 // answerRefusedConnections gives the one request of each refused connection status 503.
 func answerRefusedConnections(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !getConnection(request.Context()).isRefused {
+		connection := getConnection(request.Context())
+		connection.requestCount++
+		if !connection.isRefused {
 			handler.ServeHTTP(writer, request)
 			return
 		}

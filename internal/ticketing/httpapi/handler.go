@@ -43,8 +43,9 @@ type handler struct {
 	seatMaps *showCache[seatMapVersion]
 	layouts  *showCache[cachedBody]
 
-	streamSlots *changestream.Slots
-	importMutex sync.Mutex
+	seatMapServer cachedServer
+	streamSlots   *changestream.Slots
+	importMutex   sync.Mutex
 }
 
 type route struct {

@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -39,6 +41,7 @@ type seatMapVersion struct {
 }
 
 func (h *handler) createShowCaches() {
+	h.seatMapServer.findBody = h.findCachedSeatMap
 	h.seatMaps = &showCache[seatMapVersion]{
 		refreshAge: seatMapRefreshAge, maxAge: maxSeatMapAge, load: h.loadSeatMap,
 		entries: map[uint32]*showEntry[seatMapVersion]{},
@@ -63,10 +66,40 @@ func (h *handler) getSeatMap(ctx context.Context, request *http.Request, _ crede
 	if err != nil {
 		return nil, err
 	}
+	body := version.body
 	if getBody, isKnown := version.changeBodies[query.Get("since")]; isKnown {
-		return getBody(), nil
+		body = getBody()
 	}
-	return version.body, nil
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		h.seatMapServer.serveBody(writer, request, body)
+	}), nil
+}
+
+// findCachedSeatMap returns the body that getSeatMap would return at once, or else nil.
+func (h *handler) findCachedSeatMap(request simpleRequest) *cachedBody {
+	path, since, hasSince := bytes.Cut(request.target, []byte("?since="))
+	path, hasPrefix := bytes.CutPrefix(path, []byte("/v1/shows/"))
+	showText, hasSuffix := bytes.CutSuffix(path, []byte("/seat-map"))
+	token, hasToken := bytes.CutPrefix(request.authorization, []byte("Bearer "))
+	if !hasPrefix || !hasSuffix || !hasToken && request.authorization != nil {
+		return nil
+	}
+	show, showError := strconv.ParseUint(string(showText), 10, 32)
+	principal, tokenError := h.options.Credentials.Authenticate(token)
+	if showError != nil || tokenError != nil || !principal.Role.CanLookUp() {
+		return nil
+	}
+	version, _, _ := h.seatMaps.pollEntry(uint32(show), time.Now())
+	if version == nil {
+		return nil
+	}
+	if !hasSince {
+		return version.body
+	}
+	if getBody, isKnown := version.changeBodies[string(since)]; isKnown {
+		return getBody()
+	}
+	return nil
 }
 
 func (h *handler) getLayout(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
@@ -117,14 +150,14 @@ func (h *handler) loadSeatMap(
 
 	version := &seatMapVersion{body: newCachedBody(seatMap, entityTag), changeBodies: map[string]func() *cachedBody{}}
 	if previous != nil {
-		keptCount := min(len(previous.history), maxEarlierMapCount, maxEarlierMapSize/len(version.body.plain))
+		keptCount := min(len(previous.history), maxEarlierMapCount, maxEarlierMapSize/len(version.body.plain.content))
 		version.history = slices.Clone(previous.history[len(previous.history)-keptCount:])
 	}
 	version.history = append(version.history, seatMap)
 	for _, earlier := range version.history {
 		version.changeBodies[earlier.Offset] = sync.OnceValue(func() *cachedBody {
 			body := newCachedBody(seatMap.ComputeChanges(earlier), entityTag)
-			if 2*body.getSize() > version.body.getSize() && len(body.plain) > showEntrySize/maxEarlierMapCount {
+			if 2*body.getSize() > version.body.getSize() && len(body.plain.content) > showEntrySize/maxEarlierMapCount {
 				return version.body
 			}
 			return body

@@ -1,0 +1,197 @@
+package httpapi
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"reflect"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+const seatMapLine = "GET /v1/shows/1/seat-map"
+
+// rawConnection is the only connection that its server admits.
+type rawConnection struct {
+	*tls.Conn
+	t      *testing.T
+	reader *bufio.Reader
+	token  string
+	server *Server
+	budget fixedBudget
+}
+
+func dialRawConnection(t *testing.T) *rawConnection {
+	directory, node := fakecluster.NewCredentials(t)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	credential := loadCredential(t, directory, "sales")
+	c := &rawConnection{t: t, token: credential.Token, budget: fixedBudget{semaphore.NewWeighted(1)}}
+	options := Options{Backend: fakecluster.New(t), Credentials: node, ReadState: new(fakeReplica).readState}
+	c.server = StartServer(listener, options, c.budget, slog.New(slog.DiscardHandler))
+	t.Cleanup(c.server.Close)
+	dialer := tls.Dialer{Config: credential.NewTLSConfig()}
+	connection, err := dialer.DialContext(t.Context(), "tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	c.Conn, c.reader = connection.(*tls.Conn), bufio.NewReader(connection)
+	return c
+}
+
+func (c *rawConnection) formatRequest(methodAndPath, headers string) string {
+	return methodAndPath + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + c.token + "\r\n" + headers + "\r\n"
+}
+
+func (c *rawConnection) sendText(text string) {
+	_, err := io.WriteString(c, text)
+	require.NoError(c.t, err)
+}
+
+func (c *rawConnection) expectResponse(statusCode int) http.Header {
+	c.t.Helper()
+	response, err := http.ReadResponse(c.reader, nil)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != statusCode {
+		c.t.Fatalf("response is %s %.200s with error %v, expected status %d", response.Status, body, err, statusCode)
+	}
+	return response.Header
+}
+
+// startCachedRun returns once the cachedServer has the connection.
+func (c *rawConnection) startCachedRun() {
+	for range minCachedRunLength + 1 {
+		c.sendText(c.formatRequest(seatMapLine, ""))
+		c.expectResponse(http.StatusOK)
+	}
+}
+
+func TestCachedServerSendsTheHeadersOfTheHandler(t *testing.T) {
+	c := dialRawConnection(t)
+	c.sendText(c.formatRequest(seatMapLine, ""))
+	for headers, statusCode := range map[string]int{
+		"": http.StatusOK, "accept-encoding: br, gzip\r\nconnection: Keep-Alive\r\n": http.StatusOK,
+		"If-None-Match: " + c.expectResponse(http.StatusOK).Get("ETag") + "\r\n": http.StatusNotModified,
+	} {
+		c.sendText(c.formatRequest(seatMapLine, headers+"Content-Length: 0\r\n")) // Not a simpleRequest.
+		expected := c.expectResponse(statusCode)
+		c.startCachedRun()
+		c.sendText(c.formatRequest(seatMapLine, headers))
+		actual := c.expectResponse(statusCode)
+		for _, name := range []string{"Date", "Content-Length"} { // A refresh of the map changes their values.
+			clear(expected[name])
+			clear(actual[name])
+		}
+		if !reflect.DeepEqual(actual, expected) {
+			t.Errorf("the response to %q has the headers %v, expected %v", headers, actual, expected)
+		}
+	}
+}
+
+func TestCachedServerReturnsOtherRequestsInOrder(t *testing.T) {
+	c := dialRawConnection(t)
+	seatMapRequest := c.formatRequest(seatMapLine, "")
+	const body = `{"show":1}`
+	for request, statusCode := range map[string]int{
+		c.formatRequest("POST /v1/operations/hold", "Content-Length: 10\r\n") + body: http.StatusBadRequest,
+		c.formatRequest(seatMapLine, "Content-Length: 10\r\n") + body:                http.StatusOK,
+		c.formatRequest(seatMapLine, "Cookie: "+strings.Repeat("a", 9000)+"\r\n"):    http.StatusOK,
+		c.formatRequest(seatMapLine+"?since=7", ""):                                  http.StatusBadRequest,
+		c.formatRequest("GET /v1/shows/+1/seat-map", ""):                             http.StatusBadRequest,
+		c.formatRequest("GET /v1/shows/9", ""):                                       http.StatusNotFound,
+	} {
+		for _, splitIndex := range []int{0, 1, len(request) / 2, len(request) - 1} {
+			const followingCount = 50 // They exceed the read buffer.
+			c.startCachedRun()
+			c.sendText(seatMapRequest + request[:splitIndex])
+			c.expectResponse(http.StatusOK)
+			c.sendText(request[splitIndex:] + strings.Repeat(seatMapRequest, followingCount))
+			c.expectResponse(statusCode)
+			for range followingCount {
+				if header := c.expectResponse(http.StatusOK); header.Get("ETag") == "" {
+					t.Fatalf("a response has the headers %v, expected those of a seat map", header)
+				}
+			}
+		}
+	}
+}
+
+func TestCachedServerReleasesItsConnection(t *testing.T) {
+	for name, endConnection := range map[string]func(*rawConnection){
+		"shutdown":     func(c *rawConnection) { c.server.Close() },
+		"end_of_input": func(c *rawConnection) { require.NoError(c.t, c.CloseWrite()) },
+		"close_header": func(c *rawConnection) {
+			c.sendText(c.formatRequest(seatMapLine, "Connection: close\r\n"))
+			c.expectResponse(http.StatusOK)
+		},
+		"unknown_token": func(c *rawConnection) {
+			c.token += "0"
+			c.sendText(c.formatRequest(seatMapLine, ""))
+			c.expectResponse(http.StatusUnauthorized)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := dialRawConnection(t)
+			c.startCachedRun()
+			endConnection(c)
+			if _, err := c.reader.ReadByte(); !errors.Is(err, io.EOF) {
+				t.Fatalf("the read returns %v, expected io.EOF", err)
+			}
+			require.NoError(t, c.budget.Acquire(t.Context(), 1))
+		})
+	}
+}
+
+func TestRepeatedSeatMapRequestsAllocateNothing(t *testing.T) {
+	c := dialRawConnection(t)
+	c.startCachedRun()
+	request, response := []byte(c.formatRequest(seatMapLine, "Accept-Encoding: gzip\r\n")), make([]byte, 4096)
+	count := testing.AllocsPerRun(1000, func() {
+		_, writeError := c.Write(request)
+		_, readError := c.Read(response) // The response is one TLS record.
+		require.NoError(t, errors.Join(writeError, readError))
+	})
+	const tlsAllocationCount = 2 // One for the read on each side.
+	if count > tlsAllocationCount {
+		t.Errorf("a request takes %v allocations, expected at most %d", count, tlsAllocationCount)
+	}
+}
+
+func FuzzSimpleRequestAgreesWithNetHTTP(f *testing.F) {
+	for _, headers := range []string{
+		"", "authorization: Bearer a\r\nIf-None-Match:  b \r\nAccept-Encoding:gzip\r\n", "Host: b\r\n",
+		"Transfer-Encoding: chunked\r\n", "Content-Length : 1\r\n", "A: b\r\n c: d\r\n", "A: b\nContent-Length: 1\r\n",
+		"Connection: keep-alive, close\r\n", "Authorization: a\r\nAuthorization: b\r\n", "Authorization:\r\n",
+	} {
+		f.Add([]byte(headers + "\r\nGET"))
+	}
+	f.Fuzz(func(t *testing.T, headers []byte) {
+		input := append([]byte(seatMapLine+" HTTP/1.1\r\nHost: a\r\n"), headers...)
+		actual, size := parseSimpleRequest(input)
+		if size == 0 {
+			return
+		}
+		reader := bufio.NewReader(bytes.NewReader(input))
+		expected, err := http.ReadRequest(reader)
+		require.NoError(t, err)
+		rest, _ := io.ReadAll(reader)
+		if size != len(input)-len(rest) || expected.Body != http.NoBody || expected.Close ||
+			string(actual.host) != expected.Host ||
+			string(actual.authorization) != expected.Header.Get("Authorization") ||
+			string(actual.acceptEncoding) != expected.Header.Get("Accept-Encoding") ||
+			string(actual.ifNoneMatch) != expected.Header.Get("If-None-Match") {
+			t.Fatalf("%q is parsed as %q with size %d, expected %+v", input, actual, size, expected)
+		}
+	})
+}
