@@ -8,8 +8,12 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// maxRecentScanCount bounds scanWeigher.recentScans.
-const maxRecentScanCount = 4096
+const (
+	// maxRecentScanCount bounds scanWeigher.recentScans.
+	maxRecentScanCount = 4096
+	// repeatedScanWeight allows a connection 64 scans in flight. One of a section with classes takes up to 0.12 ms.
+	repeatedScanWeight = packlog.MaxInFlightWeight / 64
+)
 
 // sectionScan identifies work that the state machine does at most once per second: a count of a section,
 // or a search of it for quantity seats.
@@ -18,16 +22,16 @@ type sectionScan struct {
 	quantity      uint16
 }
 
-// scanWeigher finds the first scan of a large section. That takes milliseconds, so a
-// connection has one such request in flight. See journal/231-request-work-budget.md.
+// scanWeigher weighs the scans of large sections. The first one in a second takes milliseconds, so a connection
+// has one such request in flight. See journal/231-request-work-budget.md and journal/452-filtered-search-weight.md.
 type scanWeigher struct {
 	recentScans map[sectionScan]bool // Those of the current second.
 	second      time.Duration
 }
 
-// recordFirstScan returns the weight of the first new scan of a large section in events, or 0. It does not
-// record the later ones, which may exceed the request's work budget.
-func (w *scanWeigher) recordFirstScan(now time.Duration, largeSectionMask uint64, eventBytes []byte) int32 {
+// weighScans returns the weight of the scans of large sections in events. It records only the first new scan,
+// because the later ones may exceed the request's work budget.
+func (w *scanWeigher) weighScans(now time.Duration, largeSectionMask uint64, eventBytes []byte) (weight int32) {
 	events := eventview.ViewEvents(eventBytes)
 	if w.recentScans == nil || now/time.Second != w.second || len(w.recentScans) == maxRecentScanCount {
 		w.recentScans, w.second = map[sectionScan]bool{}, now/time.Second
@@ -40,11 +44,14 @@ func (w *scanWeigher) recordFirstScan(now time.Duration, largeSectionMask uint64
 		} else if event.Operation != reservation.OperationLookupAvailability {
 			continue
 		}
-		isLarge := largeSectionMask>>GetSectionBitIndex(event.Show, event.Section)&1 != 0
-		if isLarge && !w.recentScans[scan] {
+		if largeSectionMask>>GetSectionBitIndex(event.Show, event.Section)&1 == 0 {
+			continue
+		}
+		if !w.recentScans[scan] {
 			w.recentScans[scan] = true
 			return packlog.MaxInFlightWeight
 		}
+		weight += repeatedScanWeight
 	}
-	return 0
+	return weight
 }

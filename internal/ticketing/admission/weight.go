@@ -25,7 +25,7 @@ func New() packlog.Admission {
 	return packlog.Admission{
 		ComputeWeight:  computeWeight,
 		IsUrgent:       func(events []byte) bool { return eventview.IsUrgent(eventview.ViewEvents(events)) },
-		NewHintWeigher: func() packlog.HintWeigher { return new(scanWeigher).recordFirstScan },
+		NewHintWeigher: func() packlog.HintWeigher { return new(scanWeigher).weighScans },
 	}
 }
 

@@ -20,6 +20,7 @@ func (m *Machine) resolveFilter(event *reservation.Event, s *section) (filter cl
 	if !s.HasClasses && !selectsClass(event) {
 		return classFilter{}, true
 	}
+	m.recordClassifiedSection()
 	filter.code, exists = m.findClassCode(s.Show, event.GetClass())
 	if !s.HasClasses && filter.code == 0 {
 		return classFilter{}, exists

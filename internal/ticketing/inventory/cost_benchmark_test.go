@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -34,7 +36,25 @@ func newShowWithSections(b *testing.B, sectionCount, capacity uint32) *harness {
 	return h
 }
 
+// newFilteredSearches returns a window of failing searches, which each scan and count a section with classes.
+func newFilteredSearches(t testing.TB, capacity uint32) (*harness, [][]reservation.Event) {
+	h := newLargeHarness(t, Limits{})
+	creation := reservation.NewCreateSection(0, 0, capacity)
+	creation.Quantity = 1 // No two seats are adjacent.
+	h.expectOK(reservation.NewCreateShow(0, 0), creation,
+		reservation.NewSetSeatClass(selectSeats(0, 0, 1), gold, false))
+	return h, buildRequests(wire.ClientMaxInFlight, func(uint32) []reservation.Event {
+		return slices.Repeat([]reservation.Event{reservation.NewHoldBestAvailable(0, 0, 2, bob, bob, 60)}, 8)
+	})
+}
+
 var worstCases = map[string]worstCase{
+	"filtered_searches_of_the_largest_section": func(b *testing.B) (*harness, [][]reservation.Event) {
+		return newFilteredSearches(b, reservation.MaxClassifiedCapacity)
+	},
+	"filtered_searches_without_a_hint": func(b *testing.B) (*harness, [][]reservation.Event) {
+		return newFilteredSearches(b, admission.LargeClassifiedSectionSeatCount)
+	},
 	"linked_create_section": func(b *testing.B) (*harness, [][]reservation.Event) {
 		events := buildRequest(func(index uint32) reservation.Event { return newLargestSection(index, 1) })
 		return newShowWithSections(b, 0, 0), [][]reservation.Event{reservation.LinkEvents(events)}

@@ -352,3 +352,18 @@ func (h *harness) newWeigher() func([]reservation.Event) int32 {
 		return max(rules.ComputeWeight(eventBytes), weighWithHint(h.now, hint, eventBytes))
 	}
 }
+
+func TestBurstOfFilteredSearchesStaysWithinTheScanBound(t *testing.T) {
+	h, requests := newFilteredSearches(t, reservation.MaxClassifiedCapacity)
+	results, _ := h.executeBurst(func() []reservation.Event { return requests[0] })
+	if count := countStatus(results, reservation.StatusNoAdjacentSeats); count != len(results) {
+		t.Fatalf("%d of %d searches have run, expected all", count, len(results))
+	}
+	h.expectOK(reservation.NewSetSaleState(0, reservation.SaleClosed), reservation.NewDeleteShow(0, false))
+	for h.machine.isReclamationDue() {
+		h.advanceTime(0)
+	}
+	if hint := h.machine.GetWeightHint(); hint != 0 {
+		t.Errorf("weight hint after the deletion = %#x, expected 0", hint)
+	}
+}

@@ -11,10 +11,22 @@ func (m *Machine) countLargeSection(s *section, difference int32) {
 	}
 }
 
+func (s *section) isLargeAndClassified() bool {
+	return s.HasClasses && s.SlotCount > admission.LargeClassifiedSectionSeatCount
+}
+
+// recordClassifiedSection adds section m.lastSection to the weight hint if its filtered scans are expensive.
+func (m *Machine) recordClassifiedSection() {
+	if s := m.sections.get(m.lastSection); s.isLargeAndClassified() {
+		m.largeClassifiedSections[admission.GetSectionBitIndex(uint32(s.Key>>32), uint32(s.Key))] = m.lastSection
+	}
+}
+
 // GetWeightHint returns a mask with the admission.GetSectionBitIndex of each large section.
 func (m *Machine) GetWeightHint() (mask uint64) {
 	for bitIndex, count := range &m.idHeader.get(0).LargeSectionCounts {
-		mask |= uint64(toBit(count != 0)) << bitIndex
+		isLarge := count != 0 || m.sections.get(m.largeClassifiedSections[bitIndex]).isLargeAndClassified()
+		mask |= uint64(toBit(isLarge)) << bitIndex
 	}
 	return mask
 }

@@ -60,6 +60,10 @@ type Machine struct {
 	lastCustomer    uint32
 	lastShows       [256]uint32 // By the low bits of the show ID.
 
+	// largeClassifiedSections has a section index for each bit of the weight hint. It is not replicated and affects
+	// no result. After a restart, the first use of a section restores its element.
+	largeClassifiedSections [64]uint32
+
 	newTickets  [reservation.MaxQuantity + 1]uint32 // See allocateTickets.
 	runEvent    reservation.Event                   // The current event of a run.
 	selected    [reservation.MaxQuantity]uint32     // The tickets that the current event addresses.

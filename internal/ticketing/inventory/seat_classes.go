@@ -49,6 +49,7 @@ func (m *Machine) markClassified() {
 		m.sections.mutate(m.lastSection).HasClasses = true
 		m.saleSettings.mutate(s.Show).ClassifiedSectionCount++
 	}
+	m.recordClassifiedSection()
 }
 
 // findClassSeats is findSeats, except that it also accepts a pool.
