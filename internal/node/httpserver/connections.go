@@ -25,15 +25,15 @@ type budgetListener struct {
 	net.Listener
 	budget       ConnectionBudget
 	refusalSlots chan struct{}
-	closed       chan struct{}
-	signalClosed func()
+	ctx          context.Context // It ends with Close.
+	cancel       context.CancelFunc
 }
 
 func newBudgetListener(listener net.Listener, budget ConnectionBudget) *budgetListener {
-	closed := make(chan struct{})
+	ctx, cancel := context.WithCancel(context.Background())
 	return &budgetListener{
 		Listener: listener, budget: budget, refusalSlots: make(chan struct{}, MaxRefusedConnectionCount),
-		closed: closed, signalClosed: sync.OnceFunc(func() { close(closed) }),
+		ctx: ctx, cancel: cancel,
 	}
 }
 
@@ -41,7 +41,7 @@ func newBudgetListener(listener net.Listener, budget ConnectionBudget) *budgetLi
 func (l *budgetListener) Accept() (net.Conn, error) {
 	select {
 	case l.refusalSlots <- struct{}{}:
-	case <-l.closed:
+	case <-l.ctx.Done():
 		return nil, net.ErrClosed
 	}
 	releaseRefusalSlot := func() { <-l.refusalSlots }
@@ -54,19 +54,20 @@ func (l *budgetListener) Accept() (net.Conn, error) {
 		return &budgetConnection{Conn: connection, isRefused: true, release: sync.OnceFunc(releaseRefusalSlot)}, nil
 	}
 	releaseRefusalSlot()
-	return &budgetConnection{Conn: connection, release: sync.OnceFunc(l.budget.Release)}, nil
+	return &budgetConnection{Conn: connection, listenerCtx: l.ctx, release: sync.OnceFunc(l.budget.Release)}, nil
 }
 
 // Close implements net.Listener.
 func (l *budgetListener) Close() error {
-	l.signalClosed()
+	l.cancel()
 	return l.Listener.Close()
 }
 
 type budgetConnection struct {
 	net.Conn
-	isRefused bool
-	release   func()
+	listenerCtx context.Context
+	isRefused   bool
+	release     func()
 	// requestCount counts the requests that net/http has read. The cachedRunLength of them that end with number
 	// cachedRunEnd got cached responses.
 	requestCount, cachedRunEnd, cachedRunLength int

@@ -11,8 +11,8 @@ import (
 const (
 	// maxRecentScanCount bounds scanWeigher.recentScans.
 	maxRecentScanCount = 4096
-	// repeatedScanWeight allows a connection 64 scans in flight. One of a section with classes takes up to 0.12 ms.
-	repeatedScanWeight = packlog.MaxInFlightWeight / 64
+	// repeatedScanWeight allows a connection 36 scans in flight. A filtered scan takes up to 0.12 ms.
+	repeatedScanWeight = packlog.MaxInFlightWeight / 36
 )
 
 // sectionScan identifies work that the state machine does at most once per second: a count of a section,

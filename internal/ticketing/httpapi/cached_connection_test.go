@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bufio"
-	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -15,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -27,7 +27,7 @@ type rawConnection struct {
 	t      *testing.T
 	reader *bufio.Reader
 	token  string
-	server *Server
+	server *httpserver.Server
 	budget fixedBudget
 }
 
@@ -37,8 +37,9 @@ func dialRawConnection(t *testing.T) *rawConnection {
 	require.NoError(t, err)
 	credential := loadCredential(t, directory, "sales")
 	c := &rawConnection{t: t, token: credential.Token, budget: fixedBudget{semaphore.NewWeighted(1)}}
-	options := Options{Backend: fakecluster.New(t), Credentials: node, ReadState: new(fakeReplica).readState}
-	c.server = StartServer(listener, options, c.budget, slog.New(slog.DiscardHandler))
+	handler := NewHandler(Options{Backend: fakecluster.New(t), Credentials: node, ReadState: new(fakeReplica).readState})
+	options := httpserver.Options{Handler: handler, Credentials: node}
+	c.server = httpserver.StartServer(listener, options, c.budget, slog.New(slog.DiscardHandler))
 	t.Cleanup(c.server.Close)
 	dialer := tls.Dialer{Config: credential.NewTLSConfig()}
 	connection, err := dialer.DialContext(t.Context(), "tcp", listener.Addr().String())
@@ -49,7 +50,8 @@ func dialRawConnection(t *testing.T) *rawConnection {
 }
 
 func (c *rawConnection) formatRequest(methodAndPath, headers string) string {
-	return methodAndPath + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + c.token + "\r\n" + headers + "\r\n"
+	return methodAndPath + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + c.token + "\r\n" +
+		headers + "\r\n"
 }
 
 func (c *rawConnection) sendText(text string) {
@@ -69,22 +71,22 @@ func (c *rawConnection) expectResponse(statusCode int) http.Header {
 	return response.Header
 }
 
-// startCachedRun returns once the cachedServer has the connection.
+// startCachedRun returns once httpserver.ServeCachedRequests has the connection.
 func (c *rawConnection) startCachedRun() {
-	for range minCachedRunLength + 1 {
+	for range httpserver.MinCachedRunLength + 1 {
 		c.sendText(c.formatRequest(seatMapLine, ""))
 		c.expectResponse(http.StatusOK)
 	}
 }
 
-func TestCachedServerSendsTheHeadersOfTheHandler(t *testing.T) {
+func TestCachedConnectionSendsTheHeadersOfTheHandler(t *testing.T) {
 	c := dialRawConnection(t)
 	c.sendText(c.formatRequest(seatMapLine, ""))
 	for headers, statusCode := range map[string]int{
 		"": http.StatusOK, "accept-encoding: br, gzip\r\nconnection: Keep-Alive\r\n": http.StatusOK,
 		"If-None-Match: " + c.expectResponse(http.StatusOK).Get("ETag") + "\r\n": http.StatusNotModified,
 	} {
-		c.sendText(c.formatRequest(seatMapLine, headers+"Content-Length: 0\r\n")) // Not a simpleRequest.
+		c.sendText(c.formatRequest(seatMapLine, headers+"Content-Length: 0\r\n")) // Not an httpserver.SimpleRequest.
 		expected := c.expectResponse(statusCode)
 		c.startCachedRun()
 		c.sendText(c.formatRequest(seatMapLine, headers))
@@ -99,7 +101,7 @@ func TestCachedServerSendsTheHeadersOfTheHandler(t *testing.T) {
 	}
 }
 
-func TestCachedServerReturnsOtherRequestsInOrder(t *testing.T) {
+func TestCachedConnectionReturnsOtherRequestsInOrder(t *testing.T) {
 	c := dialRawConnection(t)
 	seatMapRequest := c.formatRequest(seatMapLine, "")
 	const body = `{"show":1}`
@@ -127,7 +129,7 @@ func TestCachedServerReturnsOtherRequestsInOrder(t *testing.T) {
 	}
 }
 
-func TestCachedServerReleasesItsConnection(t *testing.T) {
+func TestCachedConnectionIsReleased(t *testing.T) {
 	for name, endConnection := range map[string]func(*rawConnection){
 		"shutdown":     func(c *rawConnection) { c.server.Close() },
 		"end_of_input": func(c *rawConnection) { require.NoError(c.t, c.CloseWrite()) },
@@ -153,7 +155,7 @@ func TestCachedServerReleasesItsConnection(t *testing.T) {
 	}
 }
 
-func TestRepeatedSeatMapRequestsAllocateNothing(t *testing.T) {
+func TestRepeatedSeatMapRequestsAllocateOnlyInTLS(t *testing.T) {
 	c := dialRawConnection(t)
 	c.startCachedRun()
 	request, response := []byte(c.formatRequest(seatMapLine, "Accept-Encoding: gzip\r\n")), make([]byte, 4096)
@@ -166,32 +168,4 @@ func TestRepeatedSeatMapRequestsAllocateNothing(t *testing.T) {
 	if count > tlsAllocationCount {
 		t.Errorf("a request takes %v allocations, expected at most %d", count, tlsAllocationCount)
 	}
-}
-
-func FuzzSimpleRequestAgreesWithNetHTTP(f *testing.F) {
-	for _, headers := range []string{
-		"", "authorization: Bearer a\r\nIf-None-Match:  b \r\nAccept-Encoding:gzip\r\n", "Host: b\r\n",
-		"Transfer-Encoding: chunked\r\n", "Content-Length : 1\r\n", "A: b\r\n c: d\r\n", "A: b\nContent-Length: 1\r\n",
-		"Connection: keep-alive, close\r\n", "Authorization: a\r\nAuthorization: b\r\n", "Authorization:\r\n",
-	} {
-		f.Add([]byte(headers + "\r\nGET"))
-	}
-	f.Fuzz(func(t *testing.T, headers []byte) {
-		input := append([]byte(seatMapLine+" HTTP/1.1\r\nHost: a\r\n"), headers...)
-		actual, size := parseSimpleRequest(input)
-		if size == 0 {
-			return
-		}
-		reader := bufio.NewReader(bytes.NewReader(input))
-		expected, err := http.ReadRequest(reader)
-		require.NoError(t, err)
-		rest, _ := io.ReadAll(reader)
-		if size != len(input)-len(rest) || expected.Body != http.NoBody || expected.Close ||
-			string(actual.host) != expected.Host ||
-			string(actual.authorization) != expected.Header.Get("Authorization") ||
-			string(actual.acceptEncoding) != expected.Header.Get("Accept-Encoding") ||
-			string(actual.ifNoneMatch) != expected.Header.Get("If-None-Match") {
-			t.Fatalf("%q is parsed as %q with size %d, expected %+v", input, actual, size, expected)
-		}
-	})
 }

@@ -43,9 +43,8 @@ type handler struct {
 	seatMaps *showCache[seatMapVersion]
 	layouts  *showCache[cachedBody]
 
-	seatMapServer cachedServer
-	streamSlots   *changestream.Slots
-	importMutex   sync.Mutex
+	streamSlots *changestream.Slots
+	importMutex sync.Mutex
 }
 
 type route struct {

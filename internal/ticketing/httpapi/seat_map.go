@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 	"github.com/palomar-seats/packlog/reservation"
@@ -41,7 +42,6 @@ type seatMapVersion struct {
 }
 
 func (h *handler) createShowCaches() {
-	h.seatMapServer.findBody = h.findCachedSeatMap
 	h.seatMaps = &showCache[seatMapVersion]{
 		refreshAge: seatMapRefreshAge, maxAge: maxSeatMapAge, load: h.loadSeatMap,
 		entries: map[uint32]*showEntry[seatMapVersion]{},
@@ -71,17 +71,18 @@ func (h *handler) getSeatMap(ctx context.Context, request *http.Request, _ crede
 		body = getBody()
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		h.seatMapServer.serveBody(writer, request, body)
+		body.ServeHTTP(writer, request)
+		httpserver.ServeCachedRequests(writer, request, h.findCachedSeatMap)
 	}), nil
 }
 
-// findCachedSeatMap returns the body that getSeatMap would return at once, or else nil.
-func (h *handler) findCachedSeatMap(request simpleRequest) *cachedBody {
-	path, since, hasSince := bytes.Cut(request.target, []byte("?since="))
+// findCachedSeatMap is an httpserver.ResponseCache for the requests that getSeatMap would answer at once.
+func (h *handler) findCachedSeatMap(request httpserver.SimpleRequest) []byte {
+	path, since, hasSince := bytes.Cut(request.Target, []byte("?since="))
 	path, hasPrefix := bytes.CutPrefix(path, []byte("/v1/shows/"))
 	showText, hasSuffix := bytes.CutSuffix(path, []byte("/seat-map"))
-	token, hasToken := bytes.CutPrefix(request.authorization, []byte("Bearer "))
-	if !hasPrefix || !hasSuffix || !hasToken && request.authorization != nil {
+	token, hasToken := bytes.CutPrefix(request.Authorization, []byte("Bearer "))
+	if !hasPrefix || !hasSuffix || !hasToken && request.Authorization != nil {
 		return nil
 	}
 	show, showError := strconv.ParseUint(string(showText), 10, 32)
@@ -93,13 +94,15 @@ func (h *handler) findCachedSeatMap(request simpleRequest) *cachedBody {
 	if version == nil {
 		return nil
 	}
-	if !hasSince {
-		return version.body
+	body := version.body
+	if hasSince {
+		getBody, isKnown := version.changeBodies[string(since)]
+		if !isKnown {
+			return nil
+		}
+		body = getBody()
 	}
-	if getBody, isKnown := version.changeBodies[string(since)]; isKnown {
-		return getBody()
-	}
-	return nil
+	return body.selectResponse(request.IfNoneMatch, request.AcceptEncoding).message
 }
 
 func (h *handler) getLayout(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {

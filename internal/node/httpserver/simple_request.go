@@ -1,23 +1,23 @@
-package httpapi
+package httpserver
 
 import "bytes"
 
-// maxHeaderNameSize bounds the header names of a simpleRequest.
+// maxHeaderNameSize bounds the header names of a SimpleRequest.
 const maxHeaderNameSize = 64
 
-// simpleRequest is an HTTP/1.1 GET request without a body that keeps its connection open. Its fields refer to the
+// SimpleRequest is an HTTP/1.1 GET request without a body that keeps its connection open. Its fields refer to the
 // input, and are nil for an absent header.
-type simpleRequest struct {
-	target, host, authorization, acceptEncoding, ifNoneMatch []byte
+type SimpleRequest struct {
+	Target, Host, Authorization, AcceptEncoding, IfNoneMatch []byte
 }
 
 // parseSimpleRequest returns the request at the start of input and its size. The size is 0 if that request is
-// incomplete, is not a simpleRequest, or has any syntax that two parsers could read differently.
-func parseSimpleRequest(input []byte) (request simpleRequest, size int) {
+// incomplete, is not a SimpleRequest, or has any syntax that two parsers could read differently.
+func parseSimpleRequest(input []byte) (request SimpleRequest, size int) {
 	line, rest, isValid := cutLine(input)
 	line, isGet := bytes.CutPrefix(line, []byte("GET "))
 	target, isHTTP11 := bytes.CutSuffix(line, []byte(" HTTP/1.1"))
-	request.target, isValid = target, isValid && isGet && isHTTP11
+	request.Target, isValid = target, isValid && isGet && isHTTP11
 	for isValid {
 		line, rest, isValid = cutLine(rest)
 		if isValid && len(line) == 0 {
@@ -27,7 +27,7 @@ func parseSimpleRequest(input []byte) (request simpleRequest, size int) {
 			isValid = request.addHeader(line)
 		}
 	}
-	return simpleRequest{}, 0
+	return SimpleRequest{}, 0
 }
 
 // cutLine splits input at its first CRLF. A valid line has only printable ASCII characters.
@@ -39,8 +39,8 @@ func cutLine(input []byte) (line, rest []byte, isValid bool) {
 	return line, rest, isValid
 }
 
-// addHeader reports whether the request is still a simpleRequest with the header in line.
-func (r *simpleRequest) addHeader(line []byte) bool {
+// addHeader reports whether the request is still a SimpleRequest with the header in line.
+func (r *SimpleRequest) addHeader(line []byte) bool {
 	name, value, hasColon := bytes.Cut(line, []byte(":"))
 	value = bytes.TrimSpace(value)
 	if !hasColon || len(name) == 0 || len(name) > maxHeaderNameSize || len(value) == 0 {
@@ -57,13 +57,13 @@ func (r *simpleRequest) addHeader(line []byte) bool {
 	var field *[]byte
 	switch string(lowerCaseName[:len(name)]) {
 	case "host":
-		field = &r.host
+		field = &r.Host
 	case "authorization":
-		field = &r.authorization
+		field = &r.Authorization
 	case "accept-encoding":
-		field = &r.acceptEncoding
+		field = &r.AcceptEncoding
 	case "if-none-match":
-		field = &r.ifNoneMatch
+		field = &r.IfNoneMatch
 	case "connection":
 		return bytes.EqualFold(value, []byte("keep-alive"))
 	case "content-length", "transfer-encoding", "expect":
