@@ -68,7 +68,8 @@ func NewRaiseLimit(table Table, limit uint64) Event {
 
 // GetRaisedLimit returns the arguments of [NewRaiseLimit]. The table is 0 if Event.Value is not a table.
 func (event *Event) GetRaisedLimit() (table Table, limit uint64) {
-	if table = Table(event.Value); uint32(table) != event.Value || !table.IsValid() {
+	table = Table(event.Value)
+	if uint32(table) != event.Value || !table.IsValid() {
 		table = 0
 	}
 	return table, binary.LittleEndian.Uint64(event.UserData[:])

@@ -37,7 +37,8 @@ func dialRawConnection(t *testing.T) *rawConnection {
 	require.NoError(t, err)
 	credential := loadCredential(t, directory, "sales")
 	c := &rawConnection{t: t, token: credential.Token, budget: fixedBudget{semaphore.NewWeighted(1)}}
-	handler := NewHandler(Options{Backend: fakecluster.New(t), Credentials: node, ReadState: new(fakeReplica).readState})
+	var replica fakeReplica
+	handler := NewHandler(Options{Backend: fakecluster.New(t), Credentials: node, ReadState: replica.readState})
 	options := httpserver.Options{Handler: handler, Credentials: node}
 	c.server = httpserver.StartServer(listener, options, c.budget, slog.New(slog.DiscardHandler))
 	t.Cleanup(c.server.Close)

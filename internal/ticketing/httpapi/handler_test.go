@@ -83,7 +83,8 @@ func TestSaleWithLabels(t *testing.T) {
 	c := newCaller(t, fakecluster.New(t))
 	c.expect(200, holdPath, "1",
 		strings.Replace(seatsBody, "{", `{"user_data":"c0ffee","customer_id":"`+orderID+`",`, 1),
-		`"section":"Stalls","seat_index":22,"quantity":2,"seats":[{"row":"B","seat":"3"},{"row":"B","seat":"4"}],"state":"held"`, `"expires_at":"2030-01-01T00:15:01Z"`)
+		`"section":"Stalls","seat_index":22,"quantity":2,"seats":[{"row":"B","seat":"3"},{"row":"B","seat":"4"}],"state":"held"`,
+		`"expires_at":"2030-01-01T00:15:01Z"`)
 	c.expect(409, holdPath, "2", strings.Replace(seatsBody, "0b5e", "ffff", 1), `"status":"seat_held"`)
 	c.expect(200, "POST /v1/operations/confirm", "3", seatsBody, `"state":"sold"`)
 	c.expect(200, "GET /v1/shows/1/sections/Stalls/seat?row=B&seat=4", "", "", `"seat_index":23`,
@@ -93,7 +94,8 @@ func TestSaleWithLabels(t *testing.T) {
 	c.expect(200, "GET /v1/shows/1", "", "", `"sale_state":"open"`, `"section":"Stalls","capacity":200,"free":198`,
 		`"section":"Lawn"`)
 	c.expect(200, "GET /v1/shows/1/section-ids/0/seats?first_seat_index=23&limit=70", "", "",
-		`"seats":[{"seat_index":23,"row":"B","seat":"4","state":"sold"},{"seat_index":24,"row":"B","seat":"5","state":"free"}`, `"next_seat_index":93`)
+		`"seats":[{"seat_index":23,"row":"B","seat":"4","state":"sold"},`+
+			`{"seat_index":24,"row":"B","seat":"5","state":"free"}`, `"next_seat_index":93`)
 	c.expect(200, "POST /v1/operations/refund", "4", seatsBody, `"state":"free"`)
 	c.expect(200, "POST /v1/operations/hold_best_available", "5",
 		`{"show":1,"section":"Stalls","reservation_id":"`+nextOrderID+`"}`, `"seats":[{"row":"A","seat":"1"}]`)
@@ -149,7 +151,8 @@ func TestWriteWithoutKeyFollowsTheRulesOfANewSession(t *testing.T) {
 func TestExclusiveLineAndCustomerCheck(t *testing.T) {
 	c := newCaller(t, fakecluster.New(t))
 	c.expect(200, "POST /v1/operations/create_section", "", `{"show":1,"section_id":2,"capacity":10}`)
-	const event = `{"operation":"hold_best_available","show":1,"section_id":%d,"exclusive_line":true,"reservation_id":"%s"}`
+	const event = `{"operation":"hold_best_available","show":1,"section_id":%d,"exclusive_line":true,` +
+		`"reservation_id":"%s"}`
 	body := `{"events":[` + fmt.Sprintf(event, 2, orderID) + "," + fmt.Sprintf(event, 0, orderID) + "]}"
 	c.expect(200, "POST /v1/requests", "", body, `"status":"ok","show":1,"section_id":2`, "reservation_conflict")
 	c.expect(409, "POST /v1/operations/confirm", "",

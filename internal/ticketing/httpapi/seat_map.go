@@ -27,7 +27,7 @@ const (
 	layoutRefreshAge    = 5 * time.Second
 	maxLayoutAge        = 8 * time.Second
 
-	// A show keeps its last maps, from which it can send changes, within both bounds.
+	// maxEarlierMapCount and maxEarlierMapSize, in bytes, bound seatMapVersion.history.
 	maxEarlierMapCount = 24
 	maxEarlierMapSize  = 2 << 20
 )

@@ -7,7 +7,11 @@ import "github.com/palomar-seats/packlog/reservation"
 
 func (m *Machine) insertSectionVersion0(created section) reservation.Status {
 	owner, header, id := m.shows.entries.mutate(created.Show), m.header.mutate(0), uint32(created.Key)
-	if int(header.SectionCount) == m.limits.MaxSectionCount || !m.allocateSectionIndexesVersion0(owner, id+1) {
+	if int(header.SectionCount) == m.limits.MaxSectionCount {
+		return reservation.StatusStateFull
+	}
+	isAllocated := m.allocateSectionIndexesVersion0(owner, id+1)
+	if !isAllocated {
 		return reservation.StatusStateFull
 	}
 	if !created.IsPool {

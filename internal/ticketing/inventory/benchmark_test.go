@@ -213,7 +213,8 @@ func BenchmarkOnSale(b *testing.B) {
 			for b.Loop() {
 				traffic.executeRandomPrepare(c.requestCount)
 			}
-			b.ReportMetric(traffic.getDurationPercentile(50)*float64(len(traffic.durations))/float64(traffic.eventCount), "ns/event")
+			b.ReportMetric(traffic.getDurationPercentile(50)*float64(len(traffic.durations))/float64(traffic.eventCount),
+				"ns/event")
 			b.ReportMetric(float64(traffic.GetStatistics().TicketCount), "tickets")
 			b.ReportMetric(0, "ns/op")
 		})

@@ -33,7 +33,7 @@ type reclamation struct {
 	WaitingShow uint32
 	// CurrentShow heads the shows of the current pass, and is 0 between passes.
 	CurrentShow uint32
-	// The current pass has yet to visit the indexes from 1 up to these.
+	// Each of these is the highest index of its table that the current pass has not visited.
 	LastTicket, LastTombstone uint32
 	Padding                   uint32
 }

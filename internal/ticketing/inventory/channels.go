@@ -54,7 +54,11 @@ func (m *Machine) namesOtherChannel(event *reservation.Event) bool {
 		return false
 	}
 	for _, id := range listReservationIDs(event) {
-		if id != nil && m.isOtherChannel(m.findReservation(id)) && m.findRefreshedReservation(id) != 0 {
+		if id == nil || !m.isOtherChannel(m.findReservation(id)) {
+			continue
+		}
+		refreshedIndex := m.findRefreshedReservation(id) // The refresh may delete the reservation.
+		if refreshedIndex != 0 {
 			return true
 		}
 	}

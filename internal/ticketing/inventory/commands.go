@@ -70,7 +70,8 @@ func (*Machine) CompileBatch(commands, eventBytes []byte) []byte {
 }
 
 func canStartRun(event *reservation.Event) bool {
-	const runOperations = 1<<reservation.OperationHold | 1<<reservation.OperationRelease | 1<<reservation.OperationLookup
+	const runOperations = 1<<reservation.OperationHold | 1<<reservation.OperationRelease |
+		1<<reservation.OperationLookup
 	return uint64(runOperations)>>event.Operation&1 != 0 && event.Flags == 0 && event.Quantity == 1 &&
 		!hasExtendedFields(event)
 }
@@ -78,7 +79,8 @@ func canStartRun(event *reservation.Event) bool {
 // countRun returns the length of the run that the first event of eventBytes starts.
 func countRun(eventBytes []byte) int {
 	first, count := (*[reservation.EventSize]byte)(eventBytes), 1
-	for rest := eventBytes[reservation.EventSize:]; len(rest) >= reservation.EventSize; rest = rest[reservation.EventSize:] {
+	rest := eventBytes[reservation.EventSize:]
+	for ; len(rest) >= reservation.EventSize; rest = rest[reservation.EventSize:] {
 		next := (*[reservation.EventSize]byte)(rest)
 		difference := getWord(first, 0) + uint64(count)<<32 ^ getWord(next, 0) // Seat is the upper half.
 		difference |= (getWord(first, 1) ^ getWord(next, 1)) | (getWord(first, 2) ^ getWord(next, 2)) |

@@ -58,7 +58,7 @@ func (m *Machine) fitsCustomerLimit(
 	}
 	entry := m.customers.entries.get(m.findCustomer(showIndex, id))
 	if entry.TicketCount+quantity > limit && m.mayOvercountCustomers(showIndex) {
-		// RulesVersion0 expires every due ticket of the customer, although fewer may make room.
+		// Without ruleWorkBudget, every due ticket of the customer expires, even after quantity fits limit.
 		isExhaustive := !m.hasRule(ruleWorkBudget)
 		for index := entry.FirstTicket; index != 0 && (isExhaustive || entry.TicketCount+quantity > limit); {
 			m.work.scanWork += workPerCustomerTicket

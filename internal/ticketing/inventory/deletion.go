@@ -14,7 +14,7 @@ const (
 	// stepsPerSweepUnit converts Limits.SweepBudget into the steps of each prepare.
 	stepsPerSweepUnit = 4
 	// Further steps for each new record keep the passes ahead of continuous imports and sales.
-	stepsPerNewSection = 8 * stepsPerRemoval // Or show.
+	stepsPerNewSection = 8 * stepsPerRemoval // Also per new show.
 	stepsPerNewLabel   = 2 * stepsPerRemoval
 	stepsPerNewHold    = stepsPerRemoval
 )
@@ -40,7 +40,7 @@ func (m *Machine) deleteShow(event *reservation.Event) reservation.Status {
 		m.retireShowID(event.Show)
 	}
 	m.shows.entries.mutate(index).SaleState = 0
-	// Any other hash will do. It keeps the deleted shows of one ID out of that ID's bucket.
+	// Hashing the entry by index keeps deleted shows out of the bucket that findShow searches for event.Show.
 	m.shows.changeHash(index, m.hashKey(makeKey(1, index)))
 	m.lastSection = 0
 
@@ -88,7 +88,7 @@ func (m *Machine) reclaimTicket(index uint32) {
 	if t.State != reservation.SeatExpired {
 		m.returnInventory(owner.section, index, t)
 	}
-	// After a deletion under wire.RulesVersion1 the ID is free, so a detached ticket could name a seat of another show.
+	// A show ID outside deletedShowIDs can be reused, so a detached ticket could name a seat of another show.
 	if t.State != reservation.SeatSold && m.containsID(deletedShowIDs, uint32(owner.section.Key>>32)) {
 		m.detachTicket(&owner, index, t)
 		return

@@ -15,7 +15,8 @@ import (
 func (m *Machine) detachTicket(owner *ticketOwner, index uint32, t *ticket) {
 	owner.markExpired(t)
 	t.Section, t.TimeOrHash, t.UserData = 0, 0, userData{}
-	// The retention time ends now. refreshPool would probe each second since an earlier deadline.
+	// This Expiry makes getDeadline return m.now. refreshPool probes each second from the earliest deadline, so
+	// that must not be in the past.
 	t.Expiry = m.now - min(m.now, uint32(m.limits.ExpiredRetentionSeconds))
 	binary.LittleEndian.PutUint64(t.UserData[:], owner.section.Key)
 	m.deadlines.addDeadline(index, m.getDeadline(t))

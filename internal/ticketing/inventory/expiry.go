@@ -73,12 +73,13 @@ func (m *Machine) sweepExpired() {
 		var earliest uint32
 		initialStepCount := m.work.listStepCount
 		for index := firstIndex; index < firstIndex+deadlineFanOut; index++ {
-			if m.expireIfDue(index) {
+			wasDue := m.expireIfDue(index)
+			if wasDue {
 				budget--
 			}
 			t := m.tickets.get(index)
 			if t.State == 0 && t.Expiry != 0 {
-				m.tickets.mutate(index).Expiry = 0 // The leaf's bound is about to change.
+				m.tickets.mutate(index).Expiry = 0 // The deadline of leaf is about to change; see ticket.Expiry.
 			}
 			earliest = getEarlier(earliest, m.getDeadline(t))
 		}
@@ -170,7 +171,7 @@ func (m *Machine) findRefreshedReservation(id *reservation.ID) uint32 {
 	for index := m.getFirstTicket(reservationIndex); index != 0; {
 		t, next := m.tickets.get(index), m.getNextTicket(index)
 		if t.State == reservation.SeatExpired && t.getRetentionEnd() > m.now && !isRetaining {
-			// The retaining hold was confirmed or released before its expiry time.
+			// The hold that set the retention end of t has been confirmed or released since.
 			m.tickets.mutate(index).setRetentionEnd(0)
 			m.deadlines.addDeadline(index, m.getDeadline(t))
 		}

@@ -62,7 +62,7 @@ func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result
 	} else {
 		status = m.checkSeatsFree(event, s)
 	}
-	// A retry is recognized before any other rejection. Free seats cannot be the reservation's.
+	// StatusRepeated precedes every rejection. An event whose seats are all free is not a retry.
 	if (s.IsPool || status != reservation.StatusOK) && m.findReservation(&event.ReservationID) != 0 {
 		if selected, foundCount := m.selectTickets(event, s, &event.ReservationID); foundCount == len(selected) {
 			return m.answerRepeatedHold(event, result, selected, filter)
@@ -88,7 +88,8 @@ func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result
 func (m *Machine) checkLimits(
 	s *section, event *reservation.Event, reservationIndex, quantity uint32,
 ) reservation.Status {
-	if !m.fitsCustomerLimit(s.Show, &event.CustomerID, &event.ReservationID, reservationIndex, quantity) {
+	fitsLimit := m.fitsCustomerLimit(s.Show, &event.CustomerID, &event.ReservationID, reservationIndex, quantity)
+	if !fitsLimit {
 		return reservation.StatusCustomerLimitExceeded
 	}
 	if m.countLimitedTickets()+uint64(quantity) > m.tableLimits[reservation.TableTickets] ||
@@ -116,7 +117,8 @@ func (m *Machine) createHolds(
 	if status != reservation.StatusOK {
 		return status
 	}
-	if !m.admitHold(event, s.Show, reservationIndex, firstSeat) {
+	isAdmitted := m.admitHold(event, s.Show, reservationIndex, firstSeat)
+	if !isAdmitted {
 		return reservation.StatusReservationEnded
 	}
 	m.beginOrder(order, event, reservationIndex)

@@ -25,7 +25,8 @@ func (m *Machine) executeIdentifiedSale(event *reservation.Event, result *reserv
 	if !status.IsSuccess() {
 		return status
 	}
-	// The show's tickets bound the events with StatusOK, but not those with StatusRepeated.
+	// An event with StatusOK changes a ticket, which has reserved space for tombstones. StatusRepeated changes
+	// none, so its tombstone counts against the show's quota.
 	showIndex := m.findShow(event.Show)
 	if status == reservation.StatusRepeated && !m.fitsTombstoneQuota(showIndex, transferQuotaDivisor, 1) {
 		*result = reservation.Result{}

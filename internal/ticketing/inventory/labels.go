@@ -67,7 +67,8 @@ func (m *Machine) setSeatLabel(event *reservation.Event) reservation.Status {
 		*m.slotLabels.mutate(slotIndex) = index
 	}
 	bit := uint64(1) << (slotIndex % groupSize)
-	if hasGap := m.slotGroups.get(slotIndex/groupSize).GapBefore&bit != 0; hasGap == (event.Flags&reservation.FlagGapBefore != 0) {
+	hasGap := m.slotGroups.get(slotIndex/groupSize).GapBefore&bit != 0
+	if hasGap == (event.Flags&reservation.FlagGapBefore != 0) {
 		return status
 	}
 	m.slotGroups.mutate(slotIndex / groupSize).GapBefore ^= bit

@@ -151,7 +151,7 @@ func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	m.sweepDetachedTombstones()
 	m.sweepExpired()
 	m.advanceTimeGaps()
-	// Seats are first written when their sale opens, which is the worst time for page faults.
+	// The first writes to m.slots and m.tickets are at the start of a sale, so their pages are prefaulted before.
 	slotEnd := m.header.get(0).SlotEnd
 	isLarge := slotEnd >= largeInventorySlotCount
 	m.slots.prefaultAfter(slotEnd, false)

@@ -117,7 +117,8 @@ func (m *Machine) confirmOrder(event *reservation.Event, tickets []uint32) reser
 	case status == reservation.StatusRepeated:
 		return m.recordRepeatedOrder(event, tickets)
 	case m.checkZeroIDUnused(event) == reservation.StatusAlreadyApplied:
-		// The status describes a later seat, and would make the caller void a payment that has applied.
+		// event may repeat a confirmation that succeeded, and status may be that of a seat held since. A rejection
+		// with status would make the caller void the payment of the first confirmation.
 		return reservation.StatusOperationIDRequired
 	default:
 		return status

@@ -247,7 +247,8 @@ func (m *Machine) prefetchCustomers(runs []prefetchRun, sections, tickets []uint
 	}
 	m.customers.entries.prefetchAll(customers)
 	m.customerLinks.prefetchAll(tickets)
-	for chains = m.customers.prefetchChainHeads(chains); len(chains) > 0; chains = m.customers.prefetchNextNodes(chains) {
+	chains = m.customers.prefetchChainHeads(chains)
+	for ; len(chains) > 0; chains = m.customers.prefetchNextNodes(chains) {
 		m.customers.entries.prefetchAll(chains)
 	}
 }

@@ -63,7 +63,8 @@ func (m *Machine) answerRepeatedHold(
 
 // isSameHold reports whether the tickets are whole holds of their reservation with the event's user data and class.
 func (m *Machine) isSameHold(event *reservation.Event, tickets []uint32, filter classFilter) bool {
-	// Neighbors that join each other are from one hold: a second hold of both would have replaced both.
+	// Two adjacent tickets with originJoinsNext and originJoinsPrevious are from one hold, because a later hold
+	// of both seats would have replaced both tickets.
 	isJoinExpected := false
 	for _, index := range tickets {
 		t := m.tickets.get(index)

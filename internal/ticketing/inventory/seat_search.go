@@ -69,7 +69,8 @@ func (m *Machine) findAdjacentSeats(s *section, quantity uint) (firstSeat uint32
 				continue
 			}
 			m.work.scanWork += getSpanSearchWork(quantity)
-			if firstSeat, isFound = bitmap.findBlock(span, quantity, fit); isFound {
+			firstSeat, isFound = bitmap.findBlock(span, quantity, fit)
+			if isFound {
 				return firstSeat, true
 			}
 			// This write bypasses the undo log, so that failing chains do not repeat the search. If
@@ -99,7 +100,8 @@ func (b seatBitmap) readGroup(group int, previousFree uint64) (free, continuatio
 	if uint(group) >= uint(len(b.groups)) {
 		return 0, 0
 	}
-	if free = ^b.groups[group].Taken; group == len(b.groups)-1 {
+	free = ^b.groups[group].Taken
+	if group == len(b.groups)-1 {
 		free &= b.lastGroupMask
 	}
 	return free, free & (free<<1 | previousFree>>63) &^ b.groups[group].GapBefore

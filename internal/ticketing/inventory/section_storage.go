@@ -163,8 +163,11 @@ func (m *Machine) growSection(s *section, capacity uint32) reservation.Status {
 	if !m.hasRoom(reservation.TableSeats, capacity-s.Capacity) {
 		return m.rejectAsFull(reservation.TableSeats)
 	}
-	if capacity > s.SlotCount && !m.moveSlots(s, computeSlotCount(s, capacity)) {
-		return m.rejectAsFull(reservation.TableSeatSlots)
+	if capacity > s.SlotCount {
+		isMoved := m.moveSlots(s, computeSlotCount(s, capacity))
+		if !isMoved {
+			return m.rejectAsFull(reservation.TableSeatSlots)
+		}
 	}
 	m.changeSeatCount(s.Show, s.Capacity, capacity)
 	s.Capacity = capacity

@@ -155,7 +155,7 @@ type customerEntry struct {
 	TicketCount uint32
 }
 
-// customerLink has the index of its ticket.
+// customerLink extends the element of state.tickets that has the same index.
 type customerLink struct {
 	Customer uint32
 	Links    listLinks

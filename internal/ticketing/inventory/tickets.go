@@ -121,7 +121,8 @@ func (m *Machine) linkToReservation(owner *ticketOwner, index uint32, t *ticket)
 // with its last ticket.
 func (m *Machine) unlinkFromReservation(owner *ticketOwner, links listLinks, count uint16) {
 	entry := owner.entry
-	if entry.TicketCount -= count; entry.TicketCount == 0 {
+	entry.TicketCount -= count
+	if entry.TicketCount == 0 {
 		m.reservations.remove(owner.reservationIndex)
 		return
 	}

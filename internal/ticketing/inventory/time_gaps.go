@@ -16,7 +16,8 @@ import (
 
 const (
 	timeGapArrayID = 170
-	// maxTimeGapCount bounds the unsettled gaps. The last one absorbs any further, and then has an unknown length.
+	// maxTimeGapCount bounds the unsettled gaps. A further gap is merged into the last one, whose Seconds
+	// become unknownGapSeconds.
 	maxTimeGapCount = 64
 	// unknownGapSeconds stays negative after any sum of steps.
 	unknownGapSeconds = math.MinInt64 / 2

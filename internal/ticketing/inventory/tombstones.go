@@ -32,10 +32,10 @@ const (
 	lossAny
 )
 
-// tombstoneKinds has the index of its tombstone.
+// tombstoneKinds extends the element of state.tombstones that has the same index.
 type tombstoneKinds struct {
-	// UnusedBits has those of tombstone.Bits that were never lost by a kind. wire.RulesVersion1 set none, so
-	// its losses count as every kind.
+	// UnusedBits[kind] has the bits of tombstone.Bits for which no loss of that kind is recorded. It is zero
+	// without ruleSaleIdentities, so those losses match every kind.
 	UnusedBits [lossAny]uint64
 }
 

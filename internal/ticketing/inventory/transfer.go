@@ -99,7 +99,7 @@ func (m *Machine) selectReceivedTickets(event *reservation.Event, s *section) []
 		return nil
 	}
 	for offset, index := range selected {
-		// The target may have lost the ticket, and got its seat again in another way.
+		// t may be a later ticket of TargetReservationID for the same seat, from a hold or another transfer.
 		t := m.tickets.get(index)
 		if t.Origin&originTransfer == 0 || t.getTransferHash() != hashTransfer(event, event.Seat+uint32(offset)) {
 			return nil
@@ -168,10 +168,11 @@ func (m *Machine) moveTickets(
 	m.openOwner(&source, m.lastSection, m.tickets.get(selected[0]).Reservation)
 	showIndex := source.section.Show
 	isSameCustomer := source.entry.CustomerID == event.CustomerID && !m.isAnonymous(&event.CustomerID)
+	fitsLimit := isSameCustomer ||
+		m.fitsCustomerLimit(showIndex, &event.CustomerID, &event.TargetReservationID, targetIndex,
+			uint32(event.Quantity))
 	switch {
-	case !isSameCustomer &&
-		!m.fitsCustomerLimit(showIndex, &event.CustomerID, &event.TargetReservationID, targetIndex,
-			uint32(event.Quantity)):
+	case !fitsLimit:
 		return reservation.StatusCustomerLimitExceeded
 	case m.hasRule(ruleTombstones) &&
 		!m.fitsTombstoneQuota(showIndex, transferQuotaDivisor, 2*uint64(event.Quantity)):

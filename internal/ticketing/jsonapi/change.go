@@ -135,7 +135,7 @@ func appendName(output []byte, key, name string) []byte {
 
 func appendHex(output []byte, key string, value []byte) []byte {
 	output = append(appendKey(output, key), '"')
-	// Four bytes at a time, with one hexadecimal digit in each byte of a word.
+	// Encoding four bytes per word is over twice as fast as hex.AppendEncode (journal/453-inventory-structure.md).
 	for ; len(value) >= 4; value = value[4:] {
 		digits := uint64(binary.LittleEndian.Uint32(value))
 		digits = (digits | digits<<16) & 0x0000ffff0000ffff

@@ -179,7 +179,8 @@ func (g *Generator) generatePurchase() []reservation.Event {
 	g.rememberHold(hold)
 	confirmation := hold
 	confirmation.Operation, confirmation.UserData[0] = reservation.OperationConfirm, byte(g.drawBelow(3))
-	if events = append(events, hold, confirmation); g.drawChance(80) {
+	events = append(events, hold, confirmation)
+	if g.drawChance(80) {
 		reservation.LinkEvents(events)
 	}
 	return events

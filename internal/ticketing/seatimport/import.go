@@ -148,7 +148,8 @@ func submitAll[T any](ctx context.Context, im *importer, step string, items []T,
 					return err
 				}
 			}
-			if doneCount += len(chunk); im.ReportProgress != nil {
+			doneCount += len(chunk)
+			if im.ReportProgress != nil {
 				im.ReportProgress(step, doneCount, len(items))
 			}
 			return nil
@@ -213,7 +214,8 @@ func (im *importer) findSections(ctx context.Context) error {
 	}
 	im.sectionIDEnd = show.SectionIDEnd
 	for offset, plan := range im.filterPlans(func(plan *sectionPlan) bool { return !plan.exists }) {
-		if plan.id = show.SectionIDEnd + uint32(offset); plan.id > reservation.MaxSectionID {
+		plan.id = show.SectionIDEnd + uint32(offset)
+		if plan.id > reservation.MaxSectionID {
 			return &LineError{plan.Line,
 				fmt.Errorf("section %q needs ID %d: the limit is %d", plan.Label, plan.id, reservation.MaxSectionID)}
 		}
@@ -310,7 +312,8 @@ func (im *importer) assignSeatIndexes(context.Context) error {
 			next++
 			im.report.CreatedSeatCount++
 		}
-		if plan.newCapacity = uint32(plan.Capacity); plan.IsPool {
+		plan.newCapacity = uint32(plan.Capacity)
+		if plan.IsPool {
 			continue
 		}
 		plan.newCapacity = max(plan.oldCapacity, next)
