@@ -119,3 +119,10 @@ func TestRandomLossAddsLittleToAVariableLatency(t *testing.T) {
 		expectAtMost(t, "packets per request", result.getPacketsPerRequest(), 1.15)
 	})
 }
+
+func TestSuddenlySlowerClusterCostsOneRoundTrip(t *testing.T) {
+	runFleets(t, fleetModel{cpu: newBusyCPU()}, func(t *testing.T, m *fleetModel) {
+		m.clusterLatency = 80 * time.Millisecond
+		expectAtMost(t, "p99", m.runPhase(time.Second, fleetRate).getP99(), m.clusterLatency+5*time.Millisecond)
+	})
+}

@@ -145,3 +145,16 @@ func TestClientOfASaturatedServerCoalescesItsRequests(t *testing.T) {
 		t.Fatalf("the client sent %v packets before, during and after saturation, expected %v", counts, expected)
 	}
 }
+
+func TestProbeCarriesTheHeldOutput(t *testing.T) {
+	client, server := newStreamPair(t, false)
+	client.serverFlags = flagSaturated
+	client.Write(0, []byte{1})
+	transferPackets(t, server, collectPackets(client)...)
+	client.Write(0, []byte{2})
+	err := client.CheckTimeout(maxProbeTimeout, true)
+	packets := collectPackets(client)
+	if input := transferPackets(t, server, packets...); err != nil || len(packets) != 1 || string(input) != "\x02" {
+		t.Fatalf("the timeout sent %x in %d packets with error %v, expected 02 in one", input, len(packets), err)
+	}
+}

@@ -49,13 +49,8 @@ func (e *roundTripEstimator) handleAcknowledgement(now time.Duration, offset uin
 	e.isSampling, e.hasSample = false, true
 }
 
-// getUpperBound returns the time after which an acknowledgement is overdue.
-func (e *roundTripEstimator) getUpperBound() time.Duration {
-	return e.smoothed + max(4*e.deviation, timerGranularity)
-}
-
 func (s *Stream) getProbeTimeout() time.Duration {
-	timeout := s.roundTrip.getUpperBound()
+	timeout := s.roundTrip.smoothed + max(4*s.roundTrip.deviation, timerGranularity)
 	isCongested := s.sender.congestionWindow < initialCongestionWindow/2
 	isEarly := s.serverFlags&flagLossyPath != 0 && !isCongested
 	if !isEarly {
@@ -88,7 +83,7 @@ func (s *Stream) StopIdleTimer(isAwaitingInput bool) {
 
 // CheckTimeout is the client's timer. The caller has handled all packets that arrived before now. The server has
 // no timer, so the client also probes for the input that its application awaits. An expiry declares no loss: the
-// probe has no payload, and the answer says what is missing. An error ends the connection.
+// probe retransmits nothing, and the answer says what is missing. An error ends the connection.
 func (s *Stream) CheckTimeout(now time.Duration, isAwaitingInput bool) error {
 	s.StopIdleTimer(isAwaitingInput)
 	if deadline, isRunning := s.GetProbeDeadline(); !isRunning || now < deadline {
@@ -112,7 +107,7 @@ func (s *Stream) CheckTimeout(now time.Duration, isAwaitingInput bool) error {
 
 // recordProgress restarts the timer. Only input ends the backoff, so a slow cluster gets ever fewer probes.
 func (s *Stream) recordProgress(now time.Duration, hasInput bool) {
-	s.isTimerRunning, s.timerStartTime, s.isOverdue = true, now, false
+	s.isTimerRunning, s.timerStartTime = true, now
 	if hasInput {
 		s.isIdle, s.probeCount = s.sender.isEmpty(), 0
 	}

@@ -45,8 +45,6 @@ type Stream struct {
 	isTimerRunning bool
 	// isIdle says that the last input acknowledged all output, so the next output restarts the timer.
 	isIdle bool
-	// isOverdue says that a write has found the acknowledgement of earlier output overdue.
-	isOverdue bool
 	// isOutputProbed says that the first unacknowledged byte was sent before the last probe.
 	isOutputProbed bool
 	// probeCount counts the expiries of the timer since the last input.
@@ -86,7 +84,6 @@ func (s *Stream) Write(now time.Duration, data []byte) {
 		s.isTimerRunning, s.isIdle, s.timerStartTime = true, false, now
 	}
 	s.eventTime = now
-	s.isOverdue = s.probeCount == 0 && now-s.timerStartTime > s.roundTrip.getUpperBound()
 }
 
 // PrefetchKey starts to load the key schedule.
@@ -115,11 +112,12 @@ func (s *Stream) IsWriteBlocked() bool {
 	return unsentCount >= maxPayloadSize || unsentCount > 0 && !s.isCoalescing()
 }
 
-// isCoalescing is Nagle's algorithm. It applies while the server, whose cost is per packet, is saturated or late.
+// isCoalescing is Nagle's algorithm. It applies while the server, whose cost is per packet, is saturated or has
+// not answered a probe. A late reply is no reason: a held request would wait for a slow cluster twice.
 // The end of a large write is never held, since the reply that would acknowledge its start may depend on it.
 func (s *Stream) isCoalescing() bool {
-	isServerSlow := s.serverFlags&flagSaturated != 0 || s.isOverdue || s.isOutputProbed
-	isUrgent := s.sender.hasLargeWrite || s.sender.isRetransmitting() || s.pendingFlags&flagClose != 0
+	isServerSlow := s.serverFlags&flagSaturated != 0 || s.isOutputProbed
+	isUrgent := s.sender.hasLargeWrite || s.sender.isRetransmitting() || s.pendingFlags&(flagClose|flagProbe) != 0
 	return s.codec.isClient && isServerSlow && s.sender.hasBytesInFlight() && !isUrgent
 }
 
@@ -168,6 +166,10 @@ func (s *Stream) takePayload() []byte {
 	payload := s.sender.takePayload(s.getPayloadSize())
 	if s.codec.isClient && len(payload) > 0 && !isRetransmission {
 		s.roundTrip.startSample(s.eventTime, s.sender.highestOffset)
+		// The packet postpones the second probe (RFC 9002, section 6.2.1). Later timeouts are long enough.
+		if s.isOutputProbed && s.probeCount == 1 {
+			s.timerStartTime = max(s.timerStartTime, s.eventTime)
+		}
 	}
 	return payload
 }
