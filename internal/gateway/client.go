@@ -26,8 +26,8 @@ type Client struct {
 	session uint64
 	// frameTime is when the last whole frame arrived, or the connection if there was none.
 	frameTime time.Duration
-	// writeTime is when the last frame was sent.
-	writeTime      time.Duration
+	// silenceTime is when the last frame was sent, or the client began to wait for one.
+	silenceTime    time.Duration
 	inFlightCount  int32
 	inFlightWeight int32 // See computeWeight.
 	// grantedSize is what remains of the client's turn while other clients wait.
@@ -59,7 +59,7 @@ type Client struct {
 // hello is answered with ClientErrorTooManyConnections.
 func (g *Gateway) AddClient(now time.Duration, link ClientLink, isOverLimit bool) *Client {
 	g.now = now
-	client := &Client{link: link, frameTime: now, writeTime: now, isOverLimit: isOverLimit, index: len(g.clients)}
+	client := &Client{link: link, frameTime: now, silenceTime: now, isOverLimit: isOverLimit, index: len(g.clients)}
 	g.clients = append(g.clients, client)
 	g.statistics.AcceptedConnectionCount++
 	g.trackUnauthenticated(client)
@@ -97,6 +97,10 @@ func (g *Gateway) RemoveClient(client *Client) {
 // presents the rest again when more has arrived or reading is resumed.
 func (g *Gateway) HandleClientData(now time.Duration, client *Client, data []byte) (consumedCount int) {
 	g.now = now
+	// With a positive grantedSize, data may have waited for the client's turn.
+	if client.inFlightCount == 0 && client.grantedSize == 0 {
+		client.silenceTime = now
+	}
 	for client.state != clientClosed && consumedCount < len(data) {
 		remaining := data[consumedCount:]
 		frame, err := wire.SplitClientFrame(remaining)
@@ -205,7 +209,7 @@ func (g *Gateway) routeReply(route *route, reply *multibatch.Reply) {
 }
 
 func (g *Gateway) sendFrame(client *Client, frame []byte) {
-	g.frame, client.writeTime = frame, g.now
+	g.frame, client.silenceTime = frame, g.now
 	client.link.Write(frame)
 }
 

@@ -102,7 +102,7 @@ func TestGatewayStampsSessionAndPrivilegeAndEnforcesRevocation(t *testing.T) {
 		requireEqual(t, "privileged", batches[index].Privileged, client == admin)
 	}
 	authenticator.revokedRole, authenticator.generation = credentials.RoleSales, 1
-	h.advance(wire.ClientHeartbeatInterval)
+	h.advance(500 * time.Millisecond)
 	h.answerAllPacks(0)
 	h.requireFailure(sales, wire.ClientErrorUnauthenticated)
 	h.requireOwnReplies(admin)

@@ -10,9 +10,11 @@ import (
 
 const (
 	// fastSweepPeriod is the time in which every client is visited once while any is paused or the
-	// credentials have changed. A heartbeat is sent at the first visit after that much silence, hence
-	// within wire.ClientHeartbeatInterval.
-	fastSweepPeriod = wire.ClientHeartbeatInterval * 2 / 5
+	// credentials have changed.
+	fastSweepPeriod = 200 * time.Millisecond
+	// heartbeatDelay is the wait after which the next visit sends a paused client a heartbeat. It is as long as
+	// wire.ClientHeartbeatInterval allows, because a stall pauses all clients (journal/421-stalls.md).
+	heartbeatDelay = wire.ClientHeartbeatInterval - fastSweepPeriod*5/4
 	// sweepsPerTimeout sets the period at other times, because each visit is a cache miss.
 	sweepsPerTimeout = 4
 	sweepLookahead   = 8
@@ -68,11 +70,11 @@ func (g *Gateway) checkClient(client *Client, credentialGeneration uint64) {
 		g.evictStandby(client)
 	case client.pauseReasons != 0:
 		client.credentialGeneration = credentialGeneration
-		if client.blockedTime == 0 && g.now-client.writeTime >= fastSweepPeriod {
+		if client.blockedTime == 0 && g.now-client.silenceTime >= heartbeatDelay {
 			g.sendPong(client)
 		}
 	case options.SessionIdleTimeout > 0 && client.inFlightCount == 0 &&
-		g.now-max(client.frameTime, client.writeTime) >= max(options.SessionIdleTimeout, options.StallTimeout):
+		g.now-max(client.frameTime, client.silenceTime) >= max(options.SessionIdleTimeout, options.StallTimeout):
 		g.failClient(client, wire.ClientErrorTimeout, fmt.Sprintf("no frame for %s", silence))
 	default:
 		client.credentialGeneration = credentialGeneration

@@ -15,7 +15,7 @@ const (
 	ClientMaxHelloSize = clientHelloFixedSize + MaxApplicationNameSize + ClientMaxTokenSize
 	// ClientHeartbeatInterval is the longest time between two frames from a gateway that has
 	// paused reading a connection. It cannot see pings then, so it sends unsolicited pongs.
-	ClientHeartbeatInterval = 500 * time.Millisecond
+	ClientHeartbeatInterval = time.Second
 
 	clientMagic          = "PKLG"
 	clientHelloFixedSize = ClientHeaderSize + 48
