@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/tools/bench"
 	"github.com/palomar-seats/packlog/tools/bench/report"
@@ -102,7 +103,7 @@ func newBenchCommand() *cobra.Command {
 		"write a CPU profile of every process, and the nodes' logs, to this `directory`")
 	flags.BoolVar(&f.isQuiet, "quiet", false, "print no progress")
 	command.MarkFlagsMutuallyExclusive("tls", "no-tls")
-	command.AddCommand(newBenchWorkerCommand(), newBenchCheckCommand(), newNullGatewayCommand())
+	command.AddCommand(newBenchWorkerCommand(), newBenchCheckCommand(), newProgram().NewNullGatewayCommand())
 	return command
 }
 
@@ -183,7 +184,7 @@ func (f *benchFlags) runBench(command *cobra.Command) error {
 		return err
 	}
 	if !result.IsPass() {
-		return exitCodeError(1)
+		return commands.ExitCodeError(1)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/tools/bench"
 )
 
@@ -37,9 +38,9 @@ func newBenchCheckCommand() *cobra.Command {
 			}
 			switch {
 			case checks.GetViolationCount() > 0 || len(seats.IllegalSeats) > 0:
-				return exitCodeError(1)
+				return commands.ExitCodeError(1)
 			case seats.UndecidedSeatCount > 0:
-				return exitCodeError(2)
+				return commands.ExitCodeError(2)
 			}
 			return nil
 		},

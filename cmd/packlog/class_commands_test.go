@@ -5,13 +5,14 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestPresaleFromAManifest(t *testing.T) {
 	s, path := newUserShell(t, fakecluster.GatewayOptions{}), filepath.Join(t.TempDir(), "venue.csv")
-	importLines := func(expectedCode exitCodeError, lines string, parts ...string) {
+	importLines := func(expectedCode commands.ExitCodeError, lines string, parts ...string) {
 		t.Helper()
 		const header = "section,row,first_seat,last_seat,capacity,allocation,price_level,accessible\n"
 		require.NoError(t, os.WriteFile(path, []byte(header+lines), 0o600))

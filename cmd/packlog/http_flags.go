@@ -8,11 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/commands"
 )
 
 // httpFlags holds the flags of every command that reads through the HTTP API.
 type httpFlags struct {
-	accessFlags
+	commands.AccessFlags
 	addresses []string
 	timeout   time.Duration
 	isJSON    bool
@@ -21,10 +22,10 @@ type httpFlags struct {
 func (f *httpFlags) newClient() (*client.HTTPClient, error) {
 	config := client.Config{Addresses: f.addresses, RequestTimeout: f.timeout}
 	if len(f.addresses) > 0 {
-		config.CredentialFile = f.credentialPath
+		config.CredentialFile = f.CredentialPath
 		return client.NewHTTPClient(config)
 	}
-	cluster, credential, err := f.loadAccess()
+	cluster, credential, err := f.LoadAccess()
 	if err != nil {
 		return nil, err
 	}
@@ -43,13 +44,13 @@ type httpAction func(ctx context.Context, reader *client.HTTPClient, output *use
 // addHTTPAction is addUserAction for a command that reads through the HTTP API.
 func addHTTPAction(command *cobra.Command, action httpAction) *cobra.Command {
 	var flags httpFlags
-	flags.addFlags(command)
+	flags.AddFlags(command)
 	command.Flags().StringSliceVar(&flags.addresses, "http-addresses", nil,
 		"HTTP `addresses` of nodes, instead of a cluster file")
 	command.Flags().DurationVar(&flags.timeout, "timeout", 10*time.Second, "time limit of each request")
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
 	command.Flags().SortFlags = false
-	rejectAmbiguousFlags(command)
+	commands.RejectAmbiguousFlags(command)
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		reader, err := flags.newClient()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/ticketing/seatimport"
 )
 
@@ -59,7 +60,7 @@ complete; after an interrupted import it stays paused.` + exitCodeHelp,
 	command.Flags().StringVar(&flags.parseOptions.Encoding, "encoding", "",
 		"`name` of the file's encoding, such as windows-1252 (default: UTF-8)")
 	flags.addFlags(command)
-	rejectAmbiguousFlags(command)
+	commands.RejectAmbiguousFlags(command)
 	return command
 }
 

@@ -10,15 +10,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 )
 
 func init() { registerCommand(groupUse, newTailCommand) }
 
-const exitCodeNotRetained exitCodeError = 2
+const exitCodeNotRetained commands.ExitCodeError = 2
 
 type tailFlags struct {
-	accessFlags
+	commands.AccessFlags
 	adminAddresses              []string
 	from, after                 string
 	consumerName, forgottenName string
@@ -65,7 +66,7 @@ sold seat.`,
 			return err
 		},
 	}
-	flags.addFlags(command)
+	flags.AddFlags(command)
 	command.Flags().StringVar(&flags.from, "from", "oldest",
 		"`start`: oldest, latest, snapshot, or the offset of the first change")
 	command.Flags().StringVar(&flags.after, "after", "", "resume after the change with this `offset`")
@@ -95,10 +96,10 @@ func (f *tailFlags) buildConfig() (config client.SubscribeConfig, err error) {
 		return config, fmt.Errorf("--%w", err)
 	}
 	if len(f.adminAddresses) > 0 {
-		config.CredentialFile = f.credentialPath
+		config.CredentialFile = f.CredentialPath
 		return config, nil
 	}
-	cluster, credential, err := f.loadAccess()
+	cluster, credential, err := f.LoadAccess()
 	if err != nil {
 		return config, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 )
@@ -25,7 +26,7 @@ func newUserShell(t *testing.T, options fakecluster.GatewayOptions) userShell {
 }
 
 // expect checks the exit code, and that the output with single spaces contains each part.
-func (s userShell) expect(expectedCode exitCodeError, commandLine string, parts ...string) {
+func (s userShell) expect(expectedCode commands.ExitCodeError, commandLine string, parts ...string) {
 	s.t.Helper()
 	commandLine = strings.NewReplacer("ORDER", exampleReservationFlag, "GIFT",
 		strings.Repeat("7", 32)).Replace(commandLine)
@@ -35,7 +36,7 @@ func (s userShell) expect(expectedCode exitCodeError, commandLine string, parts 
 	root.SetErr(&output)
 	root.SetArgs(append(strings.Fields(commandLine), "--addresses", s.address))
 	err := root.ExecuteContext(s.t.Context())
-	code, hasCode := errors.AsType[exitCodeError](err)
+	code, hasCode := errors.AsType[commands.ExitCodeError](err)
 	if err != nil && !hasCode {
 		code = 1
 		output.WriteString(err.Error())

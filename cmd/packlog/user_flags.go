@@ -11,14 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 )
 
 // Exit codes of the commands that send requests. Code 1 is a usage or configuration error.
 const (
-	exitCodeRejected       exitCodeError = 2
-	exitCodeNotApplied     exitCodeError = 3
-	exitCodeOutcomeUnknown exitCodeError = 4
+	exitCodeRejected       commands.ExitCodeError = 2
+	exitCodeNotApplied     commands.ExitCodeError = 3
+	exitCodeOutcomeUnknown commands.ExitCodeError = 4
 )
 
 const exitCodeHelp = `
@@ -28,14 +29,14 @@ Exit codes: 0 success, 1 invalid usage, 2 rejected by the cluster, 3 not applied
 
 // userFlags holds the flags of every command that is a client of the cluster.
 type userFlags struct {
-	accessFlags
+	commands.AccessFlags
 	addresses []string
 	timeout   time.Duration
 	isJSON    bool
 }
 
 func (f *userFlags) addFlags(command *cobra.Command) {
-	f.accessFlags.addFlags(command)
+	f.AccessFlags.AddFlags(command)
 	var defaultAddresses []string
 	if list := os.Getenv("PACKLOG_ADDRESSES"); list != "" {
 		defaultAddresses = strings.Split(list, ",")
@@ -58,10 +59,10 @@ func (f *userFlags) connect(ctx context.Context) (*client.Client, error) {
 	// A command sends too few requests, or too many at once, to gain from UDP.
 	config.Transport = client.TransportTCP
 	if len(f.addresses) > 0 {
-		config.CredentialFile = f.credentialPath
+		config.CredentialFile = f.CredentialPath
 		return client.Connect(ctx, config)
 	}
-	cluster, credential, err := f.loadAccess()
+	cluster, credential, err := f.LoadAccess()
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +83,7 @@ type userSession struct {
 func addUserAction(command *cobra.Command, action func(context.Context, *userSession) error) *cobra.Command {
 	var flags userFlags
 	flags.addFlags(command)
-	rejectAmbiguousFlags(command)
+	commands.RejectAmbiguousFlags(command)
 	command.Args = cobra.NoArgs
 	command.Flags().SortFlags = false
 	if command.Long == "" {
@@ -105,7 +106,7 @@ func addUserAction(command *cobra.Command, action func(context.Context, *userSes
 
 // reportRequestError prints an error of a request and returns its exit code. Other errors pass through.
 func reportRequestError(command *cobra.Command, err error) error {
-	var exitCode exitCodeError
+	var exitCode commands.ExitCodeError
 	switch {
 	case client.GetRejectionStatus(err) != 0:
 		exitCode = exitCodeRejected

@@ -38,7 +38,7 @@ func startArena(b *testing.B, hasTLS bool) (*localcluster.Cluster, *client.Clien
 	cluster, err := localcluster.Start(b.Context(), localcluster.Options{GatewayCount: 1, HasTLS: hasTLS})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, cluster.Close()) })
-	session, err := cluster.Connect(b.Context())
+	session, err := client.Connect(b.Context(), cluster.GetClientConfig())
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, session.Close()) })
 

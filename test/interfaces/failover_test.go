@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/samplevenue"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/localcluster"
 )
@@ -41,8 +42,8 @@ func TestRetriesSurviveTheLossOfEachNode(t *testing.T) {
 	cluster, err := localcluster.Start(ctx, localcluster.Options{HasTLS: true})
 	require.NoError(t, err)
 	defer cluster.Close()
-	require.NoError(t, cluster.CreateSampleVenue(ctx))
-	session, err := cluster.Connect(ctx)
+	require.NoError(t, samplevenue.Create(ctx, cluster.GetClientConfig()))
+	session, err := client.Connect(ctx, cluster.GetClientConfig())
 	require.NoError(t, err)
 	defer session.Close()
 
@@ -51,7 +52,7 @@ func TestRetriesSurviveTheLossOfEachNode(t *testing.T) {
 	if !strings.Contains(firstResponse, `"status":"ok"`) {
 		t.Fatalf("first response is %s", firstResponse)
 	}
-	seat := reservation.Seats{Show: localcluster.SampleShow, Quantity: 1}
+	seat := reservation.Seats{Show: samplevenue.Show, Quantity: 1}
 	for index := range cluster.Config.Replicas {
 		var calls []*client.Call
 		for range 500 {

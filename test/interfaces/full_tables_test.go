@@ -10,8 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/samplevenue"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/localcluster"
 )
@@ -27,7 +29,7 @@ func startOperationCaller(t *testing.T, overrides ...string) operationCaller {
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{GatewayCount: 1, Overrides: overrides})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
-	require.NoError(t, cluster.CreateSampleVenue(t.Context()))
+	require.NoError(t, samplevenue.Create(t.Context(), cluster.GetClientConfig()))
 	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}
 	t.Cleanup(client.CloseIdleConnections)
 	return operationCaller{t, cluster, client}
@@ -36,7 +38,7 @@ func startOperationCaller(t *testing.T, overrides ...string) operationCaller {
 // post returns the response's body. An empty key sends no Idempotency-Key.
 func (c operationCaller) post(operation, key string, seatIndex int, id reservation.ID) (string, error) {
 	body := fmt.Sprintf(`{"show":%d,"section_id":0,"seat_index":%d,"reservation_id":"%v"}`,
-		localcluster.SampleShow, seatIndex, id)
+		samplevenue.Show, seatIndex, id)
 	url := "http://" + c.cluster.Config.Gateways[0].HTTPAddress + "/v1/operations/" + operation
 	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, url, strings.NewReader(body))
 	if err != nil {
@@ -65,7 +67,7 @@ func TestFullTablesRefuseNoConfirmAndNoAdministrator(t *testing.T) {
 	const keyCount, ok = 16, `"status":"ok"`
 	c := startOperationCaller(t, "limits.max_session_count=2", "limits.idempotency_key_bytes=1KiB")
 	for range 2 {
-		session, err := c.cluster.Connect(t.Context())
+		session, err := client.Connect(t.Context(), c.cluster.GetClientConfig())
 		require.NoError(t, err)
 		defer session.Close()
 	}
@@ -86,10 +88,10 @@ func TestFullTablesRefuseNoConfirmAndNoAdministrator(t *testing.T) {
 	}
 	c.expect(ok, "confirm", "", 2, cart)
 
-	administrator, err := c.cluster.Connect(t.Context())
+	administrator, err := client.Connect(t.Context(), c.cluster.GetClientConfig())
 	require.NoError(t, err)
 	defer administrator.Close()
-	require.NoError(t, administrator.SetSaleState(t.Context(), localcluster.SampleShow, reservation.SalePaused))
+	require.NoError(t, administrator.SetSaleState(t.Context(), samplevenue.Show, reservation.SalePaused))
 }
 
 // Each replica is killed in turn, so the gateway resends its packs to a new primary at least once. A hold

@@ -76,7 +76,7 @@ func BenchmarkHTTPSale(b *testing.B) {
 	cluster, err := localcluster.Start(b.Context(), localcluster.Options{GatewayCount: *saleGatewayCount, HasTLS: true})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, cluster.Close()) })
-	session, err := cluster.Connect(b.Context())
+	session, err := client.Connect(b.Context(), cluster.GetClientConfig())
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, session.Close()) })
 

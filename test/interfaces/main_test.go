@@ -6,10 +6,11 @@ import (
 	"os"
 	"testing"
 
+	"github.com/palomar-seats/packlog/ticketing"
 	"github.com/palomar-seats/packlog/tools/localcluster"
 )
 
 func TestMain(m *testing.M) {
-	localcluster.RunChildIfRequested()
+	localcluster.RunChildIfRequested(ticketing.NewApplication())
 	os.Exit(m.Run())
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/internal/node/metrics"
+	"github.com/palomar-seats/packlog/ticketing"
 	"github.com/palomar-seats/packlog/tools/bench/measure"
 	"github.com/palomar-seats/packlog/tools/bench/report"
 	"github.com/palomar-seats/packlog/tools/bench/worker"
@@ -28,7 +29,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	localcluster.RunChildIfRequested()
+	localcluster.RunChildIfRequested(ticketing.NewApplication())
 	worker.RunChildIfRequested()
 	os.Exit(m.Run())
 }

@@ -10,12 +10,12 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/logging"
 	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/ticketing"
 )
 
 // childArgument is the first argument of a process that Start launches. This is
@@ -33,18 +33,18 @@ type childSpecification struct {
 
 // RunChildIfRequested runs one node and exits if Start launched this process.
 // Otherwise it returns at once. Call it first in main or TestMain.
-func RunChildIfRequested() {
+func RunChildIfRequested(applications ...*packlog.Application) {
 	if len(os.Args) != 3 || os.Args[1] != childArgument {
 		return
 	}
-	if err := runChild(os.Args[2]); err != nil {
+	if err := runChild(os.Args[2], applications); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 	os.Exit(0)
 }
 
-func runChild(encodedSpecification string) error {
+func runChild(encodedSpecification string, applications []*packlog.Application) error {
 	ctx, stopSignals := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stopSignals()
 	// The name of a process started as /proc/self/exe would be "exe" in ps and top.
@@ -58,6 +58,10 @@ func runChild(encodedSpecification string) error {
 	if err != nil {
 		return err
 	}
+	application, err := server.FindApplication(applications, cluster.Application.String())
+	if err != nil {
+		return err
+	}
 	index := specification.Node.Index
 	logQueue := logging.NewQueue(os.Stderr)
 	defer logQueue.Close()
@@ -67,7 +71,7 @@ func runChild(encodedSpecification string) error {
 	}
 	processOptions := server.ProcessOptions{
 		Cluster: cluster, Index: index, HasProfiler: true, Logger: logger, LogQueue: logQueue,
-		Application: ticketing.NewApplication(), OwnsProcess: true,
+		Application: application, OwnsProcess: true,
 	}
 	faults, err := openFaultTable(specification.Directory)
 	if err != nil {

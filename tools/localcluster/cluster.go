@@ -15,17 +15,22 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/localports"
 	"github.com/palomar-seats/packlog/internal/node/server"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/logclient"
 )
 
 const startTimeout = 2 * time.Minute
 
 // Options describes the cluster to start.
 type Options struct {
+	// Application must be among those of RunChildIfRequested. nil selects wire.DefaultApplication.
+	Application *packlog.Application
 	// ReplicaCount is 3 if zero, or the count of the cluster in Directory.
 	ReplicaCount int
 	// GatewayCount is the number of standalone gateways.
@@ -79,6 +84,7 @@ type Cluster struct {
 
 // Start launches every node, bootstraps a new cluster, and waits until all are ready.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
+	options.Application = cmp.Or(options.Application, &packlog.Application{Name: wire.DefaultApplication})
 	c := &Cluster{options: options, nodes: map[config.NodeID]*node{}}
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Close(), c.restoreConfig())
@@ -148,6 +154,9 @@ func (c *Cluster) writeConfig() error {
 	if err != nil {
 		return err
 	}
+	if err := cluster.CheckApplication(c.options.Application.Name, c.options.Application.DefaultLimits); err != nil {
+		return fmt.Errorf("%s: %w", c.ConfigPath, err)
+	}
 	if err := c.ports.ReserveAll(cluster, c.options.BasePort != 0); err != nil {
 		return err
 	}
@@ -182,6 +191,7 @@ func (c *Cluster) newConfig() (*config.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	cluster.SetApplication(c.options.Application.Name, c.options.Application.DefaultLimits)
 	cluster.AssignZones("a", "b", "c")
 	if c.options.HasTLS {
 		cluster.CredentialsDirectory = "credentials"
@@ -215,6 +225,11 @@ func (c *Cluster) GetNodeIDs() []config.NodeID {
 	return slices.DeleteFunc(c.Config.GetNodeIDs(), func(id config.NodeID) bool {
 		return c.options.IsNullServer && id.Kind == config.KindReplica
 	})
+}
+
+// GetClientConfig returns the settings of a client with the admin credential.
+func (c *Cluster) GetClientConfig() logclient.Config {
+	return admin.NewClientConfig(c.Config, c.Credential)
 }
 
 // GetLogPath returns the file that receives a node's standard output and error.

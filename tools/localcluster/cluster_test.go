@@ -20,14 +20,16 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/samplevenue"
 	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/ticketing"
 )
 
 // launcherVariable makes the test binary start a cluster in the named directory.
 const launcherVariable = "PACKLOG_TEST_LAUNCHER_DIRECTORY"
 
 func TestMain(m *testing.M) {
-	RunChildIfRequested()
+	RunChildIfRequested(ticketing.NewApplication())
 	if directory := os.Getenv(launcherVariable); directory != "" {
 		cluster, err := Start(context.Background(), Options{Directory: directory})
 		if err != nil {
@@ -56,8 +58,8 @@ func startFixture(t *testing.T, options Options) *fixture {
 	cluster, err := Start(ctx, options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, errors.Join(cluster.Close(), errors.Join(cluster.GetUnexpectedExits()...))) })
-	require.NoError(t, cluster.CreateSampleVenue(ctx))
-	session, err := cluster.Connect(ctx)
+	require.NoError(t, samplevenue.Create(ctx, cluster.GetClientConfig()))
+	session, err := client.Connect(ctx, cluster.GetClientConfig())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = session.Shutdown(t.Context()) })
 	return &fixture{Cluster: cluster, t: t, ctx: ctx, session: session}
@@ -67,7 +69,7 @@ func (f *fixture) submitHold() *client.Call {
 	id := reservation.NewID()
 	f.heldCount++
 	return f.session.SubmitAsync(f.ctx,
-		reservation.NewHold(reservation.Seats{Show: SampleShow, Seat: f.heldCount, Quantity: 1}, id, id, 0))
+		reservation.NewHold(reservation.Seats{Show: samplevenue.Show, Seat: f.heldCount, Quantity: 1}, id, id, 0))
 }
 
 func (f *fixture) holdSeat() {
@@ -79,7 +81,7 @@ func (f *fixture) holdSeat() {
 // verifyState checks that every replica that runs has exactly the submitted holds.
 func (f *fixture) verifyState() {
 	f.t.Helper()
-	availability, err := f.session.GetAvailability(f.ctx, SampleShow, 0)
+	availability, err := f.session.GetAvailability(f.ctx, samplevenue.Show, 0)
 	if err != nil || availability.Held != f.heldCount {
 		f.t.Fatalf("%d seats are held (error %v), expected %d", availability.Held, err, f.heldCount)
 	}

@@ -212,7 +212,10 @@ func (l *Loop) Stop() {
 // Run runs the loop on the calling goroutine until Stop, then closes everything that it owns.
 func (l *Loop) Run() error {
 	defer l.Close()
-	defer reserveProcessor()()
+	if hasClaimedProcessors.Load() {
+		l.poller.keepsProcessor = true
+		defer reserveProcessor()()
+	}
 
 	deadline := l.now
 	for !l.isStopping.Load() {

@@ -31,6 +31,8 @@ type poller struct {
 	waitDuration time.Duration
 	// hasMillisecondTimeout is set on kernels before 5.11, which lack epoll_pwait2.
 	hasMillisecondTimeout bool
+	// keepsProcessor hides the waits from the Go scheduler. See ClaimProcessors.
+	keepsProcessor bool
 
 	isSaturated      bool
 	shouldCoalesce   bool
@@ -51,7 +53,7 @@ func (p *poller) waitForCoalescing() (isCoalescing bool) {
 	if remaining := p.lastPollTime + p.coalescingInterval - ReadClock() - defaultTimerSlack; remaining > 0 {
 		p.timeout = unix.NsecToTimespec(int64(remaining))
 		// An interrupted sleep only shortens the interval.
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
+		_, _ = p.callBlocking(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&p.timeout)), 0, 0, 0)
 	}
 	return true
 }
@@ -108,19 +110,22 @@ func (p *poller) measureLoad(eventCount int) {
 }
 
 func (p *poller) callEpollWait(timeout time.Duration) (int, unix.Errno) {
-	var (
-		count uintptr
-		errno unix.Errno
-	)
-	fd, events := uintptr(p.epollFD), unsafe.Pointer(&p.events)
-	p.timeout = unix.NsecToTimespec(int64(timeout))
+	fd, events := uintptr(p.epollFD), uintptr(unsafe.Pointer(&p.events))
 	if p.hasMillisecondTimeout {
 		milliseconds := uintptr((timeout + time.Millisecond - 1) / time.Millisecond)
-		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(events), maxEventsPerWait, milliseconds, 0,
-			0)
-	} else {
-		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, fd, uintptr(events), maxEventsPerWait,
-			uintptr(unsafe.Pointer(&p.timeout)), 0, 0)
+		return p.callBlocking(unix.SYS_EPOLL_PWAIT, fd, events, maxEventsPerWait, milliseconds)
 	}
-	return int(count), errno
+	p.timeout = unix.NsecToTimespec(int64(timeout))
+	return p.callBlocking(unix.SYS_EPOLL_PWAIT2, fd, events, maxEventsPerWait, uintptr(unsafe.Pointer(&p.timeout)))
+}
+
+// callBlocking makes a system call that may sleep. Its arguments may point into p, which is on the heap and so does
+// not move.
+func (p *poller) callBlocking(number, first, second, third, fourth uintptr) (int, unix.Errno) {
+	if p.keepsProcessor {
+		result, _, errno := unix.RawSyscall6(number, first, second, third, fourth, 0, 0)
+		return int(result), errno
+	}
+	result, _, errno := unix.Syscall6(number, first, second, third, fourth, 0, 0)
+	return int(result), errno
 }

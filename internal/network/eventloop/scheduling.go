@@ -3,11 +3,12 @@ package eventloop
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 	_ "unsafe" // for go:linkname
 )
 
-// A loop keeps its Go processor (P) and its thread for as long as it runs, also while it waits. Each
+// After ClaimProcessors a loop keeps its Go processor (P) and its thread, also while it waits. Each
 // hand-over between threads would cost wake-ups, and leave two busy threads on one CPU until the
 // kernel balances them. See journal/004-thread-placement.md.
 
@@ -23,6 +24,12 @@ var initialProcessorCount = runtime.GOMAXPROCS(0)
 // GetCoreCount returns the number of CPUs that the process may use. Unlike runtime.GOMAXPROCS, it
 // does not grow with the number of loops.
 func GetCoreCount() int { return initialProcessorCount }
+
+var hasClaimedProcessors atomic.Bool
+
+// ClaimProcessors gives each loop that starts later a Go processor of its own, and raises GOMAXPROCS accordingly.
+// Only the owner of the process may call it. Other loops release their processor while they wait.
+func ClaimProcessors() { hasClaimedProcessors.Store(true) }
 
 var runningLoops struct {
 	sync.Mutex

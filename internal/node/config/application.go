@@ -23,7 +23,7 @@ func (c *Cluster) SetApplication(name string, defaultLimits map[string]int64) {
 // CheckApplication returns an error unless c describes a cluster of the application with these values.
 func (c *Cluster) CheckApplication(name string, defaultLimits map[string]int64) error {
 	if c.Application.String() != name {
-		return fmt.Errorf("the cluster file is for application %q, but this program runs %q", c.Application, name)
+		return fmt.Errorf("the cluster file is for application %q, expected %q", c.Application, name)
 	}
 	for key := range c.Limits.Application {
 		if _, exists := defaultLimits[key]; !exists {

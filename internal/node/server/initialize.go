@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -55,7 +56,9 @@ func InitializeCluster(options InitializeOptions) (*config.Cluster, error) {
 	if err := cluster.ApplyOverrides(options.Overrides); err != nil {
 		return nil, err
 	}
-	if err := cluster.Validate(); err != nil {
+	application := options.Application
+	err = cmp.Or(cluster.CheckApplication(application.Name, application.DefaultLimits), cluster.Validate())
+	if err != nil {
 		return nil, err
 	}
 	if resolved, err = cluster.ResolvePaths(options.Directory); err != nil {

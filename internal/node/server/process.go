@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -46,7 +47,7 @@ type ProcessOptions struct {
 	// to investigate CPU or memory use (journal/081-admin-listener.md).
 	HasProfiler bool
 	Logger      *slog.Logger
-	// OwnsProcess lets the node tune the Go runtime: a heap ballast, huge pages, and collections while it is idle.
+	// OwnsProcess lets the node tune the Go runtime: GOMAXPROCS, a heap ballast, huge pages, idle collections.
 	OwnsProcess bool
 	// LogQueue, if set, is the output of Logger, whose dropped lines the status reports.
 	LogQueue *logging.Queue
@@ -111,6 +112,7 @@ func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err e
 		return nil, err
 	}
 	if p.OwnsProcess {
+		eventloop.ClaimProcessors()
 		p.ballast = allocateBallast(kind == config.KindReplica)
 	}
 	p.Logger = options.Logger.With("node", p.id.String())

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"syscall"
 
+	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/platform/affinity"
 )
 
@@ -76,6 +77,7 @@ func RunChildIfRequested() {
 	if len(os.Args) != 3 || os.Args[1] != childArgument {
 		return
 	}
+	eventloop.ClaimProcessors()
 	var options Options
 	conn, err := openDescriptor(childDescriptor)
 	if err = errors.Join(err, json.Unmarshal([]byte(os.Args[2]), &options)); err != nil {

@@ -1,4 +1,4 @@
-package main
+package commands
 
 import (
 	"fmt"
@@ -10,16 +10,10 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/logging"
 	"github.com/palomar-seats/packlog/internal/node/server"
-	"github.com/palomar-seats/packlog/ticketing"
 )
 
-func init() {
-	registerCommand(groupRun, newReplicaCommand)
-	registerCommand(groupRun, newGatewayCommand)
-}
-
-func newReplicaCommand() *cobra.Command {
-	return newNodeCommand(&cobra.Command{
+func (p *Program) newReplicaCommand() *cobra.Command {
+	return p.newNodeCommand(&cobra.Command{
 		Use:   "replica",
 		Short: "Run one replica, with its embedded gateway",
 		Long: `Run one replica, with its embedded gateway, in the foreground.
@@ -37,8 +31,8 @@ A new cluster serves only after 'packlog bootstrap'.`,
 	})
 }
 
-func newGatewayCommand() *cobra.Command {
-	return newNodeCommand(&cobra.Command{
+func (p *Program) newGatewayCommand() *cobra.Command {
+	return p.newNodeCommand(&cobra.Command{
 		Use:   "gateway",
 		Short: "Run one standalone gateway",
 		Long: `Run one standalone gateway in the foreground. It stores nothing.
@@ -52,12 +46,14 @@ other gateways before the process exits.`,
 }
 
 // newNodeCommand adds the flags that replica and gateway share.
-func newNodeCommand(command *cobra.Command, run func(*cobra.Command, server.ProcessOptions) error) *cobra.Command {
+func (p *Program) newNodeCommand(
+	command *cobra.Command, run func(*cobra.Command, server.ProcessOptions) error,
+) *cobra.Command {
 	var flags configFlags
-	options := server.ProcessOptions{Application: ticketing.NewApplication(), OwnsProcess: true}
+	options := server.ProcessOptions{OwnsProcess: true}
 	var logFormat string
 	var logLevel slog.Level
-	flags.addFlags(command)
+	flags.AddFlags(command)
 	flags.addOverrideFlag(command)
 	command.Flags().IntVarP(&options.Index, "index", "i", 0,
 		"position of this node in the cluster file, from 0 (required)")
@@ -69,7 +65,11 @@ func newNodeCommand(command *cobra.Command, run func(*cobra.Command, server.Proc
 	cobra.CheckErr(command.MarkFlagRequired("index"))
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if options.Cluster, err = flags.loadCluster(); err != nil {
+		if options.Cluster, err = flags.LoadCluster(); err != nil {
+			return err
+		}
+		options.Application, err = server.FindApplication(p.Applications, options.Cluster.Application.String())
+		if err != nil {
 			return err
 		}
 		// A node must survive the reader of its log, and must not wait for it, not even to report its failure.
@@ -80,16 +80,17 @@ func newNodeCommand(command *cobra.Command, run func(*cobra.Command, server.Proc
 			return fmt.Errorf("--log-format: %w", err)
 		}
 		if err := run(command, options); err != nil {
-			fmt.Fprintln(options.LogQueue, "packlog:", err)
-			return exitCodeError(1)
+			fmt.Fprintln(options.LogQueue, p.Name+":", p.replaceName(err.Error()))
+			return ExitCodeError(1)
 		}
 		return nil
 	}
 	return command
 }
 
-func newNullGatewayCommand() *cobra.Command {
-	return newNodeCommand(&cobra.Command{
+// NewNullGatewayCommand returns a subcommand of the benchmark.
+func (p *Program) NewNullGatewayCommand() *cobra.Command {
+	return p.newNodeCommand(&cobra.Command{
 		Use:   "null-gateway",
 		Short: "Run a gateway that answers at once, for a distributed --null-server run",
 		Long: `Run a gateway with no log behind it. It answers every request with success and

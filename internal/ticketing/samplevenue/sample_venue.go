@@ -1,4 +1,5 @@
-package localcluster
+// Package samplevenue creates the show of "packlog dev".
+package samplevenue
 
 import (
 	"context"
@@ -10,8 +11,8 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// SampleShow is the show that CreateSampleVenue creates.
-const SampleShow = 1
+// Show is the show that Create creates.
+const Show = 1
 
 // sampleSections are in the order of their IDs. Rows are lettered from A and
 // seats numbered from 1. A section without rows is a general admission pool.
@@ -20,22 +21,14 @@ var sampleSections = []struct {
 	rowCount, capacity uint32
 }{{"Stalls", 20, 600}, {"Circle", 10, 400}, {"Balcony", 8, 200}, {"Standing", 0, 500}}
 
-// Connect opens a client session with the admin credential.
-func (c *Cluster) Connect(ctx context.Context) (*client.Client, error) {
-	return client.Connect(ctx, client.Config{
-		Addresses: c.Config.GetClientAddresses(), ClusterID: c.Config.ClusterID,
-		TLSConfig: c.Credential.NewTLSConfig(), Token: c.Credential.GetToken(),
-	})
-}
-
-// CreateSampleVenue creates SampleShow with its sale open. Repeating it changes
+// Create creates Show with its sale open. Repeating it changes
 // nothing while the show has its initial settings.
-func (c *Cluster) CreateSampleVenue(ctx context.Context) error {
+func Create(ctx context.Context, settings client.Config) error {
 	events, err := buildSampleVenue()
 	if err != nil {
 		return err
 	}
-	session, err := c.Connect(ctx)
+	session, err := client.Connect(ctx, settings)
 	if err != nil {
 		return err
 	}
@@ -49,19 +42,19 @@ func (c *Cluster) CreateSampleVenue(ctx context.Context) error {
 }
 
 func buildSampleVenue() ([]reservation.Event, error) {
-	events := []reservation.Event{reservation.NewCreateShow(SampleShow, 0)}
+	events := []reservation.Event{reservation.NewCreateShow(Show, 0)}
 	for index, section := range sampleSections {
 		id := uint32(index)
 		sectionLabel, err := reservation.NewSectionLabel(section.name)
 		if err != nil {
 			return nil, err
 		}
-		setLabel := reservation.NewSetSectionLabel(SampleShow, id, sectionLabel)
+		setLabel := reservation.NewSetSectionLabel(Show, id, sectionLabel)
 		if section.rowCount == 0 {
-			events = append(events, reservation.NewCreatePool(SampleShow, id, section.capacity), setLabel)
+			events = append(events, reservation.NewCreatePool(Show, id, section.capacity), setLabel)
 			continue
 		}
-		events = append(events, reservation.NewCreateSection(SampleShow, id, section.capacity), setLabel)
+		events = append(events, reservation.NewCreateSection(Show, id, section.capacity), setLabel)
 		seatsPerRow := section.capacity / section.rowCount
 		for seat := range section.capacity {
 			label, err := reservation.NewSeatLabel(string(rune('A'+seat/seatsPerRow)),
@@ -69,7 +62,7 @@ func buildSampleVenue() ([]reservation.Event, error) {
 			if err != nil {
 				return nil, err
 			}
-			events = append(events, reservation.NewSetSeatLabel(SampleShow, id, seat, label, seat%seatsPerRow == 0))
+			events = append(events, reservation.NewSetSeatLabel(Show, id, seat, label, seat%seatsPerRow == 0))
 		}
 	}
 	return events, nil

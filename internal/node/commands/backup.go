@@ -1,4 +1,4 @@
-package main
+package commands
 
 import (
 	"cmp"
@@ -10,20 +10,14 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
-	"github.com/palomar-seats/packlog/ticketing"
 )
 
-func init() {
-	registerCommand(groupOperate, newBackupCommand)
-	registerCommand(groupOperate, newRestoreCommand)
-	registerCommand(groupOperate, newVerifyCommand)
-}
-
-const exitCodeCorrupt exitCodeError = 2
+const exitCodeCorrupt ExitCodeError = 2
 
 func newBackupCommand() *cobra.Command {
-	var flags accessFlags
+	var flags AccessFlags
 	var options backup.DownloadOptions
 	maxRate := config.ByteSize(200 << 20)
 	command := &cobra.Command{
@@ -35,7 +29,7 @@ arrives. A backup replica serves it, so the clients are not delayed.`,
 		Example: "  packlog backup /mnt/backups/2027-01-06.packlog",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			cluster, credential, err := flags.loadAccess()
+			cluster, credential, err := flags.LoadAccess()
 			if err != nil {
 				return err
 			}
@@ -55,7 +49,7 @@ arrives. A backup replica serves it, so the clients are not delayed.`,
 			return nil
 		},
 	}
-	flags.addFlags(command)
+	flags.AddFlags(command)
 	command.Flags().IntSliceVarP(&options.ReplicaIndexes, "index", "i", nil,
 		"`indexes` of the replicas that may serve the backup (default: all)")
 	command.Flags().BoolVar(&options.AllowsStale, "allow-stale", false,
@@ -64,7 +58,7 @@ arrives. A backup replica serves it, so the clients are not delayed.`,
 	return command
 }
 
-func newRestoreCommand() *cobra.Command {
+func (p *Program) newRestoreCommand() *cobra.Command {
 	var flags configFlags
 	var options backup.RestoreOptions
 	command := &cobra.Command{
@@ -72,7 +66,7 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Create the data of a new cluster from a backup and the archived log",
 		Long: `Create the data directories of a new cluster from a backup and the archived log
 after it, which is read from the cluster file's archive_directory and from each
---archive. Every open sale is paused, and the command names those shows.
+--archive. Ticketing pauses every open sale, and the command names those shows.
 
 First create the new cluster with 'packlog init' and the same [limits], and do
 not start it. Then run this command on each replica's machine with its --index
@@ -82,13 +76,17 @@ Without --index it creates every replica's directory on this machine.`,
   packlog restore 2027-01-06.packlog --index 0 --archive /mnt/archive --to-time 2027-01-06T09:30:00Z`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if options.Cluster, err = flags.loadCluster(); err != nil {
+			if options.Cluster, err = flags.LoadCluster(); err != nil {
 				return err
 			}
 			if command.Flags().Changed("to-op") && options.LastOp == 0 {
 				return errors.New("--to-op is 0, expected at least 1")
 			}
-			options.BackupPath, options.Application = arguments[0], ticketing.NewApplication()
+			options.Application, err = server.FindApplication(p.Applications, options.Cluster.Application.String())
+			if err != nil {
+				return err
+			}
+			options.BackupPath = arguments[0]
 			result, err := backup.Restore(command.Context(), options)
 			if err != nil {
 				return err
@@ -106,7 +104,7 @@ Without --index it creates every replica's directory on this machine.`,
 			return nil
 		},
 	}
-	flags.addFlags(command)
+	flags.AddFlags(command)
 	flags.addOverrideFlag(command)
 	command.Flags().IntSliceVarP(&options.ReplicaIndexes, "index", "i", nil,
 		"`indexes` of the replicas to create (default: all)")
@@ -118,7 +116,7 @@ Without --index it creates every replica's directory on this machine.`,
 	command.Flags().Uint64Var(&options.LastOp, "to-op", 0, "last `op` to restore (default: the last available)")
 	command.Flags().TimeVar(&options.LastTime, "to-time", time.Time{}, []string{time.RFC3339Nano},
 		"last logged `time` to restore, as 2027-01-06T09:30:00Z")
-	rejectAmbiguousFlags(command)
+	RejectAmbiguousFlags(command)
 	return command
 }
 

@@ -1,4 +1,4 @@
-package main
+package commands
 
 import (
 	"context"
@@ -9,8 +9,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/admin"
 )
-
-func init() { registerCommand(groupOperate, newCorrectTimeCommand) }
 
 func newCorrectTimeCommand() *cobra.Command {
 	return newAdminCommand(&cobra.Command{

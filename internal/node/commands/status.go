@@ -1,4 +1,4 @@
-package main
+package commands
 
 import (
 	"context"
@@ -14,20 +14,18 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 )
 
-func init() { registerCommand(groupOperate, newStatusCommand) }
-
-var healthExitCodes = map[admin.Health]exitCodeError{admin.HealthUnknown: 1, admin.HealthDegraded: 2,
+var healthExitCodes = map[admin.Health]ExitCodeError{admin.HealthUnknown: 1, admin.HealthDegraded: 2,
 	admin.HealthUnavailable: 3}
 
 // newAdminCommand makes command call run with a client of the admin listeners.
 func newAdminCommand(
 	command *cobra.Command, run func(ctx context.Context, output io.Writer, client *admin.Client) error,
 ) *cobra.Command {
-	var flags accessFlags
-	flags.addFlags(command)
+	var flags AccessFlags
+	flags.AddFlags(command)
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		cluster, credential, err := flags.loadAccess()
+		cluster, credential, err := flags.LoadAccess()
 		if err != nil {
 			return err
 		}

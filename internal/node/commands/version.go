@@ -1,4 +1,4 @@
-package main
+package commands
 
 import (
 	"fmt"
@@ -9,8 +9,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 )
 
-func init() { registerCommand(groupOperate, newVersionCommand) }
-
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "version",
@@ -18,8 +16,8 @@ func newVersionCommand() *cobra.Command {
 		Example: "  packlog version",
 		Args:    cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
-			fmt.Fprintf(command.OutOrStdout(), "packlog %s %s %s/%s\n", admin.GetVersion(), runtime.Version(),
-				runtime.GOOS, runtime.GOARCH)
+			fmt.Fprintf(command.OutOrStdout(), "%s %s %s %s/%s\n", command.Root().Name(), admin.GetVersion(),
+				runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	}
 }

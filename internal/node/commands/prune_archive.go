@@ -1,4 +1,4 @@
-package main
+package commands
 
 import (
 	"fmt"
@@ -7,8 +7,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/storage/backup"
 )
-
-func init() { registerCommand(groupOperate, newPruneArchiveCommand) }
 
 func newPruneArchiveCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -1,4 +1,4 @@
-package main
+package commands
 
 import (
 	"context"
@@ -11,8 +11,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/admin"
 )
-
-func init() { registerCommand(groupRun, newBootstrapCommand) }
 
 func newBootstrapCommand() *cobra.Command {
 	var waitTimeout time.Duration

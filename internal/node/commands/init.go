@@ -1,4 +1,4 @@
-package main
+package commands
 
 import (
 	"fmt"
@@ -14,13 +14,11 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/server"
-	"github.com/palomar-seats/packlog/ticketing"
 )
 
-func init() { registerCommand(groupRun, newInitCommand) }
-
-func newInitCommand() *cobra.Command {
-	options := server.InitializeOptions{Application: ticketing.NewApplication()}
+func (p *Program) newInitCommand() *cobra.Command {
+	var options server.InitializeOptions
+	var applicationName *string
 	var replicas, gateways string
 	var hasNoTLS bool
 	command := &cobra.Command{
@@ -34,7 +32,8 @@ the admin listener and +3 for the HTTP API. Each further node on that host gets
 ports 10 higher. retention_bytes becomes half of the space that is free under
 the data directory on this machine; a replica with a smaller disk keeps less.
 The cluster file may be edited afterwards.`,
-		Example: `  packlog init --replicas db1,db2,db3 --gateways gw1,gw2 --data-dir /var/lib/packlog --set retention_bytes=400GiB
+		Example: `  packlog init --replicas db1,db2,db3 --gateways gw1,gw2 --data-dir /var/lib/packlog \
+    --set retention_bytes=400GiB
   packlog init --dir trial --replicas 5 --gateways 2    # all on this machine`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -44,15 +43,22 @@ The cluster file may be edited afterwards.`,
 			if options.GatewayHosts, err = parseHosts("--gateways", gateways); err != nil {
 				return err
 			}
+			options.Application, err = server.FindApplication(p.Applications, *applicationName)
+			if err != nil {
+				return err
+			}
 			options.HasTLS = !hasNoTLS
 			cluster, err := server.InitializeCluster(options)
 			if err != nil {
 				return err
 			}
-			printNextSteps(command.OutOrStdout(), cluster, filepath.Join(options.Directory, config.FileName))
+			var steps strings.Builder
+			printNextSteps(&steps, cluster, filepath.Join(options.Directory, config.FileName))
+			fmt.Fprint(command.OutOrStdout(), p.replaceName(steps.String()))
 			return nil
 		},
 	}
+	applicationName = p.addApplicationFlag(command)
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", defaultClusterDirectory,
 		"`directory` for the cluster file and the credentials")
@@ -66,7 +72,7 @@ The cluster file may be edited afterwards.`,
 	flags.BoolVar(&hasNoTLS, "no-tls", false,
 		"write no credentials; nodes then need --insecure to listen beyond loopback")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "set a value of the cluster file, as `key=value`; repeatable")
-	rejectAmbiguousFlags(command)
+	RejectAmbiguousFlags(command)
 	return command
 }
 

@@ -1,4 +1,4 @@
-package main
+package commands
 
 import (
 	"fmt"
@@ -11,8 +11,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 )
-
-func init() { registerCommand(groupOperate, newCredentialsCommand) }
 
 func newCredentialsCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -35,9 +33,9 @@ func completeCredentialsCommand(
 	command *cobra.Command, run func(output io.Writer, cluster *config.Cluster, arguments []string) error,
 ) *cobra.Command {
 	var flags configFlags
-	flags.addFlags(command)
+	flags.AddFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		cluster, err := flags.loadCluster()
+		cluster, err := flags.LoadCluster()
 		if err != nil {
 			return err
 		}

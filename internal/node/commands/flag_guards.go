@@ -1,4 +1,4 @@
-package main
+package commands
 
 import (
 	"errors"
@@ -17,10 +17,10 @@ var (
 	emptyValueFlags = []string{"row", "credential"}
 )
 
-// rejectAmbiguousFlags makes the flags of command refuse a second value, which would silently replace the
+// RejectAmbiguousFlags makes the flags of command refuse a second value, which would silently replace the
 // first, and an empty one, which is usually an unset shell variable and would select a wider default.
 // It also refuses a path that the shell has not expanded, and an integer that pflag would read as octal.
-func rejectAmbiguousFlags(command *cobra.Command) {
+func RejectAmbiguousFlags(command *cobra.Command) {
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
 		if _, isList := flag.Value.(pflag.SliceValue); !isList && flag.Value.Type() != "bool" {
 			flag.Value = guardedValue{flag.Value, flag}

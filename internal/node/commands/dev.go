@@ -1,9 +1,9 @@
-package main
+package commands
 
 import (
 	"errors"
 	"fmt"
-	"io"
+	"path/filepath"
 	"text/tabwriter"
 	"time"
 
@@ -11,20 +11,20 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/tools/localcluster"
 )
 
-func init() { registerCommand(groupRun, newDevCommand) }
-
 const devHealthTimeout = 5 * time.Second
 
-func newDevCommand() *cobra.Command {
+func (p *Program) newDevCommand() *cobra.Command {
 	var options localcluster.Options
+	var applicationName *string
 	command := &cobra.Command{
 		Use:   "dev",
-		Short: "Run a local cluster with a sample venue until interrupted",
-		Long: `Run a local cluster, one process per node, until interrupted. A new cluster gets
-a sample venue.
+		Short: "Run a local cluster until interrupted",
+		Long: `Run a local cluster, one process per node, until interrupted. A new ticketing
+cluster gets a sample venue.
 
 The data stays in the directory, and the next run continues with it. The other
 commands find the default directory without a flag. Without --tls, the nodes
@@ -32,26 +32,37 @@ accept connections only from the user that runs this command.`,
 		Example: "  packlog dev\n  packlog dev --replicas 5 --gateways 2 --tls --data-dir /tmp/trial",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			existing, err := config.Load(filepath.Join(options.Directory, config.FileName))
+			if err == nil && !command.Flags().Changed("application") {
+				applicationName = new(existing.Application.String())
+			}
+			options.Application, err = server.FindApplication(p.Applications, *applicationName)
+			if err != nil {
+				return err
+			}
 			options.Overrides = append([]string{"owner_only=true"}, options.Overrides...)
 			cluster, err := localcluster.Start(command.Context(), options)
 			if err != nil {
 				return err
 			}
 			defer func() { err = errors.Join(err, cluster.Close()) }()
-			if cluster.History.IsNew {
-				if err := cluster.CreateSampleVenue(command.Context()); err != nil {
+			state, suggestions := "The cluster is ready.", []string(nil)
+			if p.PrepareDevCluster != nil {
+				state, suggestions, err = p.PrepareDevCluster(command.Context(), cluster)
+				if err != nil {
 					return err
 				}
 			}
 			// A lasting problem, such as little disk space, must not prevent the start.
 			cluster.Admin.WaitUntilHealthy(command.Context(), devHealthTimeout)
-			if err := printDevCluster(command.OutOrStdout(), cluster, command.Flags().Changed("data-dir")); err != nil {
+			if err := printDevCluster(command, cluster, state, suggestions); err != nil {
 				return err
 			}
 			reportExits(command, cluster)
 			return nil
 		},
 	}
+	applicationName = p.addApplicationFlag(command)
 	flags := command.Flags()
 	flags.IntVar(&options.ReplicaCount, "replicas", 0,
 		"number of replicas, 3 to 6 (default 3, or that of the existing cluster)")
@@ -65,8 +76,8 @@ accept connections only from the user that runs this command.`,
 	return command
 }
 
-func printDevCluster(output io.Writer, cluster *localcluster.Cluster, needsConfigPath bool) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+func printDevCluster(command *cobra.Command, cluster *localcluster.Cluster, state string, suggestions []string) error {
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Cluster %s is running.\n\nNODE\tPID\tCLIENTS\tHTTP API\tLOG\n", cluster.Config.ClusterID)
 	for _, id := range cluster.GetNodeIDs() {
 		node, _ := cluster.Config.GetNode(id)
@@ -79,16 +90,14 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster, needsConfi
 		fmt.Fprintf(table, "  Its password is the token in %s\n",
 			credentials.GetClientPath(cluster.Config.CredentialsDirectory, credentials.RoleMonitor.String()))
 	}
-	state, suggestions := "The data of the last run is kept.", "  packlog tail\n"
-	if cluster.History.IsNew {
-		state = "Show 1 is on sale."
-		suggestions = "  packlog lookup --show 1\n  packlog hold --show 1 --section Stalls --row A --seat 1,2\n"
-	}
 	fmt.Fprintf(table, "\n%s In another terminal, in this directory, try:\n", state)
-	if needsConfigPath {
+	if command.Flags().Changed("data-dir") {
 		fmt.Fprintf(table, "  export PACKLOG_CONFIG=%s\n", cluster.ConfigPath)
 	}
-	fmt.Fprintln(table, suggestions+"  packlog status\n\nPress Ctrl-C to stop.")
+	for _, suggestion := range append(suggestions, "status") {
+		fmt.Fprintln(table, " ", command.Root().Name(), suggestion)
+	}
+	fmt.Fprintln(table, "\nPress Ctrl-C to stop.")
 	return table.Flush()
 }
 
@@ -105,8 +114,8 @@ func reportExits(command *cobra.Command, cluster *localcluster.Cluster) {
 		for _, id := range cluster.GetNodeIDs() {
 			if !hasExited[id] && cluster.GetProcessID(id) == 0 {
 				hasExited[id] = true
-				command.PrintErrf("%s exited (see %s). Start it again with:\n  packlog %s --config %s --index %d\n",
-					id, cluster.GetLogPath(id), id.Kind, cluster.ConfigPath, id.Index)
+				command.PrintErrf("%s exited (see %s). Start it again with:\n  %s %s --config %s --index %d\n",
+					id, cluster.GetLogPath(id), command.Root().Name(), id.Kind, cluster.ConfigPath, id.Index)
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package main
+package commands
 
 import (
 	"context"
@@ -11,11 +11,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/admin"
 )
-
-func init() {
-	registerCommand(groupOperate, newTransferPrimaryCommand)
-	registerCommand(groupOperate, newRecoverCommand)
-}
 
 const maintenanceTimeout = 15 * time.Second
 

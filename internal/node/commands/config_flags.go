@@ -1,0 +1,81 @@
+package commands
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+)
+
+// defaultClusterDirectory is where init and dev write a cluster by default.
+const defaultClusterDirectory = "packlog-data"
+
+// configFlags selects the cluster file.
+type configFlags struct {
+	path      string
+	overrides []string
+}
+
+func getDefaultConfigPath() string {
+	return cmp.Or(os.Getenv("PACKLOG_CONFIG"), filepath.Join(defaultClusterDirectory, config.FileName))
+}
+
+func (f *configFlags) AddFlags(command *cobra.Command) {
+	command.Flags().StringVarP(&f.path, "config", "c", getDefaultConfigPath(),
+		"cluster `file` (environment: PACKLOG_CONFIG)")
+}
+
+func (f *configFlags) addOverrideFlag(command *cobra.Command) {
+	command.Flags().StringArrayVar(&f.overrides, "set", nil,
+		"override a value of the cluster file, as `key=value`; repeatable")
+}
+
+func (f *configFlags) LoadCluster() (*config.Cluster, error) {
+	cluster, err := config.Load(f.path, f.overrides...)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; pass --config, or create a cluster with 'packlog init' or 'packlog dev'", err)
+	}
+	return cluster, err
+}
+
+// AccessFlags selects the cluster file and the credential to present.
+type AccessFlags struct {
+	configFlags
+	CredentialPath string
+}
+
+const credentialVariable = "PACKLOG_CREDENTIAL"
+
+// NewAccessFlags returns the flags with these values, or their defaults for empty ones.
+func NewAccessFlags(configPath, credentialPath string) *AccessFlags {
+	return &AccessFlags{
+		configFlags:    configFlags{path: cmp.Or(configPath, getDefaultConfigPath())},
+		CredentialPath: cmp.Or(credentialPath, os.Getenv(credentialVariable)),
+	}
+}
+
+// AddFlags adds --config and --credential to command.
+func (f *AccessFlags) AddFlags(command *cobra.Command) {
+	f.configFlags.AddFlags(command)
+	command.Flags().StringVar(&f.CredentialPath, "credential", os.Getenv(credentialVariable),
+		"client credential `file` (environment: PACKLOG_CREDENTIAL; default: the admin credential in "+
+			"credentials_directory)")
+}
+
+// LoadAccess returns the cluster and the credential, which is nil if the
+// cluster has no TLS.
+func (f *AccessFlags) LoadAccess() (*config.Cluster, *credentials.Client, error) {
+	cluster, err := f.LoadCluster()
+	if err != nil {
+		return nil, nil, err
+	}
+	credential, err := credentials.LoadClientForCluster(cluster, f.CredentialPath)
+	return cluster, credential, err
+}
