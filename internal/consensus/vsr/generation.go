@@ -65,6 +65,7 @@ func (r *Replica) claimGeneration() {
 		r.metadata.Generations[r.Index] = counter<<generationRandomBits | randomBits
 	}
 	r.metadata.Seal, r.recovery.hasClaimed = wire.Seal{}, true
+	r.poll = poll{} // Its peers have recorded only an earlier claim.
 }
 
 func (r *Replica) getLatestOwnGeneration() uint64 {

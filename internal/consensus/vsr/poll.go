@@ -1,6 +1,7 @@
 package vsr
 
 import (
+	"cmp"
 	"math/rand/v2"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -35,12 +36,19 @@ type pollRequest struct {
 
 func drawNonzero(random *rand.Rand) uint64 { return random.Uint64() | 1 }
 
-// openPoll asks the given incarnations under a fresh nonce, unless they are being asked already.
+// openPoll adds incarnations to those that are polled, and draws a fresh nonce if any of them is new. It removes none,
+// so a poll finishes even if some peer becomes unreachable within every round trip.
 func (r *Replica) openPoll(requestType wire.PeerMessageType, incarnations incarnationSet) {
-	if r.poll.requestType != requestType || r.poll.incarnations != incarnations {
-		r.poll = poll{requestType: requestType, nonce: drawNonzero(r.Random), incarnations: incarnations}
-		r.resendPoll()
+	if r.poll.requestType == requestType {
+		for index, polled := range r.poll.incarnations {
+			incarnations[index] = cmp.Or(incarnations[index], polled)
+		}
+		if incarnations == r.poll.incarnations {
+			return
+		}
 	}
+	r.poll = poll{requestType: requestType, nonce: drawNonzero(r.Random), incarnations: incarnations}
+	r.resendPoll()
 }
 
 func (r *Replica) resendPoll() {

@@ -53,6 +53,12 @@ func (r *Replica) continueRecovery() {
 		}
 	}
 	r.openPoll(wire.PeerRecovery, incarnations)
+	for index, reply := range r.poll.iterateReplies {
+		// The log of an unreachable peer may never be fetched. If the peer returns, it replies again.
+		if incarnations[index] == 0 && !r.hasWatermark && r.log.durable.GetPosition().IsBefore(reply.Durable) {
+			r.poll.replies[index] = nil
+		}
+	}
 	if r.findRecoveryWaitReason() != waitNone {
 		return
 	}

@@ -123,6 +123,51 @@ func TestRecoveryAsksAgainWhenAnIncarnationChanges(t *testing.T) {
 	c.expectConvergence()
 }
 
+func TestRecoveryKeepsItsPollWhenAPeerBecomesUnreachable(t *testing.T) {
+	c := newTestCluster(t, 5)
+	c.shouldHold = func(m envelope) bool { return m.Type == wire.PeerRecoveryResponse }
+	c.nodes[0].reboot(testDisk{})
+	c.advance(10)
+	earlyReplies := c.held
+	c.nodes[3].kill()
+	c.advance(2 * GetDefaultLimits().FailureTicks)
+	c.expectStatus(0, wire.StatusRecovering)
+	for _, reply := range earlyReplies {
+		c.deliver(reply)
+	}
+	c.advance(10)
+	c.expectStatus(0, wire.StatusNormal)
+}
+
+func TestReplyToThePollOfAnEarlierClaimDoesNotCount(t *testing.T) {
+	c := newTestCluster(t, 3)
+	recovering := c.nodes[0]
+	c.shouldHold = func(m envelope) bool { return m.Type == wire.PeerRecoveryResponse }
+	recovering.reboot(testDisk{})
+	c.advance(10)
+	earlyReplies := c.held
+	recovering.abandonGeneration(recovering.getLatestOwnGeneration() + 1)
+	c.advance(10)
+	for _, reply := range earlyReplies {
+		c.deliver(reply)
+	}
+	c.advance(10)
+	c.expectStatus(0, wire.StatusRecovering)
+	c.expectConvergence()
+}
+
+func TestTrustedRecoveryDoesNotWaitForTheLogOfAFailedPeer(t *testing.T) {
+	c := newTestCluster(t, 3)
+	trusted := c.nodes[0]
+	c.shouldHold = func(m envelope) bool { return m.Type.IsBulk() }
+	c.nodes[1].prepare()
+	trusted.reboot(trusted.disk)
+	trusted.TrustDisk()
+	c.waitUntil("the reply of the primary", func() bool { return trusted.poll.replies[1] != nil })
+	c.nodes[1].kill()
+	c.expectConvergence()
+}
+
 func TestUnverifiedRepliesDoNotCountAsVerified(t *testing.T) {
 	c := newTestCluster(t, 5)
 	c.isolate(4)
