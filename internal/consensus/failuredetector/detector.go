@@ -114,9 +114,6 @@ func (d *Detector) GetHealth(index int) Health {
 // IsLive reports whether the messages of the peer at index arrive.
 func (d *Detector) IsLive(index int) bool { return d.GetHealth(index) >= OneWay }
 
-// HasEchoTimedOut reports whether the peer at index has exceeded its echo timeout.
-func (d *Detector) HasEchoTimedOut(index int) bool { return d.hasEchoTimedOut(&d.peers[index]) }
-
 // MarkDisconnected makes the peer at index Disconnected until its next message.
 func (d *Detector) MarkDisconnected(index int) { d.peers[index].isDisconnected = true }
 

@@ -192,7 +192,9 @@ func (t *stateTransfer) expireRequests() {
 		return
 	}
 	silentTicks := t.tick - attempt.progressTick
-	hasSourceFailed := !t.protocol.IsPeerResponsive(attempt.source) && silentTicks > t.limits.Protocol.FailureTicks
+	// A live source gets all of TransferTicks, because the requests may be delayed by more than FailureTicks.
+	_, isSourceLive := t.protocol.GetPeerState(attempt.source)
+	hasSourceFailed := !isSourceLive && silentTicks > t.limits.Protocol.FailureTicks
 	if attempt.jobCount == 0 && (hasSourceFailed || silentTicks > t.limits.TransferTicks) {
 		t.abortAttempt(fmt.Errorf("%w: replica %d does not answer", errTransferObsolete, attempt.source))
 		return

@@ -58,11 +58,6 @@ func (r *Replica) hasLiveMajority() bool {
 	return liveCount >= r.getMajority()
 }
 
-// IsPeerResponsive reports whether a request to the peer at index can expect an answer.
-func (r *Replica) IsPeerResponsive(index int) bool {
-	return r.detector.IsLive(index) && !r.detector.HasEchoTimedOut(index)
-}
-
 // IsPeerReachable reports whether messages pass in both directions between this replica and the peer at index.
 func (r *Replica) IsPeerReachable(index int) bool {
 	return r.detector.GetHealth(index) >= failuredetector.Suspected

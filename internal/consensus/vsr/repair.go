@@ -286,7 +286,8 @@ func (r *Replica) expireRepairRequests() {
 		if isOverdue {
 			repair.retryTicks[request.source] = r.tick + r.Limits.RetryTicks
 		}
-		return isOverdue || request.last <= r.commit || !r.IsPeerResponsive(request.source)
+		isSourceResponsive := r.detector.GetHealth(request.source) == failuredetector.Responsive
+		return isOverdue || request.last <= r.commit || !isSourceResponsive
 	})
 	if r.tick%r.Limits.RepairTicks == 0 {
 		repair.discardBuffered(func(op uint64) bool { return op <= r.commit })

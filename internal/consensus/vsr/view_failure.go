@@ -43,7 +43,7 @@ func (r *Replica) findViewFailure() string {
 		return r.findStepDownReason()
 	case health == failuredetector.Disconnected:
 		return reasonPrimaryLost
-	case health == failuredetector.Silent || r.detector.HasEchoTimedOut(r.GetPrimaryIndex()):
+	case health != failuredetector.Responsive && health != failuredetector.Unknown:
 		return reasonPrimarySilent
 	case primary.state.Status == wire.StatusRecovering:
 		return reasonPrimaryRestarted
