@@ -10,23 +10,8 @@ import (
 
 const metadataFileName = "metadata"
 
-// Metadata is the replica's durable protocol state apart from the log.
-type Metadata struct {
-	// View is the highest view that the replica has joined.
-	View uint64
-	// WasVerified reports that the replica has completed recovery at least once.
-	WasVerified bool
-	// LostView and LostOp are the highest position that was synced here and then
-	// became unreadable, or 0. Open raises them; the replica clears them once it
-	// has recovered.
-	LostView, LostOp uint64
-	// Generations holds the replica's own generation, and the latest that it knows of each peer.
-	Generations wire.Generations
-	// HistoryID is zero until the directory has joined a history.
-	HistoryID wire.HistoryID
-	// Seal is set from a graceful stop until the next start consumes it.
-	Seal wire.Seal
-}
+// Metadata is the content of the metadata file.
+type Metadata = wire.ReplicaMetadata
 
 // sizeWithoutHistory is the size of a metadataLayout of the first release, which ends with Generations.
 const sizeWithoutHistory = 97

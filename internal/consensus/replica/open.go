@@ -109,17 +109,7 @@ func (r *Replica) connectComponents() {
 
 // readDiskState reads the prepares that are not known to be committed.
 func (r *Replica) readDiskState(recovered *storage.Recovered) (vsr.DiskState, error) {
-	metadata := recovered.Metadata
-	disk := vsr.DiskState{
-		Metadata: vsr.Metadata{
-			View:        metadata.View,
-			WasVerified: metadata.WasVerified,
-			Lost:        wire.Position{View: metadata.LostView, Op: metadata.LostOp},
-			Generations: metadata.Generations,
-			HistoryID:   metadata.HistoryID,
-			Seal:        metadata.Seal,
-		},
-	}
+	disk := vsr.DiskState{Metadata: recovered.Metadata}
 	if recovered.Checkpoint != nil {
 		disk.Committed = recovered.Checkpoint.Head
 	}

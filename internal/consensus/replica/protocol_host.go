@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 )
@@ -56,21 +55,11 @@ func (h protocolHost) ResetLog(head wire.PrepareHeader) {
 	h.writer.queueWrite(func() error { return h.Storage.Log.Reset(head) }, func() {})
 }
 
-func (h protocolHost) WriteMetadata(metadata vsr.Metadata, done func()) {
-	h.writer.queueWrite(func() error {
-		return h.Storage.WriteMetadata(storage.Metadata{
-			View:        metadata.View,
-			WasVerified: metadata.WasVerified,
-			LostView:    metadata.Lost.View,
-			LostOp:      metadata.Lost.Op,
-			Generations: metadata.Generations,
-			HistoryID:   metadata.HistoryID,
-			Seal:        metadata.Seal,
-		})
-	}, done)
+func (h protocolHost) WriteMetadata(metadata wire.ReplicaMetadata, done func()) {
+	h.writer.queueWrite(func() error { return h.Storage.WriteMetadata(metadata) }, done)
 }
 
-func (h protocolHost) StoreWatermark(metadata *vsr.Metadata, durable wire.Position) {
+func (h protocolHost) StoreWatermark(metadata *wire.ReplicaMetadata, durable wire.Position) {
 	h.Watermark.Store(storage.Watermark{
 		View: metadata.View, LogView: durable.View, Op: durable.Op, Checksum: durable.Checksum,
 		Generations: metadata.Generations,

@@ -32,7 +32,7 @@ type envelope struct {
 }
 
 type testDisk struct {
-	metadata Metadata
+	metadata wire.ReplicaMetadata
 	log      []*wire.Prepare
 }
 
@@ -130,7 +130,7 @@ func (n *testNode) CountLogBytesBefore(uint64) int64 { return 0 }
 
 func (n *testNode) CanOverlapAppend() bool { return len(n.diskQueue) < 2 }
 
-func (n *testNode) WriteMetadata(metadata Metadata, done func()) {
+func (n *testNode) WriteMetadata(metadata wire.ReplicaMetadata, done func()) {
 	n.diskQueue = append(n.diskQueue, func() {
 		n.disk.metadata = metadata
 		done()
@@ -141,11 +141,11 @@ func (n *testNode) ReadLog(first, last uint64, _ int, done func([]*wire.Prepare)
 	n.diskQueue = append(n.diskQueue, func() { done(n.disk.log[first-1 : last]) })
 }
 
-func (n *testNode) StoreWatermark(*Metadata, wire.Position) { n.isWatermarkStored = true }
-func (n *testNode) DeleteWatermark()                        { n.isWatermarkStored = false }
-func (n *testNode) ResetLog(wire.PrepareHeader)             { n.cluster.t.Fatal("unexpected log reset") }
-func (n *testNode) ReleasePrepare(*wire.Prepare)            {}
-func (n *testNode) RequestStateTransfer(int)                { n.cluster.t.Fatal("unexpected state transfer") }
+func (n *testNode) StoreWatermark(*wire.ReplicaMetadata, wire.Position) { n.isWatermarkStored = true }
+func (n *testNode) DeleteWatermark()                                    { n.isWatermarkStored = false }
+func (n *testNode) ResetLog(wire.PrepareHeader)                         { n.cluster.t.Fatal("unexpected log reset") }
+func (n *testNode) ReleasePrepare(*wire.Prepare)                        {}
+func (n *testNode) RequestStateTransfer(int)                            { n.cluster.t.Fatal("unexpected state transfer") }
 
 func (n *testNode) hasSynced(prepare *wire.PrepareHeader) bool {
 	return uint64(len(n.disk.log)) >= prepare.Op && n.disk.log[prepare.Op-1].Checksum == prepare.Checksum

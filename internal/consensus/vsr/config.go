@@ -85,24 +85,9 @@ type Config struct {
 	BootID uint64
 }
 
-// Metadata is the protocol state that is stored beside the log.
-type Metadata struct {
-	View uint64
-	// WasVerified is false for an empty disk.
-	WasVerified bool
-	// Lost is the end of a log that was synced and is no longer readable, or zero.
-	Lost wire.Position
-	// Generations holds the replica's own generation, and the latest that it knows of each peer.
-	Generations wire.Generations
-	// HistoryID is zero until the disk has joined a history (history.go).
-	HistoryID wire.HistoryID
-	// Seal is set from a graceful stop until the next claim of a generation (seal.go).
-	Seal wire.Seal
-}
-
 // DiskState is what a replica found on its disk.
 type DiskState struct {
-	Metadata Metadata
+	Metadata wire.ReplicaMetadata
 	// Committed is the last prepare that is known to be committed, and Suffix is the log after it.
 	Committed wire.PrepareHeader
 	Suffix    []*wire.Prepare
@@ -136,9 +121,9 @@ type Host interface {
 	// ReadLog reads committed prepares from first on: as many as are readable, within the limits.
 	ReadLog(first, last uint64, maxBytes int, done func([]*wire.Prepare))
 	// WriteMetadata stores metadata durably.
-	WriteMetadata(metadata Metadata, done func())
+	WriteMetadata(metadata wire.ReplicaMetadata, done func())
 	// StoreWatermark records, outside the disk, what the disk must still hold after a restart.
-	StoreWatermark(metadata *Metadata, durable wire.Position)
+	StoreWatermark(metadata *wire.ReplicaMetadata, durable wire.Position)
 	// DeleteWatermark makes the next start a recovery.
 	DeleteWatermark()
 	// RequestStateTransfer asks for the checkpoint of source, unless a transfer is under way. It

@@ -17,7 +17,7 @@ func (c *testCluster) expectWaitReason(index int, expected string) {
 
 // newRestoredDisk returns a disk as a restore leaves it, with opCount ops of view 0.
 func newRestoredDisk(historyID wire.HistoryID, opCount int) testDisk {
-	disk := testDisk{metadata: Metadata{WasVerified: true, HistoryID: historyID}}
+	disk := testDisk{metadata: wire.ReplicaMetadata{WasVerified: true, HistoryID: historyID}}
 	var head wire.PrepareHeader
 	for range opCount {
 		prepare := wire.NewPrepare(wire.PrepareHeader{Parent: head.Checksum, Op: head.Op + 1, Commit: head.Op}, nil)
@@ -143,7 +143,7 @@ func TestLogsWithoutAnyMetadataServeAfterTrust(t *testing.T) {
 	c := newTestCluster(t, 3)
 	acknowledged := c.nodes[1].prepare()
 	for _, node := range c.nodes {
-		node.reboot(testDisk{metadata: Metadata{WasVerified: true}, log: node.disk.log})
+		node.reboot(testDisk{metadata: wire.ReplicaMetadata{WasVerified: true}, log: node.disk.log})
 	}
 	c.advance(200)
 	c.expectWaitReason(0, "--trust-disk")

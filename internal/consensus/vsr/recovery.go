@@ -63,7 +63,7 @@ func (r *Replica) continueRecovery() {
 		return
 	}
 	// HandleMessage has raised the view to the highest among the replies.
-	r.metadata.WasVerified, r.metadata.Lost = true, wire.Position{}
+	r.metadata.WasVerified, r.metadata.LostView, r.metadata.LostOp = true, 0, 0
 	if r.metadata == r.durableMetadata {
 		r.becomeVerified()
 		r.broadcast(wire.PeerJoinView)
@@ -167,7 +167,7 @@ func (r *Replica) hasMajorityLostItsLog(latest wire.Position) bool {
 		}
 		isUsed = isUsed || latest.IsBefore(lost)
 	}
-	countDisk(!r.metadata.WasVerified, r.metadata.Lost)
+	countDisk(!r.metadata.WasVerified, r.metadata.GetLostPosition())
 	for _, reply := range r.poll.iterateReplies {
 		if reply.HasFlag(wire.StateTrusted) {
 			return false

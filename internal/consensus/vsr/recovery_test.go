@@ -244,7 +244,8 @@ func TestDamagedMajorityIsNotMistakenForAShortLog(t *testing.T) {
 	acknowledged := c.nodes[1].prepare()
 	c.shouldHold = nil
 	for _, node := range c.nodes[1:] {
-		node.disk.log, node.disk.metadata.Lost = node.disk.log[:acknowledged.Op-1], acknowledged.GetPosition()
+		node.disk.log = node.disk.log[:acknowledged.Op-1]
+		node.disk.metadata.LostView, node.disk.metadata.LostOp = acknowledged.View, acknowledged.Op
 		node.reboot(node.disk)
 	}
 	c.advance(500)

@@ -42,7 +42,7 @@ type Replica struct {
 	executedOffsets executionSamples
 
 	// metadata is what the disk should hold, and durableMetadata what it does hold.
-	metadata, durableMetadata Metadata
+	metadata, durableMetadata wire.ReplicaMetadata
 	isWritingMetadata         bool
 	// hasWatermark says that the watermark follows the disk. In StatusRecovering it awaits confirmation.
 	hasWatermark bool
@@ -244,7 +244,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 		Commit:      r.commit,
 		Head:        r.log.getHead().GetPosition(),
 		Durable:     r.log.durable.GetPosition(),
-		Lost:        r.durableMetadata.Lost,
+		Lost:        r.durableMetadata.GetLostPosition(),
 		Generations: r.durableMetadata.Generations,
 		HistoryID:   r.durableMetadata.HistoryID,
 	}

@@ -1,0 +1,21 @@
+package wire
+
+// ReplicaMetadata is a replica's durable protocol state apart from the log. Storage encodes the fields in this order.
+type ReplicaMetadata struct {
+	// View is the highest view that the replica has joined.
+	View uint64
+	// WasVerified reports that the replica has completed recovery at least once.
+	WasVerified bool
+	// LostView and LostOp are the highest position that was synced here and then became unreadable, or 0. Storage
+	// raises them when it opens the directory; the replica clears them once it has recovered.
+	LostView, LostOp uint64
+	// Generations holds the replica's own recovery generation, and the latest that it knows of each peer.
+	Generations Generations
+	// HistoryID is zero until the directory has joined a cluster history.
+	HistoryID HistoryID
+	// Seal is set from a graceful stop until the next claim of a recovery generation.
+	Seal Seal
+}
+
+// GetLostPosition returns LostView and LostOp.
+func (m *ReplicaMetadata) GetLostPosition() Position { return Position{View: m.LostView, Op: m.LostOp} }
