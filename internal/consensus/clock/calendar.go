@@ -65,8 +65,8 @@ func (c *Clock) slewTowardWallClocks() {
 	c.updateWallClockLead()
 }
 
-// updateWallClockLead errs toward a late time, so that a gap which starts there is never overestimated. The
-// replica's own clock counts too, because delayed messages lower the bounds.
+// updateWallClockLead uses the later of bounds.upper and the local wall clock, because delayed messages lower the
+// bounds. With a wallClockLead that is not too low, measureGap never overestimates a gap.
 func (c *Clock) updateWallClockLead() {
 	monotonic, wall := c.config.GetTime()
 	if bounds, hasLiveMajority := c.getWallBounds(monotonic, wall); hasLiveMajority {

@@ -50,7 +50,7 @@ func (c *Clock) StartView(view uint64, head *wire.PrepareHeader, commitView uint
 	estimates, gap := c.collectEstimates(monotonic, max(head.View, 1), commitView), measureGap(head, bounds)
 	switch {
 	case len(estimates) > 0:
-		// The wall clocks only choose among the estimates.
+		// wallTime counts only within the range of the estimates.
 		wallTime := bounds.lower - head.CalendarOffset.ConvertTimestamp(int64(head.WallClockLead))
 		startTime = max(clamp(wallTime, slices.Min(estimates), slices.Max(estimates)), head.Timestamp)
 	case head.Timestamp == 0:
@@ -88,9 +88,9 @@ func (c *Clock) collectEstimates(monotonic time.Duration, minView, commitView ui
 func measureGap(head *wire.PrepareHeader, bounds wallBounds) time.Duration {
 	gap := time.Duration(bounds.lower - head.GetCalendarTime())
 	if head.WallClockLead.Abs() > MaxTrustedSkew {
-		// No slew removes the error of these two readings, so it must not end a timeout early.
+		// The slew is off beyond MaxTrustedSkew, so an overestimate would remain and end timeouts early.
 		return gap - head.WallClockLead - maxGapError
 	}
-	// Calendar time that was slightly ahead of the wall clocks does not stay ahead.
+	// A negative WallClockLead is not added back, so calendar time does not stay ahead of the wall clocks.
 	return gap - max(head.WallClockLead, 0)
 }

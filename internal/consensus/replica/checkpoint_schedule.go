@@ -19,9 +19,9 @@ type checkpointSchedule struct {
 	startTime, workDuration time.Duration
 }
 
-// computeDelay returns the time between the snapshot at now and its first write. The replicas write in groups of the
-// largest minority. The last one ends within half of the interval, so all have the same checkpoint in the other
-// half, and compare its state hash.
+// computeDelay returns the time between the snapshot at now and its first write. The replicas write in groups of
+// groupSize, the largest minority. The last group ends within half of the time since startTime, so in the other half
+// all replicas have the same checkpoint, and compare its state hash.
 func (s checkpointSchedule) computeDelay(now time.Duration, replicaIndex, replicaCount int) time.Duration {
 	groupSize := max((replicaCount-1)/2, 1)
 	lastGroupIndex := max((replicaCount-1)/groupSize, 1)

@@ -21,8 +21,8 @@ type Limits struct {
 	PrepareBytes int
 	// PipelineDepth is the number of uncommitted prepares from which the primary accumulates packs.
 	PipelineDepth int
-	// PipelineInterval lifts PipelineDepth for one prepare if the last one is this old, so the
-	// pipeline deepens with the round trip. No timer waits for it.
+	// PipelineInterval is the age of the last prepare at which another may exceed PipelineDepth, so the depth grows
+	// with the round trip. No timer waits for it.
 	PipelineInterval time.Duration
 	// PipelineBytes bounds the prepares that the primary has created and not executed.
 	PipelineBytes uint64
@@ -43,9 +43,9 @@ type Limits struct {
 
 	// FanOut makes the primary ask the gateways to send their packs to the backups too.
 	FanOut bool
-	// PackCacheBytes bounds the stored size of the copies that no prepare has referred to yet.
+	// PackCacheBytes bounds the stored size of the fan-out packs that no prepare has referred to yet.
 	PackCacheBytes int
-	// FanOutDelay is how long a backup waits for a copy before it asks the primary for it.
+	// FanOutDelay is how long a backup waits for a fan-out pack before it asks the primary for it.
 	FanOutDelay time.Duration
 
 	// SpoolBytes bounds Config.SpoolFile.

@@ -165,7 +165,11 @@ func (j *executionJob) runAllStages() {
 // executePrepares starts the execution of every prepare that the limits allow. Even a small prepare may take longer
 // than the peers' failure timeout, so none runs on the replica's thread.
 func (e *executionPipeline) executePrepares() {
-	for e.publishCommitted(); e.canStartJob(); e.publishCommitted() {
+	for {
+		e.publishCommitted()
+		if !e.canStartJob() {
+			return
+		}
 		prepare, last := e.findNextExecutable()
 		if prepare == nil {
 			return
@@ -212,7 +216,8 @@ func (e *executionPipeline) submitRead(done, read func()) {
 // findNextExecutable returns the prepare after submitted, or nil if it cannot start yet,
 // and the header of the last prepare that is expected to follow without a wait.
 func (e *executionPipeline) findNextExecutable() (next *wire.Prepare, last *wire.PrepareHeader) {
-	if last = e.protocol.GetCommittedHeader(); e.canSpeculate() {
+	last = e.protocol.GetCommittedHeader()
+	if e.canSpeculate() {
 		last = e.protocol.GetHead()
 	}
 	switch op := e.submitted.Op + 1; {

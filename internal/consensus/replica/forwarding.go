@@ -16,7 +16,7 @@ import (
 const (
 	// maxRouteCount bounds the gateways for which a replica forwards.
 	maxRouteCount = 8192
-	// routeTicks is for how long the route of a gateway outlasts its last pack, at least.
+	// A route is removed between routeTicks and 2*routeTicks after the last pack of its gateway.
 	routeTicks = 6000
 )
 

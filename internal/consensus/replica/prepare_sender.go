@@ -26,7 +26,7 @@ func (s *prepareSender) sendPrepare(backup int, message *wire.PeerMessage, fanOu
 			fanOutCount++
 		}
 	}
-	// Until most gateways reach a lagging backup, its packs would compete with the results for the primary's link.
+	// If most packs would be inline, they would delay the results and the checkpoint chunks on the primary's link.
 	if s.limits.FanOut && s.laggingMask&(1<<backup) != 0 && 2*fanOutCount < len(fanOutMasks) {
 		return
 	}

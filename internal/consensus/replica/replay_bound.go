@@ -29,7 +29,8 @@ func (e *executionPipeline) observeExecutionTime(job *executionJob, now time.Dur
 	}
 }
 
-// isReplayTooLong is false if, at the present rate, a checkpoint by log size follows within the time since the last.
+// isReplayTooLong reports whether the primary has reached ReplayTime and MinCheckpointInterval. It is false if the
+// next multiple of CheckpointIntervalBytes is nearer than startOffset, because that checkpoint follows soon.
 func (e *executionPipeline) isReplayTooLong(job *executionJob, now time.Duration) bool {
 	estimate, limits := &e.replayEstimate, e.limits
 	if estimate.executionTime < limits.ReplayTime || now-estimate.startTime < limits.MinCheckpointInterval {

@@ -33,7 +33,7 @@ func (e *executionPipeline) findNextSpeculative() *wire.Prepare {
 func (e *executionPipeline) confirmSpeculation() {
 	switch {
 	case e.isSuspended || e.confirmedOp == e.submitted.Op:
-	// A primary's log only grows within its view.
+	// A primary never truncates its log, so submitted is still in it during speculationView.
 	case e.protocol.GetView() == e.speculationView || e.isInLog(&e.submitted):
 		e.confirmedOp = min(e.protocol.GetCommit(), e.submitted.Op)
 	default:

@@ -137,7 +137,8 @@ func (t *stateTransfer) handleManifest(response *wire.PeerMessage) {
 	var head wire.PrepareHeader
 	var missing []int
 	t.runJob(func() (err error) {
-		if attempt.installer, err = t.checkpoints.files.BeginInstall(response.Body); err == nil {
+		attempt.installer, err = t.checkpoints.files.BeginInstall(response.Body)
+		if err == nil {
 			head, missing = attempt.installer.GetManifest().Head, attempt.installer.GetMissing()
 		}
 		return err

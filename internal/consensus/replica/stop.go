@@ -6,7 +6,7 @@ func (r *Replica) BeginStop() { r.protocol.BeginStop() }
 // FinishStop seals the data directory if the next start may need that, after which the replica no
 // longer votes. The caller runs the replica until IsStopComplete.
 func (r *Replica) FinishStop() {
-	// On a full disk the seal would cost the watermark, and perhaps never be written.
+	// Sealing deletes the watermark, and a full disk may never store the seal that replaces it.
 	if r.writer.spaceError == nil {
 		r.protocol.FinishStop()
 	} else {

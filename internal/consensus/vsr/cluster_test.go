@@ -145,7 +145,9 @@ func (n *testNode) StoreWatermark(*wire.ReplicaMetadata, wire.Position) { n.isWa
 func (n *testNode) DeleteWatermark()                                    { n.isWatermarkStored = false }
 func (n *testNode) ResetLog(wire.PrepareHeader)                         { n.cluster.t.Fatal("unexpected log reset") }
 func (n *testNode) ReleasePrepare(*wire.Prepare)                        {}
-func (n *testNode) RequestStateTransfer(int)                            { n.cluster.t.Fatal("unexpected state transfer") }
+func (n *testNode) RequestStateTransfer(int) {
+	n.cluster.t.Fatal("unexpected state transfer")
+}
 
 func (n *testNode) hasSynced(prepare *wire.PrepareHeader) bool {
 	return uint64(len(n.disk.log)) >= prepare.Op && n.disk.log[prepare.Op-1].Checksum == prepare.Checksum

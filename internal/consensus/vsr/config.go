@@ -99,7 +99,7 @@ type DiskState struct {
 	HasSeal bool
 }
 
-// Host is the outside world of a Replica. No method calls the Replica before it returns. Disk
+// Host provides the network, the clocks and the disk of a Replica. No method calls the Replica before it returns. Disk
 // operations complete in order; if one fails, the Host discards the Replica without calling done.
 type Host interface {
 	// Send may lose, delay, duplicate or reorder the message.

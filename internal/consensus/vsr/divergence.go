@@ -31,8 +31,8 @@ func (r *Replica) detectDivergence(message *wire.PeerMessage) {
 	r.halt()
 }
 
-// isExcluded reports whether the sender still has a committed log that conflicts, and that is ahead in its op or
-// its view. A sender that is behind disturbs no view change, and needs a repair response to notice the conflict.
+// isExcluded reports whether message still carries the sender's conflictingCommit, and that is after the local commit
+// in Op or View. A sender that is behind disturbs no view change, and needs a repair response to detect the conflict.
 func (r *Replica) isExcluded(message *wire.PeerMessage) bool {
 	conflict := r.peers[message.Sender].conflictingCommit
 	isAhead := conflict.Op > r.commit || conflict.View > r.GetCommittedHeader().View

@@ -38,7 +38,7 @@ func (r *Replica) writeMetadata() {
 
 func (r *Replica) writeLog() {
 	if r.durableMetadata.View < r.log.getHead().View {
-		return // An acknowledgement implies the view, and must outlast a truncation of the log.
+		return // The metadata must record an acknowledged view first, because a truncation can remove it from the log.
 	}
 	if r.log.submittedOp == r.log.getHead().Op || len(r.log.writes) > 0 && !r.host.CanOverlapAppend() {
 		return

@@ -2,8 +2,8 @@ package vsr
 
 import "github.com/palomar-seats/packlog/internal/protocol/wire"
 
-// Prepares of equal size differ a thousandfold in their execution time, so a lag in bytes can hide a long wait.
-// A replica's lag in time is how long ago another replica had executed more than it has now.
+// Prepares of equal size differ a thousandfold in their execution time, so a lag in bytes can hide a long wait. A
+// replica lags by n sample periods if its ExecutedOffset is below executedOffsets[n].
 
 const (
 	// A primary transfers its role at a lag of maxPrimaryLagSampleCount sample periods, to a backup whose lag is
@@ -24,7 +24,7 @@ func (r *Replica) sampleExecution() {
 	samples := &r.executedOffsets
 	copy(samples[1:], samples[:])
 	samples[0] = highestOffset
-	// The replica that was ahead may have failed or restarted.
+	// No sample may exceed highestOffset: the replica that had reached it may have failed or restarted.
 	for index := range samples {
 		samples[index] = min(samples[index], highestOffset)
 	}

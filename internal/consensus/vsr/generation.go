@@ -14,7 +14,7 @@ import (
 //     whose disks record the claim. Every message carries the sender's durable wire.Generations, and
 //     every receiver merges them into its own, so a peer that recovers learns them again.
 //  2. No majority counts a member of which another member knows a later generation: not for a commit,
-//     a view change or a recovery. A process that hears of a later generation of its own is unverified.
+//     a view change or a recovery. A process that learns of a later generation of its own is unverified.
 //  3. A replica whose disk reaches its watermark is verified once it forms such a majority. It needs
 //     one to do anything, so the confirmation costs a round trip and no availability.
 //
@@ -23,7 +23,7 @@ import (
 // has either recorded the later generation, or made its promise before it answered that recovery.
 
 const (
-	// generationRandomBits of a generation tell apart the claims that follow the same generation. The others count.
+	// A recovery generation is a counter followed by generationRandomBits, which distinguish concurrent claims.
 	generationRandomBits = 32
 	// maxTrustedIncrement bounds what a trusted process adds to its generation.
 	maxTrustedIncrement = 1 << 16
@@ -32,8 +32,8 @@ const (
 	maxTimeCounter     = 1 << 31
 )
 
-// canClaimGeneration reports whether a recovery could finish. A claim fences the replica's other
-// process, so one that is started by mistake, and which the peers do not address, must make none.
+// canClaimGeneration reports whether enough peers send to this process for a recovery to finish. A claim fences the
+// replica's other process, so a duplicate that the peers do not address must make none.
 func (r *Replica) canClaimGeneration() bool {
 	contactCount, verifiedCount := 0, 0
 	for _, contact := range r.iterateContacts {
@@ -52,8 +52,9 @@ func (r *Replica) canClaimGeneration() bool {
 
 // claimGeneration starts a generation above every known one, which has no watermark yet.
 //
-// A trusted process is verified although no peer may know its claim, and its replacement must still outrank it. So it
-// does not raise the counter. Its disk may hold an unknown claim from before the trust, which only the time orders.
+// With recovery.isTrusted the process is verified even if no peer records its claim. It keeps the counter, so that the
+// claim of a later replacement is still higher. Its disk may also hold an unrecorded claim from before TrustDisk;
+// timeCounter puts the replacement's claim above that one.
 func (r *Replica) claimGeneration() {
 	latest, randomBits := r.getLatestOwnGeneration(), uint64(r.Random.Uint32())
 	if r.recovery.isTrusted {
@@ -83,7 +84,8 @@ func (r *Replica) mergeGenerations(generations *wire.Generations) {
 	}
 }
 
-// recordPeerGeneration discards what the earlier generations of a peer have promised.
+// recordPeerGeneration also discards the acknowledgements and the verified poll reply of the peer's earlier
+// generations.
 func (r *Replica) recordPeerGeneration(index int, generation uint64) {
 	peer := &r.peers[index]
 	peer.previousGeneration = r.metadata.Generations[index]
@@ -104,7 +106,7 @@ func (r *Replica) recordPeerGeneration(index int, generation uint64) {
 // That claim may never have finished, but the replica cannot tell.
 func (r *Replica) abandonGeneration(generation uint64) {
 	if r.metadata.WasVerified {
-		// The operator's word, if any, was given without knowledge of the later generation.
+		// An earlier TrustDisk did not take generation into account.
 		r.recovery.isTrusted = false
 	}
 	if r.hasWatermark || r.status != wire.StatusRecovering {
@@ -126,8 +128,9 @@ func (r *Replica) revokeVerification() {
 	}
 }
 
-// isFenced reports whether message comes from a superseded process and must be ignored. An unverified
-// one promises nothing, so it is ignored only while it would hide the state of its successor.
+// isFenced reports whether message comes from a superseded generation and must be ignored. A message in
+// StatusRecovering holds no vote or acknowledgement, so it is ignored only if it would overwrite the peer.state of a
+// live process with a later generation.
 func (r *Replica) isFenced(message *wire.PeerMessage) bool {
 	sender := int(message.Sender)
 	if r.isLatestGeneration(sender, &message.ReplicaState) {
@@ -168,8 +171,8 @@ func (r *Replica) isWatermarkConfirmed() bool {
 	return count >= r.getMajority()
 }
 
-// createDeferredWatermark serves a replica that is verified by the operator's word, without step 1. It
-// gets a watermark once a majority records its generation, so that every later claim is higher.
+// createDeferredWatermark applies to a replica that TrustDisk has verified without step 1. It sets hasWatermark once a
+// majority records its generation, so that every later claim is higher.
 func (r *Replica) createDeferredWatermark() {
 	if r.hasWatermark || r.status == wire.StatusRecovering {
 		return

@@ -352,7 +352,8 @@ func (m *generationModel) visitMoves(state *modelState, index int, visit func(mo
 		s.restartProcess(index, false)
 		visit(s, kind)
 	}
-	if s = *state; replica.former.status != modelAbsent {
+	s = *state
+	if replica.former.status != modelAbsent {
 		s.swapProcesses(index)
 		replica.isFaulty = true
 		visit(s, faultResume)

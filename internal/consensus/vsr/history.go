@@ -49,7 +49,7 @@ func (r *Replica) Bootstrap() error {
 	return nil
 }
 
-// NeedsBootstrap reports whether this replica and every peer that it hears are empty.
+// NeedsBootstrap reports whether this replica and every peer in contact have neither a HistoryID nor an op.
 func (r *Replica) NeedsBootstrap() bool {
 	for _, contact := range r.iterateContacts {
 		if !contact.historyID.IsZero() || contact.head.Op > 0 {
@@ -117,8 +117,8 @@ func (r *Replica) findSilentPeers() (indexes []int) {
 	return indexes
 }
 
-// joinHistory gives a disk without a history that of the peers from which it could recover. A single
-// peer of another history therefore cannot capture it.
+// joinHistory sets a zero metadata.HistoryID to that of the peers from which the replica could recover. So it never
+// adopts the ID of a single peer from another history.
 func (r *Replica) joinHistory() {
 	if !r.metadata.HistoryID.IsZero() {
 		return

@@ -102,7 +102,8 @@ func TestEachStartOfRestoredDisksBeginsAnotherHistory(t *testing.T) {
 			c.nodes[index].reboot(disk)
 		}
 		c.expectCommittedSurvives(&restored.log[8].PrepareHeader)
-		if historyIDs[c.nodes[0].GetHistoryID()] = true; len(historyIDs) != round+1 {
+		historyIDs[c.nodes[0].GetHistoryID()] = true
+		if len(historyIDs) != round+1 {
 			t.Fatalf("start %d continues an earlier history", round)
 		}
 	}

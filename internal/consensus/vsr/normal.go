@@ -83,7 +83,8 @@ func (r *Replica) handlePrepareOK(replica int, durable wire.Position) {
 		return
 	}
 	if !r.log.contains(durable.Op, durable.Checksum) {
-		// The sender has diverged in a view of the same number. A later view tells the logs apart (divergence.go).
+		// The sender has another prepare with the same view and op. detectDivergence needs a later view to decide
+		// between the logs.
 		r.StepDown()
 		return
 	}

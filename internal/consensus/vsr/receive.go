@@ -60,10 +60,10 @@ func (r *Replica) bufferPrepare(prepare bufferedPrepare) {
 		repair.removeBuffered(prepare.Op)
 	}
 	if prepare.Op > repair.matchOp+1 && repair.bufferedBytes+len(prepare.Bytes) > r.Limits.RepairBufferBytes {
-		// The gap is too long for the live prepares beyond it to be kept. They are collected anew, so
-		// repair ends once it can close the remaining gap before the buffer fills.
-		horizon := repair.getHorizon()
-		repair.discardBuffered(func(op uint64) bool { return op > horizon })
+		// The buffer has reached RepairBufferBytes. The live prepares after maxOp are dropped to make room for repair
+		// responses, and are fetched later.
+		maxOp := repair.getMaxRequestedOp()
+		repair.discardBuffered(func(op uint64) bool { return op > maxOp })
 		if repair.bufferedBytes+len(prepare.Bytes) > r.Limits.RepairBufferBytes {
 			return
 		}

@@ -16,10 +16,10 @@ const slowPollFactor = 25
 type recoveryState struct {
 	// verifiedView is the view in which the replica was verified. It leads only later views.
 	verifiedView uint64
-	// isTrusted is the operator's word, given at trustTick. It lasts until normal operation.
+	// isTrusted is set by TrustDisk at trustTick, and cleared in StatusNormal.
 	isTrusted bool
 	trustTick int
-	// hasClaimed says that the replica's generation is its own claim, and that it knows of no later one.
+	// hasClaimed says that this process has chosen its entry in metadata.Generations, and knows of no later one.
 	hasClaimed bool
 	// supersedingGeneration is the highest claim of another process of this replica, or 0.
 	supersedingGeneration uint64
@@ -70,8 +70,9 @@ func (r *Replica) continueRecovery() {
 	}
 }
 
-// hasRecoveryTarget reports whether the replies suffice. Newer ones would move the log to reach, so
-// the poll is then repeated less often, by slowPollFactor, in case that log has been replaced.
+// hasRecoveryTarget reports whether poll.replies suffice for recovery. Newer replies would raise the Durable position
+// that the log must reach, so Tick then repeats the poll slowPollFactor times less often. It still repeats it, because
+// a view change may discard that position.
 func (r *Replica) hasRecoveryTarget() bool {
 	if r.status != wire.StatusRecovering {
 		return false
@@ -154,8 +155,9 @@ func (r *Replica) hasVerifiedQuorum() bool {
 		primary != nil && primary.View == highestView && primary.Status == wire.StatusNormal
 }
 
-// hasMajorityLostItsLog detects the violations of the minority assumption that disks can reveal: a
-// majority that is empty beside a used disk, or that has lost more than any disk still holds.
+// hasMajorityLostItsLog reports whether the cluster has had a log, and a majority of the disks is empty or has a Lost
+// position after every surviving log. That violates the assumption of recovery. latest is the last Durable position in
+// the replies.
 func (r *Replica) hasMajorityLostItsLog(latest wire.Position) bool {
 	if own := r.log.durable.GetPosition(); latest.IsBefore(own) {
 		latest = own

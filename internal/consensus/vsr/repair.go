@@ -13,8 +13,8 @@ import (
 const (
 	// maxRepairRequestCount bounds the requests in flight.
 	maxRepairRequestCount = 8
-	// A request counts as lost once maxOvertakenCount later ones are answered. The requests reach twice as far ahead of
-	// the log, so one that is lost or on a slow link stalls no other.
+	// A request counts as lost once maxOvertakenCount later ones are answered. getMaxRequestedOp allows twice that
+	// many requests after matchOp, so one that is lost or on a slow link stalls no other.
 	maxOvertakenCount = 2 * maxRepairRequestCount
 	// maxRepairOpCount bounds the ops in one request.
 	maxRepairOpCount = 1024
@@ -38,7 +38,7 @@ type repairState struct {
 	opCount uint64
 	// isActive is set from the detection of a gap until nothing is left to request.
 	isActive bool
-	// progressTick is when the log last grew or was level with every peer's.
+	// progressTick is when the log last grew, or no responsive peer had a later log.
 	progressTick int
 	// streamOp is the next live prepare, which is expected until streamDeadlineTick.
 	streamOp           uint64
@@ -60,11 +60,11 @@ func newRepairState(headOp uint64) repairState {
 	return repairState{matchOp: headOp, buffer: map[uint64]bufferedPrepare{}, opCount: 16}
 }
 
-// getHorizon returns the last op that is worth requesting now.
-func (s *repairState) getHorizon() uint64 { return s.matchOp + 2*maxOvertakenCount*s.opCount }
+// getMaxRequestedOp returns the last op that is worth requesting now.
+func (s *repairState) getMaxRequestedOp() uint64 { return s.matchOp + 2*maxOvertakenCount*s.opCount }
 
-// ExpectPrepare reports that the prepares from op on are in transit from the primary. Repair leaves
-// them out: under load some peer is always ahead, so it would never end and double the traffic.
+// ExpectPrepare reports that the prepares from op on are in transit from the primary, and excludes them from repair
+// for streamTimeoutTicks. Under load some peer is always ahead, so repair would otherwise fetch every prepare again.
 func (r *Replica) ExpectPrepare(op uint64) {
 	r.repair.streamOp, r.repair.streamDeadlineTick = op, r.tick+streamTimeoutTicks
 }
@@ -92,10 +92,14 @@ func (r *Replica) continueRepair() {
 	if r.status != wire.StatusNormal || len(repair.buffer) > 0 || r.tick-repair.progressTick >= repairDelayTicks {
 		repair.isActive = true
 	}
-	if !repair.isActive || r.requestStateTransfer(latest) {
+	if !repair.isActive {
 		return
 	}
-	// A later log that is no longer than this one differs from it at its last op at the latest.
+	if source := r.selectStateTransferSource(latest); source >= 0 {
+		r.host.RequestStateTransfer(source)
+		return
+	}
+	// The local log is before latest, so it cannot contain the prepare at latest.Op.
 	repair.matchOp = min(repair.matchOp, latest.Op-1)
 	r.requestMissingRanges(latest)
 	if len(repair.requests) == 0 {
@@ -116,8 +120,9 @@ func (r *Replica) findLatestLog() wire.Position {
 	return latest
 }
 
-// requestStateTransfer asks for a checkpoint if no peer retains the next op, or if one is far ahead.
-func (r *Replica) requestStateTransfer(latest wire.Position) bool {
+// selectStateTransferSource returns the peer with the latest checkpoint if no peer retains the next op, or if
+// isCheckpointCheaper. Otherwise it returns -1.
+func (r *Replica) selectStateTransferSource(latest wire.Position) int {
 	source, isRetained, nextOp := -1, false, r.repair.matchOp+1
 	var checkpoint wire.CheckpointSummary
 	for index, peer := range r.iterateResponsivePeers {
@@ -130,14 +135,14 @@ func (r *Replica) requestStateTransfer(latest wire.Position) bool {
 		}
 	}
 	if checkpoint.Op < nextOp || isRetained && !r.isCheckpointCheaper(checkpoint.Offset) {
-		return false
+		return -1
 	}
-	r.host.RequestStateTransfer(source)
-	return true
+	return source
 }
 
-// isCheckpointCheaper reports whether a checkpoint at offset saves enough of the log. While the spool grows, it need
-// only save a quarter interval of the gap before the receive buffer and the spool, if a peer has the log.
+// isCheckpointCheaper reports whether a checkpoint at offset is more than stateTransferIntervalCount intervals after
+// the head. If the spool is in use and isLogRetainedByPeer, it suffices that offset and spoolStart.Offset are both a
+// quarter interval plus RepairBufferBytes after the head.
 func (r *Replica) isCheckpointCheaper(offset uint64) bool {
 	headOffset, interval := r.log.getHead().Offset, r.Limits.CheckpointIntervalBytes
 	if offset > headOffset+stateTransferIntervalCount*interval {
@@ -147,8 +152,9 @@ func (r *Replica) isCheckpointCheaper(offset uint64) bool {
 		r.isLogRetainedByPeer()
 }
 
-// isLogRetainedByPeer reports whether a peer has the log that a state transfer discards, and that the change feed
-// replays. A peer at its retention limit has recycled about as much as it is ahead, so it may lack twice that.
+// isLogRetainedByPeer reports whether a peer has the local log, which a state transfer discards and the change feed
+// replays. A peer at its retention limit has recycled about leadBytes more than this replica, so it may lack up to
+// 2*leadBytes.
 func (r *Replica) isLogRetainedByPeer() bool {
 	headOp := r.log.getHead().Op
 	for _, peer := range r.iterateResponsivePeers {
@@ -174,7 +180,7 @@ func (r *Replica) requestMissingRanges(latest wire.Position) {
 	if repair.spoolStart.Op != 0 {
 		endOp = min(endOp, repair.spoolStart.Op)
 	}
-	lastOp := repair.getHorizon()
+	lastOp := repair.getMaxRequestedOp()
 	if repair.bufferedBytes+r.Limits.RepairResponseBytes > r.Limits.RepairBufferBytes {
 		lastOp = min(lastOp, repair.matchOp+repair.opCount)
 	}
@@ -192,7 +198,8 @@ func (r *Replica) requestMissingRanges(latest wire.Position) {
 		for request.last+1 < min(endOp, op+repair.opCount) && repair.isMissing(request.last+1) {
 			request.last++
 		}
-		if request.source = r.selectRepairSource(request, latest); request.source < 0 {
+		request.source = r.selectRepairSource(request, latest)
+		if request.source < 0 {
 			return
 		}
 		repair.requests = append(repair.requests, request)
@@ -264,7 +271,7 @@ func (r *Replica) handleRepairResponse(message *wire.PeerMessage) {
 	previousMatchOp := repair.matchOp
 	r.receivePrepares(message)
 	if size == 0 || message.Prepares[0].Op == previousMatchOp+1 && repair.matchOp == previousMatchOp {
-		repair.retryTicks[message.Sender] = r.tick + 1 // Asking again at once would give the same.
+		repair.retryTicks[message.Sender] = r.tick + 1 // An immediate retry would get the same response.
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 //
 // A majority without the witnesses would not know of such a start, so the seal replaces the watermark.
 
-// witnessWaitTicks bounds the wait for peers that have not seen the stop, or are not verified at the moment.
+// witnessWaitTicks bounds the wait for peers that have not acknowledged StateStopping, or are in StatusRecovering.
 const witnessWaitTicks = 50
 
 type stopState struct {
@@ -53,8 +53,8 @@ func (r *Replica) IsStopComplete() bool {
 	return r.stop.isStopping && !r.stop.isSealRequested && (!r.isHalted || r.metadata == r.durableMetadata)
 }
 
-// continueStop waits until the candidates for witnesses have seen the stop. That proves that they run,
-// and that none of them will name this replica in turn, which would make each wait for the other.
+// continueStop waits until the peers in candidateMask have acknowledged StateStopping. That proves that they run, and
+// that none of them will put this replica into its own WitnessMask, which would deadlock the next start.
 func (r *Replica) continueStop() {
 	if !r.stop.isSealRequested {
 		return

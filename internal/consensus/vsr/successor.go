@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// minSlowTicks, plus its latency estimate, is how long a primary must be clearly slower than a backup. By then
-	// the backups have reported a slowdown that they share.
+	// slowTickCount must exceed minSlowTicks plus the latency estimate. By then the backups have reported a slowdown
+	// that they share.
 	minSlowTicks = 30
 	// The role itself may make a replica slow. So a new primary counts as slow only if it is also clearly slower than
 	// its predecessor. That transferSuppression ends once it has been fast after minSuppressionTicks, or after
@@ -28,7 +28,7 @@ type candidateSet struct {
 	lowestLatency time.Duration
 }
 
-// findCandidates finds none on a replica that is itself cut off from the majority.
+// findCandidates returns an empty set unless this replica and its responsive peers are a majority.
 func (r *Replica) findCandidates() (candidates candidateSet) {
 	own := wire.ReplicaState{Status: r.status, Flags: r.getFlags(), View: r.view,
 		LatencyEstimate: r.GetLatencyEstimate()}
@@ -59,9 +59,9 @@ func (r *Replica) findCandidates() (candidates candidateSet) {
 	return candidates
 }
 
-// selectNextView returns the first later view whose primary is a candidate and not clearly slower than another.
-// If replicas select different views, the highest prevails. After a view without a commit it returns the next one,
-// so that every replica gets its turn whatever the estimates say.
+// selectNextView returns the first later view whose primary is a candidate and not clearly slower than another. If
+// replicas select different views, all adopt the highest. After a view without a commit it returns view+1, so that
+// wrong estimates cannot exclude a replica for ever.
 func (r *Replica) selectNextView() uint64 {
 	if r.GetCommittedHeader().View != r.view {
 		return r.view + 1
@@ -84,8 +84,8 @@ type transferSuppression struct {
 	startTime          time.Duration
 }
 
-// newTransferSuppression requires that the log ends with a prepare of the previous primary. A replica that had no
-// majority at its last sample, as at every start of the cluster, has measured nothing about the role.
+// newTransferSuppression requires that the log ends with a prepare of the previous primary. It returns zero if that
+// replica's LatencyEstimate was taken without a majority, as at every start of the cluster, and so is no measurement.
 func (r *Replica) newTransferSuppression() transferSuppression {
 	previous, isLive := r.GetPeerState(r.getPrimaryOfView(r.log.getHead().View))
 	if !isLive || previous.LatencyEstimate >= r.detector.GetRoundTripWithoutMajority() {

@@ -8,9 +8,9 @@ import (
 
 // A view change has four steps:
 //
-//  1. start_view_change. A replica that finds the view failed says so. The vote binds it to nothing
-//     and lapses with its cause. The view advances only on the votes of a majority, so one replica
-//     that cannot hear the primary disturbs nobody. Views with an unsuitable primary are skipped.
+//  1. start_view_change. A replica that finds the view failed sets StateViewFailed, and clears it
+//     when the cause ends. The view advances only on the votes of a majority, so one replica that has
+//     lost its link to the primary changes nothing. Views with an unsuitable primary are skipped.
 //  2. join_view. Each replica records the new view on disk and announces its incarnation.
 //  3. do_view_change. The new primary polls a majority of those incarnations for their logs.
 //  4. start_view. It repairs its log up to the latest of them and prepares an empty op.
