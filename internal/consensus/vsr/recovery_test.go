@@ -147,7 +147,7 @@ func TestReplyToThePollOfAnEarlierClaimDoesNotCount(t *testing.T) {
 	c.advance(10)
 	earlyReplies := c.held
 	recovering.abandonGeneration(recovering.getLatestOwnGeneration() + 1)
-	c.advance(10)
+	c.waitUntil("the end of the repair", func() bool { return recovering.hasSynced(c.nodes[1].GetHead()) })
 	for _, reply := range earlyReplies {
 		c.deliver(reply)
 	}
