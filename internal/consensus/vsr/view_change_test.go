@@ -220,3 +220,14 @@ func TestViewChangeNamesItsReason(t *testing.T) {
 		}
 	}
 }
+
+func TestViewChangeThatNeedsMoreThanItsFirstTimeoutFinishes(t *testing.T) {
+	const delayTicks = 25
+	c := newTestCluster(t, 3)
+	c.nodes[1].kill()
+	c.shouldHold = func(envelope) bool { return true }
+	c.waitUntil("a primary", func() bool {
+		c.release(func(m envelope) bool { return c.now-m.Monotonic >= delayTicks*TickInterval })
+		return c.findPrimary() != nil
+	})
+}
