@@ -26,7 +26,7 @@ type commitments struct {
 	lastVerifiedGeneration, startGeneration uint64
 	hasStoppedGracefully                    bool
 	// generations is what its latest message has announced.
-	generations wire.Generations
+	generations wire.RecoveryGenerations
 	// historyID is the first history that it has announced.
 	historyID wire.HistoryID
 }

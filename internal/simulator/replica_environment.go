@@ -46,7 +46,7 @@ func (n *replicaNode) SendStatus(gateway uint64, status wire.GatewayStatus) {
 // Submit implements replica.Environment. A stage takes effect at one instant, and the completion
 // follows later, so a crash can fall before, inside (disk.CrashAtCall) or after the stage. Overlapping log
 // writes have a worker each, and so reach the disk in any order.
-func (n *replicaNode) Submit(done func(), stages ...replica.Stage) {
+func (n *replicaNode) Submit(done func(), stages ...replica.JobStage) {
 	worker := stages[0].Worker
 	delay := n.drawWorkerDelay(worker)
 	if worker.IsLog() {

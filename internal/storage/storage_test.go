@@ -145,7 +145,7 @@ func TestMappedWatermark(t *testing.T) {
 	var watermark Watermark
 	for op := range uint64(3) {
 		watermark = Watermark{View: 5, LogView: 4, Op: op, Checksum: wire.Checksum{9},
-			Generations: wire.Generations{1, 2, 3, 4, 5, 6}}
+			Generations: wire.RecoveryGenerations{1, 2, 3, 4, 5, 6}}
 		store.Store(watermark)
 		// A Store that is killed midway has written only the other slot.
 		copy(store.memory[(3-store.getSelector().Load())*watermarkSlotSize:],

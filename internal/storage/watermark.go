@@ -35,7 +35,7 @@ type Watermark struct {
 	Op       uint64
 	Checksum wire.Checksum
 	// Generations is the durable Metadata.Generations.
-	Generations wire.Generations
+	Generations wire.RecoveryGenerations
 }
 
 // WatermarkStore keeps one Watermark across process restarts, but not across

@@ -38,7 +38,7 @@ const (
 
 var (
 	fixtureMetadata = storage.Metadata{
-		View: 3, WasVerified: true, Generations: wire.Generations{1<<32 | 7, 2<<32 | 8, 3<<32 | 9},
+		View: 3, WasVerified: true, Generations: wire.RecoveryGenerations{1<<32 | 7, 2<<32 | 8, 3<<32 | 9},
 		HistoryID: wire.HistoryID{1},
 	}
 	sessionSecret  = [multibatch.SecretSize]byte{1, 2, 3}

@@ -92,7 +92,7 @@ func newVectors() map[string]vector {
 				Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, TimeEstimate: 31, Head: newPosition(13),
 				Durable: newPosition(16), Lost: newPosition(19),
 				Checkpoint:      wire.CheckpointSummary{Op: 22, Offset: 23, StateHash: wire.Checksum{24}},
-				Generations:     wire.Generations{25, 26, 27, 28, 29, 30},
+				Generations:     wire.RecoveryGenerations{25, 26, 27, 28, 29, 30},
 				SealWitnessMask: 32, HistoryID: wire.HistoryID{33}, CommitView: 34, CommitChecksum: wire.Checksum{35},
 				HeadRulesVersion: 36, MaxRulesVersion: 37, TimeView: 38, Monotonic: 39, PrimaryPathLength: 40,
 				Echoes: [wire.MaxReplicaCount]wire.Echo{1: {SendTime: 41, HoldTime: 42}}, LatencyEstimate: 43,

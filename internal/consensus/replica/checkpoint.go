@@ -87,7 +87,7 @@ func (c *checkpointManager) writeCheckpoint(
 			c.damagedChunkIDs = c.damagedChunkIDs[len(rewrittenIDs):]
 			c.setLatest(manifest)
 		}
-	}, Stage{WorkerCheckpoint, func() {
+	}, JobStage{WorkerCheckpoint, func() {
 		manifest, err = c.storeSnapshot(job)
 		snapshot.Finish(err == nil)
 	}})

@@ -106,8 +106,8 @@ type Config struct {
 	// TryStartWrite, if set, may start one write to the log without a worker. If it returns true, the
 	// result is later passed to Replica.CompleteWrite.
 	TryStartWrite func(write *storage.LogWrite) bool
-	// StageReporter may be nil.
-	StageReporter StageReporter
+	// TimingReporter may be nil.
+	TimingReporter TimingReporter
 	// ChangeRecorder, if set, records the changes that Executor makes.
 	ChangeRecorder ChangeRecorder
 }
@@ -150,8 +150,8 @@ const (
 // IsLog reports whether the worker writes the log.
 func (l Worker) IsLog() bool { return l == WorkerLog || l >= WorkerOverlappingLog }
 
-// Stage is blocking work for one worker.
-type Stage struct {
+// JobStage is blocking work for one worker.
+type JobStage struct {
 	Worker Worker
 	Run    func()
 }
@@ -170,5 +170,5 @@ type Environment interface {
 	GetTime() (monotonic time.Duration, wall int64)
 	// Submit queues each stage on its worker when the previous one has run, and then calls done on the
 	// replica's thread. Jobs with the same workers complete in order.
-	Submit(done func(), stages ...Stage)
+	Submit(done func(), stages ...JobStage)
 }

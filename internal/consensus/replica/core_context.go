@@ -29,7 +29,7 @@ func (c *coreContext) fail(err error) {
 }
 
 // submit is Environment.Submit, except that done is not called after a failure.
-func (c *coreContext) submit(done func(), stages ...Stage) {
+func (c *coreContext) submit(done func(), stages ...JobStage) {
 	c.environment.Submit(c.skipAfterFailure(done), stages...)
 }
 

@@ -39,7 +39,7 @@ func (d *diskReader) submitPeerRead(done, read func()) {
 	d.submit(func() {
 		d.peerReadCount--
 		done()
-	}, Stage{WorkerRead, read})
+	}, JobStage{WorkerRead, read})
 }
 
 // readForRepair implements vsr.Host.ReadLog.
@@ -64,5 +64,5 @@ func (d *diskReader) readForReplay(firstOp uint64, done func([]*wire.Prepare, er
 	var prepares []*wire.Prepare
 	var err error
 	read := func() { prepares, err = d.log.Read(firstOp, lastOp, replayReadBytes) }
-	d.submit(func() { done(prepares, err) }, Stage{WorkerRead, read})
+	d.submit(func() { done(prepares, err) }, JobStage{WorkerRead, read})
 }

@@ -114,7 +114,7 @@ func (d *diskWriter) findIdleWorker() Worker {
 
 func (d *diskWriter) submitWrite(write *diskWrite, run func() error) {
 	var err error
-	d.submit(func() { d.finishWrite(write, err) }, Stage{write.worker, func() { err = run() }})
+	d.submit(func() { d.finishWrite(write, err) }, JobStage{write.worker, func() { err = run() }})
 }
 
 func (d *diskWriter) completeAsyncWrite(err error) {

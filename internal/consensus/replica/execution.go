@@ -128,7 +128,7 @@ type executionJob struct {
 	isReplying, isCheckpointing bool
 
 	// These arguments of Environment.Submit are bound once, so that a reused job allocates nothing.
-	serialStages, pipelinedStages []Stage
+	serialStages, pipelinedStages []JobStage
 	done                          func()
 }
 
@@ -202,9 +202,9 @@ func (e *executionPipeline) selectExecutionMode(backlogBytes uint64) executionMo
 
 // submitRead runs read on WorkerApply after the jobs in flight, so it sees the state after submitted.
 func (e *executionPipeline) submitRead(done, read func()) {
-	stages := []Stage{{WorkerApply, read}}
+	stages := []JobStage{{WorkerApply, read}}
 	if e.isPipelined() {
-		stages = slices.Insert(stages, 0, Stage{WorkerDecode, func() {}})
+		stages = slices.Insert(stages, 0, JobStage{WorkerDecode, func() {}})
 	}
 	e.jobCount++
 	e.submit(func() {
@@ -237,8 +237,8 @@ func (e *executionPipeline) acquireJob() (job *executionJob) {
 	}
 	job = &executionJob{pipeline: e}
 	job.done = e.skipAfterFailure(job.complete)
-	job.serialStages = []Stage{{WorkerApply, job.runAllStages}}
-	job.pipelinedStages = []Stage{
+	job.serialStages = []JobStage{{WorkerApply, job.runAllStages}}
+	job.pipelinedStages = []JobStage{
 		{WorkerDecode, job.decodeAndAdmit}, {WorkerApply, job.apply}, {WorkerEncode, job.encode},
 	}
 	return job

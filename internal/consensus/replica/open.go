@@ -34,7 +34,7 @@ func Open(config Config, environment Environment) (*Replica, error) {
 		return nil, err
 	}
 	watermark, hasWatermark := r.Watermark.Load()
-	isSealed := recovered.Metadata.Seal != wire.Seal{}
+	isSealed := recovered.Metadata.Seal != wire.StopSeal{}
 	disk.HasSeal = isSealed && reachesPosition(recovered, recovered.Metadata.Seal.Durable)
 	disk.HasWatermark = hasWatermark && !isSealed && reachesWatermark(recovered, watermark, r.Index)
 	if hasWatermark {
@@ -80,7 +80,7 @@ func (r *Replica) connectComponents() {
 	r.gateways = gatewayTable{environment: r.environment, receivedPackCounts: map[uint64]uint64{}}
 	r.builder = prepareBuilder{
 		coreContext: core, protocol: protocol,
-		progress: &r.execution.executionProgress, checkpoints: &r.checkpoints, stageReporter: r.StageReporter,
+		progress: &r.execution.executionProgress, checkpoints: &r.checkpoints, timingReporter: r.TimingReporter,
 	}
 	r.forwarder = packForwarder{
 		coreContext: core, protocol: protocol, queuePack: r.builder.queuePack, routes: map[uint64]gatewayRoute{},

@@ -45,8 +45,8 @@ func TestViewAndLogMustEachReachTheWatermark(t *testing.T) {
 }
 
 func TestGenerationsMustReachTheWatermark(t *testing.T) {
-	watermark := storage.Watermark{Generations: wire.Generations{5, 5, 5}}
-	for generations, expected := range map[wire.Generations]bool{
+	watermark := storage.Watermark{Generations: wire.RecoveryGenerations{5, 5, 5}}
+	for generations, expected := range map[wire.RecoveryGenerations]bool{
 		{5, 5, 5}: true, {5, 6, 5}: true, {5, 6, 4}: false, {4, 5, 5}: false, {6, 5, 5}: false,
 	} {
 		disk := storage.Recovered{Metadata: storage.Metadata{WasVerified: true, Generations: generations}}

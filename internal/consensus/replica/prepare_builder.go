@@ -17,8 +17,8 @@ type prepareBuilder struct {
 	// progress and checkpoints are only read.
 	progress    *executionProgress
 	checkpoints *checkpointManager
-	// stageReporter may be nil.
-	stageReporter StageReporter
+	// timingReporter may be nil.
+	timingReporter TimingReporter
 
 	queue packQueue
 	// fanOutMasks holds the wire.PackMessage.FanOutMask of each pack of the prepare that is being sent.

@@ -125,7 +125,7 @@ func (s *prepareSpool) processBatches(isDiskFull bool) {
 	}
 	if !s.isBusy && s.fileSize > 0 {
 		s.freeOffsets, s.fileSize, s.hasReportedError = nil, 0, false
-		s.submit(func() {}, Stage{WorkerSpool, s.file.Clear})
+		s.submit(func() {}, JobStage{WorkerSpool, s.file.Clear})
 	}
 }
 
@@ -206,7 +206,7 @@ func (s *prepareSpool) runFileJob(work func() error, done func(error)) {
 			s.logger.Warn("the spool of live prepares has failed, so catching up needs more repair", "error", err)
 		}
 		done(err)
-	}, Stage{WorkerSpool, func() { err = work() }})
+	}, JobStage{WorkerSpool, func() { err = work() }})
 }
 
 // parsePrepares returns the prepares in data up to the first invalid one. They alias data.

@@ -32,7 +32,7 @@ func (e *executionPipeline) reloadState() {
 		}
 		e.checkpoints.release()
 		e.adoptLoadedState(manifest)
-	}, Stage{WorkerApply, func() { err = loadState(e.checkpoints.files, manifest, e.store, e.executor) }})
+	}, JobStage{WorkerApply, func() { err = loadState(e.checkpoints.files, manifest, e.store, e.executor) }})
 }
 
 // loadState replaces the content of store by the checkpoint of manifest. The caller owns stateExecutor.

@@ -125,7 +125,7 @@ func (t *stateTransfer) runJob(work func() error, done func()) {
 			done()
 			t.continueAttempt()
 		}
-	}, Stage{WorkerCheckpoint, func() { err = work() }})
+	}, JobStage{WorkerCheckpoint, func() { err = work() }})
 }
 
 func (t *stateTransfer) handleManifest(response *wire.PeerMessage) {
@@ -220,7 +220,7 @@ func (t *stateTransfer) abortAttempt(cause error) {
 	t.logger.Warn("abandoning a state transfer", "source", t.attempt.source, "error", cause)
 	attempt := t.attempt
 	attempt.isEnding = true
-	t.submit(t.endAttempt, Stage{WorkerCheckpoint, func() {
+	t.submit(t.endAttempt, JobStage{WorkerCheckpoint, func() {
 		if attempt.installer != nil {
 			attempt.installer.Abort()
 		}
@@ -250,5 +250,5 @@ func (t *stateTransfer) commitAttempt() {
 		t.installedCount++
 		t.requestReload()
 		t.endAttempt()
-	}, Stage{WorkerCheckpoint, func() { manifest, err = attempt.installer.Commit() }})
+	}, JobStage{WorkerCheckpoint, func() { manifest, err = attempt.installer.Commit() }})
 }

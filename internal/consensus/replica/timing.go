@@ -8,8 +8,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// StageReporter tells gateways where their packs have spent time.
-type StageReporter interface {
+// TimingReporter tells gateways where their packs have spent time.
+type TimingReporter interface {
 	// GetCPUWait returns the total time for which the threads on a request's path have waited for a CPU.
 	GetCPUWait() time.Duration
 	// SendTiming precedes the Environment.SendResult of the pack that timing describes.
@@ -30,8 +30,8 @@ type unansweredPack struct {
 
 func (b *prepareBuilder) newUnansweredPack() unansweredPack {
 	pack := unansweredPack{arrivalTime: b.getMonotonicTime()}
-	if b.stageReporter != nil {
-		pack.cpuWaitAtArrival = b.stageReporter.GetCPUWait()
+	if b.timingReporter != nil {
+		pack.cpuWaitAtArrival = b.timingReporter.GetCPUWait()
 	}
 	return pack
 }
@@ -40,15 +40,15 @@ func (b *prepareBuilder) newUnansweredPack() unansweredPack {
 func (b *prepareBuilder) finishPack(id multibatch.PackID) {
 	pack := b.queue.unanswered[id]
 	delete(b.queue.unanswered, id)
-	if b.stageReporter == nil || pack.prepare == nil {
+	if b.timingReporter == nil || pack.prepare == nil {
 		return
 	}
 	now := b.getMonotonicTime()
 	commitTime := cmp.Or(pack.prepare.commitTime, now)
-	b.stageReporter.SendTiming(id.Gateway, wire.PackTiming{
+	b.timingReporter.SendTiming(id.Gateway, wire.PackTiming{
 		PrepareWait: pack.prepare.creationTime - pack.arrivalTime,
 		Sync:        commitTime - pack.prepare.creationTime,
 		Execution:   now - commitTime,
-		CPUWait:     b.stageReporter.GetCPUWait() - pack.cpuWaitAtArrival,
+		CPUWait:     b.timingReporter.GetCPUWait() - pack.cpuWaitAtArrival,
 	})
 }

@@ -80,7 +80,7 @@ func newEmptyCluster(t *testing.T, replicaCount int) *testCluster {
 func (n *testNode) start() {
 	n.cluster.startCount++
 	n.diskQueue, n.isDiskPaused = nil, false
-	isSealed := n.disk.metadata.Seal != wire.Seal{}
+	isSealed := n.disk.metadata.Seal != wire.StopSeal{}
 	disk := DiskState{
 		Metadata: n.disk.metadata, Suffix: slices.Clone(n.disk.log),
 		HasWatermark: n.isWatermarkStored && !isSealed, HasSeal: isSealed,

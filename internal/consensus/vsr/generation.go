@@ -11,7 +11,7 @@ import (
 // machine since. There it had to recover, so:
 //
 //  1. Each recovery claims a generation above every earlier one of that replica. It polls only peers
-//     whose disks record the claim. Every message carries the sender's durable wire.Generations, and
+//     whose disks record the claim. Every message carries the sender's durable wire.RecoveryGenerations, and
 //     every receiver merges them into its own, so a peer that recovers learns them again.
 //  2. No majority counts a member of which another member knows a later generation: not for a commit,
 //     a view change or a recovery. A process that learns of a later generation of its own is unverified.
@@ -65,7 +65,7 @@ func (r *Replica) claimGeneration() {
 		counter := max(latest>>generationRandomBits+1, timeCounter)
 		r.metadata.Generations[r.Index] = counter<<generationRandomBits | randomBits
 	}
-	r.metadata.Seal, r.recovery.hasClaimed = wire.Seal{}, true
+	r.metadata.Seal, r.recovery.hasClaimed = wire.StopSeal{}, true
 	r.poll = poll{} // Its peers have recorded only an earlier claim.
 }
 
@@ -73,7 +73,7 @@ func (r *Replica) getLatestOwnGeneration() uint64 {
 	return max(r.metadata.Generations[r.Index], r.recovery.supersedingGeneration)
 }
 
-func (r *Replica) mergeGenerations(generations *wire.Generations) {
+func (r *Replica) mergeGenerations(generations *wire.RecoveryGenerations) {
 	for index := range r.iteratePeers {
 		if generations[index] > r.metadata.Generations[index] {
 			r.recordPeerGeneration(index, generations[index])
@@ -114,7 +114,7 @@ func (r *Replica) abandonGeneration(generation uint64) {
 		r.revokeVerification()
 	}
 	r.recovery.supersedingGeneration, r.recovery.hasClaimed = generation, false
-	r.recovery.seal, r.metadata.Seal = startSeal{}, wire.Seal{}
+	r.recovery.seal, r.metadata.Seal = startSeal{}, wire.StopSeal{}
 }
 
 // revokeVerification ends all voting and acknowledging, and deletes the watermark.

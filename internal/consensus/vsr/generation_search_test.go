@@ -20,7 +20,7 @@ type generationSearch struct {
 	// isFaulty marks the nodes that have not been verified since their disk was replaced.
 	isFaulty    [wire.MaxReplicaCount]bool
 	formerDisks [wire.MaxReplicaCount][]testDisk
-	verified    wire.Generations
+	verified    wire.RecoveryGenerations
 }
 
 func TestSupersededGenerationIsNeverVerified(t *testing.T) {

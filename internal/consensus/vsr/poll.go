@@ -21,7 +21,7 @@ type poll struct {
 	incarnations incarnationSet
 	replies      [wire.MaxReplicaCount]*wire.ReplicaState
 	// previousGenerations holds the peer.previousGeneration that each reply reports for this replica.
-	previousGenerations wire.Generations
+	previousGenerations wire.RecoveryGenerations
 }
 
 // pollRequest is a peer's request, held until the reply can report synced state.

@@ -93,7 +93,7 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 		r.recovery.seal = startSeal{witnessMask: r.metadata.Seal.WitnessMask,
 			generation: r.metadata.Generations[r.Index]}
 	} else {
-		r.metadata.Seal = wire.Seal{}
+		r.metadata.Seal = wire.StopSeal{}
 	}
 	r.storeWatermark()
 	return r

@@ -73,7 +73,7 @@ func (r *Replica) continueStop() {
 	case informedCount > witnessCount: // The peers are a majority, from which the next start can recover.
 	case informedCount == witnessCount && (informedMask == candidateMask || hasTimedOut):
 		r.halt()
-		r.metadata.Seal = wire.Seal{WitnessMask: informedMask, Durable: r.log.durable.GetPosition()}
+		r.metadata.Seal = wire.StopSeal{WitnessMask: informedMask, Durable: r.log.durable.GetPosition()}
 	case !hasTimedOut:
 		return
 	}

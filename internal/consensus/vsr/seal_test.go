@@ -127,7 +127,7 @@ func TestSealedDiskAndRestartedWitnessesVerifyEachOther(t *testing.T) {
 func TestStopSealsNothingBesideAMajorityOrDuringAStopOfAll(t *testing.T) {
 	expectWatermark := func(node *testNode) {
 		t.Helper()
-		if node.disk.metadata.Seal != (wire.Seal{}) || !node.isWatermarkStored {
+		if node.disk.metadata.Seal != (wire.StopSeal{}) || !node.isWatermarkStored {
 			t.Fatalf("replica %d has seal %+v, expected a watermark instead", node.index, node.disk.metadata.Seal)
 		}
 	}

@@ -141,7 +141,7 @@ func (h *replicaHost) openCore() (err error) {
 		SpoolFile:      h.spoolFile,
 		Store:          h.store,
 		Executor:       state.Executor,
-		StageReporter:  h,
+		TimingReporter: h,
 		ChangeRecorder: h.feed,
 		TryStartWrite:  h.tryStartWrite,
 	}, h)

@@ -35,7 +35,7 @@ func startWorkers(owner *eventloop.Loop, pinsExecution bool) (*workerPool, error
 }
 
 // Submit implements replica.Environment.
-func (p *workerPool) Submit(done func(), stages ...replica.Stage) {
+func (p *workerPool) Submit(done func(), stages ...replica.JobStage) {
 	if len(stages) == 0 {
 		p.owner.Post(done)
 		return

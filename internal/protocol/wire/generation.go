@@ -1,11 +1,11 @@
 package wire
 
-// Generations holds, for each replica index, the highest generation that a replica knows, or 0. A
+// RecoveryGenerations holds, for each replica index, the highest generation that a replica knows, or 0. A
 // generation lasts from one recovery of a replica to the next, across process restarts.
-type Generations [MaxReplicaCount]uint64
+type RecoveryGenerations [MaxReplicaCount]uint64
 
 // Covers reports whether no entry of other is above that of g.
-func (g *Generations) Covers(other *Generations) bool {
+func (g *RecoveryGenerations) Covers(other *RecoveryGenerations) bool {
 	for index, generation := range other {
 		if generation > g[index] {
 			return false
@@ -14,7 +14,7 @@ func (g *Generations) Covers(other *Generations) bool {
 	return true
 }
 
-func (c *cursor) readGenerations() (generations Generations) {
+func (c *cursor) readGenerations() (generations RecoveryGenerations) {
 	for index := range generations {
 		generations[index] = c.readUint64()
 	}

@@ -118,7 +118,7 @@ type ReplicaState struct {
 	Flags  StateFlags
 	// LivePeerMask has bit i set if the sender has recently received a message from replica i.
 	LivePeerMask uint8
-	// SealWitnessMask is the Seal.WitnessMask of a sender that has not consumed its seal yet, or 0.
+	// SealWitnessMask is the StopSeal.WitnessMask of a sender that has not consumed its seal yet, or 0.
 	SealWitnessMask uint8
 	// PrimaryPathLength counts the replicas on the sender's shortest path to the serving primary of View, both
 	// ends included. It is 0 without a path.
@@ -150,7 +150,7 @@ type ReplicaState struct {
 	Lost       Position
 	Checkpoint CheckpointSummary
 	// Generations are those that the sender's disk records, its own included.
-	Generations Generations
+	Generations RecoveryGenerations
 	// HistoryID is the history that the sender's disk records.
 	HistoryID HistoryID
 	// CommitView and CommitChecksum are those of the prepare at Commit.

@@ -10,11 +10,11 @@ type ReplicaMetadata struct {
 	// raises them when it opens the directory; the replica clears them once it has recovered.
 	LostView, LostOp uint64
 	// Generations holds the replica's own recovery generation, and the latest that it knows of each peer.
-	Generations Generations
+	Generations RecoveryGenerations
 	// HistoryID is zero until the directory has joined a cluster history.
 	HistoryID HistoryID
 	// Seal is set from a graceful stop until the next claim of a recovery generation.
-	Seal Seal
+	Seal StopSeal
 }
 
 // GetLostPosition returns LostView and LostOp.
