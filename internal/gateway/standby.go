@@ -31,6 +31,11 @@ func (p *peakLatency) observeLatency(now, latency time.Duration) {
 	p.current = max(p.current, latency)
 }
 
+func (p *peakLatency) getLatency(now time.Duration) time.Duration {
+	p.observeLatency(now, 0)
+	return max(p.current, p.previous)
+}
+
 // observeLoopDelay makes a gateway that lacks CPU time report a high latency, although its packs are answered fast.
 func (g *Gateway) observeLoopDelay() {
 	if delays := g.readDelays(); delays.Input+delays.Output >= minReportedLoopDelay {
@@ -41,8 +46,7 @@ func (g *Gateway) observeLoopDelay() {
 // getRecentLatency returns wire.ClientPong.RecentLatency.
 func (g *Gateway) getRecentLatency() time.Duration {
 	g.observeLoopDelay()
-	g.peakLatency.observeLatency(g.now, 0)
-	peak := max(g.peakLatency.current, g.peakLatency.previous)
+	peak := g.peakLatency.getLatency(g.now)
 	return max(peak, g.getStallDuration(peak), time.Duration(g.uplink.recentLatency.Load()))
 }
 

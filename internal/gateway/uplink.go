@@ -81,8 +81,7 @@ func (u *Uplink) poll(now time.Duration) (deadline time.Duration) {
 }
 
 func (u *Uplink) publishRecentLatency() {
-	u.peakLatency.observeLatency(u.now, 0)
-	latency := max(u.peakLatency.current, u.peakLatency.previous)
+	latency := u.peakLatency.getLatency(u.now)
 	if packs := u.packer.packs.GetItems(); len(packs) > 0 {
 		latency = max(latency, u.now-packs[0].groups[0].openTime)
 	}

@@ -125,7 +125,7 @@ func (c *Conn) WriteImmutable(data []byte) {
 // GetBufferedByteCount returns the number of written bytes that the kernel has not yet accepted.
 func (c *Conn) GetBufferedByteCount() int {
 	if c.tls != nil {
-		return c.output.getByteCount() + c.tls.output.getByteCount()
+		return c.output.getByteCount() + c.tls.output.getByteCount() + c.tls.backgroundWriter.getUnsentSize()
 	}
 	if c.datagram != nil {
 		return c.output.getByteCount() + c.datagram.stream.GetUnsentByteCount()

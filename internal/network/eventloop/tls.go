@@ -19,6 +19,8 @@ type tlsSession struct {
 	// partialRecord is received ciphertext that precedes the next read.
 	partialRecord []byte
 	records       recordLayer
+	// backgroundWriter is nil unless Conn.EnableBackgroundWrites was called.
+	backgroundWriter *backgroundWriter
 }
 
 func newTLSSession(conn *Conn, configuration *tls.Config, isClient bool) *tlsSession {
@@ -76,9 +78,21 @@ func (s *tlsSession) handleCiphertext(ciphertext []byte) {
 // writeOutput encrypts and sends the connection's output. It returns false if the socket is full.
 func (s *tlsSession) writeOutput() bool {
 	conn := s.conn
+	isQueued := s.tryQueueBackgroundOutput()
+	if isQueued {
+		return true
+	}
+	if err := s.stopBackgroundWriter(); err != nil {
+		conn.abort(err)
+	}
 	isDrained := conn.sendQueue(&s.output)
 	for isDrained && conn.state == stateOpen && conn.output != nil {
-		ciphertext, err := s.encryptBatch(conn.output)
+		if s.backgroundWriter != nil && conn.output.byteCount >= minBackgroundWriteSize {
+			s.startBackgroundWriter()
+			break
+		}
+		ciphertext, err := s.records.sealBatch(conn.loop.ciphertextBuffer[:0], conn.output)
+		conn.loop.ciphertextBuffer = ciphertext
 		if err != nil {
 			conn.abort(err)
 			break
@@ -93,20 +107,20 @@ func (s *tlsSession) writeOutput() bool {
 	return isDrained
 }
 
-// encryptBatch consumes plaintext. The result is in the loop's buffer, and valid until the next call.
-func (s *tlsSession) encryptBatch(plaintext *outputQueue) (ciphertext []byte, err error) {
-	ciphertext = s.conn.loop.ciphertextBuffer[:0]
-	for err == nil && plaintext.byteCount > 0 && len(ciphertext) < maxEncryptionBatchSize {
-		ciphertext, err = s.records.sealData(ciphertext, plaintext)
+// sealBatch consumes plaintext until it has appended maxEncryptionBatchSize bytes to ciphertext.
+func (l *recordLayer) sealBatch(ciphertext []byte, plaintext *outputQueue) (_ []byte, err error) {
+	maxSize := len(ciphertext) + maxEncryptionBatchSize
+	for err == nil && plaintext.byteCount > 0 && len(ciphertext) < maxSize {
+		ciphertext, err = l.sealData(ciphertext, plaintext)
 	}
-	s.conn.loop.ciphertextBuffer = ciphertext
 	return ciphertext, err
 }
 
 // sendClosingAlert sends the alert that reason wraps, or close_notify, unless output is being dropped.
 // The socket must be closed next.
 func (s *tlsSession) sendClosingAlert(reason error) {
-	if conn := s.conn; conn.state == stateOpen && conn.GetBufferedByteCount() == 0 {
+	err := s.stopBackgroundWriter()
+	if conn := s.conn; err == nil && conn.state == stateOpen && conn.GetBufferedByteCount() == 0 {
 		alert, _ := errors.AsType[tls.AlertError](reason) // The zero value is close_notify.
 		_, _ = sendBytes(int(conn.fd), s.records.sealAlert(conn.loop.ciphertextBuffer[:0], alert))
 	}
@@ -116,7 +130,9 @@ func (s *tlsSession) queueCiphertext(ciphertext []byte) {
 	copy(s.conn.loop.outputPool.acquire(&s.output).reserve(len(ciphertext)), ciphertext)
 }
 
+// abort precedes the closing of the socket.
 func (s *tlsSession) abort() {
+	_ = s.stopBackgroundWriter()
 	s.conn.loop.outputPool.release(&s.output)
 	if s.handshake != nil {
 		s.handshake.cancelHandshake()

@@ -65,6 +65,7 @@ func closeIfRevoked(conn *eventloop.Conn, nodeCredentials *credentials.Node) {
 }
 
 func (l *gatewayLink) HandleOpen(conn *eventloop.Conn) {
+	conn.EnableBackgroundWrites()
 	l.owner.node.uplink.AddReplicaLink(l.owner.loop.GetTime(), l.replicaIndex, conn)
 }
 
