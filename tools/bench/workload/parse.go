@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/go-viper/mapstructure/v2"
+
 	"github.com/palomar-seats/packlog/internal/node/config"
 )
 
@@ -63,7 +65,7 @@ func Parse(data []byte, profile string) (*Workload, error) {
 		ReplicaCount: defaultReplicaCount,
 		Clients:      Clients{QueueTimeoutMs: defaultQueueTimeoutMs},
 	}
-	decodeErr := profileDecoder{profile}.decodeValue("", document, reflect.ValueOf(workload).Elem())
+	decodeErr := decodeDocument(document, profile, workload)
 	if len(workload.Profiles) > 0 && !slices.Contains(workload.Profiles, profile) {
 		return nil, fmt.Errorf("profile %q is not supported: profiles lists %q", profile, workload.Profiles)
 	}
@@ -164,120 +166,57 @@ func (workload *Workload) applyDefaults() {
 	}
 }
 
-// profileDecoder copies a generic JSON tree into a struct. Unlike encoding/json it accepts an
-// object keyed by profile wherever a number is expected, and reports the full path of an error.
-type profileDecoder struct {
-	profile string
+// decodeDocument copies document into workload, and returns the first error with the path of its field.
+func decodeDocument(document map[string]any, profile string, workload *Workload) error {
+	var metadata mapstructure.Metadata
+	decoder, err := mapstructure.NewDecoder(&mapstructure.DecoderConfig{
+		Result: workload, Metadata: &metadata, TagName: "json",
+		MatchName: func(key, fieldName string) bool { return key == fieldName },
+		DecodeHook: func(_, targetKind reflect.Kind, source any) (any, error) {
+			return convertValue(source, targetKind, profile)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	err = decoder.Decode(document)
+	if fieldError, ok := errors.AsType[*mapstructure.DecodeError](err); ok {
+		return fmt.Errorf("%s %w", fieldError.Name(), fieldError.Unwrap())
+	}
+	if len(metadata.Unused) > 0 {
+		return fmt.Errorf("unknown field %q; docs/workloads.md lists the fields", slices.Min(metadata.Unused))
+	}
+	return err
 }
 
-func (decoder profileDecoder) decodeValue(path string, source any, target reflect.Value) error {
-	if source == nil {
-		return nil // null is the same as an omitted field.
+// convertValue accepts an object keyed by profile wherever a number is expected.
+func convertValue(source any, targetKind reflect.Kind, profile string) (any, error) {
+	if _, isString := source.(string); targetKind == reflect.String && !isString {
+		return nil, fmt.Errorf("must be a string, got %v", source)
 	}
-	switch target.Kind() {
-	case reflect.Pointer:
-		target.Set(reflect.New(target.Type().Elem()))
-		return decoder.decodeValue(path, source, target.Elem())
-	case reflect.Struct:
-		return decoder.decodeStruct(path, source, target)
-	case reflect.Map:
-		return decoder.decodeMap(path, source, target)
-	case reflect.Slice:
-		return decoder.decodeSlice(path, source, target)
-	case reflect.String, reflect.Bool:
-		value := reflect.ValueOf(source)
-		if _, isNumber := source.(json.Number); isNumber || value.Kind() != target.Kind() {
-			return fmt.Errorf("%s must be a %s, got %v", path, target.Kind(), source)
-		}
-		target.Set(value.Convert(target.Type()))
-		return nil
-	default:
-		return decoder.decodeNumber(path, source, target)
+	if targetKind < reflect.Int || targetKind > reflect.Float64 {
+		return source, nil
 	}
-}
-
-func (decoder profileDecoder) decodeStruct(path string, source any, target reflect.Value) error {
-	object, ok := source.(map[string]any)
-	if !ok {
-		return fmt.Errorf("%s must be an object, got %v", path, source)
-	}
-	if path != "" {
-		path += "."
-	}
-	fieldNames := make([]string, target.NumField())
-	for index := range fieldNames {
-		fieldNames[index], _, _ = strings.Cut(target.Type().Field(index).Tag.Get("json"), ",")
-	}
-	for index, name := range fieldNames {
-		if err := decoder.decodeValue(path+name, object[name], target.Field(index)); err != nil {
-			return err
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(object)) {
-		if !slices.Contains(fieldNames, name) {
-			return fmt.Errorf("unknown field %q; expected one of %s", path+name, strings.Join(fieldNames, ", "))
-		}
-	}
-	return nil
-}
-
-func (decoder profileDecoder) decodeMap(path string, source any, target reflect.Value) error {
-	object, ok := source.(map[string]any)
-	if !ok {
-		return fmt.Errorf("%s must be an object, got %v", path, source)
-	}
-	target.Set(reflect.MakeMap(target.Type()))
-	for _, key := range slices.Sorted(maps.Keys(object)) {
-		element := reflect.New(target.Type().Elem()).Elem()
-		if err := decoder.decodeValue(path+"."+key, object[key], element); err != nil {
-			return err
-		}
-		target.SetMapIndex(reflect.ValueOf(key), element)
-	}
-	return nil
-}
-
-func (decoder profileDecoder) decodeSlice(path string, source any, target reflect.Value) error {
-	elements, ok := source.([]any)
-	if !ok {
-		return fmt.Errorf("%s must be a list, got %v", path, source)
-	}
-	target.Set(reflect.MakeSlice(target.Type(), len(elements), len(elements)))
-	for index, element := range elements {
-		if err := decoder.decodeValue(fmt.Sprintf("%s[%d]", path, index), element, target.Index(index)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (decoder profileDecoder) decodeNumber(path string, source any, target reflect.Value) error {
 	if byProfile, ok := source.(map[string]any); ok {
-		source, ok = byProfile[decoder.profile]
-		if !ok && decoder.profile == ProfileSoak {
+		source, ok = byProfile[profile]
+		if !ok && profile == ProfileSoak {
 			source, ok = byProfile[ProfileMultiMachine]
 		}
 		if !ok {
-			return fmt.Errorf("%s has no value for profile %q, only for %q",
-				path, decoder.profile, slices.Sorted(maps.Keys(byProfile)))
+			profiles := slices.Sorted(maps.Keys(byProfile))
+			return nil, fmt.Errorf("has no value for profile %q, only for %q", profile, profiles)
 		}
 	}
 	number, ok := source.(json.Number)
 	value, err := number.Float64()
 	if !ok || err != nil {
-		return fmt.Errorf("%s must be a number or an object of numbers keyed by profile, got %v", path, source)
+		return nil, fmt.Errorf("must be a number or an object of numbers keyed by profile, got %v", source)
 	}
-	if target.CanFloat() {
-		target.SetFloat(value)
-		return nil
+	if exact, err := strconv.ParseUint(number.String(), 10, 64); err == nil && targetKind == reflect.Uint64 {
+		return exact, nil
 	}
-	if exact, err := strconv.ParseUint(number.String(), 10, 64); err == nil && target.CanUint() {
-		target.SetUint(exact)
-		return nil
+	if targetKind != reflect.Float64 && (value != math.Trunc(value) || value < 0 || value > 1<<53) {
+		return nil, fmt.Errorf("must be a non-negative integer, got %s", number)
 	}
-	if value != math.Trunc(value) || value < 0 || value > 1<<53 {
-		return fmt.Errorf("%s must be a non-negative integer, got %s", path, number)
-	}
-	target.Set(reflect.ValueOf(value).Convert(target.Type()))
-	return nil
+	return value, nil
 }
