@@ -42,7 +42,7 @@ type Options struct {
 
 	// MaxPackSize bounds the raw size of a pack. It must fit into a prepare. Default 256 KiB.
 	MaxPackSize int
-	// MaxPackBatchCount, if positive, bounds the batches of a pack.
+	// MaxPackBatchCount, if positive, bounds the batches of a pack. Only the simulator and tests set it.
 	MaxPackBatchCount int
 	// PipelineDepth is the number of unanswered packs at which partly filled packs are held back.
 	// Packs are spaced by the round-trip time divided by it. Default 8.
@@ -50,9 +50,8 @@ type Options struct {
 	// MinPackInterval is the least spacing of partly filled packs while one is unanswered. It bounds
 	// the message rate at the primary when round trips are short. Default 250 µs.
 	MinPackInterval time.Duration
-	// FillDelay, if positive, replaces self-clocked packing with a fixed timer. It gains larger packs
-	// at low rates and is off because it adds its whole value to the latency there. Turn it on only
-	// to compare the two policies (journal/051-packing-policy.md).
+	// FillDelay, if positive, replaces self-clocked packing with a fixed timer. Only the simulator sets it, to build
+	// large packs: it adds its whole value to the latency at low rates (journal/051-packing-policy.md).
 	FillDelay time.Duration
 	// DisableCompression sends raw packs. It saves about 30 ns per event on a CPU without AVX-512, and is
 	// off because the log and the links then carry 2.5 times the bytes. Turn it on only for such a CPU

@@ -24,14 +24,15 @@ type GatewayTuning struct {
 	StallTimeout            Duration `toml:"stall_timeout"`
 	CoalescingInterval      Duration `toml:"coalescing_interval"`
 
-	MaxQueueBytes     ByteSize `toml:"max_queue_bytes" comment:"Per loop."`
-	MaxPackBytes      ByteSize `toml:"max_pack_bytes"`
-	MaxPackBatchCount int      `toml:"max_pack_batch_count,omitempty"`
-	PipelineDepth     int      `toml:"pipeline_depth"`
-	MinPackInterval   Duration `toml:"min_pack_interval"`
-	// FillDelay is off by default; see gateway.Options.FillDelay.
-	FillDelay     Duration `toml:"fill_delay,omitempty"`
-	CompressPacks bool     `toml:"compress_packs"`
+	MaxQueueBytes   ByteSize `toml:"max_queue_bytes" comment:"Per loop."`
+	MaxPackBytes    ByteSize `toml:"max_pack_bytes"`
+	PipelineDepth   int      `toml:"pipeline_depth"`
+	MinPackInterval Duration `toml:"min_pack_interval"`
+	CompressPacks   bool     `toml:"compress_packs"`
+
+	// Cluster files of earlier releases may have these keys, which have no effect.
+	IgnoredFillDelay         Duration `toml:"fill_delay,omitempty"`
+	IgnoredMaxPackBatchCount int      `toml:"max_pack_batch_count,omitempty"`
 }
 
 // NewDefaultGatewayTuning returns the default [gateway] table.
@@ -63,9 +64,7 @@ func (t GatewayTuning) validate() error {
 		checkRange("gateway.coalescing_interval", t.CoalescingInterval, 0, second/500),
 		checkRange("gateway.max_pack_bytes", t.MaxPackBytes, 16<<10, 512<<10),
 		checkRange("gateway.max_queue_bytes", t.MaxQueueBytes, t.MaxPackBytes, 1<<30),
-		checkRange("gateway.max_pack_batch_count", t.MaxPackBatchCount, 0, 1<<20),
 		checkRange("gateway.pipeline_depth", t.PipelineDepth, 1, 1<<16),
 		checkRange("gateway.min_pack_interval", t.MinPackInterval, 1, second),
-		checkRange("gateway.fill_delay", t.FillDelay, 0, second),
 	)
 }

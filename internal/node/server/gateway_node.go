@@ -76,6 +76,9 @@ type GatewayNode struct {
 // StartGatewayNode listens for clients, starts to connect to the replicas, and returns.
 func StartGatewayNode(options GatewayNodeOptions) (*GatewayNode, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if tuning := options.Cluster.Gateway; tuning.IgnoredFillDelay != 0 || tuning.IgnoredMaxPackBatchCount != 0 {
+		options.Logger.Warn("gateway.fill_delay and gateway.max_pack_batch_count have no effect; remove them")
+	}
 	node := &GatewayNode{options: options}
 	if err := node.createLoops(); err != nil {
 		for _, loop := range node.loops {
@@ -188,10 +191,8 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		Authenticator:           n.options.Credentials,
 		SessionIdleTimeout:      time.Duration(cluster.Limits.SessionIdleTimeout),
 		MaxPackSize:             int(tuning.MaxPackBytes),
-		MaxPackBatchCount:       tuning.MaxPackBatchCount,
 		PipelineDepth:           tuning.PipelineDepth,
 		MinPackInterval:         time.Duration(tuning.MinPackInterval),
-		FillDelay:               time.Duration(tuning.FillDelay),
 		DisableCompression:      !tuning.CompressPacks,
 		MaxQueueSize:            int(tuning.MaxQueueBytes),
 		MaxUnauthenticatedCount: max(tuning.MaxUnauthenticatedCount/loopCount, 1),
