@@ -187,9 +187,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		"client_address", p.addresses.ClientAddress, "admin_address", p.addresses.AdminAddress)
 
 	if p.OwnsProcess {
-		if p.replica != nil {
-			go p.keepHeapResident()
-		}
+		go p.keepHeapResident()
 		go heap.CollectWhileIdle(p.stopping, p.getEventCount)
 	}
 	if err := p.waitForStop(); err != nil {

@@ -38,8 +38,8 @@ const (
 	dialRetryInterval  = 500 * time.Millisecond
 	// garbageCollectionPercent makes a collection during the load rare. Only reconnections allocate.
 	garbageCollectionPercent = 400
-	// heapBytesPerClient covers the holds and the requests that a client gathers in its first seconds.
-	heapBytesPerClient = 2 << 10
+	// heapBytesPerClient covers the holds, requests and send buffers that a client gathers, also in a backlog.
+	heapBytesPerClient = 8 << 10
 	// hugeHeapBytesPerClient also covers its connections and the garbage of their handshakes.
 	hugeHeapBytesPerClient = 32 << 10
 )
