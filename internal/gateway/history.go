@@ -24,7 +24,7 @@ func (u *Uplink) GetHistoryID() wire.HistoryID {
 func (u *Uplink) checkHistory(replicaIndex int, status wire.GatewayStatus) error {
 	isServing := status.IsPrimary || status.CanForward
 	historyID := u.GetHistoryID()
-	if historyID.IsZero() && isServing {
+	if historyID.IsZero() && isServing && !status.HistoryID.IsZero() {
 		historyID = status.HistoryID
 		u.historyID.Store(new(status.HistoryID))
 	}
