@@ -47,6 +47,7 @@ linters:
             - "!$test"
             - "!${config-path}/test/**"
             - "!${config-path}/internal/simulator/**"
+            - "!${config-path}/packlogtest/**"
             - "!${config-path}/internal/execution/replay/replaytest/**"
           deny:
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/fakecluster

@@ -14,7 +14,7 @@ import (
 
 const (
 	meanConsumerDelay = 10 * time.Millisecond
-	// maxRefusalCount is the number of answers "not retained" in a row after which a consumer takes a snapshot.
+	// maxRefusalCount is the number of answers "not retained" in a row after which a consumer skips changes.
 	maxRefusalCount = 12
 	// maxReadCount bounds the reads of one step.
 	maxReadCount = 8
@@ -47,7 +47,7 @@ func (s *simulation) startConsumers() {
 func (s *simulation) addConsumer(delay time.Duration, startsWithSnapshot bool) {
 	c := &consumer{simulation: s, name: fmt.Sprint("consumer-", len(s.consumers))}
 	c.checker = feedChecker{oracle: s.oracle, name: c.name, nextOp: 1}
-	if startsWithSnapshot {
+	if startsWithSnapshot && s.oracle.reference.Executor.CanListState() {
 		c.checker.expectSnapshot()
 	}
 	s.consumers = append(s.consumers, c)
@@ -185,6 +185,15 @@ func (c *consumer) handleError(err error) {
 	if c.refusalCount >= maxRefusalCount && !c.isArchiveComplete() {
 		c.counters[CounterLostOffset]++
 		c.refusalCount = 0
+		c.skipLostChanges()
+	}
+}
+
+// skipLostChanges continues with a snapshot, or without a packlog.StateLister at the oldest op of c.node.
+func (c *consumer) skipLostChanges() {
+	if c.oracle.reference.Executor.CanListState() {
 		c.checker.expectSnapshot()
+	} else if oldestOp := c.node.feed.GetOldestOp(); oldestOp > c.checker.nextOp {
+		c.checker.nextOp, c.checker.nextIndex = oldestOp, 0
 	}
 }

@@ -20,6 +20,8 @@ type history struct {
 	// keylessRequests is indexed by the bytes of the events.
 	keylessRequests map[string]*requestRecord
 	counters        *Counters
+	// appliedEvents holds the events and results of the current prepare's applied requests, without queries.
+	appliedEvents executor.Changes
 
 	packDecoder   multibatch.PackDecoder
 	resultDecoder multibatch.ResultDecoder
@@ -63,6 +65,7 @@ func (h *history) registerSession(session *sessionRecord, id uint64) {
 // checkPrepare checks the replies to every batch of a newly committed prepare.
 func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.ResultPack) {
 	h.workload.BeginPrepare(&prepare.PrepareHeader)
+	h.appliedEvents = executor.Changes{}
 	packIndex := 0
 	for _, pack := range prepare.Packs() {
 		header, batches, err := h.packDecoder.Decode(pack)
@@ -152,6 +155,10 @@ func (h *history) applyRequest(op uint64, batch *multibatch.Batch, reply *multib
 	}
 	if err := h.workload.CheckRequest(applied, request.results); err != nil {
 		failf("op %d, request %#x/%d: %v", op, batch.Session, batch.Sequence, err)
+	}
+	if batch.Kind != multibatch.KindQuery {
+		h.appliedEvents.Records = append(h.appliedEvents.Records, request.events...)
+		h.appliedEvents.Results = append(h.appliedEvents.Results, request.results...)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 )
 
 // oracle checks what the replicas do. The first execution of an op anywhere defines the log.
@@ -22,32 +21,27 @@ type oracle struct {
 	log         []logEntry
 	stateHashes map[uint64]wire.Checksum
 
-	// executor never restarts, so its replies are those that every replica must give. The history
+	// reference never restarts, so its replies are those that every replica must give. The history
 	// has the Workload check them.
-	executor *executor.Executor
-	machine  *inventory.Machine
-	history  history
-	time     timeOracle
+	reference *execution
+	history   history
+	time      timeOracle
 }
 
 type logEntry struct {
 	prepare *wire.Prepare
-	results []executor.ResultPack
-	changes []inventory.Change
+	outcome
 }
 
 func newOracle(s *simulation) *oracle {
-	o := &oracle{
+	return &oracle{
 		simulation:  s,
 		prepares:    map[wire.Checksum]*wire.Prepare{},
 		positions:   map[[2]uint64]wire.Checksum{},
 		stateHashes: map[uint64]wire.Checksum{},
 		history:     newHistory(s.workload, &s.counters),
+		reference:   s.newExecution(),
 	}
-	state := s.parameters.newState()
-	o.executor, o.machine = state.Executor, state.Machine.(*inventory.Machine)
-	o.machine.SetChangeRecording(true)
-	return o
 }
 
 // checkMessage records new prepares, and checks what the sender claims to have synced.
@@ -95,13 +89,7 @@ func (o *oracle) checkExecution(node *replicaNode, prepare *wire.Prepare, sentRe
 		if len(o.log) > 0 && prepare.Parent != o.log[len(o.log)-1].prepare.Checksum {
 			failf("P2: %s executes op %d, whose parent is not the committed op before it", node.name, prepare.Op)
 		}
-		entry := logEntry{prepare: prepare, results: o.executor.Execute(prepare, true)}
-		entry.changes = o.machine.GetChanges()
-		o.log = append(o.log, entry)
-		o.counters[CounterOp]++
-		o.checkDurability()
-		o.time.checkCommitted(prepare)
-		o.history.checkPrepare(prepare, entry.results)
+		o.commitPrepare(prepare)
 	}
 	if prepare.Op > uint64(len(o.log)) || prepare.Checksum != o.log[prepare.Op-1].prepare.Checksum {
 		failf("P2: %s executes op %d of view %d, which differs from the log of %d committed ops", node.name, prepare.Op,
@@ -114,6 +102,22 @@ func (o *oracle) checkExecution(node *replicaNode, prepare *wire.Prepare, sentRe
 		failf("P3: the results of op %d from %s differ from those of an executor that never restarted", prepare.Op,
 			node.name)
 	}
+}
+
+// commitPrepare appends prepare to the log, and checks its reference execution.
+func (o *oracle) commitPrepare(prepare *wire.Prepare) {
+	o.reference.applyPrepare(prepare)
+	stateError := o.workload.CheckState(o.reference.Machine)
+	entry := logEntry{prepare: prepare, outcome: o.reference.collectOutcome()}
+	o.log = append(o.log, entry)
+	o.counters[CounterOp]++
+	o.checkDurability()
+	o.time.checkCommitted(prepare)
+	o.history.checkPrepare(prepare, entry.results)
+	if stateError != nil {
+		failf("the state after op %d is invalid: %v", prepare.Op, stateError)
+	}
+	o.checkChanges(entry.changes)
 }
 
 // checkDurability requires, at all times, that a majority has synced the last executed op. Results

@@ -1,14 +1,14 @@
 package simulator
 
 import (
-	"maps"
+	"bytes"
+	"fmt"
 	"slices"
 
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 // feedChecker requires that a consumer gets the changes of the committed log, each once and in order.
@@ -23,22 +23,12 @@ type feedChecker struct {
 	isInSnapshot bool
 	// streamIndex is the index that the next block of the stream must start at. A stream repeats a whole op.
 	streamIndex uint32
-	// seats holds the received part of a snapshot.
-	seats map[seatKey]seatValue
-}
-
-type seatKey struct {
-	show, section, seat uint32
-	reservationID       reservation.ID
-}
-
-type seatValue struct {
-	state    reservation.SeatState
-	userData [32]byte
+	// snapshot holds the received records of a snapshot.
+	snapshot []byte
 }
 
 func (c *feedChecker) expectSnapshot() {
-	c.isInSnapshot, c.nextIndex, c.seats = true, 0, map[seatKey]seatValue{}
+	c.isInSnapshot, c.nextIndex, c.snapshot = true, 0, nil
 }
 
 func (c *feedChecker) startStream() { c.streamIndex = 0 }
@@ -53,10 +43,8 @@ func (c *feedChecker) checkBlock(blocks []byte, isBroken bool) (rest []byte) {
 		changeCount = c.oracle.random.IntN(changeCount + 1)
 	}
 	for index := range changeCount {
-		var change inventory.Change
-		change.State, change.ExpiresAt = eventview.DecodeChange(&c.decoder.GetRecords()[index], &change.Event)
 		if c.streamIndex == c.nextIndex {
-			c.checkChange(&change)
+			c.checkChange(index)
 			c.nextIndex++
 		}
 		c.streamIndex++
@@ -83,66 +71,84 @@ func (c *feedChecker) checkHeader(header *changestream.Header) {
 	}
 }
 
-func (c *feedChecker) checkChange(change *inventory.Change) {
+// checkChange checks the change at index of the decoded block.
+func (c *feedChecker) checkChange(index int) {
+	record := c.decoder.GetRecords()[index][:]
 	if c.isInSnapshot {
-		applyChange(c.seats, change)
+		c.snapshot = append(c.snapshot, record...)
 		return
 	}
-	entry := &c.oracle.log[c.nextOp-1]
-	if int(c.nextIndex) >= len(entry.changes) {
-		failf("%s gets more than the %d changes of op %d", c.name, len(entry.changes), c.nextOp)
+	changes := &c.oracle.log[c.nextOp-1].changes
+	if int(c.nextIndex) >= changes.GetCount() {
+		failf("%s gets more than the %d changes of op %d", c.name, changes.GetCount(), c.nextOp)
 	}
-	expected := entry.changes[c.nextIndex]
-	expected.ExpiresAt = entry.prepare.CalendarOffset.ConvertExpiry(expected.ExpiresAt)
-	if *change != expected {
-		failf("%s gets %+v as change %d of op %d, expected %+v", c.name, *change, c.nextIndex, c.nextOp, expected)
+	actual := slices.Concat(record, getOptionalResult(c.decoder.GetResults(), index))
+	expectedRecord := changes.Records[c.nextIndex*packlog.EventSize:][:packlog.EventSize]
+	expected := slices.Concat(expectedRecord, getOptionalResult(changes.Results, int(c.nextIndex)))
+	if !bytes.Equal(actual, expected) {
+		failf("%s gets\n%x as change %d of op %d, expected\n%x", c.name, actual, c.nextIndex, c.nextOp, expected)
 	}
 	c.oracle.counters[CounterDeliveredChange]++
+}
+
+func getOptionalResult(results []byte, index int) []byte {
+	if len(results) == 0 {
+		return nil
+	}
+	return packlog.GetResult(results, index)
 }
 
 func (c *feedChecker) finishOp() {
 	if c.isInSnapshot {
 		c.checkSnapshot()
-	} else if expected := len(c.oracle.log[c.nextOp-1].changes); int(c.streamIndex) != expected {
+	} else if expected := c.oracle.log[c.nextOp-1].changes.GetCount(); int(c.streamIndex) != expected {
 		failf("%s gets %d changes of op %d, expected %d", c.name, c.streamIndex, c.nextOp, expected)
 	}
 	c.nextOp, c.nextIndex, c.streamIndex, c.isInSnapshot = c.nextOp+1, 0, 0, false
 }
 
-// checkSnapshot requires the seats that the changes up to its op add up to.
 func (c *feedChecker) checkSnapshot() {
-	expected := map[seatKey]seatValue{}
-	for _, entry := range c.oracle.log[:c.nextOp] {
-		for index := range entry.changes {
-			applyChange(expected, &entry.changes[index])
-		}
+	check := c.oracle.compareListedState
+	if model, hasModel := c.oracle.workload.(FeedModel); hasModel {
+		check = model.CheckSnapshot
 	}
-	if int(c.streamIndex) != len(expected) || !maps.Equal(c.seats, expected) {
-		failf("%s gets a snapshot of %d seats after op %d that differs from the %d seats of the changes",
-			c.name, c.streamIndex, c.nextOp, len(expected))
+	if err := check(c.nextOp, c.snapshot); err != nil {
+		failf("%s gets a wrong snapshot after op %d: %v", c.name, c.nextOp, err)
 	}
 	c.oracle.counters[CounterSnapshot]++
 }
 
-// applyChange updates the held and sold seats as docs/change-feed.md tells a consumer to.
-func applyChange(seats map[seatKey]seatValue, change *inventory.Change) {
-	event := &change.Event
-	if change.State == 0 {
-		if event.Operation == reservation.OperationDeleteShow {
-			maps.DeleteFunc(seats, func(key seatKey, _ seatValue) bool { return key.show == event.Show })
-		}
-		return
+// compareListedState requires the records that a state machine lists after it has executed the log up to op.
+func (o *oracle) compareListedState(op uint64, records []byte) error {
+	state := o.newState()
+	defer state.Close()
+	for _, entry := range o.log[:op] {
+		requireNoError(state.Apply(entry.prepare), "replay the log")
 	}
-	key := seatKey{event.Show, event.Section, event.Seat, event.ReservationID}
-	delete(seats, key)
-	if event.Operation == reservation.OperationTransfer {
-		key.reservationID = event.TargetReservationID
-		if event.Value != 0 {
-			key.seat = event.Value - 1
+	var expected []byte
+	state.Machine.(packlog.StateLister).ListState(executor.DescribePrepare(&state.Head), func(record []byte) {
+		expected = append(expected, record...)
+	})
+	if found, index := compareElements(expected, records, packlog.EventSize); found != nil {
+		return fmt.Errorf("record %d differs between two calls of ListState, which must be deterministic:\n%x\n%x",
+			index, found.expected, found.actual)
+	}
+	return nil
+}
+
+// checkChanges checks the changes that the reference execution has recorded for the last op.
+func (o *oracle) checkChanges(changes executor.Changes) {
+	if model, hasModel := o.workload.(FeedModel); hasModel {
+		if err := model.CheckChanges(changes.Records); err != nil {
+			failf("op %d: %v", len(o.log), err)
 		}
 	}
-	if change.State == reservation.SeatHeld || change.State == reservation.SeatSold {
-		seats[key] = seatValue{change.State, event.UserData}
+	_, hasOwnRecords := o.reference.Machine.(packlog.ChangeRecorder)
+	applied := o.history.appliedEvents
+	isEqual := bytes.Equal(changes.Records, applied.Records) && bytes.Equal(changes.Results, applied.Results)
+	if !hasOwnRecords && !isEqual {
+		failf("the %d changes of op %d differ from its %d applied events and their results",
+			changes.GetCount(), len(o.log), applied.GetCount())
 	}
 }
 

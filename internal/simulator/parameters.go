@@ -4,20 +4,15 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
-	"github.com/palomar-seats/packlog/internal/execution/executor"
-	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/ticketing/admission"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
-	"github.com/palomar-seats/packlog/statestore"
 )
 
 var clusterID = wire.ClusterID{1}
@@ -35,6 +30,7 @@ type parameters struct {
 	client    clientcore.Config
 
 	workload            Workload
+	application         *packlog.Application
 	meanRequestInterval time.Duration
 	maxBurstCount       int
 	deadlineProbability float64
@@ -49,6 +45,8 @@ type parameters struct {
 	workerStallProbability    float64
 	lateFlushProbability      float64
 
+	// advanceWallClock is Options.AdvanceWallClock.
+	advanceWallClock func(time.Duration)
 	// upgradeProbability is that of a later build at each start of a replica.
 	upgradeProbability float64
 
@@ -89,6 +87,7 @@ func drawParameters(random *rand.Rand, drawWorkload func(*rand.Rand) Workload) p
 		injectionDuration: time.Duration(1+random.IntN(4)) * time.Second,
 		meanFaultInterval: drawOneOf(random, 30*millisecond, 100*millisecond, 250*millisecond),
 	}
+	p.application = p.workload.GetApplication()
 	p.meanFaultDuration = p.meanFaultInterval * drawOneOf[time.Duration](random, 1, 2, 4, 8) / 2
 	p.meanRequestInterval = p.injectionDuration * time.Duration(p.clientCount) / drawOneOf[time.Duration](random, 40,
 		120, 250)
@@ -118,7 +117,8 @@ func (p *parameters) drawGatewayAndClientOptions(random *rand.Rand) {
 	const millisecond = time.Millisecond
 	maxPackSize := drawOneOf(random, 1200, 2<<10, 8<<10)
 	p.gateway = gateway.Options{
-		Admission:              admission.New(),
+		Application:            wire.ApplicationName(p.application.Name),
+		Admission:              p.application.Admission,
 		ClusterID:              clusterID,
 		ReplicaCount:           p.replicaCount,
 		SessionIdleTimeout:     p.session.IdleTimeout,
@@ -135,6 +135,7 @@ func (p *parameters) drawGatewayAndClientOptions(random *rand.Rand) {
 	}
 	p.standbyProbability = drawOneOf(random, 0, 0.5, 1, 1)
 	p.client = clientcore.Config{
+		Application: p.gateway.Application,
 		// The clients learn the other gateways.
 		GatewayCount:         drawOneOf(random, p.gatewayCount, p.gatewayCount, 1+random.IntN(p.gatewayCount)),
 		CheckInterval:        drawOneOf(random, 60*millisecond, 600*millisecond),
@@ -149,6 +150,7 @@ func (p *parameters) drawGatewayAndClientOptions(random *rand.Rand) {
 }
 
 func (p *parameters) drawReplicaLimits(random *rand.Rand) {
+	rulesVersions := wire.GetApplicationRulesVersions(p.gateway.Application, p.application.RulesVersion)
 	retryTicks := drawOneOf(random, 2, 4)
 	failureTicks := retryTicks * drawOneOf(random, 3, 7)
 	prepareBytes := wire.PrepareHeaderSize + p.gateway.MaxPackSize*drawOneOf(random, 1, 2, 4)
@@ -168,7 +170,7 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 			UnsyncedBytes:           drawOneOf[uint64](random, 4, 32, 1024) << 10,
 			WriteBytes:              drawOneOf[uint64](random, 1, 4, 256) << 10,
 			MaxPrimaryLagBytes:      drawOneOf[uint64](random, 4, 256) << 10,
-			RulesVersions:           wire.GetSupportedRulesVersions(),
+			RulesVersions:           rulesVersions,
 			RepairResponseBytes:     repairResponseBytes,
 			RepairBufferBytes:       repairResponseBytes * drawOneOf(random, 1, 4, 64),
 		},
@@ -189,11 +191,4 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 		TransferChunkCount:    drawOneOf(random, 1, 4, 16),
 		SpeculativeExecution:  random.IntN(4) != 0,
 	}
-}
-
-// newState returns an empty state, which needs no Close.
-func (p *parameters) newState() *replay.State {
-	store := arraystore.New(arraystore.Options{ChunkSize: p.chunkSize, CopyBufferLimit: 16 << 10, UseHeap: true})
-	machine := inventory.New((*statestore.Store)(store), p.workload.GetLimits())
-	return &replay.State{Store: store, Machine: machine, Executor: executor.New(store, p.session, machine)}
 }

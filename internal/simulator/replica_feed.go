@@ -32,7 +32,7 @@ func (n *replicaNode) openFeed(stateExecutor *executor.Executor) (err error) {
 		Logger:         n.newLogger(),
 		Archive:        n.parameters.storage.Archive,
 		PageSize:       feedPageSize,
-		NewState:       func() (*replay.State, error) { return n.parameters.newState(), nil },
+		NewState:       func() (*replay.State, error) { return n.newState(), nil },
 		GetTime:        func() time.Time { return time.Unix(1, int64(n.now)) },
 		MeasureAvailableBytes: func() int64 {
 			if n.isInjecting && n.drawChance(memoryShortageProbability) {

@@ -122,7 +122,7 @@ func (n *replicaNode) openCore() (err error) {
 		ObserveExecution: n.observeExecution,
 	}
 	config.Limits.Protocol.RulesVersions.Max = n.getMaxRulesVersion()
-	state := parameters.newState()
+	state := n.newState()
 	if err := n.openFeed(state.Executor); err != nil {
 		return err
 	}

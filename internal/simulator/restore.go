@@ -11,7 +11,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/ticketing"
 )
 
 const (
@@ -43,7 +42,7 @@ func (s *simulation) runArchiveTimer() {
 
 // takeBackup may fail only on a disk that has lost data, or while node replaces its log.
 func (s *simulation) takeBackup(node *replicaNode) {
-	source := &replay.Source{ClusterID: clusterID, Application: ticketing.NewApplication(), Storage: node.storage}
+	source := &replay.Source{ClusterID: clusterID, Application: s.parameters.application, Storage: node.storage}
 	source.GetCommittedRange = func() (firstOp, lastOp uint64, err error) {
 		firstOp, lastOp = node.core.GetCommittedRange()
 		return firstOp, lastOp, nil
@@ -114,7 +113,7 @@ func (s *simulation) checkRestores(files []storage.ArchiveFile, hasLostData bool
 func (s *simulation) restoreState(
 	content []byte, files []backup.ArchiveFile, lastOp uint64,
 ) (*replay.State, *backup.Summary, error) {
-	state := s.parameters.newState()
+	state := s.newState()
 	stopPoint := backup.StopPoint{LastOp: lastOp}
 	summary, err := backup.RebuildState(context.Background(), state, bytes.NewReader(content), files, stopPoint)
 	return state, summary, err

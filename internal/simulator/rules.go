@@ -14,7 +14,7 @@ func (n *replicaNode) upgradeBuild() {
 }
 
 func (n *replicaNode) getMaxRulesVersion() wire.RulesVersion {
-	return cmp.Or(n.maxRulesVersion, wire.LatestRulesVersion)
+	return cmp.Or(n.maxRulesVersion, n.parameters.replica.Protocol.RulesVersions.Max)
 }
 
 // checkRulesVersion requires of a new prepare that its rules do not go back, and that every replica has them.

@@ -4,6 +4,7 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -36,6 +38,8 @@ type Options struct {
 	DrawWorkload func(random *rand.Rand) Workload
 	// Trace, if not nil, receives a line for each fault, message and completion. That does not change the run.
 	Trace io.Writer
+	// AdvanceWallClock, if not nil, enables the determinism check. Nothing else may change the result of time.Now.
+	AdvanceWallClock func(time.Duration)
 }
 
 // Run simulates one seed. The error describes the first violated check or panic.
@@ -43,9 +47,20 @@ func Run(seed uint64, options Options) (result Result, err error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	parameters := drawParameters(random, options.DrawWorkload)
 	parameters.replica.LogWriteCount = 1 + int(seed%replica.MaxLogWriteCount)
-	s := newSimulation(parameters, random, options.Trace)
+	parameters.advanceWallClock = options.AdvanceWallClock
+	var s *simulation
+	err = new(simulation).catchFailure(func() { s = newSimulation(parameters, random, options.Trace) })
+	if err != nil {
+		return Result{}, fmt.Errorf("seed %d: %w", seed, err)
+	}
+	defer s.releaseResources()
 	s.hasDatagrams = seed >= firstDatagramSeed
-	if err = s.catchFailure(s.runPhases); err != nil {
+	err = s.catchFailure(s.runPhases)
+	if options.AdvanceWallClock != nil {
+		// A determinism error explains any other failure.
+		err = cmp.Or(s.oracle.checkDeterminism(err != nil), err)
+	}
+	if err != nil {
 		err = fmt.Errorf("seed %d: %w", seed, err)
 	}
 	return Result{TraceHash: s.traceHash, Counters: s.counters}, err
@@ -73,6 +88,11 @@ type simulation struct {
 	// backups holds the content of each backup file.
 	backups [][]byte
 
+	// stateSize is the size in bytes of the application's arrays.
+	stateSize int
+	// mappedStates holds the states that the garbage collector does not release.
+	mappedStates []*replay.State
+
 	oracle   *oracle
 	counters Counters
 	// scratch holds a frame while it is encoded.
@@ -86,6 +106,7 @@ func newSimulation(parameters parameters, random *rand.Rand, trace io.Writer) *s
 	s.network.networkConditions = parameters.network
 	s.workload = parameters.workload
 	s.setupEvents = s.workload.Start(random, &s.counters)
+	s.measureState()
 	s.oracle = newOracle(s)
 	newProcess := func(kind string, index int) process {
 		s.network.isBlocked = append(s.network.isBlocked,
@@ -103,6 +124,16 @@ func newSimulation(parameters parameters, random *rand.Rand, trace io.Writer) *s
 		s.clients = append(s.clients, &clientNode{process: newProcess("client", index)})
 	}
 	return s
+}
+
+// releaseResources frees what the garbage collector does not: the coroutines of snapshots, and mapped arrays.
+func (s *simulation) releaseResources() {
+	for _, consumer := range s.consumers {
+		consumer.disconnect()
+	}
+	for _, state := range s.mappedStates {
+		state.Close()
+	}
 }
 
 // catchFailure turns a violation or any other panic in run into an error.

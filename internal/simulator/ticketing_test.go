@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/ticketing/saleaudit"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/statestore"
+	"github.com/palomar-seats/packlog/ticketing"
 )
 
 var ticketingOptions = Options{DrawWorkload: drawTicketingWorkload}
@@ -33,6 +34,8 @@ type ticketingWorkload struct {
 	// hasEarlierRules is set once a request has executed under rules that the model does not implement.
 	hasEarlierRules bool
 	eventCount      uint32
+	// changes[op-1] holds the changes of op.
+	changes [][]inventory.Change
 }
 
 func drawTicketingWorkload(random *rand.Rand) Workload {
@@ -43,7 +46,13 @@ func drawTicketingWorkload(random *rand.Rand) Workload {
 	}
 }
 
-func (w *ticketingWorkload) GetLimits() inventory.Limits { return w.limits }
+func (w *ticketingWorkload) GetApplication() *packlog.Application {
+	application := ticketing.NewApplication()
+	application.NewStateMachine = func(store *statestore.Store, _ packlog.Limits) (packlog.StateMachine, error) {
+		return inventory.New(store, w.limits), nil
+	}
+	return application
+}
 
 func (w *ticketingWorkload) Start(random *rand.Rand, counters *Counters) []byte {
 	*w = ticketingWorkload{limits: w.limits, generatorOptions: w.generatorOptions}

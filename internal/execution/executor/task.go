@@ -105,6 +105,14 @@ func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 	task.results = slices.Grow(task.results, resultsSize)[:resultsSize]
 }
 
+// FillResults sets each byte of the reused result buffer to value, between Decode and Apply. The simulator finds
+// unwritten results with it.
+func (t *Task) FillResults(value byte) {
+	for index := range t.results {
+		t.results[index] = value
+	}
+}
+
 func hasChannel(batch multibatch.Batch) bool { return batch.Channel != 0 }
 
 func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpired bool) {

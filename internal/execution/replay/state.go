@@ -30,9 +30,26 @@ type State struct {
 
 // NewState returns the state at op 0, or arraystore.ErrAddressSpace. The caller must Close it.
 func NewState(application *packlog.Application, limits config.Limits) (*State, error) {
-	state := &State{Store: arraystore.New(arraystore.Options{}), RulesVersion: application.RulesVersion}
+	sessionLimits := session.Limits{
+		MaxSessionCount: limits.MaxSessionCount,
+		IdleTimeout:     time.Duration(limits.SessionIdleTimeout),
+		ReplyCacheBytes: int64(limits.ReplyCacheBytes),
+		KeyWindow:       time.Duration(limits.IdempotencyKeyWindow),
+		KeyTableBytes:   int64(limits.IdempotencyKeyBytes),
+		IsRaisable:      true,
+	}
+	applicationLimits := limits.GetApplicationLimits(application.DefaultLimits)
+	return NewCustomState(application, applicationLimits, sessionLimits, arraystore.Options{})
+}
+
+// NewCustomState is NewState with settings that a cluster file cannot express.
+func NewCustomState(
+	application *packlog.Application, limits packlog.Limits, sessionLimits session.Limits, options arraystore.Options,
+) (*State, error) {
+	state := &State{Store: arraystore.New(options), RulesVersion: application.RulesVersion}
 	var machineError error
-	if err := state.Store.Reserve(func() { machineError = state.addArrays(application, limits) }); err != nil {
+	err := state.Store.Reserve(func() { machineError = state.addArrays(application, limits, sessionLimits) })
+	if err != nil {
 		return nil, err
 	}
 	if machineError != nil {
@@ -42,9 +59,10 @@ func NewState(application *packlog.Application, limits config.Limits) (*State, e
 	return state, nil
 }
 
-func (s *State) addArrays(application *packlog.Application, limits config.Limits) (err error) {
-	applicationLimits := limits.GetApplicationLimits(application.DefaultLimits)
-	s.Machine, err = application.NewStateMachine((*statestore.Store)(s.Store), applicationLimits)
+func (s *State) addArrays(
+	application *packlog.Application, limits packlog.Limits, sessionLimits session.Limits,
+) (err error) {
+	s.Machine, err = application.NewStateMachine((*statestore.Store)(s.Store), limits)
 	switch {
 	case err != nil:
 		return err
@@ -53,14 +71,7 @@ func (s *State) addArrays(application *packlog.Application, limits config.Limits
 	case s.Store.HasDirtyChunks():
 		return errors.New("it wrote to an array, which a reset would undo; initialize the state in BeginPrepare")
 	}
-	s.Executor = executor.New(s.Store, session.Limits{
-		MaxSessionCount: limits.MaxSessionCount,
-		IdleTimeout:     time.Duration(limits.SessionIdleTimeout),
-		ReplyCacheBytes: int64(limits.ReplyCacheBytes),
-		KeyWindow:       time.Duration(limits.IdempotencyKeyWindow),
-		KeyTableBytes:   int64(limits.IdempotencyKeyBytes),
-		IsRaisable:      true,
-	}, s.Machine)
+	s.Executor = executor.New(s.Store, sessionLimits, s.Machine)
 	if application.Name != wire.DefaultApplication { // Its state hashes are released.
 		s.Executor.AddResultsDigest(s.Store)
 	}

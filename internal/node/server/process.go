@@ -4,6 +4,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -33,6 +34,9 @@ const (
 	// maxAdminConnectionCount fits into the descriptors that the gateway leaves to its process.
 	maxAdminConnectionCount = 128
 )
+
+// ErrAborted, as the cause of its context's end, stops a node without a primary transfer, a drain or a seal.
+var ErrAborted = errors.New("the node was aborted")
 
 // ProcessOptions is what replicas and gateways have in common.
 type ProcessOptions struct {
@@ -190,7 +194,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		go p.keepHeapResident()
 		go heap.CollectWhileIdle(p.stopping, p.getEventCount)
 	}
-	if err := p.waitForStop(); err != nil {
+	if err := p.waitForStop(); err != nil || errors.Is(context.Cause(ctx), ErrAborted) {
 		closeHTTPAPI()
 		return err
 	}

@@ -9,6 +9,8 @@ package arraystore
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -126,6 +128,23 @@ func (s *Store) DescribeArray(id uint32) string {
 
 // HasDirtyChunks reports whether an array was written since the last BeginSnapshot.
 func (s *Store) HasDirtyChunks() bool { return len(s.dirtyChunks) > 0 }
+
+// ArrayLayout describes an array without its type. The sizes are in bytes.
+type ArrayLayout struct {
+	ID                     uint32
+	ElementSize, ChunkSize int
+	// Memory is a whole number of chunks, and is read-only.
+	Memory []byte
+}
+
+// ListArrays returns the arrays in the order of their IDs.
+func (s *Store) ListArrays() (arrays []ArrayLayout) {
+	for _, id := range slices.Sorted(maps.Keys(s.regions)) {
+		region := s.regions[id]
+		arrays = append(arrays, ArrayLayout{id, region.elementSize, region.chunkSize, region.memory})
+	}
+	return arrays
+}
 
 // MarkChunkDirty makes the next snapshot include a chunk of an earlier one, modified or not.
 func (s *Store) MarkChunkDirty(id uint64) { s.regions[uint32(id>>32)].markDirty(int(uint32(id))) }
