@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -34,7 +34,8 @@ type replayer struct {
 	// unapplied holds prepares that follow state.Head.
 	unapplied []*wire.Prepare
 	// inputBytes counts the loaded chunks and the executed prepares.
-	inputBytes atomic.Int64
+	inputBytes int64
+	loadMutex  sync.Mutex
 }
 
 // startReplay loads the latest usable state before op. The caller must close the result.
@@ -75,6 +76,7 @@ func (r *replayer) loadLatestBase(stored coverage, op uint64) error {
 		if err != nil {
 			return fmt.Errorf("%w: a replay needs a second copy of the state: %w", ErrBusy, err)
 		}
+		state.Executor.OmitCachedReplies()
 		r.state = state
 		err = r.loadBase(base)
 		if err == nil {
@@ -132,8 +134,10 @@ func getStateBytes(manifest *storage.Manifest) (size int64) {
 	return size
 }
 
-// loadChunk is called from several goroutines at once.
+// loadChunk is called from several goroutines at once. loadMutex keeps their page faults to one CPU.
 func (r *replayer) loadChunk(id uint64, data []byte) error {
+	r.loadMutex.Lock()
+	defer r.loadMutex.Unlock()
 	if err := r.countInput(len(data)); err != nil {
 		return err
 	}
@@ -143,8 +147,9 @@ func (r *replayer) loadChunk(id uint64, data []byte) error {
 // countInput checks the memory after every memoryCheckBytes. The size of a state is only an estimate before
 // it is loaded, and the replica's own state and the other replay grow meanwhile.
 func (r *replayer) countInput(byteCount int) error {
-	total := r.inputBytes.Add(int64(byteCount))
-	if total/memoryCheckBytes == (total-int64(byteCount))/memoryCheckBytes {
+	previousBytes := r.inputBytes
+	r.inputBytes += int64(byteCount)
+	if r.inputBytes/memoryCheckBytes == previousBytes/memoryCheckBytes {
 		return nil
 	}
 	return r.checkMemory(0)

@@ -89,6 +89,10 @@ func (e *Executor) AddResultsDigest(store *arraystore.Store) {
 	e.resultsDigest = arraystore.NewArray[uint64](store, ResultsDigestArrayID, 1)
 }
 
+// OmitCachedReplies saves their memory in a state that answers no client and takes no snapshot. Their content does
+// not decide which requests are applied. It precedes the loading of a checkpoint.
+func (e *Executor) OmitCachedReplies() { e.replies.Omit() }
+
 // Execute runs all stages of a prepare. With hasReplies it returns one result pack per
 // pack, in order; the caller owns them.
 func (e *Executor) Execute(prepare *wire.Prepare, hasReplies bool) []ResultPack {

@@ -34,6 +34,13 @@ type Replies struct {
 	segments    *arraystore.Array[[segmentSize]byte]
 }
 
+// Omit drops the content of all replies: Write then stores nothing, and Read reports a duplicate without results.
+// It precedes the loading of a checkpoint.
+func (r *Replies) Omit() {
+	r.inlineAreas.Omit()
+	r.segments.Omit()
+}
+
 func (r *Replies) getEntries(location ReplyLocation) []byte {
 	if location.isInline {
 		return r.inlineAreas.Get(int(location.index))[:]
@@ -48,6 +55,9 @@ func (r *Replies) Prefetch(location ReplyLocation, replySize int) {
 
 // Write caches the results of a request that was admitted with multibatch.StatusApplied.
 func (r *Replies) Write(location ReplyLocation, request *Request, results []byte) {
+	if r.segments.IsOmitted() {
+		return
+	}
 	var entry []byte
 	if location.isInline {
 		entry = r.inlineAreas.Mutate(int(location.index))[:]
@@ -63,6 +73,9 @@ func (r *Replies) Write(location ReplyLocation, request *Request, results []byte
 // Read completes a request that was admitted with multibatch.StatusDuplicate. It returns that status
 // and fills results, or returns multibatch.StatusConflict if the first copy had other events.
 func (r *Replies) Read(location ReplyLocation, request *Request, results []byte) multibatch.Status {
+	if r.segments.IsOmitted() {
+		return multibatch.StatusDuplicate
+	}
 	entry := r.getEntries(location)
 	for binary.LittleEndian.Uint32(entry[8:]) != uint32(request.Sequence) {
 		entry = entry[entryHeaderSize+binary.LittleEndian.Uint32(entry[12:]):]

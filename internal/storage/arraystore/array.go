@@ -54,6 +54,13 @@ func isFlat(valueType reflect.Type) bool {
 	}
 }
 
+// Omit makes Store.LoadChunk and Prefault skip the array, which then takes no memory unless it is written.
+// The store must take no snapshot afterwards.
+func (a *Array[T]) Omit() { a.isOmitted = true }
+
+// IsOmitted reports whether Omit was called.
+func (a *Array[T]) IsOmitted() bool { return a.isOmitted }
+
 // GetMaxLength returns the number of elements.
 func (a *Array[T]) GetMaxLength() int { return len(a.elements) }
 
@@ -117,7 +124,7 @@ func (a *Array[T]) PrefetchAll(indexes []uint32) {
 // faults. It changes no state, is cheap to repeat, and does nothing on small arrays.
 // Its one caller need not be the writer.
 func (a *Array[T]) Prefault(length int) {
-	if size := length * a.elementSize; size > a.prefaultedSize {
+	if size := length * a.elementSize; size > a.prefaultedSize && !a.isOmitted {
 		a.prefault(size)
 	}
 }

@@ -25,6 +25,7 @@ type region struct {
 	prefaultedSize int
 	// prefaultedBitsSize is the same for savedBits.
 	prefaultedBitsSize int
+	isOmitted          bool
 
 	isDirty   []bool   // Per chunk: listed in store.dirtyChunks.
 	isUsed    []bool   // Per chunk: loaded or written since the last reset.

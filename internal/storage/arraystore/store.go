@@ -108,6 +108,9 @@ func (s *Store) LoadChunk(id uint64, data []byte) error {
 	if !exists {
 		return fmt.Errorf("chunk %#x belongs to unknown array %d", id, arrayID)
 	}
+	if region.isOmitted {
+		return nil
+	}
 	if index >= len(region.isWritable) || len(data) != region.chunkSize {
 		return fmt.Errorf("chunk %d of array %d has %d bytes, but the configured limits give %d chunks of %d bytes",
 			index, arrayID, len(data), len(region.isWritable), region.chunkSize)
