@@ -19,8 +19,8 @@ import (
 // maxHTTPResponseSize exceeds the layout of reservation.MaxSeatMapSeatCount seats.
 const maxHTTPResponseSize = 128 << 20
 
-// HTTPClient reads what only the HTTP API serves: seat maps and lists of reservations. It needs no session, and
-// is safe for concurrent use.
+// HTTPClient calls what only the HTTP API serves: seat maps, lists of reservations and imports. It needs no
+// session, and is safe for concurrent use.
 type HTTPClient struct {
 	config     Config
 	httpClient *http.Client
@@ -76,29 +76,36 @@ func (c *HTTPClient) callNode(ctx context.Context, address, path string, value a
 	// A node that does not answer leaves time for two others.
 	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout/time.Duration(min(len(c.config.Addresses), 3)))
 	defer cancel()
+	statusCode, body, err := c.sendRequest(ctx, http.MethodGet, address+path, nil)
+	switch {
+	case err != nil:
+		return false, err
+	case statusCode == http.StatusOK:
+		return false, json.Unmarshal(body, value)
+	default:
+		return convertHTTPError(address, statusCode, body)
+	}
+}
+
+func (c *HTTPClient) sendRequest(
+	ctx context.Context, method, addressAndPath string, requestBody io.Reader,
+) (statusCode int, body []byte, err error) {
 	scheme := "http://"
 	if c.config.TLSConfig != nil {
 		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+address+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, scheme+addressAndPath, requestBody)
 	if err != nil {
-		return true, err
+		return 0, nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.config.Token)
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return false, err
+		return 0, nil, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxHTTPResponseSize))
-	switch {
-	case err != nil:
-		return false, err
-	case response.StatusCode == http.StatusOK:
-		return false, json.Unmarshal(body, value)
-	default:
-		return convertHTTPError(address, response.StatusCode, body)
-	}
+	body, err = io.ReadAll(io.LimitReader(response.Body, maxHTTPResponseSize))
+	return response.StatusCode, body, err
 }
 
 func convertHTTPError(address string, statusCode int, body []byte) (isFinal bool, err error) {

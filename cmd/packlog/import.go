@@ -12,6 +12,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/ticketing/seatimport"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 func init() { registerCommand(groupUse, newImportCommand) }
@@ -117,7 +118,7 @@ func (f *importFlags) runImport(command *cobra.Command, path string) error {
 }
 
 // reportBlockConflicts returns exitCodeRejected if a seat's state contradicts its blocked cell.
-func reportBlockConflicts(command *cobra.Command, report seatimport.Report) (err error) {
+func reportBlockConflicts(command *cobra.Command, report reservation.ImportReport) (err error) {
 	if report.TakenBlockedSeatCount > 0 {
 		command.PrintErrf("packlog: seats that the manifest blocks, but that are held or sold: %d; "+
 			"release or refund them and repeat the import\n", report.TakenBlockedSeatCount)
@@ -151,10 +152,10 @@ func (f *importFlags) readManifest(command *cobra.Command, path string) (*seatim
 
 func (f *importFlags) importManifest(
 	ctx context.Context, command *cobra.Command, parsed *seatimport.Manifest,
-) (seatimport.Report, error) {
+) (reservation.ImportReport, error) {
 	connection, err := f.connect(ctx)
 	if err != nil {
-		return seatimport.Report{}, err
+		return reservation.ImportReport{}, err
 	}
 	defer connection.Close()
 	lastReportTime := time.Now()
@@ -185,7 +186,7 @@ func (t *userTable) addManifestSections(summaries []seatimport.SectionSummary) {
 	t.title = fmt.Sprintf("sections: %d, seats: %d", len(summaries), totalCapacity)
 }
 
-func formatImportReport(show uint32, report seatimport.Report) string {
+func formatImportReport(show uint32, report reservation.ImportReport) string {
 	action := "updated"
 	if report.IsShowCreated {
 		action = "created"

@@ -8,6 +8,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
+	"reflect"
 	"regexp"
 	"strings"
 	"sync"
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
@@ -107,6 +110,34 @@ func TestManifestListsAndFeedOverHTTP(t *testing.T) {
 		requireText(t, lines.Text(), `{"progress":true,"next_offset":`)
 	}
 	require.NoError(t, lines.Err()) // The revocation, and not the client's timeout, has ended the stream.
+}
+
+func TestGoClientImportsAManifest(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	importer, err := client.NewHTTPClient(client.Config{
+		Addresses: []string{d.cluster.Gateways[0].HTTPAddress}, CredentialFile: d.getCredentialPath("admin"),
+	})
+	require.NoError(t, err)
+	defer importer.Close()
+	expectImport := func(manifest, isDryRun string, expected *reservation.ImportReport, expectedError error) {
+		t.Helper()
+		parameters := url.Values{"dry_run": {isDryRun}}
+		report, err := importer.ImportManifest(t.Context(), 1, strings.NewReader(manifest), parameters)
+		if !reflect.DeepEqual(report, expected) || !errors.Is(err, expectedError) {
+			t.Fatalf("report is %+v with error %v, expected %+v and %v", report, err, expected, expectedError)
+		}
+	}
+	expectImport(smallManifest, "true", nil, nil)
+	expectImport(smallManifest+"Stalls,B,4,4\n", "false", nil, client.ErrNotApplied)
+	expectImport(smallManifest, "false",
+		&reservation.ImportReport{IsShowCreated: true, CreatedSectionCount: 1, CreatedSeatCount: 10}, nil)
+	d.runCommand(0, "hold", "--show", "1", "--section", "Stalls", "--row", "B", "--seat", "2")
+	expectImport("section,row,seat,blocked\nStalls,B,2,yes\n", "false",
+		&reservation.ImportReport{ExistingSeatCount: 1, UnlistedSeatCount: 9, TakenBlockedSeatCount: 1},
+		client.ErrBlockConflict)
+	d.killNode(config.NodeID{Kind: config.KindGateway})
+	expectImport(smallManifest, "false", nil, client.ErrOutcomeUnknown)
 }
 
 // Each map must equal the feed up to its offset, also across a view change.

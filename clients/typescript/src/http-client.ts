@@ -1,8 +1,11 @@
 import { loadSettings } from './config.js';
 import { HttpTransport } from './http-transport.js';
+import { type ImportParameters, type ImportResult, postManifest } from './manifest-import.js';
 import { decodeSeatMap, type Layout, type SeatMap, type SeatMapBody } from './seat-map.js';
 import { type ChangeBatch, readChanges, type SubscribeOptions } from './subscription.js';
 import type { ClientConfig, Id, RequestOptions, SeatState } from './types.js';
+
+export type { ImportParameters, ImportResult };
 
 const PAGE_SIZE = 1000;
 
@@ -26,7 +29,7 @@ export interface ListedReservation {
   tickets: ListedTicket[];
 }
 
-/** Reads seat maps, lists of reservations and the change feed through the HTTP API. It needs no session. */
+/** Calls the HTTP API for seat maps, lists of reservations, the change feed and imports. It needs no session. */
 export class HttpClient {
   readonly #transport: HttpTransport;
 
@@ -73,6 +76,18 @@ export class HttpClient {
    */
   subscribe(options: SubscribeOptions = {}): AsyncGenerator<ChangeBatch> {
     return readChanges(this.#transport, options);
+  }
+
+  /** Loads a CSV manifest into a show. It needs the admin role. A failed import may be partly applied; repeat it. */
+  importManifest(
+    show: number,
+    manifest: string | Uint8Array,
+    parameters: ImportParameters = {},
+    options?: RequestOptions,
+  ): Promise<ImportResult> {
+    const query = new URLSearchParams();
+    for (const [name, value] of Object.entries(parameters)) query.set(name, String(value));
+    return postManifest(this.#transport, getShowPath(show, `manifest?${query.toString()}`), manifest, options);
   }
 
   /** Closes every connection. Running calls fail. */

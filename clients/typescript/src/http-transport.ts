@@ -1,5 +1,5 @@
-import { Agent, get as getHttp, type IncomingMessage } from 'node:http';
-import { Agent as TlsAgent, get as getHttps } from 'node:https';
+import { Agent, request as requestHttp, type IncomingMessage } from 'node:http';
+import { Agent as TlsAgent, request as requestHttps } from 'node:https';
 import { pipeline } from 'node:stream';
 import { json } from 'node:stream/consumers';
 import { createGunzip } from 'node:zlib';
@@ -36,7 +36,7 @@ export function requireNodeFailure(error: unknown, signal: AbortSignal | undefin
   return error;
 }
 
-/** Sends GET requests to one node at a time. */
+/** Sends requests to one node at a time. */
 export class HttpTransport {
   readonly #agent: Agent;
   #addressIndex: number;
@@ -99,18 +99,27 @@ export class HttpTransport {
 
   /** Returns a response with the status 200 from the current node. */
   async openResponse(path: string, signal: AbortSignal): Promise<IncomingMessage> {
-    if (this.#isClosed) throw new NotAppliedError('closed', 'the client is closed');
-    const { addresses, secureContext, token } = this.settings;
-    const address = addresses[this.#addressIndex];
-    const headers = { authorization: `Bearer ${token}`, 'accept-encoding': 'gzip' };
-    const options = { host: address?.host, port: address?.port, path, headers, signal, agent: this.#agent };
-    const response = await new Promise<IncomingMessage>((resolve, reject) => {
-      (secureContext ? getHttps : getHttp)(options, resolve).on('error', reject);
-    });
+    const address = this.settings.addresses[this.#addressIndex];
+    const response = await this.sendRequest(path, signal);
     if (response.statusCode === 200) return response;
     const body = await json(response).catch(() => undefined);
     throw convertErrorBody(
       body ?? { message: `${String(address?.text)} answered with status ${String(response.statusCode)}` },
     );
+  }
+
+  /** Sends a GET, or a POST of body, to the current node. */
+  async sendRequest(path: string, signal: AbortSignal, body?: string | Uint8Array): Promise<IncomingMessage> {
+    if (this.#isClosed) throw new NotAppliedError('closed', 'the client is closed');
+    const { addresses, secureContext, token } = this.settings;
+    const address = addresses[this.#addressIndex];
+    const headers = { authorization: `Bearer ${token}`, 'accept-encoding': 'gzip' };
+    const options = { host: address?.host, port: address?.port, path, headers, signal, agent: this.#agent };
+    const method = body === undefined ? 'GET' : 'POST';
+    return new Promise((resolve, reject) => {
+      (secureContext ? requestHttps : requestHttp)({ ...options, method }, resolve)
+        .on('error', reject)
+        .end(body);
+    });
   }
 }

@@ -38,6 +38,21 @@ describe('HttpClient', { timeout: 120_000 }, () => {
     await cluster.stop();
   });
 
+  it('imports a manifest, and says whether a failed import has changed the show', async () => {
+    const manifest = 'section,row,first_seat,last_seat\nStalls,A,1,6\n';
+    assert.equal((await reader.importManifest(9, manifest, { dry_run: true })).report, undefined);
+    await assert.rejects(reader.importManifest(9, `${manifest}Stalls,A,6,6\n`), {
+      name: 'NotAppliedError',
+      code: 'invalid_request',
+    });
+    assert.equal((await reader.importManifest(9, manifest)).report?.created_seat_count, 6);
+    await holdSeat(9, 0);
+    await assert.rejects(reader.importManifest(9, 'section,row,seat,blocked\nStalls,A,1,yes\n'), {
+      name: 'OutcomeUnknownError',
+      message: /"taken_blocked_seat_count":1/,
+    });
+  });
+
   it('refreshes a seat map without modifying the earlier one', async () => {
     await createShow(1);
     const first = await reader.getSeatMap(1);

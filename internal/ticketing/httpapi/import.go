@@ -36,7 +36,7 @@ type apiImport struct {
 	// InferredAisleCount counts the jumps in seat names that are read as aisles.
 	InferredAisleCount int `json:"inferred_aisle_count"`
 	// Report is absent in a dry run.
-	Report *seatimport.Report `json:"report,omitempty"`
+	Report *reservation.ImportReport `json:"report,omitempty"`
 }
 
 type importQuery struct {

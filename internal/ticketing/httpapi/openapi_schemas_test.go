@@ -81,7 +81,8 @@ func (s schemaSet) describeGoType(goType reflect.Type) object {
 	case isText:
 		return s.addSchema(goType.Name(), object{"type": "string"})
 	case kind == reflect.Struct:
-		return s.addSchema(strings.TrimPrefix(goType.Name(), "api"), s.describeStruct(goType))
+		name := strings.TrimPrefix(strings.TrimPrefix(goType.Name(), "Import"), "api")
+		return s.addSchema(name, s.describeStruct(goType))
 	case goType == reflect.TypeFor[[]byte]():
 		return object{"type": "string", "contentEncoding": "base64"}
 	case kind == reflect.Slice:

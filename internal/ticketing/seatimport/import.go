@@ -31,32 +31,6 @@ type ImportOptions struct {
 	ReportProgress func(step string, doneCount, totalCount int)
 }
 
-// Report says what an import changed.
-type Report struct {
-	IsShowCreated       bool `json:"is_show_created"`
-	CreatedSectionCount int  `json:"created_section_count"`
-	ResizedPoolCount    int  `json:"resized_pool_count"`
-	CreatedSeatCount    int  `json:"created_seat_count"`
-	ExistingSeatCount   int  `json:"existing_seat_count"`
-	// UnlistedSeatCount counts the seats of the manifest's sections that exist only in the cluster.
-	// They are kept.
-	UnlistedSeatCount int `json:"unlisted_seat_count"`
-	// TakenBlockedSeatCount counts the seats that the manifest blocks, but that stay held or sold.
-	TakenBlockedSeatCount int `json:"taken_blocked_seat_count"`
-	// UnblockedSeatCount counts the existing seats that ImportOptions.Unblocks has put on sale. Without that
-	// option, BlockConflictCount counts them, and FirstBlockConflictLine is the line of the first.
-	UnblockedSeatCount     int `json:"unblocked_seat_count"`
-	BlockConflictCount     int `json:"block_conflict_count"`
-	FirstBlockConflictLine int `json:"first_block_conflict_line,omitempty"`
-	// KeptBlockedSeatCount counts the blocked seats whose line has no value for blocked.
-	KeptBlockedSeatCount int `json:"kept_blocked_seat_count"`
-	// SeparatedNeighborCount counts the pairs of seats that are adjacent in the manifest, but not for best
-	// available, because an earlier import has fixed their indexes.
-	SeparatedNeighborCount int `json:"separated_neighbor_count"`
-	// IsSalePaused reports that the show still rejects holds.
-	IsSalePaused bool `json:"is_sale_paused"`
-}
-
 // sectionPlan relates a section of the manifest to the cluster.
 type sectionPlan struct {
 	*Section
@@ -88,7 +62,7 @@ type importer struct {
 	plans            []*sectionPlan
 	hasLiteralLabels bool
 	sectionIDEnd     uint32 // Before the import.
-	report           Report
+	report           reservation.ImportReport
 }
 
 // Import makes the show contain the manifest. It needs the administrator role. It reads what exists
@@ -98,7 +72,7 @@ type importer struct {
 // is blocked until it has its label and its aisle.
 func Import(
 	ctx context.Context, submitter client.Submitter, manifest *Manifest, options ImportOptions,
-) (Report, error) {
+) (reservation.ImportReport, error) {
 	im := importer{
 		ImportOptions: options, submitter: submitter, operations: client.NewOperations(submitter),
 		hasLiteralLabels: manifest.hasLiteralLabels,

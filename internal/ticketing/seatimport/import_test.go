@@ -67,7 +67,7 @@ func (l *localInventory) execute(events ...reservation.Event) []reservation.Resu
 	return results
 }
 
-func (l *localInventory) importText(text string) (Report, error) {
+func (l *localInventory) importText(text string) (reservation.ImportReport, error) {
 	return Import(l.t.Context(), l, mustParse(l.t, text, ParseOptions{}), ImportOptions{Show: testShow})
 }
 
@@ -101,7 +101,7 @@ const header = "section,row,first_seat,last_seat,capacity,blocked\n"
 func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
 	const text = header + "Stalls,A,1,200\nStalls,B,1,100,,yes\nLawn,,,,50\nBox,A,1,100\n"
 	complete := newLocalInventory(t)
-	if report := requireValue(complete.importText(text)); report != (Report{IsShowCreated: true, CreatedSectionCount: 3,
+	if report := requireValue(complete.importText(text)); report != (reservation.ImportReport{IsShowCreated: true, CreatedSectionCount: 3,
 		CreatedSeatCount: 400}) {
 		t.Fatalf("report = %+v", report)
 	}
@@ -144,7 +144,7 @@ func TestReimportKeepsHeldAndSoldSeats(t *testing.T) {
 
 	report := requireValue(local.importText(header +
 		"Box,A,1,1\nLawn,,,,10\nStalls,Z,1,2\nStalls,A,1,2\nStalls,B,1,2,,yes\n"))
-	expectedReport := Report{CreatedSectionCount: 1, ResizedPoolCount: 1, CreatedSeatCount: 3, ExistingSeatCount: 4,
+	expectedReport := reservation.ImportReport{CreatedSectionCount: 1, ResizedPoolCount: 1, CreatedSeatCount: 3, ExistingSeatCount: 4,
 		UnlistedSeatCount: 1, TakenBlockedSeatCount: 1}
 	expected := "[Stalls 7] A1:free A2:free A3:held B1:sold B2:blocked Z1:free Z2:free [Lawn 10] [Box 1] A1:free"
 	if actual := strings.Join(local.listSeats(), " "); actual != expected || report != expectedReport {

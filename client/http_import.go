@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// importTimeout exceeds the 5 minutes after which a node ends an import.
+const importTimeout = 6 * time.Minute
+
+// ErrBlockConflict means that an import is complete, except that some seats contradict the column blocked.
+var ErrBlockConflict = errors.New("some seats contradict the manifest's column blocked; the report counts them")
+
+// ImportManifest loads a CSV manifest into a show. It needs the admin role and is safe to repeat. parameters are
+// those of POST /v1/shows/{show}/manifest, such as "paused". The report is nil in a dry run, and with any error but
+// [ErrBlockConflict]. After an error, the next call of the client uses another node.
+func (c *HTTPClient) ImportManifest(
+	ctx context.Context, show uint32, manifest io.Reader, parameters url.Values,
+) (*reservation.ImportReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, importTimeout)
+	defer cancel()
+	index := c.addressIndex.Load()
+	address, path := c.config.Addresses[index], fmt.Sprintf("/v1/shows/%d/manifest?%s", show, parameters.Encode())
+	var response struct {
+		Report  *reservation.ImportReport
+		Outcome string
+	}
+	statusCode, body, err := c.sendRequest(ctx, http.MethodPost, address+path, manifest)
+	decodeError := json.Unmarshal(body, &response)
+	switch {
+	case err != nil:
+	case statusCode == http.StatusOK && decodeError == nil:
+		return response.Report, nil
+	case statusCode == http.StatusConflict && response.Report != nil:
+		return response.Report, ErrBlockConflict
+	default:
+		_, err = convertHTTPError(address, statusCode, body)
+	}
+	c.addressIndex.Store((index + 1) % int64(len(c.config.Addresses)))
+	return nil, &RequestError{IsOutcomeUnknown: response.Outcome != "not_applied", Cause: err}
+}

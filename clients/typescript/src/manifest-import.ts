@@ -1,0 +1,45 @@
+import { json } from 'node:stream/consumers';
+import { getErrorMessage, OutcomeUnknownError, PacklogError } from './errors.js';
+import { convertErrorBody, type HttpTransport } from './http-transport.js';
+import type { RequestOptions } from './types.js';
+
+/** It exceeds the 5 minutes after which a node ends an import. */
+const IMPORT_TIMEOUT_MS = 360_000;
+
+/** The query parameters of POST /v1/shows/{show}/manifest, such as paused. */
+export type ImportParameters = Record<string, string | number | boolean>;
+
+/** The response to an import. A dry run has no report. */
+export interface ImportResult {
+  sections: { section: string; is_pool: boolean; capacity: number }[];
+  ignored_columns?: string[];
+  report?: Record<string, number | boolean>;
+}
+
+type ImportBody = ImportResult & { error?: string; message?: string; outcome?: string };
+
+/** Sends a manifest to the current node. After a failure, transport uses another node. */
+export async function postManifest(
+  transport: HttpTransport,
+  path: string,
+  manifest: string | Uint8Array,
+  { signal, timeoutMs = IMPORT_TIMEOUT_MS }: RequestOptions = {},
+): Promise<ImportResult> {
+  const index = transport.addressIndex;
+  const timeout = AbortSignal.timeout(timeoutMs);
+  try {
+    const response = await transport.sendRequest(path, signal ? AbortSignal.any([signal, timeout]) : timeout, manifest);
+    const body = (await json(response)) as ImportBody;
+    if (response.statusCode === 200) return body;
+    if (body.outcome === 'not_applied') throw convertErrorBody(body);
+    const message = body.report
+      ? `some seats contradict the column blocked: ${JSON.stringify(body.report)}`
+      : String(body.message);
+    throw new OutcomeUnknownError(response.statusCode === 409 ? 'rejected' : 'unreachable', message);
+  } catch (error) {
+    transport.leaveNode(index);
+    if (error instanceof PacklogError) throw error;
+    const code = timeout.aborted ? 'timeout' : 'unreachable';
+    throw new OutcomeUnknownError(signal?.aborted ? 'aborted' : code, getErrorMessage(error), { cause: error });
+  }
+}
