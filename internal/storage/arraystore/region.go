@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/palomar-seats/packlog/internal/platform/prefault"
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 )
 
@@ -166,14 +165,6 @@ func (r *region) prefaultSavedBits(chunkIndex int) {
 		start := max(r.prefaultedBitsSize, len(r.memory)/hugePageSize*hugePageSize)
 		r.prefaultedBitsSize = roundUp(end, hugePageSize)
 		r.store.prefaulter.submit(r.mapping[start:r.prefaultedBitsSize], prioritySnapshot)
-	}
-}
-
-// populateChunk takes the page faults of a chunk that is about to be loaded. In a copy, each of them would delay a
-// garbage collection that has already stopped the event loops.
-func (r *region) populateChunk(index int) {
-	if r.hasHugePages() {
-		prefault.PopulateMemory(r.memory[index*r.chunkSize/basePageSize*basePageSize : (index+1)*r.chunkSize])
 	}
 }
 

@@ -115,7 +115,6 @@ func (s *Store) LoadChunk(id uint64, data []byte) error {
 		return fmt.Errorf("chunk %d of array %d has %d bytes, but the configured limits give %d chunks of %d bytes",
 			index, arrayID, len(data), len(region.isWritable), region.chunkSize)
 	}
-	region.populateChunk(index)
 	copy(region.getChunk(index), data)
 	region.isUsed[index] = true
 	return nil
