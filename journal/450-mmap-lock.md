@@ -36,3 +36,15 @@ otherwise idle machine, and the runs alternated.
 | Writes in user mode | 5 | 4 | 4 | 5 |
 
 Before Linux 6.4 every fault takes the mmap lock, so the pause remains there.
+
+## After a restart
+
+Loading a checkpoint had paused the loops too. Cells are the longest iteration of any of three replicas that restart together, in ms.
+
+| | Idle machine | Busy machine |
+| --- | --- | --- |
+| `MADV_POPULATE_WRITE` | | 39, 13, 29 |
+| Writes in user mode | 4, 6, 7 | 18, 10, 13 |
+| Also for each chunk before its load (bcf4036) | 7, 5, 7 | 18, 42, 9 |
+
+The last row was meant to keep a collection from waiting for the loaders' faults. It gained nothing, and was removed.

@@ -1,7 +1,6 @@
 package jsonapi
 
 import (
-	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"strconv"
@@ -135,15 +134,6 @@ func appendName(output []byte, key, name string) []byte {
 
 func appendHex(output []byte, key string, value []byte) []byte {
 	output = append(appendKey(output, key), '"')
-	// Encoding four bytes per word is over twice as fast as hex.AppendEncode (journal/453-inventory-structure.md).
-	for ; len(value) >= 4; value = value[4:] {
-		digits := uint64(binary.LittleEndian.Uint32(value))
-		digits = (digits | digits<<16) & 0x0000ffff0000ffff
-		digits = (digits | digits<<8) & 0x00ff00ff00ff00ff
-		digits = (digits>>4 | digits<<8) & 0x0f0f0f0f0f0f0f0f
-		letters := (digits + 0x0606060606060606) >> 4 & 0x0101010101010101
-		output = binary.LittleEndian.AppendUint64(output, digits+0x3030303030303030+letters*('a'-'0'-10))
-	}
 	return append(hex.AppendEncode(output, value), '"')
 }
 

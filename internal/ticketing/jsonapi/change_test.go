@@ -1,7 +1,6 @@
 package jsonapi
 
 import (
-	"encoding/hex"
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
@@ -16,10 +15,17 @@ func TestChangeLines(t *testing.T) {
 	offset := client.Offset{Cluster: [4]byte{0xab}, Op: 2, Index: 3}
 	const start, zeroID = `{"offset":"ab000000-2-3","time":"1970-01-01T00:00:00Z",`, "00000000000000000000000000000000"
 	for expected, change := range map[string]client.Change{
-		`"operation":"set_sale_state","show":1,"sale_state":"paused"}`:                                {Event: reservation.NewSetSaleState(1, reservation.SalePaused)},
-		`"operation":"set_seat_label","show":1,"section_id":2,"seat_index":3,"row":"A\"","seat":"7"}`: {Event: reservation.NewSetSeatLabel(1, 2, 3, label, false)},
-		`"operation":"block","show":1,"section_id":0,"seat_index":4,"quantity":2}`:                    {Event: reservation.NewBlock(reservation.Seats{Show: 1, Seat: 4, Quantity: 2})},
-		`"operation":"expire","show":1,"section_id":0,"seat_index":0,"state":"expired","expires_at":"1970-01-01T00:01:00Z","reservation_id":"` +
+		`"operation":"set_sale_state","show":1,"sale_state":"paused"}`: {
+			Event: reservation.NewSetSaleState(1, reservation.SalePaused),
+		},
+		`"operation":"set_seat_label","show":1,"section_id":2,"seat_index":3,"row":"A\"","seat":"7"}`: {
+			Event: reservation.NewSetSeatLabel(1, 2, 3, label, false),
+		},
+		`"operation":"block","show":1,"section_id":0,"seat_index":4,"quantity":2}`: {
+			Event: reservation.NewBlock(reservation.Seats{Show: 1, Seat: 4, Quantity: 2}),
+		},
+		`"operation":"expire","show":1,"section_id":0,"seat_index":0,"state":"expired",` +
+			`"expires_at":"1970-01-01T00:01:00Z","reservation_id":"` +
 			zeroID + `","customer_id":"` + zeroID + `","user_data":"` + zeroID + zeroID +
 			`"}`: {Event: reservation.Event{Show: 1}, State: reservation.SeatExpired, ExpiresAt: 60},
 	} {
@@ -29,16 +35,5 @@ func TestChangeLines(t *testing.T) {
 			client.ChangeBatch{Changes: []client.Change{change}})); actual != start+expected+"\n" {
 			t.Errorf("line is\n%sexpected\n%s", actual, start+expected)
 		}
-	}
-}
-
-func TestAppendHexMatchesTheStandardLibrary(t *testing.T) {
-	value := make([]byte, 259)
-	for index := range value {
-		value[index] = byte(index * 7)
-	}
-	if actual, expected := string(appendHex(nil, "k", value)),
-		`,"k":"`+hex.EncodeToString(value)+`"`; actual != expected {
-		t.Fatalf("text is %s, expected %s", actual, expected)
 	}
 }
