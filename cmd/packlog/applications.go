@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/eventlog"
+	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
 	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/ticketing/samplevenue"
 	"github.com/palomar-seats/packlog/ticketing"
@@ -13,13 +15,16 @@ import (
 func newProgram() *commands.Program {
 	return &commands.Program{
 		Name:              "packlog",
-		Applications:      []*packlog.Application{ticketing.NewApplication()},
+		Applications:      []*packlog.Application{ticketing.NewApplication(), eventlogapp.NewApplication()},
 		PrepareDevCluster: prepareDevCluster,
 	}
 }
 
 // prepareDevCluster gives a new ticketing cluster the sample venue.
 func prepareDevCluster(ctx context.Context, cluster *localcluster.Cluster) (string, []string, error) {
+	if cluster.Config.Application == eventlog.ApplicationName {
+		return "The event log is ready.", []string{"append hello world", "tail"}, nil
+	}
 	if !cluster.History.IsNew {
 		return "The data of the last run is kept.", []string{"tail"}, nil
 	}

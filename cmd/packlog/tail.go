@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,9 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/eventlog/eventjson"
 	"github.com/palomar-seats/packlog/internal/node/commands"
-	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/logclient"
 )
 
 func init() { registerCommand(groupUse, newTailCommand) }
@@ -21,21 +21,24 @@ const exitCodeNotRetained commands.ExitCodeError = 2
 type tailFlags struct {
 	commands.AccessFlags
 	adminAddresses              []string
+	archiveDirectories          []string
 	from, after                 string
 	consumerName, forgottenName string
 	follows, allowsStale        bool
 	timeout                     time.Duration
+	encoding                    eventjson.Encoding
 }
 
 func newTailCommand() *cobra.Command {
 	var flags tailFlags
 	command := &cobra.Command{
 		Use:   "tail",
-		Short: "Print committed changes as JSON Lines",
+		Short: "Print committed changes, or an event log's events, as JSON Lines",
 		Long: `Print committed changes in log order, one JSON object per line: every seat that
 is held, sold, released, refunded, transferred or expired, and every
-administrative change. Offsets are the same on every replica, and the command
-continues across a failover with no gap and no duplicate.
+administrative change. For an event log it prints every event. Offsets are the
+same on every replica, and the command continues across a failover with no gap
+and no duplicate.
 
 With --consumer the replicas track the offset under that name, also after the
 command has ended, and "packlog status" and the alerts show its lag.
@@ -49,15 +52,10 @@ sold seat.`,
   packlog tail --from snapshot | jq -c 'select(.state == "sold")'`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config, err := flags.buildConfig()
-			if err == nil && command.Flags().Changed("forget") {
-				return forgetConsumer(command, config, flags.forgottenName)
-			}
-			if err == nil {
-				err = printChanges(command.Context(), config, command.OutOrStdout())
-			}
+			err := flags.runTail(command)
 			switch {
-			case errors.Is(err, client.ErrOffsetNotRetained) || errors.Is(err, client.ErrSnapshotInterrupted):
+			case errors.Is(err, logclient.ErrOffsetNotRetained) || errors.Is(err, logclient.ErrSnapshotInterrupted) ||
+				errors.Is(err, storage.ErrNotRetained):
 				command.PrintErrln("packlog:", err)
 				return exitCodeNotRetained
 			case errors.Is(err, io.EOF) || flags.follows && command.Context().Err() != nil:
@@ -74,46 +72,78 @@ sold seat.`,
 	command.Flags().BoolVarP(&flags.follows, "follow", "f", false, "wait for new changes instead of exiting at the end")
 	command.Flags().StringSliceVar(&flags.adminAddresses, "admin-addresses", nil,
 		"admin `addresses` of all replicas, instead of a cluster file")
-	command.Flags().DurationVar(&flags.timeout, "timeout", client.DefaultRequestTimeout,
+	command.Flags().DurationVar(&flags.timeout, "timeout", logclient.DefaultRequestTimeout,
 		"how long to retry while no replica serves the feed")
+	command.Flags().StringVar((*string)(&flags.encoding), "encoding", "",
+		"`form` of an event log's events: text (the default; base64 if binary), hex, base64, or raw without JSON")
 	command.Flags().BoolVar(&flags.allowsStale, "allow-stale", false,
 		"without a majority, exit at the end that the reachable replicas know")
 	command.Flags().StringVar(&flags.consumerName, "consumer", "", "report the offset and the lag under this `name`")
 	command.Flags().StringVar(&flags.forgottenName, "forget", "",
 		"stop tracking the consumer with this `name`, and exit")
+	command.Flags().StringArrayVar(&flags.archiveDirectories, "archive", nil,
+		"read an event log from this archive `directory` instead of a running cluster; repeatable")
+	for _, name := range []string{"follow", "consumer", "forget", "admin-addresses"} {
+		command.MarkFlagsMutuallyExclusive("archive", name)
+	}
 	for _, name := range []string{"from", "after", "follow", "consumer"} {
 		command.MarkFlagsMutuallyExclusive("forget", name)
 	}
 	return command
 }
 
-func (f *tailFlags) buildConfig() (config client.SubscribeConfig, err error) {
-	config = client.SubscribeConfig{
-		AdminAddresses: f.adminAddresses, StopsAtEnd: !f.follows, AllowsStaleEnd: f.allowsStale,
-		ConsumerName: f.consumerName, Timeout: f.timeout,
+func (f *tailFlags) runTail(command *cobra.Command) (err error) {
+	ctx, output := command.Context(), command.OutOrStdout()
+	config := logclient.SubscribeConfig{
+		StopsAtEnd: !f.follows, AllowsStaleEnd: f.allowsStale, ConsumerName: f.consumerName, Timeout: f.timeout,
 	}
 	if err := config.SetStart(f.from, f.after); err != nil {
-		return config, fmt.Errorf("--%w", err)
+		return fmt.Errorf("--%w", err)
 	}
+	switch {
+	case f.encoding != "" && f.encoding != encodingRaw && !f.encoding.IsValid():
+		return fmt.Errorf("--encoding is %q, expected text, hex, base64 or raw", f.encoding)
+	case len(f.archiveDirectories) > 0 && config.Start != logclient.StartOldest:
+		return fmt.Errorf("--from is %s, expected oldest or an offset with --archive", f.from)
+	case len(f.archiveDirectories) > 0:
+		return f.printArchivedEvents(ctx, config.From, output)
+	}
+	if err := f.setAccess(&config); err != nil {
+		return err
+	}
+	if command.Flags().Changed("forget") {
+		return forgetConsumer(command, config, f.forgottenName)
+	}
+	if config.Application == "" {
+		config.Application, err = logclient.FetchApplication(ctx, config)
+		if err != nil {
+			return fmt.Errorf("subscribe: %w", err)
+		}
+	}
+	return printChanges(ctx, config, f.encoding, output)
+}
+
+// setAccess sets the addresses and the credential of config, and with a cluster file also its Application.
+func (f *tailFlags) setAccess(config *logclient.SubscribeConfig) error {
 	if len(f.adminAddresses) > 0 {
-		config.CredentialFile = f.CredentialPath
-		return config, nil
+		config.AdminAddresses, config.CredentialFile = f.adminAddresses, f.CredentialPath
+		return nil
 	}
 	cluster, credential, err := f.LoadAccess()
 	if err != nil {
-		return config, err
+		return err
 	}
 	for _, node := range cluster.Replicas {
 		config.AdminAddresses = append(config.AdminAddresses, node.AdminAddress)
 	}
-	config.ClusterID, config.TLSConfig, config.Token = cluster.ClusterID, credential.NewTLSConfig(),
-		credential.GetToken()
-	return config, nil
+	config.Application, config.ClusterID = cluster.Application.String(), cluster.ClusterID
+	config.TLSConfig, config.Token = credential.NewTLSConfig(), credential.GetToken()
+	return nil
 }
 
-func forgetConsumer(command *cobra.Command, config client.SubscribeConfig, name string) error {
+func forgetConsumer(command *cobra.Command, config logclient.SubscribeConfig, name string) error {
 	config.ConsumerName = name
-	wasTracked, err := client.ForgetConsumer(command.Context(), config)
+	wasTracked, err := logclient.ForgetConsumer(command.Context(), config)
 	switch {
 	case err != nil:
 		return err
@@ -122,14 +152,4 @@ func forgetConsumer(command *cobra.Command, config client.SubscribeConfig, name 
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "The replicas no longer track consumer %s.\n", name)
 	return err
-}
-
-// printChanges returns io.EOF at the end of a subscription that stops there.
-func printChanges(ctx context.Context, config client.SubscribeConfig, output io.Writer) error {
-	subscription, err := client.Subscribe(ctx, config)
-	if err != nil {
-		return err
-	}
-	defer subscription.Close()
-	return writeChanges(ctx, subscription, output, new(jsonapi.ChangeEncoder).AppendBatch)
 }

@@ -18,9 +18,14 @@ const pipeSize = 1 << 20
 // writeChanges writes a subscription to output as JSON Lines, and returns the error that ends it.
 // It formats one batch while it writes the previous one.
 func writeChanges[C any](
-	ctx context.Context, subscription *logclient.Subscription[C], output io.Writer,
-	appendBatch func([]byte, logclient.ChangeBatch[C]) []byte,
+	ctx context.Context, subscribe func(context.Context, logclient.SubscribeConfig) (*logclient.Subscription[C], error),
+	config logclient.SubscribeConfig, output io.Writer, appendBatch func([]byte, logclient.ChangeBatch[C]) []byte,
 ) error {
+	subscription, err := subscribe(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
 	if file, isFile := output.(*os.File); isFile {
 		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETPIPE_SZ, pipeSize) // It fails if file is not a pipe.
 	}

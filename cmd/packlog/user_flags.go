@@ -49,8 +49,16 @@ func (f *userFlags) addFlags(command *cobra.Command) {
 }
 
 func (f *userFlags) connect(ctx context.Context) (*client.Client, error) {
+	config, err := f.buildClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return client.Connect(ctx, config)
+}
+
+func (f *userFlags) buildClientConfig() (client.Config, error) {
 	if f.timeout <= 0 {
-		return nil, fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
+		return client.Config{}, fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
 	}
 	for index, address := range f.addresses {
 		f.addresses[index] = strings.TrimSpace(address)
@@ -60,15 +68,15 @@ func (f *userFlags) connect(ctx context.Context) (*client.Client, error) {
 	config.Transport = client.TransportTCP
 	if len(f.addresses) > 0 {
 		config.CredentialFile = f.CredentialPath
-		return client.Connect(ctx, config)
+		return config, nil
 	}
 	cluster, credential, err := f.LoadAccess()
 	if err != nil {
-		return nil, err
+		return config, err
 	}
 	config.Addresses, config.ClusterID = cluster.GetClientAddresses(), cluster.ClusterID
 	config.TLSConfig, config.Token = credential.NewTLSConfig(), credential.GetToken()
-	return client.Connect(ctx, config)
+	return config, nil
 }
 
 // userSession is a connected user command.

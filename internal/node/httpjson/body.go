@@ -31,8 +31,13 @@ var bodyDecoders = sync.Pool{New: func() any {
 
 // DecodeBody decodes exactly one JSON value without unknown or repeated fields.
 func DecodeBody(request *http.Request, value any) error {
+	return DecodeJSON(http.MaxBytesReader(nil, request.Body, MaxBodySize), value)
+}
+
+// DecodeJSON is DecodeBody for an input whose size the caller has bounded.
+func DecodeJSON(input io.Reader, value any) error {
 	d := bodyDecoders.Get().(*bodyDecoder)
-	if _, err := d.body.ReadFrom(http.MaxBytesReader(nil, request.Body, MaxBodySize)); err != nil {
+	if _, err := d.body.ReadFrom(input); err != nil {
 		return ConvertDecodeError(err)
 	}
 	body := bytes.TrimRight(d.body.Bytes(), " \t\r\n")

@@ -1,0 +1,49 @@
+// Package eventlogapp is the server side of the event log: its state machine and its HTTP API.
+package eventlogapp
+
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/eventlog"
+	"github.com/palomar-seats/packlog/logclient"
+	"github.com/palomar-seats/packlog/statestore"
+)
+
+const eventCountArrayID = 1
+
+// NewApplication returns the event log.
+func NewApplication() *packlog.Application {
+	return &packlog.Application{
+		Name: eventlog.ApplicationName, NewStateMachine: newStateMachine, NewHTTPHandler: newHTTPHandler,
+	}
+}
+
+// stateMachine numbers the events and never reads them. The default change feed holds each one with its result.
+type stateMachine struct {
+	// eventCount has one element.
+	eventCount *statestore.Array[uint64]
+	// op and nextIndex are the offset of the next event of the current prepare.
+	op        uint64
+	nextIndex uint32
+}
+
+func newStateMachine(store *statestore.Store, _ packlog.Limits) (packlog.StateMachine, error) {
+	return &stateMachine{eventCount: statestore.NewArray[uint64](store, eventCountArrayID, 1)}, nil
+}
+
+func (m *stateMachine) BeginPrepare(prepare packlog.PrepareInfo) { m.op, m.nextIndex = prepare.Op, 0 }
+
+func (m *stateMachine) ApplyBatch(batch packlog.Batch, results []byte) {
+	eventCount := m.eventCount.Mutate(0)
+	for index := range batch.GetEventCount() {
+		result := eventlog.Result{Op: m.op, Index: m.nextIndex, Sequence: *eventCount}
+		eventlog.EncodeResult((*logclient.Result)(packlog.GetResult(results, index)), result)
+		m.nextIndex++
+		*eventCount++
+	}
+}
+
+func (m *stateMachine) GetNextDeadline() (time.Time, bool) { return time.Time{}, false }
+
+func (m *stateMachine) ReloadState() {}

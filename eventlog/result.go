@@ -1,0 +1,41 @@
+package eventlog
+
+import (
+	"encoding/binary"
+
+	"github.com/palomar-seats/packlog/logclient"
+)
+
+// The byte offsets of the little-endian fields of a result. Only the index differs between the results of one op,
+// and the compression of results predicts it at this offset.
+const (
+	indexOffset         = 4
+	opOffset            = 8
+	firstSequenceOffset = 16
+)
+
+// Result is the content of the logclient.Result of an event. Client converts it to a Position.
+type Result struct {
+	// Op and Index are those of the event's offset.
+	Op    uint64
+	Index uint32
+	// Sequence is the number of earlier events in the log.
+	Sequence uint64
+}
+
+// DecodeResult is the inverse of EncodeResult.
+func DecodeResult(encoded *logclient.Result) Result {
+	index := binary.LittleEndian.Uint32(encoded[indexOffset:])
+	return Result{
+		Op:       binary.LittleEndian.Uint64(encoded[opOffset:]),
+		Index:    index,
+		Sequence: binary.LittleEndian.Uint64(encoded[firstSequenceOffset:]) + uint64(index),
+	}
+}
+
+// EncodeResult writes result to encoded, which must be all zero.
+func EncodeResult(encoded *logclient.Result, result Result) {
+	binary.LittleEndian.PutUint32(encoded[indexOffset:], result.Index)
+	binary.LittleEndian.PutUint64(encoded[opOffset:], result.Op)
+	binary.LittleEndian.PutUint64(encoded[firstSequenceOffset:], result.Sequence-uint64(result.Index))
+}
