@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/tools/bench"
@@ -33,6 +35,7 @@ type benchFlags struct {
 	replicaCount          int
 	seed                  uint64
 	gatewayCount          int
+	consumerCount         int
 	configPath            string
 	listenAddress         string
 	jsonPath, htmlPath    string
@@ -55,11 +58,15 @@ func newBenchCommand() *cobra.Command {
 	flags, options := command.Flags(), &f.options
 	flags.SortFlags = false
 	flags.StringVar(&f.workloadPath, "workload", "", "workload `file` (default: an on-sale sized to this machine)")
+	flags.StringVar(&options.Application, "application", "",
+		"`name` of the application: ticketing or eventlog (default: that of --config, or ticketing)")
 	flags.StringVar(&f.profile, "profile", workload.ProfileSingleMachine,
 		"`name` of the profile that selects the workload's numbers")
 	flags.Float64Var(&f.rate, "rate", 0,
 		"requests per second in every phase; with --find-max-rate, the first rate to try")
 	flags.IntVar(&f.clientCount, "clients", 0, "number of clients, each with its own session and connection")
+	flags.IntVar(&f.consumerCount, "consumers", 0,
+		"number of feed consumers (default: the workload's; at least 1 for an event log, except in a search)")
 	flags.DurationVar(&f.duration, "duration", 0, "duration of every phase, or of every step of --find-max-rate")
 	flags.IntVar(&f.replicaCount, "replicas", 0, "number of replicas, 3 to 6")
 	flags.Uint64Var(&f.seed, "seed", 0, "random seed")
@@ -126,7 +133,12 @@ func (f *benchFlags) loadWorkload(command *cobra.Command) (loaded *workload.Work
 		// They are replaced, so the overrides need not fit them.
 		loaded.Faults, loaded.PassCriteria = nil, nil
 	}
+	if f.options.Application == eventlog.ApplicationName && !f.options.FindMaxRate {
+		// Only a consumer checks the content of the events.
+		loaded.Consumers.Count = max(loaded.Consumers.Count, 1)
+	}
 	return loaded, loaded.ApplyOverrides(workload.Overrides{
+		ConsumerCount: getIfChanged(command, "consumers", &f.consumerCount),
 		RequestsPerS:  getIfChanged(command, "rate", &f.rate),
 		PhaseDuration: getIfChanged(command, "duration", &f.duration),
 		ClientCount:   getIfChanged(command, "clients", &f.clientCount),
@@ -137,6 +149,12 @@ func (f *benchFlags) loadWorkload(command *cobra.Command) (loaded *workload.Work
 
 func (f *benchFlags) completeOptions(command *cobra.Command) (err error) {
 	options := &f.options
+	if f.configPath != "" {
+		if options.RunningCluster, err = config.Load(f.configPath); err != nil {
+			return err
+		}
+		options.Application = cmp.Or(options.Application, options.RunningCluster.Application.String())
+	}
 	if options.Workload, err = f.loadWorkload(command); err != nil {
 		return err
 	}
@@ -144,11 +162,6 @@ func (f *benchFlags) completeOptions(command *cobra.Command) (err error) {
 	options.GatewayCount = getIfChanged(command, "gateways", &f.gatewayCount)
 	if !f.isQuiet {
 		options.Progress = command.ErrOrStderr()
-	}
-	if f.configPath != "" {
-		if options.RunningCluster, err = config.Load(f.configPath); err != nil {
-			return err
-		}
 	}
 	// A path that cannot be written is reported now, not after an hour of load.
 	for _, path := range []string{f.jsonPath, f.htmlPath} {

@@ -139,7 +139,10 @@ func initializeClusterIn(
 		arguments = append(arguments, "--gateways", allocateHosts(gatewayCount))
 	}
 	for _, override := range overrides {
-		arguments = append(arguments, "--set", override)
+		if !strings.HasPrefix(override, "--") { // Any other element is a flag of init.
+			arguments = append(arguments, "--set")
+		}
+		arguments = append(arguments, override)
 	}
 	d.runCommand(0, arguments...)
 	d.loadCluster()

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -41,10 +43,17 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 	overrides := []string{
 		// This is what the default selects for separate machines.
 		fmt.Sprint("replica.replication=", config.ReplicationFanOut),
-		fmt.Sprint("limits.max_seat_count=", max(defaults.MaxSeatCount, 2*w.Inventory.GetSeatCount())),
 		fmt.Sprint("limits.max_session_count=", max(defaults.MaxSessionCount, 2*w.Clients.Count)),
 	}
+	var application *packlog.Application
+	if options.isEventLog() {
+		application = eventlogapp.NewApplication()
+	} else {
+		maxSeatCount := max(defaults.MaxSeatCount, 2*w.Inventory.GetSeatCount())
+		overrides = append(overrides, fmt.Sprint("limits.max_seat_count=", maxSeatCount))
+	}
 	local, err := localcluster.Start(ctx, localcluster.Options{
+		Application:  application,
 		ReplicaCount: w.ReplicaCount, GatewayCount: p.gatewayCount, Overrides: append(overrides, options.Overrides...),
 		HasTLS: options.HasTLS, IsNullServer: options.IsNullServer, CPUs: p.nodeCPUs,
 		HasDiskFaults: w.HasAction(workload.ActionPowerLoss), HasSlowDisks: w.HasAction(workload.ActionSlowDisk),

@@ -48,7 +48,10 @@ func (c *coordinator) startConsumers(ctx context.Context, layout venue.Layout) e
 		return err
 	}
 	for _, handle := range c.consumers.workers {
-		assignment := consumer.Assignment{Index: handle.index, AdminAddresses: c.cluster.feedAddresses, Layout: layout}
+		assignment := consumer.Assignment{
+			Index: handle.index, AdminAddresses: c.cluster.feedAddresses, Layout: layout,
+			IsEventLog: c.options.isEventLog(),
+		}
 		if err := handle.conn.Send(control.Message{Consumer: &assignment}); err != nil {
 			return err
 		}

@@ -68,12 +68,15 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 	if options.WorkerListener != nil {
 		defer options.WorkerListener.Close()
 	}
-	if err := options.validate(); err != nil {
+	if err := cmp.Or(options.validateApplication(), options.validate()); err != nil {
 		return nil, err
 	}
 	// The run adjusts its own copy of the workload.
 	options.Transport = cmp.Or(options.Transport, client.TransportAuto)
 	options.Workload = new(*options.Workload)
+	if options.isEventLog() {
+		adaptWorkloadToEventLog(options.Workload)
+	}
 	c := &coordinator{
 		options: &options, workload: options.Workload, samples: measure.NewSamples(),
 		report: &report.Report{Workload: options.Workload.Name, Phases: []report.Phase{},
@@ -177,6 +180,9 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 		Transport: string(options.Transport), Replication: c.cluster.replication,
 		ConsumerCount: options.getConsumerCount(),
 	}
+	if options.isEventLog() {
+		c.report.Setup.IsEventLog, c.report.Setup.SeatCount = true, 0
+	}
 	c.printProgress("Setting up %s: %s", w.Name, c.report.Setup.Describe())
 	layout := venue.NewLayout(w.Inventory, c.cluster.firstShow)
 	if err := c.createVenue(ctx, layout); err != nil {
@@ -224,6 +230,9 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 			shape.SeatsPerSection = int(layout.SeatsPerSection)
 		}
 	}
+	if c.options.isEventLog() {
+		shape.IsEventLog, shape.SeatCount, shape.SeatsPerSection, shape.HasExpiry = true, 1, 0, false
+	}
 	c.pipeline, err = newPipeline(c.options, shape, c.restoreCPUs != nil)
 	if err != nil {
 		return err
@@ -231,6 +240,11 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 	c.workers.sink.Store(&chunkSink{c.pipeline.shape, c.pipeline.addChunk})
 	if err := c.startConsumers(ctx, layout); err != nil {
 		return err
+	}
+	if c.options.isEventLog() {
+		// An event log has no venue, so the coordinator sends no request.
+		c.pipeline.addChunk(&history.Chunk{StreamIndex: uint32(streamIndex), Watermark: history.EndOfStream})
+		return nil
 	}
 	config := client.Config{
 		Addresses: c.cluster.addresses, CredentialFile: c.cluster.credentialPath, RequestTimeout: agreementTimeout,
@@ -250,7 +264,7 @@ func (c *coordinator) connectClients(ctx context.Context, layout venue.Layout) e
 	assignment := generator.Assignment{
 		Seed: c.workload.Seed, Clients: c.workload.Clients, Layout: layout, Addresses: c.cluster.addresses,
 		HasLoopbackSources: c.cluster.local != nil, IsNullServer: c.options.IsNullServer,
-		Transport:     c.options.Transport,
+		Transport: c.options.Transport, IsEventLog: c.options.isEventLog(),
 		FlushInterval: localFlushInterval, CoalescingInterval: generatorCoalescingInterval,
 	}
 	if c.options.WorkerListener != nil {
@@ -274,7 +288,11 @@ func (c *coordinator) getNextStartTime() time.Duration {
 func (c *coordinator) offerLoad(ctx context.Context) error {
 	// The coordinator sends nothing during the load, and must not hold the checker's watermark back.
 	var watermarks periodicTasks
-	watermarks.addTask(ctx, localFlushInterval, func(context.Context) { c.venue.EmitWatermark(eventloop.ReadClock()) })
+	if c.venue != nil {
+		watermarks.addTask(ctx, localFlushInterval, func(context.Context) {
+			c.venue.EmitWatermark(eventloop.ReadClock())
+		})
+	}
 	defer watermarks.stopTasks()
 	if c.options.WorkerListener == nil {
 		// The garbage collector would otherwise wake a thread on every core of the measured machine.
@@ -363,6 +381,10 @@ func (c *coordinator) finishHistory(ctx context.Context) error {
 		return err
 	}
 	c.workers.close()
+	if c.venue == nil {
+		c.printProgress("Comparing the replicas")
+		return errors.Join(c.cluster.undoFaults(), c.waitForConsumers(ctx))
+	}
 	defer c.venue.EmitWatermark(history.EndOfStream)
 	if c.options.IsNullServer {
 		return nil

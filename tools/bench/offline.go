@@ -32,6 +32,9 @@ func CheckHistoryFile(ctx context.Context, path string, seatTimeout time.Duratio
 	for _, chunk := range chunks {
 		streamingChecker.AddChunk(chunk)
 	}
+	if shape.IsEventLog { // It has no seats to search.
+		return HistoryVerdict{Checks: streamingChecker.GetResult()}, nil
+	}
 	linearizability, err := checker.CheckLinearizability(ctx, shape, chunks, seatTimeout)
 	return HistoryVerdict{streamingChecker.GetResult(), linearizability}, err
 }

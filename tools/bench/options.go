@@ -30,6 +30,8 @@ const MaxWorkerCount = 16_384
 // Options describes one run. Only Workload is required.
 type Options struct {
 	Workload *workload.Workload
+	// Application is "eventlog", "ticketing", or empty for the latter.
+	Application string
 	// FindMaxRate replaces the phases, faults and criteria with a search for the highest rate.
 	FindMaxRate bool
 	// SearchStepDuration is the measured time of each step of the search; 0 selects a default.

@@ -167,7 +167,7 @@ func (run *workloadRun) summarizeScope(s scope, target int) measure.Summary {
 func (c *coordinator) summarizeWindow(window *measure.Window, target int) measure.Summary {
 	summary := c.pipeline.aggregator.CloseWindow(window)
 	c.samples.AddMetrics(summary, target)
-	if c.options.IsNullServer {
+	if c.options.IsNullServer || c.options.isEventLog() {
 		delete(summary.Metrics, workload.MetricHoldSuccessFraction)
 	}
 	return summary

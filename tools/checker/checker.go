@@ -139,6 +139,10 @@ func (checker *Checker) addRequest(request *history.Request, events []history.Ev
 	case history.OutcomeUnknown:
 		checker.result.UnknownOutcomeCount++
 		checker.unexplainedEventBudget += uint64(len(events))
+		if checker.shape.IsEventLog {
+			checker.feed.addUnknownAppend(events)
+			return
+		}
 		checker.seats.addUnknownWrite(request, request.Sent-clockError, events)
 		checker.feed.addUnknownWrite(request, events)
 	case history.OutcomeNotApplied:
@@ -198,6 +202,9 @@ func (checker *Checker) replayBatch(keys []uint64) {
 		prefetch.LoadSlice(batch[index].events)
 	}
 	for index := range batch {
+		if checker.shape.IsEventLog {
+			break
+		}
 		// The seats of a request are one range, or the ranges of a few holds.
 		events := batch[index].events
 		prefetch.LoadValue(&checker.seats.values[events[0].Seat])
@@ -221,6 +228,10 @@ func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
 				describeRequest(request), *lastOrdinal)
 		}
 		*lastOrdinal = request.Ordinal
+	}
+	if checker.shape.IsEventLog {
+		checker.replayAppend(acknowledged)
+		return
 	}
 	if checker.shape.HasExpiry {
 		checker.seats.observeTime(acknowledged)

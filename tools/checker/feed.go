@@ -17,6 +17,9 @@ type change struct {
 }
 
 func (c change) String() string {
+	if c.operation == history.OperationAppend {
+		return fmt.Sprintf("the event with content hash %08x and position hash %08x", c.owner, c.seat)
+	}
 	return fmt.Sprintf("%v of seat %d by %08x", c.operation, c.seat, c.owner)
 }
 
@@ -39,6 +42,8 @@ type consumerState struct {
 	optional map[change]bool
 	// unknownSearches holds the owners of the best available holds with unknown outcome.
 	unknownSearches map[uint32]bool
+	// unknownAppendCounts counts, by content hash, the events with unknown outcome that have not arrived.
+	unknownAppendCounts map[uint32]int
 	// lastChanges has the seats whose last change is a hold or an expiry, if Shape.HasExpiry is set.
 	lastChanges map[uint32]receivedChange
 	// hasFailed ends the comparison, because all later changes would be out of step.
@@ -59,6 +64,7 @@ func (checker *Checker) ExpectConsumers(consumerCount int, reportLags func([]his
 	for range consumerCount {
 		checker.feed.consumers = append(checker.feed.consumers, consumerState{
 			optional: map[change]bool{}, unknownSearches: map[uint32]bool{}, lastChanges: map[uint32]receivedChange{},
+			unknownAppendCounts: map[uint32]int{},
 		})
 	}
 }
@@ -143,6 +149,9 @@ func (feed *feedChecker) addUnknownWrite(request *history.Request, events []hist
 }
 
 func (consumer *consumerState) takeOptional(received change) (isOptional bool) {
+	if received.operation == history.OperationAppend {
+		return consumer.takeUnknownAppend(received.owner)
+	}
 	isOptional = consumer.optional[received]
 	delete(consumer.optional, received)
 	return isOptional || received.operation == reservation.OperationHold && consumer.unknownSearches[received.owner]

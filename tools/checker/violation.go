@@ -99,6 +99,10 @@ func describeRequest(request *history.Request) string {
 	case history.ClientFinalRead:
 		sender = "final read"
 	}
+	operation := request.Operation.String()
+	if request.Operation == history.OperationAppend {
+		operation = "append"
+	}
 	return fmt.Sprintf("%s (%v, position %d, sent at %v, completed at %v)",
-		sender, request.Operation, request.Position, request.Sent, request.Completed)
+		sender, operation, request.Position, request.Sent, request.Completed)
 }

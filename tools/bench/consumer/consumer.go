@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
+	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/bench/venue"
 	"github.com/palomar-seats/packlog/tools/checker/history"
@@ -27,14 +29,7 @@ type Assignment struct {
 	Index          int          `json:"index"`
 	AdminAddresses []string     `json:"admin_addresses"`
 	Layout         venue.Layout `json:"layout"`
-}
-
-// Subscribe starts a subscription to the changes that are committed from now on.
-func Subscribe(ctx context.Context, assignment *Assignment, credentialPath string) (*client.Subscription, error) {
-	return client.Subscribe(ctx, client.SubscribeConfig{
-		AdminAddresses: assignment.AdminAddresses, CredentialFile: credentialPath,
-		Start: client.StartLatest, Timeout: outageTimeout,
-	})
+	IsEventLog     bool         `json:"is_event_log"`
 }
 
 // ReadSnapshot reads one whole snapshot, and returns its number of changes.
@@ -56,20 +51,48 @@ func ReadSnapshot(ctx context.Context, adminAddresses []string, credentialPath s
 	}
 }
 
-// RecordChanges emits the changes of the venue's seats, as checker.Checker.AddConsumerChunk expects
-// them, until the subscription fails. clockOffset converts transport.ReadClock to the coordinator's time.
-func RecordChanges(ctx context.Context, subscription *client.Subscription, assignment *Assignment,
-	clockOffset time.Duration, emit func(*history.Chunk),
+// Consumer reads the changes that are committed after its start.
+type Consumer struct {
+	Assignment     *Assignment
+	CredentialPath string
+	// ClockOffset converts eventloop.ReadClock to the coordinator's time.
+	ClockOffset time.Duration
+	// OnSubscribed is called once, before Emit gets the chunks for checker.Checker.AddConsumerChunk.
+	OnSubscribed func()
+	Emit         func(*history.Chunk)
+}
+
+// RecordChanges emits the events of an event log, or the changes of the venue's seats, until the subscription fails.
+func (c *Consumer) RecordChanges(ctx context.Context) error {
+	if c.Assignment.IsEventLog {
+		return recordChanges(ctx, c, eventlog.Subscribe, appendEntries)
+	}
+	return recordChanges(ctx, c, client.Subscribe, c.appendChanges)
+}
+
+func recordChanges[C any](
+	ctx context.Context, c *Consumer,
+	subscribe func(context.Context, logclient.SubscribeConfig) (*logclient.Subscription[C], error),
+	appendChanges func(chunk *history.Chunk, changes []C, arrival time.Duration),
 ) error {
+	subscription, err := subscribe(ctx, logclient.SubscribeConfig{
+		AdminAddresses: c.Assignment.AdminAddresses, CredentialFile: c.CredentialPath,
+		Start: logclient.StartLatest, Timeout: outageTimeout,
+	})
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	c.OnSubscribed()
 	for {
-		chunk := &history.Chunk{StreamIndex: uint32(assignment.Index),
+		chunk := &history.Chunk{StreamIndex: uint32(c.Assignment.Index),
 			Events: make([]history.Event, 0, chunkEventCount)}
 		flushContext, cancel := context.WithTimeout(ctx, flushInterval)
 		var err error
 		for err == nil && len(chunk.Events) < chunkEventCount/2 {
-			var batch client.ChangeBatch
+			var batch logclient.ChangeBatch[C]
 			batch, err = subscription.Receive(flushContext)
-			appendChanges(chunk, &assignment.Layout, batch.Changes, eventloop.ReadClock()+clockOffset)
+			appendChanges(chunk, batch.Changes, eventloop.ReadClock()+c.ClockOffset)
 			subscription.Release(batch)
 		}
 		isFlushDue := flushContext.Err() != nil && ctx.Err() == nil
@@ -78,12 +101,13 @@ func RecordChanges(ctx context.Context, subscription *client.Subscription, assig
 			return fmt.Errorf("read the change feed: %w", err)
 		}
 		if len(chunk.Events) > 0 {
-			emit(chunk)
+			c.Emit(chunk)
 		}
 	}
 }
 
-func appendChanges(chunk *history.Chunk, layout *venue.Layout, changes []client.Change, arrival time.Duration) {
+func (c *Consumer) appendChanges(chunk *history.Chunk, changes []client.Change, arrival time.Duration) {
+	layout := &c.Assignment.Layout
 	var record *history.Request
 	for index := range changes {
 		event := &changes[index].Event

@@ -32,6 +32,8 @@ type Assignment struct {
 	Transport clientcore.Transport `json:"transport"`
 	// IsNullServer means that results are meaningless. Every valid hold then counts as successful.
 	IsNullServer bool `json:"is_null_server"`
+	// IsEventLog makes every request an append.
+	IsEventLog bool `json:"is_event_log"`
 
 	FirstStream      int `json:"first_stream"`
 	StreamCount      int `json:"stream_count"`

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/platform/sliceview"
+	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/checker/history"
 )
@@ -86,7 +88,7 @@ func (s *stream) recordIncident(c *client, kind history.IncidentKind, localTime 
 		history.Incident{Time: localTime + s.environment.ClockOffset, Client: c.index, Kind: kind})
 }
 
-// recordRequest returns the records of the request's events. They are valid until the next record.
+// recordRequest returns the records of a ticket request's events. They are valid until the next record.
 func (s *stream) recordRequest(r *request, outcome history.Outcome, results []reservation.Result) []history.Event {
 	s.emitChunkIfFull()
 	s.markRecorded(r.client, r.scheduled)
@@ -94,6 +96,11 @@ func (s *stream) recordRequest(r *request, outcome history.Outcome, results []re
 	record := history.Request{
 		Scheduled: r.scheduled + offset, Sent: r.sent + offset, Completed: s.now + offset,
 		Client: r.client.index, Ordinal: r.ordinal, LagMicroseconds: r.lagMicroseconds, Outcome: outcome,
+	}
+	if s.assignment.IsEventLog {
+		events := sliceview.Convert[logclient.Event](r.events)
+		recordAppend(&s.recorder.chunk.Chunk, record, events, sliceview.Convert[logclient.Result](results))
+		return nil
 	}
 	return s.assignment.Layout.RecordRequest(&s.recorder.chunk.Chunk, record, r.events, results, r.invalidMask)
 }

@@ -82,6 +82,9 @@ func (c *client) drawRequest() *request {
 	s := c.stream
 	traffic, random := s.run.traffic, &s.random
 	eventCount := int(traffic.eventCounts.drawIndex(random))
+	if s.assignment.IsEventLog {
+		return c.buildAppendRequest(eventCount)
+	}
 	operation := operationsByIndex[traffic.operations.drawIndex(random)]
 
 	invalidFraction := traffic.InvalidEventFraction

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -166,6 +167,9 @@ func (s *stream) configureGroup(g *group, description workload.Group) (err error
 		Transport:      s.assignment.Transport,
 		Token:          []byte(s.environment.Token),
 		RetryTimeout:   workload.ConvertMilliseconds(s.assignment.Clients.RetryTimeoutMs),
+	}
+	if s.assignment.IsEventLog {
+		config.Application = eventlog.ApplicationName
 	}
 	if !g.isNormal {
 		// Such a client delays its own frames, and must not mistake that for a dead gateway.

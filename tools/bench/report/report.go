@@ -66,6 +66,7 @@ type Setup struct {
 	ThreadCount  int    `json:"generator_thread_count"`
 	CPUCount     int    `json:"cpu_count"`
 	IsNullServer bool   `json:"null_server"`
+	IsEventLog   bool   `json:"event_log,omitzero"`
 	HasTLS       bool   `json:"tls"`
 	Transport    string `json:"transport"`
 	// FallbackCount says how often a client of transport auto has moved from UDP to TCP.
@@ -145,10 +146,14 @@ func (report *Report) SetChecks(result *checker.Result, skipReasons map[checker.
 	report.CheckDetails, report.ViolationCount, report.Checks = *result, result.GetViolationCount(), nil
 	for index, violationCount := range result.ViolationCounts {
 		number := checker.Check(index + 1)
-		if number == checker.CheckFeed && report.Setup.ConsumerCount == 0 {
+		description := number.GetDescription()
+		if report.Setup.IsEventLog {
+			description = number.GetEventLogDescription()
+		}
+		if description == "" || number == checker.CheckFeed && report.Setup.ConsumerCount == 0 {
 			continue
 		}
-		check := Check{Number: int(number), Description: number.GetDescription(), ViolationCount: violationCount,
+		check := Check{Number: int(number), Description: description, ViolationCount: violationCount,
 			Status: StatusPass}
 		if violationCount > 0 {
 			check.Status = StatusFail

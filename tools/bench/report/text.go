@@ -254,10 +254,14 @@ func (setup Setup) Describe() string {
 	if setup.ConsumerCount > 0 {
 		servers += formatQuantity(setup.ConsumerCount, "consumer") + ", "
 	}
-	return fmt.Sprintf("%s%s, %s clients on %s in %s, %s seats, seed %d, %s", servers,
+	application := formatCount(setup.SeatCount) + " seats"
+	if setup.IsEventLog {
+		application = "event log"
+	}
+	return fmt.Sprintf("%s%s, %s clients on %s in %s, %s, seed %d, %s", servers,
 		formatQuantity(setup.GatewayCount, "gateway"), formatCount(setup.ClientCount),
 		formatQuantity(setup.ThreadCount, "thread"),
-		formatQuantity(setup.WorkerCount, "worker"), formatCount(setup.SeatCount), setup.Seed,
+		formatQuantity(setup.WorkerCount, "worker"), application, setup.Seed,
 		formatQuantity(setup.CPUCount, "core"))
 }
 

@@ -343,13 +343,14 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 }
 
 func (w *worker) runConsumer(ctx context.Context, assignment *consumer.Assignment) error {
-	subscription, err := consumer.Subscribe(ctx, assignment, w.options.CredentialPath)
-	if err != nil {
-		return err
+	c := consumer.Consumer{
+		Assignment: assignment, CredentialPath: w.options.CredentialPath, ClockOffset: w.estimator.offset,
+		OnSubscribed: func() {
+			w.enqueueMessage(ctx, outgoingMessage{Message: control.Message{Usage: w.sampleUsage(), Done: true}})
+		},
+		Emit: func(chunk *history.Chunk) {
+			w.enqueueMessage(ctx, outgoingMessage{Message: control.Message{Chunk: chunk}})
+		},
 	}
-	defer subscription.Close()
-	w.enqueueMessage(ctx, outgoingMessage{Message: control.Message{Usage: w.sampleUsage(), Done: true}})
-	return consumer.RecordChanges(ctx, subscription, assignment, w.estimator.offset, func(chunk *history.Chunk) {
-		w.enqueueMessage(ctx, outgoingMessage{Message: control.Message{Chunk: chunk}})
-	})
+	return c.RecordChanges(ctx)
 }

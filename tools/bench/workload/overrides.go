@@ -13,6 +13,7 @@ type Overrides struct {
 	PhaseDuration *time.Duration
 	ClientCount   *int
 	ReplicaCount  *int
+	ConsumerCount *int
 	Seed          *uint64
 }
 
@@ -26,6 +27,7 @@ func (workload *Workload) ApplyOverrides(overrides Overrides) error {
 	}
 	assignIfSet(&workload.Clients.Count, overrides.ClientCount)
 	assignIfSet(&workload.ReplicaCount, overrides.ReplicaCount)
+	assignIfSet(&workload.Consumers.Count, overrides.ConsumerCount)
 	assignIfSet(&workload.Seed, overrides.Seed)
 	if err := workload.Validate(); err != nil {
 		return fmt.Errorf("with the command-line overrides, %w", err)

@@ -31,6 +31,8 @@ type Shape struct {
 	// SeatsPerSection is set if the history may have best available holds, and HasExpiry if holds may expire.
 	SeatsPerSection int  `json:"seats_per_section,omitzero"`
 	HasExpiry       bool `json:"has_expiry,omitzero"`
+	// IsEventLog says that every request has OperationAppend.
+	IsEventLog bool `json:"is_event_log,omitzero"`
 }
 
 // Validate returns an error if a count is outside its limits.
@@ -122,6 +124,9 @@ func (chunk *Chunk) validate(shape Shape) error {
 		if request.Quantity != 0 {
 			isKnownOperation = request.Operation == reservation.OperationHoldBestAvailable && shape.SeatsPerSection != 0
 		}
+		if shape.IsEventLog {
+			isKnownOperation = request.Operation == OperationAppend && request.Quantity == 0
+		}
 		isKnownClient := int(request.Client) < shape.ClientCount || request.Client >= ClientFinalRead
 		if !isKnownOperation || !isKnownClient || request.EventCount < 1 || request.EventCount > MaxEventCount ||
 			request.Outcome < OutcomeAcknowledged || request.Outcome > OutcomeInvalidReply {
@@ -133,7 +138,7 @@ func (chunk *Chunk) validate(shape Shape) error {
 		return fmt.Errorf("the requests have %d events, the chunk has %d", eventCount, len(chunk.Events))
 	}
 	for index := range chunk.Events {
-		if seat := chunk.Events[index].Seat; int(seat) >= shape.SeatCount {
+		if seat := chunk.Events[index].Seat; int(seat) >= shape.SeatCount && !shape.IsEventLog {
 			return fmt.Errorf("event %d names seat %d of %d", index, seat, shape.SeatCount)
 		}
 	}
