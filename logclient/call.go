@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// EventSize and ResultSize are in bytes.
-	EventSize, ResultSize = 128, 32
+	// EventSize is the size of an Event in bytes.
+	EventSize = 128
+	// ResultSize is the size of a Result in bytes.
+	ResultSize = 32
 	// MaxEventCount is the largest number of events in one request.
 	MaxEventCount = 64
 )

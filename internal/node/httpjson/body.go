@@ -109,6 +109,7 @@ func unescapeName(quoted []byte) []byte {
 	return []byte(name)
 }
 
+// ConvertDecodeError returns the response for a failure to read or decode a body.
 func ConvertDecodeError(err error) error {
 	if sizeError, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return NewError(http.StatusRequestEntityTooLarge, "body_too_large", "body exceeds %d bytes", sizeError.Limit)
