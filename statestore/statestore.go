@@ -24,9 +24,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
-// The log's session tables have the array IDs in this range.
-const firstReservedID, lastReservedID = 100, 129
-
 // Store is the set of arrays of one state machine. The log creates it and passes it to
 // packlog.Application.NewStateMachine.
 type Store arraystore.Store
@@ -52,9 +49,9 @@ type Array[T any] struct{ array *arraystore.Array[T] }
 // unique in the store and not from 100 to 129. A violation panics. Checkpoints hold the bytes of the elements
 // under id, so a later build may add arrays, but must keep the id, T and length of the existing ones.
 func NewArray[T any](store *Store, id uint32, length int) *Array[T] {
-	if id >= firstReservedID && id <= lastReservedID {
+	if id >= arraystore.FirstReservedID && id <= arraystore.LastReservedID {
 		panic(fmt.Sprintf("statestore: array ID %d is reserved, like all from %d to %d",
-			id, firstReservedID, lastReservedID))
+			id, arraystore.FirstReservedID, arraystore.LastReservedID))
 	}
 	return &Array[T]{arraystore.NewArray[T]((*arraystore.Store)(store), id, length)}
 }

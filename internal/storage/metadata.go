@@ -73,7 +73,7 @@ func checkIdentity(actual, expected Identity) error {
 			ErrIncompatible, actual.ReplicaCount, expected.ReplicaCount)
 	case actual.ConfigurationHash != expected.ConfigurationHash:
 		return fmt.Errorf("%w: it was written with other cluster limits (configuration hash %016x, now %016x); "+
-			"restore the original limits",
+			"restore the original limits and application",
 			ErrIncompatible, actual.ConfigurationHash, expected.ConfigurationHash)
 	}
 	return nil

@@ -26,6 +26,8 @@ type protocolMonitor struct {
 	// loggedSupersededCount is the last vsr.Statistics.SupersededCount that reportLostVerification has seen.
 	loggedSupersededCount uint64
 	hasStateHashMismatch  bool
+	// matchingOps has, by peer, the last checkpoint with an equal state hash before any mismatch.
+	matchingOps [wire.MaxReplicaCount]uint64
 }
 
 // logCommitConflicts names each peer whose committed log conflicts with that of this replica, once.
@@ -79,6 +81,9 @@ func (m *protocolMonitor) compareStateHashes(own wire.CheckpointSummary) {
 	for index := range m.replicaCount {
 		state, _ := m.protocol.GetPeerState(index)
 		other := state.Checkpoint
+		if other.Op == own.Op && other.StateHash == own.StateHash && !m.hasStateHashMismatch {
+			m.matchingOps[index] = own.Op
+		}
 		if own.Op == 0 || other.Op != own.Op || other.StateHash == own.StateHash {
 			continue
 		}
@@ -94,3 +99,6 @@ func (m *protocolMonitor) compareStateHashes(own wire.CheckpointSummary) {
 		otherHashes = append(otherHashes, other.StateHash)
 	}
 }
+
+// GetMatchingOps returns, by peer, the last op at which this process has seen that their state hashes are equal.
+func (r *Replica) GetMatchingOps() [wire.MaxReplicaCount]uint64 { return r.monitor.matchingOps }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 // machine is a state machine with its optional interfaces. Each but classifier is nil if it is not implemented.
@@ -73,5 +74,17 @@ func (m *machine) getDeadlineNanoseconds() int64 {
 func (m *machine) annotatePanic(op uint64) {
 	if cause := recover(); cause != nil {
 		panic(fmt.Errorf("state machine %T panicked at op %d: %v", m.StateMachine, op, cause))
+	}
+}
+
+// DescribeArray names an array of store for the author of a state machine. All session tables have one name.
+func DescribeArray(store *arraystore.Store, id uint32) string {
+	switch {
+	case id == ResultsDigestArrayID:
+		return "the results"
+	case id >= arraystore.FirstReservedID && id <= arraystore.LastReservedID:
+		return "the sessions with their cached results"
+	default:
+		return store.DescribeArray(id)
 	}
 }

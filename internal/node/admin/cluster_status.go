@@ -37,9 +37,10 @@ const (
 
 // ClusterStatus combines the answers of all nodes.
 type ClusterStatus struct {
-	ClusterID wire.ClusterID `json:"cluster_id"`
-	Time      time.Time      `json:"time"`
-	Health    Health         `json:"health"`
+	ClusterID   wire.ClusterID `json:"cluster_id"`
+	Application string         `json:"application"`
+	Time        time.Time      `json:"time"`
+	Health      Health         `json:"health"`
 	// Primary is nil if no primary has a majority. View, CommitOp and
 	// SessionCount then come from the replica with the highest commit op.
 	Primary      *config.NodeID `json:"primary"`
@@ -133,7 +134,8 @@ func (c *Client) fetchClusterStatus(ctx context.Context) *ClusterStatus {
 	group.Wait()
 	replicaCount := len(c.cluster.Replicas)
 	status := &ClusterStatus{ClusterID: c.cluster.ClusterID, Time: time.Now(), Replicas: reports[:replicaCount],
-		Gateways: reports[replicaCount:]}
+		Application: c.cluster.Application.String(),
+		Gateways:    reports[replicaCount:]}
 	status.localRegistry = c.credential.GetRegistryVersion()
 	status.evaluate()
 	return status
@@ -268,6 +270,12 @@ func (s *ClusterStatus) explainUnavailability() string {
 }
 
 func (s *ClusterStatus) compareStateHashes(statuses []*replica.Status) {
+	for _, report := range s.Replicas {
+		if report.Status != nil && report.Status.Divergence != "" {
+			s.addProblem("%s", report.Status.Divergence)
+			break
+		}
+	}
 	for index, status := range statuses {
 		if status == nil {
 			continue

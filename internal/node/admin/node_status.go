@@ -31,6 +31,8 @@ type NodeStatus struct {
 	Registry *credentials.RegistryVersion `json:"registry,omitempty"`
 	// ReloadError is the current failure to load the cluster file or the credentials again.
 	ReloadError string `json:"reload_error,omitempty"`
+	// Divergence names the ops and the arrays in which this replica's state has come to differ from a peer's.
+	Divergence string `json:"divergence,omitempty"`
 	// PendingChanges has the changed keys of the cluster file that need a restart of this node.
 	PendingChanges []string `json:"pending_changes,omitempty"`
 	// IsStopping is true during a graceful shutdown.

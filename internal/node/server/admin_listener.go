@@ -73,6 +73,7 @@ func (p *process) addAdminRoutes() {
 	handler := admin.NewHandler(options)
 	if p.replica != nil {
 		addHistoryRoutes(handler, p.replica)
+		handler.AddRoute("GET "+arrayHashesPath, credentials.Role.CanMonitor, p.replica.serveArrayHashes)
 	}
 	if p.replica != nil && p.Application.AnswerQuery != nil {
 		handler.AddRoute("GET "+stateReadPath, credentials.Role.CanReadLog, p.serveStateRead)
@@ -104,6 +105,9 @@ func (p *process) getStatus() *admin.NodeStatus {
 	if p.credentials != nil {
 		status.CertificateExpiry = p.credentials.GetCertificateExpiry()
 		status.Registry = new(p.credentials.GetRegistryVersion())
+	}
+	if divergence := p.divergence.Load(); divergence != nil {
+		status.Divergence = *divergence
 	}
 	if reloadError := p.reloadError.Load(); reloadError != nil {
 		status.ReloadError = *reloadError

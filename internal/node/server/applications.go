@@ -2,9 +2,13 @@ package server
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // FindApplication returns the application with a name.
@@ -25,4 +29,29 @@ func ListApplicationNames(applications []*packlog.Application) string {
 		names = append(names, application.Name)
 	}
 	return strings.Join(names, " or ")
+}
+
+// A data directory of another application than wire.DefaultApplication has its name in a file. That serves people
+// and error messages; storage.Identity refuses a wrong application without it.
+func (p *process) getApplicationFilePath() string {
+	return filepath.Join(p.Cluster.GetDataDirectory(p.Index), "application")
+}
+
+func (p *process) checkApplicationFile() error {
+	content, _ := os.ReadFile(p.getApplicationFilePath()) // It is optional.
+	if name := strings.TrimSpace(string(content)); name != "" && name != p.Application.Name {
+		return fmt.Errorf("data directory %s is of application %.32q, but the cluster file is for %q",
+			p.Cluster.GetDataDirectory(p.Index), name, p.Application.Name)
+	}
+	return nil
+}
+
+func (p *process) writeApplicationFile() {
+	path := p.getApplicationFilePath()
+	if _, err := os.Stat(path); err == nil || p.Application.Name == wire.DefaultApplication {
+		return
+	}
+	if err := config.WriteFileAtomically(path, []byte(p.Application.Name+"\n"), 0o600); err != nil {
+		p.Logger.Warn("the data directory does not name its application yet", "error", err)
+	}
 }

@@ -97,6 +97,8 @@ type process struct {
 	measureDisk func() admin.DiskUsage
 	// reloadError joins the current errors of the reloaders.
 	reloadError atomic.Pointer[string]
+	// divergence is nil until monitorDeterminism has found one.
+	divergence atomic.Pointer[string]
 	// failures receives the result of each part that has stopped.
 	failures chan error
 	// stopping is the Done channel of the process's context.
@@ -237,7 +239,7 @@ func (p *process) waitForStop() error {
 		case <-p.stopping:
 			return nil
 		case err := <-p.failures:
-			return fmt.Errorf("%s failed: %w", p.id, err)
+			return fmt.Errorf("%s failed: %w", p.id, p.explainFailure(err))
 		case <-ticks:
 			var reloadErrors []string
 			for _, r := range reloaders {

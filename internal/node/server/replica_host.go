@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	cryptorand "crypto/rand"
+	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -165,7 +166,11 @@ func getReplicaLimits(cluster *config.Cluster, application *packlog.Application)
 // run returns nil after loop.Stop, and otherwise the failure of the core.
 func (h *replicaHost) run() error {
 	defer h.close()
-	return cmp.Or(h.loop.Run(), h.core.GetFailure())
+	err := cmp.Or(h.loop.Run(), h.core.GetFailure())
+	if errors.Is(err, replica.ErrDiverged) {
+		return &divergenceError{err, h.computeArrayHashes()}
+	}
+	return err
 }
 
 func (h *replicaHost) close() {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 			return fmt.Errorf("data_directory: %w", err)
 		}
 	}
-	if err := p.checkDataDirectoryIsDurable(); err != nil {
+	if err := cmp.Or(p.checkApplicationFile(), p.checkDataDirectoryIsDurable()); err != nil {
 		return err
 	}
 	if directory := p.Cluster.GetArchiveDirectory(p.Index); directory != "" {
@@ -77,6 +78,8 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 		return err
 	}
 	p.superviseNode(p.replica)
+	p.writeApplicationFile()
+	p.startDeterminismMonitor()
 	p.measureDisk = admin.NewDiskMeter(p.Cluster.GetDataDirectory(p.Index))
 	return nil
 }

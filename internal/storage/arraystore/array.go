@@ -8,6 +8,12 @@ import (
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 )
 
+// The log's own tables have the array IDs in this range, and the state machine the others.
+const (
+	FirstReservedID = 100
+	LastReservedID  = 129
+)
+
 // Array is a fixed-capacity array of a Store. Its elements start as zero and use
 // memory only where they were touched. An index out of range panics.
 type Array[T any] struct {

@@ -187,6 +187,7 @@ async function refreshCluster() {
   const cluster = await fetchJSON("v1/cluster").finally(() => clearTimeout(timer));
   lastStatusTime = new Date();
   renderHealth(cluster.health, [...cluster.problems, ...(cluster.notices ?? [])], false);
+  getElement("show-card").hidden = (cluster.application ?? "ticketing") !== "ticketing";
   updateElement("cluster-id", `cluster ${cluster.cluster_id}`);
   updateElement("summary", [
     cluster.primary ? `primary ${cluster.primary}` : "no primary",
@@ -227,6 +228,7 @@ function createConsumerBar({ name, lag_seconds, retention_used_percent: percent 
 }
 
 async function refreshShow() {
+  if (getElement("show-card").hidden) return;
   if (!getElement("show").checkValidity()) throw new Error("Enter a show ID from 0 to 4,294,967,295.");
   const show = await fetchJSON(`v1/shows/${Number(getElement("show").value)}/sections`);
   renderedShow = String(show.show);

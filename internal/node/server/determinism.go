@@ -1,0 +1,176 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// Replicas compare their state hashes at each checkpoint. This file makes that happen soon for an application with
+// little traffic, and names the arrays that differ. See journal/432-determinism-errors.md.
+const (
+	arrayHashesPath    = "/v1/array-hashes"
+	arrayHashesTimeout = time.Second
+
+	determinismPollInterval = 500 * time.Millisecond
+	// The time between two requested checkpoints doubles from determinismPollInterval to maxComparisonInterval.
+	maxComparisonInterval = 5 * time.Minute
+	// Above maxComparisonEventCount events per poll, only the regular checkpoints are compared.
+	maxComparisonEventCount = 5000
+)
+
+// arrayHashes describes the latest checkpoint of a replica.
+type arrayHashes struct {
+	Op uint64 `json:"op"`
+	// Hashes has an entry for each part of the state that is not all zero, by executor.DescribeArray.
+	Hashes map[string]uint64 `json:"hashes"`
+
+	matchingOps [wire.MaxReplicaCount]uint64
+}
+
+// computeArrayHashes runs on the replica's thread.
+func (h *replicaHost) computeArrayHashes() arrayHashes {
+	result := arrayHashes{Hashes: map[string]uint64{}, matchingOps: h.core.GetMatchingOps()}
+	manifest := h.storage.Checkpoints.GetLatest()
+	if manifest == nil {
+		return result
+	}
+	hashesByID := map[uint32]uint64{}
+	for _, chunk := range manifest.Chunks {
+		hashesByID[uint32(chunk.ID>>32)] += xxh3.HashSeed(chunk.Checksum[:], chunk.ID)
+	}
+	for id, hash := range hashesByID {
+		result.Hashes[executor.DescribeArray(h.store, id)] += hash
+	}
+	result.Op = manifest.Head.Op
+	return result
+}
+
+// listDifferences returns the sorted keys whose hashes differ.
+func (a *arrayHashes) listDifferences(other *arrayHashes) []string {
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(a.Hashes)), maps.Keys(other.Hashes))
+	slices.Sort(keys)
+	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return a.Hashes[key] == other.Hashes[key] })
+}
+
+func (n *ReplicaNode) getArrayHashes() (hashes arrayHashes, err error) {
+	host, err := n.getHost()
+	if err == nil {
+		err = host.callCore(func(*replica.Replica) { hashes = host.computeArrayHashes() })
+	}
+	return hashes, err
+}
+
+func (n *ReplicaNode) serveArrayHashes(writer http.ResponseWriter, _ *http.Request) {
+	hashes, err := n.getArrayHashes()
+	httpjson.WriteResponse(writer, hashes, err)
+}
+
+// divergenceError is a replica.ErrDiverged with the hashes that the closed replica had.
+type divergenceError struct {
+	error
+	hashes arrayHashes
+}
+
+func (e *divergenceError) Unwrap() error { return e.error }
+
+// explainFailure adds the arrays that differ to the failure of a replica that its peers have outvoted.
+func (p *process) explainFailure(err error) error {
+	if failure, hasDiverged := errors.AsType[*divergenceError](err); hasDiverged {
+		if text := p.describeDivergence(context.Background(), &failure.hashes); text != "" {
+			return fmt.Errorf("%w. %s", err, text)
+		}
+	}
+	return err
+}
+
+// describeDivergence returns "" unless a peer has a checkpoint at own.Op that differs.
+func (p *process) describeDivergence(ctx context.Context, own *arrayHashes) string {
+	for index := range p.Cluster.Replicas {
+		other, err := p.fetchArrayHashes(ctx, index)
+		differences := own.listDifferences(&other)
+		if err != nil || other.Op != own.Op || len(differences) == 0 {
+			continue
+		}
+		return fmt.Sprintf("Application %q is not deterministic, or memory is damaged: between op %d and op %d, "+
+			"%s and %s came to differ in %s.", p.Application.Name, own.matchingOps[index]+1, own.Op,
+			p.id, config.NewReplicaID(index), strings.Join(differences, ", "))
+	}
+	return ""
+}
+
+func (p *process) fetchArrayHashes(ctx context.Context, replicaIndex int) (hashes arrayHashes, err error) {
+	err = p.replicaReader.callReplica(ctx, replicaIndex, arrayHashesPath, nil, arrayHashesTimeout, &hashes)
+	return hashes, err
+}
+
+// comparisonSchedule selects the polls at which the primary requests a checkpoint.
+type comparisonSchedule struct {
+	polledEventCount, comparedEventCount uint64
+	interval                             time.Duration
+	earliestTime                         time.Time
+}
+
+// recordPoll reports whether a comparison is due. eventCount is the number of executed events.
+func (s *comparisonSchedule) recordPoll(now time.Time, eventCount uint64) (isDue bool) {
+	isBusy := eventCount-s.polledEventCount > maxComparisonEventCount
+	s.polledEventCount = eventCount
+	if isBusy {
+		s.earliestTime = now.Add(maxComparisonInterval) // A stall under load must not start a checkpoint.
+	}
+	if eventCount == s.comparedEventCount || now.Before(s.earliestTime) {
+		return false
+	}
+	s.interval = min(max(2*s.interval, determinismPollInterval), maxComparisonInterval)
+	s.comparedEventCount, s.earliestTime = eventCount, now.Add(s.interval)
+	return true
+}
+
+// startDeterminismMonitor runs monitorDeterminism until the process closes.
+func (p *process) startDeterminismMonitor() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var monitor sync.WaitGroup
+	monitor.Go(func() { p.monitorDeterminism(ctx) })
+	p.closers = append(p.closers, monitor.Wait, cancel)
+}
+
+// monitorDeterminism returns when it has stored and logged p.divergence, or when ctx ends.
+func (p *process) monitorDeterminism(ctx context.Context) {
+	var schedule comparisonSchedule
+	for ticks := time.Tick(determinismPollInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		status := p.replica.GetStatus()
+		isDue := schedule.recordPoll(time.Now(), status.EventCount)
+		// A ticket sale starts from little traffic, and must not meet the checkpoint of a large venue.
+		if isDue && p.Application.Name != wire.DefaultApplication {
+			_ = p.replica.RequestCheckpoint() // A backup refuses.
+		}
+		if !status.HasStateHashMismatch {
+			continue
+		}
+		own, _ := p.replica.getArrayHashes() // After an error own is empty, at op 0, and differs from no peer.
+		if text := p.describeDivergence(ctx, &own); text != "" {
+			p.divergence.Store(&text)
+			p.Logger.Error("determinism error", "description", text)
+			return
+		}
+	}
+}
