@@ -104,7 +104,7 @@ func (u *Uplink) handleLinkFrame(replicaIndex int, frame wire.LinkFrame) error {
 		_, err := wire.ParseLinkAcceptance(frame.Payload, u.options.LinkVersions)
 		return err
 	case wire.LinkFrameRefusal:
-		reason := wire.ParseLinkRefusal(frame.Payload, u.options.LinkVersions)
+		reason := wire.ParseLinkRefusal(frame.Payload)
 		return fmt.Errorf("replica %d refused the link: %w", replicaIndex, reason)
 	default:
 		return fmt.Errorf("replica %d sent a link frame of type %d, expected a result or a status", replicaIndex,

@@ -235,7 +235,6 @@ func TestFramesOfLinkVersion2AreParsed(t *testing.T) {
 	}
 }
 
-// Of the frames of link version 1 only the hello is parsed, and its version is then refused.
 func TestLinkVersion1IsRefused(t *testing.T) {
 	data, err := os.ReadFile(filepath.Join(fixtureDirectory, vectorsName))
 	require.NoError(t, err)
@@ -245,14 +244,7 @@ func TestLinkVersion1IsRefused(t *testing.T) {
 	for name, text := range released {
 		data, err := hex.DecodeString(text)
 		require.NoError(t, err)
-		frame, _, err := wire.ParseLinkFrame(data)
-		if name == "hello" {
-			require.NoError(t, err)
-			hello, parseErr := wire.ParseLinkHello(frame.Payload)
-			require.NoError(t, parseErr)
-			_, err = wire.NegotiateLinkVersion(hello.Versions, wire.GetSupportedLinkVersions())
-		}
-		if err == nil {
+		if _, _, err := wire.ParseLinkFrame(data); err == nil {
 			t.Errorf("%s of link version 1 is accepted, expected an error", name)
 		}
 	}

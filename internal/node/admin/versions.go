@@ -9,7 +9,7 @@ import (
 
 // GetLinkVersions returns the link versions of the node, which release 2d8a5a7 does not report.
 func (s *NodeStatus) GetLinkVersions() wire.LinkVersionRange {
-	return cmp.Or(s.LinkVersions, wire.GetLegacyLinkVersions())
+	return cmp.Or(s.LinkVersions, wire.LinkVersionRange{Min: 1, Max: 1})
 }
 
 // checkLinkVersions names each node that is too old for a link with another node.

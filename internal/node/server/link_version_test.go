@@ -130,11 +130,3 @@ func TestHandshakeSelectsTheHighestCommonVersionOrNamesTheOlderEnd(t *testing.T)
 		}
 	}
 }
-
-func TestRefusalOfTheFirstReleaseIsExplained(t *testing.T) {
-	reason := wire.ParseLinkRefusal([]byte("link frame has format version 2, expected 1"),
-		wire.GetSupportedLinkVersions())
-	if expected := "the replica runs an older release"; !strings.Contains(reason.Error(), expected) {
-		t.Fatalf("the reason is %q, expected %q in it", reason, expected)
-	}
-}

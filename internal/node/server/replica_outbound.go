@@ -180,7 +180,7 @@ func (l *outboundLink) handleFrame(frame wire.LinkFrame) (err error) {
 	case wire.LinkFrameKeepAlive:
 		return nil
 	case wire.LinkFrameRefusal:
-		return wire.ParseLinkRefusal(frame.Payload, l.host.options.LinkVersions)
+		return wire.ParseLinkRefusal(frame.Payload)
 	case wire.LinkFrameAcceptance:
 		if l.acceptance, err = wire.ParseLinkAcceptance(frame.Payload, l.host.options.LinkVersions); err != nil {
 			return err

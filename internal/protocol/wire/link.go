@@ -17,9 +17,9 @@ const (
 	// 32 bytes per chunk of at least 32 KiB: this limit admits 256 GiB of state.
 	MaxLinkFrameSize = 256 << 20
 
-	// frameFormat is the same in all link versions from 2 on. Release 2d8a5a7 has legacyFrameFormat.
-	frameFormat       = 2
-	legacyFrameFormat = 1
+	// frameFormat is the same in all link versions from 2 on. Only a LinkFrameRefusal has another.
+	frameFormat        = 2
+	refusalFrameFormat = 1
 )
 
 // LinkFrameType says how to parse the payload of a frame.
@@ -62,8 +62,7 @@ func ParseLinkFrame(data []byte) (LinkFrame, int, error) {
 	}
 	input := cursor(data)
 	size, frameType, format := input.readUint32(), LinkFrameType(input.readUint8()), input.readUint8()
-	isLegacyHandshake := format == legacyFrameFormat && (frameType == LinkFrameHello || frameType == LinkFrameRefusal)
-	if format != frameFormat && !isLegacyHandshake {
+	if format != frameFormat && (format != refusalFrameFormat || frameType != LinkFrameRefusal) {
 		return LinkFrame{}, 0, fmt.Errorf("link frame has format %d, expected %d", format, frameFormat)
 	}
 	if size < LinkFrameHeaderSize || size > MaxLinkFrameSize {

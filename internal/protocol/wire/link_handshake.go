@@ -3,7 +3,6 @@ package wire
 import (
 	"errors"
 	"fmt"
-	"strings"
 )
 
 // The dialer's first frame is a LinkHello. The replica answers with a LinkAcceptance, before which the
@@ -24,9 +23,6 @@ type LinkVersionRange struct {
 
 // GetSupportedLinkVersions returns the link versions of this build.
 func GetSupportedLinkVersions() LinkVersionRange { return LinkVersionRange{Min: 2, Max: LinkVersion3} }
-
-// GetLegacyLinkVersions returns the link versions of release 2d8a5a7, which announces none.
-func GetLegacyLinkVersions() LinkVersionRange { return LinkVersionRange{Min: 1, Max: 1} }
 
 // String returns a text such as "2" or "2-3".
 func (r LinkVersionRange) String() string {
@@ -67,9 +63,8 @@ type LinkHello struct {
 }
 
 const (
-	legacyLinkHelloSize = 34
-	linkHelloSize       = legacyLinkHelloSize + 10
-	linkAcceptanceSize  = 9
+	linkHelloSize      = 44
+	linkAcceptanceSize = 9
 )
 
 // AppendLinkHello appends hello as a whole frame.
@@ -83,7 +78,7 @@ func AppendLinkHello(buffer []byte, hello LinkHello) []byte {
 
 // ParseLinkHello parses the payload of a LinkFrameHello.
 func ParseLinkHello(payload []byte) (LinkHello, error) {
-	if len(payload) != legacyLinkHelloSize && len(payload) < linkHelloSize {
+	if len(payload) < linkHelloSize {
 		return LinkHello{}, fmt.Errorf("link hello has %d bytes, expected at least %d", len(payload), linkHelloSize)
 	}
 	input := cursor(payload)
@@ -93,11 +88,8 @@ func ParseLinkHello(payload []byte) (LinkHello, error) {
 		Sender:            input.readUint64(),
 		Kind:              LinkKind(input.readUint8()),
 		Target:            input.readUint8(),
-		Versions:          GetLegacyLinkVersions(),
-	}
-	if len(input) > 0 {
-		hello.Versions = LinkVersionRange{Min: LinkVersion(input.readUint8()), Max: LinkVersion(input.readUint8())}
-		hello.Incarnation = input.readUint64()
+		Versions:          LinkVersionRange{Min: LinkVersion(input.readUint8()), Max: LinkVersion(input.readUint8())},
+		Incarnation:       input.readUint64(),
 	}
 	if hello.Kind < LinkControl || hello.Kind >= LinkRepair+RepairLinkCount {
 		return LinkHello{}, fmt.Errorf("link hello has unknown kind %d", hello.Kind)
@@ -134,20 +126,11 @@ func ParseLinkAcceptance(payload []byte, offered LinkVersionRange) (LinkAcceptan
 	return acceptance, nil
 }
 
-// AppendLinkRefusal appends reason as a whole frame, which release 2d8a5a7 can parse too.
+// AppendLinkRefusal appends reason as a whole frame.
 func AppendLinkRefusal(buffer []byte, reason error) []byte {
 	text := reason.Error()
-	return append(appendFrameHeader(buffer, LinkFrameRefusal, legacyFrameFormat, len(text)), text...)
+	return append(appendFrameHeader(buffer, LinkFrameRefusal, refusalFrameFormat, len(text)), text...)
 }
 
-// ParseLinkRefusal returns the reason in the payload of a LinkFrameRefusal that answers a hello with
-// offered. Release 2d8a5a7 names only the frame format, so its text is replaced.
-func ParseLinkRefusal(payload []byte, offered LinkVersionRange) error {
-	text := string(payload)
-	if strings.HasPrefix(text, "link frame has format version ") {
-		if _, err := NegotiateLinkVersion(offered, GetLegacyLinkVersions()); err != nil {
-			return err
-		}
-	}
-	return errors.New(text)
-}
+// ParseLinkRefusal returns the reason in the payload of a LinkFrameRefusal.
+func ParseLinkRefusal(payload []byte) error { return errors.New(string(payload)) }
