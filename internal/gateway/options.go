@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -20,7 +21,8 @@ type Authenticator interface {
 	GetGeneration() uint64
 }
 
-// Options configures a Gateway. A zero size, count or duration selects the default in its comment.
+// Options configures a Gateway. A zero size, count or duration selects the default in its comment, or else
+// that of config.GatewayTuning.
 type Options struct {
 	ClusterID wire.ClusterID
 	// Application is the name that each client and each replica must have.
@@ -40,15 +42,15 @@ type Options struct {
 	// reached. Standby connections are then refused and closed.
 	IsNearLimit func(link ClientLink) bool
 
-	// MaxPackSize bounds the raw size of a pack. It must fit into a prepare. Default 256 KiB.
+	// MaxPackSize bounds the raw size of a pack. It must fit into a prepare.
 	MaxPackSize int
 	// MaxPackBatchCount, if positive, bounds the batches of a pack. Only the simulator and tests set it.
 	MaxPackBatchCount int
 	// PipelineDepth is the number of unanswered packs at which partly filled packs are held back.
-	// Packs are spaced by the round-trip time divided by it. Default 8.
+	// Packs are spaced by the round-trip time divided by it.
 	PipelineDepth int
 	// MinPackInterval is the least spacing of partly filled packs while one is unanswered. It bounds
-	// the message rate at the primary when round trips are short. Default 250 µs.
+	// the message rate at the primary when round trips are short.
 	MinPackInterval time.Duration
 	// FillDelay, if positive, replaces self-clocked packing with a fixed timer. Only the simulator sets it, to build
 	// large packs: it adds its whole value to the latency at low rates (journal/051-packing-policy.md).
@@ -59,7 +61,7 @@ type Options struct {
 	DisableCompression bool
 
 	// MaxQueueSize bounds the raw size of one core's requests that wait for their first
-	// transmission. Submit may add half as much again. Default 4 MiB.
+	// transmission. Submit may add half as much again.
 	MaxQueueSize int
 	// MaxWindowSize caps the window that the primary advertises. Default 32 MiB.
 	MaxWindowSize int
@@ -71,13 +73,13 @@ type Options struct {
 	// MaxInFlightWeight is the weight (work.go) of a connection's unanswered requests from which it is not
 	// read. Default 9,000.
 	MaxInFlightWeight int
-	// MaxUnauthenticatedCount bounds the connections that have not sent a valid hello. Default 4096.
+	// MaxUnauthenticatedCount bounds the connections that have not sent a valid hello.
 	MaxUnauthenticatedCount int
 
-	// HelloTimeout bounds the time from accepting a connection to its valid hello. Default 10 s.
+	// HelloTimeout bounds the time from accepting a connection to its valid hello.
 	HelloTimeout time.Duration
 	// StallTimeout bounds the time for which a client may leave a frame incomplete or its socket
-	// full. Default 30 s.
+	// full.
 	StallTimeout time.Duration
 	// ResendTimeout is the time after which the oldest unanswered pack and all later ones are sent
 	// again to the same primary. It doubles up to eight times its value. Default 1 s.
@@ -108,19 +110,20 @@ func (o *Options) applyDefaults() error {
 	if o.Authenticator == nil {
 		o.Authenticator = (*credentials.Node)(nil)
 	}
+	tuning := config.NewDefaultGatewayTuning()
 	return errors.Join(
-		setDefault("MaxPackSize", &o.MaxPackSize, 256<<10, minPackSize),
+		setDefault("MaxPackSize", &o.MaxPackSize, int(tuning.MaxPackBytes), minPackSize),
 		setDefault("MaxPackBatchCount", &o.MaxPackBatchCount, multibatch.MaxPackSize, 1),
-		setDefault("PipelineDepth", &o.PipelineDepth, 8, 1),
-		setDefault("MinPackInterval", &o.MinPackInterval, 250*time.Microsecond, 1),
-		setDefault("MaxQueueSize", &o.MaxQueueSize, 4<<20, o.MaxPackSize),
+		setDefault("PipelineDepth", &o.PipelineDepth, tuning.PipelineDepth, 1),
+		setDefault("MinPackInterval", &o.MinPackInterval, time.Duration(tuning.MinPackInterval), 1),
+		setDefault("MaxQueueSize", &o.MaxQueueSize, int(tuning.MaxQueueBytes), o.MaxPackSize),
 		setDefault("MaxWindowSize", &o.MaxWindowSize, 32<<20, 1),
 		setDefault("FairShareSize", &o.FairShareSize, 16<<10, 1),
 		setDefault("MaxClientInFlightCount", &o.MaxClientInFlightCount, 2*wire.ClientMaxInFlight, 1),
 		setDefault("MaxInFlightWeight", &o.MaxInFlightWeight, packlog.MaxInFlightWeight, 1),
-		setDefault("MaxUnauthenticatedCount", &o.MaxUnauthenticatedCount, 4096, 1),
-		setDefault("HelloTimeout", &o.HelloTimeout, 10*time.Second, 1),
-		setDefault("StallTimeout", &o.StallTimeout, 30*time.Second, 1),
+		setDefault("MaxUnauthenticatedCount", &o.MaxUnauthenticatedCount, tuning.MaxUnauthenticatedCount, 1),
+		setDefault("HelloTimeout", &o.HelloTimeout, time.Duration(tuning.HelloTimeout), 1),
+		setDefault("StallTimeout", &o.StallTimeout, time.Duration(tuning.StallTimeout), 1),
 		setDefault("ResendTimeout", &o.ResendTimeout, time.Second, 1),
 		setDefault("ReplicaSilenceTimeout", &o.ReplicaSilenceTimeout, 250*time.Millisecond, 1),
 		setDefault("LinkTimeout", &o.LinkTimeout, 3*time.Second, 1),
