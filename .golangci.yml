@@ -31,14 +31,29 @@ linters:
         - name: var-naming
     depguard:
       rules:
+        # A new package belongs to the log unless it is excluded here.
+        the-log-imports-no-application:
+          list-mode: lax
+          files:
+            - "$all"
+            - "!$test"
+            - "!${config-path}/{client,reservation,ticketing,eventlog,internal/ticketing}/**"
+            - "!${config-path}/{cmd,examples/checkout,test,tools/bench,tools/checker,tools/peers,tools/seatmaps}/**"
+            - "!${config-path}/internal/{testsupport,execution/replay/replaytest}/**"
+          deny:
+            - pkg: github.com/palomar-seats/packlog/client
+            - pkg: github.com/palomar-seats/packlog/reservation
+            - pkg: github.com/palomar-seats/packlog/ticketing
+            - pkg: github.com/palomar-seats/packlog/eventlog
+            - pkg: github.com/palomar-seats/packlog/internal/ticketing
         the-product-imports-no-tool:
           list-mode: lax
           files:
-            - "${config-path}/internal/**"
-            - "${config-path}/client/**"
-            - "${config-path}/reservation/**"
-            - "${config-path}/statestore/**"
+            - "$all"
+            - "!${config-path}/{cmd,test,tools}/**"
             - "!$test"
+          allow:
+            - github.com/palomar-seats/packlog/tools/localcluster # The dev command runs it.
           deny:
             - pkg: github.com/palomar-seats/packlog/tools
         test-support-stays-out-of-the-binary:
