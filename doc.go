@@ -1,3 +1,62 @@
-// Package packlog defines what an application gives to a replicated, ordered, durable log: a [StateMachine] and
-// the [Application] that describes it.
+// Package packlog is a replicated, ordered, durable log for a deterministic state machine of yours.
+//
+// Clients send requests of 1 to 64 events of 128 bytes. A cluster of 3 to 6 replicas orders them, syncs them on a
+// majority of disks, applies them on every replica, and returns one result of 32 bytes per event. A request that a
+// client retries is applied once. The cluster keeps serving while a minority of its replicas is down.
+//
+// # Writing an application
+//
+// Implement the four methods of [StateMachine], with all state in arrays of package statestore:
+//
+//	type machine struct{ sum *statestore.Array[uint64] }
+//
+//	func (*machine) BeginPrepare(packlog.PrepareInfo)   {}
+//	func (*machine) GetNextDeadline() (time.Time, bool) { return time.Time{}, false }
+//	func (*machine) ReloadState()                       {}
+//
+//	func (m *machine) ApplyBatch(batch packlog.Batch, results []byte) {
+//		for index := range batch.GetEventCount() {
+//			sum := m.sum.Mutate(0)
+//			*sum += uint64(batch.GetEvent(index)[0])
+//			binary.LittleEndian.PutUint64(packlog.GetResult(results, index), *sum)
+//		}
+//	}
+//
+// Describe it in an [Application], and pass that to packlognode.Main:
+//
+//	var application = &packlog.Application{
+//		Name: "sum",
+//		NewStateMachine: func(store *statestore.Store, _ packlog.Limits) (packlog.StateMachine, error) {
+//			return &machine{sum: statestore.NewArray[uint64](store, 1, 1)}, nil
+//		},
+//	}
+//
+//	func main() { packlognode.Main(application) }
+//
+// "go run . dev" now runs a local cluster, and "go run . --help" lists the commands that deploy, monitor, back up
+// and restore one. A client in the same directory reaches it like this (errors omitted):
+//
+//	access, err := packlognode.LoadAccess(application, "", "")
+//	client, err := logclient.Connect(ctx, access.Client)
+//	results, err := client.Submit(ctx, logclient.Event{5})
+//
+// The directory examples/counter is a complete program with its tests.
+//
+// # Packages
+//
+// This package has only the types that an application implements and uses. The others are:
+//
+//   - [github.com/palomar-seats/packlog/statestore]: the arrays that hold the state.
+//   - [github.com/palomar-seats/packlog/packlognode]: Main, and RunReplica and RunGateway for a process of your own.
+//   - [github.com/palomar-seats/packlog/logclient]: Connect, Submit, and Subscribe to the change feed, which by
+//     default has each applied event with its result.
+//   - [github.com/palomar-seats/packlog/packlogtest]: a cluster inside a test, and a fault simulator that finds
+//     determinism errors.
+//
+// # Determinism errors
+//
+// Replicas compare hashes of their arrays and of all their results: about a second after the first events, then at
+// intervals that double up to 5 minutes, and under heavy load at each regular checkpoint. After a difference their
+// logs and the status command name the range of ops, and the arrays or the results that differ. A replica that two
+// others outvote stops.
 package packlog

@@ -36,7 +36,7 @@ type userFlags struct {
 }
 
 func (f *userFlags) addFlags(command *cobra.Command) {
-	f.AccessFlags.AddFlags(command)
+	f.AddFlags(command)
 	var defaultAddresses []string
 	if list := os.Getenv("PACKLOG_ADDRESSES"); list != "" {
 		defaultAddresses = strings.Split(list, ",")

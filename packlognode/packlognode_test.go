@@ -1,0 +1,221 @@
+package packlognode_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/logclient"
+	"github.com/palomar-seats/packlog/packlognode"
+)
+
+func TestFeedHasEachEventWithItsResult(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newApplication(sumMachine{}))
+	const requestCount = 10 // They can share a prepare, and then exceed one block.
+	client, events := f.bootstrapAndConnect(), slices.Repeat([]logclient.Event{{1, 127: 9}}, packlog.MaxEventCount)
+	for range requestCount {
+		client.SubmitAsync(t.Context(), events...)
+	}
+	settings := f.loadAccess().Subscription
+	require.NoError(t, settings.SetStart("oldest", ""))
+	subscription, err := logclient.Subscribe(t.Context(), settings)
+	require.NoError(t, err)
+	defer subscription.Close()
+	for changeCount := 0; changeCount < requestCount*len(events); {
+		batch, err := subscription.Receive(t.Context())
+		require.NoError(t, err)
+		for _, change := range batch.Changes {
+			changeCount++
+			requireEqual(t, "the record", change.Record, events[0])
+			requireEqual(t, "the result", change.Result, logclient.Result{uint8(changeCount), limitOffset: 5})
+		}
+	}
+}
+
+func TestRestoreNeedsTheSameApplicationAndLimits(t *testing.T) {
+	t.Parallel()
+	const setLimit = "--set=limits.application.capacity=9"
+	application, otherApplication := newApplication(sumMachine{}), newApplication(sumMachine{})
+	otherApplication.Name = "other"
+	f, backupPath := newFixture(t, application, setLimit), filepath.Join(t.TempDir(), "backup")
+	f.submitAmount(f.bootstrapAndConnect(), 3)
+	_, err := f.runCommand("backup", backupPath)
+	require.NoError(t, err)
+
+	_, err = newFixture(t, otherApplication, setLimit).runCommand("restore", backupPath)
+	requireErrorText(t, err, `the backup is of application "sum"`)
+	_, err = newFixture(t, application).runCommand("restore", backupPath)
+	requireErrorText(t, err, "must equal those of the backup")
+	_, err = f.runCommand("init", "--dir", t.TempDir(), "--set=limits.application.size=1")
+	requireErrorText(t, err, "limits.application.size is unknown")
+
+	restored := newFixture(t, application, setLimit)
+	_, err = restored.runCommand("restore", backupPath)
+	require.NoError(t, err)
+	restored.startNodes()
+	result := restored.submitAmount(restored.connectClient(), 4)
+	requireEqual(t, "the result after the restore", result, logclient.Result{sumOffset: 7, limitOffset: 9})
+}
+
+func TestOtherApplicationIsRefused(t *testing.T) {
+	t.Parallel()
+	f, otherApplication := newFixture(t, newApplication(sumMachine{})), newApplication(sumMachine{})
+	otherApplication.Name = "other"
+	client := f.bootstrapAndConnect()
+	f.submitAmount(client, 1)
+	for _, name := range []string{"", "other"} {
+		settings := f.loadAccess().Client
+		settings.Application = name
+		_, err := logclient.Connect(t.Context(), settings)
+		requireErrorText(t, err, `the cluster runs "sum"`)
+	}
+
+	require.NoError(t, f.replicas[2].stop())
+	options := f.getOptions(2)
+	runOtherApplication := func() error { return packlognode.RunReplica(t.Context(), otherApplication, options) }
+	requireErrorText(t, runOtherApplication(), `the cluster file is for application "sum"`)
+	options.Overrides = []string{"application=other"}
+	requireErrorText(t, runOtherApplication(), `is of application "sum"`)
+	require.NoError(t, os.Remove(filepath.Join(f.cluster.GetDataDirectory(2), "application")))
+	requireErrorText(t, runOtherApplication(), "restore the original limits and application")
+
+	f.startReplica(2, f.application)
+	f.waitUntilAllVote()
+	require.NoError(t, f.replicas[0].stop())
+	requireEqual(t, "the sum", f.submitAmount(client, 1)[sumOffset], 2)
+}
+
+func TestGatewayOfOtherApplicationIsRefused(t *testing.T) {
+	t.Parallel()
+	f, otherApplication := newFixture(t, newApplication(sumMachine{})), newApplication(sumMachine{})
+	otherApplication.Name = "other"
+	f.startReplica(0, f.application)
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "gateway.log"))
+	require.NoError(t, err)
+	defer logFile.Close()
+	options := f.getOptions(0)
+	options.Overrides, options.Logger = []string{"application=other"}, slog.New(slog.NewTextHandler(logFile, nil))
+	f.startNode(func(ctx context.Context) error { return packlognode.RunGateway(ctx, otherApplication, options) })
+	waitUntil(t, "the gateway logs the refusal", func() bool {
+		content, err := os.ReadFile(logFile.Name())
+		return err == nil && strings.Contains(string(content), "and the gateway another one")
+	})
+}
+
+func (f *fixture) waitUntilStatusMatches(pattern string) {
+	f.t.Helper()
+	waitUntil(f.t, "the status matches "+pattern, func() bool {
+		output, _ := f.runCommand("status") // The error is the health.
+		return regexp.MustCompile(pattern).MatchString(output)
+	})
+}
+
+func (f *fixture) waitUntilAllVote() { f.waitUntilStatusMatches("3 of 3 replicas vote") }
+
+func TestRulesVersionStartsWithTheLastUpgradedReplica(t *testing.T) {
+	t.Parallel()
+	f, upgraded := newFixture(t, newApplication(sumMachine{})), newApplication(sumMachine{})
+	upgraded.RulesVersion = 1
+	client := f.bootstrapAndConnect()
+	for index, replica := range f.replicas {
+		f.waitUntilAllVote()
+		require.NoError(t, replica.stop())
+		requireEqual(t, "the rules version during the upgrade", f.submitAmount(client, 1)[rulesVersionOffset], 0)
+		f.startReplica(index, upgraded)
+	}
+	waitUntil(t, "rules version 1 applies", func() bool { return f.submitAmount(client, 0)[rulesVersionOffset] == 1 })
+	require.NoError(t, f.replicas[0].stop())
+	requireErrorText(t, packlognode.RunReplica(t.Context(), f.application, f.getOptions(0)), "rules version 2.1")
+}
+
+func TestDifferentResultsAreNamedInTheStatus(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newApplication(sumMachine{}))
+	for index := range f.replicas {
+		f.startReplica(index, newApplication(sumMachine{resultError: uint8(index)}))
+	}
+	f.submitAmount(f.bootstrapAndConnect(), 1)
+	f.waitUntilStatusMatches(`Application "sum" is not deterministic.* op \d+ and op \d+.* differ in the results`)
+}
+
+func TestOutvotedReplicaNamesTheArray(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newApplication(sumMachine{}))
+	f.startReplica(1, newApplication(sumMachine{stateError: 1}))
+	f.submitAmount(f.bootstrapAndConnect(), 1)
+	select {
+	case <-f.replicas[1].done:
+		requireErrorText(t, f.replicas[1].err, "came to differ in array 2 of uint16.")
+	case <-time.After(waitTimeout):
+		t.Fatal("replica 1 still runs, expected a determinism error")
+	}
+}
+
+func TestNodeSubmitsAndReadsForHTTPRoutes(t *testing.T) {
+	t.Parallel()
+	application, nodes := newApplication(sumMachine{}), make(chan packlog.Node, 4)
+	application.NewHTTPHandler = func(node packlog.Node) http.Handler {
+		nodes <- node
+		return http.NotFoundHandler()
+	}
+	application.AnswerQuery = func(ctx context.Context, state packlog.StateReader, _ json.RawMessage) (any, error) {
+		sum := new(uint64)
+		return sum, state.ReadState(ctx, func(machine packlog.StateMachine, _ packlog.PrepareInfo) {
+			*sum = *machine.(*sumMachine).sum.Get(0)
+		})
+	}
+	f := newFixture(t, application)
+	f.bootstrapAndConnect()
+	node, httpRequest := <-nodes, &http.Request{Header: http.Header{}}
+	_, err := node.Authenticate(httpRequest)
+	requireErrorText(t, err, "bearer token")
+
+	event, otherEvent := logclient.Event{3}, logclient.Event{4}
+	request := packlog.Request{Events: event[:], IdempotencyKey: "key"}
+	_, err = node.Submit(t.Context(), request)
+	requireEqual(t, "ErrForbidden without a caller", errors.Is(err, packlog.ErrForbidden), true)
+	httpRequest.Header.Set("Authorization", "Bearer "+f.loadAccess().Client.Token)
+	request.Caller, err = node.Authenticate(httpRequest)
+	require.NoError(t, err)
+	for range 2 {
+		results, err := node.Submit(t.Context(), request)
+		require.NoError(t, err)
+		requireEqual(t, "the sum of a keyed request", results[sumOffset], 3)
+	}
+	request.Events = otherEvent[:]
+	_, err = node.Submit(t.Context(), request)
+	requireEqual(t, "ErrKeyConflict of other events", errors.Is(err, packlog.ErrKeyConflict), true)
+	request.Events = otherEvent[1:]
+	_, err = node.Submit(t.Context(), request)
+	requireErrorText(t, err, "the request has 127 bytes")
+
+	waitUntil(t, "a replica reads the sum", func() bool {
+		var sum uint64
+		return node.QueryState(t.Context(), packlog.StateQuery{}, &sum) == nil && sum == 3
+	})
+}
+
+// It is not parallel, because it changes GOMAXPROCS.
+func TestNodesLeaveTheRuntimeUnchanged(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f := newFixture(t, newApplication(sumMachine{}))
+	f.submitAmount(f.bootstrapAndConnect(), 1)
+	runtime.ReadMemStats(&after)
+	requireEqual(t, "GOMAXPROCS", runtime.GOMAXPROCS(0), 1)
+	requireEqual(t, "the count of forced collections", after.NumForcedGC, before.NumForcedGC)
+}
