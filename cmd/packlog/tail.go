@@ -27,6 +27,7 @@ type tailFlags struct {
 	follows, allowsStale        bool
 	timeout                     time.Duration
 	encoding                    eventjson.Encoding
+	show                        *uint32
 }
 
 func newTailCommand() *cobra.Command {
@@ -76,6 +77,7 @@ sold seat.`,
 		"how long to retry while no replica serves the feed")
 	command.Flags().StringVar((*string)(&flags.encoding), "encoding", "",
 		"`form` of an event log's events: text (the default; base64 if binary), hex, base64, or raw without JSON")
+	addNumberFlag(command, &flags.show, "show", "print only the changes of the show with this `ID`")
 	command.Flags().BoolVar(&flags.allowsStale, "allow-stale", false,
 		"without a majority, exit at the end that the reachable replicas know")
 	command.Flags().StringVar(&flags.consumerName, "consumer", "", "report the offset and the lag under this `name`")
@@ -83,7 +85,7 @@ sold seat.`,
 		"stop tracking the consumer with this `name`, and exit")
 	command.Flags().StringArrayVar(&flags.archiveDirectories, "archive", nil,
 		"read an event log from this archive `directory` instead of a running cluster; repeatable")
-	for _, name := range []string{"follow", "consumer", "forget", "admin-addresses"} {
+	for _, name := range []string{"follow", "consumer", "forget", "admin-addresses", "show"} {
 		command.MarkFlagsMutuallyExclusive("archive", name)
 	}
 	for _, name := range []string{"from", "after", "follow", "consumer"} {
@@ -120,7 +122,7 @@ func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 			return fmt.Errorf("subscribe: %w", err)
 		}
 	}
-	return printChanges(ctx, config, f.encoding, output)
+	return f.printChanges(ctx, config, output)
 }
 
 // setAccess sets the addresses and the credential of config, and with a cluster file also its Application.

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
@@ -15,20 +16,33 @@ import (
 	"github.com/palomar-seats/packlog/logclient"
 )
 
-// printChanges prints the feed in the format of config.Application. encoding is empty without its flag. It returns
-// io.EOF at the end of a subscription that stops there.
-func printChanges(
-	ctx context.Context, config logclient.SubscribeConfig, encoding eventjson.Encoding, output io.Writer,
-) error {
+// printChanges prints the feed in the format of config.Application. It returns io.EOF at the end of a subscription
+// that stops there.
+func (f *tailFlags) printChanges(ctx context.Context, config logclient.SubscribeConfig, output io.Writer) error {
 	switch {
+	case f.show != nil && config.Application != wire.DefaultApplication:
+		return fmt.Errorf("--show needs the ticketing application, but the cluster runs %q", config.Application)
 	case config.Application == eventlog.ApplicationName:
-		return writeChanges(ctx, eventlog.Subscribe, config, output, selectEventFormat(encoding))
-	case encoding != "":
+		return writeChanges(ctx, eventlog.Subscribe, config, output, selectEventFormat(f.encoding))
+	case f.encoding != "":
 		return fmt.Errorf("--encoding needs an event log, but the cluster runs %q", config.Application)
 	case config.Application == wire.DefaultApplication:
-		return writeChanges(ctx, client.Subscribe, config, output, new(jsonapi.ChangeEncoder).AppendBatch)
+		return writeChanges(ctx, client.Subscribe, config, output, selectTicketFormat(f.show))
 	}
 	return writeChanges(ctx, logclient.Subscribe, config, output, appendHexChanges)
+}
+
+// selectTicketFormat returns the format for the changes of show, or of all shows if show is nil.
+func selectTicketFormat(show *uint32) func([]byte, client.ChangeBatch) []byte {
+	var encoder jsonapi.ChangeEncoder
+	if show == nil {
+		return encoder.AppendBatch
+	}
+	isOtherShow := func(change client.Change) bool { return change.Event.Show != *show }
+	return func(output []byte, batch client.ChangeBatch) []byte {
+		batch.Changes = slices.DeleteFunc(batch.Changes, isOtherShow)
+		return encoder.AppendBatch(output, batch)
+	}
 }
 
 func selectEventFormat(encoding eventjson.Encoding) func([]byte, logclient.ChangeBatch[eventlog.Entry]) []byte {
