@@ -32,7 +32,8 @@ const (
 	// clientSendBufferSize bounds the kernel memory of a client that does not read.
 	clientSendBufferSize = 128 << 10
 
-	// uplinkCostDivisor is the reciprocal of the uplink's share of the CPU time of a request.
+	// uplinkCostDivisor is the reciprocal of the uplink's share of the CPU time of a request
+	// (journal/410-background-writes.md).
 	uplinkCostDivisor    = 10
 	coresPerEmbeddedLoop = 16
 	// MaxDefaultGatewayLoopCount bounds the loops that a gateway.loop_count of 0 selects.
@@ -146,7 +147,7 @@ func (n *GatewayNode) createLoops() (err error) {
 
 // buildAcceptOrder returns the order in which the loops get connections. The first loop skips one of
 // uplinkCostDivisor turns per loop, so that all loops are equally busy.
-func buildAcceptOrder[Loop any](loops []Loop) (order []Loop) {
+func buildAcceptOrder(loops []*eventloop.Loop) (order []*eventloop.Loop) {
 	for turn := range uplinkCostDivisor {
 		if turn < uplinkCostDivisor-len(loops) {
 			order = append(order, loops[0])
