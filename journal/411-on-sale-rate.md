@@ -1,8 +1,8 @@
 # 411: The on-sale's highest rate
 
 **Neither 650,000 nor 750,000 requests/s hold a p99 of 20 ms on one machine.** Saturated, the cluster acknowledges 590,000 to 660,000.
-Entries [293](293-gateway-rate.md) and [295](295-generator-cache-misses.md) have the earlier attempts, and [413](413-aeron-rounds.md) the searches.
-In all runs of this entry, compilers took one to two of the 32 CPUs, so the latencies are higher than on an idle machine.
+Entries [293](293-gateway-rate.md) and [295](295-generator-cache-misses.md) have the earlier attempts.
+Compilers took one to two of the 32 CPUs in every profile of this entry, so the latencies are higher than on an idle machine.
 
 ## Profile and roofline
 
@@ -20,7 +20,7 @@ kernel in the generator and the gateways, the machine would end at 920,000; 750,
 sockets. About 30% of a gateway's time is the delivery into those sockets, which on a real network is the client machines' work.
 No function outside the kernel has over 4%, except prefetching, with 10% and 7%.
 
-From 500,000 on, replies are late often enough that pings and probes add 6 to 13% to the packets.
+From 500,000 on, replies are late often enough that pings and probes add up to 13% to the packets.
 
 ## Page faults in the gateways
 

@@ -17,7 +17,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// ClientLink is the connection of one client. *transport.Conn implements it.
+// ClientLink is the connection of one client. *eventloop.Conn implements it.
 type ClientLink interface {
 	// Write queues one whole frame, which is valid only during the call.
 	Write(frame []byte)
@@ -32,7 +32,7 @@ type ClientLink interface {
 	Close()
 }
 
-// ReplicaLink is the connection to one replica. *transport.Conn implements it. Each Flush ends a
+// ReplicaLink is the connection to one replica. *eventloop.Conn implements it. Each Flush ends a
 // sequence of whole link frames.
 type ReplicaLink interface {
 	// Write queues data, which is valid only during the call.

@@ -56,10 +56,10 @@ func (h *replicaHost) acceptLink(conn *eventloop.Conn) eventloop.Handler {
 	return link
 }
 
-// HandleOpen implements transport.Handler.
+// HandleOpen implements eventloop.Handler.
 func (l *inboundLink) HandleOpen(*eventloop.Conn) {}
 
-// HandleData implements transport.Handler.
+// HandleData implements eventloop.Handler.
 func (l *inboundLink) HandleData(conn *eventloop.Conn, data []byte) int {
 	l.lastReceiveTick = l.host.tick
 	consumedCount, err := handleLinkFrames(conn, data, l.handleFrame)
@@ -238,7 +238,7 @@ func (l *inboundLink) stopWaitingForHello() {
 		func(other *inboundLink) bool { return other == l })
 }
 
-// HandleClose implements transport.Handler.
+// HandleClose implements eventloop.Handler.
 func (l *inboundLink) HandleClose(*eventloop.Conn, error) {
 	h := l.host
 	l.stopWaitingForHello()

@@ -155,10 +155,10 @@ func (l *outboundLink) dial(now time.Duration) {
 	}))
 }
 
-// HandleOpen implements transport.Handler.
+// HandleOpen implements eventloop.Handler.
 func (l *outboundLink) HandleOpen(*eventloop.Conn) { l.lastReceiveTick = l.host.tick }
 
-// HandleData implements transport.Handler.
+// HandleData implements eventloop.Handler.
 func (l *outboundLink) HandleData(conn *eventloop.Conn, data []byte) int {
 	l.lastReceiveTick = l.host.tick
 	consumedCount, err := handleLinkFrames(conn, data, l.handleFrame)
@@ -195,7 +195,7 @@ func (l *outboundLink) handleFrame(frame wire.LinkFrame) (err error) {
 	}
 }
 
-// HandleClose implements transport.Handler.
+// HandleClose implements eventloop.Handler.
 func (l *outboundLink) HandleClose(*eventloop.Conn, error) {
 	l.conn, l.acceptance = nil, wire.LinkAcceptance{}
 }

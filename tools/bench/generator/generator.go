@@ -40,7 +40,7 @@ type Assignment struct {
 	TotalStreamCount int `json:"total_stream_count"`
 	// FlushInterval is the longest time between two chunks of a stream.
 	FlushInterval time.Duration `json:"flush_interval"`
-	// CoalescingInterval is transport.LoopOptions.CoalescingInterval.
+	// CoalescingInterval is eventloop.LoopOptions.CoalescingInterval.
 	CoalescingInterval time.Duration `json:"coalescing_interval"`
 }
 
@@ -58,12 +58,12 @@ type Environment struct {
 	// TLS and Token are the client credential, or empty.
 	TLS   *tls.Config
 	Token string
-	// ClockOffset is added to transport.ReadClock to get the coordinator's time.
+	// ClockOffset is added to eventloop.ReadClock to get the coordinator's time.
 	ClockOffset time.Duration
 	// MaxConnectionCount is the number of descriptors for clients. Those that the first connections leave
 	// are for standby connections.
 	MaxConnectionCount int
-	// PinsLoops is transport.LoopOptions.IsPinned.
+	// PinsLoops is eventloop.LoopOptions.IsPinned.
 	PinsLoops bool
 	// Emit receives each chunk and calls release when it no longer needs it. It is called on the
 	// streams' threads, so any time that it blocks becomes latency.
@@ -147,7 +147,7 @@ func (generator *Generator) CountMissingStandbys() (count int) {
 	return count
 }
 
-// CountSentPackets sums transport.Loop.GetSentPacketCount. It may be called at any time, from any goroutine.
+// CountSentPackets sums eventloop.Loop.GetSentPacketCount. It may be called at any time, from any goroutine.
 func (generator *Generator) CountSentPackets() (count uint64) {
 	for _, s := range generator.streams {
 		count += s.loop.GetSentPacketCount()

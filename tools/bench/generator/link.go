@@ -66,7 +66,7 @@ func (l *link) markUnused() {
 	l.conn, l.events = nil, nil
 }
 
-// HandleOpen implements transport.Handler.
+// HandleOpen implements eventloop.Handler.
 func (c *client) HandleOpen(conn *eventloop.Conn) {
 	c.stream.now = eventloop.ReadClock()
 	events := c.findLink(conn).events
@@ -75,7 +75,7 @@ func (c *client) HandleOpen(conn *eventloop.Conn) {
 	c.armTimer()
 }
 
-// HandleData implements transport.Handler.
+// HandleData implements eventloop.Handler.
 func (c *client) HandleData(conn *eventloop.Conn, data []byte) int {
 	c.stream.now = eventloop.ReadClock()
 	consumedCount := c.findLink(conn).events.Receive(c.stream.now, data)
@@ -86,18 +86,18 @@ func (c *client) HandleData(conn *eventloop.Conn, data []byte) int {
 	return consumedCount
 }
 
-// IsAwaitingInput implements transport.InputAwaiter.
+// IsAwaitingInput implements eventloop.InputAwaiter.
 func (c *client) IsAwaitingInput(conn *eventloop.Conn) bool {
 	return c.findLink(conn).events.IsWaiting()
 }
 
-// HandleDrain implements transport.DrainHandler.
+// HandleDrain implements eventloop.DrainHandler.
 func (c *client) HandleDrain(*eventloop.Conn) {
 	c.stream.now = eventloop.ReadClock()
 	c.continueSending()
 }
 
-// HandleClose implements transport.Handler.
+// HandleClose implements eventloop.Handler.
 func (c *client) HandleClose(conn *eventloop.Conn, reason error) {
 	s, closed := c.stream, c.findLink(conn)
 	if closed == nil || errors.Is(reason, eventloop.ErrLoopStopped) {

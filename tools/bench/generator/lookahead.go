@@ -34,7 +34,7 @@ func (c *client) prefetchSessionAndConnection() {
 	}
 }
 
-// Prefetch implements transport.Prefetcher. It loads what a reply touches.
+// Prefetch implements eventloop.Prefetcher. It loads what a reply touches.
 func (c *client) Prefetch() {
 	prefetch.LoadValue(c.lastRequest)
 	prefetch.LoadValue(c.session)
@@ -45,7 +45,7 @@ func (c *client) Prefetch() {
 	}
 }
 
-// PrefetchIndirect implements transport.IndirectPrefetcher. Most replies are to a client's last request.
+// PrefetchIndirect implements eventloop.IndirectPrefetcher. Most replies are to a client's last request.
 func (c *client) PrefetchIndirect() {
 	if c.lastRequest != nil {
 		c.session.PrefetchReplyState()
