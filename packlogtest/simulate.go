@@ -58,7 +58,7 @@ type SimulationOptions struct {
 type Model func(prepare packlog.PrepareInfo, batch packlog.Batch, results []byte) error
 
 // Simulate runs application in one simulated cluster for each seed, on all cores, and ends the test with Fatal at
-// the first failure. The message has the seed and the command that repeats it. A seed takes about 0.1 s of CPU
+// the first failure. The message has the seed and the command that repeats it. A seed takes about 0.2 s of CPU
 // time, and uses neither sockets nor files. Do not call it inside synctest.Test.
 //
 // A seed determines 3 to 6 replicas, their gateways and clients, and the faults: lost and reordered messages,

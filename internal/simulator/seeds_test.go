@@ -13,12 +13,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 var (
 	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeedRange")
 	seedCount       = flag.Uint64("seed-count", 0, "number of seeds of TestSeedRange; 1 if only -seed is given")
-	applicationName = flag.String("application", "ticketing", "application of TestSeedRange")
+	applicationName = flag.String("application", "ticketing", "application of TestSeedRange: ticketing or eventlog")
 	traceFile       = flag.String("trace-file", "", "file that receives the trace of -seed")
 )
 
@@ -29,7 +33,10 @@ const (
 	replayCommand   = "go test ./internal/simulator -run TestSeedRange -application %s -seed %d [-trace-file FILE]"
 )
 
-var optionsByApplication = map[string]Options{"ticketing": ticketingOptions}
+var optionsByApplication = map[string]Options{
+	"ticketing": ticketingOptions,
+	"eventlog":  {DrawWorkload: drawEventLogWorkload},
+}
 
 // runSeeds runs count seeds from first on, on all cores, and returns the sum of their counters.
 func runSeeds(t *testing.T, application string, first, count uint64) (total Counters) {
@@ -72,23 +79,30 @@ func TestFixedSeeds(t *testing.T) {
 
 func TestDatagramSeeds(t *testing.T) { runSeeds(t, "ticketing", firstDatagramSeed, fixedSeedCount/4) }
 
-// regressionSeeds have failed at some commit (journal/096-simulator-findings.md). A change of the
-// code changes what a seed does, so each bug also has a scripted test.
-var regressionSeeds = []uint64{
-	4, 9, 17, 23, 24, 25, 26, 33, 38, 39, 42, 45, 49, 50, 52, 56, 58, 60, 62, 65, 69, 74, 81, 82, 83, 129,
-	764, 4982, 5386, 5604, 5866, 6548,
-	1434, 1461, 1539, 2251, 4009, 7705, 9129, 10505, 10859, 104073, 109380,
-	201497, 218445, 222964, 239989, 242740, 246229, 322702, 489281,
-	506128, 522310, 570959, 594889, 614108, 661665, 811444, 2058785,
-	1010183, 1038001, 1039136, 1057793, 1082105, 1086215, 1087665,
-	3042084, 3051253, 3203124, 3215458, 3226279, 3456223,
+func TestEventLogSeeds(t *testing.T) {
+	counters := runSeeds(t, "eventlog", firstDatagramSeed-fixedSeedCount/8, fixedSeedCount/4)
+	for _, counter := range []Counter{
+		CounterKeyedRequest, CounterKeylessRequest, CounterDuplicate, CounterRollback, CounterStateTransfer,
+		CounterRestore, CounterDeliveredChange, CounterLostOffset,
+	} {
+		if counters[counter] == 0 {
+			t.Errorf("no seed reached %s", counter)
+		}
+	}
 }
 
-func TestRegressionSeeds(t *testing.T) {
-	for _, seed := range regressionSeeds {
-		if _, err := Run(seed, ticketingOptions); err != nil {
-			t.Error(err)
-		}
+func TestBuiltInApplicationsAreDeterministic(t *testing.T) {
+	for name, options := range optionsByApplication {
+		options.AdvanceWallClock = time.Sleep
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(20) {
+				synctest.Test(t, func(t *testing.T) {
+					_, err := Run(seed, options)
+					require.NoError(t, err)
+				})
+			}
+		})
 	}
 }
 

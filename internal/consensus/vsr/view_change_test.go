@@ -182,6 +182,19 @@ func TestPrimaryThatOnlyAMinorityHearsStepsDown(t *testing.T) {
 	c.waitUntil("replica 2 to lead", c.nodes[2].IsServing)
 }
 
+// Replicas 2 and 3 lag behind replica 1, and that lags behind replica 0, whose messages reach no majority.
+func TestLaggingReplicaBecomesPrimaryIfTheMostAdvancedOneCannot(t *testing.T) {
+	c := newTestCluster(t, 4)
+	lagBytes, oldView := 2*c.nodes[0].Limits.MaxPrimaryLagBytes, c.nodes[1].view
+	c.nodes[0].executedOffset, c.nodes[1].executedOffset = 2*lagBytes, lagBytes
+	c.shouldHold = func(m envelope) bool { return m.from == 0 && m.to != 1 }
+	c.nodes[1].StepDown()
+	c.waitUntil("a later view to have a primary", func() bool {
+		primary := c.findPrimary()
+		return primary != nil && primary.view > oldView
+	})
+}
+
 func TestPrimaryWithoutAClusterTimeCannotPrepare(t *testing.T) {
 	primary := newTestCluster(t, 3).nodes[1]
 	primary.HandleDisconnect(0)
