@@ -2,9 +2,11 @@ package main
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/packlogtest"
 )
@@ -36,9 +38,28 @@ func TestEachAdditionCountsOnceAcrossAFailover(t *testing.T) {
 	cluster.CompareStates()
 }
 
+// newModel checks each result against a map.
+func newModel() packlogtest.Model {
+	values := map[uint64]uint64{}
+	return func(_ packlog.PrepareInfo, batch packlog.Batch, results []byte) error {
+		for eventIndex := range batch.GetEventCount() {
+			event, expected := batch.GetEvent(eventIndex), logclient.Result{statusOffset: statusUnknownCounter}
+			if index := binary.LittleEndian.Uint64(event[indexOffset:]); index < counterCount {
+				values[index] += binary.LittleEndian.Uint64(event[amountOffset:])
+				expected[statusOffset] = statusOK
+				binary.LittleEndian.PutUint64(expected[valueOffset:], values[index])
+			}
+			if actual := logclient.Result(packlog.GetResult(results, eventIndex)); actual != expected {
+				return fmt.Errorf("result %d is %x, expected %x", eventIndex, actual, expected)
+			}
+		}
+		return nil
+	}
+}
+
 func TestSimulation(t *testing.T) {
 	packlogtest.Simulate(t, application, packlogtest.SimulationOptions{
-		SeedCount: 10,
+		NewModel: newModel,
 		GenerateEvent: func(random *rand.Rand, event []byte) {
 			generated := encodeEvent(counterCount-random.Uint64N(8), random.Uint64()) // One index is invalid.
 			copy(event, generated[:])
