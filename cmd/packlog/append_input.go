@@ -4,14 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 
 	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/internal/eventlog/eventjson"
-	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -56,15 +54,7 @@ func decodeEventText(encoding eventjson.Encoding, text []byte) (eventlog.Event, 
 	if encoding != encodingJSONLines {
 		return encoding.DecodeEvent(text)
 	}
-	var line struct {
-		eventjson.Input
-		// The tail command prints these fields too.
-		Offset, Sequence, Time json.RawMessage
-	}
-	if err := httpjson.DecodeJSON(bytes.NewReader(text), &line); err != nil {
-		return eventlog.Event{}, fmt.Errorf(`expected an object such as {"text":"..."}: %w`, err)
-	}
-	return line.DecodeEvent()
+	return eventjson.DecodeLine(text)
 }
 
 // startReading returns the events as requests. It reads on its own goroutine, which ctx cannot interrupt in a read.

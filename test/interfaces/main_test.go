@@ -6,11 +6,12 @@ import (
 	"os"
 	"testing"
 
+	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
 	"github.com/palomar-seats/packlog/ticketing"
 	"github.com/palomar-seats/packlog/tools/localcluster"
 )
 
 func TestMain(m *testing.M) {
-	localcluster.RunChildIfRequested(ticketing.NewApplication())
+	localcluster.RunChildIfRequested(ticketing.NewApplication(), eventlogapp.NewApplication())
 	os.Exit(m.Run())
 }

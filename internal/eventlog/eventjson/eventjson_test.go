@@ -74,3 +74,41 @@ func FuzzEventSurvivesEveryEncoding(f *testing.F) {
 		}
 	})
 }
+
+var canonicalLine = `{"offset":"01020304-5-6","sequence":70,"time":"1970-01-01T00:00:01.5Z","text":"` +
+	strings.Repeat("x", 100) + `"}`
+
+func FuzzBothLineDecodersAgree(f *testing.F) {
+	if _, _, isCanonical := splitCanonicalLine([]byte(canonicalLine)); !isCanonical {
+		f.Fatalf("%s is not recognized", canonicalLine)
+	}
+	for _, line := range []string{canonicalLine[:82] + `"}`, `{"hex":"00ff"}`} {
+		for index := range len(line) + 1 {
+			for _, inserted := range []string{"", `"`, `\`, "0", "\t", "\xff"} {
+				f.Add([]byte(line[:index] + inserted + line[index:]))
+			}
+			f.Add([]byte(line[:index]))
+		}
+	}
+	f.Fuzz(func(t *testing.T, line []byte) {
+		event, err := DecodeLine(line)
+		if expected, expectedError := decodeAnyLine(line); event != expected || (err == nil) != (expectedError == nil) {
+			t.Fatalf("%q gave %x and error %v, expected %x and %v", line, event, err, expected, expectedError)
+		}
+	})
+}
+
+func BenchmarkDecodeLine(b *testing.B) {
+	line := []byte(canonicalLine)
+	for name, decode := range map[string]func([]byte) (eventlog.Event, error){
+		"canonical": DecodeLine, "any": decodeAnyLine,
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := decode(line); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
