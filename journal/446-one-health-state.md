@@ -28,3 +28,14 @@ Each rule was disabled alone, and the scripted tests of the simulator and `vsr` 
 So none was deleted. The two backoffs and the suppression were not merged: they have different triggers, and each has a test that the others do not pass.
 
 `GatewayStatus.LaggingMask` stays in the gateway, because a primary of release 2924e55 still sets it. `vsr` and storage now share one metadata type.
+
+## `storeOrdered`
+
+`BenchmarkOnSaleDuringSnapshot`, five alternating runs on a busy machine, in ns per event of the apply stage:
+
+| Store | Runs | Median |
+| --- | --- | --- |
+| Assembly | 370, 336, 296, 411, 325 | 336 |
+| `atomic.StoreUint64` | 427, 431, 325, 372, 376 | 376 |
+
+The assembly won four of five pairs and stays. The evidence is weak: the decode stage, which does not use it, differed by 6%.

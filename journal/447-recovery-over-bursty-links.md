@@ -32,7 +32,8 @@ live. One that sends but cannot receive costs 2 s in place of 280 ms.
 ## What remains
 
 The scenario waits for 100 spooled prepares, not for normal status. A replica spools only if 32 MiB of live prepares arrive before its gap
-closes, and in the scripted case the gap closed while it was still `recovering`. So a slow flood can still fail that wait. The scenario is unchanged.
+closes, and in the scripted case the gap closed while it was still `recovering`. So a slow flood can still fail that wait.
+The scenario is unchanged, and passed its one run with 6 replicas after the fix.
 
 After these changes the fixed seeds passed, and 1,999 of 2,000 new ones. Seed 4451960 (at 7b4acb8) missed the liveness timeout in a stable view
 that committed 28 ops/s. Its gateway link reorders packs of one batch, and the client resends its whole window after each gap: the log had
