@@ -28,7 +28,7 @@ var shouldRewriteVectors = flag.Bool("rewrite", false, "rewrite "+vectorsPath)
 type object = map[string]any
 
 // TestProtocolVectors fails when the bytes on the wire change. Clients in other languages test
-// against the same file, so rewrite it only together with docs/protocol.md.
+// against the same file, so rewrite it only together with docs/reference/protocol.md.
 func TestProtocolVectors(t *testing.T) {
 	expected, err := json.MarshalIndent(object{
 		"format_version": wire.ClientFormatVersion,

@@ -5,7 +5,7 @@
 ## Two designs
 
 1. Unreliable frames, with the session's resend as the only recovery. The resend timeout would have to be short, and cannot tell a lost packet from a slow commit, so every failover or overload would multiply the load. Backpressure, fair share, large requests and the loss of every control frame would each need a second mechanism. Not built.
-2. A minimal reliable stream below the frames (chosen). The gateway core and the session logic are unchanged. It keeps the saving because acknowledgements ride on the next request or reply however late that is, and only the client has a timer. `docs/datagram.md` has the protocol.
+2. A minimal reliable stream below the frames (chosen). The gateway core and the session logic are unchanged. It keeps the saving because acknowledgements ride on the next request or reply however late that is, and only the client has a timer. `docs/reference/datagram.md` has the protocol.
 
 In the benchmark every client has its own connected UDP socket, as real clients would. Sharing one socket per thread would look better and describe nobody.
 

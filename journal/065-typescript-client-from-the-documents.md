@@ -2,7 +2,7 @@
 
 ## Problem
 
-Only the Go implementation had been checked against `docs/protocol.md`, by those who wrote both. The TypeScript client
+Only the Go implementation had been checked against `docs/reference/protocol.md`, by those who wrote both. The TypeScript client
 was written from `docs/`, the vectors and the command's help, without the Go client, gateway or wire source. The only Go
 file read was the tutorial's test, in order to extend it.
 

@@ -1,7 +1,7 @@
 # The simulator: design, speed, and whether its checks can fail
 
 The consensus and replica code had only scripted tests, and the old-disk rule's model omits checkpoints, corruption
-and partial catch-up. `docs/simulator.md` describes the result; 096 lists what it found.
+and partial catch-up. `docs/internals/simulator.md` describes the result; 096 lists what it found.
 
 ## Decisions
 

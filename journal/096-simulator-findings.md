@@ -33,7 +33,7 @@ Seed 614108 showed that the bound of two copies had treated a symptom: a timeout
 evidence of overload, not of loss. With only the client's fix applied to d53ced4, the seed sends 512 request frames
 instead of 1,404 and ends after 9.4 simulated seconds. The bound is removed. The cost: if a defective gateway dropped the
 last requests of a window silently, each would need its own timeout. The TypeScript client follows the same resend and
-refresh rules (`docs/protocol.md`).
+refresh rules (`docs/reference/protocol.md`).
 
 Seeds 400,000 to 499,999 took 564 s on 12 shared cores, and only seed 489281 failed. After its fix, four of the next
 100,000 failed. The first range reached 3.5 million view changes (counted on each replica), 74,000 truncations, 185,000 state transfers and
@@ -48,7 +48,7 @@ Seeds 400,000 to 499,999 took 564 s on 12 shared cores, and only seed 489281 fai
   the restart discarded the operator's trust. It is now noticed at once.
 - Seed 661665: a sync failed before the faults stopped, and its completion stopped the process 1.5 ms after the operator
   had vouched for the disk. The trust deliberately lasts only as long as the process, since the disk could be replaced
-  before the next start. The simulated operator now repeats the command after a restart, as `docs/operations.md` says.
+  before the next start. The simulated operator now repeats the command after a restart, as `docs/guide/operations.md` says.
   The timeout and the checks are unchanged, and a restart without an injected cause still fails the seed.
 - Seed 239989: each fault caused several of the messages that trigger a fault, without end. Triggers are now bounded.
 - Seed 109380: an idempotency key applied twice, with a wrong clock and a key window of an hour. A jump of
@@ -60,7 +60,7 @@ Seeds 400,000 to 499,999 took 564 s on 12 shared cores, and only seed 489281 fai
 - **Logged time can lag and then jump.** The primary stamps a time that a majority's clocks have reached. If the only
   live majority includes a slow clock, logged time stands still, and jumps when another replica returns. Holds,
   sessions and keys from that period end early in real time. With two clocks that disagree and the third unreachable,
-  no rule can tell which is right. `docs/guarantees.md` says so.
+  no rule can tell which is right. `docs/reference/guarantees.md` says so.
 - **A primary that only the gateways cannot reach keeps its role.** The replicas see no failure, and clients move to
   other gateways. The simulator heals those links before it requires progress.
 

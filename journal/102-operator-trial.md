@@ -40,7 +40,7 @@ browser, real reboots (a kill and a deleted watermark stood in), and the full-si
 | Messages named Go struct fields (TOML), the field `""` (a JSON array as the body) or only a syntax error (data after the body). | Reworded |
 | The `--help` examples of `confirm`, `extend`, `set-capacity` and `set-limits` failed after those of `hold` and `inventory`; the first HTTP example reused the tutorial's key. | Examples |
 | A release built with `GOFLAGS=-buildvcs=false` had no version. | `build-release` overrides it. |
-| Undocumented: the unit cannot write to an archive; no backup has the credentials; `status --wait` waits for warnings; clients do not return to a restarted gateway; a consumer cannot run `lookup`; old corrupt records stay; the ranges of the tuning keys. | Docs, and `docs/limits.md` |
+| Undocumented: the unit cannot write to an archive; no backup has the credentials; `status --wait` waits for warnings; clients do not return to a restarted gateway; a consumer cannot run `lookup`; old corrupt records stay; the ranges of the tuning keys. | Docs, and `docs/reference/limits.md` |
 
 The other bad flags, files and HTTP bodies each got an error that names the cause.
 

@@ -51,7 +51,7 @@ files, the datagram packets and the credential files.
 
 ## Design
 
-A request passes each package once, in the order of `docs/architecture.md`. No source file has 400 lines. Planted upward imports
+A request passes each package once, in the order of `docs/internals/architecture.md`. No source file has 400 lines. Planted upward imports
 in six packages each fail the linter, which now also keeps test support out of the binary.
 
 | Finding | Action |

@@ -29,7 +29,7 @@ internals rest on the reviewer's knowledge. It did not review the consensus prot
 - **A replica that moves to another machine and back.** The first machine keeps a watermark that its old data directory
   reaches, so the replica votes at once with an old disk. If the primary fails before it has caught up, acknowledged
   requests can be lost. Nothing local can detect this. An expiry time for the watermark would, but after it two killed
-  processes would need an operator. `docs/guarantees.md` lists the assumption, and the procedure deletes the old directory.
+  processes would need an operator. `docs/reference/guarantees.md` lists the assumption, and the procedure deletes the old directory.
   Fixed later: [entry 110](110-generations.md).
 - **`EIO` on a read** of the log or the checkpoint at a start stops the replica instead of being repaired. Treating the block
   as zeros would make a synced last record look torn. btrfs and ZFS report corruption this way.

@@ -10,7 +10,7 @@ My first fix read the wrong bit of the state flags and blamed an unsynced view. 
 
 ## What came after that fix
 
-Entry 131's check on separate machines, the race detector and the figures in `docs/performance.md` precede the fix, which is one condition.
+Entry 131's check on separate machines, the race detector and the figures in `docs/guide/performance.md` precede the fix, which is one condition.
 The seeds, `.ci/run` and a local promise check with four replicas were repeated.
 
 ## Separate machines, old against new

@@ -51,7 +51,7 @@ Mock replicas, `StartOldest` and `StopsAtEnd`, one run per case and commit.
 | 3 | As case 1, but the backup only stops answering status calls, and still answers stream requests with 410. | No change; `ErrOffsetNotRetained` after 1 s | The same |
 
 - Cases 1 and 3: `advanceExpiredStart` needs an answer from every replica in `startStatuses`, even from one whose oldest op is too late
-  to matter. `docs/change-feed.md` describes a wait only for the replica that has the oldest change. Nothing is omitted silently.
+  to matter. `docs/reference/change-feed.md` describes a wait only for the replica that has the oldest change. Nothing is omitted silently.
 - Case 2: the second `resolveOldest` ignores a replica whose op is below its oldest op, although that replica reported op 5 before.
   By its code, a restarted replica reports at least its checkpoint's op, so it would have to retain nothing up to that op.
 
@@ -73,7 +73,7 @@ factor of 2. `packlog tail`, 6 replicas and case 1 were not repeated.
   requests, none with an unknown outcome, and dropped 2,884 unsent after the total outage. `test/promises` checked 234,688 acknowledged
   requests, 35,129 reads, 600,937 changes and 25 snapshots, also with `-outage`.
 - **Mock replicas:** case 2 now delivers no change and ends with `ErrOffsetNotRetained`. Case 3 still ends with that error instead of
-  all changes, which `docs/change-feed.md` now states. The three cases of entry 148 end as on ca69102.
+  all changes, which `docs/reference/change-feed.md` now states. The three cases of entry 148 end as on ca69102.
 
 | Fault | Stall |
 | --- | --- |

@@ -7,7 +7,7 @@ were adjacent. A wrong gap costs best available one choice. A wrong adjacency se
 
 ## Decision
 
-The default is reversed: two names must show that they are neighbors (`docs/manifests.md`), and every other pair is reported.
+The default is reversed: two names must show that they are neighbors (`docs/reference/manifests.md`), and every other pair is reported.
 
 | Option for a step of 2 | Verdict |
 | --- | --- |

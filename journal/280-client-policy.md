@@ -30,7 +30,7 @@ The last row is the price. A margin of 20 to 40 ms instead of 12 means that a ch
 
 ## Design
 
-[The policy](../docs/client-policy.md) has one page. Every dial is a *candidate*, so the active connection and the standby are always
+[The policy](../docs/internals/client-policy.md) has one page. Every dial is a *candidate*, so the active connection and the standby are always
 open or absent. That removed the second state machine, and no connection closes before its replacement is open.
 
 Each mechanism, removed alone:

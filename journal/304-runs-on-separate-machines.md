@@ -1,6 +1,6 @@
 # 304: The runs of 838bfca
 
-[The deployment page](../docs/deployment.md#measurements) has the figures between machines. This entry has what it leaves out.
+[The deployment page](../docs/guide/deployment.md#measurements) has the figures between machines. This entry has what it leaves out.
 
 ## Separate machines
 

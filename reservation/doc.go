@@ -7,7 +7,7 @@
 // tickets within the reservation: holding 4 tickets at Seat 0 creates tickets 0 to 3, which
 // can then be confirmed, released, refunded or transferred like seats.
 //
-// Build events with the New functions. docs/reservations.md states every rule.
+// Build events with the New functions. docs/reference/reservations.md states every rule.
 package reservation
 
 // Limits of the event format. They are the same in every cluster.

@@ -22,7 +22,7 @@ const (
 	TableLabels
 	// TableTombstones counts the records of sales that have ended.
 	TableTombstones
-	// TableSessions, TableReplyCacheBytes and TableIdempotencyKeyBytes are the tables of docs/sessions.md.
+	// TableSessions, TableReplyCacheBytes and TableIdempotencyKeyBytes are the tables of docs/reference/sessions.md.
 	// They never cause StatusStateFull.
 	TableSessions
 	TableReplyCacheBytes

@@ -49,7 +49,8 @@ func newBenchCommand() *cobra.Command {
 		Short: "Run an on-sale, check every answer and print the figures",
 		Long: "Starts a temporary local cluster, offers open-loop load, checks every answer and cleans up.\n" +
 			"With no flags it sizes itself to the machine and ends within 30 seconds.\n" +
-			"The exit status is 0 only if there is no violation and every criterion holds. See docs/benchmark.md.",
+			"The exit status is 0 only if there is no violation and every criterion holds.\n" +
+			"See docs/reference/benchmark.md.",
 		Example: "  packlog bench\n  packlog bench --workload workloads/on_sale.json --report on_sale.html\n" +
 			"  packlog bench --workload workloads/pipelined.json --find-max-rate",
 		Args: cobra.NoArgs,

@@ -1,5 +1,5 @@
 // Command checkout buys the two best seats in the section "Orchestra" of show 2.
-// docs/tutorial.md creates that show.
+// docs/guide/tutorial.md creates that show.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Package gateway is the core of a gateway: it authenticates clients, packs their requests, sends
-// the packs to the primary and routes each reply to its client. docs/gateway.md describes it.
+// the packs to the primary and routes each reply to its client. docs/internals/gateway.md describes it.
 //
 // A process has one Uplink, and one Gateway core for each event loop. Neither has I/O, a clock or a
 // goroutine. The driver reports input with the current monotonic time, calls Poll after each series of

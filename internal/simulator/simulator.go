@@ -1,6 +1,6 @@
 // Package simulator runs the production replica, gateway, client and storage code in one goroutine,
 // under faults and limits that are drawn from one seed, and checks every promise against a reference
-// model. docs/simulator.md describes it.
+// model. docs/internals/simulator.md describes it.
 package simulator
 
 import (

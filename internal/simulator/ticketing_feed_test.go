@@ -66,7 +66,7 @@ func sumChanges(changes []inventory.Change) map[seatKey]seatValue {
 	return seats
 }
 
-// applyChange updates the held and sold seats as docs/change-feed.md tells a consumer to.
+// applyChange updates the held and sold seats as docs/reference/change-feed.md tells a consumer to.
 func applyChange(seats map[seatKey]seatValue, change *inventory.Change) {
 	event := &change.Event
 	if change.State == 0 {

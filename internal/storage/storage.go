@@ -1,7 +1,7 @@
 // Package storage keeps a replica's durable state in one directory: the
 // write-ahead log, incremental checkpoints and the view metadata. All calls
 // block, and all I/O goes through the FileSystem interface, so the server and
-// the simulator run the same code. docs/storage.md describes the formats.
+// the simulator run the same code. docs/internals/storage.md describes the formats.
 package storage
 
 import (

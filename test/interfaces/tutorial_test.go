@@ -96,7 +96,7 @@ func TestTutorial(t *testing.T) {
 	}
 	root, err := filepath.Abs("../..")
 	require.NoError(t, err)
-	tutorial, err := os.ReadFile(filepath.Join(root, "docs/tutorial.md"))
+	tutorial, err := os.ReadFile(filepath.Join(root, "docs/guide/tutorial.md"))
 	require.NoError(t, err)
 	examplePaths := map[string]string{"go": "examples/checkout/main.go",
 		"ts": "clients/typescript/examples/checkout.ts"}

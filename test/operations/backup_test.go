@@ -22,7 +22,7 @@ func (l *load) getAcknowledgedCounts() (counts [loadClientCount]uint32) {
 	return counts
 }
 
-// restoreCluster follows docs/backup.md: it restores each replica on its own machine and starts it.
+// restoreCluster follows docs/guide/backup.md: it restores each replica on its own machine and starts it.
 func restoreCluster(t *testing.T, restoreArguments ...string) *deployment {
 	d := initializeCluster(t, 3, 0)
 	var stateHashes []string

@@ -54,11 +54,11 @@ func TestMetricsMatchAlertRulesAndDocumentation(t *testing.T) {
 			t.Errorf("the alert rules use %s, which is not exported", name)
 		}
 	}
-	documentation, err := os.ReadFile("../../docs/monitoring.md")
+	documentation, err := os.ReadFile("../../docs/reference/monitoring.md")
 	require.NoError(t, err)
 	for _, match := range regexp.MustCompile(`# TYPE packlog_(?:replica_|gateway_|feed_)?(\w+)`).FindAllStringSubmatch(metrics, -1) {
 		if !strings.Contains(string(documentation), "`"+match[1]+"`") {
-			t.Errorf("docs/monitoring.md does not list %s", match[1])
+			t.Errorf("docs/reference/monitoring.md does not list %s", match[1])
 		}
 	}
 

@@ -217,7 +217,7 @@ func (c *cluster) pauseNodes(indexes ...int) {
 	}
 }
 
-// crashMachines kills replicas and deletes the watermarks that a reboot loses (docs/storage.md).
+// crashMachines kills replicas and deletes the watermarks that a reboot loses (docs/internals/storage.md).
 func (c *cluster) crashMachines(indexes ...int) {
 	c.stopNodes(syscall.SIGKILL, indexes...)
 	c.deleteWatermarks(indexes...)

@@ -19,7 +19,7 @@ type nodeAddresses struct {
 	HTTP   string `toml:"http_address"`
 }
 
-// clusterFile is the part of docs/configuration.md that a client needs.
+// clusterFile is the part of docs/reference/configuration.md that a client needs.
 type clusterFile struct {
 	ClusterID            string          `toml:"cluster_id"`
 	CredentialsDirectory string          `toml:"credentials_directory"`

@@ -34,7 +34,7 @@ func hasExpired(expiresAt uint32, timestamp int64) bool {
 	return expiresAt != 0 && timestamp >= int64(expiresAt)*int64(time.Second)
 }
 
-// expectation is what docs/reservations.md requires of one event.
+// expectation is what docs/reference/reservations.md requires of one event.
 type expectation struct {
 	statuses []reservation.Status // Any of them is correct.
 	result   reservation.Result   // Compared only after a success.
@@ -45,7 +45,7 @@ func expectRejection(statuses ...reservation.Status) expectation {
 	return expectation{statuses: statuses}
 }
 
-// model executes the subset of docs/reservations.md that the workload uses. It relies on every
+// model executes the subset of docs/reference/reservations.md that the workload uses. It relies on every
 // event of a reservation addressing the same seats.
 type model struct {
 	tickets   map[seatKey]ticket

@@ -6,7 +6,7 @@ import (
 	"github.com/palomar-seats/packlog/tools/checker/history"
 )
 
-// Check is the number of a correctness check, as in docs/benchmark.md.
+// Check is the number of a correctness check, as in docs/reference/benchmark.md.
 type Check int
 
 // The checks.

@@ -1,4 +1,4 @@
-/** The code of each operation. docs/protocol.md lists the fields that each one uses. */
+/** The code of each operation. docs/reference/protocol.md lists the fields that each one uses. */
 export const OPERATION_CODES = {
   hold: 1,
   confirm: 2,
@@ -46,7 +46,7 @@ export const OPERATION_CODES = {
   set_limit_scope: 81,
 } as const;
 
-/** The code of each event status. docs/reservations.md has their meanings. */
+/** The code of each event status. docs/reference/reservations.md has their meanings. */
 export const STATUS_CODES = {
   ok: 1,
   repeated: 2,

@@ -8,7 +8,7 @@ type Response = { kind: 'results' | 'gap' | 'busy' | 'stale'; copy: Transmission
 
 const FAULT_STEP_COUNT = 1500;
 
-/** A window, a gateway that disconnects, and the session table of docs/sessions.md. */
+/** A window, a gateway that disconnects, and the session table of docs/reference/sessions.md. */
 class Simulation {
   readonly window = new RequestWindow<WindowEntry>();
   /** The submission indexes of requests, by outcome. */

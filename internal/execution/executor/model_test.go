@@ -35,7 +35,7 @@ type modelSession struct {
 	replies                      map[uint64]modelReply
 }
 
-// sessionModel is the rules of docs/sessions.md written with maps, over a counterMachine.
+// sessionModel is the rules of docs/reference/sessions.md written with maps, over a counterMachine.
 type sessionModel struct {
 	limits   session.Limits
 	now      int64

@@ -1,6 +1,6 @@
 // Package session holds the replicated state that makes requests apply at most once
 // and in order: the session table with its reply cache, and the idempotency key table.
-// docs/sessions.md describes the rules.
+// docs/reference/sessions.md describes the rules.
 package session
 
 import (

@@ -1,5 +1,5 @@
 // Package datagram carries a reliable, ordered byte stream over UDP, without I/O or clock.
-// docs/datagram.md specifies the protocol.
+// docs/reference/datagram.md specifies the protocol.
 //
 // It is built for many clients that each send a small request now and then. Such an exchange takes
 // two packets, where TCP takes three and arms two timers: the reply acknowledges the request, the

@@ -27,7 +27,7 @@ const (
 var errTicketRedeemed = errors.New("the resumption ticket has already been redeemed")
 
 // Ticket holds the ID and the key of the connection that succeeds an encrypted one. Both ends derive it, and it is
-// never transmitted. So a reconnection needs no TCP connection, key exchange or round trip (docs/datagram.md).
+// never transmitted. So a reconnection needs no TCP connection, key exchange or round trip.
 type Ticket struct {
 	// PeerAddress is the other end of the TCP connection from whose TLS handshake the ticket descends.
 	PeerAddress netip.AddrPort

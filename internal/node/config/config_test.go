@@ -155,7 +155,7 @@ func TestListenHostReplacesOnlyTheHost(t *testing.T) {
 }
 
 func TestEveryKeyIsDocumented(t *testing.T) {
-	content, err := os.ReadFile("../../../docs/configuration.md")
+	content, err := os.ReadFile("../../../docs/reference/configuration.md")
 	if err != nil {
 		t.Fatal(err)
 	}

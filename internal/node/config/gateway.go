@@ -7,7 +7,7 @@ import (
 
 // GatewayTuning is the [gateway] table. It applies to standalone and embedded
 // gateways, and its values may differ between nodes and between restarts.
-// docs/configuration.md explains them.
+// docs/reference/configuration.md explains them.
 type GatewayTuning struct {
 	LoopCount int `toml:"loop_count" comment:"Event loops (threads) per gateway. 0 selects a count from the number of cores."`
 	// BusyPoll saves a lone request the wake-ups of the loops. It is off because each loop then occupies a CPU. Turn

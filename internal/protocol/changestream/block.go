@@ -1,6 +1,6 @@
 // Package changestream is the format of the change feed, on disk and on the
 // wire: a sequence of checksummed blocks, each with changes of one prepare.
-// docs/change-feed.md describes it.
+// docs/reference/change-feed.md describes it.
 package changestream
 
 import (

@@ -1,5 +1,5 @@
 // Package clientcore is the retry and connection policy of one client session, without I/O, clock or goroutine.
-// docs/client-policy.md explains it.
+// docs/internals/client-policy.md explains it.
 //
 // A driver (the public client, the load generator or the simulator) passes in received bytes and
 // the monotonic time, and calls Tick when GetNextDeadline has passed. Any call can move that

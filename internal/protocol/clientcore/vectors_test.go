@@ -26,7 +26,7 @@ const (
 
 var shouldRewriteVectors = flag.Bool("rewrite", false, "rewrite "+policyVectorsPath)
 
-// policyTrace is one session under random inputs. docs/client-policy.md describes the format.
+// policyTrace is one session under random inputs. docs/internals/client-policy.md describes the format.
 type policyTrace struct {
 	Addresses []string `json:"addresses"`
 	Listed    []string `json:"listed"`

@@ -1,6 +1,6 @@
 // Package multibatch encodes and decodes packs (many clients' batches in one
 // message) and result packs (one reply per batch). It is the only package that
-// computes offsets inside either. docs/multibatch.md specifies the formats.
+// computes offsets inside either. docs/internals/multibatch.md specifies the formats.
 package multibatch
 
 import (

@@ -9,7 +9,7 @@ import (
 )
 
 // Every frame between a client and a gateway starts with this little-endian header.
-// docs/protocol.md specifies the bodies.
+// docs/reference/protocol.md specifies the bodies.
 //
 //	offset 0  uint32  frame size in bytes, header included
 //	offset 4  uint8   ClientFrameType

@@ -1,4 +1,4 @@
-// Package httpapi serves the HTTP/JSON API of a gateway. docs/http-api.md and openapi.json describe it.
+// Package httpapi serves the HTTP/JSON API of a gateway. docs/reference/http-api.md and openapi.json describe it.
 //
 // The API keeps no state of its own. A write with an Idempotency-Key becomes a keyed batch, which the
 // replicated state deduplicates. A write without one runs in a session of the gateway, and a read is a query.

@@ -42,7 +42,7 @@ var annotations = map[string]object{
 	"states":             {"description": "Two bits per seat, lowest first: 0 free, 1 held, 2 sold, 3 blocked."},
 	"since":              {"description": "The offset of an earlier map, to which the changed sections apply."},
 	"next_cursor":        {"description": "cursor of the next page. Absent on the last page."},
-	"error":              {"description": "A code of docs/http-api.md, or the Status of a rejected lookup."},
+	"error":              {"description": "A code of docs/reference/http-api.md, or the Status of a rejected lookup."},
 	"outcome": {
 		"description": "Outcome of this attempt. After unknown, repeat the request with the same Idempotency-Key.",
 		"enum":        []string{httpjson.OutcomeNotApplied, httpjson.OutcomeUnknown},

@@ -56,7 +56,7 @@ func (b documentBuilder) addTextRoutes() {
 	call["requestBody"] = object{"required": true, "content": object{"text/csv": text}}
 	call = b.addRoute("GET /v1/changes", "getChanges", "", "from", "after", "follow", "show", "labels", "consumer")
 	call["responses"].(object)["200"] = object{
-		"description": "See docs/change-feed.md.",
+		"description": "See docs/reference/change-feed.md.",
 		"content":     object{"application/jsonl": text, httpjson.EventStreamType: text},
 	}
 }
@@ -148,8 +148,9 @@ func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
 		}
 	}
 	expected := formatDocument(t, object{
-		"openapi":  "3.1.0",
-		"info":     object{"title": "packlog HTTP API", "version": "1", "description": "See docs/http-api.md."},
+		"openapi": "3.1.0",
+		"info": object{"title": "packlog HTTP API", "version": "1",
+			"description": "See docs/reference/http-api.md."},
 		"security": []object{{"bearer": []string{}}},
 		"paths":    b.paths,
 		"components": object{

@@ -5,7 +5,7 @@
 // that could observe the lag either compares the expiry time itself or first catches up on the
 // one section, reservation or customer that it needs (expiry.go).
 //
-// docs/reservations.md states the rules; internal/ticketing/referencemodel implements them a second time.
+// docs/reference/reservations.md states the rules; internal/ticketing/referencemodel implements them a second time.
 package inventory
 
 import (

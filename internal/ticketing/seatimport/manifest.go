@@ -1,5 +1,5 @@
 // Package seatimport reads seat manifests in CSV format and loads them into a cluster.
-// docs/manifests.md describes the format.
+// docs/reference/manifests.md describes the format.
 package seatimport
 
 import (

@@ -184,7 +184,7 @@ func decodeDocument(document map[string]any, profile string, workload *Workload)
 		return fmt.Errorf("%s %w", fieldError.Name(), fieldError.Unwrap())
 	}
 	if len(metadata.Unused) > 0 {
-		return fmt.Errorf("unknown field %q; docs/workloads.md lists the fields", slices.Min(metadata.Unused))
+		return fmt.Errorf("unknown field %q; docs/reference/workloads.md lists the fields", slices.Min(metadata.Unused))
 	}
 	return err
 }

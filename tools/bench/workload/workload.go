@@ -1,5 +1,5 @@
 // Package workload parses, validates and adjusts the JSON files that describe a benchmark run.
-// The format is documented in docs/workloads.md.
+// The format is documented in docs/reference/workloads.md.
 package workload
 
 import (

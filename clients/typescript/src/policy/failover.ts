@@ -47,7 +47,7 @@ export interface PolicyOwner {
 }
 
 /**
- * The connections of one session, without I/O or a clock. docs/client-policy.md explains the rules, and
+ * The connections of one session, without I/O or a clock. docs/internals/client-policy.md explains the rules, and
  * testdata/policy-vectors.json checks that they are those of the Go client.
  */
 export class ConnectionPolicy {
