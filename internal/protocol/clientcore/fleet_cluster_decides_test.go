@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// clusterDecides models the other hedging design, in which the primary names a slow gateway. It saves the probes of
-// a common stall, and is off because it moves all clients of a gateway at once and cannot see a slow path to the
+// clusterDecides models the other hedging design, in which the primary names a slow gateway. It hides a zone outage
+// sooner, and is off because it notifies all clients of a gateway at once and cannot see a slow path to the
 // clients. Turn it on to repeat that comparison (journal/281-who-decides-a-move.md).
 var clusterDecides = flag.Bool("cluster-decides", false, "let the cluster of the fleet model decide on moves")
 
@@ -16,31 +16,48 @@ func (f *fleet) startClusterDecisions() {
 	for _, client := range f.clients {
 		client.session.hedging.probeMargin = longSilence
 	}
-	f.compareGatewayProgress(map[*fleetGateway]bool{})
+	f.compareGatewayProgress(map[*fleetGateway]time.Duration{})
 }
 
-// compareGatewayProgress suspects a gateway whose last request is much older than that of another.
-func (f *fleet) compareGatewayProgress(isSuspected map[*fleetGateway]bool) {
+// compareGatewayProgress suspects a gateway whose last request is much older than that of another. endTimes
+// has the suspected gateways, of which there are never more than half.
+func (f *fleet) compareGatewayProgress(endTimes map[*fleetGateway]time.Duration) {
 	const checkInterval, suspicionDelay = 5 * time.Millisecond, 30 * time.Millisecond
+	const minSuspicionDuration = time.Second
 	var latestTime time.Duration
 	for _, gateway := range f.gateways {
 		latestTime = max(latestTime, gateway.forwardTime)
 	}
 	for _, gateway := range f.gateways {
 		isLate := latestTime-gateway.forwardTime > suspicionDelay
-		if isLate && !isSuspected[gateway] {
-			f.moveClientsFrom(gateway)
+		endTime, isSuspected := endTimes[gateway]
+		switch {
+		case isLate && isSuspected:
+			endTimes[gateway] = f.now + minSuspicionDuration
+		case isLate && 2*(len(endTimes)+1) <= len(f.gateways):
+			endTimes[gateway] = f.now + minSuspicionDuration
+			f.notifyClientsOf(gateway, true)
+		case isSuspected && f.now >= endTime:
+			delete(endTimes, gateway)
+			f.notifyClientsOf(gateway, false)
 		}
-		isSuspected[gateway] = isLate
 	}
 	for _, client := range f.clients {
-		client.session.hedging.lateReplyCountdown = 0
+		s := client.session
+		s.hedging.lateReplyCountdown = 0
+		isLate := s.isWaiting() && f.now-s.window.lowestStartTime > 2*s.hedging.smoothedLatency+minProbeMargin
+		if isLate && client.suspect != nil && client.suspect == s.active && s.standby != nil {
+			client.suspect = nil
+			s.moveToStandby(f.now)
+			client.armTimer()
+		}
 	}
-	f.scheduleAt(f.now+checkInterval, func() { f.compareGatewayProgress(isSuspected) })
+	f.scheduleAt(f.now+checkInterval, func() { f.compareGatewayProgress(endTimes) })
 }
 
-// moveClientsFrom sends one packet to each client of suspect, from its standby gateway.
-func (f *fleet) moveClientsFrom(suspect *fleetGateway) {
+// notifyClientsOf sends one packet to each client of suspect, from its standby gateway. A client moves only if it has
+// a late request while the suspicion lasts.
+func (f *fleet) notifyClientsOf(suspect *fleetGateway, isSuspected bool) {
 	for _, client := range f.clients {
 		s := client.session
 		if s.active == nil || s.standby == nil || s.active.link.(*fleetLink).gateway != suspect {
@@ -49,8 +66,9 @@ func (f *fleet) moveClientsFrom(suspect *fleetGateway) {
 		link := s.standby.link.(*fleetLink)
 		link.gateway.runOnCPU(packetCPUTime, func() {
 			link.notifyClient(func() {
-				if s.active != nil && s.standby == link.connection {
-					s.moveToStandby(f.now, 0)
+				client.suspect = nil
+				if isSuspected && s.standby == link.connection {
+					client.suspect = s.active
 				}
 			})
 		})

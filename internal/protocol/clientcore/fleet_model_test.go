@@ -188,6 +188,8 @@ type fleetClient struct {
 	fleet         *fleet
 	session       *Session
 	timerDeadline time.Duration
+	// suspect is the connection that the cluster has told the client to leave, with -cluster-decides.
+	suspect *Connection
 }
 
 func (c *fleetClient) scheduleRequest(earliestTime time.Duration) {

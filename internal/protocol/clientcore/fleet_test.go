@@ -233,3 +233,14 @@ func TestStandbyIsUsableAfterALongFault(t *testing.T) {
 		})
 	}
 }
+
+func TestPausedGatewayIsHiddenSoonAfterACommonStall(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, fleetOptions{gatewayCount: 3, clientCount: 300})
+	f.stallStart, f.stallEnd = f.now, f.now+time.Second
+	f.runFor(1500 * time.Millisecond)
+	startTime := f.now
+	pauseGateway(f.gateways[0])
+	f.runFor(5 * time.Second)
+	expectAtMost(t, "p90", f.getLatency(0.9, startTime, time.Second), 150*time.Millisecond)
+}

@@ -152,8 +152,8 @@ func (s *Session) raiseEstimate(now, latency time.Duration) time.Duration {
 func (s *Session) observeLatency(now, latency time.Duration) {
 	h := &s.hedging
 	smoothed := s.raiseEstimate(now, latency)
-	// The bounds keep one stall from hiding the next, and let the estimate fall at once after an overload.
-	h.smoothedLatency = min(smoothed+(min(latency, 2*smoothed)-smoothed)/smoothingDivisor, 3*latency)
+	// The bound lets the estimate fall at once after a stall.
+	h.smoothedLatency = min(smoothed+(latency-smoothed)/smoothingDivisor, 3*latency)
 	if !isLatencyLate(latency, smoothed) {
 		h.lateReplyCountdown -= min(h.lateReplyCountdown, 1)
 		return
@@ -189,9 +189,9 @@ func (s *Session) compareGateways(now, roundTrip time.Duration, pong wire.Client
 	case canMove && (isFaster || s.active.health == healthSilent):
 		// All clients of a slow gateway move together, and may overload the next. They must not move on together.
 		h.holdOffTime = now + s.group.drawDelay(s.group.getRefillInterval())
-		s.moveToStandby(now, standbyLatency)
+		s.moveToStandby(now)
 	case canMove && canReturn:
-		s.moveToStandby(now, standbyLatency)
+		s.moveToStandby(now)
 	case isLate:
 		// A stall is expected to last as long again.
 		delay := min(pong.RecentLatency, s.group.getRefillInterval())
@@ -201,10 +201,9 @@ func (s *Session) compareGateways(now, roundTrip time.Duration, pong wire.Client
 	}
 }
 
-func (s *Session) moveToStandby(now, standbyLatency time.Duration) {
+func (s *Session) moveToStandby(now time.Duration) {
 	h := &s.hedging
 	h.lateReplyCountdown, h.cause = 0, probeCause{}
-	h.smoothedLatency = min(h.smoothedLatency, 2*standbyLatency+minProbeMargin)
 	// The ping tells the previous gateway its new role, and shows later whether it has recovered.
 	s.active.pingTime = 0
 	s.active.sendPing(now, wire.ClientPing{IsStandby: true})

@@ -223,3 +223,15 @@ func TestLearnedGatewayOfAnotherClusterIsNeverUsed(t *testing.T) {
 			h.session.GetState(), h.connections)
 	}
 }
+
+func TestPauseOfBothGatewaysCostsOnePing(t *testing.T) {
+	h := newReadyStandbyHarness(t)
+	h.session.dialer.checkTime = NoDeadline
+	h.submit(1, 0)
+	for h.session.GetNextDeadline() < time.Second {
+		h.runNextTimer()
+	}
+	if count := h.session.group.GetStatistics().PingCount; count != 1 {
+		t.Errorf("the ping count is %d, expected 1", count)
+	}
+}

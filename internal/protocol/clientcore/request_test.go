@@ -230,3 +230,11 @@ func BenchmarkRoundTrip(b *testing.B) {
 		runRoundTrip()
 	}
 }
+
+func TestRepeatedBusyStatusSlowsTheResends(t *testing.T) {
+	h := newReadyHarness(t, Config{})
+	for h.submit(1, 0); h.now < time.Second; h.runNextTimer() {
+		h.reply(1, multibatch.StatusBusy)
+	}
+	expectAtMost(t, "copies in one second", len(h.sent), 100)
+}

@@ -94,9 +94,8 @@ export class Hedging {
   observeLatency(now: number, latency: number): void {
     const { active, standby } = this.#policy;
     const smoothed = this.#raiseEstimate(now, latency);
-    // The bounds keep one stall from hiding the next, and let the estimate fall at once after an overload.
-    const step = (Math.min(latency, 2 * smoothed) - smoothed) / SMOOTHING_DIVISOR;
-    this.#smoothedLatency = Math.min(smoothed + step, 3 * latency);
+    // The bound lets the estimate fall at once after a stall.
+    this.#smoothedLatency = Math.min(smoothed + (latency - smoothed) / SMOOTHING_DIVISOR, 3 * latency);
     if (!isLatencyLate(latency, smoothed)) {
       this.#lateReplyCountdown = Math.max(this.#lateReplyCountdown - 1, 0);
       return;
@@ -126,9 +125,9 @@ export class Hedging {
     if (canMove && (isFaster || active.health === 'silent')) {
       // All clients of a slow gateway move together, and may overload the next. They must not move on together.
       this.#holdOffTime = now + jitter.drawDelay(REFILL_INTERVAL_MS);
-      this.#moveToStandby(now, active, standby, standbyLatency);
+      this.#moveToStandby(now, active, standby);
     } else if (canMove && shouldReturn && standby.entry === dialer.preferred && !isLate && !isSlower) {
-      this.#moveToStandby(now, active, standby, standbyLatency);
+      this.#moveToStandby(now, active, standby);
     } else if (isLate) {
       // A stall is expected to last as long again.
       this.#commonLatency = standbyLatency;
@@ -179,10 +178,9 @@ export class Hedging {
     return estimate;
   }
 
-  #moveToStandby(now: number, active: Connection, standby: Connection, standbyLatency: number): void {
+  #moveToStandby(now: number, active: Connection, standby: Connection): void {
     this.#lateReplyCountdown = 0;
     this.#cause = {};
-    this.#smoothedLatency = Math.min(this.#smoothedLatency, 2 * standbyLatency + MIN_PROBE_MARGIN_MS);
     // The ping tells the previous gateway its new role, and shows later whether it has recovered.
     active.pingTime = undefined;
     this.#policy.sendPing(now, active, PING_FLAGS.standby);
