@@ -121,8 +121,9 @@ func (options *Options) validate() error {
 const (
 	// These rates leave an event loop about a third idle.
 	requestsPerSPerThread, requestsPerSPerTCPThread = 40_000, 33_000
-	// threadsPerFailingGateway are for the handshakes and probes of its clients. Real clients do not share a CPU.
-	threadsPerFailingGateway = 2
+	// threadsPerFault are added for each failing gateway, or once if only replicas fail. They are for handshakes,
+	// probes and the backlog, since real clients do not share a CPU (journal/421-stalls.md).
+	threadsPerFault = 2
 	// requestsPerSPerGateway leaves the uplink of a gateway process about a third idle.
 	requestsPerSPerGateway = 650_000
 	// minClientsPerThread applies to few, deeply pipelined clients. More threads would only make
@@ -186,8 +187,8 @@ func (options *Options) countLoops(coreCount int) (threadCount, loopCount int) {
 		shift = 0
 	}
 	neededThreadCount := neededCount
-	if neededCount >= minPinnedLoopCount {
-		neededThreadCount += float64(threadsPerFailingGateway * options.Workload.CountFailingGateways())
+	if neededCount >= minPinnedLoopCount && len(options.Workload.Faults) > 0 {
+		neededThreadCount += float64(threadsPerFault * max(options.Workload.CountFailingGateways(), 1))
 	}
 	return max(1, int(min(neededThreadCount, maxCount+shift))), max(1, int(min(neededCount, maxCount-shift)))
 }
