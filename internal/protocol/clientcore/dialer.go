@@ -111,10 +111,6 @@ func (s *Session) checkConnections(now time.Duration) {
 		d.checkTime = NoDeadline
 		return
 	}
-	if !s.hasSpareBudget(now) {
-		d.checkTime = s.hedging.refillTime + group.drawDelay(group.getRefillInterval())
-		return
-	}
 	s.updatePreferredGateway()
 	isAtPreferred := s.gatewayIndex == d.preferredIndex
 	if isAtPreferred {

@@ -1,6 +1,5 @@
 import { type GatewayEntry, MAX_ROUND_SIZE, PENALTIES } from './directory.js';
 import type { ConnectionPolicy } from './failover.js';
-import { REFILL_INTERVAL_MS } from './hedging.js';
 import { applyBackoff, CHECK_INTERVAL_MS, CONNECT_TIMEOUT_MS, PING_DELAY_MS } from './timing.js';
 
 const RECONNECT_DELAY_MS = 50;
@@ -94,16 +93,14 @@ export class Dialer {
 
   /** Opens the connection that the session lacks, or else pings those that it has. */
   checkConnections(now: number): void {
-    const { active, hedging, jitter, hasService } = this.#policy;
+    const { active, jitter, hasService } = this.#policy;
     if (!hasService) {
       this.#checkTime = now + jitter.addJitter(MAX_RECONNECT_DELAY_MS);
       this.#dialBestGateway(now);
     } else if (active?.supportsStandby !== true) {
       this.#checkTime = Infinity;
-    } else if (hedging.hasSpareBudget(now)) {
-      this.#checkStandby(now);
     } else {
-      this.#checkTime = hedging.refillTime + jitter.drawDelay(REFILL_INTERVAL_MS);
+      this.#checkStandby(now);
     }
   }
 

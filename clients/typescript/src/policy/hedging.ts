@@ -6,7 +6,7 @@ import { applyBackoff, PING_DELAY_MS, PONG_TIMEOUT_MS } from './timing.js';
 /** The size of the token bucket from which each probe takes one token. */
 const BUDGET_TOKEN_COUNT = 6;
 /** The time in which the bucket gains one token. */
-export const REFILL_INTERVAL_MS = 4 * PING_DELAY_MS;
+const REFILL_INTERVAL_MS = 4 * PING_DELAY_MS;
 /** Each session draws its margin from 1 to 2 times this value, and each token that the bucket lacks doubles it. */
 const MIN_PROBE_MARGIN_MS = 20;
 /** The least difference of latencies that counts. */
@@ -33,7 +33,7 @@ function isLatencyLate(latency: number, estimate: number): boolean {
 /** Moves a session if the standby gateway reports a clearly lower latency for its own clients. */
 export class Hedging {
   /** When the token bucket will be full. */
-  refillTime = 0;
+  #refillTime = 0;
   readonly #policy: ConnectionPolicy;
   readonly #probeMargin: number;
   /** 0 until the first reply. */
@@ -57,8 +57,8 @@ export class Hedging {
   }
 
   /** Whether the bucket lacks less than one token. Optional traffic waits for that. */
-  hasSpareBudget(now: number): boolean {
-    return this.refillTime - now < REFILL_INTERVAL_MS;
+  #hasSpareBudget(now: number): boolean {
+    return this.#refillTime - now < REFILL_INTERVAL_MS;
   }
 
   /** Returns the time of the next runTimers. */
@@ -69,7 +69,7 @@ export class Hedging {
   runTimers(now: number): void {
     if (now >= this.#getProbeDeadline()) this.sendProbe(now, {});
     if (now < this.#recheckTime) return;
-    this.#recheckTime = this.hasSpareBudget(now) ? Infinity : this.refillTime;
+    this.#recheckTime = this.#hasSpareBudget(now) ? Infinity : this.#refillTime;
     this.sendRoutineProbe(now, false);
   }
 
@@ -82,7 +82,7 @@ export class Hedging {
   /** Takes a token. It pings the standby, and also the active connection if that has been silent. */
   sendProbe(now: number, cause: ProbeCause): void {
     const { active, standby } = this.#policy;
-    this.refillTime = Math.max(this.refillTime, now) + REFILL_INTERVAL_MS;
+    this.#refillTime = Math.max(this.#refillTime, now) + REFILL_INTERVAL_MS;
     if (standby !== undefined && standby.pingTime === undefined) {
       this.#cause = cause;
       this.#policy.sendPing(now, standby, PING_FLAGS.standby);
@@ -105,7 +105,7 @@ export class Hedging {
     // A short stall of the cluster delays one reply of every client, and must not cause a probe from each.
     const needsProbe = this.#lateReplyCountdown > 0 && active !== undefined && standby !== undefined;
     this.#lateReplyCountdown = LATE_REPLY_WINDOW;
-    const canProbe = now >= Math.max(this.#nextProbeTime, this.#holdOffTime) && this.hasSpareBudget(now);
+    const canProbe = now >= Math.max(this.#nextProbeTime, this.#holdOffTime) && this.#hasSpareBudget(now);
     if (needsProbe && canProbe) this.sendProbe(now, { latency });
     else if (needsProbe) this.#smoothedLatency = smoothed; // Such replies stay late until the budget allows the probe.
   }
@@ -148,7 +148,7 @@ export class Hedging {
     if (active === undefined || !owner.isWaiting) return Infinity;
     const canPingStandby = standby !== undefined && standby.pingTime === undefined;
     const deadline = Math.min(this.#getActivePingDeadline(), canPingStandby ? this.#getLateTime() : Infinity);
-    const tokenTime = this.refillTime - (BUDGET_TOKEN_COUNT - 1) * REFILL_INTERVAL_MS;
+    const tokenTime = this.#refillTime - (BUDGET_TOKEN_COUNT - 1) * REFILL_INTERVAL_MS;
     const holdOffTime = Math.min(this.#holdOffTime, active.silenceTime + PING_DELAY_MS);
     return Math.max(deadline, tokenTime, holdOffTime, this.#nextProbeTime);
   }
@@ -156,7 +156,7 @@ export class Hedging {
   #getLateTime(): number {
     const startTime = this.#policy.owner.lowestStartTime;
     if (startTime === undefined) return Infinity;
-    const missingTokenCount = Math.max(Math.floor((this.refillTime - startTime) / REFILL_INTERVAL_MS), 0);
+    const missingTokenCount = Math.max(Math.floor((this.#refillTime - startTime) / REFILL_INTERVAL_MS), 0);
     const margin = applyBackoff(this.#probeMargin, missingTokenCount, BUDGET_TOKEN_COUNT - 1);
     return startTime + 2 * (this.#smoothedLatency || MIN_PROBE_MARGIN_MS) + margin;
   }
