@@ -35,6 +35,8 @@ export class RequestWindow<Entry extends WindowEntry> {
   #cursor = 1;
   /** Sequences below this one are transmitted one at a time. */
   #firstPipelinedSequence = 0;
+  /** The next sequence at the last requestResend that moved the cursor back. */
+  #rewindEndSequence = 0;
   #resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;
   /** The next sequence at the last resend timeout. Only results from it on reset the backoff. */
   #backoffEndSequence = 0;
@@ -146,6 +148,9 @@ export class RequestWindow<Entry extends WindowEntry> {
   requestResend(entry: Entry, isBusy: boolean): boolean {
     if (isBusy) this.#firstPipelinedSequence = this.#nextSequence;
     if (entry.sequence >= this.#cursor || entry.unansweredCopyCount > 0) return false;
+    // If the path reorders resent requests too, each pass over the window would apply only its first few.
+    if (entry.sequence < this.#rewindEndSequence) this.#firstPipelinedSequence = this.#nextSequence;
+    this.#rewindEndSequence = this.#nextSequence;
     this.rewindCursor();
     return true;
   }

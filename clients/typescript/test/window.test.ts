@@ -137,6 +137,14 @@ function createWindow(entryCount: number) {
   return { window, entries, takeSequences };
 }
 
+it('sends requests one at a time after their second gap', () => {
+  const { window, takeSequences } = createWindow(3);
+  for (const expected of [[1, 2, 3], [1]]) {
+    window.requestResend(window.recordReply(2) as WindowEntry, false);
+    assert.deepEqual(takeSequences(), expected);
+  }
+});
+
 it('resends only the lowest request at each resend timeout, which doubles up to 40 s', () => {
   const { window, takeSequences } = createWindow(3);
   for (const expectedTimeoutMs of [5000, 10_000, 20_000, 40_000, 40_000]) {

@@ -235,3 +235,17 @@ func TestPauseOfBothGatewaysCostsOnePing(t *testing.T) {
 		t.Errorf("the ping count is %d, expected 1", count)
 	}
 }
+
+func TestRepliesThatAreAsLateAsThePongCauseNoSecondProbe(t *testing.T) {
+	h := newReadyStandbyHarness(t)
+	h.session.dialer.checkTime = NoDeadline
+	for index, latency := range []time.Duration{2, 300, 300} {
+		h.submit(1, 0)
+		h.advanceTime(latency * time.Millisecond)
+		h.reply(uint64(index+1), multibatch.StatusApplied)
+		h.receiveOnStandby(newLatencyPong(0))
+	}
+	if count := h.session.group.GetStatistics().PingCount; count != 1 {
+		t.Errorf("the ping count is %d, expected 1", count)
+	}
+}

@@ -183,6 +183,11 @@ func (s *Session) handleRetryStatus(now time.Duration, sequence uint64, status m
 	if sequence >= w.cursor || request.unansweredCopyCount > 0 {
 		return
 	}
+	// If the path reorders resent requests too, each pass over the window would apply only its first few.
+	if sequence < w.rewindEnd {
+		w.serialEnd = w.next
+	}
+	w.rewindEnd = w.transmittedEnd
 	// The pause grows while the session makes no progress.
 	w.cursor, s.resumeTime = w.lowest, now+s.group.addJitter(s.group.config.GapDelay<<s.pauseCount)
 	incrementUpTo(&s.pauseCount, maxPauseExponent)

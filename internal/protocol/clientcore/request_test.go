@@ -48,6 +48,20 @@ func TestGapOfAnEarlierCopyCausesNoResend(t *testing.T) {
 	h.expectRequests(4)
 }
 
+func TestPathThatAlwaysReordersCostsAtMostThreeCopiesPerRequest(t *testing.T) {
+	h := newReadyHarness(t, Config{})
+	h.submit(wire.ClientMaxInFlight, 0)
+	// Of each transmission only the lowest request is applied.
+	for w := &h.session.window; w.pendingCount > 0; {
+		for sequence := w.cursor - 1; sequence > w.lowest; sequence-- {
+			h.reply(sequence, multibatch.StatusGap)
+		}
+		h.reply(w.lowest, multibatch.StatusApplied)
+		h.advanceTime(10 * time.Millisecond)
+	}
+	expectAtMost(t, "copy count", len(h.sent), 3*wire.ClientMaxInFlight)
+}
+
 func TestBusyMakesPendingRequestsGoOneAtATime(t *testing.T) {
 	h := newReadyHarness(t, Config{})
 	h.submit(3, 0)

@@ -33,8 +33,10 @@ type window struct {
 	next   uint64
 	// No request from transmittedEnd on has ever been transmitted.
 	transmittedEnd uint64
-	// Requests below serialEnd are transmitted one at a time, because the reply cache was full.
+	// Requests below serialEnd are transmitted one at a time, after a full reply cache or a repeated gap.
 	serialEnd uint64
+	// rewindEnd was transmittedEnd at the last rewind.
+	rewindEnd uint64
 	// earliestDeadline is a lower bound of the deadlines of the pending requests.
 	earliestDeadline time.Duration
 	// lowestStartTime is the startTime of lowest, so that timers need not load its entry.
