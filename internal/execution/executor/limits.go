@@ -50,6 +50,7 @@ func (e *Executor) applyLimitRaise(batch *decodedBatch, raise *limitRaise, comma
 	if raise.limit == packlog.LimitKeyTableBytes {
 		raise.outcome = e.keys.RaiseLimit(raise.value)
 	}
+	clear(results)
 	e.machine.raiser.ApplyLimitRaise(packlog.Batch{Events: commands, IsPrivileged: true}, results, raise.outcome)
 	e.replies.Write(batch.location, &batch.Request, results)
 	e.statistics.EventCount++
