@@ -73,7 +73,7 @@ func (p *process) addAdminRoutes() {
 	handler := admin.NewHandler(options)
 	if p.replica != nil {
 		addHistoryRoutes(handler, p.replica)
-		handler.AddRoute("GET "+arrayHashesPath, credentials.Role.CanMonitor, p.replica.serveArrayHashes)
+		handler.AddRoute("GET "+arrayHashesPath+"{op}", credentials.Role.CanMonitor, p.replica.serveArrayHashes)
 	}
 	if p.replica != nil && p.Application.AnswerQuery != nil {
 		handler.AddRoute("GET "+stateReadPath, credentials.Role.CanReadLog, p.serveStateRead)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -18,13 +19,16 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
 )
 
 // Replicas compare their state hashes at each checkpoint. This file makes that happen soon for an application with
 // little traffic, and names the arrays that differ. See journal/432-determinism-errors.md.
 const (
-	arrayHashesPath    = "/v1/array-hashes"
-	arrayHashesTimeout = time.Second
+	arrayHashesPath    = "/v1/array-hashes/" // The op of a checkpoint follows.
+	arrayHashesTimeout = 10 * time.Second
+	// recentManifestCount lets a peer compare a checkpoint that this replica has already replaced.
+	recentManifestCount = 4
 
 	determinismPollInterval = 500 * time.Millisecond
 	// The time between two requested checkpoints doubles from determinismPollInterval to maxComparisonInterval.
@@ -33,7 +37,7 @@ const (
 	maxComparisonEventCount = 5000
 )
 
-// arrayHashes describes the latest checkpoint of a replica.
+// arrayHashes describes one checkpoint of a replica.
 type arrayHashes struct {
 	Op uint64 `json:"op"`
 	// Hashes has an entry for each part of the state that is not all zero, by executor.DescribeArray.
@@ -43,9 +47,8 @@ type arrayHashes struct {
 }
 
 // computeArrayHashes runs on the replica's thread.
-func (h *replicaHost) computeArrayHashes() arrayHashes {
+func (h *replicaHost) computeArrayHashes(manifest *storage.Manifest) arrayHashes {
 	result := arrayHashes{Hashes: map[string]uint64{}, matchingOps: h.core.GetMatchingOps()}
-	manifest := h.storage.Checkpoints.GetLatest()
 	if manifest == nil {
 		return result
 	}
@@ -67,16 +70,42 @@ func (a *arrayHashes) listDifferences(other *arrayHashes) []string {
 	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return a.Hashes[key] == other.Hashes[key] })
 }
 
-func (n *ReplicaNode) getArrayHashes() (hashes arrayHashes, err error) {
-	host, err := n.getHost()
-	if err == nil {
-		err = host.callCore(func(*replica.Replica) { hashes = host.computeArrayHashes() })
+// recordLatestManifest adds the latest checkpoint to recentManifests, and returns those.
+func (n *ReplicaNode) recordLatestManifest() [recentManifestCount]*storage.Manifest {
+	var latest *storage.Manifest
+	if host, err := n.getHost(); err == nil {
+		latest = host.storage.Checkpoints.GetLatest()
 	}
-	return hashes, err
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if latest != nil && latest != n.recentManifests[0] {
+		copy(n.recentManifests[1:], n.recentManifests[:])
+		n.recentManifests[0] = latest
+	}
+	return n.recentManifests
 }
 
-func (n *ReplicaNode) serveArrayHashes(writer http.ResponseWriter, _ *http.Request) {
-	hashes, err := n.getArrayHashes()
+func (n *ReplicaNode) getArrayHashes(op uint64) (hashes arrayHashes, err error) {
+	host, err := n.getHost()
+	if err != nil {
+		return hashes, err
+	}
+	for _, manifest := range n.recordLatestManifest() {
+		if manifest != nil && manifest.Head.Op == op {
+			err = host.callCore(func(*replica.Replica) { hashes = host.computeArrayHashes(manifest) })
+			return hashes, err
+		}
+	}
+	return hashes, fmt.Errorf("this replica has no recent checkpoint at op %d", op)
+}
+
+func (n *ReplicaNode) serveArrayHashes(writer http.ResponseWriter, request *http.Request) {
+	op, err := strconv.ParseUint(request.PathValue("op"), 10, 64)
+	if err != nil {
+		http.Error(writer, "op: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	hashes, err := n.getArrayHashes(op)
 	httpjson.WriteResponse(writer, hashes, err)
 }
 
@@ -101,7 +130,7 @@ func (p *process) explainFailure(err error) error {
 // describeDivergence returns "" unless a peer has a checkpoint at own.Op that differs.
 func (p *process) describeDivergence(ctx context.Context, own *arrayHashes) string {
 	for index := range p.Cluster.Replicas {
-		other, err := p.fetchArrayHashes(ctx, index)
+		other, err := p.fetchArrayHashes(ctx, index, own.Op)
 		differences := own.listDifferences(&other)
 		if err != nil || other.Op != own.Op || len(differences) == 0 {
 			continue
@@ -113,8 +142,9 @@ func (p *process) describeDivergence(ctx context.Context, own *arrayHashes) stri
 	return ""
 }
 
-func (p *process) fetchArrayHashes(ctx context.Context, replicaIndex int) (hashes arrayHashes, err error) {
-	err = p.replicaReader.callReplica(ctx, replicaIndex, arrayHashesPath, nil, arrayHashesTimeout, &hashes)
+func (p *process) fetchArrayHashes(ctx context.Context, replicaIndex int, op uint64) (hashes arrayHashes, err error) {
+	path := fmt.Sprint(arrayHashesPath, op)
+	err = p.replicaReader.callReplica(ctx, replicaIndex, path, nil, arrayHashesTimeout, &hashes)
 	return hashes, err
 }
 
@@ -151,6 +181,7 @@ func (p *process) startDeterminismMonitor() {
 // monitorDeterminism returns when it has stored and logged p.divergence, or when ctx ends.
 func (p *process) monitorDeterminism(ctx context.Context) {
 	var schedule comparisonSchedule
+	var dueOp uint64 // A checkpoint must cover it. A backup keeps it, in case it becomes the primary.
 	for ticks := time.Tick(determinismPollInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -161,12 +192,18 @@ func (p *process) monitorDeterminism(ctx context.Context) {
 		isDue := schedule.recordPoll(time.Now(), status.EventCount)
 		// A ticket sale starts from little traffic, and must not meet the checkpoint of a large venue.
 		if isDue && p.Application.Name != wire.DefaultApplication {
-			_ = p.replica.RequestCheckpoint() // A backup refuses.
+			dueOp = status.AppliedOp
 		}
+		if status.CheckpointOp < dueOp {
+			if err := p.replica.RequestCheckpoint(); err == nil {
+				dueOp = 0
+			}
+		}
+		p.replica.recordLatestManifest()
 		if !status.HasStateHashMismatch {
 			continue
 		}
-		own, _ := p.replica.getArrayHashes() // After an error own is empty, at op 0, and differs from no peer.
+		own, _ := p.replica.getArrayHashes(status.CheckpointOp) // After an error own differs from no peer.
 		if text := p.describeDivergence(ctx, &own); text != "" {
 			p.divergence.Store(&text)
 			p.Logger.Error("determinism error", "description", text)

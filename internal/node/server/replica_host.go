@@ -168,7 +168,7 @@ func (h *replicaHost) run() error {
 	defer h.close()
 	err := cmp.Or(h.loop.Run(), h.core.GetFailure())
 	if errors.Is(err, replica.ErrDiverged) {
-		return &divergenceError{err, h.computeArrayHashes()}
+		return &divergenceError{err, h.computeArrayHashes(h.storage.Checkpoints.GetLatest())}
 	}
 	return err
 }
