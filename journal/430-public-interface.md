@@ -17,6 +17,15 @@ The first two were rejected on paper. `statestore` had the same conflict: its sn
 `internal/storage/arraystore`, and the public `Array` is a thin wrapper. The inventory's prefetch wrappers still inline, at
 costs 71 and 79 of 80.
 
+A wrong guess: a public alias of the internal `WriteGuard` would be free. The compiler did not inline `IsWritable` from a
+package that the inventory imports only indirectly. `statestore` now defines the type. `BenchmarkOnSale` with 60,000
+sessions, in ns per applied event, both builds side by side on a busy machine, with equal allocations:
+
+| | Before the interface | With it |
+| --- | --- | --- |
+| Alias | 100, 102, 104, 108 | 111, 113, 125, 126 |
+| Own type | 77, 108, 109, 113 | 83, 100, 104, 114 |
+
 ## Decisions
 
 - The optional interfaces are resolved once, when the executor is built.

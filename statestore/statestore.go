@@ -83,9 +83,22 @@ func (a *Array[T]) PrefetchAll(indexes []uint32) { a.array.PrefetchAll(indexes) 
 // faults. It changes no state and is cheap to repeat.
 func (a *Array[T]) Prefault(length int) { a.array.Prefault(length) }
 
-// WriteGuard lets a hot path skip the call of Mutate. While its IsWritable(index) or its
-// IsRangeWritable(firstIndex, lastIndex) is true, those elements may be written through Get or GetRange.
-type WriteGuard = arraystore.WriteGuard
+// WriteGuard lets a hot path skip the call of Mutate. Its methods are small enough to inline.
+type WriteGuard struct {
+	isWritable []bool // By chunk.
+	chunkShift uint
+}
 
 // GetWriteGuard returns a guard that is valid for the life of the array.
-func (a *Array[T]) GetWriteGuard() WriteGuard { return a.array.WriteGuard }
+func (a *Array[T]) GetWriteGuard() (guard WriteGuard) {
+	guard.isWritable, guard.chunkShift = a.array.GetWritableFlags()
+	return guard
+}
+
+// IsWritable reports whether the element at index may now be written through Get.
+func (g *WriteGuard) IsWritable(index int) bool { return g.isWritable[index>>(g.chunkShift&63)] }
+
+// IsRangeWritable reports whether the elements from firstIndex to lastIndex may now be written through GetRange.
+func (g *WriteGuard) IsRangeWritable(firstIndex, lastIndex int) bool {
+	return (firstIndex^lastIndex)>>(g.chunkShift&63) == 0 && g.IsWritable(firstIndex)
+}

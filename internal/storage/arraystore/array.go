@@ -105,19 +105,12 @@ func (r *region) callUnlessWritable(slowPath func(*region, int), index int) {
 	}
 }
 
-// WriteGuard is the test that Mutate starts with. A wrapper of Mutate can keep a copy of
-// the array's guard, valid for the life of the array, and so stay small enough to inline.
-type WriteGuard struct {
-	isWritable []bool // Per chunk: dirty, and not needed by a snapshot.
-	chunkShift uint   // log2 of the number of elements in a chunk.
-}
-
 // IsWritable reports that Mutate(index) would do no more than Get(index).
-func (g *WriteGuard) IsWritable(index int) bool { return g.isWritable[index>>(g.chunkShift&63)] }
+func (r *region) IsWritable(index int) bool { return r.isWritable[index>>(r.chunkShift&63)] }
 
-// IsRangeWritable reports that the elements from firstIndex to lastIndex are writable and in one chunk.
-func (g *WriteGuard) IsRangeWritable(firstIndex, lastIndex int) bool {
-	return (firstIndex^lastIndex)>>(g.chunkShift&63) == 0 && g.IsWritable(firstIndex)
+// GetWritableFlags returns the operands of IsWritable, which are valid for the life of the array.
+func (r *region) GetWritableFlags() (isWritable []bool, chunkShift uint) {
+	return r.isWritable, r.chunkShift
 }
 
 // PrefetchAll is Prefetch for many elements of at most 64 bytes, without a call for each.

@@ -11,7 +11,8 @@ import (
 
 // region is the untyped part of an Array: its memory and the state of its chunks.
 type region struct {
-	WriteGuard
+	isWritable []bool // Per chunk: dirty, and not needed by a snapshot.
+	chunkShift uint   // log2 of the number of elements in a chunk.
 
 	store          *Store
 	id             uint32
@@ -47,7 +48,8 @@ func newRegion(store *Store, id uint32, elementSize, maxLength int) region {
 	chunkShift := uint(bits.Len(uint(max(1, store.options.ChunkSize/elementSize))) - 1)
 	chunkCount := (maxLength + 1<<chunkShift - 1) >> chunkShift
 	r := region{
-		WriteGuard:  WriteGuard{isWritable: make([]bool, chunkCount), chunkShift: chunkShift},
+		isWritable:  make([]bool, chunkCount),
+		chunkShift:  chunkShift,
 		store:       store,
 		id:          id,
 		length:      maxLength,
