@@ -14,8 +14,9 @@ with datagrams, had the trace hashes and counters of the parent commit.
 - The default feed is compared with the requests that the history has seen applied, not only with another executor.
 - A consumer that loses its offset and cannot get a snapshot continues at a replica's oldest op.
 
-Arrays on the Go heap are zeroed in full at each simulated restart. Above 4 MiB they are mapped instead, and the chunk
-size grows with them. Four seeds with an array of 8 GiB take 1.4 s.
+Arrays on the Go heap are zeroed in full at each simulated restart. Above 16 MiB they are mapped instead, and the chunk
+size grows with them. Four seeds with an array of 8 GiB take 1.4 s. A first threshold of 4 MiB also mapped the ticket
+state. 3,000 seeds then did not end in 200 s, with 29 of 32 threads waiting to map memory.
 
 ## The regression seeds are deleted
 

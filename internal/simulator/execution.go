@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// maxHeapStateSize is the size of an application's arrays from which mapping them is faster than zeroing them.
-	maxHeapStateSize = 4 << 20
+	// maxHeapStateSize is the size of an application's arrays above which they are mapped. The heap zeroes
+	// them at each restart, but mappings make concurrent seeds wait for the process's mmap lock.
+	maxHeapStateSize = 16 << 20
 	// maxChunkCount bounds the chunks of an application's arrays, each of which has metadata on the heap.
 	maxChunkCount = 1 << 16
 )

@@ -110,7 +110,7 @@ func (w *ticketingWorkload) computeResults(
 ) ([]reservation.Result, error) {
 	results, violations := w.auditor.Execute(events, isPrivileged)
 	if len(violations) > 0 {
-		return nil, fmt.Errorf("the sale audit fails: %v", violations[0])
+		return nil, fmt.Errorf("the sale audit fails: %w", violations[0])
 	}
 	for index := range results {
 		results[index].Sequence = w.eventCount
