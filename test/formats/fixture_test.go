@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -65,16 +66,21 @@ func newKeyedHoldBatch() multibatch.Batch {
 	return multibatch.NewKeyedBatch("sales", "key", eventview.ViewEventBytes([]reservation.Event{hold}))
 }
 
-// TestWriteFixture writes the fixture of a new format version:
-//
-//	go test ./test/formats -run WriteFixture -output-directory testdata/v3
-func TestWriteFixture(t *testing.T) {
+// fixtureWriter is a replica whose files become a fixture.
+type fixtureWriter struct {
+	*replica
+	directory string
+	cluster   *config.Cluster
+}
+
+func newFixtureWriter(t *testing.T, applicationName string) *fixtureWriter {
 	directory := *outputDirectory
 	if directory == "" {
 		directory = filepath.Join(t.TempDir(), "fixture")
 	}
 	require.NoError(t, os.Mkdir(directory, 0o755))
 	cluster := replaytest.NewCluster(wire.ClusterID{1})
+	cluster.SetApplication(applicationName, nil)
 	cluster.Replicas, cluster.ArchiveDirectory = nil, "archive"
 	cluster.Limits.IdempotencyKeyBytes = 2 << 10
 	cluster.AddNodes([]string{"db1", "db2", "db3"}, nil, 7400)
@@ -88,7 +94,46 @@ func TestWriteFixture(t *testing.T) {
 	require.NoError(t, r.Storage.WriteMetadata(fixtureMetadata))
 	r.state.Head.View = fixtureMetadata.View
 	r.state.Head.RulesVersion = wire.LatestRulesVersion
-	expected := expectedState{Session: r.commitSale(), PausedStateHashes: map[uint64]wire.Checksum{}}
+	return &fixtureWriter{r, directory, cluster}
+}
+
+// writeOp commits the next op, and then writes the checkpoint or the backup that is due.
+func (w *fixtureWriter) writeOp(batches ...multibatch.Batch) {
+	w.commitBatches(batches...)
+	switch w.state.Head.Op {
+	case checkpointOp:
+		w.writeCheckpoint()
+	case backupOp:
+		var output bytes.Buffer
+		require.NoError(w.t, backup.Write(w.t.Context(), w.Source, 0, &output))
+		require.NoError(w.t, os.WriteFile(filepath.Join(w.directory, backupName), output.Bytes(), 0o644))
+	}
+}
+
+// writeExpectedState closes the data directory and writes expected.json.
+func (w *fixtureWriter) writeExpectedState(session uint64) {
+	require.NoError(w.t, w.Storage.Close())
+	expected := expectedState{
+		Session: session, HeadChecksum: w.state.Head.Checksum, PausedStateHashes: map[uint64]wire.Checksum{},
+	}
+	for _, archiveDirectories := range [][]string{nil, {w.cluster.ArchiveDirectory}} {
+		_, result := restoreFixture(w.t, w.directory, w.cluster, archiveDirectories...)
+		expected.PausedStateHashes[result.Head.Op] = result.StateHash
+	}
+	// The last checkpoint goes to a copy, so that the fixture keeps a log after its checkpoint.
+	copied := *w.cluster
+	copied.DataDirectory = w.t.TempDir()
+	require.NoError(w.t, os.CopyFS(copied.DataDirectory, os.DirFS(w.cluster.DataDirectory)))
+	expected.StateHash = openReplica(w.t, &copied, storage.Options{}).writeCheckpoint()
+	writeJSON(w.t, filepath.Join(w.directory, "expected.json"), expected)
+}
+
+// TestWriteFixture writes the ticketing fixture of a new format version:
+//
+//	go test ./test/formats -run WriteFixture -output-directory testdata/v4
+func TestWriteFixture(t *testing.T) {
+	r := newFixtureWriter(t, wire.DefaultApplication)
+	session := r.commitSale()
 	generator := referencemodel.NewGenerator(rand.New(rand.NewPCG(1, 1)), referencemodel.GeneratorOptions{
 		ShowCount: 2, SectionsPerShow: 3, SeatsPerSection: 20, ReservationCount: 30, CustomerCount: 4, MaxQuantity: 3,
 		MaxTimeoutSeconds: 3, MaxEventCount: 4,
@@ -104,32 +149,12 @@ func TestWriteFixture(t *testing.T) {
 		for range 60 {
 			batches = append(batches, newQueryBatch(generator.GenerateRequest()...))
 		}
-		r.commitBatches(batches...)
-		switch r.state.Head.Op {
-		case checkpointOp:
-			r.writeCheckpoint()
-		case backupOp:
-			var output bytes.Buffer
-			require.NoError(t, backup.Write(t.Context(), r.Source, 0, &output))
-			require.NoError(t, os.WriteFile(filepath.Join(directory, backupName), output.Bytes(), 0o644))
-		}
+		r.writeOp(batches...)
 	}
 	results := strings.Join(r.describeResults(), "\n") + "\n"
-	require.NoError(t, os.WriteFile(filepath.Join(directory, resultsName), []byte(results), 0o644))
-	require.NoError(t, r.Storage.Close())
-
-	for _, archiveDirectories := range [][]string{nil, {cluster.ArchiveDirectory}} {
-		_, result := restoreFixture(t, directory, cluster, archiveDirectories...)
-		expected.PausedStateHashes[result.Head.Op] = result.StateHash
-	}
-	// The last checkpoint goes to a copy, so that the fixture keeps a log after its checkpoint.
-	copied := *cluster
-	copied.DataDirectory = t.TempDir()
-	require.NoError(t, os.CopyFS(copied.DataDirectory, os.DirFS(cluster.DataDirectory)))
-	expected.HeadChecksum, expected.StateHash = r.state.Head.Checksum,
-		openReplica(t, &copied, storage.Options{}).writeCheckpoint()
-	writeJSON(t, filepath.Join(directory, "expected.json"), expected)
-	writeJSON(t, filepath.Join(directory, vectorsName), encodeVectors())
+	require.NoError(t, os.WriteFile(filepath.Join(r.directory, resultsName), []byte(results), 0o644))
+	r.writeExpectedState(session)
+	writeJSON(t, filepath.Join(r.directory, vectorsName), encodeVectors())
 }
 
 // commitSale logs what verifySale checks, and returns the session.

@@ -11,6 +11,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/eventlog"
+	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
@@ -27,10 +30,11 @@ import (
 const (
 	fixtureDirectory       = "testdata/v1" // Release 2d8a5a7.
 	secondFixtureDirectory = "testdata/v2" // Release 2924e55.
+	thirdFixtureDirectory  = "testdata/v3" // The first release with rules version 2.
 )
 
 func runWithEachFixture(t *testing.T, test func(t *testing.T, source string)) {
-	for _, source := range []string{fixtureDirectory, secondFixtureDirectory} {
+	for _, source := range []string{fixtureDirectory, secondFixtureDirectory, thirdFixtureDirectory} {
 		t.Run(filepath.Base(source), func(t *testing.T) { test(t, source) })
 	}
 }
@@ -56,6 +60,13 @@ func copyFixture(t *testing.T, source string) (directory string, cluster *config
 	return directory, cluster, expected
 }
 
+func getApplication(cluster *config.Cluster) *packlog.Application {
+	if cluster.Application == eventlog.ApplicationName {
+		return eventlogapp.NewApplication()
+	}
+	return ticketing.NewApplication()
+}
+
 // replica is an open data directory and the state at the head of its log.
 type replica struct {
 	*replay.Source
@@ -74,7 +85,7 @@ func openReplica(t *testing.T, cluster *config.Cluster, options storage.Options)
 		t.Fatalf("the data directory has damage %+v", damage)
 	}
 	r := &replica{t: t, Source: &replay.Source{
-		ClusterID: cluster.ClusterID, Application: ticketing.NewApplication(), Limits: cluster.Limits, Storage: opened,
+		ClusterID: cluster.ClusterID, Application: getApplication(cluster), Limits: cluster.Limits, Storage: opened,
 	}}
 	r.GetCommittedRange = func() (uint64, uint64, error) {
 		return opened.Log.GetOldestOp(), opened.Log.GetHead().Op, nil
@@ -202,7 +213,7 @@ func restoreFixture(
 	restored := *cluster
 	restored.ClusterID, restored.DataDirectory = wire.ClusterID{2}, t.TempDir()
 	result, err := backup.Restore(t.Context(), backup.RestoreOptions{
-		Application: ticketing.NewApplication(),
+		Application: getApplication(cluster),
 		Cluster:     &restored, ReplicaIndexes: []int{0}, BackupPath: filepath.Join(directory, backupName),
 		ArchiveDirectories: archiveDirectories,
 		SkipsArchive:       len(archiveDirectories) == 0,
@@ -212,10 +223,12 @@ func restoreFixture(
 }
 
 func TestBackupAndArchiveRestoreWhole(t *testing.T) {
-	runWithEachFixture(t, testBackupAndArchiveRestoreWhole)
+	runWithEachFixture(t, func(t *testing.T, source string) {
+		verifyRestores(t, source, func(r *replica, session, _ uint64) { r.verifySale(session) })
+	})
 }
 
-func testBackupAndArchiveRestoreWhole(t *testing.T, source string) {
+func verifyRestores(t *testing.T, source string, verifyState func(r *replica, session, lastOp uint64)) {
 	directory, cluster, expected := copyFixture(t, source)
 	archiveOp := slices.Max(slices.Collect(maps.Keys(expected.PausedStateHashes)))
 	for expectedOp, archiveDirectories := range map[uint64][]string{backupOp: nil,
@@ -225,6 +238,6 @@ func testBackupAndArchiveRestoreWhole(t *testing.T, source string) {
 			t.Fatalf("restored op %d with state hash %s, expected op %d with %s", result.Head.Op, result.StateHash,
 				expectedOp, expected.PausedStateHashes[expectedOp])
 		}
-		openReplica(t, restored, storage.Options{}).verifySale(expected.Session)
+		verifyState(openReplica(t, restored, storage.Options{}), expected.Session, expectedOp)
 	}
 }

@@ -50,7 +50,13 @@ func describeReply(batch multibatch.Batch, reply multibatch.Reply) string {
 }
 
 func TestLogReplaysToTheResultsThatItGave(t *testing.T) {
-	directory, cluster, _ := copyFixture(t, secondFixtureDirectory)
+	for _, source := range []string{secondFixtureDirectory, thirdFixtureDirectory} {
+		t.Run(filepath.Base(source), func(t *testing.T) { testLogReplaysToItsResults(t, source) })
+	}
+}
+
+func testLogReplaysToItsResults(t *testing.T, source string) {
+	directory, cluster, _ := copyFixture(t, source)
 	content, err := os.ReadFile(filepath.Join(directory, resultsName))
 	require.NoError(t, err)
 	expected := strings.Split(strings.TrimSpace(string(content)), "\n")

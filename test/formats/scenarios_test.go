@@ -77,8 +77,20 @@ func newScenarioBatches() (deliveries, redeliveries []multibatch.Batch) {
 	addScenario(newPurchaseBatch(expired, id), newQueryBatch(reservation.NewHold(expired, id, id, 1)),
 		newPurchaseBatch(refunded, id), newRefundBatch(refunded, id))
 
+	id, seat = reservation.ID{8, 1}, newSeat(redeliveryShow, 15)
+	identifiedRefund := newQueryBatch(reservation.NewRefund(seat, id).WithOperationID(id))
+	addScenario(identifiedRefund, newPurchaseBatch(seat, id), identifiedRefund)
+
+	id, seat = reservation.ID{9, 1}, newSeat(redeliveryShow, 16)
+	presale := reservation.Class{Allocation: reservation.ClassName{'p'}}
+	wholeConfirm := newQueryBatch(reservation.NewConfirmReservation(id))
+	addScenario(wholeConfirm, newQueryBatch(reservation.NewSetSeatClass(seat, presale, false),
+		reservation.NewSetAllocationState(redeliveryShow, presale.Allocation, reservation.SaleOpen),
+		reservation.NewHold(seat, id, id, 0).WithClass(presale)), wholeConfirm)
+
 	id, seat = reservation.ID{6, 1}, newSeat(reusedShow, 0)
-	deletion := newQueryBatch(reservation.Event{Operation: reservation.OperationDeleteShow, Show: reusedShow, Value: 1})
+	deletion := newQueryBatch(reservation.NewSetSaleState(reusedShow, reservation.SaleClosed),
+		reservation.NewDeleteShow(reusedShow, true))
 	addScenario(newPurchaseBatch(seat, id), newPurchaseBatch(seat, id), newRefundBatch(seat, id))
 	addScenario(deletion, deletion)
 	return deliveries, append([]multibatch.Batch{newShowBatch(reusedShow)}, redeliveries...)
