@@ -12,10 +12,12 @@ import (
 )
 
 const (
+	// firstReleaseCommit is the release whose nodes no longer link with this build, but whose clients work.
+	firstReleaseCommit = "2d8a5a7"
 	// releaseCommit is the release from which a cluster must upgrade by rolling.
 	releaseCommit = "2924e55"
-	// releaseLinkName is a link to that release's binary. Commands in a directory with this link run it.
-	releaseLinkName = "packlog-" + releaseCommit
+	// releaseLinkName is a link to a release's binary. Commands in a directory with this link run it.
+	releaseLinkName = "packlog-release"
 )
 
 func selectBinary(directory string) string {
@@ -25,21 +27,33 @@ func selectBinary(directory string) string {
 	return binaryPath
 }
 
-func getReleaseBuildPath(name string) string {
-	return filepath.Join(filepath.Dir(binaryPath), releaseCommit, name)
+func getReleaseBuildPath(commit, name string) string {
+	return filepath.Join(filepath.Dir(binaryPath), commit, name)
+}
+
+var releaseBuilders = map[string]func() error{
+	firstReleaseCommit: sync.OnceValue(func() error { return buildRelease(firstReleaseCommit) }),
+	releaseCommit:      sync.OnceValue(func() error { return buildRelease(releaseCommit) }),
+}
+
+func requireReleaseBuild(t *testing.T, commit string) {
+	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run(); err != nil {
+		t.Skipf("the test needs a clone whose history has commit %s: %v", commit, err)
+	}
+	require.NoError(t, releaseBuilders[commit]())
 }
 
 // buildRelease builds packlog and release-client from the repository's history.
-var buildRelease = sync.OnceValue(func() error {
-	sourceDirectory, archivePath := getReleaseBuildPath("source"), getReleaseBuildPath("source.tar")
+func buildRelease(commit string) error {
+	sourceDirectory, archivePath := getReleaseBuildPath(commit, "source"), getReleaseBuildPath(commit, "source.tar")
 	err := os.CopyFS(filepath.Join(sourceDirectory, "cmd/release-client"), os.DirFS("testdata/release-client"))
 	if err != nil {
 		return err
 	}
 	for _, arguments := range [][]string{
-		{"git", "-C", "../..", "archive", "--output", archivePath, releaseCommit},
+		{"git", "-C", "../..", "archive", "--output", archivePath, commit},
 		{"tar", "-C", sourceDirectory, "-xf", archivePath},
-		{"go", "build", "-C", sourceDirectory, "-trimpath", "-o", getReleaseBuildPath(""), "./cmd/..."},
+		{"go", "build", "-C", sourceDirectory, "-trimpath", "-o", getReleaseBuildPath(commit, ""), "./cmd/..."},
 	} {
 		command := exec.Command(arguments[0], arguments[1:]...)
 		command.Env = append(os.Environ(), "CGO_ENABLED=0")
@@ -48,11 +62,12 @@ var buildRelease = sync.OnceValue(func() error {
 		}
 	}
 	return nil
-})
+}
 
 // installRelease makes later commands in directory run the release, and uninstallRelease this build.
 func installRelease(t *testing.T, directory string) {
-	require.NoError(t, os.Symlink(getReleaseBuildPath("packlog"), filepath.Join(directory, releaseLinkName)))
+	target := getReleaseBuildPath(releaseCommit, "packlog")
+	require.NoError(t, os.Symlink(target, filepath.Join(directory, releaseLinkName)))
 }
 
 func uninstallRelease(t *testing.T, directory string) {
@@ -61,10 +76,7 @@ func uninstallRelease(t *testing.T, directory string) {
 
 // deployReleasedCluster is deployCluster with the release on every machine, the operator's included.
 func deployReleasedCluster(t *testing.T, replicaCount, gatewayCount int, overrides ...string) *deployment {
-	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", releaseCommit).Run(); err != nil {
-		t.Skipf("the test needs a clone whose history has commit %s: %v", releaseCommit, err)
-	}
-	require.NoError(t, buildRelease())
+	requireReleaseBuild(t, releaseCommit)
 	directory := t.TempDir()
 	installRelease(t, directory)
 	d := initializeClusterIn(t, directory, replicaCount, gatewayCount, overrides...)

@@ -103,7 +103,7 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 		t.Run(replication, func(t *testing.T) {
 			t.Parallel()
 			d := deployReleasedCluster(t, 3, 2, frequentCheckpoints, "replica.replication="+replication)
-			waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient()
+			waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(releaseCommit)
 			u := rollingUpgrade{d, d.startLoad(), d.startHTTPLoad()}
 			upgradedCount := 0
 			for index, id := range order {
@@ -133,7 +133,7 @@ func TestKilledClusterOfTheSecondReleaseUpgradesAndRestores(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			archiveDirectory, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "backup.packlog")
 			d := deployReleasedCluster(t, 3, 0, frequentCheckpoints, "archive_directory="+archiveDirectory)
-			stopReleaseClient, load, httpLoad := d.startReleaseClient(), d.startLoad(), d.startHTTPLoad()
+			stopReleaseClient, load, httpLoad := d.startReleaseClient(releaseCommit), d.startLoad(), d.startHTTPLoad()
 			d.compareStateHashes()
 			d.runCommand(0, "backup", backupPath)
 			httpLoad.stopAndVerify()

@@ -39,11 +39,11 @@ func (d *deployment) requireSeatCounts(show, heldCount, soldCount uint32) {
 }
 
 // startReleaseClient runs testdata/release-client. The returned function stops it and verifies its holds.
-func (d *deployment) startReleaseClient() (stopAndVerify func()) {
+func (d *deployment) startReleaseClient(commit string) (stopAndVerify func()) {
 	d.createLoadShow(releaseClientShow)
 	arguments := []string{d.getCredentialPath("sales"), strconv.Itoa(releaseClientShow)}
 	arguments = append(arguments, d.cluster.GetClientAddresses()...)
-	command := exec.CommandContext(d.t.Context(), getReleaseBuildPath("release-client"), arguments...)
+	command := exec.CommandContext(d.t.Context(), getReleaseBuildPath(commit, "release-client"), arguments...)
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
 	input, err := command.StdinPipe()
@@ -52,7 +52,7 @@ func (d *deployment) startReleaseClient() (stopAndVerify func()) {
 	return func() {
 		require.NoError(d.t, input.Close())
 		if err := command.Wait(); err != nil {
-			d.t.Fatalf("the client of release %s failed with %v: %s", releaseCommit, err, &output)
+			d.t.Fatalf("the client of release %s failed with %v: %s", commit, err, &output)
 		}
 		heldCount, err := strconv.Atoi(output.String())
 		require.NoError(d.t, err)

@@ -293,3 +293,27 @@ func TestBackupAndArchiveOfTheFirstReleaseRestore(t *testing.T) {
 	requireText(t, restored.runCommand(0, "lookup", "--reservation", fmt.Sprintf("%032x", 0x50)), "sold")
 	restored.compareStateHashes()
 }
+
+func TestClientsOfTheFirstReleaseWorkThroughAFailover(t *testing.T) {
+	t.Parallel()
+	requireReleaseBuild(t, firstReleaseCommit)
+	d := deployCluster(t, 3, 0)
+	// The consumer is that release's "packlog tail".
+	linkPath := filepath.Join(d.directory, releaseLinkName)
+	require.NoError(t, os.Symlink(getReleaseBuildPath(firstReleaseCommit, "packlog"), linkPath))
+	waitForSales := d.startFeedConsumer()
+	uninstallRelease(t, d.directory)
+	stopReleaseClient, httpLoad := d.startReleaseClient(firstReleaseCommit), d.startHTTPLoad()
+	httpLoad.waitForProgress()
+
+	primary := d.waitForPrimary()[0]
+	httpLoad.excludeNode(primary)
+	d.killNode(primary)
+	httpLoad.waitForProgress()
+	d.startNode(primary)
+	d.waitUntilHealthy()
+
+	stopReleaseClient()
+	httpLoad.stopAndVerify()
+	waitForSales(httpLoad.soldCount.Load())
+}

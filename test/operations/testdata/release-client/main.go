@@ -1,4 +1,4 @@
-// Command release-client is built in the source tree of release 2924e55, and so uses that release's Go client. It
+// Command release-client is built in the source tree of an earlier release, and so uses that release's Go client. It
 // holds the seats of section 0 of a show in order until its standard input ends, and prints their number.
 //
 // Usage: release-client CREDENTIAL_FILE SHOW ADDRESS...
