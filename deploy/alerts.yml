@@ -1,5 +1,5 @@
 # Prometheus alert rules for packlog. They expect one job per cluster, with a
-# name that starts with "packlog". The runbooks are in docs/guide/operations.md.
+# name that starts with "packlog". The runbooks are in docs/reference/runbooks.md.
 groups:
   - name: packlog
     rules:
@@ -12,7 +12,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No node is known to receive results.
-          runbook: docs/guide/operations.md#no-results
+          runbook: docs/reference/runbooks.md#no-results
 
       - alert: PacklogNoGateway
         expr: |
@@ -22,7 +22,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No standalone gateway receives results.
-          runbook: docs/guide/operations.md#no-results
+          runbook: docs/reference/runbooks.md#no-results
 
       - alert: PacklogWritesFail
         expr: packlog_gateway_probe_success == 0 and packlog_ready == 1
@@ -30,7 +30,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Test writes through the gateway are refused or take more than 1.5 s.
-          runbook: docs/guide/operations.md#overload
+          runbook: docs/reference/runbooks.md#overload
 
       - alert: PacklogNeedsBootstrap
         expr: max by (job) (packlog_replica_needs_bootstrap) == 1
@@ -38,7 +38,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The data directories are empty. Unless the cluster is new, do not bootstrap it.
-          runbook: docs/guide/operations.md#empty-cluster
+          runbook: docs/reference/runbooks.md#empty-cluster
 
       - alert: PacklogNoMajority
         expr: |
@@ -48,7 +48,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No primary with a majority, so no request is acknowledged.
-          runbook: docs/guide/operations.md#lost-majority
+          runbook: docs/reference/runbooks.md#lost-majority
 
       - alert: PacklogNoSpareReplica
         expr: sum by (job) (packlog_replica_voting) == max by (job) (packlog_replica_quorum_size)
@@ -56,7 +56,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: One more replica failure stops the cluster.
-          runbook: docs/guide/operations.md#lost-machine
+          runbook: docs/reference/runbooks.md#lost-machine
 
       - alert: PacklogNodeDown
         expr: up{job=~"packlog.*"} == 0 or packlog_ready == 0
@@ -64,14 +64,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node is down or not ready.
-          runbook: docs/guide/operations.md#lost-machine
+          runbook: docs/reference/runbooks.md#lost-machine
 
       - alert: PacklogStateHashMismatch
         expr: packlog_replica_state_hash_mismatch == 1
         labels: {severity: critical}
         annotations:
           summary: Two replicas have different states at the same op.
-          runbook: docs/guide/operations.md#state-hash-mismatch
+          runbook: docs/reference/runbooks.md#state-hash-mismatch
 
       - alert: PacklogStorageError
         expr: packlog_replica_storage_error == 1
@@ -79,7 +79,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A full or damaged disk keeps the replica out of the quorum.
-          runbook: docs/guide/operations.md#full-disk
+          runbook: docs/reference/runbooks.md#full-disk
 
       - alert: PacklogDiskAlmostFull
         # The log grows until retention_bytes, so a trend alone is no problem.
@@ -88,7 +88,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The data file system is almost full.
-          runbook: docs/guide/operations.md#full-disk
+          runbook: docs/reference/runbooks.md#full-disk
 
       - alert: PacklogLogNotRecycled
         expr: packlog_replica_log_maintenance_error == 1
@@ -96,7 +96,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The log cannot be recycled, so it grows.
-          runbook: docs/guide/operations.md#full-disk
+          runbook: docs/reference/runbooks.md#full-disk
 
       - alert: PacklogArchiveFailing
         expr: packlog_replica_archive_error == 1 or packlog_replica_archive_lag_seconds > 60
@@ -104,14 +104,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The replica's archive fails or lags, so its log grows.
-          runbook: docs/guide/operations.md#the-archive-fails-or-lags
+          runbook: docs/reference/runbooks.md#the-archive-fails-or-lags
 
       - alert: PacklogNoArchive
         expr: min by (job) (packlog_replica_archive_lag_seconds) > 300
         labels: {severity: critical}
         annotations:
           summary: No replica has archived the last 5 minutes, so a restore would lack them.
-          runbook: docs/guide/operations.md#the-archive-fails-or-lags
+          runbook: docs/reference/runbooks.md#the-archive-fails-or-lags
 
       - alert: PacklogTableAlmostFull
         expr: max by (job, table) (packlog_replica_table_used / (packlog_replica_table_limit > 0)) >= 0.8
@@ -119,7 +119,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A replicated table is at least 80% full.
-          runbook: docs/guide/operations.md#a-table-is-full
+          runbook: docs/reference/runbooks.md#a-table-is-full
 
       - alert: PacklogTableFull
         # The excluded tables refuse no request when they are full.
@@ -131,7 +131,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A replicated table refuses writes, or soon will.
-          runbook: docs/guide/operations.md#a-table-is-full
+          runbook: docs/reference/runbooks.md#a-table-is-full
 
       - alert: PacklogConsumerLag
         expr: min by (job, consumer) (packlog_feed_consumer_retention_used_percent) >= 50
@@ -139,7 +139,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A consumer of the change feed is behind by half of the retained changes.
-          runbook: docs/guide/operations.md#a-consumer-lags
+          runbook: docs/reference/runbooks.md#a-consumer-lags
 
       - alert: PacklogConsumerOffsetLost
         expr: min by (job, consumer) (packlog_feed_consumer_retention_used_percent) == 100
@@ -147,7 +147,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No replica retains the consumer's next change.
-          runbook: docs/guide/operations.md#a-consumer-lags
+          runbook: docs/reference/runbooks.md#a-consumer-lags
 
       - alert: PacklogFeedError
         expr: packlog_feed_error == 1
@@ -155,7 +155,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The replica cannot store its change feed.
-          runbook: docs/guide/operations.md#full-disk
+          runbook: docs/reference/runbooks.md#full-disk
 
       - alert: PacklogClockSkew
         expr: max by (job) (abs(packlog_replica_clock_skew_seconds)) > 5
@@ -163,7 +163,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The clocks of a majority differ from the cluster's time.
-          runbook: docs/guide/operations.md#the-cluster-time-is-wrong
+          runbook: docs/reference/runbooks.md#the-cluster-time-is-wrong
 
       - alert: PacklogWrongClock
         expr: |
@@ -173,7 +173,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The machine's clock differs from the other replicas' clocks.
-          runbook: docs/guide/operations.md#the-cluster-time-is-wrong
+          runbook: docs/reference/runbooks.md#the-cluster-time-is-wrong
 
       - alert: PacklogGatewayForwarding
         expr: packlog_gateway_forwarding == 1
@@ -181,7 +181,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The gateway reaches the primary only through a backup.
-          runbook: docs/guide/operations.md#a-gateway-does-not-reach-the-primary
+          runbook: docs/reference/runbooks.md#a-gateway-does-not-reach-the-primary
 
       - alert: PacklogConnectionLimit
         expr: packlog_gateway_pool_used >= 0.9 * packlog_gateway_pool_limit
@@ -189,7 +189,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The gateway uses at least 90% of one kind of its connections.
-          runbook: docs/guide/operations.md#overload
+          runbook: docs/reference/runbooks.md#overload
 
       - alert: PacklogHighLatency
         expr: histogram_quantile(0.99, sum by (job, le) (rate(packlog_gateway_request_duration_seconds_bucket[1m]))) > 0.1
@@ -197,7 +197,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 at the gateways is above 100 ms.
-          runbook: docs/guide/operations.md#overload
+          runbook: docs/reference/runbooks.md#overload
 
       - alert: PacklogOverloaded
         expr: rate(packlog_gateway_refusals_total[1m]) > 0 or rate(packlog_gateway_rejected_connections_total[1m]) > 0
@@ -205,21 +205,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The gateway refuses requests or connections.
-          runbook: docs/guide/operations.md#overload
+          runbook: docs/reference/runbooks.md#overload
 
       - alert: PacklogFrequentViewChanges
         expr: max by (job) (increase(packlog_replica_view_changes_total[10m])) > 10
         labels: {severity: warning}
         annotations:
           summary: The primary changes repeatedly. Check the network and the disks.
-          runbook: docs/guide/operations.md#overload
+          runbook: docs/reference/runbooks.md#overload
 
       - alert: PacklogCertificateExpiring
         expr: packlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: The node's certificate expires within 30 days.
-          runbook: docs/guide/operations.md#renew-certificates
+          runbook: docs/reference/runbooks.md#renew-certificates
 
       - alert: PacklogRegistryOutdated
         expr: packlog_registry_revision < on (job) group_left max by (job) (packlog_registry_revision)
@@ -227,7 +227,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node has an old registry.toml, so it may accept revoked credentials.
-          runbook: docs/guide/operations.md#revoke-a-credential
+          runbook: docs/reference/runbooks.md#revoke-a-credential
 
       - alert: PacklogReloadFailing
         expr: packlog_reload_error == 1
@@ -235,11 +235,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node ignores a changed cluster or credential file, and could not start with it.
-          runbook: docs/guide/operations.md#a-file-is-not-reloaded
+          runbook: docs/reference/runbooks.md#a-file-is-not-reloaded
 
       - alert: PacklogLogLinesDropped
         expr: increase(packlog_dropped_log_lines_total[10m]) > 0
         labels: {severity: warning}
         annotations:
           summary: The node's standard error is closed or blocked.
-          runbook: docs/guide/operations.md#log-lines-are-dropped
+          runbook: docs/reference/runbooks.md#log-lines-are-dropped

@@ -1,6 +1,6 @@
 # Pack fan-out
 
-The machines are those of [docs/guide/deployment.md](../docs/guide/deployment.md#method). The load is `on_sale` at 400,000 requests/s, which logs 120 MB/s after compression.
+The machines are those of [docs/guide/performance.md](../docs/guide/performance.md#method). The load is `on_sale` at 400,000 requests/s, which logs 120 MB/s after compression.
 
 ## Problem
 

@@ -1,7 +1,7 @@
 # Latency between machines
 
 **The target is missed.** It is a p99 within 10 ms of the null server's at 400,000 requests/s. The best single runs were 16 to 17 ms above it, and the usual ones 20 to 45.
-[docs/guide/deployment.md](../docs/guide/deployment.md#measurements) has the method and the series. This entry has the reasons and the attempts. Figures are p50 / p99 in ms.
+[docs/guide/performance.md](../docs/guide/performance.md#separate-machines) has the method and the series. This entry has the reasons and the attempts. Figures are p50 / p99 in ms.
 
 ## Profile
 

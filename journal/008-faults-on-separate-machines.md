@@ -1,6 +1,6 @@
 # Faults on separate machines
 
-The results are in [docs/guide/deployment.md](../docs/guide/deployment.md#faults). No run lost an acknowledged request or applied one twice. This entry holds what went differently from the plan.
+The results are in [docs/guide/performance.md](../docs/guide/performance.md#faults-between-machines). No run lost an acknowledged request or applied one twice. This entry holds what went differently from the plan.
 
 | Run | What happened |
 | --- | --- |

@@ -48,7 +48,7 @@ Seeds 400,000 to 499,999 took 564 s on 12 shared cores, and only seed 489281 fai
   the restart discarded the operator's trust. It is now noticed at once.
 - Seed 661665: a sync failed before the faults stopped, and its completion stopped the process 1.5 ms after the operator
   had vouched for the disk. The trust deliberately lasts only as long as the process, since the disk could be replaced
-  before the next start. The simulated operator now repeats the command after a restart, as `docs/guide/operations.md` says.
+  before the next start. The simulated operator now repeats the command after a restart, as `docs/reference/runbooks.md` says.
   The timeout and the checks are unchanged, and a restart without an injected cause still fails the seed.
 - Seed 239989: each fault caused several of the messages that trigger a fault, without end. Triggers are now bounded.
 - Seed 109380: an idempotency key applied twice, with a wrong clock and a key window of an hour. A jump of

@@ -50,7 +50,7 @@ Each configuration also passed `-faults unreachable_primary,gateway_cannot_send,
 
 ## Separate machines
 
-The virtual machines of [docs/guide/deployment.md](../docs/guide/deployment.md#method): 3 replicas with 5 GiB of retention, 12 gateways
+The virtual machines of [docs/guide/performance.md](../docs/guide/performance.md#method): 3 replicas with 5 GiB of retention, 12 gateways
 and 12 load machines, without TLS. `packlog bench` offered the `on_sale` traffic at 100,000 requests/s from 60,000 TCP
 clients for 350 s. `test/promises -cluster -snapshot-interval 15s` ran beside it for 290 s, through all faults but the last.
 A power loss discards unsynced writes, and the watermark is deleted before the restart. It was one run.

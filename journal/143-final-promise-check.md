@@ -40,7 +40,7 @@ so the generator may account for part of it.
 
 ## Separate machines
 
-One run on the virtual machines of [docs/guide/deployment.md](../docs/guide/deployment.md#method): 5 replicas with TLS, 12 gateways and
+One run on the virtual machines of [docs/guide/performance.md](../docs/guide/performance.md#method): 5 replicas with TLS, 12 gateways and
 12 load machines. `packlog bench` offered the `on_sale` traffic, without its pass criteria, at 100,000 requests/s from
 60,000 TCP clients for 200 s, beside `test/promises -cluster`. The watermark was deleted after each power loss.
 

@@ -1,7 +1,7 @@
 # 300: One uplink per gateway
 
 Figures are p50 / p99 in ms at 400,000 requests/s, on 40 gateways of 4 cores and the other
-[machines of the deployment page](../docs/guide/deployment.md#method).
+[machines of the performance page](../docs/guide/performance.md#method).
 
 ## Problem
 

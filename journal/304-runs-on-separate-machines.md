@@ -1,8 +1,36 @@
 # 304: The runs of 838bfca
 
-[The deployment page](../docs/guide/deployment.md#measurements) has the figures between machines. This entry has what it leaves out.
+[The performance page](../docs/guide/performance.md#method) describes the machines.
 
 ## Separate machines
+
+The runs of the first three rows alternated. Cells are p50 / p99 in ms.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| 3 replicas | 17.3 / 43 | 16.1 / 58 | 20.6 / 52 |
+| Null server | 3.8 / 50 | 4.3 / 30 | 4.1 / 19 |
+| Release 2924e55 with `loop_count = 1` | 16.8 / 68 | 19.2 / 46 | 19.1 / 60 |
+| Release 2924e55 | 44.7 / 82 | | |
+| 3 replicas, 2,000 client processes | 21.1 / 51 | | |
+| 6 replicas | 24.2 / 46 | | |
+| 3 replicas and a feed consumer, for 12, 12 and 80 s | 21.9 / 49 | 13.3 / 33 | 13.4 / 30 |
+| That consumer's lag, p99 | 9,044 | 37 | 18 |
+
+| 1,000,000 requests/s for 60 s, one run each | Acknowledged | p50 / p99, ms |
+| --- | --- | --- |
+| 3 replicas | All | 31 / 76 |
+| 6 replicas | All | 43 / 385 |
+
+| Fault | Effect | The replica is current again |
+| --- | --- | --- |
+| One gateway is delayed by 100 ms | p99 at most 72 ms | |
+| 1% packet loss on every machine | p99 77 to 98 ms | |
+| Power loss on the primary | Stall of 82 ms | 8 s after its start |
+| The same, and its disk is replaced | Stall of 111 ms | 15 s after its start; it votes after 12 |
+| The primary's zone is cut off for 10 s | Stall of at most 84 ms; longest wait 930 ms | 10 s after its return |
+| The next primary's zone is cut off for 30 s | Stall of at most 84 ms; longest wait 623 ms | 4 s after its return |
+| Power loss on all replicas, restarted after 4 s | Stall of 7.4 s, and normal latency 5 s later. Requests that waited 5 s in their client were not sent. | |
 
 - The set had 87 machines, of which 40 generated the load; the target asks for 100. The medians of three runs are 17.3 / 52 against 19.1 / 60
   for 2924e55 with one loop, and 4.1 / 30 for the null server.

@@ -1,4 +1,4 @@
-// Package operations_test follows the runbooks of docs/guide/operations.md with the
+// Package operations_test follows the runbooks of docs/reference/runbooks.md with the
 // real binary. Each node gets a loopback address and a directory of its own,
 // which holds only the files that the documentation says to copy.
 package operations_test

@@ -31,7 +31,7 @@ func (s *ClusterStatus) evaluateTables(statuses []*replica.Status) {
 }
 
 func (s *ClusterStatus) checkTable(table statestore.TableUsage) {
-	const remedy = "docs/guide/operations.md says how to free it or raise its limit."
+	const remedy = "docs/reference/runbooks.md says how to free it or raise its limit."
 	switch percent := GetUsedPercent(table); {
 	case percent >= maxHealthyTablePercent:
 		s.addProblem("The table %s is %d%% full (%d of %d). %s", table.Name, percent, table.Used, table.Limit, remedy)
