@@ -15,6 +15,9 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
+// cachedBodyOverhead is the memory of a cachedBody beyond getSize: its three headers, as maps and as text.
+const cachedBodyOverhead = 3 << 10
+
 var gzipWriters = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
 
 // cachedBody is a JSON body that is encoded and compressed once for many requests.

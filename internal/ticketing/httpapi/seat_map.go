@@ -167,5 +167,5 @@ func (h *handler) loadSeatMap(
 		})
 	}
 	// An earlier map and its changes each take about half the size of body.
-	return version, version.body.getSize() * (1 + len(version.history)), nil
+	return version, (version.body.getSize() + cachedBodyOverhead) * (1 + len(version.history)), nil
 }
