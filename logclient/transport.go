@@ -54,6 +54,7 @@ func recordUpgrade(address string, err error) {
 func (c *connection) getUpgradeOptions() datagram.UpgradeOptions {
 	return datagram.UpgradeOptions{
 		IsAwaitingInput: c.isAwaitingInput, LimitsPacketRate: c.client.config.Transport == TransportAuto,
+		TLSConfig: c.client.config.TLSConfig,
 	}
 }
 

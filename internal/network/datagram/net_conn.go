@@ -45,6 +45,8 @@ type UpgradeOptions struct {
 	IsAwaitingInput func() bool
 	// LimitsPacketRate is Stream.LimitPacketRate.
 	LimitsPacketRate bool
+	// TLSConfig is that of the handshake. Its Time and VerifyConnection also apply to each resumption.
+	TLSConfig *tls.Config
 }
 
 // Upgrade turns a new TCP or TLS connection to a gateway into a datagram connection, and checks that
@@ -68,6 +70,9 @@ func Upgrade(ctx context.Context, control net.Conn, options UpgradeOptions) (*Cl
 	if err != nil {
 		return nil, err
 	}
+	if ticket != nil {
+		ticket.server = newServerIdentity(options.TLSConfig, state)
+	}
 	c, err := connectStream(address, stream, ticket, options)
 	if err != nil {
 		return nil, WrapPathError(err)
@@ -80,9 +85,12 @@ func Upgrade(ctx context.Context, control net.Conn, options UpgradeOptions) (*Cl
 	return c, nil
 }
 
-// ResumeConnection opens the connection of ticket without any I/O. If the gateway does not have the ticket, Read
-// returns ErrReset after the first Write.
+// ResumeConnection opens the connection of a ticket from ClientConn.GetTicket without any I/O. If the gateway does not
+// have the ticket, Read returns ErrReset after the first Write.
 func ResumeConnection(ticket *Ticket, options UpgradeOptions) (*ClientConn, error) {
+	if err := ticket.server.verifyResumption(); err != nil {
+		return nil, err
+	}
 	address := ticket.PeerAddress
 	stream, successor, err := RedeemTicket(ticket, true)
 	if err != nil {

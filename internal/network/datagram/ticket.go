@@ -36,6 +36,8 @@ type Ticket struct {
 	key          [keySize]byte
 	secret       [ticketSecretSize]byte
 	isRedeemed   bool
+	// server is set in the tickets of a ClientConn.
+	server *serverIdentity
 }
 
 // ExportStream derives one end of connection connectionID, and the ticket that succeeds it, from the completed TLS
@@ -74,6 +76,7 @@ func (t *Ticket) deriveSuccessor() (*Ticket, error) {
 		connectionID: upperID<<32 | uint64(uint32(t.connectionID)),
 		key:          [keySize]byte(material[ticketKeyOffset:]),
 		secret:       [ticketSecretSize]byte(material),
+		server:       t.server,
 	}, nil
 }
 

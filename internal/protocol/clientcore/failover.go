@@ -120,7 +120,7 @@ func (s *Session) recordActiveFailure() {
 // handleLostConnection follows the unintended end of a connection in any role.
 func (s *Session) handleLostConnection(now time.Duration, c *Connection, reason error) {
 	d := &s.dialer
-	// The gateway has answered with a reset, for example after a restart, or the ticket's address is outdated.
+	// The gateway has answered with a reset, for example after a restart, or the ticket is outdated.
 	isTicketRefused := c.isResumed && c.frameCount == 0 && !errors.Is(reason, ErrConnectTimeout)
 	switch c {
 	case s.active:
