@@ -33,6 +33,10 @@ type Application struct {
 	// writes these values there. Never change the default of a key that was added after a cluster's creation.
 	DefaultLimits Limits
 
+	// KeepsDataInLog is true if the applied events are the data, and the store does not hold them. A backup then
+	// lacks them, so the backup command refuses a cluster without archive_directory.
+	KeepsDataInLog bool
+
 	// Admission tells gateways what requests cost.
 	Admission Admission
 

@@ -16,6 +16,7 @@ const eventCountArrayID = 1
 func NewApplication() *packlog.Application {
 	return &packlog.Application{
 		Name: eventlog.ApplicationName, NewStateMachine: newStateMachine, NewHTTPHandler: newHTTPHandler,
+		KeepsDataInLog: true,
 	}
 }
 

@@ -188,6 +188,12 @@ func TestEventLogSurvivesFailoversAndARestart(t *testing.T) {
 	d.compareStateHashes()
 }
 
+func TestEventLogWithoutAnArchiveRefusesABackup(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, eventLogFlag)
+	requireText(t, d.runCommand(1, "backup", filepath.Join(t.TempDir(), "events.packlog")), "set archive_directory")
+}
+
 func TestEventLogIsReadFromItsArchiveAndRestored(t *testing.T) {
 	t.Parallel()
 	archiveDirectory, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")

@@ -16,7 +16,7 @@ import (
 
 const exitCodeCorrupt ExitCodeError = 2
 
-func newBackupCommand() *cobra.Command {
+func (p *Program) newBackupCommand() *cobra.Command {
 	var flags AccessFlags
 	var options backup.DownloadOptions
 	maxRate := config.ByteSize(200 << 20)
@@ -31,6 +31,9 @@ arrives. A backup replica serves it, so the clients are not delayed.`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			cluster, credential, err := flags.LoadAccess()
 			if err != nil {
+				return err
+			}
+			if err := p.checkEventsAreArchived(cluster); err != nil {
 				return err
 			}
 			options.Admin, options.ReplicaCount = admin.NewClient(cluster, credential), len(cluster.Replicas)
@@ -56,6 +59,18 @@ arrives. A backup replica serves it, so the clients are not delayed.`,
 		"also save a backup without a majority; it may lack acknowledged requests")
 	command.Flags().TextVar(&maxRate, "max-rate", maxRate, "`bytes` per second; 0 is unlimited")
 	return command
+}
+
+// checkEventsAreArchived refuses a backup that would hold none of the cluster's data.
+func (p *Program) checkEventsAreArchived(cluster *config.Cluster) error {
+	for _, application := range p.Applications {
+		isClusterApplication := application.Name == cluster.Application.String()
+		if isClusterApplication && application.KeepsDataInLog && cluster.ArchiveDirectory == "" {
+			return fmt.Errorf("the events of application %s are saved by the archive, not by a backup file: "+
+				"set archive_directory in the cluster file and restart the replicas first", application.Name)
+		}
+	}
+	return nil
 }
 
 func (p *Program) newRestoreCommand() *cobra.Command {

@@ -63,7 +63,7 @@ func (p *Program) NewRootCommand(furtherCommands ...*cobra.Command) *cobra.Comma
 		addGroup(GroupUse, "Use a cluster:", furtherCommands...)
 	}
 	addGroup(GroupOperate, "Operate a cluster:",
-		newStatusCommand(), newBackupCommand(), p.newRestoreCommand(), newVerifyCommand(), newPruneArchiveCommand(),
+		newStatusCommand(), p.newBackupCommand(), p.newRestoreCommand(), newVerifyCommand(), newPruneArchiveCommand(),
 		newCredentialsCommand(), newTransferPrimaryCommand(), newRecoverCommand(), newCorrectTimeCommand(),
 		newVersionCommand())
 	return root
