@@ -36,7 +36,7 @@ for one more copy and the wake-ups. The replicas got 5,100 messages/s instead of
 
 ## The first loop's share of the connections
 
-The uplink is 6% of a gateway's CPU time in the on-sale, and about 9% without background writes. With eight loops and equal shares, the
+The uplink is 6% of a gateway's CPU time in the on-sale, and 7% without background writes. With eight loops and equal shares, the
 first would be at least half as busy again as the others. One run each, with 30,000 clients on a contended host; p50 / p99 in ms:
 
 | Requests/s | 350,000 | 425,000 | 500,000 | Steal |

@@ -8,7 +8,7 @@ import (
 
 func TestFirstLoopWithTheUplinkIsNoBusierThanTheOthers(t *testing.T) {
 	// uplinkShare is the highest measured share of the uplink in a gateway's CPU time during an on-sale.
-	const uplinkShare, maxLoadRatio = 0.09, 1.05
+	const uplinkShare, maxLoadRatio = 0.07, 1.05
 	var loops []*eventloop.Loop
 	for range MaxDefaultGatewayLoopCount {
 		loops = append(loops, new(eventloop.Loop))
