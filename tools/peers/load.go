@@ -80,16 +80,30 @@ func runLoad(
 	defer cancelLoad(nil)
 	records := make([]workerRecord, clientShape.ConnectionCount*clientShape.InFlightCount)
 	var workers sync.WaitGroup
-	for index := range records {
+	startWorker := func(work func(context.Context) error) {
 		workers.Go(func() {
 			// A context per worker avoids contention on one Done channel.
 			workerContext, cancelWorker := context.WithCancel(loadContext)
 			defer cancelWorker()
-			if err := run.runWorker(workerContext, connections[index%len(connections)], uint32(index),
-				&records[index]); err != nil {
+			if err := work(workerContext); err != nil {
 				cancelLoad(err)
 			}
 		})
+	}
+	for connectionIndex, target := range connections {
+		firstIndex := connectionIndex * clientShape.InFlightCount
+		ownRecords := records[firstIndex:][:clientShape.InFlightCount]
+		if ordered, isOrdered := target.(orderedConnection); isOrdered {
+			startWorker(func(ctx context.Context) error {
+				return run.runPipeline(ctx, ordered, uint64(firstIndex), ownRecords)
+			})
+			continue
+		}
+		for index := range ownRecords {
+			startWorker(func(ctx context.Context) error {
+				return run.runWorker(ctx, target, uint32(firstIndex+index), &ownRecords[index])
+			})
+		}
 	}
 	result, windowDuration, err := run.measureWindow(loadContext, serverProcessIDs, options)
 	run.isStopping.Store(true)
@@ -152,27 +166,73 @@ func closeConnections(connections []connection) {
 func (r *loadRun) runWorker(ctx context.Context, target connection, workerIndex uint32, record *workerRecord) error {
 	random := rand.New(rand.NewPCG(1, uint64(workerIndex)))
 	for sequence := uint32(1); !r.isStopping.Load() && ctx.Err() == nil; sequence++ {
-		offset := random.IntN(len(r.payloadPool) - maxPayloadSize)
-		payload := r.payloadPool[offset : offset+r.eventSize*(1+random.IntN(maxEventCount))]
-		startTime := time.Now()
+		payload, startTime := r.drawPayload(random), time.Now()
 		position, err := target.submitRequest(ctx, requestID{workerIndex, sequence}, payload)
-		switch {
-		case err == nil:
-			record.positions = append(record.positions, position)
-			if r.isMeasuring.Load() {
-				record.latencies = append(record.latencies, time.Since(startTime))
-			}
-		case errors.Is(err, errInvalidAcknowledgement):
+		if errors.Is(err, errInvalidAcknowledgement) {
 			return err
-		default:
-			record.rejectionCount++
-			if record.firstRejection == nil {
-				record.firstRejection = err
-			}
-			time.Sleep(time.Duration(random.Int64N(int64(2 * rejectionBackoff))))
+		}
+		r.recordOutcome(record, startTime, position, err)
+		if err != nil {
+			time.Sleep(drawBackoff(random))
 		}
 	}
 	return nil
+}
+
+// runPipeline replaces one runWorker for each of records. It answers all replies of one read with one write.
+func (r *loadRun) runPipeline(
+	ctx context.Context, target orderedConnection, seed uint64, records []workerRecord,
+) error {
+	defer context.AfterFunc(ctx, target.close)()
+	random := rand.New(rand.NewPCG(1, seed))
+	payloads, startTimes := make([][]byte, len(records)), make([]time.Time, len(records))
+	queueRequest := func(index int) {
+		payloads[index], startTimes[index] = r.drawPayload(random), time.Now()
+		target.queueRequest(payloads[index])
+	}
+	for index := range records {
+		queueRequest(index)
+	}
+	inFlightCount := len(records)
+	for index := 0; inFlightCount > 0 && ctx.Err() == nil; index = (index + 1) % len(records) {
+		position, err := target.receiveReply(payloads[index])
+		if errors.Is(err, errInvalidAcknowledgement) {
+			return err
+		}
+		r.recordOutcome(&records[index], startTimes[index], position, err)
+		if err != nil { // The delay applies to all requests of the connection.
+			time.Sleep(drawBackoff(random) / time.Duration(len(records)))
+		}
+		if r.isStopping.Load() {
+			inFlightCount--
+		} else {
+			queueRequest(index)
+		}
+	}
+	return nil
+}
+
+func (r *loadRun) drawPayload(random *rand.Rand) []byte {
+	offset := random.IntN(len(r.payloadPool) - maxPayloadSize)
+	return r.payloadPool[offset : offset+r.eventSize*(1+random.IntN(maxEventCount))]
+}
+
+func drawBackoff(random *rand.Rand) time.Duration {
+	return time.Duration(random.Int64N(int64(2 * rejectionBackoff)))
+}
+
+func (r *loadRun) recordOutcome(record *workerRecord, startTime time.Time, position uint64, rejection error) {
+	if rejection != nil {
+		record.rejectionCount++
+		if record.firstRejection == nil {
+			record.firstRejection = rejection
+		}
+		return
+	}
+	record.positions = append(record.positions, position)
+	if r.isMeasuring.Load() {
+		record.latencies = append(record.latencies, time.Since(startTime))
+	}
 }
 
 // measureWindow waits for the warm-up and the window, and fills in the CPU use.

@@ -58,6 +58,15 @@ type connection interface {
 	close()
 }
 
+// orderedConnection has its replies in request order, so one goroutine can keep many requests in flight.
+type orderedConnection interface {
+	connection
+	queueRequest(payload []byte)
+	// receiveReply returns what submitRequest would for the oldest unanswered request, which has payload. It sends
+	// the queued requests before it blocks.
+	receiveReply(payload []byte) (position uint64, err error)
+}
+
 // requestID is unique within a run. A worker has one request in flight.
 type requestID struct {
 	workerIndex uint32

@@ -9,7 +9,6 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
-	"sync"
 )
 
 // The replicas of dragonboat and Aeron Cluster serve a minimal protocol over TCP.
@@ -51,38 +50,12 @@ func parseReply(reply, payload []byte) (uint64, error) {
 	return position, nil
 }
 
-// serialConnection has one request in flight and needs no goroutines.
-type serialConnection struct {
+// tcpConnection implements orderedConnection.
+type tcpConnection struct {
 	socket net.Conn
-	buffer [sizePrefixSize + maxPayloadSize]byte
-}
-
-func (c *serialConnection) submitRequest(ctx context.Context, _ requestID, payload []byte) (uint64, error) {
-	defer context.AfterFunc(ctx, c.close)()
-	if _, err := c.socket.Write(appendRequest(c.buffer[:0], payload)); err != nil {
-		return 0, err
-	}
-	reply := c.buffer[:replySize]
-	if _, err := io.ReadFull(c.socket, reply); err != nil {
-		return 0, err
-	}
-	return parseReply(reply, payload)
-}
-
-func (c *serialConnection) close() { _ = c.socket.Close() }
-
-// pipelinedConnection coalesces the writes of concurrent requests.
-type pipelinedConnection struct {
-	socket   net.Conn
-	unsent   chan *pendingCall
-	sent     chan *pendingCall
-	closed   chan struct{}
-	shutDown func()
-}
-
-type pendingCall struct {
-	payload []byte
-	reply   chan [replySize]byte
+	reader *bufio.Reader
+	output []byte
+	reply  [replySize]byte
 }
 
 func dialTCP(ctx context.Context, address string, connectionIndex, inFlightCount int) (connection, error) {
@@ -90,71 +63,29 @@ func dialTCP(ctx context.Context, address string, connectionIndex, inFlightCount
 	if err != nil {
 		return nil, err
 	}
-	if inFlightCount == 1 {
-		return &serialConnection{socket: socket}, nil
-	}
-	result := &pipelinedConnection{
-		socket: socket,
-		unsent: make(chan *pendingCall, maxInFlightCount),
-		sent:   make(chan *pendingCall, maxInFlightCount),
-		closed: make(chan struct{}),
-	}
-	result.shutDown = sync.OnceFunc(func() {
-		_ = socket.Close()
-		close(result.closed)
-	})
-	go result.writeRequests()
-	go result.readReplies()
-	return result, nil
+	return &tcpConnection{socket: socket, reader: bufio.NewReaderSize(socket, inFlightCount*replySize)}, nil
 }
 
-func (c *pipelinedConnection) writeRequests() {
-	writer := bufio.NewWriterSize(c.socket, 16<<10)
-	for {
-		call, isOpen := receiveOrFlush(c.unsent, writer)
-		if !isOpen {
-			return
+func (c *tcpConnection) queueRequest(payload []byte) { c.output = appendRequest(c.output, payload) }
+
+func (c *tcpConnection) receiveReply(payload []byte) (uint64, error) {
+	if c.reader.Buffered() < replySize && len(c.output) > 0 {
+		_, err := c.socket.Write(c.output)
+		c.output = c.output[:0]
+		if err != nil {
+			return 0, err
 		}
-		select {
-		case c.sent <- call:
-		case <-c.closed:
-			return
-		}
-		_, _ = writer.Write(appendRequest(writer.AvailableBuffer(), call.payload))
 	}
+	if _, err := io.ReadFull(c.reader, c.reply[:]); err != nil {
+		return 0, err
+	}
+	return parseReply(c.reply[:], payload)
 }
 
-func (c *pipelinedConnection) readReplies() {
-	defer c.shutDown()
-	reader := bufio.NewReaderSize(c.socket, maxInFlightCount*replySize)
-	var reply [replySize]byte
-	for {
-		if _, err := io.ReadFull(reader, reply[:]); err != nil || len(c.sent) == 0 {
-			return
-		}
-		(<-c.sent).reply <- reply
-	}
+func (c *tcpConnection) submitRequest(ctx context.Context, _ requestID, payload []byte) (uint64, error) {
+	defer context.AfterFunc(ctx, c.close)()
+	c.queueRequest(payload)
+	return c.receiveReply(payload)
 }
 
-func (c *pipelinedConnection) submitRequest(ctx context.Context, _ requestID, payload []byte) (uint64, error) {
-	call := &pendingCall{payload, make(chan [replySize]byte, 1)}
-	select {
-	case c.unsent <- call:
-	case <-c.closed:
-		return 0, net.ErrClosed
-	}
-	select {
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	case <-c.closed:
-		return 0, net.ErrClosed
-	case reply := <-call.reply:
-		return parseReply(reply[:], payload)
-	}
-}
-
-// close must not run concurrently with submitRequest.
-func (c *pipelinedConnection) close() {
-	c.shutDown()
-	close(c.unsent)
-}
+func (c *tcpConnection) close() { _ = c.socket.Close() }
