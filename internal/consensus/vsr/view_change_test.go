@@ -108,6 +108,21 @@ func TestOneBackupThatHearsNothingCausesNoViewChange(t *testing.T) {
 	}
 }
 
+func TestBackupWhoseMessagesMissThePrimaryVotesAlone(t *testing.T) {
+	c := newTestCluster(t, 3)
+	backup := c.nodes[0]
+	c.shouldHold = func(m envelope) bool { return m.from == 0 && m.to == 1 }
+	c.advance(500)
+	if !backup.viewChange.isVoting() {
+		t.Fatal("replica 0 does not vote against a primary that reports receiving nothing from it")
+	}
+	c.expectConvergence()
+	c.advance(10)
+	if backup.view != 1 || backup.viewChange.isVoting() {
+		t.Fatalf("view is %d with vote reason %q, expected 1 without a vote", backup.view, backup.viewChange.voteReason)
+	}
+}
+
 func TestIdlePrimaryThatCannotReceiveStepsDown(t *testing.T) {
 	c := newTestCluster(t, 4)
 	c.shouldHold = func(m envelope) bool { return m.to == 1 }
