@@ -18,6 +18,8 @@ type replicaState struct {
 	status          wire.GatewayStatus
 	hasStatus       bool
 	lastReceiveTime time.Duration
+	// silenceEndTime is when the replica was last heard after Options.ReplicaSilenceTimeout without a frame.
+	silenceEndTime time.Duration
 	// sentPackCount counts the pack messages on link. deliveryTime is when the replica last confirmed
 	// further ones, or when the first unconfirmed one was sent, whichever is later.
 	sentPackCount    uint64
@@ -64,6 +66,9 @@ func (u *Uplink) HandleReplicaData(now time.Duration, replicaIndex int, data []b
 	replica := &u.replicas[replicaIndex]
 	if replica.link == nil {
 		return len(data), nil
+	}
+	if now-replica.lastReceiveTime >= u.options.ReplicaSilenceTimeout {
+		replica.silenceEndTime = now
 	}
 	replica.lastReceiveTime = now
 	for {

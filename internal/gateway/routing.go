@@ -40,13 +40,18 @@ func (u *Uplink) selectRoute(replicaIndex int, status wire.GatewayStatus) {
 		}
 	case isCurrent:
 		u.setPrimaryIndex(noPrimary)
-	case status.CanForward && u.isDelivering(replicaIndex) && (u.isAwaitingForwarder() || u.hasRouteFailed()):
+	case status.CanForward && u.isDelivering(replicaIndex) && u.needsForwarder(replicaIndex):
 		u.startForwarding(replicaIndex, status.View)
 	}
 }
 
-func (u *Uplink) isAwaitingForwarder() bool {
-	return u.forwarding.isActive && u.primaryIndex == noPrimary
+// needsForwarder counts only the time for which the backup replicaIndex has been heard. After a stall of all replicas,
+// each change of the route would resend the whole window (journal/421-stalls.md).
+func (u *Uplink) needsForwarder(replicaIndex int) bool {
+	if u.forwarding.isActive && u.primaryIndex == noPrimary {
+		return true
+	}
+	return u.hasRouteFailed() && u.now-u.replicas[replicaIndex].silenceEndTime >= 2*u.options.ReplicaSilenceTimeout
 }
 
 func (u *Uplink) startForwarding(replicaIndex int, view uint64) {
