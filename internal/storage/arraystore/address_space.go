@@ -66,6 +66,6 @@ func CheckAddressSpace(size uint64) error {
 		return nil
 	}
 	return fmt.Errorf("%w: RLIMIT_AS is %d GiB; remove that limit (ulimit -v, or LimitAS of systemd) and limit the "+
-		"resident memory instead, or see docs/internals/execution.md for the required size",
+		"resident memory instead, or see docs/reference/limits.md for the required size",
 		ErrAddressSpace, limit.Cur>>30)
 }
