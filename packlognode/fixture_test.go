@@ -43,7 +43,7 @@ func (m *sumMachine) ApplyBatch(batch packlog.Batch, results []byte) {
 		*m.sum.Mutate(0) += uint64(batch.GetEvent(index)[0])
 		*m.padding.Mutate(0) = uint16(m.stateError)
 		result := packlog.GetResult(results, index)
-		result[sumOffset], result[rulesVersionOffset] = uint8(*m.sum.Get(0)), m.rulesVersion
+		result[sumOffset], result[rulesVersionOffset] = uint8(m.sum.Get(0)), m.rulesVersion
 		result[limitOffset], result[errorOffset] = uint8(m.limit), m.resultError
 	}
 }

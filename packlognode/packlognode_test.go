@@ -174,7 +174,7 @@ func TestNodeSubmitsAndReadsForHTTPRoutes(t *testing.T) {
 	application.AnswerQuery = func(ctx context.Context, state packlog.StateReader, _ json.RawMessage) (any, error) {
 		sum := new(uint64)
 		return sum, state.ReadState(ctx, func(machine packlog.StateMachine, _ packlog.PrepareInfo) {
-			*sum = *machine.(*sumMachine).sum.Get(0)
+			*sum = machine.(*sumMachine).sum.Get(0)
 		})
 	}
 	f := newFixture(t, application)

@@ -34,7 +34,7 @@ func (m *adder) ApplyBatch(batch packlog.Batch, results []byte) {
 	}
 }
 
-func (m *adder) getSum(key int) uint64 { return *m.sums.Get(key) }
+func (m *adder) getSum(key int) uint64 { return m.sums.Get(key) }
 
 // newApplication returns an application of adders, each of which passes through wrap unless that is nil.
 func newApplication(

@@ -70,7 +70,7 @@ type Model func(prepare packlog.PrepareInfo, batch packlog.Batch, results []byte
 // gives the likely cause:
 //
 //   - None: the iteration order of a map, a random number, or a package variable.
-//   - Only what Mutate has returned is saved: a write through Get.
+//   - Only what Mutate has returned is saved: a write through GetRange.
 //   - The results do not start as zeros: a [packlog.BatchCompiler] that leaves bytes unwritten.
 //   - Change recording is off: a [packlog.ChangeRecorder] whose recording has an effect.
 //   - A restart from a checkpoint: state outside the Store, which ReloadState does not rebuild.

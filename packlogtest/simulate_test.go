@@ -154,9 +154,9 @@ func TestDeterminismErrorsAreNamed(t *testing.T) {
 				m.cache[key] = max(m.cache[key], m.getSum(key))
 				return m.cache[key]
 			}},
-		{name: "write through Get", subject: "element 3000 of array 7", cause: "a write through Get",
+		{name: "write through GetRange", subject: "element 3000 of array 7", cause: "a write through GetRange",
 			computeResult: func(m *adder, _ int) uint64 {
-				*m.sums.Get(3000)++
+				m.sums.GetRange(3000, 1)[0]++
 				return 0
 			}},
 		{name: "results not fully written", subject: result, cause: ".*does not write every byte",

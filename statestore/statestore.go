@@ -2,9 +2,8 @@
 // modified parts in checkpoints without stopping the state machine, loads them at a restart, sends them to a
 // replica that lags, and compares their hashes between replicas.
 //
-// An array has a fixed length and starts as zeros. It is outside the Go heap and uses memory only where it was
-// written, so choose a generous length. There is no map: index an array by a hash of the key, and store the key in
-// the element.
+// An [Array] has a fixed length and starts as zeros. It is outside the Go heap and uses memory only where it was
+// written, so choose a generous length. A [Map] finds values by key, and iterates in the order of the keys.
 //
 //	type account struct {
 //		Balance int64
@@ -16,6 +15,16 @@
 //	if accounts.Get(index).IsOpen {
 //		accounts.Mutate(index).Balance += amount
 //	}
+//
+//	indexesByName := statestore.NewMap[[32]byte, uint32](store, 2, 1<<20)
+//	index, exists := indexesByName.Get(name)
+//
+// # Changing the layout
+//
+// A checkpoint records the ID, the length and the fields of each array and map, and a build that would misread it
+// refuses to start. A build may rename types and fields, replace blank fields such as "_ [16]byte" with named ones,
+// and add arrays and maps. It must write to new ones only under a new packlog.Application.RulesVersion. For any
+// other change, add an array with another ID, and move the elements there under that version.
 package statestore
 
 import (
@@ -45,24 +54,29 @@ type Array[T any] struct{ array *arraystore.Array[T] }
 
 // NewArray adds an array of length elements to store. Call it only in packlog.Application.NewStateMachine.
 //
-// T consists of numbers, booleans, arrays and structs: no pointer, string, slice, map or implicit padding. id is
-// unique in the store and not from 100 to 129. A violation panics. Checkpoints hold the bytes of the elements
-// under id, so a later build may add arrays, but must keep the id, T and length of the existing ones.
+// T consists of numbers, booleans, arrays and structs: no pointer, string, slice, map, time.Time or implicit
+// padding. id identifies the array in checkpoints. It is unique among the arrays and maps of the store, and not
+// from 100 to 129. A violation panics.
 func NewArray[T any](store *Store, id uint32, length int) *Array[T] {
-	if id >= arraystore.FirstReservedID && id <= arraystore.LastReservedID {
-		panic(fmt.Sprintf("statestore: array ID %d is reserved, like all from %d to %d",
+	requireUnreservedID(id)
+	return &Array[T]{arraystore.NewArray[T]((*arraystore.Store)(store), id, length)}
+}
+
+func requireUnreservedID(id uint32) {
+	if arraystore.IsReservedID(id) {
+		panic(fmt.Sprintf("statestore: ID %d is reserved, like all from %d to %d",
 			id, arraystore.FirstReservedID, arraystore.LastReservedID))
 	}
-	return &Array[T]{arraystore.NewArray[T]((*arraystore.Store)(store), id, length)}
 }
 
 // GetLength returns the number of elements.
 func (a *Array[T]) GetLength() int { return a.array.GetMaxLength() }
 
-// Get returns an element for reading. A write through this pointer is missing from checkpoints.
-func (a *Array[T]) Get(index int) *T { return a.array.Get(index) }
+// Get returns a copy of an element.
+func (a *Array[T]) Get(index int) T { return *a.array.Get(index) }
 
-// GetRange is Get for count elements from firstIndex.
+// GetRange returns count elements from firstIndex without a copy. They are read-only: a write would be missing
+// from checkpoints, and so be lost at a restart.
 func (a *Array[T]) GetRange(firstIndex, count int) []T { return a.array.GetRange(firstIndex, count) }
 
 // Mutate returns an element for writing. The pointer may be written through until the end of the current prepare.
@@ -95,7 +109,7 @@ func (a *Array[T]) GetWriteGuard() (guard WriteGuard) {
 	return guard
 }
 
-// IsWritable reports whether the element at index may now be written through Get.
+// IsWritable reports whether the element at index may now be written through GetRange.
 func (g *WriteGuard) IsWritable(index int) bool { return g.isWritable[index>>(g.chunkShift&63)] }
 
 // IsRangeWritable reports whether the elements from firstIndex to lastIndex may now be written through GetRange.

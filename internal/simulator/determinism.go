@@ -198,7 +198,7 @@ func (o *oracle) findUnsavedWrite(isDiagnosis bool) error {
 		if found := replay.compareMemory(); found != nil {
 			found.op = entry.prepare.Op
 			return found.describe("between the memory and a checkpoint",
-				"a write through Get or GetRange, or through a result of Mutate from an earlier prepare; call Mutate")
+				"a write through GetRange, or through a result of Mutate from an earlier prepare; call Mutate")
 		}
 	}
 	return nil

@@ -2,8 +2,10 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 // MaxChunkSize is the size of the largest checkpoint chunk.
@@ -20,13 +22,16 @@ type Chunk struct {
 	Checksum wire.Checksum
 }
 
+// IsLayout reports whether the chunk describes the arrays of the build that wrote it, and so is not replicated state.
+func (c Chunk) IsLayout() bool { return c.ID>>32 == arraystore.LayoutArrayID }
+
 // Manifest describes a checkpoint. It is immutable. Its exported fields and its
-// encoding are the same on every replica that has the same state.
+// encoding are the same on every replica that has the same state and array layouts.
 type Manifest struct {
 	ClusterID wire.ClusterID
 	// Head is the last prepare that the state includes.
 	Head wire.PrepareHeader
-	// StateHash covers Chunks.
+	// StateHash covers Chunks, except those for which IsLayout is true.
 	StateHash wire.Checksum
 	// Chunks is ordered by ID.
 	Chunks []Chunk
@@ -36,7 +41,8 @@ type Manifest struct {
 }
 
 func newManifest(clusterID wire.ClusterID, head wire.PrepareHeader, chunks []Chunk, offsets []int64) *Manifest {
-	return &Manifest{ClusterID: clusterID, Head: head, StateHash: wire.ComputeChecksum(appendStruct(nil, chunks)),
+	hashed := slices.DeleteFunc(slices.Clone(chunks), Chunk.IsLayout)
+	return &Manifest{ClusterID: clusterID, Head: head, StateHash: wire.ComputeChecksum(appendStruct(nil, hashed)),
 		Chunks: chunks, offsets: offsets}
 }
 

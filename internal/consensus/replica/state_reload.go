@@ -43,6 +43,9 @@ func loadState(
 	if err := files.Load(manifest, store.LoadChunk); err != nil {
 		return err
 	}
+	if err := store.CheckLayouts(); err != nil {
+		return err
+	}
 	stateExecutor.Reload()
 	return nil
 }

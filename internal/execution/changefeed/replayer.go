@@ -121,10 +121,10 @@ func (r *replayer) loadBase(base replayBase) (err error) {
 	default:
 		err = checkpoints.Load(manifest, r.loadChunk)
 	}
-	if err == nil {
-		r.state.FinishLoading(manifest.Head)
+	if err != nil {
+		return err
 	}
-	return err
+	return r.state.FinishLoading(manifest.Head)
 }
 
 func getStateBytes(manifest *storage.Manifest) (size int64) {

@@ -19,7 +19,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
-// ResultsDigestArrayID is one of the array IDs that statestore reserves. Package session has the others.
+// ResultsDigestArrayID is one of the array IDs that statestore reserves. Package session has most others.
 const ResultsDigestArrayID = 119
 
 // digestMultiplier is odd, so a difference between two digests never disappears.

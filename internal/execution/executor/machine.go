@@ -82,7 +82,7 @@ func DescribeArray(store *arraystore.Store, id uint32) string {
 	switch {
 	case id == ResultsDigestArrayID:
 		return "the results"
-	case id >= arraystore.FirstReservedID && id <= arraystore.LastReservedID:
+	case arraystore.IsReservedID(id):
 		return "the sessions with their cached results"
 	default:
 		return store.DescribeArray(id)

@@ -73,11 +73,14 @@ func (s *Source) LoadStateBefore(op uint64) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkpoints.Load(manifest, state.Store.LoadChunk); err != nil {
+	err = checkpoints.Load(manifest, state.Store.LoadChunk)
+	if err == nil {
+		err = state.FinishLoading(manifest.Head)
+	}
+	if err != nil {
 		state.Close()
 		return nil, err
 	}
-	state.FinishLoading(manifest.Head)
 	return state, nil
 }
 

@@ -72,16 +72,21 @@ func (s *State) addArrays(
 		return errors.New("it wrote to an array, which a reset would undo; initialize the state in BeginPrepare")
 	}
 	s.Executor = executor.New(s.Store, sessionLimits, s.Machine)
-	if application.Name != wire.DefaultApplication { // Its state hashes are released.
-		s.Executor.AddResultsDigest(s.Store)
+	if application.Name == wire.DefaultApplication { // Released builds must be able to load its checkpoints.
+		return nil
 	}
-	return nil
+	s.Executor.AddResultsDigest(s.Store)
+	return s.Store.RecordLayouts()
 }
 
 // FinishLoading follows the Store.LoadChunk calls for the checkpoint at head.
-func (s *State) FinishLoading(head wire.PrepareHeader) {
+func (s *State) FinishLoading(head wire.PrepareHeader) error {
+	if err := s.Store.CheckLayouts(); err != nil {
+		return err
+	}
 	s.Head = head
 	s.Executor.Reload()
+	return nil
 }
 
 // Apply executes the committed prepare that follows Head.

@@ -54,7 +54,9 @@ func (h *replicaHost) computeArrayHashes(manifest *storage.Manifest) arrayHashes
 	}
 	hashesByID := map[uint32]uint64{}
 	for _, chunk := range manifest.Chunks {
-		hashesByID[uint32(chunk.ID>>32)] += xxh3.HashSeed(chunk.Checksum[:], chunk.ID)
+		if !chunk.IsLayout() {
+			hashesByID[uint32(chunk.ID>>32)] += xxh3.HashSeed(chunk.Checksum[:], chunk.ID)
+		}
 	}
 	for id, hash := range hashesByID {
 		result.Hashes[executor.DescribeArray(h.store, id)] += hash

@@ -14,6 +14,9 @@ const (
 	LastReservedID  = 129
 )
 
+// IsReservedID reports whether id is in that range.
+func IsReservedID(id uint32) bool { return id >= FirstReservedID && id <= LastReservedID }
+
 // Array is a fixed-capacity array of a Store. Its elements start as zero and use
 // memory only where they were touched. An index out of range panics.
 type Array[T any] struct {
@@ -25,39 +28,30 @@ type Array[T any] struct {
 // checkpoint format and must be unique in the store. T must contain neither pointers nor
 // implicit padding. See Store.Reserve for a lack of address space.
 func NewArray[T any](store *Store, id uint32, maxLength int) *Array[T] {
+	if err := CheckFlatType(reflect.TypeFor[T](), "element"); err != nil {
+		panic(fmt.Sprintf("statestore: array %d of %v: %v", id, reflect.TypeFor[T](), err))
+	}
+	return NewPaddedArray[T](store, id, maxLength)
+}
+
+// NewPaddedArray is NewArray for a struct T whose fields pass CheckFlatType. The caller must assign only fields and
+// never a whole element, so that the padding between them stays zero.
+func NewPaddedArray[T any](store *Store, id uint32, maxLength int) *Array[T] {
 	store.requireNoSnapshot("NewArray")
 	elementType := reflect.TypeFor[T]()
-	if !isFlat(elementType) || elementType.Size() == 0 {
-		panic(fmt.Sprintf("statestore: element type %v is empty, or contains a pointer or implicit padding",
-			elementType))
-	}
-	if _, exists := store.regions[id]; exists || maxLength < 0 {
-		panic(fmt.Sprintf("statestore: array ID %d is in use or maxLength %d is negative", id, maxLength))
+	switch _, exists := store.regions[id]; {
+	case exists:
+		panic(fmt.Sprintf("statestore: ID %d is already that of %s", id, store.DescribeArray(id)))
+	case elementType.Size() == 0:
+		panic(fmt.Sprintf("statestore: array %d: element type %v is empty", id, elementType))
+	case maxLength < 0:
+		panic(fmt.Sprintf("statestore: array %d: length %d is negative", id, maxLength))
 	}
 	array := &Array[T]{region: newRegion(store, id, int(elementType.Size()), maxLength)}
 	array.elements = unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(array.memory))), maxLength)
 	array.elementType = elementType
 	store.regions[id] = &array.region
 	return array
-}
-
-// isFlat reports whether every byte of a value of the type belongs to a number or a boolean.
-func isFlat(valueType reflect.Type) bool {
-	switch valueType.Kind() {
-	case reflect.Array:
-		return isFlat(valueType.Elem())
-	case reflect.Struct:
-		var size uintptr
-		for field := range valueType.Fields() {
-			if !isFlat(field.Type) {
-				return false
-			}
-			size += field.Type.Size()
-		}
-		return size == valueType.Size()
-	default:
-		return valueType.Kind() >= reflect.Bool && valueType.Kind() <= reflect.Float64
-	}
 }
 
 // Omit makes Store.LoadChunk and Prefault skip the array, which then takes no memory unless it is written.

@@ -37,6 +37,7 @@ func (s *Store) BeginSnapshot() *Snapshot {
 			chunk.region.markDirty(chunk.index)
 		}
 	}
+	s.writeLayouts()
 	s.reserveSnapshotBuffers()
 	s.undoLog.reset()
 	for _, chunk := range s.dirtyChunks {

@@ -63,6 +63,10 @@ type Store struct {
 
 	scratchBuffers [][]byte
 
+	// encodedLayouts is what this build writes to layoutArray. Both are nil without RecordLayouts.
+	encodedLayouts []byte
+	layoutArray    *Array[byte]
+
 	hasPendingChunks atomic.Bool
 	undoLogWaitCount atomic.Uint64
 }
@@ -106,14 +110,15 @@ func (s *Store) LoadChunk(id uint64, data []byte) error {
 	arrayID, index := uint32(id>>32), int(uint32(id))
 	region, exists := s.regions[arrayID]
 	if !exists {
-		return fmt.Errorf("chunk %#x belongs to unknown array %d", id, arrayID)
+		return newLayoutError(s.DescribeArray(arrayID), "this build has no array with that ID")
 	}
 	if region.isOmitted {
 		return nil
 	}
 	if index >= len(region.isWritable) || len(data) != region.chunkSize {
-		return fmt.Errorf("chunk %d of array %d has %d bytes, but the configured limits give %d chunks of %d bytes",
-			index, arrayID, len(data), len(region.isWritable), region.chunkSize)
+		return newLayoutError(s.DescribeArray(arrayID), fmt.Sprintf(
+			"its element size is %d bytes and its length %d, so it cannot hold chunk %d of %d bytes",
+			region.elementSize, region.length, index, len(data)))
 	}
 	copy(region.getChunk(index), data)
 	region.isUsed[index] = true

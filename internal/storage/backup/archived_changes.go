@@ -72,8 +72,7 @@ func loadArchivedBase(state *replay.State, files []ArchiveFile, firstOp uint64) 
 	if err := base.Load(base.directory, manifest, state.Store.LoadChunk); err != nil {
 		return err
 	}
-	state.FinishLoading(manifest.Head)
-	return nil
+	return state.FinishLoading(manifest.Head)
 }
 
 // listArchivedBases returns, ordered by op, the bases that do not precede the archived log.

@@ -89,6 +89,5 @@ func loadCheckpoint(ctx context.Context, state *replay.State, input io.ReadSeeke
 	for _, id := range chunkIDs {
 		state.Store.MarkChunkDirty(id)
 	}
-	state.FinishLoading(summary.Checkpoint)
-	return summary, nil
+	return summary, state.FinishLoading(summary.Checkpoint)
 }

@@ -1,0 +1,171 @@
+package arraystore
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+)
+
+// LayoutArrayID is the reserved array that describes the state machine's arrays, as JSON that ends with a zero
+// byte. Compatible builds may differ in it, so the state hash excludes it.
+const LayoutArrayID = 118
+
+// maxLayoutsSize is the length of that array in bytes, enough for about 4,000 fields.
+const maxLayoutsSize = 256 << 10
+
+// savedLayout is what a build must preserve to read an array from a checkpoint. It is part of the checkpoint format.
+type savedLayout struct {
+	ID          uint32       `json:"id"`
+	Length      int          `json:"length"`
+	ElementSize int          `json:"element_size"`
+	Fields      []savedField `json:"fields"`
+}
+
+// savedField is a number, a boolean or an array in an element. Path is a selector such as ".Owner.ID".
+type savedField struct {
+	Path    string  `json:"path"`
+	Offset  uintptr `json:"offset"`
+	Type    string  `json:"type"`
+	IsBlank bool    `json:"is_blank,omitempty"`
+}
+
+// RecordLayouts makes each snapshot include the layouts of the state machine's arrays, for CheckLayouts.
+func (s *Store) RecordLayouts() error {
+	var layouts []savedLayout
+	for _, id := range slices.Sorted(maps.Keys(s.regions)) {
+		if !IsReservedID(id) {
+			layouts = append(layouts, s.regions[id].buildLayout())
+		}
+	}
+	encoded, err := json.Marshal(layouts)
+	if err != nil {
+		return err
+	}
+	if len(encoded) >= maxLayoutsSize {
+		return fmt.Errorf("the description of the fields of all arrays has %d bytes, expected less than %d",
+			len(encoded), maxLayoutsSize)
+	}
+	s.encodedLayouts = append(encoded, 0)
+	s.layoutArray = NewArray[byte](s, LayoutArrayID, maxLayoutsSize)
+	return nil
+}
+
+func (s *Store) writeLayouts() {
+	size := len(s.encodedLayouts)
+	if s.layoutArray != nil && !bytes.Equal(s.layoutArray.GetRange(0, size), s.encodedLayouts) {
+		copy(s.layoutArray.MutateRange(0, size), s.encodedLayouts)
+	}
+}
+
+// CheckLayouts follows the LoadChunk calls. It returns an error if this build would misread a loaded array.
+func (s *Store) CheckLayouts() error {
+	if s.layoutArray == nil || *s.layoutArray.Get(0) == 0 {
+		return nil
+	}
+	encoded, _, _ := bytes.Cut(s.layoutArray.elements, []byte{0})
+	var layouts []savedLayout
+	if err := json.Unmarshal(encoded, &layouts); err != nil {
+		return fmt.Errorf("decode the array layouts of the checkpoint: %w", err)
+	}
+	for _, saved := range layouts {
+		region, exists := s.regions[saved.ID]
+		if !exists || !slices.Contains(region.isUsed, true) {
+			continue // The array is all zero.
+		}
+		if difference := region.buildLayout().findDifference(saved); difference != "" {
+			return newLayoutError(s.DescribeArray(saved.ID), difference)
+		}
+	}
+	return nil
+}
+
+func newLayoutError(array, difference string) error {
+	return fmt.Errorf("%s does not match the checkpoint: %s; restore its ID, type and length, and use another ID "+
+		"for a new layout", array, difference)
+}
+
+func (r *region) buildLayout() savedLayout {
+	return savedLayout{r.id, r.length, r.elementSize, appendFields(nil, r.elementType, savedField{})}
+}
+
+// appendFields appends the fields of a value of valueType at the Path and Offset of value. An array of structs
+// contributes itself and the fields of its first element.
+func appendFields(fields []savedField, valueType reflect.Type, value savedField) []savedField {
+	for valueType.Kind() == reflect.Array {
+		value.Type += fmt.Sprintf("[%d]", valueType.Len())
+		valueType = valueType.Elem()
+	}
+	if valueType.Kind() != reflect.Struct {
+		value.Type += valueType.Kind().String()
+		return append(fields, value)
+	}
+	if value.Type != "" {
+		value.Type += fmt.Sprintf("struct of %d bytes", valueType.Size())
+		fields = append(fields, value)
+	}
+	for field := range valueType.Fields() {
+		fields = appendFields(fields, field.Type, savedField{
+			Path:    value.Path + "." + field.Name,
+			Offset:  value.Offset + field.Offset,
+			IsBlank: value.IsBlank || field.Name == "_",
+		})
+	}
+	return fields
+}
+
+// findDifference returns "" if l differs from saved only by renamed fields, and by fields that replace blank ones.
+func (l savedLayout) findDifference(saved savedLayout) string {
+	if l.Length != saved.Length || l.ElementSize != saved.ElementSize {
+		return fmt.Sprintf("it has %d elements of %d bytes, but had %d elements of %d bytes",
+			l.Length, l.ElementSize, saved.Length, saved.ElementSize)
+	}
+	for _, previous := range saved.Fields {
+		isPreserved := slices.ContainsFunc(l.Fields, func(field savedField) bool {
+			return field.Offset == previous.Offset && field.Type == previous.Type
+		})
+		hasMoved := slices.ContainsFunc(l.Fields, func(field savedField) bool {
+			return field.Path == previous.Path && field.Offset != previous.Offset
+		})
+		if !previous.IsBlank && (!isPreserved || hasMoved) {
+			return fmt.Sprintf("element%s is no longer the %s at byte %d", previous.Path, previous.Type, previous.Offset)
+		}
+	}
+	return ""
+}
+
+// CheckFlatType returns an error unless every byte of a value of valueType belongs to a number or a boolean. The
+// error calls that value path.
+func CheckFlatType(valueType reflect.Type, path string) error {
+	switch kind := valueType.Kind(); {
+	case kind >= reflect.Bool && kind <= reflect.Float64:
+		return nil
+	case kind == reflect.Array:
+		return CheckFlatType(valueType.Elem(), path+"[0]")
+	case kind == reflect.Struct && valueType != reflect.TypeFor[time.Time]():
+		return checkFlatStruct(valueType, path)
+	default:
+		return fmt.Errorf("%s has type %v, expected a number, a boolean, or an array or struct of them; "+
+			"use [N]byte for a string, int64 for a time, and an index for a pointer", path, valueType)
+	}
+}
+
+func checkFlatStruct(structType reflect.Type, path string) error {
+	for field := range structType.Fields() {
+		if err := CheckFlatType(field.Type, path+"."+field.Name); err != nil {
+			return err
+		}
+		nextOffset := structType.Size()
+		if nextIndex := field.Index[0] + 1; nextIndex < structType.NumField() {
+			nextOffset = structType.Field(nextIndex).Offset
+		}
+		if paddingSize := nextOffset - field.Offset - field.Type.Size(); paddingSize > 0 {
+			return fmt.Errorf("%s.%s is followed by implicit padding; add the field \"_ [%d]byte\" after it",
+				path, field.Name, paddingSize)
+		}
+	}
+	return nil
+}
