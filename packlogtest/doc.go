@@ -1,4 +1,4 @@
-// Package packlogtest tests a [packlog.Application] with "go test", in two ways.
+// Package packlogtest tests a [packlog.Application] with "go test", in three ways.
 //
 // [Simulate] runs the state machine in simulated clusters under crashes, partitions, disk faults and wrong clocks,
 // and names each determinism error that it finds. It needs only a generator of events:
@@ -25,9 +25,13 @@
 //		cluster.CompareStates()
 //	}
 //
-// The package adds three flags to the test binary:
+// [CheckRecordedLog] replays a log from the package's testdata directory. It finds a change of the rules that lacks
+// a new [packlog.Application.RulesVersion]. Add it before the first deployment.
+//
+// The package adds these flags to the test binary:
 //
 //	-packlog.seed N          the first seed of Simulate, and the only one without -packlog.seed-count
 //	-packlog.seed-count N    the number of seeds
 //	-packlog.trace-file F    write each fault, message and execution of the first seed to the file F
+//	-packlog.record          let CheckRecordedLog append the current rules version to its file
 package packlogtest
