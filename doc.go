@@ -6,7 +6,7 @@
 //
 // # Writing an application
 //
-// Implement the four methods of [StateMachine], with all state in arrays of package statestore:
+// Implement the four methods of [StateMachine], with all state in the arrays and maps of package statestore:
 //
 //	type machine struct{ sum *statestore.Array[uint64] }
 //
@@ -40,18 +40,21 @@
 //	client, err := logclient.Connect(ctx, access.Client)
 //	results, err := client.Submit(ctx, logclient.Event{5})
 //
-// The directory examples/counter is a complete program with its tests.
+// To read the state, submit an event whose result holds the value. [Application.AnswerQuery] serves larger answers.
+//
+// The directories examples/counter and examples/leases are complete programs with their tests. The second one
+// finds values by key and expires them.
 //
 // # Packages
 //
 // This package has only the types that an application implements and uses. The others are:
 //
-//   - [github.com/palomar-seats/packlog/statestore]: the arrays that hold the state.
+//   - [github.com/palomar-seats/packlog/statestore]: the arrays and maps that hold the state.
 //   - [github.com/palomar-seats/packlog/packlognode]: Main, and RunReplica and RunGateway for a process of your own.
 //   - [github.com/palomar-seats/packlog/logclient]: Connect, Submit, and Subscribe to the change feed, which by
 //     default has each applied event with its result.
-//   - [github.com/palomar-seats/packlog/packlogtest]: a cluster inside a test, and a fault simulator that finds
-//     determinism errors.
+//   - [github.com/palomar-seats/packlog/packlogtest]: a cluster inside a test, a fault simulator that finds
+//     determinism errors, and a check that a new build replays an old log to the same results.
 //
 // # Determinism errors
 //

@@ -26,7 +26,9 @@ type Application struct {
 	// RulesVersion is the highest [PrepareInfo.RulesVersion] that this build executes. A log must always replay to
 	// the results that it gave. So to change what an event does, raise RulesVersion, and keep the previous behavior
 	// for prepares with a lower version. A cluster starts to use a version once all its replicas run a build that
-	// has it. From then on it refuses older builds.
+	// has it. From then on it refuses older builds. The status command shows it after the log's own version: "2.1"
+	// for 1, and "2" for 0. Test each build with packlogtest.CheckRecordedLog, because replicas that all restart
+	// with changed rules agree with each other.
 	RulesVersion uint8
 
 	// DefaultLimits declares the keys of the [limits.application] table of the cluster file. The init command

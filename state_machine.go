@@ -20,18 +20,20 @@ const (
 // A primary applies a prepare before the commit and may discard the outcome, and a restart applies prepares again,
 // so no method may have an external effect. Consume the change feed for that.
 //
-// A panic stops every replica at the same op, so answer an invalid event with a result.
+// A panic stops every replica at the same op, so answer an invalid event with a result. After a panic the
+// cluster is down until it runs a build without the panic, which continues at that op.
 //
 // A StateMachine may also implement [BatchCompiler], [Prefetcher], [ChangeRecorder], [StateLister], [TableReporter],
 // [KeyClassifier], [SessionLimitRaiser], [CalendarStepper], [WeightHinter] and [Restorer].
 type StateMachine interface {
-	// BeginPrepare is called once for each entry of the log, before its batches. An entry may have none.
+	// BeginPrepare is called once for each entry of the log, before its batches. An entry may have none. Keep
+	// prepare in a field if ApplyBatch needs the time or the rules version.
 	BeginPrepare(prepare PrepareInfo)
 	// ApplyBatch applies the events of one request in order, and writes [ResultSize] bytes for each to results,
 	// which starts as zeros. A retried request is not applied again. Neither slice is valid after the call.
 	ApplyBatch(batch Batch, results []byte)
 	// GetNextDeadline returns the earliest [PrepareInfo.Time] at which BeginPrepare has work to do, such as an
-	// expiry. An idle cluster logs an empty prepare then.
+	// expiry. An idle cluster logs empty prepares for as long as the deadline is in the past.
 	GetNextDeadline() (deadline time.Time, exists bool)
 	// ReloadState is called after the arrays were reset or loaded from a checkpoint. It rebuilds derived fields.
 	ReloadState()

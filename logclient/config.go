@@ -24,7 +24,8 @@ const (
 	maxPendingCount   = 1 << 20
 )
 
-// Config describes how to reach a cluster. Only Addresses is always required.
+// Config describes how to reach a cluster. It needs Addresses and, except for ticketing, Application.
+// packlognode.LoadAccess fills it from a cluster file.
 type Config struct {
 	// Application is the name of the application that the events are meant for. A cluster that runs another one
 	// refuses the client. Packages client and eventlog set it. Empty means "ticketing".

@@ -131,7 +131,8 @@ func (l savedLayout) findDifference(saved savedLayout) string {
 			return field.Path == previous.Path && field.Offset != previous.Offset
 		})
 		if !previous.IsBlank && (!isPreserved || hasMoved) {
-			return fmt.Sprintf("element%s is no longer the %s at byte %d", previous.Path, previous.Type, previous.Offset)
+			return fmt.Sprintf("element%s is no longer the %s at byte %d", previous.Path, previous.Type,
+				previous.Offset)
 		}
 	}
 	return ""
