@@ -128,6 +128,20 @@ func (r *Replica) revokeVerification() {
 	}
 }
 
+// isDelayedClaim reports whether message has an unrecorded claim that was sent before the last message of the
+// sender's live, verified process. The claim of a killed process can exceed that of its successor, and would fence it.
+// Ignoring a message is safe, and a real replacement repeats its claim with a later echo.
+func (r *Replica) isDelayedClaim(message *wire.PeerMessage) bool {
+	sender := int(message.Sender)
+	if message.Status != wire.StatusRecovering || message.Generations[sender] <= r.metadata.Generations[sender] {
+		return false
+	}
+	current := &r.peers[sender].state
+	return r.detector.IsLive(sender) && current.Status != wire.StatusRecovering &&
+		current.Incarnation != message.Incarnation &&
+		message.Echoes[r.Index].SendTime < current.Echoes[r.Index].SendTime
+}
+
 // isFenced reports whether message comes from a superseded generation and must be ignored. A message in
 // StatusRecovering holds no vote or acknowledgement, so it is ignored only if it would overwrite the peer.state of a
 // live process with a later generation.

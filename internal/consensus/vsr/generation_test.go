@@ -233,3 +233,21 @@ func TestWitnessThatWasErasedSinceItsMessageCreatesNoDeferredWatermark(t *testin
 		t.Fatal("replica 0 has no watermark, although all replicas know its generation")
 	}
 }
+
+// Two processes that start from the same known generation claim the same counter, and either claim may be higher.
+func TestDelayedClaimOfAKilledProcessDoesNotFenceItsSuccessor(t *testing.T) {
+	c := newTestCluster(t, 3)
+	node, primary := c.nodes[0], c.nodes[1]
+	delayed := node.NewMessage(wire.PeerHeartbeat)
+	node.reboot(testDisk{})
+	c.expectConvergence()
+	c.advance(10)
+	c.nodes[2].kill()
+	delayed.Status, delayed.Generations[node.index] = wire.StatusRecovering, node.metadata.Generations[node.index]+1
+	primary.HandleMessage(delayed)
+	c.advance(10)
+	if node.status != wire.StatusNormal {
+		t.Fatalf("replica 0 has status %s, expected %s", node.status, wire.StatusNormal)
+	}
+	c.expectCommitted(primary.prepare(), true)
+}

@@ -146,7 +146,7 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 		return false
 	}
 	hasSameHistory := r.recordContact(message)
-	if !hasSameHistory {
+	if !hasSameHistory || r.isDelayedClaim(message) {
 		return false
 	}
 	r.mergeGenerations(&message.Generations)
