@@ -35,3 +35,23 @@ A needless probe also restarted the round-trip sample, which lowered the estimat
 | Before | 1.58 to 1.79 | 1.05 |
 | The shorter timeout | 1.18 to 1.23 | 1.26 to 1.28 |
 | That, and early probes do not restart the sample | 1.22 to 1.41 | 1.13 to 1.14 |
+
+Allowing early probes until a client's third loss was rejected: 5% of a limited link then carried duplicates, instead of 1%.
+
+## Result
+
+One run of 0e4cb49 on 84 machines, with three periods of loss of 10 s each. Cells are the medians of each second's p99.
+
+| | Period 1 | Period 2 | Period 3 |
+| --- | --- | --- | --- |
+| With loss | 38.9 | 39.2 | 40.2 |
+| The 8 s before and after | 25.5 | 25.5 | 27.3 |
+| Ratio | 1.52 | 1.54 | 1.47 |
+
+The p99 consists of the timeout (about 21 ms), the gap report's round trip (3) and the median latency (15, of which the
+losses on the node links add 2). A timeout at the median would still give 33 ms, or 1.3 times, and add half a packet per
+request. A probe that carries the request would save the 3 ms; it was not built, because needless probes would then add
+an eighth to the bytes on a link that is already losing packets.
+
+In the same run a gateway with 100 ms of delay left the p99 at 25 ms. The primary's zone was cut off twice for 8 s, and the
+longest wait was 643 ms.

@@ -107,11 +107,13 @@ func (m *fleetModel) scheduleEvent(dueTime time.Duration, event func()) {
 func (m *fleetModel) runPhase(duration time.Duration, requestsPerSecond float64) modelResult {
 	m.result = modelResult{}
 	arrivalTime := m.now
+	// Every phase has the same pack delays, so the percentiles of two phases are comparable.
+	packRandom := rand.New(rand.NewPCG(m.clients[0].client.codec.connectionID, 0))
 	for end := m.now + duration; m.now < end; m.now += modelTick {
 		if m.meanPackDelay > 0 && m.now%modelPackInterval == 0 {
 			// A pack cannot overtake the previous one.
 			m.packDelay = max(m.packDelay-modelPackInterval,
-				time.Duration(m.random.ExpFloat64()*float64(m.meanPackDelay)))
+				time.Duration(packRandom.ExpFloat64()*float64(m.meanPackDelay)))
 		}
 		for _, event := range m.events[m.now/modelTick] {
 			event()
