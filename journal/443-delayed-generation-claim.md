@@ -17,3 +17,7 @@ then, so it could not recover again, and a healthy majority served nothing.
 and passes. The default seeds pass too; the ranges above were not completed again after the fix.
 
 A claim that one peer has recorded before the successor's verification still fences the successor when it spreads.
+
+A model-labelled review found that echoes of two boots are not comparable. A replaced process that received nothing kept
+echoing its peers' clocks from before their reboots, and its replacement was ignored while it ran. An echo that is ahead of the
+clock now blocks no claim. `TestEchoOfAnEarlierBootDoesNotBlockAReplacement` failed before.

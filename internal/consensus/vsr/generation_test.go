@@ -3,6 +3,7 @@ package vsr
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -250,4 +251,22 @@ func TestDelayedClaimOfAKilledProcessDoesNotFenceItsSuccessor(t *testing.T) {
 		t.Fatalf("replica 0 has status %s, expected %s", node.status, wire.StatusNormal)
 	}
 	c.expectCommitted(primary.prepare(), true)
+}
+
+// The replaced process receives nothing, so it still echoes the monotonic clocks from before its peers' reboots.
+func TestEchoOfAnEarlierBootDoesNotBlockAReplacement(t *testing.T) {
+	const earlierUptime = 1000 * time.Hour
+	c := newTestCluster(t, 3)
+	node := c.nodes[0]
+	heartbeat := node.NewMessage(wire.PeerHeartbeat)
+	node.reboot(testDisk{})
+	for range 200 {
+		heartbeat.Sequence++
+		for _, peer := range c.nodes[1:] {
+			heartbeat.Echoes[peer.index].SendTime = earlierUptime
+			peer.HandleMessage(heartbeat)
+		}
+		c.advance(1)
+	}
+	c.expectStatus(0, wire.StatusNormal)
 }
