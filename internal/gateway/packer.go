@@ -47,6 +47,9 @@ type packer struct {
 	resendExponent int
 }
 
+// GetPackCount returns the number of finished packs.
+func (u *Uplink) GetPackCount() uint64 { return u.packer.nextSequence }
+
 // packGroup adds group to the open pack, and finishes packs at their limits.
 func (u *Uplink) packGroup(group *batchGroup) {
 	p := &u.packer

@@ -135,3 +135,6 @@ func (s *Statistics) countDisconnect(code wire.ClientErrorCode) {
 	default:
 	}
 }
+
+// GetRequestCount returns Statistics.RequestCount without copying the other fields.
+func (g *Gateway) GetRequestCount() uint64 { return g.statistics.RequestCount }

@@ -151,7 +151,9 @@ func NewLoop(options LoopOptions) (*Loop, error) {
 		readBuffer:    make([]byte, sharedReadBufferSize),
 		resolving:     make(map[*Conn]struct{}),
 	}
-	loop.poller.isBusyPolling = options.IsBusyPolling
+	if options.IsBusyPolling {
+		loop.poller.spin.endTime = NoDeadline
+	}
 	if loop.wakeFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		closeDescriptor(epollFD)
 		return nil, fmt.Errorf("create eventfd: %w", err)

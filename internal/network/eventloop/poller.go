@@ -25,7 +25,7 @@ const (
 type poller struct {
 	epollFD            int
 	coalescingInterval time.Duration
-	isBusyPolling      bool
+	spin               spinPolicy
 	lastPollTime       time.Duration
 	// waitDuration is the time for which the last poll has waited for events, up to its timeout.
 	waitDuration time.Duration
@@ -84,17 +84,15 @@ func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
 }
 
 func (p *poller) waitForEvents(startTime, timeout time.Duration) (int, unix.Errno) {
-	if !p.isBusyPolling {
-		return p.callEpollWait(timeout)
-	}
-	for {
-		count, errno := p.callEpollWait(0)
-		if count != 0 || errno != 0 || ReadClock()-startTime >= timeout {
+	now := startTime
+	for ; now < min(p.spin.endTime, startTime+timeout); now = ReadClock() {
+		if count, errno := p.callEpollWait(0); count != 0 || errno != 0 {
 			return count, errno
 		}
 		// The kernel may have placed a thread that this loop has woken on the same CPU.
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	}
+	return p.callEpollWait(max(startTime+timeout-now, 0))
 }
 
 // measureLoad enables coalescing while an interval is expected to gather at least two events.

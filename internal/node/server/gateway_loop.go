@@ -34,6 +34,8 @@ type gatewayLoop struct {
 	links    []*gatewayLink
 	endpoint *eventloop.DatagramEndpoint // nil unless datagrams are accepted
 
+	// forwardedCount sums the requests of core and the packs of its uplink, up to the last iteration.
+	forwardedCount uint64
 	// listedCluster is the configuration whose gateways the core lists.
 	listedCluster        *config.Cluster
 	credentialGeneration uint64
@@ -109,10 +111,23 @@ func (l *gatewayLoop) poll(now time.Duration) (deadline time.Duration) {
 	}
 	l.updateGatewayAddresses()
 	deadline = l.pollCore(now)
+	l.expectResults()
 	if l.core.IsDrained() {
 		l.signalDrained()
 	}
 	return deadline
+}
+
+// expectResults tells the event loop if this iteration has passed on a request or a pack.
+func (l *gatewayLoop) expectResults() {
+	forwardedCount := l.core.GetRequestCount()
+	if len(l.links) > 0 {
+		forwardedCount += l.node.uplink.GetPackCount()
+	}
+	if forwardedCount != l.forwardedCount {
+		l.forwardedCount = forwardedCount
+		l.loop.ExpectInput()
+	}
 }
 
 func (l *gatewayLoop) acceptClient(conn *eventloop.Conn) eventloop.Handler {

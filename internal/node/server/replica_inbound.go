@@ -106,6 +106,7 @@ func (l *inboundLink) handleFrame(frame wire.LinkFrame) error {
 		if err != nil {
 			return err
 		}
+		l.host.loop.ExpectInput()
 		return l.host.core.HandlePack(message)
 	case l.key.kind != 0 && !isGateway && frame.Type == wire.LinkFramePeer:
 		return l.handlePeerMessage(frame.Payload)
@@ -126,6 +127,9 @@ func (l *inboundLink) handlePeerMessage(payload []byte) error {
 	}
 	if int(message.Sender) != sender {
 		return fmt.Errorf("message from replica %d on the link of replica %d", message.Sender, sender)
+	}
+	if message.Type == wire.PeerPrepare {
+		h.loop.ExpectInput()
 	}
 	h.core.HandlePeerMessage(message)
 	return nil
