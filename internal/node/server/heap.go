@@ -1,6 +1,8 @@
 package server
 
 import (
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/platform/heap"
@@ -8,11 +10,15 @@ import (
 
 // The replicated state is off the Go heap, so the live heap is small and fan-out copies or a backlog
 // would trigger several collections per second. Each one stops every loop twice and moves the loops
-// between threads. A pointer-free allocation that is never touched raises the heap goal by twice its
-// size, and costs resident memory only as garbage accumulates (journal/005-replica-latency.md).
+// between threads. A pointer-free allocation that is never touched raises the heap goal,
+// and costs resident memory only as garbage accumulates (journal/005-replica-latency.md).
 const (
-	replicaBallastSize = 256 << 20
-	gatewayBallastSize = 128 << 20
+	// replicaHeadroom and gatewayHeadroom are what that ballast adds to the allocations between two collections.
+	replicaHeadroom = 256 << 20
+	gatewayHeadroom = 128 << 20
+	// replicaGCPercent is below the default because a replica's live heap is mostly caches without pointers. They
+	// cost a collection nothing, and the default would double their resident size (journal/401-soak-memory.md).
+	replicaGCPercent = 50
 )
 
 // gatewayHugeHeapSize covers the heap of a gateway with about 30,000 connections. Each request touches the state of
@@ -31,11 +37,16 @@ const (
 	prefaultGrowthDivisor = 8
 )
 
-func allocateBallast(isReplica bool) []byte {
-	if isReplica {
-		return make([]byte, replicaBallastSize)
+// configureHeap sets up the garbage collector of the process, which must keep the result reachable.
+func configureHeap(isReplica bool) (ballast []byte) {
+	switch {
+	case isReplica && os.Getenv("GOGC") != "":
+		return make([]byte, replicaHeadroom)
+	case isReplica:
+		debug.SetGCPercent(replicaGCPercent)
+		return make([]byte, replicaHeadroom*100/replicaGCPercent)
 	}
-	ballast := make([]byte, gatewayBallastSize)
+	ballast = make([]byte, gatewayHeadroom)
 	heap.AdviseHugePages(gatewayHugeHeapSize)
 	return ballast
 }
@@ -92,16 +103,17 @@ func (p *process) keepHeapResident() {
 			return
 		case <-ticks:
 		}
-		var isDue bool
+		isDue, size := false, replicaHeadroom
 		if p.replica != nil {
 			status := p.replica.GetStatus()
 			isDue = replicaSchedule.isPrefaultDue(time.Now(), status.SessionCount, status.EventCount)
 		} else {
+			size = gatewayHeadroom
 			statistics := p.gateway.GetStatistics()
 			isDue = gatewaySchedule.isPrefaultDue(time.Now(), uint64(statistics.ConnectionCount), statistics.EventCount)
 		}
 		if isDue {
-			heap.Prefault(len(p.ballast))
+			heap.Prefault(size)
 		}
 	}
 }

@@ -119,7 +119,7 @@ func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err e
 	}
 	if p.OwnsProcess {
 		eventloop.ClaimProcessors()
-		p.ballast = allocateBallast(kind == config.KindReplica)
+		p.ballast = configureHeap(kind == config.KindReplica)
 	}
 	p.Logger = options.Logger.With("node", p.id.String())
 	if p.addresses, err = p.Cluster.GetNode(p.id); err != nil {
