@@ -79,3 +79,28 @@ func TestSlowExecutionCausesCheckpoints(t *testing.T) {
 		}
 	})
 }
+
+// The log grows by intervalBytes in less than twice Limits.MinCheckpointInterval.
+func TestFrequentCheckpointsByLogSizeGetNoAdditionalOnes(t *testing.T) {
+	const intervalBytes, maxPrepareBytes = 104 << 10, 9 << 10
+	p := newScriptedParameters(3, 1)
+	p.replica.Protocol.CheckpointIntervalBytes = intervalBytes
+	runScript(t, p, func(s *simulation) {
+		var offset uint64
+		for range 130 {
+			for _, node := range s.replicas {
+				node.stallExecution(200 * time.Millisecond)
+			}
+			s.expectLargeRequestsWithin(500 * time.Millisecond)
+			if manifest := s.findPrimary().storage.Checkpoints.GetLatest(); manifest != nil {
+				offset = manifest.Head.Offset
+			}
+			if offset > intervalBytes && offset%intervalBytes > maxPrepareBytes {
+				failf("a checkpoint is %d bytes after a multiple of intervalBytes", offset%intervalBytes)
+			}
+		}
+		if offset < 9*intervalBytes {
+			failf("the last checkpoint has offset %d, expected at least %d", offset, 9*intervalBytes)
+		}
+	})
+}

@@ -20,7 +20,7 @@ func (e *executionPipeline) observeExecutionTime(job *executionJob, now time.Dur
 	estimate := &e.replayEstimate
 	estimate.executionTime += now - max(job.submitTime, estimate.completionTime)
 	estimate.completionTime = now
-	isDue := e.isReplayTooLong(job, now)
+	isDue := !job.isCheckpointing && e.isReplayTooLong(job, now)
 	if isDue {
 		e.requestCheckpoint()
 	}
