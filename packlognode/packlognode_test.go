@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -141,14 +142,45 @@ func TestRulesVersionStartsWithTheLastUpgradedReplica(t *testing.T) {
 	requireErrorText(t, packlognode.RunReplica(t.Context(), f.application, f.getOptions(0)), "rules version 2.1")
 }
 
-func TestDifferentResultsAreNamedInTheStatus(t *testing.T) {
-	t.Parallel()
+// startDisagreeingCluster returns once three replicas with different results have a sum of 1 and answer no request.
+func startDisagreeingCluster(t *testing.T) *fixture {
 	f := newFixture(t, newApplication(sumMachine{}))
 	for index := range f.replicas {
-		f.startReplica(index, newApplication(sumMachine{resultError: uint8(index)}))
+		f.startReplica(index, newApplication(sumMachine{resultError: uint8(index + 1)}))
 	}
 	f.submitAmount(f.bootstrapAndConnect(), 1)
 	f.waitUntilStatusMatches(`Application "sum" is not deterministic.* op \d+ and op \d+.* differ in the results`)
+	f.waitUntilStatusMatches(disagreementPattern)
+	return f
+}
+
+// disagreementPattern requires the health "unavailable", which means that the test write of each gateway has failed.
+const disagreementPattern = `(?is)unavailable.*No majority of the replicas agrees on the state at op \d+`
+
+func TestRestoreAfterDisagreementKeepsTheLog(t *testing.T) {
+	t.Parallel()
+	f, backupPath := startDisagreeingCluster(t), filepath.Join(t.TempDir(), "backup")
+	_, err := f.runCommand("backup", backupPath)
+	require.NoError(t, err)
+	restored := newFixture(t, f.application)
+	_, err = restored.runCommand("restore", backupPath)
+	require.NoError(t, err)
+	restored.startNodes()
+	restored.waitUntilAllVote()
+	requireEqual(t, "the sum", restored.submitAmount(restored.connectClient(), 2)[sumOffset], 3)
+}
+
+func TestRebuildingEachReplicaEndsDisagreement(t *testing.T) {
+	t.Parallel()
+	f := startDisagreeingCluster(t)
+	for index, replica := range f.replicas {
+		_ = replica.stop() // The rebuilt replicas may have outvoted it.
+		require.NoError(t, os.RemoveAll(f.cluster.GetDataDirectory(index)))
+		f.startReplica(index, f.application)
+		f.waitUntilStatusMatches(fmt.Sprintf(`replica-%d +\S+ +(backup|primary)`, index))
+	}
+	requireEqual(t, "the sum", f.submitAmount(f.connectClient(), 2)[sumOffset], 3)
+	f.waitUntilStatusMatches("(?i)healthy")
 }
 
 func TestOutvotedReplicaNamesTheArray(t *testing.T) {

@@ -73,6 +73,7 @@ func (r *Replica) loadRecoveredCheckpoint() error {
 // connectComponents gives each component its dependencies. None of them refers to the Replica.
 func (r *Replica) connectComponents() {
 	core, protocol := r.coreContext, r.protocol
+	r.comparison = stateComparison{coreContext: core, getPeerState: protocol.GetPeerState}
 	r.monitor = protocolMonitor{coreContext: core, protocol: protocol}
 	r.writer = diskWriter{coreContext: core, log: r.Storage.Log, tryStartWrite: r.TryStartWrite}
 	r.reader = diskReader{coreContext: core, protocol: protocol, log: r.Storage.Log}
@@ -97,7 +98,9 @@ func (r *Replica) connectComponents() {
 			r.forwarder.sendResult(result.ID.Gateway, result.Bytes, 0)
 		},
 	}
-	r.stateReader = stateReader{coreContext: core, protocol: protocol, execution: &r.execution}
+	r.stateReader = stateReader{
+		coreContext: core, protocol: protocol, execution: &r.execution, comparison: &r.comparison,
+	}
 	r.transfer = stateTransfer{
 		coreContext: core, protocol: protocol,
 		checkpoints: &r.checkpoints, random: r.Random, requestReload: r.execution.suspendExecution,

@@ -2,10 +2,8 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // An unverified replica logs what it waits for after historyLogDelayTicks, and then every historyLogIntervalTicks.
@@ -25,9 +23,6 @@ type protocolMonitor struct {
 	loggedConflictMask uint8
 	// loggedSupersededCount is the last vsr.Statistics.SupersededCount that reportLostVerification has seen.
 	loggedSupersededCount uint64
-	hasStateHashMismatch  bool
-	// matchingOps has, by peer, the last checkpoint with an equal state hash before any mismatch.
-	matchingOps [wire.MaxReplicaCount]uint64
 }
 
 // logCommitConflicts names each peer whose committed log conflicts with that of this replica, once.
@@ -73,32 +68,3 @@ func (m *protocolMonitor) logViewChange() {
 		m.logger.Info("changing the view", "view", view, "reason", cause.Reason, "longest_pause", cause.LongestPause)
 	}
 }
-
-// compareStateHashes looks for a peer with another StateHash at own.Op. If two peers agree on another hash, this
-// replica fails, since its answers could be wrong.
-func (m *protocolMonitor) compareStateHashes(own wire.CheckpointSummary) {
-	var otherHashes []wire.Checksum
-	for index := range m.replicaCount {
-		state, _ := m.protocol.GetPeerState(index)
-		other := state.Checkpoint
-		if other.Op == own.Op && other.StateHash == own.StateHash && !m.hasStateHashMismatch {
-			m.matchingOps[index] = own.Op
-		}
-		if own.Op == 0 || other.Op != own.Op || other.StateHash == own.StateHash {
-			continue
-		}
-		if !m.hasStateHashMismatch {
-			m.logger.Error("state hash mismatch", "op", own.Op, "state_hash", own.StateHash, "peer", index,
-				"peer_state_hash", other.StateHash)
-		}
-		m.hasStateHashMismatch = true
-		if slices.Contains(otherHashes, other.StateHash) {
-			m.fail(fmt.Errorf("%w: the state hash at op %d is %s, but two peers have %s; "+
-				"erase this replica's data directory", ErrDiverged, own.Op, own.StateHash, other.StateHash))
-		}
-		otherHashes = append(otherHashes, other.StateHash)
-	}
-}
-
-// GetMatchingOps returns, by peer, the last op at which this process has seen that their state hashes are equal.
-func (r *Replica) GetMatchingOps() [wire.MaxReplicaCount]uint64 { return r.monitor.matchingOps }

@@ -28,8 +28,9 @@ var (
 type Replica struct {
 	Config
 	*coreContext
-	protocol *vsr.Replica
-	monitor  protocolMonitor
+	protocol   *vsr.Replica
+	monitor    protocolMonitor
+	comparison stateComparison
 
 	gateways  gatewayTable
 	forwarder packForwarder
@@ -119,7 +120,7 @@ func (r *Replica) Tick() {
 	r.Storage.Log.MarkCommitted(r.protocol.GetCommittedHeader().GetPosition())
 	r.checkpointForSpace()
 	r.transfer.expireRequests()
-	r.monitor.compareStateHashes(r.checkpoints.latest)
+	r.comparison.compareStateHashes(r.checkpoints.latest)
 	r.monitor.logHistoryWait()
 	r.monitor.logCommitConflicts()
 }
@@ -129,14 +130,16 @@ func (r *Replica) ProcessPendingWork() {
 	if r.failure != nil {
 		return
 	}
-	if r.writer.spaceError != nil {
+	if r.writer.spaceError != nil || r.comparison.agreement == agreementOutnumbered {
 		r.protocol.StepDown()
 	}
 	r.assembler.assemblePrepares()
 	r.spool.processBatches(r.writer.spaceError != nil)
 	r.execution.publishCommitted()
 	r.continuePrimaryTransfer()
-	r.builder.preparePacks()
+	if r.comparison.canAnswer() {
+		r.builder.preparePacks()
+	}
 	r.protocol.ProcessPendingWork()
 	r.monitor.logViewChange()
 	r.announceCommit()

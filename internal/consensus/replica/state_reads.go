@@ -18,8 +18,8 @@ const (
 	maxRunningReadCount = 8
 )
 
-// ErrStateNotCurrent means that the replica cannot show that its state is recent and committed.
-var ErrStateNotCurrent = errors.New("this replica has no contact with a primary, or its execution lags")
+// ErrStateNotCurrent means that the replica cannot show that its state is recent, committed and correct.
+var ErrStateNotCurrent = errors.New("this replica has no contact with a primary, or its state lags or has diverged")
 
 type readPhase int
 
@@ -33,8 +33,9 @@ const (
 // stateReader schedules the calls of Replica.ReadState between the execution jobs.
 type stateReader struct {
 	*coreContext
-	protocol  *vsr.Replica
-	execution *executionPipeline
+	protocol   *vsr.Replica
+	execution  *executionPipeline
+	comparison *stateComparison
 
 	reads            []*stateRead
 	runningReadCount int
@@ -60,7 +61,7 @@ func (r *Replica) ReadState(read func(head wire.PrepareHeader), complete func(er
 
 func (s *stateReader) addRead(read func(head wire.PrepareHeader), complete func(error)) {
 	op, isCurrent := s.getRecentCommit()
-	if !isCurrent {
+	if !isCurrent || !s.comparison.canAnswer() {
 		complete(ErrStateNotCurrent)
 		return
 	}

@@ -73,6 +73,8 @@ type Status struct {
 	// StateHash is the hexadecimal hash of the replicated state at CheckpointOp.
 	StateHash            string `json:"state_hash"`
 	HasStateHashMismatch bool   `json:"has_state_hash_mismatch"`
+	// DisagreementOp is a checkpoint on whose hash no majority can agree, or 0. If set, the replica answers no request.
+	DisagreementOp uint64 `json:"disagreement_op,omitempty"`
 
 	// Tables lists the use and the limit of each bounded table of the replicated state at AppliedOp.
 	Tables []statestore.TableUsage `json:"tables"`
@@ -165,6 +167,9 @@ func (r *Replica) GetStatus() Status {
 	status.OldestOp, status.HeadOp = log.OldestOp, r.protocol.GetHead().Op
 	status.CommitOp, status.AppliedOp = r.protocol.GetCommit(), r.execution.applied.Op
 	status.CheckpointOp, status.StateHash = r.checkpoints.latest.Op, r.checkpoints.latest.StateHash.String()
+	if r.comparison.agreement == agreementImpossible {
+		status.DisagreementOp = r.comparison.agreementOp
+	}
 
 	majoritySkew, ownError := r.protocol.GetClockErrors()
 	status.ClockSkewSeconds, status.WallClockErrorSeconds = majoritySkew.Seconds(), ownError.Seconds()
@@ -191,7 +196,7 @@ func (r *Replica) collectCounters() Status {
 		RecoveryCount:        protocol.RecoveryCount,
 		SealedStartCount:     protocol.SealedStartCount,
 		SupersededCount:      protocol.SupersededCount,
-		HasStateHashMismatch: r.monitor.hasStateHashMismatch,
+		HasStateHashMismatch: r.comparison.mismatchMask != 0,
 		CheckpointCount:      r.checkpoints.writtenCount,
 		StateTransferCount:   r.transfer.installedCount,
 		RollbackCount:        r.execution.rollbackCount,

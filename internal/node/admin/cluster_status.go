@@ -195,8 +195,12 @@ func (s *ClusterStatus) evaluate() {
 		s.addProblem("%s", s.explainUnavailability())
 	}
 	s.checkLinkVersions()
-	hasProgress := s.hasProgress()
-	if s.Primary != nil && !hasProgress {
+	hasProgress, disagreementOp := s.hasProgress(), findDisagreementOp(statuses)
+	if disagreementOp != 0 {
+		s.addProblem("No majority of the replicas agrees on the state at op %d, so they answer no request. The log is "+
+			"intact: keep every data directory, start each stopped replica, and follow the runbook "+
+			"'No agreeing majority'.", disagreementOp)
+	} else if s.Primary != nil && !hasProgress {
 		s.addProblem("%s has a majority, but no gateway receives results. It has applied op %d of %d. After a "+
 			"restart, wait for the replay; otherwise check its disk and its log.",
 			s.Primary, statuses[primaryIndex].AppliedOp, statuses[primaryIndex].HeadOp)
@@ -269,12 +273,25 @@ func (s *ClusterStatus) explainUnavailability() string {
 	}
 }
 
+// findDisagreementOp returns the highest replica.Status.DisagreementOp.
+func findDisagreementOp(statuses []*replica.Status) (op uint64) {
+	for _, status := range statuses {
+		if status != nil {
+			op = max(op, status.DisagreementOp)
+		}
+	}
+	return op
+}
+
 func (s *ClusterStatus) compareStateHashes(statuses []*replica.Status) {
 	for _, report := range s.Replicas {
 		if report.Status != nil && report.Status.Divergence != "" {
 			s.addProblem("%s", report.Status.Divergence)
 			break
 		}
+	}
+	if findDisagreementOp(statuses) != 0 {
+		return // There is no minority to erase.
 	}
 	for index, status := range statuses {
 		if status == nil {

@@ -180,7 +180,7 @@ func (p *process) startDeterminismMonitor() {
 	p.closers = append(p.closers, monitor.Wait, cancel)
 }
 
-// monitorDeterminism returns when it has stored and logged p.divergence, or when ctx ends.
+// monitorDeterminism requests checkpoints, and keeps p.divergence set during a mismatch, until ctx ends.
 func (p *process) monitorDeterminism(ctx context.Context) {
 	var schedule comparisonSchedule
 	var dueOp uint64 // A checkpoint must cover it. A backup keeps it, in case it becomes the primary.
@@ -203,13 +203,16 @@ func (p *process) monitorDeterminism(ctx context.Context) {
 		}
 		p.replica.recordLatestManifest()
 		if !status.HasStateHashMismatch {
+			p.divergence.Store(nil)
+			continue
+		}
+		if p.divergence.Load() != nil {
 			continue
 		}
 		own, _ := p.replica.getArrayHashes(status.CheckpointOp) // After an error own differs from no peer.
 		if text := p.describeDivergence(ctx, &own); text != "" {
 			p.divergence.Store(&text)
 			p.Logger.Error("determinism error", "description", text)
-			return
 		}
 	}
 }

@@ -97,7 +97,7 @@ type process struct {
 	measureDisk func() admin.DiskUsage
 	// reloadError joins the current errors of the reloaders.
 	reloadError atomic.Pointer[string]
-	// divergence is nil until monitorDeterminism has found one.
+	// divergence is nil unless monitorDeterminism has described the current state hash mismatch.
 	divergence atomic.Pointer[string]
 	// failures receives the result of each part that has stopped.
 	failures chan error

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// maxComparedCheckpointCount bounds stateComparison.checkpoints.
+const maxComparedCheckpointCount = 16
+
+// stateAgreement is the result of comparing the replicas' state hashes. See journal/480-no-agreeing-majority.md.
+type stateAgreement int
+
+const (
+	// agreementUndecided: this replica's hash may yet be that of a majority.
+	agreementUndecided stateAgreement = iota
+	// agreementConfirmed: a majority has this replica's hash.
+	agreementConfirmed
+	// agreementOutnumbered: more replicas have another hash. This replica still votes, but is not the primary.
+	agreementOutnumbered
+	// agreementOutvoted: a majority has another hash.
+	agreementOutvoted
+	// agreementImpossible: no hash has a majority, even if each live replica that has reported none had it.
+	agreementImpossible
+)
+
+// checkpointHashes holds the StateHash of each replica at op. An unknown hash is zero.
+type checkpointHashes struct {
+	op     uint64
+	hashes [wire.MaxReplicaCount]wire.Checksum
+}
+
+// stateComparison decides from the state hashes of checkpoints whether this replica may answer clients.
+type stateComparison struct {
+	*coreContext
+	getPeerState func(index int) (state *wire.ReplicaState, isLive bool)
+
+	// checkpoints descends by op. Replicas finish a checkpoint at different times, and report only their latest one.
+	checkpoints []checkpointHashes
+	// agreement is that of the latest checkpoint that is not undecided, and agreementOp is its op.
+	agreement   stateAgreement
+	agreementOp uint64
+	// mismatchMask has bit i set if the hash of peer i differs at the latest checkpoint that both replicas have.
+	mismatchMask uint8
+	// matchingOps has, by peer, the last checkpoint with an equal state hash.
+	matchingOps [wire.MaxReplicaCount]uint64
+}
+
+// canAnswer reports whether this replica may create prepares and serve reads of its state.
+func (c *stateComparison) canAnswer() bool { return c.agreement <= agreementConfirmed }
+
+// compareStateHashes records own and the peers' latest checkpoints, and updates agreement.
+func (c *stateComparison) compareStateHashes(own wire.CheckpointSummary) {
+	var isLive [wire.MaxReplicaCount]bool
+	votingPeerCount := 0
+	for index := range c.replicaCount {
+		state, isPeerLive := c.getPeerState(index)
+		c.recordHash(index, state.Checkpoint)
+		isLive[index] = isPeerLive || index == c.index
+		if isPeerLive && index != c.index && state.Status != wire.StatusRecovering {
+			votingPeerCount++
+		}
+	}
+	c.recordHash(c.index, own)
+	for index := range c.replicaCount {
+		c.compareWithPeer(index)
+	}
+	for _, checkpoint := range c.checkpoints {
+		agreement := evaluateAgreement(checkpoint.hashes[:c.replicaCount], isLive[:], c.index)
+		if agreement == agreementOutvoted && votingPeerCount <= c.replicaCount/2 {
+			agreement = agreementOutnumbered // The peers need this replica's log to recover or to commit.
+		}
+		if agreement != agreementUndecided {
+			c.setAgreement(agreement, checkpoint.op)
+			return
+		}
+	}
+	c.setAgreement(agreementUndecided, 0)
+}
+
+func (c *stateComparison) recordHash(index int, summary wire.CheckpointSummary) {
+	if summary.Op == 0 {
+		return
+	}
+	compareOps := func(checkpoint checkpointHashes, op uint64) int { return cmp.Compare(op, checkpoint.op) }
+	position, exists := slices.BinarySearchFunc(c.checkpoints, summary.Op, compareOps)
+	if !exists {
+		c.checkpoints = slices.Insert(c.checkpoints, position, checkpointHashes{op: summary.Op})
+	}
+	c.checkpoints[position].hashes[index] = summary.StateHash
+	c.checkpoints = c.checkpoints[:min(len(c.checkpoints), maxComparedCheckpointCount)]
+}
+
+// compareWithPeer updates mismatchMask and matchingOps, and logs a new mismatch.
+func (c *stateComparison) compareWithPeer(index int) {
+	for _, checkpoint := range c.checkpoints {
+		own, other := checkpoint.hashes[c.index], checkpoint.hashes[index]
+		switch {
+		case own == wire.Checksum{} || other == wire.Checksum{}:
+			continue
+		case own == other:
+			c.matchingOps[index] = checkpoint.op
+			c.mismatchMask &^= 1 << index
+		case c.mismatchMask&(1<<index) == 0:
+			c.mismatchMask |= 1 << index
+			c.logger.Error("state hash mismatch", "op", checkpoint.op, "state_hash", own, "peer", index,
+				"peer_state_hash", other)
+		}
+		return
+	}
+}
+
+// evaluateAgreement takes the hashes of one checkpoint, by replica index.
+func evaluateAgreement(hashes []wire.Checksum, isLive []bool, ownIndex int) stateAgreement {
+	// counts has the number of replicas with each hash, at the first index of that hash.
+	var counts [wire.MaxReplicaCount]int
+	pendingCount := 0
+	for index, hash := range hashes {
+		if hash != (wire.Checksum{}) {
+			counts[slices.Index(hashes, hash)]++
+		} else if isLive[index] {
+			pendingCount++
+		}
+	}
+	ownCount := counts[slices.Index(hashes, hashes[ownIndex])]
+	slices.Sort(counts[:])
+	maxCount, hasMismatch := counts[len(counts)-1], counts[len(counts)-2] > 0
+	switch majority := len(hashes)/2 + 1; {
+	case ownCount >= majority:
+		return agreementConfirmed
+	case hasMismatch && maxCount+pendingCount < majority:
+		return agreementImpossible
+	case ownCount == 0 || ownCount == maxCount:
+		return agreementUndecided
+	case maxCount >= majority:
+		return agreementOutvoted
+	default:
+		return agreementOutnumbered
+	}
+}
+
+func (c *stateComparison) setAgreement(agreement stateAgreement, op uint64) {
+	previous, couldAnswer := c.agreement, c.canAnswer()
+	c.agreement, c.agreementOp = agreement, op
+	switch {
+	case agreement == previous:
+	case agreement == agreementOutvoted:
+		c.fail(fmt.Errorf("%w: a majority of the replicas has another state hash at op %d; "+
+			"erase this replica's data directory", ErrDiverged, op))
+	case agreement == agreementOutnumbered:
+		c.logger.Error("more replicas agree on another state hash, so this replica answers no request", "op", op)
+	case agreement == agreementImpossible:
+		c.logger.Error("no majority of the replicas agrees on the state hash, so this replica answers no request; "+
+			"the state machine is not deterministic, or memory is damaged; keep every data directory", "op", op)
+	case !couldAnswer:
+		c.logger.Info("a majority can agree on this replica's state hash, so it answers requests again")
+	}
+}
+
+// GetMatchingOps returns, by peer, the last op at which this process has seen that their state hashes are equal.
+func (r *Replica) GetMatchingOps() [wire.MaxReplicaCount]uint64 { return r.comparison.matchingOps }

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+func newStateComparison(index, replicaCount int) *stateComparison {
+	logger := slog.New(slog.DiscardHandler)
+	return &stateComparison{coreContext: &coreContext{index: index, replicaCount: replicaCount, logger: logger}}
+}
+
+// reportHashes takes one byte per replica: its hash at op, '?' if it has none, or '-' if it has none and is not live.
+// A replica with an upper-case hash is recovering.
+func (c *stateComparison) reportHashes(op uint64, hashes string) {
+	c.getPeerState = func(index int) (*wire.ReplicaState, bool) {
+		if hashes[index] == '?' || hashes[index] == '-' {
+			return &wire.ReplicaState{}, hashes[index] == '?'
+		}
+		hash, status := strings.ToLower(hashes)[index], wire.StatusNormal
+		if hash != hashes[index] {
+			status = wire.StatusRecovering
+		}
+		checkpoint := wire.CheckpointSummary{Op: op, StateHash: wire.Checksum{hash}}
+		return &wire.ReplicaState{Status: status, Checkpoint: checkpoint}, true
+	}
+	own, _ := c.getPeerState(c.index)
+	c.compareStateHashes(own.Checkpoint)
+}
+
+func TestAgreementOfReplica0(t *testing.T) {
+	for expected, cases := range map[stateAgreement]string{
+		agreementUndecided:   "a?? a-- ab? ?ab ?aa aab? aabb? abc?? aabb??",
+		agreementConfirmed:   "a aab aa- aaab aaabb aaaabb",
+		agreementOutnumbered: "abb? abb?? abbc? abbb?- abB",
+		agreementOutvoted:    "abb abbb aabbb abbbb-",
+		agreementImpossible:  "ab abc ab- aabb abc? aabbc abcd? abb-- aaabbb aabbc? ?abcde",
+	} {
+		for hashes := range strings.FieldsSeq(cases) {
+			c := newStateComparison(0, len(hashes))
+			c.reportHashes(5, hashes)
+			if c.agreement != expected || errors.Is(c.failure, ErrDiverged) != (expected == agreementOutvoted) {
+				t.Errorf("%s: agreement is %d with failure %v, expected %d", hashes, c.agreement, c.failure, expected)
+			}
+		}
+	}
+}
+
+func TestOneDamagedReplicaStopsNoOtherReplica(t *testing.T) {
+	for replicaCount := 3; replicaCount <= wire.MaxReplicaCount; replicaCount++ {
+		for unknownMask := range 1 << replicaCount {
+			hashes := []byte(strings.Repeat("a", replicaCount-1) + "b")
+			for index := range hashes {
+				if unknownMask&(1<<index) != 0 {
+					hashes[index] = '?'
+				}
+			}
+			c := newStateComparison(0, replicaCount)
+			c.reportHashes(5, string(hashes))
+			if !c.canAnswer() {
+				t.Errorf("%s: agreement is %d, expected that replica 0 answers", hashes, c.agreement)
+			}
+		}
+	}
+}
+
+func TestDisagreementLastsUntilAMajorityAgrees(t *testing.T) {
+	c := newStateComparison(0, 3)
+	for _, step := range []struct {
+		op        uint64
+		hashes    string
+		canAnswer bool
+	}{
+		{5, "ab?", true},
+		{7, "d??", true},
+		{5, "??c", false}, // Replica 0 has already replaced this checkpoint.
+		{9, "e?-", false},
+		{9, "ee-", true},
+	} {
+		c.reportHashes(step.op, step.hashes)
+		if c.canAnswer() != step.canAnswer {
+			t.Fatalf("%+v: agreement is %d", step, c.agreement)
+		}
+	}
+}
