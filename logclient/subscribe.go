@@ -204,7 +204,7 @@ func (s *Subscription[C]) resolveRange(ctx context.Context) error {
 	statuses := monitor.getStatuses()
 	startsAtOldest := config.From == (Offset{}) && config.Start == StartOldest
 	if startsAtOldest || config.StopsAtEnd {
-		// A replica that has missed one call may have a longer or a later history.
+		// Retry each replica without a status, which may have older or newer changes than the others.
 		maps.Copy(statuses, monitor.fetchStatuses(ctx, func(index int) bool { return statuses[index] == nil }))
 		if err := ctx.Err(); err != nil {
 			return err
@@ -347,7 +347,7 @@ func (s *Subscription[C]) readFromReplica(ctx context.Context, index int) (wasSe
 	}
 	defer body.Close()
 	s.reader.startStream(body, s.monitor.clusterID, position, isSnapshot)
-	// A snapshot never waits for a commit, so only its progress shows that the replica serves it.
+	// A snapshot never waits for a commit, so it sets wasServed only with its first batch.
 	wasServed = !isSnapshot
 	for !s.isAtEnd() {
 		batch, err := s.reader.readBatch()

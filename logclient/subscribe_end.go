@@ -38,7 +38,7 @@ func (m *replicaMonitor) confirmEnd(ctx context.Context, statuses map[int]*chang
 			return ctx.Err()
 		case <-time.After(delay):
 		}
-		// The ops in flight usually commit at once, so the first rounds do not wait for a silent replica.
+		// Uncommitted ops usually commit at once, so an isQuick round skips the replicas without a status.
 		isQuick := requiredOp != unknownOp && delay < streamRetryDelay
 		maps.Copy(statuses, m.fetchStatuses(ctx, func(index int) bool { return !isQuick || statuses[index] != nil }))
 		// A view change may have discarded the ops at the end of a log.

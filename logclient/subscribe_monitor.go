@@ -111,7 +111,7 @@ func (m *replicaMonitor) sendRequest(
 	}
 	response, err := m.httpClient.Do(request)
 	if err != nil {
-		// The text alone keeps the connection's io.EOF and timeouts from errors.Is.
+		// errors.New hides the connection's io.EOF and timeouts from errors.Is.
 		return nil, errors.New(cmp.Or(resolver.Default.CheckPending(m.access.Addresses[index]), err).Error())
 	}
 	if response.StatusCode == http.StatusOK {

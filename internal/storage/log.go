@@ -442,7 +442,7 @@ func (l *Log) close() {
 	if l.file != nil && l.failure == nil && !l.needsNewSegment && len(l.pendingWrites) == 0 {
 		// The marker only proves that the last write was synced, so its failure loses nothing.
 		_ = l.extendSegment(nil)
-		_ = l.recordExtent(true) // The earlier record stays valid.
+		_ = l.recordExtent(true) // After an error, the previously recorded extent stays valid.
 	}
 	vfs.CloseFile(l.file)
 	if l.startFile != nil {

@@ -163,7 +163,7 @@ func (l *Log) eraseRetiredFile() (bool, error) {
 	if err == nil {
 		size, err = file.GetSize()
 	}
-	// A file from a larger retention would occupy more than the segment that it is counted as.
+	// A file from a larger retention is surplus, because it counts as one segment and occupies more than two.
 	isSurplus = isSurplus || size > 2*int64(max(l.options.SegmentSize, minDefaultSegmentSize))
 	if err == nil && size > 0 {
 		err = file.WriteDurably(vfs.AllocateBuffer(int(min(size, recordHeaderSize)), l.fileSystem.GetBlockSize()), 0)

@@ -101,14 +101,14 @@ func (s *Storage) deleteExcessSegments() error {
 	l := s.newLog(state.log)
 	l.maintenance.retiredFileNumbers = state.log.unusedFileNumbers
 	if state.Damage != nil {
-		return nil // The unused files are its only evidence.
+		return nil // Keep the unused files, so that the next start detects state.Damage too.
 	}
 	if state.Checkpoint != nil {
 		l.reclaimableOp = state.Checkpoint.Head.Op
 	}
 	if s.options.Archive != nil {
 		l.archiver.historyID = state.Metadata.HistoryID
-		_ = l.findArchivedOp() // Without it no segment counts as archived.
+		_ = l.findArchivedOp() // After an error, no segment counts as archived.
 	}
 	l.retireSegments()
 	for _, number := range l.maintenance.retiredFileNumbers {

@@ -50,7 +50,7 @@ func (p *Pacer) WaitForTurn(byteCount int) {
 	if p.BytesPerSecond <= 0 {
 		return
 	}
-	// Sleeps overshoot by about a millisecond, which later turns make up for.
+	// A sleep overshoots by about 1 ms. Later sleeps are shortened by up to maxCredit.
 	const maxCredit = 2 * time.Millisecond
 	now := time.Now()
 	if earliest := now.Add(-maxCredit); p.nextTime.Before(earliest) {

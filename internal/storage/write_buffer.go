@@ -24,7 +24,7 @@ func GrowWriteBuffer(buffer []byte, size, blockSize int) []byte {
 		return vfs.GrowBuffer(buffer, size, blockSize)
 	}
 	buffer = vfs.AllocateBuffer(max(size, 2*cap(buffer)), hugePageSize)
-	// The second call drops the small pages that the heap may have used. Without either, writes are only slower.
+	// The second Madvise drops the small pages that the heap may have used. If either fails, writes are only slower.
 	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE)
 	_ = unix.Madvise(buffer, unix.MADV_DONTNEED)
 	return buffer[:vfs.AlignUp(size, blockSize)]

@@ -100,7 +100,7 @@ func (a *archive) list() (*archiveListing, error) {
 	if listing.latest != nil && store.Log.GetHead().Op < listing.latest.Head.Op {
 		listing.latest = nil // The log may be about to skip to a peer's checkpoint, so maintain lists again.
 	}
-	// While its archive works the log recycles only archived ops, so this range stays available as the log moves on.
+	// The log recycles only archived ops, so every op from GetOldestOp on stays in the log or in the archive.
 	listed := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(store.Log.GetOldestOp())}}
 	for _, directory := range append([]vfs.FileSystem{a.options.Archive}, a.options.PeerArchives...) {
 		logs, logErr := storage.ListArchive(directory)

@@ -79,7 +79,7 @@ func (b *baseRetention) releaseExcess() (err error) {
 		err = errors.Join(err, checkpoints.Release(selectRedundantBase(checkpoints.GetRetained(), latest)))
 	}
 	excessBytes, sizeErr := checkpoints.MeasureExcessBytes()
-	// The limit leaves the log its room if the state has shrunk.
+	// excessBytes can exceed the budget after the state has shrunk. The cap keeps that space for the log.
 	b.reservedBytes.Store(min(excessBytes, b.budget.getShareBytes()*3/2))
 	return errors.Join(err, sizeErr)
 }

@@ -96,7 +96,7 @@ func (f *Feed) ReportConsumer(name string, nextOp uint64) error {
 	t.isDirty = t.isDirty || record.NextOp != nextOp
 	record.NextOp, record.ReportTime = nextOp, f.options.GetTime()
 	if nextOp > f.getCompletedOp() {
-		record.Timestamp, record.TimestampOp = 0, 0 // The next change may follow after any idle time.
+		record.Timestamp, record.TimestampOp = 0, 0 // nextOp is not executed yet, so it has no timestamp.
 	}
 	return nil
 }

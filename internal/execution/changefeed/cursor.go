@@ -182,7 +182,7 @@ func (c *Cursor) readSnapshotBlocks(completedOp uint64) (blocks []byte, mustWait
 		}
 		c.readSnapshot, c.stopSnapshot = iter.Pull(c.encodeSnapshot)
 	}
-	// The replica's own state may have grown while a slow consumer keeps this copy.
+	// countInput repeats the memory check, because the replica's state may grow while the replayer's copy exists.
 	if err := c.replayer.countInput(c.feed.options.PageSize); err != nil {
 		return nil, false, err
 	}

@@ -84,7 +84,7 @@ func openFileSet(fileSystem vfs.FileSystem, clusterID wire.ClusterID, budget *di
 	}
 	for len(s.files) > 0 {
 		last := s.files[len(s.files)-1]
-		// Recording resumes after this file, so what it shows must be durable.
+		// Recording resumes after the last indexed page, so index only synced data.
 		data, err := vfs.ReadSyncedFile(fileSystem, last.getName(), nil)
 		if err == nil {
 			last.pages, last.isIndexed = s.indexPages(data, last.firstOp), true

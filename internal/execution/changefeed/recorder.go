@@ -85,7 +85,8 @@ func (r *recorder) BeginApply(header *wire.PrepareHeader) {
 	r.mutex.Lock()
 	r.isRecordingPrepare = r.isRecording && header.Op > r.recordedOp
 	if r.isRecordingPrepare {
-		r.unrecordedOp = min(r.unrecordedOp, header.Op-1) // A rollback may have discarded it.
+		// After a rollback, unrecordedOp can be at or above header.Op.
+		r.unrecordedOp = min(r.unrecordedOp, header.Op-1)
 	} else {
 		r.unrecordedOp = header.Op
 	}
@@ -160,7 +161,7 @@ func (r *recorder) encodePublished() {
 		r.pages.addBlocks(prepare.header.Op, r.scratch)
 		r.emptyRanges.addOp(prepare.header.Op, prepare.changes.GetCount())
 		if prepare.changes.GetCount() > 0 {
-			byteCount += len(r.scratch) // An op without changes costs no consumer its offset.
+			byteCount += len(r.scratch) // byteCount omits ops without changes, because a consumer can skip those.
 		}
 		r.releasePrepare(prepare)
 	}

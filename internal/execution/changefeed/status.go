@@ -56,7 +56,7 @@ func (f *Feed) computeRetentionUsedPercent(op uint64) uint64 {
 	case firstOp <= op && op < nextOp && cachedFirstOp <= nextOp:
 		percent = min(percent, 100*f.files.getBytesFrom(op)/max(f.files.getGuaranteedBytes(), 1))
 	}
-	// The latest checkpoint is about to be replaced, so it counts only once it is retained.
+	// Only retained checkpoints count as replay bases: the next checkpoint deletes any other.
 	store := f.options.Source.Storage
 	retained := store.Checkpoints.GetRetained()
 	for _, base := range f.getLocalCoverage().findBases(op) {

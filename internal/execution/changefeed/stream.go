@@ -49,7 +49,8 @@ func (f *Feed) waitForProgress(ctx context.Context, nextOp uint64, hasWritten bo
 		progress = f.getProgressChannel(nextOp)
 	}
 	if progress == nil {
-		time.Sleep(minWriteInterval) // This is also the wait of a replay for the write of the log.
+		// minWriteInterval is also the poll interval of a replay that waits for a log write.
+		time.Sleep(minWriteInterval)
 		return nil
 	}
 	if _, err := output.Write(nil); err != nil {
@@ -57,7 +58,7 @@ func (f *Feed) waitForProgress(ctx context.Context, nextOp uint64, hasWritten bo
 	}
 	select {
 	case <-progress:
-	case <-time.After(maintenanceInterval): // The recording is prolonged, and a state transfer is noticed.
+	case <-time.After(maintenanceInterval): // The next read extends the recording and detects a state transfer.
 	case <-ctx.Done():
 	}
 	return nil

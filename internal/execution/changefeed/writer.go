@@ -33,7 +33,7 @@ func (f *Feed) FlushChanges() error {
 	if err != nil {
 		return fmt.Errorf("write the change feed: %w", err)
 	}
-	f.storeEmptyRanges(0) // The checkpoint lets the log recycle their ops.
+	f.storeEmptyRanges(0) // Store the empty ranges before the checkpoint lets the log recycle their ops.
 	f.logFailure("retaining a checkpoint", f.bases.retainLatestIfDue())
 	return nil
 }

@@ -33,7 +33,7 @@ func (t *Table) sweepExpired() {
 	header := t.headers.Mutate(0)
 	pass := &header.sweep
 	if pass.nextSlot == 0 {
-		// A session that registers during the pass expires no earlier than this.
+		// A session that registers during the pass expires at t.now + t.idleTimeout or later.
 		pass.earliestExpiry = t.now + t.idleTimeout
 	}
 	for work := 0; pass.nextSlot < int64(header.usedSlotCount); pass.nextSlot++ {

@@ -203,7 +203,7 @@ func (t *Table) getSecret(id uint64) *multibatch.SecretHash {
 }
 
 func (t *Table) registerSession(secretHash *multibatch.SecretHash) (uint64, multibatch.Status) {
-	// A session ID has 24 bits for the slot, so the largest limits leave the overflow sessions their share.
+	// MaxSessionCount bounds all slots, so protectedCount excludes the slots of overflowIDs.
 	protectedCount := min(t.maxSessionCount, MaxSessionCount-t.overflowIDs.GetMaxLength())
 	header := t.headers.Get(0)
 	switch {

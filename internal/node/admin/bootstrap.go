@@ -69,7 +69,7 @@ func (c *Client) AttemptBootstrap(ctx context.Context, result *BootstrapResult, 
 		return err
 	}
 	if refusal := checkHistoryTraces(append(traces, knownTraces...)); refusal != nil {
-		// The traces may be those of a history that has begun meanwhile.
+		// A concurrent bootstrap may have created these traces, so look for its HistoryID again.
 		result.HistoryID, err = c.findHistoryID(ctx)
 		if err != nil || !result.HistoryID.IsZero() {
 			return err
@@ -88,7 +88,7 @@ func (h *Handler) addBootstrapRoutes(replica ReplicaControl) {
 		writeJSON(writer, replica.FindHistoryTraces())
 	})
 	h.addOperation(bootstrapPath, func(context.Context) error {
-		// The command of an earlier release does not ask for the traces.
+		// The bootstrap command of earlier releases skips checkHistoryTraces, so the replica runs it too.
 		refusal := checkHistoryTraces(replica.FindHistoryTraces())
 		if refusal != nil && h.options.GetStatus().Replica.HistoryID.IsZero() {
 			return refusal

@@ -25,7 +25,7 @@ const (
 	connectTimeout = 5 * time.Second
 	// idleConnectionTimeout is below the idle timeout of the admin listener.
 	idleConnectionTimeout = 15 * time.Second
-	maxResponseSize       = 128 << 20 // The layout of a show is the largest.
+	maxResponseSize       = 128 << 20 // The answers to state queries are the largest.
 	maxErrorSize          = 4 << 10
 )
 

@@ -157,7 +157,7 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) *C
 	waitCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var status *ClusterStatus
-	// The status itself describes a failure.
+	// status.Problems describes a failure.
 	_ = RetryUntilSuccess(waitCtx, func() error {
 		if status = c.GetClusterStatus(ctx); status.Health != HealthOK {
 			return errors.New(string(status.Health))

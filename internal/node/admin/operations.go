@@ -83,7 +83,7 @@ func findPrimary(statuses []*replica.Status) (primaryIndex, voterCount int) {
 			voterCount++
 		}
 	}
-	// A backup that only hears the primary believes that it votes.
+	// voterCount includes backups with a one-way link from the primary. ConnectedPeerCount does not.
 	return primaryIndex, min(voterCount, 1+primary.ConnectedPeerCount)
 }
 

@@ -19,7 +19,7 @@ func newCredentialsCommand() *cobra.Command {
 		Long: `Change the files in credentials_directory on this machine. Copy the changed
 files to the nodes, which reload them within a second, without a restart.`,
 		Example: "  packlog credentials add kiosk-17 --role sales\n  packlog credentials revoke kiosk-17",
-		// Without these two, a mistyped subcommand would exit with status 0.
+		// Without Args and RunE, a mistyped subcommand would exit with status 0.
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}

@@ -72,7 +72,7 @@ func (p *Program) newNodeCommand(
 		if err != nil {
 			return err
 		}
-		// A node must survive the reader of its log, and must not wait for it, not even to report its failure.
+		// A closed or blocked log pipe must neither end nor delay the node, even when it logs its failure.
 		signal.Ignore(syscall.SIGPIPE)
 		options.LogQueue = logging.NewQueue(command.ErrOrStderr())
 		defer options.LogQueue.Close()

@@ -119,7 +119,7 @@ func (s *FeedStream[C]) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	default:
 		s.appendNotice("failure", logclient.Offset{}, ConvertError(err))
 	}
-	_ = s.flushOutput(writer) // A failed write means that the caller has left.
+	_ = s.flushOutput(writer) // A write fails only if the caller has disconnected.
 }
 
 // copyChanges delays the header by up to progressInterval, so that a refused start has its own status code.

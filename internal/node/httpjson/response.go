@@ -118,5 +118,5 @@ func WriteResponse(writer http.ResponseWriter, body any, err error) {
 	writer.WriteHeader(statusCode)
 	encoder := json.NewEncoder(writer)
 	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(body) // The bodies always encode, so an error means that the caller has left.
+	_ = encoder.Encode(body) // body always encodes, so an error means that the caller has disconnected.
 }

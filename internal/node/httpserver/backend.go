@@ -50,7 +50,7 @@ func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 	default:
 		return reply.Results, nil
 	}
-	// A full table is no proof: it describes one logged copy, and the gateway may have resent the pack.
+	// A full table leaves the outcome unknown: another logged copy of a resent pack may have been applied.
 	isNotApplied := batch.Kind == multibatch.KindQuery || errors.Is(err, gateway.ErrNotAccepted) ||
 		errors.Is(err, packlog.ErrKeyConflict)
 	return nil, &logclient.RequestError{IsOutcomeUnknown: !isNotApplied, Cause: err}

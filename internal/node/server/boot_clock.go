@@ -49,7 +49,7 @@ func (c *bootClock) getTime() (time.Duration, int64) {
 	if c.id == 0 || (wallElapsed-elapsed).Abs() <= maxWallClockJitter {
 		return c.originUptime + elapsed, now.UnixNano()
 	}
-	uptime, _ := readUptime() // It has succeeded before, and an error gives 0.
+	uptime, _ := readUptime() // readUptime has succeeded before, and returns 0 after an error.
 	c.origin, c.originUptime = time.Now(), max(uptime, c.originUptime+elapsed)
 	return c.originUptime, c.origin.UnixNano()
 }

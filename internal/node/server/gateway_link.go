@@ -12,7 +12,8 @@ import (
 
 const (
 	gatewayLinkDialTimeout = 3 * time.Second
-	// A gateway redials after a random delay below a bound that doubles from the first value to the second.
+	// A redial waits for a random delay below redialDelay, which doubles from minGatewayRedialDelay to
+	// maxGatewayRedialDelay.
 	minGatewayRedialDelay = 10 * time.Millisecond
 	maxGatewayRedialDelay = 200 * time.Millisecond
 )
@@ -99,7 +100,7 @@ func (l *gatewayLink) HandleClose(_ *eventloop.Conn, reason error) {
 		reason = errors.New("the replica is silent or does not read")
 	}
 	l.redialDelay = min(max(2*l.redialDelay, minGatewayRedialDelay), maxGatewayRedialDelay)
-	// A replica that starts a moment after the gateway causes no record.
+	// Log only at maxGatewayRedialDelay, so that a replica that starts just after the gateway causes no warning.
 	if reason.Error() != l.loggedReason && l.redialDelay == maxGatewayRedialDelay {
 		l.loggedReason = reason.Error()
 		l.owner.node.options.Logger.Warn("gateway has no link to a replica and keeps retrying", "replica",

@@ -103,7 +103,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 
 func (h *replicaHost) openCore() (err error) {
 	options := h.options
-	// storage.Open converts the directory of an earlier release, so it follows what the environment may refuse.
+	// storage.Open converts the directory of an earlier release, so NewState and Reserve, which can fail, run first.
 	state, err := replay.NewState(options.Application, options.Cluster.Limits)
 	if err != nil {
 		return err

@@ -85,7 +85,7 @@ func (h *replicaHost) SendToPeer(index int, message *wire.PeerMessage) {
 	}
 	if message.Type == wire.PeerPrepare || message.Type == wire.PeerCompactPrepare ||
 		message.Type == wire.PeerPrepareOK {
-		conn.Flush() // A commit waits for these, so they must not wait for the rest of the iteration.
+		conn.Flush() // These message types delay a commit, so they are flushed before the iteration ends.
 	}
 }
 

@@ -10,6 +10,6 @@ import (
 // It makes nothing resident. The runtime has no such option, but it reuses free addresses before it maps new
 // ones, and the advice stays with the addresses (journal/293-gateway-rate.md).
 func AdviseHugePages(size int) {
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // A kernel without them keeps small pages.
+	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // A kernel without huge pages keeps small pages.
 	runtime.GC()
 }

@@ -36,7 +36,7 @@ func (r *stripeReader) Read(buffer []byte) (int, error) {
 	size, err := r.frame.Read(buffer)
 	r.readSize += int64(size)
 	if r.frame.N == 0 {
-		return size, nil // The end of one stripe is not that of the stream.
+		return size, nil // io.EOF of one stripe does not end the stream.
 	}
 	return size, err
 }

@@ -9,8 +9,8 @@ import (
 	"sync"
 )
 
-// At the peak of a sale the feed can exceed what one TCP connection carries. A striped stream is therefore a
-// sequence of frames, each of which names the connection of the next (journal/303-feed-between-machines.md).
+// The feed's peak rate can exceed that of one TCP connection. A striped stream is therefore a sequence of frames, each
+// of which names the connection of the next (journal/303-feed-between-machines.md).
 const (
 	// MaxStripeCount bounds the connections of one stream, the first included.
 	MaxStripeCount = 4

@@ -163,7 +163,7 @@ func (c *Connection) handleReply(now time.Duration, frame wire.ClientFrame) erro
 	if hasResults {
 		c.hasServed, c.health, c.outageDeadline = true, healthGood, 0
 	}
-	// The standby answers the copies from the time when it was active. Only results matter among those.
+	// A standby may answer requests that it received while active. Only replies with results are handled.
 	if hasResults || c == c.session.active {
 		c.session.handleReply(now, reply)
 	}
@@ -208,7 +208,7 @@ func (c *Connection) handlePong(now time.Duration, frame wire.ClientFrame) error
 	case c == s.standby && pong.HasLatency && c.pingTime != 0:
 		roundTrip := now - c.pingTime
 		c.endPing()
-		// A reply during the standby's outage shows that the cluster has a primary. A check replaces the standby.
+		// s.refreshTime is within this gateway's PrimaryOutage, so the cluster has a primary that it cannot reach.
 		if isOutageTooLong && now-s.refreshTime < pong.PrimaryOutage/2 {
 			c.health = healthNoPrimary
 		}
@@ -224,7 +224,7 @@ func (c *Connection) observeOutage(now, outage time.Duration) {
 		c.health, c.outageDeadline = healthGood, 0
 	case c.outageDeadline != 0:
 	case c == s.candidate && s.dialer.failureCount > 0:
-		// After another gateway has failed the outage is probably cluster-wide, and its age is no reason to move.
+		// With failureCount > 0 the outage is probably cluster-wide, so the timeout starts now and backs off.
 		exponent := min(s.dialer.failureCount, maxOutageExponent)
 		c.outageDeadline = now + s.group.addJitter(s.group.config.PrimaryOutageTimeout<<exponent)
 	default:

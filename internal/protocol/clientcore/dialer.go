@@ -83,7 +83,7 @@ func (d *dialer) forgetFailures() {
 // scheduleCheck sets the time of checkConnections by how urgently the session needs another connection.
 func (s *Session) scheduleCheck(now time.Duration) {
 	d, config := &s.dialer, &s.group.config
-	// A standby that has a primary takes over after a probe. If it has none, a third gateway probably has none either.
+	// With isClusterDown no third gateway is dialed: a probe selects the standby if that has a primary.
 	isClusterDown := s.active != nil && s.active.health == healthNoPrimary && s.standby.isResponsive(now)
 	switch {
 	case !s.hasService() && !isClusterDown:

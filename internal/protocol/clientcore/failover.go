@@ -39,7 +39,7 @@ func (s *Session) promoteCandidate(now time.Duration) {
 	shouldReturn := c.gatewayIndex == d.preferredIndex && c.gatewayIndex != s.gatewayIndex
 	switch {
 	case canBeStandby && (s.active.health == healthNoPrimary || s.hasService() && shouldReturn):
-		// The probe decides on the move. After an outage of the cluster, the active gateway is about to reply too.
+		// c becomes active only after a probe, because s.active also recovers when a cluster-wide outage ends.
 		s.standby.closeLink()
 		s.standby = c
 		s.sendProbe(now, probeCause{shouldReturn: shouldReturn})

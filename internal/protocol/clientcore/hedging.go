@@ -152,7 +152,7 @@ func (s *Session) raiseEstimate(now, latency time.Duration) time.Duration {
 func (s *Session) observeLatency(now, latency time.Duration) {
 	h := &s.hedging
 	smoothed := s.raiseEstimate(now, latency)
-	// The bound lets the estimate fall at once after a stall.
+	// The cap of 3*latency lowers smoothedLatency immediately after a stall.
 	h.smoothedLatency = min(smoothed+(latency-smoothed)/smoothingDivisor, 3*latency)
 	if !isLatencyLate(latency, smoothed) {
 		h.lateReplyCountdown -= min(h.lateReplyCountdown, 1)
@@ -165,7 +165,8 @@ func (s *Session) observeLatency(now, latency time.Duration) {
 	if needsProbe && now >= max(h.nextProbeTime, h.holdOffTime) && s.hasSpareBudget(now) {
 		s.sendProbe(now, probeCause{latency: latency})
 	} else if needsProbe {
-		h.smoothedLatency = smoothed // Such replies stay late until the budget allows the probe.
+		// Restore smoothedLatency, so that replies count as late until the budget allows a probe.
+		h.smoothedLatency = smoothed
 	}
 }
 
@@ -176,7 +177,7 @@ func (s *Session) compareGateways(now, roundTrip time.Duration, pong wire.Client
 	if cause.isRoutine && pong.RecentLatency == 0 {
 		activeLatency = 0 // An idle gateway has no latency to compare.
 	}
-	// A request that has followed the ping was not the reason for it.
+	// isLate uses the age of the oldest request when the ping was sent, at now-roundTrip.
 	isLate := s.window.pendingCount > 0 && now-roundTrip-s.window.lowestStartTime >= 2*h.smoothedLatency+h.probeMargin/2
 	if isLate {
 		activeLatency = max(activeLatency, now-s.window.lowestStartTime)
@@ -187,13 +188,13 @@ func (s *Session) compareGateways(now, roundTrip time.Duration, pong wire.Client
 		standbyLatency < 2*cmp.Or(h.smoothedLatency, standbyLatency)+minProbeMargin
 	switch {
 	case canMove && (isFaster || s.active.health == healthSilent):
-		// All clients of a slow gateway move together, and may overload the next. They must not move on together.
+		// A random holdOffTime keeps the clients that leave one gateway together from moving again together.
 		h.holdOffTime = now + s.group.drawDelay(s.group.getRefillInterval())
 		s.moveToStandby(now)
 	case canMove && canReturn:
 		s.moveToStandby(now)
 	case isLate:
-		// A stall is expected to last as long again.
+		// pong.RecentLatency estimates the remaining duration of the stall, and delays nextProbeTime.
 		delay := min(pong.RecentLatency, s.group.getRefillInterval())
 		h.commonLatency, h.nextProbeTime = standbyLatency, max(h.nextProbeTime, now+delay)
 	case activeLatency > h.smoothedLatency:
@@ -204,7 +205,7 @@ func (s *Session) compareGateways(now, roundTrip time.Duration, pong wire.Client
 func (s *Session) moveToStandby(now time.Duration) {
 	h := &s.hedging
 	h.lateReplyCountdown, h.cause = 0, probeCause{}
-	// The ping tells the previous gateway its new role, and shows later whether it has recovered.
+	// The ping sets IsStandby at the previous gateway, and its pong shows whether that has recovered.
 	s.active.pingTime = 0
 	s.active.sendPing(now, wire.ClientPing{IsStandby: true})
 	s.activateConnection(now, s.standby)

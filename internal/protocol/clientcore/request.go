@@ -178,8 +178,8 @@ func (s *Session) handleRetryStatus(now time.Duration, sequence uint64, status m
 	if status == multibatch.StatusBusy {
 		w.serialEnd = w.next
 	}
-	// One rewind answers all the gaps of a pipeline: each later one is beyond the cursor, or has a
-	// newer copy under way. A rewind for those would multiply the copies with every round trip.
+	// One rewind of w.cursor covers all gaps of a pipeline: a later gap is at or beyond w.cursor, or has an unanswered
+	// copy. A rewind for each would multiply the copies with every round trip.
 	if sequence >= w.cursor || request.unansweredCopyCount > 0 {
 		return
 	}

@@ -53,7 +53,7 @@ func (p *BufferPool) Release(buffer []byte) {
 	}
 	p.free[shift] = append(p.free[shift], buffer[:0])
 	p.freeBytes += cap(buffer)
-	// Refusing buffer instead would leave the pool full of the sizes of an earlier load.
+	// Evict from the fullest size class, so that the pool adapts when the buffer sizes change.
 	for p.freeBytes > maxPooledBytes {
 		p.takeFreeBuffer(p.findFullestShift())
 	}

@@ -62,7 +62,7 @@ func (l *archiveLister) addDirectory(path string) error {
 		if entry.Type()&fs.ModeSymlink != 0 {
 			target, err := os.Stat(entryPath)
 			if err != nil {
-				// Without %w, so that no caller takes this for an archive that does not exist.
+				// Without %w, so that callers do not match fs.ErrNotExist and skip the archive.
 				return fmt.Errorf("the target of symbolic link %s is unavailable: %s", entryPath, err.Error())
 			}
 			isDirectory = target.IsDir()
