@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/defaults"
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -61,13 +62,13 @@ func GetDefaultLimits() Limits {
 	return Limits{
 		Protocol:              vsr.GetDefaultLimits(),
 		PrepareBytes:          wire.MaxPrepareSize,
-		PipelineDepth:         4,
+		PipelineDepth:         defaults.PipelineDepth,
 		PipelineInterval:      500 * time.Microsecond,
 		PipelineBytes:         32 << 20,
 		WindowBytes:           64 << 20,
 		MinWindowBytes:        256 << 10,
 		LogWriteCount:         MaxLogWriteCount,
-		SpeculativeExecution:  true,
+		SpeculativeExecution:  defaults.SpeculativeExecution,
 		ReplayTime:            500 * time.Millisecond,
 		MinCheckpointInterval: 4 * time.Second,
 		StagedExecutionBytes:  1 << 20,

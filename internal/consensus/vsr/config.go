@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/clock"
+	"github.com/palomar-seats/packlog/internal/consensus/defaults"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -55,13 +56,13 @@ func GetDefaultLimits() Limits {
 	return Limits{
 		HeartbeatTicks:          1,
 		RetryTicks:              4,
-		MinFailureTicks:         5,
-		FailureTicks:            28,
+		MinFailureTicks:         int(defaults.MinFailureTimeout / TickInterval),
+		FailureTicks:            int(defaults.FailureTimeout / TickInterval),
 		ViewChangeTicks:         50,
 		StallTicks:              300,
 		RepairTicks:             100,
 		MinPrepareBytes:         4 << 10,
-		CheckpointIntervalBytes: 1536 << 20,
+		CheckpointIntervalBytes: defaults.CheckpointIntervalBytes,
 		CacheBytes:              32 << 20,
 		UnsyncedBytes:           256 << 20,
 		WriteBytes:              8 << 20,

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/defaults"
 )
 
 // Replication says how packs reach the backups.
@@ -63,10 +65,10 @@ type ReplicaTuning struct {
 // NewDefaultReplicaTuning returns the default [replica] table.
 func NewDefaultReplicaTuning() ReplicaTuning {
 	return ReplicaTuning{
-		FailureTimeout:          Duration(280 * time.Millisecond),
-		CheckpointIntervalBytes: 1536 << 20,
-		PipelineDepth:           4,
-		SpeculativeExecution:    true,
+		FailureTimeout:          Duration(defaults.FailureTimeout),
+		CheckpointIntervalBytes: defaults.CheckpointIntervalBytes,
+		PipelineDepth:           defaults.PipelineDepth,
+		SpeculativeExecution:    defaults.SpeculativeExecution,
 		Replication:             ReplicationAuto,
 	}
 }
@@ -74,8 +76,8 @@ func NewDefaultReplicaTuning() ReplicaTuning {
 // GetMinFailureTimeout resolves the default of MinFailureTimeout. It follows FailureTimeout, because an operator
 // who has raised that expects shorter pauses to cause no view change.
 func (t ReplicaTuning) GetMinFailureTimeout() Duration {
-	const defaultMinTimeout, defaultRange = Duration(50 * time.Millisecond), Duration(230 * time.Millisecond)
-	return cmp.Or(t.MinFailureTimeout, max(t.FailureTimeout-defaultRange, defaultMinTimeout))
+	const defaultRange = Duration(defaults.FailureTimeout - defaults.MinFailureTimeout)
+	return cmp.Or(t.MinFailureTimeout, max(t.FailureTimeout-defaultRange, Duration(defaults.MinFailureTimeout)))
 }
 
 func (t ReplicaTuning) validate() error {
