@@ -67,7 +67,7 @@ func (g *Gateway) validateBatch(batch *multibatch.Batch) error {
 			batch.GetEventCount(), g.options.MaxPackSize)
 	}
 	if batch.Channel != 0 && g.uplink.loggedTime.Load() == 0 { // Replicas report a logged time from rules version 2.
-		return fmt.Errorf("sales channel %d needs rules version 2, which the cluster has not started", batch.Channel)
+		return fmt.Errorf("channel %d needs rules version 2, which the cluster has not started", batch.Channel)
 	}
 	return batch.Validate()
 }

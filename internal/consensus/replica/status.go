@@ -66,7 +66,7 @@ type Status struct {
 	// WallClockErrorSeconds how far that of this replica is. Each is 0 while it is unknown.
 	ClockSkewSeconds      float64 `json:"clock_skew_seconds"`
 	WallClockErrorSeconds float64 `json:"wall_clock_error_seconds"`
-	// HasUnsettledGap says that holds from before a long outage are suspended instead of expiring.
+	// HasUnsettledGap says that deadlines from before a long outage are suspended instead of expiring.
 	HasUnsettledGap bool `json:"has_unsettled_gap"`
 
 	CheckpointOp uint64 `json:"checkpoint_op"`

@@ -20,7 +20,7 @@ const (
 type TimeCorrection struct {
 	// Step is by how much calendar time moved, in whole seconds.
 	Step time.Duration
-	// HasSettledGap says that the holds from before a long outage now count it.
+	// HasSettledGap says that the deadlines from before a long outage now count it.
 	HasSettledGap bool
 }
 

@@ -39,6 +39,6 @@ func (s *ClusterStatus) checkTable(table statestore.TableUsage) {
 		s.addProblem("The table %s has rejected a write in the last minute, at %d of %d. %s",
 			table.Name, table.Used, table.Limit, remedy)
 	case table.Limit == 0 && table.Name == executor.KeyTableName:
-		s.addProblem("The limit %s is 0, so HTTP holds with an Idempotency-Key get 503. Raise it.", table.Name)
+		s.addProblem("The limit %s is 0, so HTTP requests with an Idempotency-Key can get 503. Raise it.", table.Name)
 	}
 }

@@ -17,11 +17,11 @@ func newCorrectTimeCommand() *cobra.Command {
 		Long: `A running cluster does not follow a step of the wall clocks. Once those of a
 majority of the replicas are right, this command moves the cluster's time to
 them, forward or back. That changes the expiry times that later results show and
-the times of later changes. Every hold, session and idempotency key keeps its
-remaining duration.
+the times of later changes. Every deadline, session and idempotency key keeps
+its remaining duration.
 
-The command also settles the length of a long outage of all replicas: it ends
-the suspended holds that have expired by these clocks, and resumes the others.`,
+The command also settles the length of a long outage of all replicas.
+Deadlines that the application has suspended then expire by these clocks.`,
 		Example: "  packlog correct-time",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) error {
 		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
@@ -38,7 +38,7 @@ the suspended holds that have expired by these clocks, and resumes the others.`,
 			fmt.Fprintf(output, "The cluster's time moved back by %s.\n", -correction.Step)
 		}
 		if correction.HasSettledGap {
-			fmt.Fprintln(output, "The holds from before the outage now expire by the wall clocks. None is suspended.")
+			fmt.Fprintln(output, "Deadlines from before the outage now follow the wall clocks. None is suspended.")
 		}
 		return nil
 	})

@@ -73,7 +73,7 @@ func newAddCredentialCommand() *cobra.Command {
 	})
 	command.Flags().TextVar(&role, "role", credentials.RoleSales, "`role`: sales, consumer, monitor or admin")
 	command.Flags().Uint8Var(&channel, "channel", 0,
-		"`number` of the sales channel that the credential may access, 0 to 127")
+		"`number` of the channel that the credential may access, 0 to 127")
 	return command
 }
 
@@ -170,7 +170,7 @@ or to make it valid for new hosts. Complete each step before the next:
    holders, which then trust both authorities. Restart the applications.
 2. Run 'packlog credentials renew' for every node, and copy the certificates.
 3. Run this command with --finish, and copy the files of step 1 again.`,
-		Example: `  packlog credentials replace-authority --permit-hosts seats.example.com
+		Example: `  packlog credentials replace-authority --permit-hosts log.example.com
   packlog credentials replace-authority --finish`,
 		Args: cobra.NoArgs,
 	}, func(output io.Writer, cluster *config.Cluster, _ []string) (err error) {

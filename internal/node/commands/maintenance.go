@@ -47,7 +47,7 @@ unavailable, which can take a majority of them.
 Use it only if that disk was never restored from a snapshot, replaced or erased,
 the replica has not run on another machine since it last used that disk, and the
 missing replicas cannot be started. Trusting an old disk loses acknowledged
-sales. The command refuses while the cluster has a majority.`,
+requests. The command refuses while the cluster has a majority.`,
 		Example: "  packlog recover --trust-disk --index 2",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) error {
 		if !trustsDisk {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"regexp"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -63,18 +64,19 @@ func (p *Program) NewRootCommand(furtherCommands ...*cobra.Command) *cobra.Comma
 		addGroup(GroupUse, "Use a cluster:", furtherCommands...)
 	}
 	addGroup(GroupOperate, "Operate a cluster:",
-		newStatusCommand(), p.newBackupCommand(), p.newRestoreCommand(), newVerifyCommand(), newPruneArchiveCommand(),
+		p.newStatusCommand(), p.newBackupCommand(), p.newRestoreCommand(), newVerifyCommand(), newPruneArchiveCommand(),
 		newCredentialsCommand(), newTransferPrimaryCommand(), newRecoverCommand(), newCorrectTimeCommand(),
 		newVersionCommand())
 	return root
 }
 
 // invocationPattern matches the program's name where a text suggests a command.
-var invocationPattern = regexp.MustCompile(`(?m)(^ +|')packlog `)
+var invocationPattern = regexp.MustCompile(`(?m)(^ +|'|run |waits for )packlog `)
 
 // replaceName makes the commands that text suggests those of this program.
 func (p *Program) replaceName(text string) string {
-	return invocationPattern.ReplaceAllString(text, "${1}"+p.Name+" ")
+	text = invocationPattern.ReplaceAllString(text, "${1}"+p.Name+" ")
+	return strings.ReplaceAll(text, p.Name+" tail --forget", "packlog tail --forget") // Only packlog has tail.
 }
 
 func (p *Program) replaceNameInHelp(command *cobra.Command) {

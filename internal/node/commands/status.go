@@ -14,8 +14,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 )
 
-var healthExitCodes = map[admin.Health]ExitCodeError{admin.HealthUnknown: 1, admin.HealthDegraded: 2,
-	admin.HealthUnavailable: 3}
+var healthExitCodes = map[admin.Health]ExitCodeError{
+	admin.HealthUnknown: 1, admin.HealthDegraded: 2, admin.HealthUnavailable: 3,
+}
 
 // newAdminCommand makes command call run with a client of the admin listeners.
 func newAdminCommand(
@@ -36,7 +37,7 @@ func newAdminCommand(
 	return command
 }
 
-func newStatusCommand() *cobra.Command {
+func (p *Program) newStatusCommand() *cobra.Command {
 	var printsJSON bool
 	var waitTimeout time.Duration
 	command := newAdminCommand(&cobra.Command{
@@ -48,10 +49,14 @@ Each node sends a test write without effect through its gateway. The exit status
 is 0 if the cluster is healthy, 2 if it commits but has a problem, 3 if no
 gateway receives results, and 1 if the command failed or the replicas do not
 accept the credential.`,
-		Example: "  packlog status\n  packlog status --wait 60s    # before restarting the next node\n  packlog " +
-			"status --json | jq -r .primary",
+		Example: `  packlog status
+  packlog status --wait 60s    # before restarting the next node
+  packlog status --json | jq -r .primary`,
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) (err error) {
 		status := client.WaitUntilHealthy(ctx, waitTimeout)
+		for index, problem := range status.Problems {
+			status.Problems[index] = p.replaceName(problem)
+		}
 		if printsJSON {
 			encoder := json.NewEncoder(output)
 			encoder.SetIndent("", "  ")

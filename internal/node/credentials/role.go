@@ -70,7 +70,7 @@ func (r *Role) UnmarshalText(text []byte) (err error) {
 // CanSendRequests reports whether the role may open a session and send requests.
 func (r Role) CanSendRequests() bool { return r == RoleSales || r == RoleAdmin }
 
-// CanLookUp reports whether the role may look up seats and reservations.
+// CanLookUp reports whether the role may send queries.
 func (r Role) CanLookUp() bool { return r.CanSendRequests() || r.CanReadLog() }
 
 // CanMonitor reports whether the role may read status, metrics and the status page.

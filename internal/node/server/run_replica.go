@@ -131,7 +131,7 @@ func (p *process) transferPrimary() {
 	ctx, cancel := context.WithTimeout(context.Background(), primaryTransferTimeout)
 	defer cancel()
 	if err := p.replica.TransferPrimary(ctx); err != nil {
-		p.Logger.Warn("stopping without a handover", "error", err)
+		p.Logger.Warn("stopping without a primary transfer", "error", err)
 	}
 }
 

@@ -10,8 +10,8 @@ const (
 	maxRoundSize = 8
 	// maxBackoffExponent bounds the doublings of the delay before a dial.
 	maxBackoffExponent = 10
-	// maxReturnExponent bounds the halvings of the probability that a check returns to the preferred gateway.
-	maxReturnExponent = 4
+	// maxFailbackExponent bounds the halvings of the probability that a check returns to the preferred gateway.
+	maxFailbackExponent = 4
 	// The handshake spread grows with a gateway's connections. It is Config.CheckInterval from
 	// maxSpreadConnectionCount on, which by default allows 200 optional handshakes per second and event loop.
 	minSpreadConnectionCount, maxSpreadConnectionCount = 100, 4000
@@ -31,7 +31,7 @@ type dialer struct {
 	// These count from the loss of the last connection that has served.
 	failureCount, refusalCount, roundCount uint32
 	// Backoff exponents.
-	standbyFailureCount, departureCount uint8
+	standbyFailureCount, failbackExponent uint8
 }
 
 func (g *Group) getHandshakeSpread(connectionCount uint32) time.Duration {
@@ -114,10 +114,10 @@ func (s *Session) checkConnections(now time.Duration) {
 	s.updatePreferredGateway()
 	isAtPreferred := s.gatewayIndex == d.preferredIndex
 	if isAtPreferred {
-		d.departureCount -= min(d.departureCount, 1)
+		d.failbackExponent -= min(d.failbackExponent, 1)
 	}
 	d.checkTime = now + group.drawSpreadDelay(group.config.CheckInterval)
-	shouldReturn := !isAtPreferred && group.drawOneIn(1<<(max(d.departureCount, 1)-1))
+	shouldReturn := !isAtPreferred && group.drawOneIn(1<<(max(d.failbackExponent, 1)-1))
 	switch {
 	case s.needsStandby(now):
 		s.dialBestGateway(now)
@@ -165,7 +165,7 @@ func (s *Session) getDialPenalty(now time.Duration, gatewayIndex int32) (total p
 	if !entry.isVerified && !s.hasService() {
 		total |= penaltyUnverified
 	}
-	if gatewayIndex != d.preferredIndex || d.departureCount > 0 {
+	if gatewayIndex != d.preferredIndex || d.failbackExponent > 0 {
 		total |= penaltyNotPreferred
 	}
 	return total
@@ -180,7 +180,7 @@ func (s *Session) updatePreferredGateway() {
 	}
 	drawn := s.group.drawGateway(func(int32) penalty { return 0 })
 	if drawn >= d.knownGatewayCount || isRemoved {
-		d.preferredIndex, d.departureCount = drawn, 0
+		d.preferredIndex, d.failbackExponent = drawn, 0
 	}
 	d.knownGatewayCount = int32(len(entries))
 }

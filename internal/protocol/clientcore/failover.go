@@ -83,7 +83,7 @@ func (s *Session) activateConnection(now time.Duration, c *Connection) {
 		s.standby = nil
 	}
 	if s.gatewayIndex == s.dialer.preferredIndex && c.gatewayIndex != s.gatewayIndex {
-		incrementUpTo(&s.dialer.departureCount, maxReturnExponent)
+		incrementUpTo(&s.dialer.failbackExponent, maxFailbackExponent)
 	}
 	s.active, s.gatewayIndex, c.health = c, c.gatewayIndex, healthGood
 	s.keepBetterStandby(now, previous)
@@ -151,7 +151,7 @@ func (s *Session) handleLostConnection(now time.Duration, c *Connection, reason 
 			incrementUpTo(&d.standbyFailureCount, maxBackoffExponent)
 		}
 		if c.gatewayIndex == d.preferredIndex {
-			incrementUpTo(&d.departureCount, maxReturnExponent)
+			incrementUpTo(&d.failbackExponent, maxFailbackExponent)
 		}
 		s.scheduleCheck(now)
 	case s.standby != nil:

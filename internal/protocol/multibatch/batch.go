@@ -58,7 +58,7 @@ type Batch struct {
 	Kind Kind
 	// Privileged reports that the gateway authenticated the sender as an administrator.
 	Privileged bool
-	// Channel is the sales channel of an unprivileged sender. Other values than 0 need wire.RulesVersion2.
+	// Channel is the channel of an unprivileged sender. Other values than 0 need wire.RulesVersion2.
 	Channel uint8
 	// Events holds a whole number of events.
 	Events []byte
