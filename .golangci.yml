@@ -8,12 +8,16 @@ linters:
     - depguard
     - errorlint
     - intrange
+    - lll
     - misspell
     - nolintlint
     - revive
     - unconvert
     - usestdlibvars
   settings:
+    lll:
+      line-length: 120
+      tab-width: 4
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -37,7 +41,7 @@ linters:
           files:
             - "$all"
             - "!$test"
-            - "!${config-path}/{client,reservation,ticketing,eventlog,internal/ticketing}/**"
+            - "!${config-path}/{client,reservation,ticketing,eventlog,internal/ticketing,internal/eventlog}/**"
             - "!${config-path}/{cmd,examples/checkout,test,tools/bench,tools/checker,tools/peers,tools/seatmaps}/**"
             - "!${config-path}/internal/{testsupport,execution/replay/replaytest}/**"
           deny:
@@ -85,6 +89,10 @@ linters:
   exclusions:
     presets:
       - std-error-handling
+    rules:
+      # A struct tag cannot span lines.
+      - linters: [lll]
+        source: '`toml:".*"`$'
 
 formatters:
   enable:

@@ -91,8 +91,8 @@ func TestRequestsApplyOnceInOrderDespiteFaults(t *testing.T) {
 					shared.SubmitAsync(t.Context(), reservation.NewRelease(getSeats(seat, 1), id)))
 			}
 			for index, call := range calls {
-				if results, err := call.Wait(); err != nil || results[0].Status != reservation.StatusOK ||
-					results[0].Seat != seat {
+				results, err := call.Wait()
+				if err != nil || results[0].Status != reservation.StatusOK || results[0].Seat != seat {
 					t.Errorf("request %d of seat %d has results %v and error %v", index, seat, results, err)
 					return
 				}

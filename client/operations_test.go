@@ -51,16 +51,16 @@ func TestApplyAllNamesTheFailedEvent(t *testing.T) {
 	if status := client.GetRejectionStatus(err); status != reservation.StatusSeatNotFound {
 		t.Errorf("status is %v, expected that of the second event", status)
 	}
-	if availability, err := c.GetAvailability(t.Context(), fakecluster.Show, fakecluster.Stalls); err != nil ||
-		availability.Held != 0 {
+	availability, err := c.GetAvailability(t.Context(), fakecluster.Show, fakecluster.Stalls)
+	if err != nil || availability.Held != 0 {
 		t.Errorf("availability after the failed chain is %+v with error %v", availability, err)
 	}
 }
 
 func TestGetReservationReturnsEverySeat(t *testing.T) {
 	c, id := connectWithFaults(t, client.Config{}, nil), reservation.ID{1}
-	if _, err := c.GetReservation(t.Context(),
-		id); client.GetRejectionStatus(err) != reservation.StatusReservationNotFound {
+	_, err := c.GetReservation(t.Context(), id)
+	if client.GetRejectionStatus(err) != reservation.StatusReservationNotFound {
 		t.Errorf("absent reservation has error %v", err)
 	}
 	heldCount := 0

@@ -195,7 +195,8 @@ func (call *Call) cancel(reason error) {
 }
 
 func (call *Call) fail(isOutcomeUnknown bool, cause error) {
-	if cause = convertCoreError(cause); errors.Is(cause, context.DeadlineExceeded) {
+	cause = convertCoreError(cause)
+	if errors.Is(cause, context.DeadlineExceeded) {
 		cause = call.client.addConnectionState(cause)
 	}
 	call.client.failedCallCount.Add(1)

@@ -59,8 +59,8 @@ func convertCoreError(err error) error {
 	if errors.Is(err, clientcore.ErrDeadline) {
 		return fmt.Errorf("RequestTimeout: %w", context.DeadlineExceeded)
 	}
-	if gatewayError, ok := errors.AsType[wire.ClientError](err); ok &&
-		(gatewayError.Code == wire.ClientErrorUnauthenticated || gatewayError.Code == wire.ClientErrorForbidden) {
+	gatewayError, ok := errors.AsType[wire.ClientError](err)
+	if ok && (gatewayError.Code == wire.ClientErrorUnauthenticated || gatewayError.Code == wire.ClientErrorForbidden) {
 		return fmt.Errorf("%w: %s", ErrAccessDenied, gatewayError.Text)
 	}
 	return err

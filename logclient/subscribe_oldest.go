@@ -31,9 +31,8 @@ func (s *Subscription[C]) resolveOldest(statuses map[int]*changestream.Status) {
 // startSources are in notRetaining. It reports whether the start has moved. It does not wait for a
 // replica that was silent then and is now, since the new start would age out meanwhile.
 func (s *Subscription[C]) advanceExpiredStart(ctx context.Context, notRetaining []int) bool {
-	if len(s.startSources) == 0 || slices.ContainsFunc(s.startSources, func(index int) bool {
-		return !slices.Contains(notRetaining, index)
-	}) {
+	mayRetain := func(index int) bool { return !slices.Contains(notRetaining, index) }
+	if len(s.startSources) == 0 || slices.ContainsFunc(s.startSources, mayRetain) {
 		return false
 	}
 	required := s.monitor.getStatuses()

@@ -108,8 +108,8 @@ func TestSubscriptionFromOldestDeliversTheLongestHistoryAndEnds(t *testing.T) {
 				addresses = append(addresses, replica.startServer(t, index == 0))
 			}
 			seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: addresses})
-			if expectedCount := (afterLastOp - test.expectedFirstOp) * feedChangesPerOp; !errors.Is(err, io.EOF) ||
-				len(seats) != expectedCount {
+			expectedCount := (afterLastOp - test.expectedFirstOp) * feedChangesPerOp
+			if !errors.Is(err, io.EOF) || len(seats) != expectedCount {
 				t.Errorf("received %d changes and error %v, expected %d and io.EOF", len(seats), err, expectedCount)
 			}
 		})
@@ -132,8 +132,8 @@ func TestSubscriptionFailsIfNoReplicaReachesItsEnd(t *testing.T) {
 	primary := partialReplica{oldestOp: 1, busyCount: 1 << 30, lastStatusNumber: 1}
 	addresses := []string{primary.startServer(t, true),
 		partialReplica{oldestOp: 1, isAtOpZero: true}.startServer(t, false)}
-	if _, err := receiveSeats(t,
-		SubscribeConfig{AdminAddresses: addresses, Timeout: 500 * time.Millisecond}); errors.Is(err, io.EOF) {
+	_, err := receiveSeats(t, SubscribeConfig{AdminAddresses: addresses, Timeout: 500 * time.Millisecond})
+	if errors.Is(err, io.EOF) {
 		t.Fatal("the subscription ended with io.EOF before its end, expected a failure")
 	}
 }

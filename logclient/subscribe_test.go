@@ -155,8 +155,8 @@ func TestSubscribeRepeatsAStatusCallThatTimesOut(t *testing.T) {
 		_ = json.NewEncoder(writer).Encode(changestream.Status{ClusterID: feedClusterID})
 	}))
 	defer server.Close()
-	if _, err := receiveSeats(t,
-		SubscribeConfig{AdminAddresses: []string{server.Listener.Addr().String()}}); !errors.Is(err, io.EOF) {
+	_, err := receiveSeats(t, SubscribeConfig{AdminAddresses: []string{server.Listener.Addr().String()}})
+	if !errors.Is(err, io.EOF) {
 		t.Fatalf("error is %v, expected io.EOF", err)
 	}
 }

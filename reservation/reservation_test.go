@@ -20,8 +20,8 @@ func TestFieldsHaveTheirDocumentedOffsets(t *testing.T) {
 		unsafe.Offsetof(r.State), unsafe.Offsetof(r.Quantity), unsafe.Offsetof(r.Seat), unsafe.Offsetof(r.Sequence),
 		unsafe.Offsetof(r.ExpiresAt), unsafe.Offsetof(r.ReservationID),
 	}
-	if expected := [...]uintptr{1, 2, 4, 8, 12, 16, 20, 24, 40, 56, 88, 104, 120, 1, 2, 4, 8, 12,
-		16}; actual != expected {
+	expected := [...]uintptr{1, 2, 4, 8, 12, 16, 20, 24, 40, 56, 88, 104, 120, 1, 2, 4, 8, 12, 16}
+	if actual != expected {
 		t.Fatalf("offsets = %v, expected %v", actual, expected)
 	}
 }

@@ -21,7 +21,8 @@ func newHoldCommand() *cobra.Command {
 		Long: `Hold all the named seats or none. Without --seat and --seat-index, hold the best
 available adjacent seats of the section, or tickets of a pool. Repeating the
 same command with the same --reservation takes nothing twice.`,
-		Example: `  packlog hold --show 1 --section Stalls --row A --seat 1,2 --reservation 0b5e0c7a9d2f4e51a3c86f1d2b7e4a90
+		Example: `  packlog hold --show 1 --section Stalls --row A --seat 1,2 \
+    --reservation 0b5e0c7a9d2f4e51a3c86f1d2b7e4a90
   packlog hold --show 1 --section Stalls --quantity 4 --hold-timeout 5m
   packlog hold --show 2 --sections Stalls,Circle --quantity 2 --allocation presale --price-level Gold,Silver
   packlog hold --show 1 --section-id 0 --seat-index 17`,

@@ -38,7 +38,8 @@ func writeChanges[C any](
 		// The channel is unbuffered, so the writer has finished with the spare buffer.
 		for lines, spare := []byte(nil), []byte(nil); ; lines, spare = spare, lines {
 			var batch logclient.ChangeBatch[C]
-			if batch, receiveErr = subscription.Receive(ctx); receiveErr != nil {
+			batch, receiveErr = subscription.Receive(ctx)
+			if receiveErr != nil {
 				return
 			}
 			lines = appendBatch(lines[:0], batch)
@@ -48,7 +49,8 @@ func writeChanges[C any](
 	}()
 	for lines := range formatted {
 		if writeErr == nil && len(lines) > 0 {
-			if _, writeErr = output.Write(lines); writeErr != nil {
+			_, writeErr = output.Write(lines)
+			if writeErr != nil {
 				cancel()
 			}
 		}

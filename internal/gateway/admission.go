@@ -82,7 +82,8 @@ func (g *Gateway) resumeClient(client *Client, reason pauseReason) {
 	if client.pauseReasons&reason == 0 || client.state == clientClosed {
 		return
 	}
-	if client.pauseReasons &^= reason; client.pauseReasons == 0 {
+	client.pauseReasons &^= reason
+	if client.pauseReasons == 0 {
 		g.pausedCount--
 		client.link.ResumeReading()
 	}

@@ -67,7 +67,8 @@ func (r *NullReplica) answerPacks() error {
 		if err != nil {
 			return err
 		}
-		if input = input[size:]; frame.Type != wire.LinkFramePack {
+		input = input[size:]
+		if frame.Type != wire.LinkFramePack {
 			continue
 		}
 		message, err := wire.ParsePackMessage(frame.Payload)

@@ -96,7 +96,8 @@ type Options struct {
 }
 
 func setDefault[T int | time.Duration](name string, value *T, defaultValue, minValue T) error {
-	if *value = cmp.Or(*value, defaultValue); *value < minValue {
+	*value = cmp.Or(*value, defaultValue)
+	if *value < minValue {
 		return fmt.Errorf("gateway option %s is %v, expected at least %v", name, *value, minValue)
 	}
 	return nil

@@ -48,7 +48,8 @@ func TestPacksAreSpreadOverALongRoundTrip(t *testing.T) {
 	for range 4000 {
 		h.now += step
 		client.sendRequests(1, 1)
-		if h.poll(); answeredCount < len(sendTimes) && h.now >= sendTimes[answeredCount]+roundTripTime {
+		h.poll()
+		if answeredCount < len(sendTimes) && h.now >= sendTimes[answeredCount]+roundTripTime {
 			h.answerOldestPack(0, nil)
 			answeredCount++
 		}
@@ -84,7 +85,8 @@ func TestFloodStaysWithinEveryBound(t *testing.T) {
 		for _, message := range h.replicas[0].messages {
 			header, err := multibatch.ParsePackHeader(message.Pack)
 			require.NoError(h.t, err)
-			if unansweredSize += header.RawSize; header.RawSize > maxPackSize || unansweredSize > windowSize {
+			unansweredSize += header.RawSize
+			if header.RawSize > maxPackSize || unansweredSize > windowSize {
 				t.Fatalf("pack of %d bytes brings the window to %d, limits are %d and %d", header.RawSize,
 					unansweredSize, maxPackSize, windowSize)
 			}
@@ -268,7 +270,8 @@ func TestSubmitIsBoundedAndCompletesOnce(t *testing.T) {
 	submit := func() error {
 		return h.gateway.Submit(h.now, multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 8)),
 			func(reply multibatch.Reply, err error) {
-				if outcomes = append(outcomes, err); err == nil {
+				outcomes = append(outcomes, err)
+				if err == nil {
 					requireEqual(t, "result size", len(reply.Results), 8*multibatch.ResultSize)
 				}
 			})

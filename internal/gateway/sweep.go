@@ -37,7 +37,8 @@ func (g *Gateway) sweepClients() {
 		1+int(time.Duration(len(g.clients))*g.options.MaintenanceInterval/g.getSweepPeriod()))
 	for range visitCount {
 		// Visiting in descending order misses no client when a removal moves the last one.
-		if g.sweepIndex--; g.sweepIndex < 0 || g.sweepIndex >= len(g.clients) {
+		g.sweepIndex--
+		if g.sweepIndex < 0 || g.sweepIndex >= len(g.clients) {
 			g.sweepIndex = len(g.clients) - 1
 		}
 		prefetch.LoadValue(g.clients[max(g.sweepIndex-sweepLookahead, 0)])

@@ -155,8 +155,8 @@ func (c *clientNode) submitRandomRequest() {
 
 func (c *clientNode) sendDuplicate() {
 	requests := c.record.requests
-	if index := len(requests) - 1 - c.random.IntN(4); index >= 0 &&
-		requests[index].outcome != clientcore.OutcomeNotApplied {
+	index := len(requests) - 1 - c.random.IntN(4)
+	if index >= 0 && requests[index].outcome != clientcore.OutcomeNotApplied {
 		c.session.SendDuplicate(uint64(index)+1, requests[index].events)
 	}
 }

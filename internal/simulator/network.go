@@ -67,7 +67,8 @@ func (s *simulation) sendPeerMessage(sender, receiver *replicaNode, message *wir
 			continue
 		}
 		filterDelay, isLost := filter(receiver.index, message)
-		if delay += filterDelay; isLost {
+		delay += filterDelay
+		if isLost {
 			return
 		}
 	}

@@ -50,8 +50,8 @@ func (o *oracle) checkMessage(sender *replicaNode, message *wire.PeerMessage) {
 		o.recordPrepare(sender.core.GetPrepare(message.Head.Op))
 	}
 	o.recordCommitments(sender, message)
-	if durable := message.Durable; durable.Op > 0 && !sender.disk.isFaulty() &&
-		!sender.disk.hasSynced(o.prepares[durable.Checksum]) {
+	durable := message.Durable
+	if durable.Op > 0 && !sender.disk.isFaulty() && !sender.disk.hasSynced(o.prepares[durable.Checksum]) {
 		failf("P1: %s reports op %d of view %d as durable before it is synced", sender.name, durable.Op, durable.View)
 	}
 }
@@ -95,10 +95,8 @@ func (o *oracle) checkExecution(node *replicaNode, prepare *wire.Prepare, sentRe
 		failf("P2: %s executes op %d of view %d, which differs from the log of %d committed ops", node.name, prepare.Op,
 			prepare.View, len(o.log))
 	}
-	if len(sentResults) > 0 && !slices.EqualFunc(sentResults, o.log[prepare.Op-1].results,
-		func(actual []byte, expected executor.ResultPack) bool {
-			return bytes.Equal(actual, expected.Bytes)
-		}) {
+	isEqual := func(actual []byte, expected executor.ResultPack) bool { return bytes.Equal(actual, expected.Bytes) }
+	if len(sentResults) > 0 && !slices.EqualFunc(sentResults, o.log[prepare.Op-1].results, isEqual) {
 		failf("P3: the results of op %d from %s differ from those of an executor that never restarted", prepare.Op,
 			node.name)
 	}

@@ -87,8 +87,8 @@ func (o *oracle) checkVerification(node *replicaNode, hasRecovered bool) {
 	if prepare == nil || prepare.View != view || o.highestView != view || node.disk.hasSynced(prepare) {
 		return
 	}
-	if primary := o.replicas[view%uint64(len(o.replicas))]; primary.core != nil && primary.core.GetRole().IsPrimary &&
-		primary.core.GetRole().View == view {
+	primary := o.replicas[view%uint64(len(o.replicas))]
+	if primary.core != nil && primary.core.GetRole().IsPrimary && primary.core.GetRole().View == view {
 		failf("P1: %s is verified without op %d, although %s may still count its acknowledgement", node.name,
 			prepare.Op, primary.name)
 	}

@@ -80,7 +80,8 @@ func (n *replicaNode) start() {
 		failf("%s has an intact disk, but does not reach its watermark", n.name)
 	}
 	if damage := n.storage.Recovered.Damage; damage != nil {
-		if n.counters[CounterDetectedDamage]++; !n.disk.isFaulty() {
+		n.counters[CounterDetectedDamage]++
+		if !n.disk.isFaulty() {
 			failf("%s reports damage on an intact disk: %s", n.name, damage.Reason)
 		}
 	}
@@ -267,13 +268,15 @@ func (n *replicaNode) observeWatermark() {
 	if !n.hasWatermark || n.role.Status != wire.StatusRecovering {
 		return
 	}
-	if _, n.hasWatermark = n.watermark.Load(); n.hasWatermark {
+	_, n.hasWatermark = n.watermark.Load()
+	if n.hasWatermark {
 		return
 	}
 	if n.isWatermarkExpected {
 		failf("%s has an intact disk and its latest generation, but deletes its watermark", n.name)
 	}
-	if n.isTrusted = false; n.isTrustRepeated {
+	n.isTrusted = false
+	if n.isTrustRepeated {
 		n.trustDisk(n)
 	}
 }

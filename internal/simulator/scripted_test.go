@@ -35,7 +35,7 @@ func newScriptedParameters(replicaCount, clientCount int) parameters {
 func runScript(t *testing.T, p parameters, script func(s *simulation)) {
 	t.Helper()
 	s := newSimulation(p, rand.New(rand.NewPCG(1, 0)), nil)
-	if err := s.catchFailure(func() {
+	err := s.catchFailure(func() {
 		s.startServers()
 		for _, client := range s.clients {
 			client.start()
@@ -44,7 +44,8 @@ func runScript(t *testing.T, p parameters, script func(s *simulation)) {
 		s.waitForProgress()
 		s.waitForConvergence()
 		script(s)
-	}); err != nil {
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
 }
@@ -218,8 +219,8 @@ func TestFloodStaysWithinThePrimarysBounds(t *testing.T) {
 			size := s.oracle.log[op].prepare.Offset - s.oracle.log[op-1].prepare.Offset
 			acceptedBytes, largestSize = acceptedBytes+size, max(largestSize, size)
 		}
-		if queuedBytes, limit := acceptedBytes-pipelineBytes,
-			uint64(2*p.replica.WindowBytes+128<<10); queuedBytes > limit {
+		queuedBytes, limit := acceptedBytes-pipelineBytes, uint64(2*p.replica.WindowBytes+128<<10)
+		if queuedBytes > limit {
 			failf("the queue held %d bytes, expected at most %d", queuedBytes, limit)
 		}
 		if largestSize < 900<<10 || largestSize > wire.MaxPrepareSize {
@@ -238,7 +239,8 @@ func TestPrimaryWithAStalledDiskExpiresNothing(t *testing.T) {
 		s.findPrimary().workerTimes[replica.WorkerLog] = s.now + time.Minute
 		s.runFor(5 * time.Second)
 		startTime := s.now
-		if s.waitForProgress(); s.now-startTime > time.Second || s.clients[0].session != session {
+		s.waitForProgress()
+		if s.now-startTime > time.Second || s.clients[0].session != session {
 			failf("requests took %v, and the session has state %d", s.now-startTime, session.GetState())
 		}
 	})
@@ -255,7 +257,8 @@ func TestStoppedBackupDelaysNoRequest(t *testing.T) {
 				s.getBackup(s.findPrimary(), distance).stop(stopPowerLoss)
 				for client := s.clients[0]; len(client.record.requests) < 300; {
 					client.submit(s.workload.GenerateRequest(), 0)
-					if s.runFor(3 * time.Millisecond); client.session.GetPendingCount() > 0 {
+					s.runFor(3 * time.Millisecond)
+					if client.session.GetPendingCount() > 0 {
 						failf("request %d is pending after 3 ms", len(client.record.requests))
 					}
 				}
@@ -275,7 +278,8 @@ func TestClientsLeaveAGatewayThatCannotSend(t *testing.T) {
 			}
 			s.blockGatewayOutput(s.gateways[0])
 			startTime := s.now
-			if s.waitForProgress(); s.now-startTime > 4*time.Second {
+			s.waitForProgress()
+			if s.now-startTime > 4*time.Second {
 				failf("the clients took %v to move, expected at most 4 s", s.now-startTime)
 			}
 		})
@@ -339,7 +343,8 @@ func TestMissingCopiesCostOneRequest(t *testing.T) {
 			return 0, message.Type == wire.PeerRepairResponse
 		}}
 		view := s.findPrimary().role.View
-		if s.waitForProgress(); s.findPrimary().role.View != view {
+		s.waitForProgress()
+		if s.findPrimary().role.View != view {
 			failf("view %d has ended", view)
 		}
 	})
@@ -357,7 +362,8 @@ func TestExpiredCompactPrepareIsRepairedAtOnce(t *testing.T) {
 		}}
 		for index := range 10 {
 			s.clients[0].submit(s.workload.GenerateRequest(), 0)
-			if s.runFor(50 * time.Millisecond); s.clients[0].session.GetPendingCount() > 0 {
+			s.runFor(50 * time.Millisecond)
+			if s.clients[0].session.GetPendingCount() > 0 {
 				failf("request %d is pending after 50 ms of simulated time", index)
 			}
 		}

@@ -29,8 +29,8 @@ func TestDeposedPrimaryRollsBackOnlyDiscardedPrepares(t *testing.T) {
 					client.submit(s.workload.GenerateRequest(), 0)
 				}
 				s.runFor(100 * time.Millisecond)
-				if status := primary.core.GetStatus(); status.HeadOp == status.CommitOp ||
-					status.AppliedOp != status.CommitOp {
+				status := primary.core.GetStatus()
+				if status.HeadOp == status.CommitOp || status.AppliedOp != status.CommitOp {
 					failf("the primary has head %d, commit %d and applied op %d, expected only the head to advance",
 						status.HeadOp, status.CommitOp, status.AppliedOp)
 				}

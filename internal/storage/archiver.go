@@ -131,7 +131,8 @@ func (l *Log) archiveCommitted(isPartialAllowed bool) {
 	err := l.writeUnarchivedRanges(isPartialAllowed)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if a.lastError = err; err == nil {
+	a.lastError = err
+	if err == nil {
 		a.completePassTime = startTime
 	} else {
 		// The directory may be a different one when it works again, such as a remounted volume.

@@ -58,8 +58,8 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 	stored := removeZeroRuns(data, w.buffer)
 	change := locatedChunk{Chunk: Chunk{ID: id, Size: uint32(len(data)), StoredSize: uint32(len(stored)),
 		Checksum: wire.ComputeChecksum(stored)}}
-	if index, ok := w.writer.findInBase(id); ok && w.writer.base.Chunks[index] == change.Chunk &&
-		!slices.Contains(w.RewrittenIDs, id) {
+	index, ok := w.writer.findInBase(id)
+	if ok && w.writer.base.Chunks[index] == change.Chunk && !slices.Contains(w.RewrittenIDs, id) {
 		delete(w.changes, id)
 		return nil
 	}

@@ -131,7 +131,8 @@ func (w *chunkWriter) flush() {
 func (w *chunkWriter) commit(manifest *Manifest) (*Manifest, error) {
 	defer w.abort()
 	c := w.checkpoints
-	if w.flush(); w.err == nil {
+	w.flush()
+	if w.err == nil {
 		w.err = c.file.Sync()
 	}
 	if w.err == nil {

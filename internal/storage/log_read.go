@@ -161,7 +161,8 @@ func (l *Log) selectEntries(segment *segment, firstOp, lastOp uint64, maxBytes i
 	entries := segment.index[min(firstOp-segment.firstOp, uint64(len(segment.index))):]
 	count, byteCount := 0, 0
 	for op := firstOp; op <= min(lastOp, segment.lastOp) && count < len(entries) && entries[count].size > 0; op++ {
-		if byteCount += int(entries[count].size) - recordHeaderSize; count > 0 && byteCount > maxBytes {
+		byteCount += int(entries[count].size) - recordHeaderSize
+		if count > 0 && byteCount > maxBytes {
 			break
 		}
 		count++

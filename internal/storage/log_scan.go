@@ -153,7 +153,8 @@ func (s *logScan) readFirstRecord(fileNumber uint32, clusterID wire.ClusterID) (
 	if err := cmp.Or(checkFormatVersion(record.version), checkClusterID(record.clusterID, clusterID)); err != nil {
 		return nil, err
 	}
-	if s.secret = cmp.Or(s.secret, record.secret); record.secret != s.secret {
+	s.secret = cmp.Or(s.secret, record.secret)
+	if record.secret != s.secret {
 		return nil, fmt.Errorf("%w: it was copied from another data directory", ErrIncompatible)
 	}
 	size, err := file.GetSize()

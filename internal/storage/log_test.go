@@ -166,8 +166,8 @@ func TestConcurrentUseOnDisk(t *testing.T) {
 			}
 			storage.Log.SetReclaimableOp(head.Op)
 			op := storage.Log.GetOldestOp()
-			if read, err := storage.Log.Read(op, op, 0); !errors.Is(err, ErrNotRetained) &&
-				(err != nil || read[0].Checksum != prepares[op-1].Checksum) {
+			read, err := storage.Log.Read(op, op, 0)
+			if !errors.Is(err, ErrNotRetained) && (err != nil || read[0].Checksum != prepares[op-1].Checksum) {
 				t.Errorf("reading op %d returned the wrong prepare or error %v", op, err)
 			}
 		}

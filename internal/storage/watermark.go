@@ -213,7 +213,8 @@ func (s *MappedWatermarkStore) Load() (Watermark, bool) {
 	var watermark Watermark
 	var expected [watermarkSlotSize]byte
 	_, err := parseStruct(slot[:], &watermark)
-	if s.encodeSlot(expected[:], watermark); err != nil || expected != slot {
+	s.encodeSlot(expected[:], watermark)
+	if err != nil || expected != slot {
 		return Watermark{}, false
 	}
 	return watermark, true

@@ -124,7 +124,8 @@ func addPackVectors(vectors map[string]vector, name string, id multibatch.PackID
 	batches[0].Sequence = 3
 	builder := multibatch.NewPackBuilder(wire.MaxPackSize)
 	for index := range batches {
-		if builder.TryAdd(batches[index]); index > 0 {
+		builder.TryAdd(batches[index])
+		if index > 0 {
 			batches[index].LowestUnanswered = batches[index].Sequence
 		}
 	}
@@ -204,8 +205,8 @@ func TestWireVectors(t *testing.T) {
 	data, err = os.ReadFile(linkVectorsPath)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(data, &committed))
-	if actual, expected := slices.Sorted(maps.Keys(vectors)),
-		slices.Sorted(maps.Keys(committed)); !slices.Equal(actual, expected) {
+	actual, expected := slices.Sorted(maps.Keys(vectors)), slices.Sorted(maps.Keys(committed))
+	if !slices.Equal(actual, expected) {
 		t.Fatalf("vectors are %v, expected %v", actual, expected)
 	}
 	for name, text := range committed {

@@ -73,8 +73,8 @@ func TestRetriesSurviveTheLossOfEachNode(t *testing.T) {
 		if _, response := postUntilAnswered(t, cluster, survivor, "order", body); response != firstResponse {
 			t.Errorf("retry has response %s, expected %s", response, firstResponse)
 		}
-		if code, response := postUntilAnswered(t, cluster, survivor, "order",
-			strings.Replace(body, "Circle", "Stalls", 1)); code != http.StatusUnprocessableEntity {
+		code, response := postUntilAnswered(t, cluster, survivor, "order", strings.Replace(body, "Circle", "Stalls", 1))
+		if code != http.StatusUnprocessableEntity {
 			t.Errorf("another body under the same key has response %d %s", code, response)
 		}
 		require.NoError(t, cluster.Restart(config.NewReplicaID(index)))

@@ -109,7 +109,8 @@ func TestTutorial(t *testing.T) {
 		case content == "packlog dev\n":
 			shell.startCluster()
 		case language == "sh":
-			if isSkipped = strings.HasPrefix(content, "npm ") && os.Getenv("PACKLOG_TEST_TYPESCRIPT") == ""; isSkipped {
+			isSkipped = strings.HasPrefix(content, "npm ") && os.Getenv("PACKLOG_TEST_TYPESCRIPT") == ""
+			if isSkipped {
 				t.Logf("PACKLOG_TEST_TYPESCRIPT is not set; skipping\n%s", content)
 			} else {
 				output = shell.runBlock(content)

@@ -94,8 +94,8 @@ func TestAdminListenerEnforcesRoles(t *testing.T) {
 func TestClientListenerEnforcesRoles(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
-	if _, err := d.connectClient("sales").Apply(t.Context(), reservation.NewCreateShow(1, 0)); !errors.Is(err,
-		client.ErrNotApplied) {
+	_, err := d.connectClient("sales").Apply(t.Context(), reservation.NewCreateShow(1, 0))
+	if !errors.Is(err, client.ErrNotApplied) {
 		t.Errorf("a privileged event of a sales client returned %v, expected a rejection", err)
 	}
 	wrongToken, noTLS, peerPort := d.getClientConfig("sales"), d.getClientConfig("sales"), d.getClientConfig("admin")

@@ -51,12 +51,12 @@ func (d *deployment) requireRestoredSale(minCounts [loadClientCount]uint32) {
 		}
 	}
 	seats, id := reservation.Seats{Show: loadShow, Seat: loadSeatsPerSection - 1, Quantity: 1}, reservation.NewID()
-	if _, err := session.Hold(t.Context(), seats, id, id,
-		60); client.GetRejectionStatus(err) != reservation.StatusSalePaused {
+	_, err := session.Hold(t.Context(), seats, id, id, 60)
+	if client.GetRejectionStatus(err) != reservation.StatusSalePaused {
 		t.Fatalf("error of a hold is %v, expected a paused sale", err)
 	}
 	d.runCommand(0, "sale", "open", "--show", strconv.Itoa(loadShow))
-	_, err := session.Hold(t.Context(), seats, id, id, 60)
+	_, err = session.Hold(t.Context(), seats, id, id, 60)
 	require.NoError(t, err)
 	d.compareStateHashes()
 }

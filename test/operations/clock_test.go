@@ -51,7 +51,8 @@ func (d *deployment) waitForClockSkew(expected time.Duration) {
 			if report.Status == nil {
 				return fmt.Errorf("%s gives no status", report.Node)
 			}
-			if skew := time.Duration(report.Status.Replica.ClockSkewSeconds * 1e9); (skew - expected).Abs() > time.Second/2 {
+			skew := time.Duration(report.Status.Replica.ClockSkewSeconds * 1e9)
+			if (skew - expected).Abs() > time.Second/2 {
 				return fmt.Errorf("%s has a clock skew of %s, expected %s", report.Node, skew, expected)
 			}
 		}

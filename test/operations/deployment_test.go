@@ -278,7 +278,8 @@ func (d *deployment) waitForPrimary() []config.NodeID {
 	var primary *config.NodeID
 	waitUntil(d.t, func() error {
 		status := d.getStatus()
-		if primary = status.Primary; primary == nil {
+		primary = status.Primary
+		if primary == nil {
 			return fmt.Errorf("no primary: %q", status.Problems)
 		}
 		return nil
@@ -290,8 +291,8 @@ func (d *deployment) waitForPrimary() []config.NodeID {
 func (d *deployment) waitForStatusText(expectedExitCode int, expectedText string) {
 	d.t.Helper()
 	waitUntil(d.t, func() error {
-		if output, exitCode := runPacklog(d.t, d.directory, "status"); exitCode != expectedExitCode ||
-			!strings.Contains(output, expectedText) {
+		output, exitCode := runPacklog(d.t, d.directory, "status")
+		if exitCode != expectedExitCode || !strings.Contains(output, expectedText) {
 			return fmt.Errorf("status exited with %d, expected %d and %q:\n%s", exitCode, expectedExitCode,
 				expectedText, output)
 		}

@@ -122,7 +122,8 @@ func TestReplicaWithAConflictingCommittedLogStops(t *testing.T) {
 
 	for range 2 {
 		output, exitCode := runPacklog(t, d.machines[survivor].directory, getNodeArguments(survivor)...)
-		if requireText(t, output, "conflicts with the log that replica"); exitCode != 1 {
+		requireText(t, output, "conflicts with the log that replica")
+		if exitCode != 1 {
 			t.Fatalf("the exit code is %d, expected 1", exitCode)
 		}
 	}

@@ -56,7 +56,8 @@ func TestMetricsMatchAlertRulesAndDocumentation(t *testing.T) {
 	}
 	documentation, err := os.ReadFile("../../docs/reference/monitoring.md")
 	require.NoError(t, err)
-	for _, match := range regexp.MustCompile(`# TYPE packlog_(?:replica_|gateway_|feed_)?(\w+)`).FindAllStringSubmatch(metrics, -1) {
+	typePattern := regexp.MustCompile(`# TYPE packlog_(?:replica_|gateway_|feed_)?(\w+)`)
+	for _, match := range typePattern.FindAllStringSubmatch(metrics, -1) {
 		if !strings.Contains(string(documentation), "`"+match[1]+"`") {
 			t.Errorf("docs/reference/monitoring.md does not list %s", match[1])
 		}

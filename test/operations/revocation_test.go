@@ -87,8 +87,8 @@ func TestRevocationTakesEffectOnANodeWithAnUnusableCertificate(t *testing.T) {
 		os.WriteFile(credentials.GetNodePath(directory, config.NewReplicaID(0)), []byte("partial"), 0o600),
 		config.WriteFileAtomically(credentials.GetRegistryPath(directory), registry, 0o600)))
 	waitUntil(t, func() error {
-		if code, _ := d.callAdminListener(http.MethodGet, "/v1/status",
-			revokedHeader); code != http.StatusUnauthorized {
+		code, _ := d.callAdminListener(http.MethodGet, "/v1/status", revokedHeader)
+		if code != http.StatusUnauthorized {
 			return fmt.Errorf("the revoked credential gets status %d", code)
 		}
 		return nil

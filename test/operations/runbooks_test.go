@@ -172,8 +172,8 @@ func TestLostMajorityAcknowledgesNothingUntilOneReplicaRestarts(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	seats, id := reservation.Seats{Show: loadShow + 1, Quantity: 1}, reservation.NewID()
-	if results, err := probe.Submit(ctx, reservation.NewHold(seats, id, id, 0)); !errors.Is(err,
-		client.ErrOutcomeUnknown) && !errors.Is(err, client.ErrNotApplied) {
+	results, err := probe.Submit(ctx, reservation.NewHold(seats, id, id, 0))
+	if !errors.Is(err, client.ErrOutcomeUnknown) && !errors.Is(err, client.ErrNotApplied) {
 		t.Fatalf("a request without a majority returned %v, %v", results, err)
 	}
 	requireText(t, d.runCommand(exitCodeUnavailable, "status"), "No majority")
@@ -353,7 +353,8 @@ func TestReplicaRefusesDirectoryThatIsNotItsOwn(t *testing.T) {
 	requireRefusal := func(expectedText string, extraArguments ...string) {
 		t.Helper()
 		output, exitCode := runPacklog(t, d.machines[id].directory, append(getNodeArguments(id), extraArguments...)...)
-		if requireText(t, output, expectedText); exitCode != 1 {
+		requireText(t, output, expectedText)
+		if exitCode != 1 {
 			t.Fatalf("the exit code is %d, expected 1", exitCode)
 		}
 	}

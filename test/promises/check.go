@@ -163,8 +163,8 @@ func (c *checker) verifyOrder() {
 	hasSequence := false
 	for _, executed := range c.executions {
 		sent := executed.request
-		if previous := previousByClient[sent.Client]; previous != nil && sent.Client != httpClientIndex &&
-			submissionIndexes[previous] > submissionIndexes[sent] {
+		previous := previousByClient[sent.Client]
+		if previous != nil && sent.Client != httpClientIndex && submissionIndexes[previous] > submissionIndexes[sent] {
 			c.addViolation(checkClientOrder, "%v was applied after the later %v", sent, previous)
 		}
 		previousByClient[sent.Client] = sent
@@ -214,8 +214,8 @@ func (c *checker) verifyResults() {
 				executed.changes[0].Offset, formatChanges(executed.changes), formatChanges(expectedChanges))
 		}
 		for seat, versions := range c.versions {
-			if current := state.getTicket(seatKey{section: seatedSection,
-				seat: uint32(seat)}); current != versions[len(versions)-1].ticket {
+			current := state.getTicket(seatKey{section: seatedSection, seat: uint32(seat)})
+			if current != versions[len(versions)-1].ticket {
 				c.versions[seat] = append(versions, seatVersion{index + 1, current})
 			}
 		}

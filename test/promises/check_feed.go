@@ -78,8 +78,8 @@ func (c *checker) applyChange(tickets map[seatKey]ticket, change client.Change) 
 	event := change.Event
 	key := newSeatKey(event.Section, event.Seat, event.ReservationID)
 	current, isTaken := tickets[key]
-	if isHold := event.Operation == reservation.OperationHold; isHold == isTaken ||
-		isTaken && current.owner != event.ReservationID {
+	isHold := event.Operation == reservation.OperationHold
+	if isHold == isTaken || isTaken && current.owner != event.ReservationID {
 		c.addViolation(checkSingleOwner, "%s at %s changes a seat that has %+v", formatChanges([]client.Change{change}),
 			change.Offset, current)
 	}

@@ -111,7 +111,8 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 func (c *cluster) writeNodeFiles() {
 	text, readError := os.ReadFile(c.getPath("cluster.toml"))
 	target, err := loadEndpoints(c.getPath("cluster.toml"))
-	if c.setError(errors.Join(readError, err)); c.err != nil {
+	c.setError(errors.Join(readError, err))
+	if c.err != nil {
 		return
 	}
 	c.stopProxies()
@@ -126,7 +127,8 @@ func (c *cluster) writeNodeFiles() {
 			}
 			started, err := startProxy(proxyContext, c.subnet+".1", addresses.Peer, &source.links[targetIndex],
 				&c.nodes[targetIndex].links[sourceIndex])
-			if c.setError(err); err != nil {
+			c.setError(err)
+			if err != nil {
 				return
 			}
 			nodeText = strings.Replace(nodeText, addresses.Peer, started.listener.Addr().String(), 1)
@@ -140,7 +142,8 @@ func (c *cluster) startNodes(indexes ...int) {
 	for _, index := range indexes {
 		started := c.nodes[index]
 		logFile, err := os.OpenFile(c.getPath(started.getName()+".log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
-		if c.setError(err); err != nil {
+		c.setError(err)
+		if err != nil {
 			return
 		}
 		command := exec.Command(c.binaryPath, started.role, "--config", c.getPath(started.getName()+".toml"),
@@ -150,7 +153,8 @@ func (c *cluster) startNodes(indexes ...int) {
 		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 		err = command.Start()
 		logFile.Close()
-		if c.setError(err); err != nil {
+		c.setError(err)
+		if err != nil {
 			return
 		}
 		exited := make(chan struct{})
@@ -299,11 +303,12 @@ func (c *cluster) getStatus() (status clusterStatus) {
 // waitUntilHealthy returns the index of the primary.
 func (c *cluster) waitUntilHealthy() int {
 	var status clusterStatus
-	if err := waitUntil(c.ctx, "the cluster is healthy", func() bool {
+	err := waitUntil(c.ctx, "the cluster is healthy", func() bool {
 		status = c.getStatus()
 		c.verifyProcesses()
 		return status.Health == "healthy" || c.err != nil
-	}); err != nil {
+	})
+	if err != nil {
 		c.setError(errors.Join(err, os.WriteFile(c.getPath("status.json"), status.text, 0o600)))
 	}
 	return max(0, c.findNode(status.Primary))

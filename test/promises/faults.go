@@ -109,7 +109,8 @@ func (f *injector) sleepUpTo(limit time.Duration) {
 
 // requireService fails unless every client and the feed make progress in the current condition.
 func (f *injector) requireService() {
-	if f.sleepUpTo(300 * time.Millisecond); f.err == nil {
+	f.sleepUpTo(300 * time.Millisecond)
+	if f.err == nil {
 		f.setError(f.load.waitForProgress(f.ctx))
 	}
 }
@@ -260,7 +261,8 @@ func (f *injector) corruptDisk() {
 		[]string{"log-*", "checkpoint-chunks", "changes-*"}[f.random.IntN(3)]))
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		if f.setError(err); len(content) == 0 {
+		f.setError(err)
+		if len(content) == 0 {
 			continue
 		}
 		for range 20 {

@@ -145,8 +145,9 @@ func parseOutage(text string, startTime time.Time) (interval, error) {
 
 func buildBinary(directory string) (string, error) {
 	path := filepath.Join(directory, "packlog")
-	if output, err := exec.Command("go", "build", "-o", path,
-		"github.com/palomar-seats/packlog/cmd/packlog").CombinedOutput(); err != nil {
+	output, err := exec.Command("go", "build", "-o", path,
+		"github.com/palomar-seats/packlog/cmd/packlog").CombinedOutput()
+	if err != nil {
 		return "", fmt.Errorf("build packlog: %w: %s", err, output)
 	}
 	return path, nil

@@ -89,8 +89,8 @@ func TestExternalCluster(t *testing.T) {
 
 func TestParseOutage(t *testing.T) {
 	startTime := time.Unix(100, 0)
-	if outage, err := parseOutage("101.5,103", startTime); err != nil || outage.Start != 1500*time.Millisecond ||
-		outage.End != 3*time.Second {
+	outage, err := parseOutage("101.5,103", startTime)
+	if err != nil || outage.Start != 1500*time.Millisecond || outage.End != 3*time.Second {
 		t.Errorf("got %+v and %v, expected 1.5 s to 3 s", outage, err)
 	}
 	for _, text := range []string{"", "101", "103,101", "99,101", "a,b"} {

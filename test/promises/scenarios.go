@@ -92,7 +92,8 @@ func (f *injector) restartAtConnectionLimit() {
 		config.Addresses = []string{addresses.Client}
 		for range 2 * connectionLimit {
 			session, err := client.New(config)
-			if f.setError(err); err != nil {
+			f.setError(err)
+			if err != nil {
 				return
 			}
 			defer func() {
@@ -103,7 +104,8 @@ func (f *injector) restartAtConnectionLimit() {
 		}
 		for range 600 {
 			connection, err := net.Dial("tcp", addresses.Peer)
-			if f.setError(err); err != nil {
+			f.setError(err)
+			if err != nil {
 				return
 			}
 			defer connection.Close()
@@ -125,7 +127,8 @@ func (f *injector) requireDeadlineError() {
 	config := f.load.getClientConfig()
 	config.RequestTimeout = time.Second
 	session, err := client.New(config)
-	if f.setError(err); err != nil {
+	f.setError(err)
+	if err != nil {
 		return
 	}
 	defer session.Close()
@@ -140,7 +143,8 @@ func (f *injector) requireDeadlineError() {
 // measureSingleClient logs the latency of sequential requests. Use it with a low -rate.
 func (f *injector) measureSingleClient() {
 	session, err := client.Connect(f.ctx, f.load.getClientConfig())
-	if f.setError(err); err != nil {
+	f.setError(err)
+	if err != nil {
 		return
 	}
 	defer session.Close()
@@ -174,7 +178,8 @@ func (f *injector) floodWithHolds(
 		config := f.load.getClientConfig()
 		config.MaxPendingCount = 128
 		session, err := client.New(config)
-		if f.setError(err); err != nil {
+		f.setError(err)
+		if err != nil {
 			break
 		}
 		draws := f.load.newGenerator()
@@ -307,7 +312,8 @@ func (f *injector) fillDisks() {
 	f.floodDuring(1, func() {
 		for _, volume := range f.volumes {
 			filler, err := os.Create(filepath.Join(volume, "filler"))
-			if f.setError(err); err != nil {
+			f.setError(err)
+			if err != nil {
 				return
 			}
 			for offset, size := int64(0), int64(64<<20); size >= 4096; {
@@ -369,7 +375,8 @@ func (f *injector) cutGatewayOutput() {
 		return f.load.dialConnection(ctx, address)
 	}
 	session, err := client.Connect(f.ctx, config)
-	if f.setError(err); err != nil {
+	f.setError(err)
+	if err != nil {
 		return
 	}
 	defer session.Close()

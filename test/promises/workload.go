@@ -141,10 +141,11 @@ func startWorkload(ctx context.Context, settings options, target *endpoints) (*w
 		return nil, err
 	}
 	defer subscription.Close()
-	if _, err := admin.ApplyAll(ctx, reservation.NewCreateShow(w.show, 0),
+	_, err = admin.ApplyAll(ctx, reservation.NewCreateShow(w.show, 0),
 		reservation.NewCreateSection(w.show, seatedSection, seatCount),
 		reservation.NewCreatePool(w.show, poolSection, poolCapacity),
-		reservation.NewCreatePool(w.show, markerSection, reservation.MaxPoolCapacity)); err != nil {
+		reservation.NewCreatePool(w.show, markerSection, reservation.MaxPoolCapacity))
+	if err != nil {
 		return nil, fmt.Errorf("create show %d: %w", w.show, err)
 	}
 	firstBatch, err := subscription.Receive(ctx)
@@ -218,7 +219,8 @@ func (w *workload) runWriter(ctx context.Context, clientIndex int, events *gener
 	var pending sync.WaitGroup
 	defer pending.Wait()
 	const meanBurstSize = 4
-	meanPause := time.Second * meanBurstSize * time.Duration(w.options.clientCount) / time.Duration(w.options.requestRate)
+	meanPause := time.Second * meanBurstSize * time.Duration(w.options.clientCount) /
+		time.Duration(w.options.requestRate)
 	for sleepFor(ctx, time.Duration(events.Int64N(int64(2*meanPause)+1))) {
 		for range 1 + events.IntN(2*meanBurstSize-1) {
 			timeout := 3 * time.Second
@@ -266,9 +268,10 @@ func (w *workload) waitForProgress(ctx context.Context) error {
 	for clientIndex := range w.acknowledgedCounts {
 		count := &w.acknowledgedCounts[clientIndex]
 		initialCount := count.Load()
-		if err := waitUntil(ctx, fmt.Sprintf("client %d is served", clientIndex), func() bool {
+		err := waitUntil(ctx, fmt.Sprintf("client %d is served", clientIndex), func() bool {
 			return count.Load() > initialCount
-		}); err != nil {
+		})
+		if err != nil {
 			return err
 		}
 	}

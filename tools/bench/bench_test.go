@@ -74,8 +74,8 @@ func requireEveryCheck(t *testing.T, result *report.Report) {
 	if slices.ContainsFunc(result.Checks, func(check report.Check) bool { return check.Status != report.StatusPass }) {
 		t.Errorf("the checks are %+v", result.Checks)
 	}
-	if scheduledCount := result.Metrics.Get(measure.MetricScheduledCount); !(scheduledCount > 0 &&
-		float64(result.CheckDetails.RequestCount) > scheduledCount) {
+	scheduledCount := result.Metrics.Get(measure.MetricScheduledCount)
+	if !(scheduledCount > 0 && float64(result.CheckDetails.RequestCount) > scheduledCount) {
 		t.Errorf("%d requests were checked, of %v and the final read", result.CheckDetails.RequestCount, scheduledCount)
 	}
 }
@@ -168,7 +168,8 @@ func TestFaultThatCannotBeInjectedIsNotAPass(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if criterion := result.Criteria[0]; result.IsPass() || result.Faults[1].Status != report.StatusNotTested ||
+	criterion := result.Criteria[0]
+	if result.IsPass() || result.Faults[1].Status != report.StatusNotTested ||
 		criterion.Status != report.StatusNotTested || criterion.Value != 1 {
 		t.Errorf("the faults are %+v and the criteria are %+v", result.Faults, result.Criteria)
 	}
@@ -254,8 +255,8 @@ func findChildProcesses(t *testing.T, argument string) (processIDs []int) {
 	}
 	for _, process := range processes {
 		stat, err := process.Stat()
-		if arguments, _ := process.CmdLine(); err == nil && stat.PPID == os.Getpid() &&
-			strings.Contains(strings.Join(arguments, " "), argument) {
+		arguments, _ := process.CmdLine()
+		if err == nil && stat.PPID == os.Getpid() && strings.Contains(strings.Join(arguments, " "), argument) {
 			processIDs = append(processIDs, process.PID)
 		}
 	}

@@ -39,8 +39,8 @@ func (c *coordinator) startConsumers(ctx context.Context, layout venue.Layout) e
 	shape.StreamCount = consumerCount
 	c.consumers.sink.Store(&chunkSink{shape, c.pipeline.addConsumerChunk})
 	for range consumerCount {
-		if err := c.consumers.startLocalWorker(worker.Options{ThreadCount: 1,
-			CredentialPath: c.cluster.credentialPath}); err != nil {
+		err := c.consumers.startLocalWorker(worker.Options{ThreadCount: 1, CredentialPath: c.cluster.credentialPath})
+		if err != nil {
 			return err
 		}
 	}
@@ -84,10 +84,11 @@ func (c *coordinator) waitForConsumers(ctx context.Context) error {
 	previousCount, progressTime := 0, time.Now()
 	for time.Since(progressTime) < deliveryTimeout {
 		var remainingCount int
-		if err := c.pipeline.inspectChecker(ctx, func(checker *checker.Checker) {
+		err := c.pipeline.inspectChecker(ctx, func(checker *checker.Checker) {
 			checker.ReplayPendingRequests()
 			remainingCount = checker.CountUndeliveredChanges()
-		}); err != nil || remainingCount == 0 {
+		})
+		if err != nil || remainingCount == 0 {
 			return err
 		}
 		if remainingCount != previousCount {

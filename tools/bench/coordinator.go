@@ -362,8 +362,8 @@ func (c *coordinator) runFinalChecks(ctx context.Context) error {
 	default:
 		agreementContext, cancel := context.WithTimeout(ctx, agreementTimeout)
 		defer cancel()
-		if _, err := c.cluster.admin.CompareStateHashes(agreementContext,
-			c.cluster.getReplicaIndexes()); ctx.Err() != nil {
+		_, err := c.cluster.admin.CompareStateHashes(agreementContext, c.cluster.getReplicaIndexes())
+		if ctx.Err() != nil {
 			skipChecks("the run was interrupted", checker.CheckReplicas, checker.CheckReplicas)
 			return context.Cause(ctx)
 		} else if err != nil {
@@ -397,9 +397,10 @@ func (c *coordinator) finishHistory(ctx context.Context) error {
 		return fmt.Errorf("read the final state: %w", err)
 	}
 	var uncertainSeats []uint32
-	if err := c.pipeline.inspectChecker(ctx, func(checker *checker.Checker) {
+	err := c.pipeline.inspectChecker(ctx, func(checker *checker.Checker) {
 		uncertainSeats = checker.GetUncertainSeats()
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	if err := c.venue.ReadSeats(ctx, slices.Values(uncertainSeats)); err != nil {

@@ -29,8 +29,8 @@ func TestAssignCPUs(t *testing.T) {
 			p := plan{workerCount: test.workerCount, threadsPerWorker: 1, gatewayCount: test.gatewayCount,
 				loopsPerGateway: 1}
 			actual := assignCPUs(cpus, p, test.replicaCount, test.peakRate)
-			if replicaCPUs := actual.nodeCPUs[config.NewReplicaID(0)]; !slices.Equal(replicaCPUs,
-				test.expectedReplicaCPUs) {
+			replicaCPUs := actual.nodeCPUs[config.NewReplicaID(0)]
+			if !slices.Equal(replicaCPUs, test.expectedReplicaCPUs) {
 				t.Errorf("replica 0 has the CPUs %v, expected %v", replicaCPUs, test.expectedReplicaCPUs)
 			}
 			var loopCPUs, expectedLoopCPUs []int

@@ -85,8 +85,8 @@ func (c *coordinator) saveNodeLogs() error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(copyToFile(filepath.Join(c.options.ProfileDirectory, id.String()+".log"), log),
-			log.Close()); err != nil {
+		err = errors.Join(copyToFile(filepath.Join(c.options.ProfileDirectory, id.String()+".log"), log), log.Close())
+		if err != nil {
 			return err
 		}
 	}

@@ -40,7 +40,8 @@ func TestSearchFindsTheCapacityDespiteATransient(t *testing.T) {
 				} else if stepCount < transientStepCount {
 					p99Ms = 80
 				}
-				if isRunning = search.addResult(p50Ms, p99Ms); stepCount > 100 {
+				isRunning = search.addResult(p50Ms, p99Ms)
+				if stepCount > 100 {
 					t.Fatalf("capacity %v: the search does not end: %+v", capacity, search)
 				}
 			}

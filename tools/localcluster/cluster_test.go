@@ -99,8 +99,8 @@ func (f *fixture) waitForPrimary() int {
 func (f *fixture) waitForHealth(expectedHealth admin.Health, expectedProblem string) {
 	f.t.Helper()
 	require.NoError(f.t, admin.RetryUntilSuccess(f.ctx, func() error {
-		if status := f.Admin.GetClusterStatus(f.ctx); status.Health != expectedHealth ||
-			!strings.Contains(strings.Join(status.Problems, "\n"), expectedProblem) {
+		status := f.Admin.GetClusterStatus(f.ctx)
+		if status.Health != expectedHealth || !strings.Contains(strings.Join(status.Problems, "\n"), expectedProblem) {
 			return fmt.Errorf("health is %s with %q, expected %s with %q", status.Health, status.Problems,
 				expectedHealth, expectedProblem)
 		}

@@ -79,8 +79,9 @@ func (c *Cluster) PowerLoss(replicaIndexes ...int) error {
 		return err
 	}
 	for _, index := range replicaIndexes {
-		if err := errors.Join(discardUnsyncedWrites(c.Config.GetDataDirectory(index),
-			getUndoDirectory(c.directory, index)), server.DeleteWatermark(c.Config, index)); err != nil {
+		err := errors.Join(discardUnsyncedWrites(c.Config.GetDataDirectory(index),
+			getUndoDirectory(c.directory, index)), server.DeleteWatermark(c.Config, index))
+		if err != nil {
 			return err
 		}
 	}

@@ -111,8 +111,8 @@ func (d *faultyDisk) SyncDirectory() error {
 		return err
 	}
 	listingPath := filepath.Join(d.undoDirectory, listingFileName)
-	if err := errors.Join(os.WriteFile(listingPath+".new", listing, 0o600),
-		os.Rename(listingPath+".new", listingPath)); err != nil {
+	err = errors.Join(os.WriteFile(listingPath+".new", listing, 0o600), os.Rename(listingPath+".new", listingPath))
+	if err != nil {
 		return err
 	}
 	for inode, log := range d.undoLogs {

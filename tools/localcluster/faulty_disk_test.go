@@ -110,8 +110,8 @@ func TestPowerLossKeepsExactlyTheSyncedState(t *testing.T) {
 					for _, value := range model.visible {
 						expected = append(expected, bytes.Repeat([]byte{value}, blockSize)...)
 					}
-					if actual, err := os.ReadFile(filepath.Join(dataDirectory, name)); err != nil ||
-						!bytes.Equal(actual, expected) {
+					actual, err := os.ReadFile(filepath.Join(dataDirectory, name))
+					if err != nil || !bytes.Equal(actual, expected) {
 						t.Fatalf("file %s has %d bytes (error %v), expected the blocks %v", name, len(actual), err,
 							model.visible)
 					}

@@ -135,8 +135,8 @@ func discardUnsyncedWrites(dataDirectory, undoDirectory string) error {
 	}
 	for inode, name := range namesByInode {
 		linkPath := filepath.Join(undoDirectory, inode)
-		if err := errors.Join(revertFile(linkPath),
-			os.Rename(linkPath, filepath.Join(dataDirectory, name))); err != nil {
+		err := errors.Join(revertFile(linkPath), os.Rename(linkPath, filepath.Join(dataDirectory, name)))
+		if err != nil {
 			return err
 		}
 	}

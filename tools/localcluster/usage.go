@@ -63,8 +63,8 @@ func (n *node) recordPeakRSS() { n.exitedUsage.PeakRSSBytes = n.measureUsage().P
 func hasRunningThread(processID int) bool {
 	threads, _ := procfs.AllThreads(processID)
 	for _, thread := range threads {
-		if stat, err := thread.Stat(); err == nil && stat.State != "T" && stat.State != "t" && stat.State != "Z" &&
-			stat.State != "X" {
+		stat, err := thread.Stat()
+		if err == nil && stat.State != "T" && stat.State != "t" && stat.State != "Z" && stat.State != "X" {
 			return true
 		}
 	}

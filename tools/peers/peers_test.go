@@ -90,8 +90,8 @@ func TestSummarizeRecordsChecksAcknowledgements(t *testing.T) {
 			{positions: []uint64{1, 3}, latencies: []time.Duration{time.Millisecond}},
 			{positions: testCase.positions, rejectionCount: testCase.rejectionCount},
 		}
-		if err := summarizeRecords(records, testCase.committedCount, time.Second, &measurement{}); !errors.Is(err,
-			testCase.expectedError) {
+		err := summarizeRecords(records, testCase.committedCount, time.Second, &measurement{})
+		if !errors.Is(err, testCase.expectedError) {
 			t.Errorf("%s: error %v, expected %v", name, err, testCase.expectedError)
 		}
 	}
@@ -149,8 +149,8 @@ func TestInvalidOptionsAreNamed(t *testing.T) {
 		"--duration=0s":       "--duration value 0s",
 		"--set=etcd.sync=0":   `"etcd.sync"`,
 	} {
-		if err := runCommand(t.Context(), []string{argument}, io.Discard); !strings.Contains(fmt.Sprint(err),
-			expectedText) {
+		err := runCommand(t.Context(), []string{argument}, io.Discard)
+		if !strings.Contains(fmt.Sprint(err), expectedText) {
 			t.Errorf("%s: error %v, expected one containing %s", argument, err, expectedText)
 		}
 	}

@@ -122,7 +122,7 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) (*storage.Manifest
 		}
 	}
 	writer.SpreadWrites(int64(snapshot.GetChunkCount()) * arraystore.DefaultChunkSize)
-	if err := snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
+	err = snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
 		c.delayCheckpoint(job, writer)
 		if c.isCanceled.Load() {
 			return errCheckpointCanceled
@@ -131,7 +131,8 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) (*storage.Manifest
 			writer.DisablePacing() // Otherwise execution would soon wait for this checkpoint.
 		}
 		return writer.WriteChunk(id, data)
-	}); err != nil {
+	})
+	if err != nil {
 		return nil, err
 	}
 	if c.changeRecorder != nil {

@@ -97,7 +97,8 @@ func TestTimestampsOfAFastPrimaryDoNotAdvanceTheEstimatesOfItsBackups(t *testing
 		for tick := range 1000 {
 			wrong.clockOffset += TickInterval
 			wrong.monotonicOffset += TickInterval
-			if c.advance(1); tick%7 == 0 {
+			c.advance(1)
+			if tick%7 == 0 {
 				c.nodes[1].prepare()
 			}
 		}

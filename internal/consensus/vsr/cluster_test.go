@@ -244,7 +244,8 @@ func (c *testCluster) findPrimary() *testNode {
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
 	for range 2000 {
-		if c.advance(1); condition() {
+		c.advance(1)
+		if condition() {
 			return
 		}
 	}

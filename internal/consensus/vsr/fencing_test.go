@@ -101,7 +101,8 @@ func TestProcessThatHearsNoPeerDoesNotFenceABareMajority(t *testing.T) {
 		for range 100 {
 			duplicate.Tick()
 			duplicate.ProcessPendingWork()
-			if c.advance(1); len(duplicate.diskQueue) > 0 {
+			c.advance(1)
+			if len(duplicate.diskQueue) > 0 {
 				t.Fatalf("%d replicas: the duplicate process writes a claim", replicaCount)
 			}
 		}

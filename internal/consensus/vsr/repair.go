@@ -112,8 +112,8 @@ func (r *Replica) findLatestLog() wire.Position {
 	var latest wire.Position
 	head := r.log.getHead().GetPosition()
 	for _, peer := range r.iterateResponsivePeers {
-		if candidate := peer.state.Head; head.IsBefore(candidate) && latest.IsBefore(candidate) &&
-			candidate.Op > r.commit {
+		candidate := peer.state.Head
+		if head.IsBefore(candidate) && latest.IsBefore(candidate) && candidate.Op > r.commit {
 			latest = candidate
 		}
 	}
@@ -185,9 +185,10 @@ func (r *Replica) requestMissingRanges(latest wire.Position) {
 		lastOp = min(lastOp, repair.matchOp+repair.opCount)
 	}
 	for op := repair.matchOp + 1; op <= lastOp && op < endOp && len(repair.requests) < maxRepairRequestCount; op++ {
-		if index := slices.IndexFunc(repair.requests, func(request repairRequest) bool {
+		index := slices.IndexFunc(repair.requests, func(request repairRequest) bool {
 			return request.first <= op && op <= request.last
-		}); index >= 0 {
+		})
+		if index >= 0 {
 			op = repair.requests[index].last
 			continue
 		}

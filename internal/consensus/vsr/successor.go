@@ -44,10 +44,12 @@ func (r *Replica) findCandidates() (candidates candidateSet) {
 		return candidateSet{}
 	}
 	for index, state := range states {
-		if state == nil || index == r.GetPrimaryIndex() || state.View != r.view ||
-			state.Status == wire.StatusRecovering || state.HasFlag(wire.StateStopping) ||
-			state.ExecutedOffset+r.Limits.MaxPrimaryLagBytes/successorLagDivisor < executedOffset ||
-			state.ExecutedOffset < min(executedOffset, r.executedOffsets[maxCandidateLagSampleCount]) {
+		if state == nil || index == r.GetPrimaryIndex() || state.View != r.view {
+			continue
+		}
+		isLagging := state.ExecutedOffset+r.Limits.MaxPrimaryLagBytes/successorLagDivisor < executedOffset ||
+			state.ExecutedOffset < min(executedOffset, r.executedOffsets[maxCandidateLagSampleCount])
+		if isLagging || state.Status == wire.StatusRecovering || state.HasFlag(wire.StateStopping) {
 			continue
 		}
 		if candidates.mask == 0 || state.LatencyEstimate < candidates.lowestLatency {

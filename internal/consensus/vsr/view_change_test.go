@@ -147,7 +147,8 @@ func TestClosedLinksStartAViewChangeWithoutATimeout(t *testing.T) {
 			c.nodes[index].HandleDisconnect(dead)
 		}
 	}
-	if c.runUntilIdle(); c.findPrimary() != c.nodes[3] {
+	c.runUntilIdle()
+	if c.findPrimary() != c.nodes[3] {
 		t.Fatalf("replica 3 is %s in view %d, expected the primary", c.nodes[3].status, c.nodes[3].view)
 	}
 }
@@ -216,7 +217,8 @@ func TestPrimaryWithoutAClusterTimeCannotPrepare(t *testing.T) {
 	if !primary.CanPrepare() {
 		t.Fatal("the primary cannot prepare with one live backup")
 	}
-	if primary.HandleDisconnect(2); primary.CanPrepare() {
+	primary.HandleDisconnect(2)
+	if primary.CanPrepare() {
 		t.Fatal("the primary can prepare without a live backup")
 	}
 }

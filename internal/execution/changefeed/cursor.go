@@ -120,7 +120,8 @@ func (c *Cursor) Read() (blocks []byte, mustWait bool, err error) {
 func (f *Feed) readRecorded(op uint64, buffer *[]byte) page {
 	if f.pages.contains(op) {
 		found, _ := f.pages.copyFrom(op, *buffer)
-		if *buffer = found.data; found.firstOp == op {
+		*buffer = found.data
+		if found.firstOp == op {
 			return found
 		}
 	}

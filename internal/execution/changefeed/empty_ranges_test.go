@@ -88,8 +88,8 @@ func TestRangeStartsAtAChangeBeforeTheRecording(t *testing.T) {
 	f.commitPrepares(5)
 	f.requireStream(1)
 	f.commitPrepares(5)
-	if after, before := f.feed.SkipEmptyOps(1, changeCount), f.feed.SkipEmptyOps(1, changeCount-1); after != 16 ||
-		before != 1 {
+	after, before := f.feed.SkipEmptyOps(1, changeCount), f.feed.SkipEmptyOps(1, changeCount-1)
+	if after != 16 || before != 1 {
 		t.Errorf("op 1 skips to %d after its last change and to %d before, expected 16 and 1", after, before)
 	}
 }

@@ -124,7 +124,8 @@ func (write writerFunc) Write(data []byte) (int, error) { return len(data), writ
 func (f *fixture) readToEnd(from string) ([]byte, error) {
 	var received []byte
 	err := f.feed.Stream(f.t.Context(), from, writerFunc(func(data []byte) error {
-		if received = append(received, data...); len(data) == 0 {
+		received = append(received, data...)
+		if len(data) == 0 {
 			return errEndOfFeed
 		}
 		return nil
@@ -224,8 +225,8 @@ func TestCorruptFileIsAnErrorNeverAGap(t *testing.T) {
 		if errors.Is(err, storage.ErrNotRetained) {
 			errorCount++
 		}
-		if expected := bytes.Join(f.expected[firstOp-1:], nil); !bytes.HasPrefix(expected, actual) ||
-			err == nil && len(actual) < len(expected) {
+		expected := bytes.Join(f.expected[firstOp-1:], nil)
+		if !bytes.HasPrefix(expected, actual) || err == nil && len(actual) < len(expected) {
 			t.Fatalf("seed %d: the stream has %d of %d bytes and error %v", seed, len(actual), len(expected), err)
 		}
 	}
@@ -258,8 +259,8 @@ func TestRecordingStopsOnlyWhenNoOffsetRemains(t *testing.T) {
 	for f.feed.stopUnconsumedRecording(); f.feed.isRecording; f.feed.stopUnconsumedRecording() {
 		f.commitPrepares(1)
 		f.flushChanges()
-		if firstOp, _ := f.feed.files.getLastRun(); firstOp == 1 &&
-			f.feed.unconsumedBytes > f.feed.budget.getShareBytes() {
+		firstOp, _ := f.feed.files.getLastRun()
+		if firstOp == 1 && f.feed.unconsumedBytes > f.feed.budget.getShareBytes() {
 			t.Fatal("recording is about to stop although op 1 is retained")
 		}
 	}
@@ -314,7 +315,8 @@ func TestSnapshotEqualsTheSumOfTheChanges(t *testing.T) {
 		actual, expected := map[seatKey]reservation.SeatState{}, map[seatKey]reservation.SeatState{}
 		applyToSeats(t, actual, snapshot)
 		applyToSeats(t, expected, bytes.Join(f.expected, nil))
-		if seatCount += len(actual); !maps.Equal(actual, expected) {
+		seatCount += len(actual)
+		if !maps.Equal(actual, expected) {
 			t.Fatalf("seed %d: the snapshot has %d seats, and the changes add up to %d", seed, len(actual),
 				len(expected))
 		}

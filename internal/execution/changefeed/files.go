@@ -75,8 +75,8 @@ func openFileSet(fileSystem vfs.FileSystem, clusterID wire.ClusterID, budget *di
 	s := &fileSet{fileSystem: fileSystem, clusterID: clusterID, budget: budget}
 	for _, name := range names {
 		file := &changeFile{}
-		if _, err := fmt.Sscanf(name, fileNameFormat, &file.firstOp, &file.runStartOp); err != nil ||
-			file.getName() != name {
+		_, err := fmt.Sscanf(name, fileNameFormat, &file.firstOp, &file.runStartOp)
+		if err != nil || file.getName() != name {
 			continue
 		}
 		file.size, _ = vfs.GetFileSize(fileSystem, name) // An unreadable file is a gap.
@@ -112,7 +112,8 @@ func (s *fileSet) indexPages(data []byte, firstOp uint64) []pageLocation {
 			offset += blockSize - offset%blockSize
 			continue
 		}
-		if last := len(pages) - 1; last < 0 || pages[last].offset+int64(pages[last].size) != int64(offset) ||
+		last := len(pages) - 1
+		if last < 0 || pages[last].offset+int64(pages[last].size) != int64(offset) ||
 			pages[last].size >= defaultPageSize {
 			pages = append(pages, pageLocation{offset: int64(offset)})
 		}
@@ -131,7 +132,8 @@ func measureOp(data []byte, clusterID wire.ClusterID, op uint64) int {
 		if err != nil || header.Op != op || int(header.FirstIndex) != nextIndex || header.ClusterID != clusterID {
 			return 0
 		}
-		if size, nextIndex = size+header.Size, nextIndex+header.ChangeCount; header.IsLast {
+		size, nextIndex = size+header.Size, nextIndex+header.ChangeCount
+		if header.IsLast {
 			return size
 		}
 	}

@@ -173,7 +173,8 @@ func (f *fixture) executeBatches(batches ...multibatch.Batch) []multibatch.Reply
 	f.t.Helper()
 	replies := f.executePacks(buildPacks(batches, f.maxBatchCount))
 	for index, batch := range batches {
-		if reply := replies[index]; reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence,
+		reply := replies[index]
+		if reply.Checksum != multibatch.ComputeReplyChecksum(batch.Session, batch.Sequence,
 			batch.Events, reply.Results) {
 			f.t.Fatalf("reply %d with status %v has a wrong checksum", index, reply.Status)
 		}
@@ -195,8 +196,8 @@ func (f *fixture) requireStatus(batch multibatch.Batch, expected multibatch.Stat
 func (f *fixture) requireDuplicate(batch multibatch.Batch, first multibatch.Reply) {
 	f.t.Helper()
 	eventCount := f.GetStatistics().EventCount
-	if reply := f.requireStatus(batch, multibatch.StatusDuplicate); !bytes.Equal(reply.Results, first.Results) ||
-		f.GetStatistics().EventCount != eventCount {
+	reply := f.requireStatus(batch, multibatch.StatusDuplicate)
+	if !bytes.Equal(reply.Results, first.Results) || f.GetStatistics().EventCount != eventCount {
 		f.t.Fatal("duplicate was executed or got other results than the first copy")
 	}
 }

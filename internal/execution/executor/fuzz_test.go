@@ -150,8 +150,8 @@ func FuzzExecuteLog(f *testing.F) {
 				t.Fatalf("replies to op %d differ after a restart", original.op)
 			}
 			for index, batch := range batches {
-				if id, err := multibatch.ParseOpenSessionResult(replies[index].Results); err == nil &&
-					batch.Kind == multibatch.KindOpenSession {
+				id, err := multibatch.ParseOpenSessionResult(replies[index].Results)
+				if err == nil && batch.Kind == multibatch.KindOpenSession {
 					sessions[index%len(sessions)] = id
 				}
 			}

@@ -51,8 +51,8 @@ func TestLargePrepareMatchesExecutionOneBatchAtATime(t *testing.T) {
 			t.Fatalf("%d rejected events, expected scattered rejections", rejectedCount)
 		}
 	}
-	if counts := packed.GetStatistics().StatusCounts; counts[multibatch.StatusGap] == 0 ||
-		counts[multibatch.StatusUnknownSession] == 0 {
+	counts := packed.GetStatistics().StatusCounts
+	if counts[multibatch.StatusGap] == 0 || counts[multibatch.StatusUnknownSession] == 0 {
 		t.Fatalf("status counts %v, expected refused batches", counts)
 	}
 }
@@ -117,8 +117,8 @@ func TestReplicaRestoredFromConcurrentSnapshotConverges(t *testing.T) {
 		restored.restoreCheckpoint(chunks)
 		for index, prepare := range prepares {
 			// Like a backup, the restored replica skips the results of most prepares.
-			if resultPacks := restored.Execute(prepare, index%3 == 0); index%3 == 0 &&
-				!slices.EqualFunc(resultPacks, expected[index], areResultPacksEqual) {
+			resultPacks := restored.Execute(prepare, index%3 == 0)
+			if index%3 == 0 && !slices.EqualFunc(resultPacks, expected[index], areResultPacksEqual) {
 				t.Fatalf("results of op %d differ after the restore", prepare.Op)
 			}
 		}

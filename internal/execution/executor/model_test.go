@@ -242,8 +242,8 @@ func TestRandomBatchesMatchTheModelAcrossRestores(t *testing.T) {
 					ids[random.IntN(len(ids))], _ = multibatch.ParseOpenSessionResult(results)
 				}
 			}
-			if statistics := f.GetStatistics(); statistics.SessionCount != len(model.sessions) ||
-				statistics.ReplyCacheBytes != model.getChargedBytes() {
+			statistics := f.GetStatistics()
+			if statistics.SessionCount != len(model.sessions) || statistics.ReplyCacheBytes != model.getChargedBytes() {
 				t.Fatalf("seed %d, op %d: statistics %+v, expected %d sessions and %d cached bytes", seed, f.op,
 					statistics, len(model.sessions), model.getChargedBytes())
 			}

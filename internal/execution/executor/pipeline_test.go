@@ -86,12 +86,13 @@ func TestPipelinedStagesMatchSerialExecution(t *testing.T) {
 				t.Fatalf("the results of op %d differ", prepares[index].Op)
 			}
 		}
-		if pipelinedChunks.addSnapshot(snapshot); !maps.EqualFunc(pipelinedChunks, serialChunks, bytes.Equal) {
+		pipelinedChunks.addSnapshot(snapshot)
+		if !maps.EqualFunc(pipelinedChunks, serialChunks, bytes.Equal) {
 			t.Fatalf("the checkpoints before round %d differ", round)
 		}
 	}
-	if actual, expected := pipelined.GetStatistics(), serial.GetStatistics(); actual != expected ||
-		expected.StatusCounts[multibatch.StatusDuplicate] == 0 {
+	actual, expected := pipelined.GetStatistics(), serial.GetStatistics()
+	if actual != expected || expected.StatusCounts[multibatch.StatusDuplicate] == 0 {
 		t.Fatalf("the statistics are %+v, expected %+v with duplicates", actual, expected)
 	}
 }

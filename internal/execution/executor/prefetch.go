@@ -21,7 +21,8 @@ const (
 // getCommands returns the commands of the batches from firstIndex up to endIndex, as far as they exist.
 func (t *Task) getCommands(firstIndex, endIndex int) []byte {
 	getStart := func(index int) uint32 {
-		if index = min(index, len(t.batches)); index == 0 {
+		index = min(index, len(t.batches))
+		if index == 0 {
 			return 0
 		}
 		return t.batches[index-1].commandsEnd
@@ -56,8 +57,8 @@ func (e *Executor) prefetchAhead(task *Task, index, resultsOffset int) {
 			e.keys.PrefetchKey(&batch.Request)
 		}
 	}
-	if offset := resultsOffset + resultsPrefetchOffset; task.hasReplies &&
-		offset+resultsPrefetchSize <= len(task.results) {
+	offset := resultsOffset + resultsPrefetchOffset
+	if task.hasReplies && offset+resultsPrefetchSize <= len(task.results) {
 		prefetch.LoadSlice(task.results[offset:][:resultsPrefetchSize])
 	}
 }

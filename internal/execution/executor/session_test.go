@@ -199,13 +199,14 @@ func TestMalformedPackIsSkippedWhole(t *testing.T) {
 		t.Fatal(err)
 	}
 	for index, reply := range f.executePacks(packs) {
-		if isSkipped := index/2 == 1; isSkipped != (reply.Status == multibatch.StatusMalformed) ||
+		isSkipped := index/2 == 1
+		if isSkipped != (reply.Status == multibatch.StatusMalformed) ||
 			!isSkipped && !bytes.Equal(reply.Results[8:16], batches[index].Events[:8]) {
 			t.Errorf("reply %d has status %v and results %x", index, reply.Status, reply.Results)
 		}
 	}
-	if statistics := f.GetStatistics(); statistics.EventCount != 8 ||
-		statistics.StatusCounts[multibatch.StatusMalformed] != 2 {
+	statistics := f.GetStatistics()
+	if statistics.EventCount != 8 || statistics.StatusCounts[multibatch.StatusMalformed] != 2 {
 		t.Fatalf("statistics %+v, expected 8 events and 2 malformed batches", statistics)
 	}
 }

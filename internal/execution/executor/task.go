@@ -159,7 +159,8 @@ func (e *Executor) EncodeResults(task *Task, buffer []byte) []ResultPack {
 			reply := multibatch.Reply{Status: multibatch.StatusMalformed}
 			if !pack.isMalformed {
 				batch := &task.batches[batchIndex]
-				if reply.Status = batch.status; reply.Status.HasResults() {
+				reply.Status = batch.status
+				if reply.Status.HasResults() {
 					reply.Results, results = results[:batch.getResultsSize()], results[batch.getResultsSize():]
 				}
 				reply.Checksum = multibatch.ComputeReplyChecksumFromDigest(batch.Session, batch.Sequence, batch.Digest,

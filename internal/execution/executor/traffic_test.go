@@ -144,7 +144,8 @@ func (g *traffic) generateBatches(clientIndexes []int) []multibatch.Batch {
 func (g *traffic) drawBatches(count int) []multibatch.Batch {
 	clientIndexes := make([]int, count)
 	for index := range clientIndexes {
-		if clientIndexes[index] = g.random.IntN(len(g.clients)); uint64(index)%g.getBurstLength() != 0 {
+		clientIndexes[index] = g.random.IntN(len(g.clients))
+		if uint64(index)%g.getBurstLength() != 0 {
 			clientIndexes[index] = clientIndexes[index-1]
 		}
 	}

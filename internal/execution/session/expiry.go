@@ -37,7 +37,8 @@ func (t *Table) sweepExpired() {
 		pass.earliestExpiry = t.now + t.idleTimeout
 	}
 	for work := 0; pass.nextSlot < int64(header.usedSlotCount); pass.nextSlot++ {
-		if work++; work > sweepWorkLimit {
+		work++
+		if work > sweepWorkLimit {
 			return
 		}
 		switch session := t.records.Get(int(pass.nextSlot)); {

@@ -116,7 +116,8 @@ func (t *Table) Open(id uint64, secretHash multibatch.SecretHash) (uint64, multi
 		return id, multibatch.StatusApplied
 	}
 	if slot := t.findSecret(&secretHash); slot != 0 {
-		if id = t.records.Get(slot.getIndex()).id; t.refreshSession(id) != nil {
+		id = t.records.Get(slot.getIndex()).id
+		if t.refreshSession(id) != nil {
 			return id, multibatch.StatusDuplicate
 		}
 		t.removeSession(slot.getIndex())

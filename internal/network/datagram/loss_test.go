@@ -135,7 +135,8 @@ func TestClientOfASaturatedServerCoalescesItsRequests(t *testing.T) {
 		}
 		server.Write(exchanges.now, make([]byte, 50))
 		exchanges.transmit(server, client)
-		if receivedSize += exchanges.transmit(client, server); receivedSize != 500 || client.IsWriteBlocked() {
+		receivedSize += exchanges.transmit(client, server)
+		if receivedSize != 500 || client.IsWriteBlocked() {
 			t.Fatalf("the server received %d bytes, expected 500", receivedSize)
 		}
 		return exchanges.packetCount - 1

@@ -67,8 +67,8 @@ func TestEchoSurvivesLossDuplicationReorderingAndSlowConsumers(t *testing.T) {
 				t.Fatalf("seed %d: the transfer stalled after %d of %d bytes", seed, len(client.received),
 					len(expected))
 			}
-			if size := min(random.IntN(1<<random.IntN(16)), len(expected)-writtenCount); size > 0 &&
-				random.IntN(4) == 0 {
+			size := min(random.IntN(1<<random.IntN(16)), len(expected)-writtenCount)
+			if size > 0 && random.IntN(4) == 0 {
 				client.stream.Write(now, expected[writtenCount:][:size])
 				writtenCount += size
 			}

@@ -78,7 +78,8 @@ func (b *datagramBatch) addPacket(fd, size int, destination *rawAddress, control
 	b.addresses[b.count] = *destination
 	b.headers[b.count].Control = unsafe.SliceData(control)
 	b.headers[b.count].SetControllen(len(control))
-	if b.count++; b.count == datagramBatchSize {
+	b.count++
+	if b.count == datagramBatchSize {
 		b.sendPackets(fd)
 	}
 }

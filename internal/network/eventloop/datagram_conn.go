@@ -87,7 +87,8 @@ func (s *datagramSession) handlePacket(packet []byte, source *rawAddress) {
 		return
 	}
 	if conn.isWriteBlocked {
-		if s.flush(); !conn.isWriteBlocked {
+		s.flush()
+		if !conn.isWriteBlocked {
 			conn.reportDrain()
 		}
 	}
@@ -137,8 +138,8 @@ func (s *datagramSession) sendPackets() error {
 	for buffer := s.conn.loop.packetBuffer[:]; s.stream.HasPacket(); {
 		s.conn.loop.sentPacketCount.Add(1)
 		// A packet that a full socket refuses counts as lost.
-		if _, errno := sendBytes(int(s.conn.fd), s.stream.BuildPacket(buffer)); errno != 0 && errno != unix.EAGAIN &&
-			errno != unix.ENOBUFS {
+		_, errno := sendBytes(int(s.conn.fd), s.stream.BuildPacket(buffer))
+		if errno != 0 && errno != unix.EAGAIN && errno != unix.ENOBUFS {
 			return errno
 		}
 	}
@@ -160,7 +161,8 @@ func (s *datagramSession) receivePackets() {
 	batch := conn.loop.getReceiveBatch()
 	for count := datagramBatchSize; count == datagramBatchSize && conn.state != stateClosed; {
 		var errno unix.Errno
-		if count, errno = batch.receivePackets(int(conn.fd)); errno != 0 && errno != unix.EAGAIN {
+		count, errno = batch.receivePackets(int(conn.fd))
+		if errno != 0 && errno != unix.EAGAIN {
 			conn.abort(errno)
 		}
 		for index := 0; index < count && conn.state != stateClosed; index++ {

@@ -196,7 +196,8 @@ func (e *DatagramEndpoint) addSession(conn *Conn) error {
 		session.sourceControl = buildSourceControl(fromSockaddr(local).Addr())
 	}
 	conn.writeCopy(datagram.AppendGrant(nil, connectionID))
-	if conn.Flush(); conn.state == stateClosed {
+	conn.Flush()
+	if conn.state == stateClosed {
 		return conn.closeReason
 	}
 	e.sessions[slot], e.freeSlots = session, e.freeSlots[:len(e.freeSlots)-1]

@@ -90,7 +90,8 @@ func TestDatagramConnectionsEchoOnEveryLoop(t *testing.T) {
 			handler := newTestHandler()
 			handler.onOpen = func(conn *Conn) { conn.Write(expected) }
 			handler.onData = func(conn *Conn, data []byte) int {
-				if received = append(received, data...); len(received) == len(expected) {
+				received = append(received, data...)
+				if len(received) == len(expected) {
 					conn.Close()
 				}
 				return len(data)
@@ -167,8 +168,8 @@ func TestDatagramPortInUseIsRefused(t *testing.T) {
 	port, _, _ := startDatagramEcho(t, "127.0.0.9", nil)
 	loop := createLoop(t)
 	defer loop.Close()
-	if _, err := ListenDatagrams(netip.MustParseAddrPort(formatAddress("127.0.0.9", port)), []*Loop{loop},
-		1); !errors.Is(err, unix.EADDRINUSE) {
+	_, err := ListenDatagrams(netip.MustParseAddrPort(formatAddress("127.0.0.9", port)), []*Loop{loop}, 1)
+	if !errors.Is(err, unix.EADDRINUSE) {
 		t.Fatalf("error is %v, expected EADDRINUSE", err)
 	}
 }

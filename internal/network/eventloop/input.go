@@ -50,7 +50,8 @@ func (c *Conn) continueReading() {
 	c.isReadQueued = false
 	if c.mustRedeliver && !c.isPaused && c.state == stateOpen {
 		c.mustRedeliver = false
-		if c.deliverInput(c.input, true); c.datagram != nil {
+		c.deliverInput(c.input, true)
+		if c.datagram != nil {
 			c.datagram.scheduleOutput()
 		}
 	}

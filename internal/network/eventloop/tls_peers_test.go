@@ -143,7 +143,8 @@ func TestOpenSSLClientWithEverySuite(t *testing.T) {
 	configuration.ClientAuth = tls.NoClientCert
 	echo := handler.onData
 	handler.onData = func(conn *Conn, data []byte) int {
-		if echo(conn, data); bytes.HasPrefix(data, []byte("last")) {
+		echo(conn, data)
+		if bytes.HasPrefix(data, []byte("last")) {
 			conn.Close()
 		}
 		return len(data)

@@ -83,7 +83,8 @@ func newRecordLayer(
 	// A server's handshake seals session tickets with the application key, and their nonces must not be
 	// used again. Exactly those records open with that key, and each advances the sequence number.
 	for size := 0; len(handshakeOutput) > 0; handshakeOutput = handshakeOutput[size:] {
-		if size = getRecordSize(handshakeOutput); size > len(handshakeOutput) {
+		size = getRecordSize(handshakeOutput)
+		if size > len(handshakeOutput) {
 			return recordLayer{}, errors.New("the TLS handshake has written a partial record")
 		}
 		_, _ = layer.output.openRecord(nil, handshakeOutput[:size])
@@ -188,7 +189,8 @@ func (l *recordLayer) handleRecord(plaintext, record []byte) ([]byte, error) {
 	if len(inner) > maxRecordPlaintextSize+1 {
 		return plaintext, fmt.Errorf("record with %d bytes of plaintext: %w", len(inner), alertRecordOverflow)
 	}
-	if inner = bytes.TrimRight(inner, "\x00"); len(inner) == 0 {
+	inner = bytes.TrimRight(inner, "\x00")
+	if len(inner) == 0 {
 		return plaintext, fmt.Errorf("record without a content type: %w", alertUnexpectedMessage)
 	}
 	content, contentType := inner[:len(inner)-1], inner[len(inner)-1]

@@ -52,8 +52,8 @@ func TestStreamSurvivesMixedWritesAndPartialConsumption(t *testing.T) {
 				remaining = remaining[size:]
 			}
 		})
-		if reason := receiveValue(t, handler.closed); !errors.Is(reason, ErrClosed) ||
-			!bytes.Equal(received, expected) {
+		reason := receiveValue(t, handler.closed)
+		if !errors.Is(reason, ErrClosed) || !bytes.Equal(received, expected) {
 			t.Fatalf("close reason %v after %d bytes, expected ErrClosed after the %d bytes that were sent", reason,
 				len(received), len(expected))
 		}
@@ -355,8 +355,8 @@ func TestBoundedFlushKeepsUpWithAnyOutputRate(t *testing.T) {
 		loop.flushConnections()
 		return len(conns) - len(loop.flushQueue.items)
 	}
-	if count := runIteration(2 * maxFlushCount); count != maxFlushCount || conns[count-1].isFlushQueued ||
-		!conns[count].isFlushQueued {
+	count := runIteration(2 * maxFlushCount)
+	if count != maxFlushCount || conns[count-1].isFlushQueued || !conns[count].isFlushQueued {
 		t.Fatalf("one iteration flushed %d connections, expected the first %d", count, maxFlushCount)
 	}
 	for range 100 {

@@ -159,7 +159,8 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) *C
 	var status *ClusterStatus
 	// status.Problems describes a failure.
 	_ = RetryUntilSuccess(waitCtx, func() error {
-		if status = c.GetClusterStatus(ctx); status.Health != HealthOK {
+		status = c.GetClusterStatus(ctx)
+		if status.Health != HealthOK {
 			return errors.New(string(status.Health))
 		}
 		return nil

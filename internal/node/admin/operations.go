@@ -226,8 +226,8 @@ func (c *Client) getCommonCheckpoint(
 			return nil, err
 		}
 		checkpoints = append(checkpoints, Checkpoint{status.Replica.CheckpointOp, status.Replica.StateHash})
-		if expectedOp := max(minimumOp, checkpoints[0].Op, 1); status.Replica.CheckpointOp < expectedOp ||
-			status.Replica.CheckpointOp != checkpoints[0].Op {
+		expectedOp := max(minimumOp, checkpoints[0].Op, 1)
+		if status.Replica.CheckpointOp < expectedOp || status.Replica.CheckpointOp != checkpoints[0].Op {
 			return nil, fmt.Errorf("replica-%d (%s) has checkpoint op %d, expected %d", index, status.Replica.State,
 				status.Replica.CheckpointOp, expectedOp)
 		}

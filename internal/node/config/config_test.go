@@ -137,12 +137,12 @@ func TestReloadChangesOnlyAddresses(t *testing.T) {
 		{minimalFile[:100], false, true},
 	} {
 		writeFile(step.content)
-		if hasChanged, err := cluster.ReloadAddresses(); hasChanged != step.expectsChange ||
-			(err != nil) != step.expectsError {
+		hasChanged, err := cluster.ReloadAddresses()
+		if hasChanged != step.expectsChange || (err != nil) != step.expectsError {
 			t.Errorf("ReloadAddresses returned %v, %v for %q", hasChanged, err, step.content)
 		}
-		if current := cluster.GetCurrent(); current.Replicas[1].PeerAddress != "db9:7400" ||
-			current.RetentionBytes != DefaultRetentionBytes {
+		current := cluster.GetCurrent()
+		if current.Replicas[1].PeerAddress != "db9:7400" || current.RetentionBytes != DefaultRetentionBytes {
 			t.Errorf("the current configuration is %+v, expected host db9 and the default retention", current)
 		}
 	}
@@ -162,7 +162,8 @@ func TestEveryKeyIsDocumented(t *testing.T) {
 	documentation := strings.NewReplacer("[", "", "]", "").Replace(string(content))
 	for _, table := range []any{Cluster{}, Node{}, Limits{}, ReplicaTuning{}, GatewayTuning{}} {
 		for field := range reflect.TypeOf(table).Fields() {
-			if key, _, _ := strings.Cut(field.Tag.Get("toml"), ","); field.IsExported() &&
+			key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+			if field.IsExported() &&
 				!strings.Contains(documentation, "`"+key+"`") {
 				t.Errorf("the key %q of %T is not documented", key, table)
 			}

@@ -198,7 +198,8 @@ func TestSecretsAreConfinedToPrivateFiles(t *testing.T) {
 				return err
 			}
 			content, _ := os.ReadFile(path)
-			if text := string(content); strings.Contains(text, "PRIVATE KEY") || strings.Contains(text, `"token"`) ||
+			text := string(content)
+			if strings.Contains(text, "PRIVATE KEY") || strings.Contains(text, `"token"`) ||
 				strings.Contains(text, client.Token) {
 				secretCount++
 				if info, _ := entry.Info(); info.Mode().Perm() != secretFileMode {

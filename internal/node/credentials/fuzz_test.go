@@ -8,7 +8,8 @@ import (
 )
 
 func FuzzLoadFiles(f *testing.F) {
-	f.Add([]byte(`{"name":"kiosk","role":"sales","token":"T","authority":"-----BEGIN CERTIFICATE-----\nAA==\n-----END CERTIFICATE-----\n"}`))
+	f.Add([]byte(`{"name":"kiosk","role":"sales","token":"T",` +
+		`"authority":"-----BEGIN CERTIFICATE-----\nAA==\n-----END CERTIFICATE-----\n"}`))
 	f.Add([]byte("client_count = 1\n[[clients]]\nname = 'kiosk'\nrole = 'sales'\ntoken_sha256 = '" + hashToken(nil) +
 		"'\n"))
 	directory := f.TempDir()

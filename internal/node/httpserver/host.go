@@ -18,8 +18,8 @@ func RestrictHost(handler http.Handler, hostName string) http.Handler {
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		host := (&url.URL{Host: request.Host}).Hostname()
-		if _, err := netip.ParseAddr(host); err == nil || strings.EqualFold(host, "localhost") ||
-			strings.EqualFold(host, hostName) {
+		_, err := netip.ParseAddr(host)
+		if err == nil || strings.EqualFold(host, "localhost") || strings.EqualFold(host, hostName) {
 			handler.ServeHTTP(writer, request)
 			return
 		}

@@ -75,8 +75,9 @@ func (p *Reservations) reserve(address netip.AddrPort, toleratesReuse bool) erro
 	if toleratesReuse {
 		err = allowReuse()
 	}
-	if err := errors.Join(err, unix.Bind(descriptor,
-		&unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}), allowReuse()); err != nil {
+	socketAddress := &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}
+	err = errors.Join(err, unix.Bind(descriptor, socketAddress), allowReuse())
+	if err != nil {
 		return errors.Join(err, unix.Close(descriptor))
 	}
 	p.descriptors = append(p.descriptors, descriptor)

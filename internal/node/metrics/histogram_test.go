@@ -22,8 +22,8 @@ func TestQuantileOfMergedHistograms(t *testing.T) {
 	fast.ObserveMany(-time.Second, 99)
 	slow.Observe(time.Hour)
 	fast.Add(&slow)
-	if p99, p100 := fast.getQuantile(0.99), fast.getQuantile(1); p99 != GetUpperBound(0) ||
-		p100 != GetUpperBound(BucketCount-1) {
+	p99, p100 := fast.getQuantile(0.99), fast.getQuantile(1)
+	if p99 != GetUpperBound(0) || p100 != GetUpperBound(BucketCount-1) {
 		t.Errorf("p99 is %v and p100 is %v, expected the first and the last bucket", p99, p100)
 	}
 }
@@ -34,7 +34,8 @@ func (h *Histogram) getQuantile(quantile float64) time.Duration {
 	rank := max(uint64(math.Ceil(quantile*float64(h.GetCount()))), 1)
 	var cumulativeCount uint64
 	for index, count := range h.Counts {
-		if cumulativeCount += count; cumulativeCount >= rank {
+		cumulativeCount += count
+		if cumulativeCount >= rank {
 			return GetUpperBound(index)
 		}
 	}

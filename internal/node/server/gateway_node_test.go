@@ -111,8 +111,8 @@ func runOnEveryClientTransport(t *testing.T, test func(*gatewayFixture)) {
 func TestGatewayKeepsAClientThroughTheLargestBursts(t *testing.T) {
 	runOnEveryClientTransport(t, func(f *gatewayFixture) {
 		f.submitLargestBursts(f.connectClient())
-		if statistics := f.node.GetStatistics(); statistics.AcceptedConnectionCount != 1 ||
-			statistics.ForcedDisconnectCount != 0 {
+		statistics := f.node.GetStatistics()
+		if statistics.AcceptedConnectionCount != 1 || statistics.ForcedDisconnectCount != 0 {
 			f.t.Fatalf("statistics are %+v, expected one connection and no disconnect", statistics)
 		}
 	})
@@ -145,8 +145,8 @@ func TestGatewayExplainsItsConnectionLimitAndKeepsServing(t *testing.T) {
 	f := startGatewayFixture(t, true, func(tuning *config.GatewayTuning) { tuning.MaxConnectionCount = 1 })
 	f.clientConfig.Transport = client.TransportTCP
 	first := f.connectClient()
-	if _, err := client.Connect(t.Context(), f.clientConfig); err == nil ||
-		!strings.Contains(err.Error(), "connection limit") {
+	_, err := client.Connect(t.Context(), f.clientConfig)
+	if err == nil || !strings.Contains(err.Error(), "connection limit") {
 		t.Fatalf("Connect beyond the limit returned %v, expected it to name the connection limit", err)
 	}
 	f.submitLargestBursts(first)
@@ -155,8 +155,8 @@ func TestGatewayExplainsItsConnectionLimitAndKeepsServing(t *testing.T) {
 func TestGatewayWithoutDatagramsSaysSo(t *testing.T) {
 	f := startGatewayFixture(t, false, func(tuning *config.GatewayTuning) { tuning.AcceptDatagrams = false })
 	f.clientConfig.UseDatagrams = true
-	if _, err := client.Connect(t.Context(), f.clientConfig); err == nil ||
-		!strings.Contains(err.Error(), "accept_datagrams") {
+	_, err := client.Connect(t.Context(), f.clientConfig)
+	if err == nil || !strings.Contains(err.Error(), "accept_datagrams") {
 		t.Fatalf("Connect returned %v, expected it to name gateway.accept_datagrams", err)
 	}
 }

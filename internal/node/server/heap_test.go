@@ -24,7 +24,8 @@ func TestHeapIsPrefaultedOnlyOutsideASale(t *testing.T) {
 	} {
 		count := 0
 		for endTime := now.Add(phase.duration); now.Before(endTime); now = now.Add(sessionCheckInterval) {
-			if eventCount += phase.eventsPerCheck; schedule.isPrefaultDue(now, phase.sessionCount, eventCount) {
+			eventCount += phase.eventsPerCheck
+			if schedule.isPrefaultDue(now, phase.sessionCount, eventCount) {
 				count++
 			}
 		}

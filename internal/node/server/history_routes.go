@@ -106,11 +106,12 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 		Application:  h.options.Cluster.Application.Normalize(),
 		ReplicaIndex: h.options.Index, ReplicaCount: len(h.options.Cluster.Replicas),
 	}
-	if err := h.callCore(func(core *replica.Replica) {
+	err := h.callCore(func(core *replica.Replica) {
 		role := core.GetRole()
 		status.IsPrimary, status.IsRecovering = role.IsPrimary, role.Status == wire.StatusRecovering
 		status.HeadOp = core.GetHeadOp()
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	status.Op, status.OldestOp = h.feed.RegisterConsumer(), h.feed.GetOldestOp()

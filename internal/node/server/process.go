@@ -35,7 +35,7 @@ const (
 	maxAdminConnectionCount = 128
 )
 
-// ErrAborted, as the cause of its context's end, stops a node without a primary transfer, a drain or a seal.
+// ErrAborted is the context cause that stops a node without a primary transfer, a drain or a seal.
 var ErrAborted = errors.New("the node was aborted")
 
 // ProcessOptions is what replicas and gateways have in common.

@@ -112,13 +112,14 @@ func (h *replicaHost) openCore() (err error) {
 		return err
 	}
 	h.store, h.machine = state.Store, state.Machine
-	if h.storage, err = storage.Open(options.FileSystem, replay.GetIdentity(options.Cluster, options.Index),
+	h.storage, err = storage.Open(options.FileSystem, replay.GetIdentity(options.Cluster, options.Index),
 		storage.Options{
 			RetentionBytes:           int64(options.Cluster.RetentionBytes),
 			Archive:                  options.ArchiveFileSystem,
 			UseGoroutines:            true,
 			CheckpointBytesPerSecond: checkpointBytesPerSecond,
-		}); err != nil {
+		})
+	if err != nil {
 		return err
 	}
 	var seed [32]byte

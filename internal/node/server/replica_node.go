@@ -138,10 +138,11 @@ func (n *ReplicaNode) callCore(function func(core *replica.Replica)) error {
 
 func (h *replicaHost) callCore(function func(core *replica.Replica)) error {
 	done := make(chan struct{})
-	if !h.loop.Post(func() {
+	isPosted := h.loop.Post(func() {
 		defer close(done)
 		function(h.core)
-	}) {
+	})
+	if !isPosted {
 		return errReplicaStopped
 	}
 	<-done
@@ -183,9 +184,10 @@ func (n *ReplicaNode) TransferPrimary(ctx context.Context) error {
 	for isFirst := true; ; isFirst = false {
 		var role replica.Role
 		var refusal error
-		if err := n.callCore(func(core *replica.Replica) {
+		err := n.callCore(func(core *replica.Replica) {
 			role, refusal = core.GetRole(), core.TransferPrimary()
-		}); err != nil || refusal != nil {
+		})
+		if err != nil || refusal != nil {
 			return cmp.Or(err, refusal)
 		}
 		if !role.IsPrimary && (isFirst || role.Status == wire.StatusNormal) {

@@ -117,7 +117,8 @@ func unpinNewThreads() {
 	threadIDs := listThreads()
 	seenThreads := make(map[int]bool, len(threadIDs))
 	for _, threadID := range threadIDs {
-		if seenThreads[threadID] = true; !pins.seenThreads[threadID] && findPin(threadID) == nil {
+		seenThreads[threadID] = true
+		if !pins.seenThreads[threadID] && findPin(threadID) == nil {
 			setAffinity(threadID, listUnreservedCPUs()...)
 		}
 	}

@@ -31,7 +31,8 @@ func (q *Queue[T]) Pop() T {
 	var zero T
 	item := q.items[q.headIndex]
 	q.items[q.headIndex] = zero
-	if q.headIndex++; 2*q.headIndex >= len(q.items) {
+	q.headIndex++
+	if 2*q.headIndex >= len(q.items) {
 		length := copy(q.items, q.items[q.headIndex:])
 		clear(q.items[length:])
 		q.items, q.headIndex = q.items[:length], 0

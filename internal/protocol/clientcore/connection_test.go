@@ -165,10 +165,12 @@ func TestOnlyRefusalsOfMostGatewaysEndASession(t *testing.T) {
 func TestCloseWaitsForRequestsAndSurvivesALostAnswer(t *testing.T) {
 	h := newReadyHarness(t, Config{})
 	h.submit(1, 0)
-	if h.session.Close(0); len(h.sent) != 1 {
+	h.session.Close(0)
+	if len(h.sent) != 1 {
 		t.Fatal("close frame was sent before the reply")
 	}
-	if h.reply(1, multibatch.StatusApplied); h.sent[1].GetType() != wire.ClientFrameClose {
+	h.reply(1, multibatch.StatusApplied)
+	if h.sent[1].GetType() != wire.ClientFrameClose {
 		t.Fatalf("frame after the reply is %v", h.sent[1].GetType())
 	}
 	h.session.ResetConnection(0)
@@ -189,7 +191,8 @@ func FuzzReceive(f *testing.F) {
 		for len(h.completions) < 3 {
 			h.runNextTimer()
 		}
-		if h.session.Abort(); len(h.completions) != 3 {
+		h.session.Abort()
+		if len(h.completions) != 3 {
 			t.Fatalf("3 requests have %d completions", len(h.completions))
 		}
 	})

@@ -113,8 +113,8 @@ func newEvents(sequence uint64) []byte {
 func (h *harness) submit(count int, deadline time.Duration) {
 	h.t.Helper()
 	for range count {
-		if _, err := h.session.Submit(h.now,
-			Request{Events: newEvents(h.session.window.next), Deadline: deadline}); err != nil {
+		_, err := h.session.Submit(h.now, Request{Events: newEvents(h.session.window.next), Deadline: deadline})
+		if err != nil {
 			h.t.Fatal(err)
 		}
 	}
@@ -149,7 +149,8 @@ func (h *harness) expectRequests(expected ...uint64) []wire.ClientRequest {
 		}
 		requests, sequences = append(requests, request), append(sequences, request.Sequence)
 	}
-	if h.sent = nil; !slices.Equal(sequences, expected) {
+	h.sent = nil
+	if !slices.Equal(sequences, expected) {
 		h.t.Fatalf("sent sequences are %v, expected %v", sequences, expected)
 	}
 	return requests

@@ -119,7 +119,8 @@ func TestSessionMovesSoonAfterOnlyTheStandbyGatewayHasRecovered(t *testing.T) {
 	h.reply(1, multibatch.StatusApplied)
 	h.runNextTimer()
 	h.receiveOnStandby(newLatencyPong(time.Millisecond))
-	if h.expectGateway(1); h.now > 2*time.Second {
+	h.expectGateway(1)
+	if h.now > 2*time.Second {
 		t.Errorf("the session moves at %v, expected at most 2 s", h.now)
 	}
 }

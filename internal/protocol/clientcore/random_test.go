@@ -46,7 +46,8 @@ func (r *randomRun) receiveFrame() {
 
 func (r *randomRun) commitRequest() {
 	request := r.accepted[0]
-	if r.accepted = r.accepted[1:]; r.drawFault(10) {
+	r.accepted = r.accepted[1:]
+	if r.drawFault(10) {
 		r.accepted = append(r.accepted, request)
 	}
 	r.nextSequence = max(r.nextSequence, request.LowestUnanswered)
@@ -98,7 +99,8 @@ func TestOutcomesAreTrueUnderRandomFaults(t *testing.T) {
 			random:  rand.New(rand.NewPCG(seed, 1)), isApplied: map[uint64]bool{},
 		}
 		for step := 0; step < 2000 || r.session.GetPendingCount()+len(r.sent)+len(r.accepted) > 0; step++ {
-			if r.hasFaults = step < 2000; step > 100_000 {
+			r.hasFaults = step < 2000
+			if step > 100_000 {
 				t.Fatalf("seed %d: %d requests never complete", seed, r.session.GetPendingCount())
 			}
 			r.runStep()

@@ -115,7 +115,8 @@ func TestSlowRepliesDoNotEachCauseACopy(t *testing.T) {
 func TestRetryTimeoutResendsTheCloseFrame(t *testing.T) {
 	h := newReadyHarness(t, Config{RetryTimeout: time.Millisecond})
 	h.session.Close(0)
-	if h.runNextTimer(); len(h.sent) != 2 || h.sent[1].GetType() != wire.ClientFrameClose {
+	h.runNextTimer()
+	if len(h.sent) != 2 || h.sent[1].GetType() != wire.ClientFrameClose {
 		t.Errorf("sent frames are %v, expected two close frames", h.sent)
 	}
 }
@@ -174,7 +175,8 @@ func TestWrongReplyIsNeverAResult(t *testing.T) {
 		reply := newReply(1, multibatch.StatusApplied)
 		corrupt(&reply)
 		h.receive(wire.AppendClientReply(nil, reply))
-		if h.expectOutcomes(OutcomeUnknown); !errors.Is(h.completions[0].Err, ErrInvalidReply) {
+		h.expectOutcomes(OutcomeUnknown)
+		if !errors.Is(h.completions[0].Err, ErrInvalidReply) {
 			t.Errorf("%s: error is %v", name, h.completions[0].Err)
 		}
 	}
@@ -189,8 +191,8 @@ func TestDuplicateOfAnsweredRequestGetsExtraReply(t *testing.T) {
 	}
 	h.expectRequests(1, 1)
 	h.reply(1, multibatch.StatusDuplicate)
-	if h.expectOutcomes(OutcomeApplied); len(h.extraReplies) != 1 ||
-		!VerifyReply(testSessionID, newEvents(1), h.extraReplies[0]) {
+	h.expectOutcomes(OutcomeApplied)
+	if len(h.extraReplies) != 1 || !VerifyReply(testSessionID, newEvents(1), h.extraReplies[0]) {
 		t.Errorf("extra replies are %v", h.extraReplies)
 	}
 }
@@ -200,7 +202,8 @@ func TestRetryTimeoutDoubles(t *testing.T) {
 	h.submit(1, 0)
 	for _, expected := range []time.Duration{10, 30, 70, 150, 230} {
 		h.expectRequests(1)
-		if h.runNextTimer(); h.now != expected*time.Millisecond {
+		h.runNextTimer()
+		if h.now != expected*time.Millisecond {
 			t.Fatalf("resend time is %v, expected %d ms", h.now, expected)
 		}
 	}
@@ -226,7 +229,8 @@ func newRoundTrip(t testing.TB) func() {
 			Sequence: sequence, Status: uint8(multibatch.StatusApplied), Results: results,
 			Checksum: multibatch.ComputeReplyChecksumFromDigest(testSessionID, sequence, digest, results),
 		})
-		if session.active.Receive(0, frame); err != nil || session.GetNextDeadline() != NoDeadline {
+		session.active.Receive(0, frame)
+		if err != nil || session.GetNextDeadline() != NoDeadline {
 			t.Fatalf("request is still pending, error %v", err)
 		}
 	}

@@ -90,7 +90,8 @@ func (w *window) remove(sequence uint64, state entryState) {
 		w.lowest++
 	}
 	w.cursor = max(w.cursor, w.lowest)
-	if w.pendingCount--; w.pendingCount == 0 {
+	w.pendingCount--
+	if w.pendingCount == 0 {
 		w.earliestDeadline = NoDeadline
 	} else {
 		w.lowestStartTime = w.getEntry(w.lowest).startTime

@@ -38,7 +38,8 @@ func (b *builder) finish(f *format, buffer []byte, id PackID, compress bool) []b
 	if compress {
 		size := getCompressionBufferSize(len(body), f.elementSize)
 		b.compressed = slices.Grow(b.compressed[:0], size)[:size]
-		if size = compressElements(b.compressed, body, f.elementSize); size < len(body) {
+		size = compressElements(b.compressed, body, f.elementSize)
+		if size < len(body) {
 			body = b.compressed[:size]
 		}
 	}

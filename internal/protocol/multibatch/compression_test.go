@@ -125,7 +125,8 @@ func BenchmarkCompression(b *testing.B) {
 		for _, content := range []string{"holds", "random"} {
 			random, inputs := newRandom(1), make([][]byte, inputCount*450/eventCount)
 			for index := range inputs {
-				if inputs[index] = generateHolds(random, eventCount); content == "random" {
+				inputs[index] = generateHolds(random, eventCount)
+				if content == "random" {
 					inputs[index] = generateElements(random, eventCount, EventSize, 1)
 				}
 			}

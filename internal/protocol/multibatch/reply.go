@@ -113,7 +113,8 @@ func ParseOpenSessionResult(results []byte) (session uint64, err error) {
 	if len(results) != ResultSize {
 		return 0, fmt.Errorf("open-session result has %d bytes, expected %d", len(results), ResultSize)
 	}
-	if session = binary.LittleEndian.Uint64(results); session == 0 {
+	session = binary.LittleEndian.Uint64(results)
+	if session == 0 {
 		return 0, fmt.Errorf("open-session result has session ID %d", session)
 	}
 	return session, nil

@@ -53,9 +53,10 @@ func TestFullBufferPoolStillRecyclesOtherSizes(t *testing.T) {
 	for range maxPooledBytes / MaxPrepareSize {
 		pool.Release(make([]byte, MaxPrepareSize))
 	}
-	if allocationCount := testing.AllocsPerRun(10, func() {
+	allocationCount := testing.AllocsPerRun(10, func() {
 		pool.Release(pool.Acquire(1000))
-	}); allocationCount != 0 || pool.freeBytes > maxPooledBytes {
+	})
+	if allocationCount != 0 || pool.freeBytes > maxPooledBytes {
 		t.Errorf("%v allocations per buffer and %d free bytes, expected 0 and at most %d", allocationCount,
 			pool.freeBytes, maxPooledBytes)
 	}

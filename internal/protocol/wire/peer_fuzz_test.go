@@ -53,8 +53,8 @@ func TestPeerMessageKeepsEveryField(t *testing.T) {
 			SealWitnessMask: 25, HistoryID: HistoryID{26}, CommitView: 27, CommitChecksum: Checksum{28},
 		},
 	}
-	if actual, err := ParsePeerMessage(encodePeerMessage(expected)); err != nil ||
-		!reflect.DeepEqual(actual, expected) {
+	actual, err := ParsePeerMessage(encodePeerMessage(expected))
+	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("parsed %+v with error %v, expected %+v", actual, err, expected)
 	}
 }
@@ -155,7 +155,8 @@ func FuzzParseCompactPrepare(f *testing.F) {
 		}
 		size := PrepareHeaderSize
 		for _, entry := range entries {
-			if size += 1 + len(entry.Pack); entry.Pack == nil {
+			size += 1 + len(entry.Pack)
+			if entry.Pack == nil {
 				size += entryReferenceSize
 			}
 		}

@@ -115,8 +115,8 @@ func (r *region) Prefetch(index int) {
 		return
 	}
 	prefetch.LoadRange(unsafe.Pointer(&r.memory[index*r.elementSize]), uintptr(r.elementSize))
-	if chunkIndex := index >> r.chunkShift; r.store.hasPendingChunks.Load() &&
-		atomic.LoadUint32(&r.isPending[chunkIndex]) != 0 {
+	chunkIndex := index >> r.chunkShift
+	if r.store.hasPendingChunks.Load() && atomic.LoadUint32(&r.isPending[chunkIndex]) != 0 {
 		prefetch.LoadRange(unsafe.Pointer(&r.getSavedBits(chunkIndex)[(index-chunkIndex<<r.chunkShift)>>3]), 1)
 	}
 }

@@ -28,8 +28,8 @@ func (s *Store) reserveSnapshotBuffers() {
 	if size := min(undoSize, 2*s.options.UndoLogLimit); size > len(s.undoLog.memory) {
 		s.replaceBuffer(&s.undoLog.snapshotBuffer, size)
 	}
-	if slotCount := max(1, min(chunkCount, s.options.CopyBufferLimit/slotSize)); slotCount != s.copySlotCount ||
-		slotSize != s.copySlotSize {
+	slotCount := max(1, min(chunkCount, s.options.CopyBufferLimit/slotSize))
+	if slotCount != s.copySlotCount || slotSize != s.copySlotSize {
 		s.copySlotCount, s.copySlotSize = slotCount, slotSize
 		s.undoLog.maxEntrySize = getUndoEntrySize(slotSize)
 		s.replaceBuffer(&s.copyBuffer, slotCount*slotSize)

@@ -120,8 +120,8 @@ func TestUncommittedSnapshotIsIncludedInTheNext(t *testing.T) {
 		case 0:
 			snapshot.Finish(false)
 		case 1:
-			if err := snapshot.ForEachDirtyChunk(func(uint64, []byte) error { return errWrite }); !errors.Is(err,
-				errWrite) {
+			err := snapshot.ForEachDirtyChunk(func(uint64, []byte) error { return errWrite })
+			if !errors.Is(err, errWrite) {
 				t.Fatalf("error %v, expected %v", err, errWrite)
 			}
 			snapshot.Finish(false)
@@ -149,8 +149,8 @@ func TestSnapshotVisitsOnlyModifiedChunksInOrder(t *testing.T) {
 	*state.small.Mutate(99) = 1
 	state.large.Mutate(9).values[0] = 1
 	state.large.Mutate(0).values[0] = 1
-	if ids, expected := collectDirtyIDs(state.store),
-		[]uint64{2<<32 | 3, 1 << 32, 1<<32 | 2}; !slices.Equal(ids, expected) {
+	ids, expected := collectDirtyIDs(state.store), []uint64{2<<32 | 3, 1 << 32, 1<<32 | 2}
+	if !slices.Equal(ids, expected) {
 		t.Fatalf("dirty chunks %x, expected %x", ids, expected)
 	}
 	if ids := collectDirtyIDs(state.store); len(ids) != 0 {

@@ -89,8 +89,8 @@ func (l *archiveLister) addFiles(path string, names []string) error {
 		// A file such as NAME.archive.sha256 is harmless beside NAME.archive.
 		stem, _, hasSuffix := strings.Cut(name, archiveSuffix)
 		_, hasValidStem := storage.ParseArchiveName(stem + archiveSuffix)
-		if _, hasOriginal := slices.BinarySearch(names, stem+archiveSuffix); hasSuffix &&
-			(!hasValidStem || !hasOriginal) {
+		_, hasOriginal := slices.BinarySearch(names, stem+archiveSuffix)
+		if hasSuffix && (!hasValidStem || !hasOriginal) {
 			return fmt.Errorf("%s is a renamed, compressed or incomplete archive file; "+
 				"restore its original name and content, or move it away", filepath.Join(path, name))
 		}

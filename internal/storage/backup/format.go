@@ -63,11 +63,11 @@ func GetLoggedTime(header wire.PrepareHeader) time.Time {
 
 func writeFrame(output io.Writer, payload []byte) error {
 	checksum := wire.ComputeChecksum(payload)
-	if _, err := output.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))),
-		checksum[:]...)); err != nil {
+	_, err := output.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), checksum[:]...))
+	if err != nil {
 		return err
 	}
-	_, err := output.Write(payload)
+	_, err = output.Write(payload)
 	return err
 }
 
@@ -185,11 +185,12 @@ func (r *frameReader) readPreamble(header *Header) (*storage.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(payload, header); header.FormatVersion < minFormatVersion ||
-		header.FormatVersion > formatVersion {
+	err = json.Unmarshal(payload, header)
+	if header.FormatVersion < minFormatVersion || header.FormatVersion > formatVersion {
 		return nil, fmt.Errorf("%w: the backup has format version %d, and this program reads versions %d to %d",
 			storage.ErrIncompatible, header.FormatVersion, minFormatVersion, formatVersion)
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w: backup header: %w", storage.ErrCorrupt, err)
 	}
 	header.HistoryID = cmp.Or(header.HistoryID, wire.HistoryID(header.ClusterID))

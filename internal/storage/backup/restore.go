@@ -120,7 +120,8 @@ func writeReport(directory string, report packlog.RestoreReport) error {
 
 func (o *RestoreOptions) selectDirectories(result *RestoreResult) error {
 	replicaCount := len(o.Cluster.Replicas)
-	if o.ReplicaIndexes = slices.Compact(slices.Sorted(slices.Values(o.ReplicaIndexes))); len(o.ReplicaIndexes) == 0 {
+	o.ReplicaIndexes = slices.Compact(slices.Sorted(slices.Values(o.ReplicaIndexes)))
+	if len(o.ReplicaIndexes) == 0 {
 		for index := range replicaCount {
 			o.ReplicaIndexes = append(o.ReplicaIndexes, index)
 		}

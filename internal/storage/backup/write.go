@@ -142,7 +142,8 @@ type pacedFile struct {
 func (p *pacedFile) Write(data []byte) (int, error) {
 	p.pacer.WaitForTurn(len(data))
 	byteCount, err := p.file.Write(data)
-	if p.unsyncedBytes += byteCount; err == nil && p.unsyncedBytes >= syncSize {
+	p.unsyncedBytes += byteCount
+	if err == nil && p.unsyncedBytes >= syncSize {
 		p.unsyncedBytes, err = 0, p.file.Sync()
 	}
 	return byteCount, err

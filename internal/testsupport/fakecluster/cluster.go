@@ -67,8 +67,8 @@ func NewWithRules(t Scope, rulesVersion wire.RulesVersion) *Cluster {
 	for index, event := range newVenueEvents(t) {
 		batch := multibatch.NewKeyedBatch("", fmt.Sprint(index), eventview.ViewEventBytes([]reservation.Event{event}))
 		batch.Privileged = true
-		if results := eventview.ViewResults(c.Execute(batch).Results); len(results) != 1 ||
-			!results[0].Status.IsSuccess() {
+		results := eventview.ViewResults(c.Execute(batch).Results)
+		if len(results) != 1 || !results[0].Status.IsSuccess() {
 			t.Fatal(fmt.Sprintf("%v of the sample venue has results %v", event.Operation, results))
 		}
 	}

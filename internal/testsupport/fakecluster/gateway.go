@@ -161,7 +161,8 @@ func (c *connection) handleRequest(frame wire.ClientFrame) []byte {
 		Kind: multibatch.KindRequest, Session: c.session, Sequence: request.Sequence,
 		LowestUnanswered: request.LowestUnanswered, Privileged: c.isPrivileged, Events: request.Events,
 	})
-	if c.isClosed = fault == FaultDisconnect; c.isClosed || fault == FaultDropReply {
+	c.isClosed = fault == FaultDisconnect
+	if c.isClosed || fault == FaultDropReply {
 		return nil
 	}
 	if fault == FaultCorruptReply && len(reply.Results) > 0 {

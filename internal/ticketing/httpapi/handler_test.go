@@ -83,7 +83,8 @@ func TestSaleWithLabels(t *testing.T) {
 	c := newCaller(t, fakecluster.New(t))
 	c.expect(200, holdPath, "1",
 		strings.Replace(seatsBody, "{", `{"user_data":"c0ffee","customer_id":"`+orderID+`",`, 1),
-		`"section":"Stalls","seat_index":22,"quantity":2,"seats":[{"row":"B","seat":"3"},{"row":"B","seat":"4"}],"state":"held"`,
+		`"section":"Stalls","seat_index":22,"quantity":2,`+
+			`"seats":[{"row":"B","seat":"3"},{"row":"B","seat":"4"}],"state":"held"`,
 		`"expires_at":"2030-01-01T00:15:01Z"`)
 	c.expect(409, holdPath, "2", strings.Replace(seatsBody, "0b5e", "ffff", 1), `"status":"seat_held"`)
 	c.expect(200, "POST /v1/operations/confirm", "3", seatsBody, `"state":"sold"`)
@@ -298,8 +299,8 @@ func TestRoles(t *testing.T) {
 	callAs := func(name string) caller { return caller{t, handler, loadCredential(t, directory, name).Token} }
 	const pausePath, pauseBody = "POST /v1/operations/set_sale_state", `{"show":1,"sale_state":"paused"}`
 	caller{t, handler, "unknown"}.expect(401, "GET /v1/shows/1", "", "")
-	if response := (caller{t, handler, ""}).send("GET /v1/openapi.json", "", ""); response.Code != 200 ||
-		response.Header().Get("Connection") != "close" {
+	response := (caller{t, handler, ""}).send("GET /v1/openapi.json", "", "")
+	if response.Code != 200 || response.Header().Get("Connection") != "close" {
 		t.Errorf("anonymous response is %d with headers %v, expected 200 and a closed connection", response.Code,
 			response.Header())
 	}
@@ -378,7 +379,8 @@ func FuzzRequestTarget(f *testing.F) {
 			return
 		}
 		response := httptest.NewRecorder()
-		if handler.ServeHTTP(response, request); response.Code >= 500 {
+		handler.ServeHTTP(response, request)
+		if response.Code >= 500 {
 			t.Errorf("response is %d %s", response.Code, response.Body)
 		}
 	})

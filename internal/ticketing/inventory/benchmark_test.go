@@ -126,7 +126,8 @@ func (t *onSaleTraffic) addRandomRequest() {
 	var events [8]reservation.Event
 	if choice < 0.45 && len(t.holds[client]) >= eventCount {
 		for index := range copy(events[:eventCount], t.holds[client]) {
-			if events[index].Operation = reservation.OperationRelease; choice < 0.01 {
+			events[index].Operation = reservation.OperationRelease
+			if choice < 0.01 {
 				events[index].Operation = reservation.OperationConfirm
 			}
 		}
@@ -144,7 +145,8 @@ func (t *onSaleTraffic) addRandomRequest() {
 		binary.LittleEndian.PutUint32(customerID[:], uint32(client))
 		reservationID := t.drawID()
 		for index := range eventCount {
-			if events[index] = reservation.NewHold(seats, reservationID, customerID, 7200); choice >= 0.9 {
+			events[index] = reservation.NewHold(seats, reservationID, customerID, 7200)
+			if choice >= 0.9 {
 				events[index] = reservation.NewLookup(seats.Show, seats.Section, seats.Seat)
 			}
 			binary.LittleEndian.PutUint64(events[index].UserData[:], t.random.Uint64())
@@ -213,8 +215,8 @@ func BenchmarkOnSale(b *testing.B) {
 			for b.Loop() {
 				traffic.executeRandomPrepare(c.requestCount)
 			}
-			b.ReportMetric(traffic.getDurationPercentile(50)*float64(len(traffic.durations))/float64(traffic.eventCount),
-				"ns/event")
+			totalDuration := traffic.getDurationPercentile(50) * float64(len(traffic.durations))
+			b.ReportMetric(totalDuration/float64(traffic.eventCount), "ns/event")
 			b.ReportMetric(float64(traffic.GetStatistics().TicketCount), "tickets")
 			b.ReportMetric(0, "ns/op")
 		})
@@ -308,7 +310,8 @@ func BenchmarkSoldOut(b *testing.B) {
 				}
 				size, snapshot := 0, m.store.BeginSnapshot()
 				err := snapshot.ForEachDirtyChunk(func(_ uint64, data []byte) error { size += len(data); return nil })
-				if snapshot.Finish(true); err != nil {
+				snapshot.Finish(true)
+				if err != nil {
 					b.Fatal(err)
 				}
 				b.ReportMetric(float64(size>>20), "state-MiB")

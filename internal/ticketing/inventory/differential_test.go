@@ -237,7 +237,8 @@ func TestMachineMatchesModel(t *testing.T) {
 	}
 	t.Log(statusCounts)
 	for value := range 256 {
-		if status := reservation.Status(value); status.GetDescription() != "" && statusCounts[status] == 0 &&
+		status := reservation.Status(value)
+		if status.GetDescription() != "" && statusCounts[status] == 0 &&
 			status != reservation.StatusStateFull && status != reservation.StatusWorkLimitExceeded &&
 			status != reservation.StatusClassLimitExceeded {
 			t.Errorf("no event had status %v", status)

@@ -273,7 +273,8 @@ func (m *Machine) removePoolTicket(ticketIndex, expiry uint32) {
 	m.addPoolCounts(sectionIndex, allocation, -1, 0)
 	index := m.findPoolExpiry(makeKey(makePoolKey(sectionIndex, allocation), expiry))
 	entry := m.poolExpiries.entries.mutate(index)
-	if entry.TicketCount--; entry.TicketCount == 0 {
+	entry.TicketCount--
+	if entry.TicketCount == 0 {
 		m.poolExpiries.remove(index)
 	}
 }

@@ -66,8 +66,8 @@ func TestKeysWithEqualHashesStayDistinct(t *testing.T) {
 		t.Fatalf("%d distinct hashes of %d keys, expected a few collisions", len(hashes), keyCount)
 	}
 	for index := range uint32(keyCount) {
-		if result := m.applyEvent(reservation.NewLookupReservation(makeID(index),
-			0)); result.GetReservedSeat().Show != index*7919 || result.Quantity != 1 {
+		result := m.applyEvent(reservation.NewLookupReservation(makeID(index), 0))
+		if result.GetReservedSeat().Show != index*7919 || result.Quantity != 1 {
 			t.Fatalf("reservation %d: result = %+v", index, result)
 		}
 		m.applyEvent(reservation.NewRelease(reservation.Seats{Show: index * 7919, Quantity: 1}, makeID(index)))

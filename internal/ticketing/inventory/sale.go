@@ -66,8 +66,8 @@ func (m *Machine) selectTickets(event *reservation.Event, s *section, id *reserv
 	if s.IsPool {
 		clear(selected)
 		for index := m.getFirstTicket(m.findReservation(id)); index != 0; index = m.getNextTicket(index) {
-			if t := m.tickets.get(index); t.isInRange(m.lastSection, event.Seat, uint32(event.Quantity)) &&
-				t.Expiry > m.now {
+			t := m.tickets.get(index)
+			if t.isInRange(m.lastSection, event.Seat, uint32(event.Quantity)) && t.Expiry > m.now {
 				selected[t.Seat-event.Seat] = index
 				foundCount++
 			}

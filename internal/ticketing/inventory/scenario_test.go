@@ -133,8 +133,8 @@ func TestLatePaymentFindsTheExpiredHold(t *testing.T) {
 		h.sellSeats(seats, bob)
 		h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirm(seats, alice))
 		h.expectStatus(reservation.StatusHoldExpired, reservation.NewExtend(seats, alice, 60))
-		if result := h.expectStatus(reservation.StatusOK,
-			reservation.NewLookupReservation(alice, 0)); result.State != reservation.SeatExpired {
+		result := h.expectStatus(reservation.StatusOK, reservation.NewLookupReservation(alice, 0))
+		if result.State != reservation.SeatExpired {
 			t.Fatalf("state = %v, expected expired", result.State)
 		}
 		h.advanceTime(time.Hour)
@@ -241,8 +241,9 @@ func TestBestAvailableAvoidsSingleSeats(t *testing.T) {
 				reservation.NewBlock(selectSeats(seatedSection, second+quantity+2, 1)))
 			for index, expected := range []uint32{second, offset} {
 				id := reservation.ID{byte(index + 1)}
-				if result := h.expectStatus(reservation.StatusOK, reservation.NewHoldBestAvailable(0, seatedSection,
-					uint16(quantity), id, id, 0)); result.Seat != expected {
+				result := h.expectStatus(reservation.StatusOK, reservation.NewHoldBestAvailable(0, seatedSection,
+					uint16(quantity), id, id, 0))
+				if result.Seat != expected {
 					t.Fatalf("quantity %d, offset %d: seat = %d, expected %d", quantity, offset, result.Seat, expected)
 				}
 				if quantity <= 2 {

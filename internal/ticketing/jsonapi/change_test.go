@@ -31,8 +31,8 @@ func TestChangeLines(t *testing.T) {
 	} {
 		change.Offset = offset
 		var encoder ChangeEncoder
-		if actual := string(encoder.AppendBatch(nil,
-			client.ChangeBatch{Changes: []client.Change{change}})); actual != start+expected+"\n" {
+		actual := string(encoder.AppendBatch(nil, client.ChangeBatch{Changes: []client.Change{change}}))
+		if actual != start+expected+"\n" {
 			t.Errorf("line is\n%sexpected\n%s", actual, start+expected)
 		}
 	}

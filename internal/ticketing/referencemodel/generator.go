@@ -195,8 +195,11 @@ func (g *Generator) generateEvents() []reservation.Event {
 			events[index] = events[index-1]
 			events[index].Seat++
 			events[index].UserData[0]++
-		} else if events[index] = g.generateEvent(); isRun {
-			events[index].Quantity = 1
+		} else {
+			events[index] = g.generateEvent()
+			if isRun {
+				events[index].Quantity = 1
+			}
 		}
 		if g.drawChance(3) {
 			g.corruptEvent(&events[index])

@@ -112,8 +112,8 @@ func (m *Model) recordOrderIdentity(event reservation.Event, tickets []*ticket) 
 		m.operations = append(m.operations, appliedOperation{t.show, event, m.now})
 	}
 	for _, hold := range m.chain {
-		if _, exists := m.shows[hold.Show]; exists && hold.Operation.IsHold() &&
-			hold.ReservationID == event.ReservationID {
+		_, exists := m.shows[hold.Show]
+		if exists && hold.Operation.IsHold() && hold.ReservationID == event.ReservationID {
 			m.operations = append(m.operations, appliedOperation{hold.Show, event, m.now})
 		}
 	}

@@ -126,8 +126,8 @@ func (m *Model) updateTickets(event reservation.Event) reservation.Result {
 	})
 	slices.SortFunc(owned, compareSeats)
 	// A release also accepts expired tickets.
-	if status := m.checkOwnership(event); status != reservation.StatusOK &&
-		(event.Operation != reservation.OperationRelease || len(owned) != len(seats)) {
+	status := m.checkOwnership(event)
+	if status != reservation.StatusOK && (event.Operation != reservation.OperationRelease || len(owned) != len(seats)) {
 		return newResult(status)
 	}
 	hasHeld, hasSold := containsState(owned, reservation.SeatHeld), containsState(owned, reservation.SeatSold)

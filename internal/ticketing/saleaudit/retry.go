@@ -16,7 +16,8 @@ type attempt struct {
 
 // makeAttemptKey is equal for the retries of a chain, and for the sections that one search tries.
 func makeAttemptKey(chain []reservation.Event) string {
-	if event := chain[0]; len(chain) == 1 && event.Operation == reservation.OperationHoldBestAvailable &&
+	event := chain[0]
+	if len(chain) == 1 && event.Operation == reservation.OperationHoldBestAvailable &&
 		event.Flags&reservation.FlagExclusiveLine != 0 {
 		event.Section = 0
 		chain = []reservation.Event{event}

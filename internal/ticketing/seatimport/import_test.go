@@ -51,7 +51,8 @@ func newLocalInventoryWithRules(t *testing.T, rulesVersion wire.RulesVersion) *l
 func (l *localInventory) Submit(_ context.Context, events ...reservation.Event) ([]reservation.Result, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.requestCount++; l.requestCount == l.failedNumber {
+	l.requestCount++
+	if l.requestCount == l.failedNumber {
 		return nil, errInjected
 	}
 	if l.afterRequest != nil {
@@ -101,8 +102,8 @@ const header = "section,row,first_seat,last_seat,capacity,blocked\n"
 func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
 	const text = header + "Stalls,A,1,200\nStalls,B,1,100,,yes\nLawn,,,,50\nBox,A,1,100\n"
 	complete := newLocalInventory(t)
-	if report := requireValue(complete.importText(text)); report != (reservation.ImportReport{IsShowCreated: true, CreatedSectionCount: 3,
-		CreatedSeatCount: 400}) {
+	report := requireValue(complete.importText(text))
+	if report != (reservation.ImportReport{IsShowCreated: true, CreatedSectionCount: 3, CreatedSeatCount: 400}) {
 		t.Fatalf("report = %+v", report)
 	}
 	requestCount := complete.requestCount
@@ -114,8 +115,8 @@ func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
 			t.Fatalf("request %d: error = %v, expected the injected one", failedNumber, err)
 		}
 		// Only the second request creates the show, so no seat of an incomplete show was on sale.
-		if report := requireValue(local.importText(text)); failedNumber > 2 && failedNumber < requestCount &&
-			!report.IsSalePaused {
+		report := requireValue(local.importText(text))
+		if failedNumber > 2 && failedNumber < requestCount && !report.IsSalePaused {
 			t.Fatalf("after a failure of request %d: report = %+v, expected a paused sale", failedNumber, report)
 		}
 		if actual := local.listSeats(); !slices.Equal(actual, expected) {
@@ -136,16 +137,16 @@ func TestReimportKeepsHeldAndSoldSeats(t *testing.T) {
 		"Box,A,1,1\nLawn,,,,9\n":   `line 3: pool "Lawn" has capacity 9, but 10 tickets are held or sold`,
 		"Box,A,1,1\nStalls,,,,9\n": `line 3: section "Stalls" cannot change`,
 	} {
-		if _, err := local.importText(header + text); err == nil || !strings.Contains(err.Error(), expected) ||
-			!slices.Equal(local.listSeats(), before) {
+		_, err := local.importText(header + text)
+		if err == nil || !strings.Contains(err.Error(), expected) || !slices.Equal(local.listSeats(), before) {
 			t.Fatalf("error = %v, expected %q and no change", err, expected)
 		}
 	}
 
 	report := requireValue(local.importText(header +
 		"Box,A,1,1\nLawn,,,,10\nStalls,Z,1,2\nStalls,A,1,2\nStalls,B,1,2,,yes\n"))
-	expectedReport := reservation.ImportReport{CreatedSectionCount: 1, ResizedPoolCount: 1, CreatedSeatCount: 3, ExistingSeatCount: 4,
-		UnlistedSeatCount: 1, TakenBlockedSeatCount: 1}
+	expectedReport := reservation.ImportReport{CreatedSectionCount: 1, ResizedPoolCount: 1, CreatedSeatCount: 3,
+		ExistingSeatCount: 4, UnlistedSeatCount: 1, TakenBlockedSeatCount: 1}
 	expected := "[Stalls 7] A1:free A2:free A3:held B1:sold B2:blocked Z1:free Z2:free [Lawn 10] [Box 1] A1:free"
 	if actual := strings.Join(local.listSeats(), " "); actual != expected || report != expectedReport {
 		t.Fatalf("seats = %s, report = %+v; expected %s, %+v", actual, report, expected, expectedReport)

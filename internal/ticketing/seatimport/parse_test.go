@@ -58,8 +58,8 @@ func TestSpreadsheetVariantsEqualTheCleanFile(t *testing.T) {
 		"mapped header": {strings.Replace(clean, "section", "Area", 1),
 			ParseOptions{Headers: map[string]string{"section": "area"}}},
 	} {
-		if actual, expected := formatManifest(mustParse(t, c.text, c.options)),
-			"[Café 2]|A1 A2[Pit 1]|07"; actual != expected {
+		actual, expected := formatManifest(mustParse(t, c.text, c.options)), "[Café 2]|A1 A2[Pit 1]|07"
+		if actual != expected {
 			t.Errorf("%s: manifest = %s, expected %s", name, actual, expected)
 		}
 	}
@@ -112,8 +112,8 @@ func TestErrorsNameTheLineAndTheValue(t *testing.T) {
 		{mixed + "S,,5\nS,,5\n", "line 3: section \"S\" already appears on line 2"},
 		{mixed + "S,1,,maybe\n", `line 2: blocked is "maybe"`},
 	} {
-		if _, err := Parse(strings.NewReader(c[0]), ParseOptions{}); err == nil ||
-			!strings.Contains(err.Error(), c[1]) {
+		_, err := Parse(strings.NewReader(c[0]), ParseOptions{})
+		if err == nil || !strings.Contains(err.Error(), c[1]) {
 			t.Errorf("%.80q: error = %v, expected %q", c[0], err, c[1])
 		}
 	}

@@ -261,7 +261,8 @@ func (t *tableReader) readRecord() (record, int, error) {
 		line += t.lineOffset
 		usedCount := 0
 		for index, cell := range cells {
-			if cells[index] = trimCell(cell); cells[index] != "" {
+			cells[index] = trimCell(cell)
+			if cells[index] != "" {
 				usedCount = index + 1
 			}
 		}

@@ -153,7 +153,8 @@ func (c *client) sendRequest(r *request, scheduled arrival) {
 		s.requests.release(r)
 		return
 	}
-	if r.next = nil; c.session.GetPendingCount() > 0 {
+	r.next = nil
+	if c.session.GetPendingCount() > 0 {
 		c.lastRequest.next = r
 	}
 	c.lastRequest = r

@@ -65,7 +65,8 @@ func (c *client) armTimer() {
 
 // disarmTimer follows the removal of a timer from the heap, and reports whether it was the valid one.
 func (c *client) disarmTimer(timer sessionTimer) (wasValid bool) {
-	if wasValid = c.timerDeadline == timer.deadline; wasValid {
+	wasValid = c.timerDeadline == timer.deadline
+	if wasValid {
 		c.timerDeadline = never
 	} else if c.spareDeadline == timer.deadline {
 		c.spareDeadline = never

@@ -29,7 +29,8 @@ func newAliasTable(weights []float64) aliasTable {
 	var small, large []uint32
 	for index, weight := range weights {
 		table[index].alias = uint32(index)
-		if scaled[index] = weight / total * float64(len(weights)); scaled[index] < 1 {
+		scaled[index] = weight / total * float64(len(weights))
+		if scaled[index] < 1 {
 			small = append(small, uint32(index))
 		} else {
 			large = append(large, uint32(index))
@@ -39,7 +40,8 @@ func newAliasTable(weights []float64) aliasTable {
 		receiver, donor := small[len(small)-1], large[len(large)-1]
 		small = small[:len(small)-1]
 		table[receiver] = aliasColumn{threshold: uint32(scaled[receiver] * math.MaxUint32), alias: donor}
-		if scaled[donor] -= 1 - scaled[receiver]; scaled[donor] < 1 {
+		scaled[donor] -= 1 - scaled[receiver]
+		if scaled[donor] < 1 {
 			small, large = append(small, donor), large[:len(large)-1]
 		}
 	}

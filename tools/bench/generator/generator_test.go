@@ -140,7 +140,8 @@ func TestRequestContent(t *testing.T) {
 			case isInvalid:
 				invalidCount++
 			case isConsuming:
-				if oldest := &expectedHolds[0]; event.ReservationID != oldest.ReservationID ||
+				oldest := &expectedHolds[0]
+				if event.ReservationID != oldest.ReservationID ||
 					layout.GetSeatIndex(&event) != layout.GetSeatIndex(oldest) {
 					t.Fatalf("event %+v does not consume the oldest hold %+v", event, oldest)
 				}
@@ -214,8 +215,8 @@ func TestWatermarkWaitsForTheOldestRequest(t *testing.T) {
 	counter.add(oldest)
 	counter.add(newest)
 	counter.remove(newest)
-	if watermark := counter.advanceWatermark(2 * time.Hour); watermark > oldest ||
-		watermark <= oldest-watermarkSlotDuration {
+	watermark := counter.advanceWatermark(2 * time.Hour)
+	if watermark > oldest || watermark <= oldest-watermarkSlotDuration {
 		t.Errorf("the watermark is %v, expected just below %v", watermark, oldest)
 	}
 	counter.remove(oldest)

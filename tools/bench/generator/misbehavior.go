@@ -95,7 +95,8 @@ func (c *client) continueSlowWrite(conn *eventloop.Conn) {
 	}
 	m := c.misbehavior
 	byteCount := min(len(m.unwritten), c.group.getTransferSize())
-	if m.isWriting = byteCount > 0; m.isWriting {
+	m.isWriting = byteCount > 0
+	if m.isWriting {
 		conn.Write(m.unwritten[:byteCount])
 		m.unwritten = m.unwritten[byteCount:]
 		c.stream.scheduleAfter(c.group.getTransferDuration(byteCount), func() { c.continueSlowWrite(conn) })

@@ -75,8 +75,8 @@ func (s *stream) emitChunk(watermark time.Duration) {
 
 // emitChunkIfFull runs before a record is added, so the records that callers hold stay valid.
 func (s *stream) emitChunkIfFull() {
-	if chunk := s.recorder.chunk; len(chunk.Requests) >= chunkRequestCount ||
-		len(chunk.Incidents) >= chunkIncidentCount {
+	chunk := s.recorder.chunk
+	if len(chunk.Requests) >= chunkRequestCount || len(chunk.Incidents) >= chunkIncidentCount {
 		s.emitChunk(s.recorder.watermark + s.environment.ClockOffset)
 	}
 }
@@ -132,7 +132,8 @@ func (s *stream) dropQueuedRequests(limit time.Duration) {
 	backlog := s.backlog[:0]
 	for _, c := range s.backlog {
 		c.dropQueuedRequests(limit)
-		if c.isInBacklog = c.queue.length > 0; c.isInBacklog {
+		c.isInBacklog = c.queue.length > 0
+		if c.isInBacklog {
 			backlog = append(backlog, c)
 		}
 	}

@@ -123,8 +123,8 @@ func (aggregator *Aggregator) AddChunk(chunk *history.Chunk) {
 			aggregator.recent.infiniteCount++
 		}
 	}
-	if watermark := aggregator.watermarks.Advance(chunk.StreamIndex,
-		chunk.Watermark); watermark > aggregator.watermark {
+	watermark := aggregator.watermarks.Advance(chunk.StreamIndex, chunk.Watermark)
+	if watermark > aggregator.watermark {
 		aggregator.watermark = watermark
 		for _, window := range aggregator.windows {
 			window.advanceWatermark(watermark)

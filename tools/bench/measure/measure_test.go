@@ -32,8 +32,8 @@ func requireMetrics(t *testing.T, metrics Metrics, expected map[workload.Metric]
 	t.Helper()
 	for metric, expectedValue := range expected {
 		// The histograms round up by at most one percent.
-		if value := metrics.Get(metric); value != expectedValue &&
-			!(math.Abs(value-expectedValue) <= 0.01*expectedValue) {
+		value := metrics.Get(metric)
+		if value != expectedValue && !(math.Abs(value-expectedValue) <= 0.01*expectedValue) {
 			t.Errorf("%s is %v, expected %v", metric, value, expectedValue)
 		}
 	}

@@ -80,7 +80,8 @@ func (window *Window) getLongestStalls() []Stall {
 	addTick := func(tick int) {
 		stall := Stall{(time.Duration(previousTick) * stallResolution).Seconds(),
 			float64((time.Duration(tick-previousTick) * stallResolution).Microseconds()) / 1000}
-		if previousTick = tick; len(stalls) < maxStallCount || stall.DurationMs > stalls[maxStallCount-1].DurationMs {
+		previousTick = tick
+		if len(stalls) < maxStallCount || stall.DurationMs > stalls[maxStallCount-1].DurationMs {
 			stalls = append(stalls[:min(len(stalls), maxStallCount-1)], stall)
 			slices.SortStableFunc(stalls, func(a, b Stall) int { return cmp.Compare(b.DurationMs, a.DurationMs) })
 		}

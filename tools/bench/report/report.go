@@ -157,8 +157,8 @@ func (report *Report) SetChecks(result *checker.Result, skipReasons map[checker.
 			Status: StatusPass}
 		if violationCount > 0 {
 			check.Status = StatusFail
-		} else if check.Reason = skipReasons[number]; check.Reason != "" {
-			check.Status = StatusNotTested
+		} else if reason := skipReasons[number]; reason != "" {
+			check.Status, check.Reason = StatusNotTested, reason
 		}
 		report.Checks = append(report.Checks, check)
 	}

@@ -86,7 +86,8 @@ func TestEveryFormatHandlesInfiniteAndMissingValues(t *testing.T) {
 				Value          float64
 			}
 		}
-		if err := json.Unmarshal(encoded.Bytes(), &decoded); err != nil || decoded.ViolationCount != 1 ||
+		err := json.Unmarshal(encoded.Bytes(), &decoded)
+		if err != nil || decoded.ViolationCount != 1 ||
 			decoded.Criteria[0].Metric != "latency_p99_ms" ||
 			decoded.Criteria[0].Status != "fail" || decoded.Criteria[0].Value != math.MaxFloat64 {
 			t.Errorf("the JSON report decodes to %+v, %v", decoded, err)

@@ -174,7 +174,8 @@ func (manager *Manager) submitForEach(
 		return nil
 	}
 	for index := range indexes {
-		if building = append(building, newEvent(index)); len(building) == roundEventCount {
+		building = append(building, newEvent(index))
+		if len(building) == roundEventCount {
 			if err := startRound(); err != nil {
 				return err
 			}

@@ -40,7 +40,8 @@ func (estimator *clockEstimator) addPong(pong control.Pong, now time.Duration) {
 		lowest, highest = max(lowest, estimator.lowest-drift), min(highest, estimator.highest+drift)
 	}
 	estimator.lowest, estimator.highest, estimator.updateTime = lowest, highest, now
-	if estimator.pongCount++; estimator.pongCount <= initialPingCount {
+	estimator.pongCount++
+	if estimator.pongCount <= initialPingCount {
 		estimator.offset = lowest + (highest-lowest)/2
 	}
 }

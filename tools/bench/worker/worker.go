@@ -248,8 +248,8 @@ func (w *worker) sendPings(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			if err := w.conn.Send(control.Message{Usage: w.sampleUsage(),
-				Ping: new(eventloop.ReadClock())}); err != nil {
+			err := w.conn.Send(control.Message{Usage: w.sampleUsage(), Ping: new(eventloop.ReadClock())})
+			if err != nil {
 				return w.explainDisconnection(fmt.Errorf("coordinator: %w", err))
 			}
 		}
@@ -298,7 +298,8 @@ func (w *worker) executeCommands(ctx context.Context) error {
 			if isFirstSchedule && w.options.CPUProfilePath != "" {
 				stopProfile, err = measure.StartCPUProfile(w.options.CPUProfilePath)
 			}
-			if isFirstSchedule = false; err == nil {
+			isFirstSchedule = false
+			if err == nil {
 				err = load.Run(*command.Schedule)
 			}
 		case command.Finish && load != nil:

@@ -169,7 +169,8 @@ func (v *validator) validatePhase(index int) {
 		v.require(false, "%s.arrival %q is not one of poisson, uniform, burst", path, phase.Arrival)
 	}
 	if v.err == nil {
-		if v.validateTraffic(&phase.Traffic); v.err != nil {
+		v.validateTraffic(&phase.Traffic)
+		if v.err != nil {
 			v.err = fmt.Errorf("%w (in effect in %s)", v.err, path)
 		}
 	}

@@ -17,8 +17,8 @@ const testDocument = `{
     "groups": [{"name": "all", "client_fraction": 1, "request_fraction": 1, "max_in_flight": 8, "behavior": "normal"}]
   },
   "traffic": {
-    "events_per_request": {"1": {"single_machine": 1, "multi_machine": 0.5}, "2": {"single_machine": 0, "multi_machine": 0.5}},
-    "operation_mix": {"hold": 0.9, "lookup": 0.1},
+    "events_per_request": {"1": {"single_machine": 1, "multi_machine": 0.5},
+      "2": {"single_machine": 0, "multi_machine": 0.5}}, "operation_mix": {"hold": 0.9, "lookup": 0.1},
     "skew": {"zipf_exponent": 0.9, "hot_section_fraction": 0.1}, "invalid_event_fraction": 0.25
   },
   "phases": [
@@ -63,7 +63,8 @@ func TestProfileSelectsNumbers(t *testing.T) {
 			t.Errorf("profile %s has %d clients, expected %d", profile, count, expectedCount)
 		}
 	}
-	if _, err := Parse([]byte(testDocument), "other"); err == nil ||
+	_, err := Parse([]byte(testDocument), "other")
+	if err == nil ||
 		!strings.Contains(err.Error(), `clients.count has no value for profile "other"`) {
 		t.Errorf("an unknown profile gave %v", err)
 	}
@@ -121,8 +122,9 @@ func TestWorkloadMayStartWithAByteOrderMark(t *testing.T) {
 
 func TestOverridesApplyToEveryPhase(t *testing.T) {
 	parsed := mustParse(t, ProfileSingleMachine)
-	if err := parsed.ApplyOverrides(Overrides{RequestsPerS: new(7.0), PhaseDuration: new(3 * time.Second),
-		Seed: new(uint64(0))}); err != nil {
+	err := parsed.ApplyOverrides(Overrides{RequestsPerS: new(7.0), PhaseDuration: new(3 * time.Second),
+		Seed: new(uint64(0))})
+	if err != nil {
 		t.Fatal(err)
 	}
 	if parsed.GetDuration() != 6*time.Second || parsed.GetPeakRate() != 7 || parsed.Seed != 0 ||
@@ -167,7 +169,8 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(testDocument))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if parsed, err := Parse(data, ProfileSoak); err == nil {
-			if boundaries := parsed.Clients.GetGroupBoundaries(); boundaries[len(boundaries)-1] != parsed.Clients.Count {
+			boundaries := parsed.Clients.GetGroupBoundaries()
+			if boundaries[len(boundaries)-1] != parsed.Clients.Count {
 				t.Errorf("the boundaries of %d clients are %v", parsed.Clients.Count, boundaries)
 			}
 		}
