@@ -18,9 +18,9 @@ const (
 	unknownOp        = math.MaxUint64
 )
 
-// confirmEnd calls the replicas until one has executed every op that was acknowledged before the first
-// of statuses was requested, and adds the answers to statuses. No single replica can vouch for that: a
-// backup may lag, and a primary may have been replaced.
+// confirmEnd calls the replicas until one has executed every op that was acknowledged before the first of statuses was
+// requested, and adds the answers to statuses. One status is insufficient: a backup may lag, and a primary may have
+// been replaced.
 func (m *replicaMonitor) confirmEnd(ctx context.Context, statuses map[int]*changestream.Status) error {
 	if majority := getMajority(statuses); len(m.access.Addresses) < majority {
 		return fmt.Errorf("the end of the feed needs the answers of %d replicas, but AdminAddresses has %d; list all "+

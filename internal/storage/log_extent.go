@@ -16,8 +16,8 @@ type logExtent struct {
 	ClosedHeadOp uint64
 }
 
-// recordExtent stores the extent if it has changed. It follows each segment switch in the
-// background, and precedes the erasure of retired segments.
+// recordExtent stores the logExtent if it has changed. It runs in the background after each segment switch, and before
+// retired segments are erased.
 func (l *Log) recordExtent(isClosed bool) error {
 	m := &l.maintenance
 	l.mutex.Lock()

@@ -81,7 +81,7 @@ func parseManifestPrefix(data []byte) (manifest *Manifest, rest []byte, err erro
 	return newManifest(parsed.clusterID, head, chunks, nil), data[envelopeHeaderSize+len(parsed.payload):], nil
 }
 
-// encodeStoredManifest adds the local chunk offsets. No checkpoint is no bytes.
+// encodeStoredManifest adds the local chunk offsets. It returns no bytes if manifest is nil.
 func encodeStoredManifest(manifest *Manifest) []byte {
 	if manifest == nil {
 		return nil

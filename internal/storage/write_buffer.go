@@ -30,8 +30,8 @@ func GrowWriteBuffer(buffer []byte, size, blockSize int) []byte {
 	return buffer[:vfs.AlignUp(size, blockSize)]
 }
 
-// writeBufferPool holds one buffer for each of the most log writes that were in flight together.
-// It is safe for concurrent use.
+// writeBufferPool holds as many buffers as the maximum number of concurrent log writes so far. It is safe for
+// concurrent use.
 type writeBufferPool struct {
 	mutex sync.Mutex
 	free  [][]byte

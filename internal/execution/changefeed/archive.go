@@ -61,7 +61,7 @@ func (a *archive) getListing() *archiveListing {
 	return &archiveListing{}
 }
 
-// addTimeouts precedes any concurrent use. ctx ends when the feed is closed.
+// addTimeouts must run before any concurrent use of a. ctx ends when the feed is closed.
 func (a *archive) addTimeouts(ctx context.Context) {
 	options := a.options
 	if options.Archive == nil {

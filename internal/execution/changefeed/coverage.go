@@ -35,7 +35,7 @@ type replayBase struct {
 	archived *archivedCheckpoint
 }
 
-// coverage describes the stored states and prepares. Its last range is open.
+// coverage describes the stored states and prepares. The last of ranges has no upper bound.
 type coverage struct {
 	// bases is ordered by op, and ranges is the result of mergeRanges.
 	bases  []replayBase

@@ -7,8 +7,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
-// retentionDivisor gives the recorded changes their share of the budget, and the retained checkpoints an equal
-// one. The rest, which is enough for the log between two checkpoints, and whatever they do not use is the log's.
+// The recorded changes and the retained checkpoints each get 1/retentionDivisor of the budget. The log gets the rest,
+// which covers the ops between two checkpoints, and any unused bytes of those shares.
 const retentionDivisor = 4
 
 // diskBudget is retention_bytes, or less if this replica's disk is too small for that.

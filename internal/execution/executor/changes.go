@@ -51,8 +51,8 @@ func (e *Executor) CanListState() bool {
 	return isLister
 }
 
-// recordEvents records batch if it was applied and is no query. events starts with those of batch, and the result
-// with those of the next one.
+// recordEvents records batch if it was applied and is no query. It returns events without the prefix that belongs to
+// batch.
 func (e *Executor) recordEvents(batch *decodedBatch, events, results []byte) []byte {
 	if batch.kind == multibatch.KindOpenSession {
 		return events

@@ -9,7 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
-// machine is a state machine with its optional interfaces. Each but classifier is nil if it is not implemented.
+// machine is a state machine with its optional interfaces. An unimplemented one is nil, except for classifier.
 type machine struct {
 	packlog.StateMachine
 	compiler      packlog.BatchCompiler

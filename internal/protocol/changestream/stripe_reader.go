@@ -7,8 +7,8 @@ import (
 	"io"
 )
 
-// stripingThreshold is the size from which a stream gets further connections. Most streams never reach it, and one at
-// the peak of a sale does so in a tenth of a second.
+// stripingThreshold is the byte count from which a stream gets further connections. Most streams never reach it, and
+// one at the peak rate does so in 0.1 s.
 const stripingThreshold = 8 << 20
 
 // stripeReader joins the frames of a striped stream.

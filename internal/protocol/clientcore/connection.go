@@ -26,7 +26,7 @@ type Connection struct {
 	deadline time.Duration
 	// pingTime is when the unanswered ping was sent, or 0.
 	pingTime time.Duration
-	// outageDeadline is 0 unless the last pong has reported no primary. From then on such a pong is a failure.
+	// outageDeadline is 0 unless the last pong reported no primary. After outageDeadline, such a pong is a failure.
 	outageDeadline time.Duration
 	gatewayIndex   int32
 	state          State
@@ -43,7 +43,7 @@ type Connection struct {
 	// supportsStandby says that the gateway tells standby connections from working ones.
 	supportsStandby bool
 
-	// gateway is how the gateway names itself, also behind a load balancer. It is zero for an older gateway.
+	// gateway is the identity that the gateway reports, also behind a load balancer. Older gateways leave it zero.
 	gateway wire.ClientGateway
 	// handshakeSpread is the time over which the clients of this gateway spread their optional handshakes.
 	handshakeSpread time.Duration

@@ -101,7 +101,7 @@ func (g *Group) learnGateways(listed []wire.ClientGateway, gatewayIndex int32) {
 	}
 }
 
-// penalty is a set of reasons to avoid a gateway. Each outweighs all lower ones.
+// penalty is a bit set of reasons to avoid a gateway. It is compared as an integer, so a higher bit dominates.
 type penalty uint8
 
 const (

@@ -31,7 +31,7 @@ func (s *Session) needsStandby(now time.Duration) bool {
 	return s.active.supportsStandby && s.getStandbyPenalty(now, s.standby) != 0
 }
 
-// promoteCandidate follows a welcome. Only now is the connection that the candidate replaces closed.
+// promoteCandidate runs when s.candidate receives its welcome, and only then closes the connection that it replaces.
 func (s *Session) promoteCandidate(now time.Duration) {
 	c, d := s.candidate, &s.dialer
 	s.candidate = nil
@@ -93,7 +93,7 @@ func (s *Session) activateConnection(now time.Duration, c *Connection) {
 	s.driver.OnStateChange(StateReady, nil)
 }
 
-// handleUnhealthyActive looks for another connection. The active one stays open until then, as it may recover first.
+// handleUnhealthyActive looks for a replacement of s.active, which stays open meanwhile because it may recover.
 func (s *Session) handleUnhealthyActive(now time.Duration, newHealth health) {
 	c := s.active
 	if c.health == newHealth {
@@ -165,8 +165,8 @@ func (s *Session) handleLostConnection(now time.Duration, c *Connection, reason 
 	}
 }
 
-// handleRefusal takes a permanent error. One about the credential, the cluster or the version may be due to the
-// configuration of that gateway alone.
+// handleRefusal handles a permanent error code. A refused credential, cluster ID or version may come from one
+// misconfigured gateway.
 func (s *Session) handleRefusal(c *Connection, refusal wire.ClientError) {
 	switch {
 	case refusal.Code == wire.ClientErrorMalformed:

@@ -60,7 +60,7 @@ type probeCause struct {
 
 func (g *Group) getRefillInterval() time.Duration { return refillFactor * g.config.PingDelay }
 
-// hasSpareBudget reports whether the bucket lacks less than one token. Optional traffic waits for that.
+// hasSpareBudget reports whether the token bucket is within one token of full, which optional traffic requires.
 func (s *Session) hasSpareBudget(now time.Duration) bool {
 	return s.hedging.refillTime-now < s.group.getRefillInterval()
 }
@@ -100,7 +100,7 @@ func (s *Session) getProbeDeadline() time.Duration {
 	return max(deadline, tokenTime, holdOffTime, s.hedging.nextProbeTime)
 }
 
-// sendProbe takes a token. It pings the standby, and also the active connection if that has been silent.
+// sendProbe consumes one token of the budget. It pings s.standby, and also s.active if that has been silent.
 func (s *Session) sendProbe(now time.Duration, cause probeCause) {
 	h := &s.hedging
 	h.refillTime = max(h.refillTime, now) + s.group.getRefillInterval()

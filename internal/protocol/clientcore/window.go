@@ -28,7 +28,7 @@ type entry struct {
 type window struct {
 	entries []entry
 	lowest  uint64
-	// cursor is the next sequence to transmit. Each pending request below it has a copy under way.
+	// cursor is the next sequence to transmit. Each pending request below it has a copy in flight.
 	cursor uint64
 	next   uint64
 	// No request from transmittedEnd on has ever been transmitted.
