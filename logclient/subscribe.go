@@ -299,10 +299,10 @@ func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 			isFinal = isFinal && (errors.Is(err, ErrOffsetNotRetained) || errors.Is(err, errAccessRefused))
 		}
 		hasAdvanced := s.skipEmptyOps(ctx, notRetaining)
-		if hasAdvanced {
-			continue
+		if !hasAdvanced && time.Since(lastServedTime) <= s.config.Timeout {
+			hasAdvanced = s.advanceExpiredStart(ctx, notRetaining)
 		}
-		if time.Since(lastServedTime) <= s.config.Timeout && s.advanceExpiredStart(ctx, notRetaining) {
+		if hasAdvanced {
 			continue
 		}
 		isFinal = isFinal && len(failures) == len(s.config.AdminAddresses) || s.monitor.hasOnlyOtherHistories()
