@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/clock"
-	"github.com/palomar-seats/packlog/internal/consensus/defaults"
+	"github.com/palomar-seats/packlog/internal/node/defaults"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 

@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/node/defaults"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
 
@@ -109,11 +110,11 @@ func (l Limits) getSlotCount() int {
 // NewDefaultLimits returns the limits of a production cluster.
 func NewDefaultLimits() Limits {
 	return Limits{
-		MaxSessionCount: 1_000_000,
-		IdleTimeout:     time.Hour,
-		ReplyCacheBytes: 256 << 20,
-		KeyWindow:       10 * time.Minute,
-		KeyTableBytes:   256 << 20,
+		MaxSessionCount: defaults.MaxSessionCount,
+		IdleTimeout:     defaults.SessionIdleTimeout,
+		ReplyCacheBytes: defaults.ReplyCacheBytes,
+		KeyWindow:       defaults.IdempotencyKeyWindow,
+		KeyTableBytes:   defaults.IdempotencyKeyBytes,
 	}
 }
 

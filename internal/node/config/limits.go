@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/palomar-seats/packlog/internal/node/defaults"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -30,11 +31,11 @@ type Limits struct {
 // NewDefaultLimits returns the default [limits] table.
 func NewDefaultLimits() Limits {
 	return Limits{
-		MaxSessionCount:      1_000_000,
-		SessionIdleTimeout:   Duration(time.Hour),
-		ReplyCacheBytes:      256 << 20,
-		IdempotencyKeyWindow: Duration(10 * time.Minute),
-		IdempotencyKeyBytes:  256 << 20,
+		MaxSessionCount:      defaults.MaxSessionCount,
+		SessionIdleTimeout:   Duration(defaults.SessionIdleTimeout),
+		ReplyCacheBytes:      defaults.ReplyCacheBytes,
+		IdempotencyKeyWindow: Duration(defaults.IdempotencyKeyWindow),
+		IdempotencyKeyBytes:  defaults.IdempotencyKeyBytes,
 		MaxSeatCount:         32 << 20,
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/consensus/defaults"
+	"github.com/palomar-seats/packlog/internal/node/defaults"
 )
 
 // Replication says how packs reach the backups.
