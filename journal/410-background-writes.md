@@ -18,14 +18,19 @@ Since [300](300-one-uplink.md) the first loop encrypted and sent three copies of
 `pipelined` with one gateway process of eight loops, offered 2.2 million requests/s for 2.5 s. Each column is a series of
 consecutive runs. Cells are millions of acknowledged requests/s, with the steal in CPU-seconds.
 
-| | Series 1 | Series 2 |
-| --- | --- | --- |
-| Release 2924e55, with eight uplinks | 1.72 | |
-| All writes on the first loop | 1.16 (0.3) | 1.20 (0.4) |
-| The same with pinned loops | 1.22 (1.4) | |
-| First version: one background write at a time | 1.02 (0.7) | |
-| **Second version: the goroutine drains a shared buffer** | | 1.46 (1.0) |
-| The same with pinned loops | | 1.47 (1.8) |
+| | Series 1 | Series 2 | Series 3 |
+| --- | --- | --- | --- |
+| Release 2924e55, with eight uplinks | 1.72 | | 1.86 |
+| All writes on the first loop | 1.16 (0.3) | 1.20 (0.4) | 1.00 (1.0) |
+| The same with pinned loops | 1.22 (1.4) | | |
+| First version: one background write at a time | 1.02 (0.7) | | |
+| **Second version: the goroutine drains a shared buffer** | | 1.46 (1.0) | 1.57 (0.8) |
+| The same with pinned loops | | 1.47 (1.8) | |
+| The same with two processes | | | 1.63 (0.8) |
+| The same with four processes | | | 1.61 (1.6) |
+
+The release reports no steal. Further processes gain almost nothing now, so the benchmark no longer adds them for pipelined clients.
+[412](412-pipelined-rate.md) has the remaining distance to the release.
 
 The first version treated a connection as write-blocked until the loop had handled the goroutine's completion. Later packs then went into
 newly allocated chunks, and the page faults ([411](411-on-sale-rate.md)) cost more than the writes had. The second one

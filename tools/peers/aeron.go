@@ -22,9 +22,9 @@ var aeronReplicaSource []byte
 func init() {
 	knownPeers[aeronName] = peer{
 		name: aeronName,
-		// See journal/330-aeron-comparison.md.
+		// See journal/330-aeron-comparison.md and journal/413-aeron-rounds.md.
 		defaultSettings: settings{
-			"gateway_loops": 4,
+			"gateway_loops": 10,
 			"mtu":           61440,
 			// 1 makes idle threads yield instead of sleep, which needs about 24 free cores.
 			"yield": 0,
