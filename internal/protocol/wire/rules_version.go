@@ -54,7 +54,7 @@ func (v RulesVersion) String() string {
 }
 
 // ErrUnknownRules means that a log needs a later build.
-var ErrUnknownRules = errors.New("this build of packlog is too old")
+var ErrUnknownRules = errors.New("this build is too old")
 
 // RulesVersionRange holds the rules with which a build creates prepares. It executes all up to Max.
 type RulesVersionRange struct {
