@@ -151,7 +151,12 @@ func (c *Conn) Close() { c.CloseWithReason(ErrClosed) }
 // CloseWithReason is Close with the reason that HandleClose receives.
 func (c *Conn) CloseWithReason(reason error) {
 	c.leaveListener()
-	c.Flush()
+	if c.datagram != nil {
+		// abort sends the output with the close flag. In a packet of its own, that flag could overtake an error frame.
+		c.datagram.moveOutputToStream()
+	} else {
+		c.Flush()
+	}
 	if c.tls != nil {
 		c.tls.sendClosingAlert(reason)
 	}

@@ -107,19 +107,24 @@ func (s *datagramSession) scheduleOutput() {
 	s.watchProbeTimer()
 }
 
-// flush moves the connection's output to the stream and sends the packets that are due.
-func (s *datagramSession) flush() {
+func (s *datagramSession) moveOutputToStream() {
 	conn, loop := s.conn, s.conn.loop
-	if conn.state == stateClosed {
-		return
-	}
-	if conn.output != nil {
+	if conn.output != nil && conn.state != stateClosed {
 		for _, segment := range conn.output.segments[conn.output.headIndex:] {
 			s.stream.Write(loop.now, segment)
 		}
 		loop.outputPool.release(&conn.output)
 		s.watchProbeTimer()
 	}
+}
+
+// flush moves the connection's output to the stream and sends the packets that are due.
+func (s *datagramSession) flush() {
+	conn := s.conn
+	if conn.state == stateClosed {
+		return
+	}
+	s.moveOutputToStream()
 	err := s.sendPackets()
 	conn.isWriteBlocked = s.stream.IsWriteBlocked()
 	if err != nil {

@@ -36,8 +36,14 @@ func requestDatagramStream(
 	return &stream, ticket
 }
 
-// exchangeFromNewSocket sends one byte of stream from a new port of sourceHost, and handles the answer.
 func exchangeFromNewSocket(t *testing.T, stream *datagram.Stream, sourceHost, address string) error {
+	t.Helper()
+	_, err := exchangePacket(t, stream, sourceHost, address)
+	return err
+}
+
+// exchangePacket sends one byte of stream from a new port of sourceHost, and returns the payload of the answer.
+func exchangePacket(t *testing.T, stream *datagram.Stream, sourceHost, address string) ([]byte, error) {
 	t.Helper()
 	dialer := net.Dialer{LocalAddr: &net.UDPAddr{IP: net.ParseIP(sourceHost)}}
 	socket, err := dialer.Dial("udp", address)
@@ -50,8 +56,7 @@ func exchangeFromNewSocket(t *testing.T, stream *datagram.Stream, sourceHost, ad
 	require.NoError(t, err)
 	size, err := socket.Read(buffer)
 	require.NoError(t, err)
-	_, err = stream.HandlePacket(0, buffer[:size])
-	return err
+	return stream.HandlePacket(0, buffer[:size])
 }
 
 func TestOnlyAnEncryptedConnectionChangesItsPort(t *testing.T) {
@@ -162,5 +167,30 @@ func TestRepliesSharePacketsWhileInputExceedsTheFlushLimit(t *testing.T) {
 		if count := session.conn.GetBufferedByteCount(); count >= 4 {
 			t.Fatalf("slot %d has %d unsent replies, expected service in round-robin order", slot, count)
 		}
+	}
+}
+
+// In a packet of its own, the close flag could overtake the error frame that explains it.
+func TestLastOutputAndCloseShareAPacket(t *testing.T) {
+	loop, handler := createLoop(t), newTestHandler()
+	listener, endpoints := listenOnBothTransports(t, "127.0.0.1", ListenOptions{Loops: []*Loop{loop}}, handler)
+	handler.onData = func(conn *Conn, data []byte) int {
+		if conn.IsDatagram() {
+			conn.Write([]byte("refused"))
+			conn.Close()
+			return len(data)
+		}
+		err := endpoints[0].Upgrade(conn)
+		if err != nil {
+			conn.CloseWithReason(err)
+		}
+		return len(data)
+	}
+	runLoop(t, loop)
+	address := listener.GetAddress().String()
+	stream, _ := requestDatagramStream(t, address, nil)
+	payload, err := exchangePacket(t, stream, "127.0.0.1", address)
+	if string(payload) != "refused" || !errors.Is(err, io.EOF) {
+		t.Fatalf("the first packet returned %q and %v, expected the output and io.EOF", payload, err)
 	}
 }
