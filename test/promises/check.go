@@ -33,6 +33,8 @@ const (
 	checkFeedOrder    = "feed_order"
 	checkFeedContent  = "feed_content"
 	checkFeedSnapshot = "feed_snapshot"
+	checkFeedEnd      = "feed_end"
+	checkAccess       = "access"
 	checkSeatMap      = "seat_map"
 	checkDeadline     = "write_deadline"
 	checkProgress     = "progress"
@@ -64,6 +66,7 @@ func (v violations) String() string {
 type execution struct {
 	*request
 	timestamp int64
+	feedIndex int             // Of the first change.
 	changes   []client.Change // Without expirations.
 }
 
@@ -93,15 +96,29 @@ func checkRecord(history *record) violations {
 	}
 	c.verifyOutcomes()
 	c.verifyOrder()
-	c.verifyResults()
-	c.verifyReads()
+	c.verifyFeedOrder()
+	if c.IsEventLog {
+		c.verifySequences()
+		c.verifyAppends()
+	} else {
+		c.verifyResults()
+		c.verifyReads()
+		c.verifyFeed()
+		c.verifySeatMapStaleness()
+	}
 	c.verifyOutages()
 	c.verifyLoggedTime()
-	c.verifyFeed()
-	c.verifySeatMapStaleness()
 	c.verifyRanges()
+	c.verifyFeedEnds()
 	c.verifyFeedDuringOutages()
 	return c.violations
+}
+
+func (c *checker) isRequestStart(change client.Change, sent *request) bool {
+	if c.IsEventLog {
+		return change.Event == sent.Events[0]
+	}
+	return change.Event.Operation == reservation.OperationHold
 }
 
 func (c *checker) findExecutions() {
@@ -109,13 +126,13 @@ func (c *checker) findExecutions() {
 	for _, sent := range c.Requests {
 		requestsByID[sent.getID()] = sent
 	}
-	for _, change := range c.Feed {
+	for index, change := range c.Feed {
 		if change.State == reservation.SeatExpired {
 			continue
 		}
 		sent := requestsByID[change.Event.ReservationID]
-		if sent != nil && change.Event.Operation == reservation.OperationHold {
-			c.executions = append(c.executions, execution{request: sent, timestamp: change.Timestamp})
+		if sent != nil && c.isRequestStart(change, sent) {
+			c.executions = append(c.executions, execution{request: sent, timestamp: change.Timestamp, feedIndex: index})
 		}
 		if len(c.executions) == 0 {
 			c.addViolation(checkFeedContent, "the change at %s belongs to no request", change.Offset)
@@ -142,6 +159,9 @@ func (c *checker) verifyOutcomes() {
 			c.addViolation(checkOutcome, "%v was applied despite the error %q", sent, sent.Error)
 		case sent.Outcome == outcomeUnclassified:
 			c.addViolation(checkOutcome, "%v has the undocumented error %q", sent, sent.Error)
+		}
+		if sent.IsUnauthorized && (count > 0 || sent.Outcome == outcomeAcknowledged) {
+			c.addViolation(checkAccess, "%v was accepted although its credential may not write", sent)
 		}
 		if sent.ReusesKey && (count > 0 || sent.Outcome == outcomeAcknowledged) {
 			c.addViolation(checkIdempotency, "%v was accepted under the key of another request", sent)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
@@ -36,6 +37,17 @@ func formatChanges(changes []client.Change) string {
 	return fmt.Sprint(texts)
 }
 
+func (c *checker) verifyFeedOrder() {
+	var previous client.Change
+	for _, change := range c.Feed {
+		if compareOffsets(change.Offset, previous.Offset) <= 0 || change.Timestamp < previous.Timestamp {
+			c.addViolation(checkFeedOrder, "offset %s with timestamp %d follows offset %s with timestamp %d",
+				change.Offset, change.Timestamp, previous.Offset, previous.Timestamp)
+		}
+		previous = change
+	}
+}
+
 // verifyFeed follows the seats as a consumer would, without the requests or the model.
 func (c *checker) verifyFeed() {
 	tickets := map[seatKey]ticket{}
@@ -52,14 +64,9 @@ func (c *checker) verifyFeed() {
 			c.compareSnapshot(snapshots[0], tickets)
 		}
 	}
-	var previous, milestone client.Change
+	var milestone client.Change
 	for _, change := range c.Feed {
 		compareSnapshots(change.Offset, change.Timestamp)
-		if compareOffsets(change.Offset, previous.Offset) <= 0 || change.Timestamp < previous.Timestamp {
-			c.addViolation(checkFeedOrder, "offset %s with timestamp %d follows offset %s with timestamp %d",
-				change.Offset, change.Timestamp, previous.Offset, previous.Timestamp)
-		}
-		previous = change
 		c.applyChange(tickets, change)
 		if change.Offset.Op >= milestone.Offset.Op+maxExpiryLagOps {
 			for key, current := range tickets {
@@ -118,13 +125,38 @@ func (c *checker) verifyRanges() {
 		if compareOffsets(served.Next, c.FeedEnd) > 0 {
 			continue
 		}
-		var digest uint64
+		var digest, sequenceSum uint64
 		for index, end := findIndex(served.From), findIndex(served.Next); index < end; index++ {
 			digest = updateDigest(digest, &c.Feed[index])
+			if c.IsEventLog {
+				sequenceSum += c.Sequences[index].Sequence
+			}
 		}
-		if digest != served.Digest {
+		if digest != served.Digest || sequenceSum != served.SequenceSum {
 			c.addViolation(checkReplicaLogs, "replica %d served other changes from %s to %s than the subscription "+
 				"received", served.Replica, served.From, served.Next)
+		}
+	}
+}
+
+// verifyFeedEnds requires a complete read to include every request that was acknowledged before it began.
+func (c *checker) verifyFeedEnds() {
+	// firstReplyTimes[i] is the earliest acknowledgement among executions[i:].
+	firstReplyTimes := append(make([]time.Duration, len(c.executions)), math.MaxInt64)
+	for index, executed := range slices.Backward(c.executions) {
+		firstReplyTimes[index] = firstReplyTimes[index+1]
+		if executed.Outcome == outcomeAcknowledged {
+			firstReplyTimes[index] = min(firstReplyTimes[index], executed.End)
+		}
+	}
+	for _, served := range c.Ranges {
+		firstOmitted := sort.Search(len(c.executions), func(index int) bool {
+			changes := c.executions[index].changes
+			return compareOffsets(changes[len(changes)-1].Offset, served.Next) >= 0
+		})
+		if served.IsComplete && firstReplyTimes[firstOmitted] < served.Start {
+			c.addViolation(checkFeedEnd, "a read that began at %v ended at %s, without a request acknowledged at %v",
+				served.Start, served.Next, firstReplyTimes[firstOmitted])
 		}
 	}
 }

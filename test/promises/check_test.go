@@ -33,7 +33,7 @@ func (c corrupter) findRequest(clientIndex int, isMatch func(*request) bool) *re
 }
 
 func (c corrupter) getFirstRequest() *request {
-	return c.findRequest(0, func(*request) bool { return true })
+	return c.findRequest(0, func(sent *request) bool { return len(sent.Events) > 1 })
 }
 
 func (c corrupter) getLaterRequest() *request {
@@ -65,10 +65,13 @@ func (c corrupter) setStatus(actual, corrupted reservation.Status) {
 	results[slices.IndexFunc(results, hasStatus)].Status = corrupted
 }
 
-var corruptions = []struct {
+type corruption struct {
 	name, expectedCheck string
 	corrupt             func(corrupter)
-}{
+}
+
+// commonCorruptions apply to the records of both applications.
+var commonCorruptions = []corruption{
 	{"lost request", checkDurability, func(c corrupter) {
 		start, end := c.findChanges(c.getFirstRequest())
 		c.Feed = slices.Delete(c.Feed, start, end)
@@ -86,6 +89,64 @@ var corruptions = []struct {
 		*first, *later = *later, *first
 	}},
 	{"diverged replica", checkReplicaLogs, func(c corrupter) { c.Ranges[0].Digest++ }},
+	{"acknowledgement without a majority", checkMajority, func(c corrupter) {
+		sent := c.getFirstRequest()
+		sent.Start, sent.End = c.Outages[0].Start, c.Outages[0].End
+	}},
+	{"change without a majority", checkFeedCommit, func(c corrupter) {
+		c.Ranges[len(c.Ranges)-1].End = c.Outages[0].End
+	}},
+	{"logged time behind", checkLoggedTime, func(c corrupter) { c.StartTime = c.StartTime.Add(2 * clockTolerance) }},
+	{"logged time ahead", checkLoggedTime, func(c corrupter) { c.StartTime = c.StartTime.Add(-2 * clockTolerance) }},
+	{"false not applied", checkOutcome, func(c corrupter) { c.getFirstRequest().Outcome = outcomeNotApplied }},
+	{"error without an outcome", checkOutcome, func(c corrupter) { c.getFirstRequest().Outcome = outcomeUnclassified }},
+	{"acknowledgement before execution", checkRealTime, func(c corrupter) { c.getLaterRequest().End = 0 }},
+	{"reused key accepted", checkIdempotency, func(c corrupter) {
+		c.findRequest(httpClientIndex, func(*request) bool { return true }).ReusesKey = true
+	}},
+	{"duplicate change", checkFeedOrder, func(c corrupter) { c.Feed = slices.Insert(c.Feed, 0, c.Feed[0]) }},
+	{"write after its deadline", checkDeadline, func(c corrupter) {
+		sent := c.findRequest(httpClientIndex, func(*request) bool { return true })
+		sent.Outcome, sent.End = outcomeUnknown, sent.Start-writeDeadline-2*clockTolerance
+	}},
+	{"no recovery", checkProgress, func(c corrupter) { c.Failures = []string{"timeout"} }},
+	{"empty record", checkProgress, func(c corrupter) { *c.record = record{} }},
+	{"revoked credential accepted", checkAccess, func(c corrupter) { c.getFirstRequest().IsUnauthorized = true }},
+	{"early end of the feed", checkFeedEnd, func(c corrupter) {
+		c.Ranges[findIndex(c.t, c.Ranges, func(served feedRange) bool { return served.IsComplete })].Start += time.Hour
+	}},
+}
+
+var eventLogCorruptions = []corruption{
+	{"returned offset", checkResults, func(c corrupter) { c.getFirstRequest().Positions[0].Offset.Index++ }},
+	{"returned history", checkResults, func(c corrupter) { c.getFirstRequest().Positions[0].Offset.Cluster[0]++ }},
+	{"returned sequence", checkResults, func(c corrupter) { c.getFirstRequest().Positions[1].Sequence++ }},
+	{"changed byte", checkFeedContent, func(c corrupter) {
+		_, end := c.findChanges(c.getFirstRequest())
+		c.Feed[end-1].Event.Reserved[7]++
+	}},
+	{"append in two ops", checkFeedContent, func(c corrupter) {
+		_, end := c.findChanges(c.getFirstRequest())
+		c.Feed[end-1].Offset.Op++
+	}},
+	{"gap in the sequence", checkSequence, func(c corrupter) {
+		c.StartsEmpty = false
+		c.Sequences[len(c.Sequences)-1].Sequence++
+	}},
+	{"sequence from 1", checkSequence, func(c corrupter) {
+		for index := range c.Sequences {
+			c.Sequences[index].Sequence++
+		}
+	}},
+	{"replica with other sequences", checkReplicaLogs, func(c corrupter) { c.Ranges[0].SequenceSum++ }},
+	{"different repeated response", checkIdempotency, func(c corrupter) {
+		c.findRequest(httpClientIndex, func(sent *request) bool {
+			return sent.ReplayedPositions != nil
+		}).ReplayedPositions[0].Offset.Op++
+	}},
+}
+
+var ticketingCorruptions = []corruption{
 	{"results of another request", checkSequence, func(c corrupter) {
 		first, later := c.getFirstRequest(), c.getLaterRequest()
 		first.Results, later.Results = later.Results, first.Results
@@ -103,24 +164,12 @@ var corruptions = []struct {
 	{"partly applied chain", checkResults, func(c corrupter) {
 		c.setStatus(reservation.StatusLinkedEventFailed, reservation.StatusOK)
 	}},
-	{"acknowledgement without a majority", checkMajority, func(c corrupter) {
-		sent := c.getFirstRequest()
-		sent.Start, sent.End = c.Outages[0].Start, c.Outages[0].End
-	}},
 	{"read without a majority", checkMajority, func(c corrupter) {
 		c.Reads[0].Start, c.Reads[0].End = c.Outages[0].Start, c.Outages[0].End
-	}},
-	{"change without a majority", checkFeedCommit, func(c corrupter) {
-		c.Ranges[len(c.Ranges)-1].End = c.Outages[0].End
 	}},
 	{"snapshot without a majority", checkFeedCommit, func(c corrupter) {
 		c.Snapshots[0].Next, c.Snapshots[0].End = c.FeedEnd, c.Outages[0].End
 	}},
-	{"logged time behind", checkLoggedTime, func(c corrupter) { c.StartTime = c.StartTime.Add(2 * clockTolerance) }},
-	{"logged time ahead", checkLoggedTime, func(c corrupter) { c.StartTime = c.StartTime.Add(-2 * clockTolerance) }},
-	{"false not applied", checkOutcome, func(c corrupter) { c.getFirstRequest().Outcome = outcomeNotApplied }},
-	{"error without an outcome", checkOutcome, func(c corrupter) { c.getFirstRequest().Outcome = outcomeUnclassified }},
-	{"acknowledgement before execution", checkRealTime, func(c corrupter) { c.getLaterRequest().End = 0 }},
 	{"stale read", checkReads, func(c corrupter) {
 		read := &c.Reads[findIndex(c.t, c.Reads, func(read seatRead) bool {
 			return read.State == reservation.SeatHeld
@@ -160,10 +209,6 @@ var corruptions = []struct {
 			return sent.ReplayedResults != nil
 		}).ReplayedResults[0].Status = reservation.StatusRepeated
 	}},
-	{"reused key accepted", checkIdempotency, func(c corrupter) {
-		c.findRequest(httpClientIndex, func(*request) bool { return true }).ReusesKey = true
-	}},
-	{"duplicate change", checkFeedOrder, func(c corrupter) { c.Feed = slices.Insert(c.Feed, 0, c.Feed[0]) }},
 	{"missing change", checkFeedContent, func(c corrupter) {
 		index := c.findChange(reservation.SeatSold)
 		c.Feed = slices.Delete(c.Feed, index, index+1)
@@ -176,10 +221,6 @@ var corruptions = []struct {
 		c.SeatMaps[0].Next = c.SeatMaps[len(c.SeatMaps)-1].Next
 	}},
 	{"stale seat map", checkSeatMap, func(c corrupter) { c.SeatMaps[0].Start += time.Hour }},
-	{"write after its deadline", checkDeadline, func(c corrupter) {
-		sent := c.findRequest(httpClientIndex, func(*request) bool { return true })
-		sent.Outcome, sent.End = outcomeUnknown, sent.Start-writeDeadline-2*clockTolerance
-	}},
 	{"ignored operation IDs", checkResults, func(c corrupter) {
 		for _, sent := range c.Requests {
 			sent.Events = slices.Clone(sent.Events)
@@ -188,22 +229,23 @@ var corruptions = []struct {
 			}
 		}
 	}},
-	{"no recovery", checkProgress, func(c corrupter) { c.Failures = []string{"timeout"} }},
-	{"empty record", checkProgress, func(c corrupter) { *c.record = record{} }},
 }
 
 // testCorruptedRecords requires each check to fail on a corrupted copy of the saved history.
-func testCorruptedRecords(t *testing.T, history *record) {
+func testCorruptedRecords(t *testing.T, history *record, corruptions []corruption) {
 	path := filepath.Join(t.TempDir(), "record.gob.gz")
 	if err := saveRecord(path, history); err != nil {
 		t.Fatal(err)
 	}
 	loaded, err := loadRecord(path)
 	requireNoViolation(t, loaded, err)
-	for _, corruption := range corruptions {
+	for _, corruption := range slices.Concat(commonCorruptions, corruptions) {
 		t.Run(corruption.name, func(t *testing.T) {
 			corrupted := cloneRecord(loaded)
 			corruption.corrupt(corrupter{corrupted, t})
+			if count := len(corrupted.Feed); corrupted.IsEventLog { // Sequences must stay as long as Feed.
+				corrupted.Sequences = slices.Grow(corrupted.Sequences, count)[:count]
+			}
 			if found := checkRecord(corrupted); found[corruption.expectedCheck] == nil {
 				t.Errorf("expected a violation of %s, got:\n%v", corruption.expectedCheck, found)
 			}
@@ -216,10 +258,12 @@ func cloneRecord(history *record) *record {
 	cloned := &record{StartTime: history.StartTime, Reads: slices.Clone(history.Reads),
 		Feed: slices.Clone(history.Feed), FeedEnd: history.FeedEnd,
 		Ranges: slices.Clone(history.Ranges), Snapshots: slices.Clone(history.Snapshots), Outages: history.Outages,
-		SeatMaps: slices.Clone(history.SeatMaps)}
+		SeatMaps: slices.Clone(history.SeatMaps), IsEventLog: history.IsEventLog,
+		Sequences: slices.Clone(history.Sequences), StartsEmpty: history.StartsEmpty}
 	for _, original := range history.Requests {
 		sent := *original
 		sent.Results, sent.ReplayedResults = slices.Clone(sent.Results), slices.Clone(sent.ReplayedResults)
+		sent.Positions, sent.ReplayedPositions = slices.Clone(sent.Positions), slices.Clone(sent.ReplayedPositions)
 		cloned.Requests = append(cloned.Requests, &sent)
 	}
 	return cloned

@@ -88,6 +88,9 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 	arguments := []string{"init", "--dir", directory, "--base-port", "17400",
 		"--replicas", strings.Join(hosts[:c.replicaCount], ","), "--gateways",
 		strings.Join(hosts[c.replicaCount:], ",")}
+	if c.application != "" {
+		arguments = append(arguments, "--application", c.application)
+	}
 	if !c.usesTLS {
 		arguments = append(arguments, "--no-tls")
 	}
@@ -271,6 +274,7 @@ type clusterStatus struct {
 	Replicas []struct {
 		Status struct {
 			Replica struct {
+				State                string
 				HeadOp               uint64 `json:"head_op"`
 				OldestOp             uint64 `json:"oldest_op"`
 				RollbackCount        uint64 `json:"rollback_count"`
@@ -281,6 +285,13 @@ type clusterStatus struct {
 		}
 	}
 	text []byte
+}
+
+func (s clusterStatus) getMaxHeadOp() (headOp uint64) {
+	for _, replica := range s.Replicas {
+		headOp = max(headOp, replica.Status.Replica.HeadOp)
+	}
+	return headOp
 }
 
 // getStatus returns the zero status if the command prints none.

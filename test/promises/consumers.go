@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"log"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,14 @@ import (
 )
 
 const allReplicas = -1
+
+// feedBatch has the changes of the run's show. An event log also sets sequences, one per change, and entryCount,
+// which includes the entries of other load.
+type feedBatch struct {
+	client.ChangeBatch
+	sequences  []entrySequence
+	entryCount uint64
+}
 
 func (w *workload) getSubscribeConfig(replicaIndex int, from client.Offset, start client.Start) client.SubscribeConfig {
 	target := w.endpoints.Load()
@@ -26,8 +35,11 @@ func (w *workload) getSubscribeConfig(replicaIndex int, from client.Offset, star
 // receiveBatches passes the seat changes of the run's show to handleBatch until that returns false.
 // handleBatch must copy the changes that it keeps.
 func (w *workload) receiveBatches(
-	ctx context.Context, config client.SubscribeConfig, handleBatch func(client.ChangeBatch) bool,
+	ctx context.Context, config client.SubscribeConfig, handleBatch func(feedBatch) bool,
 ) error {
+	if w.isEventLog {
+		return w.receiveEntries(ctx, config, handleBatch)
+	}
 	subscription, err := client.Subscribe(ctx, config)
 	if err != nil {
 		return err
@@ -41,7 +53,7 @@ func (w *workload) receiveBatches(
 		batch.Changes = slices.DeleteFunc(batch.Changes, func(change client.Change) bool {
 			return change.Event.Show != w.show || change.State == 0
 		})
-		if !handleBatch(batch) {
+		if !handleBatch(feedBatch{ChangeBatch: batch}) {
 			return nil
 		}
 		subscription.Release(batch)
@@ -50,8 +62,20 @@ func (w *workload) receiveBatches(
 
 func (w *workload) startConsumers(ctx context.Context, from client.Offset) {
 	ctx, w.stopConsumers = context.WithCancel(ctx)
+	w.history.FeedEnd = from
 	w.consumers.Go(func() { w.followFeed(ctx, from) })
-	w.consumers.Go(func() { w.takeSnapshots(ctx) })
+	endReaders := []endReader{w.receiveToEnd}
+	if !w.isEventLog {
+		w.consumers.Go(func() { w.takeSnapshots(ctx) })
+	} else if len(w.endpoints.Load().httpURLs) > 0 {
+		caller := w.newHTTPCaller(w.newGenerator())
+		context.AfterFunc(ctx, caller.transport.CloseIdleConnections)
+		endReaders = append(endReaders, caller.fetchEntries)
+	}
+	w.pendingEndReaderCount.Store(int64(len(endReaders)))
+	for _, readToEnd := range endReaders {
+		w.consumers.Go(func() { w.readToEndRepeatedly(ctx, readToEnd) })
+	}
 	for replicaIndex := range w.endpoints.Load().adminAddresses {
 		w.consumers.Go(func() { w.followReplica(ctx, replicaIndex) })
 	}
@@ -59,13 +83,19 @@ func (w *workload) startConsumers(ctx context.Context, from client.Offset) {
 
 // followFeed records the whole feed, and resumes from its offset after any error.
 func (w *workload) followFeed(ctx context.Context, from client.Offset) {
+	var receivedCount uint64
 	for hasLogged := false; sleepFor(ctx, 50*time.Millisecond); {
 		err := w.receiveBatches(ctx, w.getSubscribeConfig(allReplicas, from, client.StartOldest),
-			func(batch client.ChangeBatch) bool {
+			func(batch feedBatch) bool {
 				from, hasLogged = batch.NextOffset, false
 				w.updateRecord(func(history *record) {
 					history.Feed, history.FeedEnd = append(history.Feed, batch.Changes...), from
+					for _, entry := range batch.sequences {
+						entry.ReceivedCount += receivedCount
+						history.Sequences = append(history.Sequences, entry)
+					}
 				})
+				receivedCount += batch.entryCount
 				return true
 			})
 		if ctx.Err() == nil && !hasLogged {
@@ -80,11 +110,9 @@ func (w *workload) followReplica(ctx context.Context, replicaIndex int) {
 	var from client.Offset
 	for sleepFor(ctx, 200*time.Millisecond) {
 		err := w.receiveBatches(ctx, w.getSubscribeConfig(replicaIndex, from, client.StartLatest),
-			func(batch client.ChangeBatch) bool {
-				served := feedRange{Replica: replicaIndex, From: from, Next: batch.NextOffset, End: w.getTime()}
-				for index := range batch.Changes {
-					served.Digest = updateDigest(served.Digest, &batch.Changes[index])
-				}
+			func(batch feedBatch) bool {
+				served := feedRange{Replica: replicaIndex, From: from}
+				served.addBatch(batch, w.getTime())
 				if from != (client.Offset{}) {
 					w.updateRecord(func(history *record) { history.Ranges = append(history.Ranges, served) })
 				}
@@ -97,13 +125,44 @@ func (w *workload) followReplica(ctx context.Context, replicaIndex int) {
 	}
 }
 
+// endReader reads the feed from an offset, and returns io.EOF at its end.
+type endReader func(ctx context.Context, from client.Offset, handleBatch func(feedBatch) bool) error
+
+func (w *workload) receiveToEnd(ctx context.Context, from client.Offset, handleBatch func(feedBatch) bool) error {
+	config := w.getSubscribeConfig(allReplicas, from, client.StartOldest)
+	config.StopsAtEnd = true
+	return w.receiveBatches(ctx, config, handleBatch)
+}
+
+// readToEndRepeatedly records reads from a recent offset to the end of the feed.
+func (w *workload) readToEndRepeatedly(ctx context.Context, readToEnd endReader) {
+	for hasCompleted := false; sleepFor(ctx, 200*time.Millisecond); {
+		served := feedRange{Replica: allReplicas}
+		w.updateRecord(func(history *record) { served.From, served.Next = history.FeedEnd, history.FeedEnd })
+		sleepFor(ctx, 20*time.Millisecond)
+		served.Start, served.End = w.getTime(), w.getTime()
+		readContext, cancel := context.WithTimeout(ctx, 5*time.Second)
+		err := readToEnd(readContext, served.From, func(batch feedBatch) bool {
+			served.addBatch(batch, w.getTime())
+			return true
+		})
+		cancel()
+		served.IsComplete = err == io.EOF //nolint:errorlint // The error of a broken connection may wrap io.EOF.
+		w.updateRecord(func(history *record) { history.Ranges = append(history.Ranges, served) })
+		if served.IsComplete && !hasCompleted {
+			hasCompleted = true
+			w.pendingEndReaderCount.Add(-1)
+		}
+	}
+}
+
 // takeSnapshots reads from all replicas or from a random one, which may be a primary.
 func (w *workload) takeSnapshots(ctx context.Context) {
 	for pause := 200 * time.Millisecond; sleepFor(ctx, pause); pause = min(2*pause, w.options.snapshotInterval) {
 		replicaIndex := allReplicas + rand.IntN(1+len(w.endpoints.Load().adminAddresses))
 		var taken snapshot
 		err := w.receiveBatches(ctx, w.getSubscribeConfig(replicaIndex, client.Offset{}, client.StartSnapshot),
-			func(batch client.ChangeBatch) bool {
+			func(batch feedBatch) bool {
 				taken.Seats, taken.Next, taken.End = append(taken.Seats, batch.Changes...), batch.NextOffset,
 					w.getTime()
 				return taken.Next.IsInSnapshot()

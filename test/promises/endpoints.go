@@ -22,6 +22,7 @@ type nodeAddresses struct {
 // clusterFile is the part of docs/reference/configuration.md that a client needs.
 type clusterFile struct {
 	ClusterID            string          `toml:"cluster_id"`
+	Application          string          `toml:"application"`
 	CredentialsDirectory string          `toml:"credentials_directory"`
 	Replicas             []nodeAddresses `toml:"replicas"`
 	Gateways             []nodeAddresses `toml:"gateways"`

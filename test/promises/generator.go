@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -14,8 +15,9 @@ type ownerTable [seatCount + 2*poolCapacity]atomic.Pointer[reservation.ID]
 // generator draws the events of one goroutine.
 type generator struct {
 	*rand.Rand
-	show   uint32
-	owners *ownerTable
+	show       uint32
+	owners     *ownerTable
+	isEventLog bool
 }
 
 // newID returns a reservation ID that encodes its seats, and the show so that runs never collide.
@@ -35,6 +37,9 @@ func decodeSeats(id reservation.ID) reservation.Seats {
 func (g *generator) drawSeat() uint32 { return g.Uint32N(1 + g.Uint32N(seatCount)) }
 
 func (g *generator) addMarker(events []reservation.Event) []reservation.Event {
+	if g.isEventLog {
+		return g.addLogMarker(events)
+	}
 	seats := reservation.Seats{Show: g.show, Section: markerSection, Seat: g.Uint32N(256), Quantity: 1}
 	id := g.newID(seats)
 	marked := append([]reservation.Event{reservation.NewHold(seats, id, reservation.ID{}, 60)}, events...)
@@ -45,11 +50,18 @@ func (g *generator) addMarker(events []reservation.Event) []reservation.Event {
 func (g *generator) drawRequest(allowsUndefinedOperation bool) []reservation.Event {
 	eventCount := 1 + g.IntN(6)
 	if g.IntN(100) == 0 {
-		eventCount = 62
+		eventCount = client.MaxEventCount
+		if !g.isEventLog {
+			eventCount -= 2 // For the marker.
+		}
 	}
 	events := make([]reservation.Event, eventCount)
 	for index := range events {
 		events[index] = g.drawEvent()
+		// The other events of an event log are valid ticketing events, which it must not interpret.
+		if g.isEventLog && g.IntN(4) != 0 {
+			events[index] = g.drawOpaqueEvent()
+		}
 		if allowsUndefinedOperation && g.IntN(50) == 0 {
 			events[index].Operation = 255
 		}

@@ -12,10 +12,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
 type httpResult struct {
+	eventlog.Position
 	Operation     reservation.Operation     `json:"operation"`
 	Status        reservation.Status        `json:"status"`
 	State         reservation.SeatState     `json:"state"`
@@ -80,15 +82,13 @@ type httpCaller struct {
 	transport *http.Transport
 }
 
-// sendCall decodes a 200 response into output, and classifies any other.
-func (c *httpCaller) sendCall(ctx context.Context, method, path, key string, body []byte, output any) (outcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
-	defer cancel()
+func (c *httpCaller) startCall(ctx context.Context, method, path, key string, body []byte) (*http.Response, error) {
 	target := c.endpoints.Load()
 	call, err := http.NewRequestWithContext(ctx, method, target.httpURLs[c.events.IntN(len(target.httpURLs))]+path,
 		bytes.NewReader(body))
 	if err != nil {
-		return outcomeUnclassified, err
+		c.addFailure(err)
+		return nil, err
 	}
 	call.GetBody = nil // Otherwise net/http resends the call, and the outcome describes only its last copy.
 	if key != "" {
@@ -97,7 +97,14 @@ func (c *httpCaller) sendCall(ctx context.Context, method, path, key string, bod
 	if target.token != "" {
 		call.Header.Set("Authorization", "Bearer "+target.token)
 	}
-	response, err := c.transport.RoundTrip(call)
+	return c.transport.RoundTrip(call)
+}
+
+// sendCall decodes a 200 response into output, and classifies any other.
+func (c *httpCaller) sendCall(ctx context.Context, method, path, key string, body []byte, output any) (outcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer cancel()
+	response, err := c.startCall(ctx, method, path, key, body)
 	if err != nil {
 		return outcomeUnknown, err
 	}
@@ -131,9 +138,13 @@ var errKeyConflict = errors.New("idempotency key conflict")
 func (c *httpCaller) postRequest(ctx context.Context, key string, events []reservation.Event, reusesKey bool) *request {
 	sent := &request{Client: httpClientIndex, Start: c.getTime(), Events: events, Outcome: outcomeNotApplied,
 		ReusesKey: reusesKey}
+	path, encodeBody := "/v1/requests", encodeEvents
+	if c.isEventLog {
+		path, encodeBody = "/v1/events", encodeAppendBody
+	}
 	for range 1 + c.events.IntN(6) {
 		var response struct{ Results []httpResult }
-		attemptOutcome, err := c.sendCall(ctx, http.MethodPost, "/v1/requests", key, encodeEvents(events), &response)
+		attemptOutcome, err := c.sendCall(ctx, http.MethodPost, path, key, encodeBody(events), &response)
 		isConflict := errors.Is(err, errKeyConflict)
 		if isConflict && !reusesKey {
 			attemptOutcome = outcomeUnclassified
@@ -142,7 +153,11 @@ func (c *httpCaller) postRequest(ctx context.Context, key string, events []reser
 			sent.Outcome = attemptOutcome
 		}
 		for _, result := range response.Results {
-			sent.Results = append(sent.Results, result.convertResult())
+			if c.isEventLog {
+				sent.Positions = append(sent.Positions, result.Position)
+			} else {
+				sent.Results = append(sent.Results, result.convertResult())
+			}
 		}
 		if err != nil {
 			sent.Error = err.Error()
@@ -186,7 +201,9 @@ func (w *workload) runHTTPClient(ctx context.Context, events *generator) {
 		if len(acknowledged) > 0 {
 			c.reuseKey(ctx, acknowledged[events.IntN(len(acknowledged))])
 		}
-		c.readSeat(ctx)
+		if !c.isEventLog {
+			c.readSeat(ctx)
+		}
 	}
 }
 
@@ -202,9 +219,10 @@ func (c *httpCaller) reuseKey(ctx context.Context, original *request) {
 	if replay.Outcome == outcomeUnclassified {
 		c.addFailure(fmt.Errorf("repetition of %v: %s", original, replay.Error))
 	}
-	if replay.Outcome == outcomeAcknowledged &&
-		(original.ReplayedResults == nil || !slices.Equal(original.Results, replay.Results)) {
-		original.ReplayedResults = replay.Results
+	isFirst := original.ReplayedResults == nil && original.ReplayedPositions == nil
+	isEqual := slices.Equal(original.Results, replay.Results) && slices.Equal(original.Positions, replay.Positions)
+	if replay.Outcome == outcomeAcknowledged && (isFirst || !isEqual) {
+		original.ReplayedResults, original.ReplayedPositions = replay.Results, replay.Positions
 	}
 }
 

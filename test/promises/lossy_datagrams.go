@@ -12,20 +12,20 @@ import (
 	"github.com/palomar-seats/packlog/client"
 )
 
-// startDatagramProxy forwards TCP and UDP to a gateway until ctx ends, and returns its address.
-func startDatagramProxy(ctx context.Context, host, targetAddress string) (string, error) {
+// startDatagramProxy forwards TCP and UDP to a gateway until ctx ends.
+func startDatagramProxy(ctx context.Context, host, targetAddress string) (*proxy, error) {
 	started, err := startProxy(ctx, host, targetAddress, new(link), new(link))
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	address := started.listener.Addr().String()
 	listener, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(address)))
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
 	go forwardRequestDatagrams(ctx, listener, targetAddress)
-	return address, nil
+	return started, nil
 }
 
 const maxDatagramBytes = 2048
@@ -75,15 +75,25 @@ func (f *injector) loseDatagrams() {
 	config := f.load.getClientConfig()
 	config.Addresses, config.Transport, config.DisableDiscovery = nil, client.TransportUDP, true
 	for _, gateway := range f.endpoints.Gateways {
-		address, err := startDatagramProxy(ctx, f.subnet+".1", gateway.Client)
+		started, err := startDatagramProxy(ctx, f.subnet+".1", gateway.Client)
 		f.setError(err)
-		config.Addresses = append(config.Addresses, address)
+		if err != nil {
+			return
+		}
+		config.Addresses = append(config.Addresses, started.listener.Addr().String())
 	}
 	const clientCount = 16
 	loadContext, stopLoad := context.WithCancel(ctx)
 	clientErrors := make(chan error)
 	for range clientCount {
-		go func() { clientErrors <- f.submitBursts(loadContext, config) }()
+		go func() {
+			session, err := f.load.newSession(config)
+			if err == nil {
+				err = f.submitBursts(loadContext, session, f.load.newClientIndex())
+				session.Close()
+			}
+			clientErrors <- err
+		}()
 	}
 	for index := range 2 * gatewayCount {
 		f.stutterNodes(f.replicaCount + index%gatewayCount)
@@ -94,14 +104,9 @@ func (f *injector) loseDatagrams() {
 	}
 }
 
-// submitBursts completes bursts of requests in one session until ctx ends or a request fails.
-func (f *injector) submitBursts(ctx context.Context, config client.Config) (err error) {
-	session, err := client.New(config)
-	if err != nil {
-		return err
-	}
-	defer session.Close()
-	clientIndex, events := f.load.newClientIndex(), f.load.newGenerator()
+// submitBursts completes bursts of requests until ctx ends or a request fails.
+func (f *injector) submitBursts(ctx context.Context, session writeSession, clientIndex int) (err error) {
+	events := f.load.newGenerator()
 	for err == nil && sleepFor(ctx, 20*time.Millisecond) {
 		waits := make([]func() error, 1+events.IntN(16))
 		for index := range waits {

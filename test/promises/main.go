@@ -30,7 +30,7 @@ type options struct {
 	replicaCount, clientCount, requestRate int
 	duration, snapshotInterval             time.Duration
 	usesTLS, usesDatagrams, usesVolumes    bool
-	binaryPath                             string
+	binaryPath, application                string
 	faultNames, settings                   []string
 }
 
@@ -52,6 +52,8 @@ func runCommandLine() error {
 		"duration of the random faults, or of the load with -cluster")
 	flag.DurationVar(&settings.snapshotInterval, "snapshot-interval", defaultSnapshotInterval,
 		"pause between two snapshots of the feed")
+	flag.StringVar(&settings.application, "application", "",
+		"`name` for packlog init: ticketing (default) or eventlog; -cluster reads it from the cluster file")
 	flag.BoolVar(&settings.usesTLS, "tls", false, "use TLS and credentials")
 	flag.BoolVar(&settings.usesDatagrams, "datagrams", true, "let clients use UDP, as they do by default")
 	flag.StringVar(&settings.binaryPath, "packlog", "", "`path` of the packlog binary (default: build it)")
@@ -182,6 +184,7 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 			faults[name] = selected.inject
 			settings.settings = slices.Concat(selected.settings, settings.settings)
 			settings.usesVolumes = settings.usesVolumes || selected.needsVolumes
+			settings.usesTLS = settings.usesTLS || selected.needsTLS
 			avoidsEmbeddedGateways = avoidsEmbeddedGateways || selected.avoidsEmbeddedGateways
 		}
 	}
@@ -197,6 +200,7 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 	if err != nil {
 		return nil, err
 	}
+	load.updateRecord(func(history *record) { history.StartsEmpty = true })
 	f := &injector{cluster: nodes, load: load, random: rand.New(rand.NewPCG(settings.seed, 0))}
 	f.requireService()
 	for _, name := range settings.faultNames {
@@ -233,7 +237,9 @@ func reportRecord(history *record) error {
 		outcomeCounts[outcomeNotApplied],
 		outcomeCounts[outcomeUnknown], len(history.Reads), len(history.Feed), len(history.Ranges),
 		len(history.Snapshots))
-	log.Printf("%d seat maps; results: %v", len(history.SeatMaps), statusCounts)
+	if !history.IsEventLog {
+		log.Printf("%d seat maps; results: %v", len(history.SeatMaps), statusCounts)
+	}
 	if found := checkRecord(history); len(found) > 0 {
 		return fmt.Errorf("violations:\n%v", found)
 	}

@@ -55,7 +55,14 @@ func TestThreeReplicas(t *testing.T) {
 	history := runAndCheck(t,
 		newTestOptions(1, 3, "kill_primary", "drop_replies", "isolate_primary", "roll_back_witness", "pause_majority",
 			"reinstate_primary", "return_witness", "restore_sealed_copy", "stutter_gateway"))
-	testCorruptedRecords(t, history)
+	testCorruptedRecords(t, history, ticketingCorruptions)
+}
+
+func TestEventLog(t *testing.T) {
+	t.Parallel()
+	settings := newTestOptions(5, 3, "kill_primary", "drop_replies", "reboot_all")
+	settings.application, settings.usesTLS = "eventlog", true
+	testCorruptedRecords(t, runAndCheck(t, settings), eventLogCorruptions)
 }
 
 func TestFiveReplicasWithTLS(t *testing.T) {
@@ -74,8 +81,17 @@ func TestKillDuringRollback(t *testing.T) {
 
 func TestExternalCluster(t *testing.T) {
 	t.Parallel()
+	testExternalCluster(t, "ticketing")
+}
+
+func TestExternalEventLog(t *testing.T) {
+	t.Parallel()
+	testExternalCluster(t, "eventlog")
+}
+
+func testExternalCluster(t *testing.T, application string) {
 	settings := newTestOptions(3, 4)
-	settings.duration = time.Second
+	settings.duration, settings.application = time.Second, application
 	nodes := startCluster(t.Context(), settings, t.TempDir())
 	defer nodes.closeCluster()
 	if nodes.err != nil {

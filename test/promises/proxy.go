@@ -18,6 +18,7 @@ type link struct {
 type proxy struct {
 	listener          net.Listener
 	outbound, inbound *link
+	connectionCount   atomic.Uint64
 }
 
 // startProxy serves until ctx ends.
@@ -27,13 +28,14 @@ func startProxy(ctx context.Context, host, targetAddress string, outbound, inbou
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
-	p := &proxy{listener, outbound, inbound}
+	p := &proxy{listener: listener, outbound: outbound, inbound: inbound}
 	go func() {
 		for {
 			source, err := listener.Accept()
 			if err != nil {
 				return
 			}
+			p.connectionCount.Add(1)
 			go p.serveConnection(ctx, source, targetAddress)
 		}
 	}()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -50,6 +51,10 @@ type request struct {
 	ReplayedResults []reservation.Result
 	// ReusesKey marks a request under the Idempotency-Key of an acknowledged, different request.
 	ReusesKey bool
+	// IsUnauthorized marks a request whose credential was revoked or may no longer write.
+	IsUnauthorized bool
+	// An event log returns these instead of Results and ReplayedResults.
+	Positions, ReplayedPositions []eventlog.Position
 }
 
 func (r *request) getID() reservation.ID { return r.Events[0].ReservationID }
@@ -69,10 +74,24 @@ type seatRead struct {
 
 // feedRange summarizes the changes in [From, Next) that one replica served.
 type feedRange struct {
-	Replica    int
-	From, Next client.Offset
-	Digest     uint64
-	End        time.Duration // When the changes arrived.
+	Replica     int
+	From, Next  client.Offset
+	Digest      uint64
+	SequenceSum uint64        // Of an event log's entries.
+	End         time.Duration // When the changes arrived.
+	// IsComplete marks a read that began at Start and has reported the end of the feed.
+	IsComplete bool
+	Start      time.Duration
+}
+
+func (r *feedRange) addBatch(batch feedBatch, end time.Duration) {
+	r.Next, r.End = batch.NextOffset, end
+	for index := range batch.Changes {
+		r.Digest = updateDigest(r.Digest, &batch.Changes[index])
+	}
+	for _, entry := range batch.sequences {
+		r.SequenceSum += entry.Sequence
+	}
 }
 
 // snapshot is a complete feed snapshot, and the offset that follows it.
@@ -103,6 +122,9 @@ type record struct {
 	Failures  []string   // Expectations that failed during the run, such as recovery after a fault.
 	// RollbackCount is the number of times that a local replica discarded prepares that it had executed.
 	RollbackCount uint64
+	IsEventLog    bool
+	Sequences     []entrySequence // In an event log, one for each element of Feed.
+	StartsEmpty   bool            // The cluster had no request before the run.
 }
 
 var digestTable = crc64.MakeTable(crc64.ECMA)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -59,7 +58,7 @@ func (w *workload) runRedeliverer(ctx context.Context, events *generator) {
 	for ctx.Err() == nil {
 		config, clientIndex := w.getClientConfig(), w.newClientIndex()
 		config.RequestTimeout = 500 * time.Millisecond
-		session, err := client.New(config)
+		session, err := w.newSession(config)
 		if err != nil {
 			w.addFailure(err)
 			return

@@ -26,6 +26,7 @@ type scenario struct {
 	inject       func(*injector)
 	settings     []string
 	needsVolumes bool
+	needsTLS     bool
 	// avoidsEmbeddedGateways connects all clients to the standalone gateways.
 	avoidsEmbeddedGateways bool
 }
@@ -58,6 +59,7 @@ var scenarios = map[string]scenario{
 		settings: []string{"retention_bytes=1GiB"}},
 	"write_deadline":  {inject: (*injector).pauseBeyondDeadline},
 	"lossy_datagrams": {inject: (*injector).loseDatagrams, settings: []string{"gateway.loop_count=4"}},
+	"resumption":      {inject: (*injector).resumeConnections, needsTLS: true},
 	"striped_feed":    {inject: (*injector).failStripedFeed, settings: []string{"retention_bytes=1GiB"}},
 	"power_loss": {
 		inject: (*injector).cutPowerRepeatedly, needsVolumes: true, settings: []string{"retention_bytes=64MiB"},
@@ -91,7 +93,7 @@ func (f *injector) restartAtConnectionLimit() {
 		config := f.load.getClientConfig()
 		config.Addresses = []string{addresses.Client}
 		for range 2 * connectionLimit {
-			session, err := client.New(config)
+			session, err := f.load.newSession(config)
 			f.setError(err)
 			if err != nil {
 				return
@@ -126,7 +128,7 @@ func (f *injector) restartAtConnectionLimit() {
 func (f *injector) requireDeadlineError() {
 	config := f.load.getClientConfig()
 	config.RequestTimeout = time.Second
-	session, err := client.New(config)
+	session, err := f.load.newSession(config)
 	f.setError(err)
 	if err != nil {
 		return
@@ -142,7 +144,7 @@ func (f *injector) requireDeadlineError() {
 
 // measureSingleClient logs the latency of sequential requests. Use it with a low -rate.
 func (f *injector) measureSingleClient() {
-	session, err := client.Connect(f.ctx, f.load.getClientConfig())
+	session, err := f.load.connectSession(f.ctx, f.load.getClientConfig())
 	f.setError(err)
 	if err != nil {
 		return
@@ -177,7 +179,7 @@ func (f *injector) floodWithHolds(
 	for range clientCount {
 		config := f.load.getClientConfig()
 		config.MaxPendingCount = 128
-		session, err := client.New(config)
+		session, err := f.load.newSession(config)
 		f.setError(err)
 		if err != nil {
 			break
@@ -191,7 +193,7 @@ func (f *injector) floodWithHolds(
 				for index := range events {
 					events[index] = drawHold(draws, seats)
 				}
-				session.SubmitAsync(ctx, events...)
+				session.submitEvents(ctx, &request{Events: events})
 				requestCount.Add(1)
 			}
 		})
@@ -231,10 +233,7 @@ func (f *injector) requireSustainedService() {
 
 // waitForTruncation returns when no replica but absentIndex retains the ops that exist now.
 func (f *injector) waitForTruncation(absentIndex int) {
-	var headOp uint64
-	for _, replica := range f.getStatus().Replicas {
-		headOp = max(headOp, replica.Status.Replica.HeadOp)
-	}
+	headOp := f.getStatus().getMaxHeadOp()
 	f.setError(waitUntil(f.ctx, fmt.Sprintf("op %d is truncated", headOp), func() bool {
 		truncatedCount := 0
 		for index, replica := range f.getStatus().Replicas {
@@ -374,7 +373,7 @@ func (f *injector) cutGatewayOutput() {
 		}
 		return f.load.dialConnection(ctx, address)
 	}
-	session, err := client.Connect(f.ctx, config)
+	session, err := f.load.connectSession(f.ctx, config)
 	f.setError(err)
 	if err != nil {
 		return

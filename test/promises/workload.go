@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -40,11 +41,12 @@ func sleepFor(ctx context.Context, duration time.Duration) bool {
 
 // workload runs the clients of one run and records what they observe.
 type workload struct {
-	options   options
-	endpoints atomic.Pointer[endpoints]
-	show      uint32
-	startTime time.Time
-	owners    ownerTable
+	options    options
+	endpoints  atomic.Pointer[endpoints]
+	isEventLog bool
+	show       uint32
+	startTime  time.Time
+	owners     ownerTable
 
 	generatorCount     atomic.Uint64
 	acknowledgedCounts []atomic.Int64 // Per Go client.
@@ -52,6 +54,8 @@ type workload struct {
 	dropsReplies       atomic.Bool
 	// acknowledgedStartTime is the submission time of the request that was acknowledged last.
 	acknowledgedStartTime atomic.Int64
+	// pendingEndReaderCount counts the calls of readToEndRepeatedly that have had no complete read yet.
+	pendingEndReaderCount atomic.Int64
 
 	stopLoad, stopConsumers context.CancelFunc
 	load, consumers         sync.WaitGroup
@@ -77,7 +81,7 @@ func (w *workload) addRequest(sent *request) {
 }
 
 func (w *workload) newGenerator() *generator {
-	return &generator{rand.New(rand.NewPCG(w.options.seed, w.generatorCount.Add(1))), w.show, &w.owners}
+	return &generator{rand.New(rand.NewPCG(w.options.seed, w.generatorCount.Add(1))), w.show, &w.owners, w.isEventLog}
 }
 
 // lossyConnection loses replies that the cluster has already sent.
@@ -125,34 +129,18 @@ func (w *workload) getWriterConfig(clientIndex int) client.Config {
 	return config
 }
 
-// startWorkload creates a new show and starts the consumers and the load. After an error nothing runs.
+// startWorkload starts the consumers and the load. After an error nothing runs.
 func startWorkload(ctx context.Context, settings options, target *endpoints) (*workload, error) {
 	w := &workload{options: settings, show: 1<<31 | rand.Uint32(), startTime: time.Now(),
 		acknowledgedCounts: make([]atomic.Int64, settings.clientCount)}
 	w.endpoints.Store(target)
-	w.history.StartTime = w.startTime
-	admin, err := client.Connect(ctx, w.getClientConfig())
+	w.isEventLog = target.Application == eventlog.ApplicationName
+	w.history.StartTime, w.history.IsEventLog = w.startTime, w.isEventLog
+	from, err := w.prepareApplication(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer admin.Close()
-	subscription, err := client.Subscribe(ctx, w.getSubscribeConfig(allReplicas, client.Offset{}, client.StartLatest))
-	if err != nil {
-		return nil, err
-	}
-	defer subscription.Close()
-	_, err = admin.ApplyAll(ctx, reservation.NewCreateShow(w.show, 0),
-		reservation.NewCreateSection(w.show, seatedSection, seatCount),
-		reservation.NewCreatePool(w.show, poolSection, poolCapacity),
-		reservation.NewCreatePool(w.show, markerSection, reservation.MaxPoolCapacity))
-	if err != nil {
-		return nil, fmt.Errorf("create show %d: %w", w.show, err)
-	}
-	firstBatch, err := subscription.Receive(ctx)
-	if err != nil {
-		return nil, err
-	}
-	w.startConsumers(ctx, firstBatch.NextOffset)
+	w.startConsumers(ctx, from)
 
 	ctx, w.stopLoad = context.WithCancel(ctx)
 	for clientIndex := range settings.clientCount {
@@ -161,26 +149,66 @@ func startWorkload(ctx context.Context, settings options, target *endpoints) (*w
 	}
 	for range 3 {
 		readEvents, httpEvents := w.newGenerator(), w.newGenerator()
-		w.load.Go(func() { w.runReader(ctx, readEvents) })
 		w.load.Go(func() { w.runHTTPClient(ctx, httpEvents) })
+		if !w.isEventLog {
+			w.load.Go(func() { w.runReader(ctx, readEvents) })
+		}
 	}
 	for _, events := range []*generator{w.newGenerator(), w.newGenerator()} {
 		w.load.Go(func() { w.runRedeliverer(ctx, events) })
-		w.load.Go(func() { w.readSeatMaps(ctx) })
+		if !w.isEventLog {
+			w.load.Go(func() { w.readSeatMaps(ctx) })
+		}
 	}
 	return w, nil
 }
 
+// prepareApplication creates the show of a ticketing run, and returns the offset at which the record's feed starts.
+func (w *workload) prepareApplication(ctx context.Context) (client.Offset, error) {
+	config := w.getSubscribeConfig(allReplicas, client.Offset{}, client.StartLatest)
+	if w.isEventLog {
+		subscription, err := eventlog.Subscribe(ctx, config)
+		if err != nil {
+			return client.Offset{}, err
+		}
+		defer subscription.Close()
+		return subscription.GetStartOffset(), nil
+	}
+	admin, err := client.Connect(ctx, w.getClientConfig())
+	if err != nil {
+		return client.Offset{}, err
+	}
+	defer admin.Close()
+	subscription, err := client.Subscribe(ctx, config)
+	if err != nil {
+		return client.Offset{}, err
+	}
+	defer subscription.Close()
+	_, err = admin.ApplyAll(ctx, reservation.NewCreateShow(w.show, 0),
+		reservation.NewCreateSection(w.show, seatedSection, seatCount),
+		reservation.NewCreatePool(w.show, poolSection, poolCapacity),
+		reservation.NewCreatePool(w.show, markerSection, reservation.MaxPoolCapacity))
+	if err != nil {
+		return client.Offset{}, fmt.Errorf("create show %d: %w", w.show, err)
+	}
+	firstBatch, err := subscription.Receive(ctx)
+	return firstBatch.NextOffset, err
+}
+
 // submitRequest records a request before it is sent, and returns the function that waits for its outcome.
 func (w *workload) submitRequest(
-	ctx context.Context, session *client.Client, clientIndex int, events []reservation.Event,
+	ctx context.Context, session writeSession, clientIndex int, events []reservation.Event,
 ) func() error {
-	sent := &request{Client: clientIndex, Start: w.getTime(), Events: events}
+	return w.submitRecorded(ctx, session, &request{Client: clientIndex, Events: events})
+}
+
+func (w *workload) submitRecorded(ctx context.Context, session writeSession, sent *request) func() error {
+	sent.Start = w.getTime()
 	w.addRequest(sent)
-	call := session.SubmitAsync(ctx, events...)
+	waitForResponse := session.submitEvents(ctx, sent)
 	return func() error {
-		results, err := call.Wait()
-		sent.End, sent.Results, sent.Outcome = w.getTime(), results, classifyError(err)
+		err := waitForResponse()
+		sent.End, sent.Outcome = w.getTime(), classifyError(err)
 		if err != nil {
 			sent.Error = err.Error()
 		} else {
@@ -189,7 +217,7 @@ func (w *workload) submitRequest(
 		if errors.Is(err, client.ErrSessionExpired) {
 			w.expiredCount.Add(1)
 		}
-		w.owners.learnOwners(events, results)
+		w.owners.learnOwners(sent.Events, sent.Results)
 		return err
 	}
 }
@@ -210,7 +238,7 @@ func classifyError(err error) outcome {
 // runWriter submits pipelined bursts without waiting for replies. Some timeouts are so short that
 // requests are abandoned in the queue and in flight.
 func (w *workload) runWriter(ctx context.Context, clientIndex int, events *generator) {
-	session, err := client.New(w.getWriterConfig(clientIndex))
+	session, err := w.newSession(w.getWriterConfig(clientIndex))
 	if err != nil {
 		w.addFailure(err)
 		return
@@ -280,7 +308,7 @@ func (w *workload) waitForProgress(ctx context.Context) error {
 
 // waitForFeed submits one request from a new session, and waits until the feed has delivered all of it.
 func (w *workload) waitForFeed(ctx context.Context, events []reservation.Event) error {
-	session, err := client.New(w.getClientConfig())
+	session, err := w.newSession(w.getClientConfig())
 	if err != nil {
 		return err
 	}
@@ -294,12 +322,16 @@ func (w *workload) waitForFeed(ctx context.Context, events []reservation.Event) 
 	return waitUntil(ctx, "the feed delivers an acknowledged request", func() (isDelivered bool) {
 		w.updateRecord(func(history *record) {
 			isDelivered = slices.ContainsFunc(history.Feed[scannedCount:], func(change client.Change) bool {
-				return change.Event.ReservationID == events[0].ReservationID && change.State == reservation.SeatFree
+				return change.Event.ReservationID == events[0].ReservationID && w.isRequestEnd(change)
 			})
 			scannedCount = len(history.Feed)
 		})
 		return isDelivered
 	})
+}
+
+func (w *workload) isRequestEnd(change client.Change) bool {
+	return change.Event.Section == markerSection && (w.isEventLog || change.State == reservation.SeatFree)
 }
 
 func (w *workload) newClientIndex() int { return w.options.clientCount + int(w.generatorCount.Add(1)) }
@@ -319,14 +351,21 @@ func (w *workload) finishRun(ctx context.Context) *record {
 			break
 		}
 	}
+	err := waitUntil(ctx, "each reader has reached the end of the feed once", func() bool {
+		return w.pendingEndReaderCount.Load() == 0
+	})
+	if err != nil {
+		w.addFailure(err)
+	}
 	w.stopConsumers()
 	w.consumers.Wait()
 	// A late request can be in progress at the end of the feed.
 	for index, change := range slices.Backward(w.history.Feed) {
-		if change.Event.Section == markerSection && change.State == reservation.SeatFree {
+		if w.isRequestEnd(change) {
 			break
 		}
 		w.history.Feed, w.history.FeedEnd = w.history.Feed[:index], change.Offset
 	}
+	w.history.Sequences = w.history.Sequences[:min(len(w.history.Sequences), len(w.history.Feed))]
 	return &w.history
 }
