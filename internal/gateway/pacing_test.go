@@ -60,3 +60,16 @@ func TestDistanceAndPastStallsDoNotLengthenThePackInterval(t *testing.T) {
 		t.Errorf("the interval after a stall is %s, expected at most %s", interval, 2*linkTime)
 	}
 }
+
+func TestUplinkSpacesItsPacksByTheLinkTimeWithFanOut(t *testing.T) {
+	h := newHarness(t, Options{})
+	client := h.openSession("")
+	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, FanOut: true, WindowBytes: 1 << 20})
+	h.gateway.uplink.pacer.observeLinkTimes(100, 25*time.Millisecond)
+	for _, expectedCount := range []int{1, 1, 2} {
+		client.sendRequests(1, 1)
+		h.poll()
+		h.advance(10 * time.Millisecond)
+		requireEqual(t, "pack count", len(h.replicas[0].messages), expectedCount)
+	}
+}
