@@ -28,11 +28,17 @@ about half or more of the gateways' time there.
 | Also the timers and the checker's queue | 20 | 397,000 | 28.5 / 1,843 | 2,602 | 0.7 |
 | Also replays without replies, and the prefaulting of [411](411-on-sale-rate.md) and [450](450-mmap-lock.md) | 22 | 400,000 | 7.6 / 77 | 1,926 | 9.7 |
 | Also the collector's percentage | 300 | 400,000 | 4.3 / 26 | 1,980 | 76 |
+| Also 45 checkpoints instead of 70 | 300 | 400,000 | 4.1 / 22 | 2,028 | 49 |
 
-The full run checked 120 million requests without a violation or a view change. It used 4,850 MiB of disk, and its RSS
-growth ratio was 1.00. **Its worst second had a p99 of 151 ms, and the bound is 50.**
+Each full run checked 120 million requests without a violation or a view change. They used 4,850 and 4,820 MiB of disk, and
+their RSS growth ratios were 1.00 and 1.01. Two bounds are missed:
+
+- **The worst second had a p99 of 151 and 137 ms, against 50.** Neither run was quiet. In the second, 9 of 300 seconds
+  exceeded the bound, among them the first and the start of the snapshot. They were not traced.
+- **A backup that was killed for 1 s under this load caught up in 7.0 s, against 5** (one run, 7 CPU-seconds of steal). It was
+  not profiled. In another run its status was `normal` 0.8 s after the restart.
 
 ## Wrong guesses
 
 Fewer gateways alone changed nothing. The feed's disk budget and its writes on all replicas were not the cause: with both
-unchanged, the consumers' lag had a p99 of 12 ms over the full run.
+unchanged, the consumers' lag had a p99 of 12 and 14 ms in the full runs.

@@ -25,5 +25,5 @@ replicas paused for 22 to 55 ms, and the view changed. That change was not timed
 
 ## What remains
 
-The margin is 68 MiB. The memory of the reply cache and of the undo log is never returned, so a snapshot after a long
+A second full run reached 2,028 MiB, so the margin is only 20 to 68 MiB. The memory of the reply cache and of the undo log is never returned, so a snapshot after a long
 overload with 250,000 sessions would still exceed 2 GiB, by an estimated 250 MiB.

@@ -3,6 +3,9 @@
 **The targets of 2 ms at p50 and 4 ms at p99 are missed.** Figures are in ms, on 32 virtual CPUs of which two also ran
 compilers. The machine was slower than in [350](350-workload-measurements.md): release 2924e55 answered a lone request in 1.8 instead of 1.3.
 
+The one full run after the changes had 19 CPU-seconds of steal: p50 3.6, p99 22, p99.9 56, and a feed lag of 5.7 at p99.
+No run had an archive.
+
 ## Profile and roofline
 
 | Mean at 400,000 requests/s | Steal about 0.1 CPU-s/s | About 1 CPU-s/s | Estimated floor |
@@ -23,7 +26,8 @@ the longest stage of 43% of the requests above 4 ms in the first column, and of 
 
 The soak wrote 70 checkpoints where its log size gives about 43. The rule of [274](274-execution-time.md) was also evaluated at the op
 of a regular checkpoint. There the next one is a whole interval away, so the rule often requested another, which is not staggered.
-`TestFrequentCheckpointsByLogSizeGetNoAdditionalOnes` found one a single prepare after the regular one. Its own gain in latency was not isolated.
+`TestFrequentCheckpointsByLogSizeGetNoAdditionalOnes` found one a single prepare after the regular one. With the fix the soak wrote 45.
+Its p99 fell from 26 to 22 and its p99.9 from 78 to 54, but the steal fell too, from 76 to 49 CPU-seconds.
 
 ## Attempts
 
