@@ -4,7 +4,8 @@
 compilers. The machine was slower than in [350](350-workload-measurements.md): release 2924e55 answered a lone request in 1.8 instead of 1.3.
 
 The one full run after the changes had 19 CPU-seconds of steal: p50 3.6, p99 22, p99.9 56, and a feed lag of 5.7 at p99.
-No run had an archive.
+Two quiet runs also miss their bounds, and were not traced. `stadium` had a p50 of 2.1 and a p99 of 25, with a worst second of 234.
+`deployed` with an archive on the same disk, for 12 s, had 4.9 and 231, while the generator lagged by 121 at p99.
 
 ## Profile and roofline
 
@@ -67,5 +68,6 @@ The suspected regression was neither confirmed nor refuted. The runs were minute
 | Before the checkpoint fix | 143 | 11.3 | 7.8 to 25 | 1.0 |
 | 2924e55, with a view change | 520 | 101 | 6.8 to 8.7 | Not reported |
 | Before the checkpoint fix | 222 | 33 | 10 to 65 | 21 |
+| After it | 146 | 62 | Not examined | 2.8 |
 
-The new code wrote three checkpoints and the release one. The 60,000 simultaneous requests of `opening` delay the generator itself by 69 to 84 at p99.
+The new code wrote three checkpoints, two after the fix, and the release one. The 60,000 simultaneous requests of `opening` delay the generator itself by 69 to 84 at p99.
