@@ -20,7 +20,7 @@ func (c *checker) verifySequences() {
 	}
 }
 
-// verifyAppends compares the entries of each append with the events that were sent and the positions that were returned.
+// verifyAppends compares the entries of each append with its events and its returned positions.
 func (c *checker) verifyAppends() {
 	for _, executed := range c.executions {
 		var positions []eventlog.Position

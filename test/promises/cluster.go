@@ -274,7 +274,6 @@ type clusterStatus struct {
 	Replicas []struct {
 		Status struct {
 			Replica struct {
-				State                string
 				HeadOp               uint64 `json:"head_op"`
 				OldestOp             uint64 `json:"oldest_op"`
 				RollbackCount        uint64 `json:"rollback_count"`

@@ -35,60 +35,32 @@ func (g *generator) drawDenseHold(seats reservation.Seats) reservation.Event {
 	return hold
 }
 
-// catchUpThroughSpool requires a lagging backup to catch up after it has spooled live prepares. The second time, the
-// primary is killed while it spools. A backup spools only if 32 MiB arrive during its repair, so a slow flood needs a
-// longer downtime.
+// catchUpThroughSpool slows the repair of a lagging backup until it spools live prepares. The second time, the
+// primary is killed at that moment.
 func (f *injector) catchUpThroughSpool() {
-	const maxDowntimeFactor = 16
-	downtimeFactor := 1
 	for _, killsPrimary := range []bool{false, true} {
+		primary := f.waitUntilHealthy()
+		backup := (primary + 1) % f.replicaCount
 		f.floodWithHolds(32, (*generator).drawDenseHold, func() {
-			for f.err == nil && !f.restartBackupSlowly(downtimeFactor, killsPrimary) {
-				downtimeFactor *= 2
-				if downtimeFactor > maxDowntimeFactor {
-					f.setError(errors.New("no backup spooled, even after the longest downtime"))
-				}
+			f.stopNodes(syscall.SIGKILL, backup)
+			f.requireSustainedService()
+			for index := range f.replicaCount {
+				f.nodes[backup].links[index].delay.Store(int64(500 * time.Millisecond))
 			}
+			f.startNodes(backup)
+			f.setError(waitUntil(f.ctx, fmt.Sprintf("replica-%d spools prepares", backup), func() bool {
+				replicas := f.getStatus().Replicas
+				return len(replicas) > backup && replicas[backup].Status.Replica.SpooledPrepareCount >= 100
+			}))
+			f.restoreLinks()
+			if killsPrimary {
+				f.stopNodes(syscall.SIGKILL, primary)
+				f.requireService()
+				f.startNodes(primary)
+			}
+			f.waitUntilHealthy()
 		})
 	}
-}
-
-// restartBackupSlowly stops a backup for downtimeFactor calls of requireSustainedService, and restarts it with delayed
-// links. Over those it must either spool minSpooledCount prepares, or close its gap and reach normal status.
-func (f *injector) restartBackupSlowly(downtimeFactor int, killsPrimary bool) (hasSpooled bool) {
-	const minSpooledCount = 100
-	primary := f.waitUntilHealthy()
-	backup := (primary + 1) % f.replicaCount
-	f.stopNodes(syscall.SIGKILL, backup)
-	for range downtimeFactor {
-		f.requireSustainedService()
-	}
-	for index := range f.replicaCount {
-		f.nodes[backup].links[index].delay.Store(int64(500 * time.Millisecond))
-	}
-	f.startNodes(backup)
-	var gapEndOp uint64 // The highest head op of the cluster when the backup first reports normal status.
-	f.setError(waitUntil(f.ctx, fmt.Sprintf("replica-%d spools prepares or closes its gap", backup), func() bool {
-		status := f.getStatus()
-		if len(status.Replicas) <= backup {
-			return false
-		}
-		reported := status.Replicas[backup].Status.Replica
-		if gapEndOp == 0 && reported.State == "normal" {
-			gapEndOp = status.getMaxHeadOp()
-		}
-		hasSpooled = reported.SpooledPrepareCount >= minSpooledCount
-		return hasSpooled || gapEndOp != 0 && reported.HeadOp >= gapEndOp
-	}))
-	log.Printf("replica-%d after downtime factor %d: spooled %t", backup, downtimeFactor, hasSpooled)
-	f.restoreLinks()
-	if killsPrimary && hasSpooled {
-		f.stopNodes(syscall.SIGKILL, primary)
-		f.requireService()
-		f.startNodes(primary)
-	}
-	f.waitUntilHealthy()
-	return hasSpooled
 }
 
 // cutPowerRepeatedly discards the unsynced data of all replicas, or of a minority, while they overwrite recycled
