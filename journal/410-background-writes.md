@@ -29,7 +29,7 @@ consecutive runs. Cells are millions of acknowledged requests/s, with the steal 
 | The same with two processes | | | 1.63 (0.8) |
 | The same with four processes | | | 1.61 (1.6) |
 
-The release reports no steal. Further processes gain almost nothing now, so the benchmark no longer adds them for pipelined clients.
+The release reports no steal. Further processes gained almost nothing in these series.
 [412](412-pipelined-rate.md) has the remaining distance to the release.
 
 The first version treated a connection as write-blocked until the loop had handled the goroutine's completion. Later packs then went into
@@ -50,3 +50,9 @@ first would be at least half as busy again as the others. One run each, with 30,
 | Equal shares | 3.8 / 25 | 13 / 45 | 29 / 78; 487,000 acknowledged | 13 |
 
 The rule shows a gain only near saturation, and that is one noisy pair. It stays for the measured share. `pipelined` does not need it: 1.50 million (2.3) with equal shares in series 2.
+
+## One process is not enough on a slower machine
+
+On another quiet machine, `pipelined` at 1,400,000 requests/s alternated between d457b04 with four gateway processes and 3d64bd6 with one.
+The first acknowledged 1.36, 1.40 and 1.40 million, with a p50 of 20, 9 and 28 ms. The second acknowledged 1.07, 1.34 and 1.35 million, with a
+p50 of 3,228, 708 and 467 ms. So the benchmark adds gateway processes again, and one process remains slower than that of 2924e55.

@@ -124,6 +124,8 @@ const (
 	// threadsPerFault are added for each failing gateway, or once if only replicas fail. They are for handshakes,
 	// probes and the backlog, since real clients do not share a CPU (journal/421-stalls.md).
 	threadsPerFault = 2
+	// requestsPerSPerGateway leaves the uplink of a gateway process half idle (journal/410-background-writes.md).
+	requestsPerSPerGateway = 650_000
 	// minClientsPerThread applies to few, deeply pipelined clients. More threads would only make
 	// smaller writes, and take the cores from the replicas.
 	minClientsPerThread = 32
@@ -225,6 +227,10 @@ func (options *Options) makePlan() (plan, error) {
 		p.gatewayCount = max(p.gatewayCount+max(failingCount, 1), options.Workload.GetMinimumGatewayCount())
 	}
 	p.gatewayCount = max(p.gatewayCount, divideRoundingUp(loopCount, server.MaxDefaultGatewayLoopCount))
+	if clientCount/minClientsPerThread <= loopCount { // Few, deeply pipelined clients can saturate an uplink.
+		uplinkCount := int(math.Ceil(options.Workload.GetPeakRate() / requestsPerSPerGateway))
+		p.gatewayCount = max(p.gatewayCount, min(uplinkCount, loopCount))
+	}
 	p.gatewayCount = roundUpProcessCount(p.gatewayCount, loopCount)
 	if options.GatewayCount != nil {
 		p.gatewayCount = *options.GatewayCount
