@@ -60,19 +60,26 @@ func (c *coordinator) startConsumers(ctx context.Context, layout venue.Layout) e
 }
 
 // readSnapshot reads a snapshot of the change feed at consumers.snapshot_at_s after origin, unless drained is closed
-// before. Its failure aborts the run.
+// before. An empty snapshot measures nothing, so it is read again while the load lasts. A failure aborts the run.
 func (c *coordinator) readSnapshot(ctx context.Context, origin time.Duration, drained <-chan struct{}) {
 	delay := workload.ConvertSeconds(c.workload.Consumers.SnapshotAtS)
 	if delay == 0 || c.options.IsNullServer || !sleepUntil(ctx, origin+delay, drained) {
 		return
 	}
-	changeCount, err := consumer.ReadSnapshot(ctx, c.cluster.feedAddresses, c.cluster.credentialPath)
-	if err != nil {
-		c.abortRun(fmt.Errorf("read a snapshot of the change feed: %w", err))
-		return
+	const retryDelay = 50 * time.Millisecond
+	for {
+		startTime := eventloop.ReadClock()
+		changeCount, err := consumer.ReadSnapshot(ctx, c.cluster.feedAddresses, c.cluster.credentialPath)
+		if err != nil {
+			c.abortRun(fmt.Errorf("read a snapshot of the change feed: %w", err))
+			return
+		}
+		endTime := eventloop.ReadClock()
+		c.printProgress("Read a snapshot of %d changes in %.1f s", changeCount, (endTime - startTime).Seconds())
+		if changeCount > 0 || !sleepUntil(ctx, endTime+retryDelay, drained) {
+			return
+		}
 	}
-	duration := eventloop.ReadClock() - origin - delay
-	c.printProgress("Read a snapshot of %d changes in %.1f s", changeCount, duration.Seconds())
 }
 
 // waitForConsumers returns when they have the changes of all acknowledged writes, or after deliveryTimeout.
