@@ -40,6 +40,10 @@ These runs did not alternate, and the later one also has the allocation-free wri
 the gateway's prefault switched, at a steal of 22 and with the replicas short of CPUs, it was 33 / 336 with and 17 / 67 without. So the prefault's own
 effect on latency is not established.
 
+It was removed again (it is commit ce69359). With gateways of one core and three times the load, the worst second's p99 was 1,098 to 1,810 ms
+with it, 643 to 1,073 in four runs without it, and 737 to 995 in five runs of d457b04. Reverting the changes to Nagle's rule, the probe timers, the
+generator's order, the heartbeats or the background writes changed nothing. One run of its parent commit had 1,573, so it may not be the only cause.
+
 ## Attempts
 
 Consecutive runs with steps of 2 to 2.5 s; p50 / p99 in ms.

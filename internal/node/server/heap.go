@@ -26,15 +26,13 @@ const (
 const gatewayHugeHeapSize = 384 << 20
 
 const (
-	// minPrefaultSessionCount sessions announce a load for which a process keeps its heap resident.
+	// minPrefaultSessionCount sessions announce a load for which a replica keeps its heap resident.
 	minPrefaultSessionCount = 128
 	sessionCheckInterval    = 100 * time.Millisecond
 	// maxIdleEventCount events per sessionCheckInterval count as little traffic.
 	maxIdleEventCount = 1000
 	// prefaultInterval is shorter than the two minutes after which the runtime collects an idle heap.
 	prefaultInterval = time.Minute
-	// A gateway prefaults again when its connection count has grown by 1/prefaultGrowthDivisor.
-	prefaultGrowthDivisor = 8
 )
 
 // configureHeap sets up the garbage collector of the process, which must keep the result reachable.
@@ -70,50 +68,19 @@ func (s *prefaultSchedule) isPrefaultDue(now time.Time, sessionCount, eventCount
 	return isDue
 }
 
-// gatewayPrefaultSchedule also prefaults after each wave of connections, whose state has used up the resident pages.
-type gatewayPrefaultSchedule struct {
-	prefaultSchedule
-	// connectionCount is that of the last check, and prefaultedCount that of the last prefault.
-	connectionCount, prefaultedCount uint64
-}
-
-func (s *gatewayPrefaultSchedule) isPrefaultDue(now time.Time, connectionCount, eventCount uint64) bool {
-	isGrowing := connectionCount > s.connectionCount
-	s.connectionCount = connectionCount
-	if isGrowing {
-		connectionCount = 0
-	} else if connectionCount > s.prefaultedCount+s.prefaultedCount/prefaultGrowthDivisor {
-		s.earliestTime = time.Time{}
-	}
-	isDue := s.prefaultSchedule.isPrefaultDue(now, connectionCount, eventCount)
-	if isDue {
-		s.prefaultedCount = connectionCount
-	}
-	return isDue
-}
-
-// keepHeapResident prefaults the heap on a schedule, because the first write to a huge page can stop a loop for
-// tens of milliseconds (journal/411-on-sale-rate.md). It returns when the process stops.
+// keepHeapResident prefaults a replica's heap on a prefaultSchedule. It returns when the process stops.
 func (p *process) keepHeapResident() {
-	var replicaSchedule prefaultSchedule
-	var gatewaySchedule gatewayPrefaultSchedule
+	var schedule prefaultSchedule
 	for ticks := time.Tick(sessionCheckInterval); ; {
 		select {
 		case <-p.stopping:
 			return
 		case <-ticks:
 		}
-		isDue, size := false, replicaHeadroom
-		if p.replica != nil {
-			status := p.replica.GetStatus()
-			isDue = replicaSchedule.isPrefaultDue(time.Now(), status.SessionCount, status.EventCount)
-		} else {
-			size = gatewayHeadroom
-			statistics := p.gateway.GetStatistics()
-			isDue = gatewaySchedule.isPrefaultDue(time.Now(), uint64(statistics.ConnectionCount), statistics.EventCount)
-		}
+		status := p.replica.GetStatus()
+		isDue := schedule.isPrefaultDue(time.Now(), status.SessionCount, status.EventCount)
 		if isDue {
-			heap.Prefault(size)
+			heap.Prefault(replicaHeadroom)
 		}
 	}
 }

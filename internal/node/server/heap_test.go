@@ -34,35 +34,3 @@ func TestHeapIsPrefaultedOnlyOutsideASale(t *testing.T) {
 		}
 	}
 }
-
-func TestGatewayHeapIsPrefaultedAfterEachWaveOfConnections(t *testing.T) {
-	var schedule gatewayPrefaultSchedule
-	var connectionCount, eventCount uint64
-	now := time.Unix(1, 0)
-	for _, phase := range []struct {
-		name                                string
-		connectionsPerCheck, eventsPerCheck uint64
-		expectedCount                       int
-	}{
-		{"first wave", 100, 100, 0},
-		{"after the first wave", 0, 0, 1},
-		{"a few more connections", 1, 1, 0},
-		{"after those", 0, 0, 0},
-		{"second wave", 100, 100, 0},
-		{"after the second wave", 0, 0, 1},
-		{"wave during the sale", 100, maxIdleEventCount + 1, 0},
-		{"sale", 0, maxIdleEventCount + 1, 0},
-	} {
-		count := 0
-		for endTime := now.Add(time.Second); now.Before(endTime); now = now.Add(sessionCheckInterval) {
-			connectionCount += phase.connectionsPerCheck
-			eventCount += phase.eventsPerCheck
-			if schedule.isPrefaultDue(now, connectionCount, eventCount) {
-				count++
-			}
-		}
-		if count != phase.expectedCount {
-			t.Errorf("%s: %d prefaults, expected %d", phase.name, count, phase.expectedCount)
-		}
-	}
-}

@@ -193,7 +193,9 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		"client_address", p.addresses.ClientAddress, "admin_address", p.addresses.AdminAddress)
 
 	if p.OwnsProcess {
-		go p.keepHeapResident()
+		if p.replica != nil {
+			go p.keepHeapResident()
+		}
 		go heap.CollectWhileIdle(p.stopping, p.getEventCount)
 	}
 	if err := p.waitForStop(); err != nil || errors.Is(context.Cause(ctx), ErrAborted) {
