@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -162,8 +164,24 @@ func TestFailureTimeoutAboveTwoSecondsIsHonored(t *testing.T) {
 		}
 		load.waitForProgress()
 	}
-	if actual := d.getStatus().View; actual != view {
-		t.Errorf("the view is %d after the pauses, expected %d", actual, view)
+	// On a busy machine a slow primary transfers its role, whatever failure_timeout is. No other view may begin.
+	views, isTransferView := []uint64{d.getStatus().View}, map[uint64]bool{}
+	viewChangePattern := regexp.MustCompile(`(?s)(.*?)"changing the view" \S+ view=(\d+) reason="([^"]*)"`)
+	for _, id := range ids {
+		for _, match := range viewChangePattern.FindAllStringSubmatch(d.machines[id].readLog(), -1) {
+			precedingLines, reason := match[1], match[3]
+			loggedView, err := strconv.ParseUint(match[2], 10, 64)
+			require.NoError(t, err)
+			views = append(views, loggedView)
+			if strings.Contains(precedingLines, "to a faster replica") && strings.Contains(reason, "has handed over") {
+				isTransferView[loggedView] = true
+			}
+		}
+	}
+	for _, actual := range views {
+		if actual > view && !isTransferView[actual] {
+			t.Errorf("view %d began after view %d without a transfer by a slow primary", actual, view)
+		}
 	}
 	load.stopAndVerify()
 }
