@@ -23,3 +23,6 @@ The on-sale between machines, in the order of the runs; p50 / p99 in ms. A furth
 - At 1d65d75, `go test ./...` on 2 cores failed in `TestSnapshotIsReadDuringTheLoad`, whose snapshot preceded the first write. The benchmark now
   repeats an empty snapshot. The run on 2 cores was not repeated. `test/operations` took 543 s of its 600 there.
 - At 1d65d75, each fuzz target ran for 15 s. `FuzzHandlePacket` ended with "context deadline exceeded" and no failing input. The others passed.
+- `TestOnlyLargeWritesLeaveTheLoop` failed once. It read a flag that a second flush clears if the goroutine has already ended, and now reads the writer's buffers.
+- **Open:** `TestRollingRestartFailsNoRequest` failed once on a busy machine, with no failed request. The view change after a stopping primary's transfer timed out,
+  and the next view was its own again. Its transfer then gave up with "no backup is in normal status", 13 ms before it did step down. It should wait.

@@ -30,17 +30,21 @@ func connectWithBackgroundWrites(t *testing.T, handler *testHandler, sendBufferS
 func TestOnlyLargeWritesLeaveTheLoop(t *testing.T) {
 	conn, peer := connectWithBackgroundWrites(t, newTestHandler(), 0)
 	for _, size := range []int{1000, minBackgroundWriteSize, minBackgroundWriteSize - 1} {
-		var isActive bool
+		var hasUsedWriter bool
 		runOnLoop(t, conn.loop, func() {
-			conn.tls.backgroundWriter.waitGroup.Wait()
+			// The goroutine may end before Flush returns, so only its buffers show that it has run.
+			writer := conn.tls.backgroundWriter
+			writer.waitGroup.Wait()
+			writer.pending, writer.plaintext = nil, nil
 			conn.Write(make([]byte, size))
 			conn.Flush()
-			isActive = conn.tls.backgroundWriter.isActive
+			writer.waitGroup.Wait()
+			hasUsedWriter = cap(writer.pending)+cap(writer.plaintext) > 0
 		})
 		_, err := io.CopyN(io.Discard, peer, int64(size))
 		require.NoError(t, err)
-		if isActive != (size >= minBackgroundWriteSize) {
-			t.Fatalf("isActive is %t after a write of %d bytes", isActive, size)
+		if hasUsedWriter != (size >= minBackgroundWriteSize) {
+			t.Fatalf("hasUsedWriter is %t after a write of %d bytes", hasUsedWriter, size)
 		}
 	}
 }
