@@ -89,7 +89,7 @@ func (u rollingUpgrade) upgradeReplica(id config.NodeID, upgradedCount int, last
 		u.rotatePrimary()
 		u.waitForRulesVersion(wire.RulesVersion1)
 	default:
-		u.waitForRulesVersion(wire.RulesVersion2)
+		u.waitForRulesVersion(wire.LatestRulesVersion)
 	}
 }
 
@@ -147,7 +147,7 @@ func TestKilledClusterOfTheSecondReleaseUpgradesAndRestores(t *testing.T) {
 				d.startNode(id)
 			}
 			d.waitUntilHealthy()
-			d.waitForRulesVersion(wire.RulesVersion2)
+			d.waitForRulesVersion(wire.LatestRulesVersion)
 			stopReleaseClient()
 			load.stopAndVerify()
 			require.NoError(t, httpLoad.buyNextSeat(t.Context()))

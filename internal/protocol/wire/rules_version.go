@@ -17,11 +17,14 @@ const (
 	// RulesVersion1 is that of release 2924e55. It reports a success only for an effect that is in the state,
 	// and bounds each request's cost.
 	RulesVersion1
-	// RulesVersion2 recognizes a repeated write by its identity, and never reuses the ID of a show.
+	// RulesVersion2 is that of release 2c04144. It recognizes a repeated write by its identity, and never reuses
+	// the ID of a show.
 	RulesVersion2
+	// RulesVersion3 corrects the results of retries and of linked chains.
+	RulesVersion3
 
 	// LatestRulesVersion is the highest version that this build can execute.
-	LatestRulesVersion = RulesVersion2
+	LatestRulesVersion = RulesVersion3
 )
 
 // GetLogPart returns v without the application's version.
