@@ -6,19 +6,22 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// TransferPrimary makes a primary start a view change. It has no effect on a backup, or while the execution of every
-// backup lags by more than MaxPrimaryLagBytes. It returns an error if no backup is in normal status.
+// TransferPrimary makes a primary start a view change. It has no effect on a backup, or while every backup is still
+// in the view change or lags by more than MaxPrimaryLagBytes. It returns an error if every backup is down or recovers.
 func (r *Replica) TransferPrimary() error {
 	if !r.protocol.IsServing() {
 		return nil
 	}
 	err := errors.New("no backup is in normal status")
 	for index := range r.ReplicaCount {
-		if state, isLive := r.protocol.GetPeerState(index); isLive && state.Status == wire.StatusNormal {
-			err = nil
-			if state.ExecutedOffset+r.Limits.Protocol.MaxPrimaryLagBytes >= r.execution.applied.Offset {
-				r.beginPrimaryTransfer()
-			}
+		state, isLive := r.protocol.GetPeerState(index)
+		if !isLive || state.Status != wire.StatusNormal && state.Status != wire.StatusViewChange {
+			continue
+		}
+		err = nil
+		isCurrent := state.ExecutedOffset+r.Limits.Protocol.MaxPrimaryLagBytes >= r.execution.applied.Offset
+		if state.Status == wire.StatusNormal && isCurrent {
+			r.beginPrimaryTransfer()
 		}
 	}
 	return err
