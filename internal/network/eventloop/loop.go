@@ -212,8 +212,14 @@ func (l *Loop) Stop() {
 }
 
 // Run runs the loop on the calling goroutine until Stop, then closes everything that it owns.
+// A panic skips Close, because the queued functions would run on half-changed state.
 func (l *Loop) Run() error {
-	defer l.Close()
+	err := l.runUntilStop()
+	l.Close()
+	return err
+}
+
+func (l *Loop) runUntilStop() error {
 	if hasClaimedProcessors.Load() {
 		l.poller.keepsProcessor = true
 		defer reserveProcessor()()

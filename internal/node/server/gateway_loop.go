@@ -96,9 +96,9 @@ func (l *gatewayLoop) connectUplink() {
 }
 
 func (l *gatewayLoop) run() error {
-	defer l.signalDrained()
-	defer l.core.AbortSubmissions()
 	err := l.loop.Run()
+	l.core.AbortSubmissions()
+	l.signalDrained()
 	return errors.Join(err, l.failure)
 }
 

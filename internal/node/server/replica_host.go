@@ -164,13 +164,14 @@ func getReplicaLimits(cluster *config.Cluster, application *packlog.Application)
 	return limits
 }
 
-// run returns nil after loop.Stop, and otherwise the failure of the core.
+// run returns nil after loop.Stop, and otherwise the failure of the core. A panic skips close, which runs
+// queued work.
 func (h *replicaHost) run() error {
-	defer h.close()
 	err := cmp.Or(h.loop.Run(), h.core.GetFailure())
 	if errors.Is(err, replica.ErrDiverged) {
-		return &divergenceError{err, h.computeArrayHashes(h.storage.Checkpoints.GetLatest())}
+		err = &divergenceError{err, h.computeArrayHashes(h.storage.Checkpoints.GetLatest())}
 	}
+	h.close()
 	return err
 }
 

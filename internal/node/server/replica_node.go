@@ -77,8 +77,8 @@ func StartReplicaNode(options ReplicaNodeOptions) (*ReplicaNode, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	node := &ReplicaNode{options: options, stop: stop, done: make(chan struct{}), host: host, closeReason: err}
 	go func() {
-		defer close(node.done)
 		node.err = node.run(ctx, host, err)
+		close(node.done) // Not deferred: during a panic, Wait must not report a clean stop.
 	}()
 	return node, nil
 }
@@ -139,8 +139,8 @@ func (n *ReplicaNode) callCore(function func(core *replica.Replica)) error {
 func (h *replicaHost) callCore(function func(core *replica.Replica)) error {
 	done := make(chan struct{})
 	isPosted := h.loop.Post(func() {
-		defer close(done)
 		function(h.core)
+		close(done)
 	})
 	if !isPosted {
 		return errReplicaStopped
