@@ -3,7 +3,7 @@ import { ReplyHasher } from './checksum.js';
 import { loadSettings, type Settings } from './config.js';
 import { getErrorMessage, NotAppliedError, PacklogError } from './errors.js';
 import { encodeEvents } from './events.js';
-import { Operations } from './operations.js';
+import { Operations, type SubmitFunction } from './operations.js';
 import { isUrgent } from './overload.js';
 import { Request, Session } from './session.js';
 import type { Statistics } from './statistics.js';
@@ -67,13 +67,29 @@ export class Client extends Operations {
    * It fails only with NotAppliedError or OutcomeUnknownError.
    */
   override submit(events: readonly Event[], options: RequestOptions = {}): Promise<Result[]> {
+    return this.#submitRequest(events, options);
+  }
+
+  protected override async runSequence<Outcome>(
+    sendRequests: (submit: SubmitFunction) => Promise<Outcome>,
+    { signal, timeoutMs }: RequestOptions = {},
+  ): Promise<Outcome> {
+    const barrier = Symbol();
+    try {
+      return await sendRequests((events) => this.#submitRequest(events, { signal, timeoutMs }, barrier));
+    } finally {
+      this.#session.releaseBarrier(barrier);
+    }
+  }
+
+  #submitRequest(events: readonly Event[], options: RequestOptions, barrier?: symbol): Promise<Result[]> {
     const session = this.#session;
     let bytes: Buffer;
     let timeoutMs: number;
     try {
       timeoutMs = this.#checkOptions(options);
       bytes = encodeEvents(events);
-      this.#checkCapacity(bytes);
+      if (!session.isActiveBarrier(barrier)) this.#checkCapacity(bytes);
     } catch (error) {
       const { code, cause } =
         error instanceof PacklogError ? error : { code: 'invalid_request' as const, cause: error };
@@ -88,6 +104,7 @@ export class Client extends Operations {
         if (outcome instanceof PacklogError) reject(outcome);
         else resolve(outcome);
       });
+      request.barrier = barrier;
       session.addRequest(request);
     });
   }
@@ -131,10 +148,15 @@ export class Client extends Operations {
     signal: AbortSignal | undefined,
     onExpiry: (reason: PacklogError) => void,
   ): () => void {
-    const timer = setTimeout(() => onExpiry(this.#session.createTimeoutError(timeoutMs)), timeoutMs);
+    let immediate: NodeJS.Immediate | undefined;
+    // An immediate follows the reading of the sockets, so a reply that has arrived is delivered.
+    const timer = setTimeout(() => {
+      immediate = setImmediate(() => onExpiry(this.#session.createTimeoutError(timeoutMs)));
+    }, timeoutMs);
     const unsubscribe = signal && subscribeToAbort(signal, () => onExpiry(createAbortError(signal)));
     return () => {
       clearTimeout(timer);
+      clearImmediate(immediate);
       unsubscribe?.();
     };
   }

@@ -36,6 +36,39 @@ const getStatusName = createNameLookup(STATUS_CODES);
 /** Returns the name of a seat state's code. */
 export const getSeatStateName = createNameLookup(SEAT_STATE_CODES);
 
+const EVENT_FIELD_NAMES = Object.keys({
+  operation: 0,
+  flags: 0,
+  quantity: 0,
+  seat: 0,
+  show: 0,
+  section: 0,
+  timeoutSeconds: 0,
+  value: 0,
+  reservationId: 0,
+  customerId: 0,
+  targetReservationId: 0,
+  operationId: 0,
+  userData: 0,
+  label: 0,
+  accessible: 0,
+  allocation: 0,
+  priceLevel: 0,
+  targetAllocation: 0,
+} satisfies Record<keyof Event, 0>) as (keyof Event)[];
+
+/** Returns the current values of the event fields of source. Unlike a spread, it includes getters and inherited fields. */
+export function copyEventFields<Source extends Partial<Event>>(
+  source: Source,
+): Pick<Source, keyof Source & keyof Event> {
+  const fields: Record<string, unknown> = {};
+  for (const name of EVENT_FIELD_NAMES) {
+    const value = source[name];
+    if (value !== undefined) fields[name] = value instanceof Uint8Array ? Uint8Array.from(value) : value;
+  }
+  return fields as Source;
+}
+
 /** Encodes the events of one request. It throws for a value that its field cannot represent. */
 export function encodeEvents(events: readonly Event[]): Buffer {
   checkInteger('the event count', events.length, 1, MAX_EVENT_COUNT);

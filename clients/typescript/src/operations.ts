@@ -1,7 +1,7 @@
 import { isDeepStrictEqual } from 'node:util';
 import { createNameLookup, EVENT_FLAGS, SALE_STATE_CODES, TABLE_CODES, type UnknownName } from './codes.js';
 import { NotAppliedError, RejectionError } from './errors.js';
-import { getSeatStateName, MAX_EVENT_COUNT } from './events.js';
+import { copyEventFields, getSeatStateName, MAX_EVENT_COUNT } from './events.js';
 import type {
   Event,
   Id,
@@ -21,6 +21,9 @@ const INITIAL_RESERVATION_READ_COUNT = 8;
 
 const getSaleStateName = createNameLookup(SALE_STATE_CODES);
 const getTableName = createNameLookup(TABLE_CODES);
+
+/** Sends one request of a call. */
+export type SubmitFunction = (events: readonly Event[]) => Promise<Result[]>;
 
 /** Seats of one reservation. */
 export interface ReservedSeats extends Seats {
@@ -210,6 +213,14 @@ export abstract class Operations {
   /** Sends 1 to 64 events as one request, and returns one result each. */
   abstract submit(events: readonly Event[], options?: RequestOptions): Promise<Result[]>;
 
+  /** Runs a call that sends requests one after another. A Client applies no later call between them. */
+  protected runSequence<Outcome>(
+    sendRequests: (submit: SubmitFunction) => Promise<Outcome>,
+    options?: RequestOptions,
+  ): Promise<Outcome> {
+    return sendRequests((events) => this.submit(events, options));
+  }
+
   /** Applies any one event. */
   async apply(event: Event, options?: RequestOptions): Promise<Result> {
     const [result] = await this.#submitChecked([event], options);
@@ -220,7 +231,7 @@ export abstract class Operations {
   async applyAll(events: readonly Event[], options?: RequestOptions): Promise<Result[]> {
     const chain = events.map((event, index) => {
       const flags = (event.flags ?? 0) & ~EVENT_FLAGS.linked;
-      return { ...event, flags: index < events.length - 1 ? flags | EVENT_FLAGS.linked : flags };
+      return { ...copyEventFields(event), flags: index < events.length - 1 ? flags | EVENT_FLAGS.linked : flags };
     });
     return this.#submitChecked(chain, options);
   }
@@ -232,30 +243,37 @@ export abstract class Operations {
 
   /** Holds the best adjacent seats of a seated section. */
   holdBestAvailable(hold: BestAvailableArguments, options?: RequestOptions): Promise<SeatsResult> {
-    return this.#changeSeats('hold_best_available', { ...hold, seat: hold.orderLine ?? 0 }, options);
+    return this.#changeSeats('hold_best_available', { ...copyEventFields(hold), seat: hold.orderLine ?? 0 }, options);
   }
 
   /**
    * Holds the best adjacent seats in the first of 1 to 64 sections that has them. A retry returns the same
    * seats. If every section is rejected, the rejection describes all of them: it is sold_out only if each is.
+   * It may take several requests, so later calls are sent after it has ended.
    */
-  async holdBestAvailableInSections(
-    { sections, priceLevels, orderLine = 0, ...hold }: SearchArguments,
-    options?: RequestOptions,
-  ): Promise<SeatsResult> {
+  async holdBestAvailableInSections(search: SearchArguments, options?: RequestOptions): Promise<SeatsResult> {
+    const { sections, orderLine = 0 } = search;
+    const priceLevels = search.priceLevels?.slice();
+    const hold = copyEventFields(search);
     const events = sections.flatMap((section) => {
       checkTypes('number', { show: hold.show, section });
       const flags = EVENT_FLAGS.exclusiveLine;
       const event = { ...hold, operation: 'hold_best_available', flags, section, seat: orderLine } as const;
       return priceLevels?.map((priceLevel) => ({ ...event, priceLevel })) ?? [event];
     });
-    if (priceLevels && priceLevels.length > 1) await this.#checkPriceLevels(hold.show, priceLevels, options);
-    const results = await this.submit(events, options);
+    return this.runSequence(async (submit) => {
+      if (priceLevels && priceLevels.length > 1) await this.#checkPriceLevels(hold.show, priceLevels, submit);
+      return this.#searchSections(events, submit);
+    }, options);
+  }
+
+  async #searchSections(events: readonly Event[], submit: SubmitFunction): Promise<SeatsResult> {
+    const results = await submit(events);
     let index = selectDecisiveResult(results);
     // Further requests search the sections that the work budget of one request did not reach.
     for (let searchedCount = 0; results[index]?.status === 'work_limit_exceeded' && index > searchedCount;) {
       searchedCount = index;
-      results.splice(index, Infinity, ...(await this.submit(events.slice(index), options)));
+      results.splice(index, Infinity, ...(await submit(events.slice(index))));
       index = selectDecisiveResult(results);
     }
     checkResult(events, results, index);
@@ -263,13 +281,13 @@ export abstract class Operations {
   }
 
   /** Throws if the show lacks a price level. The cluster would reject only that event of a search, and try the rest. */
-  async #checkPriceLevels(show: number, priceLevels: readonly string[], options?: RequestOptions): Promise<void> {
+  async #checkPriceLevels(show: number, priceLevels: readonly string[], submit: SubmitFunction): Promise<void> {
     const missingNames = new Set(priceLevels);
     for (let firstNumber = 1; firstNumber <= MAX_PRICE_LEVEL_COUNT; firstNumber += PRICE_LEVELS_PER_REQUEST) {
       const lookups = Array.from({ length: PRICE_LEVELS_PER_REQUEST }, (_, index): Event => {
         return { operation: 'lookup_price_level', show, value: firstNumber + index };
       });
-      for (const result of await this.submit(lookups, options)) {
+      for (const result of await submit(lookups)) {
         if (!isSuccess(result)) {
           const index = priceLevels.findIndex((name) => missingNames.has(name));
           const error = new RejectionError('hold_best_available', result.status, index);
@@ -552,15 +570,16 @@ export abstract class Operations {
     options: RequestOptions | undefined,
   ): Promise<ReservationResult> {
     if ('show' in order) checkTypes('number', { show: order.show });
-    const { status, state, quantity, expiresAt } = await this.apply({ ...order, operation }, options);
+    const { status, state, quantity, expiresAt } = await this.apply({ ...copyEventFields(order), operation }, options);
     return { status: status as ReservationResult['status'], state, quantity, expiresAt };
   }
 
   async #changeSeats(
     operation: Event['operation'],
-    fields: ReservedSeats,
+    seats: ReservedSeats,
     options: RequestOptions | undefined,
   ): Promise<SeatsResult> {
+    const fields = copyEventFields(seats);
     checkTypes('number', { show: fields.show, section: fields.section, seat: fields.seat });
     return describeSeats(fields, await this.apply({ ...fields, operation }, options));
   }

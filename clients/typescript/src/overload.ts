@@ -6,6 +6,12 @@ import type { WindowEntry } from './window.js';
 export const MAX_URGENT_WAIT_MS = 1000;
 /** A longer time without a transmission is an outage, and counts only this much toward that wait. */
 const MAX_COUNTED_GAP_MS = 250;
+const URGENT_OPERATIONS = new Set<number>([
+  OPERATION_CODES.confirm,
+  OPERATION_CODES.extend,
+  OPERATION_CODES.confirm_reservation,
+  OPERATION_CODES.extend_reservation,
+]);
 
 function listOperations(events: Buffer): number[] {
   return Array.from({ length: events.length / EVENT_SIZE }, (_, index) => events.readUInt8(index * EVENT_SIZE));
@@ -25,7 +31,7 @@ export function isUrgent(events: Buffer): boolean {
   for (let offset = 0; offset < events.length; offset += EVENT_SIZE) {
     const operation = events.readUInt8(offset);
     if (isHold(operation)) return false;
-    hasUrgentEvent ||= operation === OPERATION_CODES.confirm || operation === OPERATION_CODES.extend;
+    hasUrgentEvent ||= URGENT_OPERATIONS.has(operation);
   }
   return hasUrgentEvent;
 }

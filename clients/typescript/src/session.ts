@@ -129,6 +129,17 @@ export class Session implements PolicyOwner {
     this.#scheduleFlush();
   }
 
+  /** Returns whether the call with barrier has begun its transmissions, and so may continue during close. */
+  isActiveBarrier(barrier: symbol | undefined): boolean {
+    return !this.#isStopped && barrier !== undefined && barrier === this.#window.activeBarrier;
+  }
+
+  /** Lets the requests behind the call with barrier proceed. */
+  releaseBarrier(barrier: symbol): void {
+    if (this.isActiveBarrier(barrier)) this.#window.activeBarrier = undefined;
+    this.#scheduleFlush();
+  }
+
   /** Abandons a pending request, and settles it with its outcome and reason. */
   failRequest(request: Request, { code, message, cause }: PacklogError): void {
     this.counts.failedCount++;

@@ -15,6 +15,8 @@ export class WindowEntry {
   unansweredCopyCount = 0;
   /** The time of the first transmission on the current connection. */
   startTime: number | undefined;
+  /** Identifies a call of several requests, of which one is pending at a time. */
+  barrier: symbol | undefined;
 
   constructor(readonly events: Buffer) {}
 
@@ -26,7 +28,9 @@ export class WindowEntry {
 
 /** Decides which requests of one session to transmit. It has no I/O and no clock. */
 export class RequestWindow<Entry extends WindowEntry> {
-  readonly #queued = new Set<Entry>();
+  /** The barrier of the last transmitted request. Until it is cleared, only requests of that call leave the queue. */
+  activeBarrier: symbol | undefined;
+  #queued = new Set<Entry>();
   readonly #inFlight = new Map<number, Entry>();
   readonly #shedder = new LoadShedder<Entry>();
   #nextSequence = 1;
@@ -67,7 +71,8 @@ export class RequestWindow<Entry extends WindowEntry> {
 
   /** Queues a request. */
   addEntry(entry: Entry): void {
-    this.#queued.add(entry);
+    const isContinuation = entry.barrier !== undefined && entry.barrier === this.activeBarrier;
+    this.#queued = isContinuation ? new Set([entry, ...this.#queued]) : this.#queued.add(entry);
     this.#shedder.addEntry(entry);
   }
 
@@ -100,6 +105,8 @@ export class RequestWindow<Entry extends WindowEntry> {
       if (entry === undefined) break;
       const isResend = entry.mayBeApplied;
       if (!isResend) {
+        if (this.activeBarrier !== undefined && entry.barrier !== this.activeBarrier) break;
+        this.activeBarrier = entry.barrier;
         entry.sequence = this.#nextSequence++;
         this.#queued.delete(entry);
         this.#inFlight.set(sequence, entry);

@@ -6,7 +6,7 @@ import "github.com/palomar-seats/packlog/reservation"
 // Queues reserve capacity for such requests.
 func IsUrgent(events []reservation.Event) (isUrgent bool) {
 	for index := range events {
-		switch events[index].Operation {
+		switch events[index].Operation.GetSeatOperation() {
 		case reservation.OperationHold, reservation.OperationHoldBestAvailable:
 			return false
 		case reservation.OperationConfirm, reservation.OperationExtend:

@@ -56,16 +56,20 @@ export class MockConnection {
     return hello;
   }
 
-  /** Returns a reply with a correct checksum, whose results have the status ok. */
+  /** Returns a reply with a correct checksum, whose results have the status ok unless editResult changes them. */
   createReply(
     request: Buffer,
     status: keyof typeof REPLY_STATUS_CODES,
     resultCount = (request.length - 24) / EVENT_SIZE,
+    editResult?: (result: Buffer, index: number) => void,
   ): Buffer {
     const resultSize = status === 'applied' || status === 'duplicate' ? resultCount * RESULT_SIZE : 0;
     const frame = createFrame(FRAME_TYPES.reply, 24 + resultSize, REPLY_STATUS_CODES[status]);
     request.copy(frame, 8, 8, 16);
-    for (let offset = 24; offset < frame.length; offset += RESULT_SIZE) frame[offset] = 1;
+    for (let offset = 24; offset < frame.length; offset += RESULT_SIZE) {
+      frame[offset] = 1;
+      editResult?.(frame.subarray(offset, offset + RESULT_SIZE), (offset - 24) / RESULT_SIZE);
+    }
     frame.writeBigUInt64LE(
       hasher.computeChecksum(this.session, request.readUInt32LE(8), request.subarray(24), frame.subarray(24)),
       16,
