@@ -45,7 +45,7 @@ type Config struct {
 	TLSConfig *tls.Config
 	// Token is the credential's secret. It is sent only over TLS.
 	Token string
-	// ClusterID, unless it is all zero, is the only cluster that the client accepts.
+	// ClusterID is the only cluster that the client accepts. If it is all zero, that is the first one to answer.
 	ClusterID [16]byte
 	// RequestTimeout bounds every request, including its time in the queue and its retries, even if
 	// its context has a later deadline. The default is DefaultRequestTimeout.

@@ -88,7 +88,7 @@ func (c *Connection) OnConnected(now time.Duration) {
 		AcceptsGateways: s.isStandbyEnabled, AcceptsTopology: s.isStandbyEnabled, IsStandby: s.hasService(),
 		Application: s.group.config.Application,
 	}
-	if s.active != nil || s.group.isLearned(c.gatewayIndex) {
+	if s.group.directory.hasSeenWelcome {
 		hello.ClusterID = s.group.directory.clusterID
 	}
 	c.sendFrame(wire.AppendClientHello(s.getFrameBuffer(), hello))

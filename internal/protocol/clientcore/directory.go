@@ -31,7 +31,7 @@ type directory struct {
 	isProxied bool
 	// hasSeveralZones describes listed.
 	hasSeveralZones bool
-	// clusterID is that of the last welcome. Learned gateways and standby connections must match it.
+	// clusterID is that of the last welcome. Every later connection must match it.
 	clusterID      [16]byte
 	hasSeenWelcome bool
 	// historyID is that of the last welcome.
