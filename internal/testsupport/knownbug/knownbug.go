@@ -10,7 +10,7 @@ import "testing"
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatal("the known bug no longer shows: assert the correct behavior, and remove it from the README's known issues")
+		t.Fatal("the known bug no longer shows: assert the correct behavior, and remove it from the README")
 		return
 	}
 	t.Logf("expected failure: %v", violation)
