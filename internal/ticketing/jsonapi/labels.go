@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -158,13 +159,17 @@ func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]re
 		return labels, err
 	}
 	for position, index := range missIndexes {
-		// The parts may span two requests. If the first one exists, so do the later ones.
-		at, parts := locations[index], results[position*reservation.LabelPartCount:]
-		if parts[0].Status.IsSuccess() {
-			labels[index] = reservation.JoinLabel(parts)
-			r.cache.addLabel(incarnations[index], at, labels[index])
-		} else if parts[0].Status == reservation.StatusWrongSectionKind {
+		at := locations[index]
+		switch label, status := eventview.DecodeLabel(results[position*reservation.LabelPartCount:]); status {
+		case reservation.StatusOK:
+			labels[index] = label
+			r.cache.addLabel(incarnations[index], at, label)
+		case reservation.StatusWrongSectionKind:
 			r.cache.addPool(incarnations[index], at)
+		case reservation.StatusWorkLimitExceeded:
+			operation := events[position*reservation.LabelPartCount].Operation
+			return labels, &client.RejectionError{Operation: operation, Status: status}
+		default: // The location has no label.
 		}
 	}
 	return labels, nil

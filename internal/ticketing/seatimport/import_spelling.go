@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -15,8 +16,8 @@ func (im *importer) readLabels(ctx context.Context, lookups []reservation.Event)
 	results, err := im.operations.Read(ctx, lookups)
 	var labels []reservation.Label
 	for ; len(results) > 0; results = results[reservation.LabelPartCount:] {
-		if results[0].Status.IsSuccess() {
-			labels = append(labels, reservation.JoinLabel(results))
+		if label, status := eventview.DecodeLabel(results); status.IsSuccess() {
+			labels = append(labels, label)
 		}
 	}
 	return labels, err
