@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -59,6 +60,9 @@ func newSaleStateCommand(name, summary string, state reservation.SaleState) *cob
 				Show: new(uint32(id))}
 			events = append(events, event)
 		}
+		if len(events) > client.MaxEventCount {
+			return fmt.Errorf("the list has %d shows, expected at most %d", len(events), client.MaxEventCount)
+		}
 		return nil
 	})
 	requireFlags(command, "show")
@@ -70,7 +74,7 @@ func newSaleStateCommand(name, summary string, state reservation.SaleState) *cob
 		for index := 0; index < len(events) && allocation != nil; index++ {
 			events[index].Operation, events[index].Allocation = reservation.OperationSetAllocationState, allocation
 		}
-		return session.applyInRequests(ctx, events)
+		return session.applyEvents(ctx, events...)
 	})
 }
 

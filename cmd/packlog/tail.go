@@ -91,6 +91,7 @@ sold seat.`,
 	for _, name := range []string{"from", "after", "follow", "consumer"} {
 		command.MarkFlagsMutuallyExclusive("forget", name)
 	}
+	commands.RejectAmbiguousFlags(command)
 	return command
 }
 
@@ -129,7 +130,9 @@ func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 func (f *tailFlags) setAccess(config *logclient.SubscribeConfig) error {
 	if len(f.adminAddresses) > 0 {
 		config.AdminAddresses, config.CredentialFile = f.adminAddresses, f.CredentialPath
-		return nil
+		clusterID, err := f.LoadExpectedClusterID(true)
+		config.ClusterID = clusterID
+		return err
 	}
 	cluster, credential, err := f.LoadAccess()
 	if err != nil {

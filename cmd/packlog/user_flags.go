@@ -37,11 +37,7 @@ type userFlags struct {
 
 func (f *userFlags) addFlags(command *cobra.Command) {
 	f.AddFlags(command)
-	var defaultAddresses []string
-	if list := os.Getenv("PACKLOG_ADDRESSES"); list != "" {
-		defaultAddresses = strings.Split(list, ",")
-	}
-	command.Flags().StringSliceVar(&f.addresses, "addresses", defaultAddresses,
+	command.Flags().StringSliceVar(&f.addresses, "addresses", nil,
 		"gateway `addresses`, instead of a cluster file (environment: PACKLOG_ADDRESSES)")
 	command.Flags().DurationVar(&f.timeout, "timeout", 10*time.Second,
 		"time limit of the connection and of each request")
@@ -60,15 +56,20 @@ func (f *userFlags) buildClientConfig() (client.Config, error) {
 	if f.timeout <= 0 {
 		return client.Config{}, fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
 	}
-	for index, address := range f.addresses {
-		f.addresses[index] = strings.TrimSpace(address)
-	}
 	config := client.Config{Addresses: f.addresses, RequestTimeout: f.timeout}
+	hasAddressFlag := len(f.addresses) > 0
+	if list := os.Getenv("PACKLOG_ADDRESSES"); list != "" && !hasAddressFlag && !f.HasConfigFlag() {
+		config.Addresses = strings.Split(list, ",")
+	}
+	for index, address := range config.Addresses {
+		config.Addresses[index] = strings.TrimSpace(address)
+	}
 	// A command sends too few requests, or too many at once, to gain from UDP.
 	config.Transport = client.TransportTCP
-	if len(f.addresses) > 0 {
-		config.CredentialFile = f.CredentialPath
-		return config, nil
+	if len(config.Addresses) > 0 {
+		clusterID, err := f.LoadExpectedClusterID(hasAddressFlag)
+		config.ClusterID, config.CredentialFile = clusterID, f.CredentialPath
+		return config, err
 	}
 	cluster, credential, err := f.LoadAccess()
 	if err != nil {

@@ -85,13 +85,16 @@ func (f *seatFlags) addSeatFlags(command *cobra.Command) {
 
 func (f *seatFlags) addSeatLabels(list string) error { return appendLabels(&f.seatLabels, list) }
 
-// appendLabels appends the labels of one flag, in which CSV quoting protects a comma, to target.
+// appendLabels appends the labels of one flag, in which CSV quoting protects a comma, to target. A line break
+// separates labels too.
 func appendLabels(target *[]string, list string) error {
-	labels, err := csv.NewReader(strings.NewReader(list)).Read()
+	reader := csv.NewReader(strings.NewReader(list))
+	reader.FieldsPerRecord = -1
+	lines, err := reader.ReadAll()
 	if err != nil {
 		return fmt.Errorf("expected labels separated by commas: %w", err)
 	}
-	for _, label := range labels {
+	for _, label := range slices.Concat(lines...) {
 		label = strings.TrimSpace(label)
 		if label == "" || slices.Contains(*target, label) {
 			return fmt.Errorf("label %q is empty or repeated", label)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -21,15 +22,38 @@ const defaultClusterDirectory = "packlog-data"
 type configFlags struct {
 	path      string
 	overrides []string
+	pathFlag  *pflag.Flag // It is nil before AddFlags.
 }
 
+const configVariable = "PACKLOG_CONFIG"
+
 func getDefaultConfigPath() string {
-	return cmp.Or(os.Getenv("PACKLOG_CONFIG"), filepath.Join(defaultClusterDirectory, config.FileName))
+	return cmp.Or(os.Getenv(configVariable), filepath.Join(defaultClusterDirectory, config.FileName))
 }
 
 func (f *configFlags) AddFlags(command *cobra.Command) {
 	command.Flags().StringVarP(&f.path, "config", "c", getDefaultConfigPath(),
 		"cluster `file` (environment: PACKLOG_CONFIG)")
+	f.pathFlag = command.Flags().Lookup("config")
+}
+
+// HasConfigFlag reports whether the command line has --config, which overrides the environment.
+func (f *configFlags) HasConfigFlag() bool { return f.pathFlag != nil && f.pathFlag.Changed }
+
+// LoadExpectedClusterID returns the ID that the nodes at explicit addresses must have, or zero for any. It is that of
+// an existing cluster file that is named at least as explicitly as the addresses.
+func (f *configFlags) LoadExpectedClusterID(hasAddressFlag bool) (clusterID [16]byte, err error) {
+	if !f.HasConfigFlag() && (hasAddressFlag || os.Getenv(configVariable) == "") {
+		return clusterID, nil
+	}
+	cluster, err := f.LoadCluster()
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return clusterID, nil
+	case err != nil:
+		return clusterID, err
+	}
+	return cluster.ClusterID, nil
 }
 
 func (f *configFlags) addOverrideFlag(command *cobra.Command) {

@@ -55,6 +55,9 @@ func (p *Program) NewRootCommand(furtherCommands ...*cobra.Command) *cobra.Comma
 		for _, command := range members {
 			command.GroupID = cmp.Or(command.GroupID, id)
 			p.replaceNameInHelp(command)
+			if id != GroupUse { // furtherCommands have their own rules.
+				RejectAmbiguousFlags(command)
+			}
 			root.AddCommand(command)
 		}
 	}
