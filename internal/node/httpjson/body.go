@@ -11,15 +11,36 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/palomar-seats/packlog"
 )
 
 // MaxBodySize holds 64 indented events with every field.
 const MaxBodySize = 128 << 10
 
+// maxDecodedArrayLength bounds the memory of a decoded body. It exceeds every valid length, so that an endpoint can
+// name a small excess.
+const maxDecodedArrayLength = 2 * packlog.MaxEventCount
+
+const whiteSpace = " \t\r\n"
+
+// Field is a member of a JSON object. It has what decoding into a struct loses.
+type Field struct {
+	Name                  []byte
+	IsNull, IsEmptyString bool
+}
+
+// HasName ignores the letter case, as encoding/json does.
+func (f Field) HasName(name string) bool { return bytes.EqualFold(f.Name, []byte(name)) }
+
+// ObjectCheck validates the fields of each object of a body. It must not retain them.
+type ObjectCheck func([]Field) error
+
 // bodyDecoder keeps the buffers of DecodeBody between requests.
 type bodyDecoder struct {
 	body    bytes.Buffer
 	decoder *json.Decoder // Reads body.
+	fields  []Field       // Of all open objects in checkObjects.
 }
 
 var bodyDecoders = sync.Pool{New: func() any {
@@ -30,17 +51,20 @@ var bodyDecoders = sync.Pool{New: func() any {
 }}
 
 // DecodeBody decodes exactly one JSON value without unknown or repeated fields.
-func DecodeBody(request *http.Request, value any) error {
-	return DecodeJSON(http.MaxBytesReader(nil, request.Body, MaxBodySize), value)
+func DecodeBody(request *http.Request, value any, checks ...ObjectCheck) error {
+	return DecodeJSON(http.MaxBytesReader(nil, request.Body, MaxBodySize), value, checks...)
 }
 
 // DecodeJSON is DecodeBody for an input whose size the caller has bounded.
-func DecodeJSON(input io.Reader, value any) error {
+func DecodeJSON(input io.Reader, value any, checks ...ObjectCheck) error {
 	d := bodyDecoders.Get().(*bodyDecoder)
 	if _, err := d.body.ReadFrom(input); err != nil {
 		return ConvertDecodeError(err)
 	}
-	body := bytes.TrimRight(d.body.Bytes(), " \t\r\n")
+	body := bytes.TrimRight(d.body.Bytes(), whiteSpace)
+	if err := checkArrayLengths(body); err != nil {
+		return err
+	}
 	d.body.Truncate(len(body))
 	endOffset := d.decoder.InputOffset() + int64(len(body))
 	if err := d.decoder.Decode(value); err != nil {
@@ -51,53 +75,78 @@ func DecodeJSON(input io.Reader, value any) error {
 	}
 	// Only a decoder that has consumed its whole input is reused, so no byte reaches another request.
 	defer bodyDecoders.Put(d)
-	return checkUniqueFields(body)
+	return d.checkObjects(body, checks)
 }
 
-// checkUniqueFields rejects an object that names a field twice, in any letter case: encoding/json would
+// checkArrayLengths rejects an array above maxDecodedArrayLength. body may be invalid JSON.
+func checkArrayLengths(body []byte) error {
+	if bytes.Count(body, []byte{','}) < maxDecodedArrayLength {
+		return nil
+	}
+	var commaCounts []uint8 // Of all open arrays and objects.
+	for index := 0; index < len(body); index++ {
+		switch character, lastIndex := body[index], len(commaCounts)-1; {
+		case character == '"':
+			index = findStringEnd(body, index) - 1
+		case character == '[' || character == '{':
+			commaCounts = append(commaCounts, 0)
+		case lastIndex < 0:
+		case character == ']' || character == '}':
+			commaCounts = commaCounts[:lastIndex]
+		case character == ',':
+			if commaCounts[lastIndex]++; commaCounts[lastIndex] == maxDecodedArrayLength {
+				return NewInputError("an array or an object has more than %d elements, expected at most %d",
+					maxDecodedArrayLength, packlog.MaxEventCount)
+			}
+		}
+	}
+	return nil
+}
+
+// checkObjects runs checks, and rejects an object that names a field twice, in any letter case: encoding/json would
 // silently keep the last value. body must be valid JSON without unknown fields. This scan takes a
 // twentieth of the time of json.Decoder.Token.
-func checkUniqueFields(body []byte) error {
-	names := make([][]byte, 0, 16) // Of all open objects, with nil at the start of each.
-	var lastString []byte          // With its quotes.
+func (d *bodyDecoder) checkObjects(body []byte, checks []ObjectCheck) error {
+	d.fields = d.fields[:0]
+	startIndexes := make([]int, 0, 4) // In d.fields, of each open object.
+	var lastString []byte             // With its quotes.
 	for index := 0; index < len(body); index++ {
 		switch body[index] {
 		case '"':
 			lastString = body[index:findStringEnd(body, index)]
 			index += len(lastString) - 1
 		case '{':
-			names = append(names, nil)
+			startIndexes = append(startIndexes, len(d.fields))
 		case '}':
-			names = names[:findObjectStart(names)]
+			startIndex := startIndexes[len(startIndexes)-1]
+			for _, checkObject := range checks {
+				if err := checkObject(d.fields[startIndex:]); err != nil {
+					return err
+				}
+			}
+			d.fields, startIndexes = d.fields[:startIndex], startIndexes[:len(startIndexes)-1]
 		case ':':
-			name := unescapeName(lastString)
-			isEqual := func(other []byte) bool { return bytes.EqualFold(other, name) }
-			if slices.ContainsFunc(names[findObjectStart(names)+1:], isEqual) {
+			name, value := unescapeName(lastString), bytes.TrimLeft(body[index+1:], whiteSpace)
+			isEqual := func(other Field) bool { return bytes.EqualFold(other.Name, name) }
+			if slices.ContainsFunc(d.fields[startIndexes[len(startIndexes)-1]:], isEqual) {
 				return NewInputError("field %q appears twice, expected each field at most once", name)
 			}
-			names = append(names, name)
+			d.fields = append(d.fields, Field{name, value[0] == 'n', bytes.HasPrefix(value, []byte(`""`))})
 		}
 	}
 	return nil
 }
 
-// findStringEnd returns the index after the JSON string whose opening quote is at startIndex.
+// findStringEnd returns the index after the JSON string whose opening quote is at startIndex. It exceeds len(body)
+// if the string has no end.
 func findStringEnd(body []byte, startIndex int) int {
 	index := startIndex + 1
-	for ; body[index] != '"'; index++ {
+	for ; index < len(body) && body[index] != '"'; index++ {
 		if body[index] == '\\' {
 			index++
 		}
 	}
 	return index + 1
-}
-
-func findObjectStart(names [][]byte) int {
-	index := len(names) - 1
-	for names[index] != nil {
-		index--
-	}
-	return index
 }
 
 func unescapeName(quoted []byte) []byte {

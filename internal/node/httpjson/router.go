@@ -17,7 +17,8 @@ type Endpoint[C any] func(ctx context.Context, request *http.Request, caller C) 
 type Router[C any] struct {
 	// Authenticate returns an error unless the sender may use the API.
 	Authenticate func(request *http.Request) (C, error)
-	// RequestTimeout ends the context of an Endpoint.
+	// RequestTimeout ends the context of an Endpoint, except that of a POST, which starts its own timeout once it has
+	// read the body.
 	RequestTimeout time.Duration
 	// Mux may get further handlers, which are not authenticated.
 	Mux http.ServeMux
@@ -79,7 +80,12 @@ func (r *Router[C]) callEndpoint(
 		return nil, NewError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %s, expected %s",
 			request.Method, methods)
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), r.RequestTimeout)
-	defer cancel()
+	// net/http cancels the request's context when the caller half-closes, although it still waits for the response.
+	ctx := context.WithoutCancel(request.Context())
+	if request.Method != http.MethodPost {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.RequestTimeout)
+		defer cancel()
+	}
 	return endpoint(ctx, request, caller)
 }

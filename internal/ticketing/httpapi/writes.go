@@ -29,7 +29,7 @@ func (h *handler) postRequest(
 	ctx context.Context, request *http.Request, principal credentials.Principal,
 ) (any, error) {
 	var body requestBody
-	if err := httpjson.DecodeBody(request, &body); err != nil {
+	if err := httpjson.DecodeBody(request, &body, jsonapi.CheckFieldValues); err != nil {
 		return nil, err
 	}
 	results, err := h.execute(ctx, request, principal, body.Events)
@@ -47,7 +47,7 @@ func (h *handler) postOperation(
 			"operation %q does not exist; see /v1/openapi.json", name)
 	}
 	events := []jsonapi.Event{{Operation: operation}}
-	if err := httpjson.DecodeBody(request, &events[0]); err != nil {
+	if err := httpjson.DecodeBody(request, &events[0], jsonapi.CheckFieldValues); err != nil {
 		return nil, err
 	}
 	if events[0].Operation != operation {
@@ -64,6 +64,8 @@ func (h *handler) postOperation(
 func (h *handler) execute(
 	ctx context.Context, request *http.Request, principal credentials.Principal, events []jsonapi.Event,
 ) ([]jsonapi.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, h.options.RequestTimeout)
+	defer cancel()
 	isWrite, err := authorize(principal, events)
 	if err != nil {
 		return nil, err

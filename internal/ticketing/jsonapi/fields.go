@@ -2,8 +2,10 @@ package jsonapi
 
 import (
 	"math/bits"
+	"slices"
 	"strings"
 
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -28,4 +30,20 @@ func ListFields(operation reservation.Operation) (required [][]string, optional 
 		required[sectionIndex] = append(required[sectionIndex], "sections", "section_ids")
 	}
 	return required, optional
+}
+
+// CheckFieldValues is the httpjson.ObjectCheck of a request. It rejects the values that decode as an absent field,
+// which would select a wider default, such as every show or no check of the customer.
+func CheckFieldValues(fields []httpjson.Field) error {
+	isSeat := func(field httpjson.Field) bool { return field.HasName("seat") }
+	for _, field := range fields {
+		switch {
+		case field.IsNull:
+			return NewInputError("field %q is null, expected a value or no field", field.Name)
+		case !field.IsEmptyString:
+		case field.HasName("section"), isSeat(field), field.HasName("row") && !slices.ContainsFunc(fields, isSeat):
+			return NewInputError("field %q is empty, expected a label or no field", field.Name)
+		}
+	}
+	return nil
 }
