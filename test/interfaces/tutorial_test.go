@@ -90,9 +90,7 @@ func normalizeOutput(text string) string {
 // Node.js and the npm registry, so they run only if PACKLOG_TEST_TYPESCRIPT is set.
 func TestTutorial(t *testing.T) {
 	for _, program := range []string{"bash", "curl"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(err)
-		}
+		require.FindProgram(t, program)
 	}
 	root, err := filepath.Abs("../..")
 	require.NoError(t, err)

@@ -48,7 +48,7 @@ func TestDevAnswersOnlyItsOwnUser(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("running a client as another user needs root")
 	}
-	curl := findTool(t, "curl")
+	curl := require.FindProgram(t, "curl")
 	d := startDevCluster(t)
 	// Each listener answers an HTTP request of a permitted user, if only with an error frame.
 	hasAnswer := func(address string, userID uint32) bool {

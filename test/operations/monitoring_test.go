@@ -24,14 +24,6 @@ import (
 
 const alertRulesPath = "../../deploy/alerts.yml"
 
-func findTool(t *testing.T, name string) string {
-	path, err := exec.LookPath(name)
-	if err != nil {
-		t.Skipf("%s is not on PATH", name)
-	}
-	return path
-}
-
 func (d *deployment) scrapeMetrics() string {
 	_, body := d.callAdminListener(http.MethodGet, "/metrics", d.getBearerHeader("monitor"))
 	return body
@@ -63,7 +55,7 @@ func TestMetricsMatchAlertRulesAndDocumentation(t *testing.T) {
 		}
 	}
 
-	promtool := findTool(t, "promtool")
+	promtool := require.FindProgram(t, "promtool")
 	for _, arguments := range [][]string{{"check", "metrics"}, {"check", "rules", alertRulesPath},
 		{"test", "rules", "../../deploy/alerts_test.yml"}} {
 		command := exec.CommandContext(t.Context(), promtool, arguments...)
@@ -112,7 +104,7 @@ func relieveOverloadedGateway(t *testing.T, acceptsDatagrams bool) {
 
 func TestStatusPageRendersInBrowser(t *testing.T) {
 	t.Parallel()
-	chromium := findTool(t, "chromium")
+	chromium := require.FindProgram(t, "chromium")
 	d := deployCluster(t, 3, 1)
 	load := d.startLoad()
 	d.killNode(config.NewReplicaID(2))
@@ -156,7 +148,7 @@ func renderPage(t *testing.T, chromium string, arguments ...string) []byte {
 
 func TestStatusPageOfAnIdleClusterAfterItsNodeDies(t *testing.T) {
 	t.Parallel()
-	chromium := findTool(t, "chromium")
+	chromium := require.FindProgram(t, "chromium")
 	d := deployCluster(t, 3, 0)
 	d.runCommand(0, "inventory", "create-show", "--show", "1")
 	d.runCommand(0, "inventory", "create-section", "--show", "1", "--section-id", "65535", "--capacity", "10")

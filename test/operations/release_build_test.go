@@ -37,9 +37,8 @@ var releaseBuilders = map[string]func() error{
 }
 
 func requireReleaseBuild(t *testing.T, commit string) {
-	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run(); err != nil {
-		t.Skipf("the test needs a clone whose history has commit %s: %v", commit, err)
-	}
+	err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run()
+	require.Prerequisite(t, "a clone whose history has commit "+commit, err)
 	require.NoError(t, releaseBuilders[commit]())
 }
 

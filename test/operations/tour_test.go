@@ -4,6 +4,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestTourExample(t *testing.T) {
@@ -19,7 +21,7 @@ Show 104: 48 sold, 48 in the ledger
 Show 105: 48 sold, 48 in the ledger
 Show 106: 0 sold, 0 in the ledger
 `
-	python := findTool(t, "python3")
+	python := require.FindProgram(t, "python3")
 	d := deployCluster(t, 3, 1)
 	output, err := exec.CommandContext(t.Context(), python, "-B", "../../examples/tour/tour.py",
 		"https://"+d.cluster.Gateways[0].HTTPAddress, "--credential", d.getCredentialPath("admin"),

@@ -11,7 +11,7 @@ import (
 )
 
 var runsScenarios = flag.Bool("scenarios", false,
-	"run TestScenarios, which takes minutes and mounts file systems if run as root")
+	"run TestScenarios and TestRandomFaults, which take minutes and mount file systems if run as root")
 
 var binaryPath string
 
@@ -116,15 +116,29 @@ func TestParseOutage(t *testing.T) {
 	}
 }
 
-func TestScenarios(t *testing.T) {
+func requireScenarios(t *testing.T) {
 	if !*runsScenarios {
 		t.Skip("needs -scenarios")
 	}
+}
+
+func TestScenarios(t *testing.T) {
+	requireScenarios(t)
 	for _, name := range slices.Sorted(maps.Keys(scenarios)) {
 		t.Run(name, func(t *testing.T) {
 			if scenarios[name].needsVolumes && os.Geteuid() != 0 {
 				t.Skip("mounting a file system needs root")
 			}
+			runAndCheck(t, newTestOptions(1, 3, name))
+		})
+	}
+}
+
+func TestRandomFaults(t *testing.T) {
+	requireScenarios(t)
+	for _, name := range slices.Sorted(maps.Keys(randomFaults)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			runAndCheck(t, newTestOptions(1, 3, name))
 		})
 	}

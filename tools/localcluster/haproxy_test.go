@@ -50,9 +50,7 @@ func (f *fixture) startHAProxy() string {
 
 func TestStandbysBehindHAProxyHideAPausedGateway(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("haproxy"); err != nil {
-		t.Skip(err)
-	}
+	require.FindProgram(t, "haproxy")
 	f := startFixture(t, Options{GatewayCount: 3, HasTLS: true})
 	var isDialingDisabled atomic.Bool
 	settings := client.Config{

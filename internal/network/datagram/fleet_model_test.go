@@ -50,6 +50,9 @@ type modelClient struct {
 // fleetModel runs the streams of many clients and one server loop with open-loop, skewed load. The clients' packets
 // pass the link and then the server's CPU.
 type fleetModel struct {
+	// hasIndependentPhases draws new pack delays for each phase.
+	hasIndependentPhases bool
+
 	link, cpu                     bottleneck
 	delay, jitter, clusterLatency time.Duration
 	lossProbability               float64
@@ -109,6 +112,9 @@ func (m *fleetModel) runPhase(duration time.Duration, requestsPerSecond float64)
 	arrivalTime := m.now
 	// Every phase has the same pack delays, so the percentiles of two phases are comparable.
 	packRandom := rand.New(rand.NewPCG(m.clients[0].client.codec.connectionID, 0))
+	if m.hasIndependentPhases {
+		packRandom = m.random
+	}
 	for end := m.now + duration; m.now < end; m.now += modelTick {
 		if m.meanPackDelay > 0 && m.now%modelPackInterval == 0 {
 			// A pack cannot overtake the previous one.

@@ -108,7 +108,13 @@ func TestEarlyProbesDoNotProlongAShortStall(t *testing.T) {
 }
 
 func TestRandomLossAddsLittleToAVariableLatency(t *testing.T) {
+	t.Run("equal pack delays", func(t *testing.T) { testLossWithVariableLatency(t, false) })
+	t.Run("independent pack delays", func(t *testing.T) { testLossWithVariableLatency(t, true) })
+}
+
+func testLossWithVariableLatency(t *testing.T, hasIndependentPhases bool) {
 	model := fleetModel{cpu: newBusyCPU(), delay: 2 * time.Millisecond, meanPackDelay: 7 * time.Millisecond}
+	model.hasIndependentPhases = hasIndependentPhases
 	model.cpu.sendCost = model.cpu.packetCost * 3 / 4
 	runFleets(t, model, func(t *testing.T, m *fleetModel) {
 		healthyP99 := m.runPhase(10*time.Second, fleetRate).getP99()

@@ -49,6 +49,31 @@ func TestOnlyLargeWritesLeaveTheLoop(t *testing.T) {
 	}
 }
 
+func TestFlushDoesNotWaitForTheBackgroundWriter(t *testing.T) {
+	for name, isRunning := range map[string]bool{"that it starts": false, "that is running": true} {
+		t.Run(name, func(t *testing.T) {
+			conn, _ := connectWithBackgroundWrites(t, newTestHandler(), 0)
+			writer := conn.tls.backgroundWriter
+			writer.waitGroup.Add(1) // Any wait for the goroutine now lasts until the test ends.
+			defer writer.waitGroup.Done()
+			flushed := make(chan struct{})
+			conn.loop.Post(func() {
+				writer.isActive, writer.isRunning = isRunning, isRunning
+				conn.prepareOutput().appendImmutable(make([]byte, minBackgroundWriteSize))
+				conn.Flush()
+				if !writer.isActive {
+					t.Error("isActive is false after Flush, expected the writer to have the output")
+				}
+				if isRunning {
+					writer.isActive, writer.isRunning = false, false
+				}
+				close(flushed)
+			})
+			receiveValue(t, flushed)
+		})
+	}
+}
+
 func TestRefusedBackgroundOutputCountsAsBuffered(t *testing.T) {
 	const size = 16 << 20
 	handler, bufferedCounts := newTestHandler(), make(chan int, 2)

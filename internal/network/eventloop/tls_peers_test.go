@@ -136,9 +136,7 @@ func TestOlderTLSVersionIsRefused(t *testing.T) {
 
 // The line "K" makes s_client send a key update that requests one in return.
 func TestOpenSSLClientWithEverySuite(t *testing.T) {
-	if _, err := exec.LookPath("openssl"); err != nil {
-		t.Skip("openssl is not installed")
-	}
+	require.FindProgram(t, "openssl")
 	configuration, handler := newTLSConfiguration(t), newEchoHandler()
 	configuration.ClientAuth = tls.NoClientCert
 	echo := handler.onData

@@ -191,16 +191,15 @@ func TestResetReachesPausedConnection(t *testing.T) {
 
 func TestDialReportsFailures(t *testing.T) {
 	loop := startLoop(t)
-	closedListener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, closedListener.Close())
 	silentAddress := startListener(t, loop, ListenOptions{}, newTestHandler())
+	// The local port of an open connection refuses others, and no listener can take it.
+	refusingAddress := dialBlocking(t, silentAddress, nil).LocalAddr().String()
 	tlsAddress := startListener(t, loop, ListenOptions{TLS: newTLSConfiguration(t)}, newTestHandler())
 	for _, testCase := range []struct {
 		address, expectedText string
 		options               DialOptions
 	}{
-		{closedListener.Addr().String(), "connection refused", DialOptions{}},
+		{refusingAddress, "connection refused", DialOptions{}},
 		{"no-port", "missing port", DialOptions{}},
 		{silentAddress, "not established within 20ms",
 			DialOptions{TLS: newTLSConfiguration(t), Timeout: 20 * time.Millisecond}},

@@ -4,6 +4,8 @@ package require
 
 import (
 	"errors"
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
 )
@@ -14,6 +16,28 @@ func NoError(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// Prerequisite takes the error of the check for something installable that the test needs. That error fails the
+// test if the environment variable CI is set, and otherwise skips it.
+func Prerequisite(t testing.TB, name string, err error) {
+	t.Helper()
+	if err == nil {
+		return
+	}
+	endTest := t.Skipf
+	if os.Getenv("CI") != "" {
+		endTest = t.Fatalf
+	}
+	endTest("the test needs %s: %v", name, err)
+}
+
+// FindProgram returns the path of a program that is a Prerequisite.
+func FindProgram(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	Prerequisite(t, name, err)
+	return path
 }
 
 // ErrorText requires an error whose message contains expectedText.
