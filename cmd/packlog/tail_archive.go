@@ -2,11 +2,11 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
@@ -27,52 +27,69 @@ func (f *tailFlags) printArchivedEvents(ctx context.Context, from logclient.Offs
 	if cluster.Application != eventlog.ApplicationName {
 		return fmt.Errorf("--archive needs an event log, but the cluster file is for %q", cluster.Application)
 	}
-	files, err := listArchivedHistory(f.archiveDirectories, from)
+	histories, err := backup.ListHistories(f.archiveDirectories)
 	if err != nil {
 		return err
 	}
-	state, err := replay.NewState(eventlogapp.NewApplication(), cluster.Limits)
+	history, err := selectArchivedHistory(histories, from)
 	if err != nil {
+		return fmt.Errorf("%q %w", f.archiveDirectories, err)
+	}
+	if err := history.CheckConfiguration(cluster.ComputeConfigurationHash()); err != nil {
 		return err
 	}
-	defer state.Close()
+	newState := func() (*replay.State, error) { return replay.NewState(eventlogapp.NewApplication(), cluster.Limits) }
+	discardErrors := findDiscardedOps(history, histories, from)
 	writer, appendBatch := bufio.NewWriterSize(output, pipeSize), selectEventFormat(f.encoding)
 	var batch logclient.ChangeBatch[eventlog.Entry]
+	var discardErr error
 	printOp := func(header *wire.PrepareHeader, changes executor.Changes) error {
-		batch.Changes = appendEntries(batch.Changes[:0], files[0].HistoryID, header, changes)
+		if discardErr = cmp.Or(discardErr, discardErrors[header.Op]); discardErr != nil && len(changes.Records) > 0 {
+			return discardErr
+		}
+		batch.Changes = appendEntries(batch.Changes[:0], history.ID, header, changes)
 		if header.Op == from.Op {
 			batch.Changes = batch.Changes[min(int(from.Index), len(batch.Changes)):]
 		}
 		_, err := writer.Write(appendBatch(writer.AvailableBuffer(), batch))
 		return err
 	}
-	return errors.Join(backup.ReadArchivedChanges(ctx, state, files, from.Op, printOp), writer.Flush())
+	return errors.Join(history.ReadChanges(ctx, newState, from.Op, printOp), writer.Flush())
 }
 
-// listArchivedHistory returns the files of the history of from or, if from is zero, of the only history.
-func listArchivedHistory(directories []string, from logclient.Offset) ([]backup.ArchiveFile, error) {
-	files, err := backup.ListArchives(directories)
-	if err != nil {
-		return nil, err
-	}
+func getArchiveOffset(history *backup.ArchivedHistory, op uint64) logclient.Offset {
+	return logclient.Offset{Cluster: [4]byte(history.ID[:]), Op: op}
+}
+
+// selectArchivedHistory returns the history of from or, if from is zero, the only history.
+func selectArchivedHistory(
+	histories []*backup.ArchivedHistory, from logclient.Offset,
+) (*backup.ArchivedHistory, error) {
 	var starts []logclient.Offset
-	for _, file := range files {
-		start := logclient.Offset{Cluster: [4]byte(file.HistoryID[:]), Op: file.FirstOp}
-		if !slices.ContainsFunc(starts, func(other logclient.Offset) bool { return other.Cluster == start.Cluster }) {
-			starts = append(starts, start)
+	for _, history := range histories {
+		start := getArchiveOffset(history, history.Files[0].FirstOp)
+		if start.Cluster == from.Cluster || from == (logclient.Offset{}) && len(histories) == 1 {
+			return history, nil
+		}
+		starts = append(starts, start)
+	}
+	return nil, fmt.Errorf("has %d histories, which start at %v; expected one, or --from with an offset of one",
+		len(starts), starts)
+}
+
+// findDiscardedOps returns an error for each op after from that is the first which a restore of history has omitted.
+func findDiscardedOps(
+	history *backup.ArchivedHistory, histories []*backup.ArchivedHistory, from logclient.Offset,
+) map[uint64]error {
+	discardErrors := map[uint64]error{}
+	for _, other := range histories {
+		if op, isRestored := other.FindRestoredOp(history); isRestored && op >= from.Op {
+			discardErrors[op+1] = fmt.Errorf("a restore discarded the events after op %d; the restored log continues "+
+				"with --from %s, and the discarded events start at --from %s",
+				op, getArchiveOffset(other, other.Files[0].FirstOp), getArchiveOffset(history, op+1))
 		}
 	}
-	if from == (logclient.Offset{}) && len(starts) == 1 {
-		return files, nil
-	}
-	files = slices.DeleteFunc(files, func(file backup.ArchiveFile) bool {
-		return [4]byte(file.HistoryID[:]) != from.Cluster
-	})
-	if len(files) == 0 {
-		return nil, fmt.Errorf("%q has %d histories, which start at %v; expected one, or --from with an offset of one",
-			directories, len(starts), starts)
-	}
-	return files, nil
+	return discardErrors
 }
 
 func appendEntries(

@@ -2,9 +2,11 @@ package storage
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -28,12 +30,43 @@ func (a ArchiveFile) GetName() string {
 
 // ParseArchiveName is the inverse of GetName.
 func ParseArchiveName(name string) (file ArchiveFile, isValid bool) {
-	var historyID []byte
-	_, err := fmt.Sscanf(name, archiveNameFormat, &historyID, &file.FirstOp, &file.LastOp, &file.ReplicaIndex)
-	if err == nil {
-		err = file.HistoryID.UnmarshalText(historyID)
+	isParsed := parseHistoryName(name, archiveNameFormat, &file.HistoryID, &file.FirstOp, &file.LastOp,
+		&file.ReplicaIndex)
+	return file, isParsed && file.GetName() == name && file.FirstOp > 0 && file.FirstOp <= file.LastOp
+}
+
+// parseHistoryName scans a file name whose format has a history ID and then fields.
+func parseHistoryName(name, format string, historyID *wire.HistoryID, fields ...any) (isParsed bool) {
+	if path.Ext(name) != path.Ext(format) {
+		return false
 	}
-	return file, err == nil && file.GetName() == name && file.FirstOp > 0 && file.FirstOp <= file.LastOp
+	var text []byte
+	_, err := fmt.Sscanf(name, format, append([]any{&text}, fields...)...)
+	return err == nil && historyID.UnmarshalText(text) == nil
+}
+
+// ArchiveOrigin describes the cluster that wrote an archive file. It is the payload of the file's envelope, and is
+// zero in the files of release 2c04144 and earlier, which have no EndMarker.
+type ArchiveOrigin struct {
+	// ConfigurationHash is that of Identity.
+	ConfigurationHash uint64
+	ReplicaCount      uint64
+}
+
+// ReadOrigin reads only the start of the file.
+func (a ArchiveFile) ReadOrigin(archive vfs.FileSystem) (origin ArchiveOrigin, err error) {
+	data, err := vfs.ReadRange(archive, a.GetName(), 0, envelopeHeaderSize+binary.Size(origin))
+	if errors.Is(err, fs.ErrNotExist) {
+		data, err = a.readContent(archive)
+	}
+	if err != nil {
+		return origin, err
+	}
+	header, err := parseEnvelope(kindArchive, data)
+	if err == nil && len(header.payload) > 0 {
+		_, err = parseStruct(header.payload, &origin)
+	}
+	return origin, err
 }
 
 // ListArchive returns the files of an archive directory ordered by first op.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -24,9 +25,21 @@ const (
 // writeArchiveFile archives the ops from firstOp up to lastOp or a corrupt record. It returns
 // ErrCorrupt, and creates no file, if that record is at or before minLastOp.
 func (l *Log) writeArchiveFile(firstOp, minLastOp, lastOp uint64) (_ ArchiveFile, size int64, err error) {
+	return l.createArchiveFile(firstOp, func(writer *sequentialWriter) (uint64, error) {
+		nextOp, err := l.copyRecords(writer, firstOp, lastOp)
+		if errors.Is(err, ErrCorrupt) && nextOp > minLastOp {
+			err = nil
+		}
+		return nextOp - 1, err
+	})
+}
+
+// createArchiveFile creates the file of the prepares that write adds, from firstOp on.
+func (l *Log) createArchiveFile(
+	firstOp uint64, write func(*sequentialWriter) (lastOp uint64, err error),
+) (_ ArchiveFile, size int64, err error) {
 	archive, historyID := l.options.Archive, l.archiver.historyID
-	temporaryName := fmt.Sprintf("%s-replica-%d.partial", historyID, l.identity.ReplicaIndex)
-	// An earlier process of this replica may still have the old file open.
+	temporaryName := l.getPartialName(historyID, "log")
 	if err := archive.Remove(temporaryName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return ArchiveFile{}, 0, err
 	}
@@ -36,19 +49,43 @@ func (l *Log) writeArchiveFile(firstOp, minLastOp, lastOp uint64) (_ ArchiveFile
 	}
 	defer vfs.CloseFile(file)
 	writer := newSequentialWriter(file, archiveIOSize, archive.GetBlockSize())
-	writer.write(encodeEnvelope(kindArchive, wire.ClusterID(historyID), nil))
-	nextOp, err := l.copyRecords(writer, firstOp, lastOp)
-	if err != nil && (!errors.Is(err, ErrCorrupt) || nextOp <= minLastOp) {
+	origin := ArchiveOrigin{l.identity.ConfigurationHash, uint64(l.identity.ReplicaCount)}
+	writer.write(encodeEnvelope(kindArchive, wire.ClusterID(historyID), appendStruct(nil, origin)))
+	lastOp, err := write(writer)
+	if err != nil {
 		return ArchiveFile{}, 0, err
 	}
 	if err := writer.finish(); err != nil {
 		return ArchiveFile{}, 0, err
 	}
-	written := ArchiveFile{historyID, firstOp, nextOp - 1, l.identity.ReplicaIndex}
+	written := ArchiveFile{historyID, firstOp, lastOp, l.identity.ReplicaIndex}
 	if err := archive.Rename(temporaryName, written.GetName()); err != nil {
 		return ArchiveFile{}, 0, err
 	}
 	return written, writer.offset, archive.SyncDirectory()
+}
+
+func getPartialPrefix(historyID wire.HistoryID, replicaIndex int) string {
+	return fmt.Sprintf("%s-replica-%d.partial", historyID, replicaIndex)
+}
+
+// getPartialName returns a temporary name in the archive. An earlier process of this replica may still run, and
+// must not rename this one's file.
+func (l *Log) getPartialName(historyID wire.HistoryID, suffix string) string {
+	return fmt.Sprintf("%s-%016x-%s", getPartialPrefix(historyID, l.identity.ReplicaIndex), l.archiver.nonce, suffix)
+}
+
+// removeForeignPartialFiles deletes the temporary files of this replica's earlier processes. A failure only wastes
+// space.
+func (l *Log) removeForeignPartialFiles() {
+	prefix := getPartialPrefix(l.archiver.historyID, l.identity.ReplicaIndex)
+	ownPrefix := l.getPartialName(l.archiver.historyID, "")
+	names, _ := l.options.Archive.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) && !strings.HasPrefix(name, ownPrefix) {
+			_ = l.options.Archive.Remove(name)
+		}
+	}
 }
 
 // copyRecords writes the prepares from firstOp to lastOp, and returns the first op that it did not write.

@@ -29,16 +29,19 @@ func (a ArchivedCheckpoint) GetName() string {
 	return fmt.Sprintf(archivedCheckpointNameFormat, a.HistoryID, a.Op, a.LogOffset, a.ReplicaIndex)
 }
 
+// ParseArchivedCheckpointName is the inverse of GetName.
+func ParseArchivedCheckpointName(name string) (file ArchivedCheckpoint, isValid bool) {
+	isParsed := parseHistoryName(name, archivedCheckpointNameFormat, &file.HistoryID, &file.Op, &file.LogOffset,
+		&file.ReplicaIndex)
+	return file, isParsed && file.GetName() == name
+}
+
 // ListArchivedCheckpoints returns the checkpoints of an archive directory.
 func ListArchivedCheckpoints(archive vfs.FileSystem) ([]ArchivedCheckpoint, error) {
 	names, err := archive.List()
 	var checkpoints []ArchivedCheckpoint
 	for _, name := range names {
-		var file ArchivedCheckpoint
-		var historyID []byte
-		_, err := fmt.Sscanf(name, archivedCheckpointNameFormat,
-			&historyID, &file.Op, &file.LogOffset, &file.ReplicaIndex)
-		if err == nil && file.HistoryID.UnmarshalText(historyID) == nil && file.GetName() == name {
+		if file, isValid := ParseArchivedCheckpointName(name); isValid {
 			checkpoints = append(checkpoints, file)
 		}
 	}
@@ -51,7 +54,13 @@ func (s *Storage) ArchiveCheckpoint(
 ) error {
 	historyID, replicaIndex := s.GetHistoryID(), s.identity.ReplicaIndex
 	name := ArchivedCheckpoint{historyID, manifest.Head.Op, manifest.Head.Offset, replicaIndex}.GetName()
-	temporaryName := fmt.Sprintf("%s-replica-%d.partial-checkpoint", historyID, replicaIndex)
+	temporaryName := s.Log.getPartialName(historyID, "checkpoint")
+	// Only a restore writes an op without requests in view 0.
+	if head := manifest.Head; head.View == 0 && head.Size == wire.PrepareHeaderSize {
+		if err := (StartMarker{historyID, head.Op}).CreateFile(archive); err != nil {
+			return err
+		}
+	}
 	pacer := Pacer{BytesPerSecond: bytesPerSecond}
 	return writeFileAtomically(archive, temporaryName, name, func(writer *sequentialWriter) error {
 		writer.write(manifest.Encode())
@@ -64,6 +73,14 @@ func (s *Storage) ArchiveCheckpoint(
 			pacer.WaitForTurn(len(stored))
 		}
 		return ctx.Err()
+	})
+}
+
+// CreateFile writes the checkpoint outside a replica. produce passes the content of the file to write.
+func (a ArchivedCheckpoint) CreateFile(archive vfs.FileSystem, produce func(write func([]byte)) error) error {
+	temporaryName := fmt.Sprintf("%s-%016x", getPartialPrefix(a.HistoryID, a.ReplicaIndex), drawSecret())
+	return writeFileAtomically(archive, temporaryName, a.GetName(), func(writer *sequentialWriter) error {
+		return produce(writer.write)
 	})
 }
 

@@ -33,6 +33,13 @@ type archiver struct {
 	archivedOp uint64
 	lastError  error
 	logRate    logRateMeter
+	// ranges are the ops that this replica has archived or that were pruned. hasRanges is set by the first listing.
+	ranges    []OpRange
+	hasRanges bool
+	// openCount counts the successful calls of openArchive.
+	openCount uint64
+	// finalPrepares are committed, and follow the committed ops of the log.
+	finalPrepares []*wire.Prepare
 	// completePassTime is the start of the last pass that archived all ops that were committed then.
 	completePassTime time.Time
 	isAbandoned      bool
@@ -43,6 +50,15 @@ type archiver struct {
 	historyID wire.HistoryID
 	// directoryID changes if a volume is mounted over the archive, which hides the files so far.
 	directoryID [2]uint64
+	// expectedFirstOp is the first op of the directory that this one has replaced, or 0.
+	expectedFirstOp uint64
+	// mountPoint is that of the archive's volume, or "".
+	mountPoint string
+	// nonce distinguishes the temporary files of this Log. It is constant.
+	nonce uint64
+	// markedOp is the content of this replica's EndMarker.
+	markedOp  uint64
+	passCount uint64
 	// isListed reports that archivedOp was derived from the archive after the last failure.
 	isListed bool
 	// shortFile is the last file if it is below minArchiveFileSize, and otherwise zero.
@@ -66,6 +82,7 @@ func (a *archiver) describeGap() string {
 }
 
 func (l *Log) startArchiver() {
+	l.archiver.nonce = drawSecret()
 	if l.options.Archive == nil || !l.options.UseGoroutines {
 		return
 	}
@@ -87,26 +104,6 @@ func (l *Log) startArchiver() {
 			}
 		}
 	}()
-}
-
-// stopArchiver archives the remaining committed ops.
-func (l *Log) stopArchiver() {
-	a := &l.archiver
-	if l.file == nil {
-		return
-	}
-	if a.stop == nil {
-		l.archiveCommitted(true)
-		return
-	}
-	close(a.stop)
-	select {
-	case <-a.done:
-	case <-time.After(archiveCloseTimeout):
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		a.isAbandoned = true
-	}
 }
 
 // FlushArchive archives every committed op. It replaces the archiver's timer without
@@ -143,6 +140,11 @@ func (l *Log) archiveCommitted(isPartialAllowed bool) {
 func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
 	a := &l.archiver
 	historyID, directoryID := l.getHistoryID(), vfs.GetDirectoryID(l.options.Archive)
+	if historyID != a.historyID {
+		a.expectedFirstOp = 0
+	} else if directoryID != a.directoryID && len(a.ranges) > 0 {
+		a.expectedFirstOp = a.ranges[0].FirstOp
+	}
 	if historyID != a.historyID || directoryID != a.directoryID {
 		a.historyID, a.directoryID, a.isListed, a.shortFile = historyID, directoryID, false, ArchiveFile{}
 	}
@@ -150,19 +152,22 @@ func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
 		return nil
 	}
 	if !a.isListed {
-		if err := l.findArchivedOp(); err != nil {
+		if err := l.openArchive(); err != nil {
 			return fmt.Errorf("open archive directory %s: %w", l.options.Archive, err)
 		}
 	}
+	if err := l.refreshArchivedRanges(); err != nil {
+		return err
+	}
 	l.mutex.Lock()
-	targetOp := l.committedOp
+	targetOp, finalPrepares := l.committedOp, a.finalPrepares
 	l.mutex.Unlock()
 	for {
 		l.mutex.Lock()
 		firstOp, lastOp, isSegmentEnd := l.findUnarchivedRange()
 		l.mutex.Unlock()
 		if firstOp == 0 || firstOp > targetOp || !isSegmentEnd && !isPartialAllowed {
-			return nil
+			return errors.Join(l.archiveFinalPrepares(finalPrepares), l.advanceEndMarker())
 		}
 		if err := l.archiveRange(firstOp, lastOp, isSegmentEnd); err != nil {
 			return fmt.Errorf("archive ops %d to %d in %s: %w", firstOp, lastOp, l.options.Archive, err)
@@ -170,22 +175,45 @@ func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
 	}
 }
 
+// openArchive precedes the first write to the archive, and the first after a failure.
+func (l *Log) openArchive() error {
+	a := &l.archiver
+	if a.mountPoint != "" && !vfs.IsMountPoint(a.mountPoint) {
+		return fmt.Errorf("its volume is no longer available at %s", a.mountPoint)
+	}
+	if err := l.findArchivedOp(); err != nil {
+		return err
+	}
+	a.directoryID = cmp.Or(a.directoryID, vfs.GetDirectoryID(l.options.Archive)) // The directory may be new.
+	a.mountPoint = vfs.FindMountPoint(l.options.Archive)
+	if a.passCount == 0 {
+		l.removeForeignPartialFiles()
+	}
+	if err := l.loadEndMarker(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	a.isListed, a.openCount = true, a.openCount+1
+	return nil
+}
+
+// GetArchiveOpenCount returns a number that changes when the archive may be another directory. It does not block.
+func (l *Log) GetArchiveOpenCount() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.archiver.openCount
+}
+
 // findArchivedOp sets archivedOp to the last op that this replica has archived.
 func (l *Log) findArchivedOp() error {
 	if err := l.options.Archive.SyncDirectory(); err != nil {
 		return err
 	}
-	files, err := ListArchive(l.options.Archive)
+	archivedOp, err := l.listArchivedRanges()
 	if err != nil {
 		return err
 	}
-	var archivedOp uint64
-	for _, file := range files {
-		if file.HistoryID == l.archiver.historyID && file.ReplicaIndex == l.identity.ReplicaIndex {
-			archivedOp = max(archivedOp, file.LastOp)
-		}
-	}
-	l.archiver.isListed = true
 	l.setArchivedOp(archivedOp)
 	return nil
 }
@@ -229,7 +257,11 @@ func (l *Log) archiveRange(firstOp, lastOp uint64, isSegmentEnd bool) error {
 	case err != nil:
 		return err
 	}
-	l.setArchivedOp(file.LastOp)
+	l.recordArchivedFile(file)
+	// A listing may miss both replaced and file. The marker shows that to the reader.
+	if err := l.advanceEndMarker(); err != nil {
+		return err
+	}
 	if startOp < firstOp {
 		// replaced is still valid if it cannot be deleted.
 		removeErr := l.options.Archive.Remove(replaced.GetName())

@@ -176,6 +176,13 @@ func (r *Replica) RequestCheckpoint() bool { return r.builder.requestCheckpoint(
 // may be called from any goroutine.
 func (r *Replica) CancelCheckpoint() { r.checkpoints.isCanceled.Store(true) }
 
+// MarkFinalCommit lets Storage.Close archive every op that this replica knows to be committed. It is the last call.
+func (r *Replica) MarkFinalCommit() {
+	if r.failure == nil {
+		r.Storage.Log.MarkFinalCommit(r.protocol.GetCommittedHeader().GetPosition(), r.protocol.GetPrepare)
+	}
+}
+
 // CompleteWrite takes the result of the write that Config.TryStartWrite has started.
 func (r *Replica) CompleteWrite(err error) { r.writer.completeAsyncWrite(err) }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -44,6 +45,8 @@ type Status struct {
 	ArchiveError string `json:"archive_error,omitempty"`
 	// ArchiveGap is storage.LogStatus.ArchiveGap.
 	ArchiveGap string `json:"archive_gap,omitempty"`
+	// ArchiveRanges is the result of storage.Log.GetArchiveRanges.
+	ArchiveRanges []storage.OpRange `json:"archive_ranges,omitempty"`
 	// ArchiveLagSeconds bounds the time for which a committed op has been missing from this replica's archive.
 	ArchiveLagSeconds float64 `json:"archive_lag_seconds"`
 	// RetentionBytes is the log's share of retention_bytes, lowered to fit this replica's disk.
@@ -163,6 +166,7 @@ func (r *Replica) GetStatus() Status {
 	status.LogMaintenanceError, status.ArchivedOp = log.MaintenanceError, log.ArchivedOp
 	status.ArchiveGap = log.ArchiveGap
 	status.ArchiveError, status.ArchiveLagSeconds = log.ArchiveError, log.ArchiveLag.Seconds()
+	status.ArchiveRanges = r.Storage.Log.GetArchiveRanges()
 	status.RetentionBytes = log.RetentionBytes
 	status.OldestOp, status.HeadOp = log.OldestOp, r.protocol.GetHead().Op
 	status.CommitOp, status.AppliedOp = r.protocol.GetCommit(), r.execution.applied.Op

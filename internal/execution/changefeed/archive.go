@@ -36,9 +36,12 @@ type archivedCheckpoint struct {
 // archiveListing is the content of the readable archives at one time. It is immutable.
 type archiveListing struct {
 	coverage
+	// own describes this replica's archive alone, with the ops that it has yet to receive from the log.
+	own  coverage
 	logs []archivedLog
 	time time.Time
-	// historyID and latest, the replica's checkpoint, are those before the listing.
+	// openCount, historyID and latest, the replica's checkpoint, are those before the listing.
+	openCount uint64
 	historyID wire.HistoryID
 	latest    *storage.Manifest
 	err       error
@@ -96,13 +99,15 @@ func (a *archive) list() (*archiveListing, error) {
 	store := a.options.Source.Storage
 	listing := &archiveListing{
 		time: a.options.GetTime(), historyID: store.GetHistoryID(), latest: store.Checkpoints.GetLatest(),
+		openCount: store.Log.GetArchiveOpenCount(),
 	}
 	if listing.latest != nil && store.Log.GetHead().Op < listing.latest.Head.Op {
 		listing.latest = nil // The log may be about to skip to a peer's checkpoint, so maintain lists again.
 	}
 	// The log recycles only archived ops, so every op from GetOldestOp on stays in the log or in the archive.
-	listed := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(store.Log.GetOldestOp())}}
-	for _, directory := range append([]vfs.FileSystem{a.options.Archive}, a.options.PeerArchives...) {
+	log := store.Log.GetStatus()
+	listed := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(max(log.OldestOp, log.ArchivedOp+1))}}
+	for index, directory := range append([]vfs.FileSystem{a.options.Archive}, a.options.PeerArchives...) {
 		logs, logErr := storage.ListArchive(directory)
 		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
 		if err := errors.Join(logErr, checkpointErr); errors.Is(err, errArchiveStalled) {
@@ -123,8 +128,11 @@ func (a *archive) list() (*archiveListing, error) {
 				listed.bases = append(listed.bases, base)
 			}
 		}
+		if index == 0 {
+			listing.own = listed.join(coverage{})
+		}
 	}
-	listing.coverage = listed.join(coverage{})
+	listing.coverage = listed.join(coverage{ranges: []opRange{newOpenRange(log.OldestOp)}})
 	a.listing.Store(listing)
 	return listing, nil
 }
@@ -160,7 +168,7 @@ func (l *archiveListing) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 	return nil, errors.Join(fmt.Errorf("op %d is %w in an archive", firstOp, storage.ErrNotRetained), failure)
 }
 
-// maintain lists the archives when that is due, and archives the latest checkpoint if it is needed.
+// maintain lists the archives when that is due, and archives the checkpoints that are needed.
 func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 	if a.options.Archive == nil {
 		return nil
@@ -169,7 +177,8 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 	latest := store.Checkpoints.PinLatest()
 	defer store.Checkpoints.Unpin(latest)
 	isOld := a.options.GetTime().Sub(listing.time) >= archiveListingInterval
-	isOutdated := listing.time.IsZero() || listing.latest != latest || listing.historyID != store.GetHistoryID()
+	isOutdated := listing.time.IsZero() || listing.latest != latest || listing.historyID != store.GetHistoryID() ||
+		listing.openCount != store.Log.GetArchiveOpenCount()
 	if isOutdated || isOld && (isListingUsed || listing.err != nil) {
 		var err error
 		listing, err = a.list()
@@ -177,27 +186,8 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 			return a.lastError.set(err)
 		}
 	}
-	if latest == nil || listing.historyID.IsZero() || !listing.needsCheckpoint(latest) {
+	if latest == nil || listing.historyID.IsZero() {
 		return a.lastError.set(nil)
 	}
-	if err := store.ArchiveCheckpoint(ctx, latest, a.options.Archive, a.options.ArchiveBytesPerSecond); err != nil {
-		return a.lastError.set(fmt.Errorf("archive the checkpoint at op %d: %w", latest.Head.Op, err))
-	}
-	_, err := a.list()
-	return a.lastError.set(err)
-}
-
-// needsCheckpoint reports whether a replay of the op after latest would be long or impossible without the
-// data directory's checkpoints. It is impossible after a restore, a gap, or the deletion of old files.
-func (l *archiveListing) needsCheckpoint(latest *storage.Manifest) bool {
-	bases := l.findBases(latest.Head.Op + 1)
-	if len(bases) == 0 {
-		return true
-	}
-	var baseOffset uint64
-	if archived := bases[len(bases)-1].archived; archived != nil {
-		baseOffset = archived.LogOffset
-	}
-	_, storedSize := latest.SumChunkSizes()
-	return latest.Head.Offset > baseOffset+archivedCheckpointSpacing*uint64(storedSize)
+	return a.lastError.set(a.archiveBases(ctx, latest))
 }

@@ -3,6 +3,7 @@ package changefeed
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +21,7 @@ const (
 type baseRetention struct {
 	storage *storage.Storage
 	budget  *diskBudget
+	archive *archive
 	// reservedBytes is the disk space that they take or have taken from the log.
 	reservedBytes atomic.Int64
 
@@ -60,13 +62,14 @@ func (b *baseRetention) retainLatestIfDue() error {
 }
 
 // releaseExcess releases the checkpoints that the log has left behind, and then others while they
-// exceed their share.
+// exceed their share. It keeps those that the archive still needs.
 func (b *baseRetention) releaseExcess() (err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	checkpoints, oldestOp := b.storage.Checkpoints, b.storage.Log.GetOldestOp()
+	unarchived := b.archive.findUnarchivedBases()
 	for _, manifest := range checkpoints.GetRetained() {
-		if manifest.Head.Op+1 < oldestOp {
+		if manifest.Head.Op+1 < oldestOp && !slices.Contains(unarchived, manifest) {
 			err = errors.Join(err, checkpoints.Release(manifest))
 		}
 	}
@@ -76,7 +79,12 @@ func (b *baseRetention) releaseExcess() (err error) {
 	}
 	b.measuredLatest = latest
 	for latest != nil && checkpoints.MeasureRetainedBytes() > b.budget.getShareBytes() {
-		err = errors.Join(err, checkpoints.Release(selectRedundantBase(checkpoints.GetRetained(), latest)))
+		redundant := selectRedundantBase(checkpoints.GetRetained(), latest)
+		if slices.Contains(unarchived, redundant) {
+			b.measuredLatest = nil // The next call tries again.
+			break
+		}
+		err = errors.Join(err, checkpoints.Release(redundant))
 	}
 	excessBytes, sizeErr := checkpoints.MeasureExcessBytes()
 	// excessBytes can exceed the budget after the state has shrunk. The cap keeps that space for the log.

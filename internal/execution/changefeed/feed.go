@@ -111,8 +111,8 @@ func Open(options Options) (*Feed, error) {
 		replaySlots: changestream.NewSlots(maxTotalReplayCount, maxReplayCount),
 	}
 	f.recorder = newRecorder(&f.options, files.getNextOp())
-	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget}
 	f.archive = &archive{options: &f.options, listSlot: make(chan struct{}, 1)}
+	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget, archive: f.archive}
 	f.consumers = loadConsumerTable(&f.options)
 	f.emptyRangeFile = loadEmptyRangeFile(&f.options)
 	f.recoverEmptyRanges(f.emptyRangeFile.stored)
@@ -137,6 +137,7 @@ func (f *Feed) Close() {
 	f.logFailure("storing the consumers' offsets", f.consumers.store(0))
 	f.storeEmptyRanges(0)
 	f.files.closeOutput()
+	f.logFailure("archiving a checkpoint", f.archive.archiveBasesAtClose())
 }
 
 func (f *Feed) logFailure(action string, err error) {

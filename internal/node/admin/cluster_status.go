@@ -210,6 +210,7 @@ func (s *ClusterStatus) evaluate() {
 	s.evaluateTables(statuses)
 	s.evaluateConsumers(statuses)
 	s.compareRegistries()
+	s.checkArchiveGaps()
 	for _, reports := range [][]NodeReport{s.Replicas, s.Gateways} {
 		for index := range reports {
 			s.evaluateNode(&reports[index])

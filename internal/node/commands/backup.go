@@ -107,9 +107,12 @@ Without --index it creates every replica's directory on this machine.`,
 				return err
 			}
 			output := command.OutOrStdout()
-			fmt.Fprintf(output, "Restored cluster %s up to %s as cluster %s.\nState hash: %s\n",
-				result.Backup.ClusterID, backup.DescribePrepare(result.Head), options.Cluster.ClusterID,
-				result.StateHash)
+			source := fmt.Sprint("cluster ", result.Backup.ClusterID)
+			if !options.HistoryID.IsZero() {
+				source = fmt.Sprint("history ", options.HistoryID)
+			}
+			fmt.Fprintf(output, "Restored %s up to %s as cluster %s.\nState hash: %s\n",
+				source, backup.DescribePrepare(result.Head), options.Cluster.ClusterID, result.StateHash)
 			for _, directory := range result.Directories {
 				fmt.Fprintln(output, "Created", directory)
 			}
@@ -127,10 +130,13 @@ Without --index it creates every replica's directory on this machine.`,
 		"archive `directory` of the backup's cluster; repeatable")
 	command.Flags().BoolVar(&options.SkipsArchive, "no-archive", false,
 		"omit every op after the backup, even if it is archived")
+	command.Flags().Func("history", "`ID` of the archived history to restore (default: that of the backup)",
+		func(text string) error { return options.HistoryID.UnmarshalText([]byte(text)) })
 	command.MarkFlagsMutuallyExclusive("archive", "no-archive")
+	command.MarkFlagsMutuallyExclusive("history", "no-archive")
 	command.Flags().Uint64Var(&options.LastOp, "to-op", 0, "last `op` to restore (default: the last available)")
 	command.Flags().TimeVar(&options.LastTime, "to-time", time.Time{}, []string{time.RFC3339Nano},
-		"last logged `time` to restore, as 2027-01-06T09:30:00Z")
+		"last `time` to restore, as tail shows it: 2027-01-06T09:30:00Z")
 	RejectAmbiguousFlags(command)
 	return command
 }
@@ -141,7 +147,8 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check a backup, a stopped replica's data directory or an archive",
 		Long: `Read all of a backup file, of a stopped replica's data directory or of an archive
 directory, and check every checksum. It needs no cluster and changes nothing.
-Given a backup and an archive, it also checks that the archive continues it.
+Given a backup and an archive, it also checks that the archive continues it to
+the end of the latest history.
 
 The exit status is 0 if all is intact, 2 if something is corrupt or missing, and
 1 if the command failed.`,

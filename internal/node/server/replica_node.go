@@ -92,7 +92,9 @@ func (n *ReplicaNode) run(ctx context.Context, host *replicaHost, err error) err
 		if err == nil {
 			n.setHost(host, nil)
 			unregister := context.AfterFunc(ctx, host.loop.Stop)
-			err = host.run()
+			if err = host.run(); err == nil {
+				err = host.storage.Log.CheckArchiveIsComplete()
+			}
 			unregister()
 		}
 		n.setHost(nil, err)

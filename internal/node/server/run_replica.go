@@ -33,12 +33,23 @@ type ReplicaOptions struct {
 }
 
 // RunReplica runs a replica and its embedded gateway until one fails, or until
-// ctx ends and the primary's role and the clients have moved elsewhere.
+// ctx ends and the primary's role and the clients have moved elsewhere. A stop that
+// leaves committed ops out of the archive returns storage.ErrUnarchived.
 func RunReplica(ctx context.Context, options ReplicaOptions) error {
 	p, err := newProcess(options.ProcessOptions, config.KindReplica)
 	if err != nil {
 		return err
 	}
+	if err := p.runReplica(ctx, options); err != nil {
+		return err
+	}
+	if err := p.replica.Wait(); errors.Is(err, storage.ErrUnarchived) {
+		return err
+	}
+	return nil
+}
+
+func (p *process) runReplica(ctx context.Context, options ReplicaOptions) error {
 	defer p.close()
 	if err := p.startReplica(options); err != nil {
 		return err

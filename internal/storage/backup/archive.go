@@ -24,23 +24,58 @@ type ArchiveFile struct {
 	Directory vfs.FileSystem
 }
 
-// ListArchives returns the archive files in the directories and all their subdirectories, ordered by
-// first op. It follows symbolic links, and fails rather than skip an entry that may hold ops.
-func ListArchives(directories []string) ([]ArchiveFile, error) {
+func compareFirstOps(a, b ArchiveFile) int { return cmp.Compare(a.FirstOp, b.FirstOp) }
+
+func listHistoriesOnce(directories []string) ([]*ArchivedHistory, error) {
 	lister := archiveLister{isVisited: map[string]bool{}}
 	for _, directory := range directories {
 		if err := lister.addDirectory(directory); err != nil {
 			return nil, fmt.Errorf("archive: %w", err)
 		}
 	}
-	slices.SortStableFunc(lister.files, func(a, b ArchiveFile) int { return cmp.Compare(a.FirstOp, b.FirstOp) })
-	return lister.files, nil
+	for _, history := range lister.histories {
+		slices.SortStableFunc(history.Files, compareFirstOps)
+		slices.SortStableFunc(history.checkpoints, func(a, b archivedBase) int { return cmp.Compare(a.Op, b.Op) })
+	}
+	return lister.histories, nil
 }
 
 type archiveLister struct {
-	files []ArchiveFile
+	histories []*ArchivedHistory
 	// isVisited holds absolute paths without symbolic links.
 	isVisited map[string]bool
+}
+
+// addHistory returns the history of a file in directory.
+func (l *archiveLister) addHistory(id wire.HistoryID, directory vfs.FileSystem) *ArchivedHistory {
+	history := findHistory(l.histories, id)
+	if history == nil {
+		history = &ArchivedHistory{ID: id, hasEndMarker: map[int]bool{}}
+		l.histories = append(l.histories, history)
+	}
+	if !slices.Contains(history.directories, directory) {
+		history.directories = append(history.directories, directory)
+	}
+	return history
+}
+
+// addAuxiliaryFile records name if it is that of a checkpoint or a marker.
+func (l *archiveLister) addAuxiliaryFile(name string, directory vfs.FileSystem) {
+	if checkpoint, isValid := storage.ParseArchivedCheckpointName(name); isValid {
+		history := l.addHistory(checkpoint.HistoryID, directory)
+		history.checkpoints = append(history.checkpoints, archivedBase{checkpoint, directory})
+	} else if marker, isValid := storage.ParseStartMarkerName(name); isValid {
+		history := l.addHistory(marker.HistoryID, directory)
+		history.startOp = max(history.startOp, marker.Op)
+		history.startMarkers = append(history.startMarkers, ObsoleteFile{directory, name})
+	} else if marker, isValid := storage.ParseEndMarkerName(name); isValid {
+		history := l.addHistory(marker.HistoryID, directory)
+		if lastOp, err := marker.ReadLastOp(directory); err != nil {
+			history.markerErrors = append(history.markerErrors, err)
+		} else {
+			history.endOp, history.hasEndMarker[marker.ReplicaIndex] = max(history.endOp, lastOp), true
+		}
+	}
 }
 
 func (l *archiveLister) addDirectory(path string) error {
@@ -83,9 +118,11 @@ func (l *archiveLister) addFiles(path string, names []string) error {
 	directory := vfs.NewArchiveFileSystem(path)
 	for _, name := range names {
 		if file, isValid := storage.ParseArchiveName(name); isValid {
-			l.files = append(l.files, ArchiveFile{file, directory})
+			history := l.addHistory(file.HistoryID, directory)
+			history.Files = append(history.Files, ArchiveFile{file, directory})
 			continue
 		}
+		l.addAuxiliaryFile(name, directory)
 		// A file such as NAME.archive.sha256 is harmless beside NAME.archive.
 		stem, _, hasSuffix := strings.Cut(name, archiveSuffix)
 		_, hasValidStem := storage.ParseArchiveName(stem + archiveSuffix)

@@ -53,6 +53,7 @@ func createRestoreOptions(t *testing.T) RestoreOptions {
 	_, err = Save(bytes.NewReader(writeBackup(t, replica)), options.BackupPath, 0)
 	require.NoError(t, err)
 	executePrepares(t, replica, 90)
+	addPeerEndMarker(t, archive.String(), wire.HistoryID{1})
 	return options
 }
 
@@ -121,8 +122,7 @@ func TestDamagedArchiveIsAnErrorUnlessAnotherCopyFillsIt(t *testing.T) {
 	options := createRestoreOptions(t)
 	intact := t.TempDir()
 	require.NoError(t, os.CopyFS(intact, os.DirFS(options.ArchiveDirectories[0])))
-	files, err := ListArchives(options.ArchiveDirectories)
-	require.NoError(t, err)
+	files := listFiles(t, options)
 	damaged := files[len(files)/2]
 	require.NoError(t, os.Truncate(filepath.Join(damaged.Directory.String(), damaged.GetName()), 100))
 

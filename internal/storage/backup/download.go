@@ -1,13 +1,13 @@
 package backup
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/admin"
@@ -52,70 +52,61 @@ func Download(ctx context.Context, options DownloadOptions) (*DownloadResult, er
 			return nil, err
 		}
 	}
-	primaryIndex, primaryErr := options.Admin.FindPrimaryAfterViewChange(ctx)
-	result := &DownloadResult{}
-	type candidate struct {
-		index, primaryRank int
-		commitOp           uint64
-	}
-	var candidates []candidate
-	var failures []error
-	var minOp uint64
-	for index := range options.ReplicaCount {
-		status, err := options.Admin.GetStatus(ctx, config.NewReplicaID(index))
-		if err != nil {
-			failures = append(failures, err)
-			continue
-		}
-		next := candidate{index: index, commitOp: status.Replica.CommitOp}
-		if primaryErr == nil && index == primaryIndex {
-			next.primaryRank, result.IsCurrent = 1, true
-		}
-		if len(options.ReplicaIndexes) == 0 || slices.Contains(options.ReplicaIndexes, index) {
-			candidates = append(candidates, next)
-		}
-		minOp = max(minOp, next.commitOp)
-	}
-	if !result.IsCurrent {
+	plan, err := options.planCurrentBackup(ctx)
+	result := &DownloadResult{IsCurrent: err == nil}
+	if err != nil {
 		if !options.AllowsStale {
-			return nil, errors.Join(append([]error{errStale}, failures...)...)
+			return nil, errors.Join(errStale, err)
 		}
-		minOp = 0 // Without a primary, no replica catches up.
+		if plan, err = options.planStaleBackup(ctx); err != nil {
+			return nil, err
+		}
 	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.primaryRank, b.primaryRank), cmp.Compare(b.commitOp, a.commitOp))
-	})
-	for _, next := range candidates {
-		var err error
-		if result.Summary, err = options.downloadFrom(ctx, next.index, minOp); err == nil {
-			result.ReplicaIndex = next.index
+	var failures []error
+	for _, source := range options.rankSources(plan.sources) {
+		if result.Summary, err = options.downloadFrom(ctx, source.Node.Index, plan); err == nil {
+			result.ReplicaIndex = source.Node.Index
 			return result, nil
 		}
-		failures = append(failures, err)
+		if failures = append(failures, err); errors.Is(err, fs.ErrExist) {
+			return nil, err
+		}
+	}
+	if len(failures) == 0 {
+		return nil, fmt.Errorf("none of replicas %v answers as a verified replica of the serving history %s",
+			options.ReplicaIndexes, plan.historyID)
 	}
 	return nil, fmt.Errorf("no replica delivered a backup: %w", errors.Join(failures...))
 }
 
-func (o *DownloadOptions) downloadFrom(ctx context.Context, replicaIndex int, minOp uint64) (*Summary, error) {
+func (o *DownloadOptions) downloadFrom(ctx context.Context, replicaIndex int, plan *downloadPlan) (*Summary, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// A paused or unreachable replica would otherwise block the download for ever.
 	watchdog := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("no data arrived for %v", stallTimeout)) })
 	defer watchdog.Stop()
 	id := config.NewReplicaID(replicaIndex)
-	body, err := o.Admin.OpenStream(ctx, id, http.MethodGet, fmt.Sprintf("%s?%s=%d", Path, MinOpParameter, minOp))
+	body, err := o.Admin.OpenStream(ctx, id, http.MethodGet, fmt.Sprintf("%s?%s=%d", Path, MinOpParameter, plan.minOp))
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
-	summary, err := Save(watchedReader{body, watchdog}, o.Path, o.BytesPerSecond)
+	input, prefix := watchedReader{body, watchdog}, &bytes.Buffer{}
+	header, err := readHeader(io.TeeReader(input, prefix))
+	if err == nil {
+		err = plan.checkHeader(header)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", id, err)
+	}
+	summary, err := Save(io.MultiReader(prefix, input), o.Path, o.BytesPerSecond)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", id, err)
 	}
 	return summary, nil
 }
 
-const stallTimeout = catchUpTimeout + 15*time.Second
+const stallTimeout = catchUpTimeout + archiveTimeout + 5*time.Second
 
 // watchedReader restarts a timer at each read.
 type watchedReader struct {

@@ -76,6 +76,8 @@ func writeFrame(output io.Writer, payload []byte) error {
 type visitor struct {
 	visitPrepare func(*wire.Prepare) error
 	visitChunk   func(id uint64, data []byte) error
+	// visitStored receives the encoded manifest, and then the stored form of each chunk.
+	visitStored func(data []byte)
 }
 
 type frameReader struct {
@@ -140,6 +142,9 @@ func readBackup(input io.Reader, visit visitor) (*Summary, error) {
 		return nil, err
 	}
 	summary.Checkpoint, summary.Head = manifest.Head, manifest.Head
+	if visit.visitStored != nil {
+		visit.visitStored(manifest.Encode())
+	}
 	for summary.Head.Op < summary.LastOp {
 		prepare, err := reader.readPrepare(summary.Head)
 		if err == nil && visit.visitPrepare != nil {
@@ -154,6 +159,9 @@ func readBackup(input io.Reader, visit visitor) (*Summary, error) {
 	for _, chunk := range manifest.Chunks {
 		buffer = slices.Grow(buffer[:0], int(chunk.Size))[:chunk.Size]
 		data, err := reader.readFrame()
+		if err == nil && visit.visitStored != nil {
+			visit.visitStored(data)
+		}
 		if err == nil {
 			data, err = chunk.DecodeStored(data, buffer)
 		}

@@ -15,9 +15,12 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-func listFiles(t *testing.T, options RestoreOptions) []ArchiveFile {
-	files, err := ListArchives(options.ArchiveDirectories)
+func listFiles(t *testing.T, options RestoreOptions) (files []ArchiveFile) {
+	histories, err := ListHistories(options.ArchiveDirectories)
 	require.NoError(t, err)
+	for _, history := range histories {
+		files = append(files, history.Files...)
+	}
 	return files
 }
 

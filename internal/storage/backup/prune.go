@@ -1,9 +1,16 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
-	"math"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
@@ -14,9 +21,17 @@ type ObsoleteFile struct {
 	Name      string
 }
 
-// FindObsoleteFiles verifies a backup and returns the files of its history, below archiveDirectory, that neither
-// it nor a later backup needs.
-func FindObsoleteFiles(backupPath, archiveDirectory string) (obsolete []ObsoleteFile, err error) {
+// PrunePlan is the result of PlanPrune.
+type PrunePlan struct {
+	Files      []ObsoleteFile
+	backupPath string
+	checkpoint wire.PrepareHeader
+	history    *ArchivedHistory
+}
+
+// PlanPrune verifies a backup and selects the files of its history, below archiveDirectory, that neither it nor a
+// later backup needs.
+func PlanPrune(backupPath, archiveDirectory string) (*PrunePlan, error) {
 	report, err := verifyBackupFile(backupPath)
 	if err != nil {
 		return nil, err
@@ -24,37 +39,129 @@ func FindObsoleteFiles(backupPath, archiveDirectory string) (obsolete []Obsolete
 	if report.backup == nil {
 		return nil, fmt.Errorf("%s is corrupt: %s", backupPath, report.Problems[0])
 	}
-	files, err := ListArchives([]string{archiveDirectory})
+	histories, err := ListHistories([]string{archiveDirectory})
 	if err != nil {
 		return nil, err
 	}
-	summary, directories := report.backup, map[vfs.FileSystem]bool{}
-	firstKeptOp := uint64(math.MaxUint64)
-	for _, file := range files {
-		if file.HistoryID != summary.HistoryID {
-			continue
-		}
-		directories[file.Directory] = true
-		if file.LastOp < summary.Checkpoint.Op {
-			obsolete = append(obsolete, ObsoleteFile{file.Directory, file.GetName()})
-		} else {
-			firstKeptOp = min(firstKeptOp, file.FirstOp)
-		}
-	}
-	if firstKeptOp == math.MaxUint64 {
+	history, keptOp := findHistory(histories, report.backup.HistoryID), report.backup.Checkpoint.Op
+	if history == nil || history.getLastOp() < keptOp {
 		return nil, fmt.Errorf("no file in %s reaches op %d of history %s, the checkpoint of the backup",
-			archiveDirectory, summary.Checkpoint.Op, summary.HistoryID)
+			archiveDirectory, keptOp, report.backup.HistoryID)
 	}
-	for directory := range directories {
-		checkpoints, err := storage.ListArchivedCheckpoints(directory)
-		if err != nil {
-			return nil, err
+	return &PrunePlan{history.findFilesBefore(keptOp), backupPath, report.backup.Checkpoint, history}, nil
+}
+
+func (h *ArchivedHistory) findFilesBefore(op uint64) (files []ObsoleteFile) {
+	for _, file := range h.Files {
+		if file.LastOp < op {
+			files = append(files, ObsoleteFile{file.Directory, file.GetName()})
 		}
-		for _, checkpoint := range checkpoints {
-			if checkpoint.HistoryID == summary.HistoryID && checkpoint.Op+1 < firstKeptOp {
-				obsolete = append(obsolete, ObsoleteFile{directory, checkpoint.GetName()})
+	}
+	for _, checkpoint := range h.checkpoints {
+		if checkpoint.Op < op {
+			files = append(files, ObsoleteFile{checkpoint.directory, checkpoint.GetName()})
+		}
+	}
+	return files
+}
+
+// DeleteFiles first gives the kept ops a base: the backup's checkpoint or, on a full volume, an earlier one, for
+// which it reduces Files. It then records the new start, so that a lagging replica does not archive the deleted ops.
+func (p *PrunePlan) DeleteFiles() error {
+	if len(p.Files) == 0 {
+		return nil
+	}
+	history, startOp := p.history, p.checkpoint.Op
+	if err := p.archiveCheckpoint(); errors.Is(err, vfs.ErrNoSpace) {
+		startOp = history.findCommonBaseOp(startOp)
+		if p.Files = history.findFilesBefore(startOp); len(p.Files) == 0 {
+			return err
+		}
+	} else if err != nil {
+		return err
+	}
+	files := p.Files
+	if startOp > history.startOp {
+		for _, directory := range history.directories {
+			err := storage.StartMarker{HistoryID: history.ID, Op: startOp}.CreateFile(directory)
+			if err != nil && !errors.Is(err, vfs.ErrNoSpace) {
+				return err
 			}
 		}
+		files = slices.Concat(files, history.startMarkers)
 	}
-	return obsolete, nil
+	for _, file := range files {
+		if err := file.Directory.Remove(file.Name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// findDirectoriesFrom returns the directory of the newest file of each replica that has archived op or a later one.
+func (h *ArchivedHistory) findDirectoriesFrom(op uint64) map[int]vfs.FileSystem {
+	directories := map[int]vfs.FileSystem{}
+	for _, file := range h.Files {
+		if file.LastOp >= op {
+			directories[file.ReplicaIndex] = file.Directory
+		}
+	}
+	return directories
+}
+
+// archiveCheckpoint gives each replica a copy of the backup's checkpoint, so that its files need no other replica's.
+func (p *PrunePlan) archiveCheckpoint() error {
+	for index, directory := range p.history.findDirectoriesFrom(p.checkpoint.Op) {
+		base := archivedBase{directory: directory, ArchivedCheckpoint: storage.ArchivedCheckpoint{
+			HistoryID: p.history.ID, Op: p.checkpoint.Op, LogOffset: p.checkpoint.Offset, ReplicaIndex: index,
+		}}
+		if p.history.verifyBase(base) == nil {
+			continue
+		}
+		err := base.CreateFile(directory, p.readCheckpoint)
+		if err == nil {
+			if err = errors.Join(copyDirectoryOwner(base), p.history.verifyBase(base)); err != nil {
+				_ = directory.Remove(base.GetName())
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("copy the backup's checkpoint to %s: %w", directory, err)
+		}
+	}
+	return nil
+}
+
+func (p *PrunePlan) readCheckpoint(write func([]byte)) error {
+	file, err := os.Open(p.backupPath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = readBackup(file, visitor{visitStored: write})
+	return err
+}
+
+// copyDirectoryOwner lets the replica read a file that root has written.
+func copyDirectoryOwner(base archivedBase) error {
+	var status unix.Stat_t
+	if err := unix.Stat(base.directory.String(), &status); err != nil || os.Geteuid() != 0 || status.Uid == 0 {
+		return err
+	}
+	return os.Lchown(filepath.Join(base.directory.String(), base.GetName()), int(status.Uid), int(status.Gid))
+}
+
+// findCommonBaseOp returns the highest op from which each replica keeps its newest intact base that leads to op, or 0.
+func (h *ArchivedHistory) findCommonBaseOp(op uint64) uint64 {
+	bases, commonOp := h.findBases(findRange(h.Files, op).FirstOp, op+1), op
+	slices.Reverse(bases)
+	for replicaIndex := range h.findDirectoriesFrom(op) {
+		index := slices.IndexFunc(bases, func(base archivedBase) bool {
+			return base.ReplicaIndex == replicaIndex && h.verifyBase(base) == nil
+		})
+		if index < 0 {
+			return 0
+		}
+		commonOp = min(commonOp, bases[index].Op)
+	}
+	return commonOp
 }

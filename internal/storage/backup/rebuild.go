@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,36 +38,63 @@ func RebuildState(
 	if err != nil {
 		return nil, err
 	}
-	if err := state.CheckRules(summary.Checkpoint); err != nil {
-		return nil, err
+	return summary, stopPoint.applyLog(ctx, state, func(visit func(*wire.Prepare) error) error {
+		if _, err := readBackupFromStart(input, visitor{visitPrepare: visit}); err != nil {
+			return err
+		}
+		return readArchivedLog(archiveFiles, summary.Head, visit)
+	})
+}
+
+var errAmbiguousTime = errors.New("the cluster's time was set back, so the requested time selects no single op")
+
+// applyLog executes the prepares that readLog visits, which follow state.Head, up to p.
+func (p StopPoint) applyLog(
+	ctx context.Context, state *replay.State, readLog func(visit func(*wire.Prepare) error) error,
+) error {
+	if p.isExcluded(state.Head) {
+		return fmt.Errorf("the backup cannot restore a point before its checkpoint, %s; use an older backup",
+			DescribePrepare(state.Head))
 	}
-	if stopPoint.isExcluded(summary.Checkpoint) {
-		return nil, fmt.Errorf("the backup cannot restore a point before its checkpoint, %s; use an older backup",
-			DescribePrepare(summary.Checkpoint))
-	}
-	applyPrepare := func(prepare *wire.Prepare) error {
-		if stopPoint.isExcluded(prepare.PrepareHeader) {
+	// The calendar time can step back, so the log after the first later time is searched for earlier ones.
+	var firstExcluded, lastIncluded wire.PrepareHeader
+	err := readLog(func(prepare *wire.Prepare) error {
+		switch {
+		case p.isExcluded(prepare.PrepareHeader):
+			firstExcluded = cmp.Or(firstExcluded, prepare.PrepareHeader)
+		case firstExcluded.Op > 0:
+			lastIncluded = prepare.PrepareHeader
+		default:
+			return errors.Join(ctx.Err(), state.Apply(prepare))
+		}
+		if p.LastOp != 0 && prepare.Op > p.LastOp {
 			return errStopPoint
 		}
-		return errors.Join(ctx.Err(), state.Apply(prepare))
-	}
-	if _, err = readBackupFromStart(input, visitor{visitPrepare: applyPrepare}); err == nil {
-		err = readArchivedLog(archiveFiles, state.Head, applyPrepare)
-	}
-	switch {
-	case errors.Is(err, errStopPoint) || stopPoint.isReached(state.Head):
-		return summary, ctx.Err()
+		return ctx.Err()
+	})
+	switch requestedTime := p.LastTime.UTC().Format(time.RFC3339Nano); {
+	case lastIncluded.Op > 0:
+		return fmt.Errorf("%w: both %s and %s are the last op before it; select one with --to-op",
+			errAmbiguousTime, DescribePrepare(state.Head), DescribePrepare(lastIncluded))
+	case firstExcluded.Op == 1:
+		return fmt.Errorf("the requested time %s precedes the first op, %s",
+			requestedTime, DescribePrepare(firstExcluded))
+	case err != nil && !errors.Is(err, errStopPoint) && firstExcluded.CalendarStep.Seconds > 0:
+		return fmt.Errorf("the cluster's time steps over %s after op %d, and may return to it: %w",
+			requestedTime, state.Head.Op, err)
+	case firstExcluded.Op > 0 || p.isReached(state.Head):
+		return ctx.Err()
 	case err != nil:
-		return nil, err
-	case stopPoint.LastOp != 0:
-		return nil, fmt.Errorf("the backup and the archive end at op %d, before the requested op %d",
-			state.Head.Op, stopPoint.LastOp)
-	case !stopPoint.LastTime.IsZero():
-		return nil, fmt.Errorf("the backup and the archive end at %s, before the requested time %s; "+
+		return err
+	case p.LastOp != 0:
+		return fmt.Errorf("the backup and the archive end at op %d, before the requested op %d",
+			state.Head.Op, p.LastOp)
+	case !p.LastTime.IsZero():
+		return fmt.Errorf("the backup and the archive end at %s, before the requested time %s; "+
 			"add the archive that has the later ops, or omit --to-time if there were none",
-			DescribePrepare(state.Head), stopPoint.LastTime.UTC().Format(time.RFC3339Nano))
+			DescribePrepare(state.Head), requestedTime)
 	}
-	return summary, nil
+	return nil
 }
 
 func readBackupFromStart(input io.ReadSeeker, visit visitor) (*Summary, error) {
@@ -86,8 +114,16 @@ func loadCheckpoint(ctx context.Context, state *replay.State, input io.ReadSeeke
 	if err != nil {
 		return nil, err
 	}
+	return summary, finishLoading(state, summary.Checkpoint, chunkIDs)
+}
+
+// finishLoading completes the state at head, and marks its chunks for the checkpoint of a restore.
+func finishLoading(state *replay.State, head wire.PrepareHeader, chunkIDs []uint64) error {
+	if err := state.CheckRules(head); err != nil {
+		return err
+	}
 	for _, id := range chunkIDs {
 		state.Store.MarkChunkDirty(id)
 	}
-	return summary, state.FinishLoading(summary.Checkpoint)
+	return state.FinishLoading(head)
 }

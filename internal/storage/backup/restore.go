@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type RestoreOptions struct {
 	ArchiveDirectories []string
 	// SkipsArchive restores only the backup, even if its cluster had an archive.
 	SkipsArchive bool
+	// HistoryID selects one of the archive's histories. If it is zero, that of the backup must be the latest.
+	HistoryID wire.HistoryID
 	StopPoint
 }
 
@@ -69,31 +72,24 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", options.BackupPath, err)
 	}
-	archiveFiles, err := options.findArchiveFiles(header)
+	history, err := options.findArchive(header)
 	if err != nil {
 		return nil, err
 	}
-	state, err := replay.NewState(options.Application, options.Cluster.Limits)
-	if err != nil {
-		return nil, err
+	state, summary, err := options.rebuildState(ctx, file, header, history)
+	if state != nil {
+		defer state.Close()
 	}
-	defer state.Close()
-	if result.Backup, err = RebuildState(ctx, state, file, archiveFiles, options.StopPoint); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("restore %s: %w", options.BackupPath, err)
 	}
-	result.Head = state.Head
+	result.Backup, result.Head = summary, state.Head
 	if restorer, exists := state.Machine.(packlog.Restorer); exists {
 		result.Report = restorer.FinishRestore()
 	}
 
 	// FinishRestore may have changed the state, so the new history starts with an op of its own.
-	head := wire.NewPrepare(wire.PrepareHeader{
-		Parent: state.Head.Checksum, Op: state.Head.Op + 1, Commit: state.Head.Op,
-		Timestamp: state.Head.Timestamp + 1, Offset: state.Head.Offset + wire.PrepareHeaderSize,
-		RulesVersion: state.Head.RulesVersion,
-		PrepareClock: wire.PrepareClock{CalendarOffset: state.Head.CalendarOffset,
-			WallClockLead: state.Head.WallClockLead},
-	}, nil).PrepareHeader
+	head := newRestoreHeader(state.Head)
 	for position, directory := range result.Directories {
 		result.StateHash, err = options.writeDirectory(ctx, directory, options.ReplicaIndexes[position], state, head)
 		if err != nil {
@@ -143,45 +139,34 @@ func (o *RestoreOptions) selectDirectories(result *RestoreResult) error {
 	return nil
 }
 
-// findArchiveFiles returns the archive files of the backup's history. It fails if none reaches
-// the backup although the options, the cluster file or the backup indicate an archive.
-func (o *RestoreOptions) findArchiveFiles(header Header) ([]ArchiveFile, error) {
-	if o.SkipsArchive {
-		return nil, nil
-	}
-	isForeign := func(file ArchiveFile) bool { return file.HistoryID != header.HistoryID }
-	for _, directory := range o.ArchiveDirectories {
-		files, err := ListArchives([]string{directory})
-		if err != nil {
-			return nil, err
+func (o *RestoreOptions) newState() (*replay.State, error) {
+	return replay.NewState(o.Application, o.Cluster.Limits)
+}
+
+// rebuildState executes history up to the stop point. A history other than the backup's starts from its own archived
+// checkpoint. The caller closes a state that is not nil.
+func (o *RestoreOptions) rebuildState(
+	ctx context.Context, file *os.File, header Header, history *ArchivedHistory,
+) (state *replay.State, summary *Summary, err error) {
+	if history.ID == header.HistoryID {
+		if state, err = o.newState(); err == nil {
+			summary, err = RebuildState(ctx, state, file, history.Files, o.StopPoint)
 		}
-		if len(slices.DeleteFunc(files, isForeign)) == 0 {
-			return nil, fmt.Errorf("%s has no archive file of history %s", directory, header.HistoryID)
-		}
+		return state, summary, err
 	}
-	directories, configured := o.ArchiveDirectories, o.Cluster.ArchiveDirectory
-	if _, err := os.Lstat(configured); !errors.Is(err, fs.ErrNotExist) {
-		directories = append(slices.Clip(directories), configured)
+	if summary, err = readBackupFromStart(file, visitor{}); err != nil {
+		return nil, nil, err
 	}
-	files, err := ListArchives(directories)
-	files = slices.DeleteFunc(files, isForeign)
-	reachesBackup := slices.ContainsFunc(files, func(file ArchiveFile) bool { return file.LastOp >= header.LastOp })
-	// An op within the backup needs no archive.
-	if err != nil || reachesBackup || o.LastOp != 0 && o.LastOp <= header.LastOp {
-		return files, err
+	firstOp := cmp.Or(o.LastOp, history.getLastOp()) + 1
+	if !o.LastTime.IsZero() {
+		firstOp = 0
 	}
-	const hint = "name its archive with --archive, or pass --no-archive to omit every op after the backup"
-	switch {
-	case len(files) > 0:
-		return nil, fmt.Errorf("the archive ends before the backup's op %d, so it is an old copy or had failed; %s",
-			header.LastOp, hint)
-	case configured != "":
-		return nil, fmt.Errorf("archive_directory %s has no archive file of history %s; %s",
-			configured, header.HistoryID, hint)
-	case header.HasArchive:
-		return nil, fmt.Errorf("cluster %s archived its log; %s", header.ClusterID, hint)
+	if state, err = history.loadBaseForChanges(firstOp, o.newState); err != nil {
+		return nil, nil, err
 	}
-	return nil, nil
+	return state, summary, o.applyLog(ctx, state, func(visit func(*wire.Prepare) error) error {
+		return readArchivedLog(history.Files, state.Head, visit)
+	})
 }
 
 func (o *RestoreOptions) checkHeader(header Header) error {
@@ -193,11 +178,17 @@ func (o *RestoreOptions) checkHeader(header Header) error {
 		return fmt.Errorf("the backup is of application %q, but the cluster file is for %q",
 			header.Application, o.Cluster.Application)
 	}
-	if header.Limits.ComputeHash() != o.Cluster.Limits.ComputeHash() {
+	if o.computeEffectiveHash(header.Limits) != o.computeEffectiveHash(o.Cluster.Limits) {
 		return fmt.Errorf("the [limits] of the cluster file are %+v, and must equal those of the backup, %+v",
 			o.Cluster.Limits, header.Limits)
 	}
 	return nil
+}
+
+// computeEffectiveHash gives an omitted limit of the application the same hash as its default.
+func (o *RestoreOptions) computeEffectiveHash(limits config.Limits) uint64 {
+	limits.Application = limits.GetApplicationLimits(o.Application.DefaultLimits)
+	return limits.ComputeHash()
 }
 
 // writeDirectory stores state as the checkpoint of a new replica. Until the

@@ -17,9 +17,9 @@ type Report struct {
 	// Contents says what the path holds, and Problems what is wrong with it, one line each.
 	Contents, Problems []string
 
-	// backup is set for an intact backup file, and coverages for an archive.
+	// backup is set for an intact backup file.
 	backup    *Summary
-	coverages []*archiveCoverage
+	isArchive bool
 }
 
 // VerifyPath checks a backup file, the data directory of a stopped replica, or

@@ -1,16 +1,18 @@
 package backup
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"slices"
+	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // archiveCoverage is what the files of one history hold. The files arrive ordered by first op.
 type archiveCoverage struct {
-	historyID       wire.HistoryID
-	firstOp, nextOp uint64
+	historyID wire.HistoryID
+	nextOp    uint64
 	// checksums belong to the ops just below nextOp, as far back as a later file can overlap.
 	checksums []wire.Checksum
 	head      wire.PrepareHeader
@@ -41,63 +43,89 @@ func (c *archiveCoverage) conflictsWith(op uint64, checksum wire.Checksum) bool 
 }
 
 func verifyArchive(path string) (*Report, error) {
-	files, err := ListArchives([]string{path})
+	histories, err := ListHistories([]string{path})
 	if err != nil {
 		return nil, err
 	}
-	if len(files) == 0 {
+	if len(histories) == 0 {
 		return nil, fmt.Errorf("%s is neither a replica's data directory (data_directory/replica-N) nor an archive",
 			path)
 	}
-	report := &Report{}
-	for _, file := range files {
+	report := &Report{isArchive: true}
+	for _, history := range histories {
+		history.verifyLog(report)
+		history.verifyBases(report)
+		report.addProblems(history.markerErrors...)
+		report.addProblems(history.checkEnd(false))
+	}
+	return report, nil
+}
+
+func (r *Report) addProblems(failures ...error) {
+	if err := errors.Join(failures...); err != nil {
+		r.Problems = append(r.Problems, strings.Split(err.Error(), "\n")...)
+	}
+}
+
+func (h *ArchivedHistory) verifyLog(report *Report) {
+	firstKeptOp := h.getKeptFiles()[0].FirstOp
+	coverage := &archiveCoverage{historyID: h.ID, nextOp: h.Files[0].FirstOp}
+	for _, file := range h.Files {
 		prepares, err := file.Read(file.Directory)
-		if err != nil {
-			report.Problems = append(report.Problems, err.Error())
-		}
-		coverage := report.findCoverage(file.HistoryID)
-		if coverage == nil {
-			coverage = &archiveCoverage{historyID: file.HistoryID, firstOp: file.FirstOp, nextOp: file.FirstOp}
-			report.coverages = append(report.coverages, coverage)
+		report.addProblems(err)
+		if file.FirstOp <= firstKeptOp && file.FirstOp > coverage.nextOp { // The gap is pruned.
+			coverage.nextOp, coverage.checksums = file.FirstOp, nil
 		}
 		if problem := coverage.addFile(file, prepares); problem != "" {
 			report.Problems = append(report.Problems, problem)
 		}
 	}
-	for _, coverage := range report.coverages {
-		report.Contents = append(report.Contents, fmt.Sprintf("archive of history %s from op %d to %s",
-			coverage.historyID, coverage.firstOp, DescribePrepare(coverage.head)))
-	}
-	return report, nil
+	report.Contents = append(report.Contents, fmt.Sprintf("archive of history %s from op %d to %s",
+		h.ID, firstKeptOp, DescribePrepare(coverage.head)))
 }
 
-func (r *Report) findCoverage(historyID wire.HistoryID) *archiveCoverage {
-	index := slices.IndexFunc(r.coverages, func(coverage *archiveCoverage) bool {
-		return coverage.historyID == historyID
-	})
-	if index < 0 {
-		return nil
+func (h *ArchivedHistory) verifyBases(report *Report) {
+	for _, checkpoint := range h.checkpoints {
+		report.addProblems(h.verifyBase(checkpoint))
 	}
-	return r.coverages[index]
+	bases, err := h.findOldestBases()
+	report.addProblems(err)
+	if err == nil && bases[0].Op >= h.getKeptFiles()[0].FirstOp {
+		report.Contents[len(report.Contents)-1] += fmt.Sprintf("; its changes start at op %d", bases[0].Op+1)
+	}
 }
 
-// CheckContinuity adds a problem to the report of each backup that the archives among reports do not
-// continue. An archive alone cannot show that its oldest files are missing.
+// CheckContinuity adds a problem to the report of each backup that the archives among reports, if any, do not
+// continue to the end of the latest history. An archive alone cannot show that its oldest files are missing.
 func CheckContinuity(reports []*Report) {
+	var directories []string
 	for _, report := range reports {
-		if report.backup == nil {
-			continue
-		}
-		var firstOps []uint64
-		for _, other := range reports {
-			if coverage := other.findCoverage(report.backup.HistoryID); coverage != nil {
-				firstOps = append(firstOps, coverage.firstOp)
-			}
-		}
-		if nextOp := report.backup.Head.Op + 1; len(firstOps) > 0 && slices.Min(firstOps) > nextOp {
-			report.Problems = append(report.Problems,
-				fmt.Sprintf("no archive file holds ops %d to %d, which follow this backup", nextOp,
-					slices.Min(firstOps)-1))
+		if report.isArchive {
+			directories = append(directories, report.Path)
 		}
 	}
+	histories, err := ListHistories(directories)
+	for _, report := range reports {
+		if report.backup != nil && len(directories) > 0 {
+			report.addProblems(cmp.Or(err, checkBackupIsContinued(report.backup.Header, histories)))
+		}
+	}
+}
+
+func checkBackupIsContinued(header Header, histories []*ArchivedHistory) error {
+	history := findHistory(histories, header.HistoryID)
+	if history == nil {
+		return fmt.Errorf("no archive has a file of history %s", header.HistoryID)
+	}
+	if history.getLastOp() < header.LastOp {
+		return newOutdatedArchiveError(header)
+	}
+	for nextOp := header.LastOp + 1; nextOp <= history.getLastOp(); {
+		next := findRange(history.Files, nextOp)
+		if next.FirstOp > nextOp {
+			return fmt.Errorf("no archive file holds ops %d to %d, which follow this backup", nextOp, next.FirstOp-1)
+		}
+		nextOp = next.LastOp + 1
+	}
+	return history.checkIsComplete(histories, header.LastOp, StopPoint{})
 }

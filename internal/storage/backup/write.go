@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -27,6 +30,9 @@ const (
 	writeBufferSize = 256 << 10
 	// catchUpTimeout bounds the wait for a replica that lags behind minOp.
 	catchUpTimeout = 30 * time.Second
+	// archiveTimeout bounds the wait for the archive to reach the last op of a backup.
+	archiveTimeout      = 10 * time.Second
+	archivePollInterval = 20 * time.Millisecond
 	// syncSize bounds the unsynced part of a saved file, whose writeback would
 	// otherwise stall a replica on the same disk.
 	syncSize = 2 << 20
@@ -50,6 +56,11 @@ func Write(ctx context.Context, source *replay.Source, minOp uint64, output io.W
 		manifest = &storage.Manifest{}
 	}
 	lastOp = max(lastOp, manifest.Head.Op)
+	// A stale backup, whose minOp is 0, may be the only way to save the ops that the archive lacks.
+	if err := waitForArchive(ctx, source, lastOp, minOp == 0); err != nil && source.Application.KeepsDataInLog {
+		return fmt.Errorf("the events of application %s are saved by the archive, not by a backup file: %w",
+			source.Application.Name, err)
+	}
 	header, err := json.Marshal(Header{
 		FormatVersion: formatVersion,
 		ClusterID:     source.ClusterID,
@@ -100,6 +111,23 @@ func waitForOp(ctx context.Context, source *replay.Source, minOp uint64) (uint64
 	return lastOp, err
 }
 
+// waitForArchive fails unless the replica has an archive, which must reach lastOp unless allowsLag is set.
+func waitForArchive(ctx context.Context, source *replay.Source, lastOp uint64, allowsLag bool) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	for ; ; time.Sleep(archivePollInterval) {
+		switch status := source.Storage.Log.GetStatus(); {
+		case !status.HasArchive:
+			return errors.New("set archive_directory in the cluster file and restart the replicas first")
+		case allowsLag || status.ArchivedOp >= lastOp:
+			return nil
+		case ctx.Err() != nil || status.ArchiveError != "" || status.ArchiveLag > archiveTimeout:
+			return fmt.Errorf("the archive ends at op %d, before op %d: %s", status.ArchivedOp, lastOp,
+				cmp.Or(status.ArchiveError, "it lags"))
+		}
+	}
+}
+
 // Save copies a backup stream to a new file at up to bytesPerSecond (0 is
 // unlimited), and verifies it on the way. The file appears only when it is
 // complete and durable. Save never overwrites a file.
@@ -115,13 +143,25 @@ func Save(input io.Reader, path string, bytesPerSecond int64) (*Summary, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(file.Sync(), file.Close(), checkNewPath(path)); err != nil {
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		return nil, err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := renameExclusively(file.Name(), path); err != nil {
 		return nil, err
 	}
 	return summary, vfs.SyncDirectory(filepath.Dir(path))
+}
+
+// renameExclusively fails with fs.ErrExist if newPath exists. oldPath may remain as a second link.
+func renameExclusively(oldPath, newPath string) error {
+	if unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE) == nil ||
+		os.Link(oldPath, newPath) == nil { // NFS lacks RENAME_NOREPLACE.
+		return nil
+	}
+	if err := checkNewPath(newPath); err != nil {
+		return err
+	}
+	return os.Rename(oldPath, newPath) // The file system has no atomic way.
 }
 
 // checkNewPath returns an error unless path is a new name in an existing directory.

@@ -1,0 +1,87 @@
+package changefeed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/storage"
+)
+
+// findUnarchivedBases returns the checkpoints of the data directory without which some ops of this replica's archive
+// could not be replayed: after a restore, a gap, the addition of the archive, or the deletion of old files. The peers'
+// archives do not count, since they may be lost. It does not block.
+func (a *archive) findUnarchivedBases() (manifests []*storage.Manifest) {
+	if a.options.Archive == nil {
+		return nil
+	}
+	checkpoints, own := a.options.Source.Storage.Checkpoints, a.getListing().own
+	if own.ranges == nil { // Before the first listing, the archive may hold any op and no base.
+		own.ranges = []opRange{newOpenRange(1)}
+	}
+	for _, manifest := range append(checkpoints.GetRetained(), checkpoints.GetLatest()) {
+		if manifest == nil || len(own.findBases(manifest.Head.Op+1)) > 0 {
+			continue
+		}
+		extended := own.join(coverage{bases: []replayBase{{op: manifest.Head.Op}}})
+		if len(extended.findBases(manifest.Head.Op+1)) > 0 {
+			manifests, own = append(manifests, manifest), extended
+		}
+	}
+	return manifests
+}
+
+// archiveBases archives the result of findUnarchivedBases, or else latest if a replay up to it would be long.
+func (a *archive) archiveBases(ctx context.Context, latest *storage.Manifest) error {
+	store, manifests := a.options.Source.Storage, a.findUnarchivedBases()
+	if len(manifests) == 0 && a.getListing().isFarFromBase(latest) {
+		manifests = append(manifests, latest)
+	}
+	// A restored checkpoint that no op follows yet may not be the one from which the history begins.
+	log := store.Log.GetStatus()
+	manifests = slices.DeleteFunc(manifests, func(manifest *storage.Manifest) bool {
+		return log.OldestOp > manifest.Head.Op && log.HeadOp <= manifest.Head.Op
+	})
+	for _, manifest := range manifests {
+		if !store.Checkpoints.Pin(manifest) {
+			continue
+		}
+		err := store.ArchiveCheckpoint(ctx, manifest, a.options.Archive, a.options.ArchiveBytesPerSecond)
+		store.Checkpoints.Unpin(manifest)
+		if errors.Is(err, storage.ErrCorrupt) { // The next call takes a later one.
+			err = errors.Join(err, store.Checkpoints.Release(manifest))
+		}
+		if err != nil {
+			return fmt.Errorf("archive the checkpoint at op %d: %w", manifest.Head.Op, err)
+		}
+		if _, err := a.list(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isFarFromBase reports whether archivedCheckpointSpacing lies between latest and this replica's last archived base.
+func (l *archiveListing) isFarFromBase(latest *storage.Manifest) bool {
+	bases := l.own.findBases(latest.Head.Op + 1)
+	if len(bases) == 0 {
+		return false
+	}
+	var baseOffset uint64
+	if archived := bases[len(bases)-1].archived; archived != nil {
+		baseOffset = archived.LogOffset
+	}
+	_, storedSize := latest.SumChunkSizes()
+	return latest.Head.Offset > baseOffset+archivedCheckpointSpacing*uint64(storedSize)
+}
+
+// archiveBasesAtClose gives the ops that the log archives at its close their base, within archiveCloseTimeout.
+func (a *archive) archiveBasesAtClose() error {
+	if a.listing.Load() == nil || len(a.findUnarchivedBases()) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), archiveCloseTimeout)
+	defer cancel()
+	return a.maintain(ctx, false)
+}

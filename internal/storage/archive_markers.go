@@ -1,0 +1,114 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+)
+
+// Release 2c04144 refuses an archive with an unknown name that contains ".archive".
+const (
+	endMarkerNameFormat   = "%32s-replica-%d.end"
+	startMarkerNameFormat = "%32s-%020d.start"
+	kindEndMarker         = envelopeKind("PLOGAEND")
+)
+
+// EndMarker is a file in an archive that holds the last op that one replica has archived. It precedes the
+// replica's first archive file, so a reader can tell that the newest files are missing.
+type EndMarker struct {
+	HistoryID    wire.HistoryID
+	ReplicaIndex int
+}
+
+// GetName returns the file name.
+func (m EndMarker) GetName() string {
+	return fmt.Sprintf(endMarkerNameFormat, m.HistoryID, m.ReplicaIndex)
+}
+
+// ParseEndMarkerName is the inverse of GetName.
+func ParseEndMarkerName(name string) (marker EndMarker, isValid bool) {
+	isParsed := parseHistoryName(name, endMarkerNameFormat, &marker.HistoryID, &marker.ReplicaIndex)
+	return marker, isParsed && marker.GetName() == name
+}
+
+// ReadLastOp returns the content of the marker.
+func (m EndMarker) ReadLastOp(archive vfs.FileSystem) (lastOp uint64, err error) {
+	data, err := vfs.ReadFile(archive, m.GetName(), nil)
+	if err != nil {
+		return 0, err
+	}
+	parsed, err := parseEnvelope(kindEndMarker, data)
+	if err != nil {
+		return 0, fmt.Errorf("end marker %s: %w", m.GetName(), err)
+	}
+	_, err = parseStruct(parsed.payload, &lastOp)
+	return lastOp, err
+}
+
+func (l *Log) getEndMarker() EndMarker {
+	return EndMarker{l.archiver.historyID, l.identity.ReplicaIndex}
+}
+
+// loadEndMarker sets markedOp, and creates the marker unless an intact one exists.
+func (l *Log) loadEndMarker() (err error) {
+	l.archiver.markedOp, err = l.getEndMarker().ReadLastOp(l.options.Archive)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
+		return l.writeEndMarker()
+	}
+	return err
+}
+
+// advanceEndMarker raises the marker to archivedOp. It never lowers it.
+func (l *Log) advanceEndMarker() error {
+	if l.archiver.archivedOp <= l.archiver.markedOp {
+		return nil
+	}
+	if err := l.writeEndMarker(); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	l.archiver.markedOp = l.archiver.archivedOp // A write-once archive keeps its first marker.
+	return nil
+}
+
+func (l *Log) writeEndMarker() error {
+	a := &l.archiver
+	content := encodeEnvelope(kindEndMarker, wire.ClusterID(a.historyID), appendStruct(nil, a.archivedOp))
+	err := writeFileAtomically(l.options.Archive, l.getPartialName(a.historyID, "end"), l.getEndMarker().GetName(),
+		func(writer *sequentialWriter) error {
+			writer.write(content)
+			return nil
+		})
+	if err != nil {
+		return fmt.Errorf("write the end marker in %s: %w", l.options.Archive, err)
+	}
+	a.markedOp = a.archivedOp
+	return nil
+}
+
+// StartMarker is an empty file in an archive. Its name says that the ops up to Op were pruned, or precede the restore
+// that began the history, and that the archive has a checkpoint at Op.
+type StartMarker struct {
+	HistoryID wire.HistoryID
+	Op        uint64
+}
+
+// GetName returns the file name.
+func (m StartMarker) GetName() string { return fmt.Sprintf(startMarkerNameFormat, m.HistoryID, m.Op) }
+
+// ParseStartMarkerName is the inverse of GetName.
+func ParseStartMarkerName(name string) (marker StartMarker, isValid bool) {
+	isParsed := parseHistoryName(name, startMarkerNameFormat, &marker.HistoryID, &marker.Op)
+	return marker, isParsed && marker.GetName() == name
+}
+
+// CreateFile durably creates the marker.
+func (m StartMarker) CreateFile(archive vfs.FileSystem) error {
+	file, err := archive.Open(m.GetName(), true)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), archive.SyncDirectory())
+}

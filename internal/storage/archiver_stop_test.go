@@ -1,0 +1,124 @@
+package storage
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestCloseArchivesEveryCommittedOp(t *testing.T) {
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 6)
+	for _, writtenCount := range []uint64{0, 3, 5, 6} {
+		archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
+		storage := openArchivedStorage(t, archive, true)
+		appendEach(t, storage, prepares[:writtenCount])
+		storage.Log.MarkFinalCommit(prepares[4].GetPosition(), func(op uint64) *wire.Prepare {
+			if op <= writtenCount {
+				return nil
+			}
+			return prepares[op-1]
+		})
+		require.NoError(t, errors.Join(storage.Close(), storage.Log.CheckArchiveIsComplete()))
+		var actual []*wire.Prepare
+		for _, file := range listArchive(t, archive) {
+			content, err := file.Read(archive)
+			require.NoError(t, err)
+			actual = append(actual, content...)
+		}
+		if !slices.Equal(getHeaders(actual), getHeaders(prepares[:5])) {
+			t.Errorf("the archive has %d ops after %d were written, expected 5", len(actual), writtenCount)
+		}
+	}
+}
+
+func TestCloseReportsUnarchivedOps(t *testing.T) {
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	storage := openArchivedStorage(t, archive, false)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 5)
+	commitAndArchive(t, storage, prepares[:2])
+	archive.SetCapacity(1)
+	commitAndArchive(t, storage, prepares[2:])
+	require.NoError(t, storage.Close())
+	require.ErrorIs(t, storage.Log.CheckArchiveIsComplete(), ErrUnarchived, "ops 3 to 5")
+}
+
+// renameHookFileSystem calls beforeRename before it gives an archive file its name.
+type renameHookFileSystem struct {
+	vfs.FileSystem
+	beforeRename func() error
+}
+
+func (f renameHookFileSystem) Rename(oldName, newName string) error {
+	if strings.HasSuffix(newName, ".archive") {
+		if err := f.beforeRename(); err != nil {
+			return err
+		}
+	}
+	return f.FileSystem.Rename(oldName, newName)
+}
+
+func TestOldProcessDoesNotRenameTheFileOfItsReplacement(t *testing.T) {
+	archive, prepares := vfs.NewMemoryFileSystem(testBlockSize, 1), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 5)
+	replacement := openArchivedStorage(t, renameHookFileSystem{archive, func() error { return os.ErrClosed }}, false)
+	old := openArchivedStorage(t, renameHookFileSystem{archive, func() error {
+		commitAndArchive(t, replacement, prepares[:1]) // It gets no further than its own rename.
+		return nil
+	}}, false)
+	appendEach(t, old, prepares)
+	old.Log.FlushArchive()
+	for _, file := range listArchive(t, archive) {
+		_, err := file.Read(archive)
+		require.NoError(t, err)
+	}
+}
+
+func TestPrunedOpsAreNotArchivedAgain(t *testing.T) {
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	require.NoError(t, StartMarker{testHistoryID, 3}.CreateFile(archive))
+	commitAndArchive(t, openArchivedStorage(t, archive, false), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 5))
+	if files := listArchive(t, archive); !slices.Equal(files, []ArchiveFile{{testHistoryID, 4, 5, 1}}) {
+		t.Fatalf("archive is %+v, expected ops 4 to 5", files)
+	}
+}
+
+func TestRangesShowTheOpsOfAVanishedDirectory(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "replica-1")
+	options := Options{SegmentSize: 4096, Archive: vfs.NewArchiveFileSystem(directory)}
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
+	storage.Log.SetReclaimableOp(50)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 62)
+	requireGapAfter := func(expected OpRange) {
+		t.Helper()
+		if ranges := storage.Log.GetArchiveRanges(); len(ranges) != 2 || ranges[0] != expected {
+			t.Fatalf("ranges are %v, expected a gap after %v", ranges, expected)
+		}
+	}
+	commitAndArchive(t, storage, prepares[:4])
+	require.NoError(t, os.Rename(directory, directory+"-unmounted"))
+	commitAndArchive(t, storage, prepares[4:60])
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+"-unmounted", directory)))
+	commitAndArchive(t, storage, prepares[60:61])
+	requireGapAfter(OpRange{1, 4})
+	require.NoError(t, os.RemoveAll(directory))
+	commitAndArchive(t, storage, prepares[61:])
+	requireGapAfter(OpRange{1, 0})
+}
+
+func TestUnmountedArchiveIsAnError(t *testing.T) {
+	mountPoint := t.TempDir()
+	directory := filepath.Join(mountPoint, "replica-1")
+	storage := openArchivedStorage(t, vfs.NewArchiveFileSystem(directory), false)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 2)
+	commitAndArchive(t, storage, prepares[:1])
+	storage.Log.archiver.mountPoint = mountPoint // A real mount would need privileges.
+	require.NoError(t, os.RemoveAll(directory))
+	commitAndArchive(t, storage, prepares[1:])
+	require.ErrorText(t, errors.New(storage.Log.GetStatus().ArchiveError), "no longer available at "+mountPoint)
+}

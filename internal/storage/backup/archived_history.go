@@ -1,0 +1,154 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+)
+
+// maxListingCount bounds the listings of an archive whose files do not reach its end markers.
+const maxListingCount = 5
+
+// ArchivedHistory is what some archive directories hold of one history.
+type ArchivedHistory struct {
+	ID wire.HistoryID
+	// Files is ordered by first op, and checkpoints by op.
+	Files       []ArchiveFile
+	checkpoints []archivedBase
+	// startOp is the highest storage.StartMarker, and endOp the highest storage.EndMarker.
+	startOp, endOp uint64
+	startMarkers   []ObsoleteFile
+	// hasEndMarker holds the indexes of the replicas with an intact end marker.
+	hasEndMarker map[int]bool
+	markerErrors []error
+	directories  []vfs.FileSystem
+}
+
+// ListHistories returns the histories with archive files in the directories and all their subdirectories, ordered by
+// first op. It follows symbolic links, and fails rather than skip an entry that may hold ops.
+func ListHistories(directories []string) ([]*ArchivedHistory, error) {
+	return repeatListing(func() ([]*ArchivedHistory, error) { return listHistoriesOnce(directories) })
+}
+
+func repeatListing(list func() ([]*ArchivedHistory, error)) (histories []*ArchivedHistory, err error) {
+	endOps := map[wire.HistoryID]uint64{}
+	// A running replica replaces its newest file and its marker, and a listing that overlaps that can miss them.
+	for listingIndex := range maxListingCount {
+		if histories, err = list(); err != nil {
+			return nil, err
+		}
+		isComplete := true
+		for _, history := range histories {
+			history.endOp = cmp.Or(endOps[history.ID], history.endOp)
+			endOps[history.ID] = history.endOp
+			mayLackMarker := listingIndex == 0 && len(history.hasEndMarker) < len(history.directories)
+			isComplete = isComplete && history.getLastOp() >= history.endOp && !mayLackMarker
+		}
+		if isComplete {
+			break
+		}
+	}
+	histories = slices.DeleteFunc(histories, func(history *ArchivedHistory) bool { return len(history.Files) == 0 })
+	slices.SortStableFunc(histories, func(a, b *ArchivedHistory) int { return compareFirstOps(a.Files[0], b.Files[0]) })
+	return histories, nil
+}
+
+func findHistory(histories []*ArchivedHistory, id wire.HistoryID) *ArchivedHistory {
+	if index := slices.IndexFunc(histories, func(h *ArchivedHistory) bool { return h.ID == id }); index >= 0 {
+		return histories[index]
+	}
+	return nil
+}
+
+func (h *ArchivedHistory) getLastOp() (lastOp uint64) {
+	for _, file := range h.Files {
+		lastOp = max(lastOp, file.LastOp)
+	}
+	return lastOp
+}
+
+// findRange returns the first run of consecutive ops in files that reaches op, or zero.
+func findRange(files []ArchiveFile, op uint64) storage.OpRange {
+	var ranges []storage.OpRange
+	for _, file := range files {
+		ranges = append(ranges, storage.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp})
+	}
+	for _, merged := range storage.MergeOpRanges(ranges) {
+		if merged.LastOp >= op {
+			return merged
+		}
+	}
+	return storage.OpRange{}
+}
+
+// getKeptFiles omits the files that a gap separates from startOp, which an interrupted prune leaves behind.
+func (h *ArchivedHistory) getKeptFiles() []ArchiveFile {
+	firstOp := findRange(h.Files, h.startOp).FirstOp
+	return h.Files[slices.IndexFunc(h.Files, func(file ArchiveFile) bool { return file.FirstOp >= firstOp }):]
+}
+
+// readOrigins returns the origin of each replica's newest file, by replica index. It omits an unreadable one.
+func (h *ArchivedHistory) readOrigins() map[int]storage.ArchiveOrigin {
+	newestFiles, origins := map[int]ArchiveFile{}, map[int]storage.ArchiveOrigin{}
+	for _, file := range h.Files {
+		newestFiles[file.ReplicaIndex] = file
+	}
+	for index, file := range newestFiles {
+		if origin, err := file.ReadOrigin(file.Directory); err == nil {
+			origins[index] = origin
+		}
+	}
+	return origins
+}
+
+// CheckConfiguration fails if the files record a configuration hash that is not among expectedHashes.
+func (h *ArchivedHistory) CheckConfiguration(expectedHashes ...uint64) error {
+	for _, origin := range h.readOrigins() {
+		if origin.ReplicaCount > 0 && !slices.Contains(expectedHashes, origin.ConfigurationHash) {
+			return fmt.Errorf("%w: the archive of history %s is of another application, or has other [limits], "+
+				"than the cluster file", storage.ErrIncompatible, h.ID)
+		}
+	}
+	return nil
+}
+
+// checkEnd fails unless the files reach the end markers. With needsMajority it requires those of a majority of the
+// replicas, since the others may have been down while the cluster served.
+func (h *ArchivedHistory) checkEnd(needsMajority bool) error {
+	lastOp := h.getLastOp()
+	if lastOp < h.endOp {
+		return fmt.Errorf("%w %d of history %s: the files of ops %[2]d to %[4]d were archived, but are missing",
+			ErrArchiveGap, lastOp+1, h.ID, h.endOp)
+	}
+	markerCount, requiredCount := len(h.hasEndMarker), 1
+	for index, origin := range h.readOrigins() {
+		if origin.ReplicaCount == 0 && !h.hasEndMarker[index] {
+			markerCount++ // Its release writes no marker.
+		}
+		if needsMajority {
+			requiredCount = max(requiredCount, int(origin.ReplicaCount)/2+1)
+		}
+	}
+	if markerCount < requiredCount {
+		return fmt.Errorf("history %s may continue after op %d: the archive has intact end markers (*.end) of %d "+
+			"replicas, expected %d", h.ID, lastOp, markerCount, requiredCount)
+	}
+	return nil
+}
+
+// readHeader returns the header of op from any intact copy.
+func (h *ArchivedHistory) readHeader(op uint64) (header wire.PrepareHeader, exists bool) {
+	for _, file := range h.Files {
+		if op < file.FirstOp || file.LastOp < op {
+			continue
+		}
+		if prepares, _ := file.Read(file.Directory); op-file.FirstOp < uint64(len(prepares)) {
+			return prepares[op-file.FirstOp].PrepareHeader, true
+		}
+	}
+	return header, false
+}

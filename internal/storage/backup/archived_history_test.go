@@ -1,0 +1,207 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// addPeerEndMarker makes the archive of replica 0 that of a majority.
+func addPeerEndMarker(t *testing.T, directory string, id wire.HistoryID) {
+	require.NoError(t, os.Link(filepath.Join(directory, storage.EndMarker{HistoryID: id}.GetName()),
+		filepath.Join(directory, storage.EndMarker{HistoryID: id, ReplicaIndex: 1}.GetName())))
+}
+
+func findPaths(t *testing.T, root, pattern string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(root, "*", pattern))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("no file matches %s: %v", pattern, err)
+	}
+	return paths
+}
+
+func TestMissingNewestFileIsDetected(t *testing.T) {
+	options := createRestoreOptions(t)
+	files, root := listFiles(t, options), options.ArchiveDirectories[0]
+	last := files[len(files)-1]
+	require.NoError(t, os.Remove(getPath(last)))
+	_, err := restoreNewCluster(t, options)
+	require.ErrorIs(t, err, ErrArchiveGap, fmt.Sprintf("--to-op %d,", last.FirstOp-1))
+	requireProblem(t, "are missing", root)
+	_, err = readChangedOps(t, options, 0)
+	require.ErrorIs(t, err, ErrArchiveGap, "are missing")
+	options.LastOp = last.FirstOp - 1
+	requireRestoredOp(t, options, options.LastOp)
+}
+
+func TestRestoreNeedsTheEndMarkersOfAMajority(t *testing.T) {
+	options := createRestoreOptions(t)
+	root := options.ArchiveDirectories[0]
+	for _, path := range findPaths(t, root, "*.end") {
+		require.NoError(t, os.Remove(path))
+		_, err := restoreNewCluster(t, options)
+		require.ErrorText(t, err, "may continue after op")
+		requireProblem(t, "may continue after op", options.BackupPath, root)
+	}
+	requireProblem(t, "may continue after op", root)
+}
+
+func TestListingThatMissesTheNewestFileIsRepeated(t *testing.T) {
+	options, listingCount := createRestoreOptions(t), 0
+	histories, err := repeatListing(func() ([]*ArchivedHistory, error) {
+		histories, err := listHistoriesOnce(options.ArchiveDirectories)
+		if listingCount++; listingCount <= 2 {
+			histories[0].Files = histories[0].Files[:len(histories[0].Files)-1]
+		}
+		return histories, err
+	})
+	require.NoError(t, errors.Join(err, histories[0].checkEnd(true)))
+}
+
+// createPrunableArchive returns an archive with checkpoints at ops 30 and 90, and a backup with one at op 60.
+func createPrunableArchive(t *testing.T) RestoreOptions {
+	root := t.TempDir()
+	archive := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-0"))
+	replica := replaytest.NewReplica(t, 1, storage.Options{SegmentSize: 16 << 10, Archive: archive})
+	options := RestoreOptions{Application: replica.Source.Application,
+		BackupPath: filepath.Join(t.TempDir(), "backup"), ArchiveDirectories: []string{root}}
+	for index := range 3 {
+		executePrepares(t, replica, 30)
+		if manifest := replica.WriteCheckpoint(); index != 1 {
+			require.NoError(t, replica.Source.Storage.ArchiveCheckpoint(t.Context(), manifest, archive, 0))
+			continue
+		}
+		_, err := Save(bytes.NewReader(writeBackup(t, replica)), options.BackupPath, 0)
+		require.NoError(t, err)
+	}
+	executePrepares(t, replica, 30)
+	return options
+}
+
+func readChangedOps(t *testing.T, options RestoreOptions, firstOp uint64) (ops []uint64, err error) {
+	histories, err := ListHistories(options.ArchiveDirectories)
+	require.NoError(t, err)
+	options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
+	err = histories[0].ReadChanges(t.Context(), options.newState, firstOp,
+		func(header *wire.PrepareHeader, _ executor.Changes) error {
+			ops = append(ops, header.Op)
+			return nil
+		})
+	return ops, err
+}
+
+func requireFirstChangedOp(t *testing.T, options RestoreOptions, firstOp, expectedOp uint64) {
+	t.Helper()
+	ops, err := readChangedOps(t, options, firstOp)
+	require.NoError(t, err)
+	if ops[0] != expectedOp {
+		t.Fatalf("the changes start at op %d, expected %d", ops[0], expectedOp)
+	}
+}
+
+func pruneArchive(t *testing.T, options RestoreOptions) {
+	plan, err := PlanPrune(options.BackupPath, options.ArchiveDirectories[0])
+	require.NoError(t, err)
+	require.NoError(t, plan.DeleteFiles())
+}
+
+func TestPruneKeepsTheBaseOfTheOpsAfterTheBackup(t *testing.T) {
+	options := createPrunableArchive(t)
+	root, firstPath := options.ArchiveDirectories[0], getPath(listFiles(t, options)[0])
+	content, err := os.ReadFile(firstPath)
+	require.NoError(t, err)
+	pruneArchive(t, options)
+	requireFirstChangedOp(t, options, 0, 61)
+
+	// A replica of an earlier release archives pruned ops again.
+	require.NoError(t, os.WriteFile(firstPath, content, 0o600))
+	requireFirstChangedOp(t, options, 0, 61)
+	if report, err := VerifyPath(root); err != nil || len(report.Problems) > 0 {
+		t.Fatalf("verification returned %+v and error %v", report, err)
+	}
+
+	require.NoError(t, os.Remove(findPaths(t, root, "*.checkpoint")[0]))
+	requireProblem(t, "start at op 91", root)
+	_, err = readChangedOps(t, options, 0)
+	require.ErrorIs(t, err, storage.ErrNotRetained, "start at op 91")
+}
+
+// fullFileSystem creates no file.
+type fullFileSystem struct{ vfs.FileSystem }
+
+func (f fullFileSystem) Open(name string, create bool) (vfs.File, error) {
+	if create {
+		return nil, vfs.ErrNoSpace
+	}
+	return f.FileSystem.Open(name, false)
+}
+
+func TestPruneOfAFullVolumeKeepsAnEarlierBase(t *testing.T) {
+	options := createPrunableArchive(t)
+	plan, err := PlanPrune(options.BackupPath, options.ArchiveDirectories[0])
+	require.NoError(t, err)
+	for index, file := range plan.history.Files {
+		plan.history.Files[index].Directory = fullFileSystem{file.Directory}
+	}
+	require.NoError(t, plan.DeleteFiles())
+	requireFirstChangedOp(t, options, 0, 31)
+}
+
+func TestCorruptArchivedCheckpointIsReportedAndBypassed(t *testing.T) {
+	options := createPrunableArchive(t)
+	path := findPaths(t, options.ArchiveDirectories[0], "*.checkpoint")[0]
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(path, info.Size()/2))
+	requireProblem(t, filepath.Base(path), options.ArchiveDirectories[0])
+	requireFirstChangedOp(t, options, 61, 61)
+}
+
+func TestStopTimeMustSelectOneOp(t *testing.T) {
+	options := createRestoreOptions(t)
+	options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
+	// The calendar times are 10, 1020, 30 and 40 s.
+	readLog := func(visit func(*wire.Prepare) error) (err error) {
+		var head wire.PrepareHeader
+		for _, offset := range []wire.CalendarOffset{0, 1000, 0, 0} {
+			prepare := wire.NewPrepare(wire.PrepareHeader{Parent: head.Checksum, Op: head.Op + 1,
+				Timestamp:    head.Timestamp + int64(10*time.Second),
+				PrepareClock: wire.PrepareClock{CalendarOffset: offset}}, nil)
+			if head, err = prepare.PrepareHeader, visit(prepare); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for seconds, expectedText := range map[int64]string{5: "precedes the first op", 30: "and op 3 ("} {
+		state, err := replay.NewState(options.Application, options.Cluster.Limits)
+		require.NoError(t, err)
+		err = StopPoint{LastTime: time.Unix(seconds, 0)}.applyLog(t.Context(), state, readLog)
+		require.ErrorText(t, err, expectedText)
+		state.Close()
+	}
+}
+
+func TestRestoreAcceptsAnAddedLimitWithItsDefault(t *testing.T) {
+	options := createRestoreOptions(t)
+	options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
+	header := Header{Limits: options.Cluster.Limits}
+	options.Application.DefaultLimits = map[string]int64{"max_row_count": 5}
+	options.Cluster.Limits.Application = map[string]int64{"max_row_count": 5}
+	require.NoError(t, options.checkHeader(header))
+	options.Cluster.Limits.Application["max_row_count"]++
+	require.ErrorText(t, options.checkHeader(header), "must equal those")
+}

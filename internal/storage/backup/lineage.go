@@ -1,0 +1,72 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// newRestoreHeader returns the op with which a history that is restored to head begins.
+func newRestoreHeader(head wire.PrepareHeader) wire.PrepareHeader {
+	return wire.NewPrepare(wire.PrepareHeader{
+		Parent: head.Checksum, Op: head.Op + 1, Commit: head.Op,
+		Timestamp: head.Timestamp + 1, Offset: head.Offset + wire.PrepareHeaderSize,
+		RulesVersion: head.RulesVersion,
+		PrepareClock: wire.PrepareClock{CalendarOffset: head.CalendarOffset, WallClockLead: head.WallClockLead},
+	}, nil).PrepareHeader
+}
+
+// FindRestoredOp returns the op of parent to which h was restored, if the archive proves that.
+func (h *ArchivedHistory) FindRestoredOp(parent *ArchivedHistory) (op uint64, isRestored bool) {
+	first, exists := h.readHeader(h.Files[0].FirstOp)
+	if !exists || first.Op <= 2 {
+		return 0, false
+	}
+	head, exists := parent.readHeader(first.Op - 2)
+	return head.Op, exists && newRestoreHeader(head).Checksum == first.Parent
+}
+
+// mayReplace reports whether h may have served after the history of a backup that ends at backupOp. That is so if it
+// is its successor, or was restored from that backup or a later op. Its first files may be pruned, and it may descend
+// from a descendant, so a later last op counts too, unless op 1 shows that the two are unrelated.
+func (h *ArchivedHistory) mayReplace(earlier *ArchivedHistory, backupOp uint64) bool {
+	if op, isRestored := h.FindRestoredOp(earlier); isRestored && op >= backupOp || h.ID.IsSuccessorOf(earlier.ID) {
+		return true
+	}
+	if _, isAncestor := earlier.FindRestoredOp(h); isAncestor || earlier.ID.IsSuccessorOf(h.ID) {
+		return false
+	}
+	first, hasFirst := h.readHeader(1)
+	if earlierFirst, exists := earlier.readHeader(1); hasFirst && exists && first != earlierFirst {
+		return false
+	}
+	last, hasLast := h.readHeader(h.getLastOp())
+	earlierLast, _ := earlier.readHeader(earlier.getLastOp())
+	return !hasLast || last.GetCalendarTime() > earlierLast.GetCalendarTime()
+}
+
+// checkIsLatest fails if another of histories may have replaced h before stopPoint. Only the operator can tell
+// that from the rehearsal of a restore.
+func (h *ArchivedHistory) checkIsLatest(
+	histories []*ArchivedHistory, backupOp uint64, stopPoint StopPoint,
+) (err error) {
+	for _, other := range histories {
+		if other == h || !other.mayReplace(h, backupOp) {
+			continue
+		}
+		if first, _ := other.readHeader(other.Files[0].FirstOp); !stopPoint.isExcluded(first) {
+			err = errors.Join(err, fmt.Errorf("history %s is followed by %s", h.ID, other.describeForRestore()))
+		}
+	}
+	return err
+}
+
+func (h *ArchivedHistory) describeForRestore() string {
+	end := fmt.Sprintf("op %d", h.getLastOp())
+	if last, exists := h.readHeader(h.getLastOp()); exists {
+		end = DescribePrepare(last)
+	}
+	return fmt.Sprintf("a history from op %d to %s, which 'packlog restore --history %s' restores",
+		h.Files[0].FirstOp, end, h.ID)
+}

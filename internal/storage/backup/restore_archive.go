@@ -1,0 +1,89 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+)
+
+// findArchive returns the archive of the history to restore, which has no files if the backup suffices. It fails if
+// the restore could omit an op before the stop point.
+func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
+	historyID := cmp.Or(o.HistoryID, header.HistoryID)
+	if o.SkipsArchive {
+		return &ArchivedHistory{ID: header.HistoryID}, nil
+	}
+	for _, directory := range o.ArchiveDirectories {
+		histories, err := ListHistories([]string{directory})
+		if err != nil {
+			return nil, err
+		}
+		if findHistory(histories, historyID) == nil {
+			return nil, fmt.Errorf("%s has no archive file of history %s%s", directory, historyID,
+				describeAlternatives(histories))
+		}
+	}
+	directories, configured := o.ArchiveDirectories, o.Cluster.ArchiveDirectory
+	if _, err := os.Lstat(configured); !errors.Is(err, fs.ErrNotExist) {
+		directories = append(slices.Clip(directories), configured)
+	}
+	histories, err := ListHistories(directories)
+	if err != nil {
+		return nil, err
+	}
+	history := cmp.Or(findHistory(histories, historyID), &ArchivedHistory{ID: historyID})
+	if !o.HistoryID.IsZero() && len(history.Files) > 0 {
+		histories = nil // The operator has chosen among them.
+	}
+	const hint = "name its archive with --archive, or pass --no-archive to omit every op after the backup"
+	switch hasFiles := len(history.Files) > 0; {
+	case historyID != header.HistoryID && !hasFiles:
+		return nil, fmt.Errorf("no archive has a file of history %s%s", historyID, describeAlternatives(histories))
+	case historyID != header.HistoryID:
+		backupHash := header.Limits.ComputeHash() + header.Application.ComputeHash()
+		return history, cmp.Or(history.CheckConfiguration(backupHash, o.Cluster.ComputeConfigurationHash()),
+			history.checkIsComplete(histories, 0, o.StopPoint))
+	case o.LastOp != 0 && o.LastOp <= header.LastOp: // An op within the backup needs no archive.
+	case hasFiles && history.getLastOp() >= header.LastOp:
+		return history, history.checkIsComplete(histories, header.LastOp, o.StopPoint)
+	case hasFiles:
+		return nil, fmt.Errorf("%w; %s", newOutdatedArchiveError(header), hint)
+	case configured != "":
+		return nil, fmt.Errorf("archive_directory %s has no archive file of history %s; %s%s",
+			configured, historyID, hint, describeAlternatives(histories))
+	case header.HasArchive:
+		return nil, fmt.Errorf("cluster %s archived its log; %s", header.ClusterID, hint)
+	}
+	return history, nil
+}
+
+func newOutdatedArchiveError(header Header) error {
+	return fmt.Errorf("the archive ends before the backup's op %d, so it is an old copy or had failed", header.LastOp)
+}
+
+func describeAlternatives(histories []*ArchivedHistory) (text string) {
+	for _, history := range histories {
+		text += "\nthe archive has " + history.describeForRestore()
+	}
+	return text
+}
+
+// checkIsComplete fails if acknowledged ops before stopPoint may lie beyond the files of h, in h or in another of
+// histories. An op as stopPoint is the operator's choice, and needs no check.
+func (h *ArchivedHistory) checkIsComplete(histories []*ArchivedHistory, backupOp uint64, stopPoint StopPoint) error {
+	if stopPoint.LastOp != 0 {
+		return nil
+	}
+	err := h.checkIsLatest(histories, backupOp, stopPoint)
+	if stopPoint.LastTime.IsZero() {
+		err = errors.Join(h.checkEnd(true), err)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nto accept the loss of any later op, restore with --to-op %d, the last available op "+
+			"of history %s", err, h.getLastOp(), h.ID)
+	}
+	return nil
+}

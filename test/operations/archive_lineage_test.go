@@ -1,0 +1,106 @@
+package operations_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func (d *deployment) terminateEveryNode() {
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.terminateNode(id)
+	}
+}
+
+// appendTextEvent returns the offset of the event.
+func (d *deployment) appendTextEvent(text string) string {
+	return regexp.MustCompile("[0-9a-f]{8}-[0-9]+-[0-9]+").FindString(d.runCommand(0, "append", text))
+}
+
+func startRestoredEventLog(t *testing.T, archiveDirectory string, restoreArguments ...string) *deployment {
+	d := initializeCluster(t, 3, 0, eventLogFlag, "archive_directory="+archiveDirectory)
+	for _, id := range d.cluster.GetNodeIDs() {
+		arguments := append([]string{"restore", "--config", config.FileName, "--index", strconv.Itoa(id.Index)},
+			restoreArguments...)
+		if output, exitCode := runPacklog(t, d.machines[id].directory, arguments...); exitCode != 0 {
+			t.Fatalf("restore exited with %d, expected 0:\n%s", exitCode, output)
+		}
+		d.startNode(id)
+	}
+	d.waitUntilHealthy()
+	return d
+}
+
+func TestSecondRestoreKeepsTheEventsOfTheRestoredCluster(t *testing.T) {
+	t.Parallel()
+	archive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
+	first := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
+	first.runCommand(0, "backup", backupPath)
+	keptOffset, discardedOffset := first.appendTextEvent("kept"), first.appendTextEvent("mistake")
+	first.terminateEveryNode()
+	second := startRestoredEventLog(t, archive, backupPath, "--to-op", strings.Split(keptOffset, "-")[1])
+	secondOffset := second.appendTextEvent("second")
+	second.terminateEveryNode()
+
+	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", secondOffset), "second")
+	output := second.runCommand(1, "tail", "--archive", archive, "--from", keptOffset)
+	if !strings.Contains(output, "kept") || strings.Contains(output, "mistake") {
+		t.Errorf("expected only the restored event in:\n%s", output)
+	}
+	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", discardedOffset), "mistake")
+
+	requireText(t, second.runCommand(exitCodeCorrupt, "verify", backupPath, archive), "is followed by")
+	output = initializeCluster(t, 3, 0, eventLogFlag).runCommand(1, "restore", backupPath, "--archive", archive)
+	requireText(t, output, "is followed by")
+	historyID := regexp.MustCompile("--history ([0-9a-f]{32})").FindStringSubmatch(output)[1]
+	third := startRestoredEventLog(t, archive, backupPath, "--history", historyID)
+	requireText(t, third.runCommand(0, "tail", "--from", third.appendTextEvent("third")), `"sequence":2,`)
+}
+
+func TestTailRefusesTheArchiveOfAnotherApplication(t *testing.T) {
+	t.Parallel()
+	archive := t.TempDir()
+	deployCluster(t, 3, 0, "archive_directory="+archive).terminateEveryNode()
+	requireText(t, initializeCluster(t, 3, 0, eventLogFlag).runCommand(1, "tail", "--archive", archive),
+		"another application")
+}
+
+func TestStopFailsIfCommittedOpsAreNotArchived(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, eventLogFlag, "archive_directory=archive")
+	primary := d.machines[d.waitForPrimary()[0]]
+	path := filepath.Join(primary.directory, "archive")
+	waitUntil(t, func() error { // The replica creates a missing directory.
+		_ = os.RemoveAll(path)
+		return os.WriteFile(path, nil, 0o600)
+	})
+	d.appendTextEvent("unarchived")
+	require.NoError(t, primary.process.Process.Signal(syscall.SIGTERM))
+	require.ErrorText(t, primary.process.Wait(), "exit status 1")
+	requireText(t, primary.readLog(), "committed ops are not archived")
+}
+
+func TestKnownBugRestoredEventLogServesNoEarlierEvent(t *testing.T) {
+	t.Parallel()
+	archive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
+	first := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
+	first.appendTextEvent("earlier")
+	first.runCommand(0, "backup", backupPath)
+	first.terminateEveryNode()
+	second := startRestoredEventLog(t, archive, backupPath)
+	second.appendTextEvent("later")
+	var violation error
+	if output := second.runCommand(0, "tail"); !strings.Contains(output, "earlier") {
+		violation = fmt.Errorf("tail omits the event from before the restore:\n%s", output)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
