@@ -115,6 +115,9 @@ func WriteResponse(writer http.ResponseWriter, body any, err error) {
 	if statusCode >= http.StatusInternalServerError {
 		writer.Header().Set("Retry-After", "1")
 	}
+	if statusCode == http.StatusGatewayTimeout { // Pipelined requests have waited as long.
+		writer.Header()["Connection"] = CloseConnection
+	}
 	writer.WriteHeader(statusCode)
 	encoder := json.NewEncoder(writer)
 	encoder.SetEscapeHTML(false)

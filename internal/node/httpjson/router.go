@@ -57,8 +57,8 @@ func (r *Router[C]) RefuseOtherPaths(hint string) {
 
 // ServeHTTP implements http.Handler.
 func (r *Router[C]) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	// Only an authenticated caller may keep its connection; callEndpoint removes this header.
-	writer.Header()["Connection"] = CloseConnection
+	// Only an authenticated caller may keep its connection; callEndpoint removes this value, and no earlier one.
+	writer.Header().Add("Connection", "close")
 	r.Mux.ServeHTTP(writer, request)
 }
 
@@ -72,7 +72,7 @@ func (r *Router[C]) callEndpoint(
 		}
 		return nil, err
 	}
-	delete(responseHeader, "Connection")
+	responseHeader["Connection"] = responseHeader["Connection"][1:]
 	endpoint := byMethod[request.Method]
 	if endpoint == nil {
 		methods := strings.Join(slices.Sorted(maps.Keys(byMethod)), ", ")

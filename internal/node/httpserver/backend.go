@@ -11,6 +11,9 @@ import (
 	"github.com/palomar-seats/packlog/logclient"
 )
 
+// ErrKeyNotFound is the cause of the error for a batch with IsKeyLookup whose key no request has used.
+var ErrKeyNotFound = errors.New("the idempotency key is not in use")
+
 // Backend is the gateway: it packs a batch together with those of all other clients.
 type Backend interface {
 	// Submit calls complete exactly once, with the committed reply or an error. Only an error that
@@ -41,6 +44,8 @@ func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 	case err != nil:
 	case reply.Status == multibatch.StatusConflict && batch.Kind == multibatch.KindKeyedRequest:
 		err = packlog.ErrKeyConflict
+	case reply.Status == multibatch.StatusExpired && batch.IsKeyLookup:
+		err = ErrKeyNotFound
 	case reply.Status == multibatch.StatusTableFull, reply.Status == multibatch.StatusUnrecorded:
 		err = errors.New("the cluster has reached limits.idempotency_key_bytes and takes this write only without a key")
 	case !reply.Status.HasResults():
@@ -51,8 +56,8 @@ func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 		return reply.Results, nil
 	}
 	// A full table leaves the outcome unknown: another logged copy of a resent pack may have been applied.
-	isNotApplied := batch.Kind == multibatch.KindQuery || errors.Is(err, gateway.ErrNotAccepted) ||
-		errors.Is(err, packlog.ErrKeyConflict)
+	isNotApplied := batch.Kind == multibatch.KindQuery || batch.IsKeyLookup ||
+		errors.Is(err, gateway.ErrNotAccepted) || errors.Is(err, packlog.ErrKeyConflict)
 	return nil, &logclient.RequestError{IsOutcomeUnknown: !isNotApplied, Cause: err}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 )
@@ -27,13 +28,14 @@ type budgetListener struct {
 	refusalSlots chan struct{}
 	ctx          context.Context // It ends with Close.
 	cancel       context.CancelFunc
+	pauses       *pauseDetector
 }
 
 func newBudgetListener(listener net.Listener, budget ConnectionBudget) *budgetListener {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &budgetListener{
 		Listener: listener, budget: budget, refusalSlots: make(chan struct{}, MaxRefusedConnectionCount),
-		ctx: ctx, cancel: cancel,
+		ctx: ctx, cancel: cancel, pauses: startPauseDetector(ctx),
 	}
 }
 
@@ -54,7 +56,10 @@ func (l *budgetListener) Accept() (net.Conn, error) {
 		return &budgetConnection{Conn: connection, isRefused: true, release: sync.OnceFunc(releaseRefusalSlot)}, nil
 	}
 	releaseRefusalSlot()
-	return &budgetConnection{Conn: connection, listenerCtx: l.ctx, release: sync.OnceFunc(l.budget.Release)}, nil
+	return &budgetConnection{
+		Conn: connection, listenerCtx: l.ctx, release: sync.OnceFunc(l.budget.Release),
+		pauses: l.pauses, openTime: readOpenTime(connection),
+	}, nil
 }
 
 // Close implements net.Listener.
@@ -68,6 +73,8 @@ type budgetConnection struct {
 	listenerCtx context.Context
 	isRefused   bool
 	release     func()
+	pauses      *pauseDetector
+	openTime    time.Duration // Of getBootTime.
 	// requestCount counts the requests that net/http has read. The cachedRunLength of them that end with number
 	// cachedRunEnd got cached responses.
 	requestCount, cachedRunEnd, cachedRunLength int
@@ -119,6 +126,9 @@ func answerRefusedConnections(handler http.Handler) http.Handler {
 		connection := getConnection(request.Context())
 		connection.requestCount++
 		if !connection.isRefused {
+			if connection.precedesPause() {
+				writer.Header()["Connection"] = httpjson.CloseConnection
+			}
 			handler.ServeHTTP(writer, request)
 			return
 		}

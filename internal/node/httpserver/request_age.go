@@ -11,34 +11,50 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 )
 
-// CheckRequestAge refuses a write whose timeout passed before the node read it.
+// CheckRequestAge refuses a write whose timeout passed, or may have passed, before the node read it. A request waits
+// in the socket for as long as the process is paused, and no deadline covers that.
 func CheckRequestAge(ctx context.Context, timeout time.Duration) error {
-	if age := getRequestAge(ctx); age > timeout {
+	connection := getConnection(ctx)
+	if connection == nil {
+		return nil
+	}
+	if age := time.Duration(readTCPInfo(connection.Conn).Last_data_recv) * time.Millisecond; age > timeout {
 		return httpjson.NewError(http.StatusGatewayTimeout, "timeout",
 			"the request arrived %v ago, which exceeds the timeout of %v", age, timeout)
+	}
+	// A recent last byte proves nothing: it may follow the request, or have waited in the sender's buffer.
+	if connection.precedesPause() {
+		return httpjson.NewError(http.StatusServiceUnavailable, "unavailable",
+			"the node was paused for more than %v while the connection was open; repeat the request", maxPauseDuration)
 	}
 	return nil
 }
 
-// getRequestAge returns the time since the kernel received the last byte of the request with ctx, or 0 if that
-// is unknown. A request waits in the socket for as long as the process is paused, and no deadline covers that.
-func getRequestAge(ctx context.Context) (age time.Duration) {
-	connection := getConnection(ctx)
-	if connection == nil {
-		return 0
-	}
-	tcpConnection, isTCP := connection.Conn.(*net.TCPConn)
+// precedesPause reports whether a pause may have delayed a request of c by more than maxPauseDuration.
+func (c *budgetConnection) precedesPause() bool {
+	return c.pauses.getPauseEndTime(getBootTime())-c.openTime > maxPauseDuration
+}
+
+// readOpenTime returns the getBootTime at which the kernel established a connection on which nothing was sent yet.
+func readOpenTime(connection net.Conn) time.Duration {
+	now := getBootTime() // It is read first, so that a pause in this function makes the result earlier.
+	return now - time.Duration(readTCPInfo(connection).Last_data_sent)*time.Millisecond
+}
+
+// readTCPInfo returns the zero value if connection is closed or does not use TCP.
+func readTCPInfo(connection net.Conn) (info unix.TCPInfo) {
+	tcpConnection, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
-		return 0
+		return info
 	}
 	rawConnection, err := tcpConnection.SyscallConn()
 	if err != nil {
-		return 0
+		return info
 	}
 	_ = rawConnection.Control(func(descriptor uintptr) { // It fails only after Close.
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			age = time.Duration(info.Last_data_recv) * time.Millisecond
+		if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *current
 		}
 	})
-	return age
+	return info
 }
