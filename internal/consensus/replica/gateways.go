@@ -83,7 +83,7 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		View:        r.protocol.GetView(),
 		WindowBytes: uint32(max(r.Limits.WindowBytes/max(len(r.gateways.ids), 1), r.Limits.MinWindowBytes)),
 		IsPrimary:   r.protocol.IsServing(),
-		CanForward:  r.forwarder.canForward(),
+		CanForward:  r.offersForwarding(),
 		FanOut:      r.Limits.FanOut,
 		HistoryID:   r.protocol.GetHistoryID(),
 		LoggedTime:  r.getDeadlineBaseTime(),
@@ -96,7 +96,7 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 func (r *Replica) announceRole() {
 	sent := &r.gateways.lastSentStatus
 	if sent.View != r.protocol.GetView() || sent.IsPrimary != r.protocol.IsServing() ||
-		sent.CanForward != r.forwarder.canForward() || sent.LoggedTime == 0 && r.getDeadlineBaseTime() != 0 {
+		sent.CanForward != r.offersForwarding() || sent.LoggedTime == 0 && r.getDeadlineBaseTime() != 0 {
 		r.gateways.broadcastStatus(r.getGatewayStatus())
 	}
 }

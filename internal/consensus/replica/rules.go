@@ -37,3 +37,16 @@ func (r *Replica) getDeadlineBaseTime() int64 {
 	}
 	return max(r.protocol.GetLoggedTime(), r.protocol.GetHead().Timestamp)
 }
+
+// offersForwarding returns wire.GatewayStatus.CanForward. A backup that has not yet committed the rules of its peers
+// has no getDeadlineBaseTime, so a new gateway would send it packs without a deadline.
+func (r *Replica) offersForwarding() bool {
+	if r.getDeadlineBaseTime() == 0 {
+		for index := range r.replicaCount {
+			if state, _ := r.protocol.GetPeerState(index); state.HeadRulesVersion >= wire.RulesVersion2 {
+				return false
+			}
+		}
+	}
+	return r.forwarder.canForward()
+}
