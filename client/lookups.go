@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -34,8 +35,8 @@ func (o Operations) GetShow(ctx context.Context, show uint32) (reservation.Show,
 	return result.GetShow(), err
 }
 
-// GetReservation reads the seats of a reservation, oldest first. Up to MaxEventCount seats are read
-// atomically. A larger reservation is read until two consecutive reads agree.
+// GetReservation reads the seats of a reservation, oldest first, from one state. If that takes several requests, it
+// repeats them until they agree.
 func (o Operations) GetReservation(
 	ctx context.Context, reservationID reservation.ID,
 ) ([]reservation.ReservedSeat, error) {
@@ -57,11 +58,24 @@ func (o Operations) GetReservation(
 		for index := 0; index < readSize && results[index].Status.IsSuccess(); index++ {
 			seats = append(seats, results[index].GetReservedSeat())
 		}
-		if len(seats) == seatCount && (readSize <= MaxEventCount || slices.Equal(seats, previous)) {
+		if len(seats) == seatCount && areOfOneState(results[:seatCount], slices.Equal(seats, previous)) {
 			return seats, nil
 		}
 		readSize, previous = max(seatCount, 1), seats
 	}
+}
+
+// areOfOneState takes the successful lookups of a reservation. If they have neither one request nor a digest, it relies
+// on equalsPreviousRead.
+func areOfOneState(results []reservation.Result, equalsPreviousRead bool) bool {
+	digest, isOneRequest := eventview.DecodeReservationDigest(&results[0]), len(results) <= MaxEventCount
+	for index := range results {
+		if eventview.DecodeReservationDigest(&results[index]) != digest {
+			return false
+		}
+		isOneRequest = isOneRequest && results[index].Sequence == results[0].Sequence
+	}
+	return isOneRequest || digest != 0 || equalsPreviousRead
 }
 
 // Read submits any number of read-only events, in concurrent requests of MaxEventCount, and returns

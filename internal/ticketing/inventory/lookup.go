@@ -1,6 +1,9 @@
 package inventory
 
-import "github.com/palomar-seats/packlog/reservation"
+import (
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+)
 
 func (m *Machine) executeLookup(event *reservation.Event, result *reservation.Result) reservation.Status {
 	switch event.Operation {
@@ -73,19 +76,28 @@ func (m *Machine) lookUpReservation(event *reservation.Event, result *reservatio
 	if event.Value >= uint32(entry.TicketCount) {
 		return reservation.StatusReservationNotFound
 	}
+	var digest eventview.ReservationDigest
+	hasDigest := entry.TicketCount > eventview.MaxUndigestedSeatCount && m.hasRule(ruleReservationDigests)
 	index := m.getFirstTicket(reservationIndex)
+	for other := index; hasDigest && other != 0; other = m.getNextTicket(other) {
+		digest.AddSeat(m.describeReservedSeat(other))
+	}
 	for range uint32(entry.TicketCount) - 1 - event.Value {
 		index = m.getNextTicket(index)
 	}
-	t := m.tickets.get(index)
-	key := m.getSectionKey(t)
-	*result = reservation.ReservedSeat{
-		Show: uint32(key >> 32), Section: uint32(key), Seat: t.Seat, State: t.State, ExpiresAt: m.getHoldExpiry(index),
-	}.EncodeResult(int(entry.TicketCount))
-	if t.Section == 0 {
-		result.ExpiresAt = 0 // A detached ticket has no expiry time.
-	}
+	*result = m.describeReservedSeat(index).EncodeResult(int(entry.TicketCount))
+	digest.EncodeInto(result)
 	return reservation.StatusOK
+}
+
+func (m *Machine) describeReservedSeat(ticketIndex uint32) reservation.ReservedSeat {
+	t := m.tickets.get(ticketIndex)
+	key := m.getSectionKey(t)
+	seat := reservation.ReservedSeat{Show: uint32(key >> 32), Section: uint32(key), Seat: t.Seat, State: t.State}
+	if t.Section != 0 { // A detached ticket has no expiry time.
+		seat.ExpiresAt = m.getHoldExpiry(ticketIndex)
+	}
+	return seat
 }
 
 func (m *Machine) lookUpAvailability(event *reservation.Event, result *reservation.Result) reservation.Status {

@@ -29,6 +29,9 @@ const (
 	ruleUnsharedWorkBudget = rule(wire.RulesVersion2) // Each request has its own budget for scans.
 )
 
+// ruleReservationDigests adds an eventview.ReservationDigest to the lookups of a large reservation.
+const ruleReservationDigests = rule(wire.RulesVersion3)
+
 // hasRule reports whether r applies to the current prepare.
 func (m *Machine) hasRule(r rule) bool { return m.rulesVersion >= wire.RulesVersion(r) }
 

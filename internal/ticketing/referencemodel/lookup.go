@@ -1,6 +1,11 @@
 package referencemodel
 
-import "github.com/palomar-seats/packlog/reservation"
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+)
 
 func (m *Model) executeLookup(event reservation.Event) reservation.Result {
 	switch event.Operation {
@@ -77,10 +82,20 @@ func (m *Model) lookUpReservation(event reservation.Event) reservation.Result {
 	if int64(event.Value) >= int64(len(tickets)) {
 		return newResult(reservation.StatusReservationNotFound)
 	}
-	t := tickets[event.Value]
-	seat := reservation.ReservedSeat{Show: t.show, Section: t.section, Seat: t.seat, State: t.state}
-	seat.ExpiresAt = t.getShownExpiry()
-	return seat.EncodeResult(len(tickets))
+	var result reservation.Result
+	var digest eventview.ReservationDigest
+	for position, t := range slices.Backward(tickets) {
+		seat := reservation.ReservedSeat{Show: t.show, Section: t.section, Seat: t.seat, State: t.state}
+		seat.ExpiresAt = t.getShownExpiry()
+		digest.AddSeat(seat)
+		if position == int(event.Value) {
+			result = seat.EncodeResult(len(tickets))
+		}
+	}
+	if len(tickets) > eventview.MaxUndigestedSeatCount {
+		digest.EncodeInto(&result)
+	}
+	return result
 }
 
 func (m *Model) scanSeats(event reservation.Event) reservation.Result {
