@@ -39,6 +39,8 @@ type batchGroup struct {
 	loggedTime int64
 	arrivals   groupArrivals
 	hasProbe   bool
+	// hasKeyLookups is the multibatch.Batch.IsKeyLookup of every batch.
+	hasKeyLookups bool
 
 	// The uplink sets these fields.
 	replies       []multibatch.Reply
@@ -69,6 +71,9 @@ func (g *Gateway) validateBatch(batch *multibatch.Batch) error {
 	if batch.Channel != 0 && g.uplink.loggedTime.Load() == 0 { // Replicas report a logged time from rules version 2.
 		return fmt.Errorf("channel %d needs rules version 2, which the cluster has not started", batch.Channel)
 	}
+	if batch.IsKeyLookup && g.uplink.loggedTime.Load() == 0 {
+		return ErrNoKeyLookup
+	}
 	return batch.Validate()
 }
 
@@ -83,7 +88,7 @@ func (g *Gateway) getQueueSize() int {
 
 // addBatch adds a valid batch to the open group, and finishes groups at their limits.
 func (g *Gateway) addBatch(batch multibatch.Batch, route route) {
-	if !g.openGroup.builder.TryAdd(batch) {
+	if batch.IsKeyLookup != g.openGroup.hasKeyLookups || !g.openGroup.builder.TryAdd(batch) {
 		g.finishGroup()
 		if !g.openGroup.builder.TryAdd(batch) {
 			panic("gateway: a validated batch does not fit into an empty group")
@@ -92,6 +97,7 @@ func (g *Gateway) addBatch(batch multibatch.Batch, route route) {
 	group := g.openGroup
 	if len(group.routes) == 0 {
 		group.openTime, group.loggedTime = g.now, g.uplink.loggedTime.Load()
+		group.hasKeyLookups = batch.IsKeyLookup
 	}
 	group.routes = append(group.routes, route)
 	g.observeArrival(group)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
@@ -11,7 +12,13 @@ import (
 // Its deadline derives from the last logged time that the gateway knew when it accepted the pack's batches.
 // A delayed status therefore makes a deadline earlier, never later.
 
+// ErrNoKeyLookup refuses a batch with IsKeyLookup while the cluster takes no deadlines.
+var ErrNoKeyLookup = errors.New("the lookup of a key needs rules version 2, which no replica has reported")
+
 func (u *Uplink) computeGroupDeadline(group *batchGroup) multibatch.Deadline {
+	if group.hasKeyLookups {
+		return multibatch.ExpiredDeadline
+	}
 	if group.loggedTime != 0 {
 		return multibatch.ComputeDeadline(group.loggedTime)
 	}

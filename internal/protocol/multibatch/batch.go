@@ -60,6 +60,9 @@ type Batch struct {
 	Privileged bool
 	// Channel is the channel of an unprivileged sender. Other values than 0 need wire.RulesVersion2.
 	Channel uint8
+	// IsKeyLookup asks a gateway to send a KindKeyedRequest with ExpiredDeadline, so that it applies and records
+	// nothing. Its status is then StatusExpired unless the key is known. The field is not encoded.
+	IsKeyLookup bool
 	// Events holds a whole number of events.
 	Events []byte
 }

@@ -9,6 +9,9 @@ const MaxWriteAge = 30 * time.Second
 // Deadline is the logged time, in Unix seconds, from which the writes of a pack are not executed. Zero means none.
 type Deadline uint32
 
+// ExpiredDeadline has passed at every logged time.
+const ExpiredDeadline Deadline = 1
+
 // ComputeDeadline returns the deadline of a write that was accepted at loggedTime, in Unix nanoseconds.
 func ComputeDeadline(loggedTime int64) Deadline {
 	return Deadline((loggedTime + int64(MaxWriteAge)) / int64(time.Second))

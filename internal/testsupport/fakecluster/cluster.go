@@ -45,6 +45,7 @@ type Scope interface {
 // Cluster is the replicated state. It is safe for concurrent use.
 type Cluster struct {
 	mutex    sync.Mutex
+	machine  *inventory.Machine
 	executor *executor.Executor
 	builder  *multibatch.PackBuilder
 	decoder  multibatch.ResultDecoder
@@ -58,9 +59,9 @@ func New(t Scope) *Cluster { return NewWithRules(t, wire.LatestRulesVersion) }
 func NewWithRules(t Scope, rulesVersion wire.RulesVersion) *Cluster {
 	store := arraystore.New(arraystore.Options{})
 	t.Cleanup(store.Close)
+	machine := inventory.New((*statestore.Store)(store), inventory.Limits{MaxSeatCount: 1 << 20})
 	c := &Cluster{
-		executor: executor.New(store, session.NewDefaultLimits(),
-			inventory.New((*statestore.Store)(store), inventory.Limits{MaxSeatCount: 1 << 20})),
+		machine: machine, executor: executor.New(store, session.NewDefaultLimits(), machine),
 		builder: multibatch.NewPackBuilder(multibatch.MaxPackSize),
 		header:  wire.PrepareHeader{Timestamp: StartTime.UnixNano(), RulesVersion: rulesVersion},
 	}
@@ -102,6 +103,10 @@ func (c *Cluster) Execute(batch multibatch.Batch) multibatch.Reply {
 	defer c.mutex.Unlock()
 	c.header.Op++
 	c.header.Timestamp++
+	c.builder.SetDeadline(0)
+	if batch.IsKeyLookup {
+		c.builder.SetDeadline(multibatch.ExpiredDeadline)
+	}
 	c.builder.TryAdd(batch)
 	pack := c.builder.Finish(multibatch.PackID{Gateway: 1, Sequence: c.header.Op}, false)
 	_, replies, err := c.decoder.Decode(c.executor.Execute(wire.NewPrepare(c.header, [][]byte{pack}), true)[0].Bytes)

@@ -80,6 +80,9 @@ func (h *handler) getRoutes() []route {
 func NewHandler(options Options) http.Handler {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, httpserver.DefaultRequestTimeout)
 	h := &handler{options: options, service: jsonapi.NewService(querySubmitter{options.Backend})}
+	if options.ReadState != nil {
+		h.service.SetStateReader(options.ReadState.ReadLookups)
+	}
 	h.createShowCaches()
 	h.streamSlots = httpjson.NewStreamSlots()
 	router := &httpjson.Router[credentials.Principal]{

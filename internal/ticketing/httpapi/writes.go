@@ -86,11 +86,15 @@ func (h *handler) execute(
 	events = alternatives.Events
 	service := h.service.BeginRequest()
 	encoded, err := service.EncodeEvents(ctx, events)
-	if err != nil {
-		return nil, err
+	submitter := requestSubmitter{handler: h, principal: principal, key: key, eventCount: len(events)}
+	var results []jsonapi.Result
+	switch {
+	case err == nil:
+		results, err = submitter.submitAlternatives(ctx, service, alternatives, encoded)
+	case key != "" && client.GetRejectionStatus(err) != 0:
+		service = h.service.BeginKeyLookup()
+		results, err = submitter.findFirstResults(ctx, service, alternatives, err)
 	}
-	submitter := requestSubmitter{h, principal, key, len(encoded)}
-	results, err := submitter.submitAlternatives(ctx, service, alternatives, encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -103,10 +107,11 @@ func (h *handler) execute(
 // requestSubmitter submits the eventCount events of one HTTP request, the last ones of them, or lookups that
 // precede them.
 type requestSubmitter struct {
-	handler    *handler
-	principal  credentials.Principal
-	key        string
-	eventCount int
+	handler     *handler
+	principal   credentials.Principal
+	key         string
+	eventCount  int
+	isKeyLookup bool
 }
 
 func (s requestSubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
@@ -120,6 +125,7 @@ func (s requestSubmitter) Submit(ctx context.Context, events ...reservation.Even
 	default:
 		batch.Kind = multibatch.KindRequest
 	}
+	batch.IsKeyLookup = s.isKeyLookup && batch.Kind == multibatch.KindKeyedRequest
 	setSender(&batch, s.principal)
 	if err := httpserver.CheckRequestAge(ctx, s.handler.options.RequestTimeout); err != nil {
 		return nil, err

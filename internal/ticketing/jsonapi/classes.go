@@ -40,8 +40,8 @@ func ignoreEarlierRules(err error) error {
 }
 
 // addClasses sets the class of consecutive seats.
-func (s *Service) addClasses(ctx context.Context, show, section uint32, seats []Seat) error {
-	classes, err := s.reads.GetSeatClasses(ctx, show, section, seats[0].SeatIndex, uint32(len(seats)))
+func addClasses(ctx context.Context, reads client.Operations, show, section uint32, seats []Seat) error {
+	classes, err := reads.GetSeatClasses(ctx, show, section, seats[0].SeatIndex, uint32(len(seats)))
 	for index, class := range classes {
 		seats[index].Class = class
 	}

@@ -29,6 +29,8 @@ type labelCache struct {
 	locations map[cacheKey[labelKey]]location
 	labels    map[cacheKey[location]]reservation.Label
 	pools     map[cacheKey[location]]bool
+	// incarnations has, by show, that of the newest entry.
+	incarnations map[uint32]incarnation
 }
 
 func newLabelCache() *labelCache {
@@ -36,6 +38,8 @@ func newLabelCache() *labelCache {
 		locations: map[cacheKey[labelKey]]location{},
 		labels:    map[cacheKey[location]]reservation.Label{},
 		pools:     map[cacheKey[location]]bool{},
+
+		incarnations: map[uint32]incarnation{},
 	}
 }
 
@@ -50,6 +54,16 @@ func (c *labelCache) findLocation(version incarnation, key labelKey) (at locatio
 	return at, isCached
 }
 
+// findLastIncarnation returns missingShow unless the cache has an entry of show.
+func (c *labelCache) findLastIncarnation(show uint32) incarnation {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if version, isCached := c.incarnations[show]; isCached {
+		return version
+	}
+	return missingShow
+}
+
 // findLabel returns the zero label as cached for a ticket of a pool.
 func (c *labelCache) findLabel(version incarnation, at location) (label reservation.Label, isCached bool) {
 	c.mutex.RLock()
@@ -59,7 +73,7 @@ func (c *labelCache) findLabel(version incarnation, at location) (label reservat
 }
 
 func (c *labelCache) addLabel(version incarnation, at location, label reservation.Label) {
-	c.addEntry(version, func() {
+	c.addEntry(at.show, version, func() {
 		c.labels[cacheKey[location]{version, at}] = label
 		c.locations[cacheKey[labelKey]{version, newLabelKey(at, label)}] = at
 	})
@@ -67,10 +81,10 @@ func (c *labelCache) addLabel(version incarnation, at location, label reservatio
 
 // addPool records that the seats in the section of at have no labels.
 func (c *labelCache) addPool(version incarnation, at location) {
-	c.addEntry(version, func() { c.pools[newSectionKey(version, at)] = true })
+	c.addEntry(at.show, version, func() { c.pools[newSectionKey(version, at)] = true })
 }
 
-func (c *labelCache) addEntry(version incarnation, insert func()) {
+func (c *labelCache) addEntry(show uint32, version incarnation, insert func()) {
 	if version == missingShow {
 		return
 	}
@@ -80,6 +94,8 @@ func (c *labelCache) addEntry(version incarnation, insert func()) {
 		clear(c.labels)
 		clear(c.locations)
 		clear(c.pools)
+		clear(c.incarnations)
 	}
+	c.incarnations[show] = version
 	insert()
 }

@@ -2,6 +2,7 @@ package jsonapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -52,10 +53,14 @@ func (k labelKey) String() string {
 type labelReader struct {
 	reads client.Operations
 	cache *labelCache
+	// readRemovedSeats is set only by Service.BeginKeyLookup.
+	readRemovedSeats StateReader
 
 	mutex        sync.Mutex
 	incarnations map[uint32]incarnation // By show.
 }
+
+func (r *labelReader) isKeyLookup() bool { return r.readRemovedSeats != nil }
 
 // readIncarnations returns the incarnation of the show of each of count items. It reads those that it
 // has not read before, so no label of a deleted show is used.
@@ -82,6 +87,8 @@ func (r *labelReader) readIncarnations(
 		r.incarnations[events[index].Show] = missingShow
 		if results[index].Status.IsSuccess() {
 			r.incarnations[events[index].Show] = incarnation(results[index].GetShow().Incarnation)
+		} else if r.isKeyLookup() {
+			r.incarnations[events[index].Show] = r.cache.findLastIncarnation(events[index].Show)
 		}
 	}
 	incarnations := make([]incarnation, count)
@@ -113,7 +120,7 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 		missIndexes, events = append(missIndexes, index), append(events, event)
 	}
 
-	results, err := r.reads.Read(ctx, events)
+	results, err := r.readIndexes(ctx, events)
 	if err != nil {
 		return nil, err
 	}
@@ -127,6 +134,18 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 		r.cache.addLabel(incarnations[index], locations[index], key.label)
 	}
 	return locations, nil
+}
+
+// readIndexes executes events that resolve labels.
+func (r *labelReader) readIndexes(ctx context.Context, events []reservation.Event) ([]reservation.Result, error) {
+	results, err := r.reads.Read(ctx, events)
+	isRemoved := func(result reservation.Result) bool { return result.Status == reservation.StatusSeatNotFound }
+	if r.isKeyLookup() && slices.ContainsFunc(results, isRemoved) {
+		if all, err := r.readRemovedSeats(ctx, results[0].Sequence, events); !errors.Is(err, errors.ErrUnsupported) {
+			return all, err
+		}
+	}
+	return results, err
 }
 
 // getLabels returns the label of each location, or the zero label if it has none.

@@ -1,8 +1,8 @@
 package jsonapi
 
 import (
-	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
@@ -70,20 +70,53 @@ type Reservation struct {
 }
 
 // GetShow reads a show and all its sections.
-func (s *Service) GetShow(ctx context.Context, showID uint32) (Show, error) {
+func (s *Service) GetShow(ctx context.Context, showID uint32) (show Show, err error) {
+	for isComplete := false; !isComplete; {
+		if show, isComplete, err = s.readShow(ctx, showID); err != nil {
+			return Show{}, err
+		}
+	}
+	locations := make([]location, len(show.Sections))
+	for index, section := range show.Sections {
+		locations[index] = location{show: showID, section: section.SectionID}
+	}
+	labels, err := s.labels.getLabels(ctx, locations)
+	for index, label := range labels {
+		show.Sections[index].Section = label.String()
+	}
+	return show, err
+}
+
+// readShow omits the labels. isComplete is false if a section was created meanwhile.
+func (s *Service) readShow(ctx context.Context, showID uint32) (show Show, isComplete bool, err error) {
 	settings, err := s.reads.GetShow(ctx, showID)
 	if err != nil {
-		return Show{}, err
+		return Show{}, false, err
 	}
 	sectionIDs, err := s.listCandidateSections(ctx, showID, settings)
 	if err != nil {
-		return Show{}, err
+		return Show{}, false, err
 	}
 	events := make([]reservation.Event, len(sectionIDs))
 	for index, sectionID := range sectionIDs {
 		events[index] = reservation.NewLookupAvailability(showID, sectionID)
 	}
-	results, err := s.reads.Read(ctx, events)
+	events = append(events, reservation.NewLookupShow(showID), reservation.NewLookupSaleSettings(showID),
+		reservation.NewLookupAllocation(showID, 0))
+	err = s.readConsistently(ctx, s.readState, events, func(reads client.Operations) (err error) {
+		if settings, err = reads.GetShow(ctx, showID); err == nil {
+			show, err = readSections(ctx, reads, showID, settings, events[:len(sectionIDs)])
+		}
+		return err
+	})
+	return show, len(show.Sections) >= int(settings.SectionCount), err
+}
+
+// readSections completes settings with the sale settings, and with the sections that events find.
+func readSections(
+	ctx context.Context, reads client.Operations, showID uint32, settings reservation.Show, events []reservation.Event,
+) (Show, error) {
+	results, err := reads.Read(ctx, events)
 	if err != nil {
 		return Show{}, err
 	}
@@ -91,24 +124,19 @@ func (s *Service) GetShow(ctx context.Context, showID uint32) (Show, error) {
 		Show: showID, SaleState: settings.SaleState, CustomerLimit: settings.CustomerLimit,
 		HoldLimitSeconds: settings.HoldLimitSeconds, Sections: []Section{},
 	}
-	show.SaleSettings, err = s.reads.GetSaleSettings(ctx, showID)
+	show.SaleSettings, err = reads.GetSaleSettings(ctx, showID)
 	if ignoreEarlierRules(err) != nil {
 		return Show{}, err
 	}
-	var locations []location
-	for index, sectionID := range sectionIDs {
+	for index, event := range events {
 		if result := &results[index]; result.Status.IsSuccess() {
-			show.Sections = append(show.Sections, Section{SectionID: sectionID, Availability: result.GetAvailability()})
-			locations = append(locations, location{show: showID, section: sectionID})
+			show.Sections = append(show.Sections,
+				Section{SectionID: event.Section, Availability: result.GetAvailability()})
 		} else if result.Status != reservation.StatusSectionNotFound {
 			return Show{}, client.NewRejectionError(reservation.OperationLookupAvailability, result)
 		}
 	}
-	labels, err := s.labels.getLabels(ctx, locations)
-	for index, label := range labels {
-		show.Sections[index].Section = label.String()
-	}
-	return show, err
+	return show, nil
 }
 
 // GetSection reads the availability of the section that the Show and Section or SectionID of
@@ -128,14 +156,47 @@ func (s *Service) GetSection(ctx context.Context, selector Event) (Section, erro
 	return Section{SectionID: sectionID, Section: labels[0].String(), Availability: result.GetAvailability()}, err
 }
 
-// GetSeatPage reads up to limit seats of a section from firstIndex on; selector is as for GetSection.
-// The states of one page are read atomically. A pool has no seats.
+// GetSeatPage reads up to limit seats of a section from firstIndex on; selector is as for GetSection, without a
+// class. A pool has no seats.
 func (s *Service) GetSeatPage(ctx context.Context, selector Event, firstIndex, limit uint32) (SeatPage, error) {
 	if err := CheckPageSize(limit, MaxSeatPageSize); err != nil {
 		return SeatPage{}, err
 	}
-	section, err := s.GetSection(ctx, selector)
-	page := SeatPage{Section: section, Seats: []Seat{}}
+	selector.Operation = reservation.OperationLookupAvailability
+	events, err := s.EncodeEvents(ctx, []Event{selector})
+	if err != nil {
+		return SeatPage{}, err
+	}
+	var page SeatPage
+	section := location{show: events[0].Show, section: events[0].Section}
+	err = s.readConsistently(ctx, s.readState, events, func(reads client.Operations) (err error) {
+		page, err = readSeatPage(ctx, reads, section, firstIndex, limit)
+		return err
+	})
+	if err != nil {
+		return SeatPage{}, err
+	}
+	labels, err := s.labels.getLabels(ctx, []location{section})
+	if page.Section.Section = labels[0].String(); page.Section.Section == "" {
+		return page, err // An import labels a section before its seats.
+	}
+	locations := make([]location, len(page.Seats))
+	for offset, seat := range page.Seats {
+		locations[offset] = location{section.show, section.section, seat.SeatIndex, true}
+	}
+	labels, err = s.labels.getLabels(ctx, locations)
+	for offset, label := range labels {
+		page.Seats[offset].SeatLabel = newSeatLabel(label)
+	}
+	return page, err
+}
+
+// readSeatPage omits the labels.
+func readSeatPage(
+	ctx context.Context, reads client.Operations, at location, firstIndex, limit uint32,
+) (SeatPage, error) {
+	section, err := reads.GetAvailability(ctx, at.show, at.section)
+	page := SeatPage{Section: Section{SectionID: at.section, Availability: section}, Seats: []Seat{}}
 	if err != nil || section.IsPool || firstIndex >= section.Capacity {
 		return page, err
 	}
@@ -146,31 +207,19 @@ func (s *Service) GetSeatPage(ctx context.Context, selector Event, firstIndex, l
 	var events []reservation.Event
 	for index := firstIndex; index < endIndex; index += reservation.MaxQuantity {
 		events = append(events, reservation.NewScanSeats(reservation.Seats{
-			Show: *selector.Show, Section: section.SectionID, Seat: index,
+			Show: at.show, Section: at.section, Seat: index,
 			Quantity: uint16(min(reservation.MaxQuantity, endIndex-index)),
 		}))
 	}
-	results, err := s.reads.ReadAll(ctx, events)
+	results, err := reads.ReadAll(ctx, events)
 	if err != nil {
 		return page, err
 	}
-	var locations []location
 	for offset := range int(endIndex - firstIndex) {
 		state := results[offset/reservation.MaxQuantity].GetScannedState(offset % reservation.MaxQuantity)
 		page.Seats = append(page.Seats, Seat{SeatIndex: firstIndex + uint32(offset), State: state})
-		locations = append(locations, location{*selector.Show, section.SectionID, firstIndex + uint32(offset), true})
 	}
-	if err := s.addClasses(ctx, *selector.Show, section.SectionID, page.Seats); err != nil {
-		return page, err
-	}
-	if section.Section == "" {
-		return page, nil // An import labels a section before its seats.
-	}
-	labels, err := s.labels.getLabels(ctx, locations)
-	for offset, label := range labels {
-		page.Seats[offset].SeatLabel = newSeatLabel(label)
-	}
-	return page, err
+	return page, addClasses(ctx, reads, at.show, at.section, page.Seats)
 }
 
 // GetSeat reads the seat that the show, section and seat fields of selector name.
@@ -184,7 +233,17 @@ func (s *Service) GetSeat(ctx context.Context, selector Event) (SeatDetail, erro
 	for field := reservation.SeatFieldCustomerID; field <= reservation.SeatFieldUserDataHigh; field++ {
 		events = append(events, reservation.NewLookupField(seat.Show, seat.Section, seat.Seat, field))
 	}
-	results, err := s.reads.ReadAll(ctx, events)
+	var results []reservation.Result
+	var classes []reservation.Class
+	// A state read has no channel, so it returns no owner of a seat.
+	expected := append(slices.Clone(events), reservation.NewLookupSaleSettings(seat.Show))
+	err = s.readConsistently(ctx, refuseStateRead, expected, func(reads client.Operations) (err error) {
+		if results, err = reads.ReadAll(ctx, events); err != nil {
+			return err
+		}
+		classes, err = reads.GetSeatClasses(ctx, seat.Show, seat.Section, seat.Seat, 1)
+		return ignoreEarlierRules(err)
+	})
 	if err != nil {
 		return SeatDetail{}, err
 	}
@@ -192,8 +251,7 @@ func (s *Service) GetSeat(ctx context.Context, selector Event) (SeatDetail, erro
 		Show: seat.Show, Section: seat.Section, Seat: seat.Seat, State: results[0].State,
 		ExpiresAt: results[0].ExpiresAt,
 	}})
-	classes, classError := s.reads.GetSeatClasses(ctx, seat.Show, seat.Section, seat.Seat, 1)
-	seats[0].Class, err = classes[0], cmp.Or(err, ignoreEarlierRules(classError))
+	seats[0].Class = classes[0]
 	detail := SeatDetail{
 		LocatedSeat: seats[0], ReservationID: results[reservation.SeatFieldReservationID].ReservationID,
 		CustomerID: results[reservation.SeatFieldCustomerID].ReservationID,

@@ -13,19 +13,36 @@ import (
 // Service converts between the JSON and the binary forms and runs lookups, for one request or
 // command: it does not notice that a show is deleted and created again. It is safe for concurrent use.
 type Service struct {
-	reads  client.Operations
-	labels *labelReader
+	submitter client.Submitter
+	reads     client.Operations // Of submitter.
+	labels    *labelReader
+	readState StateReader
 }
 
 // NewService returns a service that submits only read-only events to reader.
 func NewService(reader client.Submitter) *Service {
-	reads := client.NewOperations(readSubmitter{reader})
-	return &Service{reads: reads, labels: &labelReader{reads: reads, cache: newLabelCache()}}
+	s := &Service{submitter: readSubmitter{reader}, readState: refuseStateRead}
+	s.reads = client.NewOperations(s.submitter)
+	s.labels = &labelReader{reads: s.reads, cache: newLabelCache()}
+	return s
 }
+
+// SetStateReader lets a show or a page of any size be read from one state. It precedes every other call.
+func (s *Service) SetStateReader(readState StateReader) { s.readState = readState }
 
 // BeginRequest returns the service for another request, which shares the label cache of s.
 func (s *Service) BeginRequest() *Service {
-	return &Service{reads: s.reads, labels: &labelReader{reads: s.reads, cache: s.labels.cache}}
+	next := *s
+	next.labels = &labelReader{reads: s.reads, cache: s.labels.cache}
+	return &next
+}
+
+// BeginKeyLookup is BeginRequest for events that are compared with an earlier request, and never executed. Its
+// EncodeEvents checks no range, and also resolves removed seats and the cached labels of a deleted show.
+func (s *Service) BeginKeyLookup() *Service {
+	next := s.BeginRequest()
+	next.labels.readRemovedSeats = s.readState
+	return next
 }
 
 // readSubmitter reports every failure as not applied: a lookup has no effect, and a write that
@@ -99,7 +116,7 @@ func (s *Service) EncodeEvents(ctx context.Context, events []Event) ([]reservati
 	if err == nil {
 		err = s.resolveLabels(ctx, events, encoded, true)
 	}
-	if err == nil {
+	if err == nil && !s.labels.isKeyLookup() {
 		err = s.checkSeatRanges(ctx, events, encoded)
 	}
 	if err != nil {

@@ -35,15 +35,17 @@ const (
 	KindLayout        Kind = "layout"
 	KindReservations  Kind = "reservations"
 	KindLabels        Kind = "labels"
+	KindLookups       Kind = "lookups"
 )
 
 // Query describes one read.
 type Query struct {
-	Kind  Kind                      `json:"kind"`
-	Show  uint32                    `json:"show,omitempty"`
-	Scan  inventory.ReservationScan `json:"scan,omitzero"`   // Of KindReservations.
-	Seats []SeatAddress             `json:"seats,omitempty"` // Of KindLabels.
-	// For those two kinds, the state includes MinOp and the request whose results have Sequence.
+	Kind    Kind                      `json:"kind"`
+	Show    uint32                    `json:"show,omitempty"`
+	Scan    inventory.ReservationScan `json:"scan,omitzero"`     // Of KindReservations.
+	Seats   []SeatAddress             `json:"seats,omitempty"`   // Of KindLabels.
+	Lookups []Lookup                  `json:"lookups,omitempty"` // Of KindLookups.
+	// For those three kinds, the state includes MinOp and the request whose results have Sequence.
 	MinOp    uint64  `json:"min_op,omitempty"`
 	Sequence *uint32 `json:"sequence,omitempty"`
 }
@@ -59,6 +61,7 @@ type Answer struct {
 	Layout  *reservation.Layout  `json:"layout,omitempty"`
 	Page    *reservation.Page    `json:"page,omitempty"`
 	Labels  []string             `json:"labels,omitempty"`
+	Results []byte               `json:"results,omitempty"`
 }
 
 // Source answers queries. It is safe for concurrent use.
@@ -85,8 +88,11 @@ func (s replicaState) readInventory(ctx context.Context, read func(*inventory.Ma
 
 var readersByKind = map[Kind]func(context.Context, replicaState, Query, *Answer) error{
 	KindSeatMap: readSeatMap, KindSectionCounts: readSeatMap, KindLayout: readLayout, KindReservations: readPage,
-	KindLabels: readLabels,
+	KindLabels: readLabels, KindLookups: readLookups,
 }
+
+// newUnknownKindError has the text by which Source.ReadLookups recognizes a released replica.
+func newUnknownKindError(kind Kind) error { return fmt.Errorf("query kind %q is unknown", kind) }
 
 // AnswerQuery is packlog.Application.AnswerQuery. It takes a Query and returns an *Answer.
 func AnswerQuery(ctx context.Context, state packlog.StateReader, queryText json.RawMessage) (any, error) {
@@ -96,7 +102,7 @@ func AnswerQuery(ctx context.Context, state packlog.StateReader, queryText json.
 	}
 	read, exists := readersByKind[query.Kind]
 	if !exists {
-		return nil, fmt.Errorf("query kind %q is unknown", query.Kind)
+		return nil, newUnknownKindError(query.Kind)
 	}
 	answer := &Answer{Status: reservation.StatusOK}
 	if err := read(ctx, replicaState{state}, query, answer); err != nil {

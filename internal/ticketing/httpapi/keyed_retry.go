@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
+	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// findFirstResults answers a keyed write whose labels the current state rejects with rejection. An earlier attempt may
+// have applied it before that state changed. service is of jsonapi.Service.BeginKeyLookup.
+func (s requestSubmitter) findFirstResults(
+	ctx context.Context, service *jsonapi.Service, alternatives jsonapi.Alternatives, rejection error,
+) (results []jsonapi.Result, err error) {
+	s.isKeyLookup = true
+	probe := s
+	probe.eventCount = 1
+	_, err = probe.Submit(ctx, reservation.Event{}) // No request has this event, so any use of the key conflicts.
+	if errors.Is(err, packlog.ErrKeyConflict) {
+		encoded, encodeError := service.EncodeEvents(ctx, alternatives.Events)
+		switch status := client.GetRejectionStatus(encodeError); {
+		case encodeError == nil:
+			results, err = s.submitAlternatives(ctx, service, alternatives, encoded)
+		case status == reservation.StatusLabelNotFound: // A show keeps its labels, so the first request had other ones.
+		case status != 0:
+			err = markOutcomeUnknown(httpjson.NewError(http.StatusGone, "first_result_unavailable",
+				"a request with this Idempotency-Key was executed, but cannot be compared with this one: %v",
+				rejection))
+		default:
+			err = encodeError
+		}
+	}
+	switch {
+	case errors.Is(err, httpserver.ErrKeyNotFound):
+		return nil, rejection
+	case errors.Is(err, gateway.ErrNoKeyLookup):
+		return nil, markOutcomeUnknown(convertRejection(rejection))
+	}
+	return results, err
+}
+
+func markOutcomeUnknown(err error) error {
+	converted := httpjson.ConvertError(err)
+	converted.Outcome = httpjson.OutcomeUnknown
+	return converted
+}

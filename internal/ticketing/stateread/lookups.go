@@ -1,0 +1,78 @@
+package stateread
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// Lookup has the fields of an event for inventory.Machine.ReadLookup. Its names are short, so that the lookups of a
+// show with the largest number of sections fit one query.
+type Lookup struct {
+	Operation uint8             `json:"op"`
+	Show      uint32            `json:"show,omitempty"`
+	Section   uint32            `json:"id,omitempty"`
+	Seat      uint32            `json:"seat,omitempty"`
+	Quantity  uint16            `json:"count,omitempty"`
+	Value     uint32            `json:"value,omitempty"`
+	Label     reservation.Label `json:"label,omitzero"`
+}
+
+// ReadLookups returns the results of inventory.Machine.ReadLookup in one state, which includes the request whose
+// results have sequence. The error is errors.ErrUnsupported if only replicas of release 2c04144 or earlier answer.
+func (s Source) ReadLookups(
+	ctx context.Context, sequence uint32, events []reservation.Event,
+) ([]reservation.Result, error) {
+	query := Query{Kind: KindLookups, Sequence: &sequence, Lookups: make([]Lookup, len(events))}
+	for index, event := range events {
+		query.Lookups[index] = Lookup{
+			uint8(event.Operation), event.Show, event.Section, event.Seat, event.Quantity, event.Value,
+			event.GetLabel(),
+		}
+	}
+	answer, err := s(ctx, query)
+	if err != nil {
+		if strings.Contains(err.Error(), newUnknownKindError(KindLookups).Error()) {
+			err = errors.ErrUnsupported
+		}
+		return nil, err
+	}
+	results := make([]reservation.Result, len(events))
+	if resultBytes := eventview.ViewResultBytes(results); copy(resultBytes, answer.Results) != len(resultBytes) {
+		return nil, fmt.Errorf("the answer has %d bytes of results, expected %d", len(answer.Results), len(resultBytes))
+	}
+	return results, nil
+}
+
+func readLookups(ctx context.Context, state replicaState, query Query, answer *Answer) error {
+	for {
+		var results []reservation.Result
+		err := state.readInventory(ctx, func(machine *inventory.Machine, head packlog.PrepareInfo) {
+			if !query.acceptsState(machine, head) {
+				return
+			}
+			results = make([]reservation.Result, len(query.Lookups))
+			for index, lookup := range query.Lookups {
+				event := reservation.NewResolveSeatLabel(lookup.Show, lookup.Section, lookup.Label)
+				event.Operation = reservation.Operation(lookup.Operation)
+				event.Seat, event.Quantity, event.Value = lookup.Seat, lookup.Quantity, lookup.Value
+				results[index] = machine.ReadLookup(&event)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if results != nil {
+			answer.Results = eventview.ViewResultBytes(results)
+			return nil
+		}
+		time.Sleep(commitPollInterval)
+	}
+}
