@@ -19,8 +19,8 @@ import (
 	"github.com/palomar-seats/packlog/statestore"
 )
 
-// releaseDigests were computed by releases 2d8a5a7 and 2924e55 from this file. They never change, and neither does
-// frozenGenerator: a difference means that a log of that release no longer replays as it did.
+// releaseDigests were computed by releases 2d8a5a7, 2924e55 and 2c04144 from this file. They never change, and neither
+// does frozenGenerator: a difference means that a log of that release no longer replays as it did.
 var releaseDigests = map[wire.RulesVersion]map[string]string{
 	wire.RulesVersion0: {
 		"results": "a597d2f31086cb10f375800eeaa149ae42c54580ec20b3de702699bd02e39422",
@@ -32,6 +32,11 @@ var releaseDigests = map[wire.RulesVersion]map[string]string{
 		"changes": "116a03a4ea66e8f40c8a078989ae3991e168237810294b999d533af7f03f63ee",
 		"state":   "789d29323937203d9e551c51bb002633a70f4f13dab90b9f80a9e06f67731cb7",
 	},
+	wire.RulesVersion2: {
+		"results": "4d8b6c9582e1cc9941f492e98fcf2e22064131171332a6581d95a9cce1e1bbc7",
+		"changes": "0b1720f8c0e03530915dbec7b1d87b54b77140fe4ce62a82b9f0700c8c93478e",
+		"state":   "c6c7c67abf1bd6f90a9d44ffa3876e7ddb7b0ccd72a285a5008f6e203ee32801",
+	},
 }
 
 // frozenGenerator draws requests from numeric operations and flags, so that its output does not depend
@@ -40,6 +45,7 @@ type frozenGenerator struct {
 	random           *rand.PCG
 	seatCount        uint32
 	reservationCount uint32
+	secondShow       uint32 // See extendRequest.
 	recentEvents     [16]reservation.Event
 }
 
@@ -114,6 +120,44 @@ func (g *frozenGenerator) generateRequest() []reservation.Event {
 	return events
 }
 
+// extendRequest adds what wire.RulesVersion2 has introduced: exchanges, whole reservations, operation IDs, limit
+// groups and deletions. Show 1 of the events becomes g.secondShow.
+func (g *frozenGenerator) extendRequest(events []reservation.Event) []reservation.Event {
+	if g.secondShow == 0 || g.drawBelow(400) == 0 {
+		deletedShow := max(g.secondShow, 1)
+		g.secondShow = deletedShow + 1
+		return []reservation.Event{
+			{Operation: 68, Show: deletedShow, Value: 3},
+			{Operation: 75, Show: deletedShow, Value: 1},
+			{Operation: 64, Show: g.secondShow, Value: 8},
+			{Operation: 65, Show: g.secondShow, Value: g.seatCount},
+			{Operation: 66, Show: g.secondShow, Section: 2, Value: g.seatCount},
+			{Operation: 81, Value: 1, Quantity: 1},
+			{Operation: 81, Show: g.secondShow, Value: 1, Quantity: 1},
+		}
+	}
+	if g.drawBelow(8) == 0 {
+		events = slices.Repeat(events[:1], 3)
+		events[0].Operation, events[1].Operation, events[2].Operation = 5, 1, 2
+		events[0].Flags, events[1].Flags, events[2].Flags = 1, 1, 0
+		events[1].CustomerID[0] += byte(g.drawBelow(4) / 3)
+		events = events[g.drawBelow(2):]
+	}
+	for index := range events {
+		event := &events[index]
+		if event.Show == 1 {
+			event.Show = g.secondShow
+		}
+		if event.Operation >= 2 && event.Operation <= 5 {
+			event.OperationID[0] = byte(g.drawBelow(2) * g.drawBelow(4))
+			if g.drawBelow(3) == 0 {
+				event.Operation, event.Flags = event.Operation+6, event.Flags|reservation.Flags(64*g.drawBelow(2))
+			}
+		}
+	}
+	return events
+}
+
 // observeResults makes later events address the tickets of successful holds and transfers.
 func (g *frozenGenerator) observeResults(events []reservation.Event, results []reservation.Result) {
 	for index, event := range events {
@@ -166,6 +210,9 @@ func replayFrozenTraffic(t *testing.T, seed uint64, rulesVersion wire.RulesVersi
 			digests["results"].Write(eventview.ViewResultBytes(results))
 			g.observeResults(events, results)
 			events = g.generateRequest()
+			if rulesVersion >= wire.RulesVersion2 {
+				events, machine.channel = g.extendRequest(events), uint8(seed%2)*uint8(g.drawBelow(2))
+			}
 		}
 		for _, change := range machine.GetChanges() {
 			digests["changes"].Write(eventview.ViewEventBytes([]reservation.Event{change.Event}))
@@ -180,6 +227,8 @@ func replayFrozenTraffic(t *testing.T, seed uint64, rulesVersion wire.RulesVersi
 func TestRulesVersion0EqualsTheRelease(t *testing.T) { verifyReleaseDigests(t, wire.RulesVersion0) }
 
 func TestRulesVersion1EqualsTheRelease(t *testing.T) { verifyReleaseDigests(t, wire.RulesVersion1) }
+
+func TestRulesVersion2EqualsTheRelease(t *testing.T) { verifyReleaseDigests(t, wire.RulesVersion2) }
 
 func verifyReleaseDigests(t *testing.T, rulesVersion wire.RulesVersion) {
 	digests := map[string]hash.Hash{"results": sha256.New(), "changes": sha256.New(), "state": sha256.New()}
