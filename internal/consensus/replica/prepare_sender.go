@@ -15,6 +15,8 @@ type prepareSender struct {
 	// laggingMask has bit i set if backup i needs prepares that have left memory, and its execution lags by more than
 	// vsr.Limits.RepairBufferBytes.
 	laggingMask uint8
+	// skippedMask has bit i set if the latest prepare was not sent to backup i.
+	skippedMask uint8
 }
 
 // sendPrepare replaces each pack by a reference if its entry in fanOutMasks includes backup.
@@ -27,9 +29,13 @@ func (s *prepareSender) sendPrepare(backup int, message *wire.PeerMessage, fanOu
 		}
 	}
 	// If most packs would be inline, they would delay the results and the checkpoint chunks on the primary's link.
-	if s.limits.FanOut && s.laggingMask&(1<<backup) != 0 && 2*fanOutCount < len(fanOutMasks) {
+	// A prepare without packs is useful only to a backup that has its parent.
+	lacksParent := len(fanOutMasks) == 0 && s.skippedMask&(1<<backup) != 0
+	if s.limits.FanOut && s.laggingMask&(1<<backup) != 0 && (2*fanOutCount < len(fanOutMasks) || lacksParent) {
+		s.skippedMask |= 1 << backup
 		return
 	}
+	s.skippedMask &^= 1 << backup
 	if fanOutCount > 0 {
 		compact := *message
 		compact.Type, compact.Prepares = wire.PeerCompactPrepare, nil
