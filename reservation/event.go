@@ -29,7 +29,7 @@ type Event struct {
 	UserData [32]byte
 	// TargetReservationID is the recipient's reservation in a transfer. Offset 88.
 	TargetReservationID ID
-	// OperationID optionally identifies a confirmation, a refund or a transfer. A reservation applies each
+	// OperationID optionally identifies a sales operation other than a hold. A reservation applies each
 	// of these operations once per ID, in one event or one linked chain; later ones get
 	// StatusAlreadyApplied. In the other operations it must be zero. Offset 104.
 	OperationID ID
@@ -38,7 +38,8 @@ type Event struct {
 }
 
 // OperationRetentionDays is the minimum time for which the cluster keeps an operation ID, or the identity of an
-// operation on a whole reservation. It keeps them longer while their show exists.
+// operation on a whole reservation. It keeps them longer while their show exists, and for ever if the event names
+// no show.
 const OperationRetentionDays = 30
 
 // WithOperationID returns the event with its OperationID set to id.
@@ -50,7 +51,7 @@ func (event Event) WithOperationID(id ID) Event {
 // Flags modify an event.
 type Flags uint8
 
-// The flags. Any other bit makes the event invalid.
+// The flags.
 const (
 	// FlagLinked links the event to the next one of its request. A chain ends at the first
 	// event without the flag, and applies wholly or not at all.
@@ -71,8 +72,10 @@ const (
 	FlagClass
 	// FlagOneShow restricts an operation on a whole reservation to Event.Show.
 	FlagOneShow
+	// FlagExpiredOnly restricts OperationReleaseReservation to expired holds. No other operation accepts it.
+	FlagExpiredOnly
 
-	// KnownFlags is the union of all flags.
+	// KnownFlags is the union of the flags that every operation accepts.
 	KnownFlags = FlagLinked | FlagPaused | FlagGapBefore | FlagAccessible | FlagExclusiveLine | FlagClass | FlagOneShow
 )
 
@@ -171,7 +174,7 @@ func (operation Operation) IsHold() bool {
 // TakesOperationID reports whether Event.OperationID may be set.
 func (operation Operation) TakesOperationID() bool {
 	operation = operation.GetSeatOperation()
-	return operation == OperationConfirm || operation == OperationRefund || operation == OperationTransfer
+	return operation >= OperationConfirm && operation <= OperationTransfer
 }
 
 // IsValid reports whether the operation is defined.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -106,14 +107,10 @@ the command addresses the whole reservation; --show or the seat flags select a p
 			return session.applyEvents(ctx, flags.getEvents()...)
 		case operation == reservation.OperationTransfer:
 			return session.transferReservation(ctx, flags.event)
-		case !isExpiredOnly:
-			return session.applyToReservation(ctx, flags.event)
+		case isExpiredOnly:
+			return session.releaseExpiredHolds(ctx, flags.event)
 		}
-		events, err := session.service.ExpandExpiredHolds(ctx, flags.event)
-		if err != nil {
-			return err
-		}
-		return session.applyEvents(ctx, events...)
+		return session.applyToReservation(ctx, flags.event, 0)
 	})
 }
 
@@ -124,24 +121,42 @@ var wholeReservationOperations = map[reservation.Operation]reservation.Operation
 	reservation.OperationRefund:  reservation.OperationRefundReservation,
 }
 
+// releaseExpiredHolds lets the cluster select the expired holds, because a seat may be held again after a lookup.
+func (s *userSession) releaseExpiredHolds(ctx context.Context, event jsonapi.Event) error {
+	err := s.applyToReservation(ctx, event, reservation.FlagExpiredOnly)
+	switch client.GetRejectionStatus(err) {
+	case reservation.StatusReservationNotFound:
+		return fmt.Errorf("reservation %v has no expired hold: %w", event.ReservationID, err)
+	case reservation.StatusInvalidFlags, reservation.StatusInvalidOperation:
+		return fmt.Errorf("--expired needs rules version 3; upgrade all replicas, or name the seats: %w", err)
+	default:
+		return err
+	}
+}
+
 // applyToReservation applies event to its whole reservation. The result has only a count, so the output lists the
 // seats of a preceding lookup if their number agrees.
-func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Event) error {
+func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Event, flags reservation.Flags) error {
 	earlierSeats, lookupError := s.service.ReadAddressedSeats(ctx, event)
 	if lookupError != nil && client.GetRejectionStatus(lookupError) != reservation.StatusReservationNotFound {
 		return lookupError
 	}
+	isExpiredOnly := flags&reservation.FlagExpiredOnly != 0
+	earlierSeats = slices.DeleteFunc(earlierSeats, func(seat reservation.ReservedSeat) bool {
+		return isExpiredOnly && seat.State != reservation.SeatExpired
+	})
 	ranges := jsonapi.BuildRangeEvents(event, earlierSeats)
 	event.Operation = wholeReservationOperations[event.Operation]
 	encoded, err := s.service.EncodeEvents(ctx, []jsonapi.Event{event})
 	if err != nil {
 		return err
 	}
+	encoded[0].Flags |= flags
 	binaryResults, applyError := s.client.ApplyAll(ctx, encoded...)
 	if binaryResults == nil {
 		return applyError
 	}
-	if binaryResults[0].Status == reservation.StatusInvalidOperation { // The cluster still has rules version 1.
+	if binaryResults[0].Status == reservation.StatusInvalidOperation && !isExpiredOnly { // Rules version 1.
 		if lookupError != nil {
 			return lookupError
 		}

@@ -55,9 +55,8 @@ type model struct {
 	chainHistories map[reservation.ID]reservationHistory
 	chainRefunds   map[reservation.ID]bool
 	chain          []reservation.Event
-	// operationTargets has the TargetReservationID of each used identity, and chainOperationTargets that of the
-	// chain's.
-	operationTargets, chainOperationTargets map[operationKey]reservation.ID
+	// operations has each used identity, and chainOperations those of the current chain.
+	operations, chainOperations map[operationKey]appliedOperation
 	// isWholeReservation is set during an event that names no seats, and so has no identity by seats.
 	isWholeReservation bool
 }
@@ -76,7 +75,7 @@ const expiredRetentionSeconds = 3600
 
 func newModel() *model {
 	return &model{tickets: map[seatKey]ticket{}, histories: map[reservation.ID]reservationHistory{},
-		operationTargets: map[operationKey]reservation.ID{}}
+		operations: map[operationKey]appliedOperation{}}
 }
 
 func (m *model) getHistory(id reservation.ID) reservationHistory {
@@ -126,21 +125,27 @@ func (m *model) executeChain(events []reservation.Event) []expectation {
 		m.tickets = maps.Clone(m.tickets)
 	}
 	m.chainHistories, m.chainRefunds = map[reservation.ID]reservationHistory{}, map[reservation.ID]bool{}
-	m.chain, m.chainOperationTargets = events, map[operationKey]reservation.ID{}
+	m.chain, m.chainOperations = events, map[operationKey]appliedOperation{}
+	if index, status := m.findUsedOperationID(); index >= 0 {
+		return m.rejectChain(index, expectRejection(status))
+	}
 	var expectations []expectation
 	for index, event := range events {
 		expected := m.executeOnce(event)
 		if !expected.statuses[0].IsSuccess() {
 			m.tickets = previousTickets
-			expectations = slices.Repeat([]expectation{expectRejection(reservation.StatusLinkedEventFailed)},
-				len(events))
-			expectations[index] = expected
-			return expectations
+			return m.rejectChain(index, expected)
 		}
 		expectations = append(expectations, expected)
 	}
 	maps.Copy(m.histories, m.chainHistories)
-	maps.Copy(m.operationTargets, m.chainOperationTargets)
+	maps.Copy(m.operations, m.chainOperations)
+	return expectations
+}
+
+func (m *model) rejectChain(failedIndex int, rejection expectation) []expectation {
+	expectations := slices.Repeat([]expectation{expectRejection(reservation.StatusLinkedEventFailed)}, len(m.chain))
+	expectations[failedIndex] = rejection
 	return expectations
 }
 
@@ -166,6 +171,8 @@ func (m *model) executeEvent(event reservation.Event) expectation {
 		return expectSuccess(reservation.StatusRepeated, event, current)
 	case event.Operation == reservation.OperationHold:
 		return m.executeHold(event)
+	case m.isAmbiguous(event, false):
+		return expectRejection(reservation.StatusOperationIDRequired)
 	case isExpired && event.Operation == reservation.OperationRelease:
 		history.expiredAt = 0
 		m.chainHistories[event.ReservationID] = history
@@ -177,6 +184,10 @@ func (m *model) executeEvent(event reservation.Event) expectation {
 }
 
 func (m *model) executeHold(event reservation.Event) expectation {
+	history := m.getHistory(event.ReservationID)
+	if history.isEnded && !m.chainRefunds[event.ReservationID] {
+		return expectRejection(reservation.StatusReservationEnded)
+	}
 	var statuses []reservation.Status
 	switch event.Section {
 	case poolSection:
@@ -197,10 +208,6 @@ func (m *model) executeHold(event reservation.Event) expectation {
 	}
 	if len(statuses) > 0 {
 		return expectRejection(statuses...)
-	}
-	history := m.getHistory(event.ReservationID)
-	if history.isEnded && !m.chainRefunds[event.ReservationID] {
-		return expectRejection(reservation.StatusReservationEnded)
 	}
 	expiry := m.getExpiry(event)
 	history.heldAt, history.expiredAt = expiry-event.TimeoutSeconds, 0
@@ -247,7 +254,7 @@ func (m *model) isExchange(id reservation.ID) bool {
 	})
 }
 
-// isAmbiguous reports whether an event of the seats' owner may be a redelivery.
+// isAmbiguous reports whether an event may be a redelivery. isSold says that its seats are sold to its reservation.
 func (m *model) isAmbiguous(event reservation.Event, isSold bool) bool {
 	switch history := m.getHistory(event.ReservationID); {
 	case m.chainRefunds[event.ReservationID], !event.OperationID.IsZero(), m.isWholeReservation:

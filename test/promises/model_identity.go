@@ -1,6 +1,8 @@
 package main
 
 import (
+	"slices"
+
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -10,16 +12,59 @@ type operationKey struct {
 	operation                  reservation.Operation
 }
 
-// executeOnce applies the rules of operation IDs.
+// appliedOperation is what a redelivery has in common with the event that used an operation ID.
+type appliedOperation struct {
+	event reservation.Event
+	// otherEvents are the events of its chain that have no operation ID.
+	otherEvents []reservation.Event
+}
+
+func makeOperationKey(event reservation.Event) operationKey {
+	return operationKey{event.ReservationID, event.OperationID, event.Operation.GetSeatOperation()}
+}
+
+func (m *model) describeOperation(event reservation.Event) appliedOperation {
+	described := appliedOperation{event: selectArguments(event)}
+	for _, other := range m.chain {
+		if other.OperationID.IsZero() {
+			described.otherEvents = append(described.otherEvents, selectArguments(other))
+		}
+	}
+	return described
+}
+
+// selectArguments returns the fields in which two events of one reservation can differ.
+func selectArguments(event reservation.Event) reservation.Event {
+	arguments := reservation.Event{Operation: event.Operation, TargetReservationID: event.TargetReservationID}
+	if event.Operation.GetSeatOperation() == reservation.OperationExtend {
+		arguments.TimeoutSeconds = event.TimeoutSeconds
+	}
+	return arguments
+}
+
+// findUsedOperationID returns the index of the current chain's first event with a used ID, or -1, and its status.
+func (m *model) findUsedOperationID() (usedIndex int, status reservation.Status) {
+	usedIndex, status = -1, reservation.StatusAlreadyApplied
+	for index, event := range slices.Backward(m.chain) {
+		if event.OperationID.IsZero() {
+			continue
+		}
+		applied, isUsed := m.operations[makeOperationKey(event)]
+		if isUsed {
+			usedIndex = index
+		}
+		if current := m.describeOperation(event); current.event != applied.event ||
+			len(current.otherEvents) > 0 && !slices.Equal(current.otherEvents, applied.otherEvents) {
+			status = reservation.StatusOperationIDConflict
+		}
+	}
+	return usedIndex, status
+}
+
+// executeOnce records the event's operation ID, which is unused.
 func (m *model) executeOnce(event reservation.Event) expectation {
 	if !event.OperationID.IsZero() {
-		key := operationKey{event.ReservationID, event.OperationID, event.Operation}
-		if target, isUsed := m.operationTargets[key]; isUsed && target == event.TargetReservationID {
-			return expectRejection(reservation.StatusAlreadyApplied)
-		} else if isUsed {
-			return expectRejection(reservation.StatusOperationIDConflict)
-		}
-		m.chainOperationTargets[key] = event.TargetReservationID
+		m.chainOperations[makeOperationKey(event)] = m.describeOperation(event)
 	}
 	if event.Operation.IsWholeReservation() {
 		return m.executeWholeReservation(event)
@@ -31,9 +76,11 @@ func (m *model) executeOnce(event reservation.Event) expectation {
 func (m *model) executeWholeReservation(event reservation.Event) expectation {
 	id := event.ReservationID
 	key := operationKey{reservationID: id, operation: event.Operation}
-	_, isUsedBefore := m.operationTargets[key]
-	_, isUsedInChain := m.chainOperationTargets[key]
-	usesZeroID := event.Operation.TakesOperationID() && event.OperationID.IsZero()
+	_, isUsedBefore := m.operations[key]
+	_, isUsedInChain := m.chainOperations[key]
+	isConfirmation := event.Operation == reservation.OperationConfirmReservation
+	usesZeroID := (isConfirmation || event.Operation == reservation.OperationRefundReservation) &&
+		event.OperationID.IsZero()
 	mayBeRedelivery := usesZeroID && (isUsedBefore || isUsedInChain) && !m.chainRefunds[id]
 
 	seats := decodeSeats(id)
@@ -46,11 +93,11 @@ func (m *model) executeWholeReservation(event reservation.Event) expectation {
 	if status == reservation.StatusHoldExpired && event.Operation == reservation.OperationRefund {
 		return expectRejection(reservation.StatusNotConfirmed)
 	}
-	if mayBeRedelivery && (status == reservation.StatusOK || status == reservation.StatusHoldExpired) {
+	if mayBeRedelivery && (status == reservation.StatusOK || isConfirmation && !status.IsSuccess()) {
 		return expectRejection(reservation.StatusOperationIDRequired)
 	}
 	if usesZeroID {
-		m.chainOperationTargets[key] = reservation.ID{}
+		m.chainOperations[key] = appliedOperation{}
 	}
 	expected.result.Seat = 0
 	if expected.result.State == reservation.SeatExpired {

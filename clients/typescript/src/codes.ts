@@ -166,6 +166,7 @@ export const EVENT_FLAGS = {
   exclusiveLine: 16,
   classNames: 32,
   oneShow: 64,
+  expiredOnly: 128,
 } as const;
 
 /** The name of a code that a newer server defines. */

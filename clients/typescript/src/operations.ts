@@ -52,7 +52,7 @@ export interface SearchArguments extends Omit<BestAvailableArguments, 'section'>
   priceLevels?: readonly string[];
 }
 
-/** The arguments that confirm, refund and transfer share. */
+/** The arguments that the operations on held or sold seats share. */
 export interface SaleArguments extends ReservedSeats {
   /** The reservation applies the operation once per ID. A later call throws already_applied. */
   operationId?: Id;
@@ -83,6 +83,8 @@ export interface ReservationArguments {
   show?: number;
   /** The operation fails unless the reservation belongs to this customer. */
   customerId?: Id;
+  /** The reservation applies the operation once per ID. A later call throws already_applied. */
+  operationId?: Id;
 }
 
 /** The outcome of an operation on a whole reservation. quantity counts its seats, and expiresAt is the earliest. */
@@ -306,12 +308,12 @@ export abstract class Operations {
   }
 
   /** Frees held seats. */
-  release(seats: ReservedSeats, options?: RequestOptions): Promise<SeatsResult> {
+  release(seats: SaleArguments, options?: RequestOptions): Promise<SeatsResult> {
     return this.#changeSeats('release', seats, options);
   }
 
   /** Makes held seats expire timeoutSeconds from now. It never shortens a hold. */
-  async extend(seats: ReservedSeats & { timeoutSeconds: number }, options?: RequestOptions): Promise<SeatsResult> {
+  async extend(seats: SaleArguments & { timeoutSeconds: number }, options?: RequestOptions): Promise<SeatsResult> {
     checkTypes('number', { timeoutSeconds: seats.timeoutSeconds });
     return this.#changeSeats('extend', seats, options);
   }
@@ -330,7 +332,7 @@ export abstract class Operations {
 
   /** Sells all seats of a reservation, or none. A second confirmation, after further holds, needs operationId. */
   confirmReservation(
-    order: ReservationArguments & { operationId?: Id; userData?: Uint8Array },
+    order: ReservationArguments & { userData?: Uint8Array },
     options?: RequestOptions,
   ): Promise<ReservationResult> {
     return this.#changeReservation('confirm_reservation', order, options);
@@ -351,10 +353,7 @@ export abstract class Operations {
   }
 
   /** Frees the sold seats of a reservation. A second refund needs operationId. */
-  refundReservation(
-    order: ReservationArguments & { operationId?: Id },
-    options?: RequestOptions,
-  ): Promise<ReservationResult> {
+  refundReservation(order: ReservationArguments, options?: RequestOptions): Promise<ReservationResult> {
     return this.#changeReservation('refund_reservation', order, options);
   }
 

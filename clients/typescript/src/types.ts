@@ -49,7 +49,7 @@ export interface Event extends Partial<Seats>, SeatClass {
   /** At most 32 bytes, padded with zero bytes. */
   userData?: Uint8Array;
   targetReservationId?: Id;
-  /** Identifies a confirm, a refund or a transfer, which its reservation then applies once. */
+  /** Identifies a sales operation other than a hold, which its reservation then applies once. */
   operationId?: Id;
   /** At most 48 bytes of UTF-8. It occupies the bytes of userData and targetReservationId. */
   label?: string;

@@ -16,7 +16,7 @@ func (m *Machine) holdBestAvailable(
 		return reservation.StatusWrongSectionKind
 	case event.Seat > reservation.MaxLineIndex:
 		return reservation.StatusInvalidValue
-	case event.TimeoutSeconds > show.HoldLimitSeconds:
+	case event.TimeoutSeconds > m.getRetryTimeoutLimit(show):
 		return reservation.StatusInvalidTimeout
 	}
 	filter, exists := m.resolveFilter(event, s)
@@ -26,15 +26,74 @@ func (m *Machine) holdBestAvailable(
 	if tickets, exists := m.selectOrderLine(event); exists {
 		return m.answerRepeatedHold(event, result, tickets, filter)
 	}
+	if event.TimeoutSeconds > show.HoldLimitSeconds {
+		return reservation.StatusInvalidTimeout
+	}
 	order := holdOrder{origin: uint16(event.Seat + 1), allocation: filter.code.GetAllocationNumber()}
 	if status := m.getSaleStatus(s.Show, order.allocation); status != reservation.StatusOK {
 		return status
 	}
 	firstSeat, status := m.findBestSeats(s, event.Quantity, filter)
+	if status == reservation.StatusOK {
+		firstSeat, status = m.avoidEarlierSeats(event, s, firstSeat, filter)
+	}
 	if status != reservation.StatusOK {
 		return status
 	}
-	return m.createHolds(event, result, s, m.avoidLostSeats(event, s, firstSeat, filter), &order)
+	return m.createHolds(event, result, s, firstSeat, &order)
+}
+
+// avoidEarlierSeats repeats a search whose result, firstSeat, includes a seat that admitHold would refuse, or that
+// would replace an expired hold outside the event's order line. The second search excludes all such seats.
+func (m *Machine) avoidEarlierSeats(
+	event *reservation.Event, s *section, firstSeat uint32, filter classFilter,
+) (uint32, reservation.Status) {
+	if !m.hasRule(ruleAvoidedSeats) {
+		return m.avoidLostSeats(event, s, firstSeat, filter), reservation.StatusOK
+	}
+	id, expiredBits := &event.ReservationID, m.findOtherExpiredSeats(event)
+	lowBits, highBits := splitSeatBits(firstSeat, uint32(event.Quantity))
+	hasExpiredSeat := expiredBits[firstSeat/groupSize]&lowBits|expiredBits[firstSeat/groupSize+1]&highBits != 0
+	avoidsLostSeats := m.hasTombstone(id, s.Show) && !m.followsRefund(id)
+	if !hasExpiredSeat && (!avoidsLostSeats || m.findLostSeats(event, s.Show, firstSeat, lossAny) == 0) {
+		return firstSeat, reservation.StatusOK
+	}
+	otherSeat, isFound := m.findBlockAmong(s, uint(event.Quantity), func(groupSeat uint32) uint64 {
+		seatBits := ^expiredBits[groupSeat/groupSize]
+		if filter.mask != 0 {
+			seatBits &= m.findSelectedSeats(s, groupSeat, filter)
+		}
+		if avoidsLostSeats {
+			m.work.scanWork += workPerTombstone
+			seatBits &^= m.getTombstoneBits(id, s.Show, makeSeatKey(event.Section, groupSeat))
+		}
+		return seatBits
+	})
+	switch {
+	case isFound:
+		return otherSeat, reservation.StatusOK
+	case hasExpiredSeat:
+		return 0, reservation.StatusReservationConflict
+	}
+	return firstSeat, reservation.StatusOK // admitHold refuses it.
+}
+
+// findOtherExpiredSeats returns, by slot group, the seats of section m.lastSection for which the event's reservation
+// has an expired hold outside the event's order line. The result is valid until the next call.
+func (m *Machine) findOtherExpiredSeats(event *reservation.Event) map[uint32]uint64 {
+	reservationIndex := m.findRefreshedReservation(&event.ReservationID)
+	if m.reservations.entries.get(reservationIndex).ExpiredCount == 0 {
+		return nil
+	}
+	seatBits := m.expiredSeatBits
+	clear(seatBits)
+	for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
+		t := m.tickets.get(index)
+		if t.State == reservation.SeatExpired && t.Section == m.lastSection && !m.isInLine(t, event) {
+			seatBits[t.Seat/groupSize] |= 1 << (t.Seat % groupSize)
+		}
+	}
+	return seatBits
 }
 
 // findBestSeats searches section m.lastSection. Only a rejection pays for a count of the filter's seats.

@@ -12,10 +12,10 @@ func (m *Machine) getChannel(reservationIndex uint32) uint8 {
 	return *m.reservationChannels.get(reservationIndex)
 }
 
-// saveChainChannels precedes a linked chain, which may remove a reservation with its last ticket and create it
-// again. Only a privileged sender can have another channel than that reservation.
+// saveChainChannels precedes a linked chain, which without ruleAtomicChains may remove a reservation with its last
+// ticket and create it again. Only a privileged sender can have another channel than that reservation.
 func (m *Machine) saveChainChannels(events []reservation.Event) {
-	if !m.isPrivileged || m.header.get(0).HasChannels == 0 {
+	if !m.isPrivileged || m.header.get(0).HasChannels == 0 || m.hasRule(ruleAtomicChains) {
 		return
 	}
 	m.chainChannels = map[reservation.ID]uint8{}

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -101,8 +102,19 @@ func (m *Machine) findSelectedBlock(s *section, quantity uint, filter classFilte
 	if !s.HasClasses {
 		return 0, false
 	}
+	return m.findBlockAmong(s, quantity, func(groupSeat uint32) uint64 {
+		return m.findSelectedSeats(s, groupSeat, filter)
+	})
+}
+
+// findBlockAmong is findAdjacentSeats, without hints, among the seats that selectSeats returns for the slot group
+// that starts at groupSeat.
+func (m *Machine) findBlockAmong(
+	s *section, quantity uint, selectSeats func(groupSeat uint32) uint64,
+) (firstSeat uint32, isFound bool) {
 	bitmap := m.getSeatBitmap(s)
 	groups := bitmap.groups
+	m.filteredGroups = slices.Grow(m.filteredGroups, len(groups))
 	bitmap.groups = m.filteredGroups[:len(groups)]
 	filteredCount := 0
 	for fit := range blockFitCount {
@@ -110,7 +122,7 @@ func (m *Machine) findSelectedBlock(s *section, quantity uint, filter classFilte
 			// A block that starts in the span depends on the two groups after it.
 			for ; filteredCount < min((span+1)*spanGroupCount+2, len(groups)); filteredCount++ {
 				bitmap.groups[filteredCount] = groups[filteredCount]
-				bitmap.groups[filteredCount].Taken |= ^m.findSelectedSeats(s, uint32(filteredCount)*groupSize, filter)
+				bitmap.groups[filteredCount].Taken |= ^selectSeats(uint32(filteredCount) * groupSize)
 				m.work.scanWork += workPerFilteredGroup
 			}
 			m.work.scanWork += getSpanSearchWork(quantity)

@@ -51,8 +51,9 @@ func (m *Machine) fitsCustomerLimit(
 	if m.isAnonymous(id) {
 		for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
 			t := m.tickets.get(index)
-			quantity += toBit(t.Expiry > m.now &&
-				m.getScopeKey(m.sections.get(t.Section).Show) == m.getScopeKey(showIndex))
+			ticketShowIndex := m.sections.get(t.Section).Show
+			quantity += toBit(t.Expiry > m.now && m.getScopeKey(ticketShowIndex) == m.getScopeKey(showIndex) &&
+				m.countsInGroup(ticketShowIndex))
 		}
 		return quantity <= limit
 	}
@@ -63,9 +64,13 @@ func (m *Machine) fitsCustomerLimit(
 		for index := entry.FirstTicket; index != 0 && (isExhaustive || entry.TicketCount+quantity > limit); {
 			m.work.scanWork += workPerCustomerTicket
 			next := m.customerLinks.get(index).Links.Next
-			if m.isTicketDeleted(m.tickets.get(index)) {
+			switch t := m.tickets.get(index); {
+			case m.isTicketDeleted(t):
 				m.reclaimTicket(index)
-			} else {
+			case !m.countsInGroup(m.sections.get(t.Section).Show):
+				// The show cannot get a limit again while t is held or sold.
+				m.unlinkFromCustomer(index, m.tickets.mutate(index))
+			default:
 				m.returnSeatIfDue(index)
 			}
 			index = next
@@ -75,9 +80,15 @@ func (m *Machine) fitsCustomerLimit(
 }
 
 // mayOvercountCustomers reports whether a customerEntry of the show may include an expired hold, or a ticket of a
-// deleted show of its group.
+// show of its group that is deleted or has lost its limit.
 func (m *Machine) mayOvercountCustomers(showIndex uint32) bool {
-	return m.isSweepDue() || m.hasDeletedShows() && m.saleSettings.get(showIndex).LimitGroup != 0
+	return m.isSweepDue() ||
+		(m.hasDeletedShows() || m.hasRule(ruleLimitedShowsOnly)) && m.saleSettings.get(showIndex).LimitGroup != 0
+}
+
+// countsInGroup reports whether the tickets of a show count against the customer limits of its group.
+func (m *Machine) countsInGroup(showIndex uint32) bool {
+	return m.shows.entries.get(showIndex).CustomerLimit != 0 || !m.hasRule(ruleLimitedShowsOnly)
 }
 
 func (m *Machine) linkToCustomer(index uint32, t *ticket, showIndex uint32, id *reservation.ID) {

@@ -176,7 +176,7 @@ func (m *Machine) reclaimLastTombstone(pass *reclamation) (stepCount int) {
 	switch entry := m.tombstones.entries.get(index); {
 	case entry.Show == 0 || !m.isShowDeleted(entry.Show):
 		return 1
-	case m.outlastsItsShow(entry):
+	case m.outlastsItsShow(index):
 		m.detachTombstone(index)
 	default:
 		m.deleteTombstone(index)

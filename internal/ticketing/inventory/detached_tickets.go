@@ -8,18 +8,30 @@ import (
 )
 
 // A hold in a deleted show becomes a detached ticket: an expired ticket without a section and without an
-// expiry time. Like any expired ticket beyond the retention time, it stays while its reservation holds
-// another seat, so the rest of an order never looks like all of it.
+// expiry time. Like any expired ticket it stays while its reservation holds another seat, so the rest of an order
+// never looks like all of it. With ruleExpiredRetention it also stays for the retention time after the expiry time of
+// its hold. UserData has the key of the section, and then that time.
 
 // detachTicket detaches the mutable ticket t, which takes no inventory.
 func (m *Machine) detachTicket(owner *ticketOwner, index uint32, t *ticket) {
 	owner.markExpired(t)
 	t.Section, t.TimeOrHash, t.UserData = 0, 0, userData{}
-	// This Expiry makes getDeadline return m.now. refreshPool probes each second from the earliest deadline, so
-	// that must not be in the past.
+	if m.hasRule(ruleExpiredRetention) {
+		binary.LittleEndian.PutUint32(t.UserData[8:], t.Expiry)
+	}
+	// This Expiry makes getDeadline return at least m.now. refreshPool probes each second from the earliest deadline,
+	// so that must not be in the past.
 	t.Expiry = m.now - min(m.now, uint32(m.limits.ExpiredRetentionSeconds))
 	binary.LittleEndian.PutUint64(t.UserData[:], owner.section.Key)
 	m.deadlines.addDeadline(index, m.getDeadline(t))
+}
+
+// getRetentionStart returns the Unix second from which the retention time of an expired ticket counts.
+func (t *ticket) getRetentionStart() uint32 {
+	if t.Section == 0 {
+		return max(t.Expiry, binary.LittleEndian.Uint32(t.UserData[8:]))
+	}
+	return t.Expiry
 }
 
 // getSectionKey returns the section.Key of a ticket's section, also if the ticket is detached.

@@ -9,7 +9,8 @@ import (
 
 // A redelivered operation on a whole reservation can reach seats in any show. So a deleted show leaves each
 // operation tombstone that is within reservation.OperationRetentionDays as a detached tombstone, whose show index
-// is 0. One sweep per day frees the overdue ones. See journal/321-identities-outlast-their-show.md.
+// is 0. One sweep per day frees the overdue ones, which exclude keyPermanentOperation.
+// See journal/321-identities-outlast-their-show.md.
 
 const (
 	tombstoneSweepArrayID = 171
@@ -30,9 +31,12 @@ func (m *Machine) getDay() uint32 { return m.now / secondsPerDay }
 
 func (m *Machine) getDetachedTombstoneCount() uint32 { return *m.tombstoneCounts.get(0) }
 
-// outlastsItsShow reports whether the tombstone is valid even if its show is deleted.
-func (m *Machine) outlastsItsShow(entry *tombstone) bool {
-	return entry.isOperation() && m.getDay() <= entry.Key-keyOperations+reservation.OperationRetentionDays
+// outlastsItsShow reports whether the tombstone is valid even if its show is deleted. One of wire.RulesVersion2
+// does not say whether its event named a show, so rulePermanentIdentity keeps all of those.
+func (m *Machine) outlastsItsShow(index uint32) bool {
+	entry := m.tombstones.entries.get(index)
+	return entry.isOperation() && (m.getDay() <= entry.Key-keyOperations+reservation.OperationRetentionDays ||
+		m.hasRule(rulePermanentIdentity) && m.getChainContext(index) == 0)
 }
 
 func (m *Machine) detachTombstone(index uint32) {
@@ -65,7 +69,7 @@ func (m *Machine) sweepDetachedTombstones() {
 	}
 	for budget := m.limits.SweepBudget * stepsPerSweepUnit; budget > 0 && sweep.LastTombstone != 0; budget-- {
 		entry := m.tombstones.entries.get(sweep.LastTombstone)
-		if entry.Show == 0 && entry.isOperation() && !m.outlastsItsShow(entry) {
+		if entry.Show == 0 && entry.isOperation() && !m.outlastsItsShow(sweep.LastTombstone) {
 			m.deleteTombstone(sweep.LastTombstone)
 			budget -= stepsPerRemoval
 		}

@@ -23,9 +23,14 @@ func (h *harness) verifyDetachedTombstonesExpire() {
 		return
 	}
 	h.advanceIdleTime(operationRetention + 24*time.Hour)
+	permanentCount := 0
+	for _, entry := range h.machine.tombstones.entries.getRange(1, h.machine.tombstones.header.get(0).EntryEnd) {
+		permanentCount += int(toBit(entry.Key == keyPermanentOperation))
+	}
 	count, deadline := h.machine.tombstones.getEntryCount(), h.machine.getNextSweepTime()
-	if count != 0 || deadline != 0 {
-		h.Fatalf("%d tombstones and deadline %d remain after the retention time, expected none", count, deadline)
+	if count != permanentCount || deadline != 0 && permanentCount == 0 {
+		h.Fatalf("%d tombstones and deadline %d remain after the retention time, expected only %d permanent ones",
+			count, deadline, permanentCount)
 	}
 }
 
@@ -50,7 +55,8 @@ func TestOrderIdentityOutlastsItsShow(t *testing.T) {
 }
 
 func TestIdentityBeyondTheRetentionTimeLastsAsLongAsItsShow(t *testing.T) {
-	h, confirmation := newOrderOfTwoShows(t), reservation.NewConfirmReservation(alice).WithOperationID(carol)
+	h := newOrderOfTwoShows(t)
+	confirmation := reservation.NewConfirmReservation(alice).WithShow(0).WithOperationID(carol)
 	h.expectOK(confirmation)
 	h.closeAndDeleteShow(1)
 	h.advanceIdleTime(0)

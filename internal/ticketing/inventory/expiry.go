@@ -22,7 +22,7 @@ func (m *Machine) getDeadline(t *ticket) uint32 {
 	case reservation.SeatHeld:
 		return t.Expiry
 	case reservation.SeatExpired:
-		return max(t.Expiry+uint32(m.limits.ExpiredRetentionSeconds), t.getRetentionEnd())
+		return max(t.getRetentionStart()+uint32(m.limits.ExpiredRetentionSeconds), t.getRetentionEnd())
 	default:
 		return 0
 	}
@@ -30,7 +30,7 @@ func (m *Machine) getDeadline(t *ticket) uint32 {
 
 // isWithinRetention reports whether the ticket is held, sold, or expired within the retention time.
 func (m *Machine) isWithinRetention(t *ticket) bool {
-	return uint64(t.Expiry)+uint64(m.limits.ExpiredRetentionSeconds) > uint64(m.now)
+	return uint64(t.getRetentionStart())+uint64(m.limits.ExpiredRetentionSeconds) > uint64(m.now)
 }
 
 // isRemembered reports whether the ticket still belongs to its reservation.
@@ -43,7 +43,11 @@ type retention struct{ reservationIndex, expiry uint32 }
 
 // findRetainingExpiry returns the expiry time of a live hold of the reservation, or 0 if it has none. Such a
 // hold retains the reservation's expired tickets, so that the rest of an order never looks like all of it.
+// A chain retains them too, because one of its later events may hold a seat.
 func (m *Machine) findRetainingExpiry(reservationIndex uint32) uint32 {
+	if m.isInAtomicChain() {
+		return m.now + 1
+	}
 	entry := m.reservations.entries.get(reservationIndex)
 	if !m.hasRule(ruleRetainedExpiry) || entry.TicketCount == entry.ExpiredCount {
 		return 0
@@ -104,7 +108,7 @@ func (m *Machine) expireIfDue(index uint32) bool {
 	if t.State == reservation.SeatHeld {
 		m.recordChange(0, index, reservation.SeatExpired)
 		m.returnInventory(owner.section, index, t)
-		if m.isWithinRetention(t) && int(owner.header.ExpiredCount) < m.limits.MaxExpiredTicketCount {
+		if m.isWithinRetention(t) && uint64(owner.header.ExpiredCount) < m.getExpiredTicketLimit() {
 			owner.markExpired(t)
 			return true
 		}
@@ -116,6 +120,16 @@ func (m *Machine) expireIfDue(index uint32) bool {
 		m.deleteTicket(&owner, index, t)
 	}
 	return true
+}
+
+// getExpiredTicketLimit returns the number of expired holds that are remembered for the retention time.
+func (m *Machine) getExpiredTicketLimit() uint64 {
+	limit := uint64(m.limits.MaxExpiredTicketCount)
+	if !m.hasRule(ruleExpiredRetention) {
+		return limit
+	}
+	spareCount := m.ceilings[reservation.TableTickets] - uint64(m.limits.MaxTicketCount)
+	return max(limit, min(spareCount, maxExpiredTicketCount))
 }
 
 // returnSeatIfDue is expireIfDue for an event that needs the seat of another reservation's ticket. The

@@ -49,7 +49,7 @@ func (m *Machine) checkSeatsFree(event *reservation.Event, s *section) reservati
 
 func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
 	show := m.shows.entries.get(s.Show)
-	if event.TimeoutSeconds > show.HoldLimitSeconds {
+	if event.TimeoutSeconds > m.getRetryTimeoutLimit(show) {
 		return reservation.StatusInvalidTimeout
 	}
 	filter, exists := m.resolveFilter(event, s)
@@ -69,6 +69,9 @@ func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result
 		} else if foundCount != 0 {
 			return m.answerRepeatedHold(event, result, nil, filter)
 		}
+	}
+	if event.TimeoutSeconds > show.HoldLimitSeconds {
+		return reservation.StatusInvalidTimeout
 	}
 	if filter.mask != 0 && !m.areSeatsSelected(s, event.Seat, uint32(event.Quantity), filter) {
 		return reservation.StatusClassMismatch
@@ -151,6 +154,9 @@ func (m *Machine) beginOrder(order *holdOrder, event *reservation.Event, reserva
 	if m.hasRule(ruleSaleIdentities) {
 		order.origin |= originHasJoins
 	}
+	if event.TimeoutSeconds == 0 && m.hasRule(ruleRetriesBeforeState) {
+		order.origin |= originHasDefaultTimeout
+	}
 }
 
 // createTickets holds count > 0 free seats from firstSeat. Their user data are dataStride bytes apart in data.
@@ -225,9 +231,11 @@ func (m *Machine) checkReservation(
 		return 0, reservation.StatusCustomerMismatch
 	}
 	ticketCount := entry.TicketCount + event.Quantity
+	replacesLine := event.Operation == reservation.OperationHoldBestAvailable && m.hasRule(ruleReplacedLineCount)
 	for index := entry.FirstTicket; index != 0 &&
 		ticketCount > reservation.MaxReservationSeatCount; index = m.getNextTicket(index) {
-		if m.tickets.get(index).isInRange(m.lastSection, firstSeat, uint32(event.Quantity)) {
+		if t := m.tickets.get(index); t.isInRange(m.lastSection, firstSeat, uint32(event.Quantity)) ||
+			replacesLine && m.isInLine(t, event) {
 			ticketCount-- // An expired ticket that the new one replaces.
 		}
 	}

@@ -11,24 +11,28 @@ import (
 // applies once. It is the event's operation ID. Without one, it is the kind of the operation, the reservation
 // and the seats, and for a transfer the target. See journal/220-identity-of-a-sale.md.
 
+func hasOperationID(event *reservation.Event) bool {
+	return !event.OperationID.IsZero() && event.Operation.TakesOperationID()
+}
+
 // executeIdentifiedSale executes a sales event that has an operation ID.
 func (m *Machine) executeIdentifiedSale(event *reservation.Event, result *reservation.Result) reservation.Status {
-	if !m.continuesOperation(event) {
+	if !m.isIdentityChecked(event) {
 		if status := m.checkOperationUnused(event); status != reservation.StatusOK {
 			return status
 		}
 	}
-	if !m.hasRoom(reservation.TableTombstones, 1) {
+	// showIndex is 0 for the release of detached tickets, whose tombstone is detached too.
+	showIndex := m.findShow(event.Show)
+	if !m.hasTombstoneRoom(1) ||
+		event.Operation == reservation.OperationExtend && showIndex != 0 && m.exceedsRepetitionQuota(showIndex) {
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
 	status := m.executeSale(event, result)
 	if !status.IsSuccess() {
 		return status
 	}
-	// An event with StatusOK changes a ticket, which has reserved space for tombstones. StatusRepeated changes
-	// none, so its tombstone counts against the show's quota.
-	showIndex := m.findShow(event.Show)
-	if status == reservation.StatusRepeated && !m.fitsTombstoneQuota(showIndex, transferQuotaDivisor, 1) {
+	if status == reservation.StatusRepeated && m.exceedsRepetitionQuota(showIndex) {
 		*result = reservation.Result{}
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
@@ -36,8 +40,12 @@ func (m *Machine) executeIdentifiedSale(event *reservation.Event, result *reserv
 	return status
 }
 
-// continuesOperation reports whether an earlier event of the current chain has the identity of event.
-func (m *Machine) continuesOperation(event *reservation.Event) bool {
+// isIdentityChecked reports whether checkChainIdentities, or an earlier event of the current chain, has found the
+// identity of event unused.
+func (m *Machine) isIdentityChecked(event *reservation.Event) bool {
+	if m.hasRule(ruleChainIdentities) {
+		return m.chain != nil
+	}
 	return m.chain != nil && slices.ContainsFunc(m.chain[:m.chainIndex], func(earlier reservation.Event) bool {
 		return earlier.OperationID == event.OperationID && earlier.ReservationID == event.ReservationID &&
 			earlier.Operation == event.Operation
@@ -62,21 +70,52 @@ func hashArguments(event *reservation.Event) uint64 {
 		data = append(data, event.TargetReservationID[:]...)
 	case reservation.OperationConfirm, reservation.OperationConfirmReservation:
 		data = append(data, event.UserData[:]...)
+	case reservation.OperationReleaseReservation:
+		data = append(data, byte(event.Flags&reservation.FlagExpiredOnly))
+	case reservation.OperationExtend, reservation.OperationExtendReservation:
+		data = binary.LittleEndian.AppendUint32(data, event.TimeoutSeconds)
+	case reservation.OperationHold, reservation.OperationHoldBestAvailable:
+		class := event.GetClass()
+		data = append(append(data, class.Allocation[:]...), class.PriceLevel[:]...)
+		data = append(data, byte(toBit(class.IsAccessible)))
 	default:
 	}
 	digest := computeDigest(data)
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-// checkOperationUnused returns StatusOK unless a valid tombstone records the event's identity.
+// checkOperationUnused returns StatusOK unless a valid tombstone records the event's identity. An operation on seats
+// and the same one on a whole reservation share their operation IDs.
 func (m *Machine) checkOperationUnused(event *reservation.Event) reservation.Status {
+	status := m.compareWithTombstones(event)
+	if status != reservation.StatusOK || !m.hasRule(ruleChainIdentities) || event.OperationID.IsZero() ||
+		event.Operation == reservation.OperationTransfer {
+		return status
+	}
+	sibling := *event
+	sibling.Operation = event.Operation.GetSeatOperation()
+	if !event.Operation.IsWholeReservation() {
+		sibling.Operation += reservation.OperationConfirmReservation - reservation.OperationConfirm
+	}
+	if m.compareWithTombstones(&sibling) != reservation.StatusOK {
+		return reservation.StatusOperationIDConflict
+	}
+	return reservation.StatusOK
+}
+
+// compareWithTombstones returns StatusOK unless a valid tombstone has the computeOperationDigest of event.
+func (m *Machine) compareWithTombstones(event *reservation.Event) reservation.Status {
 	digest, status := computeOperationDigest(event), reservation.StatusOK
+	var argumentHash uint64
 	for index := m.tombstones.findFirst(hashID(m.hashSeed, &digest)); index != 0; index = m.tombstones.findNext(index) {
 		entry := m.tombstones.entries.get(index)
-		if entry.ID != digest || !entry.isOperation() || m.isShowDeleted(entry.Show) && !m.outlastsItsShow(entry) {
+		if entry.ID != digest || !entry.isOperation() || m.isShowDeleted(entry.Show) && !m.outlastsItsShow(index) {
 			continue
 		}
-		if entry.Bits == hashArguments(event) {
+		if status == reservation.StatusOK {
+			argumentHash = hashArguments(event)
+		}
+		if entry.Bits == argumentHash && (event.OperationID.IsZero() || m.matchesChainContext(index)) {
 			return reservation.StatusAlreadyApplied
 		}
 		status = reservation.StatusOperationIDConflict
@@ -87,9 +126,13 @@ func (m *Machine) checkOperationUnused(event *reservation.Event) reservation.Sta
 // addOperationTombstones hashes the tombstones without their shows, so that an operation ID is unique in all shows.
 func (m *Machine) addOperationTombstones(event *reservation.Event, showIndexes ...uint32) {
 	entry := tombstone{ID: computeOperationDigest(event), Bits: hashArguments(event), Key: keyOperations + m.getDay()}
+	namesNoShow := event.Operation.IsWholeReservation() && event.Flags&reservation.FlagOneShow == 0
+	if namesNoShow && m.hasRule(rulePermanentIdentity) {
+		entry.Key, showIndexes = keyPermanentOperation, showIndexes[len(showIndexes)-1:]
+	}
 	for _, showIndex := range showIndexes {
 		entry.Show = showIndex
-		m.insertTombstone(entry, hashID(m.hashSeed, &entry.ID))
+		m.saveChainContext(m.insertTombstone(entry, hashID(m.hashSeed, &entry.ID)))
 	}
 }
 
@@ -97,6 +140,43 @@ func (m *Machine) addOperationTombstones(event *reservation.Event, showIndexes .
 func (m *Machine) mayBeRedelivered(event *reservation.Event, showIndex uint32) bool {
 	return m.hasTombstone(&event.ReservationID, showIndex) && m.hasRule(ruleSaleIdentities) &&
 		event.OperationID.IsZero() && !m.followsRefund(&event.ReservationID)
+}
+
+// recognizeEndedSale returns the status of a sales event that the current state of s rejects with status. If the event
+// may be the redelivery of a purchase whose seats the reservation has lost since, status would deny that purchase.
+func (m *Machine) recognizeEndedSale(
+	event *reservation.Event, s *section, status reservation.Status,
+) reservation.Status {
+	if status == reservation.StatusCustomerMismatch || status == reservation.StatusReservationConflict ||
+		!m.hasTombstone(&event.ReservationID, s.Show) || m.followsRefund(&event.ReservationID) {
+		return status
+	}
+	switch {
+	case event.Operation == reservation.OperationHoldBestAvailable:
+		if event.Seat <= reservation.MaxLineIndex && m.hasLostLine(event, s.Show) {
+			return reservation.StatusReservationEnded
+		}
+	case uint64(event.Seat)+uint64(event.Quantity) > reservation.MaxSectionCapacity: // No key has these seats.
+	case event.Operation == reservation.OperationHold && m.findLostSeats(event, s.Show, event.Seat, lossAny) != 0:
+		return reservation.StatusReservationEnded
+	case event.Operation == reservation.OperationConfirm && event.OperationID.IsZero() && m.mayHaveConfirmed(event, s):
+		return reservation.StatusOperationIDRequired
+	}
+	return status
+}
+
+// mayHaveConfirmed reports whether each seat of a confirmation is sold as it asks, or may have been lost since.
+func (m *Machine) mayHaveConfirmed(event *reservation.Event, s *section) bool {
+	if !s.areSeatsBelow(event, s.SlotCount) {
+		return false
+	}
+	var otherBits uint64
+	selected, _ := m.selectTickets(event, s, &event.ReservationID)
+	for offset, index := range selected {
+		isSold := m.tickets.get(index).State == reservation.SeatSold
+		otherBits |= uint64(toBit(!isSold || m.hasOtherSale(event, selected[offset:][:1]))) << offset
+	}
+	return m.mayHaveLostSeats(event, s, lossAny, otherBits)
 }
 
 // isAmbiguousConfirmation reports whether the event may be the confirmation of an ended sale: it would sell a
@@ -154,8 +234,8 @@ func (m *Machine) admitHold(event *reservation.Event, showIndex, reservationInde
 		m.findLostSeats(event, showIndex, firstSeat, lossAny) == 0
 }
 
-// avoidLostSeats repeats a search whose result, firstSeat, includes a seat that admitHold would refuse. The second
-// search excludes the reservation's lost seats in the slot groups of that result. If it fails, the result stays.
+// avoidLostSeats is avoidEarlierSeats before ruleAvoidedSeats. The second search excludes only the reservation's lost
+// seats in the slot groups of the first result, firstSeat. If it fails, that result stays.
 func (m *Machine) avoidLostSeats(event *reservation.Event, s *section, firstSeat uint32, filter classFilter) uint32 {
 	if !m.hasRule(ruleSaleIdentities) || !m.hasTombstone(&event.ReservationID, s.Show) ||
 		m.followsRefund(&event.ReservationID) || m.findLostSeats(event, s.Show, firstSeat, lossAny) == 0 {

@@ -43,7 +43,7 @@ func TestBestAvailableAvoidsARefundedSeat(t *testing.T) {
 	if actual := h.expectStatus(reservation.StatusOK, hold).Seat; actual != 2 {
 		t.Fatalf("seat = %d, expected 2", actual)
 	}
-	h.expectStatus(reservation.StatusReservationNotFound, reservation.NewConfirm(seat, alice))
+	h.expectStatus(reservation.StatusOperationIDRequired, reservation.NewConfirm(seat, alice))
 	hold.Seat++
 	h.expectStatus(reservation.StatusReservationEnded, hold)
 	h.expectOK(reservation.NewHoldBestAvailable(0, seatedSection, 1, bob, bob, 60))

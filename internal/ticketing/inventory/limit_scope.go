@@ -56,7 +56,7 @@ func (m *Machine) countTransferredTickets(
 		m.work.scanWork += workPerCustomerTicket
 		entry := m.tombstones.entries.get(index)
 		isInScope := entry.ID == counter.ID && entry.Key == counter.Key && entry.Bits>>32 == counter.Bits>>32
-		if isInScope && !m.isShowDeleted(entry.Show) {
+		if isInScope && !m.isShowDeleted(entry.Show) && m.countsInGroup(entry.Show) {
 			count += uint32(entry.Bits)
 		}
 		if isInScope && entry.Show == showIndex {

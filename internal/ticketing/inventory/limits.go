@@ -6,6 +6,8 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
+const maxExpiredTicketCount = 1 << 21
+
 // Limits bounds the state until a logged event raises a limit. It affects results, so all replicas of a cluster need
 // the same values. A zero field selects its default. Limits reserve address space, not memory.
 type Limits struct {
@@ -21,7 +23,8 @@ type Limits struct {
 	// MaxTicketCount bounds the held and sold seats, in pools too. The default is MaxSeatCount.
 	MaxTicketCount int
 	// MaxExpiredTicketCount bounds the remembered expired holds. Beyond it a hold is forgotten
-	// when it expires. The default is MaxTicketCount, at most 2^21.
+	// when it expires. The default is MaxTicketCount, at most 2^21. From wire.RulesVersion3, a SeatCountCeiling
+	// raises it to 2^21.
 	MaxExpiredTicketCount int
 	// ExpiredRetentionSeconds is how long an expired hold is remembered. The default is 3600.
 	ExpiredRetentionSeconds int
@@ -35,7 +38,8 @@ func (limits Limits) ApplyDefaults() Limits {
 	limits.MaxSeatCount = cmp.Or(limits.MaxSeatCount, 1<<25)
 	limits.MaxSectionCount = cmp.Or(limits.MaxSectionCount, getDefaultSectionCount(limits.MaxSeatCount))
 	limits.MaxTicketCount = cmp.Or(limits.MaxTicketCount, limits.MaxSeatCount)
-	limits.MaxExpiredTicketCount = cmp.Or(limits.MaxExpiredTicketCount, min(limits.MaxTicketCount, 1<<21))
+	limits.MaxExpiredTicketCount = cmp.Or(limits.MaxExpiredTicketCount,
+		min(limits.MaxTicketCount, maxExpiredTicketCount))
 	limits.ExpiredRetentionSeconds = cmp.Or(limits.ExpiredRetentionSeconds, 3600)
 	limits.SweepBudget = cmp.Or(limits.SweepBudget, 2048)
 	return limits

@@ -52,7 +52,10 @@ type Machine struct {
 	channel      uint8
 	isPrivileged bool
 
-	chainChannels map[reservation.ID]uint8 // See saveChainChannels.
+	// These belong to the current linked chain.
+	chainChannels       map[reservation.ID]uint8 // See saveChainChannels.
+	emptiedReservations []uint32                 // See removeEmptiedReservations.
+	chainContextHash    uint64                   // See hashChainContext.
 
 	// The latest lookups. Each use compares the entry's key, so none needs invalidation.
 	lastSection     uint32
@@ -73,9 +76,10 @@ type Machine struct {
 	changes     []reservation.Event // See eventview.SetChangeFields. Expiry times are in logged time.
 	isRecording bool
 
-	filteredGroups [reservation.MaxClassifiedCapacity / groupSize]slotGroup // See findSelectedBlock.
-	orderTickets   [reservation.MaxReservationSeatCount]uint32              // See selectOrderTickets.
-	orderShows     [reservation.MaxReservationSeatCount]uint32              // See recordOrderIdentity.
+	filteredGroups  []slotGroup                                 // See findBlockAmong.
+	expiredSeatBits map[uint32]uint64                           // See findOtherExpiredSeats.
+	orderTickets    [reservation.MaxReservationSeatCount]uint32 // See selectOrderTickets.
+	orderShows      [reservation.MaxReservationSeatCount]uint32 // See recordOrderIdentity.
 }
 
 var _ interface {
@@ -101,7 +105,7 @@ func NewStateMachine(store *statestore.Store, limits packlog.Limits) (packlog.St
 // New adds the inventory's arrays to store and returns an empty inventory.
 func New(store *statestore.Store, limits Limits) *Machine {
 	limits = limits.ApplyDefaults()
-	m := &Machine{limits: limits, ceilings: computeCeilings(&limits)}
+	m := &Machine{limits: limits, ceilings: computeCeilings(&limits), expiredSeatBits: map[uint32]uint64{}}
 	m.undo.oldBytes = store.ReserveScratch(maxUndoSize)
 	m.state = newState(store, &m.undo, m.limits, &m.ceilings)
 	m.capacityState = newCapacityState(store, &m.undo, &m.state, &m.ceilings)
@@ -240,26 +244,47 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 		}
 		length++
 	}
-	m.prepareChain(events[:length])
-	m.saveChainChannels(events[:length])
+	if index, status := m.checkChainIdentities(events[:length]); status != reservation.StatusOK {
+		m.rejectChain(results[:length], index, status)
+	} else {
+		m.applyChain(events[:length], results[:length])
+	}
+	m.chainContextHash = 0
+	return length
+}
+
+// applyChain applies all of the linked events, or none.
+func (m *Machine) applyChain(events []reservation.Event, results []reservation.Result) {
+	m.prepareChain(events)
+	m.saveChainChannels(events)
 	changeCount := len(m.changes)
 	m.undo.isActive = true
-	m.chain = events[:length]
-	for index := range length {
+	m.chain = events
+	for index := range events {
 		m.chainIndex = index
 		m.executeEvent(&events[index], &results[index])
 		if status := results[index].Status; !status.IsSuccess() {
 			m.undo.rollBack()
 			m.loadLimits()
 			m.changes = m.changes[:changeCount]
-			m.rejectChain(results[:length], index, status)
+			if status == reservation.StatusWorkLimitExceeded && !events[index].Operation.IsPrivileged() {
+				index = max(index, m.work.deferredIndex) // scanWork includes each event before deferredIndex.
+			}
+			m.rejectChain(results, index, status)
 			break
+		}
+		if index == m.work.deferredIndex {
+			m.work.chargeDeferredWork()
 		}
 	}
 	m.undo.reset()
 	m.chain, m.chainChannels = nil, nil
-	return length
+	m.work.chargeDeferredWork()
+	m.removeEmptiedReservations()
 }
+
+// isInAtomicChain reports whether the state is one between the events of a chain, which must have no lasting effect.
+func (m *Machine) isInAtomicChain() bool { return m.chain != nil && m.hasRule(ruleAtomicChains) }
 
 func (m *Machine) rejectChain(results []reservation.Result, failedIndex int, status reservation.Status) {
 	for index := range results {
@@ -273,29 +298,21 @@ func (m *Machine) rejectChain(results []reservation.Result, failedIndex int, sta
 // fields of result only if it succeeds.
 func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Result) {
 	*result = reservation.Result{}
-	switch operation := event.Operation; {
-	case !operation.IsValid() || m.rulesVersion < getFirstRulesVersion(operation):
-		result.Status = reservation.StatusInvalidOperation
-	case event.Flags&^m.getKnownFlags() != 0:
-		result.Status = reservation.StatusInvalidFlags
-	case hasExtendedFields(event) && !m.acceptsExtendedFields(event):
-		result.Status = reservation.StatusInvalidReservedBytes
+	switch operation, status := event.Operation, m.checkEncoding(event); {
+	case status != reservation.StatusOK:
+		result.Status = status
 	case !operation.IsPrivileged() && !m.canAffordScans(event):
 		result.Status = reservation.StatusWorkLimitExceeded
 	case !operation.IsPrivileged() && m.namesOtherChannel(event):
 		result.Status = reservation.StatusChannelMismatch
 	case operation.IsWholeReservation():
 		result.Status = m.executeOrder(event, result)
-	case !event.OperationID.IsZero() && operation.TakesOperationID():
+	case hasOperationID(event):
 		result.Status = m.executeIdentifiedSale(event, result)
 	case operation.IsReadOnly():
 		result.Status = m.executeLookup(event, result)
 	case !operation.IsPrivileged():
 		result.Status = m.executeSale(event, result)
-		if result.Status == reservation.StatusShowNotFound && operation == reservation.OperationRelease &&
-			m.hasRule(ruleSafeDeletion) {
-			result.Status = m.releaseDetachedTickets(event, result)
-		}
 	case !m.isPrivileged:
 		result.Status = reservation.StatusPermissionDenied
 	default:

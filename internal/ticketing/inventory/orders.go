@@ -11,9 +11,12 @@ import (
 // See journal/223-whole-reservations.md.
 
 // normalizeOrderEvent returns the event without the fields that it does not use, which hashArguments reads.
-// Quantity 1 distinguishes show 0 from all shows.
+// Quantity 1 distinguishes show 0 from all shows. An event that names its seats stays as it is.
 func normalizeOrderEvent(event *reservation.Event) reservation.Event {
 	normalized := *event
+	if !event.Operation.IsWholeReservation() {
+		return normalized
+	}
 	normalized.Section, normalized.Seat, normalized.Quantity = 0, 0, 1
 	if event.Flags&reservation.FlagOneShow == 0 {
 		normalized.Show, normalized.Quantity = 0, 0
@@ -26,12 +29,16 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 	if event.ReservationID.IsZero() {
 		return reservation.StatusInvalidReservationID
 	}
-	if !event.OperationID.IsZero() && !m.continuesOperation(&event) {
+	if !event.OperationID.IsZero() && !m.isIdentityChecked(&event) {
 		if status := m.checkOperationUnused(&event); status != reservation.StatusOK {
 			return status
 		}
 	}
 	tickets, status := m.selectOrderTickets(&event)
+	if status == reservation.StatusReservationNotFound && m.hasRule(ruleRetriesBeforeState) &&
+		m.mayRepeatConfirmation(&event) {
+		return reservation.StatusOperationIDRequired
+	}
 	if status != reservation.StatusOK {
 		return status
 	}
@@ -41,9 +48,8 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 		state, status = reservation.SeatSold, m.confirmOrder(&event, tickets)
 	case reservation.OperationExtendReservation:
 		state, status = reservation.SeatHeld, m.extendOrder(&event, result, tickets)
-	case reservation.OperationRefundReservation:
-		status = m.recordOrderIdentity(&event, tickets)
 	default:
+		status = m.recordOrderIdentity(&event, tickets)
 	}
 	if !status.IsSuccess() {
 		return status
@@ -62,7 +68,8 @@ func (m *Machine) selectOrderTickets(event *reservation.Event) ([]uint32, reserv
 	tickets, hasTicket := m.orderTickets[:0], false
 	for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
 		t := m.tickets.get(index)
-		if event.Flags&reservation.FlagOneShow != 0 && uint32(m.getSectionKey(t)>>32) != event.Show {
+		if event.Flags&reservation.FlagOneShow != 0 && uint32(m.getSectionKey(t)>>32) != event.Show ||
+			event.Flags&reservation.FlagExpiredOnly != 0 && t.State != reservation.SeatExpired {
 			continue
 		}
 		hasTicket = true
@@ -116,9 +123,7 @@ func (m *Machine) confirmOrder(event *reservation.Event, tickets []uint32) reser
 	case status == reservation.StatusOK:
 	case status == reservation.StatusRepeated:
 		return m.recordRepeatedOrder(event, tickets)
-	case m.checkZeroIDUnused(event) == reservation.StatusAlreadyApplied:
-		// event may repeat a confirmation that succeeded, and status may be that of a seat held since. A rejection
-		// with status would make the caller void the payment of the first confirmation.
+	case m.mayRepeatConfirmation(event):
 		return reservation.StatusOperationIDRequired
 	default:
 		return status
@@ -130,14 +135,20 @@ func (m *Machine) confirmOrder(event *reservation.Event, tickets []uint32) reser
 	return m.sellTickets(event, tickets)
 }
 
+// mayRepeatConfirmation reports whether the event equals a confirmation without an operation ID that has succeeded. A
+// rejection for the reservation's current seats would make the caller void the payment of that confirmation.
+func (m *Machine) mayRepeatConfirmation(event *reservation.Event) bool {
+	return event.Operation == reservation.OperationConfirmReservation &&
+		m.checkZeroIDUnused(event) == reservation.StatusAlreadyApplied
+}
+
 // recordRepeatedOrder uses the identity of a confirmation that finds every seat sold, so that its redelivery
 // cannot sell a later seat.
 func (m *Machine) recordRepeatedOrder(event *reservation.Event, tickets []uint32) reservation.Status {
 	if m.checkZeroIDUnused(event) != reservation.StatusOK {
 		return reservation.StatusRepeated
 	}
-	exceedsQuota := func(showIndex uint32) bool { return !m.fitsTombstoneQuota(showIndex, transferQuotaDivisor, 1) }
-	if !event.OperationID.IsZero() && slices.ContainsFunc(m.listOrderShows(event, tickets), exceedsQuota) {
+	if m.exceedsOrderQuota(event, tickets) {
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
 	status := m.recordOrderIdentity(event, tickets)
@@ -147,6 +158,12 @@ func (m *Machine) recordRepeatedOrder(event *reservation.Event, tickets []uint32
 	return reservation.StatusRepeated
 }
 
+// exceedsOrderQuota reports whether a show of the tickets lacks the quota to record the event's operation ID, if any.
+func (m *Machine) exceedsOrderQuota(event *reservation.Event, tickets []uint32) bool {
+	return !event.OperationID.IsZero() &&
+		slices.ContainsFunc(m.listOrderShows(event, tickets), m.exceedsRepetitionQuota)
+}
+
 func (m *Machine) extendOrder(
 	event *reservation.Event, result *reservation.Result, tickets []uint32,
 ) reservation.Status {
@@ -154,13 +171,20 @@ func (m *Machine) extendOrder(
 		return status
 	}
 	exceedsHoldLimit := func(index uint32) bool {
-		return event.TimeoutSeconds > m.getTicketShow(index).HoldLimitSeconds
+		return event.TimeoutSeconds > m.getRetryTimeoutLimit(m.getTicketShow(index))
 	}
 	if slices.ContainsFunc(tickets, exceedsHoldLimit) {
 		return reservation.StatusInvalidTimeout
 	}
-	status := m.extendTickets(event, tickets)
-	if status.IsSuccess() {
+	status := m.checkExtension(event, tickets)
+	if status == reservation.StatusOK && m.exceedsOrderQuota(event, tickets) {
+		return m.rejectAsFull(reservation.TableTombstones)
+	}
+	if status == reservation.StatusOK {
+		status = m.recordOrderIdentity(event, tickets)
+	}
+	if status == reservation.StatusOK {
+		status = m.extendTickets(event, tickets)
 		result.ExpiresAt = math.MaxUint32
 		for _, index := range tickets {
 			result.ExpiresAt = min(result.ExpiresAt, m.getHoldExpiry(index))
@@ -194,14 +218,20 @@ func (m *Machine) listOrderShows(event *reservation.Event, tickets []uint32) []u
 	return slices.Compact(showIndexes)
 }
 
-// recordOrderIdentity records a confirmation or a refund that passes every other check. It names no seats, so
-// without an operation ID it is recorded under the zero ID.
+// recordOrderIdentity records an event that passes every other check. It names no seats, so without an operation ID
+// a confirmation or a refund is recorded under the zero ID.
 func (m *Machine) recordOrderIdentity(event *reservation.Event, tickets []uint32) reservation.Status {
-	if !m.followsRefund(&event.ReservationID) && m.checkZeroIDUnused(event) != reservation.StatusOK {
+	switch {
+	case event.OperationID.IsZero() && isHoldUpdate(event.Operation):
+		return reservation.StatusOK
+	case m.checkZeroIDUnused(event) == reservation.StatusOK:
+	case !m.followsRefund(&event.ReservationID):
 		return reservation.StatusOperationIDRequired
+	case m.hasRule(rulePermanentIdentity):
+		return reservation.StatusOK // A further tombstone would only lengthen each lookup of this identity.
 	}
 	showIndexes := m.listOrderShows(event, tickets)
-	if !m.hasRoom(reservation.TableTombstones, uint32(len(showIndexes))) {
+	if !m.hasTombstoneRoom(uint64(len(showIndexes))) {
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
 	m.addOperationTombstones(event, showIndexes...)

@@ -24,19 +24,39 @@ func (m *Machine) joinTickets(indexes []uint32) {
 }
 
 // saveHoldUserData keeps a hash of the user data of the mutable ticket t, which a confirmation is about
-// to replace, so that a retry of the whole purchase is still recognized.
-func (m *Machine) saveHoldUserData(t *ticket) {
-	if m.hasRule(ruleExactRetries) {
+// to replace, so that a retry of the whole purchase is still recognized. With originHasExactUserData the hash is
+// digestUserData, and it is absent if the confirmation keeps the data. Otherwise it is hashUserData.
+func (m *Machine) saveHoldUserData(index uint32, t *ticket, confirmation *reservation.Event) {
+	switch {
+	case !m.hasRule(ruleExactRetries):
+	case !m.hasRule(ruleUserDataDigests):
 		t.setUserDataHash(m.hashUserData(&t.UserData))
 		t.Origin |= originHasUserDataHash
+	case confirmation.UserData == userData{} || confirmation.UserData == t.UserData:
+		t.Origin |= originHasExactUserData
+	default:
+		m.saveUserDataDigest(index, t)
+		t.Origin |= originHasExactUserData | originHasUserDataHash
 	}
 }
 
-// matchesHoldUserData reports whether t has data, or had it before its confirmation. A sale under
+// getRetryTimeoutLimit returns the highest timeout with which a hold or an extension in show s may be a retry.
+func (m *Machine) getRetryTimeoutLimit(s *show) uint32 {
+	if m.hasRule(ruleRetriesBeforeState) {
+		return reservation.MaxTimeoutSeconds // The show's limit may have been higher.
+	}
+	return s.HoldLimitSeconds
+}
+
+// matchesHoldUserData reports whether a ticket has data, or had it before its confirmation. A sale under
 // RulesVersion0 has no hash, and matches any data.
-func (m *Machine) matchesHoldUserData(t *ticket, data *userData) bool {
+func (m *Machine) matchesHoldUserData(index uint32, data *userData) bool {
+	t := m.tickets.get(index)
 	if t.UserData == *data || t.State != reservation.SeatSold {
 		return t.UserData == *data
+	}
+	if t.Origin&originHasExactUserData != 0 {
+		return t.Origin&originHasUserDataHash != 0 && m.matchesUserDataDigest(index, data)
 	}
 	return t.Origin&originHasUserDataHash == 0 || t.getUserDataHash() == m.hashUserData(data)
 }
@@ -70,7 +90,7 @@ func (m *Machine) isSameHold(event *reservation.Event, tickets []uint32, filter 
 		t := m.tickets.get(index)
 		joinsPrevious := t.Origin&originJoinsPrevious != 0
 		if joinsPrevious != isJoinExpected || t.Origin&originTransfer != 0 ||
-			!m.matchesHoldUserData(t, &event.UserData) || !filter.matches(m.getTicketClass(index)) {
+			!m.matchesHoldUserData(index, &event.UserData) || !filter.matches(m.getTicketClass(index)) {
 			return false
 		}
 		isJoinExpected = t.Origin&originJoinsNext != 0
@@ -85,7 +105,9 @@ func (m *Machine) mayBeAnotherHold(event *reservation.Event, tickets []uint32) b
 	holdLimitSeconds := m.shows.entries.get(m.sections.get(first.Section).Show).HoldLimitSeconds
 	timeoutSeconds := m.computeExpiry(event, holdLimitSeconds) - m.nowCeiling
 	for _, index := range tickets {
-		if t := m.tickets.get(index); t.State == reservation.SeatHeld && t.Expiry-t.getHoldStart() < timeoutSeconds {
+		t := m.tickets.get(index)
+		hasSameTimeout := event.TimeoutSeconds == 0 && t.Origin&originHasDefaultTimeout != 0
+		if t.State == reservation.SeatHeld && !hasSameTimeout && t.Expiry-t.getHoldStart() < timeoutSeconds {
 			return true
 		}
 	}

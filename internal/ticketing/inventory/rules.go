@@ -27,6 +27,20 @@ const (
 	ruleShowQuotas         = rule(wire.RulesVersion2) // One show cannot fill the tickets or the tombstones.
 	ruleCancellation       = rule(wire.RulesVersion2) // A show can be cancelled.
 	ruleUnsharedWorkBudget = rule(wire.RulesVersion2) // Each request has its own budget for scans.
+
+	ruleAtomicChains       = rule(wire.RulesVersion3) // No reservation or expired ticket is forgotten within a chain.
+	ruleAvoidedSeats       = rule(wire.RulesVersion3) // A search avoids all lost seats, and other lines' expired ones.
+	ruleChainIdentities    = rule(wire.RulesVersion3) // The operation IDs of a chain are checked together, and first.
+	ruleDeferredScanWork   = rule(wire.RulesVersion3) // The scans of a later linked event reject no earlier one.
+	ruleExpiredRelease     = rule(wire.RulesVersion3) // reservation.FlagExpiredOnly is valid.
+	ruleExpiredRetention   = rule(wire.RulesVersion3) // An expired hold outlasts its show, its seat and a small limit.
+	ruleHoldUpdateIDs      = rule(wire.RulesVersion3) // A release and an extension take an operation ID.
+	ruleLimitedShowsOnly   = rule(wire.RulesVersion3) // A limit group counts no show without a customer limit.
+	rulePermanentIdentity  = rule(wire.RulesVersion3) // An event that names no show has one tombstone, for ever.
+	ruleReplacedLineCount  = rule(wire.RulesVersion3) // A replaced order line does not count for StatusReservationFull.
+	ruleRetriesBeforeState = rule(wire.RulesVersion3) // A retry is recognized whatever has changed since its event.
+	ruleTombstoneOverdraft = rule(wire.RulesVersion3) // One show's confirmations and refunds stop no other show.
+	ruleUserDataDigests    = rule(wire.RulesVersion3) // Replaced user data is compared by a cryptographic digest.
 )
 
 // ruleReservationDigests adds an eventview.ReservationDigest to the lookups of a large reservation.
@@ -44,18 +58,24 @@ func getFirstRulesVersion(operation reservation.Operation) wire.RulesVersion {
 		return wire.RulesVersion0
 	case operation.IsPrivileged() && operation <= reservation.OperationRaiseLimit:
 		return wire.RulesVersion1
-	default:
+	case operation <= reservation.OperationRefundReservation,
+		operation.IsReadOnly() && operation <= reservation.OperationScanClasses,
+		operation.IsPrivileged() && operation <= reservation.OperationSetLimitScope:
 		return wire.RulesVersion2
+	default:
+		return wire.RulesVersion3
 	}
 }
 
-func (m *Machine) getKnownFlags() reservation.Flags {
+func (m *Machine) getKnownFlags(operation reservation.Operation) reservation.Flags {
 	const version0Flags = reservation.FlagLinked | reservation.FlagPaused | reservation.FlagGapBefore
-	switch m.rulesVersion {
-	case wire.RulesVersion0:
+	switch {
+	case m.rulesVersion == wire.RulesVersion0:
 		return version0Flags
-	case wire.RulesVersion1:
+	case m.rulesVersion == wire.RulesVersion1:
 		return version0Flags | reservation.FlagExclusiveLine
+	case operation == reservation.OperationReleaseReservation && m.hasRule(ruleExpiredRelease):
+		return reservation.KnownFlags | reservation.FlagExpiredOnly
 	default:
 		return reservation.KnownFlags
 	}
@@ -69,6 +89,27 @@ func hasExtendedFields(event *reservation.Event) bool {
 
 func (m *Machine) acceptsExtendedFields(event *reservation.Event) bool {
 	hasClassNames := event.Operation.IsHold() && event.Flags&reservation.FlagClass != 0
-	return m.hasRule(ruleSaleIdentities) && (event.Operation.TakesOperationID() || hasClassNames) &&
+	takesOperationID := event.Operation.TakesOperationID() &&
+		(!isHoldUpdate(event.Operation) || m.hasRule(ruleHoldUpdateIDs))
+	return m.hasRule(ruleSaleIdentities) && (takesOperationID || hasClassNames) &&
 		event.Reserved == [len(event.Reserved)]byte{}
+}
+
+// isHoldUpdate reports whether the operation releases or extends holds.
+func isHoldUpdate(operation reservation.Operation) bool {
+	operation = operation.GetSeatOperation()
+	return operation == reservation.OperationRelease || operation == reservation.OperationExtend
+}
+
+// checkEncoding returns StatusOK if the current rules define the event's operation, flags and fields.
+func (m *Machine) checkEncoding(event *reservation.Event) reservation.Status {
+	switch operation := event.Operation; {
+	case !operation.IsValid() || m.rulesVersion < getFirstRulesVersion(operation):
+		return reservation.StatusInvalidOperation
+	case event.Flags&^m.getKnownFlags(operation) != 0:
+		return reservation.StatusInvalidFlags
+	case hasExtendedFields(event) && !m.acceptsExtendedFields(event):
+		return reservation.StatusInvalidReservedBytes
+	}
+	return reservation.StatusOK
 }

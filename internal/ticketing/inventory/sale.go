@@ -16,27 +16,35 @@ func (m *Machine) executeSale(event *reservation.Event, result *reservation.Resu
 		return reservation.StatusInvalidReservationID
 	}
 	s, status := m.findSection(event)
+	if status == reservation.StatusShowNotFound && event.Operation == reservation.OperationRelease &&
+		m.hasRule(ruleSafeDeletion) {
+		return m.releaseDetachedTickets(event, result)
+	}
 	if s == nil {
 		return status
 	}
 	if m.HasUnsettledGap() && m.needsSuspendedHold(event) {
 		return reservation.StatusHoldSuspended
 	}
+	status = m.dispatchSale(event, result, s)
+	if !status.IsSuccess() && m.hasRule(ruleRetriesBeforeState) {
+		return m.recognizeEndedSale(event, s, status)
+	}
+	return status
+}
+
+func (m *Machine) dispatchSale(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
 	if event.Operation == reservation.OperationHoldBestAvailable {
 		return m.holdBestAvailable(event, result, s)
 	}
-	seatEnd := s.Capacity
-	if s.IsPool {
-		seatEnd = reservation.MaxReservationSeatCount
-	}
-	if uint64(event.Seat)+uint64(event.Quantity) > uint64(seatEnd) {
+	if !s.areSeatsBelow(event, s.Capacity) && !m.hasRemovedSeats(event, s) {
 		return reservation.StatusSeatNotFound
 	}
 	switch event.Operation {
 	case reservation.OperationHold:
 		return m.holdSeats(event, result, s)
 	case reservation.OperationRelease:
-		status = m.releaseSeats(event, result, s)
+		status := m.releaseSeats(event, result, s)
 		if status == reservation.StatusHoldExpired && m.hasRule(ruleRetainedExpiry) {
 			return m.releaseExpiredSeats(event, result)
 		}
@@ -50,6 +58,29 @@ func (m *Machine) executeSale(event *reservation.Event, result *reservation.Resu
 	default:
 		return m.transferSeats(event, result, s)
 	}
+}
+
+// areSeatsBelow reports whether the event's seats are below seatEnd, or valid ticket numbers if s is a pool.
+func (s *section) areSeatsBelow(event *reservation.Event, seatEnd uint32) bool {
+	if s.IsPool {
+		seatEnd = reservation.MaxReservationSeatCount
+	}
+	return uint64(event.Seat)+uint64(event.Quantity) <= uint64(seatEnd)
+}
+
+// hasRemovedSeats reports whether the event is no hold, and its reservation has an expired hold for each of its seats
+// beyond the capacity of s.
+func (m *Machine) hasRemovedSeats(event *reservation.Event, s *section) bool {
+	if !m.hasRule(ruleExpiredRetention) || event.Operation.IsHold() || !s.areSeatsBelow(event, s.SlotCount) {
+		return false
+	}
+	firstSeat := max(event.Seat, s.Capacity)
+	removedCount, foundCount := event.Seat+uint32(event.Quantity)-firstSeat, uint32(0)
+	reservationIndex := m.findRefreshedReservation(&event.ReservationID)
+	for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
+		foundCount += toBit(m.tickets.get(index).isInRange(m.lastSection, firstSeat, removedCount))
+	}
+	return foundCount == removedCount
 }
 
 // describeTicket fills the result of a sales operation from its first ticket.
@@ -237,7 +268,7 @@ func (m *Machine) sellTickets(event *reservation.Event, tickets []uint32) reserv
 		s.SoldCount++
 		m.setTicketExpiry(s, index, expirySold)
 		t.State = reservation.SeatSold
-		m.saveHoldUserData(t)
+		m.saveHoldUserData(index, t, event)
 		t.replaceUserData(event)
 		m.recordChange(reservation.OperationConfirm, index, reservation.SeatSold)
 	}
@@ -251,7 +282,7 @@ func (t *ticket) replaceUserData(event *reservation.Event) {
 }
 
 func (m *Machine) extendHolds(event *reservation.Event, result *reservation.Result, s *section) reservation.Status {
-	if event.TimeoutSeconds > m.shows.entries.get(s.Show).HoldLimitSeconds {
+	if event.TimeoutSeconds > m.getRetryTimeoutLimit(m.shows.entries.get(s.Show)) {
 		return reservation.StatusInvalidTimeout
 	}
 	selected, status := m.selectOwnedTickets(event, s)
@@ -261,30 +292,43 @@ func (m *Machine) extendHolds(event *reservation.Event, result *reservation.Resu
 	if !m.areAllInState(selected, reservation.SeatHeld) {
 		return reservation.StatusAlreadyConfirmed
 	}
-	status = m.extendTickets(event, selected)
-	if status.IsSuccess() {
+	status = m.checkExtension(event, selected)
+	if status == reservation.StatusOK {
+		status = m.extendTickets(event, selected)
 		m.describeTicket(result, selected[0], event.Quantity)
 	}
 	return status
 }
 
-// extendTickets extends all of the held tickets, or none.
-func (m *Machine) extendTickets(event *reservation.Event, tickets []uint32) reservation.Status {
+func (m *Machine) computeExtendedExpiry(event *reservation.Event, ticketIndex uint32) uint32 {
+	return m.computeExpiry(event, m.getTicketShow(ticketIndex).HoldLimitSeconds) + m.getUncountedSeconds(ticketIndex)
+}
+
+// checkExtension returns StatusOK if the event may extend all of the held tickets.
+func (m *Machine) checkExtension(event *reservation.Event, tickets []uint32) reservation.Status {
 	if m.hasCancelledHold(tickets) {
 		return reservation.StatusShowCancelled
 	}
-	getNewExpiry := func(index uint32) uint32 {
-		return m.computeExpiry(event, m.getTicketShow(index).HoldLimitSeconds) + m.getUncountedSeconds(index)
+	if slices.ContainsFunc(tickets, func(index uint32) bool {
+		return event.TimeoutSeconds > m.getTicketShow(index).HoldLimitSeconds &&
+			m.computeExtendedExpiry(event, index) > m.tickets.get(index).Expiry
+	}) {
+		return reservation.StatusInvalidTimeout
 	}
 	for _, index := range tickets {
-		t, expiry := m.tickets.get(index), getNewExpiry(index)
+		t, expiry := m.tickets.get(index), m.computeExtendedExpiry(event, index)
 		if expiry > t.Expiry && expiry-t.getHoldStart() > m.getTicketShow(index).HoldLimitSeconds {
 			return reservation.StatusExtensionLimitExceeded
 		}
 	}
+	return reservation.StatusOK
+}
+
+// extendTickets follows checkExtension.
+func (m *Machine) extendTickets(event *reservation.Event, tickets []uint32) reservation.Status {
 	status := reservation.StatusRepeated
 	for _, index := range tickets {
-		if t, expiry := m.tickets.get(index), getNewExpiry(index); expiry > t.Expiry {
+		if t, expiry := m.tickets.get(index), m.computeExtendedExpiry(event, index); expiry > t.Expiry {
 			status = reservation.StatusOK
 			m.setTicketExpiry(m.sections.get(t.Section), index, expiry)
 			m.recordChange(reservation.OperationExtend, index, reservation.SeatHeld)

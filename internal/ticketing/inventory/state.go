@@ -3,6 +3,7 @@ package inventory
 import (
 	"math"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/statestore"
 )
@@ -118,6 +119,9 @@ const (
 	originHasUserDataHash = 1 << 12  // The confirmation replaced the user data of the hold.
 	originHasJoins        = 1 << 13  // Held under RulesVersion2 or later, so the absence of a join is exact.
 	originHasClass        = 1 << 14  // See classState.ticketClasses.
+	// From RulesVersion3, the last bit has one meaning in a held ticket and another in a sold one.
+	originHasDefaultTimeout = 1 << 15 // The hold had TimeoutSeconds 0.
+	originHasExactUserData  = 1 << 15 // See saveHoldUserData.
 )
 
 // A held ticket has the start of its hold, in Unix seconds.
@@ -128,7 +132,7 @@ func (t *ticket) setHoldStart(second uint32) { t.TimeOrHash = second }
 func (t *ticket) getRetentionEnd() uint32       { return t.TimeOrHash }
 func (t *ticket) setRetentionEnd(second uint32) { t.TimeOrHash = second }
 
-// A sold ticket with originHasUserDataHash has the hashUserData of its hold.
+// A sold ticket with originHasUserDataHash has a hash of the user data of its hold.
 func (t *ticket) getUserDataHash() uint32     { return t.TimeOrHash }
 func (t *ticket) setUserDataHash(hash uint32) { t.TimeOrHash = hash }
 
@@ -161,7 +165,8 @@ type customerLink struct {
 	Links    listLinks
 }
 
-// poolExpiry counts the held tickets of one pool that expire in one second.
+// poolExpiry counts the held tickets of one pool that expire in one second. The table also has the digests of
+// sold tickets (user_data_digests.go).
 type poolExpiry struct {
 	Key         uint64
 	TicketCount uint64
@@ -222,6 +227,8 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits, ceilings *t
 	configuredLeafCount := roundUp(limits.MaxTicketCount+limits.MaxExpiredTicketCount+1,
 		deadlineFanOut) / deadlineFanOut
 	ticketTableLength := roundUp(ticketCount+1, deadlineFanOut)
+	// A transfer creates its target before it deletes its source, and a chain deletes no reservation before its end.
+	reservationCount := ticketCount + packlog.MaxEventCount
 	return state{
 		header:         newTable[header](factory, 1),
 		sections:       newTable[section](factory, int(ceilings[reservation.TableSections])+1),
@@ -233,19 +240,18 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits, ceilings *t
 		customerLinks:  newTable[customerLink](factory, ticketTableLength),
 		deadlines:      newDeadlineIndex(factory, configuredLeafCount, ticketTableLength/deadlineFanOut),
 		shows:          newHashTable[show](factory, int(ceilings[reservation.TableShows])),
-		// A transfer creates the target entries before it deletes the source entries.
-		reservations: newHashTable[reservationEntry](factory, ticketCount+1),
-		customers:    newHashTable[customerEntry](factory, ticketCount+1),
-		poolExpiries: newHashTable[poolExpiry](factory, ticketCount),
-		labels:       newHashTable[labelEntry](factory, int(ceilings[reservation.TableLabels])),
-		searchHints:  newTable[searchHint](factory, slotCount/groupSize),
-		freeTickets:  newTable[uint32](factory, ticketTableLength),
+		reservations:   newHashTable[reservationEntry](factory, reservationCount),
+		customers:      newHashTable[customerEntry](factory, ticketCount+1),
+		poolExpiries:   newHashTable[poolExpiry](factory, ticketCount),
+		labels:         newHashTable[labelEntry](factory, int(ceilings[reservation.TableLabels])),
+		searchHints:    newTable[searchHint](factory, slotCount/groupSize),
+		freeTickets:    newTable[uint32](factory, ticketTableLength),
 
 		tombstones:      newHashTable[tombstone](tombstoneFactory, tombstoneCount),
 		tombstoneCounts: newTable[uint32](tombstoneFactory, int(ceilings[reservation.TableShows])+1),
 		tombstoneKinds:  newTable[tombstoneKinds](version2Factory, tombstoneCount+1),
 
-		reservationChannels: newTable[uint8](version2Factory, ticketCount+2),
+		reservationChannels: newTable[uint8](version2Factory, reservationCount+1),
 		poolTicketCounts:    newTable[uint32](version2Factory, int(ceilings[reservation.TableShows])+1),
 	}
 }

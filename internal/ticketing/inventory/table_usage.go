@@ -29,7 +29,10 @@ func (m *Machine) getUsedCount(table reservation.Table) uint64 {
 // countLimitedTickets includes the expired tickets beyond their own limit, which live holds retain.
 func (m *Machine) countLimitedTickets() uint64 {
 	header := m.header.get(0)
-	return uint64(int(header.TicketCount) - min(int(header.ExpiredCount), m.limits.MaxExpiredTicketCount))
+	// The table has this many elements beyond its current limit.
+	spareCount := m.ceilings[reservation.TableTickets] - m.tableLimits[reservation.TableTickets] +
+		uint64(m.limits.MaxExpiredTicketCount)
+	return uint64(header.TicketCount) - min(uint64(header.ExpiredCount), m.getExpiredTicketLimit(), spareCount)
 }
 
 // hasRoom reports whether the table's limit allows count more entries.

@@ -118,13 +118,16 @@ func (m *Machine) linkToReservation(owner *ticketOwner, index uint32, t *ticket)
 }
 
 // unlinkFromReservation removes the count tickets between the two links. It deletes the reservation
-// with its last ticket.
+// with its last ticket, or leaves that to removeEmptiedReservations.
 func (m *Machine) unlinkFromReservation(owner *ticketOwner, links listLinks, count uint16) {
 	entry := owner.entry
 	entry.TicketCount -= count
 	if entry.TicketCount == 0 {
-		m.reservations.remove(owner.reservationIndex)
-		return
+		if !m.isInAtomicChain() {
+			m.reservations.remove(owner.reservationIndex)
+			return
+		}
+		m.emptiedReservations = append(m.emptiedReservations, owner.reservationIndex)
 	}
 	if links.Previous == 0 {
 		entry.FirstTicket = links.Next
@@ -136,11 +139,23 @@ func (m *Machine) unlinkFromReservation(owner *ticketOwner, links listLinks, cou
 	}
 }
 
+// removeEmptiedReservations ends a chain. Until then a reservation without a ticket keeps its index, its customer and
+// its channel, because a later event of the chain may give it another ticket.
+func (m *Machine) removeEmptiedReservations() {
+	for _, index := range m.emptiedReservations {
+		if entry := m.reservations.entries.get(index); entry.TicketCount == 0 && !entry.ID.IsZero() {
+			m.reservations.remove(index)
+		}
+	}
+	m.emptiedReservations = m.emptiedReservations[:0]
+}
+
 // returnInventory removes the mutable held or sold ticket t from its mutable section s and from
 // its customer.
 func (m *Machine) returnInventory(s *section, index uint32, t *ticket) {
 	if t.State == reservation.SeatSold {
 		s.SoldCount--
+		m.deleteUserDataDigest(index, t)
 	} else if t.Expiry > s.RefreshedAt {
 		s.HeldCount--
 	}

@@ -35,7 +35,7 @@ const (
 // tombstoneKinds extends the element of state.tombstones that has the same index.
 type tombstoneKinds struct {
 	// UnusedBits[kind] has the bits of tombstone.Bits for which no loss of that kind is recorded. It is zero
-	// without ruleSaleIdentities, so those losses match every kind.
+	// without ruleSaleIdentities, so those losses match every kind. For an operation, see saveChainContext.
 	UnusedBits [lossAny]uint64
 }
 
@@ -50,6 +50,8 @@ const (
 	// keyFlagFirst marks the first tombstone of an ID and a show. It is hashed without its key, so one
 	// probe shows that a reservation has none, and no hash chain grows with a reservation's history.
 	keyFlagFirst = 1 << 31
+	// keyPermanentOperation is that of an operation on a day that never comes, so its retention time never ends.
+	keyPermanentOperation = keyFlagFirst - 1
 )
 
 // These declarations compile only if every section ID and seat index fits its part of a key.
@@ -127,17 +129,34 @@ const (
 
 // fitsTombstoneQuota reports whether a show may add count tombstones. Half of the table is divided equally among
 // the shows. Beyond its part, a show may have as many as remain unused of the other half. The detached
-// tombstones reduce the table's size for this purpose.
+// tombstones reduce the table's size for this purpose. With ruleTombstoneOverdraft, a show has its part even if
+// other shows have exceeded the table's limit.
 func (m *Machine) fitsTombstoneQuota(showIndex uint32, quotaDivisor, count uint64) bool {
 	limit, totalCount := m.tableLimits[reservation.TableTombstones], uint64(m.tombstones.getEntryCount())
-	if totalCount+count > limit {
+	if !m.hasTombstoneRoom(count) {
 		return false
 	}
 	detachedCount := uint64(m.getDetachedTombstoneCount())
-	limit, totalCount = limit-detachedCount, totalCount-detachedCount
+	limit, totalCount = limit-min(limit, detachedCount), totalCount-detachedCount
 	weightedCount := uint64(*m.tombstoneCounts.get(showIndex)) * quotaDivisor
 	return 2*(weightedCount+totalCount) < limit || 2*weightedCount*uint64(m.shows.getEntryCount()) < limit ||
 		!m.hasRule(ruleShowQuotas)
+}
+
+// exceedsRepetitionQuota reports whether a show lacks the quota for the operation ID of an extension or of a repeated
+// event. Unlike the other events with an ID, these can follow one hold in any number.
+func (m *Machine) exceedsRepetitionQuota(showIndex uint32) bool {
+	return !m.fitsTombstoneQuota(showIndex, transferQuotaDivisor, 1)
+}
+
+// hasTombstoneRoom reports whether the table can take count more entries. The quotas admit holds, whose confirmations,
+// releases and refunds then add a few entries each. With ruleTombstoneOverdraft those may exceed the table's limit.
+func (m *Machine) hasTombstoneRoom(count uint64) bool {
+	limits := &m.tableLimits
+	if m.hasRule(ruleTombstoneOverdraft) {
+		limits = &m.ceilings
+	}
+	return uint64(m.tombstones.getEntryCount())+count <= limits[reservation.TableTombstones]
 }
 
 // recordLoss records that the reservation loses the sold ticket t, and with it a seat of its order line.

@@ -197,6 +197,7 @@ func (m *Machine) moveTickets(
 func (m *Machine) moveTicket(event *reservation.Event, source, target *ticketOwner, index, targetSeat uint32) {
 	t, showIndex := m.tickets.mutate(index), source.section.Show
 	sourceSeat, origin := t.Seat, uint16(0)
+	m.deleteUserDataDigest(index, t)
 	if m.hasRule(ruleTombstones) {
 		m.recordLoss(source, t, lossAny)
 		m.addTransferTombstone(event, showIndex, sourceSeat, targetSeat)

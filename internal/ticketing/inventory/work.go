@@ -31,6 +31,7 @@ const (
 	workPerSection        = 32
 	workPerPoolSecond     = 16
 	workPerCustomerTicket = 16
+	workPerTombstone      = 16
 	// The first walk of a reservation above maxUnmeteredTicketCount may miss the CPU cache at each ticket.
 	workPerReservationTicket = 160
 	maxUnmeteredTicketCount  = 32
@@ -48,6 +49,15 @@ type workMeter struct {
 	walkedReservation uint32
 	// listStepCount counts the visits to the tickets of reservations since the process started.
 	listStepCount int64
+	// deferredWork is what prepareChain has done for the linked event deferredIndex, the last one that needed a scan.
+	// It is not part of scanWork until that event has run.
+	deferredWork  int64
+	deferredIndex int
+}
+
+func (w *workMeter) chargeDeferredWork() {
+	w.scanWork += w.deferredWork
+	w.deferredWork, w.deferredIndex = 0, 0
 }
 
 func (w *workMeter) beginRequest() { w.scanWork, w.administrationWork, w.walkedReservation = 0, 0, 0 }
@@ -194,7 +204,8 @@ func (m *Machine) reserveAdministrationWork(work int64) bool {
 }
 
 // prepareChain does the scans and the expirations that the events of a linked chain need. Inside the
-// chain, each rollback would undo them and the next chain would repeat them. No result depends on it.
+// chain, each rollback would undo them and the next chain would repeat them. With ruleAtomicChains it also forgets the
+// overdue expired tickets of the chain's reservations, because the chain would retain them.
 func (m *Machine) prepareChain(events []reservation.Event) {
 	if !m.hasRule(ruleWorkBudget) {
 		m.prepareSearches(events)
@@ -203,20 +214,26 @@ func (m *Machine) prepareChain(events []reservation.Event) {
 	isLagging := m.isSweepDue() || m.hasDeletedShows()
 	for index := range events {
 		event := &events[index]
-		needsPreparation := isLagging || event.Operation == reservation.OperationHoldBestAvailable
-		if !needsPreparation || event.Operation.IsPrivileged() || !m.canAffordScans(event) {
+		needsReservations := isLagging || m.hasRule(ruleAtomicChains)
+		needsSection := isLagging || event.Operation == reservation.OperationHoldBestAvailable
+		if !needsReservations && !needsSection || event.Operation.IsPrivileged() || !m.canAffordScans(event) {
 			continue
 		}
+		initialWork := m.work.scanWork
 		for _, id := range listReservationIDs(event) {
-			if id != nil && isLagging {
+			if id != nil && needsReservations {
 				m.findRefreshedReservation(id)
 			}
 		}
-		if s, _ := m.findSection(event); s != nil && needsExactCounts(event, s) {
+		if s, _ := m.findSection(event); needsSection && s != nil && needsExactCounts(event, s) {
 			m.refreshSection(m.lastSection)
 			m.prepareSearches(events[index : index+1])
 		}
+		if m.work.scanWork != initialWork && m.hasRule(ruleDeferredScanWork) {
+			m.work.deferredWork, m.work.deferredIndex = m.work.scanWork-initialWork, index
+		}
 	}
+	m.work.scanWork -= m.work.deferredWork
 }
 
 // listReservationIDs returns the reservations that a sales event or a lookup reads, and nil for the rest.

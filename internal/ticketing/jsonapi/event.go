@@ -119,8 +119,8 @@ const (
 	fieldsOfTicket  = fieldsOfSeat | fieldReservationID
 	fieldsOfClass   = fieldAllocation | fieldPriceLevel | fieldAccessible
 	fieldsOfHold    = fieldQuantity | fieldCustomerID | fieldTimeout | fieldUserData | fieldsOfClass
-	fieldsOfOrder   = fieldShow | fieldCustomerID
-	// fieldsOfSale are optional in the operations that start or end a sale.
+	fieldsOfOrder   = fieldShow | fieldCustomerID | fieldOperationID
+	// fieldsOfSale are optional in the operations on held or sold seats.
 	fieldsOfSale = fieldQuantity | fieldCustomerID | fieldOperationID
 )
 
@@ -139,8 +139,8 @@ var operationFields = [256]struct{ required, optional fieldSet }{
 	reservation.OperationHold:              {fieldsOfTicket, fieldsOfHold},
 	reservation.OperationHoldBestAvailable: {fieldsOfSection | fieldReservationID, fieldsOfHold | fieldLineIndex},
 	reservation.OperationConfirm:           {fieldsOfTicket, fieldsOfSale | fieldUserData},
-	reservation.OperationRelease:           {fieldsOfTicket, fieldQuantity | fieldCustomerID},
-	reservation.OperationExtend:            {fieldsOfTicket | fieldTimeout, fieldQuantity | fieldCustomerID},
+	reservation.OperationRelease:           {fieldsOfTicket, fieldsOfSale},
+	reservation.OperationExtend:            {fieldsOfTicket | fieldTimeout, fieldsOfSale},
 	reservation.OperationRefund:            {fieldsOfTicket, fieldsOfSale},
 	reservation.OperationTransfer: {fieldsOfTicket | fieldTargetReservationID | fieldCustomerID,
 		fieldsOfSale | fieldUserData},
@@ -163,10 +163,10 @@ var operationFields = [256]struct{ required, optional fieldSet }{
 	reservation.OperationMoveAllocation:        {fieldsOfSection | fieldAllocation | fieldTargetAllocation, 0},
 	reservation.OperationSetLimitScope:         {fieldShow, fieldLimitGroup | fieldCountTransfers},
 
-	reservation.OperationConfirmReservation: {fieldReservationID, fieldsOfOrder | fieldOperationID | fieldUserData},
+	reservation.OperationConfirmReservation: {fieldReservationID, fieldsOfOrder | fieldUserData},
 	reservation.OperationReleaseReservation: {fieldReservationID, fieldsOfOrder},
 	reservation.OperationExtendReservation:  {fieldReservationID | fieldTimeout, fieldsOfOrder},
-	reservation.OperationRefundReservation:  {fieldReservationID, fieldsOfOrder | fieldOperationID},
+	reservation.OperationRefundReservation:  {fieldReservationID, fieldsOfOrder},
 }
 
 // IsSupported reports whether an operation has a JSON form.

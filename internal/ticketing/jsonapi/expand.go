@@ -3,7 +3,6 @@ package jsonapi
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/palomar-seats/packlog/client"
@@ -46,20 +45,6 @@ func (s *Service) ReadAddressedSeats(ctx context.Context, template Event) ([]res
 		seats = selected
 	}
 	return seats, nil
-}
-
-// ExpandExpiredHolds is ExpandReservation for only the expired holds, of which there must be one.
-func (s *Service) ExpandExpiredHolds(ctx context.Context, template Event) ([]Event, error) {
-	seats, err := s.reads.GetReservation(ctx, *template.ReservationID)
-	if err != nil {
-		return nil, err
-	}
-	seats = selectSeats(seats, reservation.SeatExpired)
-	if len(seats) == 0 {
-		return nil, fmt.Errorf("reservation %v has no expired hold: %w", template.ReservationID,
-			&client.RejectionError{Operation: template.Operation, Status: reservation.StatusReservationNotFound})
-	}
-	return BuildRangeEvents(template, seats), nil
 }
 
 func selectSeats(seats []reservation.ReservedSeat, states ...reservation.SeatState) []reservation.ReservedSeat {

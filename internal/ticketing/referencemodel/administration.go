@@ -95,7 +95,7 @@ func (m *Model) deleteShow(event reservation.Event) reservation.Status {
 		return t.show == event.Show && t.state == reservation.SeatSold
 	})
 	for _, t := range m.findTickets(func(t *ticket) bool { return t.show == event.Show }) {
-		t.state, t.expiresAt = reservation.SeatExpired, 0
+		t.state, t.isDetached = reservation.SeatExpired, true
 	}
 	m.lostTickets = slices.DeleteFunc(m.lostTickets, func(t ticket) bool { return t.show == event.Show })
 	m.forgetOperations()

@@ -308,6 +308,8 @@ func (g *Generator) drawArguments(event *reservation.Event) {
 	switch event.Operation {
 	case reservation.OperationHoldBestAvailable:
 		event.Seat, event.Flags = g.drawBelow(2), reservation.FlagExclusiveLine*reservation.Flags(g.drawBelow(2))
+	case reservation.OperationReleaseReservation:
+		event.Flags = reservation.FlagExpiredOnly * reservation.Flags(g.drawBelow(2))
 	case reservation.OperationTransfer:
 		if event.TargetReservationID.IsZero() { // Otherwise a transfer has brought the seats, and they return.
 			event.TargetReservationID, event.CustomerID = g.drawOwner()

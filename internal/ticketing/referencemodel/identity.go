@@ -1,6 +1,7 @@
 package referencemodel
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
@@ -15,16 +16,45 @@ const (
 	lossExchange
 )
 
-func hasSameIdentity(first, second reservation.Event) bool {
-	return first.OperationID == second.OperationID && first.Operation == second.Operation &&
-		first.ReservationID == second.ReservationID
+func hasOperationID(event reservation.Event) bool {
+	return !event.OperationID.IsZero() && event.Operation.TakesOperationID()
 }
 
-func hasSameArguments(first, second reservation.Event) bool {
-	return getSectionKey(first) == getSectionKey(second) && first.Seat == second.Seat &&
-		first.Quantity == second.Quantity &&
-		(first.Operation != reservation.OperationTransfer || first.TargetReservationID == second.TargetReservationID) &&
-		(first.Operation.GetSeatOperation() != reservation.OperationConfirm || first.UserData == second.UserData)
+func hasSameIdentity(first, second reservation.Event) bool {
+	return first.OperationID == second.OperationID && first.ReservationID == second.ReservationID &&
+		first.Operation.GetSeatOperation() == second.Operation.GetSeatOperation()
+}
+
+// arguments are the fields in which a redelivery equals its event.
+type arguments struct {
+	seatKey
+	operation               reservation.Operation
+	quantity                uint16
+	reservationID, targetID reservation.ID
+	isExpiredOnly           bool
+	userData                [32]byte
+	timeoutSeconds          uint32
+	class                   reservation.Class
+}
+
+func getArguments(event reservation.Event) arguments {
+	event = normalizeOrderEvent(event)
+	a := arguments{
+		seatKey: seatKey{getSectionKey(event), event.Seat}, operation: event.Operation, quantity: event.Quantity,
+		reservationID: event.ReservationID, isExpiredOnly: event.Flags&reservation.FlagExpiredOnly != 0,
+	}
+	switch event.Operation.GetSeatOperation() {
+	case reservation.OperationTransfer:
+		a.targetID = event.TargetReservationID
+	case reservation.OperationConfirm:
+		a.userData = event.UserData
+	case reservation.OperationExtend:
+		a.timeoutSeconds = event.TimeoutSeconds
+	case reservation.OperationHold, reservation.OperationHoldBestAvailable:
+		a.class = event.GetClass()
+	default:
+	}
+	return a
 }
 
 // appliedOperation is an event whose identity a show has recorded.
@@ -32,45 +62,88 @@ type appliedOperation struct {
 	show      uint32
 	event     reservation.Event
 	appliedAt uint32
+	context   map[arguments]int // See countChainContext.
 }
 
-// forgetOperations deletes the operations of deleted shows at the end of their last day of retention.
+func (m *Model) recordOperation(show uint32, event reservation.Event) {
+	m.operations = append(m.operations, appliedOperation{show, event, m.now, m.countChainContext()})
+}
+
+// countChainContext counts the writes of the current chain that have no operation ID.
+func (m *Model) countChainContext() map[arguments]int {
+	counts := map[arguments]int{}
+	for _, event := range m.chain {
+		if !hasOperationID(event) && !event.Operation.IsReadOnly() {
+			counts[getArguments(event)]++
+		}
+	}
+	return counts
+}
+
+// forgetOperations deletes the operations that name a deleted show at the end of their last day of retention.
 func (m *Model) forgetOperations() {
 	const secondsPerDay = 24 * 60 * 60
 	m.operations = slices.DeleteFunc(m.operations, func(o appliedOperation) bool {
+		namesShow := !o.event.Operation.IsWholeReservation() || o.event.Flags&reservation.FlagOneShow != 0
 		return m.now/secondsPerDay > o.appliedAt/secondsPerDay+reservation.OperationRetentionDays &&
-			slices.Contains(m.deletedShows, o.show)
+			namesShow && slices.Contains(m.deletedShows, o.show)
 	})
 }
 
-func (m *Model) checkOperationID(event reservation.Event) reservation.Status {
-	continuesChain := slices.ContainsFunc(m.chain[:m.chainIndex], func(other reservation.Event) bool {
-		return hasSameIdentity(event, other)
-	})
-	isSameOperation := func(other appliedOperation) bool { return hasSameIdentity(event, other.event) }
-	isSameEvent := func(other appliedOperation) bool {
-		return isSameOperation(other) && hasSameArguments(event, other.event)
+// checkOperationIDs returns StatusOK if no operation ID of the current chain is used, and otherwise the index and the
+// status of the first event with a used one.
+func (m *Model) checkOperationIDs() (int, reservation.Status) {
+	var usedIndexes []int
+	isRedelivery := true
+	for index, event := range m.chain {
+		if !hasOperationID(event) {
+			continue
+		}
+		if m.checkAccess(event) != reservation.StatusOK {
+			isRedelivery = false
+			break
+		}
+		isApplied, context := false, m.countChainContext()
+		for _, other := range m.operations {
+			if hasSameIdentity(event, other.event) {
+				usedIndexes = append(usedIndexes, index)
+				isApplied = isApplied || getArguments(event) == getArguments(other.event) &&
+					(len(context) == 0 || maps.Equal(context, other.context))
+			}
+		}
+		isRedelivery = isRedelivery && isApplied
 	}
 	switch {
-	case continuesChain:
-	case slices.ContainsFunc(m.operations, isSameEvent):
-		return reservation.StatusAlreadyApplied
-	case slices.ContainsFunc(m.operations, isSameOperation):
-		return reservation.StatusOperationIDConflict
+	case len(usedIndexes) == 0:
+		return 0, reservation.StatusOK
+	case isRedelivery:
+		return usedIndexes[0], reservation.StatusAlreadyApplied
 	}
-	return reservation.StatusOK
+	return usedIndexes[0], reservation.StatusOperationIDConflict
 }
 
-// executeIdentifiedSale executes a sales event that has an operation ID.
-func (m *Model) executeIdentifiedSale(event reservation.Event) reservation.Result {
-	if status := m.checkOperationID(event); status != reservation.StatusOK {
-		return newResult(status)
+// recognizeEndedSale replaces the status of a rejected sales event that may be the redelivery of an ended purchase.
+func (m *Model) recognizeEndedSale(event reservation.Event, status reservation.Status) reservation.Status {
+	isUnconfirmed := func(seat seatKey) bool {
+		sold := m.findTickets(func(t *ticket) bool {
+			return t.seatKey == seat && t.reservationID == event.ReservationID && t.state == reservation.SeatSold
+		})
+		return (len(sold) == 0 || hasOtherSale(event, sold)) && !m.hasLostAnySeat(event, seat)
 	}
-	result := m.executeSale(event)
-	if result.Status.IsSuccess() {
-		m.operations = append(m.operations, appliedOperation{event.Show, event, m.now})
+	switch operation := event.Operation; {
+	case status == reservation.StatusCustomerMismatch, status == reservation.StatusReservationConflict,
+		m.followsRefund(event):
+	case operation == reservation.OperationHoldBestAvailable &&
+		m.hasLost(event, func(t ticket) bool { return t.line == int(event.Seat) }):
+		return reservation.StatusReservationEnded
+	case int64(event.Seat)+int64(event.Quantity) > reservation.MaxSectionCapacity:
+	case operation == reservation.OperationHold && m.hasLostAnySeat(event, listSeats(event)...):
+		return reservation.StatusReservationEnded
+	case operation == reservation.OperationConfirm && event.OperationID.IsZero() &&
+		!slices.ContainsFunc(listSeats(event), isUnconfirmed):
+		return reservation.StatusOperationIDRequired
 	}
-	return result
+	return status
 }
 
 func containsOperation(events []reservation.Event, id reservation.ID, operations ...reservation.Operation) bool {
@@ -134,16 +207,20 @@ func (m *Model) isEnded(event reservation.Event, line int) bool {
 	return isLost && !m.followsRefund(event)
 }
 
-// listAvoidedSeats returns the seats that a second search excludes, if the first has found the event's seats.
-func (m *Model) listAvoidedSeats(event reservation.Event) (avoided []uint32) {
-	if m.followsRefund(event) || !m.hasLostAnySeat(event, listSeats(event)...) {
-		return nil
+// listAvoidedSeats returns the seats of its section that a best available hold of line avoids.
+func (m *Model) listAvoidedSeats(event reservation.Event, line int) (expired, lost []uint32) {
+	isInSection := func(t ticket) bool {
+		return t.reservationID == event.ReservationID && t.sectionKey == getSectionKey(event)
 	}
-	lastSeat := event.Seat + uint32(event.Quantity) - 1
-	for seat := event.Seat / 64 * 64; seat/64 <= lastSeat/64; seat++ {
-		if m.hasLostAnySeat(event, seatKey{getSectionKey(event), seat}) {
-			avoided = append(avoided, seat)
+	for _, t := range m.tickets {
+		if isInSection(t) && !t.isLive() && t.line != line {
+			expired = append(expired, t.seat)
 		}
 	}
-	return avoided
+	for _, t := range m.lostTickets {
+		if isInSection(t) && !m.followsRefund(event) {
+			lost = append(lost, t.seat)
+		}
+	}
+	return expired, lost
 }

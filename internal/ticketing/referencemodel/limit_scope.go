@@ -30,8 +30,7 @@ func (m *Model) countCustomerTickets(event reservation.Event, id reservation.ID)
 		return t.customerID == event.CustomerID && (!t.customerID.IsZero() || t.reservationID == id)
 	}
 	isInScope := func(show, group uint32) bool {
-		_, exists := m.shows[show]
-		return exists && group == scope.Group && (group != 0 || show == event.Show)
+		return m.shows[show].CustomerLimit != 0 && group == scope.Group && (group != 0 || show == event.Show)
 	}
 	for _, t := range m.tickets {
 		isCounted := t.isLive() && (t.isCounted || t.customerID.IsZero())

@@ -50,6 +50,8 @@ type ticket struct {
 	class                  reservation.Class // At the time of the hold.
 	isCounted              bool              // Its show had a customer limit when its customer got it.
 	channel                uint8
+	hasDefaultTimeout      bool
+	isDetached             bool // Its show is deleted.
 }
 
 // transferKey is the transfer of one seat.
@@ -95,8 +97,9 @@ type Model struct {
 	chainIndex       int
 	channel          uint8
 
-	ticketsBeforeChain []ticket
-	isPrivileged       bool
+	// chainTickets has each ticket that has existed before an event of the current chain.
+	chainTickets []ticket
+	isPrivileged bool
 }
 
 // New returns an empty inventory that remembers an expired hold for expiredRetentionSeconds.
@@ -171,16 +174,22 @@ func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 		return rejections
 	}
 	before := m.state
-	m.ticketsBeforeChain = nil
+	m.chain, m.chainTickets = chain, nil
+	if index, status := m.checkOperationIDs(); status != reservation.StatusOK {
+		rejections[index].Status = status
+		return rejections
+	}
 	if len(chain) > 1 {
 		before = m.clone()
-		m.ticketsBeforeChain = before.tickets
 	}
 	var results []reservation.Result
 	for index, event := range chain {
-		m.chain, m.chainIndex = chain, index
+		if m.chainIndex = index; index+1 < len(chain) {
+			for _, t := range m.findTickets(m.isNamedByChain) {
+				m.chainTickets = append(m.chainTickets, *t)
+			}
+		}
 		result := m.executeEvent(event)
-		m.forgetExpiredTickets()
 		if !result.Status.IsSuccess() {
 			m.state = before
 			rejections[index] = result
@@ -188,7 +197,25 @@ func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 		}
 		results = append(results, result)
 	}
+	m.forgetExpiredTickets()
 	return results
+}
+
+func (m *Model) isNamedByChain(t *ticket) bool {
+	return slices.ContainsFunc(m.chain, func(event reservation.Event) bool {
+		return t.reservationID == event.ReservationID || t.reservationID == event.TargetReservationID
+	})
+}
+
+// findAnyTicket returns a ticket that reservation id has, or has had during the current chain, or nil. All of those
+// have the same customer and channel.
+func (m *Model) findAnyTicket(id reservation.ID) *ticket {
+	for _, tickets := range [][]ticket{m.tickets, m.chainTickets} {
+		if index := slices.IndexFunc(tickets, func(t ticket) bool { return t.reservationID == id }); index >= 0 {
+			return &tickets[index]
+		}
+	}
+	return nil
 }
 
 func newResult(status reservation.Status) reservation.Result {
@@ -203,23 +230,30 @@ func getChangeStatus(isChanged bool) reservation.Status {
 	return reservation.StatusRepeated
 }
 
-// executeEvent changes nothing if it rejects the event.
-func (m *Model) executeEvent(event reservation.Event) reservation.Result {
+// checkAccess returns StatusOK if the event is well-formed and names no reservation of another channel.
+func (m *Model) checkAccess(event reservation.Event) reservation.Status {
 	switch {
 	case !event.Operation.IsValid():
-		return newResult(reservation.StatusInvalidOperation)
-	case event.Flags&^reservation.KnownFlags != 0:
-		return newResult(reservation.StatusInvalidFlags)
+		return reservation.StatusInvalidOperation
+	case event.Flags&reservation.FlagExpiredOnly != 0 && event.Operation != reservation.OperationReleaseReservation:
+		return reservation.StatusInvalidFlags
 	case event.Reserved != reservation.Event{}.Reserved,
 		!event.OperationID.IsZero() && !event.Operation.TakesOperationID() &&
 			(!event.Operation.IsHold() || event.Flags&reservation.FlagClass == 0):
-		return newResult(reservation.StatusInvalidReservedBytes)
+		return reservation.StatusInvalidReservedBytes
 	case !event.Operation.IsPrivileged() && m.namesOtherChannel(event):
-		return newResult(reservation.StatusChannelMismatch)
+		return reservation.StatusChannelMismatch
+	}
+	return reservation.StatusOK
+}
+
+// executeEvent changes nothing if it rejects the event.
+func (m *Model) executeEvent(event reservation.Event) reservation.Result {
+	switch status := m.checkAccess(event); {
+	case status != reservation.StatusOK:
+		return newResult(status)
 	case event.Operation.IsWholeReservation():
 		return m.executeOrder(event)
-	case !event.OperationID.IsZero() && event.Operation.TakesOperationID():
-		return m.executeIdentifiedSale(event)
 	case event.Operation.IsPrivileged() && !m.isPrivileged:
 		return newResult(reservation.StatusPermissionDenied)
 	case event.Operation.IsPrivileged():
@@ -229,7 +263,10 @@ func (m *Model) executeEvent(event reservation.Event) reservation.Result {
 	}
 	result := m.executeSale(event)
 	if result.Status == reservation.StatusShowNotFound && event.Operation == reservation.OperationRelease {
-		return m.releaseHoldsOfDeletedShow(event)
+		result = m.releaseHoldsOfDeletedShow(event)
+	}
+	if result.Status.IsSuccess() && hasOperationID(event) {
+		m.recordOperation(event.Show, event)
 	}
 	return result
 }

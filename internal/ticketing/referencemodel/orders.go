@@ -14,26 +14,35 @@ var orderStates = map[reservation.Operation]reservation.SeatState{
 	reservation.OperationRefundReservation:  reservation.SeatFree,
 }
 
+// normalizeOrderEvent clears the fields that an operation on a whole reservation ignores.
+func normalizeOrderEvent(event reservation.Event) reservation.Event {
+	if event.Operation.IsWholeReservation() {
+		event.Section, event.Seat, event.Quantity = 0, 0, 1
+		if event.Flags&reservation.FlagOneShow == 0 {
+			event.Show, event.Quantity = 0, 0
+		}
+	}
+	return event
+}
+
 // executeOrder executes an operation on a whole reservation.
 func (m *Model) executeOrder(event reservation.Event) reservation.Result {
+	event = normalizeOrderEvent(event)
 	hasShow := event.Flags&reservation.FlagOneShow != 0
-	event.Section, event.Seat, event.Quantity = 0, 0, 1
-	if !hasShow {
-		event.Show, event.Quantity = 0, 0
-	}
 	owned := m.findTickets(func(t *ticket) bool {
-		return t.reservationID == event.ReservationID && (!hasShow || t.show == event.Show)
+		return t.reservationID == event.ReservationID && (!hasShow || t.show == event.Show) &&
+			(event.Flags&reservation.FlagExpiredOnly == 0 || !t.isLive())
 	})
 	isRefund := event.Operation == reservation.OperationRefundReservation
 	addressed := slices.DeleteFunc(slices.Clone(owned), func(t *ticket) bool {
 		return event.Operation != reservation.OperationConfirmReservation &&
 			(t.state == reservation.SeatSold) != isRefund
 	})
-	switch status := m.checkOperationID(event); {
+	switch {
 	case event.ReservationID.IsZero():
 		return newResult(reservation.StatusInvalidReservationID)
-	case !event.OperationID.IsZero() && status != reservation.StatusOK:
-		return newResult(status)
+	case len(owned) == 0 && m.mayRepeatConfirmation(event):
+		return newResult(reservation.StatusOperationIDRequired)
 	case len(owned) == 0:
 		return newResult(reservation.StatusReservationNotFound)
 	case !event.CustomerID.IsZero() && event.CustomerID != owned[0].customerID:
@@ -54,30 +63,37 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 	return result
 }
 
+func (m *Model) mayRepeatConfirmation(event reservation.Event) bool {
+	return event.Operation == reservation.OperationConfirmReservation && event.OperationID.IsZero() &&
+		slices.ContainsFunc(m.operations, func(other appliedOperation) bool {
+			return hasSameIdentity(event, other.event) && getArguments(event) == getArguments(other.event)
+		})
+}
+
 func (m *Model) updateOrder(event reservation.Event, tickets []*ticket) reservation.Status {
 	state := orderStates[event.Operation]
 	isSameOperation := func(other appliedOperation) bool {
 		return hasSameIdentity(event, other.event) && event.Show == other.event.Show &&
 			event.Quantity == other.event.Quantity
 	}
-	wasApplied := slices.ContainsFunc(m.operations, isSameOperation)
-	mayBeRedelivered := event.OperationID.IsZero() && slices.ContainsFunc(m.operations,
-		func(other appliedOperation) bool {
-			return isSameOperation(other) && hasSameArguments(event, other.event)
-		})
+	wasApplied := event.OperationID.IsZero() && slices.ContainsFunc(m.operations, isSameOperation)
 	switch status := m.checkOrderTickets(event, tickets); {
-	case !status.IsSuccess() && mayBeRedelivered:
+	case !status.IsSuccess() && m.mayRepeatConfirmation(event):
 		return reservation.StatusOperationIDRequired
-	case status == reservation.StatusRepeated && (!wasApplied || !event.OperationID.IsZero()):
+	case status == reservation.StatusRepeated && !wasApplied:
 		m.recordOrderIdentity(event, tickets)
 		return status
 	case status != reservation.StatusOK:
 		return status
 	case state == reservation.SeatHeld:
-		return m.extendHolds(event, tickets).Status
+		status = m.extendHolds(event, tickets).Status
+		if status.IsSuccess() && hasOperationID(event) {
+			m.recordOrderIdentity(event, tickets)
+		}
+		return status
 	case wasApplied && !m.isKnownToBeNew(event):
 		return reservation.StatusOperationIDRequired
-	case event.Operation.TakesOperationID():
+	case hasOperationID(event), !wasApplied && event.Operation != reservation.OperationReleaseReservation:
 		m.recordOrderIdentity(event, tickets)
 	}
 	for _, t := range tickets {
@@ -109,12 +125,12 @@ func (m *Model) checkOrderTickets(event reservation.Event, tickets []*ticket) re
 
 func (m *Model) recordOrderIdentity(event reservation.Event, tickets []*ticket) {
 	for _, t := range tickets {
-		m.operations = append(m.operations, appliedOperation{t.show, event, m.now})
+		m.recordOperation(t.show, event)
 	}
 	for _, hold := range m.chain {
 		_, exists := m.shows[hold.Show]
 		if exists && hold.Operation.IsHold() && hold.ReservationID == event.ReservationID {
-			m.operations = append(m.operations, appliedOperation{hold.Show, event, m.now})
+			m.recordOperation(hold.Show, event)
 		}
 	}
 }

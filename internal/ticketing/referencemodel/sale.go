@@ -7,6 +7,24 @@ import (
 )
 
 func (m *Model) executeSale(event reservation.Event) reservation.Result {
+	switch status := m.checkSection(event); {
+	case event.Quantity < 1 || event.Quantity > reservation.MaxQuantity:
+		return newResult(reservation.StatusInvalidQuantity)
+	case event.ReservationID.IsZero():
+		return newResult(reservation.StatusInvalidReservationID)
+	case status != reservation.StatusOK:
+		return newResult(status)
+	case m.needsSuspendedHold(event):
+		return newResult(reservation.StatusHoldSuspended)
+	}
+	result := m.dispatchSale(event)
+	if !result.Status.IsSuccess() {
+		result.Status = m.recognizeEndedSale(event, result.Status)
+	}
+	return result
+}
+
+func (m *Model) dispatchSale(event reservation.Event) reservation.Result {
 	if status := m.validateSale(event); status != reservation.StatusOK {
 		return newResult(status)
 	}
@@ -31,22 +49,18 @@ func (m *Model) validateSale(event reservation.Event) reservation.Status {
 	isBestAvailable := event.Operation == reservation.OperationHoldBestAvailable
 	hasTimeout := isBestAvailable || event.Operation == reservation.OperationHold ||
 		event.Operation == reservation.OperationExtend
-	switch status := m.checkSection(event); {
-	case event.Quantity < 1 || event.Quantity > reservation.MaxQuantity:
-		return reservation.StatusInvalidQuantity
-	case event.ReservationID.IsZero():
-		return reservation.StatusInvalidReservationID
-	case status != reservation.StatusOK:
-		return status
-	case m.needsSuspendedHold(event):
-		return reservation.StatusHoldSuspended
+	isMissing := func(seat seatKey) bool {
+		isOwned := func(t ticket) bool { return t.seatKey == seat && t.reservationID == event.ReservationID }
+		return int64(seat.seat) >= seatEnd && (event.Operation.IsHold() || !slices.ContainsFunc(m.tickets, isOwned))
+	}
+	switch {
 	case isBestAvailable && s.isPool:
 		return reservation.StatusWrongSectionKind
 	case isBestAvailable && event.Seat > reservation.MaxLineIndex:
 		return reservation.StatusInvalidValue
-	case !isBestAvailable && int64(event.Seat)+int64(event.Quantity) > seatEnd:
+	case !isBestAvailable && slices.ContainsFunc(listSeats(event), isMissing):
 		return reservation.StatusSeatNotFound
-	case hasTimeout && event.TimeoutSeconds > m.shows[event.Show].HoldLimitSeconds:
+	case hasTimeout && event.TimeoutSeconds > reservation.MaxTimeoutSeconds:
 		return reservation.StatusInvalidTimeout
 	case event.Operation.IsHold() && !m.hasClass(event.Show, getSelection(event)):
 		return reservation.StatusClassNotFound
@@ -188,9 +202,7 @@ func (m *Model) freeTickets(event reservation.Event, owned []*ticket) reservatio
 
 func (m *Model) extendHolds(event reservation.Event, owned []*ticket) reservation.Result {
 	switch {
-	case slices.ContainsFunc(owned, func(t *ticket) bool {
-		return event.TimeoutSeconds > m.shows[t.show].HoldLimitSeconds
-	}):
+	case event.TimeoutSeconds > reservation.MaxTimeoutSeconds:
 		return newResult(reservation.StatusInvalidTimeout)
 	case m.hasCancelledHold(owned):
 		return newResult(reservation.StatusShowCancelled)
@@ -199,6 +211,11 @@ func (m *Model) extendHolds(event reservation.Event, owned []*ticket) reservatio
 	extended := slices.DeleteFunc(slices.Clone(owned), func(t *ticket) bool {
 		return t.getShownExpiry() >= getExpiry(t)
 	})
+	for _, t := range extended {
+		if event.TimeoutSeconds > m.shows[t.show].HoldLimitSeconds {
+			return newResult(reservation.StatusInvalidTimeout)
+		}
+	}
 	for _, t := range extended {
 		if getExpiry(t)+t.getUncountedSeconds() > t.heldAt+m.shows[t.show].HoldLimitSeconds {
 			return newResult(reservation.StatusExtensionLimitExceeded)
@@ -211,14 +228,17 @@ func (m *Model) extendHolds(event reservation.Event, owned []*ticket) reservatio
 }
 
 // checkRecipient returns StatusOK if reservation id of the event's customer may take the event's
-// seats, of which addedCount are new to the customer.
-func (m *Model) checkRecipient(event reservation.Event, id reservation.ID, addedCount int) reservation.Status {
+// seats, of which addedCount are new to the customer. They replace the order line line.
+func (m *Model) checkRecipient(event reservation.Event, id reservation.ID, addedCount, line int) reservation.Status {
 	seats := listSeats(event)
-	existing := m.findTickets(func(t *ticket) bool { return t.reservationID == id })
-	kept := m.findTickets(func(t *ticket) bool { return t.reservationID == id && !slices.Contains(seats, t.seatKey) })
+	existing := m.findAnyTicket(id)
+	kept := m.findTickets(func(t *ticket) bool {
+		return t.reservationID == id && !slices.Contains(seats, t.seatKey) &&
+			(line == noLine || !t.isInLine(event, line))
+	})
 	limit := int(m.shows[event.Show].CustomerLimit)
 	switch {
-	case len(existing) > 0 && existing[0].customerID != event.CustomerID:
+	case existing != nil && existing.customerID != event.CustomerID:
 		return reservation.StatusCustomerMismatch
 	case len(kept)+len(seats) > reservation.MaxReservationSeatCount:
 		return reservation.StatusReservationFull
@@ -253,6 +273,8 @@ func (m *Model) holdSeats(event reservation.Event) reservation.Result {
 	switch status := m.checkSale(event, isPool); {
 	case len(owned) > 0:
 		return m.answerRepeatedHold(event, owned)
+	case event.TimeoutSeconds > m.shows[event.Show].HoldLimitSeconds:
+		return newResult(reservation.StatusInvalidTimeout)
 	case slices.ContainsFunc(listSeats(event), func(seat seatKey) bool { return !m.isSeatSelected(event, seat) }):
 		return newResult(reservation.StatusClassMismatch)
 	case status != reservation.StatusOK:
@@ -273,7 +295,8 @@ func (m *Model) answerRepeatedHold(event reservation.Event, owned []*ticket) res
 		consistsOfWholeHolds(owned)
 	isDifferent := slices.ContainsFunc(owned, func(t *ticket) bool {
 		hasUserData := t.userData == event.UserData || t.holdUserData == event.UserData
-		isShorter := t.state == reservation.SeatHeld && t.expiresAt-t.heldAt < m.computeExpiry(event)-m.nowCeiling
+		isShorter := t.state == reservation.SeatHeld && t.expiresAt-t.heldAt < m.computeExpiry(event)-m.nowCeiling &&
+			(event.TimeoutSeconds != 0 || !t.hasDefaultTimeout)
 		return t.holdQuantity == 0 || t.sectionKey != getSectionKey(event) || !hasUserData || isShorter ||
 			!isSelected(event, t.class)
 	})
@@ -298,7 +321,8 @@ func consistsOfWholeHolds(tickets []*ticket) bool {
 }
 
 func (m *Model) createHolds(event reservation.Event, line int) reservation.Result {
-	if status := m.checkRecipient(event, event.ReservationID, int(event.Quantity)); status != reservation.StatusOK {
+	status := m.checkRecipient(event, event.ReservationID, int(event.Quantity), line)
+	if status != reservation.StatusOK {
 		return newResult(status)
 	}
 	if m.isEnded(event, line) {
@@ -310,8 +334,8 @@ func (m *Model) createHolds(event reservation.Event, line int) reservation.Resul
 	for _, seat := range listSeats(event) {
 		m.tickets = append(m.tickets, ticket{
 			seatKey: seat, state: reservation.SeatHeld, reservationID: event.ReservationID,
-			customerID: event.CustomerID,
-			userData:   event.UserData, heldAt: m.nowCeiling, expiresAt: m.computeExpiry(event), line: line,
+			customerID: event.CustomerID, hasDefaultTimeout: event.TimeoutSeconds == 0,
+			userData: event.UserData, heldAt: m.nowCeiling, expiresAt: m.computeExpiry(event), line: line,
 			holdSeat: event.Seat, holdQuantity: uint32(event.Quantity), holdUserData: event.UserData,
 			class: m.getTicketClass(event, seat), isCounted: m.shows[event.Show].CustomerLimit != 0, channel: channel,
 		})
@@ -334,6 +358,8 @@ func (m *Model) holdBestAvailable(event reservation.Event) reservation.Result {
 	switch status := m.checkSale(event, true); {
 	case len(owned) > 0:
 		return m.answerRepeatedHold(event, owned)
+	case event.TimeoutSeconds > m.shows[event.Show].HoldLimitSeconds:
+		return newResult(reservation.StatusInvalidTimeout)
 	case status != reservation.StatusOK:
 		return newResult(status)
 	}
@@ -342,8 +368,14 @@ func (m *Model) holdBestAvailable(event reservation.Event) reservation.Result {
 	if !isFound {
 		return newResult(reservation.StatusNoAdjacentSeats)
 	}
-	if otherSeat, isFound := m.findAdjacentSeats(event, m.listAvoidedSeats(event)); isFound {
-		event.Seat = otherSeat
+	expired, lost := m.listAvoidedSeats(event, line)
+	isChosen := func(seat uint32) bool { return seat >= event.Seat && seat < event.Seat+uint32(event.Quantity) }
+	if avoided := slices.Concat(expired, lost); slices.ContainsFunc(avoided, isChosen) {
+		if otherSeat, isFound := m.findAdjacentSeats(event, avoided); isFound {
+			event.Seat = otherSeat
+		} else if slices.ContainsFunc(expired, isChosen) {
+			return newResult(reservation.StatusReservationConflict)
+		}
 	}
 	return m.createHolds(event, line)
 }

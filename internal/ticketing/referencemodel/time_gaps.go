@@ -36,7 +36,12 @@ func (t *ticket) getUncountedSeconds() uint32 {
 	return uint32(min(max(t.gapSeconds, 0), int64(t.heldAt)))
 }
 
-func (t *ticket) getShownExpiry() uint32 { return t.expiresAt - t.getUncountedSeconds() }
+func (t *ticket) getShownExpiry() uint32 {
+	if t.isDetached {
+		return 0
+	}
+	return t.expiresAt - t.getUncountedSeconds()
+}
 
 func (m *Model) isSuspended(t *ticket) bool {
 	return t.state == reservation.SeatHeld && t.precedesGap && (t.gapSeconds <= 0 || t.getShownExpiry() <= m.now)

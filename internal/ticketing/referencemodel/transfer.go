@@ -80,7 +80,8 @@ func (m *Model) transferSeats(event reservation.Event) reservation.Result {
 	if source[0].customerID == event.CustomerID && !event.CustomerID.IsZero() {
 		addedCount = 0
 	}
-	if status := m.checkRecipient(renumbered, event.TargetReservationID, addedCount); status != reservation.StatusOK {
+	status := m.checkRecipient(renumbered, event.TargetReservationID, addedCount, noLine)
+	if status != reservation.StatusOK {
 		return newResult(status)
 	}
 	var moved []ticket

@@ -16,7 +16,8 @@ func (a *Auditor) checkOrderState(event reservation.Event, laterEvents []reserva
 			return ""
 		}
 		seat := result.GetReservedSeat()
-		if event.Flags&reservation.FlagOneShow != 0 && seat.Show != event.Show {
+		if event.Flags&reservation.FlagOneShow != 0 && seat.Show != event.Show ||
+			event.Flags&reservation.FlagExpiredOnly != 0 && seat.State != reservation.SeatExpired {
 			continue
 		}
 		key := ticketKey{event.ReservationID, seat.Show, seat.Section, seat.Seat}

@@ -227,7 +227,9 @@ func TestNoStepAppliesTwice(t *testing.T) {
 		"seated": buildAlphabet(seatedSection), "seated_deletion": buildDeletionAlphabet(seatedSection),
 		"pool": buildAlphabet(poolSection), "pool_deletion": buildDeletionAlphabet(poolSection),
 	} {
-		for _, initialRules := range []wire.RulesVersion{wire.RulesVersion1, wire.LatestRulesVersion} {
+		for _, initialRules := range []wire.RulesVersion{
+			wire.RulesVersion1, wire.RulesVersion2, wire.LatestRulesVersion,
+		} {
 			t.Run(fmt.Sprintf("%s,initial_rules=%d", name, initialRules), func(t *testing.T) {
 				t.Parallel()
 				violations := runSearch(t, alphabet, initialRules, wire.LatestRulesVersion, *searchDepth)
