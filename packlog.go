@@ -36,7 +36,8 @@ type Application struct {
 	DefaultLimits Limits
 
 	// KeepsDataInLog is true if the applied events are the data, and the store does not hold them. A backup then
-	// lacks them, so the backup command refuses a cluster without archive_directory.
+	// lacks them, so the backup command refuses a cluster without archive_directory. Every replica keeps each op until
+	// it is archived, and requests are refused at the limit of the disks, unless delete_unarchived_events is set.
 	KeepsDataInLog bool
 
 	// Admission tells gateways what requests cost.

@@ -15,6 +15,7 @@ const (
 	pauseInFlightLimit
 	pauseWriteBlocked
 	pauseDraining
+	pauseLogFull // the connection is closed after the replies to its admitted requests
 )
 
 // evictionAgeDivisor gives the fraction of HelloTimeout for which a new connection is protected
@@ -31,6 +32,9 @@ func (g *Gateway) admitFrame(client *Client, frame wire.ClientFrame) bool {
 	size := max(len(frame), multibatch.EventSize+multibatch.BatchEntrySize) + multibatch.PackHeaderSize
 	switch {
 	case client.pauseReasons != 0:
+	case frame.GetType() == wire.ClientFrameRequest && g.uplink.isLogFull.Load():
+		g.pauseClient(client, pauseLogFull)
+		g.closeIfDrained(client)
 	case client.link.IsWriteBlocked():
 		g.pauseClient(client, pauseWriteBlocked)
 	case int(client.inFlightCount) >= g.options.MaxClientInFlightCount,

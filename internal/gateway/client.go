@@ -230,7 +230,11 @@ func (g *Gateway) closeClient(client *Client) {
 }
 
 func (g *Gateway) closeIfDrained(client *Client) {
-	if g.isDraining && client.state != clientClosed && client.inFlightCount == 0 {
+	switch {
+	case client.state == clientClosed || client.inFlightCount > 0:
+	case g.isDraining:
 		g.failClient(client, wire.ClientErrorShuttingDown, "the gateway is shutting down")
+	case client.pauseReasons&pauseLogFull != 0:
+		g.failClient(client, wire.ClientErrorUnavailable, logFullText)
 	}
 }

@@ -129,6 +129,7 @@ func (u *Uplink) handleStatus(replicaIndex int, status wire.GatewayStatus) {
 	if replicaIndex == u.primaryIndex {
 		u.updateLoggedTime(status.LoggedTime)
 		u.weightHint.Store(status.WeightHint)
+		u.isLogFull.Store(status.IsLogFull)
 	}
 }
 

@@ -42,6 +42,8 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 		// Registration is idempotent by secret, so all clients with this defect would share one session.
 		return fmt.Errorf("%w: the secret of the hello is all zero, expected %d random bytes", wire.ErrClientFrame,
 			multibatch.SecretSize)
+	case g.uplink.isLogFull.Load():
+		g.failClient(client, wire.ClientErrorUnavailable, logFullText)
 	case hello.IsStandby && (client.isOverLimit || g.isNearLimit(client)):
 		g.evictStandby(client)
 	case client.isOverLimit:

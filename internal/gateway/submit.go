@@ -19,11 +19,14 @@ const maxSubmittedWriteAge = 15 * time.Second
 // ErrNotAccepted is wrapped by every error of Submit. The batch was not packed, so it is not applied.
 var ErrNotAccepted = errors.New("the gateway did not accept the request")
 
+const logFullText = "the log is full: the replicas need more disk space or a working archive_directory"
+
 // The transient reasons for which Submit refuses a batch.
 var (
 	ErrOverloaded   = fmt.Errorf("%w: its queue is full", ErrNotAccepted)
 	ErrNoPrimary    = fmt.Errorf("%w: it has no contact with a primary", ErrNotAccepted)
 	ErrShuttingDown = fmt.Errorf("%w: it is shutting down", ErrNotAccepted)
+	ErrLogFull      = fmt.Errorf("%w: %s", ErrNotAccepted, logFullText)
 )
 
 // ErrAborted completes a submission whose gateway stopped, or gave it up after maxSubmittedWriteAge.
@@ -66,6 +69,8 @@ func (g *Gateway) enqueueSubmission(batch multibatch.Batch, complete func(multib
 		return ErrShuttingDown
 	case g.getPrimaryOutage() > maxSubmissionOutage:
 		return ErrNoPrimary
+	case len(batch.Events) > 0 && g.uplink.isLogFull.Load():
+		return ErrLogFull
 	case g.submissionSize > 0 && g.submissionSize+size > g.getSubmissionSizeLimit(batch.Events):
 		g.statistics.RefusalCount++
 		return ErrOverloaded

@@ -43,6 +43,8 @@ type Uplink struct {
 	loggedTime atomic.Int64
 	// weightHint is the last wire.GatewayStatus.WeightHint on the route.
 	weightHint atomic.Uint64
+	// isLogFull is the last wire.GatewayStatus.IsLogFull on the route.
+	isLogFull atomic.Bool
 	// recentLatency covers the recent and the unanswered packs, so that an idle core knows of a slow cluster too.
 	recentLatency atomic.Int64
 }

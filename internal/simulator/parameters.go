@@ -47,6 +47,8 @@ type parameters struct {
 
 	// advanceWallClock is Options.AdvanceWallClock.
 	advanceWallClock func(time.Duration)
+	// wrapDisk, if set, returns the file system through which the storage of a replica uses its disk.
+	wrapDisk func(node *replicaNode) vfs.FileSystem
 	// upgradeProbability is that of a later build at each start of a replica.
 	upgradeProbability float64
 
@@ -171,6 +173,7 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 			WriteBytes:              drawOneOf[uint64](random, 1, 4, 256) << 10,
 			MaxPrimaryLagBytes:      drawOneOf[uint64](random, 4, 256) << 10,
 			RulesVersions:           rulesVersions,
+			KeepsDataInLog:          p.application.KeepsDataInLog,
 			RepairResponseBytes:     repairResponseBytes,
 			RepairBufferBytes:       repairResponseBytes * drawOneOf(random, 1, 4, 64),
 		},

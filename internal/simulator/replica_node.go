@@ -106,7 +106,11 @@ func (n *replicaNode) openCore() (err error) {
 	identity := storage.Identity{ClusterID: clusterID, ReplicaIndex: n.index, ReplicaCount: len(n.replicas)}
 	options := parameters.storage
 	options.Secret = n.random.Uint64()
-	if n.storage, err = storage.Open(n.disk.MemoryFileSystem, identity, options); err != nil {
+	var fileSystem vfs.FileSystem = n.disk.MemoryFileSystem
+	if parameters.wrapDisk != nil {
+		fileSystem = parameters.wrapDisk(n)
+	}
+	if n.storage, err = storage.Open(fileSystem, identity, options); err != nil {
 		return err
 	}
 	config := replica.Config{

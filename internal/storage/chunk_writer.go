@@ -161,6 +161,10 @@ func (w *chunkWriter) abort() {
 	if w.err != nil && !errors.Is(w.err, vfs.ErrNoSpace) {
 		c.failure = fmt.Errorf("checkpoints are unusable after a failed write: %w", w.err)
 	}
-	c.retained.isDiskFull.Store(errors.Is(w.err, vfs.ErrNoSpace))
+	if errors.Is(w.err, vfs.ErrNoSpace) {
+		c.retained.spaceFailureCount.Add(1)
+	} else {
+		c.retained.spaceFailureCount.Store(0)
+	}
 	c.isWriting, w.err = false, errWriterFinished
 }

@@ -56,6 +56,9 @@ type Log struct {
 	retentionBytes int64
 	// diskLimitBytes is the log size that the disk allows, or 0 if it is unknown.
 	diskLimitBytes int64
+	// oldestReadable is the first segment after the last gap.
+	oldestReadable *segment
+	space          LogSpace
 	maintenance    logMaintenance
 	archiver       archiver
 }
@@ -72,7 +75,7 @@ type LogStatus struct {
 	HasArchive bool `json:"has_archive"`
 	// ArchiveError is the current failure to archive, or "".
 	ArchiveError string `json:"archive_error,omitempty"`
-	// ArchiveGap names the ops that were recycled without being archived since Open, or is "".
+	// ArchiveGap names the ops that were recycled without being archived, or is "".
 	ArchiveGap string `json:"archive_gap,omitempty"`
 	// ArchiveLag bounds the time for which a committed op has been missing from the archive.
 	// It is 0 without Options.UseGoroutines.
@@ -251,13 +254,19 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 		return l.recordFailure(err)
 	}
 	vfs.CloseFile(l.file)
+	previousEnd := int64(l.writeOffset)
 	l.file, l.writtenSize, l.writeOffset = l.startFile.file, l.startFile.size, 0
 	l.startFile, l.needsNewSegment = nil, false
 
 	l.mutex.Lock()
 	l.pendingWrites = nil
+	if previousEnd > 0 && (len(prepares) == 0 || previousEnd <= int64(l.options.SegmentSize/8)) {
+		// The previous segment ends early. One that is full keeps its size, for its reuse.
+		l.segments[len(l.segments)-1].usedSize = previousEnd
+	}
 	var redundant []*segment
 	l.segments, redundant = addSegment(l.segments, next)
+	l.updateOldestReadable()
 	l.maintenance.retiredFileNumbers = appendFileNumbers(l.maintenance.retiredFileNumbers, redundant)
 	l.head, l.committedOp = parent, min(l.committedOp, truncateOp)
 	l.publishRecords(prepares, len(data))

@@ -9,7 +9,7 @@ import (
 const extentFileName = "segment-range"
 
 // logExtent names the segments that the directory must hold. The log cannot prove that by itself:
-// without its first or last segment it is a valid shorter log. Only Verify reads it.
+// without its first or last segment it is a valid shorter log.
 type logExtent struct {
 	OldestSequence, NewestSequence uint64
 	// ClosedHeadOp is the head if the log was closed in the newest segment, and otherwise 0.

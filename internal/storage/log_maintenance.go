@@ -19,6 +19,10 @@ const (
 	maxIndexedSegmentCount = 256
 	// maintenanceInterval is the retry delay after a failure.
 	maintenanceInterval = time.Second
+	// spaceReleaseDelay is the time for a file system to free the blocks of a deleted file in the background.
+	spaceReleaseDelay = 500 * time.Millisecond
+	// A segment is truncated if more than 1/maxUnusedSizeDivisor of it is unused.
+	maxUnusedSizeDivisor = 8
 )
 
 // spareFile is an open, durable segment file without a valid first record.
@@ -42,6 +46,10 @@ type logMaintenance struct {
 	// extentFile holds recordedExtent. Only the maintenance uses them.
 	extentFile     *mirroredFile
 	recordedExtent logExtent
+	// storedGap is the content of the file archiveGapFileName.
+	storedGap archiveGap
+	// releaseTime is when the maintenance last deleted or shortened a file. It is zero without Options.UseGoroutines.
+	releaseTime time.Time
 
 	// The channels are nil unless a goroutine runs the maintenance.
 	wake, stop, done chan struct{}
@@ -53,6 +61,9 @@ func (l *Log) initializeMaintenance(scan *logScan) (err error) {
 		return err
 	}
 	l.maintenance.extentFile.clusterID = l.identity.ClusterID
+	if err := l.loadArchiveGap(); err != nil {
+		return err
+	}
 	if l.options.UseGoroutines {
 		if err := l.adoptReserve(); err != nil {
 			return err
@@ -129,12 +140,17 @@ func (l *Log) wakeMaintenance() {
 // runMaintenance works until nothing is left to do. A failure is safe to retry
 // and only lets the log grow, so it is reported in the status.
 func (l *Log) runMaintenance() {
-	var err, extentErr error
-	for hasProgressed := true; hasProgressed && !l.isStopping(); {
-		l.updateDiskLimit()
+	var err, recordErr error
+	for hasProgressed, hasErased := true, false; hasProgressed && !l.isStopping(); {
+		// A retired file counts neither as log nor as free space, so a measurement would retire further segments.
+		if !hasErased && !l.isSpaceReleasePending() {
+			l.updateDiskLimit()
+		}
+		truncateErr := l.truncateShortSegments()
 		l.retireSegments()
-		extentErr = l.recordExtent(false)
-		hasProgressed, err = l.eraseRetiredFile()
+		recordErr = errors.Join(truncateErr, l.storeArchiveGap(), l.recordExtent(false))
+		hasErased, err = l.eraseRetiredFile()
+		hasProgressed = hasErased
 		if !hasProgressed && err == nil && l.options.UseGoroutines {
 			hasProgressed, err = l.addSpareFile()
 		}
@@ -144,7 +160,48 @@ func (l *Log) runMaintenance() {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.maintenance.lastError = errors.Join(err, extentErr)
+	l.maintenance.lastError = errors.Join(err, recordErr)
+}
+
+// isSpaceReleasePending reports whether the file system may not count the last freed blocks as available yet.
+func (l *Log) isSpaceReleasePending() bool {
+	return l.options.UseGoroutines && time.Since(l.maintenance.releaseTime) < spaceReleaseDelay
+}
+
+// removeFile deletes a file for the maintenance.
+func (l *Log) removeFile(name string) error {
+	defer l.recordSpaceRelease()
+	return l.fileSystem.Remove(name)
+}
+
+func (l *Log) recordSpaceRelease() {
+	if l.options.UseGoroutines {
+		l.maintenance.releaseTime = time.Now()
+	}
+}
+
+// truncateShortSegments frees the unused part of each segment that a start or a truncation has ended early.
+func (l *Log) truncateShortSegments() error {
+	var shortSegments []*segment
+	l.mutex.Lock()
+	for _, segment := range l.segments {
+		if segment.usedSize > 0 && segment.usedSize < segment.size-segment.size/maxUnusedSizeDivisor {
+			shortSegments = append(shortSegments, segment)
+		}
+	}
+	l.mutex.Unlock()
+	// Only the maintenance recycles files, so each of these still belongs to its segment.
+	for _, segment := range shortSegments {
+		size := vfs.AlignUp(segment.usedSize, l.fileSystem.GetBlockSize())
+		if err := vfs.TruncateFile(l.fileSystem, getSegmentName(segment.fileNumber), size); err != nil {
+			return err
+		}
+		l.recordSpaceRelease()
+		l.mutex.Lock()
+		segment.size, segment.usedSize = size, size
+		l.mutex.Unlock()
+	}
+	return nil
 }
 
 // eraseRetiredFile overwrites the first record of the oldest retired file, and
@@ -169,7 +226,7 @@ func (l *Log) eraseRetiredFile() (bool, error) {
 		err = file.WriteDurably(vfs.AllocateBuffer(int(min(size, recordHeaderSize)), l.fileSystem.GetBlockSize()), 0)
 	}
 	if err == nil && isSurplus {
-		err = l.fileSystem.Remove(name)
+		err = l.removeFile(name)
 	}
 	if err != nil || isSurplus {
 		vfs.CloseFile(file)

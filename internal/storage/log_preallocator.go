@@ -174,7 +174,7 @@ func (l *Log) resizeReserve() (hasProgressed bool, err error) {
 	if surplusCount > 0 {
 		name, exists := l.popReserveName()
 		if exists {
-			return true, l.fileSystem.Remove(name)
+			return true, l.removeFile(name)
 		}
 	}
 	if !isGrowing {

@@ -19,25 +19,17 @@ func (l *Log) GetOldestOp() uint64 {
 }
 
 // findOldestOp returns the first op after the last gap. The caller holds mutex.
-func (l *Log) findOldestOp() uint64 {
+func (l *Log) findOldestOp() uint64 { return l.oldestReadable.firstOp }
+
+// updateOldestReadable follows each change of segments. The caller holds mutex.
+func (l *Log) updateOldestReadable() {
 	index := len(l.segments) - 1
 	for index > 0 && l.segments[index-1].lastOp+1 == l.segments[index].firstOp {
 		index--
 	}
-	return l.segments[index].firstOp
-}
-
-// CountBytesBefore returns the size of the readable segments that end before op. It does not block.
-func (l *Log) CountBytesBefore(op uint64) (byteCount int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	oldestOp := l.findOldestOp()
-	for _, segment := range l.segments {
-		if segment.firstOp >= oldestOp && segment.lastOp < op {
-			byteCount += segment.size
-		}
-	}
-	return byteCount
+	l.oldestReadable = l.segments[index]
+	// Reset leaves a gap between truncateOp and firstOp.
+	l.space.HasRecycled = l.oldestReadable.truncateOp > 0 && l.oldestReadable.truncateOp+1 == l.oldestReadable.firstOp
 }
 
 // findSegment returns the segment whose range holds op, or nil. The caller holds mutex.

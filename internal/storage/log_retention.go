@@ -54,22 +54,66 @@ func (l *Log) NeedsCheckpoint(checkpointOp, appliedOp uint64) bool {
 	return reclaimableBytes > max(l.getRetentionBytes()/4*3, 0)
 }
 
+// LogSpace describes the log in relation to its retention and its disk.
+type LogSpace struct {
+	// HasRecycled reports that the retention has determined the oldest op, and not Reset or the start of the history.
+	HasRecycled bool
+	// IsOverDiskLimit reports that the log has taken part of the space that diskReserveDivisor leaves free.
+	IsOverDiskLimit bool
+	// IsNearDiskLimit reports that the log has three quarters of that limit, and that a checkpoint may shrink it.
+	IsNearDiskLimit bool
+	// IsFull reports that Options.KeepsUnarchivedOps keeps the log over that limit.
+	IsFull bool
+}
+
+// GetSpace returns the result of the last maintenance. It does not block.
+func (l *Log) GetSpace() LogSpace {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.space
+}
+
+// KeepsUnarchivedOps returns Options.KeepsUnarchivedOps.
+func (l *Log) KeepsUnarchivedOps() bool { return l.options.KeepsUnarchivedOps }
+
+// CanCheckpointFreeSpace reports whether the oldest segment would be recycled after a checkpoint at op, and is not
+// after the one at checkpointOp. It does not block.
+func (l *Log) CanCheckpointFreeSpace(checkpointOp, op uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	lastOp := l.segments[0].lastOp
+	return checkpointOp < lastOp && lastOp <= op && l.shouldRetireOldest(l.sumSegmentSizes())
+}
+
+// hasUnarchivedOps requires mutex.
+func (l *Log) hasUnarchivedOps(s *segment) bool {
+	return s.lastOp >= max(s.firstOp, l.archiver.archivedOp+1)
+}
+
+// shouldRetireOldest reports whether a log of segmentBytes exceeds its retention, and may lose its oldest segment
+// once a checkpoint covers that. The caller holds mutex.
+func (l *Log) shouldRetireOldest(segmentBytes int64) bool {
+	totalBytes := segmentBytes
+	if l.options.UseGoroutines {
+		totalBytes += maxSpareCount * int64(l.options.SegmentSize)
+	}
+	if totalBytes <= l.getRetentionBytes() {
+		return false
+	}
+	return !l.hasUnarchivedOps(l.segments[0]) ||
+		!l.options.KeepsUnarchivedOps && (l.options.Archive == nil || l.mustSkipArchiving(totalBytes))
+}
+
 // retireSegments removes the oldest segments from the log while it exceeds the retention.
 func (l *Log) retireSegments() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	m := &l.maintenance
 	total := l.sumSegmentSizes()
-	if l.options.UseGoroutines {
-		total += maxSpareCount * int64(l.options.SegmentSize)
-	}
-	for total > l.getRetentionBytes() && len(l.segments) > 1 {
+	segmentCount := len(l.segments)
+	for len(l.segments) > 1 && l.segments[0].lastOp <= l.reclaimableOp && l.shouldRetireOldest(total) {
 		oldest := l.segments[0]
-		needsArchiving := l.options.Archive != nil && oldest.lastOp >= max(oldest.firstOp, l.archiver.archivedOp+1)
-		if oldest.lastOp > l.reclaimableOp || needsArchiving && !l.mustSkipArchiving(total) {
-			break
-		}
-		if needsArchiving {
+		if l.options.Archive != nil && l.hasUnarchivedOps(oldest) {
 			l.archiver.recordGap(oldest)
 		}
 		total -= oldest.size
@@ -77,6 +121,13 @@ func (l *Log) retireSegments() {
 		l.segments = l.segments[1:]
 		m.retiredFileNumbers = append(m.retiredFileNumbers, oldest.fileNumber)
 	}
+	if len(l.segments) < segmentCount {
+		l.updateOldestReadable()
+	}
+	l.space.IsOverDiskLimit = l.diskLimitBytes != 0 && total > l.diskLimitBytes
+	awaitsArchive := l.options.KeepsUnarchivedOps && l.hasUnarchivedOps(l.segments[0])
+	l.space.IsNearDiskLimit = l.diskLimitBytes != 0 && total > l.diskLimitBytes/4*3 && !awaitsArchive
+	l.space.IsFull = l.space.IsOverDiskLimit && awaitsArchive
 	for _, segment := range l.segments[:max(0, len(l.segments)-maxIndexedSegmentCount)] {
 		if segment.lastOp <= l.reclaimableOp {
 			segment.index, segment.isIndexed = nil, false

@@ -164,11 +164,8 @@ func (s *logScan) readFirstRecord(fileNumber uint32, clusterID wire.ClusterID) (
 // followChain reads the segments from the checkpoint on and follows the chain
 // of parent checksums from checkpointHead as far as it is intact.
 func (s *logScan) followChain(checkpointHead wire.PrepareHeader, useGoroutines bool) error {
-	// Recycling erases the first record, oldest segment first.
-	for len(s.segments) > 0 && s.hasInvalidStart[s.segments[0].fileNumber] &&
-		s.segments[0].lastOp <= checkpointHead.Op {
-		s.unusedFileNumbers = append(s.unusedFileNumbers, s.segments[0].fileNumber)
-		s.segments = s.segments[1:]
+	if err := s.discardErasedSegments(checkpointHead.Op); err != nil {
+		return err
 	}
 	firstIndex := len(s.segments)
 	for firstIndex > 0 && s.segments[firstIndex-1].lastOp >= checkpointHead.Op {
@@ -188,6 +185,7 @@ func (s *logScan) followChain(checkpointHead wire.PrepareHeader, useGoroutines b
 		content := contents[segmentIndex]
 		segment.index, segment.isIndexed = content.index, true
 		for recordIndex, record := range content.records {
+			segment.usedSize = int64(record.offset) + recordHeaderSize + int64(record.prepareSize)
 			syncedOp = max(syncedOp, min(record.syncedOp, segment.lastOp))
 			if record.position.Op > segment.lastOp {
 				continue
@@ -217,6 +215,23 @@ func (s *logScan) followChain(checkpointHead wire.PrepareHeader, useGoroutines b
 	return nil
 }
 
+// discardErasedSegments removes the oldest segments whose first record the recycling has erased. A segment within
+// the recorded logExtent was not retired, so its first record is damaged, and its other ops stay readable.
+func (s *logScan) discardErasedSegments(checkpointOp uint64) error {
+	file, err := readMirroredFile(s.fileSystem, extentFileName, kindExtent)
+	if err != nil {
+		return err
+	}
+	var extent logExtent
+	_, parseErr := parseStruct(file.value, &extent)
+	for len(s.segments) > 0 && s.hasInvalidStart[s.segments[0].fileNumber] && s.segments[0].lastOp <= checkpointOp &&
+		(parseErr != nil || s.segments[0].sequence < extent.OldestSequence) {
+		s.unusedFileNumbers = append(s.unusedFileNumbers, s.segments[0].fileNumber)
+		s.segments = s.segments[1:]
+	}
+	return nil
+}
+
 // findIntactOp returns the op before the first one above syncedOp whose prepare is missing or torn.
 func findIntactOp(segments []*segment, contents []segmentContent, syncedOp uint64) uint64 {
 	intactOp := syncedOp
@@ -230,8 +245,8 @@ func findIntactOp(segments []*segment, contents []segmentContent, syncedOp uint6
 	return intactOp
 }
 
-// discardTornWrite ends the log at intactOp if the checkpoint is ahead of it. A checkpoint does not wait for
-// the log, so it can cover ops of a torn write. The chain from checkpointHead does not pass through those,
+// discardTornWrite ends the log at intactOp if the checkpoint is ahead of it. A checkpoint that frees space
+// does not wait for the log, so it can cover ops of a torn write. The chain from checkpointHead skips those,
 // and the log would offer them to the archive, the change feed and peers.
 func (s *logScan) discardTornWrite(intactOp uint64, checkpointHead wire.PrepareHeader) {
 	if intactOp < checkpointHead.Op {

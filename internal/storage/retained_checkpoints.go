@@ -25,8 +25,8 @@ type retainedCheckpoints struct {
 	fileMutex sync.Mutex
 	// manifests is ordered by op. Checkpoints.mutex guards it.
 	manifests []*Manifest
-	// isDiskFull is set by a checkpoint that failed with ErrNoSpace.
-	isDiskFull atomic.Bool
+	// spaceFailureCount counts the consecutive checkpoints that failed with ErrNoSpace.
+	spaceFailureCount atomic.Int64
 }
 
 func getRetainedFileName(manifest *Manifest) string {
@@ -77,7 +77,7 @@ func (c *Checkpoints) GetRetained() []*Manifest {
 }
 
 // RetainLatest keeps the latest checkpoint readable until Release, also after a restart. It copies no chunk.
-// If a later checkpoint finds the disk full, all retained ones are released.
+// See releaseRetainedOnFullDisk for the exception.
 func (c *Checkpoints) RetainLatest() error {
 	c.retained.fileMutex.Lock()
 	defer c.retained.fileMutex.Unlock()
@@ -122,16 +122,29 @@ func (c *Checkpoints) Release(manifest *Manifest) error {
 	return c.fileSystem.SyncDirectory()
 }
 
-// releaseRetainedOnFullDisk gives the next checkpoint the blocks of the retained ones. Without a checkpoint
-// the log could never be recycled.
+// releaseRetainedOnFullDisk gives the next checkpoint the blocks of every second retained one, once a retry has
+// failed too. Without a checkpoint the log could never be recycled. The log is unreadable before the oldest one,
+// so that is the last, and stays with Options.KeepsUnarchivedOps.
 func (c *Checkpoints) releaseRetainedOnFullDisk() {
-	wasDiskFull := c.retained.isDiskFull.Swap(false)
-	if !wasDiskFull {
+	if c.retained.spaceFailureCount.Load() < 2 {
 		return
 	}
-	for _, manifest := range c.GetRetained() {
-		_ = c.Release(manifest) // The blocks are free in any case.
+	retained := c.GetRetained()
+	for index, manifest := range retained {
+		if index%2 == 1 || len(retained) == 1 && !c.options.KeepsUnarchivedOps {
+			_ = c.Release(manifest) // The blocks are free in any case.
+		}
 	}
+}
+
+// FindOldest returns the oldest checkpoint, retained or latest, that is not before minOp, or nil. It does not block.
+func (c *Checkpoints) FindOldest(minOp uint64) *Manifest {
+	for _, manifest := range append(c.GetRetained(), c.GetLatest()) {
+		if manifest != nil && manifest.Head.Op >= minOp {
+			return manifest
+		}
+	}
+	return nil
 }
 
 // MeasureRetainedBytes returns the space of the chunks that only retained checkpoints use.

@@ -19,6 +19,8 @@ type segment struct {
 	lastOp uint64
 	// size is the file size that counts against the retention.
 	size int64
+	// usedSize is the end of the last record, or 0 while that is unknown or may change.
+	usedSize int64
 	// index holds one entry per op from firstOp on. It is built on first use for
 	// segments that Open did not scan.
 	index     []indexEntry

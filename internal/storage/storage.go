@@ -53,6 +53,9 @@ type Options struct {
 	SegmentSize int
 	// Archive, if not nil, receives every committed op before it is recycled.
 	Archive vfs.FileSystem
+	// KeepsUnarchivedOps forbids recycling an op that Archive lacks, also if Archive is nil. The log then exceeds
+	// RetentionBytes, and reports LogSpace.IsFull at the limit of the disk.
+	KeepsUnarchivedOps bool
 	// UseGoroutines moves segment preparation, recycling and archiving to
 	// goroutines, and makes Open and Load parallel. Servers set it. Without it
 	// Append does that work, and every call is deterministic.

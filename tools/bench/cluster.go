@@ -48,6 +48,7 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 	var application *packlog.Application
 	if options.isEventLog() {
 		application = eventlogapp.NewApplication()
+		overrides = append(overrides, "delete_unarchived_events=true") // A long run would otherwise fill the disk.
 	} else {
 		maxSeatCount := max(defaults.MaxSeatCount, 2*w.Inventory.GetSeatCount())
 		overrides = append(overrides, fmt.Sprint("limits.max_seat_count=", maxSeatCount))

@@ -29,6 +29,8 @@ type checkpointManager struct {
 	// isBusy is set while a checkpoint is being written, installed or loaded. A replica skips the checkpoints
 	// that fall into that time, so a slow disk delays no execution.
 	isBusy bool
+	// uncommittedJob, if not nil, has written its chunks and waits for finishCheckpoint.
+	uncommittedJob *checkpointJob
 	// damagedChunkIDs are the chunks of the latest checkpoint that could not be read for a peer.
 	damagedChunkIDs []uint64
 	isCanceled      atomic.Bool
@@ -65,31 +67,46 @@ func (c *checkpointManager) release() { c.isBusy = false }
 func (c *checkpointManager) writeCheckpoint(
 	head wire.PrepareHeader, snapshot *arraystore.Snapshot, rewrittenIDs ...uint64,
 ) {
-	var manifest *storage.Manifest
-	var err error
-	startTime := c.getMonotonicTime()
-	job := &checkpointJob{head: head, snapshot: snapshot, rewrittenIDs: rewrittenIDs}
+	job := &checkpointJob{head: head, snapshot: snapshot, rewrittenIDs: rewrittenIDs, startTime: c.getMonotonicTime()}
 	if c.isRegularCheckpoint(head) {
-		job.delay = c.schedule.computeDelay(startTime, c.index, c.replicaCount)
+		job.delay = c.schedule.computeDelay(job.startTime, c.index, c.replicaCount)
 	}
+	var err error
+	c.submit(func() {
+		c.uncommittedJob = job
+		if err != nil {
+			c.finishCheckpoint(err)
+		}
+	}, JobStage{WorkerCheckpoint, func() { err = c.storeSnapshot(job) }})
+}
+
+// finishCheckpoint commits uncommittedJob if err is nil, and otherwise aborts it.
+func (c *checkpointManager) finishCheckpoint(err error) {
+	job := c.uncommittedJob
+	c.uncommittedJob = nil
+	var manifest *storage.Manifest
 	c.submit(func() {
 		c.isBusy = false
-		workDuration := max(c.getMonotonicTime()-startTime-job.elapsedDelay, 0)
-		c.schedule = checkpointSchedule{startTime: startTime, workDuration: workDuration}
+		workDuration := max(c.getMonotonicTime()-job.startTime-job.elapsedDelay, 0)
+		c.schedule = checkpointSchedule{startTime: job.startTime, workDuration: workDuration}
 		switch {
 		case errors.Is(err, vfs.ErrNoSpace) || errors.Is(err, errCheckpointCanceled):
-			c.logger.Warn("skipping a checkpoint", "op", head.Op, "error", err)
+			c.logger.Warn("skipping a checkpoint", "op", job.head.Op, "error", err)
 			c.spaceRetryTick = c.tick + checkpointRetryTicks
 		case err != nil:
-			c.fail(fmt.Errorf("write the checkpoint at op %d: %w", head.Op, err))
+			c.fail(fmt.Errorf("write the checkpoint at op %d: %w", job.head.Op, err))
 		default:
 			c.writtenCount++
-			c.damagedChunkIDs = c.damagedChunkIDs[len(rewrittenIDs):]
+			c.damagedChunkIDs = c.damagedChunkIDs[len(job.rewrittenIDs):]
 			c.setLatest(manifest)
 		}
 	}, JobStage{WorkerCheckpoint, func() {
-		manifest, err = c.storeSnapshot(job)
-		snapshot.Finish(err == nil)
+		if err == nil {
+			manifest, err = job.writer.Commit()
+		} else if job.writer != nil {
+			job.writer.Abort()
+		}
+		job.snapshot.Finish(err == nil)
 	}})
 }
 
@@ -100,22 +117,23 @@ func (c *checkpointManager) isRegularCheckpoint(head wire.PrepareHeader) bool {
 	return head.Flags&wire.PrepareCheckpoint != 0 && head.Offset/interval != c.latest.Offset/interval
 }
 
-// checkpointJob belongs to WorkerCheckpoint until it completes.
+// checkpointJob belongs to WorkerCheckpoint while one of its stages is submitted.
 type checkpointJob struct {
 	head                wire.PrepareHeader
 	snapshot            *arraystore.Snapshot
 	rewrittenIDs        []uint64
+	startTime           time.Duration
 	delay, elapsedDelay time.Duration
+	writer              *storage.CheckpointWriter
 }
 
-func (c *checkpointManager) storeSnapshot(job *checkpointJob) (*storage.Manifest, error) {
+func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 	snapshot := job.snapshot
 	writer, err := c.files.Begin(job.head)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer writer.Abort()
-	writer.RewrittenIDs = job.rewrittenIDs
+	job.writer, writer.RewrittenIDs = writer, job.rewrittenIDs
 	snapshot.PauseCopy = func() {
 		if !c.isExecutionBehind.Load() {
 			writer.Pause(snapshotCopyPause)
@@ -133,14 +151,14 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) (*storage.Manifest
 		return writer.WriteChunk(id, data)
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if c.changeRecorder != nil {
 		if err := c.changeRecorder.FlushChanges(); err != nil {
-			return nil, fmt.Errorf("%w: %w", errCheckpointCanceled, err)
+			return fmt.Errorf("%w: %w", errCheckpointCanceled, err)
 		}
 	}
-	return writer.Commit()
+	return nil
 }
 
 // delayCheckpoint waits for the rest of job.delay. It does not wait while execution is slowed by uncopied chunks.

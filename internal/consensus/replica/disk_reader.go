@@ -11,6 +11,9 @@ import (
 // maxPeerReadCount bounds the reads for peers that wait for the disk.
 const maxPeerReadCount = 64
 
+// readErrorTimeoutFactor is the multiple of Limits.TransferTicks after which an I/O error counts as damage.
+const readErrorTimeoutFactor = 3
+
 // diskReader runs the reads of committed prepares and of checkpoint chunks on WorkerRead.
 type diskReader struct {
 	*coreContext
@@ -18,8 +21,70 @@ type diskReader struct {
 	log      *storage.Log
 
 	peerReadCount int
-	// unreadableOp is the highest op that cannot be read for a peer.
+	// unreadableOp is the highest op that a reset of the log has discarded.
 	unreadableOp uint64
+
+	// lastError is the latest failure to read for a peer, at lastErrorTick.
+	lastError     error
+	lastErrorTick int
+	// failingOp has been unreadable since failingStartTick, or is 0.
+	failingOp        uint64
+	failingStartTick int
+	// damagedOp is corrupt, or has failed for a whole getErrorTimeoutTicks. Until damageEndTick the peers are told that
+	// the log starts after it.
+	damagedOp     uint64
+	damageEndTick int
+}
+
+// getErrorTimeoutTicks returns for how long a read is retried, and for how long its failure is remembered.
+func (d *diskReader) getErrorTimeoutTicks() int {
+	return readErrorTimeoutFactor * d.limits.TransferTicks
+}
+
+// getOldestRepairableOp returns wire.ReplicaState.OldestOp.
+func (d *diskReader) getOldestRepairableOp() uint64 {
+	oldestOp, _ := d.getCommittedRange()
+	if d.tick < d.damageEndTick {
+		return max(oldestOp, d.damagedOp+1)
+	}
+	return oldestOp
+}
+
+func (d *diskReader) hasRecentError() bool {
+	// A peer repeats its request for damagedOp only after one timeout.
+	return d.lastError != nil && d.tick-d.lastErrorTick <= 2*d.getErrorTimeoutTicks()
+}
+
+// describeRecentError returns Status.ReadError.
+func (d *diskReader) describeRecentError() string {
+	if !d.hasRecentError() {
+		return ""
+	}
+	return d.lastError.Error()
+}
+
+// recordError takes the failure of any read for a peer.
+func (d *diskReader) recordError(err error) {
+	if !d.hasRecentError() {
+		d.logger.Error("data that a peer needs is unreadable", "error", err)
+		d.failingOp = 0
+	}
+	d.lastError, d.lastErrorTick = err, d.tick
+}
+
+// recordLogError takes the failure to read op for a peer. A peer that cannot repair an op discards its own log for a
+// checkpoint, so an error that may pass does not set damagedOp at once.
+func (d *diskReader) recordLogError(op uint64, err error) {
+	d.recordError(err)
+	if d.failingOp == 0 {
+		d.failingOp, d.failingStartTick = op, d.tick
+	}
+	if !errors.Is(err, storage.ErrCorrupt) && d.tick-d.failingStartTick < d.getErrorTimeoutTicks() {
+		return
+	}
+	if d.tick >= d.damageEndTick || op > d.damagedOp {
+		d.damagedOp, d.damageEndTick = op, d.tick+d.getErrorTimeoutTicks()
+	}
 }
 
 // getCommittedRange returns the ops that the log on disk holds and will never replace.
@@ -51,8 +116,9 @@ func (d *diskReader) readForRepair(firstOp, lastOp uint64, maxBytes int, done fu
 	var err error
 	d.submitPeerRead(func() {
 		if err != nil && !errors.Is(err, storage.ErrNotRetained) {
-			d.logger.Error("a logged op is unreadable; peers must repair it elsewhere", "op", firstOp, "error", err)
-			d.markUnreadable(firstOp)
+			d.recordLogError(firstOp, err)
+		} else if firstOp <= d.failingOp && d.failingOp < firstOp+uint64(len(prepares)) {
+			d.failingOp = 0
 		}
 		done(prepares)
 	}, func() { prepares, err = d.log.Read(firstOp, lastOp, maxBytes) })

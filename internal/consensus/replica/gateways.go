@@ -83,6 +83,7 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		View:        r.protocol.GetView(),
 		WindowBytes: uint32(max(r.Limits.WindowBytes/max(len(r.gateways.ids), 1), r.Limits.MinWindowBytes)),
 		IsPrimary:   r.protocol.IsServing(),
+		IsLogFull:   r.isLogFull(),
 		CanForward:  r.offersForwarding(),
 		FanOut:      r.Limits.FanOut,
 		HistoryID:   r.protocol.GetHistoryID(),

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 )
@@ -24,20 +25,25 @@ func (h protocolHost) Send(index int, message *wire.PeerMessage) {
 func (h protocolHost) GetTime() (time.Duration, int64) { return h.environment.GetTime() }
 
 func (h protocolHost) DescribeState(state *wire.ReplicaState) {
-	state.OldestOp, _ = h.GetCommittedRange()
+	state.OldestOp = h.reader.getOldestRepairableOp()
+	space := h.Storage.Log.GetSpace()
+	if space.HasRecycled {
+		state.Flags |= wire.StateLogRecycled
+	}
+	if space.IsFull {
+		state.Flags |= wire.StateLogFull
+	}
 	state.ExecutedOffset = h.execution.getExecutedOffset()
 	state.PrimaryPathLength = h.forwarder.getPrimaryPathLength()
-	if len(h.checkpoints.damagedChunkIDs) == 0 {
-		state.Checkpoint = h.checkpoints.latest
-	}
+	state.Checkpoint = h.checkpoints.latest
 }
 
 func (h protocolHost) AppendLog(prepares []*wire.Prepare, done func()) {
 	h.writer.appendPrepares(prepares, done)
 }
 
-func (h protocolHost) CountLogBytesBefore(op uint64) int64 {
-	return h.Storage.Log.CountBytesBefore(op)
+func (h protocolHost) IsLogAwaitingCheckpoint() bool {
+	return h.isLogAwaitingCheckpoint(h.protocol.GetCommit())
 }
 
 func (h protocolHost) CanOverlapAppend() bool { return h.writer.canOverlapAppend() }
@@ -72,4 +78,6 @@ func (h protocolHost) ReadLog(first, last uint64, maxBytes int, done func([]*wir
 	h.reader.readForRepair(first, last, maxBytes, done)
 }
 
-func (h protocolHost) RequestStateTransfer(source int) { h.transfer.startAttempt(source) }
+func (h protocolHost) RequestStateTransfer(transfer vsr.StateTransfer) {
+	h.transfer.startAttempt(transfer)
+}

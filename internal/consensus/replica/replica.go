@@ -119,6 +119,7 @@ func (r *Replica) Tick() {
 	r.Storage.Log.SetExpectedBytes(int64(r.execution.statistics.SessionCount) * expectedBytesPerSession)
 	r.Storage.Log.MarkCommitted(r.protocol.GetCommittedHeader().GetPosition())
 	r.checkpointForSpace()
+	r.transfer.renewLease()
 	r.transfer.expireRequests()
 	r.comparison.compareStateHashes(r.checkpoints.latest)
 	r.monitor.logHistoryWait()
@@ -147,24 +148,10 @@ func (r *Replica) ProcessPendingWork() {
 	r.execution.executePrepares()
 	r.checkpoints.isExecutionBehind.Store(r.execution.isPipelined())
 	r.stateReader.advanceReads()
+	r.continueCheckpoint()
 	r.execution.reloadState()
 	if r.execution.isStateCommitted() {
 		r.checkpoints.rewriteDamagedChunks(&r.execution.applied, r.Store)
-	}
-}
-
-// releaseLog tells the log up to which op it may recycle its segments.
-func (r *Replica) releaseLog() { r.Storage.Log.SetReclaimableOp(r.transferSource.getReclaimableOp()) }
-
-// checkpointForSpace starts a checkpoint if the log cannot otherwise fit its retention. The primary's
-// checkpoints may be too far apart for this replica's disk, and an idle cluster has none.
-func (r *Replica) checkpointForSpace() {
-	checkpoints, execution := &r.checkpoints, &r.execution
-	checkpoints.updateSpaceNeed(!execution.isSuspended &&
-		r.Storage.Log.NeedsCheckpoint(checkpoints.latest.Op, execution.applied.Op))
-	if checkpoints.isSpaceNeeded && execution.isStateCommitted() {
-		checkpoints.tryReserve() // isSpaceNeeded excludes isBusy.
-		checkpoints.writeCheckpoint(execution.applied, r.Store.BeginSnapshot())
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	maxTransferChunkCount = 128
 	// transferRetryCount is how often a request is sent within Limits.TransferTicks.
 	transferRetryCount = 4
+	// maxTransferBackoffExponent bounds stateTransfer.backoffExponent.
+	maxTransferBackoffExponent = 5
 )
 
 // stateTransfer fetches and installs checkpoints, one at a time.
@@ -37,6 +39,9 @@ type stateTransfer struct {
 	attempt *transferAttempt
 	// retryTick is the first tick at which another attempt may start.
 	retryTick int
+	// backoffExponent counts the needless resends and the timeouts of a live source since the last success. Each
+	// doubles the timeouts and halves the requests in flight.
+	backoffExponent int
 	// installedCount is Status.StateTransferCount.
 	installedCount uint64
 }
@@ -44,6 +49,8 @@ type stateTransfer struct {
 // transferAttempt holds the reservation of the checkpointManager from start to end.
 type transferAttempt struct {
 	source int
+	// minOp is vsr.StateTransfer.MinOp.
+	minOp uint64
 	// installer is nil until the manifest has arrived. It belongs to WorkerCheckpoint.
 	installer *storage.Installer
 	head      wire.PrepareHeader
@@ -53,6 +60,8 @@ type transferAttempt struct {
 	// jobCount counts the jobs on WorkerCheckpoint.
 	jobCount     int
 	progressTick int
+	// hasResent is set from the resend of a request until a duplicate response shows that it was needless.
+	hasResent bool
 	// isEnding is set once the transfer is being committed or aborted.
 	isEnding bool
 }
@@ -64,7 +73,7 @@ type transferRequest struct {
 	sendTick    int
 }
 
-func (t *stateTransfer) startAttempt(source int) {
+func (t *stateTransfer) startAttempt(transfer vsr.StateTransfer) {
 	if t.attempt != nil || t.tick < t.retryTick {
 		return
 	}
@@ -72,7 +81,7 @@ func (t *stateTransfer) startAttempt(source int) {
 	if !isReserved {
 		return
 	}
-	t.attempt = &transferAttempt{source: source, progressTick: t.tick}
+	t.attempt = &transferAttempt{source: transfer.Source, minOp: transfer.MinOp, progressTick: t.tick}
 	t.addRequest(wire.PeerRequestManifest, nil)
 }
 
@@ -85,7 +94,7 @@ func (t *stateTransfer) addRequest(messageType wire.PeerMessageType, indexes []i
 func (t *stateTransfer) sendRequest(request *transferRequest) {
 	request.sendTick = t.tick
 	message := t.protocol.NewMessage(request.messageType)
-	message.Nonce, message.First = request.nonce, t.attempt.head.Op
+	message.Nonce, message.First, message.Last = request.nonce, t.attempt.head.Op, t.attempt.minOp
 	for _, index := range request.indexes {
 		message.Body = wire.AppendIndex(message.Body, index)
 	}
@@ -102,11 +111,28 @@ func (t *stateTransfer) takeRequest(response *wire.PeerMessage, requestType wire
 		return request.nonce == response.Nonce && request.messageType == requestType
 	})
 	if index < 0 {
+		t.handleDuplicate(response)
 		return nil
 	}
 	request := attempt.requests[index]
 	attempt.requests, attempt.progressTick = slices.Delete(attempt.requests, index, index+1), t.tick
 	return request
+}
+
+// handleDuplicate takes a response that no request awaits. The awaited ones may be queued behind it on a slow link.
+func (t *stateTransfer) handleDuplicate(response *wire.PeerMessage) {
+	attempt := t.attempt
+	if int(response.Sender) != attempt.source || len(response.Body) == 0 {
+		return
+	}
+	if attempt.hasResent {
+		t.increaseBackoff()
+	}
+	attempt.progressTick, attempt.hasResent = t.tick, false
+}
+
+func (t *stateTransfer) increaseBackoff() {
+	t.backoffExponent = min(t.backoffExponent+1, maxTransferBackoffExponent)
 }
 
 // runJob runs work on WorkerCheckpoint, then done if work succeeded, and continues the transfer.
@@ -134,17 +160,31 @@ func (t *stateTransfer) handleManifest(response *wire.PeerMessage) {
 		return
 	}
 	attempt := t.attempt
-	var head wire.PrepareHeader
+	var manifest *storage.Manifest
+	t.runJob(func() (err error) {
+		manifest, err = storage.ParseManifest(response.Body)
+		return err
+	}, func() {
+		attempt.head = manifest.Head
+		t.beginInstall(response.Body)
+	})
+}
+
+// beginInstall verifies the local chunks that the checkpoint shares, which can outlast a lease. So it follows the
+// assignment of attempt.head, with which renewLease names the checkpoint.
+func (t *stateTransfer) beginInstall(encodedManifest []byte) {
+	attempt := t.attempt
 	var missing []int
 	t.runJob(func() (err error) {
-		attempt.installer, err = t.checkpoints.files.BeginInstall(response.Body)
+		attempt.installer, err = t.checkpoints.files.BeginInstall(encodedManifest)
 		if err == nil {
-			head, missing = attempt.installer.GetManifest().Head, attempt.installer.GetMissing()
+			missing = attempt.installer.GetMissing()
 		}
 		return err
 	}, func() {
-		attempt.head, attempt.unrequested = head, missing
-		t.logger.Info("fetching a checkpoint", "source", attempt.source, "op", head.Op, "chunk_count", len(missing))
+		attempt.unrequested = missing
+		t.logger.Info("fetching a checkpoint", "source", attempt.source, "op", attempt.head.Op,
+			"chunk_count", len(missing))
 	})
 }
 
@@ -176,13 +216,21 @@ func (t *stateTransfer) continueAttempt() {
 		t.abortAttempt(errTransferObsolete)
 		return
 	}
-	for len(attempt.unrequested) > 0 && len(attempt.requests)+attempt.jobCount < maxTransferRequestCount {
+	maxRequestCount := max(maxTransferRequestCount>>t.backoffExponent, 1)
+	for len(attempt.unrequested) > 0 && len(attempt.requests)+attempt.jobCount < maxRequestCount {
 		count := min(len(attempt.unrequested), t.limits.TransferChunkCount)
 		t.addRequest(wire.PeerRequestChunks, attempt.unrequested[:count])
 		attempt.unrequested = attempt.unrequested[count:]
 	}
 	if len(attempt.requests)+attempt.jobCount == 0 {
 		t.commitAttempt()
+	}
+}
+
+// renewLease keeps the source's checkpoint and log pinned while this replica's disk or link delays its requests.
+func (t *stateTransfer) renewLease() {
+	if t.attempt != nil && t.attempt.head.Op != 0 && t.tick%(t.limits.TransferTicks/2) == 0 {
+		t.sendRequest(&transferRequest{messageType: wire.PeerRequestChunks})
 	}
 }
 
@@ -196,12 +244,17 @@ func (t *stateTransfer) expireRequests() {
 	// A live source gets all of TransferTicks, because the requests may be delayed by more than FailureTicks.
 	_, isSourceLive := t.protocol.GetPeerState(attempt.source)
 	hasSourceFailed := !isSourceLive && silentTicks > t.limits.Protocol.FailureTicks
-	if attempt.jobCount == 0 && (hasSourceFailed || silentTicks > t.limits.TransferTicks) {
+	timeoutTicks := t.limits.TransferTicks << t.backoffExponent
+	if attempt.jobCount == 0 && (hasSourceFailed || silentTicks > timeoutTicks) {
+		if !hasSourceFailed {
+			t.increaseBackoff()
+		}
 		t.abortAttempt(fmt.Errorf("%w: replica %d does not answer", errTransferObsolete, attempt.source))
 		return
 	}
 	for _, request := range attempt.requests {
-		if t.tick-max(request.sendTick, attempt.progressTick) > t.limits.TransferTicks/transferRetryCount {
+		if t.tick-max(request.sendTick, attempt.progressTick) > timeoutTicks/transferRetryCount {
+			attempt.hasResent = true
 			t.sendRequest(request)
 		}
 	}
@@ -220,6 +273,10 @@ func (t *stateTransfer) abortAttempt(cause error) {
 	t.logger.Warn("abandoning a state transfer", "source", t.attempt.source, "error", cause)
 	attempt := t.attempt
 	attempt.isEnding = true
+	t.protocol.HandleStateTransferFailure(attempt.source)
+	if errors.Is(cause, vfs.ErrNoSpace) {
+		t.retryTick = t.tick + checkpointRetryTicks // The log first has to shrink.
+	}
 	t.submit(t.endAttempt, JobStage{WorkerCheckpoint, func() {
 		if attempt.installer != nil {
 			attempt.installer.Abort()
@@ -230,7 +287,7 @@ func (t *stateTransfer) abortAttempt(cause error) {
 func (t *stateTransfer) endAttempt() {
 	t.checkpoints.release()
 	t.attempt = nil
-	t.retryTick = t.tick + t.limits.Protocol.RetryTicks
+	t.retryTick = max(t.retryTick, t.tick+t.limits.Protocol.RetryTicks)
 }
 
 // commitAttempt makes the checkpoint durable, lets repair continue after it, and then loads it.
@@ -248,6 +305,7 @@ func (t *stateTransfer) commitAttempt() {
 		t.checkpoints.damagedChunkIDs = nil
 		t.checkpoints.setLatest(manifest)
 		t.installedCount++
+		t.backoffExponent = 0
 		t.requestReload()
 		t.endAttempt()
 	}, JobStage{WorkerCheckpoint, func() { manifest, err = attempt.installer.Commit() }})

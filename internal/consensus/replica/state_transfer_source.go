@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
@@ -31,7 +32,7 @@ type checkpointLease struct {
 }
 
 func (s *stateTransferSource) handleRequestManifest(request *wire.PeerMessage) {
-	manifest := s.checkpoints.files.PinLatest()
+	manifest := s.pinCheckpoint(request)
 	if manifest == nil {
 		return
 	}
@@ -40,7 +41,24 @@ func (s *stateTransferSource) handleRequestManifest(request *wire.PeerMessage) {
 	s.readForPeer(request, wire.PeerManifest, manifest.Encode, func() {})
 }
 
-// handleRequestChunks answers with the requested chunks up to the first that is unavailable.
+// pinCheckpoint returns the checkpoint that vsr.StateTransfer.MinOp selects, or nil if there is none. An earlier one
+// also replaces a damaged latest one, which cannot be rewritten while executed ops wait for the sender's vote.
+func (s *stateTransferSource) pinCheckpoint(request *wire.PeerMessage) *storage.Manifest {
+	files, minOp := s.checkpoints.files, request.Last
+	if len(s.checkpoints.damagedChunkIDs) > 0 {
+		minOp = max(minOp, request.Commit+1)
+	}
+	if minOp != 0 {
+		manifest := files.FindOldest(max(minOp, s.reader.getOldestRepairableOp()-1))
+		if isPinned := files.Pin(manifest); isPinned {
+			return manifest
+		}
+	}
+	return files.PinLatest()
+}
+
+// handleRequestChunks answers with the requested chunks up to the first that is unavailable. A request without
+// indexes only renews the lease, unless the log that it pins is filling the disk.
 func (s *stateTransferSource) handleRequestChunks(request *wire.PeerMessage) {
 	lease := &s.leases[request.Sender]
 	manifest, indexes := lease.manifest, wire.ParseIndexes(request.Body)
@@ -48,23 +66,31 @@ func (s *stateTransferSource) handleRequestChunks(request *wire.PeerMessage) {
 		slices.ContainsFunc(indexes, func(index int) bool { return index >= len(manifest.Chunks) }) {
 		return
 	}
-	lease.useTick = s.tick
-	var damagedChunk *storage.Chunk
+	if len(indexes) > 0 || !s.reader.log.GetSpace().IsOverDiskLimit {
+		lease.useTick = s.tick
+	}
+	if len(indexes) == 0 {
+		return
+	}
+	var damagedChunkID uint64
+	var readErr error
 	s.readForPeer(request, wire.PeerChunks, func() (body []byte) {
 		for _, index := range indexes {
 			stored, err := s.checkpoints.files.ReadStoredChunk(manifest, index)
 			if errors.Is(err, storage.ErrCorrupt) {
-				damagedChunk = &manifest.Chunks[index]
+				err = errors.Join(err, s.checkpoints.files.Release(manifest))
 			}
 			if err != nil {
+				damagedChunkID, readErr = manifest.Chunks[index].ID, err
 				break
 			}
 			body = wire.AppendChunk(body, stored)
 		}
 		return body
 	}, func() {
-		if damagedChunk != nil {
-			s.checkpoints.recordDamagedChunk(manifest.Head.Op, damagedChunk.ID)
+		if readErr != nil && !errors.Is(readErr, storage.ErrNotRetained) {
+			s.reader.recordError(fmt.Errorf("read the checkpoint at op %d: %w", manifest.Head.Op, readErr))
+			s.checkpoints.recordDamagedChunk(manifest.Head.Op, damagedChunkID)
 		}
 	})
 }

@@ -51,6 +51,13 @@ type Status struct {
 	ArchiveLagSeconds float64 `json:"archive_lag_seconds"`
 	// RetentionBytes is the log's share of retention_bytes, lowered to fit this replica's disk.
 	RetentionBytes int64 `json:"retention_bytes"`
+	// IsLogFull is storage.LogSpace.IsFull, and HasRecycledLog is storage.LogSpace.HasRecycled.
+	IsLogFull      bool `json:"is_log_full"`
+	HasRecycledLog bool `json:"has_recycled_log"`
+	// OldestReplayableOp is the first op of the log that follows a checkpoint in the data directory, or 1.
+	OldestReplayableOp uint64 `json:"oldest_replayable_op"`
+	// ReadError is the current failure to read an op or a checkpoint chunk that a peer needs.
+	ReadError string `json:"read_error,omitempty"`
 
 	OldestOp  uint64 `json:"oldest_op"`
 	HeadOp    uint64 `json:"head_op"`
@@ -168,6 +175,9 @@ func (r *Replica) GetStatus() Status {
 	status.ArchiveError, status.ArchiveLagSeconds = log.ArchiveError, log.ArchiveLag.Seconds()
 	status.ArchiveRanges = r.Storage.Log.GetArchiveRanges()
 	status.RetentionBytes = log.RetentionBytes
+	space := r.Storage.Log.GetSpace()
+	status.IsLogFull, status.HasRecycledLog = space.IsFull, space.HasRecycled
+	status.OldestReplayableOp, status.ReadError = r.findOldestReplayableOp(), r.reader.describeRecentError()
 	status.OldestOp, status.HeadOp = log.OldestOp, r.protocol.GetHead().Op
 	status.CommitOp, status.AppliedOp = r.protocol.GetCommit(), r.execution.applied.Op
 	status.CheckpointOp, status.StateHash = r.checkpoints.latest.Op, r.checkpoints.latest.StateHash.String()

@@ -126,7 +126,7 @@ func (n *testNode) AppendLog(prepares []*wire.Prepare, done func()) {
 	})
 }
 
-func (n *testNode) CountLogBytesBefore(uint64) int64 { return 0 }
+func (n *testNode) IsLogAwaitingCheckpoint() bool { return false }
 
 func (n *testNode) CanOverlapAppend() bool { return len(n.diskQueue) < 2 }
 
@@ -145,7 +145,7 @@ func (n *testNode) StoreWatermark(*wire.ReplicaMetadata, wire.Position) { n.isWa
 func (n *testNode) DeleteWatermark()                                    { n.isWatermarkStored = false }
 func (n *testNode) ResetLog(wire.PrepareHeader)                         { n.cluster.t.Fatal("unexpected log reset") }
 func (n *testNode) ReleasePrepare(*wire.Prepare)                        {}
-func (n *testNode) RequestStateTransfer(int) {
+func (n *testNode) RequestStateTransfer(StateTransfer) {
 	n.cluster.t.Fatal("unexpected state transfer")
 }
 

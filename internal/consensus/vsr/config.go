@@ -46,6 +46,8 @@ type Limits struct {
 	RepairResponseBytes int
 	// RepairBufferBytes bounds the stored size of the prepares that wait for their parents.
 	RepairBufferBytes int
+	// KeepsDataInLog makes the replica fetch every op that a peer can serve, however long that takes.
+	KeepsDataInLog bool
 
 	// RulesVersions are those of the build. Tests set them to run a rolling upgrade.
 	RulesVersions wire.RulesVersionRange
@@ -113,8 +115,8 @@ type Host interface {
 	AppendLog(prepares []*wire.Prepare, done func())
 	// CanOverlapAppend reports whether another AppendLog would start before those in flight have completed.
 	CanOverlapAppend() bool
-	// CountLogBytesBefore estimates the size of the readable log before op.
-	CountLogBytesBefore(op uint64) int64
+	// IsLogAwaitingCheckpoint reports that the disk has no room for more repair until a checkpoint frees space.
+	IsLogAwaitingCheckpoint() bool
 	// ReleasePrepare reports that the Replica no longer refers to a committed and synced prepare.
 	ReleasePrepare(prepare *wire.Prepare)
 	// ResetLog discards the log, which continues after head, the head of a durable checkpoint.
@@ -127,7 +129,7 @@ type Host interface {
 	StoreWatermark(metadata *wire.ReplicaMetadata, durable wire.Position)
 	// DeleteWatermark makes the next start a recovery.
 	DeleteWatermark()
-	// RequestStateTransfer asks for the checkpoint of source, unless a transfer is under way. It
-	// ends with a call of Replica.InstallCheckpoint.
-	RequestStateTransfer(source int)
+	// RequestStateTransfer asks for a checkpoint, unless a transfer is under way. It ends with a call of
+	// Replica.InstallCheckpoint or Replica.HandleStateTransferFailure.
+	RequestStateTransfer(transfer StateTransfer)
 }

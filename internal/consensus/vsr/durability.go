@@ -43,6 +43,9 @@ func (r *Replica) writeLog() {
 	if r.log.submittedOp == r.log.getHead().Op || len(r.log.writes) > 0 && !r.host.CanOverlapAppend() {
 		return
 	}
+	if r.log.submittedOp < r.commit && r.host.IsLogAwaitingCheckpoint() {
+		return // Repair would otherwise fill the space that the checkpoint needs.
+	}
 	startTime, _ := r.host.GetTime()
 	prepares := r.log.beginWrite(r.Limits.WriteBytes, startTime)
 	if prepares == nil {
@@ -79,5 +82,5 @@ func (r *Replica) InstallCheckpoint(head wire.PrepareHeader) {
 	}
 	r.advanceCommit(head.Op)
 	r.repair.discardBuffered(func(op uint64) bool { return op <= head.Op })
-	r.repair.requests = nil
+	r.repair.requests, r.repair.transfers = nil, transferHistory{hasInstalled: true}
 }

@@ -23,9 +23,6 @@ const (
 	repairDelayTicks = 3
 	// streamTimeoutTicks is the silence after which the primary's live prepares are no longer expected.
 	streamTimeoutTicks = 10
-	// stateTransferIntervalCount is the lag, in checkpoint intervals, beyond which a peer's
-	// checkpoint is cheaper than its log.
-	stateTransferIntervalCount = 2
 )
 
 type repairState struct {
@@ -46,6 +43,7 @@ type repairState struct {
 	spoolStart         SpoolStart
 	// retryTicks holds, for each peer, the tick before which it is not asked again.
 	retryTicks [wire.MaxReplicaCount]int
+	transfers  transferHistory
 }
 
 type repairRequest struct {
@@ -83,7 +81,7 @@ func (r *Replica) continueRepair() {
 	repair := &r.repair
 	latest := r.findLatestLog()
 	if latest == (wire.Position{}) {
-		repair.isActive, repair.progressTick = false, r.tick
+		repair.isActive, repair.progressTick, repair.transfers = false, r.tick, transferHistory{startTick: r.tick}
 		if len(repair.buffer) > 0 {
 			repair.discardBuffered(func(op uint64) bool { return op <= repair.matchOp })
 		}
@@ -95,8 +93,7 @@ func (r *Replica) continueRepair() {
 	if !repair.isActive {
 		return
 	}
-	if source := r.selectStateTransferSource(latest); source >= 0 {
-		r.host.RequestStateTransfer(source)
+	if replacesRepair := r.continueStateTransfer(latest); replacesRepair {
 		return
 	}
 	// The local log is before latest, so it cannot contain the prepare at latest.Op.
@@ -118,54 +115,6 @@ func (r *Replica) findLatestLog() wire.Position {
 		}
 	}
 	return latest
-}
-
-// selectStateTransferSource returns the peer with the latest checkpoint if no peer retains the next op, or if
-// isCheckpointCheaper. Otherwise it returns -1.
-func (r *Replica) selectStateTransferSource(latest wire.Position) int {
-	source, isRetained, nextOp := -1, false, r.repair.matchOp+1
-	var checkpoint wire.CheckpointSummary
-	for index, peer := range r.iterateResponsivePeers {
-		state := &peer.state
-		isRetained = isRetained || r.canServeOp(state, min(nextOp, latest.Op), latest)
-		// The primary's disk and link are the busiest, so a backup wins a tie.
-		if state.Checkpoint.Op > checkpoint.Op ||
-			state.Checkpoint.Op == checkpoint.Op && source == r.GetPrimaryIndex() {
-			source, checkpoint = index, state.Checkpoint
-		}
-	}
-	if checkpoint.Op < nextOp || isRetained && !r.isCheckpointCheaper(checkpoint.Offset) {
-		return -1
-	}
-	return source
-}
-
-// isCheckpointCheaper reports whether a checkpoint at offset is more than stateTransferIntervalCount intervals after
-// the head. If the spool is in use and isLogRetainedByPeer, it suffices that offset and spoolStart.Offset are both a
-// quarter interval plus RepairBufferBytes after the head.
-func (r *Replica) isCheckpointCheaper(offset uint64) bool {
-	headOffset, interval := r.log.getHead().Offset, r.Limits.CheckpointIntervalBytes
-	if offset > headOffset+stateTransferIntervalCount*interval {
-		return true
-	}
-	return min(offset, r.repair.spoolStart.Offset) > headOffset+interval/4+uint64(r.Limits.RepairBufferBytes) &&
-		r.isLogRetainedByPeer()
-}
-
-// isLogRetainedByPeer reports whether a peer has the local log, which a state transfer discards and the change feed
-// replays. A peer at its retention limit has recycled about leadBytes more than this replica, so it may lack up to
-// 2*leadBytes.
-func (r *Replica) isLogRetainedByPeer() bool {
-	headOp := r.log.getHead().Op
-	for _, peer := range r.iterateResponsivePeers {
-		// The ops by which the peer is ahead are assumed to be as large as the latest local ones.
-		leadOpCount := min(max(peer.state.Head.Op, headOp)-headOp, headOp)
-		leadBytes := r.host.CountLogBytesBefore(headOp) - r.host.CountLogBytesBefore(headOp-leadOpCount)
-		if r.host.CountLogBytesBefore(peer.state.OldestOp) <= 2*leadBytes {
-			return true
-		}
-	}
-	return false
 }
 
 func (r *Replica) requestMissingRanges(latest wire.Position) {

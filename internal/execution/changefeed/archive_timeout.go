@@ -122,6 +122,10 @@ func (f *timeoutFile) GetSize() (int64, error) {
 	return callWithTimeout(f.fileSystem, 0, f.file.GetSize)
 }
 
+func (f *timeoutFile) Truncate(size int64) error {
+	return f.fileSystem.runWithTimeout(0, func() error { return f.file.Truncate(size) })
+}
+
 func (f *timeoutFile) Close() error {
 	result := make(chan error, 1)
 	go func() { result <- f.file.Close() }() // Also during a stall, so that no descriptor leaks.

@@ -54,15 +54,23 @@ func (b *baseRetention) retainLatestIfDue() error {
 	_, storedSize := latest.SumChunkSizes()
 	baseCount := min(max(b.budget.getShareBytes()/max(storedSize, 1), minBaseCount), maxBaseCount)
 	distanceBytes := log.GetBytesFrom(previousOp + 1)
-	isNear := previousOp+1 >= log.GetOldestOp() && distanceBytes < b.getMinLogBytes()/baseCount
-	if isNear || len(retained) >= 2*maxBaseCount {
+	if previousOp+1 >= log.GetOldestOp() && distanceBytes < b.getMinLogBytes()/baseCount {
 		return nil
+	}
+	if len(retained) >= 2*maxBaseCount && previousOp != latest.Head.Op {
+		redundant := selectRedundantBase(retained, latest)
+		if slices.Contains(b.archive.findUnarchivedBases(), redundant) {
+			return nil
+		}
+		if err := b.storage.Checkpoints.Release(redundant); err != nil {
+			return err
+		}
 	}
 	return b.storage.Checkpoints.RetainLatest()
 }
 
 // releaseExcess releases the checkpoints that the log has left behind, and then others while they
-// exceed their share. It keeps those that the archive still needs.
+// exceed their share. It keeps those that the archive still needs, and the only base of ops that must be archived.
 func (b *baseRetention) releaseExcess() (err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -80,7 +88,8 @@ func (b *baseRetention) releaseExcess() (err error) {
 	b.measuredLatest = latest
 	for latest != nil && checkpoints.MeasureRetainedBytes() > b.budget.getShareBytes() {
 		redundant := selectRedundantBase(checkpoints.GetRetained(), latest)
-		if slices.Contains(unarchived, redundant) {
+		isOnlyBase := oldestOp > 1 && redundant == checkpoints.FindOldest(oldestOp-1)
+		if slices.Contains(unarchived, redundant) || isOnlyBase && b.storage.Log.KeepsUnarchivedOps() {
 			b.measuredLatest = nil // The next call tries again.
 			break
 		}

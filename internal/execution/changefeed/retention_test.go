@@ -126,13 +126,15 @@ func TestFullDiskRefusesOneCheckpointAndThenReleasesTheRetainedOnes(t *testing.T
 	if status := f.feed.GetStatus(); status.Error == "" {
 		t.Fatal("the status has no error")
 	}
-	writer, err := checkpoints.Begin(f.State.Head)
-	require.NoError(t, err)
-	_ = writer.WriteChunk(1<<60, bytes.Repeat([]byte{1}, storage.MaxChunkSize))
-	if _, err := writer.Commit(); !errors.Is(err, vfs.ErrNoSpace) {
-		t.Fatalf("the checkpoint's error is %v, expected %v", err, vfs.ErrNoSpace)
+	for range 2 { // The first retry releases nothing.
+		writer, err := checkpoints.Begin(f.State.Head)
+		require.NoError(t, err)
+		_ = writer.WriteChunk(1<<60, bytes.Repeat([]byte{1}, storage.MaxChunkSize))
+		if _, err := writer.Commit(); !errors.Is(err, vfs.ErrNoSpace) {
+			t.Fatalf("the checkpoint's error is %v, expected %v", err, vfs.ErrNoSpace)
+		}
 	}
-	writer, err = checkpoints.Begin(f.State.Head)
+	writer, err := checkpoints.Begin(f.State.Head)
 	require.NoError(t, err)
 	writer.Abort()
 	if count := len(checkpoints.GetRetained()); count > 0 {

@@ -67,8 +67,10 @@ func (s *ClusterStatus) checkStorage(id config.NodeID, status *NodeStatus) {
 	}
 	if gap := status.Replica.ArchiveGap; gap != "" {
 		s.addProblem("%s has recycled %s without archiving them, because its disk was nearly full. "+
-			"Repair the archive, take a new backup, and restart the replica to clear this problem.", id, gap)
+			"Repair the archive and take a new backup. Then delete the file archive-gap in its data directory, "+
+			"and restart the replica to clear this problem.", id, gap)
 	}
+	s.checkLog(id, status.Replica)
 	if status.Replica.LogMaintenanceError != "" {
 		s.addProblem("%s cannot recycle its log, which grows meanwhile: %s", id, status.Replica.LogMaintenanceError)
 	}

@@ -38,6 +38,10 @@ type Cluster struct {
 	ArchiveDirectory     string               `toml:"archive_directory" comment:"If set, replica N copies each log segment to archive_directory/replica-N before recycling it."`
 	CredentialsDirectory string               `toml:"credentials_directory" comment:"Certificates and client credentials. If empty, there is no TLS and no authentication."`
 
+	// DeleteUnarchivedEvents lets an application with KeepsDataInLog recycle ops that no archive has. It is off
+	// because that deletes acknowledged events; turn it on if only the latest RetentionBytes of them are needed.
+	DeleteUnarchivedEvents bool `toml:"delete_unarchived_events,omitempty" comment:"Delete the oldest events beyond retention_bytes, although no archive has them."`
+
 	// AllowVolatileDataDirectory accepts a DataDirectory on tmpfs or ramfs, which takes the disk out of a
 	// measurement. It is off because a reboot then loses acknowledged requests; turn it on only for a test
 	// or a benchmark (journal/165-bootstrap-and-history.md).

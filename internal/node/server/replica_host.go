@@ -116,6 +116,7 @@ func (h *replicaHost) openCore() (err error) {
 		storage.Options{
 			RetentionBytes:           int64(options.Cluster.RetentionBytes),
 			Archive:                  options.ArchiveFileSystem,
+			KeepsUnarchivedOps:       options.Application.KeepsDataInLog && !options.Cluster.DeleteUnarchivedEvents,
 			UseGoroutines:            true,
 			CheckpointBytesPerSecond: checkpointBytesPerSecond,
 		})
@@ -160,6 +161,7 @@ func getReplicaLimits(cluster *config.Cluster, application *packlog.Application)
 	limits.Protocol.CheckpointIntervalBytes = uint64(min(tuning.CheckpointIntervalBytes, cluster.RetentionBytes/2))
 	limits.PipelineDepth, limits.SpeculativeExecution = tuning.PipelineDepth, tuning.SpeculativeExecution
 	limits.Protocol.RulesVersions = wire.GetApplicationRulesVersions(cluster.Application, application.RulesVersion)
+	limits.Protocol.KeepsDataInLog = application.KeepsDataInLog
 	limits.FanOut = cluster.GetReplication() == config.ReplicationFanOut
 	return limits
 }

@@ -53,6 +53,9 @@ type GatewayStatus struct {
 	// majority. Packs that reach a replica at any other time are dropped, so a gateway resends its
 	// unanswered packs whenever a replica starts to claim this or claims it for a new view.
 	IsPrimary bool
+	// IsLogFull asks the gateway to refuse writes, because no majority has disk space for them. It needs IsPrimary or
+	// CanForward, and is the second bit of their bytes, which earlier releases ignore.
+	IsLogFull bool
 	// CanForward says that the sender has a path to the primary of View: see PackMessage.ShouldForward.
 	CanForward bool
 	// FanOut, from the primary, asks the gateway to send a copy of each pack to the backups.
@@ -85,8 +88,9 @@ func AppendGatewayStatus(buffer []byte, status GatewayStatus) []byte {
 	buffer = appendUint64s(buffer, status.View, status.ReceivedPackCount)
 	buffer = binary.LittleEndian.AppendUint32(buffer, status.WindowBytes)
 	buffer = append(buffer, status.HistoryID[:]...)
-	buffer = append(buffer, encodeBool(status.IsPrimary), encodeBool(status.FanOut)|status.LaggingMask<<1,
-		encodeBool(status.CanForward))
+	routeBits := 1 | encodeBool(status.IsLogFull)<<1
+	buffer = append(buffer, encodeBool(status.IsPrimary)*routeBits, encodeBool(status.FanOut)|status.LaggingMask<<1,
+		encodeBool(status.CanForward)*routeBits)
 	if status.LoggedTime != 0 {
 		buffer = appendUint64s(buffer, uint64(status.LoggedTime), status.WeightHint)
 	}
@@ -105,11 +109,11 @@ func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
 		ReceivedPackCount: input.readUint64(),
 		WindowBytes:       input.readUint32(),
 		HistoryID:         HistoryID(input.readChecksum()),
-		IsPrimary:         input.readUint8() != 0,
 	}
-	fanOutBits := input.readUint8()
+	primaryBits, fanOutBits, forwardBits := input.readUint8(), input.readUint8(), input.readUint8()
 	status.FanOut, status.LaggingMask = fanOutBits&1 != 0, fanOutBits>>1
-	status.CanForward = input.readUint8() != 0
+	status.IsPrimary, status.CanForward = primaryBits != 0, forwardBits != 0
+	status.IsLogFull = (primaryBits|forwardBits)&2 != 0
 	if len(input) > 0 {
 		status.LoggedTime = int64(input.readUint64())
 		status.WeightHint = input.readUint64()

@@ -95,6 +95,10 @@ const (
 	StateWatermark
 	// StateStopping says that the sender has begun a graceful stop.
 	StateStopping
+	// StateLogRecycled says that the sender lacks only the ops that its retention has recycled.
+	StateLogRecycled
+	// StateLogFull says that the sender's log has reached the limit of its disk, and may recycle nothing.
+	StateLogFull
 )
 
 // CheckpointSummary identifies a replica's latest durable checkpoint.

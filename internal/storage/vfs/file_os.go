@@ -157,6 +157,9 @@ func (f *OSFile) GetSize() (int64, error) {
 	return info.Size(), nil
 }
 
+// Truncate implements File.
+func (f *OSFile) Truncate(size int64) error { return ConvertError(f.file.Truncate(size)) }
+
 // Close implements File.
 func (f *OSFile) Close() error { return f.file.Close() }
 

@@ -61,6 +61,8 @@ type File interface {
 	Sync() error
 	// GetSize returns the file size in bytes.
 	GetSize() (int64, error)
+	// Truncate shortens the file to size, which is durable only after Sync.
+	Truncate(size int64) error
 	io.Closer
 }
 
@@ -140,6 +142,22 @@ func GetFileSize(fileSystem FileSystem, name string) (int64, error) {
 	}
 	defer CloseFile(file)
 	return file.GetSize()
+}
+
+// TruncateFile shortens a file that is longer than size.
+func TruncateFile(fileSystem FileSystem, name string, size int64) error {
+	file, err := fileSystem.Open(name, false)
+	if err != nil {
+		return err
+	}
+	defer CloseFile(file)
+	if currentSize, err := file.GetSize(); err != nil || currentSize <= size {
+		return err
+	}
+	if err := file.Truncate(size); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // CloseFile closes a file whose writes were synced or abandoned, so that a

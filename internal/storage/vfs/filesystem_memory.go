@@ -298,4 +298,19 @@ func (f *memoryFile) GetSize() (int64, error) {
 	return int64(len(f.inode.data)), f.checkAccess(0, 0)
 }
 
+func (f *memoryFile) Truncate(size int64) error {
+	f.fileSystem.mutex.Lock()
+	defer f.fileSystem.mutex.Unlock()
+	if err := f.checkAccess(0, size); err != nil {
+		return err
+	}
+	if err := f.fileSystem.faults.countCall(); err != nil {
+		return err
+	}
+	inode, end := f.inode, min(int(size), len(f.inode.data))
+	inode.data, inode.durableSize = inode.data[:end:end], min(inode.durableSize, end)
+	maps.DeleteFunc(inode.durableBlocks, func(offset int, _ []byte) bool { return offset >= end })
+	return nil
+}
+
 func (f *memoryFile) Close() error { return nil }

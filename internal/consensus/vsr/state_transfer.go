@@ -1,0 +1,152 @@
+package vsr
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// A state transfer discards the local log, which the change feed replays. So a replica takes a peer's latest checkpoint
+// only if isLogRedundant. Otherwise it repairs the log or, if no peer has the next op, takes the oldest checkpoint of
+// the peer with the longest log and repairs from there.
+
+const (
+	// stateTransferIntervalCount is the lag, in checkpoint intervals, beyond which a peer's
+	// checkpoint is cheaper than its log.
+	stateTransferIntervalCount = 2
+	// minLogCopyCount copies of the retained log survive the replacement of one disk.
+	minLogCopyCount = 2
+	// maxOldestCheckpointAttemptCount bounds the failed attempts to fetch the oldest checkpoint of one peer.
+	maxOldestCheckpointAttemptCount = 3
+)
+
+// StateTransfer names the checkpoint to fetch.
+type StateTransfer struct {
+	Source int
+	// MinOp, if not 0, selects the oldest checkpoint from that op on that the log of Source continues.
+	// 0 selects the latest checkpoint.
+	MinOp uint64
+}
+
+// transferHistory describes the state transfers since startTick, when the replica last had the latest log.
+type transferHistory struct {
+	startTick     int
+	failureCounts [wire.MaxReplicaCount]int
+	hasInstalled  bool
+}
+
+// HandleStateTransferFailure reports that the transfer from source has ended without a checkpoint.
+func (r *Replica) HandleStateTransferFailure(source int) { r.repair.transfers.failureCounts[source]++ }
+
+// continueStateTransfer requests a checkpoint if that replaces the repair towards latest.
+func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bool) {
+	history, nextOp := &r.repair.transfers, r.repair.matchOp+1
+	isRetained, responsiveCount := false, 0
+	for _, peer := range r.iterateResponsivePeers {
+		isRetained = isRetained || r.canServeOp(&peer.state, min(nextOp, latest.Op), latest)
+		responsiveCount++
+	}
+	isRedundant := r.isLogRedundant()
+	// A second transfer means that the peers recycle their logs faster than this replica fetches them.
+	needsOldest := !isRedundant && !history.hasInstalled
+	source := r.selectStateTransferSource(nextOp, needsOldest)
+	if source < 0 || isRetained && (history.failureCounts[source] > 0 || !r.isCheckpointCheaper(source)) {
+		return false
+	}
+	// A running peer that has not answered yet may have a longer log, or the second copy.
+	isPeerAwaited := responsiveCount < r.countRunningPeers()
+	if isRetained && !isRedundant {
+		return isPeerAwaited && r.tick-history.startTick <= r.Limits.RepairTicks
+	}
+	if !isRetained && isPeerAwaited && r.tick-r.repair.progressTick <= r.Limits.RepairTicks {
+		return true
+	}
+	transfer := StateTransfer{Source: source}
+	if needsOldest && history.failureCounts[source] < maxOldestCheckpointAttemptCount {
+		transfer.MinOp = nextOp
+	}
+	r.host.RequestStateTransfer(transfer)
+	return true
+}
+
+// selectStateTransferSource returns the best peer with a checkpoint that includes nextOp, or -1.
+func (r *Replica) selectStateTransferSource(nextOp uint64, needsOldest bool) int {
+	source := -1
+	for index, peer := range r.iterateResponsivePeers {
+		if peer.state.Checkpoint.Op >= nextOp && (source < 0 || r.isBetterSource(index, source, needsOldest)) {
+			source = index
+		}
+	}
+	return source
+}
+
+func (r *Replica) isBetterSource(index, otherIndex int, needsOldest bool) bool {
+	state, other, failureCounts := &r.peers[index].state, &r.peers[otherIndex].state, &r.repair.transfers.failureCounts
+	order := cmp.Or(
+		cmp.Compare(failureCounts[index], failureCounts[otherIndex]),
+		cmp.Compare(other.Checkpoint.Op, state.Checkpoint.Op))
+	if needsOldest && max(failureCounts[index], failureCounts[otherIndex]) < maxOldestCheckpointAttemptCount {
+		order = cmp.Or(cmp.Compare(state.OldestOp, other.OldestOp), order)
+	}
+	// The primary's disk and link are the busiest, so a backup wins a tie.
+	return order < 0 || order == 0 && otherIndex == r.GetPrimaryIndex()
+}
+
+// isCheckpointCheaper reports whether the checkpoint of source is more than stateTransferIntervalCount intervals
+// after the head. If the spool is in use, it suffices that it and spoolStart.Offset are both a quarter interval plus
+// RepairBufferBytes after the head.
+func (r *Replica) isCheckpointCheaper(source int) bool {
+	offset := r.peers[source].state.Checkpoint.Offset
+	headOffset, interval := r.log.getHead().Offset, r.Limits.CheckpointIntervalBytes
+	return offset > headOffset+stateTransferIntervalCount*interval ||
+		min(offset, r.repair.spoolStart.Offset) > headOffset+interval/4+uint64(r.Limits.RepairBufferBytes)
+}
+
+// isLogRedundant reports whether minLogCopyCount peers have the whole retained log. One suffices for a verified
+// replica if no other is running, because the majority then waits for this replica.
+func (r *Replica) isLogRedundant() bool {
+	if r.Limits.KeepsDataInLog {
+		return false
+	}
+	oldestOp := uint64(math.MaxUint64)
+	if r.log.getHead().Op > 0 {
+		var own wire.ReplicaState
+		r.host.DescribeState(&own)
+		oldestOp = own.OldestOp
+	}
+	for _, peer := range r.iterateRunningPeers {
+		oldestOp = min(oldestOp, peer.state.OldestOp)
+	}
+	if oldestOp == 0 {
+		return false // A running peer has sent no message yet.
+	}
+	copyCount := 0
+	for _, peer := range r.iterateRunningPeers {
+		state := &peer.state
+		if !state.HasFlag(wire.StateEmpty) && (state.HasFlag(wire.StateLogRecycled) || state.OldestOp == oldestOp) {
+			copyCount++
+		}
+	}
+	return copyCount >= minLogCopyCount || r.status != wire.StatusRecovering && copyCount >= r.countRunningPeers()
+}
+
+// iterateRunningPeers visits the responsive peers, and those that are live to one of them.
+func (r *Replica) iterateRunningPeers(yield func(int, *peer) bool) {
+	var mask uint8
+	for index, peer := range r.iterateResponsivePeers {
+		mask |= 1<<index | peer.state.LivePeerMask
+	}
+	for index, peer := range r.iteratePeers {
+		if mask&(1<<index) != 0 && !yield(index, peer) {
+			return
+		}
+	}
+}
+
+func (r *Replica) countRunningPeers() (count int) {
+	for range r.iterateRunningPeers {
+		count++
+	}
+	return count
+}

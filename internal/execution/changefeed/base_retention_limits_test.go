@@ -1,0 +1,45 @@
+package changefeed
+
+import (
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestLogThatKeepsUnarchivedOpsKeepsItsOldestBase(t *testing.T) {
+	f := newFixture(t, 1, 2<<20)
+	for f.Source.Storage.Log.GetOldestOp() == 1 {
+		f.commitCheckpoints(1)
+	}
+	oldestOp := f.feed.GetOldestOp()
+	f.retentionBytes = 4 << 10
+	require.NoError(t, f.Source.Storage.Close())
+	var err error
+	f.Source.Storage, err = storage.Open(f.FileSystem, replay.GetIdentity(f.Cluster, 0),
+		storage.Options{SegmentSize: 8 << 10, KeepsUnarchivedOps: true})
+	require.NoError(t, err)
+	f.Source.GetCommittedRange = func() (uint64, uint64, error) {
+		return f.Source.Storage.Log.GetOldestOp(), f.Source.Storage.Log.GetHead().Op, nil
+	}
+	f.openFeed()
+	f.commitCheckpoints(5)
+	f.requireStream(oldestOp)
+}
+
+func TestLogBeyondItsRetentionGetsRecentBases(t *testing.T) {
+	f := newFixture(t, 1, 1<<30)
+	for range 2*maxBaseCount + 1 {
+		f.commitCheckpoints(1)
+		require.NoError(t, f.Source.Storage.Checkpoints.RetainLatest())
+	}
+	f.commitCheckpoints(1)
+	f.feed.budget.totalBytes.Store(1) // Makes the next base due.
+	require.NoError(t, f.feed.bases.retainLatestIfDue())
+	checkpoints := f.Source.Storage.Checkpoints
+	if retained := checkpoints.GetRetained(); len(retained) != 2*maxBaseCount+1 ||
+		retained[len(retained)-1] != checkpoints.GetLatest() {
+		t.Errorf("%d checkpoints are retained, expected that the latest has replaced another", len(retained))
+	}
+}

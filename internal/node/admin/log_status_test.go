@@ -1,0 +1,40 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+)
+
+func TestStatusReportsProblemsOfTheRetainedLog(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		oldestOps       [4]uint64
+		change          func(status *replica.Status)
+		expectedProblem string
+	}{
+		"one copy":         {[4]uint64{900, 1, 500, 700}, nil, "Only replica-1 has the retained log from op 1 on"},
+		"two copies":       {[4]uint64{900, 1, 1, 700}, nil, ""},
+		"earlier release":  {[4]uint64{0, 1, 500, 700}, nil, ""},
+		"at the retention": {[4]uint64{9, 1, 5, 7}, func(s *replica.Status) { s.HasRecycledLog = true }, ""},
+		"archive":          {[4]uint64{900, 1, 500, 700}, func(s *replica.Status) { s.ArchivedOp = 950 }, ""},
+		"full log":         {[4]uint64{1, 1, 1, 1}, func(s *replica.Status) { s.IsLogFull = true }, "is full"},
+		"read error":       {[4]uint64{1, 1, 1, 1}, func(s *replica.Status) { s.ReadError = "EIO" }, "EIO"},
+	} {
+		var cluster ClusterStatus
+		for index, oldestOp := range testCase.oldestOps {
+			node := newHealthyNodeStatus(index)
+			node.Replica.OldestReplayableOp = oldestOp
+			if testCase.change != nil {
+				testCase.change(node.Replica)
+			}
+			cluster.Replicas = append(cluster.Replicas, NodeReport{Node: node.Node, Status: node})
+		}
+		cluster.evaluate()
+		problems := strings.Join(cluster.Problems, "\n")
+		isHealthy := cluster.Health == HealthOK
+		if isHealthy != (testCase.expectedProblem == "") || !strings.Contains(problems, testCase.expectedProblem) {
+			t.Errorf("%s: the problems are %q, expected %q", name, problems, testCase.expectedProblem)
+		}
+	}
+}

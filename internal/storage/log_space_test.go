@@ -1,0 +1,138 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// appendUntilFull makes each op reclaimable at once, and returns the appended prepares.
+func appendUntilFull(t *testing.T, log *Log) []*wire.Prepare {
+	t.Helper()
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3000)
+	for index, prepare := range prepares {
+		require.NoError(t, log.Append([]*wire.Prepare{prepare}))
+		log.SetReclaimableOp(prepare.Op)
+		if log.GetSpace().IsFull {
+			return prepares[:index+1]
+		}
+	}
+	t.Fatalf("status is %+v, expected a full log", log.GetStatus())
+	return nil
+}
+
+func TestLogWithoutAnArchiveKeepsEveryOpUpToTheDiskLimit(t *testing.T) {
+	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
+	log := openStorage(t, disk, Options{SegmentSize: 4096, RetentionBytes: 16 << 10, KeepsUnarchivedOps: true}).Log
+	requireReadable(t, log, appendUntilFull(t, log))
+	if usedBytes := disk.GetUsedBytes(); usedBytes < disk.capacity*2/3 {
+		t.Errorf("the log is full at %d of %d bytes, expected more than two thirds", usedBytes, disk.capacity)
+	}
+	disk.capacity *= 2
+	log.runMaintenance()
+	if log.GetSpace().IsFull {
+		t.Error("the log is still full on a disk of twice the size")
+	}
+}
+
+func TestFailingArchiveFillsALogThatKeepsUnarchivedOps(t *testing.T) {
+	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 2)
+	archive.SetCapacity(1)
+	options := Options{SegmentSize: 4096, RetentionBytes: 16 << 10, Archive: archive, KeepsUnarchivedOps: true}
+	log := openStorage(t, disk, options).Log
+	requireReadable(t, log, appendUntilFull(t, log))
+	archive.SetCapacity(0)
+	log.requestMaintenance()
+	if status := log.GetStatus(); log.GetSpace().IsFull || status.ArchiveGap != "" || status.Bytes > 16<<10 {
+		t.Errorf("status is %+v, expected a log within its retention and an archive without a gap", status)
+	}
+}
+
+func TestArchiveGapIsReportedUntilItsFileIsDeleted(t *testing.T) {
+	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
+	options := Options{SegmentSize: 4096, Archive: unreadableArchive{vfs.NewMemoryFileSystem(testBlockSize, 2)}}
+	log := openStorage(t, disk, options).Log
+	for _, prepare := range buildChain(newRandom(1), wire.PrepareHeader{}, 1, 1000) {
+		require.NoError(t, log.Append([]*wire.Prepare{prepare}))
+		log.SetReclaimableOp(prepare.Op)
+	}
+	expected := log.GetStatus().ArchiveGap
+	disk.LosePower()
+	if actual := openStorage(t, disk, options).Log.GetStatus().ArchiveGap; actual != expected || actual == "" {
+		t.Fatalf("the gap after a restart is %q, expected %q", actual, expected)
+	}
+	disk.RestartProcess()
+	require.NoError(t, disk.Remove("archive-gap"))
+	if actual := openStorage(t, disk, options).Log.GetStatus().ArchiveGap; actual != "" {
+		t.Errorf("the gap without its file is %q, expected none", actual)
+	}
+}
+
+func TestDropOfFreeSpaceRecyclesOnlyTheExcess(t *testing.T) {
+	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 4 << 20}
+	storage := openStorage(t, disk, testOptions)
+	appendEach(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 1000))
+	initialBytes := storage.Log.GetStatus().Bytes
+	disk.capacity = disk.GetUsedBytes() + 4096
+	storage.Log.SetReclaimableOp(1000)
+	storage.Log.runMaintenance()
+	if actual := storage.Log.GetStatus().Bytes; actual < initialBytes*3/4 || actual > initialBytes*5/6 {
+		t.Errorf("the log has %d of its %d bytes, expected about four fifths", actual, initialBytes)
+	}
+}
+
+func TestRestartsDoNotConsumeTheRetention(t *testing.T) {
+	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	options := Options{SegmentSize: 16 << 10, RetentionBytes: 128 << 10}
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 60)
+	for _, prepare := range prepares {
+		log := openStorage(t, fileSystem, options).Log
+		// A server preallocates its segments.
+		require.NoError(t, log.file.WriteDurably(make([]byte, testBlockSize), int64(options.SegmentSize-testBlockSize)))
+		require.NoError(t, log.Append([]*wire.Prepare{prepare}))
+		log.SetReclaimableOp(prepare.Op)
+		log.runMaintenance()
+		requireReadable(t, log, prepares[:prepare.Op])
+		fileSystem.LosePower()
+	}
+	if usedBytes := int64(fileSystem.GetUsedBytes()); usedBytes > options.RetentionBytes {
+		t.Errorf("the directory has %d bytes, expected at most %d", usedBytes, options.RetentionBytes)
+	}
+}
+
+func TestCorruptFirstRecordDoesNotDeleteTheOldestSegment(t *testing.T) {
+	fileSystem, storage, prepares := createLog(t, 1, 100)
+	_, err := writeCheckpoint(storage, prepares[90].PrepareHeader, nil)
+	require.NoError(t, err)
+	fileSystem.GetContent(getSegmentName(storage.Log.findSegment(1).fileNumber))[20] ^= 1 // The marker before op 1.
+	requireReadable(t, reopenAfterPowerLoss(t, fileSystem).Log, prepares)
+}
+
+func TestFullDiskReleasesTheOldestRetainedCheckpointLast(t *testing.T) {
+	for keepsUnarchivedOps, expectedCounts := range map[bool][]int{false: {4, 4, 2, 1, 0}, true: {4, 4, 2, 1, 1}} {
+		fileSystem, options := vfs.NewMemoryFileSystem(testBlockSize, 1), testOptions
+		options.KeepsUnarchivedOps = keepsUnarchivedOps
+		storage := openStorage(t, fileSystem, options)
+		for op := range uint64(4) {
+			_, err := writeCheckpoint(storage, wire.PrepareHeader{Op: op + 1}, map[uint64][]byte{0: {byte(op + 1)}})
+			require.NoError(t, errors.Join(err, storage.Checkpoints.RetainLatest()))
+		}
+		fileSystem.SetCapacity(1)
+		for index, expectedCount := range expectedCounts {
+			chunks := map[uint64][]byte{1: bytes.Repeat([]byte{1}, 4096)}
+			if _, err := writeCheckpoint(storage, wire.PrepareHeader{Op: 5}, chunks); !errors.Is(err, vfs.ErrNoSpace) {
+				t.Fatalf("the checkpoint's error is %v, expected %v", err, vfs.ErrNoSpace)
+			}
+			retained := storage.Checkpoints.GetRetained()
+			if len(retained) != expectedCount || expectedCount > 0 && retained[0].Head.Op != 1 {
+				t.Fatalf("%d checkpoints are retained after failure %d, expected %d including the oldest",
+					len(retained), index+1, expectedCount)
+			}
+		}
+	}
+}
