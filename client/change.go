@@ -50,6 +50,7 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, erro
 
 // ForgetConsumer makes every replica stop tracking config.ConsumerName, which ends its alerts. Stop the consumer
 // first. It fails if a replica does not answer, and may then be repeated. wasTracked is false for an unknown name.
+// It needs the admin role.
 func ForgetConsumer(ctx context.Context, config SubscribeConfig) (wasTracked bool, err error) {
 	return logclient.ForgetConsumer(ctx, config)
 }

@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ func (m *replicaMonitor) registerConsumer(ctx context.Context, statuses map[int]
 
 // ForgetConsumer makes every replica stop tracking config.ConsumerName, which ends its alerts. Stop the consumer
 // first. It fails if a replica does not answer, and may then be repeated. wasTracked is false for an unknown name.
+// It needs the admin role.
 func ForgetConsumer(ctx context.Context, config SubscribeConfig) (wasTracked bool, err error) {
 	if err := changestream.CheckConsumerName(config.ConsumerName); err != nil {
 		return false, err
@@ -46,7 +48,14 @@ func ForgetConsumer(ctx context.Context, config SubscribeConfig) (wasTracked boo
 func (m *replicaMonitor) deleteConsumer(ctx context.Context, index int, name string) (existed bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, m.access.RequestTimeout)
 	defer cancel()
-	body, err := m.sendRequest(ctx, http.MethodDelete, index, changestream.ConsumersPath+name)
+	status, err := m.fetchStatus(ctx, index)
+	if err != nil {
+		return false, err
+	}
+	nodeName := fmt.Sprint("replica-", status.ReplicaIndex)
+	target := changestream.FormatTarget(cmp.Or(m.clusterID, status.ClusterID), nodeName)
+	body, err := m.sendRequest(ctx, http.MethodDelete, index, changestream.ConsumersPath+name,
+		[2]string{changestream.TargetHeader, target})
 	if err != nil {
 		return false, err
 	}

@@ -89,7 +89,7 @@ func newReplicaMonitor(access Config, clusterID wire.ClusterID) *replicaMonitor 
 
 // sendRequest returns the body of a successful response.
 func (m *replicaMonitor) sendRequest(
-	ctx context.Context, method string, index int, path string,
+	ctx context.Context, method string, index int, path string, headers ...[2]string,
 ) (io.ReadCloser, error) {
 	scheme := "http://"
 	if m.access.TLSConfig != nil {
@@ -98,6 +98,9 @@ func (m *replicaMonitor) sendRequest(
 	request, err := http.NewRequestWithContext(ctx, method, scheme+m.access.Addresses[index]+path, nil)
 	if err != nil {
 		return nil, err
+	}
+	for _, header := range headers {
+		request.Header.Set(header[0], header[1])
 	}
 	if m.access.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+m.access.Token)

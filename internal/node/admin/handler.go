@@ -27,7 +27,7 @@ const (
 	// targetHeader names the cluster and node that the caller means to reach, so
 	// that an outdated cluster file cannot operate the wrong node. Calls that
 	// change state require it, which also stops cross-site requests of browsers.
-	targetHeader = "Packlog-Target"
+	targetHeader = changestream.TargetHeader
 )
 
 // ReplicaControl is the part of a running replica that operators call.
@@ -124,6 +124,7 @@ func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bo
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		principal, err := h.authenticate(request)
 		target := request.Header.Get(targetHeader)
+		changesState := request.Method != http.MethodGet && request.Method != http.MethodHead
 		switch {
 		case err != nil:
 			writer.Header().Set("WWW-Authenticate", `Basic realm="packlog: use a credential's token as the password"`)
@@ -131,11 +132,11 @@ func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bo
 		case !isPermitted(principal.Role):
 			http.Error(writer, fmt.Sprintf("credential %q has role %s, which may not call %s", principal.Name,
 				principal.Role, pattern), http.StatusForbidden)
-		case target != ownTarget && (target != "" || request.Method == http.MethodPost):
+		case target != ownTarget && (target != "" || changesState):
 			http.Error(writer, fmt.Sprintf("this address belongs to %s, but the %s header is %q", ownTarget,
 				targetHeader, target), http.StatusMisdirectedRequest)
 		default:
-			if request.Method == http.MethodPost {
+			if changesState {
 				h.options.Logger.Info("operator call", "path", request.URL.Path, "credential", principal.Name,
 					"remote_address", request.RemoteAddr)
 			}
@@ -203,7 +204,7 @@ func getToken(request *http.Request) string {
 }
 
 func formatTarget(clusterID wire.ClusterID, id config.NodeID) string {
-	return clusterID.String() + "/" + id.String()
+	return changestream.FormatTarget(clusterID, id.String())
 }
 
 // writeHealth reveals no detail, because health checks need no credential.

@@ -26,12 +26,19 @@ type Principal struct {
 	Channel uint8
 
 	tokenHash string
-	// isNode marks a result of AuthenticateNode, which lasts for one short response.
-	isNode bool
+	// node is set in a result of AuthenticateNode.
+	node *nodeIdentity
+}
+
+// nodeIdentity is the certificate that a node has presented.
+type nodeIdentity struct {
+	certificate *x509.Certificate
+	// verifiedState is the last state that has accepted certificate.
+	verifiedState atomic.Pointer[nodeState]
 }
 
 // IsNode reports whether the principal is a replica or a gateway.
-func (p Principal) IsNode() bool { return p.isNode }
+func (p Principal) IsNode() bool { return p.node != nil }
 
 // Node holds the credentials of one running replica or gateway. It is safe for
 // concurrent use. A nil *Node stands for a cluster without TLS: it returns nil
@@ -190,12 +197,22 @@ func (n *Node) Authenticate(token []byte) (Principal, error) {
 }
 
 // IsValid reports whether a result of Authenticate is still registered with
-// the same role.
+// the same role, or the certificate of a result of AuthenticateNode is still accepted.
 func (n *Node) IsValid(principal Principal) bool {
-	if n == nil || principal.isNode {
+	if n == nil {
 		return true
 	}
-	return principal.Role != 0 && n.state.Load().principals[principal.tokenHash] == principal
+	state := n.state.Load()
+	if principal.node == nil {
+		return principal.Role != 0 && state.principals[principal.tokenHash] == principal
+	}
+	if principal.node.verifiedState.Load() != state {
+		if _, err := state.verifyNode(principal.node.certificate); err != nil {
+			return false
+		}
+		principal.node.verifiedState.Store(state)
+	}
+	return true
 }
 
 // VerifyPeer returns the identity in the certificate of a peer connection. The
@@ -210,11 +227,13 @@ func (n *Node) VerifyPeer(certificate *x509.Certificate) (config.NodeID, error) 
 
 // AuthenticateNode returns the principal of another node's NewMonitorClient. n must not be nil.
 func (n *Node) AuthenticateNode(certificate *x509.Certificate) (Principal, error) {
+	identity := &nodeIdentity{certificate: certificate}
+	identity.verifiedState.Store(n.state.Load()) // If VerifyPeer uses a later state, IsValid verifies again.
 	id, err := n.VerifyPeer(certificate)
 	if err != nil {
 		return Principal{}, err
 	}
-	return Principal{Name: id.String(), Role: RoleConsumer, isNode: true}, nil
+	return Principal{Name: id.String(), Role: RoleConsumer, node: identity}, nil
 }
 
 // NewMonitorClient returns a credential with which the node reads the status, state and feed of the others.

@@ -49,10 +49,11 @@ func (r *Registry) GetVersion() RegistryVersion {
 
 // RegistryEntry describes one client credential.
 type RegistryEntry struct {
-	Name      string `toml:"name"`
-	Role      Role   `toml:"role"`
+	Name    string `toml:"name"`
+	Role    Role   `toml:"role"`
+	Channel uint8  `toml:"channel,omitempty"`
+	// TokenHash is required and written last, so that a partial copy of an entry is invalid.
 	TokenHash string `toml:"token_sha256"`
-	Channel   uint8  `toml:"channel,omitempty"`
 }
 
 // String omits channel 0, so that RegistryVersion.Checksum equals that of release 2924e55.

@@ -39,6 +39,9 @@ func awaitReply(ctx context.Context, backend Backend, batch multibatch.Batch) (m
 
 // SubmitBatch returns the verified results of batch or a *logclient.RequestError.
 func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) ([]byte, error) {
+	if err := checkBearer(ctx); err != nil {
+		return nil, &logclient.RequestError{Cause: err}
+	}
 	reply, err := awaitReply(ctx, backend, batch)
 	switch {
 	case err != nil:

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
@@ -29,6 +30,7 @@ type budgetListener struct {
 	ctx          context.Context // It ends with Close.
 	cancel       context.CancelFunc
 	pauses       *pauseDetector
+	connections  sync.Map // Its keys are the admitted, open *budgetConnection values.
 }
 
 func newBudgetListener(listener net.Listener, budget ConnectionBudget) *budgetListener {
@@ -56,10 +58,15 @@ func (l *budgetListener) Accept() (net.Conn, error) {
 		return &budgetConnection{Conn: connection, isRefused: true, release: sync.OnceFunc(releaseRefusalSlot)}, nil
 	}
 	releaseRefusalSlot()
-	return &budgetConnection{
-		Conn: connection, listenerCtx: l.ctx, release: sync.OnceFunc(l.budget.Release),
-		pauses: l.pauses, openTime: readOpenTime(connection),
-	}, nil
+	admitted := &budgetConnection{
+		Conn: connection, listenerCtx: l.ctx, pauses: l.pauses, openTime: readOpenTime(connection),
+	}
+	admitted.release = sync.OnceFunc(func() {
+		l.connections.Delete(admitted)
+		l.budget.Release()
+	})
+	l.connections.Store(admitted, nil)
+	return admitted, nil
 }
 
 // Close implements net.Listener.
@@ -74,7 +81,8 @@ type budgetConnection struct {
 	isRefused   bool
 	release     func()
 	pauses      *pauseDetector
-	openTime    time.Duration // Of getBootTime.
+	openTime    time.Duration          // Of getBootTime.
+	bearer      atomic.Pointer[bearer] // Of the last request that net/http has read.
 	// requestCount counts the requests that net/http has read. The cachedRunLength of them that end with number
 	// cachedRunEnd got cached responses.
 	requestCount, cachedRunEnd, cachedRunLength int

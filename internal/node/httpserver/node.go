@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -27,6 +28,9 @@ type Node struct {
 	Backend Backend
 	// GetBackendHistoryID is gateway.Uplink.GetHistoryID.
 	GetBackendHistoryID func() wire.HistoryID
+	ClusterID           wire.ClusterID
+	// KeyWindow is limits.idempotency_key_window.
+	KeyWindow time.Duration
 	// Credentials authenticates bearer tokens. If it is nil, every caller is an admin.
 	Credentials *credentials.Node
 }

@@ -43,9 +43,12 @@ type Server struct {
 // StartServer serves the API on listener, with TLS if options has credentials. It speaks HTTP/1.1 only,
 // so budget also bounds the concurrent requests.
 func StartServer(listener net.Listener, options Options, budget ConnectionBudget, logger *slog.Logger) *Server {
-	listener = newBudgetListener(listener, budget)
+	budgeted := newBudgetListener(listener, budget)
+	listener = budgeted
 	if tlsConfig := options.Credentials.NewClientListenerTLSConfig(); tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
+		options.Handler = recordBearers(options.Handler, options.Credentials)
+		go budgeted.closeRevokedConnections(options.Credentials)
 	}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)

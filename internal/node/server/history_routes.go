@@ -83,7 +83,8 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 	addRoute("GET "+changestream.StreamPath, credentials.Role.CanReadLog, (*replicaHost).serveFeedStream)
 	addRoute("GET "+changestream.StripesPath+"{id}", credentials.Role.CanReadLog, (*replicaHost).serveFeedStripe)
 	addRoute("GET "+changestream.SkipPath+"{op}/{index}", credentials.Role.CanReadLog, (*replicaHost).serveFeedSkip)
-	addRoute("DELETE "+changestream.ConsumersPath+"{name}", credentials.Role.CanReadLog, (*replicaHost).forgetConsumer)
+	addRoute("DELETE "+changestream.ConsumersPath+"{name}", credentials.Role.IsPrivileged,
+		(*replicaHost).forgetConsumer)
 	var backupMutex sync.Mutex
 	addRoute("GET "+backup.Path, credentials.Role.IsPrivileged,
 		func(host *replicaHost, request *http.Request, output io.Writer) error {

@@ -296,7 +296,8 @@ func (p *process) startHTTPAPI() (func(), error) {
 func (p *process) newApplicationNode() packlog.Node {
 	return &httpserver.Node{
 		Replicas: p.replicaReader, Backend: p.gateway, Credentials: p.credentials,
-		GetBackendHistoryID: p.gateway.uplink.GetHistoryID,
+		GetBackendHistoryID: p.gateway.uplink.GetHistoryID, ClusterID: p.Cluster.ClusterID,
+		KeyWindow: time.Duration(p.Cluster.Limits.IdempotencyKeyWindow),
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 	slowReadTimeout = 3 * time.Second
 	// concurrentReadCount bounds a node's short reads in flight, and separately its other reads.
 	concurrentReadCount = 2
-	// adminClientLifetime bounds the use of replaced addresses and certificates.
+	// adminClientLifetime bounds the use of replaced addresses.
 	adminClientLifetime = 10 * time.Second
 )
 
@@ -38,6 +38,7 @@ type replicaReader struct {
 	mutex        sync.Mutex
 	client       *admin.Client
 	creationTime time.Time // Of client.
+	generation   uint64    // Of the credentials of client.
 }
 
 func newReplicaReader(p *process) *replicaReader {
@@ -54,12 +55,13 @@ func newReplicaReader(p *process) *replicaReader {
 func (r *replicaReader) getClient() *admin.Client {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if time.Since(r.creationTime) > adminClientLifetime {
+	generation := r.process.credentials.GetGeneration()
+	if time.Since(r.creationTime) > adminClientLifetime || generation != r.generation {
 		if r.client != nil {
 			r.client.Close()
 		}
 		r.client = admin.NewClient(r.process.Cluster.GetCurrent(), r.process.credentials.NewMonitorClient())
-		r.creationTime = time.Now()
+		r.creationTime, r.generation = time.Now(), generation
 	}
 	return r.client
 }

@@ -17,6 +17,8 @@ const (
 	// ConsumersPath, followed by a name, accepts DELETE to stop the tracking of that consumer. It answers
 	// whether it was tracked, as true or false.
 	ConsumersPath = "/v1/changes/consumers/"
+	// TargetHeader is required in a call that changes state. Its value is that of FormatTarget.
+	TargetHeader = "Packlog-Target"
 
 	// ConsumerNameHeader and ConsumerOpHeader report, in a call of StatusPath, the op of the first change
 	// that a named consumer has not processed.
@@ -37,6 +39,11 @@ const (
 	// every replica.
 	FromSnapshotAtPrefix = "snapshot-"
 )
+
+// FormatTarget names the node that a caller means to reach.
+func FormatTarget(clusterID wire.ClusterID, nodeName string) string {
+	return clusterID.String() + "/" + nodeName
+}
 
 // Status is what a consumer needs to select a replica.
 type Status struct {
