@@ -20,10 +20,7 @@ func (s requestSubmitter) findFirstResults(
 	ctx context.Context, service *jsonapi.Service, alternatives jsonapi.Alternatives, rejection error,
 ) (results []jsonapi.Result, err error) {
 	s.isKeyLookup = true
-	probe := s
-	probe.eventCount = 1
-	_, err = probe.Submit(ctx, reservation.Event{}) // No request has this event, so any use of the key conflicts.
-	if errors.Is(err, packlog.ErrKeyConflict) {
+	if err = s.probeKey(ctx); errors.Is(err, packlog.ErrKeyConflict) {
 		encoded, encodeError := service.EncodeEvents(ctx, alternatives.Events)
 		switch status := client.GetRejectionStatus(encodeError); {
 		case encodeError == nil:
@@ -44,6 +41,13 @@ func (s requestSubmitter) findFirstResults(
 		return nil, markOutcomeUnknown(convertRejection(rejection))
 	}
 	return results, err
+}
+
+// probeKey fails with packlog.ErrKeyConflict if s.key is in use, and httpserver.ErrKeyNotFound if not.
+func (s requestSubmitter) probeKey(ctx context.Context) error {
+	s.isKeyLookup, s.eventCount = true, 1
+	_, err := s.Submit(ctx, reservation.Event{}) // No request has this event.
+	return err
 }
 
 func markOutcomeUnknown(err error) error {

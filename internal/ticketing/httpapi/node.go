@@ -22,5 +22,10 @@ func NewNodeHandler(node packlog.Node) http.Handler {
 	return NewHandler(Options{
 		Backend: parts.Backend, Credentials: parts.Credentials,
 		ReadState: stateread.NewRemoteSource(node.QueryState), Subscribe: subscribe,
+		KeyWindow: parts.KeyWindow,
+		MayHaveFirstReleaseHistory: func() bool {
+			historyID := node.GetHistoryID()
+			return historyID == parts.ClusterID || historyID == [16]byte{}
+		},
 	})
 }

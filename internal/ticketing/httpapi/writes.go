@@ -84,9 +84,12 @@ func (h *handler) execute(
 		return nil, err
 	}
 	events = alternatives.Events
+	submitter := requestSubmitter{handler: h, principal: principal, key: key, eventCount: len(events)}
+	if submitter.key, err = submitter.selectKeyForm(ctx, request.Header.Get("Idempotency-Key")); err != nil {
+		return nil, err
+	}
 	service := h.service.BeginRequest()
 	encoded, err := service.EncodeEvents(ctx, events)
-	submitter := requestSubmitter{handler: h, principal: principal, key: key, eventCount: len(events)}
 	var results []jsonapi.Result
 	switch {
 	case err == nil:

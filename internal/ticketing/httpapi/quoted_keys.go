@@ -1,0 +1,38 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/execution/session"
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// selectKeyForm returns s.key, or headerValue if release 2d8a5a7, which kept the quotes of a key, has used that.
+func (s requestSubmitter) selectKeyForm(ctx context.Context, headerValue string) (string, error) {
+	options, endTime := &s.handler.options, s.handler.quotedKeyEndTime.Load()
+	if s.key == "" || s.key == headerValue || endTime != nil && time.Now().After(*endTime) ||
+		options.MayHaveFirstReleaseHistory == nil || !options.MayHaveFirstReleaseHistory() {
+		return s.key, nil
+	}
+	if endTime == nil { // After a result, the upgrade has happened and the gateway knows the rules.
+		if _, err := s.Submit(ctx, reservation.NewLookupShow(0)); err != nil {
+			return "", err
+		}
+		s.handler.quotedKeyEndTime.Store(new(time.Now().Add(options.KeyWindow + session.KeyRetentionMargin)))
+	}
+	quoted := s
+	quoted.key = headerValue
+	switch err := quoted.probeKey(ctx); {
+	case errors.Is(err, packlog.ErrKeyConflict):
+		return headerValue, nil
+	case errors.Is(err, httpserver.ErrKeyNotFound), errors.Is(err, gateway.ErrNoKeyLookup):
+		return s.key, nil
+	default:
+		return "", err
+	}
+}
