@@ -85,7 +85,11 @@ func appendAdministration(output []byte, event *reservation.Event) []byte {
 		output = appendNumber(appendName(output, "sale_state", state.String()), "customer_limit", event.Value)
 		return appendNumber(output, "hold_limit_seconds", event.TimeoutSeconds)
 	case reservation.OperationCreateSection, reservation.OperationCreatePool, reservation.OperationSetCapacity:
-		return appendNumber(appendNumber(output, "section_id", event.Section), "capacity", event.Value)
+		output = appendNumber(appendNumber(output, "section_id", event.Section), "capacity", event.Value)
+		if event.Operation == reservation.OperationCreateSection && event.Quantity != 0 {
+			output = appendNumber(output, "row_length", uint32(event.Quantity))
+		}
+		return output
 	case reservation.OperationSetSaleState:
 		return appendName(output, "sale_state", reservation.SaleState(event.Value).String())
 	case reservation.OperationSetCustomerLimit:
@@ -105,7 +109,11 @@ func appendAdministration(output []byte, event *reservation.Event) []byte {
 		return appendLabel(appendNumber(output, "section_id", event.Section), "section", event.GetLabel().String())
 	case reservation.OperationSetSeatLabel:
 		row, seat := event.GetLabel().SplitRowAndSeat()
-		return appendLabel(appendLabel(appendSeatIndex(output, event), "row", row), "seat", seat)
+		output = appendLabel(appendLabel(appendSeatIndex(output, event), "row", row), "seat", seat)
+		if event.Flags&reservation.FlagGapBefore != 0 {
+			output = appendBool(output, "gap_before", true)
+		}
+		return output
 	default:
 		return appendNumber(appendSeatIndex(output, event), "quantity", uint32(event.Quantity))
 	}

@@ -21,6 +21,11 @@ func TestChangeLines(t *testing.T) {
 		`"operation":"set_seat_label","show":1,"section_id":2,"seat_index":3,"row":"A\"","seat":"7"}`: {
 			Event: reservation.NewSetSeatLabel(1, 2, 3, label, false),
 		},
+		`"operation":"set_seat_label","show":1,"section_id":2,"seat_index":3,"row":"A\"","seat":"7",` +
+			`"gap_before":true}`: {Event: reservation.NewSetSeatLabel(1, 2, 3, label, true)},
+		`"operation":"create_section","show":1,"section_id":0,"capacity":20,"row_length":5}`: {
+			Event: reservation.Event{Operation: reservation.OperationCreateSection, Show: 1, Value: 20, Quantity: 5},
+		},
 		`"operation":"block","show":1,"section_id":0,"seat_index":4,"quantity":2}`: {
 			Event: reservation.NewBlock(reservation.Seats{Show: 1, Seat: 4, Quantity: 2}),
 		},
