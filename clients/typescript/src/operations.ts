@@ -492,8 +492,8 @@ export abstract class Operations {
   }
 
   /**
-   * Reads the seats of a reservation, oldest first. Up to 64 seats are read atomically. A larger
-   * reservation is read until two consecutive reads agree. options applies to each request.
+   * Reads the seats of a reservation, oldest first, from one state. If that takes several
+   * requests, it repeats them until they agree. options applies to each request.
    */
   async getReservation(reservationId: Id, options?: RequestOptions): Promise<Ticket[]> {
     let previous: Ticket[] = [];
@@ -514,7 +514,11 @@ export abstract class Operations {
         const [show, section] = decodeWords(result);
         return { show, section, seat: result.seat, state: result.state, expiresAt: result.expiresAt };
       });
-      const isConsistent = readCount <= MAX_EVENT_COUNT || isDeepStrictEqual(tickets, previous);
+      // Words 2 and 3 are a digest of all seats. They are 0 in a small reservation, and before rules version 3.
+      const digests = new Set(results.filter(isSuccess).map((result) => decodeWords(result).slice(2).join()));
+      const isConsistent =
+        digests.size === 1 &&
+        (!digests.has('0,0') || readCount <= MAX_EVENT_COUNT || isDeepStrictEqual(tickets, previous));
       if (tickets.length === seatCount && isConsistent) return tickets;
       previous = tickets;
       readCount = seatCount;
