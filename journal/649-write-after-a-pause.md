@@ -13,3 +13,4 @@ waited as long. A receive timestamp was rejected: it misses bytes in the sender'
 **Cost.** After such a pause, the first write on each old connection gets 503. Each write reads a clock twice.
 
 **Test.** `TestWriteOnAConnectionFromBeforeAPauseIsRefused`. In a rerun on real processes no hold applied after 100 s.
+After a pause of 11 minutes, none of 400 keyed appends was duplicated.

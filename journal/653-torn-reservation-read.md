@@ -5,7 +5,7 @@ repeated one half and omitted the other.
 
 **Cause.** Two equal reads counted as consistent, although each took several requests.
 
-**Fix.** From rules version 3, each lookup of a reservation above 64 seats carries a digest of all its seats, and the
+**Fix.** From rules version 3, each lookup of a reservation above 63 seats carries a digest of all its seats, and the
 client requires equal digests. Under earlier rules it compares two reads, as before.
 
 **Cost.** Such a lookup walks the reservation once more.

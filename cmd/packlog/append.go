@@ -24,6 +24,7 @@ const maxPendingAppendCount = 64
 func newAppendCommand() *cobra.Command {
 	var flags userFlags
 	var encoding eventjson.Encoding
+	var key string
 	command := &cobra.Command{
 		Use:   "append [EVENT...]",
 		Short: "Append events to an event log and print their offsets",
@@ -45,6 +46,10 @@ offset are not appended, 4 the events that the error names may be appended.`,
 			if err != nil {
 				return err
 			}
+			if key != "" {
+				err := appendWithKey(command.Context(), &flags, key, input, command.OutOrStdout())
+				return reportRequestError(command, err)
+			}
 			config, err := flags.buildClientConfig()
 			if err != nil {
 				return err
@@ -56,11 +61,13 @@ offset are not appended, 4 the events that the error names may be appended.`,
 			defer client.Close() // A session that is not deleted expires by itself.
 			a := appender{client: client, output: bufio.NewWriterSize(command.OutOrStdout(), 64<<10),
 				isJSON: flags.isJSON}
-			return reportRequestError(command, errors.Join(a.appendAll(command.Context(), input), a.output.Flush()))
+			return reportRequestError(command, a.appendAll(command.Context(), input))
 		},
 	}
 	command.Flags().StringVar((*string)(&encoding), "encoding", string(eventjson.EncodingText),
 		"`form` of the input: text, hex, base64, jsonl (the lines of 'packlog tail') or raw (128 bytes each)")
+	command.Flags().StringVar(&key, "idempotency-key", "",
+		"append up to 64 events, all or none, and only once if the command is repeated with this `key`")
 	flags.addFlags(command)
 	commands.RejectAmbiguousFlags(command)
 	return command
@@ -77,8 +84,9 @@ type appender struct {
 	output *bufio.Writer
 	isJSON bool
 
-	pending      fifo.Queue[pendingAppend]
-	printedCount int
+	pending fifo.Queue[pendingAppend]
+	// appendedCount events are acknowledged. The offsets of the first printedCount are flushed.
+	appendedCount, printedCount int
 }
 
 func (a *appender) appendAll(ctx context.Context, input *eventInput) error {
@@ -115,12 +123,21 @@ func (a *appender) appendAll(ctx context.Context, input *eventInput) error {
 
 // printCompletedAppends leaves a failed request in pending.
 func (a *appender) printCompletedAppends() error {
+	appendError := a.bufferCompletedAppends()
+	if err := a.output.Flush(); err != nil {
+		return fmt.Errorf("print the offsets: %w", err)
+	}
+	a.printedCount = a.appendedCount
+	return appendError
+}
+
+func (a *appender) bufferCompletedAppends() error {
 	for a.pending.GetLength() > 0 {
 		call := a.pending.GetItems()[0].call
 		select {
 		case <-call.Done():
 		default:
-			return a.output.Flush()
+			return nil
 		}
 		positions, err := call.Wait()
 		if err != nil {
@@ -129,9 +146,9 @@ func (a *appender) printCompletedAppends() error {
 		for _, position := range positions {
 			_, _ = a.output.Write(a.formatPosition(a.output.AvailableBuffer(), position)) // Flush repeats the error.
 		}
-		a.printedCount += a.pending.Pop().eventCount
+		a.appendedCount += a.pending.Pop().eventCount
 	}
-	return a.output.Flush()
+	return nil
 }
 
 func (a *appender) formatPosition(line []byte, position eventlog.Position) []byte {
@@ -148,14 +165,14 @@ func (a *appender) describeFailure(cause error) error {
 	if requestError, isRequestError := errors.AsType[*logclient.RequestError](cause); isRequestError {
 		cause = requestError.Cause
 	}
-	submittedCount, lastUncertainNumber := a.printedCount, 0
+	submittedCount, lastUncertainNumber := a.appendedCount, a.appendedCount
 	for _, pending := range a.pending.GetItems() {
 		submittedCount += pending.eventCount
 		if _, err := pending.call.Wait(); !errors.Is(err, logclient.ErrNotApplied) {
 			lastUncertainNumber = submittedCount
 		}
 	}
-	if lastUncertainNumber == 0 {
+	if lastUncertainNumber == a.printedCount {
 		return fmt.Errorf("events from %d on: %w", a.printedCount+1, &logclient.RequestError{Cause: cause})
 	}
 	return fmt.Errorf("events %d to %d: %w", a.printedCount+1, lastUncertainNumber,

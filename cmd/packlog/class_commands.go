@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -41,6 +42,7 @@ func newSetClassCommand() *cobra.Command {
 	requireSection(command)
 	command.MarkFlagsOneRequired("allocation", "price-level", "accessible")
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		session.operation = flags.event.Operation
 		if flags.hasSeat() || flags.event.Quantity != nil {
 			return session.applyEvents(ctx, flags.getEvents()...)
 		}
@@ -73,6 +75,7 @@ func newMoveAllocationCommand() *cobra.Command {
 	addTextFlag(command, &flags.event.TargetAllocation, "to", "`name` of the target allocation")
 	requireFlags(command, "show", "from", "to")
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		session.operation = flags.event.Operation
 		if flags.hasSection() {
 			return session.applyEvents(ctx, flags.event)
 		}
@@ -94,6 +97,10 @@ func (s *userSession) applyInRequests(ctx context.Context, events []jsonapi.Even
 	var results, chainResults []jsonapi.Result
 	for chain := range slices.Chunk(events, client.MaxEventCount) {
 		chainResults, err = s.submitChain(ctx, chain)
+		if failure, isFailure := errors.AsType[*client.RequestError](err); isFailure && len(results) > 0 {
+			cause := fmt.Errorf("the first %d of %d events are applied: %w", len(results), len(events), failure.Cause)
+			err = &client.RequestError{IsOutcomeUnknown: true, Cause: cause}
+		}
 		for _, result := range chainResults {
 			result.SeatIndex, result.Quantity = nil, 0
 			results = append(results, result)

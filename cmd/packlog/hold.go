@@ -54,7 +54,7 @@ same command with the same --reservation takes nothing twice.`,
 		if event.ReservationID == nil {
 			event.ReservationID = new(reservation.NewID())
 		}
-		event.Operation = reservation.OperationHold
+		event.Operation, session.operation = reservation.OperationHold, reservation.OperationHold
 		apply := func() error { return session.applyEvents(ctx, flags.getEvents()...) }
 		if event.HasAlternatives() {
 			event.Operation = reservation.OperationHoldBestAvailable

@@ -19,15 +19,15 @@ type httpFlags struct {
 	isJSON    bool
 }
 
-func (f *httpFlags) newClient() (*client.HTTPClient, error) {
+func (f *httpFlags) buildClientConfig() (client.Config, error) {
 	config := client.Config{Addresses: f.addresses, RequestTimeout: f.timeout}
 	if len(f.addresses) > 0 {
 		config.CredentialFile = f.CredentialPath
-		return client.NewHTTPClient(config)
+		return config, nil
 	}
 	cluster, credential, err := f.LoadAccess()
 	if err != nil {
-		return nil, err
+		return config, err
 	}
 	for _, node := range slices.Concat(cluster.Gateways, cluster.Replicas) {
 		if node.HTTPAddress != "" {
@@ -35,6 +35,14 @@ func (f *httpFlags) newClient() (*client.HTTPClient, error) {
 		}
 	}
 	config.TLSConfig, config.Token = credential.NewTLSConfig(), credential.GetToken()
+	return config, nil
+}
+
+func (f *httpFlags) newClient() (*client.HTTPClient, error) {
+	config, err := f.buildClientConfig()
+	if err != nil {
+		return nil, err
+	}
 	return client.NewHTTPClient(config)
 }
 
@@ -59,7 +67,7 @@ func addHTTPAction(command *cobra.Command, action httpAction) *cobra.Command {
 		}
 		defer reader.Close()
 		output := &userSession{command: command, isJSON: flags.isJSON}
-		return reportRequestError(command, action(command.Context(), reader, output))
+		return output.reportError(action(command.Context(), reader, output))
 	}
 	return command
 }

@@ -112,7 +112,7 @@ func (f *importFlags) runImport(command *cobra.Command, path string) error {
 		table.title = formatImportReport(*f.show.event.Show, report)
 	})
 	if err != nil {
-		return err
+		return reportRequestError(command, convertOutputError(err))
 	}
 	return reportBlockConflicts(command, report)
 }

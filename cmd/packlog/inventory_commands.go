@@ -83,15 +83,16 @@ func newRaiseLimitCommand() *cobra.Command {
 		if !table.IsValid() {
 			return jsonapi.NewInputError("--table is %v, expected the name of a table", *table)
 		}
+		session.operation = reservation.OperationRaiseLimit
 		result, err := session.client.Apply(ctx, reservation.NewRaiseLimit(*table, uint64(*limit)))
 		if err != nil {
 			return err
 		}
 		value := map[string]any{"status": result.Status, "table": table, "limit": uint64(*limit)}
-		return session.printValue(value, func(output *userTable) {
+		return convertOutputError(session.printValue(value, func(output *userTable) {
 			output.headers = []string{"STATUS", "TABLE", "LIMIT"}
 			output.rows = [][]string{{result.Status.String(), table.String(), fmt.Sprint(uint64(*limit))}}
-		})
+		}))
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -98,6 +99,7 @@ the command addresses the whole reservation; --show or the seat flags select a p
 		addFlags(command, &flags.event)
 	}
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		session.operation = operation
 		hasLocation := flags.hasSection() || flags.hasSeat() || flags.event.Quantity != nil ||
 			command.Flags().Changed("row")
 		switch {
@@ -135,12 +137,13 @@ func (s *userSession) releaseExpiredHolds(ctx context.Context, event jsonapi.Eve
 }
 
 // applyToReservation applies event to its whole reservation. The result has only a count, so the output lists the
-// seats of a preceding lookup if their number agrees.
+// seats of a preceding lookup if the write's own request finds the same ones.
 func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Event, flags reservation.Flags) error {
-	earlierSeats, lookupError := s.service.ReadAddressedSeats(ctx, event)
-	if lookupError != nil && client.GetRejectionStatus(lookupError) != reservation.StatusReservationNotFound {
-		return lookupError
+	allSeats, err := s.service.ReadReservedSeats(ctx, *event.ReservationID)
+	if err != nil {
+		return err
 	}
+	earlierSeats, lookupError := jsonapi.SelectAddressedSeats(event, allSeats)
 	isExpiredOnly := flags&reservation.FlagExpiredOnly != 0
 	earlierSeats = slices.DeleteFunc(earlierSeats, func(seat reservation.ReservedSeat) bool {
 		return isExpiredOnly && seat.State != reservation.SeatExpired
@@ -152,9 +155,18 @@ func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Even
 		return err
 	}
 	encoded[0].Flags |= flags
-	binaryResults, applyError := s.client.ApplyAll(ctx, encoded...)
-	if binaryResults == nil {
-		return applyError
+	lookups := make([]reservation.Event, min(len(allSeats), eventview.MaxUndigestedSeatCount))
+	for position := range lookups {
+		lookups[position] = reservation.NewLookupReservation(*event.ReservationID, uint32(position))
+	}
+	allResults, err := s.client.Submit(ctx, slices.Concat(lookups, encoded)...)
+	if err != nil {
+		return err
+	}
+	lookupResults, binaryResults := allResults[:len(lookups)], allResults[len(lookups):]
+	var applyError error
+	if !binaryResults[0].Status.IsSuccess() {
+		applyError = client.NewRejectionError(event.Operation, &binaryResults[0])
 	}
 	if binaryResults[0].Status == reservation.StatusInvalidOperation && !isExpiredOnly { // Rules version 1.
 		if lookupError != nil {
@@ -171,10 +183,25 @@ func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Even
 		result.SeatIndex, result.Quantity = seats.SeatIndex, *seats.Quantity
 		results, seatCount = append(results, result), seatCount+result.Quantity
 	}
-	if applyError != nil || seatCount != total.Quantity {
+	if applyError != nil || seatCount != total.Quantity || !matchesSeats(lookupResults, allSeats) {
 		results = []jsonapi.Result{total}
 	}
 	return s.printResults(ctx, results, applyError)
+}
+
+// matchesSeats reports whether the lookups of a reservation's first positions show that it has exactly seats.
+func matchesSeats(results []reservation.Result, seats []reservation.ReservedSeat) bool {
+	var digest eventview.ReservationDigest
+	for _, seat := range slices.Backward(seats) {
+		digest.AddSeat(seat)
+	}
+	for position, result := range results {
+		if !result.Status.IsSuccess() || int(result.Quantity) != len(seats) ||
+			result.GetReservedSeat() != seats[position] {
+			return false
+		}
+	}
+	return len(results) == len(seats) || eventview.DecodeReservationDigest(&results[0]) == digest
 }
 
 // describeRange adapts the result of a whole reservation to the range whose first seat was earlierSeat.

@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 // Exit codes of the commands that send requests. Code 1 is a usage or configuration error.
@@ -52,22 +53,26 @@ func (f *userFlags) connect(ctx context.Context) (*client.Client, error) {
 	return client.Connect(ctx, config)
 }
 
+// getAddresses returns those that replace the addresses of the cluster file, if any.
+func (f *userFlags) getAddresses() []string {
+	if list := os.Getenv("PACKLOG_ADDRESSES"); list != "" && len(f.addresses) == 0 && !f.HasConfigFlag() {
+		return strings.Split(list, ",")
+	}
+	return f.addresses
+}
+
 func (f *userFlags) buildClientConfig() (client.Config, error) {
 	if f.timeout <= 0 {
 		return client.Config{}, fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
 	}
-	config := client.Config{Addresses: f.addresses, RequestTimeout: f.timeout}
-	hasAddressFlag := len(f.addresses) > 0
-	if list := os.Getenv("PACKLOG_ADDRESSES"); list != "" && !hasAddressFlag && !f.HasConfigFlag() {
-		config.Addresses = strings.Split(list, ",")
-	}
+	config := client.Config{Addresses: f.getAddresses(), RequestTimeout: f.timeout}
 	for index, address := range config.Addresses {
 		config.Addresses[index] = strings.TrimSpace(address)
 	}
 	// A command sends too few requests, or too many at once, to gain from UDP.
 	config.Transport = client.TransportTCP
 	if len(config.Addresses) > 0 {
-		clusterID, err := f.LoadExpectedClusterID(hasAddressFlag)
+		clusterID, err := f.LoadExpectedClusterID(len(f.addresses) > 0)
 		config.ClusterID, config.CredentialFile = clusterID, f.CredentialPath
 		return config, err
 	}
@@ -86,6 +91,9 @@ type userSession struct {
 	client  *client.Client
 	service *jsonapi.Service
 	isJSON  bool
+	// operation is that of the command's write, or 0.
+	operation  reservation.Operation
+	hasPrinted bool
 }
 
 // addUserAction completes command: it adds the user flags, and runs action on a connected session.
@@ -108,7 +116,7 @@ func addUserAction(command *cobra.Command, action func(context.Context, *userSes
 		defer connection.Close()
 		session := &userSession{command: command, client: connection, service: jsonapi.NewService(connection),
 			isJSON: flags.isJSON}
-		return reportRequestError(command, action(command.Context(), session))
+		return session.reportError(action(command.Context(), session))
 	}
 	return command
 }
@@ -140,6 +148,7 @@ func (s *userSession) applyEvents(ctx context.Context, events ...jsonapi.Event) 
 }
 
 func (s *userSession) submitChain(ctx context.Context, events []jsonapi.Event) ([]jsonapi.Result, error) {
+	s.operation = events[0].Operation
 	encoded, err := s.service.EncodeEvents(ctx, events)
 	if err != nil {
 		return nil, err
@@ -152,5 +161,17 @@ func (s *userSession) submitChain(ctx context.Context, events []jsonapi.Event) (
 func (s *userSession) printResults(ctx context.Context, results []jsonapi.Result, applyError error) error {
 	s.service.AddLabels(ctx, results)
 	printError := s.printValue(map[string]any{"results": results}, func(table *userTable) { table.addResults(results) })
+	if applyError == nil {
+		return convertOutputError(printError)
+	}
 	return errors.Join(applyError, printError)
+}
+
+// convertOutputError gives a failure to print the result of an applied write the exit code of an unknown outcome.
+func convertOutputError(err error) error {
+	if err == nil {
+		return nil
+	}
+	cause := fmt.Errorf("the write is applied, but its result was not printed: %w", err)
+	return &client.RequestError{IsOutcomeUnknown: true, Cause: cause}
 }

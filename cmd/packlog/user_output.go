@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -13,12 +14,15 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 )
 
 // printValue prints value as JSON, or else the table that fillTable builds.
 func (s *userSession) printValue(value any, fillTable func(*userTable)) error {
 	output := s.command.OutOrStdout()
+	s.hasPrinted = true
 	if s.isJSON {
 		encoder := json.NewEncoder(output)
 		encoder.SetEscapeHTML(false)
@@ -27,6 +31,21 @@ func (s *userSession) printValue(value any, fillTable func(*userTable)) error {
 	var table userTable
 	fillTable(&table)
 	return table.write(output)
+}
+
+// reportError is reportRequestError. With --json it also prints a rejection that came without results, such as that of
+// a label: for a write as its result, and for a read as the error of the HTTP API.
+func (s *userSession) reportError(err error) error {
+	if rejection, isRejection := errors.AsType[*client.RejectionError](err); isRejection && s.isJSON && !s.hasPrinted {
+		var value any = httpjson.NewError(0, rejection.Status.String(), "%v", err)
+		if s.operation != 0 {
+			value = map[string]any{"results": []jsonapi.Result{{
+				Operation: s.operation, Status: rejection.Status, Message: err.Error(), Table: rejection.FullTable,
+			}}}
+		}
+		err = errors.Join(err, s.printValue(value, nil))
+	}
+	return reportRequestError(s.command, err)
 }
 
 // userTable is aligned text output. It omits the columns that are empty in every row.

@@ -3,6 +3,7 @@ package eventlogapp
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -53,6 +54,11 @@ func (a *httpAPI) appendEvents(ctx context.Context, request *http.Request, calle
 		return nil, err
 	}
 	results, err := a.node.Submit(ctx, packlog.Request{Caller: caller, Events: events, IdempotencyKey: key})
+	if key == "" && errors.Is(err, packlog.ErrOutcomeUnknown) {
+		failure := httpjson.ConvertError(err)
+		failure.Message = fmt.Sprintf("%v; without an Idempotency-Key, a repetition may append the events again", err)
+		return nil, failure
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// MaxUndigestedSeatCount is the size of the largest reservation that one request can read.
-const MaxUndigestedSeatCount = 64
+// MaxUndigestedSeatCount is the size of the largest reservation that one request can read beside a write.
+const MaxUndigestedSeatCount = 63
 
 // ReservationDigest identifies the ordered seats of a reservation above MaxUndigestedSeatCount, so that a client can
 // tell whether several requests have read one state. It is payload words 2 and 3 of each lookup_reservation result.

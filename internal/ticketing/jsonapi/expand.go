@@ -19,20 +19,29 @@ var addressedStates = map[reservation.Operation][]reservation.SeatState{
 	reservation.OperationTransfer: {reservation.SeatSold},
 }
 
-// ExpandReservation returns template once per range of the seats of ReadAddressedSeats.
+// ExpandReservation returns template once per range of the seats of SelectAddressedSeats.
 func (s *Service) ExpandReservation(ctx context.Context, template Event) ([]Event, error) {
-	seats, err := s.ReadAddressedSeats(ctx, template)
+	seats, err := s.ReadReservedSeats(ctx, *template.ReservationID)
+	if err == nil {
+		seats, err = SelectAddressedSeats(template, seats)
+	}
 	return BuildRangeEvents(template, seats), err
 }
 
-// ReadAddressedSeats returns the seats of the reservation of template, which must be set. If no seat is in one of
+// ReadReservedSeats returns no seats and no error for a reservation that does not exist.
+func (s *Service) ReadReservedSeats(ctx context.Context, id reservation.ID) ([]reservation.ReservedSeat, error) {
+	seats, err := s.reads.GetReservation(ctx, id)
+	if client.GetRejectionStatus(err) == reservation.StatusReservationNotFound {
+		return nil, nil
+	}
+	return seats, err
+}
+
+// SelectAddressedSeats returns a copy of those seats of a reservation that template addresses. If no seat is in one of
 // the operation's addressedStates, it returns all, so that the cluster's status says why. A Show in template
 // selects its seats.
-func (s *Service) ReadAddressedSeats(ctx context.Context, template Event) ([]reservation.ReservedSeat, error) {
-	seats, err := s.reads.GetReservation(ctx, *template.ReservationID)
-	if err != nil {
-		return nil, err
-	}
+func SelectAddressedSeats(template Event, seats []reservation.ReservedSeat) ([]reservation.ReservedSeat, error) {
+	seats = slices.Clone(seats)
 	if template.Show != nil {
 		seats = slices.DeleteFunc(seats, func(seat reservation.ReservedSeat) bool {
 			return seat.Show != *template.Show
@@ -53,14 +62,16 @@ func selectSeats(seats []reservation.ReservedSeat, states ...reservation.SeatSta
 	})
 }
 
-// BuildRangeEvents sorts seats, and returns template once per range of consecutive seats in one state.
+// BuildRangeEvents sorts seats, and returns template once per range of consecutive seats in one state. For an
+// extension, they also have one expiry time.
 func BuildRangeEvents(template Event, seats []reservation.ReservedSeat) []Event {
 	slices.SortFunc(seats, func(a, b reservation.ReservedSeat) int {
 		return cmp.Or(cmp.Compare(a.Show, b.Show), cmp.Compare(a.Section, b.Section), cmp.Compare(a.Seat, b.Seat))
 	})
 	var events []Event
 	for index, seat := range seats {
-		if index > 0 && isNextSeat(seats[index-1], seat) && *events[len(events)-1].Quantity < reservation.MaxQuantity {
+		if index > 0 && isNextSeat(template.Operation, seats[index-1], seat) &&
+			*events[len(events)-1].Quantity < reservation.MaxQuantity {
 			*events[len(events)-1].Quantity++
 			continue
 		}
@@ -71,7 +82,8 @@ func BuildRangeEvents(template Event, seats []reservation.ReservedSeat) []Event 
 	return events
 }
 
-func isNextSeat(previous, seat reservation.ReservedSeat) bool {
+func isNextSeat(operation reservation.Operation, previous, seat reservation.ReservedSeat) bool {
 	return seat.Show == previous.Show && seat.Section == previous.Section && seat.Seat == previous.Seat+1 &&
-		seat.State == previous.State
+		seat.State == previous.State &&
+		(operation != reservation.OperationExtend || seat.ExpiresAt == previous.ExpiresAt)
 }

@@ -1,0 +1,133 @@
+package eventlog
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/palomar-seats/packlog/logclient"
+)
+
+const (
+	// maxResponseSize exceeds the positions of logclient.MaxEventCount events.
+	maxResponseSize = 64 << 10
+	// keyedRetryDelay separates two rounds through the addresses.
+	keyedRetryDelay = 250 * time.Millisecond
+	// maxKeyedAppendDuration keeps every attempt of a call within the shortest window of a key.
+	maxKeyedAppendDuration = 5 * time.Minute
+)
+
+// AppendWithKey is Client.Append with an idempotency key of the HTTP API, so it can be repeated after an unknown
+// outcome, also by another process. While the cluster remembers key for this credential, a repetition returns the first
+// positions and appends nothing, and a call with other events fails.
+//
+// config.Addresses are http_address values, which it tries in turn until config.RequestTimeout has passed. It also uses
+// CredentialFile, TLSConfig, Token and Dial. An error is a *logclient.RequestError.
+func AppendWithKey(ctx context.Context, config logclient.Config, key string, events ...Event) ([]Position, error) {
+	request, err := newKeyedAppend(config, key, events)
+	if err != nil {
+		return nil, &logclient.RequestError{Cause: err}
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(request.config.RequestTimeout, maxKeyedAppendDuration))
+	defer cancel()
+	addresses := request.config.Addresses
+	for attempt, isFinal := 0, false; !isFinal && ctx.Err() == nil; attempt++ {
+		var positions []Position
+		if positions, isFinal, err = request.callNode(ctx, addresses[attempt%len(addresses)]); err == nil {
+			return positions, nil
+		}
+		if !isFinal && (attempt+1)%len(addresses) == 0 {
+			select {
+			case <-time.After(keyedRetryDelay):
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil, &logclient.RequestError{IsOutcomeUnknown: request.mayBeApplied, Cause: errors.Join(err, ctx.Err())}
+}
+
+type keyedAppend struct {
+	config logclient.Config
+	key    string
+	body   []byte
+	// mayBeApplied is set once an attempt has had a connection, but no answer that proves it unapplied.
+	mayBeApplied bool
+}
+
+func newKeyedAppend(config logclient.Config, key string, events []Event) (*keyedAppend, error) {
+	if err := config.Normalize(); err != nil {
+		return nil, err
+	}
+	if len(config.Addresses) == 0 {
+		return nil, errors.New("no address is set, expected the http_address of at least one node")
+	}
+	if key == "" || key != strings.TrimSpace(key) || strings.ContainsFunc(key, unicode.IsControl) {
+		return nil, fmt.Errorf("key is %q, expected text without control characters or surrounding white space", key)
+	}
+	inputs := make([]map[string][]byte, len(events))
+	for index := range events {
+		inputs[index] = map[string][]byte{"base64": events[index][:]}
+	}
+	body, err := json.Marshal(map[string]any{"events": inputs})
+	return &keyedAppend{config: config, key: key, body: body}, err
+}
+
+// callNode reports with isFinal that another attempt would fail alike.
+func (a *keyedAppend) callNode(ctx context.Context, address string) (positions []Position, isFinal bool, err error) {
+	// A node that does not answer leaves time for two others.
+	ctx, cancel := context.WithTimeout(ctx, a.config.RequestTimeout/time.Duration(min(len(a.config.Addresses), 3)))
+	defer cancel()
+	var isConnected bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { isConnected = true },
+	})
+	var body struct {
+		Results          []Position
+		Message, Outcome string
+	}
+	statusCode, err := a.sendRequest(ctx, address, &body)
+	a.mayBeApplied = a.mayBeApplied || isConnected && body.Outcome != "not_applied"
+	if err != nil || statusCode == http.StatusOK && len(body.Results) > 0 {
+		return body.Results, false, err
+	}
+	err = fmt.Errorf("%s answered with status %d: %s", address, statusCode, body.Message)
+	if statusCode == http.StatusUnauthorized || statusCode == http.StatusForbidden {
+		err = fmt.Errorf("%w: %w", logclient.ErrAccessDenied, err)
+	}
+	return nil, statusCode < http.StatusInternalServerError, err
+}
+
+func (a *keyedAppend) sendRequest(ctx context.Context, address string, body any) (statusCode int, err error) {
+	scheme := "http://"
+	if a.config.TLSConfig != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+address+"/v1/events",
+		bytes.NewReader(a.body))
+	if err != nil {
+		return 0, err
+	}
+	request.Header.Set("Authorization", "Bearer "+a.config.Token)
+	request.Header.Set("Idempotency-Key", a.key)
+	transport := &http.Transport{
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return a.config.Dial(ctx, address)
+		},
+		TLSClientConfig: a.config.TLSConfig, DisableKeepAlives: true,
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", address, err)
+	}
+	defer response.Body.Close()
+	return response.StatusCode, json.NewDecoder(io.LimitReader(response.Body, maxResponseSize)).Decode(body)
+}

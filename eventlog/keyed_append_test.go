@@ -1,0 +1,79 @@
+package eventlog_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/eventlog"
+	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/logclient"
+	"github.com/palomar-seats/packlog/packlogtest"
+)
+
+// lossyConnection discards the start of a response, calls handleLoss, and ends.
+type lossyConnection struct {
+	net.Conn
+	handleLoss func()
+}
+
+func (c lossyConnection) Read(buffer []byte) (int, error) {
+	_, _ = c.Conn.Read(buffer)
+	c.handleLoss()
+	return 0, io.ErrUnexpectedEOF
+}
+
+// newLossyConfig returns a configuration whose first connection loses its response.
+func newLossyConfig(cluster *packlogtest.Cluster, handleLoss func()) logclient.Config {
+	var hasDialed atomic.Bool
+	return logclient.Config{
+		Addresses: []string{strings.TrimPrefix(cluster.GetHTTPURL(0), "http://")}, RequestTimeout: time.Minute,
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			if err == nil && !hasDialed.Swap(true) {
+				connection = lossyConnection{connection, handleLoss}
+			}
+			return connection, err
+		},
+	}
+}
+
+func TestKeyedAppendIsRepeatedWithoutADuplicate(t *testing.T) {
+	cluster := packlogtest.StartCluster(t, eventlogapp.NewApplication(), packlogtest.ClusterOptions{})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := eventlog.AppendWithKey(ctx, newLossyConfig(cluster, cancel), "first", eventlog.Event{1})
+	require.ErrorIs(t, err, logclient.ErrOutcomeUnknown, "")
+	for sequence, key := range []string{"first", "second"} {
+		config := newLossyConfig(cluster, func() {})
+		positions, err := eventlog.AppendWithKey(t.Context(), config, key, eventlog.Event{1})
+		if err != nil || len(positions) != 1 || positions[0].Sequence != uint64(sequence) {
+			t.Errorf("key %q has positions %v and error %v, expected sequence %d", key, positions, err, sequence)
+		}
+	}
+	config := newLossyConfig(cluster, nil)
+	config.Dial = nil
+	_, err = eventlog.AppendWithKey(t.Context(), config, "first", eventlog.Event{2})
+	require.ErrorIs(t, err, logclient.ErrNotApplied, "422")
+}
+
+// A retry and a new append of equal events have equal bytes.
+func TestKnownBugRepeatedAppendWithoutAKeyIsDuplicated(t *testing.T) {
+	cluster := packlogtest.StartCluster(t, eventlogapp.NewApplication(), packlogtest.ClusterOptions{})
+	var violation error
+	for range 2 { // The first client stands for a process that ended before it read its result.
+		positions, err := (&eventlog.Client{Client: cluster.Connect()}).Append(t.Context(), eventlog.Event{1})
+		require.NoError(t, err)
+		if positions[0].Sequence != 0 {
+			violation = fmt.Errorf("the repeated event has sequence %d, expected 0", positions[0].Sequence)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
+}
