@@ -11,6 +11,9 @@ import (
 // of this gateway's clients to other clients, so the driver must discard the gateway with all its state.
 var ErrHistoryChanged = errors.New("the cluster has begun another history")
 
+// ErrHistorySucceeded is the ErrHistoryChanged of a cluster that has resumed after the loss of a majority of its disks.
+var ErrHistorySucceeded = fmt.Errorf("%w after the loss of a majority of its disks", ErrHistoryChanged)
+
 // GetHistoryID returns the history of all replies. It is zero before the first route to a primary. Any goroutine may
 // call it.
 func (u *Uplink) GetHistoryID() wire.HistoryID {
@@ -31,6 +34,8 @@ func (u *Uplink) checkHistory(replicaIndex int, status wire.GatewayStatus) error
 	switch {
 	case historyID.IsZero() || status.HistoryID.IsZero() || status.HistoryID == historyID:
 		return nil
+	case isServing && status.HistoryID.IsSuccessorOf(historyID):
+		return fmt.Errorf("%w: history %s replaces %s", ErrHistorySucceeded, status.HistoryID, historyID)
 	case isServing:
 		return fmt.Errorf("%w: replica %d serves history %s, but the sessions of this gateway belong to history %s; "+
 			"start the gateway again", ErrHistoryChanged, replicaIndex, status.HistoryID, historyID)

@@ -50,6 +50,12 @@ func (r *Replica) canClaimGeneration() bool {
 		r.recovery.isTrusted || r.areSealWitnessesVerified()
 }
 
+// isClaimPending reports whether this process is about to sync a claim above supersedingGeneration. Until then the
+// peers may ignore its messages (isFenced), and a lost repair request would delay the recovery by RepairTicks.
+func (r *Replica) isClaimPending() bool {
+	return r.recovery.supersedingGeneration > r.durableMetadata.Generations[r.Index] && r.canClaimGeneration()
+}
+
 // claimGeneration starts a generation above every known one, which has no watermark yet.
 //
 // With recovery.isTrusted the process is verified even if no peer records its claim. It keeps the counter, so that the

@@ -1,7 +1,6 @@
 package vsr
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,8 +10,9 @@ import (
 
 // Empty disks cannot tell a new cluster from one whose volumes are not mounted, so a history begins
 // only with Bootstrap, or at the first start after a restore. Its ID is random in both cases, so a repeated
-// restore begins another. Every message names the history that its sender has synced. A replica handles
-// only messages of its own history, and one without a history handles none until it has joined its peers'.
+// restore begins another. The loss of a majority of the disks ends it (history_successor.go).
+// Every message names the history that its sender has synced. A replica handles only messages of its own history,
+// and one without a history handles none until it has joined its peers'.
 
 // BootstrapIndex is the only replica that begins a history, so concurrent calls cannot begin two.
 const BootstrapIndex = 0
@@ -45,7 +45,7 @@ func (r *Replica) Bootstrap() error {
 		return fmt.Errorf("replica %d receives no message from replicas %v; check their peer_address", r.Index,
 			silentIndexes)
 	}
-	r.beginHistory()
+	r.beginHistory(wire.Checksum{})
 	return nil
 }
 
@@ -59,9 +59,8 @@ func (r *Replica) NeedsBootstrap() bool {
 	return r.metadata.HistoryID.IsZero() && r.log.getHead().Op == 0
 }
 
-func (r *Replica) beginHistory() {
-	binary.LittleEndian.PutUint64(r.metadata.HistoryID[:8], r.Random.Uint64())
-	binary.LittleEndian.PutUint64(r.metadata.HistoryID[8:], drawNonzero(r.Random))
+func (r *Replica) beginHistory(origin wire.Checksum) {
+	r.metadata.HistoryID = wire.NewHistoryID(drawNonzero(r.Random), wire.HistoryID{}, origin)
 }
 
 // recordContact notes the sender of message, and reports whether it has this replica's history.
@@ -73,7 +72,7 @@ func (r *Replica) recordContact(message *wire.PeerMessage) (hasSameHistory bool)
 	r.peers[message.Sender].contact = peerContact{
 		exists: true, receiveTick: r.tick, historyID: message.HistoryID, head: message.Head, isRefused: isRefused,
 	}
-	return areBothSet && !isRefused
+	return areBothSet && !isRefused && r.metadata.HistoryID == ownID
 }
 
 // isRestoredHead relies on the first primary having view 1, so that only a restore writes an op in view 0.
@@ -81,6 +80,32 @@ func isRestoredHead(head wire.Position) bool { return head.View == 0 && head.Op 
 
 func areDifferentRestores(first, second wire.Position) bool {
 	return isRestoredHead(first) && isRestoredHead(second) && first != second
+}
+
+// findRestoredHeads returns the heads of this replica and its contacts that are restored and have no history yet.
+func (r *Replica) findRestoredHeads() (heads []wire.Position) {
+	if head := r.log.getHead().GetPosition(); isRestoredHead(head) && r.metadata.HistoryID.IsZero() {
+		heads = append(heads, head)
+	}
+	for _, contact := range r.iterateContacts {
+		if isRestoredHead(contact.head) && contact.historyID.IsZero() {
+			heads = append(heads, contact.head)
+		}
+	}
+	return heads
+}
+
+// canRestoredDiskJoin reports whether a disk that was restored to head belongs to the history id. That must have begun
+// at head. So has an earlier restore of the same backup, hence a history with ops of its own also needs a majority.
+func (r *Replica) canRestoredDiskJoin(head wire.Position, id wire.HistoryID) bool {
+	memberCount, hasOwnOps := 0, false
+	for _, contact := range r.iterateContacts {
+		if contact.historyID == id {
+			memberCount++
+			hasOwnOps = hasOwnOps || contact.head.View > 0
+		}
+	}
+	return id.HasOrigin(head.Checksum) && (!hasOwnOps || memberCount >= r.getMajority())
 }
 
 // haveAllSameRestore reports whether every replica is connected, and is empty or restored to one head,
@@ -121,6 +146,7 @@ func (r *Replica) findSilentPeers() (indexes []int) {
 // adopts the ID of a single peer from another history.
 func (r *Replica) joinHistory() {
 	if !r.metadata.HistoryID.IsZero() {
+		r.followSuccessorHistory()
 		return
 	}
 	var historyIDs []wire.HistoryID
@@ -135,14 +161,26 @@ func (r *Replica) joinHistory() {
 	quorumIndex := slices.IndexFunc(historyIDs, hasQuorum)
 	switch {
 	case quorumIndex >= 0:
-		r.metadata.HistoryID = historyIDs[quorumIndex]
+		r.adoptHistory(historyIDs[quorumIndex], peerCounts[historyIDs[quorumIndex]])
 	case len(peerCounts) == 1 && (len(r.findSilentPeers()) == 0 || r.recovery.isTrusted):
-		r.metadata.HistoryID = historyIDs[0]
+		r.adoptHistory(historyIDs[0], len(historyIDs))
 	case len(peerCounts) == 0 && r.Index == BootstrapIndex && r.haveAllSameRestore():
-		r.beginHistory()
+		r.beginHistory(r.findRestoredHeads()[0].Checksum)
 	case len(peerCounts) == 0 && r.log.getHead().Op > 0 && r.isTrustEffective():
-		r.beginHistory() // The log is restored while a replica is missing, or has outlived every copy of the metadata.
+		// The log is restored while a replica is missing, or has outlived every copy of the metadata.
+		r.beginHistory(r.log.getHead().Checksum)
 	}
+}
+
+// adoptHistory joins id, which memberCount peers have, unless this disk is restored and does not belong to it. Nor does
+// it enlarge a minority that a restored peer refuses: as a majority, that history could replace the restored log.
+func (r *Replica) adoptHistory(id wire.HistoryID, memberCount int) {
+	isRefused := func(head wire.Position) bool { return isRestoredHead(head) && !r.canRestoredDiskJoin(head, id) }
+	if isRefused(r.log.getHead().GetPosition()) ||
+		memberCount < r.getMajority() && slices.ContainsFunc(r.findRestoredHeads(), isRefused) {
+		return
+	}
+	r.metadata.HistoryID = id
 }
 
 // DescribeHistoryWait says why an unverified replica has no history or refuses a peer's, or returns "".
@@ -160,7 +198,12 @@ func (r *Replica) DescribeHistoryWait() string {
 			return fmt.Sprintf("this replica and replica %d were restored to different ops or from different backups "+
 				"(op %d and op %d), "+
 				remedy+"and restore them with the same arguments as the others", index, head.Op-1, contact.head.Op-1)
-		case contact.isRefused:
+		case isRestoredHead(head) && r.metadata.HistoryID.IsZero() && !contact.historyID.IsZero() &&
+			!r.canRestoredDiskJoin(head, contact.historyID):
+			return fmt.Sprintf("this replica was restored to op %d and replica %d has history %s up to op %d, "+
+				remedy+"and restore them with the same arguments as the others, or start them empty beside a majority",
+				head.Op-1, index, contact.historyID, contact.head.Op)
+		case contact.isRefused && contact.historyID != r.metadata.HistoryID:
 			return fmt.Sprintf("this replica has history %s up to op %d and replica %d has history %s up to op %d, "+
 				remedy+"and start them empty", r.metadata.HistoryID, head.Op, index, contact.historyID, contact.head.Op)
 		}

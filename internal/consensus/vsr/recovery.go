@@ -24,6 +24,8 @@ type recoveryState struct {
 	// supersedingGeneration is the highest claim of another process of this replica, or 0.
 	supersedingGeneration uint64
 	seal                  startSeal
+	// hasEnteredSuccessor says that this process has seen its history begin, so the disk has lost nothing of it.
+	hasEnteredSuccessor bool
 }
 
 // TrustDisk records that the operator vouches for this replica's disk. An unverified replica then
@@ -59,7 +61,11 @@ func (r *Replica) continueRecovery() {
 			r.poll.replies[index] = nil
 		}
 	}
-	if r.findRecoveryWaitReason() != waitNone {
+	reason := r.findRecoveryWaitReason()
+	if reason == waitSuccessorHistory {
+		r.beginSuccessorHistory()
+	}
+	if reason != waitNone {
 		return
 	}
 	// HandleMessage has raised the view to the highest among the replies.
@@ -108,6 +114,7 @@ const (
 	waitReplies
 	waitEmptyMajority
 	waitRepair
+	waitSuccessorHistory
 )
 
 func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
@@ -132,6 +139,9 @@ func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 	if r.log.durable.GetPosition().IsBefore(latest) {
 		return waitRepair
 	}
+	if r.mayHaveLostCommits(latest) {
+		return waitSuccessorHistory
+	}
 	return waitNone
 }
 
@@ -155,14 +165,24 @@ func (r *Replica) hasVerifiedQuorum() bool {
 		primary != nil && primary.View == highestView && primary.Status == wire.StatusNormal
 }
 
-// hasMajorityLostItsLog reports whether the cluster has had a log, and a majority of the disks is empty or has a Lost
-// position after every surviving log. That violates the assumption of recovery. latest is the last Durable position in
-// the replies.
+// hasMajorityLostItsLog reports a violation of the assumption of recovery that no trusted peer overrides.
 func (r *Replica) hasMajorityLostItsLog(latest wire.Position) bool {
+	for _, reply := range r.poll.iterateReplies {
+		if reply.HasFlag(wire.StateTrusted) {
+			return false
+		}
+	}
+	lostCount, _ := r.countLostLogs(latest)
+	return lostCount >= r.getMajority() && !r.recovery.hasEnteredSuccessor
+}
+
+// countLostLogs counts the disks of this replica and of poll.replies that are empty or have a Lost position after
+// every surviving log. It counts none if the cluster has had no log. latest is the last Durable position replied.
+func (r *Replica) countLostLogs(latest wire.Position) (lostCount int, isOwnLogLost bool) {
 	if own := r.log.durable.GetPosition(); latest.IsBefore(own) {
 		latest = own
 	}
-	lostCount, isUsed := 0, latest.Op > 0
+	isUsed := latest.Op > 0
 	countDisk := func(isEmpty bool, lost wire.Position) {
 		if isEmpty || latest.IsBefore(lost) {
 			lostCount++
@@ -170,13 +190,14 @@ func (r *Replica) hasMajorityLostItsLog(latest wire.Position) bool {
 		isUsed = isUsed || latest.IsBefore(lost)
 	}
 	countDisk(!r.metadata.WasVerified, r.metadata.GetLostPosition())
+	isOwnLogLost = lostCount > 0
 	for _, reply := range r.poll.iterateReplies {
-		if reply.HasFlag(wire.StateTrusted) {
-			return false
-		}
 		countDisk(reply.HasFlag(wire.StateEmpty), reply.Lost)
 	}
-	return isUsed && lostCount >= r.getMajority()
+	if !isUsed {
+		return 0, false
+	}
+	return lostCount, isOwnLogLost
 }
 
 // DescribeWait says what the replica waits for, or returns "" in normal operation.
@@ -220,6 +241,9 @@ func (r *Replica) describeRecovery() string {
 	case waitRepair:
 		_, latest := r.poll.summarizeReplies()
 		return fmt.Sprintf("the disk is unverified and is catching up: at op %d of %d", r.log.durable.Op, latest.Op)
+	case waitSuccessorHistory:
+		return "a majority of the disks is lost or absent, so a new history begins once a majority of the replicas " +
+			"is connected, and every connected one has synced the latest log"
 	default:
 		return "recording that the disk is verified"
 	}

@@ -215,7 +215,9 @@ func (r *Replica) ProcessPendingWork() {
 		return
 	}
 	r.joinHistory()
-	r.continueRepair()
+	if !r.isClaimPending() {
+		r.continueRepair()
+	}
 	r.continueRecovery()
 	r.createDeferredWatermark()
 	r.continueViewChange()

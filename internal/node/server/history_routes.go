@@ -67,6 +67,8 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 			output := &streamWriter{writer: writer}
 			host, err := node.getHost()
 			if err == nil {
+				historyID := host.storage.GetHistoryID()
+				output.checkHistory = func() error { return host.checkHistoryUnchanged(historyID) }
 				err = serve(host, request, output)
 			}
 			switch {
@@ -148,6 +150,14 @@ func (h *replicaHost) checkHistory(request *http.Request) error {
 	return nil
 }
 
+// checkHistoryUnchanged ends a stream or a link that began in the history startID, once a successor has replaced that.
+func (h *replicaHost) checkHistoryUnchanged(startID wire.HistoryID) error {
+	if own := h.storage.GetHistoryID(); own != startID && !startID.IsZero() {
+		return fmt.Errorf("history %s has replaced history %s", own, startID)
+	}
+	return nil
+}
+
 func (h *replicaHost) serveFeedStream(request *http.Request, output io.Writer) error {
 	if err := h.checkHistory(request); err != nil {
 		return err
@@ -198,9 +208,14 @@ func getHistoryStatusCode(err error) int {
 type streamWriter struct {
 	writer     http.ResponseWriter
 	hasStarted bool
+	// checkHistory fails once the ops count in another history than at the start of the request.
+	checkHistory func() error
 }
 
 func (w *streamWriter) Write(data []byte) (int, error) {
+	if err := w.checkHistory(); err != nil {
+		return 0, err
+	}
 	w.hasStarted = true
 	controller := http.NewResponseController(w.writer)
 	// The deadline outlives the response, so the connection is not reused.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
@@ -67,6 +68,24 @@ type GatewayOptions struct {
 // RunGateway runs a standalone gateway until it fails, or until ctx ends and
 // its clients are drained.
 func RunGateway(ctx context.Context, options GatewayOptions) error {
+	return runForEachHistory(ctx, options.Logger, func(ctx context.Context) error { return runGateway(ctx, options) })
+}
+
+// runForEachHistory calls runNode again after gateway.ErrHistorySucceeded. That discards every connection, session and
+// cache of the earlier history, and needs no supervisor.
+func runForEachHistory(ctx context.Context, logger *slog.Logger, runNode func(context.Context) error) error {
+	for {
+		runCtx, cancel := context.WithCancel(ctx)
+		err := runNode(runCtx)
+		cancel()
+		if !errors.Is(err, gateway.ErrHistorySucceeded) {
+			return err
+		}
+		logger.Warn("restarting the node", "reason", err)
+	}
+}
+
+func runGateway(ctx context.Context, options GatewayOptions) error {
 	p, err := newProcess(options.ProcessOptions, config.KindGateway)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -42,6 +43,8 @@ type inboundLink struct {
 	helloTimer      *eventloop.Timer
 	lastReceiveTick int
 	hasTimedOut     bool
+	// historyID is that of the replica at the hello.
+	historyID wire.HistoryID
 }
 
 func (h *replicaHost) acceptLink(conn *eventloop.Conn) eventloop.Handler {
@@ -103,7 +106,7 @@ func (l *inboundLink) handleFrame(frame wire.LinkFrame) error {
 		return l.handleHello(frame.Payload)
 	case isGateway && frame.Type == wire.LinkFramePack:
 		message, err := wire.ParsePackMessage(frame.Payload)
-		if err != nil {
+		if err := cmp.Or(err, l.host.checkHistoryUnchanged(l.historyID)); err != nil {
 			return err
 		}
 		l.host.loop.ExpectInput()
@@ -157,6 +160,7 @@ func (l *inboundLink) handleHello(payload []byte) error {
 	}
 	l.stopWaitingForHello()
 	l.key, l.version, h.links[key] = key, version, l
+	l.historyID = h.storage.GetHistoryID()
 	acceptance := wire.LinkAcceptance{Version: version, Incarnation: h.core.GetIncarnation()}
 	l.conn.Write(wire.AppendLinkAcceptance(nil, acceptance))
 	if key.kind == wire.LinkGateway {

@@ -1,0 +1,60 @@
+package vsr
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// If a majority of the disks is lost or absent, the remaining logs may lack committed ops. TrustDisk then makes the
+// cluster reuse their op numbers and session IDs, so it must continue under a successor of its history:
+//
+//  1. A replica that has lost its log waits until it reaches a majority, and all of those peers have its synced log.
+//  2. It records a history ID that names the present history and the head of that log, and only then is verified.
+//  3. A peer moves to that history if it has the named history and head. A disk with any other log stays behind.
+
+// mayHaveLostCommits reports whether this replica has lost its log, and forms a majority with the peers that have lost
+// theirs or have not replied. latest is the last Durable position in the replies.
+func (r *Replica) mayHaveLostCommits(latest wire.Position) bool {
+	replyCount, _ := r.poll.summarizeReplies()
+	lostCount, isOwnLogLost := r.countLostLogs(latest)
+	return isOwnLogLost && !r.recovery.hasEnteredSuccessor && lostCount+r.ReplicaCount-1-replyCount >= r.getMajority()
+}
+
+// beginSuccessorHistory is steps 1 and 2. The ID depends only on the state that the reachable peers share, so replicas
+// that call it concurrently begin the same history. The random bits of the generations make it unique.
+func (r *Replica) beginSuccessorHistory() {
+	head, memberCount := r.log.getHead().GetPosition(), 1
+	for _, peer := range r.iterateReachablePeers {
+		if state := &peer.state; state.Head != head || state.Durable != head ||
+			state.Generations != r.metadata.Generations {
+			return
+		}
+		memberCount++
+	}
+	if memberCount < r.getMajority() || r.log.durable.Op != head.Op {
+		return
+	}
+	seed := wire.ComputeChecksum(fmt.Append(nil, r.metadata.HistoryID, head.Checksum, r.metadata.Generations))
+	r.enterSuccessorHistory(wire.NewHistoryID(binary.LittleEndian.Uint64(seed[:]), r.metadata.HistoryID, head.Checksum))
+}
+
+// followSuccessorHistory is step 3.
+func (r *Replica) followSuccessorHistory() {
+	for _, contact := range r.iterateContacts {
+		if contact.isRefused && r.isSuccessorHistory(contact.historyID) {
+			r.enterSuccessorHistory(contact.historyID)
+		}
+	}
+}
+
+func (r *Replica) isSuccessorHistory(id wire.HistoryID) bool {
+	return id.IsSuccessorOf(r.metadata.HistoryID) && id.HasOrigin(r.log.getHead().Checksum)
+}
+
+func (r *Replica) enterSuccessorHistory(id wire.HistoryID) {
+	r.metadata.HistoryID, r.recovery.hasEnteredSuccessor = id, true
+	r.poll, r.repair = poll{}, newRepairState(r.log.getHead().Op)
+	r.StepDown() // A primary may have queued the packs of sessions of the earlier history.
+}

@@ -1,0 +1,62 @@
+package operations_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strconv"
+	"testing"
+
+	"github.com/palomar-seats/packlog/eventlog"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/logclient"
+)
+
+// The survivor's process, a standalone gateway and a consumer keep running through the recovery.
+func TestTrustAfterALostMajorityEndsTheOffsetsAndStreamsOfTheHistory(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1, eventLogFlag)
+	d.runAppend(0, "before\n")
+	offset := d.readEventLog(logclient.Offset{})[0].Offset
+	subscription, err := d.subscribeToEvents(logclient.SubscribeConfig{Start: logclient.StartOldest})
+	require.NoError(t, err)
+	defer subscription.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
+	defer cancel()
+	_, err = subscription.Receive(ctx)
+	require.NoError(t, err)
+	var laterEntries []eventlog.Entry
+	receiveErrors := make(chan error, 1)
+	go func() {
+		for len(laterEntries) == 0 {
+			batch, err := subscription.Receive(ctx)
+			if err != nil {
+				receiveErrors <- err
+				return
+			}
+			laterEntries = batch.Changes
+		}
+		receiveErrors <- nil
+	}()
+
+	ids := d.waitForPrimary()
+	for _, id := range ids[:2] {
+		d.powerOffMachine(id)
+		require.NoError(t, os.RemoveAll(d.getDataDirectory(id)))
+	}
+	d.startNode(ids[0])
+	d.startNode(ids[1])
+	d.waitForStatusText(exitCodeUnavailable, "a majority of the disks is empty")
+	d.runCommand(0, "recover", "--trust-disk", "--index", strconv.Itoa(ids[2].Index))
+	d.waitUntilHealthy()
+	d.runAppend(0, "after\n")
+
+	if entries := d.readEventLog(logclient.Offset{}); len(entries) != 2 {
+		t.Fatalf("the new history has %d events, expected 2", len(entries))
+	}
+	d.runCommand(exitCodeNotRetained, "tail", "--after", offset.String())
+	if err := <-receiveErrors; !errors.Is(err, logclient.ErrOffsetNotRetained) {
+		t.Fatalf("the running consumer gets %d events and error %v, expected ErrOffsetNotRetained",
+			len(laterEntries), err)
+	}
+}
