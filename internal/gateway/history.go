@@ -14,6 +14,9 @@ var ErrHistoryChanged = errors.New("the cluster has begun another history")
 // ErrHistorySucceeded is the ErrHistoryChanged of a cluster that has resumed after the loss of a majority of its disks.
 var ErrHistorySucceeded = fmt.Errorf("%w after the loss of a majority of its disks", ErrHistoryChanged)
 
+// ErrSuccessorNotServing refuses a replica that will cause ErrHistorySucceeded as soon as its history serves.
+var ErrSuccessorNotServing = errors.New("the replica has begun a new history, which does not serve yet")
+
 // GetHistoryID returns the history of all replies. It is zero before the first route to a primary. Any goroutine may
 // call it.
 func (u *Uplink) GetHistoryID() wire.HistoryID {
@@ -36,6 +39,8 @@ func (u *Uplink) checkHistory(replicaIndex int, status wire.GatewayStatus) error
 		return nil
 	case isServing && status.HistoryID.IsSuccessorOf(historyID):
 		return fmt.Errorf("%w: history %s replaces %s", ErrHistorySucceeded, status.HistoryID, historyID)
+	case status.HistoryID.IsSuccessorOf(historyID):
+		return ErrSuccessorNotServing
 	case isServing:
 		return fmt.Errorf("%w: replica %d serves history %s, but the sessions of this gateway belong to history %s; "+
 			"start the gateway again", ErrHistoryChanged, replicaIndex, status.HistoryID, historyID)

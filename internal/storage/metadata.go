@@ -13,8 +13,12 @@ const metadataFileName = "metadata"
 // Metadata is the content of the metadata file.
 type Metadata = wire.ReplicaMetadata
 
-// sizeWithoutHistory is the size of a metadataLayout of the first release, which ends with Generations.
-const sizeWithoutHistory = 97
+// The metadataLayout of release 2d8a5a7 ends with Generations, and that of 2924e55 and 2c04144 with Seal. The latter
+// two ignore further bytes.
+const (
+	sizeWithoutHistory   = 97
+	sizeWithoutIncrement = 146
+)
 
 type storedMetadata struct {
 	identity Identity
@@ -44,7 +48,7 @@ func encodeMetadata(stored storedMetadata) []byte {
 func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error) {
 	var layout metadataLayout
 	hasHistoryField := len(data) != sizeWithoutHistory
-	if !hasHistoryField {
+	if !hasHistoryField || len(data) == sizeWithoutIncrement {
 		data = slices.Concat(data, make([]byte, binary.Size(layout)-len(data)))
 	}
 	_, err := parseStruct(data, &layout)

@@ -32,6 +32,10 @@ func (d *deployment) eraseHistory() (volumes map[config.NodeID]string) {
 	volumes = d.unmountVolumes()
 	d.rebootMachines(d.getReplicaIDs()...)
 	d.removeOperatorFiles(bootstrapRecordPattern)
+	for _, id := range d.getReplicaIDs() {
+		path := filepath.Join(d.machines[id].directory, "joined-"+d.cluster.ClusterID.String())
+		require.NoError(d.t, os.Remove(path))
+	}
 	return volumes
 }
 

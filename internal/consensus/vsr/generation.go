@@ -58,11 +58,15 @@ func (r *Replica) isClaimPending() bool {
 
 // claimGeneration starts a generation above every known one, which has no watermark yet.
 //
-// With recovery.isTrusted the process is verified even if no peer records its claim. It keeps the counter, so that the
-// claim of a later replacement is still higher. Its disk may also hold an unrecorded claim from before TrustDisk;
-// timeCounter puts the replacement's claim above that one.
+// With recovery.isTrusted the process is verified even if no peer records its claim. It keeps the counter of
+// getRecordedGeneration, so that the claim of a later replacement is higher with any wall clocks.
 func (r *Replica) claimGeneration() {
 	latest, randomBits := r.getLatestOwnGeneration(), uint64(r.Random.Uint32())
+	verified := r.getVerifiedGeneration()
+	if r.isTrustEffective() {
+		// The peers have had RepairTicks to report what they have recorded.
+		r.recovery.droppedClaim, latest = max(r.recovery.droppedClaim, latest), r.getRecordedGeneration()
+	}
 	if r.recovery.isTrusted {
 		r.metadata.Generations[r.Index] = latest + 1 + randomBits%maxTrustedIncrement
 	} else {
@@ -71,8 +75,24 @@ func (r *Replica) claimGeneration() {
 		counter := max(latest>>generationRandomBits+1, timeCounter)
 		r.metadata.Generations[r.Index] = counter<<generationRandomBits | randomBits
 	}
+	r.metadata.UnverifiedIncrement = r.metadata.Generations[r.Index] - verified
 	r.metadata.Seal, r.recovery.hasClaimed = wire.StopSeal{}, true
 	r.poll = poll{} // Its peers have recorded only an earlier claim.
+}
+
+// getRecordedGeneration returns the latest generation of this replica that was verified, or that a peer has recorded.
+func (r *Replica) getRecordedGeneration() uint64 {
+	return max(r.getVerifiedGeneration(), r.recovery.recordedGeneration)
+}
+
+func (r *Replica) getVerifiedGeneration() uint64 {
+	return r.metadata.Generations[r.Index] - r.metadata.UnverifiedIncrement
+}
+
+// hasUnrecordedClaim reports whether the claim has a counter that no peer is known to have recorded. TrustDisk must not
+// verify it: a replacement could claim a lower one, and this process would then outrank it.
+func (r *Replica) hasUnrecordedClaim() bool {
+	return r.metadata.Generations[r.Index] > r.getRecordedGeneration()+maxTrustedIncrement
 }
 
 func (r *Replica) getLatestOwnGeneration() uint64 {
@@ -85,6 +105,7 @@ func (r *Replica) mergeGenerations(generations *wire.RecoveryGenerations) {
 			r.recordPeerGeneration(index, generations[index])
 		}
 	}
+	r.recovery.recordedGeneration = max(r.recovery.recordedGeneration, generations[r.Index])
 	if generations[r.Index] > r.getLatestOwnGeneration() {
 		r.abandonGeneration(generations[r.Index])
 	}
@@ -111,7 +132,7 @@ func (r *Replica) recordPeerGeneration(index int, generation uint64) {
 // abandonGeneration makes the replica recover, because another process of it has claimed generation.
 // That claim may never have finished, but the replica cannot tell.
 func (r *Replica) abandonGeneration(generation uint64) {
-	if r.metadata.WasVerified {
+	if r.metadata.WasVerified && generation != r.recovery.droppedClaim {
 		// An earlier TrustDisk did not take generation into account.
 		r.recovery.isTrusted = false
 	}

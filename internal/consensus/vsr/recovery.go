@@ -13,6 +13,10 @@ import (
 
 const slowPollFactor = 25
 
+// LostMajorityReason is the result of DescribeWait while TrustDisk would begin a successor history.
+const LostMajorityReason = "a majority of the disks is empty or damaged, so acknowledged requests may be missing " +
+	"from the others; restore those disks, or run packlog recover --trust-disk for a replica whose disk survived"
+
 type recoveryState struct {
 	// verifiedView is the view in which the replica was verified. It leads only later views.
 	verifiedView uint64
@@ -23,7 +27,11 @@ type recoveryState struct {
 	hasClaimed bool
 	// supersedingGeneration is the highest claim of another process of this replica, or 0.
 	supersedingGeneration uint64
-	seal                  startSeal
+	// recordedGeneration is the highest generation of this replica in any message from a peer.
+	recordedGeneration uint64
+	// droppedClaim is the highest claim that claimGeneration has replaced after TrustDisk. A peer may still report it.
+	droppedClaim uint64
+	seal         startSeal
 	// hasEnteredSuccessor says that this process has seen its history begin, so the disk has lost nothing of it.
 	hasEnteredSuccessor bool
 }
@@ -45,7 +53,8 @@ func (r *Replica) continueRecovery() {
 	if r.status != wire.StatusRecovering || r.GetHistoryID().IsZero() {
 		return
 	}
-	if !r.hasWatermark && !r.recovery.hasClaimed && r.canClaimGeneration() {
+	needsClaim := !r.recovery.hasClaimed || r.isTrustEffective() && r.hasUnrecordedClaim()
+	if !r.hasWatermark && needsClaim && r.canClaimGeneration() {
 		r.claimGeneration()
 	}
 	var incarnations incarnationSet
@@ -70,6 +79,7 @@ func (r *Replica) continueRecovery() {
 	}
 	// HandleMessage has raised the view to the highest among the replies.
 	r.metadata.WasVerified, r.metadata.LostView, r.metadata.LostOp = true, 0, 0
+	r.metadata.UnverifiedIncrement = 0
 	if r.metadata == r.durableMetadata {
 		r.becomeVerified()
 		r.broadcast(wire.PeerJoinView)
@@ -236,8 +246,7 @@ func (r *Replica) describeRecovery() string {
 			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk",
 			r.getVerifiedQuorum(), silent)
 	case waitEmptyMajority:
-		return "a majority of the disks is empty or damaged, so acknowledged requests may be missing from the " +
-			"others; restore those disks, or run packlog recover --trust-disk for a replica whose disk survived"
+		return LostMajorityReason
 	case waitRepair:
 		_, latest := r.poll.summarizeReplies()
 		return fmt.Sprintf("the disk is unverified and is catching up: at op %d of %d", r.log.durable.Op, latest.Op)

@@ -117,6 +117,16 @@ func (c *Client) findHistoryID(ctx context.Context) (wire.HistoryID, error) {
 	return wire.HistoryID{}, failures
 }
 
+// HasLostMajority reports whether a replica waits for trust because a majority of the disks is empty or damaged.
+func (s *ClusterStatus) HasLostMajority() bool {
+	for _, report := range s.Replicas {
+		if report.Status != nil && report.Status.Replica.WaitingReason == vsr.LostMajorityReason {
+			return true
+		}
+	}
+	return false
+}
+
 // explainHistoryProblem says why replicas without a common history do not serve, or returns "".
 func (s *ClusterStatus) explainHistoryProblem() string {
 	var historyIDs []wire.HistoryID

@@ -28,32 +28,41 @@ func checkHistoryTraces(traces []string) error {
 }
 
 // getBootstrapRecordPath returns the path of a file beside the cluster file, or "" without a cluster file.
-func (c *Client) getBootstrapRecordPath() string {
-	if c.cluster.GetPath() == "" {
+func getBootstrapRecordPath(cluster *config.Cluster) string {
+	if cluster.GetPath() == "" {
 		return ""
 	}
-	return filepath.Join(filepath.Dir(c.cluster.GetPath()), "bootstrapped-"+c.cluster.ClusterID.String())
+	return filepath.Join(filepath.Dir(cluster.GetPath()), "bootstrapped-"+cluster.ClusterID.String())
 }
 
-func (c *Client) hasBootstrapRecord() bool {
-	_, err := os.Stat(c.getBootstrapRecordPath())
+func hasBootstrapRecord(cluster *config.Cluster) bool {
+	_, err := os.Stat(getBootstrapRecordPath(cluster))
 	return err == nil
 }
 
 // WriteBootstrapRecord leaves a trace of the history beside the cluster file, which outlasts the replicas' volumes.
 func (c *Client) WriteBootstrapRecord(historyID wire.HistoryID) error {
-	path := c.getBootstrapRecordPath()
-	if path == "" || c.hasBootstrapRecord() {
+	return writeBootstrapRecord(c.cluster, "began history "+historyID.String())
+}
+
+// WriteRestoreRecord is Client.WriteBootstrapRecord for a restored cluster, which has no history ID yet.
+func WriteRestoreRecord(cluster *config.Cluster) error {
+	return writeBootstrapRecord(cluster, "was restored from a backup")
+}
+
+func writeBootstrapRecord(cluster *config.Cluster, event string) error {
+	path := getBootstrapRecordPath(cluster)
+	if path == "" || hasBootstrapRecord(cluster) {
 		return nil
 	}
-	content := fmt.Appendf(nil, "The cluster began history %s. This file prevents a second bootstrap.\n", historyID)
+	content := fmt.Appendf(nil, "The cluster %s. This file prevents a second bootstrap.\n", event)
 	return config.WriteFileAtomically(path, content, 0o644)
 }
 
 // findHistoryTraces describes what remains of a history outside the data directories.
 func (c *Client) findHistoryTraces(ctx context.Context) (traces []string, err error) {
-	if c.hasBootstrapRecord() {
-		traces = append(traces, c.getBootstrapRecordPath()+" exists")
+	if hasBootstrapRecord(c.cluster) {
+		traces = append(traces, getBootstrapRecordPath(c.cluster)+" exists")
 	}
 	for index := range c.cluster.Replicas {
 		var replicaTraces []string

@@ -116,6 +116,7 @@ Without --index it creates every replica's directory on this machine.`,
 			for _, directory := range result.Directories {
 				fmt.Fprintln(output, "Created", directory)
 			}
+			reportRecordError(output, admin.WriteRestoreRecord(options.Cluster))
 			if result.Report.Message != "" {
 				fmt.Fprintln(output, result.Report.Message)
 			}

@@ -44,11 +44,15 @@ a start script that ran it would turn missing volumes into an empty cluster.`,
 		default:
 			fmt.Fprintf(output, "The cluster already has history %s. Nothing was changed.\n", result.HistoryID)
 		}
-		if err := client.WriteBootstrapRecord(result.HistoryID); err != nil {
-			fmt.Fprintf(output, "The record that prevents a second bootstrap was not written: %v\n", err)
-		}
+		reportRecordError(output, client.WriteBootstrapRecord(result.HistoryID))
 		return nil
 	})
 	command.Flags().DurationVar(&waitTimeout, "wait", 2*time.Minute, "wait up to this long for the replicas")
 	return command
+}
+
+func reportRecordError(output io.Writer, err error) {
+	if err != nil {
+		fmt.Fprintf(output, "The record that prevents a second bootstrap was not written: %v\n", err)
+	}
 }

@@ -14,6 +14,9 @@ import (
 
 const maintenanceTimeout = 15 * time.Second
 
+// gatewayRestartTimeout bounds the wait of the recover command for the gateways of a new history.
+const gatewayRestartTimeout = 5 * time.Second
+
 func newTransferPrimaryCommand() *cobra.Command {
 	return newAdminCommand(&cobra.Command{
 		Use:   "transfer-primary",
@@ -54,14 +57,20 @@ requests. The command refuses while the cluster has a majority.`,
 			return errors.New("pass --trust-disk to confirm that the replica's disk is not an old copy (see 'packlog " +
 				"recover --help')")
 		}
+		hasLostMajority := client.GetClusterStatus(ctx).HasLostMajority()
 		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 		defer cancel()
-		err := client.TrustDisk(ctx, replicaIndex)
-		if err == nil {
-			fmt.Fprintf(output, "replica-%d now trusts its disk. If 'packlog status' still says unavailable, repeat "+
-				"this for another replica.\n", replicaIndex)
+		if err := client.TrustDisk(ctx, replicaIndex); err != nil {
+			return err
 		}
-		return err
+		fmt.Fprintf(output, "replica-%d now trusts its disk. If 'packlog status' still says unavailable, repeat "+
+			"this for another replica.\n", replicaIndex)
+		if hasLostMajority {
+			fmt.Fprintln(output, "A majority of the disks was lost, so a new history begins and the gateways restart. "+
+				"Take a backup, and restart the consumers without their saved offsets.")
+			client.WaitUntilHealthy(ctx, gatewayRestartTimeout)
+		}
+		return nil
 	})
 	command.Flags().BoolVar(&trustsDisk, "trust-disk", false,
 		"confirm that the disk holds everything that this replica ever synced")

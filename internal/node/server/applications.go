@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
 )
 
 // FindApplication returns the application with a name.
@@ -37,18 +40,25 @@ func (p *process) getApplicationFilePath() string {
 	return filepath.Join(p.Cluster.GetDataDirectory(p.Index), "application")
 }
 
-func (p *process) checkApplicationFile() error {
+func (p *process) readApplicationFile() string {
 	content, _ := os.ReadFile(p.getApplicationFilePath()) // It is optional.
-	if name := strings.TrimSpace(string(content)); name != "" && name != p.Application.Name {
-		return fmt.Errorf("data directory %s is of application %.32q, but the cluster file is for %q",
-			p.Cluster.GetDataDirectory(p.Index), name, p.Application.Name)
+	return strings.TrimSpace(string(content))
+}
+
+// explainStartError adds the directory's application to a storage.ErrIncompatible. The file has no checksum, so it
+// refuses no start by itself.
+func (p *process) explainStartError(err error) error {
+	name := p.readApplicationFile()
+	if !errors.Is(err, storage.ErrIncompatible) || name == "" || name == p.Application.Name {
+		return err
 	}
-	return nil
+	return fmt.Errorf("data directory %s is of application %.32q, but the cluster file is for %q: %w",
+		p.Cluster.GetDataDirectory(p.Index), name, p.Application.Name, err)
 }
 
 func (p *process) writeApplicationFile() {
 	path := p.getApplicationFilePath()
-	if _, err := os.Stat(path); err == nil || p.Application.Name == wire.DefaultApplication {
+	if cmp.Or(p.readApplicationFile(), wire.DefaultApplication) == p.Application.Name {
 		return
 	}
 	if err := config.WriteFileAtomically(path, []byte(p.Application.Name+"\n"), 0o600); err != nil {

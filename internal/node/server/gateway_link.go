@@ -75,6 +75,8 @@ func (l *gatewayLink) HandleData(conn *eventloop.Conn, data []byte) int {
 	if errors.Is(err, gateway.ErrHistoryChanged) {
 		l.owner.failure = err
 		l.owner.loop.Stop()
+	} else if errors.Is(err, gateway.ErrSuccessorNotServing) {
+		l.redialDelay = 0 // The gateway should restart before the operator sends new clients to it.
 	}
 	if err != nil {
 		conn.CloseWithReason(err)

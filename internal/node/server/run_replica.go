@@ -1,13 +1,13 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/admin"
@@ -36,6 +36,12 @@ type ReplicaOptions struct {
 // ctx ends and the primary's role and the clients have moved elsewhere. A stop that
 // leaves committed ops out of the archive returns storage.ErrUnarchived.
 func RunReplica(ctx context.Context, options ReplicaOptions) error {
+	return runForEachHistory(ctx, options.Logger, func(ctx context.Context) error {
+		return runReplicaProcess(ctx, options)
+	})
+}
+
+func runReplicaProcess(ctx context.Context, options ReplicaOptions) error {
 	p, err := newProcess(options.ProcessOptions, config.KindReplica)
 	if err != nil {
 		return err
@@ -67,7 +73,7 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 			return fmt.Errorf("data_directory: %w", err)
 		}
 	}
-	if err := cmp.Or(p.checkApplicationFile(), p.checkDataDirectoryIsDurable()); err != nil {
+	if err := p.checkDataDirectoryIsDurable(); err != nil {
 		return err
 	}
 	if directory := p.Cluster.GetArchiveDirectory(p.Index); directory != "" {
@@ -86,8 +92,11 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 		return err
 	}
 	if p.replica, err = StartReplicaNode(nodeOptions); err != nil {
-		return err
+		return p.explainStartError(err)
 	}
+	var recordWriter sync.WaitGroup
+	recordWriter.Go(p.replica.writeJoinRecord)
+	p.closers = append(p.closers, recordWriter.Wait)
 	p.superviseNode(p.replica)
 	p.writeApplicationFile()
 	p.startDeterminismMonitor()
@@ -114,12 +123,12 @@ func (p *process) checkListenAddresses() error {
 // checkDataDirectoryIsDurable refuses a file system on which a sync stores nothing.
 func (p *process) checkDataDirectoryIsDurable() error {
 	directory := p.Cluster.GetDataDirectory(p.Index)
-	isMemoryBacked, err := storage.IsMemoryBacked(directory)
-	if err != nil || !isMemoryBacked || p.Cluster.AllowVolatileDataDirectory {
+	isVolatile, err := storage.IsVolatile(directory)
+	if err != nil || !isVolatile || p.Cluster.AllowVolatileDataDirectory {
 		return err
 	}
-	return fmt.Errorf("data_directory: %s is on tmpfs or ramfs, so a reboot would erase acknowledged requests; "+
-		"mount a disk there, or set allow_volatile_data_directory=true for a test", directory)
+	return fmt.Errorf("data_directory: %s is on tmpfs or ramfs, or on an overlay over one, so a reboot would erase "+
+		"acknowledged requests; mount a disk there, or set allow_volatile_data_directory=true for a test", directory)
 }
 
 func (p *process) openWatermark() (storage.WatermarkStore, error) {

@@ -15,6 +15,8 @@ type ReplicaMetadata struct {
 	HistoryID HistoryID
 	// Seal is set from a graceful stop until the next claim of a recovery generation.
 	Seal StopSeal
+	// UnverifiedIncrement is what claims have added to the replica's own generation since its last verification.
+	UnverifiedIncrement uint64
 }
 
 // GetLostPosition returns LostView and LostOp.
