@@ -44,12 +44,16 @@ type WatermarkStore interface {
 	Load() (Watermark, bool)
 	Store(Watermark)
 	Delete()
+	// LoadTimeEstimate returns the last argument of StoreTimeEstimate since Delete, or zero.
+	LoadTimeEstimate() wire.TimeEstimate
+	StoreTimeEstimate(wire.TimeEstimate)
 }
 
 // MemoryWatermarkStore is a WatermarkStore for simulations. The zero value is empty.
 type MemoryWatermarkStore struct {
-	watermark Watermark
-	isPresent bool
+	watermark    Watermark
+	isPresent    bool
+	timeEstimate wire.TimeEstimate
 }
 
 // Load implements WatermarkStore.
@@ -230,7 +234,10 @@ func (s *MappedWatermarkStore) Store(watermark Watermark) {
 }
 
 // Delete implements WatermarkStore.
-func (s *MappedWatermarkStore) Delete() { s.getSelector().Store(0) }
+func (s *MappedWatermarkStore) Delete() {
+	s.getSelector().Store(0)
+	clear(s.memory[timeEstimateOffset:watermarkSlotSize])
+}
 
 // WasEverStored reports whether Store has been called on the file, even if Delete has followed.
 func (s *MappedWatermarkStore) WasEverStored() bool {

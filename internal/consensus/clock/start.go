@@ -30,6 +30,18 @@ func (c *Clock) RestoreEstimate(head *wire.PrepareHeader, watermarkView uint64, 
 	}
 }
 
+// ExportEstimate returns the argument for ImportEstimate in the replica's next process, without its HistoryID.
+func (c *Clock) ExportEstimate(commitView uint64) wire.TimeEstimate {
+	return wire.TimeEstimate{BootID: c.config.BootID, Offset: c.offset, View: c.getTimeView(commitView)}
+}
+
+// ImportEstimate continues from an estimate that this machine's memory has kept, unless the present one is later.
+func (c *Clock) ImportEstimate(stored wire.TimeEstimate) {
+	if stored.BootID != 0 && stored.BootID == c.config.BootID && stored.View >= max(c.view, 1) {
+		c.estimate = estimate{offset: stored.Offset, view: stored.View}
+	}
+}
+
 // HasPreciseStart reports whether StartView would lose no more than a short round trip of logged time: this replica
 // has an estimate from the view of head or later, or a majority has short round trips.
 func (c *Clock) HasPreciseStart(head *wire.PrepareHeader, commitView uint64) bool {
@@ -84,7 +96,7 @@ func (c *Clock) collectEstimates(monotonic time.Duration, minView, commitView ui
 }
 
 // measureGap returns a lower bound of the time since head by the wall clocks. It is needed when no monotonic clock
-// spans the gap: after a reboot of all machines, a restart without the last primary, or a restore.
+// spans the gap: after a reboot of all running machines, or a restore.
 func measureGap(head *wire.PrepareHeader, bounds wallBounds) time.Duration {
 	gap := time.Duration(bounds.lower - head.GetCalendarTime())
 	if head.WallClockLead.Abs() > MaxTrustedSkew {

@@ -40,6 +40,7 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	if hasWatermark {
 		disk.WatermarkView = watermark.View
 	}
+	timeEstimate := r.Watermark.LoadTimeEstimate()
 	if !disk.HasWatermark {
 		r.Watermark.Delete()
 	}
@@ -52,6 +53,8 @@ func Open(config Config, environment Environment) (*Replica, error) {
 		Random:       r.Random,
 		BootID:       r.BootID,
 	}, disk, protocolHost{r})
+	r.protocol.ImportTimeEstimate(timeEstimate)
+	r.storeTimeEstimate()
 	r.connectComponents()
 	r.checkpoints.setLatest(recovered.Checkpoint)
 	r.execution.adoptLoadedState(recovered.Checkpoint)
@@ -177,3 +180,6 @@ func reachesPosition(recovered *storage.Recovered, position wire.Position) bool 
 	index := position.Op - checkpointOp - 1
 	return index < uint64(len(recovered.Headers)) && recovered.Headers[index].Checksum == position.Checksum
 }
+
+// storeTimeEstimate lets the next process on this machine measure its outage with the monotonic clock.
+func (r *Replica) storeTimeEstimate() { r.Watermark.StoreTimeEstimate(r.protocol.ExportTimeEstimate()) }

@@ -108,6 +108,7 @@ func (r *Replica) HandlePeerDisconnect(index int) { r.protocol.HandleDisconnect(
 func (r *Replica) Tick() {
 	r.tick++
 	r.protocol.Tick()
+	r.storeTimeEstimate()
 	r.sender.updateLaggingMask(r.execution.applied.Offset)
 	r.forwarder.updatePath()
 	if r.tick%gatewayHeartbeatTicks == 0 {

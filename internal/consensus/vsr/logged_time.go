@@ -10,6 +10,20 @@ import (
 // GetLoggedTime returns the present logged time. On a backup it is an estimate.
 func (r *Replica) GetLoggedTime() int64 { return r.clock.GetLoggedTime() }
 
+// ExportTimeEstimate returns what the owner keeps in the machine's memory after each Tick.
+func (r *Replica) ExportTimeEstimate() wire.TimeEstimate {
+	estimate := r.clock.ExportEstimate(r.GetCommittedHeader().View)
+	estimate.HistoryID = r.GetHistoryID()
+	return estimate
+}
+
+// ImportTimeEstimate takes the last ExportTimeEstimate of the previous process, directly after NewReplica.
+func (r *Replica) ImportTimeEstimate(estimate wire.TimeEstimate) {
+	if estimate.HistoryID == r.GetHistoryID() {
+		r.clock.ImportEstimate(estimate)
+	}
+}
+
 // GetClockErrors returns how far the wall clocks of a majority, and that of this replica, are ahead of the committed
 // calendar time. Each is 0 while it is unknown.
 func (r *Replica) GetClockErrors() (majoritySkew, ownError time.Duration) {

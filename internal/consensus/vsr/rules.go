@@ -4,6 +4,8 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 
 // selectRulesVersion returns the rules of the primary's next prepare. New rules start only while every
 // replica is live and announces them, so a rolling upgrade can be reverted until its last replica.
+// A restored log has no upgrade to revert, so the live replicas decide: its first op must record the outage, which
+// wire.RulesVersion1 cannot.
 // The version never decreases along a log.
 func (r *Replica) selectRulesVersion() wire.RulesVersion {
 	current := r.log.getHead().RulesVersion.SelectHigherParts(r.Limits.RulesVersions.Min)
@@ -12,10 +14,11 @@ func (r *Replica) selectRulesVersion() wire.RulesVersion {
 		return current
 	}
 	for index, peer := range r.iteratePeers {
-		if !r.detector.IsLive(index) {
+		if r.detector.IsLive(index) {
+			common = common.SelectLowerParts(peer.state.MaxRulesVersion)
+		} else if !isRestoredHead(r.log.getHead().GetPosition()) {
 			return current
 		}
-		common = common.SelectLowerParts(peer.state.MaxRulesVersion)
 	}
 	return current.SelectHigherParts(common)
 }
