@@ -15,7 +15,8 @@ import (
 const spaceRetryTicks = 25
 
 // diskWriter orders the writes to the log and the metadata. Only storage.LogWrites overlap each other. All writes
-// complete in order, and one that found the disk full is repeated with all later ones.
+// complete in order, and one that found the disk full is repeated with all later ones. The metadata needs no new
+// space, and then goes first, so that the replica can still verify its peers.
 type diskWriter struct {
 	*coreContext
 	log *storage.Log
@@ -37,7 +38,8 @@ type diskWrite struct {
 	run  func() error
 	done func()
 	// prepares is set if run appends them to the log.
-	prepares []*wire.Prepare
+	prepares   []*wire.Prepare
+	isMetadata bool
 
 	// The remaining fields describe the latest attempt.
 	worker Worker
@@ -71,6 +73,11 @@ func (d *diskWriter) queueWrite(run func() error, done func(), prepares ...*wire
 	if d.spaceError == nil {
 		d.startWrites()
 	}
+}
+
+func (d *diskWriter) queueMetadataWrite(run func() error, done func()) {
+	d.queueWrite(run, done)
+	d.writes[len(d.writes)-1].isMetadata = true
 }
 
 func (d *diskWriter) startWrites() {
@@ -134,7 +141,10 @@ func (d *diskWriter) finishWrite(write *diskWrite, err error) {
 	}
 	for d.startedCount > 0 && !d.writes[0].isRunning {
 		oldest := d.writes[0]
-		d.setSpaceError(oldest.err)
+		// A successful metadata write does not show that the later writes have space.
+		if oldest.err != nil || !oldest.isMetadata || len(d.writes) == 1 {
+			d.setSpaceError(oldest.err)
+		}
 		if oldest.err != nil {
 			if !slices.ContainsFunc(d.writes, func(write *diskWrite) bool { return write.isRunning }) {
 				d.startedCount = 0
@@ -160,6 +170,10 @@ func (d *diskWriter) setSpaceError(err error) {
 
 func (d *diskWriter) retryWriteOnFullDisk() {
 	if d.spaceError != nil && d.tick%spaceRetryTicks == 0 {
+		index := slices.IndexFunc(d.writes, func(write *diskWrite) bool { return write.isMetadata })
+		if index > 0 && d.startedCount == 0 {
+			d.writes = slices.Concat(d.writes[index:index+1], d.writes[:index], d.writes[index+1:])
+		}
 		d.startWrites()
 	}
 }

@@ -62,7 +62,7 @@ func (h protocolHost) ResetLog(head wire.PrepareHeader) {
 }
 
 func (h protocolHost) WriteMetadata(metadata wire.ReplicaMetadata, done func()) {
-	h.writer.queueWrite(func() error { return h.Storage.WriteMetadata(metadata) }, done)
+	h.writer.queueMetadataWrite(func() error { return h.Storage.WriteMetadata(metadata) }, done)
 }
 
 func (h protocolHost) StoreWatermark(metadata *wire.ReplicaMetadata, durable wire.Position) {

@@ -103,7 +103,8 @@ type DiskState struct {
 }
 
 // Host provides the network, the clocks and the disk of a Replica. No method calls the Replica before it returns. Disk
-// operations complete in order; if one fails, the Host discards the Replica without calling done.
+// operations complete in order, except that WriteMetadata may overtake the others on a full disk. If one fails, the
+// Host discards the Replica without calling done.
 type Host interface {
 	// Send may lose, delay, duplicate or reorder the message.
 	Send(replica int, message *wire.PeerMessage)

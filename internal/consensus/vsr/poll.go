@@ -30,8 +30,9 @@ type pollRequest struct {
 	replyType wire.PeerMessageType
 	nonce     uint64
 	view      uint64
-	// headOp was the head when the request arrived.
+	// headOp was the head when the request arrived, at tick.
 	headOp uint64
+	tick   int
 }
 
 func drawNonzero(random *rand.Rand) uint64 { return random.Uint64() | 1 }
@@ -98,7 +99,7 @@ func (r *Replica) handlePollRequest(message *wire.PeerMessage) {
 		return // A later headOp would postpone the reply for as long as the load lasts.
 	}
 	*request = pollRequest{replyType: wire.PeerRecoveryResponse, nonce: message.Nonce, view: message.View,
-		headOp: r.log.getHead().Op}
+		headOp: r.log.getHead().Op, tick: r.tick}
 	if message.Type == wire.PeerRequestDoViewChange {
 		request.replyType = wire.PeerDoViewChange
 	}
@@ -106,7 +107,8 @@ func (r *Replica) handlePollRequest(message *wire.PeerMessage) {
 
 // answerPollRequests replies once the view and everything that was in the log at the time of the
 // request are synced. For a primary that includes every prepare that the requester may have
-// acknowledged and forgotten.
+// acknowledged and forgotten. A backup has promised nothing of its unsynced prepares, so it answers a recovery without
+// them after RepairTicks: its disk may be full.
 func (r *Replica) answerPollRequests() {
 	for index, peer := range r.iteratePeers {
 		request := peer.request
@@ -114,9 +116,11 @@ func (r *Replica) answerPollRequests() {
 			peer.request = pollRequest{}
 			continue
 		}
-		isSynced := r.isViewDurable() && r.log.durable.Op >= min(request.headOp, r.log.getHead().Op) &&
+		isLogSynced := r.log.durable.Op >= min(request.headOp, r.log.getHead().Op) &&
 			(!r.IsPrimary() || r.log.durable.View == r.view)
-		if request.replyType != 0 && isSynced {
+		isOverdue := request.replyType == wire.PeerRecoveryResponse && !r.IsPrimary() &&
+			r.tick-request.tick > r.Limits.RepairTicks
+		if request.replyType != 0 && r.isViewDurable() && (isLogSynced || isOverdue) {
 			peer.request = pollRequest{}
 			reply := r.NewMessage(request.replyType)
 			reply.Nonce, reply.First = request.nonce, peer.previousGeneration

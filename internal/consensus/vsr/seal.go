@@ -18,7 +18,8 @@ import (
 //
 // A majority without the witnesses would not know of such a start, so the seal replaces the watermark.
 
-// witnessWaitTicks bounds the wait for peers that have not acknowledged StateStopping, or are in StatusRecovering.
+// witnessWaitTicks is the wait before a seal: for peers that have not acknowledged StateStopping or are in
+// StatusRecovering, and for those that are about to stop too, as after a signal to all replicas.
 const witnessWaitTicks = 50
 
 type stopState struct {
@@ -71,7 +72,7 @@ func (r *Replica) continueStop() {
 	switch {
 	case r.status == wire.StatusRecovering || !r.hasWatermark:
 	case informedCount > witnessCount: // The peers are a majority, from which the next start can recover.
-	case informedCount == witnessCount && (informedMask == candidateMask || hasTimedOut):
+	case informedCount == witnessCount && hasTimedOut:
 		r.halt()
 		r.metadata.Seal = wire.StopSeal{WitnessMask: informedMask, Durable: r.log.durable.GetPosition()}
 	case !hasTimedOut:

@@ -1,0 +1,224 @@
+package vsr
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+)
+
+// commitAndForget commits an op, and exempts all nodes from checkCommitted, which would end the test at its loss.
+func (c *testCluster) commitAndForget() *wire.PrepareHeader {
+	c.t.Helper()
+	acknowledged := c.waitForPrimary().prepare()
+	c.expectCommitted(acknowledged, true)
+	for _, node := range c.nodes {
+		node.isDiverged = true
+	}
+	return acknowledged
+}
+
+// findLostOp returns an error if a primary serves without acknowledged.
+func (c *testCluster) findLostOp(acknowledged *wire.PrepareHeader) error {
+	c.advance(500)
+	if primary := c.findPrimary(); primary != nil && !primary.hasSynced(acknowledged) {
+		return fmt.Errorf("replica %d serves without the committed op %d", primary.index, acknowledged.Op)
+	}
+	return nil
+}
+
+// findOutage returns an error unless a primary commits an op.
+func (c *testCluster) findOutage() error {
+	c.advance(1000)
+	if primary := c.findPrimary(); primary == nil || primary.prepare().Op > primary.GetCommit() {
+		return errors.New("a running majority with current disks commits nothing")
+	}
+	return nil
+}
+
+func TestKnownBugWitnessAcceptsACopyOfATrustedSeal(t *testing.T) {
+	c, _ := newBareMajority(t, 3)
+	snapshot := c.nodes[0].stopGracefully()
+	c.nodes[1].kill()
+	c.nodes[0].start()
+	c.nodes[2].start()
+	c.nodes[0].TrustDisk()
+	acknowledged := c.commitAndForget()
+	c.nodes[2].kill()
+	c.nodes[0].reboot(snapshot)
+	c.nodes[1].start()
+	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
+}
+
+func TestKnownBugMachineRestoredWithItsMemoryForgetsAnOp(t *testing.T) {
+	c, _ := newBareMajority(t, 3)
+	snapshot := c.nodes[0].disk.clone()
+	acknowledged := c.commitAndForget()
+	c.nodes[1].kill()
+	c.nodes[0].disk = snapshot // The watermark is restored with it.
+	c.nodes[0].start()
+	c.nodes[2].start()
+	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
+}
+
+// Copies of replicas 0 and 1 serve. The old process of 0 then resumes, and 1 returns to the machine that it has left.
+func TestKnownBugResumedProcessBesideAnOldDiskForgetsAnOp(t *testing.T) {
+	c := newTestCluster(t, 3)
+	paused, formerMachine := c.nodes[0], c.nodes[1]
+	for index, original := range []*testNode{paused, formerMachine} {
+		c.nodes[index] = &testNode{cluster: c, index: index}
+		c.nodes[index].reboot(original.disk)
+	}
+	c.expectConvergence()
+	acknowledged := c.commitAndForget()
+	c.nodes[2].kill()
+	c.nodes[0], c.nodes[1], paused.isDiverged, formerMachine.isDiverged = paused, formerMachine, true, true
+	formerMachine.start()
+	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
+}
+
+// transferRecorder is the Host of a node that may request a state transfer.
+type transferRecorder struct {
+	*testNode
+	requestCount int
+}
+
+func (h *transferRecorder) RequestStateTransfer(StateTransfer) { h.requestCount++ }
+
+func TestKnownBugStateTransferReplacesADivergedLog(t *testing.T) {
+	c, _ := newBareMajority(t, 3)
+	oldDisk, diverged := c.nodes[0].disk.clone(), c.nodes[1]
+	c.commitAndForget()
+	c.isolate(1)
+	c.nodes[0].reboot(oldDisk)
+	c.nodes[0].TrustDisk()
+	c.nodes[2].start()
+	c.advance(500)
+	for range 10 {
+		c.waitForPrimary().prepare()
+	}
+	recorder := &transferRecorder{testNode: diverged}
+	diverged.host = recorder
+	c.shouldHold = func(m envelope) bool {
+		// The peers have recycled the conflicting op.
+		m.OldestOp, m.Checkpoint.Op = m.Commit, m.Commit
+		return false
+	}
+	c.advance(100)
+	var violation error
+	if recorder.requestCount > 0 {
+		violation = errors.New("the only replica with a committed op replaces its log with a checkpoint")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// recordClaimOnOnePeer reboots replica 4 of 5 with a fast clock, and lets only replica 3 receive its claim.
+func recordClaimOnOnePeer(t *testing.T) *testCluster {
+	c := newTestCluster(t, 5)
+	c.nodes[4].clockOffset = time.Hour
+	c.shouldHold = func(m envelope) bool { return m.from >= 3 && m.to < 3 }
+	c.nodes[4].reboot(c.nodes[4].disk)
+	c.waitUntil("the claim to be recorded", func() bool {
+		return c.nodes[3].disk.metadata.Generations[4] > c.nodes[0].disk.metadata.Generations[4]
+	})
+	c.nodes[3].kill()
+	return c
+}
+
+func TestKnownBugRecordedClaimOfADeadProcessFencesItsSuccessor(t *testing.T) {
+	c := recordClaimOnOnePeer(t)
+	c.shouldHold = nil
+	c.replacePausedNode(4)
+	c.nodes[1].kill()
+	c.nodes[2].kill()
+	c.nodes[3].start()
+	knownbug.ExpectFailure(t, c.findOutage())
+}
+
+func TestKnownBugTrustedClaimThatOnePeerRecordedOutranksTheReplacement(t *testing.T) {
+	c := recordClaimOnOnePeer(t)
+	c.nodes[4].TrustDisk()
+	c.waitForVerification(4)
+	c.shouldHold = nil
+	paused := c.replacePausedNode(4)
+	c.nodes[0].kill()
+	acknowledged := c.commitAndForget()
+	c.nodes[1].kill()
+	c.nodes[2].kill()
+	c.nodes[4], paused.isDiverged = paused, true
+	c.nodes[0].start()
+	c.nodes[3].start()
+	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
+}
+
+func TestKnownBugRunningMajorityWaits(t *testing.T) {
+	for name, restartMajority := range map[string]func(c *testCluster){
+		"stop in turn": func(c *testCluster) {
+			for _, node := range c.nodes {
+				node.stopGracefully()
+			}
+			c.nodes[0].start()
+			c.nodes[1].start()
+		},
+		"reboot while one is down": func(c *testCluster) {
+			c.nodes[2].kill()
+			c.nodes[0].reboot(c.nodes[0].disk)
+		},
+		"one is down after a power loss": func(c *testCluster) {
+			c.nodes[2].kill()
+			c.nodes[0].reboot(c.nodes[0].disk)
+			c.nodes[1].reboot(c.nodes[1].disk)
+		},
+		"damage at different ops": func(c *testCluster) {
+			for index, node := range c.nodes {
+				node.disk.log = node.disk.log[:1+index]
+				node.disk.metadata.LostView, node.disk.metadata.LostOp = node.view, node.GetHead().Op
+				node.reboot(node.disk)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 3)
+			for range 5 {
+				c.nodes[1].prepare()
+			}
+			restartMajority(c)
+			knownbug.ExpectFailure(t, c.findOutage())
+		})
+	}
+}
+
+func TestKnownBugClockFaultShortensTimeouts(t *testing.T) {
+	const clockError = 200 * time.Second
+	for name, injectFault := range map[string]func(node *testNode){
+		"all monotonic clocks jump": func(node *testNode) { node.monotonicOffset += clockError },
+		"all wall clocks are wrong at a reboot": func(node *testNode) {
+			node.clockOffset = clockError
+			node.reboot(node.disk)
+		},
+		"the primary's monotonic clock jumps": func(node *testNode) {
+			if node.IsPrimary() {
+				node.monotonicOffset += clockError
+				node.prepare()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 3)
+			c.advance(10)
+			before, startTime := c.nodes[1].prepare(), c.now
+			for _, node := range c.nodes {
+				injectFault(node)
+			}
+			logged := time.Duration(c.waitForPrimary().prepare().Timestamp - before.Timestamp)
+			var violation error
+			if elapsed := c.now - startTime; logged > elapsed+time.Second {
+				violation = fmt.Errorf("logged time has advanced by %v in %v", logged, elapsed)
+			}
+			knownbug.ExpectFailure(t, violation)
+		})
+	}
+}

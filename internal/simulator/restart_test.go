@@ -1,0 +1,87 @@
+package simulator
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+)
+
+// The time oracle fails if logged time follows the step.
+func TestClockStepDuringARestartWithoutThePrimaryEndsNoTimeout(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptedParameters(3, 2), func(s *simulation) {
+		primary := s.findPrimary()
+		for _, node := range s.replicas {
+			node.stop(stopKill)
+		}
+		s.setCommonClockOffset(200 * time.Second)
+		s.getBackup(primary, 1).start()
+		s.getBackup(primary, 2).start()
+		s.waitForProgress()
+	})
+}
+
+func TestPeerWithAFullDiskVerifiesARebootedReplica(t *testing.T) {
+	for name, distance := range map[string]int{"primary": 0, "backup": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newScriptedParameters(3, 2)
+			p.storage.SegmentSize = 4 << 10
+			runScript(t, p, func(s *simulation) {
+				full := s.getBackup(s.findPrimary(), distance)
+				full.disk.SetCapacity(1 + full.disk.GetUsedBytes())
+				for full.core.GetStatus().StorageError == "" {
+					s.waitForProgress()
+				}
+				rebooted := s.getBackup(full, 1)
+				rebooted.stop(stopPowerLoss)
+				rebooted.start()
+				s.waitUntil("the verification", func() bool { return rebooted.role.Status == wire.StatusNormal })
+				s.waitForProgress()
+			})
+		})
+	}
+}
+
+// corruptStoredPrepare changes the last byte of prepare in the files of the stopped node.
+func (n *replicaNode) corruptStoredPrepare(prepare *wire.Prepare) {
+	names, err := n.disk.List()
+	requireNoError(err, "list the data directory")
+	for _, name := range names {
+		content, err := vfs.ReadFile(n.disk.MemoryFileSystem, name, nil)
+		requireNoError(err, "read "+name)
+		if offset := bytes.Index(content, prepare.Bytes); offset >= 0 {
+			content[offset+len(prepare.Bytes)-1]++
+			file, err := n.disk.Open(name, false)
+			requireNoError(err, "open "+name)
+			requireNoError(errors.Join(file.WriteDurably(content, 0), file.Close()), "write "+name)
+		}
+	}
+}
+
+func TestKnownBugLogsThatAreDamagedAtDifferentOpsAreNotMerged(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptedParameters(3, 2), func(s *simulation) {
+		startOp := len(s.oracle.log)
+		for range 10 {
+			s.waitForProgress()
+		}
+		for _, node := range s.replicas {
+			node.stop(stopKill)
+			node.disk.damageCount++
+			node.corruptStoredPrepare(s.oracle.log[startOp+1+node.index].prepare)
+		}
+		s.startServers()
+		s.runFor(5 * time.Second)
+		var violation error
+		if s.findPrimary() == nil {
+			violation = errors.New("every op is intact on two disks, and no replica serves:\n" + s.describeNodes())
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
