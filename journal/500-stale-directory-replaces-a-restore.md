@@ -12,7 +12,8 @@ that has ops of its own must also be on a majority. An empty replica does not en
 **Cost.** A restored directory no longer joins a history that 2c04144 began, or a minority that has served. It must start empty.
 
 **Test.** `TestStaleMinorityDoesNotReplaceRestoredDisks` failed before, and has 28 combinations of history and disks.
-The case passes on real processes, with a bootstrapped and with a restored stale directory.
+The case passes on real processes, with a bootstrapped and with a restored stale directory. So does a later model-run find, a
+repeated restore of a lost majority beside a lagging survivor.
 
 The ID takes one random draw fewer. That exposed a delay in `TestRecoveryKeepsItsPollWhenAPeerBecomesUnreachable`, which passes
 since a recovering replica sends no repair request while its peers would ignore it as superseded.

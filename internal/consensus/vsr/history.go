@@ -23,6 +23,8 @@ type peerContact struct {
 	receiveTick int
 	historyID   wire.HistoryID
 	head        wire.Position
+	// knowsGeneration says that the sender has recorded a generation of this replica.
+	knowsGeneration bool
 	// isRefused says that the sender has another history than this replica.
 	isRefused bool
 }
@@ -61,6 +63,7 @@ func (r *Replica) NeedsBootstrap() bool {
 
 func (r *Replica) beginHistory(origin wire.Checksum) {
 	r.metadata.HistoryID = wire.NewHistoryID(drawNonzero(r.Random), wire.HistoryID{}, origin)
+	r.metadata.IsFirstDisk = !r.metadata.WasVerified
 }
 
 // recordContact notes the sender of message, and reports whether it has this replica's history.
@@ -71,6 +74,7 @@ func (r *Replica) recordContact(message *wire.PeerMessage) (hasSameHistory bool)
 		areDifferentRestores(r.log.getHead().GetPosition(), message.Head)
 	r.peers[message.Sender].contact = peerContact{
 		exists: true, receiveTick: r.tick, historyID: message.HistoryID, head: message.Head, isRefused: isRefused,
+		knowsGeneration: message.Generations[r.Index] != 0,
 	}
 	return areBothSet && !isRefused && r.metadata.HistoryID == ownID
 }
@@ -180,7 +184,10 @@ func (r *Replica) adoptHistory(id wire.HistoryID, memberCount int) {
 		memberCount < r.getMajority() && slices.ContainsFunc(r.findRestoredHeads(), isRefused) {
 		return
 	}
-	r.metadata.HistoryID = id
+	r.metadata.HistoryID, r.metadata.IsFirstDisk = id, !r.metadata.WasVerified
+	for _, contact := range r.iterateContacts {
+		r.metadata.IsFirstDisk = r.metadata.IsFirstDisk && !contact.knowsGeneration
+	}
 }
 
 // DescribeHistoryWait says why an unverified replica has no history or refuses a peer's, or returns "".

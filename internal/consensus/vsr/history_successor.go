@@ -19,7 +19,10 @@ import (
 func (r *Replica) mayHaveLostCommits(latest wire.Position) bool {
 	replyCount, _ := r.poll.summarizeReplies()
 	lostCount, isOwnLogLost := r.countLostLogs(latest)
-	return isOwnLogLost && !r.recovery.hasEnteredSuccessor && lostCount+r.ReplicaCount-1-replyCount >= r.getMajority()
+	if !r.metadata.IsFirstDisk {
+		lostCount += r.ReplicaCount - 1 - replyCount
+	}
+	return isOwnLogLost && !r.recovery.hasEnteredSuccessor && lostCount >= r.getMajority()
 }
 
 // beginSuccessorHistory is steps 1 and 2. The ID depends only on the state that the reachable peers share, so replicas

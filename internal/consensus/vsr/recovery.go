@@ -79,7 +79,7 @@ func (r *Replica) continueRecovery() {
 	}
 	// HandleMessage has raised the view to the highest among the replies.
 	r.metadata.WasVerified, r.metadata.LostView, r.metadata.LostOp = true, 0, 0
-	r.metadata.UnverifiedIncrement = 0
+	r.metadata.UnverifiedIncrement, r.metadata.IsFirstDisk = 0, false
 	if r.metadata == r.durableMetadata {
 		r.becomeVerified()
 		r.broadcast(wire.PeerJoinView)

@@ -17,6 +17,9 @@ type ReplicaMetadata struct {
 	Seal StopSeal
 	// UnverifiedIncrement is what claims have added to the replica's own generation since its last verification.
 	UnverifiedIncrement uint64
+	// IsFirstDisk says, until the first verification, that no peer knew a generation of this replica when the
+	// directory joined their history. So no earlier disk of the replica has acknowledged an op.
+	IsFirstDisk bool
 }
 
 // GetLostPosition returns LostView and LostOp.
