@@ -16,7 +16,7 @@ const eventCountArrayID = 1
 func NewApplication() *packlog.Application {
 	return &packlog.Application{
 		Name: eventlog.ApplicationName, NewStateMachine: newStateMachine, NewHTTPHandler: newHTTPHandler,
-		KeepsDataInLog: true,
+		KeepsDataInLog: true, AnswerQuery: answerLineageQuery,
 	}
 }
 
@@ -24,13 +24,18 @@ func NewApplication() *packlog.Application {
 type stateMachine struct {
 	// eventCount has one element.
 	eventCount *statestore.Array[uint64]
+	// earlierHistories starts with the latest, and is all zero before the first restore.
+	earlierHistories *statestore.Array[earlierHistory]
 	// op and nextIndex are the offset of the next event of the current prepare.
 	op        uint64
 	nextIndex uint32
 }
 
 func newStateMachine(store *statestore.Store, _ packlog.Limits) (packlog.StateMachine, error) {
-	return &stateMachine{eventCount: statestore.NewArray[uint64](store, eventCountArrayID, 1)}, nil
+	return &stateMachine{
+		eventCount:       statestore.NewArray[uint64](store, eventCountArrayID, 1),
+		earlierHistories: statestore.NewArray[earlierHistory](store, earlierHistoryArrayID, maxEarlierHistoryCount),
+	}, nil
 }
 
 func (m *stateMachine) BeginPrepare(prepare packlog.PrepareInfo) { m.op, m.nextIndex = prepare.Op, 0 }

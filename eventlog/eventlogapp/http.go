@@ -21,6 +21,7 @@ const eventsPath = "/v1/events"
 type httpAPI struct {
 	node        packlog.Node
 	streamSlots *changestream.Slots
+	lineages    lineageCache
 }
 
 func newHTTPHandler(node packlog.Node) http.Handler {
@@ -62,10 +63,16 @@ func (a *httpAPI) appendEvents(ctx context.Context, request *http.Request, calle
 	if err != nil {
 		return nil, err
 	}
-	historyID := a.node.GetHistoryID()
+	histories := &lineage{ID: a.node.GetHistoryID()}
+	if key != "" { // The results may be those of a request before a restore.
+		if histories, err = a.lineages.getLineage(ctx, a.node); err != nil {
+			return nil, fmt.Errorf("%w: find the offsets of the events: %s", packlog.ErrOutcomeUnknown, err.Error())
+		}
+	}
 	positions := make([]eventlog.Position, len(results)/packlog.ResultSize)
 	for index := range positions {
 		result := eventlog.DecodeResult((*logclient.Result)(packlog.GetResult(results, index)))
+		historyID := histories.findHistoryID(result.Op)
 		positions[index].Offset = logclient.Offset{Cluster: [4]byte(historyID[:]), Op: result.Op, Index: result.Index}
 		positions[index].Sequence = result.Sequence
 	}

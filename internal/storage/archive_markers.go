@@ -34,48 +34,60 @@ func ParseEndMarkerName(name string) (marker EndMarker, isValid bool) {
 	return marker, isParsed && marker.GetName() == name
 }
 
-// ReadLastOp returns the content of the marker.
-func (m EndMarker) ReadLastOp(archive vfs.FileSystem) (lastOp uint64, err error) {
+// ArchiveEnd is the content of an EndMarker.
+type ArchiveEnd struct {
+	LastOp uint64
+	// IsContinued says that the replica has stopped while a majority went on serving.
+	IsContinued bool
+}
+
+// ReadEnd returns the content of the marker.
+func (m EndMarker) ReadEnd(archive vfs.FileSystem) (end ArchiveEnd, err error) {
 	data, err := vfs.ReadFile(archive, m.GetName(), nil)
 	if err != nil {
-		return 0, err
+		return end, err
 	}
 	parsed, err := parseEnvelope(kindEndMarker, data)
 	if err != nil {
-		return 0, fmt.Errorf("end marker %s: %w", m.GetName(), err)
+		return end, fmt.Errorf("end marker %s: %w", m.GetName(), err)
 	}
-	_, err = parseStruct(parsed.payload, &lastOp)
-	return lastOp, err
+	_, err = parseStruct(parsed.payload, &end)
+	return end, err
 }
+
+// MarkHistoryContinued sets ArchiveEnd.IsContinued until the next Open. It does not block.
+func (l *Log) MarkHistoryContinued() { l.archiver.isContinued.Store(true) }
 
 func (l *Log) getEndMarker() EndMarker {
 	return EndMarker{l.archiver.historyID, l.identity.ReplicaIndex}
 }
 
-// loadEndMarker sets markedOp, and creates the marker unless an intact one exists.
+// loadEndMarker sets markedEnd, and creates the marker unless an intact one exists.
 func (l *Log) loadEndMarker() (err error) {
-	l.archiver.markedOp, err = l.getEndMarker().ReadLastOp(l.options.Archive)
+	l.archiver.markedEnd, err = l.getEndMarker().ReadEnd(l.options.Archive)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
-		return l.writeEndMarker()
+		return l.writeEndMarker(ArchiveEnd{LastOp: l.archiver.archivedOp})
 	}
 	return err
 }
 
 // advanceEndMarker raises the marker to archivedOp. It never lowers it.
 func (l *Log) advanceEndMarker() error {
-	if l.archiver.archivedOp <= l.archiver.markedOp {
+	a := &l.archiver
+	end := ArchiveEnd{max(a.archivedOp, a.markedEnd.LastOp), a.isContinued.Load()}
+	if end == a.markedEnd {
 		return nil
 	}
-	if err := l.writeEndMarker(); !errors.Is(err, fs.ErrPermission) {
+	if err := l.writeEndMarker(end); !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	l.archiver.markedOp = l.archiver.archivedOp // A write-once archive keeps its first marker.
+	a.markedEnd = end // A write-once archive keeps its first marker.
 	return nil
 }
 
-func (l *Log) writeEndMarker() error {
+func (l *Log) writeEndMarker(end ArchiveEnd) error {
 	a := &l.archiver
-	content := encodeEnvelope(kindEndMarker, wire.ClusterID(a.historyID), appendStruct(nil, a.archivedOp))
+	content := encodeEnvelope(kindEndMarker, wire.ClusterID(a.historyID), appendStruct(nil, end))
 	err := writeFileAtomically(l.options.Archive, l.getPartialName(a.historyID, "end"), l.getEndMarker().GetName(),
 		func(writer *sequentialWriter) error {
 			writer.write(content)
@@ -84,7 +96,7 @@ func (l *Log) writeEndMarker() error {
 	if err != nil {
 		return fmt.Errorf("write the end marker in %s: %w", l.options.Archive, err)
 	}
-	a.markedOp = a.archivedOp
+	a.markedEnd = end
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -56,9 +57,10 @@ type archiver struct {
 	mountPoint string
 	// nonce distinguishes the temporary files of this Log. It is constant.
 	nonce uint64
-	// markedOp is the content of this replica's EndMarker.
-	markedOp  uint64
-	passCount uint64
+	// markedEnd is the content of this replica's EndMarker.
+	markedEnd   ArchiveEnd
+	isContinued atomic.Bool
+	passCount   uint64
 	// isListed reports that archivedOp was derived from the archive after the last failure.
 	isListed bool
 	// shortFile is the last file if it is below minArchiveFileSize, and otherwise zero.

@@ -53,6 +53,9 @@ func Verify(fileSystem vfs.FileSystem) (*Verification, error) {
 			state.Metadata.LostOp)
 	}
 	if state.Checkpoint == nil {
+		if _, err := vfs.GetFileSize(fileSystem, chunkFileName); err != nil { // Every Open creates it.
+			v.addProblem("%s is unreadable: %v", chunkFileName, err)
+		}
 		return v, nil
 	}
 	if err := v.verifyChunks(fileSystem); err != nil {

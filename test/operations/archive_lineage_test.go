@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -64,6 +65,42 @@ func TestSecondRestoreKeepsTheEventsOfTheRestoredCluster(t *testing.T) {
 	historyID := regexp.MustCompile("--history ([0-9a-f]{32})").FindStringSubmatch(output)[1]
 	third := startRestoredEventLog(t, archive, backupPath, "--history", historyID)
 	requireText(t, third.runCommand(0, "tail", "--from", third.appendTextEvent("third")), `"sequence":2,`)
+}
+
+func TestKeyedAppendKeepsItsOffsetAcrossRestores(t *testing.T) {
+	t.Parallel()
+	archive, responses := t.TempDir(), map[string]string{}
+	d := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
+	appendWithKey := func(key string) string {
+		return d.callEvents(http.StatusOK,
+			eventsRequest{credentialName: "sales", key: key, body: `{"events":[{"text":"paid"}]}`})
+	}
+	for _, newKey := range []string{"first", "second"} {
+		responses[newKey] = appendWithKey(newKey)
+		backupPath := filepath.Join(t.TempDir(), "events.packlog")
+		d.runCommand(0, "backup", backupPath)
+		d.terminateEveryNode()
+		d = startRestoredEventLog(t, archive, backupPath)
+		for key, expected := range responses {
+			requireText(t, appendWithKey(key), expected)
+		}
+	}
+}
+
+func TestRestoreRefusesAnArchiveThatTheClusterHasLeft(t *testing.T) {
+	t.Parallel()
+	archive, backupPath := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "sale.packlog")
+	d, oldArchive := deployCluster(t, 3, 0, "archive_directory="+archive), t.TempDir()
+	d.runCommand(0, "backup", backupPath)
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.terminateNode(id)
+		require.NoError(t, os.Rename(filepath.Join(archive, id.String()), filepath.Join(oldArchive, id.String())))
+		d.startNode(id)
+		d.waitUntilHealthy()
+	}
+	restored := initializeCluster(t, 3, 0)
+	requireText(t, restored.runCommand(1, "restore", backupPath, "--archive", oldArchive), "another archive directory")
+	restored.runCommand(0, "restore", backupPath, "--archive", oldArchive, "--archive", archive)
 }
 
 func TestTailRefusesTheArchiveOfAnotherApplication(t *testing.T) {

@@ -3,14 +3,19 @@ package admin
 import "github.com/palomar-seats/packlog/internal/storage"
 
 // checkArchiveGaps names the latest ops that the archives of all replicas lack. A gap in one archive is normal, so it
-// needs the ranges of every replica.
+// needs the ranges of every replica that has one.
 func (s *ClusterStatus) checkArchiveGaps() {
 	var ranges []storage.OpRange
 	for _, report := range s.Replicas {
-		if report.Status == nil || len(report.Status.Replica.ArchiveRanges) == 0 {
+		if report.Status == nil {
 			return
 		}
-		ranges = append(ranges, report.Status.Replica.ArchiveRanges...)
+		status := report.Status.Replica
+		hasArchive := status.ArchivedOp > 0 || status.ArchiveLagSeconds > 0
+		if hasArchive && status.ArchiveRanges == nil {
+			return // It has an earlier release, or has yet to list its archive.
+		}
+		ranges = append(ranges, status.ArchiveRanges...)
 	}
 	ranges = storage.MergeOpRanges(ranges)
 	if last := len(ranges) - 1; last > 0 {

@@ -9,7 +9,7 @@ import (
 
 func TestOnlyAGapInAllArchivesIsAProblem(t *testing.T) {
 	for peerLastOp, expectedText := range map[uint64]string{8: "No replica's archive holds ops 9 to 19.", 19: ""} {
-		status := &ClusterStatus{}
+		status := &ClusterStatus{Replicas: []NodeReport{{Status: newHealthyNodeStatus(3)}}} // It has no archive.
 		for index, lastOp := range []uint64{4, peerLastOp, 6} {
 			node := newHealthyNodeStatus(index)
 			node.Replica.ArchiveRanges = []storage.OpRange{{FirstOp: 1, LastOp: lastOp}, {FirstOp: 20, LastOp: 30}}

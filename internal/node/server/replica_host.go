@@ -191,6 +191,9 @@ func (h *replicaHost) close() {
 	if h.appender != nil {
 		h.appender.Close()
 	}
+	if h.core != nil {
+		h.core.MarkFinalCommit()
+	}
 	if h.feed != nil {
 		h.feed.Close()
 	}

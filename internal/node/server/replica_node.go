@@ -91,7 +91,7 @@ func (n *ReplicaNode) run(ctx context.Context, host *replicaHost, err error) err
 	for {
 		if err == nil {
 			n.setHost(host, nil)
-			unregister := context.AfterFunc(ctx, host.loop.Stop)
+			unregister := context.AfterFunc(ctx, host.requestStop)
 			if err = host.run(); err == nil {
 				err = host.storage.Log.CheckArchiveIsComplete()
 			}
@@ -109,6 +109,14 @@ func (n *ReplicaNode) run(ctx context.Context, host *replicaHost, err error) err
 		}
 		host, err = openReplicaHost(n.options)
 	}
+}
+
+// requestStop ends run. It does not block.
+func (h *replicaHost) requestStop() {
+	h.loop.Post(func() {
+		h.core.RecordStopInArchive()
+		h.loop.Stop()
+	})
 }
 
 func (n *ReplicaNode) setHost(host *replicaHost, closeReason error) {

@@ -85,6 +85,7 @@ func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery
 	}
 
 	var failures []error
+	isUnsupported := false
 	replicaCount, firstIndex, primaryIndex := len(r.process.Cluster.Replicas), int(r.preferredIndex.Load()), -1
 	for offset := range replicaCount {
 		index := (firstIndex + offset) % replicaCount
@@ -96,6 +97,8 @@ func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery
 		failures = append(failures, err)
 		if refusal, ok := errors.AsType[*admin.RefusalError](err); ok && refusal.StatusCode == http.StatusConflict {
 			primaryIndex = index
+		} else if ok && refusal.StatusCode == http.StatusNotFound {
+			isUnsupported = true // The replica's build has no AnswerQuery.
 		}
 	}
 	if primaryIndex >= 0 {
@@ -104,6 +107,10 @@ func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery
 			return nil
 		}
 		failures = append(failures, err)
+	}
+	if isUnsupported {
+		return fmt.Errorf("no replica serves its state: %w: %s", errors.ErrUnsupported,
+			errors.Join(failures...).Error())
 	}
 	return fmt.Errorf("no replica serves its state: %s", errors.Join(failures...).Error())
 }

@@ -70,10 +70,11 @@ func (l *archiveLister) addAuxiliaryFile(name string, directory vfs.FileSystem) 
 		history.startMarkers = append(history.startMarkers, ObsoleteFile{directory, name})
 	} else if marker, isValid := storage.ParseEndMarkerName(name); isValid {
 		history := l.addHistory(marker.HistoryID, directory)
-		if lastOp, err := marker.ReadLastOp(directory); err != nil {
+		if end, err := marker.ReadEnd(directory); err != nil {
 			history.markerErrors = append(history.markerErrors, err)
 		} else {
-			history.endOp, history.hasEndMarker[marker.ReplicaIndex] = max(history.endOp, lastOp), true
+			history.endOp, history.hasEndMarker[marker.ReplicaIndex] = max(history.endOp, end.LastOp), true
+			history.hasFinalMarker = history.hasFinalMarker || !end.IsContinued
 		}
 	}
 }

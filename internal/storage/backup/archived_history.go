@@ -24,8 +24,10 @@ type ArchivedHistory struct {
 	startMarkers   []ObsoleteFile
 	// hasEndMarker holds the indexes of the replicas with an intact end marker.
 	hasEndMarker map[int]bool
-	markerErrors []error
-	directories  []vfs.FileSystem
+	// hasFinalMarker reports that one of them lacks storage.ArchiveEnd.IsContinued.
+	hasFinalMarker bool
+	markerErrors   []error
+	directories    []vfs.FileSystem
 }
 
 // ListHistories returns the histories with archive files in the directories and all their subdirectories, ordered by
@@ -91,13 +93,19 @@ func (h *ArchivedHistory) getKeptFiles() []ArchiveFile {
 	return h.Files[slices.IndexFunc(h.Files, func(file ArchiveFile) bool { return file.FirstOp >= firstOp }):]
 }
 
-// readOrigins returns the origin of each replica's newest file, by replica index. It omits an unreadable one.
-func (h *ArchivedHistory) readOrigins() map[int]storage.ArchiveOrigin {
-	newestFiles, origins := map[int]ArchiveFile{}, map[int]storage.ArchiveOrigin{}
+// findNewestFiles returns one file per replica index.
+func (h *ArchivedHistory) findNewestFiles() map[int]ArchiveFile {
+	newestFiles := map[int]ArchiveFile{}
 	for _, file := range h.Files {
 		newestFiles[file.ReplicaIndex] = file
 	}
-	for index, file := range newestFiles {
+	return newestFiles
+}
+
+// readOrigins returns the origin of each replica's newest file, by replica index. It omits an unreadable one.
+func (h *ArchivedHistory) readOrigins() map[int]storage.ArchiveOrigin {
+	origins := map[int]storage.ArchiveOrigin{}
+	for index, file := range h.findNewestFiles() {
 		if origin, err := file.ReadOrigin(file.Directory); err == nil {
 			origins[index] = origin
 		}
@@ -137,18 +145,44 @@ func (h *ArchivedHistory) checkEnd(needsMajority bool) error {
 		return fmt.Errorf("history %s may continue after op %d: the archive has intact end markers (*.end) of %d "+
 			"replicas, expected %d", h.ID, lastOp, markerCount, requiredCount)
 	}
+	if needsMajority && markerCount == len(h.hasEndMarker) && !h.hasFinalMarker {
+		return fmt.Errorf("history %s continues after op %d in another archive directory: each replica left this one "+
+			"while the others served", h.ID, lastOp)
+	}
 	return nil
+}
+
+// checkHasOneBranch compares the last op of each replica with the other copies of that op. In release 2c04144, a
+// history kept its ID when the loss of a majority of the disks rolled its log back.
+func (h *ArchivedHistory) checkHasOneBranch() error {
+	for _, newest := range h.findNewestFiles() {
+		expected, isIntact := newest.readHeader(newest.LastOp)
+		for _, file := range h.Files {
+			if actual, exists := file.readHeader(newest.LastOp); isIntact && exists && actual != expected {
+				return fmt.Errorf("op %d in %s contradicts %s; move the files of the abandoned branch away",
+					newest.LastOp, newest.GetName(), file.GetName())
+			}
+		}
+	}
+	return nil
+}
+
+func (f ArchiveFile) readHeader(op uint64) (header wire.PrepareHeader, exists bool) {
+	if op < f.FirstOp || f.LastOp < op {
+		return header, false
+	}
+	if prepares, _ := f.Read(f.Directory); op-f.FirstOp < uint64(len(prepares)) {
+		return prepares[op-f.FirstOp].PrepareHeader, true
+	}
+	return header, false
 }
 
 // readHeader returns the header of op from any intact copy.
 func (h *ArchivedHistory) readHeader(op uint64) (header wire.PrepareHeader, exists bool) {
 	for _, file := range h.Files {
-		if op < file.FirstOp || file.LastOp < op {
-			continue
-		}
-		if prepares, _ := file.Read(file.Directory); op-file.FirstOp < uint64(len(prepares)) {
-			return prepares[op-file.FirstOp].PrepareHeader, true
+		if header, exists = file.readHeader(op); exists {
+			break
 		}
 	}
-	return header, false
+	return header, exists
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -204,4 +205,81 @@ func TestRestoreAcceptsAnAddedLimitWithItsDefault(t *testing.T) {
 	require.NoError(t, options.checkHeader(header))
 	options.Cluster.Limits.Application["max_row_count"]++
 	require.ErrorText(t, options.checkHeader(header), "must equal those")
+}
+
+func TestRestoreRefusesTwoBranchesOfOneHistory(t *testing.T) {
+	options := createRestoreOptions(t)
+	directory := filepath.Join(options.ArchiveDirectories[0], "replica-2")
+	archive := vfs.NewArchiveFileSystem(directory)
+	executePrepares(t, replaytest.NewReplica(t, 2, storage.Options{SegmentSize: 16 << 10, Archive: archive}), 30)
+	files, err := storage.ListArchive(archive)
+	require.NoError(t, err)
+	for _, file := range files {
+		name := file.GetName()
+		file.ReplicaIndex = 2
+		require.NoError(t, archive.Rename(name, file.GetName()))
+	}
+	_, err = restoreNewCluster(t, options)
+	require.ErrorText(t, err, "abandoned branch")
+}
+
+func TestBackupOfTheFirstReleaseMayHaveAnArchive(t *testing.T) {
+	options := RestoreOptions{Cluster: replaytest.NewCluster(wire.ClusterID{2})}
+	_, err := options.findArchive(Header{FormatVersion: minFormatVersion})
+	require.ErrorText(t, err, "--no-archive")
+}
+
+func TestVerifyFindsGapBetweenTwoArchives(t *testing.T) {
+	options, laterDirectory := createRestoreOptions(t), t.TempDir()
+	files := listFiles(t, options)
+	last := files[len(files)-1]
+	require.NoError(t, os.Remove(getPath(files[len(files)-2])))
+	require.NoError(t, os.Rename(getPath(last), filepath.Join(laterDirectory, last.GetName())))
+	requireProblem(t, "which follow this backup", options.BackupPath, options.ArchiveDirectories[0], laterDirectory)
+}
+
+func TestVerifyFindsDeletedCheckpointFilesBesideAWholeLog(t *testing.T) {
+	root := t.TempDir()
+	fileSystem, err := vfs.NewOSFileSystem(filepath.Join(root, "replica-0"))
+	require.NoError(t, err)
+	opened, err := storage.Open(fileSystem, storage.Identity{ReplicaCount: 3}, storage.Options{})
+	require.NoError(t, err)
+	require.NoError(t, opened.Close())
+	for _, path := range findPaths(t, root, "checkpoint-*") {
+		require.NoError(t, os.Remove(path))
+	}
+	requireProblem(t, "is unreadable", fileSystem.String())
+}
+
+func TestKnownBugRestoreAcceptsAnOldCopyOfTheArchive(t *testing.T) {
+	directory, oldCopy := t.TempDir(), t.TempDir()
+	replica := replaytest.NewReplica(t, 1, storage.Options{Archive: vfs.NewArchiveFileSystem(directory)})
+	options := RestoreOptions{Application: replica.Source.Application,
+		BackupPath: filepath.Join(t.TempDir(), "backup"), ArchiveDirectories: []string{oldCopy}}
+	_, err := Save(bytes.NewReader(writeBackup(t, replica)), options.BackupPath, 0)
+	require.NoError(t, err)
+	log := replica.Source.Storage.Log
+	executePrepares(t, replica, 5)
+	log.FlushArchive()
+	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(directory)))
+	addPeerEndMarker(t, oldCopy, wire.HistoryID{1})
+	executePrepares(t, replica, 5)
+	log.FlushArchive()
+	var violation error
+	if result, err := restoreNewCluster(t, options); err == nil && result.Head.Op < log.GetStatus().ArchivedOp {
+		violation = fmt.Errorf("the restore ends at op %d of %d", result.Head.Op, log.GetStatus().ArchivedOp)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugArchiveOfAnEarlierReleaseNamesNoApplication(t *testing.T) {
+	histories, err := ListHistories([]string{"../../../test/formats/testdata/v3/archive"})
+	require.NoError(t, err)
+	cluster := replaytest.NewCluster(wire.ClusterID{2})
+	cluster.SetApplication("eventlog", nil)
+	var violation error
+	if histories[0].CheckConfiguration(cluster.ComputeConfigurationHash()) == nil {
+		violation = errors.New("a ticketing archive is accepted as that of an event log")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -66,6 +66,9 @@ func Download(ctx context.Context, options DownloadOptions) (*DownloadResult, er
 	for _, source := range options.rankSources(plan.sources) {
 		if result.Summary, err = options.downloadFrom(ctx, source.Node.Index, plan); err == nil {
 			result.ReplicaIndex = source.Node.Index
+			if result.IsCurrent {
+				options.waitForArchives(ctx, plan.sources, result.LastOp)
+			}
 			return result, nil
 		}
 		if failures = append(failures, err); errors.Is(err, fs.ErrExist) {
@@ -77,6 +80,27 @@ func Download(ctx context.Context, options DownloadOptions) (*DownloadResult, er
 			options.ReplicaIndexes, plan.historyID)
 	}
 	return nil, fmt.Errorf("no replica delivered a backup: %w", errors.Join(failures...))
+}
+
+// waitForArchives gives each working archive archiveTimeout to reach lastOp, so that verify and prune-archive can
+// follow at once. The backup is valid without them.
+func (o *DownloadOptions) waitForArchives(ctx context.Context, replicas []*admin.NodeStatus, lastOp uint64) {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	isPending := func(id config.NodeID) bool {
+		node, err := o.Admin.GetStatus(ctx, id)
+		if err != nil {
+			return false
+		}
+		status := node.Replica
+		hasArchive := status.ArchivedOp > 0 || status.ArchiveLagSeconds > 0
+		return hasArchive && status.ArchivedOp < lastOp && status.ArchiveError == ""
+	}
+	for _, replica := range replicas {
+		for isPending(replica.Node) {
+			time.Sleep(archivePollInterval)
+		}
+	}
 }
 
 func (o *DownloadOptions) downloadFrom(ctx context.Context, replicaIndex int, plan *downloadPlan) (*Summary, error) {

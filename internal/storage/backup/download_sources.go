@@ -105,7 +105,7 @@ func (o *DownloadOptions) planStaleBackup(ctx context.Context) (*downloadPlan, e
 
 // rankSources returns the replicas of ReplicaIndexes, by descending commit op and with the primary last.
 func (o *DownloadOptions) rankSources(statuses []*admin.NodeStatus) []*admin.NodeStatus {
-	statuses = slices.DeleteFunc(statuses, func(status *admin.NodeStatus) bool {
+	statuses = slices.DeleteFunc(slices.Clone(statuses), func(status *admin.NodeStatus) bool {
 		return len(o.ReplicaIndexes) > 0 && !slices.Contains(o.ReplicaIndexes, status.Node.Index)
 	})
 	getRank := func(status *admin.NodeStatus) uint64 {

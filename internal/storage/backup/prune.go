@@ -52,8 +52,11 @@ func PlanPrune(backupPath, archiveDirectory string) (*PrunePlan, error) {
 }
 
 func (h *ArchivedHistory) findFilesBefore(op uint64) (files []ObsoleteFile) {
-	for _, file := range h.Files {
-		if file.LastOp < op {
+	for index, file := range h.Files {
+		// A replica itself deletes a file that it has replaced by a longer one.
+		isReplaced := index+1 < len(h.Files) && h.Files[index+1].LastOp >= op &&
+			h.Files[index+1].FirstOp == file.FirstOp && h.Files[index+1].ReplicaIndex == file.ReplicaIndex
+		if file.LastOp < op && !isReplaced {
 			files = append(files, ObsoleteFile{file.Directory, file.GetName()})
 		}
 	}
@@ -98,20 +101,10 @@ func (p *PrunePlan) DeleteFiles() error {
 	return nil
 }
 
-// findDirectoriesFrom returns the directory of the newest file of each replica that has archived op or a later one.
-func (h *ArchivedHistory) findDirectoriesFrom(op uint64) map[int]vfs.FileSystem {
-	directories := map[int]vfs.FileSystem{}
-	for _, file := range h.Files {
-		if file.LastOp >= op {
-			directories[file.ReplicaIndex] = file.Directory
-		}
-	}
-	return directories
-}
-
 // archiveCheckpoint gives each replica a copy of the backup's checkpoint, so that its files need no other replica's.
 func (p *PrunePlan) archiveCheckpoint() error {
-	for index, directory := range p.history.findDirectoriesFrom(p.checkpoint.Op) {
+	for index, newest := range p.history.findNewestFiles() {
+		directory := newest.Directory
 		base := archivedBase{directory: directory, ArchivedCheckpoint: storage.ArchivedCheckpoint{
 			HistoryID: p.history.ID, Op: p.checkpoint.Op, LogOffset: p.checkpoint.Offset, ReplicaIndex: index,
 		}}
@@ -154,7 +147,10 @@ func copyDirectoryOwner(base archivedBase) error {
 func (h *ArchivedHistory) findCommonBaseOp(op uint64) uint64 {
 	bases, commonOp := h.findBases(findRange(h.Files, op).FirstOp, op+1), op
 	slices.Reverse(bases)
-	for replicaIndex := range h.findDirectoriesFrom(op) {
+	for replicaIndex, newest := range h.findNewestFiles() {
+		if newest.LastOp < op {
+			continue
+		}
 		index := slices.IndexFunc(bases, func(base archivedBase) bool {
 			return base.ReplicaIndex == replicaIndex && h.verifyBase(base) == nil
 		})

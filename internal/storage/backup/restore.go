@@ -49,6 +49,11 @@ type RestoreResult struct {
 	Directories []string
 }
 
+// historyRecorder is a state machine whose stored results name ops, which belong to a history.
+type historyRecorder interface {
+	RecordEarlierHistory(id [16]byte, lastOp uint64)
+}
+
 // Restore creates the data directories of a new cluster from a backup and the
 // archived log after it. It changes no existing data.
 func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error) {
@@ -86,6 +91,11 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	result.Backup, result.Head = summary, state.Head
 	if restorer, exists := state.Machine.(packlog.Restorer); exists {
 		result.Report = restorer.FinishRestore()
+	}
+
+	recorder, isRecorder := state.Machine.(historyRecorder)
+	if isRecorder && state.Head.RulesVersion.GetLogPart() >= wire.RulesVersion3 {
+		recorder.RecordEarlierHistory(history.ID, state.Head.Op)
 	}
 
 	// FinishRestore may have changed the state, so the new history starts with an op of its own.

@@ -56,6 +56,9 @@ func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
 			configured, historyID, hint, describeAlternatives(histories))
 	case header.HasArchive:
 		return nil, fmt.Errorf("cluster %s archived its log; %s", header.ClusterID, hint)
+	case header.FormatVersion == minFormatVersion:
+		return nil, fmt.Errorf("this backup does not say whether cluster %s archived its log; %s",
+			header.ClusterID, hint)
 	}
 	return history, nil
 }
@@ -76,6 +79,9 @@ func describeAlternatives(histories []*ArchivedHistory) (text string) {
 func (h *ArchivedHistory) checkIsComplete(histories []*ArchivedHistory, backupOp uint64, stopPoint StopPoint) error {
 	if stopPoint.LastOp != 0 {
 		return nil
+	}
+	if err := h.checkHasOneBranch(); err != nil {
+		return err
 	}
 	err := h.checkIsLatest(histories, backupOp, stopPoint)
 	if stopPoint.LastTime.IsZero() {

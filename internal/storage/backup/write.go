@@ -56,10 +56,12 @@ func Write(ctx context.Context, source *replay.Source, minOp uint64, output io.W
 		manifest = &storage.Manifest{}
 	}
 	lastOp = max(lastOp, manifest.Head.Op)
-	// A stale backup, whose minOp is 0, may be the only way to save the ops that the archive lacks.
-	if err := waitForArchive(ctx, source, lastOp, minOp == 0); err != nil && source.Application.KeepsDataInLog {
-		return fmt.Errorf("the events of application %s are saved by the archive, not by a backup file: %w",
-			source.Application.Name, err)
+	if source.Application.KeepsDataInLog {
+		// A stale backup, whose minOp is 0, may be the only way to save the ops that the archive lacks.
+		if err := waitForArchive(ctx, source, lastOp, minOp == 0); err != nil {
+			return fmt.Errorf("the events of application %s are saved by the archive, not by a backup file: %w",
+				source.Application.Name, err)
+		}
 	}
 	header, err := json.Marshal(Header{
 		FormatVersion: formatVersion,
