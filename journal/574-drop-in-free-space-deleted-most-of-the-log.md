@@ -10,4 +10,5 @@ may free blocks in the background.
 
 **Cost.** The limit reacts up to a second later after a deletion.
 
-**Test.** `TestDropOfFreeSpaceRecyclesOnlyTheExcess` fails without the fix. On real processes no event is deleted by default.
+**Test.** `TestDropOfFreeSpaceRecyclesOnlyTheExcess` fails without the fix. On real processes no event is deleted by default, and
+22% with `delete_unarchived_events`.

@@ -4,10 +4,12 @@ Found by a model-run test of recovery. The only backup needed a state transfer, 
 
 **Cause.** The rewrite needs a committed state, and the executed ops could commit only with that backup.
 
-**Fix.** While its latest checkpoint is damaged, a replica serves its oldest retained one. The stall stays if there is none, or if
-it shares the chunk. `status` names the error, and starting the third replica ends it.
+**Fix.** Beside uncommitted ops, a replica rewrites the chunk if its memory still matches the checksum. Meanwhile it serves its
+oldest retained checkpoint. The stall stays if the chunk has changed since the checkpoint, and no earlier checkpoint is intact.
+`status` names the error, and starting the third replica ends it.
 
 **Cost.** The backup executes a longer log.
 
-**Test.** `TestRetainedCheckpointReplacesACorruptLatestOne` fails without the fix.
-`TestKnownBugCorruptOnlyCheckpointStopsAMajorityWithUncommittedOps` shows the rest. The original case passes, because an event log now keeps the ops for repair. With `delete_unarchived_events` it still stalls.
+**Test.** `TestUnchangedCorruptChunkIsRestoredBesideUncommittedOps` and `TestRetainedCheckpointReplacesACorruptLatestOne` fail
+without the fix. `TestKnownBugCorruptOnlyCheckpointStopsAMajorityWithUncommittedOps` shows the rest. The original case passes,
+because an event log now keeps the ops for repair. With `delete_unarchived_events` it still stalls.

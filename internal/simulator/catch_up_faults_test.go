@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
@@ -248,26 +250,34 @@ func TestKnownBugCorruptRecordStopsAMajorityWithUncommittedOps(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-// findStallAfterCorruptChunk corrupts a chunk that only the latest checkpoint of a primary with an uncommitted op has.
-func findStallAfterCorruptChunk(t *testing.T, retentionBytes int64) (violation error) {
+// findStallAfterCorruptChunk corrupts the latest checkpoint of a primary with an uncommitted op. isChunkStatic
+// selects a chunk that the load does not change, and that the earlier checkpoints share.
+func findStallAfterCorruptChunk(t *testing.T, retentionBytes int64, isChunkStatic bool) (violation error) {
 	t.Helper()
 	p := newTransferParameters()
 	p.storage.RetentionBytes = retentionBytes
 	runScript(t, p, func(s *simulation) {
 		primary := s.findPrimary()
+		initial := primary.storage.Checkpoints.GetLatest()
 		lagging, other := s.stopBackupBeyondRetention()
 		checkpoints := primary.storage.Checkpoints
 		previous := checkpoints.GetLatest()
 		s.loadUntil("a checkpoint is new", time.Minute, func() bool { return checkpoints.GetLatest() != previous })
 		s.stopLastBackup(other, true)
 		index := 0
-		for checkpoints.GetLatest().Chunks[index] == previous.Chunks[index] {
+		for slices.Contains(initial.Chunks, checkpoints.GetLatest().Chunks[index]) != isChunkStatic ||
+			slices.Contains(previous.Chunks, checkpoints.GetLatest().Chunks[index]) != isChunkStatic {
 			index++
 		}
 		stored, err := checkpoints.ReadStoredChunk(checkpoints.GetLatest(), index)
 		requireNoError(err, "read a chunk")
-		content := primary.disk.GetContent("checkpoint-chunks")
-		content[bytes.Index(content, stored)] ^= 1
+		lagging.start()
+		for _, node := range []*replicaNode{primary, lagging} { // The receiver must not have an intact copy.
+			content := node.disk.GetContent("checkpoint-chunks")
+			if offset := bytes.Index(content, stored); offset >= 0 {
+				content[offset] ^= 1
+			}
+		}
 		violation = s.findStall(lagging)
 	})
 	return violation
@@ -275,12 +285,58 @@ func findStallAfterCorruptChunk(t *testing.T, retentionBytes int64) (violation e
 
 func TestRetainedCheckpointReplacesACorruptLatestOne(t *testing.T) {
 	t.Parallel()
-	if err := findStallAfterCorruptChunk(t, 4<<20); err != nil {
+	if err := findStallAfterCorruptChunk(t, 4<<20, false); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestUnchangedCorruptChunkIsRestoredBesideUncommittedOps(t *testing.T) {
+	t.Parallel()
+	if err := findStallAfterCorruptChunk(t, 0, true); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestKnownBugCorruptOnlyCheckpointStopsAMajorityWithUncommittedOps(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, findStallAfterCorruptChunk(t, 0))
+	knownbug.ExpectFailure(t, findStallAfterCorruptChunk(t, 0, false))
+}
+
+func TestKnownBugCorruptRecordBeforeTheCheckpointIsNotRepaired(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, newRetentionParameters(), func(s *simulation) {
+		node := s.getBackup(s.findPrimary(), 1)
+		op := node.core.GetHeadOp()
+		s.measureLongestWait(outageDuration)
+		node.corruptRecord(op)
+		_, _ = node.storage.Log.Read(op, op, 0) // Lets the replica detect the corruption.
+		s.runFor(livenessTimeout)
+		s.waitForConvergence()
+		if _, violation = node.storage.Log.Read(op, op, 0); !errors.Is(violation, storage.ErrCorrupt) {
+			requireNoError(violation, "read the record")
+		}
+	})
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestEmptyDiskFetchesALogThatEachPeerHasWithAnotherCorruptRecord(t *testing.T) {
+	t.Parallel()
+	for _, distance := range []uint64{1, 10, 40} {
+		p := newRetentionParameters()
+		p.replica.Protocol.KeepsDataInLog = true
+		runScript(t, p, func(s *simulation) {
+			s.measureLongestWait(outageDuration)
+			s.waitForConvergence()
+			primary := s.findPrimary()
+			node := s.getBackup(primary, 1)
+			primary.corruptRecord(100)
+			s.getBackup(primary, 2).corruptRecord(100 + distance)
+			node.stop(stopKill)
+			s.eraseDisk(node)
+			node.start()
+			s.waitUntil("the replica has caught up", node.isCurrent)
+			s.requireLogCopies(1, len(s.replicas))
+		})
+	}
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,11 +17,16 @@ const (
 	minSpreadBytesPerSecond = 64 << 20
 )
 
+// ErrChunkChanged means that a chunk cannot be rewritten with CheckpointWriter.IsRewriteOnly.
+var ErrChunkChanged = errors.New("has changed since the latest checkpoint")
+
 // CheckpointWriter writes the difference from the latest checkpoint. One
 // goroutine at a time uses it, and ends it with Commit or Abort.
 type CheckpointWriter struct {
 	// RewrittenIDs are chunks whose stored copy is damaged, and so is not reused.
 	RewrittenIDs []uint64
+	// IsRewriteOnly makes WriteChunk ignore the other chunks, and return ErrChunkChanged for other data.
+	IsRewriteOnly bool
 
 	writer *chunkWriter
 	head   wire.PrepareHeader
@@ -50,7 +56,8 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 	if len(data) > MaxChunkSize {
 		return fmt.Errorf("chunk %#x has %d bytes, more than the limit of %d", id, len(data), MaxChunkSize)
 	}
-	if w.writer.err != nil {
+	isRewritten := slices.Contains(w.RewrittenIDs, id)
+	if w.writer.err != nil || w.IsRewriteOnly && !isRewritten {
 		return w.writer.err
 	}
 	bound := getEncodingBound(len(data))
@@ -59,7 +66,11 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 	change := locatedChunk{Chunk: Chunk{ID: id, Size: uint32(len(data)), StoredSize: uint32(len(stored)),
 		Checksum: wire.ComputeChecksum(stored)}}
 	index, ok := w.writer.findInBase(id)
-	if ok && w.writer.base.Chunks[index] == change.Chunk && !slices.Contains(w.RewrittenIDs, id) {
+	isUnchanged := ok && w.writer.base.Chunks[index] == change.Chunk
+	if w.IsRewriteOnly && !isUnchanged {
+		return fmt.Errorf("chunk %#x %w", id, ErrChunkChanged)
+	}
+	if isUnchanged && !isRewritten {
 		delete(w.changes, id)
 		return nil
 	}

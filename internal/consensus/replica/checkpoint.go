@@ -62,13 +62,14 @@ func (c *checkpointManager) tryReserve() (isReserved bool) {
 
 func (c *checkpointManager) release() { c.isBusy = false }
 
-// writeCheckpoint stores snapshot, the state after head, while execution continues. The chunks in
-// rewrittenIDs are written even if they have not changed.
-func (c *checkpointManager) writeCheckpoint(
-	head wire.PrepareHeader, snapshot *arraystore.Snapshot, rewrittenIDs ...uint64,
-) {
-	job := &checkpointJob{head: head, snapshot: snapshot, rewrittenIDs: rewrittenIDs, startTime: c.getMonotonicTime()}
-	if c.isRegularCheckpoint(head) {
+// writeCheckpoint stores snapshot, the state after head, while execution continues.
+func (c *checkpointManager) writeCheckpoint(head wire.PrepareHeader, snapshot *arraystore.Snapshot) {
+	c.startJob(&checkpointJob{head: head, snapshot: snapshot})
+}
+
+func (c *checkpointManager) startJob(job *checkpointJob) {
+	job.startTime = c.getMonotonicTime()
+	if c.isRegularCheckpoint(job.head) {
 		job.delay = c.schedule.computeDelay(job.startTime, c.index, c.replicaCount)
 	}
 	var err error
@@ -90,7 +91,8 @@ func (c *checkpointManager) finishCheckpoint(err error) {
 		workDuration := max(c.getMonotonicTime()-job.startTime-job.elapsedDelay, 0)
 		c.schedule = checkpointSchedule{startTime: job.startTime, workDuration: workDuration}
 		switch {
-		case errors.Is(err, vfs.ErrNoSpace) || errors.Is(err, errCheckpointCanceled):
+		case errors.Is(err, vfs.ErrNoSpace) || errors.Is(err, errCheckpointCanceled) ||
+			errors.Is(err, storage.ErrChunkChanged):
 			c.logger.Warn("skipping a checkpoint", "op", job.head.Op, "error", err)
 			c.spaceRetryTick = c.tick + checkpointRetryTicks
 		case err != nil:
@@ -119,9 +121,11 @@ func (c *checkpointManager) isRegularCheckpoint(head wire.PrepareHeader) bool {
 
 // checkpointJob belongs to WorkerCheckpoint while one of its stages is submitted.
 type checkpointJob struct {
-	head                wire.PrepareHeader
-	snapshot            *arraystore.Snapshot
+	head     wire.PrepareHeader
+	snapshot *arraystore.Snapshot
+	// rewrittenIDs and isRewriteOnly are the fields of storage.CheckpointWriter.
 	rewrittenIDs        []uint64
+	isRewriteOnly       bool
 	startTime           time.Duration
 	delay, elapsedDelay time.Duration
 	writer              *storage.CheckpointWriter
@@ -133,7 +137,7 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 	if err != nil {
 		return err
 	}
-	job.writer, writer.RewrittenIDs = writer, job.rewrittenIDs
+	job.writer, writer.RewrittenIDs, writer.IsRewriteOnly = writer, job.rewrittenIDs, job.isRewriteOnly
 	snapshot.PauseCopy = func() {
 		if !c.isExecutionBehind.Load() {
 			writer.Pause(snapshotCopyPause)
@@ -153,7 +157,7 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 	if err != nil {
 		return err
 	}
-	if c.changeRecorder != nil {
+	if c.changeRecorder != nil && !job.isRewriteOnly {
 		if err := c.changeRecorder.FlushChanges(); err != nil {
 			return fmt.Errorf("%w: %w", errCheckpointCanceled, err)
 		}
@@ -181,9 +185,11 @@ func (c *checkpointManager) recordDamagedChunk(op, chunkID uint64) {
 	}
 }
 
-// rewriteDamagedChunks repairs the latest checkpoint from store, which must hold the committed state after head.
-func (c *checkpointManager) rewriteDamagedChunks(head *wire.PrepareHeader, store *arraystore.Store) {
-	if len(c.damagedChunkIDs) == 0 || c.tick%spaceRetryTicks != 0 {
+// rewriteDamagedChunks repairs the latest checkpoint from store, which no execution job may be using. If
+// isCommitted, store holds the state after head. Otherwise it has also executed uncommitted ops, and supplies only
+// chunks that have not changed since that checkpoint.
+func (c *checkpointManager) rewriteDamagedChunks(head *wire.PrepareHeader, store *arraystore.Store, isCommitted bool) {
+	if len(c.damagedChunkIDs) == 0 || c.tick%spaceRetryTicks != 0 || !isCommitted && c.tick < c.spaceRetryTick {
 		return
 	}
 	isReserved := c.tryReserve()
@@ -193,7 +199,13 @@ func (c *checkpointManager) rewriteDamagedChunks(head *wire.PrepareHeader, store
 	for _, id := range c.damagedChunkIDs {
 		store.MarkChunkDirty(id)
 	}
-	c.writeCheckpoint(*head, store.BeginSnapshot(), slices.Clone(c.damagedChunkIDs)...)
+	if !isCommitted {
+		head = &c.files.GetLatest().Head
+	}
+	c.startJob(&checkpointJob{
+		head: *head, snapshot: store.BeginSnapshot(),
+		rewrittenIDs: slices.Clone(c.damagedChunkIDs), isRewriteOnly: !isCommitted,
+	})
 }
 
 // updateSpaceNeed sets isSpaceNeeded if isLogOverRetention and a checkpoint can start.

@@ -151,8 +151,8 @@ func (r *Replica) ProcessPendingWork() {
 	r.stateReader.advanceReads()
 	r.continueCheckpoint()
 	r.execution.reloadState()
-	if r.execution.isStateCommitted() {
-		r.checkpoints.rewriteDamagedChunks(&r.execution.applied, r.Store)
+	if isCommitted := r.execution.isStateCommitted(); isCommitted || r.execution.isIdle() {
+		r.checkpoints.rewriteDamagedChunks(&r.execution.applied, r.Store, isCommitted)
 	}
 }
 

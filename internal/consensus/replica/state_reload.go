@@ -13,6 +13,9 @@ func (e *executionPipeline) suspendExecution() {
 	e.isSuspended, e.isReloadPending = true, true
 }
 
+// isIdle reports whether store holds the state after submitted, and no job uses it.
+func (e *executionPipeline) isIdle() bool { return !e.isSuspended && e.jobCount == 0 }
+
 // reloadState loads the latest checkpoint once the execution jobs and the checkpoint writes have ended.
 func (e *executionPipeline) reloadState() {
 	if !e.isReloadPending || e.jobCount > 0 {
