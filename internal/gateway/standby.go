@@ -51,7 +51,8 @@ func (g *Gateway) getRecentLatency() time.Duration {
 }
 
 // getStallDuration returns 0 unless an unanswered request is older than peak. On a lightly loaded gateway the stall
-// may have begun well before that request, so it counts from the last result if that is recent.
+// may have begun well before that request, so it counts from the last result if that is recent, and otherwise
+// from the primary's last heartbeat.
 func (g *Gateway) getStallDuration(peak time.Duration) time.Duration {
 	groups := g.unansweredGroups.GetItems()
 	if len(groups) == 0 || g.now-groups[0].openTime <= peak {
@@ -60,6 +61,8 @@ func (g *Gateway) getStallDuration(peak time.Duration) time.Duration {
 	startTime := groups[0].openTime
 	if startTime-g.lastResultTime < latencyPeriod {
 		startTime = min(startTime, g.lastResultTime)
+	} else {
+		startTime = min(startTime, time.Duration(g.uplink.primaryContactTime.Load()))
 	}
 	return g.now - startTime
 }
