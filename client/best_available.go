@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
@@ -42,6 +43,25 @@ func (o Operations) ApplyFirst(ctx context.Context, events ...reservation.Event)
 		copy(results[index:], remaining)
 	}
 	return 0, reservation.Result{}, err
+}
+
+// checkSearchSections reads a part of each section's label, which is the cheapest lookup that needs the section.
+func (o Operations) checkSearchSections(ctx context.Context, events []reservation.Event) error {
+	var lookups []reservation.Event
+	for index := range events {
+		lookups = append(lookups, reservation.NewLookupSectionLabel(events[index].Show, events[index].Section)[0])
+	}
+	if lookups = slices.Compact(lookups); len(lookups) < 2 || len(lookups) > MaxEventCount {
+		return nil
+	}
+	results, err := o.Read(ctx, lookups)
+	for index := range results {
+		if results[index].Status == reservation.StatusSectionNotFound {
+			return fmt.Errorf("section %d: %w", lookups[index].Section,
+				NewRejectionError(reservation.OperationHoldBestAvailable, &results[index]))
+		}
+	}
+	return err
 }
 
 // sectionRejections are the rejections that say nothing about the other sections, the most useful first. Each

@@ -18,6 +18,9 @@ func (s sectionStatuses) Submit(_ context.Context, events ...reservation.Event) 
 		if index >= 2 {
 			results[index].Status = reservation.StatusWorkLimitExceeded
 		}
+		if event.Operation == reservation.OperationLookupSectionLabel {
+			results[index].Status = reservation.StatusLabelNotFound
+		}
 	}
 	return results, nil
 }

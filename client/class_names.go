@@ -12,8 +12,9 @@ import (
 const namesPerRequest = reservation.MaxAllocationCount
 
 // CheckSearchClasses returns a RejectionError with StatusClassNotFound if the events of one search have several
-// price levels or allocations, and their show lacks one. The cluster would reject only that event, and try the others.
-// A name stays until its show is deleted, so a successful check remains valid. [Operations.ApplyFirst] calls it.
+// price levels or allocations, and their show lacks one, and with StatusSectionNotFound if it lacks one of several
+// sections. The cluster would reject only that event, and try the others. A name or a section stays until its show is
+// deleted, so a successful check remains valid. [Operations.ApplyFirst] calls it.
 func (o Operations) CheckSearchClasses(ctx context.Context, events []reservation.Event) error {
 	if len(events) < 2 {
 		return nil
@@ -24,8 +25,8 @@ func (o Operations) CheckSearchClasses(ctx context.Context, events []reservation
 		priceLevels = appendUniqueName(priceLevels, class.PriceLevel)
 		allocations = appendUniqueName(allocations, class.Allocation)
 	}
-	var err error
-	if len(priceLevels) > 1 {
+	err := o.checkSearchSections(ctx, events)
+	if err == nil && len(priceLevels) > 1 {
 		err = o.checkClassNames(ctx, "price level", priceLevels, reservation.NewLookupPriceLevel(events[0].Show, 1))
 	}
 	if err == nil && len(allocations) > 1 {

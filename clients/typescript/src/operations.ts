@@ -254,7 +254,8 @@ export abstract class Operations {
    * It may take several requests, so later calls are sent after it has ended.
    */
   async holdBestAvailableInSections(search: SearchArguments, options?: RequestOptions): Promise<SeatsResult> {
-    const { sections, orderLine = 0 } = search;
+    const { orderLine = 0 } = search;
+    const sections = search.sections.slice();
     const priceLevels = search.priceLevels?.slice();
     const hold = copyEventFields(search);
     const events = sections.flatMap((section) => {
@@ -264,6 +265,7 @@ export abstract class Operations {
       return priceLevels?.map((priceLevel) => ({ ...event, priceLevel })) ?? [event];
     });
     return this.runSequence(async (submit) => {
+      if (sections.length > 1) await this.#checkSections(hold.show, sections, submit);
       if (priceLevels && priceLevels.length > 1) await this.#checkPriceLevels(hold.show, priceLevels, submit);
       return this.#searchSections(events, submit);
     }, options);
@@ -280,6 +282,16 @@ export abstract class Operations {
     }
     checkResult(events, results, index);
     return describeSeats(events[index] as ReservedSeats, results[index] as Result);
+  }
+
+  /** Throws if the show lacks a section. The cluster would reject only that event of a search, and try the rest. */
+  async #checkSections(show: number, sections: readonly number[], submit: SubmitFunction): Promise<void> {
+    const results = await submit(sections.map((section) => ({ operation: 'lookup_section_label', show, section })));
+    const index = results.findIndex(({ status }) => status === 'section_not_found');
+    if (index < 0) return;
+    const error = new RejectionError('hold_best_available', 'section_not_found', index);
+    error.message += ` for section ${String(sections[index])}`;
+    throw error;
   }
 
   /** Throws if the show lacks a price level. The cluster would reject only that event of a search, and try the rest. */

@@ -91,10 +91,11 @@ describe('a call of several requests', () => {
   const cases: Record<string, { priceLevels?: string[]; requests: [Event['operation'], ...Status[]][] }> = {
     'checks price levels': {
       priceLevels: ['0', '1'],
-      requests: [['lookup_price_level'], ['hold_best_available'], ['confirm_reservation']],
+      requests: [['lookup_section_label'], ['lookup_price_level'], ['hold_best_available'], ['confirm_reservation']],
     },
     'exceeds the work budget': {
       requests: [
+        ['lookup_section_label'],
         ['hold_best_available', 'sold_out', 'work_limit_exceeded'],
         ['hold_best_available'],
         ['confirm_reservation'],
@@ -102,7 +103,7 @@ describe('a call of several requests', () => {
     },
     'fails in its first request': {
       priceLevels: ['0', '1'],
-      requests: [['lookup_price_level', 'show_not_found'], ['confirm_reservation']],
+      requests: [['lookup_section_label', 'section_not_found'], ['confirm_reservation']],
     },
   };
   for (const [name, { requests, ...selection }] of Object.entries(cases)) {

@@ -150,7 +150,9 @@ for (const usesTls of [false, true]) {
       const group = { ...section, ...createOrder(), quantity: 50 };
       assert.equal((await client.holdBestAvailable(group)).seat, 14);
       assert.equal((await client.holdBestAvailable({ ...group, orderLine: 1 })).seat, 64);
-      const search = { show: 1, sections: [9, 3], ...createOrder(), quantity: 2 };
+      const search = { show: 1, sections: [3, 3], ...createOrder(), quantity: 2 };
+      const mistyped = client.holdBestAvailableInSections({ ...search, sections: [9, 3] });
+      await assert.rejects(mistyped, { status: 'section_not_found' });
       const found = await client.holdBestAvailableInSections(search);
       assert.deepEqual([found.section, found.status], [3, 'ok']);
       assert.deepEqual(await client.holdBestAvailableInSections(search), { ...found, status: 'repeated' });

@@ -1,0 +1,37 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// twoSectionShow has the sections 0 and 1, and counts the writes that it receives.
+type twoSectionShow struct{ writeCount int }
+
+func (s *twoSectionShow) Submit(_ context.Context, events ...reservation.Event) ([]reservation.Result, error) {
+	results := make([]reservation.Result, len(events))
+	for index, event := range events {
+		results[index].Status = reservation.StatusOK
+		if event.Section > 1 {
+			results[index].Status = reservation.StatusSectionNotFound
+		}
+		if !event.Operation.IsReadOnly() {
+			s.writeCount++
+		}
+	}
+	return results, nil
+}
+
+func TestSearchWithAMissingSectionHoldsNothing(t *testing.T) {
+	for _, sections := range [][]uint32{{900, 1}, {0, 1, 900}} {
+		show, id := &twoSectionShow{}, reservation.ID{1}
+		_, _, err := client.NewOperations(show).HoldBestAvailableInSections(t.Context(), 1, sections, 2, id, id, 0)
+		if client.GetRejectionStatus(err) != reservation.StatusSectionNotFound || show.writeCount != 0 {
+			t.Errorf("sections %v: error %v after %d writes, expected section_not_found and no write",
+				sections, err, show.writeCount)
+		}
+	}
+}
