@@ -12,6 +12,8 @@ it did not use. The existing hashes stay, so a redelivery across the upgrade is 
 Release 2c04144 stored nothing about those writes. So an exchange that it applied, repeated with other new seats, still gets
 `already_applied`; it changes nothing.
 
+`TestKnownBugExchangeOfRulesVersion2MatchesOtherNewSeats` shows that.
+
 **Cost.** It needs rules version 3. An unused ID costs one more SHA-256, and each other write of its chain two.
 
 **Evidence.** `TestOperationIDConflictsWithOtherSeatsOfAChain`, `TestSeatsAndWholeReservationsShareOperationIDs` and

@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -227,9 +225,7 @@ func (s *userSession) transferReservation(ctx context.Context, event jsonapi.Eve
 		}
 	}
 	if hasDefaultID {
-		identity, _ := json.Marshal([]any{event.TargetReservationID, event.Show}) // Both always encode.
-		digest := sha256.Sum256(identity)
-		event.OperationID = new(reservation.ID(digest[:]))
+		event.OperationID = new(eventview.DeriveTransferID(event.TargetReservationID, event.Show))
 	}
 	events, err := s.service.ExpandReservation(ctx, event)
 	if err != nil {

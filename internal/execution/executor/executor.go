@@ -108,6 +108,9 @@ func (e *Executor) Apply(task *Task) {
 	e.prefetchStart(task)
 	e.keys.BeginPrepare(task.timestamp, task.rulesVersion)
 	e.changes.truncate()
+	if e.machine.checksumReceiver != nil {
+		e.machine.checksumReceiver.SetPrepareChecksum(task.checksum)
+	}
 	e.machine.BeginPrepare(task.info)
 	e.machine.applyCalendarStep(task.calendarStep)
 

@@ -12,14 +12,21 @@ import (
 // machine is a state machine with its optional interfaces. An unimplemented one is nil, except for classifier.
 type machine struct {
 	packlog.StateMachine
-	compiler      packlog.BatchCompiler
-	prefetcher    packlog.Prefetcher
-	classifier    packlog.KeyClassifier
-	raiser        packlog.SessionLimitRaiser
-	stepper       packlog.CalendarStepper
-	recorder      packlog.ChangeRecorder
-	tableReporter packlog.TableReporter
-	hinter        packlog.WeightHinter
+	compiler         packlog.BatchCompiler
+	prefetcher       packlog.Prefetcher
+	classifier       packlog.KeyClassifier
+	raiser           packlog.SessionLimitRaiser
+	stepper          packlog.CalendarStepper
+	recorder         packlog.ChangeRecorder
+	tableReporter    packlog.TableReporter
+	hinter           packlog.WeightHinter
+	checksumReceiver checksumReceiver
+}
+
+// checksumReceiver is a state machine that derives a secret from the log. The interface is not public, because no
+// result may depend on a checksum.
+type checksumReceiver interface {
+	SetPrepareChecksum(checksum wire.Checksum)
 }
 
 func newMachine(stateMachine packlog.StateMachine) machine {
@@ -31,6 +38,7 @@ func newMachine(stateMachine packlog.StateMachine) machine {
 	m.recorder, _ = stateMachine.(packlog.ChangeRecorder)
 	m.tableReporter, _ = stateMachine.(packlog.TableReporter)
 	m.hinter, _ = stateMachine.(packlog.WeightHinter)
+	m.checksumReceiver, _ = stateMachine.(checksumReceiver)
 	if classifier, exists := stateMachine.(packlog.KeyClassifier); exists {
 		m.classifier = classifier
 	}

@@ -22,6 +22,7 @@ type ResultPack struct {
 // value is ready to use. Reuse it: its buffers grow to about the prepare size.
 type Task struct {
 	info                packlog.PrepareInfo
+	checksum            wire.Checksum
 	timestamp           int64
 	calendarStep        wire.CalendarStep
 	rulesVersion        wire.RulesVersion // The log's part.
@@ -79,7 +80,7 @@ func (b *decodedBatch) getResultsSize() int { return int(b.eventCount) * multiba
 func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 	defer e.machine.annotatePanic(prepare.Op)
 	*task = Task{
-		info: DescribePrepare(&prepare.PrepareHeader), timestamp: prepare.Timestamp,
+		info: DescribePrepare(&prepare.PrepareHeader), checksum: prepare.Checksum, timestamp: prepare.Timestamp,
 		rulesVersion: prepare.RulesVersion.GetLogPart(), hasReplies: hasReplies,
 		packs: task.packs[:0], batches: task.batches[:0], commands: task.commands[:0],
 		openings: task.openings[:0], results: task.results[:0], events: task.events[:0],

@@ -305,17 +305,23 @@ func (g costGenerator) generateRequest(pattern []byte, isPrivileged bool) []rese
 	})
 }
 
+// buildCostCorpus returns the steps for each seed of the corpus of FuzzRequestCost.
+func buildCostCorpus() (corpus [6][]byte) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for seed := range corpus {
+		for range 60 {
+			corpus[seed] = append(corpus[seed], byte(random.Uint32()))
+		}
+	}
+	return corpus
+}
+
 // FuzzRequestCost searches for requests that exceed a bound on work or memory. An input takes 0.1 s, so
 // run it with -fuzzminimizetime 0. Each 5 bytes of steps select the time that passes, the role, the
 // chains and three operations.
 func FuzzRequestCost(f *testing.F) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for seed := range uint64(6) {
-		steps := make([]byte, 60)
-		for index := range steps {
-			steps[index] = byte(random.Uint32())
-		}
-		f.Add(seed, steps)
+	for seed, steps := range buildCostCorpus() {
+		f.Add(uint64(seed), steps)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, steps []byte) {
 		verifyRequestCost(t, wire.RulesVersion1, seed, steps)
@@ -323,7 +329,8 @@ func FuzzRequestCost(f *testing.F) {
 	})
 }
 
-func verifyRequestCost(t *testing.T, rulesVersion wire.RulesVersion, seed uint64, steps []byte) {
+// verifyRequestCost returns the highest scan work of a session's whole window.
+func verifyRequestCost(t *testing.T, rulesVersion wire.RulesVersion, seed uint64, steps []byte) (maxWindowWork int64) {
 	g := costGenerator{rand.New(rand.NewPCG(seed, 0))}
 	h := newHarnessWithRules(t, Limits{MaxSeatCount: 1 << 24, SweepBudget: 1, ExpiredRetentionSeconds: 2}, rulesVersion)
 	h.expectOK(reservation.NewCreateShow(0, reservation.MaxCustomerLimit), reservation.NewCreatePool(0, 0, 1<<30))
@@ -337,10 +344,12 @@ func verifyRequestCost(t *testing.T, rulesVersion wire.RulesVersion, seed uint64
 		if isPrivileged := step[0]&4 != 0; isPrivileged {
 			h.executeMetered(g.generateRequest(step[1:], true), true)
 		} else {
-			h.executeBurst(func() []reservation.Event { return g.generateRequest(step[1:], false) })
+			_, windowWork := h.executeBurst(func() []reservation.Event { return g.generateRequest(step[1:], false) })
+			maxWindowWork = max(maxWindowWork, windowWork)
 		}
 	}
 	h.verifyChanges()
+	return maxWindowWork
 }
 
 // newWeigher returns the weights of a gateway that has the machine's current hint.

@@ -5,8 +5,8 @@ import "github.com/palomar-seats/packlog/reservation"
 // Customers are tracked only for shows with a limit, so a customer's list of tickets is never
 // longer than reservation.MaxCustomerLimit.
 
-func (m *Machine) hashCustomer(showIndex uint32, id *reservation.ID) uint32 {
-	return hashWords(m.hashSeed, uint64(hashID(m.hashSeed, id)), uint64(m.getScopeKey(showIndex)))
+func (m *Machine) hashCustomer(seed uint64, showIndex uint32, id *reservation.ID) uint32 {
+	return hashWords(seed, uint64(hashID(seed, id)), uint64(m.getScopeKey(showIndex)))
 }
 
 // findCustomer returns the index of a customer's entry for a show, or 0.
@@ -15,10 +15,13 @@ func (m *Machine) findCustomer(showIndex uint32, id *reservation.ID) uint32 {
 	if entry := m.customers.entries.get(m.lastCustomer); entry.ScopeKey == scopeKey && entry.ID == *id {
 		return m.lastCustomer
 	}
-	index := m.customers.findFirst(m.hashCustomer(showIndex, id))
-	for ; index != 0; index = m.customers.findNext(index) {
-		if entry := m.customers.entries.get(index); entry.ScopeKey == scopeKey && entry.ID == *id {
-			break
+	var index uint32
+	for seed := m.getCurrentSeed(); seed != 0 && index == 0; seed = m.getPreviousSeed(seed) {
+		index = m.customers.findFirst(m.hashCustomer(seed, showIndex, id))
+		for ; index != 0; index = m.customers.findNext(index) {
+			if entry := m.customers.entries.get(index); entry.ScopeKey == scopeKey && entry.ID == *id {
+				break
+			}
 		}
 	}
 	m.lastCustomer = index
@@ -94,7 +97,7 @@ func (m *Machine) countsInGroup(showIndex uint32) bool {
 func (m *Machine) linkToCustomer(index uint32, t *ticket, showIndex uint32, id *reservation.ID) {
 	customerIndex := m.findCustomer(showIndex, id)
 	if customerIndex == 0 {
-		customerIndex, _ = m.customers.insert(m.hashCustomer(showIndex, id))
+		customerIndex, _ = insertSalesEntry(m, &m.customers, m.hashCustomer(m.getCurrentSeed(), showIndex, id))
 	}
 	entry := m.customers.entries.mutate(customerIndex)
 	*m.customerLinks.mutate(index) = customerLink{Customer: customerIndex, Links: listLinks{Next: entry.FirstTicket}}

@@ -251,11 +251,19 @@ func (m *Machine) refreshPool(sectionIndex uint32, s *section) {
 	}
 }
 
-func (m *Machine) findPoolExpiry(key uint64) uint32 {
-	index := m.poolExpiries.findFirst(m.hashKey(key))
-	for index != 0 && m.poolExpiries.entries.get(index).Key != key {
-		index = m.poolExpiries.findNext(index)
+func (m *Machine) findPoolExpiry(key uint64) (index uint32) {
+	for seed := m.getCurrentSeed(); seed != 0 && index == 0; seed = m.getPreviousSeed(seed) {
+		index = m.poolExpiries.findFirst(hashWords(seed, key, 0))
+		for index != 0 && m.poolExpiries.entries.get(index).Key != key {
+			index = m.poolExpiries.findNext(index)
+		}
 	}
+	return index
+}
+
+func (m *Machine) insertPoolExpiry(created poolExpiry) uint32 {
+	index, entry := insertSalesEntry(m, &m.poolExpiries, hashWords(m.getCurrentSeed(), created.Key, 0))
+	*entry = created
 	return index
 }
 
@@ -270,11 +278,9 @@ func (m *Machine) addPoolTicket(ticketIndex, expiry uint32) {
 	key := makeKey(makePoolKey(sectionIndex, allocation), expiry)
 	index := m.findPoolExpiry(key)
 	if index == 0 {
-		index, _ = m.poolExpiries.insert(m.hashKey(key))
+		index = m.insertPoolExpiry(poolExpiry{Key: key})
 	}
-	entry := m.poolExpiries.entries.mutate(index)
-	entry.Key = key
-	entry.TicketCount++
+	m.poolExpiries.entries.mutate(index).TicketCount++
 }
 
 // removePoolTicket is the inverse of addPoolTicket.

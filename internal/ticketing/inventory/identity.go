@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -107,18 +108,20 @@ func (m *Machine) checkOperationUnused(event *reservation.Event) reservation.Sta
 func (m *Machine) compareWithTombstones(event *reservation.Event) reservation.Status {
 	digest, status := computeOperationDigest(event), reservation.StatusOK
 	var argumentHash uint64
-	for index := m.tombstones.findFirst(hashID(m.hashSeed, &digest)); index != 0; index = m.tombstones.findNext(index) {
-		entry := m.tombstones.entries.get(index)
-		if entry.ID != digest || !entry.isOperation() || m.isShowDeleted(entry.Show) && !m.outlastsItsShow(index) {
-			continue
+	for seed := m.getCurrentSeed(); seed != 0; seed = m.getPreviousSeed(seed) {
+		for index := m.tombstones.findFirst(hashID(seed, &digest)); index != 0; index = m.tombstones.findNext(index) {
+			entry := m.tombstones.entries.get(index)
+			if entry.ID != digest || !entry.isOperation() || m.isShowDeleted(entry.Show) && !m.outlastsItsShow(index) {
+				continue
+			}
+			if status == reservation.StatusOK {
+				argumentHash = hashArguments(event)
+			}
+			if entry.Bits == argumentHash && (event.OperationID.IsZero() || m.matchesChainContext(index)) {
+				return reservation.StatusAlreadyApplied
+			}
+			status = reservation.StatusOperationIDConflict
 		}
-		if status == reservation.StatusOK {
-			argumentHash = hashArguments(event)
-		}
-		if entry.Bits == argumentHash && (event.OperationID.IsZero() || m.matchesChainContext(index)) {
-			return reservation.StatusAlreadyApplied
-		}
-		status = reservation.StatusOperationIDConflict
 	}
 	return status
 }
@@ -132,14 +135,21 @@ func (m *Machine) addOperationTombstones(event *reservation.Event, showIndexes .
 	}
 	for _, showIndex := range showIndexes {
 		entry.Show = showIndex
-		m.saveChainContext(m.insertTombstone(entry, hashID(m.hashSeed, &entry.ID)))
+		m.saveChainContext(m.insertTombstone(entry, hashID(m.getCurrentSeed(), &entry.ID)))
 	}
 }
 
 // mayBeRedelivered reports whether only the tombstones can show that the event has not applied before.
 func (m *Machine) mayBeRedelivered(event *reservation.Event, showIndex uint32) bool {
 	return m.hasTombstone(&event.ReservationID, showIndex) && m.hasRule(ruleSaleIdentities) &&
-		event.OperationID.IsZero() && !m.followsRefund(&event.ReservationID)
+		(event.OperationID.IsZero() || m.hasDerivedID(event)) && !m.followsRefund(&event.ReservationID)
+}
+
+// hasDerivedID reports whether the event is a transfer whose operation ID the caller has not chosen. The same command
+// had no ID under wire.RulesVersion1, so an unused ID does not prove that the transfer is new.
+func (m *Machine) hasDerivedID(event *reservation.Event) bool {
+	return event.Operation == reservation.OperationTransfer && m.hasRule(ruleVersion1Orders) &&
+		eventview.HasDerivedTransferID(event)
 }
 
 // recognizeEndedSale returns the status of a sales event that the current state of s rejects with status. If the event

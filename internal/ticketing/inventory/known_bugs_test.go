@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -43,4 +44,74 @@ func TestKnownBugShowDeletedUnderRulesVersion1IsCreatedAgain(t *testing.T) {
 	h.finishReclamation()
 	h.upgradeRules()
 	knownbug.ExpectFailure(t, h.checkNotApplied(reservation.NewCreateShow(0, 0)))
+}
+
+// Only the gateway's weights bound this work, so a gateway without a current hint admits all of it.
+func TestKnownBugWindowOfOneSessionExceedsTheScanBound(t *testing.T) {
+	var violation error
+	for seed, steps := range buildCostCorpus() {
+		if work := verifyRequestCost(t, wire.LatestRulesVersion, uint64(seed), steps); work > maxBurstScanWork {
+			violation = fmt.Errorf("seed %d: scan work = %d, expected at most %d", seed, work, maxBurstScanWork)
+			break
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugFilteredSearchesOfASmallSectionHaveNoScanWeight(t *testing.T) {
+	computeWeight := func(capacity uint32) int32 {
+		h, requests := newFilteredSearches(t, capacity)
+		h.executeRequest(requests[0], false)
+		return h.newWeigher()(requests[0])
+	}
+	var violation error
+	if weight := computeWeight(admission.LargeClassifiedSectionSeatCount); weight == computeWeight(groupSize) {
+		violation = fmt.Errorf("searches of %d seats and of %d seats both weigh %d",
+			admission.LargeClassifiedSectionSeatCount, groupSize, weight)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugPoolsOfSeveralShowsUseUpTheTickets(t *testing.T) {
+	const seatCount, floodedShowCount = 1024, 10
+	h := newLargeHarness(t, Limits{MaxSeatCount: seatCount})
+	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, seatedSection, 10))
+	for show := uint32(1); show <= floodedShowCount; show++ {
+		h.expectOK(reservation.NewCreateShow(show, 0), reservation.NewCreatePool(show, 0, seatCount))
+		for number := range uint32(seatCount) {
+			hold := newHold(reservation.Seats{Show: show, Quantity: 1}, makeID(seatCount+number))
+			h.executeRequest([]reservation.Event{hold}, false)
+		}
+	}
+	var violation error
+	hold := newHold(selectSeats(seatedSection, 0, 2), alice)
+	if h.executeRequest([]reservation.Event{hold}, false)[0].Status == reservation.StatusStateFull {
+		violation = fmt.Errorf("the pools of %d shows leave no ticket for the first hold of another", floodedShowCount)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugRefundOfRulesVersion1AppliesInAnotherShow(t *testing.T) {
+	h, seats := newVenueWithRules(t, wire.RulesVersion1), selectSeats(seatedSection, 0, 1)
+	h.sellSeats(seats, alice)
+	// Under these rules, the command that refunds a whole reservation names its seats.
+	h.expectOK(reservation.NewRefund(seats, alice))
+	h.upgradeRules()
+	h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 10))
+	h.sellSeats(otherShowSeats, alice)
+	knownbug.ExpectFailure(t, h.checkNotApplied(reservation.NewRefundReservation(alice)))
+}
+
+func TestKnownBugExchangeOfRulesVersion2MatchesOtherNewSeats(t *testing.T) {
+	h, seats := newVenueWithRules(t, wire.RulesVersion2), selectSeats(seatedSection, 0, 1)
+	h.sellSeats(seats, alice)
+	exchange := identifyExchange(newExchange(seats, selectSeats(seatedSection, 1, 1), alice), 1)
+	h.expectChain(reservation.StatusOK, exchange...)
+	h.upgradeRules()
+	exchange[1].Seat, exchange[2].Seat = 2, 2
+	var violation error
+	if h.executeRequest(reservation.LinkEvents(exchange), false)[0].Status == reservation.StatusAlreadyApplied {
+		violation = fmt.Errorf("the exchange for seat %d is already_applied, but that seat is free", exchange[1].Seat)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -39,28 +39,32 @@ func (m *Machine) setLimitScope(event *reservation.Event) reservation.Status {
 
 // makeTransferCounter returns the tombstone, with a count of 0, that counts the tickets of a show that a customer
 // has transferred. Bits has the scope key and the count. The hash is the same for all shows of the scope.
-func (m *Machine) makeTransferCounter(showIndex uint32, customerID, reservationID *reservation.ID) (tombstone, uint32) {
+func (m *Machine) makeTransferCounter(
+	seed uint64, showIndex uint32, customerID, reservationID *reservation.ID,
+) (tombstone, uint32) {
 	counter := tombstone{ID: *customerID, Bits: makeKey(m.getScopeKey(showIndex), 0), Show: showIndex, Key: keyCustomer}
 	if m.isAnonymous(customerID) {
 		counter.ID, counter.Key = *reservationID, keyAnonymousCustomer
 	}
-	return counter, m.hashTombstone(hashID(m.hashSeed, &counter.ID), m.getScopeKey(showIndex), counter.Key)
+	return counter, hashTombstone(seed, hashID(seed, &counter.ID), m.getScopeKey(showIndex), counter.Key)
 }
 
 // countTransferredTickets returns the customer's count in the show's scope, and the show's own counter or 0.
 func (m *Machine) countTransferredTickets(
 	showIndex uint32, customerID, reservationID *reservation.ID,
 ) (count, counterIndex uint32) {
-	counter, hash := m.makeTransferCounter(showIndex, customerID, reservationID)
-	for index := m.tombstones.findFirst(hash); index != 0; index = m.tombstones.findNext(index) {
-		m.work.scanWork += workPerCustomerTicket
-		entry := m.tombstones.entries.get(index)
-		isInScope := entry.ID == counter.ID && entry.Key == counter.Key && entry.Bits>>32 == counter.Bits>>32
-		if isInScope && !m.isShowDeleted(entry.Show) && m.countsInGroup(entry.Show) {
-			count += uint32(entry.Bits)
-		}
-		if isInScope && entry.Show == showIndex {
-			counterIndex = index
+	for seed := m.getCurrentSeed(); seed != 0; seed = m.getPreviousSeed(seed) {
+		counter, hash := m.makeTransferCounter(seed, showIndex, customerID, reservationID)
+		for index := m.tombstones.findFirst(hash); index != 0; index = m.tombstones.findNext(index) {
+			m.work.scanWork += workPerCustomerTicket
+			entry := m.tombstones.entries.get(index)
+			isInScope := entry.ID == counter.ID && entry.Key == counter.Key && entry.Bits>>32 == counter.Bits>>32
+			if isInScope && !m.isShowDeleted(entry.Show) && m.countsInGroup(entry.Show) {
+				count += uint32(entry.Bits)
+			}
+			if isInScope && entry.Show == showIndex {
+				counterIndex = index
+			}
 		}
 	}
 	return count, counterIndex
@@ -69,7 +73,7 @@ func (m *Machine) countTransferredTickets(
 func (m *Machine) addTransferredTickets(showIndex uint32, source *reservationEntry, quantity uint16) {
 	_, index := m.countTransferredTickets(showIndex, &source.CustomerID, &source.ID)
 	if index == 0 {
-		index = m.insertTombstone(m.makeTransferCounter(showIndex, &source.CustomerID, &source.ID))
+		index = m.insertTombstone(m.makeTransferCounter(m.getCurrentSeed(), showIndex, &source.CustomerID, &source.ID))
 	}
 	m.tombstones.entries.mutate(index).Bits += uint64(quantity)
 }

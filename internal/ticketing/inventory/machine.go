@@ -41,12 +41,13 @@ type Machine struct {
 
 	rulesVersion wire.RulesVersion // Of the current prepare.
 
-	timestamp      int64  // The prepare's timestamp in Unix nanoseconds.
-	now            uint32 // The prepare's timestamp in Unix seconds, rounded down.
-	nowCeiling     uint32 // The same, rounded up.
-	calendarOffset wire.CalendarOffset
-	hashSeed       uint64
-	sequence       uint32 // Result.Sequence of the current request.
+	timestamp       int64  // The prepare's timestamp in Unix nanoseconds.
+	now             uint32 // The prepare's timestamp in Unix seconds, rounded down.
+	nowCeiling      uint32 // The same, rounded up.
+	calendarOffset  wire.CalendarOffset
+	hashSeed        uint64
+	prepareChecksum wire.Checksum
+	sequence        uint32 // Result.Sequence of the current request.
 
 	// The sender of the current request.
 	channel      uint8

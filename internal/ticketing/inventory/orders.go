@@ -48,6 +48,8 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 		state, status = reservation.SeatSold, m.confirmOrder(&event, tickets)
 	case reservation.OperationExtendReservation:
 		state, status = reservation.SeatHeld, m.extendOrder(&event, result, tickets)
+	case reservation.OperationRefundReservation:
+		status = m.recordNewOrder(&event, tickets)
 	default:
 		status = m.recordOrderIdentity(&event, tickets)
 	}
@@ -128,7 +130,7 @@ func (m *Machine) confirmOrder(event *reservation.Event, tickets []uint32) reser
 	default:
 		return status
 	}
-	status := m.recordOrderIdentity(event, tickets)
+	status := m.recordNewOrder(event, tickets)
 	if status != reservation.StatusOK {
 		return status
 	}
@@ -216,6 +218,15 @@ func (m *Machine) listOrderShows(event *reservation.Event, tickets []uint32) []u
 	}
 	slices.Sort(showIndexes)
 	return slices.Compact(showIndexes)
+}
+
+// recordNewOrder is recordOrderIdentity for a confirmation or a refund that would change a seat.
+func (m *Machine) recordNewOrder(event *reservation.Event, tickets []uint32) reservation.Status {
+	if m.hasRule(ruleVersion1Orders) && event.OperationID.IsZero() && !m.followsRefund(&event.ReservationID) &&
+		m.mayRepeatVersion1Order(event, tickets) {
+		return reservation.StatusOperationIDRequired
+	}
+	return m.recordOrderIdentity(event, tickets)
 }
 
 // recordOrderIdentity records an event that passes every other check. It names no seats, so without an operation ID

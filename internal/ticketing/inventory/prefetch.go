@@ -50,7 +50,7 @@ func (m *Machine) PrefetchBatches(commands []byte) {
 			m.announceEvents(eventview.ViewEvents(commands[commandHeaderSize:header.size]))
 		} else {
 			command, run := viewRunCommand(commands), m.addPrefetchRun()
-			run.customerID, run.reservationHash = command.customerID, hashID(m.hashSeed, &command.reservationID)
+			run.customerID, run.reservationHash = command.customerID, hashID(m.getCurrentSeed(), &command.reservationID)
 			run.show, run.section, run.firstSeat = command.show, command.section, command.seat
 			run.seatCount, run.isHold = min(uint32(header.eventCount), maxSeatsPerRun),
 				header.operation == reservation.OperationHold
@@ -78,7 +78,7 @@ func (m *Machine) announceEvents(events []reservation.Event) {
 			seatCount += uint32(events[index].Quantity)
 		}
 		run := m.addPrefetchRun()
-		run.customerID, run.reservationHash = first.CustomerID, hashID(m.hashSeed, &first.ReservationID)
+		run.customerID, run.reservationHash = first.CustomerID, hashID(m.getCurrentSeed(), &first.ReservationID)
 		run.show, run.section, run.firstSeat = first.Show, first.Section, first.Seat
 		run.seatCount, run.isHold = min(seatCount, maxSeatsPerRun), first.Operation == reservation.OperationHold
 	}
@@ -223,7 +223,8 @@ func (m *Machine) prefetchTombstoneBuckets(runs []prefetchRun) []uint32 {
 	buckets, count := &m.prefetcher.tombstones, uint32(0)
 	for index := range runs {
 		showIndex := m.findShow(runs[index].show)
-		buckets[count] = m.tombstones.getBucket(m.hashTombstone(runs[index].reservationHash, showIndex, keyFlagFirst))
+		hash := hashTombstone(m.getCurrentSeed(), runs[index].reservationHash, showIndex, keyFlagFirst)
+		buckets[count] = m.tombstones.getBucket(hash)
 		count += toBit(runs[index].isHold) & toBit(*m.tombstoneCounts.get(showIndex) != 0)
 	}
 	m.tombstones.buckets.prefetchAll(buckets[:count])
@@ -236,7 +237,7 @@ func (m *Machine) prefetchCustomers(runs []prefetchRun, sections, tickets []uint
 	m.customerLinks.prefetchAll(tickets)
 	chains := p.chains[:len(runs)]
 	for index := range runs {
-		chains[index] = m.customers.getBucket(m.hashCustomer(m.sections.get(sections[index]).Show,
+		chains[index] = m.customers.getBucket(m.hashCustomer(m.getCurrentSeed(), m.sections.get(sections[index]).Show,
 			&runs[index].customerID))
 	}
 	m.customers.buckets.prefetchAll(chains)

@@ -34,13 +34,16 @@ const (
 	ruleDeferredScanWork   = rule(wire.RulesVersion3) // The scans of a later linked event reject no earlier one.
 	ruleExpiredRelease     = rule(wire.RulesVersion3) // reservation.FlagExpiredOnly is valid.
 	ruleExpiredRetention   = rule(wire.RulesVersion3) // An expired hold outlasts its show, its seat and a small limit.
+	ruleGapExtensions      = rule(wire.RulesVersion3) // A correction of the time keeps the duration of an extension.
 	ruleHoldUpdateIDs      = rule(wire.RulesVersion3) // A release and an extension take an operation ID.
 	ruleLimitedShowsOnly   = rule(wire.RulesVersion3) // A limit group counts no show without a customer limit.
 	rulePermanentIdentity  = rule(wire.RulesVersion3) // An event that names no show has one tombstone, for ever.
 	ruleReplacedLineCount  = rule(wire.RulesVersion3) // A replaced order line does not count for StatusReservationFull.
 	ruleRetriesBeforeState = rule(wire.RulesVersion3) // A retry is recognized whatever has changed since its event.
+	ruleSecretSeed         = rule(wire.RulesVersion3) // Colliding keys make the hash tables change their seed.
 	ruleTombstoneOverdraft = rule(wire.RulesVersion3) // One show's confirmations and refunds stop no other show.
 	ruleUserDataDigests    = rule(wire.RulesVersion3) // Replaced user data is compared by a cryptographic digest.
+	ruleVersion1Orders     = rule(wire.RulesVersion3) // A command on a whole reservation applies once across upgrades.
 )
 
 // ruleReservationDigests adds an eventview.ReservationDigest to the lookups of a large reservation.

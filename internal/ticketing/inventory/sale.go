@@ -330,6 +330,7 @@ func (m *Machine) extendTickets(event *reservation.Event, tickets []uint32) rese
 	for _, index := range tickets {
 		if t, expiry := m.tickets.get(index), m.computeExtendedExpiry(event, index); expiry > t.Expiry {
 			status = reservation.StatusOK
+			m.recordGapExtension(index)
 			m.setTicketExpiry(m.sections.get(t.Section), index, expiry)
 			m.recordChange(reservation.OperationExtend, index, reservation.SeatHeld)
 		}

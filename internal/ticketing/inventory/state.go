@@ -205,20 +205,24 @@ type state struct {
 	tombstoneKinds      table[tombstoneKinds]
 	reservationChannels table[uint8]  // By reservation index.
 	poolTicketCounts    table[uint32] // By show index: the sum of HeldCount and SoldCount over its pools.
+	secretSeed          table[uint64] // One element. See hash_seeds.go.
+	gapExtensions       hashTable[gapExtension]
 }
 
 // sectionIndexesPerSection allows for unused section IDs and for the ranges that shows outgrow.
 const sectionIndexesPerSection = 64
 
 const (
-	firstTombstoneArrayID = 90
-	firstVersion2ArrayID  = 220
+	firstTombstoneArrayID    = 90
+	firstGapExtensionArrayID = 210
+	firstVersion2ArrayID     = 220
 )
 
 // newState creates the tables. Their order determines their array IDs in checkpoints.
 func newState(store *statestore.Store, undo *undoLog, limits Limits, ceilings *tableLimits) state {
 	factory := &tableFactory{store: store, undo: undo}
 	tombstoneFactory := &tableFactory{store: store, undo: undo, lastID: firstTombstoneArrayID - 1}
+	gapFactory := &tableFactory{store: store, undo: undo, lastID: firstGapExtensionArrayID - 1}
 	version2Factory := &tableFactory{store: store, undo: undo, lastID: firstVersion2ArrayID - 1}
 	// Beyond the limit of tombstones there are two entries for each ticket, so a refund is never rejected.
 	tombstoneCount := min(3*int(ceilings[reservation.TableTickets]), math.MaxInt32)
@@ -253,6 +257,8 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits, ceilings *t
 
 		reservationChannels: newTable[uint8](version2Factory, reservationCount+1),
 		poolTicketCounts:    newTable[uint32](version2Factory, int(ceilings[reservation.TableShows])+1),
+		secretSeed:          newTable[uint64](version2Factory, 1),
+		gapExtensions:       newHashTable[gapExtension](gapFactory, min(ticketTableLength, maxGapExtensionCount)),
 	}
 }
 

@@ -7,16 +7,19 @@ func (m *Machine) findReservation(id *reservation.ID) uint32 {
 	if m.reservations.entries.get(m.lastReservation).ID == *id {
 		return m.lastReservation
 	}
-	index := m.reservations.findFirst(hashID(m.hashSeed, id))
-	for index != 0 && m.reservations.entries.get(index).ID != *id {
-		index = m.reservations.findNext(index)
+	var index uint32
+	for seed := m.getCurrentSeed(); seed != 0 && index == 0; seed = m.getPreviousSeed(seed) {
+		index = m.reservations.findFirst(hashID(seed, id))
+		for index != 0 && m.reservations.entries.get(index).ID != *id {
+			index = m.reservations.findNext(index)
+		}
 	}
 	m.lastReservation = index
 	return index
 }
 
 func (m *Machine) createReservation(id, customerID *reservation.ID, channel uint8) uint32 {
-	index, entry := m.reservations.insert(hashID(m.hashSeed, id))
+	index, entry := insertSalesEntry(m, &m.reservations, hashID(m.getCurrentSeed(), id))
 	entry.ID, entry.CustomerID = *id, *customerID
 	if m.chainChannels != nil {
 		if savedChannel, exists := m.chainChannels[*id]; exists {

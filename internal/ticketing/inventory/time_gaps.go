@@ -84,23 +84,35 @@ func (m *Machine) advanceTimeGaps() {
 
 // findTimeGap returns the first unsettled gap after the start of a held ticket, or nil.
 func (m *Machine) findTimeGap(ticketIndex uint32) *timeGap {
-	list, t := m.timeGaps.get(0), m.tickets.get(ticketIndex)
+	t := m.tickets.get(ticketIndex)
+	if t.State != reservation.SeatHeld || ticketIndex < m.timeGaps.get(0).NextTicket {
+		return nil
+	}
+	return m.findGapAfter(t.getHoldStart())
+}
+
+// findGapAfter returns the first unsettled gap after the start of a hold or an extension, or nil.
+func (m *Machine) findGapAfter(startSecond uint32) *timeGap {
+	list := m.timeGaps.get(0)
 	for index := range list.Count {
-		gap := &list.Gaps[index]
-		if t.State == reservation.SeatHeld && ticketIndex >= list.NextTicket && t.getHoldStart() <= gap.LastHoldStart {
+		if gap := &list.Gaps[index]; startSecond <= gap.LastHoldStart {
 			return gap
 		}
 	}
 	return nil
 }
 
-// getUncountedSeconds returns by how much the ticket's Expiry is later than the time that its results show.
-func (m *Machine) getUncountedSeconds(ticketIndex uint32) uint32 {
-	gap := m.findTimeGap(ticketIndex)
+// getSeconds returns gap.Seconds, limited to the range from 0 to maxSeconds, or 0 if gap is nil.
+func (gap *timeGap) getSeconds(maxSeconds uint32) uint32 {
 	if gap == nil {
 		return 0
 	}
-	return uint32(min(max(gap.Seconds, 0), int64(m.tickets.get(ticketIndex).getHoldStart())))
+	return uint32(min(max(gap.Seconds, 0), int64(maxSeconds)))
+}
+
+// getUncountedSeconds returns by how much the ticket's Expiry is later than the time that its results show.
+func (m *Machine) getUncountedSeconds(ticketIndex uint32) uint32 {
+	return m.findTimeGap(ticketIndex).getSeconds(m.tickets.get(ticketIndex).getHoldStart())
 }
 
 // getHoldExpiry returns the expiry time that results show, in logged time, or 0 for a sold ticket.
@@ -151,15 +163,15 @@ func (m *Machine) settleTickets(ticketCount uint32) {
 
 // settleTicket subtracts the uncounted time from a hold, which may end it.
 func (m *Machine) settleTicket(index uint32) {
-	seconds := m.getUncountedSeconds(index)
-	if t := m.tickets.get(index); seconds == 0 || t.Expiry <= m.now || m.isTicketDeleted(t) {
+	seconds, expiry := m.getUncountedSeconds(index), m.settleExpiry(index)
+	if t := m.tickets.get(index); seconds == 0 && expiry == t.Expiry || t.Expiry <= m.now || m.isTicketDeleted(t) {
 		return
 	}
 	t := m.tickets.mutate(index)
 	var owner ticketOwner
 	m.openOwner(&owner, t.Section, t.Reservation)
-	if t.Expiry-seconds > m.now {
-		m.setTicketExpiry(owner.section, index, t.Expiry-seconds)
+	if expiry > m.now {
+		m.setTicketExpiry(owner.section, index, expiry)
 	} else {
 		m.recordChange(0, index, reservation.SeatExpired)
 		m.returnInventory(owner.section, index, t)

@@ -139,3 +139,21 @@ func TestGapsBeyondTheLimitSuspendHoldsAndShortenNone(t *testing.T) {
 	h.stepCalendar(wire.StepCorrection, 0)
 	h.expectHoldUntil(seatedSection, 900*time.Second)
 }
+
+func TestCorrectionKeepsTheDurationOfAnExtension(t *testing.T) {
+	forEachKind(t, func(t *testing.T, section uint32) {
+		for _, test := range []struct{ timeoutSeconds, correctionSeconds, expectedSeconds int64 }{
+			{1000, -600, 1000}, {1000, 0, 1000}, {1000, 200, 1000}, {400, -600, 900},
+		} {
+			h, seats := newVenue(t, 1), selectSeats(section, 0, 1)
+			h.expectOK(reservation.NewHold(seats, alice, alice, 900))
+			h.stepCalendar(wire.StepUncountedGap, 600)
+			h.advanceTime(time.Second)
+			h.expectOK(reservation.NewExtend(seats, alice, 350),
+				reservation.NewExtend(seats, alice, uint32(test.timeoutSeconds-1)))
+			h.restartMachine()
+			h.stepCalendar(wire.StepCorrection, test.correctionSeconds)
+			h.expectHoldUntil(section, time.Duration(test.expectedSeconds-1)*time.Second)
+		}
+	})
+}

@@ -44,6 +44,7 @@ const (
 	keySectionShift      = 14
 	keyLines             = 1 << 30 // Plus an order line index divided by 64.
 	keyDigest            = keyLines + 64
+	keyLostByBothKinds   = keyDigest + 1 // See hasVersion1Tombstone.
 	keyCustomer          = keyDigest + 2 // See makeTransferCounter.
 	keyAnonymousCustomer = keyDigest + 3
 	keyOperations        = keyDigest + 4 // Plus the day of the operation; see Machine.getDay.
@@ -64,17 +65,19 @@ func makeSeatKey(sectionID, seat uint32) uint32 { return sectionID<<keySectionSh
 
 func makeLineKey(lineIndex uint32) uint32 { return keyLines + lineIndex/64 }
 
-func (m *Machine) hashTombstone(idHash, showIndex, key uint32) uint32 {
-	return hashWords(m.hashSeed, makeKey(showIndex, idHash), uint64(key))
+func hashTombstone(seed uint64, idHash, showIndex, key uint32) uint32 {
+	return hashWords(seed, makeKey(showIndex, idHash), uint64(key))
 }
 
 // findTombstoneByHashedKey finds a first tombstone if key is keyFlagFirst, and otherwise a later one.
-func (m *Machine) findTombstoneByHashedKey(id *reservation.ID, showIndex, key uint32) uint32 {
-	index := m.tombstones.findFirst(m.hashTombstone(hashID(m.hashSeed, id), showIndex, key))
-	for ; index != 0; index = m.tombstones.findNext(index) {
-		entry := m.tombstones.entries.get(index)
-		if entry.ID == *id && entry.Show == showIndex && min(entry.Key, keyFlagFirst) == key {
-			break
+func (m *Machine) findTombstoneByHashedKey(id *reservation.ID, showIndex, key uint32) (index uint32) {
+	for seed := m.getCurrentSeed(); seed != 0 && index == 0; seed = m.getPreviousSeed(seed) {
+		index = m.tombstones.findFirst(hashTombstone(seed, hashID(seed, id), showIndex, key))
+		for ; index != 0; index = m.tombstones.findNext(index) {
+			entry := m.tombstones.entries.get(index)
+			if entry.ID == *id && entry.Show == showIndex && min(entry.Key, keyFlagFirst) == key {
+				break
+			}
 		}
 	}
 	return index
@@ -106,12 +109,12 @@ func (m *Machine) ensureTombstone(id *reservation.ID, showIndex, key uint32) uin
 	if index != 0 {
 		return index
 	}
-	hash := m.hashTombstone(hashID(m.hashSeed, id), showIndex, hashedKey)
+	hash := hashTombstone(m.getCurrentSeed(), hashID(m.getCurrentSeed(), id), showIndex, hashedKey)
 	return m.insertTombstone(tombstone{ID: *id, Show: showIndex, Key: key | hashedKey}, hash)
 }
 
 func (m *Machine) insertTombstone(created tombstone, hash uint32) uint32 {
-	index, entry := m.tombstones.insert(hash)
+	index, entry := insertSalesEntry(m, &m.tombstones, hash)
 	*entry = created
 	*m.tombstoneCounts.mutate(created.Show)++
 	return index
@@ -181,8 +184,9 @@ func (m *Machine) addLostBit(owner *ticketOwner, key, bitIndex uint32, kind loss
 		for otherKind := range unusedBits {
 			unusedBits[otherKind] |= bit &^ entry.Bits
 		}
-		if kind != lossAny {
+		if kind != lossAny && unusedBits[kind]&bit != 0 {
 			unusedBits[kind] &^= bit
+			m.recordLossByBothKinds(index, bit)
 		}
 	}
 	entry.Bits |= bit

@@ -1,6 +1,8 @@
 package inventory
 
 import (
+	"slices"
+
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -16,6 +18,39 @@ func (m *Machine) hasVersion1LineTombstone(id *reservation.ID, showIndex uint32)
 		}
 	}
 	return false
+}
+
+// hasVersion1Tombstone reports whether reservation id has lost a seat of the show under wire.RulesVersion1. Its first
+// tombstone then has a bit that matches every kind. So does a seat that was both refunded and exchanged later, which
+// recordLossByBothKinds distinguishes.
+func (m *Machine) hasVersion1Tombstone(id *reservation.ID, showIndex uint32) bool {
+	lostBits := m.getBitsLostByBothKinds(m.findTombstoneByHashedKey(id, showIndex, keyFlagFirst))
+	return lostBits != 0 && lostBits&^m.getTombstoneBits(id, showIndex, keyLostByBothKinds) != 0
+}
+
+func (m *Machine) getBitsLostByBothKinds(index uint32) uint64 {
+	unusedBits := &m.tombstoneKinds.get(index).UnusedBits
+	return m.tombstones.entries.get(index).Bits &^ (unusedBits[lossRefund] | unusedBits[lossExchange])
+}
+
+// recordLossByBothKinds follows the first loss by one kind of the seat that is bit in a tombstone.
+func (m *Machine) recordLossByBothKinds(index uint32, bit uint64) {
+	entry := m.tombstones.entries.get(index)
+	if entry.Key >= keyFlagFirst && m.getBitsLostByBothKinds(index)&bit != 0 && m.hasRule(ruleVersion1Orders) {
+		m.tombstones.entries.mutate(m.ensureTombstone(&entry.ID, entry.Show, keyLostByBothKinds)).Bits |= bit
+	}
+}
+
+// mayRepeatVersion1Order reports whether the event, which has no operation ID and addresses the tickets, may repeat a
+// command of wire.RulesVersion1. Those named all seats of the reservation, and so left no tombstone of the zero ID.
+func (m *Machine) mayRepeatVersion1Order(event *reservation.Event, tickets []uint32) bool {
+	isEarlierSale := func(index uint32) bool {
+		t := m.tickets.get(index)
+		return t.State == reservation.SeatSold && t.Origin&(originTransfer|originHasJoins|originHasExactUserData) == 0
+	}
+	hasEarlierLoss := func(showIndex uint32) bool { return m.hasVersion1Tombstone(&event.ReservationID, showIndex) }
+	return event.Operation == reservation.OperationConfirmReservation && slices.ContainsFunc(tickets, isEarlierSale) ||
+		slices.ContainsFunc(m.listOrderShows(event, tickets), hasEarlierLoss)
 }
 
 // addressesTombstone reports whether a hold names a seat or an order line that its reservation has lost.

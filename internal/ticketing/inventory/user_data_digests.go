@@ -22,8 +22,7 @@ func (m *Machine) saveUserDataDigest(index uint32, t *ticket) {
 	low, high := digestUserData(&t.UserData)
 	t.setUserDataHash(low)
 	if low != 0 {
-		_, entry := m.poolExpiries.insert(m.hashKey(makeDigestKey(index)))
-		*entry = poolExpiry{Key: makeDigestKey(index), TicketCount: high}
+		m.insertPoolExpiry(poolExpiry{Key: makeDigestKey(index), TicketCount: high})
 	}
 }
 

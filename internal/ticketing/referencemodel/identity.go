@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -159,7 +160,8 @@ func (m *Model) followsRefund(event reservation.Event) bool {
 }
 
 func (m *Model) isKnownToBeNew(event reservation.Event) bool {
-	return !event.OperationID.IsZero() || m.followsRefund(event)
+	hasDerivedID := event.Operation == reservation.OperationTransfer && eventview.HasDerivedTransferID(&event)
+	return !event.OperationID.IsZero() && !hasDerivedID || m.followsRefund(event)
 }
 
 func (m *Model) getRefundKind(event reservation.Event) lossKind {

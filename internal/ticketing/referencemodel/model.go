@@ -42,6 +42,7 @@ type ticket struct {
 	// gapSeconds sums the steps of calendar time since the first unsettled gap that the hold precedes.
 	precedesGap bool
 	gapSeconds  int64
+	extension   gapExtension
 	// The hold that created the ticket. holdQuantity is 0 after a transfer.
 	holdSeat, holdQuantity uint32
 	holdUserData           [32]byte

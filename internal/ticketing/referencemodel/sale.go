@@ -222,7 +222,7 @@ func (m *Model) extendHolds(event reservation.Event, owned []*ticket) reservatio
 		}
 	}
 	for _, t := range extended {
-		t.expiresAt = getExpiry(t) + t.getUncountedSeconds()
+		t.extendHold(getExpiry(t))
 	}
 	return describeTickets(getChangeStatus(len(extended) > 0), owned[0], event.Quantity)
 }
