@@ -10,6 +10,8 @@ split its list into requests.
 **Fix.** The root command guards all operator commands. Lists and `--credential` refuse an empty value. `sale` takes at
 most 64 shows, as one chain.
 
+The first version took `--index 0,1` for one number with a leading zero. Each element is now checked by itself.
+
 **Cost.** Scripts that pass an empty value, repeat a flag of an operator command, or list more shows now fail.
 
 **Test.** `TestAmbiguousFlagValuesAreRefusedByEveryCommand`. A rerun on real processes showed none of the four.

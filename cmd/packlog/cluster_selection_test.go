@@ -63,6 +63,8 @@ func TestAmbiguousFlagValuesAreRefusedByEveryCommand(t *testing.T) {
 		"status --credential=":                             "empty",
 		"credentials add agency --channel 010":             "leading zeros",
 		"credentials add agency --role sales --role admin": "given twice",
+		"restore absent --index 0,1":                       "pass --config",
+		"restore absent --index 1,01":                      "leading zeros",
 		"tail --after=":                                    "empty",
 		"tail --consumer=":                                 "empty",
 		"tail --admin-addresses=":                          "empty",

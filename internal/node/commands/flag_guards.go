@@ -52,9 +52,11 @@ func (v guardedValue) Set(text string) error {
 	if strings.HasPrefix(text, "~/") {
 		return errors.New("the shell has not expanded ~: write the full path")
 	}
-	if digits := strings.TrimLeft(text, "+-"); strings.Contains(v.Type(), "int") && len(digits) > 1 &&
-		digits[0] == '0' {
-		return errors.New("expected a decimal integer without leading zeros")
+	for element := range strings.SplitSeq(text, ",") {
+		digits := strings.TrimLeft(element, "+-")
+		if strings.Contains(v.Type(), "int") && len(digits) > 1 && digits[0] == '0' {
+			return errors.New("expected a decimal integer without leading zeros")
+		}
 	}
 	return v.Value.Set(text)
 }
