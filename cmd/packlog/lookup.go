@@ -7,14 +7,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
-
-// maxConcurrentLookupCount is the window of one session.
-const maxConcurrentLookupCount = 64
 
 func init() { registerCommand(groupUse, newLookupCommand) }
 
@@ -82,16 +78,8 @@ func (s *userSession) printReservation(ctx context.Context, reservationID reserv
 }
 
 func (s *userSession) printSeats(ctx context.Context, selectors []jsonapi.Event) error {
-	seats := make([]jsonapi.SeatDetail, len(selectors))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentLookupCount)
-	for index, selector := range selectors {
-		group.Go(func() (err error) {
-			seats[index], err = s.service.GetSeat(ctx, selector)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	seats, err := s.service.GetSeats(ctx, selectors)
+	if err != nil {
 		return err
 	}
 	return s.printValue(map[string]any{"seats": seats}, func(table *userTable) {

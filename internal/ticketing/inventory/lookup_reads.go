@@ -22,6 +22,8 @@ func (m *Machine) ReadLookup(event *reservation.Event) (result reservation.Resul
 		status = m.readAvailability(event, &result)
 	case reservation.OperationResolveSeatLabel:
 		status = m.readSeatIndex(event, &result)
+	case reservation.OperationLookupSeatLabel:
+		status = m.readGap(event, &result)
 	default:
 	}
 	result.Status = status
@@ -38,6 +40,16 @@ func (m *Machine) readSeatIndex(event *reservation.Event, result *reservation.Re
 	}
 	result.Seat = m.labels.entries.get(index).Target
 	return reservation.StatusOK
+}
+
+// readGap sets only Result.HasGapBefore, under all rules.
+func (m *Machine) readGap(event *reservation.Event, result *reservation.Result) reservation.Status {
+	s, status := m.findSeats(event, 1)
+	if s != nil {
+		slotIndex := s.FirstSlot + event.Seat
+		result.Quantity = uint16(m.slotGroups.get(slotIndex/groupSize).GapBefore >> (slotIndex % groupSize) & 1)
+	}
+	return status
 }
 
 // readAvailability counts the seats of every class.

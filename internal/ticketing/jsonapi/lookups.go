@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -259,6 +261,37 @@ func (s *Service) GetSeat(ctx context.Context, selector Event) (SeatDetail, erro
 	lowSize := copy(detail.UserData[:], results[reservation.SeatFieldUserDataLow].GetPayload()[:])
 	copy(detail.UserData[lowSize:], results[reservation.SeatFieldUserDataHigh].GetPayload()[:])
 	return detail, err
+}
+
+// GetSeats is GetSeat for up to client.MaxEventCount seats. It repeats the reads until one request finds all their
+// states, owners and expiry times.
+func (s *Service) GetSeats(ctx context.Context, selectors []Event) ([]SeatDetail, error) {
+	for index := range selectors {
+		selectors[index].Operation = reservation.OperationLookup
+	}
+	lookups, err := s.EncodeEvents(ctx, selectors)
+	if err != nil {
+		return nil, err
+	}
+	isEqual := func(seat SeatDetail, result reservation.Result) bool {
+		return seat.State == result.State && seat.ReservationID == result.ReservationID &&
+			seat.ExpiresAt.Equal(result.GetExpiryTime())
+	}
+	for seats := make([]SeatDetail, len(selectors)); ; {
+		group, groupCtx := errgroup.WithContext(ctx)
+		for index, selector := range selectors {
+			group.Go(func() (err error) {
+				seats[index], err = s.GetSeat(groupCtx, selector)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil || len(seats) == 1 {
+			return seats, err
+		}
+		if results, err := s.reads.ReadAll(ctx, lookups); err != nil || slices.EqualFunc(seats, results, isEqual) {
+			return seats, err
+		}
+	}
 }
 
 // GetReservation reads the seats of a reservation.

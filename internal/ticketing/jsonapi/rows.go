@@ -3,6 +3,7 @@ package jsonapi
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -80,7 +81,18 @@ func (s *Service) checkSeatRanges(ctx context.Context, events []Event, encoded [
 
 // checkGaps rejects the first of seats whose lookup shows a gap. Gaps are not cached, because an import changes them.
 func (s *Service) checkGaps(ctx context.Context, seats []*rangeSeat, lookups []reservation.Event) error {
-	results, err := s.reads.ReadAll(ctx, lookups)
+	if len(lookups) == 0 {
+		return nil
+	}
+	// Rules version 1 rejects the additional lookup, and reports no gap. A replica's state has the gaps.
+	events := append(slices.Clip(lookups), reservation.NewLookupSaleSettings(lookups[0].Show))
+	results, err := s.reads.ReadAll(ctx, events)
+	if client.GetRejectionStatus(err) == reservation.StatusInvalidOperation {
+		if results, err = s.readState(ctx, results[0].Sequence, lookups); err != nil {
+			return seats[0].newRangeError(fmt.Sprintf("in row %q", seats[0].event.Row),
+				"; aisles are unknown until all replicas are upgraded, so name the seats one by one")
+		}
+	}
 	if err != nil {
 		return err
 	}
