@@ -299,13 +299,13 @@ func (s *ClusterStatus) compareStateHashes(statuses []*replica.Status) {
 		return // There is no minority to erase.
 	}
 	for index, status := range statuses {
-		if status == nil {
+		if status == nil || status.StateHash == "" { // A closed data directory has no hash.
 			continue
 		}
 		hasMismatch := status.HasStateHashMismatch
 		for _, other := range statuses {
-			hasMismatch = hasMismatch ||
-				(other != nil && other.CheckpointOp == status.CheckpointOp && other.StateHash != status.StateHash)
+			hasMismatch = hasMismatch || (other != nil && other.StateHash != "" &&
+				other.CheckpointOp == status.CheckpointOp && other.StateHash != status.StateHash)
 		}
 		if hasMismatch {
 			s.addProblem("replica-%d has state hash %s at op %d, which differs from a peer's. Save the data "+

@@ -48,6 +48,11 @@ func (c *Cluster) ReloadAddresses() (hasChanged bool, err error) {
 		return false, fmt.Errorf("%s now describes cluster %s with %d replicas, expected cluster %s with %d",
 			c.source.path, loaded.ClusterID, len(loaded.Replicas), c.ClusterID, len(c.Replicas))
 	}
+	if initial := &c.source.initial; loaded.Limits.ComputeHash() != initial.Limits.ComputeHash() ||
+		loaded.Application.String() != initial.Application.String() {
+		return false, fmt.Errorf("%s now has other [limits] or another application, which are fixed: restore them",
+			c.source.path)
+	}
 	c.source.reloaded.Store(loaded)
 	current := *c.GetCurrent()
 	if slices.Equal(loaded.Replicas, current.Replicas) && slices.Equal(loaded.Gateways, current.Gateways) {
