@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/gateway"
@@ -29,11 +30,24 @@ func awaitReply(ctx context.Context, backend Backend, batch multibatch.Batch) (m
 	}
 	completions := make(chan completion, 1)
 	backend.Submit(batch, func(reply multibatch.Reply, err error) { completions <- completion{reply, err} })
-	select {
-	case result := <-completions:
-		return result.reply, result.err
-	case <-ctx.Done():
-		return multibatch.Reply{}, ctx.Err()
+	var stopping, aborted <-chan struct{}
+	var timedOut <-chan time.Time
+	if connection := getConnection(ctx); connection != nil {
+		stopping, aborted = connection.listenerCtx.Done(), connection.aborted
+	}
+	for {
+		select {
+		case result := <-completions:
+			return result.reply, result.err
+		case <-ctx.Done():
+			return multibatch.Reply{}, ctx.Err()
+		case <-stopping:
+			stopping, timedOut = nil, time.After(drainCommitTimeout)
+		case <-timedOut:
+			return multibatch.Reply{}, errStopping
+		case <-aborted:
+			return multibatch.Reply{}, errStopping
+		}
 	}
 }
 

@@ -30,14 +30,15 @@ type budgetListener struct {
 	ctx          context.Context // It ends with Close.
 	cancel       context.CancelFunc
 	pauses       *pauseDetector
-	connections  sync.Map // Its keys are the admitted, open *budgetConnection values.
+	aborted      chan struct{} // It is closed when Server.Drain ends the waits for the cluster.
+	connections  sync.Map      // Its keys are the admitted, open *budgetConnection values.
 }
 
 func newBudgetListener(listener net.Listener, budget ConnectionBudget) *budgetListener {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &budgetListener{
 		Listener: listener, budget: budget, refusalSlots: make(chan struct{}, MaxRefusedConnectionCount),
-		ctx: ctx, cancel: cancel, pauses: startPauseDetector(ctx),
+		ctx: ctx, cancel: cancel, pauses: startPauseDetector(ctx), aborted: make(chan struct{}),
 	}
 }
 
@@ -59,7 +60,8 @@ func (l *budgetListener) Accept() (net.Conn, error) {
 	}
 	releaseRefusalSlot()
 	admitted := &budgetConnection{
-		Conn: connection, listenerCtx: l.ctx, pauses: l.pauses, openTime: readOpenTime(connection),
+		Conn: connection, listenerCtx: l.ctx, aborted: l.aborted,
+		pauses: l.pauses, openTime: readOpenTime(connection),
 	}
 	admitted.release = sync.OnceFunc(func() {
 		l.connections.Delete(admitted)
@@ -83,6 +85,8 @@ type budgetConnection struct {
 	pauses      *pauseDetector
 	openTime    time.Duration          // Of getBootTime.
 	bearer      atomic.Pointer[bearer] // Of the last request that net/http has read.
+	aborted     <-chan struct{}
+	phase       atomic.Int32
 	// requestCount counts the requests that net/http has read. The cachedRunLength of them that end with number
 	// cachedRunEnd got cached responses.
 	requestCount, cachedRunEnd, cachedRunLength int
@@ -137,7 +141,7 @@ func answerRefusedConnections(handler http.Handler) http.Handler {
 			if connection.precedesPause() {
 				writer.Header()["Connection"] = httpjson.CloseConnection
 			}
-			handler.ServeHTTP(writer, request)
+			connection.serveRequest(handler, writer, request)
 			return
 		}
 		writer.Header()["Connection"] = httpjson.CloseConnection

@@ -34,10 +34,11 @@ type Options struct {
 	HostName string
 }
 
-// Server serves the API on one listener.
+// Server serves the API on one listener. A nil *Server serves nothing.
 type Server struct {
-	server *http.Server
-	done   chan struct{}
+	server   *http.Server
+	listener *budgetListener
+	done     chan struct{}
 }
 
 // StartServer serves the API on listener, with TLS if options has credentials. It speaks HTTP/1.1 only,
@@ -52,7 +53,7 @@ func StartServer(listener net.Listener, options Options, budget ConnectionBudget
 	}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	s := &Server{done: make(chan struct{}), server: &http.Server{
+	s := &Server{listener: budgeted, done: make(chan struct{}), server: &http.Server{
 		Handler:           answerRefusedConnections(RestrictHost(options.Handler, options.HostName)),
 		Protocols:         &protocols,
 		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: TransferTimeout, IdleTimeout: idleTimeout,
@@ -73,10 +74,21 @@ func StartServer(listener net.Listener, options Options, budget ConnectionBudget
 
 // Close waits up to one second for running requests and then closes every connection.
 func (s *Server) Close() {
+	if s == nil {
+		return
+	}
+	_ = s.awaitShutdown()
+	s.closeConnections()
+}
+
+// awaitShutdown closes the listener, and fails unless all requests end within shutdownTimeout.
+func (s *Server) awaitShutdown() error {
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
-	if s.server.Shutdown(ctx) != nil {
-		_ = s.server.Close() // Shutdown has already closed the listener, the only source of an error.
-	}
+	return s.server.Shutdown(ctx)
+}
+
+func (s *Server) closeConnections() {
+	_ = s.server.Close() // Shutdown has already closed the listener, the only source of an error.
 	<-s.done
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -202,7 +203,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	}
 	p.superviseNode(p.gateway)
 	p.httpBudget = p.gateway.newHTTPConnectionBudget()
-	closeHTTPAPI, err := p.startHTTPAPI()
+	httpServer, err := p.startHTTPAPI()
 	if err != nil {
 		return err
 	}
@@ -218,14 +219,16 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		go heap.CollectWhileIdle(p.stopping, p.getEventCount)
 	}
 	if err := p.waitForStop(); err != nil || errors.Is(context.Cause(ctx), ErrAborted) {
-		closeHTTPAPI()
+		httpServer.Close()
 		return err
 	}
 	p.Logger.Info("stopping")
 	p.announceStop()
 	p.transferPrimary()
-	closeHTTPAPI()
+	var httpDrain sync.WaitGroup
+	httpDrain.Go(httpServer.Drain)
 	p.gateway.ShedClients()
+	httpDrain.Wait()
 	drainCtx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	if err := p.gateway.Drain(drainCtx); err != nil {
@@ -295,10 +298,10 @@ func (r *reloader) checkFiles(logger *slog.Logger) {
 	}
 }
 
-// startHTTPAPI returns the function that stops the API.
-func (p *process) startHTTPAPI() (func(), error) {
+// startHTTPAPI returns nil if the node has no HTTP API.
+func (p *process) startHTTPAPI() (*httpserver.Server, error) {
 	if p.addresses.HTTPAddress == "" || p.Application.NewHTTPHandler == nil {
-		return func() {}, nil
+		return nil, nil
 	}
 	listener, err := p.listen(p.addresses.HTTPAddress)
 	if err != nil {
@@ -309,7 +312,7 @@ func (p *process) startHTTPAPI() (func(), error) {
 		Credentials: p.credentials,
 		HostName:    p.getRequiredHostName(p.addresses.HTTPAddress),
 	}
-	return httpserver.StartServer(listener, options, p.httpBudget, p.Logger).Close, nil
+	return httpserver.StartServer(listener, options, p.httpBudget, p.Logger), nil
 }
 
 func (p *process) newApplicationNode() packlog.Node {
