@@ -95,14 +95,39 @@ func TestRollingUpgradeUnderFaults(t *testing.T) {
 	}
 }
 
+func TestUpgradeFromTheFirstRulesUnderFaults(t *testing.T) {
+	hasUsedFirstRules := false
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		p := drawParameters(random, drawTicketingWorkload)
+		p.upgradeProbability, p.storage.Archive = 0.3, nil
+		s := newSimulation(p, random, nil)
+		s.replicas[2].maxRulesVersion = wire.RulesVersion1
+		if err := s.catchFailure(s.runPhases); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		hasUsedFirstRules = hasUsedFirstRules || s.counters[CounterUnmodeledRequest] > 0
+	}
+	if !hasUsedFirstRules {
+		t.Fatal("no seed has executed a request under rules version 1")
+	}
+}
+
 // A gateway that took the discarded op's rules for granted would send packs that the cluster cannot decode.
 func TestUncommittedRulesChangeEnablesNoSalesChannel(t *testing.T) {
 	s := newSimulation(newScriptedParameters(3, 1), rand.New(rand.NewPCG(1, 0)), nil)
 	require.NoError(t, s.catchFailure(func() {
+		// The last replica is upgraded between the bootstrap and the first op.
+		s.replicas[2].maxRulesVersion = wire.RulesVersion1
+		s.network.filters = []messageFilter{func(_ int, m *wire.PeerMessage) (time.Duration, bool) {
+			return 0, !m.HistoryID.IsZero()
+		}}
+		s.startServers()
+		s.waitUntil("the bootstrap", func() bool { return !s.replicas[0].storage.GetHistoryID().IsZero() })
+		s.replaceBuild(s.replicas[2], wire.LatestRulesVersion)
 		s.network.filters = []messageFilter{func(_ int, m *wire.PeerMessage) (time.Duration, bool) {
 			return 0, s.replicas[m.Sender].core.GetStatus().HeadOp > 0
 		}}
-		s.startServers()
 		s.waitUntil("a replica has prepared the first op", func() bool { return len(s.oracle.prepares) > 0 })
 		s.runFor(5 * time.Millisecond)
 		s.replicas[1].stop(stopKill)

@@ -68,12 +68,12 @@ func TestFixedSeeds(t *testing.T) {
 	counters := runSeeds(t, "ticketing", 1, fixedSeedCount)
 	t.Logf("%d seeds:\n%s", fixedSeedCount, &counters)
 	for counter, count := range counters {
-		if count == 0 {
+		if count == 0 && Counter(counter) != CounterUnmodeledRequest {
 			t.Errorf("no seed reached %s", Counter(counter))
 		}
 	}
-	if count, limit := counters[CounterUnmodeledRequest], counters[CounterAcknowledgedRequest]/20; count > limit {
-		t.Errorf("%d requests were not compared with the reference model, expected at most %d", count, limit)
+	if count := counters[CounterUnmodeledRequest]; count > 0 {
+		t.Errorf("%d requests were not compared with the reference model, expected 0", count)
 	}
 }
 

@@ -23,6 +23,8 @@ type peerContact struct {
 	receiveTick int
 	historyID   wire.HistoryID
 	head        wire.Position
+	// maxRulesVersion is the highest that the sender executes.
+	maxRulesVersion wire.RulesVersion
 	// knowsGeneration says that the sender has recorded a generation of this replica.
 	knowsGeneration bool
 	// isRefused says that the sender has another history than this replica.
@@ -47,7 +49,11 @@ func (r *Replica) Bootstrap() error {
 		return fmt.Errorf("replica %d receives no message from replicas %v; check their peer_address", r.Index,
 			silentIndexes)
 	}
-	r.beginHistory(wire.Checksum{})
+	rules := r.Limits.RulesVersions.Max
+	for _, contact := range r.iterateContacts {
+		rules = rules.SelectLowerParts(contact.maxRulesVersion)
+	}
+	r.metadata.HistoryID, r.metadata.IsFirstDisk = wire.NewBootstrapHistoryID(r.Random.Uint64(), rules), true
 	return nil
 }
 
@@ -63,7 +69,6 @@ func (r *Replica) NeedsBootstrap() bool {
 
 func (r *Replica) beginHistory(origin wire.Checksum) {
 	r.metadata.HistoryID = wire.NewHistoryID(drawNonzero(r.Random), wire.HistoryID{}, origin)
-	r.metadata.IsFirstDisk = !r.metadata.WasVerified
 }
 
 // recordContact notes the sender of message, and reports whether it has this replica's history.
@@ -74,7 +79,7 @@ func (r *Replica) recordContact(message *wire.PeerMessage) (hasSameHistory bool)
 		areDifferentRestores(r.log.getHead().GetPosition(), message.Head)
 	r.peers[message.Sender].contact = peerContact{
 		exists: true, receiveTick: r.tick, historyID: message.HistoryID, head: message.Head, isRefused: isRefused,
-		knowsGeneration: message.Generations[r.Index] != 0,
+		knowsGeneration: message.Generations[r.Index] != 0, maxRulesVersion: message.MaxRulesVersion,
 	}
 	return areBothSet && !isRefused && r.metadata.HistoryID == ownID
 }

@@ -13,12 +13,16 @@ func (r *Replica) selectRulesVersion() wire.RulesVersion {
 	if common <= current {
 		return current
 	}
+	hasSilentPeer := false
 	for index, peer := range r.iteratePeers {
 		if r.detector.IsLive(index) {
 			common = common.SelectLowerParts(peer.state.MaxRulesVersion)
-		} else if !isRestoredHead(r.log.getHead().GetPosition()) {
-			return current
+		} else {
+			hasSilentPeer = true
 		}
+	}
+	if hasSilentPeer && !isRestoredHead(r.log.getHead().GetPosition()) {
+		common = common.SelectLowerParts(r.GetHistoryID().GetBootstrapRules()) // The silent peer has announced those.
 	}
 	return current.SelectHigherParts(common)
 }

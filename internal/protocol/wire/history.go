@@ -21,6 +21,20 @@ func NewHistoryID(nonce uint64, parent HistoryID, head Checksum) (id HistoryID) 
 	return id
 }
 
+// NewBootstrapHistoryID returns the ID of a history without an earlier log. The last 2 bytes of its nonce are rules,
+// which every replica executes.
+func NewBootstrapHistoryID(nonce uint64, rules RulesVersion) HistoryID {
+	return NewHistoryID(nonce>>16|uint64(rules)<<48, HistoryID{}, Checksum{})
+}
+
+// GetBootstrapRules returns the argument of NewBootstrapHistoryID, or 0 for any other ID.
+func (id HistoryID) GetBootstrapRules() RulesVersion {
+	if !id.HasOrigin(Checksum{}) {
+		return 0
+	}
+	return RulesVersion(binary.LittleEndian.Uint16(id[6:]))
+}
+
 func (id HistoryID) computeTag(value [16]byte) [4]byte {
 	checksum := ComputeChecksum(slices.Concat(id[:8], value[:]))
 	return [4]byte(checksum[:])
