@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/clock"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
@@ -83,5 +84,20 @@ func TestKnownBugLogsThatAreDamagedAtDifferentOpsAreNotMerged(t *testing.T) {
 			violation = errors.New("every op is intact on two disks, and no replica serves:\n" + s.describeNodes())
 		}
 		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+// The time oracle fails if the idle time counts as a part of the outage, which logged time then omits.
+func TestShortRebootAfterAnIdlePeriodProlongsNoTimeout(t *testing.T) {
+	t.Parallel()
+	p := newScriptedParameters(3, 1)
+	p.gateway.SessionIdleTimeout = p.session.IdleTimeout
+	runScript(t, p, func(s *simulation) {
+		s.runFor(clock.MaxTrustedGap + 5*time.Second)
+		for _, node := range s.replicas {
+			node.stop(stopPowerLoss)
+		}
+		s.startServers()
+		s.waitForProgress()
 	})
 }

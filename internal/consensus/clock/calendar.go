@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -66,13 +67,30 @@ func (c *Clock) slewTowardWallClocks() {
 }
 
 // updateWallClockLead uses the later of bounds.upper and the local wall clock, because delayed messages lower the
-// bounds. With a wallClockLead that is not too low, measureGap never overestimates a gap.
+// bounds. The round trips limit that allowance, so a fast local clock does not count.
+// With a wallClockLead that is not too low, measureGap never overestimates a gap.
 func (c *Clock) updateWallClockLead() {
 	monotonic, wall := c.config.GetTime()
 	if bounds, hasLiveMajority := c.getWallBounds(monotonic, wall); hasLiveMajority {
 		calendarTime := c.calendarOffset.ConvertTimestamp(c.offset + int64(monotonic))
-		c.wallClockLead = time.Duration(max(bounds.upper, wall) - calendarTime)
+		upper := max(bounds.upper, min(wall, c.getMaxUpperBound(monotonic, wall)))
+		c.wallClockLead = time.Duration(upper - calendarTime)
 	}
+}
+
+// getMaxUpperBound returns wallBounds.upper for the longest possible delay of each peer's last message.
+func (c *Clock) getMaxUpperBound(monotonic time.Duration, wall int64) int64 {
+	clocks := append(make([]int64, 0, wire.MaxReplicaCount), wall)
+	for peer := range c.iterateLivePeers {
+		if peer.hasShortRoundTrip {
+			clocks = append(clocks, peer.wallOffset+int64(monotonic)+peer.roundTrip)
+		}
+	}
+	if len(clocks) < c.getMajority() {
+		return math.MaxInt64
+	}
+	slices.Sort(clocks)
+	return clocks[c.getMajority()-1]
 }
 
 // CorrectCalendarTime makes the primary's next prepare set calendar time to the wall clocks of a majority.

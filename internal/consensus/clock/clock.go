@@ -58,6 +58,7 @@ type peerClocks struct {
 	wallOffset, estimateOffset int64
 	// hasShortRoundTrip says that the round trip was at most FailureTicks/2. Only then is estimateOffset used.
 	hasShortRoundTrip bool
+	roundTrip         int64
 	rate              rateSample
 }
 
@@ -118,6 +119,7 @@ func (c *Clock) ObserveMessage(index int, state *wire.ReplicaState, now time.Dur
 	// The delay of the message is between 0 and roundTrip, so each offset is known within that interval.
 	echo := state.Echoes[c.config.Index]
 	roundTrip := int64(max(now-echo.SendTime-echo.HoldTime, 0))
+	peer.roundTrip = roundTrip
 	peer.hasShortRoundTrip = echo != (wire.Echo{}) && echo.SendTime <= now &&
 		roundTrip <= int64(c.config.FailureTicks)*int64(TickInterval)/2
 	if !peer.hasShortRoundTrip || state.TimeView != state.View || state.TimeView < max(c.view, 1) {

@@ -132,11 +132,15 @@ func (b *prepareBuilder) isCheckpointDue() bool {
 	return b.queue.isCheckpointRequested && !b.checkpoints.isBusy
 }
 
+// maxIdleInterval bounds the time without an op while a timeout is pending. After a reboot of all machines, the time
+// since the last op counts as a part of the outage.
+const maxIdleInterval = 10 * time.Second
+
 // isExpiryDue reports whether an idle log needs an empty prepare to advance logged time.
 func (b *prepareBuilder) isExpiryDue() bool {
 	head, deadline := b.protocol.GetHead(), b.progress.deadline
 	return deadline != 0 && head.Op == b.progress.applied.Op &&
-		max(b.protocol.GetLoggedTime(), head.Timestamp) >= deadline
+		max(b.protocol.GetLoggedTime(), head.Timestamp) >= min(deadline, head.Timestamp+int64(maxIdleInterval))
 }
 
 // prepareNext prepares as many queued packs as fit.

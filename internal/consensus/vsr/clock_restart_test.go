@@ -47,3 +47,18 @@ func TestRestoredMajorityLogsTheGapAfterABackupOfTheFirstRules(t *testing.T) {
 		t.Fatalf("op 2 has rules %v and step %+v, expected an uncounted gap", first.RulesVersion, first.CalendarStep)
 	}
 }
+
+func TestFastClockOfThePrimaryHidesNoPartOfAReboot(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.nodes[1].clockOffset = 45 * time.Second
+	c.advance(10)
+	before, startTime := c.nodes[1].prepare(), c.now
+	c.now += 30 * time.Second
+	for _, node := range c.nodes {
+		node.reboot(node.disk)
+	}
+	actual := time.Duration(c.waitForPrimary().prepare().Timestamp - before.Timestamp)
+	if expected := c.now - startTime; (actual - expected).Abs() > TickInterval {
+		t.Fatalf("logged time has advanced by %v, expected %v", actual, expected)
+	}
+}
