@@ -3,11 +3,15 @@ package operations_test
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/palomar-seats/packlog/eventlog"
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -59,4 +63,19 @@ func TestTrustAfterALostMajorityEndsTheOffsetsAndStreamsOfTheHistory(t *testing.
 		t.Fatalf("the running consumer gets %d events and error %v, expected ErrOffsetNotRetained",
 			len(laterEntries), err)
 	}
+}
+
+func TestTrustIsRefusedWhileTestWritesSucceed(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	// The operator reaches only the admin listener of replica 0.
+	cluster, path := *d.cluster, filepath.Join(t.TempDir(), config.FileName)
+	cluster.Replicas = slices.Clone(cluster.Replicas)
+	for index := 1; index < len(cluster.Replicas); index++ {
+		host, _, err := net.SplitHostPort(cluster.Replicas[index].AdminAddress)
+		require.NoError(t, err)
+		cluster.Replicas[index].AdminAddress = net.JoinHostPort(host, strconv.Itoa(config.DefaultBasePort+9))
+	}
+	require.NoError(t, cluster.Save(path))
+	requireText(t, d.runCommand(1, "recover", "--trust-disk", "--index", "0", "--config", path), "refusing to trust")
 }

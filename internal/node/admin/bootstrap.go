@@ -117,8 +117,8 @@ func (c *Client) findHistoryID(ctx context.Context) (wire.HistoryID, error) {
 	return wire.HistoryID{}, failures
 }
 
-// HasLostMajority reports whether a replica waits for trust because a majority of the disks is empty or damaged.
-func (s *ClusterStatus) HasLostMajority() bool {
+// hasLostMajority reports whether a replica waits for trust because a majority of the disks is empty or damaged.
+func (s *ClusterStatus) hasLostMajority() bool {
 	for _, report := range s.Replicas {
 		if report.Status != nil && report.Status.Replica.WaitingReason == vsr.LostMajorityReason {
 			return true

@@ -140,17 +140,23 @@ func (c *Client) TransferPrimary(ctx context.Context) (oldIndex, newIndex int, e
 
 // TrustDisk makes an unverified replica accept its own disk as up to date. It
 // refuses while the cluster has a majority, which verifies the replica safely.
-func (c *Client) TrustDisk(ctx context.Context, replicaIndex int) error {
+// beginsHistory says that the trust overrides the loss of a majority of the disks.
+func (c *Client) TrustDisk(ctx context.Context, replicaIndex int) (beginsHistory bool, err error) {
 	if primaryIndex, err := c.FindPrimaryAfterViewChange(ctx); err == nil {
-		return fmt.Errorf("refusing to trust a disk: replica-%d is the primary of a majority, which verifies "+
+		return false, fmt.Errorf("refusing to trust a disk: replica-%d is the primary of a majority, which verifies "+
 			"replica-%d without that risk", primaryIndex, replicaIndex)
+	}
+	clusterStatus := c.fetchClusterStatus(ctx)
+	if clusterStatus.hasProgress() {
+		return false, errors.New("refusing to trust a disk: test writes succeed, so a majority serves; " +
+			"check the admin_address of the replicas that do not answer")
 	}
 	id := config.NewReplicaID(replicaIndex)
 	if status, err := c.GetStatus(ctx, id); err == nil && status.Replica != nil && status.Replica.IsUnconfirmed {
-		return fmt.Errorf("the disk of %s is unconfirmed, and trust has no effect on it: start a majority of the "+
-			"replicas, and vouch for an unverified one if necessary", id)
+		return false, fmt.Errorf("the disk of %s is unconfirmed, and trust has no effect on it: start a majority of "+
+			"the replicas, and vouch for an unverified one if necessary", id)
 	}
-	return c.Call(ctx, id, http.MethodPost, trustDiskPath, nil)
+	return clusterStatus.hasLostMajority(), c.Call(ctx, id, http.MethodPost, trustDiskPath, nil)
 }
 
 // Checkpoint identifies the replicated state at one op.

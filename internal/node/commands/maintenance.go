@@ -57,15 +57,15 @@ requests. The command refuses while the cluster has a majority.`,
 			return errors.New("pass --trust-disk to confirm that the replica's disk is not an old copy (see 'packlog " +
 				"recover --help')")
 		}
-		hasLostMajority := client.GetClusterStatus(ctx).HasLostMajority()
 		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 		defer cancel()
-		if err := client.TrustDisk(ctx, replicaIndex); err != nil {
+		beginsHistory, err := client.TrustDisk(ctx, replicaIndex)
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(output, "replica-%d now trusts its disk. If 'packlog status' still says unavailable, repeat "+
 			"this for another replica.\n", replicaIndex)
-		if hasLostMajority {
+		if beginsHistory {
 			fmt.Fprintln(output, "A majority of the disks was lost, so a new history begins and the gateways restart. "+
 				"Take a backup, and restart the consumers without their saved offsets.")
 			client.WaitUntilHealthy(ctx, gatewayRestartTimeout)
