@@ -79,7 +79,8 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 	now, _ := host.GetTime()
 	r.detector = failuredetector.New(failuredetector.Config{
 		Index: r.Index, ReplicaCount: r.ReplicaCount,
-		MinFailureTicks: r.Limits.MinFailureTicks, FailureTicks: r.Limits.FailureTicks,
+		// The silence begins up to HeartbeatTicks before a pause.
+		MinFailureTicks: r.Limits.MinFailureTicks + r.Limits.HeartbeatTicks, FailureTicks: r.Limits.FailureTicks,
 	}, now)
 	r.clock = clock.New(clock.Config{
 		Index: r.Index, ReplicaCount: r.ReplicaCount, FailureTicks: r.Limits.FailureTicks,

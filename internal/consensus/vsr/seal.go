@@ -22,6 +22,10 @@ import (
 // StatusRecovering, and for those that are about to stop too, as after a signal to all replicas.
 const witnessWaitTicks = 50
 
+// sealedStartWaitTicks bounds the wait of a stop for the witnesses to accept a seal that the start has consumed.
+// It leaves 0.5 s of the 5 s that a server allows for its seal.
+const sealedStartWaitTicks = 450
+
 type stopState struct {
 	// isStopping is announced to the peers, so that they do not name this replica as a witness.
 	isStopping      bool
@@ -70,6 +74,8 @@ func (r *Replica) continueStop() {
 	informedCount, witnessCount := bits.OnesCount8(informedMask), r.getMajority()-1
 	hasTimedOut := r.tick-r.stop.requestTick > witnessWaitTicks
 	switch {
+	case r.recovery.seal.witnessMask != 0 && r.recovery.hasClaimed && r.tick-r.stop.requestTick <= sealedStartWaitTicks:
+		return // The disk has neither a seal nor a watermark until it is verified.
 	case r.status == wire.StatusRecovering || !r.hasWatermark:
 	case informedCount > witnessCount: // The peers are a majority, from which the next start can recover.
 	case informedCount == witnessCount && hasTimedOut:

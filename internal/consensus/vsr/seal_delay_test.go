@@ -31,3 +31,27 @@ func TestAnyMajorityResumesAfterNearlySimultaneousStops(t *testing.T) {
 		}
 	}
 }
+
+// newUnacceptedSealedStart returns a bare majority whose replica 0 has claimed from its seal, and whose witness has not
+// synced that claim.
+func newUnacceptedSealedStart(t *testing.T) *testCluster {
+	c, _ := newBareMajority(t, 3)
+	c.nodes[0].stopGracefully()
+	c.nodes[1].isDiskPaused = true
+	c.nodes[0].start()
+	c.advance(10)
+	return c
+}
+
+func TestGracefulStopFinishesAStartFromASeal(t *testing.T) {
+	c := newUnacceptedSealedStart(t)
+	node := c.nodes[0]
+	node.FinishStop()
+	resumeTime := c.now + 200*TickInterval
+	c.waitUntil("the stop", func() bool {
+		c.nodes[1].isDiskPaused = c.now < resumeTime
+		return node.IsStopComplete()
+	})
+	node.reboot(node.disk)
+	c.expectConvergence()
+}
