@@ -16,3 +16,6 @@ fill the disk, which stops the cluster and deletes nothing.
 **Test.** `TestLogWithoutAnArchiveKeepsEveryOpUpToTheDiskLimit`, `TestFullLogRefusesRequestsUntilItHasSpace`,
 `TestFullLogsOfAMajorityStopRequestsUntilThereIsSpace` and `TestLogBeyondItsRetentionGetsRecentBases` fail without the fix. On
 real processes, every acknowledged event is now readable.
+
+Logs above 256 segments are now common. Each round of the maintenance dropped the index of an older segment, so its reader scanned the
+file again. The 32 last loaded indexes stay (`TestMaintenanceKeepsTheIndexOfAnOldSegmentThatIsBeingRead`).

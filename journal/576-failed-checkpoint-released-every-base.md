@@ -13,3 +13,6 @@ log.
 
 **Test.** `TestFullDiskReleasesTheOldestRetainedCheckpointLast` and `TestLogThatKeepsUnarchivedOpsKeepsItsOldestBase` fail without
 the fix. The delay of the state transfer has no test of its own. On real processes with `delete_unarchived_events`, 326 of 353 MiB stayed readable.
+
+A checkpoint of an event log is also skipped if the previous one is its only base and cannot be retained.
+`TestCheckpointIsRefusedIfTheOnlyBaseCannotBeRetained` fails without that.

@@ -59,6 +59,8 @@ type Log struct {
 	// oldestReadable is the first segment after the last gap.
 	oldestReadable *segment
 	space          LogSpace
+	// indexLoadCount counts the indexes that reads have built.
+	indexLoadCount uint64
 	maintenance    logMaintenance
 	archiver       archiver
 }

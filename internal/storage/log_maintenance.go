@@ -17,6 +17,8 @@ const (
 	maxSpareCount = 4
 	// maxIndexedSegmentCount bounds the memory of the indexes of old segments.
 	maxIndexedSegmentCount = 256
+	// maxLoadedIndexCount further ones are kept for the readers of older segments.
+	maxLoadedIndexCount = 32
 	// maintenanceInterval is the retry delay after a failure.
 	maintenanceInterval = time.Second
 	// spaceReleaseDelay is the time for a file system to free the blocks of a deleted file in the background.

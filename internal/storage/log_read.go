@@ -148,7 +148,9 @@ func (l *Log) selectEntries(segment *segment, firstOp, lastOp uint64, maxBytes i
 		if err != nil {
 			return nil, err
 		}
+		l.indexLoadCount++
 		segment.index, segment.isIndexed = content.index, true
+		segment.indexExpiry = l.indexLoadCount + maxLoadedIndexCount
 	}
 	entries := segment.index[min(firstOp-segment.firstOp, uint64(len(segment.index))):]
 	count, byteCount := 0, 0

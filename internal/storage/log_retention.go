@@ -129,7 +129,7 @@ func (l *Log) retireSegments() {
 	l.space.IsNearDiskLimit = l.diskLimitBytes != 0 && total > l.diskLimitBytes/4*3 && !awaitsArchive
 	l.space.IsFull = l.space.IsOverDiskLimit && awaitsArchive
 	for _, segment := range l.segments[:max(0, len(l.segments)-maxIndexedSegmentCount)] {
-		if segment.lastOp <= l.reclaimableOp {
+		if segment.lastOp <= l.reclaimableOp && segment.indexExpiry <= l.indexLoadCount {
 			segment.index, segment.isIndexed = nil, false
 		}
 	}

@@ -136,3 +136,18 @@ func TestFullDiskReleasesTheOldestRetainedCheckpointLast(t *testing.T) {
 		}
 	}
 }
+
+func TestMaintenanceKeepsTheIndexOfAnOldSegmentThatIsBeingRead(t *testing.T) {
+	_, storage, prepares := createLog(t, 1, 3000)
+	log := storage.Log
+	log.SetReclaimableOp(3000)
+	log.runMaintenance()
+	requireReadable(t, log, prepares[:1])
+	if log.runMaintenance(); !log.findSegment(1).isIndexed {
+		t.Error("the index is dropped, so the next read would scan the whole file again")
+	}
+	requireReadable(t, log, prepares)
+	if log.runMaintenance(); log.findSegment(1).isIndexed {
+		t.Error("the index is kept after the reader has moved on")
+	}
+}

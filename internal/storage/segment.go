@@ -25,6 +25,8 @@ type segment struct {
 	// segments that Open did not scan.
 	index     []indexEntry
 	isIndexed bool
+	// indexExpiry is the value of Log.indexLoadCount from which the index of an old segment may be dropped.
+	indexExpiry uint64
 }
 
 // indexEntry locates one record. A size of 0 means that its header is unreadable.

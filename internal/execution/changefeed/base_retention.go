@@ -35,6 +35,13 @@ func (b *baseRetention) getMinLogBytes() int64 {
 	return max(b.budget.totalBytes.Load()-2*b.budget.getShareBytes()-b.storage.Log.GetSpareBytes(), 1)
 }
 
+// isRequired reports whether manifest is the only base of ops that the log must keep readable.
+func (b *baseRetention) isRequired(manifest *storage.Manifest) bool {
+	oldestOp := b.storage.Log.GetOldestOp()
+	return b.storage.Log.KeepsUnarchivedOps() && oldestOp > 1 &&
+		manifest == b.storage.Checkpoints.FindOldest(oldestOp-1)
+}
+
 // retainLatestIfDue precedes the replacement of the latest checkpoint.
 func (b *baseRetention) retainLatestIfDue() error {
 	if err := b.releaseExcess(); err != nil {
@@ -70,7 +77,7 @@ func (b *baseRetention) retainLatestIfDue() error {
 }
 
 // releaseExcess releases the checkpoints that the log has left behind, and then others while they
-// exceed their share. It keeps those that the archive still needs, and the only base of ops that must be archived.
+// exceed their share. It keeps those that the archive still needs, and the one that isRequired.
 func (b *baseRetention) releaseExcess() (err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -88,8 +95,7 @@ func (b *baseRetention) releaseExcess() (err error) {
 	b.measuredLatest = latest
 	for latest != nil && checkpoints.MeasureRetainedBytes() > b.budget.getShareBytes() {
 		redundant := selectRedundantBase(checkpoints.GetRetained(), latest)
-		isOnlyBase := oldestOp > 1 && redundant == checkpoints.FindOldest(oldestOp-1)
-		if slices.Contains(unarchived, redundant) || isOnlyBase && b.storage.Log.KeepsUnarchivedOps() {
+		if slices.Contains(unarchived, redundant) || b.isRequired(redundant) {
 			b.measuredLatest = nil // The next call tries again.
 			break
 		}

@@ -1,10 +1,12 @@
 package changefeed
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -15,15 +17,7 @@ func TestLogThatKeepsUnarchivedOpsKeepsItsOldestBase(t *testing.T) {
 	}
 	oldestOp := f.feed.GetOldestOp()
 	f.retentionBytes = 4 << 10
-	require.NoError(t, f.Source.Storage.Close())
-	var err error
-	f.Source.Storage, err = storage.Open(f.FileSystem, replay.GetIdentity(f.Cluster, 0),
-		storage.Options{SegmentSize: 8 << 10, KeepsUnarchivedOps: true})
-	require.NoError(t, err)
-	f.Source.GetCommittedRange = func() (uint64, uint64, error) {
-		return f.Source.Storage.Log.GetOldestOp(), f.Source.Storage.Log.GetHead().Op, nil
-	}
-	f.openFeed()
+	f.reopenKeepingUnarchivedOps()
 	f.commitCheckpoints(5)
 	f.requireStream(oldestOp)
 }
@@ -42,4 +36,31 @@ func TestLogBeyondItsRetentionGetsRecentBases(t *testing.T) {
 		retained[len(retained)-1] != checkpoints.GetLatest() {
 		t.Errorf("%d checkpoints are retained, expected that the latest has replaced another", len(retained))
 	}
+}
+
+func TestCheckpointIsRefusedIfTheOnlyBaseCannotBeRetained(t *testing.T) {
+	f := newFixture(t, 1, 2<<20)
+	f.commitCheckpoints(1)
+	require.NoError(t, f.Source.Storage.Log.Reset(f.State.Head)) // As after a restore.
+	f.reopenKeepingUnarchivedOps()
+	f.commitPrepares(10)
+	f.FileSystem.SetCapacity(1)
+	if err := f.feed.FlushChanges(); !errors.Is(err, vfs.ErrNoSpace) {
+		t.Fatalf("the error is %v, expected %v", err, vfs.ErrNoSpace)
+	}
+	f.FileSystem.SetCapacity(0)
+	f.commitCheckpoints(2)
+	f.requireStream(11)
+}
+
+func (f *fixture) reopenKeepingUnarchivedOps() {
+	require.NoError(f.t, f.Source.Storage.Close())
+	var err error
+	f.Source.Storage, err = storage.Open(f.FileSystem, replay.GetIdentity(f.Cluster, 0),
+		storage.Options{SegmentSize: 8 << 10, KeepsUnarchivedOps: true})
+	require.NoError(f.t, err)
+	f.Source.GetCommittedRange = func() (uint64, uint64, error) {
+		return f.Source.Storage.Log.GetOldestOp(), f.Source.Storage.Log.GetHead().Op, nil
+	}
+	f.openFeed()
 }

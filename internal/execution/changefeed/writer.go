@@ -34,7 +34,11 @@ func (f *Feed) FlushChanges() error {
 		return fmt.Errorf("write the change feed: %w", err)
 	}
 	f.storeEmptyRanges(0) // Store the empty ranges before the checkpoint lets the log recycle their ops.
-	f.logFailure("retaining a checkpoint", f.bases.retainLatestIfDue())
+	err = f.bases.retainLatestIfDue()
+	if err != nil && f.bases.isRequired(f.options.Source.Storage.Checkpoints.GetLatest()) {
+		return err
+	}
+	f.logFailure("retaining a checkpoint", err)
 	return nil
 }
 
