@@ -21,3 +21,5 @@ oldest part early.
 **Test.** `TestRetainedLogSurvivesRestartsAndReplacedDisks`, `TestRecycledLogSurvivesTheReplacementOfEachDisk` and
 `TestStatusReportsProblemsOfTheRetainedLog` fail without the fix. On real processes, every event of the rolling restart is now
 readable.
+
+In one run, an erased event log replica fetched 400 MiB and rejoined within 4 s, beside about 140 MiB/s of appends.
