@@ -45,6 +45,8 @@ type archiveListing struct {
 	historyID wire.HistoryID
 	latest    *storage.Manifest
 	err       error
+	// stallErr is set if the archive of a peer does not respond, so that an unlisted op may exist.
+	stallErr error
 }
 
 // archive reads the log from the archives of all replicas, and stores checkpoints in that of this one.
@@ -79,17 +81,17 @@ func (a *archive) addTimeouts(ctx context.Context) {
 // tryListOnce reports whether the content of the archives is known. It does not wait for a listing in progress.
 func (a *archive) tryListOnce() (isListed bool) {
 	if a.options.Archive == nil || a.listing.Load() != nil {
-		return true
+		return a.getListing().stallErr == nil
 	}
 	if len(a.listSlot) > 0 {
 		return false
 	}
-	_, err := a.list()
-	return err == nil
+	listing, err := a.list()
+	return err == nil && listing.stallErr == nil
 }
 
-// list replaces the listing, unless it returns errArchiveStalled. An unreadable directory counts as empty, and is
-// reported in the listing's err.
+// list replaces the listing, unless this replica's archive is stalled. An unreadable directory counts as empty, and
+// is reported in the listing's err.
 func (a *archive) list() (*archiveListing, error) {
 	if a.options.Archive == nil {
 		return a.getListing(), nil
@@ -111,7 +113,9 @@ func (a *archive) list() (*archiveListing, error) {
 		logs, logErr := storage.ListArchive(directory)
 		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
 		if err := errors.Join(logErr, checkpointErr); errors.Is(err, errArchiveStalled) {
-			return nil, cmp.Or(checkpointErr, logErr)
+			if listing.stallErr = cmp.Or(checkpointErr, logErr); index == 0 {
+				return nil, listing.stallErr
+			}
 		}
 		if err := cmp.Or(logErr, checkpointErr); !errors.Is(err, fs.ErrNotExist) {
 			listing.err = errors.Join(listing.err, err)
@@ -151,19 +155,22 @@ func (a *archive) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 }
 
 func (l *archiveListing) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
-	failure := l.err
+	failure, stallErr := l.err, l.stallErr
 	for _, file := range l.logs {
 		if firstOp < file.FirstOp || file.LastOp < firstOp {
 			continue
 		}
 		prepares, err := file.Read(file.directory)
 		if errors.Is(err, errArchiveStalled) {
-			return nil, err
+			stallErr = err
 		}
 		if index := slices.IndexFunc(prepares, func(p *wire.Prepare) bool { return p.Op == firstOp }); index >= 0 {
 			return prepares[index:], nil
 		}
 		failure = errors.Join(failure, err)
+	}
+	if stallErr != nil {
+		return nil, stallErr
 	}
 	return nil, errors.Join(fmt.Errorf("op %d is %w in an archive", firstOp, storage.ErrNotRetained), failure)
 }
@@ -187,7 +194,7 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 		}
 	}
 	if latest == nil || listing.historyID.IsZero() {
-		return a.lastError.set(nil)
+		return a.lastError.set(listing.stallErr)
 	}
-	return a.lastError.set(a.archiveBases(ctx, latest))
+	return a.lastError.set(cmp.Or(a.archiveBases(ctx, latest), listing.stallErr))
 }

@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -63,4 +64,23 @@ func TestCloseArchivesTheMissingBase(t *testing.T) {
 	if err != nil || len(checkpoints) != 1 || checkpoints[0].Op+1 != oldestOp {
 		t.Fatalf("the archive has checkpoints %v and error %v, expected one before op %d", checkpoints, err, oldestOp)
 	}
+}
+
+func TestStalledArchiveOfAPeerHidesOnlyItsOwnOps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newArchivingFixture(t, 1, 64<<10, vfs.NewMemoryFileSystem(512, 1))
+		f.commitCheckpoints(20)
+		f.restartAfterPowerLoss()
+		resume := make(chan struct{})
+		defer close(resume)
+		f.feed.options.PeerArchives = []vfs.FileSystem{stalledFileSystem{vfs.NewMemoryFileSystem(512, 2), resume}}
+		f.feed.Start()
+		defer f.feed.Close()
+		f.requireStream(1)
+		files, err := storage.ListArchive(f.archive)
+		require.NoError(t, err)
+		require.NoError(t, f.archive.Remove(files[0].GetName()))
+		_, err = f.readToEnd("1")
+		require.ErrorIs(t, err, errArchiveStalled, "does not respond")
+	})
 }

@@ -65,7 +65,11 @@ func (r *replayer) loadLatestArchivedBase(op uint64) error {
 	if err != nil {
 		return err
 	}
-	return r.loadLatestBase(r.feed.getLocalCoverage().join(listing.coverage), op)
+	err = r.loadLatestBase(r.feed.getLocalCoverage().join(listing.coverage), op)
+	if errors.Is(err, storage.ErrNotRetained) && listing.stallErr != nil {
+		return listing.stallErr
+	}
+	return err
 }
 
 // loadLatestBase skips the bases that are damaged or have been released meanwhile.

@@ -33,7 +33,8 @@ func (f *Feed) GetStatus() changestream.FeedStatus {
 			}
 		}
 		// Until the archive is listed, an offset that only the archive has would look lost.
-		isListed := f.options.Archive == nil || !f.archive.getListing().time.IsZero()
+		listing := f.archive.getListing()
+		isListed := f.options.Archive == nil || !listing.time.IsZero() && listing.stallErr == nil
 		if neededOp < status.OldestOp && isListed {
 			consumer.RetentionUsedPercent, consumer.IsLost = lostPercent, true
 		}
