@@ -4,7 +4,7 @@
 
 | Case | Why it stays | Test |
 | --- | --- | --- |
-| A machine is restored with its memory | The process and a lagging peer see what they see after a pause, from which they must resume. | `TestKnownBugMachineRestoredWithItsMemoryForgetsAnOp` |
+| A machine is restored with its memory | The process and a lagging peer see what they see after a pause, from which they must resume. It also repeats nonces; fresh ones would not prevent the loss. | `TestKnownBugMachineRestoredWithItsMemoryForgetsAnOp` |
 | An old process resumes beside another old disk | The two are a majority, and nothing of the later run has reached either. | `TestKnownBugResumedProcessBesideAnOldDiskForgetsAnOp` |
 | After trust in an old disk, a state transfer replaces the only log with the lost ops | The peers have recycled the conflicting op. Detection needs the last op of every view in the replicated state, which was not built. | `TestKnownBugStateTransferReplacesADivergedLog` |
 

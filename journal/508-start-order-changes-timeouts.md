@@ -9,4 +9,4 @@ of the wall clocks then ended a hold early, and an outage of 250 s prolonged one
 
 **Tests.** `TestClockStepDuringARestartWithoutThePrimaryEndsNoTimeout` and
 `TestRestartedBackupsMeasureTheOutageWithoutTheLastPrimary` failed before.
-The case with a step of the wall clocks passes on real processes.
+Both cases pass on real processes.

@@ -46,8 +46,8 @@ func (r *Replica) canClaimGeneration() bool {
 			verifiedCount++
 		}
 	}
-	return contactCount == r.ReplicaCount-1 || verifiedCount >= r.getVerifiedQuorum() ||
-		r.recovery.isTrusted || r.areSealWitnessesVerified()
+	canRecover := contactCount == r.ReplicaCount-1 || verifiedCount >= r.getVerifiedQuorum()
+	return canRecover && !r.haveSealWitnessesWatermarks() || r.recovery.isTrusted || r.areSealWitnessesVerified()
 }
 
 // isClaimPending reports whether this process is about to sync a claim above supersedingGeneration. Until then the

@@ -118,6 +118,18 @@ func (r *Replica) areSealWitnessesVerified() bool {
 	return r.recovery.seal.isCoveredBy(verifiedMask)
 }
 
+// haveSealWitnessesWatermarks reports whether every witness is live and reaches its watermark. They may need the
+// unconsumed seal for isWatermarkConfirmed.
+func (r *Replica) haveSealWitnessesWatermarks() bool {
+	var watermarkMask uint8
+	for index, peer := range r.iterateLivePeers {
+		if peer.state.HasFlag(wire.StateWatermark) {
+			watermarkMask |= 1 << index
+		}
+	}
+	return r.recovery.seal.isCoveredBy(watermarkMask)
+}
+
 // isSealAccepted is step 2.
 func (r *Replica) isSealAccepted() bool {
 	var acceptingMask uint8

@@ -55,3 +55,19 @@ func TestGracefulStopFinishesAStartFromASeal(t *testing.T) {
 	node.reboot(node.disk)
 	c.expectConvergence()
 }
+
+func TestSealedMajorityResumesBesidePeersThatOnlySend(t *testing.T) {
+	for replicaCount := 3; replicaCount <= 6; replicaCount++ {
+		c := newTestCluster(t, replicaCount)
+		majority := c.nodes[:replicaCount/2+1]
+		c.shouldHold = func(m envelope) bool { return m.to >= len(majority) }
+		c.advance(100)
+		for _, node := range majority {
+			node.stopGracefully()
+		}
+		for _, node := range majority {
+			node.start()
+		}
+		c.expectCommitted(c.waitForPrimary().prepare(), true)
+	}
+}
