@@ -19,8 +19,8 @@ whose gateway served that history restarts within its process.
 | The trusted replica draws a random ID | Trust in two replicas would begin two histories. |
 | **The ID is a hash of the history, the log and the generations, once the connected replicas agree on them** | Chosen |
 
-Two simulator seeds then began a successor when a replica that had never been verified was trusted. The metadata now records
-that no peer knew an earlier disk of the replica, and absent peers do not count for such a disk.
+Four simulator seeds then began a successor when a replica that had never been verified was trusted. The metadata now records
+that no peer knew an earlier disk of the replica, and such a disk begins no successor.
 
 A session that the surviving log contains continues: its secret is checked again at the reconnection, and its ID is not reissued.
 

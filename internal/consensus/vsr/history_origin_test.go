@@ -152,3 +152,18 @@ func TestTrustWithoutALostMajorityKeepsTheHistory(t *testing.T) {
 		t.Fatalf("history is %s, expected %s", actual, expected)
 	}
 }
+
+// Replica 2 already has the first op when it receives the replies that its peers sent while they were empty.
+func TestTrustDuringTheBootstrapKeepsTheHistory(t *testing.T) {
+	c := newEmptyCluster(t, 3)
+	c.shouldHold = func(m envelope) bool { return m.to == 2 && m.Type == wire.PeerRecoveryResponse }
+	c.nodes[0].TrustDisk()
+	c.waitUntil("the bootstrap", func() bool { return c.nodes[BootstrapIndex].Bootstrap() == nil })
+	expected := c.waitForPrimary().GetHistoryID()
+	c.advance(2)
+	c.release(func(m envelope) bool { return m.HasFlag(wire.StateEmpty) })
+	c.expectConvergence()
+	if actual := c.nodes[2].GetHistoryID(); actual != expected {
+		t.Fatalf("history is %s, expected %s", actual, expected)
+	}
+}

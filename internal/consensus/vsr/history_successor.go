@@ -19,10 +19,8 @@ import (
 func (r *Replica) mayHaveLostCommits(latest wire.Position) bool {
 	replyCount, _ := r.poll.summarizeReplies()
 	lostCount, isOwnLogLost := r.countLostLogs(latest)
-	if !r.metadata.IsFirstDisk {
-		lostCount += r.ReplicaCount - 1 - replyCount
-	}
-	return isOwnLogLost && !r.recovery.hasEnteredSuccessor && lostCount >= r.getMajority()
+	return isOwnLogLost && !r.metadata.IsFirstDisk && !r.recovery.hasEnteredSuccessor &&
+		lostCount+r.ReplicaCount-1-replyCount >= r.getMajority()
 }
 
 // beginSuccessorHistory is steps 1 and 2. The ID depends only on the state that the reachable peers share, so replicas
