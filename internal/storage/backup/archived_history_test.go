@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
@@ -17,6 +18,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+	"github.com/palomar-seats/packlog/statestore"
 )
 
 // addPeerEndMarker makes the archive of replica 0 that of a majority.
@@ -280,6 +283,30 @@ func TestKnownBugArchiveOfAnEarlierReleaseNamesNoApplication(t *testing.T) {
 	var violation error
 	if histories[0].CheckConfiguration(cluster.ComputeConfigurationHash()) == nil {
 		violation = errors.New("a ticketing archive is accepted as that of an event log")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+type recordingMachine struct {
+	*inventory.Machine
+	recordedOp *uint64
+}
+
+func (m recordingMachine) RecordEarlierHistory(_ [16]byte, lastOp uint64) { *m.recordedOp = lastOp }
+
+func TestKnownBugRestoreUnderEarlierRulesRecordsNoHistory(t *testing.T) {
+	options := createRestoreOptions(t)
+	var recordedOp uint64
+	newStateMachine := options.Application.NewStateMachine
+	options.Application.NewStateMachine = func(s *statestore.Store, l packlog.Limits) (packlog.StateMachine, error) {
+		machine, err := newStateMachine(s, l)
+		return recordingMachine{machine.(*inventory.Machine), &recordedOp}, err
+	}
+	result, err := restoreNewCluster(t, options)
+	require.NoError(t, err)
+	var violation error
+	if recordedOp != result.Head.Op {
+		violation = errors.New("the restored state lacks the history of its ops, which the offsets of its keys need")
 	}
 	knownbug.ExpectFailure(t, violation)
 }

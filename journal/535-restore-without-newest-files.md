@@ -1,0 +1,18 @@
+# 535: A restore succeeded without the newest archive files
+
+**Found by** an earlier model-written review, and shown by a model-run test of the backup tools. A later one restored
+from an archive directory that the cluster had left.
+
+**Cause.** Nothing recorded where an archive ends.
+
+**Fix.** Each replica keeps an end marker. A restore must reach all markers and needs those of a majority, since a
+minority may have been down. It also fails if every marker says that its replica stopped while a majority served on. The
+error names the op for `--to-op`. An old copy of a whole archive is consistent in itself, so that stays open:
+`TestKnownBugRestoreAcceptsAnOldCopyOfTheArchive`.
+
+**Cost.** One small file write and two syncs per archive file. A restore from a minority's directories needs `--to-op`.
+Files of earlier releases have no marker and are not checked.
+
+**Test.** `TestMissingNewestFileIsDetected`, `TestRestoreNeedsTheEndMarkersOfAMajority`,
+`TestRestoreRefusesAnArchiveThatTheClusterHasLeft` failed in a build with the backup and archive fixes disabled. Both
+cases pass on real processes.
