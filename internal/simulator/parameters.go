@@ -182,6 +182,7 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 		PipelineInterval:      drawOneOf(random, 500*time.Microsecond, time.Second),
 		PipelineBytes:         drawOneOf[uint64](random, 2, 16, 1024) << 10,
 		WindowBytes:           drawOneOf(random, 4, 64) << 10,
+		UncommittedBytes:      8 * prepareBytes,
 		MinWindowBytes:        1 << 10,
 		ReplayTime:            drawOneOf(random, 50*time.Millisecond, time.Hour),
 		MinCheckpointInterval: time.Second,

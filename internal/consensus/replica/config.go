@@ -27,6 +27,9 @@ type Limits struct {
 	PipelineInterval time.Duration
 	// PipelineBytes bounds the prepares that the primary has created and not executed.
 	PipelineBytes uint64
+	// UncommittedBytes is the stored size of the uncommitted prepares from which the primary creates no more. It is
+	// below the backlog at which a link drops messages, so a slow link that the majority needs loses no prepare.
+	UncommittedBytes int
 	// WindowBytes is shared equally among the gateways for their unanswered packs, down to
 	// MinWindowBytes each.
 	WindowBytes, MinWindowBytes int
@@ -65,6 +68,7 @@ func GetDefaultLimits() Limits {
 		PipelineDepth:         defaults.PipelineDepth,
 		PipelineInterval:      500 * time.Microsecond,
 		PipelineBytes:         32 << 20,
+		UncommittedBytes:      15 << 20,
 		WindowBytes:           64 << 20,
 		MinWindowBytes:        256 << 10,
 		LogWriteCount:         MaxLogWriteCount,

@@ -37,6 +37,8 @@ type packQueue struct {
 	unanswered map[multibatch.PackID]unansweredPack
 	// prepareTimes describes the uncommitted prepares, the head last.
 	prepareTimes []*prepareTimes
+	// uncommittedBytes is the sum of their storedSize.
+	uncommittedBytes int
 
 	isCheckpointRequested bool
 }
@@ -103,7 +105,8 @@ func (b *prepareBuilder) preparePacks() {
 }
 
 func (b *prepareBuilder) isPipelineFull() bool {
-	return b.protocol.GetHead().Offset-b.progress.applied.Offset >= b.limits.PipelineBytes
+	return b.protocol.GetHead().Offset-b.progress.applied.Offset >= b.limits.PipelineBytes ||
+		b.queue.uncommittedBytes >= b.limits.UncommittedBytes
 }
 
 func (b *prepareBuilder) observeCommitLatency(now time.Duration) {
@@ -111,6 +114,7 @@ func (b *prepareBuilder) observeCommitLatency(now time.Duration) {
 	for uint64(len(queue.prepareTimes)) > b.protocol.GetHead().Op-b.protocol.GetCommit() {
 		queue.prepareTimes[0].commitTime = now
 		b.commitLatency.Observe(now - queue.prepareTimes[0].creationTime)
+		queue.uncommittedBytes -= queue.prepareTimes[0].storedSize
 		queue.prepareTimes = queue.prepareTimes[1:]
 	}
 }
@@ -154,6 +158,7 @@ func (b *prepareBuilder) prepareNext(now time.Duration) {
 			break
 		}
 		packs, rawSize = append(packs, pack.bytes), rawSize+pack.rawSize
+		times.storedSize += len(pack.bytes)
 		b.fanOutMasks = append(b.fanOutMasks, pack.fanOutMask)
 		// The entry is gone if an earlier view has logged the same pack and its result has been sent.
 		if unanswered, exists := queue.unanswered[pack.id]; exists {
@@ -165,6 +170,7 @@ func (b *prepareBuilder) prepareNext(now time.Duration) {
 	clear(queue.packs[:len(packs)])
 	queue.packs, queue.rawSize = queue.packs[len(packs):], queue.rawSize-rawSize
 	queue.prepareTimes = append(queue.prepareTimes, times)
+	queue.uncommittedBytes += times.storedSize
 	var flags wire.PrepareFlags
 	if b.isCheckpointDue() {
 		flags, queue.isCheckpointRequested = wire.PrepareCheckpoint, false

@@ -18,6 +18,7 @@ type TimingReporter interface {
 
 // prepareTimes are those of a prepare that this primary has created. commitTime is 0 before the commit.
 type prepareTimes struct {
+	storedSize               int
 	creationTime, commitTime time.Duration
 }
 

@@ -23,6 +23,10 @@ const (
 	repairDelayTicks = 3
 	// streamTimeoutTicks is the silence after which the primary's live prepares are no longer expected.
 	streamTimeoutTicks = 10
+	// maxRepairBackoffExponent bounds repairState.backoffExponent, which falls by one after backoffDecayFactor times
+	// Limits.RepairTicks without a late response.
+	maxRepairBackoffExponent = 4
+	backoffDecayFactor       = 30
 )
 
 type repairState struct {
@@ -44,6 +48,11 @@ type repairState struct {
 	// retryTicks holds, for each peer, the tick before which it is not asked again.
 	retryTicks [wire.MaxReplicaCount]int
 	transfers  transferHistory
+	// Each step of backoffExponent doubles the timeouts and halves the requests in flight, because a repeated request
+	// only lengthens the queue of a slow link. backoffTick is when it last changed.
+	backoffExponent, backoffTick int
+	// hasExpiredRequest is set from the timeout of a request until a late response shows that it was not lost.
+	hasExpiredRequest bool
 }
 
 type repairRequest struct {
@@ -64,7 +73,7 @@ func (s *repairState) getMaxRequestedOp() uint64 { return s.matchOp + 2*maxOvert
 // ExpectPrepare reports that the prepares from op on are in transit from the primary, and excludes them from repair
 // for streamTimeoutTicks. Under load some peer is always ahead, so repair would otherwise fetch every prepare again.
 func (r *Replica) ExpectPrepare(op uint64) {
-	r.repair.streamOp, r.repair.streamDeadlineTick = op, r.tick+streamTimeoutTicks
+	r.repair.streamOp, r.repair.streamDeadlineTick = op, r.tick+streamTimeoutTicks<<r.repair.backoffExponent
 }
 
 // StartRepair fetches what the log lacks now, without waiting for it to arrive by itself. The
@@ -133,7 +142,8 @@ func (r *Replica) requestMissingRanges(latest wire.Position) {
 	if repair.bufferedBytes+r.Limits.RepairResponseBytes > r.Limits.RepairBufferBytes {
 		lastOp = min(lastOp, repair.matchOp+repair.opCount)
 	}
-	for op := repair.matchOp + 1; op <= lastOp && op < endOp && len(repair.requests) < maxRepairRequestCount; op++ {
+	maxRequestCount := max(maxRepairRequestCount>>repair.backoffExponent, 1)
+	for op := repair.matchOp + 1; op <= lastOp && op < endOp && len(repair.requests) < maxRequestCount; op++ {
 		index := slices.IndexFunc(repair.requests, func(request repairRequest) bool {
 			return request.first <= op && op <= request.last
 		})
@@ -207,6 +217,9 @@ func (r *Replica) handleRepairResponse(message *wire.PeerMessage) {
 	})
 	if index >= 0 {
 		repair.removeAnswered(index)
+	} else if repair.hasExpiredRequest {
+		repair.backoffExponent = min(repair.backoffExponent+1, maxRepairBackoffExponent)
+		repair.backoffTick, repair.hasExpiredRequest = r.tick, false
 	}
 	size := 0
 	for _, prepare := range message.Prepares {
@@ -239,13 +252,17 @@ func (s *repairState) removeAnswered(index int) {
 func (r *Replica) expireRepairRequests() {
 	repair := &r.repair
 	repair.requests = slices.DeleteFunc(repair.requests, func(request repairRequest) bool {
-		isOverdue := r.tick-request.tick > r.Limits.RepairTicks
+		isOverdue := r.tick-request.tick > r.Limits.RepairTicks<<repair.backoffExponent
 		if isOverdue {
+			repair.hasExpiredRequest = true
 			repair.retryTicks[request.source] = r.tick + r.Limits.RetryTicks
 		}
 		isSourceResponsive := r.detector.GetHealth(request.source) == failuredetector.Responsive
 		return isOverdue || request.last <= r.commit || !isSourceResponsive
 	})
+	if r.tick-repair.backoffTick > backoffDecayFactor*r.Limits.RepairTicks {
+		repair.backoffExponent, repair.backoffTick = max(repair.backoffExponent-1, 0), r.tick
+	}
 	if r.tick%r.Limits.RepairTicks == 0 {
 		repair.discardBuffered(func(op uint64) bool { return op <= r.commit })
 	}

@@ -11,6 +11,7 @@ import (
 const (
 	// maxLinkBacklogBytes is the unsent output beyond which messages to a peer are dropped, and a gateway's link is
 	// closed. The peer then requests repair, and the gateway resends its packs.
+	// It must exceed replica.Limits.UncommittedBytes.
 	maxLinkBacklogBytes = 16 << 20
 	peerDialTimeout     = 2 * time.Second
 	peerRedialInterval  = 100 * time.Millisecond
