@@ -13,3 +13,6 @@ oldest retained checkpoint. The stall stays if the chunk has changed since the c
 **Test.** `TestUnchangedCorruptChunkIsRestoredBesideUncommittedOps` and `TestRetainedCheckpointReplacesACorruptLatestOne` fail
 without the fix. `TestKnownBugCorruptOnlyCheckpointStopsAMajorityWithUncommittedOps` shows the rest. The original case passes,
 because an event log now keeps the ops for repair. With `delete_unarchived_events` it still stalls.
+
+The first version of that rewrite marked all dirty chunks as stored, so the next checkpoint lacked them and had a wrong state hash.
+Event log seed 540129 of the simulator found it. The test now also compares the next checkpoint, and fails with that version.

@@ -278,7 +278,10 @@ func findStallAfterCorruptChunk(t *testing.T, retentionBytes int64, isChunkStati
 				content[offset] ^= 1
 			}
 		}
-		violation = s.findStall(lagging)
+		if violation = s.findStall(lagging); violation == nil {
+			s.startServers()
+			s.waitForConvergence() // Compares the state hashes of the next checkpoint.
+		}
 	})
 	return violation
 }

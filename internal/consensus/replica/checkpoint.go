@@ -108,7 +108,7 @@ func (c *checkpointManager) finishCheckpoint(err error) {
 		} else if job.writer != nil {
 			job.writer.Abort()
 		}
-		job.snapshot.Finish(err == nil)
+		job.snapshot.Finish(err == nil && !job.isRewriteOnly) // The next checkpoint needs the skipped chunks.
 	}})
 }
 
