@@ -196,5 +196,6 @@ func TestAnyMajorityResumesAfterStopsInTurnThatKeepTheWatermark(t *testing.T) {
 	}
 	d.startNode(ids[0])
 	d.startNode(ids[1])
+	d.waitForPrimary() // A command fails at once if no node listens yet.
 	d.holdSeat(1)
 }

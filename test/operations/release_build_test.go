@@ -1,12 +1,14 @@
 package operations_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
+	"testing/fstest"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -14,8 +16,9 @@ import (
 const (
 	// firstReleaseCommit is the release whose nodes no longer link with this build, but whose clients work.
 	firstReleaseCommit = "2d8a5a7"
-	// releaseCommit is the release from which a cluster must upgrade by rolling.
-	releaseCommit = "2924e55"
+	// releaseCommit and thirdReleaseCommit are the releases from which a cluster must upgrade by rolling.
+	releaseCommit      = "2924e55"
+	thirdReleaseCommit = "2c04144"
 	// releaseLinkName is a link to a release's binary. Commands in a directory with this link run it.
 	releaseLinkName = "packlog-release"
 )
@@ -34,6 +37,7 @@ func getReleaseBuildPath(commit, name string) string {
 var releaseBuilders = map[string]func() error{
 	firstReleaseCommit: sync.OnceValue(func() error { return buildRelease(firstReleaseCommit) }),
 	releaseCommit:      sync.OnceValue(func() error { return buildRelease(releaseCommit) }),
+	thirdReleaseCommit: sync.OnceValue(func() error { return buildRelease(thirdReleaseCommit) }),
 }
 
 func requireReleaseBuild(t *testing.T, commit string) {
@@ -45,7 +49,14 @@ func requireReleaseBuild(t *testing.T, commit string) {
 // buildRelease builds packlog and release-client from the repository's history.
 func buildRelease(commit string) error {
 	sourceDirectory, archivePath := getReleaseBuildPath(commit, "source"), getReleaseBuildPath(commit, "source.tar")
-	err := os.CopyFS(filepath.Join(sourceDirectory, "cmd/release-client"), os.DirFS("testdata/release-client"))
+	source, err := os.ReadFile("testdata/release-client/main.go")
+	if err != nil {
+		return err
+	}
+	if commit == thirdReleaseCommit {
+		source = bytes.ReplaceAll(source, []byte("internal/credentials"), []byte("internal/node/credentials"))
+	}
+	err = os.CopyFS(filepath.Join(sourceDirectory, "cmd/release-client"), fstest.MapFS{"main.go": {Data: source}})
 	if err != nil {
 		return err
 	}
@@ -64,8 +75,8 @@ func buildRelease(commit string) error {
 }
 
 // installRelease makes later commands in directory run the release, and uninstallRelease this build.
-func installRelease(t *testing.T, directory string) {
-	target := getReleaseBuildPath(releaseCommit, "packlog")
+func installRelease(t *testing.T, directory, commit string) {
+	target := getReleaseBuildPath(commit, "packlog")
 	require.NoError(t, os.Symlink(target, filepath.Join(directory, releaseLinkName)))
 }
 
@@ -74,13 +85,15 @@ func uninstallRelease(t *testing.T, directory string) {
 }
 
 // deployReleasedCluster is deployCluster with the release on every machine, the operator's included.
-func deployReleasedCluster(t *testing.T, replicaCount, gatewayCount int, overrides ...string) *deployment {
-	requireReleaseBuild(t, releaseCommit)
+func deployReleasedCluster(
+	t *testing.T, commit string, replicaCount, gatewayCount int, overrides ...string,
+) *deployment {
+	requireReleaseBuild(t, commit)
 	directory := t.TempDir()
-	installRelease(t, directory)
+	installRelease(t, directory, commit)
 	d := initializeClusterIn(t, directory, replicaCount, gatewayCount, overrides...)
 	for _, m := range d.machines {
-		installRelease(t, m.directory)
+		installRelease(t, m.directory, commit)
 	}
 	d.startAllNodes()
 	return d

@@ -21,6 +21,9 @@ type rollingUpgrade struct {
 	*deployment
 	load     *load
 	httpLoad *httpLoad
+	// commit and rulesVersion are those of the release.
+	commit       string
+	rulesVersion wire.RulesVersion
 }
 
 // restartNode calls whileStopped between the node's graceful stop and its start.
@@ -82,12 +85,13 @@ func (u rollingUpgrade) upgradeReplica(id config.NodeID, upgradedCount int, last
 	case 1:
 		u.replaceDisk(id) // Both donors run the release.
 		u.rotatePrimary()
-		u.restartNode(id, installRelease) // The release must open what this build has written.
+		// The release must open what this build has written.
+		u.restartNode(id, func(t *testing.T, directory string) { installRelease(t, directory, u.commit) })
 		u.restartNode(id, uninstallRelease)
 	case 2:
 		u.replaceDisk(lastID) // Both donors run this build.
 		u.rotatePrimary()
-		u.waitForRulesVersion(wire.RulesVersion1)
+		u.waitForRulesVersion(u.rulesVersion)
 	default:
 		u.waitForRulesVersion(wire.LatestRulesVersion)
 	}
@@ -95,6 +99,15 @@ func (u rollingUpgrade) upgradeReplica(id config.NodeID, upgradedCount int, last
 
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	t.Parallel()
+	testRollingUpgrade(t, releaseCommit, wire.RulesVersion1)
+}
+
+func TestRollingUpgradeOfTheThirdReleaseFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	testRollingUpgrade(t, thirdReleaseCommit, wire.RulesVersion2)
+}
+
+func testRollingUpgrade(t *testing.T, commit string, rulesVersion wire.RulesVersion) {
 	r, g := config.NewReplicaID, config.NewGatewayID
 	for replication, order := range map[string][]config.NodeID{
 		"star":    {r(0), r(1), r(2), g(0), g(1)},
@@ -102,9 +115,9 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	} {
 		t.Run(replication, func(t *testing.T) {
 			t.Parallel()
-			d := deployReleasedCluster(t, 3, 2, frequentCheckpoints, "replica.replication="+replication)
-			waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(releaseCommit)
-			u := rollingUpgrade{d, d.startLoad(), d.startHTTPLoad()}
+			d := deployReleasedCluster(t, commit, 3, 2, frequentCheckpoints, "replica.replication="+replication)
+			waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(commit)
+			u := rollingUpgrade{d, d.startLoad(), d.startHTTPLoad(), commit, rulesVersion}
 			upgradedCount := 0
 			for index, id := range order {
 				if index == 1 {
@@ -127,13 +140,22 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 
 func TestKilledClusterOfTheSecondReleaseUpgradesAndRestores(t *testing.T) {
 	t.Parallel()
+	testUpgradeAfterKill(t, releaseCommit)
+}
+
+func TestKilledClusterOfTheThirdReleaseUpgradesAndRestores(t *testing.T) {
+	t.Parallel()
+	testUpgradeAfterKill(t, thirdReleaseCommit)
+}
+
+func testUpgradeAfterKill(t *testing.T, commit string) {
 	for name, killReplica := range map[string]func(*deployment, config.NodeID){
 		"same boot": (*deployment).killNode, "after a reboot": (*deployment).powerOffMachine,
 	} {
 		t.Run(name, func(t *testing.T) {
 			archiveDirectory, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "backup.packlog")
-			d := deployReleasedCluster(t, 3, 0, frequentCheckpoints, "archive_directory="+archiveDirectory)
-			stopReleaseClient, load, httpLoad := d.startReleaseClient(releaseCommit), d.startLoad(), d.startHTTPLoad()
+			d := deployReleasedCluster(t, commit, 3, 0, frequentCheckpoints, "archive_directory="+archiveDirectory)
+			stopReleaseClient, load, httpLoad := d.startReleaseClient(commit), d.startLoad(), d.startHTTPLoad()
 			d.compareStateHashes()
 			d.runCommand(0, "backup", backupPath)
 			httpLoad.stopAndVerify()
