@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,9 @@ const (
 	// routeLookahead is the distance at which the client of a later reply is prefetched.
 	routeLookahead = 4
 )
+
+// errNoChannels is transient: a gateway learns the rules version only from a replica that has a commit.
+var errNoChannels = errors.New("no replica has reported rules version 2 to this gateway yet")
 
 // route says where the reply to one batch goes. Route i of a group belongs to its batch i.
 type route struct {
@@ -69,7 +73,7 @@ func (g *Gateway) validateBatch(batch *multibatch.Batch) error {
 			batch.GetEventCount(), g.options.MaxPackSize)
 	}
 	if batch.Channel != 0 && g.uplink.loggedTime.Load() == 0 { // Replicas report a logged time from rules version 2.
-		return fmt.Errorf("channel %d needs rules version 2, which the cluster has not started", batch.Channel)
+		return fmt.Errorf("channel %d: %w", batch.Channel, errNoChannels)
 	}
 	if batch.IsKeyLookup && g.uplink.loggedTime.Load() == 0 {
 		return ErrNoKeyLookup

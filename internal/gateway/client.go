@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -48,6 +49,8 @@ type Client struct {
 	// first seen full, or 0.
 	partialFrameTime time.Duration
 	blockedTime      time.Duration
+	// partialRecordTime is when the sweep first saw the current TLS record incomplete, or 0.
+	partialRecordTime time.Duration
 
 	index                int // in Gateway.clients
 	secret               [multibatch.SecretSize]byte
@@ -56,7 +59,7 @@ type Client struct {
 }
 
 // AddClient registers a new connection, before any TLS handshake. With isOverLimit, the client's
-// hello is answered with ClientErrorTooManyConnections.
+// hello is answered with ClientErrorTooManyConnections if the limit is still exceeded.
 func (g *Gateway) AddClient(now time.Duration, link ClientLink, isOverLimit bool) *Client {
 	g.now = now
 	client := &Client{link: link, frameTime: now, silenceTime: now, isOverLimit: isOverLimit, index: len(g.clients)}
@@ -85,6 +88,7 @@ func (g *Gateway) RemoveClient(client *Client) {
 	if client.pauseReasons != 0 {
 		g.pausedCount--
 	}
+	g.unmarkStandby(client)
 	client.state, client.link = clientClosed, nil
 	lastIndex := len(g.clients) - 1
 	moved := g.clients[lastIndex]
@@ -164,10 +168,13 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 		Channel:          client.channel,
 		Events:           request.Events,
 	}
-	if err := g.validateBatch(&batch); err != nil {
+	if err := g.validateBatch(&batch); errors.Is(err, errNoChannels) {
+		g.failClient(client, wire.ClientErrorUnavailable, err.Error())
+		return nil
+	} else if err != nil {
 		return err
 	}
-	client.isStandby = false
+	g.unmarkStandby(client)
 	g.addClientBatch(client, batch)
 	return nil
 }

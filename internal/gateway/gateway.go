@@ -32,6 +32,12 @@ type ClientLink interface {
 	Close()
 }
 
+// socketLink is the optional part of ClientLink that describes its transport.
+type socketLink interface {
+	HasPartialRecord() bool
+	IsDatagram() bool
+}
+
 // ReplicaLink is the connection to one replica. *eventloop.Conn implements it. Each Flush ends a
 // sequence of whole link frames.
 type ReplicaLink interface {

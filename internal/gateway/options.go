@@ -41,6 +41,8 @@ type Options struct {
 	// IsNearLimit, if not nil, reports whether the connection limit that applies to link is nearly
 	// reached. Standby connections are then refused and closed.
 	IsNearLimit func(link ClientLink) bool
+	// CountExcessConnections, if not nil, returns the number of TCP connections of all cores minus their limit.
+	CountExcessConnections func() int
 
 	// MaxPackSize bounds the raw size of a pack. It must fit into a prepare.
 	MaxPackSize int

@@ -44,9 +44,9 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 			multibatch.SecretSize)
 	case g.uplink.isLogFull.Load():
 		g.failClient(client, wire.ClientErrorUnavailable, logFullText)
-	case hello.IsStandby && (client.isOverLimit || g.isNearLimit(client)):
+	case hello.IsStandby && (g.exceedsConnectionLimit(client) || g.isNearLimit(client)):
 		g.evictStandby(client)
-	case client.isOverLimit:
+	case g.exceedsConnectionLimit(client):
 		g.failClient(client, wire.ClientErrorTooManyConnections,
 			"the gateway is at its connection limit (gateway.max_connection_count or the descriptor limit)")
 	default:

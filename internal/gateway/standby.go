@@ -88,7 +88,32 @@ func (g *Gateway) sendGatewaysIfChanged(client *Client) {
 	client.link.Write(g.frame)
 }
 
-func (g *Gateway) markStandby(client *Client) { client.isStandby, g.mayHaveStandby = true, true }
+func (c *Client) usesDatagrams() bool {
+	socket, isSocket := c.link.(socketLink)
+	return isSocket && socket.IsDatagram()
+}
+
+func (g *Gateway) markStandby(client *Client) {
+	if !client.isStandby && !client.usesDatagrams() {
+		g.uplink.tcpStandbyCount.Add(1)
+	}
+	client.isStandby, g.mayHaveStandby = true, true
+}
+
+func (g *Gateway) unmarkStandby(client *Client) {
+	if client.isStandby && !client.usesDatagrams() {
+		g.uplink.tcpStandbyCount.Add(-1)
+	}
+	client.isStandby = false
+}
+
+// exceedsConnectionLimit decides at the hello. Since it was accepted, the connection may have released its descriptor,
+// and others may have closed. Standby connections do not count, because the sweeps close them.
+func (g *Gateway) exceedsConnectionLimit(client *Client) bool {
+	countExcess := g.options.CountExcessConnections
+	return client.isOverLimit && !client.usesDatagrams() &&
+		(countExcess == nil || int(g.uplink.tcpStandbyCount.Load()) < countExcess())
+}
 
 func (g *Gateway) isNearLimit(client *Client) bool {
 	return g.options.IsNearLimit != nil && g.options.IsNearLimit(client.link)

@@ -49,18 +49,30 @@ func (g *Gateway) sweepClients() {
 	}
 }
 
+// observePartialRecord covers the input that HandleClientData does not get until its TLS record is complete.
+func (g *Gateway) observePartialRecord(client *Client) {
+	socket, isSocket := client.link.(socketLink)
+	if !isSocket || client.pauseReasons != 0 || !socket.HasPartialRecord() {
+		client.partialRecordTime = 0
+	} else if client.partialRecordTime <= client.frameTime {
+		client.partialRecordTime = g.now
+	}
+}
+
 func (g *Gateway) checkClient(client *Client, credentialGeneration uint64) {
 	options := &g.options
 	if client.blockedTime == 0 && client.link.IsWriteBlocked() {
 		client.blockedTime = g.now
 	}
+	g.observePartialRecord(client)
 	switch silence := g.now - client.frameTime; {
 	case client.state == clientAwaitingHello && silence >= options.HelloTimeout && client.pauseReasons == 0:
 		g.failClient(client, wire.ClientErrorTimeout, fmt.Sprintf("no hello within %s", options.HelloTimeout))
 	case client.blockedTime != 0 && g.now-client.blockedTime >= options.StallTimeout:
 		g.failClient(client, wire.ClientErrorTimeout,
 			fmt.Sprintf("the client has not read its replies for %s", options.StallTimeout))
-	case client.partialFrameTime != 0 && g.now-client.partialFrameTime >= options.StallTimeout:
+	case client.partialFrameTime != 0 && g.now-client.partialFrameTime >= options.StallTimeout,
+		client.partialRecordTime != 0 && g.now-client.partialRecordTime >= options.StallTimeout:
 		g.failClient(client, wire.ClientErrorTimeout,
 			fmt.Sprintf("a frame was incomplete for %s", options.StallTimeout))
 	case client.state != clientAwaitingHello && client.credentialGeneration != credentialGeneration &&

@@ -45,6 +45,8 @@ type Uplink struct {
 	weightHint atomic.Uint64
 	// isLogFull is the last wire.GatewayStatus.IsLogFull on the route.
 	isLogFull atomic.Bool
+	// tcpStandbyCount counts the standby connections of all cores that hold a descriptor.
+	tcpStandbyCount atomic.Int64
 	// recentLatency covers the recent and the unanswered packs, so that an idle core knows of a slow cluster too.
 	recentLatency atomic.Int64
 }

@@ -45,6 +45,14 @@ func (c *Conn) GetPeerCertificate() *x509.Certificate {
 	return nil
 }
 
+// HasTLSInput reports whether the connection uses TLS and has received a byte.
+func (c *Conn) HasTLSInput() bool {
+	return c.tls != nil && (c.tls.handshake == nil || c.tls.handshake.receivedCount > 0)
+}
+
+// HasPartialRecord reports whether the received input ends inside a TLS record.
+func (c *Conn) HasPartialRecord() bool { return c.tls != nil && len(c.tls.partialRecord) > 0 }
+
 // handleCiphertext decrypts all complete records and presents the plaintext to the handler.
 // ciphertext starts with partialRecord.
 func (s *tlsSession) handleCiphertext(ciphertext []byte) {

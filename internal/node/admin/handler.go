@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -141,6 +142,7 @@ func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bo
 					"remote_address", request.RemoteAddr)
 			}
 			writer.Header().Del("Connection")
+			httpserver.MarkAuthenticated(request.Context())
 			ctx := changestream.WithCredentialName(request.Context(), getCallerName(principal, request))
 			serve(revocableWriter{writer, h.options.Credentials, principal}, request.WithContext(ctx))
 		}

@@ -15,6 +15,8 @@ import (
 // status 503. Further ones wait in the listen backlog.
 const MaxRefusedConnectionCount = 256
 
+const slotPollInterval = 2 * time.Millisecond
+
 // ConnectionBudget decides how many connections a server serves. It must be safe for concurrent use.
 type ConnectionBudget interface {
 	// TryAcquire reports whether one more connection may be served. If so, Release follows its closing.
@@ -32,6 +34,8 @@ type budgetListener struct {
 	pauses       *pauseDetector
 	aborted      chan struct{} // It is closed when Server.Drain ends the waits for the cluster.
 	connections  sync.Map      // Its keys are the admitted, open *budgetConnection values.
+
+	anonymousAdmitted, anonymousRefused anonymousConnections
 }
 
 func newBudgetListener(listener net.Listener, budget ConnectionBudget) *budgetListener {
@@ -42,33 +46,51 @@ func newBudgetListener(listener net.Listener, budget ConnectionBudget) *budgetLi
 	}
 }
 
-// Accept implements net.Listener. It takes a refusal slot first, in case the connection needs one.
+// Accept implements net.Listener. At a limit it holds one further connection until that has a slot.
 func (l *budgetListener) Accept() (net.Conn, error) {
-	select {
-	case l.refusalSlots <- struct{}{}:
-	case <-l.ctx.Done():
-		return nil, net.ErrClosed
-	}
-	releaseRefusalSlot := func() { <-l.refusalSlots }
-	connection, err := l.Listener.Accept()
+	socket, err := l.Listener.Accept()
 	if err != nil {
-		releaseRefusalSlot()
 		return nil, err
 	}
-	if !l.budget.TryAcquire() {
-		return &budgetConnection{Conn: connection, isRefused: true, release: sync.OnceFunc(releaseRefusalSlot)}, nil
+	isRefused, err := l.acquireSlot()
+	if err != nil {
+		_ = socket.Close() // Nothing was read or written.
+		return nil, err
 	}
-	releaseRefusalSlot()
-	admitted := &budgetConnection{
-		Conn: connection, listenerCtx: l.ctx, aborted: l.aborted,
-		pauses: l.pauses, openTime: readOpenTime(connection),
+	connection := &budgetConnection{Conn: socket, isRefused: isRefused, openTime: readOpenTime(socket)}
+	if isRefused {
+		connection.release = sync.OnceFunc(func() { <-l.refusalSlots })
+		l.anonymousRefused.addConnection(connection)
+		return connection, nil
 	}
-	admitted.release = sync.OnceFunc(func() {
-		l.connections.Delete(admitted)
+	connection.listenerCtx, connection.aborted, connection.pauses = l.ctx, l.aborted, l.pauses
+	connection.release = sync.OnceFunc(func() {
+		l.connections.Delete(connection)
 		l.budget.Release()
 	})
-	l.connections.Store(admitted, nil)
-	return admitted, nil
+	l.anonymousAdmitted.addConnection(connection)
+	l.connections.Store(connection, nil)
+	return connection, nil
+}
+
+// acquireSlot waits for a slot of the budget or, with isRefused, of refusalSlots.
+func (l *budgetListener) acquireSlot() (isRefused bool, err error) {
+	for !l.budget.TryAcquire() {
+		if l.anonymousAdmitted.evictOldest() {
+			continue
+		}
+		if len(l.refusalSlots) == cap(l.refusalSlots) {
+			l.anonymousRefused.evictOldest()
+		}
+		select {
+		case l.refusalSlots <- struct{}{}:
+			return true, nil
+		case <-l.ctx.Done():
+			return false, net.ErrClosed
+		case <-time.After(slotPollInterval):
+		}
+	}
+	return false, nil
 }
 
 // Close implements net.Listener.
@@ -90,6 +112,9 @@ type budgetConnection struct {
 	// requestCount counts the requests that net/http has read. The cachedRunLength of them that end with number
 	// cachedRunEnd got cached responses.
 	requestCount, cachedRunEnd, cachedRunLength int
+	// anonymousConnections.addConnection sets these.
+	evictionTime time.Duration
+	endAnonymity func()
 }
 
 // countCachedResponse returns the number of consecutive cached responses that end with that of the current request.
@@ -104,6 +129,7 @@ func (c *budgetConnection) countCachedResponse() int {
 
 // Close implements net.Conn.
 func (c *budgetConnection) Close() error {
+	c.endAnonymity()
 	defer c.release()
 	return c.Conn.Close()
 }

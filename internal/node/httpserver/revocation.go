@@ -29,6 +29,7 @@ func recordBearers(handler http.Handler, node *credentials.Node) http.Handler {
 		var current *bearer
 		if principal, err := node.Authenticate([]byte(GetBearerToken(request))); err == nil {
 			current = &bearer{principal, node}
+			getConnection(request.Context()).endAnonymity()
 		}
 		getConnection(request.Context()).bearer.Store(current)
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), bearerKey{}, current)))

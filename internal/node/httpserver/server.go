@@ -32,6 +32,8 @@ type Options struct {
 	Credentials *credentials.Node
 	// HostName is the parameter of RestrictHost.
 	HostName string
+	// RefusedConnectionLimit, if positive, replaces MaxRefusedConnectionCount.
+	RefusedConnectionLimit int
 }
 
 // Server serves the API on one listener. A nil *Server serves nothing.
@@ -45,11 +47,16 @@ type Server struct {
 // so budget also bounds the concurrent requests.
 func StartServer(listener net.Listener, options Options, budget ConnectionBudget, logger *slog.Logger) *Server {
 	budgeted := newBudgetListener(listener, budget)
+	if options.RefusedConnectionLimit > 0 {
+		budgeted.refusalSlots = make(chan struct{}, options.RefusedConnectionLimit)
+	}
 	listener = budgeted
 	if tlsConfig := options.Credentials.NewClientListenerTLSConfig(); tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 		options.Handler = recordBearers(options.Handler, options.Credentials)
 		go budgeted.closeRevokedConnections(options.Credentials)
+	} else {
+		options.Handler = authenticateEveryCaller(options.Handler)
 	}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)

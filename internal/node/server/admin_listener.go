@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
@@ -31,7 +29,7 @@ func (p *process) startAdminListener() error {
 	if err != nil {
 		return fmt.Errorf("admin_address: %w", err)
 	}
-	listener = netutil.LimitListener(listener, maxAdminConnectionCount)
+	listener = httpserver.LimitConnections(listener, p.descriptors.adminCount)
 	if p.credentials != nil {
 		listener = tls.NewListener(listener, p.credentials.NewAdminListenerTLSConfig())
 	}
@@ -40,7 +38,7 @@ func (p *process) startAdminListener() error {
 		ReadTimeout: adminReadTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: maxAdminHeaderSize,
 		// Callers provoke these messages, for example with a failed handshake.
 		ErrorLog:  slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
-		ConnState: p.countAdminConnection,
+		ConnState: p.countAdminConnection, ConnContext: httpserver.TrackAuthentication,
 	}
 	go func() {
 		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -15,7 +15,7 @@ func (p *process) getConnectionPools(clientCount int) []admin.ConnectionPool {
 	if p.addresses.HTTPAddress != "" {
 		pools = append(pools, admin.ConnectionPool{Name: "http", Used: httpCount, Limit: p.httpBudget.maxCount})
 	}
-	if p.Cluster.Gateway.AcceptDatagrams {
+	if p.gateway.acceptsDatagrams() {
 		datagramCount := max(clientCount-(descriptorCount-borrowedCount), 0)
 		pools = append(pools,
 			admin.ConnectionPool{Name: "datagram", Used: datagramCount, Limit: p.gateway.getDatagramLimit()})

@@ -20,13 +20,6 @@ import (
 )
 
 const (
-	// Clients leave a reserve of descriptors for peers, files, and admin and HTTP connections. It is
-	// larger in a replica's process, and never more than half of the limit.
-	standaloneDescriptorReserve = 1024
-	embeddedDescriptorReserve   = 4096
-	// refusalConnectionCount connections beyond the limit are accepted in order to tell them why
-	// they are refused. Further ones are closed without an explanation.
-	refusalConnectionCount = 64
 	// defaultDatagramConnectionLimit bounds the clients that use UDP and so hold no descriptor.
 	defaultDatagramConnectionLimit = 1 << 17
 	// clientSendBufferSize bounds the kernel memory of a client that does not read.
@@ -68,6 +61,7 @@ type GatewayNode struct {
 	uplink          *gateway.Uplink // belongs to loops[0]
 	submissions     submissionRouter
 	listener        *eventloop.Listener
+	descriptors     descriptorBudget
 	connectionLimit int
 	// spareDescriptorCount is what gateway.max_connection_count leaves of the clients' descriptors.
 	spareDescriptorCount int
@@ -100,10 +94,10 @@ func StartGatewayNode(options GatewayNodeOptions) (*GatewayNode, error) {
 func (n *GatewayNode) createLoops() (err error) {
 	tuning := n.options.Cluster.Gateway
 	loopCount := cmp.Or(tuning.LoopCount, getDefaultGatewayLoopCount(n.options.IsEmbedded))
-	descriptorCount, err := countClientDescriptors(n.options.IsEmbedded)
-	if err != nil {
+	if n.descriptors, err = readDescriptorBudget(n.options.IsEmbedded); err != nil {
 		return err
 	}
+	descriptorCount := n.descriptors.clientCount
 	n.connectionLimit = min(descriptorCount, cmp.Or(tuning.MaxConnectionCount, descriptorCount))
 	n.spareDescriptorCount = descriptorCount - n.connectionLimit
 	n.submissions = newSubmissionRouter(loopCount, int(tuning.MaxQueueBytes), n.options.Admission)
@@ -113,7 +107,7 @@ func (n *GatewayNode) createLoops() (err error) {
 		TLS:                n.options.Credentials.NewClientListenerTLSConfig(),
 		HandshakeTimeout:   time.Duration(tuning.HelloTimeout),
 		IsPermitted:        newOwnerFilter(n.options.Cluster, n.options.Logger),
-		MaxConnectionCount: n.connectionLimit + refusalConnectionCount,
+		MaxConnectionCount: n.connectionLimit + n.descriptors.refusedClientCount,
 	}
 	n.uplink, err = gateway.NewUplink(n.getCoreOptions(loopCount), eventloop.ReadClock(),
 		func() { n.loops[0].wakeLoop() })
@@ -135,7 +129,7 @@ func (n *GatewayNode) createLoops() (err error) {
 		func(conn *eventloop.Conn) eventloop.Handler {
 			return loopsByTransport[conn.GetLoop()].acceptClient(conn)
 		})
-	if err != nil || !tuning.AcceptDatagrams {
+	if err != nil || !n.acceptsDatagrams() {
 		return err
 	}
 	endpoints, err := eventloop.ListenDatagrams(n.listener.GetAddress(), transportLoops, n.getDatagramLimit())
@@ -143,6 +137,11 @@ func (n *GatewayNode) createLoops() (err error) {
 		n.loops[index].endpoint = endpoint
 	}
 	return err
+}
+
+// acceptsDatagrams is false with owner_only, which can check the user only of a TCP connection.
+func (n *GatewayNode) acceptsDatagrams() bool {
+	return n.options.Cluster.Gateway.AcceptDatagrams && !n.options.Cluster.IsRestrictedToOwner()
 }
 
 // buildAcceptOrder returns the order in which the loops get connections. The first loop skips one of
@@ -166,25 +165,13 @@ func getDefaultGatewayLoopCount(isEmbedded bool) int {
 	return min(loopCount, MaxDefaultGatewayLoopCount)
 }
 
-// countClientDescriptors returns the number of descriptors that the process can give to clients.
-func countClientDescriptors(isEmbedded bool) (int, error) {
-	descriptorLimit, err := eventloop.GetDescriptorLimit()
-	if err != nil {
-		return 0, err
-	}
-	reserve := standaloneDescriptorReserve
-	if isEmbedded {
-		reserve = embeddedDescriptorReserve
-	}
-	return descriptorLimit - min(reserve, descriptorLimit/2), nil
-}
-
 func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 	cluster := n.options.Cluster
 	tuning := cluster.Gateway
 	options := gateway.Options{
 		GatewayID:               rand.Uint64(),
 		IsNearLimit:             func(link gateway.ClientLink) bool { return n.loops[0].isNearLimit(link) },
+		CountExcessConnections:  func() int { return n.listener.AdjustConnectionCount(0) - n.connectionLimit },
 		ClusterID:               cluster.ClusterID,
 		Admission:               n.options.Admission,
 		Application:             cluster.Application,

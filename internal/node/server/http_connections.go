@@ -6,9 +6,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 )
 
-// reservedHTTPConnectionCount connections of the HTTP API fit into a process's reserve of descriptors.
-const reservedHTTPConnectionCount = 512
-
 // httpConnectionBudget is an httpserver.ConnectionBudget. While it is open, each connection beyond
 // reservedCount takes the descriptor of one client connection, so an unused HTTP API costs clients nothing.
 type httpConnectionBudget struct {
@@ -22,7 +19,7 @@ type httpConnectionBudget struct {
 
 // newHTTPConnectionBudget leaves clients at least a quarter of their connections.
 func (n *GatewayNode) newHTTPConnectionBudget() *httpConnectionBudget {
-	reservedCount := reservedHTTPConnectionCount + n.spareDescriptorCount
+	reservedCount := n.descriptors.reservedHTTPCount + n.spareDescriptorCount
 	return &httpConnectionBudget{
 		clients: n.listener, clientLimit: n.connectionLimit, reservedCount: reservedCount,
 		maxCount: min(n.options.Cluster.Gateway.MaxHTTPConnectionCount, reservedCount+n.connectionLimit*3/4),

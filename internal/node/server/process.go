@@ -32,9 +32,6 @@ const (
 	// drainTimeout bounds the wait for accepted requests at shutdown. Clients
 	// resend the unanswered ones to another gateway.
 	drainTimeout = 3 * time.Second
-
-	// maxAdminConnectionCount fits into the descriptors that the gateway leaves to its process.
-	maxAdminConnectionCount = 128
 )
 
 // ErrAborted is the context cause that stops a node without a primary transfer, a drain or a seal.
@@ -105,6 +102,7 @@ type process struct {
 	addresses   config.Node
 	credentials *credentials.Node
 	startTime   time.Time
+	descriptors descriptorBudget
 
 	adminHandler  admin.StartupHandler
 	gateway       *GatewayNode
@@ -158,6 +156,9 @@ func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err e
 		if err := checkLoopbackOnly(p.addresses); err != nil {
 			return nil, err
 		}
+	}
+	if p.descriptors, err = readDescriptorBudget(kind == config.KindReplica); err != nil {
+		return nil, err
 	}
 	p.replicaReader = newReplicaReader(p)
 	return p, nil
@@ -311,6 +312,8 @@ func (p *process) startHTTPAPI() (*httpserver.Server, error) {
 		Handler:     httpjson.RefuseCrossOriginWrites(p.Application.NewHTTPHandler(p.newApplicationNode())),
 		Credentials: p.credentials,
 		HostName:    p.getRequiredHostName(p.addresses.HTTPAddress),
+
+		RefusedConnectionLimit: p.descriptors.refusedHTTPCount,
 	}
 	return httpserver.StartServer(listener, options, p.httpBudget, p.Logger), nil
 }

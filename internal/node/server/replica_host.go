@@ -47,6 +47,7 @@ type replicaHost struct {
 	nextTickTime time.Duration
 	logged       replica.Role
 
+	descriptors            descriptorBudget
 	peers                  []peerLinks
 	links                  map[linkKey]*inboundLink
 	anonymousLinks         []*inboundLink
@@ -76,6 +77,9 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 			h.close()
 		}
 	}()
+	if h.descriptors, err = readDescriptorBudget(true); err != nil {
+		return nil, err
+	}
 	for index := range h.peers {
 		h.peers[index] = newPeerLinks(h, index)
 	}

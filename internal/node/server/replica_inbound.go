@@ -13,12 +13,10 @@ import (
 )
 
 const (
-	// maxInboundLinkCount bounds the connections to the peer port. maxGatewayLinkCount and
-	// maxAnonymousLinkCount leave some of them to the other replicas.
-	maxInboundLinkCount   = 4096
-	maxGatewayLinkCount   = 3072
-	maxAnonymousLinkCount = 512
-	linkHelloTimeout      = 5 * time.Second
+	// maxInboundLinkCount bounds the connections to the peer port. descriptorBudget leaves some of them to the
+	// other replicas.
+	maxInboundLinkCount = 4096
+	linkHelloTimeout    = 5 * time.Second
 	// maxPeerLinkCount bounds the links of one replica, over all its incarnations.
 	maxPeerLinkCount  = 64
 	maxLinkHelloBytes = 4096
@@ -48,10 +46,12 @@ type inboundLink struct {
 }
 
 func (h *replicaHost) acceptLink(conn *eventloop.Conn) eventloop.Handler {
-	// The oldest gives way, so connections that say nothing cannot lock the peers out.
-	if len(h.anonymousLinks) >= maxAnonymousLinkCount {
-		h.anonymousLinks[0].conn.Close()
-		h.anonymousLinks = h.anonymousLinks[1:]
+	if len(h.anonymousLinks) >= h.descriptors.anonymousLinkCount {
+		// An idle connection of the older half is evicted first, so idle ones do not abort the handshake of a peer.
+		index := max(0, slices.IndexFunc(h.anonymousLinks[:len(h.anonymousLinks)/2],
+			func(link *inboundLink) bool { return !link.conn.HasTLSInput() }))
+		h.anonymousLinks[index].conn.Close()
+		h.anonymousLinks = slices.Delete(h.anonymousLinks, index, index+1)
 	}
 	link := &inboundLink{host: h, conn: conn, helloTimer: h.loop.ScheduleAfter(linkHelloTimeout, conn.Close)}
 	h.anonymousLinks = append(h.anonymousLinks, link)
@@ -187,8 +187,8 @@ func (h *replicaHost) checkHello(hello wire.LinkHello) error {
 		return fmt.Errorf("the dialer expects replica %d at this address, but this is replica %d", hello.Target, index)
 	case hello.Kind == wire.LinkGateway && hello.ConfigurationHash != cluster.Application.ComputeHash():
 		return fmt.Errorf("replica %d runs application %q, and the gateway another one", index, cluster.Application)
-	case hello.Kind == wire.LinkGateway && len(h.links) >= maxGatewayLinkCount:
-		return fmt.Errorf("replica %d has its limit of %d gateway links", index, maxGatewayLinkCount)
+	case hello.Kind == wire.LinkGateway && len(h.links) >= h.descriptors.linkCount:
+		return fmt.Errorf("replica %d has its limit of %d gateway links", index, h.descriptors.linkCount)
 	case hello.Kind == wire.LinkGateway:
 		return nil
 	case hello.Sender >= uint64(len(cluster.Replicas)) || hello.Sender == uint64(index):

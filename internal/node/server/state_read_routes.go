@@ -54,7 +54,7 @@ func (s replicaState) GetHistoryID() [16]byte { return s.host.storage.GetHistory
 
 func (p *process) serveStateRead(writer http.ResponseWriter, request *http.Request) {
 	// Any number of gateways must leave admin connections for operators and consumers.
-	if p.adminConnectionCount.Load() > maxAdminConnectionCount*3/4 {
+	if int(p.adminConnectionCount.Load()) > p.descriptors.adminCount*3/4 {
 		writer.Header().Set("Connection", "close")
 	}
 	var query json.RawMessage

@@ -1,0 +1,85 @@
+package httpserver
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// A connection is evicted no earlier than minEvictionAge after its TCP handshake, and minEvictionDelay after Accept,
+// so that a burst of callers does not evict its own handshakes. The age includes the time in the listen backlog,
+// which idle connections therefore cannot keep full.
+const (
+	minEvictionAge   = 500 * time.Millisecond
+	minEvictionDelay = 20 * time.Millisecond
+)
+
+// anonymousConnections lists the open connections that have sent no authenticated request, oldest first.
+type anonymousConnections struct {
+	mutex       sync.Mutex
+	connections list.List // Its values are *budgetConnection.
+}
+
+func (a *anonymousConnections) addConnection(connection *budgetConnection) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	element := a.connections.PushBack(connection)
+	connection.evictionTime = max(connection.openTime+minEvictionAge, getBootTime()+minEvictionDelay)
+	connection.endAnonymity = sync.OnceFunc(func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.connections.Remove(element)
+	})
+}
+
+// evictOldest closes the oldest connection if its evictionTime has passed.
+func (a *anonymousConnections) evictOldest() (hasEvicted bool) {
+	a.mutex.Lock()
+	oldest := a.connections.Front()
+	a.mutex.Unlock()
+	if oldest == nil || getBootTime() < oldest.Value.(*budgetConnection).evictionTime {
+		return false
+	}
+	_ = oldest.Value.(*budgetConnection).Close() // It fails only if the connection is closed already.
+	return true
+}
+
+type fixedBudget struct{ slots *semaphore.Weighted }
+
+func (b fixedBudget) TryAcquire() bool { return b.slots.TryAcquire(1) }
+func (b fixedBudget) Release()         { b.slots.Release(1) }
+
+// LimitConnections returns a listener with at most maxCount open connections. A further one replaces the oldest for
+// which MarkAuthenticated was not called, or waits. The server's ConnContext must be TrackAuthentication.
+func LimitConnections(listener net.Listener, maxCount int) net.Listener {
+	ctx, cancel := context.WithCancel(context.Background())
+	budget := fixedBudget{semaphore.NewWeighted(int64(maxCount))}
+	return &budgetListener{Listener: listener, budget: budget, ctx: ctx, cancel: cancel}
+}
+
+type anonymityKey struct{}
+
+// TrackAuthentication is the ConnContext of a server on a listener of LimitConnections.
+func TrackAuthentication(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, anonymityKey{}, getConnection(attachConnection(ctx, connection)))
+}
+
+// MarkAuthenticated exempts the connection of the request with ctx from eviction.
+func MarkAuthenticated(ctx context.Context) {
+	if connection, isTracked := ctx.Value(anonymityKey{}).(*budgetConnection); isTracked {
+		connection.endAnonymity()
+	}
+}
+
+// authenticateEveryCaller replaces recordBearers in a cluster without credentials.
+func authenticateEveryCaller(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		getConnection(request.Context()).endAnonymity()
+		handler.ServeHTTP(writer, request)
+	})
+}
