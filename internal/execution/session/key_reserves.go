@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/statestore"
 )
@@ -61,10 +62,13 @@ func (t *KeyTable) selectRingForSuccess(results []byte, class packlog.KeyClass) 
 }
 
 // selectRingForRejection returns the ring for a request without a successful event, or nil if none has space.
-// Such requests fill at most half of the main rings, and those of packlog.KeyClassLow half of the overflow reserve.
+// Those of packlog.KeyClassLow fill at most half of the overflow reserve. Before wire.RulesVersion3, such requests
+// first fill half of the main rings.
 func (t *KeyTable) selectRingForRejection(results []byte, class packlog.KeyClass) *keyRing {
-	if ring := t.findRingWithSpace(results); ring != nil && !t.exceedsHalfLimit(results) {
-		return ring
+	if t.rulesVersion < wire.RulesVersion3 && !t.exceedsHalfLimit(results) {
+		if ring := t.findRingWithSpace(results); ring != nil {
+			return ring
+		}
 	}
 	ring := &t.reserves[reserveOverflow]
 	maxCellCount := ring.cellCount
