@@ -130,7 +130,7 @@ func (c *Client) enqueueCall(call *Call) {
 }
 
 func (call *Call) startDeadlineTimer() {
-	if call.deadlineTimer == nil {
+	if call.deadlineTimer == nil && !call.isDone() {
 		timeout := call.deadline - call.client.getTime()
 		call.deadlineTimer = time.AfterFunc(timeout, func() { call.cancel(clientcore.ErrDeadline) })
 	}
@@ -163,7 +163,7 @@ func (c *Client) acquireSlot(ctx context.Context, call *Call) (hasWaited bool, e
 // admitQueuedCalls moves calls from the queue into the session's window.
 func (c *Client) admitQueuedCalls() {
 	now := c.getTime()
-	for c.queue.GetLength() > 0 && c.session.CanSubmit() {
+	for c.hasQueuedCall() && c.session.CanSubmit() {
 		call := c.queue.Pop()
 		if now >= call.deadline {
 			call.fail(false, clientcore.ErrDeadline)
@@ -188,10 +188,30 @@ func (call *Call) cancel(reason error) {
 	defer c.unlock()
 	if call.sequence != 0 {
 		c.session.Abandon(call.sequence, reason)
-	} else if index := slices.Index(c.queue.GetItems(), call); index >= 0 {
-		c.queue.RemoveAt(index)
+	} else if !call.isDone() {
 		call.fail(false, reason)
+		// A removal takes linear time, so it waits until half of the queue is done.
+		if c.queue.GetLength() > 2*(len(c.pendingSlots)+len(c.urgentSlots)) {
+			c.queue.RemoveIf((*Call).isDone)
+		}
 	}
+}
+
+func (call *Call) isDone() bool {
+	select {
+	case <-call.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// hasQueuedCall removes the cancelled calls at the front of the queue, and reports whether a call remains.
+func (c *Client) hasQueuedCall() bool {
+	for c.queue.GetLength() > 0 && c.queue.GetItems()[0].isDone() {
+		c.queue.Pop()
+	}
+	return c.queue.GetLength() > 0
 }
 
 func (call *Call) fail(isOutcomeUnknown bool, cause error) {

@@ -40,7 +40,7 @@ type Client struct {
 	group      *clientcore.Group
 	session    *clientcore.Session
 	connection *connection       // It is the last active one, or nil.
-	queue      fifo.Queue[*Call] // The calls that wait for space in the session's window.
+	queue      fifo.Queue[*Call] // The calls that wait for space in the session's window, or were cancelled.
 	// inFlight holds the calls that the session has accepted, by sequence modulo its length.
 	inFlight [wire.ClientMaxInFlight]*Call
 	// untransmitted collects the calls that outlive an expired session.
@@ -50,6 +50,7 @@ type Client struct {
 	// connectionError is the reason of the last disconnection, until the next welcome.
 	connectionError error
 	failureCount    int
+	failedAddresses map[string]bool
 	latency         LatencyHistogram
 	// stopReason is the error of new calls once the client is closing or has failed.
 	stopReason error
@@ -76,7 +77,7 @@ func New(config Config) (*Client, error) {
 		pendingSlots: make(chan struct{}, config.MaxPendingCount),
 		urgentSlots:  make(chan struct{}, config.MaxPendingCount),
 		ready:        make(chan struct{}), unreachable: make(chan struct{}), finished: make(chan struct{}),
-		timerDeadline: clientcore.NoDeadline,
+		timerDeadline: clientcore.NoDeadline, failedAddresses: map[string]bool{},
 	}
 	c.mutex.Lock()
 	defer c.unlock()
@@ -87,7 +88,7 @@ func New(config Config) (*Client, error) {
 
 // Connect returns a client whose session is registered. It retries through an overload or an outage until
 // RequestTimeout has passed or ctx ends. It fails earlier if the gateways refuse the client permanently, or if
-// every address has twice shown a wrong configuration, such as a closed port or another certificate.
+// every address has shown a wrong configuration, such as a closed port or another certificate, twice on average.
 // ctx has no effect on the returned client.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	c, err := New(config)

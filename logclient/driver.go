@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/network/resolver"
 	"github.com/palomar-seats/packlog/internal/platform/sliceview"
@@ -65,10 +66,14 @@ func (d *sessionDriver) recordFailure(reason error) {
 	case dnsError != nil:
 	case d.isTransientFailure(reason):
 		d.failureCount = 0
+		clear(d.failedAddresses)
 	default:
 		d.failureCount++
+		d.failedAddresses[address] = true
 	}
-	if d.failureCount == connectRoundCount*len(d.config.Addresses) {
+	isUntried := func(address string) bool { return !d.failedAddresses[address] }
+	if addresses := d.config.Addresses; d.failureCount >= connectRoundCount*len(addresses) &&
+		!slices.ContainsFunc(addresses, isUntried) {
 		closeOnce(d.unreachable)
 	}
 }
@@ -94,7 +99,7 @@ func (d *sessionDriver) handleFinishedSession(reason error) {
 	}
 	d.finishError = convertCoreError(reason)
 	d.stopReason = cmp.Or(d.stopReason, d.finishError)
-	for d.queue.GetLength() > 0 {
+	for (*Client)(d).hasQueuedCall() {
 		d.queue.Pop().fail(false, cmp.Or(reason, ErrClosed))
 	}
 	d.timer.Stop()

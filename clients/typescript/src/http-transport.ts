@@ -10,6 +10,8 @@ import { createTlsOptions } from './tls.js';
 import type { RequestOptions, Status } from './types.js';
 
 const MAX_SOCKET_COUNT = 32;
+/** Node then aborts the attempt at one address of a host. Its default of 250 ms is shorter than some round trips. */
+const ADDRESS_TIMEOUT_MS = 1000;
 /** A node that does not answer leaves time for two others. */
 const TIMED_ATTEMPT_COUNT = 3;
 
@@ -43,7 +45,12 @@ export class HttpTransport {
   #isClosed = false;
 
   constructor(readonly settings: Settings) {
-    const options = { keepAlive: true, maxSockets: MAX_SOCKET_COUNT, lookup: settings.resolver.lookUp };
+    const options = {
+      keepAlive: true,
+      maxSockets: MAX_SOCKET_COUNT,
+      lookup: settings.resolver.lookUp,
+      autoSelectFamilyAttemptTimeout: ADDRESS_TIMEOUT_MS,
+    };
     this.#agent = settings.secureContext
       ? new TlsAgent({ ...options, ...createTlsOptions(settings) })
       : new Agent(options);

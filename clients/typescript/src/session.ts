@@ -62,6 +62,7 @@ export class Session implements PolicyOwner {
   #lastFailure: string | undefined;
   /** The consecutive failures that show a wrong address or configuration. */
   #failureCount = 0;
+  readonly #failedEntries = new Set<GatewayEntry>();
   #isStopped = false;
   #onStop: (() => void) | undefined;
 
@@ -214,7 +215,10 @@ export class Session implements PolicyOwner {
     this.#setLink(undefined);
     this.#lastFailure = `${this.#policy.entry.address}: ${getErrorMessage(reason)}`;
     this.#failureCount = this.#isTransientFailure(reason) ? 0 : this.#failureCount + 1;
+    if (this.#failureCount === 0) this.#failedEntries.clear();
+    else this.#failedEntries.add(this.#policy.entry);
     if (this.#failureCount < CONNECT_ROUND_COUNT * this.#settings.addresses.length) return;
+    if (this.#policy.directory.entries.some((entry) => !entry.isLearned && !this.#failedEntries.has(entry))) return;
     const hint = this.#settings.secureContext ? '' : ' (a cluster with TLS needs credentialFile)';
     const message = `every address failed twice${hint}; last failure: ${this.#lastFailure}`;
     this.onConnect?.(new PacklogError('unreachable', message, { cause: reason }));

@@ -1,7 +1,8 @@
-import { connect as connectTcp, type Socket } from 'node:net';
+import type { Socket } from 'node:net';
 import { connect as connectTls } from 'node:tls';
 import type { Address } from './address.js';
 import type { Settings } from './config.js';
+import { Dial } from './dial.js';
 import { encodePing, FrameReader, type GatewayFrame } from './frames.js';
 import type { Link } from './policy/connection.js';
 import { createTlsOptions } from './tls.js';
@@ -25,38 +26,48 @@ export interface LinkHandler {
 /** One TCP or TLS connection to a gateway, with its framing. */
 export class SocketLink implements Link {
   readonly #handler: LinkHandler;
-  readonly #socket: Socket;
+  readonly #dial: Dial;
+  #socket: Socket | undefined;
   readonly #reader = new FrameReader();
   #isClosed = false;
 
   /** Starts to connect. */
-  constructor({ host, port }: Address, settings: Settings, handler: LinkHandler) {
-    const { secureContext, resolver } = settings;
+  constructor(address: Address, settings: Settings, handler: LinkHandler) {
     this.#handler = handler;
-    const target = { host, port, lookup: resolver.lookUp, autoSelectFamily: true };
+    this.#dial = new Dial(
+      address,
+      settings.resolver,
+      (socket) => this.#adoptSocket(socket, settings),
+      (error) => this.#reportFailure(error),
+    );
+  }
+
+  #adoptSocket(socket: Socket, settings: Settings): void {
+    const handler = this.#handler;
     const protocols = handler.isOptional ? { ALPNProtocols: [STANDBY_PROTOCOL] } : {};
-    this.#socket = secureContext
-      ? connectTls({ ...target, ...protocols, ...createTlsOptions(settings) })
-      : connectTcp(target);
+    socket.setNoDelay(true);
+    this.#socket = settings.secureContext
+      ? connectTls({ socket, ...protocols, ...createTlsOptions(settings) })
+      : socket;
     this.#socket
-      .setNoDelay(true)
-      .once(secureContext ? 'secureConnect' : 'connect', () => handler.handleConnected())
+      .once('secureConnect', () => handler.handleConnected())
       .on('data', (chunk: Buffer) => this.#readFrames(chunk))
       .on('drain', () => handler.handleDrain())
       .on('error', (error) => this.#reportFailure(error))
       .on('close', () => {
         this.#reportFailure(Object.assign(new Error('the gateway closed the connection'), { code: 'ECONNRESET' }));
       });
+    if (!settings.secureContext) handler.handleConnected();
   }
 
   /** False while the send buffer is full. handleDrain follows. */
   get isWritable(): boolean {
-    return !this.#socket.writableNeedDrain;
+    return this.#socket?.writableNeedDrain === false;
   }
 
   /** Sends whole frames. */
   writeBytes(bytes: Buffer): void {
-    this.#socket.write(bytes);
+    this.#socket?.write(bytes);
   }
 
   sendHello(isStandby: boolean): void {
@@ -69,7 +80,8 @@ export class SocketLink implements Link {
 
   close(): void {
     this.#isClosed = true;
-    this.#socket.destroy();
+    this.#dial.cancelAttempts();
+    this.#socket?.destroy();
   }
 
   #reportFailure(error: Error): void {

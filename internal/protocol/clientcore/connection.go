@@ -203,7 +203,8 @@ func (c *Connection) handlePong(now time.Duration, frame wire.ClientFrame) error
 	case c == s.candidate:
 		// The gateway holds the hello until it has a primary and room in its queue.
 		c.pingTime, c.deadline = 0, now+s.getConnectTimeout()
-	case c == s.active && isOutageTooLong && s.isWaiting():
+	case c == s.active && isOutageTooLong && (s.isWaiting() || s.hasReadyStandby()):
+		// An idle session moves too, because this gateway cannot refresh it.
 		s.handleUnhealthyActive(now, healthNoPrimary)
 	case c == s.standby && pong.HasLatency && c.pingTime != 0:
 		roundTrip := now - c.pingTime

@@ -121,7 +121,7 @@ func newErrorFrame(code wire.ClientErrorCode) []byte {
 
 func TestGatewayErrors(t *testing.T) {
 	for code, expected := range map[wire.ClientErrorCode]State{
-		wire.ClientErrorMalformed: StateFinished, wire.ClientErrorSessionExpired: StateFinished,
+		wire.ClientErrorMalformed: StateDisconnected, wire.ClientErrorSessionExpired: StateFinished,
 		wire.ClientErrorShuttingDown: StateDisconnected, 255: StateDisconnected,
 	} {
 		h := newReadyHarness(t, Config{})

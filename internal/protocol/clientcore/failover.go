@@ -102,11 +102,15 @@ func (s *Session) handleUnhealthyActive(now time.Duration, newHealth health) {
 	c.health = newHealth
 	s.recordActiveFailure()
 	s.recordFailure(c.gatewayIndex)
-	if s.standby != nil && s.standby.pingTime == 0 && s.standby.outageDeadline == 0 {
+	if s.hasReadyStandby() {
 		s.activateConnection(now, s.standby)
 	} else {
 		s.scheduleCheck(now)
 	}
+}
+
+func (s *Session) hasReadyStandby() bool {
+	return s.standby != nil && s.standby.pingTime == 0 && s.standby.outageDeadline == 0
 }
 
 // recordActiveFailure resets the backoff, unless the gateway has accepted the connection only to fail it.
@@ -150,7 +154,8 @@ func (s *Session) handleLostConnection(now time.Duration, c *Connection, reason 
 		if wasRefused && (s.needsStandby(now) || !s.hasService()) {
 			incrementUpTo(&d.standbyFailureCount, maxBackoffExponent)
 		}
-		if c.gatewayIndex == d.preferredIndex {
+		// A dial without an answer says nothing about the gateway after its recovery.
+		if c.gatewayIndex == d.preferredIndex && (c.hasServed || isErrorFrame) {
 			incrementUpTo(&d.failbackExponent, maxFailbackExponent)
 		}
 		s.scheduleCheck(now)
@@ -165,12 +170,10 @@ func (s *Session) handleLostConnection(now time.Duration, c *Connection, reason 
 	}
 }
 
-// handleRefusal handles a permanent error code. A refused credential, cluster ID or version may come from one
-// misconfigured gateway.
+// handleRefusal handles a permanent error code. A refused credential, cluster ID, version or frame may come from one
+// misconfigured or outdated gateway.
 func (s *Session) handleRefusal(c *Connection, refusal wire.ClientError) {
 	switch {
-	case refusal.Code == wire.ClientErrorMalformed:
-		s.finish(refusal)
 	case refusal.Code == wire.ClientErrorWrongCluster && s.group.isLearned(c.gatewayIndex):
 	case refusal.Code != wire.ClientErrorSessionExpired:
 		s.refusal = refusal

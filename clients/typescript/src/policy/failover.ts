@@ -182,7 +182,8 @@ export class ConnectionPolicy {
     if (this.active !== undefined) {
       const wasRefused = !connection.hasServed || code === ERROR_CODES.too_many_connections;
       if (wasRefused && (this.needsStandby(now) || !this.hasService)) dialer.standbyFailureCount++;
-      dialer.recordDeparture(connection.entry);
+      // A dial without an answer says nothing about the gateway after its recovery.
+      if (connection.hasServed || code !== undefined) dialer.recordDeparture(connection.entry);
       dialer.scheduleCheck(now);
     } else if (this.standby !== undefined) {
       this.activateConnection(now, this.standby);
@@ -273,7 +274,8 @@ export class ConnectionPolicy {
       // The gateway holds the hello until it has a primary and room in its queue.
       connection.pingTime = undefined;
       connection.deadline = now + this.dialer.connectTimeout;
-    } else if (connection === this.active && isOutageTooLong && this.owner.isWaiting) {
+    } else if (connection === this.active && isOutageTooLong && (this.owner.isWaiting || this.#getReadyStandby())) {
+      // An idle session moves too, because this gateway cannot refresh it.
       this.#handleUnhealthy(now, connection, 'noPrimary');
     } else if (connection === this.standby && recentLatencyMs !== undefined && connection.pingTime !== undefined) {
       const roundTrip = now - connection.pingTime;
@@ -297,12 +299,17 @@ export class ConnectionPolicy {
     active.health = health;
     this.#recordActiveFailure(active);
     this.dialer.recordFailure(active.entry);
-    const { standby } = this;
-    if (standby !== undefined && standby.pingTime === undefined && standby.outageDeadline === undefined) {
+    const standby = this.#getReadyStandby();
+    if (standby !== undefined) {
       this.activateConnection(now, standby);
     } else {
       this.dialer.scheduleCheck(now);
     }
+  }
+
+  #getReadyStandby(): Connection | undefined {
+    const { standby } = this;
+    return standby?.pingTime === undefined && standby?.outageDeadline === undefined ? standby : undefined;
   }
 
   /** Resets the backoff, unless the gateway has accepted the connection only to fail it. */
@@ -321,10 +328,10 @@ export class ConnectionPolicy {
     if (connection === this.candidate) this.candidate = undefined;
   }
 
-  /** An error about the credential, the cluster or the version may be due to one gateway's configuration. */
+  /** An error about the credential, the cluster, the version or a frame may be one gateway's fault. */
   #handleRefusal(connection: Connection, error: GatewayError): void {
     const isWrongAddress = error.code === ERROR_CODES.wrong_cluster && connection.entry.isLearned;
-    if (error.code === ERROR_CODES.malformed || error.code === ERROR_CODES.session_expired) {
+    if (error.code === ERROR_CODES.session_expired) {
       this.owner.handleSessionEnd(error);
     } else if (error.code < FIRST_TRANSIENT_ERROR_CODE && !isWrongAddress) {
       this.#refusal = error;
