@@ -1,0 +1,95 @@
+package operations_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func TestKnownBugCrashWithABlockedStandardErrorDoesNotExit(t *testing.T) {
+	t.Parallel()
+	d, id := deployCluster(t, 3, 1), config.NewGatewayID(0)
+	d.killNode(id)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	node := newCommand(ctx, d.machines[id].directory, getNodeArguments(id)...)
+	_, node.Stderr = createFullPipe(t)
+	node.Cancel = func() error { return node.Process.Kill() }
+	require.NoError(t, node.Start())
+	d.waitUntilHealthy()
+	require.NoError(t, node.Process.Signal(syscall.SIGABRT)) // The runtime prints a trace, as for a panic.
+	defer time.AfterFunc(3*time.Second, cancel).Stop()
+	_ = node.Wait()
+	knownbug.ExpectFailure(t, ctx.Err())
+}
+
+func TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers(t *testing.T) {
+	t.Parallel()
+	d, revoked := deployCluster(t, 3, 0), config.NewReplicaID(2)
+	d.replaceWithRecorder(revoked)
+	d.runCommand(0, "credentials", "renew", revoked.String(), "--revoke-old")
+	d.copyFiles(config.NewReplicaID(0), config.NewReplicaID(1))
+	trusted := d.loadCredential("sales").NewTLSConfig()
+	dialer := tls.Dialer{Config: &tls.Config{RootCAs: trusted.RootCAs, ServerName: trusted.ServerName}}
+	var violation error
+	if connection, err := dialer.DialContext(t.Context(), "tcp", d.cluster.Replicas[2].AdminAddress); err == nil {
+		violation = errors.Join(errors.New("the revoked certificate is accepted"), connection.Close())
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugRevocationNeedsItsFilesCopied(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	clientConfig := d.getClientConfig("sales")
+	d.runCommand(0, "credentials", "revoke", "sales")
+	var violation error
+	if session, err := client.Connect(t.Context(), clientConfig); err == nil {
+		violation = errors.Join(errors.New("the revoked credential opens a session"), session.Close())
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugSalesCredentialChangesAnyReservationOfItsChannel(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	d.createSeats()
+	d.runCommand(0, "credentials", "add", "kiosk")
+	d.copyFiles(d.cluster.GetNodeIDs()...)
+	d.waitUntilHealthy()
+	seats, order := reservation.Seats{Show: 1, Quantity: 1}, reservation.NewID()
+	_, err := d.connectClient("sales").Hold(t.Context(), seats, order, order, 600)
+	require.NoError(t, err)
+	var violation error
+	if _, err := d.connectClient("kiosk").Apply(t.Context(), reservation.NewRelease(seats, order)); err == nil {
+		violation = errors.New("credential kiosk has released a hold of credential sales")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugOneCredentialUsesUpTheConsumerNames(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	for index := range changestream.MaxConsumerCount {
+		d.runCommand(0, "tail", "--credential", d.getCredentialPath("consumer"), "--consumer", fmt.Sprint("c", index))
+	}
+	output, _ := runPacklog(t, d.directory, "tail", "--consumer", "billing")
+	var violation error
+	if status, _ := runPacklog(t, d.directory, "status"); !strings.Contains(status, "\nbilling ") {
+		requireText(t, status, "\nc0 ")
+		violation = fmt.Errorf("status does not list the consumer of another credential: %s", output)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
