@@ -1,7 +1,7 @@
 // Package client is the Go client of a ticketing cluster. It adds types and operations to package logclient, which
 // documents the fields of [Config] and [SubscribeConfig].
 //
-// A [Client] owns one session and one connection, and is safe for concurrent use. It keeps up to 64
+// A [Client] owns one session, and is safe for concurrent use. It keeps up to 64
 // requests in flight, applies them in submission order, and resends them under their original
 // identity across reconnections, gateway failures and view changes, so each is applied at most once.
 //

@@ -125,7 +125,7 @@ groups:
         # The excluded tables refuse no request when they are full.
         expr: |
           max by (job, table) (
-            packlog_replica_table_used{table!~"sessions|reply_cache_bytes|overflow_key_bytes"}
+            packlog_replica_table_used{table!~"sessions|reply_cache_bytes"}
             / (packlog_replica_table_limit > 0)
           ) >= 0.98
         labels: {severity: critical}

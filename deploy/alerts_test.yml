@@ -127,12 +127,14 @@ tests:
       - {series: 'packlog_replica_table_limit{job="packlog", table="tickets", instance="a"}', values: 100x9}
       - {series: 'packlog_replica_table_used{job="packlog", table="sessions", instance="a"}', values: 100x9}
       - {series: 'packlog_replica_table_limit{job="packlog", table="sessions", instance="a"}', values: 100x9}
+      - {series: 'packlog_replica_table_used{job="packlog", table="overflow_key_bytes", instance="a"}', values: 100x9}
+      - {series: 'packlog_replica_table_limit{job="packlog", table="overflow_key_bytes", instance="a"}', values: 100x9}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 6m
         exp_samples:
-          - {labels: '{alertname="PacklogTableAlmostFull"}', value: 2}
-          - {labels: '{alertname="PacklogTableFull"}', value: 1}
+          - {labels: '{alertname="PacklogTableAlmostFull"}', value: 3}
+          - {labels: '{alertname="PacklogTableFull"}', value: 2}
 
   - name: the cluster's time and one clock are wrong
     interval: 1m

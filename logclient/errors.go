@@ -25,7 +25,7 @@ var (
 	// ErrInvalidRequest means that a request has no event or more than MaxEventCount.
 	ErrInvalidRequest = clientcore.ErrEventSize
 	// ErrSessionExpired means that the client was disconnected for longer than the cluster's session
-	// timeout. The client opens a new session for later requests.
+	// timeout, or that a full cluster has evicted its session. The client opens a new session for later requests.
 	ErrSessionExpired = clientcore.ErrSessionExpired
 	// ErrInvalidReply means that a reply failed verification against its request.
 	ErrInvalidReply = clientcore.ErrInvalidReply
