@@ -105,6 +105,10 @@ describe('a call of several requests', () => {
       priceLevels: ['0', '1'],
       requests: [['lookup_section_label', 'section_not_found'], ['confirm_reservation']],
     },
+    'fails in the lookup of price levels': {
+      priceLevels: ['0', '1'],
+      requests: [['lookup_section_label'], ['lookup_price_level', 'show_not_found'], ['confirm_reservation']],
+    },
   };
   for (const [name, { requests, ...selection }] of Object.entries(cases)) {
     it(`is not overtaken if it ${name}`, async (context) => {

@@ -150,7 +150,8 @@ for (const usesTls of [false, true]) {
       const group = { ...section, ...createOrder(), quantity: 50 };
       assert.equal((await client.holdBestAvailable(group)).seat, 14);
       assert.equal((await client.holdBestAvailable({ ...group, orderLine: 1 })).seat, 64);
-      const search = { show: 1, sections: [3, 3], ...createOrder(), quantity: 2 };
+      await admin.apply({ operation: 'create_section', show: 1, section: 2, value: 1 });
+      const search = { show: 1, sections: [2, 3], ...createOrder(), quantity: 2 };
       const mistyped = client.holdBestAvailableInSections({ ...search, sections: [9, 3] });
       await assert.rejects(mistyped, { status: 'section_not_found' });
       const found = await client.holdBestAvailableInSections(search);
@@ -181,7 +182,7 @@ for (const usesTls of [false, true]) {
         saleState: 'closed',
         customerLimit: 200,
         holdLimitSeconds: 3600,
-        sectionCount: 1,
+        sectionCount: 2,
         sectionIdLimit: 4,
         incarnation: 0,
       });

@@ -14,8 +14,8 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// findFirstResults answers a keyed write whose labels the current state rejects with rejection. An earlier attempt may
-// have applied it before that state changed. service is of jsonapi.Service.BeginKeyLookup.
+// findFirstResults answers a keyed write whose labels or search the current state rejects with rejection. An earlier
+// attempt may have applied it. service is of jsonapi.Service.BeginKeyLookup.
 func (s requestSubmitter) findFirstResults(
 	ctx context.Context, service *jsonapi.Service, alternatives jsonapi.Alternatives, rejection error,
 ) (results []jsonapi.Result, err error) {

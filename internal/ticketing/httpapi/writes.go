@@ -91,10 +91,10 @@ func (h *handler) execute(
 	service := h.service.BeginRequest()
 	encoded, err := service.EncodeEvents(ctx, events)
 	var results []jsonapi.Result
-	switch {
-	case err == nil:
+	if err == nil {
 		results, err = submitter.submitAlternatives(ctx, service, alternatives, encoded)
-	case key != "" && client.GetRejectionStatus(err) != 0:
+	}
+	if key != "" && client.GetRejectionStatus(err) != 0 {
 		service = h.service.BeginKeyLookup()
 		results, err = submitter.findFirstResults(ctx, service, alternatives, err)
 	}
@@ -120,6 +120,9 @@ type requestSubmitter struct {
 func (s requestSubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
 	batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(events)}
 	switch {
+	case s.isKeyLookup && events[0].Operation == reservation.OperationLookupSectionLabel:
+		// A key lookup applies nothing, so each section passes the check of ApplyFirst.
+		return slices.Repeat([]reservation.Result{{Status: reservation.StatusLabelNotFound}}, len(events)), nil
 	case !slices.ContainsFunc(events, func(event reservation.Event) bool { return !event.Operation.IsReadOnly() }):
 	case s.key != "" && len(events) < s.eventCount: // No header contains a zero byte.
 		batch = multibatch.NewKeyedBatch(s.principal.Name, fmt.Sprintf("%s\x00%d", s.key, len(events)), batch.Events)
@@ -148,8 +151,10 @@ func (s requestSubmitter) submitAlternatives(
 		}
 		return jsonapi.DecodeResults(encoded[index:], []reservation.Result{result}), nil
 	}
-	if err := service.CheckSearchClasses(ctx, alternatives, encoded); err != nil {
-		return nil, err
+	if !s.isKeyLookup {
+		if err := service.CheckSearchClasses(ctx, alternatives, encoded); err != nil {
+			return nil, err
+		}
 	}
 	results, err := s.Submit(ctx, encoded...)
 	if err != nil {

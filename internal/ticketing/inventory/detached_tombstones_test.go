@@ -28,7 +28,7 @@ func (h *harness) verifyDetachedTombstonesExpire() {
 		permanentCount += int(toBit(entry.Key == keyPermanentOperation))
 	}
 	count, deadline := h.machine.tombstones.getEntryCount(), h.machine.getNextSweepTime()
-	if count != permanentCount || deadline != 0 && permanentCount == 0 {
+	if count != permanentCount || deadline != 0 && (permanentCount == 0 || deadline <= int64(h.now)) {
 		h.Fatalf("%d tombstones and deadline %d remain after the retention time, expected only %d permanent ones",
 			count, deadline, permanentCount)
 	}
@@ -55,17 +55,29 @@ func TestOrderIdentityOutlastsItsShow(t *testing.T) {
 }
 
 func TestIdentityBeyondTheRetentionTimeLastsAsLongAsItsShow(t *testing.T) {
-	h := newOrderOfTwoShows(t)
-	confirmation := reservation.NewConfirmReservation(alice).WithShow(0).WithOperationID(carol)
-	h.expectOK(confirmation)
-	h.closeAndDeleteShow(1)
-	h.advanceIdleTime(0)
-	h.advanceIdleTime(2 * operationRetention)
-	h.expectStatus(reservation.StatusAlreadyApplied, confirmation)
-	h.closeAndDeleteShow(0)
-	h.finishReclamation()
-	if usage := h.getUsage(reservation.TableTombstones); usage.Used != 0 {
-		t.Fatalf("usage = %+v, expected no tombstone", usage)
+	// The first event of each chain has the identity. That of the exchange is in both shows.
+	for _, chain := range [][]reservation.Event{
+		{reservation.NewConfirmReservation(alice).WithShow(0).WithOperationID(carol)},
+		{
+			reservation.NewRefundReservation(alice).WithShow(1).WithOperationID(carol),
+			newHold(selectSeats(seatedSection, 5, 1), alice),
+		},
+	} {
+		h, identifiedEvent := newOrderOfTwoShows(t), chain[0]
+		h.expectOK(reservation.NewConfirm(otherShowSeats, alice))
+		results := h.executeRequest(reservation.LinkEvents(chain), false)
+		if results[0].Status != reservation.StatusOK {
+			t.Fatalf("results = %+v, expected ok", results)
+		}
+		h.closeAndDeleteShow(1)
+		h.advanceIdleTime(0)
+		h.advanceIdleTime(2 * operationRetention)
+		h.expectStatus(reservation.StatusAlreadyApplied, identifiedEvent)
+		h.closeAndDeleteShow(0)
+		h.finishReclamation()
+		if usage := h.getUsage(reservation.TableTombstones); usage.Used != 0 {
+			t.Fatalf("usage = %+v, expected no tombstone", usage)
+		}
 	}
 }
 
